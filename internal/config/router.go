@@ -1,0 +1,149 @@
+// Package config defines, parses and validates the configuration of a router.
+//
+// A Router that this package returns is complete: defaults are filled in and
+// peer groups are merged into their neighbors.
+package config
+
+import (
+	"net/netip"
+	"time"
+
+	"nsfr/internal/route"
+)
+
+// Router is the whole configuration of one router.
+type Router struct {
+	Name        string                `yaml:"name,omitempty"`
+	AS          uint32                `yaml:"as"`
+	RouterID    netip.Addr            `yaml:"router_id"`
+	Chassis     Chassis               `yaml:"chassis,omitempty"`
+	BGP         BGP                   `yaml:"bgp,omitempty"`
+	Ports       []Port                `yaml:"ports,omitempty"`
+	PeerGroups  map[string]Peering    `yaml:"peer_groups,omitempty"`
+	Neighbors   []Neighbor            `yaml:"neighbors,omitempty"`
+	Routes      []Route               `yaml:"routes,omitempty"`
+	PrefixLists map[string]PrefixList `yaml:"prefix_lists,omitempty"`
+	Policies    map[string]Policy     `yaml:"policies,omitempty"`
+}
+
+// Chassis describes the router's processes. A commit cannot change it.
+type Chassis struct {
+	// StateDirectory holds one subdirectory for each process. A relative path
+	// starts at the directory of the config file.
+	StateDirectory string `yaml:"state_directory,omitempty"`
+	CardCount      int    `yaml:"card_count,omitempty"`
+	// Fabric is the endpoint of processor 0. Processor 1 and the cards listen
+	// on the following port numbers, on TCP and UDP.
+	Fabric netip.AddrPort `yaml:"fabric,omitempty"`
+	// FabricPaths replace the endpoint at which one process reaches another.
+	FabricPaths []FabricPath `yaml:"fabric_paths,omitempty"`
+	// API is the HTTP endpoint of processor 0, numbered like Fabric.
+	API netip.AddrPort `yaml:"api,omitempty"`
+}
+
+// FabricPath makes process From send its fabric traffic for process To to Via.
+// Processes are named "processor-0", "card-3" and so on.
+type FabricPath struct {
+	From string         `yaml:"from"`
+	To   string         `yaml:"to"`
+	Via  netip.AddrPort `yaml:"via"`
+}
+
+// BGP holds the router-wide BGP settings.
+type BGP struct {
+	ClusterID        netip.Addr    `yaml:"cluster_id,omitempty"`
+	AlwaysCompareMED bool          `yaml:"always_compare_med,omitempty"`
+	GracefulRestart  *bool         `yaml:"graceful_restart,omitempty"`
+	GracePeriod      time.Duration `yaml:"grace_period,omitempty"`
+}
+
+// Port is a point-to-point link on a line card.
+type Port struct {
+	Name     string      `yaml:"name"`
+	Card     int         `yaml:"card"`
+	Disabled bool        `yaml:"disabled,omitempty"`
+	IPv4     LinkAddress `yaml:"ipv4,omitempty"`
+	IPv6     LinkAddress `yaml:"ipv6,omitempty"`
+	// Host marks the port that receives packets for locally originated
+	// prefixes. It runs no BFD. A router has at most one.
+	Host bool `yaml:"host,omitempty"`
+	// TUN names a TUN device that replaces GRE-in-UDP on the host port.
+	TUN string `yaml:"tun,omitempty"`
+	// Transport carries the port's GRE-in-UDP packets.
+	Transport Transport `yaml:"transport,omitempty"`
+	BFD       BFD       `yaml:"bfd,omitempty"`
+	// BGPBandwidthMbps paces the BGP bytes that the port sends. 0 is unlimited.
+	BGPBandwidthMbps float64 `yaml:"bgp_bandwidth_mbps,omitempty"`
+}
+
+// GetLinkAddress returns the port's addresses in family. They are invalid if
+// the port does not carry that family.
+func (p *Port) GetLinkAddress(family route.Family) LinkAddress {
+	if family == route.IPv4 {
+		return p.IPv4
+	}
+	return p.IPv6
+}
+
+// LinkAddress holds the BGP next hops of the two ends of a link.
+type LinkAddress struct {
+	Address netip.Addr `yaml:"address,omitempty"`
+	Peer    netip.Addr `yaml:"peer,omitempty"`
+}
+
+// Transport is a pair of socket endpoints. It defaults to the link addresses
+// with the protocol's standard port number. Ports of one card may share Local.
+type Transport struct {
+	Local  netip.AddrPort `yaml:"local,omitempty"`
+	Remote netip.AddrPort `yaml:"remote,omitempty"`
+}
+
+// BFD configures the liveness check of a port.
+type BFD struct {
+	Disabled   bool          `yaml:"disabled,omitempty"`
+	Interval   time.Duration `yaml:"interval,omitempty"`
+	Multiplier uint8         `yaml:"multiplier,omitempty"`
+	Transport  Transport     `yaml:"transport,omitempty"`
+}
+
+// Neighbor is a BGP session. Its Address is the peer address of a port.
+type Neighbor struct {
+	Address     netip.Addr `yaml:"address"`
+	Description string     `yaml:"description,omitempty"`
+	PeerGroup   string     `yaml:"peer_group,omitempty"`
+	Transport   Transport  `yaml:"transport,omitempty"`
+	Peering     `yaml:",inline"`
+	// Port is derived: the name of the port whose peer is Address.
+	Port string `yaml:"-"`
+}
+
+// Peering holds the settings that a neighbor can inherit from its peer group.
+// In a complete Router no pointer field of a neighbor is nil.
+type Peering struct {
+	AS       uint32         `yaml:"as,omitempty"`
+	Families []route.Family `yaml:"families,omitempty,flow"`
+	// Import and Export name a policy, or the built-in "accept" or "reject".
+	// Without one, eBGP passes nothing (RFC 8212) and iBGP passes everything.
+	Import               string         `yaml:"import,omitempty"`
+	Export               string         `yaml:"export,omitempty"`
+	HoldTime             *time.Duration `yaml:"hold_time,omitempty"`
+	GracefulRestart      *bool          `yaml:"graceful_restart,omitempty"`
+	Passive              *bool          `yaml:"passive,omitempty"`
+	RouteReflectorClient *bool          `yaml:"route_reflector_client,omitempty"`
+	NextHopSelf          *bool          `yaml:"next_hop_self,omitempty"`
+	TTLSecurity          *bool          `yaml:"ttl_security,omitempty"`
+	// MaximumPrefixes limits the received prefixes of each family. 0 is unlimited.
+	MaximumPrefixes int `yaml:"maximum_prefixes,omitempty"`
+	// Password is the TCP MD5 key (RFC 2385).
+	Password string `yaml:"password,omitempty"`
+}
+
+// Route is a static route (NextHop), a discard route (Discard) or a prefix
+// behind the host port (neither).
+type Route struct {
+	Prefix  netip.Prefix `yaml:"prefix"`
+	NextHop netip.Addr   `yaml:"next_hop,omitempty"`
+	Discard bool         `yaml:"discard,omitempty"`
+	// Originate announces the prefix in BGP.
+	Originate bool `yaml:"originate,omitempty"`
+}

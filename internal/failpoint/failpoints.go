@@ -1,0 +1,32 @@
+//go:build failpoints
+
+package failpoint
+
+import (
+	"os"
+	"syscall"
+)
+
+// Available reports whether this binary contains failpoints.
+const Available = true
+
+var directory string
+
+// SetDirectory names the state directory of this process. Call it once, before
+// any goroutine checks a failpoint.
+func SetDirectory(stateDirectory string) { directory = stateDirectory }
+
+// IsEnabled reports whether the failpoint's file exists. It costs a system call.
+func IsEnabled(name string) bool {
+	_, err := os.Stat(GetPath(directory, name))
+	return err == nil
+}
+
+// CrashIfEnabled removes the failpoint's file, so that it fires once, and ends
+// this process with SIGKILL.
+func CrashIfEnabled(name string) {
+	if os.Remove(GetPath(directory, name)) == nil {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // A process may always signal itself.
+		select {}
+	}
+}

@@ -1,0 +1,42 @@
+package route
+
+// SourceID identifies the origin of a route. The FIB's directory maps it to a
+// neighbor address, so it means the same in every epoch.
+type SourceID uint16
+
+// Reserved sources. Neighbors get dense IDs from FirstNeighborSource up.
+const (
+	NoSource SourceID = iota
+	// LocalSource covers static, discard and locally originated routes.
+	LocalSource
+	FirstNeighborSource
+)
+
+// PortID identifies a next hop. The FIB's directory maps it to a port name, so
+// it means the same in every epoch.
+type PortID uint16
+
+// Reserved next hops. Configured ports get dense IDs from FirstPort up.
+const (
+	NoPort PortID = iota
+	// DiscardPort drops packets.
+	DiscardPort
+	FirstPort
+)
+
+// Entry is the forwarding state of one prefix. The zero Entry means no route.
+type Entry struct {
+	Source SourceID
+	Port   PortID
+	// Backup is the port of the best path that avoids Port, or NoPort. Cards
+	// use it while Port is down, without waiting for the processor.
+	Backup PortID
+	// Stale is set while Source is restarting and has not resent the route.
+	Stale bool
+}
+
+// Change installs Entry for Prefix. The zero Entry removes the prefix.
+type Change struct {
+	Prefix Prefix
+	Entry  Entry
+}
