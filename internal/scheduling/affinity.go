@@ -1,0 +1,61 @@
+package scheduling
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// callingThread is the thread ID by which a system call names its caller.
+const callingThread = 0
+
+// GetAffinity returns the CPUs that the caller may run on, in ascending order.
+func GetAffinity() ([]int, error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(callingThread, &set); err != nil {
+		return nil, fmt.Errorf("get CPU affinity: %w", err)
+	}
+	cpus := make([]int, 0, set.Count())
+	for cpu := 0; len(cpus) < cap(cpus); cpu++ {
+		if set.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
+}
+
+// SetProcessAffinity restricts every current and future thread of this process to cpus.
+func SetProcessAffinity(cpus []int) error {
+	return forEachThread(func(threadID int) error { return setAffinity(threadID, cpus) })
+}
+
+// RunWithAffinity calls function on a thread that is restricted to cpus. A
+// process that function starts inherits the restriction from its first
+// instruction on, so its Go runtime sizes GOMAXPROCS to match:
+//
+//	err := scheduling.RunWithAffinity(cpus, command.Start)
+func RunWithAffinity(cpus []int, function func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	original, err := GetAffinity()
+	if err != nil {
+		return err
+	}
+	if err := setAffinity(callingThread, cpus); err != nil {
+		return err
+	}
+	return errors.Join(function(), setAffinity(callingThread, original))
+}
+
+func setAffinity(threadID int, cpus []int) error {
+	var set unix.CPUSet
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	if err := unix.SchedSetaffinity(threadID, &set); err != nil {
+		return fmt.Errorf("set CPU affinity to %v: %w", cpus, err)
+	}
+	return nil
+}

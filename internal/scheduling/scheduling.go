@@ -1,0 +1,78 @@
+// Package scheduling sets the Linux scheduling priority and CPU affinity of
+// this process, so that bulk work yields to forwarding and BFD. Nothing here
+// needs a privilege.
+//
+// Linux keeps both settings for each thread, and a new thread or child process
+// inherits them from the thread that creates it. An unprivileged process cannot
+// raise its priority again, so start timing-critical children first.
+//
+// Where kernel.sched_autogroup_enabled is 1 and no CPU cgroup applies, the
+// kernel first shares the CPU equally among sessions, and nice values rank only
+// the threads within one session. Processes that must be ranked against each
+// other therefore must not call setsid; setpgid is harmless.
+package scheduling
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// BulkNice is the nice value of route processors and feed generators.
+const BulkNice = 15
+
+// LowerProcessPriority sets the nice value of every current and future thread
+// of this process. A thread whose nice value is already higher keeps it.
+func LowerProcessPriority(nice int) error {
+	return forEachThread(func(threadID int) error { return lowerPriority(threadID, nice) })
+}
+
+// LowerThreadPriority locks the calling goroutine to its thread and sets the
+// nice value of that thread only. The thread ends with the goroutine. The
+// goroutine must hold no lock that a timing-critical one needs.
+func LowerThreadPriority(nice int) error {
+	runtime.LockOSThread()
+	return lowerPriority(unix.Gettid(), nice)
+}
+
+func lowerPriority(threadID, nice int) error {
+	// The system call returns 20 - nice, so that its result is never negative.
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, threadID)
+	if err == nil && 20-priority < nice {
+		err = unix.Setpriority(unix.PRIO_PROCESS, threadID, nice)
+	}
+	if err != nil {
+		return fmt.Errorf("set nice value %d on thread %d: %w", nice, threadID, err)
+	}
+	return nil
+}
+
+// forEachThread calls update once for each thread. It lists the threads until
+// it finds no new one, since a thread not yet updated may have created another.
+func forEachThread(update func(threadID int) error) error {
+	updated := map[int]bool{}
+	for {
+		entries, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return fmt.Errorf("list threads: %w", err)
+		}
+		previousCount := len(updated)
+		for _, entry := range entries {
+			threadID, err := strconv.Atoi(entry.Name())
+			if err != nil || updated[threadID] {
+				continue
+			}
+			updated[threadID] = true
+			if err := update(threadID); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+		if len(updated) == previousCount {
+			return nil
+		}
+	}
+}

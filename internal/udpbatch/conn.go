@@ -1,0 +1,113 @@
+// Package udpbatch sends and receives UDP datagrams in batches, with one
+// recvmmsg or sendmmsg call for each batch and no allocation.
+//
+// A Conn is a socket, and any number of goroutines may share it. A Reader or a
+// Writer holds the system call's arguments. It belongs to one goroutine and
+// works with any Conn. The caller owns all payload buffers.
+//
+// Sockets are never connected, so Linux reports no ICMP error on them: a peer
+// that has closed its socket cannot fail a read or a write.
+package udpbatch
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Options configures a socket. The zero value keeps the system's defaults.
+type Options struct {
+	// BufferSize is the size of each kernel buffer in bytes. Linux caps it at
+	// net.core.rmem_max and net.core.wmem_max.
+	BufferSize int
+	// TTL is the TTL or hop limit of sent datagrams.
+	TTL int
+	// Metadata fills Message.TTL and Message.ReceivedAt.
+	Metadata bool
+	// Polled keeps the socket out of Go's network poller, so that a datagram
+	// does not wake the process. Read such a socket with Reader.TryRead only.
+	Polled bool
+}
+
+// Conn is a bound UDP socket.
+type Conn struct {
+	file     *os.File
+	raw      syscall.RawConn
+	local    netip.AddrPort
+	metadata bool
+}
+
+// Listen binds a socket to local. Port 0 selects an unused port.
+func Listen(local netip.AddrPort, options Options) (*Conn, error) {
+	conn, err := openSocket(local, options)
+	if err != nil {
+		return nil, fmt.Errorf("listen on UDP endpoint %s: %w", local, err)
+	}
+	return conn, nil
+}
+
+func openSocket(local netip.AddrPort, options Options) (*Conn, error) {
+	if !local.IsValid() {
+		return nil, unix.EINVAL
+	}
+	var address socketAddress
+	address.encode(local)
+	socketType := unix.SOCK_DGRAM | unix.SOCK_CLOEXEC
+	if !options.Polled {
+		socketType |= unix.SOCK_NONBLOCK // os.NewFile registers only non-blocking descriptors.
+	}
+	descriptor, err := unix.Socket(int(address.Family), socketType, 0)
+	if err != nil {
+		return nil, err
+	}
+	conn := &Conn{file: os.NewFile(uintptr(descriptor), "udp:"+local.String()), metadata: options.Metadata}
+	conn.raw, err = conn.file.SyscallConn()
+	if err = errors.Join(err, options.apply(descriptor, local.Addr().Is4()), address.bind(descriptor)); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	conn.local = address.decode()
+	return conn, nil
+}
+
+func (o Options) apply(descriptor int, isIPv4 bool) error {
+	level, sendTTL, receiveTTL := unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, unix.IPV6_RECVHOPLIMIT
+	if isIPv4 {
+		level, sendTTL, receiveTTL = unix.IPPROTO_IP, unix.IP_TTL, unix.IP_RECVTTL
+	}
+	var err error
+	setOption := func(level, name, value int) {
+		if value != 0 {
+			err = errors.Join(err, unix.SetsockoptInt(descriptor, level, name, value))
+		}
+	}
+	setOption(unix.SOL_SOCKET, unix.SO_RCVBUF, o.BufferSize)
+	setOption(unix.SOL_SOCKET, unix.SO_SNDBUF, o.BufferSize)
+	setOption(level, sendTTL, o.TTL)
+	if o.Metadata {
+		setOption(level, receiveTTL, 1)
+		setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	}
+	return err
+}
+
+// LocalAddress returns the endpoint that the socket is bound to.
+func (c *Conn) LocalAddress() netip.AddrPort {
+	return c.local
+}
+
+// SetReadDeadline makes Reader.Read return os.ErrDeadlineExceeded from deadline
+// on. The zero time removes the deadline.
+func (c *Conn) SetReadDeadline(deadline time.Time) error {
+	return c.file.SetReadDeadline(deadline)
+}
+
+// Close releases the socket. Pending and later reads return net.ErrClosed, and
+// later writes count as dropped.
+func (c *Conn) Close() error {
+	return c.file.Close()
+}

@@ -1,0 +1,128 @@
+package udpbatch
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// controlSize holds the two control messages of Options.Metadata.
+const controlSize = 64
+
+// Message is a received datagram.
+type Message struct {
+	// Payload is the start of the Reader's buffer with the same index. It is
+	// empty if the datagram was larger than that buffer.
+	Payload []byte
+	// Source is the sender's endpoint.
+	Source netip.AddrPort
+	// TTL is the TTL or hop limit on arrival. It needs Options.Metadata.
+	TTL int
+	// ReceivedAt is the wall-clock time at which the kernel got the datagram.
+	// It needs Options.Metadata.
+	ReceivedAt time.Time
+}
+
+// Reader receives batches of datagrams. It is not safe for concurrent use.
+type Reader struct {
+	vector   messageVector
+	buffers  [][]byte
+	controls [][controlSize]byte
+	messages []Message
+
+	// The callbacks of syscall.RawConn are bound once, because a closure for
+	// each call would allocate. They return their result in count and errno.
+	receiveOrWait func(descriptor uintptr) bool
+	receiveOnce   func(descriptor uintptr)
+	count         int
+	errno         unix.Errno
+}
+
+// AllocateBuffers returns count buffers of size bytes each, in one allocation.
+func AllocateBuffers(count, size int) [][]byte {
+	return slices.Collect(slices.Chunk(make([]byte, count*size), size))
+}
+
+// NewReader returns a Reader that receives up to len(buffers) datagrams at a
+// time, datagram i into buffers[i]. There must be at least one buffer.
+func NewReader(buffers [][]byte) *Reader {
+	r := &Reader{
+		vector:   newMessageVector(len(buffers)),
+		buffers:  buffers,
+		controls: make([][controlSize]byte, len(buffers)),
+		messages: make([]Message, len(buffers)),
+	}
+	for index, buffer := range buffers {
+		r.vector.setBuffer(index, buffer)
+		r.vector.headers[index].Control = &r.controls[index][0]
+		r.vector.headers[index].SetControllen(controlSize)
+	}
+	r.receiveOnce = func(descriptor uintptr) {
+		r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, descriptor, r.vector.headers)
+	}
+	r.receiveOrWait = func(descriptor uintptr) bool {
+		r.receiveOnce(descriptor)
+		return r.errno != unix.EAGAIN
+	}
+	return r
+}
+
+// Read waits for datagrams on conn and returns those that are queued. They are
+// valid until the next read. The only errors are net.ErrClosed and
+// os.ErrDeadlineExceeded: a transient kernel error gives an empty batch.
+func (r *Reader) Read(conn *Conn) ([]Message, error) {
+	return r.collectMessages(conn, conn.raw.Read(r.receiveOrWait))
+}
+
+// TryRead is like Read, but returns an empty batch instead of waiting, and
+// ignores the read deadline.
+func (r *Reader) TryRead(conn *Conn) ([]Message, error) {
+	return r.collectMessages(conn, conn.raw.Control(r.receiveOnce))
+}
+
+func (r *Reader) collectMessages(conn *Conn, err error) ([]Message, error) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, os.ErrDeadlineExceeded
+	}
+	if err != nil {
+		return nil, net.ErrClosed
+	}
+	for index := range r.count {
+		header, message := &r.vector.headers[index], &r.messages[index]
+		if header.Flags&unix.MSG_TRUNC != 0 {
+			header.length = 0
+		}
+		*message = Message{Payload: r.buffers[index][:header.length], Source: r.vector.addresses[index].decode()}
+		if conn.metadata {
+			message.parseMetadata(r.controls[index][:header.Controllen])
+		}
+		// The kernel has replaced both capacities with the sizes that it used.
+		header.Namelen = socketAddressSize
+		header.SetControllen(controlSize)
+	}
+	return r.messages[:r.count], nil
+}
+
+func (m *Message) parseMetadata(control []byte) {
+	for len(control) >= unix.SizeofCmsghdr {
+		header, data, remainder, err := unix.ParseOneSocketControlMessage(control)
+		if err != nil {
+			return
+		}
+		switch {
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
+			m.ReceivedAt = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
+		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_TTL,
+			header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_HOPLIMIT:
+			m.TTL = int(binary.NativeEndian.Uint32(data))
+		}
+		control = remainder
+	}
+}

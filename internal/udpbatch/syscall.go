@@ -1,0 +1,101 @@
+package udpbatch
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// messageHeader is the kernel's struct mmsghdr.
+type messageHeader struct {
+	unix.Msghdr
+	length uint32
+}
+
+// transferMessages calls recvmmsg or sendmmsg. The call cannot block, so it
+// bypasses the scheduler, which would otherwise wake its monitor thread for
+// each batch and start another thread whenever the kernel preempts this one.
+func transferMessages(trap, descriptor uintptr, headers []messageHeader) (int, unix.Errno) {
+	for {
+		count, _, errno := unix.RawSyscall6(trap, descriptor,
+			uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
+		if errno == 0 {
+			return int(count), 0
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// socketAddress holds a struct sockaddr_in or a struct sockaddr_in6. Their
+// family and port fields coincide.
+type socketAddress unix.RawSockaddrInet6
+
+const socketAddressSize = unix.SizeofSockaddrInet6
+
+func (a *socketAddress) asIPv4() *unix.RawSockaddrInet4 {
+	return (*unix.RawSockaddrInet4)(unsafe.Pointer(a))
+}
+
+func (a *socketAddress) getPortBytes() []byte {
+	return (*[2]byte)(unsafe.Pointer(&a.Port))[:]
+}
+
+func (a *socketAddress) encode(endpoint netip.AddrPort) {
+	if address := endpoint.Addr(); address.Is4() {
+		*a.asIPv4() = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: address.As4()}
+	} else {
+		*a = socketAddress{Family: unix.AF_INET6, Addr: address.As16()}
+	}
+	binary.BigEndian.PutUint16(a.getPortBytes(), endpoint.Port())
+}
+
+func (a *socketAddress) decode() netip.AddrPort {
+	port := binary.BigEndian.Uint16(a.getPortBytes())
+	if a.Family == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4(a.asIPv4().Addr), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), port)
+}
+
+// bind binds the socket to the address and stores the port that it got.
+func (a *socketAddress) bind(descriptor int) error {
+	size := uint32(socketAddressSize)
+	_, _, errno := unix.Syscall(unix.SYS_BIND, uintptr(descriptor), uintptr(unsafe.Pointer(a)), uintptr(size))
+	if errno == 0 {
+		_, _, errno = unix.Syscall(unix.SYS_GETSOCKNAME, uintptr(descriptor), uintptr(unsafe.Pointer(a)), uintptr(unsafe.Pointer(&size)))
+	}
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// messageVector is the argument of recvmmsg or sendmmsg. Header i points to
+// buffer i and address i.
+type messageVector struct {
+	headers   []messageHeader
+	buffers   []unix.Iovec
+	addresses []socketAddress
+}
+
+func newMessageVector(count int) messageVector {
+	vector := messageVector{make([]messageHeader, count), make([]unix.Iovec, count), make([]socketAddress, count)}
+	for index := range vector.headers {
+		vector.headers[index].Msghdr = unix.Msghdr{
+			Name:    (*byte)(unsafe.Pointer(&vector.addresses[index])),
+			Namelen: socketAddressSize,
+			Iov:     &vector.buffers[index],
+			Iovlen:  1,
+		}
+	}
+	return vector
+}
+
+func (v *messageVector) setBuffer(index int, buffer []byte) {
+	v.buffers[index].Base = unsafe.SliceData(buffer)
+	v.buffers[index].SetLen(len(buffer))
+}
