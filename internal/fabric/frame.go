@@ -1,0 +1,96 @@
+package fabric
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+)
+
+const (
+	// FrameHeaderSize is the size of a frame's type (1 byte) and payload length
+	// (4 bytes, big-endian).
+	FrameHeaderSize = 5
+	// MaximumPayloadSize bounds the payload of one frame.
+	MaximumPayloadSize = 128 << 20
+)
+
+// FrameType names the payload of a frame. Each service defines its own values.
+type FrameType uint8
+
+// WriteFrame writes one frame, with a single system call if writer is a
+// *net.TCPConn. The caller serializes concurrent writers.
+func WriteFrame(writer io.Writer, frameType FrameType, payload []byte) error {
+	if len(payload) > MaximumPayloadSize {
+		return newPayloadSizeError(frameType, int64(len(payload)), MaximumPayloadSize)
+	}
+	header := [FrameHeaderSize]byte{byte(frameType)}
+	binary.BigEndian.PutUint32(header[1:], uint32(len(payload)))
+	buffers := net.Buffers{header[:], payload}
+	if len(payload) == 0 {
+		buffers = buffers[:1]
+	}
+	_, err := buffers.WriteTo(writer)
+	return err
+}
+
+// ReadFrame reads one frame and nothing after it. The payload reuses buffer,
+// which may be nil, if its capacity suffices. The error is io.EOF only if the
+// stream ends between two frames.
+func ReadFrame(reader io.Reader, buffer []byte) (FrameType, []byte, error) {
+	return readBoundedFrame(reader, buffer, MaximumPayloadSize)
+}
+
+func readBoundedFrame(reader io.Reader, buffer []byte, sizeLimit int64) (FrameType, []byte, error) {
+	header := slices.Grow(buffer[:0], FrameHeaderSize)[:FrameHeaderSize]
+	if _, err := io.ReadFull(reader, header); err != nil {
+		return 0, nil, err
+	}
+	frameType, size := FrameType(header[0]), int64(binary.BigEndian.Uint32(header[1:]))
+	if size > sizeLimit {
+		return 0, nil, newPayloadSizeError(frameType, size, sizeLimit)
+	}
+	payload := slices.Grow(header[:0], int(size))[:size]
+	if _, err := io.ReadFull(reader, payload); err != nil {
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		return 0, nil, err
+	}
+	return frameType, payload, nil
+}
+
+func newPayloadSizeError(frameType FrameType, size, sizeLimit int64) error {
+	return fmt.Errorf("frame type %d: payload size %d exceeds the limit of %d bytes", frameType, size, sizeLimit)
+}
+
+// WriteJSONFrame writes value as one frame with a JSON payload.
+func WriteJSONFrame(writer io.Writer, frameType FrameType, value any) error {
+	payload, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode frame type %d: %w", frameType, err)
+	}
+	return WriteFrame(writer, frameType, payload)
+}
+
+// ReadJSONFrame reads one frame, which must have expectedType, into value.
+func ReadJSONFrame(reader io.Reader, expectedType FrameType, value any) error {
+	return readBoundedJSONFrame(reader, expectedType, value, MaximumPayloadSize)
+}
+
+func readBoundedJSONFrame(reader io.Reader, expectedType FrameType, value any, sizeLimit int64) error {
+	frameType, payload, err := readBoundedFrame(reader, nil, sizeLimit)
+	if err != nil {
+		return err
+	}
+	if frameType != expectedType {
+		return fmt.Errorf("received frame type %d, expected %d", frameType, expectedType)
+	}
+	if err := json.Unmarshal(payload, value); err != nil {
+		return fmt.Errorf("decode frame type %d: %w", frameType, err)
+	}
+	return nil
+}
