@@ -1,0 +1,127 @@
+package bfd
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"nsfr/internal/udpbatch"
+)
+
+// drawEndpoint returns a random loopback address, so that test runs can overlap.
+func drawEndpoint(port uint16) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 254, byte(rand.N(256)), byte(1 + rand.N(254))}), port)
+}
+
+func startEngine(t *testing.T) *Engine {
+	engine := NewEngine()
+	var group sync.WaitGroup
+	group.Go(func() { engine.Run(t.Context()) })
+	t.Cleanup(group.Wait)
+	return engine
+}
+
+func addSession(t *testing.T, engine *Engine, local, remote netip.AddrPort, onChange func(Status)) *Session {
+	t.Helper()
+	session, err := engine.AddSession(SessionConfig{Local: local, Remote: remote, Parameters: defaultParameters, OnChange: onChange})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return session
+}
+
+func waitUntilUp(t *testing.T, sessions ...*Session) {
+	t.Helper()
+	deadline := time.Now().Add(10 * time.Second)
+	for _, session := range sessions {
+		for status := session.GetStatus(); status.State != Up || status.DetectionTime != 150*time.Millisecond; status = session.GetStatus() {
+			if time.Now().After(deadline) {
+				t.Fatalf("session is not Up: %+v", status)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func TestCutAffectsOneSessionOfASharedEndpoint(t *testing.T) {
+	card, neighbors := startEngine(t), startEngine(t)
+	local, first, second := drawEndpoint(13784), drawEndpoint(13785), drawEndpoint(13786)
+	failures := make(chan Status, 16)
+	cut := addSession(t, card, local, first, func(status Status) {
+		if status.Failed {
+			failures <- status
+		}
+	})
+	intact, cutNeighbor := addSession(t, card, local, second, nil), addSession(t, neighbors, first, local, nil)
+	waitUntilUp(t, cut, intact, cutNeighbor, addSession(t, neighbors, second, local, nil))
+
+	cutNeighbor.SetCut(true)
+	if status := <-failures; status.Diagnostic != DetectionTimeExpired {
+		t.Errorf("status after the cut is %+v", status)
+	}
+	cutNeighbor.SetCut(false)
+	waitUntilUp(t, cut, cutNeighbor)
+	if status := intact.GetStatus(); status.FailureCount != 0 {
+		t.Errorf("the other session has %+v", status)
+	}
+	if _, err := card.AddSession(SessionConfig{Local: local, Remote: first, Parameters: defaultParameters}); err == nil {
+		t.Error("a duplicate session was accepted")
+	}
+}
+
+func TestDelayedCycleReadsBeforeItChecksDeadlines(t *testing.T) {
+	engine, local := NewEngine(), drawEndpoint(13784)
+	defer engine.closeSessions()
+	neighbor := listenAsNeighbor(t, drawEndpoint(0), requiredTTL)
+	session := addSession(t, engine, local, neighbor.LocalAddress(), nil)
+	sendState(neighbor, session, Init)
+	engine.runCycle()
+	time.Sleep(200 * time.Millisecond)
+	sendState(neighbor, session, Up)
+	engine.runCycle()
+	if status := session.GetStatus(); status.State != Up || status.FailureCount != 0 {
+		t.Errorf("status is %+v", status)
+	}
+}
+
+func TestStandardPortFollowsRFC5881(t *testing.T) {
+	engine, local, remote := NewEngine(), drawEndpoint(StandardPort), drawEndpoint(StandardPort)
+	defer engine.closeSessions()
+	receiver := listenAsNeighbor(t, remote, 0)
+	session := addSession(t, engine, local, remote, nil)
+	for _, test := range []struct {
+		source   netip.Addr
+		ttl      int
+		expected State
+	}{{remote.Addr(), 254, Down}, {local.Addr(), 255, Down}, {remote.Addr(), 255, Up}} {
+		sendState(listenAsNeighbor(t, netip.AddrPortFrom(test.source, 0), test.ttl), session, Init)
+		engine.runCycle()
+		if state := session.GetStatus().State; state != test.expected {
+			t.Errorf("%+v: state is %s", test, state)
+		}
+	}
+	messages, err := udpbatch.NewReader(udpbatch.AllocateBuffers(1, maxDatagramSize)).Read(receiver)
+	if err != nil || messages[0].TTL != 255 || messages[0].Source.Port() < firstSourcePort {
+		t.Errorf("the neighbor received %+v, %v", messages, err)
+	}
+}
+
+func listenAsNeighbor(t *testing.T, local netip.AddrPort, ttl int) *udpbatch.Conn {
+	t.Helper()
+	conn, err := udpbatch.Listen(local, udpbatch.Options{TTL: ttl, Metadata: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+func sendState(conn *udpbatch.Conn, to *Session, state State) {
+	packet := Packet{
+		State: state, Multiplier: 3, MyDiscriminator: 1, YourDiscriminator: to.GetStatus().LocalDiscriminator,
+		DesiredTransmitInterval: defaultParameters.Interval, RequiredReceiveInterval: defaultParameters.Interval,
+	}
+	udpbatch.NewWriter(1).Add(conn, packet.Append(nil), to.config.Local)
+}

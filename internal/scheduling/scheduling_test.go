@@ -1,0 +1,55 @@
+package scheduling
+
+import (
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func getNice(threadID int) (int, error) {
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, threadID)
+	return 20 - priority, err
+}
+
+func TestLowerProcessPriorityCoversEveryThreadAndNeverRaises(t *testing.T) {
+	original, _ := getNice(callingThread)
+	expected := min(original+1, 19)
+	for _, nice := range []int{expected, original} {
+		if err := LowerProcessPriority(nice); err != nil {
+			t.Fatal(err)
+		}
+	}
+	err := forEachThread(func(threadID int) error {
+		nice, err := getNice(threadID)
+		if err == nil && nice != expected {
+			t.Errorf("thread %d has nice value %d, expected %d", threadID, nice, expected)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRunWithAffinityRestrictsOnlyTheChild(t *testing.T) {
+	original, err := GetAffinity()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var output strings.Builder
+	command := exec.CommandContext(t.Context(), "cat", "/proc/self/status")
+	command.Stdout = &output
+	if err := RunWithAffinity(original[:1], command.Run); err != nil {
+		t.Fatal(err)
+	}
+	if line := fmt.Sprintf("Cpus_allowed_list:\t%d\n", original[0]); !strings.Contains(output.String(), line) {
+		t.Errorf("child status lacks %q:\n%s", line, &output)
+	}
+	if current, _ := GetAffinity(); !slices.Equal(current, original) {
+		t.Errorf("own affinity is %v, expected %v", current, original)
+	}
+}
