@@ -1,0 +1,66 @@
+// Package api is the management interface of a router: the JSON types, the
+// HTTP server that each process runs, and the client.
+//
+//	Client --HTTP--> NewProcessorHandler --> Backend      (package processor)
+//	       --HTTP--> NewCardHandler      --> CardBackend  (package linecard)
+//
+// The backends own all state. The server owns what does not depend on routing:
+// authentication, limits, config validation, diffs, secret redaction, attribute
+// formatting and metrics. JSON field names are stable: version 1 only gains fields.
+package api
+
+import (
+	"context"
+	"io"
+	"net/netip"
+)
+
+// Backend is the state of a route processor. Its methods are called
+// concurrently. All but GetRole and GetRedundancy return ErrNotActive on a
+// processor that is not active. An error that wraps no *Error is reported as
+// ErrInternal, or by Commit and ConfirmCommit as ErrOutcomeUnknown.
+type Backend interface {
+	// GetRole must not block: clients call it to find the active processor.
+	GetRole() ProcessorRole
+	GetRedundancy(ctx context.Context) (Redundancy, error)
+	// Switchover makes this processor resign, or returns ErrRefused with the reason.
+	Switchover(ctx context.Context) error
+
+	// GetBGPSummary reads maintained counters and walks no table.
+	GetBGPSummary(ctx context.Context) (BGPSummary, error)
+	// ClearNeighbor returns ErrNotFound for an address that is not configured.
+	ClearNeighbor(ctx context.Context, address netip.Addr, mode ClearMode) error
+	// LookupRoute returns all paths of exactly prefix, or ErrNotFound. The
+	// server calls it once for each length to find a longest match.
+	LookupRoute(ctx context.Context, prefix netip.Prefix) (Route, error)
+	// WalkRoutes calls visit, in any order, for each prefix that has a path
+	// that passes filter, and stops at the first error. visit may block on a slow
+	// client, so no lock is held during the call. It does not retain its argument.
+	WalkRoutes(ctx context.Context, filter RouteFilter, visit func(*Route) error) error
+
+	// GetConfig returns a revision with its secrets, or ErrNotFound. Revision 0
+	// is a linearizable read of the committed config.
+	GetConfig(ctx context.Context, revision uint64) (Config, error)
+	// GetConfigHistory returns the retained revisions, oldest first.
+	GetConfigHistory(ctx context.Context) ([]Revision, error)
+	// Commit replicates request.Text, which the server has validated. It returns
+	// ErrRefused or ErrConflict only if nothing was or will be applied. A
+	// repeated RequestID returns the revision of the first attempt.
+	Commit(ctx context.Context, request CommitRequest) (Revision, error)
+	// ConfirmCommit cancels the pending rollback and returns the current revision.
+	ConfirmCommit(ctx context.Context, requestID string) (Revision, error)
+}
+
+// CardBackend is the state of a line card. Its methods are called concurrently.
+type CardBackend interface {
+	// GetCardStatus reads maintained counters and walks no table.
+	GetCardStatus() CardStatus
+	// LookupFIB returns the longest entry that covers prefix, which is a host
+	// prefix when the client looks up an address.
+	LookupFIB(prefix netip.Prefix) (FIBEntry, bool)
+	// WalkFIB calls visit for each entry and stops at the first error. visit may
+	// block on a slow client, so no lock is held during the call.
+	WalkFIB(visit func(FIBEntry) error) error
+	// WriteFIBDump writes the binary dump of package fib. writer may block.
+	WriteFIBDump(writer io.Writer) error
+}

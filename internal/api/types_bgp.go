@@ -1,0 +1,147 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+
+	"nsfr/internal/route"
+)
+
+// BGPSummary lists the sessions of a router.
+type BGPSummary struct {
+	Name      string     `json:"name"`
+	AS        uint32     `json:"as"`
+	RouterID  netip.Addr `json:"router_id"`
+	Tables    []Table    `json:"tables"`
+	Neighbors []Neighbor `json:"neighbors"`
+}
+
+// Table is the size of the RIB in one address family.
+type Table struct {
+	Family      route.Family `json:"family"`
+	PrefixCount int          `json:"prefix_count"`
+	PathCount   int          `json:"path_count"`
+}
+
+// The states of a session that is up. The others have their RFC 4271 names.
+const (
+	StateEstablished = "Established"
+	StateRestarting  = "Restarting"
+)
+
+// Neighbor is the state of one BGP session.
+type Neighbor struct {
+	Address     netip.Addr `json:"address"`
+	AS          uint32     `json:"as"`
+	Description string     `json:"description"`
+	Port        string     `json:"port"`
+	RouterID    netip.Addr `json:"router_id"`
+	State       string     `json:"state"`
+	// Since is when the session last came up or went down. A graceful restart does not change it.
+	Since time.Time `json:"since,omitzero"`
+	// ImportPolicy and ExportPolicy are the configured names, empty for none.
+	ImportPolicy    string `json:"import_policy"`
+	ExportPolicy    string `json:"export_policy"`
+	MaximumPrefixes int    `json:"maximum_prefixes"`
+	HoldTimeSeconds int    `json:"hold_time_seconds"`
+	// Capabilities names what both sides announced, such as "route-refresh".
+	Capabilities []string `json:"capabilities"`
+	// FlapCount counts the times that the session went down, RestartCount its graceful restarts.
+	FlapCount    uint64 `json:"flap_count"`
+	RestartCount uint64 `json:"restart_count"`
+	// LastError says why the last connection ended or failed.
+	LastError string `json:"last_error"`
+	// RestartRefusal says why the last graceful restart was refused or aborted.
+	RestartRefusal string           `json:"restart_refusal"`
+	Received       MessageCounts    `json:"received"`
+	Sent           MessageCounts    `json:"sent"`
+	Families       []NeighborFamily `json:"families"`
+}
+
+// MessageCounts counts the BGP messages of one direction.
+type MessageCounts struct {
+	MessageCount uint64 `json:"message_count"`
+	UpdateCount  uint64 `json:"update_count"`
+}
+
+// NeighborFamily is the state of one address family of a session.
+type NeighborFamily struct {
+	Family route.Family `json:"family"`
+	// ReceivedCount is the size of the Adj-RIB-In. AcceptedCount excludes rejected routes.
+	ReceivedCount   int `json:"received_count"`
+	AcceptedCount   int `json:"accepted_count"`
+	AdvertisedCount int `json:"advertised_count"`
+	StaleCount      int `json:"stale_count"`
+	// StaleDeadline is when the stale routes expire. It is zero outside a restart.
+	StaleDeadline time.Time `json:"stale_deadline,omitzero"`
+	// StaleSecondsLeft is derived from StaleDeadline by the server.
+	StaleSecondsLeft float64 `json:"stale_seconds_left"`
+	EndOfRIBReceived bool    `json:"end_of_rib_received"`
+	EndOfRIBSent     bool    `json:"end_of_rib_sent"`
+}
+
+// ClearMode selects how a session is reset.
+type ClearMode string
+
+// The clear modes.
+const (
+	// ClearSoft requests a route refresh and resends the Adj-RIB-Out.
+	ClearSoft ClearMode = "soft"
+	// ClearGraceful replaces the connection while both sides retain routes.
+	ClearGraceful ClearMode = "graceful"
+	// ClearHard resets the session and deletes its routes.
+	ClearHard ClearMode = "hard"
+)
+
+// RouteFilter selects the paths of a table dump. The zero value selects all.
+type RouteFilter struct {
+	Family   *route.Family
+	Neighbor netip.Addr
+	BestOnly bool
+}
+
+// Route is a prefix and its paths.
+type Route struct {
+	Prefix netip.Prefix `json:"prefix"`
+	Paths  []Path       `json:"paths"`
+}
+
+// Path is one candidate for a prefix.
+type Path struct {
+	// Neighbor is invalid for a static, discard or locally originated route.
+	Neighbor netip.Addr `json:"neighbor"`
+	NextHop  netip.Addr `json:"next_hop"`
+	// Port is a port name, PortDiscard, or empty if the next hop is unreachable.
+	Port   string `json:"port"`
+	Best   bool   `json:"best"`
+	Backup bool   `json:"backup"`
+	Stale  bool   `json:"stale"`
+	// Rejected paths take no part in selection.
+	Rejected bool `json:"rejected"`
+	// Reason is the decision step at which the best path beat the runner-up or
+	// another path lost, or the cause of a rejection. Dumps may leave it empty.
+	Reason string `json:"reason,omitempty"`
+	// WireAttributes are the path attributes in wire form, with four-byte AS
+	// numbers. Any next hop in them is ignored. The server derives Attributes.
+	WireAttributes []byte `json:"-"`
+	Attributes
+}
+
+// PortDiscard is the port name of a discard route.
+const PortDiscard = "discard"
+
+// Attributes are path attributes in text form.
+type Attributes struct {
+	Origin           string   `json:"origin"`
+	ASPath           string   `json:"as_path"`
+	LocalPreference  uint32   `json:"local_preference"`
+	MED              *uint32  `json:"med,omitempty"`
+	Communities      []string `json:"communities,omitempty"`
+	LargeCommunities []string `json:"large_communities,omitempty"`
+	OriginatorID     string   `json:"originator_id,omitempty"`
+	ClusterList      []string `json:"cluster_list,omitempty"`
+	AtomicAggregate  bool     `json:"atomic_aggregate,omitempty"`
+	Aggregator       string   `json:"aggregator,omitempty"`
+	// Other holds each remaining attribute as "type code:hexadecimal value".
+	Other []string `json:"other_attributes,omitempty"`
+}

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+
+	"nsfr/internal/fabric"
+	"nsfr/internal/route"
+)
+
+// CardStatus is the state of a line card.
+type CardStatus struct {
+	Slot int `json:"slot"`
+	// Epoch is the highest epoch that the card has granted.
+	Epoch         fabric.Epoch `json:"epoch"`
+	ProcessorLive bool         `json:"processor_live"`
+	// Ready is false while the card keeps its ports down. Reason says why.
+	Ready  bool   `json:"ready"`
+	Reason string `json:"reason"`
+	// FIBEpoch and FIBSequence identify the last FIB batch that was applied.
+	FIBEpoch        fabric.Epoch `json:"fib_epoch"`
+	FIBSequence     uint64       `json:"fib_sequence"`
+	IPv4PrefixCount int          `json:"ipv4_prefix_count"`
+	IPv6PrefixCount int          `json:"ipv6_prefix_count"`
+	// FIBChangeCount counts the entries installed, changed or removed since the card started.
+	FIBChangeCount uint64 `json:"fib_change_count"`
+	// StaleEpochCount counts the messages rejected for a lower epoch.
+	StaleEpochCount uint64 `json:"stale_epoch_count"`
+	// ReceivedPacketCount and SentPacketCount count packets on the card's ports.
+	ReceivedPacketCount uint64 `json:"received_packet_count"`
+	SentPacketCount     uint64 `json:"sent_packet_count"`
+	// DropCounts counts dropped packets by cause, such as "no_route".
+	DropCounts  map[string]uint64 `json:"drop_counts"`
+	Ports       []PortStatus      `json:"ports"`
+	BFDSessions []BFDSession      `json:"bfd_sessions"`
+	Deadlines   []GraceDeadline   `json:"deadlines"`
+}
+
+// PortStatus is the state of a port of the answering card.
+type PortStatus struct {
+	Name                string `json:"name"`
+	Up                  bool   `json:"up"`
+	ReceivedPacketCount uint64 `json:"received_packet_count"`
+	SentPacketCount     uint64 `json:"sent_packet_count"`
+}
+
+// BFDStateUp is the State of a BFD session that is up.
+const BFDStateUp = "Up"
+
+// BFDSession is the state of the BFD session of a port.
+type BFDSession struct {
+	Port string     `json:"port"`
+	Card int        `json:"card"`
+	Peer netip.Addr `json:"peer"`
+	// State and RemoteState are "AdminDown", "Down", "Init" or "Up".
+	State               string    `json:"state"`
+	RemoteState         string    `json:"remote_state"`
+	Since               time.Time `json:"since,omitzero"`
+	Diagnostic          string    `json:"diagnostic"`
+	LocalDiscriminator  uint32    `json:"local_discriminator"`
+	RemoteDiscriminator uint32    `json:"remote_discriminator"`
+	TransmitIntervalMs  float64   `json:"transmit_interval_ms"`
+	DetectionTimeMs     float64   `json:"detection_time_ms"`
+	// RemoteControlPlaneIndependent is the peer's C bit.
+	RemoteControlPlaneIndependent bool `json:"remote_control_plane_independent"`
+	// DownCount counts the transitions from Up to Down.
+	DownCount uint64 `json:"down_count"`
+}
+
+// GraceDeadline is the time at which a card removes a neighbor's stale routes.
+type GraceDeadline struct {
+	Neighbor netip.Addr   `json:"neighbor"`
+	Family   route.Family `json:"family"`
+	Deadline time.Time    `json:"deadline"`
+}
+
+// FIBEntry is the forwarding state of one prefix.
+type FIBEntry struct {
+	Prefix netip.Prefix `json:"prefix"`
+	// Port is a port name or PortDiscard.
+	Port   string `json:"port"`
+	Backup string `json:"backup"`
+	// Source is the neighbor that announced the route. It is invalid for a local route.
+	Source netip.Addr `json:"source"`
+	Stale  bool       `json:"stale"`
+}

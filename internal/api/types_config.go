@@ -1,0 +1,60 @@
+package api
+
+import (
+	"time"
+
+	"nsfr/internal/config"
+	"nsfr/internal/fabric"
+)
+
+// Revision describes one committed config.
+type Revision struct {
+	Revision  uint64       `json:"revision"`
+	Epoch     fabric.Epoch `json:"epoch"`
+	Time      time.Time    `json:"time"`
+	RequestID string       `json:"request_id"`
+	Comment   string       `json:"comment"`
+	// ConfirmDeadline is when the router rolls this revision back unless it is confirmed.
+	ConfirmDeadline time.Time `json:"confirm_deadline,omitzero"`
+}
+
+// Config is a revision and its YAML text. The server redacts its secrets.
+type Config struct {
+	Revision
+	Text string `json:"text"`
+}
+
+// CommitRequest replaces the committed config.
+type CommitRequest struct {
+	// RequestID makes a retry safe. The client generates one if it is empty.
+	RequestID string `json:"request_id"`
+	Text      string `json:"text"`
+	// RollbackTo names an earlier revision whose text replaces Text. The server
+	// resolves it before it calls the Backend.
+	RollbackTo uint64 `json:"rollback_to,omitempty"`
+	// ExpectedRevision, unless 0, must be the committed revision.
+	ExpectedRevision uint64 `json:"expected_revision,omitempty"`
+	Comment          string `json:"comment,omitempty"`
+	// ConfirmSeconds, unless 0, is the time until an automatic rollback.
+	ConfirmSeconds float64 `json:"confirm_seconds,omitempty"`
+}
+
+// GetConfirmTimeout returns ConfirmSeconds as a duration.
+func (r *CommitRequest) GetConfirmTimeout() time.Duration {
+	return time.Duration(r.ConfirmSeconds * float64(time.Second))
+}
+
+// CommitResult acknowledges a commit.
+type CommitResult struct {
+	Revision
+	// Unchanged reports that the config already had these settings, so that no
+	// revision was created.
+	Unchanged bool `json:"unchanged"`
+	config.Diff
+}
+
+// DiffResult compares a candidate with the committed Revision.
+type DiffResult struct {
+	Revision uint64 `json:"revision"`
+	config.Diff
+}

@@ -1,0 +1,120 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+
+	"nsfr/internal/fabric"
+	"nsfr/internal/route"
+)
+
+// Role is the function of a processor.
+type Role string
+
+// The roles. A processor reports the other one as RoleUnreachable while it has no contact.
+const (
+	RoleActive      Role = "active"
+	RoleStandby     Role = "standby"
+	RoleStarting    Role = "starting"
+	RoleUnreachable Role = "unreachable"
+)
+
+// ProcessorRole is the role of one processor and the highest epoch that it knows.
+type ProcessorRole struct {
+	Slot  int          `json:"slot"`
+	Role  Role         `json:"role"`
+	Epoch fabric.Epoch `json:"epoch"`
+}
+
+// Process identifies a running process. The server fills it in.
+type Process struct {
+	Name      string    `json:"name"`
+	PID       int       `json:"pid"`
+	Version   string    `json:"version"`
+	StartedAt time.Time `json:"started_at"`
+}
+
+// Redundancy is the state of the chassis as the answering processor sees it.
+type Redundancy struct {
+	ProcessorRole
+	// PeerRole is the role of the other processor.
+	PeerRole       Role   `json:"peer_role"`
+	ConfigRevision uint64 `json:"config_revision"`
+	// Ready reports whether a switchover would be accepted. Reason says why not.
+	Ready  bool   `json:"ready"`
+	Reason string `json:"reason"`
+	// CheckpointLag is the number of updates by which the standby's checkpoint trails.
+	CheckpointLag uint64      `json:"checkpoint_lag"`
+	Cards         []CardState `json:"cards"`
+	// Recovery describes the start of the current epoch. It is nil on a standby.
+	Recovery *Recovery `json:"recovery"`
+	// Switchovers are the past changes of epoch, oldest first.
+	Switchovers []Switchover `json:"switchovers"`
+}
+
+// CardState is a line card as a processor sees it.
+type CardState struct {
+	Slot      int  `json:"slot"`
+	Reachable bool `json:"reachable"`
+	// Synchronized reports whether the card follows this epoch's FIB stream.
+	Synchronized bool `json:"synchronized"`
+	// FIBLag is the number of FIB batches that the card has not acknowledged.
+	FIBLag uint64 `json:"fib_lag"`
+}
+
+// Recovery is the progress of a takeover or a cold start.
+type Recovery struct {
+	// InProgress is false once selection has run and the cards hold its result.
+	InProgress bool `json:"in_progress"`
+	// Graceful reports whether the forwarding state was kept. Reason says why not.
+	Graceful  bool      `json:"graceful"`
+	Reason    string    `json:"reason"`
+	StartedAt time.Time `json:"started_at"`
+	EndedAt   time.Time `json:"ended_at,omitzero"`
+	// Deadline is the end of the grace period.
+	Deadline        time.Time      `json:"deadline,omitzero"`
+	UnresolvedCount int            `json:"unresolved_count"`
+	Owed            []OwedEndOfRIB `json:"owed"`
+	// Timeline lists the steps reached so far, oldest first.
+	Timeline []TimelineEvent `json:"timeline"`
+}
+
+// OwedEndOfRIB is an End-of-RIB marker that recovery still awaits.
+type OwedEndOfRIB struct {
+	Neighbor netip.Addr   `json:"neighbor"`
+	Family   route.Family `json:"family"`
+}
+
+// TimelineEvent is one step of a takeover.
+type TimelineEvent struct {
+	Name string    `json:"name"`
+	Time time.Time `json:"time"`
+}
+
+// The names of timeline events, in their usual order.
+const (
+	EventEpochWon            = "epoch_won"
+	EventFIBReadBack         = "fib_read_back"
+	EventSessionsEstablished = "sessions_established"
+	EventEndOfRIBReceived    = "end_of_rib_received"
+	EventSelectionDone       = "selection_done"
+	EventFIBConverged        = "fib_converged"
+	EventEndOfRIBSent        = "end_of_rib_sent"
+)
+
+// GetEventTime returns the time of the timeline event name, if it has happened.
+func (r *Recovery) GetEventTime(name string) (time.Time, bool) {
+	for _, event := range r.Timeline {
+		if event.Name == name {
+			return event.Time, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// Switchover records the start of an epoch.
+type Switchover struct {
+	Time  time.Time    `json:"time"`
+	Epoch fabric.Epoch `json:"epoch"`
+	Cause string       `json:"cause"`
+}
