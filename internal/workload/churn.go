@@ -1,0 +1,230 @@
+package workload
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// The mix of changes, as cumulative percentages.
+const (
+	newPrefixPercent       = 2
+	restorationPercent     = newPrefixPercent + 20
+	withdrawalPercent      = restorationPercent + 20
+	newPathPercent         = withdrawalPercent + 30
+	communityChangePercent = newPathPercent + 18
+	// The remaining 10% are duplicates.
+)
+
+const (
+	// The prefix of rank r changes with a probability proportional to 1/(r+zipfOffset).
+	zipfOffset = 10
+	// bestPathPercent of the changes go to the best path, and the others to any path.
+	bestPathPercent = 50
+	// maxDrawAttempts bounds the search for a route, since feeds may be empty.
+	maxDrawAttempts = 1000
+)
+
+// feedRoute is the route of the feed at a position in Churn.feeds.
+type feedRoute struct {
+	index    uint32
+	position uint16
+	variant  Variant
+}
+
+// Churn draws changes for the feeds of one router: withdrawals and their later
+// restoration, new paths, community changes, duplicates and new prefixes. The
+// sequence depends only on the seed. It is not safe for concurrent use.
+type Churn struct {
+	universe *Universe
+	feeds    []*Feed
+	random   stream
+	ranking  permutation
+	// changed lists, by prefix index, the routes that are not at their Initial variant.
+	changed map[uint32][]feedRoute
+	// withdrawn and vanished are the routes that await restoration, oldest first.
+	withdrawn, vanished []feedRoute
+	// reserveGroups and ownedGroups are the reserve groups and the unstable single-homed groups of feeds.
+	reserveGroups, ownedGroups []uint32
+
+	// variants and candidates are scratch space.
+	variants   []Variant
+	candidates []uint16
+}
+
+// NewChurn returns a generator for feeds, which must not be empty and must share a universe.
+func NewChurn(feeds []*Feed, seed uint64) *Churn {
+	universe := feeds[0].Universe
+	churn := &Churn{
+		universe: universe,
+		feeds:    feeds,
+		random:   stream(mix(seed)),
+		ranking:  newPermutation(uint32(universe.Len()), seed),
+		changed:  map[uint32][]feedRoute{},
+		variants: make([]Variant, len(feeds)),
+	}
+	isOwner := map[role]bool{}
+	for _, feed := range feeds {
+		isOwner[role(feed.Spec.ID)] = true
+	}
+	for group, owner := range universe.roles {
+		if owner == reserveRole {
+			churn.reserveGroups = append(churn.reserveGroups, uint32(group))
+		} else if owner != sharedRole && isOwner[owner] && !universe.IsStable(universe.GetMembers(uint32(group))[0]) {
+			churn.ownedGroups = append(churn.ownedGroups, uint32(group))
+		}
+	}
+	return churn
+}
+
+// Next returns the next change, without its Time. It returns false if it finds no route to change.
+func (c *Churn) Next() (Change, bool) {
+	for range maxDrawAttempts {
+		if changed, found := c.drawChange(); found {
+			return c.apply(changed), true
+		}
+	}
+	return Change{}, false
+}
+
+// Vanish restores the routes that its last call withdrew, and withdraws up to
+// count best paths. Up to half of them are the only path of their prefix.
+func (c *Churn) Vanish(count int) []Change {
+	var changes []Change
+	for _, vanished := range c.vanished {
+		changes = append(changes, c.apply(vanished))
+	}
+	c.vanished = c.vanished[:0]
+	for attempt := 0; len(c.vanished) < count && attempt < 10*count && c.universe.Len() > 0; attempt++ {
+		index := c.random.drawBelow(uint32(c.universe.Len()))
+		if attempt%3 == 0 && len(c.ownedGroups) > 0 {
+			index = c.drawMember(c.ownedGroups)
+		}
+		if best, found := c.drawRoute(index, true); found {
+			c.vanished = append(c.vanished, best)
+			best.variant = Withdrawn
+			changes = append(changes, c.apply(best))
+		}
+	}
+	return changes
+}
+
+// drawChange returns a route with its new variant.
+func (c *Churn) drawChange() (feedRoute, bool) {
+	kind := c.random.drawBelow(100)
+	switch {
+	case kind < newPrefixPercent:
+		return c.toggleReservePrefix()
+	case kind < restorationPercent:
+		if len(c.withdrawn) == 0 {
+			return feedRoute{}, false
+		}
+		oldest := c.withdrawn[0]
+		c.withdrawn = c.withdrawn[1:]
+		return oldest, true
+	}
+	chosen, found := c.drawSkewedRoute()
+	switch {
+	case !found:
+	case kind < withdrawalPercent:
+		c.withdrawn = append(c.withdrawn, chosen)
+		chosen.variant = Withdrawn
+	case kind < newPathPercent:
+		chosen.variant = c.drawOtherGeneration(chosen.variant>>8) << 8
+	case kind < communityChangePercent:
+		chosen.variant = chosen.variant&0xff00 | c.drawOtherGeneration(chosen.variant&0xff)
+	}
+	return chosen, found
+}
+
+// drawOtherGeneration returns a value from 1 to 254 that differs from current.
+func (c *Churn) drawOtherGeneration(current Variant) Variant {
+	return (current+Variant(c.random.drawBelow(253)))%254 + 1
+}
+
+// toggleReservePrefix announces a reserve prefix, or withdraws it if it is announced.
+func (c *Churn) toggleReservePrefix() (feedRoute, bool) {
+	if len(c.reserveGroups) == 0 {
+		return feedRoute{}, false
+	}
+	index := c.drawMember(c.reserveGroups)
+	if announced, found := c.drawRoute(index, false); found {
+		announced.variant = Withdrawn
+		return announced, true
+	}
+	position := c.random.drawBelow(uint32(len(c.feeds)))
+	announced := feedRoute{index, uint16(position), c.drawOtherGeneration(0) << 8}
+	return announced, c.feeds[position].Carries(c.universe.GetFamily(index))
+}
+
+func (c *Churn) drawMember(groups []uint32) uint32 {
+	members := c.universe.GetMembers(groups[c.random.drawBelow(uint32(len(groups)))])
+	return members[c.random.drawBelow(uint32(len(members)))]
+}
+
+func (c *Churn) drawSkewedRoute() (feedRoute, bool) {
+	size := float64(c.universe.Len())
+	logRange := math.Log1p(size / zipfOffset)
+	for attempt := 0; attempt < maxDrawAttempts/10 && size > 0; attempt++ {
+		rank := min(zipfOffset*(math.Exp(c.random.drawFraction()*logRange)-1), size-1)
+		if chosen, found := c.drawRoute(c.ranking.apply(uint32(rank)), c.random.drawPercent(bestPathPercent)); found {
+			return chosen, true
+		}
+	}
+	return feedRoute{}, false
+}
+
+// drawRoute returns the best or any announced route of an unstable prefix.
+func (c *Churn) drawRoute(index uint32, isBest bool) (feedRoute, bool) {
+	if c.universe.IsStable(index) {
+		return feedRoute{}, false
+	}
+	clear(c.variants)
+	for _, changed := range c.changed[index] {
+		c.variants[changed.position] = changed.variant
+	}
+	c.candidates = c.candidates[:0]
+	for position, feed := range c.feeds {
+		if feed.Announces(index, c.variants[position]) {
+			c.candidates = append(c.candidates, uint16(position))
+		}
+	}
+	if len(c.candidates) == 0 {
+		return feedRoute{}, false
+	}
+	chosen := c.candidates[c.random.drawBelow(uint32(len(c.candidates)))]
+	if isBest {
+		chosen = c.findBestCandidate(c.universe.groupOf[index])
+	}
+	return feedRoute{index, chosen, c.variants[chosen]}, true
+}
+
+// findBestCandidate estimates the router's choice by preference, then path
+// length, then position. It ignores MED and policies that match on routes.
+func (c *Churn) findBestCandidate(group uint32) (best uint16) {
+	bestScore := math.MinInt
+	for _, position := range c.candidates {
+		feed := c.feeds[position]
+		score := int(cmp.Or(feed.Spec.Preference, defaultLocalPreference))<<16 - feed.getPathLength(group, c.variants[position])
+		if score > bestScore {
+			best, bestScore = position, score
+		}
+	}
+	return best
+}
+
+func (f *Feed) getPathLength(group uint32, variant Variant) int {
+	if f.isRecorded(group, variant) {
+		return f.recorded.getPathLength(group)
+	}
+	return getPathLength(f.hashPath(group, variant))
+}
+
+func (c *Churn) apply(changed feedRoute) Change {
+	routes := slices.DeleteFunc(c.changed[changed.index], func(other feedRoute) bool { return other.position == changed.position })
+	if changed.variant != Initial {
+		routes = append(routes, changed)
+	}
+	c.changed[changed.index] = routes
+	return Change{Index: changed.index, Feed: uint16(c.feeds[changed.position].Spec.ID), Variant: changed.variant}
+}

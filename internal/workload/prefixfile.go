@@ -1,0 +1,100 @@
+package workload
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"unicode"
+
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"nsfr/internal/route"
+)
+
+var gzipMagic = []byte{0x1f, 0x8b}
+
+// ReadPrefixFile returns the distinct prefixes of a plain or gzip text file in
+// address order.
+//
+// A line starts with "address/length" or "address,length". Columns are
+// separated by white space, commas or semicolons, and further ones are ignored.
+// So are blank lines, comments that start with '#' or ';', and a header whose
+// first column is "prefix", "network" or "address".
+func ReadPrefixFile(path string) ([]route.Prefix, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("prefix file: %w", err)
+	}
+	defer file.Close()
+	buffered := bufio.NewReader(file)
+	var content io.Reader = buffered
+	if magic, _ := buffered.Peek(len(gzipMagic)); bytes.Equal(magic, gzipMagic) {
+		if content, err = gzip.NewReader(buffered); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	text := transform.NewReader(content, textunicode.BOMOverride(textunicode.UTF8.NewDecoder()))
+	prefixes, lineNumber, err := scanPrefixes(bufio.NewScanner(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s:%d: %w", path, lineNumber, err)
+	}
+	slices.SortFunc(prefixes, route.Prefix.Compare)
+	return slices.Compact(prefixes), nil
+}
+
+// scanPrefixes returns the prefixes in file order, or the line number of the first error.
+func scanPrefixes(scanner *bufio.Scanner) (prefixes []route.Prefix, lineNumber int, err error) {
+	for lineNumber = 1; scanner.Scan(); lineNumber++ {
+		columns := splitColumns(scanner.Text())
+		if len(columns) == 0 || len(prefixes) == 0 && isHeader(columns[0]) {
+			continue
+		}
+		prefix, err := parsePrefixColumns(columns)
+		if err != nil {
+			// A read error cuts the last line short, and is the real cause.
+			return nil, lineNumber, errors.Join(scanner.Err(), err)
+		}
+		if len(prefixes) == MaxPrefixCount {
+			return nil, lineNumber, fmt.Errorf("the file exceeds the limit of %d prefixes", MaxPrefixCount)
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, lineNumber, scanner.Err()
+}
+
+func splitColumns(line string) []string {
+	line, _, _ = strings.Cut(strings.TrimSpace(line), "#")
+	if strings.HasPrefix(line, ";") {
+		return nil
+	}
+	return strings.FieldsFunc(line, func(character rune) bool {
+		return character == ',' || character == ';' || character == '"' || unicode.IsSpace(character)
+	})
+}
+
+func isHeader(column string) bool {
+	return slices.Contains([]string{"prefix", "network", "address"}, strings.ToLower(column))
+}
+
+func parsePrefixColumns(columns []string) (route.Prefix, error) {
+	text := columns[0]
+	if !strings.Contains(text, "/") && len(columns) > 1 {
+		text += "/" + columns[1]
+	}
+	prefix, err := netip.ParsePrefix(text)
+	switch {
+	case err != nil || prefix.Addr().Is4In6():
+		return route.Prefix{}, fmt.Errorf("%.60q is not a prefix such as 192.0.2.0/24 or 2001:db8::/32", text)
+	case prefix != prefix.Masked():
+		return route.Prefix{}, fmt.Errorf("prefix %s has host bits set; its network is %s", prefix, prefix.Masked())
+	}
+	return route.PrefixFrom(prefix), nil
+}

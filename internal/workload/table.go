@@ -1,0 +1,113 @@
+package workload
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"nsfr/internal/bgp"
+	"nsfr/internal/route"
+)
+
+// Table is a feed with the changes applied so far, and encodes its routes for a
+// peer that supports four-byte AS numbers. It stores only the changed routes.
+// It is not safe for concurrent use.
+type Table struct {
+	feed     *Feed
+	nextHops [route.FamilyCount]netip.Addr
+	variants map[uint32]Variant
+	// changed holds the keys of variants, and spares most map lookups.
+	changed Bitset
+
+	// The remaining fields are scratch space.
+	attributes    Attributes
+	values, block []byte
+}
+
+// NewTable returns the table of feed with every route at its Initial variant.
+func NewTable(feed *Feed, nextHops [route.FamilyCount]netip.Addr) *Table {
+	return &Table{feed: feed, nextHops: nextHops}
+}
+
+// GetVariant returns the current variant of a route.
+func (t *Table) GetVariant(index uint32) Variant {
+	if !t.changed.Has(index) {
+		return Initial
+	}
+	return t.variants[index]
+}
+
+// SetVariant changes a route.
+func (t *Table) SetVariant(index uint32, variant Variant) {
+	if t.changed == nil {
+		t.changed, t.variants = NewBitset(t.feed.Universe.Len()), map[uint32]Variant{}
+	}
+	if variant == Initial {
+		t.changed.Remove(index)
+		delete(t.variants, index)
+		return
+	}
+	t.changed.Add(index)
+	t.variants[index] = variant
+}
+
+// AppendRoute appends the UPDATE that announces or withdraws one route at variant.
+func (t *Table) AppendRoute(buffer []byte, index uint32, variant Variant) []byte {
+	universe := t.feed.Universe
+	prefixes := universe.prefixes[index : index+1]
+	if !t.feed.Announces(index, variant) {
+		return bgp.AppendWithdrawals(buffer, prefixes, bgp.MaxMessageLength)
+	}
+	return t.appendGroup(buffer, universe.groupOf[index], variant, prefixes)
+}
+
+// appendGroup announces prefixes, which all belong to group.
+func (t *Table) appendGroup(buffer []byte, group uint32, variant Variant, prefixes []route.Prefix) []byte {
+	t.feed.getGroupAttributes(group, variant, &t.attributes)
+	return t.AppendAnnouncements(buffer, &t.attributes, prefixes)
+}
+
+// AppendAnnouncements appends UPDATEs that announce prefixes of one family with
+// the given attributes and the table's next hop.
+func (t *Table) AppendAnnouncements(buffer []byte, attributes *Attributes, prefixes []route.Prefix) []byte {
+	return bgp.AppendAnnouncements(buffer, t.nextHops[prefixes[0].Family], t.encodeAttributes(attributes), prefixes, bgp.MaxMessageLength)
+}
+
+// encodeAttributes returns a block that is valid until the next call.
+func (t *Table) encodeAttributes(attributes *Attributes) []byte {
+	values := bgp.AppendASSequence(t.values[:0], attributes.ASPath...)
+	if len(attributes.ASSet) > 0 {
+		values = appendNumbers(append(values, byte(bgp.SegmentSet), byte(len(attributes.ASSet))), attributes.ASSet)
+	}
+	pathEnd := len(values)
+	values = appendNumbers(values, attributes.Communities)
+	communitiesEnd := len(values)
+	for _, community := range attributes.LargeCommunities {
+		values = appendNumbers(values, community[:])
+	}
+	view := bgp.Attributes{
+		Origin:              bgp.Origin(attributes.Origin),
+		ASPath:              values[:pathEnd],
+		Communities:         values[pathEnd:communitiesEnd],
+		LargeCommunities:    values[communitiesEnd:],
+		Aggregator:          attributes.Aggregator,
+		ExtendedCommunities: attributes.ExtendedCommunities,
+	}
+	if attributes.HasMED {
+		view.SetMED(attributes.MED)
+	}
+	if attributes.HasLocalPreference {
+		view.SetLocalPreference(attributes.LocalPreference)
+	}
+	if attributes.AtomicAggregate {
+		view.Present.Add(bgp.AttributeAtomicAggregate)
+	}
+	t.values, t.block = values, view.Append(t.block[:0], true)
+	return t.block
+}
+
+func appendNumbers(buffer []byte, numbers []uint32) []byte {
+	for _, number := range numbers {
+		buffer = binary.BigEndian.AppendUint32(buffer, number)
+	}
+	return buffer
+}
