@@ -1,0 +1,189 @@
+package cardlink
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nsfr/internal/fabric"
+	"nsfr/internal/failpoint"
+	"nsfr/internal/fib"
+)
+
+const (
+	// grantTimeout bounds the wait for the grant of a connection's epoch.
+	grantTimeout = 5 * time.Second
+	// sweepAllowance is how long after a deadline the card lets a connected
+	// processor sweep, which replaces routes where the card can only remove them.
+	sweepAllowance = 1500 * time.Millisecond
+)
+
+// ServerOptions connects a Server to its card. The callbacks run one at a time,
+// and may call only ReportPorts and GetRejectedCount on the server.
+type ServerOptions struct {
+	Replica *fib.Replica
+	Logger  *slog.Logger
+	// Configure applies new settings. Its first call comes after the replica
+	// has received the active processor's FIB.
+	Configure func(Settings)
+	// SetSynchronized reports whether the replica follows a processor's stream.
+	SetSynchronized func(bool)
+}
+
+// Server is a card's end of the control connection. It fences by epoch and
+// enforces the grace deadlines, with or without a processor.
+type Server struct {
+	options       ServerOptions
+	ports         atomic.Pointer[[]PortState]
+	portsChanged  chan struct{}
+	rejectedCount atomic.Uint64
+
+	// mutex is held while a frame is applied, so no frame applies after its fence.
+	mutex   sync.Mutex
+	epoch   fabric.Epoch
+	live    bool
+	changed chan struct{} // Closed and replaced when epoch or live changes.
+	// current is the only connection that may program the replica, or nil.
+	current     net.Conn
+	gracePeriod time.Duration
+	expiryTimer *time.Timer
+}
+
+// NewServer returns a server that accepts no processor until SetEpoch names one.
+func NewServer(options ServerOptions) *Server {
+	server := &Server{options: options, portsChanged: make(chan struct{}, 1), changed: make(chan struct{})}
+	server.ports.Store(new([]PortState))
+	return server
+}
+
+// SetEpoch names the highest granted epoch and tells whether its processor is
+// live. When it returns, no other processor can change the replica.
+func (s *Server) SetEpoch(epoch fabric.Epoch, live bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if epoch == s.epoch && live == s.live {
+		return
+	}
+	s.detach()
+	s.epoch, s.live = epoch, live
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// ReportPorts publishes the states of all of the card's own ports. It keeps
+// the slice and never blocks.
+func (s *Server) ReportPorts(ports []PortState) {
+	s.ports.Store(&ports)
+	notify(s.portsChanged)
+}
+
+// GetRejectedCount returns the number of messages refused for their epoch.
+func (s *Server) GetRejectedCount() uint64 { return s.rejectedCount.Load() }
+
+// Serve is the fabric.Handler of fabric.ServiceCardControl.
+func (s *Server) Serve(connection net.Conn, from fabric.Member) {
+	defer connection.Close()
+	stream := serverStream{server: s, connection: connection}
+	err := stream.run(from)
+	s.options.Logger.Info("control connection closed", "processor", from, "epoch", stream.epoch, "reason", err)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current == connection {
+		s.detach()
+	}
+}
+
+// attach waits until epoch is granted and makes connection the current one.
+func (s *Server) attach(connection net.Conn, epoch fabric.Epoch) error {
+	timeout := time.After(grantTimeout)
+	for {
+		s.mutex.Lock()
+		granted, changed := s.epoch, s.changed
+		isGranted := granted == epoch && s.live
+		if isGranted {
+			s.detach()
+			s.current = connection
+			s.scheduleExpiry()
+		}
+		s.mutex.Unlock()
+
+		if isGranted {
+			return nil
+		}
+		if epoch.Compare(granted) >= 0 {
+			select {
+			case <-changed:
+				continue
+			case <-timeout:
+			}
+		}
+		s.rejectedCount.Add(1)
+		return fmt.Errorf("epoch %s is not live, the granted epoch is %s", epoch, granted)
+	}
+}
+
+// detach closes the current connection and starts the recovery deadlines. The
+// caller holds mutex.
+func (s *Server) detach() {
+	if s.current == nil {
+		return
+	}
+	s.current.Close()
+	s.current = nil
+	gracePeriod := s.gracePeriod
+	if failpoint.IsEnabled("flush-fib-on-processor-loss") {
+		gracePeriod = 0
+	}
+	s.options.Replica.StartRecoveryDeadlines(time.Now().Add(gracePeriod))
+	s.expireRoutes()
+	s.options.SetSynchronized(false)
+}
+
+// runIfCurrent calls apply unless connection has been fenced or replaced.
+func (s *Server) runIfCurrent(connection net.Conn, apply func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current != connection {
+		s.rejectedCount.Add(1)
+		return fmt.Errorf("connection is fenced, the granted epoch is %s", s.epoch)
+	}
+	return apply()
+}
+
+func (s *Server) getSweepAllowance() time.Duration {
+	if s.current == nil {
+		return 0
+	}
+	return sweepAllowance
+}
+
+// scheduleExpiry arms the timer for the earliest deadline. The caller holds mutex.
+func (s *Server) scheduleExpiry() {
+	if s.expiryTimer != nil {
+		s.expiryTimer.Stop()
+	}
+	if deadline := s.options.Replica.GetNextDeadline(); !deadline.IsZero() {
+		s.expiryTimer = time.AfterFunc(time.Until(deadline)+s.getSweepAllowance(), func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.expireRoutes()
+		})
+	}
+}
+
+// expireRoutes removes the routes that are past their deadline. The caller
+// holds mutex.
+func (s *Server) expireRoutes() {
+	if failpoint.IsEnabled("keep-stale-routes") {
+		return
+	}
+	if routeCount := s.options.Replica.Expire(time.Now().Add(-s.getSweepAllowance())); routeCount > 0 {
+		s.options.Logger.Warn("grace period expired, routes removed", "route_count", routeCount)
+		s.detach() // The replica has left the stream, so the processor must reconcile it.
+	}
+	s.scheduleExpiry()
+}

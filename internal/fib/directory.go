@@ -1,0 +1,81 @@
+package fib
+
+import (
+	"encoding/json"
+	"maps"
+	"net/netip"
+	"time"
+
+	"nsfr/internal/route"
+)
+
+// Directory gives the IDs in a table their meaning and holds what a new
+// processor must know about each neighbor.
+type Directory struct {
+	Ports     map[route.PortID]string     `json:"ports"`
+	Neighbors map[route.SourceID]Neighbor `json:"neighbors"`
+}
+
+func (d Directory) clone() Directory {
+	neighbors := make(map[route.SourceID]Neighbor, len(d.Neighbors))
+	maps.Copy(neighbors, d.Neighbors)
+	return Directory{Ports: maps.Clone(d.Ports), Neighbors: neighbors}
+}
+
+// Neighbor is the replicated state of one BGP neighbor.
+type Neighbor struct {
+	Address  netip.Addr                        `json:"address"`
+	Families [route.FamilyCount]NeighborFamily `json:"families"`
+}
+
+// NeighborFamily is the replicated state of one address family of a session.
+type NeighborFamily struct {
+	// Up is set while the session is Established or Restarting. The neighbor
+	// then owes the next processor an End-of-RIB marker.
+	Up bool `json:"up,omitempty"`
+	// StaleDeadline is set while the neighbor restarts. It bounds the routes
+	// that are marked stale.
+	StaleDeadline Deadline `json:"stale_deadline,omitzero"`
+	// RecoveryDeadline is set from the loss of a processor until a later one
+	// has swept this neighbor. It bounds all of the neighbor's routes.
+	RecoveryDeadline Deadline `json:"recovery_deadline,omitzero"`
+}
+
+// keepEarlierDeadlines returns n with no deadline later than in previous.
+func (n Neighbor) keepEarlierDeadlines(previous Neighbor) Neighbor {
+	if n.Address == previous.Address {
+		for family := range n.Families {
+			n.Families[family].StaleDeadline.limitTo(previous.Families[family].StaleDeadline)
+			n.Families[family].RecoveryDeadline.limitTo(previous.Families[family].RecoveryDeadline)
+		}
+	}
+	return n
+}
+
+// Deadline is a point on the monotonic clock. The zero value means none. It is
+// encoded as the nanoseconds that remain, so a step of the wall clock has no
+// effect on it.
+type Deadline struct{ time.Time }
+
+func (d *Deadline) limitTo(limit Deadline) {
+	if !limit.IsZero() && limit.Before(d.Time) {
+		*d = limit
+	}
+}
+
+func (d Deadline) hasExpired(now time.Time) bool {
+	return !d.IsZero() && !now.Before(d.Time)
+}
+
+// MarshalJSON implements json.Marshaler.
+func (d Deadline) MarshalJSON() ([]byte, error) {
+	return json.Marshal(time.Until(d.Time))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (d *Deadline) UnmarshalJSON(data []byte) error {
+	var remaining time.Duration
+	err := json.Unmarshal(data, &remaining)
+	d.Time = time.Now().Add(remaining)
+	return err
+}

@@ -1,0 +1,237 @@
+package fib
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"nsfr/internal/fabric"
+	"nsfr/internal/route"
+)
+
+// changesPerLock bounds how long programming keeps forwarding waiting: about 10 µs.
+const changesPerLock = 128
+
+// Position identifies a batch. Each epoch numbers its batches from 1.
+type Position struct {
+	Epoch    fabric.Epoch `json:"epoch"`
+	Sequence uint64       `json:"sequence"`
+}
+
+// Compare orders positions by epoch, then by sequence.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(p.Epoch.Compare(other.Epoch), cmp.Compare(p.Sequence, other.Sequence))
+}
+
+// GetNext returns the position of the batch that follows p in its epoch.
+func (p Position) GetNext() Position {
+	return Position{Epoch: p.Epoch, Sequence: p.Sequence + 1}
+}
+
+// Batch is one step of the update stream. Its parts apply in field order.
+type Batch struct {
+	// Ports replaces the directory's port names, unless it is nil.
+	Ports    map[route.PortID]string `json:"ports,omitzero"`
+	Neighbor *NeighborUpdate         `json:"neighbor,omitempty"`
+	Routes   Changes                 `json:"-"`
+}
+
+// NeighborUpdate replaces the directory entry of Source. A State without an
+// address removes the entry.
+type NeighborUpdate struct {
+	Source route.SourceID `json:"source"`
+	State  Neighbor       `json:"state"`
+	// MarkStale lists the families in which all routes of Source become stale.
+	MarkStale route.FamilySet `json:"mark_stale,omitzero"`
+}
+
+// Status summarizes a replica.
+type Status struct {
+	Position    Position               `json:"position"`
+	Digest      uint64                 `json:"digest"`
+	RouteCounts [route.FamilyCount]int `json:"route_counts"`
+	// ChangeCount counts the prefixes that were added, removed or moved to
+	// another port or source.
+	ChangeCount uint64 `json:"change_count"`
+	// ExpiredCount counts the routes that Expire removed.
+	ExpiredCount uint64 `json:"expired_count"`
+}
+
+// Replica is a table with its directory and stream position. It is safe for
+// concurrent use.
+type Replica struct {
+	// mutex serializes updates and whole-table reads. Forwarding never takes it.
+	mutex sync.Mutex
+	// tableMutex excludes forwarding for a few changes at a time. It is locked
+	// for writing only with mutex held.
+	tableMutex sync.RWMutex
+
+	table        *Table
+	directory    Directory
+	position     Position
+	changeCount  uint64
+	expiredCount uint64
+}
+
+// NewReplica returns an empty replica at the zero position.
+func NewReplica() *Replica {
+	return &Replica{table: NewTable(), directory: Directory{}.clone()}
+}
+
+// AcquireTable returns the table for the lookups of one packet batch. Call
+// ReleaseTable before any operation that may block.
+func (r *Replica) AcquireTable() *Table {
+	r.tableMutex.RLock()
+	return r.table
+}
+
+// ReleaseTable ends the access that AcquireTable began.
+func (r *Replica) ReleaseTable() { r.tableMutex.RUnlock() }
+
+// Lookup returns the longest prefix that contains address, with its entry.
+func (r *Replica) Lookup(address netip.Addr) (match route.Change, found bool) {
+	host := route.PrefixFrom(netip.PrefixFrom(address, address.BitLen()))
+	value, length := r.AcquireTable().match(host.Family, host.High, host.Low)
+	r.ReleaseTable()
+	prefix := route.PrefixFrom(netip.PrefixFrom(address, length))
+	return route.Change{Prefix: prefix, Entry: unpackEntry(value)}, value != 0
+}
+
+// GetStatus returns the current summary.
+func (r *Replica) GetStatus() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return Status{
+		Position:     r.position,
+		Digest:       r.table.digest,
+		RouteCounts:  r.table.counts,
+		ChangeCount:  r.changeCount,
+		ExpiredCount: r.expiredCount,
+	}
+}
+
+// GetDirectory returns a copy of the directory.
+func (r *Replica) GetDirectory() Directory {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.directory.clone()
+}
+
+// TakeSnapshot copies the whole replica. It delays updates but not forwarding.
+func (r *Replica) TakeSnapshot() Snapshot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	routes := make(Changes, 0, r.table.counts[route.IPv4]*ipv4ChangeSize+r.table.counts[route.IPv6]*ipv6ChangeSize)
+	for _, family := range route.Families {
+		r.table.Walk(family, func(change route.Change) { routes = routes.Append(change) })
+	}
+	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes}
+}
+
+// Restore replaces the replica's state with snapshot. Forwarding uses the old
+// table until the new one is complete. On error nothing changes.
+func (r *Replica) Restore(snapshot Snapshot) error {
+	table := NewTable()
+	if err := snapshot.Routes.Walk(func(change route.Change) { table.Set(change.Prefix, change.Entry) }); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.replaceTable(table)
+	r.rebase(snapshot.Position, snapshot.Directory)
+	return nil
+}
+
+// Rebase is Restore for a replica that already holds the right routes.
+func (r *Replica) Rebase(position Position, directory Directory) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rebase(position, directory)
+}
+
+func (r *Replica) rebase(position Position, directory Directory) {
+	directory = directory.clone()
+	for source, neighbor := range directory.Neighbors {
+		directory.Neighbors[source] = neighbor.keepEarlierDeadlines(r.directory.Neighbors[source])
+	}
+	r.position, r.directory = position, directory
+}
+
+// Apply applies the batch at position, which must be the next one. After an
+// error the replica needs a Restore.
+func (r *Replica) Apply(position Position, batch Batch) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if expected := r.position.GetNext(); position != expected {
+		return fmt.Errorf("FIB batch has position %v, expected %v", position, expected)
+	}
+	if batch.Ports != nil {
+		r.directory.Ports = batch.Ports
+	}
+	if batch.Neighbor != nil {
+		r.updateNeighbor(*batch.Neighbor)
+	}
+	if err := r.applyChanges(batch.Routes); err != nil {
+		return err
+	}
+	r.position = position
+	return nil
+}
+
+func (r *Replica) updateNeighbor(update NeighborUpdate) {
+	if !update.State.Address.IsValid() {
+		delete(r.directory.Neighbors, update.Source)
+		return
+	}
+	r.directory.Neighbors[update.Source] = update.State.keepEarlierDeadlines(r.directory.Neighbors[update.Source])
+	for _, family := range route.Families {
+		if update.MarkStale[family] {
+			r.rewriteEntries(family, func(entry route.Entry) route.Entry {
+				entry.Stale = entry.Stale || entry.Source == update.Source
+				return entry
+			})
+		}
+	}
+}
+
+// rewriteEntries replaces each entry of family with rewrite's result and
+// returns the number of entries that differed.
+func (r *Replica) rewriteEntries(family route.Family, rewrite func(route.Entry) route.Entry) int {
+	var changes Changes
+	count := 0
+	r.table.Walk(family, func(current route.Change) {
+		if entry := rewrite(current.Entry); entry != current.Entry {
+			changes = changes.Append(route.Change{Prefix: current.Prefix, Entry: entry})
+			count++
+		}
+	})
+	_ = r.applyChanges(changes) // Prefixes that come from the table are well formed.
+	return count
+}
+
+func (r *Replica) applyChanges(changes Changes) error {
+	count := 0
+	r.tableMutex.Lock()
+	err := changes.Walk(func(change route.Change) {
+		previous := r.table.Set(change.Prefix, change.Entry)
+		if previous.Port != change.Entry.Port || previous.Source != change.Entry.Source {
+			r.changeCount++
+		}
+		if count++; count%changesPerLock == 0 {
+			r.tableMutex.Unlock()
+			r.tableMutex.Lock() // Readers that waited run before this call returns.
+		}
+	})
+	r.tableMutex.Unlock()
+	if r.table.words.isFragmented() {
+		r.replaceTable(r.table.compact())
+	}
+	return err
+}
+
+func (r *Replica) replaceTable(table *Table) {
+	r.tableMutex.Lock()
+	r.table = table
+	r.tableMutex.Unlock()
+}

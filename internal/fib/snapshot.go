@@ -1,0 +1,64 @@
+package fib
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+)
+
+const (
+	snapshotVersion = 1
+	// maxSnapshotSize allows about 100 million IPv4 routes.
+	maxSnapshotSize    = 1 << 30
+	snapshotHeaderSize = 12
+)
+
+// Snapshot is the whole state of a replica at one position.
+//
+// Its encoding is three big-endian 32-bit numbers (version, metadata size,
+// routes size), the metadata as JSON, and Routes.
+type Snapshot struct {
+	Position  Position  `json:"position"`
+	Directory Directory `json:"directory"`
+	Routes    Changes   `json:"-"`
+}
+
+// WriteTo implements io.WriterTo.
+func (s Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	metadata, err := json.Marshal(s)
+	if err != nil {
+		return 0, fmt.Errorf("encode FIB snapshot: %w", err)
+	}
+	header := binary.BigEndian.AppendUint32(nil, snapshotVersion)
+	header = binary.BigEndian.AppendUint32(header, uint32(len(metadata)))
+	header = binary.BigEndian.AppendUint32(header, uint32(len(s.Routes)))
+	buffers := net.Buffers{header, metadata, s.Routes}
+	return buffers.WriteTo(writer)
+}
+
+// ReadSnapshot reads exactly one snapshot from reader.
+func ReadSnapshot(reader io.Reader) (Snapshot, error) {
+	var header [snapshotHeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return Snapshot{}, fmt.Errorf("read FIB snapshot header: %w", err)
+	}
+	if version := binary.BigEndian.Uint32(header[:]); version != snapshotVersion {
+		return Snapshot{}, fmt.Errorf("FIB snapshot has version %d, expected %d", version, snapshotVersion)
+	}
+	metadataSize := int64(binary.BigEndian.Uint32(header[4:]))
+	size := metadataSize + int64(binary.BigEndian.Uint32(header[8:]))
+	if size > maxSnapshotSize {
+		return Snapshot{}, fmt.Errorf("FIB snapshot has %d bytes, the limit is %d", size, maxSnapshotSize)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return Snapshot{}, fmt.Errorf("read FIB snapshot of %d bytes: %w", size, err)
+	}
+	snapshot := Snapshot{Routes: body[metadataSize:]}
+	if err := json.Unmarshal(body[:metadataSize], &snapshot); err != nil {
+		return Snapshot{}, fmt.Errorf("decode FIB snapshot metadata: %w", err)
+	}
+	return snapshot, nil
+}
