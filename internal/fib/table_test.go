@@ -1,0 +1,103 @@
+package fib
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"nsfr/internal/route"
+)
+
+// drawAddress draws from few distinct octets, so that prefixes overlap.
+func drawAddress(random *rand.Rand) netip.Addr {
+	octets := make([]byte, []int{4, 16}[random.IntN(2)])
+	for index := range octets {
+		octets[index] = []byte{0, 0, 0, 0, 1, 128, 255}[random.IntN(7)]
+	}
+	address, _ := netip.AddrFromSlice(octets)
+	return address
+}
+
+func lookupInModel(model map[route.Prefix]route.Entry, address netip.Addr) (route.Change, bool) {
+	for length := address.BitLen(); length >= 0; length-- {
+		prefix := route.PrefixFrom(netip.PrefixFrom(address, length))
+		if entry, found := model[prefix]; found {
+			return route.Change{Prefix: prefix, Entry: entry}, true
+		}
+	}
+	return route.Change{}, false
+}
+
+func applyBatch(t *testing.T, replica *Replica, batch Batch) {
+	t.Helper()
+	if err := replica.Apply(replica.GetStatus().Position.GetNext(), batch); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func applyChanges(t *testing.T, replica *Replica, changes ...route.Change) {
+	t.Helper()
+	applyBatch(t, replica, Batch{Routes: EncodeChanges(changes)})
+}
+
+func assertRoutes(t *testing.T, replica *Replica, expected map[route.Prefix]route.Entry) {
+	t.Helper()
+	actual := map[route.Prefix]route.Entry{}
+	if err := replica.TakeSnapshot().Routes.Walk(func(change route.Change) { actual[change.Prefix] = change.Entry }); err != nil {
+		t.Fatal(err)
+	}
+	if !maps.Equal(actual, expected) {
+		t.Fatalf("the replica's %d routes differ from the expected %d", len(actual), len(expected))
+	}
+}
+
+func TestTableMatchesModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	replica, model := NewReplica(), map[route.Prefix]route.Entry{}
+	for range 30_000 {
+		address := drawAddress(random)
+		change := route.Change{Prefix: route.PrefixFrom(netip.PrefixFrom(address, random.IntN(address.BitLen()+1)))}
+		delete(model, change.Prefix)
+		if random.IntN(2) == 0 {
+			change.Entry = unpackEntry(random.Uint32() | 1<<21)
+			model[change.Prefix] = change.Entry
+		}
+		applyChanges(t, replica, change)
+
+		address = drawAddress(random)
+		expected, expectedFound := lookupInModel(model, address)
+		if actual, found := replica.Lookup(address); found != expectedFound || found && actual != expected {
+			t.Fatalf("lookup of %s gives %v, expected %v", address, actual, expected)
+		}
+	}
+	assertRoutes(t, replica, model)
+
+	for prefix := range model {
+		applyChanges(t, replica, route.Change{Prefix: prefix})
+	}
+	table := replica.table
+	if nodeCount := int(table.nodes.count) - len(table.nodes.freeIndexes); nodeCount != route.FamilyCount || table.digest != 0 {
+		t.Errorf("the emptied table has %d nodes and digest %x, expected only the roots and 0", nodeCount, table.digest)
+	}
+}
+
+func TestCompactionReleasesMemoryAndKeepsRoutes(t *testing.T) {
+	replica, model := NewReplica(), map[route.Prefix]route.Entry{}
+	var additions, removals []route.Change
+	for index := range uint32(400_000) {
+		change := route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: unpackEntry(index + 1)}
+		additions = append(additions, change)
+		if index%100 == 0 {
+			model[change.Prefix] = change.Entry
+		} else {
+			removals = append(removals, route.Change{Prefix: change.Prefix})
+		}
+	}
+	applyChanges(t, replica, additions...)
+	applyChanges(t, replica, removals...)
+	assertRoutes(t, replica, model)
+	if wordCount := replica.table.words.end; wordCount > 20_000 {
+		t.Errorf("the arena has %d words for %d routes", wordCount, len(model))
+	}
+}
