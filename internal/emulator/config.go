@@ -10,8 +10,8 @@
 //
 // A speaker has one goroutine that accepts, optionally one that dials, and a
 // reader and a writer for each connection. They hold a buffer only while they
-// have data. Session state, the received table and the announced table each
-// have their own mutex, so that reading never waits for writing.
+// have data. The Adj-RIB-Out has its own mutex, so that reading does not wait
+// for encoding. It may be locked while Speaker.mutex is held, never the reverse.
 package emulator
 
 import (

@@ -95,8 +95,12 @@ const (
 	RouteChanged
 )
 
-// MaxLoggedSweep bounds the RouteSwept entries of one sweep.
-const MaxLoggedSweep = 1 << 14
+const (
+	// MaxLoggedSweep bounds the RouteSwept entries of one sweep.
+	MaxLoggedSweep = 1 << 14
+	// MaxLoggedRoutes bounds the route events between two calls of TakeLog.
+	MaxLoggedRoutes = 1 << 18
+)
 
 // RouteEvent is one entry of a speaker's route log.
 type RouteEvent struct {
@@ -113,6 +117,8 @@ type Log struct {
 	Changes []workload.Change
 	// Routes are the events of received routes.
 	Routes []RouteEvent
+	// DroppedRouteCount counts the route events beyond MaxLoggedRoutes.
+	DroppedRouteCount int
 }
 
 // Status is the current state of a speaker. Counters cover all its sessions.

@@ -13,7 +13,7 @@ type Behavior struct {
 	RoutesPerSecond int `yaml:"routes_per_second,omitempty" json:"routes_per_second,omitempty"`
 	// StopReading leaves received bytes in the socket. Keepalives are still sent.
 	StopReading bool `yaml:"stop_reading,omitempty" json:"stop_reading,omitempty"`
-	// NeverReconnect leaves new connections unanswered. An established session stays.
+	// NeverReconnect leaves connections unanswered after the first session. An established session stays.
 	NeverReconnect bool `yaml:"never_reconnect,omitempty" json:"never_reconnect,omitempty"`
 	// ReconnectDelay leaves new connections unanswered for this long after a session loss.
 	ReconnectDelay time.Duration `yaml:"reconnect_delay,omitempty" json:"reconnect_delay,omitempty"`

@@ -111,3 +111,8 @@ func appendNumbers(buffer []byte, numbers []uint32) []byte {
 	}
 	return buffer
 }
+
+// HasNextHop reports whether the table can encode routes of family.
+func (t *Table) HasNextHop(family route.Family) bool {
+	return t.nextHops[family].IsValid()
+}

@@ -1,0 +1,105 @@
+package emulator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"nsfr/internal/workload"
+)
+
+const (
+	churnInterval = time.Millisecond
+	// maxChurnBatch bounds the changes drawn at once by a churner that has fallen behind.
+	maxChurnBatch = 4096
+)
+
+// Churner applies a workload.Churn to the speakers of one router. Its methods
+// are safe for concurrent use.
+type Churner struct {
+	speakers []*Speaker
+	// positions maps a feed ID to its position in speakers.
+	positions map[uint16]int
+
+	mutex   sync.Mutex
+	churn   *workload.Churn
+	batches [][]workload.Change
+}
+
+// NewChurner returns a churner for speakers, whose feeds nothing else may change.
+func NewChurner(speakers []*Speaker, seed uint64) *Churner {
+	churner := &Churner{speakers: speakers, positions: map[uint16]int{}, batches: make([][]workload.Change, len(speakers))}
+	feeds := make([]*workload.Feed, len(speakers))
+	for position, speaker := range speakers {
+		feeds[position] = speaker.config.Feed
+		churner.positions[uint16(speaker.config.Feed.Spec.ID)] = position
+	}
+	if len(feeds) > 0 {
+		churner.churn = workload.NewChurn(feeds, seed)
+	}
+	return churner
+}
+
+// Run applies changesPerSecond until ctx ends, and returns the number of
+// changes. The load is open-loop: it does not depend on how fast the router reads.
+func (c *Churner) Run(ctx context.Context, changesPerSecond int) (appliedCount int) {
+	if changesPerSecond <= 0 || c.churn == nil {
+		<-ctx.Done()
+		return 0
+	}
+	ticker := time.NewTicker(max(churnInterval, time.Second/time.Duration(changesPerSecond)))
+	defer ticker.Stop()
+	for start, drawnCount := time.Now(), 0; ctx.Err() == nil; {
+		count := min(int(time.Since(start).Seconds()*float64(changesPerSecond))-drawnCount, maxChurnBatch)
+		drawnCount += count
+		appliedCount += c.applyNext(count)
+		if count < maxChurnBatch {
+			select {
+			case <-ticker.C:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return appliedCount
+}
+
+func (c *Churner) applyNext(count int) (appliedCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for ; appliedCount < count; appliedCount++ {
+		change, found := c.churn.Next()
+		if !found {
+			break
+		}
+		c.addToBatch(change)
+	}
+	c.applyBatches()
+	return appliedCount
+}
+
+// Vanish withdraws up to count best paths, and restores those of its last call.
+func (c *Churner) Vanish(count int) {
+	if c.churn == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, change := range c.churn.Vanish(count) {
+		c.addToBatch(change)
+	}
+	c.applyBatches()
+}
+
+func (c *Churner) addToBatch(change workload.Change) {
+	position := c.positions[change.Feed]
+	c.batches[position] = append(c.batches[position], change)
+}
+
+func (c *Churner) applyBatches() {
+	for position, batch := range c.batches {
+		if len(batch) > 0 {
+			c.speakers[position].Apply(batch)
+			c.batches[position] = batch[:0]
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package emulator
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"nsfr/internal/bgp"
+	"nsfr/internal/workload"
+)
+
+const (
+	readBufferSize = 128 << 10
+	// lateReadTimeout gives a descheduled process a last read before hold expiry.
+	lateReadTimeout = 50 * time.Millisecond
+)
+
+// readWorkspace is the memory that a reader needs while it has data.
+type readWorkspace struct {
+	// buffer has spare bytes, because IPv4 prefixes are decoded by fixed-size loads.
+	buffer  [readBufferSize + 4]byte
+	update  bgp.Update
+	batch   workload.KeyBatch
+	digests []workload.Digest
+}
+
+var readWorkspaces = sync.Pool{New: func() any { return new(readWorkspace) }}
+
+// readMessages processes an established connection until it fails.
+func (s *Speaker) readMessages(session *connection) error {
+	raw, err := session.socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var partial []byte
+	for {
+		workspace, size, err := session.read(raw, partial, session.getHoldTime())
+		if !s.waitUntilReading(session) {
+			return net.ErrClosed
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			if workspace, size, err = session.read(raw, partial, lateReadTimeout); errors.Is(err, os.ErrDeadlineExceeded) {
+				return bgp.NewNotification(bgp.HoldTimerExpired)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		rest, err := s.processMessages(session, workspace, workspace.buffer[:size])
+		partial = append(partial[:0], rest...)
+		readWorkspaces.Put(workspace)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// read returns a workspace that holds partial and the next bytes of the socket.
+// It holds none while it waits. A timeout of 0 is unlimited.
+func (c *connection) read(raw syscall.RawConn, partial []byte, timeout time.Duration) (*readWorkspace, int, error) {
+	if timeout > 0 {
+		if err := c.socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+			return nil, 0, err
+		}
+	}
+	var workspace *readWorkspace
+	var size int
+	var readError error
+	err := raw.Read(func(descriptor uintptr) bool {
+		workspace = readWorkspaces.Get().(*readWorkspace)
+		size, readError = syscall.Read(int(descriptor), workspace.buffer[len(partial):readBufferSize])
+		if errors.Is(readError, syscall.EAGAIN) {
+			readWorkspaces.Put(workspace)
+			return false
+		}
+		return true
+	})
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case readError != nil:
+		return nil, 0, readError
+	case size == 0:
+		return nil, 0, io.EOF
+	}
+	return workspace, copy(workspace.buffer[:], partial) + size, nil
+}
+
+// waitUntilReading blocks while the behavior forbids reading. It returns false if the session ends.
+func (s *Speaker) waitUntilReading(session *connection) bool {
+	for behavior := s.behavior.Load(); behavior.StopReading || behavior.LinkCut; behavior = s.behavior.Load() {
+		select {
+		case <-behavior.replaced:
+		case <-session.context.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// processMessages handles the whole messages of data and returns the remaining bytes.
+func (s *Speaker) processMessages(session *connection, workspace *readWorkspace, data []byte) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.session != session {
+		return nil, net.ErrClosed
+	}
+	s.received.now = time.Now()
+	defer s.received.flushBatch(workspace)
+	for len(data) >= bgp.HeaderLength {
+		messageType, length, err := bgp.ParseHeader(data, bgp.MaxMessageLength)
+		if err != nil || length > len(data) {
+			return data, err
+		}
+		s.received.counters.ReceivedBytes += int64(length)
+		if err := s.processMessage(workspace, messageType, data[:length]); err != nil {
+			return nil, err
+		}
+		data = data[length:]
+	}
+	return data, nil
+}
+
+func (s *Speaker) processMessage(workspace *readWorkspace, messageType bgp.MessageType, message []byte) error {
+	switch messageType {
+	case bgp.TypeUpdate:
+		if len(message) <= bgp.MaxEndOfRIBLength {
+			if family, isMarker := bgp.ParseEndOfRIB(message); isMarker {
+				s.received.flushBatch(workspace)
+				s.handleEndOfRIB(family)
+				return nil
+			}
+		}
+		return s.received.processUpdate(workspace, message)
+	case bgp.TypeKeepalive:
+		return nil
+	case bgp.TypeNotification:
+		return peerNotification{bgp.ParseNotification(message).Code}
+	case bgp.TypeRouteRefresh:
+		refresh, isSupported, err := bgp.ParseRouteRefresh(message)
+		if isSupported && refresh.Subtype == bgp.RefreshRequest && s.session.families[refresh.Family] {
+			s.announced.requestRefresh(refresh.Family)
+		}
+		return err
+	default:
+		return bgp.NewNotification(bgp.UnexpectedInEstablished)
+	}
+}
