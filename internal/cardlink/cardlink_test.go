@@ -1,0 +1,162 @@
+package cardlink
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"testing"
+	"time"
+
+	"nsfr/internal/fabric"
+	"nsfr/internal/fabric/fabrictest"
+	"nsfr/internal/fib"
+	"nsfr/internal/route"
+	"nsfr/internal/testwait"
+)
+
+const cardCount = 3
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+// chassis is a set of cards on real fabric sockets.
+type chassis struct {
+	t         *testing.T
+	endpoints []*fabric.Endpoint
+	epoch     fabric.Epoch
+	cards     [cardCount]*Server
+}
+
+func newChassis(t *testing.T) *chassis {
+	c := &chassis{t: t, endpoints: fabrictest.ListenAll(t, cardCount)}
+	for slot := range c.cards {
+		c.startCard(slot)
+	}
+	return c
+}
+
+func (c *chassis) startCard(slot int) {
+	c.cards[slot] = NewServer(ServerOptions{
+		Replica: fib.NewReplica(), Logger: discardLogger, Configure: func(Settings) {}, SetSynchronized: func(bool) {},
+	})
+	c.cards[slot].SetEpoch(c.epoch, true)
+	c.endpoints[fabric.CardMember(slot)].Handle(fabric.ServiceCardControl, c.cards[slot].Serve)
+}
+
+// takeOver grants the next epoch to the other processor and reads the FIB back.
+func (c *chassis) takeOver(ctx context.Context, gracePeriod time.Duration) (*Programmer, fib.Snapshot) {
+	c.epoch = fabric.Epoch{Counter: c.epoch.Counter + 1, Slot: 1 - c.epoch.Slot}
+	for _, card := range c.cards {
+		card.SetEpoch(c.epoch, true)
+	}
+	programmer := NewProgrammer(ctx, c.endpoints[c.epoch.Holder()], c.epoch, discardLogger)
+	snapshot, err := programmer.ReadBack()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	programmer.Configure(Settings{GracePeriod: gracePeriod})
+	neighbor := fib.Neighbor{Address: netip.MustParseAddr("192.0.2.1")}
+	neighbor.Families[route.IPv4].Up = true
+	programmer.UpdateNeighbor(fib.NeighborUpdate{Source: route.FirstNeighborSource, State: neighbor})
+	c.waitUntilSynchronized(programmer)
+	return programmer, snapshot
+}
+
+func (c *chassis) waitUntilSynchronized(programmer *Programmer) {
+	c.t.Helper()
+	for slot, card := range c.cards {
+		testwait.Until(c.t, "the card follows the stream", func() bool {
+			actual, expected := card.options.Replica.GetStatus(), programmer.GetStatus()
+			return programmer.GetCards()[slot].Synchronized && actual.Position == expected.Position && actual.Digest == expected.Digest
+		})
+	}
+}
+
+func (c *chassis) getRouteCounts() (counts [cardCount]int) {
+	for slot, card := range c.cards {
+		counts[slot] = card.options.Replica.GetStatus().RouteCounts[route.IPv4]
+	}
+	return counts
+}
+
+func (c *chassis) assertRouteCounts(expected [cardCount]int) {
+	c.t.Helper()
+	if actual := c.getRouteCounts(); actual != expected {
+		c.t.Fatalf("the cards have %v routes, expected %v", actual, expected)
+	}
+}
+
+func installRoute(programmer *Programmer, index uint32) {
+	entry := route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort}
+	programmer.WaitInstalled(programmer.Program([]route.Change{{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: entry}}))
+}
+
+func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
+	c := newChassis(t)
+	first, _ := c.takeOver(t.Context(), time.Hour)
+	installRoute(first, 1)
+	first.SetUnreachable(fabric.MemberSet(0).With(fabric.CardMember(0)))
+	testwait.Until(t, "card 0 has lost the processor", func() bool { return !c.cards[0].options.Replica.GetNextDeadline().IsZero() })
+	installRoute(first, 2)
+	c.assertRouteCounts([cardCount]int{1, 2, 2})
+
+	second, snapshot := c.takeOver(t.Context(), time.Hour)
+	c.assertRouteCounts([cardCount]int{2, 2, 2})
+	if snapshot.Directory.Neighbors[route.FirstNeighborSource].Families[route.IPv4].RecoveryDeadline.IsZero() {
+		t.Error("the snapshot has no recovery deadline")
+	}
+	if !second.GetCards()[0].KeptFIB {
+		t.Error("card 0 is reported to have lost its FIB")
+	}
+}
+
+func TestFencedProcessorCannotProgram(t *testing.T) {
+	c := newChassis(t)
+	fenced, _ := c.takeOver(t.Context(), time.Hour)
+	c.takeOver(t.Context(), time.Hour)
+	installRoute(fenced, 1)
+	for slot, card := range c.cards {
+		testwait.Until(t, "the card rejects the old epoch", func() bool { return fenced.GetCards()[slot].Lost && card.GetRejectedCount() > 0 })
+	}
+	c.assertRouteCounts([cardCount]int{})
+}
+
+func TestRestartedCardCountsAsLostAndGetsTheFIB(t *testing.T) {
+	c := newChassis(t)
+	programmer, _ := c.takeOver(t.Context(), time.Hour)
+	installRoute(programmer, 1)
+	expectedLossCount := programmer.GetCards()[1].LossCount + 1
+	previous := c.cards[1]
+	c.startCard(1)
+	previous.SetEpoch(c.epoch, false)
+	c.waitUntilSynchronized(programmer)
+	c.assertRouteCounts([cardCount]int{1, 1, 1})
+	if card := programmer.GetCards()[1]; card.LossCount != expectedLossCount || card.KeptFIB {
+		t.Errorf("card 1 is %+v, expected %d losses and no kept FIB", card, expectedLossCount)
+	}
+}
+
+func TestPausedCardDoesNotBlockTheOthers(t *testing.T) {
+	c := newChassis(t)
+	programmer, _ := c.takeOver(t.Context(), time.Hour)
+	c.cards[2].mutex.Lock()
+	installRoute(programmer, 1)
+	installRoute(programmer, 2)
+	c.assertRouteCounts([cardCount]int{2, 2, 0})
+	c.cards[2].mutex.Unlock()
+	c.waitUntilSynchronized(programmer)
+	c.assertRouteCounts([cardCount]int{2, 2, 2})
+}
+
+func TestCardsFlushAfterGracePeriodWithoutProcessor(t *testing.T) {
+	const gracePeriod = 300 * time.Millisecond
+	c := newChassis(t)
+	ctx, crash := context.WithCancel(t.Context())
+	programmer, _ := c.takeOver(ctx, gracePeriod)
+	installRoute(programmer, 1)
+	crashTime := time.Now()
+	crash()
+	testwait.Until(t, "all cards are empty", func() bool { return c.getRouteCounts() == [cardCount]int{} })
+	if elapsed := time.Since(crashTime); elapsed < gracePeriod {
+		t.Errorf("the cards flushed after %v, expected at least %v", elapsed, gracePeriod)
+	}
+}
