@@ -17,9 +17,9 @@ const (
 	Up
 )
 
-// String returns "admin-down", "down", "init" or "up".
+// String returns "AdminDown", "Down", "Init" or "Up".
 func (s State) String() string {
-	return [...]string{"admin-down", "down", "init", "up"}[s]
+	return [...]string{"AdminDown", "Down", "Init", "Up"}[s]
 }
 
 // Diagnostic is the reason for a session's latest change of state.

@@ -135,3 +135,14 @@ func (p Packet) DecrementTTL() bool {
 	binary.BigEndian.PutUint16(p[ipv4ChecksumOffset:], finishChecksum(uint64(^checksum)+0xfeff))
 	return true
 }
+
+// IsRoutable reports whether a unicast router may forward the packet: its
+// destination is not multicast, the limited broadcast address or IPv6 link-local.
+func (p Packet) IsRoutable() bool {
+	if p.Family() == route.IPv4 {
+		destination := p.DestinationIPv4()
+		return destination>>28 != 0xe && destination != 0xffffffff // 224.0.0.0/4, 255.255.255.255
+	}
+	high, _ := p.DestinationIPv6()
+	return high>>56 != 0xff && high>>54 != 0xfe80>>6 // ff00::/8, fe80::/10
+}

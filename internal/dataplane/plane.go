@@ -1,0 +1,141 @@
+// Package dataplane forwards the packets of one line card.
+//
+//	port socket or TUN device -> FIB lookup, TTL decrement -+-> port socket or TUN device
+//	fabric socket (from another card) ----------------------+-> fabric socket (to another card)
+//
+// Each socket has one goroutine, which reads a batch, decides every packet and
+// sends the batch from the same buffers. These goroutines share an immutable
+// egress table that the Plane's methods replace, and hold the FIB's read lock
+// only for the lookups of one batch. They never wait for anything else.
+//
+// Only the ingress card consults the FIB. It passes the route's port and backup
+// port along with the packet, so the card that detects a port failure reroutes
+// at once, whatever the size of the table, and no other card needs to know.
+package dataplane
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/config"
+	"nsfr/internal/fabric"
+	"nsfr/internal/fib"
+	"nsfr/internal/route"
+	"nsfr/internal/udpbatch"
+)
+
+// SocketBufferSize lets a socket queue about 10,000 small packets.
+const SocketBufferSize = 4 << 20
+
+// Options identify a card among the cards of its router.
+type Options struct {
+	Slot    int
+	Replica *fib.Replica
+	// Local is the endpoint at which this card receives from other cards.
+	Local netip.AddrPort
+	// Cards holds, by slot, the endpoint to which this card sends for each card.
+	Cards []netip.AddrPort
+	// Token is the router's secret, which authenticates packets between cards.
+	Token string
+}
+
+// Port is a port of any card of the router.
+type Port struct {
+	ID   route.PortID
+	Card int
+	// Transport carries GRE-in-UDP, unless TUN names a device.
+	Transport config.Transport
+	TUN       string
+}
+
+// Plane is the data plane of a card. Its methods are safe for concurrent use.
+type Plane struct {
+	options       Options
+	authenticator authenticator
+	fabricConn    *udpbatch.Conn
+	egress        atomic.Pointer[egressTable]
+	dropCounts    [dropCauseCount]atomic.Uint64
+	forwarders    sync.WaitGroup
+
+	// mutex guards the fields below. Forwarding never takes it.
+	mutex      sync.Mutex
+	ports      []Port
+	localPorts map[route.PortID]*localPort
+	sockets    map[netip.AddrPort]*portSocket
+	reachable  fabric.MemberSet
+}
+
+// Open starts a data plane that has no ports and reaches no other card.
+func Open(options Options) (*Plane, error) {
+	fabricConn, err := udpbatch.Listen(options.Local, udpbatch.Options{BufferSize: SocketBufferSize})
+	if err != nil {
+		return nil, err
+	}
+	p := &Plane{
+		options:       options,
+		authenticator: deriveAuthenticator(options.Token),
+		fabricConn:    fabricConn,
+		localPorts:    map[route.PortID]*localPort{},
+		sockets:       map[netip.AddrPort]*portSocket{},
+	}
+	p.publishEgressTable()
+	p.forwarders.Go(func() { newForwarder(p, BatchSize).serveFabric() })
+	return p, nil
+}
+
+// SetPorts replaces the router's ports. A port that has not changed keeps its
+// socket and its counters. A port of this card that cannot be opened is down
+// and named in the error, and the next call tries it again.
+func (p *Plane) SetPorts(ports []Port) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.ports = ports
+	ownPorts := map[route.PortID]Port{}
+	for _, port := range ports {
+		if port.Card == p.options.Slot {
+			ownPorts[port.ID] = port
+		}
+	}
+	for id, port := range p.localPorts {
+		if ownPorts[id] != port.Port {
+			p.closePort(port)
+		}
+	}
+	var err error
+	for id, port := range ownPorts {
+		if p.localPorts[id] == nil {
+			err = errors.Join(err, p.openPort(port))
+		}
+	}
+	p.publishEgressTable()
+	return err
+}
+
+// SetPortDown moves the traffic of one of this card's ports to the routes'
+// backup ports, or back. The port keeps receiving.
+func (p *Plane) SetPortDown(id route.PortID, isDown bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if port := p.localPorts[id]; port != nil {
+		port.isDown.Store(isDown)
+	}
+}
+
+// SetReachable names the cards to which this card can send.
+func (p *Plane) SetReachable(members fabric.MemberSet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if members != p.reachable {
+		p.reachable = members
+		p.publishEgressTable()
+	}
+}
+
+// Close closes all sockets and devices and waits for their goroutines.
+func (p *Plane) Close() error {
+	err := errors.Join(p.SetPorts(nil), p.fabricConn.Close())
+	p.forwarders.Wait()
+	return err
+}
