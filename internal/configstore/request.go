@@ -1,0 +1,123 @@
+package configstore
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+)
+
+const (
+	maximumRequestIDSize = 128
+	maximumCommentSize   = 1024
+)
+
+var (
+	// ErrConflict means that a request does not fit the current revision.
+	ErrConflict = errors.New("conflict")
+	// ErrUnknownRevision means that the text of a revision is not stored.
+	ErrUnknownRevision = errors.New("unknown revision")
+)
+
+// Request asks for a new revision. Every new revision confirms the previous
+// one, unless it has a ConfirmTimeout of its own.
+type Request struct {
+	// RequestID, chosen by the client, makes a retry idempotent. It may be empty.
+	RequestID string
+	Text      []byte
+	// ConfirmOnly keeps the current text and ignores Text.
+	ConfirmOnly bool
+	// ExpectedRevision, unless 0, must be the current revision.
+	ExpectedRevision uint64
+	Comment          string
+	// ConfirmTimeout, unless 0, rolls the change back after that duration.
+	ConfirmTimeout time.Duration
+}
+
+// Result is the outcome of an accepted Request.
+type Result struct {
+	// Entry is the revision that holds the requested text.
+	Entry
+	// Duplicate means that an earlier attempt with the same ID created Entry.
+	Duplicate bool
+	// Unchanged means that Entry was current and already had the text.
+	Unchanged bool
+	// Confirmation is not nil if the router now awaits a confirmation.
+	Confirmation *Confirmation
+}
+
+// Apply returns the snapshot that follows s after request. If the result is
+// Duplicate or Unchanged, that is s itself.
+func (s Snapshot) Apply(request Request, now time.Time) (Snapshot, Result, error) {
+	if err := request.validate(); err != nil {
+		return s, Result{}, err
+	}
+	latest := s.GetLatest()
+	entry := Entry{
+		RequestID: request.RequestID, Comment: request.Comment, Time: now.UTC(),
+		TextHash: sha256.Sum256(request.Text), TextSize: len(request.Text),
+	}
+	if earlier, found := s.findRequest(request.RequestID); found {
+		if !request.ConfirmOnly && earlier.TextHash != entry.TextHash {
+			return s, Result{}, fmt.Errorf("%w: request ID %q created revision %d with a different text", ErrConflict, request.RequestID, earlier.Revision)
+		}
+		return s, Result{Entry: earlier, Duplicate: true, Confirmation: s.Confirmation}, nil
+	}
+	switch {
+	case request.ExpectedRevision != 0 && request.ExpectedRevision != latest.Revision:
+		return s, Result{}, fmt.Errorf("%w: the current revision is %d, expected %d", ErrConflict, latest.Revision, request.ExpectedRevision)
+	case request.ConfirmOnly && s.Confirmation == nil:
+		return s, Result{}, fmt.Errorf("%w: the current revision %d does not await confirmation", ErrConflict, latest.Revision)
+	case request.ConfirmOnly:
+		entry.TextHash, entry.TextSize = latest.TextHash, latest.TextSize
+		entry.Comment = cmp.Or(entry.Comment, fmt.Sprintf("confirm revision %d", latest.Revision))
+	case entry.TextHash == latest.TextHash && s.Confirmation == nil:
+		return s, Result{Entry: latest, Unchanged: true}, nil
+	}
+	next := s.appendEntry(entry)
+	if request.ConfirmTimeout > 0 {
+		next.Confirmation = &Confirmation{Deadline: entry.Time.Add(request.ConfirmTimeout), Rollback: latest}
+		if s.Confirmation != nil {
+			next.Confirmation.Rollback = s.Confirmation.Rollback
+		}
+	}
+	return next, Result{Entry: next.GetLatest(), Confirmation: next.Confirmation}, nil
+}
+
+// RollBack returns the snapshot that follows s when s.Confirmation, which must
+// not be nil, expires. It depends only on s, so a processor that stores s also
+// stores its rollback, and the rollback needs no standby at the deadline.
+func (s Snapshot) RollBack() Snapshot {
+	target := s.Confirmation.Rollback
+	return s.appendEntry(Entry{
+		Comment: fmt.Sprintf("automatic rollback to revision %d: revision %d was not confirmed", target.Revision, s.GetLatest().Revision),
+		Time:    s.Confirmation.Deadline, TextHash: target.TextHash, TextSize: target.TextSize,
+	})
+}
+
+func (s Snapshot) findRequest(requestID string) (Entry, bool) {
+	for _, entry := range s.History {
+		if requestID != "" && entry.RequestID == requestID {
+			return entry, true
+		}
+	}
+	return Entry{}, false
+}
+
+func (r *Request) validate() error {
+	switch {
+	case len(r.Text) > MaximumTextSize:
+		return fmt.Errorf("config text has %d bytes, the limit is %d", len(r.Text), MaximumTextSize)
+	case len(r.RequestID) > maximumRequestIDSize:
+		return fmt.Errorf("request ID has %d bytes, the limit is %d", len(r.RequestID), maximumRequestIDSize)
+	case len(r.Comment) > maximumCommentSize:
+		return fmt.Errorf("comment has %d bytes, the limit is %d", len(r.Comment), maximumCommentSize)
+	case !utf8.ValidString(r.RequestID) || !utf8.ValidString(r.Comment):
+		return fmt.Errorf("request ID %q or comment %q is not valid UTF-8", r.RequestID, r.Comment)
+	case r.ConfirmTimeout < 0:
+		return fmt.Errorf("confirm timeout %s is negative", r.ConfirmTimeout)
+	}
+	return nil
+}

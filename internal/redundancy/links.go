@@ -1,0 +1,128 @@
+package redundancy
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"nsfr/internal/consensus"
+	"nsfr/internal/fabric"
+)
+
+const (
+	frameMessage fabric.FrameType = 1
+
+	minimumRedialDelay = 5 * time.Millisecond
+	maximumRedialDelay = 200 * time.Millisecond
+	linkReadBufferSize = 1024
+)
+
+// link is the heartbeat connection to one peer.
+type link struct {
+	close context.CancelFunc
+	// mailbox has capacity 1 and is never closed. A message replaces an unsent
+	// predecessor, so a peer that does not read blocks nobody.
+	mailbox chan consensus.Message
+}
+
+// send is called under the node's mutex only.
+func (l *link) send(message consensus.Message) {
+	select {
+	case <-l.mailbox:
+	default:
+	}
+	l.mailbox <- message
+}
+
+// startLinks keeps one connection to every other process. The lower member dials.
+func (n *Node) startLinks() {
+	n.handle(fabric.ServiceRedundancy, n.serveLink)
+	for member := n.endpoint.Self() + 1; int(member) < n.endpoint.MemberCount(); member++ {
+		n.tasks.Go(func() { n.dialLink(member) })
+	}
+}
+
+func (n *Node) dialLink(member fabric.Member) {
+	var loggedError string
+	for delay := time.Duration(0); sleep(n.ctx, delay); delay = min(max(2*delay, minimumRedialDelay), maximumRedialDelay) {
+		connection, err := n.endpoint.Dial(n.ctx, member, fabric.ServiceRedundancy)
+		if err == nil {
+			n.serveLink(connection, member)
+			delay, loggedError = 0, ""
+			continue
+		}
+		// A peer that is down is routine. One that keeps refusing the hello has
+		// another protocol version or other credentials, which needs an operator.
+		if _, isDown := errors.AsType[net.Error](err); !isDown && delay == maximumRedialDelay && err.Error() != loggedError {
+			loggedError = err.Error()
+			n.logger.Error("fabric handshake failed", "peer", member, "error", err)
+		}
+	}
+}
+
+// serveLink reads from connection until it fails, times out or is replaced.
+func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	defer closeWithContext(ctx, connection)()
+	current := &link{close: cancel, mailbox: make(chan consensus.Message, 1)}
+	n.tasks.Go(func() { current.writeMessages(ctx, connection) })
+	n.update(func() {
+		n.closeLink(member)
+		n.links[member] = current
+		n.machine.Connect(member)
+	})
+
+	reader, buffer := bufio.NewReaderSize(connection, linkReadBufferSize), make([]byte, linkReadBufferSize)
+	for ctx.Err() == nil {
+		message, err := readMessage(reader, buffer)
+		n.update(func() {
+			switch {
+			case n.links[member] != current:
+			case err != nil:
+				n.logger.Debug("fabric connection closed", "peer", member, "error", err)
+				n.closeLink(member)
+				n.machine.Disconnect(member)
+			default:
+				n.machine.Receive(member, &message)
+			}
+		})
+	}
+}
+
+// closeLink is called under the mutex only.
+func (n *Node) closeLink(member fabric.Member) {
+	if n.links[member] != nil {
+		n.links[member].close()
+		n.links[member] = nil
+	}
+}
+
+func readMessage(reader io.Reader, buffer []byte) (consensus.Message, error) {
+	frameType, payload, err := fabric.ReadFrame(reader, buffer)
+	if err != nil {
+		return consensus.Message{}, err
+	}
+	if frameType != frameMessage {
+		return consensus.Message{}, fmt.Errorf("received frame type %d, expected %d", frameType, frameMessage)
+	}
+	return consensus.Decode[consensus.Message](payload)
+}
+
+// writeMessages leaves the report of a broken connection to the reader.
+func (l *link) writeMessages(ctx context.Context, connection net.Conn) {
+	for {
+		select {
+		case message := <-l.mailbox:
+			if fabric.WriteFrame(connection, frameMessage, consensus.Encode(message)) != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
