@@ -7,8 +7,8 @@ import (
 	"nsfr/internal/fabric"
 )
 
-// leaseProbation is how long a connection that was opened after the election
-// must last before it counts toward the lease. Without it, a processor that
+// leaseProbation is how long a process that lost the active processor must be
+// reconnected before it counts toward the lease. Without it, a processor that
 // every card has timed out could replace its connections one by one and never
 // observe that it lost the majority.
 const leaseProbation = 2 * HeartbeatInterval
@@ -21,7 +21,9 @@ type electionState struct {
 	preVoteRound Round
 	claim        fabric.Epoch
 
-	connectedSinceElection fabric.MemberSet
+	// interruptedIncarnations holds, for each member, the incarnation that lost
+	// its connection to this processor while it was active.
+	interruptedIncarnations []uint64
 }
 
 // getIncumbent returns the peer that is active in this process's epoch, or nil.
@@ -117,7 +119,7 @@ func (m *Machine) advanceCandidacy() {
 		m.role, m.election = RoleVoter, electionState{}
 	case m.hasMajority(firstRound, hasVoted):
 		m.role, m.cause = RoleActive, m.getCommonCause()
-		m.election = electionState{connectedSinceElection: m.getReachable()}
+		m.election = electionState{interruptedIncarnations: make([]uint64, len(m.peers))}
 		m.recommitConfig()
 	}
 }
@@ -140,7 +142,7 @@ func (m *Machine) hasLease() bool {
 	count := 1
 	for index := range m.peers {
 		peer := &m.peers[index]
-		established := m.election.connectedSinceElection.Contains(fabric.Member(index)) || peer.age >= leaseProbation
+		established := peer.stamp.Incarnation != m.election.interruptedIncarnations[index] || peer.age >= leaseProbation
 		if established && peer.Role != RoleLearning && peer.Epoch == m.record.Epoch {
 			count++
 		}

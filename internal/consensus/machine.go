@@ -123,8 +123,10 @@ func (m *Machine) dropPeer(member fabric.Member, cause Cause) {
 	if m.getIncumbent() == &m.peers[member] {
 		m.cause = cause
 	}
+	if m.role == RoleActive && m.peers[member].reachable {
+		m.election.interruptedIncarnations[member] = m.peers[member].stamp.Incarnation
+	}
 	m.peers[member] = peer{}
-	m.election.connectedSinceElection &^= fabric.MemberSet(0).With(member)
 }
 
 // Receive reports a message on the current connection to from. The messages of
@@ -252,7 +254,7 @@ func (m *Machine) GetState() State {
 	state := State{
 		Record: m.record, Role: m.role, Cause: m.cause, DiskFailed: m.diskFailed, Unbound: m.isUnbound(),
 		EpochDurable: m.durable.Epoch == m.record.Epoch, VersionDurable: m.durable.Version == m.record.Version,
-		Claim: m.election.claim,
+		HasIncumbent: m.hasIncumbent(), Claim: m.election.claim,
 	}
 	if m.self.IsProcessor() {
 		m.describeConfig(&state)

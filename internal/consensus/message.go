@@ -82,6 +82,8 @@ type State struct {
 	VersionDurable bool
 	// DiskFailed is set while the last write of Record has failed.
 	DiskFailed bool
+	// HasIncumbent is set while the process is, or reaches, the active processor.
+	HasIncumbent bool
 	// Unbound is the pre-vote: the process has learned, and follows neither an
 	// active processor nor a candidate.
 	Unbound bool

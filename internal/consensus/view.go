@@ -13,6 +13,9 @@ type View struct {
 	// and is reachable. It can become true again within one epoch, when a process
 	// that was cut off rejoins.
 	ProcessorLive bool
+	// ProcessorLiveElsewhere reports whether another reachable process has an
+	// active processor, whether or not this process reaches that processor.
+	ProcessorLiveElsewhere bool
 	// Reachable holds this process and every process that it exchanges
 	// heartbeats with.
 	Reachable fabric.MemberSet
@@ -23,6 +26,9 @@ type View struct {
 // GetView returns the current view.
 func (m *Machine) GetView() View {
 	view := View{Reachable: m.getReachable()}
+	for index := range m.peers {
+		view.ProcessorLiveElsewhere = view.ProcessorLiveElsewhere || m.peers[index].HasIncumbent
+	}
 	view.CutOff = !m.self.IsProcessor() && m.isCutOff(view.Reachable)
 	if m.role != RoleLearning {
 		view.Learned, view.Epoch, view.ProcessorLive = true, m.record.Epoch, m.hasIncumbent()
