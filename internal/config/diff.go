@@ -1,6 +1,22 @@
 package config
 
-import "net/netip"
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"nsfr/internal/yamlfile"
+)
+
+// maximumListedRanges is the number of added or removed ranges of one prefix
+// list that a Change lists. It counts the others.
+const maximumListedRanges = 20
 
 // Diff is the effect of replacing one config with another.
 type Diff struct {
@@ -19,4 +35,159 @@ type Change struct {
 type Reset struct {
 	Neighbor netip.Addr `json:"neighbor"`
 	Reason   string     `json:"reason"`
+}
+
+// Compare returns the differences between two complete configs, without
+// secrets. Comments, layout and the order of unordered lists do not count.
+func Compare(before, after *Router) Diff {
+	var d differ
+	d.compareValues(nil, getGlobalSettings(before), getGlobalSettings(after))
+	getPortName := func(port Port) string { return port.Name }
+	compareMaps(&d, path{"ports"}, indexBy(before.Ports, getPortName), indexBy(after.Ports, getPortName))
+	compareMaps(&d, path{"peer_groups"}, before.PeerGroups, after.PeerGroups)
+	getAddress := func(neighbor Neighbor) string { return neighbor.Address.String() }
+	compareMaps(&d, path{"neighbors"}, indexBy(before.Neighbors, getAddress), indexBy(after.Neighbors, getAddress))
+	getPrefix := func(static Route) string { return static.Prefix.String() }
+	compareMaps(&d, path{"routes"}, indexBy(before.Routes, getPrefix), indexBy(after.Routes, getPrefix))
+	compareMaps(&d, path{"prefix_lists"}, before.PrefixLists, after.PrefixLists)
+	compareMaps(&d, path{"policies"}, before.Policies, after.Policies)
+
+	diff := Diff{Changes: d.changes}
+	for _, neighbor := range before.Neighbors {
+		if reason := GetResetReason(before, after, neighbor.Address); reason != "" {
+			diff.Resets = append(diff.Resets, Reset{Neighbor: neighbor.Address, Reason: reason})
+		}
+	}
+	return diff
+}
+
+// CompareChassis returns the differences between two complete chassis settings.
+func CompareChassis(before, after Chassis) []Change {
+	var d differ
+	d.compareValues(path{"chassis"}, reflect.ValueOf(before), reflect.ValueOf(after))
+	return d.changes
+}
+
+func getGlobalSettings(router *Router) reflect.Value {
+	global := *router
+	global.Ports, global.PeerGroups, global.Neighbors = nil, nil, nil
+	global.Routes, global.PrefixLists, global.Policies = nil, nil, nil
+	return reflect.ValueOf(global)
+}
+
+func indexBy[Item any](items []Item, getKey func(Item) string) map[string]Item {
+	itemByKey := make(map[string]Item, len(items))
+	for _, item := range items {
+		itemByKey[getKey(item)] = item
+	}
+	return itemByKey
+}
+
+// differ walks configs by reflection, so that a new field cannot be overlooked.
+type differ struct {
+	changes []Change
+}
+
+func (d *differ) addChange(field path, before, after string) {
+	d.changes = append(d.changes, Change{Path: field.String(), Before: before, After: after})
+}
+
+func compareMaps[Item any](d *differ, field path, before, after map[string]Item) {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		itemField := path{fmt.Sprintf("%s[%s]", field, key)}
+		previous, existed := before[key]
+		next, exists := after[key]
+		switch {
+		case !existed:
+			d.addChange(itemField, "", formatInline(next))
+		case !exists:
+			d.addChange(itemField, formatInline(previous), "")
+		default:
+			d.compareValues(itemField, reflect.ValueOf(previous), reflect.ValueOf(next))
+		}
+	}
+}
+
+func (d *differ) compareValues(field path, before, after reflect.Value) {
+	switch {
+	case before.Type() == reflect.TypeFor[PrefixList]():
+		d.comparePrefixLists(field, before.Interface().(PrefixList), after.Interface().(PrefixList))
+	case before.Type() == reflect.TypeFor[Policy]() && before.Len() == after.Len():
+		for index := range before.Len() {
+			d.compareValues(field.With(index), before.Index(index), after.Index(index))
+		}
+	case isAbsent(before) && isAbsent(after), reflect.DeepEqual(before.Interface(), after.Interface()):
+	case before.Kind() == reflect.Struct && !yamlfile.IsScalarType(before.Type()):
+		afterFields := maps.Collect(yamlfile.IterateFields(after))
+		for tag, beforeField := range yamlfile.IterateFields(before) {
+			d.compareValues(field.With(tag.Name), beforeField, afterFields[tag])
+		}
+	default:
+		d.addChange(field, formatField(field, before), formatField(field, after))
+	}
+}
+
+// comparePrefixLists reports the removed ranges as Before and the added ones as After.
+func (d *differ) comparePrefixLists(field path, before, after PrefixList) {
+	if slices.Equal(before, after) {
+		return
+	}
+	if removed := subtractRanges(before, after); len(removed) > 0 {
+		d.addChange(field.With("entries"), formatInline(removed), "")
+	}
+	if added := subtractRanges(after, before); len(added) > 0 {
+		d.addChange(field.With("entries"), "", formatInline(added))
+	}
+}
+
+func subtractRanges(list, excluded PrefixList) PrefixList {
+	isExcluded := make(map[PrefixRange]bool, len(excluded))
+	for _, entry := range excluded {
+		isExcluded[entry] = true
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(entry PrefixRange) bool { return isExcluded[entry] })
+}
+
+func isAbsent(value reflect.Value) bool {
+	switch value.Kind() {
+	case reflect.Slice, reflect.String:
+		return value.Len() == 0
+	case reflect.Pointer, reflect.Struct:
+		return value.IsZero()
+	default:
+		return false
+	}
+}
+
+func formatField(field path, value reflect.Value) string {
+	switch {
+	case isAbsent(value):
+		return ""
+	case field[len(field)-1] == passwordKey:
+		return Redacted
+	default:
+		return formatInline(value.Interface())
+	}
+}
+
+// formatInline returns value as one line of YAML without secrets.
+func formatInline(value any) string {
+	if list, ok := value.(PrefixList); ok && len(list) > maximumListedRanges {
+		return formatInline(list[:maximumListedRanges]) + " and " + strconv.Itoa(len(list)-maximumListedRanges) + " more"
+	}
+	node, err := yamlfile.EncodeNode(value)
+	if err != nil {
+		return err.Error()
+	}
+	redactNode(node)
+	if node.Kind != yaml.ScalarNode {
+		node.Style = yaml.FlowStyle
+	}
+	text, err := yamlfile.Marshal(node)
+	if err != nil {
+		return err.Error()
+	}
+	return strings.TrimSpace(string(text))
 }

@@ -1,0 +1,122 @@
+package config
+
+import (
+	"cmp"
+	"net/netip"
+	"strings"
+	"time"
+
+	"nsfr/internal/route"
+)
+
+// Defaults of omitted settings.
+const (
+	DefaultCardCount     = 8
+	DefaultGracePeriod   = 120 * time.Second
+	DefaultHoldTime      = 90 * time.Second
+	DefaultBFDInterval   = 50 * time.Millisecond
+	DefaultBFDMultiplier = 3
+)
+
+// The standard port numbers, to which transports default.
+const (
+	bgpPort      = 179
+	bfdPort      = 3784
+	greInUDPPort = 4754
+)
+
+// Complete fills in defaults, merges peer groups into their neighbors and
+// validates the result. It is idempotent. Its errors come from yamlfile.Errorf.
+func (r *Router) Complete() error {
+	r.Chassis.StateDirectory = cmp.Or(r.Chassis.StateDirectory, "state")
+	r.Chassis.CardCount = cmp.Or(r.Chassis.CardCount, DefaultCardCount)
+	r.Chassis.Fabric = cmp.Or(r.Chassis.Fabric, netip.MustParseAddrPort("127.0.0.1:17900"))
+	r.Chassis.API = cmp.Or(r.Chassis.API, netip.MustParseAddrPort("127.0.0.1:17800"))
+	r.BGP.ClusterID = cmp.Or(r.BGP.ClusterID, r.RouterID)
+	r.BGP.GracefulRestart = cmp.Or(r.BGP.GracefulRestart, new(true))
+	r.BGP.GracePeriod = cmp.Or(r.BGP.GracePeriod, DefaultGracePeriod)
+	for index := range r.Ports {
+		r.Ports[index].setDefaults()
+	}
+	portByPeer := r.indexPortsByPeer()
+	for index := range r.Neighbors {
+		neighbor := &r.Neighbors[index]
+		r.setNeighborDefaults(neighbor, portByPeer[neighbor.Address])
+	}
+	return validate(r, portByPeer)
+}
+
+func (r *Router) indexPortsByPeer() map[netip.Addr]*Port {
+	portByPeer := make(map[netip.Addr]*Port, len(r.Ports))
+	for index := range r.Ports {
+		port := &r.Ports[index]
+		for _, family := range route.Families {
+			if peer := port.GetLinkAddress(family).Peer; peer.IsValid() && portByPeer[peer] == nil {
+				portByPeer[peer] = port
+			}
+		}
+	}
+	return portByPeer
+}
+
+func (p *Port) setDefaults() {
+	link := cmp.Or(p.IPv4, p.IPv6)
+	if p.TUN == "" {
+		p.Transport.setDefaults(link, greInUDPPort)
+	}
+	p.BFD.Disabled = p.BFD.Disabled || p.Host
+	if !p.BFD.Disabled {
+		p.BFD.Interval = cmp.Or(p.BFD.Interval, DefaultBFDInterval)
+		p.BFD.Multiplier = cmp.Or(p.BFD.Multiplier, DefaultBFDMultiplier)
+		p.BFD.Transport.setDefaults(link, bfdPort)
+	}
+}
+
+func (t *Transport) setDefaults(link LinkAddress, portNumber uint16) {
+	if link.Address.IsValid() && link.Peer.IsValid() {
+		t.Local = cmp.Or(t.Local, netip.AddrPortFrom(link.Address, portNumber))
+		t.Remote = cmp.Or(t.Remote, netip.AddrPortFrom(link.Peer, portNumber))
+	}
+}
+
+// setNeighborDefaults accepts a nil port, which validation then reports.
+func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
+	family := route.FamilyOf(neighbor.Address)
+	if port != nil {
+		neighbor.Port = port.Name
+		neighbor.Transport.setDefaults(port.GetLinkAddress(family), bgpPort)
+	}
+	neighbor.inherit(r.PeerGroups[neighbor.PeerGroup])
+	neighbor.inherit(Peering{
+		Families:             []route.Family{family},
+		HoldTime:             new(DefaultHoldTime),
+		GracefulRestart:      new(*r.BGP.GracefulRestart),
+		Passive:              new(false),
+		RouteReflectorClient: new(false),
+		NextHopSelf:          new(true), // Without an IGP, no other next hop is reachable.
+		TTLSecurity:          new(false),
+	})
+	for _, name := range []*string{&neighbor.Import, &neighbor.Export} {
+		if isBuiltInPolicy(*name) {
+			*name = strings.ToLower(*name)
+		}
+	}
+}
+
+// inherit takes each unset field from parent.
+func (p *Peering) inherit(parent Peering) {
+	if len(p.Families) == 0 {
+		p.Families = parent.Families
+	}
+	p.AS = cmp.Or(p.AS, parent.AS)
+	p.Import = cmp.Or(p.Import, parent.Import)
+	p.Export = cmp.Or(p.Export, parent.Export)
+	p.HoldTime = cmp.Or(p.HoldTime, parent.HoldTime)
+	p.GracefulRestart = cmp.Or(p.GracefulRestart, parent.GracefulRestart)
+	p.Passive = cmp.Or(p.Passive, parent.Passive)
+	p.RouteReflectorClient = cmp.Or(p.RouteReflectorClient, parent.RouteReflectorClient)
+	p.NextHopSelf = cmp.Or(p.NextHopSelf, parent.NextHopSelf)
+	p.TTLSecurity = cmp.Or(p.TTLSecurity, parent.TTLSecurity)
+	p.MaximumPrefixes = cmp.Or(p.MaximumPrefixes, parent.MaximumPrefixes)
+	p.Password = cmp.Or(p.Password, parent.Password)
+}

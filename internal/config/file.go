@@ -1,0 +1,81 @@
+package config
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"nsfr/internal/atomicfile"
+	"nsfr/internal/yamlfile"
+)
+
+// Parse decodes, completes and validates a config. Errors call the file name.
+func Parse(name string, text []byte) (*Router, error) {
+	router := new(Router)
+	document, err := yamlfile.Decode(name, text, router)
+	if err != nil {
+		return nil, err
+	}
+	if err := router.Complete(); err != nil {
+		return nil, document.Locate(err)
+	}
+	return router, nil
+}
+
+// Load parses the file at path. It also returns the file's text.
+func Load(path string) (*Router, []byte, error) {
+	text, err := yamlfile.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	router, err := Parse(path, text)
+	return router, text, err
+}
+
+// Marshal returns the YAML text of a complete or incomplete config.
+func Marshal(router *Router) ([]byte, error) {
+	return yamlfile.Marshal(router)
+}
+
+// GetStateDirectory resolves StateDirectory for the config file at configPath.
+func (c *Chassis) GetStateDirectory(configPath string) string {
+	if filepath.IsAbs(c.StateDirectory) {
+		return c.StateDirectory
+	}
+	return filepath.Join(filepath.Dir(configPath), c.StateDirectory)
+}
+
+// ChassisFileName is the file in a state directory from which processes and
+// clients learn the router's endpoints.
+const ChassisFileName = "chassis.yaml"
+
+const chassisFileVersion = 1
+
+type chassisFile struct {
+	Version int     `yaml:"version"`
+	Chassis Chassis `yaml:"chassis"`
+}
+
+// Save writes the chassis settings to directory.
+func (c *Chassis) Save(directory string) error {
+	text, err := yamlfile.Marshal(chassisFile{Version: chassisFileVersion, Chassis: *c})
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(directory, ChassisFileName), text)
+}
+
+// LoadChassis reads the settings that Chassis.Save wrote to directory.
+func LoadChassis(directory string) (Chassis, error) {
+	var file chassisFile
+	path := filepath.Join(directory, ChassisFileName)
+	document, err := yamlfile.Load(path, &file)
+	if file.Version != chassisFileVersion && (err == nil || file.Version != 0) {
+		return Chassis{}, fmt.Errorf("%s has format version %d, but this binary reads version %d", path, file.Version, chassisFileVersion)
+	}
+	if err != nil {
+		return Chassis{}, err
+	}
+	var validator validator
+	validator.checkChassis(&file.Chassis)
+	return file.Chassis, document.Locate(validator.joinErrors())
+}

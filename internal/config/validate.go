@@ -1,0 +1,150 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+	"unicode"
+
+	"nsfr/internal/yamlfile"
+)
+
+// Limits of a config.
+const (
+	MaximumCardCount     = 62
+	MaximumPortCount     = 1000
+	MaximumNeighborCount = 2000
+	// MaximumGracePeriod is the largest Restart Time that an OPEN can carry.
+	MaximumGracePeriod = 4095 * time.Second
+
+	processorCount        = 2
+	maximumTextLength     = 255
+	maximumReportedErrors = 20
+)
+
+type path = yamlfile.Path
+
+// validator collects the errors of a config whose defaults are filled in.
+type validator struct {
+	router     *Router
+	portByPeer map[netip.Addr]*Port
+	hostPort   *Port
+	errors     []error
+	errorCount int
+}
+
+func validate(router *Router, portByPeer map[netip.Addr]*Port) error {
+	v := validator{router: router, portByPeer: portByPeer}
+	v.checkText(path{"name"}, router.Name)
+	v.checkAS(path{"as"}, router.AS)
+	v.checkIdentifier(path{"router_id"}, router.RouterID)
+	if router.BGP.ClusterID != router.RouterID {
+		v.checkIdentifier(path{"bgp", "cluster_id"}, router.BGP.ClusterID)
+	}
+	v.checkSeconds(path{"bgp", "grace_period"}, router.BGP.GracePeriod, time.Second, MaximumGracePeriod)
+	v.checkChassis(&router.Chassis)
+	v.checkPorts()
+	v.checkNeighbors()
+	v.checkRoutes()
+	v.checkPolicies()
+	return v.joinErrors()
+}
+
+// require records an error unless condition holds, and returns condition.
+func (v *validator) require(condition bool, field path, format string, arguments ...any) bool {
+	if !condition {
+		if v.errorCount++; v.errorCount <= maximumReportedErrors {
+			v.errors = append(v.errors, yamlfile.Errorf(field, format, arguments...))
+		}
+	}
+	return condition
+}
+
+func (v *validator) joinErrors() error {
+	if omittedCount := v.errorCount - len(v.errors); omittedCount > 0 {
+		return errors.Join(append(v.errors, fmt.Errorf("%d more errors", omittedCount))...)
+	}
+	return errors.Join(v.errors...)
+}
+
+func (v *validator) checkText(field path, text string) {
+	v.require(len(text) <= maximumTextLength, field, "has %d bytes, but the limit is %d", len(text), maximumTextLength)
+	v.require(!strings.ContainsFunc(text, unicode.IsControl), field, "contains a line break or another control character")
+}
+
+func (v *validator) checkAS(field path, as uint32) {
+	const asTrans = 23456
+	v.require(as != 0, field, "an AS number from 1 to 4294967295 is required")
+	v.require(as != asTrans, field, "AS %d is reserved (AS_TRANS, RFC 6793)", as)
+}
+
+func (v *validator) checkIdentifier(field path, identifier netip.Addr) {
+	if v.require(identifier.IsValid(), field, "is required") {
+		v.require(identifier.Is4() && !identifier.IsUnspecified(), field, "%s is not a nonzero IPv4 address", identifier)
+	}
+}
+
+func (v *validator) checkSeconds(field path, value, minimum, maximum time.Duration) {
+	v.require(value >= minimum && value <= maximum && value%time.Second == 0, field,
+		"%s is not a whole number of seconds from %.0f to %.0f", value, minimum.Seconds(), maximum.Seconds())
+}
+
+func (v *validator) checkChassis(chassis *Chassis) {
+	field := path{"chassis"}
+	if !v.require(chassis.CardCount >= 1 && chassis.CardCount <= MaximumCardCount, field.With("card_count"),
+		"%d is not from 1 to %d", chassis.CardCount, MaximumCardCount) {
+		return
+	}
+	processCount := processorCount + chassis.CardCount
+	v.checkEndpointRange(field.With("fabric"), chassis.Fabric, processCount)
+	v.checkEndpointRange(field.With("api"), chassis.API, processCount)
+	v.require(!chassis.Fabric.Addr().IsUnspecified(), field.With("fabric"), "%s is not an address that a process can dial", chassis.Fabric.Addr())
+	distance := int(chassis.Fabric.Port()) - int(chassis.API.Port())
+	sharesAddress := chassis.Fabric.Addr() == chassis.API.Addr() || chassis.API.Addr().IsUnspecified()
+	v.require(!sharesAddress || max(distance, -distance) >= processCount, field.With("api"),
+		"the %d ports from %s overlap those of the fabric at %s", processCount, chassis.API, chassis.Fabric)
+
+	processNames := map[string]bool{"processor-0": true, "processor-1": true}
+	for slot := range chassis.CardCount {
+		processNames[fmt.Sprintf("card-%d", slot)] = true
+	}
+	for index, fabricPath := range chassis.FabricPaths {
+		field := field.With("fabric_paths", index)
+		for _, name := range []string{fabricPath.From, fabricPath.To} {
+			v.require(processNames[strings.ToLower(name)], field, "%q is not a process of this router, such as processor-0 or card-0", name)
+		}
+		v.checkEndpoint(field.With("via"), fabricPath.Via)
+	}
+}
+
+func (v *validator) checkEndpoint(field path, endpoint netip.AddrPort) bool {
+	return v.require(endpoint.IsValid(), field, "an address and port is required") &&
+		v.require(endpoint.Port() != 0, field, "%s has port number 0", endpoint)
+}
+
+func (v *validator) checkEndpointRange(field path, first netip.AddrPort, count int) {
+	if v.checkEndpoint(field, first) {
+		v.require(int(first.Port())+count <= 1<<16, field, "the %d consecutive ports from %s exceed 65535", count, first)
+	}
+}
+
+func (v *validator) checkRoutes() {
+	seen := make(map[netip.Prefix]bool, len(v.router.Routes))
+	for index, static := range v.router.Routes {
+		field, prefix := path{"routes", index}, static.Prefix
+		if !v.require(prefix.IsValid(), field.With("prefix"), "is required") {
+			continue
+		}
+		v.require(prefix == prefix.Masked(), field.With("prefix"), "%s has host bits set: its network is %s", prefix, prefix.Masked())
+		v.require(!seen[prefix], field.With("prefix"), "%s already has a route", prefix)
+		seen[prefix] = true
+		if static.NextHop.IsValid() {
+			v.require(!static.Discard, field.With("discard"), "a discard route cannot have next_hop %s", static.NextHop)
+			v.require(v.portByPeer[static.NextHop] != nil, field.With("next_hop"), "%s is not the peer address of any port", static.NextHop)
+		} else {
+			v.require(static.Discard || v.hostPort != nil, field, "%s needs next_hop or discard, because no port has host: true", prefix)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package config
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+)
+
+const (
+	minimumHoldTime       = 3 * time.Second
+	maximumHoldTime       = 65535 * time.Second
+	maximumPasswordLength = 80 // TCP_MD5SIG_MAXKEYLEN
+	maximumPrependCount   = 32
+)
+
+func (v *validator) checkNeighbors() {
+	for _, name := range slices.Sorted(maps.Keys(v.router.PeerGroups)) {
+		v.checkPeering(path{"peer_groups", name}, v.router.PeerGroups[name], Peering{})
+	}
+	neighbors := v.router.Neighbors
+	v.require(len(neighbors) <= MaximumNeighborCount, path{"neighbors"}, "has %d neighbors, but the limit is %d", len(neighbors), MaximumNeighborCount)
+	addresses := make(map[string]bool, len(neighbors))
+	sockets := newSocketTable()
+	for index := range neighbors {
+		field, neighbor := path{"neighbors", index}, &neighbors[index]
+		address, port := neighbor.Address.String(), v.portByPeer[neighbor.Address]
+		if v.require(neighbor.Address.IsValid(), field.With("address"), "is required") &&
+			v.require(!addresses[address], field.With("address"), "%s is already a neighbor", address) &&
+			v.require(port != nil, field.With("address"), "%s is not the peer address of any port", address) &&
+			v.require(!port.Host, field.With("address"), "%s is on the host port, which carries no BGP session", address) {
+			v.checkTransport(field.With("transport"), neighbor.Transport, socketOwner{"BGP", port.Card}, sockets)
+			v.checkFamilies(field.With("families"), neighbor, port)
+		}
+		addresses[address] = true
+		v.checkNeighborSettings(field, neighbor)
+	}
+}
+
+func (v *validator) checkFamilies(field path, neighbor *Neighbor, port *Port) {
+	for index, family := range neighbor.Families {
+		v.require(slices.Index(neighbor.Families, family) == index, field, "%s is listed twice", family)
+		v.require(port.GetLinkAddress(family).Address.IsValid(), field, "port %q has no %s address to use as next hop", port.Name, family)
+	}
+}
+
+func (v *validator) checkNeighborSettings(field path, neighbor *Neighbor) {
+	v.checkText(field.With("description"), neighbor.Description)
+	group, isDefined := v.router.PeerGroups[neighbor.PeerGroup]
+	if v.require(isDefined || neighbor.PeerGroup == "", field.With("peer_group"), "peer group %q is not defined", neighbor.PeerGroup) {
+		v.checkAS(field.With("as"), neighbor.AS)
+	}
+	v.require(!*neighbor.RouteReflectorClient || neighbor.AS == v.router.AS, field.With("route_reflector_client"),
+		"applies only to iBGP, but the neighbor is in AS %d", neighbor.AS)
+	v.checkPeering(field, neighbor.Peering, group)
+}
+
+// checkPeering skips the values inherited from group, whose errors are reported there.
+func (v *validator) checkPeering(field path, peering, group Peering) {
+	if peering.Import != group.Import {
+		v.checkPolicyName(field.With("import"), peering.Import)
+	}
+	if peering.Export != group.Export {
+		v.checkPolicyName(field.With("export"), peering.Export)
+	}
+	if peering.HoldTime != group.HoldTime && *peering.HoldTime != 0 {
+		v.checkSeconds(field.With("hold_time"), *peering.HoldTime, minimumHoldTime, maximumHoldTime)
+	}
+	if peering.MaximumPrefixes != group.MaximumPrefixes {
+		v.require(peering.MaximumPrefixes >= 0, field.With("maximum_prefixes"), "%d is negative", peering.MaximumPrefixes)
+	}
+	if peering.Password != group.Password {
+		v.require(len(peering.Password) <= maximumPasswordLength, field.With("password"), "is longer than %d bytes", maximumPasswordLength)
+	}
+}
+
+func (v *validator) checkPolicyName(field path, name string) {
+	_, isDefined := v.router.Policies[name]
+	v.require(isDefined || isBuiltInPolicy(name), field, "policy %q is not defined", name)
+}
+
+func (v *validator) checkPolicies() {
+	for _, name := range slices.Sorted(maps.Keys(v.router.Policies)) {
+		field := path{"policies", name}
+		v.checkText(field, name)
+		v.require(name != "" && !isBuiltInPolicy(name), field, "the name %q is reserved", name)
+		for index, term := range v.router.Policies[name] {
+			v.checkTerm(field.With(index), &term)
+		}
+	}
+}
+
+func (v *validator) checkTerm(field path, term *Term) {
+	_, isDefined := v.router.PrefixLists[term.Match.PrefixList]
+	v.require(isDefined || term.Match.PrefixList == "", field.With("match", "prefix_list"), "prefix list %q is not defined", term.Match.PrefixList)
+	_, err := regexp.Compile(term.Match.ASPath)
+	v.require(err == nil, field.With("match", "as_path"), "%v", err)
+	v.require(term.Set.Prepend >= 0 && term.Set.Prepend <= maximumPrependCount, field.With("set", "prepend"),
+		"%d is not from 0 to %d", term.Set.Prepend, maximumPrependCount)
+	v.require(term.Action == "" || term.Action == Accept || term.Action == Reject, field.With("action"), "%q is neither accept nor reject", term.Action)
+}

@@ -1,0 +1,109 @@
+package config
+
+import (
+	"net/netip"
+	"time"
+
+	"nsfr/internal/route"
+)
+
+const (
+	minimumBFDInterval   = 10 * time.Millisecond
+	maximumBFDInterval   = time.Minute
+	maximumTUNNameLength = 15
+)
+
+func (v *validator) checkPorts() {
+	ports := v.router.Ports
+	v.require(len(ports) <= MaximumPortCount, path{"ports"}, "has %d ports, but the limit is %d", len(ports), MaximumPortCount)
+	names := make(map[string]bool, len(ports))
+	sockets := newSocketTable()
+	for index := range ports {
+		field, port := path{"ports", index}, &ports[index]
+		if v.require(port.Name != "", field.With("name"), "is required") {
+			v.require(!names[port.Name], field.With("name"), "%q is already the name of a port", port.Name)
+			v.require(port.Name != "discard", field.With("name"), "%q is reserved for discard routes", port.Name)
+			v.checkText(field.With("name"), port.Name)
+		}
+		names[port.Name] = true
+		v.require(port.Card >= 0 && port.Card < v.router.Chassis.CardCount, field.With("card"),
+			"%d is not from 0 to %d", port.Card, v.router.Chassis.CardCount-1)
+		v.require(port.BGPBandwidthMbps >= 0, field.With("bgp_bandwidth_mbps"), "%g is negative", port.BGPBandwidthMbps)
+		v.checkHostSettings(field, port)
+		if v.checkLinkAddresses(field, port) {
+			v.checkPortProtocols(field, port, sockets)
+		}
+	}
+}
+
+func (v *validator) checkHostSettings(field path, port *Port) {
+	if port.Host && v.require(v.hostPort == nil, field.With("host"), "a router has at most one host port") {
+		v.hostPort = port
+	}
+	if port.TUN != "" {
+		v.require(port.Host, field.With("tun"), "needs host: true")
+		v.require(port.Transport == Transport{}, field.With("transport"), "cannot be combined with tun")
+		v.require(len(port.TUN) <= maximumTUNNameLength, field.With("tun"), "%q is longer than %d bytes", port.TUN, maximumTUNNameLength)
+	}
+}
+
+func (v *validator) checkLinkAddresses(field path, port *Port) bool {
+	errorCount := v.errorCount
+	v.require(port.Host || port.IPv4 != LinkAddress{} || port.IPv6 != LinkAddress{}, field, "needs ipv4 or ipv6 link addresses")
+	for _, family := range route.Families {
+		link, field := port.GetLinkAddress(family), field.With(family.String())
+		if link != (LinkAddress{}) &&
+			v.checkUnicast(field.With("address"), link.Address, family) && v.checkUnicast(field.With("peer"), link.Peer, family) {
+			owner := v.portByPeer[link.Peer]
+			v.require(owner == port, field.With("peer"), "%s is already the peer of port %q", link.Peer, owner.Name)
+			v.require(v.portByPeer[link.Address] == nil, field.With("address"), "%s is also a peer address", link.Address)
+		}
+	}
+	return v.errorCount == errorCount
+}
+
+func (v *validator) checkUnicast(field path, address netip.Addr, family route.Family) bool {
+	isUnicast := !address.IsUnspecified() && !address.IsMulticast() && !address.Is4In6() && address.Zone() == ""
+	return v.require(address.IsValid(), field, "is required") &&
+		v.require(isUnicast && route.FamilyOf(address) == family, field, "%s is not an %s unicast address", address, family)
+}
+
+func (v *validator) checkPortProtocols(field path, port *Port, sockets socketTable) {
+	if port.TUN == "" {
+		v.checkTransport(field.With("transport"), port.Transport, socketOwner{"packets", port.Card}, sockets)
+	}
+	if bfd := port.BFD; !bfd.Disabled {
+		v.require(bfd.Interval >= minimumBFDInterval && bfd.Interval <= maximumBFDInterval, field.With("bfd", "interval"),
+			"%s is not from %s to %s", bfd.Interval, minimumBFDInterval, maximumBFDInterval)
+		v.checkTransport(field.With("bfd", "transport"), bfd.Transport, socketOwner{"BFD", port.Card}, sockets)
+	}
+}
+
+// socketOwner is the user of a local endpoint. Only equal owners can share one.
+type socketOwner struct {
+	protocol string
+	card     int
+}
+
+// socketTable holds the UDP or the TCP transports seen so far.
+type socketTable struct {
+	owners     map[netip.AddrPort]socketOwner
+	transports map[Transport]bool
+}
+
+func newSocketTable() socketTable {
+	return socketTable{owners: map[netip.AddrPort]socketOwner{}, transports: map[Transport]bool{}}
+}
+
+func (v *validator) checkTransport(field path, transport Transport, owner socketOwner, sockets socketTable) {
+	local, remote := transport.Local, transport.Remote
+	if !v.checkEndpoint(field.With("local"), local) || !v.checkEndpoint(field.With("remote"), remote) {
+		return
+	}
+	v.checkUnicast(field.With("remote"), remote.Addr().WithZone(""), route.FamilyOf(local.Addr()))
+	if previous, inUse := sockets.owners[local]; v.require(!inUse || previous == owner, field.With("local"),
+		"%s is already used for %s on card %d", local, previous.protocol, previous.card) {
+		v.require(!sockets.transports[transport], field, "the pair of local %s and remote %s is already in use", local, remote)
+		sockets.owners[local], sockets.transports[transport] = owner, true
+	}
+}

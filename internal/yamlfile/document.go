@@ -1,0 +1,150 @@
+// Package yamlfile loads the YAML files that people write: configs, topologies
+// and scenarios.
+//
+// The YAML library parses the syntax. This package binds the node tree to Go
+// values by their yaml tags, more strictly than the library does: integers are
+// decimal, a scalar field cannot be left empty, and unknown or repeated keys are
+// errors. Field names ignore letter case and may use "-" for "_". Every error
+// names the file, the line, the field and the cause, including the errors of a
+// later validation step (see Errorf and Document.Locate).
+package yamlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"reflect"
+
+	"go.yaml.in/yaml/v4"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaximumSize is the size limit of a file in bytes.
+const MaximumSize = 32 << 20
+
+// Document is the syntax tree of a file.
+type Document struct {
+	Name string
+	Root *yaml.Node
+}
+
+// ReadFile returns the text of a file as UTF-8 without a byte-order mark.
+func ReadFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaximumSize+1))
+	if err != nil {
+		return nil, err
+	}
+	return text, checkSize(path, text)
+}
+
+func checkSize(name string, text []byte) error {
+	if len(text) > MaximumSize {
+		return fmt.Errorf("%s: the file exceeds the limit of %d MiB", name, MaximumSize>>20)
+	}
+	return nil
+}
+
+// Load reads the file at path and decodes it into the pointer target.
+func Load(path string, target any) (*Document, error) {
+	text, err := ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Decode(path, text, target)
+}
+
+// Decode decodes text into the pointer target. Errors call the file name.
+func Decode(name string, text []byte, target any) (*Document, error) {
+	document, err := Parse(name, text)
+	if err != nil {
+		return nil, err
+	}
+	decoder := decoder{remainingNodeCount: len(text) + maximumAliasedNodeCount}
+	if err := decoder.decode(document.Root, reflect.ValueOf(target).Elem()); err != nil {
+		return nil, document.Locate(err)
+	}
+	return document, nil
+}
+
+// Parse checks the syntax of text, which must hold exactly one YAML document.
+func Parse(name string, text []byte) (*Document, error) {
+	if err := checkSize(name, text); err != nil {
+		return nil, err
+	}
+	loader, err := yaml.NewLoader(bytes.NewReader(text))
+	if err != nil {
+		return nil, err
+	}
+	document := &Document{Name: name}
+	for {
+		var node yaml.Node
+		switch err := loader.Load(&node); {
+		case errors.Is(err, io.EOF) && document.Root == nil:
+			return nil, &Error{File: name, Line: 1, Cause: errors.New("the file is empty")}
+		case errors.Is(err, io.EOF):
+			return document, nil
+		case err != nil:
+			return nil, convertSyntaxError(name, text, err)
+		case isNull(resolve(&node)):
+		case document.Root != nil:
+			return nil, &Error{File: name, Line: node.Line, Cause: errors.New("a second YAML document starts here, but a file holds only one")}
+		default:
+			document.Root = &node
+		}
+	}
+}
+
+func convertSyntaxError(name string, text []byte, err error) error {
+	syntaxError, ok := errors.AsType[*yaml.LoadError](err)
+	if !ok {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	line, message := syntaxError.Mark.Line, syntaxError.Message
+	if line == 0 { // Encoding errors carry only a byte offset.
+		line = 1 + bytes.Count(text[:min(syntaxError.Mark.Index, len(text))], []byte("\n"))
+	}
+	if start := syntaxError.ContextMark.Line; start != 0 && start != line {
+		message += fmt.Sprintf(" (%s that starts on line %d)", syntaxError.ContextMsg, start)
+	}
+	return &Error{File: name, Line: line, Cause: fmt.Errorf("invalid YAML: %s", message)}
+}
+
+// Find returns the node at path and its line. If the file lacks that field, the
+// node is nil and the line is that of its closest ancestor.
+func (d *Document) Find(path Path) (node *yaml.Node, line int) {
+	node = resolve(d.Root)
+	line = node.Line
+	for _, element := range path {
+		start, value := findChild(node, element)
+		if value == nil {
+			return nil, line
+		}
+		node, line = resolve(value), start.Line
+	}
+	return node, line
+}
+
+// findChild returns the first node and the value of one element of parent.
+func findChild(parent *yaml.Node, element any) (start, value *yaml.Node) {
+	if index, ok := element.(int); ok && parent.Kind == yaml.SequenceNode && index < len(parent.Content) {
+		return parent.Content[index], parent.Content[index]
+	}
+	name := fmt.Sprint(element)
+	for key, candidate := range iterateEntries(parent) {
+		if key.Value == name {
+			return key, candidate
+		}
+		if normalizeFieldName(key.Value) == name {
+			start, value = key, candidate
+		}
+	}
+	return start, value
+}

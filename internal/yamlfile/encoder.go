@@ -1,0 +1,90 @@
+package yamlfile
+
+import (
+	"cmp"
+	"encoding"
+	"reflect"
+	"slices"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// Marshal returns the YAML text of value, which may be a *yaml.Node.
+func Marshal(value any) ([]byte, error) {
+	node, err := EncodeNode(value)
+	if err != nil {
+		return nil, err
+	}
+	return yaml.Dump(node, yaml.WithIndent(2), yaml.WithCompactSeqIndent(false), yaml.WithLineWidth(-1))
+}
+
+// EncodeNode returns the syntax tree of value. The library's own encoder is
+// unsuitable: its omitempty drops every struct without exported fields, such as
+// a valid netip.Addr.
+func EncodeNode(value any) (*yaml.Node, error) {
+	if node, ok := value.(*yaml.Node); ok {
+		return node, nil
+	}
+	var encoder encoder
+	node := encoder.encode(reflect.ValueOf(value))
+	return node, encoder.err
+}
+
+// encoder keeps the first error.
+type encoder struct {
+	err error
+}
+
+func (e *encoder) encode(value reflect.Value) *yaml.Node {
+	if value.Kind() == reflect.Pointer || value.Kind() == reflect.Interface {
+		return e.encode(value.Elem())
+	}
+	node := new(yaml.Node)
+	if !value.IsValid() {
+		node.Kind, node.Tag, node.Value = yaml.ScalarNode, "!!null", "null"
+		return node
+	}
+	_, isCustom := value.Interface().(yaml.Marshaler)
+	marshaler, isText := value.Interface().(encoding.TextMarshaler)
+	switch {
+	case isText && !isCustom:
+		text, err := marshaler.MarshalText()
+		node.SetString(string(text))
+		e.err = cmp.Or(e.err, err)
+	case isCustom || IsScalarType(value.Type()):
+		e.err = cmp.Or(e.err, node.Encode(value.Interface()))
+	case value.Kind() == reflect.Slice:
+		node.Kind = yaml.SequenceNode
+		for _, item := range value.Seq2() {
+			node.Content = append(node.Content, e.encode(item))
+		}
+	case value.Kind() == reflect.Map:
+		node.Kind, node.Content = yaml.MappingNode, e.encodeMapEntries(value)
+	default:
+		node.Kind, node.Content = yaml.MappingNode, e.encodeFields(value)
+	}
+	return node
+}
+
+func (e *encoder) encodeMapEntries(value reflect.Value) []*yaml.Node {
+	var entries [][]*yaml.Node
+	for key, item := range value.Seq2() {
+		entries = append(entries, []*yaml.Node{e.encode(key), e.encode(item)})
+	}
+	slices.SortFunc(entries, func(a, b []*yaml.Node) int { return cmp.Compare(a[0].Value, b[0].Value) })
+	return slices.Concat(entries...)
+}
+
+func (e *encoder) encodeFields(value reflect.Value) (content []*yaml.Node) {
+	for field, fieldValue := range IterateFields(value) {
+		if field.omitEmpty && fieldValue.IsZero() {
+			continue
+		}
+		child := e.encode(fieldValue)
+		if field.flow && child.Kind != yaml.ScalarNode {
+			child.Style = yaml.FlowStyle
+		}
+		content = append(content, &yaml.Node{Kind: yaml.ScalarNode, Value: field.Name}, child)
+	}
+	return content
+}
