@@ -47,6 +47,17 @@ func (r *Relay) updateListener(local netip.AddrPort, neighbors []Neighbor) error
 	if existing := r.listeners[local]; existing != nil {
 		return configureConn(existing, func(s socket) error { return existing.setNeighbors(s, neighbors) })
 	}
+	opened, err := openListener(local, neighbors)
+	if err != nil {
+		return err
+	}
+	r.listeners[local] = opened
+	go r.acceptConnections(opened)
+	return nil
+}
+
+// openListener installs the neighbors' keys before the socket accepts anything.
+func openListener(local netip.AddrPort, neighbors []Neighbor) (*listener, error) {
 	opened := &listener{}
 	listenConfig := net.ListenConfig{
 		KeepAlive: -1,
@@ -57,12 +68,10 @@ func (r *Relay) updateListener(local netip.AddrPort, neighbors []Neighbor) error
 	listenConfig.SetMultipathTCP(false) // Multipath TCP has no MD5 option.
 	generic, err := listenConfig.Listen(context.Background(), getNetwork(local), local.String())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	opened.TCPListener, _ = generic.(*net.TCPListener)
-	r.listeners[local] = opened
-	go r.acceptConnections(opened)
-	return nil
+	return opened, nil
 }
 
 func getNetwork(local netip.AddrPort) string {
