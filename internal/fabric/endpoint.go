@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -173,7 +174,7 @@ func (e *Endpoint) serveConnection(connection net.Conn) {
 	handler(connection, from)
 }
 
-func (e *Endpoint) readHello(connection net.Conn) (Handler, Member, error) {
+func (e *Endpoint) readHello(connection io.Reader) (Handler, Member, error) {
 	var request hello
 	if err := readBoundedJSONFrame(connection, frameHello, &request, maximumHelloSize); err != nil {
 		return nil, 0, err

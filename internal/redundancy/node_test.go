@@ -14,6 +14,7 @@ import (
 	"nsfr/internal/fabric"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/statefile"
+	"nsfr/internal/testwait"
 )
 
 func TestAcknowledgedCommitSurvivesTakeover(t *testing.T) {
@@ -121,7 +122,7 @@ func TestPlannedSwitchoverKeepsCheckpointAndHistory(t *testing.T) {
 	t.Parallel()
 	router := startRouter(t, 8)
 	router.nodes[0].PublishCheckpoint(fabric.Epoch{Counter: 1}, 70, []byte("sessions"))
-	router.waitUntil("the checkpoint is replicated", func() bool {
+	testwait.Until(t, "the checkpoint is replicated", func() bool {
 		return router.nodes[1].GetStatus().CheckpointSequence == 70 && router.nodes[0].GetStatus().CheckpointLag == 0
 	})
 	epoch, err := router.nodes[0].Switchover(t.Context())
@@ -131,7 +132,7 @@ func TestPlannedSwitchoverKeepsCheckpointAndHistory(t *testing.T) {
 	if checkpoint, _ := router.nodes[1].GetCheckpoint(); string(checkpoint.Data) != "sessions" {
 		t.Errorf("checkpoint is %+v", checkpoint)
 	}
-	router.waitUntil("the previous processor has both elections", func() bool {
+	testwait.Until(t, "the previous processor has both elections", func() bool {
 		var causes []string
 		for _, switchover := range router.nodes[0].GetStatus().Switchovers {
 			causes = append(causes, switchover.Cause)
@@ -154,7 +155,7 @@ func TestRollbackDeadlineSurvivesTakeoverWithoutStandby(t *testing.T) {
 	result := router.commit(0, configstore.Request{Text: []byte("unconfirmed"), ConfirmTimeout: 500 * time.Millisecond})
 	router.stops[0]()
 	router.waitForTerm()
-	router.waitUntil("the rollback is committed", func() bool { return router.nodes[1].GetStatus().ConfigRevision == 5 })
+	testwait.Until(t, "the rollback is committed", func() bool { return router.nodes[1].GetStatus().ConfigRevision == 5 })
 	if early := time.Until(result.Confirmation.Deadline); early > 0 {
 		t.Errorf("the rollback came %s before its deadline", early)
 	}
@@ -167,7 +168,7 @@ func TestLostMajorityNeedsNewEpoch(t *testing.T) {
 	for slot := range 5 {
 		router.stops[fabric.CardMember(slot)]()
 	}
-	router.waitUntil("the last card has no processor", func() bool { return !router.nodes[9].GetView().ProcessorLive })
+	testwait.Until(t, "the last card has no processor", func() bool { return !router.nodes[9].GetView().ProcessorLive })
 	if _, err := router.nodes[0].ReadConfig(t.Context()); !errors.Is(err, redundancy.ErrNotActive) {
 		t.Errorf("read without a majority returned %v", err)
 	}

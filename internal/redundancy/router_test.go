@@ -3,8 +3,6 @@ package redundancy_test
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
-	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -12,7 +10,9 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/configstore"
 	"nsfr/internal/fabric"
+	"nsfr/internal/fabric/fabrictest"
 	"nsfr/internal/redundancy"
+	"nsfr/internal/testwait"
 )
 
 const (
@@ -33,14 +33,10 @@ type testRouter struct {
 
 func startRouter(t testing.TB, cardCount int) *testRouter {
 	t.Helper()
-	credentials, err := fabric.GenerateCredentials()
-	if err != nil {
-		t.Fatal(err)
-	}
-	address := netip.AddrFrom4([4]byte{127, 0, byte(1 + rand.N(254)), byte(1 + rand.N(254))})
+	chassis, credentials := fabrictest.NewChassis(t, cardCount)
 	memberCount := fabric.ProcessorCount + cardCount
 	router := &testRouter{
-		TB: t, chassis: config.Chassis{CardCount: cardCount, Fabric: netip.AddrPortFrom(address, 17100)}, credentials: credentials,
+		TB: t, chassis: chassis, credentials: credentials,
 		nodes: make([]*redundancy.Node, memberCount), stops: make([]func(), memberCount), terms: make(chan redundancy.Term, 100),
 	}
 	for range memberCount {
@@ -115,18 +111,9 @@ func (r *testRouter) waitForTerm() redundancy.Term {
 	}
 }
 
-func (r *testRouter) waitUntil(description string, condition func() bool) {
-	r.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			r.Fatalf("timeout after %s while waiting until %s", testTimeout, description)
-		}
-	}
-}
-
 func (r *testRouter) waitForStandby(active fabric.Member) {
 	r.Helper()
-	r.waitUntil("the standby is ready", func() bool {
+	testwait.Until(r, "the standby is ready", func() bool {
 		return r.nodes[1-active].GetStatus().StandbyReady && r.nodes[active].GetStatus().StandbyReady
 	})
 }

@@ -1,0 +1,248 @@
+package simulation
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"nsfr/internal/configstore"
+	"nsfr/internal/consensus"
+	"nsfr/internal/fabric"
+)
+
+const redialDelay = 100 * time.Millisecond
+
+// disk is what survives a crash.
+type disk struct {
+	record    consensus.Record
+	snapshots map[consensus.SnapshotID]configstore.Snapshot
+}
+
+// slot is the hardware of one member. Processes come and go in it.
+type slot struct {
+	member  fabric.Member
+	process *process // Nil while dead.
+	disk    disk
+	// backups holds every earlier content of the disk.
+	backups []disk
+	// Faults overlap, so each is a count of those in effect.
+	diskFullCount, slowDiskCount int
+	cutCounts                    []int // Indexed by recipient.
+	// After a disk rollback, these are set until the lost state is durable again.
+	lostRecord, lostSnapshots bool
+}
+
+// process stands in for redundancy.Node: it performs the machine's actions.
+type process struct {
+	*chassis
+	*slot
+	machine    *consensus.Machine
+	startTime  time.Duration
+	timerTime  time.Duration // Of the earliest scheduled timer, or 0.
+	links      []*linkEnd
+	pauseCount int
+	backlog    []pendingEvent
+	observed   observation
+	operation  *operation
+}
+
+// pendingEvent waits for a paused process. Events of one source keep their order.
+type pendingEvent struct {
+	source fabric.Member
+	run    func()
+}
+
+// linkEnd is one end of a connection.
+type linkEnd struct {
+	owner       *process
+	remote      *linkEnd
+	lastArrival time.Duration
+}
+
+func (c *chassis) startProcess(slot *slot) {
+	if slot.process != nil {
+		return
+	}
+	p := &process{
+		chassis: c, slot: slot, startTime: c.now, links: make([]*linkEnd, len(c.slots)),
+		machine: consensus.New(slot.member, len(c.slots), c.Uint64()|1, slot.disk.record),
+	}
+	slot.process = p
+	if slot.member.IsProcessor() {
+		initial := configstore.NewInitialSnapshot([]byte("startup"))
+		p.machine.SetInitialSnapshot(c.getSnapshotID(initial))
+		p.storeSnapshot(initial)
+	}
+	p.handle(p.member, p.dialPeers)
+}
+
+func (p *process) isAlive() bool { return p.slot.process == p }
+
+// handle applies one event, unless the process is dead or paused.
+func (p *process) handle(source fabric.Member, run func()) {
+	switch {
+	case !p.isAlive():
+	case p.pauseCount > 0:
+		p.backlog = append(p.backlog, pendingEvent{source: source, run: run})
+	default:
+		run()
+		p.advance()
+	}
+}
+
+func (p *process) handleAfter(delay time.Duration, run func()) {
+	p.schedule(delay, func() { p.handle(p.member, run) })
+}
+
+// resume drains the sockets and timers in a random order.
+func (p *process) resume() {
+	p.pauseCount--
+	backlog, ranks := p.backlog, p.Perm(len(p.slots))
+	p.backlog = nil
+	slices.SortStableFunc(backlog, func(a, b pendingEvent) int { return cmp.Compare(ranks[a.source], ranks[b.source]) })
+	for _, pending := range backlog {
+		p.handle(pending.source, pending.run)
+	}
+}
+
+func (p *process) advance() {
+	actions := p.machine.Advance(p.now - p.startTime)
+	p.checkInvariants()
+	for member := range actions.Close.All() {
+		p.record("heartbeat timeout", p.member, member)
+		p.closeLink(member)
+	}
+	for _, envelope := range actions.Messages {
+		if message := envelope.Message; !p.drawChance(p.lossProbability) {
+			p.transmit(p.links[envelope.To], func(receiver *process) { receiver.machine.Receive(p.member, &message) })
+		}
+	}
+	if actions.Store != nil {
+		p.storeRecord(*actions.Store)
+	}
+	if !actions.Fetch.IsZero() {
+		p.fetchSnapshot(actions.Fetch)
+	}
+	p.setTimer(p.startTime + actions.Deadline)
+	if p.advanceOperation() {
+		p.advance()
+	}
+}
+
+func (p *process) setTimer(deadline time.Duration) {
+	if p.timerTime != 0 && p.timerTime <= deadline {
+		return
+	}
+	p.timerTime = deadline
+	p.schedule(deadline-p.now, func() {
+		if p.timerTime == deadline {
+			p.timerTime = 0
+			p.handle(p.member, func() {})
+		}
+	})
+}
+
+func (p *process) dialPeers() {
+	for _, slot := range p.slots[p.member+1:] {
+		peer := slot.process
+		if p.links[slot.member] != nil || peer == nil || peer.pauseCount+p.cutCounts[slot.member]+slot.cutCounts[p.member] > 0 {
+			continue
+		}
+		local := &linkEnd{owner: p}
+		local.remote = &linkEnd{owner: peer, remote: local}
+		p.attachLink(local)
+		peer.handle(p.member, func() { peer.attachLink(local.remote) })
+	}
+	p.handleAfter(p.drawDuration(redialDelay/4, 2*redialDelay), p.dialPeers)
+}
+
+func (p *process) attachLink(end *linkEnd) {
+	member := end.remote.owner.member
+	p.links[member] = end
+	p.machine.Connect(member)
+}
+
+func (p *process) closeLink(member fabric.Member) {
+	if end := p.links[member]; end != nil {
+		p.links[member] = nil
+		p.transmit(end, func(receiver *process) {
+			receiver.links[p.member] = nil
+			receiver.machine.Disconnect(p.member)
+		})
+	}
+}
+
+// transmit delivers in order. A cut loses messages and closes alike.
+func (p *process) transmit(end *linkEnd, deliver func(receiver *process)) {
+	receiver := end.remote.owner
+	if p.cutCounts[receiver.member] > 0 {
+		return
+	}
+	end.lastArrival = max(end.lastArrival, p.now+p.drawDuration(20*time.Microsecond, p.maximumLatency))
+	p.schedule(end.lastArrival-p.now, func() {
+		receiver.handle(p.member, func() {
+			if receiver.links[p.member] == end.remote {
+				deliver(receiver)
+			}
+		})
+	})
+}
+
+func (p *process) drawSyncDuration() time.Duration {
+	if p.slowDiskCount > 0 {
+		return p.drawDuration(50*time.Millisecond, 2*time.Second)
+	}
+	return p.drawDuration(200*time.Microsecond, 10*time.Millisecond)
+}
+
+func (p *process) storeRecord(record consensus.Record) {
+	p.handleAfter(p.drawSyncDuration(), func() {
+		if p.diskFullCount == 0 {
+			p.backups = append(p.backups, p.disk)
+			p.disk.record = record
+		}
+		p.machine.FinishStore(record, p.diskFullCount == 0)
+	})
+}
+
+// storeSnapshot retains what configstore.Store.Put retains.
+func (p *process) storeSnapshot(snapshot configstore.Snapshot) (stored bool) {
+	if stored = p.diskFullCount == 0; stored {
+		snapshots := map[consensus.SnapshotID]configstore.Snapshot{p.getSnapshotID(snapshot): snapshot}
+		if snapshot.Confirmation != nil {
+			snapshots[p.getSnapshotID(snapshot.RollBack())] = snapshot.RollBack()
+		}
+		for id := range snapshots {
+			p.storedBy[id] = p.storedBy[id].With(p.member)
+		}
+		for id, older := range p.disk.snapshots {
+			if id.Revision+1 >= snapshot.GetLatest().Revision {
+				snapshots[id] = older
+			}
+		}
+		p.disk.snapshots = snapshots
+	}
+	p.machine.SetSnapshots(slices.Collect(maps.Keys(p.disk.snapshots)))
+	return stored
+}
+
+func (p *process) fetchSnapshot(id consensus.SnapshotID) {
+	source := p.slots[1-p.member]
+	snapshot, found := source.disk.snapshots[id]
+	found = found && source.process != nil && source.cutCounts[p.member]+p.cutCounts[source.member] == 0
+	p.handleAfter(p.drawSyncDuration(), func() {
+		if found {
+			p.storeSnapshot(snapshot)
+		}
+		p.machine.FinishFetch(id)
+	})
+}
+
+func (c *chassis) getSnapshotID(snapshot configstore.Snapshot) consensus.SnapshotID {
+	id, _, err := snapshot.Encode()
+	if err != nil {
+		c.reportViolation("%v", err)
+	}
+	return id
+}
