@@ -1,0 +1,115 @@
+package policy
+
+import (
+	"encoding/binary"
+	"regexp"
+	"regexp/syntax"
+	"strings"
+
+	"nsfr/internal/bgp"
+)
+
+// groupBase is the number of values of a group of three decimal digits.
+const groupBase = 1000
+
+// pathPattern matches a regular expression against the text of an AS path
+// without producing the text. It runs a DFA that consumes three decimal digits
+// at a time, so an AS number below one million costs two table lookups, whatever
+// the expression. A state takes 4 kB.
+type pathPattern struct {
+	expression *regexp.Regexp
+	// states is nil if the DFA would exceed maxStateCount. The pattern then runs
+	// expression over the text.
+	states []dfaState
+	groups []groupTransitions
+}
+
+// groupTransitions holds the next state for each group of digits.
+type groupTransitions struct {
+	// leading omits leading zeros, as the first group of a number does.
+	leading, padded [groupBase]stateID
+}
+
+func compilePathPattern(source string) (*pathPattern, error) {
+	expression, err := regexp.Compile(strings.ReplaceAll(source, "_", `(?:^|[ ,{}]|$)`))
+	if err != nil {
+		return nil, err
+	}
+	tree, err := syntax.Parse(expression.String(), syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	program, err := syntax.Compile(tree.Simplify())
+	if err != nil {
+		return nil, err
+	}
+	states := buildDFA(program)
+	return &pathPattern{expression: expression, states: states, groups: buildGroupTransitions(states)}, nil
+}
+
+func buildGroupTransitions(states []dfaState) []groupTransitions {
+	groups := make([]groupTransitions, len(states))
+	for index := range states {
+		for value := range groupBase {
+			leading, padded := stateID(index), stateID(index)
+			for weight := groupBase / 10; weight > 0; weight /= 10 {
+				digit := value / weight % 10
+				padded = states[padded].next[digit]
+				if value >= weight || weight == 1 {
+					leading = states[leading].next[digit]
+				}
+			}
+			groups[index].leading[value], groups[index].padded[value] = leading, padded
+		}
+	}
+	return groups
+}
+
+// getExpression returns "" for a nil pattern.
+func (p *pathPattern) getExpression() string {
+	if p == nil {
+		return ""
+	}
+	return p.expression.String()
+}
+
+// matches takes a valid AS_PATH value.
+func (p *pathPattern) matches(path []byte) bool {
+	if p.states == nil {
+		return p.expression.Match(bgp.AppendASPathText(nil, path))
+	}
+	state := startState
+	for segmentType, members := range bgp.IterateSegments(path) {
+		if state != startState {
+			state = p.states[state].next[symbolSpace]
+		}
+		if segmentType == bgp.SegmentSet {
+			state = p.consumeNumbers(p.states[state].next[symbolOpenBrace], members, symbolComma)
+			state = p.states[state].next[symbolCloseBrace]
+		} else {
+			state = p.consumeNumbers(state, members, symbolSpace)
+		}
+	}
+	return p.states[state].matchesAtEnd
+}
+
+func (p *pathPattern) consumeNumbers(state stateID, members []byte, separator int) stateID {
+	for {
+		if as := binary.BigEndian.Uint32(members); as >= groupBase && as < groupBase*groupBase {
+			state = p.groups[p.groups[state].leading[as/groupBase]].padded[as%groupBase]
+		} else {
+			state = p.consumeNumber(state, as)
+		}
+		if members = members[4:]; len(members) == 0 {
+			return state
+		}
+		state = p.states[state].next[separator]
+	}
+}
+
+func (p *pathPattern) consumeNumber(state stateID, number uint32) stateID {
+	if number < groupBase {
+		return p.groups[state].leading[number]
+	}
+	return p.groups[p.consumeNumber(state, number/groupBase)].padded[number%groupBase]
+}

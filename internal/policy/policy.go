@@ -1,0 +1,189 @@
+// Package policy compiles and evaluates import and export policies.
+//
+// A compiled Policy is immutable and safe for concurrent use. Evaluation has two
+// independent parts. The prefix decides only which of the policy's prefix lists
+// contain it, which is a bit mask that a caller can cache for each prefix. An
+// Evaluator then decides once for each pair of attribute set and mask, without
+// allocating.
+package policy
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"nsfr/internal/bgp"
+	"nsfr/internal/config"
+	"nsfr/internal/route"
+)
+
+// MaxPrefixLists is the number of distinct prefix lists that one policy can use.
+const MaxPrefixLists = 64
+
+// Fingerprint identifies the content of a policy or a prefix list. Names do not
+// contribute to it.
+type Fingerprint [sha256.Size]byte
+
+// Policy is a compiled config.Policy.
+type Policy struct {
+	terms       []term
+	prefixLists []*PrefixList
+	fingerprint Fingerprint
+}
+
+// The built-in policies.
+var (
+	AcceptAll = newPolicy([]term{{action: config.Accept}}, nil)
+	RejectAll = newPolicy([]term{{action: config.Reject}}, nil)
+)
+
+type term struct {
+	// listMask has the bit of the term's prefix list, or is 0.
+	listMask                      uint64
+	pattern                       *pathPattern
+	communities, largeCommunities communitySet
+	changes                       changes
+	action                        config.Action
+}
+
+func newPolicy(terms []term, prefixLists []*PrefixList) *Policy {
+	var content []byte
+	for _, list := range prefixLists {
+		content = fmt.Appendf(content, "list %x\n", list.fingerprint)
+	}
+	for _, term := range terms {
+		content = fmt.Appendf(content, "term %d %q %v %v %v %q\n",
+			term.listMask, term.pattern.getExpression(), term.communities, term.largeCommunities, term.changes, term.action)
+	}
+	return &Policy{terms: terms, prefixLists: prefixLists, fingerprint: sha256.Sum256(content)}
+}
+
+// GetFingerprint returns a value that is equal for policies with the same terms and prefix lists.
+func (p *Policy) GetFingerprint() Fingerprint { return p.fingerprint }
+
+// GetPrefixLists returns the distinct prefix lists that the policy uses. Bit i
+// of a list mask is set if element i contains the prefix.
+func (p *Policy) GetPrefixLists() []*PrefixList { return p.prefixLists }
+
+// GetListMask returns the list mask of prefix.
+func (p *Policy) GetListMask(prefix route.Prefix) uint64 {
+	var mask uint64
+	for index, list := range p.prefixLists {
+		if list.Contains(prefix) {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// matches tests the cheapest conditions first.
+func (t *term) matches(attributes *bgp.Attributes, listMask uint64) bool {
+	return listMask&t.listMask == t.listMask &&
+		(t.communities.isEmpty() || t.communities.intersects(attributes.Communities)) &&
+		(t.largeCommunities.isEmpty() || t.largeCommunities.intersects(attributes.LargeCommunities)) &&
+		(t.pattern == nil || t.pattern.matches(attributes.ASPath))
+}
+
+// Library holds the compiled policies of one configuration.
+type Library struct {
+	localAS     uint32
+	policies    map[string]*Policy
+	prefixLists map[string]*PrefixList
+	patterns    map[string]*pathPattern
+}
+
+// Compile compiles every policy of router. It reuses the unchanged prefix lists
+// of previous, which may be nil.
+func Compile(router *config.Router, previous *Library) (*Library, error) {
+	library := &Library{
+		localAS:     router.AS,
+		policies:    map[string]*Policy{string(config.Accept): AcceptAll, string(config.Reject): RejectAll},
+		prefixLists: map[string]*PrefixList{},
+		patterns:    map[string]*pathPattern{},
+	}
+	for name, ranges := range router.PrefixLists {
+		if previous != nil && previous.prefixLists[name].hasRanges(ranges) {
+			library.prefixLists[name] = previous.prefixLists[name]
+		} else {
+			library.prefixLists[name] = NewPrefixList(ranges)
+		}
+	}
+	for name, source := range router.Policies {
+		compiled, err := library.compilePolicy(source)
+		if err != nil {
+			return nil, fmt.Errorf("policy %q: %w", name, err)
+		}
+		library.policies[name] = compiled
+	}
+	return library, nil
+}
+
+func (l *Library) compilePolicy(source config.Policy) (*Policy, error) {
+	terms := make([]term, len(source))
+	var prefixLists []*PrefixList
+	for index, sourceTerm := range source {
+		pattern, err := l.getPattern(sourceTerm.Match.ASPath)
+		if err != nil {
+			return nil, err
+		}
+		terms[index] = term{
+			pattern:          pattern,
+			communities:      newCommunitySet(sourceTerm.Match.Communities),
+			largeCommunities: newLargeCommunitySet(sourceTerm.Match.LargeCommunities),
+			changes:          compileChanges(sourceTerm.Set),
+			action:           sourceTerm.Action,
+		}
+		if name := sourceTerm.Match.PrefixList; name != "" {
+			list := l.prefixLists[name]
+			if list == nil {
+				return nil, fmt.Errorf("prefix_list %q is not defined", name)
+			}
+			if !slices.Contains(prefixLists, list) {
+				prefixLists = append(prefixLists, list)
+			}
+			terms[index].listMask = 1 << slices.Index(prefixLists, list)
+		}
+	}
+	if len(prefixLists) > MaxPrefixLists {
+		return nil, fmt.Errorf("%d prefix lists exceed the limit of %d", len(prefixLists), MaxPrefixLists)
+	}
+	return newPolicy(terms, prefixLists), nil
+}
+
+// getPattern returns nil for an empty expression.
+func (l *Library) getPattern(expression string) (*pathPattern, error) {
+	if expression != "" && l.patterns[expression] == nil {
+		pattern, err := compilePathPattern(expression)
+		if err != nil {
+			return nil, fmt.Errorf("as_path %q: %w", expression, err)
+		}
+		l.patterns[expression] = pattern
+	}
+	return l.patterns[expression], nil
+}
+
+// GetPolicy returns the policy called name, or RejectAll if there is none.
+func (l *Library) GetPolicy(name string) *Policy {
+	if policy := l.policies[name]; policy != nil {
+		return policy
+	}
+	return RejectAll
+}
+
+// GetImportPolicy returns the policy for routes from neighbor.
+func (l *Library) GetImportPolicy(neighbor *config.Neighbor) *Policy {
+	return l.getNeighborPolicy(neighbor, neighbor.Import)
+}
+
+// GetExportPolicy returns the policy for routes to neighbor.
+func (l *Library) GetExportPolicy(neighbor *config.Neighbor) *Policy {
+	return l.getNeighborPolicy(neighbor, neighbor.Export)
+}
+
+// getNeighborPolicy applies RFC 8212: without a policy, only iBGP passes routes.
+func (l *Library) getNeighborPolicy(neighbor *config.Neighbor, name string) *Policy {
+	if name == "" && neighbor.AS == l.localAS {
+		return AcceptAll
+	}
+	return l.GetPolicy(name)
+}
