@@ -18,7 +18,8 @@ import (
 // Backend is the state of a route processor. Its methods are called
 // concurrently. All but GetRole and GetRedundancy return ErrNotActive on a
 // processor that is not active. An error that wraps no *Error is reported as
-// ErrInternal, or by Commit and ConfirmCommit as ErrOutcomeUnknown.
+// ErrInternal, or by Commit and ConfirmCommit as ErrOutcomeUnknown. The server
+// modifies results, so they must share no memory with the backend's state.
 type Backend interface {
 	// GetRole must not block: clients call it to find the active processor.
 	GetRole() ProcessorRole

@@ -58,6 +58,11 @@ type Neighbor struct {
 	Families       []NeighborFamily `json:"families"`
 }
 
+// IsUp reports whether the session is Established or Restarting.
+func (n *Neighbor) IsUp() bool {
+	return n.State == StateEstablished || n.State == StateRestarting
+}
+
 // MessageCounts counts the BGP messages of one direction.
 type MessageCounts struct {
 	MessageCount uint64 `json:"message_count"`

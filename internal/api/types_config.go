@@ -26,7 +26,7 @@ type Config struct {
 
 // CommitRequest replaces the committed config.
 type CommitRequest struct {
-	// RequestID makes a retry safe. The client generates one if it is empty.
+	// RequestID makes a retry safe. The server generates one if it is empty.
 	RequestID string `json:"request_id"`
 	Text      string `json:"text"`
 	// RollbackTo names an earlier revision whose text replaces Text. The server

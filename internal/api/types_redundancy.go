@@ -112,6 +112,14 @@ func (r *Recovery) GetEventTime(name string) (time.Time, bool) {
 	return time.Time{}, false
 }
 
+// GetDuration returns how long recovery took, or has taken until now.
+func (r *Recovery) GetDuration(now time.Time) time.Duration {
+	if !r.EndedAt.IsZero() {
+		now = r.EndedAt
+	}
+	return now.Sub(r.StartedAt)
+}
+
 // Switchover records the start of an epoch.
 type Switchover struct {
 	Time  time.Time    `json:"time"`

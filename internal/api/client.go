@@ -1,0 +1,162 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"time"
+
+	"nsfr/internal/config"
+	"nsfr/internal/fabric"
+)
+
+// responseTimeout bounds a request whose context has no earlier deadline. For
+// a dump it bounds only the wait for the first byte.
+const responseTimeout = time.Minute
+
+// Client calls the API of one router. It is safe for concurrent use. Requests
+// that name no process go to the active processor.
+type Client struct {
+	chassis   config.Chassis
+	token     string
+	transport *http.Transport
+}
+
+// NewClient returns a client of the router with the given chassis settings.
+func NewClient(chassis config.Chassis, credentials fabric.Credentials) (*Client, error) {
+	transport := &http.Transport{ResponseHeaderTimeout: responseTimeout, IdleConnTimeout: idleTimeout / 2, DisableCompression: true}
+	if requiresTLS(chassis) {
+		var err error
+		if transport.TLSClientConfig, err = credentials.NewClientTLSConfig(); err != nil {
+			return nil, err
+		}
+	}
+	return &Client{chassis: chassis, token: credentials.Token, transport: transport}, nil
+}
+
+// OpenClient returns a client of the router that owns stateDirectory.
+func OpenClient(stateDirectory string) (*Client, error) {
+	chassis, err := config.LoadChassis(stateDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("no router has started with the state directory %s: %w", stateDirectory, fs.ErrNotExist)
+	} else if err != nil {
+		return nil, err
+	}
+	credentials, err := fabric.LoadCredentials(stateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(chassis, credentials)
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	c.transport.CloseIdleConnections()
+}
+
+// CardCount returns the number of line cards of the router.
+func (c *Client) CardCount() int {
+	return c.chassis.CardCount
+}
+
+func (c *Client) getBaseURL(member fabric.Member) string {
+	address := GetAddress(c.chassis, member)
+	if address.Addr().IsUnspecified() { // A wildcard listener accepts both families.
+		address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), address.Port())
+	}
+	base := url.URL{Scheme: "http", Host: address.String()}
+	if requiresTLS(c.chassis) {
+		base.Scheme = "https"
+	}
+	return base.String()
+}
+
+// Open sends a GET request for path, such as "/metrics", to one process, and
+// returns the response body.
+func (c *Client) Open(ctx context.Context, member fabric.Member, path string) (io.ReadCloser, error) {
+	return c.send(ctx, member, path, nil)
+}
+
+// send uses GET if body is nil, and POST otherwise.
+func (c *Client) send(ctx context.Context, member fabric.Member, path string, body any) (io.ReadCloser, error) {
+	method, payload := http.MethodGet, new(bytes.Buffer)
+	if body != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(payload).Encode(body); err != nil {
+			return nil, convertError(err, ErrInvalid)
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.getBaseURL(member)+path, payload)
+	if err != nil {
+		return nil, convertError(err, ErrInvalid)
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Content-Type", contentTypeJSON)
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("%s does not answer: %w", member, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	failure := &Error{status: response.StatusCode}
+	if json.NewDecoder(response.Body).Decode(failure) != nil || failure.Code == "" {
+		return nil, fmt.Errorf("%s answered %q without an error code", member, response.Status)
+	}
+	return nil, failure
+}
+
+// sendToActive sends the request again if the processor that it found has lost
+// its role meanwhile, in which case nothing was applied.
+func (c *Client) sendToActive(ctx context.Context, path string, body any) (io.ReadCloser, error) {
+	const maximumAttemptCount = 3
+	for attempt := 1; ; attempt++ {
+		active, err := c.FindActive(ctx)
+		if err != nil {
+			return nil, err
+		}
+		response, err := c.send(ctx, fabric.ProcessorMember(active.Slot), path, body)
+		if !errors.Is(err, ErrNotActive) || attempt == maximumAttemptCount {
+			return response, err
+		}
+	}
+}
+
+// decodeResponse takes the results of send.
+func decodeResponse[Result any](response io.ReadCloser, err error) (Result, error) {
+	var result Result
+	if err != nil {
+		return result, err
+	}
+	defer response.Close()
+	text, err := io.ReadAll(response)
+	if err == nil {
+		err = json.Unmarshal(text, &result)
+	}
+	return result, err
+}
+
+// decodeStream calls visit for each JSON line of response, and closes it.
+func decodeStream[Item any](response io.ReadCloser, visit func(*Item) error) error {
+	defer response.Close()
+	decoder := json.NewDecoder(response)
+	for {
+		var item Item
+		if err := decoder.Decode(&item); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("the dump is incomplete: %w", err)
+		}
+		if err := visit(&item); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"net/http"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"nsfr/internal/config"
+)
+
+const (
+	// CandidateName is the file name in errors about a submitted config.
+	CandidateName = "candidate"
+
+	maximumLabelLength    = 1024
+	maximumConfirmSeconds = 24 * 60 * 60
+)
+
+func (h *processorHandler) getConfig(request *http.Request) (result Config, err error) {
+	var revision uint64
+	if text := request.URL.Query().Get("revision"); text != "" {
+		if revision, err = strconv.ParseUint(text, 10, 64); err != nil {
+			return Config{}, Errorf(ErrInvalid, "revision %q is not a number", text)
+		}
+	}
+	if result, err = h.backend.GetConfig(request.Context(), revision); err != nil {
+		return Config{}, err
+	}
+	h.parseMutex.Lock()
+	defer h.parseMutex.Unlock()
+	redacted, err := config.Redact([]byte(result.Text))
+	return Config{Revision: result.Revision, Text: string(redacted)}, err
+}
+
+// commitPlan is a validated candidate and its effect on the committed config.
+type commitPlan struct {
+	committed Revision
+	// text has its secrets restored.
+	text string
+	diff config.Diff
+}
+
+func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest) (commitPlan, error) {
+	if request.RollbackTo != 0 {
+		earlier, err := h.backend.GetConfig(ctx, request.RollbackTo)
+		if err != nil {
+			return commitPlan{}, err
+		}
+		request.Text = earlier.Text
+	}
+	committed, err := h.backend.GetConfig(ctx, 0)
+	if err != nil {
+		return commitPlan{}, err
+	}
+	h.parseMutex.Lock()
+	defer h.parseMutex.Unlock()
+	before, err := config.Parse("committed config", []byte(committed.Text))
+	if err != nil {
+		return commitPlan{}, err
+	}
+	text, err := config.RestoreSecrets(CandidateName, []byte(request.Text), before)
+	if err != nil {
+		return commitPlan{}, convertError(err, ErrInvalid)
+	}
+	after, err := config.Parse(CandidateName, text)
+	if err == nil {
+		err = config.CheckCommit(before, after)
+	}
+	if err != nil {
+		return commitPlan{}, convertError(err, ErrInvalid)
+	}
+	return commitPlan{committed: committed.Revision, text: string(text), diff: config.Compare(before, after)}, nil
+}
+
+func (r *CommitRequest) validate() error {
+	for name, label := range map[string]string{"request_id": r.RequestID, "comment": r.Comment} {
+		if len(label) > maximumLabelLength || strings.ContainsFunc(label, unicode.IsControl) {
+			return Errorf(ErrInvalid, "%s is not one line of at most %d bytes", name, maximumLabelLength)
+		}
+	}
+	if r.ConfirmSeconds != 0 && (r.ConfirmSeconds < 1 || r.ConfirmSeconds > maximumConfirmSeconds) {
+		return Errorf(ErrInvalid, "confirm_seconds %g is not from 1 to %d", r.ConfirmSeconds, maximumConfirmSeconds)
+	}
+	if r.RollbackTo != 0 && r.Text != "" {
+		return Errorf(ErrInvalid, "rollback_to %d cannot be combined with text", r.RollbackTo)
+	}
+	return nil
+}
+
+func (h *processorHandler) diffConfig(httpRequest *http.Request, request CommitRequest) (DiffResult, error) {
+	if err := request.validate(); err != nil {
+		return DiffResult{}, err
+	}
+	plan, err := h.planCommit(httpRequest.Context(), request)
+	return DiffResult{Revision: plan.committed.Revision, Diff: plan.diff}, err
+}
+
+func (h *processorHandler) commitConfig(httpRequest *http.Request, request CommitRequest) (CommitResult, error) {
+	if err := request.validate(); err != nil {
+		return CommitResult{}, err
+	}
+	if request.RequestID == "" {
+		request.RequestID = rand.Text()
+	}
+	ctx := httpRequest.Context()
+	plan, err := h.planCommit(ctx, request)
+	if err != nil {
+		return CommitResult{}, err
+	}
+	if len(plan.diff.Changes) == 0 {
+		return h.commitUnchanged(ctx, request, plan.committed)
+	}
+	request.Text, request.RollbackTo = plan.text, 0
+	revision, err := h.backend.Commit(ctx, request)
+	if err != nil {
+		h.logger.Warn("commit failed", "request_id", request.RequestID, "error", err)
+		return CommitResult{}, convertError(err, ErrOutcomeUnknown)
+	}
+	h.logger.Info("commit acknowledged", "request_id", request.RequestID, "revision", revision.Revision,
+		"change_count", len(plan.diff.Changes), "reset_count", len(plan.diff.Resets))
+	return CommitResult{Revision: revision, Diff: plan.diff}, nil
+}
+
+// commitUnchanged answers a request for the settings that committed already has.
+// That is a retry, the confirmation of a pending commit, or a request with no effect.
+func (h *processorHandler) commitUnchanged(ctx context.Context, request CommitRequest, committed Revision) (CommitResult, error) {
+	history, err := h.backend.GetConfigHistory(ctx)
+	if err != nil {
+		return CommitResult{}, err
+	}
+	for _, revision := range history {
+		if revision.RequestID == request.RequestID {
+			return CommitResult{Revision: revision}, nil
+		}
+	}
+	if request.ExpectedRevision != 0 && request.ExpectedRevision != committed.Revision {
+		return CommitResult{}, Errorf(ErrConflict, "the committed revision is %d, not the expected %d", committed.Revision, request.ExpectedRevision)
+	}
+	if !committed.ConfirmDeadline.IsZero() && request.ConfirmSeconds == 0 {
+		if committed, err = h.backend.ConfirmCommit(ctx, request.RequestID); err != nil {
+			return CommitResult{}, convertError(err, ErrOutcomeUnknown)
+		}
+	}
+	return CommitResult{Revision: committed, Unchanged: true}, nil
+}
+
+type confirmRequest struct {
+	RequestID string `json:"request_id"`
+}
+
+func (h *processorHandler) confirmCommit(httpRequest *http.Request, body confirmRequest) (Revision, error) {
+	request := CommitRequest{RequestID: cmp.Or(body.RequestID, rand.Text())}
+	if err := request.validate(); err != nil {
+		return Revision{}, err
+	}
+	revision, err := h.backend.ConfirmCommit(httpRequest.Context(), request.RequestID)
+	if err != nil {
+		return Revision{}, convertError(err, ErrOutcomeUnknown)
+	}
+	return revision, nil
+}

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+type processorHandler struct {
+	backend Backend
+	logger  *slog.Logger
+	// parseMutex serializes config parsing, which takes about 25 times the
+	// text's size in memory.
+	parseMutex sync.Mutex
+}
+
+// NewProcessorHandler returns the endpoints of a route processor.
+func NewProcessorHandler(backend Backend) Handler {
+	return &processorHandler{backend: backend}
+}
+
+func (h *processorHandler) addRoutes(s *server) {
+	h.logger = s.logger
+	handleQuery(s, "GET /v1/role", func(*http.Request) (ProcessorRole, error) { return h.backend.GetRole(), nil })
+	handleQuery(s, "GET /v1/redundancy", passContext(h.backend.GetRedundancy))
+	handleQuery(s, "POST /v1/switchover", passContext(h.switchOver))
+
+	handleQuery(s, "GET /v1/bgp/summary", passContext(h.getSummary))
+	handleQuery(s, "GET /v1/bgp/neighbors/{address}", h.getNeighbor)
+	handleCommand(s, "POST /v1/bgp/neighbors/{address}/clear", h.clearNeighbor)
+
+	handleQuery(s, "GET /v1/routes/{destination...}", h.lookupRoute)
+	handleDump(s, "GET /v1/routes", contentTypeJSONLines, h.dumpRoutes)
+
+	handleQuery(s, "GET /v1/config", h.getConfig)
+	handleQuery(s, "GET /v1/config/history", passContext(h.backend.GetConfigHistory))
+	handleCommand(s, "POST /v1/config/diff", h.diffConfig)
+	handleCommand(s, "POST /v1/config/commit", h.commitConfig)
+	handleCommand(s, "POST /v1/config/confirm", h.confirmCommit)
+}
+
+func passContext[Result any](handle func(context.Context) (Result, error)) func(*http.Request) (Result, error) {
+	return func(request *http.Request) (Result, error) { return handle(request.Context()) }
+}
+
+func (h *processorHandler) switchOver(ctx context.Context) (struct{}, error) {
+	h.logger.Info("switchover requested")
+	return struct{}{}, h.backend.Switchover(ctx)
+}
+
+func (h *processorHandler) getSummary(ctx context.Context) (BGPSummary, error) {
+	summary, err := h.backend.GetBGPSummary(ctx)
+	slices.SortFunc(summary.Neighbors, func(a, b Neighbor) int { return a.Address.Compare(b.Address) })
+	for _, neighbor := range summary.Neighbors {
+		for index := range neighbor.Families {
+			if family := &neighbor.Families[index]; !family.StaleDeadline.IsZero() {
+				family.StaleSecondsLeft = max(0, time.Until(family.StaleDeadline)).Round(time.Millisecond).Seconds()
+			}
+		}
+	}
+	return summary, err
+}
+
+func (h *processorHandler) getNeighbor(request *http.Request) (Neighbor, error) {
+	address, err := ParseNeighborAddress(request.PathValue("address"))
+	if err != nil {
+		return Neighbor{}, err
+	}
+	summary, err := h.getSummary(request.Context())
+	if err != nil {
+		return Neighbor{}, err
+	}
+	for _, neighbor := range summary.Neighbors {
+		if neighbor.Address == address {
+			return neighbor, nil
+		}
+	}
+	return Neighbor{}, Errorf(ErrNotFound, "neighbor %s is not configured", address)
+}
+
+type clearRequest struct {
+	Mode ClearMode `json:"mode"`
+}
+
+func (h *processorHandler) clearNeighbor(request *http.Request, body clearRequest) (struct{}, error) {
+	address, err := ParseNeighborAddress(request.PathValue("address"))
+	if err != nil {
+		return struct{}{}, err
+	}
+	if !slices.Contains([]ClearMode{ClearSoft, ClearGraceful, ClearHard}, body.Mode) {
+		return struct{}{}, Errorf(ErrInvalid, "mode %q is not soft, graceful or hard", body.Mode)
+	}
+	h.logger.Info("clear requested", "neighbor", address, "mode", body.Mode)
+	return struct{}{}, h.backend.ClearNeighbor(request.Context(), address, body.Mode)
+}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"nsfr/internal/route"
+)
+
+// lookupRoute returns the longest prefix that covers the destination.
+func (h *processorHandler) lookupRoute(request *http.Request) (Route, error) {
+	destination, err := ParseDestination(request.PathValue("destination"))
+	if err != nil {
+		return Route{}, err
+	}
+	for length := destination.Bits(); length >= 0; length-- {
+		found, err := h.backend.LookupRoute(request.Context(), netip.PrefixFrom(destination.Addr(), length).Masked())
+		if errors.Is(err, ErrNotFound) {
+			continue
+		} else if err != nil {
+			return Route{}, err
+		}
+		return found, describeRoute(&found)
+	}
+	return Route{}, Errorf(ErrNotFound, "no route covers %s", destination)
+}
+
+// describeRoute fills in the Attributes of each path and puts the best path first.
+func describeRoute(described *Route) error {
+	for index := range described.Paths {
+		path := &described.Paths[index]
+		var err error
+		if path.Attributes, err = formatAttributes(path.WireAttributes); err != nil {
+			return Errorf(ErrInternal, "attributes of %s from %s: %v", described.Prefix, path.Neighbor, err)
+		}
+	}
+	slices.SortFunc(described.Paths, func(a, b Path) int {
+		return cmp.Or(cmp.Compare(getDisplayRank(&a), getDisplayRank(&b)), a.Neighbor.Compare(b.Neighbor))
+	})
+	return nil
+}
+
+func getDisplayRank(path *Path) int {
+	switch {
+	case path.Best:
+		return 0
+	case path.Backup:
+		return 1
+	case !path.Rejected:
+		return 2
+	default:
+		return 3
+	}
+}
+
+func (h *processorHandler) dumpRoutes(request *http.Request, writer io.Writer) error {
+	encoder := json.NewEncoder(writer)
+	return h.walkRoutes(request, func(visited *Route) error {
+		if err := describeRoute(visited); err != nil {
+			return err
+		}
+		return encoder.Encode(visited)
+	})
+}
+
+// walkRoutes visits the routes that the query parameters of request select.
+func (h *processorHandler) walkRoutes(request *http.Request, visit func(*Route) error) error {
+	var filter RouteFilter
+	for name, values := range request.URL.Query() {
+		var err error
+		switch name {
+		case "family":
+			filter.Family = new(route.Family)
+			err = filter.Family.UnmarshalText([]byte(values[0]))
+		case "neighbor":
+			filter.Neighbor, err = ParseNeighborAddress(values[0])
+		case "best":
+			filter.BestOnly, err = strconv.ParseBool(values[0])
+		default:
+			err = errors.New("only family, neighbor and best exist")
+		}
+		if err != nil {
+			return Errorf(ErrInvalid, "parameter %q: %v", name, err)
+		}
+	}
+	return h.backend.WalkRoutes(request.Context(), filter, visit)
+}

@@ -1,0 +1,108 @@
+package api
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"nsfr/internal/route"
+)
+
+func (h *processorHandler) collectMetrics(ctx context.Context, sink metricSink) {
+	role := h.backend.GetRole()
+	sink.addFlag("processor_active", "Whether this processor is active.", role.Role == RoleActive)
+	sink.addGauge("epoch", epochHelp, float64(role.Epoch.Counter))
+	if role.Role != RoleActive {
+		return
+	}
+	redundancy, redundancyError := h.backend.GetRedundancy(ctx)
+	if redundancyError == nil {
+		addRedundancyMetrics(sink, &redundancy)
+	}
+	summary, summaryError := h.getSummary(ctx)
+	if summaryError == nil {
+		addBGPMetrics(sink, &summary)
+	}
+	sink.addFlag("scrape_complete", "Whether the active processor reported all of its state.", redundancyError == nil && summaryError == nil)
+}
+
+const epochHelp = "The counter of the highest epoch that this process knows."
+
+func addRedundancyMetrics(sink metricSink, redundancy *Redundancy) {
+	sink.addFlag("switchover_ready", "Whether the standby is ready to take over.", redundancy.Ready)
+	sink.addGauge("checkpoint_lag_updates", "Updates by which the standby's checkpoint trails.", float64(redundancy.CheckpointLag))
+	sink.addGauge("config_revision", "The revision of the committed config.", float64(redundancy.ConfigRevision))
+	for _, card := range redundancy.Cards {
+		sink := sink.withLabel("card", strconv.Itoa(card.Slot))
+		sink.addFlag("card_reachable", "Whether the card is reachable over the fabric.", card.Reachable)
+		sink.addFlag("card_synchronized", "Whether the card follows the FIB stream.", card.Synchronized)
+		sink.addGauge("card_fib_lag_batches", "FIB batches that the card has not acknowledged.", float64(card.FIBLag))
+	}
+	if recovery := redundancy.Recovery; recovery != nil {
+		sink.addFlag("recovery_in_progress", "Whether the processor is in recovery mode.", recovery.InProgress)
+		sink.addGauge("recovery_duration_seconds", "The duration of the last recovery, or of the current one so far.", recovery.GetDuration(time.Now()).Seconds())
+		sink.addGauge("recovery_owed_markers", "End-of-RIB markers that recovery awaits.", float64(len(recovery.Owed)))
+		sink.addGauge("recovery_unresolved_prefixes", "FIB entries whose source has not resent them.", float64(recovery.UnresolvedCount))
+	}
+}
+
+func (s metricSink) withFamily(family route.Family) metricSink {
+	return s.withLabel("afi", family.String()).withLabel("safi", "unicast")
+}
+
+func addBGPMetrics(sink metricSink, summary *BGPSummary) {
+	sink = sink.withLabel("local_as", strconv.FormatUint(uint64(summary.AS), 10))
+	for _, table := range summary.Tables {
+		sink := sink.withFamily(table.Family)
+		sink.addGauge("rib_prefixes", "Prefixes in the RIB.", float64(table.PrefixCount))
+		sink.addGauge("rib_paths", "Paths in the RIB.", float64(table.PathCount))
+	}
+	for _, neighbor := range summary.Neighbors {
+		addNeighborMetrics(sink.withLabel("peer", neighbor.Address.String()).withLabel("peer_as", strconv.FormatUint(uint64(neighbor.AS), 10)), &neighbor)
+	}
+}
+
+func addNeighborMetrics(sink metricSink, neighbor *Neighbor) {
+	sink.addFlag("bgp_peer_up", "Whether the session is Established or Restarting.", neighbor.IsUp())
+	sink.addFlag("bgp_peer_restarting", "Whether the session is in a graceful restart.", neighbor.State == StateRestarting)
+	sink.addCounter("bgp_peer_flaps_total", "Times that the session went down.", neighbor.FlapCount)
+	sink.addCounter("bgp_peer_restarts_total", "Graceful restarts of the session.", neighbor.RestartCount)
+	sink.addCounter("bgp_peer_updates_received_total", "UPDATE messages received.", neighbor.Received.UpdateCount)
+	sink.addCounter("bgp_peer_updates_sent_total", "UPDATE messages sent.", neighbor.Sent.UpdateCount)
+	for _, family := range neighbor.Families {
+		sink := sink.withFamily(family.Family)
+		sink.addGauge("bgp_peer_prefixes_received", "Prefixes in the Adj-RIB-In.", float64(family.ReceivedCount))
+		sink.addGauge("bgp_peer_prefixes_accepted", "Received prefixes that were not rejected.", float64(family.AcceptedCount))
+		sink.addGauge("bgp_peer_prefixes_advertised", "Prefixes in the Adj-RIB-Out.", float64(family.AdvertisedCount))
+		sink.addGauge("bgp_peer_prefixes_stale", "Prefixes retained for a restart and not yet resent.", float64(family.StaleCount))
+		sink.addGauge("bgp_peer_prefixes_limit", "The maximum_prefixes setting, or 0 for no limit.", float64(neighbor.MaximumPrefixes))
+		sink.addGauge("bgp_peer_stale_remaining_seconds", "Time until the stale prefixes expire, or 0.", family.StaleSecondsLeft)
+	}
+}
+
+func (h cardHandler) collectMetrics(_ context.Context, sink metricSink) {
+	const prefixesHelp = "Prefixes in the card's FIB."
+	status := h.backend.GetCardStatus()
+	sink.addGauge("epoch", epochHelp, float64(status.Epoch.Counter))
+	sink.addFlag("card_ready", "Whether the card's ports may come up.", status.Ready)
+	sink.addFlag("card_processor_live", "Whether the card has contact with an active processor.", status.ProcessorLive)
+	sink.addCounter("card_stale_epoch_messages_total", "Messages rejected for a lower epoch.", status.StaleEpochCount)
+	sink.addGauge("card_grace_deadlines", "Grace deadlines that are running on the card.", float64(len(status.Deadlines)))
+	sink.withFamily(route.IPv4).addGauge("fib_prefixes", prefixesHelp, float64(status.IPv4PrefixCount))
+	sink.withFamily(route.IPv6).addGauge("fib_prefixes", prefixesHelp, float64(status.IPv6PrefixCount))
+	sink.addCounter("fib_changes_total", "FIB entries installed, changed or removed.", status.FIBChangeCount)
+	for cause, count := range status.DropCounts {
+		sink.withLabel("cause", cause).addCounter("card_packets_dropped_total", "Packets that the card dropped.", count)
+	}
+	for _, port := range status.Ports {
+		sink := sink.withLabel("port", port.Name)
+		sink.addFlag("port_up", "Whether the port is up.", port.Up)
+		sink.addCounter("port_packets_received_total", "Packets received on the port.", port.ReceivedPacketCount)
+		sink.addCounter("port_packets_sent_total", "Packets sent on the port.", port.SentPacketCount)
+	}
+	for _, session := range status.BFDSessions {
+		sink := sink.withLabel("port", session.Port).withLabel("peer", session.Peer.String())
+		sink.addFlag("bfd_peer_up", "Whether the BFD session is Up.", session.State == BFDStateUp)
+		sink.addCounter("bfd_peer_failures_total", "Transitions of the BFD session from Up to Down.", session.DownCount)
+	}
+}

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
+
+	"nsfr/internal/buildinfo"
+	"nsfr/internal/config"
+	"nsfr/internal/fabric"
+	"nsfr/internal/yamlfile"
+)
+
+// Limits that keep clients from exhausting a process.
+const (
+	maximumConnectionCount = 256
+	maximumHeaderSize      = 16 << 10
+	// maximumBodySize leaves room for the JSON escapes of the largest config.
+	maximumBodySize = 2 * yamlfile.MaximumSize
+	// bodyMemoryLimit bounds the summed size of the bodies being handled.
+	bodyMemoryLimit  = 2 * maximumBodySize
+	maximumDumpCount = 4
+
+	headerTimeout = 5 * time.Second
+	bodyTimeout   = 30 * time.Second
+	// writeTimeout applies to each write, so a dump lasts as long as its client reads.
+	writeTimeout = time.Minute
+	idleTimeout  = time.Minute
+)
+
+// ServerOptions identifies the process that serves the API.
+type ServerOptions struct {
+	Chassis     config.Chassis
+	Member      fabric.Member
+	Credentials fabric.Credentials
+	Logger      *slog.Logger
+}
+
+// Handler is the set of endpoints of one kind of process.
+type Handler interface {
+	addRoutes(server *server)
+	collectMetrics(ctx context.Context, sink metricSink)
+}
+
+// GetAddress returns the endpoint on which member serves the API.
+func GetAddress(chassis config.Chassis, member fabric.Member) netip.AddrPort {
+	return netip.AddrPortFrom(chassis.API.Addr(), chassis.API.Port()+uint16(member))
+}
+
+func requiresTLS(chassis config.Chassis) bool {
+	return !chassis.API.Addr().IsLoopback()
+}
+
+// Serve answers requests until ctx ends, and then returns nil.
+func Serve(ctx context.Context, options ServerOptions, handler Handler) error {
+	listener, err := net.Listen("tcp", GetAddress(options.Chassis, options.Member).String())
+	if err != nil {
+		return fmt.Errorf("API of %s: %w", options.Member, err)
+	}
+	return serveListener(ctx, listener, options, handler)
+}
+
+func serveListener(ctx context.Context, listener net.Listener, options ServerOptions, handler Handler) error {
+	defer listener.Close()
+	listener = netutil.LimitListener(listener, maximumConnectionCount)
+	if requiresTLS(options.Chassis) {
+		tlsConfig, err := options.Credentials.NewServerTLSConfig()
+		if err != nil {
+			return err
+		}
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	httpServer := &http.Server{
+		Handler:           newServer(options, handler),
+		MaxHeaderBytes:    maximumHeaderSize,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       bodyTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+	}
+	defer context.AfterFunc(ctx, func() { httpServer.Close() })()
+	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// server authenticates requests and holds the limits that its endpoints share.
+type server struct {
+	mux        *http.ServeMux
+	token      []byte
+	logger     *slog.Logger
+	dumpSlots  *semaphore.Weighted
+	bodyMemory *semaphore.Weighted
+}
+
+func newServer(options ServerOptions, handler Handler) *server {
+	s := &server{
+		mux:        http.NewServeMux(),
+		token:      []byte(options.Credentials.Token),
+		logger:     options.Logger,
+		dumpSlots:  semaphore.NewWeighted(maximumDumpCount),
+		bodyMemory: semaphore.NewWeighted(bodyMemoryLimit),
+	}
+	process := Process{Name: options.Member.String(), PID: os.Getpid(), Version: buildinfo.GetVersion(), StartedAt: time.Now()}
+	handleQuery(s, "GET /v1/process", func(*http.Request) (Process, error) { return process, nil })
+	s.mux.Handle("GET /metrics", newMetricsHandler(handler))
+	s.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	s.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	s.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeError(writer, Errorf(ErrNotFound, "%s has no endpoint %s %q", options.Member, request.Method, request.URL.Path))
+	})
+	handler.addRoutes(s)
+	return s
+}
+
+func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer = deadlineWriter{writer}
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || token == "" || subtle.ConstantTimeCompare([]byte(token), s.token) != 1 {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		writer.Header().Set("Connection", "close")
+		writeError(writer, ErrUnauthorized)
+		return
+	}
+	s.mux.ServeHTTP(writer, request)
+}
+
+// deadlineWriter fails a write that a client does not read within writeTimeout.
+type deadlineWriter struct {
+	http.ResponseWriter
+}
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
+}
