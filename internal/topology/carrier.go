@@ -1,0 +1,118 @@
+package topology
+
+import (
+	"fmt"
+	"time"
+
+	"nsfr/internal/workload"
+)
+
+// The roles of the routers of a carrier topology.
+const (
+	RoleCore = "core"
+	// RoleEdge has the typical mix: a few full feeds and many partial ones.
+	RoleEdge = "edge"
+	// RoleFullEdge receives the full table from every neighbor.
+	RoleFullEdge = "full-edge"
+)
+
+const (
+	carrierAS = 64500
+	// routersPerCorePair makes a tenth of the routers core routers.
+	routersPerCorePair  = 20
+	uplinkCount         = 2
+	transitCount        = 4
+	partialFeedFraction = 0.01
+	// coreSessionShortfall is by how many sessions a core router of the
+	// 400-router fleet (57) stays below an edge router (60).
+	coreSessionShortfall = 3
+)
+
+// Carrier holds the parameters of a generated carrier network: one AS, whose
+// core routers form a full iBGP mesh and whose edge routers are each a
+// route-reflector client of one pair of core routers.
+type Carrier struct {
+	RouterCount  int
+	MachineCount int
+	// NeighborCount is the number of sessions of an edge router, uplinks
+	// included. Core routers get partial feeds until they have about as many.
+	NeighborCount int
+	// FullEdgeCount is the number of edge routers with RoleFullEdge.
+	FullEdgeCount   int
+	CardCount       int
+	GracePeriod     time.Duration
+	MachineLinkMbps float64
+	Workload        workload.Spec
+}
+
+// Generate returns the topology file of the carrier network. Routers go to the
+// machines round robin, so each machine has a like share of every role, and the
+// two reflectors of a pair are on different machines.
+func (c Carrier) Generate() (*File, error) {
+	coreCount := uplinkCount * max(1, (c.RouterCount+routersPerCorePair/2)/routersPerCorePair)
+	edgeCount := c.RouterCount - coreCount
+	switch {
+	case edgeCount < 1 || c.RouterCount > MaxRouterCount:
+		return nil, fmt.Errorf("router count %d is outside %d to %d", c.RouterCount, uplinkCount+1, MaxRouterCount)
+	case c.MachineCount < 1 || c.MachineCount > c.RouterCount:
+		return nil, fmt.Errorf("machine count %d is outside 1 to %d", c.MachineCount, c.RouterCount)
+	case c.NeighborCount <= uplinkCount:
+		return nil, fmt.Errorf("neighbor count %d leaves no external neighbor beside the %d uplinks", c.NeighborCount, uplinkCount)
+	case c.FullEdgeCount < 0 || c.FullEdgeCount > edgeCount:
+		return nil, fmt.Errorf("full edge count %d is outside 0 to %d", c.FullEdgeCount, edgeCount)
+	}
+	file := &File{
+		Name:             fmt.Sprintf("carrier-%d", c.RouterCount),
+		MachineCount:     c.MachineCount,
+		GracePeriod:      c.GracePeriod,
+		AlwaysCompareMED: true,
+		MachineLinkMbps:  c.MachineLinkMbps,
+		Workload:         c.Workload,
+		Routers:          make([]RouterSpec, c.RouterCount),
+	}
+	cores, edges := file.Routers[:coreCount], file.Routers[coreCount:]
+	for index := range cores {
+		cores[index] = RouterSpec{Name: fmt.Sprintf("core-%d", index), Role: RoleCore}
+		for _, earlier := range cores[:index] {
+			file.Links = append(file.Links, LinkSpec{Between: []string{earlier.Name, cores[index].Name}})
+		}
+	}
+	clientCounts := make([]int, coreCount)
+	for index := range edges {
+		edges[index] = c.generateEdge(index)
+		for uplink := range uplinkCount {
+			core := (uplinkCount*index + uplink) % coreCount
+			clientCounts[core]++
+			reflector := cores[core].Name
+			file.Links = append(file.Links, LinkSpec{Between: []string{reflector, edges[index].Name}, Reflector: reflector})
+		}
+	}
+	for index := range cores {
+		if count := c.NeighborCount - coreSessionShortfall - (coreCount - 1) - clientCounts[index]; count > 0 {
+			cores[index].Neighbors = []NeighborGroup{generatePartialGroup(count)}
+		}
+	}
+	for index := range file.Routers {
+		router := &file.Routers[index]
+		router.AS, router.CardCount, router.Machine = carrierAS, c.CardCount, index%c.MachineCount
+	}
+	return file, file.Validate()
+}
+
+func (c Carrier) generateEdge(index int) RouterSpec {
+	edge := RouterSpec{Name: fmt.Sprintf("edge-%d", index), Role: RoleEdge}
+	externalCount := c.NeighborCount - uplinkCount
+	fullCount := min(transitCount, externalCount)
+	if index < c.FullEdgeCount {
+		edge.Role, fullCount = RoleFullEdge, externalCount
+	}
+	edge.Neighbors = []NeighborGroup{{Name: "transit", Count: fullCount}}
+	if fullCount < externalCount {
+		edge.Neighbors = append(edge.Neighbors, generatePartialGroup(externalCount-fullCount))
+	}
+	return edge
+}
+
+func generatePartialGroup(count int) NeighborGroup {
+	return NeighborGroup{Name: "peer", Count: count, Feed: Feed{Fraction: partialFeedFraction}}
+}
