@@ -16,7 +16,9 @@ type operation struct {
 	round   consensus.Round
 	// minimumRevision is the latest revision that any client had seen at the start.
 	minimumRevision uint64
-	proposed        consensus.SnapshotID
+	// minimumEpoch is the highest epoch that had been won at the start.
+	minimumEpoch fabric.Epoch
+	proposed     consensus.SnapshotID
 }
 
 // sendRequests offers a request to each processor, so that a deposed one is
@@ -31,7 +33,7 @@ func (c *chassis) sendRequests() {
 			c.requestCount++
 		}
 		name := fmt.Sprint("request ", c.requestCount)
-		next := &operation{request: configstore.Request{RequestID: name, Text: []byte(name)}, minimumRevision: c.visibleRevision}
+		next := &operation{request: configstore.Request{RequestID: name, Text: []byte(name)}, minimumRevision: c.visibleRevision, minimumEpoch: c.decided.Epoch}
 		if c.drawChance(0.2) {
 			next.request.ConfirmTimeout = c.drawDuration(time.Millisecond, time.Second)
 		}
@@ -63,7 +65,7 @@ func (p *process) advanceOperation() bool {
 
 func (p *process) propose() (id consensus.SnapshotID) {
 	committed := p.machine.GetCommitted().Snapshot
-	p.checkRead(committed.Revision, p.operation.minimumRevision)
+	p.checkRead(p.machine.GetCommitted(), p.operation)
 	current, found := p.disk.snapshots[committed]
 	if !found {
 		p.reportViolation("%s serves revision %d without holding it", p.member, committed.Revision)

@@ -93,7 +93,9 @@ func (c *chassis) pauseProcess(target *slot) (undo func()) {
 		return func() {}
 	}
 	c.record("fault: pause", target.member)
-	target.process.pauseCount++
+	for index := range target.process.inputs {
+		target.process.inputs[index].pauseCount++
+	}
 	return target.process.resume
 }
 

@@ -98,8 +98,8 @@ func (p *process) checkCommit(version consensus.Version) {
 	}
 }
 
-// checkQuorumIntersection fails as soon as a majority that may vote is unaware
-// of a decision, without waiting for the rare election that would undo it.
+// checkQuorumIntersection fails as soon as half of the processes may vote and are
+// unaware of a decision, without waiting for the rare election that would undo it.
 func (c *chassis) checkQuorumIntersection() {
 	var lackingEpoch, lackingVersion int
 	for _, slot := range c.slots {
@@ -114,14 +114,15 @@ func (c *chassis) checkQuorumIntersection() {
 			lackingVersion++
 		}
 	}
-	if max(lackingEpoch, lackingVersion) > len(c.slots)/2 {
+	if max(lackingEpoch, lackingVersion) > (len(c.slots)-1)/2 {
 		c.reportViolation("of %d processes, %d voters lack epoch %s and %d lack the committed version", len(c.slots), lackingEpoch, c.decided.Epoch, lackingVersion)
 	}
 }
 
-func (c *chassis) checkRead(revision, minimumRevision uint64) {
-	if revision < minimumRevision {
-		c.reportViolation("a read returned revision %d after revision %d was visible", revision, minimumRevision)
+func (c *chassis) checkRead(version consensus.Version, read *operation) {
+	revision := version.Snapshot.Revision
+	if revision < read.minimumRevision || version.Epoch.Compare(read.minimumEpoch) < 0 {
+		c.reportViolation("epoch %s answered a read with revision %d, after epoch %s and revision %d", version.Epoch, revision, read.minimumEpoch, read.minimumRevision)
 	}
 	c.visibleRevision = max(c.visibleRevision, revision)
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -37,20 +36,19 @@ type slot struct {
 type process struct {
 	*chassis
 	*slot
-	machine    *consensus.Machine
-	startTime  time.Duration
-	timerTime  time.Duration // Of the earliest scheduled timer, or 0.
-	links      []*linkEnd
-	pauseCount int
-	backlog    []pendingEvent
-	observed   observation
-	operation  *operation
+	machine   *consensus.Machine
+	startTime time.Duration
+	timerTime time.Duration // Of the earliest scheduled timer, or 0.
+	links     []*linkEnd
+	inputs    []input // Indexed by sender. The process itself sends timer and disk events.
+	observed  observation
+	operation *operation
 }
 
-// pendingEvent waits for a paused process. Events of one source keep their order.
-type pendingEvent struct {
-	source fabric.Member
-	run    func()
+// input holds the events of one source while the process is paused.
+type input struct {
+	pauseCount int
+	backlog    []func()
 }
 
 // linkEnd is one end of a connection.
@@ -65,7 +63,7 @@ func (c *chassis) startProcess(slot *slot) {
 		return
 	}
 	p := &process{
-		chassis: c, slot: slot, startTime: c.now, links: make([]*linkEnd, len(c.slots)),
+		chassis: c, slot: slot, startTime: c.now, links: make([]*linkEnd, len(c.slots)), inputs: make([]input, len(c.slots)),
 		machine: consensus.New(slot.member, len(c.slots), c.Uint64()|1, slot.disk.record),
 	}
 	slot.process = p
@@ -77,14 +75,14 @@ func (c *chassis) startProcess(slot *slot) {
 	p.handle(p.member, p.dialPeers)
 }
 
-func (p *process) isAlive() bool { return p.slot.process == p }
+func (p *process) isAlive() bool { return p.process == p }
 
 // handle applies one event, unless the process is dead or paused.
 func (p *process) handle(source fabric.Member, run func()) {
 	switch {
 	case !p.isAlive():
-	case p.pauseCount > 0:
-		p.backlog = append(p.backlog, pendingEvent{source: source, run: run})
+	case p.inputs[source].pauseCount > 0:
+		p.inputs[source].backlog = append(p.inputs[source].backlog, run)
 	default:
 		run()
 		p.advance()
@@ -95,14 +93,22 @@ func (p *process) handleAfter(delay time.Duration, run func()) {
 	p.schedule(delay, func() { p.handle(p.member, run) })
 }
 
-// resume drains the sockets and timers in a random order.
+// resume reads each socket after its own delay, as a starved process would.
 func (p *process) resume() {
-	p.pauseCount--
-	backlog, ranks := p.backlog, p.Perm(len(p.slots))
-	p.backlog = nil
-	slices.SortStableFunc(backlog, func(a, b pendingEvent) int { return cmp.Compare(ranks[a.source], ranks[b.source]) })
-	for _, pending := range backlog {
-		p.handle(pending.source, pending.run)
+	maximumDelay := []time.Duration{time.Microsecond, 400 * time.Millisecond}[p.IntN(2)]
+	for source := range fabric.Member(len(p.slots)) {
+		delay := time.Duration(p.Int64N(int64(maximumDelay)))
+		if source == p.member {
+			delay = min(delay, time.Millisecond)
+		}
+		p.schedule(delay, func() {
+			input := &p.inputs[source]
+			backlog := input.backlog
+			input.pauseCount, input.backlog = input.pauseCount-1, nil
+			for _, run := range backlog {
+				p.handle(source, run)
+			}
+		})
 	}
 }
 
@@ -146,7 +152,7 @@ func (p *process) setTimer(deadline time.Duration) {
 func (p *process) dialPeers() {
 	for _, slot := range p.slots[p.member+1:] {
 		peer := slot.process
-		if p.links[slot.member] != nil || peer == nil || peer.pauseCount+p.cutCounts[slot.member]+slot.cutCounts[p.member] > 0 {
+		if p.links[slot.member] != nil || peer == nil || peer.inputs[p.member].pauseCount+p.cutCounts[slot.member]+slot.cutCounts[p.member] > 0 {
 			continue
 		}
 		local := &linkEnd{owner: p}

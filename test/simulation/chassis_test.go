@@ -129,3 +129,33 @@ func TestPause(t *testing.T) {
 		}
 	})
 }
+
+// TestForgottenAcknowledgement directs a schedule that random faults do not
+// reach. A card acknowledges a version, loses its disk unnoticed, and learns from
+// cards that lack the version. Its acknowledgement must not complete a majority.
+func TestForgottenAcknowledgement(t *testing.T) {
+	const processors, forgetfulCard, lateCards = fabric.MemberSet(0b11), fabric.Member(2), fabric.MemberSet(0b111000)
+	runSchedules(t, func(s *scheduler) {
+		c, active, _ := startElectedChassis(s)
+		c.maximumLatency = time.Millisecond
+		for c.violation == nil && active.process.observed.phase != consensus.PhaseStaging {
+			c.runFor(100 * time.Microsecond)
+		}
+		heal := c.isolate(processors.With(forgetfulCard))
+		c.runFor(30 * time.Millisecond)
+		heal()
+
+		heal = c.isolate(processors)
+		restart := c.rollBackDisk(c.slots[forgetfulCard])
+		pauseDuration := []time.Duration{0, 2 * consensus.HeartbeatTimeout}[s.IntN(2)]
+		for _, slot := range c.slots {
+			c.schedule(pauseDuration, c.pauseProcess(slot))
+		}
+		restart()
+		c.runFor(pauseDuration + 2*redialDelay)
+		heal()
+
+		c.isolate(processors | lateCards)
+		c.runFor(consensus.HeartbeatTimeout)
+	}, "commit outcome unknown")
+}
