@@ -37,9 +37,11 @@ type Config struct {
 	PeerNextHops [route.FamilyCount]netip.Addr
 	// Local is the endpoint on which the speaker listens.
 	Local netip.AddrPort
-	// Remote, if valid, is dialed every two seconds while there is no
-	// connection. Without it the speaker is passive.
+	// Remote, if valid, is dialed while there is no connection. Without it the
+	// speaker is passive.
 	Remote netip.AddrPort
+	// ConnectRetryInterval defaults to 2 s.
+	ConnectRetryInterval time.Duration
 	// HoldTime defaults to 90 s.
 	HoldTime time.Duration
 	// RestartTime is the speaker's own Restart Time and defaults to 120 s.

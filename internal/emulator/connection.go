@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	connectRetryInterval = 2 * time.Second
-	acceptRetryInterval  = 100 * time.Millisecond
+	connectTimeout      = 2 * time.Second
+	acceptRetryInterval = 100 * time.Millisecond
 	// handshakeTimeout is the hold time of OpenSent (RFC 4271 section 8.2.2).
 	handshakeTimeout    = 4 * time.Minute
 	notificationTimeout = time.Second
@@ -74,8 +74,8 @@ func (s *Speaker) acceptConnections() {
 }
 
 func (s *Speaker) dialConnections() {
-	dialer := net.Dialer{Timeout: connectRetryInterval, LocalAddr: &net.TCPAddr{IP: s.config.Local.Addr().AsSlice()}}
-	for isRunning := true; isRunning; isRunning = sleep(s.context, connectRetryInterval) {
+	dialer := net.Dialer{Timeout: connectTimeout, LocalAddr: &net.TCPAddr{IP: s.config.Local.Addr().AsSlice()}}
+	for isRunning := true; isRunning; isRunning = sleep(s.context, s.config.ConnectRetryInterval) {
 		s.mutex.Lock()
 		decision, _ := s.decideAdmission(s.GetBehavior())
 		isNeeded := s.connectionCount == 0 && decision == answerConnection

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	defaultHoldTime    = 90 * time.Second
-	defaultRestartTime = 120 * time.Second
+	defaultHoldTime             = 90 * time.Second
+	defaultRestartTime          = 120 * time.Second
+	defaultConnectRetryInterval = 2 * time.Second
 )
 
 // Speaker is an emulated BGP neighbor. Its methods are safe for concurrent use.
@@ -60,6 +61,7 @@ type behaviorState struct {
 func Start(config Config) (*Speaker, error) {
 	config.HoldTime = cmp.Or(config.HoldTime, defaultHoldTime)
 	config.RestartTime = cmp.Or(config.RestartTime, defaultRestartTime)
+	config.ConnectRetryInterval = cmp.Or(config.ConnectRetryInterval, defaultConnectRetryInterval)
 	config.DigestStride = cmp.Or(config.DigestStride, 1)
 	if bits.OnesCount(uint(config.DigestStride)) != 1 {
 		return nil, fmt.Errorf("digest stride %d is not a power of two", config.DigestStride)
@@ -71,7 +73,8 @@ func Start(config Config) (*Speaker, error) {
 	config.Local = listener.Addr().(*net.TCPAddr).AddrPort()
 	speaker := &Speaker{config: config, listener: listener, announced: newAdjRIBOut(&config), received: newAdjRIBIn(&config)}
 	speaker.context, speaker.cancel = context.WithCancel(context.Background())
-	speaker.behavior.Store(&behaviorState{config.Behavior, make(chan struct{})})
+	speaker.behavior.Store(&behaviorState{replaced: make(chan struct{})})
+	speaker.SetBehavior(config.Behavior)
 	speaker.goroutines.Go(speaker.acceptConnections)
 	if config.Remote.IsValid() {
 		speaker.goroutines.Go(speaker.dialConnections)
@@ -105,7 +108,14 @@ func (s *Speaker) GetBehavior() Behavior {
 
 // SetBehavior replaces the behavior.
 func (s *Speaker) SetBehavior(behavior Behavior) {
-	close(s.behavior.Swap(&behaviorState{behavior, make(chan struct{})}).replaced)
+	previous := s.behavior.Swap(&behaviorState{behavior, make(chan struct{})})
+	switch {
+	case behavior.StopReading && !previous.StopReading:
+		s.lockAndLogEvent(Event{Kind: ReadingStopped})
+	case previous.StopReading && !behavior.StopReading:
+		s.lockAndLogEvent(Event{Kind: ReadingResumed})
+	}
+	close(previous.replaced)
 }
 
 // Apply changes routes of the speaker's feed and logs each change with the

@@ -39,17 +39,17 @@ type writer struct {
 	// Only the writer's goroutine uses the remaining fields.
 	preamble []byte
 	// echoed holds the received prefixes that remain to be sent back.
-	echoed      workload.Bitset
-	owedMarkers route.FamilySet
-	// markerEvents belong to the End-of-RIB markers in the buffer.
-	markerEvents              []Event
+	echoed                  workload.Bitset
+	owedTables, owedMarkers route.FamilySet
+	// bufferedEvents are logged once the buffer is written.
+	bufferedEvents            []Event
 	isTableSent               bool
 	keepaliveAt, nextTransfer time.Time
 }
 
 // newWriter requires Speaker.mutex.
 func (s *Speaker) newWriter(session *connection) *writer {
-	created := &writer{speaker: s, session: session, wakeups: make(chan struct{}, 1)}
+	created := &writer{speaker: s, session: session, owedTables: session.families, wakeups: make(chan struct{}, 1)}
 	behavior := s.GetBehavior()
 	created.preamble = buildFaultyUpdates(&s.config, behavior)
 	if behavior.EchoRoutes {
@@ -129,10 +129,10 @@ func (w *writer) writeOnce(behavior *Behavior) (size int, err error) {
 		}
 		w.speaker.sentBytes.Add(int64(size))
 	}
-	for _, event := range w.markerEvents {
+	for _, event := range w.bufferedEvents {
 		w.speaker.lockAndLogEvent(event)
 	}
-	w.markerEvents = nil
+	w.bufferedEvents = nil
 	if isTableEncoded && !w.isTableSent {
 		w.isTableSent = true
 		w.speaker.mutex.Lock()
@@ -166,9 +166,13 @@ func (w *writer) fillBuffer(buffer []byte, behavior *Behavior) (filled []byte, i
 		if w.transfers[family] != nil {
 			return w.appendTransfer(buffer, family, behavior.RoutesPerSecond, now), false
 		}
+		if w.owedTables[family] {
+			w.owedTables[family] = false
+			w.bufferedEvents = append(w.bufferedEvents, Event{Time: now.UnixNano(), Kind: TableSent, Family: family})
+		}
 		if w.owedMarkers[family] && !behavior.OmitEndOfRIB {
 			buffer, w.owedMarkers[family] = bgp.AppendEndOfRIB(buffer, family), false
-			w.markerEvents = append(w.markerEvents, Event{Time: now.UnixNano(), Kind: EndOfRIBSent, Family: family})
+			w.bufferedEvents = append(w.bufferedEvents, Event{Time: now.UnixNano(), Kind: EndOfRIBSent, Family: family})
 		}
 	}
 	w.nextTransfer = time.Time{}

@@ -27,10 +27,12 @@ var lengthPercents = [route.FamilyCount][65]float64{
 // links from those.
 var specialOctets = []uint64{10, 100, 127, 169, 172, 192, 198, 203}
 
+// nestedPercents of the placements fall inside a shorter prefix. After
+// collisions, 51% of the IPv4 and 57% of the IPv6 prefixes are covered, as in
+// the same table.
+var nestedPercents = [route.FamilyCount]uint32{route.IPv4: 50, route.IPv6: 60}
+
 const (
-	// nestedPercent of the placements fall inside a shorter prefix. Collisions
-	// reduce the share of covered prefixes to about half, as in real tables.
-	nestedPercent = 68
 	// siblingPercent of the prefixes are followed by the adjacent prefix of the same length.
 	siblingPercent = 55
 	// maxUncoveredAttempts bounds the search for unused IPv4 space, which very large tables exhaust.
@@ -89,7 +91,7 @@ func (g *prefixGenerator) placeLength(length uint8, total int) {
 }
 
 func (g *prefixGenerator) drawAddress(parentCount uint32) uint64 {
-	if parentCount > 0 && g.random.drawPercent(nestedPercent) {
+	if parentCount > 0 && g.random.drawPercent(nestedPercents[g.family]) {
 		parent := g.prefixes[g.random.drawBelow(parentCount)]
 		return parent.High | g.random.next()>>parent.Length
 	}

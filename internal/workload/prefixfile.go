@@ -52,6 +52,7 @@ func ReadPrefixFile(path string) ([]route.Prefix, error) {
 
 // scanPrefixes returns the prefixes in file order, or the line number of the first error.
 func scanPrefixes(scanner *bufio.Scanner) (prefixes []route.Prefix, lineNumber int, err error) {
+	scanner.Split(splitLines)
 	for lineNumber = 1; scanner.Scan(); lineNumber++ {
 		columns := splitColumns(scanner.Text())
 		if len(columns) == 0 || len(prefixes) == 0 && isHeader(columns[0]) {
@@ -68,6 +69,14 @@ func scanPrefixes(scanner *bufio.Scanner) (prefixes []route.Prefix, lineNumber i
 		prefixes = append(prefixes, prefix)
 	}
 	return prefixes, lineNumber, scanner.Err()
+}
+
+// splitLines is bufio.ScanLines, except that a lone CR also ends a line.
+func splitLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if end := bytes.IndexAny(data, "\r\n"); end >= 0 && end+1 < len(data) && data[end] == '\r' && data[end+1] != '\n' {
+		return end + 1, data[:end], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }
 
 func splitColumns(line string) []string {
@@ -95,6 +104,14 @@ func parsePrefixColumns(columns []string) (route.Prefix, error) {
 		return route.Prefix{}, fmt.Errorf("%.60q is not a prefix such as 192.0.2.0/24 or 2001:db8::/32", text)
 	case prefix != prefix.Masked():
 		return route.Prefix{}, fmt.Errorf("prefix %s has host bits set; its network is %s", prefix, prefix.Masked())
+	}
+	for _, column := range columns[1:] {
+		if !strings.Contains(column, "/") {
+			continue
+		}
+		if second, err := netip.ParsePrefix(column); err == nil {
+			return route.Prefix{}, fmt.Errorf("the line has a second prefix, %s; put each prefix on its own line", second)
+		}
 	}
 	return route.PrefixFrom(prefix), nil
 }

@@ -1,0 +1,113 @@
+package workload
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"testing"
+)
+
+func newTestFeeds(universe *Universe) []*Feed {
+	feeds := make([]*Feed, universe.Spec.FeedCount)
+	for id := range feeds {
+		feeds[id] = universe.NewFeed(FeedSpec{ID: id, AS: 65001 + uint32(id)})
+	}
+	return feeds
+}
+
+type routeKey struct {
+	feed  uint16
+	index uint32
+}
+
+// findShortestPath returns the ID of the first feed with the shortest path, or -1.
+func findShortestPath(feeds []*Feed, variants map[routeKey]Variant, index uint32) int {
+	best, bestLength := -1, math.MaxInt
+	var attributes Attributes
+	for id, feed := range feeds {
+		if variant := variants[routeKey{uint16(id), index}]; feed.Announces(index, variant) {
+			if feed.GetAttributes(index, variant, &attributes); len(attributes.ASPath) < bestLength {
+				best, bestLength = id, len(attributes.ASPath)
+			}
+		}
+	}
+	return best
+}
+
+func TestChurnMix(t *testing.T) {
+	const changeCount = 30_000
+	universe := newTestUniverse(t, Spec{Seed: 3, IPv4Prefixes: 100_000, FeedCount: 30})
+	feeds := newTestFeeds(universe)
+	churn := NewChurn(feeds, 3)
+	variants, changeCounts, shares := map[routeKey]Variant{}, map[uint32]int{}, map[string]float64{}
+	for range changeCount {
+		change, _ := churn.Next()
+		if universe.IsStable(change.Index) {
+			t.Fatalf("change %+v touches a stable prefix", change)
+		}
+		key := routeKey{change.Feed, change.Index}
+		previous, previousBest := variants[key], findShortestPath(feeds, variants, change.Index)
+		variants[key] = change.Variant
+		changeCounts[change.Index]++
+		if previousBest == int(change.Feed) || findShortestPath(feeds, variants, change.Index) == int(change.Feed) {
+			shares["best path"] += 1.0 / changeCount
+		}
+		kind := "new path"
+		switch {
+		case change.Variant == Withdrawn:
+			kind = "withdrawal"
+		case !feeds[change.Feed].Announces(change.Index, previous):
+			kind = "announcement"
+		case change.Variant == previous:
+			kind = "duplicate"
+		case change.Variant>>8 == previous>>8:
+			kind = "communities"
+		}
+		shares[kind] += 1.0 / changeCount
+	}
+	for kind, expected := range map[string]float64{
+		"best path": 0.53, "withdrawal": 0.2, "announcement": 0.22, "new path": 0.3, "communities": 0.18, "duplicate": 0.1,
+	} {
+		checkNear(t, "share of "+kind, shares[kind], expected, 0.03)
+	}
+	counts, busiestCount := slices.Sorted(maps.Values(changeCounts)), 0
+	for _, count := range counts[len(counts)-universe.Len()/100:] {
+		busiestCount += count
+	}
+	checkNear(t, "share of the busiest 1% of prefixes", float64(busiestCount)/changeCount, 0.58, 0.1)
+}
+
+func TestVanishRestoresPreviousRoutes(t *testing.T) {
+	universe := newTestUniverse(t, Spec{IPv4Prefixes: 20_000, FeedCount: 4})
+	churn := NewChurn(newTestFeeds(universe), 1)
+	first, singleHomedCount := churn.Vanish(50), 0
+	second := churn.Vanish(0)
+	if len(first) != 50 || len(second) != 50 {
+		t.Fatalf("Vanish returned %d and %d changes, expected 50 each", len(first), len(second))
+	}
+	for position, change := range first {
+		if _, isSingleHomed := universe.GetOwner(change.Index); isSingleHomed {
+			singleHomedCount++
+		}
+		if expected := (Change{Index: change.Index, Feed: change.Feed}); change.Variant != Withdrawn || second[position] != expected {
+			t.Errorf("change %+v is followed by %+v, expected a withdrawal and %+v", change, second[position], expected)
+		}
+	}
+	if singleHomedCount < 10 {
+		t.Errorf("%d of 50 vanished routes are single-homed, expected at least 10", singleHomedCount)
+	}
+}
+
+func TestChurnOfEmptyFeedFindsNothing(t *testing.T) {
+	feed := newTestUniverse(t, Spec{IPv4Prefixes: 1000}).NewFeed(FeedSpec{Empty: true})
+	if change, found := NewChurn([]*Feed{feed}, 1).Next(); found {
+		t.Errorf("Next returned %+v for an empty feed", change)
+	}
+}
+
+func BenchmarkChurn(b *testing.B) {
+	churn := NewChurn(newTestFeeds(newTestUniverse(b, Spec{IPv4Prefixes: 1_000_000, FeedCount: 60})), 1)
+	for b.Loop() {
+		churn.Next()
+	}
+}
