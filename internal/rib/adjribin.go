@@ -1,0 +1,223 @@
+package rib
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+
+	"nsfr/internal/rib/bitset"
+	"nsfr/internal/rib/column"
+	"nsfr/internal/rib/intern"
+	"nsfr/internal/route"
+)
+
+// adjRIBIn holds the routes of one family that one neighbor sent, including the
+// rejected ones, so that a policy change needs no route refresh.
+type adjRIBIn struct {
+	table    *table
+	neighbor *Neighbor
+
+	mutex   sync.RWMutex
+	paths   column.Column
+	sets    intern.Store
+	classes classTable
+
+	rules           *importRules
+	routerID        netip.Addr
+	isClient        bool
+	maximumPrefixes int
+
+	acceptedCount int
+	// replacedCount bounds the number of unreferenced attribute sets.
+	replacedCount int
+
+	// While staleCount is positive, a path is stale unless it is in refreshed.
+	staleCount int
+	refreshed  bitset.Set
+	// While isAwaited is set, the neighbor may still resend the unresolved
+	// entries that name it, except those in withdrawn.
+	isAwaited bool
+	withdrawn bitset.Set
+}
+
+// adjRIBInView is what a reader needs to interpret the cells that it read under
+// the same lock. A selection worker may use it after unlocking, because
+// attribute sets are freed only between passes.
+type adjRIBInView struct {
+	neighbor *Neighbor
+	rules    *importRules
+	sets     intern.View
+	routerID uint32
+	isClient bool
+}
+
+func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
+	return &adjRIBIn{
+		table:           t,
+		neighbor:        neighbor,
+		paths:           column.New(&t.rib.pool),
+		sets:            intern.NewStore(&t.rib.pool),
+		classes:         newClassTable(),
+		rules:           newImportRules(t, &neighbor.config),
+		isClient:        neighbor.config.ReflectorClient,
+		maximumPrefixes: neighbor.config.MaximumPrefixes,
+	}
+}
+
+func (in *adjRIBIn) getView() adjRIBInView {
+	return adjRIBInView{in.neighbor, in.rules, in.sets.View, encodeIdentifier(in.routerID), in.isClient}
+}
+
+// modify calls action with in.mutex held, unless the RIB is closed. Methods of
+// adjRIBIn that do not lock are called this way.
+func (in *adjRIBIn) modify(action func()) {
+	in.table.rib.runShared(func() {
+		in.mutex.Lock()
+		defer in.mutex.Unlock()
+		action()
+		in.notifySelector()
+	})
+}
+
+// notifySelector wakes the selector if a modification left work for it.
+func (in *adjRIBIn) notifySelector() {
+	selector := &in.table.rib.selector
+	if needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) {
+		in.replacedCount = 0
+		selector.requestCompaction(in)
+	}
+	if in.table.hasDirty.Load() {
+		selector.wake.send()
+	}
+}
+
+func (in *adjRIBIn) configure(config *NeighborConfig) {
+	in.maximumPrefixes = config.MaximumPrefixes
+	if in.isClient != config.ReflectorClient {
+		in.isClient = config.ReflectorClient
+		in.markAllDirty()
+	}
+	if rules := newImportRules(in.table, config); !rules.equals(in.rules) {
+		in.markAllDirty()
+		in.rules = rules
+		in.reclassifyPaths()
+		in.markAllDirty()
+	}
+}
+
+func (in *adjRIBIn) setRouterID(routerID netip.Addr) {
+	if in.routerID != routerID {
+		in.routerID = routerID
+		in.markAllDirty()
+	}
+}
+
+func (in *adjRIBIn) markCellDirty(id, cell uint32) {
+	in.table.markPathDirty(id, in.neighbor.source, in.classes.getClass(cell).preference)
+}
+
+func (in *adjRIBIn) markAllDirty() {
+	for id, cell := range in.paths.All() {
+		in.markCellDirty(id, cell)
+	}
+}
+
+// markPortsDirty schedules the selection of the paths through matching ports.
+func (in *adjRIBIn) markPortsDirty(matches func(route.PortID) bool) {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	if in.classes.isFull() || slices.ContainsFunc(in.classes.classes, func(class pathClass) bool { return matches(class.port) }) {
+		in.markAllDirty()
+	}
+}
+
+// classifySet returns the cell of a path with the given attribute set. The
+// set's annotation caches the class index under its most recent list mask.
+func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []byte, listMask uint64) (uint32, error) {
+	const maxCachedListMask = 254
+	annotation := in.sets.GetAnnotation(setID)
+	if listMask <= maxCachedListMask && uint64(*annotation>>8) == listMask+1 {
+		return makeCell(uint8(*annotation), setID), nil
+	}
+	class, err := evaluator.evaluate(in.rules, set, listMask)
+	if err != nil {
+		return 0, err
+	}
+	classIndex := in.classes.internClass(class)
+	if listMask <= maxCachedListMask {
+		*annotation = uint16(listMask+1)<<8 | uint16(classIndex)
+	}
+	return makeCell(classIndex, setID), nil
+}
+
+// reclassifyPaths applies in.rules to every path.
+func (in *adjRIBIn) reclassifyPaths() {
+	ids, cells := make([]uint32, 0, in.paths.Len()), make([]uint32, 0, in.paths.Len())
+	for id, cell := range in.paths.All() {
+		ids, cells = append(ids, id), append(cells, cell)
+	}
+	in.classes, in.acceptedCount = newClassTable(), 0
+	in.sets.ClearAnnotations()
+	var evaluator pathEvaluator
+	for position, id := range ids {
+		setID := getSetID(cells[position])
+		cells[position], _ = in.classifySet(&evaluator, setID, in.sets.Get(setID), in.rules.policy.getListMask(id))
+		in.acceptedCount += countAccepted(cells[position])
+	}
+	in.paths.Swap(ids, cells, make([]uint32, len(ids)), in.table.index.GetIDLimit())
+}
+
+// countAccepted returns 1 for the cell of an accepted path and otherwise 0.
+func countAccepted(cell uint32) int {
+	return (int(getClassIndex(cell)) + maxClassCount - 1) / maxClassCount
+}
+
+// storePaths assigns cells to ids in order, and schedules the selections that
+// this requires. scratch is twice as long as ids.
+func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
+	t := in.table
+	cells, previous, filters := cells[:len(ids)], scratch[:len(ids)], scratch[len(ids):][:len(ids)]
+	in.paths.Swap(ids, cells, previous, t.index.GetIDLimit())
+	for position, id := range ids {
+		filters[position] = t.filters.At(id).Load()
+	}
+	if in.staleCount > 0 {
+		in.refreshPaths(ids, previous)
+	}
+	source, classes := in.neighbor.source, in.classes.classes
+	acceptedCount, changeCount := in.acceptedCount, len(ids)
+	for position, cell := range cells {
+		oldCell := previous[position]
+		if cell == 0 && in.isAwaited {
+			in.withdrawn.Add(ids[position])
+		}
+		if cell == oldCell {
+			changeCount--
+			// The withdrawal of an absent path may resolve an entry or leave an unused ID.
+			if cell != 0 {
+				continue
+			}
+		} else if oldCell != 0 {
+			in.replacedCount++
+		}
+		acceptedCount += countAccepted(cell) - countAccepted(oldCell)
+		// The old path counts too: it may have eliminated another by its MED.
+		preference := max(classes[getClassIndex(cell)].preference, classes[getClassIndex(oldCell)].preference)
+		if passesFilter(filters[position], source, preference) {
+			t.markDirty(ids[position])
+		}
+	}
+	in.acceptedCount = acceptedCount
+	in.neighbor.routeChangeCount.Add(uint64(changeCount))
+}
+
+// compact frees the unreferenced attribute sets. The caller holds the selection lock.
+func (in *adjRIBIn) compact() {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	var live bitset.Set
+	for _, cell := range in.paths.All() {
+		live.Add(getSetID(cell))
+	}
+	in.sets.Compact(&live)
+}

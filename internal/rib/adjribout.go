@@ -1,0 +1,219 @@
+package rib
+
+import (
+	"net/netip"
+	"slices"
+	"sync/atomic"
+
+	"nsfr/internal/rib/bitset"
+	"nsfr/internal/route"
+)
+
+// A member may fall behind by about two encoded tables. Its queue then becomes
+// bits in its backlog, so a slow reader costs bounded memory and delays nobody.
+const (
+	minLagLimitBytes       = 256 << 10
+	lagLimitBytesPerPrefix = 64
+)
+
+// adjRIBOut is what one stream was sent and is owed in one family. It stores no
+// attributes: a changed prefix is sent with its current route.
+type adjRIBOut struct {
+	table               *table
+	wake                signal
+	isEndOfRIBRequested atomic.Bool
+	advertisedCount     atomic.Int64
+
+	// exportTable.mutex guards this group. group is nil after the stream closed.
+	group   *updateGroup
+	nextHop netip.Addr
+	// queue is in ascending order of sequence, and current is being sent.
+	queue   []*exportBatch
+	current *exportBatch
+	// backlog holds the prefixes that this member is owed beyond its group.
+	backlog dirtySet
+	// isLagging diverts the group's batches to backlog.
+	isLagging bool
+	// prefersBacklog alternates between backlog and the group's pending set.
+	prefersBacklog bool
+	// endOfRIB is not nil while the marker waits for earlier routes.
+	endOfRIB *pendingMarker
+	// holdsStaleRoutes is set while the neighbor may hold routes from before the
+	// crash. A displaced prefix is then withdrawn even if it was not advertised.
+	// Only Export writes it.
+	holdsStaleRoutes bool
+
+	// Export owns these sets, and modifies them with the access lock held shared.
+	advertised  bitset.Set
+	withdrawals bitset.Set
+}
+
+// pendingMarker describes what must precede End-of-RIB: the queued batches up
+// to lastSequence, and a later batch for each prefix of owed.
+type pendingMarker struct {
+	lastSequence uint64
+	owed         bitset.Set
+}
+
+// exportTask is the next step of Export for one family. The zero value means idle.
+type exportTask struct {
+	batch         *exportBatch
+	nextHop       netip.Addr
+	needsEncoding bool
+	isEndOfRIB    bool
+}
+
+// joinGroup resends the table if the key or the next hop differs from the current one.
+func (out *adjRIBOut) joinGroup(nextHop netip.Addr, exportPolicy boundPolicy, key groupKey) {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if out.group != nil {
+		if out.group.key == key && out.nextHop == nextHop {
+			return
+		}
+		out.backlog.AddSet(&out.group.pending.Set)
+		out.spillQueue()
+		out.leaveGroup()
+	}
+	if e.groups[key] == nil {
+		e.groups[key] = &updateGroup{key: key, policy: exportPolicy}
+	}
+	out.group, out.nextHop = e.groups[key], nextHop
+	out.group.members = append(out.group.members, out)
+	out.scheduleTable()
+}
+
+// leaveGroup, scheduleTable, spillQueue and enqueue need exportTable.mutex.
+func (out *adjRIBOut) leaveGroup() {
+	group := out.group
+	group.members = slices.DeleteFunc(group.members, func(member *adjRIBOut) bool { return member == out })
+	if len(group.members) == 0 {
+		delete(out.table.export.groups, group.key)
+	}
+	out.group, out.queue = nil, nil
+}
+
+func (out *adjRIBOut) scheduleTable() {
+	out.backlog.AddSet(&out.table.export.present)
+	if out.holdsStaleRoutes {
+		out.backlog.AddSet(&out.table.export.displaced)
+	}
+	out.wake.send()
+}
+
+// spillQueue moves the prefixes of the queued batches to the backlog.
+func (out *adjRIBOut) spillQueue() {
+	for _, batch := range out.queue {
+		precedesMarker := out.endOfRIB != nil && batch.sequence <= out.endOfRIB.lastSequence
+		for _, id := range batch.ids {
+			out.backlog.Add(id)
+			if precedesMarker {
+				out.endOfRIB.owed.Add(id)
+			}
+		}
+	}
+	out.queue = nil
+}
+
+func (out *adjRIBOut) enqueue(batch *exportBatch) {
+	out.queue = append(out.queue, batch)
+	lagLimit := int64(minLagLimitBytes + lagLimitBytesPerPrefix*out.table.index.Len())
+	if out.isLagging || batch.startByteCount-out.queue[0].startByteCount > lagLimit {
+		out.isLagging = true
+		out.spillQueue()
+	}
+	out.wake.send()
+}
+
+// scheduleEndOfRIB orders the marker behind everything published so far.
+func (out *adjRIBOut) scheduleEndOfRIB() {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if out.group != nil {
+		out.endOfRIB = &pendingMarker{lastSequence: e.lastSequence}
+		out.endOfRIB.owed.AddSet(&out.group.pending.Set)
+		out.endOfRIB.owed.AddSet(&out.backlog.Set)
+		out.wake.send()
+	}
+}
+
+// takeTask returns the next task. The previous one must be complete.
+func (out *adjRIBOut) takeTask() exportTask {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	out.current, out.isLagging = nil, false
+	marker := out.endOfRIB
+	switch {
+	case out.group == nil:
+		return exportTask{}
+	case marker != nil && marker.owed.Len() == 0 && (len(out.queue) == 0 || out.queue[0].sequence > marker.lastSequence):
+		out.endOfRIB, out.holdsStaleRoutes = nil, false
+		return exportTask{isEndOfRIB: true}
+	case len(out.queue) == 0:
+		return exportTask{needsEncoding: out.group.pending.Len()+out.backlog.Len() > 0}
+	}
+	out.current, out.queue[0] = out.queue[0], nil
+	out.queue = out.queue[1:]
+	if marker != nil && out.current.sequence > marker.lastSequence {
+		for _, id := range out.current.ids {
+			marker.owed.Remove(id)
+		}
+	}
+	return exportTask{batch: out.current, nextHop: out.nextHop}
+}
+
+// claimBatch takes a batch that the caller must encode, and queues it for every
+// member that needs it. It returns nil if another member has done that meanwhile.
+func (out *adjRIBOut) claimBatch(encoder *encoder) *exportBatch {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	group := out.group
+	if group == nil || len(out.queue) > 0 || group.pending.Len()+out.backlog.Len() == 0 {
+		return nil
+	}
+	dirty := &group.pending
+	isBacklog := dirty.Len() == 0 || out.prefersBacklog && out.backlog.Len() > 0
+	if isBacklog {
+		dirty = &out.backlog
+	}
+	out.prefersBacklog = !isBacklog
+	batch, attributeIDs := e.takeBatch(dirty, encoder.attributeIDs)
+	encoder.group, encoder.attributeIDs, encoder.isShared = group, attributeIDs, false
+	for _, member := range group.members {
+		if member == out || !isBacklog || member.removeFromBacklog(batch.ids) {
+			member.enqueue(batch)
+			encoder.isShared = encoder.isShared || member != out
+		}
+	}
+	return batch
+}
+
+// removeFromBacklog removes ids if the backlog has them all, and reports that.
+func (out *adjRIBOut) removeFromBacklog(ids []uint32) bool {
+	if out.isLagging || out.backlog.Len() < len(ids) || slices.ContainsFunc(ids, func(id uint32) bool { return !out.backlog.Has(id) }) {
+		return false
+	}
+	for _, id := range ids {
+		out.backlog.Remove(id)
+	}
+	return true
+}
+
+// recordBatch updates the advertised prefixes and the pending withdrawals for
+// a batch that goes to the neighbor with the given source.
+func (out *adjRIBOut) recordBatch(batch *exportBatch, source route.SourceID) {
+	for position, id := range batch.ids {
+		if sent := batch.routes[position]; sent.source != route.NoSource && sent.source != source {
+			out.advertised.Add(id)
+			out.withdrawals.Remove(id)
+		} else if out.advertised.Has(id) || sent.isDisplaced && out.holdsStaleRoutes {
+			out.advertised.Remove(id)
+			out.withdrawals.Add(id)
+		}
+	}
+	out.advertisedCount.Store(int64(out.advertised.Len()))
+}

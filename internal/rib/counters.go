@@ -1,0 +1,74 @@
+package rib
+
+import (
+	"nsfr/internal/route"
+)
+
+// TableCounters describe the Loc-RIB of one family.
+type TableCounters struct {
+	// Prefixes counts the prefix IDs in use, including some that await reclamation.
+	Prefixes int
+	// Installed counts the FIB entries, including the unresolved ones.
+	Installed  int
+	Unresolved int
+}
+
+// FamilyCounters count the routes of one neighbor in one family.
+type FamilyCounters struct {
+	// Accepted counts the received routes that pass loop detection and import
+	// policy, and whose next hop belongs to a port.
+	Received, Accepted, Stale int
+	// Unresolved counts the unresolved entries whose source is the neighbor.
+	Unresolved int
+	Advertised int
+}
+
+// NeighborCounters describe one neighbor since AddNeighbor.
+type NeighborCounters struct {
+	Families                     [route.FamilyCount]FamilyCounters
+	UpdatesReceived, UpdatesSent uint64
+	// RouteChanges counts the routes added to, replaced in or deleted from the Adj-RIB-In.
+	RouteChanges uint64
+	// MalformedUpdates counts the UPDATEs treated as withdrawals (RFC 7606).
+	MalformedUpdates   uint64
+	LastMalformedCause string
+}
+
+// GetCounters takes constant time.
+func (r *RIB) GetCounters(family route.Family) TableCounters {
+	t := r.tables[family]
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return TableCounters{Prefixes: t.index.Len(), Installed: t.installedCount, Unresolved: t.unresolvedCount}
+}
+
+// GetTableBytes returns the size of the tables that lie outside the Go heap.
+func (r *RIB) GetTableBytes() int {
+	return r.pool.GetUsedBytes()
+}
+
+// GetCounters takes constant time.
+func (n *Neighbor) GetCounters() NeighborCounters {
+	counters := NeighborCounters{
+		UpdatesReceived:  n.receivedUpdateCount.Load(),
+		UpdatesSent:      n.sentUpdateCount.Load(),
+		RouteChanges:     n.routeChangeCount.Load(),
+		MalformedUpdates: n.malformedUpdateCount.Load(),
+	}
+	if cause := n.lastMalformedCause.Load(); cause != nil {
+		counters.LastMalformedCause = *cause
+	}
+	for family, in := range n.received {
+		routes := &counters.Families[family]
+		in.mutex.RLock()
+		routes.Received, routes.Accepted, routes.Stale = in.paths.Len(), in.acceptedCount, in.staleCount
+		in.mutex.RUnlock()
+		in.table.mutex.Lock()
+		routes.Unresolved = in.table.getUnresolvedCount(n.source)
+		in.table.mutex.Unlock()
+		if out := n.sent[family].Load(); out != nil {
+			routes.Advertised = int(out.advertisedCount.Load())
+		}
+	}
+	return counters
+}

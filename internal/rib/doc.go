@@ -1,0 +1,35 @@
+// Package rib holds the BGP routing tables of one router: it imports UPDATEs,
+// selects best paths, programs the FIB and encodes UPDATEs for every neighbor.
+// It implements the decision process of RFC 4271 with deterministic MED, route
+// reflection (RFC 4456), the well-known communities (RFC 1997) and the table
+// operations of graceful restart (RFC 4724).
+//
+// # Data flow
+//
+//	Stream.Import   one for each session, on the caller's goroutine
+//	    | writes the neighbor's adjRIBIn, and marks a prefix dirty if the path
+//	    | passes the prefix's filter
+//	selector        one goroutine, with parallel workers for large passes
+//	    | selects the dirty prefixes and calls FIB.Program
+//	publisher       one goroutine
+//	    | waits for FIB.WaitInstalled and marks the prefix in each updateGroup
+//	Stream.Export   one for each session, on the caller's goroutine
+//	                encodes a batch for its whole group, or copies one
+//
+// The stages exchange sets of prefix IDs, so work coalesces when a stage falls
+// behind. No goroutine wakes while nothing changes.
+//
+// # Storage
+//
+// Each prefix has a dense ID. An Adj-RIB-In is a column from that ID to a 32-bit
+// cell, which names an interned attribute block, as received, and a pathClass,
+// which summarizes the block after import policy. Most paths are compared by
+// their class alone. Only the best path is copied, with the policy applied, to
+// the Loc-RIB. All of this memory is pointer-free and outside the Go heap.
+//
+// # Locks
+//
+// Locks are acquired in this order: RIB.configuration, RIB.selection,
+// RIB.encoding, RIB.access, adjRIBIn.mutex, and then the leaves table.mutex,
+// exportTable.mutex and those of the publisher. None is held during a Write.
+package rib

@@ -1,0 +1,190 @@
+package rib
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/policy"
+	"nsfr/internal/rib/bitset"
+	"nsfr/internal/rib/paged"
+	"nsfr/internal/route"
+)
+
+const (
+	// exportBatchSize is the number of prefixes above which a dirty set is split.
+	exportBatchSize = 1 << 16
+	// bucketCount is the number of parts into which attribute IDs divide a dirty set.
+	bucketCount = 256
+)
+
+// exportTable is the part of a Loc-RIB that the cards hold, with the update
+// groups that advertise it.
+type exportTable struct {
+	isHoldingWithdrawals atomic.Bool
+	// isRestarting is set while neighbors may hold routes from before the crash.
+	isRestarting atomic.Bool
+	// sharedByteCount is the total size of the batches encoded for several members.
+	sharedByteCount atomic.Int64
+
+	// mutex guards the following fields, every updateGroup, and the scheduling
+	// state of every adjRIBOut.
+	mutex        sync.Mutex
+	attributeIDs paged.Array[uint32]
+	// present holds the prefixes whose attribute ID is not 0.
+	present bitset.Set
+	// displaced holds the prefixes that lost the source they had at the crash.
+	displaced    bitset.Set
+	groups       map[groupKey]*updateGroup
+	lastSequence uint64
+}
+
+// groupKey is everything that an encoded UPDATE depends on, except the local
+// next hop.
+type groupKey struct {
+	local          identity
+	policy         policy.Fingerprint
+	maxMessageSize int
+	hasFourByteAS  bool
+	isInternal     bool
+	isClient       bool
+	keepsNextHop   bool
+	// hasNextHop is false if the port has no local address in the family.
+	hasNextHop bool
+}
+
+// updateGroup is a set of streams that get the same UPDATEs. The first member
+// that runs out of work encodes the pending prefixes for all.
+type updateGroup struct {
+	key     groupKey
+	policy  boundPolicy
+	members []*adjRIBOut
+	pending dirtySet
+}
+
+// dirtySet holds prefixes whose current route must be sent.
+type dirtySet struct {
+	bitset.Set
+	// nextBucket rotates, so that no prefix starves.
+	nextBucket uint8
+}
+
+// exportBatch is a set of prefixes with the UPDATEs that announce them. It is
+// immutable once encoded is closed.
+type exportBatch struct {
+	// sequence orders the batches by the time at which their routes were read.
+	sequence uint64
+	// startByteCount is exportTable.sharedByteCount at that time.
+	startByteCount int64
+	// ids is in ascending order.
+	ids []uint32
+	// encoded is closed by the member that took the batch, after it has filled
+	// the following fields.
+	encoded chan struct{}
+
+	// routes has one element for each of ids.
+	routes   []batchRoute
+	data     []byte
+	messages []batchMessage
+}
+
+type batchRoute struct {
+	// source is NoSource if the group has no route for the prefix.
+	source      route.SourceID
+	isDisplaced bool
+}
+
+type batchMessage struct {
+	length uint16
+	source route.SourceID
+	// needsNextHop tells each member to write its own address into its copy.
+	needsNextHop bool
+}
+
+func (e *exportTable) publish(routes []publishedRoute) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, published := range routes {
+		*e.attributeIDs.At(published.id) = published.attributeID
+		if published.attributeID != 0 {
+			e.present.Add(published.id)
+		} else {
+			e.present.Remove(published.id)
+		}
+		if published.isDisplaced {
+			e.displaced.Add(published.id)
+		}
+	}
+	for _, group := range e.groups {
+		for _, published := range routes {
+			group.pending.Add(published.id)
+		}
+	}
+}
+
+func (e *exportTable) wakeMembers() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for member := range e.iterateMembers {
+		member.wake.send()
+	}
+}
+
+func (e *exportTable) iterateMembers(yield func(*adjRIBOut) bool) {
+	for _, group := range e.groups {
+		for _, member := range group.members {
+			if !yield(member) {
+				return
+			}
+		}
+	}
+}
+
+// takeBatch moves prefixes from dirty to a new batch, and returns their
+// attribute IDs in the storage of buffer. The caller holds e.mutex.
+func (e *exportTable) takeBatch(dirty *dirtySet, buffer []uint32) (batch *exportBatch, attributeIDs []uint32) {
+	isTaken, count := e.chooseBuckets(dirty)
+	e.lastSequence++
+	batch = &exportBatch{
+		sequence:       e.lastSequence,
+		startByteCount: e.sharedByteCount.Load(),
+		ids:            make([]uint32, 0, count),
+		routes:         make([]batchRoute, 0, count),
+		encoded:        make(chan struct{}),
+	}
+	attributeIDs = buffer[:0]
+	for id := range dirty.All() {
+		if attributeID := *e.attributeIDs.At(id); isTaken[getBucket(attributeID)] {
+			dirty.Remove(id)
+			attributeIDs = append(attributeIDs, attributeID)
+			batch.ids = append(batch.ids, id)
+			batch.routes = append(batch.routes, batchRoute{isDisplaced: e.displaced.Has(id)})
+		}
+	}
+	return batch, attributeIDs
+}
+
+// getBucket keeps the prefixes of one attribute set in one batch, so that they
+// share UPDATEs.
+func getBucket(attributeID uint32) uint8 {
+	return uint8(attributeID / 64)
+}
+
+// chooseBuckets picks buckets that hold about exportBatchSize prefixes of dirty.
+func (e *exportTable) chooseBuckets(dirty *dirtySet) (isTaken [bucketCount]bool, count int) {
+	var sizes [bucketCount]int
+	if dirty.Len() < exportBatchSize {
+		sizes[0] = dirty.Len()
+	} else {
+		for id := range dirty.All() {
+			sizes[getBucket(*e.attributeIDs.At(id))]++
+		}
+	}
+	// Each batch scans the whole set, so a very large set gets larger batches.
+	limit := max(exportBatchSize, dirty.Len()/16)
+	for step := 0; step < bucketCount && count < limit; step++ {
+		isTaken[dirty.nextBucket] = true
+		count += sizes[dirty.nextBucket]
+		dirty.nextBucket++
+	}
+	return isTaken, count
+}

@@ -1,0 +1,269 @@
+package rib
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"nsfr/internal/bgp"
+	"nsfr/internal/rib/intern"
+	"nsfr/internal/rib/prefixindex"
+	"nsfr/internal/route"
+)
+
+// importBatchSize is the number of routes that pass each stage of import
+// together. A stage is a short loop whose cache misses overlap.
+const importBatchSize = 1024
+
+// routeBatch holds the routes of one family from consecutive UPDATEs.
+type routeBatch struct {
+	keys     prefixindex.Keys
+	sections []section
+	// hashes holds the hash of each section's attribute set.
+	hashes []uint32
+}
+
+// section is a run of routes with the same attributes.
+type section struct {
+	// set is in the form of appendAttributeSet, or nil for withdrawals.
+	set []byte
+	// end is the position in routeBatch.keys after the section's last route.
+	end int
+}
+
+// importer is the reusable working memory of Import.
+type importer struct {
+	batches   [route.FamilyCount]routeBatch
+	parser    bgp.Parser
+	update    bgp.Update
+	evaluator pathEvaluator
+	// convertedSets backs the sets that could not be stored as received.
+	convertedSets       []byte
+	ids, cells, scratch []uint32
+	listMasks           []uint64
+}
+
+var importerPool = sync.Pool{New: func() any { return new(importer) }}
+
+// Import applies a run of whole UPDATE messages whose headers are valid. It
+// does not retain updates, and ignores End-of-RIB markers and families that were
+// not negotiated. An error is ErrClosed or wraps the *bgp.Notification to send.
+// Some of the messages before the faulty one may then be unapplied.
+func (s *Stream) Import(updates []byte) error {
+	s.rib.importSlots <- struct{}{}
+	defer func() { <-s.rib.importSlots }()
+	m := importerPool.Get().(*importer)
+	defer importerPool.Put(m)
+	defer m.reset()
+	for len(updates) > 0 {
+		m.reset()
+		rest, updateCount, err := m.decodeUpdates(s, updates)
+		if err == nil {
+			err = ErrClosed
+			s.rib.runShared(func() { err = m.applyBatches(s) })
+		}
+		if errors.Is(err, errMixedEncoding) && !s.needsConversion {
+			s.needsConversion = true
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		s.neighbor.receivedUpdateCount.Add(updateCount)
+		updates = rest
+	}
+	return nil
+}
+
+func (m *importer) reset() {
+	m.convertedSets = m.convertedSets[:0]
+	for family := range m.batches {
+		batch := &m.batches[family]
+		batch.keys.Reset()
+		clear(batch.sections)
+		batch.sections, batch.hashes = batch.sections[:0], batch.hashes[:0]
+	}
+}
+
+// decodeUpdates fills m.batches from the first messages of updates.
+func (m *importer) decodeUpdates(s *Stream, updates []byte) (rest []byte, updateCount uint64, err error) {
+	ipv4, ipv6 := &m.batches[route.IPv4], &m.batches[route.IPv6]
+	for ; len(updates) > 0 && ipv4.keys.Len()+ipv6.keys.Len() < importBatchSize; updateCount++ {
+		length := bgp.GetMessageLength(updates)
+		withdrawn, block, nlri, err := bgp.SplitUpdate(updates[:length])
+		switch {
+		case err != nil:
+		case len(withdrawn) == 0 && len(block) > 0 && len(nlri) > 0 && !s.needsConversion:
+			// The block is validated later, and only if it is new.
+			err = ipv4.addSection(route.IPv4, block, nlri)
+		default:
+			err = m.convertUpdate(s, updates[:length])
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		updates = updates[length:]
+	}
+	return updates, updateCount, nil
+}
+
+// convertUpdate adds the routes of an UPDATE of any form.
+func (m *importer) convertUpdate(s *Stream, message []byte) error {
+	m.parser.FourByteAS = s.parameters.FourByteAS
+	m.parser.External = s.neighbor.as != s.rib.topology.Load().settings.AS
+	err := m.parser.ParseUpdate(message, &m.update)
+	isMalformed := err != nil
+	if isMalformed && !s.neighbor.tolerateError(err) {
+		return err
+	}
+	for index := range m.update.Withdrawn {
+		routes := &m.update.Withdrawn[index]
+		if err := m.batches[routes.Family].addSection(routes.Family, nil, routes.NLRI); err != nil {
+			return err
+		}
+	}
+	for index := range m.update.Announced {
+		routes := &m.update.Announced[index]
+		var set []byte
+		if !isMalformed && len(routes.NLRI) > 0 {
+			start := len(m.convertedSets)
+			m.convertedSets = appendAttributeSet(m.convertedSets, routes, &m.update.Attributes)
+			set = m.convertedSets[start:]
+		}
+		if err := m.batches[routes.Family].addSection(routes.Family, set, routes.NLRI); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tolerateError reports whether the action for err is treat-as-withdraw
+// (RFC 7606), and if so records it.
+func (n *Neighbor) tolerateError(err error) bool {
+	if !bgp.IsTreatAsWithdraw(err) {
+		return false
+	}
+	cause := err.Error()
+	n.lastMalformedCause.Store(&cause)
+	n.malformedUpdateCount.Add(1)
+	return true
+}
+
+func (b *routeBatch) addSection(family route.Family, set, nlri []byte) error {
+	if len(nlri) == 0 {
+		return nil
+	}
+	if !b.keys.AddNLRI(family, nlri) {
+		return bgp.ErrInvalidNLRI
+	}
+	b.sections = append(b.sections, section{set, b.keys.Len()})
+	b.hashes = append(b.hashes, intern.GetHash(set))
+	return nil
+}
+
+// applyBatches stores m.batches. IPv4 goes first, so that errMixedEncoding
+// occurs before any route is stored.
+func (m *importer) applyBatches(s *Stream) error {
+	for family, in := range s.neighbor.received {
+		batch := &m.batches[family]
+		if batch.keys.Len() == 0 || !s.parameters.Families[family] {
+			continue
+		}
+		count := batch.keys.Len()
+		m.ids, m.cells, m.scratch = resize(m.ids, count), resize(m.cells, count), resize(m.scratch, 2*count)
+		m.listMasks = resize(m.listMasks, count)
+		if err := in.table.index.Resolve(&batch.keys, m.ids); err != nil {
+			return newResourceError(err)
+		}
+		if err := m.applyBatch(s, in, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	defer in.notifySelector()
+	err := ErrClosed
+	if !s.isClosed() {
+		err = m.classifyRoutes(in, batch)
+	}
+	if err == nil {
+		err = m.storeWithinLimit(in)
+	}
+	if err != nil {
+		// Let reclamation find the IDs and the attribute sets that stay unused.
+		in.replacedCount += len(batch.sections)
+		for _, id := range m.ids {
+			in.table.markDirty(id)
+		}
+	}
+	return err
+}
+
+// classifyRoutes interns the attribute sets of batch and fills m.cells.
+func (m *importer) classifyRoutes(in *adjRIBIn, batch *routeBatch) error {
+	cells, listMasks := m.cells, m.listMasks[:len(m.cells)]
+	in.rules.policy.getListMasks(m.ids, listMasks)
+	in.sets.Prefetch(batch.hashes, m.scratch)
+	position := 0
+	for sectionIndex, section := range batch.sections {
+		if section.set == nil {
+			clear(cells[position:section.end])
+			position = section.end
+			continue
+		}
+		setID, err := in.sets.Intern(section.set, batch.hashes[sectionIndex])
+		if err != nil {
+			return newResourceError(err)
+		}
+		for position < section.end {
+			listMask := listMasks[position]
+			cell, err := in.classifySet(&m.evaluator, setID, section.set, listMask)
+			if err != nil {
+				if !in.neighbor.tolerateError(err) {
+					return err
+				}
+				in.replacedCount++
+				clear(cells[position:section.end])
+				position = section.end
+			}
+			for ; position < section.end && listMasks[position] == listMask; position++ {
+				cells[position] = cell
+			}
+		}
+	}
+	return nil
+}
+
+// storeWithinLimit stores m.cells up to the first route that would exceed the
+// neighbor's maximum number of prefixes.
+func (m *importer) storeWithinLimit(in *adjRIBIn) error {
+	for ids, cells := m.ids, m.cells; len(ids) > 0; {
+		count := len(ids)
+		if in.maximumPrefixes > 0 {
+			available := in.maximumPrefixes - (in.paths.Len() - in.staleCount)
+			if available <= 0 && cells[0] != 0 && (in.paths.Get(ids[0]) == 0 || in.isStale(ids[0])) {
+				return newMaximumPrefixesError(in.table.family, in.maximumPrefixes)
+			}
+			count = min(count, max(available, 1))
+		}
+		in.storePaths(ids[:count], cells, m.scratch)
+		ids, cells = ids[count:], cells[count:]
+	}
+	return nil
+}
+
+// newMaximumPrefixesError returns the Cease of RFC 4486 section 4, whose data is
+// the AFI, the SAFI and the limit.
+func newMaximumPrefixesError(family route.Family, limit int) error {
+	data := binary.BigEndian.AppendUint32([]byte{0, byte(family) + 1, 1}, uint32(limit))
+	return fmt.Errorf("%s routes exceed maximum_prefixes %d: %w", family, limit, bgp.NewNotification(bgp.MaximumPrefixesReached, data...))
+}
+
+func newResourceError(cause error) error {
+	return fmt.Errorf("%w: %w", cause, bgp.NewNotification(bgp.OutOfResources))
+}

@@ -1,0 +1,132 @@
+package rib
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"nsfr/internal/bgp"
+	"nsfr/internal/route"
+)
+
+func assertNotification(t *testing.T, err error, code bgp.ErrorCode) {
+	t.Helper()
+	if notification, isFound := errors.AsType[*bgp.Notification](err); !isFound || notification.Code != code {
+		t.Fatalf("error is %v, expected NOTIFICATION %s", err, code)
+	}
+}
+
+// makeUpdate returns an UPDATE of neighbor 0 with one more encoded attribute.
+func makeUpdate(prefix route.Prefix, attribute []byte) []byte {
+	_, block, nlri, _ := bgp.SplitUpdate(makePath(0, 1).appendUpdates(nil, true, []route.Prefix{prefix}))
+	return bgp.AppendUpdate(nil, nil, slices.Concat(block, attribute), nlri)
+}
+
+func TestMalformedAttributeWithdrawsRoute(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefix := makePrefix(route.IPv4, 0)
+		r.announce(0, prefix)
+		communities := bgp.AppendAttribute(nil, bgp.FlagOptional|bgp.FlagTransitive, bgp.AttributeCommunities, []byte{1, 2, 3})
+		r.sessions[0].importUpdates(t, makeUpdate(prefix, communities))
+		r.assertSent(1, 1)
+		assertEqual(t, "MalformedUpdates", r.neighbors[0].GetCounters().MalformedUpdates, 1)
+	})
+}
+
+func TestInvalidNLRIResetsSession(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		assertNotification(t, r.sessions[0].Import(makeUpdate(route.Prefix{Length: 33}, nil)), bgp.InvalidNetworkField)
+	})
+}
+
+func TestUpdateWithBothEncodings(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		ipv4, ipv6 := makePrefix(route.IPv4, 0), makePrefix(route.IPv6, 0)
+		r.announce(0, ipv6)
+		_, unreach, _, _ := bgp.SplitUpdate(bgp.AppendWithdrawal(nil, route.IPv6, bgp.AppendPrefix(nil, ipv6)))
+		r.sessions[0].importUpdates(t, makeUpdate(ipv4, unreach))
+		assertEqual(t, "sources", [...]int{r.getSourceIndex(ipv4), r.getSourceIndex(ipv6)}, [...]int{0, -1})
+	})
+}
+
+func TestMaximumPrefixes(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		config := makeNeighborConfig(0)
+		config.MaximumPrefixes = 10
+		r.neighbors[0].Reconfigure(config)
+		r.announce(0, makePrefixes(0, 10)...)
+		r.announce(0, makePrefixes(0, 10)...)
+		assertNotification(t, r.sessions[0].Import(makeUpdate(makePrefix(route.IPv4, 10), nil)), bgp.MaximumPrefixesReached)
+		r.assertSent(10, 0)
+	})
+}
+
+func TestSelectionWithMoreClassesThanFitTheTable(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const competingLength = 300 // Also above saturatedPathLength.
+		prefixes := makePrefixes(0, 800)
+		r.sessions[1].announce(t, makePath(1, competingLength), prefixes...)
+		for index, prefix := range prefixes {
+			path := makePath(0, 1+index/2)
+			path.med = uint32(index % 2)
+			r.sessions[0].announce(t, path, prefix)
+		}
+		for index, prefix := range prefixes {
+			assertEqual(t, "source of "+prefix.String(), r.getSourceIndex(prefix), index/2/competingLength)
+		}
+	})
+}
+
+func TestQueriesExplainSelection(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		covering, rejected := route.MustParsePrefix("198.51.0.0/16"), route.MustParsePrefix("198.51.100.0/24")
+		r.sessions[0].announce(t, testPath{port: route.FirstPort, asPath: []uint32{1, localAS}}, rejected, covering)
+		r.announce(1, covering)
+		r.announce(2, covering)
+		found, _ := r.LookupLongest(rejected.Addr())
+		assertEqual(t, "longest match", found.Prefix, covering)
+		reasons := [...]Reason{found.Paths[0].Reason, found.Paths[1].Reason, found.Paths[2].Reason}
+		assertEqual(t, "reasons", reasons, [...]Reason{"", ReasonLoop, ReasonPathLength})
+		assertEqual(t, "Backup of the last path", found.Paths[2].Backup, true)
+		routes := slices.Collect(r.Walk(route.IPv4))
+		assertEqual(t, "walked prefixes", [...]route.Prefix{routes[0].Prefix, routes[1].Prefix}, [...]route.Prefix{covering, rejected})
+	})
+}
+
+func TestClosedRIBRefusesWork(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefix := makePrefix(route.IPv4, 0)
+		r.announce(0, prefix)
+		r.Close()
+		assertEqual(t, "result of Import", r.sessions[0].Import(makeUpdate(prefix, nil)), ErrClosed)
+		assertEqual(t, "result of Sync", r.Sync(t.Context()), ErrClosed)
+		assertEqual(t, "number of walked routes", len(slices.Collect(r.Walk(route.IPv4))), 0)
+		r.open(1)
+		r.SetPorts(nil)
+		r.neighbors[0].MarkStale(route.IPv4)
+		assertEqual(t, "swept count", r.neighbors[0].SweepStale(route.IPv4), 0)
+		r.neighbors[0].Remove()
+	})
+}
+
+// FuzzImport checks that no UPDATE body crashes the RIB or makes it export an
+// invalid message.
+func FuzzImport(f *testing.F) {
+	path := testPath{port: route.FirstPort, asPath: []uint32{1, 70000}, med: 5, communities: []uint32{testCommunity}}
+	for _, family := range route.Families {
+		f.Add(path.appendUpdates(nil, true, []route.Prefix{makePrefix(family, 0)})[bgp.HeaderLength:])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		message := append(bgp.AppendHeader(nil, bgp.TypeUpdate, bgp.HeaderLength+len(body)), body...)
+		if _, length, err := bgp.ParseHeader(message, bgp.MaxMessageLength); err != nil || length != len(message) {
+			return
+		}
+		runWithRouter(t, func(t *testing.T, r *testRouter) {
+			err := r.sessions[0].Import(message)
+			if _, isNotification := errors.AsType[*bgp.Notification](err); err != nil && !isNotification {
+				t.Errorf("Import returned %v, expected a NOTIFICATION", err)
+			}
+			waitUntilIdle()
+		})
+	})
+}

@@ -1,0 +1,235 @@
+// Package intern stores each distinct byte string once and names it by a dense ID.
+//
+// A string costs its bytes, a 12-byte descriptor and 6 to 11 bytes of hash
+// table. There are no reference counts, which would add a cache miss to every
+// route change. The owner instead passes the live IDs to Compact.
+package intern
+
+import (
+	"bytes"
+	"fmt"
+	"hash/maphash"
+	"math"
+	"math/bits"
+
+	"nsfr/internal/rib/bitset"
+	"nsfr/internal/rib/paged"
+)
+
+const (
+	// IDBits is the width of an ID. The ID 0 is never assigned.
+	IDBits = 24
+	// MaxLength is the length of the longest string.
+	MaxLength = math.MaxUint16
+
+	idMask       = 1<<IDBits - 1
+	maxDataSize  = math.MaxInt32
+	minSlotCount = 64
+	// growthStep is the number of bytes by which the data array grows.
+	growthStep = 4096
+)
+
+// ErrFull reports that a string exceeds MaxLength or the capacity of the store.
+var ErrFull = fmt.Errorf("attribute sets exceed the limit of %d sets, %d bytes each or %d bytes in total", idMask, MaxLength, maxDataSize)
+
+var hashSeed = maphash.MakeSeed()
+
+// GetHash returns the hash of value that Intern and Prefetch expect.
+func GetHash(value []byte) uint32 {
+	return uint32(maphash.Bytes(hashSeed, value))
+}
+
+type descriptor struct {
+	offset     uint32
+	length     uint16
+	annotation uint16
+}
+
+// View reads the strings that existed when it was copied from a Store. It may
+// be used concurrently with Intern, and is invalid after Compact.
+type View struct {
+	descriptors paged.Array[descriptor]
+	data        paged.Array[byte]
+}
+
+// Get returns the string of id. The caller must not modify it.
+func (v *View) Get(id uint32) []byte {
+	descriptor := v.descriptors.At(id)
+	return v.data.Slice(descriptor.offset, int(descriptor.length))
+}
+
+// Store is a set of non-empty strings. It is not safe for concurrent use.
+type Store struct {
+	View
+	pool   *paged.Pool
+	hashes paged.Array[uint32]
+	// slots is a hash table with linear probing. A slot holds the top 8 bits of
+	// the hash and the ID.
+	slots    paged.Array[uint32]
+	dataSize int
+	idLimit  uint32
+	freeIDs  []uint32
+	// prefetchSink keeps the compiler from removing the loads of Prefetch.
+	prefetchSink uint32
+}
+
+// NewStore returns an empty store, which occupies no block.
+func NewStore(pool *paged.Pool) Store {
+	return Store{
+		View:    View{descriptors: paged.NewArray[descriptor](pool, 0), data: paged.NewArray[byte](pool, 0)},
+		pool:    pool,
+		hashes:  paged.NewArray[uint32](pool, 0),
+		idLimit: 1,
+	}
+}
+
+// Len returns the number of strings.
+func (s *Store) Len() int {
+	return int(s.idLimit) - 1 - len(s.freeIDs)
+}
+
+// GetAnnotation returns the address of 16 bits that the owner keeps with the
+// string of id. They are zero for a new string.
+func (s *Store) GetAnnotation(id uint32) *uint16 {
+	return &s.descriptors.At(id).annotation
+}
+
+// ClearAnnotations zeroes every annotation.
+func (s *Store) ClearAnnotations() {
+	for id := uint32(1); id < s.idLimit; id++ {
+		*s.GetAnnotation(id) = 0
+	}
+}
+
+// Prefetch loads the cache lines that Intern will read for hashes. Each of its
+// loops has independent iterations, so that their cache misses overlap. scratch
+// must be as long as hashes.
+func (s *Store) Prefetch(hashes, scratch []uint32) {
+	if s.slots.Len() == 0 {
+		return
+	}
+	mask := uint32(s.slots.Len() - 1)
+	for position, hash := range hashes {
+		scratch[position] = *s.slots.At(hash & mask)
+	}
+	matches := scratch[:0]
+	for _, hash := range hashes {
+		if _, id := s.findCandidate(hash, hash); id != 0 {
+			matches = append(matches, id)
+		}
+	}
+	var sum uint32
+	for _, id := range matches {
+		sum += s.descriptors.At(id).offset
+	}
+	for _, id := range matches {
+		descriptor := s.descriptors.At(id)
+		sum += uint32(*s.data.At(descriptor.offset) + *s.data.At(descriptor.offset + uint32(descriptor.length) - 1))
+	}
+	s.prefetchSink = sum
+}
+
+// findCandidate probes from start to the first slot that is empty (id 0) or
+// matches the top bits of hash.
+func (s *Store) findCandidate(hash, start uint32) (slotIndex, id uint32) {
+	mask := uint32(s.slots.Len() - 1)
+	for slotIndex = start & mask; ; slotIndex = (slotIndex + 1) & mask {
+		if slot := *s.slots.At(slotIndex); slot == 0 || (slot^hash)>>IDBits == 0 {
+			return slotIndex, slot & idMask
+		}
+	}
+}
+
+// Intern returns the ID of value, and stores a copy of a new value.
+func (s *Store) Intern(value []byte, hash uint32) (uint32, error) {
+	if s.Len()*10 >= s.slots.Len()*7 {
+		s.rebuildSlots()
+	}
+	slotIndex, id := s.findCandidate(hash, hash)
+	for id != 0 {
+		if bytes.Equal(s.Get(id), value) {
+			return id, nil
+		}
+		slotIndex, id = s.findCandidate(hash, slotIndex+1)
+	}
+	if len(value) > MaxLength || s.Len() == idMask || s.dataSize > maxDataSize-2*paged.BlockSize {
+		return 0, ErrFull
+	}
+	id = s.allocateID()
+	*s.descriptors.At(id) = descriptor{offset: s.appendData(value), length: uint16(len(value))}
+	*s.hashes.At(id) = hash
+	*s.slots.At(slotIndex) = hash&^idMask | id
+	return id, nil
+}
+
+// Compact frees every string whose ID is not in live. The others keep their
+// IDs and annotations.
+func (s *Store) Compact(live *bitset.Set) {
+	old := s.View
+	s.data, s.dataSize, s.freeIDs = paged.NewArray[byte](s.pool, 0), 0, nil
+	for id := uint32(1); id < s.idLimit; id++ {
+		if live.Has(id) {
+			s.descriptors.At(id).offset = s.appendData(old.Get(id))
+		} else {
+			*s.descriptors.At(id) = descriptor{}
+			s.freeIDs = append(s.freeIDs, id)
+		}
+	}
+	old.data.Release()
+	if s.Len() > 0 {
+		s.rebuildSlots()
+		return
+	}
+	s.descriptors.Release()
+	s.hashes.Release()
+	s.slots.Release()
+	*s = NewStore(s.pool)
+}
+
+func (s *Store) allocateID() uint32 {
+	if last := len(s.freeIDs) - 1; last >= 0 {
+		id := s.freeIDs[last]
+		s.freeIDs = s.freeIDs[:last]
+		return id
+	}
+	if int(s.idLimit) >= s.descriptors.Len() {
+		const idStep = 512
+		s.descriptors.Grow(s.descriptors.Len() + idStep)
+		s.hashes.Grow(s.descriptors.Len())
+	}
+	s.idLimit++
+	return s.idLimit - 1
+}
+
+// appendData copies value into one block of the data array and returns its offset.
+func (s *Store) appendData(value []byte) uint32 {
+	if available := paged.BlockSize - s.dataSize%paged.BlockSize; len(value) > available {
+		s.dataSize += available
+	}
+	offset := uint32(s.dataSize)
+	s.dataSize += len(value)
+	if s.dataSize > s.data.Len() {
+		s.data.Grow((s.dataSize + growthStep - 1) / growthStep * growthStep)
+	}
+	copy(s.data.Slice(offset, len(value)), value)
+	return offset
+}
+
+// rebuildSlots replaces the hash table with one that is less than 2/3 full.
+func (s *Store) rebuildSlots() {
+	slotCount := max(minSlotCount, 1<<bits.Len(uint(s.Len()*3/2)))
+	s.slots.Release()
+	s.slots = paged.NewArray[uint32](s.pool, slotCount)
+	mask := uint32(slotCount - 1)
+	for id := uint32(1); id < s.idLimit; id++ {
+		if s.descriptors.At(id).length == 0 {
+			continue
+		}
+		hash := *s.hashes.At(id)
+		slotIndex := hash & mask
+		for *s.slots.At(slotIndex) != 0 {
+			slotIndex = (slotIndex + 1) & mask
+		}
+		*s.slots.At(slotIndex) = hash&^idMask | id
+	}
+}

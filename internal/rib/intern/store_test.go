@@ -1,0 +1,66 @@
+package intern
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"nsfr/internal/rib/bitset"
+	"nsfr/internal/rib/paged"
+)
+
+func TestStoreMatchesMap(t *testing.T) {
+	var pool paged.Pool
+	defer pool.Close()
+	random, store, ids := rand.New(rand.NewPCG(1, 2)), NewStore(&pool), make(map[string]uint32)
+	for range 20 {
+		for range 2000 {
+			number := random.IntN(5000)
+			value := bytes.Repeat(fmt.Append(nil, number, ","), 1+number%40)
+			hash := GetHash(value) &^ (0xfe << IDBits) // Forces collisions of the slot tags.
+			store.Prefetch([]uint32{hash}, []uint32{0})
+			id, err := store.Intern(value, hash)
+			if known := ids[string(value)]; err != nil || known != 0 && known != id {
+				t.Fatalf("Intern returned %d, %v for the string with ID %d", id, err, known)
+			}
+			ids[string(value)] = id
+		}
+		var live bitset.Set
+		divisor := 2 + random.Uint32N(3)
+		for value, id := range ids {
+			if id%divisor == 0 {
+				delete(ids, value)
+			} else {
+				live.Add(id)
+			}
+		}
+		if store.Compact(&live); store.Len() != len(ids) {
+			t.Fatalf("Len is %d, expected %d", store.Len(), len(ids))
+		}
+		for value, id := range ids {
+			if string(store.Get(id)) != value {
+				t.Fatalf("Get(%d) returned %q, expected %q", id, store.Get(id), value)
+			}
+		}
+	}
+	if store.Compact(&bitset.Set{}); pool.GetUsedBytes() != 0 {
+		t.Errorf("an empty store occupies %d bytes", pool.GetUsedBytes())
+	}
+}
+
+func TestLengthLimit(t *testing.T) {
+	var pool paged.Pool
+	defer pool.Close()
+	store := NewStore(&pool)
+	for _, length := range []int{5, MaxLength, MaxLength - 1} {
+		value := bytes.Repeat([]byte{7}, length)
+		if id, err := store.Intern(value, GetHash(value)); err != nil || !bytes.Equal(store.Get(id), value) {
+			t.Errorf("a string of %d bytes was not stored: %v", length, err)
+		}
+	}
+	if _, err := store.Intern(make([]byte, MaxLength+1), 0); !errors.Is(err, ErrFull) {
+		t.Errorf("Intern of %d bytes returned %v, expected ErrFull", MaxLength+1, err)
+	}
+}

@@ -1,0 +1,76 @@
+package paged
+
+import "unsafe"
+
+// Array is a growable array whose elements never move. T must hold no pointer,
+// and its size must be a power of two.
+//
+// A copy of an Array is a view of the elements that existed at that time. It
+// stays valid while the original grows, until Release.
+type Array[T any] struct {
+	blocks []unsafe.Pointer
+	pool   *Pool
+	length int
+}
+
+// NewArray returns an array of length zeroed elements.
+func NewArray[T any](pool *Pool, length int) Array[T] {
+	array := Array[T]{pool: pool}
+	array.Grow(length)
+	return array
+}
+
+// NewSharedArray returns an empty array whose directory is allocated for
+// capacity elements. Up to that length, Grow may run concurrently with access
+// to the existing elements.
+func NewSharedArray[T any](pool *Pool, capacity int) Array[T] {
+	array := Array[T]{pool: pool}
+	array.blocks = make([]unsafe.Pointer, array.getBlockCount(capacity))
+	return array
+}
+
+// At returns the address of the element at index, which must be below Len.
+func (a *Array[T]) At(index uint32) *T {
+	var element T
+	offset := uintptr(index) * unsafe.Sizeof(element)
+	return (*T)(unsafe.Add(a.blocks[offset/BlockSize], offset%BlockSize))
+}
+
+// Slice returns count elements from index on. They must lie in one block.
+func (a *Array[T]) Slice(index uint32, count int) []T {
+	return unsafe.Slice(a.At(index), count)
+}
+
+// Len returns the number of elements.
+func (a *Array[T]) Len() int {
+	return a.length
+}
+
+// Grow appends zeroed elements until the array has at least length of them.
+func (a *Array[T]) Grow(length int) {
+	for index := a.getBlockCount(a.length); index < a.getBlockCount(length); index++ {
+		if index == len(a.blocks) {
+			a.blocks = append(a.blocks, nil)
+		}
+		a.blocks[index] = a.pool.allocateBlock()
+	}
+	a.length = max(a.length, length)
+}
+
+// Release empties the array and returns its blocks to the pool.
+func (a *Array[T]) Release() {
+	size := a.getSize(a.length)
+	for index, block := range a.blocks[:a.getBlockCount(a.length)] {
+		a.pool.releaseBlock(block, min(BlockSize, size-index*BlockSize))
+	}
+	a.blocks, a.length = nil, 0
+}
+
+func (a *Array[T]) getSize(length int) int {
+	var element T
+	return length * int(unsafe.Sizeof(element))
+}
+
+func (a *Array[T]) getBlockCount(length int) int {
+	return (a.getSize(length) + BlockSize - 1) / BlockSize
+}

@@ -1,0 +1,102 @@
+// Package paged provides large pointer-free arrays outside the Go heap.
+//
+// A Pool carves fixed-size blocks from anonymous mappings, and an Array is a
+// directory of blocks. Elements therefore never move, growth never copies, many
+// medium-sized arrays share huge pages, and the garbage collector neither scans
+// the memory nor counts it toward its heap goal.
+package paged
+
+import (
+	"sync"
+	"unsafe"
+)
+
+// BlockSize is the allocation unit in bytes.
+const BlockSize = 64 << 10
+
+const (
+	hugePageSize = 2 << 20
+	// slabSize is the size of one mapping. The first slab of a pool has normal
+	// pages, so that small tables occupy only the pages that they touch.
+	slabSize = 32 << 20
+	// lowWaterBlockCount is the number of free blocks below which the pool
+	// faults in another huge page.
+	lowWaterBlockCount = 2 * hugePageSize / BlockSize
+)
+
+// Pool allocates zeroed blocks. It is safe for concurrent use, and its zero
+// value is ready for use. Released blocks are reused, and return to the
+// operating system in Close.
+type Pool struct {
+	mutex sync.Mutex
+	slabs [][]byte
+	// unused is the part of the last slab that is not yet divided into blocks.
+	unused []byte
+	free   []unsafe.Pointer
+	// faultingCount counts the blocks that are on their way to free.
+	faultingCount int
+	usedCount     int
+}
+
+// GetUsedBytes returns the total size of the allocated blocks.
+func (p *Pool) GetUsedBytes() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.usedCount * BlockSize
+}
+
+// Close unmaps all memory. No array of the pool may be used afterwards.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, slab := range p.slabs {
+		unmapSlab(slab)
+	}
+	p.slabs, p.unused, p.free, p.usedCount = nil, nil, nil, 0
+}
+
+func (p *Pool) allocateBlock() unsafe.Pointer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.free) == 0 || len(p.free)+p.faultingCount < lowWaterBlockCount {
+		p.addHugePage()
+	}
+	block := p.free[len(p.free)-1]
+	p.free = p.free[:len(p.free)-1]
+	p.usedCount++
+	return block
+}
+
+// releaseBlock takes back a block that is zero beyond its first usedSize bytes.
+func (p *Pool) releaseBlock(block unsafe.Pointer, usedSize int) {
+	clear(unsafe.Slice((*byte)(block), usedSize))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.free = append(p.free, block)
+	p.usedCount--
+}
+
+// addHugePage divides one huge page into free blocks. It takes the page fault
+// first, with the mutex released: otherwise every thread that got one of the
+// blocks would make the kernel zero a huge page of its own.
+func (p *Pool) addHugePage() {
+	const blockCount = hugePageSize / BlockSize
+	if len(p.unused) == 0 {
+		slab := mapSlab(slabSize+hugePageSize, len(p.slabs) > 0)
+		p.slabs = append(p.slabs, slab)
+		padding := -uintptr(unsafe.Pointer(&slab[0])) % hugePageSize
+		p.unused = slab[padding:][:slabSize]
+	}
+	page := p.unused[:hugePageSize]
+	p.unused = p.unused[hugePageSize:]
+
+	p.faultingCount += blockCount
+	p.mutex.Unlock()
+	page[0] = 0
+	p.mutex.Lock()
+	p.faultingCount -= blockCount
+
+	for offset := hugePageSize - BlockSize; offset >= 0; offset -= BlockSize {
+		p.free = append(p.free, unsafe.Pointer(&page[offset]))
+	}
+}

@@ -1,0 +1,27 @@
+//go:build !race
+
+package paged
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// mapSlab panics when memory is exhausted, like an allocation on the Go heap.
+func mapSlab(size int, useHugePages bool) []byte {
+	slab, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		panic(fmt.Errorf("map a slab of %d bytes: %w", size, err))
+	}
+	advice := unix.MADV_NOHUGEPAGE
+	if useHugePages {
+		advice = unix.MADV_HUGEPAGE
+	}
+	_ = unix.Madvise(slab, advice) // A kernel without huge pages rejects the hint.
+	return slab
+}
+
+func unmapSlab(slab []byte) {
+	_ = unix.Munmap(slab) // It fails only for a range that mapSlab did not return.
+}

@@ -1,0 +1,174 @@
+package rib
+
+import (
+	"iter"
+	"net/netip"
+	"slices"
+
+	"nsfr/internal/route"
+)
+
+// Route is a copy of everything known about one prefix.
+type Route struct {
+	Prefix route.Prefix
+	// Entry is the FIB entry, which is zero if no path can be selected.
+	Entry      route.Entry
+	Unresolved bool
+	// Paths starts with the best path, if there is one.
+	Paths []Path
+}
+
+// Path is a received or local route.
+type Path struct {
+	Source route.SourceID
+	// Neighbor, RouterID and NextHop are invalid for a local route.
+	Neighbor, RouterID, NextHop netip.Addr
+	NeighborAS                  uint32
+	Port                        route.PortID
+	Internal, Stale             bool
+	Best, Backup                bool
+	// Reason is empty for the best path.
+	Reason Reason
+	// Attributes is a block of bgp.Attributes.Append with four-byte AS numbers,
+	// after import policy.
+	Attributes []byte
+}
+
+// LookupExact returns the route of prefix, if it has a path or a FIB entry.
+func (r *RIB) LookupExact(prefix route.Prefix) (result Route, isFound bool) {
+	r.runShared(func() {
+		t := r.tables[prefix.Family]
+		if id, hasID := t.index.Find(prefix); hasID {
+			result = t.describeRoute(id)
+		}
+	})
+	return result, len(result.Paths) > 0 || result.Unresolved
+}
+
+// LookupLongest returns the most specific installed route that covers address.
+func (r *RIB) LookupLongest(address netip.Addr) (Route, bool) {
+	for length := address.BitLen(); length >= 0 && address.IsValid(); length-- {
+		result, _ := r.LookupExact(route.PrefixFrom(netip.PrefixFrom(address, length)))
+		if result.Entry.Source != route.NoSource {
+			return result, true
+		}
+	}
+	return Route{}, false
+}
+
+// Walk yields the routes of family in prefix order. It holds no lock while it
+// yields, and omits prefixes that appear after it has started.
+func (r *RIB) Walk(family route.Family) iter.Seq[Route] {
+	const idsPerLock = 1 << 14
+	return func(yield func(Route) bool) {
+		index := r.tables[family].index
+		prefixes := make([]route.Prefix, 0, index.Len())
+		for start := uint32(0); start < index.GetIDLimit(); start += idsPerLock {
+			r.runShared(func() { prefixes = index.AppendPrefixes(prefixes, start, start+idsPerLock) })
+		}
+		slices.SortFunc(prefixes, route.Prefix.Compare)
+		for _, prefix := range slices.Compact(prefixes) {
+			if result, isFound := r.LookupExact(prefix); isFound && !yield(result) {
+				return
+			}
+		}
+	}
+}
+
+// routeDescriber builds the Route of one prefix.
+type routeDescriber struct {
+	topology  *topology
+	evaluator pathEvaluator
+	paths     []Path
+	// candidates lists the selectable BGP paths, and pathIndexes their indexes in paths.
+	candidates  []candidate
+	pathIndexes []int
+	views       []adjRIBInView
+	// blocks backs Path.Attributes.
+	blocks []byte
+}
+
+func (t *table) describeRoute(id uint32) Route {
+	t.mutex.Lock()
+	state := *t.states.At(id)
+	t.mutex.Unlock()
+	d := routeDescriber{topology: t.rib.topology.Load()}
+	if state.localPort != route.NoPort {
+		d.addLocalPath(t.family, state.localPort)
+	}
+	for neighbor := range d.topology.iterateNeighbors {
+		d.addReceivedPath(neighbor.received[t.family], id)
+	}
+	d.explainDecision(&state)
+	if index := slices.IndexFunc(d.paths, func(path Path) bool { return path.Best }); index > 0 {
+		best := d.paths[index]
+		d.paths = slices.Insert(slices.Delete(d.paths, index, index+1), 0, best)
+	}
+	return Route{Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: state.flags.has(flagUnresolved), Paths: d.paths}
+}
+
+func (d *routeDescriber) addLocalPath(family route.Family, port route.PortID) {
+	path := Path{Source: route.LocalSource, Port: port, Best: d.topology.isPortUp(port)}
+	path.Attributes = newLocalAttributes(family).Append(nil, true)
+	if !path.Best {
+		path.Reason = ReasonNextHop
+	}
+	d.paths = append(d.paths, path)
+}
+
+func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	cell := in.paths.Get(id)
+	if cell == 0 {
+		return
+	}
+	d.views = append(d.views, in.getView())
+	view, attributes := &d.views[len(d.views)-1], &d.evaluator.attributes
+	class := d.evaluator.evaluateCell(view, id, cell)
+	start := len(d.blocks)
+	d.blocks = attributes.Append(d.blocks, true)
+	path := Path{
+		Source:     in.neighbor.source,
+		Neighbor:   in.neighbor.address,
+		RouterID:   in.routerID,
+		NeighborAS: in.neighbor.as,
+		Port:       class.port,
+		Internal:   in.rules.isInternal(),
+		Stale:      in.isStale(id),
+		Attributes: slices.Clip(d.blocks[start:]),
+	}
+	path.NextHop, _ = netip.AddrFromSlice(attributes.NextHop)
+	switch {
+	case class.preference == 0:
+		path.Reason = d.evaluator.rejection
+	case !d.topology.isPortUp(class.port):
+		path.Reason = ReasonNextHop
+	default:
+		d.candidates = append(d.candidates, candidate{decisionKey: newDecisionKey(view, attributes), view: view, port: class.port})
+		d.pathIndexes = append(d.pathIndexes, len(d.paths))
+	}
+	d.paths = append(d.paths, path)
+}
+
+// explainDecision sets Best, Backup and Reason of the selectable BGP paths.
+func (d *routeDescriber) explainDecision(state *prefixState) {
+	process := decision{candidates: d.candidates, excludedPort: state.entry.Port, alwaysCompareMED: d.topology.settings.AlwaysCompareMED}
+	backup := process.selectBest()
+	process.excludedPort = route.NoPort
+	best := process.selectBest()
+	for index, pathIndex := range d.pathIndexes {
+		path, current := &d.paths[pathIndex], &d.candidates[index]
+		path.Backup = current == backup && current.port == state.entry.Backup
+		switch isPinned := state.flags.has(flagPinned); {
+		case d.topology.isPortUp(state.localPort):
+			path.Reason = ReasonLocalRoute
+		case isPinned && path.Source != state.entry.Source:
+			path.Reason = ReasonRecovery
+		case isPinned || current == best:
+			path.Best = true
+		default:
+			path.Reason = process.explainLoss(current, best)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package rib
+
+import (
+	"nsfr/internal/route"
+)
+
+// LoadInstalled adds entries that were read back from the cards, in any order.
+// Call it only before FinishLoading. Sessions may import meanwhile.
+//
+// Every entry starts unresolved: it stays in the FIB and is neither advertised
+// nor withdrawn. When its source resends the prefix, it keeps that source and
+// its backup port until SelectAll, and is advertised. When its source withdraws
+// the prefix, sends a rejected route, is swept or loses its port, the prefix
+// moves to the best path known so far.
+func (r *RIB) LoadInstalled(installed []route.Change) (err error) {
+	r.runBetweenPasses(func() {
+		for _, table := range r.tables {
+			if err = table.loadInstalled(installed); err != nil {
+				return
+			}
+		}
+	})
+	return err
+}
+
+func (t *table) loadInstalled(installed []route.Change) error {
+	installed, ids, err := resolvePrefixes(t, installed, func(change route.Change) route.Prefix { return change.Prefix })
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for position, id := range ids {
+		state := *t.states.At(id)
+		state.entry = installed[position].Entry
+		state.flags |= flagUnresolved | flagPinned
+		if state.entry.Stale {
+			state.flags |= flagLoadedStale
+		}
+		state.entry.Stale = state.entry.Stale || t.staleSources.Has(uint32(state.entry.Source))
+		t.setState(id, state)
+		t.filters.At(id).Store(getPinnedFilter(state.entry.Source))
+	}
+	return nil
+}
+
+// FinishLoading starts selection in a recovering RIB. Set the ports, local
+// routes and neighbors first: an entry whose source or port is missing is resolved.
+func (r *RIB) FinishLoading() {
+	r.runBetweenPasses(func() {
+		r.selector.isLoading = false
+		for _, table := range r.tables {
+			table.hasAbandonedEntries.Store(true)
+		}
+	})
+}
+
+// SelectAll ends recovery mode for family: every prefix moves to its best path.
+// An unresolved entry with no alternative stays until its source is swept. The
+// selection is asynchronous, and Sync and AllowEndOfRIB wait for it.
+func (r *RIB) SelectAll(family route.Family) {
+	r.runBetweenPasses(func() {
+		if table := r.tables[family]; table.isRecovering {
+			table.isRecovering, table.needsSelectAll = false, true
+		}
+	})
+}
+
+// HoldWithdrawals delays or releases the withdrawals of family to every
+// neighbor. A held withdrawal is dropped if its prefix is advertised again.
+func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
+	export := &r.tables[family].export
+	if export.isHoldingWithdrawals.Swap(isHeld) && !isHeld {
+		export.wakeMembers()
+	}
+}
+
+// markAbandonedEntries schedules the selection of the unresolved entries that
+// can no longer be resent. The caller holds the selection lock.
+func (t *table) markAbandonedEntries() {
+	if !t.hasAbandonedEntries.Swap(false) || t.unresolvedCount == 0 {
+		return
+	}
+	topology := t.rib.topology.Load()
+	isAwaited := make([]bool, len(t.unresolvedBySource))
+	for source := range isAwaited {
+		if in := topology.getAdjRIBIn(route.SourceID(source), t.family); in != nil {
+			in.mutex.RLock()
+			isAwaited[source] = in.isAwaited
+			in.mutex.RUnlock()
+		}
+	}
+	t.markStatesDirty(func(state *prefixState) bool {
+		return state.flags.has(flagUnresolved) && (!isAwaited[state.entry.Source] || !topology.isPortUp(state.entry.Port))
+	})
+}

@@ -1,0 +1,143 @@
+package rib
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/rib/paged"
+	"nsfr/internal/route"
+)
+
+// ErrClosed reports the use of a closed RIB or Stream.
+var ErrClosed = errors.New("the RIB or its stream is closed")
+
+// RIB is the set of routing tables of one router. All methods of RIB and
+// Neighbor are safe for concurrent use, and have no effect after Close.
+type RIB struct {
+	pool      paged.Pool
+	tables    [route.FamilyCount]*table
+	topology  atomic.Pointer[topology]
+	selector  selector
+	publisher publisher
+
+	// coreCount bounds the importers, the encoders and the selection workers
+	// that run at once, so that each keeps its caches for a whole batch.
+	coreCount                int
+	importSlots, encodeSlots chan struct{}
+
+	// configuration serializes changes of settings, ports, neighbors and streams.
+	configuration sync.Mutex
+	// selection is held for a whole selection pass.
+	selection sync.Mutex
+	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
+	encoding sync.RWMutex
+	// access is held shared by every other user of prefix IDs or pool memory,
+	// and exclusively to free them.
+	access sync.RWMutex
+	// isClosed is written with selection, encoding and access held.
+	isClosed bool
+
+	cancel     context.CancelFunc
+	done       <-chan struct{}
+	goroutines sync.WaitGroup
+}
+
+// New returns an empty RIB. The caller must Close it to free its memory.
+func New(options Options) *RIB {
+	ctx, cancel := context.WithCancel(context.Background())
+	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
+	r := &RIB{
+		selector:    selector{wake: newSignal(), isLoading: options.Recovering, isDeferring: options.DeferSelection},
+		publisher:   publisher{fib: options.FIB, wake: newSignal(), expedite: newSignal()},
+		coreCount:   coreCount,
+		importSlots: make(chan struct{}, coreCount),
+		encodeSlots: make(chan struct{}, coreCount),
+		cancel:      cancel,
+		done:        ctx.Done(),
+	}
+	r.topology.Store(&topology{settings: options.Settings})
+	for _, family := range route.Families {
+		r.tables[family] = newTable(r, family, options.Recovering)
+	}
+	r.goroutines.Go(r.runSelector)
+	r.goroutines.Go(func() {
+		r.publisher.run(ctx)
+		cancel()
+	})
+	return r
+}
+
+// Close stops the RIB, ends every Stream.Export and unmaps the tables.
+func (r *RIB) Close() {
+	r.cancel()
+	r.goroutines.Wait()
+	r.selection.Lock()
+	defer r.selection.Unlock()
+	r.encoding.Lock()
+	defer r.encoding.Unlock()
+	r.access.Lock()
+	defer r.access.Unlock()
+	r.isClosed = true
+	r.pool.Close()
+}
+
+// Sync returns once everything that was imported or requested before the call
+// is selected and on the cards. In a recovering RIB that takes FinishLoading.
+func (r *RIB) Sync(ctx context.Context) error {
+	synced := make(chan struct{})
+	r.selector.addBarrier(func() { close(synced) })
+	select {
+	case <-synced:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.done:
+		return ErrClosed
+	}
+}
+
+// runShared calls action with the access lock held shared, unless the RIB is closed.
+func (r *RIB) runShared(action func()) {
+	r.access.RLock()
+	defer r.access.RUnlock()
+	if !r.isClosed {
+		action()
+	}
+}
+
+// runBetweenPasses calls action with the selection lock held, unless the RIB is
+// closed, and then requests a selection pass.
+func (r *RIB) runBetweenPasses(action func()) {
+	r.selection.Lock()
+	defer r.selection.Unlock()
+	if !r.isClosed {
+		action()
+		r.selector.wake.send()
+	}
+}
+
+// signal wakes one goroutine. It holds one pending wakeup and is never closed.
+type signal chan struct{}
+
+func newSignal() signal {
+	return make(signal, 1)
+}
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// resize returns a slice of length elements with unspecified values, and reuses
+// the storage of buffer if it can.
+func resize[T any](buffer []T, length int) []T {
+	if length > cap(buffer) {
+		return make([]T, length, length+length/4)
+	}
+	return buffer[:length]
+}

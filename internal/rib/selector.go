@@ -1,0 +1,145 @@
+package rib
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minPassInterval coalesces the changes of a burst into fewer FIB batches.
+	minPassInterval = 2 * time.Millisecond
+	// selectionBatchSize is the number of prefixes that a worker selects together.
+	selectionBatchSize = 1024
+)
+
+// selector is the state of the goroutine that runs selection passes.
+type selector struct {
+	wake        signal
+	isDeferring bool
+
+	// The selection lock guards this group.
+	isLoading bool
+	ids       []uint32
+
+	mutex       sync.Mutex
+	barriers    []func()
+	compactions []*adjRIBIn
+}
+
+// addBarrier makes the publisher call action once the next pass is published.
+func (s *selector) addBarrier(action func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.barriers = append(s.barriers, action)
+	s.wake.send()
+}
+
+func (s *selector) takeBarriers() (barriers []func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	barriers, s.barriers = s.barriers, nil
+	return barriers
+}
+
+func (s *selector) requestCompaction(in *adjRIBIn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.Contains(s.compactions, in) {
+		s.compactions = append(s.compactions, in)
+	}
+	s.wake.send()
+}
+
+// takeCompaction returns one request, or nil. One compaction for each pass
+// keeps the delay of route changes short.
+func (s *selector) takeCompaction() *adjRIBIn {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.compactions) == 0 {
+		return nil
+	}
+	in := s.compactions[0]
+	s.compactions = slices.Delete(s.compactions, 0, 1)
+	s.wake.send()
+	return in
+}
+
+func (r *RIB) runSelector() {
+	for {
+		select {
+		case <-r.done:
+			return
+		case <-r.selector.wake:
+		}
+		start := time.Now()
+		r.runPass()
+		time.Sleep(minPassInterval - time.Since(start))
+	}
+}
+
+func (r *RIB) runPass() {
+	r.selection.Lock()
+	defer r.selection.Unlock()
+	if r.selector.isLoading {
+		return
+	}
+	barriers := r.selector.takeBarriers()
+	for _, table := range r.tables {
+		if !table.isRecovering || !r.selector.isDeferring {
+			table.selectPending()
+		}
+	}
+	r.publisher.addBarriers(barriers)
+	if in := r.selector.takeCompaction(); in != nil {
+		in.compact()
+	}
+	for _, table := range r.tables {
+		table.reclaimMemory()
+	}
+}
+
+func (t *table) selectPending() {
+	selector := &t.rib.selector
+	t.markAbandonedEntries()
+	selector.ids = t.takeDirty(selector.ids[:0])
+	t.selectPrefixes(selector.ids, true)
+	if t.needsSelectAll {
+		t.needsSelectAll = false
+		selector.ids = resize(selector.ids, int(t.index.GetIDLimit()))
+		for id := range selector.ids {
+			selector.ids[id] = uint32(id)
+		}
+		t.selectPrefixes(selector.ids, false)
+	}
+	t.export.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
+}
+
+// selectPrefixes selects ids, in parallel if there are many. isDirty states
+// that the attributes of their best paths may have changed.
+func (t *table) selectPrefixes(ids []uint32, isDirty bool) {
+	if len(ids) == 0 {
+		return
+	}
+	var takenCount atomic.Int64
+	selectBatches := func() {
+		w := workerPool.Get().(*worker)
+		defer workerPool.Put(w)
+		w.startPass(t, isDirty)
+		defer w.finishPass()
+		for {
+			start := int(takenCount.Add(selectionBatchSize)) - selectionBatchSize
+			if start >= len(ids) {
+				return
+			}
+			w.selectBatch(ids[start:min(start+selectionBatchSize, len(ids))])
+		}
+	}
+	var helpers sync.WaitGroup
+	for range min(t.rib.coreCount, len(ids)/selectionBatchSize) - 1 {
+		helpers.Go(selectBatches)
+	}
+	selectBatches()
+	helpers.Wait()
+}

@@ -1,0 +1,203 @@
+package rib
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/rib/bitset"
+	"nsfr/internal/rib/intern"
+	"nsfr/internal/rib/paged"
+	"nsfr/internal/rib/prefixindex"
+	"nsfr/internal/route"
+)
+
+// table is the Loc-RIB of one address family.
+type table struct {
+	rib         *RIB
+	family      route.Family
+	index       *prefixindex.Index
+	memberships membershipRegistry
+	export      exportTable
+
+	// filters holds, for each prefix, the lowest preference at which a path can
+	// affect the best or the backup path, or a value of getPinnedFilter. The
+	// selector zeroes a filter before it reads the prefix's paths. An importer
+	// reads it after it has written its path, so one of them sees the other.
+	filters paged.Array[atomic.Uint32]
+	// dirty has one bit for each prefix that awaits selection.
+	dirty    paged.Array[atomic.Uint64]
+	hasDirty atomic.Bool
+	// hasAbandonedEntries requests markAbandonedEntries.
+	hasAbandonedEntries atomic.Bool
+
+	// The selection lock guards this group.
+	isRecovering   bool
+	needsSelectAll bool
+	localIDs       []uint32
+	// staleSources applies MarkStale to entries that are loaded after it.
+	staleSources bitset.Set
+
+	// Writers of this group hold the selection lock and mutex. Readers hold
+	// either, except that a selection worker reads only its own states unlocked.
+	mutex  sync.Mutex
+	states paged.Array[prefixState]
+	// attributes holds the records of appendBestPath.
+	attributes intern.Store
+	// replacedCount bounds the number of unreferenced records in attributes.
+	replacedCount int
+	// unused holds prefixes that had no path at their last selection, of which
+	// newUnusedCount were added since the last reclamation.
+	unused             bitset.Set
+	newUnusedCount     int
+	installedCount     int
+	unresolvedCount    int
+	unresolvedBySource []int
+}
+
+// prefixState is the result of selection for one prefix. It occupies 16 bytes.
+type prefixState struct {
+	entry route.Entry
+	// attributeID names the record to export, or is 0 if there is none.
+	attributeID uint32
+	localPort   route.PortID
+	flags       stateFlags
+}
+
+type stateFlags uint8
+
+const (
+	// flagUnresolved marks an entry from the cards that no path backs yet.
+	flagUnresolved stateFlags = 1 << iota
+	// flagPinned makes the prefix keep its source during recovery.
+	flagPinned
+	// flagLoadedStale marks an unresolved entry that the cards held as stale.
+	flagLoadedStale
+	// flagOriginated announces the local route in BGP.
+	flagOriginated
+)
+
+func (f stateFlags) has(flag stateFlags) bool {
+	return f&flag != 0
+}
+
+func newTable(r *RIB, family route.Family, isRecovering bool) *table {
+	t := &table{
+		rib:          r,
+		family:       family,
+		filters:      paged.NewSharedArray[atomic.Uint32](&r.pool, prefixindex.Capacity),
+		dirty:        paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64),
+		states:       paged.NewSharedArray[prefixState](&r.pool, prefixindex.Capacity),
+		attributes:   intern.NewStore(&r.pool),
+		isRecovering: isRecovering,
+	}
+	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
+	t.export.groups = make(map[groupKey]*updateGroup)
+	t.export.isRestarting.Store(isRecovering)
+	t.index = prefixindex.New(&r.pool, family, func(idCount int) {
+		t.filters.Grow(idCount)
+		t.dirty.Grow(idCount / 64)
+		t.states.Grow(idCount)
+		t.export.attributeIDs.Grow(idCount)
+	})
+	return t
+}
+
+// getPinnedFilter returns the filter that passes the paths of source and no other.
+func getPinnedFilter(source route.SourceID) uint32 {
+	return maxPreference + 1 + uint32(source)
+}
+
+func passesFilter(filter uint32, source route.SourceID, preference uint32) bool {
+	return preference >= filter || filter == getPinnedFilter(source)
+}
+
+// markDirty schedules the selection of a prefix. The caller wakes the selector.
+func (t *table) markDirty(id uint32) {
+	if word, bit := t.dirty.At(id/64), uint64(1)<<(id%64); word.Load()&bit == 0 {
+		word.Or(bit)
+	}
+	if !t.hasDirty.Load() {
+		t.hasDirty.Store(true)
+	}
+}
+
+// markPathDirty calls markDirty if a change of the path can affect selection.
+func (t *table) markPathDirty(id uint32, source route.SourceID, preference uint32) {
+	if passesFilter(t.filters.At(id).Load(), source, preference) {
+		t.markDirty(id)
+	}
+}
+
+// markStatesDirty calls markDirty for the matching prefixes. The caller holds
+// the selection lock.
+func (t *table) markStatesDirty(matches func(*prefixState) bool) {
+	for id := range t.index.GetIDLimit() {
+		if matches(t.states.At(id)) {
+			t.markDirty(id)
+		}
+	}
+}
+
+// takeDirty moves the dirty prefixes to ids, in ascending order.
+func (t *table) takeDirty(ids []uint32) []uint32 {
+	if !t.hasDirty.Swap(false) {
+		return ids
+	}
+	for index := range (t.index.GetIDLimit() + 63) / 64 {
+		if t.dirty.At(index).Load() == 0 {
+			continue
+		}
+		for word := t.dirty.At(index).Swap(0); word != 0; word &= word - 1 {
+			ids = append(ids, index*64+uint32(bits.TrailingZeros64(word)))
+		}
+	}
+	return ids
+}
+
+// setState replaces the state of a prefix and maintains the counters. The
+// caller holds the selection lock and t.mutex.
+func (t *table) setState(id uint32, next prefixState) {
+	state := t.states.At(id)
+	t.countState(state, -1)
+	t.countState(&next, 1)
+	if state.attributeID != next.attributeID && state.attributeID != 0 {
+		t.replacedCount++
+	}
+	*state = next
+}
+
+func (t *table) countState(state *prefixState, delta int) {
+	if state.entry.Source != route.NoSource {
+		t.installedCount += delta
+	}
+	if state.flags.has(flagUnresolved) {
+		source := state.entry.Source
+		t.unresolvedCount += delta
+		t.unresolvedBySource = setElement(t.unresolvedBySource, int(source), t.getUnresolvedCount(source)+delta)
+	}
+}
+
+func (t *table) getUnresolvedCount(source route.SourceID) int {
+	if int(source) >= len(t.unresolvedBySource) {
+		return 0
+	}
+	return t.unresolvedBySource[source]
+}
+
+// resolvePrefixes returns the items of the table's family with their prefix IDs.
+func resolvePrefixes[T any](t *table, items []T, getPrefix func(T) route.Prefix) ([]T, []uint32, error) {
+	var keys prefixindex.Keys
+	var selected []T
+	for _, item := range items {
+		if prefix := getPrefix(item); prefix.Family == t.family {
+			if selected == nil {
+				selected = make([]T, 0, len(items))
+			}
+			keys.Add(prefix)
+			selected = append(selected, item)
+		}
+	}
+	ids := make([]uint32, keys.Len())
+	return selected, ids, t.index.Resolve(&keys, ids)
+}
