@@ -97,6 +97,8 @@ func (g *Group) acceptFollowers(ctx context.Context, endpoint netip.AddrPort, op
 	}
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	// A mismatch is reported only when every machine can be told.
+	var mismatch error
 	joined := map[int]bool{0: true}
 	for len(joined) < len(options.Hosts) {
 		connection, err := listener.Accept()
@@ -114,10 +116,10 @@ func (g *Group) acceptFollowers(ctx context.Context, endpoint netip.AddrPort, op
 		candidate.machine, joined[hello.Machine] = hello.Machine, true
 		g.peers = append(g.peers, candidate)
 		if hello.Name != options.Fingerprint {
-			return fmt.Errorf("machine %d has a different topology, scenario or seed", hello.Machine)
+			mismatch = fmt.Errorf("machine %d has a different topology, scenario or seed", hello.Machine)
 		}
 	}
-	return nil
+	return mismatch
 }
 
 // Agree waits until every machine has reached the step called name, and reports

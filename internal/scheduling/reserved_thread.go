@@ -30,15 +30,21 @@ func RunOnReservedThread(function func() error) error {
 }
 
 // EnterBulkMode gives every thread of this process, except the reserved one,
-// the nice value BulkNice, and restricts it to cpus unless that is empty.
+// the nice value BulkNice, and restricts it to cpus, or to the initial CPUs
+// of the process if that is empty.
 func EnterBulkMode(cpus []int) error {
-	return RunOnReservedThread(func() error {
+	return RunOnReservedThread(func() (err error) {
+		if len(cpus) == 0 {
+			if cpus, err = GetAffinity(); err != nil {
+				return err
+			}
+		}
 		reservedThreadID := unix.Gettid()
 		return forEachThread(func(threadID int) error {
 			if threadID == reservedThreadID {
 				return nil
 			}
-			if err := lowerPriority(threadID, BulkNice); err != nil || len(cpus) == 0 {
+			if err := lowerPriority(threadID, BulkNice); err != nil {
 				return err
 			}
 			return setAffinity(threadID, cpus)

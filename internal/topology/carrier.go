@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	// RoleFullEdge receives the full table from every neighbor.
 	RoleFullEdge = "full-edge"
 )
+
+// DefaultNeighborCount is the default of Carrier.NeighborCount.
+const DefaultNeighborCount = 60
 
 const (
 	carrierAS = 64500
@@ -32,23 +36,24 @@ const (
 // core routers form a full iBGP mesh and whose edge routers are each a
 // route-reflector client of one pair of core routers.
 type Carrier struct {
-	RouterCount  int
-	MachineCount int
+	RouterCount  int `yaml:"router_count"`
+	MachineCount int `yaml:"machine_count,omitempty"`
 	// NeighborCount is the number of sessions of an edge router, uplinks
 	// included. Core routers get partial feeds until they have about as many.
-	NeighborCount int
+	NeighborCount int `yaml:"neighbor_count,omitempty"`
 	// FullEdgeCount is the number of edge routers with RoleFullEdge.
-	FullEdgeCount   int
-	CardCount       int
-	GracePeriod     time.Duration
-	MachineLinkMbps float64
-	Workload        workload.Spec
+	FullEdgeCount   int           `yaml:"full_edge_count,omitempty"`
+	CardCount       int           `yaml:"card_count,omitempty"`
+	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
+	MachineLinkMbps float64       `yaml:"machine_link_mbps,omitempty"`
+	Workload        workload.Spec `yaml:"workload,omitempty"`
 }
 
 // Generate returns the topology file of the carrier network. Routers go to the
 // machines round robin, so each machine has a like share of every role, and the
 // two reflectors of a pair are on different machines.
 func (c Carrier) Generate() (*File, error) {
+	c.MachineCount, c.NeighborCount = cmp.Or(c.MachineCount, 1), cmp.Or(c.NeighborCount, DefaultNeighborCount)
 	coreCount := uplinkCount * max(1, (c.RouterCount+routersPerCorePair/2)/routersPerCorePair)
 	edgeCount := c.RouterCount - coreCount
 	switch {

@@ -3,6 +3,7 @@ package topology
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -37,6 +38,15 @@ type Placement struct {
 	// Ports are the TCP and UDP ports that the lab may use on each host
 	// address. The first is reserved for the lab processes themselves.
 	Ports PortRange `json:"ports,omitzero"`
+}
+
+// GetExamplePlacement returns a placement for checking file without running it.
+func GetExamplePlacement(file *File) Placement {
+	placement := Placement{LoopbackNetwork: 1, Ports: PortRange{First: 1024, Last: math.MaxUint16}}
+	for machine := range file.GetMachineCount() {
+		placement.Hosts = append(placement.Hosts, addOffset([4]byte{127, 2}, machine+1))
+	}
+	return placement
 }
 
 // PortRange is an inclusive range of port numbers, written "10000-15999".
