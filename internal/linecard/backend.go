@@ -1,0 +1,129 @@
+package linecard
+
+import (
+	"cmp"
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/fib"
+	"nsfr/internal/route"
+)
+
+// GetCardStatus implements api.CardBackend.
+func (c *card) GetCardStatus() api.CardStatus {
+	view, table := c.view.Load(), c.replica.GetStatus()
+	status := api.CardStatus{
+		Slot:            c.slot,
+		Epoch:           view.Epoch,
+		ProcessorLive:   view.ProcessorLive,
+		FIBEpoch:        table.Position.Epoch,
+		FIBSequence:     table.Position.Sequence,
+		IPv4PrefixCount: table.RouteCounts[route.IPv4],
+		IPv6PrefixCount: table.RouteCounts[route.IPv6],
+		FIBChangeCount:  table.ChangeCount,
+		StaleEpochCount: c.server.GetRejectedCount() + c.relay.GetRejectedCount(),
+		DropCounts:      c.plane.GetDropCounts(),
+		Ports:           []api.PortStatus{},
+		BFDSessions:     []api.BFDSession{},
+		Deadlines:       listDeadlines(c.replica.GetDirectory()),
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	status.Ready, status.Reason = c.availability.isInService(), c.availability.reason
+	for index, port := range c.ports {
+		counters, _ := c.plane.GetPortCounters(port.ID)
+		status.ReceivedPacketCount += counters.ReceivedCount
+		status.SentPacketCount += counters.SentCount
+		status.Ports = append(status.Ports, api.PortStatus{
+			Name: port.Name, Up: !c.portStates[index].Down,
+			ReceivedPacketCount: counters.ReceivedCount, SentPacketCount: counters.SentCount,
+		})
+		if port.session != nil {
+			status.BFDSessions = append(status.BFDSessions, port.describeSession())
+		}
+	}
+	return status
+}
+
+func (p *port) describeSession() api.BFDSession {
+	status := p.session.GetStatus()
+	return api.BFDSession{
+		Port:                          p.Name,
+		Card:                          p.Card,
+		Peer:                          cmp.Or(p.IPv4.Peer, p.IPv6.Peer),
+		State:                         status.State.String(),
+		RemoteState:                   status.RemoteState.String(),
+		Since:                         status.ChangedAt,
+		Diagnostic:                    status.Diagnostic.String(),
+		LocalDiscriminator:            status.LocalDiscriminator,
+		RemoteDiscriminator:           status.RemoteDiscriminator,
+		TransmitIntervalMs:            float64(status.TransmitInterval) / float64(time.Millisecond),
+		DetectionTimeMs:               float64(status.DetectionTime) / float64(time.Millisecond),
+		RemoteControlPlaneIndependent: status.RemoteControlPlaneIndependent,
+		DownCount:                     p.earlierFailureCount + status.FailureCount,
+	}
+}
+
+// listDeadlines returns the running grace deadlines, ordered by neighbor and family.
+func listDeadlines(directory fib.Directory) []api.GraceDeadline {
+	deadlines := []api.GraceDeadline{}
+	for _, neighbor := range directory.Neighbors {
+		for family, state := range neighbor.Families {
+			for _, deadline := range []fib.Deadline{state.StaleDeadline, state.RecoveryDeadline} {
+				if !deadline.IsZero() {
+					deadlines = append(deadlines, api.GraceDeadline{Neighbor: neighbor.Address, Family: route.Family(family), Deadline: deadline.Time})
+				}
+			}
+		}
+	}
+	slices.SortFunc(deadlines, func(a, b api.GraceDeadline) int {
+		return cmp.Or(a.Neighbor.Compare(b.Neighbor), cmp.Compare(a.Family, b.Family), a.Deadline.Compare(b.Deadline))
+	})
+	return deadlines
+}
+
+// LookupFIB implements api.CardBackend.
+func (c *card) LookupFIB(prefix netip.Prefix) (api.FIBEntry, bool) {
+	match, found := c.replica.LookupPrefix(prefix)
+	if !found {
+		return api.FIBEntry{}, false
+	}
+	return describeRoute(match, c.replica.GetDirectory()), true
+}
+
+// WalkFIB implements api.CardBackend.
+func (c *card) WalkFIB(visit func(api.FIBEntry) error) error {
+	snapshot := c.replica.TakeSnapshot()
+	var visitErr error
+	err := snapshot.Routes.Walk(func(change route.Change) {
+		if visitErr == nil {
+			visitErr = visit(describeRoute(change, snapshot.Directory))
+		}
+	})
+	return cmp.Or(visitErr, err)
+}
+
+// WriteFIBDump implements api.CardBackend.
+func (c *card) WriteFIBDump(writer io.Writer) error {
+	_, err := c.replica.TakeSnapshot().WriteTo(writer)
+	return err
+}
+
+func describeRoute(change route.Change, directory fib.Directory) api.FIBEntry {
+	getPortName := func(id route.PortID) string {
+		if id == route.DiscardPort {
+			return api.PortDiscard
+		}
+		return directory.Ports[id]
+	}
+	return api.FIBEntry{
+		Prefix: change.Prefix.NetIP(),
+		Port:   getPortName(change.Entry.Port),
+		Backup: getPortName(change.Entry.Backup),
+		Source: directory.Neighbors[change.Entry.Source].Address,
+		Stale:  change.Entry.Stale,
+	}
+}

@@ -1,0 +1,172 @@
+// Package linecard is the process of one line card. It owns the card's ports
+// and keeps them working with or without a route processor.
+//
+//	redundancy.Node --view------+                  +--> dataplane.Plane  (a goroutine per socket)
+//	cardlink.Server --settings--+--> control loop -+--> bfd.Engine       (one goroutine)
+//	bfd.Engine      --state-----+                  +--> relay.Relay      (two goroutines per connection)
+//	                                               +--> port states, to the processor
+//
+// The sources on the left only store their latest value and wake the control
+// loop, so none of them waits for another. The loop derives everything on the
+// right from those values. Fencing alone bypasses it: a new view reaches the
+// relay and the FIB server before the node votes.
+package linecard
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"nsfr/internal/api"
+	"nsfr/internal/bfd"
+	"nsfr/internal/cardlink"
+	"nsfr/internal/config"
+	"nsfr/internal/dataplane"
+	"nsfr/internal/fabric"
+	"nsfr/internal/failpoint"
+	"nsfr/internal/fib"
+	"nsfr/internal/redundancy"
+	"nsfr/internal/relay"
+)
+
+// Options configure a line card process.
+type Options struct {
+	Slot           int
+	StateDirectory string
+	Chassis        config.Chassis
+	Credentials    fabric.Credentials
+	Logger         *slog.Logger
+}
+
+// card joins the components of a line card, except for its redundancy.Node.
+type card struct {
+	slot     int
+	logger   *slog.Logger
+	endpoint *fabric.Endpoint
+	replica  *fib.Replica
+	server   *cardlink.Server
+	plane    *dataplane.Plane
+	engine   *bfd.Engine
+	relay    *relay.Relay
+
+	// The inputs of the control loop. wakeup is never closed.
+	view           atomic.Pointer[redundancy.View]
+	settings       atomic.Pointer[cardlink.Settings]
+	isSynchronized atomic.Bool
+	wakeup         chan struct{}
+
+	// mutex guards the control loop's state, which the API reads.
+	mutex        sync.Mutex
+	applied      appliedSettings
+	ports        []*port
+	availability availability
+	portStates   []cardlink.PortState
+}
+
+// Run makes this process the line card in options.Slot until ctx is done. It
+// tunes the Go runtime of the whole process.
+func Run(ctx context.Context, options Options) error {
+	tuneRuntime()
+	failpoint.SetDirectory(options.StateDirectory)
+	c, err := openCard(options)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	node, err := redundancy.NewNode(redundancy.Options{
+		Endpoint: c.endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger, OnView: c.setView,
+	})
+	if err != nil {
+		return err
+	}
+	serverOptions := api.ServerOptions{
+		Chassis: options.Chassis, Member: c.endpoint.Self(), Credentials: options.Credentials, Logger: options.Logger,
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return node.Run(ctx) })
+	group.Go(func() error { return api.Serve(ctx, serverOptions, api.NewCardHandler(c)) })
+	c.run(ctx)
+	return group.Wait()
+}
+
+func openCard(options Options) (*card, error) {
+	self := fabric.CardMember(options.Slot)
+	endpoint, err := fabric.Listen(options.Chassis, self, options.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	c := &card{
+		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
+		engine: bfd.NewEngine(), relay: relay.New(endpoint, options.Logger), wakeup: make(chan struct{}, 1),
+		availability: availability{reason: reasonStarting},
+	}
+	c.view.Store(&redundancy.View{})
+	c.plane, err = dataplane.Open(dataplane.Options{
+		Slot: options.Slot, Replica: c.replica, Token: options.Credentials.Token,
+		Local: fabric.GetListenAddress(options.Chassis, self), Cards: getCardAddresses(endpoint),
+	})
+	if err != nil {
+		return nil, errors.Join(err, endpoint.Close())
+	}
+	c.server = cardlink.NewServer(cardlink.ServerOptions{
+		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
+	})
+	endpoint.Handle(fabric.ServiceCardControl, c.server.Serve)
+	endpoint.Handle(fabric.ServiceRelay, c.relay.Serve)
+	return c, nil
+}
+
+func getCardAddresses(endpoint *fabric.Endpoint) []netip.AddrPort {
+	addresses := make([]netip.AddrPort, endpoint.MemberCount()-fabric.ProcessorCount)
+	for slot := range addresses {
+		addresses[slot] = endpoint.GetAddress(fabric.CardMember(slot))
+	}
+	return addresses
+}
+
+// run drives BFD and the control loop until ctx is done.
+func (c *card) run(ctx context.Context) {
+	var engine sync.WaitGroup
+	engine.Go(func() { c.engine.Run(ctx) })
+	c.runControlLoop(ctx)
+	engine.Wait()
+}
+
+func (c *card) close() {
+	c.server.SetEpoch(c.view.Load().Epoch, false)
+	if err := errors.Join(c.endpoint.Close(), c.relay.Close(), c.plane.Close()); err != nil {
+		c.logger.Warn("cannot close all sockets", "error", err)
+	}
+}
+
+// setView fences every epoch but the view's before it returns.
+func (c *card) setView(view redundancy.View) {
+	previous := c.view.Swap(&view)
+	c.wakeControlLoop()
+	if view.Epoch != previous.Epoch || view.ProcessorLive != previous.ProcessorLive {
+		c.relay.SetEpoch(view.Epoch, view.ProcessorLive)
+		c.server.SetEpoch(view.Epoch, view.ProcessorLive)
+	}
+}
+
+func (c *card) setSettings(settings cardlink.Settings) {
+	c.settings.Store(&settings)
+	c.wakeControlLoop()
+}
+
+func (c *card) setSynchronized(isSynchronized bool) {
+	c.isSynchronized.Store(isSynchronized)
+	c.wakeControlLoop()
+}
+
+func (c *card) wakeControlLoop() {
+	select {
+	case c.wakeup <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,236 @@
+package linecard
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/bfd"
+	"nsfr/internal/cardlink"
+	"nsfr/internal/config"
+	"nsfr/internal/fabric"
+	"nsfr/internal/fabric/fabrictest"
+	"nsfr/internal/redundancy"
+	"nsfr/internal/route"
+	"nsfr/internal/testwait"
+	"nsfr/internal/udpbatch"
+)
+
+// testCard is a card with two ports. The test plays its redundancy.Node, its
+// processors and its neighbors' BFD. Only neighbor 0 sets the C bit.
+type testCard struct {
+	*testing.T
+	card       *card
+	processors [fabric.ProcessorCount]*fabric.Endpoint
+	programmer *cardlink.Programmer
+	view       redundancy.View
+	settings   cardlink.Settings
+	neighbors  []*bfd.Session
+}
+
+func newTestCard(t *testing.T) *testCard {
+	t.Parallel()
+	chassis, credentials := fabrictest.NewChassis(t, 1)
+	c := &testCard{T: t, settings: cardlink.Settings{GracePeriod: time.Minute}}
+	var err error
+	c.card, err = openCard(Options{Chassis: chassis, Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
+	c.check(err)
+	t.Cleanup(c.card.close)
+	for slot := range c.processors {
+		c.processors[slot], err = fabric.Listen(chassis, fabric.ProcessorMember(slot), credentials)
+		c.check(err)
+		t.Cleanup(func() { _ = c.processors[slot].Close() })
+	}
+	var group sync.WaitGroup
+	engine := bfd.NewEngine()
+	group.Go(func() { engine.Run(t.Context()) })
+	group.Go(func() { c.card.run(t.Context()) })
+	t.Cleanup(group.Wait)
+	for index := range uint16(2) {
+		c.addPort(engine, chassis.Fabric.Addr(), index)
+	}
+	return c
+}
+
+func (c *testCard) addPort(engine *bfd.Engine, address netip.Addr, index uint16) {
+	newTransport := func(base uint16) config.Transport {
+		return config.Transport{Local: netip.AddrPortFrom(address, base), Remote: netip.AddrPortFrom(address, base+1+index)}
+	}
+	port := cardlink.Port{ID: route.FirstPort + route.PortID(index), Port: config.Port{
+		Name: fmt.Sprint("port-", index), Transport: newTransport(29200),
+		BFD: config.BFD{Interval: 50 * time.Millisecond, Multiplier: 3, Transport: newTransport(29300)},
+	}}
+	session, err := engine.AddSession(bfd.SessionConfig{
+		Local: port.BFD.Transport.Remote, Remote: port.BFD.Transport.Local,
+		Parameters: bfd.Parameters{Interval: 50 * time.Millisecond, Multiplier: 3, ControlPlaneIndependent: index == 0},
+	})
+	c.check(err)
+	c.settings.Ports, c.neighbors = append(c.settings.Ports, port), append(c.neighbors, session)
+}
+
+func (c *testCard) check(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+// takeOver starts the next epoch and returns the function that crashes its processor.
+func (c *testCard) takeOver() (crash func()) {
+	ctx, cancel := context.WithCancel(c.Context())
+	c.view = redundancy.View{Epoch: fabric.Epoch{Counter: c.view.Epoch.Counter + 1, Slot: 1 - c.view.Epoch.Slot}, ProcessorLive: true}
+	c.card.setView(c.view)
+	c.programmer = cardlink.NewProgrammer(ctx, c.processors[c.view.Epoch.Slot], c.view.Epoch, c.card.logger)
+	_, err := c.programmer.ReadBack()
+	c.check(err)
+	c.programmer.WaitInstalled(c.programmer.Configure(c.settings))
+	return func() {
+		cancel()
+		c.card.setView(redundancy.View{Epoch: c.view.Epoch})
+	}
+}
+
+func (c *testCard) waitUntilUp() {
+	c.Helper()
+	testwait.Until(c, "BFD is Up with fast timers on both sides", func() bool {
+		sessions := c.card.GetCardStatus().BFDSessions
+		for index, session := range sessions {
+			if session.State != api.BFDStateUp || session.DetectionTimeMs != 150 ||
+				c.neighbors[index].GetStatus().DetectionTime != 150*time.Millisecond {
+				return false
+			}
+		}
+		return len(sessions) == len(c.neighbors)
+	})
+}
+
+func (c *testCard) expectReport(expected ...cardlink.PortState) {
+	c.Helper()
+	testwait.Until(c, fmt.Sprintf("the processor has the report %+v", expected), func() bool {
+		return slices.Equal(c.programmer.GetCards()[0].Ports, expected)
+	})
+}
+
+// expectUndisturbed requires that neighbor 0 has seen no change of state since before.
+func (c *testCard) expectUndisturbed(before bfd.Status) {
+	c.Helper()
+	if after := c.neighbors[0].GetStatus(); !after.ChangedAt.Equal(before.ChangedAt) || after.RemoteDiscriminator != before.RemoteDiscriminator {
+		c.Fatalf("BFD session changed from %+v to %+v", before, after)
+	}
+}
+
+func TestBFDKeepsItsDiscriminatorsThroughSwitchoverAndProgramming(t *testing.T) {
+	c := newTestCard(t)
+	crash := c.takeOver()
+	c.waitUntilUp()
+	before := c.neighbors[0].GetStatus()
+	crash()
+	time.Sleep(2 * before.DetectionTime)
+	c.takeOver()
+	changes := make([]route.Change, 1<<18)
+	for index := range changes {
+		changes[index] = route.Change{Prefix: route.PrefixFromIPv4(uint32(index)<<12, 24), Entry: route.Entry{Source: route.LocalSource, Port: route.FirstPort}}
+	}
+	c.programmer.WaitInstalled(c.programmer.Program(changes))
+	c.expectUndisturbed(before)
+}
+
+func TestBFDFailureTakesAPortDownOnlyWithTheNeighborsCBit(t *testing.T) {
+	c := newTestCard(t)
+	c.takeOver()
+	c.waitUntilUp()
+	for _, isCut := range []bool{true, false} {
+		for _, neighbor := range c.neighbors {
+			neighbor.SetCut(isCut)
+		}
+		c.expectReport(
+			cardlink.PortState{Name: "port-0", Down: isCut, BFDFailed: isCut, BFDFailureCount: 1, PeerIndependent: true},
+			cardlink.PortState{Name: "port-1", BFDFailed: isCut, BFDFailureCount: 1})
+	}
+}
+
+func TestAdminDownOfTheNeighborKeepsThePortUp(t *testing.T) {
+	c := newTestCard(t)
+	c.takeOver()
+	c.waitUntilUp()
+	c.neighbors[0].SetMode(bfd.Disabled)
+	c.neighbors[1].SetCut(true) // Its later failure shows that the report is current.
+	c.expectReport(
+		cardlink.PortState{Name: "port-0", PeerIndependent: true},
+		cardlink.PortState{Name: "port-1", BFDFailed: true, BFDFailureCount: 1})
+}
+
+func TestCutOffCardSignalsDownUntilItRejoins(t *testing.T) {
+	c := newTestCard(t)
+	c.takeOver()
+	c.waitUntilUp()
+	c.card.setView(redundancy.View{Epoch: c.view.Epoch, ProcessorLive: true, CutOff: true})
+	testwait.Until(t, "the neighbor sees a failure", func() bool { return c.neighbors[0].GetStatus().Failed })
+	if status := c.card.GetCardStatus(); status.Ready || status.Reason != reasonCutOff || status.Ports[1].Up {
+		t.Errorf("status is %+v", status)
+	}
+	c.card.setView(c.view)
+	c.waitUntilUp()
+}
+
+func TestLiveChangesDisturbNoOtherSession(t *testing.T) {
+	c := newTestCard(t)
+	c.takeOver()
+	c.waitUntilUp()
+	before := c.neighbors[0].GetStatus()
+	c.settings.Ports = c.settings.Ports[:1]
+	c.settings.Ports[0].BFD.Interval = 200 * time.Millisecond
+	c.programmer.Configure(c.settings)
+	testwait.Until(t, "the new interval applies", func() bool { return c.neighbors[0].GetStatus().DetectionTime == 600*time.Millisecond })
+	testwait.Until(t, "the removed session ends", func() bool { return c.neighbors[1].GetStatus().State == bfd.Down })
+	c.expectUndisturbed(before)
+	if status := c.neighbors[1].GetStatus(); status.FailureCount != 0 {
+		t.Errorf("the removed port's neighbor has %+v", status)
+	}
+}
+
+func TestEndpointInUseIsRetried(t *testing.T) {
+	c := newTestCard(t)
+	occupant, err := udpbatch.Listen(c.settings.Ports[0].Transport.Local, udpbatch.Options{})
+	c.check(err)
+	c.takeOver()
+	testwait.Until(t, "the port is reported down", func() bool {
+		ports := c.programmer.GetCards()[0].Ports
+		return len(ports) > 0 && ports[0].Down
+	})
+	c.check(occupant.Close())
+	c.waitUntilUp()
+}
+
+func TestFIBQueriesWorkWithoutAProcessor(t *testing.T) {
+	c := newTestCard(t)
+	crash := c.takeOver()
+	c.programmer.WaitInstalled(c.programmer.Program([]route.Change{
+		{Prefix: route.MustParsePrefix("10.0.0.0/8"), Entry: route.Entry{Source: route.LocalSource, Port: route.DiscardPort}},
+		{Prefix: route.MustParsePrefix("10.0.0.0/24"), Entry: route.Entry{Source: route.LocalSource, Port: route.FirstPort, Backup: route.FirstPort + 1}},
+	}))
+	crash()
+	expected := []api.FIBEntry{
+		{Prefix: netip.MustParsePrefix("10.0.0.0/8"), Port: api.PortDiscard},
+		{Prefix: netip.MustParsePrefix("10.0.0.0/24"), Port: "port-0", Backup: "port-1"},
+	}
+	for index, query := range []string{"10.0.0.0/16", "10.0.0.1/32"} {
+		if entry, _ := c.card.LookupFIB(netip.MustParsePrefix(query)); entry != expected[index] {
+			t.Errorf("lookup of %s gave %+v", query, entry)
+		}
+	}
+	var entries []api.FIBEntry
+	c.check(c.card.WalkFIB(func(entry api.FIBEntry) error {
+		entries = append(entries, entry)
+		return nil
+	}))
+	if !slices.Equal(entries, expected) {
+		t.Errorf("walk gave %+v", entries)
+	}
+}

@@ -1,0 +1,48 @@
+package linecard
+
+import (
+	"math"
+
+	"nsfr/internal/cardlink"
+	"nsfr/internal/config"
+	"nsfr/internal/dataplane"
+	"nsfr/internal/relay"
+)
+
+const bytesPerMegabit = 1e6 / 8
+
+// listForwardingPorts returns the enabled ports of all cards.
+func listForwardingPorts(settings *cardlink.Settings) []dataplane.Port {
+	var ports []dataplane.Port
+	for _, port := range settings.Ports {
+		if !port.Disabled {
+			ports = append(ports, dataplane.Port{ID: port.ID, Card: port.Card, Transport: port.Transport, TUN: port.TUN})
+		}
+	}
+	return ports
+}
+
+// listRelayNeighbors returns the neighbors on the enabled ports of the card in
+// slot. An IPv4 and an IPv6 neighbor on one port get half of its bandwidth each.
+func listRelayNeighbors(settings *cardlink.Settings, slot int) []relay.Neighbor {
+	neighborsByPort := map[string][]config.Neighbor{}
+	for _, neighbor := range settings.Neighbors {
+		neighborsByPort[neighbor.Port] = append(neighborsByPort[neighbor.Port], neighbor)
+	}
+	var neighbors []relay.Neighbor
+	for _, port := range settings.Ports {
+		if port.Card != slot || port.Disabled {
+			continue
+		}
+		for _, neighbor := range neighborsByPort[port.Name] {
+			neighbors = append(neighbors, relay.Neighbor{
+				Address:        neighbor.Address,
+				Transport:      neighbor.Transport,
+				Password:       neighbor.Password,
+				TTLSecurity:    neighbor.TTLSecurity != nil && *neighbor.TTLSecurity,
+				BytesPerSecond: int(math.Ceil(port.BGPBandwidthMbps * bytesPerMegabit / float64(len(neighborsByPort[port.Name])))),
+			})
+		}
+	}
+	return neighbors
+}
