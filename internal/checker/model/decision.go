@@ -1,0 +1,55 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+)
+
+// rank holds the criteria that precede MED. They order all paths totally, and
+// a lower rank is better.
+type rank [3]int
+
+func (p *path) getRank() rank {
+	return rank{-int(p.LocalPreference), len(p.ASPath) + min(len(p.ASSet), 1), int(p.Origin)}
+}
+
+func (r rank) compare(other rank) int { return slices.Compare(r[:], other[:]) }
+
+// getNeighborAS returns the AS within which MEDs are comparable, or 0 for the local AS.
+func (p *path) getNeighborAS() uint32 {
+	if len(p.ASPath) == 0 {
+		return 0
+	}
+	return p.ASPath[0]
+}
+
+// selectBest removes candidates from consideration as RFC 4271 section 9.1.2.2
+// and RFC 4456 section 9 describe. It returns nil if there is no candidate.
+func selectBest(candidates []*path, alwaysComparesMED bool) *path {
+	if len(candidates) == 0 {
+		return nil
+	}
+	// 1 to 3: highest LOCAL_PREF, shortest AS_PATH, lowest ORIGIN.
+	bestRank := slices.MinFunc(candidates, func(left, right *path) int { return left.getRank().compare(right.getRank()) }).getRank()
+	ranked := slices.DeleteFunc(slices.Clone(candidates), func(candidate *path) bool { return candidate.getRank() != bestRank })
+
+	// 4: lowest MED among the paths from the same neighbor AS.
+	remaining := slices.DeleteFunc(slices.Clone(ranked), func(candidate *path) bool {
+		return candidate.MED > 0 && slices.ContainsFunc(ranked, func(other *path) bool {
+			return other.MED < candidate.MED && (alwaysComparesMED || other.getNeighborAS() == candidate.getNeighborAS())
+		})
+	})
+
+	// 5: eBGP over iBGP.
+	if slices.ContainsFunc(remaining, func(candidate *path) bool { return !candidate.from.isInternal }) {
+		remaining = slices.DeleteFunc(remaining, func(candidate *path) bool { return candidate.from.isInternal })
+	}
+
+	// 6 to 8: lowest identifier, shortest CLUSTER_LIST, lowest neighbor address.
+	return slices.MinFunc(remaining, func(left, right *path) int {
+		return cmp.Or(
+			left.identifier.Compare(right.identifier),
+			len(left.clusterList)-len(right.clusterList),
+			left.from.Address.Compare(right.from.Address))
+	})
+}

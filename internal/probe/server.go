@@ -1,0 +1,117 @@
+package probe
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"nsfr/internal/bfd"
+	"nsfr/internal/record"
+)
+
+const (
+	// transitTimeout is how long Collect waits for the probes that were already sent.
+	transitTimeout = 200 * time.Millisecond
+	// messageQueueCapacity covers many changes of every BFD session of a machine,
+	// so that a slow parent does not block a BFD engine.
+	messageQueueCapacity = 1 << 15
+)
+
+// server is the state of the child. Only the goroutine of Serve uses it.
+type server struct {
+	machine int
+	// links holds the links of the emulated neighbors, by topology.Neighbor.Index.
+	links    map[int]*link
+	sender   *sender
+	receiver *receiver
+	// messages is closed by Serve after every other goroutine has ended.
+	messages   chan message
+	goroutines sync.WaitGroup
+}
+
+// Serve is the child's main function. It returns when input ends.
+func Serve(input io.Reader, output io.Writer) error {
+	decoder := json.NewDecoder(input)
+	var initial settings
+	if err := decoder.Decode(&initial); err != nil {
+		return fmt.Errorf("read probe settings: %w", err)
+	}
+	child := &server{machine: initial.Machine, links: map[int]*link{}, messages: make(chan message, messageQueueCapacity)}
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		encoder := json.NewEncoder(output)
+		for sent := range child.messages {
+			_ = encoder.Encode(sent) // If the parent has exited, input ends too.
+		}
+	})
+	defer writer.Wait()
+	defer close(child.messages)
+	defer child.goroutines.Wait()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+
+	if err := child.start(ctx, initial.Links); err != nil {
+		child.messages <- message{Error: err.Error()}
+		return err
+	}
+	defer child.sender.stop()
+	for child.messages <- (message{}); ; {
+		var received request
+		if err := decoder.Decode(&received); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read probe request: %w", err)
+		}
+		child.messages <- child.handleRequest(received)
+	}
+}
+
+func (s *server) start(ctx context.Context, allSettings []linkSettings) error {
+	engines := map[string]*bfd.Engine{}
+	var links []*link
+	for _, settings := range allSettings {
+		if engines[settings.Router] == nil {
+			engine := bfd.NewEngine()
+			engines[settings.Router] = engine
+			s.goroutines.Go(func() { engine.Run(ctx) })
+		}
+		opened, err := openLink(ctx, settings, engines[settings.Router], func(event record.BFDEvent) { s.messages <- message{BFD: &event} })
+		if err != nil {
+			return fmt.Errorf("link %s/%s: %w", settings.Router, settings.Port, err)
+		}
+		links = append(links, opened)
+		if settings.Neighbor != noNeighbor {
+			s.links[settings.Neighbor] = opened
+		}
+	}
+	s.sender, s.receiver = newSender(s.machine, s.links), newReceiver(s.machine, links)
+	s.goroutines.Go(func() { s.receiver.run(ctx) })
+	return nil
+}
+
+func (s *server) handleRequest(received request) (reply message) {
+	var err error
+	switch {
+	case received.Start != nil:
+		err = s.sender.start(*received.Start)
+	case received.Stop:
+		s.sender.stop()
+	case received.Collect:
+		flows, senderStalls := s.sender.takeResults()
+		time.Sleep(transitTimeout)
+		arrivals, receiverStalls := s.receiver.takeResults()
+		reply = message{Flows: flows, Arrivals: arrivals, Stalls: append(senderStalls, receiverStalls...)}
+	case received.Cut != nil && s.links[received.Cut.Neighbor] != nil:
+		s.links[received.Cut.Neighbor].setCut(received.Cut.IsCut)
+	case received.Cut != nil:
+		err = fmt.Errorf("neighbor index %d is not on machine %d", received.Cut.Neighbor, s.machine)
+	}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	return reply
+}

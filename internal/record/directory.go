@@ -1,0 +1,186 @@
+package record
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"nsfr/internal/atomicfile"
+	"nsfr/internal/topology"
+	"nsfr/internal/workload"
+)
+
+const manifestName = "record.json"
+
+// manifest describes the record of one machine.
+type manifest struct {
+	Version  int                `json:"version"`
+	Name     string             `json:"name"`
+	Machine  int                `json:"machine"`
+	Start    Time               `json:"start"`
+	End      Time               `json:"end"`
+	Clock    []ClockSample      `json:"clock,omitempty"`
+	Topology *topology.Topology `json:"topology"`
+}
+
+// Save writes the record to the subdirectory "record-MACHINE" of directory. A
+// later call replaces it.
+func (r *Recorder) Save(directory string) error {
+	saved := r.GetRecord()
+	r.mutex.Lock()
+	description := manifest{Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, saved.Topology}
+	r.mutex.Unlock()
+
+	directory = filepath.Join(directory, fmt.Sprintf("record-%d", r.machine))
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	// Only the records of a lab with several machines are copied over a network.
+	level := gzip.BestSpeed
+	if saved.Topology.File.GetMachineCount() > 1 {
+		level = gzip.DefaultCompression
+	}
+	var writers errgroup.Group
+	for _, stream := range streams {
+		writers.Go(func() error { return stream.save(directory, saved, level) })
+	}
+	text, err := json.Marshal(description)
+	if err = errors.Join(err, writers.Wait()); err != nil {
+		return fmt.Errorf("save record in %s: %w", directory, err)
+	}
+	return atomicfile.Write(filepath.Join(directory, manifestName), text)
+}
+
+func (s stream) save(directory string, source *Record, level int) error {
+	var content bytes.Buffer
+	compressor, err := gzip.NewWriterLevel(&content, level)
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriter(compressor)
+	if err := errors.Join(s.write(writer, source), writer.Flush(), compressor.Close()); err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(directory, s.fileName), content.Bytes())
+}
+
+func (s stream) load(directory string, destination *Record, offset time.Duration) error {
+	file, err := os.Open(filepath.Join(directory, s.fileName))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	if err == nil {
+		err = s.read(bufio.NewReader(decompressor), destination, offset)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", file.Name(), err)
+	}
+	return nil
+}
+
+// Load merges the machine records that lie at any depth under directories.
+func Load(directories ...string) (*Record, error) {
+	merged := &Record{}
+	for _, directory := range directories {
+		err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.Name() != manifestName {
+				return err
+			}
+			return merged.loadMachine(filepath.Dir(path))
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if merged.Topology == nil {
+		return nil, fmt.Errorf("directories %q contain no %s", directories, manifestName)
+	}
+	slices.Sort(merged.Machines)
+	var err error
+	merged.Universe, err = workload.NewUniverse(merged.Topology.Workload)
+	return merged, err
+}
+
+func (r *Record) loadMachine(directory string) error {
+	path := filepath.Join(directory, manifestName)
+	description, err := readManifest(path)
+	if err == nil {
+		err = r.checkCompatible(description)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	offset, uncertainty := combineClockSamples(description.Clock)
+	start, end := description.Start.Add(offset), description.End.Add(offset)
+	if r.Topology == nil {
+		r.Name, r.Topology, r.Start = description.Name, description.Topology, start
+	}
+	r.Machines = append(r.Machines, description.Machine)
+	r.Start, r.End = min(r.Start, start), max(r.End, end)
+	// Two machines can each be wrong by their uncertainty, in opposite directions.
+	r.ClockUncertainty = max(r.ClockUncertainty, 2*uncertainty)
+
+	var readers errgroup.Group
+	for _, stream := range streams {
+		readers.Go(func() error { return stream.load(directory, r, offset) })
+	}
+	return readers.Wait()
+}
+
+func readManifest(path string) (*manifest, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var header struct {
+		Version int `json:"version"`
+	}
+	if err := json.Unmarshal(text, &header); err != nil {
+		return nil, err
+	}
+	if header.Version != Version {
+		return nil, fmt.Errorf("record version is %d, and this binary reads version %d", header.Version, Version)
+	}
+	description := &manifest{}
+	return description, json.Unmarshal(text, description)
+}
+
+func (r *Record) checkCompatible(description *manifest) error {
+	switch {
+	case description.Topology == nil:
+		return errors.New("topology is missing")
+	case description.Machine != 0 && len(description.Clock) == 0:
+		return fmt.Errorf("machine %d has no clock sample", description.Machine)
+	case slices.Contains(r.Machines, description.Machine):
+		return fmt.Errorf("machine %d has a second record", description.Machine)
+	case r.Topology != nil && !reflect.DeepEqual(r.Topology.File, description.Topology.File):
+		return fmt.Errorf("topology of machine %d differs from that of machine %d", description.Machine, r.Machines[0])
+	}
+	return nil
+}
+
+// combineClockSamples returns the center and radius of the smallest interval
+// that contains every sample, so that drift between them counts as uncertainty.
+func combineClockSamples(samples []ClockSample) (offset, uncertainty time.Duration) {
+	if len(samples) == 0 {
+		return 0, 0
+	}
+	low, high := samples[0].Offset, samples[0].Offset
+	for _, sample := range samples {
+		low, high = min(low, sample.Offset-sample.Uncertainty), max(high, sample.Offset+sample.Uncertainty)
+	}
+	return (low + high) / 2, (high - low) / 2
+}
