@@ -77,17 +77,34 @@ func (c *Churner) applyNext(count int) (appliedCount int) {
 	return appliedCount
 }
 
-// Vanish withdraws up to count best paths, and restores those of its last call.
-func (c *Churner) Vanish(count int) {
+// Vanish withdraws up to count best paths, restores those of its last call, and returns these changes.
+func (c *Churner) Vanish(count int) []workload.Change {
 	if c.churn == nil {
-		return
+		return nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, change := range c.churn.Vanish(count) {
+	changes := c.churn.Vanish(count)
+	for _, change := range changes {
 		c.addToBatch(change)
 	}
 	c.applyBatches()
+	return changes
+}
+
+// ToggleMarker applies workload.Churn.ToggleMarker and returns the change with its time.
+func (c *Churner) ToggleMarker() (change workload.Change, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.churn != nil {
+		change, found = c.churn.ToggleMarker()
+	}
+	if found {
+		change.Time = time.Now().UnixNano()
+		c.addToBatch(change)
+		c.applyBatches()
+	}
+	return change, found
 }
 
 func (c *Churner) addToBatch(change workload.Change) {

@@ -33,9 +33,6 @@ const (
 	// TableSent carries Family and ends the first table transfer of a session,
 	// with or without End-of-RIB.
 	TableSent EventKind = "table_sent"
-	// ReadingStopped and ReadingResumed follow Behavior.StopReading.
-	ReadingStopped EventKind = "reading_stopped"
-	ReadingResumed EventKind = "reading_resumed"
 	// EndOfRIBSent carries Family. Every earlier Change precedes the marker on the wire.
 	EndOfRIBSent EventKind = "end_of_rib_sent"
 	// EndOfRIBReceived carries Family and the Count of routes held after the sweep.

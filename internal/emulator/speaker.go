@@ -73,8 +73,7 @@ func Start(config Config) (*Speaker, error) {
 	config.Local = listener.Addr().(*net.TCPAddr).AddrPort()
 	speaker := &Speaker{config: config, listener: listener, announced: newAdjRIBOut(&config), received: newAdjRIBIn(&config)}
 	speaker.context, speaker.cancel = context.WithCancel(context.Background())
-	speaker.behavior.Store(&behaviorState{replaced: make(chan struct{})})
-	speaker.SetBehavior(config.Behavior)
+	speaker.behavior.Store(&behaviorState{config.Behavior, make(chan struct{})})
 	speaker.goroutines.Go(speaker.acceptConnections)
 	if config.Remote.IsValid() {
 		speaker.goroutines.Go(speaker.dialConnections)
@@ -108,14 +107,7 @@ func (s *Speaker) GetBehavior() Behavior {
 
 // SetBehavior replaces the behavior.
 func (s *Speaker) SetBehavior(behavior Behavior) {
-	previous := s.behavior.Swap(&behaviorState{behavior, make(chan struct{})})
-	switch {
-	case behavior.StopReading && !previous.StopReading:
-		s.lockAndLogEvent(Event{Kind: ReadingStopped})
-	case previous.StopReading && !behavior.StopReading:
-		s.lockAndLogEvent(Event{Kind: ReadingResumed})
-	}
-	close(previous.replaced)
+	close(s.behavior.Swap(&behaviorState{behavior, make(chan struct{})}).replaced)
 }
 
 // Apply changes routes of the speaker's feed and logs each change with the

@@ -44,6 +44,9 @@ type Churn struct {
 	changed map[uint32][]feedRoute
 	// withdrawn and vanished are the routes that await restoration, oldest first.
 	withdrawn, vanished []feedRoute
+	// marker is the route that ToggleMarker last changed, at its announced variant.
+	marker            feedRoute
+	isMarkerWithdrawn bool
 	// reserveGroups and ownedGroups are the reserve groups and the unstable single-homed groups of feeds.
 	reserveGroups, ownedGroups []uint32
 
@@ -60,6 +63,7 @@ func NewChurn(feeds []*Feed, seed uint64) *Churn {
 		feeds:    feeds,
 		random:   stream(mix(seed)),
 		ranking:  newPermutation(uint32(universe.Len()), seed),
+		marker:   feedRoute{index: NoIndex},
 		changed:  map[uint32][]feedRoute{},
 		variants: make([]Variant, len(feeds)),
 	}
@@ -107,6 +111,24 @@ func (c *Churn) Vanish(count int) []Change {
 		}
 	}
 	return changes
+}
+
+// ToggleMarker alternately withdraws a single-homed route and restores it. No
+// other change touches the prefix until the next marker is drawn, so its
+// presence in a FIB shows whether the router has processed the change.
+func (c *Churn) ToggleMarker() (Change, bool) {
+	if c.isMarkerWithdrawn {
+		c.isMarkerWithdrawn = false
+		return c.apply(c.marker), true
+	}
+	for attempt := 0; attempt < maxDrawAttempts && len(c.ownedGroups) > 0; attempt++ {
+		if marker, found := c.drawRoute(c.drawMember(c.ownedGroups), true); found {
+			c.marker, c.isMarkerWithdrawn = marker, true
+			marker.variant = Withdrawn
+			return c.apply(marker), true
+		}
+	}
+	return Change{}, false
 }
 
 // drawChange returns a route with its new variant.
@@ -176,7 +198,7 @@ func (c *Churn) drawSkewedRoute() (feedRoute, bool) {
 
 // drawRoute returns the best or any announced route of an unstable prefix.
 func (c *Churn) drawRoute(index uint32, isBest bool) (feedRoute, bool) {
-	if c.universe.IsStable(index) {
+	if c.universe.IsStable(index) || index == c.marker.index {
 		return feedRoute{}, false
 	}
 	clear(c.variants)

@@ -53,6 +53,11 @@ type Spec struct {
 	FeedCount int `yaml:"-" json:"feed_count"`
 }
 
+// HasFile reports whether the prefixes come from a file.
+func (s Spec) HasFile() bool {
+	return s.PrefixFile != "" || s.RIBFile != ""
+}
+
 // Validate checks the values of the spec, but does not read its files.
 func (s Spec) Validate() error {
 	switch {
