@@ -67,6 +67,9 @@ type Destination struct {
 	Index  uint32
 }
 
+// IsForeign reports whether the prefix is outside the universe.
+func (d Destination) IsForeign() bool { return d.Index == workload.NoIndex }
+
 // GetDestination returns the destination with an index of the universe.
 func (n *Network) GetDestination(index uint32) Destination {
 	return Destination{n.Universe.GetPrefix(index), index}
@@ -113,7 +116,7 @@ func (m *Model) Solve(destination Destination, overrides []Override) *Solution {
 
 func (m *Model) getKey(destination Destination, overrides []Override) solutionKey {
 	key := solutionKey{model: m, group: workload.NoIndex}
-	if destination.Index != workload.NoIndex {
+	if !destination.IsForeign() {
 		key.group = m.network.Universe.GetGroup(destination.Index)
 	}
 	if m.localPrefixes[destination.Prefix] {

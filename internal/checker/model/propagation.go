@@ -71,7 +71,7 @@ func (p *propagation) getLinks(routerIndex int) []*Session {
 // importFeeds returns the paths of the best rank that a router accepts from its
 // emulated neighbors. No other of their paths can affect its selection.
 func (p *propagation) importFeeds(routerIndex int) (candidates []*path) {
-	if p.destination.Index == workload.NoIndex {
+	if p.destination.IsForeign() {
 		return nil
 	}
 	receiver, received := p.model.routers[routerIndex], &path{}

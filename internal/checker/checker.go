@@ -1,0 +1,95 @@
+// Package checker judges the promises P1 to P5 from the record of a lab run.
+//
+// It works in three layers. A timeline, derived from the faults and from what
+// the emulated neighbors did, says when each session's routes must be present,
+// must be absent, or may be either. An oracle turns the timeline, the churn log
+// and package model into the one route that a router must hold during an
+// observation, or into "excused" if more than one is legal. Each check then
+// compares one kind of observation with the oracle or the timeline, and adds to
+// the tally of a verdict.
+//
+// docs/checker.md states the rules.
+package checker
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nsfr/internal/record"
+)
+
+// The time limits of the promises.
+const (
+	// probeGapLimit is the longest loss of probe traffic that P1 allows.
+	probeGapLimit = 50 * time.Millisecond
+	// withdrawalLimit is how long after expiry P2 lets a helper withdraw routes.
+	withdrawalLimit = 2 * time.Second
+	// convergenceLimit is how long after the last End-of-RIB P3 lets a table differ.
+	convergenceLimit = 5 * time.Second
+)
+
+// judge holds the state of one call of Check.
+type judge struct {
+	*oracle
+	takeovers []Takeover
+	// One tally for each verdict.
+	p1, p2, p3, p4, p5, bfd, forwarding, advertisements tally
+
+	mutex        sync.Mutex
+	measurements map[string]float64
+}
+
+// Check judges a record. It fails only if the record is inconsistent.
+func Check(saved *record.Record) (*Result, error) {
+	expected, err := newOracle(saved)
+	if err != nil {
+		return nil, fmt.Errorf("check record %q: %w", saved.Name, err)
+	}
+	j := &judge{oracle: expected, measurements: map[string]float64{}}
+	for _, measurement := range saved.Measurements {
+		j.raiseMeasurement(measurement.Name, measurement.Value)
+	}
+	j.describeTakeovers()
+	j.checkDumps()
+	j.checkSessions()
+	j.checkRouteEvents()
+	j.checkProbes()
+	j.checkBFD()
+	j.checkEpochs()
+	j.checkConfigHistories()
+	refusals := j.listRefusals()
+	return &Result{Verdicts: j.getVerdicts(), Measurements: j.measurements, Takeovers: j.takeovers, Refusals: refusals}, nil
+}
+
+// raiseMeasurement sets a measurement to the maximum of its values.
+func (j *judge) raiseMeasurement(name string, value float64) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.measurements[name] = max(j.measurements[name], value)
+}
+
+// addMeasurement sets a measurement to the sum of its values.
+func (j *judge) addMeasurement(name string, count int) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.measurements[name] += float64(count)
+}
+
+func getMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
+
+// runInParallel calls visit for each index below count, in roughly ascending order, on all cores.
+func runInParallel(count int, visit func(index int)) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), count) {
+		workers.Go(func() {
+			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+				visit(index)
+			}
+		})
+	}
+	workers.Wait()
+}

@@ -1,0 +1,159 @@
+package checker
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"nsfr/internal/checker/model"
+	"nsfr/internal/probe"
+	"nsfr/internal/topology"
+	"nsfr/internal/workload"
+)
+
+const (
+	defaultProbeInterval = 5 * time.Millisecond
+	// maxFlowAttempts bounds the search for one flow that meets every condition.
+	maxFlowAttempts = 100
+	// singleTargetCount is the length of the cycle of single probes.
+	singleTargetCount = 1 << 15
+	// The single probes follow a Zipf distribution with these parameters.
+	zipfExponent = 1.01
+	zipfOffset   = 10
+	// rankMultiplier is a prime above any table size, which makes it a permutation of the ranks.
+	rankMultiplier = 2_654_435_761
+)
+
+// ProbeOptions configures PlanProbes.
+type ProbeOptions struct {
+	Machine int
+	// FlowCount is the number of continuous flows that Machine sends.
+	FlowCount int
+	// Interval defaults to 5 ms.
+	Interval         time.Duration
+	SinglesPerSecond int
+	// CrossedRouters names routers of which two thirds of the flows cross one,
+	// if a route from Machine leads through them.
+	CrossedRouters []string
+	Seed           uint64
+}
+
+// planner chooses probes from the model of the network before any fault.
+type planner struct {
+	network       *model.Network
+	model         *model.Model
+	localPrefixes []netip.Prefix
+	// ingresses are the machine's emulated neighbors.
+	ingresses []*topology.Neighbor
+	crossed   []*topology.Router
+}
+
+// PlanProbes chooses the probes of one machine. Its flows enter by all emulated
+// neighbors in turn, and go to routed destinations that churn never changes.
+func PlanProbes(layout *topology.Topology, universe *workload.Universe, options ProbeOptions) probe.Plan {
+	plan := probe.Plan{Interval: cmp.Or(options.Interval, defaultProbeInterval), SinglesPerSecond: options.SinglesPerSecond}
+	network := model.NewNetwork(layout, universe)
+	state := network.GetInitialState()
+	p := planner{network, network.NewModel(state), listLocalPrefixes(state.Configs), layout.GetNeighborsOn(options.Machine), nil}
+	if len(p.ingresses) == 0 || universe.Len() == 0 {
+		return plan
+	}
+	for _, name := range options.CrossedRouters {
+		p.crossed = append(p.crossed, layout.GetRouter(name))
+	}
+	newRandom := func(stream int) *rand.Rand {
+		return rand.New(rand.NewPCG(options.Seed, uint64(options.Machine)<<32|uint64(stream)))
+	}
+	random := newRandom(options.FlowCount)
+	random.Shuffle(len(p.ingresses), func(left, right int) { p.ingresses[left], p.ingresses[right] = p.ingresses[right], p.ingresses[left] })
+
+	plan.Flows = make([]probe.Target, options.FlowCount)
+	runInParallel(options.FlowCount, func(index int) {
+		plan.Flows[index] = p.chooseFlow(options.Machine*options.FlowCount+index, newRandom(index))
+	})
+	if options.SinglesPerSecond > 0 {
+		plan.Singles = p.chooseSingles(random)
+	}
+	return plan
+}
+
+// chooseFlow drops first the crossed router and then the other conditions if no draw meets them.
+func (p *planner) chooseFlow(number int, random *rand.Rand) (target probe.Target) {
+	var crossed *topology.Router
+	if len(p.crossed) > 0 && number%3 != 0 {
+		crossed = p.crossed[(number-number/3)%len(p.crossed)]
+	}
+	for attempt := range 2 * maxFlowAttempts {
+		if attempt == maxFlowAttempts {
+			crossed = nil
+		}
+		prefix := p.drawStablePrefix(random, crossed, attempt%2 == 1)
+		if len(p.localPrefixes) > 0 && number%10 == 0 && attempt < maxFlowAttempts/10 {
+			prefix = p.localPrefixes[random.IntN(len(p.localPrefixes))]
+		}
+		target = probe.Target{Ingress: p.ingresses[number%len(p.ingresses)].Index, Destination: drawAddress(random, prefix)}
+		if ingress := p.findIngress(number, target.Destination, crossed); ingress != nil {
+			target.Ingress = ingress.Index
+			break
+		}
+	}
+	return target
+}
+
+// drawStablePrefix prefers, if prefersOwned, a prefix that only a neighbor of crossed announces.
+func (p *planner) drawStablePrefix(random *rand.Rand, crossed *topology.Router, prefersOwned bool) netip.Prefix {
+	universe := p.network.Universe
+	size := uint32(universe.Len())
+	first := random.Uint32N(size)
+	needsOwner := prefersOwned && crossed != nil && len(crossed.Neighbors) > 0
+	for distance := range size {
+		index := (first + distance) % size
+		owner, isSingleHomed := universe.GetOwner(index)
+		if universe.IsStable(index) && (!needsOwner || isSingleHomed && p.network.Sessions[owner].Router == crossed) {
+			return universe.GetPrefix(index).NetIP()
+		}
+	}
+	return universe.GetPrefix(first).NetIP()
+}
+
+// findIngress returns the first neighbor, from position first on, whose probes to
+// address use stable prefixes only, cross a router and leave by another port.
+func (p *planner) findIngress(first int, address netip.Addr, crossed *topology.Router) *topology.Neighbor {
+	covering := findCoveringPrefixes(p.network, p.localPrefixes, address)
+	solve := func(_ *topology.Router, destination model.Destination) *model.Solution {
+		if !destination.IsForeign() && !p.network.Universe.IsStable(destination.Index) {
+			return nil
+		}
+		return p.model.Solve(destination, nil)
+	}
+	for distance := range min(len(p.ingresses), maxFlowAttempts) {
+		ingress := p.ingresses[(first+distance)%len(p.ingresses)]
+		path := followRoutes(p.network.Sessions[ingress.Index], covering, solve)
+		if path.egress != "" && path.egress != ingress.Name && (crossed == nil || slices.Contains(path.routers, crossed)) {
+			return ingress
+		}
+	}
+	return nil
+}
+
+func (p *planner) chooseSingles(random *rand.Rand) []probe.Target {
+	size := uint64(p.network.Universe.Len())
+	ranks := rand.NewZipf(random, zipfExponent, zipfOffset, size-1)
+	targets := make([]probe.Target, singleTargetCount)
+	for index := range targets {
+		prefix := p.network.Universe.GetPrefix(uint32(ranks.Uint64() * rankMultiplier % size))
+		targets[index] = probe.Target{Ingress: p.ingresses[index%len(p.ingresses)].Index, Destination: drawAddress(random, prefix.NetIP())}
+	}
+	return targets
+}
+
+func drawAddress(random *rand.Rand, prefix netip.Prefix) netip.Addr {
+	bytes := prefix.Addr().AsSlice()
+	for bit := prefix.Bits(); bit < 8*len(bytes); bit++ {
+		bytes[bit/8] |= byte(random.IntN(2)) << (7 - bit%8)
+	}
+	address, _ := netip.AddrFromSlice(bytes) // The length is that of an address.
+	return address
+}
