@@ -118,7 +118,7 @@ func (out *adjRIBOut) spillQueue() {
 
 func (out *adjRIBOut) enqueue(batch *exportBatch) {
 	out.queue = append(out.queue, batch)
-	lagLimit := int64(minLagLimitBytes + lagLimitBytesPerPrefix*out.table.index.Len())
+	lagLimit := int64(minLagLimitBytes + lagLimitBytesPerPrefix*out.table.export.present.Len())
 	if out.isLagging || batch.startByteCount-out.queue[0].startByteCount > lagLimit {
 		out.isLagging = true
 		out.spillQueue()

@@ -95,21 +95,25 @@ func TestMemoryIsFlatUnderChurn(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		const roundCount, prefixesPerRound = 300, 100
 		r.sessions[1].receiver.setBlocked(true)
+		// The blocked reader retains prefix IDs until it reaches its lag limit.
+		const warmUpRoundCount = 50
+		index := r.tables[route.IPv4].index
 		var earlyBytes int
+		var earlyIDLimit uint32
 		for round := range roundCount {
 			prefixes, path := makePrefixes(round*prefixesPerRound, prefixesPerRound), makePath(0, 3)
 			for index, prefix := range prefixes {
 				path.med = uint32(round*prefixesPerRound + index)
 				r.sessions[0].announce(t, path, prefix)
 			}
-			if waitUntilIdle(); round < 20 {
-				earlyBytes = max(earlyBytes, r.GetTableBytes())
+			if waitUntilIdle(); round < warmUpRoundCount {
+				earlyBytes, earlyIDLimit = max(earlyBytes, r.GetTableBytes()), index.GetIDLimit()
 			}
 			r.sessions[0].withdraw(t, prefixes...)
 		}
 		r.assertSent(roundCount*prefixesPerRound, roundCount*prefixesPerRound)
-		if size, idLimit := r.GetTableBytes(), r.tables[route.IPv4].index.GetIDLimit(); size > earlyBytes || idLimit > 6*prefixesPerRound {
-			t.Errorf("the tables grew from %d to %d bytes, and to %d prefix IDs", earlyBytes, size, idLimit)
+		if size, idLimit := r.GetTableBytes(), index.GetIDLimit(); size > earlyBytes || idLimit > earlyIDLimit {
+			t.Errorf("the tables grew from %d to %d bytes, and from %d to %d prefix IDs", earlyBytes, size, earlyIDLimit, idLimit)
 		}
 	})
 }

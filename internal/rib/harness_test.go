@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing/synctest"
 	"time"
@@ -125,6 +126,7 @@ func (f *mapFIB) readBack() (installed []route.Change) {
 	for prefix, entry := range f.getEntries() {
 		installed = append(installed, route.Change{Prefix: prefix, Entry: entry})
 	}
+	slices.SortFunc(installed, func(a, b route.Change) int { return a.Prefix.Compare(b.Prefix) })
 	return installed
 }
 
