@@ -205,12 +205,14 @@ func (m *Machine) advanceStaging() {
 	}
 }
 
-// selectFetch returns a snapshot that this processor lacks and the other one
-// has. A failed fetch is repeated only if mayRetry is set.
+// selectFetch returns a snapshot that this processor lacks and can obtain.
+// A failed fetch is repeated only if mayRetry is set.
 func (m *Machine) selectFetch(mayRetry bool) SnapshotID {
 	source := m.getOtherProcessor()
 	var id SnapshotID
 	switch {
+	case !m.holdsConfig() && m.getCurrentSnapshot() == m.config.initial:
+		id = m.config.initial
 	case !m.holdsConfig() && source.HoldsConfig && source.Version == m.record.Version:
 		id = m.record.Version.Snapshot
 	case source == m.getIncumbent() && !m.holds(source.Staged):

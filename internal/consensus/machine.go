@@ -35,8 +35,9 @@ type Actions struct {
 	Close fabric.MemberSet
 	// Store, unless nil, is to be fsynced and answered with FinishStore.
 	Store *Record
-	// Fetch, unless zero, is to be copied from the other processor and answered
-	// with SetSnapshots and FinishFetch.
+	// Fetch, unless zero, is to be copied from the other processor, or from the
+	// startup config if it is the initial snapshot, and answered with SetSnapshots
+	// and FinishFetch.
 	Fetch SnapshotID
 	// Messages need not wait for Store. They are valid until the next Advance.
 	Messages []Envelope

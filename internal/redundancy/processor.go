@@ -25,8 +25,9 @@ const (
 
 // processorState is the part of a Node that cards lack.
 type processorState struct {
-	store   *configstore.Store
-	history *switchoverHistory
+	store     *configstore.Store
+	initialID configstore.SnapshotID
+	history   *switchoverHistory
 	// commitSemaphore has capacity 1 and is never closed. It serializes commits,
 	// rollbacks and planned switchovers.
 	commitSemaphore chan struct{}
@@ -67,13 +68,11 @@ func (n *Node) openProcessorState(directory string) error {
 	n.processorState = &processorState{
 		store: store, history: history, commitSemaphore: make(chan struct{}, 1), fetchLog: rate.Sometimes{Interval: fetchLogInterval},
 	}
-	text := n.options.StartupConfig
-	initial, err := store.Put(configstore.NewInitialSnapshot(text), func(configstore.Hash) ([]byte, error) { return text, nil })
-	if err != nil {
-		n.logger.Error("cannot store the startup config", "error", err)
+	if n.initialID, _, err = configstore.NewInitialSnapshot(n.options.StartupConfig).Encode(); err != nil {
+		return err
 	}
-	n.machine.SetInitialSnapshot(initial)
-	n.machine.SetSnapshots(store.List())
+	n.machine.SetInitialSnapshot(n.initialID)
+	n.fetchSnapshot(n.initialID)
 	return nil
 }
 
@@ -120,17 +119,24 @@ func (n *Node) callOtherProcessor(ctx context.Context, service fabric.Service, e
 	return exchange(ctx, connection)
 }
 
-func (n *Node) fetchSnapshot(id configstore.SnapshotID) {
+func (n *Node) copySnapshot(id configstore.SnapshotID) error {
+	if text := n.options.StartupConfig; id == n.initialID {
+		_, err := n.store.Put(configstore.NewInitialSnapshot(text), func(configstore.Hash) ([]byte, error) { return text, nil })
+		return err
+	}
 	ctx, cancel := context.WithTimeout(n.ctx, fetchTimeout)
 	defer cancel()
-	err := n.callOtherProcessor(ctx, fabric.ServiceConfig, func(_ context.Context, connection net.Conn) error {
+	return n.callOtherProcessor(ctx, fabric.ServiceConfig, func(_ context.Context, connection net.Conn) error {
 		failpoint.CrashIfEnabled("standby-before-store")
 		defer failpoint.CrashIfEnabled("standby-after-store")
 		return n.store.Fetch(connection, id)
 	})
-	if err != nil {
+}
+
+func (n *Node) fetchSnapshot(id configstore.SnapshotID) {
+	if err := n.copySnapshot(id); err != nil {
 		n.fetchLog.Do(func() {
-			n.logger.Warn("cannot copy the config of the other processor", "revision", id.Revision, "error", err)
+			n.logger.Warn("cannot obtain and store the config", "revision", id.Revision, "error", err)
 		})
 	}
 	n.update(func() {

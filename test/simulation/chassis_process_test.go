@@ -12,6 +12,8 @@ import (
 
 const redialDelay = 100 * time.Millisecond
 
+var initialSnapshot = configstore.NewInitialSnapshot([]byte("startup"))
+
 // disk is what survives a crash.
 type disk struct {
 	record    consensus.Record
@@ -68,9 +70,8 @@ func (c *chassis) startProcess(slot *slot) {
 	}
 	slot.process = p
 	if slot.member.IsProcessor() {
-		initial := configstore.NewInitialSnapshot([]byte("startup"))
-		p.machine.SetInitialSnapshot(c.getSnapshotID(initial))
-		p.storeSnapshot(initial)
+		p.machine.SetInitialSnapshot(c.getSnapshotID(initialSnapshot))
+		p.storeSnapshot(initialSnapshot)
 	}
 	p.handle(p.member, p.dialPeers)
 }
@@ -237,6 +238,9 @@ func (p *process) fetchSnapshot(id consensus.SnapshotID) {
 	source := p.slots[1-p.member]
 	snapshot, found := source.disk.snapshots[id]
 	found = found && source.process != nil && source.cutCounts[p.member]+p.cutCounts[source.member] == 0
+	if id.Revision == 1 {
+		snapshot, found = initialSnapshot, true
+	}
 	p.handleAfter(p.drawSyncDuration(), func() {
 		if found {
 			p.storeSnapshot(snapshot)
