@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"nsfr/internal/config"
 )
 
 type processorHandler struct {
@@ -54,14 +56,19 @@ func (h *processorHandler) switchOver(ctx context.Context) (struct{}, error) {
 func (h *processorHandler) getSummary(ctx context.Context) (BGPSummary, error) {
 	summary, err := h.backend.GetBGPSummary(ctx)
 	slices.SortFunc(summary.Neighbors, func(a, b Neighbor) int { return a.Address.Compare(b.Address) })
-	for _, neighbor := range summary.Neighbors {
-		for index := range neighbor.Families {
-			if family := &neighbor.Families[index]; !family.StaleDeadline.IsZero() {
-				family.StaleSecondsLeft = max(0, time.Until(family.StaleDeadline)).Round(time.Millisecond).Seconds()
-			}
-		}
+	for index := range summary.Neighbors {
+		summary.Neighbors[index].deriveFields(summary.AS)
 	}
 	return summary, err
+}
+
+func (n *Neighbor) deriveFields(localAS uint32) {
+	n.PolicyWarning = config.Peering{AS: n.AS, Import: n.ImportPolicy, Export: n.ExportPolicy}.GetPolicyWarning(localAS)
+	for index := range n.Families {
+		if family := &n.Families[index]; !family.StaleDeadline.IsZero() {
+			family.StaleSecondsLeft = max(0, time.Until(family.StaleDeadline)).Round(time.Millisecond).Seconds()
+		}
+	}
 }
 
 func (h *processorHandler) getNeighbor(request *http.Request) (Neighbor, error) {

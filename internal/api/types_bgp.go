@@ -40,8 +40,10 @@ type Neighbor struct {
 	// Since is when the session last came up or went down. A graceful restart does not change it.
 	Since time.Time `json:"since,omitzero"`
 	// ImportPolicy and ExportPolicy are the configured names, empty for none.
-	ImportPolicy    string `json:"import_policy"`
-	ExportPolicy    string `json:"export_policy"`
+	ImportPolicy string `json:"import_policy"`
+	ExportPolicy string `json:"export_policy"`
+	// PolicyWarning says what a missing policy blocks. The server derives it.
+	PolicyWarning   string `json:"policy_warning"`
 	MaximumPrefixes int    `json:"maximum_prefixes"`
 	HoldTimeSeconds int    `json:"hold_time_seconds"`
 	// Capabilities names what both sides announced, such as "route-refresh".

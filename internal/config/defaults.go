@@ -16,6 +16,8 @@ const (
 	DefaultHoldTime      = 90 * time.Second
 	DefaultBFDInterval   = 50 * time.Millisecond
 	DefaultBFDMultiplier = 3
+
+	defaultStateDirectory = "state"
 )
 
 // The standard port numbers, to which transports default.
@@ -28,7 +30,7 @@ const (
 // Complete fills in defaults, merges peer groups into their neighbors and
 // validates the result. It is idempotent. Its errors come from yamlfile.Errorf.
 func (r *Router) Complete() error {
-	r.Chassis.StateDirectory = cmp.Or(r.Chassis.StateDirectory, "state")
+	r.Chassis.StateDirectory = cmp.Or(r.Chassis.StateDirectory, defaultStateDirectory)
 	r.Chassis.CardCount = cmp.Or(r.Chassis.CardCount, DefaultCardCount)
 	r.Chassis.Fabric = cmp.Or(r.Chassis.Fabric, netip.MustParseAddrPort("127.0.0.1:17900"))
 	r.Chassis.API = cmp.Or(r.Chassis.API, netip.MustParseAddrPort("127.0.0.1:17800"))

@@ -44,6 +44,25 @@ func (c *Chassis) GetStateDirectory(configPath string) string {
 	return filepath.Join(filepath.Dir(configPath), c.StateDirectory)
 }
 
+// LoadStateDirectory returns the state directory that the config file at
+// configPath names. It validates nothing else, so that clients still find the
+// router while its file is being edited.
+func LoadStateDirectory(configPath string) (string, error) {
+	text, err := yamlfile.ReadFile(configPath)
+	if err != nil {
+		return "", err
+	}
+	document, err := yamlfile.Parse(configPath, text)
+	if err != nil {
+		return "", err
+	}
+	chassis := Chassis{StateDirectory: defaultStateDirectory}
+	if node, _ := document.Find(path{"chassis", "state_directory"}); node != nil && node.Value != "" {
+		chassis.StateDirectory = node.Value
+	}
+	return chassis.GetStateDirectory(configPath), nil
+}
+
 // ChassisFileName is the file in a state directory from which processes and
 // clients learn the router's endpoints.
 const ChassisFileName = "chassis.yaml"

@@ -12,6 +12,8 @@ const (
 	maximumHoldTime       = 65535 * time.Second
 	maximumPasswordLength = 80 // TCP_MD5SIG_MAXKEYLEN
 	maximumPrependCount   = 32
+	// maximumListsPerPolicy is the width of the bit set in which package policy keeps list membership.
+	maximumListsPerPolicy = 64
 )
 
 func (v *validator) checkNeighbors() {
@@ -74,6 +76,21 @@ func (v *validator) checkPeering(field path, peering, group Peering) {
 	}
 }
 
+// GetPolicyWarning says what a missing policy blocks on an eBGP session of a
+// router in localAS. It returns "" if nothing is blocked.
+func (p Peering) GetPolicyWarning(localAS uint32) string {
+	switch {
+	case p.AS == localAS || p.Import != "" && p.Export != "":
+		return ""
+	case p.Export != "":
+		return "no import policy, so eBGP accepts no route (RFC 8212)"
+	case p.Import != "":
+		return "no export policy, so eBGP advertises no route (RFC 8212)"
+	default:
+		return "no import or export policy, so eBGP accepts and advertises no route (RFC 8212)"
+	}
+}
+
 func (v *validator) checkPolicyName(field path, name string) {
 	_, isDefined := v.router.Policies[name]
 	v.require(isDefined || isBuiltInPolicy(name), field, "policy %q is not defined", name)
@@ -84,9 +101,13 @@ func (v *validator) checkPolicies() {
 		field := path{"policies", name}
 		v.checkText(field, name)
 		v.require(name != "" && !isBuiltInPolicy(name), field, "the name %q is reserved", name)
+		listNames := map[string]bool{}
 		for index, term := range v.router.Policies[name] {
 			v.checkTerm(field.With(index), &term)
+			listNames[term.Match.PrefixList] = true
 		}
+		delete(listNames, "")
+		v.require(len(listNames) <= maximumListsPerPolicy, field, "uses %d prefix lists, but the limit is %d", len(listNames), maximumListsPerPolicy)
 	}
 }
 

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"nsfr/internal/api"
+	"nsfr/internal/config"
+)
+
+var completeYAMLFiles = cobra.FixedCompletions([]string{"yaml", "yml"}, cobra.ShellCompDirectiveFilterFileExt)
+
+func newConfigCommand() *cobra.Command {
+	return newCommandGroup("config", "Check, compare and change the config",
+		newConfigCheckCommand(),
+		newConfigShowCommand(),
+		newConfigDiffCommand(),
+		newConfigCommitCommand(),
+		newConfigConfirmCommand(),
+		newConfigHistoryCommand(),
+		newConfigRollbackCommand(),
+	)
+}
+
+type configCheckResult struct {
+	File          string   `json:"file"`
+	PortCount     int      `json:"port_count"`
+	NeighborCount int      `json:"neighbor_count"`
+	Warnings      []string `json:"warnings"`
+}
+
+func newConfigCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "check FILE",
+		Short:             "Validate a config file, without a running router",
+		Args:              acceptArguments(1, 1),
+		ValidArgsFunction: completeYAMLFiles,
+		RunE:              func(command *cobra.Command, arguments []string) error { return checkConfigFile(command, arguments[0]) },
+	}
+	addJSONFlag(command)
+	return command
+}
+
+func checkConfigFile(command *cobra.Command, path string) error {
+	router, _, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	result := configCheckResult{File: path, PortCount: len(router.Ports), NeighborCount: len(router.Neighbors), Warnings: []string{}}
+	for _, neighbor := range router.Neighbors {
+		if warning := neighbor.GetPolicyWarning(router.AS); warning != "" {
+			result.Warnings = append(result.Warnings, fmt.Sprintf("neighbor %s: %s", neighbor.Address, warning))
+		}
+	}
+	return printResult(command, result, func(output *textOutput, result configCheckResult) {
+		output.printLine("%s is valid (ports: %d, neighbors: %d)", result.File, result.PortCount, result.NeighborCount)
+		for _, warning := range result.Warnings {
+			output.printLine("Warning: %s", warning)
+		}
+	})
+}
+
+func parseRevision(text string) (uint64, error) {
+	revision, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || revision == 0 {
+		return 0, fmt.Errorf("revision %q is not a number from `nsfr config history`", text)
+	}
+	return revision, nil
+}
+
+func newConfigShowCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show [REVISION]", Short: "Print the committed config or an earlier revision, without secrets", Args: acceptArguments(0, 1)}
+	return newQueryCommand(command, func(ctx context.Context, call invocation) (result api.Config, err error) {
+		var revision uint64
+		if len(call.arguments) == 1 {
+			if revision, err = parseRevision(call.arguments[0]); err != nil {
+				return result, err
+			}
+		}
+		return call.client.GetConfig(ctx, revision)
+	}, func(_ *textOutput, result api.Config) {
+		fmt.Fprint(command.OutOrStdout(), result.Text) // textOutput would expand its tabs.
+	})
+}
+
+func newConfigDiffCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "diff FILE | --revision N",
+		Short:             "Show what a commit or a rollback would change, and which sessions it would reset",
+		Args:              acceptArguments(0, 1),
+		ValidArgsFunction: completeYAMLFiles,
+	}
+	revision := command.Flags().Uint64("revision", 0, "compare with the earlier revision `N` instead of a file")
+	return newQueryCommand(command, func(ctx context.Context, call invocation) (api.DiffResult, error) {
+		if (*revision != 0) == (len(call.arguments) == 1) {
+			return api.DiffResult{}, errors.New("pass either FILE or --revision N")
+		} else if *revision != 0 {
+			return call.client.DiffRollback(ctx, *revision)
+		}
+		_, text, err := config.Load(call.arguments[0])
+		if err != nil {
+			return api.DiffResult{}, err
+		}
+		return call.client.DiffConfig(ctx, string(text))
+	}, func(output *textOutput, result api.DiffResult) {
+		if len(result.Changes) == 0 {
+			output.printLine("No changes from revision %d", result.Revision)
+			return
+		}
+		printDiff(output, result.Diff)
+	})
+}
+
+func printDiff(output *textOutput, diff config.Diff) {
+	for _, change := range diff.Changes {
+		switch {
+		case change.Before == "":
+			output.printLine("+ %s: %s", change.Path, change.After)
+		case change.After == "":
+			output.printLine("- %s: %s", change.Path, change.Before)
+		default:
+			output.printLine("~ %s: %s -> %s", change.Path, change.Before, change.After)
+		}
+	}
+	output.printLine("\nSession resets:%s", chooseText(len(diff.Resets) == 0, " none", ""))
+	for _, reset := range diff.Resets {
+		output.printRow("  "+reset.Neighbor.String(), reset.Reason)
+	}
+}
+
+func newConfigHistoryCommand() *cobra.Command {
+	command := &cobra.Command{Use: "history", Short: "List the retained revisions"}
+	return newQueryCommand(command, func(ctx context.Context, call invocation) ([]api.Revision, error) {
+		return call.client.GetConfigHistory(ctx)
+	}, func(output *textOutput, history []api.Revision) {
+		output.printRow("Revision", "Time", "Epoch", "Request ID", "Comment")
+		for _, revision := range history {
+			output.printRow(revision.Revision, formatTimestamp(revision.Time), revision.Epoch,
+				cmp.Or(revision.RequestID, absentValue), cmp.Or(revision.Comment, absentValue))
+		}
+		if len(history) > 0 {
+			printConfirmDeadline(output, history[len(history)-1])
+		}
+	})
+}

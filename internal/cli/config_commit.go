@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"nsfr/internal/api"
+	"nsfr/internal/config"
+)
+
+func newConfigCommitCommand() *cobra.Command {
+	return newCommittingCommand(&cobra.Command{
+		Use:               "commit FILE",
+		Short:             "Replace the config, once both processors hold the new one",
+		Example:           "  nsfr config commit router.yaml --comment 'add AS 64502' --confirmed 5m",
+		ValidArgsFunction: completeYAMLFiles,
+	}, func(path string, request *api.CommitRequest) error {
+		_, text, err := config.Load(path)
+		request.Text = string(text)
+		return err
+	})
+}
+
+func newConfigRollbackCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rollback REVISION", Short: "Commit the config of an earlier revision"}
+	return newCommittingCommand(command, func(revision string, request *api.CommitRequest) (err error) {
+		request.RollbackTo, err = parseRevision(revision)
+		request.Comment = cmp.Or(request.Comment, "rollback to revision "+revision)
+		return err
+	})
+}
+
+// newCommittingCommand returns a command that commits the config that its argument names.
+func newCommittingCommand(command *cobra.Command, setSource func(argument string, request *api.CommitRequest) error) *cobra.Command {
+	var request api.CommitRequest
+	command.Args = acceptArguments(1, 1)
+	flags := command.Flags()
+	flags.StringVarP(&request.Comment, "comment", "m", "", "`TEXT` for the history")
+	flags.StringVar(&request.RequestID, "request-id", "", "`ID` under which a repeated commit is applied only once (default random)")
+	flags.Uint64Var(&request.ExpectedRevision, "expected-revision", 0, "fail unless the committed revision is `N`")
+	confirmTimeout := flags.Duration("confirmed", 0, "roll back after `DURATION` unless nsfr config confirm runs first")
+	return newQueryCommand(command, func(ctx context.Context, call invocation) (api.CommitResult, error) {
+		if flags.Changed("confirmed") && *confirmTimeout < time.Second {
+			return api.CommitResult{}, fmt.Errorf("--confirmed %s is shorter than 1s", *confirmTimeout)
+		}
+		if err := setSource(call.arguments[0], &request); err != nil {
+			return api.CommitResult{}, err
+		}
+		request.RequestID, request.ConfirmSeconds = cmp.Or(request.RequestID, rand.Text()), confirmTimeout.Seconds()
+		return commitWithRetries(ctx, call.client, request)
+	}, printCommitResult)
+}
+
+// commitWithRetries resolves an unknown outcome by repeating the request. Only
+// a success resolves it, since a refused retry says nothing about the first attempt.
+func commitWithRetries(ctx context.Context, client *api.Client, request api.CommitRequest) (api.CommitResult, error) {
+	result, firstError := client.Commit(ctx, request)
+	if !errors.Is(firstError, api.ErrOutcomeUnknown) {
+		return result, firstError
+	}
+	for delay := requestRetryInterval; ctx.Err() == nil; delay = min(2*delay, time.Second) {
+		time.Sleep(delay)
+		if result, err := client.Commit(ctx, request); err == nil {
+			return result, nil
+		}
+	}
+	return result, fmt.Errorf("%w\nrepeat the command with --request-id %s, which applies it at most once", firstError, request.RequestID)
+}
+
+func printCommitResult(output *textOutput, result api.CommitResult) {
+	if len(result.Changes) > 0 {
+		printDiff(output, result.Diff)
+	}
+	output.printLine("%s revision %d", chooseText(result.Unchanged, "No changes from", "Committed"), result.Revision.Revision)
+	printConfirmDeadline(output, result.Revision)
+}
+
+func printConfirmDeadline(output *textOutput, revision api.Revision) {
+	if deadline := revision.ConfirmDeadline; !deadline.IsZero() {
+		output.printLine("Revision %d is rolled back in %s, at %s, unless `nsfr config confirm` runs first",
+			revision.Revision, formatTimeLeft(deadline), formatTimestamp(deadline))
+	}
+}
+
+func newConfigConfirmCommand() *cobra.Command {
+	command := &cobra.Command{Use: "confirm", Short: "Keep a config that was committed with --confirmed"}
+	return newQueryCommand(command, func(ctx context.Context, call invocation) (api.Revision, error) {
+		return call.client.ConfirmCommit(ctx, rand.Text())
+	}, func(output *textOutput, revision api.Revision) {
+		output.printLine("Confirmed revision %d", revision.Revision)
+	})
+}

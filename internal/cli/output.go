@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const absentValue = "-"
+
+func addJSONFlag(command *cobra.Command) {
+	command.Flags().Bool("json", false, "print JSON")
+}
+
+func isJSONRequested(command *cobra.Command) bool {
+	isRequested, _ := command.Flags().GetBool("json") // False for a command without the flag.
+	return isRequested
+}
+
+// printResult prints result as JSON with --json, and otherwise through printText.
+func printResult[Result any](command *cobra.Command, result Result, printText func(*textOutput, Result)) error {
+	if isJSONRequested(command) {
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(result)
+	}
+	buffer := bufio.NewWriter(command.OutOrStdout())
+	output := &textOutput{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)}
+	printText(output, result)
+	return cmp.Or(output.writer.Flush(), buffer.Flush())
+}
+
+// printStream prints each item that walk yields as it arrives: as one line of
+// JSON with --json, and otherwise through printText, below header.
+func printStream[Item any](command *cobra.Command, header string, printText func(*bufio.Writer, Item) error, walk func(visit func(Item) error) error) error {
+	buffer := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
+	encoder := json.NewEncoder(buffer)
+	visit := func(item Item) error { return encoder.Encode(item) }
+	if !isJSONRequested(command) {
+		fmt.Fprint(buffer, header)
+		visit = func(item Item) error { return printText(buffer, item) }
+	}
+	if err := walk(visit); err != nil {
+		return err
+	}
+	return buffer.Flush()
+}
+
+// textOutput aligns the columns of consecutive rows and fields.
+type textOutput struct {
+	writer *tabwriter.Writer
+}
+
+func (o *textOutput) printLine(format string, arguments ...any) {
+	fmt.Fprintf(o.writer, format+"\n", arguments...)
+}
+
+func (o *textOutput) printRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = fmt.Sprint(cell)
+	}
+	o.printLine("%s", strings.Join(texts, "\t"))
+}
+
+// printField omits a field without a value.
+func (o *textOutput) printField(name, value string) {
+	if value != "" {
+		o.printRow(name+":", value)
+	}
+}
+
+func chooseText(condition bool, ifTrue, ifFalse string) string {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}
+
+func formatAddress(address netip.Addr, ifInvalid string) string {
+	return chooseText(address.IsValid(), address.String(), ifInvalid)
+}
+
+func formatTimestamp(timestamp time.Time) string {
+	return chooseText(timestamp.IsZero(), absentValue, timestamp.Local().Format(time.DateTime))
+}
+
+// formatUptime returns the time since start as "01:02:03" or "4d05h06m".
+func formatUptime(start time.Time) string {
+	if start.IsZero() {
+		return "never"
+	}
+	seconds := max(0, int(time.Since(start).Seconds()))
+	if days := seconds / 86400; days > 0 {
+		return fmt.Sprintf("%dd%02dh%02dm", days, seconds/3600%24, seconds/60%60)
+	}
+	return fmt.Sprintf("%02d:%02d:%02d", seconds/3600, seconds/60%60, seconds%60)
+}
+
+func formatTimeLeft(deadline time.Time) string {
+	return max(0, time.Until(deadline)).Round(time.Second).String()
+}

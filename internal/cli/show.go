@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"nsfr/internal/api"
+	"nsfr/internal/fabric"
+)
+
+// processTimeout limits how long one paused process delays a query to all.
+const processTimeout = time.Second
+
+func newShowCommand() *cobra.Command {
+	return newCommandGroup("show", "Inspect a running router",
+		newCommandGroup("bgp", "Show BGP sessions", newShowSummaryCommand(), newShowNeighborCommand()),
+		newShowRouteCommand(),
+		newShowFIBCommand(),
+		newShowBFDCommand(),
+		newShowCardsCommand(),
+		newShowRedundancyCommand(),
+		newShowProcessesCommand(),
+	)
+}
+
+// queryProcesses queries count processes at once and returns the answers in
+// order. It warns of each process that does not answer, and fails if none does.
+func queryProcesses[Result any](ctx context.Context, call invocation, count int, query func(context.Context, int) (Result, error)) ([]Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, processTimeout)
+	defer cancel()
+	results, failures := make([]Result, count), make([]error, count)
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() { results[index], failures[index] = query(ctx, index) })
+	}
+	group.Wait()
+	var answers []Result
+	for index, result := range results {
+		if failures[index] == nil {
+			answers = append(answers, result)
+		}
+	}
+	if len(answers) == 0 {
+		return nil, fmt.Errorf("none of the %d processes answers: %w", count, failures[0])
+	}
+	if err := errors.Join(failures...); err != nil {
+		fmt.Fprintln(call.command.ErrOrStderr(), err)
+	}
+	return answers, nil
+}
+
+func newShowProcessesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "processes", Short: "Show the pid, version and uptime of each process"}
+	return newQueryCommand(command, func(ctx context.Context, call invocation) ([]api.Process, error) {
+		return queryProcesses(ctx, call, fabric.ProcessorCount+call.client.CardCount(), func(ctx context.Context, index int) (api.Process, error) {
+			return call.client.GetProcess(ctx, fabric.Member(index))
+		})
+	}, func(output *textOutput, processes []api.Process) {
+		output.printRow("Process", "PID", "Uptime", "Version")
+		for _, process := range processes {
+			output.printRow(process.Name, process.PID, formatUptime(process.StartedAt), process.Version)
+		}
+	})
+}

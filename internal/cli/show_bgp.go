@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"nsfr/internal/api"
+)
+
+func newShowSummaryCommand() *cobra.Command {
+	command := &cobra.Command{Use: "summary", Short: "Show one line for each session"}
+	return newQueryCommand(command, func(ctx context.Context, call invocation) (api.BGPSummary, error) {
+		return call.client.GetBGPSummary(ctx)
+	}, printBGPSummary)
+}
+
+func printBGPSummary(output *textOutput, summary api.BGPSummary) {
+	output.printLine("%s, local AS %d, router ID %s", strings.TrimSpace("Router "+summary.Name), summary.AS, summary.RouterID)
+	for _, table := range summary.Tables {
+		output.printLine("%s unicast: %d prefixes, %d paths", table.Family, table.PrefixCount, table.PathCount)
+	}
+	output.printLine("")
+	output.printRow("Neighbor", "AS", "State", "Up/Down", "Flaps", "Received", "Accepted", "Advertised", "Stale", "Description")
+	upCount := 0
+	for _, neighbor := range summary.Neighbors {
+		var total api.NeighborFamily
+		for _, family := range neighbor.Families {
+			total.ReceivedCount += family.ReceivedCount
+			total.AcceptedCount += family.AcceptedCount
+			total.AdvertisedCount += family.AdvertisedCount
+			total.StaleCount += family.StaleCount
+		}
+		if neighbor.IsUp() {
+			upCount++
+		}
+		output.printRow(neighbor.Address, neighbor.AS, neighbor.State, formatUptime(neighbor.Since), neighbor.FlapCount,
+			total.ReceivedCount, total.AcceptedCount, total.AdvertisedCount, total.StaleCount, cmp.Or(neighbor.Description, absentValue))
+	}
+	output.printLine("\n%d of %d sessions up", upCount, len(summary.Neighbors))
+	for _, neighbor := range summary.Neighbors {
+		if neighbor.PolicyWarning != "" {
+			output.printLine("%s: %s", neighbor.Address, neighbor.PolicyWarning)
+		}
+		if !neighbor.IsUp() && neighbor.LastError != "" {
+			output.printLine("%s: %s", neighbor.Address, neighbor.LastError)
+		}
+	}
+}
+
+func newShowNeighborCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "neighbor [ADDRESS]",
+		Aliases: []string{"neighbors"},
+		Short:   "Show the details and the restart state of one session, or of all",
+		Args:    acceptArguments(0, 1),
+	}
+	return newClientCommand(command, func(ctx context.Context, call invocation) error {
+		if len(call.arguments) == 0 {
+			return showAllNeighbors(ctx, call)
+		}
+		address, err := api.ParseNeighborAddress(call.arguments[0])
+		if err != nil {
+			return err
+		}
+		neighbor, err := call.client.GetNeighbor(ctx, address)
+		if err != nil {
+			return err
+		}
+		return printResult(call.command, neighbor, printNeighbor)
+	})
+}
+
+func showAllNeighbors(ctx context.Context, call invocation) error {
+	summary, err := call.client.GetBGPSummary(ctx)
+	if err != nil {
+		return err
+	}
+	return printResult(call.command, summary.Neighbors, func(output *textOutput, neighbors []api.Neighbor) {
+		for _, neighbor := range neighbors {
+			printNeighbor(output, neighbor)
+			output.printLine("")
+		}
+	})
+}
+
+func printNeighbor(output *textOutput, neighbor api.Neighbor) {
+	output.printLine("Neighbor %s, AS %d, on port %s", neighbor.Address, neighbor.AS, neighbor.Port)
+	output.printField("  Description", neighbor.Description)
+	output.printField("  State", neighbor.State)
+	output.printField("  Up/Down", formatUptime(neighbor.Since))
+	output.printField("  Router ID", formatAddress(neighbor.RouterID, ""))
+	output.printField("  Hold time", fmt.Sprintf("%ds", neighbor.HoldTimeSeconds))
+	output.printField("  Capabilities", strings.Join(neighbor.Capabilities, ", "))
+	output.printField("  Import policy", cmp.Or(neighbor.ImportPolicy, "none"))
+	output.printField("  Export policy", cmp.Or(neighbor.ExportPolicy, "none"))
+	output.printField("  Warning", neighbor.PolicyWarning)
+	if neighbor.MaximumPrefixes > 0 {
+		output.printField("  Maximum prefixes", fmt.Sprint(neighbor.MaximumPrefixes))
+	}
+	output.printField("  Messages", fmt.Sprintf("%d received, %d sent", neighbor.Received.MessageCount, neighbor.Sent.MessageCount))
+	output.printField("  UPDATEs", fmt.Sprintf("%d received, %d sent", neighbor.Received.UpdateCount, neighbor.Sent.UpdateCount))
+	output.printField("  Flaps", fmt.Sprint(neighbor.FlapCount))
+	output.printField("  Graceful restarts", fmt.Sprint(neighbor.RestartCount))
+	output.printField("  Last refused restart", neighbor.RestartRefusal)
+	output.printField("  Last error", neighbor.LastError)
+	output.printLine("")
+	output.printRow("  Family", "Received", "Accepted", "Advertised", "End-of-RIB in", "End-of-RIB out", "Stale", "Time left")
+	for _, family := range neighbor.Families {
+		output.printRow("  "+family.Family.String(), family.ReceivedCount, family.AcceptedCount, family.AdvertisedCount,
+			chooseText(family.EndOfRIBReceived, "received", "pending"), chooseText(family.EndOfRIBSent, "sent", "pending"),
+			family.StaleCount, chooseText(family.StaleDeadline.IsZero(), absentValue, fmt.Sprintf("%.0fs", family.StaleSecondsLeft)))
+	}
+}

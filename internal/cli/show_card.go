@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"nsfr/internal/api"
+)
+
+const fibRowFormat = "%-24s %-16s %-16s %s%s\n"
+
+func newShowFIBCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fib [ADDRESS|PREFIX]",
+		Short: "Show a line card's forwarding entry for a destination, or stream its FIB",
+		Long:  "Show a line card's forwarding entry for a destination, or stream its FIB.\nThe card itself answers, so this works with both processors dead.",
+		Args:  acceptArguments(0, 1),
+	}
+	slot := command.Flags().Int("card", 0, "`SLOT` of the line card")
+	return newClientCommand(command, func(ctx context.Context, call invocation) error {
+		if *slot < 0 || *slot >= call.client.CardCount() {
+			return fmt.Errorf("--card %d is not from 0 to %d", *slot, call.client.CardCount()-1)
+		}
+		header := fmt.Sprintf(fibRowFormat, "Prefix", "Port", "Backup", "Source", "")
+		if len(call.arguments) == 0 {
+			return printStream(call.command, header, func(writer *bufio.Writer, entry api.FIBEntry) error {
+				_, err := writer.WriteString(formatFIBRow(entry))
+				return err
+			}, func(visit func(api.FIBEntry) error) error {
+				return call.client.WalkFIB(call.command.Context(), *slot, visit)
+			})
+		}
+		destination, err := api.ParseDestination(call.arguments[0])
+		if err != nil {
+			return err
+		}
+		entry, err := call.client.LookupFIB(ctx, *slot, destination)
+		if err != nil {
+			return err
+		}
+		return printResult(call.command, entry, func(output *textOutput, entry api.FIBEntry) { fmt.Fprint(output.writer, header, formatFIBRow(entry)) })
+	})
+}
+
+func formatFIBRow(entry api.FIBEntry) string {
+	return fmt.Sprintf(fibRowFormat, entry.Prefix, entry.Port, cmp.Or(entry.Backup, absentValue),
+		formatAddress(entry.Source, "local"), chooseText(entry.Stale, " (stale)", ""))
+}
+
+func queryCards(ctx context.Context, call invocation) ([]api.CardStatus, error) {
+	return queryProcesses(ctx, call, call.client.CardCount(), call.client.GetCardStatus)
+}
+
+func newShowBFDCommand() *cobra.Command {
+	command := &cobra.Command{Use: "bfd", Short: "Show the BFD sessions, read from the line cards"}
+	return newQueryCommand(command, func(ctx context.Context, call invocation) ([]api.BFDSession, error) {
+		cards, err := queryCards(ctx, call)
+		sessions := []api.BFDSession{}
+		for _, card := range cards {
+			sessions = append(sessions, card.BFDSessions...)
+		}
+		slices.SortFunc(sessions, func(a, b api.BFDSession) int { return a.Peer.Compare(b.Peer) })
+		return sessions, err
+	}, printBFDSessions)
+}
+
+func printBFDSessions(output *textOutput, sessions []api.BFDSession) {
+	output.printRow("Peer", "Port", "Card", "State", "Remote", "Up/Down", "Interval", "Detection", "Remote C bit", "Failures", "Diagnostic")
+	for _, session := range sessions {
+		output.printRow(session.Peer, session.Port, session.Card, session.State, session.RemoteState, formatUptime(session.Since),
+			fmt.Sprintf("%gms", session.TransmitIntervalMs), fmt.Sprintf("%gms", session.DetectionTimeMs),
+			chooseText(session.RemoteControlPlaneIndependent, "set", "clear"), session.DownCount, cmp.Or(session.Diagnostic, absentValue))
+	}
+}
+
+func newShowCardsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cards", Aliases: []string{"ports"}, Short: "Show the state and the packet counters of the line cards and their ports"}
+	return newQueryCommand(command, queryCards, printCards)
+}
+
+func printCards(output *textOutput, cards []api.CardStatus) {
+	output.printRow("Card", "State", "Epoch", "Processor", "FIB sequence", "IPv4", "IPv6", "Next expiry", "Drops")
+	for _, card := range cards {
+		output.printRow(card.Slot, chooseText(card.Ready, "ready", card.Reason), card.Epoch, chooseText(card.ProcessorLive, "live", "lost"),
+			card.FIBSequence, card.IPv4PrefixCount, card.IPv6PrefixCount, formatNextExpiry(card.Deadlines), formatDropCounts(card.DropCounts))
+	}
+	output.printLine("")
+	output.printRow("Port", "Card", "State", "Packets in", "Packets out")
+	for _, card := range cards {
+		for _, port := range card.Ports {
+			output.printRow(port.Name, card.Slot, chooseText(port.Up, "up", "down"), port.ReceivedPacketCount, port.SentPacketCount)
+		}
+	}
+}
+
+func formatNextExpiry(deadlines []api.GraceDeadline) string {
+	if len(deadlines) == 0 {
+		return absentValue
+	}
+	return formatTimeLeft(slices.MinFunc(deadlines, func(a, b api.GraceDeadline) int { return a.Deadline.Compare(b.Deadline) }).Deadline)
+}
+
+func formatDropCounts(countByCause map[string]uint64) string {
+	var texts []string
+	for _, cause := range slices.Sorted(maps.Keys(countByCause)) {
+		if count := countByCause[cause]; count > 0 {
+			texts = append(texts, fmt.Sprintf("%s %d", cause, count))
+		}
+	}
+	return cmp.Or(strings.Join(texts, ", "), "0")
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"nsfr/internal/api"
+	"nsfr/internal/route"
+)
+
+func newShowRouteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "route [ADDRESS|PREFIX]",
+		Aliases: []string{"routes"},
+		Short:   "Show all paths to a destination and why the best one won, or stream the RIB",
+		Example: "  nsfr show route 203.0.113.7\n  nsfr show route --best --family ipv6",
+		Args:    acceptArguments(0, 1),
+	}
+	filter := addRouteFilterFlags(command)
+	return newClientCommand(command, func(ctx context.Context, call invocation) error {
+		if len(call.arguments) == 0 {
+			return printStream(call.command, routeTableHeader, printRouteRows, func(visit func(*api.Route) error) error {
+				return call.client.WalkRoutes(call.command.Context(), *filter, visit)
+			})
+		}
+		if *filter != (api.RouteFilter{}) {
+			return errors.New("--best, --family and --neighbor apply only to the whole table, not to one destination")
+		}
+		destination, err := api.ParseDestination(call.arguments[0])
+		if err != nil {
+			return err
+		}
+		found, err := call.client.LookupRoute(ctx, destination)
+		if err != nil {
+			return err
+		}
+		return printResult(call.command, found, printRouteDetails)
+	})
+}
+
+func addRouteFilterFlags(command *cobra.Command) *api.RouteFilter {
+	filter := new(api.RouteFilter)
+	command.Flags().BoolVar(&filter.BestOnly, "best", false, "only best paths")
+	command.Flags().Func("neighbor", "only paths from the neighbor with this `ADDRESS`", func(text string) (err error) {
+		filter.Neighbor, err = api.ParseNeighborAddress(text)
+		return err
+	})
+	command.Flags().Func("family", "only this address `FAMILY`: ipv4 or ipv6", func(text string) error {
+		filter.Family = new(route.Family)
+		return filter.Family.UnmarshalText([]byte(text))
+	})
+	return filter
+}
+
+// Streamed tables have fixed column widths, because aligning needs all rows.
+const routeRowFormat = "%-3s %-24s %-20s %6s %6s  %s\n"
+
+var routeTableHeader = "Status: > best, b backup, S stale, x rejected. Origin: i IGP, e EGP, ? incomplete.\n\n" +
+	fmt.Sprintf(routeRowFormat, "", "Prefix", "Next hop", "MED", "LocPrf", "AS path")
+
+var originCodes = map[string]string{"igp": "i", "egp": "e", "incomplete": "?"}
+
+func printRouteRows(writer *bufio.Writer, printed *api.Route) (err error) {
+	prefix := printed.Prefix.String()
+	for _, path := range printed.Paths {
+		status := chooseText(path.Best, ">", "") + chooseText(path.Backup, "b", "") + chooseText(path.Stale, "S", "") + chooseText(path.Rejected, "x", "")
+		_, err = fmt.Fprintf(writer, routeRowFormat, status, prefix, formatAddress(path.NextHop, path.Port),
+			cmp.Or(formatMED(path.MED), absentValue), fmt.Sprint(path.LocalPreference), strings.TrimSpace(path.ASPath+" "+originCodes[path.Origin]))
+	}
+	return err
+}
+
+func formatMED(med *uint32) string {
+	if med == nil {
+		return ""
+	}
+	return strconv.FormatUint(uint64(*med), 10)
+}
+
+func printRouteDetails(output *textOutput, printed api.Route) {
+	output.printLine("%s, %d %s", printed.Prefix, len(printed.Paths), chooseText(len(printed.Paths) == 1, "path", "paths"))
+	for _, path := range printed.Paths {
+		output.printLine("\n%s From %s%s%s", chooseText(path.Best, ">", " "), formatAddress(path.Neighbor, "this router"),
+			chooseText(path.Backup, ", backup", ""), chooseText(path.Stale, ", stale", ""))
+		output.printField("    "+chooseText(path.Best, "Best", chooseText(path.Rejected, "Rejected", "Not best")), path.Reason)
+		output.printField("    Next hop", formatAddress(path.NextHop, ""))
+		output.printField("    Port", path.Port)
+		output.printField("    AS path", cmp.Or(path.ASPath, "empty"))
+		output.printField("    Origin", path.Origin)
+		output.printField("    Local preference", fmt.Sprint(path.LocalPreference))
+		output.printField("    MED", formatMED(path.MED))
+		output.printField("    Communities", strings.Join(path.Communities, " "))
+		output.printField("    Large communities", strings.Join(path.LargeCommunities, " "))
+		output.printField("    Originator", path.OriginatorID)
+		output.printField("    Cluster list", strings.Join(path.ClusterList, " "))
+		output.printField("    Atomic aggregate", chooseText(path.AtomicAggregate, "yes", ""))
+		output.printField("    Aggregator", path.Aggregator)
+		output.printField("    Other attributes", strings.Join(path.Other, " "))
+	}
+}

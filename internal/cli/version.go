@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"nsfr/internal/buildinfo"
+	"nsfr/internal/fabric"
+	"nsfr/internal/failpoint"
+)
+
+type versionReport struct {
+	Version        string `json:"version"`
+	GoVersion      string `json:"go_version"`
+	FabricProtocol int    `json:"fabric_protocol"`
+	Failpoints     bool   `json:"failpoints"`
+}
+
+func newVersionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "version",
+		Short: "Print the versions of this binary and of its fabric protocol",
+		Args:  acceptArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			report := versionReport{buildinfo.GetVersion(), runtime.Version(), fabric.ProtocolVersion, failpoint.Available}
+			return printResult(command, report, func(output *textOutput, report versionReport) {
+				output.printField("Version", report.Version)
+				output.printField("Go", report.GoVersion)
+				output.printField("Fabric protocol", fmt.Sprint(report.FabricProtocol))
+				if report.Failpoints {
+					output.printField("Failpoints", "included, so this binary is only for tests")
+				}
+			})
+		},
+	}
+	addJSONFlag(command)
+	return command
+}

@@ -1,0 +1,132 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"nsfr/internal/fabric"
+)
+
+const (
+	// pollInterval applies to holds and adopted processes, which signal no event.
+	pollInterval = 50 * time.Millisecond
+	// A process that fails within stableUptime is respawned with a growing delay.
+	stableUptime        = 2 * time.Second
+	minimumRespawnDelay = 100 * time.Millisecond
+	maximumRespawnDelay = 2 * time.Second
+	// stopTimeout is the time from SIGTERM to SIGKILL.
+	stopTimeout = 3 * time.Second
+)
+
+// child is one process of the router, across its restarts.
+type child struct {
+	options    Options
+	provisions Provisions
+	member     fabric.Member
+	directory  string
+	logger     *slog.Logger
+}
+
+func newChild(options Options, provisions Provisions, member fabric.Member) *child {
+	if !member.IsProcessor() {
+		provisions.StartupConfig = nil
+	}
+	return &child{
+		options:    options,
+		provisions: provisions,
+		member:     member,
+		directory:  GetProcessDirectory(options.StateDirectory, member),
+		logger:     options.Logger.With("child", member.String()),
+	}
+}
+
+// supervise keeps the process running until ctx ends, and returns once it has stopped.
+func (c *child) supervise(ctx context.Context) {
+	var delay time.Duration
+	for ctx.Err() == nil {
+		pid, isRunning := FindProcess(c.directory)
+		switch {
+		case isRunning:
+			c.adopt(ctx, pid)
+		case isHeld(c.options.StateDirectory, c.member):
+			sleep(ctx, pollInterval)
+		case c.runOnce(ctx):
+			delay = 0
+		default:
+			delay = min(max(2*delay, minimumRespawnDelay), maximumRespawnDelay)
+			sleep(ctx, delay)
+		}
+	}
+}
+
+// runOnce runs the process until it exits, and reports whether it may restart at once.
+func (c *child) runOnce(ctx context.Context) bool {
+	command, err := c.start()
+	if err != nil {
+		c.logger.Error("process cannot start", "error", err)
+		return false
+	}
+	startTime := time.Now()
+	c.logger.Info("process started", "pid", command.Process.Pid)
+	defer context.AfterFunc(ctx, func() { terminate(command.Process) })()
+	err = command.Wait()
+	if ctx.Err() == nil {
+		c.logger.Warn("process exited", "status", command.ProcessState.String(), "directory", c.directory)
+	}
+	exitError, hasFailed := errors.AsType[*exec.ExitError](err)
+	wasKilled := hasFailed && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
+	return wasKilled || time.Since(startTime) >= stableUptime
+}
+
+func (c *child) start() (*exec.Cmd, error) {
+	if err := c.provisions.save(c.directory); err != nil {
+		return nil, err
+	}
+	log := c.options.SharedLog
+	if log == nil {
+		var err error
+		if log, err = os.OpenFile(filepath.Join(c.directory, LogFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode); err != nil {
+			return nil, err
+		}
+		defer log.Close()
+	}
+	subcommand := "linecard"
+	if c.member.IsProcessor() {
+		subcommand = "processor"
+	}
+	command := exec.Command(c.options.Executable, subcommand, "--state-directory", c.directory, "--slot", strconv.Itoa(c.member.Slot()))
+	command.Args = append(command.Args, c.options.ExtraArguments...)
+	command.Stdout, command.Stderr = log, log
+	return command, command.Start()
+}
+
+// adopt waits for a process that an earlier supervisor started.
+func (c *child) adopt(ctx context.Context, pid int) {
+	process, _ := os.FindProcess(pid) // It never fails on Linux, and its pidfd is safe against pid reuse.
+	c.logger.Info("process adopted", "pid", pid)
+	defer context.AfterFunc(ctx, func() { terminate(process) })()
+	for holder := pid; holder == pid; holder, _ = FindProcess(c.directory) {
+		time.Sleep(pollInterval)
+	}
+}
+
+// terminate ignores errors, which mean that the process has already exited.
+func terminate(process *os.Process) {
+	_ = process.Signal(syscall.SIGTERM)
+	_ = process.Signal(syscall.SIGCONT)
+	time.AfterFunc(stopTimeout, func() { _ = process.Kill() })
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
