@@ -103,6 +103,10 @@ func (c *child) start() (*exec.Cmd, error) {
 	}
 	command := exec.Command(c.options.Executable, subcommand, "--state-directory", c.directory, "--slot", strconv.Itoa(c.member.Slot()))
 	command.Args = append(command.Args, c.options.ExtraArguments...)
+	if !c.member.IsProcessor() {
+		// Otherwise the runtime allocates for every CPU before the card sets its own limit.
+		command.Env = append(command.Environ(), "GOMAXPROCS=2")
+	}
 	command.Stdout, command.Stderr = log, log
 	return command, command.Start()
 }
