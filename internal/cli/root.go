@@ -49,8 +49,11 @@ func newRootCommand() *cobra.Command {
 		newSwitchoverCommand(),
 		newClearCommand(),
 	)
-	addSection(root, "Test and measure:")
-	root.AddCommand(newVersionCommand())
+	addSection(root, "Test and measure:",
+		newDemoCommand(),
+		newLabCommand(),
+	)
+	root.AddCommand(newVersionCommand(), newProbeCommand())
 	return root
 }
 

@@ -73,10 +73,6 @@ func (c *Client) StartProcess(process Process) (pid int, err error) {
 	return pid, err
 }
 
-// HasChild reports whether pid is a child of the launcher, which a process that
-// reuses the ID of a dead child is not.
-func (c *Client) HasChild(pid int) bool { return isChild(pid, c.command.Process.Pid) }
-
 // StartProxy starts a proxy that lasts as long as the launcher.
 func (c *Client) StartProxy(spec topology.Proxy) error {
 	return c.rpc.Call(serviceName+".StartProxy", spec, nil)

@@ -47,7 +47,7 @@ func runScript(t *testing.T, script string) (client *Client, number int) {
 
 func TestCloseKillsAPausedOrphan(t *testing.T) {
 	client, pid := runScript(t, "sleep 600 & kill -STOP $!; echo $!")
-	testwait.Until(t, "the launcher adopts the orphan", func() bool { return client.HasChild(pid) })
+	testwait.Until(t, "the launcher adopts the orphan", func() bool { return isChild(pid, client.command.Process.Pid) })
 	if err := client.Close(); err != nil {
 		t.Fatal(err)
 	}

@@ -86,7 +86,9 @@ func (c Carrier) Generate() (*File, error) {
 	for index := range edges {
 		edges[index] = c.generateEdge(index)
 		for uplink := range uplinkCount {
-			core := (uplinkCount*index + uplink) % coreCount
+			// Ties go to the link that is listed first, so the clients of a
+			// pair alternate the order, and both reflectors carry traffic.
+			core := uplinkCount*index%coreCount + (uplink+uplinkCount*index/coreCount)%uplinkCount
 			clientCounts[core]++
 			reflector := cores[core].Name
 			file.Links = append(file.Links, LinkSpec{Between: []string{reflector, edges[index].Name}, Reflector: reflector})

@@ -1,0 +1,39 @@
+description: >-
+  400 routers at 1M prefixes on 16 machines with 8 cores and 32 GiB each: 50 kills during bursts, both
+  reflectors of a pair at once, a missed deadline, and a switchover of every router.
+seed: 400
+carrier:
+  router_count: 400
+  machine_count: 16
+  full_edge_count: 16
+  machine_link_mbps: 40
+  workload: {seed: 400, ipv4_prefixes: 1000000}
+probes: {flows: 32, singles_per_second: 50, through: "role=core,role=full-edge"}
+config_writers: {count: 1, target: role=full-edge, interval: 1s}
+steps:
+  - target: role=core,role=full-edge
+    pick: 50
+    batch: 1
+    steps: &kill-during-burst
+      - {churn: 20000, target: $}
+      - {sleep: 1s}
+      - {fault: kill, target: $/active}
+      - {wait: recovered}
+      - {churn: 0, target: $}
+  - {dump: converged}
+
+  - {target: "core-0,core-1", steps: *kill-during-burst}
+
+  - {fault: stop, target: edge-20/processors}
+  - {sleep: 126s}
+  - {dump: now, target: "edge-20,core-0,core-1"}
+  - {fault: heal, target: edge-20}
+  - {wait: quiet}
+
+  - pick: 400
+    batch: 25
+    steps:
+      - {fault: switchover, target: $}
+      - {wait: recovered}
+expect:
+  held: [P1, P2, P3, P4, P5, BFD]

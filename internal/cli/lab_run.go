@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"nsfr/internal/checker"
+	"nsfr/internal/lab"
+	"nsfr/internal/labcontrol"
+	"nsfr/internal/record"
+	"nsfr/internal/scenario"
+)
+
+func newLabRunCommand() *cobra.Command {
+	command := &cobra.Command{Use: "run SCENARIO...", Short: "Run scenario files and judge each run", Args: cobra.MinimumNArgs(1)}
+	placement, flags := addPlacementFlags(command), command.Flags()
+	seed := flags.Uint64("seed", 0, "replace the seed of each scenario")
+	isDryRun := flags.Bool("dry-run", false, "only check the files, and print them in full")
+	isQuiet := flags.BoolP("quiet", "q", false, "print no progress")
+	addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		options, err := placement.getOptions(command)
+		scenarios := make([]*scenario.Scenario, len(paths))
+		for index := 0; index < len(paths) && err == nil; index++ {
+			if scenarios[index], err = scenario.Load(paths[index]); err == nil && flags.Changed("seed") {
+				scenarios[index].Seed = *seed
+			}
+		}
+		switch {
+		case err != nil:
+			return err
+		case *isDryRun:
+			return printYAML(command, scenarios)
+		case *isQuiet:
+			options.Progress = nil
+		}
+		return runScenarios(command, scenarios, options)
+	}
+	return command
+}
+
+// runScenarios continues after a failure. Several scenarios share a given
+// directory through one subdirectory each.
+func runScenarios(command *cobra.Command, scenarios []*scenario.Scenario, common lab.Options) error {
+	var failedNames []string
+	for _, current := range scenarios {
+		options, start := common, time.Now()
+		if options.Directory != "" && len(scenarios) > 1 {
+			options.Directory = filepath.Join(options.Directory, current.Name)
+		}
+		outcome, err := current.Run(command.Context(), options)
+		if command.Context().Err() != nil {
+			return context.Cause(command.Context())
+		}
+		if outcome.Result != nil {
+			err = errors.Join(err, printVerdicts(command, outcome.Result, outcome.Directory))
+		}
+		switch {
+		case err != nil:
+			failedNames = append(failedNames, current.Name)
+			command.PrintErrf("FAIL %s: %v\n", current.Name, err)
+		case outcome.Result == nil:
+			command.PrintErrf("DONE %s: judge the records of all machines with \"nsfr lab check\"\n", current.Name)
+		default:
+			command.PrintErrf("PASS %s (%.1f s)\n", current.Name, time.Since(start).Seconds())
+		}
+	}
+	if len(failedNames) > 0 {
+		return fmt.Errorf("%d of %d scenarios failed: %s", len(failedNames), len(scenarios), strings.Join(failedNames, ", "))
+	}
+	return nil
+}
+
+func newLabCheckCommand() *cobra.Command {
+	command := &cobra.Command{Use: "check [DIRECTORY...]", Short: "Judge the record of a running or finished lab, merged over its machines"}
+	scenarioPath := command.Flags().String("scenario", "", "also apply the expectations of this scenario file")
+	addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, directories []string) (err error) {
+		expected := &scenario.Scenario{}
+		if *scenarioPath != "" {
+			if expected, err = scenario.Load(*scenarioPath); err != nil {
+				return err
+			}
+		}
+		if len(directories) == 0 {
+			client, err := labcontrol.Find("")
+			if err != nil {
+				return fmt.Errorf("name the directory of a finished lab; %w", err)
+			}
+			directories = []string{client.Directory}
+		}
+		result, err := checkDirectories(command, directories)
+		if err != nil {
+			return err
+		}
+		return errors.Join(printVerdicts(command, result, directories[0]), expected.Expect.Check(result))
+	}
+	return command
+}
+
+func checkDirectories(command *cobra.Command, directories []string) (*checker.Result, error) {
+	for _, directory := range directories {
+		if client := (labcontrol.Client{Directory: directory}); client.IsRunning() {
+			if err := client.SaveRecord(command.Context()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	saved, err := record.Load(directories...)
+	if err != nil {
+		return nil, err
+	}
+	if count := saved.Topology.File.GetMachineCount(); count > 1 {
+		command.PrintErrf("merged the records of %d of %d machines; their clocks agree within %v\n", len(saved.Machines), count, saved.ClockUncertainty)
+	}
+	return lab.CheckRecord(saved, filepath.Join(directories[0], lab.ReportName))
+}
+
+func printVerdicts(command *cobra.Command, result *checker.Result, directory string) error {
+	return printResult(command, result, func(output *textOutput, result *checker.Result) {
+		_ = result.WriteText(output.writer) // printResult reports a failed write.
+		output.printLine("Report: %s", filepath.Join(directory, lab.ReportName))
+	})
+}

@@ -1,0 +1,121 @@
+package lab
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+
+	"nsfr/internal/fabric"
+	"nsfr/internal/topology"
+)
+
+// The cost model. journal/fleet-density.md has the measurements behind it.
+const (
+	bytesPerProcess = 4 << 20
+	// bytesPerCardPrefix is one FIB entry, bytesPerRouterPrefix the processor's
+	// state for a prefix, and bytesPerPath a received route with its attributes.
+	bytesPerCardPrefix   = 20
+	bytesPerRouterPrefix = 150
+	bytesPerPath         = 20
+	bytesPerNeighbor     = 128 << 10
+	threadsPerProcess    = 6
+	// descriptorsPerNeighbor are a listener and a connection in the lab process,
+	// and as many UDP sockets in the probe process.
+	descriptorsPerNeighbor = 2
+	descriptorReserve      = 256
+	gibibyte               = 1 << 30
+)
+
+// Estimate is what one machine's share of a topology needs.
+type Estimate struct {
+	RouterCount, NeighborCount, PrefixCount int
+	ProcessCount, ThreadCount               int
+	// PathCount is the number of routes that the routers receive.
+	PathCount   int64
+	MemoryBytes int64
+	// DescriptorCount is the number of files that the lab process opens.
+	DescriptorCount int
+	// HostPortCount is the number of ports on the machine's host address.
+	HostPortCount int
+}
+
+// EstimateResources returns the needs of one machine, for a table of prefixCount prefixes.
+func EstimateResources(network *topology.Topology, machine, prefixCount int) Estimate {
+	estimate := Estimate{PrefixCount: prefixCount, HostPortCount: network.HostPortCounts[machine]}
+	for _, router := range network.GetRoutersOn(machine) {
+		cardCount, tableCount := router.Config.Chassis.CardCount, float64(len(router.Links))
+		for _, neighbor := range router.Neighbors {
+			if !neighbor.Feed.Empty {
+				tableCount += cmp.Or(neighbor.Feed.Fraction, 1)
+			}
+		}
+		estimate.RouterCount++
+		estimate.NeighborCount += len(router.Neighbors)
+		estimate.ProcessCount += 1 + fabric.ProcessorCount + cardCount
+		estimate.PathCount += int64(tableCount * float64(prefixCount))
+		estimate.MemoryBytes += int64(prefixCount) * int64(bytesPerRouterPrefix+cardCount*bytesPerCardPrefix)
+	}
+	estimate.MemoryBytes += int64(estimate.ProcessCount)*bytesPerProcess + estimate.PathCount*bytesPerPath +
+		int64(estimate.NeighborCount)*int64(bytesPerNeighbor+prefixCount/2)
+	estimate.ThreadCount = estimate.ProcessCount * threadsPerProcess
+	estimate.DescriptorCount = estimate.NeighborCount*descriptorsPerNeighbor + estimate.ProcessCount + descriptorReserve
+	return estimate
+}
+
+func (e Estimate) String() string {
+	return fmt.Sprintf("routers %d, processes %d, emulated neighbors %d, prefixes %d; needs about %.1f GiB, %d file descriptors and %d host ports",
+		e.RouterCount, e.ProcessCount, e.NeighborCount, e.PrefixCount, float64(e.MemoryBytes)/gibibyte, e.DescriptorCount, e.HostPortCount)
+}
+
+// capacity is what a machine has left for a lab.
+type capacity struct {
+	memoryBytes                  int64
+	descriptorCount, threadCount int
+}
+
+func (e Estimate) checkAgainstMachine() error {
+	available, err := measureCapacity()
+	if err != nil {
+		return fmt.Errorf("read the limits of this machine: %w", err)
+	}
+	return e.checkAgainst(available)
+}
+
+func measureCapacity() (capacity, error) {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return capacity{}, err
+	}
+	var descriptors syscall.Rlimit
+	memory, memoryErr := system.Meminfo()
+	pidLimits, pidErr := system.SysctlInts("kernel.pid_max")
+	if err := errors.Join(memoryErr, pidErr, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)); err != nil {
+		return capacity{}, err
+	}
+	if memory.MemAvailableBytes == nil || len(pidLimits) == 0 {
+		return capacity{}, errors.New("/proc has no MemAvailable or no kernel.pid_max")
+	}
+	return capacity{int64(*memory.MemAvailableBytes), int(min(descriptors.Cur, 1<<30)), pidLimits[0]}, nil
+}
+
+func (e Estimate) checkAgainst(available capacity) error {
+	var shortages []error
+	if e.MemoryBytes > available.memoryBytes {
+		shortages = append(shortages, fmt.Errorf("it needs about %.1f GiB of memory, and %.1f GiB are available",
+			float64(e.MemoryBytes)/gibibyte, float64(available.memoryBytes)/gibibyte))
+	}
+	if e.DescriptorCount > available.descriptorCount {
+		shortages = append(shortages, fmt.Errorf("it needs %d file descriptors, and the limit (ulimit -n) is %d",
+			e.DescriptorCount, available.descriptorCount))
+	}
+	if e.ThreadCount > available.threadCount {
+		shortages = append(shortages, fmt.Errorf("it needs about %d threads, and kernel.pid_max is %d", e.ThreadCount, available.threadCount))
+	}
+	if len(shortages) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the lab does not fit this machine; use fewer routers, neighbors or prefixes, or more machines:\n%w", errors.Join(shortages...))
+}

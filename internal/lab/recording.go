@@ -1,0 +1,141 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"nsfr/internal/checker"
+	"nsfr/internal/record"
+	"nsfr/internal/report"
+)
+
+// ReportName is the HTML report in a lab's directory.
+const ReportName = "report.html"
+
+func (l *Lab) startRecording(ctx context.Context) error {
+	l.Recorder = record.NewRecorder(l.options.Name, l.Topology, l.Universe, l.options.Machine)
+	return l.SampleClock(ctx)
+}
+
+// SampleClock is collective. It records the offset from the clock of machine 0.
+func (l *Lab) SampleClock(ctx context.Context) error {
+	offset, uncertainty, err := l.machines.MeasureClock(ctx)
+	if err == nil && uncertainty > 0 {
+		l.Recorder.AddClockSample(record.ClockSample{Offset: offset, Uncertainty: uncertainty})
+	}
+	return err
+}
+
+// startObserving starts the part of the record that presumes a converged network.
+func (l *Lab) startObserving(ctx context.Context) error {
+	for _, router := range l.Routers {
+		for _, speaker := range router.Speakers {
+			speaker.WatchStableRoutes()
+		}
+	}
+	err := l.forEachRouter(func(router *Router) error {
+		router.recordStatus(ctx)
+		router.recordCardStatuses(ctx)
+		l.runInBackground(router.monitorProcessors)
+		l.runInBackground(router.monitorCards)
+		return nil
+	})
+	return errors.Join(err, l.WaitForMachines(ctx, "start"))
+}
+
+// recordFault records effect on router. The returned function records its end.
+func (l *Lab) recordFault(router *Router, effect record.Fault) (recordEnd func()) {
+	effect.Router = router.Name
+	l.Logf("%s: %s", router.Name, effect.Description)
+	markRepaired := l.Recorder.AddFault(effect)
+	router.effects.add(&effect)
+	return sync.OnceFunc(func() {
+		markRepaired()
+		router.effects.remove(&effect)
+	})
+}
+
+// effectSet holds the recorded faults of a router that have not ended.
+type effectSet struct {
+	mutex     sync.Mutex
+	effects   []*record.Fault
+	changedAt time.Time
+}
+
+func (s *effectSet) add(effect *record.Fault) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.effects = append(s.effects, effect)
+}
+
+func (s *effectSet) remove(effect *record.Fault) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.effects = slices.DeleteFunc(s.effects, func(other *record.Fault) bool { return other == effect })
+	s.changedAt = time.Now()
+}
+
+func (s *effectSet) containsFunc(matches func(*record.Fault) bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.effects, matches)
+}
+
+// isRecent reports whether a fault is in force or ended less than period ago.
+func (s *effectSet) isRecent(period time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.effects) > 0 || time.Since(s.changedAt) < period
+}
+
+// hasEffect reports whether a fault of one of kinds is in force on port, or on
+// the router as a whole if port is empty.
+func (r *Router) hasEffect(port string, kinds ...record.FaultKind) bool {
+	return r.effects.containsFunc(func(effect *record.Fault) bool {
+		return effect.Port == port && slices.Contains(kinds, effect.Kind)
+	})
+}
+
+func (r *Router) isCardDisabled(slot int) bool {
+	return r.effects.containsFunc(func(effect *record.Fault) bool {
+		return effect.Kind == record.CardOutage && effect.Card == slot
+	})
+}
+
+// SaveRecord writes this machine's record so far to the lab's directory.
+func (l *Lab) SaveRecord() error {
+	for _, router := range l.Routers {
+		router.recordSpeakerLogs()
+		usage := router.MeasureUsage()
+		l.Recorder.AddMeasurement("peak_pss_bytes", router.Name, float64(usage.PeakPSSBytes))
+		l.Recorder.AddMeasurement("pss_bytes", router.Name, float64(usage.PSSBytes))
+		l.Recorder.AddMeasurement("cpu_seconds", router.Name, usage.CPUSeconds)
+	}
+	return errors.Join(l.probes.Collect(), l.Recorder.Save(l.Directory))
+}
+
+// Check saves the record so far, judges it, and writes the HTML report. In a
+// lab of several machines, judge the merged records with CheckRecord instead.
+func (l *Lab) Check() (*checker.Result, error) {
+	if count := l.Topology.File.GetMachineCount(); count > 1 {
+		return nil, fmt.Errorf("this lab has %d machines: collect their directories and run \"nsfr lab check\" on all of them", count)
+	}
+	if err := l.SaveRecord(); err != nil {
+		return nil, err
+	}
+	return CheckRecord(l.Recorder.GetRecord(), filepath.Join(l.Directory, ReportName))
+}
+
+// CheckRecord judges saved and writes the HTML report to reportPath.
+func CheckRecord(saved *record.Record, reportPath string) (*checker.Result, error) {
+	result, err := checker.Check(saved)
+	if err != nil {
+		return nil, err
+	}
+	return result, report.Write(reportPath, saved, result)
+}

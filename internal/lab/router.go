@@ -1,0 +1,246 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/emulator"
+	"nsfr/internal/fabric"
+	"nsfr/internal/launcher"
+	"nsfr/internal/supervisor"
+	"nsfr/internal/topology"
+)
+
+const (
+	// processTimeout bounds the wait for a process to start, exit or become active.
+	processTimeout = 30 * time.Second
+	// requestTimeout bounds one status request.
+	requestTimeout = 3 * time.Second
+)
+
+var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+
+// Router is a running router of this machine.
+type Router struct {
+	*topology.Router
+	// Directory holds the config file, the supervisor's log and StateDirectory.
+	Directory      string
+	StateDirectory string
+	Client         *api.Client
+	// Speakers is indexed like Neighbors.
+	Speakers []*emulator.Speaker
+
+	lab        *Lab
+	getChurner func() *emulator.Churner
+	// lastRedundancy is the last answer of an active processor.
+	lastRedundancy atomic.Pointer[api.Redundancy]
+	effects        effectSet
+	logMutex       sync.Mutex
+	configs        configState
+	usage          usageState
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// injections are the faults that have not healed.
+	injections []*injection
+	// processorLossCounts counts, by slot, the faults that disable a processor.
+	processorLossCounts [fabric.ProcessorCount]int
+	controlOutageEnds   []func()
+	stopChurn           func()
+}
+
+func newRouter(lab *Lab, spec *topology.Router) *Router {
+	router := &Router{Router: spec, lab: lab, Directory: filepath.Join(lab.Directory, RoutersName, spec.Name)}
+	router.StateDirectory = filepath.Join(router.Directory, topology.StateDirectoryName)
+	for _, neighbor := range spec.Neighbors {
+		router.Speakers = append(router.Speakers, lab.GetSpeaker(neighbor))
+	}
+	router.getChurner = sync.OnceValue(func() *emulator.Churner {
+		return emulator.NewChurner(router.Speakers, lab.options.Seed<<16+uint64(spec.Index))
+	})
+	router.lastRedundancy.Store(&api.Redundancy{})
+	router.configs.committed.Store(spec.Config)
+	return router
+}
+
+// GetChurner returns the churner of the router's speakers.
+func (r *Router) GetChurner() *emulator.Churner { return r.getChurner() }
+
+// GetConfigPath returns the file that "nsfr show --config" takes.
+func (r *Router) GetConfigPath() string { return filepath.Join(r.Directory, configName) }
+
+// getBinaryPath returns the router's own link to the binary, which an upgrade replaces.
+func (r *Router) getBinaryPath() string { return filepath.Join(r.Directory, binaryName) }
+
+func (r *Router) start(ctx context.Context) error {
+	if err := os.Mkdir(r.Directory, 0o700); err != nil {
+		return err
+	}
+	if err := errors.Join(os.WriteFile(r.GetConfigPath(), r.ConfigText, 0o600), os.Link(r.lab.getBinaryPath(), r.getBinaryPath())); err != nil {
+		return err
+	}
+	if err := r.startSupervisor(); err != nil {
+		return err
+	}
+	err := RetryUntil(ctx, processTimeout, func(context.Context) (err error) {
+		r.Client, err = api.OpenClient(r.StateDirectory)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("router %s did not start, see %s: %w", r.Name, filepath.Join(r.Directory, logName), err)
+	}
+	return nil
+}
+
+func (r *Router) startSupervisor() error {
+	_, err := r.lab.launcher.StartProcess(launcher.Process{
+		Arguments: []string{r.getBinaryPath(), "router", "--config", r.GetConfigPath()},
+		LogPath:   filepath.Join(r.Directory, logName),
+		CPUs:      r.lab.options.RouterCPUs,
+	})
+	return err
+}
+
+// GetMembers returns the processors and the cards.
+func (r *Router) GetMembers() []Process {
+	members := make([]Process, fabric.ProcessorCount+r.Config.Chassis.CardCount)
+	for index := range members {
+		members[index] = Process(index)
+	}
+	return members
+}
+
+func (r *Router) getProcesses() []Process { return append([]Process{Supervisor}, r.GetMembers()...) }
+
+// GetProcessDirectory returns the state directory of process.
+func (r *Router) GetProcessDirectory(process Process) string {
+	if process == Supervisor {
+		return r.StateDirectory
+	}
+	return supervisor.GetProcessDirectory(r.StateDirectory, process.GetMember())
+}
+
+// FindProcess returns the ID of process, if it is running or paused.
+func (r *Router) FindProcess(process Process) (pid int, running bool) {
+	return supervisor.FindProcess(r.GetProcessDirectory(process))
+}
+
+func (r *Router) waitForProcess(ctx context.Context, process Process) (pid int, err error) {
+	err = RetryUntil(ctx, processTimeout, func(context.Context) error {
+		var running bool
+		if pid, running = r.FindProcess(process); !running {
+			return fmt.Errorf("%s is not running", process)
+		}
+		return nil
+	})
+	return pid, err
+}
+
+func (r *Router) waitForExit(ctx context.Context, process Process, pid int) error {
+	return RetryUntil(ctx, processTimeout, func(context.Context) error {
+		if current, running := r.FindProcess(process); running && current == pid {
+			return fmt.Errorf("%s (pid %d) has not exited", process, pid)
+		}
+		return nil
+	})
+}
+
+func (r *Router) signalIfRunning(process Process, signal syscall.Signal) error {
+	if pid, running := r.FindProcess(process); running {
+		return syscall.Kill(pid, signal)
+	}
+	return nil
+}
+
+// FindPanics returns an error for each log of the router that shows a panic. A
+// respawn can hide one from every other observation.
+func (r *Router) FindPanics() (err error) {
+	directories := []string{r.Directory}
+	for _, process := range r.GetMembers() {
+		directories = append(directories, r.GetProcessDirectory(process))
+	}
+	for _, directory := range directories {
+		path := filepath.Join(directory, logName)
+		text, readErr := os.ReadFile(path)
+		if line := panicPattern.Find(text); line != nil {
+			readErr = fmt.Errorf("%s: %s", path, line)
+		}
+		err = errors.Join(err, readErr)
+	}
+	return err
+}
+
+// checkProcessorBinaries verifies that both processors run the installed binary.
+func (r *Router) checkProcessorBinaries() error {
+	for _, process := range r.GetMembers()[:fabric.ProcessorCount] {
+		pid, _ := r.FindProcess(process)
+		installed, installedErr := os.Stat(r.getBinaryPath())
+		running, runningErr := os.Stat(fmt.Sprintf("/proc/%d/exe", pid))
+		if err := errors.Join(installedErr, runningErr); err != nil {
+			return err
+		}
+		if !os.SameFile(installed, running) {
+			return fmt.Errorf("%s (pid %d) still runs the old binary", process, pid)
+		}
+	}
+	return nil
+}
+
+func (r *Router) getLastActive() Process { return Process(r.lastRedundancy.Load().Slot) }
+
+func (r *Router) findActive(ctx context.Context) error {
+	_, err := r.getRedundancy(ctx)
+	return err
+}
+
+func (r *Router) waitForActive(ctx context.Context) error {
+	return RetryUntil(ctx, processTimeout, r.findActive)
+}
+
+// describeProcess adds the role to the name of a processor.
+func (r *Router) describeProcess(process Process) string {
+	switch {
+	case !process.IsProcessor():
+		return process.String()
+	case process == r.getLastActive():
+		return process.String() + " (active)"
+	default:
+		return process.String() + " (standby)"
+	}
+}
+
+// GetPeerAddress returns the address of the BGP neighbor behind port.
+func (r *Router) GetPeerAddress(port Port) netip.Addr {
+	if port.Neighbor != nil {
+		return port.Neighbor.IPv4.Address
+	}
+	near, _ := port.Link.GetEnds(r.Router)
+	return near.IPv4.Peer
+}
+
+// SetChurn makes the router's emulated neighbors send changesPerSecond in all. 0 stops them.
+func (r *Router) SetChurn(changesPerSecond int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.stopChurn != nil {
+		r.stopChurn()
+		r.stopChurn = nil
+	}
+	if changesPerSecond > 0 {
+		churner := r.GetChurner()
+		r.stopChurn = r.lab.runInBackground(func(ctx context.Context) error {
+			churner.Run(ctx, changesPerSecond)
+			return nil
+		})
+	}
+}
