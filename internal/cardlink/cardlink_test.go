@@ -87,7 +87,7 @@ func (c *chassis) assertRouteCounts(expected [cardCount]int) {
 
 func installRoute(programmer *Programmer, index uint32) {
 	entry := route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort}
-	programmer.WaitInstalled(programmer.Program([]route.Change{{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: entry}}))
+	_ = programmer.WaitInstalled(programmer.ctx, programmer.Program([]route.Change{{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: entry}}))
 }
 
 func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
@@ -104,7 +104,7 @@ func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
 	if snapshot.Directory.Neighbors[route.FirstNeighborSource].Families[route.IPv4].RecoveryDeadline.IsZero() {
 		t.Error("the snapshot has no recovery deadline")
 	}
-	if !second.GetCards()[0].KeptFIB {
+	if second.GetCards()[0].LossCount != 0 {
 		t.Error("card 0 is reported to have lost its FIB")
 	}
 }
@@ -130,8 +130,8 @@ func TestRestartedCardCountsAsLostAndGetsTheFIB(t *testing.T) {
 	previous.SetEpoch(c.epoch, false)
 	c.waitUntilSynchronized(programmer)
 	c.assertRouteCounts([cardCount]int{1, 1, 1})
-	if card := programmer.GetCards()[1]; card.LossCount != expectedLossCount || card.KeptFIB {
-		t.Errorf("card 1 is %+v, expected %d losses and no kept FIB", card, expectedLossCount)
+	if card := programmer.GetCards()[1]; card.LossCount != expectedLossCount {
+		t.Errorf("card 1 is %+v, expected %d losses", card, expectedLossCount)
 	}
 }
 

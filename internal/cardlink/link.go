@@ -11,6 +11,7 @@ import (
 
 	"nsfr/internal/fabric"
 	"nsfr/internal/fib"
+	"nsfr/internal/wakeup"
 )
 
 const (
@@ -36,7 +37,7 @@ type frame struct {
 type link struct {
 	programmer *Programmer
 	member     fabric.Member
-	queued     chan struct{}
+	queued     wakeup.Signal
 
 	CardState
 	unreachable bool
@@ -52,7 +53,7 @@ type link struct {
 }
 
 func newLink(programmer *Programmer, member fabric.Member) *link {
-	return &link{programmer: programmer, member: member, queued: make(chan struct{}, 1), disconnect: func(error) {}}
+	return &link{programmer: programmer, member: member, queued: wakeup.New(), disconnect: func(error) {}}
 }
 
 // run keeps the card connected. A connection that merely breaks does not make
@@ -105,7 +106,7 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 			l.markLost(errNoFIB)
 			return
 		}
-		l.offer, l.KeptFIB, l.Synchronized = &offer{connection, summary.Status}, l.LossCount == 0, !l.Lost
+		l.offer, l.Synchronized = &offer{connection, summary.Status}, !l.Lost
 		l.setPorts(summary.Ports)
 	})
 	select {
@@ -191,7 +192,7 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 			return err
 		}
 		if l.Lost {
-			notify(l.programmer.cardsChanged)
+			l.programmer.cardsChanged.Notify()
 		}
 		l.Synchronized, l.Lost = true, false
 	case framePortStates:
@@ -229,7 +230,7 @@ func (l *link) enqueue(frame frame) {
 		return
 	}
 	l.queue, l.queueSize = append(l.queue, frame), l.queueSize+len(frame.payload)
-	notify(l.queued)
+	l.queued.Notify()
 	if l.queueSize > maxQueueSize && !l.Synchronized {
 		l.markLost(errBacklog)
 		l.disconnect(errBacklog)
@@ -242,7 +243,7 @@ func (l *link) beginCatchUp() {
 
 func (l *link) setPorts(ports []PortState) {
 	l.Ports = ports
-	notify(l.programmer.cardsChanged)
+	l.programmer.cardsChanged.Notify()
 }
 
 func (l *link) setUnreachable(unreachable bool) {
@@ -259,5 +260,5 @@ func (l *link) markLost(reason error) {
 	l.programmer.logger.Warn("card is down", "card", l.member, "reason", reason)
 	l.CardState = CardState{Lost: true, LossCount: l.LossCount + 1}
 	l.programmer.progress.Broadcast()
-	notify(l.programmer.cardsChanged)
+	l.programmer.cardsChanged.Notify()
 }

@@ -1,6 +1,7 @@
 package cardlink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"nsfr/internal/failpoint"
 	"nsfr/internal/fib"
 	"nsfr/internal/route"
+	"nsfr/internal/wakeup"
 )
 
 const (
@@ -27,9 +29,8 @@ type CardState struct {
 	// the FIB since then. Its ports count as down.
 	Lost bool
 	// LossCount counts the losses, so that none is missed between two reads.
+	// While it is 0, the card forwards with the FIB that it had before this epoch.
 	LossCount uint64
-	// KeptFIB is set if the card has forwarded without a break since before this epoch.
-	KeptFIB bool
 	// Synchronized is set while the card keeps up with the stream.
 	Synchronized bool
 	// Sequence is the last batch that the card has acknowledged.
@@ -47,7 +48,7 @@ type Programmer struct {
 	logger   *slog.Logger
 	// ready is closed when replica holds the FIB that was read back.
 	ready        chan struct{}
-	cardsChanged chan struct{}
+	cardsChanged wakeup.Signal
 
 	mutex sync.Mutex
 	// progress is signaled on every change to a link.
@@ -62,7 +63,7 @@ type Programmer struct {
 func NewProgrammer(ctx context.Context, endpoint *fabric.Endpoint, epoch fabric.Epoch, logger *slog.Logger) *Programmer {
 	programmer := &Programmer{
 		ctx: ctx, endpoint: endpoint, epoch: epoch, logger: logger,
-		ready: make(chan struct{}), cardsChanged: make(chan struct{}, 1), replica: fib.NewReplica(),
+		ready: make(chan struct{}), cardsChanged: wakeup.New(), replica: fib.NewReplica(),
 	}
 	programmer.progress = sync.NewCond(&programmer.mutex)
 	context.AfterFunc(ctx, programmer.wakeWaiters)
@@ -102,6 +103,9 @@ func (p *Programmer) GetCards() []CardState {
 // GetStatus summarizes the FIB that the cards are being given.
 func (p *Programmer) GetStatus() fib.Status { return p.replica.GetStatus() }
 
+// GetDirectory returns a copy of the directory that the cards are being given.
+func (p *Programmer) GetDirectory() fib.Directory { return p.replica.GetDirectory() }
+
 // Configure sends settings to every card, behind the batches so far.
 func (p *Programmer) Configure(settings Settings) (sequence uint64) {
 	names := make(map[route.PortID]string, len(settings.Ports))
@@ -118,8 +122,13 @@ func (p *Programmer) Configure(settings Settings) (sequence uint64) {
 }
 
 // UpdateNeighbor appends a directory change to the stream, without waiting.
-func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) (sequence uint64) {
-	return p.appendBatch(fib.Batch{Neighbor: &update})
+func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) {
+	p.appendBatch(fib.Batch{Neighbor: &update})
+}
+
+// MarkStale appends a batch that marks all routes of source in family as stale.
+func (p *Programmer) MarkStale(source route.SourceID, family route.Family) {
+	p.appendBatch(fib.Batch{MarkStale: &fib.StaleMark{Source: source, Family: family}})
 }
 
 // Program appends changes to the stream. It blocks while the cards are
@@ -127,7 +136,7 @@ func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) (sequence uint64)
 func (p *Programmer) Program(changes []route.Change) (sequence uint64) {
 	sequence = p.appendBatch(fib.Batch{Routes: fib.EncodeChanges(changes)})
 	if sequence > maxBatchesInFlight {
-		p.WaitInstalled(sequence - maxBatchesInFlight)
+		_ = p.WaitInstalled(p.ctx, sequence-maxBatchesInFlight) // The caller's own wait reports the error.
 	}
 	return sequence
 }
@@ -153,33 +162,39 @@ func (p *Programmer) appendBatch(batch fib.Batch) uint64 {
 // WaitInstalled returns when every synchronized card has applied the batch
 // sequence. A card that takes slowCardTimeout longer than the first is no
 // longer synchronized, until it has caught up.
-func (p *Programmer) WaitInstalled(sequence uint64) {
+func (p *Programmer) WaitInstalled(ctx context.Context, sequence uint64) error {
+	defer context.AfterFunc(ctx, p.wakeWaiters)()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isPending := func(link *link) bool { return link.Synchronized && link.Sequence < sequence }
-	p.waitForLinks(isPending, func(link *link) bool { return link.Synchronized && link.Sequence >= sequence })
+	isDone := func(link *link) bool { return link.Synchronized && link.Sequence >= sequence }
+	if err := p.waitForLinks(ctx, isPending, isDone); err != nil {
+		return err
+	}
 	for _, link := range p.links {
-		if isPending(link) && p.ctx.Err() == nil {
+		if isPending(link) {
 			p.logger.Warn("card is behind", "card", link.member, "sequence", link.Sequence, "expected", sequence)
 			link.beginCatchUp()
 		}
 	}
+	return nil
 }
 
 // waitForLinks waits until no link is pending, but at most slowCardTimeout
 // after the first one is done. The caller holds mutex.
-func (p *Programmer) waitForLinks(isPending, isDone func(*link) bool) {
+func (p *Programmer) waitForLinks(ctx context.Context, isPending, isDone func(*link) bool) error {
 	var deadline time.Time
-	for p.hasLink(isPending) && p.ctx.Err() == nil {
+	for p.hasLink(isPending) && ctx.Err() == nil && p.ctx.Err() == nil {
 		if deadline.IsZero() && p.hasLink(isDone) {
 			deadline = time.Now().Add(slowCardTimeout)
 			defer time.AfterFunc(slowCardTimeout, p.wakeWaiters).Stop()
 		}
 		if !deadline.IsZero() && !time.Now().Before(deadline) {
-			return
+			break
 		}
 		p.progress.Wait()
 	}
+	return cmp.Or(ctx.Err(), p.ctx.Err())
 }
 
 func (p *Programmer) hasLink(matches func(*link) bool) bool {

@@ -122,11 +122,3 @@ func encodeJSON(message any) []byte {
 	}
 	return payload
 }
-
-// notify sets a channel of capacity 1 that serves as a level-triggered signal.
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

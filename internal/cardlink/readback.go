@@ -51,7 +51,9 @@ func (p *Programmer) collectOffers() []offer {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hasOffer := func(link *link) bool { return link.offer != nil }
-	p.waitForLinks(func(link *link) bool { return !hasOffer(link) && !link.Lost }, hasOffer)
+	if p.waitForLinks(p.ctx, func(link *link) bool { return !hasOffer(link) && !link.Lost }, hasOffer) != nil {
+		return nil
+	}
 
 	var offers []offer
 	for _, link := range p.links {

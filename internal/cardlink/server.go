@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/fabric"
 	"nsfr/internal/failpoint"
 	"nsfr/internal/fib"
+	"nsfr/internal/wakeup"
 )
 
 const (
@@ -38,7 +39,7 @@ type ServerOptions struct {
 type Server struct {
 	options       ServerOptions
 	ports         atomic.Pointer[[]PortState]
-	portsChanged  chan struct{}
+	portsChanged  wakeup.Signal
 	rejectedCount atomic.Uint64
 
 	// mutex is held while a frame is applied, so no frame applies after its fence.
@@ -54,7 +55,7 @@ type Server struct {
 
 // NewServer returns a server that accepts no processor until SetEpoch names one.
 func NewServer(options ServerOptions) *Server {
-	server := &Server{options: options, portsChanged: make(chan struct{}, 1), changed: make(chan struct{})}
+	server := &Server{options: options, portsChanged: wakeup.New(), changed: make(chan struct{})}
 	server.ports.Store(new([]PortState))
 	return server
 }
@@ -77,7 +78,7 @@ func (s *Server) SetEpoch(epoch fabric.Epoch, live bool) {
 // the slice and never blocks.
 func (s *Server) ReportPorts(ports []PortState) {
 	s.ports.Store(&ports)
-	notify(s.portsChanged)
+	s.portsChanged.Notify()
 }
 
 // GetRejectedCount returns the number of messages refused for their epoch.

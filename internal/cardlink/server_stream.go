@@ -147,7 +147,7 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 
 func (s *serverStream) sendPortStates(done <-chan struct{}) {
 	// This stream may consume a signal that is meant for its successor.
-	defer notify(s.server.portsChanged)
+	defer s.server.portsChanged.Notify()
 	for s.write(framePortStates, encodeJSON(*s.server.ports.Load())) == nil {
 		select {
 		case <-s.server.portsChanged:

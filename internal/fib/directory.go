@@ -41,6 +41,19 @@ type NeighborFamily struct {
 	RecoveryDeadline Deadline `json:"recovery_deadline,omitzero"`
 }
 
+// GetNextDeadline returns the earlier deadline, or the zero time if none runs.
+func (f NeighborFamily) GetNextDeadline() time.Time {
+	return getEarlier(f.StaleDeadline.Time, f.RecoveryDeadline.Time)
+}
+
+// getEarlier returns the earlier of two times, where the zero time means never.
+func getEarlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
 // keepEarlierDeadlines returns n with no deadline later than in previous.
 func (n Neighbor) keepEarlierDeadlines(previous Neighbor) Neighbor {
 	if n.Address == previous.Address {
@@ -58,8 +71,8 @@ func (n Neighbor) keepEarlierDeadlines(previous Neighbor) Neighbor {
 type Deadline struct{ time.Time }
 
 func (d *Deadline) limitTo(limit Deadline) {
-	if !limit.IsZero() && limit.Before(d.Time) {
-		*d = limit
+	if !d.IsZero() {
+		d.Time = getEarlier(d.Time, limit.Time)
 	}
 }
 

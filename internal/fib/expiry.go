@@ -6,14 +6,14 @@ import (
 	"nsfr/internal/route"
 )
 
-// StartRecoveryDeadlines gives deadline to every neighbor and family that is up
-// and has no recovery deadline. A card calls it when it loses its processor.
+// StartRecoveryDeadlines gives deadline to every neighbor and family that has
+// no recovery deadline. A card calls it when it loses its processor.
 func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for source, neighbor := range r.directory.Neighbors {
 		for family, state := range neighbor.Families {
-			if state.Up && state.RecoveryDeadline.IsZero() {
+			if state.RecoveryDeadline.IsZero() {
 				neighbor.Families[family].RecoveryDeadline = Deadline{deadline}
 			}
 		}
@@ -28,11 +28,7 @@ func (r *Replica) GetNextDeadline() time.Time {
 	var next time.Time
 	for _, neighbor := range r.directory.Neighbors {
 		for _, state := range neighbor.Families {
-			for _, deadline := range []Deadline{state.StaleDeadline, state.RecoveryDeadline} {
-				if next.IsZero() || deadline.hasExpired(next) {
-					next = deadline.Time
-				}
-			}
+			next = getEarlier(next, state.GetNextDeadline())
 		}
 	}
 	return next

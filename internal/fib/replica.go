@@ -32,9 +32,10 @@ func (p Position) GetNext() Position {
 // Batch is one step of the update stream. Its parts apply in field order.
 type Batch struct {
 	// Ports replaces the directory's port names, unless it is nil.
-	Ports    map[route.PortID]string `json:"ports,omitzero"`
-	Neighbor *NeighborUpdate         `json:"neighbor,omitempty"`
-	Routes   Changes                 `json:"-"`
+	Ports     map[route.PortID]string `json:"ports,omitzero"`
+	Neighbor  *NeighborUpdate         `json:"neighbor,omitempty"`
+	MarkStale *StaleMark              `json:"mark_stale,omitempty"`
+	Routes    Changes                 `json:"-"`
 }
 
 // NeighborUpdate replaces the directory entry of Source. A State without an
@@ -42,8 +43,12 @@ type Batch struct {
 type NeighborUpdate struct {
 	Source route.SourceID `json:"source"`
 	State  Neighbor       `json:"state"`
-	// MarkStale lists the families in which all routes of Source become stale.
-	MarkStale route.FamilySet `json:"mark_stale,omitzero"`
+}
+
+// StaleMark makes all routes of Source in Family stale.
+type StaleMark struct {
+	Source route.SourceID `json:"source"`
+	Family route.Family   `json:"family"`
 }
 
 // Status summarizes a replica.
@@ -172,6 +177,12 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	if batch.Neighbor != nil {
 		r.updateNeighbor(*batch.Neighbor)
 	}
+	if mark := batch.MarkStale; mark != nil {
+		r.rewriteEntries(mark.Family, func(entry route.Entry) route.Entry {
+			entry.Stale = entry.Stale || entry.Source == mark.Source
+			return entry
+		})
+	}
 	if err := r.applyChanges(batch.Routes); err != nil {
 		return err
 	}
@@ -185,14 +196,6 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 		return
 	}
 	r.directory.Neighbors[update.Source] = update.State.keepEarlierDeadlines(r.directory.Neighbors[update.Source])
-	for _, family := range route.Families {
-		if update.MarkStale[family] {
-			r.rewriteEntries(family, func(entry route.Entry) route.Entry {
-				entry.Stale = entry.Stale || entry.Source == update.Source
-				return entry
-			})
-		}
-	}
 }
 
 // rewriteEntries replaces each entry of family with rewrite's result and

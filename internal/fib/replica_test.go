@@ -24,8 +24,11 @@ func newNeighborUpdate(staleDeadline time.Time) Batch {
 	state := Neighbor{Address: neighborAddress}
 	state.Families[route.IPv4] = NeighborFamily{Up: true, StaleDeadline: Deadline{staleDeadline}}
 	state.Families[route.IPv6] = NeighborFamily{Up: true}
-	markStale := route.FamilySet{route.IPv4: !staleDeadline.IsZero()}
-	return Batch{Neighbor: &NeighborUpdate{Source: neighborEntry.Source, State: state, MarkStale: markStale}}
+	batch := Batch{Neighbor: &NeighborUpdate{Source: neighborEntry.Source, State: state}}
+	if !staleDeadline.IsZero() {
+		batch.MarkStale = &StaleMark{Source: neighborEntry.Source, Family: route.IPv4}
+	}
+	return batch
 }
 
 func newFilledReplica(t *testing.T) (*Replica, map[route.Prefix]route.Entry) {
