@@ -20,6 +20,8 @@ type configHistory struct {
 	// writableFrom is, for each value that a client tried to write, the start of
 	// the first attempt that was not refused, or maxTime.
 	writableFrom map[string]record.Time
+	// isRewritten holds the values that more than one request writes.
+	isRewritten map[string]bool
 }
 
 func (j *judge) checkConfigHistories() {
@@ -45,10 +47,13 @@ func (j *judge) checkConfigHistories() {
 }
 
 func newConfigHistory(operations []record.ConfigOperation, violations *tally) *configHistory {
-	history := &configHistory{violations: violations, writableFrom: map[string]record.Time{}}
-	requestStarts := map[string]record.Time{}
+	history := &configHistory{violations: violations, writableFrom: map[string]record.Time{}, isRewritten: map[string]bool{}}
+	requestStarts, writers := map[string]record.Time{}, map[string]string{}
 	for _, operation := range sortByTime(operations, func(operation record.ConfigOperation) record.Time { return operation.Start }) {
 		if operation.RequestID != "" {
+			if writers[operation.Value] = cmp.Or(writers[operation.Value], operation.RequestID); writers[operation.Value] != operation.RequestID {
+				history.isRewritten[operation.Value] = true
+			}
 			start := maxTime
 			if operation.Outcome != record.Refused {
 				start = cmp.Or(requestStarts[operation.RequestID], operation.Start)
@@ -67,6 +72,7 @@ func newConfigHistory(operations []record.ConfigOperation, violations *tally) *c
 // request, and a commit behind each value that was read.
 func (h *configHistory) checkValues() {
 	byRevision, byRequest := map[uint64]record.ConfigOperation{}, map[string]record.ConfigOperation{}
+	writes := map[string]record.ConfigOperation{}
 	for _, operation := range h.acknowledged {
 		if other, found := byRevision[operation.Revision]; found && other.Value != operation.Value {
 			h.violations.addViolation(operation.End, "%s conflicts with %s", operationText(operation), operationText(other))
@@ -81,6 +87,14 @@ func (h *configHistory) checkValues() {
 			h.violations.addViolation(operation.End, "%s ignored its expected revision %d", operationText(operation), expected)
 		}
 		byRevision[operation.Revision], byRequest[operation.RequestID] = operation, operation
+		if operation.RequestID != "" {
+			writes[operation.Value] = operation
+		}
+	}
+	for _, operation := range byRevision {
+		if write := writes[operation.Value]; operation.Revision < write.Revision && !h.isRewritten[operation.Value] {
+			h.violations.addViolation(write.End, "%s repeats the commit behind %s", operationText(write), operationText(operation))
+		}
 	}
 }
 

@@ -79,6 +79,7 @@ func (j *judge) listFailures() (failures []failure, periods intervalSet) {
 func (c *flowCheck) checkFlow() {
 	crossesFailure := false
 	for _, known := range c.findSegments(c.flow) {
+		c.forwarding.isExercised.Store(true)
 		c.checkStrayArrivals(known)
 		if known.egress == "" {
 			continue

@@ -16,7 +16,7 @@ import (
 const (
 	defaultProbeInterval = 5 * time.Millisecond
 	// maxFlowAttempts bounds the search for one flow that meets every condition.
-	maxFlowAttempts = 100
+	maxFlowAttempts = 30
 	// singleTargetCount is the length of the cycle of single probes.
 	singleTargetCount = 1 << 15
 	// The single probes follow a Zipf distribution with these parameters.
@@ -79,22 +79,27 @@ func PlanProbes(layout *topology.Topology, universe *workload.Universe, options 
 	return plan
 }
 
-// chooseFlow drops first the crossed router and then the other conditions if no draw meets them.
+// chooseFlow drops its conditions one by one while no draw meets them: first
+// that of several hops, then the crossed router, and last that of a route.
 func (p *planner) chooseFlow(number int, random *rand.Rand) (target probe.Target) {
-	var crossed *topology.Router
-	if len(p.crossed) > 0 && number%3 != 0 {
-		crossed = p.crossed[(number-number/3)%len(p.crossed)]
-	}
-	for attempt := range 2 * maxFlowAttempts {
-		if attempt == maxFlowAttempts {
-			crossed = nil
+	for attempt := range 3 * maxFlowAttempts {
+		var crossed *topology.Router
+		if len(p.crossed) > 0 && number%3 != 0 && attempt < 2*maxFlowAttempts {
+			crossed = p.crossed[(number-number/3)%len(p.crossed)]
 		}
-		prefix := p.drawStablePrefix(random, crossed, attempt%2 == 1)
-		if len(p.localPrefixes) > 0 && number%10 == 0 && attempt < maxFlowAttempts/10 {
+		needsSeveralHops := len(p.network.Topology.Links) > 0 && number%4 != 0 && attempt < maxFlowAttempts
+		prefix := p.drawStablePrefix(random, func(owner *topology.Router) bool {
+			// Most routers have an exit of their own for a prefix with several sources.
+			return attempt%3 == 2 || !needsSeveralHops || owner != nil && (attempt%3 == 0 || crossed == nil || owner == crossed)
+		})
+		if len(p.localPrefixes) > 0 && number%10 == 0 && attempt < maxFlowAttempts/3 {
 			prefix = p.localPrefixes[random.IntN(len(p.localPrefixes))]
 		}
 		target = probe.Target{Ingress: p.ingresses[number%len(p.ingresses)].Index, Destination: drawAddress(random, prefix)}
-		if ingress := p.findIngress(number, target.Destination, crossed); ingress != nil {
+		ingress := p.findIngress(number, target.Destination, func(path trace) bool {
+			return (crossed == nil || slices.Contains(path.routers, crossed)) && (!needsSeveralHops || len(path.routers) > 1)
+		})
+		if ingress != nil {
 			target.Ingress = ingress.Index
 			break
 		}
@@ -102,16 +107,19 @@ func (p *planner) chooseFlow(number int, random *rand.Rand) (target probe.Target
 	return target
 }
 
-// drawStablePrefix prefers, if prefersOwned, a prefix that only a neighbor of crossed announces.
-func (p *planner) drawStablePrefix(random *rand.Rand, crossed *topology.Router, prefersOwned bool) netip.Prefix {
+// drawStablePrefix returns a prefix whose owner is accepted, if there is one. The
+// owner is the router of the only neighbor that announces the prefix, or nil.
+func (p *planner) drawStablePrefix(random *rand.Rand, accepts func(owner *topology.Router) bool) netip.Prefix {
 	universe := p.network.Universe
 	size := uint32(universe.Len())
 	first := random.Uint32N(size)
-	needsOwner := prefersOwned && crossed != nil && len(crossed.Neighbors) > 0
 	for distance := range size {
 		index := (first + distance) % size
-		owner, isSingleHomed := universe.GetOwner(index)
-		if universe.IsStable(index) && (!needsOwner || isSingleHomed && p.network.Sessions[owner].Router == crossed) {
+		var owner *topology.Router
+		if feed, isSingleHomed := universe.GetOwner(index); isSingleHomed {
+			owner = p.network.Sessions[feed].Router
+		}
+		if universe.IsStable(index) && accepts(owner) {
 			return universe.GetPrefix(index).NetIP()
 		}
 	}
@@ -119,8 +127,8 @@ func (p *planner) drawStablePrefix(random *rand.Rand, crossed *topology.Router, 
 }
 
 // findIngress returns the first neighbor, from position first on, whose probes to
-// address use stable prefixes only, cross a router and leave by another port.
-func (p *planner) findIngress(first int, address netip.Addr, crossed *topology.Router) *topology.Neighbor {
+// address use stable prefixes only and leave by another port on an accepted path.
+func (p *planner) findIngress(first int, address netip.Addr, accepts func(trace) bool) *topology.Neighbor {
 	covering := findCoveringPrefixes(p.network, p.localPrefixes, address)
 	solve := func(_ *topology.Router, destination model.Destination) *model.Solution {
 		if !destination.IsForeign() && !p.network.Universe.IsStable(destination.Index) {
@@ -128,10 +136,10 @@ func (p *planner) findIngress(first int, address netip.Addr, crossed *topology.R
 		}
 		return p.model.Solve(destination, nil)
 	}
-	for distance := range min(len(p.ingresses), maxFlowAttempts) {
+	for distance := range len(p.ingresses) {
 		ingress := p.ingresses[(first+distance)%len(p.ingresses)]
 		path := followRoutes(p.network.Sessions[ingress.Index], covering, solve)
-		if path.egress != "" && path.egress != ingress.Name && (crossed == nil || slices.Contains(path.routers, crossed)) {
+		if path.egress != "" && path.egress != ingress.Name && accepts(path) {
 			return ingress
 		}
 	}
