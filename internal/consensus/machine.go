@@ -170,7 +170,9 @@ func (m *Machine) StartRound() Round {
 // since the start of the process, and never decreases.
 func (m *Machine) Advance(now time.Duration) Actions {
 	actions := Actions{Close: m.advanceClock(now)}
-	heartbeatDue := m.runningTime >= m.nextHeartbeat
+	// A heartbeat goes out early if the process is awake anyway. The first one in
+	// a router thus triggers all others, and each process wakes once per interval.
+	heartbeatDue := m.runningTime >= m.nextHeartbeat-HeartbeatInterval/2
 	if heartbeatDue {
 		m.nextHeartbeat = m.runningTime + HeartbeatInterval
 	}
