@@ -52,7 +52,9 @@ func (l *benchmarkLoad) generate(b *testing.B) {
 		if index < l.partialFeedCount {
 			feed.Fraction = 0.02
 		}
-		group.Go(func() { l.runs[index] = encodeFeed(workload.NewTable(universe.NewFeed(feed), getLinkAddresses(neighbor.Port, 2))) })
+		group.Go(func() {
+			l.runs[index] = encodeFeed(workload.NewTable(universe.NewFeed(feed), getLinkAddresses(neighbor.Port, 2)))
+		})
 	}
 	group.Wait()
 }

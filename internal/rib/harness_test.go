@@ -49,7 +49,7 @@ func assertEqualMaps[V comparable](t failer, name string, actual, expected map[r
 
 // blocker suspends the callers of waitUntilUnblocked on request.
 type blocker struct {
-	mutex  sync.Mutex
+	mutex     sync.Mutex
 	unblocked chan struct{}
 }
 

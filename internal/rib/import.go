@@ -207,10 +207,19 @@ func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error 
 // classifyRoutes interns the attribute sets of batch and fills m.cells.
 func (m *importer) classifyRoutes(in *adjRIBIn, batch *routeBatch) error {
 	cells, listMasks := m.cells, m.listMasks[:len(m.cells)]
+	in.sets.PrefetchSlots(batch.hashes, m.scratch)
 	in.rules.policy.getListMasks(m.ids, listMasks)
-	in.sets.Prefetch(batch.hashes, m.scratch)
-	position := 0
+	in.sets.PrefetchStrings(batch.hashes, m.scratch)
+	position, prefetchedCount := 0, 0
 	for sectionIndex, section := range batch.sections {
+		// What storePaths needs loads while the attributes are validated.
+		for prefetchedCount < section.end {
+			const step = 16
+			ids := m.ids[prefetchedCount:min(prefetchedCount+step, len(m.ids))]
+			in.paths.Prefetch(ids, m.scratch)
+			in.table.filters.Prefetch(ids)
+			prefetchedCount += step
+		}
 		if section.set == nil {
 			clear(cells[position:section.end])
 			position = section.end

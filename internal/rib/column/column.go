@@ -68,6 +68,22 @@ func (c *Column) Gather(ids, values []uint32) {
 	}
 }
 
+// Prefetch starts to load the cache lines of ids. scratch must be as long as ids.
+func (c *Column) Prefetch(ids, scratch []uint32) {
+	if c.isDense() {
+		last := uint32(c.dense.Len() - 1)
+		for position, id := range ids {
+			scratch[position] = min(id, last)
+		}
+		c.dense.Prefetch(scratch[:len(ids)])
+	} else if c.slots.Len() > 0 {
+		for position, id := range ids {
+			scratch[position] = c.getHomeSlot(id)
+		}
+		c.slots.Prefetch(scratch[:len(ids)])
+	}
+}
+
 // Swap assigns values to ids in order, and stores the previous values in
 // previous. idLimit is above every ID in use.
 func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
@@ -128,14 +144,15 @@ func countPresent(value uint32) int {
 	return int((uint64(value) + 1<<32 - 1) >> 32)
 }
 
-func getHash(id uint32) uint32 {
-	return uint32(uint64(id) * 0x9e3779b97f4a7c15 >> 32)
+// getHomeSlot uses the top bits of the hash, so that growth reads and writes sequentially.
+func (c *Column) getHomeSlot(id uint32) uint32 {
+	return uint32(uint64(id*0x9e3779b9) * uint64(c.slots.Len()) >> 32)
 }
 
 // findSlot returns the slot that holds id, or the empty slot where it belongs.
 func (c *Column) findSlot(id uint32) uint32 {
 	mask := uint32(c.slots.Len() - 1)
-	for index := getHash(id) & mask; ; index = (index + 1) & mask {
+	for index := c.getHomeSlot(id); ; index = (index + 1) & mask {
 		if slot := c.slots.At(index); slot.value == 0 || slot.id == id {
 			return index
 		}
@@ -157,7 +174,7 @@ func (c *Column) swapSparse(id, value uint32) (previous uint32) {
 func (c *Column) deleteSlot(hole uint32) {
 	mask := uint32(c.slots.Len() - 1)
 	for next := (hole + 1) & mask; c.slots.At(next).value != 0; next = (next + 1) & mask {
-		if moved := *c.slots.At(next); (next-getHash(moved.id))&mask >= (next-hole)&mask {
+		if moved := *c.slots.At(next); (next-c.getHomeSlot(moved.id))&mask >= (next-hole)&mask {
 			*c.slots.At(hole), hole = moved, next
 		}
 	}

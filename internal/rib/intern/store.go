@@ -34,7 +34,7 @@ var ErrFull = fmt.Errorf("attribute sets exceed the limit of %d sets, %d bytes e
 
 var hashSeed = maphash.MakeSeed()
 
-// GetHash returns the hash of value that Intern and Prefetch expect.
+// GetHash returns the hash of value that the methods of Store expect.
 func GetHash(value []byte) uint32 {
 	return uint32(maphash.Bytes(hashSeed, value))
 }
@@ -69,8 +69,8 @@ type Store struct {
 	dataSize int
 	idLimit  uint32
 	freeIDs  []uint32
-	// prefetchSink keeps the compiler from removing the loads of Prefetch.
-	prefetchSink uint32
+	// matchCount counts the calls of Intern that found their string.
+	matchCount int
 }
 
 // NewStore returns an empty store, which occupies no block.
@@ -101,16 +101,25 @@ func (s *Store) ClearAnnotations() {
 	}
 }
 
-// Prefetch loads the cache lines that Intern will read for hashes. Each of its
-// loops has independent iterations, so that their cache misses overlap. scratch
-// must be as long as hashes.
-func (s *Store) Prefetch(hashes, scratch []uint32) {
+// PrefetchSlots starts to load the slots that Intern will probe for hashes.
+// scratch must be as long as hashes.
+func (s *Store) PrefetchSlots(hashes, scratch []uint32) {
 	if s.slots.Len() == 0 {
 		return
 	}
 	mask := uint32(s.slots.Len() - 1)
 	for position, hash := range hashes {
-		scratch[position] = *s.slots.At(hash & mask)
+		scratch[position] = hash & mask
+	}
+	s.slots.Prefetch(scratch[:len(hashes)])
+}
+
+// PrefetchStrings starts to load the strings that Intern will compare for
+// hashes. It does nothing if most strings since its last call were new.
+func (s *Store) PrefetchStrings(hashes, scratch []uint32) {
+	expectsMatches := s.matchCount > len(hashes)/8
+	if s.matchCount = 0; !expectsMatches {
+		return
 	}
 	matches := scratch[:0]
 	for _, hash := range hashes {
@@ -118,15 +127,16 @@ func (s *Store) Prefetch(hashes, scratch []uint32) {
 			matches = append(matches, id)
 		}
 	}
-	var sum uint32
-	for _, id := range matches {
-		sum += s.descriptors.At(id).offset
+	s.descriptors.Prefetch(matches)
+	for position, id := range matches {
+		matches[position] = s.descriptors.At(id).offset
 	}
-	for _, id := range matches {
-		descriptor := s.descriptors.At(id)
-		sum += uint32(*s.data.At(descriptor.offset) + *s.data.At(descriptor.offset + uint32(descriptor.length) - 1))
+	s.data.Prefetch(matches)
+	const cacheLineSize = 64
+	for position, offset := range matches {
+		matches[position] = min(offset+cacheLineSize, uint32(s.dataSize-1))
 	}
-	s.prefetchSink = sum
+	s.data.Prefetch(matches)
 }
 
 // findCandidate probes from start to the first slot that is empty (id 0) or
@@ -148,6 +158,7 @@ func (s *Store) Intern(value []byte, hash uint32) (uint32, error) {
 	slotIndex, id := s.findCandidate(hash, hash)
 	for id != 0 {
 		if bytes.Equal(s.Get(id), value) {
+			s.matchCount++
 			return id, nil
 		}
 		slotIndex, id = s.findCandidate(hash, slotIndex+1)

@@ -36,6 +36,13 @@ func (a *Array[T]) At(index uint32) *T {
 	return (*T)(unsafe.Add(a.blocks[offset/BlockSize], offset%BlockSize))
 }
 
+// Prefetch starts to load the elements at indexes into the cache, and does not
+// wait for them. Each index must be below Len.
+func (a *Array[T]) Prefetch(indexes []uint32) {
+	var element T
+	prefetchElements(unsafe.SliceData(a.blocks), indexes, unsafe.Sizeof(element))
+}
+
 // Slice returns count elements from index on. They must lie in one block.
 func (a *Array[T]) Slice(index uint32, count int) []T {
 	return unsafe.Slice(a.At(index), count)

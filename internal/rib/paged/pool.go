@@ -12,9 +12,10 @@ import (
 )
 
 // BlockSize is the allocation unit in bytes.
-const BlockSize = 64 << 10
+const BlockSize = 1 << blockBits
 
 const (
+	blockBits    = 16
 	hugePageSize = 2 << 20
 	// slabSize is the size of one mapping. The first slab of a pool has normal
 	// pages, so that small tables occupy only the pages that they touch.

@@ -116,26 +116,16 @@ func (x *Index) Find(prefix route.Prefix) (uint32, bool) {
 func (x *Index) Resolve(keys *Keys, ids []uint32) error {
 	table := x.table.Load()
 	ids = ids[:len(keys.tags)]
-	// This loop has no branch that depends on a slot, so its cache misses overlap.
 	for position, tag := range keys.tags {
 		ids[position] = x.getHash(tag) & table.mask
 	}
-	for _, home := range ids {
-		atomic.LoadUint64(table.slots.At(home))
-	}
+	// The slots of later steps load while the current step probes.
+	const step, distance = 16, 48
+	table.slots.Prefetch(ids[:min(distance, len(ids))])
 	missingCount := 0
-	for position, tag := range keys.tags {
-		slotIndex := ids[position]
-		slot := atomic.LoadUint64(table.slots.At(slotIndex))
-		for slot>>idBits != tag && slot != 0 {
-			slotIndex = (slotIndex + 1) & table.mask
-			slot = atomic.LoadUint64(table.slots.At(slotIndex))
-		}
-		ids[position] = uint32(slot % Capacity)
-		if slot == 0 {
-			ids[position] = missingID
-			missingCount++
-		}
+	for start := 0; start < len(ids); start += step {
+		table.slots.Prefetch(ids[min(start+distance, len(ids)):min(start+distance+step, len(ids))])
+		missingCount += table.findTags(keys.tags[start:min(start+step, len(ids))], ids[start:])
 	}
 	for position, expected := range keys.addresses {
 		if id := ids[position]; id != missingID && *x.addresses.At(id) != expected {
@@ -147,6 +137,29 @@ func (x *Index) Resolve(keys *Keys, ids []uint32) error {
 		return nil
 	}
 	return x.insertMissing(keys, ids, missingCount)
+}
+
+// findTags replaces the home slot of each tag, given in ids, with its ID or missingID.
+func (t *hashTable) findTags(tags []uint64, ids []uint32) (missingCount int) {
+	slots, mask, ids := t.slots, t.mask, ids[:len(tags)]
+	for position, tag := range tags {
+		slotIndex := ids[position]
+		slot := atomic.LoadUint64(slots.At(slotIndex))
+		// This compiles to a conditional move. A branch would often be mispredicted.
+		if second := atomic.LoadUint64(slots.At(slotIndex + 1)); slot>>idBits != tag {
+			slot = second
+		}
+		for slotIndex++; slot>>idBits != tag && slot != 0; {
+			slotIndex = (slotIndex + 1) & mask
+			slot = atomic.LoadUint64(slots.At(slotIndex))
+		}
+		ids[position] = uint32(slot % Capacity)
+		if slot == 0 {
+			ids[position] = missingID
+			missingCount++
+		}
+	}
+	return missingCount
 }
 
 func (x *Index) insertMissing(keys *Keys, ids []uint32, missingCount int) error {
@@ -209,8 +222,9 @@ func (x *Index) updateCount() {
 	x.count.Store(int64(x.GetIDLimit()) - int64(len(x.freeIDs)))
 }
 
+// getHash returns an even value, so that a second probe stays in the cache line.
 func (x *Index) getHash(tag uint64) uint32 {
-	return uint32(mixBits(mixBits(tag ^ x.seed)))
+	return uint32(mixBits(mixBits(tag^x.seed))) &^ 1
 }
 
 // probe returns the ID and the slot of a prefix, or missingID and the empty

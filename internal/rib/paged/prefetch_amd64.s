@@ -1,0 +1,26 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+// func prefetchElements(blocks *unsafe.Pointer, indexes []uint32, elementSize uintptr)
+TEXT ·prefetchElements(SB), NOSPLIT, $0-40
+	MOVQ blocks+0(FP), DI
+	MOVQ indexes_base+8(FP), SI
+	MOVQ indexes_len+16(FP), CX
+	MOVQ elementSize+32(FP), DX
+	TESTQ CX, CX
+	JZ done
+
+next:
+	MOVL (SI), AX
+	IMULQ DX, AX
+	MOVQ AX, BX
+	SHRQ $const_blockBits, BX
+	ANDL $(const_BlockSize-1), AX
+	MOVQ (DI)(BX*8), BX
+	PREFETCHT0 (BX)(AX*1)
+	ADDQ $4, SI
+	DECQ CX
+	JNZ next
+
+done:
+	RET

@@ -1,0 +1,8 @@
+//go:build !amd64
+
+package paged
+
+import "unsafe"
+
+// prefetchElements is a hint, which this architecture omits.
+func prefetchElements(*unsafe.Pointer, []uint32, uintptr) {}
