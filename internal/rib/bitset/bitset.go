@@ -26,8 +26,8 @@ func (s *Set) Has(id uint32) bool {
 
 // Add inserts id.
 func (s *Set) Add(id uint32) {
-	for int(id/64) >= len(s.words) {
-		s.words = append(s.words, 0)
+	if missing := int(id/64) + 1 - len(s.words); missing > 0 {
+		s.words = append(s.words, make([]uint64, missing)...)
 	}
 	word := &s.words[id/64]
 	s.count += int(^*word >> (id % 64) & 1)

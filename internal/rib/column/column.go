@@ -1,14 +1,16 @@
 // Package column maps dense IDs to nonzero 32-bit values.
 //
-// A column starts as a hash table of 11 to 21 bytes for each value. It becomes
-// an array of 4 bytes for each possible ID once the hash table would exceed a
-// quarter of that size. A partial feed thus costs memory in proportion to its
-// routes, and a full feed one cache miss for each access.
+// A column starts as a hash table of 11 to 21 bytes for each value, with one
+// presence bit for each possible ID. It becomes an array of 4 bytes for each
+// possible ID once the hash table would exceed about a quarter of that size. A
+// partial feed thus costs memory in proportion to its routes, and a full feed
+// one cache miss for each access.
 package column
 
 import (
 	"iter"
 
+	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/paged"
 )
 
@@ -27,7 +29,9 @@ type Column struct {
 	// slots is a hash table with linear probing, at most 3/4 full. It is empty
 	// in a dense column.
 	slots paged.Array[slot]
-	count int
+	// present holds the IDs in slots. It answers most reads of a partial feed.
+	present bitset.Set
+	count   int
 }
 
 type slot struct{ id, value uint32 }
@@ -47,7 +51,7 @@ func (c *Column) Get(id uint32) uint32 {
 	if int(id) < c.dense.Len() {
 		return *c.dense.At(id)
 	}
-	if c.slots.Len() == 0 {
+	if !c.present.Has(id) {
 		return 0
 	}
 	return c.slots.At(c.findSlot(id)).value
@@ -63,8 +67,11 @@ func (c *Column) Gather(ids, values []uint32) {
 		}
 		return
 	}
+	clear(values)
 	for position, id := range ids {
-		values[position] = c.Get(id)
+		if c.present.Has(id) || c.isDense() {
+			values[position] = c.Get(id)
+		}
 	}
 }
 
@@ -132,7 +139,7 @@ func (c *Column) All() iter.Seq2[uint32, uint32] {
 func (c *Column) Release() {
 	c.dense.Release()
 	c.slots.Release()
-	c.count = 0
+	c.present, c.count = bitset.Set{}, 0
 }
 
 func (c *Column) isDense() bool {
@@ -164,8 +171,10 @@ func (c *Column) swapSparse(id, value uint32) (previous uint32) {
 	previous = c.slots.At(index).value
 	if value != 0 {
 		*c.slots.At(index) = slot{id, value}
+		c.present.Add(id)
 	} else if previous != 0 {
 		c.deleteSlot(index)
+		c.present.Remove(id)
 	}
 	return previous
 }
@@ -189,11 +198,11 @@ func (c *Column) grow(idLimit uint32) {
 	if slotCount <= max(alwaysSparseSlotCount, int(idLimit)/7) {
 		c.slots = paged.NewArray[slot](c.pool, slotCount)
 		for id, value := range old.All() {
-			c.swapSparse(id, value)
+			*c.slots.At(c.findSlot(id)) = slot{id, value}
 		}
 		return
 	}
-	c.dense, c.slots = paged.NewArray[uint32](c.pool, int(idLimit)), paged.Array[slot]{}
+	c.dense, c.slots, c.present = paged.NewArray[uint32](c.pool, int(idLimit)), paged.Array[slot]{}, bitset.Set{}
 	for id, value := range old.All() {
 		*c.dense.At(id) = value
 	}
