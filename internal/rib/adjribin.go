@@ -47,8 +47,10 @@ type adjRIBInView struct {
 	neighbor *Neighbor
 	rules    *importRules
 	sets     intern.View
-	routerID uint32
-	isClient bool
+	classes  []pathClass
+	// regularKey is the key of a regular path without MED, except for its rank.
+	regularKey decisionKey
+	isClient   bool
 }
 
 func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
@@ -65,7 +67,8 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 }
 
 func (in *adjRIBIn) getView() adjRIBInView {
-	return adjRIBInView{in.neighbor, in.rules, in.sets.View, encodeIdentifier(in.routerID), in.isClient}
+	key := decisionKey{neighborAS: in.neighbor.as, routerID: encodeIdentifier(in.routerID), isInternal: in.rules.isInternal()}
+	return adjRIBInView{in.neighbor, in.rules, in.sets.View, in.classes.classes, key, in.isClient}
 }
 
 // modify calls action with in.mutex held, unless the RIB is closed. Methods of

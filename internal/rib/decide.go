@@ -60,7 +60,7 @@ func newDecisionKey(view *adjRIBInView, attributes *bgp.Attributes) decisionKey 
 		rank:              makeRank(attributes.LocalPreference, attributes.PathLength, attributes.Origin),
 		med:               attributes.MED,
 		neighborAS:        attributes.FirstAS,
-		routerID:          view.routerID,
+		routerID:          view.regularKey.routerID,
 		clusterListLength: uint16(len(attributes.ClusterList) / 4),
 		isInternal:        view.rules.isInternal(),
 	}

@@ -158,3 +158,11 @@ func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathCl
 	class, _ := e.evaluate(view.rules, view.sets.Get(getSetID(cell)), view.rules.policy.getListMask(id))
 	return class
 }
+
+// getExactClass returns the class of a stored path, also if that overflowed the class table.
+func (e *pathEvaluator) getExactClass(view *adjRIBInView, id, cell uint32) pathClass {
+	if classIndex := getClassIndex(cell); classIndex != overflowClassIndex {
+		return view.classes[classIndex]
+	}
+	return e.evaluateCell(view, id, cell)
+}

@@ -111,7 +111,7 @@ func (l *pathLoader) internBestPath(view *adjRIBInView, id, cell uint32) uint32 
 	}
 	origin := pathOrigin{source: view.neighbor.source, kind: kindExternal}
 	if view.rules.isInternal() {
-		origin.routerID, origin.kind = view.routerID, kindNonClient
+		origin.routerID, origin.kind = view.regularKey.routerID, kindNonClient
 		if view.isClient {
 			origin.kind = kindClient
 		}

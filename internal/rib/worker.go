@@ -19,14 +19,12 @@ type worker struct {
 	sourceHeads []int32
 
 	items []selectionItem
-	// The following slices have one element for each item that needs the
-	// decision process: its index in items, its ID and its paths.
+	// openItems and openIDs hold the index in items and the ID of each prefix
+	// that needs the decision process. They are the rows of matrix.
 	openItems []int32
 	openIDs   []uint32
-	rows      []pathRow
+	matrix    pathMatrix
 
-	cells      []uint32
-	contenders []contender
 	candidates []candidate
 	changes    []route.Change
 }
@@ -47,24 +45,13 @@ type selectionItem struct {
 	isUnused    bool
 }
 
-// pathRow collects the paths of one prefix that can be its best or backup path.
-type pathRow struct {
-	// threshold is the highest preference among the ports other than topPort.
-	// It becomes the prefix's filter.
-	threshold     uint32
-	topPreference uint32
-	// head links the contenders, by index plus 1.
-	head    int32
-	topPort route.PortID
-	hasPath bool
-}
-
-type contender struct {
-	class   pathClass
-	cell    uint32
-	next    int32
-	source  route.SourceID
-	isStale bool
+// rowDecision is the result of the decision process for one row.
+type rowDecision struct {
+	decision
+	// backup avoids decision.excludedPort.
+	best, backup *candidate
+	// dependsOnPrefix is set if an equal row may have another result.
+	dependsOnPrefix bool
 }
 
 var workerPool = sync.Pool{New: func() any { return new(worker) }}
@@ -96,12 +83,8 @@ func (w *worker) selectBatch(ids []uint32) {
 			t.filters.At(item.id).Store(0)
 		}
 	}
-	w.gatherContenders()
-	for rowIndex, position := range w.openItems {
-		w.decide(&w.items[position], &w.rows[rowIndex])
-	}
-	for rowIndex, id := range w.openIDs {
-		t.filters.At(id).Store(w.rows[rowIndex].threshold)
+	if len(w.openIDs) > 0 {
+		w.selectOpenItems()
 	}
 	w.commitItems()
 }
@@ -136,20 +119,13 @@ func (w *worker) readInstalledSources() {
 }
 
 func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
-	cell := in.paths.Get(item.id)
+	view, cell := &w.views[in.neighbor.source], in.paths.Get(item.id)
 	if cell == 0 {
 		item.isAwaited = item.state.flags.has(flagUnresolved) && in.isAwaited &&
 			!in.withdrawn.Has(item.id) && w.topology.isPortUp(item.state.entry.Port)
-	} else if class := w.getExactClass(in, item.id, cell); w.topology.isPortUp(class.port) {
-		item.resent = candidate{view: &w.views[in.neighbor.source], cell: cell, port: class.port, isStale: in.isStale(item.id)}
+	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPortUp(class.port) {
+		item.resent = candidate{view: view, cell: cell, port: class.port, isStale: in.isStale(item.id)}
 	}
-}
-
-func (w *worker) getExactClass(in *adjRIBIn, id, cell uint32) pathClass {
-	if getClassIndex(cell) == overflowClassIndex {
-		return w.loader.evaluator.evaluateCell(&w.views[in.neighbor.source], id, cell)
-	}
-	return in.classes.getClass(cell)
 }
 
 // keepInstalledSource applies recovery mode, and reports whether that decides the item.
@@ -169,106 +145,83 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	return true
 }
 
-func (w *worker) gatherContenders() {
-	w.rows, w.cells, w.contenders = resize(w.rows, len(w.openIDs)), resize(w.cells, len(w.openIDs)), w.contenders[:0]
-	if len(w.openIDs) == 0 {
-		return
-	}
-	clear(w.rows)
+func (w *worker) selectOpenItems() {
+	w.matrix.reset(w.openIDs, len(w.views))
 	for neighbor := range w.topology.iterateNeighbors {
 		in := neighbor.received[w.table.family]
 		in.mutex.RLock()
 		if in.paths.Len() > 0 {
-			w.gatherColumn(in)
+			w.views[neighbor.source] = in.getView()
+			w.matrix.addColumn(in, &w.views[neighbor.source])
 		}
 		in.mutex.RUnlock()
 	}
-}
-
-func (w *worker) gatherColumn(in *adjRIBIn) {
-	source, classes := in.neighbor.source, in.classes.classes
-	w.views[source] = in.getView()
-	in.paths.Gather(w.openIDs, w.cells)
-	rows := w.rows[:len(w.cells)]
-	for rowIndex, cell := range w.cells {
-		row := &rows[rowIndex]
-		if classes[getClassIndex(cell)].preference < row.threshold || cell == 0 {
-			continue
+	w.matrix.findContenders(w.topology, &w.loader.evaluator)
+	var result rowDecision
+	for rowIndex, position := range w.openItems {
+		if result.dependsOnPrefix || !w.matrix.equalsPreviousRow(rowIndex) {
+			result = w.decideRow(rowIndex)
 		}
-		row.hasPath = true
-		id := w.openIDs[rowIndex]
-		if class := w.getExactClass(in, id, cell); w.topology.isPortUp(class.port) {
-			w.contenders = append(w.contenders, contender{class, cell, row.head, source, in.isStale(id)})
-			row.head = int32(len(w.contenders))
-			row.raiseThreshold(class)
-		}
+		w.applyDecision(&w.items[position], &result, w.matrix.rows[rowIndex].hasPath)
+	}
+	for rowIndex, id := range w.openIDs {
+		w.table.filters.At(id).Store(w.matrix.rows[rowIndex].threshold)
 	}
 }
 
-func (r *pathRow) raiseThreshold(class pathClass) {
-	if class.port != r.topPort {
-		r.threshold = max(r.threshold, min(r.topPreference, class.preference))
+// decideRow runs the decision process. It reads the attributes of a path only
+// if its class does not settle the comparison.
+func (w *worker) decideRow(rowIndex int) (result rowDecision) {
+	row := &w.matrix.rows[rowIndex]
+	result.alwaysCompareMED = w.topology.settings.AlwaysCompareMED
+	comparesEveryMED := result.alwaysCompareMED || row.hasIrregular
+	candidates := resize(w.candidates, len(w.matrix.columns))
+	count := 0
+	for link := row.head; link != 0; count++ {
+		path, loaded := &w.matrix.contenders[link-1], &candidates[count]
+		column := &w.matrix.columns[path.column]
+		view := column.view
+		loaded.view, loaded.cell, loaded.port = view, path.cell, path.class.port
+		loaded.isStale = column.staleRows.Has(uint32(rowIndex))
+		if path.class.isIrregular || (comparesEveryMED || w.topology.sharesAS[view.neighbor.source]) && path.class.hasMED {
+			loaded.decisionKey, result.dependsOnPrefix = w.loader.loadKey(view, w.openIDs[rowIndex], path.cell), true
+		} else {
+			loaded.decisionKey = view.regularKey
+			loaded.rank = unpackPreference(path.class.preference)
+		}
+		link = path.next
 	}
-	if class.preference > r.topPreference {
-		r.topPreference, r.topPort = class.preference, class.port
-	}
+	w.candidates, result.candidates = candidates, candidates[:count]
+	result.best = result.selectBest()
+	return result
 }
 
-// loadCandidates converts the contenders of row. It reads the attributes of a
-// path only if its class does not settle the comparison.
-func (w *worker) loadCandidates(id uint32, row *pathRow) []candidate {
-	comparesEveryMED := w.topology.settings.AlwaysCompareMED
-	for link := row.head; link != 0; link = w.contenders[link-1].next {
-		class := &w.contenders[link-1].class
-		comparesEveryMED = comparesEveryMED || class.isIrregular && class.preference >= row.threshold
-	}
-	candidates := w.candidates[:0]
-	for link := row.head; link != 0; link = w.contenders[link-1].next {
-		path := &w.contenders[link-1]
-		if path.class.preference < row.threshold {
-			continue
-		}
-		view := &w.views[path.source]
-		key := decisionKey{
-			rank:       unpackPreference(path.class.preference),
-			neighborAS: view.rules.neighborAS,
-			routerID:   view.routerID,
-			isInternal: view.rules.isInternal(),
-		}
-		if path.class.isIrregular || (comparesEveryMED || w.topology.sharesAS[path.source]) && path.class.hasMED {
-			key = w.loader.loadKey(view, id, path.cell)
-		}
-		candidates = append(candidates, candidate{key, view, path.cell, path.class.port, path.isStale})
-	}
-	w.candidates = candidates
-	return candidates
-}
-
-// decide runs the decision process for one prefix.
-func (w *worker) decide(item *selectionItem, row *pathRow) {
+// applyDecision computes the state of one prefix.
+func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath bool) {
 	state := &item.state
 	installedSource, wasLoaded := state.entry.Source, w.isPinned(item) || state.flags.has(flagUnresolved)
-	process := decision{candidates: w.loadCandidates(item.id, row), alwaysCompareMED: w.topology.settings.AlwaysCompareMED}
-	best := process.selectBest()
 	switch {
 	case w.topology.isPortUp(state.localPort):
 		state.entry, state.attributeID = route.Entry{Source: route.LocalSource, Port: state.localPort}, 0
 		if state.flags.has(flagOriginated) {
 			state.attributeID = w.loader.internLocalPath()
 		}
-	case best != nil:
-		w.installPath(item, best)
+	case result.best != nil:
+		w.installPath(item, result.best)
 	case item.isAwaited:
 		return
 	default:
 		state.entry, state.attributeID = route.Entry{}, 0
-		item.isUnused = !row.hasPath && state.localPort == route.NoPort
+		item.isUnused = !hasPath && state.localPort == route.NoPort
 	}
 	state.flags &= flagOriginated
 	item.isDisplaced = wasLoaded && state.entry.Source != installedSource
-	process.excludedPort = state.entry.Port
-	if backup := process.selectBest(); backup != nil && state.entry.Port != route.DiscardPort {
-		state.entry.Backup = backup.port
+	if result.excludedPort != state.entry.Port {
+		result.excludedPort = state.entry.Port
+		result.backup = result.selectBest()
+	}
+	if result.backup != nil && state.entry.Port != route.DiscardPort {
+		state.entry.Backup = result.backup.port
 	}
 }
 
