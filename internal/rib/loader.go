@@ -1,80 +1,50 @@
 package rib
 
 import (
-	"encoding/binary"
-
 	"nsfr/internal/bgp"
 	"nsfr/internal/rib/intern"
 	"nsfr/internal/route"
 )
 
-// pathKind is the kind of a best path's source, which decides where it is exported.
-type pathKind uint8
-
-const (
-	kindLocal pathKind = iota
-	kindExternal
-	kindClient
-	kindNonClient
-)
-
-// pathOrigin identifies the source of a best path.
-type pathOrigin struct {
-	routerID uint32
-	source   route.SourceID
-	kind     pathKind
-}
-
-const pathOriginSize = 7
-
-// appendBestPath appends a Loc-RIB record: the origin, the next hop and the
-// canonical attribute block after import policy.
-func appendBestPath(buffer []byte, origin pathOrigin, attributes *bgp.Attributes) []byte {
-	buffer = binary.LittleEndian.AppendUint32(buffer, origin.routerID)
-	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(origin.source)), byte(origin.kind))
-	return attributes.Append(append(buffer, attributes.NextHop...), true)
-}
-
-// splitBestPath returns the parts of a record of appendBestPath.
-func splitBestPath(family route.Family, record []byte) (origin pathOrigin, nextHop, block []byte) {
-	origin = pathOrigin{
-		routerID: binary.LittleEndian.Uint32(record),
-		source:   route.SourceID(binary.LittleEndian.Uint16(record[4:])),
-		kind:     pathKind(record[6]),
-	}
-	blockStart := pathOriginSize + getAddressSize(family)
-	return origin, record[pathOriginSize:blockStart], record[blockStart:]
-}
-
-func newLocalAttributes(family route.Family) *bgp.Attributes {
-	attributes := &bgp.Attributes{Origin: bgp.OriginIGP, NextHop: make([]byte, getAddressSize(family))}
-	attributes.SetLocalPreference(defaultLocalPreference)
-	return attributes
-}
-
 const pathCacheBits = 10
 
-// pathLoader reads the attributes of stored paths for one selection worker. A
-// direct-mapped cache spares it the attribute sets that many prefixes share.
+// pathLoader reads the attributes of stored paths for one selection worker, and
+// copies best paths to the Loc-RIB. A direct-mapped cache spares it the
+// attribute sets that many prefixes share.
 type pathLoader struct {
 	table     *table
 	evaluator pathEvaluator
-	record    []byte
 	// passNumber invalidates the cache, because IDs are reused between passes.
 	passNumber uint64
 	cache      [1 << pathCacheBits]cachedPath
+
+	requests []recordRequest
+	// records holds the new records of requests, which end at recordEnds.
+	records                       []byte
+	recordEnds                    []int
+	hashes, attributeIDs, scratch []uint32
 }
 
 type cachedPath struct {
 	tag pathTag
 	key decisionKey
-	// attributeID is 0 until the path is interned as a best path.
-	attributeID uint32
+	// attributeID is 0 until the path is interned as a best path. Until then,
+	// recordNumber is 0 or the index plus 1 of its pending record.
+	attributeID, recordNumber uint32
 }
 
 type pathTag struct {
 	passNumber, listMask uint64
 	cell, source         uint32
+}
+
+// recordRequest asks for the attribute ID of a best path. view is nil for a local route.
+type recordRequest struct {
+	result       *uint32
+	view         *adjRIBInView
+	cached       *cachedPath
+	id, cell     uint32
+	recordNumber uint32
 }
 
 func (l *pathLoader) startPass(t *table) {
@@ -100,37 +70,77 @@ func (l *pathLoader) loadKey(view *adjRIBInView, id, cell uint32) decisionKey {
 	return path.key
 }
 
-// internBestPath copies a path to the Loc-RIB and returns the ID of its record.
-func (l *pathLoader) internBestPath(view *adjRIBInView, id, cell uint32) uint32 {
-	path, isNew := l.findPath(view, id, cell)
-	if path.attributeID != 0 {
-		return path.attributeID
+// requestRecord makes the next completeRequests set the item's attribute ID.
+func (l *pathLoader) requestRecord(item *selectionItem, view *adjRIBInView, cell uint32) {
+	if view != nil {
+		view.sets.PrefetchDescriptor(getSetID(cell))
 	}
-	if !isNew {
-		l.evaluator.evaluateCell(view, id, cell)
-	}
-	origin := pathOrigin{source: view.neighbor.source, kind: kindExternal}
-	if view.rules.isInternal() {
-		origin.routerID, origin.kind = view.regularKey.routerID, kindNonClient
-		if view.isClient {
-			origin.kind = kindClient
+	l.requests = append(l.requests, recordRequest{result: &item.state.attributeID, view: view, id: item.id, cell: cell})
+}
+
+// completeRequests runs in stages, so that cache misses overlap and the table
+// is locked once.
+func (l *pathLoader) completeRequests() {
+	l.records, l.recordEnds, l.hashes = l.records[:0], l.recordEnds[:0], l.hashes[:0]
+	for index := range l.requests {
+		if request := &l.requests[index]; request.view != nil {
+			request.view.sets.PrefetchString(getSetID(request.cell))
 		}
 	}
-	path.attributeID = l.internRecord(origin, &l.evaluator.attributes)
-	return path.attributeID
+	for index := range l.requests {
+		l.prepareRequest(&l.requests[index])
+	}
+	if len(l.hashes) > 0 {
+		l.internRecords()
+	}
+	for _, request := range l.requests {
+		if request.recordNumber == 0 {
+			continue
+		}
+		*request.result = l.attributeIDs[request.recordNumber-1]
+		if path := request.cached; path != nil && path.recordNumber == request.recordNumber {
+			path.attributeID, path.recordNumber = *request.result, 0
+		}
+	}
+	l.requests = l.requests[:0]
 }
 
-func (l *pathLoader) internLocalPath() uint32 {
-	return l.internRecord(pathOrigin{source: route.LocalSource, kind: kindLocal}, newLocalAttributes(l.table.family))
+// prepareRequest answers request from the cache or assigns it a pending record.
+func (l *pathLoader) prepareRequest(request *recordRequest) {
+	view := request.view
+	if view == nil {
+		request.recordNumber = l.addRecord(pathOrigin{source: route.LocalSource, kind: kindLocal}, newLocalAttributes(l.table.family))
+		return
+	}
+	path, isNew := l.findPath(view, request.id, request.cell)
+	if path.attributeID == 0 && path.recordNumber == 0 {
+		if !isNew {
+			l.evaluator.evaluateCell(view, request.id, request.cell)
+		}
+		path.recordNumber = l.addRecord(view.getOrigin(), &l.evaluator.attributes)
+	}
+	*request.result, request.cached, request.recordNumber = path.attributeID, path, path.recordNumber
 }
 
-// internRecord returns 0 for a record that the store cannot hold. The route is
-// then installed but not advertised, like one that fits no UPDATE.
-func (l *pathLoader) internRecord(origin pathOrigin, attributes *bgp.Attributes) uint32 {
-	l.record = appendBestPath(l.record[:0], origin, attributes)
-	hash := intern.GetHash(l.record)
+func (l *pathLoader) addRecord(origin pathOrigin, attributes *bgp.Attributes) (recordNumber uint32) {
+	start := len(l.records)
+	l.records = appendBestPath(l.records, origin, attributes)
+	l.recordEnds, l.hashes = append(l.recordEnds, len(l.records)), append(l.hashes, intern.GetHash(l.records[start:]))
+	return uint32(len(l.hashes))
+}
+
+// internRecords gives the ID 0 to a record that the store cannot hold. The route
+// is then installed but not advertised, like one that fits no UPDATE.
+func (l *pathLoader) internRecords() {
+	l.attributeIDs, l.scratch = resize(l.attributeIDs, len(l.hashes)), resize(l.scratch, len(l.hashes))
 	l.table.mutex.Lock()
 	defer l.table.mutex.Unlock()
-	attributeID, _ := l.table.attributes.Intern(l.record, hash)
-	return attributeID
+	store := &l.table.attributes
+	store.PrefetchSlots(l.hashes, l.scratch)
+	store.PrefetchStrings(l.hashes, l.scratch)
+	start := 0
+	for index, end := range l.recordEnds {
+		l.attributeIDs[index], _ = store.Intern(l.records[start:end], l.hashes[index])
+		start = end
+	}
 }

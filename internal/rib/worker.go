@@ -83,8 +83,10 @@ func (w *worker) selectBatch(ids []uint32) {
 			t.filters.At(item.id).Store(0)
 		}
 	}
+	w.loader.completeRequests()
 	if len(w.openIDs) > 0 {
 		w.selectOpenItems()
+		w.loader.completeRequests()
 	}
 	w.commitItems()
 }
@@ -204,7 +206,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	case w.topology.isPortUp(state.localPort):
 		state.entry, state.attributeID = route.Entry{Source: route.LocalSource, Port: state.localPort}, 0
 		if state.flags.has(flagOriginated) {
-			state.attributeID = w.loader.internLocalPath()
+			w.loader.requestRecord(item, nil, 0)
 		}
 	case result.best != nil:
 		w.installPath(item, result.best)
@@ -229,7 +231,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 func (w *worker) installPath(item *selectionItem, path *candidate) {
 	state, source := &item.state, path.view.neighbor.source
 	if w.isDirty || state.entry.Source != source || state.attributeID == 0 {
-		state.attributeID = w.loader.internBestPath(path.view, item.id, path.cell)
+		w.loader.requestRecord(item, path.view, path.cell)
 	}
 	state.entry = route.Entry{Source: source, Port: path.port, Stale: path.isStale}
 }

@@ -58,6 +58,17 @@ func (v *View) Get(id uint32) []byte {
 	return v.data.Slice(descriptor.offset, int(descriptor.length))
 }
 
+// PrefetchDescriptor starts to load what PrefetchString reads.
+func (v *View) PrefetchDescriptor(id uint32) {
+	v.descriptors.Prefetch([]uint32{id})
+}
+
+// PrefetchString starts to load both ends of the string of id.
+func (v *View) PrefetchString(id uint32) {
+	descriptor := v.descriptors.At(id)
+	v.data.Prefetch([]uint32{descriptor.offset, descriptor.offset + uint32(descriptor.length) - 1})
+}
+
 // Store is a set of non-empty strings. It is not safe for concurrent use.
 type Store struct {
 	View
