@@ -49,6 +49,19 @@ func (j *judge) checkDumps() {
 	j.checkRound(round)
 }
 
+// checkConvergenceTime bounds the time at which the router reported its cards as
+// converged. The lab waits for that report, so a dump alone could come too late.
+func (j *judge) checkConvergenceTime(restart restart, convergedAt record.Time) {
+	if restart.Kind == record.ControlOutage && restart.End > restart.settledAt {
+		return // The router starts cold.
+	}
+	delay := convergedAt.Sub(restart.settledAt)
+	j.raiseMeasurement(ConvergenceTime, delay.Seconds())
+	if delay > convergenceLimit {
+		j.p3.addViolation(convergedAt, "%s converged %s after the last End-of-RIB", restart.Router, delay)
+	}
+}
+
 func (j *judge) newDumpCheck(dump *record.Dump) *dumpCheck {
 	check := &dumpCheck{judge: j, dump: dump, router: j.getRouter(dump.Router), view: j.newView(j.getDumpWindow(dump))}
 	for slot, outages := range check.router.cardOutages {

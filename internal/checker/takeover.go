@@ -81,6 +81,7 @@ func (j *judge) describeTakeover(router *routerHistory, restart restart) Takeove
 			takeover.Steps = append(takeover.Steps, step)
 			if step.Name == api.EventFIBConverged {
 				takeover.End = max(takeover.End, step.Time)
+				j.checkConvergenceTime(restart, step.Time)
 			}
 		}
 	}

@@ -46,6 +46,7 @@ const (
 // The measurements that a Result has only if the run contains their event.
 const (
 	RecoveryTime         = "recovery_seconds"
+	ConvergenceTime      = "convergence_seconds"
 	ExpiryWithdrawalTime = "expiry_withdrawal_seconds"
 	LinkCutDetectionTime = "link_cut_detection_ms"
 	RerouteTime          = "reroute_ms"
@@ -90,7 +91,8 @@ func (j *judge) getVerdicts() []Verdict {
 				j.summarizeNonzero("; expired routes withdrawn within %.2f s", ExpiryWithdrawalTime)),
 		j.newVerdict(&j.p3, "P3", "Every card matches a cold start within 5 s after End-of-RIB",
 			j.summarize("%.0f of %.0f FIB entries differ from a cold start (%.0f prefixes changed during recovery)",
-				FIBMismatchCount, ComparedEntryCount, RecoveredChangeCount)),
+				FIBMismatchCount, ComparedEntryCount, RecoveredChangeCount)+
+				j.summarizeNonzero("; converged %.2f s after End-of-RIB", ConvergenceTime)),
 		j.newVerdict(&j.p4, "P4", "Cards follow one epoch, and acknowledged config survives",
 			j.summarize("%.0f epoch changes on cards; commits: %.0f acknowledged, %.0f refused, %.0f unknown",
 				EpochChangeCount, AcknowledgedCommitCount, RefusedCommitCount, UnknownCommitCount)),

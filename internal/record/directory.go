@@ -7,10 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"time"
 
@@ -19,27 +19,33 @@ import (
 	"nsfr/internal/atomicfile"
 	"nsfr/internal/topology"
 	"nsfr/internal/workload"
+	"nsfr/internal/yamlfile"
 )
 
 const manifestName = "record.json"
 
 // manifest describes the record of one machine.
 type manifest struct {
-	Version  int                `json:"version"`
-	Name     string             `json:"name"`
-	Machine  int                `json:"machine"`
-	Start    Time               `json:"start"`
-	End      Time               `json:"end"`
-	Clock    []ClockSample      `json:"clock,omitempty"`
-	Topology *topology.Topology `json:"topology"`
+	Version int           `json:"version"`
+	Name    string        `json:"name"`
+	Machine int           `json:"machine"`
+	Start   Time          `json:"start"`
+	End     Time          `json:"end"`
+	Clock   []ClockSample `json:"clock,omitempty"`
+	// Topology is decoded for one machine only, since that expands every config.
+	Topology json.RawMessage `json:"topology"`
+	// TopologyDigest identifies the topology file, which all machines must share.
+	TopologyDigest uint32 `json:"topology_digest"`
 }
 
 // Save writes the record to the subdirectory "record-MACHINE" of directory. A
 // later call replaces it.
 func (r *Recorder) Save(directory string) error {
 	saved := r.GetRecord()
+	encoded, encodingErr := json.Marshal(saved.Topology)
+	file, fileErr := yamlfile.Marshal(saved.Topology.File)
 	r.mutex.Lock()
-	description := manifest{Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, saved.Topology}
+	description := manifest{Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, encoded, crc32.ChecksumIEEE(file)}
 	r.mutex.Unlock()
 
 	directory = filepath.Join(directory, fmt.Sprintf("record-%d", r.machine))
@@ -56,7 +62,7 @@ func (r *Recorder) Save(directory string) error {
 		writers.Go(func() error { return stream.save(directory, saved, level) })
 	}
 	text, err := json.Marshal(description)
-	if err = errors.Join(err, writers.Wait()); err != nil {
+	if err = errors.Join(encodingErr, fileErr, err, writers.Wait()); err != nil {
 		return fmt.Errorf("save record in %s: %w", directory, err)
 	}
 	return atomicfile.Write(filepath.Join(directory, manifestName), text)
@@ -93,7 +99,7 @@ func (s stream) load(directory string, destination *Record, offset time.Duration
 
 // Load merges the machine records that lie at any depth under directories.
 func Load(directories ...string) (*Record, error) {
-	merged := &Record{}
+	merged := &merger{Record: &Record{}}
 	for _, directory := range directories {
 		err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.Name() != manifestName {
@@ -111,31 +117,40 @@ func Load(directories ...string) (*Record, error) {
 	slices.Sort(merged.Machines)
 	var err error
 	merged.Universe, err = workload.NewUniverse(merged.Topology.Workload)
-	return merged, err
+	return merged.Record, err
 }
 
-func (r *Record) loadMachine(directory string) error {
+// merger adds the records of machines to one Record.
+type merger struct {
+	*Record
+	topologyDigest uint32
+}
+
+func (m *merger) loadMachine(directory string) error {
 	path := filepath.Join(directory, manifestName)
 	description, err := readManifest(path)
 	if err == nil {
-		err = r.checkCompatible(description)
+		err = m.checkCompatible(description)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	offset, uncertainty := combineClockSamples(description.Clock)
 	start, end := description.Start.Add(offset), description.End.Add(offset)
-	if r.Topology == nil {
-		r.Name, r.Topology, r.Start = description.Name, description.Topology, start
+	if m.Topology == nil {
+		m.Name, m.Start, m.topologyDigest, m.Topology = description.Name, start, description.TopologyDigest, &topology.Topology{}
+		if err := json.Unmarshal(description.Topology, m.Topology); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 	}
-	r.Machines = append(r.Machines, description.Machine)
-	r.Start, r.End = min(r.Start, start), max(r.End, end)
+	m.Machines = append(m.Machines, description.Machine)
+	m.Start, m.End = min(m.Start, start), max(m.End, end)
 	// Two machines can each be wrong by their uncertainty, in opposite directions.
-	r.ClockUncertainty = max(r.ClockUncertainty, 2*uncertainty)
+	m.ClockUncertainty = max(m.ClockUncertainty, 2*uncertainty)
 
 	var readers errgroup.Group
 	for _, stream := range streams {
-		readers.Go(func() error { return stream.load(directory, r, offset) })
+		readers.Go(func() error { return stream.load(directory, m.Record, offset) })
 	}
 	return readers.Wait()
 }
@@ -158,16 +173,14 @@ func readManifest(path string) (*manifest, error) {
 	return description, json.Unmarshal(text, description)
 }
 
-func (r *Record) checkCompatible(description *manifest) error {
+func (m *merger) checkCompatible(description *manifest) error {
 	switch {
-	case description.Topology == nil:
-		return errors.New("topology is missing")
 	case description.Machine != 0 && len(description.Clock) == 0:
 		return fmt.Errorf("machine %d has no clock sample", description.Machine)
-	case slices.Contains(r.Machines, description.Machine):
+	case slices.Contains(m.Machines, description.Machine):
 		return fmt.Errorf("machine %d has a second record", description.Machine)
-	case r.Topology != nil && !reflect.DeepEqual(r.Topology.File, description.Topology.File):
-		return fmt.Errorf("topology of machine %d differs from that of machine %d", description.Machine, r.Machines[0])
+	case m.Topology != nil && m.topologyDigest != description.TopologyDigest:
+		return fmt.Errorf("topology of machine %d differs from that of machine %d", description.Machine, m.Machines[0])
 	}
 	return nil
 }
