@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 	addSection(root, "Test and measure:",
 		newDemoCommand(),
 		newLabCommand(),
+		newBenchCommand(),
 	)
 	root.AddCommand(newVersionCommand(), newProbeCommand())
 	return root

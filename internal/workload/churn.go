@@ -49,6 +49,9 @@ type Churn struct {
 	isMarkerWithdrawn bool
 	// reserveGroups and ownedGroups are the reserve groups and the unstable single-homed groups of feeds.
 	reserveGroups, ownedGroups []uint32
+	// replay holds the changes of Spec.UpdateFile, and replayedCount how many Next has returned.
+	replay        []feedRoute
+	replayedCount int
 
 	// variants and candidates are scratch space.
 	variants   []Variant
@@ -78,12 +81,23 @@ func NewChurn(feeds []*Feed, seed uint64) *Churn {
 			churn.ownedGroups = append(churn.ownedGroups, uint32(group))
 		}
 	}
+	for _, change := range universe.recordedChanges {
+		for position, feed := range feeds {
+			if feed.recorded == change.table && feed.Carries(universe.GetFamily(change.index)) {
+				churn.replay = append(churn.replay, feedRoute{change.index, uint16(position), change.variant})
+			}
+		}
+	}
 	return churn
 }
 
 // Next returns the next change, without its Time. It returns false if it finds no route to change.
 func (c *Churn) Next() (Change, bool) {
-	for range maxDrawAttempts {
+	if len(c.replay) > 0 {
+		c.replayedCount++
+		return c.apply(c.replay[(c.replayedCount-1)%len(c.replay)]), true
+	}
+	for attempt := 0; attempt < maxDrawAttempts && c.universe.Spec.UpdateFile == ""; attempt++ {
 		if changed, found := c.drawChange(); found {
 			return c.apply(changed), true
 		}
@@ -236,8 +250,8 @@ func (c *Churn) findBestCandidate(group uint32) (best uint16) {
 }
 
 func (f *Feed) getPathLength(group uint32, variant Variant) int {
-	if f.isRecorded(group, variant) {
-		return f.recorded.getPathLength(group)
+	if block, _ := f.recorded.findSet(group, variant); block != nil {
+		return parseRecordedSet(block).PathLength
 	}
 	return getPathLength(f.hashPath(group, variant))
 }

@@ -61,8 +61,8 @@ func (f *Feed) Announces(index uint32, variant Variant) bool {
 }
 
 func (f *Feed) containsGroup(group uint32) bool {
-	if f.recorded != nil {
-		return f.recorded.containsGroup(group)
+	if f.recorded != nil && f.recorded.initialSets[group] == 0 {
+		return false
 	}
 	if owner := f.Universe.roles[group]; owner != sharedRole {
 		return int(owner) == f.Spec.ID
@@ -83,8 +83,9 @@ func (f *Feed) getGroupAttributes(group uint32, variant Variant, attributes *Att
 	} else {
 		attributes.ASPath = append(attributes.ASPath, f.Spec.AS)
 	}
-	if f.isRecorded(group, variant) {
-		f.recorded.addAttributes(group, attributes)
+	block, isExact := f.recorded.findSet(group, variant)
+	if block != nil {
+		f.recorded.addAttributes(block, attributes)
 	} else {
 		originHash, pathHash := f.hashPath(group, variant)
 		random := stream(pathHash)
@@ -95,7 +96,7 @@ func (f *Feed) getGroupAttributes(group uint32, variant Variant, attributes *Att
 	for extra := range uint32(f.Universe.Spec.ExtraCommunities) {
 		attributes.Communities = append(attributes.Communities, administrator|(extraCommunityBase+extra*32+(group+extra)%32))
 	}
-	if generation := uint32(variant & 0xff); generation != 0 {
+	if generation := uint32(variant & 0xff); generation != 0 && !isExact {
 		attributes.Communities = append(attributes.Communities, administrator|(variantCommunityBase+generation))
 	}
 }
@@ -108,10 +109,6 @@ const (
 
 func (f *Feed) getCommunityAdministrator() uint32 {
 	return (1 + uint32(f.seed>>32)%transitASCount) << 16
-}
-
-func (f *Feed) isRecorded(group uint32, variant Variant) bool {
-	return f.recorded != nil && variant>>8 == 0 && f.recorded.containsGroup(group)
 }
 
 // hashPath returns the hash that all feeds share for a group, and the hash of this feed's path.

@@ -138,7 +138,7 @@ func (u *Universe) GetMembers(group uint32) []uint32 {
 // never changes. A stable prefix is never a reserve prefix.
 func (u *Universe) IsStable(index uint32) bool {
 	group := u.groupOf[index]
-	return group%2 == 0 && u.roles[group] != reserveRole
+	return group%2 == 0 && u.roles[group] != reserveRole && !u.replayed.Has(index)
 }
 
 // GetOwner returns the ID of the only feed that may announce a single-homed prefix.

@@ -1,36 +1,88 @@
 package workload
 
-import "errors"
+import (
+	"encoding/binary"
+	"math"
 
-// recordedTable holds the routes of one peer of an MRT RIB dump.
+	"nsfr/internal/bgp"
+)
+
+// firstRecordedVariant numbers the attribute sets that an update dump gives to
+// one route. Lower variants stay community changes of the initial route.
+const firstRecordedVariant Variant = 0x100
+
+// recordedTable holds the routes of one peer of the MRT dumps.
 type recordedTable struct {
-	// sets lists the peer's attribute sets, without its own AS at the start of the path.
-	sets []Attributes
-	// setOf gives 1 plus the position in sets for each group, or 0 if the peer lacks it.
-	setOf []uint32
+	// sets lists attribute blocks in canonical form. Set 0 is nil and means no route.
+	sets [][]byte
+	// peerAS is replaced by the emulated neighbor's AS at the start of a path.
+	peerAS uint32
+	// initialSets is indexed by group.
+	initialSets []uint32
+	variantSets map[groupVariant]uint32
 }
 
-func (r *recordedTable) containsGroup(group uint32) bool {
-	return r.setOf[group] != 0
+type groupVariant struct {
+	group   uint32
+	variant Variant
 }
 
-func (r *recordedTable) getPathLength(group uint32) int {
-	return 1 + len(r.sets[r.setOf[group]-1].ASPath)
+// recordedChange is a change of the update dump.
+type recordedChange struct {
+	table   *recordedTable
+	index   uint32
+	variant Variant
 }
 
-// addAttributes completes attributes, which hold only what the emulated neighbor adds.
-func (r *recordedTable) addAttributes(group uint32, attributes *Attributes) {
-	set := &r.sets[r.setOf[group]-1]
-	attributes.Origin, attributes.AtomicAggregate = set.Origin, set.AtomicAggregate
-	attributes.MED, attributes.HasMED = set.MED, set.HasMED
-	attributes.ASPath = append(attributes.ASPath, set.ASPath...)
-	attributes.ASSet = append(attributes.ASSet, set.ASSet...)
-	attributes.Communities = append(attributes.Communities, set.Communities...)
-	attributes.LargeCommunities = append(attributes.LargeCommunities, set.LargeCommunities...)
-	attributes.Aggregator = append(attributes.Aggregator, set.Aggregator...)
-	attributes.ExtendedCommunities = append(attributes.ExtendedCommunities, set.ExtendedCommunities...)
+// findSet returns the recorded attribute block of a route, or nil if the route
+// is generated. isExact reports that the block needs no community change.
+func (r *recordedTable) findSet(group uint32, variant Variant) (block []byte, isExact bool) {
+	switch {
+	case r == nil:
+		return nil, false
+	case variant < firstRecordedVariant:
+		return r.sets[r.initialSets[group]], false
+	default:
+		block = r.sets[r.variantSets[groupVariant{group, variant}]]
+		return block, block != nil
+	}
 }
 
-func (u *Universe) loadRIBFile() error {
-	return errors.New("rib_file is not supported")
+func parseRecordedSet(block []byte) (view bgp.Attributes) {
+	parser := bgp.Parser{FourByteAS: true}
+	_ = parser.ParseAttributes(block, false, &view) // The block is the output of bgp.Attributes.Append.
+	return view
+}
+
+// addAttributes completes attributes, which hold only what the emulated
+// neighbor adds. All AS_SET segments merge into one at the end of the path.
+func (r *recordedTable) addAttributes(block []byte, attributes *Attributes) {
+	view := parseRecordedSet(block)
+	attributes.Origin, attributes.AtomicAggregate = uint8(view.Origin), view.Present.Has(bgp.AttributeAtomicAggregate)
+	attributes.MED, attributes.HasMED = view.MED, view.Present.Has(bgp.AttributeMED)
+	startsWithPeer := view.FirstAS == r.peerAS && view.FirstAS != 0
+	for segmentType, numbers := range bgp.IterateSegments(view.ASPath) {
+		if startsWithPeer {
+			numbers, startsWithPeer = numbers[4:], false
+		}
+		if segmentType == bgp.SegmentSequence {
+			attributes.ASPath = decodeNumbers(attributes.ASPath, numbers)
+		} else {
+			attributes.ASSet = decodeNumbers(attributes.ASSet, numbers)
+		}
+	}
+	attributes.ASSet = attributes.ASSet[:min(len(attributes.ASSet), math.MaxUint8)]
+	attributes.Communities = decodeNumbers(attributes.Communities, view.Communities)
+	for values := view.LargeCommunities; len(values) > 0; values = values[12:] {
+		attributes.LargeCommunities = append(attributes.LargeCommunities, decodeLargeCommunity(values))
+	}
+	attributes.Aggregator = append(attributes.Aggregator, view.Aggregator...)
+	attributes.ExtendedCommunities = append(attributes.ExtendedCommunities, view.ExtendedCommunities...)
+}
+
+func decodeNumbers(numbers []uint32, encoded []byte) []uint32 {
+	for ; len(encoded) > 0; encoded = encoded[4:] {
+		numbers = append(numbers, binary.BigEndian.Uint32(encoded))
+	}
+	return numbers
 }

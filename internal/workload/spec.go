@@ -43,6 +43,9 @@ type Spec struct {
 	// RIBFile is an MRT RIB dump. Feed n announces the routes of its n-th
 	// largest peer, modulo the peer count.
 	RIBFile string `yaml:"rib_file,omitempty" json:"rib_file,omitempty"`
+	// UpdateFile is an MRT update dump. Churn then repeats its changes in their
+	// order instead of drawing changes. Without RIBFile the feeds start empty.
+	UpdateFile string `yaml:"update_file,omitempty" json:"update_file,omitempty"`
 	// SingleHomedFraction is the number of prefixes that only one feed
 	// announces, relative to a full feed. The default is 0.01.
 	SingleHomedFraction float64 `yaml:"single_homed_fraction,omitempty" json:"single_homed_fraction,omitempty"`
@@ -55,7 +58,11 @@ type Spec struct {
 
 // HasFile reports whether the prefixes come from a file.
 func (s Spec) HasFile() bool {
-	return s.PrefixFile != "" || s.RIBFile != ""
+	return s.PrefixFile != "" || s.hasDump()
+}
+
+func (s Spec) hasDump() bool {
+	return s.RIBFile != "" || s.UpdateFile != ""
 }
 
 // Validate checks the values of the spec, but does not read its files.
@@ -66,8 +73,8 @@ func (s Spec) Validate() error {
 	case s.IPv4Prefixes > maxGeneratedPrefixCount-s.IPv6Prefixes:
 		return fmt.Errorf("ipv4_prefixes %d and ipv6_prefixes %d exceed the limit of %d in total",
 			s.IPv4Prefixes, s.IPv6Prefixes, maxGeneratedPrefixCount)
-	case s.PrefixFile != "" && s.RIBFile != "":
-		return errors.New("prefix_file and rib_file exclude each other")
+	case s.PrefixFile != "" && s.hasDump():
+		return errors.New("prefix_file and the MRT dumps (rib_file, update_file) exclude each other")
 	case !(s.SingleHomedFraction >= 0 && s.SingleHomedFraction <= maxSingleHomedFraction):
 		return fmt.Errorf("single_homed_fraction %g is outside 0 to %g", s.SingleHomedFraction, maxSingleHomedFraction)
 	case s.ExtraCommunities < 0 || s.ExtraCommunities > MaxExtraCommunities:
@@ -123,6 +130,11 @@ const (
 	// Unpacked sends one prefix in each UPDATE, in random order.
 	Unpacked Style = "unpacked"
 )
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Style) MarshalText() ([]byte, error) {
+	return []byte(s), nil
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler and ignores letter case.
 func (s *Style) UnmarshalText(text []byte) error {

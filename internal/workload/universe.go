@@ -33,8 +33,11 @@ type Universe struct {
 	roles        []role
 	groupSeed    uint64
 
-	// recorded holds the tables of Spec.RIBFile.
+	// recorded holds the tables of the MRT dumps, largest first.
 	recorded []*recordedTable
+	// replayed holds the indexes in recordedChanges.
+	recordedChanges []recordedChange
+	replayed        Bitset
 }
 
 // NewUniverse generates or reads the prefixes of spec.
@@ -43,19 +46,24 @@ func NewUniverse(spec Spec) (*Universe, error) {
 		return nil, err
 	}
 	universe := &Universe{Spec: spec, groupSeed: derive(spec.Seed, groupSeedKey)}
+	var err error
 	switch {
-	case spec.RIBFile != "":
-		if err := universe.loadRIBFile(); err != nil {
-			return nil, err
-		}
+	case spec.hasDump():
+		err = universe.loadDumps()
 	case spec.PrefixFile != "":
-		if err := universe.loadPrefixFile(); err != nil {
-			return nil, err
-		}
+		err = universe.loadPrefixFile()
 	default:
 		universe.generate()
 	}
-	universe.index = newPrefixIndex(universe.prefixes)
+	if err != nil {
+		return nil, err
+	}
+	if universe.Len() == 0 && spec.HasFile() {
+		return nil, fmt.Errorf("%s has no prefix of the selected address families", cmp.Or(spec.PrefixFile, spec.RIBFile, spec.UpdateFile))
+	}
+	if universe.index == nil {
+		universe.index = newPrefixIndex(universe.prefixes)
+	}
 	universe.listMembers()
 	return universe, nil
 }
@@ -93,13 +101,6 @@ func (u *Universe) loadPrefixFile() error {
 		u.appendFamily(family, selected)
 		singleHomed, reserve := u.Spec.countRoles(len(selected))
 		u.partitionFamily(family, singleHomed, reserve)
-	}
-	return u.checkNotEmpty(u.Spec.PrefixFile)
-}
-
-func (u *Universe) checkNotEmpty(path string) error {
-	if u.Len() == 0 {
-		return fmt.Errorf("%s has no prefix of the selected address families", path)
 	}
 	return nil
 }
