@@ -90,7 +90,7 @@ func (in *adjRIBIn) notifySelector() {
 		selector.requestCompaction(in)
 	}
 	if in.table.hasDirty.Load() {
-		selector.wake.send()
+		selector.wake.Notify()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"nsfr/internal/rib/bitset"
 	"nsfr/internal/route"
+	"nsfr/internal/wakeup"
 )
 
 // A member may fall behind by about two encoded tables. Its queue then becomes
@@ -20,7 +21,7 @@ const (
 // attributes: a changed prefix is sent with its current route.
 type adjRIBOut struct {
 	table               *table
-	wake                signal
+	wake                wakeup.Signal
 	isEndOfRIBRequested atomic.Bool
 	advertisedCount     atomic.Int64
 
@@ -99,7 +100,7 @@ func (out *adjRIBOut) scheduleTable() {
 	if out.holdsStaleRoutes {
 		out.backlog.AddSet(&out.table.export.displaced)
 	}
-	out.wake.send()
+	out.wake.Notify()
 }
 
 // spillQueue moves the prefixes of the queued batches to the backlog.
@@ -123,7 +124,7 @@ func (out *adjRIBOut) enqueue(batch *exportBatch) {
 		out.isLagging = true
 		out.spillQueue()
 	}
-	out.wake.send()
+	out.wake.Notify()
 }
 
 // scheduleEndOfRIB orders the marker behind everything published so far.
@@ -135,7 +136,7 @@ func (out *adjRIBOut) scheduleEndOfRIB() {
 		out.endOfRIB = &pendingMarker{lastSequence: e.lastSequence}
 		out.endOfRIB.owed.AddSet(&out.group.pending.Set)
 		out.endOfRIB.owed.AddSet(&out.backlog.Set)
-		out.wake.send()
+		out.wake.Notify()
 	}
 }
 

@@ -125,7 +125,7 @@ func (e *exportTable) wakeMembers() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for member := range e.iterateMembers {
-		member.wake.send()
+		member.wake.Notify()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"nsfr/internal/route"
+	"nsfr/internal/wakeup"
 )
 
 // minPublishInterval coalesces the changes of a burst, so that a session makes
@@ -18,7 +19,7 @@ const minPublishInterval = 25 * time.Millisecond
 type publisher struct {
 	fib FIB
 	// wake signals a publication, and expedite one that must not be delayed.
-	wake, expedite signal
+	wake, expedite wakeup.Signal
 
 	// programMutex serializes FIB.Program and guards lastSequence.
 	programMutex sync.Mutex
@@ -61,14 +62,14 @@ func (p *publisher) addBarriers(barriers []func()) {
 	p.programMutex.Lock()
 	defer p.programMutex.Unlock()
 	p.enqueue(publication{sequence: p.lastSequence, barriers: barriers})
-	p.expedite.send()
+	p.expedite.Notify()
 }
 
 func (p *publisher) enqueue(item publication) {
 	p.queueMutex.Lock()
 	defer p.queueMutex.Unlock()
 	p.queue = append(p.queue, item)
-	p.wake.send()
+	p.wake.Notify()
 }
 
 func (p *publisher) getQueue() []publication {

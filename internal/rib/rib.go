@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/rib/paged"
 	"nsfr/internal/route"
+	"nsfr/internal/wakeup"
 )
 
 // ErrClosed reports the use of a closed RIB or Stream.
@@ -50,8 +51,8 @@ func New(options Options) *RIB {
 	ctx, cancel := context.WithCancel(context.Background())
 	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	r := &RIB{
-		selector:    selector{wake: newSignal(), isLoading: options.Recovering, isDeferring: options.DeferSelection},
-		publisher:   publisher{fib: options.FIB, wake: newSignal(), expedite: newSignal()},
+		selector:    selector{wake: wakeup.New(), isLoading: options.Recovering, isDeferring: options.DeferSelection},
+		publisher:   publisher{fib: options.FIB, wake: wakeup.New(), expedite: wakeup.New()},
 		coreCount:   coreCount,
 		importSlots: make(chan struct{}, coreCount),
 		encodeSlots: make(chan struct{}, coreCount),
@@ -115,21 +116,7 @@ func (r *RIB) runBetweenPasses(action func()) {
 	defer r.selection.Unlock()
 	if !r.isClosed {
 		action()
-		r.selector.wake.send()
-	}
-}
-
-// signal wakes one goroutine. It holds one pending wakeup and is never closed.
-type signal chan struct{}
-
-func newSignal() signal {
-	return make(signal, 1)
-}
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
+		r.selector.wake.Notify()
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"nsfr/internal/wakeup"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 
 // selector is the state of the goroutine that runs selection passes.
 type selector struct {
-	wake        signal
+	wake        wakeup.Signal
 	isDeferring bool
 
 	// The selection lock guards this group.
@@ -33,7 +35,7 @@ func (s *selector) addBarrier(action func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.barriers = append(s.barriers, action)
-	s.wake.send()
+	s.wake.Notify()
 }
 
 func (s *selector) takeBarriers() (barriers []func()) {
@@ -49,7 +51,7 @@ func (s *selector) requestCompaction(in *adjRIBIn) {
 	if !slices.Contains(s.compactions, in) {
 		s.compactions = append(s.compactions, in)
 	}
-	s.wake.send()
+	s.wake.Notify()
 }
 
 // takeCompaction returns one request, or nil. One compaction for each pass
@@ -62,7 +64,7 @@ func (s *selector) takeCompaction() *adjRIBIn {
 	}
 	in := s.compactions[0]
 	s.compactions = slices.Delete(s.compactions, 0, 1)
-	s.wake.send()
+	s.wake.Notify()
 	return in
 }
 

@@ -115,7 +115,7 @@ func (in *adjRIBIn) stopAwaiting() {
 		if in.isAwaited {
 			in.isAwaited, in.withdrawn = false, bitset.Set{}
 			in.table.hasAbandonedEntries.Store(true)
-			in.table.rib.selector.wake.send()
+			in.table.rib.selector.wake.Notify()
 		}
 	})
 }

@@ -3,6 +3,7 @@ package rib
 import (
 	"nsfr/internal/bgp"
 	"nsfr/internal/route"
+	"nsfr/internal/wakeup"
 )
 
 // Stream connects one established BGP connection to the RIB. One goroutine may
@@ -13,7 +14,7 @@ type Stream struct {
 	parameters SessionParameters
 	// sent has one element for each negotiated family.
 	sent []*adjRIBOut
-	wake signal
+	wake wakeup.Signal
 	// closed is closed by closeStream.
 	closed chan struct{}
 	// needsConversion is set if attribute blocks cannot be stored as received.
@@ -32,7 +33,7 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 		rib:             n.rib,
 		neighbor:        n,
 		parameters:      parameters,
-		wake:            newSignal(),
+		wake:            wakeup.New(),
 		closed:          make(chan struct{}),
 		needsConversion: !parameters.FourByteAS,
 	}
