@@ -17,20 +17,16 @@ func (r *RIB) SetLocalRoutes(routes []LocalRoute) (err error) {
 }
 
 func (t *table) setLocalRoutes(routes []LocalRoute) error {
-	routes, ids, err := resolvePrefixes(t, routes, func(local LocalRoute) route.Prefix { return local.Prefix })
-	if err != nil {
-		return err
-	}
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	for _, id := range t.localIDs {
 		t.setLocalRoute(id, LocalRoute{})
 	}
-	for position, id := range ids {
-		t.setLocalRoute(id, routes[position])
-	}
-	t.localIDs = ids
-	return nil
+	t.mutex.Unlock()
+	t.localIDs = nil
+	return visitPrefixes(t, routes, func(local *LocalRoute) route.Prefix { return local.Prefix }, func(id uint32, local *LocalRoute) {
+		t.setLocalRoute(id, *local)
+		t.localIDs = append(t.localIDs, id)
+	})
 }
 
 func (t *table) setLocalRoute(id uint32, local LocalRoute) {

@@ -13,9 +13,10 @@ import (
 // the prefix, sends a rejected route, is swept or loses its port, the prefix
 // moves to the best path known so far.
 func (r *RIB) LoadInstalled(installed []route.Change) (err error) {
+	getPrefix := func(change *route.Change) route.Prefix { return change.Prefix }
 	r.runBetweenPasses(func() {
 		for _, table := range r.tables {
-			if err = table.loadInstalled(installed); err != nil {
+			if err = visitPrefixes(table, installed, getPrefix, table.loadEntry); err != nil {
 				return
 			}
 		}
@@ -23,25 +24,16 @@ func (r *RIB) LoadInstalled(installed []route.Change) (err error) {
 	return err
 }
 
-func (t *table) loadInstalled(installed []route.Change) error {
-	installed, ids, err := resolvePrefixes(t, installed, func(change route.Change) route.Prefix { return change.Prefix })
-	if err != nil {
-		return err
+func (t *table) loadEntry(id uint32, installed *route.Change) {
+	state := *t.states.At(id)
+	state.entry = installed.Entry
+	state.flags |= flagUnresolved | flagPinned
+	if state.entry.Stale {
+		state.flags |= flagLoadedStale
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for position, id := range ids {
-		state := *t.states.At(id)
-		state.entry = installed[position].Entry
-		state.flags |= flagUnresolved | flagPinned
-		if state.entry.Stale {
-			state.flags |= flagLoadedStale
-		}
-		state.entry.Stale = state.entry.Stale || t.staleSources.Has(uint32(state.entry.Source))
-		t.setState(id, state)
-		t.filters.At(id).Store(getPinnedFilter(state.entry.Source))
-	}
-	return nil
+	state.entry.Stale = state.entry.Stale || t.staleSources.Has(uint32(state.entry.Source))
+	t.setState(id, state)
+	t.filters.At(id).Store(getPinnedFilter(state.entry.Source))
 }
 
 // FinishLoading starts selection in a recovering RIB. Set the ports, local

@@ -2,6 +2,7 @@ package rib
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -34,6 +35,7 @@ type table struct {
 	// The selection lock guards this group.
 	isRecovering   bool
 	needsSelectAll bool
+	visitedKeys    prefixindex.Keys
 	localIDs       []uint32
 	// staleSources applies MarkStale to entries that are loaded after it.
 	staleSources bitset.Set
@@ -185,19 +187,28 @@ func (t *table) getUnresolvedCount(source route.SourceID) int {
 	return t.unresolvedBySource[source]
 }
 
-// resolvePrefixes returns the items of the table's family with their prefix IDs.
-func resolvePrefixes[T any](t *table, items []T, getPrefix func(T) route.Prefix) ([]T, []uint32, error) {
-	var keys prefixindex.Keys
-	var selected []T
-	for _, item := range items {
-		if prefix := getPrefix(item); prefix.Family == t.family {
-			if selected == nil {
-				selected = make([]T, 0, len(items))
+// visitPrefixes assigns IDs to the items of the table's family, and calls visit
+// for each with t.mutex held. The caller holds the selection lock.
+func visitPrefixes[T any](t *table, items []T, getPrefix func(*T) route.Prefix, visit func(id uint32, item *T)) error {
+	var selected [importBatchSize]*T
+	var ids [importBatchSize]uint32
+	keys := &t.visitedKeys
+	for batch := range slices.Chunk(items, importBatchSize) {
+		keys.Reset()
+		for index := range batch {
+			if prefix := getPrefix(&batch[index]); prefix.Family == t.family {
+				selected[keys.Len()] = &batch[index]
+				keys.Add(prefix)
 			}
-			keys.Add(prefix)
-			selected = append(selected, item)
 		}
+		if err := t.index.Resolve(keys, ids[:]); err != nil {
+			return err
+		}
+		t.mutex.Lock()
+		for position, id := range ids[:keys.Len()] {
+			visit(id, selected[position])
+		}
+		t.mutex.Unlock()
 	}
-	ids := make([]uint32, keys.Len())
-	return selected, ids, t.index.Resolve(&keys, ids)
+	return nil
 }

@@ -63,7 +63,9 @@ func (t *topology) setNeighbor(source route.SourceID, neighbor *Neighbor) {
 
 // setElement stores value at index, extending elements with zero values as needed.
 func setElement[T any](elements []T, index int, value T) []T {
-	elements = append(elements, make([]T, max(0, index+1-len(elements)))...)
+	if index >= len(elements) {
+		elements = append(elements, make([]T, index+1-len(elements))...)
+	}
 	elements[index] = value
 	return elements
 }
