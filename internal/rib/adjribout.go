@@ -210,7 +210,9 @@ func (out *adjRIBOut) recordBatch(batch *exportBatch, source route.SourceID) {
 	for position, id := range batch.ids {
 		if sent := batch.routes[position]; sent.source != route.NoSource && sent.source != source {
 			out.advertised.Add(id)
-			out.withdrawals.Remove(id)
+			if out.withdrawals.Len() > 0 {
+				out.withdrawals.Remove(id)
+			}
 		} else if out.advertised.Has(id) || sent.isDisplaced && out.holdsStaleRoutes {
 			out.advertised.Remove(id)
 			out.withdrawals.Add(id)

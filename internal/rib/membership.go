@@ -11,14 +11,11 @@ import (
 
 const (
 	idsPerMembershipWord = 16
-	idsPerMembershipPage = 1 << 14
 
 	// The two bits that a membership cache holds for each prefix.
 	membershipMatches = 1
 	membershipKnown   = 2
 )
-
-type membershipPage [idsPerMembershipPage / idsPerMembershipWord]atomic.Uint32
 
 // membershipCache remembers which prefixes match one prefix list, so that the
 // list is searched once for each prefix and not once for each path. It is safe
@@ -26,35 +23,48 @@ type membershipPage [idsPerMembershipPage / idsPerMembershipWord]atomic.Uint32
 type membershipCache struct {
 	list  *policy.PrefixList
 	index *prefixindex.Index
-	pages [prefixindex.Capacity / idsPerMembershipPage]atomic.Pointer[membershipPage]
+	// words is replaced by a longer copy as the index grows. A result that a
+	// concurrent search stores in the old one is computed again.
+	words atomic.Pointer[[]atomic.Uint32]
 }
 
-// getBits returns the two bits of a prefix.
-func (c *membershipCache) getBits(id uint32) uint32 {
-	page := c.pages[id/idsPerMembershipPage].Load()
-	if page == nil {
-		return 0
+func (c *membershipCache) getWords() []atomic.Uint32 {
+	old, required := c.words.Load(), int(c.index.GetIDLimit()/idsPerMembershipWord)+1
+	if len(*old) >= required {
+		return *old
 	}
-	return page[id%idsPerMembershipPage/idsPerMembershipWord].Load() >> (id % idsPerMembershipWord * 2) & 3
+	words := make([]atomic.Uint32, required+required/2)
+	for index := range *old {
+		words[index].Store((*old)[index].Load())
+	}
+	c.words.CompareAndSwap(old, &words)
+	return words
 }
 
-func (c *membershipCache) getWord(id uint32) (word *atomic.Uint32, shift uint32) {
-	page := &c.pages[id/idsPerMembershipPage]
-	if page.Load() == nil {
-		page.CompareAndSwap(nil, new(membershipPage))
-	}
-	return &page.Load()[id%idsPerMembershipPage/idsPerMembershipWord], id % idsPerMembershipWord * 2
+func getMembershipShift(id uint32) uint32 {
+	return id % idsPerMembershipWord * 2
 }
 
-// searchList computes, stores and returns the two bits of a prefix.
-func (c *membershipCache) searchList(id uint32) uint32 {
-	bits := uint32(membershipKnown)
-	if c.list.Contains(c.index.GetPrefix(id)) {
-		bits |= membershipMatches
+// addMatches sets bit in the mask of each of ids that the list contains.
+func (c *membershipCache) addMatches(ids []uint32, masks []uint64, bit uint64) {
+	words, masks, common := c.getWords(), masks[:len(ids)], uint32(membershipKnown)
+	for position, id := range ids {
+		bits := words[id/idsPerMembershipWord].Load() >> getMembershipShift(id)
+		masks[position] |= uint64(bits&membershipMatches) * bit
+		common &= bits
 	}
-	word, shift := c.getWord(id)
-	word.Or(bits << shift)
-	return bits
+	if common == membershipKnown {
+		return
+	}
+	for position, id := range ids {
+		word := &words[id/idsPerMembershipWord]
+		bits := word.Load() >> getMembershipShift(id)
+		if bits&membershipKnown == 0 {
+			bits = membershipKnown | uint32(countTrue(c.list.Contains(c.index.GetPrefix(id))))
+			word.Or(bits << getMembershipShift(id))
+		}
+		masks[position] |= uint64(bits&membershipMatches) * bit
+	}
 }
 
 // boundPolicy is a policy with the membership caches of its prefix lists in one table.
@@ -68,13 +78,7 @@ func (p *boundPolicy) getListMasks(ids []uint32, masks []uint64) {
 	masks = masks[:len(ids)]
 	clear(masks)
 	for listIndex, cache := range p.caches {
-		for position, id := range ids {
-			bits := cache.getBits(id)
-			if bits == 0 {
-				bits = cache.searchList(id)
-			}
-			masks[position] |= uint64(bits&membershipMatches) << (listIndex & 63)
-		}
+		cache.addMatches(ids, masks, 1<<listIndex)
 	}
 }
 
@@ -103,6 +107,7 @@ func (t *table) bindPolicy(compiled *policy.Policy) boundPolicy {
 		cache := registry.caches[list.GetFingerprint()].Value()
 		if cache == nil {
 			cache = &membershipCache{list: list, index: t.index}
+			cache.words.Store(new([]atomic.Uint32))
 			registry.caches[list.GetFingerprint()] = weak.Make(cache)
 		}
 		bound.caches = append(bound.caches, cache)
@@ -120,9 +125,9 @@ func (r *membershipRegistry) invalidate(ids []uint32) {
 			delete(r.caches, fingerprint)
 			continue
 		}
+		words := cache.getWords()
 		for _, id := range ids {
-			word, shift := cache.getWord(id)
-			word.And(^(3 << shift))
+			words[id/idsPerMembershipWord].And(^((membershipKnown | membershipMatches) << getMembershipShift(id)))
 		}
 	}
 }

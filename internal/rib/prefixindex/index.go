@@ -144,12 +144,11 @@ func (t *hashTable) findTags(tags []uint64, ids []uint32) (missingCount int) {
 	slots, mask, ids := t.slots, t.mask, ids[:len(tags)]
 	for position, tag := range tags {
 		slotIndex := ids[position]
+		// Arithmetic chooses between the first two slots. A branch would often be mispredicted.
+		difference := atomic.LoadUint64(slots.At(slotIndex))>>idBits ^ tag
+		slotIndex += uint32(-difference >> 63)
 		slot := atomic.LoadUint64(slots.At(slotIndex))
-		// This compiles to a conditional move. A branch would often be mispredicted.
-		if second := atomic.LoadUint64(slots.At(slotIndex + 1)); slot>>idBits != tag {
-			slot = second
-		}
-		for slotIndex++; slot>>idBits != tag && slot != 0; {
+		for slot>>idBits != tag && slot != 0 {
 			slotIndex = (slotIndex + 1) & mask
 			slot = atomic.LoadUint64(slots.At(slotIndex))
 		}
