@@ -36,10 +36,27 @@ type Options struct {
 
 // Conn is a bound UDP socket.
 type Conn struct {
-	file     *os.File
-	raw      syscall.RawConn
-	local    netip.AddrPort
-	metadata bool
+	socket descriptor
+	// readiness is an epoll instance that is readable while socket is. Go's poller
+	// watches it in place of socket, on which it would also subscribe to
+	// writability: Linux signals that for every datagram sent, each time waking a
+	// thread. It is unset for Options.Polled.
+	readiness descriptor
+	local     netip.AddrPort
+	metadata  bool
+}
+
+// descriptor is a file descriptor that is safe to close while it is in use.
+type descriptor struct {
+	file *os.File
+	raw  syscall.RawConn
+}
+
+// newDescriptor registers number with Go's poller only if it is non-blocking.
+func newDescriptor(number int, name string) descriptor {
+	file := os.NewFile(uintptr(number), name)
+	raw, _ := file.SyscallConn() // It fails only for a nil file.
+	return descriptor{file, raw}
 }
 
 // Listen binds a socket to local. Port 0 selects an unused port.
@@ -57,24 +74,32 @@ func openSocket(local netip.AddrPort, options Options) (*Conn, error) {
 	}
 	var address socketAddress
 	address.encode(local)
-	socketType := unix.SOCK_DGRAM | unix.SOCK_CLOEXEC
-	if !options.Polled {
-		socketType |= unix.SOCK_NONBLOCK // os.NewFile registers only non-blocking descriptors.
-	}
-	descriptor, err := unix.Socket(int(address.Family), socketType, 0)
+	socket, err := unix.Socket(int(address.Family), unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	conn := &Conn{file: os.NewFile(uintptr(descriptor), "udp:"+local.String()), metadata: options.Metadata}
-	conn.raw, err = conn.file.SyscallConn()
-	if err = errors.Join(err, options.apply(descriptor, local.Addr().Is4()), address.bind(descriptor)); err != nil {
+	conn := &Conn{socket: newDescriptor(socket, "udp:"+local.String()), metadata: options.Metadata}
+	err = errors.Join(options.apply(socket, local.Addr().Is4()), address.bind(socket))
+	if err == nil && !options.Polled {
+		conn.readiness, err = watchReadiness(socket)
+	}
+	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	conn.local = address.decode()
 	return conn, nil
 }
 
-func (o Options) apply(descriptor int, isIPv4 bool) error {
+func watchReadiness(socket int) (descriptor, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return descriptor{}, err
+	}
+	err = errors.Join(unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN}), unix.SetNonblock(epoll, true))
+	return newDescriptor(epoll, "epoll"), err
+}
+
+func (o Options) apply(socket int, isIPv4 bool) error {
 	level, sendTTL, receiveTTL := unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, unix.IPV6_RECVHOPLIMIT
 	if isIPv4 {
 		level, sendTTL, receiveTTL = unix.IPPROTO_IP, unix.IP_TTL, unix.IP_RECVTTL
@@ -82,7 +107,7 @@ func (o Options) apply(descriptor int, isIPv4 bool) error {
 	var err error
 	setOption := func(level, name, value int) {
 		if value != 0 {
-			err = errors.Join(err, unix.SetsockoptInt(descriptor, level, name, value))
+			err = errors.Join(err, unix.SetsockoptInt(socket, level, name, value))
 		}
 	}
 	setOption(unix.SOL_SOCKET, unix.SO_RCVBUF, o.BufferSize)
@@ -103,11 +128,14 @@ func (c *Conn) LocalAddress() netip.AddrPort {
 // SetReadDeadline makes Reader.Read return os.ErrDeadlineExceeded from deadline
 // on. The zero time removes the deadline.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
-	return c.file.SetReadDeadline(deadline)
+	return c.readiness.file.SetReadDeadline(deadline)
 }
 
 // Close releases the socket. Pending and later reads return net.ErrClosed, and
 // later writes count as dropped.
 func (c *Conn) Close() error {
-	return c.file.Close()
+	if c.readiness.file == nil {
+		return c.socket.file.Close()
+	}
+	return errors.Join(c.readiness.file.Close(), c.socket.file.Close())
 }

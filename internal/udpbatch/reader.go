@@ -1,6 +1,7 @@
 package udpbatch
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -38,11 +39,13 @@ type Reader struct {
 	messages []Message
 
 	// The callbacks of syscall.RawConn are bound once, because a closure for
-	// each call would allocate. They return their result in count and errno.
+	// each call would allocate. They read conn and set count, errno and err.
 	receiveOrWait func(descriptor uintptr) bool
 	receiveOnce   func(descriptor uintptr)
+	conn          *Conn
 	count         int
 	errno         unix.Errno
+	err           error
 }
 
 // AllocateBuffers returns count buffers of size bytes each, in one allocation.
@@ -67,9 +70,9 @@ func NewReader(buffers [][]byte) *Reader {
 	r.receiveOnce = func(descriptor uintptr) {
 		r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, descriptor, r.vector.headers)
 	}
-	r.receiveOrWait = func(descriptor uintptr) bool {
-		r.receiveOnce(descriptor)
-		return r.errno != unix.EAGAIN
+	r.receiveOrWait = func(uintptr) bool {
+		r.err = r.conn.socket.raw.Control(r.receiveOnce)
+		return r.err != nil || r.errno != unix.EAGAIN
 	}
 	return r
 }
@@ -78,13 +81,15 @@ func NewReader(buffers [][]byte) *Reader {
 // valid until the next read. The only errors are net.ErrClosed and
 // os.ErrDeadlineExceeded: a transient kernel error gives an empty batch.
 func (r *Reader) Read(conn *Conn) ([]Message, error) {
-	return r.collectMessages(conn, conn.raw.Read(r.receiveOrWait))
+	r.conn = conn
+	err := conn.readiness.raw.Read(r.receiveOrWait)
+	return r.collectMessages(conn, cmp.Or(err, r.err))
 }
 
 // TryRead is like Read, but returns an empty batch instead of waiting, and
 // ignores the read deadline.
 func (r *Reader) TryRead(conn *Conn) ([]Message, error) {
-	return r.collectMessages(conn, conn.raw.Control(r.receiveOnce))
+	return r.collectMessages(conn, conn.socket.raw.Control(r.receiveOnce))
 }
 
 func (r *Reader) collectMessages(conn *Conn, err error) ([]Message, error) {

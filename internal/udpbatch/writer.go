@@ -53,7 +53,7 @@ func (w *Writer) sendQueue() {
 	for len(w.queue) > 0 {
 		conn := w.queue[0].conn
 		w.moveToPending(conn)
-		if conn.raw.Control(w.sendCallback) != nil {
+		if conn.socket.raw.Control(w.sendCallback) != nil {
 			w.droppedCount += len(w.pending)
 		}
 	}
