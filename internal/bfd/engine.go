@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"nsfr/internal/udpbatch"
+	"nsfr/internal/wakeup"
 )
 
 const (
@@ -38,8 +39,8 @@ const (
 // concurrent use. One Engine suits a few hundred sessions, since a socket must
 // buffer the packets of one cycle; use several for more.
 type Engine struct {
-	// wakeup requests a cycle. It is never closed.
-	wakeup chan struct{}
+	// wakeup requests a cycle.
+	wakeup wakeup.Signal
 
 	// mutex guards the fields below and all fields of the sessions.
 	mutex         sync.Mutex
@@ -62,7 +63,7 @@ type change struct {
 // NewEngine returns an Engine without sessions.
 func NewEngine() *Engine {
 	return &Engine{
-		wakeup:        make(chan struct{}, 1),
+		wakeup:        wakeup.New(),
 		endpoints:     map[netip.AddrPort]*endpoint{},
 		schedule:      transmitSchedule{drawRandom: rand.Float64},
 		reader:        udpbatch.NewReader(udpbatch.AllocateBuffers(batchSize, maxDatagramSize)),
@@ -145,13 +146,6 @@ func (e *Engine) receivePackets(endpoint *endpoint, now time.Time) {
 		if len(messages) < batchSize || messages[batchSize-1].ReceivedAt.After(now) {
 			return
 		}
-	}
-}
-
-func (e *Engine) requestCycle() {
-	select {
-	case e.wakeup <- struct{}{}:
-	default:
 	}
 }
 

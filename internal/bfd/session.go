@@ -55,7 +55,7 @@ func (e *Engine) AddSession(config SessionConfig) (*Session, error) {
 	session.machine.SetMode(config.Mode, now)
 	session.reported = session.getReportedState()
 	e.sessions = append(e.sessions, session)
-	e.requestCycle()
+	e.wakeup.Notify()
 	return session, nil
 }
 
@@ -137,7 +137,7 @@ func (s *Session) update(modify func()) {
 	defer s.engine.mutex.Unlock()
 	modify()
 	s.recordChange()
-	s.engine.requestCycle()
+	s.engine.wakeup.Notify()
 }
 
 // The methods below require the engine's mutex.

@@ -32,10 +32,11 @@ type forwarder struct {
 	plane   *Plane
 	buffers [][]byte
 	writer  *udpbatch.Writer
-	// admitted holds the batch's packets that await their FIB lookup, and
-	// entries the results.
-	admitted []frame
-	entries  []route.Entry
+	// admitted holds the batch's packets that await their FIB lookup,
+	// destinations their keys and entries the results.
+	admitted     []frame
+	destinations []route.Prefix
+	entries      []route.Entry
 }
 
 func newForwarder(plane *Plane, batchSize int) *forwarder {
@@ -108,19 +109,13 @@ func (f *forwarder) admit(index int, data []byte, parse func([]byte) (packet.Pac
 		f.countDrop(dropTTLExpired)
 	default:
 		f.admitted = append(f.admitted, newFrame(f.buffers[index], inner))
+		f.destinations = append(f.destinations, inner.DestinationPrefix())
 	}
 }
 
 // routeAdmitted looks up and sends the admitted packets.
 func (f *forwarder) routeAdmitted() {
-	table := f.plane.options.Replica.AcquireTable()
-	for index, admitted := range f.admitted {
-		if inner := admitted.getPacket(); inner.Family() == route.IPv4 {
-			f.entries[index] = table.LookupIPv4(inner.DestinationIPv4())
-		} else {
-			f.entries[index] = table.LookupIPv6(inner.DestinationIPv6())
-		}
-	}
+	f.plane.options.Replica.AcquireTable().LookupBatch(f.destinations, f.entries)
 	f.plane.options.Replica.ReleaseTable()
 
 	for index, admitted := range f.admitted {
@@ -133,7 +128,7 @@ func (f *forwarder) routeAdmitted() {
 			f.dispatch(admitted, header{port: entry.Port, backup: entry.Backup})
 		}
 	}
-	f.admitted = f.admitted[:0]
+	f.admitted, f.destinations = f.admitted[:0], f.destinations[:0]
 	f.flush()
 }
 

@@ -10,9 +10,6 @@ import (
 	"nsfr/internal/route"
 )
 
-// changesPerLock bounds how long programming keeps forwarding waiting: about 10 µs.
-const changesPerLock = 128
-
 // Position identifies a batch. Each epoch numbers its batches from 1.
 type Position struct {
 	Epoch    fabric.Epoch `json:"epoch"`
@@ -94,13 +91,17 @@ func (r *Replica) AcquireTable() *Table {
 // ReleaseTable ends the access that AcquireTable began.
 func (r *Replica) ReleaseTable() { r.tableMutex.RUnlock() }
 
-// Lookup returns the longest prefix that contains address, with its entry.
-func (r *Replica) Lookup(address netip.Addr) (match route.Change, found bool) {
-	host := route.PrefixFrom(netip.PrefixFrom(address, address.BitLen()))
-	value, length := r.AcquireTable().match(host.Family, host.High, host.Low)
-	r.ReleaseTable()
-	prefix := route.PrefixFrom(netip.PrefixFrom(address, length))
-	return route.Change{Prefix: prefix, Entry: unpackEntry(value)}, value != 0
+// LookupPrefix returns the longest route that covers all of prefix.
+func (r *Replica) LookupPrefix(prefix netip.Prefix) (match route.Change, found bool) {
+	table := r.AcquireTable()
+	defer r.ReleaseTable()
+	for length := prefix.Bits(); length >= 0; length-- {
+		candidate := route.PrefixFrom(netip.PrefixFrom(prefix.Addr(), length))
+		if entry := table.Get(candidate); entry != (route.Entry{}) {
+			return route.Change{Prefix: candidate, Entry: entry}, true
+		}
+	}
+	return route.Change{}, false
 }
 
 // GetStatus returns the current summary.
@@ -213,20 +214,18 @@ func (r *Replica) rewriteEntries(family route.Family, rewrite func(route.Entry) 
 	return count
 }
 
+// applyChanges excludes forwarding for one group of changes at a time, and
+// takes the group's cache misses before that.
 func (r *Replica) applyChanges(changes Changes) error {
-	count := 0
-	r.tableMutex.Lock()
-	err := changes.Walk(func(change route.Change) {
-		previous := r.table.Set(change.Prefix, change.Entry)
-		if previous.Port != change.Entry.Port || previous.Source != change.Entry.Source {
-			r.changeCount++
-		}
-		if count++; count%changesPerLock == 0 {
-			r.tableMutex.Unlock()
-			r.tableMutex.Lock() // Readers that waited run before this call returns.
+	err := r.table.walkPreloaded(changes, func(prefixes []route.Prefix, entries []route.Entry) {
+		r.tableMutex.Lock()
+		defer r.tableMutex.Unlock()
+		for index, entry := range entries {
+			if previous := r.table.Set(prefixes[index], entry); previous.Port != entry.Port || previous.Source != entry.Source {
+				r.changeCount++
+			}
 		}
 	})
-	r.tableMutex.Unlock()
 	if r.table.words.isFragmented() {
 		r.replaceTable(r.table.compact())
 	}

@@ -54,70 +54,86 @@ func (t *Table) GetRouteCount(family route.Family) int { return t.counts[family]
 // GetDigest returns a hash of all routes that does not depend on their history.
 func (t *Table) GetDigest() uint64 { return t.digest }
 
-// LookupIPv4 returns the entry of the longest prefix that contains address, or
-// the zero Entry.
-func (t *Table) LookupIPv4(address uint32) route.Entry {
-	value, _ := t.match(route.IPv4, uint64(address)<<32, 0)
-	return unpackEntry(value)
-}
+// noValue is the value that match finds for an address without a route.
+var noValue uint32
 
-// LookupIPv6 is LookupIPv4 for the IPv6 address with the halves high and low.
-func (t *Table) LookupIPv6(high, low uint64) route.Entry {
-	value, _ := t.match(route.IPv6, high, low)
-	return unpackEntry(value)
-}
-
-// match returns the value and length of the longest matching prefix. The value
-// is 0 if there is none.
-func (t *Table) match(family route.Family, high, low uint64) (value uint32, length int) {
+// match returns the value of the longest prefix that contains an address. It
+// leaves loading the value to the caller, who may overlap several such loads.
+func (t *Table) match(family route.Family, high, low uint64) *uint32 {
 	var path [maxDepth]*node
 	depth := 0
 	for current := t.nodes.get(t.roots[family]); ; depth++ {
 		path[depth] = current
-		child, found := t.findChild(current, getOctet(high, low, depth))
-		if !found {
+		child := t.findChild(current, getOctet(high, low, depth))
+		if child == nil {
 			break
 		}
-		current = t.nodes.get(child)
+		current = t.nodes.get(*child)
 	}
 	for ; depth >= 0; depth-- {
 		current := path[depth]
 		for index := 1<<strideBits | getOctet(high, low, depth); index > 0; index >>= 1 {
 			if hasBit(current.prefixBits[:], index) {
-				value = *t.words.get(current.values, countBitsBelow(current.prefixBits[:], index))
-				return value, depth*strideBits + bits.Len(index) - 1
+				return t.getValue(current, index)
 			}
 		}
 	}
-	return 0, 0
+	return &noValue
 }
 
-func (t *Table) findChild(parent *node, octet uint) (child uint32, found bool) {
+func (t *Table) getValue(owner *node, index uint) *uint32 {
+	return t.words.get(owner.values, countBitsBelow(owner.prefixBits[:], index))
+}
+
+// findChild returns the word that holds the index of a child, or nil if there is none.
+func (t *Table) findChild(parent *node, octet uint) *uint32 {
 	if !hasBit(parent.childBits[:], octet) {
-		return 0, false
+		return nil
 	}
-	return *t.words.get(parent.children, countBitsBelow(parent.childBits[:], octet)), true
+	return t.words.get(parent.children, countBitsBelow(parent.childBits[:], octet))
+}
+
+// locatePrefix returns the depth of the node that holds prefix, and its bit index there.
+func locatePrefix(prefix route.Prefix) (depth int, index uint) {
+	depth = max(int(prefix.Length)-1, 0) / strideBits
+	bitCount := int(prefix.Length) - depth*strideBits
+	return depth, (1<<strideBits | getOctet(prefix.High, prefix.Low, depth)) >> (strideBits - bitCount)
+}
+
+// Get returns the entry of exactly prefix, or the zero Entry.
+func (t *Table) Get(prefix route.Prefix) route.Entry {
+	lastDepth, index := locatePrefix(prefix)
+	current := t.nodes.get(t.roots[prefix.Family])
+	for depth := range lastDepth {
+		child := t.findChild(current, getOctet(prefix.High, prefix.Low, depth))
+		if child == nil {
+			return route.Entry{}
+		}
+		current = t.nodes.get(*child)
+	}
+	if !hasBit(current.prefixBits[:], index) {
+		return route.Entry{}
+	}
+	return unpackEntry(*t.getValue(current, index))
 }
 
 // Set installs entry for prefix, or removes prefix if entry is zero, and
 // returns the previous entry. IDs must not exceed MaxSource and MaxPort.
 func (t *Table) Set(prefix route.Prefix, entry route.Entry) route.Entry {
-	lastDepth := max(int(prefix.Length)-1, 0) / strideBits
+	lastDepth, index := locatePrefix(prefix)
 	var path [maxDepth]uint32
 	path[0] = t.roots[prefix.Family]
 	for depth := range lastDepth {
 		parent, octet := t.nodes.get(path[depth]), getOctet(prefix.High, prefix.Low, depth)
-		child, found := t.findChild(parent, octet)
-		if !found {
-			child = t.nodes.allocate()
-			t.words.set(parent.childBits[:], &parent.children, octet, child)
+		if child := t.findChild(parent, octet); child != nil {
+			path[depth+1] = *child
+		} else {
+			path[depth+1] = t.nodes.allocate()
+			t.words.set(parent.childBits[:], &parent.children, octet, path[depth+1])
 		}
-		path[depth+1] = child
 	}
 
 	last, value := t.nodes.get(path[lastDepth]), packEntry(entry)
-	bitCount := int(prefix.Length) - lastDepth*strideBits
-	index := (1<<strideBits | getOctet(prefix.High, prefix.Low, lastDepth)) >> (strideBits - bitCount)
 	previous := t.words.set(last.prefixBits[:], &last.values, index, value)
 	if previous != 0 {
 		t.counts[prefix.Family]--

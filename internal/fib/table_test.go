@@ -67,11 +67,14 @@ func TestTableMatchesModel(t *testing.T) {
 
 		address = drawAddress(random)
 		expected, expectedFound := lookupInModel(model, address)
-		if actual, found := replica.Lookup(address); found != expectedFound || found && actual != expected {
+		actual, found := replica.LookupPrefix(netip.PrefixFrom(address, address.BitLen()))
+		if found != expectedFound || found && actual != expected {
 			t.Fatalf("lookup of %s gives %v, expected %v", address, actual, expected)
 		}
+		assertBatchLookup(t, replica, model, random, 1)
 	}
 	assertRoutes(t, replica, model)
+	assertBatchLookup(t, replica, model, random, 10*lookupGroupSize+1)
 
 	for prefix := range model {
 		applyChanges(t, replica, route.Change{Prefix: prefix})
@@ -99,5 +102,20 @@ func TestCompactionReleasesMemoryAndKeepsRoutes(t *testing.T) {
 	assertRoutes(t, replica, model)
 	if wordCount := replica.table.words.end; wordCount > 20_000 {
 		t.Errorf("the arena has %d words for %d routes", wordCount, len(model))
+	}
+}
+
+func assertBatchLookup(t *testing.T, replica *Replica, model map[route.Prefix]route.Entry, random *rand.Rand, keyCount int) {
+	t.Helper()
+	keys, entries := make([]route.Prefix, keyCount), make([]route.Entry, keyCount)
+	for index := range keys {
+		address := drawAddress(random)
+		keys[index] = route.PrefixFrom(netip.PrefixFrom(address, address.BitLen()))
+	}
+	replica.table.LookupBatch(keys, entries)
+	for index, key := range keys {
+		if expected, _ := lookupInModel(model, key.Addr()); entries[index] != expected.Entry {
+			t.Fatalf("batch lookup of %s gives %v, expected %v", key, entries[index], expected)
+		}
 	}
 }

@@ -32,6 +32,7 @@ import (
 	"nsfr/internal/fib"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/relay"
+	"nsfr/internal/wakeup"
 )
 
 // Options configure a line card process.
@@ -54,11 +55,11 @@ type card struct {
 	engine   *bfd.Engine
 	relay    *relay.Relay
 
-	// The inputs of the control loop. wakeup is never closed.
+	// The inputs of the control loop.
 	view           atomic.Pointer[redundancy.View]
 	settings       atomic.Pointer[cardlink.Settings]
 	isSynchronized atomic.Bool
-	wakeup         chan struct{}
+	wakeup         wakeup.Signal
 
 	// mutex guards the control loop's state, which the API reads.
 	mutex        sync.Mutex
@@ -102,7 +103,7 @@ func openCard(options Options) (*card, error) {
 	}
 	c := &card{
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
-		engine: bfd.NewEngine(), relay: relay.New(endpoint, options.Logger), wakeup: make(chan struct{}, 1),
+		engine: bfd.NewEngine(), relay: relay.New(endpoint, options.Logger), wakeup: wakeup.New(),
 		availability: availability{reason: reasonStarting},
 	}
 	c.view.Store(&redundancy.View{})
@@ -147,7 +148,7 @@ func (c *card) close() {
 // setView fences every epoch but the view's before it returns.
 func (c *card) setView(view redundancy.View) {
 	previous := c.view.Swap(&view)
-	c.wakeControlLoop()
+	c.wakeup.Notify()
 	if view.Epoch != previous.Epoch || view.ProcessorLive != previous.ProcessorLive {
 		c.relay.SetEpoch(view.Epoch, view.ProcessorLive)
 		c.server.SetEpoch(view.Epoch, view.ProcessorLive)
@@ -156,17 +157,10 @@ func (c *card) setView(view redundancy.View) {
 
 func (c *card) setSettings(settings cardlink.Settings) {
 	c.settings.Store(&settings)
-	c.wakeControlLoop()
+	c.wakeup.Notify()
 }
 
 func (c *card) setSynchronized(isSynchronized bool) {
 	c.isSynchronized.Store(isSynchronized)
-	c.wakeControlLoop()
-}
-
-func (c *card) wakeControlLoop() {
-	select {
-	case c.wakeup <- struct{}{}:
-	default:
-	}
+	c.wakeup.Notify()
 }

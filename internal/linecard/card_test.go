@@ -89,11 +89,17 @@ func (c *testCard) takeOver() (crash func()) {
 	c.programmer = cardlink.NewProgrammer(ctx, c.processors[c.view.Epoch.Slot], c.view.Epoch, c.card.logger)
 	_, err := c.programmer.ReadBack()
 	c.check(err)
-	c.programmer.WaitInstalled(c.programmer.Configure(c.settings))
+	c.programmer.Configure(c.settings)
+	testwait.Until(c, "the card is synchronized", func() bool { return c.programmer.GetCards()[0].Synchronized })
 	return func() {
 		cancel()
 		c.card.setView(redundancy.View{Epoch: c.view.Epoch})
 	}
+}
+
+func (c *testCard) waitUntilInstalled(sequence uint64) {
+	c.Helper()
+	c.check(c.programmer.WaitInstalled(c.Context(), sequence))
 }
 
 func (c *testCard) waitUntilUp() {
@@ -137,7 +143,7 @@ func TestBFDKeepsItsDiscriminatorsThroughSwitchoverAndProgramming(t *testing.T) 
 	for index := range changes {
 		changes[index] = route.Change{Prefix: route.PrefixFromIPv4(uint32(index)<<12, 24), Entry: route.Entry{Source: route.LocalSource, Port: route.FirstPort}}
 	}
-	c.programmer.WaitInstalled(c.programmer.Program(changes))
+	c.waitUntilInstalled(c.programmer.Program(changes))
 	c.expectUndisturbed(before)
 }
 
@@ -211,7 +217,7 @@ func TestEndpointInUseIsRetried(t *testing.T) {
 func TestFIBQueriesWorkWithoutAProcessor(t *testing.T) {
 	c := newTestCard(t)
 	crash := c.takeOver()
-	c.programmer.WaitInstalled(c.programmer.Program([]route.Change{
+	c.waitUntilInstalled(c.programmer.Program([]route.Change{
 		{Prefix: route.MustParsePrefix("10.0.0.0/8"), Entry: route.Entry{Source: route.LocalSource, Port: route.DiscardPort}},
 		{Prefix: route.MustParsePrefix("10.0.0.0/24"), Entry: route.Entry{Source: route.LocalSource, Port: route.FirstPort, Backup: route.FirstPort + 1}},
 	}))

@@ -68,7 +68,7 @@ func (c *card) configureSession(p *port) (err error) {
 	p.mode = p.selectMode(c.isOperational(p))
 	p.session, err = c.engine.AddSession(bfd.SessionConfig{
 		Local: p.BFD.Transport.Local, Remote: p.BFD.Transport.Remote, Parameters: parameters, Mode: p.mode,
-		OnChange: func(bfd.Status) { c.wakeControlLoop() },
+		OnChange: func(bfd.Status) { c.wakeup.Notify() },
 	})
 	if err != nil {
 		return fmt.Errorf("port %s: %w", p.Name, err)

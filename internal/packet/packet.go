@@ -101,14 +101,13 @@ func (p Packet) getAddress(ipv4Offset, ipv6Offset int) netip.Addr {
 	return netip.AddrFrom16([16]byte(p[ipv6Offset:]))
 }
 
-// DestinationIPv4 returns the destination of an IPv4 packet as a FIB key.
-func (p Packet) DestinationIPv4() uint32 {
-	return binary.BigEndian.Uint32(p[ipv4DestinationOffset:])
-}
-
-// DestinationIPv6 returns the destination of an IPv6 packet as a FIB key.
-func (p Packet) DestinationIPv6() (high, low uint64) {
-	return binary.BigEndian.Uint64(p[ipv6DestinationOffset:]), binary.BigEndian.Uint64(p[ipv6DestinationOffset+8:])
+// DestinationPrefix returns the destination as a host prefix, the key of a FIB lookup.
+func (p Packet) DestinationPrefix() route.Prefix {
+	if p.Family() == route.IPv4 {
+		return route.PrefixFromIPv4(binary.BigEndian.Uint32(p[ipv4DestinationOffset:]), 32)
+	}
+	address := p[ipv6DestinationOffset:]
+	return route.Prefix{High: binary.BigEndian.Uint64(address), Low: binary.BigEndian.Uint64(address[8:]), Length: 128, Family: route.IPv6}
 }
 
 // TTL returns the IPv4 time to live or the IPv6 hop limit.
@@ -140,9 +139,9 @@ func (p Packet) DecrementTTL() bool {
 // destination is not multicast, the limited broadcast address or IPv6 link-local.
 func (p Packet) IsRoutable() bool {
 	if p.Family() == route.IPv4 {
-		destination := p.DestinationIPv4()
+		destination := binary.BigEndian.Uint32(p[ipv4DestinationOffset:])
 		return destination>>28 != 0xe && destination != 0xffffffff // 224.0.0.0/4, 255.255.255.255
 	}
-	high, _ := p.DestinationIPv6()
+	high := binary.BigEndian.Uint64(p[ipv6DestinationOffset:])
 	return high>>56 != 0xff && high>>54 != 0xfe80>>6 // ff00::/8, fe80::/10
 }

@@ -10,6 +10,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"nsfr/internal/route"
 )
 
 var (
@@ -47,12 +49,17 @@ func TestWireForm(t *testing.T) {
 	}
 }
 
-func TestDestinationKeys(t *testing.T) {
-	if key := Packet(ipv4Probe.Append(nil)).DestinationIPv4(); key != 0xc6336407 {
-		t.Errorf("IPv4 key is %#x", key)
-	}
-	if high, low := Packet(ipv6Probe.Append(nil)).DestinationIPv6(); high != 0x20010db800010000 || low != 7 {
-		t.Errorf("IPv6 key is %#x %#x", high, low)
+func TestDestination(t *testing.T) {
+	for text, isRoutable := range map[string]bool{
+		"198.51.100.7/32": true, "224.0.0.5/32": false, "255.255.255.255/32": false,
+		"2001:db8:1::7/128": true, "ff02::2/128": false, "febf::1/128": false,
+	} {
+		expected := route.MustParsePrefix(text)
+		endpoint := netip.AddrPortFrom(expected.Addr(), 9)
+		inner := Packet(UDP{Source: endpoint, Destination: endpoint}.Append(nil))
+		if inner.DestinationPrefix() != expected || inner.IsRoutable() != isRoutable {
+			t.Errorf("%s: destination is %s, routable is %t", text, inner.DestinationPrefix(), inner.IsRoutable())
+		}
 	}
 }
 

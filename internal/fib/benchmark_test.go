@@ -1,0 +1,120 @@
+package fib_test
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/gaissmai/bart"
+
+	"nsfr/internal/fib"
+	"nsfr/internal/route"
+	"nsfr/internal/workload"
+)
+
+const benchmarkBatchSize = 32
+
+// layout is a longest-prefix-match structure under comparison.
+type layout interface {
+	apply(changes []route.Change)
+	lookUp(keys []route.Prefix, entries []route.Entry)
+}
+
+type compactLayout struct{ *fib.Replica }
+
+func (l compactLayout) apply(changes []route.Change) {
+	if err := l.Apply(l.GetStatus().Position.GetNext(), fib.Batch{Routes: fib.EncodeChanges(changes)}); err != nil {
+		panic(err)
+	}
+}
+
+func (l compactLayout) lookUp(keys []route.Prefix, entries []route.Entry) {
+	l.AcquireTable().LookupBatch(keys, entries)
+	l.ReleaseTable()
+}
+
+type bartLayout struct{ *bart.Table[route.Entry] }
+
+func (l bartLayout) apply(changes []route.Change) {
+	for _, change := range changes {
+		l.Insert(change.Prefix.NetIP(), change.Entry)
+	}
+}
+
+func (l bartLayout) lookUp(keys []route.Prefix, entries []route.Entry) {
+	for index, key := range keys {
+		entries[index], _ = l.Lookup(key.Addr())
+	}
+}
+
+func generateFullTable(b *testing.B, random *rand.Rand) (routes []route.Change) {
+	universe, err := workload.NewUniverse(workload.Spec{Seed: 1, IPv4Prefixes: 1_000_000, FeedCount: 1})
+	if err != nil {
+		b.Fatal(err)
+	}
+	for _, index := range random.Perm(universe.Len()) {
+		entry := route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort + route.PortID(random.IntN(60))}
+		routes = append(routes, route.Change{Prefix: universe.GetPrefix(uint32(index)), Entry: entry})
+	}
+	return routes
+}
+
+func measureLiveHeap() (size float64, collectionTime time.Duration) {
+	runtime.GC()
+	start := time.Now()
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc), time.Since(start)
+}
+
+// BenchmarkLayout compares Table with bart; journal/fib-layout.md has the results.
+func BenchmarkLayout(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	routes := generateFullTable(b, random)
+	zipf := rand.NewZipf(random, 1.1, 1, uint64(len(routes)-1))
+	var uniformKeys, zipfKeys []route.Prefix
+	var updates []route.Change
+	for _, index := range random.Perm(len(routes)) {
+		uniformKeys, zipfKeys = append(uniformKeys, routes[index].Prefix), append(zipfKeys, routes[zipf.Uint64()].Prefix)
+		updates = append(updates, routes[index])
+	}
+	for name, create := range map[string]func() layout{
+		"compact": func() layout { return compactLayout{fib.NewReplica()} },
+		"bart":    func() layout { return bartLayout{&bart.Table[route.Entry]{}} },
+	} {
+		b.Run(name+"/build", func(b *testing.B) { benchmarkBuild(b, create, routes) })
+		table, entries := create(), make([]route.Entry, benchmarkBatchSize)
+		table.apply(routes)
+		lookUp := func(keys []route.Prefix) { table.lookUp(keys, entries) }
+		b.Run(name+"/uniform-single", func(b *testing.B) { benchmarkBatches(b, uniformKeys, 1, lookUp) })
+		b.Run(name+"/uniform", func(b *testing.B) { benchmarkBatches(b, uniformKeys, benchmarkBatchSize, lookUp) })
+		b.Run(name+"/zipf", func(b *testing.B) { benchmarkBatches(b, zipfKeys, benchmarkBatchSize, lookUp) })
+		b.Run(name+"/update", func(b *testing.B) { benchmarkBatches(b, updates, 1024, table.apply) })
+	}
+}
+
+func benchmarkBuild(b *testing.B, create func() layout, routes []route.Change) {
+	emptySize, _ := measureLiveHeap()
+	var table layout
+	for b.Loop() {
+		table = create()
+		table.apply(routes)
+	}
+	size, collectionTime := measureLiveHeap()
+	runtime.KeepAlive(table)
+	b.ReportMetric((size-emptySize)/1e6, "MB")
+	b.ReportMetric(collectionTime.Seconds()*1e3, "ms/GC")
+	b.ReportMetric(float64(len(routes)), "prefixes")
+}
+
+func benchmarkBatches[T any](b *testing.B, items []T, batchSize int, process func([]T)) {
+	for start := 0; b.Loop(); start += batchSize {
+		if start+batchSize > len(items) {
+			start = 0
+		}
+		process(items[start : start+batchSize])
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchSize), "ns/prefix")
+}
