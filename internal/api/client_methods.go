@@ -71,6 +71,11 @@ func (c *Client) WalkRoutes(ctx context.Context, filter RouteFilter, visit func(
 	return decodeStream(response, visit)
 }
 
+// OpenMRTDump streams the accepted paths of the RIB as an MRT TABLE_DUMP_V2 dump.
+func (c *Client) OpenMRTDump(ctx context.Context, filter RouteFilter) (io.ReadCloser, error) {
+	return c.sendToActive(ctx, "/v1/routes.mrt?"+filter.encodeQuery(), nil)
+}
+
 func (f RouteFilter) encodeQuery() string {
 	query := url.Values{"best": {strconv.FormatBool(f.BestOnly)}}
 	if f.Family != nil {

@@ -36,6 +36,7 @@ func (h *processorHandler) addRoutes(s *server) {
 
 	handleQuery(s, "GET /v1/routes/{destination...}", h.lookupRoute)
 	handleDump(s, "GET /v1/routes", contentTypeJSONLines, h.dumpRoutes)
+	handleDump(s, "GET /v1/routes.mrt", contentTypeBinary, h.dumpMRT)
 
 	handleQuery(s, "GET /v1/config", h.getConfig)
 	handleQuery(s, "GET /v1/config/history", passContext(h.backend.GetConfigHistory))

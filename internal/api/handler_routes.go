@@ -9,7 +9,9 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"time"
 
+	"nsfr/internal/mrt"
 	"nsfr/internal/route"
 )
 
@@ -66,6 +68,34 @@ func (h *processorHandler) dumpRoutes(request *http.Request, writer io.Writer) e
 			return err
 		}
 		return encoder.Encode(visited)
+	})
+}
+
+func (h *processorHandler) dumpMRT(request *http.Request, writer io.Writer) error {
+	summary, err := h.getSummary(request.Context())
+	if err != nil {
+		return err
+	}
+	peers := []mrt.Peer{{AS: summary.AS, RouterID: summary.RouterID}} // The source of local routes.
+	for _, neighbor := range summary.Neighbors {
+		peers = append(peers, mrt.Peer{Address: neighbor.Address, AS: neighbor.AS, RouterID: neighbor.RouterID})
+	}
+	dump, err := mrt.NewWriter(writer, time.Now(), summary.RouterID, peers)
+	if err != nil {
+		return err
+	}
+	var paths []mrt.Path
+	return h.walkRoutes(request, func(visited *Route) error {
+		paths = paths[:0]
+		for index := range visited.Paths {
+			if path := &visited.Paths[index]; !path.Rejected {
+				paths = append(paths, mrt.Path{Peer: path.Neighbor, NextHop: path.NextHop, Attributes: path.WireAttributes})
+			}
+		}
+		if len(paths) == 0 {
+			return nil
+		}
+		return dump.WriteRoutes(route.PrefixFrom(visited.Prefix), paths)
 	})
 }
 

@@ -129,7 +129,7 @@ type Path struct {
 	// another path lost, or the cause of a rejection. Dumps may leave it empty.
 	Reason string `json:"reason,omitempty"`
 	// WireAttributes are the path attributes in wire form, with four-byte AS
-	// numbers. Any next hop in them is ignored. The server derives Attributes.
+	// numbers and without a next hop. The server derives Attributes.
 	WireAttributes []byte `json:"-"`
 	Attributes
 }

@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newConfigCommand(),
 		newSwitchoverCommand(),
 		newClearCommand(),
+		newMRTCommand(),
 	)
 	addSection(root, "Test and measure:",
 		newDemoCommand(),
