@@ -9,6 +9,8 @@ router_id: 192.0.2.1
 
 chassis:
   state_directory: state/edge-1 # relative to this file
+  fabric: 127.0.0.1:17900 # ten consecutive ports, one for each process
+  api: 127.0.0.1:17800
 
 ports:
   - name: uplink
