@@ -40,9 +40,9 @@ type memoryBackend struct {
 	configs []Config
 }
 
-func newMemoryBackend(slot int, role Role) *memoryBackend {
+func newMemoryBackend(slot int) *memoryBackend {
 	return &memoryBackend{
-		role:        ProcessorRole{Slot: slot, Role: role},
+		role:        ProcessorRole{Slot: slot, Role: RoleActive},
 		walk:        func(visit func(*Route) error) error { return visit(newTestRoute()) },
 		afterCommit: func() {},
 		configs:     []Config{{Revision{Revision: 1}, testConfig}},

@@ -16,7 +16,7 @@ import (
 )
 
 func TestFindActiveIgnoresAPausedProcessor(t *testing.T) {
-	router := startActiveProcessor(t, newMemoryBackend(1, RoleActive))
+	router := startActiveProcessor(t, newMemoryBackend(1))
 	router.listen(t, fabric.ProcessorMember(0))
 	if role, err := router.FindActive(t.Context()); err != nil || role.Slot != 1 {
 		t.Errorf("FindActive = %+v, %v", role, err)
@@ -35,7 +35,7 @@ func TestCardAnswersWithoutProcessors(t *testing.T) {
 }
 
 func TestLookupRouteDescribesTheLongestMatch(t *testing.T) {
-	router := startActiveProcessor(t, newMemoryBackend(0, RoleActive))
+	router := startActiveProcessor(t, newMemoryBackend(0))
 	found, err := router.LookupRoute(t.Context(), netip.MustParsePrefix("203.0.113.9/32"))
 	expected := Attributes{
 		Origin: "igp", ASPath: "64501 4200000000", LocalPreference: 100, MED: new(uint32(5)),
@@ -50,7 +50,7 @@ func TestLookupRouteDescribesTheLongestMatch(t *testing.T) {
 }
 
 func TestMRTDumpOmitsRejectedPaths(t *testing.T) {
-	dump, err := startActiveProcessor(t, newMemoryBackend(0, RoleActive)).OpenMRTDump(t.Context(), RouteFilter{})
+	dump, err := startActiveProcessor(t, newMemoryBackend(0)).OpenMRTDump(t.Context(), RouteFilter{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,7 +62,7 @@ func TestMRTDumpOmitsRejectedPaths(t *testing.T) {
 }
 
 func TestInterruptedDumpIsAnError(t *testing.T) {
-	backend := newMemoryBackend(0, RoleActive)
+	backend := newMemoryBackend(0)
 	backend.walk = func(visit func(*Route) error) (err error) {
 		for index := 0; index < 1000 && err == nil; index++ {
 			err = visit(newTestRoute())
@@ -76,7 +76,7 @@ func TestInterruptedDumpIsAnError(t *testing.T) {
 }
 
 func TestCommitKeepsSecretsAndSkipsUnchangedConfigs(t *testing.T) {
-	backend := newMemoryBackend(0, RoleActive)
+	backend := newMemoryBackend(0)
 	router := startActiveProcessor(t, backend)
 	shown, err := router.GetConfig(t.Context(), 0)
 	if err != nil || strings.Contains(shown.Text, "top-secret") {
@@ -95,7 +95,7 @@ func TestCommitKeepsSecretsAndSkipsUnchangedConfigs(t *testing.T) {
 }
 
 func TestCommitRefusesInvalidRequests(t *testing.T) {
-	router := startActiveProcessor(t, newMemoryBackend(0, RoleActive))
+	router := startActiveProcessor(t, newMemoryBackend(0))
 	for request, expected := range map[CommitRequest]error{
 		{Text: "as: ["}: ErrInvalid,
 		{Text: testConfig + "chassis: {card_count: 2}"}:    ErrInvalid,
@@ -114,7 +114,7 @@ func TestCommitRefusesInvalidRequests(t *testing.T) {
 }
 
 func TestLostAcknowledgementIsUnknownUntilRetried(t *testing.T) {
-	backend := newMemoryBackend(0, RoleActive)
+	backend := newMemoryBackend(0)
 	backend.afterCommit = func() { panic(http.ErrAbortHandler) }
 	router := startActiveProcessor(t, backend)
 	request := CommitRequest{RequestID: "first", Text: testConfig + "name: renamed"}
@@ -141,7 +141,7 @@ func readEndpoint(t *testing.T, router testRouter, member fabric.Member, path st
 }
 
 func TestEmptyListsAreNotNull(t *testing.T) {
-	router := startActiveProcessor(t, newMemoryBackend(0, RoleActive))
+	router := startActiveProcessor(t, newMemoryBackend(0))
 	for _, path := range []string{"/v1/redundancy", "/v1/bgp/summary"} {
 		if text := readEndpoint(t, router, 0, path); strings.Contains(text, "null") {
 			t.Errorf("%s = %s", path, text)
@@ -150,7 +150,7 @@ func TestEmptyListsAreNotNull(t *testing.T) {
 }
 
 func TestMetricsMatchTheManualAndTheAlertRules(t *testing.T) {
-	router := startActiveProcessor(t, newMemoryBackend(0, RoleActive))
+	router := startActiveProcessor(t, newMemoryBackend(0))
 	router.serve(t, fabric.CardMember(0), NewCardHandler(memoryCard{}))
 	exported := readEndpoint(t, router, 0, "/metrics") + readEndpoint(t, router, fabric.CardMember(0), "/metrics")
 	if sample := `nsfr_bgp_peer_prefixes_stale{afi="ipv4",local_as="64500",peer="192.0.2.2",peer_as="64501",safi="unicast"} 7`; !strings.Contains(exported, sample) {

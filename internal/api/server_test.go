@@ -14,8 +14,7 @@ import (
 	"time"
 )
 
-// pipeListener connects clients in memory, so that tests can use virtual time
-// and a non-loopback address.
+// pipeListener connects clients in memory, so that tests can use virtual time.
 type pipeListener struct {
 	connections chan net.Conn
 	closed      chan struct{}
@@ -72,7 +71,7 @@ func TestServerRefusesAndDisconnects(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				startTime := time.Now()
-				response, err := io.ReadAll(startPipeServer(t, options, newMemoryBackend(0, RoleActive)).sendText(test.request))
+				response, err := io.ReadAll(startPipeServer(t, options, newMemoryBackend(0)).sendText(test.request))
 				statusLine, _, _ := strings.Cut(string(response), "\r\n")
 				if elapsed := time.Since(startTime); err != nil || !strings.Contains(statusLine, test.expectedStatus) || elapsed > bodyTimeout+time.Second {
 					t.Errorf("closed after %s with %q, %v, expected status %q", elapsed, statusLine, err, test.expectedStatus)
@@ -85,7 +84,7 @@ func TestServerRefusesAndDisconnects(t *testing.T) {
 func TestStalledDumpsAreLimitedAndExpire(t *testing.T) {
 	options := newTestRouter(t).options
 	request := "GET /v1/routes HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer " + options.Credentials.Token + "\r\n\r\n"
-	backend := newMemoryBackend(0, RoleActive)
+	backend := newMemoryBackend(0)
 	backend.walk = func(visit func(*Route) error) (err error) {
 		for err == nil {
 			err = visit(newTestRoute())
@@ -109,15 +108,19 @@ func TestStalledDumpsAreLimitedAndExpire(t *testing.T) {
 }
 
 func TestNonLoopbackAPIUsesTheRoutersCertificate(t *testing.T) {
-	options, otherOptions := newTestRouter(t).options, newTestRouter(t).options
+	router := newTestRouter(t)
+	listener := router.listen(t, 0) // The socket stays on loopback: only the setting is a wildcard.
+	options, otherOptions := router.options, newTestRouter(t).options
 	options.Chassis.API = netip.MustParseAddrPort("0.0.0.0:17800")
-	listener := startPipeServer(t, options, newMemoryBackend(0, RoleActive))
+	startServer(t, listener, options, NewProcessorHandler(newMemoryBackend(0)))
 	getRole := func(clientOptions ServerOptions) error {
 		client, err := NewClient(options.Chassis, clientOptions.Credentials)
 		if err != nil {
 			t.Fatal(err)
 		}
-		client.transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return listener.dial(), nil }
+		client.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+			return net.Dial("tcp", listener.Addr().String())
+		}
 		_, err = client.GetRole(t.Context(), 0)
 		return err
 	}
