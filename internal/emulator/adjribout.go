@@ -43,7 +43,7 @@ func (a *adjRIBOut) apply(changes []workload.Change) {
 		}
 	}
 	if a.writer != nil {
-		a.writer.wake()
+		a.writer.wakeups.Notify()
 	}
 }
 
@@ -91,7 +91,7 @@ func (a *adjRIBOut) requestRefresh(family route.Family) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.writer.transfers[family] = a.newTransfer(family)
-	a.writer.wake()
+	a.writer.wakeups.Notify()
 }
 
 func (a *adjRIBOut) getBacklogCount() int {

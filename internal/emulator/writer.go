@@ -8,6 +8,7 @@ import (
 
 	"nsfr/internal/bgp"
 	"nsfr/internal/route"
+	"nsfr/internal/wakeup"
 	"nsfr/internal/workload"
 )
 
@@ -28,8 +29,7 @@ var writeBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, bgp.Ma
 type writer struct {
 	speaker *Speaker
 	session *connection
-	// wakeups has capacity 1 and is never closed.
-	wakeups chan struct{}
+	wakeups wakeup.Signal
 
 	// adjRIBOut.mutex guards these fields.
 	transfers           [route.FamilyCount]*workload.Transfer
@@ -49,7 +49,7 @@ type writer struct {
 
 // newWriter requires Speaker.mutex.
 func (s *Speaker) newWriter(session *connection) *writer {
-	created := &writer{speaker: s, session: session, owedTables: session.families, wakeups: make(chan struct{}, 1)}
+	created := &writer{speaker: s, session: session, owedTables: session.families, wakeups: wakeup.New()}
 	behavior := s.GetBehavior()
 	created.preamble = buildFaultyUpdates(&s.config, behavior)
 	if behavior.EchoRoutes {
@@ -69,13 +69,6 @@ func (w *writer) enqueue(family route.Family, change workload.Change) {
 	}
 	if w.session.families[family] {
 		w.queue = append(w.queue, change)
-	}
-}
-
-func (w *writer) wake() {
-	select {
-	case w.wakeups <- struct{}{}:
-	default:
 	}
 }
 

@@ -14,11 +14,12 @@ import (
 // recording collects the routes and changes of MRT dumps. It numbers prefixes
 // in order of appearance, until buildUniverse assigns their indexes.
 type recording struct {
-	prefixNumbers map[route.Prefix]uint32
-	peers         []*recordedPeer
-	peersByKey    map[peerKey]*recordedPeer
-	updates       []recordedUpdate
-	block         []byte
+	prefixNumbers     map[route.Prefix]uint32
+	peers             []*recordedPeer
+	peersByKey        map[peerKey]*recordedPeer
+	updates           []recordedUpdate
+	replacedPathCount int
+	block             []byte
 }
 
 type peerKey struct {
@@ -78,6 +79,9 @@ func (r *recording) addRoute(key peerKey, prefix route.Prefix, attributes *bgp.A
 	if missing := int(prefixNumber) + 1 - len(peer.initialSets); missing > 0 {
 		peer.initialSets = append(peer.initialSets, make([]uint32, missing)...)
 	}
+	if peer.initialSets[prefixNumber] != 0 {
+		r.replacedPathCount++
+	}
 	peer.initialSets[prefixNumber] = set
 }
 
@@ -89,7 +93,10 @@ func (r *recording) addUpdate(key peerKey, prefix route.Prefix, attributes *bgp.
 // buildUniverse fills in the prefixes, groups, tables and changes of universe.
 func (r *recording) buildUniverse(universe *Universe) error {
 	slices.SortStableFunc(r.peers, func(a, b *recordedPeer) int { return cmp.Compare(b.entryCount, a.entryCount) })
-	r.peers = r.peers[:min(len(r.peers), max(universe.Spec.FeedCount, 1))]
+	usedCount := min(len(r.peers), max(universe.Spec.FeedCount, 1))
+	universe.addNote(len(r.peers)-usedCount, "peers of the dumps that no neighbor emulates")
+	universe.addNote(r.replacedPathCount, "paths replaced by a later path of the same peer and prefix")
+	r.peers = r.peers[:usedCount]
 	for _, peer := range r.peers {
 		universe.recorded = append(universe.recorded, peer.table)
 	}

@@ -1,9 +1,17 @@
 package workload
 
-import "nsfr/internal/route"
+import (
+	"slices"
 
-// addressUnitSize is the number of prefixes in a unit of an AddressOrdered transfer.
-const addressUnitSize = 64
+	"nsfr/internal/route"
+)
+
+const (
+	// addressUnitSize is the number of prefixes in a unit of an AddressOrdered transfer.
+	addressUnitSize = 64
+	// Prepare extrapolates its size from the first 1/sizeSampleDivisor of the units.
+	sizeSampleDivisor = 16
+)
 
 // Transfer encodes the routes of one family of a Table, piece by piece. Each
 // piece reflects the table at the time of its call.
@@ -53,10 +61,10 @@ func (t *Table) NewTransfer(family route.Family, sessionNumber int) *Transfer {
 func (t *Transfer) Prepare() {
 	t.prepared = make([]preparedUnit, t.unitCount+1)
 	t.outdated = NewBitset(int(t.firstUnit + t.unitCount))
-	const typicalRouteSize = 18
-	first, end := t.table.feed.Universe.GetRange(t.family)
-	t.encoded = make([]byte, 0, typicalRouteSize*int(end-first))
 	for position := range t.unitCount {
+		if position == t.unitCount/sizeSampleDivisor {
+			t.encoded = slices.Grow(t.encoded, len(t.encoded)*sizeSampleDivisor)
+		}
 		unit, start := t.getUnit(position), len(t.encoded)
 		var routeCount int
 		t.encoded, routeCount = t.appendUnit(t.encoded, unit)
@@ -122,43 +130,46 @@ func (t *Transfer) getUnit(position uint32) uint32 {
 }
 
 func (t *Transfer) appendUnit(buffer []byte, unit uint32) (result []byte, routeCount int) {
-	feed := t.table.feed
+	universe := t.table.feed.Universe
 	switch t.style {
 	case Packed:
-		if t.table.changed == nil && !feed.containsGroup(unit) {
-			return buffer, 0
-		}
-		return t.appendIndexes(buffer, feed.Universe.GetMembers(unit))
-	case AddressOrdered:
-		first, end := feed.Universe.GetRange(t.family)
-		indexes := make([]uint32, 0, addressUnitSize)
-		for index := max(unit*addressUnitSize, first); index < min((unit+1)*addressUnitSize, end); index++ {
-			indexes = append(indexes, index)
-		}
-		return t.appendIndexes(buffer, indexes)
-	default:
-		return t.appendIndexes(buffer, []uint32{unit})
+		return t.appendMembers(buffer, unit, universe.GetMembers(unit))
+	case Unpacked:
+		return t.appendMembers(buffer, universe.groupOf[unit], []uint32{unit})
 	}
-}
-
-// appendIndexes announces the routes of indexes, and packs consecutive
-// unchanged routes of one group.
-func (t *Transfer) appendIndexes(buffer []byte, indexes []uint32) (result []byte, routeCount int) {
-	feed := t.table.feed
-	groupOf := feed.Universe.groupOf
-	for position, index := range indexes {
-		if variant := t.table.GetVariant(index); feed.Announces(index, variant) {
-			routeCount++
-			if variant == Initial {
-				t.prefixes = append(t.prefixes, feed.Universe.prefixes[index])
-			} else {
-				buffer = t.table.AppendRoute(buffer, index, variant)
-			}
-		}
-		if len(t.prefixes) > 0 && (position == len(indexes)-1 || groupOf[indexes[position+1]] != groupOf[index]) {
-			buffer = t.table.appendGroup(buffer, groupOf[index], Initial, t.prefixes)
-			t.prefixes = t.prefixes[:0]
+	first, end := universe.GetRange(t.family)
+	first, end = max(unit*addressUnitSize, first), min((unit+1)*addressUnitSize, end)
+	adjacent := make([]uint32, 0, addressUnitSize)
+	for index := first; index < end; index++ {
+		adjacent = append(adjacent, index)
+		if group := universe.groupOf[index]; index+1 == end || universe.groupOf[index+1] != group {
+			var added int
+			buffer, added = t.appendMembers(buffer, group, adjacent)
+			routeCount, adjacent = routeCount+added, adjacent[:0]
 		}
 	}
 	return buffer, routeCount
+}
+
+// appendMembers announces the routes of indexes, which belong to group, and packs the unchanged ones.
+func (t *Transfer) appendMembers(buffer []byte, group uint32, indexes []uint32) (result []byte, routeCount int) {
+	feed := t.table.feed
+	isContained := feed.Carries(t.family) && feed.containsGroup(group)
+	if !isContained && t.table.changed == nil {
+		return buffer, 0
+	}
+	t.prefixes = t.prefixes[:0]
+	for _, index := range indexes {
+		switch variant := t.table.GetVariant(index); {
+		case variant == Initial && isContained:
+			t.prefixes = append(t.prefixes, feed.Universe.prefixes[index])
+		case variant != Initial && variant != Withdrawn:
+			buffer = t.table.AppendRoute(buffer, index, variant)
+			routeCount++
+		}
+	}
+	if len(t.prefixes) > 0 {
+		buffer = t.table.appendGroup(buffer, group, Initial, t.prefixes)
+	}
+	return buffer, routeCount + len(t.prefixes)
 }

@@ -20,7 +20,10 @@ const (
 // Universe is the numbered set of all prefixes of a run. Indexes follow address
 // order, IPv4 first. It takes about 50 bytes for each prefix.
 type Universe struct {
-	Spec     Spec
+	Spec Spec
+	// Notes says which parts of the MRT dumps are not used.
+	Notes []string
+
 	prefixes []route.Prefix
 	index    prefixIndex
 	// prefixBounds and groupBounds delimit the indexes and groups of each family.
