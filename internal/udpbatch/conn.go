@@ -37,13 +37,10 @@ type Options struct {
 // Conn is a bound UDP socket.
 type Conn struct {
 	socket descriptor
-	// readiness is an epoll instance that is readable while socket is. Go's poller
-	// watches it in place of socket, on which it would also subscribe to
-	// writability: Linux signals that for every datagram sent, each time waking a
-	// thread. It is unset for Options.Polled.
-	readiness descriptor
-	local     netip.AddrPort
-	metadata  bool
+	// watch is nil for Options.Polled.
+	watch    *inputWatch
+	local    netip.AddrPort
+	metadata bool
 }
 
 // descriptor is a file descriptor that is safe to close while it is in use.
@@ -81,22 +78,13 @@ func openSocket(local netip.AddrPort, options Options) (*Conn, error) {
 	conn := &Conn{socket: newDescriptor(socket, "udp:"+local.String()), metadata: options.Metadata}
 	err = errors.Join(options.apply(socket, local.Addr().Is4()), address.bind(socket))
 	if err == nil && !options.Polled {
-		conn.readiness, err = watchReadiness(socket)
+		conn.watch, err = newInputWatch()
 	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	conn.local = address.decode()
 	return conn, nil
-}
-
-func watchReadiness(socket int) (descriptor, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return descriptor{}, err
-	}
-	err = errors.Join(unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN}), unix.SetNonblock(epoll, true))
-	return newDescriptor(epoll, "epoll"), err
 }
 
 func (o Options) apply(socket int, isIPv4 bool) error {
@@ -128,14 +116,14 @@ func (c *Conn) LocalAddress() netip.AddrPort {
 // SetReadDeadline makes Reader.Read return os.ErrDeadlineExceeded from deadline
 // on. The zero time removes the deadline.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
-	return c.readiness.file.SetReadDeadline(deadline)
+	return c.watch.file.SetReadDeadline(deadline)
 }
 
 // Close releases the socket. Pending and later reads return net.ErrClosed, and
 // later writes count as dropped.
 func (c *Conn) Close() error {
-	if c.readiness.file == nil {
+	if c.watch == nil {
 		return c.socket.file.Close()
 	}
-	return errors.Join(c.readiness.file.Close(), c.socket.file.Close())
+	return errors.Join(c.watch.file.Close(), c.socket.file.Close())
 }

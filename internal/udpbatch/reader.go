@@ -40,12 +40,12 @@ type Reader struct {
 
 	// The callbacks of syscall.RawConn are bound once, because a closure for
 	// each call would allocate. They read conn and set count, errno and err.
-	receiveOrWait func(descriptor uintptr) bool
-	receiveOnce   func(descriptor uintptr)
-	conn          *Conn
-	count         int
-	errno         unix.Errno
-	err           error
+	receiveCallback, watchCallback func(socket uintptr)
+	waitCallback                   func(uintptr) bool
+	conn                           *Conn
+	count                          int
+	errno                          unix.Errno
+	err                            error
 }
 
 // AllocateBuffers returns count buffers of size bytes each, in one allocation.
@@ -67,14 +67,25 @@ func NewReader(buffers [][]byte) *Reader {
 		r.vector.headers[index].Control = &r.controls[index][0]
 		r.vector.headers[index].SetControllen(controlSize)
 	}
-	r.receiveOnce = func(descriptor uintptr) {
-		r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, descriptor, r.vector.headers)
-	}
-	r.receiveOrWait = func(uintptr) bool {
-		r.err = r.conn.socket.raw.Control(r.receiveOnce)
-		return r.err != nil || r.errno != unix.EAGAIN
+	r.receiveCallback, r.watchCallback = r.receive, r.receiveAndWatch
+	r.waitCallback = func(uintptr) (isDone bool) {
+		r.err = r.conn.socket.raw.Control(r.watchCallback)
+		return r.err != nil || r.errno != unix.EAGAIN || !r.conn.watch.isEnabled
 	}
 	return r
+}
+
+func (r *Reader) receive(socket uintptr) {
+	r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, socket, r.vector.headers)
+}
+
+// receiveAndWatch watches the socket only while it has no backlog.
+func (r *Reader) receiveAndWatch(socket uintptr) {
+	if r.receive(socket); r.errno == unix.EAGAIN {
+		r.conn.watch.setEnabled(int(socket), true)
+	} else if r.count >= backlogCount {
+		r.conn.watch.setEnabled(int(socket), false)
+	}
 }
 
 // Read waits for datagrams on conn and returns those that are queued. They are
@@ -82,14 +93,14 @@ func NewReader(buffers [][]byte) *Reader {
 // os.ErrDeadlineExceeded: a transient kernel error gives an empty batch.
 func (r *Reader) Read(conn *Conn) ([]Message, error) {
 	r.conn = conn
-	err := conn.readiness.raw.Read(r.receiveOrWait)
+	err := conn.watch.raw.Read(r.waitCallback)
 	return r.collectMessages(conn, cmp.Or(err, r.err))
 }
 
 // TryRead is like Read, but returns an empty batch instead of waiting, and
 // ignores the read deadline.
 func (r *Reader) TryRead(conn *Conn) ([]Message, error) {
-	return r.collectMessages(conn, conn.socket.raw.Control(r.receiveOnce))
+	return r.collectMessages(conn, conn.socket.raw.Control(r.receiveCallback))
 }
 
 func (r *Reader) collectMessages(conn *Conn, err error) ([]Message, error) {

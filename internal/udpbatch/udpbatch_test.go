@@ -116,3 +116,23 @@ func TestRoundTripDoesNotAllocate(t *testing.T) {
 		t.Errorf("a round trip allocates %v times", allocationCount)
 	}
 }
+
+func TestReadWakesUpAgainAfterABacklog(t *testing.T) {
+	conn := listenOnLoopback(t, "127.0.0.1:0", Options{})
+	_ = conn.SetReadDeadline(time.Now().Add(10 * time.Second))
+	reader := NewReader(AllocateBuffers(backlogCount, 8))
+	send := func() { NewWriter(1).Add(conn, []byte("a"), conn.LocalAddress()) }
+	expectBatch := func(count int) {
+		if messages, err := reader.Read(conn); len(messages) != count {
+			t.Fatalf("read %d datagrams, %v, expected %d", len(messages), err, count)
+		}
+	}
+	for range 3 {
+		time.AfterFunc(time.Millisecond, send)
+		expectBatch(1)
+		for range backlogCount {
+			send()
+		}
+		expectBatch(backlogCount)
+	}
+}
