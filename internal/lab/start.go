@@ -67,6 +67,9 @@ func (l *Lab) prepare(file *topology.File) error {
 	if l.Universe, err = workload.NewUniverse(l.Topology.Workload); err != nil {
 		return err
 	}
+	for _, note := range l.Universe.Notes {
+		l.Logf("%s", note)
+	}
 	estimate := EstimateResources(l.Topology, l.options.Machine, l.Universe.Len())
 	l.Logf("%s: %s", l.options.Name, estimate)
 	if err := estimate.checkAgainstMachine(); err != nil {

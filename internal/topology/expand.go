@@ -76,7 +76,7 @@ func (f *File) GetMachineCount() int { return cmp.Or(f.MachineCount, 1) }
 
 func (f *File) getWorkload() workload.Spec {
 	spec := f.Workload
-	if spec.IPv4Prefixes == 0 && spec.IPv6Prefixes == 0 && spec.PrefixFile == "" && spec.RIBFile == "" {
+	if spec.IPv4Prefixes == 0 && spec.IPv6Prefixes == 0 && !spec.HasFile() {
 		spec.IPv4Prefixes = defaultPrefixCount
 	}
 	return spec

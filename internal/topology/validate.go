@@ -47,7 +47,7 @@ func Parse(name string, text []byte) (*File, error) {
 
 // ResolvePaths makes the workload's file paths absolute, starting at directory.
 func (f *File) ResolvePaths(directory string) (err error) {
-	for _, path := range []*string{&f.Workload.PrefixFile, &f.Workload.RIBFile} {
+	for _, path := range []*string{&f.Workload.PrefixFile, &f.Workload.RIBFile, &f.Workload.UpdateFile} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			if *path, err = filepath.Abs(filepath.Join(directory, *path)); err != nil {
 				return err
