@@ -114,7 +114,25 @@ func convertSyntaxError(name string, text []byte, err error) error {
 	if start := syntaxError.ContextMark.Line; start != 0 && start != line {
 		message += fmt.Sprintf(" (%s that starts on line %d)", syntaxError.ContextMsg, start)
 	}
+	if suspectLine, cause := findInvisibleCause(text, line); cause != "" {
+		message += fmt.Sprintf("; line %d %s", suspectLine, cause)
+	}
 	return &Error{File: name, Line: line, Cause: fmt.Errorf("invalid YAML: %s", message)}
+}
+
+// findInvisibleCause looks on errorLine and the line before it for characters
+// that look like spaces, which the library's message does not name.
+func findInvisibleCause(text []byte, errorLine int) (lineNumber int, cause string) {
+	for line := range bytes.Lines(text) {
+		switch lineNumber++; {
+		case lineNumber < errorLine-1 || lineNumber > errorLine:
+		case bytes.HasPrefix(bytes.TrimLeft(line, " "), []byte("\t")):
+			return lineNumber, "is indented with a tab, but YAML needs spaces"
+		case bytes.ContainsRune(line, '\u00a0'):
+			return lineNumber, "has a non-breaking space (U+00A0)"
+		}
+	}
+	return 0, ""
 }
 
 // Find returns the node at path and its line. If the file lacks that field, the

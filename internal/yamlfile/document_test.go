@@ -69,7 +69,7 @@ func TestDecodeErrorsNameLineAndCause(t *testing.T) {
 		"name: !secret\n":                  `f:1: name: a value that starts with "!" needs quotes`,
 		"children:\n  - address: 1.2.3\n":  `f:2: children[0].address: "1.2.3" is not an IP address`,
 		"children:\n  address: 1.2.3.4\n":  "f:2: children: expected a list",
-		"name: a\nchildren:\n\t- name: b":  "f:3: invalid YAML",
+		"name: a\nchildren:\n\t- name: b":  "f:3: invalid YAML: found character that cannot start any token; line 3 is indented with a tab",
 		"count: 1\n\nname: caf\xe9 noir\n": "f:3: invalid YAML",
 		"name: a\n---\nname: b\n":          "f:2: a second YAML document",
 	} {
