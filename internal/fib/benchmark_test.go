@@ -118,3 +118,21 @@ func benchmarkBatches[T any](b *testing.B, items []T, batchSize int, process fun
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchSize), "ns/prefix")
 }
+
+func BenchmarkSnapshot(b *testing.B) {
+	table := compactLayout{fib.NewReplica()}
+	table.apply(generateFullTable(b, rand.New(rand.NewPCG(1, 2))))
+	snapshot := table.TakeSnapshot()
+	b.Run("take", func(b *testing.B) {
+		for b.Loop() {
+			table.TakeSnapshot()
+		}
+	})
+	b.Run("restore", func(b *testing.B) {
+		for b.Loop() {
+			if err := fib.NewReplica().Restore(snapshot); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
