@@ -1,0 +1,197 @@
+package processor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/api"
+	"nsfr/internal/cardlink"
+	"nsfr/internal/fabric"
+	"nsfr/internal/failpoint"
+	"nsfr/internal/fib"
+	"nsfr/internal/redundancy"
+	"nsfr/internal/rib"
+	"nsfr/internal/route"
+)
+
+// loadBatchSize is the number of read-back entries in one call of the RIB.
+const loadBatchSize = 4096
+
+// active is the state of this processor during one epoch.
+type active struct {
+	// ctx ends with the epoch.
+	ctx        context.Context
+	epoch      fabric.Epoch
+	logger     *slog.Logger
+	endpoint   *fabric.Endpoint
+	programmer *cardlink.Programmer
+	rib        *rib.RIB
+	takeover   *takeover
+	// started is closed once the first topology is stored.
+	started chan struct{}
+
+	// mutex serializes the changes of topology and of port states. Readers of
+	// topology do not need it.
+	mutex    sync.Mutex
+	topology atomic.Pointer[topology]
+}
+
+// topology is one applied config with its IDs and sessions. It is immutable.
+type topology struct {
+	config    compiledConfig
+	ports     map[string]cardlink.Port
+	neighbors map[netip.Addr]*neighbor
+}
+
+// runActive is the life of one epoch.
+func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	epochContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	logger := p.logger.With("epoch", term.Epoch.String())
+	a := &active{
+		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, started: make(chan struct{}),
+		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger),
+	}
+	a.takeover = newTakeover(a)
+	p.endpoint.Handle(fabric.ServiceRelay, a.acceptRelay)
+	defer p.endpoint.Handle(fabric.ServiceRelay, nil)
+	tasks.Go(func() { p.forwardReachability(a) })
+
+	defer p.stopActive(a)
+	if err := p.startActive(a); err != nil {
+		cancel()
+		if ctx.Err() == nil {
+			return fmt.Errorf("take over in epoch %s: %w", term.Epoch, err)
+		}
+	} else {
+		tasks.Go(a.watchCards)
+		tasks.Go(a.takeover.run)
+		tasks.Go(func() { a.publishCheckpoints(p.node) })
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// startActive reads the FIB back and starts the sessions, which import while
+// the RIB loads the entries.
+func (p *processor) startActive(a *active) error {
+	snapshot, err := a.programmer.ReadBack()
+	if err != nil {
+		return err
+	}
+	a.takeover.recordEvent(api.EventFIBReadBack)
+
+	p.configMutex.Lock()
+	defer p.configMutex.Unlock()
+	if p.configError != nil {
+		return p.configError
+	}
+	a.rib = rib.New(rib.Options{
+		Settings:       getRIBSettings(p.config),
+		FIB:            a.programmer,
+		Recovering:     true,
+		DeferSelection: failpoint.IsEnabled("defer-selection"),
+	})
+	for _, family := range route.Families {
+		a.rib.HoldWithdrawals(family, true)
+	}
+	a.replaceTopology(p.config, inheritance{directory: snapshot.Directory, checkpoint: readCheckpoint(p.node, a.logger)})
+	close(a.started)
+	a.takeover.begin(snapshot)
+	p.active.Store(a)
+	return a.loadInstalled(snapshot.Routes)
+}
+
+func (a *active) loadInstalled(routes fib.Changes) error {
+	var err error
+	batch := make([]route.Change, 0, loadBatchSize)
+	flush := func() {
+		if err == nil {
+			err = a.rib.LoadInstalled(batch)
+		}
+		batch = batch[:0]
+	}
+	_ = routes.Walk(func(change route.Change) { // ReadBack has validated the routes.
+		if batch = append(batch, change); len(batch) == loadBatchSize {
+			flush()
+		}
+	})
+	if flush(); err == nil {
+		a.rib.FinishLoading()
+	}
+	return err
+}
+
+// stopActive closes the sessions without a NOTIFICATION, so that the neighbors
+// keep the routes for the next epoch, and frees the tables.
+func (p *processor) stopActive(a *active) {
+	p.configMutex.Lock()
+	defer p.configMutex.Unlock()
+	if !p.active.CompareAndSwap(a, nil) {
+		return
+	}
+	var stops sync.WaitGroup
+	for _, neighbor := range a.getNeighbors() {
+		stops.Go(neighbor.peer.Stop)
+	}
+	stops.Wait()
+	a.rib.Close()
+}
+
+// forwardReachability tells the programmer which cards have stopped sending heartbeats.
+func (p *processor) forwardReachability(a *active) {
+	for {
+		a.programmer.SetUnreachable(^p.node.GetView().Reachable)
+		select {
+		case <-p.viewChanged:
+		case <-a.ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *active) getNeighbors() map[netip.Addr]*neighbor {
+	return a.topology.Load().neighbors
+}
+
+// acceptRelay serves a BGP connection that a card has accepted.
+func (a *active) acceptRelay(connection net.Conn, _ fabric.Member) {
+	neighbor, refusal := a.readRelayRequest(connection)
+	if cardlink.AnswerRelayRequest(connection, refusal) != nil || refusal != nil {
+		connection.Close()
+		return
+	}
+	neighbor.peer.Accept(connection)
+}
+
+func (a *active) readRelayRequest(connection net.Conn) (*neighbor, error) {
+	request, err := cardlink.ReadRelayRequest(connection)
+	if err != nil {
+		return nil, err
+	}
+	if request.Epoch != a.epoch {
+		return nil, fmt.Errorf("request has epoch %s, expected %s", request.Epoch, a.epoch)
+	}
+	select {
+	case <-a.started:
+	case <-a.ctx.Done():
+		return nil, a.ctx.Err()
+	}
+	return a.findNeighbor(request.Neighbor)
+}
+
+func (a *active) findNeighbor(address netip.Addr) (*neighbor, error) {
+	neighbor := a.getNeighbors()[address]
+	if neighbor == nil {
+		return nil, api.Errorf(api.ErrNotFound, "neighbor %s is not configured", address)
+	}
+	return neighbor, nil
+}

@@ -1,0 +1,96 @@
+package processor
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/config"
+	"nsfr/internal/route"
+	"nsfr/internal/session"
+)
+
+func (p *processor) getActive() (*active, error) {
+	if active := p.active.Load(); active != nil && active.ctx.Err() == nil {
+		return active, nil
+	}
+	return nil, api.ErrNotActive
+}
+
+func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
+	active, err := p.getActive()
+	if err != nil {
+		return api.BGPSummary{}, err
+	}
+	current := active.topology.Load()
+	summary := api.BGPSummary{Name: current.config.Name, AS: current.config.AS, RouterID: current.config.RouterID}
+	for _, family := range route.Families {
+		summary.Tables = append(summary.Tables, api.Table{Family: family, PrefixCount: active.rib.GetCounters(family).Installed})
+	}
+	for _, configured := range current.config.Neighbors {
+		neighbor := current.neighbors[configured.Address].describe(configured)
+		summary.Neighbors = append(summary.Neighbors, neighbor)
+		for _, family := range neighbor.Families {
+			summary.Tables[family.Family].PathCount += family.ReceivedCount
+		}
+	}
+	return summary, nil
+}
+
+func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
+	status, counters := n.peer.GetStatus(), n.routes.GetCounters()
+	neighbor := api.Neighbor{
+		Address:         n.address,
+		AS:              configured.AS,
+		Description:     configured.Description,
+		Port:            configured.Port,
+		RouterID:        status.Negotiated.Open.RouterID,
+		State:           string(status.State),
+		Since:           status.Since,
+		ImportPolicy:    configured.Import,
+		ExportPolicy:    configured.Export,
+		MaximumPrefixes: configured.MaximumPrefixes,
+		HoldTimeSeconds: int(status.Negotiated.HoldTime.Seconds()),
+		Capabilities:    status.Negotiated.ListCapabilities(),
+		FlapCount:       status.FlapCount,
+		RestartCount:    status.RestartCount,
+		LastError:       status.LastError,
+		RestartRefusal:  status.RestartRefusal,
+		Received:        api.MessageCounts(status.Received),
+		Sent:            api.MessageCounts(status.Sent),
+	}
+	for _, family := range configured.Families {
+		state, routes := status.Families[family], counters.Families[family]
+		neighbor.Families = append(neighbor.Families, api.NeighborFamily{
+			Family:           family,
+			ReceivedCount:    routes.Received,
+			AcceptedCount:    routes.Accepted,
+			AdvertisedCount:  routes.Advertised,
+			StaleCount:       routes.Stale + routes.Unresolved,
+			StaleDeadline:    n.getNextDeadline(family),
+			EndOfRIBReceived: state.EndOfRIBReceived,
+			EndOfRIBSent:     state.EndOfRIBSent,
+		})
+	}
+	return neighbor
+}
+
+func (n *neighbor) getNextDeadline(family route.Family) time.Time {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.replicated.Families[family].GetNextDeadline()
+}
+
+func (p *processor) ClearNeighbor(_ context.Context, address netip.Addr, mode api.ClearMode) error {
+	active, err := p.getActive()
+	if err != nil {
+		return err
+	}
+	neighbor, err := active.findNeighbor(address)
+	if err != nil {
+		return err
+	}
+	neighbor.peer.Clear(session.ClearMode(mode))
+	return nil
+}

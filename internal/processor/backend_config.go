@@ -1,0 +1,59 @@
+package processor
+
+import (
+	"context"
+
+	"nsfr/internal/api"
+	"nsfr/internal/configstore"
+	"nsfr/internal/redundancy"
+)
+
+func (p *processor) GetConfig(ctx context.Context, revision uint64) (api.Config, error) {
+	var stored configstore.Config
+	var err error
+	if revision == 0 {
+		stored, err = p.node.ReadConfig(ctx)
+	} else {
+		stored, err = p.node.GetRevision(ctx, revision)
+	}
+	return api.Config{Revision: describeRevision(stored.Entry, p.node.GetStatus()), Text: string(stored.Text)}, convertError(err)
+}
+
+func (p *processor) GetConfigHistory(ctx context.Context) ([]api.Revision, error) {
+	entries, err := p.node.GetHistory(ctx)
+	status := p.node.GetStatus()
+	history := make([]api.Revision, len(entries))
+	for index, entry := range entries {
+		history[index] = describeRevision(entry, status)
+	}
+	return history, convertError(err)
+}
+
+func (p *processor) Commit(ctx context.Context, request api.CommitRequest) (api.Revision, error) {
+	return p.commit(ctx, configstore.Request{
+		RequestID:        request.RequestID,
+		Text:             []byte(request.Text),
+		ExpectedRevision: request.ExpectedRevision,
+		Comment:          request.Comment,
+		ConfirmTimeout:   request.GetConfirmTimeout(),
+	})
+}
+
+func (p *processor) ConfirmCommit(ctx context.Context, requestID string) (api.Revision, error) {
+	return p.commit(ctx, configstore.Request{RequestID: requestID, ConfirmOnly: true})
+}
+
+func (p *processor) commit(ctx context.Context, request configstore.Request) (api.Revision, error) {
+	result, err := p.node.Commit(ctx, request)
+	return describeRevision(result.Entry, p.node.GetStatus()), convertError(err)
+}
+
+// describeRevision reports the current epoch, because each epoch commits the
+// whole history again.
+func describeRevision(entry configstore.Entry, status redundancy.Status) api.Revision {
+	revision := api.Revision{Revision: entry.Revision, Epoch: status.Epoch, Time: entry.Time, RequestID: entry.RequestID, Comment: entry.Comment}
+	if status.Confirmation != nil && status.ConfigRevision == entry.Revision {
+		revision.ConfirmDeadline = status.Confirmation.Deadline
+	}
+	return revision
+}

@@ -1,0 +1,98 @@
+package processor
+
+import (
+	"context"
+	"errors"
+
+	"nsfr/internal/api"
+	"nsfr/internal/configstore"
+	"nsfr/internal/fabric"
+	"nsfr/internal/redundancy"
+)
+
+func (p *processor) GetRole() api.ProcessorRole {
+	return p.describeRole(p.node.GetStatus())
+}
+
+func (p *processor) describeRole(status redundancy.Status) api.ProcessorRole {
+	role := convertRole(status.Role)
+	if role == api.RoleActive && p.active.Load() == nil {
+		role = api.RoleStarting
+	}
+	return api.ProcessorRole{Slot: p.slot, Role: role, Epoch: status.Epoch}
+}
+
+func convertRole(role string) api.Role {
+	switch role {
+	case "active":
+		return api.RoleActive
+	case "standby", "candidate":
+		return api.RoleStandby
+	case "unreachable":
+		return api.RoleUnreachable
+	default:
+		return api.RoleStarting
+	}
+}
+
+func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
+	status := p.node.GetStatus()
+	result := api.Redundancy{
+		ProcessorRole:  p.describeRole(status),
+		PeerRole:       convertRole(status.Members[fabric.ProcessorMember(1-p.slot)].Role),
+		ConfigRevision: status.ConfigRevision,
+		Ready:          status.StandbyReady,
+		Reason:         status.StandbyReason,
+		CheckpointLag:  status.CheckpointLag,
+	}
+	for slot, card := range status.Members[fabric.ProcessorCount:] {
+		result.Cards = append(result.Cards, api.CardState{Slot: slot, Reachable: card.Reachable})
+	}
+	for _, switchover := range status.Switchovers {
+		result.Switchovers = append(result.Switchovers, api.Switchover{Time: switchover.Time, Epoch: switchover.Epoch, Cause: switchover.Cause})
+	}
+	active := p.active.Load()
+	if active == nil {
+		return result, nil
+	}
+	cards, sequence := active.programmer.GetCards(), active.programmer.GetStatus().Position.Sequence
+	for slot, card := range cards {
+		result.Cards[slot].Synchronized, result.Cards[slot].FIBLag = card.Synchronized, sequence-card.Sequence
+	}
+	// Helpers may drop the routes that a second restart finds still stale.
+	if result.Recovery = active.takeover.getStatus(); result.Ready && result.Recovery.InProgress {
+		result.Ready, result.Reason = false, "recovery from the previous switchover is in progress"
+	}
+	return result, nil
+}
+
+func (p *processor) Switchover(ctx context.Context) error {
+	status, err := p.GetRedundancy(ctx)
+	if err != nil {
+		return err
+	}
+	if status.Role == api.RoleActive && !status.Ready {
+		return api.Errorf(api.ErrRefused, "switchover refused: %s", status.Reason)
+	}
+	_, err = p.node.Switchover(ctx)
+	return convertError(err)
+}
+
+// convertError gives an error of the redundancy node its API code.
+func convertError(err error) error {
+	for _, mapping := range []struct {
+		cause error
+		code  *api.Error
+	}{
+		{redundancy.ErrOutcomeUnknown, api.ErrOutcomeUnknown},
+		{redundancy.ErrNotActive, api.ErrNotActive},
+		{configstore.ErrUnknownRevision, api.ErrNotFound},
+		{configstore.ErrConflict, api.ErrConflict},
+		{redundancy.ErrRefused, api.ErrRefused},
+	} {
+		if errors.Is(err, mapping.cause) {
+			return api.Errorf(mapping.code, "%v", err)
+		}
+	}
+	return err
+}

@@ -1,0 +1,114 @@
+package processor
+
+import (
+	"context"
+	"net/netip"
+
+	"nsfr/internal/api"
+	"nsfr/internal/rib"
+	"nsfr/internal/route"
+)
+
+func (p *processor) LookupRoute(_ context.Context, prefix netip.Prefix) (api.Route, error) {
+	active, err := p.getActive()
+	if err != nil {
+		return api.Route{}, err
+	}
+	found, isFound := active.rib.LookupExact(route.PrefixFrom(prefix))
+	if !isFound {
+		return api.Route{}, api.Errorf(api.ErrNotFound, "no route for %s", prefix)
+	}
+	result := newRouteFormatter(active.topology.Load(), api.RouteFilter{}).format(found)
+	if paths := result.Paths; len(paths) > 0 && paths[0].Best && paths[0].Reason == "" {
+		paths[0].Reason = explainBestPath(paths[1:])
+	}
+	return *result, nil
+}
+
+// explainBestPath names the step at which the best of the others lost.
+func explainBestPath(others []api.Path) string {
+	for _, path := range others {
+		if !path.Rejected {
+			return "wins over " + path.Neighbor.String() + " (" + path.Reason + ")"
+		}
+	}
+	return "only eligible path"
+}
+
+func (p *processor) WalkRoutes(_ context.Context, filter api.RouteFilter, visit func(*api.Route) error) error {
+	active, err := p.getActive()
+	if err != nil {
+		return err
+	}
+	formatter := newRouteFormatter(active.topology.Load(), filter)
+	for _, family := range route.Families {
+		if filter.Family != nil && *filter.Family != family {
+			continue
+		}
+		for found := range active.rib.Walk(family) {
+			if result := formatter.format(found); len(result.Paths) > 0 {
+				if err := visit(result); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if active.ctx.Err() != nil {
+		return api.Errorf(api.ErrNotActive, "epoch %s ended during the dump", active.epoch)
+	}
+	return nil
+}
+
+// routeFormatter converts RIB routes to API routes.
+type routeFormatter struct {
+	filter    api.RouteFilter
+	portNames map[route.PortID]string
+	addresses map[route.SourceID]netip.Addr
+	result    api.Route
+}
+
+func newRouteFormatter(current *topology, filter api.RouteFilter) *routeFormatter {
+	formatter := &routeFormatter{
+		filter:    filter,
+		portNames: map[route.PortID]string{route.DiscardPort: api.PortDiscard},
+		addresses: map[route.SourceID]netip.Addr{},
+	}
+	for name, port := range current.ports {
+		formatter.portNames[port.ID] = name
+	}
+	for address, neighbor := range current.neighbors {
+		formatter.addresses[neighbor.source] = address
+	}
+	return formatter
+}
+
+// format returns the paths that pass the filter. The next call overwrites the result.
+func (f *routeFormatter) format(found rib.Route) *api.Route {
+	f.result = api.Route{Prefix: found.Prefix.NetIP(), Paths: f.result.Paths[:0]}
+	if found.Unresolved {
+		f.addPath(api.Path{
+			Neighbor: f.addresses[found.Entry.Source], Port: f.portNames[found.Entry.Port], Best: true, Stale: true,
+			Reason: "installed before the switchover and not yet resent",
+		})
+	}
+	for _, path := range found.Paths {
+		f.addPath(api.Path{
+			Neighbor:       path.Neighbor,
+			NextHop:        path.NextHop,
+			Port:           f.portNames[path.Port],
+			Best:           path.Best,
+			Backup:         path.Backup,
+			Stale:          path.Stale,
+			Rejected:       path.Reason == rib.ReasonLoop || path.Reason == rib.ReasonImportPolicy || path.Reason == rib.ReasonNextHop,
+			Reason:         path.Reason,
+			WireAttributes: path.Attributes,
+		})
+	}
+	return &f.result
+}
+
+func (f *routeFormatter) addPath(path api.Path) {
+	if (path.Best || !f.filter.BestOnly) && (path.Neighbor == f.filter.Neighbor || !f.filter.Neighbor.IsValid()) {
+		f.result.Paths = append(f.result.Paths, path)
+	}
+}

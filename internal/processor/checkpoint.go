@@ -1,0 +1,62 @@
+package processor
+
+import (
+	"bytes"
+	"encoding/json"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"nsfr/internal/redundancy"
+	"nsfr/internal/session"
+)
+
+const checkpointInterval = time.Second
+
+// checkpoint carries the identity and counters of the sessions to the standby.
+// It may be arbitrarily old, so no routing decision depends on it.
+type checkpoint map[netip.Addr]session.Checkpoint
+
+// publishCheckpoints runs until the epoch ends. A checkpoint's sequence is the
+// number of UPDATEs received, so the standby's lag is counted in UPDATEs.
+func (a *active) publishCheckpoints(node *redundancy.Node) {
+	ticker := time.NewTicker(checkpointInterval)
+	defer ticker.Stop()
+	var published []byte
+	var previous checkpoint
+	var sequence uint64
+	for {
+		current := checkpoint{}
+		for address, neighbor := range a.getNeighbors() {
+			current[address] = neighbor.peer.GetStatus().Checkpoint
+			updateCount := current[address].Received.UpdateCount
+			sequence += updateCount - min(updateCount, previous[address].Received.UpdateCount)
+		}
+		previous = current
+		if data, err := json.Marshal(current); err != nil {
+			a.logger.Error("cannot encode the session checkpoint", "error", err)
+		} else if !bytes.Equal(data, published) {
+			node.PublishCheckpoint(a.epoch, sequence, data)
+			published = data
+		}
+		select {
+		case <-ticker.C:
+		case <-a.ctx.Done():
+			return
+		}
+	}
+}
+
+// readCheckpoint returns the last checkpoint that this processor has, or nil.
+func readCheckpoint(node *redundancy.Node, logger *slog.Logger) checkpoint {
+	stored, found := node.GetCheckpoint()
+	if !found {
+		return nil
+	}
+	var sessions checkpoint
+	if err := json.Unmarshal(stored.Data, &sessions); err != nil {
+		logger.Warn("cannot decode the session checkpoint, counters restart at zero", "error", err)
+		return nil
+	}
+	return sessions
+}

@@ -1,0 +1,117 @@
+package processor
+
+import (
+	"time"
+
+	"nsfr/internal/failpoint"
+	"nsfr/internal/fib"
+	"nsfr/internal/rib"
+	"nsfr/internal/route"
+	"nsfr/internal/session"
+)
+
+// This file implements session.Handler. The directory on the cards must be
+// right whenever this processor dies, so a family is published as up before its
+// first route, a deadline before the stale marks, and the end of a deadline
+// only after the cards have applied the sweep.
+
+func (n *neighbor) GetRestartFlags() session.RestartFlags {
+	cards := n.active.programmer.GetCards()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	wasUp := n.adopted.Up != route.FamilySet{}
+	flags := session.RestartFlags{Restarted: wasUp && (n.stream == nil || n.active.takeover.isInProgress())}
+	if cards[n.link.card].LossCount == 0 && !failpoint.IsEnabled("open-without-forwarding-state") {
+		flags.Forwarding = n.adopted.Up
+	}
+	return flags
+}
+
+func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
+	stream := n.routes.Open(rib.SessionParameters{
+		RouterID:       negotiated.Open.RouterID,
+		Families:       negotiated.Families,
+		FourByteAS:     negotiated.Open.FourByteAS,
+		MaxMessageSize: negotiated.MaxMessageLength,
+	})
+	n.mutex.Lock()
+	n.stream, n.negotiated = stream, negotiated
+	n.mutex.Unlock()
+	for _, family := range route.Families {
+		if negotiated.Families[family] {
+			n.publish(family, func(state *fib.NeighborFamily) { state.Up = true })
+		}
+		if n.active.takeover.isComplete(family) {
+			n.allowEndOfRIB(family)
+		}
+	}
+	n.active.takeover.changed.Notify()
+	return stream
+}
+
+func (n *neighbor) RetainStale(family route.Family, deadline time.Time) {
+	n.publish(family, func(state *fib.NeighborFamily) { state.StaleDeadline.Time = deadline })
+	n.routes.MarkStale(family)
+}
+
+func (n *neighbor) ReceiveEndOfRIB(family route.Family) {
+	n.sweepUnresolved(family)
+	n.publishAfterSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: true} })
+}
+
+func (n *neighbor) SweepStale(family route.Family, _ string) {
+	if !failpoint.IsEnabled("keep-stale-routes") {
+		n.routes.ExpireStale(family)
+	}
+	n.publishAfterSweep(family, func(state *fib.NeighborFamily) { state.StaleDeadline = fib.Deadline{} })
+}
+
+func (n *neighbor) Flush(family route.Family, _ string) {
+	n.publish(family, func(state *fib.NeighborFamily) { state.Up = false })
+	if !failpoint.IsEnabled("keep-stale-routes") {
+		n.routes.Flush(family)
+	}
+	n.markFinished(family)
+	n.publishAfterSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{} })
+}
+
+// sweepUnresolved removes what the neighbor has not resent.
+func (n *neighbor) sweepUnresolved(family route.Family) {
+	if !failpoint.IsEnabled("skip-recovery-sweep") {
+		n.routes.SweepStale(family)
+	}
+	n.markFinished(family)
+}
+
+func (n *neighbor) markFinished(family route.Family) {
+	n.mutex.Lock()
+	n.finished[family] = true
+	n.mutex.Unlock()
+	n.active.takeover.changed.Notify()
+}
+
+func (n *neighbor) allowEndOfRIB(family route.Family) {
+	n.mutex.Lock()
+	stream, isNegotiated := n.stream, n.negotiated.Families[family]
+	n.mutex.Unlock()
+	if isNegotiated {
+		stream.AllowEndOfRIB(family)
+	}
+}
+
+func (n *neighbor) publishAfterSweep(family route.Family, change func(*fib.NeighborFamily)) {
+	if n.active.rib.Sync(n.active.ctx) == nil {
+		n.publish(family, change)
+	}
+}
+
+// publish changes the neighbor's entry in the directory.
+func (n *neighbor) publish(family route.Family, change func(*fib.NeighborFamily)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	previous := n.replicated
+	change(&n.replicated.Families[family])
+	if n.replicated != previous && n.replicated.Address.IsValid() {
+		n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
+	}
+}

@@ -1,0 +1,130 @@
+package processor
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync"
+
+	"nsfr/internal/bgp"
+	"nsfr/internal/cardlink"
+	"nsfr/internal/config"
+	"nsfr/internal/fabric"
+	"nsfr/internal/fib"
+	"nsfr/internal/rib"
+	"nsfr/internal/route"
+	"nsfr/internal/session"
+)
+
+// neighbor joins one session to its routes and to its entry in the cards'
+// directory. It is the session's Handler.
+type neighbor struct {
+	active  *active
+	address netip.Addr
+	source  route.SourceID
+	routes  *rib.Neighbor
+	peer    *session.Peer
+	// adopted is the session's state at the end of the previous epoch.
+	adopted session.Adoption
+
+	mutex sync.Mutex
+	link  link
+	// replicated is the entry that the cards hold. It is zero after remove.
+	replicated fib.Neighbor
+	// stream and negotiated belong to the latest established connection.
+	stream     *rib.Stream
+	negotiated session.Negotiated
+	// finished lists the families that have no unresolved entries left.
+	finished route.FamilySet
+}
+
+// startNeighbor adds a neighbor to the RIB and the directory and starts its
+// session. The directory, not the checkpoint, tells which families were up.
+func (a *active) startNeighbor(current *topology, configured *config.Neighbor, source route.SourceID, link link, inherited inheritance) *neighbor {
+	n := &neighbor{active: a, address: configured.Address, source: source, link: link}
+	n.routes = a.rib.AddNeighbor(n.getRIBConfig(current, configured))
+	n.adopted.Checkpoint = inherited.checkpoint[n.address]
+	n.replicated.Address = n.address
+	previous := inherited.directory.Neighbors[source]
+	for _, family := range configured.Families {
+		if state := previous.Families[family]; previous.Address == n.address && state.Up {
+			n.replicated.Families[family] = state
+			n.adopted.Up[family] = true
+			n.adopted.StaleDeadlines[family] = state.StaleDeadline.Time
+			// The takeover enforces the earlier deadline of another family.
+			if state.RecoveryDeadline.After(n.adopted.RecoveryDeadline) {
+				n.adopted.RecoveryDeadline = state.RecoveryDeadline.Time
+			}
+		}
+	}
+	for _, family := range route.Families {
+		if !n.adopted.Up[family] {
+			n.routes.Flush(family)
+		}
+	}
+	a.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: source, State: n.replicated})
+
+	n.peer = session.Start(session.Options{
+		Config:  session.NewConfig(current.config.Router, configured),
+		Handler: n,
+		Dial:    n.dial,
+		Link:    link.getSessionState(),
+		Adopted: n.adopted,
+		Logger:  a.logger.With("neighbor", n.address),
+	})
+	return n
+}
+
+func (n *neighbor) getRIBConfig(current *topology, configured *config.Neighbor) rib.NeighborConfig {
+	port := current.ports[configured.Port]
+	return rib.NeighborConfig{
+		Source:          n.source,
+		Address:         n.address,
+		AS:              configured.AS,
+		Port:            port.ID,
+		LocalNextHops:   [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Address, route.IPv6: port.IPv6.Address},
+		ReflectorClient: *configured.RouteReflectorClient,
+		NextHopSelf:     *configured.NextHopSelf,
+		Import:          current.config.policies.GetImportPolicy(configured),
+		Export:          current.config.policies.GetExportPolicy(configured),
+		MaximumPrefixes: configured.MaximumPrefixes,
+	}
+}
+
+func (n *neighbor) dial(ctx context.Context) (net.Conn, error) {
+	n.mutex.Lock()
+	card := fabric.CardMember(n.link.card)
+	n.mutex.Unlock()
+	return cardlink.DialRelay(ctx, n.active.endpoint, card, cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address})
+}
+
+func (n *neighbor) reconfigure(previous, current *topology) {
+	configured := current.config.FindNeighbor(n.address)
+	resetReason := config.GetResetReason(previous.config.Router, current.config.Router, n.address)
+	n.routes.Reconfigure(n.getRIBConfig(current, configured))
+	n.peer.Reconfigure(session.NewConfig(current.config.Router, configured), resetReason)
+}
+
+func (n *neighbor) setLink(current link) {
+	n.mutex.Lock()
+	previous := n.link
+	n.link = current
+	n.mutex.Unlock()
+	if current != previous {
+		n.peer.SetLink(current.withFailuresSince(previous).getSessionState())
+		n.peer.SetLink(current.getSessionState())
+	}
+}
+
+// remove ends the session, and frees the source once the cards have no route of it.
+func (n *neighbor) remove() {
+	n.peer.Shutdown(bgp.PeerDeconfigured)
+	n.routes.Remove()
+	if n.active.rib.Sync(n.active.ctx) != nil {
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.replicated = fib.Neighbor{}
+	n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source})
+}

@@ -1,0 +1,133 @@
+// Package processor is the route processor process. It connects the mechanisms
+// and holds no routing logic of its own.
+//
+//	redundancy.Node --wins an epoch--> active
+//	                                     |- cardlink.Programmer  FIB stream, card and port states
+//	                                     |- rib.RIB              tables
+//	                                     |- neighbor (each)      session.Peer <-> rib.Neighbor
+//	                                     '- takeover             recovery.Machine for each family
+//
+// The standby only compiles each committed config. Everything that an active
+// value owns belongs to one epoch and is discarded with it, so a cold start, a
+// takeover and a return after a lost lease all run the same code: read the FIB
+// back from the cards, then relearn the routes from the neighbors.
+package processor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"nsfr/internal/api"
+	"nsfr/internal/config"
+	"nsfr/internal/configstore"
+	"nsfr/internal/fabric"
+	"nsfr/internal/policy"
+	"nsfr/internal/redundancy"
+	"nsfr/internal/scheduling"
+	"nsfr/internal/wakeup"
+)
+
+// spareThreadCount is added to GOMAXPROCS. The RIB occupies at most one thread
+// for each core, so heartbeats and keepalives never queue behind it.
+const spareThreadCount = 2
+
+// Options configure a route processor.
+type Options struct {
+	Slot           int
+	StateDirectory string
+	Chassis        config.Chassis
+	// StartupConfig becomes revision 1 if the router has no committed config.
+	StartupConfig []byte
+	Credentials   fabric.Credentials
+	Logger        *slog.Logger
+}
+
+// compiledConfig is a committed config in the form that the active processor applies.
+type compiledConfig struct {
+	*config.Router
+	revision uint64
+	policies *policy.Library
+}
+
+type processor struct {
+	slot     int
+	logger   *slog.Logger
+	endpoint *fabric.Endpoint
+	node     *redundancy.Node
+	// viewChanged is signaled when the node's view changes.
+	viewChanged wakeup.Signal
+
+	// configMutex serializes config changes with the start and end of an epoch.
+	configMutex sync.Mutex
+	config      compiledConfig
+	// configError is set if the latest revision is invalid for this version.
+	configError error
+	// active is nil unless this processor is active and has started its sessions.
+	active atomic.Pointer[active]
+}
+
+// Run runs a route processor until ctx ends or it fails.
+func Run(ctx context.Context, options Options) error {
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
+	if err := scheduling.LowerProcessPriority(scheduling.BulkNice); err != nil {
+		return err
+	}
+	member := fabric.ProcessorMember(options.Slot)
+	endpoint, err := fabric.Listen(options.Chassis, member, options.Credentials)
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+
+	p := &processor{slot: options.Slot, logger: options.Logger, endpoint: endpoint, viewChanged: wakeup.New()}
+	p.node, err = redundancy.NewNode(redundancy.Options{
+		Endpoint:       endpoint,
+		StateDirectory: options.StateDirectory,
+		Logger:         options.Logger,
+		OnView:         func(redundancy.View) { p.viewChanged.Notify() },
+		StartupConfig:  options.StartupConfig,
+		OnConfig:       p.applyRevision,
+		RunActive:      p.runActive,
+	})
+	if err != nil {
+		return err
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return p.node.Run(ctx) })
+	group.Go(func() error {
+		server := api.ServerOptions{Chassis: options.Chassis, Member: member, Credentials: options.Credentials, Logger: options.Logger}
+		return api.Serve(ctx, server, api.NewProcessorHandler(p))
+	})
+	return group.Wait()
+}
+
+// applyRevision compiles a committed config, and applies it if this processor is active.
+func (p *processor) applyRevision(revision configstore.Config) {
+	p.configMutex.Lock()
+	defer p.configMutex.Unlock()
+	var compiled compiledConfig
+	if compiled, p.configError = compileConfig(revision, p.config.policies); p.configError != nil {
+		p.logger.Error("cannot use the committed config", "error", p.configError)
+		return
+	}
+	p.config = compiled
+	if active := p.active.Load(); active != nil {
+		active.applyConfig(compiled)
+	}
+}
+
+func compileConfig(revision configstore.Config, previous *policy.Library) (compiledConfig, error) {
+	router, err := config.Parse(fmt.Sprintf("revision %d", revision.Revision), revision.Text)
+	if err != nil {
+		return compiledConfig{}, err
+	}
+	policies, err := policy.Compile(router, previous)
+	return compiledConfig{Router: router, revision: revision.Revision, policies: policies}, err
+}

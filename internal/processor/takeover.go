@@ -1,0 +1,215 @@
+package processor
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/fib"
+	"nsfr/internal/recovery"
+	"nsfr/internal/route"
+	"nsfr/internal/session"
+	"nsfr/internal/wakeup"
+)
+
+// observationInterval is how often a takeover samples the progress of transfers.
+const observationInterval = 20 * time.Millisecond
+
+// takeover drives the recovery machines of one epoch and records their progress.
+type takeover struct {
+	active *active
+	// changed is signaled when a neighbor connects or finishes.
+	changed  wakeup.Signal
+	complete [route.FamilyCount]atomic.Bool
+	// machines are set by begin and then belong to run.
+	machines [route.FamilyCount]*recovery.Machine
+
+	mutex  sync.Mutex
+	status api.Recovery
+	owed   [route.FamilyCount][]api.OwedEndOfRIB
+}
+
+func newTakeover(a *active) *takeover {
+	t := &takeover{active: a, changed: wakeup.New(), status: api.Recovery{InProgress: true, StartedAt: time.Now()}}
+	t.recordEvent(api.EventEpochWon)
+	return t
+}
+
+// begin derives the owed markers from what the neighbors adopted from the cards.
+func (t *takeover) begin(snapshot fib.Snapshot) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := t.active.topology.Load()
+	for _, family := range route.Families {
+		var owed []recovery.Owed
+		for _, neighbor := range current.neighbors {
+			if !neighbor.adopted.Up[family] {
+				continue
+			}
+			deadline := snapshot.Directory.Neighbors[neighbor.source].Families[family].RecoveryDeadline.Time
+			owed = append(owed, recovery.Owed{Source: neighbor.source, Deadline: deadline})
+			t.owed[family] = append(t.owed[family], api.OwedEndOfRIB{Neighbor: neighbor.address, Family: family})
+			if !t.status.Graceful || deadline.Before(t.status.Deadline) {
+				t.status.Graceful, t.status.Deadline = true, deadline
+			}
+		}
+		t.machines[family] = recovery.NewMachine(time.Now(), current.config.BGP.GracePeriod, owed)
+	}
+	switch {
+	case t.status.Graceful:
+	case snapshot.Position.Epoch.IsZero():
+		t.status.Reason = "cold start: no card has a FIB"
+	case !*current.config.BGP.GracefulRestart:
+		t.status.Reason = "graceful restart is disabled"
+	default:
+		t.status.Reason = "the grace period has expired, or no session was up"
+	}
+	t.active.logger.Info("recovery started", "graceful", t.status.Graceful, "reason", t.status.Reason)
+}
+
+// run returns when every neighbor has been sent End-of-RIB or the epoch ends.
+func (t *takeover) run() {
+	ticker := time.NewTicker(observationInterval)
+	defer ticker.Stop()
+	waitUntil := func(condition func() bool) bool {
+		for !condition() {
+			select {
+			case <-t.changed:
+			case <-ticker.C:
+			case <-t.active.ctx.Done():
+				return false
+			}
+		}
+		return true
+	}
+	if !waitUntil(t.stepFamilies) {
+		return
+	}
+	t.recordEvent(api.EventEndOfRIBReceived)
+	if t.active.rib.Sync(t.active.ctx) != nil {
+		return
+	}
+	t.recordEvent(api.EventFIBConverged)
+	t.mutex.Lock()
+	t.status.InProgress, t.status.EndedAt = false, time.Now()
+	t.active.logger.Info("recovery complete", "seconds", t.status.EndedAt.Sub(t.status.StartedAt).Seconds())
+	t.mutex.Unlock()
+	if waitUntil(t.hasSentEveryEndOfRIB) {
+		t.recordEvent(api.EventEndOfRIBSent)
+	}
+}
+
+// stepFamilies reports whether recovery is complete in every family.
+func (t *takeover) stepFamilies() bool {
+	isConnected := true
+	for _, family := range route.Families {
+		if t.isComplete(family) {
+			continue
+		}
+		neighbors := map[route.SourceID]*neighbor{}
+		var observations []recovery.Observation
+		for _, neighbor := range t.active.getNeighbors() {
+			observation := neighbor.observe(family)
+			neighbors[neighbor.source], observations = neighbor, append(observations, observation)
+			isConnected = isConnected && (observation.Established || observation.Finished || !neighbor.adopted.Up[family])
+		}
+		t.perform(family, t.machines[family].Step(time.Now(), observations), neighbors)
+	}
+	if isConnected {
+		t.recordEvent(api.EventSessionsEstablished)
+	}
+	return !t.isInProgress()
+}
+
+func (t *takeover) perform(family route.Family, actions recovery.Actions, neighbors map[route.SourceID]*neighbor) {
+	for _, source := range actions.Expired {
+		neighbors[source].abandonMarker(family, "the grace period has expired")
+	}
+	for _, source := range actions.Idle {
+		neighbors[source].abandonMarker(family, "the neighbor lacks graceful restart and its transfer is idle")
+	}
+	if actions.SelectAll {
+		t.active.rib.SelectAll(family)
+	}
+	t.active.rib.HoldWithdrawals(family, actions.HoldWithdrawals)
+	if actions.Complete {
+		// A session that is established after this store allows its own marker.
+		t.complete[family].Store(true)
+		for _, neighbor := range t.active.getNeighbors() {
+			neighbor.allowEndOfRIB(family)
+		}
+	}
+	for _, source := range actions.EndOfRIB {
+		neighbors[source].allowEndOfRIB(family)
+	}
+
+	stillOwed := map[netip.Addr]bool{}
+	for _, owed := range t.machines[family].GetOwed() {
+		stillOwed[neighbors[owed.Source].address] = true
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.owed[family] = slices.DeleteFunc(t.owed[family], func(owed api.OwedEndOfRIB) bool { return !stillOwed[owed.Neighbor] })
+}
+
+func (t *takeover) hasSentEveryEndOfRIB() bool {
+	for _, neighbor := range t.active.getNeighbors() {
+		status := neighbor.peer.GetStatus()
+		for _, family := range status.Families {
+			if status.State == session.StateEstablished && family.Up && !family.EndOfRIBSent {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (t *takeover) isComplete(family route.Family) bool { return t.complete[family].Load() }
+
+func (t *takeover) isInProgress() bool { return !t.isComplete(route.IPv4) || !t.isComplete(route.IPv6) }
+
+// recordEvent adds name to the timeline unless it is there already.
+func (t *takeover) recordEvent(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, found := t.status.GetEventTime(name); !found {
+		t.status.Timeline = append(t.status.Timeline, api.TimelineEvent{Name: name, Time: time.Now()})
+	}
+}
+
+func (t *takeover) getStatus() *api.Recovery {
+	t.mutex.Lock()
+	status := t.status
+	status.Timeline, status.Owed = slices.Clone(status.Timeline), slices.Concat(t.owed[:]...)
+	t.mutex.Unlock()
+	for _, family := range route.Families {
+		status.UnresolvedCount += t.active.rib.GetCounters(family).Unresolved
+	}
+	return &status
+}
+
+func (n *neighbor) observe(family route.Family) recovery.Observation {
+	status, counters := n.peer.GetStatus(), n.routes.GetCounters().Families[family]
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	capability := n.negotiated.Open.GracefulRestart
+	return recovery.Observation{
+		Source:          n.source,
+		Finished:        n.finished[family],
+		Established:     status.State == session.StateEstablished && n.negotiated.Families[family],
+		SendsEndOfRIB:   capability.Present,
+		Restarting:      capability.Restarted,
+		ReceivedCount:   counters.Received,
+		UnresolvedCount: counters.Unresolved,
+	}
+}
+
+// abandonMarker stops waiting for the neighbor's End-of-RIB.
+func (n *neighbor) abandonMarker(family route.Family, reason string) {
+	n.active.logger.Warn("End-of-RIB is missing", "neighbor", n.address, "family", family, "reason", reason)
+	n.sweepUnresolved(family)
+	go n.publishAfterSweep(family, func(state *fib.NeighborFamily) { state.RecoveryDeadline = fib.Deadline{} })
+}
