@@ -14,6 +14,9 @@ const defaultLocalPreference = 100
 
 // formatAttributes converts an attribute block with four-byte AS numbers to text.
 func formatAttributes(block []byte) (Attributes, error) {
+	if len(block) == 0 {
+		return Attributes{}, nil
+	}
 	var view bgp.Attributes
 	parser := bgp.Parser{FourByteAS: true}
 	if err := parser.ParseAttributes(block, false, &view); err != nil {

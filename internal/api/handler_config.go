@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	// CandidateName is the file name in errors about a submitted config.
-	CandidateName = "candidate"
+	// candidateName is the file name in errors about a submitted config.
+	candidateName = "candidate"
 
-	maximumLabelLength    = 1024
-	maximumConfirmSeconds = 24 * 60 * 60
+	maximumRequestIDLength = 128
+	maximumCommentLength   = 1024
+	maximumConfirmSeconds  = 24 * 60 * 60
 )
 
 func (h *processorHandler) getConfig(request *http.Request) (result Config, err error) {
@@ -62,11 +63,11 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, err
 	}
-	text, err := config.RestoreSecrets(CandidateName, []byte(request.Text), before)
+	text, err := config.RestoreSecrets(candidateName, []byte(request.Text), before)
 	if err != nil {
 		return commitPlan{}, convertError(err, ErrInvalid)
 	}
-	after, err := config.Parse(CandidateName, text)
+	after, err := config.Parse(candidateName, text)
 	if err == nil {
 		err = config.CheckCommit(before, after)
 	}
@@ -77,16 +78,18 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 }
 
 func (r *CommitRequest) validate() error {
-	for name, label := range map[string]string{"request_id": r.RequestID, "comment": r.Comment} {
-		if len(label) > maximumLabelLength || strings.ContainsFunc(label, unicode.IsControl) {
-			return Errorf(ErrInvalid, "%s is not one line of at most %d bytes", name, maximumLabelLength)
-		}
-	}
 	if r.ConfirmSeconds != 0 && (r.ConfirmSeconds < 1 || r.ConfirmSeconds > maximumConfirmSeconds) {
 		return Errorf(ErrInvalid, "confirm_seconds %g is not from 1 to %d", r.ConfirmSeconds, maximumConfirmSeconds)
 	}
 	if r.RollbackTo != 0 && r.Text != "" {
 		return Errorf(ErrInvalid, "rollback_to %d cannot be combined with text", r.RollbackTo)
+	}
+	return cmp.Or(checkLine("request_id", r.RequestID, maximumRequestIDLength), checkLine("comment", r.Comment, maximumCommentLength))
+}
+
+func checkLine(name, text string, maximumLength int) error {
+	if len(text) > maximumLength || strings.ContainsFunc(text, unicode.IsControl) {
+		return Errorf(ErrInvalid, "%s is not one line of at most %d bytes", name, maximumLength)
 	}
 	return nil
 }

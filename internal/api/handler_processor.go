@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -77,7 +78,11 @@ func (h *processorHandler) getNeighbor(request *http.Request) (Neighbor, error) 
 	if err != nil {
 		return Neighbor{}, err
 	}
-	summary, err := h.getSummary(request.Context())
+	return h.findNeighbor(request.Context(), address)
+}
+
+func (h *processorHandler) findNeighbor(ctx context.Context, address netip.Addr) (Neighbor, error) {
+	summary, err := h.getSummary(ctx)
 	if err != nil {
 		return Neighbor{}, err
 	}

@@ -88,7 +88,7 @@ func (h *processorHandler) dumpMRT(request *http.Request, writer io.Writer) erro
 	return h.walkRoutes(request, func(visited *Route) error {
 		paths = paths[:0]
 		for index := range visited.Paths {
-			if path := &visited.Paths[index]; !path.Rejected {
+			if path := &visited.Paths[index]; !path.Rejected && len(path.WireAttributes) > 0 {
 				paths = append(paths, mrt.Path{Peer: path.Neighbor, NextHop: path.NextHop, Attributes: path.WireAttributes})
 			}
 		}
@@ -117,6 +117,11 @@ func (h *processorHandler) walkRoutes(request *http.Request, visit func(*Route) 
 		}
 		if err != nil {
 			return Errorf(ErrInvalid, "parameter %q: %v", name, err)
+		}
+	}
+	if filter.Neighbor.IsValid() {
+		if _, err := h.findNeighbor(request.Context(), filter.Neighbor); err != nil {
+			return err
 		}
 	}
 	return h.backend.WalkRoutes(request.Context(), filter, visit)

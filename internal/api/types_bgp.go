@@ -137,7 +137,8 @@ type Path struct {
 // PortDiscard is the port name of a discard route.
 const PortDiscard = "discard"
 
-// Attributes are path attributes in text form.
+// Attributes are path attributes in text form. Origin is empty for a FIB entry
+// that its source has not yet resent after a switchover.
 type Attributes struct {
 	Origin           string   `json:"origin"`
 	ASPath           string   `json:"as_path"`

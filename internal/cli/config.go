@@ -138,9 +138,9 @@ func newConfigHistoryCommand() *cobra.Command {
 	return newQueryCommand(command, func(ctx context.Context, call invocation) ([]api.Revision, error) {
 		return call.client.GetConfigHistory(ctx)
 	}, func(output *textOutput, history []api.Revision) {
-		output.printRow("Revision", "Time", "Epoch", "Request ID", "Comment")
+		output.printRow("Revision", "Time", "Request ID", "Comment")
 		for _, revision := range history {
-			output.printRow(revision.Revision, formatTimestamp(revision.Time), revision.Epoch,
+			output.printRow(revision.Revision, formatTimestamp(revision.Time),
 				cmp.Or(revision.RequestID, absentValue), cmp.Or(revision.Comment, absentValue))
 		}
 		if len(history) > 0 {

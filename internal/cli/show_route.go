@@ -72,7 +72,8 @@ func printRouteRows(writer *bufio.Writer, printed *api.Route) (err error) {
 	for _, path := range printed.Paths {
 		status := chooseText(path.Best, ">", "") + chooseText(path.Backup, "b", "") + chooseText(path.Stale, "S", "") + chooseText(path.Rejected, "x", "")
 		_, err = fmt.Fprintf(writer, routeRowFormat, status, prefix, formatAddress(path.NextHop, path.Port),
-			cmp.Or(formatMED(path.MED), absentValue), fmt.Sprint(path.LocalPreference), strings.TrimSpace(path.ASPath+" "+originCodes[path.Origin]))
+			cmp.Or(formatMED(path.MED), absentValue), chooseText(path.Origin == "", absentValue, fmt.Sprint(path.LocalPreference)),
+			strings.TrimSpace(path.ASPath+" "+originCodes[path.Origin]))
 	}
 	return err
 }
@@ -92,6 +93,9 @@ func printRouteDetails(output *textOutput, printed api.Route) {
 		output.printField("    "+chooseText(path.Best, "Best", chooseText(path.Rejected, "Rejected", "Not best")), path.Reason)
 		output.printField("    Next hop", formatAddress(path.NextHop, ""))
 		output.printField("    Port", path.Port)
+		if path.Origin == "" {
+			continue
+		}
 		output.printField("    AS path", cmp.Or(path.ASPath, "empty"))
 		output.printField("    Origin", path.Origin)
 		output.printField("    Local preference", fmt.Sprint(path.LocalPreference))
