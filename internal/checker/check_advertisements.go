@@ -57,7 +57,9 @@ func (j *judge) checkRouteEvents() {
 	chunks := slices.Collect(slices.Chunk(j.record.RouteEvents, sampleChunkSize))
 	runInParallel(len(chunks), func(index int) {
 		for _, event := range chunks[index] {
-			j.checkRouteEvent(event)
+			if event.Time > j.coldStartEnd {
+				j.checkRouteEvent(event)
+			}
 		}
 	})
 }

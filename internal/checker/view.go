@@ -33,6 +33,9 @@ type oracle struct {
 	localPrefixes []netip.Prefix
 	// propagationTime is the settle time of probes and route events.
 	propagationTime time.Duration
+	// coldStartEnd follows the first status of every router, which the lab
+	// requests once the network has converged.
+	coldStartEnd record.Time
 	// dumpWindows lists the window of each dump, ordered by its end.
 	dumpWindows []interval
 	// models maps the text of a state to its *model.Model, and views an observation to its *view.
@@ -57,6 +60,11 @@ func newOracle(saved *record.Record) (*oracle, error) {
 	created := &oracle{timeline: history, churn: newChurnIndex(saved.Changes, saved.Universe.Len()), propagationTime: convergenceLimit}
 	if record.ChooseSampling(saved.Topology, saved.Universe.Len()).Stride > 1 {
 		created.propagationTime = fleetPropagationTime
+	}
+	for _, router := range history.routers {
+		if len(router.statuses) > 0 {
+			created.coldStartEnd = max(created.coldStartEnd, router.statuses[0].Time+1)
+		}
 	}
 	for index := range saved.Dumps {
 		created.dumpWindows = append(created.dumpWindows, created.getDumpWindow(&saved.Dumps[index]))
@@ -89,7 +97,7 @@ func (o *oracle) getWindow(observation interval, settleTime time.Duration) inter
 	for {
 		deferral, found := o.deferrals.find(window)
 		if !found || deferral.start.Add(-settleTime) >= window.start {
-			return window
+			return interval{max(window.start, min(o.coldStartEnd, observation.start)), window.end}
 		}
 		window.start = deferral.start.Add(-settleTime)
 	}
