@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"syscall"
 	"time"
 )
 
@@ -61,9 +60,7 @@ func openListener(local netip.AddrPort, neighbors []Neighbor) (*listener, error)
 	opened := &listener{}
 	listenConfig := net.ListenConfig{
 		KeepAlive: -1,
-		Control: func(_, _ string, raw syscall.RawConn) error {
-			return configureSocket(raw, func(s socket) error { return opened.setNeighbors(s, neighbors) })
-		},
+		Control:   newControlFunction(func(s socket) error { return opened.setNeighbors(s, neighbors) }),
 	}
 	listenConfig.SetMultipathTCP(false) // Multipath TCP has no MD5 option.
 	generic, err := listenConfig.Listen(context.Background(), getNetwork(local), local.String())

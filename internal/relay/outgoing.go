@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"syscall"
 	"time"
 
 	"nsfr/internal/cardlink"
@@ -76,11 +75,7 @@ func dialNeighbor(ctx context.Context, neighbor Neighbor) (*net.TCPConn, error) 
 	dialer := net.Dialer{
 		Timeout:   dialTimeout,
 		KeepAlive: -1, // BGP has its own keepalives.
-		Control: func(_, _ string, raw syscall.RawConn) error {
-			return configureSocket(raw, func(s socket) error {
-				return errors.Join(s.deferPortSelection(), s.protect(neighbor))
-			})
-		},
+		Control:   newControlFunction(func(s socket) error { return errors.Join(s.deferPortSelection(), s.protect(neighbor)) }),
 	}
 	return dialer.DialTCP(ctx, "tcp", netip.AddrPortFrom(neighbor.Transport.Local.Addr(), 0), neighbor.Transport.Remote)
 }

@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/internal/congestion"
 )
 
 const (
@@ -29,6 +31,13 @@ func configureSocket(raw syscall.RawConn, configure func(socket) error) error {
 		return err
 	}
 	return configureErr
+}
+
+// newControlFunction returns the Control function of a net.Dialer or net.ListenConfig.
+func newControlFunction(configure func(socket) error) func(network, address string, raw syscall.RawConn) error {
+	return func(network, address string, raw syscall.RawConn) error {
+		return errors.Join(congestion.SelectForLoopback(network, address, raw), configureSocket(raw, configure))
+	}
 }
 
 func configureConn(conn syscall.Conn, configure func(socket) error) error {

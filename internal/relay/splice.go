@@ -13,6 +13,8 @@ import (
 const (
 	// maxSpliceSize bounds the time that one system call takes.
 	maxSpliceSize = 1 << 20
+	// pipeSize gives a pipe one slot for each 4 KiB. A slot holds one fragment of a segment.
+	pipeSize = 256 << 10
 	// maxIdlePipeCount is the number of empty pipes that a card keeps for reuse.
 	maxIdlePipeCount = 2
 )
@@ -105,8 +107,12 @@ func acquirePipe() (*pipe, error) {
 		return idle, nil
 	default:
 		var ends [2]int
-		err := unix.Pipe2(ends[:], unix.O_CLOEXEC|unix.O_NONBLOCK)
-		return &pipe{readEnd: ends[0], writeEnd: ends[1]}, err
+		if err := unix.Pipe2(ends[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+			return nil, err
+		}
+		// Beyond the user's quota the pipe keeps its size, which is only slower.
+		_, _ = unix.FcntlInt(uintptr(ends[0]), unix.F_SETPIPE_SZ, pipeSize)
+		return &pipe{readEnd: ends[0], writeEnd: ends[1]}, nil
 	}
 }
 
