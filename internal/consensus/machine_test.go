@@ -6,7 +6,7 @@ import (
 	"nsfr/internal/fabric"
 )
 
-// Elections, learning and commits are tested in test/simulation.
+// Elections, learning and commits are tested in simulation_test.go.
 
 func TestQuorumsIntersect(t *testing.T) {
 	if quorums := GetQuorums(10); quorums != (Quorums{Majority: 6, Learning: 5, Boot: 7}) {

@@ -1,4 +1,4 @@
-package simulation
+package consensus_test
 
 import (
 	"fmt"
@@ -29,13 +29,13 @@ func (c *chassis) sendRequests() {
 		if p == nil || p.observed.role != consensus.RoleActive {
 			continue
 		}
-		if c.drawChance(0.7) {
+		if c.DrawChance(0.7) {
 			c.requestCount++
 		}
 		name := fmt.Sprint("request ", c.requestCount)
 		next := &operation{request: configstore.Request{RequestID: name, Text: []byte(name)}, minimumRevision: c.visibleRevision, minimumEpoch: c.decided.Epoch}
-		if c.drawChance(0.2) {
-			next.request.ConfirmTimeout = c.drawDuration(time.Millisecond, time.Second)
+		if c.DrawChance(0.2) {
+			next.request.ConfirmTimeout = c.DrawDuration(time.Millisecond, time.Second)
 		}
 		p.handle(p.member, func() {
 			if p.operation == nil {
@@ -43,7 +43,7 @@ func (c *chassis) sendRequests() {
 			}
 		})
 	}
-	c.schedule(c.drawDuration(20*time.Millisecond, time.Second), c.sendRequests)
+	c.Schedule(c.DrawDuration(20*time.Millisecond, time.Second), c.sendRequests)
 }
 
 // advanceOperation reports whether it passed an event to the machine.
@@ -68,25 +68,25 @@ func (p *process) propose() (id consensus.SnapshotID) {
 	p.checkRead(p.machine.GetCommitted(), p.operation)
 	current, found := p.disk.snapshots[committed]
 	if !found {
-		p.reportViolation("%s serves revision %d without holding it", p.member, committed.Revision)
+		p.ReportViolation("%s serves revision %d without holding it", p.member, committed.Revision)
 		return id
 	}
-	next, result, err := current.Apply(p.operation.request, p.getWallTime())
+	next, result, err := current.Apply(p.operation.request, p.GetWallTime())
 	switch {
 	case err != nil:
-	case current.Confirmation != nil && current.Confirmation.Deadline.Before(p.getWallTime()):
-		p.record("automatic rollback", p.member)
+	case current.Confirmation != nil && current.Confirmation.Deadline.Before(p.GetWallTime()):
+		p.Trace("automatic rollback", p.member)
 		id = p.getSnapshotID(current.RollBack())
 		err = p.machine.ProposeRollback(id)
 	case result.Duplicate:
-		p.record("retry of a committed request", p.member)
+		p.Trace("retry of a committed request", p.member)
 	case p.storeSnapshot(next):
 		id = p.getSnapshotID(next)
 		delete(p.refused, id) // A retry at the same virtual time has the same hash.
 		err = p.machine.Propose(id)
 	}
 	if err != nil {
-		p.reportViolation("%s cannot propose: %v", p.member, err)
+		p.ReportViolation("%s cannot propose: %v", p.member, err)
 	}
 	return id
 }
@@ -96,13 +96,13 @@ func (p *process) finishProposal() {
 	case consensus.PhaseStaging, consensus.PhasePublished:
 		return
 	case consensus.PhaseCommitted:
-		p.record("commit acknowledged", p.member, proposal.Snapshot.Revision)
+		p.Trace("commit acknowledged", p.member, proposal.Snapshot.Revision)
 		p.checkAcknowledgement(proposal.Snapshot)
 	case consensus.PhaseRejected:
-		p.record("commit refused", p.member, proposal.Reason)
+		p.Trace("commit refused", p.member, proposal.Reason)
 		p.refused[proposal.Snapshot] = true
 	case consensus.PhaseUnknown:
-		p.record("commit outcome unknown", p.member)
+		p.Trace("commit outcome unknown", p.member)
 	}
 	p.operation = nil
 }

@@ -1,4 +1,4 @@
-package simulation
+package consensus_test
 
 import (
 	"time"
@@ -45,16 +45,16 @@ func (p *process) checkInvariants() {
 		p.lostSnapshots = p.lostSnapshots && (!state.HoldsConfig || p.observed.committed != state.Version || state.Version.Epoch.IsZero())
 	}
 	if state.HasIncumbent && state.Role != consensus.RoleActive && !p.wonEpochs[state.Epoch] {
-		p.reportViolation("%s follows epoch %s, which nobody won", p.member, state.Epoch)
+		p.ReportViolation("%s follows epoch %s, which nobody won", p.member, state.Epoch)
 	}
 	if p.observed == previous {
 		return
 	}
 	if state.Epoch.Compare(previous.epoch) < 0 {
-		p.reportViolation("%s went back from epoch %s to %s", p.member, previous.epoch, state.Epoch)
+		p.ReportViolation("%s went back from epoch %s to %s", p.member, previous.epoch, state.Epoch)
 	}
 	if state.Role != previous.role {
-		p.record("role "+state.Role.String(), p.member, state.Epoch, state.Cause)
+		p.Trace("role "+state.Role.String(), p.member, state.Epoch, state.Cause)
 		if state.Role == consensus.RoleActive {
 			p.checkElection(state.Epoch)
 		}
@@ -70,7 +70,7 @@ func (p *process) checkInvariants() {
 
 func (c *chassis) checkElection(epoch fabric.Epoch) {
 	if c.wonEpochs[epoch] {
-		c.reportViolation("epoch %s was won twice", epoch)
+		c.ReportViolation("epoch %s was won twice", epoch)
 	}
 	c.wonEpochs[epoch] = true
 	c.decided = c.decided.Merge(consensus.Record{Epoch: epoch})
@@ -81,18 +81,18 @@ func (p *process) checkCommit(version consensus.Version) {
 	earlier, isKnown := p.committedIDs[id.Revision]
 	switch order := version.Compare(decided); {
 	case isKnown && earlier != id:
-		p.reportViolation("revision %d was committed with two contents", id.Revision)
+		p.ReportViolation("revision %d was committed with two contents", id.Revision)
 	case p.refused[id]:
-		p.reportViolation("revision %d was refused and then committed", id.Revision)
+		p.ReportViolation("revision %d was refused and then committed", id.Revision)
 	case order > 0 && id.Revision < decided.Snapshot.Revision, order < 0 && id.Revision > decided.Snapshot.Revision:
-		p.reportViolation("epoch %s committed revision %d, and epoch %s revision %d", version.Epoch, id.Revision, decided.Epoch, decided.Snapshot.Revision)
+		p.ReportViolation("epoch %s committed revision %d, and epoch %s revision %d", version.Epoch, id.Revision, decided.Epoch, decided.Snapshot.Revision)
 	}
 	p.committedIDs[id.Revision] = id
 	p.decided = p.decided.Merge(consensus.Record{Version: version})
 	if snapshot, found := p.disk.snapshots[id]; found && snapshot.GetLatest().RequestID != "" {
 		requestID := snapshot.GetLatest().RequestID
 		if revision, found := p.committedRequests[requestID]; found && revision != id.Revision {
-			p.reportViolation("%q was committed as revisions %d and %d", requestID, revision, id.Revision)
+			p.ReportViolation("%q was committed as revisions %d and %d", requestID, revision, id.Revision)
 		}
 		p.committedRequests[requestID] = id.Revision
 	}
@@ -115,23 +115,23 @@ func (c *chassis) checkQuorumIntersection() {
 		}
 	}
 	if max(lackingEpoch, lackingVersion) > (len(c.slots)-1)/2 {
-		c.reportViolation("of %d processes, %d voters lack epoch %s and %d lack the committed version", len(c.slots), lackingEpoch, c.decided.Epoch, lackingVersion)
+		c.ReportViolation("of %d processes, %d voters lack epoch %s and %d lack the committed version", len(c.slots), lackingEpoch, c.decided.Epoch, lackingVersion)
 	}
 }
 
 func (c *chassis) checkRead(version consensus.Version, read *operation) {
 	revision := version.Snapshot.Revision
 	if revision < read.minimumRevision || version.Epoch.Compare(read.minimumEpoch) < 0 {
-		c.reportViolation("epoch %s answered a read with revision %d, after epoch %s and revision %d", version.Epoch, revision, read.minimumEpoch, read.minimumRevision)
+		c.ReportViolation("epoch %s answered a read with revision %d, after epoch %s and revision %d", version.Epoch, revision, read.minimumEpoch, read.minimumRevision)
 	}
 	c.visibleRevision = max(c.visibleRevision, revision)
 }
 
 func (c *chassis) checkAcknowledgement(id consensus.SnapshotID) {
 	if c.storedBy[id].Len() != fabric.ProcessorCount {
-		c.reportViolation("revision %d was acknowledged before both processors stored it", id.Revision)
+		c.ReportViolation("revision %d was acknowledged before both processors stored it", id.Revision)
 	}
-	c.visibleRevision, c.lastAcknowledgementTime = max(c.visibleRevision, id.Revision), c.now
+	c.visibleRevision, c.lastAcknowledgementTime = max(c.visibleRevision, id.Revision), c.Now
 }
 
 // checkConvergence runs after all faults have ended.
@@ -139,7 +139,7 @@ func (c *chassis) checkConvergence() {
 	for _, slot := range c.slots {
 		view := slot.process.machine.GetView()
 		if !view.ProcessorLive || view.Epoch != c.decided.Epoch || view.CutOff {
-			c.reportViolation("%s has not converged on epoch %s: %+v", slot.member, c.decided.Epoch, view)
+			c.ReportViolation("%s has not converged on epoch %s: %+v", slot.member, c.decided.Epoch, view)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package simulation
+package consensus_test
 
 import (
 	"slices"
@@ -23,16 +23,16 @@ func (c *chassis) drawFaults(kinds ...fault) {
 func (c *chassis) injectFaultsPeriodically(meanInterval time.Duration) {
 	if c.faultTargets != nil {
 		c.injectFault()
-		c.schedule(time.Duration(c.ExpFloat64()*float64(meanInterval)), func() { c.injectFaultsPeriodically(meanInterval) })
+		c.Schedule(time.Duration(c.ExpFloat64()*float64(meanInterval)), func() { c.injectFaultsPeriodically(meanInterval) })
 	}
 }
 
 // injectFaultsAtTransition aims at elections and commits, which last only
 // milliseconds and which faults at random times would rarely hit.
 func (c *chassis) injectFaultsAtTransition() {
-	if c.drawChance(c.transitionFaultProbability) {
+	if c.DrawChance(c.transitionFaultProbability) {
 		for range 1 + c.IntN(4) {
-			c.schedule(c.drawDuration(time.Microsecond, 2*c.maximumLatency), c.injectFault)
+			c.Schedule(c.DrawDuration(time.Microsecond, 2*c.maximumLatency), c.injectFault)
 		}
 	}
 }
@@ -42,15 +42,15 @@ func (c *chassis) injectFault() {
 		return
 	}
 	undo := c.faults[c.IntN(len(c.faults))](c.faultTargets[c.IntN(len(c.faultTargets))])
-	c.schedule(c.drawDuration(time.Millisecond<<c.IntN(11), maximumFaultDuration), undo)
+	c.Schedule(c.DrawDuration(time.Millisecond<<c.IntN(11), maximumFaultDuration), undo)
 }
 
 func (c *chassis) crashProcess(target *slot) (undo func()) {
 	if p := target.process; p != nil {
-		c.record("fault: crash", target.member)
+		c.Trace("fault: crash", target.member)
 		target.process = nil
 		for member := range fabric.Member(len(c.slots)) {
-			if c.drawChance(0.8) { // Otherwise the close is lost, as in a power failure.
+			if c.DrawChance(0.8) { // Otherwise the close is lost, as in a power failure.
 				p.closeLink(member)
 			}
 		}
@@ -69,9 +69,9 @@ func (c *chassis) rollBackDisk(target *slot) (undo func()) {
 		}
 	}
 	if badCount < badLimit && (!target.member.IsProcessor() || !c.slots[1-target.member].lostSnapshots) {
-		c.record("fault: disk rollback", target.member)
+		c.Trace("fault: disk rollback", target.member)
 		target.disk, target.lostRecord, target.lostSnapshots = disk{}, true, true
-		if len(target.backups) > 0 && c.drawChance(0.7) {
+		if len(target.backups) > 0 && c.DrawChance(0.7) {
 			target.disk = target.backups[c.IntN(len(target.backups))]
 		}
 	}
@@ -79,11 +79,11 @@ func (c *chassis) rollBackDisk(target *slot) (undo func()) {
 }
 
 func (c *chassis) cutPower(target *slot) (undo func()) {
-	c.record("fault: power loss")
+	c.Trace("fault: power loss")
 	c.rollBackDisk(target)
 	c.rollBackDisk(c.slots[c.IntN(len(c.slots))])
 	for _, slot := range c.slots {
-		c.schedule(c.drawDuration(10*time.Millisecond, maximumFaultDuration), c.crashProcess(slot))
+		c.Schedule(c.DrawDuration(10*time.Millisecond, maximumFaultDuration), c.crashProcess(slot))
 	}
 	return func() {}
 }
@@ -92,7 +92,7 @@ func (c *chassis) pauseProcess(target *slot) (undo func()) {
 	if target.process == nil {
 		return func() {}
 	}
-	c.record("fault: pause", target.member)
+	c.Trace("fault: pause", target.member)
 	for index := range target.process.inputs {
 		target.process.inputs[index].pauseCount++
 	}
@@ -100,25 +100,25 @@ func (c *chassis) pauseProcess(target *slot) (undo func()) {
 }
 
 func (c *chassis) fillDisk(target *slot) (undo func()) {
-	c.record("fault: full disk", target.member)
+	c.Trace("fault: full disk", target.member)
 	return incrementCounts(&target.diskFullCount)
 }
 
 func (c *chassis) slowDisk(target *slot) (undo func()) {
-	c.record("fault: slow disk", target.member)
+	c.Trace("fault: slow disk", target.member)
 	return incrementCounts(&target.slowDiskCount)
 }
 
 // cutLinks cuts each direction of each of the target's links independently.
 func (c *chassis) cutLinks(target *slot) (undo func()) {
-	c.record("fault: link cuts", target.member)
+	c.Trace("fault: link cuts", target.member)
 	var counts []*int
 	outboundProbability, inboundProbability := float64(c.IntN(3))/2, float64(c.IntN(3))/2
 	for _, other := range c.slots {
-		if c.drawChance(outboundProbability) {
+		if c.DrawChance(outboundProbability) {
 			counts = append(counts, &target.cutCounts[other.member])
 		}
-		if c.drawChance(inboundProbability) {
+		if c.DrawChance(inboundProbability) {
 			counts = append(counts, &other.cutCounts[target.member])
 		}
 	}
@@ -127,7 +127,7 @@ func (c *chassis) cutLinks(target *slot) (undo func()) {
 
 func (c *chassis) partitionRouter(*slot) (undo func()) {
 	side := fabric.MemberSet(c.Uint64N(1 << len(c.slots)))
-	c.record("fault: partition", slices.Collect(side.All()))
+	c.Trace("fault: partition", slices.Collect(side.All()))
 	return c.isolate(side)
 }
 

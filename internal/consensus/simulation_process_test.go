@@ -1,4 +1,4 @@
-package simulation
+package consensus_test
 
 import (
 	"maps"
@@ -65,7 +65,7 @@ func (c *chassis) startProcess(slot *slot) {
 		return
 	}
 	p := &process{
-		chassis: c, slot: slot, startTime: c.now, links: make([]*linkEnd, len(c.slots)), inputs: make([]input, len(c.slots)),
+		chassis: c, slot: slot, startTime: c.Now, links: make([]*linkEnd, len(c.slots)), inputs: make([]input, len(c.slots)),
 		machine: consensus.New(slot.member, len(c.slots), c.Uint64()|1, slot.disk.record),
 	}
 	slot.process = p
@@ -91,7 +91,7 @@ func (p *process) handle(source fabric.Member, run func()) {
 }
 
 func (p *process) handleAfter(delay time.Duration, run func()) {
-	p.schedule(delay, func() { p.handle(p.member, run) })
+	p.Schedule(delay, func() { p.handle(p.member, run) })
 }
 
 // resume reads each socket after its own delay, as a starved process would.
@@ -102,7 +102,7 @@ func (p *process) resume() {
 		if source == p.member {
 			delay = min(delay, time.Millisecond)
 		}
-		p.schedule(delay, func() {
+		p.Schedule(delay, func() {
 			input := &p.inputs[source]
 			backlog := input.backlog
 			input.pauseCount, input.backlog = input.pauseCount-1, nil
@@ -114,14 +114,14 @@ func (p *process) resume() {
 }
 
 func (p *process) advance() {
-	actions := p.machine.Advance(p.now - p.startTime)
+	actions := p.machine.Advance(p.Now - p.startTime)
 	p.checkInvariants()
 	for member := range actions.Close.All() {
-		p.record("heartbeat timeout", p.member, member)
+		p.Trace("heartbeat timeout", p.member, member)
 		p.closeLink(member)
 	}
 	for _, envelope := range actions.Messages {
-		if message := envelope.Message; !p.drawChance(p.lossProbability) {
+		if message := envelope.Message; !p.DrawChance(p.lossProbability) {
 			p.transmit(p.links[envelope.To], func(receiver *process) { receiver.machine.Receive(p.member, &message) })
 		}
 	}
@@ -142,7 +142,7 @@ func (p *process) setTimer(deadline time.Duration) {
 		return
 	}
 	p.timerTime = deadline
-	p.schedule(deadline-p.now, func() {
+	p.Schedule(deadline-p.Now, func() {
 		if p.timerTime == deadline {
 			p.timerTime = 0
 			p.handle(p.member, func() {})
@@ -161,7 +161,7 @@ func (p *process) dialPeers() {
 		p.attachLink(local)
 		peer.handle(p.member, func() { peer.attachLink(local.remote) })
 	}
-	p.handleAfter(p.drawDuration(redialDelay/4, 2*redialDelay), p.dialPeers)
+	p.handleAfter(p.DrawDuration(redialDelay/4, 2*redialDelay), p.dialPeers)
 }
 
 func (p *process) attachLink(end *linkEnd) {
@@ -186,8 +186,8 @@ func (p *process) transmit(end *linkEnd, deliver func(receiver *process)) {
 	if p.cutCounts[receiver.member] > 0 {
 		return
 	}
-	end.lastArrival = max(end.lastArrival, p.now+p.drawDuration(20*time.Microsecond, p.maximumLatency))
-	p.schedule(end.lastArrival-p.now, func() {
+	end.lastArrival = max(end.lastArrival, p.Now+p.DrawDuration(20*time.Microsecond, p.maximumLatency))
+	p.Schedule(end.lastArrival-p.Now, func() {
 		receiver.handle(p.member, func() {
 			if receiver.links[p.member] == end.remote {
 				deliver(receiver)
@@ -198,9 +198,9 @@ func (p *process) transmit(end *linkEnd, deliver func(receiver *process)) {
 
 func (p *process) drawSyncDuration() time.Duration {
 	if p.slowDiskCount > 0 {
-		return p.drawDuration(50*time.Millisecond, 2*time.Second)
+		return p.DrawDuration(50*time.Millisecond, 2*time.Second)
 	}
-	return p.drawDuration(200*time.Microsecond, 10*time.Millisecond)
+	return p.DrawDuration(200*time.Microsecond, 10*time.Millisecond)
 }
 
 func (p *process) storeRecord(record consensus.Record) {
@@ -252,7 +252,7 @@ func (p *process) fetchSnapshot(id consensus.SnapshotID) {
 func (c *chassis) getSnapshotID(snapshot configstore.Snapshot) consensus.SnapshotID {
 	id, _, err := snapshot.Encode()
 	if err != nil {
-		c.reportViolation("%v", err)
+		c.ReportViolation("%v", err)
 	}
 	return id
 }
