@@ -3,6 +3,7 @@ package emulator
 import (
 	"bytes"
 	"math/bits"
+	"runtime"
 	"slices"
 	"time"
 
@@ -115,17 +116,17 @@ func (a *adjRIBIn) announceRoutes(workspace *readWorkspace, routes *bgp.Routes, 
 			}
 		})
 	}
-	keys, digests := workspace.batch.Keys, workspace.digests
+	prefixes, digests := workspace.batch.Prefixes, workspace.digests
 	for nlri := routes.NLRI; len(nlri) > 0; {
 		size := bgp.GetPrefixSize(nlri[0])
 		if nlri[0] > 32 || size > len(nlri) {
 			return bgp.ErrInvalidNLRI
 		}
-		keys, digests = append(keys, workload.DecodeIPv4Key(nlri[:5])), append(digests, digest)
+		prefixes, digests = append(prefixes, workload.DecodeIPv4Prefix(nlri[:5])), append(digests, digest)
 		nlri = nlri[size:]
 	}
-	workspace.batch.Keys, workspace.digests = keys, digests
-	if len(keys) >= lookupBatchSize {
+	workspace.batch.Prefixes, workspace.digests = prefixes, digests
+	if len(prefixes) >= lookupBatchSize {
 		a.flushBatch(workspace)
 	}
 	return nil
@@ -135,15 +136,25 @@ func (a *adjRIBIn) announceRoutes(workspace *readWorkspace, routes *bgp.Routes, 
 func (a *adjRIBIn) flushBatch(workspace *readWorkspace) {
 	batch := &workspace.batch
 	a.universe.FindIndexes(batch)
+	// Loading the digests in a loop without other work overlaps their cache misses.
+	var sum workload.Digest
+	digests, shift := a.digests, a.digestShift&31
+	for _, index := range batch.Indexes {
+		if sample := int(index >> shift); sample < len(digests) {
+			sum += digests[sample]
+		}
+	}
+	runtime.KeepAlive(sum)
 	for position, index := range batch.Indexes {
 		if index != workload.NoIndex {
 			a.announce(index, workspace.digests[position])
 		} else {
-			a.foreign[batch.Keys[position].GetIPv4Prefix()] = foreignRoute{digest: workspace.digests[position]}
+			prefix := batch.Prefixes[position]
+			a.foreign[route.PrefixFromIPv4(prefix.Address, prefix.Length)] = foreignRoute{digest: workspace.digests[position]}
 		}
 	}
-	a.counters.AnnouncedCount += int64(len(batch.Keys))
-	batch.Keys, workspace.digests = batch.Keys[:0], workspace.digests[:0]
+	a.counters.AnnouncedCount += int64(len(batch.Prefixes))
+	batch.Prefixes, workspace.digests = batch.Prefixes[:0], workspace.digests[:0]
 }
 
 func (a *adjRIBIn) announce(index uint32, digest workload.Digest) {

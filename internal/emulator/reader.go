@@ -24,7 +24,7 @@ type readWorkspace struct {
 	// buffer has spare bytes, because IPv4 prefixes are decoded by fixed-size loads.
 	buffer  [readBufferSize + 4]byte
 	update  bgp.Update
-	batch   workload.KeyBatch
+	batch   workload.LookupBatch
 	digests []workload.Digest
 }
 

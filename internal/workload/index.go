@@ -7,102 +7,174 @@ import (
 	"nsfr/internal/route"
 )
 
-const (
-	indexBits = 24
-	indexMask = 1<<indexBits - 1
-	// ipv6KeyFlag is the top bit of a 40-bit key.
-	ipv6KeyFlag = 1 << 39
-)
-
 // NoIndex is the result of a lookup for a prefix outside the universe.
 const NoIndex = ^uint32(0)
 
-// Key is a nonzero 40-bit value for a prefix. It is exact for IPv4 and a hash for IPv6.
-type Key uint64
+const indexBits = 24
 
-// DecodeIPv4Key returns the key of the IPv4 prefix whose NLRI encoding starts
-// nlri. It reads five bytes and ignores those beyond the prefix.
-func DecodeIPv4Key(nlri []byte) Key {
-	length := nlri[0]
-	return makeIPv4Key(binary.BigEndian.Uint32(nlri[1:])&^uint32(uint64(0xffffffff)>>(length&63)), length)
+// A block covers the IPv4 prefixes from /20 to /24 inside one /20.
+const (
+	minBlockLength = 20
+	maxBlockLength = 24
+)
+
+// prefixIndex finds the index of a prefix. Speakers look up every received
+// route, so it is built to stay in cache: about 5 bytes a prefix.
+//
+// The prefixes of a block have consecutive indexes, in preorder of the binary
+// tree, so a bitmap of the tree's 31 nodes and the first index describe them
+// all. The same scheme finds the nonempty blocks. That covers 93% of a real
+// IPv4 table, and a hash table holds the other prefixes.
+type prefixIndex struct {
+	directory, blocks []rankedBitmap
+	// slots uses linear probing and is at most half full. A slot holds a key and an index, or 0.
+	slots []uint64
 }
 
-// GetIPv4Prefix is the inverse of DecodeIPv4Key.
-func (k Key) GetIPv4Prefix() route.Prefix {
-	return route.PrefixFromIPv4(uint32(k>>6), uint8(k&63)-1)
+// rankedBitmap maps its n-th set bit to first+n.
+type rankedBitmap struct {
+	bitmap, first uint32
 }
 
-func makeIPv4Key(address uint32, length uint8) Key {
-	return Key(address)<<6 | Key(length+1)
-}
-
-func makeKey(prefix route.Prefix) Key {
-	if prefix.Family == route.IPv4 {
-		return makeIPv4Key(uint32(prefix.High>>32), prefix.Length)
+// add requires ascending bits and consecutive values.
+func (r *rankedBitmap) add(bit, value uint32) {
+	if r.bitmap == 0 {
+		r.first = value
 	}
-	return Key(derive(mix(prefix.High)^prefix.Low, uint64(prefix.Length))>>indexBits) | ipv6KeyFlag
+	r.bitmap |= 1 << bit
 }
 
-// prefixIndex is an open-addressing table with linear probing, at most 55%
-// full. A slot holds key<<indexBits | index, or 0.
-type prefixIndex []uint64
+func (r rankedBitmap) find(bit uint32) (value uint32, found bool) {
+	mask := uint32(1) << (bit % 32)
+	return r.first + uint32(bits.OnesCount32(r.bitmap&(mask-1))), r.bitmap&mask != 0
+}
 
-func newPrefixIndex(prefixes []route.Prefix) prefixIndex {
-	slots := make(prefixIndex, 1<<bits.Len(uint(len(prefixes)*20/11)))
-	for index, prefix := range prefixes {
-		key := makeKey(prefix)
-		position := slots.getHome(key)
-		for slots[position] != 0 {
-			position = (position + 1) & (len(slots) - 1)
+// IPv4Prefix is a compact IPv4 prefix.
+type IPv4Prefix struct {
+	Address uint32
+	Length  uint8
+}
+
+// DecodeIPv4Prefix decodes the valid prefix at the start of nlri. It reads five
+// bytes and ignores those beyond the prefix.
+func DecodeIPv4Prefix(nlri []byte) IPv4Prefix {
+	return IPv4Prefix{binary.BigEndian.Uint32(nlri[1:]) &^ uint32(uint64(0xffffffff)>>(nlri[0]&63)), nlri[0]}
+}
+
+func (p IPv4Prefix) fitsBlock() bool {
+	return p.Length >= minBlockLength && p.Length <= maxBlockLength
+}
+
+func (p IPv4Prefix) getBlockNumber() uint32 {
+	return p.Address >> (32 - minBlockLength)
+}
+
+// getNode returns the preorder position of the prefix within its block.
+func (p IPv4Prefix) getNode() uint32 {
+	offset := p.Address >> (32 - maxBlockLength) & 15
+	return uint32(p.Length) - minBlockLength + 2*offset - uint32(bits.OnesCount32(offset))
+}
+
+func newPrefixIndex(sorted []route.Prefix) *prefixIndex {
+	// Block 0 stays empty and stands for every absent block.
+	table := &prefixIndex{directory: make([]rankedBitmap, 1<<minBlockLength/32), blocks: make([]rankedBitmap, 1)}
+	var others []uint32
+	for index, prefix := range sorted {
+		if prefix.Family != route.IPv4 || !table.addToBlock(IPv4Prefix{uint32(prefix.High >> 32), prefix.Length}, uint32(index)) {
+			others = append(others, uint32(index))
 		}
-		slots[position] = uint64(key)<<indexBits | uint64(index)
 	}
-	return slots
+	table.slots = make([]uint64, 1<<bits.Len(uint(2*len(others))))
+	for _, index := range others {
+		key := makeSlotKey(sorted[index])
+		position := table.getHomeSlot(key)
+		for table.slots[position] != 0 {
+			position = (position + 1) & (len(table.slots) - 1)
+		}
+		table.slots[position] = key<<indexBits | uint64(index)
+	}
+	return table
 }
 
-func (p prefixIndex) getHome(key Key) int {
-	high, low := bits.Mul64(uint64(key), goldenRatio)
-	return int(high^low>>32) & (len(p) - 1)
+// addToBlock refuses a prefix whose index is not consecutive, because a longer prefix precedes it.
+func (p *prefixIndex) addToBlock(prefix IPv4Prefix, index uint32) bool {
+	if !prefix.fitsBlock() {
+		return false
+	}
+	if number := prefix.getBlockNumber(); p.findBlock(prefix).bitmap == 0 {
+		p.directory[number/32].add(number%32, uint32(len(p.blocks)))
+		p.blocks = append(p.blocks, rankedBitmap{first: index})
+	}
+	block := &p.blocks[len(p.blocks)-1]
+	if next, _ := block.find(prefix.getNode()); next != index {
+		return false
+	}
+	block.add(prefix.getNode(), index)
+	return true
+}
+
+func (p *prefixIndex) findBlock(prefix IPv4Prefix) rankedBitmap {
+	number := prefix.getBlockNumber()
+	position, found := p.directory[number/32].find(number)
+	if !found {
+		position = 0
+	}
+	return p.blocks[position]
+}
+
+// makeSlotKey returns a nonzero 40-bit value that is exact for IPv4 and a hash for IPv6.
+func makeSlotKey(prefix route.Prefix) uint64 {
+	if prefix.Family == route.IPv4 {
+		return prefix.High>>32<<6 | uint64(prefix.Length+1)
+	}
+	return derive(mix(prefix.High)^prefix.Low, uint64(prefix.Length))>>indexBits | 1<<39
+}
+
+func (p *prefixIndex) getHomeSlot(key uint64) int {
+	return int(mix(key)) & (len(p.slots) - 1)
+}
+
+func (u *Universe) findInSlots(prefix route.Prefix) uint32 {
+	slots, key := u.index.slots, makeSlotKey(prefix)
+	for position := u.index.getHomeSlot(key); slots[position] != 0; position = (position + 1) & (len(slots) - 1) {
+		index := uint32(slots[position] % MaxPrefixCount)
+		if slots[position]>>indexBits == key && (prefix.Family == route.IPv4 || u.prefixes[index] == prefix) {
+			return index
+		}
+	}
+	return NoIndex
 }
 
 // FindIndex returns the index of prefix, or NoIndex and false.
 func (u *Universe) FindIndex(prefix route.Prefix) (uint32, bool) {
-	key := makeKey(prefix)
-	for position := u.index.getHome(key); u.index[position] != 0; position = (position + 1) & (len(u.index) - 1) {
-		slot := u.index[position]
-		if Key(slot>>indexBits) == key && (prefix.Family == route.IPv4 || u.prefixes[slot&indexMask] == prefix) {
-			return uint32(slot & indexMask), true
+	if compact := (IPv4Prefix{uint32(prefix.High >> 32), prefix.Length}); prefix.Family == route.IPv4 && compact.fitsBlock() {
+		if index, found := u.index.findBlock(compact).find(compact.getNode()); found {
+			return index, true
 		}
 	}
-	return NoIndex, false
+	index := u.findInSlots(prefix)
+	return index, index != NoIndex
 }
 
-// KeyBatch is a batch of IPv4 lookups. Looking up many keys at once overlaps
-// their cache misses.
-type KeyBatch struct {
-	Keys    []Key
-	Indexes []uint32
-	slots   []uint64
+// LookupBatch is a batch of IPv4 lookups, whose cache misses overlap.
+type LookupBatch struct {
+	Prefixes []IPv4Prefix
+	Indexes  []uint32
+	blocks   []rankedBitmap
 }
 
-// FindIndexes sets batch.Indexes to the index of each of batch.Keys, or NoIndex.
-func (u *Universe) FindIndexes(batch *KeyBatch) {
-	table := u.index
-	slots, indexes := batch.slots[:0], batch.Indexes[:0]
-	// No branch in this loop depends on a loaded value.
-	for _, key := range batch.Keys {
-		slots = append(slots, table[table.getHome(key)])
+// FindIndexes sets batch.Indexes to the index of each of batch.Prefixes, or NoIndex.
+func (u *Universe) FindIndexes(batch *LookupBatch) {
+	blocks, indexes := batch.blocks[:0], batch.Indexes[:0]
+	for _, prefix := range batch.Prefixes {
+		blocks = append(blocks, u.index.findBlock(prefix))
 	}
-	for position, key := range batch.Keys {
-		slot := slots[position]
-		for distance := 1; Key(slot>>indexBits) != key && slot != 0; distance++ {
-			slot = table[(table.getHome(key)+distance)&(len(table)-1)]
-		}
-		index := uint32(slot & indexMask)
-		if slot == 0 {
-			index = NoIndex
+	for position, prefix := range batch.Prefixes {
+		index, found := blocks[position].find(prefix.getNode())
+		if !found || !prefix.fitsBlock() {
+			index = u.findInSlots(route.PrefixFromIPv4(prefix.Address, prefix.Length))
 		}
 		indexes = append(indexes, index)
 	}
-	batch.slots, batch.Indexes = slots, indexes
+	batch.blocks, batch.Indexes = blocks, indexes
 }

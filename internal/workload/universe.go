@@ -25,7 +25,7 @@ type Universe struct {
 	Notes []string
 
 	prefixes []route.Prefix
-	index    prefixIndex
+	index    *prefixIndex
 	// prefixBounds and groupBounds delimit the indexes and groups of each family.
 	prefixBounds, groupBounds [route.FamilyCount + 1]uint32
 
