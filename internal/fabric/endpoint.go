@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"nsfr/internal/config"
+	"nsfr/internal/congestion"
 )
 
 const (
@@ -46,25 +47,30 @@ func GetListenAddress(chassis config.Chassis, member Member) netip.AddrPort {
 // Listen opens the listener of self and starts accepting. A connection for a
 // service that has no Handler yet is refused.
 func Listen(chassis config.Chassis, self Member, credentials Credentials) (*Endpoint, error) {
+	return openEndpoint(chassis, self, credentials, !chassis.Fabric.Addr().IsLoopback())
+}
+
+func openEndpoint(chassis config.Chassis, self Member, credentials Credentials, usesTLS bool) (*Endpoint, error) {
 	addresses, err := resolveAddresses(chassis, self)
 	if err != nil {
 		return nil, err
 	}
 	endpoint := &Endpoint{self: self, token: credentials.Token, addresses: addresses, handlers: map[Service]Handler{}}
-	if chassis.Fabric.Addr().IsLoopback() {
-		endpoint.dial = new(net.Dialer).DialContext
-		endpoint.listener, err = net.Listen("tcp", addresses[self].String())
-	} else {
-		err = endpoint.listenTLS(credentials)
-	}
-	if err != nil {
+	dialer, listenConfig := &net.Dialer{Control: congestion.SelectForLoopback}, net.ListenConfig{Control: congestion.SelectForLoopback}
+	endpoint.dial = dialer.DialContext
+	if endpoint.listener, err = listenConfig.Listen(context.Background(), "tcp", addresses[self].String()); err != nil {
 		return nil, fmt.Errorf("open the fabric endpoint of %s: %w", self, err)
+	}
+	if usesTLS {
+		if err := endpoint.enableTLS(credentials, dialer); err != nil {
+			return nil, errors.Join(err, endpoint.Close())
+		}
 	}
 	go endpoint.acceptConnections()
 	return endpoint, nil
 }
 
-func (e *Endpoint) listenTLS(credentials Credentials) error {
+func (e *Endpoint) enableTLS(credentials Credentials, dialer *net.Dialer) error {
 	serverConfig, err := credentials.NewServerTLSConfig()
 	if err != nil {
 		return err
@@ -73,9 +79,9 @@ func (e *Endpoint) listenTLS(credentials Credentials) error {
 	if err != nil {
 		return err
 	}
-	e.dial = (&tls.Dialer{Config: clientConfig}).DialContext
-	e.listener, err = tls.Listen("tcp", e.addresses[e.self].String(), serverConfig)
-	return err
+	e.dial = (&tls.Dialer{NetDialer: dialer, Config: clientConfig}).DialContext
+	e.listener = tls.NewListener(e.listener, serverConfig)
+	return nil
 }
 
 // resolveAddresses returns the endpoint at which self reaches each member.

@@ -50,12 +50,11 @@ func listen(t *testing.T, chassis config.Chassis, self Member, credentials Crede
 // listenWithTLS is what Listen does for an address outside loopback.
 func listenWithTLS(t *testing.T, chassis config.Chassis, self Member, credentials Credentials) *Endpoint {
 	t.Helper()
-	addresses, err := resolveAddresses(chassis, self)
-	endpoint := &Endpoint{self: self, token: credentials.Token, addresses: addresses, handlers: map[Service]Handler{ServiceRelay: writeSenderName}}
-	if err := errors.Join(err, endpoint.listenTLS(credentials)); err != nil {
+	endpoint, err := openEndpoint(chassis, self, credentials, true)
+	if err != nil {
 		t.Fatal(err)
 	}
-	go endpoint.acceptConnections()
+	endpoint.Handle(ServiceRelay, writeSenderName)
 	t.Cleanup(func() { endpoint.Close() })
 	return endpoint
 }
