@@ -34,7 +34,7 @@ type Backend interface {
 	// LookupRoute returns all paths of exactly prefix, or ErrNotFound. The
 	// server calls it once for each length to find a longest match.
 	LookupRoute(ctx context.Context, prefix netip.Prefix) (Route, error)
-	// WalkRoutes calls visit, in any order, for each prefix that has a path
+	// WalkRoutes calls visit, in prefix order, for each prefix that has a path
 	// that passes filter, and stops at the first error. visit may block on a slow
 	// client, so no lock is held during the call. It does not retain its argument.
 	WalkRoutes(ctx context.Context, filter RouteFilter, visit func(*Route) error) error

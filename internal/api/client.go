@@ -45,7 +45,7 @@ func NewClient(chassis config.Chassis, credentials fabric.Credentials) (*Client,
 func OpenClient(stateDirectory string) (*Client, error) {
 	chassis, err := config.LoadChassis(stateDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("no router has started with the state directory %s: %w", stateDirectory, fs.ErrNotExist)
+		return nil, fmt.Errorf("no router has started with the state directory %s (%w)", stateDirectory, err)
 	} else if err != nil {
 		return nil, err
 	}

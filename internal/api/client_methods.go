@@ -62,7 +62,7 @@ func (c *Client) LookupRoute(ctx context.Context, destination netip.Prefix) (Rou
 	return decodeResponse[Route](c.sendToActive(ctx, "/v1/routes/"+destination.String(), nil))
 }
 
-// WalkRoutes streams the RIB, in no particular order.
+// WalkRoutes streams the RIB in prefix order.
 func (c *Client) WalkRoutes(ctx context.Context, filter RouteFilter, visit func(*Route) error) error {
 	response, err := c.sendToActive(ctx, "/v1/routes?"+filter.encodeQuery(), nil)
 	if err != nil {

@@ -15,12 +15,14 @@ import (
 	"nsfr/internal/route"
 )
 
-// lookupRoute returns the longest prefix that covers the destination.
+// lookupRoute returns the destination itself, or else the longest covering prefix
+// that forwards its packets, or else the longest one whose paths are all rejected.
 func (h *processorHandler) lookupRoute(request *http.Request) (Route, error) {
 	destination, err := ParseDestination(request.PathValue("destination"))
 	if err != nil {
 		return Route{}, err
 	}
+	var match Route
 	for length := destination.Bits(); length >= 0; length-- {
 		found, err := h.backend.LookupRoute(request.Context(), netip.PrefixFrom(destination.Addr(), length).Masked())
 		if errors.Is(err, ErrNotFound) {
@@ -28,9 +30,17 @@ func (h *processorHandler) lookupRoute(request *http.Request) (Route, error) {
 		} else if err != nil {
 			return Route{}, err
 		}
-		return found, describeRoute(&found)
+		if length == destination.Bits() || slices.ContainsFunc(found.Paths, func(path Path) bool { return path.Best }) {
+			match = found
+			break
+		} else if !match.Prefix.IsValid() {
+			match = found
+		}
 	}
-	return Route{}, Errorf(ErrNotFound, "no route covers %s", destination)
+	if !match.Prefix.IsValid() {
+		return Route{}, Errorf(ErrNotFound, "no route covers %s", destination)
+	}
+	return match, describeRoute(&match)
 }
 
 // describeRoute fills in the Attributes of each path and puts the best path first.

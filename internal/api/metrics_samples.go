@@ -29,7 +29,8 @@ func (h *processorHandler) collectMetrics(ctx context.Context, sink metricSink) 
 const epochHelp = "The counter of the highest epoch that this process knows."
 
 func addRedundancyMetrics(sink metricSink, redundancy *Redundancy) {
-	sink.addFlag("switchover_ready", "Whether the standby is ready to take over.", redundancy.Ready)
+	sink.addFlag("standby_synchronized", "Whether the standby can take over after a crash.", redundancy.StandbySynchronized)
+	sink.addFlag("switchover_ready", "Whether a planned switchover would be accepted.", redundancy.Ready)
 	sink.addGauge("checkpoint_lag_updates", "Updates by which the standby's checkpoint trails.", float64(redundancy.CheckpointLag))
 	sink.addGauge("config_revision", "The revision of the committed config.", float64(redundancy.ConfigRevision))
 	for _, card := range redundancy.Cards {
@@ -69,6 +70,7 @@ func addNeighborMetrics(sink metricSink, neighbor *Neighbor) {
 	sink.addCounter("bgp_peer_restarts_total", "Graceful restarts of the session.", neighbor.RestartCount)
 	sink.addCounter("bgp_peer_updates_received_total", "UPDATE messages received.", neighbor.Received.UpdateCount)
 	sink.addCounter("bgp_peer_updates_sent_total", "UPDATE messages sent.", neighbor.Sent.UpdateCount)
+	sink.addCounter("bgp_peer_updates_malformed_total", "UPDATE messages treated as withdrawals.", neighbor.MalformedUpdateCount)
 	for _, family := range neighbor.Families {
 		sink := sink.withFamily(family.Family)
 		sink.addGauge("bgp_peer_prefixes_received", "Prefixes in the Adj-RIB-In.", float64(family.ReceivedCount))

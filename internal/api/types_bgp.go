@@ -53,6 +53,9 @@ type Neighbor struct {
 	RestartCount uint64 `json:"restart_count"`
 	// LastError says why the last connection ended or failed.
 	LastError string `json:"last_error"`
+	// MalformedUpdateCount counts the UPDATEs treated as withdrawals (RFC 7606) in this epoch.
+	MalformedUpdateCount uint64 `json:"malformed_update_count"`
+	LastMalformedCause   string `json:"last_malformed_cause"`
 	// RestartRefusal says why the last graceful restart was refused or aborted.
 	RestartRefusal string           `json:"restart_refusal"`
 	Received       MessageCounts    `json:"received"`

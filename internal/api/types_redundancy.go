@@ -40,7 +40,9 @@ type Redundancy struct {
 	// PeerRole is the role of the other processor.
 	PeerRole       Role   `json:"peer_role"`
 	ConfigRevision uint64 `json:"config_revision"`
-	// Ready reports whether a switchover would be accepted. Reason says why not.
+	// StandbySynchronized reports whether the standby can take over after a crash.
+	StandbySynchronized bool `json:"standby_synchronized"`
+	// Ready reports whether a planned switchover would be accepted. Reason says why not.
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason"`
 	// CheckpointLag is the number of updates by which the standby's checkpoint trails.
@@ -97,7 +99,6 @@ const (
 	EventFIBReadBack         = "fib_read_back"
 	EventSessionsEstablished = "sessions_established"
 	EventEndOfRIBReceived    = "end_of_rib_received"
-	EventSelectionDone       = "selection_done"
 	EventFIBConverged        = "fib_converged"
 	EventEndOfRIBSent        = "end_of_rib_sent"
 )

@@ -22,7 +22,6 @@ var stepDescriptions = map[string]string{
 	api.EventFIBReadBack:         "the FIBs are read back from the cards",
 	api.EventSessionsEstablished: "all sessions are reconnected",
 	api.EventEndOfRIBReceived:    "all neighbors have resent their tables",
-	api.EventSelectionDone:       "best paths are selected",
 	api.EventFIBConverged:        "every card holds the converged table",
 	api.EventEndOfRIBSent:        "End-of-RIB is sent to all neighbors",
 }

@@ -103,6 +103,9 @@ func printNeighbor(output *textOutput, neighbor api.Neighbor) {
 	}
 	output.printField("  Messages", fmt.Sprintf("%d received, %d sent", neighbor.Received.MessageCount, neighbor.Sent.MessageCount))
 	output.printField("  UPDATEs", fmt.Sprintf("%d received, %d sent", neighbor.Received.UpdateCount, neighbor.Sent.UpdateCount))
+	if neighbor.MalformedUpdateCount > 0 {
+		output.printField("  Malformed UPDATEs", fmt.Sprintf("%d, last: %s", neighbor.MalformedUpdateCount, neighbor.LastMalformedCause))
+	}
 	output.printField("  Flaps", fmt.Sprint(neighbor.FlapCount))
 	output.printField("  Graceful restarts", fmt.Sprint(neighbor.RestartCount))
 	output.printField("  Last refused restart", neighbor.RestartRefusal)

@@ -28,6 +28,9 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 	for _, family := range route.Families {
 		summary.Tables = append(summary.Tables, api.Table{Family: family, PrefixCount: active.rib.GetCounters(family).Installed})
 	}
+	for _, local := range current.config.Routes {
+		summary.Tables[route.FamilyOf(local.Prefix.Addr())].PathCount++
+	}
 	for _, configured := range current.config.Neighbors {
 		neighbor := current.neighbors[configured.Address].describe(configured)
 		summary.Neighbors = append(summary.Neighbors, neighbor)
@@ -41,24 +44,26 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
 	status, counters := n.peer.GetStatus(), n.routes.GetCounters()
 	neighbor := api.Neighbor{
-		Address:         n.address,
-		AS:              configured.AS,
-		Description:     configured.Description,
-		Port:            configured.Port,
-		RouterID:        status.Negotiated.Open.RouterID,
-		State:           string(status.State),
-		Since:           status.Since,
-		ImportPolicy:    configured.Import,
-		ExportPolicy:    configured.Export,
-		MaximumPrefixes: configured.MaximumPrefixes,
-		HoldTimeSeconds: int(status.Negotiated.HoldTime.Seconds()),
-		Capabilities:    status.Negotiated.ListCapabilities(),
-		FlapCount:       status.FlapCount,
-		RestartCount:    status.RestartCount,
-		LastError:       status.LastError,
-		RestartRefusal:  status.RestartRefusal,
-		Received:        api.MessageCounts(status.Received),
-		Sent:            api.MessageCounts(status.Sent),
+		Address:              n.address,
+		AS:                   configured.AS,
+		Description:          configured.Description,
+		Port:                 configured.Port,
+		RouterID:             status.Negotiated.Open.RouterID,
+		State:                string(status.State),
+		Since:                status.Since,
+		ImportPolicy:         configured.Import,
+		ExportPolicy:         configured.Export,
+		MaximumPrefixes:      configured.MaximumPrefixes,
+		HoldTimeSeconds:      int(status.Negotiated.HoldTime.Seconds()),
+		Capabilities:         status.Negotiated.ListCapabilities(),
+		FlapCount:            status.FlapCount,
+		RestartCount:         status.RestartCount,
+		LastError:            status.LastError,
+		RestartRefusal:       status.RestartRefusal,
+		MalformedUpdateCount: counters.MalformedUpdates,
+		LastMalformedCause:   counters.LastMalformedCause,
+		Received:             api.MessageCounts(status.Received),
+		Sent:                 api.MessageCounts(status.Sent),
 	}
 	for _, family := range configured.Families {
 		state, routes := status.Families[family], counters.Families[family]
@@ -90,6 +95,12 @@ func (p *processor) ClearNeighbor(_ context.Context, address netip.Addr, mode ap
 	neighbor, err := active.findNeighbor(address)
 	if err != nil {
 		return err
+	}
+	switch status := neighbor.peer.GetStatus(); {
+	case mode != api.ClearHard && string(status.State) != api.StateEstablished:
+		return api.Errorf(api.ErrRefused, "a %s clear needs an Established session, but this one is %s", mode, status.State)
+	case mode == api.ClearGraceful && !status.Negotiated.GracefulRestart:
+		return api.Errorf(api.ErrRefused, "graceful restart is not negotiated, so the session would go down")
 	}
 	neighbor.peer.Clear(session.ClearMode(mode))
 	return nil

@@ -38,12 +38,13 @@ func convertRole(role string) api.Role {
 func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 	status := p.node.GetStatus()
 	result := api.Redundancy{
-		ProcessorRole:  p.describeRole(status),
-		PeerRole:       convertRole(status.Members[fabric.ProcessorMember(1-p.slot)].Role),
-		ConfigRevision: status.ConfigRevision,
-		Ready:          status.StandbyReady,
-		Reason:         status.StandbyReason,
-		CheckpointLag:  status.CheckpointLag,
+		ProcessorRole:       p.describeRole(status),
+		PeerRole:            convertRole(status.Members[fabric.ProcessorMember(1-p.slot)].Role),
+		ConfigRevision:      status.ConfigRevision,
+		StandbySynchronized: status.StandbyReady,
+		Ready:               status.StandbyReady,
+		Reason:              status.StandbyReason,
+		CheckpointLag:       status.CheckpointLag,
 	}
 	for slot, card := range status.Members[fabric.ProcessorCount:] {
 		result.Cards = append(result.Cards, api.CardState{Slot: slot, Reachable: card.Reachable})
