@@ -40,7 +40,7 @@ func (s *switchover) listObservers() (observers []observer) {
 
 // observeStandby times the respawned processor from its start until it is synchronized.
 func (s *switchover) observeStandby(ctx context.Context) (Figures, error) {
-	_, err := s.waitForSuccessor(ctx, "has no synchronized standby", func(redundancy api.Redundancy) bool { return redundancy.Ready })
+	_, err := s.waitForSuccessor(ctx, "has no synchronized standby", func(redundancy api.Redundancy) bool { return redundancy.StandbySynchronized })
 	if err != nil {
 		return nil, err
 	}

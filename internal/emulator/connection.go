@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"nsfr/internal/bgp"
+	"nsfr/internal/congestion"
 	"nsfr/internal/route"
 )
 
@@ -74,7 +75,7 @@ func (s *Speaker) acceptConnections() {
 }
 
 func (s *Speaker) dialConnections() {
-	dialer := net.Dialer{Timeout: connectTimeout, LocalAddr: &net.TCPAddr{IP: s.config.Local.Addr().AsSlice()}}
+	dialer := net.Dialer{Timeout: connectTimeout, Control: congestion.SelectForLoopback, LocalAddr: &net.TCPAddr{IP: s.config.Local.Addr().AsSlice()}}
 	for isRunning := true; isRunning; isRunning = sleep(s.context, s.config.ConnectRetryInterval) {
 		s.mutex.Lock()
 		decision, _ := s.decideAdmission(s.GetBehavior())

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"nsfr/internal/bgp"
+	"nsfr/internal/congestion"
 	"nsfr/internal/route"
 	"nsfr/internal/workload"
 )
@@ -66,12 +67,13 @@ func Start(config Config) (*Speaker, error) {
 	if bits.OnesCount(uint(config.DigestStride)) != 1 {
 		return nil, fmt.Errorf("digest stride %d is not a power of two", config.DigestStride)
 	}
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.Local))
+	listenConfig := net.ListenConfig{Control: congestion.SelectForLoopback}
+	listener, err := listenConfig.Listen(context.Background(), "tcp", config.Local.String())
 	if err != nil {
 		return nil, fmt.Errorf("start emulated neighbor %s: %w", config.RouterID, err)
 	}
 	config.Local = listener.Addr().(*net.TCPAddr).AddrPort()
-	speaker := &Speaker{config: config, listener: listener, announced: newAdjRIBOut(&config), received: newAdjRIBIn(&config)}
+	speaker := &Speaker{config: config, listener: listener.(*net.TCPListener), announced: newAdjRIBOut(&config), received: newAdjRIBIn(&config)}
 	speaker.context, speaker.cancel = context.WithCancel(context.Background())
 	speaker.behavior.Store(&behaviorState{config.Behavior, make(chan struct{})})
 	speaker.goroutines.Go(speaker.acceptConnections)
