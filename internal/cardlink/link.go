@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"time"
 
@@ -257,7 +258,11 @@ func (l *link) markLost(reason error) {
 	if l.Lost || l.programmer.ctx.Err() != nil {
 		return
 	}
-	l.programmer.logger.Warn("card is down", "card", l.member, "reason", reason)
+	level := slog.LevelWarn
+	if errors.Is(reason, errNoFIB) {
+		level = slog.LevelInfo
+	}
+	l.programmer.logger.Log(l.programmer.ctx, level, "card is down", "card", l.member, "reason", reason)
 	l.CardState = CardState{Lost: true, LossCount: l.LossCount + 1}
 	l.programmer.progress.Broadcast()
 	l.programmer.cardsChanged.Notify()

@@ -159,6 +159,11 @@ func (p *Programmer) appendBatch(batch fib.Batch) uint64 {
 	return p.sequence
 }
 
+// Ping returns when every synchronized card has answered, or has become lost or slow.
+func (p *Programmer) Ping() error {
+	return p.WaitInstalled(p.ctx, p.appendBatch(fib.Batch{}))
+}
+
 // WaitInstalled returns when every synchronized card has applied the batch
 // sequence. A card that takes slowCardTimeout longer than the first is no
 // longer synchronized, until it has caught up.
