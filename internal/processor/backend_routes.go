@@ -3,6 +3,7 @@ package processor
 import (
 	"context"
 	"net/netip"
+	"slices"
 
 	"nsfr/internal/api"
 	"nsfr/internal/rib"
@@ -25,11 +26,25 @@ func (p *processor) LookupRoute(_ context.Context, prefix netip.Prefix) (api.Rou
 	return *result, nil
 }
 
-// explainBestPath names the step at which the best of the others lost.
+// decisionSteps pairs the reason for losing at each step with that for winning.
+var decisionSteps = []struct{ lost, won string }{
+	{rib.ReasonRecovery, rib.ReasonRecovery},
+	{rib.ReasonLocalRoute, rib.ReasonLocalRoute},
+	{rib.ReasonLocalPreference, "highest local preference"},
+	{rib.ReasonPathLength, "shortest AS path"},
+	{rib.ReasonOrigin, "lowest origin"},
+	{rib.ReasonMED, "the remaining paths lost on MED"},
+	{rib.ReasonInternal, rib.ReasonInternal},
+	{rib.ReasonRouterID, "lowest router ID"},
+	{rib.ReasonClusterList, "shortest cluster list"},
+	{rib.ReasonNeighborAddress, "lowest neighbor address"},
+}
+
+// explainBestPath names the last step at which one of the other paths lost.
 func explainBestPath(others []api.Path) string {
-	for _, path := range others {
-		if !path.Rejected {
-			return "wins over " + path.Neighbor.String() + " (" + path.Reason + ")"
+	for _, step := range slices.Backward(decisionSteps) {
+		if slices.ContainsFunc(others, func(path api.Path) bool { return path.Reason == step.lost }) {
+			return step.won
 		}
 	}
 	return "only eligible path"
