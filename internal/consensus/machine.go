@@ -257,13 +257,10 @@ func (m *Machine) GetState() State {
 	state := State{
 		Record: m.record, Role: m.role, Cause: m.cause, DiskFailed: m.diskFailed, Unbound: m.isUnbound(),
 		EpochDurable: m.durable.Epoch == m.record.Epoch, VersionDurable: m.durable.Version == m.record.Version,
-		HasIncumbent: m.hasIncumbent(), Claim: m.election.claim,
+		HasIncumbent: m.hasIncumbent(), Reachable: m.getReachable(), Claim: m.election.claim,
 	}
 	if m.self.IsProcessor() {
 		m.describeConfig(&state)
-	}
-	if m.role == RoleActive {
-		state.Reachable = m.getReachable()
 	}
 	return state
 }

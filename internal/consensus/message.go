@@ -87,6 +87,8 @@ type State struct {
 	// Unbound is the pre-vote: the process has learned, and follows neither an
 	// active processor nor a candidate.
 	Unbound bool
+	// Reachable holds the process and those that it exchanges heartbeats with.
+	Reachable fabric.MemberSet
 
 	// The remaining fields are set by processors only.
 
@@ -100,8 +102,6 @@ type State struct {
 	// The standby repeats it once it has done so or, with StageFailed, has failed.
 	Staged      configstore.SnapshotID
 	StageFailed bool
-	// Reachable is the set that the active processor exchanges heartbeats with.
-	Reachable fabric.MemberSet
 }
 
 // Stamp identifies a message by the start of its sender and the sender's clock.

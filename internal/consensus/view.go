@@ -19,6 +19,9 @@ type View struct {
 	// Reachable holds this process and every process that it exchanges
 	// heartbeats with.
 	Reachable fabric.MemberSet
+	// ReachableByCards is the union of the Reachable sets of the reachable cards.
+	// A card that is only in this set still runs and forwards.
+	ReachableByCards fabric.MemberSet
 	// CutOff is set on a card that reaches only a minority of the cards.
 	CutOff bool
 }
@@ -28,6 +31,9 @@ func (m *Machine) GetView() View {
 	view := View{Reachable: m.getReachable()}
 	for index := range m.peers {
 		view.ProcessorLiveElsewhere = view.ProcessorLiveElsewhere || m.peers[index].HasIncumbent
+		if !fabric.Member(index).IsProcessor() {
+			view.ReachableByCards |= m.peers[index].Reachable
+		}
 	}
 	view.CutOff = !m.self.IsProcessor() && m.isCutOff(view.Reachable)
 	if m.role != RoleLearning {
