@@ -10,6 +10,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/lab"
 	"nsfr/internal/topology"
+	"nsfr/internal/workload"
 )
 
 const (
@@ -68,7 +69,8 @@ func RunExpiry(ctx context.Context, options Options) (*Result, error) {
 		file.GracePeriod = expiryGracePeriod
 	}
 	return labBenchmark{name: "expiry", adjust: adjust, measure: func(ctx context.Context, bed *testbed) error {
-		fault := lab.Fault{Kind: "restart-neighbor", Target: bed.getFirstNeighbor(), Duration: 2 * options.Timeout}
+		bed.router.SetBehavior(bed.router.Neighbors[0], workload.Behavior{NeverReconnect: true})
+		fault := lab.Fault{Kind: "restart-neighbor", Target: bed.getFirstNeighbor()}
 		return bed.measureReconvergence(ctx, "", fault, expiryGracePeriod)
 	}}.run(ctx, options)
 }

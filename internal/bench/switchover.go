@@ -62,9 +62,7 @@ func RunSwitchover(ctx context.Context, options Options, failures SwitchoverOpti
 	}
 	return labBenchmark{name: "switchover", measure: func(ctx context.Context, bed *testbed) error {
 		for index, behavior := range failures.listBehaviors(options.NeighborCount) {
-			if _, err := bed.Inject(ctx, lab.Fault{Kind: "behavior", Target: lab.Target(bed.router.Neighbors[index].Name), Behavior: behavior}); err != nil {
-				return err
-			}
+			bed.router.SetBehavior(bed.router.Neighbors[index], behavior)
 		}
 		for range failures.KillCount {
 			run, err := (&switchover{testbed: bed, SwitchoverOptions: failures}).measure(ctx)

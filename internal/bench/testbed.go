@@ -26,7 +26,7 @@ const (
 )
 
 // checkerFigures are the measurements of the checker that every result reports.
-var checkerFigures = []string{checker.MaxProbeGap, checker.LostProbeCount, checker.WithdrawnRouteCount, checker.FIBMismatchCount, checker.BFDDownCount}
+var checkerFigures = []string{checker.TotalLostProbeCount, checker.WithdrawnRouteCount, checker.FIBMismatchCount, checker.BFDDownCount}
 
 // testbed is a converged lab with one router.
 type testbed struct {
@@ -104,6 +104,9 @@ func (t *testbed) measureAndCheck(ctx context.Context, measure func(context.Cont
 	}
 	figures := &t.result.Figures
 	figures.add("peak_pss_bytes", float64(t.sampleUsage().PeakPSSBytes))
+	if len(t.result.Check.Takeovers) > 0 {
+		figures.add(checker.MaxProbeGap, t.result.Check.Measurements[checker.MaxProbeGap])
+	}
 	for _, name := range checkerFigures {
 		figures.add(name, t.result.Check.Measurements[name])
 	}

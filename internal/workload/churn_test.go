@@ -111,3 +111,18 @@ func BenchmarkChurn(b *testing.B) {
 		churn.Next()
 	}
 }
+
+func TestChurnLeavesMarkerAlone(t *testing.T) {
+	universe := newTestUniverse(t, Spec{IPv4Prefixes: 400, FeedCount: 2})
+	churn := NewChurn(newTestFeeds(universe), 1)
+	withdrawal, _ := churn.ToggleMarker()
+	for range 20_000 {
+		if change, _ := churn.Next(); change.Index == withdrawal.Index {
+			t.Fatalf("change %+v touches the marker", change)
+		}
+	}
+	restoration, _ := churn.ToggleMarker()
+	if expected := (Change{Index: withdrawal.Index, Feed: withdrawal.Feed}); withdrawal.Variant != Withdrawn || restoration != expected {
+		t.Errorf("markers %+v and %+v, expected a withdrawal and %+v", withdrawal, restoration, expected)
+	}
+}
