@@ -98,8 +98,8 @@ func (j *judge) checkRouteEvent(event record.RouteEvent) {
 	}
 }
 
-// checkExpiryWithdrawal times a withdrawal whose most recent cause is the end of
-// a grace period at the neighbor's own router.
+// checkExpiryWithdrawal times the withdrawal of a route whose source's grace period
+// ended at the neighbor's own router.
 func (j *judge) checkExpiryWithdrawal(session *sessionHistory, destination model.Destination, instant record.Time) {
 	var latest *expiry
 	for index, expired := range j.expiries {
@@ -108,6 +108,12 @@ func (j *judge) checkExpiryWithdrawal(session *sessionHistory, destination model
 		}
 	}
 	if latest == nil || j.hasInjection(interval{latest.deadline, instant}) {
+		return
+	}
+	before := j.getStepView(getStep(latest.deadline.Add(-j.getGracePeriod() / 2)))
+	expected := j.getExpectation(before, session.Router, destination)
+	if expected == nil || expected[0].GetRoute(session.Router).Egress != latest.session.Session || expected.getAdvertisement(session.Neighbor) == nil ||
+		j.churn.hasChange(destination.Index, interval{before.window.start, instant}) {
 		return
 	}
 	// A withdrawal can seem to precede its deadline by the timers' tolerance.

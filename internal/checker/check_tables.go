@@ -88,7 +88,8 @@ func (c *dumpCheck) markExercised() {
 			c.recovery = recovery
 		}
 	}
-	if first, found := c.deferrals.find(settled); found && settled.contains(first) {
+	// With several models, nearly every prefix may be excused.
+	if first, found := c.deferrals.find(settled); found && settled.contains(first) && len(c.view.models) == 1 {
 		c.p3.isExercised.Store(true)
 	}
 	for _, expired := range c.expiries {

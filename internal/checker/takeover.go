@@ -75,9 +75,9 @@ func (j *judge) describeTakeover(router *routerHistory, restart restart) Takeove
 	if next := router.findRestart(interval{restart.Start + 1, deadline}); next != nil {
 		period.end = next.Start
 	}
-	for _, step := range j.record.RecoverySteps {
+	for _, step := range router.recoverySteps {
 		isRepeated := slices.ContainsFunc(takeover.Steps, func(earlier record.RecoveryStep) bool { return earlier.Name == step.Name })
-		if step.Router == router.Name && period.contains(newInstant(step.Time)) && !isRepeated {
+		if period.contains(newInstant(step.Time)) && !isRepeated {
 			takeover.Steps = append(takeover.Steps, step)
 			if step.Name == api.EventFIBConverged {
 				takeover.End = max(takeover.End, step.Time)
@@ -94,8 +94,7 @@ func (j *judge) describeTakeover(router *routerHistory, restart restart) Takeove
 func (j *judge) describeResend(session *sessionHistory, start, deadline record.Time) Resend {
 	resend := Resend{Port: session.Port, Established: session.findEventTime(emulator.SessionEstablished, start)}
 	if session.Reverse != nil {
-		activeAt := session.router.findNewEpoch(start)
-		resend.Imported, resend.Exported = session.findTableReceipt(activeAt), j.sessions[session.Reverse.ID].findTableReceipt(activeAt)
+		resend.Imported, resend.Exported = j.findResendTimes(session, start)
 		return resend
 	}
 	resend.Imported = session.findCompletion(emulator.EndOfRIBSent, resend.Established)

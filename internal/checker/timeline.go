@@ -38,16 +38,23 @@ type timeline struct {
 	deferrals        intervalSet
 	expiries         []expiry
 	reconfigurations []reconfiguration
+	// convergences are the periods from the lab's finding that the network had
+	// converged until the end of the dumps that followed.
+	convergences intervalSet
 	// stalls and overflows are those of the probe processes, by machine.
 	stalls, overflows []intervalSet
 }
 
 type routerHistory struct {
 	*topology.Router
-	sessions []*sessionHistory
-	faults   []record.Fault
-	statuses []record.Status
-	restarts []restart
+	sessions      []*sessionHistory
+	faults        []record.Fault
+	statuses      []record.Status
+	restarts      []restart
+	recoverySteps []record.RecoveryStep
+	// forcedSelections are the periods just before a deadline, in which a
+	// recovery selects without waiting for any table.
+	forcedSelections intervalSet
 	// cardOutages are, by slot, the periods in which a card's table may be out of date.
 	cardOutages []intervalSet
 }
@@ -148,6 +155,21 @@ func (t *timeline) getRouter(name string) *routerHistory {
 
 func (t *timeline) getGracePeriod() time.Duration { return t.record.Topology.GracePeriod }
 
+func (t *timeline) getTimeUncertainty() time.Duration {
+	return t.record.ClockUncertainty + record.ColumnResolution
+}
+
+// findConvergence returns the first convergence that began at or after start. It
+// starts at maxTime if there is none.
+func (t *timeline) findConvergence(start record.Time) interval {
+	for _, converged := range t.convergences[t.convergences.search(start):] {
+		if converged.start >= start {
+			return converged
+		}
+	}
+	return newInstant(maxTime)
+}
+
 func (t *timeline) distributeEvents() {
 	for _, event := range sortByTime(t.record.SessionEvents, func(event record.SessionEvent) record.Time { return event.Time }) {
 		t.sessions[event.Neighbor].events = append(t.sessions[event.Neighbor].events, event)
@@ -158,6 +180,15 @@ func (t *timeline) distributeEvents() {
 	for _, status := range t.record.Statuses {
 		router := t.getRouter(status.Router)
 		router.statuses = append(router.statuses, status)
+	}
+	for _, dump := range t.record.Dumps {
+		if dump.SettleTime > 0 {
+			t.convergences.add(dump.Start.Add(-dump.SettleTime-t.getTimeUncertainty())-1, dump.End)
+		}
+	}
+	for _, step := range t.record.RecoverySteps {
+		router := t.getRouter(step.Router)
+		router.recoverySteps = append(router.recoverySteps, step)
 	}
 	for _, stall := range sortByTime(t.record.Stalls, func(stall record.Stall) record.Time { return stall.Start }) {
 		t.stalls[stall.Machine].add(stall.Start, stall.End)
@@ -200,6 +231,9 @@ func (t *timeline) addRouterDeferrals(router *routerHistory) {
 			for _, retentions := range session.retentions {
 				if retention, found := retentions.find(interval{restart.Start, restart.lostAt.Add(timerTolerance)}); found {
 					restart.settledAt = max(restart.settledAt, retention.end)
+					if forced, found := router.forcedSelections.find(retention); found && forced.start < retention.start.Add(detectionTime) {
+						session.addPossibleLoss(max(forced.start, retention.start), retention.end)
+					}
 				}
 			}
 		}

@@ -45,6 +45,10 @@ func (t *timeline) addFault(fault record.Fault) error {
 	router.faults = append(router.faults, fault)
 	switch fault.Kind {
 	case record.Takeover, record.ControlOutage:
+		if router.keptEpoch(fault.Start) { // A short pause only delays changes.
+			t.deferrals.add(fault.Start, fault.End)
+			break
+		}
 		router.restarts = append(router.restarts, restart{Fault: fault, lostAt: router.findLossTime(fault.Start)})
 	case record.CardOutage, record.RouterOutage, record.Degradation:
 		t.addCardOutages(router, fault, period)
@@ -125,7 +129,7 @@ func (t *timeline) addPortOutage(session *sessionHistory, period interval, detec
 // and returns when that allowance ends. For an emulated neighbor, its events
 // then show what happened to its routes.
 func (t *timeline) addReset(session *sessionHistory, period interval) (restoredAt record.Time) {
-	restoredAt = period.end.Add(detectionTime)
+	restoredAt = min(period.end.Add(detectionTime), t.findConvergence(period.end).start)
 	if session.Reverse != nil {
 		restoredAt = t.findSynchronization(session, restoredAt)
 	}

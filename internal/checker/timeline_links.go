@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"nsfr/internal/api"
 	"nsfr/internal/fabric"
 	"nsfr/internal/record"
 )
@@ -14,27 +15,55 @@ func (r *routerHistory) getStatusesFrom(start record.Time) []record.Status {
 	return r.statuses[index:]
 }
 
-// findNewEpoch returns the time of the first status with a higher epoch than
-// any before start, or maxTime.
+// findNewEpoch returns when a processor first won an epoch after start, or maxTime.
 func (r *routerHistory) findNewEpoch(start record.Time) record.Time {
-	var previous fabric.Epoch
-	for _, status := range r.statuses {
-		if status.Epoch.Compare(previous) <= 0 {
-			continue
+	for _, step := range r.recoverySteps {
+		if step.Name == api.EventEpochWon && step.Time >= start {
+			return step.Time
 		}
-		if status.LastTime >= start && status.Time >= start.Add(-timerTolerance) {
-			return max(status.Time, start)
-		}
-		previous = status.Epoch
 	}
 	return maxTime
 }
 
+// keptEpoch reports whether the processor that was active at start still was
+// once the cards had had time to replace it.
+func (r *routerHistory) keptEpoch(start record.Time) bool {
+	statuses := r.getStatusesFrom(start)
+	for index, status := range statuses {
+		if !status.Unreachable && (status.LastTime >= start.Add(detectionTime) || index == len(statuses)-1) {
+			return r.findNewEpoch(start) > max(status.Time, start.Add(detectionTime)) && status.Epoch == r.getEpochBefore(start)
+		}
+	}
+	return false
+}
+
+func (r *routerHistory) getEpochBefore(instant record.Time) (epoch fabric.Epoch) {
+	for _, status := range r.statuses {
+		if status.Time < instant && !status.Unreachable {
+			epoch = status.Epoch
+		}
+	}
+	return epoch
+}
+
+// findResendTimes returns when a router that restarted at start had the table of
+// the router at the far end of link, and when that helper had the restarter's.
+// Until the first of these, the helper's status may describe the old connection.
+func (t *timeline) findResendTimes(link *sessionHistory, start record.Time) (importedAt, exportedAt record.Time) {
+	importedAt = t.findTableReceipt(link, link.router.findNewEpoch(start))
+	return importedAt, t.findTableReceipt(t.sessions[link.Reverse.ID], importedAt)
+}
+
 // findTableReceipt returns the first time, from start on, at which the router
 // reported that it has the other router's whole table, or maxTime.
-func (s *sessionHistory) findTableReceipt(start record.Time) record.Time {
-	for _, status := range s.router.getStatusesFrom(start) {
-		if !status.Unreachable && !slices.Contains(status.PendingPorts, s.Port) {
+func (t *timeline) findTableReceipt(link *sessionHistory, start record.Time) record.Time {
+	pendingUntil := start
+	for _, status := range link.router.getStatusesFrom(start) {
+		if status.Unreachable || slices.Contains(status.PendingPorts, link.Port) {
+			pendingUntil = status.LastTime
+		} else if converged := t.findConvergence(pendingUntil); converged.contains(newInstant(status.Time)) {
+			return converged.start
+		} else {
 			return max(status.Time, start)
 		}
 	}
@@ -44,7 +73,7 @@ func (s *sessionHistory) findTableReceipt(start record.Time) record.Time {
 // findSynchronization is findTableReceipt for both ends of a link at once.
 func (t *timeline) findSynchronization(session *sessionHistory, start record.Time) record.Time {
 	for {
-		next := t.sessions[session.Reverse.ID].findTableReceipt(session.findTableReceipt(start))
+		next := t.findTableReceipt(t.sessions[session.Reverse.ID], t.findTableReceipt(session, start))
 		if next == start || next == maxTime {
 			return next
 		}
@@ -61,7 +90,10 @@ func (t *timeline) addLinkHistory(session *sessionHistory) {
 
 	for _, end := range t.getEnds(session) {
 		for _, restart := range end.router.restarts {
-			receivedAt := session.findTableReceipt(end.router.findNewEpoch(restart.Start))
+			importedAt, receivedAt := t.findResendTimes(end, restart.Start)
+			if end == session {
+				receivedAt = importedAt
+			}
 			deadline := restart.lostAt.Add(t.getGracePeriod())
 			// A link that is down owes no marker.
 			if outage, found := session.disruptions.find(interval{restart.Start, min(receivedAt, deadline)}); found {

@@ -26,7 +26,7 @@ func (t *timeline) addNeighborHistory(session *sessionHistory) {
 	t.addBFDHistory(session)
 	causesResets := func(behavior workload.Behavior) bool { return behavior.UnparsableUpdate }
 	for _, period := range session.findBehaviorPeriods(causesResets) {
-		t.addReset(session, period)
+		session.addPossibleLoss(period.start, t.addReset(session, period)) // The router reads none of the table.
 	}
 	for _, family := range route.Families {
 		if !session.Neighbor.Families[family] {
@@ -211,6 +211,7 @@ func (m *retentionMachine) expireBefore(instant record.Time) {
 		return
 	}
 	selectedAt := deadline.Add(-m.timeline.getSelectionMargin(m.session.router, m.lostAt, deadline))
+	m.session.router.forcedSelections.add(selectedAt, min(instant, deadline))
 	if selectedAt < instant && !m.hasSentTable {
 		m.possiblyDownSince = min(m.possiblyDownSince, selectedAt)
 	}

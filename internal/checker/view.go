@@ -92,7 +92,7 @@ func listLocalPrefixes(configs []*config.Router) (prefixes []netip.Prefix) {
 // getWindow extends an observation back to its horizon. An event has settleTime
 // to take effect, counted from the end of any restart that defers it.
 func (o *oracle) getWindow(observation interval, settleTime time.Duration) interval {
-	window := observation.widen(o.record.ClockUncertainty + record.ColumnResolution)
+	window := observation.widen(o.getTimeUncertainty())
 	window.start = window.start.Add(-settleTime)
 	for {
 		deferral, found := o.deferrals.find(window)
