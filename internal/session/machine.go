@@ -29,7 +29,9 @@ type machine struct {
 
 	families         [route.FamilyCount]FamilyStatus
 	recoveryDeadline time.Time
-	retry            retryState
+	// isClearing is set from a graceful clear until the next connection.
+	isClearing bool
+	retry      retryState
 
 	now     time.Time
 	effects []effect

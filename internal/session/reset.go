@@ -66,6 +66,7 @@ func (m *machine) restartConnection(reason string) {
 	if !m.isEstablished() {
 		return
 	}
+	m.isClearing = !m.isNeighborRestarting()
 	end := termination{reason: reason}
 	if negotiated := m.selected.negotiated; negotiated.GracefulNotification || !negotiated.GracefulRestart {
 		end.sent = bgp.NewNotification(bgp.AdministrativeReset)
@@ -78,7 +79,9 @@ func (m *machine) resetSession(code bgp.ErrorCode, reason string) {
 	for len(m.handshakes) > 0 {
 		m.endConnection(m.handshakes[0], termination{reason: reason, sent: bgp.NewNotification(code), isHard: true})
 	}
-	m.checkpoint.LastError = reason
+	if m.isUp() {
+		m.checkpoint.LastError = reason
+	}
 	for _, family := range route.Families {
 		m.flushFamily(family, reason)
 	}

@@ -84,9 +84,12 @@ func (m *machine) retainFamily(negotiated *Negotiated, family route.Family) {
 }
 
 // resumeFamilies applies the OPEN of a connection that has become established
-// to the retained routes (RFC 4724 section 4.2).
+// to the retained routes (RFC 4724 section 4.2). In a graceful clear this router
+// is the restarter, and a helper such as BIRD need not set the F bit.
 func (m *machine) resumeFamilies(negotiated *Negotiated) {
-	m.recoveryDeadline = time.Time{}
+	capability := negotiated.Open.GracefulRestart
+	isNeighborHelper := m.isClearing && !capability.Restarted
+	m.recoveryDeadline, m.isClearing = time.Time{}, false
 	for _, family := range route.Families {
 		switch {
 		case !negotiated.Families[family]:
@@ -94,7 +97,7 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 		case m.families[family].StaleDeadline.IsZero():
 		case !negotiated.GracefulRestart:
 			m.sweepFamily(family, "neighbor reconnected without the graceful restart capability")
-		case !negotiated.Open.GracefulRestart.Forwarding[family]:
+		case !capability.Forwarding[family] && !isNeighborHelper:
 			m.sweepFamily(family, "neighbor reconnected without the F bit")
 		}
 	}
