@@ -47,6 +47,7 @@ func newNamespace(t *testing.T, role string) *namespace {
 		requireNoError(t, err)
 	})
 	n.run("ip", "link", "set", "lo", "up")
+	n.run("sh", "-c", "echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad")
 	return n
 }
 
@@ -60,7 +61,7 @@ func connectNamespaces(device string, first, second *namespace) {
 
 // addAddress takes an address with a prefix length, such as "192.0.2.1/30".
 func (n *namespace) addAddress(device, address string) {
-	n.run("ip", "address", "add", address, "dev", device, "nodad")
+	n.run("ip", "address", "add", address, "dev", device)
 }
 
 func (n *namespace) newCommand(arguments ...string) *exec.Cmd {
@@ -117,8 +118,8 @@ func (n *namespace) start(logName string, arguments ...string) (kill func()) {
 	return kill
 }
 
-// dial opens a TCP connection from inside the namespace.
-func (n *namespace) dial(ctx context.Context, remote netip.AddrPort) (connection net.Conn, err error) {
+// dial opens a socket inside the namespace.
+func (n *namespace) dial(ctx context.Context, network string, remote netip.AddrPort) (connection net.Conn, err error) {
 	handle, err := os.Open(filepath.Join("/run/netns", n.name))
 	if err != nil {
 		return nil, err
@@ -128,7 +129,7 @@ func (n *namespace) dial(ctx context.Context, remote netip.AddrPort) (connection
 	group.Go(func() (err error) {
 		runtime.LockOSThread() // The thread ends with this goroutine.
 		if err = unix.Setns(int(handle.Fd()), unix.CLONE_NEWNET); err == nil {
-			connection, err = new(net.Dialer).DialContext(ctx, "tcp", remote.String())
+			connection, err = new(net.Dialer).DialContext(ctx, network, remote.String())
 		}
 		return err
 	})

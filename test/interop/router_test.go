@@ -61,8 +61,9 @@ func waitForResult[Result any](r *router, description string, condition func(Res
 	var result Result
 	var output string
 	var err error
+	isSatisfied := false
 	defer func() {
-		if r.t.Failed() {
+		if !isSatisfied {
 			r.t.Logf("last result of nsfr %v: %s (error: %v)", arguments, output, err)
 		}
 	}()
@@ -72,7 +73,8 @@ func waitForResult[Result any](r *router, description string, condition func(Res
 		}
 		result = *new(Result)
 		requireNoError(r.t, json.Unmarshal([]byte(output), &result))
-		return condition(result)
+		isSatisfied = condition(result)
+		return isSatisfied
 	})
 	return result
 }

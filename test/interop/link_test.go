@@ -1,0 +1,44 @@
+//go:build interop
+
+package interop
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"text/template"
+
+	"nsfr/internal/route"
+)
+
+// link is a dual-stack veth pair, seen from its first end. Its fields are
+// exported for the config templates.
+type link struct {
+	Name          string
+	Local, Remote [route.FamilyCount]netip.Addr
+	RemoteAS      uint32
+}
+
+// newLink uses 192.0.2.(4*index)/30 and 2001:db8:(index)::/64.
+func newLink(index int, local, remote *namespace, remoteAS uint32) link {
+	l := link{Name: fmt.Sprintf("link%d", index), RemoteAS: remoteAS}
+	connectNamespaces(l.Name, local, remote)
+	addAddresses := func(n *namespace, host int) [route.FamilyCount]netip.Addr {
+		ipv4, ipv6 := fmt.Sprintf("192.0.2.%d", 4*index+host), fmt.Sprintf("2001:db8:%d::%d", index, host)
+		n.addAddress(l.Name, ipv4+"/30")
+		n.addAddress(l.Name, ipv6+"/64")
+		return [route.FamilyCount]netip.Addr{netip.MustParseAddr(ipv4), netip.MustParseAddr(ipv6)}
+	}
+	l.Local, l.Remote = addAddresses(local, 1), addAddresses(remote, 2)
+	return l
+}
+
+func renderTemplate(t *testing.T, fileName string, data any) string {
+	t.Helper()
+	parsed, err := template.ParseFiles("testdata/" + fileName)
+	requireNoError(t, err)
+	var text strings.Builder
+	requireNoError(t, parsed.Execute(&text, data))
+	return text.String()
+}

@@ -1,0 +1,203 @@
+//go:build interop
+
+package interop
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"nsfr/internal/bgp"
+	"nsfr/internal/route"
+	"nsfr/internal/session"
+)
+
+// speaker is a BGP neighbor inside the test process, with one address family. It
+// sends its feed on each connection and records what it receives. Like any
+// helper it retains routes through a restart.
+type speaker struct {
+	family  route.Family
+	as      uint32
+	nextHop netip.Addr
+
+	mutex sync.Mutex
+	feed  []byte
+	// transferGate is closed while the speaker may send its feed.
+	transferGate chan struct{}
+	// routes maps each prefix to its canonical attribute block.
+	routes      map[route.Prefix]string
+	staleRoutes map[route.Prefix]string
+	withdrawals []withdrawal
+	changeCount int
+}
+
+// withdrawal is the loss of a route, by an UPDATE or by a sweep.
+type withdrawal struct {
+	prefix route.Prefix
+	time   time.Time
+}
+
+// startSpeaker starts a speaker at the remote end of l. It holds its feed until
+// releaseTransfer.
+func startSpeaker(n *namespace, l link, family route.Family, routerID netip.Addr, neighborAS uint32) *speaker {
+	s := &speaker{family: family, as: l.RemoteAS, nextHop: l.Remote[family], routes: map[route.Prefix]string{}}
+	s.holdTransfer()
+	peer := session.Start(session.Options{
+		Config: session.Config{
+			LocalAS: s.as, NeighborAS: neighborAS, RouterID: routerID, Families: route.NewFamilySet(family),
+			HoldTime: 90 * time.Second, GracefulRestart: true, GracePeriod: 120 * time.Second,
+		},
+		Handler: s,
+		Dial: func(ctx context.Context) (net.Conn, error) {
+			return n.dial(ctx, "tcp", netip.AddrPortFrom(l.Local[family], bgp.Port))
+		},
+	})
+	n.t.Cleanup(peer.Stop)
+	return s
+}
+
+// holdTransfer makes later connections send no UPDATE before releaseTransfer.
+func (s *speaker) holdTransfer() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.transferGate = make(chan struct{})
+}
+
+// releaseTransfer makes the held and later connections send the UPDATEs in feed.
+func (s *speaker) releaseTransfer(feed []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.feed = bgp.AppendEndOfRIB(feed, s.family)
+	close(s.transferGate)
+}
+
+// encodeFeed gives every six prefixes their own AS path, as in a real table.
+func (s *speaker) encodeFeed(prefixes []route.Prefix) []byte {
+	var feed []byte
+	originAS := uint32(100000)
+	for group := range slices.Chunk(prefixes, 6) {
+		originAS++
+		attributes := bgp.Attributes{ASPath: bgp.AppendASSequence(nil, s.as, 1+originAS%50, 1000+originAS%5000, originAS)}
+		feed = bgp.AppendAnnouncements(feed, s.nextHop, attributes.Append(nil, true), group, bgp.MaxMessageLength)
+	}
+	return feed
+}
+
+// observation summarizes what a speaker has received.
+type observation struct {
+	routeCount  int
+	withdrawals []withdrawal
+	// changeCount counts the routes that were replaced by different ones.
+	changeCount int
+}
+
+func (s *speaker) getObservation() observation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return observation{len(s.routes), slices.Clip(s.withdrawals), s.changeCount}
+}
+
+func (s *speaker) getRoutes() map[route.Prefix]string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.routes)
+}
+
+func (s *speaker) GetRestartFlags() session.RestartFlags       { return session.RestartFlags{} }
+func (s *speaker) Establish(session.Negotiated) session.Stream { return s }
+func (s *speaker) ReceiveEndOfRIB(family route.Family)         { s.SweepStale(family, "End-of-RIB") }
+func (s *speaker) Refresh(route.Family)                        {}
+func (s *speaker) Close()                                      {}
+
+func (s *speaker) RetainStale(route.Family, time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.staleRoutes = maps.Clone(s.routes)
+}
+
+func (s *speaker) SweepStale(route.Family, string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for prefix := range s.staleRoutes {
+		s.setRoute(prefix, "")
+	}
+}
+
+func (s *speaker) Flush(family route.Family, reason string) {
+	s.RetainStale(family, time.Time{})
+	s.SweepStale(family, reason)
+}
+
+func (s *speaker) Export(ctx context.Context, writer io.Writer) error {
+	s.mutex.Lock()
+	gate := s.transferGate
+	s.mutex.Unlock()
+	select {
+	case <-gate:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	s.mutex.Lock()
+	feed := s.feed
+	s.mutex.Unlock()
+	_, err := writer.Write(feed)
+	return err
+}
+
+func (s *speaker) Import(updates []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	parser := bgp.Parser{FourByteAS: true, External: true, LocalAS: s.as}
+	for len(updates) > 0 {
+		var update bgp.Update
+		length := bgp.GetMessageLength(updates)
+		if err := parser.ParseUpdate(updates[:length], &update); err != nil {
+			return err
+		}
+		var attributes string
+		if !update.Attributes.HasLoop {
+			attributes = string(update.Attributes.Append(nil, true))
+		}
+		if err := cmp.Or(s.setRoutes(update.Withdrawn, ""), s.setRoutes(update.Announced, attributes)); err != nil {
+			return err
+		}
+		updates = updates[length:]
+	}
+	return nil
+}
+
+func (s *speaker) setRoutes(sections [2]bgp.Routes, attributes string) error {
+	for _, section := range sections {
+		prefixes, err := bgp.DecodePrefixes(nil, section.Family, section.NLRI)
+		if err != nil {
+			return err
+		}
+		for _, prefix := range prefixes {
+			s.setRoute(prefix, attributes)
+		}
+	}
+	return nil
+}
+
+// setRoute withdraws the prefix if attributes is empty.
+func (s *speaker) setRoute(prefix route.Prefix, attributes string) {
+	previous, exists := s.routes[prefix]
+	delete(s.staleRoutes, prefix)
+	switch {
+	case attributes == previous:
+	case attributes == "":
+		delete(s.routes, prefix)
+		s.withdrawals = append(s.withdrawals, withdrawal{prefix, time.Now()})
+	default:
+		s.routes[prefix] = attributes
+		if exists {
+			s.changeCount++
+		}
+	}
+}

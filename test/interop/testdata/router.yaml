@@ -1,0 +1,35 @@
+as: 64500
+router_id: {{index .DaemonLink.Local 0}}
+
+ports:
+  - name: daemon
+    card: 0
+    ipv4: {address: {{index .DaemonLink.Local 0}}, peer: {{index .DaemonLink.Remote 0}}}
+    ipv6: {address: "{{index .DaemonLink.Local 1}}", peer: "{{index .DaemonLink.Remote 1}}"}
+{{- if not .BFDFamily}}
+    bfd: {disabled: true}
+{{- else if eq .BFDFamily "ipv6"}}
+    bfd: {transport: {local: "[{{index .DaemonLink.Local 1}}]:3784", remote: "[{{index .DaemonLink.Remote 1}}]:3784"}}
+{{- end}}
+  - name: source
+    card: 1
+    ipv4: {address: {{index .SourceLink.Local 0}}, peer: {{index .SourceLink.Remote 0}}}
+    ipv6: {address: "{{index .SourceLink.Local 1}}", peer: "{{index .SourceLink.Remote 1}}"}
+    bfd: {disabled: true}
+
+peer_groups:
+  daemon:
+    as: 64501
+    import: accept
+    export: accept
+    password: "{{.Password}}"
+    ttl_security: {{.TTLSecurity}}
+  source: {as: 64510, import: accept, export: accept}
+
+neighbors:
+{{- range .DaemonLink.Remote}}
+  - {address: "{{.}}", peer_group: daemon}
+{{- end}}
+{{- range .SourceLink.Remote}}
+  - {address: "{{.}}", peer_group: source}
+{{- end}}
