@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/column"
@@ -17,10 +18,21 @@ type adjRIBIn struct {
 	table    *table
 	neighbor *Neighbor
 
-	mutex   sync.RWMutex
-	paths   column.Column
-	sets    intern.Store
-	classes classTable
+	// The counters are copies for readers that take no lock.
+	publishedCounts struct{ received, accepted, stale atomic.Int64 }
+
+	// writerMutex serializes the writers, and alone guards this group. An
+	// importer thus validates attributes while selection reads the paths.
+	writerMutex sync.Mutex
+	sets        intern.Store
+	classes     classTable
+	// replacedCount bounds the number of unreferenced attribute sets.
+	replacedCount int
+
+	// Writers of the remaining fields hold both mutexes, and readers either.
+	mutex sync.RWMutex
+	paths column.Column
+	view  adjRIBInView
 
 	rules           *importRules
 	routerID        netip.Addr
@@ -28,8 +40,6 @@ type adjRIBIn struct {
 	maximumPrefixes int
 
 	acceptedCount int
-	// replacedCount bounds the number of unreferenced attribute sets.
-	replacedCount int
 
 	// While staleCount is positive, a path is stale unless it is in refreshed.
 	staleCount int
@@ -54,7 +64,7 @@ type adjRIBInView struct {
 }
 
 func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
-	return &adjRIBIn{
+	in := &adjRIBIn{
 		table:           t,
 		neighbor:        neighbor,
 		paths:           column.New(&t.rib.pool),
@@ -64,22 +74,41 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 		isClient:        neighbor.config.ReflectorClient,
 		maximumPrefixes: neighbor.config.MaximumPrefixes,
 	}
+	in.publishState()
+	return in
 }
 
+// getView needs in.mutex.
 func (in *adjRIBIn) getView() adjRIBInView {
-	key := decisionKey{neighborAS: in.neighbor.as, routerID: encodeIdentifier(in.routerID), isInternal: in.rules.isInternal()}
-	return adjRIBInView{in.neighbor, in.rules, in.sets.View, in.classes.classes, key, in.isClient}
+	return in.view
 }
 
-// modify calls action with in.mutex held, unless the RIB is closed. Methods of
-// adjRIBIn that do not lock are called this way.
+// publishState refreshes the view and the counters.
+func (in *adjRIBIn) publishState() {
+	key := decisionKey{neighborAS: in.neighbor.as, routerID: encodeIdentifier(in.routerID), isInternal: in.rules.isInternal()}
+	in.view = adjRIBInView{in.neighbor, in.rules, in.sets.View, in.classes.classes, key, in.isClient}
+	in.publishedCounts.received.Store(int64(in.paths.Len()))
+	in.publishedCounts.accepted.Store(int64(in.acceptedCount))
+	in.publishedCounts.stale.Store(int64(in.staleCount))
+}
+
+// modify calls action with both mutexes held, unless the RIB is closed. Methods
+// of adjRIBIn that do not lock are called this way.
 func (in *adjRIBIn) modify(action func()) {
 	in.table.rib.runShared(func() {
-		in.mutex.Lock()
-		defer in.mutex.Unlock()
-		action()
+		in.writerMutex.Lock()
+		defer in.writerMutex.Unlock()
+		in.excludeReaders(action)
 		in.notifySelector()
 	})
+}
+
+// excludeReaders calls action with in.mutex held. The caller holds in.writerMutex.
+func (in *adjRIBIn) excludeReaders(action func()) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	action()
+	in.publishState()
 }
 
 // notifySelector wakes the selector if a modification left work for it.
@@ -216,11 +245,11 @@ func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 
 // compact frees the unreferenced attribute sets. The caller holds the selection lock.
 func (in *adjRIBIn) compact() {
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
-	var live bitset.Set
-	for _, cell := range in.paths.All() {
-		live.Add(getSetID(cell))
-	}
-	in.sets.Compact(&live)
+	in.modify(func() {
+		var live bitset.Set
+		for _, cell := range in.paths.All() {
+			live.Add(getSetID(cell))
+		}
+		in.sets.Compact(&live)
+	})
 }

@@ -34,12 +34,11 @@ type NeighborCounters struct {
 	LastMalformedCause string
 }
 
-// GetCounters takes constant time.
+// GetCounters takes constant time and no lock.
 func (r *RIB) GetCounters(family route.Family) TableCounters {
 	t := r.tables[family]
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return TableCounters{Prefixes: t.index.Len(), Installed: t.installedCount, Unresolved: t.unresolvedCount}
+	counts := t.publishedCounts.Load()
+	return TableCounters{Prefixes: t.index.Len(), Installed: counts.installedCount, Unresolved: counts.unresolvedCount}
 }
 
 // GetTableBytes returns the size of the tables that lie outside the Go heap.
@@ -47,7 +46,7 @@ func (r *RIB) GetTableBytes() int {
 	return r.pool.GetUsedBytes()
 }
 
-// GetCounters takes constant time.
+// GetCounters takes constant time and no lock.
 func (n *Neighbor) GetCounters() NeighborCounters {
 	counters := NeighborCounters{
 		UpdatesReceived:  n.receivedUpdateCount.Load(),
@@ -60,12 +59,9 @@ func (n *Neighbor) GetCounters() NeighborCounters {
 	}
 	for family, in := range n.received {
 		routes := &counters.Families[family]
-		in.mutex.RLock()
-		routes.Received, routes.Accepted, routes.Stale = in.paths.Len(), in.acceptedCount, in.staleCount
-		in.mutex.RUnlock()
-		in.table.mutex.Lock()
-		routes.Unresolved = in.table.getUnresolvedCount(n.source)
-		in.table.mutex.Unlock()
+		counts := &in.publishedCounts
+		routes.Received, routes.Accepted, routes.Stale = int(counts.received.Load()), int(counts.accepted.Load()), int(counts.stale.Load())
+		routes.Unresolved = in.table.publishedCounts.Load().getUnresolvedCount(n.source)
 		if out := n.sent[family].Load(); out != nil {
 			routes.Advertised = int(out.advertisedCount.Load())
 		}

@@ -30,6 +30,7 @@
 // # Locks
 //
 // Locks are acquired in this order: RIB.configuration, RIB.selection,
-// RIB.encoding, RIB.access, adjRIBIn.mutex, and then the leaves table.mutex,
-// exportTable.mutex and those of the publisher. None is held during a Write.
+// RIB.encoding, RIB.access, adjRIBIn.writerMutex, adjRIBIn.mutex, and then the
+// leaves table.mutex, exportTable.mutex and those of the publisher. None is held
+// during a Write.
 package rib

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"nsfr/internal/bgp"
@@ -56,6 +57,7 @@ func (s *Stream) Import(updates []byte) error {
 	m := importerPool.Get().(*importer)
 	defer importerPool.Put(m)
 	defer m.reset()
+	updates = slices.Clip(updates)
 	for len(updates) > 0 {
 		m.reset()
 		rest, updateCount, err := m.decodeUpdates(s, updates)
@@ -184,15 +186,15 @@ func (m *importer) applyBatches(s *Stream) error {
 }
 
 func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error {
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
+	in.writerMutex.Lock()
+	defer in.writerMutex.Unlock()
 	defer in.notifySelector()
 	err := ErrClosed
 	if !s.isClosed() {
 		err = m.classifyRoutes(in, batch)
 	}
 	if err == nil {
-		err = m.storeWithinLimit(in)
+		in.excludeReaders(func() { err = m.storeWithinLimit(in) })
 	}
 	if err != nil {
 		// Let reclamation find the IDs and the attribute sets that stay unused.
@@ -207,7 +209,7 @@ func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error 
 // classifyRoutes interns the attribute sets of batch and fills m.cells.
 func (m *importer) classifyRoutes(in *adjRIBIn, batch *routeBatch) error {
 	cells, listMasks := m.cells, m.listMasks[:len(m.cells)]
-	in.sets.PrefetchSlots(batch.hashes, m.scratch)
+	in.sets.PrefetchBuckets(batch.hashes, m.scratch)
 	in.rules.policy.getListMasks(m.ids, listMasks)
 	in.sets.PrefetchStrings(batch.hashes, m.scratch)
 	position, prefetchedCount := 0, 0

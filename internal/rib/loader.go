@@ -136,7 +136,7 @@ func (l *pathLoader) internRecords() {
 	l.table.mutex.Lock()
 	defer l.table.mutex.Unlock()
 	store := &l.table.attributes
-	store.PrefetchSlots(l.hashes, l.scratch)
+	store.PrefetchBuckets(l.hashes, l.scratch)
 	store.PrefetchStrings(l.hashes, l.scratch)
 	start := 0
 	for index, end := range l.recordEnds {

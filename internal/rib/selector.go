@@ -144,4 +144,5 @@ func (t *table) selectPrefixes(ids []uint32, isDirty bool) {
 	}
 	selectBatches()
 	helpers.Wait()
+	t.publishCounts()
 }

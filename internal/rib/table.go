@@ -50,8 +50,15 @@ type table struct {
 	replacedCount int
 	// unused holds prefixes that had no path at their last selection, of which
 	// newUnusedCount were added since the last reclamation.
-	unused             bitset.Set
-	newUnusedCount     int
+	unused         bitset.Set
+	newUnusedCount int
+	entryCounts
+
+	// publishedCounts is a copy of entryCounts as of the last selection pass.
+	publishedCounts atomic.Pointer[entryCounts]
+}
+
+type entryCounts struct {
 	installedCount     int
 	unresolvedCount    int
 	unresolvedBySource []int
@@ -95,6 +102,7 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 	}
 	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
 	t.export.groups = make(map[groupKey]*updateGroup)
+	t.publishCounts()
 	t.export.isRestarting.Store(isRecovering)
 	t.index = prefixindex.New(&r.pool, family, func(idCount int) {
 		t.filters.Grow(idCount)
@@ -169,22 +177,27 @@ func (t *table) setState(id uint32, next prefixState) {
 	*state = next
 }
 
-func (t *table) countState(state *prefixState, delta int) {
+func (c *entryCounts) countState(state *prefixState, delta int) {
 	if state.entry.Source != route.NoSource {
-		t.installedCount += delta
+		c.installedCount += delta
 	}
 	if state.flags.has(flagUnresolved) {
 		source := state.entry.Source
-		t.unresolvedCount += delta
-		t.unresolvedBySource = setElement(t.unresolvedBySource, int(source), t.getUnresolvedCount(source)+delta)
+		c.unresolvedCount += delta
+		c.unresolvedBySource = setElement(c.unresolvedBySource, int(source), c.getUnresolvedCount(source)+delta)
 	}
 }
 
-func (t *table) getUnresolvedCount(source route.SourceID) int {
-	if int(source) >= len(t.unresolvedBySource) {
+func (c *entryCounts) getUnresolvedCount(source route.SourceID) int {
+	if int(source) >= len(c.unresolvedBySource) {
 		return 0
 	}
-	return t.unresolvedBySource[source]
+	return c.unresolvedBySource[source]
+}
+
+// publishCounts needs the selection lock.
+func (t *table) publishCounts() {
+	t.publishedCounts.Store(&entryCounts{t.installedCount, t.unresolvedCount, slices.Clone(t.unresolvedBySource)})
 }
 
 // visitPrefixes assigns IDs to the items of the table's family, and calls visit
@@ -210,5 +223,6 @@ func visitPrefixes[T any](t *table, items []T, getPrefix func(*T) route.Prefix, 
 		}
 		t.mutex.Unlock()
 	}
+	t.publishCounts()
 	return nil
 }
