@@ -1,6 +1,6 @@
 // Package intern stores each distinct byte string once and names it by a dense ID.
 //
-// A string costs its bytes, a 12-byte descriptor and 6 to 11 bytes of hash
+// A string costs its bytes, a 12-byte descriptor and 5 to 11 bytes of hash
 // table. There are no reference counts, which would add a cache miss to every
 // route change. The owner instead passes the live IDs to Compact.
 package intern
@@ -22,9 +22,10 @@ const (
 	// MaxLength is the length of the longest string.
 	MaxLength = math.MaxUint16
 
-	idMask       = 1<<IDBits - 1
-	maxDataSize  = math.MaxInt32
-	minSlotCount = 64
+	idMask      = 1<<IDBits - 1
+	maxDataSize = math.MaxInt32
+	// maxBucketLoad is the mean number of IDs in a bucket at which the table grows.
+	maxBucketLoad = 6
 	// growthStep is the number of bytes by which the data array grows.
 	growthStep = 4096
 )
@@ -74,9 +75,8 @@ type Store struct {
 	View
 	pool   *paged.Pool
 	hashes paged.Array[uint32]
-	// slots is a hash table with linear probing. A slot holds the top 8 bits of
-	// the hash and the ID.
-	slots    paged.Array[uint32]
+	// buckets is a hash table with linear probing.
+	buckets  paged.Array[bucket]
 	dataSize int
 	idLimit  uint32
 	freeIDs  []uint32
@@ -112,17 +112,17 @@ func (s *Store) ClearAnnotations() {
 	}
 }
 
-// PrefetchSlots starts to load the slots that Intern will probe for hashes.
+// PrefetchBuckets starts to load the buckets that Intern will probe for hashes.
 // scratch must be as long as hashes.
-func (s *Store) PrefetchSlots(hashes, scratch []uint32) {
-	if s.slots.Len() == 0 {
+func (s *Store) PrefetchBuckets(hashes, scratch []uint32) {
+	if s.buckets.Len() == 0 {
 		return
 	}
-	mask := uint32(s.slots.Len() - 1)
+	mask := uint32(s.buckets.Len() - 1)
 	for position, hash := range hashes {
 		scratch[position] = hash & mask
 	}
-	s.slots.Prefetch(scratch[:len(hashes)])
+	s.buckets.Prefetch(scratch[:len(hashes)])
 }
 
 // PrefetchStrings starts to load the strings that Intern will compare for
@@ -134,8 +134,8 @@ func (s *Store) PrefetchStrings(hashes, scratch []uint32) {
 	}
 	matches := scratch[:0]
 	for _, hash := range hashes {
-		if _, id := s.findCandidate(hash, hash); id != 0 {
-			matches = append(matches, id)
+		if bucket := s.getBucket(hash); bucket.matchTag(hash) != 0 {
+			matches = append(matches, bucket.getID(bucket.matchTag(hash)))
 		}
 	}
 	s.descriptors.Prefetch(matches)
@@ -150,29 +150,34 @@ func (s *Store) PrefetchStrings(hashes, scratch []uint32) {
 	s.data.Prefetch(matches)
 }
 
-// findCandidate probes from start to the first slot that is empty (id 0) or
-// matches the top bits of hash.
-func (s *Store) findCandidate(hash, start uint32) (slotIndex, id uint32) {
-	mask := uint32(s.slots.Len() - 1)
-	for slotIndex = start & mask; ; slotIndex = (slotIndex + 1) & mask {
-		if slot := *s.slots.At(slotIndex); slot == 0 || (slot^hash)>>IDBits == 0 {
-			return slotIndex, slot & idMask
+func (s *Store) getBucket(position uint32) *bucket {
+	return s.buckets.At(position & uint32(s.buckets.Len()-1))
+}
+
+// find returns the ID of value, or 0 and the bucket where it belongs.
+func (s *Store) find(value []byte, hash uint32) (uint32, *bucket) {
+	for position := hash; ; position++ {
+		bucket := s.getBucket(position)
+		for matches := bucket.matchTag(hash); matches != 0; matches &= matches - 1 {
+			if id := bucket.getID(matches); bytes.Equal(s.Get(id), value) {
+				return id, nil
+			}
+		}
+		if !bucket.isFull() {
+			return 0, bucket
 		}
 	}
 }
 
 // Intern returns the ID of value, and stores a copy of a new value.
 func (s *Store) Intern(value []byte, hash uint32) (uint32, error) {
-	if s.Len()*10 >= s.slots.Len()*7 {
-		s.rebuildSlots()
+	if s.Len() >= s.buckets.Len()*maxBucketLoad {
+		s.rebuildBuckets()
 	}
-	slotIndex, id := s.findCandidate(hash, hash)
-	for id != 0 {
-		if bytes.Equal(s.Get(id), value) {
-			s.matchCount++
-			return id, nil
-		}
-		slotIndex, id = s.findCandidate(hash, slotIndex+1)
+	id, bucket := s.find(value, hash)
+	if id != 0 {
+		s.matchCount++
+		return id, nil
 	}
 	if len(value) > MaxLength || s.Len() == idMask || s.dataSize > maxDataSize-2*paged.BlockSize {
 		return 0, ErrFull
@@ -180,7 +185,7 @@ func (s *Store) Intern(value []byte, hash uint32) (uint32, error) {
 	id = s.allocateID()
 	*s.descriptors.At(id) = descriptor{offset: s.appendData(value), length: uint16(len(value))}
 	*s.hashes.At(id) = hash
-	*s.slots.At(slotIndex) = hash&^idMask | id
+	bucket.add(hash, id)
 	return id, nil
 }
 
@@ -199,12 +204,12 @@ func (s *Store) Compact(live *bitset.Set) {
 	}
 	old.data.Release()
 	if s.Len() > 0 {
-		s.rebuildSlots()
+		s.rebuildBuckets()
 		return
 	}
 	s.descriptors.Release()
 	s.hashes.Release()
-	s.slots.Release()
+	s.buckets.Release()
 	*s = NewStore(s.pool)
 }
 
@@ -237,21 +242,19 @@ func (s *Store) appendData(value []byte) uint32 {
 	return offset
 }
 
-// rebuildSlots replaces the hash table with one that is less than 2/3 full.
-func (s *Store) rebuildSlots() {
-	slotCount := max(minSlotCount, 1<<bits.Len(uint(s.Len()*3/2)))
-	s.slots.Release()
-	s.slots = paged.NewArray[uint32](s.pool, slotCount)
-	mask := uint32(slotCount - 1)
+// rebuildBuckets replaces the hash table with one that has room for more strings.
+func (s *Store) rebuildBuckets() {
+	s.buckets.Release()
+	s.buckets = paged.NewArray[bucket](s.pool, 1<<bits.Len(uint(s.Len()/maxBucketLoad)))
 	for id := uint32(1); id < s.idLimit; id++ {
-		if s.descriptors.At(id).length == 0 {
+		if len(s.freeIDs) > 0 && s.descriptors.At(id).length == 0 {
 			continue
 		}
 		hash := *s.hashes.At(id)
-		slotIndex := hash & mask
-		for *s.slots.At(slotIndex) != 0 {
-			slotIndex = (slotIndex + 1) & mask
+		position := hash
+		for s.getBucket(position).isFull() {
+			position++
 		}
-		*s.slots.At(slotIndex) = hash&^idMask | id
+		s.getBucket(position).add(hash, id)
 	}
 }

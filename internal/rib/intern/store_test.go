@@ -20,7 +20,7 @@ func TestStoreMatchesMap(t *testing.T) {
 			number := random.IntN(5000)
 			value := bytes.Repeat(fmt.Append(nil, number, ","), 1+number%40)
 			hash := GetHash(value) &^ (0xfe << IDBits) // Forces collisions of the slot tags.
-			store.PrefetchSlots([]uint32{hash}, []uint32{0})
+			store.PrefetchBuckets([]uint32{hash}, []uint32{0})
 			store.PrefetchStrings([]uint32{hash}, []uint32{0})
 			id, err := store.Intern(value, hash)
 			if known := ids[string(value)]; err != nil || known != 0 && known != id {
