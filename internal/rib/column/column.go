@@ -2,7 +2,7 @@
 //
 // A column starts as a hash table of 11 to 21 bytes for each value, with one
 // presence bit for each possible ID. It becomes an array of 4 bytes for each
-// possible ID once the hash table would exceed about a quarter of that size. A
+// possible ID once the hash table would exceed a seventh of that size. A
 // partial feed thus costs memory in proportion to its routes, and a full feed
 // one cache miss for each access.
 package column
@@ -195,7 +195,7 @@ func (c *Column) grow(idLimit uint32) {
 	old := *c
 	defer old.Release()
 	slotCount := max(minSlotCount, 2*c.slots.Len())
-	if slotCount <= max(alwaysSparseSlotCount, int(idLimit)/7) {
+	if slotCount <= max(alwaysSparseSlotCount, int(idLimit)/14) {
 		c.slots = paged.NewArray[slot](c.pool, slotCount)
 		for id, value := range old.All() {
 			*c.slots.At(c.findSlot(id)) = slot{id, value}

@@ -1,6 +1,8 @@
 package prefixindex
 
 import (
+	"encoding/binary"
+	"math"
 	"math/bits"
 	"math/rand/v2"
 
@@ -36,7 +38,8 @@ func (k *Keys) Add(prefix route.Prefix) {
 	}
 }
 
-// AddNLRI appends the encoded prefixes of nlri and reports whether all are well formed.
+// AddNLRI appends the encoded prefixes of nlri and reports whether all are well
+// formed. It may read up to four bytes of the capacity beyond nlri.
 func (k *Keys) AddNLRI(family route.Family, nlri []byte) bool {
 	if family == route.IPv4 {
 		return k.addIPv4NLRI(nlri)
@@ -53,7 +56,21 @@ func (k *Keys) AddNLRI(family route.Family, nlri []byte) bool {
 }
 
 func (k *Keys) addIPv4NLRI(nlri []byte) bool {
-	tags := k.tags
+	// A prefix that has four more bytes of capacity after its length decodes
+	// with one load. The mask removes the bytes that are not its own.
+	tags, padded, offset := k.tags, nlri[:cap(nlri)], 0
+	for end := min(len(nlri), len(padded)-4); offset < end; {
+		length := padded[offset]
+		if length > 32 {
+			return false
+		}
+		address := binary.BigEndian.Uint32(padded[offset+1:offset+5]) &^ uint32(uint64(math.MaxUint32)>>(length&63))
+		tags, offset = append(tags, makeTag(address, length)), offset+bgp.GetPrefixSize(length)
+	}
+	if offset > len(nlri) {
+		return false
+	}
+	nlri = nlri[offset:]
 	for len(nlri) > 0 {
 		address, length, size := bgp.DecodeIPv4Prefix(nlri)
 		if size == 0 {
