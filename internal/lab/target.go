@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"nsfr/internal/fabric"
 	"nsfr/internal/topology"
@@ -20,6 +21,9 @@ const (
 	SelectSupervisor = "supervisor"
 	SelectAll        = "all"
 )
+
+// roleTimeout bounds the search for the active processor where a target names no role.
+const roleTimeout = 200 * time.Millisecond
 
 // Target selects routers and, after a slash, processes or ports of each:
 // "edge-1/active", "role=core/card-0,card-1" or "edge-*/transit-*". Both halves
@@ -158,7 +162,9 @@ func (t Target) SelectProcesses(ctx context.Context, router *Router) ([]Process,
 		if err := router.waitForActive(ctx); err != nil {
 			return nil, err
 		}
-	} else {
+	} else if !strings.HasPrefix(selectors, "card") || strings.Contains(selectors, "processor") {
+		ctx, cancel := context.WithTimeout(ctx, roleTimeout)
+		defer cancel()
 		_ = router.findActive(ctx) // With no active processor, the last one seen stands in.
 	}
 	return t.resolveProcesses(router.Router, router.getLastActive())

@@ -7,6 +7,7 @@
 package proxy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/net/ipv4"
 
+	"nsfr/internal/congestion"
 	"nsfr/internal/topology"
 )
 
@@ -31,17 +33,18 @@ type Proxy struct {
 	// gates[side] passes the traffic that ends[side] sends.
 	gates [2]gate
 	// listeners[side] and sockets[side] are bound to ends[side].Alias.
-	listeners [2]*net.TCPListener
+	listeners [2]net.Listener
 	sockets   [2]*net.UDPConn
 }
 
 // Start binds the aliases of spec and forwards until Close.
 func Start(spec topology.Proxy) (*Proxy, error) {
 	p := &Proxy{ends: spec.Ends}
+	listenConfig := net.ListenConfig{Control: congestion.SelectForLoopback}
 	for side, end := range spec.Ends {
 		var err error
 		if spec.TCP {
-			p.listeners[side], err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(end.Alias))
+			p.listeners[side], err = listenConfig.Listen(context.Background(), "tcp4", end.Alias.String())
 		}
 		if spec.UDP && err == nil {
 			p.sockets[side], err = listenUDP(end.Alias)
@@ -115,12 +118,12 @@ func (p *Proxy) forwardDatagrams(from int) {
 
 func (p *Proxy) acceptConnections(from int) {
 	for {
-		connection, err := p.listeners[1-from].AcceptTCP()
+		connection, err := p.listeners[1-from].Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err == nil {
-			go p.forwardConnection(from, connection)
+			go p.forwardConnection(from, connection.(*net.TCPConn))
 		}
 	}
 }
@@ -134,10 +137,12 @@ func (p *Proxy) forwardConnection(from int, client *net.TCPConn) {
 		return
 	}
 	source := &net.TCPAddr{IP: p.ends[from].Alias.Addr().AsSlice()}
-	server, err := net.DialTCP("tcp4", source, net.TCPAddrFromAddrPort(p.ends[to].Endpoint))
+	dialer := net.Dialer{LocalAddr: source, Control: congestion.SelectForLoopback}
+	connection, err := dialer.Dial("tcp4", p.ends[to].Endpoint.String())
 	if err != nil {
 		return
 	}
+	server := connection.(*net.TCPConn)
 	defer server.Close()
 	var group sync.WaitGroup
 	group.Go(func() { copyStream(client, server, &p.gates[to]) })
