@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -78,11 +77,7 @@ func (h *processorHandler) getNeighbor(request *http.Request) (Neighbor, error) 
 	if err != nil {
 		return Neighbor{}, err
 	}
-	return h.findNeighbor(request.Context(), address)
-}
-
-func (h *processorHandler) findNeighbor(ctx context.Context, address netip.Addr) (Neighbor, error) {
-	summary, err := h.getSummary(ctx)
+	summary, err := h.getSummary(request.Context())
 	if err != nil {
 		return Neighbor{}, err
 	}

@@ -129,10 +129,5 @@ func (h *processorHandler) walkRoutes(request *http.Request, visit func(*Route) 
 			return Errorf(ErrInvalid, "parameter %q: %v", name, err)
 		}
 	}
-	if filter.Neighbor.IsValid() {
-		if _, err := h.findNeighbor(request.Context(), filter.Neighbor); err != nil {
-			return err
-		}
-	}
 	return h.backend.WalkRoutes(request.Context(), filter, visit)
 }

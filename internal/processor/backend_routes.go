@@ -55,12 +55,24 @@ func (p *processor) WalkRoutes(_ context.Context, filter api.RouteFilter, visit 
 	if err != nil {
 		return err
 	}
+	source := route.NoSource
+	if filter.Neighbor.IsValid() {
+		neighbor, err := active.findNeighbor(filter.Neighbor)
+		if err != nil {
+			return err
+		}
+		source = neighbor.source
+	}
 	formatter := newRouteFormatter(active.topology.Load(), filter)
 	for _, family := range route.Families {
 		if filter.Family != nil && *filter.Family != family {
 			continue
 		}
-		for found := range active.rib.Walk(family) {
+		routes := active.rib.Walk(family)
+		if filter.BestOnly || source != route.NoSource {
+			routes = active.rib.WalkSource(family, source)
+		}
+		for found := range routes {
 			if result := formatter.format(found); len(result.Paths) > 0 {
 				if err := visit(result); err != nil {
 					return err

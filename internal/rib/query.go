@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"cmp"
 	"iter"
 	"net/netip"
 	"slices"
@@ -35,11 +36,18 @@ type Path struct {
 }
 
 // LookupExact returns the route of prefix, if it has a path or a FIB entry.
-func (r *RIB) LookupExact(prefix route.Prefix) (result Route, isFound bool) {
+func (r *RIB) LookupExact(prefix route.Prefix) (Route, bool) {
+	return r.lookup(prefix, (*table).describeRoute)
+}
+
+// describeFunc builds the Route of a prefix ID inside runShared.
+type describeFunc func(t *table, id uint32) Route
+
+func (r *RIB) lookup(prefix route.Prefix, describe describeFunc) (result Route, isFound bool) {
 	r.runShared(func() {
 		t := r.tables[prefix.Family]
 		if id, hasID := t.index.Find(prefix); hasID {
-			result = t.describeRoute(id)
+			result = describe(t, id)
 		}
 	})
 	return result, len(result.Paths) > 0 || result.Unresolved
@@ -59,6 +67,16 @@ func (r *RIB) LookupLongest(address netip.Addr) (Route, bool) {
 // Walk yields the routes of family in prefix order. It holds no lock while it
 // yields, and omits prefixes that appear after it has started.
 func (r *RIB) Walk(family route.Family) iter.Seq[Route] {
+	return r.walk(family, (*table).describeRoute)
+}
+
+// WalkSource is like Walk, but decodes only the path from source, or with
+// route.NoSource only the installed path. Only a rejected path has a Reason.
+func (r *RIB) WalkSource(family route.Family, source route.SourceID) iter.Seq[Route] {
+	return r.walk(family, func(t *table, id uint32) Route { return t.describeSourcePath(id, source) })
+}
+
+func (r *RIB) walk(family route.Family, describe describeFunc) iter.Seq[Route] {
 	const idsPerLock = 1 << 14
 	return func(yield func(Route) bool) {
 		index := r.tables[family].index
@@ -68,7 +86,7 @@ func (r *RIB) Walk(family route.Family) iter.Seq[Route] {
 		}
 		slices.SortFunc(prefixes, route.Prefix.Compare)
 		for _, prefix := range slices.Compact(prefixes) {
-			if result, isFound := r.LookupExact(prefix); isFound && !yield(result) {
+			if result, isFound := r.lookup(prefix, describe); isFound && !yield(result) {
 				return
 			}
 		}
@@ -88,10 +106,30 @@ type routeDescriber struct {
 	blocks []byte
 }
 
-func (t *table) describeRoute(id uint32) Route {
+func (t *table) copyState(id uint32) prefixState {
 	t.mutex.Lock()
-	state := *t.states.At(id)
-	t.mutex.Unlock()
+	defer t.mutex.Unlock()
+	return *t.states.At(id)
+}
+
+func (t *table) describeSourcePath(id uint32, source route.SourceID) Route {
+	state := t.copyState(id)
+	source = cmp.Or(source, state.entry.Source)
+	d := routeDescriber{topology: t.rib.topology.Load()}
+	if source == route.LocalSource && state.localPort != route.NoPort {
+		d.addLocalPath(t.family, state.localPort)
+	} else if in := d.topology.getAdjRIBIn(source, t.family); in != nil {
+		d.addReceivedPath(in, id)
+	}
+	isInstalled := source == state.entry.Source
+	if len(d.candidates) > 0 {
+		d.paths[0].Best, d.paths[0].Backup = isInstalled, d.paths[0].Port == state.entry.Backup
+	}
+	return Route{Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: isInstalled && state.flags.has(flagUnresolved), Paths: d.paths}
+}
+
+func (t *table) describeRoute(id uint32) Route {
+	state := t.copyState(id)
 	d := routeDescriber{topology: t.rib.topology.Load()}
 	if state.localPort != route.NoPort {
 		d.addLocalPath(t.family, state.localPort)
