@@ -53,9 +53,3 @@ func (u *Universe) readDump(path, format string, visit dumpVisitor, kinds ...mrt
 	u.addNote(skippedCount, path+": state changes and other entries that are not replayed")
 	return nil
 }
-
-func (u *Universe) addNote(count int, description string) {
-	if count > 0 {
-		u.Notes = append(u.Notes, fmt.Sprintf("%s (%d)", description, count))
-	}
-}

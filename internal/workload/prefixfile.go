@@ -11,9 +11,8 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"unicode"
 
-	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"nsfr/internal/route"
@@ -41,7 +40,7 @@ func ReadPrefixFile(path string) ([]route.Prefix, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	text := transform.NewReader(content, textunicode.BOMOverride(textunicode.UTF8.NewDecoder()))
+	text := transform.NewReader(content, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
 	prefixes, lineNumber, err := scanPrefixes(bufio.NewScanner(text))
 	if err != nil {
 		return nil, fmt.Errorf("%s:%d: %w", path, lineNumber, err)
@@ -79,14 +78,22 @@ func splitLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
 	return bufio.ScanLines(data, atEOF)
 }
 
-func splitColumns(line string) []string {
+var cellSeparators = strings.NewReplacer(";", ",", "\t", ",", `"`, " ")
+
+func splitColumns(line string) (columns []string) {
 	line, _, _ = strings.Cut(strings.TrimSpace(line), "#")
 	if strings.HasPrefix(line, ";") {
 		return nil
 	}
-	return strings.FieldsFunc(line, func(character rune) bool {
-		return character == ',' || character == ';' || character == '"' || unicode.IsSpace(character)
-	})
+	for cell := range strings.SplitSeq(cellSeparators.Replace(line), ",") {
+		fields := strings.Fields(cell)
+		if len(fields) == 0 && len(columns) > 0 {
+			// An empty length cell must not turn the next cell into the length.
+			fields = []string{""}
+		}
+		columns = append(columns, fields...)
+	}
+	return columns
 }
 
 func isHeader(column string) bool {

@@ -67,6 +67,7 @@ func TestPrefixFileErrorsNameLineAndCause(t *testing.T) {
 		"10.0.0.0/8, 11.0.0.0/8\n":       "prefixes.txt:1: the line has a second prefix, 11.0.0.0/8",
 		strings.Repeat("1", 1<<20):       "prefixes.txt:1: bufio.Scanner: token too long",
 		compressed[:len(compressed)-4]:   "unexpected EOF",
+		"8.0.0.0,,9\n":                   `prefixes.txt:1: "8.0.0.0/" is not a prefix`,
 		"# nothing\n":                    "prefixes.txt has no prefix",
 	} {
 		if _, err := NewUniverse(Spec{PrefixFile: writeTestFile(t, content)}); err == nil || !strings.Contains(err.Error(), expected) {

@@ -102,7 +102,7 @@ func (r *recording) buildUniverse(universe *Universe) error {
 	}
 	sorted := slices.SortedFunc(maps.Keys(r.prefixNumbers), route.Prefix.Compare)
 	for _, family := range route.Families {
-		universe.appendFamily(family, universe.Spec.selectPrefixes(family, sorted))
+		universe.appendFamily(family, universe.selectPrefixes(family, sorted))
 	}
 	if universe.Len() > MaxPrefixCount {
 		return fmt.Errorf("the MRT dumps have %d prefixes, which exceeds the limit of %d", universe.Len(), MaxPrefixCount)

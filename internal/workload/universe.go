@@ -21,7 +21,7 @@ const (
 // order, IPv4 first. It takes about 50 bytes for each prefix.
 type Universe struct {
 	Spec Spec
-	// Notes says which parts of the MRT dumps are not used.
+	// Notes says which parts of the input files are not used.
 	Notes []string
 
 	prefixes []route.Prefix
@@ -100,7 +100,7 @@ func (u *Universe) loadPrefixFile() error {
 		return err
 	}
 	for _, family := range route.Families {
-		selected := u.Spec.selectPrefixes(family, prefixes)
+		selected := u.selectPrefixes(family, prefixes)
 		u.appendFamily(family, selected)
 		singleHomed, reserve := u.Spec.countRoles(len(selected))
 		u.partitionFamily(family, singleHomed, reserve)
@@ -110,16 +110,17 @@ func (u *Universe) loadPrefixFile() error {
 
 // selectPrefixes returns the prefixes of one family from a sorted list, thinned
 // evenly to the limit of the spec.
-func (s Spec) selectPrefixes(family route.Family, sorted []route.Prefix) []route.Prefix {
+func (u *Universe) selectPrefixes(family route.Family, sorted []route.Prefix) []route.Prefix {
 	firstIPv6, _ := slices.BinarySearchFunc(sorted, route.Prefix{Family: route.IPv6}, route.Prefix.Compare)
 	available := sorted[:firstIPv6]
 	if family == route.IPv6 {
 		available = sorted[firstIPv6:]
 	}
-	limit := s.getPrefixCount(family)
-	if s.IPv4Prefixes+s.IPv6Prefixes == 0 || limit >= len(available) {
+	limit := u.Spec.getPrefixCount(family)
+	if u.Spec.IPv4Prefixes+u.Spec.IPv6Prefixes == 0 || limit >= len(available) {
 		return available
 	}
+	u.addNote(len(available)-limit, fmt.Sprintf("%s prefixes of the file omitted by the limit of %d", family, limit))
 	selected := make([]route.Prefix, limit)
 	for index := range selected {
 		selected[index] = available[index*len(available)/limit]
@@ -153,4 +154,10 @@ func (u *Universe) GetFamily(index uint32) route.Family {
 // GetRange returns the half-open range of the indexes of family.
 func (u *Universe) GetRange(family route.Family) (first, end uint32) {
 	return u.prefixBounds[family], u.prefixBounds[family+1]
+}
+
+func (u *Universe) addNote(count int, description string) {
+	if count > 0 {
+		u.Notes = append(u.Notes, fmt.Sprintf("%s (%d)", description, count))
+	}
 }
