@@ -16,7 +16,11 @@ import (
 
 const cardCount = 3
 
-var discardLogger = slog.New(slog.DiscardHandler)
+var (
+	discardLogger = slog.New(slog.DiscardHandler)
+	allMembers    = ^fabric.MemberSet(0)
+	allButCard0   = ^fabric.MemberSet(0).With(fabric.CardMember(0))
+)
 
 // chassis is a set of cards on real fabric sockets.
 type chassis struct {
@@ -94,7 +98,7 @@ func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
 	c := newChassis(t)
 	first, _ := c.takeOver(t.Context(), time.Hour)
 	installRoute(first, 1)
-	first.SetUnreachable(fabric.MemberSet(0).With(fabric.CardMember(0)))
+	first.SetReachability(allButCard0, allButCard0)
 	testwait.Until(t, "card 0 has lost the processor", func() bool { return !c.cards[0].options.Replica.GetNextDeadline().IsZero() })
 	installRoute(first, 2)
 	c.assertRouteCounts([cardCount]int{1, 2, 2})
@@ -106,6 +110,21 @@ func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
 	}
 	if second.GetCards()[0].LossCount != 0 {
 		t.Error("card 0 is reported to have lost its FIB")
+	}
+}
+
+func TestBriefCutDoesNotLoseCard(t *testing.T) {
+	c := newChassis(t)
+	programmer, _ := c.takeOver(t.Context(), time.Hour)
+	expectedLossCount := programmer.GetCards()[0].LossCount
+	programmer.SetReachability(allButCard0, allMembers)
+	testwait.Until(t, "card 0 is disconnected", func() bool { return !programmer.GetCards()[0].Synchronized })
+	installRoute(programmer, 1)
+	programmer.SetReachability(allMembers, allMembers)
+	c.waitUntilSynchronized(programmer)
+	c.assertRouteCounts([cardCount]int{1, 1, 1})
+	if lossCount := programmer.GetCards()[0].LossCount; lossCount != expectedLossCount {
+		t.Errorf("card 0 has %d losses, expected %d", lossCount, expectedLossCount)
 	}
 }
 

@@ -17,6 +17,10 @@ import (
 
 const (
 	redialInterval = 50 * time.Millisecond
+	// CutOffTimeout is how long a live card stays in service without contact
+	// to the active processor. It outlasts a stall of the processor, and the
+	// lease of a processor that is being cut off from all cards.
+	CutOffTimeout = 3 * time.Second
 	// maxQueueSize is the backlog in bytes beyond which a card counts as lost
 	// and later gets a snapshot instead.
 	maxQueueSize = 64 << 20
@@ -60,6 +64,7 @@ func newLink(programmer *Programmer, member fabric.Member) *link {
 // run keeps the card connected. A connection that merely breaks does not make
 // the card lost: the next attempt shows whether it still has its FIB.
 func (l *link) run() {
+	lastContact := time.Now()
 	for l.programmer.ctx.Err() == nil {
 		nextAttempt := time.Now().Add(redialInterval)
 		ctx, cancel := context.WithCancelCause(l.programmer.ctx)
@@ -70,12 +75,13 @@ func (l *link) run() {
 		connection, summary, err := l.open(ctx)
 		if err == nil {
 			cancel(l.stream(ctx, connection, summary))
+			lastContact = time.Now()
 			l.programmer.logger.Info("card connection closed", "card", l.member, "reason", context.Cause(ctx))
 		}
 		cancel(err)
 		l.update(func() {
 			l.offer, l.streaming, l.queue, l.queueSize, l.Synchronized = nil, false, nil, 0, false
-			if err != nil {
+			if err != nil && time.Since(lastContact) >= CutOffTimeout {
 				l.markLost(err)
 			}
 		})
@@ -249,7 +255,6 @@ func (l *link) setPorts(ports []PortState) {
 
 func (l *link) setUnreachable(unreachable bool) {
 	if l.unreachable = unreachable; unreachable {
-		l.markLost(errUnreachable)
 		l.disconnect(errUnreachable)
 	}
 }

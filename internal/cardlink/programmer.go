@@ -76,13 +76,17 @@ func NewProgrammer(ctx context.Context, endpoint *fabric.Endpoint, epoch fabric.
 	return programmer
 }
 
-// SetUnreachable names the cards whose heartbeats have stopped. They count as
-// lost until a later call omits them and they have reconciled.
-func (p *Programmer) SetUnreachable(members fabric.MemberSet) {
+// SetReachability names the cards that exchange heartbeats with this processor
+// (reachable) and with any process that it reaches (alive). A card that is not
+// alive is lost at once, and one that is only unreachable after CutOffTimeout.
+func (p *Programmer) SetReachability(reachable, alive fabric.MemberSet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, link := range p.links {
-		link.setUnreachable(members.Contains(link.member))
+		link.setUnreachable(!reachable.Contains(link.member))
+		if !alive.Contains(link.member) {
+			link.markLost(errUnreachable)
+		}
 	}
 }
 
@@ -157,11 +161,6 @@ func (p *Programmer) appendBatch(batch fib.Batch) uint64 {
 		link.enqueue(frame{frameType, payload})
 	}
 	return p.sequence
-}
-
-// Ping returns when every synchronized card has answered, or has become lost or slow.
-func (p *Programmer) Ping() error {
-	return p.WaitInstalled(p.ctx, p.appendBatch(fib.Batch{}))
 }
 
 // WaitInstalled returns when every synchronized card has applied the batch

@@ -149,7 +149,8 @@ func (p *processor) stopActive(a *active) {
 // forwardReachability tells the programmer which cards have stopped sending heartbeats.
 func (p *processor) forwardReachability(a *active) {
 	for {
-		a.programmer.SetUnreachable(^p.node.GetView().Reachable)
+		view := p.node.GetView()
+		a.programmer.SetReachability(view.Reachable, view.Reachable|view.ReachableByCards)
 		select {
 		case <-p.viewChanged:
 		case <-a.ctx.Done():

@@ -61,7 +61,7 @@ func (a *active) replaceTopology(compiled compiledConfig, inherited inheritance)
 		settings.Ports = append(settings.Ports, next.ports[port.Name])
 	}
 	a.programmer.Configure(settings)
-	links := a.updateRIBPorts(next, a.programmer.GetCards())
+	links := a.updateRIBPorts(next)
 	if err := a.rib.SetLocalRoutes(listLocalRoutes(compiled.Routes, settings.Ports)); err != nil {
 		a.logger.Error("cannot install all local routes", "error", err)
 	}

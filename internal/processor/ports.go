@@ -40,36 +40,23 @@ func (l link) withFailuresSince(previous link) link {
 
 // watchCards applies the cards' reports until the epoch ends.
 func (a *active) watchCards() {
-	var lossCount uint64
 	for {
 		select {
 		case <-a.programmer.CardsChanged():
 		case <-a.ctx.Done():
 			return
 		}
-		// A processor that is being cut off loses its cards one after another. It
-		// must not withdraw the routes of the first through those that remain.
-		cards, previousLossCount := a.programmer.GetCards(), lossCount
-		if lossCount = countLosses(cards); lossCount > previousLossCount && a.programmer.Ping() != nil {
-			return
-		}
 		a.mutex.Lock()
 		current := a.topology.Load()
-		current.updateLinks(a.updateRIBPorts(current, cards))
+		current.updateLinks(a.updateRIBPorts(current))
 		a.mutex.Unlock()
 	}
 }
 
-func countLosses(cards []cardlink.CardState) (lossCount uint64) {
-	for _, card := range cards {
-		lossCount += card.LossCount
-	}
-	return lossCount
-}
-
 // updateRIBPorts gives the RIB the current state of each port, and returns the
 // links by port name. A port that its card has not reported yet counts as up.
-func (a *active) updateRIBPorts(current *topology, cards []cardlink.CardState) map[string]link {
+func (a *active) updateRIBPorts(current *topology) map[string]link {
+	cards := a.programmer.GetCards()
 	links := make(map[string]link, len(current.ports))
 	ports := make([]rib.Port, 0, len(current.ports))
 	for _, port := range current.config.Ports {

@@ -27,6 +27,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/configstore"
 	"nsfr/internal/fabric"
+	"nsfr/internal/failpoint"
 	"nsfr/internal/policy"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/scheduling"
@@ -78,6 +79,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := scheduling.LowerProcessPriority(scheduling.BulkNice); err != nil {
 		return err
 	}
+	failpoint.SetDirectory(options.StateDirectory)
 	member := fabric.ProcessorMember(options.Slot)
 	endpoint, err := fabric.Listen(options.Chassis, member, options.Credentials)
 	if err != nil {
