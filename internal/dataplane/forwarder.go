@@ -1,6 +1,8 @@
 package dataplane
 
 import (
+	"slices"
+
 	"nsfr/internal/packet"
 	"nsfr/internal/route"
 	"nsfr/internal/udpbatch"
@@ -22,7 +24,7 @@ type frame []byte
 // newFrame returns the frame of inner, which is a slice of buffer.
 func newFrame(buffer []byte, inner packet.Packet) frame {
 	start := cap(buffer) - cap(inner)
-	return buffer[start-headroom : start+len(inner)]
+	return slices.Clip(buffer[start-headroom : start+len(inner)])
 }
 
 func (f frame) getPacket() packet.Packet { return packet.Packet(f[headroom:]) }
@@ -32,6 +34,8 @@ type forwarder struct {
 	plane   *Plane
 	buffers [][]byte
 	writer  *udpbatch.Writer
+	// bundles holds, by slot, the unfinished bundle for each card.
+	bundles [][]byte
 	// admitted holds the batch's packets that await their FIB lookup,
 	// destinations their keys and entries the results.
 	admitted     []frame
@@ -44,6 +48,7 @@ func newForwarder(plane *Plane, batchSize int) *forwarder {
 		plane:   plane,
 		buffers: udpbatch.AllocateBuffers(batchSize, headroom+headerSize+MaxPacketSize),
 		writer:  udpbatch.NewWriter(batchSize),
+		bundles: make([][]byte, len(plane.options.Cards)),
 		entries: make([]route.Entry, batchSize),
 	}
 }
@@ -78,23 +83,6 @@ func (f *forwarder) serveSocket(socket *portSocket) {
 			f.admit(index, messages[index].Payload, packet.Decapsulate)
 		}
 		f.routeAdmitted()
-	})
-}
-
-// serveFabric forwards the packets that other cards have already routed.
-func (f *forwarder) serveFabric() {
-	f.readBatches(f.plane.fabricConn, func(messages []udpbatch.Message) {
-		for index := range messages {
-			decision, isAuthentic := decodeHeader(messages[index].Payload, f.plane.authenticator)
-			if !isAuthentic {
-				f.countDrop(dropUnauthenticated)
-			} else if inner, err := packet.Parse(messages[index].Payload[headerSize:]); err != nil {
-				f.countDrop(dropMalformed)
-			} else {
-				f.dispatch(newFrame(f.buffers[index], inner), decision)
-			}
-		}
-		f.flush()
 	})
 }
 
@@ -157,7 +145,15 @@ func (f *forwarder) transmit(outgoing frame, port *localPort) {
 	f.writer.Add(port.socket.conn, datagram, port.Transport.Remote)
 }
 
+// flush ends a batch.
 func (f *forwarder) flush() {
+	for slot := range f.bundles {
+		f.queueBundle(slot)
+	}
+	f.sendQueued()
+}
+
+func (f *forwarder) sendQueued() {
 	if droppedCount := f.writer.Flush(); droppedCount > 0 {
 		f.plane.dropCounts[dropSendFailed].Add(uint64(droppedCount))
 	}

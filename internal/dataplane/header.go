@@ -9,7 +9,7 @@ import (
 	"nsfr/internal/route"
 )
 
-// A datagram between two cards is a header and an IP packet:
+// Between two cards, this header precedes each IP packet:
 //
 //	authenticator (16) | version (1) | hop count (1) | flags (2) | port (2) | backup port (2)
 const (

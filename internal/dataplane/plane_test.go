@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -147,6 +148,27 @@ func TestForwardsByLongestPrefixAcrossCards(t *testing.T) {
 	r.expectProbe(largest, card2Port)
 	if counters, _ := r.planes[0].GetPortCounters(ingressPort); counters != (PortCounters{ReceivedCount: 5}) {
 		t.Errorf("ingress counters are %+v", counters)
+	}
+}
+
+func TestBundlesKeepPacketsIntactAndInOrder(t *testing.T) {
+	r := newTestRouter(t)
+	random, ingress := rand.New(rand.NewPCG(1, 2)), newForwarder(r.planes[0], BatchSize)
+	destinations := map[route.PortID]string{sameCardPort: "10.0.0.1", card1Port: "2001:db8:1::1", card2Port: "10.2.0.1"}
+	for range 100 {
+		expected := map[route.PortID][]packet.UDP{}
+		for index, buffer := range ingress.buffers {
+			egress := sameCardPort + route.PortID(random.IntN(len(destinations)))
+			probe := newProbe(destinations[egress], uint8(2+index), []int{8, 8, 8, 8, 300, 700, 3000}[random.IntN(7)])
+			expected[egress] = append(expected[egress], probe)
+			ingress.admit(index, probe.Append(buffer[headroom:headroom]), packet.Parse)
+		}
+		ingress.routeAdmitted()
+		for egress, probes := range expected {
+			for _, probe := range probes {
+				r.expectProbe(probe, egress)
+			}
+		}
 	}
 }
 

@@ -1,20 +1,30 @@
 package linecard
 
 import (
+	"log/slog"
 	"runtime"
 	"runtime/debug"
+	"time"
+
+	"nsfr/internal/scheduling"
 )
 
 const (
-	// processorCount gives FIB programming and forwarding one Go processor each.
-	// More would only add threads and memory to each of a machine's many cards.
-	processorCount = 2
+	// runningThreadCount gives FIB programming and forwarding one thread each.
+	// More would only add memory to each of a machine's many cards.
+	runningThreadCount = 2
 	// garbagePercent is low because the FIB holds no pointers, so that a
 	// collection costs little whatever the size of the table.
 	garbagePercent = 25
+	// timeSlice lets a card that a packet wakes preempt bulk work, that of other
+	// cards included (journal/card-scheduling.md).
+	timeSlice = 500 * time.Microsecond
 )
 
-func tuneRuntime() {
-	runtime.GOMAXPROCS(processorCount)
+func tuneRuntime(logger *slog.Logger) {
+	runtime.GOMAXPROCS(runningThreadCount)
 	debug.SetGCPercent(garbagePercent)
+	if err := scheduling.SetProcessTimeSlice(timeSlice); err != nil {
+		logger.Warn("forwarding may be delayed on saturated CPUs", "error", err)
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,6 +50,23 @@ func lowerPriority(threadID, nice int) error {
 		return fmt.Errorf("set nice value %d on thread %d: %w", nice, threadID, err)
 	}
 	return nil
+}
+
+// SetProcessTimeSlice sets the time slice of every current and future thread of
+// this process. A short slice does not change a thread's share of the CPU, but
+// lets it preempt others sooner when it wakes. Linux before 6.12 ignores it.
+func SetProcessTimeSlice(slice time.Duration) error {
+	return forEachThread(func(threadID int) error {
+		attributes, err := unix.SchedGetAttr(threadID, 0)
+		if err == nil {
+			attributes.Runtime = uint64(slice)
+			err = unix.SchedSetAttr(threadID, attributes, 0)
+		}
+		if err != nil {
+			return fmt.Errorf("set time slice %s on thread %d: %w", slice, threadID, err)
+		}
+		return nil
+	})
 }
 
 // forEachThread calls update once for each thread. It lists the threads until
