@@ -2,10 +2,12 @@ package udpbatch
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -134,5 +136,33 @@ func TestReadWakesUpAgainAfterABacklog(t *testing.T) {
 			send()
 		}
 		expectBatch(backlogCount)
+	}
+}
+
+func TestSegmentationKeepsBoundariesAndOrder(t *testing.T) {
+	for _, isChecksumDisabled := range []int{0, 1} {
+		sender := listenOnLoopback(t, "127.0.0.1:0", Options{})
+		// The kernel refuses segmentation on a socket without checksums.
+		_ = sender.socket.raw.Control(func(socket uintptr) {
+			if err := syscall.SetsockoptInt(int(socket), syscall.SOL_SOCKET, syscall.SO_NO_CHECK, isChecksumDisabled); err != nil {
+				t.Error(err)
+			}
+		})
+		receivers := []*Conn{listenOnLoopback(t, "127.0.0.1:0", Options{}), listenOnLoopback(t, "127.0.0.1:0", Options{})}
+		random, writer, expected := rand.New(rand.NewPCG(1, 2)), NewWriter(200), map[*Conn][]string{}
+		for index := range 250 {
+			receiver, payload := receivers[random.IntN(2)], strconv.Itoa(1000+index)
+			if index > 150 {
+				payload = payload[random.IntN(5):]
+			}
+			writer.Add(sender, []byte(payload), receiver.LocalAddress())
+			expected[receiver] = append(expected[receiver], payload)
+		}
+		writer.Flush()
+		for receiver, payloads := range expected {
+			if actual, _ := readPayloads(t, receiver, len(payloads)); !slices.Equal(actual, payloads) {
+				t.Errorf("received %q, expected %q", actual, payloads)
+			}
+		}
 	}
 }
