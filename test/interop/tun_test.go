@@ -62,7 +62,7 @@ func startEndRouter(middle *namespace, role, index string) *router {
 	return startRouter(n, expand(endRouterTemplate))
 }
 
-func startChain(t *testing.T) (west, middle, east *router) {
+func startRouterChain(t *testing.T) (west, middle, east *router) {
 	n := newNamespace(t, "middle")
 	west, east = startEndRouter(n, "west", "1"), startEndRouter(n, "east", "2")
 	middle = startRouter(n, middleRouterConfig)
@@ -102,7 +102,7 @@ func crashDuring(r *router, functions ...func()) {
 
 func TestPingLosesNothingAcrossASwitchover(t *testing.T) {
 	t.Parallel()
-	west, middle, _ := startChain(t)
+	west, middle, _ := startRouterChain(t)
 	var pings []func()
 	for _, address := range eastHostAddresses {
 		pings = append(pings, func() {
@@ -120,7 +120,7 @@ func TestPingLosesNothingAcrossASwitchover(t *testing.T) {
 
 func TestIperfNeverStallsAcrossASwitchover(t *testing.T) {
 	t.Parallel()
-	west, middle, east := startChain(t)
+	west, middle, east := startRouterChain(t)
 	east.start("iperf3.log", "iperf3", "--server")
 	waitUntil(t, "iperf3 listens", func() bool { return strings.Contains(east.run("ss", "-ltn"), ":5201") })
 	var output string
