@@ -3,12 +3,9 @@ package linecard
 import (
 	"time"
 
+	"nsfr/internal/cardlink"
 	"nsfr/internal/redundancy"
 )
-
-// behindTimeout is how long a card may lack a processor that other processes
-// have. It exceeds the spread with which they notice a paused processor.
-const behindTimeout = 3 * time.Second
 
 // The reasons for which a card keeps its ports down.
 const (
@@ -37,7 +34,7 @@ func (a *availability) update(view redundancy.View, isReconciled bool, now time.
 	if view.ProcessorLive || !view.ProcessorLiveElsewhere {
 		a.behindDeadline = time.Time{}
 	} else if a.behindDeadline.IsZero() {
-		a.behindDeadline = now.Add(behindTimeout)
+		a.behindDeadline = now.Add(cardlink.CutOffTimeout)
 	}
 	switch {
 	case isReconciled && !view.CutOff:

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"nsfr/internal/cardlink"
 	"nsfr/internal/redundancy"
 )
 
@@ -24,7 +25,7 @@ func TestAvailability(t *testing.T) {
 		{"both processors stay dead", time.Hour, redundancy.View{}, false, "", false},
 		{"slow takeover", time.Hour, live, false, "", false},
 		{"cut from the processor", 0, behind, false, "", true},
-		{"just before the timeout", behindTimeout - 1, behind, false, "", true},
+		{"just before the timeout", cardlink.CutOffTimeout - 1, behind, false, "", true},
 		{"timeout", 1, behind, false, reasonBehind, false},
 		{"cut heals", 0, live, false, reasonStarting, false},
 		{"reconciled", 0, live, true, "", false},

@@ -11,6 +11,7 @@ import (
 
 	"nsfr/internal/consensus"
 	"nsfr/internal/fabric"
+	"nsfr/internal/rawconn"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 	minimumRedialDelay = 5 * time.Millisecond
 	maximumRedialDelay = 200 * time.Millisecond
-	linkReadBufferSize = 1024
+	linkBufferSize = 1024
 )
 
 // link is the heartbeat connection to one peer.
@@ -66,6 +67,7 @@ func (n *Node) dialLink(member fabric.Member) {
 
 // serveLink reads from connection until it fails, times out or is replaced.
 func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
+	connection = rawconn.Wrap(connection)
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	defer closeWithContext(ctx, connection)()
@@ -77,7 +79,7 @@ func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
 		n.machine.Connect(member)
 	})
 
-	reader, buffer := bufio.NewReaderSize(connection, linkReadBufferSize), make([]byte, linkReadBufferSize)
+	reader, buffer := bufio.NewReaderSize(connection, linkBufferSize), make([]byte, linkBufferSize)
 	for ctx.Err() == nil {
 		message, err := readMessage(reader, buffer)
 		n.update(func() {
@@ -115,10 +117,11 @@ func readMessage(reader io.Reader, buffer []byte) (consensus.Message, error) {
 
 // writeMessages leaves the report of a broken connection to the reader.
 func (l *link) writeMessages(ctx context.Context, connection net.Conn) {
+	writer := bufio.NewWriterSize(connection, linkBufferSize)
 	for {
 		select {
 		case message := <-l.mailbox:
-			if fabric.WriteFrame(connection, frameMessage, consensus.Encode(message)) != nil {
+			if fabric.WriteFrame(writer, frameMessage, consensus.Encode(message)) != nil || writer.Flush() != nil {
 				return
 			}
 		case <-ctx.Done():
