@@ -2,6 +2,7 @@ package bgp
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -45,6 +46,25 @@ func checkPrefixRoundTrip(t *testing.T, routes Routes) {
 			t.Fatalf("prefix %+v is read back as %+v", prefix, decoded)
 		}
 	}
+}
+
+// FuzzFastPath checks that decodeCommonStart changes no result.
+func FuzzFastPath(f *testing.F) {
+	numbers := []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9}
+	for count := range len(numbers) + 1 {
+		path := AppendAttribute(nil, FlagTransitive, AttributeASPath, AppendASSequence(nil, numbers[:count]...))
+		for _, localAS := range numbers {
+			f.Add(slices.Concat(decodeHex(originHex), path, decodeHex(nextHopHex+"800404 0000000a c00804 00010002")), localAS)
+		}
+	}
+	f.Fuzz(func(t *testing.T, block []byte, localAS uint32) {
+		var actual, expected Attributes
+		actualError := (&Parser{FourByteAS: true, LocalAS: localAS}).ParseAttributes(slices.Clip(block), true, &actual)
+		expectedError := (&Parser{FourByteAS: true, LocalAS: localAS}).parseRemaining(block, true, &expected)
+		if !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(actualError, expectedError) {
+			t.Fatalf("got %+v (error %v), expected %+v (error %v)", actual, actualError, expected, expectedError)
+		}
+	})
 }
 
 func FuzzOpen(f *testing.F) {

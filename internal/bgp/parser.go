@@ -53,7 +53,15 @@ type Parser struct {
 // and NLRI of Reach and Unreach are valid.
 func (p *Parser) ParseAttributes(block []byte, hasNLRI bool, attributes *Attributes) error {
 	*attributes = Attributes{}
-	var seen AttributeSet
+	if p.FourByteAS {
+		block = attributes.decodeCommonStart(block, p.LocalAS)
+	}
+	return p.parseRemaining(block, hasNLRI, attributes)
+}
+
+// parseRemaining adds the attributes of block to those already decoded.
+func (p *Parser) parseRemaining(block []byte, hasNLRI bool, attributes *Attributes) error {
+	seen := attributes.Present
 	var withdrawError error
 	for len(block) > 0 {
 		start, end := findAttributeValue(block)
@@ -65,7 +73,7 @@ func (p *Parser) ParseAttributes(block []byte, hasNLRI bool, attributes *Attribu
 		// The first case covers nearly every attribute, and handleIrregular the rest.
 		switch {
 		case flags&^FlagExtendedLength == descriptor.flags && !seen.Has(attributeType) &&
-			!(descriptor.isInternal && p.External) && p.decodeValue(attributeType, block[start:end], attributes):
+			!p.isOutOfScope(descriptor) && p.decodeValue(attributeType, block[start:end], attributes):
 			attributes.Present.Add(attributeType)
 		case attributeType == AttributeNextHop && !hasNLRI: // RFC 4760 section 3 ignores it.
 		default:
@@ -86,6 +94,10 @@ func (p *Parser) ParseAttributes(block []byte, hasNLRI bool, attributes *Attribu
 		p.transition.merge(attributes, p.LocalAS)
 	}
 	return checkMandatory(attributes, hasNLRI)
+}
+
+func (p *Parser) isOutOfScope(descriptor *attributeDescriptor) bool {
+	return descriptor.isInternal && p.External
 }
 
 // newOverrunError handles an attribute that exceeds the block (RFC 7606 section
@@ -115,7 +127,7 @@ func (p *Parser) handleIrregular(attribute, value []byte, seen AttributeSet, att
 		return p.handleUnknown(attribute, value, attributes)
 	case seen.Has(attributeType) && isMultiprotocol(attributeType):
 		return NewNotification(MalformedAttributeList)
-	case seen.Has(attributeType), descriptor.isInternal && p.External:
+	case seen.Has(attributeType), p.isOutOfScope(descriptor):
 		p.DiscardedCount++
 		return nil
 	}

@@ -55,21 +55,16 @@ func newLargeCommunitySet(communities []config.LargeCommunity) communitySet {
 
 func (s *communitySet) isEmpty() bool { return len(s.elements) == 0 }
 
-// containsFirst reports whether the set contains the first community of list.
-func (s *communitySet) containsFirst(list []byte) bool {
-	firstWord := binary.BigEndian.Uint32(list)
-	for rest := s.elements; len(rest) > 0; rest = rest[s.elementSize:] {
-		if binary.BigEndian.Uint32(rest) == firstWord && bytes.Equal(rest[:s.elementSize], list[:s.elementSize]) {
-			return true
-		}
-	}
-	return false
-}
-
+// intersects reports whether the set contains any community of list.
 func (s *communitySet) intersects(list []byte) bool {
-	for ; len(list) > 0; list = list[s.elementSize:] {
-		if s.containsFirst(list) {
-			return true
+	size := s.elementSize
+	for start := 0; start < len(s.elements); start += size {
+		element := s.elements[start : start+size]
+		firstWord := binary.NativeEndian.Uint32(element)
+		for offset := 0; offset < len(list); offset += size {
+			if binary.NativeEndian.Uint32(list[offset:offset+4]) == firstWord && bytes.Equal(list[offset:offset+size], element) {
+				return true
+			}
 		}
 	}
 	return false
@@ -88,12 +83,12 @@ func (e *communityEdit) appendEdited(buffer, list []byte) []byte {
 		buffer, list = append(buffer, list...), nil
 	}
 	for ; len(list) > 0; list = list[size:] {
-		if !e.removals.containsFirst(list) {
+		if !e.removals.intersects(list[:size]) {
 			buffer = append(buffer, list[:size]...)
 		}
 	}
 	for rest := e.additions.elements; len(rest) > 0; rest = rest[size:] {
-		if edited := (communitySet{size, buffer[start:]}); !edited.containsFirst(rest) {
+		if edited := (communitySet{size, buffer[start:]}); !edited.intersects(rest[:size]) {
 			buffer = append(buffer, rest[:size]...)
 		}
 	}

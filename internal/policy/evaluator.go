@@ -31,8 +31,9 @@ func compileChanges(set config.Set) changes {
 // Evaluator holds the scratch memory for applying policies. The zero value is
 // ready for use by one goroutine at a time.
 type Evaluator struct {
-	matchedTerms []int
-	scratch      []byte
+	scratch []byte
+	// matchedChanges belong to the terms that the last route matched.
+	matchedChanges []*changes
 }
 
 // Apply reports whether policy accepts a route with the given attributes and
@@ -41,26 +42,60 @@ type Evaluator struct {
 // attributes are valid until the evaluator's next call, so a route that passes
 // two policies needs two evaluators.
 func (e *Evaluator) Apply(policy *Policy, attributes *bgp.Attributes, listMask uint64, prependAS uint32) bool {
-	if !e.matchTerms(policy, attributes, listMask) {
+	if !e.ApplyForSelection(policy, attributes, listMask, prependAS) {
 		return false
 	}
-	e.scratch = e.scratch[:0]
-	for _, index := range e.matchedTerms {
-		e.applyChanges(&policy.terms[index].changes, attributes, prependAS)
+	e.EditCommunities(attributes)
+	return true
+}
+
+// ApplyForSelection is Apply without the changes of communities, on which
+// best-path selection does not depend.
+func (e *Evaluator) ApplyForSelection(policy *Policy, attributes *bgp.Attributes, listMask uint64, prependAS uint32) bool {
+	e.matchedChanges, e.scratch = e.matchedChanges[:0], e.scratch[:0]
+	if !e.matchTerms(policy, attributes, listMask) {
+		e.matchedChanges = e.matchedChanges[:0]
+		return false
+	}
+	for _, changes := range e.matchedChanges {
+		if changes.hasLocalPreference {
+			attributes.SetLocalPreference(changes.localPreference)
+		}
+		if changes.hasMED {
+			attributes.SetMED(changes.med)
+		}
+		if changes.prependCount > 0 {
+			e.scratch = attributes.PrependAS(e.scratch, prependAS, changes.prependCount)
+		}
 	}
 	return true
 }
 
-// matchTerms records the matching terms up to the deciding one, and reports
-// whether that accepts.
+// EditCommunities completes the last call of ApplyForSelection.
+func (e *Evaluator) EditCommunities(attributes *bgp.Attributes) {
+	for _, changes := range e.matchedChanges {
+		if !changes.standard.isEmpty() {
+			attributes.Communities = e.editList(&changes.standard, attributes.Communities)
+		}
+		if !changes.large.isEmpty() {
+			attributes.LargeCommunities = e.editList(&changes.large, attributes.LargeCommunities)
+		}
+	}
+}
+
+// matchTerms records the changes of the matching terms up to the deciding one,
+// and reports whether that accepts.
 func (e *Evaluator) matchTerms(policy *Policy, attributes *bgp.Attributes, listMask uint64) bool {
-	e.matchedTerms = e.matchedTerms[:0]
 	for index := range policy.terms {
 		term := &policy.terms[index]
-		if !term.matches(attributes, listMask) {
+		// The cheapest conditions come first.
+		if listMask&term.listMask != term.listMask ||
+			!term.communities.isEmpty() && !term.communities.intersects(attributes.Communities) ||
+			!term.largeCommunities.isEmpty() && !term.largeCommunities.intersects(attributes.LargeCommunities) ||
+			term.pattern != nil && !term.pattern.matches(attributes.ASPath) {
 			continue
 		}
-		e.matchedTerms = append(e.matchedTerms, index)
+		e.matchedChanges = append(e.matchedChanges, &term.changes)
 		if term.action != "" {
 			return term.action == config.Accept
 		}
@@ -68,25 +103,7 @@ func (e *Evaluator) matchTerms(policy *Policy, attributes *bgp.Attributes, listM
 	return false
 }
 
-func (e *Evaluator) applyChanges(changes *changes, attributes *bgp.Attributes, prependAS uint32) {
-	if changes.hasLocalPreference {
-		attributes.SetLocalPreference(changes.localPreference)
-	}
-	if changes.hasMED {
-		attributes.SetMED(changes.med)
-	}
-	if changes.prependCount > 0 {
-		e.scratch = attributes.PrependAS(e.scratch, prependAS, changes.prependCount)
-	}
-	if !changes.standard.isEmpty() {
-		attributes.Communities = e.editCommunities(&changes.standard, attributes.Communities)
-	}
-	if !changes.large.isEmpty() {
-		attributes.LargeCommunities = e.editCommunities(&changes.large, attributes.LargeCommunities)
-	}
-}
-
-func (e *Evaluator) editCommunities(edit *communityEdit, list []byte) []byte {
+func (e *Evaluator) editList(edit *communityEdit, list []byte) []byte {
 	start := len(e.scratch)
 	e.scratch = edit.appendEdited(e.scratch, list)
 	return e.scratch[start:]

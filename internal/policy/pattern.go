@@ -22,6 +22,9 @@ type pathPattern struct {
 	// expression over the text.
 	states []dfaState
 	groups []groupTransitions
+	// idleState follows a space when no match is in progress, as is usual.
+	idleState  stateID
+	idleGroups *groupTransitions
 }
 
 // groupTransitions holds the next state for each group of digits.
@@ -43,8 +46,13 @@ func compilePathPattern(source string) (*pathPattern, error) {
 	if err != nil {
 		return nil, err
 	}
-	states := buildDFA(program)
-	return &pathPattern{expression: expression, states: states, groups: buildGroupTransitions(states)}, nil
+	pattern := &pathPattern{expression: expression, states: buildDFA(program)}
+	if states := pattern.states; states != nil {
+		pattern.groups = buildGroupTransitions(states)
+		pattern.idleState = states[states[startState].next[0]].next[symbolSpace] // No pattern looks for AS 0.
+		pattern.idleGroups = &pattern.groups[pattern.idleState]
+	}
+	return pattern, nil
 }
 
 func buildGroupTransitions(states []dfaState) []groupTransitions {
@@ -94,22 +102,28 @@ func (p *pathPattern) matches(path []byte) bool {
 }
 
 func (p *pathPattern) consumeNumbers(state stateID, members []byte, separator int) stateID {
-	for {
-		if as := binary.BigEndian.Uint32(members); as >= groupBase && as < groupBase*groupBase {
-			state = p.groups[p.groups[state].leading[as/groupBase]].padded[as%groupBase]
-		} else {
-			state = p.consumeNumber(state, as)
+	groups := p.groups
+	leading := &groups[state].leading
+	for offset := 0; ; {
+		switch as := binary.BigEndian.Uint32(members[offset : offset+4]); {
+		case as < 1e3:
+			state = leading[as]
+		case as < 1e6:
+			state = groups[leading[as/1e3]].padded[as%1e3]
+		case as < 1e9:
+			state = groups[leading[as/1e6]].padded[as/1e3%1e3]
+			state = groups[state].padded[as%1e3]
+		default:
+			state = groups[leading[as/1e9]].padded[as/1e6%1e3]
+			state = groups[groups[state].padded[as/1e3%1e3]].padded[as%1e3]
 		}
-		if members = members[4:]; len(members) == 0 {
+		if offset += 4; offset == len(members) {
 			return state
 		}
-		state = p.states[state].next[separator]
+		// The predictable branch lets the CPU overlap the lookups of successive numbers.
+		leading = &p.idleGroups.leading
+		if state = p.states[state].next[separator]; state != p.idleState {
+			leading = &groups[state].leading
+		}
 	}
-}
-
-func (p *pathPattern) consumeNumber(state stateID, number uint32) stateID {
-	if number < groupBase {
-		return p.groups[state].leading[number]
-	}
-	return p.groups[p.consumeNumber(state, number/groupBase)].padded[number%groupBase]
 }

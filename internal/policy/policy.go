@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"slices"
 
-	"nsfr/internal/bgp"
 	"nsfr/internal/config"
 	"nsfr/internal/route"
 )
@@ -74,14 +73,6 @@ func (p *Policy) GetListMask(prefix route.Prefix) uint64 {
 		}
 	}
 	return mask
-}
-
-// matches tests the cheapest conditions first.
-func (t *term) matches(attributes *bgp.Attributes, listMask uint64) bool {
-	return listMask&t.listMask == t.listMask &&
-		(t.communities.isEmpty() || t.communities.intersects(attributes.Communities)) &&
-		(t.largeCommunities.isEmpty() || t.largeCommunities.intersects(attributes.LargeCommunities)) &&
-		(t.pattern == nil || t.pattern.matches(attributes.ASPath))
 }
 
 // Library holds the compiled policies of one configuration.

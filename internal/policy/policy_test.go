@@ -20,7 +20,7 @@ func loadExample(t *testing.T) *config.Router {
 	return router
 }
 
-func mustCompile(t *testing.T, router *config.Router, previous *Library) *Library {
+func mustCompile(t testing.TB, router *config.Router, previous *Library) *Library {
 	library, err := Compile(router, previous)
 	if err != nil {
 		t.Fatal(err)
