@@ -65,6 +65,7 @@ func TestSessionReset(t *testing.T) {
 		"duplicate MP_REACH":     {buildUpdate(reachHex + mandatoryHex + reachHex), MalformedAttributeList},
 		"next hop length":        {buildUpdate("800e09 000201 04 c0000202 00" + mandatoryHex), OptionalAttributeError},
 		"truncated MP_UNREACH":   {buildUpdate(mandatoryHex + "800f08 000201"), OptionalAttributeError},
+		"hidden MP_REACH":        {AppendUpdate(nil, nil, decodeHex("c008ff"+reachHex), nil), MalformedAttributeList},
 		"unknown and well-known": {buildUpdate("400101 03 406300"), UnrecognizedAttribute},
 	} {
 		if err := (&Parser{FourByteAS: true}).ParseUpdate(test.message, new(Update)); getErrorCode(err) != test.expected {

@@ -59,6 +59,10 @@ func (p *Parser) ParseUpdate(message []byte, update *Update) error {
 	}
 	attributes := &update.Attributes
 	err = p.ParseAttributes(block, len(nlri) > 0, attributes)
+	if err != nil && len(nlri)+len(attributes.Reach.NLRI) == 0 && IsTreatAsWithdraw(err) {
+		// The error may hide the routes to withdraw (RFC 7606 section 5.2).
+		return NewNotification(MalformedAttributeList)
+	}
 	update.Withdrawn[0].NLRI, update.Withdrawn[1] = withdrawn, attributes.Unreach
 	update.Announced[0].NLRI, update.Announced[1] = nlri, attributes.Reach
 	update.Announced[0].NextHop = attributes.NextHop
