@@ -52,9 +52,10 @@ func (j *judge) checkProbes() {
 		j.raiseMeasurement(MaxProberStall, getMilliseconds(stall.End.Sub(stall.Start)))
 	}
 	failures, periods := j.listFailures()
-	ids := slices.Sorted(maps.Keys(flows))
-	runInParallel(len(ids), func(index int) {
-		check := flowCheck{j, flows[ids[index]], arrivals[ids[index]], failures, periods}
+	// Flows to one prefix share its solution while that is in the model's cache.
+	sorted := slices.SortedFunc(maps.Values(flows), func(left, right record.Flow) int { return left.Destination.Compare(right.Destination) })
+	runInParallel(len(sorted), func(index int) {
+		check := flowCheck{j, sorted[index], arrivals[sorted[index].ID], failures, periods}
 		slices.SortStableFunc(check.arrivals, func(left, right record.Arrival) int { return cmp.Compare(left.FirstSequence, right.FirstSequence) })
 		check.checkFlow()
 	})

@@ -17,8 +17,10 @@ const (
 	defaultProbeInterval = 5 * time.Millisecond
 	// maxFlowAttempts bounds the search for one flow that meets every condition.
 	maxFlowAttempts = 30
-	// singleTargetCount is the length of the cycle of single probes.
-	singleTargetCount = 1 << 15
+	// The cycle of single probes has at most maxSingleCount targets. Judging one
+	// reads the feed of every neighbor, and maxFeedReadCount bounds that work.
+	maxSingleCount   = 1 << 15
+	maxFeedReadCount = 1 << 25
 	// The single probes follow a Zipf distribution with these parameters.
 	zipfExponent = 1.01
 	zipfOffset   = 10
@@ -149,7 +151,7 @@ func (p *planner) findIngress(first int, address netip.Addr, accepts func(trace)
 func (p *planner) chooseSingles(random *rand.Rand) []probe.Target {
 	size := uint64(p.network.Universe.Len())
 	ranks := rand.NewZipf(random, zipfExponent, zipfOffset, size-1)
-	targets := make([]probe.Target, singleTargetCount)
+	targets := make([]probe.Target, min(maxSingleCount, int(size), maxFeedReadCount/len(p.network.Topology.Neighbors)))
 	for index := range targets {
 		prefix := p.network.Universe.GetPrefix(uint32(ranks.Uint64() * rankMultiplier % size))
 		targets[index] = probe.Target{Ingress: p.ingresses[index%len(p.ingresses)].Index, Destination: drawAddress(random, prefix.NetIP())}

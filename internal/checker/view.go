@@ -75,6 +75,10 @@ func newOracle(saved *record.Record) (*oracle, error) {
 		configs = append(configs, change.config)
 	}
 	created.localPrefixes = listLocalPrefixes(configs)
+	if len(saved.Flows) > 0 { // Otherwise all workers would compute the same views at once.
+		first := getStep(max(saved.Start, created.coldStartEnd))
+		runInParallel(int(getStep(saved.End)-first), func(step int) { created.getStepView(first + int64(step)) })
+	}
 	return created, nil
 }
 

@@ -19,6 +19,8 @@ const (
 	gapLimitMilliseconds = 50
 )
 
+var stepNames = strings.NewReplacer("end_of_rib", "End-of-RIB", "fib", "FIB", "_", " ")
+
 // drawFaults draws one row for each kind of fault. It returns nil if there is none.
 func drawFaults(saved *record.Record, takeovers []checker.Takeover) *drawing {
 	if len(saved.Faults) == 0 {
@@ -45,7 +47,7 @@ func drawTakeover(saved *record.Record, takeover checker.Takeover) *drawing {
 		image.addHeading("New processor")
 	}
 	for _, step := range takeover.Steps {
-		middle := image.addRow(strings.ReplaceAll(step.Name, "_", " "), rowHeight+2) + rowHeight/2 + 1
+		middle := image.addRow(stepNames.Replace(step.Name), rowHeight+2) + rowHeight/2 + 1
 		image.Dots = append(image.Dots, dot{point{image.getX(step.Time), middle}, 3.5, "step", step.Name})
 		image.addLabel("", point{image.getX(step.Time) + 8, middle + 3}, fmt.Sprintf("%.3f s", step.Time.Sub(takeover.Start).Seconds()))
 	}

@@ -13,6 +13,8 @@ const (
 	topologySize = 460
 	// A ring with more nodes than maxLabeledCount names them in tooltips only.
 	maxLabeledCount = 16
+	// On two rings, so few nodes would be collinear and hide their links.
+	maxSingleRingCount = 6
 )
 
 // node is a router, or an emulated neighbor of a lab's only router.
@@ -37,6 +39,9 @@ func drawTopology(saved *record.Record) *drawing {
 		} else {
 			outer = append(outer, current)
 		}
+	}
+	if len(inner) > 1 && len(nodes) <= maxSingleRingCount {
+		inner, outer = nil, nodes
 	}
 	image := &drawing{Description: "Topology", Width: topologySize, Height: topologySize}
 	image.addRing(inner, 0.21*topologySize)

@@ -230,5 +230,5 @@ func (s *Solution) AgreesAt(other *Solution, owner *topology.Router) bool {
 
 // carries is false for a nil peering.
 func (p *peering) carries(family route.Family) bool {
-	return p != nil && slices.Contains(p.Families, family)
+	return p != nil && p.families[family]
 }

@@ -10,6 +10,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/record/recordtest"
 	"nsfr/internal/route"
+	"nsfr/internal/topology"
 	"nsfr/internal/workload"
 )
 
@@ -31,7 +32,7 @@ func TestDecisionStepsApplyInOrder(t *testing.T) {
 		func(p *path) { p.clusterList = []netip.Addr{high} },
 		func(p *path) { p.from.Address = high },
 	}
-	newPath := func(steps []func(*path)) *path {
+	newWorsePath := func(steps []func(*path)) *path {
 		created := &path{Attributes: workload.Attributes{LocalPreference: 100, ASPath: []uint32{1}}, from: &peering{Neighbor: &config.Neighbor{}}}
 		for _, step := range steps {
 			step(created)
@@ -39,7 +40,7 @@ func TestDecisionStepsApplyInOrder(t *testing.T) {
 		return created
 	}
 	for index := range worsen {
-		winner, loser := newPath(worsen[index+1:]), newPath(worsen[index:index+1])
+		winner, loser := newWorsePath(worsen[index+1:]), newWorsePath(worsen[index:index+1])
 		if selectBest([]*path{loser, winner}, false) != winner || selectBest([]*path{winner, loser}, false) != winner {
 			t.Errorf("step %d does not decide", index+1)
 		}
@@ -48,13 +49,13 @@ func TestDecisionStepsApplyInOrder(t *testing.T) {
 
 // Compared in pairs, each of these paths beats one other.
 func TestMEDIsComparedWithinOneNeighborAS(t *testing.T) {
-	newPath := func(as, med uint32, identifier byte) *path {
+	newMEDPath := func(as, med uint32, identifier byte) *path {
 		return &path{
 			Attributes: workload.Attributes{ASPath: []uint32{as}, MED: med},
 			identifier: netip.AddrFrom4([4]byte{3: identifier}), from: &peering{Neighbor: &config.Neighbor{}},
 		}
 	}
-	paths := []*path{newPath(1, 20, 1), newPath(2, 30, 2), newPath(1, 10, 3)}
+	paths := []*path{newMEDPath(1, 20, 1), newMEDPath(2, 30, 2), newMEDPath(1, 10, 3)}
 	if best := slices.Index(paths, selectBest(paths, false)); best != 1 {
 		t.Errorf("path %d is best, expected 1", best)
 	}
@@ -125,5 +126,25 @@ links: [{between: [a, b]}]`)
 				t.Fatalf("prefix index %d at %s: cached route %+v, computed %+v", index, owner.Name, cached.GetRoute(owner), computed.GetRoute(owner))
 			}
 		}
+	}
+}
+
+func BenchmarkPropagate(b *testing.B) {
+	file, err := topology.Carrier{RouterCount: 400}.Generate()
+	if err != nil {
+		b.Fatal(err)
+	}
+	fleet := recordtest.NewFromFile(b, file)
+	for name, network := range map[string]*Network{
+		"60 feeds":    newNetwork(b, "routers: [{name: edge, neighbors: [{count: 60}]}]"),
+		"400 routers": NewNetwork(fleet.Topology, fleet.Universe),
+	} {
+		b.Run(name, func(b *testing.B) {
+			model, index := network.NewModel(network.GetInitialState()), 0
+			for b.Loop() {
+				index += 37
+				model.propagate(network.GetDestination(uint32(index%network.Universe.Len())), nil)
+			}
+		})
 	}
 }

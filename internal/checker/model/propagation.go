@@ -74,7 +74,7 @@ func (p *propagation) importFeeds(routerIndex int) (candidates []*path) {
 	if p.destination.IsForeign() {
 		return nil
 	}
-	receiver, received := p.model.routers[routerIndex], &path{}
+	receiver, received := p.model.routers[routerIndex], newPath()
 	for _, from := range receiver.peerings {
 		if !p.isUp(from) || from.session.feed == nil {
 			continue
@@ -95,7 +95,7 @@ func (p *propagation) importFeeds(routerIndex int) (candidates []*path) {
 				candidates = candidates[:0]
 			}
 		}
-		candidates, received = append(candidates, received), &path{}
+		candidates, received = append(candidates, received), newPath()
 	}
 	return candidates
 }

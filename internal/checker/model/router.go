@@ -35,6 +35,7 @@ type router struct {
 type peering struct {
 	*config.Neighbor
 	session                    *Session
+	families                   route.FamilySet
 	isInternal                 bool
 	importPolicy, exportPolicy policy
 }
@@ -56,6 +57,12 @@ type path struct {
 	clusterList []netip.Addr
 }
 
+// newPath returns an empty path with room for a typical AS path and community list.
+func newPath() *path {
+	buffer := make([]uint32, 16)
+	return &path{Attributes: workload.Attributes{ASPath: buffer[:0:8], Communities: buffer[8:8]}}
+}
+
 func (n *Network) newRouter(owner *topology.Router, settings *config.Router) *router {
 	created := &router{
 		Router: settings, clusterID: cmp.Or(settings.BGP.ClusterID, settings.RouterID),
@@ -67,7 +74,7 @@ func (n *Network) newRouter(owner *topology.Router, settings *config.Router) *ro
 		if session := n.FindSession(owner, neighbor.Port); session != nil {
 			isInternal := neighbor.AS == settings.AS
 			created.peerings[session.position] = &peering{
-				neighbor, session, isInternal,
+				neighbor, session, route.NewFamilySet(neighbor.Families...), isInternal,
 				created.compilePolicy(neighbor.Import, isInternal), created.compilePolicy(neighbor.Export, isInternal),
 			}
 		}
