@@ -39,7 +39,7 @@ CPU time of ten idle processes that run only this protocol, from `/proc/PID/task
 | The same, with `GOMAXPROCS=1` instead of 2 | 28 |
 | The same, with heartbeats only to and from the active processor | 20 |
 
-The guess was that the 360 messages a second are the cost. It is mostly the wake-ups: a fifth of the messages still costs half. The full mesh stays, because a card needs it to notice within 1 s that it cannot reach another card.
+The guess was that the 360 messages a second are the cost. It is mostly the wake-ups: a fifth of the messages still costs half. The full mesh stays, because a card needs it to notice within 1 s that it cannot reach another card. Cards later went to every second heartbeat among themselves, which leaves 248 messages a second. That step was not timed by itself.
 
 ## Mistakes
 

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// HeartbeatInterval is the longest time between two messages on a connection.
+	// HeartbeatInterval is the longest time between two messages to or from a processor.
 	HeartbeatInterval = 250 * time.Millisecond
 	// HeartbeatTimeout is the silence after which a connection is closed. It is
 	// also the age after which a reported State counts toward no quorum.
@@ -78,11 +78,12 @@ type Machine struct {
 	// fresh. runningTime excludes the time by which Advance was late, and drives
 	// every timeout. One stall thus adds at most HeartbeatInterval to a silence,
 	// and a descheduled process reads its sockets before it declares a timeout.
-	now           time.Duration
-	runningTime   time.Duration
-	deadline      time.Duration
-	nextHeartbeat time.Duration
-	lastStampTime time.Duration
+	now            time.Duration
+	runningTime    time.Duration
+	deadline       time.Duration
+	nextHeartbeat  time.Duration
+	heartbeatCount uint64
+	lastStampTime  time.Duration
 	// roundTime is the stamp time that every peer is asked to echo.
 	roundTime time.Duration
 
@@ -175,6 +176,7 @@ func (m *Machine) Advance(now time.Duration) Actions {
 	heartbeatDue := m.runningTime >= m.nextHeartbeat-HeartbeatInterval/2
 	if heartbeatDue {
 		m.nextHeartbeat = m.runningTime + HeartbeatInterval
+		m.heartbeatCount++
 	}
 	if m.role == RoleLearning {
 		m.advanceLearning()
@@ -230,18 +232,20 @@ func (m *Machine) getSleepDuration() time.Duration {
 }
 
 // collectMessages announces changes at once. Between two cards, only a change
-// of epoch or role is that urgent.
+// of epoch or role is that urgent, and every second heartbeat is skipped: cards
+// run at normal priority, and their links are most of the mesh.
 func (m *Machine) collectMessages(heartbeatDue bool) []Envelope {
 	state := m.GetState()
 	changed := state != m.announced
-	sendToAll := heartbeatDue || m.roundTime > m.lastStampTime || changed && m.self.IsProcessor() ||
+	sendToAll := heartbeatDue && m.heartbeatCount%2 == 0 || m.roundTime > m.lastStampTime ||
 		state.Epoch != m.announced.Epoch || state.Role != m.announced.Role
 	m.announced = state
 	m.lastStampTime = max(m.now, m.lastStampTime+1)
 	m.outbox = m.outbox[:0]
 	for index := range m.peers {
 		peer, member := &m.peers[index], fabric.Member(index)
-		if peer.connected && (sendToAll || peer.replyDue || changed && member.IsProcessor()) {
+		hasProcessor := m.self.IsProcessor() || member.IsProcessor()
+		if peer.connected && (sendToAll || peer.replyDue || hasProcessor && (changed || heartbeatDue)) {
 			peer.replyDue = false
 			m.outbox = append(m.outbox, Envelope{To: member, Message: Message{
 				State: state, Stamp: Stamp{Incarnation: m.incarnation, Time: m.lastStampTime},
