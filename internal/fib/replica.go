@@ -138,8 +138,8 @@ func (r *Replica) TakeSnapshot() Snapshot {
 // Restore replaces the replica's state with snapshot. Forwarding uses the old
 // table until the new one is complete. On error nothing changes.
 func (r *Replica) Restore(snapshot Snapshot) error {
-	table := NewTable()
-	if err := snapshot.Routes.Walk(func(change route.Change) { table.Set(change.Prefix, change.Entry) }); err != nil {
+	table, err := buildTable(snapshot.Routes)
+	if err != nil {
 		return err
 	}
 	r.mutex.Lock()

@@ -122,17 +122,7 @@ func (t *Table) Get(prefix route.Prefix) route.Entry {
 func (t *Table) Set(prefix route.Prefix, entry route.Entry) route.Entry {
 	lastDepth, index := locatePrefix(prefix)
 	var path [maxDepth]uint32
-	path[0] = t.roots[prefix.Family]
-	for depth := range lastDepth {
-		parent, octet := t.nodes.get(path[depth]), getOctet(prefix.High, prefix.Low, depth)
-		if child := t.findChild(parent, octet); child != nil {
-			path[depth+1] = *child
-		} else {
-			path[depth+1] = t.nodes.allocate()
-			t.words.set(parent.childBits[:], &parent.children, octet, path[depth+1])
-		}
-	}
-
+	t.createPath(prefix, path[:lastDepth+1])
 	last, value := t.nodes.get(path[lastDepth]), packEntry(entry)
 	previous := t.words.set(last.prefixBits[:], &last.values, index, value)
 	if previous != 0 {
@@ -146,6 +136,20 @@ func (t *Table) Set(prefix route.Prefix, entry route.Entry) route.Entry {
 		t.removeEmptyNodes(prefix, path[:lastDepth+1])
 	}
 	return unpackEntry(previous)
+}
+
+// createPath fills path with the nodes from the root toward prefix, and creates those that are missing.
+func (t *Table) createPath(prefix route.Prefix, path []uint32) {
+	path[0] = t.roots[prefix.Family]
+	for depth := range len(path) - 1 {
+		parent, octet := t.nodes.get(path[depth]), getOctet(prefix.High, prefix.Low, depth)
+		if child := t.findChild(parent, octet); child != nil {
+			path[depth+1] = *child
+		} else {
+			path[depth+1] = t.nodes.allocate()
+			t.words.set(parent.childBits[:], &parent.children, octet, path[depth+1])
+		}
+	}
 }
 
 // removeEmptyNodes frees the nodes at the end of path that hold nothing.

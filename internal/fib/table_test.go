@@ -1,6 +1,7 @@
 package fib
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -116,6 +117,31 @@ func assertBatchLookup(t *testing.T, replica *Replica, model map[route.Prefix]ro
 	for index, key := range keys {
 		if expected, _ := lookupInModel(model, key.Addr()); entries[index] != expected.Entry {
 			t.Fatalf("batch lookup of %s gives %v, expected %v", key, entries[index], expected)
+		}
+	}
+}
+
+func TestRestoreAcceptsChangesInAnyOrder(t *testing.T) {
+	random, model := rand.New(rand.NewPCG(3, 4)), map[route.Prefix]route.Entry{}
+	var snapshot Snapshot
+	for range 5000 {
+		address := drawAddress(random)
+		change := route.Change{Prefix: route.PrefixFrom(netip.PrefixFrom(address, random.IntN(address.BitLen()+1)))}
+		if delete(model, change.Prefix); random.IntN(4) > 0 {
+			change.Entry = unpackEntry(random.Uint32() | 1<<21)
+			model[change.Prefix] = change.Entry
+		}
+		snapshot.Routes = snapshot.Routes.Append(change)
+	}
+	unordered, ordered, incremental := NewReplica(), NewReplica(), NewReplica()
+	err := errors.Join(unordered.Restore(snapshot), ordered.Restore(unordered.TakeSnapshot()), incremental.applyChanges(snapshot.Routes))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, replica := range []*Replica{unordered, ordered} {
+		assertRoutes(t, replica, model)
+		if replica.table.digest != incremental.table.digest || replica.table.counts != incremental.table.counts {
+			t.Errorf("status is %+v, expected %+v", replica.GetStatus(), incremental.GetStatus())
 		}
 	}
 }
