@@ -130,7 +130,7 @@ func (f *forwarder) dispatch(outgoing frame, decision header) {
 	default:
 		decision.hopCount, decision.isDetour = decision.hopCount+1, hop.isDetour
 		decision.encode((*[headerSize]byte)(outgoing), f.plane.authenticator)
-		f.writer.Add(f.plane.fabricConn, outgoing, f.plane.options.Cards[hop.slot])
+		f.sendToCard(outgoing, hop.slot)
 	}
 }
 

@@ -35,10 +35,12 @@ func runTargetProcess(ctx context.Context, arguments []string, cpus []int, descr
 		return err
 	}
 	err = errors.Join(json.NewEncoder(input).Encode(description), command.Wait())
-	if ctx.Err() != nil {
+	select {
+	case <-ctx.Done():
 		return nil
+	default:
+		return errors.Join(fmt.Errorf("target process %d ended early", command.Process.Pid), err)
 	}
-	return errors.Join(fmt.Errorf("target process %d ended early", command.Process.Pid), err)
 }
 
 // RunTarget is the child process of Run. It runs the card or the relay that
