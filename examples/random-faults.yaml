@@ -1,4 +1,4 @@
-description: 1,000 random faults on 12 routers, four at a time, under churn and config commits.
+description: 1,000 random faults on 12 routers, six at a time, under churn and config commits.
 seed: 1
 carrier:
   router_count: 12
@@ -8,6 +8,6 @@ carrier:
 config_writers: {count: 2, interval: 500ms}
 steps:
   - {churn: 50, target: role=edge}
-  - random: {count: 1000, concurrency: 4}
+  - random: {count: 1000, concurrency: 6}
 expect:
   held: [P1, P2, P3, P4]

@@ -122,7 +122,11 @@ func newLabFaultCommand() *cobra.Command {
 	}
 	return newRunningLabCommand(command, func(command *cobra.Command, client labcontrol.Client, arguments []string) error {
 		fault.Kind, fault.Target, fault.Value = arguments[0], lab.Target(arguments[1]), strings.Join(arguments[2:], "")
-		return client.Inject(command.Context(), fault)
+		if err := client.Inject(command.Context(), fault); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "Done: %s\n", strings.Join(arguments, " "))
+		return err
 	})
 }
 
@@ -130,7 +134,7 @@ func describeFaultKinds() string {
 	var text strings.Builder
 	text.WriteString("Inject a fault into a running lab. The kinds are:\n")
 	for _, kind := range lab.GetFaultKinds() {
-		fmt.Fprintf(&text, "\n  %s %s %s\n      %s", kind.Name, kind.Target, strings.Join(kind.Values, "|"), kind.Summary)
+		fmt.Fprintf(&text, "\n  %s %s %s\n      %s", kind.Name, kind.Target, kind.ValueName+strings.Join(kind.Values, "|"), kind.Summary)
 	}
 	return text.String()
 }

@@ -53,6 +53,8 @@ type FaultKind struct {
 	Target  TargetType
 	// Values, unless empty, lists the valid values of Fault.Value.
 	Values []string
+	// ValueName, unless empty, names a Fault.Value that is free text.
+	ValueName string
 	// validate, if not nil, checks the other fields before a lab starts.
 	validate func(Fault, *topology.Router) error
 	// inject applies the fault to one router of this machine.
@@ -97,6 +99,8 @@ func (f Fault) Validate(network *topology.Topology) error {
 		return fmt.Errorf("duration %v is negative", f.Duration)
 	case len(kind.Values) > 0 && !slices.Contains(kind.Values, strings.ToLower(f.Value)):
 		return fmt.Errorf("value %q of fault %s is not one of %s", f.Value, kind.Name, strings.Join(kind.Values, ", "))
+	case len(kind.Values) == 0 && kind.ValueName == "" && f.Value != "":
+		return fmt.Errorf("fault %s takes no value, and %q is given", kind.Name, f.Value)
 	case f.Effect != "" && !slices.Contains(effects, f.Effect):
 		return fmt.Errorf("effect %q is not one of %v", f.Effect, effects)
 	}
@@ -234,8 +238,8 @@ func (i *injection) heal() (err error) {
 
 func init() {
 	registerFaults(FaultKind{
-		Name: "heal", Target: RouterTarget,
-		Summary: "end the router's lasting faults, or only those of the kind VALUE",
+		Name: "heal", ValueName: "[KIND]", Target: RouterTarget,
+		Summary: "end the router's lasting faults, or only those of one kind",
 		validate: func(fault Fault, _ *topology.Router) error {
 			_, err := getFaultKind(cmp.Or(fault.Value, fault.Kind))
 			return err

@@ -37,8 +37,8 @@ func init() {
 		FaultKind{Name: "save-disks", Target: RouterTarget,
 			Summary: "save the state that \"disk old\" restores (default: the state when the lab started)",
 			inject:  func(ctx context.Context, i *injection) error { return i.router.saveDisks(ctx) }},
-		FaultKind{Name: "failpoint", Target: ProcessTarget, inject: enableFailpoints, validate: validateFailpoint,
-			Summary: "enable the failpoint VALUE until healed, or until it crashes the process"},
+		FaultKind{Name: "failpoint", ValueName: "NAME", Target: ProcessTarget, inject: enableFailpoints, validate: validateFailpoint,
+			Summary: "enable the failpoint until healed, or until it crashes the process"},
 	)
 }
 

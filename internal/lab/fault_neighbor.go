@@ -22,10 +22,10 @@ func init() {
 			Summary: "make the emulated neighbor send a Cease", Values: []string{"graceful", "hard"}},
 		FaultKind{Name: "clear", Target: PortTarget, inject: clearSessions,
 			Summary: "make the router reset the session, as \"nsfr clear bgp\" does", Values: []string{"soft", "graceful", "hard"}},
-		FaultKind{Name: "burst", Target: RouterTarget, inject: startBurst, validate: validateCount,
-			Summary: "make the router's neighbors send VALUE changes a second, and none when healed"},
-		FaultKind{Name: "withdraw", Target: RouterTarget, inject: withdrawRoutes, validate: validateCount,
-			Summary: "make the router's neighbors withdraw VALUE best paths, and restore those of the previous withdraw"},
+		FaultKind{Name: "burst", ValueName: "RATE", Target: RouterTarget, inject: startBurst, validate: validateCount,
+			Summary: "make the router's neighbors send RATE changes a second, and none when healed"},
+		FaultKind{Name: "withdraw", ValueName: "COUNT", Target: RouterTarget, inject: withdrawRoutes, validate: validateCount,
+			Summary: "make the router's neighbors withdraw COUNT best paths, and restore those of the previous withdraw"},
 	)
 }
 

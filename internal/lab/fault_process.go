@@ -29,10 +29,10 @@ func init() {
 			inject: func(_ context.Context, i *injection) error { return i.router.healFaults("pause") }},
 		FaultKind{Name: "switchover", Target: RouterTarget, inject: switchOver,
 			Summary: "request a planned switchover"},
-		FaultKind{Name: "upgrade", Target: RouterTarget, inject: upgradeProcessors,
-			Summary: "install the binary VALUE (default: a copy of this one), restart the standby, switch over, restart the other"},
-		FaultKind{Name: "saturate-cpu", Target: RouterTarget, inject: saturateCPUs, validate: validateCount,
-			Summary: "run VALUE (default 1) busy threads at normal priority for each CPU of the routers until healed"},
+		FaultKind{Name: "upgrade", ValueName: "[BINARY]", Target: RouterTarget, inject: upgradeProcessors,
+			Summary: "install BINARY (default: a copy of this one), restart the standby, switch over, restart the other"},
+		FaultKind{Name: "saturate-cpu", ValueName: "[COUNT]", Target: RouterTarget, inject: saturateCPUs, validate: validateCount,
+			Summary: "run COUNT (default 1) busy threads at normal priority for each CPU of the routers until healed"},
 	)
 }
 
