@@ -36,10 +36,11 @@ type feedRoute struct {
 // restoration, new paths, community changes, duplicates and new prefixes. The
 // sequence depends only on the seed. It is not safe for concurrent use.
 type Churn struct {
-	universe *Universe
-	feeds    []*Feed
-	random   stream
-	ranking  permutation
+	universe     *Universe
+	feeds        []*Feed
+	random       stream
+	ranking      permutation
+	logRankRange float64
 	// changed lists, by prefix index, the routes that are not at their Initial variant.
 	changed map[uint32][]feedRoute
 	// withdrawn and vanished are the routes that await restoration, oldest first.
@@ -53,22 +54,22 @@ type Churn struct {
 	replay        []feedRoute
 	replayedCount int
 
-	// variants and candidates are scratch space.
-	variants   []Variant
-	candidates []uint16
+	// variants holds each feed's variant of the prefix being drawn.
+	variants []Variant
 }
 
 // NewChurn returns a generator for feeds, which must not be empty and must share a universe.
 func NewChurn(feeds []*Feed, seed uint64) *Churn {
 	universe := feeds[0].Universe
 	churn := &Churn{
-		universe: universe,
-		feeds:    feeds,
-		random:   stream(mix(seed)),
-		ranking:  newPermutation(uint32(universe.Len()), seed),
-		marker:   feedRoute{index: NoIndex},
-		changed:  map[uint32][]feedRoute{},
-		variants: make([]Variant, len(feeds)),
+		universe:     universe,
+		feeds:        feeds,
+		random:       stream(mix(seed)),
+		ranking:      newPermutation(uint32(universe.Len()), seed),
+		marker:       feedRoute{index: NoIndex},
+		logRankRange: math.Log1p(float64(universe.Len()) / zipfOffset),
+		changed:      map[uint32][]feedRoute{},
+		variants:     make([]Variant, len(feeds)),
 	}
 	isOwner := map[role]bool{}
 	for _, feed := range feeds {
@@ -200,9 +201,8 @@ func (c *Churn) drawMember(groups []uint32) uint32 {
 
 func (c *Churn) drawSkewedRoute() (feedRoute, bool) {
 	size := float64(c.universe.Len())
-	logRange := math.Log1p(size / zipfOffset)
 	for attempt := 0; attempt < maxDrawAttempts/10 && size > 0; attempt++ {
-		rank := min(zipfOffset*(math.Exp(c.random.drawFraction()*logRange)-1), size-1)
+		rank := min(zipfOffset*(math.Exp(c.random.drawFraction()*c.logRankRange)-1), size-1)
 		if chosen, found := c.drawRoute(c.ranking.apply(uint32(rank)), c.random.drawPercent(bestPathPercent)); found {
 			return chosen, true
 		}
@@ -219,30 +219,38 @@ func (c *Churn) drawRoute(index uint32, isBest bool) (feedRoute, bool) {
 	for _, changed := range c.changed[index] {
 		c.variants[changed.position] = changed.variant
 	}
-	c.candidates = c.candidates[:0]
-	for position, feed := range c.feeds {
-		if feed.Announces(index, c.variants[position]) {
-			c.candidates = append(c.candidates, uint16(position))
-		}
+	var position int
+	if isBest {
+		position = c.findBestFeed(index)
+	} else {
+		position = c.drawAnnouncingFeed(index)
 	}
-	if len(c.candidates) == 0 {
+	if position < 0 {
 		return feedRoute{}, false
 	}
-	chosen := c.candidates[c.random.drawBelow(uint32(len(c.candidates)))]
-	if isBest {
-		chosen = c.findBestCandidate(c.universe.groupOf[index])
-	}
-	return feedRoute{index, chosen, c.variants[chosen]}, true
+	return feedRoute{index, uint16(position), c.variants[position]}, true
 }
 
-// findBestCandidate estimates the router's choice by preference, then path
-// length, then position. It ignores MED and policies that match on routes.
-func (c *Churn) findBestCandidate(group uint32) (best uint16) {
-	bestScore := math.MinInt
-	for _, position := range c.candidates {
-		feed := c.feeds[position]
-		score := int(cmp.Or(feed.Spec.Preference, defaultLocalPreference))<<16 - feed.getPathLength(group, c.variants[position])
-		if score > bestScore {
+// drawAnnouncingFeed returns the first feed after a random one that announces
+// the prefix at its entry in c.variants, or -1.
+func (c *Churn) drawAnnouncingFeed(index uint32) int {
+	start := int(c.random.drawBelow(uint32(len(c.feeds))))
+	for offset := range c.feeds {
+		if position := (start + offset) % len(c.feeds); c.feeds[position].Announces(index, c.variants[position]) {
+			return position
+		}
+	}
+	return -1
+}
+
+// findBestFeed estimates the router's choice by preference, then path length,
+// then position, or returns -1. It ignores MED and policies that match on routes.
+func (c *Churn) findBestFeed(index uint32) int {
+	group, best, bestScore := c.universe.groupOf[index], -1, math.MinInt
+	for position, feed := range c.feeds {
+		variant := c.variants[position]
+		score := int(cmp.Or(feed.Spec.Preference, defaultLocalPreference))<<16 - feed.getPathLength(group, variant)
+		if score > bestScore && feed.Announces(index, variant) {
 			best, bestScore = position, score
 		}
 	}
