@@ -11,3 +11,4 @@ steps:
   - random: {count: 1000, concurrency: 6}
 expect:
   held: [P1, P2, P3, P4]
+  measurements: {bfd_down_count: {max: 0}, excused_entry_count: {max: 0}}
