@@ -53,8 +53,11 @@ func transferTable(listener net.Listener, table []byte) error {
 	peer := session.Start(f.options)
 	defer peer.Stop()
 	peer.Accept(receiver)
-	input := net.Buffers{slices.Concat(f.open.Append(nil), keepalive), table, bgp.NewNotification(bgp.HardReset).Append(nil)}
+	input := net.Buffers{slices.Concat(f.open.Append(nil), keepalive), table}
 	if _, err := input.WriteTo(sender); err != nil {
+		return err
+	}
+	if err := sender.(*net.TCPConn).CloseWrite(); err != nil {
 		return err
 	}
 	<-f.calls // establish
