@@ -19,7 +19,7 @@ const (
 
 	minimumRedialDelay = 5 * time.Millisecond
 	maximumRedialDelay = 200 * time.Millisecond
-	linkBufferSize = 1024
+	linkBufferSize     = 1024
 )
 
 // link is the heartbeat connection to one peer.
