@@ -2,16 +2,7 @@ description: >-
   The helper switches over while it holds the stale routes of a dead router. Its new processor
   withdraws them at the original deadline of 8 s, and not before.
 seed: 20
-topology:
-  grace_period: 8s
-  workload: {ipv4_prefixes: 10000, single_homed_fraction: 0.3}
-  routers:
-    - {name: west, neighbors: [{name: peer, count: 2, feed: {fraction: 0.3}}]}
-    - {name: middle, neighbors: [{name: peer, count: 2, feed: {fraction: 0.3}}]}
-    - {name: east, neighbors: [{name: peer, count: 2, feed: {fraction: 0.3}}]}
-  links:
-    - between: [west, middle]
-    - between: [middle, east]
+topology_file: topologies/partial-chain.yaml
 steps:
   - {fault: stop, target: east/standby}
   - {fault: stop, target: east/active}

@@ -2,16 +2,7 @@ description: >-
   The active processor is killed every second for longer than the grace period, and its slow neighbors
   never finish. No crash extends a deadline: the unconfirmed routes expire 8 s after the first one.
 seed: 17
-topology:
-  grace_period: 8s
-  workload: {ipv4_prefixes: 10000, single_homed_fraction: 0.3}
-  routers:
-    - {name: west, neighbors: [{name: peer, count: 2, feed: {fraction: 0.3}}]}
-    - {name: middle, neighbors: [{name: peer, count: 2, feed: {fraction: 0.3}}]}
-    - {name: east, neighbors: [{name: peer, count: 2, feed: {fraction: 0.3}}]}
-  links:
-    - between: [west, middle]
-    - between: [middle, east]
+topology_file: topologies/partial-chain.yaml
 steps:
   - {fault: behavior, target: middle/peer, behavior: {routes_per_second: 100}}
   - {save: card.ipv4_prefix_count, target: '*/cards', as: before}

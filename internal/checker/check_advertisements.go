@@ -110,6 +110,10 @@ func (j *judge) checkExpiryWithdrawal(session *sessionHistory, destination model
 	if latest == nil || j.hasInjection(interval{latest.deadline, instant}) {
 		return
 	}
+	// A neighbor whose own table is still arriving gets a withdrawal for each route that it wins.
+	if session.routes[destination.Prefix.Family].possiblyDown.intersects(interval{latest.deadline, instant}) {
+		return
+	}
 	before := j.getStepView(getStep(latest.deadline.Add(-j.getGracePeriod() / 2)))
 	expected := j.getExpectation(before, session.Router, destination)
 	if expected == nil || expected[0].GetRoute(session.Router).Egress != latest.session.Session || expected.getAdvertisement(session.Neighbor) == nil ||

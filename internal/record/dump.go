@@ -59,10 +59,7 @@ type CardTable struct {
 // NeighborTable holds the routes that an emulated neighbor received from its router.
 type NeighborTable struct {
 	// Neighbor is a topology.Neighbor.Index.
-	Neighbor int `json:"neighbor"`
-	// Reading is false while the neighbor leaves received bytes in its socket.
-	Reading           bool  `json:"reading"`
-	StaleCount        int   `json:"stale_count,omitempty"`
+	Neighbor          int   `json:"neighbor"`
 	WrongNextHopCount int64 `json:"wrong_next_hop_count,omitempty"`
 	// Held has one bit for each sample position.
 	Held []byte `json:"held"`

@@ -161,10 +161,9 @@ func (b *DumpBuilder) findDifferences(sample []EntryCode) map[uint32]EntryCode {
 
 // AddNeighbor adds the routes that the speaker of neighbor holds now.
 func (b *DumpBuilder) AddNeighbor(neighbor *topology.Neighbor, speaker *emulator.Speaker) {
-	snapshot, behavior := speaker.GetSnapshot(), speaker.GetBehavior()
+	snapshot := speaker.GetSnapshot()
 	table := NeighborTable{
-		Neighbor: neighbor.Index, Reading: !behavior.StopReading && !behavior.LinkCut,
-		StaleCount: snapshot.Stale.Count(), WrongNextHopCount: speaker.GetStatus().WrongNextHopCount,
+		Neighbor: neighbor.Index, WrongNextHopCount: speaker.GetStatus().WrongNextHopCount,
 		Held:    make([]byte, (b.sampleSize+7)/8),
 		Digests: snapshot.Digests, DigestStride: uint32(snapshot.DigestStride),
 		Foreign: map[netip.Prefix]workload.Digest{},

@@ -1,0 +1,20 @@
+description: >-
+  A second crash precedes End-of-RIB, and the neighbors lack the N bit. They delete the routes that
+  were not refreshed, as RFC 4724 requires, and get them back. The router goes on forwarding.
+seed: 44
+topology_file: topologies/partial-chain.yaml
+steps:
+  - {fault: behavior, target: middle/peer, behavior: {no_notification_bit: true, routes_per_second: 2000}}
+  - {fault: kill, target: middle/active}
+  - {sleep: 500ms}
+  - {expect: redundancy.standby_synchronized == true, target: middle, within: 1s}
+  - {fault: kill, target: middle/active}
+  - {wait: recovered}
+  - {expect: neighbor.swept_count > 0, target: middle/peer}
+  - {expect: neighbor.swept_count == 0, target: 'west,east/peer'}
+expect:
+  held: [P1, P2, P3, BFD, Advertisements]
+  measurements:
+    lost_probe_count: {max: 0}
+    expiry_count: {max: 0}
+    excused_entry_count: {max: 0}
