@@ -8,44 +8,77 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"nsfr/internal/topology"
 )
 
+// Dozens of full-table routers that start together on one machine starve each
+// other's heartbeats and never converge (journal/fleet-cold-start.md). A cold
+// start therefore takes a few routers at a time, in two passes. The first starts
+// each router with its links and full feeds, which settles most best paths. The
+// second connects the partial feeds, so that they receive the table only once.
 const (
-	// startingRoutesPerCPU bounds the routes that starting routers export at one
-	// time. Without a bound, dozens of full-table routers on one machine starve
-	// each other's heartbeats and never converge (journal/fleet-cold-start.md).
-	startingRoutesPerCPU = 16_000_000
+	// startingRoutesPerCPU bounds the routes that a pass transfers at one time.
+	startingRoutesPerCPU = 8_000_000
+	// launchTableCount is the cost of loading a router's RIB and FIBs, in table transfers.
+	launchTableCount = 24
 	// startingRoutersPerCPU applies where tables are small.
 	startingRoutersPerCPU = 2
 	// firstTransferTimeout lets the next router start if one does not finish.
 	firstTransferTimeout = 30 * time.Second
 )
 
-// launchRouters starts this machine's routers in topology order, as many at a
-// time as its CPUs can load.
-func (l *Lab) launchRouters(ctx context.Context) error {
-	capacity := int64(runtime.NumCPU() * startingRoutesPerCPU)
-	budget := semaphore.NewWeighted(capacity)
+// isDeferred reports whether neighbor stays silent until the second pass.
+func (l *Lab) isDeferred(neighbor *topology.Neighbor) bool {
+	return len(l.Topology.Routers) > 1 && neighbor.Feed.Fraction > 0 && neighbor.Feed.Fraction < 1
+}
+
+// runColdStart is collective.
+func (l *Lab) runColdStart(ctx context.Context) error {
+	if err := l.runPass(ctx, "started", false); err != nil {
+		return err
+	}
+	if err := l.WaitForMachines(ctx, "routers started"); err != nil {
+		return err
+	}
+	return l.runPass(ctx, "connected to their partial feeds", true)
+}
+
+// runPass does not wait for the transfers of its last routers.
+func (l *Lab) runPass(ctx context.Context, description string, isSecond bool) error {
+	capacity := runtime.NumCPU() * startingRoutesPerCPU
+	budget := semaphore.NewWeighted(int64(capacity))
 	group, ctx := errgroup.WithContext(ctx)
 	transferCtx, stopWaiting := context.WithCancel(ctx)
 	reportedAt := time.Now()
 	for index, router := range l.Routers {
-		routeCount := len(router.Config.Neighbors) * l.Universe.Len()
-		weight := min(int64(max(routeCount, startingRoutesPerCPU/startingRoutersPerCPU)), capacity)
+		var neighbors []*topology.Neighbor
+		for _, neighbor := range router.Neighbors {
+			if l.isDeferred(neighbor) == isSecond {
+				neighbors = append(neighbors, neighbor)
+			}
+		}
+		tableCount := len(neighbors)
+		if !isSecond {
+			tableCount += launchTableCount
+		}
+		weight := int64(min(max(tableCount*l.Universe.Len(), startingRoutesPerCPU/startingRoutersPerCPU), capacity))
 		if err := budget.Acquire(ctx, weight); err != nil {
 			group.Go(func() error { return err })
 			break
 		}
 		if time.Since(reportedAt) > progressInterval {
-			l.Logf("%d of %d routers started", index, len(l.Routers))
+			l.Logf("%d of %d routers %s", index, len(l.Routers), description)
 			reportedAt = time.Now()
 		}
 		group.Go(func() error {
 			defer budget.Release(weight)
-			if err := router.start(ctx); err != nil {
-				return err
+			if !isSecond {
+				if err := router.start(ctx); err != nil {
+					return err
+				}
 			}
-			_ = RetryUntil(transferCtx, firstTransferTimeout, router.checkFirstTransfer) // The wait for convergence reports a failure.
+			l.connectNeighbors(transferCtx, neighbors)
 			return nil
 		})
 	}
@@ -53,12 +86,18 @@ func (l *Lab) launchRouters(ctx context.Context) error {
 	return group.Wait()
 }
 
-// checkFirstTransfer succeeds once every neighbor has exchanged End-of-RIB.
-func (r *Router) checkFirstTransfer(context.Context) error {
-	for _, speaker := range r.Speakers {
-		if !speaker.GetStatus().Synchronized {
-			return errors.New("a table transfer is in progress")
-		}
+// connectNeighbors gives neighbors their configured behavior and waits for their
+// table transfers. The wait for convergence reports those that fail.
+func (l *Lab) connectNeighbors(ctx context.Context, neighbors []*topology.Neighbor) {
+	for _, neighbor := range neighbors {
+		l.GetSpeaker(neighbor).SetBehavior(neighbor.Behavior)
 	}
-	return nil
+	_ = RetryUntil(ctx, firstTransferTimeout, func(context.Context) error {
+		for _, neighbor := range neighbors {
+			if !l.GetSpeaker(neighbor).GetStatus().Synchronized {
+				return errors.New("a table transfer is in progress")
+			}
+		}
+		return nil
+	})
 }

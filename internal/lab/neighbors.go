@@ -30,6 +30,8 @@ type Probes struct {
 func (l *Lab) startNeighbors(context.Context) error {
 	l.speakers = make([]*emulator.Speaker, len(l.Topology.Neighbors))
 	for _, neighbor := range l.Topology.GetNeighborsOn(l.options.Machine) {
+		behavior := neighbor.Behavior
+		behavior.LinkCut = behavior.LinkCut || l.isDeferred(neighbor)
 		speaker, err := emulator.Start(emulator.Config{
 			Feed:         l.Universe.NewFeed(neighbor.Feed),
 			RouterID:     neighbor.RouterID,
@@ -39,7 +41,7 @@ func (l *Lab) startNeighbors(context.Context) error {
 			Local:        neighbor.BGP.Local,
 			RestartTime:  l.Topology.GracePeriod,
 			DigestStride: l.Recorder.GetSampling().DigestStride,
-			Behavior:     neighbor.Behavior,
+			Behavior:     behavior,
 		})
 		if err != nil {
 			return fmt.Errorf("start neighbor %s: %w", neighbor.Name, err)

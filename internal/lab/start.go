@@ -135,7 +135,7 @@ func (l *Lab) startRouters(ctx context.Context) (err error) {
 		l.Routers = append(l.Routers, l.routers[spec.Index])
 	}
 	launchedAt := time.Now()
-	if err := l.launchRouters(ctx); err != nil {
+	if err := l.runColdStart(ctx); err != nil {
 		return err
 	}
 	l.runInBackground(l.sampleUsage)
