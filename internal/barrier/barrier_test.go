@@ -19,7 +19,7 @@ func runMachines(t *testing.T, fingerprints [3]string, body func(machine int, gr
 	var machines sync.WaitGroup
 	for machine, fingerprint := range fingerprints {
 		machines.Go(func() {
-			group, err := Join(t.Context(), Options{Hosts: hosts, Machine: machine, Port: 20000, Fingerprint: fingerprint})
+			group, err := Join(t.Context(), Options{Hosts: hosts, Machine: machine, Port: 16000, Fingerprint: fingerprint})
 			if err == nil {
 				err = body(machine, group)
 				group.Close(err)

@@ -28,7 +28,7 @@ const (
 	firstLoopbackNetwork = 32
 	loopbackNetworkCount = 220
 	// reservationPort is bound on the first address of a lab's network.
-	reservationPort = 21000
+	reservationPort = 16100
 )
 
 // Start launches this machine's share of file and waits until the network has

@@ -18,8 +18,8 @@ const silenceTimeout = 50 * time.Millisecond
 func startProxy(t *testing.T) (*Proxy, [2]topology.ProxyEnd) {
 	address := netip.AddrFrom4([4]byte{127, 31, byte(rand.IntN(256)), byte(1 + rand.IntN(254))})
 	ends := [2]topology.ProxyEnd{
-		{Name: "a", Endpoint: netip.AddrPortFrom(address, 20000), Alias: netip.AddrPortFrom(address, 20001)},
-		{Name: "b", Endpoint: netip.AddrPortFrom(address, 20002), Alias: netip.AddrPortFrom(address, 20003)},
+		{Name: "a", Endpoint: netip.AddrPortFrom(address, 16000), Alias: netip.AddrPortFrom(address, 16001)},
+		{Name: "b", Endpoint: netip.AddrPortFrom(address, 16002), Alias: netip.AddrPortFrom(address, 16003)},
 	}
 	started, err := Start(topology.Proxy{TCP: true, UDP: true, Ends: ends})
 	requireSuccess(t, err)

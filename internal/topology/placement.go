@@ -11,16 +11,16 @@ import (
 	"nsfr/internal/config"
 )
 
-// Port numbers on loopback addresses. They lie below the ephemeral range, and
+// Port numbers on loopback addresses. They lie below every usual ephemeral range, and
 // differ from the standard ports, which another daemon may bind as a wildcard.
 const (
-	bgpPort    = 21179
-	bfdPort    = 23784
-	packetPort = 24754
-	fabricPort = 27000
-	apiPort    = 28000
+	bgpPort    = 16179
+	bfdPort    = 16184
+	packetPort = 16154
+	fabricPort = 16200
+	apiPort    = 16300
 	// fabricProxyPort is the first of one port for each ordered pair of processes.
-	fabricProxyPort = 29000
+	fabricProxyPort = 12000
 )
 
 // loopbackAddressCount is the number of usable addresses in a lab's /16.
