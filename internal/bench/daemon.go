@@ -70,6 +70,7 @@ func RunDaemonRestart(ctx context.Context, options Options, failures SwitchoverO
 		return nil, err
 	}
 	if err = benchmark.run(ctx, failures); result.TimedOut != "" {
+		fmt.Fprintf(options.Progress, "%s: %v\n", result.TimedOut, err)
 		err = nil
 	}
 	return result.finish(benchmark.directory, err)

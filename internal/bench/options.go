@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
@@ -51,6 +52,12 @@ type Options struct {
 	Binary string `json:"-"`
 	// Progress receives one line for each step.
 	Progress io.Writer `json:"-"`
+}
+
+// GetDefaultFlowCount returns 240, or fewer on a machine that so many probes would saturate.
+func GetDefaultFlowCount() int {
+	const flowsPerCPU, maxFlowCount = 15, 240
+	return min(flowsPerCPU*runtime.NumCPU(), maxFlowCount)
 }
 
 func (o *Options) validate() error {

@@ -74,7 +74,9 @@ func waitForSessions(ctx context.Context, speakers []*emulator.Speaker, start ti
 	return pollUntil(ctx, speakerPollInterval, func() error {
 		for ; len(speakers) > 0; speakers = speakers[1:] {
 			if status := speakers[0].GetStatus(); !status.Synchronized || status.EstablishedAt.Before(start) {
-				return fmt.Errorf("neighbor %s has not exchanged tables in a new session", speakers[0].GetConfig().RouterID)
+				return fmt.Errorf("neighbor %s: new session %t, table sent %t, End-of-RIB received %t, %d stale routes, %d unsent changes",
+					speakers[0].GetConfig().RouterID, status.EstablishedAt.After(start), !status.TableSentAt.IsZero(),
+					!status.EndOfRIBReceivedAt.IsZero(), status.StaleCount, status.BacklogCount)
 			}
 		}
 		return nil
@@ -108,6 +110,9 @@ func startStandaloneNeighbors(result *Result, digestStride int) (*standaloneNeig
 	neighbors := &standaloneNeighbors{router: network.Routers[0]}
 	if neighbors.universe, err = workload.NewUniverse(network.Workload); err != nil {
 		return nil, err
+	}
+	for _, note := range neighbors.universe.Notes {
+		fmt.Fprintln(result.Options.Progress, note)
 	}
 	if err := scheduling.SetProcessAffinity(result.CPUs.Emulators); err != nil {
 		return nil, err

@@ -90,7 +90,7 @@ func newBenchmarkCommand(name, summary string, run benchmarkFunction) *cobra.Com
 	flags.Uint64Var(&options.Workload.Seed, "seed", 1, "seed of the prefixes, feeds, churn and probes")
 	flags.TextVar(&options.Style, "feed-style", workload.Mixed, "order and packing: mixed, packed, address-ordered or unpacked")
 	flags.StringVar(&options.Policy, "policy", bench.RealisticPolicy, "policies: realistic, per-neighbor or none")
-	flags.IntVar(&options.FlowCount, "flows", 240, "continuous probe flows, at 5 ms intervals")
+	flags.IntVar(&options.FlowCount, "flows", bench.GetDefaultFlowCount(), "continuous probe flows, at 5 ms intervals")
 	flags.IntVar(&options.RouterCoreCount, "router-cores", 8, "CPUs for the router; the emulators get the others, or share them if there are none")
 	flags.DurationVar(&options.Timeout, "timeout", 10*time.Minute, "time limit of the cold start and of each measured step")
 	flags.StringVar(&options.Directory, "directory", "", "`directory` that keeps the logs, the record and the HTML report")
