@@ -106,10 +106,6 @@ func (l *benchmarkLoad) recoverTable(b *testing.B, fib FIB, installed []route.Ch
 		streams[index] = neighbors[index].Open(SessionParameters{RouterID: config.Address, Families: bothFamilies, FourByteAS: true})
 		exporters.Go(func() { _ = streams[index].Export(b.Context(), &markerWriter{}) })
 	}
-	if err := r.LoadInstalled(installed); err != nil {
-		b.Fatal(err)
-	}
-	r.FinishLoading()
 	for index, stream := range streams {
 		importers.Go(func() {
 			importRuns(b, stream, l.runs[index])
@@ -118,6 +114,11 @@ func (l *benchmarkLoad) recoverTable(b *testing.B, fib FIB, installed []route.Ch
 			}
 		})
 	}
+	r.WaitForPrefixes(len(installed))
+	if err := r.LoadInstalled(installed); err != nil {
+		b.Fatal(err)
+	}
+	r.FinishLoading()
 	importers.Wait()
 	for _, family := range route.Families {
 		r.SelectAll(family)
