@@ -111,6 +111,79 @@ func (x *Index) Find(prefix route.Prefix) (uint32, bool) {
 	return id, id != missingID
 }
 
+// Resolve stores the ID of each prefix of keys in ids, and assigns IDs to new
+// prefixes. If they might exceed Capacity, it assigns none and returns ErrFull.
+func (x *Index) Resolve(keys *Keys, ids []uint32) error {
+	table := x.table.Load()
+	ids = ids[:len(keys.tags)]
+	for position, tag := range keys.tags {
+		ids[position] = x.getHash(tag) & table.mask
+	}
+	// The slots of later steps load while the current step probes.
+	const step, distance = 16, 48
+	table.slots.Prefetch(ids[:min(distance, len(ids))])
+	missingCount := 0
+	for start := 0; start < len(ids); start += step {
+		table.slots.Prefetch(ids[min(start+distance, len(ids)):min(start+distance+step, len(ids))])
+		missingCount += table.findTags(keys.tags[start:min(start+step, len(ids))], ids[start:])
+	}
+	for position, expected := range keys.addresses {
+		if id := ids[position]; id != missingID && *x.addresses.At(id) != expected {
+			ids[position] = missingID
+			missingCount++
+		}
+	}
+	if missingCount == 0 {
+		return nil
+	}
+	return x.insertMissing(keys, ids, missingCount)
+}
+
+// findTags replaces the home slot of each tag, given in ids, with its ID or missingID.
+func (t *hashTable) findTags(tags []uint64, ids []uint32) (missingCount int) {
+	slots, mask, ids := t.slots, t.mask, ids[:len(tags)]
+	for position, tag := range tags {
+		slotIndex := ids[position]
+		// Arithmetic chooses between the first two slots. A branch would often be mispredicted.
+		difference := atomic.LoadUint64(slots.At(slotIndex))>>idBits ^ tag
+		slotIndex += uint32(-difference >> 63)
+		slot := atomic.LoadUint64(slots.At(slotIndex))
+		for slot>>idBits != tag && slot != 0 {
+			slotIndex = (slotIndex + 1) & mask
+			slot = atomic.LoadUint64(slots.At(slotIndex))
+		}
+		ids[position] = uint32(slot % Capacity)
+		if slot == 0 {
+			ids[position] = missingID
+			missingCount++
+		}
+	}
+	return missingCount
+}
+
+func (x *Index) insertMissing(keys *Keys, ids []uint32, missingCount int) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.Len()+missingCount > Capacity {
+		return ErrFull
+	}
+	table := x.reserveSlots(x.Len() + missingCount)
+	for position, id := range ids {
+		if id != missingID {
+			continue
+		}
+		tag, key := keys.tags[position], keys.getAddress(position)
+		id, slotIndex := x.probe(table, tag, key)
+		if id == missingID {
+			id = x.assignID(tag, key)
+			atomic.StoreUint64(table.slots.At(slotIndex), tag<<idBits|uint64(id))
+		}
+		ids[position] = id
+	}
+	x.updateCount()
+	return nil
+}
+
 // Remove frees id, unless it is already free. It needs exclusive access to the index.
 func (x *Index) Remove(id uint32) {
 	if *x.tags.At(id) == 0 {
@@ -179,10 +252,10 @@ func (x *Index) assignID(tag uint64, key address) uint32 {
 		}
 		x.idLimit.Store(id + 1)
 	}
+	*x.tags.At(id) = tag
 	if x.family == route.IPv6 {
 		*x.addresses.At(id) = key
 	}
-	atomic.StoreUint64(x.tags.At(id), tag) // This publishes the ID to followRuns.
 	return id
 }
 

@@ -18,10 +18,6 @@ var addressSeed = rand.Uint64()
 type Keys struct {
 	tags      []uint64
 	addresses []address // IPv6 only.
-	// runStarts holds the position of the first prefix of each call that added some.
-	runStarts []uint32
-	// remaining and slotIndexes are the working memory of Resolve.
-	remaining, slotIndexes []uint32
 }
 
 // Len returns the number of prefixes.
@@ -31,27 +27,20 @@ func (k *Keys) Len() int {
 
 // Reset empties the list.
 func (k *Keys) Reset() {
-	k.tags, k.addresses, k.runStarts = k.tags[:0], k.addresses[:0], k.runStarts[:0]
+	k.tags, k.addresses = k.tags[:0], k.addresses[:0]
 }
 
 // Add appends prefix.
 func (k *Keys) Add(prefix route.Prefix) {
-	k.runStarts = append(k.runStarts, uint32(k.Len()))
-	k.extendRun(prefix)
-}
-
-func (k *Keys) extendRun(prefix route.Prefix) {
 	k.tags = append(k.tags, getTag(prefix))
 	if prefix.Family == route.IPv6 {
 		k.addresses = append(k.addresses, address{prefix.High, prefix.Low})
 	}
 }
 
-// AddNLRI appends the encoded prefixes of nlri, which must not be empty, and
-// reports whether all are well formed. It may read up to four bytes of the
-// capacity beyond nlri.
+// AddNLRI appends the encoded prefixes of nlri and reports whether all are well
+// formed. It may read up to four bytes of the capacity beyond nlri.
 func (k *Keys) AddNLRI(family route.Family, nlri []byte) bool {
-	k.runStarts = append(k.runStarts, uint32(k.Len()))
 	if family == route.IPv4 {
 		return k.addIPv4NLRI(nlri)
 	}
@@ -60,7 +49,7 @@ func (k *Keys) AddNLRI(family route.Family, nlri []byte) bool {
 		if size == 0 {
 			return false
 		}
-		k.extendRun(prefix)
+		k.Add(prefix)
 		nlri = nlri[size:]
 	}
 	return true
