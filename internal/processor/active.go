@@ -111,6 +111,9 @@ func (p *processor) startActive(a *active) error {
 }
 
 func (a *active) loadInstalled(routes fib.Changes) error {
+	entryCount := 0
+	_ = routes.Walk(func(route.Change) { entryCount++ }) // ReadBack has validated the routes.
+	a.rib.WaitForPrefixes(entryCount)
 	var err error
 	batch := make([]route.Change, 0, loadBatchSize)
 	flush := func() {
@@ -119,7 +122,7 @@ func (a *active) loadInstalled(routes fib.Changes) error {
 		}
 		batch = batch[:0]
 	}
-	_ = routes.Walk(func(change route.Change) { // ReadBack has validated the routes.
+	_ = routes.Walk(func(change route.Change) {
 		if batch = append(batch, change); len(batch) == loadBatchSize {
 			flush()
 		}

@@ -83,8 +83,7 @@ func TestQueriesExplainSelection(t *testing.T) {
 		r.sessions[0].announce(t, testPath{port: route.FirstPort, asPath: []uint32{1, localAS}}, rejected, covering)
 		r.announce(1, covering)
 		r.announce(2, covering)
-		found, _ := r.LookupLongest(rejected.Addr())
-		assertEqual(t, "longest match", found.Prefix, covering)
+		found, _ := r.LookupExact(covering)
 		reasons := [...]Reason{found.Paths[0].Reason, found.Paths[1].Reason, found.Paths[2].Reason}
 		assertEqual(t, "reasons", reasons, [...]Reason{"", ReasonLoop, ReasonPathLength})
 		assertEqual(t, "Backup of the last path", found.Paths[2].Backup, true)

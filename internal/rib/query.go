@@ -53,17 +53,6 @@ func (r *RIB) lookup(prefix route.Prefix, describe describeFunc) (result Route, 
 	return result, len(result.Paths) > 0 || result.Unresolved
 }
 
-// LookupLongest returns the most specific installed route that covers address.
-func (r *RIB) LookupLongest(address netip.Addr) (Route, bool) {
-	for length := address.BitLen(); length >= 0 && address.IsValid(); length-- {
-		result, _ := r.LookupExact(route.PrefixFrom(netip.PrefixFrom(address, length)))
-		if result.Entry.Source != route.NoSource {
-			return result, true
-		}
-	}
-	return Route{}, false
-}
-
 // Walk yields the routes of family in prefix order. It holds no lock while it
 // yields, and omits prefixes that appear after it has started.
 func (r *RIB) Walk(family route.Family) iter.Seq[Route] {
