@@ -70,7 +70,7 @@ func (j *judge) listFailures() (failures []failure, periods intervalSet) {
 		add(j.getRouter(takeover.Router), takeover.Start, takeover.End)
 	}
 	for _, fault := range j.record.Faults {
-		if fault.Kind == record.StandbyOutage || fault.Kind == record.Redundant {
+		if slices.Contains([]record.FaultKind{record.Takeover, record.StandbyOutage, record.Redundant}, fault.Kind) {
 			add(j.getRouter(fault.Router), fault.Start, max(fault.Start, fault.End))
 		}
 	}

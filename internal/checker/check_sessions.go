@@ -46,7 +46,7 @@ func (j *judge) checkNeighborEvents(session *sessionHistory) {
 		case emulator.ConnectionLost:
 			isExcused = isDisrupted || !isCapable || event.Reason == emulator.ReasonOwnRestart || event.Reason == emulator.ReasonOwnReset
 			isSilent := event.Reason == emulator.ReasonClosed || event.Reason == emulator.ReasonReplaced
-			isTakeover := session.router.hasRestartedAt(event.Time) || unreadPeriods.intersects(interval{event.Time.Add(-convergenceLimit), event.Time})
+			isTakeover := session.router.hasLostProcessorAt(event.Time) || unreadPeriods.intersects(interval{event.Time.Add(-convergenceLimit), event.Time})
 			if !isExcused && (!isSilent || !isTakeover) {
 				j.p2.addViolation(event.Time, "%s lost its connection (%s) without a fault that explains it", session, event.Reason)
 			}

@@ -217,9 +217,12 @@ func (r *routerHistory) findRestart(window interval) *restart {
 	return nil
 }
 
-// hasRestartedAt reports whether a restart explains a connection loss at instant.
-func (r *routerHistory) hasRestartedAt(instant record.Time) bool {
-	return r.findRestart(interval{instant.Add(-convergenceLimit), instant}) != nil
+// hasLostProcessorAt reports whether a fault of the active processor explains a connection loss at instant.
+func (r *routerHistory) hasLostProcessorAt(instant record.Time) bool {
+	return slices.ContainsFunc(r.faults, func(fault record.Fault) bool {
+		isRecent := fault.Start <= instant && instant.Sub(fault.Start) <= convergenceLimit
+		return isRecent && (fault.Kind == record.Takeover || fault.Kind == record.ControlOutage)
+	})
 }
 
 // addRouterDeferrals lets changes wait for the end of each recovery of a router.

@@ -45,8 +45,8 @@ func (t *timeline) addFault(fault record.Fault) error {
 	router.faults = append(router.faults, fault)
 	switch fault.Kind {
 	case record.Takeover, record.ControlOutage:
-		if router.keptEpoch(fault.Start) { // A short pause only delays changes.
-			t.deferrals.add(fault.Start, fault.End)
+		if router.keptEpoch(fault.Start) {
+			t.addInterruption(router, interval{fault.Start, t.findRestoration(max(fault.Start, fault.End))})
 			break
 		}
 		router.restarts = append(router.restarts, restart{Fault: fault, lostAt: router.findLossTime(fault.Start)})
@@ -63,6 +63,24 @@ func (t *timeline) addFault(fault record.Fault) error {
 		return fmt.Errorf("fault kind %q is unknown", fault.Kind)
 	}
 	return nil
+}
+
+// findRestoration returns when every process has noticed a fault and its repair at repairedAt.
+func (t *timeline) findRestoration(repairedAt record.Time) record.Time {
+	return min(repairedAt.Add(detectionTime), t.findConvergence(repairedAt).start)
+}
+
+// addInterruption adds a pause or isolation of the active processor that ended
+// before a takeover. Some cards may have closed their connections by then.
+func (t *timeline) addInterruption(router *routerHistory, period interval) {
+	t.deferrals.add(period.start, period.end)
+	for _, session := range router.sessions {
+		for _, end := range t.getEnds(session) {
+			for family := range end.retentions {
+				end.retentions[family].add(period.start, period.end)
+			}
+		}
+	}
 }
 
 func (t *timeline) addCardOutages(router *routerHistory, fault record.Fault, period interval) {
@@ -129,7 +147,7 @@ func (t *timeline) addPortOutage(session *sessionHistory, period interval, detec
 // and returns when that allowance ends. For an emulated neighbor, its events
 // then show what happened to its routes.
 func (t *timeline) addReset(session *sessionHistory, period interval) (restoredAt record.Time) {
-	restoredAt = min(period.end.Add(detectionTime), t.findConvergence(period.end).start)
+	restoredAt = t.findRestoration(period.end)
 	if session.Reverse != nil {
 		restoredAt = t.findSynchronization(session, restoredAt)
 	}

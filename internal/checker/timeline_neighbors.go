@@ -155,7 +155,7 @@ func (m *retentionMachine) loseConnection(event record.SessionEvent) {
 	case m.session.port.possiblyDown.includes(event.Time):
 		m.possiblyDownSince = min(m.possiblyDownSince, earliest)
 		m.endRetention(event.Time)
-	case isSilent && m.session.router.hasRestartedAt(event.Time) && !m.session.disruptions.includes(event.Time):
+	case isSilent && m.session.router.hasLostProcessorAt(event.Time) && !m.session.disruptions.includes(event.Time):
 		// The cards keep forwarding on the routes of any neighbor.
 		m.startRetention(event.Time)
 	case isCapable && (isSilent || hasNotificationBit && !m.isHardReset):

@@ -36,6 +36,8 @@ type manifest struct {
 	Topology json.RawMessage `json:"topology"`
 	// TopologyDigest identifies the topology file, which all machines must share.
 	TopologyDigest uint32 `json:"topology_digest"`
+	// PrefixCount detects a prefix file that has shrunk since the run.
+	PrefixCount int `json:"prefix_count"`
 }
 
 // Save writes the record to the subdirectory "record-MACHINE" of directory. A
@@ -45,7 +47,7 @@ func (r *Recorder) Save(directory string) error {
 	encoded, encodingErr := json.Marshal(saved.Topology)
 	file, fileErr := yamlfile.Marshal(saved.Topology.File)
 	r.mutex.Lock()
-	description := manifest{Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, encoded, crc32.ChecksumIEEE(file)}
+	description := manifest{Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, encoded, crc32.ChecksumIEEE(file), r.universe.Len()}
 	r.mutex.Unlock()
 
 	directory = filepath.Join(directory, fmt.Sprintf("record-%d", r.machine))
@@ -115,9 +117,7 @@ func Load(directories ...string) (*Record, error) {
 		return nil, fmt.Errorf("directories %q contain no %s", directories, manifestName)
 	}
 	slices.Sort(merged.Machines)
-	var err error
-	merged.Universe, err = workload.NewUniverse(merged.Topology.Workload)
-	return merged.Record, err
+	return merged.Record, nil
 }
 
 // merger adds the records of machines to one Record.
@@ -138,8 +138,8 @@ func (m *merger) loadMachine(directory string) error {
 	offset, uncertainty := combineClockSamples(description.Clock)
 	start, end := description.Start.Add(offset), description.End.Add(offset)
 	if m.Topology == nil {
-		m.Name, m.Start, m.topologyDigest, m.Topology = description.Name, start, description.TopologyDigest, &topology.Topology{}
-		if err := json.Unmarshal(description.Topology, m.Topology); err != nil {
+		m.Start = start
+		if err := m.loadTopology(description); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -153,6 +153,17 @@ func (m *merger) loadMachine(directory string) error {
 		readers.Go(func() error { return stream.load(directory, m.Record, offset) })
 	}
 	return readers.Wait()
+}
+
+func (m *merger) loadTopology(description *manifest) (err error) {
+	m.Name, m.topologyDigest, m.Topology = description.Name, description.TopologyDigest, &topology.Topology{}
+	if err := json.Unmarshal(description.Topology, m.Topology); err != nil {
+		return err
+	}
+	if m.Universe, err = workload.NewUniverse(m.Topology.Workload); err == nil && m.Universe.Len() < description.PrefixCount {
+		return fmt.Errorf("the workload has %d prefixes, and had %d during the run", m.Universe.Len(), description.PrefixCount)
+	}
+	return err
 }
 
 func readManifest(path string) (*manifest, error) {
