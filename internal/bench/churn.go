@@ -12,8 +12,9 @@ import (
 
 const (
 	// churnPeriodCount periods are reported separately, which shows any growth of latency or memory.
-	churnPeriodCount = 10
-	markerInterval   = 7 * time.Millisecond
+	churnPeriodCount    = 10
+	maxDrawnChangeCount = 16_000_000
+	markerInterval      = 7 * time.Millisecond
 )
 
 // RunChurn applies churn for duration and measures the time from a change at a
@@ -24,6 +25,11 @@ func RunChurn(ctx context.Context, options Options, duration time.Duration) (*Re
 		return nil, fmt.Errorf("duration %s is not positive", duration)
 	}
 	return labBenchmark{name: "churn", measure: func(ctx context.Context, bed *testbed) error {
+		// The first marker reserves the others, and opens the connections to the cards.
+		if _, err := bed.measureMarker(ctx); err != nil {
+			return err
+		}
+		bed.router.GetChurner().DrawAhead(int(min(float64(options.ChangesPerSecond)*duration.Seconds(), maxDrawnChangeCount)))
 		churning, stopChurn := context.WithCancel(ctx)
 		appliedCount, before := make(chan int), bed.sampleUsage()
 		start := time.Now()

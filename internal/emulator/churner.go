@@ -21,8 +21,10 @@ type Churner struct {
 	// positions maps a feed ID to its position in speakers.
 	positions map[uint16]int
 
-	mutex   sync.Mutex
-	churn   *workload.Churn
+	mutex sync.Mutex
+	churn *workload.Churn
+	// drawn holds the changes of DrawAhead that Run has not applied.
+	drawn   []workload.Change
 	batches [][]workload.Change
 }
 
@@ -63,16 +65,33 @@ func (c *Churner) Run(ctx context.Context, changesPerSecond int) (appliedCount i
 	return appliedCount
 }
 
+// DrawAhead draws the next count changes of Run in advance, since one goroutine
+// cannot both draw and apply 500,000 a second. Do not call Vanish until Run has applied them.
+func (c *Churner) DrawAhead(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.draw(count)
+}
+
+func (c *Churner) draw(count int) {
+	for c.churn != nil && len(c.drawn) < count {
+		change, found := c.churn.Next()
+		if !found {
+			return
+		}
+		c.drawn = append(c.drawn, change)
+	}
+}
+
 func (c *Churner) applyNext(count int) (appliedCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for ; appliedCount < count; appliedCount++ {
-		change, found := c.churn.Next()
-		if !found {
-			break
-		}
+	c.draw(count)
+	appliedCount = min(count, len(c.drawn))
+	for _, change := range c.drawn[:appliedCount] {
 		c.addToBatch(change)
 	}
+	c.drawn = c.drawn[appliedCount:]
 	c.applyBatches()
 	return appliedCount
 }

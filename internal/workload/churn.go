@@ -23,6 +23,7 @@ const (
 	bestPathPercent = 50
 	// maxDrawAttempts bounds the search for a route, since feeds may be empty.
 	maxDrawAttempts = 1000
+	maxMarkerCount  = 128
 )
 
 // feedRoute is the route of the feed at a position in Churn.feeds.
@@ -45,9 +46,10 @@ type Churn struct {
 	changed map[uint32][]feedRoute
 	// withdrawn and vanished are the routes that await restoration, oldest first.
 	withdrawn, vanished []feedRoute
-	// marker is the route that ToggleMarker last changed, at its announced variant.
-	marker            feedRoute
-	isMarkerWithdrawn bool
+	// markers are the routes of ToggleMarker, at their announced variants.
+	markers     []feedRoute
+	isMarker    Bitset
+	toggleCount int
 	// reserveGroups and ownedGroups are the reserve groups and the unstable single-homed groups of feeds.
 	reserveGroups, ownedGroups []uint32
 	// replay holds the changes of Spec.UpdateFile, and replayedCount how many Next has returned.
@@ -66,7 +68,6 @@ func NewChurn(feeds []*Feed, seed uint64) *Churn {
 		feeds:        feeds,
 		random:       stream(mix(seed)),
 		ranking:      newPermutation(uint32(universe.Len()), seed),
-		marker:       feedRoute{index: NoIndex},
 		logRankRange: math.Log1p(float64(universe.Len()) / zipfOffset),
 		changed:      map[uint32][]feedRoute{},
 		variants:     make([]Variant, len(feeds)),
@@ -128,22 +129,28 @@ func (c *Churn) Vanish(count int) []Change {
 	return changes
 }
 
-// ToggleMarker alternately withdraws a single-homed route and restores it. No
-// other change touches the prefix until the next marker is drawn, so its
-// presence in a FIB shows whether the router has processed the change.
+// ToggleMarker alternately withdraws a single-homed route and restores it. The
+// first call draws these routes, and no other change touches them afterwards,
+// so their presence in a FIB shows whether the router has processed the change.
 func (c *Churn) ToggleMarker() (Change, bool) {
-	if c.isMarkerWithdrawn {
-		c.isMarkerWithdrawn = false
-		return c.apply(c.marker), true
-	}
-	for attempt := 0; attempt < maxDrawAttempts && len(c.ownedGroups) > 0; attempt++ {
-		if marker, found := c.drawRoute(c.drawMember(c.ownedGroups), true); found {
-			c.marker, c.isMarkerWithdrawn = marker, true
-			marker.variant = Withdrawn
-			return c.apply(marker), true
+	if c.isMarker == nil {
+		c.isMarker = NewBitset(c.universe.Len())
+		for range min(len(c.ownedGroups), maxMarkerCount) {
+			if marker, found := c.drawRoute(c.drawMember(c.ownedGroups), true); found {
+				c.markers = append(c.markers, marker)
+				c.isMarker.Add(marker.index)
+			}
 		}
 	}
-	return Change{}, false
+	if len(c.markers) == 0 {
+		return Change{}, false
+	}
+	marker := c.markers[c.toggleCount/2%len(c.markers)]
+	if c.toggleCount%2 == 0 {
+		marker.variant = Withdrawn
+	}
+	c.toggleCount++
+	return c.apply(marker), true
 }
 
 // drawChange returns a route with its new variant.
@@ -212,7 +219,7 @@ func (c *Churn) drawSkewedRoute() (feedRoute, bool) {
 
 // drawRoute returns the best or any announced route of an unstable prefix.
 func (c *Churn) drawRoute(index uint32, isBest bool) (feedRoute, bool) {
-	if c.universe.IsStable(index) || index == c.marker.index {
+	if c.universe.IsStable(index) || c.isMarker.Has(index) {
 		return feedRoute{}, false
 	}
 	clear(c.variants)
