@@ -1,0 +1,37 @@
+# Measuring a 50 ms gap on a busy machine
+
+## Problem
+
+The prober shares its cores with the routers and the feed generators. The time between two reads of a socket
+includes every delay of the prober itself, and would blame the router for it.
+
+## Decision
+
+Each source of error is removed separately, instead of with a tolerance.
+
+| Source | Treatment |
+| --- | --- |
+| Garbage collection and lowered priority of the BGP speakers | Probes and BFD run in a child process |
+| A late receiver | Arrival times are kernel timestamps. The receiver can then poll every 5 ms, and needs no wakeup for each probe. |
+| A late sender | It skips no sequence number, so loss is counted in probes and not in time |
+| A sender that stalls between timestamp and system call | It records stalls of 10 ms or more, which are subtracted from the delay |
+| A full socket of the prober | A read that returns the socket's capacity marks the stall as an overflow |
+| Two clocks | Only the increase in transit time between consecutive probes is used, so the offset cancels |
+
+A test stops the probe process for 200 ms. No probe counts as lost, and the stall is recorded.
+
+One lost single probe does not prove a gap of 50 ms. Each is therefore sent twice, 55 ms apart, as a flow of two
+packets, which also saved a second record format. A single probe costs about 25 bytes of record on each side.
+
+## Should delay count as loss?
+
+P1 speaks of lost traffic. A card that blocked forwarding for 200 ms while it replaced its FIB would lose nothing,
+because its sockets buffer the probes. We count delay, so that such a card fails.
+
+The price showed on the development machine. With a load average of 80 to 90 on 16 cores, all from unrelated work at
+the cards' priority, 3 of 32 scenarios failed P1 with gaps of 67, 67 and 95 ms and no lost probe. In another run one
+card sent nothing for about 190 ms while the prober recorded no stall above 30 ms, and BFD failed. The limit was kept:
+those packets really were late. The evidence states how many probes were lost, so the two cases can be told apart.
+
+The lab can also cause what it measures. With 12 routers and 340,000 prefixes, the only gaps above 50 ms (52 ms, none
+lost) came when all 96 cards were asked for their tables at once.
