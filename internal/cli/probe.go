@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/probe"
+	"nsfr/internal/scheduling"
 )
 
 // newProbeCommand returns the hidden command by which a lab starts its probe process.
@@ -19,6 +20,7 @@ func newProbeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			// After Ctrl-C the lab collects the results and then closes the input.
 			signal.Ignore(os.Interrupt)
+			_ = scheduling.SetProcessTimeSlice(scheduling.ShortTimeSlice) // Without it, stalls are only more frequent.
 			return probe.Serve(command.InOrStdin(), command.OutOrStdout())
 		},
 	}

@@ -70,8 +70,10 @@ type processSettings struct {
 	logger         *slog.Logger
 }
 
+const linecardCommandName = "linecard"
+
 func newLinecardCommand() *cobra.Command {
-	return newProcessCommand("linecard", "Run one line card", fabric.CardMember, func(ctx context.Context, settings processSettings) error {
+	return newProcessCommand(linecardCommandName, "Run one line card", fabric.CardMember, func(ctx context.Context, settings processSettings) error {
 		if settings.slot < 0 || settings.slot >= settings.Chassis.CardCount {
 			return fmt.Errorf("--slot %d is not from 0 to %d", settings.slot, settings.Chassis.CardCount-1)
 		}

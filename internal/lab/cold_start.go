@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -26,6 +27,11 @@ const (
 	startingRoutersPerCPU = 2
 	// firstTransferTimeout lets the next router start if one does not finish.
 	firstTransferTimeout = 30 * time.Second
+	// A large transfer starts when idleFraction of the machine's CPU time is
+	// unused for idleSamplePeriod, or after idleTimeout.
+	idleFraction     = 0.2
+	idleSamplePeriod = 250 * time.Millisecond
+	idleTimeout      = 15 * time.Second
 )
 
 // isDeferred reports whether neighbor stays silent until the second pass.
@@ -67,6 +73,9 @@ func (l *Lab) runPass(ctx context.Context, description string, isSecond bool) er
 			group.Go(func() error { return err })
 			break
 		}
+		if index > 0 && weight >= startingRoutesPerCPU {
+			waitForIdleCPU(ctx)
+		}
 		if time.Since(reportedAt) > progressInterval {
 			l.Logf("%d of %d routers %s", index, len(l.Routers), description)
 			reportedAt = time.Now()
@@ -84,6 +93,24 @@ func (l *Lab) runPass(ctx context.Context, description string, isSecond bool) er
 	}
 	stopWaiting()
 	return group.Wait()
+}
+
+func waitForIdleCPU(ctx context.Context) {
+	// After a timeout or an error the start continues, and may still succeed.
+	_ = RetryUntil(ctx, idleTimeout, func(ctx context.Context) error {
+		system, err := procfs.NewDefaultFS()
+		if err != nil {
+			return err
+		}
+		start := time.Now()
+		before, beforeErr := system.Stat()
+		sleepErr := Sleep(ctx, idleSamplePeriod)
+		after, afterErr := system.Stat()
+		if after.CPUTotal.Idle-before.CPUTotal.Idle < idleFraction*time.Since(start).Seconds()*float64(len(after.CPU)) {
+			err = errors.New("the CPUs are busy")
+		}
+		return errors.Join(beforeErr, sleepErr, afterErr, err)
+	})
 }
 
 // connectNeighbors gives neighbors their configured behavior and waits for their

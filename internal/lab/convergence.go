@@ -16,9 +16,9 @@ import (
 
 const (
 	// pollInterval is the least time between two observations of all routers.
-	// With many routers, pollIntervalPerRouter bounds the request rate.
-	pollInterval          = 100 * time.Millisecond
-	pollIntervalPerRouter = 5 * time.Millisecond
+	// With many sessions, pollIntervalPerSession bounds the cost of observing.
+	pollInterval           = 100 * time.Millisecond
+	pollIntervalPerSession = 300 * time.Microsecond
 	// confirmationCount is the number of successive good observations that end
 	// a wait. One could miss an UPDATE in transit or a fault not yet detected.
 	confirmationCount = 2
@@ -92,10 +92,18 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 			l.Logf("waiting for %s", state)
 			reportedAt = time.Now()
 		}
-		if err := Sleep(ctx, max(pollInterval, time.Duration(len(routers))*pollIntervalPerRouter)); err != nil {
+		if err := Sleep(ctx, getPollInterval(routers)); err != nil {
 			return err
 		}
 	}
+}
+
+func getPollInterval(routers []*Router) time.Duration {
+	var interval time.Duration
+	for _, router := range routers {
+		interval += time.Duration(len(router.Config.Neighbors)) * pollIntervalPerSession
+	}
+	return max(pollInterval, interval)
 }
 
 // findObstacles returns one reason for each router that has not converged. It

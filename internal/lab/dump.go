@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"nsfr/internal/fib"
 	"nsfr/internal/record"
@@ -19,6 +21,10 @@ const (
 	dumpTimeout     = time.Minute
 )
 
+// cardDumpSlots leaves most CPUs to forwarding, because a card encodes its dump
+// at normal priority.
+var cardDumpSlots = semaphore.NewWeighted(int64(max(1, runtime.NumCPU()/4)))
+
 // DumpTables is collective. It stops all churn, waits until the network is
 // quiet, and records every card's FIB and the neighbors' tables. It dumps them
 // after a timeout too, so that the checker can say what is wrong.
@@ -26,12 +32,14 @@ func (l *Lab) DumpTables(ctx context.Context) error {
 	for _, router := range l.Routers {
 		router.SetChurn(0)
 	}
-	waitErr := l.WaitUntilQuiet(ctx, 0)
+	err := l.WaitUntilQuiet(ctx, 0)
 	if err := Sleep(ctx, quietSettleTime); err != nil {
 		return err
 	}
-	err := l.forEachRouter(func(router *Router) error { return router.DumpTables(ctx, quietSettleTime) })
-	if err := errors.Join(waitErr, err); err != nil {
+	for _, router := range l.Routers {
+		err = errors.Join(err, router.DumpTables(ctx, quietSettleTime))
+	}
+	if err != nil {
 		return err
 	}
 	l.Logf("converged; tables dumped")
@@ -60,6 +68,10 @@ func (r *Router) DumpTables(ctx context.Context, settleTime time.Duration) error
 
 // dumpCard omits a card that a fault keeps from answering.
 func (r *Router) dumpCard(ctx context.Context, dump *record.DumpBuilder, slot int) error {
+	if err := cardDumpSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer cardDumpSlots.Release(1)
 	timeout, isDisabled := dumpTimeout, r.isCardDisabled(slot)
 	if isDisabled {
 		timeout = cardStatusTimeout

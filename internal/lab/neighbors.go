@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os/exec"
+	"syscall"
 	"time"
 
 	"nsfr/internal/checker"
@@ -61,8 +62,12 @@ func (l *Lab) startNeighbors(context.Context) error {
 }
 
 func (l *Lab) startProbeProcess() (err error) {
+	// The probe process stands for hundreds of other machines. In a session of its
+	// own, a kernel with autogroups shares the CPU between it and all routers together.
+	command := exec.Command(l.getBinaryPath(), probe.CommandName)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	l.probes, err = probe.Start(probe.Options{
-		Command:  exec.Command(l.getBinaryPath(), probe.CommandName),
+		Command:  command,
 		Topology: l.Topology,
 		Machine:  l.options.Machine,
 		Recorder: l.Recorder,

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,7 +24,8 @@ import (
 
 const (
 	// processTimeout bounds the wait for a process to start, exit or become active.
-	processTimeout = 30 * time.Second
+	processTimeout      = 30 * time.Second
+	cpuOversubscription = 16
 	// requestTimeout bounds one status request.
 	requestTimeout = 3 * time.Second
 )
@@ -104,11 +106,21 @@ func (r *Router) start(ctx context.Context) error {
 
 func (r *Router) startSupervisor() error {
 	_, err := r.lab.launcher.StartProcess(launcher.Process{
-		Arguments: []string{r.getBinaryPath(), "router", "--config", r.GetConfigPath()},
-		LogPath:   filepath.Join(r.Directory, logName),
-		CPUs:      r.lab.options.RouterCPUs,
+		Arguments:   []string{r.getBinaryPath(), "router", "--config", r.GetConfigPath()},
+		LogPath:     filepath.Join(r.Directory, logName),
+		CPUs:        r.lab.options.RouterCPUs,
+		Environment: r.lab.getRouterEnvironment(),
 	})
 	return err
+}
+
+// getRouterEnvironment limits the threads of each processor where many routers
+// share the machine. A router can still use several times its share of the CPUs.
+func (l *Lab) getRouterEnvironment() []string {
+	if len(l.Routers) <= cpuOversubscription {
+		return nil
+	}
+	return []string{fmt.Sprintf("GOMAXPROCS=%d", max(1, runtime.NumCPU()*cpuOversubscription/len(l.Routers)))}
 }
 
 // GetMembers returns the processors and the cards.

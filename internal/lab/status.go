@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -75,8 +76,12 @@ func (r *Router) recordCardStatuses(ctx context.Context) {
 }
 
 func (r *Router) monitorProcessors(ctx context.Context) error {
-	interval := max(statusInterval, time.Duration(len(r.lab.Routers))*pollIntervalPerRouter)
-	for sampledAt := time.Now(); ; {
+	interval := max(statusInterval, 3*getPollInterval(r.lab.Routers))
+	// A random phase keeps the requests to a machine's routers from coinciding.
+	if err := Sleep(ctx, rand.N(faultStatusInterval)); err != nil {
+		return err
+	}
+	for sampledAt := time.Now().Add(-rand.N(interval)); ; {
 		if err := Sleep(ctx, faultStatusInterval); err != nil {
 			return err
 		}

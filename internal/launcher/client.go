@@ -27,6 +27,8 @@ type Process struct {
 	Arguments []string
 	// LogPath receives the standard output and standard error.
 	LogPath string
+	// Environment is added to that of the launcher.
+	Environment []string
 	// CPUs restricts the process and its descendants, unless it is empty.
 	CPUs []int
 }

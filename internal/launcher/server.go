@@ -119,8 +119,12 @@ func (s *service) StartProcess(spec Process, pid *int) error {
 		return err
 	}
 	defer output.Close()
+	// The proxies forward packets and need the short slice, which a child must not inherit.
+	_ = scheduling.SetProcessTimeSlice(0) // A kernel without this setting only adds delay.
+	defer func() { _ = scheduling.SetProcessTimeSlice(scheduling.ShortTimeSlice) }()
+	attributes := &os.ProcAttr{Env: append(spec.Environment, os.Environ()...), Files: []*os.File{input, output, output}}
 	startProcess := func() error {
-		process, err := os.StartProcess(spec.Arguments[0], spec.Arguments, &os.ProcAttr{Files: []*os.File{input, output, output}})
+		process, err := os.StartProcess(spec.Arguments[0], spec.Arguments, attributes)
 		if err != nil {
 			return err
 		}

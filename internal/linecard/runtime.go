@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"runtime"
 	"runtime/debug"
-	"time"
 
 	"nsfr/internal/scheduling"
 )
@@ -16,15 +15,12 @@ const (
 	// garbagePercent is low because the FIB holds no pointers, so that a
 	// collection costs little whatever the size of the table.
 	garbagePercent = 25
-	// timeSlice lets a card that a packet wakes preempt bulk work, that of other
-	// cards included (journal/card-scheduling.md).
-	timeSlice = 500 * time.Microsecond
 )
 
 func tuneRuntime(logger *slog.Logger) {
 	runtime.GOMAXPROCS(runningThreadCount)
 	debug.SetGCPercent(garbagePercent)
-	if err := scheduling.SetProcessTimeSlice(timeSlice); err != nil {
+	if err := scheduling.SetProcessTimeSlice(scheduling.ShortTimeSlice); err != nil {
 		logger.Warn("forwarding may be delayed on saturated CPUs", "error", err)
 	}
 }

@@ -26,6 +26,10 @@ import (
 // BulkNice is the nice value of route processors and feed generators.
 const BulkNice = 15
 
+// ShortTimeSlice lets a thread that a packet or timer wakes preempt bulk work
+// (journal/card-scheduling.md).
+const ShortTimeSlice = 500 * time.Microsecond
+
 // LowerProcessPriority sets the nice value of every current and future thread
 // of this process. A thread whose nice value is already higher keeps it.
 func LowerProcessPriority(nice int) error {

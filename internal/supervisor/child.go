@@ -8,8 +8,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"nsfr/internal/fabric"
 )
@@ -76,6 +79,7 @@ func (c *child) runOnce(ctx context.Context) bool {
 	startTime := time.Now()
 	c.logger.Info("process started", "pid", command.Process.Pid)
 	defer context.AfterFunc(ctx, func() { terminate(command.Process) })()
+	waitForExit(command.Process.Pid)
 	err = command.Wait()
 	if ctx.Err() == nil {
 		c.logger.Warn("process exited", "status", command.ProcessState.String(), "directory", c.directory)
@@ -85,7 +89,12 @@ func (c *child) runOnce(ctx context.Context) bool {
 	return wasKilled || time.Since(startTime) >= stableUptime
 }
 
+// startMutex serializes starts, since each concurrent one would leave a thread behind.
+var startMutex sync.Mutex
+
 func (c *child) start() (*exec.Cmd, error) {
+	startMutex.Lock()
+	defer startMutex.Unlock()
 	if err := c.provisions.save(c.directory); err != nil {
 		return nil, err
 	}
@@ -109,6 +118,23 @@ func (c *child) start() (*exec.Cmd, error) {
 	}
 	command.Stdout, command.Stderr = log, log
 	return command, command.Start()
+}
+
+// waitForExit waits in the network poller, whereas Wait would occupy a thread
+// for each child. On any error it returns early, and Wait does the waiting.
+func waitForExit(pid int) {
+	descriptor, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return
+	}
+	file := os.NewFile(uintptr(descriptor), "pidfd")
+	defer file.Close()
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Read(func(uintptr) (isDone bool) {
+			count, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+			return count > 0 || err != nil
+		})
+	}
 }
 
 // adopt waits for a process that an earlier supervisor started.
