@@ -17,7 +17,7 @@ current truth at each instant reports propagation delay as a violation.
 In a run of 60 x 1M with one dump under 20,000 changes/s and one after it, 1.7% of 16.3M FIB entries were excused,
 and 179,647 comparisons were of prefixes that had changed during the recovery.
 
-The model was written from the RFCs and the config reference, without reading the RIB's selection code. In the first
+The model was written from the RFCs and the config reference, without reading the RIB's decision process. In the first
 run against real processes, the two agreed on 2.4M FIB entries and 0.9M advertised routes with policy, reflection
 and IPv6.
 

@@ -18,6 +18,10 @@ Each source of error is removed separately, instead of with a tolerance.
 | A full socket of the prober | A read that returns the socket's capacity marks the stall as an overflow |
 | Two clocks | Only the increase in transit time between consecutive probes is used, so the offset cancels |
 
+The first version also subtracted stalls from the largest delay within a run of probes, whenever in the run they had
+happened. A fleet on a machine with a load average of 68 then showed a longest gap of exactly 5.0 ms. No verdict was
+affected, because a delay of 25 ms starts a new run, but the figure was too good. Such delays now get no correction.
+
 A test stops the probe process for 200 ms. No probe counts as lost, and the stall is recorded.
 
 One lost single probe does not prove a gap of 50 ms. Each is therefore sent twice, 55 ms apart, as a flow of two
@@ -28,7 +32,7 @@ packets, which also saved a second record format. A single probe costs about 25 
 P1 speaks of lost traffic. A card that blocked forwarding for 200 ms while it replaced its FIB would lose nothing,
 because its sockets buffer the probes. We count delay, so that such a card fails.
 
-The price showed on the development machine. With a load average of 80 to 90 on 16 cores, all from unrelated work at
+The price showed on the development machine. With a load average of 80 to 90 on 16 cores, mostly from unrelated work at
 the cards' priority, 3 of 32 scenarios failed P1 with gaps of 67, 67 and 95 ms and no lost probe. In another run one
 card sent nothing for about 190 ms while the prober recorded no stall above 30 ms, and BFD failed. The limit was kept:
 those packets really were late. The evidence states how many probes were lost, so the two cases can be told apart.

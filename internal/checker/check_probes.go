@@ -15,8 +15,7 @@ const minReportedGap = 15 * time.Millisecond
 
 // Gap is a period in which no probe of a flow left by the right port.
 type Gap struct {
-	Start record.Time
-	// Duration excludes the stalls of the probe processes.
+	Start     record.Time
 	Duration  time.Duration
 	LostCount int
 }
@@ -160,20 +159,22 @@ func (c *flowCheck) checkContinuity(known segment) {
 			continue
 		}
 		lostCount := max(int(arrival.FirstSequence)-int(nextSequence), 0)
-		c.measureGap(known, interval{lastArrival, arrival.Start}, lostCount, arrival.InitialDelayIncrease)
+		// A stalled sender skips no sequence number, so only the delay needs a correction.
+		between := interval{lastArrival, arrival.Start}
+		stallTime := c.stalls[known.routers[0].Machine].getOverlap(between)
+		c.measureGap(known, between, lostCount, max(arrival.InitialDelayIncrease-stallTime, 0))
+		// The time of a delay within a run is unknown, so no stall is subtracted.
 		c.measureGap(known, interval{arrival.Start, arrival.End}, 0, arrival.MaxDelayIncrease)
 		nextSequence, lastArrival = max(nextSequence, arrival.FirstSequence+arrival.Count), max(lastArrival, arrival.End)
 	}
 }
 
-// measureGap adds a gap that lies in period. A stalled sender skips no sequence
-// number, so only the increase in transit time needs a correction for stalls.
+// measureGap adds a gap that lies in period.
 func (c *flowCheck) measureGap(known segment, period interval, lostCount int, delayIncrease time.Duration) {
 	overlap := known.getOverlap(period)
 	if overlap == 0 {
 		return
 	}
-	delayIncrease = max(delayIncrease-c.stalls[known.routers[0].Machine].getOverlap(period), 0)
 	if c.hasOverflow(known, period) {
 		overlap -= c.overflows[known.getEgressMachine()].getOverlap(period) + probeGapLimit/2
 	}

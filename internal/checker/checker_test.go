@@ -183,3 +183,13 @@ func TestPlannedFlowsCrossTheChosenRouterAndEveryCard(t *testing.T) {
 		}
 	}
 }
+
+func TestUnrelatedStallDoesNotShortenAGap(t *testing.T) {
+	f := newFixture(t)
+	f.addTakeover()
+	f.addFlow(70, 0).MaxDelayIncrease = 20 * time.Millisecond
+	f.Stalls = []record.Stall{{Start: getTime(80), End: getTime(81)}}
+	if result, err := Check(f.Record); err != nil || result.Measurements[MaxProbeGap] != 25 {
+		t.Errorf("Check returned %+v, %v, expected a longest gap of 25 ms", result, err)
+	}
+}
