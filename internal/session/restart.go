@@ -29,6 +29,8 @@ func (m *machine) isUp() bool {
 	return slices.ContainsFunc(m.families[:], func(f FamilyStatus) bool { return f.Up })
 }
 
+func (m *machine) hasNeverBeenUp() bool { return !m.isUp() && m.checkpoint.FlapCount == 0 }
+
 func (m *machine) isNeighborRestarting() bool {
 	return slices.ContainsFunc(m.families[:], func(f FamilyStatus) bool { return !f.StaleDeadline.IsZero() })
 }
@@ -100,6 +102,9 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 		case !capability.Forwarding[family] && !isNeighborHelper:
 			m.sweepFamily(family, "neighbor reconnected without the F bit")
 		}
+	}
+	if m.hasNeverBeenUp() {
+		m.checkpoint.LastError = ""
 	}
 	if !m.isUp() {
 		m.checkpoint.Since = m.now

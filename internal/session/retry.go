@@ -96,7 +96,7 @@ func (m *machine) failDial(err error) {
 // collision does not replace the reason for which the session ended.
 func (m *machine) recordFailedAttempt(end termination) {
 	notification := cmp.Or(end.sent, end.received)
-	if m.checkpoint.LastError == "" || notification != nil && notification.Code != bgp.ConnectionCollision {
+	if m.checkpoint.LastError == "" || m.hasNeverBeenUp() || notification != nil && notification.Code != bgp.ConnectionCollision {
 		m.checkpoint.LastError = end.reason
 	}
 	maxDelay := maxRetryDelay

@@ -64,7 +64,7 @@ func TestTsharkDecodesAllTraffic(t *testing.T) {
 // sendDataPacket tunnels a packet from the source to the router, which forwards
 // it to the daemon.
 func (c *chain) sendDataPacket(family route.Family) {
-	socket, err := c.source.namespace.dial(c.t.Context(), "udp", netip.AddrPortFrom(c.SourceLink.Local[route.IPv4], packet.GREPort))
+	socket, err := c.source.dial(c.t.Context(), "udp", netip.AddrPortFrom(c.SourceLink.Local[route.IPv4], packet.GREPort))
 	requireNoError(c.t, err)
 	defer socket.Close()
 	const discardPort = 9

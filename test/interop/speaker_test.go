@@ -189,9 +189,9 @@ func (s *speaker) setRoutes(sections [2]bgp.Routes, attributes string) error {
 func (s *speaker) setRoute(prefix route.Prefix, attributes string) {
 	previous, exists := s.routes[prefix]
 	delete(s.staleRoutes, prefix)
-	switch {
-	case attributes == previous:
-	case attributes == "":
+	switch attributes {
+	case previous:
+	case "":
 		delete(s.routes, prefix)
 		s.withdrawals = append(s.withdrawals, withdrawal{prefix, time.Now()})
 	default:
