@@ -13,6 +13,8 @@ import (
 	"context"
 	"io"
 	"net/netip"
+
+	"nsfr/internal/config"
 )
 
 // Backend is the state of a route processor. Its methods are called
@@ -39,6 +41,8 @@ type Backend interface {
 	// client, so no lock is held during the call. It does not retain its argument.
 	WalkRoutes(ctx context.Context, filter RouteFilter, visit func(*Route) error) error
 
+	// ParseConfig is config.Parse. The result may be shared, and must not be modified.
+	ParseConfig(name string, text []byte) (*config.Router, error)
 	// GetConfig returns a revision with its secrets, or ErrNotFound. Revision 0
 	// is a linearizable read of the committed config.
 	GetConfig(ctx context.Context, revision uint64) (Config, error)

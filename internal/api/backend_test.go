@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"nsfr/internal/bgp"
+	"nsfr/internal/config"
 	"nsfr/internal/fabric"
 	"nsfr/internal/fabric/fabrictest"
 	"nsfr/internal/route"
@@ -92,6 +93,10 @@ func (b *memoryBackend) GetConfig(_ context.Context, revision uint64) (Config, e
 		revision = uint64(len(b.configs))
 	}
 	return b.configs[revision-1], nil
+}
+
+func (*memoryBackend) ParseConfig(name string, text []byte) (*config.Router, error) {
+	return config.Parse(name, text)
 }
 
 func (b *memoryBackend) GetConfigHistory(context.Context) (history []Revision, err error) {

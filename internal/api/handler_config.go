@@ -59,7 +59,7 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	}
 	h.parseMutex.Lock()
 	defer h.parseMutex.Unlock()
-	before, err := config.Parse("committed config", []byte(committed.Text))
+	before, err := h.backend.ParseConfig("committed config", []byte(committed.Text))
 	if err != nil {
 		return commitPlan{}, err
 	}
@@ -67,7 +67,7 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, convertError(err, ErrInvalid)
 	}
-	after, err := config.Parse(candidateName, text)
+	after, err := h.backend.ParseConfig(candidateName, text)
 	if err == nil {
 		err = config.CheckCommit(before, after)
 	}

@@ -4,9 +4,14 @@ import (
 	"context"
 
 	"nsfr/internal/api"
+	"nsfr/internal/config"
 	"nsfr/internal/configstore"
 	"nsfr/internal/redundancy"
 )
+
+func (p *processor) ParseConfig(name string, text []byte) (*config.Router, error) {
+	return p.parsed.Parse(name, text)
+}
 
 func (p *processor) GetConfig(ctx context.Context, revision uint64) (api.Config, error) {
 	var stored configstore.Config

@@ -61,6 +61,8 @@ type processor struct {
 	logger   *slog.Logger
 	endpoint *fabric.Endpoint
 	node     *redundancy.Node
+	// parsed spares a commit from parsing its text and the previous one again.
+	parsed config.Cache
 	// viewChanged is signaled when the node's view changes.
 	viewChanged wakeup.Signal
 
@@ -115,7 +117,7 @@ func (p *processor) applyRevision(revision configstore.Config) {
 	p.configMutex.Lock()
 	defer p.configMutex.Unlock()
 	var compiled compiledConfig
-	if compiled, p.configError = compileConfig(revision, p.config.policies); p.configError != nil {
+	if compiled, p.configError = p.compileConfig(revision); p.configError != nil {
 		p.logger.Error("cannot use the committed config", "error", p.configError)
 		return
 	}
@@ -125,11 +127,11 @@ func (p *processor) applyRevision(revision configstore.Config) {
 	}
 }
 
-func compileConfig(revision configstore.Config, previous *policy.Library) (compiledConfig, error) {
-	router, err := config.Parse(fmt.Sprintf("revision %d", revision.Revision), revision.Text)
+func (p *processor) compileConfig(revision configstore.Config) (compiledConfig, error) {
+	router, err := p.ParseConfig(fmt.Sprintf("revision %d", revision.Revision), revision.Text)
 	if err != nil {
 		return compiledConfig{}, err
 	}
-	policies, err := policy.Compile(router, previous)
+	policies, err := policy.Compile(router, p.config.policies)
 	return compiledConfig{Router: router, revision: revision.Revision, policies: policies}, err
 }
