@@ -76,7 +76,11 @@ func clearSessions(ctx context.Context, i *injection) error {
 		} else {
 			i.recordSessionFault(port.Name, description)
 		}
-		if err := i.router.Client.ClearNeighbor(ctx, i.router.GetPeerAddress(port), mode); err != nil {
+		// The router refuses while a concurrent fault has the session restarting.
+		err := RetryUntil(ctx, processTimeout, func(ctx context.Context) error {
+			return i.router.Client.ClearNeighbor(ctx, i.router.GetPeerAddress(port), mode)
+		})
+		if err != nil {
 			return err
 		}
 	}
