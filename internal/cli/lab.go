@@ -18,6 +18,7 @@ func newLabCommand() *cobra.Command {
 		newLabUpCommand(),
 		newLabStatusCommand(),
 		newLabFaultCommand(),
+		newLabSaveCommand(),
 		newLabCheckCommand(),
 		newLabDownCommand(),
 		newLabRunCommand(),

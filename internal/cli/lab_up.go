@@ -70,6 +70,13 @@ func newRunningLabCommand(command *cobra.Command, run func(*cobra.Command, labco
 	return command
 }
 
+func newLabSaveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "save", Short: "Dump the tables of a running lab and save its record", Args: acceptArguments(0, 0)}
+	return newRunningLabCommand(command, func(command *cobra.Command, client labcontrol.Client, _ []string) error {
+		return client.SaveRecord(command.Context())
+	})
+}
+
 func newLabDownCommand() *cobra.Command {
 	command := &cobra.Command{Use: "down", Short: "Save the record of a lab and end its processes", Args: acceptArguments(0, 0)}
 	return newRunningLabCommand(command, func(command *cobra.Command, client labcontrol.Client, _ []string) error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -41,23 +43,45 @@ func (l *Lab) isDeferred(neighbor *topology.Neighbor) bool {
 
 // runColdStart is collective.
 func (l *Lab) runColdStart(ctx context.Context) error {
-	if err := l.runPass(ctx, "started", false); err != nil {
+	firstRouters, otherRouters := l.splitAtFirstTable()
+	if err := l.runPass(ctx, firstRouters, false); err != nil {
+		return err
+	}
+	if l.Topology.File.GetMachineCount() > 1 {
+		if err := l.waitForRouters(ctx, firstRouters, 0, quiet, l.agree); err != nil {
+			return err
+		}
+	}
+	if err := l.runPass(ctx, otherRouters, false); err != nil {
 		return err
 	}
 	if err := l.WaitForMachines(ctx, "routers started"); err != nil {
 		return err
 	}
-	return l.runPass(ctx, "connected to their partial feeds", true)
+	return l.runPass(ctx, l.Routers, true)
 }
 
-// runPass does not wait for the transfers of its last routers.
-func (l *Lab) runPass(ctx context.Context, description string, isSecond bool) error {
+// splitAtFirstTable divides this machine's routers after the first router of the
+// topology that has a full feed. On several machines its table spreads alone.
+// Otherwise every reflector would send a table of its own to every other.
+func (l *Lab) splitAtFirstTable() (first, others []*Router) {
+	count := len(l.Routers)
+	if index := slices.IndexFunc(l.Topology.Neighbors, func(n *topology.Neighbor) bool { return !l.isDeferred(n) }); index >= 0 {
+		count = sort.Search(count, func(position int) bool { return l.Routers[position].Index > l.Topology.Neighbors[index].Router.Index })
+	}
+	return l.Routers[:count], l.Routers[count:]
+}
+
+func (l *Lab) runPass(ctx context.Context, routers []*Router, isSecond bool) error {
+	description := "started"
+	if isSecond {
+		description = "connected to their partial feeds"
+	}
 	capacity := runtime.NumCPU() * startingRoutesPerCPU
 	budget := semaphore.NewWeighted(int64(capacity))
 	group, ctx := errgroup.WithContext(ctx)
-	transferCtx, stopWaiting := context.WithCancel(ctx)
 	reportedAt := time.Now()
-	for index, router := range l.Routers {
+	for index, router := range routers {
 		var neighbors []*topology.Neighbor
 		for _, neighbor := range router.Neighbors {
 			if l.isDeferred(neighbor) == isSecond {
@@ -77,7 +101,7 @@ func (l *Lab) runPass(ctx context.Context, description string, isSecond bool) er
 			waitForIdleCPU(ctx)
 		}
 		if time.Since(reportedAt) > progressInterval {
-			l.Logf("%d of %d routers %s", index, len(l.Routers), description)
+			l.Logf("%d of %d routers %s", slices.Index(l.Routers, router), len(l.Routers), description)
 			reportedAt = time.Now()
 		}
 		group.Go(func() error {
@@ -87,11 +111,10 @@ func (l *Lab) runPass(ctx context.Context, description string, isSecond bool) er
 					return err
 				}
 			}
-			l.connectNeighbors(transferCtx, neighbors)
+			l.connectNeighbors(ctx, neighbors)
 			return nil
 		})
 	}
-	stopWaiting()
 	return group.Wait()
 }
 
@@ -121,7 +144,8 @@ func (l *Lab) connectNeighbors(ctx context.Context, neighbors []*topology.Neighb
 	}
 	_ = RetryUntil(ctx, firstTransferTimeout, func(context.Context) error {
 		for _, neighbor := range neighbors {
-			if !l.GetSpeaker(neighbor).GetStatus().Synchronized {
+			router, port := l.routers[neighbor.Router.Index], Port{Name: neighbor.Port, Neighbor: neighbor}
+			if !l.GetSpeaker(neighbor).GetStatus().Synchronized && router.expectsSession(port) {
 				return errors.New("a table transfer is in progress")
 			}
 		}

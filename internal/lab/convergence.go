@@ -28,12 +28,20 @@ const (
 	routesPerTimeoutSecond = 1_000_000
 )
 
+// condition is a set of the states for which a lab can wait.
+type condition uint8
+
+const (
+	recovered condition = 1 << iota
+	quiet
+)
+
 // WaitUntilRecovered is collective. It waits until no router is recovering,
 // every standby and card is synchronized, and every session has exchanged
 // End-of-RIB, as far as the lasting faults allow. Churn may continue. A timeout
 // of 0 selects one that grows with the topology.
 func (l *Lab) WaitUntilRecovered(ctx context.Context, timeout time.Duration) error {
-	return l.waitForRouters(ctx, l.Routers, timeout, false, l.agree)
+	return l.waitForRouters(ctx, l.Routers, timeout, recovered, l.agree)
 }
 
 // WaitUntilTargetRecovered is WaitUntilRecovered for the routers of target.
@@ -42,19 +50,19 @@ func (l *Lab) WaitUntilTargetRecovered(ctx context.Context, target Target, timeo
 	if err != nil {
 		return err
 	}
-	return l.waitForRouters(ctx, routers, timeout, false, l.agree)
+	return l.waitForRouters(ctx, routers, timeout, recovered, l.agree)
 }
 
 // WaitUntilQuiet is WaitUntilRecovered, but also waits until no UPDATE or FIB
 // batch is in transit. Churn must be off.
 func (l *Lab) WaitUntilQuiet(ctx context.Context, timeout time.Duration) error {
-	return l.waitForRouters(ctx, l.Routers, timeout, true, l.agree)
+	return l.waitForRouters(ctx, l.Routers, timeout, recovered|quiet, l.agree)
 }
 
 // WaitUntilRecovered is Lab.WaitUntilRecovered for one router. It is not collective.
 func (r *Router) WaitUntilRecovered(ctx context.Context) error {
 	agreeLocally := func(_ context.Context, _ string, ready bool) (bool, error) { return ready, nil }
-	return r.lab.waitForRouters(ctx, []*Router{r}, 0, false, agreeLocally)
+	return r.lab.waitForRouters(ctx, []*Router{r}, 0, recovered, agreeLocally)
 }
 
 func (l *Lab) getDefaultTimeout() time.Duration {
@@ -62,7 +70,7 @@ func (l *Lab) getDefaultTimeout() time.Duration {
 	return minimumTimeout + l.Topology.GracePeriod + time.Duration(sessionCount*l.Universe.Len()/routesPerTimeoutSecond)*time.Second
 }
 
-func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout time.Duration, requireQuiet bool,
+func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout time.Duration, required condition,
 	agree func(context.Context, string, bool) (bool, error),
 ) error {
 	if timeout == 0 {
@@ -71,7 +79,7 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 	start, reportedAt := time.Now(), time.Now()
 	activities := make([]uint64, len(routers))
 	for goodCount := 0; ; {
-		obstacles := findObstacles(ctx, routers, activities, requireQuiet)
+		obstacles := findObstacles(ctx, routers, activities, required)
 		ready, err := agree(ctx, "convergence", len(obstacles) == 0)
 		if err != nil {
 			return err
@@ -108,7 +116,7 @@ func getPollInterval(routers []*Router) time.Duration {
 
 // findObstacles returns one reason for each router that has not converged. It
 // compares each router's activity with activities, and updates that.
-func findObstacles(ctx context.Context, routers []*Router, activities []uint64, requireQuiet bool) []error {
+func findObstacles(ctx context.Context, routers []*Router, activities []uint64, required condition) []error {
 	obstacles := make([]error, len(routers))
 	var group sync.WaitGroup
 	for index, router := range routers {
@@ -117,10 +125,10 @@ func findObstacles(ctx context.Context, routers []*Router, activities []uint64, 
 		}
 		group.Go(func() {
 			status, err := router.GetStatus(ctx)
-			if err == nil {
+			if err == nil && required&recovered != 0 {
 				err = router.checkRecovered(status)
 			}
-			if err == nil && requireQuiet {
+			if err == nil && required&quiet != 0 {
 				err = router.checkQuiet(status, &activities[index])
 			}
 			if err != nil {
