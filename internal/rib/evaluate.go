@@ -98,7 +98,8 @@ func getAddressSize(family route.Family) int {
 type pathEvaluator struct {
 	parser bgp.Parser
 	policy policy.Evaluator
-	// attributes describes the last evaluated path, after import policy.
+	// attributes describes the last evaluated path, after import policy. Only
+	// evaluateCell applies the changes of communities.
 	attributes bgp.Attributes
 	// rejection tells why the last evaluated path has the zero class.
 	rejection Reason
@@ -116,7 +117,7 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 	switch {
 	case rules.hasLoop(attributes):
 		e.rejection = ReasonLoop
-	case !e.policy.Apply(rules.policy.Policy, attributes, listMask, rules.neighborAS):
+	case !e.policy.ApplyForSelection(rules.policy.Policy, attributes, listMask, rules.neighborAS):
 		e.rejection = ReasonImportPolicy
 	case port == route.NoPort:
 		e.rejection = ReasonNextHop
@@ -156,6 +157,9 @@ func (e *pathEvaluator) parse(rules *importRules, set []byte) error {
 // evaluateCell evaluates a stored path.
 func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathClass {
 	class, _ := e.evaluate(view.rules, view.sets.Get(getSetID(cell)), view.rules.policy.getListMask(id))
+	if class.preference != 0 {
+		e.policy.EditCommunities(&e.attributes)
+	}
 	return class
 }
 
