@@ -28,6 +28,9 @@ type adjRIBIn struct {
 	classes     classTable
 	// replacedCount bounds the number of unreferenced attribute sets.
 	replacedCount int
+	// receivedSetCount and hasRepeatedSets are the state of isFeedPacked.
+	receivedSetCount int
+	hasRepeatedSets  bool
 
 	// Writers of the remaining fields hold both mutexes, and readers either.
 	mutex sync.RWMutex
@@ -161,6 +164,20 @@ func (in *adjRIBIn) markPortsDirty(matches func(route.PortID) bool) {
 	if in.classes.isFull() || slices.ContainsFunc(in.classes.classes, func(class pathClass) bool { return matches(class.port) }) {
 		in.markAllDirty()
 	}
+}
+
+// isFeedPacked reports whether the neighbor is in a first table transfer that
+// sends each attribute set once, so that a search for equal sets is not worth
+// its cache misses. A wrong answer costs at most one set for three routes.
+func (in *adjRIBIn) isFeedPacked() bool {
+	const sampleSize = 4096
+	if in.hasRepeatedSets || in.receivedSetCount < sampleSize {
+		return false
+	}
+	setCount := in.sets.Len()
+	in.hasRepeatedSets = in.receivedSetCount-setCount > sampleSize/16 || setCount > in.paths.Len()/3 ||
+		in.replacedCount > setCount/16 || in.staleCount > 0
+	return !in.hasRepeatedSets
 }
 
 // classifySet returns the cell of a path with the given attribute set. The

@@ -21,8 +21,6 @@ const importBatchSize = 1024
 type routeBatch struct {
 	keys     prefixindex.Keys
 	sections []section
-	// hashes holds the hash of each section's attribute set.
-	hashes []uint32
 }
 
 // section is a run of routes with the same attributes.
@@ -42,7 +40,9 @@ type importer struct {
 	// convertedSets backs the sets that could not be stored as received.
 	convertedSets       []byte
 	ids, cells, scratch []uint32
-	listMasks           []uint64
+	// hashes and setIDs have one element for each section.
+	hashes, setIDs []uint32
+	listMasks      []uint64
 }
 
 var importerPool = sync.Pool{New: func() any { return new(importer) }}
@@ -84,7 +84,7 @@ func (m *importer) reset() {
 		batch := &m.batches[family]
 		batch.keys.Reset()
 		clear(batch.sections)
-		batch.sections, batch.hashes = batch.sections[:0], batch.hashes[:0]
+		batch.sections = batch.sections[:0]
 	}
 }
 
@@ -160,7 +160,6 @@ func (b *routeBatch) addSection(family route.Family, set, nlri []byte) error {
 		return bgp.ErrInvalidNLRI
 	}
 	b.sections = append(b.sections, section{set, b.keys.Len()})
-	b.hashes = append(b.hashes, intern.GetHash(set))
 	return nil
 }
 
@@ -206,12 +205,41 @@ func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error 
 	return err
 }
 
-// classifyRoutes interns the attribute sets of batch and fills m.cells.
+// storeSets stores the attribute sets of sections and fills m.setIDs.
+func (m *importer) storeSets(in *adjRIBIn, sections []section) (err error) {
+	m.hashes, m.setIDs = resize(m.hashes, len(sections)), resize(m.setIDs, len(sections))
+	isPacked := in.isFeedPacked()
+	if !isPacked {
+		for index, section := range sections {
+			m.hashes[index] = intern.GetHash(section.set)
+		}
+		in.sets.PrefetchBuckets(m.hashes, m.scratch)
+		in.sets.PrefetchStrings(m.hashes, m.scratch)
+	}
+	for index, section := range sections {
+		switch {
+		case section.set == nil:
+			continue
+		case isPacked:
+			m.setIDs[index], err = in.sets.Append(section.set)
+		default:
+			m.setIDs[index], err = in.sets.Intern(section.set, m.hashes[index])
+		}
+		if err != nil {
+			return err
+		}
+		in.receivedSetCount++
+	}
+	return nil
+}
+
+// classifyRoutes stores the attribute sets of batch and fills m.cells.
 func (m *importer) classifyRoutes(in *adjRIBIn, batch *routeBatch) error {
 	cells, listMasks := m.cells, m.listMasks[:len(m.cells)]
-	in.sets.PrefetchBuckets(batch.hashes, m.scratch)
+	if err := m.storeSets(in, batch.sections); err != nil {
+		return newResourceError(err)
+	}
 	in.rules.policy.getListMasks(m.ids, listMasks)
-	in.sets.PrefetchStrings(batch.hashes, m.scratch)
 	position, prefetchedCount := 0, 0
 	for sectionIndex, section := range batch.sections {
 		// What storePaths needs loads while the attributes are validated.
@@ -227,13 +255,9 @@ func (m *importer) classifyRoutes(in *adjRIBIn, batch *routeBatch) error {
 			position = section.end
 			continue
 		}
-		setID, err := in.sets.Intern(section.set, batch.hashes[sectionIndex])
-		if err != nil {
-			return newResourceError(err)
-		}
 		for position < section.end {
 			listMask := listMasks[position]
-			cell, err := in.classifySet(&m.evaluator, setID, section.set, listMask)
+			cell, err := in.classifySet(&m.evaluator, m.setIDs[sectionIndex], section.set, listMask)
 			if err != nil {
 				if !in.neighbor.tolerateError(err) {
 					return err

@@ -129,3 +129,22 @@ func FuzzImport(f *testing.F) {
 		})
 	})
 }
+
+func TestResendOfPackedFeedAddsNoAttributeSet(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const setCount, prefixesPerSet = 6000, 4
+		var updates []byte
+		for index := range setCount {
+			path := makePath(0, 1)
+			path.med = uint32(index)
+			updates = path.appendUpdates(updates, true, makePrefixes(index*prefixesPerSet, prefixesPerSet))
+		}
+		in := r.neighbors[0].received[route.IPv4]
+		r.sessions[0].importUpdates(t, updates)
+		assertEqual(t, "isFeedPacked", in.isFeedPacked(), true)
+		r.neighbors[0].MarkStale(route.IPv4)
+		r.sessions[0].importUpdates(t, updates)
+		r.assertSent(setCount*prefixesPerSet, 0)
+		assertEqual(t, "attribute set count", in.sets.Len(), setCount)
+	})
+}

@@ -1,6 +1,6 @@
 // Package intern stores each distinct byte string once and names it by a dense ID.
 //
-// A string costs its bytes, a 12-byte descriptor and 5 to 11 bytes of hash
+// A string costs its bytes, an 8-byte descriptor and 5 to 11 bytes of hash
 // table. There are no reference counts, which would add a cache miss to every
 // route change. The owner instead passes the live IDs to Compact.
 package intern
@@ -73,8 +73,7 @@ func (v *View) PrefetchString(id uint32) {
 // Store is a set of non-empty strings. It is not safe for concurrent use.
 type Store struct {
 	View
-	pool   *paged.Pool
-	hashes paged.Array[uint32]
+	pool *paged.Pool
 	// buckets is a hash table with linear probing.
 	buckets  paged.Array[bucket]
 	dataSize int
@@ -89,7 +88,6 @@ func NewStore(pool *paged.Pool) Store {
 	return Store{
 		View:    View{descriptors: paged.NewArray[descriptor](pool, 0), data: paged.NewArray[byte](pool, 0)},
 		pool:    pool,
-		hashes:  paged.NewArray[uint32](pool, 0),
 		idLimit: 1,
 	}
 }
@@ -169,7 +167,8 @@ func (s *Store) find(value []byte, hash uint32) (uint32, *bucket) {
 	}
 }
 
-// Intern returns the ID of value, and stores a copy of a new value.
+// Intern returns the ID of value, whose GetHash is hash, and stores a copy of a
+// new value.
 func (s *Store) Intern(value []byte, hash uint32) (uint32, error) {
 	if s.Len() >= s.buckets.Len()*maxBucketLoad {
 		s.rebuildBuckets()
@@ -179,13 +178,29 @@ func (s *Store) Intern(value []byte, hash uint32) (uint32, error) {
 		s.matchCount++
 		return id, nil
 	}
+	id, err := s.storeString(value)
+	if err == nil {
+		bucket.add(hash, id)
+	}
+	return id, err
+}
+
+// Append stores a copy of value under a new ID, even if the store has an equal
+// string. It drops the hash table, which the next Intern builds again.
+func (s *Store) Append(value []byte) (uint32, error) {
+	if s.buckets.Len() > 0 {
+		s.buckets.Release()
+		s.matchCount = 0
+	}
+	return s.storeString(value)
+}
+
+func (s *Store) storeString(value []byte) (uint32, error) {
 	if len(value) > MaxLength || s.Len() == idMask || s.dataSize > maxDataSize-2*paged.BlockSize {
 		return 0, ErrFull
 	}
-	id = s.allocateID()
+	id := s.allocateID()
 	*s.descriptors.At(id) = descriptor{offset: s.appendData(value), length: uint16(len(value))}
-	*s.hashes.At(id) = hash
-	bucket.add(hash, id)
 	return id, nil
 }
 
@@ -208,7 +223,6 @@ func (s *Store) Compact(live *bitset.Set) {
 		return
 	}
 	s.descriptors.Release()
-	s.hashes.Release()
 	s.buckets.Release()
 	*s = NewStore(s.pool)
 }
@@ -222,7 +236,6 @@ func (s *Store) allocateID() uint32 {
 	if int(s.idLimit) >= s.descriptors.Len() {
 		const idStep = 512
 		s.descriptors.Grow(s.descriptors.Len() + idStep)
-		s.hashes.Grow(s.descriptors.Len())
 	}
 	s.idLimit++
 	return s.idLimit - 1
@@ -247,10 +260,10 @@ func (s *Store) rebuildBuckets() {
 	s.buckets.Release()
 	s.buckets = paged.NewArray[bucket](s.pool, 1<<bits.Len(uint(s.Len()/maxBucketLoad)))
 	for id := uint32(1); id < s.idLimit; id++ {
-		if len(s.freeIDs) > 0 && s.descriptors.At(id).length == 0 {
+		if s.descriptors.At(id).length == 0 {
 			continue
 		}
-		hash := *s.hashes.At(id)
+		hash := GetHash(s.Get(id))
 		position := hash
 		for s.getBucket(position).isFull() {
 			position++

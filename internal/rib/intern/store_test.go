@@ -19,7 +19,7 @@ func TestStoreMatchesMap(t *testing.T) {
 		for range 2000 {
 			number := random.IntN(5000)
 			value := bytes.Repeat(fmt.Append(nil, number, ","), 1+number%40)
-			hash := GetHash(value) &^ (0xfe << IDBits) // Forces collisions of the slot tags.
+			hash := GetHash(value)
 			store.PrefetchBuckets([]uint32{hash}, []uint32{0})
 			store.PrefetchStrings([]uint32{hash}, []uint32{0})
 			id, err := store.Intern(value, hash)
