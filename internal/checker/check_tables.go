@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"nsfr/internal/checker/model"
 	"nsfr/internal/record"
@@ -12,7 +13,8 @@ import (
 )
 
 // sampleChunkSize is the number of sample positions in one unit of parallel work.
-const sampleChunkSize = 64
+// The solutions of all units in progress must fit in the model's cache.
+const sampleChunkSize = 32
 
 // dumpCheck compares one dump with the oracle.
 type dumpCheck struct {
@@ -26,6 +28,8 @@ type dumpCheck struct {
 	neighbors [route.FamilyCount][]*record.NeighborTable
 	// recovery is the router's last restart, if the dump must reflect its end.
 	recovery interval
+	// comparedCount and excusedCount count FIB entries.
+	comparedCount, excusedCount atomic.Int64
 }
 
 // dumpCounts are the measurements of one unit of work.
@@ -75,25 +79,22 @@ func (j *judge) newDumpCheck(dump *record.Dump) *dumpCheck {
 		}
 	}
 	check.selectNeighbors()
-	if len(check.cards) > 0 {
-		check.markExercised()
+	for _, restart := range check.router.restarts {
+		if restart.settledAt <= check.view.window.start {
+			check.recovery = interval{restart.Start, restart.settledAt}
+		}
 	}
 	return check
 }
 
+// markExercised requires for P3 that most entries were compared.
 func (c *dumpCheck) markExercised() {
 	settled := interval{minTime, c.view.window.start}
-	for _, restart := range c.router.restarts {
-		if recovery := (interval{restart.Start, restart.settledAt}); settled.contains(recovery) {
-			c.recovery = recovery
-		}
-	}
-	// With several models, nearly every prefix may be excused.
-	if first, found := c.deferrals.find(settled); found && settled.contains(first) && len(c.view.models) == 1 {
+	if first, found := c.deferrals.find(settled); found && settled.contains(first) && c.comparedCount.Load() > c.excusedCount.Load() {
 		c.p3.isExercised.Store(true)
 	}
 	for _, expired := range c.expiries {
-		if expired.session.router == c.router && expired.deadline <= settled.end {
+		if expired.session.router == c.router && expired.deadline <= settled.end && len(c.cards) > 0 {
 			c.p5.isExercised.Store(true)
 		}
 	}
@@ -107,28 +108,31 @@ func (j *judge) checkRound(round map[*routerHistory]*dumpCheck) {
 	offset, stride := checks[0].dump.Offset, checks[0].dump.Stride
 	prefixCount, chunkWidth := uint32(j.record.Universe.Len()), sampleChunkSize*stride
 	runInParallel(int(prefixCount/chunkWidth+1), func(chunk int) {
-		var counts dumpCounts
 		first := uint32(chunk) * chunkWidth
-		for index := first + offset; index < min(first+chunkWidth, prefixCount); index += stride {
-			for _, check := range checks {
+		for _, check := range checks {
+			var counts dumpCounts
+			for index := first + offset; index < min(first+chunkWidth, prefixCount); index += stride {
 				if destination := j.network.GetDestination(index); !check.checkPrefix(destination, &counts) {
 					check.checkLoop(round, destination)
 				}
 			}
+			check.addCounts(counts)
 		}
-		j.addDumpCounts(counts)
 	})
 	runInParallel(len(checks), func(index int) {
 		checks[index].checkForeignPrefixes()
 		checks[index].checkWholeTables()
+		checks[index].markExercised()
 	})
 }
 
-func (j *judge) addDumpCounts(counts dumpCounts) {
-	j.addMeasurement(ComparedEntryCount, counts.comparedEntryCount)
-	j.addMeasurement(ExcusedEntryCount, counts.excusedEntryCount)
-	j.addMeasurement(RecoveredChangeCount, counts.recoveredChangeCount)
-	j.addMeasurement(ComparedRouteCount, counts.comparedRouteCount)
+func (c *dumpCheck) addCounts(counts dumpCounts) {
+	c.addMeasurement(ComparedEntryCount, counts.comparedEntryCount)
+	c.addMeasurement(ExcusedEntryCount, counts.excusedEntryCount)
+	c.addMeasurement(RecoveredChangeCount, counts.recoveredChangeCount)
+	c.addMeasurement(ComparedRouteCount, counts.comparedRouteCount)
+	c.comparedCount.Add(int64(counts.comparedEntryCount))
+	c.excusedCount.Add(int64(counts.excusedEntryCount))
 }
 
 // checkForeignPrefixes checks the prefixes outside the workload that a table has or a config names.
@@ -147,7 +151,7 @@ func (c *dumpCheck) checkForeignPrefixes() {
 			c.checkPrefix(destination, &counts)
 		}
 	}
-	c.addDumpCounts(counts)
+	c.addCounts(counts)
 }
 
 // checkPrefix reports whether no card has a wrong entry.
