@@ -55,7 +55,7 @@ type adjRIBIn struct {
 
 // adjRIBInView is what a reader needs to interpret the cells that it read under
 // the same lock. A selection worker may use it after unlocking, because
-// attribute sets are freed only between passes.
+// the memory of a view is freed only between passes.
 type adjRIBInView struct {
 	neighbor *Neighbor
 	rules    *importRules
@@ -64,6 +64,8 @@ type adjRIBInView struct {
 	// regularKey is the key of a regular path without MED, except for its rank.
 	regularKey decisionKey
 	isClient   bool
+	// generation changes when set IDs are freed.
+	generation uint16
 }
 
 func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
@@ -81,15 +83,10 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 	return in
 }
 
-// getView needs in.mutex.
-func (in *adjRIBIn) getView() adjRIBInView {
-	return in.view
-}
-
 // publishState refreshes the view and the counters.
 func (in *adjRIBIn) publishState() {
 	key := decisionKey{neighborAS: in.neighbor.as, routerID: encodeIdentifier(in.routerID), isInternal: in.rules.isInternal()}
-	in.view = adjRIBInView{in.neighbor, in.rules, in.sets.View, in.classes.classes, key, in.isClient}
+	in.view = adjRIBInView{in.neighbor, in.rules, in.sets.View, in.classes.classes, key, in.isClient, in.view.generation}
 	in.publishedCounts.received.Store(int64(in.paths.Len()))
 	in.publishedCounts.accepted.Store(int64(in.acceptedCount))
 	in.publishedCounts.stale.Store(int64(in.staleCount))
@@ -102,7 +99,7 @@ func (in *adjRIBIn) modify(action func()) {
 		in.writerMutex.Lock()
 		defer in.writerMutex.Unlock()
 		in.excludeReaders(action)
-		in.notifySelector()
+		in.scheduleWork()
 	})
 }
 
@@ -114,15 +111,14 @@ func (in *adjRIBIn) excludeReaders(action func()) {
 	in.publishState()
 }
 
-// notifySelector wakes the selector if a modification left work for it.
-func (in *adjRIBIn) notifySelector() {
-	selector := &in.table.rib.selector
+// scheduleWork wakes the goroutines that a modification left work for.
+func (in *adjRIBIn) scheduleWork() {
+	r := in.table.rib
 	if needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) {
-		in.replacedCount = 0
-		selector.requestCompaction(in)
+		r.compactor.request(in)
 	}
 	if in.table.hasDirty.Load() {
-		selector.wake.Notify()
+		r.selector.wake.Notify()
 	}
 }
 
@@ -258,15 +254,4 @@ func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 	}
 	in.acceptedCount = acceptedCount
 	in.neighbor.routeChangeCount.Add(uint64(changeCount))
-}
-
-// compact frees the unreferenced attribute sets. The caller holds the selection lock.
-func (in *adjRIBIn) compact() {
-	in.modify(func() {
-		var live bitset.Set
-		for _, cell := range in.paths.All() {
-			live.Add(getSetID(cell))
-		}
-		in.sets.Compact(&live)
-	})
 }

@@ -17,7 +17,8 @@
 //	                encodes a batch for its whole group, or copies one
 //
 // The stages exchange sets of prefix IDs, so work coalesces when a stage falls
-// behind. No goroutine wakes while nothing changes.
+// behind. One more goroutine, the compactor, frees the attribute sets of one
+// neighbor at a time. No goroutine wakes while nothing changes.
 //
 // # Storage
 //

@@ -187,7 +187,7 @@ func (m *importer) applyBatches(s *Stream) error {
 func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error {
 	in.writerMutex.Lock()
 	defer in.writerMutex.Unlock()
-	defer in.notifySelector()
+	defer in.scheduleWork()
 	err := ErrClosed
 	if !s.isClosed() {
 		err = m.classifyRoutes(in, batch)

@@ -35,7 +35,9 @@ type cachedPath struct {
 
 type pathTag struct {
 	passNumber, listMask uint64
-	cell, source         uint32
+	cell                 uint32
+	source               route.SourceID
+	generation           uint16
 }
 
 // recordRequest asks for the attribute ID of a best path. view is nil for a local route.
@@ -55,8 +57,8 @@ func (l *pathLoader) startPass(t *table) {
 // findPath returns the cache element of a path. If isNew is set, l.evaluator
 // holds the path's attributes.
 func (l *pathLoader) findPath(view *adjRIBInView, id, cell uint32) (path *cachedPath, isNew bool) {
-	tag := pathTag{l.passNumber, view.rules.policy.getListMask(id), cell, uint32(view.neighbor.source)}
-	path = &l.cache[(cell+tag.source<<18)*0x9e3779b1>>(32-pathCacheBits)]
+	tag := pathTag{l.passNumber, view.rules.policy.getListMask(id), cell, view.neighbor.source, view.generation}
+	path = &l.cache[(cell+uint32(tag.source)<<18)*0x9e3779b1>>(32-pathCacheBits)]
 	if path.tag == tag {
 		return path, false
 	}

@@ -76,11 +76,9 @@ func (n *Neighbor) Remove() {
 	n.mutex.Unlock()
 	for _, family := range route.Families {
 		n.Flush(family)
+		r.compactor.request(n.received[family])
 	}
 	r.runBetweenPasses(func() {
-		for _, in := range n.received {
-			in.compact()
-		}
 		if r.topology.Load().neighbors[n.source] == n {
 			r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, nil) })
 		}

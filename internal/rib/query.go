@@ -150,7 +150,7 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 	if cell == 0 {
 		return
 	}
-	d.views = append(d.views, in.getView())
+	d.views = append(d.views, in.view)
 	view, attributes := &d.views[len(d.views)-1], &d.evaluator.attributes
 	class := d.evaluator.evaluateCell(view, id, cell)
 	start := len(d.blocks)

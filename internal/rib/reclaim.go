@@ -80,7 +80,8 @@ func (t *table) compactAttributes() {
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.attributes.Compact(&live)
+	previous := t.attributes.Compact(&live)
+	previous.Release()
 	t.replacedCount = 0
 }
 

@@ -23,6 +23,7 @@ type RIB struct {
 	topology  atomic.Pointer[topology]
 	selector  selector
 	publisher publisher
+	compactor compactor
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.
@@ -53,6 +54,7 @@ func New(options Options) *RIB {
 	r := &RIB{
 		selector:    selector{wake: wakeup.New(), isLoading: options.Recovering, isDeferring: options.DeferSelection},
 		publisher:   publisher{fib: options.FIB, wake: wakeup.New(), expedite: wakeup.New()},
+		compactor:   compactor{wake: wakeup.New()},
 		coreCount:   coreCount,
 		importSlots: make(chan struct{}, coreCount),
 		encodeSlots: make(chan struct{}, coreCount),
@@ -64,6 +66,7 @@ func New(options Options) *RIB {
 		r.tables[family] = newTable(r, family, options.Recovering)
 	}
 	r.goroutines.Go(r.runSelector)
+	r.goroutines.Go(func() { r.compactor.run(r.done) })
 	r.goroutines.Go(func() {
 		r.publisher.run(ctx)
 		cancel()

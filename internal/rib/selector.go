@@ -1,7 +1,6 @@
 package rib
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +24,8 @@ type selector struct {
 	isLoading bool
 	ids       []uint32
 
-	mutex       sync.Mutex
-	barriers    []func()
-	compactions []*adjRIBIn
+	mutex    sync.Mutex
+	barriers []func()
 }
 
 // addBarrier makes the publisher call action once the next pass is published.
@@ -43,29 +41,6 @@ func (s *selector) takeBarriers() (barriers []func()) {
 	defer s.mutex.Unlock()
 	barriers, s.barriers = s.barriers, nil
 	return barriers
-}
-
-func (s *selector) requestCompaction(in *adjRIBIn) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !slices.Contains(s.compactions, in) {
-		s.compactions = append(s.compactions, in)
-	}
-	s.wake.Notify()
-}
-
-// takeCompaction returns one request, or nil. One compaction for each pass
-// keeps the delay of route changes short.
-func (s *selector) takeCompaction() *adjRIBIn {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.compactions) == 0 {
-		return nil
-	}
-	in := s.compactions[0]
-	s.compactions = slices.Delete(s.compactions, 0, 1)
-	s.wake.Notify()
-	return in
 }
 
 func (r *RIB) runSelector() {
@@ -94,9 +69,6 @@ func (r *RIB) runPass() {
 		}
 	}
 	r.publisher.addBarriers(barriers)
-	if in := r.selector.takeCompaction(); in != nil {
-		in.compact()
-	}
 	for _, table := range r.tables {
 		table.reclaimMemory()
 	}

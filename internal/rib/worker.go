@@ -112,7 +112,7 @@ func (w *worker) readInstalledSources() {
 			continue
 		}
 		in.mutex.RLock()
-		w.views[source] = in.getView()
+		w.views[source] = in.view
 		for ; link != 0; link = w.items[link-1].nextOfSource {
 			w.readInstalledSource(in, &w.items[link-1])
 		}
@@ -153,7 +153,7 @@ func (w *worker) selectOpenItems() {
 		in := neighbor.received[w.table.family]
 		in.mutex.RLock()
 		if in.paths.Len() > 0 {
-			w.views[neighbor.source] = in.getView()
+			w.views[neighbor.source] = in.view
 			w.matrix.addColumn(in, &w.views[neighbor.source])
 		}
 		in.mutex.RUnlock()

@@ -47,7 +47,7 @@ type descriptor struct {
 }
 
 // View reads the strings that existed when it was copied from a Store. It may
-// be used concurrently with Intern, and is invalid after Compact.
+// be used concurrently with every method of the store.
 type View struct {
 	descriptors paged.Array[descriptor]
 	data        paged.Array[byte]
@@ -57,6 +57,12 @@ type View struct {
 func (v *View) Get(id uint32) []byte {
 	descriptor := v.descriptors.At(id)
 	return v.data.Slice(descriptor.offset, int(descriptor.length))
+}
+
+// Release frees the view that Compact returned, and invalidates all earlier ones.
+func (v *View) Release() {
+	v.descriptors.Release()
+	v.data.Release()
 }
 
 // PrefetchDescriptor starts to load what PrefetchString reads.
@@ -204,27 +210,27 @@ func (s *Store) storeString(value []byte) (uint32, error) {
 	return id, nil
 }
 
-// Compact frees every string whose ID is not in live. The others keep their
-// IDs and annotations.
-func (s *Store) Compact(live *bitset.Set) {
-	old := s.View
-	s.data, s.dataSize, s.freeIDs = paged.NewArray[byte](s.pool, 0), 0, nil
-	for id := uint32(1); id < s.idLimit; id++ {
-		if live.Has(id) {
-			s.descriptors.At(id).offset = s.appendData(old.Get(id))
-		} else {
-			*s.descriptors.At(id) = descriptor{}
-			s.freeIDs = append(s.freeIDs, id)
-		}
-	}
-	old.data.Release()
-	if s.Len() > 0 {
-		s.rebuildBuckets()
-		return
-	}
-	s.descriptors.Release()
+// Compact moves the strings whose IDs are in live to new memory, with their IDs
+// and annotations, and frees the other IDs. Earlier views stay valid until the
+// caller releases the returned one.
+func (s *Store) Compact(live *bitset.Set) (previous View) {
+	previous = s.View
 	s.buckets.Release()
 	*s = NewStore(s.pool)
+	var freeIDs []uint32
+	for id := range live.All() {
+		for s.idLimit < id {
+			freeIDs = append(freeIDs, s.allocateID())
+		}
+		if id != 0 {
+			moved := *previous.descriptors.At(id)
+			moved.offset = s.appendData(previous.Get(id))
+			s.allocateID()
+			*s.descriptors.At(id) = moved
+		}
+	}
+	s.freeIDs = freeIDs
+	return previous
 }
 
 func (s *Store) allocateID() uint32 {

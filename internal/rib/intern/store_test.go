@@ -37,7 +37,8 @@ func TestStoreMatchesMap(t *testing.T) {
 				live.Add(id)
 			}
 		}
-		if store.Compact(&live); store.Len() != len(ids) {
+		previous := store.Compact(&live)
+		if previous.Release(); store.Len() != len(ids) {
 			t.Fatalf("Len is %d, expected %d", store.Len(), len(ids))
 		}
 		for value, id := range ids {
@@ -46,7 +47,8 @@ func TestStoreMatchesMap(t *testing.T) {
 			}
 		}
 	}
-	if store.Compact(&bitset.Set{}); pool.GetUsedBytes() != 0 {
+	previous := store.Compact(&bitset.Set{})
+	if previous.Release(); pool.GetUsedBytes() != 0 {
 		t.Errorf("an empty store occupies %d bytes", pool.GetUsedBytes())
 	}
 }

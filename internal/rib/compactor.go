@@ -1,0 +1,69 @@
+package rib
+
+import (
+	"slices"
+	"sync"
+
+	"nsfr/internal/rib/bitset"
+	"nsfr/internal/rib/intern"
+	"nsfr/internal/wakeup"
+)
+
+// compactor is the queue of the goroutine that frees unreferenced attribute
+// sets. A compaction pauses the import of its neighbor, but not selection.
+type compactor struct {
+	wake  wakeup.Signal
+	mutex sync.Mutex
+	queue []*adjRIBIn
+}
+
+func (c *compactor) request(in *adjRIBIn) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !slices.Contains(c.queue, in) {
+		c.queue = append(c.queue, in)
+		c.wake.Notify()
+	}
+}
+
+// takeRequest returns nil if the queue is empty.
+func (c *compactor) takeRequest() *adjRIBIn {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) == 0 {
+		return nil
+	}
+	in := c.queue[0]
+	c.queue = slices.Delete(c.queue, 0, 1)
+	c.wake.Notify()
+	return in
+}
+
+func (c *compactor) run(done <-chan struct{}) {
+	for {
+		select {
+		case <-done:
+			return
+		case <-c.wake:
+		}
+		if in := c.takeRequest(); in != nil {
+			in.compact()
+		}
+	}
+}
+
+func (in *adjRIBIn) compact() {
+	var previous intern.View
+	in.table.rib.runShared(func() {
+		in.writerMutex.Lock()
+		defer in.writerMutex.Unlock()
+		var live bitset.Set
+		for _, cell := range in.paths.All() {
+			live.Add(getSetID(cell))
+		}
+		previous = in.sets.Compact(&live)
+		in.replacedCount, in.receivedSetCount, in.hasRepeatedSets = 0, 0, in.sets.Len() > 0
+		in.excludeReaders(func() { in.view.generation++ })
+	})
+	in.table.rib.runBetweenPasses(previous.Release)
+}
