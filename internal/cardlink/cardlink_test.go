@@ -113,6 +113,18 @@ func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
 	}
 }
 
+func TestTakeoverIgnoresCardThatExpiredItsRoutesAlone(t *testing.T) {
+	c := newChassis(t)
+	first, _ := c.takeOver(t.Context(), time.Hour)
+	installRoute(first, 1)
+	cutOff := c.cards[0].options.Replica
+	cutOff.StartRecoveryDeadlines(time.Now())
+	cutOff.Expire(time.Now())
+	c.assertRouteCounts([cardCount]int{0, 1, 1})
+	c.takeOver(t.Context(), time.Hour)
+	c.assertRouteCounts([cardCount]int{1, 1, 1})
+}
+
 func TestBriefCutDoesNotLoseCard(t *testing.T) {
 	c := newChassis(t)
 	programmer, _ := c.takeOver(t.Context(), time.Hour)

@@ -109,11 +109,11 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 	var disconnect context.CancelCauseFunc
 	l.update(func() {
 		disconnect = l.disconnect
-		if !summary.hasFIB() {
+		if !summary.HasFIB {
 			l.markLost(errNoFIB)
 			return
 		}
-		l.offer, l.Synchronized = &offer{connection, summary.Status}, !l.Lost
+		l.offer, l.Synchronized = &offer{connection, summary}, !l.Lost
 		l.setPorts(summary.Ports)
 	})
 	select {

@@ -55,7 +55,7 @@ const sequenceSize = 8
 // receives all ports and neighbors, and serves those of its own slot.
 type Settings struct {
 	// GracePeriod is how long a card keeps routes without a processor. It is
-	// zero if graceful restart is off.
+	// zero if graceful restart is off for every neighbor.
 	GracePeriod time.Duration
 	Ports       []Port
 	Neighbors   []config.Neighbor
@@ -81,12 +81,13 @@ type PortState struct {
 }
 
 type summary struct {
-	Status fib.Status
-	Ports  []PortState
+	// HasFIB is set once the card has received both a FIB and settings. Before
+	// that it does not know the grace period, so its table is worthless.
+	HasFIB       bool
+	Status       fib.Status
+	NextDeadline fib.Deadline `json:",omitzero"`
+	Ports        []PortState
 }
-
-// hasFIB reports whether a processor has programmed the card since it started.
-func (s summary) hasFIB() bool { return !s.Status.Position.Epoch.IsZero() }
 
 func encodeBatch(sequence uint64, batch fib.Batch) (fabric.FrameType, []byte) {
 	payload := binary.BigEndian.AppendUint64(make([]byte, 0, sequenceSize+len(batch.Routes)), sequence)

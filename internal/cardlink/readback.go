@@ -13,7 +13,7 @@ import (
 // offer is a card's FIB, which can be read on connection.
 type offer struct {
 	connection net.Conn
-	status     fib.Status
+	summary
 }
 
 // ReadBack returns the FIB of the card that got furthest in the previous
@@ -61,11 +61,12 @@ func (p *Programmer) collectOffers() []offer {
 			offers = append(offers, *link.offer)
 		}
 	}
-	// At equal positions a card differs only by routes that it has expired,
-	// which must not come back.
+	// A card that was cut off in a quiet network has the same position as the
+	// others, but earlier deadlines, and may already have expired routes.
 	slices.SortFunc(offers, func(a, b offer) int {
-		return cmp.Or(b.status.Position.Compare(a.status.Position),
-			slices.Compare(a.status.RouteCounts[:], b.status.RouteCounts[:]))
+		return cmp.Or(b.Status.Position.Compare(a.Status.Position),
+			slices.Compare(b.Status.RouteCounts[:], a.Status.RouteCounts[:]),
+			b.NextDeadline.Compare(a.NextDeadline.Time))
 	})
 	return offers
 }

@@ -48,8 +48,9 @@ type Server struct {
 	live    bool
 	changed chan struct{} // Closed and replaced when epoch or live changes.
 	// current is the only connection that may program the replica, or nil.
-	current     net.Conn
-	gracePeriod time.Duration
+	current net.Conn
+	// settings is nil until a processor has sent them.
+	settings    *Settings
 	expiryTimer *time.Timer
 }
 
@@ -135,13 +136,24 @@ func (s *Server) detach() {
 	}
 	s.current.Close()
 	s.current = nil
-	gracePeriod := s.gracePeriod
-	if failpoint.IsEnabled("flush-fib-on-processor-loss") {
-		gracePeriod = 0
+	var gracePeriod time.Duration
+	if s.settings != nil && !failpoint.IsEnabled("flush-fib-on-processor-loss") {
+		gracePeriod = s.settings.GracePeriod
 	}
 	s.options.Replica.StartRecoveryDeadlines(time.Now().Add(gracePeriod))
 	s.expireRoutes()
 	s.options.SetSynchronized(false)
+}
+
+func (s *Server) getSummary() summary {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return summary{
+		HasFIB:       s.settings != nil,
+		Status:       s.options.Replica.GetStatus(),
+		NextDeadline: fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
+		Ports:        *s.ports.Load(),
+	}
 }
 
 // runIfCurrent calls apply unless connection has been fenced or replaced.

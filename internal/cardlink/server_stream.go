@@ -40,8 +40,7 @@ func (s *serverStream) run(from fabric.Member) error {
 	if err := s.server.attach(s.connection, s.epoch); err != nil {
 		return err
 	}
-	status := s.server.options.Replica.GetStatus()
-	if err := s.write(frameSummary, encodeJSON(summary{Status: status, Ports: *s.server.ports.Load()})); err != nil {
+	if err := s.write(frameSummary, encodeJSON(s.server.getSummary())); err != nil {
 		return err
 	}
 	done := make(chan struct{})
@@ -122,7 +121,7 @@ func (s *serverStream) applySettings(payload []byte) error {
 		return fmt.Errorf("decode settings: %w", err)
 	}
 	return s.server.runIfCurrent(s.connection, func() error {
-		s.server.gracePeriod = settings.GracePeriod
+		s.server.settings = &settings
 		s.server.options.Configure(settings)
 		return nil
 	})

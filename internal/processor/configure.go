@@ -52,7 +52,7 @@ func (a *active) replaceTopology(compiled compiledConfig, inherited inheritance)
 	next := &topology{config: compiled, ports: map[string]cardlink.Port{}, neighbors: map[netip.Addr]*neighbor{}}
 
 	settings := cardlink.Settings{Neighbors: compiled.Neighbors}
-	if *compiled.BGP.GracefulRestart {
+	if compiled.hasGracefulRestart() {
 		settings.GracePeriod = compiled.BGP.GracePeriod
 	}
 	portIDs := assignIDs(inherited.directory.Ports, route.FirstPort, compiled.Ports, func(port config.Port) string { return port.Name })
@@ -112,6 +112,11 @@ func assignIDs[ID ~uint16, Key comparable, Item any](previous map[ID]Key, first 
 		ids[index], used[next] = next, true
 	}
 	return ids
+}
+
+// hasGracefulRestart reports whether the cards keep their routes through a takeover.
+func (c compiledConfig) hasGracefulRestart() bool {
+	return *c.BGP.GracefulRestart || slices.ContainsFunc(c.Neighbors, func(n config.Neighbor) bool { return *n.GracefulRestart })
 }
 
 func getRIBSettings(compiled compiledConfig) rib.Settings {

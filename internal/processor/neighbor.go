@@ -60,6 +60,7 @@ func (a *active) startNeighbor(current *topology, configured *config.Neighbor, s
 	for _, family := range route.Families {
 		if !n.adopted.Up[family] {
 			n.routes.Flush(family)
+			n.finished[family] = true
 		}
 	}
 	a.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: source, State: n.replicated})

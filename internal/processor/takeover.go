@@ -62,7 +62,7 @@ func (t *takeover) begin(snapshot fib.Snapshot) {
 	case t.status.Graceful:
 	case snapshot.Position.Epoch.IsZero():
 		t.status.Reason = "cold start: no card has a FIB"
-	case !*current.config.BGP.GracefulRestart:
+	case !current.config.hasGracefulRestart():
 		t.status.Reason = "graceful restart is disabled"
 	default:
 		t.status.Reason = "the grace period has expired, or no session was up"
@@ -114,7 +114,7 @@ func (t *takeover) stepFamilies() bool {
 		for _, neighbor := range t.active.getNeighbors() {
 			observation := neighbor.observe(family)
 			neighbors[neighbor.source], observations = neighbor, append(observations, observation)
-			isConnected = isConnected && (observation.Established || observation.Finished || !neighbor.adopted.Up[family])
+			isConnected = isConnected && (observation.Established || observation.Finished)
 		}
 		t.perform(family, t.machines[family].Step(time.Now(), observations), neighbors)
 	}
