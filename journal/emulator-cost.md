@@ -18,14 +18,14 @@ benchmark measures the emulators. A fleet has thousands of neighbors in one proc
 ## Receive path
 
 `nsfr bench emulators` on an 8-vCPU EPYC guest: 60 pairs of speakers exchange 1M routes in each direction, which is twice
-the work of a recovery. Median of five exchanges, with the range.
+the work of a recovery. The builds ran in turn, twice. Each figure is the median of five exchanges.
 
 | Step | Seconds | Core-seconds |
 | --- | --- | --- |
-| 16 MB hash table from prefix to index, looked up in batches of 512 | 3.12 (3.02 to 3.22) | 22.8 |
-| Load the batch's digests in a separate loop, so that the misses overlap | 2.73 (2.67 to 2.92) | 20.0 |
-| Huge pages for the table and the digests: no gain, removed | 2.72 (2.68 to 2.77) | 19.8 |
-| Ranked bitmaps for /20 to /24, together with turning off BBR on loopback | 2.46 (2.31 to 2.64) | 18.3 |
+| 16 MB hash table from prefix to index, looked up in batches of 512 | 3.12, 2.99 | 22.8, 21.9 |
+| Load the batch's digests in a separate loop, so that the misses overlap | 2.73, 2.61 | 20.0, 19.1 |
+| Huge pages for the table and the digests: within the spread of the exchanges, so removed | 2.72, 2.43 | 19.8, 17.8 |
+| Ranked bitmaps for /20 to /24, together with turning off BBR on loopback | 2.46, 2.29 | 18.3, 16.9 |
 
 The first estimate was 10 to 15 ns for each route, on the assumption that 16 MB stays in a 32 MB L3 cache. The profile
 showed 33 ns for the lookup and 34 ns for the bitsets and the digest. On the loaded development machine none of the
