@@ -40,9 +40,8 @@ const (
 	drawnDuration = time.Second
 )
 
-// randomFaults are templates. In a target or peer, CARD stands for a random
-// card, PORT for a random port and NEIGHBOR for a random emulated neighbor. A
-// value lists alternatives.
+// randomFaults are templates. A target or peer may be a placeholder of
+// expandPlaceholder, and a value lists alternatives.
 var randomFaults = map[string]lab.Fault{
 	"kill-active":      {Kind: "kill", Target: "active"},
 	"kill-standby":     {Kind: "kill", Target: "standby"},
@@ -58,7 +57,7 @@ var randomFaults = map[string]lab.Fault{
 	"cut-processors":   {Kind: "cut-fabric", Target: "active", Peer: "standby", Duration: drawnDuration},
 	"cut-to-card":      {Kind: "cut-fabric", Target: "active", Peer: "CARD", OneWay: true, Duration: drawnDuration},
 	"cut-from-card":    {Kind: "cut-fabric", Target: "CARD", Peer: "active", OneWay: true, Duration: drawnDuration},
-	"cut-link":         {Kind: "cut-link", Target: "PORT", Duration: drawnDuration},
+	"cut-link":         {Kind: "cut-link", Target: "LOCAL_PORT", Duration: drawnDuration},
 	"disk-active":      {Kind: "disk", Target: "active", Value: "old|empty|corrupt"},
 	"disk-standby":     {Kind: "disk", Target: "standby", Value: "old|empty|corrupt"},
 	"disk-card":        {Kind: "disk", Target: "CARD", Value: "old|empty|corrupt"},
@@ -74,12 +73,35 @@ func (r *Random) getFaultNames() []string {
 	return slices.Sorted(maps.Keys(randomFaults))
 }
 
+// expandPlaceholder returns the parts of router that name can stand for. A
+// LOCAL_PORT does not lead to another machine, so the lab can cut its link.
+func expandPlaceholder(name string, router *topology.Router) (parts []string) {
+	switch name {
+	case "CARD":
+		for slot := range router.Config.Chassis.CardCount {
+			parts = append(parts, fabric.CardMember(slot).String())
+		}
+	case "NEIGHBOR":
+		for _, neighbor := range router.Neighbors {
+			parts = append(parts, neighbor.Port)
+		}
+	case "PORT", "LOCAL_PORT":
+		parts = expandPlaceholder("NEIGHBOR", router)
+		for _, link := range router.Links {
+			if near, far := link.GetEnds(router); name == "PORT" || far.Router.Machine == router.Machine {
+				parts = append(parts, near.Port)
+			}
+		}
+	default:
+		parts = []string{name}
+	}
+	return parts
+}
+
 // getTemplates returns the selected templates that apply to router.
 func (r *Random) getTemplates(router *topology.Router) (templates []lab.Fault) {
 	for _, name := range r.getFaultNames() {
-		template := randomFaults[name]
-		lacksNeighbor := template.Target == "NEIGHBOR" && len(router.Neighbors) == 0
-		if lacksPort := template.Target == "PORT" && len(router.Config.Neighbors) == 0; !lacksNeighbor && !lacksPort {
+		if template := randomFaults[name]; len(expandPlaceholder(string(template.Target), router)) > 0 {
 			templates = append(templates, template)
 		}
 	}
@@ -102,7 +124,7 @@ func (r *Random) validate(v *validator, routers []*topology.Router) error {
 			return fmt.Errorf("none of the faults %v applies to router %s", r.Faults, router.Name)
 		}
 		for _, template := range templates {
-			template.Target = lab.Target(router.Name)
+			template.Target = lab.Target("/" + strings.Join(expandPlaceholder(string(template.Target), router), ",")).WithRouters(router)
 			if err := template.EnableProxies(v.network); err != nil {
 				return err
 			}
@@ -121,20 +143,8 @@ func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Durati
 
 func (r *Random) drawFault(random *rand.Rand, router *topology.Router) lab.Fault {
 	fault := drawElement(random, r.getTemplates(router))
-	drawPart := func(part string) string {
-		switch part {
-		case "CARD":
-			return fabric.CardMember(random.IntN(router.Config.Chassis.CardCount)).String()
-		case "PORT":
-			return drawElement(random, router.Config.Neighbors).Port
-		case "NEIGHBOR":
-			return drawElement(random, router.Neighbors).Port
-		default:
-			return part
-		}
-	}
-	fault.Target = lab.Target("/" + drawPart(string(fault.Target))).WithRouters(router)
-	fault.Peer = drawPart(fault.Peer)
+	fault.Target = lab.Target("/" + drawElement(random, expandPlaceholder(string(fault.Target), router))).WithRouters(router)
+	fault.Peer = drawElement(random, expandPlaceholder(fault.Peer, router))
 	fault.Value = drawElement(random, strings.Split(fault.Value, "|"))
 	if fault.Duration == drawnDuration {
 		fault.Duration = drawDuration(random, minimumFaultDuration, maximumFaultDuration)
