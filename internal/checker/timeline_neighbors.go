@@ -41,6 +41,15 @@ func (t *timeline) addNeighborHistory(session *sessionHistory) {
 	}
 }
 
+// findOnset returns the earliest time at which the router may have seen a failure
+// that the neighbor logged at instant.
+func (s *sessionHistory) findOnset(instant record.Time) record.Time {
+	if cause, found := s.disruptions.find(newInstant(instant)); found {
+		return max(cause.start, instant.Add(-convergenceLimit))
+	}
+	return instant.Add(-timerTolerance)
+}
+
 // isCausedByStall reports whether the lab's own probe process explains a BFD failure.
 func (t *timeline) isCausedByStall(session *sessionHistory, failure record.BFDEvent) bool {
 	return t.stalls[session.Router.Machine].getOverlap(interval{failure.Time.Add(-bfdStallWindow), failure.Time}) >= bfdStallLimit
@@ -60,9 +69,9 @@ func (t *timeline) addBFDHistory(session *sessionHistory) {
 			downSince = maxTime
 			continue
 		}
-		downSince = event.Time.Add(-bfdStallWindow)
+		downSince = session.findOnset(event.Time)
 		if t.isCausedByStall(session, event) {
-			stall, _ := t.stalls[session.Router.Machine].find(interval{downSince, event.Time})
+			stall, _ := t.stalls[session.Router.Machine].find(interval{event.Time.Add(-bfdStallWindow), event.Time})
 			t.addPortOutage(session, interval{stall.start, event.Time}, maxTime)
 		}
 	}
@@ -143,11 +152,7 @@ func (m *retentionMachine) establish(event record.SessionEvent) {
 }
 
 func (m *retentionMachine) loseConnection(event record.SessionEvent) {
-	// The router may have seen the loss before the neighbor logged it.
-	earliest := event.Time.Add(-timerTolerance)
-	if cause, found := m.session.disruptions.find(newInstant(event.Time)); found {
-		earliest = min(earliest, max(cause.start, event.Time.Add(-convergenceLimit)))
-	}
+	earliest := m.session.findOnset(event.Time)
 	hasNotificationBit := m.ownOpen.Notification && m.routerOpen.Notification
 	isSilent := slices.Contains([]emulator.Reason{emulator.ReasonClosed, emulator.ReasonReplaced, emulator.ReasonOwnRestart}, event.Reason)
 	isCapable := m.ownOpen.Families[m.family] && m.routerOpen.GracefulRestart

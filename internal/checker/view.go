@@ -96,8 +96,8 @@ func listLocalPrefixes(configs []*config.Router) (prefixes []netip.Prefix) {
 // getWindow extends an observation back to its horizon. An event has settleTime
 // to take effect, counted from the end of any restart that defers it.
 func (o *oracle) getWindow(observation interval, settleTime time.Duration) interval {
-	window := observation.widen(o.getTimeUncertainty())
-	window.start = window.start.Add(-settleTime)
+	// Saved changes are rounded down, which can only move them across the start.
+	window := interval{observation.start.Add(-settleTime - o.getTimeUncertainty()), observation.end.Add(o.record.ClockUncertainty)}
 	for {
 		deferral, found := o.deferrals.find(window)
 		if !found || deferral.start.Add(-settleTime) >= window.start {
