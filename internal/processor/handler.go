@@ -34,6 +34,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
 		FourByteAS:     negotiated.Open.FourByteAS,
 		MaxMessageSize: negotiated.MaxMessageLength,
 	})
+	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
 	n.stream, n.negotiated = stream, negotiated
 	n.mutex.Unlock()

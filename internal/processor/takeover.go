@@ -24,6 +24,8 @@ type takeover struct {
 	// changed is signaled when a neighbor connects or finishes.
 	changed  wakeup.Signal
 	complete [route.FamilyCount]atomic.Bool
+	// lastEstablishedAt is kept by the sessions, which connect before run starts.
+	lastEstablishedAt atomic.Pointer[time.Time]
 	// machines are set by begin and then belong to run.
 	machines [route.FamilyCount]*recovery.Machine
 
@@ -42,6 +44,7 @@ func newTakeover(a *active) *takeover {
 func (t *takeover) begin(snapshot fib.Snapshot) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.lastEstablishedAt.Store(new(time.Now()))
 	current := t.active.topology.Load()
 	for _, family := range route.Families {
 		var owed []recovery.Owed
@@ -119,7 +122,7 @@ func (t *takeover) stepFamilies() bool {
 		t.perform(family, t.machines[family].Step(time.Now(), observations), neighbors)
 	}
 	if isConnected {
-		t.recordEvent(api.EventSessionsEstablished)
+		t.recordEventAt(api.EventSessionsEstablished, *t.lastEstablishedAt.Load())
 	}
 	return !t.isInProgress()
 }
@@ -171,12 +174,14 @@ func (t *takeover) isComplete(family route.Family) bool { return t.complete[fami
 
 func (t *takeover) isInProgress() bool { return !t.isComplete(route.IPv4) || !t.isComplete(route.IPv6) }
 
-// recordEvent adds name to the timeline unless it is there already.
-func (t *takeover) recordEvent(name string) {
+func (t *takeover) recordEvent(name string) { t.recordEventAt(name, time.Now()) }
+
+// recordEventAt adds name to the timeline unless it is there already.
+func (t *takeover) recordEventAt(name string, eventTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if _, found := t.status.GetEventTime(name); !found {
-		t.status.Timeline = append(t.status.Timeline, api.TimelineEvent{Name: name, Time: time.Now()})
+		t.status.Timeline = append(t.status.Timeline, api.TimelineEvent{Name: name, Time: eventTime})
 	}
 }
 
