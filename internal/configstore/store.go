@@ -141,8 +141,19 @@ func (s *Store) Put(snapshot Snapshot, source TextSource) (SnapshotID, error) {
 	if err != nil {
 		return SnapshotID{}, err
 	}
-	s.removeBefore(id.Revision - 1)
+	s.removeSnapshots(func(other SnapshotID) bool { return other.Revision+1 < id.Revision })
 	return id, nil
+}
+
+// Remove deletes a snapshot that was never published.
+func (s *Store) Remove(id SnapshotID) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	var rollbackID SnapshotID
+	if snapshot, err := s.Get(id); err == nil && snapshot.Confirmation != nil {
+		rollbackID, _, _ = snapshot.RollBack().Encode() // Put has encoded it before.
+	}
+	s.removeSnapshots(func(other SnapshotID) bool { return other == id || other == rollbackID })
 }
 
 func (s *Store) write(snapshot Snapshot, source TextSource) (SnapshotID, error) {
@@ -182,13 +193,13 @@ func (s *Store) writeText(hash Hash, source TextSource) error {
 	return nil
 }
 
-// removeBefore drops the snapshots below revision, and every file that no
+// removeSnapshots drops the obsolete snapshots, and every file that no
 // remaining snapshot needs. The next call retries a failed removal.
-func (s *Store) removeBefore(revision uint64) {
+func (s *Store) removeSnapshots(isObsolete func(SnapshotID) bool) {
 	neededPaths := map[string]bool{}
 	clear(s.texts)
 	s.mutex.Lock()
-	maps.DeleteFunc(s.snapshots, func(id SnapshotID, _ Snapshot) bool { return id.Revision < revision })
+	maps.DeleteFunc(s.snapshots, func(id SnapshotID, _ Snapshot) bool { return isObsolete(id) })
 	for id, snapshot := range s.snapshots {
 		neededPaths[s.getSnapshotPath(id)] = true
 		for _, entry := range snapshot.listRetained() {

@@ -69,6 +69,15 @@ func TestFetchedSnapshotIncludesItsRollback(t *testing.T) {
 	}
 }
 
+func TestRemoveLeavesNoFileOfARefusedCommit(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	_, id := fillStore(t, store, 2)
+	store.Remove(id)
+	if files, _ := os.ReadDir(store.directory); len(files) != 2 || len(store.List()) != 1 {
+		t.Errorf("the store has the files %v, expected the snapshot and the text of revision 1", files)
+	}
+}
+
 func TestSnapshotWithCorruptTextIsNotHeld(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	snapshot, id := fillStore(t, store, 2)

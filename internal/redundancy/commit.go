@@ -137,6 +137,10 @@ func (n *Node) commitSnapshot(ctx context.Context, term *activeTerm, snapshot co
 	}
 	failpoint.CrashIfEnabled("commit-after-store")
 	if err := n.replicate(ctx, term, id, n.machine.Propose); err != nil {
+		if errors.Is(err, ErrRefused) {
+			n.store.Remove(id)
+			n.update(func() { n.machine.SetSnapshots(n.store.List()) })
+		}
 		return err
 	}
 	n.logger.Info("config committed", "revision", id.Revision, "request_id", snapshot.GetLatest().RequestID)
