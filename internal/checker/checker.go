@@ -14,6 +14,7 @@ package checker
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,7 +62,21 @@ func Check(saved *record.Record) (*Result, error) {
 	j.checkEpochs()
 	j.checkConfigHistories()
 	refusals := j.listRefusals()
-	return &Result{Verdicts: j.getVerdicts(), Measurements: j.measurements, Takeovers: j.takeovers, Refusals: refusals}, nil
+	return &Result{
+		Verdicts: j.getVerdicts(), Measurements: j.measurements, Takeovers: j.takeovers, Refusals: refusals, Warnings: j.listWarnings(),
+	}, nil
+}
+
+func (j *judge) listWarnings() (warnings []string) {
+	for machine := range j.record.Topology.File.GetMachineCount() {
+		if !slices.Contains(j.record.Machines, machine) {
+			warnings = append(warnings, fmt.Sprintf("machine %d has no record, so routes through its routers are excused", machine))
+		}
+	}
+	if j.measurements[record.DroppedRouteEventCount] > 0 {
+		warnings = append(warnings, "emulated neighbors received more withdrawals than they can log")
+	}
+	return warnings
 }
 
 // raiseMeasurement sets a measurement to the maximum of its values.

@@ -193,3 +193,11 @@ func TestUnrelatedStallDoesNotShortenAGap(t *testing.T) {
 		t.Errorf("Check returned %+v, %v, expected a longest gap of 25 ms", result, err)
 	}
 }
+
+func TestMissingMachineIsReported(t *testing.T) {
+	result, err := Check(recordtest.New(t, "{machine_count: 2, routers: [{name: west}, {name: east, machine: 1, neighbors: [{count: 1}]}]}"))
+	var text strings.Builder
+	if err != nil || result.WriteText(&text) != nil || !strings.Contains(text.String(), "Warning: machine 1 has no record") {
+		t.Errorf("Check returned %v and the text %q, expected a warning about machine 1", err, text.String())
+	}
+}

@@ -39,6 +39,8 @@ type Result struct {
 	Takeovers    []Takeover         `json:"takeovers"`
 	// Refusals lists the reasons for which routers refused graceful restart.
 	Refusals []string `json:"refusals,omitempty"`
+	// Warnings lists what the record lacks, and the verdicts therefore do not cover.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // HasViolation reports whether any verdict is Violated.
@@ -61,6 +63,9 @@ func (r *Result) WriteText(writer io.Writer) error {
 		if omittedCount := verdict.ViolationCount - len(verdict.Evidence); omittedCount > 0 {
 			fmt.Fprintf(&text, "    and %d more\n", omittedCount)
 		}
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(&text, "Warning: %s\n", warning)
 	}
 	_, err := io.WriteString(writer, text.String())
 	return err

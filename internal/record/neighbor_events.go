@@ -46,6 +46,9 @@ type RouteEvent struct {
 
 const routeEventResolution = time.Second
 
+// DroppedRouteEventCount names the Measurement of route events that overflowed a speaker's log.
+const DroppedRouteEventCount = "dropped_route_event_count"
+
 // BFDEvent reports that the BFD session of an emulated neighbor entered or left Up.
 type BFDEvent struct {
 	// Neighbor is a topology.Neighbor.Index.
@@ -89,7 +92,7 @@ func (r *Recorder) AddSpeakerLogs(router *topology.Router, logs []emulator.Log) 
 		}
 	}
 	if droppedCount > 0 {
-		added.Measurements = []Measurement{{Name: "dropped_route_event_count", Router: router.Name, Time: Now(), Value: float64(droppedCount)}}
+		added.Measurements = []Measurement{{Name: DroppedRouteEventCount, Router: router.Name, Time: Now(), Value: float64(droppedCount)}}
 	}
 	r.Add(&added)
 }
