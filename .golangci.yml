@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [interop, browser, endtoend]
+  build-tags: [audit, interop, browser, endtoend]
 linters:
   default: standard
   enable: [bodyclose, errorlint, gocognit, misspell, nilerr, revive, unconvert, unparam]

@@ -1,0 +1,95 @@
+//go:build audit
+
+package audit
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"strconv"
+	"time"
+)
+
+const cardPollInterval = 25 * time.Millisecond
+
+type epoch struct{ Counter, Slot int }
+
+func (e epoch) isBefore(other epoch) bool {
+	return cmp.Or(cmp.Compare(e.Counter, other.Counter), cmp.Compare(e.Slot, other.Slot)) < 0
+}
+
+// cardSample is one answer to GET /v1/card.
+type cardSample struct {
+	Time        time.Duration
+	Ready       bool
+	Epoch       epoch
+	FIBSequence int `json:"fib_sequence"`
+	fibSummary
+}
+
+// fibSummary changes whenever a card's routes do.
+type fibSummary struct {
+	FIBEpoch        epoch `json:"fib_epoch"`
+	FIBChangeCount  int   `json:"fib_change_count"`
+	IPv4PrefixCount int   `json:"ipv4_prefix_count"`
+	IPv6PrefixCount int   `json:"ipv6_prefix_count"`
+}
+
+func (r *router) pollCard(ctx context.Context, card process) (samples []cardSample) {
+	for isLast := false; !isLast; time.Sleep(cardPollInterval) {
+		var sample cardSample
+		if isLast = ctx.Err() != nil; r.callAPI(queryTimeout, card, "/v1/card", nil, &sample) == http.StatusOK {
+			sample.Time = getTime()
+			samples = append(samples, sample)
+		}
+	}
+	return samples
+}
+
+// getStringField reads one field of a JSON line. encoding/json would need
+// several seconds for the 8 million lines of each comparison.
+func getStringField(line []byte, opening string) string {
+	_, value, _ := bytes.Cut(line, []byte(opening))
+	value, _, _ = bytes.Cut(value, []byte(`"`))
+	return string(value)
+}
+
+// compareFIB describes the first difference between a FIB dump and best, or returns "".
+func compareFIB(lines *bufio.Scanner, best []route) string {
+	isInstalled := make([]bool, len(best))
+	for lines.Scan() {
+		prefix, _ := netip.ParsePrefix(getStringField(lines.Bytes(), `"prefix":"`)) // No index has an invalid prefix.
+		index, found := findIndex(prefix)
+		if !found || best[index].path == 0 {
+			return fmt.Sprintf("has %s, expected no route", lines.Text())
+		}
+		port := getStringField(lines.Bytes(), `"port":"port-`)
+		if port != strconv.Itoa(int(best[index].source)) || !bytes.Contains(lines.Bytes(), []byte(`"stale":false`)) {
+			return fmt.Sprintf("has %s, expected a fresh route to port-%d", lines.Text(), best[index].source)
+		}
+		isInstalled[index] = true
+	}
+	for index, expected := range best {
+		if expected.path != 0 && !isInstalled[index] {
+			return fmt.Sprintf("lacks %s, expected port-%d", getPrefix(index), expected.source)
+		}
+	}
+	return ""
+}
+
+func (r *router) compareCard(ctx context.Context, card process, best []route) string {
+	response, err := r.sendRequest(ctx, card, "/v1/fib", nil)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	lines := bufio.NewScanner(bufio.NewReaderSize(response.Body, chunkSize))
+	if difference := compareFIB(lines, best); difference != "" || lines.Err() != nil || response.StatusCode != http.StatusOK {
+		return fmt.Sprintf("%s %s (status %d, read error %v)", card, difference, response.StatusCode, lines.Err())
+	}
+	return ""
+}

@@ -1,0 +1,218 @@
+//go:build audit
+
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The limits in the promises.
+const (
+	maxOutage          = 50 * time.Millisecond
+	maxWithdrawalDelay = 2 * time.Second
+	maxConvergenceTime = 5 * time.Second
+)
+
+// verdict is the result of one check. It keeps the first few violations.
+type verdict struct {
+	violationCount int
+	violations     []string
+}
+
+func (v *verdict) addViolation(format string, arguments ...any) {
+	if v.violationCount++; v.violationCount <= 3 {
+		v.violations = append(v.violations, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// checks maps each name to a function that adds violations and returns its measurement.
+var checks = map[string]func(*record, *verdict) string{
+	"P1 forwarding": checkForwarding,
+	"P2 sessions":   checkSessions,
+	"P2 routes":     checkRoutes,
+	"P3 tables":     checkTables,
+	"P4 epochs":     checkEpochs,
+	"P4 commits":    checkCommits,
+	"P5 expiry":     checkExpiry,
+	"F3 BFD":        checkBFD,
+}
+
+// checkForwarding is stricter than P1: it accepts no lost probe at all.
+func checkForwarding(r *record, v *verdict) string {
+	var probeCount, lostCount int
+	var longestDelay time.Duration
+	for _, f := range r.Flows {
+		end := min(r.Allowances[f.Ingress].LinkFailureTime, r.Allowances[f.Owner].RerouteTime) - maxOutage
+		for _, p := range f.Probes {
+			if p.Sent >= end {
+				break
+			}
+			probeCount, longestDelay = probeCount+1, max(longestDelay, p.Delay)
+			if p.Egress != f.Owner {
+				lostCount++
+			}
+			if p.Egress != f.Owner || p.Delay > maxOutage {
+				v.addViolation("probe from neighbor %d to %d: %+v", f.Ingress, f.Owner, p)
+			}
+		}
+	}
+	return fmt.Sprintf("%d of %d probes lost, longest delay %s", lostCount, probeCount, roundTime(longestDelay))
+}
+
+func checkSessions(r *record, v *verdict) string {
+	lossCounts := make([]int, len(r.Allowances))
+	var recoveryTime time.Duration
+	for _, e := range r.Events {
+		allowed := r.Allowances[e.Neighbor]
+		switch {
+		case e.Time >= allowed.ResetTime:
+		case e.Kind == sessionDropped:
+			v.addViolation("%+v", e)
+		case e.Kind == connectionLost:
+			if lossCounts[e.Neighbor]++; lossCounts[e.Neighbor] > allowed.ConnectionLossCount {
+				v.addViolation("%+v, expected at most %d losses", e, allowed.ConnectionLossCount)
+			}
+		case e.Kind == endOfRIBReceived && r.FaultTime != 0:
+			recoveryTime = max(recoveryTime, e.Time-r.FaultTime)
+		}
+	}
+	return fmt.Sprintf("at most %d reconnections, last End-of-RIB %s after the takeover", slices.Max(lossCounts), roundTime(recoveryTime))
+}
+
+func checkRoutes(r *record, v *verdict) string {
+	for _, e := range r.Events {
+		for owner, allowed := range r.Allowances {
+			if e.Owners.contains(owner) && e.Time < min(allowed.RerouteTime, r.Allowances[e.Neighbor].ExportChangeTime) {
+				v.addViolation("owner %d: %+v", owner, e)
+			}
+		}
+	}
+	return fmt.Sprintf("%d unexpected changes of stable routes", v.violationCount)
+}
+
+// checkTables relies on the samples to show that the compared FIBs were final in time.
+func checkTables(r *record, v *verdict) string {
+	for _, difference := range r.Differences {
+		v.addViolation("%s", difference)
+	}
+	var convergenceTime time.Duration
+	isQuiet := r.IsQuiet && !slices.ContainsFunc(r.Allowances, func(allowed allowance) bool { return allowed.LinkFailureTime != never })
+	for card, samples := range r.CardSamples {
+		if len(samples) < 2 {
+			v.addViolation("card %d answered %d status requests", card, len(samples))
+		}
+		for index := 1; index < len(samples); index++ {
+			if samples[index].fibSummary != samples[index-1].fibSummary {
+				convergenceTime = max(convergenceTime, samples[index].Time-r.SettleTime)
+			}
+			if isQuiet && samples[index].FIBChangeCount != samples[index-1].FIBChangeCount {
+				v.addViolation("card %d changed its FIB in a quiet network: %+v", card, samples[index])
+			}
+		}
+	}
+	if convergenceTime > maxConvergenceTime {
+		v.addViolation("a FIB changed %s after the last End-of-RIB or deadline", convergenceTime)
+	}
+	return fmt.Sprintf("%d tables differ, FIBs final after %s", len(r.Differences), roundTime(convergenceTime))
+}
+
+func checkEpochs(r *record, v *verdict) string {
+	var previous cardSample
+	for card, samples := range r.CardSamples {
+		previous = cardSample{}
+		for _, sample := range samples {
+			if hasRestarted := !sample.Ready && sample.FIBEpoch == (epoch{}); hasRestarted {
+				continue
+			}
+			wasFenced := previous.FIBEpoch.isBefore(previous.Epoch) && sample.FIBEpoch == previous.FIBEpoch
+			if sample.Epoch.isBefore(previous.Epoch) || sample.FIBEpoch.isBefore(previous.FIBEpoch) ||
+				wasFenced && sample.FIBSequence != previous.FIBSequence {
+				v.addViolation("card %d went from %+v to %+v", card, previous, sample)
+			}
+			previous = sample
+		}
+	}
+	return fmt.Sprintf("ends in epoch %d.%d", previous.Epoch.Counter, previous.Epoch.Slot)
+}
+
+// checkCommits needs no search for a linearization, because revisions give the order.
+func checkCommits(r *record, v *verdict) string {
+	revisions := map[string]int{"request-0": 1}
+	for _, entry := range r.History {
+		if revisions[entry.RequestID] != 0 {
+			v.addViolation("%+v was applied twice", entry)
+		}
+		revisions[entry.RequestID] = entry.Revision
+	}
+	if count := len(r.PreviousHistory); count > 0 && !slices.Contains(r.History, r.PreviousHistory[count-1]) {
+		v.addViolation("the history has lost %+v", r.PreviousHistory[count-1])
+	}
+	counts := map[outcome]int{}
+	var longestCommit time.Duration
+	for _, o := range r.Operations {
+		if counts[o.Outcome]++; o.Outcome != unknown && revisions[o.RequestID] != o.Revision {
+			v.addViolation("%+v has revision %d in the history", o, revisions[o.RequestID])
+		}
+		observed := o.Revision
+		if o.Outcome == acknowledged {
+			observed, longestCommit = o.Revision-1, max(longestCommit, o.End-o.Start)
+			isDuring := func(absence [2]time.Duration) bool { return absence[0] < o.Start && o.End < absence[1] }
+			if observed != o.ExpectedRevision || slices.ContainsFunc(r.StandbyAbsences, isDuring) {
+				v.addViolation("%+v ignored expected_revision or a dead standby", o)
+			}
+		}
+		isNewer := func(earlier operation) bool { return earlier.End < o.Start && earlier.Revision > observed }
+		if o.Revision != 0 && slices.ContainsFunc(r.Operations, isNewer) {
+			v.addViolation("%+v missed a revision that an earlier operation saw", o)
+		}
+	}
+	return fmt.Sprintf("%d reads; %d commits acknowledged, %d rejected, %d unknown; longest %s",
+		counts[read], counts[acknowledged], counts[rejected], counts[unknown], roundTime(longestCommit))
+}
+
+// checkExpiry covers P5 and the second half of P2. checkTables shows that no withdrawal is missing.
+func checkExpiry(r *record, v *verdict) string {
+	if !slices.ContainsFunc(r.Allowances, func(allowed allowance) bool { return allowed.ExpiryTime != never }) {
+		return "no deadline was missed"
+	}
+	var forwardingTime, withdrawalTime time.Duration
+	for _, f := range r.Flows {
+		for _, p := range f.Probes {
+			if p.Egress == f.Owner {
+				forwardingTime = max(forwardingTime, p.Sent-r.Allowances[f.Owner].ExpiryTime)
+			}
+		}
+	}
+	if forwardingTime > maxWithdrawalDelay {
+		v.addViolation("a stale route forwarded a probe %s after its deadline", forwardingTime)
+	}
+	for _, e := range r.Events {
+		for owner, allowed := range r.Allowances {
+			if delay := e.Time - allowed.ExpiryTime; e.Owners.contains(owner) && e.Time < r.Allowances[e.Neighbor].ExportChangeTime {
+				if withdrawalTime = max(withdrawalTime, delay); delay > maxWithdrawalDelay {
+					v.addViolation("%s after the deadline of neighbor %d: %+v", delay, owner, e)
+				}
+			}
+		}
+	}
+	return fmt.Sprintf("forwarding ended %s and withdrawals %s after the deadline", roundTime(forwardingTime), roundTime(withdrawalTime))
+}
+
+func roundTime(duration time.Duration) time.Duration { return duration.Round(100 * time.Microsecond) }
+
+func checkBFD(r *record, v *verdict) string {
+	for _, e := range r.Events {
+		if e.Kind == bfdFailed && e.Time < r.Allowances[e.Neighbor].LinkFailureTime {
+			v.addViolation("%+v", e)
+		}
+	}
+	var longestGap time.Duration
+	for neighbor, gap := range r.BFDGaps {
+		if r.Allowances[neighbor].LinkFailureTime == never {
+			longestGap = max(longestGap, gap)
+		}
+	}
+	return fmt.Sprintf("%d false failures, longest gap %s", v.violationCount, roundTime(longestGap))
+}

@@ -1,0 +1,99 @@
+//go:build audit
+
+package audit
+
+import (
+	"bufio"
+	"strings"
+	"testing"
+	"time"
+)
+
+// makeValidRecord has a takeover at 1 s, and the routes of neighbor 2 expire at 3 s.
+func makeValidRecord() *record {
+	r := newRecord(3)
+	r.SettleTime = 3 * time.Second
+	r.Allowances[0].ConnectionLossCount = 1
+	r.Allowances[2].RerouteTime, r.Allowances[2].ExpiryTime = 3*time.Second, 3*time.Second
+	r.Events = []event{{Time: time.Second, Kind: connectionLost}, {Time: 4 * time.Second, Kind: routeChanged, Owners: makeSet(2)}}
+	r.Flows = []flow{
+		{Owner: 1, Probes: []probe{{time.Second, time.Millisecond, 1}}},
+		{Owner: 2, Probes: []probe{{2 * time.Second, time.Millisecond, 2}, {6 * time.Second, 0, noEgress}}},
+	}
+	first, second := epoch{1, 0}, epoch{2, 1}
+	for card := range r.CardSamples {
+		r.CardSamples[card] = []cardSample{
+			{time.Second, true, second, 9, fibSummary{FIBEpoch: first}},
+			{2 * time.Second, true, second, 9, fibSummary{FIBEpoch: first}},
+			{4 * time.Second, true, second, 1, fibSummary{FIBEpoch: second, FIBChangeCount: 1}},
+			{9 * time.Second, true, second, 1, fibSummary{FIBEpoch: second, FIBChangeCount: 1}},
+		}
+	}
+	r.PreviousHistory, r.History = []revision{{1, ""}}, []revision{{1, ""}, {2, "request-1"}}
+	r.Operations = []operation{
+		{1, 2, acknowledged, 1, revision{2, "request-1"}},
+		{3, 4, read, 0, revision{2, "request-1"}},
+		{3, 4, rejected, 1, revision{0, "request-2"}},
+	}
+	return r
+}
+
+func TestEachViolationFailsItsCheck(t *testing.T) {
+	for _, test := range []struct {
+		name, failingCheck string
+		mutate             func(*record)
+	}{
+		{"valid record", "", func(*record) {}},
+		{"lost probe", "P1 forwarding", func(r *record) { r.Flows[0].Probes[0].Egress = noEgress }},
+		{"wrong egress", "P1 forwarding", func(r *record) { r.Flows[0].Probes[0].Egress = 2 }},
+		{"late probe", "P1 forwarding", func(r *record) { r.Flows[0].Probes[0].Delay = maxOutage + 1 }},
+		{"loss before the deadline", "P1 forwarding", func(r *record) { r.Flows[1].Probes[0].Egress = noEgress }},
+		{"dropped session", "P2 sessions", func(r *record) { r.Events[0].Kind = sessionDropped }},
+		{"extra reconnection", "P2 sessions", func(r *record) { r.Events = append(r.Events, r.Events[0]) }},
+		{"withdrawn route", "P2 routes", func(r *record) { r.Events[1].Owners = makeSet(1, 2) }},
+		{"early withdrawal", "P2 routes", func(r *record) { r.Events[1].Time = 2 * time.Second }},
+		{"wrong table", "P3 tables", func(r *record) { r.Differences = []string{"card-0 lacks a prefix"} }},
+		{"late FIB change", "P3 tables", func(r *record) { r.CardSamples[7][3].FIBChangeCount++ }},
+		{"FIB change in a quiet network", "P3 tables", func(r *record) { r.IsQuiet = true }},
+		{"silent card", "P3 tables", func(r *record) { r.CardSamples[7] = nil }},
+		{"fenced batch applied", "P4 epochs", func(r *record) { r.CardSamples[0][1].FIBSequence++ }},
+		{"epoch decreased", "P4 epochs", func(r *record) { r.CardSamples[0][3].Epoch = epoch{2, 0} }},
+		{"lost commit", "P4 commits", func(r *record) { r.History = r.History[:1] }},
+		{"lost earlier commit", "P4 commits", func(r *record) { r.PreviousHistory = []revision{{2, "request-9"}} }},
+		{"rejected commit applied", "P4 commits", func(r *record) { r.History = append(r.History, revision{3, "request-2"}) }},
+		{"commit applied twice", "P4 commits", func(r *record) { r.History = append(r.History, revision{3, "a"}, revision{4, "a"}) }},
+		{"stale read", "P4 commits", func(r *record) { r.Operations[1].revision = revision{1, "request-0"} }},
+		{"conflict ignored", "P4 commits", func(r *record) { r.Operations[0].ExpectedRevision = 7 }},
+		{"commit without standby", "P4 commits", func(r *record) { r.StandbyAbsences = [][2]time.Duration{{0, 5}} }},
+		{"stale route forwards", "P5 expiry", func(r *record) { r.Flows[1].Probes[1].Egress = 2 }},
+		{"late withdrawal", "P5 expiry", func(r *record) { r.Events[1].Time = 6 * time.Second }},
+		{"BFD failure", "F3 BFD", func(r *record) { r.Events[0].Kind = bfdFailed }},
+	} {
+		r := makeValidRecord()
+		test.mutate(r)
+		for name, check := range checks {
+			var v verdict
+			if check(r, &v); (v.violationCount > 0) != (name == test.failingCheck) {
+				t.Errorf("%s: check %q has violations %q, expected only %q to fail", test.name, name, v.violations, test.failingCheck)
+			}
+		}
+	}
+}
+
+func TestComparisonsFindEachDifference(t *testing.T) {
+	const line = `{"prefix":"16.0.0.0/20","port":"port-1","stale":false}`
+	installed := route{1, makePath(3, 0)}
+	received := helper{entries: []helperEntry{{route: installed}, {}}, hasEndOfRIB: [2]bool{true, true}}
+	for name, best := range map[string][]route{
+		"equal":   {installed, {}},
+		"extra":   {{}, {}},
+		"missing": {installed, installed},
+		"moved":   {{2, installed.path}, {}},
+	} {
+		for _, difference := range []string{compareFIB(bufio.NewScanner(strings.NewReader(line)), best), received.compareRoutes(best, false)} {
+			if (difference == "") != (name == "equal") {
+				t.Errorf("%s: difference is %q", name, difference)
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+//go:build audit
+
+package audit
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// startTime has no monotonic reading, because kernel timestamps use the wall clock.
+var startTime = time.Now().Round(0)
+
+const never = time.Duration(math.MaxInt64 / 2)
+
+// getTime returns the time since startTime, the unit of all recorded times.
+func getTime() time.Duration { return time.Since(startTime) }
+
+// recorder is a list that is safe for concurrent use.
+type recorder[Item any] struct {
+	mutex sync.Mutex
+	items []Item
+}
+
+func (r *recorder[Item]) add(item Item) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.items = append(r.items, item)
+}
+
+func (r *recorder[Item]) takeAll() (items []Item) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	items, r.items = r.items, nil
+	return items
+}
+
+type eventKind string
+
+const (
+	connectionLost   eventKind = "connection lost"
+	sessionDropped   eventKind = "session dropped"
+	endOfRIBReceived eventKind = "End-of-RIB received"
+	routeChanged     eventKind = "stable route changed"
+	bfdFailed        eventKind = "BFD failed"
+)
+
+// event is something that a neighbor observed.
+type event struct {
+	Time     time.Duration
+	Kind     eventKind
+	Neighbor int
+	// Owners are the neighbors whose stable routes were withdrawn, swept or replaced.
+	Owners neighborSet
+	Detail string
+}
+
+// allowance is what a step declares about one neighbor before it injects a fault.
+type allowance struct {
+	// ConnectionLossCount is how often the neighbor's TCP connection may be replaced.
+	ConnectionLossCount int
+	// From ResetTime its session may drop, and from LinkFailureTime its link may fail.
+	ResetTime, LinkFailureTime time.Duration
+	// From RerouteTime the stable routes that it owns may change, and from
+	// ExportChangeTime those that it is sent.
+	RerouteTime, ExportChangeTime time.Duration
+	// ExpiryTime is the end of the grace period for its routes.
+	ExpiryTime time.Duration
+}
+
+// record is what the clients sent and received during one step.
+type record struct {
+	StartTime  time.Time
+	Allowances []allowance
+	// IsQuiet is set if the step has neither churn nor config writers.
+	IsQuiet bool
+	// FaultTime is the last loss of an active processor, or zero.
+	FaultTime time.Duration
+	// SettleTime is when the fault was over and the last End-of-RIB was written.
+	SettleTime time.Duration
+	// StandbyAbsences are the intervals in which a processor was dead.
+	StandbyAbsences [][2]time.Duration
+
+	Events      []event
+	Flows       []flow `json:"-"`
+	BFDGaps     []time.Duration
+	CardSamples [cardCount][]cardSample
+	Operations  []operation
+	// PreviousHistory and History are the config histories before and after the step.
+	PreviousHistory, History []revision
+	// Differences lists the cards and neighbors whose final table is not that of a cold start.
+	Differences []string
+}
+
+func newRecord(neighborCount int) *record {
+	r := &record{StartTime: startTime}
+	for range neighborCount {
+		r.Allowances = append(r.Allowances, allowance{0, never, never, never, never, never})
+	}
+	return r
+}

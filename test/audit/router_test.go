@@ -1,0 +1,161 @@
+//go:build audit
+
+package audit
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	queryTimeout   = 500 * time.Millisecond
+	commandTimeout = 20 * time.Second
+)
+
+// process is 0 or 1 for a processor, and firstCard plus the slot for a card.
+type process int
+
+const firstCard process = 2
+
+func (p process) String() string {
+	if p < firstCard {
+		return fmt.Sprintf("processor-%d", int(p))
+	}
+	return fmt.Sprintf("card-%d", int(p-firstCard))
+}
+
+// router is the system under test, reached only as docs/operations.md and docs/api.md describe.
+type router struct {
+	executable, stateDirectory, token string
+}
+
+func startRouter(t *testing.T) *router {
+	directory := t.ArtifactDir()
+	r := &router{executable: *executable, stateDirectory: filepath.Join(directory, "state")}
+	if r.executable == "" {
+		r.executable = filepath.Join(t.TempDir(), "nsfr")
+		if output, err := exec.Command("go", "build", "-o", r.executable, "nsfr/cmd/nsfr").CombinedOutput(); err != nil {
+			t.Fatalf("build nsfr: %v\n%s", err, output)
+		}
+	}
+	configPath := filepath.Join(directory, "router.yaml")
+	requireNoError(t, os.WriteFile(configPath, []byte(renderConfig(t, routingConfig{})), 0o600))
+	log, err := os.Create(filepath.Join(directory, "router.log"))
+	requireNoError(t, err)
+	defer log.Close()
+	arguments := []string{r.executable, "router", "--config", configPath, "--log-to-stderr"}
+	if *routerCPUs != "" {
+		arguments = append([]string{"taskset", "--cpu-list", *routerCPUs}, arguments...)
+	}
+	supervisor := exec.Command(arguments[0], arguments[1:]...)
+	supervisor.Stderr = log
+	// The signal also stops the router after a panic. It follows the death of the
+	// starting thread, to which TestAudit is locked.
+	supervisor.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	requireNoError(t, supervisor.Start())
+	t.Cleanup(func() {
+		requireNoError(t, supervisor.Process.Signal(syscall.SIGTERM))
+		requireNoError(t, supervisor.Wait())
+	})
+	waitUntil(t, "the router has written its token", func() bool {
+		token, _ := os.ReadFile(filepath.Join(r.stateDirectory, "token"))
+		r.token = strings.TrimSpace(string(token))
+		return r.token != ""
+	})
+	return r
+}
+
+func (r *router) getDirectory(p process) string { return filepath.Join(r.stateDirectory, p.String()) }
+func (r *router) getHoldPath(p process) string {
+	return filepath.Join(r.stateDirectory, "hold-"+p.String())
+}
+
+func (r *router) sendSignal(t *testing.T, p process, signal syscall.Signal) (pid int) {
+	text, err := os.ReadFile(filepath.Join(r.getDirectory(p), "pid"))
+	requireNoError(t, err)
+	if pid, err = strconv.Atoi(strings.TrimSpace(string(text))); err != nil || pid <= 1 {
+		t.Fatalf("the pid file of %s holds %q", p, text)
+	}
+	requireNoError(t, syscall.Kill(pid, signal))
+	return pid
+}
+
+// holdProcesses kills the processes, which stay dead until releaseProcesses.
+func (r *router) holdProcesses(t *testing.T, processes ...process) {
+	var pids []int
+	for _, p := range processes {
+		requireNoError(t, os.WriteFile(r.getHoldPath(p), nil, 0o600))
+	}
+	for _, p := range processes {
+		pids = append(pids, r.sendSignal(t, p, syscall.SIGKILL))
+	}
+	for _, pid := range pids {
+		waitUntil(t, "a killed process has exited", func() bool { return syscall.Kill(pid, 0) != nil })
+	}
+}
+
+func (r *router) releaseProcesses(t *testing.T, processes ...process) {
+	for _, p := range processes {
+		requireNoError(t, os.Remove(r.getHoldPath(p)))
+	}
+}
+
+// sendRequest sends a GET, or a POST if body is not nil.
+func (r *router) sendRequest(ctx context.Context, p process, path string, body any) (*http.Response, error) {
+	method, encoded := http.MethodGet, new(bytes.Buffer)
+	if body != nil {
+		if method = http.MethodPost; json.NewEncoder(encoded).Encode(body) != nil {
+			return nil, fmt.Errorf("cannot encode body %v", body)
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("http://%s%s", getEndpoint(1, apiPort+int(p)), path), encoded)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+r.token)
+	return http.DefaultClient.Do(request)
+}
+
+// callAPI returns the HTTP status, or 0 without a complete response.
+func (r *router) callAPI(timeout time.Duration, p process, path string, body, result any) int {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	response, err := r.sendRequest(ctx, p, path, body)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	if json.NewDecoder(response.Body).Decode(result) != nil {
+		return 0
+	}
+	return response.StatusCode
+}
+
+type redundancyStatus struct {
+	Role                string
+	StandbySynchronized bool `json:"standby_synchronized"`
+	Recovery            struct{ Owed []struct{} }
+}
+
+// waitForStandby returns the active processor once the other one can take over.
+func (r *router) waitForStandby(t *testing.T) (active process, status redundancyStatus) {
+	waitUntil(t, "a processor is active and its standby is synchronized", func() bool {
+		active, status = 1-active, redundancyStatus{}
+		var standby redundancyStatus
+		r.callAPI(queryTimeout, 1-active, "/v1/role", nil, &standby)
+		r.callAPI(queryTimeout, active, "/v1/redundancy", nil, &status)
+		return standby.Role == "standby" && status.Role == "active" && status.StandbySynchronized
+	})
+	return active, status
+}

@@ -1,0 +1,250 @@
+//go:build audit
+
+package audit
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+// The neighbors that have a role in a scenario.
+const (
+	omittingHelper = 1 + iota
+	offlineHelper
+	overlappingRestarter
+	offlineRestarter
+	stalledRestarter
+	removedNeighbor
+	replacedNeighbor
+	demotedNeighbor
+	filteredNeighbor
+)
+
+// stallTimeout is how long before a deadline the router selects without the missing markers.
+const stallTimeout = 10 * time.Second
+
+type steps []func(*step)
+
+// scenarios each end with the initial config and all sessions up, so any subset can run.
+var scenarios = []struct {
+	name    string
+	isQuiet bool
+	steps   steps
+}{
+	{"quiet-switchover", true, steps{requestSwitchover}},
+	{"kill-active", false, steps{killActive}},
+	{"pause-active", false, steps{pauseActive}},
+	{"stale-checkpoint", false, steps{crashWithStaleCheckpoint}},
+	{"repeated-crashes", false, steps{crashRepeatedly}},
+	{"kill-standby", false, steps{killStandby}},
+	{"empty-disks", false, steps{wipeProcessorsInTurn}},
+	{"old-disk", false, steps{restartWithOldDisk}},
+	{"kill-cards", false, steps{killCardsAndActive}},
+	{"crash-in-card-restore", true, steps{crashWhileCardRestores}},
+	{"pause-card", false, steps{pauseCardInRecovery}},
+	{"lose-majority", false, steps{killHalf, killMajority}},
+	{"commits-in-recovery", false, steps{commitInRecovery, revertInRecovery}},
+	{"overlapping-restarts", false, steps{overlapRestarts}},
+	{"restarters-expire", false, steps{expireRestarters, restoreNeighbors}},
+	{"markers-missing", false, steps{withholdMarkers, restoreNeighbors}},
+	{"both-processors-dead", false, steps{outlastGracePeriod, restoreProcessors}},
+}
+
+func startCold(s *step) { s.allowReset(allNeighbors, 0) }
+
+func requestSwitchover(s *step) {
+	s.failActive(func(process) {
+		if output, err := exec.Command(s.executable, "switchover", "--state-directory", s.stateDirectory).CombinedOutput(); err != nil {
+			s.Fatalf("nsfr switchover: %v: %s", err, output)
+		}
+	})
+}
+
+func killActive(s *step) {
+	s.failActive(func(active process) { s.sendSignal(s.T, active, syscall.SIGKILL) })
+}
+
+// pauseActive resumes the old processor while its successor recovers.
+func pauseActive(s *step) {
+	var paused process
+	s.failActive(func(active process) {
+		paused = active
+		s.sendSignal(s.T, active, syscall.SIGSTOP)
+	})
+	sleepIntoRecovery()
+	s.sendSignal(s.T, paused, syscall.SIGCONT)
+}
+
+// crashWithStaleCheckpoint keeps 3 s of changes from the standby.
+func crashWithStaleCheckpoint(s *step) {
+	s.failActive(func(active process) {
+		s.sendSignal(s.T, 1-active, syscall.SIGSTOP)
+		time.Sleep(3 * time.Second)
+		s.record.FaultTime = getTime()
+		s.restartProcesses(func() { s.sendSignal(s.T, 1-active, syscall.SIGCONT) }, active)
+	})
+}
+
+func crashRepeatedly(s *step) {
+	for range 4 {
+		sleepIntoRecovery()
+		killActive(s)
+	}
+}
+
+func killStandby(s *step) {
+	active, _ := s.waitForStandby(s.T)
+	s.restartProcesses(func() {
+		time.Sleep(time.Second)
+		if status := s.callAPI(commandTimeout, active, "/v1/switchover", struct{}{}, new(any)); status != http.StatusConflict {
+			s.Errorf("a switchover without a standby has status %d, expected %d", status, http.StatusConflict)
+		}
+	}, 1-active)
+	start := getTime()
+	s.waitForStandby(s.T)
+	s.Logf("the standby synchronized in %s", roundTime(getTime()-start))
+}
+
+func wipeProcessorsInTurn(s *step) {
+	for range 2 {
+		s.failActive(func(active process) { s.restartWithEmptyDisks(active) })
+	}
+}
+
+// restartWithOldDisk leaves only a processor that lacks acknowledged commits running for 3 s.
+func restartWithOldDisk(s *step) {
+	active, _ := s.waitForStandby(s.T)
+	standby, backup := 1-active, s.TempDir()
+	directory := filepath.Join(s.getDirectory(standby), "redundancy")
+	s.restartProcesses(func() { requireNoError(s.T, os.CopyFS(backup, os.DirFS(directory))) }, standby)
+	s.commitConfig(s.config)
+	s.failActive(func(process) { s.holdProcesses(s.T, standby, active) })
+	requireNoError(s.T, os.RemoveAll(directory))
+	requireNoError(s.T, os.CopyFS(directory, os.DirFS(backup)))
+	s.releaseProcesses(s.T, standby)
+	time.Sleep(3 * time.Second)
+	s.releaseProcesses(s.T, active)
+}
+
+func killCardsAndActive(s *step) {
+	s.failActive(func(active process) { s.restartWithEmptyDisks(append(s.pickCards(2), active)...) })
+}
+
+// crashWhileCardRestores kills the active processor at three points of a restarted card's FIB load.
+func crashWhileCardRestores(s *step) {
+	card := s.pickCards(1)[0]
+	for _, delayPerPrefix := range []time.Duration{10 * time.Nanosecond, 25 * time.Nanosecond, 40 * time.Nanosecond} {
+		s.waitForTransfers()
+		s.failActive(func(active process) {
+			s.restartProcesses(func() { time.Sleep(2 * time.Second) }, card)
+			waitUntil(s.T, "the card has learned the epoch", func() bool {
+				var sample cardSample
+				s.callAPI(queryTimeout, card, "/v1/card", nil, &sample)
+				return sample.Epoch != epoch{}
+			})
+			time.Sleep(time.Duration(*prefixCount) * delayPerPrefix)
+			s.record.FaultTime = getTime()
+			s.sendSignal(s.T, active, syscall.SIGKILL)
+		})
+	}
+}
+
+func pauseCardInRecovery(s *step) {
+	killActive(s)
+	sleepIntoRecovery()
+	card := s.pickCards(1)[0]
+	s.sendSignal(s.T, card, syscall.SIGSTOP)
+	time.Sleep(2 * time.Second)
+	s.sendSignal(s.T, card, syscall.SIGCONT)
+	time.Sleep(time.Second) // Its neighbors see the BFD failure with its next packet.
+}
+
+func killHalf(s *step) {
+	s.failActive(func(active process) { s.restartProcesses(func() {}, append(s.pickCards(3), 1-active, active)...) })
+}
+
+// killMajority leaves four cards that cannot tell the crash from a partition, so they stop too.
+func killMajority(s *step) {
+	s.allowLinkFailure(allNeighbors, getTime())
+	s.failActive(func(active process) { s.restartProcesses(func() {}, append(s.pickCards(4), 1-active, active)...) })
+}
+
+var changedConfig = routingConfig{makeSet(removedNeighbor), makeSet(demotedNeighbor), makeSet(filteredNeighbor)}
+
+// commitInRecovery swaps one neighbor for another in one commit, so that IDs are reused.
+func commitInRecovery(s *step) {
+	killActive(s)
+	s.commitConfig(routingConfig{removed: makeSet(replacedNeighbor)})
+	killActive(s)
+	sleepIntoRecovery()
+	s.commitConfig(changedConfig)
+}
+
+func revertInRecovery(s *step) {
+	s.allowLinkFailure(changedConfig.removed, 0)
+	s.record.Allowances[demotedNeighbor].RerouteTime = 0
+	killActive(s)
+	sleepIntoRecovery()
+	s.commitConfig(routingConfig{})
+	killActive(s)
+}
+
+func overlapRestarts(s *step) {
+	s.restartNeighbor(overlappingRestarter, sendNothing)
+	sleepIntoRecovery()
+	killActive(s)
+	sleepIntoRecovery()
+	s.restartNeighbor(overlappingRestarter, sendTable)
+	s.restartNeighbor(0, sendTable)
+}
+
+// beginMissedRestarts restarts a neighbor that never returns, and twice one that never sends its table.
+func beginMissedRestarts(s *step) (deadline time.Duration) {
+	deadline = getTime() + getRestartTime(offlineRestarter)
+	s.expectExpiry(makeSet(offlineRestarter, stalledRestarter), deadline)
+	s.restartNeighbor(offlineRestarter, stayOffline)
+	s.restartNeighbor(stalledRestarter, sendNothing)
+	time.Sleep(2 * maxWithdrawalDelay)
+	s.restartNeighbor(stalledRestarter, sendNothing)
+	return deadline
+}
+
+func expireRestarters(s *step) { sleepUntil(beginMissedRestarts(s)) }
+
+// withholdMarkers crashes the router while it is a helper. Of its own helpers,
+// one never reconnects and one omits End-of-RIB.
+func withholdMarkers(s *step) {
+	beginMissedRestarts(s)
+	s.speakers[omittingHelper].setBehavior(omitEndOfRIB, false)
+	s.speakers[offlineHelper].setBehavior(stayOffline, false)
+	killActive(s)
+	deadline := s.record.FaultTime + *gracePeriod
+	s.allow(makeSet(offlineHelper), func(a *allowance) {
+		a.ExportChangeTime, a.RerouteTime, a.ExpiryTime = s.record.FaultTime, deadline-stallTimeout, deadline
+	})
+	sleepUntil(deadline)
+}
+
+func restoreNeighbors(s *step) {
+	s.allowReset(makeSet(offlineHelper, offlineRestarter, stalledRestarter), 0)
+	for _, index := range []int{omittingHelper, offlineHelper, offlineRestarter, stalledRestarter} {
+		s.restartNeighbor(index, sendTable)
+	}
+}
+
+func outlastGracePeriod(s *step) {
+	s.failActive(func(active process) { s.holdProcesses(s.T, 1-active, active) })
+	s.hasNoProcessor = true
+	s.expectExpiry(allNeighbors, s.record.FaultTime+*gracePeriod)
+	sleepUntil(s.record.FaultTime + *gracePeriod)
+}
+
+func restoreProcessors(s *step) {
+	s.hasNoProcessor = false
+	s.releaseProcesses(s.T, 0, 1)
+	startCold(s)
+}

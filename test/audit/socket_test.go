@@ -1,0 +1,80 @@
+//go:build audit
+
+package audit
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// The port numbers match testdata/router.yaml.
+const (
+	bgpPort    = 10179
+	apiPort    = 11800
+	bfdPort    = 13784
+	packetPort = 14754
+	cardCount  = 8
+)
+
+// network is the loopback /24 of this process, so that audits can run side by side.
+var network = fmt.Sprintf("127.251.%d", os.Getpid()%256)
+
+func getCard(neighbor int) int { return neighbor % cardCount }
+
+func getEndpoint(host, port int) netip.AddrPort {
+	return netip.MustParseAddrPort(fmt.Sprintf("%s.%d:%d", network, host, port))
+}
+
+func getCardEndpoint(neighbor, port int) netip.AddrPort {
+	return getEndpoint(1+getCard(neighbor), port)
+}
+func getNeighborEndpoint(neighbor, port int) netip.AddrPort { return getEndpoint(100+neighbor, port) }
+
+// lowerThreadPriority gives the calling goroutine a thread of its own, at a
+// priority that cannot delay probes or BFD.
+func lowerThreadPriority() {
+	runtime.LockOSThread()
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), 15) // It fails only if the priority is lower already.
+}
+
+// udpSocket is a neighbor's end of a link.
+type udpSocket struct {
+	*net.UDPConn
+	card          netip.AddrPort
+	data, control [128]byte
+}
+
+func listenUDP(t *testing.T, neighbor, port int) *udpSocket {
+	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(getNeighborEndpoint(neighbor, port)))
+	requireNoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	requireNoError(t, connection.SetReadBuffer(4<<20))
+	raw, err := connection.SyscallConn()
+	requireNoError(t, err)
+	requireNoError(t, raw.Control(func(descriptor uintptr) {
+		err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
+	}))
+	requireNoError(t, err)
+	return &udpSocket{UDPConn: connection, card: getCardEndpoint(neighbor, port)}
+}
+
+// sendPacket ignores errors, which the record shows as loss.
+func (s *udpSocket) sendPacket(packet []byte) { _, _ = s.WriteToUDPAddrPort(packet, s.card) }
+
+// receivePacket returns the kernel's timestamp, which excludes this process's scheduling delay.
+func (s *udpSocket) receivePacket() (packet []byte, arrival time.Duration, err error) {
+	size, _, _, _, err := s.ReadMsgUDPAddrPort(s.data[:], s.control[:])
+	if err != nil {
+		return nil, 0, err
+	}
+	stamp := s.control[syscall.CmsgLen(0):]
+	seconds, nanoseconds := binary.NativeEndian.Uint64(stamp), binary.NativeEndian.Uint64(stamp[8:])
+	return s.data[:size], time.Unix(int64(seconds), int64(nanoseconds)).Sub(startTime), nil
+}

@@ -1,0 +1,136 @@
+//go:build audit
+
+package audit
+
+import (
+	"encoding/binary"
+	"net/netip"
+)
+
+// The table is a function of the prefix index. Consecutive prefixes form a
+// group with one origin AS and one owner, the neighbor with the shortest path.
+// Churn never touches a stable group, and only the owner has an exclusive one.
+const (
+	groupSize    = 6
+	firstIPv4    = 16 << 24
+	routerAS     = 64500
+	firstAS      = 65000
+	firstOrigin  = 1_000_000
+	aggregateGap = 16 // Every 16th IPv4 prefix is a /20 that covers the next 15.
+)
+
+type family int
+
+const (
+	ipv4 family = iota
+	ipv6
+)
+
+var families = [...]family{ipv4, ipv6}
+
+// getRange returns the prefix indexes of the family. One eighth are IPv6.
+func (f family) getRange() (first, limit int) {
+	boundary := *prefixCount * 7 / 8 / groupSize * groupSize
+	if f == ipv4 {
+		return 0, boundary
+	}
+	return boundary, *prefixCount
+}
+
+func getFamily(index int) family {
+	if first, _ := ipv6.getRange(); index >= first {
+		return ipv6
+	}
+	return ipv4
+}
+
+func getOwner(index int) int     { return index / groupSize % *neighborCount }
+func isStable(index int) bool    { return index/groupSize / *neighborCount % 2 == 0 }
+func isExclusive(index int) bool { return index/groupSize / *neighborCount % 16 < 2 }
+func isAggregate(index int) bool { return index%aggregateGap == 0 && getFamily(index) == ipv4 }
+
+func getPrefix(index int) netip.Prefix {
+	address := [16]byte{0x2a}
+	if getFamily(index) == ipv6 {
+		binary.BigEndian.PutUint32(address[2:], uint32(index))
+		return netip.PrefixFrom(netip.AddrFrom16(address), 48)
+	}
+	binary.BigEndian.PutUint32(address[:], uint32(firstIPv4+index<<8))
+	length := 24
+	if isAggregate(index) {
+		length = 20
+	}
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte(address[:])), length)
+}
+
+// findIndex is the inverse of getPrefix.
+func findIndex(prefix netip.Prefix) (index int, found bool) {
+	address := prefix.Addr().As16()
+	index = int(binary.BigEndian.Uint32(address[2:]))
+	if prefix.Addr().Is4() {
+		index = int((binary.BigEndian.Uint32(address[12:]) - firstIPv4) >> 8)
+	}
+	return index, index < *prefixCount && getPrefix(index) == prefix
+}
+
+// path is what one neighbor announces for one prefix: an AS path length from 2
+// to 7 in the low 3 bits, and a community above them. Zero means no route.
+type path uint8
+
+func makePath(length, community int) path { return path(length | community<<3) }
+func (p path) getLength() int             { return int(p & 7) }
+func (p path) getCommunity() byte         { return byte(p >> 3) }
+
+func getInitialPath(neighbor, index int) path {
+	switch {
+	case neighbor == getOwner(index):
+		return makePath(3, 0)
+	case isExclusive(index):
+		return 0
+	default:
+		return makePath(4+(index/groupSize*(neighbor+7)>>3)%4, 0)
+	}
+}
+
+// route is a selected path. The zero value means no route.
+type route struct {
+	source uint8
+	path   path
+}
+
+// neighborSet has one bit for each neighbor index.
+type neighborSet uint64
+
+const allNeighbors = ^neighborSet(0)
+
+func makeSet(neighbors ...int) (set neighborSet) {
+	for _, neighbor := range neighbors {
+		set |= 1 << neighbor
+	}
+	return set
+}
+
+func (s neighborSet) contains(neighbor int) bool { return s>>neighbor&1 != 0 }
+
+// selectRoutes computes a cold start: local preference, then AS path length,
+// then the lower router ID. announced is nil for a neighbor that sends nothing.
+func selectRoutes(announced [][]path, demoted neighborSet) []route {
+	getCost := func(candidate route) int {
+		if demoted.contains(int(candidate.source)) {
+			return 100 + candidate.path.getLength()
+		}
+		return candidate.path.getLength()
+	}
+	best := make([]route, *prefixCount)
+	for neighbor, paths := range announced {
+		for index, path := range paths {
+			if path == 0 || demoted.contains(neighbor) && isAggregate(index) {
+				continue
+			}
+			if candidate := (route{uint8(neighbor), path}); best[index].path == 0 || getCost(candidate) < getCost(best[index]) {
+				best[index] = candidate
+			}
+		}
+	}
+	return best
+}
