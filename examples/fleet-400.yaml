@@ -8,7 +8,7 @@ carrier:
   full_edge_count: 16
   machine_link_mbps: 20
   workload: {seed: 400, ipv4_prefixes: 1000000}
-probes: {flows: 32, singles_per_second: 20, through: "role=core,role=full-edge"}
+probes: {flows: 6, singles_per_second: 20, through: "role=core,role=full-edge"}
 config_writers: {count: 1, target: role=full-edge, interval: 1s}
 steps:
   - target: role=core,role=full-edge

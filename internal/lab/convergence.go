@@ -96,7 +96,7 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 			return nil
 		case !ready && time.Since(start) > timeout:
 			return fmt.Errorf("timeout after %v waiting for %s", timeout, state)
-		case time.Since(reportedAt) > progressInterval:
+		case !ready && time.Since(reportedAt) > progressInterval:
 			l.Logf("waiting for %s", state)
 			reportedAt = time.Now()
 		}

@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"nsfr/internal/workload"
@@ -49,9 +50,7 @@ type Carrier struct {
 	Workload        workload.Spec `yaml:"workload,omitempty"`
 }
 
-// Generate returns the topology file of the carrier network. Routers go to the
-// machines round robin, so each machine has a like share of every role, and the
-// two reflectors of a pair are on different machines.
+// Generate returns the topology file of the carrier network.
 func (c Carrier) Generate() (*File, error) {
 	c.MachineCount, c.NeighborCount = cmp.Or(c.MachineCount, 1), cmp.Or(c.NeighborCount, DefaultNeighborCount)
 	coreCount := uplinkCount * max(1, (c.RouterCount+routersPerCorePair/2)/routersPerCorePair)
@@ -99,11 +98,24 @@ func (c Carrier) Generate() (*File, error) {
 			cores[index].Neighbors = []NeighborGroup{generatePartialGroup(count)}
 		}
 	}
-	for index := range file.Routers {
+	for position, index := range c.getPlacementOrder(coreCount) {
 		router := &file.Routers[index]
-		router.AS, router.CardCount, router.Machine = carrierAS, c.CardCount, index%c.MachineCount
+		router.AS, router.CardCount, router.Machine = carrierAS, c.CardCount, position%c.MachineCount
 	}
 	return file, file.Validate()
+}
+
+// getPlacementOrder returns the router indexes in the order in which they go to
+// the machines, round robin: by role, and the typical edge routers by reflector
+// pair. The helpers of one reflector thus work on different machines.
+func (c Carrier) getPlacementOrder(coreCount int) []int {
+	order := make([]int, c.RouterCount)
+	for index := range order {
+		order[index] = index
+	}
+	pairCount := coreCount / uplinkCount
+	slices.SortStableFunc(order[coreCount+c.FullEdgeCount:], func(a, b int) int { return a%pairCount - b%pairCount })
+	return order
 }
 
 func (c Carrier) generateEdge(index int) RouterSpec {
