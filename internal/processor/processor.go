@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 
@@ -37,6 +38,10 @@ import (
 // spareThreadCount is added to GOMAXPROCS. The RIB occupies at most one thread
 // for each core, so heartbeats and keepalives never queue behind it.
 const spareThreadCount = 2
+
+// garbagePercent is GOGC. The heap holds mostly pointer-free buffers, so a
+// collection is cheap, and the default would double their memory.
+const garbagePercent = 25
 
 // Options configure a route processor.
 type Options struct {
@@ -78,6 +83,7 @@ type processor struct {
 // Run runs a route processor until ctx ends or it fails.
 func Run(ctx context.Context, options Options) error {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
+	debug.SetGCPercent(garbagePercent)
 	if err := scheduling.LowerProcessPriority(scheduling.BulkNice); err != nil {
 		return err
 	}
