@@ -80,6 +80,10 @@ func (e *encoder) encodeBatch(t *table) {
 		for count < len(order) && uint32(order[count]>>32) == attributeID {
 			count++
 		}
+		// Later records load while this one is encoded.
+		const distance = 16
+		records.PrefetchDescriptor(uint32(order[min(count+distance, len(order)-1)] >> 32))
+		records.PrefetchString(uint32(order[min(count, len(order)-1)] >> 32))
 		e.encodeRecord(records.Get(attributeID), order[:count])
 		order = order[count:]
 	}
