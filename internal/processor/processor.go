@@ -41,7 +41,7 @@ const spareThreadCount = 2
 
 // garbagePercent is GOGC. The heap holds mostly pointer-free buffers, so a
 // collection is cheap, and the default would double their memory.
-const garbagePercent = 25
+const garbagePercent = 40
 
 // Options configure a route processor.
 type Options struct {

@@ -47,6 +47,8 @@ type adjRIBIn struct {
 	// While staleCount is positive, a path is stale unless it is in refreshed.
 	staleCount int
 	refreshed  bitset.Set
+	// publishesMarks is set from PublishStaleMarks until the sweep.
+	publishesMarks bool
 	// While isAwaited is set, the neighbor may still resend the unresolved
 	// entries that name it, except those in withdrawn.
 	isAwaited bool

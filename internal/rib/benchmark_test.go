@@ -74,7 +74,6 @@ func encodeFeed(table *workload.Table) (runs [][]byte) {
 type discardFIB struct{}
 
 func (discardFIB) Program([]route.Change) uint64               { return 0 }
-func (discardFIB) MarkStale(route.SourceID, route.Family)      {}
 func (discardFIB) WaitInstalled(context.Context, uint64) error { return nil }
 
 // markerWriter discards UPDATEs, and fails after the markers of both families.

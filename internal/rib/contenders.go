@@ -70,9 +70,9 @@ func (m *pathMatrix) addColumn(in *adjRIBIn, view *adjRIBInView) {
 		previous = cell
 	}
 	// Equal cells do not imply an equal stale mark or an equal overflow class.
-	if in.staleCount > 0 || in.classes.isFull() {
+	if in.publishesMarks || in.classes.isFull() {
 		for rowIndex, id := range m.ids {
-			if differences[rowIndex] = 1; in.isStale(id) {
+			if differences[rowIndex] = 1; in.hasStaleMark(id) {
 				column.staleRows.Add(uint32(rowIndex))
 			}
 		}

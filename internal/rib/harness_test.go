@@ -101,17 +101,6 @@ func (f *mapFIB) Program(changes []route.Change) uint64 {
 	return uint64(f.changeCount)
 }
 
-func (f *mapFIB) MarkStale(source route.SourceID, family route.Family) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for prefix, entry := range f.entries {
-		if entry.Source == source && prefix.Family == family {
-			entry.Stale = true
-			f.entries[prefix] = entry
-		}
-	}
-}
-
 func (f *mapFIB) WaitInstalled(ctx context.Context, _ uint64) error {
 	return f.waitUntilUnblocked(ctx)
 }

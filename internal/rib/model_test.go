@@ -21,6 +21,7 @@ type modelNeighbor struct {
 	importPolicy, exportPolicy *testPolicy
 	routerID                   uint32
 	paths                      map[route.Prefix]testPath
+	publishesMarks             route.FamilySet
 	isStale                    map[route.Prefix]bool
 }
 
@@ -102,7 +103,8 @@ func (m *model) eliminatePaths(paths []modelPath) []modelPath {
 // selectRoute returns the FIB entry of prefix, and the path to export if any.
 func (m *model) selectRoute(prefix route.Prefix) (entry route.Entry, exported *modelPath) {
 	for _, best := range m.eliminatePaths(m.getSelectablePaths(prefix, route.NoPort)) {
-		entry, exported = route.Entry{Source: best.from.config.Source, Port: best.port, Stale: best.from.isStale[prefix]}, &best
+		isMarked := best.from.isStale[prefix] && best.from.publishesMarks[prefix.Family]
+		entry, exported = route.Entry{Source: best.from.config.Source, Port: best.port, Stale: isMarked}, &best
 	}
 	for _, local := range m.localRoutes {
 		if local.Prefix == prefix && m.isPortUp(local.Port) {

@@ -9,15 +9,12 @@ import (
 	"nsfr/internal/route"
 )
 
-// FIB programs the line cards. The RIB never calls Program and MarkStale
-// concurrently, and neither may call back into the RIB.
+// FIB programs the line cards. The RIB never calls Program concurrently, and
+// Program must not call back into the RIB.
 type FIB interface {
 	// Program queues changes and returns their sequence number. It does not
 	// retain the slice, and may block briefly for backpressure.
 	Program(changes []route.Change) uint64
-	// MarkStale sets Entry.Stale on every entry of source in family, in order
-	// with Program.
-	MarkStale(source route.SourceID, family route.Family)
 	// WaitInstalled returns once the cards hold every change up to sequence.
 	// After an error the RIB advertises nothing more.
 	WaitInstalled(ctx context.Context, sequence uint64) error

@@ -39,6 +39,7 @@ var simulatedOperations = map[string]func(s *simulation, neighborIndex int){
 	"import":             func(s *simulation, index int) { s.importUpdates(index) },
 	"importConcurrently": func(s *simulation, _ int) { s.importConcurrently() },
 	"restartNeighbor":    (*simulation).restartNeighbor,
+	"publishStaleMarks":  (*simulation).publishStaleMarks,
 	"sweepStale":         func(s *simulation, index int) { s.deletePaths(index, true) },
 	"flush":              func(s *simulation, index int) { s.deletePaths(index, false) },
 	"reconfigure":        (*simulation).reconfigure,
@@ -237,8 +238,16 @@ func (s *simulation) restartNeighbor(index int) {
 	}
 }
 
+func (s *simulation) publishStaleMarks(index int) {
+	s.restartNeighbor(index)
+	family := choose(s.random, route.IPv4, route.IPv6)
+	s.neighbors[index].publishesMarks[family] = true
+	s.handles[index].PublishStaleMarks(family)
+}
+
 func (s *simulation) deletePaths(index int, isOnlyStale bool) {
 	neighbor, family := s.neighbors[index], choose(s.random, route.IPv4, route.IPv6)
+	neighbor.publishesMarks[family] = false
 	deletedCount := 0
 	for prefix := range neighbor.paths {
 		if prefix.Family == family && (!isOnlyStale || neighbor.isStale[prefix]) {
@@ -319,6 +328,7 @@ func (s *simulation) switchOver() {
 			s.rib.FinishLoading()
 		}
 		clear(neighbor.isStale)
+		neighbor.publishesMarks = route.FamilySet{}
 		for _, prefix := range s.resendPaths(index) {
 			delete(neighbor.paths, prefix)
 		}

@@ -47,7 +47,6 @@ func (t *table) loadEntry(id uint32, installed *route.Change) {
 	if state.entry.Stale {
 		state.flags |= flagLoadedStale
 	}
-	state.entry.Stale = state.entry.Stale || t.staleSources.Has(uint32(state.entry.Source))
 	t.setState(id, state)
 	t.filters.At(id).Store(getPinnedFilter(state.entry.Source))
 }
@@ -59,6 +58,9 @@ func (r *RIB) FinishLoading() {
 		r.selector.isLoading = false
 		for _, table := range r.tables {
 			table.hasAbandonedEntries.Store(true)
+			for neighbor := range r.topology.Load().iterateNeighbors {
+				neighbor.received[table.family].programStaleMarks()
+			}
 		}
 	})
 }

@@ -194,6 +194,7 @@ func TestExpireStaleResolvesOnlyEntriesLoadedAsStale(t *testing.T) {
 		stale, fresh := makePrefix(route.IPv4, 0), makePrefix(route.IPv4, 1)
 		r.announce(0, stale)
 		r.neighbors[0].MarkStale(route.IPv4)
+		r.neighbors[0].PublishStaleMarks(route.IPv4)
 		r.announce(0, fresh)
 		r.switchOver(false)
 		r.neighbors[0].ExpireStale(route.IPv4)
@@ -201,7 +202,7 @@ func TestExpireStaleResolvesOnlyEntriesLoadedAsStale(t *testing.T) {
 	})
 }
 
-func TestIdenticalResendOnlyClearsStaleMark(t *testing.T) {
+func TestIdenticalResendCausesNoWorkDownstream(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		ipv4, ipv6 := makePrefix(route.IPv4, 0), makePrefix(route.IPv6, 0)
 		r.announce(0, ipv4)
@@ -212,8 +213,7 @@ func TestIdenticalResendOnlyClearsStaleMark(t *testing.T) {
 		r.announce(0, ipv4)
 		assertEqual(t, "swept count", r.neighbors[0].SweepStale(route.IPv4), 0)
 		r.assertSent(2, 0)
-		entries := r.fib.getEntries()
-		assertEqual(t, "stale marks", [...]bool{entries[ipv4].Stale, entries[ipv6].Stale}, [...]bool{false, true})
-		assertEqual(t, "FIB change count", r.fib.changeCount, 3)
+		assertEqual(t, "stale IPv6 count", r.neighbors[0].GetCounters().Families[route.IPv6].Stale, 1)
+		assertEqual(t, "FIB change count", r.fib.changeCount, 2)
 	})
 }

@@ -7,14 +7,25 @@ import (
 	"nsfr/internal/route"
 )
 
-// MarkStale marks every route of family as stale, in the FIB too. Stale routes
-// are selected and exported like any other.
+// MarkStale marks every route of family as stale, in constant time. Stale routes
+// are selected and exported like any other. The FIB does not change unless
+// PublishStaleMarks is in effect.
 func (n *Neighbor) MarkStale(family route.Family) {
+	in, publishesMarks := n.received[family], false
+	in.modify(func() { in.staleCount, in.refreshed, publishesMarks = in.paths.Len(), bitset.Set{}, in.publishesMarks })
+	if publishesMarks {
+		n.PublishStaleMarks(family)
+	}
+}
+
+// PublishStaleMarks sets Entry.Stale on the neighbor's installed entries that
+// are stale or unresolved, and keeps those marks current until the next sweep
+// or flush of family.
+func (n *Neighbor) PublishStaleMarks(family route.Family) {
 	in := n.received[family]
 	n.rib.runBetweenPasses(func() {
-		in.modify(func() { in.staleCount, in.refreshed = in.paths.Len(), bitset.Set{} })
-		in.table.markEntriesStale(n.source)
-		n.rib.publisher.fib.MarkStale(n.source, family)
+		in.modify(func() { in.publishesMarks = true })
+		in.programStaleMarks()
 	})
 }
 
@@ -53,15 +64,42 @@ func (n *Neighbor) Flush(family route.Family) {
 	in.stopAwaiting()
 }
 
-func (t *table) markEntriesStale(source route.SourceID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.staleSources.Add(uint32(source))
-	for id := range t.index.GetIDLimit() {
-		if entry := &t.states.At(id).entry; entry.Source == source {
+// programStaleMarks does nothing unless in.publishesMarks is set. The caller
+// holds the selection lock.
+func (in *adjRIBIn) programStaleMarks() {
+	t := in.table
+	var changes []route.Change
+	for ids := range slices.Chunk(in.findUnmarkedEntries(), selectionBatchSize) {
+		changes = changes[:0]
+		t.mutex.Lock()
+		for _, id := range ids {
+			entry := &t.states.At(id).entry
 			entry.Stale = true
+			changes = append(changes, route.Change{Prefix: t.index.GetPrefix(id), Entry: *entry})
+		}
+		t.mutex.Unlock()
+		t.rib.publisher.program(t, changes, nil)
+	}
+}
+
+func (in *adjRIBIn) findUnmarkedEntries() (ids []uint32) {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	if !in.publishesMarks {
+		return nil
+	}
+	for id := range in.table.index.GetIDLimit() {
+		state := in.table.states.At(id)
+		if state.entry.Source == in.neighbor.source && !state.entry.Stale && (in.isStale(id) || state.flags.has(flagUnresolved)) {
+			ids = append(ids, id)
 		}
 	}
+	return ids
+}
+
+// hasStaleMark reports whether the FIB entry of the path of id must be marked stale.
+func (in *adjRIBIn) hasStaleMark(id uint32) bool {
+	return in.publishesMarks && in.isStale(id)
 }
 
 // isStale reports whether the path of id, which must exist, is stale.
@@ -74,7 +112,9 @@ func (in *adjRIBIn) refreshPaths(ids, previous []uint32) {
 	for position, id := range ids {
 		if previous[position] != 0 && in.isStale(id) {
 			in.staleCount--
-			in.markCellDirty(id, previous[position])
+			if in.publishesMarks {
+				in.markCellDirty(id, previous[position])
+			}
 		}
 		in.refreshed.Add(id)
 	}
@@ -96,7 +136,7 @@ func (in *adjRIBIn) deleteStalePaths() int {
 			in.storePaths(ids, absent, scratch)
 		}
 	}
-	in.refreshed = bitset.Set{}
+	in.refreshed, in.publishesMarks = bitset.Set{}, false
 	return staleCount
 }
 
@@ -106,6 +146,7 @@ func (in *adjRIBIn) deleteAllPaths() {
 	in.replacedCount += in.paths.Len()
 	in.paths.Release()
 	in.sets.ClearAnnotations()
+	in.publishesMarks = false
 	in.classes, in.acceptedCount, in.staleCount, in.refreshed = newClassTable(), 0, 0, bitset.Set{}
 }
 

@@ -37,8 +37,6 @@ type table struct {
 	needsSelectAll bool
 	visitedKeys    prefixindex.Keys
 	localIDs       []uint32
-	// staleSources applies MarkStale to entries that are loaded after it.
-	staleSources bitset.Set
 
 	// Writers of this group hold the selection lock and mutex. Readers hold
 	// either, except that a selection worker reads only its own states unlocked.

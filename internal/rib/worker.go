@@ -126,7 +126,7 @@ func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
 		item.isAwaited = item.state.flags.has(flagUnresolved) && in.isAwaited &&
 			!in.withdrawn.Has(item.id) && w.topology.isPortUp(item.state.entry.Port)
 	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPortUp(class.port) {
-		item.resent = candidate{view: view, cell: cell, port: class.port, isStale: in.isStale(item.id)}
+		item.resent = candidate{view: view, cell: cell, port: class.port, isStale: in.hasStaleMark(item.id)}
 	}
 }
 
