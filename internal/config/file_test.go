@@ -112,6 +112,7 @@ func TestParseErrorsNameLineAndCause(t *testing.T) {
 		{", discard: true", "", "router.yaml:16: routes[0]: 198.51.100.0/24 needs next_hop or discard"},
 		{"le 32", "le 33", "router.yaml:18: prefix_lists.private[0]:"},
 		{"prefix_list: private", "as_path: '(1'", "router.yaml:21: policies.in[0].match.as_path: error parsing regexp"},
+		{"prefix_list: private", "as_path: '^[0-9_]+$'", "router.yaml:21: policies.in[0].match.as_path: \"_\" cannot be escaped or inside brackets"},
 		{"no-export", "'65536:1'", "router.yaml:22: policies.in[1].set.add_communities[0]:"},
 		{"ports:", "chassis: {api: '127.0.0.1:17905'}\nports:", "router.yaml:3: chassis.api: the 10 ports"},
 	} {

@@ -1,6 +1,11 @@
 package config
 
-import "net/netip"
+import (
+	"fmt"
+	"net/netip"
+	"regexp"
+	"strings"
+)
 
 // Action is the verdict of a policy term. Each action also names a built-in
 // policy that applies it to every route.
@@ -33,6 +38,19 @@ type Match struct {
 	ASPath           string           `yaml:"as_path,omitempty"`
 	Communities      []Community      `yaml:"communities,omitempty,flow"`
 	LargeCommunities []LargeCommunity `yaml:"large_communities,omitempty,flow"`
+}
+
+// CompileASPath compiles a value of Match.ASPath. Validation and package policy
+// share it, because a committed config that fails to compile prevents a takeover.
+func CompileASPath(pattern string) (*regexp.Regexp, error) {
+	if _, err := regexp.Compile(pattern); err != nil {
+		return nil, err // It quotes the pattern as written.
+	}
+	expression, err := regexp.Compile(strings.ReplaceAll(pattern, "_", `(?:^|[ ,{}]|$)`))
+	if err != nil {
+		return nil, fmt.Errorf(`"_" cannot be escaped or inside brackets: %w`, err)
+	}
+	return expression, nil
 }
 
 // Set lists attribute changes. Removals apply before additions.

@@ -2,7 +2,6 @@ package config
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"time"
 )
@@ -114,7 +113,7 @@ func (v *validator) checkPolicies() {
 func (v *validator) checkTerm(field path, term *Term) {
 	_, isDefined := v.router.PrefixLists[term.Match.PrefixList]
 	v.require(isDefined || term.Match.PrefixList == "", field.With("match", "prefix_list"), "prefix list %q is not defined", term.Match.PrefixList)
-	_, err := regexp.Compile(term.Match.ASPath)
+	_, err := CompileASPath(term.Match.ASPath)
 	v.require(err == nil, field.With("match", "as_path"), "%v", err)
 	v.require(term.Set.Prepend >= 0 && term.Set.Prepend <= maximumPrependCount, field.With("set", "prepend"),
 		"%d is not from 0 to %d", term.Set.Prepend, maximumPrependCount)

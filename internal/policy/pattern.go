@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"regexp"
 	"regexp/syntax"
-	"strings"
 
 	"nsfr/internal/bgp"
+	"nsfr/internal/config"
 )
 
 // groupBase is the number of values of a group of three decimal digits.
@@ -34,7 +34,7 @@ type groupTransitions struct {
 }
 
 func compilePathPattern(source string) (*pathPattern, error) {
-	expression, err := regexp.Compile(strings.ReplaceAll(source, "_", `(?:^|[ ,{}]|$)`))
+	expression, err := config.CompileASPath(source)
 	if err != nil {
 		return nil, err
 	}
