@@ -61,6 +61,7 @@ func (n *neighbor) ReceiveEndOfRIB(family route.Family) {
 }
 
 func (n *neighbor) SweepStale(family route.Family, _ string) {
+	n.recordExpiry(family)
 	if !failpoint.IsEnabled("keep-stale-routes") {
 		n.routes.ExpireStale(family)
 	}
@@ -68,6 +69,7 @@ func (n *neighbor) SweepStale(family route.Family, _ string) {
 }
 
 func (n *neighbor) Flush(family route.Family, _ string) {
+	n.recordExpiry(family)
 	n.publish(family, func(state *fib.NeighborFamily) { state.Up = false })
 	if !failpoint.IsEnabled("keep-stale-routes") {
 		n.routes.Flush(family)
@@ -82,6 +84,14 @@ func (n *neighbor) sweepUnresolved(family route.Family) {
 		n.routes.SweepStale(family)
 	}
 	n.markFinished(family)
+}
+
+func (n *neighbor) recordExpiry(family route.Family) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if deadline := n.replicated.Families[family].StaleDeadline; !deadline.IsZero() && !time.Now().Before(deadline.Time) {
+		n.hasExpiredRoutes[family] = true
+	}
 }
 
 func (n *neighbor) markFinished(family route.Family) {

@@ -36,6 +36,9 @@ type neighbor struct {
 	negotiated session.Negotiated
 	// finished lists the families that have no unresolved entries left.
 	finished route.FamilySet
+	// hasExpiredRoutes lists the families in which a restart of the neighbor
+	// missed its deadline.
+	hasExpiredRoutes route.FamilySet
 }
 
 // startNeighbor adds a neighbor to the RIB and the directory and starts its

@@ -202,13 +202,14 @@ func (n *neighbor) observe(family route.Family) recovery.Observation {
 	defer n.mutex.Unlock()
 	capability := n.negotiated.Open.GracefulRestart
 	return recovery.Observation{
-		Source:          n.source,
-		Finished:        n.finished[family],
-		Established:     status.State == session.StateEstablished && n.negotiated.Families[family],
-		SendsEndOfRIB:   capability.Present,
-		Restarting:      capability.Restarted,
-		ReceivedCount:   counters.Received,
-		UnresolvedCount: counters.Unresolved,
+		Source:           n.source,
+		Finished:         n.finished[family],
+		HasExpiredRoutes: n.hasExpiredRoutes[family],
+		Established:      status.State == session.StateEstablished && n.negotiated.Families[family],
+		SendsEndOfRIB:    capability.Present,
+		Restarting:       capability.Restarted,
+		ReceivedCount:    counters.Received,
+		UnresolvedCount:  counters.Unresolved,
 	}
 }
 

@@ -19,8 +19,8 @@ import (
 const (
 	// maxStallTimeout is the stall timeout for grace periods of 40 s or more.
 	maxStallTimeout = 10 * time.Second
-	// A transfer advances when it grows by 1/progressDivisor, so that the new
-	// prefixes of ordinary churn do not count.
+	// A transfer advances when a count moves by 1/progressDivisor, so that
+	// ordinary churn does not count.
 	progressDivisor = 100
 )
 
@@ -35,8 +35,11 @@ type Owed struct {
 type Observation struct {
 	Source route.SourceID
 	// Finished is set once the neighbor's unresolved entries have been swept.
-	Finished    bool
-	Established bool
+	Finished bool
+	// HasExpiredRoutes is set once the neighbor's own restart has missed its
+	// deadline. The resulting withdrawals are due at once.
+	HasExpiredRoutes bool
+	Established      bool
 	// SendsEndOfRIB is set if the neighbor's OPEN has the graceful restart capability.
 	SendsEndOfRIB bool
 	// Restarting is the R bit of the neighbor's OPEN.
@@ -102,8 +105,9 @@ func (m *Machine) GetOwed() []Owed {
 func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	var actions Actions
 	stillOwed := make(map[route.SourceID]*transfer, len(m.owed))
-	unresolvedCount, nearDeadline := 0, false
+	unresolvedCount, nearDeadline, hasExpiredRoutes := 0, false, false
 	for _, neighbor := range neighbors {
+		hasExpiredRoutes = hasExpiredRoutes || neighbor.HasExpiredRoutes
 		transfer := m.owed[neighbor.Source]
 		if transfer == nil || neighbor.Finished {
 			continue
@@ -127,7 +131,7 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	actions.Complete = len(m.owed) == 0
 	actions.SelectAll = !m.selected && (actions.Complete || nearDeadline)
 	m.selected = m.selected || actions.SelectAll
-	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
+	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected && !hasExpiredRoutes
 	for _, neighbor := range neighbors {
 		if neighbor.Established && m.maySendEndOfRIB(neighbor, unresolvedCount) {
 			actions.EndOfRIB = append(actions.EndOfRIB, neighbor.Source)
@@ -149,7 +153,7 @@ func (m *Machine) maySendEndOfRIB(neighbor Observation, unresolvedCount int) boo
 
 func (t *transfer) observe(now time.Time, current Observation) {
 	if current.Established && !t.last.Established ||
-		current.UnresolvedCount < t.last.UnresolvedCount ||
+		current.UnresolvedCount < t.last.UnresolvedCount-t.last.UnresolvedCount/progressDivisor ||
 		current.ReceivedCount > t.last.ReceivedCount+t.last.ReceivedCount/progressDivisor {
 		t.advancedAt, t.last = now, current
 	}

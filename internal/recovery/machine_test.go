@@ -88,11 +88,19 @@ func TestRestartingNeighborGetsEndOfRIBOnceOthersAreResolved(t *testing.T) {
 func TestChurnDoesNotExtendIdleTimeout(t *testing.T) {
 	f := newFixture(t, 1)
 	f.neighbors[0].SendsEndOfRIB = false
-	f.neighbors[0].ReceivedCount = 100_000
+	f.neighbors[0].ReceivedCount, f.neighbors[0].UnresolvedCount = 100_000, 1000
 	f.assertStep(5, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
 	f.neighbors[0].ReceivedCount += 50
+	f.neighbors[0].UnresolvedCount -= 2
 	f.assertStep(14, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
 	f.assertStep(15, Actions{Idle: sources{0}, EndOfRIB: sources{0}})
+}
+
+func TestExpiredRestartReleasesWithdrawals(t *testing.T) {
+	f := newFixture(t, 2)
+	f.assertStep(1, Actions{HoldWithdrawals: true})
+	f.neighbors[0].HasExpiredRoutes = true
+	f.assertStep(2, Actions{})
 }
 
 func TestRemovedNeighborOwesNothing(t *testing.T) {
