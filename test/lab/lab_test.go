@@ -1,0 +1,132 @@
+//go:build endtoend
+
+// Package lab_test runs the lab commands as a user does.
+package lab_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"nsfr/internal/cli"
+	"nsfr/internal/labcontrol"
+	"nsfr/internal/testwait"
+)
+
+const smallTopology = "{workload: {ipv4_prefixes: 500}, routers: [{name: edge, card_count: 3, neighbors: [count: 2]}]}"
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"nsfr": func() { os.Exit(cli.Execute()) }})
+}
+
+func writeFile(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "input.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// expectOutput runs nsfr, which must succeed and print expected.
+func expectOutput(t *testing.T, expected string, arguments ...string) {
+	t.Helper()
+	if output, err := exec.Command("nsfr", arguments...).CombinedOutput(); err != nil || !bytes.Contains(output, []byte(expected)) {
+		t.Errorf("nsfr %s: %v, expected %q in:\n%s", strings.Join(arguments, " "), err, expected, output)
+	}
+}
+
+// findProcesses returns the IDs of the processes that run a binary in directory, by subcommand.
+func findProcesses(t *testing.T, directory string) map[string][]int {
+	processes, err := procfs.AllProcs()
+	if err != nil {
+		t.Fatal(err)
+	}
+	found := map[string][]int{}
+	for _, process := range processes {
+		if arguments, _ := process.CmdLine(); len(arguments) > 1 && strings.HasPrefix(arguments[0], directory+"/") {
+			found[arguments[1]] = append(found[arguments[1]], process.PID)
+		}
+	}
+	return found
+}
+
+func TestTwoLabsRunSideBySide(t *testing.T) {
+	topology, directories := writeFile(t, smallTopology), []string{t.TempDir(), t.TempDir()}
+	for _, directory := range directories {
+		expectOutput(t, "the lab is up", "lab", "up", topology, "-d", directory)
+	}
+	expectOutput(t, "Done", "lab", "fault", "stop", "edge/processors", "-d", directories[0])
+	expectOutput(t, "no active processor", "lab", "status", "-d", directories[0])
+	expectOutput(t, "ready", "lab", "status", "-d", directories[1])
+	for _, directory := range directories {
+		expectOutput(t, "The lab is down", "lab", "down", "-d", directory)
+		if remaining := findProcesses(t, directory); len(remaining) > 0 {
+			t.Errorf("processes %v remain", remaining)
+		}
+		expectOutput(t, "0 routes withdrawn", "lab", "check", directory)
+	}
+}
+
+func TestNoProcessOutlivesItsLab(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			directory := t.TempDir()
+			command := exec.CommandContext(t.Context(), "nsfr", "lab", "up", writeFile(t, smallTopology), "--foreground", "-d", directory)
+			if err := command.Start(); err != nil {
+				t.Fatal(err)
+			}
+			testwait.Within(t, time.Minute, "the lab is up", labcontrol.Client{Directory: directory}.IsRunning)
+			expectOutput(t, "Done", "lab", "fault", "stop", "edge/supervisor", "-d", directory)
+			expectOutput(t, "Done", "lab", "fault", "pause", "edge/card-1", "-d", directory)
+			if running := findProcesses(t, directory); len(running["linecard"]) != 3 || len(running["router"]) != 0 {
+				t.Errorf("processes are %v, expected three cards and no supervisor", running)
+			}
+			if err := command.Process.Signal(signal); err != nil {
+				t.Fatal(err)
+			}
+			if err := command.Wait(); (err == nil) != (signal == syscall.SIGINT) {
+				t.Errorf("the lab ended with %v", err)
+			}
+			testwait.Until(t, "no process remains", func() bool { return len(findProcesses(t, directory)) == 0 })
+		})
+	}
+}
+
+func TestMachinesFollowOneScheduleAndMergeTheirRecords(t *testing.T) {
+	scenario := writeFile(t, `
+carrier: {router_count: 3, machine_count: 2, neighbor_count: 6, card_count: 3, workload: {ipv4_prefixes: 500}}
+probes: {flows: 2}
+steps:
+  - {fault: kill, target: role=core/active, pick: 1}
+  - {wait: recovered}
+expect: {held: [P2, P3], measurements: {epoch_change_count: {min: 3, max: 3}}}
+`)
+	directory, hosts := t.TempDir(), fmt.Sprintf("127.29.%d.1,127.29.%[1]d.2", rand.IntN(256))
+	var machines sync.WaitGroup
+	for machine := range 2 {
+		index := strconv.Itoa(machine)
+		machines.Go(func() {
+			expectOutput(t, "DONE", "lab", "run", scenario, "--hosts", hosts, "--machine", index, "-d", filepath.Join(directory, index))
+		})
+	}
+	machines.Wait()
+	expectOutput(t, "2 of 2 machines", "lab", "check", directory, "--scenario", scenario)
+}
+
+func TestDemoComparesBothRuns(t *testing.T) {
+	t.Chdir(t.TempDir())
+	expectOutput(t, "Routes withdrawn by neighbors  0 ", "demo")
+}
