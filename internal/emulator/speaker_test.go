@@ -271,3 +271,17 @@ func TestFaultyUpdateCausesNotification(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogInterleavedWithTransferGivesLatestRoutes(t *testing.T) {
+	router, neighbor := startPair(t, 0, Behavior{RoutesPerSecond: 1}, Behavior{})
+	waitForStatus(t, router, "a session", func(status Status) bool { return status.Established })
+	router.SetBehavior(Behavior{LinkCut: true})
+	changes := make([]workload.Change, 100_000)
+	for position := range changes {
+		changes[position].Variant = workload.Variant(1 + position%200)
+	}
+	router.Apply(changes)
+	router.SetBehavior(Behavior{})
+	waitForSession(t, neighbor, 1)
+	waitForTable(t, router, neighbor)
+}

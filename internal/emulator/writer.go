@@ -24,8 +24,9 @@ const (
 var writeBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, bgp.MaxMessageLength)) }}
 
 // writer sends the messages of an established session. Changes go ahead of the
-// table transfer, and each piece of the transfer is encoded when the queue of
-// changes is empty, so a route's latest state is always the last on the wire.
+// table transfer but take at most half of a write, so that a router that reads
+// more slowly than the churn still gets the table. Every change is sent, in
+// order, so a route's latest state is always the last on the wire.
 type writer struct {
 	speaker *Speaker
 	session *connection
@@ -43,6 +44,7 @@ type writer struct {
 	owedTables, owedMarkers route.FamilySet
 	// bufferedEvents are logged once the buffer is written.
 	bufferedEvents            []Event
+	lastTransferAt            int64
 	isTableSent               bool
 	keepaliveAt, nextTransfer time.Time
 }
@@ -147,25 +149,33 @@ func (w *writer) fillBuffer(buffer []byte, behavior *Behavior) (filled []byte, i
 		buffer, w.keepaliveAt = bgp.AppendKeepalive(buffer), now.Add(interval)
 	}
 	buffer, w.preamble = append(buffer, w.preamble...), nil
-	for w.bufferedChangeCount = 0; len(w.queue) > 0 && len(buffer) < writeSize; w.bufferedChangeCount++ {
+	if buffer = w.appendEchoedRoutes(buffer); w.echoed != nil {
+		return buffer, false
+	}
+	for w.bufferedChangeCount = 0; len(w.queue) > 0 && len(buffer) < writeSize/2; w.bufferedChangeCount++ {
 		buffer = announced.table.AppendRoute(buffer, w.queue[0].Index, w.queue[0].Variant)
 		w.queue = w.queue[1:]
 	}
-	buffer = w.appendEchoedRoutes(buffer)
-	if len(buffer) >= writeSize {
-		return buffer, false
+	// Every change before completeUntil has been encoded.
+	completeUntil := now.UnixNano()
+	if len(w.queue) > 0 {
+		completeUntil = w.queue[0].Time
 	}
 	for _, family := range route.Families {
 		if w.transfers[family] != nil {
+			w.lastTransferAt = now.UnixNano()
 			return w.appendTransfer(buffer, family, behavior.RoutesPerSecond, now), false
+		}
+		if len(w.queue) > 0 && completeUntil <= w.lastTransferAt {
+			return buffer, false
 		}
 		if w.owedTables[family] {
 			w.owedTables[family] = false
-			w.bufferedEvents = append(w.bufferedEvents, Event{Time: now.UnixNano(), Kind: TableSent, Family: family})
+			w.bufferedEvents = append(w.bufferedEvents, Event{Time: completeUntil, Kind: TableSent, Family: family})
 		}
 		if w.owedMarkers[family] && !behavior.OmitEndOfRIB {
 			buffer, w.owedMarkers[family] = bgp.AppendEndOfRIB(buffer, family), false
-			w.bufferedEvents = append(w.bufferedEvents, Event{Time: now.UnixNano(), Kind: EndOfRIBSent, Family: family})
+			w.bufferedEvents = append(w.bufferedEvents, Event{Time: completeUntil, Kind: EndOfRIBSent, Family: family})
 		}
 	}
 	w.nextTransfer = time.Time{}
