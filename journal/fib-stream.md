@@ -24,7 +24,8 @@ Cards must flush at a deadline with no processor, so they must know what is stal
 | --- | --- |
 | One deadline for each neighbor, which flushes all of its routes | Rejected by a counterexample. A neighbor restarts, resends everything and omits End-of-RIB. The helper switches over 1 s before the deadline, and routes that were resent long ago are flushed. |
 | Mark every entry stale at the loss of a processor, and clear each mark when the route is resent | Rejected. A quiet switchover would rewrite 1M entries on every card. |
-| Two deadlines | Chosen. A neighbor's restart marks its entries, and its deadline bounds only those. The loss of a processor marks nothing, and its deadline bounds all routes of the neighbor until one sweep clears it. |
+| Two deadlines, with marks at once | The first version. A neighbor's restart marks its entries, and its deadline bounds only those. The loss of a processor marks nothing, and its deadline bounds all routes of the neighbor. Right for one router, but in a fleet of 48 the kill of a reflector made 22 helpers rewrite about 700,000 entries twice on each of 8 cards. Probes were delayed by 116 ms, and 22 BFD sessions failed. |
+| Two deadlines, with marks halfway | Chosen. Until half of the time has passed, the neighbor's deadline bounds all of its routes. The counterexample above needs a switchover so late that the routes cannot be resent, and by then the marks exist. The price: if both processors die in the first half, routes that were already resent expire at the neighbor's deadline. |
 
 Deadlines travel as remaining time, so a step of the wall clock cannot move them. Each transfer
 adds its transit time, so a replica keeps the earlier of the old and the new value.
@@ -49,6 +50,11 @@ its settings, when its grace period is still zero, or it is cut off in a quiet n
 takeover would have copied its empty table to all cards. A card now offers no FIB until it has
 settings, and ties go to the larger table and then the later deadline. Expired routes cannot stay
 either way, because they carry their deadline with them.
+
+**"1.5 s is enough for a connected processor to sweep."** With 1M best paths expiring on a busy
+machine it was not. Each card removed the remaining 12,019 routes, for which the processor had 59
+alternatives, and then needed a snapshot. 7,390 probes were lost. A card that races its processor
+can only do harm, so it now steps in after 30 s, for a processor that hangs but still sends heartbeats.
 
 **"A neighbor can be adopted as Restarting after our own crash."** Helpers reconnect with F=0,
 since they did not restart. RFC 4724 would then have us delete their routes at once. Only a

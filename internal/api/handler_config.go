@@ -109,6 +109,10 @@ func (h *processorHandler) commitConfig(httpRequest *http.Request, request Commi
 	if request.RequestID == "" {
 		request.RequestID = rand.Text()
 	}
+	// A plan takes redacted passwords from the committed config, so no other
+	// commit may come between it and its own commit.
+	h.commitMutex.Lock()
+	defer h.commitMutex.Unlock()
 	ctx := httpRequest.Context()
 	plan, err := h.planCommit(ctx, request)
 	if err != nil {
@@ -122,6 +126,9 @@ func (h *processorHandler) commitConfig(httpRequest *http.Request, request Commi
 	if err != nil {
 		h.logger.Warn("commit failed", "request_id", request.RequestID, "error", err)
 		return CommitResult{}, convertError(err, ErrOutcomeUnknown)
+	}
+	if revision.Revision <= plan.committed.Revision {
+		return CommitResult{Revision: revision, Duplicate: true}, nil
 	}
 	h.logger.Info("commit acknowledged", "request_id", request.RequestID, "revision", revision.Revision,
 		"change_count", len(plan.diff.Changes), "reset_count", len(plan.diff.Resets))
@@ -137,7 +144,7 @@ func (h *processorHandler) commitUnchanged(ctx context.Context, request CommitRe
 	}
 	for _, revision := range history {
 		if revision.RequestID == request.RequestID {
-			return CommitResult{Revision: revision}, nil
+			return CommitResult{Revision: revision, Duplicate: true}, nil
 		}
 	}
 	if request.ExpectedRevision != 0 && request.ExpectedRevision != committed.Revision {

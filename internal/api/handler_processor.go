@@ -16,7 +16,8 @@ type processorHandler struct {
 	logger  *slog.Logger
 	// parseMutex serializes config parsing, which takes about 25 times the
 	// text's size in memory.
-	parseMutex sync.Mutex
+	parseMutex  sync.Mutex
+	commitMutex sync.Mutex
 }
 
 // NewProcessorHandler returns the endpoints of a route processor.

@@ -50,6 +50,9 @@ type CommitResult struct {
 	// Unchanged reports that the config already had these settings, so that no
 	// revision was created.
 	Unchanged bool `json:"unchanged"`
+	// Duplicate reports that an earlier request with this ID created Revision,
+	// which a later one may have replaced.
+	Duplicate bool `json:"duplicate"`
 	config.Diff
 }
 

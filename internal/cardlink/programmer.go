@@ -130,11 +130,6 @@ func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) {
 	p.appendBatch(fib.Batch{Neighbor: &update})
 }
 
-// MarkStale appends a batch that marks all routes of source in family as stale.
-func (p *Programmer) MarkStale(source route.SourceID, family route.Family) {
-	p.appendBatch(fib.Batch{MarkStale: &fib.StaleMark{Source: source, Family: family}})
-}
-
 // Program appends changes to the stream. It blocks while the cards are
 // maxBatchesInFlight behind.
 func (p *Programmer) Program(changes []route.Change) (sequence uint64) {

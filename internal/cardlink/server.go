@@ -17,9 +17,10 @@ import (
 const (
 	// grantTimeout bounds the wait for the grant of a connection's epoch.
 	grantTimeout = 5 * time.Second
-	// sweepAllowance is how long after a deadline the card lets a connected
-	// processor sweep, which replaces routes where the card can only remove them.
-	sweepAllowance = 1500 * time.Millisecond
+	// sweepAllowance is how long after a deadline the card leaves the sweep to a
+	// connected processor, which replaces routes where the card can only remove
+	// them. Only a hung processor exceeds it.
+	sweepAllowance = 30 * time.Second
 )
 
 // ServerOptions connects a Server to its card. The callbacks run one at a time,

@@ -78,6 +78,9 @@ func printCommitResult(output *textOutput, result api.CommitResult) {
 		printDiff(output, result.Diff)
 	}
 	output.printLine("%s revision %d", chooseText(result.Unchanged, "No changes from", "Committed"), result.Revision.Revision)
+	if result.Duplicate {
+		output.printLine("An earlier attempt with this request ID created it; `nsfr config history` lists any later revision")
+	}
 	printConfirmDeadline(output, result.Revision)
 }
 

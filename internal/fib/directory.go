@@ -33,9 +33,10 @@ type NeighborFamily struct {
 	// Up is set while the session is Established or Restarting. The neighbor
 	// then owes the next processor an End-of-RIB marker.
 	Up bool `json:"up,omitempty"`
-	// StaleDeadline is set while the neighbor restarts. It bounds the routes
-	// that are marked stale.
+	// StaleDeadline is set while the neighbor restarts. It bounds all of the
+	// neighbor's routes or, once HasStaleMarks is set, those with Entry.Stale.
 	StaleDeadline Deadline `json:"stale_deadline,omitzero"`
+	HasStaleMarks bool     `json:"has_stale_marks,omitempty"`
 	// RecoveryDeadline is set from the loss of a processor until a later one
 	// has swept this neighbor. It bounds all of the neighbor's routes.
 	RecoveryDeadline Deadline `json:"recovery_deadline,omitzero"`

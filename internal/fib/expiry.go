@@ -54,7 +54,8 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) int {
 		case state.RecoveryDeadline.hasExpired(now):
 			removeAll[source], *state = true, NeighborFamily{}
 		case state.StaleDeadline.hasExpired(now):
-			removeStale[source], state.StaleDeadline = true, Deadline{}
+			removeStale[source], removeAll[source] = true, !state.HasStaleMarks
+			state.StaleDeadline, state.HasStaleMarks = Deadline{}, false
 		}
 		r.directory.Neighbors[source] = neighbor
 	}

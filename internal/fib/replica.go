@@ -29,10 +29,9 @@ func (p Position) GetNext() Position {
 // Batch is one step of the update stream. Its parts apply in field order.
 type Batch struct {
 	// Ports replaces the directory's port names, unless it is nil.
-	Ports     map[route.PortID]string `json:"ports,omitzero"`
-	Neighbor  *NeighborUpdate         `json:"neighbor,omitempty"`
-	MarkStale *StaleMark              `json:"mark_stale,omitempty"`
-	Routes    Changes                 `json:"-"`
+	Ports    map[route.PortID]string `json:"ports,omitzero"`
+	Neighbor *NeighborUpdate         `json:"neighbor,omitempty"`
+	Routes   Changes                 `json:"-"`
 }
 
 // NeighborUpdate replaces the directory entry of Source. A State without an
@@ -40,12 +39,6 @@ type Batch struct {
 type NeighborUpdate struct {
 	Source route.SourceID `json:"source"`
 	State  Neighbor       `json:"state"`
-}
-
-// StaleMark makes all routes of Source in Family stale.
-type StaleMark struct {
-	Source route.SourceID `json:"source"`
-	Family route.Family   `json:"family"`
 }
 
 // Status summarizes a replica.
@@ -177,12 +170,6 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	}
 	if batch.Neighbor != nil {
 		r.updateNeighbor(*batch.Neighbor)
-	}
-	if mark := batch.MarkStale; mark != nil {
-		r.rewriteEntries(mark.Family, func(entry route.Entry) route.Entry {
-			entry.Stale = entry.Stale || entry.Source == mark.Source
-			return entry
-		})
 	}
 	if err := r.applyChanges(batch.Routes); err != nil {
 		return err

@@ -22,13 +22,9 @@ var (
 
 func newNeighborUpdate(staleDeadline time.Time) Batch {
 	state := Neighbor{Address: neighborAddress}
-	state.Families[route.IPv4] = NeighborFamily{Up: true, StaleDeadline: Deadline{staleDeadline}}
+	state.Families[route.IPv4] = NeighborFamily{Up: true, StaleDeadline: Deadline{staleDeadline}, HasStaleMarks: true}
 	state.Families[route.IPv6] = NeighborFamily{Up: true}
-	batch := Batch{Neighbor: &NeighborUpdate{Source: neighborEntry.Source, State: state}}
-	if !staleDeadline.IsZero() {
-		batch.MarkStale = &StaleMark{Source: neighborEntry.Source, Family: route.IPv4}
-	}
-	return batch
+	return Batch{Neighbor: &NeighborUpdate{Source: neighborEntry.Source, State: state}}
 }
 
 func newFilledReplica(t *testing.T) (*Replica, map[route.Prefix]route.Entry) {
@@ -50,8 +46,8 @@ func TestDeadlinesExpireTheirOwnRoutesAndAreNeverExtended(t *testing.T) {
 	for _, extension := range []time.Duration{0, time.Hour} {
 		applyBatch(t, replica, newNeighborUpdate(staleDeadline.Add(extension)))
 	}
-	applyChanges(t, replica, route.Change{Prefix: resentPrefix, Entry: neighborEntry})
 	routes[lostPrefix] = route.Entry{Source: neighborEntry.Source, Port: neighborEntry.Port, Stale: true}
+	applyChanges(t, replica, route.Change{Prefix: lostPrefix, Entry: routes[lostPrefix]})
 	replica.StartRecoveryDeadlines(recoveryDeadline)
 	replica.StartRecoveryDeadlines(recoveryDeadline.Add(time.Hour))
 
@@ -70,6 +66,18 @@ func TestDeadlinesExpireTheirOwnRoutesAndAreNeverExtended(t *testing.T) {
 		}
 		assertRoutes(t, replica, routes)
 	}
+}
+
+func TestStaleDeadlineWithoutMarksBoundsTheWholeFamily(t *testing.T) {
+	replica, routes := newFilledReplica(t)
+	deadline := time.Now()
+	batch := newNeighborUpdate(deadline)
+	batch.Neighbor.State.Families[route.IPv4].HasStaleMarks = false
+	applyBatch(t, replica, batch)
+	replica.Expire(deadline)
+	delete(routes, resentPrefix)
+	delete(routes, lostPrefix)
+	assertRoutes(t, replica, routes)
 }
 
 func TestApplyRejectsGapAndOtherEpoch(t *testing.T) {

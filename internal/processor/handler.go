@@ -51,21 +51,48 @@ func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
 }
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time) {
-	n.publish(family, func(state *fib.NeighborFamily) { state.StaleDeadline.Time = deadline })
+	var restartCount uint64
+	n.publish(family, func(state *fib.NeighborFamily) {
+		state.StaleDeadline.Time, state.HasStaleMarks = deadline, false
+		n.restartCounts[family]++
+		restartCount = n.restartCounts[family]
+	})
 	n.routes.MarkStale(family)
+	n.scheduleStaleMarks(family, deadline, restartCount)
+}
+
+// scheduleStaleMarks tells the cards, halfway to deadline, which routes are
+// still stale. Most restarts have ended by then, and cause no FIB work.
+func (n *neighbor) scheduleStaleMarks(family route.Family, deadline time.Time, restartCount uint64) {
+	isCurrent := func() bool {
+		return n.restartCounts[family] == restartCount && !n.replicated.Families[family].StaleDeadline.IsZero()
+	}
+	time.AfterFunc(time.Until(deadline)/2, func() {
+		n.mutex.Lock()
+		isUnfinished := isCurrent()
+		n.mutex.Unlock()
+		if isUnfinished {
+			n.routes.PublishStaleMarks(family)
+			n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { state.HasStaleMarks = state.HasStaleMarks || isCurrent() })
+		}
+	})
 }
 
 func (n *neighbor) ReceiveEndOfRIB(family route.Family) {
 	n.sweepUnresolved(family)
-	n.publishAfterSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: true} })
+	n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: true} })
 }
 
 func (n *neighbor) SweepStale(family route.Family, _ string) {
 	n.recordExpiry(family)
-	if !failpoint.IsEnabled("keep-stale-routes") {
+	switch {
+	case failpoint.IsEnabled("keep-stale-routes"):
+	case n.adoptedAllStale[family]:
+		n.routes.SweepStale(family)
+	default:
 		n.routes.ExpireStale(family)
 	}
-	n.publishAfterSweep(family, func(state *fib.NeighborFamily) { state.StaleDeadline = fib.Deadline{} })
+	n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { state.StaleDeadline, state.HasStaleMarks = fib.Deadline{}, false })
 }
 
 func (n *neighbor) Flush(family route.Family, _ string) {
@@ -75,7 +102,7 @@ func (n *neighbor) Flush(family route.Family, _ string) {
 		n.routes.Flush(family)
 	}
 	n.markFinished(family)
-	n.publishAfterSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{} })
+	n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{} })
 }
 
 // sweepUnresolved removes what the neighbor has not resent.
@@ -110,13 +137,13 @@ func (n *neighbor) allowEndOfRIB(family route.Family) {
 	}
 }
 
-func (n *neighbor) publishAfterSweep(family route.Family, change func(*fib.NeighborFamily)) {
+func (n *neighbor) publishWhenInstalled(family route.Family, change func(*fib.NeighborFamily)) {
 	if n.active.rib.Sync(n.active.ctx) == nil {
 		n.publish(family, change)
 	}
 }
 
-// publish changes the neighbor's entry in the directory.
+// publish changes the neighbor's entry in the directory. change runs with mutex held.
 func (n *neighbor) publish(family route.Family, change func(*fib.NeighborFamily)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -26,6 +26,9 @@ type neighbor struct {
 	peer    *session.Peer
 	// adopted is the session's state at the end of the previous epoch.
 	adopted session.Adoption
+	// adoptedAllStale lists the families in which the neighbor was restarting
+	// then and had no stale marks, so that all of its unresolved entries are stale.
+	adoptedAllStale route.FamilySet
 
 	mutex sync.Mutex
 	link  link
@@ -39,6 +42,8 @@ type neighbor struct {
 	// hasExpiredRoutes lists the families in which a restart of the neighbor
 	// missed its deadline.
 	hasExpiredRoutes route.FamilySet
+	// restartCounts tells a pending publication of stale marks that it is outdated.
+	restartCounts [route.FamilyCount]uint64
 }
 
 // startNeighbor adds a neighbor to the RIB and the directory and starts its
@@ -54,6 +59,7 @@ func (a *active) startNeighbor(current *topology, configured *config.Neighbor, s
 			n.replicated.Families[family] = state
 			n.adopted.Up[family] = true
 			n.adopted.StaleDeadlines[family] = state.StaleDeadline.Time
+			n.adoptedAllStale[family] = !state.StaleDeadline.IsZero() && !state.HasStaleMarks
 			// The takeover enforces the earlier deadline of another family.
 			if state.RecoveryDeadline.After(n.adopted.RecoveryDeadline) {
 				n.adopted.RecoveryDeadline = state.RecoveryDeadline.Time
@@ -67,6 +73,11 @@ func (a *active) startNeighbor(current *topology, configured *config.Neighbor, s
 		}
 	}
 	a.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: source, State: n.replicated})
+	for _, family := range route.Families {
+		if n.adoptedAllStale[family] {
+			n.scheduleStaleMarks(family, n.adopted.StaleDeadlines[family], 0)
+		}
+	}
 
 	n.peer = session.Start(session.Options{
 		Config:  session.NewConfig(current.config.Router, configured),

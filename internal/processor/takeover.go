@@ -217,5 +217,5 @@ func (n *neighbor) observe(family route.Family) recovery.Observation {
 func (n *neighbor) abandonMarker(family route.Family, reason string) {
 	n.active.logger.Warn("End-of-RIB is missing", "neighbor", n.address, "family", family, "reason", reason)
 	n.sweepUnresolved(family)
-	go n.publishAfterSweep(family, func(state *fib.NeighborFamily) { state.RecoveryDeadline = fib.Deadline{} })
+	go n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { state.RecoveryDeadline = fib.Deadline{} })
 }
