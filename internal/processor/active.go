@@ -111,9 +111,9 @@ func (p *processor) startActive(a *active) error {
 }
 
 func (a *active) loadInstalled(routes fib.Changes) error {
-	entryCount := 0
-	_ = routes.Walk(func(route.Change) { entryCount++ }) // ReadBack has validated the routes.
-	a.rib.WaitForPrefixes(entryCount)
+	var entryCounts [route.FamilyCount]int
+	_ = routes.Walk(func(change route.Change) { entryCounts[change.Prefix.Family]++ }) // ReadBack has validated the routes.
+	a.rib.WaitForPrefixes(entryCounts)
 	var err error
 	batch := make([]route.Change, 0, loadBatchSize)
 	flush := func() {

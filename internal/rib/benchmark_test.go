@@ -113,7 +113,9 @@ func (l *benchmarkLoad) recoverTable(b *testing.B, fib FIB, installed []route.Ch
 			}
 		})
 	}
-	r.WaitForPrefixes(len(installed))
+	if len(installed) > 0 {
+		r.WaitForPrefixes([...]int{l.spec.IPv4Prefixes, l.spec.IPv6Prefixes})
+	}
 	if err := r.LoadInstalled(installed); err != nil {
 		b.Fatal(err)
 	}

@@ -85,7 +85,9 @@ func openVerifiedSession(t *testing.T, r *RIB, kind sessionKind) *testSession {
 		receiver: &receiver{ctx: ctx, parser: bgp.Parser{FourByteAS: parameters.FourByteAS}, routes: map[route.Prefix]string{}},
 		cancel:   cancel,
 	}
-	go func() { _ = session.Export(ctx, io.MultiWriter(session.receiver, referenceDecoder{t, parameters.FourByteAS})) }()
+	go func() {
+		_ = session.Export(ctx, io.MultiWriter(session.receiver, referenceDecoder{t, parameters.FourByteAS}))
+	}()
 	return session
 }
 

@@ -6,13 +6,18 @@ import (
 	"nsfr/internal/route"
 )
 
-// WaitForPrefixes returns once the sessions have imported most of prefixCount
-// distinct prefixes, or after 200 ms for each million.
+// WaitForPrefixes returns once the sessions have imported most of the expected
+// number of distinct prefixes, or after 200 ms for each million.
 //
 // Calling it before LoadInstalled is an optimization. IDs are assigned in order
 // of arrival, and prefixes that share attributes in one feed tend to share them
 // in the others. An UPDATE then touches few cache lines of each array.
-func (r *RIB) WaitForPrefixes(prefixCount int) {
+func (r *RIB) WaitForPrefixes(expectedCounts [route.FamilyCount]int) {
+	prefixCount := 0
+	for family, count := range expectedCounts {
+		r.runShared(func() { r.tables[family].index.Reserve(count) })
+		prefixCount += count
+	}
 	const timeoutPerPrefix, pollInterval = 200 * time.Nanosecond, 2 * time.Millisecond
 	deadline := time.Now().Add(time.Duration(prefixCount) * timeoutPerPrefix)
 	for time.Until(deadline) > pollInterval && r.tables[route.IPv4].index.Len()+r.tables[route.IPv6].index.Len() < prefixCount*9/10 {

@@ -5,13 +5,12 @@
 // prefix is the prefix itself, so its lookup touches one cache line. The tag of
 // an IPv6 prefix is a hash, confirmed against the stored address.
 //
-// Lookups take no lock, and insertions serialize on a mutex. Remove and
-// ReleaseRetired need exclusive access.
+// Lookups take no lock, and insertions claim slots by compare-and-swap. Remove
+// and ReleaseRetired need exclusive access.
 package prefixindex
 
 import (
 	"fmt"
-	"math/bits"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -47,6 +46,10 @@ type Index struct {
 	count      atomic.Int64
 	hasRetired atomic.Bool
 
+	// insertion is held shared while slots are claimed, and exclusively to copy the table.
+	insertion sync.RWMutex
+
+	// mutex guards the assignment of IDs. It precedes insertion in the lock order.
 	mutex   sync.Mutex
 	freeIDs []uint32
 	// retired holds outgrown tables, which lookups may still be reading.
@@ -95,8 +98,8 @@ func (x *Index) GetPrefix(id uint32) route.Prefix {
 
 // AppendPrefixes appends the prefixes whose IDs are at least start and below end.
 func (x *Index) AppendPrefixes(prefixes []route.Prefix, start, end uint32) []route.Prefix {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.insertion.Lock()
+	defer x.insertion.Unlock()
 	for id := start; id < min(end, x.GetIDLimit()); id++ {
 		if *x.tags.At(id) != 0 {
 			prefixes = append(prefixes, x.GetPrefix(id))
@@ -161,29 +164,6 @@ func (t *hashTable) findTags(tags []uint64, ids []uint32) (missingCount int) {
 	return missingCount
 }
 
-func (x *Index) insertMissing(keys *Keys, ids []uint32, missingCount int) error {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if x.Len()+missingCount > Capacity {
-		return ErrFull
-	}
-	table := x.reserveSlots(x.Len() + missingCount)
-	for position, id := range ids {
-		if id != missingID {
-			continue
-		}
-		tag, key := keys.tags[position], keys.getAddress(position)
-		id, slotIndex := x.probe(table, tag, key)
-		if id == missingID {
-			id = x.assignID(tag, key)
-			atomic.StoreUint64(table.slots.At(slotIndex), tag<<idBits|uint64(id))
-		}
-		ids[position] = id
-	}
-	x.updateCount()
-	return nil
-}
-
 // Remove frees id, unless it is already free. It needs exclusive access to the index.
 func (x *Index) Remove(id uint32) {
 	if *x.tags.At(id) == 0 {
@@ -239,56 +219,4 @@ func (x *Index) probe(table *hashTable, tag uint64, key address) (id, slotIndex 
 			return id, slotIndex
 		}
 	}
-}
-
-func (x *Index) assignID(tag uint64, key address) uint32 {
-	var id uint32
-	if last := len(x.freeIDs) - 1; last >= 0 {
-		id, x.freeIDs = x.freeIDs[last], x.freeIDs[:last]
-	} else {
-		id = x.GetIDLimit()
-		if id%growthStep == 0 {
-			x.growArrays(int(id) + growthStep)
-		}
-		x.idLimit.Store(id + 1)
-	}
-	*x.tags.At(id) = tag
-	if x.family == route.IPv6 {
-		*x.addresses.At(id) = key
-	}
-	return id
-}
-
-func (x *Index) growArrays(idCount int) {
-	x.tags.Grow(idCount)
-	if x.family == route.IPv6 {
-		x.addresses.Grow(idCount)
-	}
-	x.onGrow(idCount)
-}
-
-func (x *Index) newTable(slotCount int) *hashTable {
-	return &hashTable{slots: paged.NewArray[uint64](x.pool, slotCount), mask: uint32(slotCount - 1)}
-}
-
-// reserveSlots returns the hash table, grown to have room for prefixCount prefixes.
-func (x *Index) reserveSlots(prefixCount int) *hashTable {
-	old, required := x.table.Load(), prefixCount*8/5
-	if required < old.slots.Len() {
-		return old
-	}
-	table := x.newTable(1 << bits.Len(uint(required)))
-	for oldIndex := range old.mask + 1 {
-		if slot := *old.slots.At(oldIndex); slot != 0 {
-			slotIndex := x.getHash(slot>>idBits) & table.mask
-			for *table.slots.At(slotIndex) != 0 {
-				slotIndex = (slotIndex + 1) & table.mask
-			}
-			*table.slots.At(slotIndex) = slot
-		}
-	}
-	x.table.Store(table)
-	x.retired = append(x.retired, old)
-	x.hasRetired.Store(true)
-	return table
 }

@@ -18,6 +18,8 @@ var addressSeed = rand.Uint64()
 type Keys struct {
 	tags      []uint64
 	addresses []address // IPv6 only.
+	// reservedIDs is the working memory of an insertion.
+	reservedIDs []uint32
 }
 
 // Len returns the number of prefixes.
