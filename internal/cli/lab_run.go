@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -112,6 +115,7 @@ func checkDirectories(command *cobra.Command, directories []string) (*checker.Re
 			}
 		}
 	}
+	signal.Reset(os.Interrupt, syscall.SIGTERM) // The rest is a long computation with nothing to clean up.
 	saved, err := record.Load(directories...)
 	if err != nil {
 		return nil, err

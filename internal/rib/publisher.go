@@ -11,8 +11,8 @@ import (
 )
 
 // minPublishInterval coalesces the changes of a burst, so that a session makes
-// at most 40 small writes each second.
-const minPublishInterval = 25 * time.Millisecond
+// at most 10 small writes each second (journal/fleet-density.md).
+const minPublishInterval = 100 * time.Millisecond
 
 // publisher programs the FIB, and releases routes for export once the cards
 // hold them. Selection continues meanwhile.
