@@ -200,14 +200,13 @@ func (n *neighbor) observe(family route.Family) recovery.Observation {
 	status, counters := n.peer.GetStatus(), n.routes.GetCounters().Families[family]
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	capability := n.negotiated.Open.GracefulRestart
 	return recovery.Observation{
 		Source:           n.source,
 		Finished:         n.finished[family],
 		HasExpiredRoutes: n.hasExpiredRoutes[family],
 		Established:      status.State == session.StateEstablished && n.negotiated.Families[family],
-		SendsEndOfRIB:    capability.Present,
-		Restarting:       capability.Restarted,
+		SendsEndOfRIB:    n.negotiated.GracefulRestart,
+		Restarting:       n.negotiated.Open.GracefulRestart.Restarted,
 		ReceivedCount:    counters.Received,
 		UnresolvedCount:  counters.Unresolved,
 	}

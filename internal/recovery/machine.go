@@ -40,7 +40,7 @@ type Observation struct {
 	// deadline. The resulting withdrawals are due at once.
 	HasExpiredRoutes bool
 	Established      bool
-	// SendsEndOfRIB is set if the neighbor's OPEN has the graceful restart capability.
+	// SendsEndOfRIB is set if both OPENs have the graceful restart capability.
 	SendsEndOfRIB bool
 	// Restarting is the R bit of the neighbor's OPEN.
 	Restarting      bool
