@@ -31,8 +31,8 @@ const (
 //
 //	source --- nsfr --- daemon --- monitor
 //
-// with one session per address family on each link. Source and monitor both
-// announce routes, and each observes those of the other.
+// by default with one eBGP session per address family on each link. Source and
+// monitor both announce routes, and each observes those of the other.
 type chain struct {
 	t               *testing.T
 	router          *router
@@ -50,6 +50,13 @@ type chainSettings struct {
 	BFDFamily   string
 	Password    string
 	TTLSecurity bool
+	// SingleSession carries both families on one session over IPv4.
+	SingleSession bool
+	// NoGracefulRestart makes nsfr omit the capability.
+	NoGracefulRestart bool
+	// Internal puts the whole chain in one AS, with nsfr and the daemon as route
+	// reflectors. The daemon is the client of nsfr, and the monitor of the daemon.
+	Internal bool
 	// DaemonRestartSeconds defaults to 120.
 	DaemonRestartSeconds int
 	// sourcePrefixes defaults to defaultPrefixCount generated prefixes per family.
@@ -61,6 +68,30 @@ type chainSettings struct {
 // HasBFD reports whether BFD runs in the family of address.
 func (s chainSettings) HasBFD(address netip.Addr) bool {
 	return s.BFDFamily == route.FamilyOf(address).String()
+}
+
+// daemonSession is one session between nsfr (Local) and the daemon (Remote).
+type daemonSession struct {
+	Local, Remote netip.Addr
+	Families      []route.Family
+}
+
+// ListDaemonSessions returns the sessions on DaemonLink.
+func (s chainSettings) ListDaemonSessions() []daemonSession {
+	newSession := func(families ...route.Family) daemonSession {
+		return daemonSession{s.DaemonLink.Local[families[0]], s.DaemonLink.Remote[families[0]], families}
+	}
+	if s.SingleSession {
+		return []daemonSession{newSession(route.IPv4, route.IPv6)}
+	}
+	return []daemonSession{newSession(route.IPv4), newSession(route.IPv6)}
+}
+
+func (s chainSettings) selectAS(externalAS uint32) uint32 {
+	if s.Internal {
+		return routerAS
+	}
+	return externalAS
 }
 
 // startChain returns once source and monitor hold each other's routes.
@@ -78,14 +109,14 @@ func newChain(t *testing.T, d daemon, settings chainSettings) *chain {
 	c.router, c.daemonNamespace = &router{newNamespace(t, "router")}, newNamespace(t, d.name)
 	sourceNamespace, monitorNamespace := newNamespace(t, "source"), newNamespace(t, "monitor")
 	c.DaemonRestartSeconds = cmp.Or(c.DaemonRestartSeconds, 120)
-	c.DaemonLink = newLink(0, c.router.namespace, c.daemonNamespace, daemonAS)
-	c.SourceLink = newLink(1, c.router.namespace, sourceNamespace, sourceAS)
-	c.MonitorLink = newLink(2, c.daemonNamespace, monitorNamespace, monitorAS)
+	c.DaemonLink = newLink(0, c.router.namespace, c.daemonNamespace, c.selectAS(daemonAS))
+	c.SourceLink = newLink(1, c.router.namespace, sourceNamespace, c.selectAS(sourceAS))
+	c.MonitorLink = newLink(2, c.daemonNamespace, monitorNamespace, c.selectAS(monitorAS))
 	if c.sourcePrefixes == nil {
 		c.sourcePrefixes = generatePrefixes(0)
 	}
 	c.source = startSite(sourceNamespace, c.SourceLink, routerAS, c.sourcePrefixes)
-	c.monitor = startSite(monitorNamespace, c.MonitorLink, daemonAS, generatePrefixes(defaultPrefixCount))
+	c.monitor = startSite(monitorNamespace, c.MonitorLink, c.DaemonLink.RemoteAS, generatePrefixes(defaultPrefixCount))
 	return c
 }
 
@@ -113,20 +144,24 @@ func (c *chain) startDaemon(flags ...string) {
 	c.killDaemon = c.daemonNamespace.start(c.daemon.name+".log", append(c.daemon.getCommand(c.daemonNamespace), flags...)...)
 }
 
-// waitForDaemonSessions waits until both of the router's sessions with the
+// waitForDaemonSessions waits until all of the router's sessions with the
 // daemon satisfy condition, and returns them.
 func (c *chain) waitForDaemonSessions(description string, condition func(api.Neighbor) bool) []api.Neighbor {
 	c.t.Helper()
 	var sessions []api.Neighbor
 	waitForResult(c.router, description, func(summary api.BGPSummary) bool {
-		sessions = slices.DeleteFunc(summary.Neighbors, func(n api.Neighbor) bool { return n.AS != daemonAS || !condition(n) })
-		return len(sessions) == route.FamilyCount
+		sessions = slices.DeleteFunc(summary.Neighbors, func(n api.Neighbor) bool {
+			return !slices.Contains(c.DaemonLink.Remote[:], n.Address) || !condition(n)
+		})
+		return len(sessions) == len(c.ListDaemonSessions())
 	}, "show", "bgp", "summary")
 	return sessions
 }
 
 func isSynchronized(neighbor api.Neighbor) bool {
-	return neighbor.State == api.StateEstablished && neighbor.Families[0].EndOfRIBReceived && neighbor.Families[0].EndOfRIBSent
+	return neighbor.State == api.StateEstablished && !slices.ContainsFunc(neighbor.Families, func(family api.NeighborFamily) bool {
+		return !family.EndOfRIBReceived || !family.EndOfRIBSent
+	})
 }
 
 // checkHitless verifies that exactly the vanished routes were withdrawn, that no

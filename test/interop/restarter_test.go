@@ -20,6 +20,28 @@ func TestSwitchoverAfterSIGSTOPWithProtectedSessions(t *testing.T) {
 	}, bird, frr, gobgp, openbgpd)
 }
 
+func TestBothFamiliesOnOneSession(t *testing.T) {
+	runWithEach(t, func(t *testing.T, d daemon) {
+		c := startChain(t, d, chainSettings{SingleSession: true})
+		c.checkSwitchover(syscall.SIGKILL)
+		c.checkDaemonRestart()
+	}, bird, frr)
+}
+
+// FRR offers graceful restart, but sends End-of-RIB only to a neighbor that does too.
+func TestRecoveryEndsWithoutEndOfRIBIfGracefulRestartIsDisabled(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, frr, chainSettings{NoGracefulRestart: true})
+	c.configureDaemon(c.chainSettings)
+	c.startProcesses()
+	c.source.waitForRoutes(c.monitor)
+	recovery := c.router.waitForTakeover(c.router.signalActive(syscall.SIGKILL)).Recovery
+	if !recovery.EndedAt.Before(recovery.Deadline) {
+		t.Errorf("recovery ended at %v, expected before the deadline %v", recovery.EndedAt, recovery.Deadline)
+	}
+	c.source.checkWithdrawals(c.monitor.vanished)
+}
+
 // checkSwitchover delays the source's table, so that the daemon has to retain
 // stale routes for long enough to reveal any withdrawal.
 func (c *chain) checkSwitchover(signal syscall.Signal) {

@@ -5,6 +5,7 @@ package interop
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"io"
 	"maps"
 	"net"
@@ -18,13 +19,21 @@ import (
 	"nsfr/internal/session"
 )
 
+// The attributes that a speaker adds on an iBGP session.
+const (
+	internalLocalPreference = 150
+	internalMED             = 7
+)
+
 // speaker is a BGP neighbor inside the test process, with one address family. It
 // sends its feed on each connection and records what it receives. Like any
 // helper it retains routes through a restart.
 type speaker struct {
-	family  route.Family
-	as      uint32
-	nextHop netip.Addr
+	family     route.Family
+	as         uint32
+	nextHop    netip.Addr
+	routerID   uint32
+	isInternal bool
 
 	mutex sync.Mutex
 	feed  []byte
@@ -46,7 +55,10 @@ type withdrawal struct {
 // startSpeaker starts a speaker at the remote end of l. It holds its feed until
 // releaseTransfer.
 func startSpeaker(n *namespace, l link, family route.Family, routerID netip.Addr, neighborAS uint32) *speaker {
-	s := &speaker{family: family, as: l.RemoteAS, nextHop: l.Remote[family], routes: map[route.Prefix]string{}}
+	s := &speaker{
+		family: family, as: l.RemoteAS, nextHop: l.Remote[family], routerID: binary.BigEndian.Uint32(routerID.AsSlice()),
+		isInternal: l.RemoteAS == neighborAS, routes: map[route.Prefix]string{},
+	}
 	s.holdTransfer()
 	peer := session.Start(session.Options{
 		Config: session.Config{
@@ -83,7 +95,13 @@ func (s *speaker) encodeFeed(prefixes []route.Prefix) []byte {
 	originAS := uint32(100000)
 	for group := range slices.Chunk(prefixes, 6) {
 		originAS++
-		attributes := bgp.Attributes{ASPath: bgp.AppendASSequence(nil, s.as, 1+originAS%50, 1000+originAS%5000, originAS)}
+		attributes := bgp.Attributes{ASPath: bgp.AppendASSequence(nil, 1+originAS%50, 1000+originAS%5000, originAS)}
+		if s.isInternal {
+			attributes.SetLocalPreference(internalLocalPreference)
+			attributes.SetMED(internalMED)
+		} else {
+			attributes.PrependAS(nil, s.as, 1)
+		}
 		feed = bgp.AppendAnnouncements(feed, s.nextHop, attributes.Append(nil, true), group, bgp.MaxMessageLength)
 	}
 	return feed
@@ -153,7 +171,7 @@ func (s *speaker) Export(ctx context.Context, writer io.Writer) error {
 func (s *speaker) Import(updates []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	parser := bgp.Parser{FourByteAS: true, External: true, LocalAS: s.as}
+	parser := bgp.Parser{FourByteAS: true, External: !s.isInternal, LocalAS: s.as}
 	for len(updates) > 0 {
 		var update bgp.Update
 		length := bgp.GetMessageLength(updates)
@@ -161,7 +179,7 @@ func (s *speaker) Import(updates []byte) error {
 			return err
 		}
 		var attributes string
-		if !update.Attributes.HasLoop {
+		if !update.Attributes.HasLoop && update.Attributes.OriginatorID != s.routerID {
 			attributes = string(update.Attributes.Append(nil, true))
 		}
 		if err := cmp.Or(s.setRoutes(update.Withdrawn, ""), s.setRoutes(update.Announced, attributes)); err != nil {

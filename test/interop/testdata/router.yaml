@@ -19,16 +19,18 @@ ports:
 
 peer_groups:
   daemon:
-    as: 64501
+    as: {{.DaemonLink.RemoteAS}}
+    route_reflector_client: {{.Internal}}
+    graceful_restart: {{not .NoGracefulRestart}}
     import: accept
     export: accept
     password: "{{.Password}}"
     ttl_security: {{.TTLSecurity}}
-  source: {as: 64510, import: accept, export: accept}
+  source: {as: {{.SourceLink.RemoteAS}}, import: accept, export: accept}
 
 neighbors:
-{{- range .DaemonLink.Remote}}
-  - {address: "{{.}}", peer_group: daemon}
+{{- range .ListDaemonSessions}}
+  - {address: "{{.Remote}}", peer_group: daemon, families: [{{range .Families}}{{.}}, {{end}}]}
 {{- end}}
 {{- range .SourceLink.Remote}}
   - {address: "{{.}}", peer_group: source}
