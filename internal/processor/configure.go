@@ -24,7 +24,8 @@ type inheritance struct {
 func (a *active) applyConfig(next compiledConfig) {
 	var removals sync.WaitGroup
 	for address, neighbor := range a.getNeighbors() {
-		if next.FindNeighbor(address) == nil {
+		// The AS of a rib.Neighbor is fixed, so another AS makes a new neighbor.
+		if configured := next.FindNeighbor(address); configured == nil || configured.AS != neighbor.as {
 			removals.Go(neighbor.remove)
 		}
 	}
@@ -35,7 +36,7 @@ func (a *active) applyConfig(next compiledConfig) {
 	var changes sync.WaitGroup
 	current := a.topology.Load()
 	for address, neighbor := range current.neighbors {
-		if previous.neighbors[address] != nil {
+		if previous.neighbors[address] == neighbor {
 			changes.Go(func() { neighbor.reconfigure(previous, current) })
 		}
 	}
@@ -78,7 +79,7 @@ func (a *active) replaceTopology(compiled compiledConfig, inherited inheritance)
 	}
 	for index, source := range sources {
 		configured := &compiled.Neighbors[index]
-		if previous != nil && previous.neighbors[configured.Address] != nil {
+		if previous.hasNeighbor(configured) {
 			next.neighbors[configured.Address] = previous.neighbors[configured.Address]
 		} else {
 			next.neighbors[configured.Address] = a.startNeighbor(next, configured, source, links[configured.Port], inherited)
@@ -87,6 +88,12 @@ func (a *active) replaceTopology(compiled compiledConfig, inherited inheritance)
 	next.updateLinks(links)
 	a.topology.Store(next)
 	return previous
+}
+
+// hasNeighbor reports whether t, which may be nil, has a neighbor with the
+// address and the AS of configured.
+func (t *topology) hasNeighbor(configured *config.Neighbor) bool {
+	return t != nil && t.neighbors[configured.Address] != nil && t.neighbors[configured.Address].as == configured.AS
 }
 
 // assignIDs returns an ID for each item: the one that its key has in previous,

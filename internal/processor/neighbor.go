@@ -21,6 +21,7 @@ import (
 type neighbor struct {
 	active  *active
 	address netip.Addr
+	as      uint32
 	source  route.SourceID
 	routes  *rib.Neighbor
 	peer    *session.Peer
@@ -49,7 +50,7 @@ type neighbor struct {
 // startNeighbor adds a neighbor to the RIB and the directory and starts its
 // session. The directory, not the checkpoint, tells which families were up.
 func (a *active) startNeighbor(current *topology, configured *config.Neighbor, source route.SourceID, link link, inherited inheritance) *neighbor {
-	n := &neighbor{active: a, address: configured.Address, source: source, link: link}
+	n := &neighbor{active: a, address: configured.Address, as: configured.AS, source: source, link: link}
 	n.routes = a.rib.AddNeighbor(n.getRIBConfig(current, configured))
 	n.adopted.Checkpoint = inherited.checkpoint[n.address]
 	n.replicated.Address = n.address
