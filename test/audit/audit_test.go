@@ -73,12 +73,8 @@ func TestAudit(t *testing.T) {
 	if *neighborCount < 10 || *neighborCount > 64 || *prefixCount < 10_000 || *gracePeriod < 40*time.Second || *gracePeriod%(4*time.Second) != 0 {
 		t.Fatalf("-neighbors %d, -prefixes %d or -grace-period %s is out of range", *neighborCount, *prefixCount, *gracePeriod)
 	}
-	// Only the kernel schedules the speakers' threads, and garbage is collected
-	// between steps, so that probes and BFD never wait for a speaker.
-	runtime.GOMAXPROCS(2**neighborCount + 32)
-	debug.SetGCPercent(-1)
+	configureRuntime()
 	runtime.LockOSThread()
-
 	bed := startTestbed(t)
 	(&step{T: t, testbed: bed}).run(startCold, false)
 	for _, scenario := range scenarios {
@@ -91,6 +87,17 @@ func TestAudit(t *testing.T) {
 			t.Fatalf("scenario %s left the router in an unknown state", scenario.name)
 		}
 	}
+}
+
+// configureRuntime keeps probes and BFD from waiting for a speaker. Only the
+// kernel schedules the speakers, the heap is faulted in before they start, and
+// garbage is collected between steps.
+func configureRuntime() {
+	const heapBytesPerRoute = 16
+	runtime.GOMAXPROCS(2**neighborCount + 32)
+	debug.SetGCPercent(-1)
+	runtime.KeepAlive(slices.Repeat([]byte{1}, heapBytesPerRoute*getRouteCount()))
+	runtime.GC()
 }
 
 func startTestbed(t *testing.T) *testbed {
@@ -127,7 +134,6 @@ type step struct {
 }
 
 func (s *step) run(inject func(*step), isQuiet bool) {
-	runtime.GC()
 	s.record, s.isStepUnfinished = newRecord(*neighborCount), true
 	s.record.IsQuiet = isQuiet
 	var observers, load sync.WaitGroup
@@ -170,6 +176,7 @@ func (s *step) run(inject func(*step), isQuiet bool) {
 	s.finishRecord()
 	s.checkRecord()
 	s.isStepUnfinished = false
+	runtime.GC()
 }
 
 func (s *step) waitForTransfers() {

@@ -5,6 +5,7 @@ package audit
 import (
 	"context"
 	"encoding/binary"
+	"log"
 	"sync"
 	"time"
 )
@@ -33,16 +34,22 @@ type bfdPeer struct {
 func (p *bfdPeer) sendControl(flags byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	packet, interval := []byte{0x20, p.state<<6 | bfdIndependent | flags, 3, 24}, uint32(bfdInterval.Microseconds())
+	const size, interval = 24, uint32(bfdInterval / time.Microsecond)
+	packet := append(make([]byte, 0, size), 0x20, p.state<<6|bfdIndependent|flags, 3, size)
 	for _, field := range []uint32{1, p.remoteDiscriminator, interval, interval, 0} {
 		packet = binary.BigEndian.AppendUint32(packet, field)
 	}
 	p.socket.sendPacket(packet)
 }
 
+// runSender logs its own stalls, which cause failures that are not the router's.
 func (p *bfdPeer) runSender(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(bfdInterval * 4 / 5) {
+	for previous := getTime(); ctx.Err() == nil; time.Sleep(bfdInterval * 4 / 5) {
 		p.sendControl(0)
+		if gap := getTime() - previous; gap > bfdDetectionTime {
+			log.Printf("the audit sent no BFD packet from %s for %s", p.socket.LocalAddr(), gap)
+		}
+		previous = getTime()
 	}
 }
 

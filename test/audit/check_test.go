@@ -42,14 +42,16 @@ var checks = map[string]func(*record, *verdict) string{
 // checkForwarding is stricter than P1: it accepts no lost probe at all.
 func checkForwarding(r *record, v *verdict) string {
 	var probeCount, lostCount int
-	var longestDelay time.Duration
+	var slowest probe
 	for _, f := range r.Flows {
 		end := min(r.Allowances[f.Ingress].LinkFailureTime, r.Allowances[f.Owner].RerouteTime) - maxOutage
 		for _, p := range f.Probes {
 			if p.Sent >= end {
 				break
 			}
-			probeCount, longestDelay = probeCount+1, max(longestDelay, p.Delay)
+			if probeCount++; p.Delay > slowest.Delay {
+				slowest = p
+			}
 			if p.Egress != f.Owner {
 				lostCount++
 			}
@@ -58,7 +60,8 @@ func checkForwarding(r *record, v *verdict) string {
 			}
 		}
 	}
-	return fmt.Sprintf("%d of %d probes lost, longest delay %s", lostCount, probeCount, roundTime(longestDelay))
+	return fmt.Sprintf("%d of %d probes lost, longest delay %s (%s in the sender) at %s",
+		lostCount, probeCount, roundTime(slowest.Delay), roundTime(slowest.SendDuration), roundTime(slowest.Sent))
 }
 
 func checkSessions(r *record, v *verdict) string {

@@ -106,5 +106,5 @@ func (s *step) commitConfig(next routingConfig) {
 // sleepIntoRecovery sleeps for a random part of the time that the table transfers take.
 func sleepIntoRecovery() {
 	const timePerRoute = 25 * time.Nanosecond
-	time.Sleep(rand.N(20*time.Millisecond + time.Duration(*neighborCount**prefixCount)*timePerRoute))
+	time.Sleep(rand.N(20*time.Millisecond + time.Duration(getRouteCount())*timePerRoute))
 }

@@ -30,6 +30,8 @@ type flow struct {
 
 type probe struct {
 	Sent, Delay time.Duration
+	// SendDuration tells whether a late probe was delayed in the sender.
+	SendDuration time.Duration
 	// Egress is the neighbor that received the probe, noEgress or damaged.
 	Egress int
 }
@@ -88,8 +90,10 @@ func (p *prober) runFlows(ctx context.Context, flows []flow) []flow {
 						packet = binary.BigEndian.AppendUint32(packet, field)
 					}
 					f.Probes = append(f.Probes, probe{Egress: noEgress})
-					f.Probes[len(f.Probes)-1].Sent = getTime()
+					sent := &f.Probes[len(f.Probes)-1]
+					sent.Sent = getTime()
 					p.sockets[f.Ingress].sendPacket(packet)
+					sent.SendDuration = getTime() - sent.Sent
 				}
 			}
 		})

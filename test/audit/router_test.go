@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -37,12 +38,12 @@ func (p process) String() string {
 
 // router is the system under test, reached only as docs/operations.md and docs/api.md describe.
 type router struct {
-	executable, stateDirectory, token string
+	executable, stateDirectory, logPath, token string
 }
 
 func startRouter(t *testing.T) *router {
 	directory := t.ArtifactDir()
-	r := &router{executable: *executable, stateDirectory: filepath.Join(directory, "state")}
+	r := &router{executable: *executable, stateDirectory: filepath.Join(directory, "state"), logPath: filepath.Join(directory, "router.log")}
 	if r.executable == "" {
 		r.executable = filepath.Join(t.TempDir(), "nsfr")
 		if output, err := exec.Command("go", "build", "-o", r.executable, "nsfr/cmd/nsfr").CombinedOutput(); err != nil {
@@ -51,7 +52,7 @@ func startRouter(t *testing.T) *router {
 	}
 	configPath := filepath.Join(directory, "router.yaml")
 	requireNoError(t, os.WriteFile(configPath, []byte(renderConfig(t, routingConfig{})), 0o600))
-	log, err := os.Create(filepath.Join(directory, "router.log"))
+	log, err := os.Create(r.logPath)
 	requireNoError(t, err)
 	defer log.Close()
 	arguments := []string{r.executable, "router", "--config", configPath, "--log-to-stderr"}
@@ -109,6 +110,19 @@ func (r *router) releaseProcesses(t *testing.T, processes ...process) {
 	for _, p := range processes {
 		requireNoError(t, os.Remove(r.getHoldPath(p)))
 	}
+}
+
+// waitForLogMessage ignores what was logged before the call.
+func (r *router) waitForLogMessage(t *testing.T, message string) {
+	log, err := os.Open(r.logPath)
+	requireNoError(t, err)
+	defer log.Close()
+	_, err = log.Seek(0, io.SeekEnd)
+	requireNoError(t, err)
+	waitUntil(t, "the log has "+message, func() bool {
+		lines, err := io.ReadAll(log)
+		return err == nil && bytes.Contains(lines, []byte(message))
+	})
 }
 
 // sendRequest sends a GET, or a POST if body is not nil.

@@ -137,15 +137,11 @@ func killCardsAndActive(s *step) {
 // crashWhileCardRestores kills the active processor at three points of a restarted card's FIB load.
 func crashWhileCardRestores(s *step) {
 	card := s.pickCards(1)[0]
-	for _, delayPerPrefix := range []time.Duration{10 * time.Nanosecond, 25 * time.Nanosecond, 40 * time.Nanosecond} {
+	for _, delayPerPrefix := range []time.Duration{10 * time.Nanosecond, 20 * time.Nanosecond, 30 * time.Nanosecond} {
 		s.waitForTransfers()
 		s.failActive(func(active process) {
 			s.restartProcesses(func() { time.Sleep(2 * time.Second) }, card)
-			waitUntil(s.T, "the card has learned the epoch", func() bool {
-				var sample cardSample
-				s.callAPI(queryTimeout, card, "/v1/card", nil, &sample)
-				return sample.Epoch != epoch{}
-			})
+			s.waitForLogMessage(s.T, "restoring the FIB of a card")
 			time.Sleep(time.Duration(*prefixCount) * delayPerPrefix)
 			s.record.FaultTime = getTime()
 			s.sendSignal(s.T, active, syscall.SIGKILL)
@@ -215,10 +211,10 @@ func beginMissedRestarts(s *step) (deadline time.Duration) {
 
 func expireRestarters(s *step) { sleepUntil(beginMissedRestarts(s)) }
 
-// withholdMarkers crashes the router while it is a helper. Of its own helpers,
+// withholdMarkers crashes the router twice while it is a helper. Of its own helpers,
 // one never reconnects and one omits End-of-RIB.
 func withholdMarkers(s *step) {
-	beginMissedRestarts(s)
+	restartDeadline := beginMissedRestarts(s)
 	s.speakers[omittingHelper].setBehavior(omitEndOfRIB, false)
 	s.speakers[offlineHelper].setBehavior(stayOffline, false)
 	killActive(s)
@@ -226,6 +222,8 @@ func withholdMarkers(s *step) {
 	s.allow(makeSet(offlineHelper), func(a *allowance) {
 		a.ExportChangeTime, a.RerouteTime, a.ExpiryTime = s.record.FaultTime, deadline-stallTimeout, deadline
 	})
+	sleepUntil(restartDeadline - time.Second)
+	killActive(s)
 	sleepUntil(deadline)
 }
 
@@ -236,15 +234,20 @@ func restoreNeighbors(s *step) {
 	}
 }
 
+// outlastGracePeriod leaves the cards alone with the deadlines of two restarting neighbors and their own.
 func outlastGracePeriod(s *step) {
+	s.record.Allowances[stalledRestarter].ExportChangeTime = getTime() + *gracePeriod // Its timer starts at its own restart.
+	beginMissedRestarts(s)
 	s.failActive(func(active process) { s.holdProcesses(s.T, 1-active, active) })
 	s.hasNoProcessor = true
-	s.expectExpiry(allNeighbors, s.record.FaultTime+*gracePeriod)
+	s.allow(allNeighbors, func(a *allowance) { a.ExportChangeTime = min(a.ExportChangeTime, s.record.FaultTime+*gracePeriod) })
+	s.expectExpiry(^makeSet(offlineRestarter, stalledRestarter), s.record.FaultTime+*gracePeriod)
 	sleepUntil(s.record.FaultTime + *gracePeriod)
 }
 
 func restoreProcessors(s *step) {
 	s.hasNoProcessor = false
+	restoreNeighbors(s)
 	s.releaseProcesses(s.T, 0, 1)
 	startCold(s)
 }

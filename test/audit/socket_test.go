@@ -44,6 +44,13 @@ func lowerThreadPriority() {
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), 15) // It fails only if the priority is lower already.
 }
 
+// busyCores bounds the runnable speaker threads. With more, one that is preempted
+// inside a runtime lock waits so long for a core that BFD times out.
+var busyCores = make(chan struct{}, max(1, runtime.NumCPU()-1))
+
+func acquireCore() { busyCores <- struct{}{} }
+func releaseCore() { <-busyCores }
+
 // udpSocket is a neighbor's end of a link.
 type udpSocket struct {
 	*net.UDPConn

@@ -101,7 +101,11 @@ func (s *speaker) serveConnection(connection net.Conn) {
 	if behavior == stayOffline {
 		return
 	}
-	reader := bufio.NewReaderSize(holdTimerReader{connection}, 4*chunkSize)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	acquireCore()
+	defer releaseCore()
+	reader := bufio.NewReaderSize(sessionReader{connection}, 4*chunkSize)
 	_, _ = connection.Write(open) // A failed write also fails the next read.
 	messageType, body, err := readMessage(reader)
 	if err != nil || messageType != bgp.BGP_MSG_OPEN {
@@ -119,8 +123,8 @@ func (s *speaker) serveConnection(connection net.Conn) {
 	s.mutex.Lock()
 	s.establishedAt = getTime()
 	s.mutex.Unlock()
-	var writer sync.WaitGroup
 	closed := make(chan struct{})
+	defer close(closed)
 	writer.Go(func() { s.writeUpdates(connection, behavior, closed) })
 	if err := s.readUpdates(reader); err != nil {
 		s.helper.dropSession(err.Error())
@@ -128,13 +132,14 @@ func (s *speaker) serveConnection(connection net.Conn) {
 	s.helper.events.add(event{Time: getTime(), Kind: connectionLost, Neighbor: s.index})
 	s.disconnect()
 	s.helper.retainRoutes(restartTime)
-	close(closed)
-	writer.Wait()
 }
 
-type holdTimerReader struct{ net.Conn }
+// sessionReader enforces the hold time, and frees the caller's core while it blocks.
+type sessionReader struct{ net.Conn }
 
-func (r holdTimerReader) Read(buffer []byte) (int, error) {
+func (r sessionReader) Read(buffer []byte) (int, error) {
+	releaseCore()
+	defer acquireCore()
 	_ = r.SetReadDeadline(time.Now().Add(holdTime)) // It fails only if the read fails too.
 	return r.Conn.Read(buffer)
 }
@@ -197,6 +202,8 @@ func (s *speaker) writeUpdates(connection net.Conn, behavior behavior, closed <-
 // appendChunk encodes the pending changes and the next groups. Every 20th
 // neighbor sends one prefix in each UPDATE.
 func (s *speaker) appendChunk(buffer []byte, groups []int) (_ []byte, remainingGroups []int) {
+	acquireCore()
+	defer releaseCore()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, index := range s.pending {

@@ -44,6 +44,7 @@ func getFamily(index int) family {
 	return ipv4
 }
 
+func getRouteCount() int         { return *neighborCount * *prefixCount }
 func getOwner(index int) int     { return index / groupSize % *neighborCount }
 func isStable(index int) bool    { return index/groupSize / *neighborCount % 2 == 0 }
 func isExclusive(index int) bool { return index/groupSize / *neighborCount % 16 < 2 }
