@@ -2,7 +2,6 @@ package dataplane
 
 import (
 	"slices"
-	"time"
 
 	"nsfr/internal/packet"
 	"nsfr/internal/route"
@@ -61,14 +60,12 @@ func (f *forwarder) readBatches(conn *udpbatch.Conn, handle func([]udpbatch.Mess
 	for index, buffer := range f.buffers {
 		payloads[index] = buffer[headroom:]
 	}
-	var moderator moderator
 	for reader := udpbatch.NewReader(payloads); ; {
 		messages, err := reader.Read(conn)
 		if err != nil {
 			return
 		}
 		handle(messages)
-		reader.CoalescingDelay = moderator.selectDelay(len(messages), time.Now())
 	}
 }
 

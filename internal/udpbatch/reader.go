@@ -33,11 +33,6 @@ type Message struct {
 
 // Reader receives batches of datagrams. It is not safe for concurrent use.
 type Reader struct {
-	// CoalescingDelay is how long Read, once a datagram has woken it, waits for
-	// more, like a network card's interrupt moderation. The wait occupies one of
-	// the GOMAXPROCS threads, so keep it near a millisecond or below.
-	CoalescingDelay time.Duration
-
 	vector   messageVector
 	buffers  [][]byte
 	controls [][controlSize]byte
@@ -86,10 +81,6 @@ func (r *Reader) receive(socket uintptr) {
 
 // receiveAndWatch watches the socket only while it has no backlog.
 func (r *Reader) receiveAndWatch(socket uintptr) {
-	if hasWaited := r.errno == unix.EAGAIN; hasWaited && r.CoalescingDelay > 0 {
-		r.conn.watch.setEnabled(int(socket), false)
-		sleepThread(r.CoalescingDelay)
-	}
 	if r.receive(socket); r.errno == unix.EAGAIN {
 		r.conn.watch.setEnabled(int(socket), true)
 	} else if r.count >= backlogCount {
@@ -101,7 +92,7 @@ func (r *Reader) receiveAndWatch(socket uintptr) {
 // valid until the next read. The only errors are net.ErrClosed and
 // os.ErrDeadlineExceeded: a transient kernel error gives an empty batch.
 func (r *Reader) Read(conn *Conn) ([]Message, error) {
-	r.conn, r.errno = conn, 0
+	r.conn = conn
 	err := conn.watch.raw.Read(r.waitCallback)
 	return r.collectMessages(conn, cmp.Or(err, r.err))
 }

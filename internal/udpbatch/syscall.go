@@ -3,7 +3,6 @@ package udpbatch
 import (
 	"encoding/binary"
 	"net/netip"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -29,13 +28,6 @@ func transferMessages(trap, descriptor uintptr, headers []messageHeader) (int, u
 			return 0, errno
 		}
 	}
-}
-
-// sleepThread sleeps for duration or until a signal arrives. It costs one context
-// switch, where time.Sleep also wakes the runtime's monitor and a second thread.
-func sleepThread(duration time.Duration) {
-	timeout := unix.NsecToTimespec(int64(duration))
-	unix.RawSyscallNoError(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
 }
 
 // socketAddress holds a struct sockaddr_in or a struct sockaddr_in6. Their
