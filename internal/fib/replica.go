@@ -117,17 +117,6 @@ func (r *Replica) GetDirectory() Directory {
 	return r.directory.clone()
 }
 
-// TakeSnapshot copies the whole replica. It delays updates but not forwarding.
-func (r *Replica) TakeSnapshot() Snapshot {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	routes := make(Changes, 0, r.table.counts[route.IPv4]*ipv4ChangeSize+r.table.counts[route.IPv6]*ipv6ChangeSize)
-	for _, family := range route.Families {
-		r.table.Walk(family, func(change route.Change) { routes = routes.Append(change) })
-	}
-	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes}
-}
-
 // Restore replaces the replica's state with snapshot. Forwarding uses the old
 // table until the new one is complete. On error nothing changes.
 func (r *Replica) Restore(snapshot Snapshot) error {

@@ -3,9 +3,14 @@ package fib
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+
+	"golang.org/x/sys/unix"
+
+	"nsfr/internal/route"
 )
 
 const (
@@ -23,6 +28,42 @@ type Snapshot struct {
 	Position  Position  `json:"position"`
 	Directory Directory `json:"directory"`
 	Routes    Changes   `json:"-"`
+}
+
+// TakeSnapshot copies the whole replica. It delays updates but not forwarding.
+func (r *Replica) TakeSnapshot() Snapshot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.encodeSnapshot(make([]byte, r.getRoutesSize()))
+}
+
+// WriteSnapshot writes a snapshot to writer, and holds no lock while it does.
+// Its buffer is outside the Go heap, where it would start a collection and then
+// stay resident, nearly doubling the memory of a card.
+func (r *Replica) WriteSnapshot(writer io.Writer) error {
+	r.mutex.Lock()
+	buffer, err := unix.Mmap(-1, 0, max(r.getRoutesSize(), 1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		r.mutex.Unlock()
+		return fmt.Errorf("allocate FIB snapshot: %w", err)
+	}
+	snapshot := r.encodeSnapshot(buffer)
+	r.mutex.Unlock()
+	_, err = snapshot.WriteTo(writer)
+	return errors.Join(err, unix.Munmap(buffer))
+}
+
+func (r *Replica) getRoutesSize() int {
+	return r.table.counts[route.IPv4]*ipv4ChangeSize + r.table.counts[route.IPv6]*ipv6ChangeSize
+}
+
+// encodeSnapshot returns a snapshot whose routes are in buffer. The caller holds mutex.
+func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
+	routes := Changes(buffer[:0])
+	for _, family := range route.Families {
+		r.table.Walk(family, func(change route.Change) { routes = routes.Append(change) })
+	}
+	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes}
 }
 
 // WriteTo implements io.WriterTo.

@@ -108,8 +108,7 @@ func (c *card) WalkFIB(visit func(api.FIBEntry) error) error {
 
 // WriteFIBDump implements api.CardBackend.
 func (c *card) WriteFIBDump(writer io.Writer) error {
-	_, err := c.replica.TakeSnapshot().WriteTo(writer)
-	return err
+	return c.replica.WriteSnapshot(writer)
 }
 
 func describeRoute(change route.Change, directory fib.Directory) api.FIBEntry {

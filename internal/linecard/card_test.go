@@ -1,6 +1,7 @@
 package linecard
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/fabric"
 	"nsfr/internal/fabric/fabrictest"
+	"nsfr/internal/fib"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/route"
 	"nsfr/internal/testwait"
@@ -238,5 +240,10 @@ func TestFIBQueriesWorkWithoutAProcessor(t *testing.T) {
 	}))
 	if !slices.Equal(entries, expected) {
 		t.Errorf("walk gave %+v", entries)
+	}
+	var dump bytes.Buffer
+	c.check(c.card.WriteFIBDump(&dump))
+	if snapshot, err := fib.ReadSnapshot(&dump); err != nil || !bytes.Equal(snapshot.Routes, c.card.replica.TakeSnapshot().Routes) {
+		t.Errorf("dump gave %+v, %v", snapshot, err)
 	}
 }
