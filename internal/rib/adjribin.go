@@ -116,7 +116,7 @@ func (in *adjRIBIn) excludeReaders(action func()) {
 // scheduleWork wakes the goroutines that a modification left work for.
 func (in *adjRIBIn) scheduleWork() {
 	r := in.table.rib
-	if needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) {
+	if needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) || in.sets.HasLargeSizeDoubled() {
 		r.compactor.request(in)
 	}
 	if in.table.hasDirty.Load() {

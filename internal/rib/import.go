@@ -275,13 +275,15 @@ func (m *importer) classifyRoutes(in *adjRIBIn, batch *routeBatch) error {
 }
 
 // storeWithinLimit stores m.cells up to the first route that would exceed the
-// neighbor's maximum number of prefixes.
+// neighbor's maximum number of prefixes. With the stale routes, which repeated
+// restarts accumulate, the limit is twice that.
 func (m *importer) storeWithinLimit(in *adjRIBIn) error {
 	for ids, cells := m.ids, m.cells; len(ids) > 0; {
 		count := len(ids)
 		if in.maximumPrefixes > 0 {
-			available := in.maximumPrefixes - (in.paths.Len() - in.staleCount)
-			if available <= 0 && cells[0] != 0 && (in.paths.Get(ids[0]) == 0 || in.isStale(ids[0])) {
+			refreshable := in.maximumPrefixes - (in.paths.Len() - in.staleCount)
+			available := refreshable - max(0, in.staleCount-in.maximumPrefixes)
+			if cells[0] != 0 && (available <= 0 && in.paths.Get(ids[0]) == 0 || refreshable <= 0 && in.isStale(ids[0])) {
 				return newMaximumPrefixesError(in.table.family, in.maximumPrefixes)
 			}
 			count = min(count, max(available, 1))

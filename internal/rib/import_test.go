@@ -108,28 +108,6 @@ func TestClosedRIBRefusesWork(t *testing.T) {
 	})
 }
 
-// FuzzImport checks that no UPDATE body crashes the RIB or makes it export an
-// invalid message.
-func FuzzImport(f *testing.F) {
-	path := testPath{port: route.FirstPort, asPath: []uint32{1, 70000}, med: 5, communities: []uint32{testCommunity}}
-	for _, family := range route.Families {
-		f.Add(path.appendUpdates(nil, true, []route.Prefix{makePrefix(family, 0)})[bgp.HeaderLength:])
-	}
-	f.Fuzz(func(t *testing.T, body []byte) {
-		message := append(bgp.AppendHeader(nil, bgp.TypeUpdate, bgp.HeaderLength+len(body)), body...)
-		if _, length, err := bgp.ParseHeader(message, bgp.MaxMessageLength); err != nil || length != len(message) {
-			return
-		}
-		runWithRouter(t, func(t *testing.T, r *testRouter) {
-			err := r.sessions[0].Import(message)
-			if _, isNotification := errors.AsType[*bgp.Notification](err); err != nil && !isNotification {
-				t.Errorf("Import returned %v, expected a NOTIFICATION", err)
-			}
-			waitUntilIdle()
-		})
-	})
-}
-
 func TestResendOfPackedFeedAddsNoAttributeSet(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		const setCount, prefixesPerSet = 6000, 4

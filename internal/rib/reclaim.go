@@ -22,7 +22,7 @@ func needsCompaction(replacedCount, setCount, pathCount int) bool {
 // needsReclamation reports whether enough garbage has accumulated, with the
 // counts divided by divisor.
 func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) {
-	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()),
+	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled(),
 		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256
 }
 

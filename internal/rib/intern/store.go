@@ -28,6 +28,10 @@ const (
 	maxBucketLoad = 6
 	// growthStep is the number of bytes by which the data array grows.
 	growthStep = 4096
+	// largeLength is the length above which a string counts as large.
+	largeLength = 512
+	// minLargeGrowth is the least growth in bytes that HasLargeSizeDoubled reports.
+	minLargeGrowth = 4 << 20
 )
 
 // ErrFull reports that a string exceeds MaxLength or the capacity of the store.
@@ -87,6 +91,9 @@ type Store struct {
 	freeIDs  []uint32
 	// matchCount counts the calls of Intern that found their string.
 	matchCount int
+	// largeSize is the total length of the large strings, and compactedLargeSize
+	// its value after the last Compact.
+	largeSize, compactedLargeSize int
 }
 
 // NewStore returns an empty store, which occupies no block.
@@ -101,6 +108,12 @@ func NewStore(pool *paged.Pool) Store {
 // Len returns the number of strings.
 func (s *Store) Len() int {
 	return int(s.idLimit) - 1 - len(s.freeIDs)
+}
+
+// HasLargeSizeDoubled reports whether the large strings occupy twice as much as
+// after the last Compact. Counting replaced strings underestimates their garbage.
+func (s *Store) HasLargeSizeDoubled() bool {
+	return s.largeSize > 2*s.compactedLargeSize+minLargeGrowth
 }
 
 // GetAnnotation returns the address of 16 bits that the owner keeps with the
@@ -229,7 +242,7 @@ func (s *Store) Compact(live *bitset.Set) (previous View) {
 			*s.descriptors.At(id) = moved
 		}
 	}
-	s.freeIDs = freeIDs
+	s.freeIDs, s.compactedLargeSize = freeIDs, s.largeSize
 	return previous
 }
 
@@ -254,6 +267,9 @@ func (s *Store) appendData(value []byte) uint32 {
 	}
 	offset := uint32(s.dataSize)
 	s.dataSize += len(value)
+	if len(value) > largeLength {
+		s.largeSize += len(value)
+	}
 	if s.dataSize > s.data.Len() {
 		s.data.Grow((s.dataSize + growthStep - 1) / growthStep * growthStep)
 	}

@@ -1,0 +1,46 @@
+package rib
+
+import (
+	"testing"
+
+	"nsfr/internal/bgp"
+	"nsfr/internal/route"
+)
+
+func TestChurnOfLargeAttributesCostsBoundedMemory(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const setCount, roundCount, communityCount, maxGrowthBytes = 16000, 1000, 15000, 16 << 20
+		path := makePath(0, 1)
+		for index := range setCount {
+			path.med = uint32(index)
+			r.sessions[0].announce(t, path, makePrefix(route.IPv4, index))
+		}
+		waitUntilIdle()
+		initialBytes := r.GetTableBytes()
+		path.communities = make([]uint32, communityCount)
+		for round := range roundCount {
+			path.med = uint32(round)
+			block := path.getAttributes().Append(nil, true)
+			r.sessions[0].importUpdates(t, bgp.AppendAnnouncements(nil, r.neighbors[0].address, block, makePrefixes(0, 1), bgp.MaxExtendedMessageLength))
+			waitUntilIdle()
+		}
+		if growth := r.GetTableBytes() - initialBytes; growth > maxGrowthBytes {
+			t.Errorf("the churn of one prefix grew the tables by %d bytes, expected at most %d", growth, maxGrowthBytes)
+		}
+	})
+}
+
+func TestMaximumPrefixesBoundsRoutesOfRepeatedRestarts(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const limit = 10
+		config := makeNeighborConfig(0)
+		config.MaximumPrefixes = limit
+		r.neighbors[0].Reconfigure(config)
+		for restart := range 2 {
+			r.announce(0, makePrefixes(restart*limit, limit)...)
+			r.neighbors[0].MarkStale(route.IPv4)
+		}
+		r.announce(0, makePrefixes(0, limit/2)...)
+		assertNotification(t, r.sessions[0].Import(makeUpdate(makePrefix(route.IPv4, 2*limit), nil)), bgp.MaximumPrefixesReached)
+	})
+}
