@@ -17,6 +17,11 @@ import (
 // together. A stage is a short loop whose cache misses overlap.
 const importBatchSize = 1024
 
+// maxWithdrawalsPerPass is the high-water mark at which a stream waits for the
+// running selection pass. A withdrawn prefix keeps its ID until it is selected,
+// and MaximumPrefixes does not count it.
+const maxWithdrawalsPerPass = 1 << 17
+
 // routeBatch holds the routes of one family from consecutive UPDATEs.
 type routeBatch struct {
 	keys     prefixindex.Keys
@@ -52,6 +57,9 @@ var importerPool = sync.Pool{New: func() any { return new(importer) }}
 // not negotiated. An error is ErrClosed or wraps the *bgp.Notification to send.
 // Some of the messages before the faulty one may then be unapplied.
 func (s *Stream) Import(updates []byte) error {
+	if s.withdrawalCount >= maxWithdrawalsPerPass {
+		s.rib.runBetweenPasses(func() { s.withdrawalCount = 0 })
+	}
 	s.rib.importSlots <- struct{}{}
 	defer func() { <-s.rib.importSlots }()
 	m := importerPool.Get().(*importer)
@@ -190,7 +198,7 @@ func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error 
 	defer in.scheduleWork()
 	err := ErrClosed
 	if !s.isClosed() {
-		err = m.classifyRoutes(in, batch)
+		err = m.classifyRoutes(s, in, batch)
 	}
 	if err == nil {
 		in.excludeReaders(func() { err = m.storeWithinLimit(in) })
@@ -234,7 +242,7 @@ func (m *importer) storeSets(in *adjRIBIn, sections []section) (err error) {
 }
 
 // classifyRoutes stores the attribute sets of batch and fills m.cells.
-func (m *importer) classifyRoutes(in *adjRIBIn, batch *routeBatch) error {
+func (m *importer) classifyRoutes(s *Stream, in *adjRIBIn, batch *routeBatch) error {
 	cells, listMasks := m.cells, m.listMasks[:len(m.cells)]
 	if err := m.storeSets(in, batch.sections); err != nil {
 		return newResourceError(err)
@@ -252,6 +260,7 @@ func (m *importer) classifyRoutes(in *adjRIBIn, batch *routeBatch) error {
 		}
 		if section.set == nil {
 			clear(cells[position:section.end])
+			s.withdrawalCount += section.end - position
 			position = section.end
 			continue
 		}
@@ -264,6 +273,7 @@ func (m *importer) classifyRoutes(in *adjRIBIn, batch *routeBatch) error {
 				}
 				in.replacedCount++
 				clear(cells[position:section.end])
+				s.withdrawalCount += section.end - position
 				position = section.end
 			}
 			for ; position < section.end && listMasks[position] == listMask; position++ {

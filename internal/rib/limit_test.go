@@ -2,6 +2,7 @@ package rib
 
 import (
 	"testing"
+	"time"
 
 	"nsfr/internal/bgp"
 	"nsfr/internal/route"
@@ -43,4 +44,32 @@ func TestMaximumPrefixesBoundsRoutesOfRepeatedRestarts(t *testing.T) {
 		r.announce(0, makePrefixes(0, limit/2)...)
 		assertNotification(t, r.sessions[0].Import(makeUpdate(makePrefix(route.IPv4, 2*limit), nil)), bgp.MaximumPrefixesReached)
 	})
+}
+
+func TestWithdrawalsOfNewPrefixesWaitForSelection(t *testing.T) {
+	const runCount, runLength = 12, 50000
+	r := New(Options{Settings: testSettings, FIB: newMapFIB()})
+	defer r.Close()
+	stream := r.AddNeighbor(makeNeighborConfig(0)).Open(SessionParameters{Families: bothFamilies, FourByteAS: true})
+	var prefixCount int
+	finished := make(chan struct{})
+	r.runBetweenPasses(func() { // It stands for a slow pass.
+		go func() {
+			defer close(finished)
+			for run := range runCount {
+				if err := stream.Import(bgp.AppendWithdrawals(nil, makePrefixes(run*runLength, runLength), bgp.MaxMessageLength)); err != nil {
+					t.Errorf("Import: %v", err)
+				}
+			}
+		}()
+		select {
+		case <-finished:
+		case <-time.After(time.Second):
+		}
+		prefixCount = r.GetCounters(route.IPv4).Prefixes
+	})
+	<-finished
+	if limit := maxWithdrawalsPerPass + runLength; prefixCount > limit {
+		t.Errorf("withdrawals took %d prefix IDs during one pass, expected at most %d", prefixCount, limit)
+	}
 }

@@ -20,6 +20,8 @@ type Stream struct {
 	// needsConversion is set if attribute blocks cannot be stored as received.
 	// Only Import uses it.
 	needsConversion bool
+	// withdrawalCount counts the routes withdrawn since Import last waited for a pass.
+	withdrawalCount int
 }
 
 // Open starts a stream, which is owed the whole table, and closes the previous
