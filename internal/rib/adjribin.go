@@ -70,6 +70,11 @@ type adjRIBInView struct {
 	generation uint16
 }
 
+// hasOverflowClass reports whether a cell may have overflowClassIndex.
+func (v *adjRIBInView) hasOverflowClass() bool {
+	return len(v.classes) == maxClassCount
+}
+
 func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 	in := &adjRIBIn{
 		table:           t,
@@ -134,6 +139,7 @@ func (in *adjRIBIn) configure(config *NeighborConfig) {
 		in.markAllDirty()
 		in.rules = rules
 		in.reclassifyPaths()
+		in.publishState()
 		in.markAllDirty()
 	}
 }
@@ -146,7 +152,7 @@ func (in *adjRIBIn) setRouterID(routerID netip.Addr) {
 }
 
 func (in *adjRIBIn) markCellDirty(id, cell uint32) {
-	in.table.markPathDirty(id, in.neighbor.source, in.classes.getClass(cell).preference)
+	in.table.markPathDirty(id, in.neighbor.source, in.view.classes[getClassIndex(cell)].preference)
 }
 
 func (in *adjRIBIn) markAllDirty() {
@@ -159,7 +165,7 @@ func (in *adjRIBIn) markAllDirty() {
 func (in *adjRIBIn) markPortsDirty(matches func(route.PortID) bool) {
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
-	if in.classes.isFull() || slices.ContainsFunc(in.classes.classes, func(class pathClass) bool { return matches(class.port) }) {
+	if in.view.hasOverflowClass() || slices.ContainsFunc(in.view.classes, func(class pathClass) bool { return matches(class.port) }) {
 		in.markAllDirty()
 	}
 }

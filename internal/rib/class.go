@@ -76,14 +76,6 @@ func newClassTable() classTable {
 	return classTable{classes: []pathClass{overflowClassIndex: {preference: maxPreference}}}
 }
 
-func (t *classTable) getClass(cell uint32) pathClass {
-	return t.classes[getClassIndex(cell)]
-}
-
-func (t *classTable) isFull() bool {
-	return len(t.classes) == maxClassCount
-}
-
 func (t *classTable) internClass(class pathClass) uint8 {
 	if class.preference == 0 {
 		return rejectedClassIndex
@@ -94,7 +86,7 @@ func (t *classTable) internClass(class pathClass) uint8 {
 		case t.classes[*slot] == class:
 			return *slot
 		case *slot != 0:
-		case t.isFull():
+		case len(t.classes) == maxClassCount:
 			return overflowClassIndex
 		default:
 			*slot = uint8(len(t.classes))

@@ -70,7 +70,7 @@ func (m *pathMatrix) addColumn(in *adjRIBIn, view *adjRIBInView) {
 		previous = cell
 	}
 	// Equal cells do not imply an equal stale mark or an equal overflow class.
-	if in.publishesMarks || in.classes.isFull() {
+	if in.publishesMarks || view.hasOverflowClass() {
 		for rowIndex, id := range m.ids {
 			if differences[rowIndex] = 1; in.hasStaleMark(id) {
 				column.staleRows.Add(uint32(rowIndex))

@@ -26,6 +26,7 @@ type encoder struct {
 	listMasks    []uint64
 	// order holds attributeID<<32 | position for each prefix with a route.
 	order, sortBuffer []uint64
+	announcedIDs      []uint32
 
 	parser      bgp.Parser
 	policy      policy.Evaluator
@@ -95,19 +96,24 @@ func (e *encoder) encodeBatch(t *table) {
 func (e *encoder) sortRoutes(t *table) {
 	ids := e.batch.ids
 	e.order, e.prefixes, e.listMasks = e.order[:0], resize(e.prefixes, len(ids)), resize(e.listMasks, len(ids))
+	e.announcedIDs = e.announcedIDs[:0]
 	for position, attributeID := range e.attributeIDs {
 		if attributeID != 0 {
 			e.order = append(e.order, uint64(attributeID)<<32|uint64(position))
 			e.prefixes[position] = t.index.GetPrefix(ids[position])
-			e.listMasks[position] = e.group.policy.getListMask(ids[position])
+			e.announcedIDs = append(e.announcedIDs, ids[position])
 		}
+	}
+	e.sortBuffer = resize(e.sortBuffer, len(e.order))
+	e.group.policy.getListMasks(e.announcedIDs, e.sortBuffer)
+	for index, element := range e.order {
+		e.listMasks[uint32(element)] = e.sortBuffer[index]
 	}
 	const minRadixSortLength = 512
 	if len(e.order) < minRadixSortLength {
 		slices.Sort(e.order)
 		return
 	}
-	e.sortBuffer = resize(e.sortBuffer, len(e.order))
 	sortByDigit(e.sortBuffer, e.order, 32)
 	sortByDigit(e.order, e.sortBuffer, 32+digitBits)
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// exportBatchSize is the number of prefixes above which a dirty set is split.
 	exportBatchSize = 1 << 16
-	// bucketCount is the number of parts into which attribute IDs divide a dirty set.
-	bucketCount = 256
+	// partCount is the number of parts into which attribute IDs divide such a set.
+	partCount = 8
 )
 
 // exportTable is the part of a Loc-RIB that the cards hold, with the update
@@ -64,8 +64,8 @@ type updateGroup struct {
 // dirtySet holds prefixes whose current route must be sent.
 type dirtySet struct {
 	bitset.Set
-	// nextBucket rotates, so that no prefix starves.
-	nextBucket uint8
+	// nextPart rotates, so that no prefix starves.
+	nextPart uint32
 }
 
 // exportBatch is a set of prefixes with the UPDATEs that announce them. It is
@@ -100,9 +100,20 @@ type batchMessage struct {
 	needsNextHop bool
 }
 
-func (e *exportTable) publish(routes []publishedRoute) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+// publish applies the table's publications and wakes the members. It locks once,
+// because each turn can wait behind every encoder.
+func (t *table) publish(queue []publication) {
+	t.export.mutex.Lock()
+	for _, item := range queue {
+		if item.table == t {
+			t.export.publishRoutes(item.routes)
+		}
+	}
+	t.export.mutex.Unlock()
+	t.export.wakeMembers()
+}
+
+func (e *exportTable) publishRoutes(routes []publishedRoute) {
 	for _, published := range routes {
 		*e.attributeIDs.At(published.id) = published.attributeID
 		if published.attributeID != 0 {
@@ -142,7 +153,10 @@ func (e *exportTable) iterateMembers(yield func(*adjRIBOut) bool) {
 // takeBatch moves prefixes from dirty to a new batch, and returns their
 // attribute IDs in the storage of buffer. The caller holds e.mutex.
 func (e *exportTable) takeBatch(dirty *dirtySet, buffer []uint32) (batch *exportBatch, attributeIDs []uint32) {
-	isTaken, count := e.chooseBuckets(dirty)
+	count, isWhole := dirty.Len(), dirty.Len() <= exportBatchSize
+	if !isWhole {
+		count, dirty.nextPart = count/partCount, (dirty.nextPart+1)%partCount
+	}
 	e.lastSequence++
 	batch = &exportBatch{
 		sequence:       e.lastSequence,
@@ -153,7 +167,7 @@ func (e *exportTable) takeBatch(dirty *dirtySet, buffer []uint32) (batch *export
 	}
 	attributeIDs = buffer[:0]
 	for id := range dirty.All() {
-		if attributeID := *e.attributeIDs.At(id); isTaken[getBucket(attributeID)] {
+		if attributeID := *e.attributeIDs.At(id); isWhole || getPart(attributeID) == dirty.nextPart {
 			dirty.Remove(id)
 			attributeIDs = append(attributeIDs, attributeID)
 			batch.ids = append(batch.ids, id)
@@ -163,28 +177,8 @@ func (e *exportTable) takeBatch(dirty *dirtySet, buffer []uint32) (batch *export
 	return batch, attributeIDs
 }
 
-// getBucket keeps the prefixes of one attribute set in one batch, so that they
+// getPart keeps the prefixes of one attribute set in one batch, so that they
 // share UPDATEs.
-func getBucket(attributeID uint32) uint8 {
-	return uint8(attributeID / 64)
-}
-
-// chooseBuckets picks buckets that hold about exportBatchSize prefixes of dirty.
-func (e *exportTable) chooseBuckets(dirty *dirtySet) (isTaken [bucketCount]bool, count int) {
-	var sizes [bucketCount]int
-	if dirty.Len() < exportBatchSize {
-		sizes[0] = dirty.Len()
-	} else {
-		for id := range dirty.All() {
-			sizes[getBucket(*e.attributeIDs.At(id))]++
-		}
-	}
-	// Each batch scans the whole set, so a very large set gets larger batches.
-	limit := max(exportBatchSize, dirty.Len()/16)
-	for step := 0; step < bucketCount && count < limit; step++ {
-		isTaken[dirty.nextBucket] = true
-		count += sizes[dirty.nextBucket]
-		dirty.nextBucket++
-	}
-	return isTaken, count
+func getPart(attributeID uint32) uint32 {
+	return attributeID / 64 % partCount
 }

@@ -36,7 +36,7 @@ type publication struct {
 	sequence uint64
 	table    *table
 	routes   []publishedRoute
-	barriers []func()
+	barrier  func()
 }
 
 type publishedRoute struct {
@@ -55,13 +55,15 @@ func (p *publisher) program(t *table, changes []route.Change, routes []published
 	}
 }
 
-func (p *publisher) addBarriers(barriers []func()) {
-	if len(barriers) == 0 {
-		return
-	}
+func (p *publisher) getLastSequence() uint64 {
 	p.programMutex.Lock()
 	defer p.programMutex.Unlock()
-	p.enqueue(publication{sequence: p.lastSequence, barriers: barriers})
+	return p.lastSequence
+}
+
+// addBarrier calls action once everything programmed so far is published.
+func (p *publisher) addBarrier(action func()) {
+	p.enqueue(publication{sequence: p.getLastSequence(), barrier: action})
 	p.expedite.Notify()
 }
 
@@ -109,16 +111,17 @@ func (p *publisher) publishQueue(ctx context.Context) error {
 	var changedTables [route.FamilyCount]*table
 	for _, item := range queue {
 		if item.table != nil {
-			item.table.export.publish(item.routes)
 			changedTables[item.table.family] = item.table
-		}
-		for _, barrier := range item.barriers {
-			barrier()
 		}
 	}
 	for _, table := range changedTables {
 		if table != nil {
-			table.export.wakeMembers()
+			table.publish(queue)
+		}
+	}
+	for _, item := range queue {
+		if item.barrier != nil {
+			item.barrier()
 		}
 	}
 	p.queueMutex.Lock()

@@ -91,11 +91,11 @@ func (r *RIB) Close() {
 // Sync returns once everything that was imported or requested before the call
 // is selected and on the cards. In a recovering RIB that takes FinishLoading.
 func (r *RIB) Sync(ctx context.Context) error {
-	synced := make(chan struct{})
-	r.selector.addBarrier(func() { close(synced) })
+	selected := make(chan uint64, 1)
+	r.selector.addBarrier(func() { selected <- r.publisher.getLastSequence() })
 	select {
-	case <-synced:
-		return nil
+	case sequence := <-selected:
+		return r.publisher.fib.WaitInstalled(ctx, sequence)
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-r.done:

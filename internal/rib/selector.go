@@ -28,7 +28,7 @@ type selector struct {
 	barriers []func()
 }
 
-// addBarrier makes the publisher call action once the next pass is published.
+// addBarrier calls action, which must not block, at the end of the next pass.
 func (s *selector) addBarrier(action func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -68,7 +68,9 @@ func (r *RIB) runPass() {
 			table.selectPending()
 		}
 	}
-	r.publisher.addBarriers(barriers)
+	for _, barrier := range barriers {
+		barrier()
+	}
 	for _, table := range r.tables {
 		table.reclaimMemory()
 	}

@@ -65,7 +65,7 @@ func (s *Stream) Close() {
 // that was imported or requested before the call. It does not block.
 func (s *Stream) AllowEndOfRIB(family route.Family) {
 	if out := s.findAdjRIBOut(family); out != nil && !out.isEndOfRIBRequested.Swap(true) {
-		s.rib.selector.addBarrier(out.scheduleEndOfRIB)
+		s.rib.selector.addBarrier(func() { s.rib.publisher.addBarrier(out.scheduleEndOfRIB) })
 	}
 }
 
