@@ -28,7 +28,8 @@ type adjRIBOut struct {
 	// exportTable.mutex guards this group. group is nil after the stream closed.
 	group   *updateGroup
 	nextHop netip.Addr
-	// queue is in ascending order of sequence, and current is being sent.
+	// queue is in ascending order of sequence, except for repairs that were
+	// queued while endOfRIB was nil. current is being sent.
 	queue   []*exportBatch
 	current *exportBatch
 	// backlog holds the prefixes that this member is owed beyond its group.
@@ -73,7 +74,7 @@ func (out *adjRIBOut) joinGroup(nextHop netip.Addr, exportPolicy boundPolicy, ke
 		if out.group.key == key && out.nextHop == nextHop {
 			return
 		}
-		out.backlog.AddSet(&out.group.pending.Set)
+		out.group.copyUnencoded(&out.backlog.Set)
 		out.spillQueue()
 		out.leaveGroup()
 	}
@@ -117,8 +118,12 @@ func (out *adjRIBOut) spillQueue() {
 	out.queue = nil
 }
 
-func (out *adjRIBOut) enqueue(batch *exportBatch) {
-	out.queue = append(out.queue, batch)
+func (out *adjRIBOut) enqueue(batch *exportBatch, isRepair bool) {
+	position := len(out.queue)
+	if isRepair && out.endOfRIB == nil {
+		position = 0
+	}
+	out.queue = slices.Insert(out.queue, position, batch)
 	lagLimit := int64(minLagLimitBytes + lagLimitBytesPerPrefix*out.table.export.present.Len())
 	if out.isLagging || batch.startByteCount-out.queue[0].startByteCount > lagLimit {
 		out.isLagging = true
@@ -134,7 +139,7 @@ func (out *adjRIBOut) scheduleEndOfRIB() {
 	defer e.mutex.Unlock()
 	if out.group != nil {
 		out.endOfRIB = &pendingMarker{lastSequence: e.lastSequence}
-		out.endOfRIB.owed.AddSet(&out.group.pending.Set)
+		out.group.copyUnencoded(&out.endOfRIB.owed)
 		out.endOfRIB.owed.AddSet(&out.backlog.Set)
 		out.wake.Notify()
 	}
@@ -153,6 +158,8 @@ func (out *adjRIBOut) takeTask() exportTask {
 	case marker != nil && marker.owed.Len() == 0 && (len(out.queue) == 0 || out.queue[0].sequence > marker.lastSequence):
 		out.endOfRIB, out.holdsStaleRoutes = nil, false
 		return exportTask{isEndOfRIB: true}
+	case out.group.repaired.Len() > 0:
+		return exportTask{needsEncoding: true}
 	case len(out.queue) == 0:
 		return exportTask{needsEncoding: out.group.pending.Len()+out.backlog.Len() > 0}
 	}
@@ -172,25 +179,36 @@ func (out *adjRIBOut) claimBatch(encoder *encoder) *exportBatch {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	group := out.group
-	if group == nil || len(out.queue) > 0 || group.pending.Len()+out.backlog.Len() == 0 {
+	group, dirty := out.group, out.chooseDirtySet()
+	if dirty == nil || dirty.Len() == 0 {
 		return nil
 	}
-	dirty := &group.pending
-	isBacklog := dirty.Len() == 0 || out.prefersBacklog && out.backlog.Len() > 0
-	if isBacklog {
-		dirty = &out.backlog
-	}
+	isBacklog := dirty == &out.backlog
 	out.prefersBacklog = !isBacklog
 	batch, attributeIDs := e.takeBatch(dirty, encoder.attributeIDs)
 	encoder.group, encoder.attributeIDs, encoder.isShared = group, attributeIDs, false
 	for _, member := range group.members {
 		if member == out || !isBacklog || member.removeFromBacklog(batch.ids) {
-			member.enqueue(batch)
+			member.enqueue(batch, dirty == &group.repaired)
 			encoder.isShared = encoder.isShared || member != out
 		}
 	}
 	return batch
+}
+
+func (out *adjRIBOut) chooseDirtySet() *dirtySet {
+	switch group := out.group; {
+	case group == nil:
+		return nil
+	case group.repaired.Len() > 0:
+		return &group.repaired
+	case len(out.queue) > 0:
+		return nil
+	case group.pending.Len() == 0 || out.prefersBacklog && out.backlog.Len() > 0:
+		return &out.backlog
+	default:
+		return &group.pending
+	}
 }
 
 // removeFromBacklog removes ids if the backlog has them all, and reports that.

@@ -117,3 +117,24 @@ func TestMemoryIsFlatUnderChurn(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairOvertakesQueuedTable(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 10)
+		r.announce(0, prefixes...)
+		r.switchOver(false)
+		r.sessions[2].receiver.setBlocked(true)
+		for _, prefix := range prefixes[1:] {
+			r.announce(0, prefix)
+		}
+		r.sessions[0].withdraw(t, prefixes[0])
+		waitUntilIdle()
+		queue := r.sessions[2].sent[route.IPv4].queue
+		assertEqual(t, "repair is first of several batches", len(queue) > 1 && queue[0].routes[0].isDisplaced, true)
+		r.sessions[2].AllowEndOfRIB(route.IPv4)
+		waitUntilIdle()
+		r.sessions[2].receiver.setBlocked(false)
+		r.assertSent(9, 1)
+		assertEqual(t, "route count at End-of-RIB", r.sessions[2].receiver.countAtEndOfRIB[0], 9)
+	})
+}

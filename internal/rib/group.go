@@ -59,6 +59,15 @@ type updateGroup struct {
 	policy  boundPolicy
 	members []*adjRIBOut
 	pending dirtySet
+	// repaired holds displaced prefixes that no batch has contained yet. Their
+	// batch may therefore overtake the queued table transfer.
+	repaired dirtySet
+}
+
+// copyUnencoded adds the prefixes that await a batch to destination.
+func (g *updateGroup) copyUnencoded(destination *bitset.Set) {
+	destination.AddSet(&g.pending.Set)
+	destination.AddSet(&g.repaired.Set)
 }
 
 // dirtySet holds prefixes whose current route must be sent.
@@ -127,7 +136,11 @@ func (e *exportTable) publishRoutes(routes []publishedRoute) {
 	}
 	for _, group := range e.groups {
 		for _, published := range routes {
-			group.pending.Add(published.id)
+			if published.isDisplaced && published.wasUnresolved {
+				group.repaired.Add(published.id)
+			} else {
+				group.pending.Add(published.id)
+			}
 		}
 	}
 }

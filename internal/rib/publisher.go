@@ -42,6 +42,8 @@ type publication struct {
 type publishedRoute struct {
 	id, attributeID uint32
 	isDisplaced     bool
+	// wasUnresolved is set for the first publication of an entry from the cards.
+	wasUnresolved bool
 }
 
 func (p *publisher) program(t *table, changes []route.Change, routes []publishedRoute) {

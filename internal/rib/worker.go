@@ -256,7 +256,7 @@ func (w *worker) commitItems() {
 			if routes == nil {
 				routes = make([]publishedRoute, 0, len(w.items)-position)
 			}
-			routes = append(routes, publishedRoute{item.id, item.state.attributeID, item.isDisplaced})
+			routes = append(routes, publishedRoute{item.id, item.state.attributeID, item.isDisplaced, previous.flags.has(flagUnresolved)})
 		}
 		t.setState(item.id, item.state)
 	}
