@@ -46,6 +46,7 @@ Porcupine on 3,000 random histories.
 | Short runs judged 32 probes, and P1 was not exercised | The cold start counted as a recent event for 5 s | The window never starts before the lab first found convergence |
 | After 40 random faults, P3 "held" on 144 entries with 40,656 excused | A pause too short for a takeover left its links waiting for a new epoch forever | Such a pause is no restart. A converged dump ends the uncertainty of repaired faults. P3 counts as exercised only by a dump in which most entries were compared. The same record then compared all 489,600 entries. |
 | A link never looked synchronized after a takeover | The new epoch was taken from status samples, which are stamped before a request that can span the kill | Use the time at which the processor won the epoch |
+| `overlap-initial-transfer` once did not exercise P1 | A link counted as up only when the status samples of its two routers overlapped in time | Take the later of the two first samples |
 | Withdrawals seemed to come 5 s after expiry | They were split-horizon withdrawals toward a slow neighbor whose route had just become best | Time only routes whose source expired, toward neighbors whose own table is complete |
 | A neighbor with an unparsable UPDATE seemed to lose routes | It had written its table and End-of-RIB, but the router reset the session before reading them | Its routes are uncertain while it misbehaves |
 | Four of five deliberately broken routers passed | The processor never enabled its failpoints. `f1-partial-fib-batch` passed too, because it compared two cards during churn. | Enable them. The scenario stops churn before it compares. |

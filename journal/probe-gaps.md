@@ -39,3 +39,22 @@ those packets really were late. The evidence states how many probes were lost, s
 
 The lab can also cause what it measures. With 12 routers and 340,000 prefixes, the only gaps above 50 ms (52 ms, none
 lost) came when all 96 cards were asked for their tables at once.
+
+## Four routers on two cores
+
+`feature-reflection` runs 44 processes. Eight labs at once, each on two otherwise unused CPUs, violated P1 by delay in
+11 of 16 runs, with gaps of 55 to 100 ms and no loss. In a scheduler trace, the gap came in the first 200 ms after a
+kill. Threads at normal priority then used 71% of both CPUs, against 29% before, and one waited 27 ms to run. A probe
+crosses up to six cards, so such waits add up.
+
+The first guess was that the many threads at nice 15 together outweigh a card. It was wrong. These runs alternated, eight
+of each, on a later commit in which helpers no longer mark stale routes on their cards at the start of a restart:
+
+| Priority of processors and speakers | Median gap | Worst gap |
+| --- | --- | --- |
+| nice 15 (kept) | 23 ms | 43 ms |
+| nice 19 | 26 ms | 48 ms |
+| `SCHED_IDLE` | 23 ms | 59 ms |
+
+The priority makes no difference. The removed work on the helpers' cards is the likely cause of the improvement, but it
+was not measured by itself. The margin on two cores stays small.

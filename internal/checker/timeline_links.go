@@ -70,15 +70,9 @@ func (t *timeline) findTableReceipt(link *sessionHistory, start record.Time) rec
 	return maxTime
 }
 
-// findSynchronization is findTableReceipt for both ends of a link at once.
+// findSynchronization is findTableReceipt for the later end of a link.
 func (t *timeline) findSynchronization(session *sessionHistory, start record.Time) record.Time {
-	for {
-		next := t.findTableReceipt(t.sessions[session.Reverse.ID], t.findTableReceipt(session, start))
-		if next == start || next == maxTime {
-			return next
-		}
-		start = next
-	}
+	return max(t.findTableReceipt(session, start), t.findTableReceipt(t.sessions[session.Reverse.ID], start))
 }
 
 // addLinkHistory adds the cold start of one end of a link between routers, and
