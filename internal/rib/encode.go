@@ -20,13 +20,13 @@ type encoder struct {
 	// isShared is set if several members queued the batch.
 	isShared bool
 
-	// These slices have one element for each prefix of the batch.
+	// attributeIDs has one element for each prefix of the batch.
 	attributeIDs []uint32
-	prefixes     []route.Prefix
-	listMasks    []uint64
-	// order holds attributeID<<32 | position for each prefix with a route.
-	order, sortBuffer []uint64
-	announcedIDs      []uint32
+	// These slices have one element for each prefix with a route. order holds
+	// attributeID<<32 | position.
+	order, scratch []uint64
+	sortedIDs      []uint32
+	routes         []sortedRoute
 
 	parser      bgp.Parser
 	policy      policy.Evaluator
@@ -35,6 +35,13 @@ type encoder struct {
 	block, nlri []byte
 	data        []byte
 	messages    []batchMessage
+}
+
+// sortedRoute is a copy that lets the encoder read memory sequentially.
+type sortedRoute struct {
+	prefix                route.Prefix
+	listMask              uint64
+	attributeID, position uint32
 }
 
 var encoderPool = sync.Pool{New: func() any { return &encoder{parser: bgp.Parser{FourByteAS: true}} }}
@@ -75,47 +82,46 @@ func (e *encoder) encodeBatch(t *table) {
 	t.mutex.Unlock()
 	e.family, e.data, e.messages = t.family, e.data[:0], e.messages[:0]
 	e.sortRoutes(t)
-	for order := e.order; len(order) > 0; {
-		attributeID := uint32(order[0] >> 32)
+	for routes := e.routes; len(routes) > 0; {
 		count := 1
-		for count < len(order) && uint32(order[count]>>32) == attributeID {
+		for count < len(routes) && routes[count].attributeID == routes[0].attributeID {
 			count++
 		}
 		// Later records load while this one is encoded.
 		const distance = 16
-		records.PrefetchDescriptor(uint32(order[min(count+distance, len(order)-1)] >> 32))
-		records.PrefetchString(uint32(order[min(count, len(order)-1)] >> 32))
-		e.encodeRecord(records.Get(attributeID), order[:count])
-		order = order[count:]
+		records.PrefetchDescriptor(routes[min(count+distance, len(routes)-1)].attributeID)
+		records.PrefetchString(routes[min(count, len(routes)-1)].attributeID)
+		e.encodeRecord(records.Get(routes[0].attributeID), routes[:count])
+		routes = routes[count:]
 	}
 	e.batch.data, e.batch.messages = slices.Clone(e.data), slices.Clone(e.messages)
 	e.attributes = bgp.Attributes{} // It points into the pool, which Close unmaps.
 }
 
-// sortRoutes fills e.order, e.prefixes and e.listMasks.
+// sortRoutes fills e.routes in order of attribute ID.
 func (e *encoder) sortRoutes(t *table) {
-	ids := e.batch.ids
-	e.order, e.prefixes, e.listMasks = e.order[:0], resize(e.prefixes, len(ids)), resize(e.listMasks, len(ids))
-	e.announcedIDs = e.announcedIDs[:0]
+	e.order = e.order[:0]
 	for position, attributeID := range e.attributeIDs {
 		if attributeID != 0 {
 			e.order = append(e.order, uint64(attributeID)<<32|uint64(position))
-			e.prefixes[position] = t.index.GetPrefix(ids[position])
-			e.announcedIDs = append(e.announcedIDs, ids[position])
 		}
 	}
-	e.sortBuffer = resize(e.sortBuffer, len(e.order))
-	e.group.policy.getListMasks(e.announcedIDs, e.sortBuffer)
-	for index, element := range e.order {
-		e.listMasks[uint32(element)] = e.sortBuffer[index]
-	}
+	count := len(e.order)
+	e.scratch, e.sortedIDs, e.routes = resize(e.scratch, count), resize(e.sortedIDs, count), resize(e.routes, count)
 	const minRadixSortLength = 512
-	if len(e.order) < minRadixSortLength {
+	if count < minRadixSortLength {
 		slices.Sort(e.order)
-		return
+	} else {
+		sortByDigit(e.scratch, e.order, 32)
+		sortByDigit(e.order, e.scratch, 32+digitBits)
 	}
-	sortByDigit(e.sortBuffer, e.order, 32)
-	sortByDigit(e.order, e.sortBuffer, 32+digitBits)
+	for index, element := range e.order {
+		e.sortedIDs[index] = e.batch.ids[uint32(element)]
+	}
+	e.group.policy.getListMasks(e.sortedIDs, e.scratch)
+	for index, element := range e.order {
+		e.routes[index] = sortedRoute{t.index.GetPrefix(e.sortedIDs[index]), e.scratch[index], uint32(element >> 32), uint32(element)}
+	}
 }
 
 // digitBits is half the width of an attribute ID.
@@ -138,26 +144,25 @@ func sortByDigit(destination, source []uint64, shift uint) {
 	}
 }
 
-// encodeRecord announces the elements of order, which share a Loc-RIB record.
+// encodeRecord announces routes, which share a Loc-RIB record.
 // It applies the export policy once for each distinct list mask.
-func (e *encoder) encodeRecord(record []byte, order []uint64) {
-	getListMask := func(element uint64) uint64 { return e.listMasks[uint32(element)] }
-	if len(order) > 2 && len(e.group.policy.caches) > 0 {
-		slices.SortFunc(order, func(a, b uint64) int { return cmp.Compare(getListMask(a), getListMask(b)) })
+func (e *encoder) encodeRecord(record []byte, routes []sortedRoute) {
+	if slices.ContainsFunc(routes, func(other sortedRoute) bool { return other.listMask != routes[0].listMask }) {
+		slices.SortFunc(routes, func(a, b sortedRoute) int { return cmp.Compare(a.listMask, b.listMask) })
 	}
 	key := &e.group.key
 	origin, nextHop, block := splitBestPath(e.family, record)
 	message := batchMessage{source: origin.source, needsNextHop: !key.keepsNextHop || origin.kind == kindLocal}
-	for len(order) > 0 && (key.hasNextHop || !message.needsNextHop) {
-		listMask, count := getListMask(order[0]), 1
-		for count < len(order) && getListMask(order[count]) == listMask {
+	for len(routes) > 0 && (key.hasNextHop || !message.needsNextHop) {
+		listMask, count := routes[0].listMask, 1
+		for count < len(routes) && routes[count].listMask == listMask {
 			count++
 		}
 		if e.parser.ParseAttributes(block, false, &e.attributes) == nil && e.applyExportRules(origin, listMask) {
 			e.block = e.attributes.Append(e.block[:0], key.hasFourByteAS)
-			e.appendAnnouncements(message, nextHop, order[:count])
+			e.appendAnnouncements(message, nextHop, routes[:count])
 		}
-		order = order[count:]
+		routes = routes[count:]
 	}
 }
 
@@ -209,12 +214,12 @@ func (e *encoder) editForReflection(origin pathOrigin) {
 	attributes.ClusterList = e.values
 }
 
-// appendAnnouncements packs the prefixes of order into UPDATEs with e.block. A
+// appendAnnouncements packs routes into UPDATEs with e.block. A
 // route that fits no UPDATE is left out, and so withdrawn (RFC 8654 section 4).
-func (e *encoder) appendAnnouncements(message batchMessage, nextHop []byte, order []uint64) {
+func (e *encoder) appendAnnouncements(message batchMessage, nextHop []byte, routes []sortedRoute) {
 	capacity := e.group.key.maxMessageSize - bgp.GetAnnouncementOverhead(e.family) - len(e.block)
-	for _, element := range order {
-		prefix := e.prefixes[uint32(element)]
+	for index := range routes {
+		prefix := routes[index].prefix
 		size := bgp.GetPrefixSize(prefix.Length)
 		if size > capacity {
 			continue
@@ -223,7 +228,7 @@ func (e *encoder) appendAnnouncements(message batchMessage, nextHop []byte, orde
 			e.appendMessage(message, nextHop)
 		}
 		e.nlri = bgp.AppendPrefix(e.nlri, prefix)
-		e.batch.routes[uint32(element)].source = message.source
+		e.batch.routes[routes[index].position].source = message.source
 	}
 	if len(e.nlri) > 0 {
 		e.appendMessage(message, nextHop)
