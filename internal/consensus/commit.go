@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"nsfr/internal/configstore"
@@ -111,7 +112,7 @@ func (m *Machine) CheckStandby() error {
 	current := m.record.Version.Snapshot
 	switch {
 	case !m.hasIncumbent():
-		return ErrNoActiveProcessor
+		return m.explainVacancy()
 	case !active.Reachable.Contains(standbyMember):
 		return ErrStandbyUnreachable
 	case standby.Role == RoleLearning || standby.Epoch != m.record.Epoch:
@@ -122,6 +123,23 @@ func (m *Machine) CheckStandby() error {
 		return nil
 	}
 	return ErrStandbyBehind
+}
+
+// explainVacancy adds to ErrNoActiveProcessor what prevents an election.
+func (m *Machine) explainVacancy() error {
+	first, _ := m.GetMemberState(0)
+	second, _ := m.GetMemberState(1)
+	switch {
+	case m.role == RoleLearning:
+		return fmt.Errorf("%w: %s is still learning the current epoch, and reaches %d of %d processes",
+			ErrNoActiveProcessor, m.self, m.getReachable().Len(), len(m.peers))
+	case !first.HoldsConfig && !second.HoldsConfig:
+		return fmt.Errorf("%w: no reachable processor holds the committed config, revision %d",
+			ErrNoActiveProcessor, m.getCurrentSnapshot().Revision)
+	case !m.hasMajority(firstRound, func(state State) bool { return !state.DiskFailed }):
+		return fmt.Errorf("%w: fewer than %d processes are reachable and able to vote", ErrNoActiveProcessor, m.quorums.Majority)
+	}
+	return ErrNoActiveProcessor
 }
 
 // Propose starts to commit id, a stored successor of the committed snapshot. It

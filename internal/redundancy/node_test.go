@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +100,23 @@ func TestOldDiskCannotUndoCommitAfterReboot(t *testing.T) {
 	if term := router.waitForTerm(); string(term.Config.Text) != "one" || term.Epoch.Counter < 2 {
 		t.Fatalf("term after the reboot is %+v", term)
 	}
+}
+
+func TestLossOfBothProcessorDisksIsReported(t *testing.T) {
+	t.Parallel()
+	router := startRouter(t, 8)
+	router.commit(0, configstore.Request{Text: []byte("one")})
+	router.stops[1]()
+	router.stops[0]()
+	for member := range fabric.Member(fabric.ProcessorCount) {
+		if err := os.RemoveAll(filepath.Join(router.directories[member], redundancy.DirectoryName)); err != nil {
+			t.Fatal(err)
+		}
+		router.start(member)
+	}
+	testwait.Until(t, "the status names the missing config", func() bool {
+		return strings.HasSuffix(router.nodes[0].GetStatus().StandbyReason, "no reachable processor holds the committed config, revision 2")
+	})
 }
 
 func TestNewerStateFormatIsAnError(t *testing.T) {
