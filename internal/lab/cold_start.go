@@ -25,8 +25,8 @@ const (
 	startingRoutesPerCPU = 8_000_000
 	// launchTableCount is the cost of loading a router's RIB and FIBs, in table transfers.
 	launchTableCount = 24
-	// startingRoutersPerCPU applies where tables are small.
-	startingRoutersPerCPU = 2
+	// cpusPerLaunch applies where tables are small, and starting the processes is the main cost.
+	cpusPerLaunch = 4
 	// firstTransferTimeout lets the next router start if one does not finish.
 	firstTransferTimeout = 30 * time.Second
 	// A large transfer starts when idleFraction of the machine's CPU time is
@@ -88,16 +88,16 @@ func (l *Lab) runPass(ctx context.Context, routers []*Router, isSecond bool) err
 				neighbors = append(neighbors, neighbor)
 			}
 		}
-		tableCount := len(neighbors)
+		routeCount, minimum := len(neighbors)*l.Universe.Len(), 0
 		if !isSecond {
-			tableCount += launchTableCount
+			routeCount, minimum = routeCount+launchTableCount*l.Universe.Len(), cpusPerLaunch*startingRoutesPerCPU
 		}
-		weight := int64(min(max(tableCount*l.Universe.Len(), startingRoutesPerCPU/startingRoutersPerCPU), capacity))
+		weight := int64(min(max(routeCount, minimum), capacity))
 		if err := budget.Acquire(ctx, weight); err != nil {
 			group.Go(func() error { return err })
 			break
 		}
-		if index > 0 && weight >= startingRoutesPerCPU {
+		if index > 0 && routeCount >= startingRoutesPerCPU {
 			waitForIdleCPU(ctx)
 		}
 		if time.Since(reportedAt) > progressInterval {

@@ -120,6 +120,15 @@ func (l *Lab) setNeighborCut(neighbor *topology.Neighbor, cut bool) error {
 	return l.probes.SetLinkCut(neighbor.Index, cut)
 }
 
+func (r *Router) sumReceiveCounters() (sum emulator.ReceiveCounters) {
+	for _, speaker := range r.Speakers {
+		status := speaker.GetStatus()
+		sum.UpdateCount += status.UpdateCount
+		sum.WithdrawnCount += status.WithdrawnCount
+	}
+	return sum
+}
+
 func (r *Router) recordSpeakerLogs() {
 	// Two concurrent calls would add their parts of a log out of order.
 	r.logMutex.Lock()

@@ -39,6 +39,7 @@ func (l *Lab) startObserving(ctx context.Context) error {
 		}
 	}
 	err := l.forEachRouter(func(router *Router) error {
+		router.initialCounters = router.sumReceiveCounters()
 		router.recordStatus(ctx)
 		router.recordCardStatuses(ctx)
 		l.runInBackground(router.monitorProcessors)
@@ -111,7 +112,9 @@ func (r *Router) isCardDisabled(slot int) bool {
 func (l *Lab) SaveRecord() error {
 	for _, router := range l.Routers {
 		router.recordSpeakerLogs()
-		usage := router.MeasureUsage()
+		usage, counters := router.MeasureUsage(), router.sumReceiveCounters()
+		l.Recorder.AddMeasurement("neighbor_update_count", router.Name, float64(counters.UpdateCount-router.initialCounters.UpdateCount))
+		l.Recorder.AddMeasurement("neighbor_withdrawal_count", router.Name, float64(counters.WithdrawnCount-router.initialCounters.WithdrawnCount))
 		l.Recorder.AddMeasurement("peak_pss_bytes", router.Name, float64(usage.PeakPSSBytes))
 		l.Recorder.AddMeasurement("pss_bytes", router.Name, float64(usage.PSSBytes))
 		l.Recorder.AddMeasurement("cpu_seconds", router.Name, usage.CPUSeconds)

@@ -51,6 +51,9 @@ type Router struct {
 	configs        configState
 	usage          usageState
 
+	// initialCounters is what the speakers had received by the end of the cold start.
+	initialCounters emulator.ReceiveCounters
+
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// injections are the faults that have not healed.

@@ -46,6 +46,7 @@ type Carrier struct {
 	FullEdgeCount   int           `yaml:"full_edge_count,omitempty"`
 	CardCount       int           `yaml:"card_count,omitempty"`
 	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
+	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
 	MachineLinkMbps float64       `yaml:"machine_link_mbps,omitempty"`
 	Workload        workload.Spec `yaml:"workload,omitempty"`
 }
@@ -69,6 +70,7 @@ func (c Carrier) Generate() (*File, error) {
 		Name:             fmt.Sprintf("carrier-%d", c.RouterCount),
 		MachineCount:     c.MachineCount,
 		GracePeriod:      c.GracePeriod,
+		GracefulRestart:  c.GracefulRestart,
 		AlwaysCompareMED: true,
 		MachineLinkMbps:  c.MachineLinkMbps,
 		Workload:         c.Workload,
