@@ -50,3 +50,10 @@ Halving the emulators' work did not shorten the recovery, so they keep parsing a
 Aiming half of the changes at best paths means comparing 60 paths for each. One goroutine that drew and applied changes
 reached 415,000 a second. `nsfr bench churn` now draws up to 16M changes in advance, and always reports the rate that it
 achieved.
+
+## Fairness to slower daemons
+
+At 60 x 100,000 with 20,000 changes/s, BIRD exceeded the timeout of 8 minutes in three of four restarts. The speakers
+were partly at fault: they gave changes strict priority, so a session that was read more slowly than its churn never
+finished its table. Changes now take at most half of a write. BIRD 2.20.1 and 3.4.1 still time out, with 260,000 and
+320,000 changes waiting at the first neighbor, so the comparison of recovery times uses `--churn 0`.
