@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"io"
 	"net/http"
 )
@@ -19,8 +18,7 @@ func (h cardHandler) addRoutes(s *server) {
 	handleQuery(s, "GET /v1/card", func(*http.Request) (CardStatus, error) { return h.backend.GetCardStatus(), nil })
 	handleQuery(s, "GET /v1/fib/{destination...}", h.lookupFIB)
 	handleDump(s, "GET /v1/fib", contentTypeJSONLines, func(_ *http.Request, writer io.Writer) error {
-		encoder := json.NewEncoder(writer)
-		return h.backend.WalkFIB(func(entry FIBEntry) error { return encoder.Encode(entry) })
+		return h.backend.WalkFIB(newFIBEncoder(writer).encode)
 	})
 	handleDump(s, "GET /v1/fib.bin", contentTypeBinary, func(_ *http.Request, writer io.Writer) error {
 		return h.backend.WriteFIBDump(writer)

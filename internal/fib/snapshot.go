@@ -37,10 +37,18 @@ func (r *Replica) TakeSnapshot() Snapshot {
 	return r.encodeSnapshot(make([]byte, r.getRoutesSize()))
 }
 
-// WriteSnapshot writes a snapshot to writer, and holds no lock while it does.
-// Its buffer is outside the Go heap, where it would start a collection and then
-// stay resident, nearly doubling the memory of a card.
+// WriteSnapshot writes a snapshot to writer, which may block.
 func (r *Replica) WriteSnapshot(writer io.Writer) error {
+	return r.BorrowSnapshot(func(snapshot Snapshot) error {
+		_, err := snapshot.WriteTo(writer)
+		return err
+	})
+}
+
+// BorrowSnapshot calls use, with no lock held, on a snapshot whose routes are
+// valid until use returns. They are outside the Go heap, where they would start
+// a collection and then stay resident, nearly doubling the memory of a card.
+func (r *Replica) BorrowSnapshot(use func(Snapshot) error) error {
 	r.mutex.Lock()
 	buffer, err := unix.Mmap(-1, 0, max(r.getRoutesSize(), 1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
@@ -49,7 +57,7 @@ func (r *Replica) WriteSnapshot(writer io.Writer) error {
 	}
 	snapshot := r.encodeSnapshot(buffer)
 	r.mutex.Unlock()
-	_, err = snapshot.WriteTo(writer)
+	err = use(snapshot)
 	return errors.Join(err, unix.Munmap(buffer))
 }
 

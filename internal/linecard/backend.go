@@ -12,6 +12,13 @@ import (
 	"nsfr/internal/route"
 )
 
+// A walk of the FIB pauses for about half of its time, which leaves the CPU to
+// forwarding. It cannot use scheduling.Throttle, because its client may block it.
+const (
+	entriesPerPause = 4096
+	walkPause       = time.Millisecond
+)
+
 // GetCardStatus implements api.CardBackend.
 func (c *card) GetCardStatus() api.CardStatus {
 	view, table := c.view.Load(), c.replica.GetStatus()
@@ -96,14 +103,20 @@ func (c *card) LookupFIB(prefix netip.Prefix) (api.FIBEntry, bool) {
 
 // WalkFIB implements api.CardBackend.
 func (c *card) WalkFIB(visit func(api.FIBEntry) error) error {
-	snapshot := c.replica.TakeSnapshot()
-	var visitErr error
-	err := snapshot.Routes.Walk(func(change route.Change) {
-		if visitErr == nil {
+	return c.replica.BorrowSnapshot(func(snapshot fib.Snapshot) error {
+		var visitErr error
+		count := 0
+		err := snapshot.Routes.Walk(func(change route.Change) {
+			if visitErr != nil {
+				return
+			}
 			visitErr = visit(describeRoute(change, snapshot.Directory))
-		}
+			if count++; count%entriesPerPause == 0 {
+				time.Sleep(walkPause)
+			}
+		})
+		return cmp.Or(visitErr, err)
 	})
-	return cmp.Or(visitErr, err)
 }
 
 // WriteFIBDump implements api.CardBackend.

@@ -1,0 +1,30 @@
+# BFD: one timer for all sessions, and sockets that wake nobody
+
+## Problem
+
+A fleet has 24,000 sessions at 50 ms. A wakeup for each packet sent or received would be 1.1 million wakeups a
+second, and a card with eight sessions would wake 366 times a second (both calculated, not built).
+
+## Design
+
+- Sessions with equal timers share their jitter, so one wakeup sends all their packets in one `sendmmsg`.
+- The sockets are not in Go's poller. The same wakeup reads them, so a card wakes about 23 times a second for BFD.
+- A deadline counts from the kernel's receive timestamp. With the time of the read, detection would be up to 50 ms late.
+- A cycle reads the clock, then the sockets, then checks the deadlines against that earlier clock value. A card
+  that is descheduled at any point in between cannot miss a packet that arrived in time.
+
+## Results
+
+In the `f3-link-cut-*` and `long/f3-full-table-two-cores` scenarios, traffic arrived again 122 to 154 ms after a
+two-way cut, with 20,000 or 1M prefixes, during a recovery or with both processors dead. The table's size does not
+matter, because each packet carries its backup port and a failure only sets a flag.
+
+The cost is that a Down signaled by the neighbor waits for the next cycle. A one-way cut, which only the far side
+detects, took 185 ms. A first handshake would take one cycle for each step, so after a change of state the engine
+reads after 4, 8, 16 and 32 ms.
+
+## Not done
+
+A `timerfd` in place of the Go timer would spare the runtime's monitor thread its wakeups. But that thread sleeps
+until the next Go timer, and it is what preempts a busy forwarding goroutine. The BFD timer thus bounds how long a
+saturated card can keep BFD waiting, and it stays.

@@ -1,0 +1,42 @@
+# FIB layout: a pointer-free tree bitmap, not bart
+
+## Problem
+
+A fleet has 3,200 cards, each with a full table. The FIB is nearly all of a card's memory, and whatever the garbage
+collector spends on it competes with forwarding.
+
+## Options
+
+`go test -run '^$' -bench Layout -cpu 2 -count 3 ./internal/fib` builds both from 1,020,000 generated IPv4 prefixes
+in random order. The ranges cover three runs on a 32-vCPU EPYC guest whose other cores were busy.
+
+| | `fib.Table` | bart v0.32.2 |
+| --- | --- | --- |
+| Heap | 12.4 MB | 31.7 MB |
+| On 3,200 cards (extrapolated) | 40 GB | 102 GB |
+| One garbage collection | 0.6 to 2.1 ms | 22 to 45 ms |
+| Build in random order | 312 to 434 ms | 550 to 688 ms |
+| Uniform lookups, one at a time | 571 to 662 ns | 746 to 902 ns |
+| Uniform lookups, 32 at a time | 212 to 220 ns | 519 to 598 ns |
+| Zipf lookups, 32 at a time | 162 to 181 ns | 215 to 322 ns |
+| Update of a random prefix | 317 to 378 ns | 614 to 673 ns |
+
+The figures for `fib.Table` include its locks, its digest and the encoding of changes. Those for bart include the
+conversion to `netip` values and no lock. `fib.Table` wins every row, so there is no switch. The benchmark keeps both.
+
+## What mattered
+
+- **Overlapping cache misses.** A lookup is about five dependent loads, and this machine's memory is slow.
+  `LookupBatch` descends one level for 32 keys before the next level. That alone takes a uniform lookup from about
+  600 to 215 ns. Go has no prefetch intrinsic, so the loop adds up one word of each cache line.
+- **Taking misses outside the lock.** Programming looks up a group of 32 prefixes first, and only then excludes
+  forwarding to change them.
+- **Restoring a node at a time.** A snapshot lists each node's prefixes in order, so `Restore` stores a node's array
+  once instead of growing it for each prefix: 29 to 36 ms instead of 64 to 92 ms, in three alternating runs. Taking
+  the snapshot costs 41 to 46 ms and was left alone.
+
+## Wrong guess
+
+Batched lookups were written to close the gap between a card and a bare relay. They did not: the card stayed at 64%
+to 69% of the relay's rate. The kernel takes over 5 µs for each packet, so 0.4 µs is within the noise. The cause was
+elsewhere ([forwarding.md](forwarding.md)).
