@@ -1,0 +1,42 @@
+# How the lab owns its processes
+
+**Problem.** A lab starts thousands of processes without root. None may survive it, even after SIGKILL. Its BGP
+speakers must run at low priority, and the routers must not inherit that.
+
+## Cleanup
+
+| Option | Result |
+| --- | --- |
+| `PR_SET_PDEATHSIG` on each child | Rejected without a trial: cards must outlive a killed supervisor. |
+| Kill by pid files on exit | Does nothing after SIGKILL of the lab. |
+| A PID namespace or cgroup | Needs user namespaces or delegation, which many hosts disable. |
+| **A subreaper child on a socket pair** | Chosen. The socket closes however the lab ends. The launcher signals only its own unreaped children, so a reused ID is never hit. |
+
+## Priority
+
+An unprivileged process cannot undo `nice`, and `demo` and `lab run` start several labs in one process. Starting
+children first therefore works only once. Nice values belong to threads, so the lab keeps one locked thread at its
+initial priority and forks from there. The speakers stay in the lab process, where benchmarks call them directly.
+
+Routers stay in the lab's session, because autogroups rank nice values only within one. The probe process has a
+session of its own. Before that, three of 16 saturated machines went into a cascade of BFD failures (692 to 25,264
+in three minutes) that hit many routers' emulated neighbors at once. The next complete run had 170 on all machines
+together. That run also had short time slices and fewer status polls, so the session's own share is not known.
+
+## Cuts
+
+Packet filters need root, and failpoints would test code that does not ship. The launcher proxies the paths that a
+scenario cuts, and no others. That has a price: 120 faults on 12 routers and 8 cores had a worst probe gap of 42 ms
+without proxies and 54 ms with them, one run each, before cards and proxies had short time slices.
+
+## Several machines
+
+A schedule by wall clock cannot wait for convergence, and a coordinator that sends commands is a remote-execution
+service. Instead every machine draws the same steps from the seed, and machine 0 only combines "ready" flags. The
+clock samples on that connection bounded the merge error at 4 to 12 ms for 40 machines, and 82 ms over an 80 ms
+round trip.
+
+## A mistake
+
+The fixed loopback ports were first between 21000 and 29000, "below the ephemeral range". One host's range started
+at 16384, and an outgoing BGP connection took a card's API port. They are now below 16384.
