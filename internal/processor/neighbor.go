@@ -119,6 +119,9 @@ func (n *neighbor) reconfigure(previous, current *topology) {
 	resetReason := config.GetResetReason(previous.config.Router, current.config.Router, n.address)
 	n.routes.Reconfigure(n.getRIBConfig(current, configured))
 	n.peer.Reconfigure(session.NewConfig(current.config.Router, configured), resetReason)
+	if err := n.routes.CheckMaximumPrefixes(); err != nil {
+		n.peer.Fail(err)
+	}
 }
 
 func (n *neighbor) setLink(current link) {

@@ -116,6 +116,15 @@ func (p *Peer) Reconfigure(config Config, resetReason string) {
 	p.post(func(m *machine) { m.reconfigure(config, resetReason) })
 }
 
+// Fail ends the established connection, if any, as if Stream.Import had returned err.
+func (p *Peer) Fail(err error) {
+	p.post(func(m *machine) {
+		if m.isEstablished() {
+			m.failConnection(m.selected.id, err)
+		}
+	})
+}
+
 // Stop closes every connection without a NOTIFICATION and without a Handler
 // call, so the neighbor sees a restart. It returns when all goroutines have ended.
 func (p *Peer) Stop() {
