@@ -9,7 +9,10 @@ import (
 
 // layers lists the packages under internal/, lowest layer first.
 var layers = [][]string{
-	{"atomicfile", "buildinfo", "congestion", "rawconn", "failpoint", "scheduling", "statefile", "testwait", "udpbatch", "wakeup", "yamlfile"},
+	{
+		"atomicfile", "buildinfo", "congestion", "decompress", "failpoint", "rawconn", "scheduling", "statefile",
+		"testaddress", "testwait", "udpbatch", "wait", "wakeup", "yamlfile",
+	},
 	{"bgp", "config", "fabric", "mrt", "packet", "route"},
 	{"bfd", "cardlink", "configstore", "consensus", "dataplane", "fib", "policy", "recovery", "redundancy", "relay", "rib", "session"},
 	{"api", "linecard", "processor", "supervisor"},

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"nsfr/internal/fabric"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -82,10 +83,8 @@ func (g *Group) dialLeader(ctx context.Context, endpoint netip.AddrPort, options
 			g.peers = []peer{{connection: connection}}
 			return g.broadcast(message{Name: options.Fingerprint, Machine: g.machine})
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, redialInterval) != nil {
 			return err
-		case <-time.After(redialInterval):
 		}
 	}
 }

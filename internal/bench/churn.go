@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"nsfr/internal/lab"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -82,7 +82,7 @@ func (t *testbed) measurePeriods(ctx context.Context, period time.Duration) (all
 func (t *testbed) measureMarker(ctx context.Context) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.options.Timeout)
 	defer cancel()
-	if err := lab.Sleep(ctx, markerInterval); err != nil {
+	if err := wait.Sleep(ctx, markerInterval); err != nil {
 		return 0, err
 	}
 	marker, found := t.router.GetChurner().ToggleMarker()

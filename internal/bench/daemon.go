@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"nsfr/internal/emulator"
-	"nsfr/internal/lab"
+	"nsfr/internal/wait"
 )
 
 // OwnDaemon is the Result.Daemon of a benchmark of nsfr.
@@ -143,7 +143,7 @@ func (d *daemonBenchmark) waitUntilIdle(ctx context.Context) error {
 	}
 	var lastCPUSeconds float64
 	var lastUpdateCount int64
-	return pollUntil(ctx, quietPeriod, func() (err error) {
+	return wait.Poll(ctx, quietPeriod, func() (err error) {
 		cpuSeconds, _ := d.process.getUsage()
 		updateCount := getSpeakerTotals(d.speakers).updateCount
 		if updateCount == 0 || updateCount != lastUpdateCount || cpuSeconds-lastCPUSeconds > daemonIdleCPUSeconds {
@@ -168,7 +168,7 @@ func (d *daemonBenchmark) measureRestart(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { d.churner.Run(ctx, d.result.Options.ChangesPerSecond) })
-	if err := lab.Sleep(ctx, burstLeadTime); err != nil {
+	if err := wait.Sleep(ctx, burstLeadTime); err != nil {
 		return err
 	}
 	traffic, signalAt := getSpeakerTotals(d.speakers), time.Now()
@@ -203,7 +203,7 @@ func (d *daemonBenchmark) measureRestart(ctx context.Context) error {
 // waitForTables waits until each speaker has received the stable routes of its snapshot again.
 func (d *daemonBenchmark) waitForTables(ctx context.Context, expected []emulator.Snapshot) error {
 	completeCount := 0
-	return pollUntil(ctx, daemonPollInterval, func() error {
+	return wait.Poll(ctx, daemonPollInterval, func() error {
 		for ; completeCount < len(d.speakers); completeCount++ {
 			before, now := expected[completeCount], d.speakers[completeCount].GetSnapshot()
 			for index := range before.Held.All() {

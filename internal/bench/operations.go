@@ -10,6 +10,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/lab"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 	"nsfr/internal/workload"
 )
 
@@ -125,7 +126,7 @@ func (t *testbed) measureReconvergence(ctx context.Context, namePrefix string, f
 	}
 	start = getLatest(start, usage.time).Add(delay)
 	changeCount, fibChangedAt, latest := initialCount, start, traffic
-	err = pollUntil(ctx, statusPollInterval, func() error {
+	err = wait.Poll(ctx, statusPollInterval, func() error {
 		count, err := t.countFIBChanges(ctx)
 		if err != nil {
 			return err

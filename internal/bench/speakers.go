@@ -14,6 +14,7 @@ import (
 	"nsfr/internal/route"
 	"nsfr/internal/scheduling"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 	"nsfr/internal/workload"
 )
 
@@ -71,7 +72,7 @@ func getLatest(times ...time.Time) time.Time {
 
 // waitForSessions waits until each speaker has exchanged tables in a session that began after start.
 func waitForSessions(ctx context.Context, speakers []*emulator.Speaker, start time.Time) error {
-	return pollUntil(ctx, speakerPollInterval, func() error {
+	return wait.Poll(ctx, speakerPollInterval, func() error {
 		for ; len(speakers) > 0; speakers = speakers[1:] {
 			if status := speakers[0].GetStatus(); !status.Synchronized || status.EstablishedAt.Before(start) {
 				return fmt.Errorf("neighbor %s: new session %t, table sent %t, End-of-RIB received %t, %d stale routes, %d unsent changes",

@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/emulator"
 	"nsfr/internal/lab"
+	"nsfr/internal/wait"
 	"nsfr/internal/workload"
 )
 
@@ -98,7 +99,7 @@ func (s *switchover) measure(ctx context.Context) (run Figures, err error) {
 	defer cancel()
 	prepareSpeakers(s.router.Speakers)
 	s.router.SetChurn(s.options.ChangesPerSecond)
-	if err := lab.Sleep(ctx, burstLeadTime); err != nil {
+	if err := wait.Sleep(ctx, burstLeadTime); err != nil {
 		return nil, err
 	}
 	if s.failed, err = s.router.Client.FindActive(ctx); err != nil {
@@ -150,7 +151,7 @@ func armVanishing(ctx context.Context, speaker *emulator.Speaker, churner *emula
 	establishedAt := speaker.GetStatus().EstablishedAt
 	errStillEstablished := errors.New("the session of the first neighbor did not end")
 	return func() error {
-		return pollUntil(ctx, lossPollInterval, func() error {
+		return wait.Poll(ctx, lossPollInterval, func() error {
 			if speaker.GetStatus().EstablishedAt.Equal(establishedAt) {
 				return errStillEstablished
 			}
@@ -190,7 +191,7 @@ func (s *switchover) observeRecovery(ctx context.Context) (Figures, error) {
 // waitForSuccessor polls the other processor until it is active and isReached holds.
 func (s *switchover) waitForSuccessor(ctx context.Context, obstacle string, isReached func(api.Redundancy) bool) (redundancy api.Redundancy, err error) {
 	slot := 1 - s.failed.Slot
-	err = pollUntil(ctx, statusPollInterval, func() (err error) {
+	err = wait.Poll(ctx, statusPollInterval, func() (err error) {
 		redundancy, err = s.router.Client.GetProcessorRedundancy(ctx, slot)
 		if err == nil && (redundancy.Role != api.RoleActive || !isReached(redundancy)) {
 			err = fmt.Errorf("processor %d (%s) %s", slot, redundancy.Role, obstacle)

@@ -12,6 +12,7 @@ import (
 	"nsfr/internal/fabric"
 	"nsfr/internal/lab"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 	"nsfr/internal/workload"
 )
 
@@ -51,7 +52,7 @@ func (s *switchover) observeStandby(ctx context.Context) (Figures, error) {
 
 // observeRepairs withdraws best paths during the recovery and times their removal from all FIBs.
 func (s *switchover) observeRepairs(ctx context.Context) (figures Figures, err error) {
-	for lab.Sleep(s.recovering, repairInterval) == nil {
+	for wait.Sleep(s.recovering, repairInterval) == nil {
 		start := time.Now()
 		for _, change := range s.router.GetChurner().Vanish(repairSampleSize) {
 			if change.Variant != workload.Withdrawn {
@@ -76,7 +77,7 @@ func (s *switchover) observeShowRequests(ctx context.Context) (figures Figures, 
 		start := time.Now()
 		_, err = s.router.Client.GetBGPSummary(ctx)
 		figures.add("max_show_summary_ms", getMilliseconds(time.Since(start)))
-		if lab.Sleep(s.recovering, showInterval) != nil {
+		if wait.Sleep(s.recovering, showInterval) != nil {
 			break
 		}
 	}

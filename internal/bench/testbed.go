@@ -13,6 +13,7 @@ import (
 	"nsfr/internal/checker"
 	"nsfr/internal/lab"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 	"nsfr/internal/workload"
 )
 
@@ -89,7 +90,7 @@ func (t *testbed) measureAndCheck(ctx context.Context, measure func(context.Cont
 		return err
 	}
 	idle := t.sampleUsage()
-	if err := lab.Sleep(ctx, idleSamplePeriod); err != nil {
+	if err := wait.Sleep(ctx, idleSamplePeriod); err != nil {
 		return err
 	}
 	t.idleCores = (t.sampleUsage().CPUSeconds - idle.CPUSeconds) / time.Since(idle.time).Seconds()
@@ -136,7 +137,7 @@ func (t *testbed) waitForFIBs(ctx context.Context, change workload.Change) error
 	group, ctx := errgroup.WithContext(ctx)
 	for slot := range t.router.Client.CardCount() {
 		group.Go(func() error {
-			return pollUntil(ctx, fibPollInterval, func() error {
+			return wait.Poll(ctx, fibPollInterval, func() error {
 				entry, err := t.router.Client.LookupFIB(ctx, slot, prefix)
 				if err != nil && !errors.Is(err, api.ErrNotFound) {
 					return err
@@ -149,21 +150,6 @@ func (t *testbed) waitForFIBs(ctx context.Context, change workload.Change) error
 		})
 	}
 	return group.Wait()
-}
-
-// pollUntil repeats check until it succeeds. If ctx ends first, the error
-// includes the last one of check that the end of ctx did not cause.
-func pollUntil(ctx context.Context, interval time.Duration, check func() error) error {
-	var obstacle error
-	for err := check(); err != nil; err = check() {
-		if obstacle == nil || ctx.Err() == nil {
-			obstacle = err
-		}
-		if err := lab.Sleep(ctx, interval); err != nil {
-			return fmt.Errorf("%w: %w", err, obstacle)
-		}
-	}
-	return nil
 }
 
 func getMilliseconds(duration time.Duration) float64 {

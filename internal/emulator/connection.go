@@ -9,6 +9,7 @@ import (
 	"nsfr/internal/bgp"
 	"nsfr/internal/congestion"
 	"nsfr/internal/route"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -53,22 +54,12 @@ func (p peerNotification) Error() string {
 	return "received NOTIFICATION " + p.code.String()
 }
 
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 func (s *Speaker) acceptConnections() {
 	for {
 		socket, err := s.listener.AcceptTCP()
 		if err == nil {
 			s.goroutines.Go(func() { s.serve(socket, true) })
-		} else if !sleep(s.context, acceptRetryInterval) {
+		} else if wait.Sleep(s.context, acceptRetryInterval) != nil {
 			return
 		}
 	}
@@ -76,7 +67,7 @@ func (s *Speaker) acceptConnections() {
 
 func (s *Speaker) dialConnections() {
 	dialer := net.Dialer{Timeout: connectTimeout, Control: congestion.SelectForLoopback, LocalAddr: &net.TCPAddr{IP: s.config.Local.Addr().AsSlice()}}
-	for isRunning := true; isRunning; isRunning = sleep(s.context, s.config.ConnectRetryInterval) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(s.context, s.config.ConnectRetryInterval) == nil {
 		s.mutex.Lock()
 		decision, _ := s.decideAdmission(s.GetBehavior())
 		isNeeded := s.connectionCount == 0 && decision == answerConnection

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 )
 
 // Dozens of full-table routers that start together on one machine starve each
@@ -120,14 +121,14 @@ func (l *Lab) runPass(ctx context.Context, routers []*Router, isSecond bool) err
 
 func waitForIdleCPU(ctx context.Context) {
 	// After a timeout or an error the start continues, and may still succeed.
-	_ = RetryUntil(ctx, idleTimeout, func(ctx context.Context) error {
+	_ = wait.Retry(ctx, idleTimeout, func(ctx context.Context) error {
 		system, err := procfs.NewDefaultFS()
 		if err != nil {
 			return err
 		}
 		start := time.Now()
 		before, beforeErr := system.Stat()
-		sleepErr := Sleep(ctx, idleSamplePeriod)
+		sleepErr := wait.Sleep(ctx, idleSamplePeriod)
 		after, afterErr := system.Stat()
 		if after.CPUTotal.Idle-before.CPUTotal.Idle < idleFraction*time.Since(start).Seconds()*float64(len(after.CPU)) {
 			err = errors.New("the CPUs are busy")
@@ -142,7 +143,7 @@ func (l *Lab) connectNeighbors(ctx context.Context, neighbors []*topology.Neighb
 	for _, neighbor := range neighbors {
 		l.GetSpeaker(neighbor).SetBehavior(neighbor.Behavior)
 	}
-	_ = RetryUntil(ctx, firstTransferTimeout, func(context.Context) error {
+	_ = wait.Retry(ctx, firstTransferTimeout, func(context.Context) error {
 		for _, neighbor := range neighbors {
 			router, port := l.routers[neighbor.Router.Index], Port{Name: neighbor.Port, Neighbor: neighbor}
 			if !l.GetSpeaker(neighbor).GetStatus().Synchronized && router.expectsSession(port) {

@@ -13,6 +13,7 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/config"
 	"nsfr/internal/record"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -53,7 +54,7 @@ func (r *Router) CommitChange(ctx context.Context, change ConfigChange, timeout 
 	}
 	start := record.Now()
 	var revision uint64
-	err = RetryUntil(ctx, timeout, func(ctx context.Context) (err error) {
+	err = wait.Retry(ctx, timeout, func(ctx context.Context) (err error) {
 		revision, err = r.attemptCommit(ctx, labClient, request)
 		return err
 	})
@@ -141,7 +142,7 @@ func (r *Router) StartConfigWriter(interval time.Duration) (stop func()) {
 	random := rand.New(rand.NewPCG(r.lab.options.Seed, uint64(r.Index<<16+client)))
 	return r.lab.runInBackground(func(ctx context.Context) error {
 		for knownRevision := uint64(0); ; {
-			err := Sleep(ctx, time.Duration(random.Int64N(int64(2*interval))))
+			err := wait.Sleep(ctx, time.Duration(random.Int64N(int64(2*interval))))
 			if err != nil {
 				return err
 			}
@@ -168,7 +169,7 @@ func (r *Router) commitWithRetries(ctx context.Context, client int, expectedRevi
 	defer r.configs.mutex.RUnlock()
 	request, err := r.newCommitRequest(r.configs.committed.Load())
 	request.ExpectedRevision = expectedRevision
-	for isUnsettled := false; err == nil; err = Sleep(ctx, defaultWriterInterval) {
+	for isUnsettled := false; err == nil; err = wait.Sleep(ctx, defaultWriterInterval) {
 		revision, failure := r.attemptCommit(ctx, client, request)
 		isUnsettled = isUnsettled || errors.Is(failure, api.ErrOutcomeUnknown)
 		if failure == nil || !isUnsettled || errors.Is(failure, api.ErrConflict) {

@@ -12,6 +12,7 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/config"
 	"nsfr/internal/record"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -100,7 +101,7 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 			l.Logf("waiting for %s", state)
 			reportedAt = time.Now()
 		}
-		if err := Sleep(ctx, getPollInterval(routers)); err != nil {
+		if err := wait.Sleep(ctx, getPollInterval(routers)); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"nsfr/internal/fib"
 	"nsfr/internal/record"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -33,7 +34,7 @@ func (l *Lab) DumpTables(ctx context.Context) error {
 		router.SetChurn(0)
 	}
 	err := l.WaitUntilQuiet(ctx, 0)
-	if err := Sleep(ctx, quietSettleTime); err != nil {
+	if err := wait.Sleep(ctx, quietSettleTime); err != nil {
 		return err
 	}
 	for _, router := range l.Routers {

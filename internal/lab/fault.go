@@ -13,6 +13,7 @@ import (
 
 	"nsfr/internal/record"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 	"nsfr/internal/workload"
 )
 
@@ -183,7 +184,7 @@ func (i *injection) apply(ctx context.Context, kind FaultKind) error {
 	i.router.mutex.Unlock()
 	if i.Duration > 0 {
 		i.lab.runInBackground(func(ctx context.Context) error {
-			if err := Sleep(ctx, i.Duration); err != nil {
+			if err := wait.Sleep(ctx, i.Duration); err != nil {
 				return err
 			}
 			return i.heal()

@@ -16,6 +16,7 @@ import (
 	"nsfr/internal/record"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -93,7 +94,7 @@ func (r *Router) getDiskPaths(process Process) (current, saved string) {
 func (r *Router) saveDisks(ctx context.Context) error {
 	for _, process := range r.GetMembers() {
 		current, saved := r.getDiskPaths(process)
-		if err := RetryUntil(ctx, processTimeout, func(context.Context) error { return replaceDirectory(saved, current) }); err != nil {
+		if err := wait.Retry(ctx, processTimeout, func(context.Context) error { return replaceDirectory(saved, current) }); err != nil {
 			return fmt.Errorf("save the disk of %s/%s: %w", r.Name, process, err)
 		}
 	}
@@ -167,7 +168,7 @@ func (i *injection) recordCrash(ctx context.Context, process Process, path strin
 			return crash.heal()
 		}
 		lastSeen = now
-		if err := Sleep(ctx, failpointPollInterval); err != nil {
+		if err := wait.Sleep(ctx, failpointPollInterval); err != nil {
 			return err
 		}
 	}

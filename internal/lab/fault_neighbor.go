@@ -9,6 +9,7 @@ import (
 	"nsfr/internal/emulator"
 	"nsfr/internal/record"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 	"nsfr/internal/workload"
 )
 
@@ -77,7 +78,7 @@ func clearSessions(ctx context.Context, i *injection) error {
 			i.recordSessionFault(port.Name, description)
 		}
 		// The router refuses while a concurrent fault has the session restarting.
-		err := RetryUntil(ctx, processTimeout, func(ctx context.Context) error {
+		err := wait.Retry(ctx, processTimeout, func(ctx context.Context) error {
 			return i.router.Client.ClearNeighbor(ctx, i.router.GetPeerAddress(port), mode)
 		})
 		if err != nil {

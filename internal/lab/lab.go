@@ -179,28 +179,3 @@ func (l *Lab) runInBackground(task func(context.Context) error) (stop func()) {
 		<-done
 	}
 }
-
-// Sleep waits for duration or until ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
-}
-
-const retryInterval = 20 * time.Millisecond
-
-// RetryUntil repeats attempt until it succeeds. After timeout, it returns the last error.
-func RetryUntil(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
-	for deadline := time.Now().Add(timeout); ; {
-		err := attempt(ctx)
-		if err == nil || !time.Now().Before(deadline) {
-			return err
-		}
-		if err := Sleep(ctx, retryInterval); err != nil {
-			return err
-		}
-	}
-}

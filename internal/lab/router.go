@@ -20,6 +20,7 @@ import (
 	"nsfr/internal/launcher"
 	"nsfr/internal/supervisor"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -97,7 +98,7 @@ func (r *Router) start(ctx context.Context) error {
 	if err := r.startSupervisor(); err != nil {
 		return err
 	}
-	err := RetryUntil(ctx, processTimeout, func(context.Context) (err error) {
+	err := wait.Retry(ctx, processTimeout, func(context.Context) (err error) {
 		r.Client, err = api.OpenClient(r.StateDirectory)
 		return err
 	})
@@ -151,7 +152,7 @@ func (r *Router) FindProcess(process Process) (pid int, running bool) {
 }
 
 func (r *Router) waitForProcess(ctx context.Context, process Process) (pid int, err error) {
-	err = RetryUntil(ctx, processTimeout, func(context.Context) error {
+	err = wait.Retry(ctx, processTimeout, func(context.Context) error {
 		var running bool
 		if pid, running = r.FindProcess(process); !running {
 			return fmt.Errorf("%s is not running", process)
@@ -162,7 +163,7 @@ func (r *Router) waitForProcess(ctx context.Context, process Process) (pid int, 
 }
 
 func (r *Router) waitForExit(ctx context.Context, process Process, pid int) error {
-	return RetryUntil(ctx, processTimeout, func(context.Context) error {
+	return wait.Retry(ctx, processTimeout, func(context.Context) error {
 		if current, running := r.FindProcess(process); running && current == pid {
 			return fmt.Errorf("%s (pid %d) has not exited", process, pid)
 		}
@@ -219,7 +220,7 @@ func (r *Router) findActive(ctx context.Context) error {
 }
 
 func (r *Router) waitForActive(ctx context.Context) error {
-	return RetryUntil(ctx, processTimeout, r.findActive)
+	return wait.Retry(ctx, processTimeout, r.findActive)
 }
 
 // describeProcess adds the role to the name of a processor.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -78,11 +79,11 @@ func (r *Router) recordCardStatuses(ctx context.Context) {
 func (r *Router) monitorProcessors(ctx context.Context) error {
 	interval := max(statusInterval, 3*getPollInterval(r.lab.Routers))
 	// A random phase keeps the requests to a machine's routers from coinciding.
-	if err := Sleep(ctx, rand.N(faultStatusInterval)); err != nil {
+	if err := wait.Sleep(ctx, rand.N(faultStatusInterval)); err != nil {
 		return err
 	}
 	for sampledAt := time.Now().Add(-rand.N(interval)); ; {
-		if err := Sleep(ctx, faultStatusInterval); err != nil {
+		if err := wait.Sleep(ctx, faultStatusInterval); err != nil {
 			return err
 		}
 		if r.effects.isRecent(faultWatchPeriod) || time.Since(sampledAt)+faultStatusInterval > interval {
@@ -95,7 +96,7 @@ func (r *Router) monitorProcessors(ctx context.Context) error {
 
 func (r *Router) monitorCards(ctx context.Context) error {
 	for {
-		if err := Sleep(ctx, statusInterval); err != nil {
+		if err := wait.Sleep(ctx, statusInterval); err != nil {
 			return err
 		}
 		if r.effects.isRecent(faultWatchPeriod) {

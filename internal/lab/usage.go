@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"nsfr/internal/wait"
+
 	"github.com/prometheus/procfs"
 )
 
@@ -72,7 +74,7 @@ func (l *Lab) sampleUsage(ctx context.Context) error {
 			start := time.Now()
 			router.MeasureUsage()
 			pause := max(usageInterval/time.Duration(len(l.Routers)), min(usageIdleFactor*time.Since(start), usageInterval))
-			if err := Sleep(ctx, pause); err != nil {
+			if err := wait.Sleep(ctx, pause); err != nil {
 				return err
 			}
 		}

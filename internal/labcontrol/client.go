@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"nsfr/internal/lab"
+	"nsfr/internal/wait"
 	"nsfr/internal/yamlfile"
 )
 
@@ -91,7 +92,7 @@ func (c Client) Stop(ctx context.Context) error {
 	if err := c.callMethod(ctx, "Stop", struct{}{}, nil); err != nil {
 		return err
 	}
-	return lab.RetryUntil(ctx, stopTimeout, func(context.Context) error {
+	return wait.Retry(ctx, stopTimeout, func(context.Context) error {
 		if c.IsRunning() {
 			return fmt.Errorf("the lab in %s is still running after %v", c.Directory, stopTimeout)
 		}

@@ -15,6 +15,7 @@ import (
 	"nsfr/internal/fabric"
 	"nsfr/internal/lab"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 )
 
 // Random draws faults from the seed, in rounds. A round injects one fault into
@@ -180,13 +181,13 @@ func (r *runner) injectRandomFaults(ctx context.Context, spec *Random, routers [
 }
 
 func (r *runner) injectAndHeal(ctx context.Context, router *topology.Router, fault lab.Fault, delay time.Duration) error {
-	if err := lab.Sleep(ctx, delay); err != nil {
+	if err := wait.Sleep(ctx, delay); err != nil {
 		return err
 	}
 	if _, err := r.lab.Inject(ctx, fault); err != nil {
 		return err
 	}
-	if err := lab.Sleep(ctx, fault.Duration); err != nil {
+	if err := wait.Sleep(ctx, fault.Duration); err != nil {
 		return err
 	}
 	_, err := r.lab.Inject(ctx, lab.Fault{Kind: "heal", Target: lab.Target(router.Name)})

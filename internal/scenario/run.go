@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/checker"
 	"nsfr/internal/lab"
 	"nsfr/internal/scheduling"
+	"nsfr/internal/wait"
 	"nsfr/internal/yamlfile"
 )
 
@@ -75,7 +76,7 @@ func (s *Scenario) runOn(ctx context.Context, running *lab.Lab) error {
 	}
 	stopWriters, err := s.startConfigWriters(running)
 	if err == nil {
-		err = lab.Sleep(ctx, warmUpTime)
+		err = wait.Sleep(ctx, warmUpTime)
 	}
 	if err == nil {
 		steps := &runner{lab: running, random: rand.New(rand.NewPCG(s.Seed, 0)), saved: &sync.Map{}, churnRates: &sync.Map{}}
@@ -115,7 +116,7 @@ func readFinalConfigs(ctx context.Context, running *lab.Lab) error {
 		if !router.HasCommits() || router.IsOutOfService() {
 			continue
 		}
-		if err := lab.RetryUntil(ctx, finalReadTimeout, router.ReadConfig); err != nil {
+		if err := wait.Retry(ctx, finalReadTimeout, router.ReadConfig); err != nil {
 			return fmt.Errorf("read the final config of %s: %w", router.Name, err)
 		}
 	}

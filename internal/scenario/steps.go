@@ -15,6 +15,7 @@ import (
 
 	"nsfr/internal/lab"
 	"nsfr/internal/topology"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -131,7 +132,7 @@ func (r *runner) runAction(ctx context.Context, step Step, scope []*topology.Rou
 		r.lab.Logf("machines continue independently")
 		return r.lab.LeaveMachines(ctx)
 	default:
-		return lab.Sleep(ctx, step.Sleep)
+		return wait.Sleep(ctx, step.Sleep)
 	}
 }
 
@@ -242,10 +243,10 @@ func (r *runner) expectCondition(ctx context.Context, step Step) error {
 		}
 		return parsed.check(readings, saved, step.Any)
 	}
-	err = lab.RetryUntil(ctx, step.Within, check)
+	err = wait.Retry(ctx, step.Within, check)
 	for end := time.Now().Add(step.Throughout); err == nil && time.Now().Before(end); {
 		if err = check(ctx); err == nil {
-			err = lab.Sleep(ctx, throughoutInterval)
+			err = wait.Sleep(ctx, throughoutInterval)
 		}
 	}
 	if err == nil {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/fabric"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -59,12 +60,12 @@ func (c *child) supervise(ctx context.Context) {
 		case isRunning:
 			c.adopt(ctx, pid)
 		case isHeld(c.options.StateDirectory, c.member):
-			sleep(ctx, pollInterval)
+			_ = wait.Sleep(ctx, pollInterval)
 		case c.runOnce(ctx):
 			delay = 0
 		default:
 			delay = min(max(2*delay, minimumRespawnDelay), maximumRespawnDelay)
-			sleep(ctx, delay)
+			_ = wait.Sleep(ctx, delay)
 		}
 	}
 }
@@ -152,11 +153,4 @@ func terminate(process *os.Process) {
 	_ = process.Signal(syscall.SIGTERM)
 	_ = process.Signal(syscall.SIGCONT)
 	time.AfterFunc(stopTimeout, func() { _ = process.Kill() })
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
