@@ -2,9 +2,6 @@ package mrt
 
 import (
 	"bufio"
-	"bytes"
-	"compress/bzip2"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +13,7 @@ import (
 	"time"
 
 	"nsfr/internal/bgp"
+	"nsfr/internal/decompress"
 	"nsfr/internal/route"
 )
 
@@ -52,7 +50,7 @@ func ReadFile(path string, visit func(*Entry) error) (Summary, error) {
 // the first error. The entry and its attributes are valid only during the call.
 // A dump without any supported record is an error.
 func Read(source io.Reader, visit func(*Entry) error) (Summary, error) {
-	source, err := decompress(source)
+	source, err := decompress.NewReader(source)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -74,20 +72,6 @@ func Read(source io.Reader, visit func(*Entry) error) (Summary, error) {
 		return r.summary, fmt.Errorf("no record can be read: %s", strings.Join(slices.Sorted(maps.Keys(r.summary.Notes)), "; "))
 	}
 	return r.summary, nil
-}
-
-func decompress(source io.Reader) (io.Reader, error) {
-	buffered := bufio.NewReaderSize(source, readBufferSize)
-	start, _ := buffered.Peek(headerSize) // A short file fails as a truncated record.
-	switch {
-	case bytes.HasPrefix(start, []byte("\x1f\x8b\x08")):
-		return gzip.NewReader(buffered)
-	// "BZh" is also a timestamp in April 2005, but the fifth byte of an MRT header is 0.
-	case bytes.HasPrefix(start, []byte("BZh")) && len(start) > 4 && start[4] != 0:
-		return bzip2.NewReader(buffered), nil
-	default:
-		return buffered, nil
-	}
 }
 
 // reader holds the state that records share, and reusable buffers.

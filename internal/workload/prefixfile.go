@@ -3,10 +3,8 @@ package workload
 import (
 	"bufio"
 	"bytes"
-	"compress/gzip"
 	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"os"
 	"slices"
@@ -15,13 +13,12 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"nsfr/internal/decompress"
 	"nsfr/internal/route"
 )
 
-var gzipMagic = []byte{0x1f, 0x8b}
-
-// ReadPrefixFile returns the distinct prefixes of a plain or gzip text file in
-// address order.
+// ReadPrefixFile returns the distinct prefixes of a plain, gzip or bzip2 text
+// file in address order.
 //
 // A line starts with "address/length" or "address,length". Columns are
 // separated by white space, commas or semicolons, and further ones are ignored.
@@ -33,12 +30,9 @@ func ReadPrefixFile(path string) ([]route.Prefix, error) {
 		return nil, fmt.Errorf("prefix file: %w", err)
 	}
 	defer file.Close()
-	buffered := bufio.NewReader(file)
-	var content io.Reader = buffered
-	if magic, _ := buffered.Peek(len(gzipMagic)); bytes.Equal(magic, gzipMagic) {
-		if content, err = gzip.NewReader(buffered); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+	content, err := decompress.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	text := transform.NewReader(content, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
 	prefixes, lineNumber, err := scanPrefixes(bufio.NewScanner(text))
