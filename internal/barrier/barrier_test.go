@@ -3,18 +3,19 @@ package barrier
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"strings"
 	"sync"
 	"testing"
+
+	"nsfr/internal/testaddress"
 )
 
 // runMachines runs body on each of three machines and returns their errors.
 func runMachines(t *testing.T, fingerprints [3]string, body func(machine int, group *Group) error) (failures [3]error) {
-	hosts, network := make([]netip.Addr, len(fingerprints)), byte(rand.IntN(256))
+	hosts := make([]netip.Addr, len(fingerprints))
 	for machine := range hosts {
-		hosts[machine] = netip.AddrFrom4([4]byte{127, 30, network, byte(1 + machine)})
+		hosts[machine] = testaddress.Draw()
 	}
 	var machines sync.WaitGroup
 	for machine, fingerprint := range fingerprints {

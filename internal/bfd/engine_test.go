@@ -1,18 +1,18 @@
 package bfd
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"testing"
 	"time"
 
+	"nsfr/internal/testaddress"
 	"nsfr/internal/udpbatch"
 )
 
 // drawEndpoint returns a random loopback address, so that test runs can overlap.
 func drawEndpoint(port uint16) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 254, byte(rand.N(256)), byte(1 + rand.N(254))}), port)
+	return netip.AddrPortFrom(testaddress.Draw(), port)
 }
 
 func startEngine(t *testing.T) *Engine {

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"strings"
@@ -14,10 +13,11 @@ import (
 	"time"
 
 	"nsfr/internal/config"
+	"nsfr/internal/testaddress"
 )
 
 func newChassis() config.Chassis {
-	address := netip.AddrFrom4([4]byte{127, 0, 1 + rand.N[byte](254), 1 + rand.N[byte](254)})
+	address := testaddress.Draw()
 	return config.Chassis{CardCount: 2, Fabric: netip.AddrPortFrom(address, 17200)}
 }
 

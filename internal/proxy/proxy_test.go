@@ -3,20 +3,20 @@ package proxy
 import (
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"testing"
 	"time"
 
+	"nsfr/internal/testaddress"
 	"nsfr/internal/topology"
 )
 
 const silenceTimeout = 50 * time.Millisecond
 
 func startProxy(t *testing.T) (*Proxy, [2]topology.ProxyEnd) {
-	address := netip.AddrFrom4([4]byte{127, 31, byte(rand.IntN(256)), byte(1 + rand.IntN(254))})
+	address := testaddress.Draw()
 	ends := [2]topology.ProxyEnd{
 		{Name: "a", Endpoint: netip.AddrPortFrom(address, 16000), Alias: netip.AddrPortFrom(address, 16001)},
 		{Name: "b", Endpoint: netip.AddrPortFrom(address, 16002), Alias: netip.AddrPortFrom(address, 16003)},

@@ -49,7 +49,7 @@ func TestScripts(t *testing.T) {
 
 func setUpScript(environment *testscript.Env) error {
 	environment.Defer(func() { killProcesses(environment.WorkDir) })
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256))
+	subnet := fmt.Sprintf("127.%d.%d.", 3+rand.N(29), rand.N(256)) // Labs use 127.2 and 127.32 upward.
 	for _, path := range []string{"../../examples/router.yaml", "../../examples/neighbor.yaml", "testdata/edge.yaml", "testdata/transit.yaml"} {
 		text, err := os.ReadFile(path)
 		if err != nil {

@@ -2,12 +2,12 @@
 package fabrictest
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"testing"
 
 	"nsfr/internal/config"
 	"nsfr/internal/fabric"
+	"nsfr/internal/testaddress"
 )
 
 // NewChassis returns chassis settings with new credentials. The loopback address
@@ -18,7 +18,7 @@ func NewChassis(t testing.TB, cardCount int) (config.Chassis, fabric.Credentials
 	if err != nil {
 		t.Fatal(err)
 	}
-	address := netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](254), rand.N[byte](255), 1 + rand.N[byte](254)})
+	address := testaddress.Draw()
 	return config.Chassis{
 		CardCount: cardCount, Fabric: netip.AddrPortFrom(address, 29000), API: netip.AddrPortFrom(address, 29100),
 	}, credentials

@@ -1,0 +1,13 @@
+// Package testaddress gives tests loopback addresses for fixed port numbers.
+package testaddress
+
+import (
+	"math/rand/v2"
+	"net/netip"
+)
+
+// Draw returns a random address in 127.254.0.0/16, which no lab or benchmark
+// uses, so that concurrent tests rarely collide.
+func Draw() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 254, rand.N[byte](255), 1 + rand.N[byte](254)})
+}
