@@ -265,16 +265,3 @@ func findAttributeValue(block []byte) (start, end int) {
 	}
 	return 4, 4 + int(binary.BigEndian.Uint16(block[2:]))
 }
-
-// AppendWithoutRoutes appends an attribute block that ParseAttributes accepted,
-// less its multiprotocol attributes.
-func AppendWithoutRoutes(buffer, block []byte) []byte {
-	for len(block) > 0 {
-		_, end := findAttributeValue(block)
-		if !isMultiprotocol(AttributeType(block[1])) {
-			buffer = append(buffer, block[:end]...)
-		}
-		block = block[end:]
-	}
-	return buffer
-}

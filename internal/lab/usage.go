@@ -2,7 +2,6 @@ package lab
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
@@ -79,19 +78,4 @@ func (l *Lab) sampleUsage(ctx context.Context) error {
 			}
 		}
 	}
-}
-
-// Spin keeps threadsPerCPU threads busy for each available CPU until ctx ends.
-func Spin(ctx context.Context, threadsPerCPU int) {
-	threadCount := threadsPerCPU * runtime.NumCPU()
-	runtime.GOMAXPROCS(threadCount)
-	var group sync.WaitGroup
-	for range threadCount {
-		group.Go(func() {
-			for ctx.Err() == nil {
-				continue
-			}
-		})
-	}
-	group.Wait()
 }

@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"strconv"
 	"time"
 
@@ -34,14 +33,6 @@ const ShortTimeSlice = 500 * time.Microsecond
 // of this process. A thread whose nice value is already higher keeps it.
 func LowerProcessPriority(nice int) error {
 	return forEachThread(func(threadID int) error { return lowerPriority(threadID, nice) })
-}
-
-// LowerThreadPriority locks the calling goroutine to its thread and sets the
-// nice value of that thread only. The thread ends with the goroutine. The
-// goroutine must hold no lock that a timing-critical one needs.
-func LowerThreadPriority(nice int) error {
-	runtime.LockOSThread()
-	return lowerPriority(unix.Gettid(), nice)
 }
 
 func lowerPriority(threadID, nice int) error {
