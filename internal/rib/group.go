@@ -180,7 +180,8 @@ func (e *exportTable) takeBatch(dirty *dirtySet, buffer []uint32) (batch *export
 	}
 	attributeIDs = buffer[:0]
 	for id := range dirty.All() {
-		if attributeID := *e.attributeIDs.At(id); isWhole || getPart(attributeID) == dirty.nextPart {
+		// Withdrawals belong to every part.
+		if attributeID := *e.attributeIDs.At(id); isWhole || attributeID == 0 || getPart(attributeID) == dirty.nextPart {
 			dirty.Remove(id)
 			attributeIDs = append(attributeIDs, attributeID)
 			batch.ids = append(batch.ids, id)

@@ -83,6 +83,8 @@ type mapFIB struct {
 	mutex       sync.Mutex
 	entries     map[route.Prefix]route.Entry
 	changeCount int
+	// firstChange is the first change since changeCount was 0.
+	firstChange route.Change
 }
 
 func newMapFIB() *mapFIB {
@@ -96,6 +98,9 @@ func (f *mapFIB) Program(changes []route.Change) uint64 {
 		if f.entries[change.Prefix] = change.Entry; change.Entry == (route.Entry{}) {
 			delete(f.entries, change.Prefix)
 		}
+	}
+	if f.changeCount == 0 {
+		f.firstChange = changes[0]
 	}
 	f.changeCount += len(changes)
 	return uint64(f.changeCount)

@@ -217,3 +217,16 @@ func TestIdenticalResendCausesNoWorkDownstream(t *testing.T) {
 		assertEqual(t, "FIB change count", r.fib.changeCount, 2)
 	})
 }
+
+func TestFlushRemovesLostPrefixFirst(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const sharedCount = 5000
+		prefixes := makePrefixes(0, sharedCount+1)
+		r.announce(0, prefixes...)
+		r.announce(1, prefixes[:sharedCount]...)
+		r.fib.changeCount = 0
+		r.neighbors[0].Flush(route.IPv4)
+		waitUntilIdle()
+		assertEqual(t, "first change", r.fib.firstChange, route.Change{Prefix: prefixes[sharedCount]})
+	})
+}

@@ -1,10 +1,12 @@
 package rib
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"nsfr/internal/route"
 	"nsfr/internal/wakeup"
 )
 
@@ -80,7 +82,9 @@ func (t *table) selectPending() {
 	selector := &t.rib.selector
 	t.markAbandonedEntries()
 	selector.ids = t.takeDirty(selector.ids[:0])
-	t.selectPrefixes(selector.ids, true)
+	unprotected, others := t.separateUnprotected(selector.ids)
+	t.selectPrefixes(unprotected, true)
+	t.selectPrefixes(others, true)
 	if t.needsSelectAll {
 		t.needsSelectAll = false
 		selector.ids = resize(selector.ids, int(t.index.GetIDLimit()))
@@ -90,6 +94,24 @@ func (t *table) selectPending() {
 		t.selectPrefixes(selector.ids, false)
 	}
 	t.export.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
+}
+
+// separateUnprotected removes the installed prefixes without a backup path from
+// a large pass. They go first, because neighbors must learn of a lost
+// destination sooner than of a changed path.
+func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32) {
+	if len(ids) <= selectionBatchSize {
+		return nil, ids
+	}
+	others = slices.DeleteFunc(ids, func(id uint32) bool {
+		entry := t.states.At(id).entry
+		if entry.Source == route.NoSource || entry.Backup != route.NoPort {
+			return false
+		}
+		unprotected = append(unprotected, id)
+		return true
+	})
+	return unprotected, others
 }
 
 // selectPrefixes selects ids, in parallel if there are many. isDirty states
