@@ -12,7 +12,6 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/cardlink"
 	"nsfr/internal/fabric"
-	"nsfr/internal/failpoint"
 	"nsfr/internal/fib"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/rib"
@@ -95,10 +94,9 @@ func (p *processor) startActive(a *active) error {
 		return p.configError
 	}
 	a.rib = rib.New(rib.Options{
-		Settings:       getRIBSettings(p.config),
-		FIB:            a.programmer,
-		Recovering:     true,
-		DeferSelection: failpoint.IsEnabled("defer-selection"),
+		Settings:   getRIBSettings(p.config),
+		FIB:        a.programmer,
+		Recovering: true,
 	})
 	for _, family := range route.Families {
 		a.rib.HoldWithdrawals(family, true)

@@ -122,7 +122,7 @@ func TestRepairOvertakesQueuedTable(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefixes := makePrefixes(0, 10)
 		r.announce(0, prefixes...)
-		r.switchOver(false)
+		r.switchOver()
 		r.sessions[2].receiver.setBlocked(true)
 		for _, prefix := range prefixes[1:] {
 			r.announce(0, prefix)

@@ -35,12 +35,6 @@ type Options struct {
 	// Recovering starts every family in recovery mode. Nothing is selected
 	// before FinishLoading, and SelectAll ends the mode.
 	Recovering bool
-	// DeferSelection makes a recovering RIB select and export nothing before
-	// SelectAll, as RFC 4724 section 4.1 prescribes. It saves one selection of
-	// each prefix. It is off because export then cannot overlap import, and the
-	// slowest neighbor delays every repair. Turn it on only to compare the two:
-	// see journal/recovery-mode.md.
-	DeferSelection bool
 }
 
 // Port is a next hop of the FIB.

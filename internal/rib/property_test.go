@@ -318,7 +318,7 @@ func (s *simulation) replacePrefixes() {
 // switchOver leaves the new RIB in recovery mode until the next verify.
 func (s *simulation) switchOver() {
 	s.stopRIB()
-	s.startRIB(Options{Recovering: true, DeferSelection: s.random.IntN(4) == 0})
+	s.startRIB(Options{Recovering: true})
 	loadIndex := s.random.IntN(simulatedNeighborCount)
 	for index, neighbor := range s.neighbors {
 		if index == loadIndex {

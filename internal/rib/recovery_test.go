@@ -74,10 +74,10 @@ func (r *testRouter) announce(index int, prefixes ...route.Prefix) {
 	waitUntilIdle()
 }
 
-func (r *testRouter) switchOver(deferSelection bool) {
+func (r *testRouter) switchOver() {
 	r.stop()
 	r.fib.changeCount = 0
-	r.start(Options{Recovering: true, DeferSelection: deferSelection})
+	r.start(Options{Recovering: true})
 	if err := r.LoadInstalled(r.fib.readBack()); err != nil {
 		r.t.Fatal(err)
 	}
@@ -107,23 +107,21 @@ func assertEqual[T comparable](t *testing.T, name string, actual, expected T) {
 }
 
 func TestQuietSwitchoverProgramsNothing(t *testing.T) {
-	for _, deferSelection := range []bool{false, true} {
-		runWithRouter(t, func(t *testing.T, r *testRouter) {
-			prefixes := makePrefixes(0, 5000)
-			r.announce(0, prefixes...)
-			r.announce(1, prefixes...)
-			r.switchOver(deferSelection)
-			r.announce(1, prefixes...)
-			r.assertSent(0, 0)
-			assertEqual(t, "unresolved count", r.neighbors[0].GetCounters().Families[route.IPv4].Unresolved, len(prefixes))
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 5000)
+		r.announce(0, prefixes...)
+		r.announce(1, prefixes...)
+		r.switchOver()
+		r.announce(1, prefixes...)
+		r.assertSent(0, 0)
+		assertEqual(t, "unresolved count", r.neighbors[0].GetCounters().Families[route.IPv4].Unresolved, len(prefixes))
 
-			r.announce(0, prefixes...)
-			assertEqual(t, "export before SelectAll", r.sessions[2].receiver.announcementCount > 0, !deferSelection)
-			r.SelectAll(route.IPv4)
-			r.assertSent(len(prefixes), 0)
-			assertEqual(t, "FIB change count", r.fib.changeCount, 0)
-		})
-	}
+		r.announce(0, prefixes...)
+		r.assertSent(len(prefixes), 0)
+		r.SelectAll(route.IPv4)
+		r.assertSent(len(prefixes), 0)
+		assertEqual(t, "FIB change count", r.fib.changeCount, 0)
+	})
 }
 
 func TestRecoveryRepairsLostSource(t *testing.T) {
@@ -143,7 +141,7 @@ func TestRecoveryRepairsLostSource(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithRouter(t, func(t *testing.T, r *testRouter) {
 				r.announce(0, shared, exclusive)
-				r.switchOver(false)
+				r.switchOver()
 				r.HoldWithdrawals(route.IPv4, true)
 				r.announce(1, shared)
 				loseSource(r)
@@ -163,7 +161,7 @@ func TestHeldWithdrawalIsDroppedWhenPathArrives(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefix := makePrefix(route.IPv4, 0)
 		r.announce(0, prefix)
-		r.switchOver(false)
+		r.switchOver()
 		r.HoldWithdrawals(route.IPv4, true)
 		r.sessions[0].withdraw(t, prefix)
 		assertEqual(t, "source", r.getSourceIndex(prefix), -1)
@@ -178,7 +176,7 @@ func TestSelectAllKeepsUnresolvedEntryWithoutAlternative(t *testing.T) {
 		prefixes := makePrefixes(0, 3)
 		resent, shared, exclusive := prefixes[0], prefixes[1], prefixes[2]
 		r.announce(1, prefixes...)
-		r.switchOver(false)
+		r.switchOver()
 		r.announce(1, resent)
 		r.announce(0, resent, shared)
 		assertEqual(t, "source during recovery", r.getSourceIndex(resent), 1)
@@ -196,7 +194,7 @@ func TestExpireStaleResolvesOnlyEntriesLoadedAsStale(t *testing.T) {
 		r.neighbors[0].MarkStale(route.IPv4)
 		r.neighbors[0].PublishStaleMarks(route.IPv4)
 		r.announce(0, fresh)
-		r.switchOver(false)
+		r.switchOver()
 		r.neighbors[0].ExpireStale(route.IPv4)
 		assertEqual(t, "sources", [...]int{r.getSourceIndex(stale), r.getSourceIndex(fresh)}, [...]int{-1, 0})
 	})

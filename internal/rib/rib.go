@@ -52,7 +52,7 @@ func New(options Options) *RIB {
 	ctx, cancel := context.WithCancel(context.Background())
 	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	r := &RIB{
-		selector:    selector{wake: wakeup.New(), isLoading: options.Recovering, isDeferring: options.DeferSelection},
+		selector:    selector{wake: wakeup.New(), isLoading: options.Recovering},
 		publisher:   publisher{fib: options.FIB, wake: wakeup.New(), expedite: wakeup.New()},
 		compactor:   compactor{wake: wakeup.New()},
 		coreCount:   coreCount,

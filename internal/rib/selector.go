@@ -19,8 +19,7 @@ const (
 
 // selector is the state of the goroutine that runs selection passes.
 type selector struct {
-	wake        wakeup.Signal
-	isDeferring bool
+	wake wakeup.Signal
 
 	// The selection lock guards this group.
 	isLoading bool
@@ -66,9 +65,7 @@ func (r *RIB) runPass() {
 	}
 	barriers := r.selector.takeBarriers()
 	for _, table := range r.tables {
-		if !table.isRecovering || !r.selector.isDeferring {
-			table.selectPending()
-		}
+		table.selectPending()
 	}
 	for _, barrier := range barriers {
 		barrier()
