@@ -6,6 +6,7 @@ import (
 
 	"nsfr/internal/fabric"
 	"nsfr/internal/failpoint"
+	"nsfr/internal/wait"
 )
 
 // The active processor sends the switchover history, then its latest checkpoint
@@ -42,7 +43,7 @@ func (n *Node) replicateCheckpoints(term *activeTerm) {
 		})
 		n.logger.Debug("checkpoint connection ended", "error", err)
 		n.update(func() { term.acknowledgedSequence = 0 })
-		if !sleep(term.ctx, maximumRedialDelay) {
+		if wait.Sleep(term.ctx, maximumRedialDelay) != nil {
 			return
 		}
 	}
@@ -63,7 +64,7 @@ func (n *Node) sendCheckpoints(ctx context.Context, term *activeTerm, connection
 			return err
 		}
 		for failpoint.IsEnabled("stall-checkpoint") {
-			if !sleep(ctx, maximumRedialDelay) {
+			if wait.Sleep(ctx, maximumRedialDelay) != nil {
 				return context.Cause(ctx)
 			}
 		}

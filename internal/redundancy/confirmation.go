@@ -6,6 +6,7 @@ import (
 
 	"nsfr/internal/configstore"
 	"nsfr/internal/consensus"
+	"nsfr/internal/wait"
 )
 
 // enforceConfirmations rolls back each revision whose confirmation deadline
@@ -16,7 +17,7 @@ func (n *Node) enforceConfirmations(term *activeTerm) {
 		if !n.waitForExpiry(term) {
 			continue
 		}
-		if err := n.runExclusive(term.ctx, n.rollBackExpired); err != nil && sleep(term.ctx, consensus.HeartbeatInterval) {
+		if err := n.runExclusive(term.ctx, n.rollBackExpired); err != nil && wait.Sleep(term.ctx, consensus.HeartbeatInterval) == nil {
 			n.logger.Error("automatic rollback failed", "error", err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"nsfr/internal/consensus"
 	"nsfr/internal/fabric"
 	"nsfr/internal/rawconn"
+	"nsfr/internal/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ func (n *Node) startLinks() {
 
 func (n *Node) dialLink(member fabric.Member) {
 	var loggedError string
-	for delay := time.Duration(0); sleep(n.ctx, delay); delay = min(max(2*delay, minimumRedialDelay), maximumRedialDelay) {
+	for delay := time.Duration(0); wait.Sleep(n.ctx, delay) == nil; delay = min(max(2*delay, minimumRedialDelay), maximumRedialDelay) {
 		connection, err := n.endpoint.Dial(n.ctx, member, fabric.ServiceRedundancy)
 		if err == nil {
 			n.serveLink(connection, member)

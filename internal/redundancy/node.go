@@ -234,13 +234,3 @@ func closeWithContext(ctx context.Context, connection net.Conn) func() {
 		connection.Close()
 	}
 }
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
