@@ -3,16 +3,7 @@ description: >-
   s. Then its cards flush with no processor running, and an eBGP and an iBGP helper withdraw its
   routes within 2 s.
 seed: 18
-topology:
-  grace_period: 8s
-  workload: {ipv4_prefixes: 10000, single_homed_fraction: 0.3}
-  routers:
-    - {name: west, neighbors: [{name: peer, count: 2, feed: {fraction: 0.3}}]}
-    - {name: middle, as: 64500, neighbors: [{name: peer, count: 2, feed: {fraction: 0.3}}]}
-    - {name: east, as: 64500, neighbors: [{name: peer, count: 2, feed: {fraction: 0.3}}]}
-  links:
-    - between: [west, middle]
-    - between: [middle, east]
+topology_file: topologies/ebgp-and-ibgp-helpers.yaml
 steps:
   - {save: card.ipv4_prefix_count, target: '*/cards', as: before}
   - {fault: stop, target: middle/standby}

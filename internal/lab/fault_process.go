@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"nsfr/internal/api"
 	"nsfr/internal/fabric"
@@ -21,8 +24,10 @@ func init() {
 	registerFaults(
 		FaultKind{Name: "kill", Target: ProcessTarget, inject: killProcesses,
 			Summary: "send SIGKILL; the process is respawned at once, or after the duration"},
-		FaultKind{Name: "stop", Target: ProcessTarget, inject: stopProcesses,
+		FaultKind{Name: "stop", Target: ProcessTarget, inject: stopProcessesWith(syscall.SIGKILL),
 			Summary: "send SIGKILL and keep the process dead until healed"},
+		FaultKind{Name: "terminate", Target: ProcessTarget, inject: stopProcessesWith(syscall.SIGTERM),
+			Summary: "send SIGTERM to a processor or card and keep it dead until healed"},
 		FaultKind{Name: "pause", Target: ProcessTarget, inject: pauseProcesses,
 			Summary: "send SIGSTOP, and SIGCONT when healed"},
 		FaultKind{Name: "resume", Target: RouterTarget, Summary: "heal the router's pauses",
@@ -55,9 +60,11 @@ func (i *injection) restartProcesses(ctx context.Context, whileDead func(Process
 	return i.heal()
 }
 
-func stopProcesses(ctx context.Context, i *injection) error {
-	_, err := i.disableProcesses(ctx, syscall.SIGKILL)
-	return err
+func stopProcessesWith(signal syscall.Signal) func(context.Context, *injection) error {
+	return func(ctx context.Context, i *injection) error {
+		_, err := i.disableProcesses(ctx, signal)
+		return err
+	}
 }
 
 func pauseProcesses(ctx context.Context, i *injection) error {
@@ -65,13 +72,16 @@ func pauseProcesses(ctx context.Context, i *injection) error {
 	return err
 }
 
-// disableProcesses sends SIGKILL or SIGSTOP to the selected processes, which
-// stay dead or paused until the fault heals.
+// disableProcesses sends SIGKILL, SIGTERM or SIGSTOP to the selected processes,
+// which stay dead or paused until the fault heals.
 func (i *injection) disableProcesses(ctx context.Context, signal syscall.Signal) ([]Process, error) {
 	router := i.router
 	processes, err := i.Target.SelectProcesses(ctx, router)
 	if err != nil {
 		return nil, err
+	}
+	if signal == syscall.SIGTERM && slices.Contains(processes, Supervisor) {
+		return nil, fmt.Errorf("target %q includes the supervisor, which would stop the whole router on SIGTERM", i.Target)
 	}
 	pids := make([]int, len(processes))
 	for index, process := range processes {
@@ -87,7 +97,7 @@ func (i *injection) disableProcesses(ctx context.Context, signal syscall.Signal)
 			return nil, err
 		}
 	}
-	if signal == syscall.SIGKILL {
+	if signal != syscall.SIGSTOP {
 		for index, process := range processes {
 			err = errors.Join(err, router.waitForExit(ctx, process, pids[index]))
 		}
@@ -97,10 +107,10 @@ func (i *injection) disableProcesses(ctx context.Context, signal syscall.Signal)
 
 func (i *injection) disableProcess(process Process, pid int, signal syscall.Signal) error {
 	router := i.router
-	name, repair := "SIGKILL", func() error { return supervisor.Release(router.StateDirectory, process.GetMember()) }
+	repair := func() error { return supervisor.Release(router.StateDirectory, process.GetMember()) }
 	switch {
 	case signal == syscall.SIGSTOP:
-		name, repair = "SIGSTOP", func() error { return router.signalIfRunning(process, syscall.SIGCONT) }
+		repair = func() error { return router.signalIfRunning(process, syscall.SIGCONT) }
 	case process == Supervisor:
 		repair = router.startSupervisor
 	default:
@@ -108,7 +118,7 @@ func (i *injection) disableProcess(process Process, pid int, signal syscall.Sign
 			return err
 		}
 	}
-	description := name + " " + router.describeProcess(process)
+	description := unix.SignalName(signal) + " " + router.describeProcess(process)
 	if i.Value != "" {
 		description += fmt.Sprintf(", %s %s", i.Kind, i.Value)
 	}

@@ -136,23 +136,24 @@ func TestPreviousOpenPreventsRetention(t *testing.T) {
 }
 
 func TestResetsWithAndWithoutNBit(t *testing.T) {
-	cease := bgp.NewNotification(bgp.AdministrativeReset)
+	cease, holdExpiry := bgp.NewNotification(bgp.AdministrativeReset), bgp.NewNotification(bgp.HoldTimerExpired)
 	type outcome struct{ message, call string }
 	const flushed = "flush ipv4"
 	for name, test := range map[string]struct {
 		cause           func(*fixture, *remote)
 		withN, withoutN outcome
 	}{
-		"received Cease":      {func(_ *fixture, r *remote) { r.send(cease.Append(nil)) }, outcome{"EOF", retained}, outcome{"EOF", flushed}},
-		"received Hard Reset": {func(_ *fixture, r *remote) { r.send(cease.WrapInHardReset().Append(nil)) }, outcome{"EOF", flushed}, outcome{"EOF", flushed}},
-		"bad marker":          {func(_ *fixture, r *remote) { r.send(make([]byte, 19)) }, outcome{"1/1", retained}, outcome{"1/1", flushed}},
-		"second OPEN":         {func(f *fixture, r *remote) { r.send(f.open.Append(nil)) }, outcome{"5/3", retained}, outcome{"5/3", flushed}},
-		"graceful clear":      {func(f *fixture, _ *remote) { f.peer.Clear(session.ClearGraceful) }, outcome{"6/4", retained}, outcome{"EOF", retained}},
-		"hard clear":          {func(f *fixture, _ *remote) { f.peer.Clear(session.ClearHard) }, outcome{"6/9", flushed}, outcome{"6/4", flushed}},
-		"deletion":            {func(f *fixture, _ *remote) { f.peer.Shutdown(bgp.PeerDeconfigured) }, outcome{"6/9", flushed}, outcome{"6/3", flushed}},
-		"new password":        {func(f *fixture, _ *remote) { f.peer.Reconfigure(f.options.Config, "password changed") }, outcome{"6/9", flushed}, outcome{"6/6", flushed}},
-		"BFD with C bit":      {func(f *fixture, _ *remote) { f.peer.SetLink(session.LinkBFDDown) }, outcome{"6/9", flushed}, outcome{"6/10", flushed}},
-		"BFD without C bit":   {func(f *fixture, _ *remote) { f.peer.SetLink(session.LinkBFDDownDependent) }, outcome{"6/9", flushed}, outcome{"6/10", flushed}},
+		"received Cease":       {func(_ *fixture, r *remote) { r.send(cease.Append(nil)) }, outcome{"EOF", retained}, outcome{"EOF", flushed}},
+		"received Hard Reset":  {func(_ *fixture, r *remote) { r.send(cease.WrapInHardReset().Append(nil)) }, outcome{"EOF", flushed}, outcome{"EOF", flushed}},
+		"received hold expiry": {func(_ *fixture, r *remote) { r.send(holdExpiry.Append(nil)) }, outcome{"EOF", retained}, outcome{"EOF", flushed}},
+		"bad marker":           {func(_ *fixture, r *remote) { r.send(make([]byte, 19)) }, outcome{"1/1", retained}, outcome{"1/1", flushed}},
+		"second OPEN":          {func(f *fixture, r *remote) { r.send(f.open.Append(nil)) }, outcome{"5/3", retained}, outcome{"5/3", flushed}},
+		"graceful clear":       {func(f *fixture, _ *remote) { f.peer.Clear(session.ClearGraceful) }, outcome{"6/4", retained}, outcome{"EOF", retained}},
+		"hard clear":           {func(f *fixture, _ *remote) { f.peer.Clear(session.ClearHard) }, outcome{"6/9", flushed}, outcome{"6/4", flushed}},
+		"deletion":             {func(f *fixture, _ *remote) { f.peer.Shutdown(bgp.PeerDeconfigured) }, outcome{"6/9", flushed}, outcome{"6/3", flushed}},
+		"new password":         {func(f *fixture, _ *remote) { f.peer.Reconfigure(f.options.Config, "password changed") }, outcome{"6/9", flushed}, outcome{"6/6", flushed}},
+		"BFD with C bit":       {func(f *fixture, _ *remote) { f.peer.SetLink(session.LinkBFDDown) }, outcome{"6/9", flushed}, outcome{"6/10", flushed}},
+		"BFD without C bit":    {func(f *fixture, _ *remote) { f.peer.SetLink(session.LinkBFDDownDependent) }, outcome{"6/9", flushed}, outcome{"6/10", flushed}},
 	} {
 		for hasNBit, expected := range map[bool]outcome{true: test.withN, false: test.withoutN} {
 			runNamedFixture(t, fmt.Sprintf("%s, N bit %t", name, hasNBit), func(f *fixture) {
@@ -165,6 +166,28 @@ func TestResetsWithAndWithoutNBit(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestNotificationFlushesWithoutLocalNBit(t *testing.T) {
+	for _, neighborHasNBit := range []bool{true, false} {
+		runFixture(t, func(f *fixture) {
+			f.options.Config.GracefulRestart, f.open.GracefulRestart.Notification = false, neighborHasNBit
+			neighbor := f.establish()
+			if neighbor.open.GracefulRestart.Notification {
+				f.t.Error("OPEN has the N bit although graceful_restart is disabled")
+			}
+			neighbor.send(bgp.NewNotification(bgp.AdministrativeReset).Append(nil))
+			f.expectCalls("close", "flush ipv4")
+		})
+	}
+}
+
+func TestRefreshMarkersBeforeEndOfRIBSweepNothing(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startNeighborRestart()
+		f.establish().send(bgp.RouteRefresh{Subtype: bgp.RefreshBegin}.Append(nil), bgp.RouteRefresh{Subtype: bgp.RefreshEnd}.Append(nil))
+		f.expectCallsAt(gracePeriod, "sweep ipv4")
+	})
 }
 
 func TestEventsThatAbortARestart(t *testing.T) {
