@@ -10,16 +10,12 @@ import (
 
 	"nsfr/internal/fabric"
 	"nsfr/internal/fib"
-	"nsfr/internal/scheduling"
 )
 
 const (
 	readBufferSize = 16 << 10
 	// maxUnacknowledgedSize forces an acknowledgement in a stream without pauses.
 	maxUnacknowledgedSize = 64 << 10
-	// bulkBatchSize is the size in bytes from which a batch yields to the forwarding
-	// of other cards on the same CPUs. Ordinary churn stays below it.
-	bulkBatchSize = 2 << 10
 )
 
 // serverStream is one control connection on a card.
@@ -29,7 +25,6 @@ type serverStream struct {
 	epoch      fabric.Epoch
 	reader     *bufio.Reader
 	writeMutex sync.Mutex
-	throttle   scheduling.Throttle
 	// synchronized is set once a restore or a rebase has set sequence.
 	synchronized bool
 	sequence     uint64
@@ -96,8 +91,6 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 		})
 	case frameType == frameSettings && s.synchronized:
 		return s.applySettings(payload)
-	case frameType == frameRouteBatch && s.synchronized && len(payload) >= bulkBatchSize:
-		return s.throttle.Run(func() error { return s.applyBatch(frameType, payload) })
 	case (frameType == frameRouteBatch || frameType == frameDirectoryBatch) && s.synchronized:
 		return s.applyBatch(frameType, payload)
 	default:
