@@ -1,0 +1,41 @@
+# Independent audit
+
+The lab's scenarios were written with the router, so they share its blind spots. A model that wrote none of the router
+listed the promises, wrote the clients in `test/audit`, tried the documented commands, and read the takeover code.
+
+## Findings
+
+| Finding | Found by | Before the fix | After it |
+| --- | --- | --- | --- |
+| A restarted card that lost the processor between its snapshot and its settings expired all routes, and the read-back preferred that card. | Reading, then `crash-in-card-restore` | The takeover was not graceful, and 9,692 probes were lost | 0 lost |
+| Withdrawals of expired routes were held during the router's own recovery. | `markers-missing` | 24 s after the deadline | 0.54 s |
+| With a takeover 1 s before that deadline, they queued behind the table transfer. | `markers-missing` | 2.15 s | 1.24 s |
+| A commit with a redacted password undid a concurrent, acknowledged password change. | Reading, then two API clients | 2 of 20 | 0 of 100 |
+| Cards kept no routes if only single neighbors had `graceful_restart`. | Reading | Not run | No FIB change |
+| A new neighbor could inherit the owed marker of the source ID that it reused. | Reading | Never reproduced | |
+
+The first one needs a quiet network and a crash within about 50 ms. Delays counted from the card's status missed that
+window four times out of four. Counted from the processor's log line, one of three crashes hit it.
+
+## The run on b9d63fe
+
+At 60 x 1M, in three parts, 14 of 17 scenarios passed and none of 14.9 million probes was lost. In `stale-checkpoint`,
+`repeated-crashes` and `empty-disks`, 551 probes were 50 to 98 ms late, and recovery took 12 s. On an earlier commit the
+same three had at most 36 ms and about 4 s. The virtual machine's other 16 cores were overloaded, with a 15-minute load
+average of 129, but no comparison has ruled out a regression.
+
+## Mistakes in the audit
+
+- It expected four cards to keep forwarding after the other four and both processors crashed. They cannot tell that from
+  a partition, and stop on purpose. The scenario now requires no loss with three cards, and convergence with four.
+- Its own BFD sender stalled for over 150 ms during the first transfer of 60 tables, and the cards rightly signaled
+  Down. The first guess, a forced garbage collection, was wrong.
+
+  | Change, cumulative | BFD failures in each cold start |
+  | --- | --- |
+  | None | 38, 20, 33 |
+  | Heap faulted in beforehand, no allocation in the sender | 1, 0, 0, 0 |
+  | Fewer runnable speaker threads than cores | 0 in all runs since |
+
+  The last change makes the speakers the bottleneck: the last End-of-RIB arrives after 4.1 s instead of 3.1 s. The
+  audit's recovery times are therefore no benchmark.
