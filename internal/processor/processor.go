@@ -21,7 +21,6 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,7 +31,6 @@ import (
 	"nsfr/internal/failpoint"
 	"nsfr/internal/policy"
 	"nsfr/internal/redundancy"
-	"nsfr/internal/rib"
 	"nsfr/internal/scheduling"
 	"nsfr/internal/wakeup"
 )
@@ -110,13 +108,6 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-
-	// The delay keeps a respawned standby from competing with the recovery.
-	defer time.AfterFunc(3*time.Second, func() {
-		if p.active.Load() == nil {
-			rib.Prefault(1000 << 20)
-		}
-	}).Stop()
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.node.Run(ctx) })

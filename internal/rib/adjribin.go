@@ -79,8 +79,8 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 	in := &adjRIBIn{
 		table:           t,
 		neighbor:        neighbor,
-		paths:           column.New(t.rib.pool),
-		sets:            intern.NewStore(t.rib.pool),
+		paths:           column.New(&t.rib.pool),
+		sets:            intern.NewStore(&t.rib.pool),
 		classes:         newClassTable(),
 		rules:           newImportRules(t, &neighbor.config),
 		isClient:        neighbor.config.ReflectorClient,

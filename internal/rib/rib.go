@@ -1,7 +1,6 @@
 package rib
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -19,7 +18,7 @@ var ErrClosed = errors.New("the RIB or its stream is closed")
 // RIB is the set of routing tables of one router. All methods of RIB and
 // Neighbor are safe for concurrent use, and have no effect after Close.
 type RIB struct {
-	pool      *paged.Pool
+	pool      paged.Pool
 	tables    [route.FamilyCount]*table
 	topology  atomic.Pointer[topology]
 	selector  selector
@@ -48,22 +47,12 @@ type RIB struct {
 	goroutines sync.WaitGroup
 }
 
-var prefaultedPool atomic.Pointer[paged.Pool]
-
-// Prefault makes size bytes resident for the next RIB of this process.
-func Prefault(size int) {
-	pool := new(paged.Pool)
-	pool.Prefault(size)
-	prefaultedPool.Store(pool)
-}
-
 // New returns an empty RIB. The caller must Close it to free its memory.
 func New(options Options) *RIB {
 	ctx, cancel := context.WithCancel(context.Background())
 	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	r := &RIB{
 		selector:    selector{wake: wakeup.New(), isLoading: options.Recovering},
-		pool:        cmp.Or(prefaultedPool.Swap(nil), new(paged.Pool)),
 		publisher:   publisher{fib: options.FIB, wake: wakeup.New(), expedite: wakeup.New()},
 		compactor:   compactor{wake: wakeup.New()},
 		coreCount:   coreCount,

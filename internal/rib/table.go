@@ -92,17 +92,17 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 	t := &table{
 		rib:          r,
 		family:       family,
-		filters:      paged.NewSharedArray[atomic.Uint32](r.pool, prefixindex.Capacity),
-		dirty:        paged.NewSharedArray[atomic.Uint64](r.pool, prefixindex.Capacity/64),
-		states:       paged.NewSharedArray[prefixState](r.pool, prefixindex.Capacity),
-		attributes:   intern.NewStore(r.pool),
+		filters:      paged.NewSharedArray[atomic.Uint32](&r.pool, prefixindex.Capacity),
+		dirty:        paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64),
+		states:       paged.NewSharedArray[prefixState](&r.pool, prefixindex.Capacity),
+		attributes:   intern.NewStore(&r.pool),
 		isRecovering: isRecovering,
 	}
-	t.export.attributeIDs = paged.NewSharedArray[uint32](r.pool, prefixindex.Capacity)
+	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
 	t.export.groups = make(map[groupKey]*updateGroup)
 	t.publishCounts()
 	t.export.isRestarting.Store(isRecovering)
-	t.index = prefixindex.New(r.pool, family, func(idCount int) {
+	t.index = prefixindex.New(&r.pool, family, func(idCount int) {
 		t.filters.Grow(idCount)
 		t.dirty.Grow(idCount / 64)
 		t.states.Grow(idCount)

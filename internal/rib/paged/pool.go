@@ -46,15 +46,6 @@ func (p *Pool) GetUsedBytes() int {
 	return p.usedCount * BlockSize
 }
 
-// Prefault adds size bytes of resident free blocks.
-func (p *Pool) Prefault(size int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for range size / hugePageSize {
-		p.addHugePage()
-	}
-}
-
 // Close unmaps all memory. No array of the pool may be used afterwards.
 func (p *Pool) Close() {
 	p.mutex.Lock()
