@@ -3,7 +3,7 @@
 //
 // An ordinary system call in an idle process wakes the runtime's monitor thread,
 // which then polls every 20 µs. For a connection that carries only heartbeats,
-// that costs several times more than the I/O (journal/card-scheduling.md). The
+// that costs more than the I/O itself (journal/card-scheduling.md). The
 // socket is non-blocking, so the calls need no monitoring.
 package rawconn
 

@@ -1,0 +1,39 @@
+# Forwarding rate: the gap to a bare relay was wakeups, not lookups
+
+## Problem
+
+A card must reach 80% of the packet rate of a bare batched UDP relay. The first `nsfr bench forwarding` gave 67%,
+and 54% during 500,000 FIB changes a second.
+
+## Steps
+
+Each row adds one change. The values are thousands of packets a second, as the median of three alternating rounds
+on one core with 1M prefixes. The machine's other cores were busy, and the relay alone varied from 150 to 190.
+
+| Change | Relay | Card, uniform destinations | Card, 500,000 changes/s |
+| --- | --- | --- | --- |
+| First version | 170 | 114 (67%) | 92 (54%) |
+| Batched lookups and programming ([fib-layout.md](fib-layout.md)) | 164 | 105 (64%) | 99 (61%) |
+| Watch sockets for input only | 182 | 132 (73%) | 126 (70%) |
+| Stop watching a socket that has a backlog | 181 | 188 (104%) | 149 (83%) |
+
+The first guess was cache misses in the FIB, because its functions led the profile of user code. But the card took
+2.9 µs more than the relay for each packet, and a lookup is 0.6 µs at most.
+
+The profile with kernel stacks showed the rest under `sock_wfree`, in the lock of the socket's wait queue. A card has
+two Go threads, and the idle one waits in `epoll_wait`. The relay on one core has only one. Go subscribes to input
+and output, so each datagram sent or received tried to wake that thread.
+
+`udpbatch` now gives Go's poller a private epoll instance instead of the socket. That instance subscribes to input
+only, and drops the socket after a batch of 16 or more, until a read finds the socket empty.
+
+## Later changes
+
+UDP segmentation offload and bundles between cards were added to make probes cheaper
+([card-scheduling.md](card-scheduling.md)). The relay uses the same `udpbatch` code, so offload raises the roofline
+too, and FIB programming becomes a larger share of a core. [performance.md](../docs/performance.md) has the current figures.
+
+## Keeping the comparison strict
+
+The receivers poll their sockets. If they slept, both targets would pay for waking them, and that common cost would
+push the ratio toward 100%.
