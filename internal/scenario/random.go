@@ -37,6 +37,9 @@ const (
 	maximumFaultDuration = 2 * time.Second
 	// maximumFaultDelay spreads a round, so that faults also meet a recovery in progress.
 	maximumFaultDelay = 300 * time.Millisecond
+	// clockUncertaintyMargin follows a dump. On several machines the checker must
+	// excuse the entries that a fault within the clocks' uncertainty could change.
+	clockUncertaintyMargin = 50 * time.Millisecond
 	// drawnDuration stands for a random duration in randomFaults.
 	drawnDuration = time.Second
 )
@@ -175,6 +178,7 @@ func (r *runner) injectRandomFaults(ctx context.Context, spec *Random, routers [
 			if err := r.dumpConvergedTables(ctx); err != nil {
 				return err
 			}
+			time.Sleep(clockUncertaintyMargin)
 		}
 	}
 	return nil
