@@ -88,4 +88,4 @@ with the lean one, with two kills in each of three runs:
 | Peak PSS | 1,421 MiB | 2,456 MiB |
 
 The gain is within the noise and the memory exceeds the 2 GiB target, so the standby stays lean. The prefaulted build
-is commit `PREFAULT`.
+is commit `3aeeae5`.
