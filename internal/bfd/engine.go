@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"nsfr/internal/udpbatch"
+	"nsfr/internal/wait"
 	"nsfr/internal/wakeup"
 )
 
@@ -113,12 +114,12 @@ func (e *Engine) runCycle() (next time.Time, changes []change) {
 		if isDue || session.machine.HasUrgentPacket() {
 			session.queuePacket()
 		}
-		next = getEarlier(next, session.machine.GetDetectionDeadline())
+		next = wait.GetEarlierDeadline(next, session.machine.GetDetectionDeadline())
 	}
 	e.writer.Flush()
-	next = getEarlier(next, e.schedule.advance(now))
+	next = wait.GetEarlierDeadline(next, e.schedule.advance(now))
 	if len(e.sessions) > 0 {
-		next = getEarlier(next, now.Add(e.cycleInterval))
+		next = wait.GetEarlierDeadline(next, now.Add(e.cycleInterval))
 	}
 	e.previousCycle, e.cycleInterval = now, min(2*e.cycleInterval, maxCycleInterval)
 	changes, e.changes = e.changes, nil
@@ -155,12 +156,4 @@ func (e *Engine) closeSessions() {
 	for len(e.sessions) > 0 {
 		e.sessions[0].remove()
 	}
-}
-
-// getEarlier returns the earlier of two deadlines. The zero time means none.
-func getEarlier(first, second time.Time) time.Time {
-	if first.IsZero() || !second.IsZero() && second.Before(first) {
-		return second
-	}
-	return first
 }

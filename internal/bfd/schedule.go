@@ -3,6 +3,8 @@ package bfd
 import (
 	"slices"
 	"time"
+
+	"nsfr/internal/wait"
 )
 
 // transmitSchedule times the periodic packets. Sessions with equal timers form
@@ -46,7 +48,7 @@ func (s *transmitSchedule) advance(now time.Time) (next time.Time) {
 			group.dueAt = now.Add(s.applyJitter(group.interval, group.multiplier))
 		}
 		group.isUsed = false
-		next = getEarlier(next, group.dueAt)
+		next = wait.GetEarlierDeadline(next, group.dueAt)
 	}
 	return next
 }

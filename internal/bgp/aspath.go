@@ -70,16 +70,6 @@ func IterateSegments(path []byte) iter.Seq2[SegmentType, []byte] {
 	}
 }
 
-// HasAS reports whether AS_PATH contains as.
-func (a *Attributes) HasAS(as uint32) bool {
-	for _, members := range IterateSegments(a.ASPath) {
-		if containsUint32(members, as) {
-			return true
-		}
-	}
-	return false
-}
-
 // AppendASSequence appends the AS_PATH value of a sequence of AS numbers.
 func AppendASSequence(buffer []byte, numbers ...uint32) []byte {
 	for segment := range slices.Chunk(numbers, maxSegmentLength) {

@@ -38,9 +38,8 @@ const (
 	optionalTransitive = FlagOptional | FlagTransitive
 )
 
-// The well-known communities of RFC 1997 and RFC 8326.
+// The well-known communities of RFC 1997.
 const (
-	CommunityGracefulShutdown  uint32 = 0xffff0000
 	CommunityNoExport          uint32 = 0xffffff01
 	CommunityNoAdvertise       uint32 = 0xffffff02
 	CommunityNoExportSubconfed uint32 = 0xffffff03
@@ -165,11 +164,6 @@ func (a *Attributes) SetLocalPreference(value uint32) {
 func (a *Attributes) SetOriginatorID(value uint32) {
 	a.OriginatorID = value
 	a.Present.Add(AttributeOriginatorID)
-}
-
-// HasCommunity reports whether COMMUNITIES contains community.
-func (a *Attributes) HasCommunity(community uint32) bool {
-	return containsUint32(a.Communities, community)
 }
 
 // HasCluster reports whether CLUSTER_LIST contains clusterID.

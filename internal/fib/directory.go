@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"nsfr/internal/route"
+	"nsfr/internal/wait"
 )
 
 // Directory gives the IDs in a table their meaning and holds what a new
@@ -44,15 +45,7 @@ type NeighborFamily struct {
 
 // GetNextDeadline returns the earlier deadline, or the zero time if none runs.
 func (f NeighborFamily) GetNextDeadline() time.Time {
-	return getEarlier(f.StaleDeadline.Time, f.RecoveryDeadline.Time)
-}
-
-// getEarlier returns the earlier of two times, where the zero time means never.
-func getEarlier(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
+	return wait.GetEarlierDeadline(f.StaleDeadline.Time, f.RecoveryDeadline.Time)
 }
 
 // keepEarlierDeadlines returns n with no deadline later than in previous.
@@ -73,7 +66,7 @@ type Deadline struct{ time.Time }
 
 func (d *Deadline) limitTo(limit Deadline) {
 	if !d.IsZero() {
-		d.Time = getEarlier(d.Time, limit.Time)
+		d.Time = wait.GetEarlierDeadline(d.Time, limit.Time)
 	}
 }
 

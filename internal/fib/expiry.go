@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"nsfr/internal/route"
+	"nsfr/internal/wait"
 )
 
 // StartRecoveryDeadlines gives deadline to every neighbor and family that has
@@ -28,7 +29,7 @@ func (r *Replica) GetNextDeadline() time.Time {
 	var next time.Time
 	for _, neighbor := range r.directory.Neighbors {
 		for _, state := range neighbor.Families {
-			next = getEarlier(next, state.GetNextDeadline())
+			next = wait.GetEarlierDeadline(next, state.GetNextDeadline())
 		}
 	}
 	return next

@@ -48,12 +48,6 @@ func NewTable() *Table {
 	return table
 }
 
-// GetRouteCount returns the number of prefixes of family.
-func (t *Table) GetRouteCount(family route.Family) int { return t.counts[family] }
-
-// GetDigest returns a hash of all routes that does not depend on their history.
-func (t *Table) GetDigest() uint64 { return t.digest }
-
 // noValue is the value that match finds for an address without a route.
 var noValue uint32
 

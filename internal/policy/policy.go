@@ -13,7 +13,6 @@ import (
 	"slices"
 
 	"nsfr/internal/config"
-	"nsfr/internal/route"
 )
 
 // MaxPrefixLists is the number of distinct prefix lists that one policy can use.
@@ -63,17 +62,6 @@ func (p *Policy) GetFingerprint() Fingerprint { return p.fingerprint }
 // GetPrefixLists returns the distinct prefix lists that the policy uses. Bit i
 // of a list mask is set if element i contains the prefix.
 func (p *Policy) GetPrefixLists() []*PrefixList { return p.prefixLists }
-
-// GetListMask returns the list mask of prefix.
-func (p *Policy) GetListMask(prefix route.Prefix) uint64 {
-	var mask uint64
-	for index, list := range p.prefixLists {
-		if list.Contains(prefix) {
-			mask |= 1 << index
-		}
-	}
-	return mask
-}
 
 // Library holds the compiled policies of one configuration.
 type Library struct {

@@ -1,4 +1,4 @@
-// Package wait provides delays and retry loops that end with their context.
+// Package wait provides deadlines, and delays and retry loops that end with their context.
 package wait
 
 import (
