@@ -11,7 +11,7 @@ import (
 var layers = [][]string{
 	{
 		"atomicfile", "buildinfo", "congestion", "decompress", "failpoint", "rawconn", "scheduling", "statefile",
-		"testaddress", "testwait", "udpbatch", "wait", "wakeup", "yamlfile",
+		"testaddress", "testdataset", "testwait", "udpbatch", "wait", "wakeup", "yamlfile",
 	},
 	{"bgp", "config", "fabric", "mrt", "packet", "route"},
 	{"bfd", "cardlink", "configstore", "consensus", "dataplane", "fib", "policy", "recovery", "redundancy", "relay", "rib", "session"},

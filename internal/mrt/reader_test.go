@@ -14,9 +14,8 @@ import (
 
 	"nsfr/internal/bgp"
 	"nsfr/internal/route"
+	"nsfr/internal/testdataset"
 )
-
-const dataDirectory = "../../../shared/data"
 
 func ignoreEntry(*Entry) error { return nil }
 
@@ -71,8 +70,8 @@ func compareWithBgpdump(t *testing.T, path string) {
 }
 
 func TestPublicDumps(t *testing.T) {
-	if _, err := os.Stat(dataDirectory); err != nil {
-		t.Skipf("%s is absent", dataDirectory)
+	if _, err := os.Stat(testdataset.Directory); err != nil {
+		t.Skipf("%s is absent", testdataset.Directory)
 	}
 	for _, test := range []struct {
 		file string
@@ -104,7 +103,7 @@ func TestPublicDumps(t *testing.T) {
 	} {
 		t.Run(test.file, func(t *testing.T) {
 			t.Parallel()
-			path := filepath.Join(dataDirectory, test.file)
+			path := filepath.Join(testdataset.Directory, test.file)
 			summary, err := ReadFile(path, ignoreEntry)
 			if counts := [4]int{summary.RecordCount, summary.RouteCount, summary.AnnouncementCount, summary.WithdrawalCount}; err != nil || counts != test.counts {
 				t.Errorf("counts = %v, %v, expected %v", counts, err, test.counts)

@@ -10,6 +10,7 @@ import (
 
 	"nsfr/internal/mrt"
 	"nsfr/internal/route"
+	"nsfr/internal/testdataset"
 )
 
 func writeTestRIB(t *testing.T) string {
@@ -60,7 +61,7 @@ func TestUnusedPartsOfDumpAreReported(t *testing.T) {
 }
 
 func TestPublicDumpsAreReplayed(t *testing.T) {
-	universe := newTestUniverse(t, Spec{UpdateFile: findDataFile(t, "updates/rrc06-20150401.mrt.gz"), FeedCount: 1})
+	universe := newTestUniverse(t, Spec{UpdateFile: testdataset.FindFile(t, "updates/rrc06-20150401.mrt.gz"), FeedCount: 1})
 	feed := universe.NewFeed(FeedSpec{AS: universe.recorded[0].peerAS})
 	churn, changeCount := NewChurn([]*Feed{feed}, 1), 0
 	_, err := mrt.ReadFile(universe.Spec.UpdateFile, func(entry *mrt.Entry) error {
@@ -85,7 +86,7 @@ func TestPublicDumpsAreReplayed(t *testing.T) {
 }
 
 func TestPublicRIBKeepsItsRouteCount(t *testing.T) {
-	universe := newTestUniverse(t, Spec{RIBFile: findDataFile(t, "rib/rrc06-20150401.mrt.gz"), FeedCount: 1})
+	universe := newTestUniverse(t, Spec{RIBFile: testdataset.FindFile(t, "rib/rrc06-20150401.mrt.gz"), FeedCount: 1})
 	decoded := decodeTransfer(t, encodeTransfer(universe.NewFeed(FeedSpec{AS: 65001}), route.IPv4, 1))
 	checkNear(t, "route count", float64(len(decoded.digests)), 536_844, 0)
 	checkNear(t, "UPDATE count", float64(decoded.updateCount), 85_848, 1000)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"nsfr/internal/route"
+	"nsfr/internal/testdataset"
 )
 
 func writeTestFile(t *testing.T, content string) string {
@@ -27,16 +28,6 @@ func compressText(text string) string {
 	_, _ = writer.Write([]byte(text))
 	writer.Close()
 	return compressed.String()
-}
-
-// findDataFile returns the path of a public data file, and skips the test if it is absent.
-func findDataFile(t *testing.T, name string) string {
-	t.Helper()
-	path := filepath.Join("..", "..", "..", "shared", "data", name)
-	if _, err := os.Stat(path); err != nil {
-		t.Skipf("public data file %s is absent", path)
-	}
-	return path
 }
 
 func TestPrefixFileForms(t *testing.T) {
@@ -91,7 +82,7 @@ func TestPublicPrefixFiles(t *testing.T) {
 		"ipv4-origin-2021.csv.gz":       886_117,
 		"dual-stack-origin-2015.tsv.gz": 606_138 + 27_693,
 	} {
-		if prefixes, err := ReadPrefixFile(findDataFile(t, "prefixes/"+name)); err != nil || len(prefixes) != expected {
+		if prefixes, err := ReadPrefixFile(testdataset.FindFile(t, "prefixes/"+name)); err != nil || len(prefixes) != expected {
 			t.Errorf("%s has %d prefixes and error %v, expected %d", name, len(prefixes), err, expected)
 		}
 	}

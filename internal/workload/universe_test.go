@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"nsfr/internal/route"
+	"nsfr/internal/testdataset"
 )
 
 func newTestUniverse(t testing.TB, spec Spec) *Universe {
@@ -63,7 +64,7 @@ func getCoveredShare(universe *Universe, family route.Family) float64 {
 }
 
 func TestNestingMatchesPublicTable(t *testing.T) {
-	public := newTestUniverse(t, Spec{PrefixFile: findDataFile(t, "prefixes/full-table.txt.gz")})
+	public := newTestUniverse(t, Spec{PrefixFile: testdataset.FindFile(t, "prefixes/full-table.txt.gz")})
 	generated := newTestUniverse(t, Spec{Seed: 1, IPv4Prefixes: 1_000_000, IPv6Prefixes: 160_000})
 	for _, family := range route.Families {
 		checkNear(t, family.String()+" covered share", getCoveredShare(generated, family), getCoveredShare(public, family), 0.02)

@@ -5,8 +5,6 @@ package interop
 import (
 	"flag"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -16,25 +14,17 @@ import (
 	"nsfr/internal/bgp"
 	"nsfr/internal/mrt"
 	"nsfr/internal/route"
+	"nsfr/internal/testdataset"
 	"nsfr/internal/workload"
 )
 
 var measureFullTable = flag.Bool("full-table", false, "measure a switchover with full-table helpers")
 
-// findDataFile skips the test if the public data is absent.
-func findDataFile(t *testing.T, name string) string {
-	path := filepath.Join("../../../shared/data", name)
-	if _, err := os.Stat(path); err != nil {
-		t.Skipf("public data is absent: %v", err)
-	}
-	return path
-}
-
 func TestSwitchoverWithFullTableHelper(t *testing.T) {
 	if !*measureFullTable {
 		t.Skip("this measurement runs only with -full-table")
 	}
-	prefixes, err := workload.ReadPrefixFile(findDataFile(t, "prefixes/full-table.txt.gz"))
+	prefixes, err := workload.ReadPrefixFile(testdataset.FindFile(t, "prefixes/full-table.txt.gz"))
 	requireNoError(t, err)
 	for _, d := range []daemon{bird, frr} {
 		t.Run(d.name, func(t *testing.T) {
@@ -59,7 +49,7 @@ func TestSwitchoverWithFullTableHelper(t *testing.T) {
 
 func TestBestPathsMatchBIRD(t *testing.T) {
 	t.Parallel()
-	feeds, prefixCount := readFullFeeds(t, findDataFile(t, "rib/rrc07-20100101.mrt.gz"))
+	feeds, prefixCount := readFullFeeds(t, testdataset.FindFile(t, "rib/rrc07-20100101.mrt.gz"))
 	if len(feeds) != 5 {
 		t.Fatalf("the dump has %d full feeds, expected 5", len(feeds))
 	}
