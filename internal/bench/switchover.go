@@ -189,12 +189,12 @@ func (s *switchover) observeRecovery(ctx context.Context) (Figures, error) {
 }
 
 // waitForSuccessor polls the other processor until it is active and isReached holds.
-func (s *switchover) waitForSuccessor(ctx context.Context, obstacle string, isReached func(api.Redundancy) bool) (redundancy api.Redundancy, err error) {
+func (s *switchover) waitForSuccessor(ctx context.Context, failureMessage string, isReached func(api.Redundancy) bool) (redundancy api.Redundancy, err error) {
 	slot := 1 - s.failed.Slot
 	err = wait.Poll(ctx, statusPollInterval, func() (err error) {
 		redundancy, err = s.router.Client.GetProcessorRedundancy(ctx, slot)
 		if err == nil && (redundancy.Role != api.RoleActive || !isReached(redundancy)) {
-			err = fmt.Errorf("processor %d (%s) %s", slot, redundancy.Role, obstacle)
+			err = fmt.Errorf("processor %d (%s) %s", slot, redundancy.Role, failureMessage)
 		}
 		return err
 	})

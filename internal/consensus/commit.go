@@ -112,7 +112,7 @@ func (m *Machine) CheckStandby() error {
 	current := m.record.Version.Snapshot
 	switch {
 	case !m.hasIncumbent():
-		return m.explainVacancy()
+		return m.explainNoActiveProcessor()
 	case !active.Reachable.Contains(standbyMember):
 		return ErrStandbyUnreachable
 	case standby.Role == RoleLearning || standby.Epoch != m.record.Epoch:
@@ -125,8 +125,8 @@ func (m *Machine) CheckStandby() error {
 	return ErrStandbyBehind
 }
 
-// explainVacancy adds to ErrNoActiveProcessor what prevents an election.
-func (m *Machine) explainVacancy() error {
+// explainNoActiveProcessor adds to ErrNoActiveProcessor what prevents an election.
+func (m *Machine) explainNoActiveProcessor() error {
 	first, _ := m.GetMemberState(0)
 	second, _ := m.GetMemberState(1)
 	switch {

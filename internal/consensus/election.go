@@ -7,11 +7,11 @@ import (
 	"nsfr/internal/fabric"
 )
 
-// leaseProbation is how long a process that lost the active processor must be
+// leaseHoldDown is how long a process that lost the active processor must be
 // reconnected before it counts toward the lease. Without it, a processor that
 // every card has timed out could replace its connections one by one and never
 // observe that it lost the majority.
-const leaseProbation = 2 * HeartbeatInterval
+const leaseHoldDown = 2 * HeartbeatInterval
 
 type electionState struct {
 	// While a majority is unbound, vacant is set and vacantSince is the running
@@ -82,12 +82,12 @@ func (m *Machine) advancePreVote() {
 	if !election.vacant {
 		election.vacant, election.vacantSince = true, m.runningTime
 	}
-	waitsForRival := m.runningTime-election.vacantSince < HeartbeatTimeout
+	waitsForOther := m.runningTime-election.vacantSince < HeartbeatTimeout
 	switch {
-	case waitsForRival && m.hasPreferredRival():
+	case waitsForOther && m.isOtherProcessorPreferred():
 	case election.preVoteRound == 0:
 		election.preVoteRound = m.StartRound()
-	case waitsForRival && !m.IsOtherProcessorCurrent(election.preVoteRound):
+	case waitsForOther && !m.IsOtherProcessorCurrent(election.preVoteRound):
 		// Its claim may have reached only a few cards so far.
 	case m.hasMajority(election.preVoteRound, canVote):
 		m.role = RoleCandidate
@@ -95,15 +95,15 @@ func (m *Machine) advancePreVote() {
 	}
 }
 
-// hasPreferredRival reports whether the other processor gets the first attempt:
+// isOtherProcessorPreferred reports whether the other processor gets the first attempt:
 // slot 0 at the first boot, and afterwards the one that did not hold the last epoch.
-func (m *Machine) hasPreferredRival() bool {
+func (m *Machine) isOtherProcessorPreferred() bool {
 	preferred := 1 - m.record.Epoch.Holder()
 	if m.record.Epoch.IsZero() {
 		preferred = 0
 	}
-	rival := m.getOtherProcessor()
-	return preferred != m.self && rival.reachable && rival.HoldsConfig
+	other := m.getOtherProcessor()
+	return preferred != m.self && other.reachable && other.HoldsConfig
 }
 
 // advanceCandidacy has no timeout, because a slow fsync must not restart it. It
@@ -142,7 +142,7 @@ func (m *Machine) hasLease() bool {
 	count := 1
 	for index := range m.peers {
 		peer := &m.peers[index]
-		established := peer.stamp.Incarnation != m.election.interruptedIncarnations[index] || peer.age >= leaseProbation
+		established := peer.stamp.Incarnation != m.election.interruptedIncarnations[index] || peer.age >= leaseHoldDown
 		if established && peer.Role != RoleLearning && peer.Epoch == m.record.Epoch {
 			count++
 		}

@@ -135,19 +135,19 @@ func TestSimulatedPause(t *testing.T) {
 // reach. A card acknowledges a version, loses its disk unnoticed, and learns from
 // cards that lack the version. Its acknowledgement must not complete a majority.
 func TestSimulatedForgottenAcknowledgement(t *testing.T) {
-	const processors, forgetfulCard, lateCards = fabric.MemberSet(0b11), fabric.Member(2), fabric.MemberSet(0b111000)
+	const processors, rolledBackCard, lateCards = fabric.MemberSet(0b11), fabric.Member(2), fabric.MemberSet(0b111000)
 	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
 		c, active, _ := startElectedChassis(s)
 		c.maximumLatency = time.Millisecond
 		for c.Violation == nil && active.process.observed.phase != consensus.PhaseStaging {
 			c.RunFor(100 * time.Microsecond)
 		}
-		heal := c.isolate(processors.With(forgetfulCard))
+		heal := c.isolate(processors.With(rolledBackCard))
 		c.RunFor(30 * time.Millisecond)
 		heal()
 
 		heal = c.isolate(processors)
-		restart := c.rollBackDisk(c.slots[forgetfulCard])
+		restart := c.rollBackDisk(c.slots[rolledBackCard])
 		pauseDuration := []time.Duration{0, 2 * consensus.HeartbeatTimeout}[s.IntN(2)]
 		for _, slot := range c.slots {
 			c.Schedule(pauseDuration, c.pauseProcess(slot))

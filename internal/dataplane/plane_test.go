@@ -248,14 +248,14 @@ func TestCardsThatDisagreeAboutAPortDoNotLoop(t *testing.T) {
 func TestPortChangesDoNotDisturbOtherPorts(t *testing.T) {
 	r := newTestRouter(t)
 	r.expectRoute("10.1.0.1", card1Port)
-	occupant := r.listen(r.options.Cards[0].Addr())
+	conflictingSocket := r.listen(r.options.Cards[0].Addr())
 	r.ports = slices.Clone(r.ports)
-	r.ports[1].Transport.Local = occupant.LocalAddress()
+	r.ports[1].Transport.Local = conflictingSocket.LocalAddress()
 	if err := r.planes[0].SetPorts(r.ports); err == nil {
 		t.Fatal("a port was opened on an endpoint that is in use")
 	}
 	r.expectRoute("10.1.0.1", card1Port)
-	r.check(occupant.Close())
+	r.check(conflictingSocket.Close())
 	r.check(r.planes[0].SetPorts(r.ports))
 	r.expectRoute("10.0.0.1", sameCardPort)
 	if counters, _ := r.planes[0].GetPortCounters(ingressPort); counters.ReceivedCount != 3 {

@@ -80,8 +80,8 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 	start, reportedAt := time.Now(), time.Now()
 	activities := make([]uint64, len(routers))
 	for goodCount := 0; ; {
-		obstacles := findObstacles(ctx, routers, activities, required)
-		ready, err := agree(ctx, "convergence", len(obstacles) == 0)
+		reasons := findConvergenceErrors(ctx, routers, activities, required)
+		ready, err := agree(ctx, "convergence", len(reasons) == 0)
 		if err != nil {
 			return err
 		}
@@ -89,8 +89,8 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 			goodCount = 0
 		}
 		state := "other machines"
-		if len(obstacles) > 0 {
-			state = fmt.Sprintf("%d of %d routers, such as %v", len(obstacles), len(routers), obstacles[0])
+		if len(reasons) > 0 {
+			state = fmt.Sprintf("%d of %d routers, such as %v", len(reasons), len(routers), reasons[0])
 		}
 		switch {
 		case goodCount == confirmationCount:
@@ -115,10 +115,10 @@ func getPollInterval(routers []*Router) time.Duration {
 	return max(pollInterval, interval)
 }
 
-// findObstacles returns one reason for each router that has not converged. It
+// findConvergenceErrors returns one reason for each router that has not converged. It
 // compares each router's activity with activities, and updates that.
-func findObstacles(ctx context.Context, routers []*Router, activities []uint64, required condition) []error {
-	obstacles := make([]error, len(routers))
+func findConvergenceErrors(ctx context.Context, routers []*Router, activities []uint64, required condition) []error {
+	reasons := make([]error, len(routers))
 	var group sync.WaitGroup
 	for index, router := range routers {
 		if router.IsOutOfService() {
@@ -133,12 +133,12 @@ func findObstacles(ctx context.Context, routers []*Router, activities []uint64, 
 				err = router.checkQuiet(status, &activities[index])
 			}
 			if err != nil {
-				obstacles[index] = fmt.Errorf("%s: %w", router.Name, err)
+				reasons[index] = fmt.Errorf("%s: %w", router.Name, err)
 			}
 		})
 	}
 	group.Wait()
-	return slices.DeleteFunc(obstacles, func(err error) bool { return err == nil })
+	return slices.DeleteFunc(reasons, func(err error) bool { return err == nil })
 }
 
 func (r *Router) checkRecovered(status Status) error {

@@ -205,14 +205,14 @@ func TestLiveChangesDisturbNoOtherSession(t *testing.T) {
 
 func TestEndpointInUseIsRetried(t *testing.T) {
 	c := newTestCard(t)
-	occupant, err := udpbatch.Listen(c.settings.Ports[0].Transport.Local, udpbatch.Options{})
+	conflictingSocket, err := udpbatch.Listen(c.settings.Ports[0].Transport.Local, udpbatch.Options{})
 	c.check(err)
 	c.takeOver()
 	testwait.Until(t, "the port is reported down", func() bool {
 		ports := c.programmer.GetCards()[0].Ports
 		return len(ports) > 0 && ports[0].Down
 	})
-	c.check(occupant.Close())
+	c.check(conflictingSocket.Close())
 	c.waitUntilUp()
 }
 
