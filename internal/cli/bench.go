@@ -83,7 +83,7 @@ func newBenchmarkCommand(name, summary string, run benchmarkFunction) *cobra.Com
 	flags.IntVar(&options.PartialFeedCount, "partial-feeds", 0, "number of neighbors that announce only 2% of the table; a typical edge has 56")
 	flags.IntVar(&options.Workload.IPv4Prefixes, "prefixes", 1_000_000, "IPv4 prefixes in a full feed; with a file, an upper limit")
 	flags.IntVar(&options.Workload.IPv6Prefixes, "ipv6-prefixes", 0, "IPv6 prefixes in a full feed; with a file, an upper limit")
-	flags.StringVar(&options.Workload.PrefixFile, "prefix-file", "", "text or gzip `file` with one prefix on each line")
+	flags.StringVar(&options.Workload.PrefixFile, "prefix-file", "", "plain, gzip or bzip2 text `file` with one prefix on each line")
 	flags.StringVar(&options.Workload.RIBFile, "rib-file", "", "MRT RIB dump `file` whose peers' tables are the feeds")
 	flags.StringVar(&options.Workload.UpdateFile, "update-file", "", "MRT update dump `file` that is repeated as the churn")
 	flags.IntVar(&options.Workload.ExtraCommunities, "extra-communities", 0, "communities added to every route")

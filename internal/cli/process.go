@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"nsfr/internal/buildinfo"
+	"nsfr/internal/fabric"
+	"nsfr/internal/linecard"
+	"nsfr/internal/processor"
+	"nsfr/internal/supervisor"
+)
+
+func newProcessorCommand() *cobra.Command {
+	return newProcessCommand("processor", "Run one route processor", fabric.ProcessorMember, func(ctx context.Context, settings processSettings) error {
+		if settings.slot < 0 || settings.slot >= fabric.ProcessorCount {
+			return fmt.Errorf("--slot %d is neither 0 nor 1", settings.slot)
+		}
+		return processor.Run(ctx, processor.Options{
+			Slot:           settings.slot,
+			StateDirectory: settings.stateDirectory,
+			Chassis:        settings.Chassis,
+			StartupConfig:  settings.StartupConfig,
+			Credentials:    settings.Credentials,
+			Logger:         settings.logger,
+		})
+	})
+}
+
+// processSettings are what a provisioned state directory tells a process.
+type processSettings struct {
+	supervisor.Provisions
+	slot           int
+	stateDirectory string
+	logger         *slog.Logger
+}
+
+const linecardCommandName = "linecard"
+
+func newLinecardCommand() *cobra.Command {
+	return newProcessCommand(linecardCommandName, "Run one line card", fabric.CardMember, func(ctx context.Context, settings processSettings) error {
+		if settings.slot < 0 || settings.slot >= settings.Chassis.CardCount {
+			return fmt.Errorf("--slot %d is not from 0 to %d", settings.slot, settings.Chassis.CardCount-1)
+		}
+		return linecard.Run(ctx, linecard.Options{
+			Slot:           settings.slot,
+			StateDirectory: settings.stateDirectory,
+			Chassis:        settings.Chassis,
+			Credentials:    settings.Credentials,
+			Logger:         settings.logger,
+		})
+	})
+}
+
+func newProcessCommand(name, description string, getMember func(slot int) fabric.Member, run func(context.Context, processSettings) error) *cobra.Command {
+	var settings processSettings
+	command := &cobra.Command{
+		Use:   name + " --state-directory DIRECTORY --slot N",
+		Short: description + " (`nsfr router` starts it)",
+		Args:  acceptArguments(0, 0),
+	}
+	command.Flags().StringVar(&settings.stateDirectory, "state-directory", "", "`DIRECTORY` of this process, provisioned by nsfr router")
+	command.Flags().IntVar(&settings.slot, "slot", 0, "slot number `N`")
+	command.MarkFlagsOneRequired("state-directory")
+	command.MarkFlagsOneRequired("slot")
+	level := addLogLevelFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if settings.Provisions, err = supervisor.LoadProvisions(settings.stateDirectory); err != nil {
+			return err
+		}
+		unlock, err := supervisor.LockDirectory(settings.stateDirectory)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+		settings.logger = newLogger(getMember(settings.slot).String(), *level)
+		settings.logger.Info("process starting", "pid", os.Getpid(), "version", buildinfo.GetVersion())
+		err = run(command.Context(), settings)
+		if errors.Is(err, context.Canceled) && command.Context().Err() != nil {
+			return nil
+		}
+		return err
+	}
+	return command
+}
