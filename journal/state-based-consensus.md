@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design asks for pre-vote, leases, learning after a bad disk and a replicated config. As separate request and reply exchanges, each needs its own retransmission, timeout and handling of late replies, and each pair of them can interleave.
+The router needs pre-vote, leases, learning after a bad disk and a replicated config. As separate request and reply exchanges, each needs its own retransmission, timeout and handling of late replies, and each pair of them can interleave.
 
 ## Options
 
@@ -12,7 +12,7 @@ The design asks for pre-vote, leases, learning after a bad disk and a replicated
 | Typed requests and replies | Not built, for the reason above. |
 | Every message is the sender's whole state | Chosen. A receiver takes the maximum of two fields. A vote, a lease and an acknowledgement are predicates over the latest states. Any message can be lost or replaced by its successor, so the send queue has one element. |
 
-The config text stays out of the protocol. Snapshots are named by hash, and storing one means nothing until its version is published. A failure before that is a definite refusal, which is stronger than the design's "outcome unknown after replication starts". Eligibility compares the snapshot and not the whole version. Otherwise the commit under a new epoch would disqualify a crashed processor that holds the same config.
+The config text stays out of the protocol. Snapshots are named by hash, and storing one means nothing until its version is published. A failure before that is a definite refusal, which is stronger than a blanket "outcome unknown after replication starts". Eligibility compares the snapshot and not the whole version. Otherwise the commit under a new epoch would disqualify a crashed processor that holds the same config.
 
 The rollback of `commit --confirmed` is itself a commit, and a commit needs a standby. After a crash there may be none, which is when an operator most needs the rollback. The rollback snapshot is therefore a pure function of the unconfirmed one, and both processors store the two together.
 
