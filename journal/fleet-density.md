@@ -1,0 +1,57 @@
+# What limits the routers on one machine
+
+**Problem.** The design expected memory to decide density. It does not: 48 full-table routers use 26 GiB of 128.
+Threads and wake-ups do. [docs/scale.md](../docs/scale.md) has the current figures. All runs here are single runs
+on shared virtual machines, unless a count is given.
+
+## Threads
+
+`kernel.pid_max` was 32,768, and a router had 118 threads, so at most 277 fit.
+
+| Process | Before | After | Change |
+| --- | --- | --- | --- |
+| Card | 7.6 | 4.6 | No signal handler. `signal.Notify` costs three threads, and a card has nothing to do at exit. |
+| Supervisor | 15 | 7.3 | Waits on a pidfd in the poller. That alone gave 13.7, because ten concurrent starts had already made the threads. Starts are now serial. |
+| Processor | 21 | 11 | The lab lowers `GOMAXPROCS` when more than 16 routers share a machine. |
+
+## Idle CPU
+
+25 routers with 60 sessions each kept 57% of an 8-core machine busy, at 106,000 context switches a second. `perf`
+gave 17% of the machine to BFD, 12% to the Go scheduler, 7% to its monitor thread and at least 9% to fabric heartbeats.
+The lab's own status polls took 5%. After halving the heartbeats between cards, sending them with raw system calls
+and polling less often, such machines were 35 to 50% busy. These changes were not measured separately.
+
+## A kill during a burst, on 48 routers
+
+| Step | Longest probe gap | False BFD failures |
+| --- | --- | --- |
+| 200 flows | Not judged: interrupted | 37 in the second kill |
+| 48 flows | 116 ms | 22 |
+| Lazy stale marks, and exports coalesced for 100 ms | 50.4 ms | 0 |
+| The same scenario, with further changes to selection and export | 45 ms | 0 |
+
+The last two rows differ by less than runs do, so the margin to 50 ms is thin.
+
+- **Probes are load.** Each hop of a probe wakes a sleeping process. 200 flows over up to four routers took roughly
+  a third of the 32 cores. I had assumed that the burst was the cost, until the profile showed forwarding on top.
+- **Stale marks.** When a reflector restarted, 22 helpers rewrote up to 700,000 entries on each of 8 cards at once,
+  and whole cards missed BFD. Marks now reach the cards only if a restart lasts.
+- **Small writes.** A burst reaches every router, which wrote to 58 sessions 40 times a second, through two
+  sockets each. Export, relay and the reading speakers were the largest items in the profile of a 400-router fleet.
+  They now write 10 times a second. This went in together with the lazy marks.
+- **Failed: jitter.** Routers export in lockstep, so I tried a random interval of 100 to 200 ms. With 11 routers on
+  each of 15 machines, both variants on each, the median longest gap was 34 ms without and 33 ms with it, and the
+  median worst recovery 17.8 and 17.2 s. Not adopted.
+
+What remains is run-queue delay. On a saturated machine, `perf sched` showed card threads runnable but not running
+for up to 110 ms. An unprivileged process cannot give forwarding and BFD a real-time priority.
+
+## Placement
+
+Round robin over 40 machines put all 18 clients of a reflector pair on two machines, because 20 pairs divide 40.
+One of them was saturated by the first kill and never recovered. The generator now spreads each pair's clients.
+
+## The estimate
+
+`lab` predicts 29.3 GiB for 48 routers. The routers peaked at 26.1 GiB, and the lab process used 2.3 GiB. For 160
+routers with small tables it predicts 7.1 GiB, against 7.9 measured. It does not estimate CPU.
