@@ -26,8 +26,13 @@ func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 func (r *Replica) GetNextDeadline() time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.directory.GetNextDeadline()
+}
+
+// GetNextDeadline returns the earliest deadline, or the zero time if none runs.
+func (d Directory) GetNextDeadline() time.Time {
 	var next time.Time
-	for _, neighbor := range r.directory.Neighbors {
+	for _, neighbor := range d.Neighbors {
 		for _, state := range neighbor.Families {
 			next = wait.GetEarlierDeadline(next, state.GetNextDeadline())
 		}

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"nsfr/internal/api"
 	"nsfr/internal/cardlink"
@@ -18,8 +19,14 @@ import (
 	"nsfr/internal/route"
 )
 
-// loadBatchSize is the number of read-back entries in one call of the RIB.
-const loadBatchSize = 4096
+const (
+	// loadBatchSize is the number of read-back entries in one call of the RIB.
+	loadBatchSize = 4096
+	// imminentExpiry is how near a grace deadline must be for the read-back
+	// entries to load before any import. That slows the recovery, but nothing
+	// can be withdrawn until they are loaded.
+	imminentExpiry = 3 * time.Second
+)
 
 // active is the state of this processor during one epoch.
 type active struct {
@@ -33,6 +40,8 @@ type active struct {
 	takeover   *takeover
 	// started is closed once the first topology is stored.
 	started chan struct{}
+	// exclusiveLoad keeps sessions from importing while the entries load first.
+	exclusiveLoad sync.WaitGroup
 
 	// mutex serializes the changes of topology and of port states. Readers of
 	// topology do not need it.
@@ -101,17 +110,28 @@ func (p *processor) startActive(a *active) error {
 	for _, family := range route.Families {
 		a.rib.HoldWithdrawals(family, true)
 	}
+	deadline := snapshot.Directory.GetNextDeadline()
+	isExpiryImminent := !deadline.IsZero() && time.Until(deadline) < imminentExpiry
+	if isExpiryImminent {
+		a.exclusiveLoad.Add(1)
+		defer a.exclusiveLoad.Done()
+	}
 	a.replaceTopology(p.config, inheritance{directory: snapshot.Directory, checkpoint: readCheckpoint(p.node, a.logger)})
 	close(a.started)
 	a.takeover.begin(snapshot)
 	p.active.Store(a)
+	if !isExpiryImminent {
+		a.rib.WaitForPrefixes(countEntries(snapshot.Routes))
+	}
 	return a.loadInstalled(snapshot.Routes)
 }
 
+func countEntries(routes fib.Changes) (counts [route.FamilyCount]int) {
+	_ = routes.Walk(func(change route.Change) { counts[change.Prefix.Family]++ }) // ReadBack has validated the routes.
+	return counts
+}
+
 func (a *active) loadInstalled(routes fib.Changes) error {
-	var entryCounts [route.FamilyCount]int
-	_ = routes.Walk(func(change route.Change) { entryCounts[change.Prefix.Family]++ }) // ReadBack has validated the routes.
-	a.rib.WaitForPrefixes(entryCounts)
 	var err error
 	batch := make([]route.Change, 0, loadBatchSize)
 	flush := func() {

@@ -28,6 +28,7 @@ func (n *neighbor) GetRestartFlags() session.RestartFlags {
 }
 
 func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
+	n.active.exclusiveLoad.Wait()
 	stream := n.routes.Open(rib.SessionParameters{
 		RouterID:       negotiated.Open.RouterID,
 		Families:       negotiated.Families,
