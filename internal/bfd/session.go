@@ -123,7 +123,13 @@ func (s *Session) SetMode(mode Mode) {
 // SetCut emulates a cut link. While isCut is set, the session silently drops
 // the packets of both directions, so that both sides time out.
 func (s *Session) SetCut(isCut bool) {
-	s.update(func() { s.isCut = isCut })
+	s.update(func() {
+		// Packets that arrived since the last cycle precede the change.
+		if endpoint := s.engine.endpoints[s.config.Local]; endpoint != nil {
+			s.engine.receivePackets(endpoint, time.Now())
+		}
+		s.isCut = isCut
+	})
 }
 
 // Close removes the session silently, which the neighbor sees as a failure
