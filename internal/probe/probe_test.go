@@ -16,6 +16,7 @@ import (
 	"nsfr/internal/packet"
 	"nsfr/internal/record"
 	"nsfr/internal/record/recordtest"
+	"nsfr/internal/testaddress"
 	"nsfr/internal/testwait"
 )
 
@@ -44,10 +45,8 @@ func listenOnLoopback(t *testing.T) (*net.UDPConn, netip.AddrPort) {
 	return conn, conn.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
-func findFreeEndpoint(t *testing.T) netip.AddrPort {
-	conn, endpoint := listenOnLoopback(t)
-	conn.Close()
-	return endpoint
+func drawEndpoint() netip.AddrPort {
+	return netip.AddrPortFrom(testaddress.Draw(), 29200)
 }
 
 // newHarness calls filter before each probe is forwarded.
@@ -58,8 +57,8 @@ func newHarness(t *testing.T, filter func(payload) (isForwarded bool)) *harness 
 	engine := bfd.NewEngine()
 	go engine.Run(t.Context())
 	for _, neighbor := range empty.Topology.Neighbors {
-		neighbor.Packets = config.Transport{Local: findFreeEndpoint(t), Remote: relayEndpoint}
-		neighbor.BFD = config.Transport{Local: findFreeEndpoint(t), Remote: findFreeEndpoint(t)}
+		neighbor.Packets = config.Transport{Local: drawEndpoint(), Remote: relayEndpoint}
+		neighbor.BFD = config.Transport{Local: drawEndpoint(), Remote: drawEndpoint()}
 		_, err := engine.AddSession(bfd.SessionConfig{
 			Local: neighbor.BFD.Remote, Remote: neighbor.BFD.Local, Parameters: bfd.Parameters{Interval: 50 * time.Millisecond, Multiplier: 3},
 		})
