@@ -111,7 +111,7 @@ func Run(ctx context.Context, options Options) (results []Result, err error) {
 		}
 		return err
 	})
-	err = group.Wait()
+	err = errors.Join(group.Wait(), scheduling.SetProcessAffinity(cpus))
 	return results, err
 }
 
