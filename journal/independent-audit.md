@@ -22,7 +22,14 @@ window four times out of four. Counted from the processor's log line, one of thr
 At 60 x 1M, in three parts, 14 of 17 scenarios passed and none of 14.9 million probes was lost. In `stale-checkpoint`,
 `repeated-crashes` and `empty-disks`, 551 probes were 50 to 98 ms late, and recovery took 12 s. On an earlier commit the
 same three had at most 36 ms and about 4 s. The virtual machine's other 16 cores were overloaded, with a 15-minute load
-average of 129, but no comparison has ruled out a regression.
+average of 129.
+
+## The run on 3c662db
+
+16 of 17 scenarios passed, including those three, and the longest delay was 35.5 ms. `markers-missing` failed: after a
+takeover 1 s before a neighbor's deadline, withdrawals came 2.94 s late. Nothing is selected until the read-back entries
+are loaded, and the load competed with sixty importers. It now runs first when a deadline is less than 3 s away. Side by
+side, in one run each, the last withdrawal came after 2.10 s without that change and after 1.21 s with it.
 
 ## Mistakes in the audit
 
