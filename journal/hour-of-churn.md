@@ -7,7 +7,19 @@ changes, one run. It missed the target of flat memory, and the checker failed it
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | PSS, MiB | 1,355 | 1,437 | 1,525 | 1,556 | 1,590 | 1,620 | 1,649 | 1,687 | 1,718 | 1,738 |
 
-Memory stayed below 2 GiB but still grew by about 5 MiB a minute in the second half. The cause is not established.
+Memory stayed below 2 GiB but still grew by about 5 MiB a minute in the second half.
+
+A replay of 72M changes from the same generator into the RIB alone, with a count of the attribute sets that routes refer
+to, showed the cause. A changed route keeps attributes of its own and never returns to those of its group, so the live
+data grows. Unreferenced sets stay below 4%.
+
+| Minute | 0 | 6 | 18 | 30 | 42 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Tables, MiB | 877 | 1,049 | 1,210 | 1,277 | 1,325 | 1,403 |
+| Live sets, millions | 9.85 | 11.04 | 12.46 | 13.53 | 14.44 | 15.59 |
+| Unreferenced sets, millions | 0.00 | 0.32 | 0.44 | 0.47 | 0.45 | 0.59 |
+
+That accounts for 354 of the 383 MiB between minutes 6 and 60.
 
 During the hour none of 36M probes was lost, no session dropped, and the final tables matched the model. Latency to all
 FIBs had a median of 5.1 ms, a p99 of 20.4 ms and one unexplained maximum of 6.0 s.
