@@ -31,6 +31,13 @@ takeover 1 s before a neighbor's deadline, withdrawals came 2.94 s late. Nothing
 are loaded, and the load competed with sixty importers. It now runs first when a deadline is less than 3 s away. Side by
 side, in one run each, the last withdrawal came after 2.10 s without that change and after 1.21 s with it.
 
+## The run on dd7a84e
+
+Again 16 of 17 passed. None of 12.8 million probes was lost, and the longest delay was 34 ms. In `markers-missing` the
+cards stopped forwarding after 0.78 s, down from 2.17 s, but two UPDATEs came after 2.000 and 2.003 s, so it still
+failed. The other 16 cores ran unit tests. What remains lies between the cards and the neighbors, perhaps in the
+socket buffers that the table transfer fills. That has not been traced.
+
 ## Mistakes in the audit
 
 - It expected four cards to keep forwarding after the other four and both processors crashed. They cannot tell that from
