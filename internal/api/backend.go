@@ -43,6 +43,9 @@ type Backend interface {
 
 	// ParseConfig is config.Parse. The result may be shared, and must not be modified.
 	ParseConfig(name string, text []byte) (*config.Router, error)
+	// ListLimitResets returns the sessions that candidate would end, because they
+	// hold more routes than its maximum_prefixes.
+	ListLimitResets(candidate *config.Router) []config.Reset
 	// GetConfig returns a revision with its secrets, or ErrNotFound. Revision 0
 	// is a linearizable read of the committed config.
 	GetConfig(ctx context.Context, revision uint64) (Config, error)

@@ -99,6 +99,8 @@ func (*memoryBackend) ParseConfig(name string, text []byte) (*config.Router, err
 	return config.Parse(name, text)
 }
 
+func (*memoryBackend) ListLimitResets(*config.Router) []config.Reset { return nil }
+
 func (b *memoryBackend) GetConfigHistory(context.Context) (history []Revision, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

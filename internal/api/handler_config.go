@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -74,7 +75,21 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, convertError(err, ErrInvalid)
 	}
-	return commitPlan{committed: committed.Revision, text: string(text), diff: config.Compare(before, after)}, nil
+	return commitPlan{committed: committed.Revision, text: string(text), diff: h.compareConfigs(before, after)}, nil
+}
+
+// compareConfigs adds the resets that depend on the received routes to config.Compare.
+func (h *processorHandler) compareConfigs(before, after *config.Router) config.Diff {
+	diff := config.Compare(before, after)
+	for _, reset := range h.backend.ListLimitResets(after) {
+		index := slices.IndexFunc(diff.Resets, func(other config.Reset) bool { return other.Neighbor == reset.Neighbor })
+		if index < 0 {
+			diff.Resets = append(diff.Resets, reset)
+		} else {
+			diff.Resets[index].Reason += "; " + reset.Reason
+		}
+	}
+	return diff
 }
 
 func (r *CommitRequest) validate() error {

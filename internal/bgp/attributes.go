@@ -182,7 +182,8 @@ func containsUint32(list []byte, value uint32) bool {
 
 // Append appends the canonical attribute block, without NEXT_HOP and the
 // multiprotocol attributes: recognized attributes in ascending order, then the
-// unknown ones, all with the shortest header. Equal attributes give equal bytes.
+// unknown ones, all with the shortest header, and each large community once.
+// Equal attributes give equal bytes.
 // fourByteAS states whether the receiver has that capability.
 func (a *Attributes) Append(buffer []byte, fourByteAS bool) []byte {
 	buffer = append(buffer, FlagTransitive, byte(AttributeOrigin), 1, byte(a.Origin))
@@ -208,7 +209,9 @@ func (a *Attributes) Append(buffer []byte, fourByteAS bool) []byte {
 	if !fourByteAS {
 		buffer = a.appendAS4Attributes(buffer)
 	}
-	buffer = a.appendValue(buffer, AttributeLargeCommunities, a.LargeCommunities)
+	if len(a.LargeCommunities) > 0 {
+		buffer = a.appendRecognized(buffer, AttributeLargeCommunities, removeDuplicateLargeCommunities(a.LargeCommunities))
+	}
 	return append(buffer, a.Unknown...)
 }
 

@@ -217,7 +217,7 @@ func (p *Parser) decodeValue(attributeType AttributeType, value []byte, attribut
 	case AttributeAS4Aggregator:
 		return !p.FourByteAS && decodeAggregator(&p.transition.as4Aggregator, value)
 	case AttributeLargeCommunities:
-		return decodeList(&attributes.LargeCommunities, value, 12)
+		return decodeList(&attributes.LargeCommunities, value, largeCommunitySize)
 	default:
 		return false
 	}

@@ -111,6 +111,17 @@ func TestOptionalAttributesPropagate(t *testing.T) {
 	}
 }
 
+func TestDuplicateLargeCommunitiesAreRemoved(t *testing.T) {
+	const low, high = "0000fbf4 00000001 00000002", "0000fbf4 00000001 00000003"
+	for received, expected := range map[string]string{
+		"c02018" + low + low:         "c0200c" + low,
+		"c02024" + high + low + high: "c02018" + low + high,
+		"c02018" + high + low:        "c02018" + high + low,
+	} {
+		checkCanonicalBlock(t, &Parser{FourByteAS: true}, mandatoryHex+received, originHex+pathHex+expected)
+	}
+}
+
 func TestTwoByteNeighbor(t *testing.T) {
 	const path, as4Path = "400206 0202 fbf5 5ba0", "c01106 0201 00010000"
 	const widened, merged = "40020a 0202 0000fbf5 00005ba0", "40020c 0201 0000fbf5 0201 00010000"

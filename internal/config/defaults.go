@@ -97,6 +97,7 @@ func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
 		RouteReflectorClient: new(false),
 		NextHopSelf:          new(true), // Without an IGP, no other next hop is reachable.
 		TTLSecurity:          new(false),
+		EnforceFirstAS:       new(true),
 	})
 	for _, name := range []*string{&neighbor.Import, &neighbor.Export} {
 		if isBuiltInPolicy(*name) {
@@ -119,6 +120,7 @@ func (p *Peering) inherit(parent Peering) {
 	p.RouteReflectorClient = cmp.Or(p.RouteReflectorClient, parent.RouteReflectorClient)
 	p.NextHopSelf = cmp.Or(p.NextHopSelf, parent.NextHopSelf)
 	p.TTLSecurity = cmp.Or(p.TTLSecurity, parent.TTLSecurity)
+	p.EnforceFirstAS = cmp.Or(p.EnforceFirstAS, parent.EnforceFirstAS)
 	p.MaximumPrefixes = cmp.Or(p.MaximumPrefixes, parent.MaximumPrefixes)
 	p.Password = cmp.Or(p.Password, parent.Password)
 }

@@ -132,6 +132,8 @@ type Peering struct {
 	RouteReflectorClient *bool          `yaml:"route_reflector_client,omitempty"`
 	NextHopSelf          *bool          `yaml:"next_hop_self,omitempty"`
 	TTLSecurity          *bool          `yaml:"ttl_security,omitempty"`
+	// EnforceFirstAS rejects an eBGP route whose AS_PATH does not start with AS.
+	EnforceFirstAS *bool `yaml:"enforce_first_as,omitempty"`
 	// MaximumPrefixes limits the received prefixes of each family. 0 is unlimited.
 	MaximumPrefixes int `yaml:"maximum_prefixes,omitempty"`
 	// Password is the TCP MD5 key (RFC 2385).

@@ -2,15 +2,35 @@ package processor
 
 import (
 	"context"
+	"fmt"
 
 	"nsfr/internal/api"
 	"nsfr/internal/config"
 	"nsfr/internal/configstore"
 	"nsfr/internal/redundancy"
+	"nsfr/internal/session"
 )
 
 func (p *processor) ParseConfig(name string, text []byte) (*config.Router, error) {
 	return p.parsed.Parse(name, text)
+}
+
+func (p *processor) ListLimitResets(candidate *config.Router) (resets []config.Reset) {
+	active, err := p.getActive()
+	if err != nil {
+		return nil
+	}
+	for _, configured := range candidate.Neighbors {
+		neighbor := active.getNeighbors()[configured.Address]
+		if neighbor == nil || neighbor.peer.GetStatus().State != session.StateEstablished {
+			continue
+		}
+		if neighbor.routes.CheckMaximumPrefixes(configured.MaximumPrefixes) != nil {
+			reason := fmt.Sprintf("received routes exceed maximum_prefixes %d", configured.MaximumPrefixes)
+			resets = append(resets, config.Reset{Neighbor: configured.Address, Reason: reason})
+		}
+	}
+	return resets
 }
 
 func (p *processor) GetConfig(ctx context.Context, revision uint64) (api.Config, error) {

@@ -126,7 +126,7 @@ func (f *routeFormatter) format(found rib.Route) *api.Route {
 			Best:           path.Best,
 			Backup:         path.Backup,
 			Stale:          path.Stale,
-			Rejected:       path.Reason == rib.ReasonLoop || path.Reason == rib.ReasonImportPolicy || path.Reason == rib.ReasonNextHop,
+			Rejected:       path.IsRejected(),
 			Reason:         path.Reason,
 			WireAttributes: path.Attributes,
 		})

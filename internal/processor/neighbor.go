@@ -101,6 +101,7 @@ func (n *neighbor) getRIBConfig(current *topology, configured *config.Neighbor) 
 		LocalNextHops:   [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Address, route.IPv6: port.IPv6.Address},
 		ReflectorClient: *configured.RouteReflectorClient,
 		NextHopSelf:     *configured.NextHopSelf,
+		EnforceFirstAS:  *configured.EnforceFirstAS,
 		Import:          current.config.policies.GetImportPolicy(configured),
 		Export:          current.config.policies.GetExportPolicy(configured),
 		MaximumPrefixes: configured.MaximumPrefixes,
@@ -119,7 +120,7 @@ func (n *neighbor) reconfigure(previous, current *topology) {
 	resetReason := config.GetResetReason(previous.config.Router, current.config.Router, n.address)
 	n.routes.Reconfigure(n.getRIBConfig(current, configured))
 	n.peer.Reconfigure(session.NewConfig(current.config.Router, configured), resetReason)
-	if err := n.routes.CheckMaximumPrefixes(); err != nil {
+	if err := n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes); err != nil {
 		n.peer.Fail(err)
 	}
 }

@@ -14,6 +14,7 @@ type Reason = string
 // decision process at which it can lose.
 const (
 	ReasonLoop         Reason = "loop detected"
+	ReasonFirstAS      Reason = "AS path does not start with the neighbor's AS"
 	ReasonImportPolicy Reason = "rejected by import policy"
 	ReasonNextHop      Reason = "next hop unreachable"
 

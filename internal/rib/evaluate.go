@@ -23,6 +23,8 @@ type importRules struct {
 	local      identity
 	neighborAS uint32
 	policy     boundPolicy
+	// enforcesFirstAS is false for an internal neighbor.
+	enforcesFirstAS bool
 	// nextHops lists the acceptable next hops, the neighbor's own first.
 	nextHops []nextHop
 }
@@ -41,6 +43,7 @@ func newImportRules(t *table, config *NeighborConfig) *importRules {
 		policy:     t.bindPolicy(config.Import),
 		nextHops:   []nextHop{{topology.getPort(config.Port).Peers[t.family], config.Port}},
 	}
+	rules.enforcesFirstAS = config.EnforceFirstAS && !rules.isInternal()
 	if rules.isInternal() {
 		for _, port := range topology.ports {
 			rules.nextHops = append(rules.nextHops, nextHop{port.Peers[t.family], port.ID})
@@ -55,7 +58,7 @@ func (r *importRules) isInternal() bool {
 }
 
 func (r *importRules) equals(other *importRules) bool {
-	return r.local == other.local && slices.Equal(r.nextHops, other.nextHops) &&
+	return r.local == other.local && r.enforcesFirstAS == other.enforcesFirstAS && slices.Equal(r.nextHops, other.nextHops) &&
 		r.policy.GetFingerprint() == other.policy.GetFingerprint()
 }
 
@@ -117,6 +120,8 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 	switch {
 	case rules.hasLoop(attributes):
 		e.rejection = ReasonLoop
+	case attributes.FirstAS != rules.neighborAS && rules.enforcesFirstAS:
+		e.rejection = ReasonFirstAS
 	case !e.policy.ApplyForSelection(rules.policy.Policy, attributes, listMask, rules.neighborAS):
 		e.rejection = ReasonImportPolicy
 	case port == route.NoPort:

@@ -33,6 +33,25 @@ func TestMalformedAttributeWithdrawsRoute(t *testing.T) {
 	})
 }
 
+func TestEnforceFirstAS(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		config := makeNeighborConfig(0)
+		for index, asPath := range [][]uint32{{config.AS, 9}, {9, config.AS}, nil} {
+			r.sessions[0].announce(t, testPath{port: config.Port, asPath: asPath}, makePrefix(route.IPv4, index))
+		}
+		r.assertSent(3, 0)
+
+		config.EnforceFirstAS = true
+		r.neighbors[0].Reconfigure(config)
+		r.assertSent(3, 2)
+		found, _ := r.LookupExact(makePrefix(route.IPv4, 1))
+		assertEqual(t, "reason", found.Paths[0].Reason, ReasonFirstAS)
+
+		r.sessions[0].announce(t, testPath{port: config.Port, asPath: []uint32{9}}, makePrefix(route.IPv4, 0))
+		r.assertSent(3, 3)
+	})
+}
+
 func TestInvalidNLRIResetsSession(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		assertNotification(t, r.sessions[0].Import(makeUpdate(route.Prefix{Length: 33}, nil)), bgp.InvalidNetworkField)

@@ -64,6 +64,9 @@ type NeighborConfig struct {
 	LocalNextHops   [route.FamilyCount]netip.Addr
 	ReflectorClient bool
 	NextHopSelf     bool
+	// EnforceFirstAS rejects an external path that does not start with AS
+	// (RFC 4271 section 6.3, RFC 7606 section 7.2).
+	EnforceFirstAS bool
 	// Import and Export must not be nil.
 	Import, Export *policy.Policy
 	// MaximumPrefixes limits the received routes of each family, not counting

@@ -35,6 +35,11 @@ type Path struct {
 	Attributes []byte
 }
 
+// IsRejected reports whether the path takes no part in selection.
+func (p *Path) IsRejected() bool {
+	return p.Reason == ReasonLoop || p.Reason == ReasonFirstAS || p.Reason == ReasonImportPolicy || p.Reason == ReasonNextHop
+}
+
 // LookupExact returns the route of prefix, if it has a path or a FIB entry.
 func (r *RIB) LookupExact(prefix route.Prefix) (Route, bool) {
 	return r.lookup(prefix, (*table).describeRoute)
