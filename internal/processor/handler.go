@@ -41,6 +41,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
 	n.mutex.Unlock()
 	for _, family := range route.Families {
 		if negotiated.Families[family] {
+			n.waitForSweep(family)
 			n.publish(family, func(state *fib.NeighborFamily) { state.Up = true })
 		}
 		if n.active.takeover.isComplete(family) {
@@ -52,6 +53,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
 }
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time) {
+	n.waitForSweep(family)
 	var restartCount uint64
 	n.publish(family, func(state *fib.NeighborFamily) {
 		state.StaleDeadline.Time, state.HasStaleMarks = deadline, false
@@ -80,12 +82,13 @@ func (n *neighbor) scheduleStaleMarks(family route.Family, deadline time.Time, r
 }
 
 func (n *neighbor) ReceiveEndOfRIB(family route.Family) {
+	n.waitForSweep(family)
 	n.sweepUnresolved(family)
-	n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: true} })
+	n.finishSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: true} })
 }
 
 func (n *neighbor) SweepStale(family route.Family, _ string) {
-	n.recordExpiry(family)
+	n.waitForSweep(family)
 	switch {
 	case failpoint.IsEnabled("keep-stale-routes"):
 	case n.adoptedAllStale[family]:
@@ -93,17 +96,19 @@ func (n *neighbor) SweepStale(family route.Family, _ string) {
 	default:
 		n.routes.ExpireStale(family)
 	}
-	n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { state.StaleDeadline, state.HasStaleMarks = fib.Deadline{}, false })
+	n.expediteExpiry(family)
+	n.finishSweep(family, func(state *fib.NeighborFamily) { state.StaleDeadline, state.HasStaleMarks = fib.Deadline{}, false })
 }
 
 func (n *neighbor) Flush(family route.Family, _ string) {
-	n.recordExpiry(family)
+	n.waitForSweep(family)
 	n.publish(family, func(state *fib.NeighborFamily) { state.Up = false })
 	if !failpoint.IsEnabled("keep-stale-routes") {
 		n.routes.Flush(family)
 	}
+	n.expediteExpiry(family)
 	n.markFinished(family)
-	n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{} })
+	n.finishSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{} })
 }
 
 // sweepUnresolved removes what the neighbor has not resent.
@@ -114,11 +119,15 @@ func (n *neighbor) sweepUnresolved(family route.Family) {
 	n.markFinished(family)
 }
 
-func (n *neighbor) recordExpiry(family route.Family) {
+// expediteExpiry gives a sweep priority over the takeover if it follows a missed
+// deadline, because its withdrawals are then due within 2 s.
+func (n *neighbor) expediteExpiry(family route.Family) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if deadline := n.replicated.Families[family].StaleDeadline; !deadline.IsZero() && !time.Now().Before(deadline.Time) {
 		n.hasExpiredRoutes[family] = true
+		n.active.rib.ExpediteSweeps()
+		n.active.takeover.changed.Notify()
 	}
 }
 
@@ -135,22 +144,5 @@ func (n *neighbor) allowEndOfRIB(family route.Family) {
 	n.mutex.Unlock()
 	if isNegotiated {
 		stream.AllowEndOfRIB(family)
-	}
-}
-
-func (n *neighbor) publishWhenInstalled(family route.Family, change func(*fib.NeighborFamily)) {
-	if n.active.rib.Sync(n.active.ctx) == nil {
-		n.publish(family, change)
-	}
-}
-
-// publish changes the neighbor's entry in the directory. change runs with mutex held.
-func (n *neighbor) publish(family route.Family, change func(*fib.NeighborFamily)) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	previous := n.replicated
-	change(&n.replicated.Families[family])
-	if n.replicated != previous && n.replicated.Address.IsValid() {
-		n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
 	}
 }

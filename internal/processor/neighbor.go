@@ -30,6 +30,8 @@ type neighbor struct {
 	// adoptedAllStale lists the families in which the neighbor was restarting
 	// then and had no stale marks, so that all of its unresolved entries are stale.
 	adoptedAllStale route.FamilySet
+	// sweeps tracks the goroutine of finishSweep.
+	sweeps [route.FamilyCount]sync.WaitGroup
 
 	mutex sync.Mutex
 	link  link

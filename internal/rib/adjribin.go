@@ -49,9 +49,8 @@ type adjRIBIn struct {
 	refreshed  bitset.Set
 	// publishesMarks is set from PublishStaleMarks until the sweep.
 	publishesMarks bool
-	// While isAwaited is set, the neighbor may still resend the unresolved
-	// entries that name it, except those in withdrawn.
-	isAwaited bool
+	resendState
+	// withdrawn holds the prefixes that the neighbor withdrew while it was awaited.
 	withdrawn bitset.Set
 }
 

@@ -90,22 +90,51 @@ func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
 	}
 }
 
-// markAbandonedEntries schedules the selection of the unresolved entries that
-// can no longer be resent. The caller holds the selection lock.
+// ExpediteSweeps selects the unresolved entries of the neighbors swept so far
+// ahead of the running pass, which lasts long while tables arrive. It does not block.
+func (r *RIB) ExpediteSweeps() {
+	r.selector.isInterrupted.Store(true)
+}
+
+// markAbandonedEntries and findAbandonedEntries need the selection lock.
 func (t *table) markAbandonedEntries() {
-	if !t.hasAbandonedEntries.Swap(false) || t.unresolvedCount == 0 {
-		return
+	if t.hasAbandonedEntries.Swap(false) {
+		for _, id := range t.findAbandonedEntries() {
+			t.markDirty(id)
+		}
+	}
+}
+
+// findAbandonedEntries returns the unresolved entries that can no longer be resent.
+func (t *table) findAbandonedEntries() (ids []uint32) {
+	if t.unresolvedCount == 0 {
+		return nil
 	}
 	topology := t.rib.topology.Load()
-	isAwaited := make([]bool, len(t.unresolvedBySource))
-	for source := range isAwaited {
+	resends := make([]resendState, len(t.unresolvedBySource))
+	for source := range resends {
 		if in := topology.getAdjRIBIn(route.SourceID(source), t.family); in != nil {
 			in.mutex.RLock()
-			isAwaited[source] = in.isAwaited
+			resends[source] = in.resendState
 			in.mutex.RUnlock()
 		}
 	}
-	t.markStatesDirty(func(state *prefixState) bool {
-		return state.flags.has(flagUnresolved) && (!isAwaited[state.entry.Source] || !topology.isPortUp(state.entry.Port))
-	})
+	for id := range t.index.GetIDLimit() {
+		state := t.states.At(id)
+		if state.flags.has(flagUnresolved) && (!resends[state.entry.Source].awaitsEntry(state) || !topology.isPortUp(state.entry.Port)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// resendState tells which of the unresolved entries that name a neighbor are awaited.
+type resendState struct {
+	isAwaited bool
+	// hasExpiredMarks excludes those that were loaded with a stale mark.
+	hasExpiredMarks bool
+}
+
+func (s resendState) awaitsEntry(state *prefixState) bool {
+	return s.isAwaited && (!s.hasExpiredMarks || !state.flags.has(flagLoadedStale))
 }

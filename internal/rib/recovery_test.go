@@ -200,6 +200,24 @@ func TestExpireStaleResolvesOnlyEntriesLoadedAsStale(t *testing.T) {
 	})
 }
 
+func TestExpeditedSweepPrecedesOtherSelection(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		expired := makePrefix(route.IPv6, 0)
+		r.announce(0, expired)
+		r.neighbors[0].MarkStale(route.IPv6)
+		r.neighbors[0].PublishStaleMarks(route.IPv6)
+		r.switchOver()
+		r.runBetweenPasses(func() { // It stands for a long pass, for which the sweep must not wait.
+			r.sessions[1].announce(t, makePath(1, 1), makePrefixes(0, 5000)...)
+			r.neighbors[0].ExpireStale(route.IPv6)
+			r.ExpediteSweeps()
+		})
+		waitUntilIdle()
+		assertEqual(t, "first change", r.fib.firstChange, route.Change{Prefix: expired})
+		assertEqual(t, "entry count", len(r.fib.getEntries()), 5000)
+	})
+}
+
 func TestIdenticalResendCausesNoWorkDownstream(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		ipv4, ipv6 := makePrefix(route.IPv4, 0), makePrefix(route.IPv6, 0)

@@ -20,6 +20,8 @@ const (
 // selector is the state of the goroutine that runs selection passes.
 type selector struct {
 	wake wakeup.Signal
+	// isInterrupted makes the pass select the abandoned entries before it continues.
+	isInterrupted atomic.Bool
 
 	// The selection lock guards this group.
 	isLoading bool
@@ -80,15 +82,15 @@ func (t *table) selectPending() {
 	t.markAbandonedEntries()
 	selector.ids = t.takeDirty(selector.ids[:0])
 	unprotected, others := t.separateUnprotected(selector.ids)
-	t.selectPrefixes(unprotected, true)
-	t.selectPrefixes(others, true)
+	t.selectInterruptibly(unprotected, true)
+	t.selectInterruptibly(others, true)
 	if t.needsSelectAll {
 		t.needsSelectAll = false
 		selector.ids = resize(selector.ids, int(t.index.GetIDLimit()))
 		for id := range selector.ids {
 			selector.ids[id] = uint32(id)
 		}
-		t.selectPrefixes(selector.ids, false)
+		t.selectInterruptibly(selector.ids, false)
 	}
 	t.export.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
 }
@@ -111,19 +113,29 @@ func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32)
 	return unprotected, others
 }
 
-// selectPrefixes selects ids, in parallel if there are many. isDirty states
-// that the attributes of their best paths may have changed.
-func (t *table) selectPrefixes(ids []uint32, isDirty bool) {
-	if len(ids) == 0 {
-		return
+// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps.
+func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
+	isInterrupted := &t.rib.selector.isInterrupted
+	for len(ids) > 0 {
+		if isInterrupted.Swap(false) {
+			for _, table := range t.rib.tables {
+				table.selectPrefixes(table.findAbandonedEntries(), true, new(atomic.Bool))
+			}
+		}
+		ids = t.selectPrefixes(ids, isDirty, isInterrupted)
 	}
+}
+
+// selectPrefixes selects ids, in parallel if there are many, until isInterrupted
+// is set. isDirty states that the attributes of their best paths may have changed.
+func (t *table) selectPrefixes(ids []uint32, isDirty bool, isInterrupted *atomic.Bool) (remaining []uint32) {
 	var takenCount atomic.Int64
 	selectBatches := func() {
 		w := workerPool.Get().(*worker)
 		defer workerPool.Put(w)
 		w.startPass(t, isDirty)
 		defer w.finishPass()
-		for {
+		for !isInterrupted.Load() {
 			start := int(takenCount.Add(selectionBatchSize)) - selectionBatchSize
 			if start >= len(ids) {
 				return
@@ -138,4 +150,5 @@ func (t *table) selectPrefixes(ids []uint32, isDirty bool) {
 	selectBatches()
 	helpers.Wait()
 	t.publishCounts()
+	return ids[min(int(takenCount.Load()), len(ids)):]
 }

@@ -42,17 +42,8 @@ func (n *Neighbor) SweepStale(family route.Family) (sweptCount int) {
 // only those that were already stale when LoadInstalled got them.
 func (n *Neighbor) ExpireStale(family route.Family) (sweptCount int) {
 	in := n.received[family]
-	n.rib.runBetweenPasses(func() {
-		in.modify(func() {
-			sweptCount = in.deleteStalePaths()
-			for id := range in.table.index.GetIDLimit() {
-				if state := in.table.states.At(id); state.flags.has(flagLoadedStale) && state.entry.Source == n.source {
-					in.withdrawn.Add(id)
-					in.table.markDirty(id)
-				}
-			}
-		})
-	})
+	in.modify(func() { sweptCount, in.hasExpiredMarks = in.deleteStalePaths(), true })
+	in.table.reportAbandonedEntries()
 	return sweptCount
 }
 
@@ -155,8 +146,12 @@ func (in *adjRIBIn) stopAwaiting() {
 	in.modify(func() {
 		if in.isAwaited {
 			in.isAwaited, in.withdrawn = false, bitset.Set{}
-			in.table.hasAbandonedEntries.Store(true)
-			in.table.rib.selector.wake.Notify()
+			in.table.reportAbandonedEntries()
 		}
 	})
+}
+
+func (t *table) reportAbandonedEntries() {
+	t.hasAbandonedEntries.Store(true)
+	t.rib.selector.wake.Notify()
 }

@@ -123,7 +123,7 @@ func (w *worker) readInstalledSources() {
 func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
 	view, cell := &w.views[in.neighbor.source], in.paths.Get(item.id)
 	if cell == 0 {
-		item.isAwaited = item.state.flags.has(flagUnresolved) && in.isAwaited &&
+		item.isAwaited = item.state.flags.has(flagUnresolved) && in.awaitsEntry(&item.state) &&
 			!in.withdrawn.Has(item.id) && w.topology.isPortUp(item.state.entry.Port)
 	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPortUp(class.port) {
 		item.resent = candidate{view: view, cell: cell, port: class.port, isStale: in.hasStaleMark(item.id)}

@@ -115,7 +115,7 @@ func (c *child) start() (*exec.Cmd, error) {
 	command.Args = append(command.Args, c.options.ExtraArguments...)
 	if !c.member.IsProcessor() {
 		// Otherwise the runtime allocates for every CPU before the card sets its own limit.
-		command.Env = append(command.Environ(), "GOMAXPROCS=2")
+		command.Env = append(command.Environ(), "GOMAXPROCS=1")
 	}
 	command.Stdout, command.Stderr = log, log
 	return command, command.Start()

@@ -1,0 +1,38 @@
+package processor
+
+import (
+	"nsfr/internal/fib"
+	"nsfr/internal/route"
+)
+
+// directoryChange edits a neighbor's entry in the cards' directory. It runs with
+// neighbor.mutex held.
+type directoryChange func(*fib.NeighborFamily)
+
+func (n *neighbor) publish(family route.Family, change directoryChange) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	previous := n.replicated
+	change(&n.replicated.Families[family])
+	if n.replicated != previous && n.replicated.Address.IsValid() {
+		n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
+	}
+}
+
+func (n *neighbor) publishWhenInstalled(family route.Family, change directoryChange) {
+	if n.active.rib.Sync(n.active.ctx) == nil {
+		n.publish(family, change)
+	}
+}
+
+// finishSweep publishes change once the cards have applied a sweep. It returns
+// at once, so that the sweep of the other family does not wait for selection.
+// Only the session's event loop calls it and waitForSweep.
+func (n *neighbor) finishSweep(family route.Family, change directoryChange) {
+	n.sweeps[family].Go(func() { n.publishWhenInstalled(family, change) })
+}
+
+// waitForSweep keeps the directory changes of family in the order of their events.
+func (n *neighbor) waitForSweep(family route.Family) {
+	n.sweeps[family].Wait()
+}
