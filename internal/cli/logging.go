@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"io"
 	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -14,12 +14,12 @@ func addLogLevelFlag(command *cobra.Command) *slog.Level {
 	return level
 }
 
-// newLogger writes to standard error: text on a terminal, and otherwise JSON lines.
-func newLogger(processName string, level slog.Level) *slog.Logger {
+// newLogger writes text if standard error is a terminal, and otherwise JSON lines.
+func newLogger(writer io.Writer, processName string, level slog.Level) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
-	var handler slog.Handler = slog.NewJSONHandler(os.Stderr, options)
+	var handler slog.Handler = slog.NewJSONHandler(writer, options)
 	if _, err := unix.IoctlGetTermios(unix.Stderr, unix.TCGETS); err == nil {
-		handler = slog.NewTextHandler(os.Stderr, options)
+		handler = slog.NewTextHandler(writer, options)
 	}
 	return slog.New(handler).With("process", processName)
 }

@@ -78,7 +78,7 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 			return err
 		}
 		defer unlock()
-		settings.logger = newLogger(getMember(settings.slot).String(), *level)
+		settings.logger = newLogger(supervisor.NewLogWriter(settings.stateDirectory, os.Stderr), getMember(settings.slot).String(), *level)
 		settings.logger.Info("process starting", "pid", os.Getpid(), "version", buildinfo.GetVersion())
 		err = run(command.Context(), settings)
 		if errors.Is(err, context.Canceled) && command.Context().Err() != nil {

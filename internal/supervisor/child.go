@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"sync"
 	"syscall"
@@ -102,7 +101,7 @@ func (c *child) start() (*exec.Cmd, error) {
 	log := c.options.SharedLog
 	if log == nil {
 		var err error
-		if log, err = os.OpenFile(filepath.Join(c.directory, LogFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode); err != nil {
+		if log, err = openLogFile(c.directory); err != nil {
 			return nil, err
 		}
 		defer log.Close()

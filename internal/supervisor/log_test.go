@@ -1,0 +1,35 @@
+package supervisor
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"nsfr/internal/testwait"
+)
+
+func TestLogIsBoundedAndEndsWithTheCrash(t *testing.T) {
+	directory := t.TempDir()
+	standardError, err := openLogFile(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer standardError.Close()
+	writer, mebibyte := NewLogWriter(directory, standardError), make([]byte, 1<<20)
+	for range (retainedLogCount+1)*maximumLogMebibytes + 1 {
+		if _, err := writer.Write(mebibyte); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := standardError.WriteString("panic"); err != nil {
+		t.Fatal(err)
+	}
+	if current, err := os.ReadFile(filepath.Join(directory, LogFileName)); !bytes.Equal(current, append(mebibyte, "panic"...)) {
+		t.Errorf("the log has %d bytes (error %v), expected the last write and the crash", len(current), err)
+	}
+	testwait.Until(t, "the oldest log is deleted", func() bool {
+		files, _ := os.ReadDir(directory)
+		return len(files) == retainedLogCount+1
+	})
+}
