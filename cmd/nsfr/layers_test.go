@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"api", "linecard", "processor", "supervisor"},
 	{
 		"barrier", "bench", "checker", "emulator", "forwardbench", "lab", "labcontrol", "launcher", "probe", "proxy",
-		"record", "report", "scenario", "simulation", "topology", "workload",
+		"record", "report", "scenario", "simulation", "stallmonitor", "topology", "workload",
 	},
 	{"cli"},
 }

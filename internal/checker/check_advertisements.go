@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"nsfr/internal/checker/model"
@@ -54,14 +55,10 @@ func (c *dumpCheck) checkAdvertisement(table *record.NeighborTable, destination 
 // checkRouteEvents requires a change in the network behind every withdrawal,
 // sweep and UPDATE that an emulated neighbor logged.
 func (j *judge) checkRouteEvents() {
-	chunks := slices.Collect(slices.Chunk(j.record.RouteEvents, sampleChunkSize))
-	runInParallel(len(chunks), func(index int) {
-		for _, event := range chunks[index] {
-			if event.Time > j.coldStartEnd {
-				j.checkRouteEvent(event)
-			}
-		}
-	})
+	// The events of one prefix share its solution while that is in the model's cache.
+	events := slices.DeleteFunc(slices.Clone(j.record.RouteEvents), func(event record.RouteEvent) bool { return event.Time <= j.coldStartEnd })
+	slices.SortFunc(events, func(left, right record.RouteEvent) int { return cmp.Compare(left.PrefixIndex, right.PrefixIndex) })
+	visitInParallel(events, j.checkRouteEvent)
 }
 
 func (j *judge) checkRouteEvent(event record.RouteEvent) {

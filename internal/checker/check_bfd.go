@@ -16,7 +16,8 @@ func (j *judge) checkBFD() {
 			j.addMeasurement(LabBFDDownCount, 1)
 		default:
 			j.addMeasurement(BFDDownCount, 1)
-			j.bfd.addViolation(event.Time, "BFD of %s failed (%s) on a working link", session, event.Reason)
+			j.bfd.addViolation(event.Time, "BFD of %s failed (%s) on a working link%s", session, event.Reason,
+				j.newDelayText(interval{event.Time.Add(-bfdStallWindow), event.Time}, session.Router))
 		}
 	}
 	j.visitCardStatuses(j.checkLinkBFD)

@@ -2,10 +2,10 @@ package checker
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
+	"nsfr/internal/checker/model"
 	"nsfr/internal/record"
 	"nsfr/internal/topology"
 )
@@ -30,6 +30,9 @@ type failure struct {
 type flowCheck struct {
 	*judge
 	flow record.Flow
+	// covering lists the prefixes that contain the destination, and group is that of the longest.
+	covering []model.Destination
+	group    uint32
 	// arrivals are ordered by sequence number.
 	arrivals []record.Arrival
 	failures []failure
@@ -51,13 +54,24 @@ func (j *judge) checkProbes() {
 		j.raiseMeasurement(MaxProberStall, getMilliseconds(stall.End.Sub(stall.Start)))
 	}
 	failures, periods := j.listFailures()
-	// Flows to one prefix share its solution while that is in the model's cache.
-	sorted := slices.SortedFunc(maps.Values(flows), func(left, right record.Flow) int { return left.Destination.Compare(right.Destination) })
-	runInParallel(len(sorted), func(index int) {
-		check := flowCheck{j, sorted[index], arrivals[sorted[index].ID], failures, periods}
-		slices.SortStableFunc(check.arrivals, func(left, right record.Arrival) int { return cmp.Compare(left.FirstSequence, right.FirstSequence) })
-		check.checkFlow()
+	var checks []*flowCheck
+	for id, flow := range flows {
+		checks = append(checks, &flowCheck{judge: j, flow: flow, arrivals: arrivals[id], failures: failures, failurePeriods: periods})
+	}
+	visitInParallel(checks, (*flowCheck).prepare)
+	// Flows to one group share its solutions while those are in the model's cache.
+	slices.SortFunc(checks, func(left, right *flowCheck) int {
+		return cmp.Or(cmp.Compare(left.group, right.group), left.flow.Destination.Compare(right.flow.Destination))
 	})
+	visitInParallel(checks, (*flowCheck).checkFlow)
+}
+
+func (c *flowCheck) prepare() {
+	slices.SortStableFunc(c.arrivals, func(left, right record.Arrival) int { return cmp.Compare(left.FirstSequence, right.FirstSequence) })
+	c.covering = findCoveringPrefixes(c.network, c.localPrefixes, c.flow.Destination)
+	if len(c.covering) > 0 && !c.covering[0].IsForeign() {
+		c.group = c.record.Universe.GetGroup(c.covering[0].Index)
+	}
 }
 
 func (j *judge) listFailures() (failures []failure, periods intervalSet) {
@@ -78,7 +92,7 @@ func (j *judge) listFailures() (failures []failure, periods intervalSet) {
 
 func (c *flowCheck) checkFlow() {
 	crossesFailure := false
-	for _, known := range c.findSegments(c.flow) {
+	for _, known := range c.findSegments(c.flow, c.covering) {
 		c.forwarding.isExercised.Store(true)
 		c.checkStrayArrivals(known)
 		if known.egress == "" {
@@ -144,7 +158,7 @@ func (c *flowCheck) checkSingle(known segment) {
 		c.addMeasurement(JudgedProbeCount, int(c.flow.SentCount))
 	}
 	if lostCount > 0 && !c.hasOverflow(known, known.interval) {
-		c.addGap(known.interval, Gap{known.start, time.Duration(lostCount-1) * c.flow.Interval, lostCount})
+		c.addGap(known, known.interval, Gap{known.start, time.Duration(lostCount-1) * c.flow.Interval, lostCount})
 	}
 }
 
@@ -180,7 +194,7 @@ func (c *flowCheck) measureGap(known segment, period interval, lostCount int, de
 	}
 	lostCount = max(min(lostCount, int(overlap/c.flow.Interval)), 0)
 	clipped := interval{max(period.start, known.start), min(period.end, known.end)}
-	c.addGap(clipped, Gap{clipped.start, min(time.Duration(lostCount+1)*c.flow.Interval+delayIncrease, overlap), lostCount})
+	c.addGap(known, clipped, Gap{clipped.start, min(time.Duration(lostCount+1)*c.flow.Interval+delayIncrease, overlap), lostCount})
 }
 
 func (s segment) getEgressMachine() int { return s.routers[len(s.routers)-1].Machine }
@@ -190,13 +204,13 @@ func (c *flowCheck) hasOverflow(known segment, period interval) bool {
 	return c.overflows[known.getEgressMachine()].intersects(period.widen(c.record.ClockUncertainty))
 }
 
-func (c *flowCheck) addGap(period interval, gap Gap) {
-	const format = "probes %s had a gap of %s, with %d lost"
+func (c *flowCheck) addGap(known segment, period interval, gap Gap) {
+	located := locatedGap{gap, c, known.trace, c.newDelayText(interval{gap.Start, gap.Start.Add(gap.Duration)}, known.routers...)}
 	c.addMeasurement(TotalLostProbeCount, gap.LostCount)
 	if !c.failurePeriods.intersects(period) {
 		// No promise limits the delay of probes between failures.
 		if min(gap.Duration, time.Duration(gap.LostCount)*c.flow.Interval) > probeGapLimit {
-			c.forwarding.addViolation(gap.Start, format, c, gap.Duration, gap.LostCount)
+			c.forwarding.addViolation(gap.Start, "%s", located)
 		}
 		return
 	}
@@ -204,7 +218,8 @@ func (c *flowCheck) addGap(period interval, gap Gap) {
 	c.raiseMeasurement(MaxProbeGap, getMilliseconds(gap.Duration))
 	c.addTakeoverGap(period, gap)
 	if gap.Duration > probeGapLimit {
-		c.p1.addViolation(gap.Start, format, c, gap.Duration, gap.LostCount)
+		c.gaps.add(located)
+		c.p1.addViolation(gap.Start, "%s", located)
 	}
 }
 

@@ -38,6 +38,7 @@ type judge struct {
 	takeovers []Takeover
 	// One tally for each verdict.
 	p1, p2, p3, p4, p5, bfd, forwarding, advertisements tally
+	gaps                                                gapDiagnosis
 
 	mutex        sync.Mutex
 	measurements map[string]float64
@@ -53,6 +54,7 @@ func Check(saved *record.Record) (*Result, error) {
 	for _, measurement := range saved.Measurements {
 		j.raiseMeasurement(measurement.Name, measurement.Value)
 	}
+	j.measureMachineDelays()
 	j.describeTakeovers()
 	j.checkDumps()
 	j.checkSessions()
@@ -64,6 +66,7 @@ func Check(saved *record.Record) (*Result, error) {
 	refusals := j.listRefusals()
 	return &Result{
 		Verdicts: j.getVerdicts(), Measurements: j.measurements, Takeovers: j.takeovers, Refusals: refusals, Warnings: j.listWarnings(),
+		Diagnosis: j.gaps.describe(j.timeline),
 	}, nil
 }
 
@@ -94,6 +97,18 @@ func (j *judge) addMeasurement(name string, count int) {
 }
 
 func getMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
+
+// visitInParallel calls visit for each item on all cores. Adjacent items go to
+// one worker, so that no two workers compute the same solution.
+func visitInParallel[Item any](items []Item, visit func(Item)) {
+	const chunksPerCore = 64
+	chunks := slices.Collect(slices.Chunk(items, 1+len(items)/(chunksPerCore*runtime.GOMAXPROCS(0))))
+	runInParallel(len(chunks), func(index int) {
+		for _, item := range chunks[index] {
+			visit(item)
+		}
+	})
+}
 
 // runInParallel calls visit for each index below count, in roughly ascending order, on all cores.
 func runInParallel(count int, visit func(index int)) {

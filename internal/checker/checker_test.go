@@ -158,7 +158,7 @@ func TestPlannedFlowsCrossTheChosenRouterAndEveryCard(t *testing.T) {
 	}
 	empty := recordtest.NewFromFile(t, file)
 	network := model.NewNetwork(empty.Topology, empty.Universe)
-	initial := network.NewModel(network.GetInitialState())
+	initial := network.Initial
 	for _, crossed := range []*topology.Router{empty.Topology.Routers[0], empty.Topology.Routers[1], empty.Topology.Routers[19]} {
 		plan := PlanProbes(empty.Topology, empty.Universe, ProbeOptions{FlowCount: 60, CrossedRouters: []string{crossed.Name}})
 		crossingCount, multihopCount, cards := 0, 0, map[int]bool{}
@@ -199,5 +199,29 @@ func TestMissingMachineIsReported(t *testing.T) {
 	var text strings.Builder
 	if err != nil || result.WriteText(&text) != nil || !strings.Contains(text.String(), "Warning: machine 1 has no record") {
 		t.Errorf("Check returned %v and the text %q, expected a warning about machine 1", err, text.String())
+	}
+}
+
+func TestMachineStallIsEvidenceAndNoExcuse(t *testing.T) {
+	f := newFixture(t)
+	f.addTakeover()
+	delayed := f.addFlow(101, 0)
+	delayed.Start, delayed.InitialDelayIncrease = getTime(101.08), 80*time.Millisecond
+	f.MachineDelays = []record.MachineDelay{
+		{CPU: 1, Start: getTime(101), End: getTime(101.07)},
+		{CPU: 1, Start: getTime(101), End: getTime(101.25), Steal: 60 * time.Millisecond},
+		{CPU: 2, Start: getTime(102), End: getTime(103)},
+	}
+	result, err := Check(f.Record)
+	var text strings.Builder
+	if err != nil || result.WriteText(&text) != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{
+		"VIOLATED       longest probe gap 85.0 ms", "path edge (machine 0, cards 2>0)", "CPU stall of 70ms and steal time of 60ms", "and 1 others exceed",
+	} {
+		if !strings.Contains(text.String(), expected) {
+			t.Errorf("the text lacks %q:\n%s", expected, &text)
+		}
 	}
 }

@@ -97,7 +97,7 @@ func (f *fixture) addDump(second float64, absent ...uint32) *record.Dump {
 
 // findPrefix returns the index of a /24 whose best path is that of peer-0.
 func (f *fixture) findPrefix() uint32 {
-	expected := f.network.NewModel(f.network.GetInitialState())
+	expected := f.network.Initial
 	for index := uint32(0); ; index++ {
 		destination := f.network.GetDestination(index)
 		if destination.Prefix.Length == 24 && expected.Solve(destination, nil).GetRoute(f.Topology.Routers[0]).Port == "peer-0" {

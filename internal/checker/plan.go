@@ -45,7 +45,6 @@ type ProbeOptions struct {
 // planner chooses probes from the model of the network before any fault.
 type planner struct {
 	network       *model.Network
-	model         *model.Model
 	localPrefixes []netip.Prefix
 	// ingresses are the machine's emulated neighbors.
 	ingresses []*topology.Neighbor
@@ -57,8 +56,7 @@ type planner struct {
 func PlanProbes(layout *topology.Topology, universe *workload.Universe, options ProbeOptions) probe.Plan {
 	plan := probe.Plan{Interval: cmp.Or(options.Interval, defaultProbeInterval), SinglesPerSecond: options.SinglesPerSecond}
 	network := model.NewNetwork(layout, universe)
-	state := network.GetInitialState()
-	p := planner{network, network.NewModel(state), listLocalPrefixes(state.Configs), layout.GetNeighborsOn(options.Machine), nil}
+	p := planner{network, listLocalPrefixes(network.Initial.Configs), layout.GetNeighborsOn(options.Machine), nil}
 	if len(p.ingresses) == 0 || universe.Len() == 0 {
 		return plan
 	}
@@ -136,7 +134,7 @@ func (p *planner) findIngress(first int, address netip.Addr, accepts func(trace)
 		if !destination.IsForeign() && !p.network.Universe.IsStable(destination.Index) {
 			return nil
 		}
-		return p.model.Solve(destination, nil)
+		return p.network.Initial.Solve(destination, nil)
 	}
 	for distance := range len(p.ingresses) {
 		ingress := p.ingresses[(first+distance)%len(p.ingresses)]

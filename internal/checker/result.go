@@ -41,6 +41,8 @@ type Result struct {
 	Refusals []string `json:"refusals,omitempty"`
 	// Warnings lists what the record lacks, and the verdicts therefore do not cover.
 	Warnings []string `json:"warnings,omitempty"`
+	// Diagnosis helps to locate the violations of P1. No verdict depends on it.
+	Diagnosis []string `json:"diagnosis,omitempty"`
 }
 
 // HasViolation reports whether any verdict is Violated.
@@ -63,6 +65,9 @@ func (r *Result) WriteText(writer io.Writer) error {
 		if omittedCount := verdict.ViolationCount - len(verdict.Evidence); omittedCount > 0 {
 			fmt.Fprintf(&text, "    and %d more\n", omittedCount)
 		}
+	}
+	for _, line := range r.Diagnosis {
+		fmt.Fprintf(&text, "Diagnosis of P1: %s\n", line)
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&text, "Warning: %s\n", warning)

@@ -1,8 +1,12 @@
 package checker
 
 import (
+	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
+	"strconv"
+	"strings"
 
 	"nsfr/internal/checker/model"
 	"nsfr/internal/record"
@@ -23,6 +27,19 @@ func (t trace) isKnown() bool { return len(t.routers) > 0 }
 
 func (t trace) equals(other trace) bool {
 	return t.egress == other.egress && slices.Equal(t.routers, other.routers)
+}
+
+// String names each router with its machine and its ingress and egress cards.
+func (t trace) String() string {
+	var hops []string
+	for index, router := range t.routers {
+		cards := strconv.Itoa(cmp.Or(t.links[index].Reverse, t.links[index]).Card)
+		if index+1 < len(t.links) {
+			cards += ">" + strconv.Itoa(t.links[index+1].Card)
+		}
+		hops = append(hops, fmt.Sprintf("%s (machine %d, cards %s)", router.Name, router.Machine, cards))
+	}
+	return strings.Join(hops, ", ")
 }
 
 func (t trace) getTTL() uint8 { return uint8(record.InitialTTL - len(t.routers)) }
@@ -101,8 +118,7 @@ type segment struct {
 }
 
 // findSegments returns the periods in which the path of a flow is known.
-func (o *oracle) findSegments(flow record.Flow) (segments []segment) {
-	covering := findCoveringPrefixes(o.network, o.localPrefixes, flow.Destination)
+func (o *oracle) findSegments(flow record.Flow, covering []model.Destination) (segments []segment) {
 	var path trace
 	var previous *view
 	wasChanging := false

@@ -51,6 +51,7 @@ const (
 	LinkCutDetectionTime = "link_cut_detection_ms"
 	RerouteTime          = "reroute_ms"
 	MaxProberStall       = "max_prober_stall_ms"
+	MaxMachineStall      = "max_machine_stall_ms"
 	RejectedMessageCount = "rejected_message_count"
 )
 
@@ -135,7 +136,7 @@ func (j *judge) newVerdict(counted *tally, name, title, summary string) Verdict 
 		verdict.Outcome = Held
 	}
 	for _, kept := range counted.earliest {
-		verdict.Evidence = append(verdict.Evidence, fmt.Sprintf("at %.3f s: %s", kept.time.Sub(j.record.Start).Seconds(), kept.description))
+		verdict.Evidence = append(verdict.Evidence, fmt.Sprintf("at %s: %s", j.formatTime(kept.time), kept.description))
 	}
 	return verdict
 }

@@ -11,7 +11,6 @@ import (
 	"nsfr/internal/checker/model"
 	"nsfr/internal/config"
 	"nsfr/internal/record"
-	"nsfr/internal/route"
 	"nsfr/internal/topology"
 	"nsfr/internal/workload"
 )
@@ -28,7 +27,8 @@ const (
 // for concurrent use.
 type oracle struct {
 	*timeline
-	churn *churnIndex
+	churn                           *churnIndex
+	certainOutages, possibleOutages outageIndex
 	// localPrefixes lists the prefixes of the local routes of every recorded config.
 	localPrefixes []netip.Prefix
 	// propagationTime is the settle time of probes and route events.
@@ -58,6 +58,8 @@ func newOracle(saved *record.Record) (*oracle, error) {
 		return nil, err
 	}
 	created := &oracle{timeline: history, churn: newChurnIndex(saved.Changes, saved.Universe.Len()), propagationTime: convergenceLimit}
+	created.certainOutages = newOutageIndex(history.sessions, func(available availability) intervalSet { return available.certainlyDown })
+	created.possibleOutages = newOutageIndex(history.sessions, func(available availability) intervalSet { return available.possiblyDown })
 	if record.ChooseSampling(saved.Topology, saved.Universe.Len()).Stride > 1 {
 		created.propagationTime = fleetPropagationTime
 	}
@@ -139,8 +141,8 @@ func (o *oracle) getSpanView(firstStep, lastStep int64) *view {
 
 func (o *oracle) newView(window interval) *view {
 	states := []model.State{
-		o.getState(func(available *availability) bool { return available.certainlyDown.contains(window) }),
-		o.getState(func(available *availability) bool { return available.possiblyDown.intersects(window) }),
+		o.certainOutages.getState(window, interval.contains),
+		o.possibleOutages.getState(window, interval.intersects),
 	}
 	created, configs := &view{window: window}, o.network.GetInitialState().Configs
 	addModels := func(appliedCount int) {
@@ -169,23 +171,6 @@ func (o *oracle) newView(window interval) *view {
 	}
 	addModels(appliedCount)
 	return created
-}
-
-func (o *oracle) getState(isDown func(*availability) bool) (state model.State) {
-	collect := func(getAvailability func(*sessionHistory) *availability) workload.Bitset {
-		down := workload.NewBitset(len(o.sessions))
-		for id, session := range o.sessions {
-			if isDown(getAvailability(session)) {
-				down.Add(uint32(id))
-			}
-		}
-		return down
-	}
-	state.DownPorts = collect(func(session *sessionHistory) *availability { return &session.port })
-	for _, family := range route.Families {
-		state.DownSessions[family] = collect(func(session *sessionHistory) *availability { return &session.routes[family] })
-	}
-	return state
 }
 
 // hasRecentChange excuses the probes and route events of a prefix for longer than

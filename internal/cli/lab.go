@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/lab"
 	"nsfr/internal/launcher"
+	"nsfr/internal/stallmonitor"
 	"nsfr/internal/topology"
 )
 
@@ -25,6 +26,12 @@ func newLabCommand() *cobra.Command {
 		&cobra.Command{
 			Use: lab.LauncherCommand, Hidden: true, Args: acceptArguments(0, 0),
 			RunE: func(command *cobra.Command, _ []string) error { return launcher.Serve(command.Context()) },
+		},
+		&cobra.Command{
+			Use: lab.MonitorCommand, Hidden: true,
+			RunE: func(command *cobra.Command, _ []string) error {
+				return stallmonitor.Serve(command.InOrStdin(), command.OutOrStdout())
+			},
 		},
 		&cobra.Command{
 			Use: lab.SpinCommand + " THREADS_PER_CPU", Hidden: true, Args: acceptArguments(1, 1),

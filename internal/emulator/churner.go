@@ -126,6 +126,16 @@ func (c *Churner) ToggleMarker() (change workload.Change, found bool) {
 	return change, found
 }
 
+// GetHistory returns the history of the changes drawn so far.
+func (c *Churner) GetHistory() workload.History {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.churn == nil {
+		return workload.History{}
+	}
+	return c.churn.GetHistory()
+}
+
 func (c *Churner) addToBatch(change workload.Change) {
 	position := c.positions[change.Feed]
 	c.batches[position] = append(c.batches[position], change)

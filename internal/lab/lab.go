@@ -3,6 +3,7 @@
 //
 //	lab process (nice 15)    BGP speakers, churn, config writers, status samples
 //	 ├─ probe process        emulated BFD and probe flows
+//	 ├─ monitor              stalls and steal time of the machine
 //	 └─ launcher             proxies; kills everything below it when the lab is gone
 //	     └─ supervisor       one for each router, with 2 processors and 8 cards
 //
@@ -37,6 +38,7 @@ import (
 // The hidden subcommands of "nsfr lab" that a Lab runs.
 const (
 	LauncherCommand = "launcher"
+	MonitorCommand  = "monitor"
 	SpinCommand     = "spin"
 )
 

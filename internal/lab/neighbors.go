@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os/exec"
-	"syscall"
 	"time"
 
 	"nsfr/internal/checker"
@@ -62,12 +60,8 @@ func (l *Lab) startNeighbors(context.Context) error {
 }
 
 func (l *Lab) startProbeProcess() (err error) {
-	// The probe process stands for hundreds of other machines. In a session of its
-	// own, a kernel with autogroups shares the CPU between it and all routers together.
-	command := exec.Command(l.getBinaryPath(), probe.CommandName)
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	l.probes, err = probe.Start(probe.Options{
-		Command:  command,
+		Command:  l.newSessionLeader(probe.CommandName),
 		Topology: l.Topology,
 		Machine:  l.options.Machine,
 		Recorder: l.Recorder,

@@ -112,6 +112,9 @@ func (r *Router) isCardDisabled(slot int) bool {
 func (l *Lab) SaveRecord() error {
 	for _, router := range l.Routers {
 		router.recordSpeakerLogs()
+		if l.Topology.File.GetMachineCount() > 1 { // Only such records are copied over a network.
+			l.Recorder.SetChurnHistory(router.Router, router.GetChurner().GetHistory())
+		}
 		usage, counters := router.MeasureUsage(), router.sumReceiveCounters()
 		l.Recorder.AddMeasurement("neighbor_update_count", router.Name, float64(counters.UpdateCount-router.initialCounters.UpdateCount))
 		l.Recorder.AddMeasurement("neighbor_withdrawal_count", router.Name, float64(counters.WithdrawnCount-router.initialCounters.WithdrawnCount))

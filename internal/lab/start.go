@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"runtime"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,7 @@ import (
 	"nsfr/internal/barrier"
 	"nsfr/internal/launcher"
 	"nsfr/internal/scheduling"
+	"nsfr/internal/stallmonitor"
 	"nsfr/internal/topology"
 	"nsfr/internal/workload"
 	"nsfr/internal/yamlfile"
@@ -37,7 +39,7 @@ func Start(ctx context.Context, file *topology.File, options Options) (*Lab, err
 	l := &Lab{options: options, startedAt: time.Now(), machines: &barrier.Group{}}
 	l.background, l.cancelBackground = context.WithCancelCause(context.WithoutCancel(ctx))
 	err := l.prepare(file)
-	for _, stage := range []func(context.Context) error{l.joinMachines, l.startNeighbors, l.startRouters} {
+	for _, stage := range []func(context.Context) error{l.joinMachines, l.startMonitor, l.startNeighbors, l.startRouters} {
 		if err == nil {
 			err = stage(ctx)
 		}
@@ -59,7 +61,7 @@ func (l *Lab) prepare(file *topology.File) error {
 	if err != nil {
 		return err
 	}
-	placement := topology.Placement{LoopbackNetwork: network, Hosts: l.options.Hosts, Ports: l.options.Ports}
+	placement := topology.Placement{LoopbackNetwork: network, Hosts: l.options.Hosts, Ports: l.options.Ports, SharesUDPEndpoints: true}
 	if l.Topology, err = topology.Expand(file, placement); err != nil {
 		return err
 	}
@@ -115,6 +117,24 @@ func (l *Lab) joinMachines(ctx context.Context) error {
 	}
 	l.machines = machines
 	return l.startRecording(ctx)
+}
+
+func (l *Lab) startMonitor(context.Context) error {
+	return scheduling.RunOnReservedThread(func() error {
+		stop, err := stallmonitor.Start(l.newSessionLeader("lab", MonitorCommand), l.options.Machine, l.Recorder)
+		if err == nil {
+			l.addCleanup(stop)
+		}
+		return err
+	})
+}
+
+// newSessionLeader returns a command that runs nsfr in a session of its own. A
+// kernel with autogroups shares the CPU between it and all routers together.
+func (l *Lab) newSessionLeader(arguments ...string) *exec.Cmd {
+	command := exec.Command(l.getBinaryPath(), arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	return command
 }
 
 func (l *Lab) startRouters(ctx context.Context) (err error) {

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"context"
+	"net/netip"
 	"sync/atomic"
 
 	"nsfr/internal/bfd"
@@ -15,20 +16,37 @@ const socketBufferSize = 4 << 20
 // link is the lab's end of one port.
 type link struct {
 	linkSettings
+	// name is "ROUTER/PORT".
+	name string
 	conn *udpbatch.Conn
 	// session is nil if the link has no BFD.
 	session *bfd.Session
 	isCut   atomic.Bool
 }
 
-// openLink binds the packet socket until ctx ends, and starts BFD on engine.
-func openLink(ctx context.Context, settings linkSettings, engine *bfd.Engine, report func(record.BFDEvent)) (*link, error) {
-	conn, err := udpbatch.Listen(settings.Packets.Local, udpbatch.Options{BufferSize: socketBufferSize, Metadata: true, Polled: true})
+// socket is the packet endpoint of one or more links.
+type socket struct {
+	conn *udpbatch.Conn
+	// links is keyed by the endpoint of each link's card.
+	links map[netip.AddrPort]*link
+	// isIdle is set if the receiver's last read found nothing.
+	isIdle bool
+}
+
+// openSocket binds local until ctx ends.
+func openSocket(ctx context.Context, local netip.AddrPort) (*socket, error) {
+	conn, err := udpbatch.Listen(local, udpbatch.Options{BufferSize: socketBufferSize, Metadata: true, Polled: true})
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	opened := &link{linkSettings: settings, conn: conn}
+	return &socket{conn: conn, links: map[netip.AddrPort]*link{}}, nil
+}
+
+// addLink adds a link and starts its BFD session on engine.
+func (s *socket) addLink(settings linkSettings, engine *bfd.Engine, report func(record.BFDEvent)) (opened *link, err error) {
+	opened = &link{linkSettings: settings, name: settings.Router + "/" + settings.Port, conn: s.conn}
+	s.links[settings.Packets.Remote] = opened
 	if settings.BFD.Disabled {
 		return opened, nil
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	payloadSize = 20
+	payloadSize = 21
 	// maxDatagramSize covers the GRE, IPv6 and UDP headers and the payload.
 	maxDatagramSize = 128
 	// discardPortNumber is the UDP port of probes (RFC 863).
@@ -25,6 +25,8 @@ type payload struct {
 	flow     record.FlowID
 	sequence uint32
 	sentAt   record.Time
+	// isLast tells the receiver that the flow has no further probe.
+	isLast bool
 }
 
 // appendDatagram appends the GRE-in-UDP payload that carries the probe to destination.
@@ -33,6 +35,9 @@ func (p payload) appendDatagram(buffer []byte, destination netip.Addr) []byte {
 	binary.BigEndian.PutUint64(encoded[0:], uint64(p.flow))
 	binary.BigEndian.PutUint64(encoded[8:], uint64(p.sentAt))
 	binary.BigEndian.PutUint32(encoded[16:], p.sequence)
+	if p.isLast {
+		encoded[20] = 1
+	}
 	return packet.UDP{
 		Source:      netip.AddrPortFrom(sourceAddresses[route.FamilyOf(destination)], discardPortNumber),
 		Destination: netip.AddrPortFrom(destination, discardPortNumber),
@@ -55,5 +60,6 @@ func parseDatagram(datagram []byte) (decoded payload, ttl uint8, isValid bool) {
 		flow:     record.FlowID(binary.BigEndian.Uint64(udp.Payload[0:])),
 		sentAt:   record.Time(binary.BigEndian.Uint64(udp.Payload[8:])),
 		sequence: binary.BigEndian.Uint32(udp.Payload[16:]),
+		isLast:   udp.Payload[20] != 0,
 	}, udp.TTL, true
 }

@@ -22,7 +22,7 @@ type Options struct {
 	Command  *exec.Cmd
 	Topology *topology.Topology
 	Machine  int
-	// Recorder receives BFD events as they happen, and probe results on Collect.
+	// Recorder receives BFD events and single probes as they happen, and continuous flows on Collect.
 	Recorder *record.Recorder
 	// OnBFD, if not nil, is called for each BFD event, in order. It must not
 	// call the Process, except for IsBFDUp.
@@ -91,19 +91,26 @@ func (p *Process) readMessages(output io.Reader) {
 		if decoder.Decode(&received) != nil {
 			return
 		}
-		if received.BFD == nil {
+		switch {
+		case received.BFD != nil:
+			p.handleBFDEvent(*received.BFD)
+		case received.Results != nil:
+			p.options.Recorder.Add(&record.Record{Flows: received.Results.Flows, Arrivals: received.Results.Arrivals, Stalls: received.Results.Stalls})
+		default:
 			p.replies <- received
-			continue
-		}
-		p.isBFDUp[received.BFD.Neighbor].Store(received.BFD.Up)
-		p.options.Recorder.Add(&record.Record{BFDEvents: []record.BFDEvent{*received.BFD}})
-		if p.options.OnBFD != nil {
-			p.options.OnBFD(*received.BFD)
 		}
 	}
 }
 
-// call sends value and records the results in the reply.
+func (p *Process) handleBFDEvent(event record.BFDEvent) {
+	p.isBFDUp[event.Neighbor].Store(event.Up)
+	p.options.Recorder.Add(&record.Record{BFDEvents: []record.BFDEvent{event}})
+	if p.options.OnBFD != nil {
+		p.options.OnBFD(event)
+	}
+}
+
+// call sends value and waits for the reply.
 func (p *Process) call(value any) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -117,7 +124,6 @@ func (p *Process) call(value any) error {
 	case reply.Error != "":
 		return fmt.Errorf("probe process: %s", reply.Error)
 	}
-	p.options.Recorder.Add(&record.Record{Flows: reply.Flows, Arrivals: reply.Arrivals, Stalls: reply.Stalls})
 	return nil
 }
 

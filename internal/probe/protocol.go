@@ -10,7 +10,8 @@
 //
 // The child has one sender goroutine, one receiver goroutine and one BFD engine
 // for each router. A probe carries its flow, sequence number and send time, so
-// sender and receiver share no state and may be on different machines.
+// sender and receiver share no state and may be on different machines. The child
+// sends finished results every second, so its heap does not grow with the run.
 //
 // A stall of this process is not mistaken for a router's: a stalled sender skips
 // no sequence number, arrival times come from the kernel, and both goroutines
@@ -75,11 +76,23 @@ type linkCut struct {
 	IsCut    bool
 }
 
-// message is a BFD event or, without one, the reply to the settings or a request.
+// message is a BFD event or results. With neither, it is the reply to the settings or a request.
 type message struct {
-	BFD      *record.BFDEvent
-	Error    string
+	BFD     *record.BFDEvent `json:",omitempty"`
+	Results *results         `json:",omitempty"`
+	Error   string           `json:",omitempty"`
+}
+
+// results are the events that the child has yet to send.
+type results struct {
 	Flows    []record.Flow
 	Arrivals []record.Arrival
 	Stalls   []record.Stall
+}
+
+// moveTo keeps the capacity of r, so that its producer does not allocate again.
+func (r *results) moveTo(destination *results) {
+	destination.Flows, r.Flows = append(destination.Flows, r.Flows...), r.Flows[:0]
+	destination.Arrivals, r.Arrivals = append(destination.Arrivals, r.Arrivals...), r.Arrivals[:0]
+	destination.Stalls, r.Stalls = append(destination.Stalls, r.Stalls...), r.Stalls[:0]
 }

@@ -28,18 +28,15 @@ const (
 // receiver reduces the probes that arrive on all links to runs.
 type receiver struct {
 	machine int
-	links   []*link
+	sockets []*socket
 	// socketCapacity is a lower bound of the number of probes that fill a socket.
 	socketCapacity int
 
-	mutex  sync.Mutex
-	reader *udpbatch.Reader
-	// isIdle is indexed like links.
-	isIdle       []bool
+	mutex        sync.Mutex
+	reader       *udpbatch.Reader
 	previousPoll record.Time
-	runs         map[runKey]*run
-	arrivals     []record.Arrival
-	stalls       []record.Stall
+	runs         map[runKey]run
+	finished     results
 }
 
 type runKey struct {
@@ -48,18 +45,18 @@ type runKey struct {
 }
 
 // run is the record.Arrival that the next probe of a flow may extend. Its Count
-// is 0 once it has been collected.
+// is 0 once it has been finished.
 type run struct {
 	record.Arrival
 	// lastDelay includes the offset between two clocks, which cancels in a difference.
 	lastDelay time.Duration
 }
 
-func newReceiver(machine int, links []*link) *receiver {
+func newReceiver(machine int, sockets []*socket) *receiver {
 	return &receiver{
-		machine: machine, links: links, socketCapacity: getSocketCapacity(),
-		reader: udpbatch.NewReader(udpbatch.AllocateBuffers(receiveBatchSize, maxDatagramSize)),
-		isIdle: make([]bool, len(links)), previousPoll: record.Now(), runs: map[runKey]*run{},
+		machine: machine, sockets: sockets, socketCapacity: getSocketCapacity(),
+		reader:       udpbatch.NewReader(udpbatch.AllocateBuffers(receiveBatchSize, maxDatagramSize)),
+		previousPoll: record.Now(), runs: map[runKey]run{},
 	}
 }
 
@@ -85,25 +82,26 @@ func (r *receiver) run(ctx context.Context) {
 
 func (r *receiver) poll(includesIdle bool) {
 	overflowed := false
-	for index, egress := range r.links {
-		if includesIdle || !r.isIdle[index] {
-			count := r.drain(egress)
-			r.isIdle[index], overflowed = count == 0, overflowed || count >= r.socketCapacity
+	for _, polled := range r.sockets {
+		if includesIdle || !polled.isIdle {
+			count := r.drain(polled)
+			polled.isIdle, overflowed = count == 0, overflowed || count >= r.socketCapacity
 		}
 	}
 	now := record.Now()
 	if due := r.previousPoll.Add(pollInterval); overflowed || now.Sub(due) > stallThreshold {
-		r.stalls = append(r.stalls, record.Stall{Machine: r.machine, Start: min(due, now), End: now, Overflowed: overflowed})
+		r.finished.Stalls = append(r.finished.Stalls, record.Stall{Machine: r.machine, Start: min(due, now), End: now, Overflowed: overflowed})
 	}
 	r.previousPoll = now
 }
 
-// drain reads all queued datagrams of a link and returns their number.
-func (r *receiver) drain(egress *link) (count int) {
+// drain reads all queued datagrams of a socket and returns their number.
+func (r *receiver) drain(polled *socket) (count int) {
 	for {
-		messages, _ := r.reader.TryRead(egress.conn) // A closed socket has no messages.
+		messages, _ := r.reader.TryRead(polled.conn) // A closed socket has no messages.
 		for _, received := range messages {
-			if probe, ttl, isValid := parseDatagram(received.Payload); isValid && !egress.isCut.Load() {
+			egress := polled.links[received.Source]
+			if probe, ttl, isValid := parseDatagram(received.Payload); isValid && egress != nil && !egress.isCut.Load() {
 				r.addProbe(egress, probe, ttl, record.TimeOf(received.ReceivedAt))
 			}
 		}
@@ -115,41 +113,47 @@ func (r *receiver) drain(egress *link) (count int) {
 
 func (r *receiver) addProbe(egress *link, probe payload, ttl uint8, receivedAt record.Time) {
 	key, delay := runKey{probe.flow, egress}, receivedAt.Sub(probe.sentAt)
-	current := r.runs[key]
-	if current == nil {
-		current = &run{lastDelay: delay}
-		r.runs[key] = current
+	current, isKnown := r.runs[key]
+	var increase time.Duration
+	if isKnown {
+		increase = max(delay-current.lastDelay, 0)
 	}
-	increase := max(delay-current.lastDelay, 0)
 	current.lastDelay = delay
 	isNext := current.Count > 0 && probe.sequence == current.FirstSequence+current.Count
 	if isNext && ttl == current.TTL && increase < delayIncreaseThreshold {
 		current.Count++
 		current.End, current.MaxDelayIncrease = receivedAt, max(current.MaxDelayIncrease, increase)
-		return
+	} else {
+		r.finishRun(&current)
+		current.Arrival = record.Arrival{
+			Flow: probe.flow, Egress: egress.name, TTL: ttl, FirstSequence: probe.sequence, Count: 1,
+			Start: receivedAt, End: receivedAt, InitialDelayIncrease: increase,
+		}
 	}
-	if current.Count > 0 {
-		r.arrivals = append(r.arrivals, current.Arrival)
-	}
-	current.Arrival = record.Arrival{
-		Flow: probe.flow, Egress: egress.Router + "/" + egress.Port, TTL: ttl, FirstSequence: probe.sequence, Count: 1,
-		Start: receivedAt, End: receivedAt, InitialDelayIncrease: increase,
+	if r.runs[key] = current; probe.isLast {
+		r.finishRun(&current)
+		delete(r.runs, key)
 	}
 }
 
-func (r *receiver) takeResults() (arrivals []record.Arrival, stalls []record.Stall) {
+func (r *receiver) finishRun(finished *run) {
+	if finished.Count > 0 {
+		r.finished.Arrivals = append(r.finished.Arrivals, finished.Arrival)
+	}
+	finished.Count = 0
+}
+
+// moveResultsTo moves the stalls and the finished runs. It first finishes each run
+// of one probe, whose repetition may be lost, or with includesRunning every run.
+func (r *receiver) moveResultsTo(destination *results, includesRunning bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.poll(true)
 	for key, current := range r.runs {
-		if current.Count == 0 {
-			delete(r.runs, key)
-			continue
+		if includesRunning || current.Count == 1 && r.previousPoll.Sub(current.End) > transitTimeout {
+			r.finishRun(&current)
+			r.runs[key] = current
 		}
-		r.arrivals = append(r.arrivals, current.Arrival)
-		current.Count = 0
 	}
-	arrivals, stalls = r.arrivals, r.stalls
-	r.arrivals, r.stalls = nil, nil
-	return arrivals, stalls
+	r.finished.moveTo(destination)
 }

@@ -22,7 +22,7 @@ const (
 )
 
 // sender sends the probes of a plan from its own goroutine. Only the goroutine
-// of Serve calls start, stop and takeResults.
+// of Serve calls start and stop, or asks for the running flows.
 type sender struct {
 	machine   int
 	links     map[int]*link
@@ -35,9 +35,9 @@ type sender struct {
 	// queuedCount is the number of buffers that writer has yet to send.
 	queuedCount int
 	lastID      record.FlowID
-	// singles have been sent once, and finished flows send no more.
-	continuous, singles, finished []record.Flow
-	stalls                        []record.Stall
+	// singles have been sent once.
+	continuous, stopped, singles []record.Flow
+	finished                     results
 }
 
 func newSender(machine int, links map[int]*link) *sender {
@@ -72,16 +72,19 @@ func (s *sender) start(plan Plan) error {
 func (s *sender) stop() {
 	s.cancel()
 	s.goroutine.Wait()
-	s.finished = append(s.finished, s.continuous...)
+	s.stopped = append(s.stopped, s.continuous...)
 	s.continuous, s.singles = nil, nil
 }
 
-func (s *sender) takeResults() (flows []record.Flow, stalls []record.Stall) {
+// moveResultsTo moves the stalls and the finished single probes. includesRunning
+// adds the continuous flows, whose arrivals the receiver holds until then.
+func (s *sender) moveResultsTo(destination *results, includesRunning bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	flows, stalls = append(s.finished, s.continuous...), s.stalls
-	s.finished, s.stalls = nil, nil
-	return flows, stalls
+	s.finished.moveTo(destination)
+	if includesRunning {
+		destination.Flows, s.stopped = slices.Concat(destination.Flows, s.stopped, s.continuous), nil
+	}
 }
 
 func (s *sender) newFlow(target Target, interval time.Duration) record.Flow {
@@ -111,7 +114,7 @@ func (s *sender) run(ctx context.Context, plan Plan) {
 		s.flush()
 		now := record.Now()
 		if due := previous.Add(plan.Interval); now.Sub(due) > stallThreshold {
-			s.stalls = append(s.stalls, record.Stall{Machine: s.machine, Start: due, End: now})
+			s.finished.Stalls = append(s.finished.Stalls, record.Stall{Machine: s.machine, Start: due, End: now})
 		}
 		previous = now
 	})
@@ -129,14 +132,16 @@ func runEvery(ctx context.Context, interval time.Duration, function func()) {
 }
 
 func (s *sender) repeatSingles() {
-	for now := record.Now(); len(s.singles) > 0 && now.Sub(s.singles[0].Start) >= repetitionInterval; s.singles = s.singles[1:] {
-		s.sendProbe(&s.singles[0])
-		s.finished = append(s.finished, s.singles[0])
+	now, dueCount := record.Now(), 0
+	for ; dueCount < len(s.singles) && now.Sub(s.singles[dueCount].Start) >= repetitionInterval; dueCount++ {
+		s.sendProbe(&s.singles[dueCount])
 	}
+	s.finished.Flows = append(s.finished.Flows, s.singles[:dueCount]...)
+	s.singles = slices.Delete(s.singles, 0, dueCount)
 }
 
 func (s *sender) sendProbe(flow *record.Flow) {
-	sent := payload{flow: flow.ID, sequence: flow.SentCount, sentAt: record.Now()}
+	sent := payload{flow: flow.ID, sequence: flow.SentCount, sentAt: record.Now(), isLast: flow.Single && flow.SentCount > 0}
 	if flow.SentCount == 0 {
 		flow.Start = sent.sentAt
 	}

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,14 +17,15 @@ import (
 )
 
 const (
-	// transitTimeout is how long Collect waits for the probes that were already sent.
+	resultInterval = time.Second
+	// transitTimeout is how long results wait for the probes that were already sent.
 	transitTimeout = 200 * time.Millisecond
 	// messageQueueCapacity covers many changes of every BFD session of a machine,
 	// so that a slow parent does not block a BFD engine.
 	messageQueueCapacity = 1 << 15
 )
 
-// server is the state of the child. Only the goroutine of Serve uses it.
+// server is the state of the child.
 type server struct {
 	machine int
 	// links holds the links of the emulated neighbors, by topology.Neighbor.Index.
@@ -31,6 +35,8 @@ type server struct {
 	// messages is closed by Serve after every other goroutine has ended.
 	messages   chan message
 	goroutines sync.WaitGroup
+	// resultMutex keeps results in order.
+	resultMutex sync.Mutex
 }
 
 // Serve is the child's main function. It returns when input ends.
@@ -70,27 +76,45 @@ func Serve(input io.Reader, output io.Writer) error {
 	}
 }
 
-func (s *server) start(ctx context.Context, allSettings []linkSettings) error {
+func (s *server) start(ctx context.Context, allSettings []linkSettings) (err error) {
 	engines := map[string]*bfd.Engine{}
-	var links []*link
+	sockets := map[netip.AddrPort]*socket{}
 	for _, settings := range allSettings {
 		if engines[settings.Router] == nil {
 			engine := bfd.NewEngine()
 			engines[settings.Router] = engine
 			s.goroutines.Go(func() { engine.Run(ctx) })
 		}
-		opened, err := openLink(ctx, settings, engines[settings.Router], func(event record.BFDEvent) { s.messages <- message{BFD: &event} })
+		local := settings.Packets.Local
+		if sockets[local] == nil {
+			if sockets[local], err = openSocket(ctx, local); err != nil {
+				return err
+			}
+		}
+		opened, err := sockets[local].addLink(settings, engines[settings.Router], func(event record.BFDEvent) { s.messages <- message{BFD: &event} })
 		if err != nil {
 			return fmt.Errorf("link %s/%s: %w", settings.Router, settings.Port, err)
 		}
-		links = append(links, opened)
 		if settings.Neighbor != noNeighbor {
 			s.links[settings.Neighbor] = opened
 		}
 	}
-	s.sender, s.receiver = newSender(s.machine, s.links), newReceiver(s.machine, links)
+	s.sender, s.receiver = newSender(s.machine, s.links), newReceiver(s.machine, slices.Collect(maps.Values(sockets)))
 	s.goroutines.Go(func() { s.receiver.run(ctx) })
+	s.goroutines.Go(func() { runEvery(ctx, resultInterval, func() { s.sendResults(false) }) })
 	return nil
+}
+
+// sendResults sends the finished flows together with their arrivals, so that no
+// snapshot of the record has a probe whose arrival is still to come.
+func (s *server) sendResults(includesRunning bool) {
+	s.resultMutex.Lock()
+	defer s.resultMutex.Unlock()
+	var sent results
+	s.sender.moveResultsTo(&sent, includesRunning)
+	time.Sleep(transitTimeout)
+	s.receiver.moveResultsTo(&sent, includesRunning)
+	s.messages <- message{Results: &sent}
 }
 
 func (s *server) handleRequest(received request) (reply message) {
@@ -101,10 +125,7 @@ func (s *server) handleRequest(received request) (reply message) {
 	case received.Stop:
 		s.sender.stop()
 	case received.Collect:
-		flows, senderStalls := s.sender.takeResults()
-		time.Sleep(transitTimeout)
-		arrivals, receiverStalls := s.receiver.takeResults()
-		reply = message{Flows: flows, Arrivals: arrivals, Stalls: append(senderStalls, receiverStalls...)}
+		s.sendResults(true)
 	case received.Cut != nil && s.links[received.Cut.Neighbor] != nil:
 		s.links[received.Cut.Neighbor].setCut(received.Cut.IsCut)
 	case received.Cut != nil:

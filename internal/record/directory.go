@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/atomicfile"
+	"nsfr/internal/workload"
 	"nsfr/internal/yamlfile"
 )
 
@@ -34,6 +36,8 @@ type manifest struct {
 	TopologyDigest uint32 `json:"topology_digest"`
 	// PrefixCount detects a prefix file that has shrunk since the run.
 	PrefixCount int `json:"prefix_count"`
+	// ChurnHistories predict the changes of the named routers' neighbors.
+	ChurnHistories map[string]workload.History `json:"churn_histories,omitempty"`
 }
 
 // Save writes the record to the subdirectory "record-MACHINE" of directory. A
@@ -43,8 +47,13 @@ func (r *Recorder) Save(directory string) error {
 	encoded, encodingErr := json.Marshal(saved.Topology)
 	file, fileErr := yamlfile.Marshal(saved.Topology.File)
 	r.mutex.Lock()
-	description := manifest{Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, encoded, crc32.ChecksumIEEE(file), r.universe.Len()}
+	description := manifest{
+		Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, encoded, crc32.ChecksumIEEE(file), r.universe.Len(), maps.Clone(r.churnHistories),
+	}
 	r.mutex.Unlock()
+	if err := saved.xorPredictedChanges(description.ChurnHistories); err != nil {
+		return err
+	}
 
 	directory = filepath.Join(directory, fmt.Sprintf("record-%d", r.machine))
 	if err := os.MkdirAll(directory, 0o755); err != nil {

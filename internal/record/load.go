@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func Load(directories ...string) (*Record, error) {
 			if err != nil || entry.Name() != manifestName {
 				return err
 			}
-			return merged.loadMachine(filepath.Dir(path))
+			return merged.addMachine(filepath.Dir(path))
 		})
 		if err != nil {
 			return nil, err
@@ -33,16 +34,23 @@ func Load(directories ...string) (*Record, error) {
 		return nil, fmt.Errorf("directories %q contain no %s", directories, manifestName)
 	}
 	slices.Sort(merged.Machines)
-	return merged.Record, nil
+	return merged.Record, merged.loadEvents()
 }
 
 // merger adds the records of machines to one Record.
 type merger struct {
 	*Record
 	topologyDigest uint32
+	machines       []savedMachine
 }
 
-func (m *merger) loadMachine(directory string) error {
+type savedMachine struct {
+	*manifest
+	directory   string
+	clockOffset time.Duration
+}
+
+func (m *merger) addMachine(directory string) error {
 	path := filepath.Join(directory, manifestName)
 	description, err := readManifest(path)
 	if err == nil {
@@ -63,12 +71,37 @@ func (m *merger) loadMachine(directory string) error {
 	m.Start, m.End = min(m.Start, start), max(m.End, end)
 	// Two machines can each be wrong by their uncertainty, in opposite directions.
 	m.ClockUncertainty = max(m.ClockUncertainty, 2*uncertainty)
+	m.machines = append(m.machines, savedMachine{description, directory, offset})
+	return nil
+}
 
+func (m *merger) loadEvents() error {
 	var readers errgroup.Group
-	for _, stream := range streams {
-		readers.Go(func() error { return stream.load(directory, m.Record, offset) })
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	parts := make([]*Record, len(m.machines))
+	for index, machine := range m.machines {
+		parts[index] = &Record{Topology: m.Topology, Universe: m.Universe}
+		readers.Go(func() error { return machine.loadEvents(parts[index]) })
 	}
-	return readers.Wait()
+	err := readers.Wait()
+	for _, stream := range streams {
+		stream.concatenate(m.Record, parts)
+	}
+	return err
+}
+
+func (s savedMachine) loadEvents(destination *Record) error {
+	var readers errgroup.Group
+	for _, stream := range streamsByVersion[s.Version] {
+		readers.Go(func() error { return stream.load(s.directory, destination, s.clockOffset) })
+	}
+	if err := readers.Wait(); err != nil {
+		return err
+	}
+	if err := destination.xorPredictedChanges(s.ChurnHistories); err != nil {
+		return fmt.Errorf("%s: %w", s.directory, err)
+	}
+	return nil
 }
 
 func (m *merger) loadTopology(description *manifest) (err error) {
@@ -93,8 +126,8 @@ func readManifest(path string) (*manifest, error) {
 	if err := json.Unmarshal(text, &header); err != nil {
 		return nil, err
 	}
-	if header.Version != Version {
-		return nil, fmt.Errorf("record version is %d, and this binary reads version %d", header.Version, Version)
+	if streamsByVersion[header.Version] == nil {
+		return nil, fmt.Errorf("record version is %d, and this binary reads versions 1 to %d", header.Version, Version)
 	}
 	description := &manifest{}
 	return description, json.Unmarshal(text, description)

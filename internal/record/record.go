@@ -20,7 +20,7 @@ import (
 )
 
 // Version identifies the format of a saved record.
-const Version = 1
+const Version = 2
 
 // Record is the content of a run. Slices are in the order of recording, machine
 // by machine.
@@ -46,6 +46,7 @@ type Record struct {
 	Flows            []Flow
 	Arrivals         []Arrival
 	Stalls           []Stall
+	MachineDelays    []MachineDelay
 	ConfigOperations []ConfigOperation
 	Reconfigurations []Reconfiguration
 	Statuses         []Status

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,16 @@ func TestEveryStreamSurvivesSaveAndLoad(t *testing.T) {
 			Time: recordtest.GetTime(float64(index % 777)), PrefixIndex: uint32(index * 40_000), Neighbor: uint16(index), Variant: workload.Withdrawn,
 		})
 	}
+	for index, destination := range []string{"192.0.2.1", "2001:db8::1", "ff02::ffff:ffff:ffff:ffff"} {
+		id, start, end := record.FlowID(7<<32-index), recordtest.GetTime(9.000001-float64(index)), recordtest.GetTime(9.5)
+		events.Flows = append(events.Flows, record.Flow{
+			ID: id, Ingress: 3, Destination: netip.MustParseAddr(destination), Interval: 1234, Single: true, Start: start, End: end, SentCount: 5,
+		})
+		events.Arrivals = append(events.Arrivals, record.Arrival{
+			Flow: id, Egress: []string{"west/peer-0", "east/peer-1", "east/host"}[index], TTL: 63, FirstSequence: 4, Count: 2, Start: start, End: end,
+			MaxDelayIncrease: time.Microsecond, InitialDelayIncrease: time.Second,
+		})
+	}
 	recorder := recordtest.NewRecorder(events, 0)
 	recorder.Add(events)
 	loaded, err := record.Load(save(t, recorder))
@@ -64,6 +75,42 @@ func TestEveryStreamSurvivesSaveAndLoad(t *testing.T) {
 		if !reflect.DeepEqual(getField(loaded), getField(events)) {
 			t.Errorf("loaded %s differ from the saved ones", name)
 		}
+	}
+}
+
+func TestPredictedChangesAreSmallAndLossless(t *testing.T) {
+	events := recordtest.New(t, twoMachines)
+	router := events.Topology.Routers[1]
+	churn := workload.NewChurn([]*workload.Feed{events.Universe.NewFeed(router.Neighbors[0].Feed), events.Universe.NewFeed(router.Neighbors[1].Feed)}, 5)
+	drawn := churn.Vanish(20)
+	for range 20_000 {
+		change, _ := churn.Next()
+		drawn = append(drawn, change)
+	}
+	drawn[1000].Index++ // The prediction of this change is wrong.
+	for _, change := range append(drawn, churn.Vanish(5)...) {
+		events.Changes = append(events.Changes, record.Change{PrefixIndex: change.Index, Neighbor: change.Feed, Variant: change.Variant})
+	}
+	recorder := recordtest.NewRecorder(events, 0)
+	recorder.Add(events)
+	recorder.SetChurnHistory(router, churn.GetHistory())
+	save(t, recorder) // Saving must leave the recorder's changes intact.
+	directory := save(t, recorder)
+	if loaded, err := record.Load(directory); err != nil || !slices.Equal(loaded.Changes, events.Changes) {
+		t.Errorf("Load returned %v, or changes that differ from the saved ones", err)
+	}
+	if content, err := os.ReadFile(filepath.Join(directory, "record-0", "changes.columns.gz")); err != nil || len(content) > len(drawn)/2 {
+		t.Errorf("%d changes take %d bytes (%v), expected under half a byte each", len(drawn), len(content), err)
+	}
+}
+
+func TestRecordOfVersion1Loads(t *testing.T) {
+	loaded, err := record.Load("testdata/version-1")
+	if err != nil || len(loaded.Flows) == 0 || len(loaded.Arrivals) == 0 || len(loaded.Changes) == 0 {
+		t.Fatalf("Load returned %v, or a record without flows, arrivals or changes", err)
+	}
+	if first := loaded.Changes[0]; first.Time < loaded.Start || first.Time > loaded.End {
+		t.Errorf("first change %+v lies outside the run", first)
 	}
 }
 
@@ -108,7 +155,7 @@ func TestLoadRejectsUnusableRecords(t *testing.T) {
 		"differs from that of":   {valid, save(t, other)},
 		"dumps.jsonl.gz":         {saveEdited("dumps.jsonl.gz", func(content []byte) []byte { return content[:len(content)-3] })},
 		"record version is 9": {saveEdited("record.json", func(content []byte) []byte {
-			return bytes.Replace(content, []byte(`"version":1`), []byte(`"version":9`), 1)
+			return bytes.Replace(content, []byte(`"version":2`), []byte(`"version":9`), 1)
 		})},
 	} {
 		if _, err := record.Load(directories...); err == nil || !strings.Contains(err.Error(), expected) {

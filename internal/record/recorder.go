@@ -1,6 +1,7 @@
 package record
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,10 +16,15 @@ type Recorder struct {
 	universe *workload.Universe
 	sampling Sampling
 
-	mutex      sync.Mutex
-	record     Record
-	clock      []ClockSample
-	dumpCounts map[string]uint64
+	mutex sync.Mutex
+	// record holds the events that the Recorder's methods create, and parts the
+	// arguments of Add. Growing one slice of millions of events is a copy that
+	// cannot be preempted, and stops the process at the next garbage collection.
+	record         Record
+	parts          []*Record
+	churnHistories map[string]workload.History
+	clock          []ClockSample
+	dumpCounts     map[string]uint64
 	// lastStatuses indexes Record.Statuses by router name.
 	lastStatuses  map[string]int
 	lastCards     map[cardKey]CardStatus
@@ -38,19 +44,19 @@ func NewRecorder(name string, network *topology.Topology, universe *workload.Uni
 		machine: machine, universe: universe, sampling: ChooseSampling(network, universe.Len()),
 		record:     Record{Name: name, Topology: network, Universe: universe, Machines: []int{machine}, Start: Now()},
 		dumpCounts: map[string]uint64{}, lastStatuses: map[string]int{}, lastCards: map[cardKey]CardStatus{},
-		recordedSteps: map[RecoveryStep]bool{},
+		recordedSteps: map[RecoveryStep]bool{}, churnHistories: map[string]workload.History{},
 	}
 }
 
 // GetSampling returns the sampling of the record.
 func (r *Recorder) GetSampling() Sampling { return r.sampling }
 
-// Add appends every event of added.
+// Add appends every event of added, which the caller must not change afterwards.
 func (r *Recorder) Add(added *Record) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, stream := range streams {
-		stream.append(&r.record, added)
+	if slices.ContainsFunc(streams, func(events stream) bool { return events.count(added) > 0 }) {
+		r.parts = append(r.parts, added)
 	}
 }
 
@@ -96,8 +102,8 @@ func (r *Recorder) GetRecord() *Record {
 	defer r.mutex.Unlock()
 	snapshot := r.record
 	snapshot.End = Now()
-	// Only these two streams are updated in place.
-	snapshot.Faults = append([]Fault(nil), snapshot.Faults...)
-	snapshot.Statuses = append([]Status(nil), snapshot.Statuses...)
+	for _, stream := range streams {
+		stream.concatenate(&snapshot, r.parts)
+	}
 	return &snapshot
 }

@@ -152,7 +152,7 @@ func (e *expander) addNeighbor(builder *routerBuilder, group NeighborGroup, port
 	}
 	port.IPv4, port.IPv6 = e.allocator.allocateLink(families[route.IPv6])
 	near := builder.getLoopbackEndpoints(port.Card)
-	far := getLoopbackEndpoints(e.allocator.allocateLoopback(router.Machine))
+	far := builder.allocateNeighborEndpoints(port.Card)
 	builder.addSession(port, peering, near, far)
 
 	neighbor := &Neighbor{

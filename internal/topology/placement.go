@@ -38,6 +38,10 @@ type Placement struct {
 	// Ports are the TCP and UDP ports that the lab may use on each host
 	// address. The first is reserved for the lab processes themselves.
 	Ports PortRange `json:"ports,omitzero"`
+	// SharesUDPEndpoints gives the n-th emulated neighbors of all cards of a router
+	// the same BFD and packet endpoints, so that one system call serves them all.
+	// Records of release 0.1.0 lack it.
+	SharesUDPEndpoints bool `json:"shares_udp_endpoints,omitempty"`
 }
 
 // GetExamplePlacement returns a placement for checking file without running it.

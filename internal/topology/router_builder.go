@@ -20,19 +20,23 @@ type routerBuilder struct {
 	router    *Router
 	config    config.Router
 	allocator *allocator
-	// cardAddresses and hostEndpoints are indexed by card.
-	cardAddresses []netip.Addr
-	hostEndpoints []endpoints
+	// cardAddresses, hostEndpoints and neighborCounts are indexed by card.
+	cardAddresses  []netip.Addr
+	hostEndpoints  []endpoints
+	neighborCounts []int
+	// sharedEndpoints[n] are those of the first emulated neighbor that was the n-th on its card.
+	sharedEndpoints []endpoints
 }
 
 func newRouterBuilder(topology *Topology, spec *RouterSpec, allocator *allocator) *routerBuilder {
 	file, index, cardCount := topology.File, len(topology.Routers), spec.getCardCount()
 	address := allocator.allocateLoopback(spec.Machine)
 	builder := &routerBuilder{
-		spec:          spec,
-		router:        &Router{Index: index, Name: spec.Name, Role: spec.Role, Machine: spec.Machine},
-		allocator:     allocator,
-		hostEndpoints: make([]endpoints, cardCount),
+		spec:           spec,
+		router:         &Router{Index: index, Name: spec.Name, Role: spec.Role, Machine: spec.Machine},
+		allocator:      allocator,
+		hostEndpoints:  make([]endpoints, cardCount),
+		neighborCounts: make([]int, cardCount),
 		config: config.Router{
 			Name:     spec.Name,
 			AS:       spec.getAS(index),
@@ -69,6 +73,18 @@ func (b *routerBuilder) getNextCard() int { return len(b.config.Neighbors) % len
 
 func (b *routerBuilder) getLoopbackEndpoints(card int) endpoints {
 	return getLoopbackEndpoints(b.cardAddresses[card])
+}
+
+// allocateNeighborEndpoints returns the endpoints of a new emulated neighbor of card.
+func (b *routerBuilder) allocateNeighborEndpoints(card int) endpoints {
+	own, position := getLoopbackEndpoints(b.allocator.allocateLoopback(b.spec.Machine)), b.neighborCounts[card]
+	if b.neighborCounts[card]++; position == len(b.sharedEndpoints) {
+		b.sharedEndpoints = append(b.sharedEndpoints, own)
+	}
+	if b.allocator.placement.SharesUDPEndpoints {
+		own.bfd, own.packets = b.sharedEndpoints[position].bfd, b.sharedEndpoints[position].packets
+	}
+	return own
 }
 
 // allocateHostEndpoints returns endpoints for a link to another machine. The

@@ -55,6 +55,7 @@ type Churn struct {
 	// replay holds the changes of Spec.UpdateFile, and replayedCount how many Next has returned.
 	replay        []feedRoute
 	replayedCount int
+	history       History
 
 	// variants holds each feed's variant of the prefix being drawn.
 	variants []Variant
@@ -65,6 +66,7 @@ func NewChurn(feeds []*Feed, seed uint64) *Churn {
 	universe := feeds[0].Universe
 	churn := &Churn{
 		universe:     universe,
+		history:      History{Seed: seed},
 		feeds:        feeds,
 		random:       stream(mix(seed)),
 		ranking:      newPermutation(uint32(universe.Len()), seed),
@@ -95,6 +97,7 @@ func NewChurn(feeds []*Feed, seed uint64) *Churn {
 
 // Next returns the next change, without its Time. It returns false if it finds no route to change.
 func (c *Churn) Next() (Change, bool) {
+	c.history.addCall(nextMethod, 0)
 	if len(c.replay) > 0 {
 		c.replayedCount++
 		return c.apply(c.replay[(c.replayedCount-1)%len(c.replay)]), true
@@ -110,6 +113,7 @@ func (c *Churn) Next() (Change, bool) {
 // Vanish restores the routes that its last call withdrew, and withdraws up to
 // count best paths. Up to half of them are the only path of their prefix.
 func (c *Churn) Vanish(count int) []Change {
+	c.history.addCall(vanishMethod, count)
 	var changes []Change
 	for _, vanished := range c.vanished {
 		changes = append(changes, c.apply(vanished))
@@ -133,6 +137,7 @@ func (c *Churn) Vanish(count int) []Change {
 // first call draws these routes, and no other change touches them afterwards,
 // so their presence in a FIB shows whether the router has processed the change.
 func (c *Churn) ToggleMarker() (Change, bool) {
+	c.history.addCall(toggleMarkerMethod, 0)
 	if c.isMarker == nil {
 		c.isMarker = NewBitset(c.universe.Len())
 		for range min(len(c.ownedGroups), maxMarkerCount) {
@@ -277,5 +282,6 @@ func (c *Churn) apply(changed feedRoute) Change {
 		routes = append(routes, changed)
 	}
 	c.changed[changed.index] = routes
+	c.history.addToChecksum(changed)
 	return Change{Index: changed.index, Feed: uint16(c.feeds[changed.position].Spec.ID), Variant: changed.variant}
 }

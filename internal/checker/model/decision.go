@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// typicalCandidateCount is the capacity of the candidate lists that stay on the stack.
+const typicalCandidateCount = 16
+
 // rank holds the criteria that precede MED. They order all paths totally, and
 // a lower rank is better.
 type rank [3]int
@@ -24,17 +27,18 @@ func (p *path) getNeighborAS() uint32 {
 }
 
 // selectBest removes candidates from consideration as RFC 4271 section 9.1.2.2
-// and RFC 4456 section 9 describe. It returns nil if there is no candidate.
+// and RFC 4456 section 9 describe. It overwrites candidates, and returns nil if
+// there is none.
 func selectBest(candidates []*path, alwaysComparesMED bool) *path {
 	if len(candidates) == 0 {
 		return nil
 	}
 	// 1 to 3: highest LOCAL_PREF, shortest AS_PATH, lowest ORIGIN.
 	bestRank := slices.MinFunc(candidates, func(left, right *path) int { return left.getRank().compare(right.getRank()) }).getRank()
-	ranked := slices.DeleteFunc(slices.Clone(candidates), func(candidate *path) bool { return candidate.getRank() != bestRank })
+	ranked := slices.DeleteFunc(candidates, func(candidate *path) bool { return candidate.getRank() != bestRank })
 
 	// 4: lowest MED among the paths from the same neighbor AS.
-	remaining := slices.DeleteFunc(slices.Clone(ranked), func(candidate *path) bool {
+	remaining := slices.DeleteFunc(append(make([]*path, 0, typicalCandidateCount), ranked...), func(candidate *path) bool {
 		return candidate.MED > 0 && slices.ContainsFunc(ranked, func(other *path) bool {
 			return other.MED < candidate.MED && (alwaysComparesMED || other.getNeighborAS() == candidate.getNeighborAS())
 		})
@@ -49,7 +53,7 @@ func selectBest(candidates []*path, alwaysComparesMED bool) *path {
 	return slices.MinFunc(remaining, func(left, right *path) int {
 		return cmp.Or(
 			left.identifier.Compare(right.identifier),
-			len(left.clusterList)-len(right.clusterList),
-			left.from.Address.Compare(right.from.Address))
+			left.clusterList.getLength()-right.clusterList.getLength(),
+			left.from.address.Compare(right.from.address))
 	})
 }

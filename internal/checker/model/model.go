@@ -13,7 +13,7 @@ import (
 )
 
 // maxCachedSelectionCount bounds the cache of solutions to about 500 MB.
-const maxCachedSelectionCount = 1 << 20
+const maxCachedSelectionCount = 1 << 19
 
 // State is the variable part of a network.
 type State struct {
@@ -33,6 +33,9 @@ type Model struct {
 	// prefixLists holds one of each set of equal prefix lists.
 	prefixLists   []*prefixList
 	localPrefixes map[route.Prefix]bool
+	// hasInitialFeeds is set for each router whose config and sessions with
+	// emulated neighbors are those of the initial state.
+	hasInitialFeeds []bool
 }
 
 // GetInitialState returns the state with the startup configs and everything up.
@@ -49,12 +52,20 @@ func (n *Network) NewModel(state State) *Model {
 	for index, settings := range state.Configs {
 		added := n.getRouter(n.Topology.Routers[index], settings)
 		created.routers = append(created.routers, added)
+		created.hasInitialFeeds = append(created.hasInitialFeeds, settings == n.Topology.Routers[index].Config)
 		for prefix := range added.localRoutes {
 			created.localPrefixes[prefix] = true
 		}
 		for _, list := range added.prefixLists {
 			if !slices.ContainsFunc(created.prefixLists, func(other *prefixList) bool { return slices.Equal(list.ranges, other.ranges) }) {
 				created.prefixLists = append(created.prefixLists, list)
+			}
+		}
+	}
+	for _, down := range state.DownSessions {
+		for id := range down.All() {
+			if session := n.Sessions[id]; session.Neighbor != nil {
+				created.hasInitialFeeds[session.routerIndex] = false
 			}
 		}
 	}
@@ -150,6 +161,8 @@ type Solution struct {
 	prefix     netip.Prefix
 	family     route.Family
 	selections []selection
+	// external holds each router's candidates from emulated neighbors.
+	external [][]*path
 }
 
 type selection struct {
@@ -176,7 +189,7 @@ func (s *Solution) GetRoute(owner *topology.Router) Route { return s.selections[
 // a local route and for none.
 func (s *Solution) GetSource(owner *topology.Router) netip.Addr {
 	if best := s.selections[owner.Index].advertised; best != nil && best.from != nil {
-		return best.from.Address
+		return best.from.address
 	}
 	return netip.Addr{}
 }
@@ -189,8 +202,9 @@ func (s *Solution) GetRecipients(owner *topology.Router) workload.Bitset {
 		return *cached
 	}
 	recipients := workload.NewBitset(len(owner.Neighbors))
-	for position, to := range s.model.routers[owner.Index].peerings[:len(owner.Neighbors)] {
-		if selected.advertised == nil || !to.carries(s.family) {
+	for position := range owner.Neighbors {
+		to := &s.model.routers[owner.Index].peerings[position]
+		if selected.advertised == nil || !to.families[s.family] {
 			continue
 		}
 		if _, isAdvertised := decideExport(to, s.prefix, selected.advertised); isAdvertised {
@@ -208,7 +222,7 @@ func (s *Solution) GetAdvertisement(neighbor *topology.Neighbor) *workload.Attri
 		return nil
 	}
 	sender := s.model.routers[neighbor.Router.Index]
-	return &sender.exportPath(sender.peerings[position], s.prefix, s.selections[neighbor.Router.Index].advertised).Attributes
+	return sender.exportPath(&sender.peerings[position], s.prefix, s.selections[neighbor.Router.Index].advertised).Attributes
 }
 
 // AgreesAt reports whether both solutions give the same route and attributes to
@@ -226,9 +240,4 @@ func (s *Solution) AgreesAt(other *Solution, owner *topology.Router) bool {
 		owner = own.Egress.Reverse.Router
 	}
 	return true
-}
-
-// carries is false for a nil peering.
-func (p *peering) carries(family route.Family) bool {
-	return p != nil && p.families[family]
 }

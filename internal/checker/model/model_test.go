@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"nsfr/internal/config"
 	"nsfr/internal/record/recordtest"
 	"nsfr/internal/route"
 	"nsfr/internal/topology"
@@ -29,11 +28,11 @@ func TestDecisionStepsApplyInOrder(t *testing.T) {
 		func(p *path) { p.MED = 10 },
 		func(p *path) { p.from.isInternal = true },
 		func(p *path) { p.identifier = high },
-		func(p *path) { p.clusterList = []netip.Addr{high} },
-		func(p *path) { p.from.Address = high },
+		func(p *path) { p.clusterList = clusterList{high, &clusterList{}} },
+		func(p *path) { p.from.address = high },
 	}
 	newWorsePath := func(steps []func(*path)) *path {
-		created := &path{Attributes: workload.Attributes{LocalPreference: 100, ASPath: []uint32{1}}, from: &peering{Neighbor: &config.Neighbor{}}}
+		created := &path{Attributes: &workload.Attributes{LocalPreference: 100, ASPath: []uint32{1}}, from: &peering{}}
 		for _, step := range steps {
 			step(created)
 		}
@@ -51,15 +50,15 @@ func TestDecisionStepsApplyInOrder(t *testing.T) {
 func TestMEDIsComparedWithinOneNeighborAS(t *testing.T) {
 	newMEDPath := func(as, med uint32, identifier byte) *path {
 		return &path{
-			Attributes: workload.Attributes{ASPath: []uint32{as}, MED: med},
-			identifier: netip.AddrFrom4([4]byte{3: identifier}), from: &peering{Neighbor: &config.Neighbor{}},
+			Attributes: &workload.Attributes{ASPath: []uint32{as}, MED: med},
+			identifier: netip.AddrFrom4([4]byte{3: identifier}), from: &peering{},
 		}
 	}
 	paths := []*path{newMEDPath(1, 20, 1), newMEDPath(2, 30, 2), newMEDPath(1, 10, 3)}
-	if best := slices.Index(paths, selectBest(paths, false)); best != 1 {
+	if best := slices.Index(paths, selectBest(slices.Clone(paths), false)); best != 1 {
 		t.Errorf("path %d is best, expected 1", best)
 	}
-	if best := slices.Index(paths, selectBest(paths, true)); best != 2 {
+	if best := slices.Index(paths, selectBest(slices.Clone(paths), true)); best != 2 {
 		t.Errorf("path %d is best with always-compare-MED, expected 2", best)
 	}
 }
@@ -96,7 +95,7 @@ links: [%s]`
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := newNetwork(t, fmt.Sprintf(template, test.secondAS, test.thirdAS, test.links))
-			solution := network.NewModel(network.GetInitialState()).Solve(network.FindDestination(route.MustParsePrefix("192.0.2.0/24")), nil)
+			solution := network.Initial.Solve(network.FindDestination(route.MustParsePrefix("192.0.2.0/24")), nil)
 			var ports []string
 			for _, owner := range network.Topology.Routers {
 				ports = append(ports, solution.GetRoute(owner).Port)
@@ -117,13 +116,18 @@ routers:
   - {name: a, neighbors: [{count: 3}, {name: customer, import: prefer}]}
   - {name: b, neighbors: [{count: 2}]}
 links: [{between: [a, b]}]`)
-	model := network.NewModel(network.GetInitialState())
-	for index := range uint32(network.Universe.Len()) {
-		overrides := [][]Override{nil, {{0, workload.Withdrawn}}, {{1, 0x100}}}[index%3]
-		cached, computed := model.Solve(network.GetDestination(index), overrides), model.propagate(network.GetDestination(index), overrides)
-		for _, owner := range network.Topology.Routers {
-			if !cached.AgreesAt(computed, owner) {
-				t.Fatalf("prefix index %d at %s: cached route %+v, computed %+v", index, owner.Name, cached.GetRoute(owner), computed.GetRoute(owner))
+	outage := network.GetInitialState()
+	outage.DownSessions[route.IPv4] = workload.Bitset{1 << 4}
+	for _, model := range []*Model{network.Initial, network.NewModel(outage)} {
+		uncached := network.NewModel(model.State)
+		clear(uncached.hasInitialFeeds)
+		for index := range uint32(network.Universe.Len()) {
+			overrides := [][]Override{nil, {{0, workload.Withdrawn}}, {{1, 0x100}}, {{5, 0x200}}}[index%4]
+			cached, computed := model.Solve(network.GetDestination(index), overrides), uncached.propagate(network.GetDestination(index), overrides)
+			for _, owner := range network.Topology.Routers {
+				if !cached.AgreesAt(computed, owner) {
+					t.Fatalf("prefix index %d at %s: cached route %+v, computed %+v", index, owner.Name, cached.GetRoute(owner), computed.GetRoute(owner))
+				}
 			}
 		}
 	}
@@ -140,7 +144,7 @@ func BenchmarkPropagate(b *testing.B) {
 		"400 routers": NewNetwork(fleet.Topology, fleet.Universe),
 	} {
 		b.Run(name, func(b *testing.B) {
-			model, index := network.NewModel(network.GetInitialState()), 0
+			model, index := network.Initial, 0
 			for b.Loop() {
 				index += 37
 				model.propagate(network.GetDestination(uint32(index%network.Universe.Len())), nil)

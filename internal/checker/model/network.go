@@ -4,11 +4,12 @@
 //
 // A Network is the fixed graph of sessions. A Model adds the configs and says
 // which sessions and ports are up. Model.Solve propagates one prefix through all
-// routers until no selection changes. The only optimization is a cache, keyed by
-// everything on which a solution depends.
+// routers until no selection changes. Solutions are cached by everything on which
+// they depend, and a router whose feeds are unchanged does not import them again.
 package model
 
 import (
+	"net/netip"
 	"sync"
 	"sync/atomic"
 
@@ -29,20 +30,30 @@ type Session struct {
 	Reverse  *Session
 
 	// position is the index in Network.GetSessions(Router).
-	position int
-	feed     *workload.Feed
+	position    int
+	routerIndex int
 }
 
 // String returns "ROUTER/PORT".
 func (s *Session) String() string { return s.Router.Name + "/" + s.Port }
+
+// feed is the table and BGP Identifier of an emulated neighbor.
+type feed struct {
+	workload.Feed
+	routerID netip.Addr
+}
 
 // Network is the graph of a topology's sessions. It is safe for concurrent use.
 type Network struct {
 	Topology *topology.Topology
 	Universe *workload.Universe
 	Sessions []*Session
+	// Initial is the model of GetInitialState.
+	Initial *Model
 
 	sessionsByRouter [][]*Session
+	// feeds is indexed by topology.Neighbor.Index.
+	feeds []feed
 	// routers maps a *config.Router to its *router.
 	routers sync.Map
 	// solutions maps a solutionKey to its *Solution.
@@ -54,20 +65,21 @@ type Network struct {
 func NewNetwork(layout *topology.Topology, universe *workload.Universe) *Network {
 	network := &Network{Topology: layout, Universe: universe, sessionsByRouter: make([][]*Session, len(layout.Routers))}
 	for _, neighbor := range layout.Neighbors {
-		session := network.addSession(neighbor.Router, neighbor.Port, neighbor.Card)
-		session.Neighbor, session.feed = neighbor, universe.NewFeed(neighbor.Feed)
+		network.addSession(neighbor.Router, neighbor.Port, neighbor.Card).Neighbor = neighbor
+		network.feeds = append(network.feeds, feed{*universe.NewFeed(neighbor.Feed), neighbor.RouterID})
 	}
 	for _, link := range layout.Links {
 		near := network.addSession(link.Ends[0].Router, link.Ends[0].Port, link.Ends[0].Card)
 		far := network.addSession(link.Ends[1].Router, link.Ends[1].Port, link.Ends[1].Card)
 		near.Reverse, far.Reverse = far, near
 	}
+	network.Initial = network.NewModel(network.GetInitialState())
 	return network
 }
 
 func (n *Network) addSession(owner *topology.Router, port string, card int) *Session {
 	siblings := &n.sessionsByRouter[owner.Index]
-	session := &Session{ID: len(n.Sessions), Router: owner, Port: port, Card: card, position: len(*siblings)}
+	session := &Session{ID: len(n.Sessions), Router: owner, Port: port, Card: card, position: len(*siblings), routerIndex: owner.Index}
 	n.Sessions, *siblings = append(n.Sessions, session), append(*siblings, session)
 	return session
 }

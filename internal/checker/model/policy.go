@@ -2,6 +2,7 @@ package model
 
 import (
 	"net/netip"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,11 +16,14 @@ import (
 
 type policy []term
 
+var acceptAll = policy{{Term: &config.Term{Action: config.Accept}}}
+
 type term struct {
 	*config.Term
 	// prefixes and pattern are nil if the term has no such condition.
-	prefixes *prefixList
-	pattern  *regexp.Regexp
+	prefixes   *prefixList
+	pattern    *regexp.Regexp
+	hasChanges bool
 }
 
 type prefixList struct {
@@ -31,10 +35,10 @@ type prefixList struct {
 // eBGP nothing (RFC 8212).
 func (r *router) compilePolicy(name string, isInternal bool) (compiled policy) {
 	if name == string(config.Accept) || name == "" && isInternal {
-		return policy{{Term: &config.Term{Action: config.Accept}}}
+		return acceptAll
 	}
-	for _, configured := range r.Policies[name] {
-		added := term{Term: &configured}
+	for _, configured := range r.settings.Policies[name] {
+		added := term{Term: &configured, hasChanges: !reflect.ValueOf(configured.Set).IsZero()}
 		if configured.Match.PrefixList != "" {
 			added.prefixes = r.getPrefixList(configured.Match.PrefixList)
 		}
@@ -48,7 +52,7 @@ func (r *router) compilePolicy(name string, isInternal bool) (compiled policy) {
 
 func (r *router) getPrefixList(name string) *prefixList {
 	if r.prefixLists[name] == nil {
-		list := &prefixList{ranges: r.PrefixLists[name]}
+		list := &prefixList{ranges: r.settings.PrefixLists[name]}
 		for _, added := range list.ranges {
 			existing, _ := list.table.Get(added.Prefix)
 			list.table.Insert(added.Prefix, append(existing, added))
@@ -76,7 +80,9 @@ func (p policy) evaluate(prefix netip.Prefix, attributes *workload.Attributes) (
 		if !candidate.matches(prefix, attributes) {
 			continue
 		}
-		changes = append(changes, &candidate.Set)
+		if candidate.hasChanges {
+			changes = append(changes, &candidate.Set)
+		}
 		if candidate.Action != "" {
 			return changes, candidate.Action == config.Accept
 		}
@@ -118,9 +124,11 @@ func appendNumbers(text []byte, numbers []uint32, separator byte) []byte {
 	return text
 }
 
-// applyChanges replaces the slices of attributes and never writes to them, so paths may share them.
-func applyChanges(changes []*config.Set, attributes *workload.Attributes, prependedAS uint32) {
+// applyChanges replaces the attributes and their slices and never writes to them, so paths may share them.
+func (p *path) applyChanges(changes []*config.Set, prependedAS uint32) {
 	for _, change := range changes {
+		p.copyAttributes()
+		attributes := p.Attributes
 		if change.LocalPreference != nil {
 			attributes.LocalPreference, attributes.HasLocalPreference = *change.LocalPreference, true
 		}

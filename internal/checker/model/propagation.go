@@ -3,6 +3,7 @@ package model
 import (
 	"slices"
 
+	"nsfr/internal/topology"
 	"nsfr/internal/workload"
 )
 
@@ -13,40 +14,51 @@ const maxSelectionsPerRouter = 200
 type propagation struct {
 	*Solution
 	destination Destination
-	overrides   []Override
-	// external holds each router's candidates from emulated neighbors.
-	external [][]*path
+	// unusedPath receives the next route of an emulated neighbor.
+	unusedPath *path
 	// received holds the path on each session between routers, by getLinkIndex.
 	received []*path
 	// queue lists the routers that must select again, each once.
-	queue    []int
-	isQueued []bool
+	queue                 []int
+	isQueued, hasSelected []bool
+	selectionCount        int
 }
 
 func (m *Model) propagate(destination Destination, overrides []Override) *Solution {
 	routerCount := len(m.routers)
 	run := propagation{
 		Solution: &Solution{
-			model: m, prefix: destination.Prefix.NetIP(), family: destination.Prefix.Family, selections: make([]selection, routerCount),
+			model: m, prefix: destination.Prefix.NetIP(), family: destination.Prefix.Family,
+			selections: make([]selection, routerCount), external: make([][]*path, routerCount),
 		},
-		destination: destination, overrides: overrides,
-		received: make([]*path, 2*len(m.network.Topology.Links)), isQueued: make([]bool, routerCount),
+		destination: destination, unusedPath: newPath(),
+		received: make([]*path, 2*len(m.network.Topology.Links)),
+		isQueued: make([]bool, routerCount), hasSelected: make([]bool, routerCount),
 	}
+	if !destination.IsForeign() {
+		run.importAllFeeds(overrides)
+	}
+	// Routers that start one after another explore far fewer paths than routers that start together.
 	for index := range routerCount {
-		run.external = append(run.external, run.importFeeds(index))
-		run.enqueue(index)
-	}
-	for count := 0; len(run.queue) > 0 && count < maxSelectionsPerRouter*routerCount; count++ {
-		index := run.queue[0]
-		run.queue, run.isQueued[index] = run.queue[1:], false
-		selected := &run.selections[index]
-		previous := selected.advertised
-		if selected.Route, selected.advertised = run.selectRoute(index); selected.advertised != previous {
-			run.advertise(index)
+		if !run.hasSelected[index] {
+			run.enqueue(index)
+			run.drainQueue()
 		}
 	}
 	run.Oscillates = len(run.queue) > 0
 	return run.Solution
+}
+
+func (p *propagation) drainQueue() {
+	for ; len(p.queue) > 0 && p.selectionCount < maxSelectionsPerRouter*len(p.selections); p.selectionCount++ {
+		index := p.queue[0]
+		p.queue, p.isQueued[index], p.hasSelected[index] = p.queue[1:], false, true
+		selected := &p.selections[index]
+		previous := selected.advertised
+		if selected.Route, selected.advertised = p.selectRoute(index); selected.advertised != previous {
+			p.advertise(index)
+		}
+	}
 }
 
 func (p *propagation) enqueue(routerIndex int) {
@@ -55,8 +67,8 @@ func (p *propagation) enqueue(routerIndex int) {
 	}
 }
 
-func (p *propagation) isUp(from *peering) bool {
-	return from.carries(p.family) && !p.model.DownSessions[p.family].Has(uint32(from.session.ID))
+func (p *propagation) isUp(from *peering, sessionID int) bool {
+	return from.families[p.family] && !p.model.DownSessions[p.family].Has(uint32(sessionID))
 }
 
 func (p *propagation) getLinkIndex(session *Session) int {
@@ -68,49 +80,54 @@ func (p *propagation) getLinks(routerIndex int) []*Session {
 	return p.model.network.GetSessions(owner)[len(owner.Neighbors):]
 }
 
+// importAllFeeds fills in external.
+func (p *propagation) importAllFeeds(overrides []Override) {
+	network := p.model.network
+	isUnchanged := slices.Clone(p.model.hasInitialFeeds)
+	variants := make([]workload.Variant, len(network.feeds))
+	for _, override := range overrides {
+		variants[override.Neighbor], isUnchanged[network.Sessions[override.Neighbor].routerIndex] = override.Variant, false
+	}
+	var initial *Solution
+	if (p.model != network.Initial || len(overrides) > 0) && slices.Contains(isUnchanged, true) {
+		initial = network.Initial.Solve(p.destination, nil)
+	}
+	for index, owner := range network.Topology.Routers {
+		if initial != nil && isUnchanged[index] {
+			p.external[index] = initial.external[index]
+		} else if len(owner.Neighbors) > 0 {
+			p.external[index] = p.importFeeds(owner, variants)
+		}
+	}
+}
+
 // importFeeds returns the paths of the best rank that a router accepts from its
 // emulated neighbors. No other of their paths can affect its selection.
-func (p *propagation) importFeeds(routerIndex int) (candidates []*path) {
-	if p.destination.IsForeign() {
-		return nil
-	}
-	receiver, received := p.model.routers[routerIndex], newPath()
-	for _, from := range receiver.peerings {
-		if !p.isUp(from) || from.session.feed == nil {
+func (p *propagation) importFeeds(owner *topology.Router, variants []workload.Variant) (candidates []*path) {
+	receiver, firstID := p.model.routers[owner.Index], owner.Neighbors[0].Index
+	for position := range owner.Neighbors {
+		id, from := firstID+position, &receiver.peerings[position]
+		source, received := &p.model.network.feeds[id], p.unusedPath
+		if !source.Announces(p.destination.Index, variants[id]) || !p.isUp(from, id) {
 			continue
 		}
-		variant := p.getVariant(from.session)
-		if !from.session.feed.Announces(p.destination.Index, variant) {
-			continue
-		}
-		from.session.feed.GetAttributes(p.destination.Index, variant, &received.Attributes)
-		received.identifier = from.session.Neighbor.RouterID
+		source.GetAttributes(p.destination.Index, variants[id], received.Attributes)
+		received.identifier = source.routerID
 		if !receiver.importPath(from, p.prefix, received) {
 			continue
 		}
-		if len(candidates) > 0 {
-			if order := received.getRank().compare(candidates[0].getRank()); order > 0 {
-				continue
-			} else if order < 0 {
-				candidates = candidates[:0]
-			}
+		if len(candidates) == 0 || received.getRank() == candidates[0].getRank() {
+			candidates, p.unusedPath = append(candidates, received), newPath()
+		} else if received.getRank().compare(candidates[0].getRank()) < 0 {
+			p.unusedPath = candidates[0]
+			candidates = append(candidates[:0], received)
 		}
-		candidates, received = append(candidates, received), newPath()
 	}
 	return candidates
 }
 
-func (p *propagation) getVariant(session *Session) workload.Variant {
-	for _, override := range p.overrides {
-		if int(override.Neighbor) == session.ID {
-			return override.Variant
-		}
-	}
-	return workload.Initial
-}
-
 // originated is the path of every locally originated route.
-var originated = &path{Attributes: workload.Attributes{LocalPreference: defaultLocalPreference, HasLocalPreference: true}}
+var originated = &path{Attributes: &workload.Attributes{LocalPreference: defaultLocalPreference, HasLocalPreference: true}}
 
 // selectRoute prefers a usable local route to every BGP path.
 func (p *propagation) selectRoute(routerIndex int) (selected Route, advertised *path) {
@@ -122,13 +139,13 @@ func (p *propagation) selectRoute(routerIndex int) (selected Route, advertised *
 		}
 		return Route{Port: local.port, Egress: local.session, IsLocal: true}, advertised
 	}
-	candidates := slices.Clip(p.external[routerIndex])
+	candidates := append(make([]*path, 0, typicalCandidateCount), p.external[routerIndex]...)
 	for _, session := range p.getLinks(routerIndex) {
 		if received := p.received[p.getLinkIndex(session)]; received != nil {
 			candidates = append(candidates, received)
 		}
 	}
-	best := selectBest(candidates, selector.BGP.AlwaysCompareMED)
+	best := selectBest(candidates, selector.alwaysComparesMED)
 	if best == nil {
 		return Route{}, nil
 	}
@@ -141,21 +158,21 @@ func (p *propagation) advertise(routerIndex int) {
 		stored := &p.received[p.getLinkIndex(session.Reverse)]
 		if received := p.transfer(session); received != nil || *stored != nil {
 			*stored = received
-			p.enqueue(session.Reverse.Router.Index)
+			p.enqueue(session.Reverse.routerIndex)
 		}
 	}
 }
 
 // transfer returns the usable path that the far end of session gets, or nil.
 func (p *propagation) transfer(session *Session) *path {
-	sender, receiver := p.model.routers[session.Router.Index], p.model.routers[session.Reverse.Router.Index]
-	to, from := sender.peerings[session.position], receiver.peerings[session.Reverse.position]
-	best := p.selections[session.Router.Index].advertised
-	if best == nil || !to.carries(p.family) || !p.isUp(from) {
+	sender, receiver := p.model.routers[session.routerIndex], p.model.routers[session.Reverse.routerIndex]
+	to, from := &sender.peerings[session.position], &receiver.peerings[session.Reverse.position]
+	best := p.selections[session.routerIndex].advertised
+	if best == nil || !to.families[p.family] || !p.isUp(from, session.Reverse.ID) {
 		return nil
 	}
 	// There is no IGP, so a next hop beyond the sender is unreachable.
-	if to.isInternal && !*to.NextHopSelf && best.from != nil {
+	if !to.setsNextHop && best.from != nil {
 		return nil
 	}
 	if sent := sender.exportPath(to, p.prefix, best); sent != nil && receiver.importPath(from, p.prefix, sent) {

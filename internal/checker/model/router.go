@@ -21,23 +21,27 @@ const (
 	noExportSubconfederation = 0xffffff03
 )
 
-// router is one config of one router.
+// router is one config of one router. It and its peerings copy what they need
+// of the config, because a solution for a fleet is bound by cache misses.
 type router struct {
-	*config.Router
-	clusterID netip.Addr
-	// peerings is indexed by Session.position, with nil where no neighbor is configured.
-	peerings    []*peering
+	as                  uint32
+	routerID, clusterID netip.Addr
+	alwaysComparesMED   bool
+	// peerings is indexed by Session.position.
+	peerings    []peering
 	localRoutes map[route.Prefix]localRoute
 	prefixLists map[string]*prefixList
+	settings    *config.Router
 }
 
-// peering is the config of one session.
+// peering is the config of one session. It has no family if no neighbor is configured.
 type peering struct {
-	*config.Neighbor
-	session                    *Session
-	families                   route.FamilySet
-	isInternal                 bool
-	importPolicy, exportPolicy policy
+	families                          route.FamilySet
+	isInternal, isClient, setsNextHop bool
+	as                                uint32
+	importPolicy, exportPolicy        policy
+	session                           *Session
+	address                           netip.Addr
 }
 
 type localRoute struct {
@@ -49,39 +53,67 @@ type localRoute struct {
 
 // path is a route as one router holds it. It is immutable once selected.
 type path struct {
-	workload.Attributes
+	// Attributes may be shared with other paths. Call copyAttributes before a change.
+	*workload.Attributes
 	// from is nil for a locally originated route.
 	from *peering
 	// identifier is the ORIGINATOR_ID, or else the neighbor's BGP Identifier.
 	identifier  netip.Addr
-	clusterList []netip.Addr
+	clusterList clusterList
+}
+
+func (p *path) copyAttributes() { p.Attributes = new(*p.Attributes) }
+
+// clusterList is a CLUSTER_LIST as a linked list. It is empty if rest is nil.
+type clusterList struct {
+	first netip.Addr
+	rest  *clusterList
+}
+
+func (l *clusterList) contains(clusterID netip.Addr) bool {
+	return l.rest != nil && (l.first == clusterID || l.rest.contains(clusterID))
+}
+
+func (l *clusterList) getLength() int {
+	if l.rest == nil {
+		return 0
+	}
+	return 1 + l.rest.getLength()
 }
 
 // newPath returns an empty path with room for a typical AS path and community list.
 func newPath() *path {
-	buffer := make([]uint32, 16)
-	return &path{Attributes: workload.Attributes{ASPath: buffer[:0:8], Communities: buffer[8:8]}}
+	var storage struct {
+		path                path
+		attributes          workload.Attributes
+		asPath, communities [8]uint32
+	}
+	storage.attributes.ASPath, storage.attributes.Communities = storage.asPath[:0], storage.communities[:0]
+	storage.path.Attributes = &storage.attributes
+	return &storage.path
 }
 
 func (n *Network) newRouter(owner *topology.Router, settings *config.Router) *router {
 	created := &router{
-		Router: settings, clusterID: cmp.Or(settings.BGP.ClusterID, settings.RouterID),
-		peerings:    make([]*peering, len(n.GetSessions(owner))),
+		settings: settings, as: settings.AS, routerID: settings.RouterID, alwaysComparesMED: settings.BGP.AlwaysCompareMED,
+		clusterID:   cmp.Or(settings.BGP.ClusterID, settings.RouterID),
+		peerings:    make([]peering, len(n.GetSessions(owner))),
 		localRoutes: map[route.Prefix]localRoute{}, prefixLists: map[string]*prefixList{},
 	}
 	for index := range settings.Neighbors {
 		neighbor := &settings.Neighbors[index]
 		if session := n.FindSession(owner, neighbor.Port); session != nil {
 			isInternal := neighbor.AS == settings.AS
-			created.peerings[session.position] = &peering{
-				neighbor, session, route.NewFamilySet(neighbor.Families...), isInternal,
-				created.compilePolicy(neighbor.Import, isInternal), created.compilePolicy(neighbor.Export, isInternal),
+			created.peerings[session.position] = peering{
+				session: session, address: neighbor.Address, as: neighbor.AS, families: route.NewFamilySet(neighbor.Families...),
+				isInternal: isInternal, isClient: *neighbor.RouteReflectorClient, setsNextHop: !isInternal || *neighbor.NextHopSelf,
+				importPolicy: created.compilePolicy(neighbor.Import, isInternal), exportPolicy: created.compilePolicy(neighbor.Export, isInternal),
 			}
 		}
 	}
 	for _, port := range settings.Ports {
 		if session := n.FindSession(owner, port.Name); session != nil && port.Disabled {
-			created.peerings[session.position] = nil
+			created.peerings[session.position] = peering{}
 		}
 	}
 	for _, configured := range settings.Routes {
@@ -110,19 +142,20 @@ func findLocalPort(settings *config.Router, configured config.Route) string {
 }
 
 // importPath applies loop detection and the import policy to received, in place.
+// Only a path from iBGP with a LOCAL_PREF may share its attributes.
 func (r *router) importPath(from *peering, prefix netip.Prefix, received *path) (isAccepted bool) {
-	if slices.Contains(received.ASPath, r.AS) || slices.Contains(received.ASSet, r.AS) {
+	if slices.Contains(received.ASPath, r.as) || slices.Contains(received.ASSet, r.as) {
 		return false
 	}
-	if from.isInternal && (received.identifier == r.RouterID || slices.Contains(received.clusterList, r.clusterID)) {
+	if from.isInternal && (received.identifier == r.routerID || received.clusterList.contains(r.clusterID)) {
 		return false
 	}
 	if !from.isInternal || !received.HasLocalPreference {
 		received.LocalPreference, received.HasLocalPreference = defaultLocalPreference, true
 	}
 	received.from = from
-	changes, isAccepted := from.importPolicy.evaluate(prefix, &received.Attributes)
-	applyChanges(changes, &received.Attributes, from.AS)
+	changes, isAccepted := from.importPolicy.evaluate(prefix, received.Attributes)
+	received.applyChanges(changes, from.as)
 	return isAccepted
 }
 
@@ -133,10 +166,10 @@ func decideExport(to *peering, prefix netip.Prefix, best *path) (changes []*conf
 		return nil, false
 	case !to.isInternal && (slices.Contains(best.Communities, noExport) || slices.Contains(best.Communities, noExportSubconfederation)):
 		return nil, false
-	case isReflected(to, best) && !*best.from.RouteReflectorClient && !*to.RouteReflectorClient:
+	case isReflected(to, best) && !best.from.isClient && !to.isClient:
 		return nil, false
 	}
-	return to.exportPolicy.evaluate(prefix, &best.Attributes)
+	return to.exportPolicy.evaluate(prefix, best.Attributes)
 }
 
 func isReflected(to *peering, best *path) bool {
@@ -149,17 +182,18 @@ func (r *router) exportPath(to *peering, prefix netip.Prefix, best *path) *path 
 	if !isAdvertised {
 		return nil
 	}
-	sent := &path{Attributes: best.Attributes, identifier: r.RouterID}
+	sent := &path{Attributes: best.Attributes, identifier: r.routerID}
 	if !to.isInternal {
+		sent.copyAttributes()
 		sent.MED, sent.HasMED = 0, false
-		sent.ASPath = slices.Concat([]uint32{r.AS}, sent.ASPath)
+		sent.ASPath = slices.Concat([]uint32{r.as}, sent.ASPath)
 	}
-	applyChanges(changes, &sent.Attributes, r.AS)
+	sent.applyChanges(changes, r.as)
 	if !to.isInternal {
 		sent.LocalPreference, sent.HasLocalPreference = 0, false
 	}
 	if isReflected(to, best) {
-		sent.identifier, sent.clusterList = best.identifier, slices.Concat([]netip.Addr{r.clusterID}, best.clusterList)
+		sent.identifier, sent.clusterList = best.identifier, clusterList{r.clusterID, &best.clusterList}
 	}
 	return sent
 }
