@@ -10,7 +10,8 @@ import (
 // layers lists the packages under internal/, lowest layer first.
 var layers = [][]string{
 	{
-		"atomicfile", "buildinfo", "congestion", "decompress", "failpoint", "rawconn", "scheduling", "statefile",
+		"atomicfile", "buildinfo", "congestion", "decompress", "failpoint", "fastpath", "monotonic", "rcu",
+		"rawconn", "scheduling", "statefile",
 		"testaddress", "testdataset", "testwait", "udpbatch", "wait", "wakeup", "yamlfile",
 	},
 	{"bgp", "config", "fabric", "mrt", "packet", "route"},

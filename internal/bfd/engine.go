@@ -2,7 +2,8 @@
 // asynchronous mode (RFC 5880, 5881 and 5882), without echo or authentication.
 //
 // Packet is the codec, Machine is the pure state machine of one session, and
-// Engine runs many sessions on UDP sockets in one goroutine.
+// Engine runs many sessions on UDP sockets, in one goroutine or in the fast path
+// of a line card.
 //
 // An Engine wakes on a timer only, about once per transmit interval whatever
 // the number of sessions. Each cycle reads all sockets, then checks the
@@ -14,69 +15,66 @@ package bfd
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
+	"nsfr/internal/monotonic"
+	"nsfr/internal/rcu"
 	"nsfr/internal/udpbatch"
-	"nsfr/internal/wait"
 	"nsfr/internal/wakeup"
-)
-
-const (
-	// maxCycleInterval bounds how long a received packet waits in its socket.
-	maxCycleInterval = 50 * time.Millisecond
-	// handshakeInterval is the first delay after a change of state, when a reply
-	// is expected. It doubles with each cycle.
-	handshakeInterval = 4 * time.Millisecond
-	// batchSize is the number of packets in one system call.
-	batchSize = 32
-	// maxDatagramSize is the largest value of a packet's length field.
-	maxDatagramSize = 255
 )
 
 // Engine runs BFD sessions. Its methods and those of its sessions are safe for
 // concurrent use. One Engine suits a few hundred sessions, since a socket must
 // buffer the packets of one cycle; use several for more.
 type Engine struct {
-	// wakeup requests a cycle.
-	wakeup wakeup.Signal
+	requestCycle func()
+	// wakeup is nil in a driven engine.
+	wakeup   wakeup.Signal
+	active   rcu.Pointer[sessionSet]
+	exchange exchangeLock
+	cycleState
 
-	// mutex guards the fields below and all fields of the sessions.
-	mutex         sync.Mutex
-	sessions      []*Session
-	endpoints     map[netip.AddrPort]*endpoint
-	schedule      transmitSchedule
-	reader        *udpbatch.Reader
-	writer        *udpbatch.Writer
-	previousCycle time.Time
-	cycleInterval time.Duration
-	changes       []change
+	// mutex guards the fields below. A cycle never takes it.
+	mutex     sync.Mutex
+	sessions  []*Session
+	endpoints map[netip.AddrPort]*endpoint
 }
 
-// change is a call of SessionConfig.OnChange that has not been made yet.
-type change struct {
-	notify func(Status)
-	status Status
+// sessionSet is the copy of an engine's sessions and endpoints that cycles use.
+type sessionSet struct {
+	sessions  []*Session
+	endpoints []endpoint
 }
 
-// NewEngine returns an Engine without sessions.
+// NewEngine returns an Engine without sessions, for Run.
 func NewEngine() *Engine {
-	return &Engine{
-		wakeup:        wakeup.New(),
-		endpoints:     map[netip.AddrPort]*endpoint{},
-		schedule:      transmitSchedule{drawRandom: rand.Float64},
+	signal := wakeup.New()
+	e := NewDrivenEngine(signal.Notify)
+	e.wakeup = signal
+	return e
+}
+
+// NewDrivenEngine returns an Engine whose owner calls RunCycle, ReportChanges and
+// Close in place of Run. The engine calls requestCycle when a cycle is due at once.
+func NewDrivenEngine(requestCycle func()) *Engine {
+	e := &Engine{requestCycle: requestCycle, endpoints: map[netip.AddrPort]*endpoint{}, cycleState: cycleState{
+		schedule:      transmitSchedule{random: *rand.NewPCG(rand.Uint64(), rand.Uint64())},
 		reader:        udpbatch.NewReader(udpbatch.AllocateBuffers(batchSize, maxDatagramSize)),
 		writer:        udpbatch.NewWriter(batchSize),
 		cycleInterval: maxCycleInterval,
-	}
+	}}
+	e.publishSessions()
+	return e
 }
 
-// Run drives the sessions until ctx is done, then closes them without telling
-// their neighbors. Call it once.
+// Run drives the sessions until ctx is done, then closes the engine. Call it once.
 func (e *Engine) Run(ctx context.Context) {
-	defer e.closeSessions()
+	defer e.Close()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -86,74 +84,48 @@ func (e *Engine) Run(ctx context.Context) {
 		case <-timer.C:
 		case <-e.wakeup:
 		}
-		next, changes := e.runCycle()
-		for _, change := range changes {
-			change.notify(change.status)
+		next, hasChanges := e.RunCycle()
+		if hasChanges {
+			e.ReportChanges()
 		}
-		if !next.IsZero() {
-			timer.Reset(time.Until(next))
+		if next != 0 {
+			timer.Reset(next.Sub(monotonic.Now()))
 		}
 	}
 }
 
-// runCycle returns the time of the next cycle, which is zero without sessions,
-// and the changes to report.
-func (e *Engine) runCycle() (next time.Time, changes []change) {
+// ReportChanges calls SessionConfig.OnChange for each session that has changed.
+// Calls must not overlap.
+func (e *Engine) ReportChanges() {
+	for _, session := range e.listSessions() {
+		status := session.GetStatus()
+		if state := status.getReportedState(); state != session.reported && session.config.OnChange != nil {
+			session.reported = state
+			session.config.OnChange(status)
+		}
+	}
+}
+
+// Close closes all sessions without telling their neighbors.
+func (e *Engine) Close() {
+	for _, session := range e.listSessions() {
+		session.Close()
+	}
+}
+
+func (e *Engine) listSessions() []*Session {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	// The clock is read before the sockets, so that every packet that arrived
-	// before now is seen, however long this thread is descheduled in between.
-	now := time.Now()
-	for _, endpoint := range e.endpoints {
-		e.receivePackets(endpoint, now)
-	}
-	for _, session := range e.sessions {
-		session.machine.Expire(now)
-		session.recordChange()
-		isDue := e.schedule.isDue(session.machine.GetTransmitInterval(), session.machine.parameters.Multiplier, now)
-		if isDue || session.machine.HasUrgentPacket() {
-			session.queuePacket()
-		}
-		next = wait.GetEarlierDeadline(next, session.machine.GetDetectionDeadline())
-	}
-	e.writer.Flush()
-	next = wait.GetEarlierDeadline(next, e.schedule.advance(now))
-	if len(e.sessions) > 0 {
-		next = wait.GetEarlierDeadline(next, now.Add(e.cycleInterval))
-	}
-	e.previousCycle, e.cycleInterval = now, min(2*e.cycleInterval, maxCycleInterval)
-	changes, e.changes = e.changes, nil
-	return next, changes
+	return slices.Clone(e.sessions)
 }
 
-// receivePackets reads the packets that reached endpoint before now. It stops
-// there, so that a flood cannot keep the engine from transmitting.
-func (e *Engine) receivePackets(endpoint *endpoint, now time.Time) {
-	for {
-		messages, _ := e.reader.TryRead(endpoint.receiver) // A registered endpoint is never closed.
-		for index := range messages {
-			message := &messages[index]
-			session := endpoint.findSession(message)
-			packet, err := ParsePacket(message.Payload)
-			if session == nil || session.isCut || err != nil {
-				continue
-			}
-			// The timestamp is wall-clock time. Clamping the age confines the
-			// effect of a clock step to one cycle.
-			age := max(0, min(now.Sub(message.ReceivedAt), now.Sub(e.previousCycle)))
-			session.machine.Receive(packet, now.Add(-age))
-			session.recordChange()
-		}
-		if len(messages) < batchSize || messages[batchSize-1].ReceivedAt.After(now) {
-			return
-		}
+// publishSessions returns once cycles use only the current sessions and
+// endpoints. The caller holds mutex.
+func (e *Engine) publishSessions() {
+	active := &sessionSet{sessions: slices.Clone(e.sessions)}
+	for _, original := range e.endpoints {
+		active.endpoints = append(active.endpoints, endpoint{receiver: original.receiver, sessions: maps.Clone(original.sessions)})
 	}
-}
-
-func (e *Engine) closeSessions() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for len(e.sessions) > 0 {
-		e.sessions[0].remove()
-	}
+	e.active.Replace(active)
+	e.requestCycle()
 }

@@ -73,14 +73,14 @@ func TestCutAffectsOneSessionOfASharedEndpoint(t *testing.T) {
 
 func TestDelayedCycleReadsBeforeItChecksDeadlines(t *testing.T) {
 	engine, local := NewEngine(), drawEndpoint(13784)
-	defer engine.closeSessions()
+	defer engine.Close()
 	neighbor := listenAsNeighbor(t, drawEndpoint(0), requiredTTL)
 	session := addSession(t, engine, local, neighbor.LocalAddress(), nil)
 	sendState(neighbor, session, Init)
-	engine.runCycle()
+	engine.RunCycle()
 	time.Sleep(200 * time.Millisecond)
 	sendState(neighbor, session, Up)
-	engine.runCycle()
+	engine.RunCycle()
 	if status := session.GetStatus(); status.State != Up || status.FailureCount != 0 {
 		t.Errorf("status is %+v", status)
 	}
@@ -88,7 +88,7 @@ func TestDelayedCycleReadsBeforeItChecksDeadlines(t *testing.T) {
 
 func TestStandardPortFollowsRFC5881(t *testing.T) {
 	engine, local, remote := NewEngine(), drawEndpoint(StandardPort), drawEndpoint(StandardPort)
-	defer engine.closeSessions()
+	defer engine.Close()
 	receiver := listenAsNeighbor(t, remote, 0)
 	session := addSession(t, engine, local, remote, nil)
 	for _, test := range []struct {
@@ -97,7 +97,7 @@ func TestStandardPortFollowsRFC5881(t *testing.T) {
 		expected State
 	}{{remote.Addr(), 254, Down}, {local.Addr(), 255, Down}, {remote.Addr(), 255, Up}} {
 		sendState(listenAsNeighbor(t, netip.AddrPortFrom(test.source, 0), test.ttl), session, Init)
-		engine.runCycle()
+		engine.RunCycle()
 		if state := session.GetStatus().State; state != test.expected {
 			t.Errorf("%+v: state is %s", test, state)
 		}
@@ -123,5 +123,5 @@ func sendState(conn *udpbatch.Conn, to *Session, state State) {
 		State: state, Multiplier: 3, MyDiscriminator: 1, YourDiscriminator: to.GetStatus().LocalDiscriminator,
 		DesiredTransmitInterval: defaultParameters.Interval, RequiredReceiveInterval: defaultParameters.Interval,
 	}
-	udpbatch.NewWriter(1).Add(conn, packet.Append(nil), to.config.Local)
+	udpbatch.NewWriter(1).Add(conn, new(packet.Encode())[:], to.config.Local)
 }

@@ -1,6 +1,10 @@
 package bfd
 
-import "time"
+import (
+	"time"
+
+	"nsfr/internal/monotonic"
+)
 
 // slowInterval is the smallest transmit interval of a session that is not Up
 // (RFC 5880 section 6.8.3).
@@ -39,12 +43,19 @@ type Status struct {
 	// FailureCount counts the path failures.
 	FailureCount uint64
 	// ChangedAt is the time at which the session entered State.
-	ChangedAt                               time.Time
+	ChangedAt                               monotonic.Time
 	LocalDiscriminator, RemoteDiscriminator uint32
 	// RemoteControlPlaneIndependent is the C bit of the latest received packet.
 	RemoteControlPlaneIndependent bool
 	// TransmitInterval and DetectionTime are the negotiated values.
 	TransmitInterval, DetectionTime time.Duration
+}
+
+// HasPathFailed reports whether forwarding to the neighbor is known to be broken.
+// Without the neighbor's C bit, a failure may be a mere restart of its control
+// plane (RFC 5882 section 4.3.2).
+func (s Status) HasPathFailed() bool {
+	return s.Failed && s.RemoteControlPlaneIndependent
 }
 
 // intervals is a pair of local timer values.
@@ -71,11 +82,11 @@ type Machine struct {
 	// remote is the latest received packet. receivedAt is its arrival time, or
 	// zero once the detection time has expired.
 	remote     Packet
-	receivedAt time.Time
+	receivedAt monotonic.Time
 }
 
 // NewMachine returns an Enabled session in state Down. discriminator must not be 0.
-func NewMachine(parameters Parameters, discriminator uint32, now time.Time) *Machine {
+func NewMachine(parameters Parameters, discriminator uint32, now monotonic.Time) *Machine {
 	m := &Machine{
 		status:     Status{State: Down, ChangedAt: now, LocalDiscriminator: discriminator},
 		parameters: parameters,
@@ -102,7 +113,7 @@ func (m *Machine) SetParameters(parameters Parameters) {
 }
 
 // SetMode enables the session or holds it in state Down or AdminDown.
-func (m *Machine) SetMode(mode Mode, now time.Time) {
+func (m *Machine) SetMode(mode Mode, now monotonic.Time) {
 	if mode == m.mode {
 		return
 	}
@@ -119,7 +130,7 @@ func (m *Machine) SetMode(mode Mode, now time.Time) {
 
 // Receive processes a packet that ParsePacket accepted and that arrived at
 // arrival (RFC 5880 section 6.8.6).
-func (m *Machine) Receive(packet Packet, arrival time.Time) {
+func (m *Machine) Receive(packet Packet, arrival monotonic.Time) {
 	if packet.YourDiscriminator != 0 && packet.YourDiscriminator != m.status.LocalDiscriminator {
 		return
 	}
@@ -139,7 +150,7 @@ func (m *Machine) Receive(packet Packet, arrival time.Time) {
 	}
 }
 
-func (m *Machine) followRemoteState(now time.Time) {
+func (m *Machine) followRemoteState(now monotonic.Time) {
 	switch local, remote := m.status.State, m.remote.State; {
 	case remote == AdminDown && local == Down:
 		m.status.Failed = false
@@ -154,9 +165,9 @@ func (m *Machine) followRemoteState(now time.Time) {
 
 // GetDetectionDeadline returns the time at which the neighbor counts as lost,
 // or the zero time if it already does.
-func (m *Machine) GetDetectionDeadline() time.Time {
-	if m.receivedAt.IsZero() {
-		return time.Time{}
+func (m *Machine) GetDetectionDeadline() monotonic.Time {
+	if m.receivedAt == 0 {
+		return 0
 	}
 	return m.receivedAt.Add(m.getDetectionTime())
 }
@@ -167,11 +178,11 @@ func (m *Machine) getDetectionTime() time.Duration {
 
 // Expire takes the session Down if the detection deadline has passed (RFC 5880
 // section 6.8.4). Every packet that arrived before now must have been received.
-func (m *Machine) Expire(now time.Time) {
-	if m.receivedAt.IsZero() || now.Before(m.GetDetectionDeadline()) {
+func (m *Machine) Expire(now monotonic.Time) {
+	if m.receivedAt == 0 || now < m.GetDetectionDeadline() {
 		return
 	}
-	m.receivedAt = time.Time{}
+	m.receivedAt = 0
 	m.remote.State, m.remote.MyDiscriminator = Down, 0
 	m.remote.RequiredReceiveInterval = time.Microsecond // Section 6.8.18.
 	if m.status.State >= Init {
@@ -213,7 +224,7 @@ func (m *Machine) BuildPacket() Packet {
 	return packet
 }
 
-func (m *Machine) enterState(state State, diagnostic Diagnostic, now time.Time) {
+func (m *Machine) enterState(state State, diagnostic Diagnostic, now monotonic.Time) {
 	switch {
 	case state == Up, state == AdminDown, m.remote.State == AdminDown:
 		m.status.Failed = false

@@ -4,13 +4,16 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"nsfr/internal/monotonic"
 )
 
 var defaultParameters = Parameters{Interval: 50 * time.Millisecond, Multiplier: 3, ControlPlaneIndependent: true}
 
 // simulatedLink connects two machines in virtual time, in steps of 1 ms.
 type simulatedLink struct {
-	now       time.Time
+	timers    [2]transmitTimer
+	now       monotonic.Time
 	machines  [2]*Machine
 	schedules [2]transmitSchedule
 	// isLost decides whether a packet of the given sender is lost.
@@ -19,10 +22,10 @@ type simulatedLink struct {
 
 func newEstablishedLink(t *testing.T, first, second Parameters) *simulatedLink {
 	t.Helper()
-	link := &simulatedLink{now: time.Unix(1, 0), isLost: func(int, Packet) bool { return false }}
+	link := &simulatedLink{now: monotonic.Time(time.Second), isLost: func(int, Packet) bool { return false }}
 	for side, parameters := range []Parameters{first, second} {
 		link.machines[side] = NewMachine(parameters, uint32(side+1), link.now)
-		link.schedules[side].drawRandom = rand.New(rand.NewPCG(1, uint64(side))).Float64
+		link.schedules[side].random.Seed(1, uint64(side))
 	}
 	link.advance(2 * time.Second)
 	link.expectStatus(t, 0, Up, false, 0)
@@ -35,12 +38,11 @@ func (l *simulatedLink) advance(duration time.Duration) {
 		l.now = l.now.Add(time.Millisecond)
 		for side, machine := range l.machines {
 			machine.Expire(l.now)
-			if l.schedules[side].isDue(machine.GetTransmitInterval(), machine.parameters.Multiplier, l.now) || machine.HasUrgentPacket() {
+			if l.schedules[side].advance(&l.timers[side], machine.GetTransmitInterval(), machine.parameters.Multiplier, l.now) || machine.HasUrgentPacket() {
 				if packet := machine.BuildPacket(); !l.isLost(side, packet) {
 					l.machines[1-side].Receive(packet, l.now)
 				}
 			}
-			l.schedules[side].advance(l.now)
 		}
 	}
 }
@@ -103,7 +105,7 @@ func TestForcedDownIsAFailureUntilEnabled(t *testing.T) {
 }
 
 func TestSessionThatNeverCameUpHasNotFailed(t *testing.T) {
-	now := time.Unix(1, 0)
+	now := monotonic.Time(time.Second)
 	machine := NewMachine(defaultParameters, 1, now)
 	machine.Receive(NewMachine(defaultParameters, 2, now).BuildPacket(), now)
 	machine.Expire(now.Add(time.Minute))
@@ -176,8 +178,7 @@ func TestJitterRange(t *testing.T) {
 		multiplier uint8
 		expected   time.Duration
 	}{{0, 3, 750}, {1, 3, 1000}, {0, 1, 750}, {1, 1, 900}} {
-		schedule := transmitSchedule{drawRandom: func() float64 { return test.random }}
-		if actual := schedule.applyJitter(1000, test.multiplier); actual != test.expected {
+		if actual := applyJitter(1000, test.multiplier, test.random); actual != test.expected {
 			t.Errorf("%+v: interval is %s", test, actual)
 		}
 	}

@@ -117,16 +117,16 @@ func ParsePacket(data []byte) (Packet, error) {
 	return packet, nil
 }
 
-// Append appends the PacketSize bytes of the packet's wire form.
-func (p Packet) Append(buffer []byte) []byte {
+// Encode returns the packet's wire form.
+func (p Packet) Encode() [PacketSize]byte {
 	flags := encodeFlag(p.Poll, flagPoll) | encodeFlag(p.Final, flagFinal) | encodeFlag(p.Demand, flagDemand) |
 		encodeFlag(p.ControlPlaneIndependent, flagControlPlaneIndependent)
-	buffer = append(buffer, version<<5|byte(p.Diagnostic), byte(p.State)<<6|flags, p.Multiplier, PacketSize)
-	buffer = binary.BigEndian.AppendUint32(buffer, p.MyDiscriminator)
-	buffer = binary.BigEndian.AppendUint32(buffer, p.YourDiscriminator)
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.DesiredTransmitInterval.Microseconds()))
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.RequiredReceiveInterval.Microseconds()))
-	return binary.BigEndian.AppendUint32(buffer, 0)
+	encoded := [PacketSize]byte{version<<5 | byte(p.Diagnostic), byte(p.State)<<6 | flags, p.Multiplier, PacketSize}
+	binary.BigEndian.PutUint32(encoded[4:], p.MyDiscriminator)
+	binary.BigEndian.PutUint32(encoded[8:], p.YourDiscriminator)
+	binary.BigEndian.PutUint32(encoded[12:], uint32(p.DesiredTransmitInterval.Microseconds()))
+	binary.BigEndian.PutUint32(encoded[16:], uint32(p.RequiredReceiveInterval.Microseconds()))
+	return encoded
 }
 
 func encodeFlag(isSet bool, flag byte) byte {

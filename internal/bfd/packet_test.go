@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/internal/monotonic"
 )
 
 var exampleWire = []byte{
@@ -26,7 +28,7 @@ func TestPacketWireForm(t *testing.T) {
 	if actual, err := ParsePacket(exampleWire); err != nil || actual != expected {
 		t.Errorf("decoded %+v, %v, expected %+v", actual, err, expected)
 	}
-	if actual := expected.Append(nil); !bytes.Equal(actual, exampleWire) {
+	if actual := new(expected.Encode())[:]; !bytes.Equal(actual, exampleWire) {
 		t.Errorf("encoded %x, expected %x", actual, exampleWire)
 	}
 }
@@ -58,9 +60,9 @@ func TestParsePacketDiscardsInvalidPackets(t *testing.T) {
 // FuzzReceive feeds a sequence of packets to the decoder and a state machine.
 func FuzzReceive(f *testing.F) {
 	initial := Packet{State: Init, Multiplier: 3, MyDiscriminator: 1, YourDiscriminator: 2, RequiredReceiveInterval: time.Second}
-	f.Add(append(initial.Append(nil), exampleWire...))
+	f.Add(append(new(initial.Encode())[:], exampleWire...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		now := time.Unix(1, 0)
+		now := monotonic.Time(time.Second)
 		machine := NewMachine(defaultParameters, 2, now)
 		for wire := range slices.Chunk(data, PacketSize) {
 			now = now.Add(time.Millisecond)
@@ -68,12 +70,12 @@ func FuzzReceive(f *testing.F) {
 			if err != nil {
 				continue
 			}
-			if decoded, err := ParsePacket(packet.Append(nil)); err != nil || decoded != packet {
+			if decoded, err := ParsePacket(new(packet.Encode())[:]); err != nil || decoded != packet {
 				t.Fatalf("%+v became %+v, %v", packet, decoded, err)
 			}
 			machine.Receive(packet, now)
 			machine.Expire(now)
-			reply, err := ParsePacket(machine.BuildPacket().Append(nil))
+			reply, err := ParsePacket(new(machine.BuildPacket().Encode())[:])
 			if err != nil || reply.Poll && reply.Final || reply.State != Up && reply.DesiredTransmitInterval < time.Second {
 				t.Fatalf("reply %+v is invalid: %v", reply, err)
 			}

@@ -1,64 +1,64 @@
 package bfd
 
 import (
-	"slices"
+	"math"
+	"math/rand/v2"
 	"time"
 
-	"nsfr/internal/wait"
+	"nsfr/internal/monotonic"
 )
 
-// transmitSchedule times the periodic packets. Sessions with equal timers form
-// a group that shares its jitter, so that one wakeup serves them all.
-type transmitSchedule struct {
-	groups []transmitGroup
-	// drawRandom returns a number in [0, 1).
-	drawRandom func() float64
-}
+// maxGroupCount is the number of distinct timers whose sessions transmit together.
+// Sessions with further timers may need a cycle each.
+const maxGroupCount = 8
 
-type transmitGroup struct {
+// transmitTimer times the periodic packets of a session.
+type transmitTimer struct {
 	interval   time.Duration
 	multiplier uint8
-	dueAt      time.Time
-	isUsed     bool
+	dueAt      monotonic.Time
 }
 
-// isDue reports whether a session with these timers transmits in the cycle at
-// now. An interval of 0 is never due. A new group is due at once.
-func (s *transmitSchedule) isDue(interval time.Duration, multiplier uint8, now time.Time) bool {
+// transmitSchedule aligns the periodic packets. Sessions with equal timers form
+// a group that shares its jitter, so that one wakeup serves them all.
+type transmitSchedule struct {
+	// groups holds each group's timer. One that is not due in the future is unused.
+	groups [maxGroupCount]transmitTimer
+	random rand.PCG
+}
+
+// advance reports whether a session with these settings transmits in the cycle at
+// now, and then restarts its timer. An interval of 0 is never due. After a change
+// of the settings, the session joins their group, or transmits at once if there is none.
+func (s *transmitSchedule) advance(timer *transmitTimer, interval time.Duration, multiplier uint8, now monotonic.Time) (isDue bool) {
 	if interval == 0 {
+		*timer = transmitTimer{}
 		return false
 	}
-	for index := range s.groups {
-		if group := &s.groups[index]; group.interval == interval && group.multiplier == multiplier {
-			group.isUsed = true
-			return !now.Before(group.dueAt)
+	isUnchanged := timer.interval == interval && timer.multiplier == multiplier
+	if isUnchanged && now < timer.dueAt {
+		return false
+	}
+	unusedIndex := maxGroupCount - 1
+	for index, group := range &s.groups {
+		if group.dueAt <= now {
+			unusedIndex = min(unusedIndex, index)
+		} else if group.interval == interval && group.multiplier == multiplier {
+			*timer = group
+			return isUnchanged
 		}
 	}
-	s.groups = append(s.groups, transmitGroup{interval: interval, multiplier: multiplier, dueAt: now, isUsed: true})
+	*timer = transmitTimer{interval, multiplier, now.Add(applyJitter(interval, multiplier, float64(s.random.Uint64())/math.MaxUint64))}
+	s.groups[unusedIndex] = *timer
 	return true
 }
 
-// advance ends the cycle at now. It removes the groups that no session asked
-// for, and returns the time at which the next one is due, or the zero time.
-func (s *transmitSchedule) advance(now time.Time) (next time.Time) {
-	s.groups = slices.DeleteFunc(s.groups, func(group transmitGroup) bool { return !group.isUsed })
-	for index := range s.groups {
-		group := &s.groups[index]
-		if !now.Before(group.dueAt) {
-			group.dueAt = now.Add(s.applyJitter(group.interval, group.multiplier))
-		}
-		group.isUsed = false
-		next = wait.GetEarlierDeadline(next, group.dueAt)
-	}
-	return next
-}
-
 // applyJitter returns 75% to 100% of interval, or 75% to 90% if multiplier is 1
-// (RFC 5880 section 6.8.7).
-func (s *transmitSchedule) applyJitter(interval time.Duration, multiplier uint8) time.Duration {
+// (RFC 5880 section 6.8.7), for a fraction from 0 to 1.
+func applyJitter(interval time.Duration, multiplier uint8, fraction float64) time.Duration {
 	spread := 0.25
 	if multiplier == 1 {
 		spread = 0.15
 	}
-	return time.Duration(float64(interval) * (0.75 + spread*s.drawRandom()))
+	return time.Duration(float64(interval) * (0.75 + spread*fraction))
 }

@@ -6,8 +6,9 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"time"
+	"sync/atomic"
 
+	"nsfr/internal/monotonic"
 	"nsfr/internal/udpbatch"
 )
 
@@ -19,43 +20,68 @@ type SessionConfig struct {
 	Parameters    Parameters
 	// Mode is the initial mode.
 	Mode Mode
-	// OnChange, if not nil, is called after each change of State, RemoteState or
-	// Failed, in order, on the goroutine of Engine.Run. It may call methods of
-	// the engine and its sessions, and must not block.
+	// OnChange, if not nil, is called by Engine.ReportChanges with the latest status
+	// after State, RemoteState, Failed or FailureCount has changed. It may call
+	// methods of the engine and its sessions, and must not block.
 	OnChange func(Status)
+	// PathFailed, if not nil, follows Status.HasPathFailed. The cycle itself sets
+	// it, so forwarding reacts without waiting for any goroutine.
+	PathFailed *atomic.Bool
 }
 
-// Session is a running BFD session.
+// Session is a running BFD session. Its setters take effect in the next cycle,
+// which they request.
 type Session struct {
-	engine   *Engine
-	config   SessionConfig
-	machine  *Machine
-	sender   *udpbatch.Conn
-	isCut    bool
+	engine *Engine
+	config SessionConfig
+	sender *udpbatch.Conn
+
+	// machine, timer and applied belong to the cycle until the session is closed.
+	machine *Machine
+	timer   transmitTimer
+	applied settings
+	// The engine's exchange lock guards requested and published.
+	requested settings
+	published Status
+	// reported belongs to Engine.ReportChanges.
 	reported reportedState
-	buffer   [PacketSize]byte
+}
+
+// settings are what the owner of a session can change.
+type settings struct {
+	parameters Parameters
+	mode       Mode
+	isCut      bool
 }
 
 // reportedState is the part of Status whose changes OnChange reports.
 type reportedState struct {
 	state, remoteState State
 	failed             bool
+	failureCount       uint64
+}
+
+func (s Status) getReportedState() reportedState {
+	return reportedState{s.State, s.RemoteState, s.Failed, s.FailureCount}
 }
 
 // AddSession binds config.Local, unless another session has, and starts a session.
 func (e *Engine) AddSession(config SessionConfig) (*Session, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	now := time.Now()
-	session := &Session{engine: e, config: config, machine: NewMachine(config.Parameters, e.drawDiscriminator(), now)}
+	now := monotonic.Now()
+	session := &Session{
+		engine: e, config: config, machine: NewMachine(config.Parameters, e.drawDiscriminator(), now),
+		requested: settings{parameters: config.Parameters, mode: config.Mode},
+	}
 	if err := session.attachEndpoint(); err != nil {
 		e.releaseEndpoint(config.Local)
 		return nil, fmt.Errorf("add BFD session from %s to %s: %w", config.Local, config.Remote, err)
 	}
-	session.machine.SetMode(config.Mode, now)
-	session.reported = session.getReportedState()
+	session.exchangeState(now)
+	session.reported = session.published.getReportedState()
 	e.sessions = append(e.sessions, session)
-	e.wakeup.Notify()
+	e.publishSessions()
 	return session, nil
 }
 
@@ -63,7 +89,7 @@ func (e *Engine) AddSession(config SessionConfig) (*Session, error) {
 func (e *Engine) drawDiscriminator() uint32 {
 	for {
 		discriminator := 1 + rand.Uint32N(math.MaxUint32)
-		if !slices.ContainsFunc(e.sessions, func(s *Session) bool { return s.machine.status.LocalDiscriminator == discriminator }) {
+		if !slices.ContainsFunc(e.sessions, func(s *Session) bool { return s.GetStatus().LocalDiscriminator == discriminator }) {
 			return discriminator
 		}
 	}
@@ -72,8 +98,9 @@ func (e *Engine) drawDiscriminator() uint32 {
 // releaseEndpoint closes the endpoint at local if no session uses it.
 func (e *Engine) releaseEndpoint(local netip.AddrPort) {
 	if endpoint := e.endpoints[local]; endpoint != nil && len(endpoint.sessions) == 0 {
-		endpoint.close()
 		delete(e.endpoints, local)
+		e.publishSessions()
+		endpoint.close()
 	}
 }
 
@@ -96,87 +123,85 @@ func (s *Session) attachEndpoint() (err error) {
 	return nil
 }
 
-// GetStatus returns a snapshot of the session.
+// GetStatus returns the status that the latest cycle has published.
 func (s *Session) GetStatus() Status {
-	s.engine.mutex.Lock()
-	defer s.engine.mutex.Unlock()
-	return s.machine.GetStatus()
+	s.engine.exchange.lock()
+	defer s.engine.exchange.unlock()
+	return s.published
 }
 
 // SetParameters changes the timers or the C bit. A session that is Up stays Up.
 func (s *Session) SetParameters(parameters Parameters) {
-	s.update(func() { s.machine.SetParameters(parameters) })
+	s.request(func() { s.requested.parameters = parameters })
 }
 
-// SetMode enables the session or holds it in state Down or AdminDown. The
-// neighbor is told before SetMode returns.
+// SetMode enables the session or holds it in state Down or AdminDown.
 func (s *Session) SetMode(mode Mode) {
-	s.update(func() {
-		s.machine.SetMode(mode, time.Now())
-		if s.machine.HasUrgentPacket() {
-			s.queuePacket()
-			s.engine.writer.Flush()
-		}
-	})
+	s.request(func() { s.requested.mode = mode })
 }
 
 // SetCut emulates a cut link. While isCut is set, the session silently drops
 // the packets of both directions, so that both sides time out.
 func (s *Session) SetCut(isCut bool) {
-	s.update(func() {
-		// Packets that arrived since the last cycle precede the change.
-		if endpoint := s.engine.endpoints[s.config.Local]; endpoint != nil {
-			s.engine.receivePackets(endpoint, time.Now())
-		}
-		s.isCut = isCut
-	})
+	s.request(func() { s.requested.isCut = isCut })
 }
 
-// Close removes the session silently, which the neighbor sees as a failure
-// unless SetMode(Disabled) came first. Closing it again has no effect.
+func (s *Session) request(modify func()) {
+	s.engine.exchange.lock()
+	modify()
+	s.engine.exchange.unlock()
+	s.engine.requestCycle()
+}
+
+// Close removes the session, which the neighbor sees as a failure unless
+// SetMode(Disabled) came first. Closing it again has no effect.
 func (s *Session) Close() {
-	s.update(s.remove)
-}
-
-func (s *Session) update(modify func()) {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
-	modify()
-	s.recordChange()
-	s.engine.wakeup.Notify()
-}
-
-// The methods below require the engine's mutex.
-
-func (s *Session) remove() {
 	index := slices.Index(s.engine.sessions, s)
 	if index < 0 {
 		return
 	}
 	s.engine.sessions = slices.Delete(s.engine.sessions, index, index+1)
-	s.isCut = true
 	endpoint := s.engine.endpoints[s.config.Local]
 	delete(endpoint.sessions, endpoint.getSessionKey(s.config.Remote))
+	s.engine.publishSessions()
+	s.finishRequests()
+	s.setPathFailed(false)
 	s.engine.releaseEndpoint(s.config.Local)
 }
 
-func (s *Session) queuePacket() {
+// finishRequests does what the next cycle would have done for a removed session.
+func (s *Session) finishRequests() {
+	s.engine.exchange.lock()
+	s.exchangeState(monotonic.Now())
+	s.engine.exchange.unlock()
 	if s.machine.HasUrgentPacket() {
-		s.engine.cycleInterval = handshakeInterval
-	}
-	if packet := s.machine.BuildPacket(); !s.isCut {
-		s.engine.writer.Add(s.sender, packet.Append(s.buffer[:0]), s.config.Remote)
+		s.queuePacket(udpbatch.NewWriter(1)) // A full queue is sent at once.
 	}
 }
 
-func (s *Session) getReportedState() reportedState {
-	return reportedState{s.machine.status.State, s.machine.remote.State, s.machine.status.Failed}
+// exchangeState applies the requested settings and publishes the status. It
+// reports whether OnChange is due. The caller holds the exchange lock.
+func (s *Session) exchangeState(now monotonic.Time) (hasChanged bool) {
+	if s.requested != s.applied {
+		s.applied = s.requested
+		s.machine.SetParameters(s.applied.parameters)
+		s.machine.SetMode(s.applied.mode, now)
+	}
+	previous := s.published.getReportedState()
+	s.published = s.machine.GetStatus()
+	return s.published.getReportedState() != previous
 }
 
-func (s *Session) recordChange() {
-	current := s.getReportedState()
-	if current != s.reported && s.config.OnChange != nil {
-		s.engine.changes = append(s.engine.changes, change{s.config.OnChange, s.machine.GetStatus()})
+func (s *Session) setPathFailed(hasFailed bool) {
+	if flag := s.config.PathFailed; flag != nil && flag.Load() != hasFailed {
+		flag.Store(hasFailed)
 	}
-	s.reported = current
+}
+
+func (s *Session) queuePacket(writer *udpbatch.Writer) {
+	if encoded := s.machine.BuildPacket().Encode(); !s.applied.isCut {
+		writer.Add(s.sender, encoded[:], s.config.Remote)
+	}
 }

@@ -1,9 +1,6 @@
 package dataplane
 
-import (
-	"nsfr/internal/packet"
-	"nsfr/internal/udpbatch"
-)
+import "nsfr/internal/packet"
 
 // maxBundleSize keeps a bundle within one 1500-byte packet on a physical fabric.
 //
@@ -12,40 +9,43 @@ import (
 // that go to the same card travel together. No packet waits for a later batch.
 const maxBundleSize = 1452
 
+type bundle struct {
+	size int
+	data [maxBundleSize]byte
+}
+
 // sendToCard queues a frame, whose header is filled in, for the card in slot.
 func (f *forwarder) sendToCard(outgoing frame, slot int) {
-	if len(f.bundles[slot])+len(outgoing) > maxBundleSize && f.queueBundle(slot) {
-		f.sendQueued() // The bundle's buffer is about to be reused.
+	current := &f.bundles[slot]
+	if current.size+len(outgoing) > maxBundleSize {
+		f.queueBundle(slot)
 	}
-	if len(outgoing) > maxBundleSize/2 && len(f.bundles[slot]) == 0 {
+	if len(outgoing) > maxBundleSize/2 && current.size == 0 {
 		f.writer.Add(f.plane.fabricConn, outgoing, f.plane.options.Cards[slot])
 	} else {
-		f.bundles[slot] = append(f.bundles[slot], outgoing...)
+		current.size += copy(current.data[current.size:], outgoing)
 	}
 }
 
-// queueBundle ends the bundle for slot, and reports whether there was one.
-func (f *forwarder) queueBundle(slot int) bool {
-	bundle := f.bundles[slot]
-	if len(bundle) > 0 {
-		f.writer.Add(f.plane.fabricConn, bundle, f.plane.options.Cards[slot])
-		f.bundles[slot] = bundle[:0]
+// queueBundle ends the bundle for slot, if there is one.
+func (f *forwarder) queueBundle(slot int) {
+	if current := &f.bundles[slot]; current.size > 0 {
+		f.writer.Add(f.plane.fabricConn, current.data[:current.size], f.plane.options.Cards[slot])
+		current.size = 0
 	}
-	return len(bundle) > 0
 }
 
-// serveFabric forwards the packets that other cards have already routed.
-func (f *forwarder) serveFabric() {
-	f.readBatches(f.plane.fabricConn, func(messages []udpbatch.Message) {
-		for index := range messages {
-			f.forwardBundle(f.buffers[index], messages[index].Payload)
-		}
-		f.flush()
-	})
+// readFabric forwards a batch of bundles that other cards have already routed, and returns its size.
+func (f *forwarder) readFabric(table *egressTable) int {
+	count := f.reader.Receive(f.plane.fabricConn)
+	for index := range count {
+		f.forwardBundle(table, f.reader.GetMessage(index).Payload)
+	}
+	return count
 }
 
-// forwardBundle dispatches the packets of bundle, a slice of buffer, up to the first invalid one.
-func (f *forwarder) forwardBundle(buffer, bundle []byte) {
+// forwardBundle dispatches the packets of bundle, one of the buffers, up to the first invalid one.
+func (f *forwarder) forwardBundle(table *egressTable, bundle []byte) {
 	for len(bundle) > 0 {
 		decision, isAuthentic := decodeHeader(bundle, f.plane.authenticator)
 		if !isAuthentic {
@@ -57,7 +57,7 @@ func (f *forwarder) forwardBundle(buffer, bundle []byte) {
 			f.countDrop(dropMalformed)
 			return
 		}
-		f.dispatch(newFrame(buffer, inner), decision)
+		f.dispatch(table, f.locateFrame(inner), decision)
 		bundle = bundle[headerSize+len(inner):]
 	}
 }

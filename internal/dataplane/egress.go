@@ -25,9 +25,9 @@ type egressTable struct {
 	anyCard nextHop
 }
 
-// publishEgressTable makes forwarding use the current ports. The caller holds mutex.
-func (p *Plane) publishEgressTable() {
-	table := &egressTable{anyCard: p.findDetour(p.options.Slot)}
+// buildEgressTable returns the table for the current ports. The caller holds mutex.
+func (p *Plane) buildEgressTable() egressTable {
+	table := egressTable{anyCard: p.findDetour(p.options.Slot)}
 	for _, port := range p.ports {
 		for len(table.nextHops) <= int(port.ID) {
 			table.nextHops = append(table.nextHops, unusableNextHop)
@@ -41,7 +41,7 @@ func (p *Plane) publishEgressTable() {
 			table.nextHops[port.ID] = p.findDetour(port.Card)
 		}
 	}
-	p.egress.Store(table)
+	return table
 }
 
 // findDetour returns the first reachable card after the one in slot. If only
@@ -81,7 +81,7 @@ func (t *egressTable) getNextHop(id route.PortID) nextHop {
 
 func (h nextHop) isUsable() bool {
 	if h.local != nil {
-		return !h.local.isDown.Load()
+		return h.local.isUsable()
 	}
 	return h.slot != noCard
 }

@@ -1,7 +1,7 @@
 package dataplane
 
 import (
-	"slices"
+	"golang.org/x/sys/unix"
 
 	"nsfr/internal/packet"
 	"nsfr/internal/route"
@@ -15,80 +15,66 @@ const (
 	MaxPacketSize = 9216
 	// headroom precedes each received packet, so that any header can be put in
 	// front of it without a copy.
-	headroom = headerSize
+	headroom   = headerSize
+	bufferSize = headerSize + MaxPacketSize
 )
 
 // frame is headroom followed by a validated IP packet.
 type frame []byte
 
-// newFrame returns the frame of inner, which is a slice of buffer.
-func newFrame(buffer []byte, inner packet.Packet) frame {
-	start := cap(buffer) - cap(inner)
-	return slices.Clip(buffer[start-headroom : start+len(inner)])
-}
-
 func (f frame) getPacket() packet.Packet { return packet.Packet(f[headroom:]) }
 
-// forwarder is the state of the goroutine that serves one socket or device.
+// frameSpan locates a frame in a forwarder's memory without a pointer.
+type frameSpan struct {
+	start, end int
+}
+
+// forwarder is the state of Plane.Forward.
 type forwarder struct {
-	plane   *Plane
-	buffers [][]byte
-	writer  *udpbatch.Writer
+	plane *Plane
+	// memory holds the buffers of one batch, each behind its headroom.
+	memory []byte
+	reader *udpbatch.Reader
+	writer *udpbatch.Writer
 	// bundles holds, by slot, the unfinished bundle for each card.
-	bundles [][]byte
+	bundles []bundle
 	// admitted holds the batch's packets that await their FIB lookup,
 	// destinations their keys and entries the results.
-	admitted     []frame
-	destinations []route.Prefix
-	entries      []route.Entry
+	admittedCount int
+	admitted      [BatchSize]frameSpan
+	destinations  [BatchSize]route.Prefix
+	entries       [BatchSize]route.Entry
 }
 
-func newForwarder(plane *Plane, batchSize int) *forwarder {
-	return &forwarder{
+func newForwarder(plane *Plane) *forwarder {
+	f := &forwarder{
 		plane:   plane,
-		buffers: udpbatch.AllocateBuffers(batchSize, headroom+headerSize+MaxPacketSize),
-		writer:  udpbatch.NewWriter(batchSize),
-		bundles: make([][]byte, len(plane.options.Cards)),
-		entries: make([]route.Entry, batchSize),
+		memory:  make([]byte, BatchSize*(headroom+bufferSize)),
+		writer:  udpbatch.NewWriter(2 * BatchSize), // A port socket and the fabric socket often have input together.
+		bundles: make([]bundle, len(plane.options.Cards)),
 	}
+	buffers := make([][]byte, BatchSize)
+	for index := range buffers {
+		buffers[index] = f.getBuffer(index)
+	}
+	f.reader = udpbatch.NewReader(buffers)
+	return f
 }
 
-// readBatches calls handle for each batch of conn until conn is closed. Message
-// i is in f.buffers[i], behind the headroom.
-func (f *forwarder) readBatches(conn *udpbatch.Conn, handle func([]udpbatch.Message)) {
-	payloads := make([][]byte, len(f.buffers))
-	for index, buffer := range f.buffers {
-		payloads[index] = buffer[headroom:]
-	}
-	for reader := udpbatch.NewReader(payloads); ; {
-		messages, err := reader.Read(conn)
-		if err != nil {
-			return
-		}
-		handle(messages)
-	}
+// getBuffer returns the buffer at index, with the capacity that locateFrame needs.
+func (f *forwarder) getBuffer(index int) []byte {
+	return f.memory[index*(headroom+bufferSize)+headroom:][:bufferSize]
 }
 
-// serveSocket forwards the packets that neighbors send to socket.
-func (f *forwarder) serveSocket(socket *portSocket) {
-	f.readBatches(socket.conn, func(messages []udpbatch.Message) {
-		ports := *socket.ports.Load()
-		for index := range messages {
-			port := ports[socket.getPortKey(messages[index].Source)]
-			if port == nil {
-				f.countDrop(dropUnknownSource)
-				continue
-			}
-			port.receivedCount.Add(1)
-			f.admit(index, messages[index].Payload, packet.Decapsulate)
-		}
-		f.routeAdmitted()
-	})
+// locateFrame returns the frame of inner, which is a slice of one of the buffers.
+func (f *forwarder) locateFrame(inner packet.Packet) frameSpan {
+	start := cap(f.memory) - cap(inner)
+	return frameSpan{start - headroom, start + len(inner)}
 }
 
-// admit validates data, a slice of f.buffers[index], and counts the hop.
-func (f *forwarder) admit(index int, data []byte, parse func([]byte) (packet.Packet, error)) {
-	switch inner, err := parse(data); {
+// admit takes the result of parsing one of the buffers, and counts the hop.
+func (f *forwarder) admit(inner packet.Packet, err error) {
+	switch {
 	case err != nil || len(inner) > MaxPacketSize:
 		f.countDrop(dropMalformed)
 	case !inner.IsRoutable():
@@ -96,33 +82,33 @@ func (f *forwarder) admit(index int, data []byte, parse func([]byte) (packet.Pac
 	case !inner.DecrementTTL():
 		f.countDrop(dropTTLExpired)
 	default:
-		f.admitted = append(f.admitted, newFrame(f.buffers[index], inner))
-		f.destinations = append(f.destinations, inner.DestinationPrefix())
+		f.admitted[f.admittedCount], f.destinations[f.admittedCount] = f.locateFrame(inner), inner.DestinationPrefix()
+		f.admittedCount++
 	}
 }
 
-// routeAdmitted looks up and sends the admitted packets.
-func (f *forwarder) routeAdmitted() {
-	f.plane.options.Replica.AcquireTable().LookupBatch(f.destinations, f.entries)
+// routeAdmitted looks up and queues the admitted packets.
+func (f *forwarder) routeAdmitted(table *egressTable) {
+	f.plane.options.Replica.AcquireTable().LookupBatch(f.destinations[:f.admittedCount], f.entries[:])
 	f.plane.options.Replica.ReleaseTable()
 
-	for index, admitted := range f.admitted {
-		switch entry := f.entries[index]; entry.Port {
+	for index, entry := range f.entries[:f.admittedCount] {
+		switch entry.Port {
 		case route.NoPort:
 			f.countDrop(dropNoRoute)
 		case route.DiscardPort:
 			f.countDrop(dropDiscardRoute)
 		default:
-			f.dispatch(admitted, header{port: entry.Port, backup: entry.Backup})
+			f.dispatch(table, f.admitted[index], header{port: entry.Port, backup: entry.Backup})
 		}
 	}
-	f.admitted, f.destinations = f.admitted[:0], f.destinations[:0]
-	f.flush()
+	f.admittedCount = 0
 }
 
-// dispatch queues a routed packet for a port of this card or for another card.
-func (f *forwarder) dispatch(outgoing frame, decision header) {
-	switch hop := f.plane.egress.Load().selectNextHop(&decision); {
+// dispatch queues a copy of a routed packet for a port of this card or for another card.
+func (f *forwarder) dispatch(table *egressTable, span frameSpan, decision header) {
+	outgoing := frame(f.memory[span.start:span.end])
+	switch hop := table.selectNextHop(&decision); {
 	case !hop.isUsable() || hop.local == nil && decision.hopCount >= maxHopCount:
 		f.countDrop(dropPortDown)
 	case hop.local != nil:
@@ -136,24 +122,20 @@ func (f *forwarder) dispatch(outgoing frame, decision header) {
 
 func (f *forwarder) transmit(outgoing frame, port *localPort) {
 	port.sentCount.Add(1)
-	if port.device != nil {
-		f.writeToDevice(port.device, outgoing)
-		return
+	if port.socket != nil {
+		datagram := outgoing[headroom-packet.GREHeaderSize:]
+		packet.PutGREHeader(datagram, outgoing.getPacket().Family())
+		f.writer.Add(port.socket.conn, datagram, port.Transport.Remote)
+	} else if _, errno := port.device.transfer(unix.SYS_WRITE, outgoing.getPacket()); errno != 0 {
+		f.countDrop(dropSendFailed)
 	}
-	datagram := outgoing[headroom-packet.GREHeaderSize:]
-	packet.AppendGREHeader(datagram[:0], outgoing.getPacket().Family())
-	f.writer.Add(port.socket.conn, datagram, port.Transport.Remote)
 }
 
-// flush ends a batch.
+// flush sends everything that is queued.
 func (f *forwarder) flush() {
 	for slot := range f.bundles {
 		f.queueBundle(slot)
 	}
-	f.sendQueued()
-}
-
-func (f *forwarder) sendQueued() {
 	if droppedCount := f.writer.Flush(); droppedCount > 0 {
 		f.plane.dropCounts[dropSendFailed].Add(uint64(droppedCount))
 	}

@@ -3,10 +3,9 @@
 //	port socket or TUN device -> FIB lookup, TTL decrement -+-> port socket or TUN device
 //	fabric socket (from another card) ----------------------+-> fabric socket (to another card)
 //
-// Each socket has one goroutine, which reads a batch, decides every packet and
-// sends the batch from the same buffers. These goroutines share an immutable
-// egress table that the Plane's methods replace, and hold the FIB's read lock
-// only for the lookups of one batch. They never wait for anything else.
+// Plane.Forward runs in the card's fast path, and follows the rules of package
+// fastpath. It reads an immutable port table, which the Plane's other methods
+// replace, and the FIB. It takes no lock and waits for nothing.
 //
 // Only the ingress card consults the FIB. It passes the route's port and backup
 // port along with the packet, so the card that detects a port failure reroutes
@@ -21,7 +20,9 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/fabric"
+	"nsfr/internal/fastpath"
 	"nsfr/internal/fib"
+	"nsfr/internal/rcu"
 	"nsfr/internal/route"
 	"nsfr/internal/udpbatch"
 )
@@ -33,6 +34,8 @@ const SocketBufferSize = 4 << 20
 type Options struct {
 	Slot    int
 	Replica *fib.Replica
+	// Loop watches the sockets and devices. Its handler calls Plane.Forward.
+	Loop *fastpath.Loop
 	// Local is the endpoint at which this card receives from other cards.
 	Local netip.AddrPort
 	// Cards holds, by slot, the endpoint to which this card sends for each card.
@@ -48,6 +51,8 @@ type Port struct {
 	// Transport carries GRE-in-UDP, unless TUN names a device.
 	Transport config.Transport
 	TUN       string
+	// PathFailed, if not nil, takes a port of this card down while it is set.
+	PathFailed *atomic.Bool
 }
 
 // Plane is the data plane of a card. Its methods are safe for concurrent use.
@@ -55,9 +60,9 @@ type Plane struct {
 	options       Options
 	authenticator authenticator
 	fabricConn    *udpbatch.Conn
-	egress        atomic.Pointer[egressTable]
+	table         rcu.Pointer[portTable]
 	dropCounts    [dropCauseCount]atomic.Uint64
-	forwarders    sync.WaitGroup
+	forwarder     *forwarder
 
 	// mutex guards the fields below. Forwarding never takes it.
 	mutex      sync.Mutex
@@ -69,7 +74,7 @@ type Plane struct {
 
 // Open starts a data plane that has no ports and reaches no other card.
 func Open(options Options) (*Plane, error) {
-	fabricConn, err := udpbatch.Listen(options.Local, udpbatch.Options{BufferSize: SocketBufferSize})
+	fabricConn, err := listenInLoop(options.Loop, options.Local)
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +85,8 @@ func Open(options Options) (*Plane, error) {
 		localPorts:    map[route.PortID]*localPort{},
 		sockets:       map[netip.AddrPort]*portSocket{},
 	}
-	p.publishEgressTable()
-	p.forwarders.Go(func() { newForwarder(p, BatchSize).serveFabric() })
+	p.publishTable()
+	p.forwarder = newForwarder(p)
 	return p, nil
 }
 
@@ -98,18 +103,13 @@ func (p *Plane) SetPorts(ports []Port) error {
 			ownPorts[port.ID] = port
 		}
 	}
-	for id, port := range p.localPorts {
-		if ownPorts[id] != port.Port {
-			p.closePort(port)
-		}
-	}
-	var err error
+	err := p.closePorts(ownPorts)
 	for id, port := range ownPorts {
 		if p.localPorts[id] == nil {
 			err = errors.Join(err, p.openPort(port))
 		}
 	}
-	p.publishEgressTable()
+	p.publishTable()
 	return err
 }
 
@@ -129,13 +129,13 @@ func (p *Plane) SetReachable(members fabric.MemberSet) {
 	defer p.mutex.Unlock()
 	if members != p.reachable {
 		p.reachable = members
-		p.publishEgressTable()
+		p.publishTable()
 	}
 }
 
-// Close closes all sockets and devices and waits for their goroutines.
+// Close closes all sockets and devices. Forward has no effect afterwards.
 func (p *Plane) Close() error {
-	err := errors.Join(p.SetPorts(nil), p.fabricConn.Close())
-	p.forwarders.Wait()
-	return err
+	err := p.SetPorts(nil)
+	p.table.Replace(&portTable{})
+	return errors.Join(err, p.fabricConn.Close())
 }

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
@@ -11,7 +12,9 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/fabric"
 	"nsfr/internal/fabric/fabrictest"
+	"nsfr/internal/fastpath"
 	"nsfr/internal/fib"
+	"nsfr/internal/monotonic"
 	"nsfr/internal/packet"
 	"nsfr/internal/route"
 	"nsfr/internal/testwait"
@@ -38,6 +41,7 @@ var testRoutes = map[string]route.Entry{
 type testRouter struct {
 	testing.TB
 	options   Options
+	routes    fib.Changes
 	planes    [3]*Plane
 	ports     []Port
 	neighbors map[route.PortID]*udpbatch.Conn
@@ -45,12 +49,10 @@ type testRouter struct {
 
 func newTestRouter(t testing.TB) *testRouter {
 	chassis, credentials := fabrictest.NewChassis(t, 3)
-	r := &testRouter{TB: t, options: Options{Replica: fib.NewReplica(), Token: credentials.Token}, neighbors: map[route.PortID]*udpbatch.Conn{}}
-	var routes fib.Changes
+	r := &testRouter{TB: t, options: Options{Token: credentials.Token}, neighbors: map[route.PortID]*udpbatch.Conn{}}
 	for prefix, entry := range testRoutes {
-		routes = routes.Append(route.Change{Prefix: route.MustParsePrefix(prefix), Entry: entry})
+		r.routes = r.routes.Append(route.Change{Prefix: route.MustParsePrefix(prefix), Entry: entry})
 	}
-	r.check(r.options.Replica.Restore(fib.Snapshot{Routes: routes}))
 	for index, slot := range []int{0, 0, 1, 2} {
 		id := route.FirstPort + route.PortID(index)
 		r.neighbors[id] = r.listen(chassis.Fabric.Addr())
@@ -84,12 +86,28 @@ func (r *testRouter) listen(address netip.Addr) *udpbatch.Conn {
 func (r *testRouter) startCard(slot int) {
 	options := r.options
 	options.Slot, options.Local = slot, options.Cards[slot]
+	loop, err := fastpath.NewLoop()
+	r.check(err)
+	options.Loop, options.Replica = loop, fib.NewReplica()
+	r.check(options.Replica.Restore(fib.Snapshot{Routes: r.routes}))
 	plane, err := Open(options)
 	r.check(err)
-	r.Cleanup(func() { _ = plane.Close() })
+	result := make(chan error, 1)
+	go func() { result <- loop.RunDetached(r.Context(), forwardingHandler{plane}, func(int) {}) }()
+	r.Cleanup(func() {
+		_ = plane.Close() // The test may have closed it.
+		r.check(errors.Join(<-result, loop.Close()))
+	})
 	plane.SetReachable(newCardSet(0, 1, 2))
 	r.planes[slot] = plane
 }
+
+// forwardingHandler is the fastpath.Handler of a card without BFD.
+type forwardingHandler struct{ *Plane }
+
+func (h forwardingHandler) ReadInput(descriptors []int) (int, bool) { return h.Forward(descriptors) }
+
+func (forwardingHandler) RunTimers() monotonic.Time { return 0 }
 
 func newCardSet(slots ...int) (members fabric.MemberSet) {
 	for _, slot := range slots {
@@ -153,17 +171,18 @@ func TestForwardsByLongestPrefixAcrossCards(t *testing.T) {
 
 func TestBundlesKeepPacketsIntactAndInOrder(t *testing.T) {
 	r := newTestRouter(t)
-	random, ingress := rand.New(rand.NewPCG(1, 2)), newForwarder(r.planes[0], BatchSize)
+	random, ingress := rand.New(rand.NewPCG(1, 2)), newForwarder(r.planes[0])
 	destinations := map[route.PortID]string{sameCardPort: "10.0.0.1", card1Port: "2001:db8:1::1", card2Port: "10.2.0.1"}
 	for range 100 {
 		expected := map[route.PortID][]packet.UDP{}
-		for index, buffer := range ingress.buffers {
+		for index := range BatchSize {
 			egress := sameCardPort + route.PortID(random.IntN(len(destinations)))
 			probe := newProbe(destinations[egress], uint8(2+index), []int{8, 8, 8, 8, 300, 700, 3000}[random.IntN(7)])
 			expected[egress] = append(expected[egress], probe)
-			ingress.admit(index, probe.Append(buffer[headroom:headroom]), packet.Parse)
+			ingress.admit(packet.Parse(probe.Append(ingress.getBuffer(index)[:0])))
 		}
-		ingress.routeAdmitted()
+		ingress.routeAdmitted(new(r.planes[0].buildEgressTable()))
+		ingress.flush()
 		for egress, probes := range expected {
 			for _, probe := range probes {
 				r.expectProbe(probe, egress)

@@ -1,32 +1,37 @@
 package dataplane
 
 import (
+	"errors"
 	"fmt"
-	"maps"
+	"io"
 	"net/netip"
 	"sync/atomic"
 
-	"golang.zx2c4.com/wireguard/tun"
-
+	"nsfr/internal/fastpath"
 	"nsfr/internal/packet"
+	"nsfr/internal/route"
 	"nsfr/internal/udpbatch"
 )
 
-// localPort is an open port of this card. Either socket or device is set.
+// localPort is an open port of this card. It has a device if socket is nil.
 type localPort struct {
 	Port
 	socket *portSocket
-	device tun.Device
+	device device
 
 	isDown                   atomic.Bool
 	receivedCount, sentCount atomic.Uint64
 }
 
+func (p *localPort) isUsable() bool {
+	return !p.isDown.Load() && (p.PathFailed == nil || !p.PathFailed.Load())
+}
+
 // portSocket is a local GRE-in-UDP endpoint that one or more ports share.
 type portSocket struct {
 	conn *udpbatch.Conn
-	// ports is keyed by getPortKey. The map is replaced, never modified.
-	ports atomic.Pointer[map[netip.AddrPort]*localPort]
+	// ports is keyed by getPortKey.
+	ports map[netip.AddrPort]*localPort
 }
 
 // getPortKey identifies the neighbor at remote. On the standard port number the
@@ -36,6 +41,18 @@ func (s *portSocket) getPortKey(remote netip.AddrPort) netip.AddrPort {
 		return netip.AddrPortFrom(remote.Addr(), 0)
 	}
 	return remote
+}
+
+// listenInLoop binds a socket to local, whose input loop reports.
+func listenInLoop(loop *fastpath.Loop, local netip.AddrPort) (*udpbatch.Conn, error) {
+	conn, err := udpbatch.Listen(local, udpbatch.Options{BufferSize: SocketBufferSize, Polled: true})
+	if err != nil {
+		return nil, err
+	}
+	if err := loop.Watch(conn.GetDescriptor()); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
 }
 
 // The callers of the following methods hold the plane's mutex.
@@ -53,49 +70,62 @@ func (p *Plane) openPort(settings Port) (err error) {
 	return err
 }
 
+func (p *Plane) attachDevice(port *localPort) (err error) {
+	if port.device, err = openDevice(port.TUN); err != nil {
+		return err
+	}
+	if err := p.options.Loop.Watch(int(port.device)); err != nil {
+		return errors.Join(err, port.device.Close())
+	}
+	return nil
+}
+
 func (p *Plane) attachSocket(port *localPort) (err error) {
 	if port.socket, err = p.openSocket(port.Transport.Local); err != nil {
 		return err
 	}
-	ports, key := maps.Clone(*port.socket.ports.Load()), port.socket.getPortKey(port.Transport.Remote)
-	if other := ports[key]; other != nil {
+	key := port.socket.getPortKey(port.Transport.Remote)
+	if other := port.socket.ports[key]; other != nil {
 		return fmt.Errorf("endpoint %s cannot tell the packets of %s from those of %s",
 			port.Transport.Local, port.Transport.Remote, other.Transport.Remote)
 	}
-	ports[key] = port
-	port.socket.ports.Store(&ports)
+	port.socket.ports[key] = port
 	return nil
 }
 
 // openSocket returns the socket at local, and binds it if no port has yet.
 func (p *Plane) openSocket(local netip.AddrPort) (*portSocket, error) {
-	if socket := p.sockets[local]; socket != nil {
-		return socket, nil
+	if p.sockets[local] == nil {
+		conn, err := listenInLoop(p.options.Loop, local)
+		if err != nil {
+			return nil, err
+		}
+		p.sockets[local] = &portSocket{conn: conn, ports: map[netip.AddrPort]*localPort{}}
 	}
-	conn, err := udpbatch.Listen(local, udpbatch.Options{BufferSize: SocketBufferSize})
-	if err != nil {
-		return nil, err
-	}
-	socket := &portSocket{conn: conn}
-	socket.ports.Store(&map[netip.AddrPort]*localPort{})
-	p.sockets[local] = socket
-	p.forwarders.Go(func() { newForwarder(p, BatchSize).serveSocket(socket) })
-	return socket, nil
+	return p.sockets[local], nil
 }
 
-// closePort ignores the errors of Close, since no data can be lost by them.
-func (p *Plane) closePort(port *localPort) {
-	delete(p.localPorts, port.ID)
-	port.isDown.Store(true) // The published egress table still refers to the port.
-	if port.device != nil {
-		_ = port.device.Close()
-		return
+// closePorts closes the ports that differ from retained, once forwarding has stopped using them.
+func (p *Plane) closePorts(retained map[route.PortID]Port) (err error) {
+	var unused []io.Closer
+	for id, port := range p.localPorts {
+		if retained[id] == port.Port {
+			continue
+		}
+		if delete(p.localPorts, id); port.socket == nil {
+			unused = append(unused, port.device)
+			continue
+		}
+		if delete(port.socket.ports, port.socket.getPortKey(port.Transport.Remote)); len(port.socket.ports) == 0 {
+			delete(p.sockets, port.Transport.Local)
+			unused = append(unused, port.socket.conn)
+		}
 	}
-	ports := maps.Clone(*port.socket.ports.Load())
-	delete(ports, port.socket.getPortKey(port.Transport.Remote))
-	port.socket.ports.Store(&ports)
-	if len(ports) == 0 {
-		_ = port.socket.conn.Close()
-		delete(p.sockets, port.Transport.Local)
+	if len(unused) > 0 {
+		p.publishTable()
 	}
+	for _, closer := range unused {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
 }

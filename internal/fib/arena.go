@@ -1,150 +1,138 @@
 package fib
 
-import "math/bits"
+import "sync/atomic"
 
-// Pools grow by fixed chunks, so growth copies nothing and a small table stays small.
 const (
-	nodesPerChunk = 128
+	// An arena grows by chunks, so growth copies nothing and a small table stays small.
 	wordsPerChunk = 8192
-	// sizeClassCount covers blocks of 1, 2, 4, ... 512 words.
-	sizeClassCount = 10
+	// wordsPerSizeClass is the granularity of allocation.
+	wordsPerSizeClass = 4
+	sizeClassCount    = (headerWordCount+slotCount)/wordsPerSizeClass + 1
+	// emptyNode is the offset of the only node without occupied slots. An absent
+	// child therefore reads as an empty one.
+	emptyNode = 0
 )
 
-// nodePool hands out nodes by index. Index 0 is the first root, so no child has it.
-type nodePool struct {
-	chunks      []*[nodesPerChunk]node
-	count       uint32
-	freeIndexes []uint32
-}
-
-func (p *nodePool) get(index uint32) *node {
-	return &p.chunks[index/nodesPerChunk][index%nodesPerChunk]
-}
-
-func (p *nodePool) allocate() uint32 {
-	if len(p.freeIndexes) > 0 {
-		return popLast(&p.freeIndexes)
-	}
-	if p.count%nodesPerChunk == 0 {
-		p.chunks = append(p.chunks, new([nodesPerChunk]node))
-	}
-	p.count++
-	return p.count - 1
-}
-
-// free releases a node whose bitmaps are empty.
-func (p *nodePool) free(index uint32) {
-	p.freeIndexes = append(p.freeIndexes, index)
-}
-
-// block is the offset of a sparse array in a wordArena. The array has one word
-// for each set bit of its bitmap, and its capacity is the next power of two.
-// The block of an empty bitmap has no meaning.
-type block uint32
-
-// wordArena stores sparse arrays of nonzero 32-bit words.
-type wordArena struct {
-	chunks        []*[wordsPerChunk]uint32
-	end           int
-	freeBlocks    [sizeClassCount][]block
+// arena stores nodes, which it names by their offset in words.
+type arena struct {
+	index atomic.Pointer[chunkIndex]
+	// end is the offset of the first word that was never allocated.
+	end int
+	// freeLists holds the first free block of each size class, or emptyNode. The
+	// first word of a free block is the offset of the next.
+	freeLists     [sizeClassCount]uint32
 	freeWordCount int
+	// retired holds the nodes that were replaced, but that a lookup may still read.
+	retired []uint32
 }
 
-func (a *wordArena) get(array block, rank int) *uint32 {
-	return &a.chunks[array/wordsPerChunk][(uint(array)+uint(rank))%wordsPerChunk]
+// chunkIndex lists the chunks of an arena, followed by nil elements.
+type chunkIndex struct {
+	chunks []*[wordsPerChunk]uint32
+	// previous stays reachable for lookups that the garbage collector does not see.
+	previous *chunkIndex
 }
 
-func (a *wordArena) getWords(array block, count int) []uint32 {
-	if count == 0 {
-		return nil
-	}
-	return a.chunks[array/wordsPerChunk][array%wordsPerChunk:][:count]
+func (a *arena) initialize() {
+	a.index.Store(&chunkIndex{chunks: []*[wordsPerChunk]uint32{{}}})
+	a.end = headerWordCount // The empty node.
 }
 
-func (a *wordArena) getAll(bitmap []uint64, array block) []uint32 {
-	return a.getWords(array, countBits(bitmap))
+func (a *arena) getNode(offset uint32) node {
+	return a.index.Load().chunks[offset/wordsPerChunk][offset%wordsPerChunk:]
 }
 
-// set stores word at index of a sparse array and returns the previous word.
-// The word 0 stands for an absent element.
-func (a *wordArena) set(bitmap []uint64, array *block, index uint, word uint32) (previous uint32) {
-	rank := countBitsBelow(bitmap, index)
-	if hasBit(bitmap, index) {
-		previous = *a.get(*array, rank)
+// setSlot stores word in a slot of the node at offset, or vacates the slot if word
+// is 0. If that changes the header, the result is a new node, which the caller
+// must link in place of the old one.
+func (a *arena) setSlot(offset uint32, slot uint, word uint32) (result, previous uint32) {
+	current := a.getNode(offset)
+	index, isOccupied := current.findSlot(slot)
+	if isOccupied {
+		previous = current[index]
 	}
 	switch {
-	case previous != 0 && word != 0:
-		*a.get(*array, rank) = word
-	case word != 0:
-		count := countBits(bitmap)
-		*array = a.resize(*array, count, count+1)
-		words := a.getWords(*array, count+1)
-		copy(words[rank+1:], words[rank:])
-		words[rank] = word
-		toggleBit(bitmap, index)
-	case previous != 0:
-		words := a.getAll(bitmap, *array)
-		copy(words[rank:], words[rank+1:])
-		*array = a.resize(*array, len(words), len(words)-1)
-		toggleBit(bitmap, index)
+	case word == previous:
+		return offset, previous
+	case word != 0 && isOccupied:
+		atomic.StoreUint32(&current[index], word)
+		return offset, previous
+	case offset != emptyNode:
+		a.retired = append(a.retired, offset)
 	}
-	return previous
+	if current = current[:current.getWordCount()]; word != 0 {
+		return a.joinNode(slot, current[:index], []uint32{word}, current[index:]), previous
+	}
+	return a.joinNode(slot, current[:index], nil, current[index+1:]), previous
 }
 
-// store copies words into a new block.
-func (a *wordArena) store(words []uint32) block {
-	array := a.resize(0, 0, len(words))
-	copy(a.getWords(array, len(words)), words)
-	return array
+// joinNode stores the concatenation of three parts as a node, with the bit of toggledSlot changed.
+func (a *arena) joinNode(toggledSlot uint, head, middle, tail []uint32) uint32 {
+	wordCount := len(head) + len(middle) + len(tail)
+	if wordCount == headerWordCount {
+		return emptyNode
+	}
+	offset := a.allocate(wordCount)
+	joined := a.getNode(offset)
+	copy(joined, head)
+	copy(joined[len(head):], middle)
+	copy(joined[len(head)+len(middle):], tail)
+	joined.toggleBit(toggledSlot)
+	joined.updateRanks(toggledSlot)
+	return offset
 }
 
-// resize returns a block for newCount words that starts with the words of array.
-func (a *wordArena) resize(array block, oldCount, newCount int) block {
-	oldClass, newClass := getSizeClass(oldCount), getSizeClass(newCount)
-	if oldClass == newClass {
-		return array
-	}
-	var resized block
-	if newCount > 0 {
-		resized = a.allocate(newClass)
-		copy(a.getWords(resized, newCount), a.getWords(array, oldCount))
-	}
-	if oldCount > 0 {
-		a.freeBlocks[oldClass] = append(a.freeBlocks[oldClass], array)
-		a.freeWordCount += 1 << oldClass
-	}
-	return resized
+// storeNode stores a copy of source.
+func (a *arena) storeNode(source node) uint32 {
+	source = source[:source.getWordCount()]
+	offset := a.allocate(len(source))
+	copy(a.getNode(offset), source)
+	return offset
 }
 
-func (a *wordArena) allocate(sizeClass int) block {
-	size := 1 << sizeClass
-	if len(a.freeBlocks[sizeClass]) > 0 {
+func (a *arena) allocate(wordCount int) uint32 {
+	sizeClass := getSizeClass(wordCount)
+	size := sizeClass * wordsPerSizeClass
+	if offset := a.freeLists[sizeClass]; offset != emptyNode {
+		a.freeLists[sizeClass] = a.getNode(offset)[0]
 		a.freeWordCount -= size
-		return popLast(&a.freeBlocks[sizeClass])
+		return offset
 	}
-	if capacity := len(a.chunks) * wordsPerChunk; a.end+size > capacity {
-		a.chunks = append(a.chunks, new([wordsPerChunk]uint32))
-		a.end = capacity
+	if chunk := (a.end + size - 1) / wordsPerChunk; chunk != (a.end-1)/wordsPerChunk {
+		a.addChunk(chunk)
+		a.end = chunk * wordsPerChunk
 	}
 	a.end += size
-	return block(a.end - size)
+	return uint32(a.end - size)
 }
 
-// isFragmented reports whether free blocks make up a third of a large arena.
-func (a *wordArena) isFragmented() bool {
-	return a.freeWordCount > 32*wordsPerChunk && a.freeWordCount > a.end/3
-}
-
-// getSizeClass returns log2 of the capacity for count words, or -1 for none.
-func getSizeClass(count int) int {
-	if count == 0 {
-		return -1
+func (a *arena) addChunk(chunk int) {
+	index := a.index.Load()
+	if chunk == len(index.chunks) {
+		index = &chunkIndex{chunks: make([]*[wordsPerChunk]uint32, 2*chunk), previous: index}
+		copy(index.chunks, index.previous.chunks)
+		a.index.Store(index)
 	}
-	return bits.Len(uint(count - 1))
+	index.chunks[chunk] = new([wordsPerChunk]uint32)
 }
 
-func popLast[T any](stack *[]T) T {
-	last := (*stack)[len(*stack)-1]
-	*stack = (*stack)[:len(*stack)-1]
-	return last
+// freeRetired makes the retired nodes available for reuse. Every lookup that
+// began before they were unlinked must have ended.
+func (a *arena) freeRetired() {
+	for _, offset := range a.retired {
+		block := a.getNode(offset)
+		sizeClass := getSizeClass(block.getWordCount())
+		block[0], a.freeLists[sizeClass] = a.freeLists[sizeClass], offset
+		a.freeWordCount += sizeClass * wordsPerSizeClass
+	}
+	a.retired = a.retired[:0]
+}
+
+// isFragmented reports whether free blocks make up a fifth of a large arena.
+func (a *arena) isFragmented() bool {
+	return a.freeWordCount > 32*wordsPerChunk && a.freeWordCount > a.end/5
+}
+
+func getSizeClass(wordCount int) int {
+	return (wordCount + wordsPerSizeClass - 1) / wordsPerSizeClass
 }

@@ -3,50 +3,50 @@ package fib
 import "nsfr/internal/route"
 
 // tableBuilder collects the values of one node and stores them at once, instead
-// of descending to the node and growing its array for each.
+// of descending to the node and copying it for each.
 type tableBuilder struct {
 	table *Table
-	// current is the node being filled, or nil, and base the prefix that it covers.
-	current   *node
-	base      route.Prefix
-	lastIndex uint
-	values    []uint32
+	// pending is the node being filled, or empty, and base the prefix that it covers.
+	pending  node
+	base     route.Prefix
+	lastSlot uint
 }
 
 // buildTable returns the table that results from changes. They may come in any
-// order, but that of Table.Walk is the fastest.
+// order, but that of Table.walkValues is the fastest.
 func buildTable(changes Changes) (*Table, error) {
-	builder := tableBuilder{table: NewTable()}
-	err := changes.Walk(builder.add)
+	builder := tableBuilder{table: newTable()}
+	err := changes.walkValues(builder.add)
 	builder.finishNode()
 	return builder.table, err
 }
 
-func (b *tableBuilder) add(change route.Change) {
-	depth, index := locatePrefix(change.Prefix)
-	base, value := truncatePrefix(change.Prefix, uint8(depth*strideBits)), packEntry(change.Entry)
-	if b.current == nil || base != b.base || index <= b.lastIndex || value == 0 {
+func (b *tableBuilder) add(prefix route.Prefix, value uint32) {
+	depth, slot := locatePrefix(prefix)
+	base := truncatePrefix(prefix, uint8(depth*strideBits))
+	if len(b.pending) == 0 || base != b.base || slot <= b.lastSlot || value == 0 {
 		b.finishNode()
-		var path [maxDepth]uint32
-		b.table.createPath(base, path[:depth+1])
-		owner := b.table.nodes.get(path[depth])
-		if value == 0 || countBits(owner.prefixBits[:]) > 0 {
-			b.table.Set(change.Prefix, change.Entry)
+		if value == 0 || b.table.findPath(base, depth, new(nodePath)) != emptyNode {
+			b.table.setValue(prefix, value)
 			return
 		}
-		b.current, b.base = owner, base
+		b.pending, b.base = append(b.pending, make(node, headerWordCount)...), base
 	}
-	toggleBit(b.current.prefixBits[:], index)
-	b.values, b.lastIndex = append(b.values, value), index
-	b.table.counts[base.Family]++
-	b.table.digest += hashRoute(change.Prefix, value)
+	b.pending.toggleBit(slot)
+	b.pending, b.lastSlot = append(b.pending, value), slot
+	b.table.recordChange(prefix, 0, value)
 }
 
 func (b *tableBuilder) finishNode() {
-	if b.current != nil {
-		b.current.values = b.table.words.store(b.values)
-		b.current, b.values = nil, b.values[:0]
+	if len(b.pending) > 0 {
+		b.pending.updateRanks(0)
+		var path nodePath
+		depth := int(b.base.Length / strideBits)
+		b.table.findPath(b.base, depth, &path)
+		b.table.linkNode(b.base, depth, &path, b.table.arena.storeNode(b.pending))
+		b.pending = b.pending[:0]
 	}
+	b.table.arena.freeRetired() // The table has no reader yet.
 }
 
 func truncatePrefix(prefix route.Prefix, length uint8) route.Prefix {

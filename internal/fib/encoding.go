@@ -13,6 +13,8 @@ const (
 	MaxSource = 1<<11 - 1
 	// MaxPort is the highest port ID that a table can store.
 	MaxPort = 1<<10 - 1
+
+	sourceAndPortMask = MaxSource<<21 | MaxPort<<11
 )
 
 func packEntry(entry route.Entry) uint32 {
@@ -54,17 +56,27 @@ func EncodeChanges(changes []route.Change) Changes {
 
 // Append returns the sequence extended by change.
 func (c Changes) Append(change route.Change) Changes {
-	prefix := change.Prefix
+	return c.appendValue(change.Prefix, packEntry(change.Entry))
+}
+
+func (c Changes) appendValue(prefix route.Prefix, value uint32) Changes {
 	if prefix.Family == route.IPv4 {
-		return binary.BigEndian.AppendUint64(append(c, prefix.Length), prefix.High|uint64(packEntry(change.Entry)))
+		return binary.BigEndian.AppendUint64(append(c, prefix.Length), prefix.High|uint64(value))
 	}
 	c = binary.BigEndian.AppendUint64(append(c, ipv6LengthOffset+prefix.Length), prefix.High)
 	c = binary.BigEndian.AppendUint64(c, prefix.Low)
-	return binary.BigEndian.AppendUint32(c, packEntry(change.Entry))
+	return binary.BigEndian.AppendUint32(c, value)
 }
 
 // Walk calls visit for each change, and stops at the first malformed one.
 func (c Changes) Walk(visit func(route.Change)) error {
+	return c.walkValues(func(prefix route.Prefix, value uint32) {
+		visit(route.Change{Prefix: prefix, Entry: unpackEntry(value)})
+	})
+}
+
+// walkValues is Walk with packed entries.
+func (c Changes) walkValues(visit func(prefix route.Prefix, value uint32)) error {
 	for len(c) > 0 {
 		prefix, size := route.Prefix{Length: c[0]}, ipv4ChangeSize
 		if c[0] >= ipv6LengthOffset {
@@ -82,7 +94,7 @@ func (c Changes) Walk(visit func(route.Change)) error {
 		if hostBits != 0 || prefix.Length > prefix.Family.MaxLength() {
 			return fmt.Errorf("route change has invalid prefix %s/%d", prefix.Addr(), prefix.Length)
 		}
-		visit(route.Change{Prefix: prefix, Entry: unpackEntry(binary.BigEndian.Uint32(c[size-4:]))})
+		visit(prefix, binary.BigEndian.Uint32(c[size-4:]))
 		c = c[size:]
 	}
 	return nil

@@ -7,8 +7,12 @@ import (
 	"sync"
 
 	"nsfr/internal/fabric"
+	"nsfr/internal/rcu"
 	"nsfr/internal/route"
 )
+
+// maxRetiredCount bounds the replaced nodes that a descheduled lookup keeps in memory.
+const maxRetiredCount = 1024
 
 // Position identifies a batch. Each epoch numbers its batches from 1.
 type Position struct {
@@ -58,9 +62,8 @@ type Status struct {
 type Replica struct {
 	// mutex serializes updates and whole-table reads. Forwarding never takes it.
 	mutex sync.Mutex
-	// tableMutex excludes forwarding for a few changes at a time. It is locked
-	// for writing only with mutex held.
-	tableMutex sync.RWMutex
+	// published holds table for forwarding.
+	published rcu.Pointer[Table]
 
 	table        *Table
 	directory    Directory
@@ -71,26 +74,25 @@ type Replica struct {
 
 // NewReplica returns an empty replica at the zero position.
 func NewReplica() *Replica {
-	return &Replica{table: NewTable(), directory: Directory{}.clone()}
+	r := &Replica{directory: Directory{}.clone()}
+	r.replaceTable(newTable())
+	return r
 }
 
-// AcquireTable returns the table for the lookups of one packet batch. Call
-// ReleaseTable before any operation that may block.
-func (r *Replica) AcquireTable() *Table {
-	r.tableMutex.RLock()
-	return r.table
-}
+// AcquireTable returns the table for the lookups of one packet batch. It never
+// waits. Only one goroutine at a time may hold the table, and only briefly.
+func (r *Replica) AcquireTable() *Table { return r.published.Acquire() }
 
 // ReleaseTable ends the access that AcquireTable began.
-func (r *Replica) ReleaseTable() { r.tableMutex.RUnlock() }
+func (r *Replica) ReleaseTable() { r.published.Release() }
 
 // LookupPrefix returns the longest route that covers all of prefix.
 func (r *Replica) LookupPrefix(prefix netip.Prefix) (match route.Change, found bool) {
-	table := r.AcquireTable()
-	defer r.ReleaseTable()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for length := prefix.Bits(); length >= 0; length-- {
 		candidate := route.PrefixFrom(netip.PrefixFrom(prefix.Addr(), length))
-		if entry := table.Get(candidate); entry != (route.Entry{}) {
+		if entry := r.table.Get(candidate); entry != (route.Entry{}) {
 			return route.Change{Prefix: candidate, Entry: entry}, true
 		}
 	}
@@ -180,9 +182,9 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 func (r *Replica) rewriteEntries(family route.Family, rewrite func(route.Entry) route.Entry) int {
 	var changes Changes
 	count := 0
-	r.table.Walk(family, func(current route.Change) {
-		if entry := rewrite(current.Entry); entry != current.Entry {
-			changes = changes.Append(route.Change{Prefix: current.Prefix, Entry: entry})
+	r.table.walkValues(family, func(prefix route.Prefix, value uint32) {
+		if rewritten := packEntry(rewrite(unpackEntry(value))); rewritten != value {
+			changes = changes.appendValue(prefix, rewritten)
 			count++
 		}
 	})
@@ -190,26 +192,33 @@ func (r *Replica) rewriteEntries(family route.Family, rewrite func(route.Entry) 
 	return count
 }
 
-// applyChanges excludes forwarding for one group of changes at a time, and
-// takes the group's cache misses before that.
 func (r *Replica) applyChanges(changes Changes) error {
-	err := r.table.walkPreloaded(changes, func(prefixes []route.Prefix, entries []route.Entry) {
-		r.tableMutex.Lock()
-		defer r.tableMutex.Unlock()
-		for index, entry := range entries {
-			if previous := r.table.Set(prefixes[index], entry); previous.Port != entry.Port || previous.Source != entry.Source {
-				r.changeCount++
-			}
+	err := r.table.walkPreloaded(changes, func(prefix route.Prefix, value uint32) {
+		if (r.table.setValue(prefix, value)^value)&sourceAndPortMask != 0 {
+			r.changeCount++
+		}
+		if len(r.table.arena.retired) > 0 {
+			r.reclaimNodes()
 		}
 	})
-	if r.table.words.isFragmented() {
+	if r.table.arena.isFragmented() {
 		r.replaceTable(r.table.compact())
 	}
 	return err
 }
 
+// reclaimNodes frees the replaced nodes unless a lookup is in progress. It waits
+// for that lookup only at maxRetiredCount.
+func (r *Replica) reclaimNodes() {
+	if len(r.table.arena.retired) >= maxRetiredCount {
+		r.published.Synchronize()
+	} else if !r.published.IsQuiescent() {
+		return
+	}
+	r.table.arena.freeRetired()
+}
+
 func (r *Replica) replaceTable(table *Table) {
-	r.tableMutex.Lock()
 	r.table = table
-	r.tableMutex.Unlock()
+	r.published.Replace(table)
 }

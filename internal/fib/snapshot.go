@@ -69,7 +69,7 @@ func (r *Replica) getRoutesSize() int {
 func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
 	routes := Changes(buffer[:0])
 	for _, family := range route.Families {
-		r.table.Walk(family, func(change route.Change) { routes = routes.Append(change) })
+		r.table.walkValues(family, func(prefix route.Prefix, value uint32) { routes = routes.appendValue(prefix, value) })
 	}
 	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes}
 }

@@ -8,117 +8,108 @@ package fib
 
 import (
 	"math/bits"
+	"sync/atomic"
 
 	"nsfr/internal/route"
 )
 
-const (
-	strideBits = 8
-	// maxDepth is the number of nodes on the path to an IPv6 host route.
-	maxDepth = 128 / strideBits
-)
+// maxDepth is the number of nodes on the path to an IPv6 host route.
+const maxDepth = 128 / strideBits
 
-// node covers 8 address bits in 104 bytes. A prefix that ends n bits into the
-// node, 1 <= n <= 8, has bit index 1<<n | (those n bits). Index 1 is the default
-// route, in a root only. Values and children are stored in bit index order.
-type node struct {
-	prefixBits [8]uint64
-	childBits  [4]uint64
-	values     block
-	children   block
-}
+// nodePath holds the offsets of the nodes from a root toward a prefix, by depth.
+type nodePath [maxDepth]uint32
 
 // Table is a tree bitmap without pointers in its nodes or values. An IPv4 /24
 // lives in the third node of its path and costs 4 bytes beyond the nodes.
-// Lookups may run concurrently with each other, but not with Set.
+//
+// Lookups take no lock, and may run while one writer changes the table. A change
+// becomes visible by one atomic store: of the value, or of the link to a modified
+// copy of its node. A lookup sees each concurrent change entirely or not at all.
 type Table struct {
-	nodes  nodePool
-	words  wordArena
-	roots  [route.FamilyCount]uint32
+	arena  arena
+	roots  [route.FamilyCount]atomic.Uint32
 	counts [route.FamilyCount]int
 	digest uint64
 }
 
-// NewTable returns an empty table.
-func NewTable() *Table {
+func newTable() *Table {
 	table := &Table{}
-	for family := range table.roots {
-		table.roots[family] = table.nodes.allocate()
-	}
+	table.arena.initialize()
 	return table
 }
 
 // noValue is the value that match finds for an address without a route.
 var noValue uint32
 
-// match returns the value of the longest prefix that contains an address. It
-// leaves loading the value to the caller, who may overlap several such loads.
-func (t *Table) match(family route.Family, high, low uint64) *uint32 {
-	var path [maxDepth]*node
+// match returns the value of the longest prefix that contains the address of key.
+// It leaves loading the value to the caller, who may overlap several such loads.
+func (t *Table) match(key route.Prefix) *uint32 {
+	var path nodePath
 	depth := 0
-	for current := t.nodes.get(t.roots[family]); ; depth++ {
-		path[depth] = current
-		child := t.findChild(current, getOctet(high, low, depth))
-		if child == nil {
-			break
-		}
-		current = t.nodes.get(*child)
+	for offset := t.roots[key.Family].Load(); offset != emptyNode; depth++ {
+		path[depth] = offset
+		offset = t.arena.getNode(offset).loadSlot(getChildSlot(key, depth))
 	}
-	for ; depth >= 0; depth-- {
-		current := path[depth]
-		for index := 1<<strideBits | getOctet(high, low, depth); index > 0; index >>= 1 {
-			if hasBit(current.prefixBits[:], index) {
-				return t.getValue(current, index)
+	for depth--; depth >= 0; depth-- {
+		current := t.arena.getNode(path[depth])
+		for slot := 1<<strideBits | getOctet(key, depth); slot > 0; slot >>= 1 {
+			if index, isOccupied := current.findSlot(slot); isOccupied {
+				return &current[index]
 			}
 		}
 	}
 	return &noValue
 }
 
-func (t *Table) getValue(owner *node, index uint) *uint32 {
-	return t.words.get(owner.values, countBitsBelow(owner.prefixBits[:], index))
-}
-
-// findChild returns the word that holds the index of a child, or nil if there is none.
-func (t *Table) findChild(parent *node, octet uint) *uint32 {
-	if !hasBit(parent.childBits[:], octet) {
-		return nil
-	}
-	return t.words.get(parent.children, countBitsBelow(parent.childBits[:], octet))
-}
-
-// locatePrefix returns the depth of the node that holds prefix, and its bit index there.
-func locatePrefix(prefix route.Prefix) (depth int, index uint) {
+// locatePrefix returns the depth of the node that holds prefix, and its slot there.
+func locatePrefix(prefix route.Prefix) (depth int, slot uint) {
 	depth = max(int(prefix.Length)-1, 0) / strideBits
 	bitCount := int(prefix.Length) - depth*strideBits
-	return depth, (1<<strideBits | getOctet(prefix.High, prefix.Low, depth)) >> (strideBits - bitCount)
+	return depth, (1<<strideBits | getOctet(prefix, depth)) >> (strideBits - bitCount)
+}
+
+// findPath fills path up to lastDepth, and returns the node there or emptyNode.
+func (t *Table) findPath(prefix route.Prefix, lastDepth int, path *nodePath) uint32 {
+	offset := t.roots[prefix.Family].Load()
+	for depth := range lastDepth {
+		path[depth] = offset
+		offset = t.arena.getNode(offset).loadSlot(getChildSlot(prefix, depth))
+	}
+	path[lastDepth] = offset
+	return offset
 }
 
 // Get returns the entry of exactly prefix, or the zero Entry.
 func (t *Table) Get(prefix route.Prefix) route.Entry {
-	lastDepth, index := locatePrefix(prefix)
-	current := t.nodes.get(t.roots[prefix.Family])
-	for depth := range lastDepth {
-		child := t.findChild(current, getOctet(prefix.High, prefix.Low, depth))
-		if child == nil {
-			return route.Entry{}
-		}
-		current = t.nodes.get(*child)
-	}
-	if !hasBit(current.prefixBits[:], index) {
-		return route.Entry{}
-	}
-	return unpackEntry(*t.getValue(current, index))
+	depth, slot := locatePrefix(prefix)
+	return unpackEntry(t.arena.getNode(t.findPath(prefix, depth, new(nodePath))).loadSlot(slot))
 }
 
-// Set installs entry for prefix, or removes prefix if entry is zero, and
-// returns the previous entry. IDs must not exceed MaxSource and MaxPort.
-func (t *Table) Set(prefix route.Prefix, entry route.Entry) route.Entry {
-	lastDepth, index := locatePrefix(prefix)
-	var path [maxDepth]uint32
-	t.createPath(prefix, path[:lastDepth+1])
-	last, value := t.nodes.get(path[lastDepth]), packEntry(entry)
-	previous := t.words.set(last.prefixBits[:], &last.values, index, value)
+// setValue installs the packed entry value for prefix, or removes prefix if value
+// is 0, and returns the previous value.
+func (t *Table) setValue(prefix route.Prefix, value uint32) (previous uint32) {
+	var path nodePath
+	depth, slot := locatePrefix(prefix)
+	offset, previous := t.arena.setSlot(t.findPath(prefix, depth, &path), slot, value)
+	t.linkNode(prefix, depth, &path, offset)
+	t.recordChange(prefix, previous, value)
+	return previous
+}
+
+// linkNode replaces the node at depth of the path toward prefix with the one at
+// offset. It creates the ancestors that are missing and removes those left empty.
+func (t *Table) linkNode(prefix route.Prefix, depth int, path *nodePath, offset uint32) {
+	for ; offset != path[depth]; depth-- {
+		if depth == 0 {
+			t.roots[prefix.Family].Store(offset)
+			return
+		}
+		offset, _ = t.arena.setSlot(path[depth-1], getChildSlot(prefix, depth-1), offset)
+	}
+}
+
+// recordChange updates the counts and the digest.
+func (t *Table) recordChange(prefix route.Prefix, previous, value uint32) {
 	if previous != 0 {
 		t.counts[prefix.Family]--
 		t.digest -= hashRoute(prefix, previous)
@@ -126,78 +117,45 @@ func (t *Table) Set(prefix route.Prefix, entry route.Entry) route.Entry {
 	if value != 0 {
 		t.counts[prefix.Family]++
 		t.digest += hashRoute(prefix, value)
-	} else {
-		t.removeEmptyNodes(prefix, path[:lastDepth+1])
-	}
-	return unpackEntry(previous)
-}
-
-// createPath fills path with the nodes from the root toward prefix, and creates those that are missing.
-func (t *Table) createPath(prefix route.Prefix, path []uint32) {
-	path[0] = t.roots[prefix.Family]
-	for depth := range len(path) - 1 {
-		parent, octet := t.nodes.get(path[depth]), getOctet(prefix.High, prefix.Low, depth)
-		if child := t.findChild(parent, octet); child != nil {
-			path[depth+1] = *child
-		} else {
-			path[depth+1] = t.nodes.allocate()
-			t.words.set(parent.childBits[:], &parent.children, octet, path[depth+1])
-		}
 	}
 }
 
-// removeEmptyNodes frees the nodes at the end of path that hold nothing.
-func (t *Table) removeEmptyNodes(prefix route.Prefix, path []uint32) {
-	for depth := len(path) - 1; depth > 0; depth-- {
-		current := t.nodes.get(path[depth])
-		if countBits(current.prefixBits[:])+countBits(current.childBits[:]) > 0 {
-			return
-		}
-		t.nodes.free(path[depth])
-		parent := t.nodes.get(path[depth-1])
-		t.words.set(parent.childBits[:], &parent.children, getOctet(prefix.High, prefix.Low, depth-1), 0)
-	}
-}
-
-// compact returns a copy of the table without free nodes or blocks.
+// compact returns a copy of the table without free blocks.
 func (t *Table) compact() *Table {
-	compacted := &Table{counts: t.counts, digest: t.digest}
-	for family, root := range t.roots {
-		compacted.roots[family] = compacted.copyNode(t, root)
+	compacted := newTable()
+	compacted.counts, compacted.digest = t.counts, t.digest
+	for family := range t.roots {
+		if root := t.roots[family].Load(); root != emptyNode {
+			compacted.roots[family].Store(compacted.copyNode(t, root))
+		}
 	}
 	return compacted
 }
 
-func (t *Table) copyNode(source *Table, sourceIndex uint32) uint32 {
-	index := t.nodes.allocate()
-	current := t.nodes.get(index)
-	*current = *source.nodes.get(sourceIndex)
-	current.values = t.words.store(source.words.getAll(current.prefixBits[:], current.values))
-	current.children = t.words.store(source.words.getAll(current.childBits[:], current.children))
-	children := t.words.getAll(current.childBits[:], current.children)
-	for rank, child := range children {
-		children[rank] = t.copyNode(source, child)
+func (t *Table) copyNode(source *Table, sourceOffset uint32) uint32 {
+	offset := t.arena.storeNode(source.arena.getNode(sourceOffset))
+	copied := t.arena.getNode(offset)
+	for index, _ := copied.findSlot(firstChildSlot); index < copied.getWordCount(); index++ {
+		copied[index] = t.copyNode(source, copied[index])
 	}
-	return index
+	return offset
 }
 
-// Walk calls visit for each route of family: a node's own prefixes, then those
-// of its children in address order. visit must not change the table.
-func (t *Table) Walk(family route.Family, visit func(route.Change)) {
-	t.walkNode(t.roots[family], route.Prefix{Family: family}, visit)
+// walkValues calls visit with each route of family and its packed entry: a node's
+// own prefixes, then those of its children in address order. The table must not
+// change meanwhile.
+func (t *Table) walkValues(family route.Family, visit func(prefix route.Prefix, value uint32)) {
+	t.walkNode(t.roots[family].Load(), route.Prefix{Family: family}, visit)
 }
 
-func (t *Table) walkNode(nodeIndex uint32, base route.Prefix, visit func(route.Change)) {
-	current := t.nodes.get(nodeIndex)
-	values := t.words.getAll(current.prefixBits[:], current.values)
-	for rank, index := range iterateBits(current.prefixBits[:]) {
-		bitCount := uint8(bits.Len(index) - 1)
-		prefix := extendPrefix(base, uint8(index<<(strideBits-bitCount)), bitCount)
-		visit(route.Change{Prefix: prefix, Entry: unpackEntry(values[rank])})
-	}
-	children := t.words.getAll(current.childBits[:], current.children)
-	for rank, octet := range iterateBits(current.childBits[:]) {
-		t.walkNode(children[rank], extendPrefix(base, uint8(octet), strideBits), visit)
+func (t *Table) walkNode(offset uint32, base route.Prefix, visit func(prefix route.Prefix, value uint32)) {
+	for slot, word := range t.arena.getNode(offset).iterateSlots() {
+		if slot >= firstChildSlot {
+			t.walkNode(word, extendPrefix(base, uint8(slot), strideBits), visit)
+			continue
+		}
+		bitCount := uint8(bits.Len(slot) - 1)
+		visit(extendPrefix(base, uint8(slot<<(strideBits-bitCount)), bitCount), word)
 	}
 }
 
@@ -212,11 +170,16 @@ func extendPrefix(prefix route.Prefix, octet, bitCount uint8) route.Prefix {
 	return prefix
 }
 
-func getOctet(high, low uint64, depth int) uint {
+func getOctet(prefix route.Prefix, depth int) uint {
+	half := prefix.High
 	if depth >= 8 {
-		high = low
+		half = prefix.Low
 	}
-	return uint(uint8(high >> (56 - uint(depth)%8*8)))
+	return uint(uint8(half >> (56 - uint(depth)%8*8)))
+}
+
+func getChildSlot(prefix route.Prefix, depth int) uint {
+	return firstChildSlot + getOctet(prefix, depth)
 }
 
 func hashRoute(prefix route.Prefix, value uint32) uint64 {

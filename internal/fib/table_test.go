@@ -81,8 +81,8 @@ func TestTableMatchesModel(t *testing.T) {
 		applyChanges(t, replica, route.Change{Prefix: prefix})
 	}
 	table := replica.table
-	if nodeCount := int(table.nodes.count) - len(table.nodes.freeIndexes); nodeCount != route.FamilyCount || table.digest != 0 {
-		t.Errorf("the emptied table has %d nodes and digest %x, expected only the roots and 0", nodeCount, table.digest)
+	if wordCount := table.arena.end - table.arena.freeWordCount; wordCount > table.arena.end/100 || table.digest != 0 {
+		t.Errorf("the emptied table uses %d words and has digest %x, expected only the ends of chunks and 0", wordCount, table.digest)
 	}
 }
 
@@ -101,7 +101,7 @@ func TestCompactionReleasesMemoryAndKeepsRoutes(t *testing.T) {
 	applyChanges(t, replica, additions...)
 	applyChanges(t, replica, removals...)
 	assertRoutes(t, replica, model)
-	if wordCount := replica.table.words.end; wordCount > 20_000 {
+	if wordCount := replica.table.arena.end; wordCount > 20_000+len(additions)/256*headerWordCount {
 		t.Errorf("the arena has %d words for %d routes", wordCount, len(model))
 	}
 }

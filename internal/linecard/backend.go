@@ -63,7 +63,7 @@ func (p *port) describeSession() api.BFDSession {
 		Peer:                          cmp.Or(p.IPv4.Peer, p.IPv6.Peer),
 		State:                         status.State.String(),
 		RemoteState:                   status.RemoteState.String(),
-		Since:                         status.ChangedAt,
+		Since:                         status.ChangedAt.ToWallClock(),
 		Diagnostic:                    status.Diagnostic.String(),
 		LocalDiscriminator:            status.LocalDiscriminator,
 		RemoteDiscriminator:           status.RemoteDiscriminator,

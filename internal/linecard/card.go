@@ -1,8 +1,8 @@
 // Package linecard is the process of one line card. It owns the card's ports
 // and keeps them working with or without a route processor.
 //
-//	redundancy.Node --view------+                  +--> dataplane.Plane  (a goroutine per socket)
-//	cardlink.Server --settings--+--> control loop -+--> bfd.Engine       (one goroutine)
+//	redundancy.Node --view------+                  +--> dataplane.Plane  (fast path)
+//	cardlink.Server --settings--+--> control loop -+--> bfd.Engine       (fast path)
 //	bfd.Engine      --state-----+                  +--> relay.Relay      (two goroutines per connection)
 //	                                               +--> port states, to the processor
 //
@@ -10,6 +10,9 @@
 // loop, so none of them waits for another. The loop derives everything on the
 // right from those values. Fencing alone bypasses it: a new view reaches the
 // relay and the FIB server before the node votes.
+//
+// Forwarding and BFD run on one thread that waits for no other (package fastpath).
+// Everything else is the slow path: goroutines at a lower priority.
 package linecard
 
 import (
@@ -23,7 +26,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/api"
-	"nsfr/internal/bfd"
 	"nsfr/internal/cardlink"
 	"nsfr/internal/config"
 	"nsfr/internal/dataplane"
@@ -46,13 +48,12 @@ type Options struct {
 
 // card joins the components of a line card, except for its redundancy.Node.
 type card struct {
+	*fastPath
 	slot     int
 	logger   *slog.Logger
 	endpoint *fabric.Endpoint
 	replica  *fib.Replica
 	server   *cardlink.Server
-	plane    *dataplane.Plane
-	engine   *bfd.Engine
 	relay    *relay.Relay
 
 	// The inputs of the control loop.
@@ -72,7 +73,7 @@ type card struct {
 // Run makes this process the line card in options.Slot until ctx is done. It
 // tunes the Go runtime of the whole process.
 func Run(ctx context.Context, options Options) error {
-	tuneRuntime(options.Logger)
+	tuneRuntime()
 	failpoint.SetDirectory(options.StateDirectory)
 	c, err := openCard(options)
 	if err != nil {
@@ -91,7 +92,8 @@ func Run(ctx context.Context, options Options) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return node.Run(ctx) })
 	group.Go(func() error { return api.Serve(ctx, serverOptions, api.NewCardHandler(c)) })
-	c.run(ctx)
+	c.startFastPath(ctx, group, func(threadID int) { lowerSlowPathPriority(threadID, options.Logger) })
+	c.runControlLoop(ctx)
 	return group.Wait()
 }
 
@@ -103,11 +105,11 @@ func openCard(options Options) (*card, error) {
 	}
 	c := &card{
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
-		engine: bfd.NewEngine(), relay: relay.New(endpoint, options.Logger), wakeup: wakeup.New(),
+		relay: relay.New(endpoint, options.Logger), wakeup: wakeup.New(),
 		availability: availability{reason: reasonStarting},
 	}
 	c.view.Store(&redundancy.View{})
-	c.plane, err = dataplane.Open(dataplane.Options{
+	c.fastPath, err = openFastPath(dataplane.Options{
 		Slot: options.Slot, Replica: c.replica, Token: options.Credentials.Token,
 		Local: fabric.GetListenAddress(options.Chassis, self), Cards: getCardAddresses(endpoint),
 	})
@@ -130,17 +132,9 @@ func getCardAddresses(endpoint *fabric.Endpoint) []netip.AddrPort {
 	return addresses
 }
 
-// run drives BFD and the control loop until ctx is done.
-func (c *card) run(ctx context.Context) {
-	var engine sync.WaitGroup
-	engine.Go(func() { c.engine.Run(ctx) })
-	c.runControlLoop(ctx)
-	engine.Wait()
-}
-
 func (c *card) close() {
 	c.server.SetEpoch(c.view.Load().Epoch, false)
-	if err := errors.Join(c.endpoint.Close(), c.relay.Close(), c.plane.Close()); err != nil {
+	if err := errors.Join(c.endpoint.Close(), c.relay.Close(), c.fastPath.close()); err != nil {
 		c.logger.Warn("cannot close all sockets", "error", err)
 	}
 }

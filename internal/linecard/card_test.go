@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"nsfr/internal/api"
 	"nsfr/internal/bfd"
 	"nsfr/internal/cardlink"
@@ -52,7 +54,10 @@ func newTestCard(t *testing.T) *testCard {
 	var group sync.WaitGroup
 	engine := bfd.NewEngine()
 	group.Go(func() { engine.Run(t.Context()) })
-	group.Go(func() { c.card.run(t.Context()) })
+	group.Go(func() { c.card.runControlLoop(t.Context()) })
+	var fastPathGroup errgroup.Group
+	c.card.startFastPath(t.Context(), &fastPathGroup, func(int) {})
+	t.Cleanup(func() { c.check(fastPathGroup.Wait()) })
 	t.Cleanup(group.Wait)
 	for index := range uint16(2) {
 		c.addPort(engine, chassis.Fabric.Addr(), index)
@@ -128,7 +133,7 @@ func (c *testCard) expectReport(expected ...cardlink.PortState) {
 // expectUndisturbed requires that neighbor 0 has seen no change of state since before.
 func (c *testCard) expectUndisturbed(before bfd.Status) {
 	c.Helper()
-	if after := c.neighbors[0].GetStatus(); !after.ChangedAt.Equal(before.ChangedAt) || after.RemoteDiscriminator != before.RemoteDiscriminator {
+	if after := c.neighbors[0].GetStatus(); after.ChangedAt != before.ChangedAt || after.RemoteDiscriminator != before.RemoteDiscriminator {
 		c.Fatalf("BFD session changed from %+v to %+v", before, after)
 	}
 }

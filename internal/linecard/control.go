@@ -68,9 +68,10 @@ func (c *card) applySettings(settings *cardlink.Settings, now time.Time) time.Ti
 	if !isNew && (c.applied.err == nil || now.Before(c.applied.retryAt)) {
 		return c.applied.retryAt
 	}
+	c.replacePorts(settings)
 	c.applied = appliedSettings{settings: settings, err: errors.Join(
-		c.plane.SetPorts(listForwardingPorts(settings)),
-		c.replacePorts(settings),
+		c.plane.SetPorts(listForwardingPorts(settings, c.ports)),
+		c.configureSessions(),
 		c.relay.SetNeighbors(listRelayNeighbors(settings, c.slot)),
 	)}
 	if c.applied.err != nil {
@@ -88,8 +89,9 @@ func (c *card) applySettings(settings *cardlink.Settings, now time.Time) time.Ti
 func (c *card) updatePortStates() {
 	states := make([]cardlink.PortState, len(c.ports))
 	for index, port := range c.ports {
-		states[index] = port.updateState(c.isOperational(port))
-		c.plane.SetPortDown(port.ID, states[index].Down)
+		isOperational := c.isOperational(port)
+		states[index] = port.updateState(isOperational)
+		c.plane.SetPortDown(port.ID, !isOperational)
 	}
 	if !slices.Equal(states, c.portStates) {
 		c.portStates = states

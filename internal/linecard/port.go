@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"nsfr/internal/bfd"
 	"nsfr/internal/cardlink"
@@ -16,6 +17,8 @@ type port struct {
 	// session is nil if the port runs no BFD or its endpoint could not be opened.
 	session *bfd.Session
 	mode    bfd.Mode
+	// pathFailed passes a BFD failure to forwarding within the fast path.
+	pathFailed atomic.Bool
 	// earlierFailureCount counts the failures of the port's earlier sessions.
 	earlierFailureCount uint64
 	loggedState         bfd.State
@@ -27,7 +30,7 @@ func (p *port) needsBFD() bool {
 
 // replacePorts makes c.ports match settings. A BFD session continues, with its
 // discriminators, unless its endpoints change.
-func (c *card) replacePorts(settings *cardlink.Settings) (err error) {
+func (c *card) replacePorts(settings *cardlink.Settings) {
 	previous := make(map[string]*port, len(c.ports))
 	for _, existing := range c.ports {
 		previous[existing.Name] = existing
@@ -45,10 +48,14 @@ func (c *card) replacePorts(settings *cardlink.Settings) (err error) {
 		}
 		c.ports = append(c.ports, current)
 	}
-	// Sessions stop before others start, since those may take over their endpoints.
 	for _, removed := range previous {
 		removed.stopSession()
 	}
+}
+
+// configureSessions follows replacePorts, which stops the sessions whose endpoints
+// a new one may take over.
+func (c *card) configureSessions() (err error) {
 	for _, current := range c.ports {
 		err = errors.Join(err, c.configureSession(current))
 	}
@@ -68,7 +75,7 @@ func (c *card) configureSession(p *port) (err error) {
 	p.mode = p.selectMode(c.isOperational(p))
 	p.session, err = c.engine.AddSession(bfd.SessionConfig{
 		Local: p.BFD.Transport.Local, Remote: p.BFD.Transport.Remote, Parameters: parameters, Mode: p.mode,
-		OnChange: func(bfd.Status) { c.wakeup.Notify() },
+		OnChange: func(bfd.Status) { c.wakeup.Notify() }, PathFailed: &p.pathFailed,
 	})
 	if err != nil {
 		return fmt.Errorf("port %s: %w", p.Name, err)
@@ -114,11 +121,9 @@ func (p *port) updateState(isOperational bool) cardlink.PortState {
 		}
 		status = p.session.GetStatus()
 	}
-	// Without the neighbor's C bit, a BFD failure may be a mere restart of its
-	// control plane (RFC 5882 section 4.3.2), and the processor decides.
 	return cardlink.PortState{
 		Name:            p.Name,
-		Down:            !isOperational || status.Failed && status.RemoteControlPlaneIndependent,
+		Down:            !isOperational || status.HasPathFailed(),
 		BFDFailed:       status.Failed,
 		BFDFailureCount: p.earlierFailureCount + status.FailureCount,
 		PeerIndependent: status.RemoteControlPlaneIndependent,

@@ -9,18 +9,25 @@ import (
 )
 
 const (
-	// runningThreadCount gives FIB programming and forwarding one thread each.
-	// More would only add memory to each of a machine's many cards.
-	runningThreadCount = 2
+	// runningThreadCount excludes the fast path. With one thread, no wakeup of a
+	// goroutine starts a second one that looks for work.
+	runningThreadCount = 1
 	// garbagePercent is low because the FIB holds no pointers, so that a
 	// collection costs little whatever the size of the table.
 	garbagePercent = 25
+	// slowPathNice ranks FIB programming, the relay and heartbeats below every fast
+	// path and above the processors, which produce their work.
+	slowPathNice = 10
 )
 
-func tuneRuntime(logger *slog.Logger) {
+func tuneRuntime() {
 	runtime.GOMAXPROCS(runningThreadCount)
 	debug.SetGCPercent(garbagePercent)
-	if err := scheduling.SetProcessTimeSlice(scheduling.ShortTimeSlice); err != nil {
+}
+
+// lowerSlowPathPriority lowers the priority of every thread but the fast path's.
+func lowerSlowPathPriority(fastPathThreadID int, logger *slog.Logger) {
+	if err := scheduling.LowerProcessPriority(slowPathNice, fastPathThreadID); err != nil {
 		logger.Warn("forwarding may be delayed on saturated CPUs", "error", err)
 	}
 }

@@ -2,6 +2,7 @@ package linecard
 
 import (
 	"math"
+	"sync/atomic"
 
 	"nsfr/internal/cardlink"
 	"nsfr/internal/config"
@@ -12,11 +13,17 @@ import (
 const bytesPerMegabit = 1e6 / 8
 
 // listForwardingPorts returns the enabled ports of all cards.
-func listForwardingPorts(settings *cardlink.Settings) []dataplane.Port {
+func listForwardingPorts(settings *cardlink.Settings, ownPorts []*port) []dataplane.Port {
+	pathFailed := map[string]*atomic.Bool{}
+	for _, port := range ownPorts {
+		pathFailed[port.Name] = &port.pathFailed
+	}
 	var ports []dataplane.Port
 	for _, port := range settings.Ports {
 		if !port.Disabled {
-			ports = append(ports, dataplane.Port{ID: port.ID, Card: port.Card, Transport: port.Transport, TUN: port.TUN})
+			ports = append(ports, dataplane.Port{
+				ID: port.ID, Card: port.Card, Transport: port.Transport, TUN: port.TUN, PathFailed: pathFailed[port.Name],
+			})
 		}
 	}
 	return ports

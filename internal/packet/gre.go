@@ -54,5 +54,12 @@ func Decapsulate(datagram []byte) (Packet, error) {
 
 // AppendGREHeader appends the GREHeaderSize bytes that precede a packet of family.
 func AppendGREHeader(buffer []byte, family route.Family) []byte {
-	return binary.BigEndian.AppendUint32(buffer, uint32(etherTypes[family]))
+	var header [GREHeaderSize]byte
+	PutGREHeader(header[:], family)
+	return append(buffer, header[:]...)
+}
+
+// PutGREHeader stores the header of a packet of family at the start of buffer.
+func PutGREHeader(buffer []byte, family route.Family) {
+	binary.BigEndian.PutUint32(buffer, uint32(etherTypes[family]))
 }

@@ -1,6 +1,6 @@
 // Package scheduling sets the Linux scheduling priority and CPU affinity of
-// this process, so that bulk work yields to forwarding and BFD. Nothing here
-// needs a privilege.
+// this process, so that bulk work yields to forwarding and BFD. Only
+// ThreadPriority uses a privilege, if the process has it.
 //
 // Linux keeps both settings for each thread, and a new thread or child process
 // inherits them from the thread that creates it. An unprivileged process cannot
@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,15 +31,26 @@ const BulkNice = 15
 const ShortTimeSlice = 500 * time.Microsecond
 
 // LowerProcessPriority sets the nice value of every current and future thread
-// of this process. A thread whose nice value is already higher keeps it.
-func LowerProcessPriority(nice int) error {
-	return forEachThread(func(threadID int) error { return lowerPriority(threadID, nice) })
+// of this process, except exemptThreadIDs. A thread whose nice value is already
+// higher keeps it.
+func LowerProcessPriority(nice int, exemptThreadIDs ...int) error {
+	return forEachThread(func(threadID int) error {
+		if slices.Contains(exemptThreadIDs, threadID) {
+			return nil
+		}
+		return lowerPriority(threadID, nice)
+	})
+}
+
+func readNice(threadID int) (int, error) {
+	// The system call returns 20 - nice, so that its result is never negative.
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, threadID)
+	return 20 - priority, err
 }
 
 func lowerPriority(threadID, nice int) error {
-	// The system call returns 20 - nice, so that its result is never negative.
-	priority, err := unix.Getpriority(unix.PRIO_PROCESS, threadID)
-	if err == nil && 20-priority < nice {
+	current, err := readNice(threadID)
+	if err == nil && current < nice {
 		err = unix.Setpriority(unix.PRIO_PROCESS, threadID, nice)
 	}
 	if err != nil {

@@ -3,7 +3,8 @@
 //
 // A Conn is a socket, and any number of goroutines may share it. A Reader or a
 // Writer holds the system call's arguments. It belongs to one goroutine and
-// works with any Conn. The caller owns all payload buffers.
+// works with any Conn. Reader.Receive, Reader.GetMessage and the methods of
+// Writer follow the rules of package fastpath.
 //
 // Sockets are never connected, so Linux reports no ICMP error on them: a peer
 // that has closed its socket cannot fail a read or a write.
@@ -14,6 +15,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,17 +32,20 @@ type Options struct {
 	// Metadata fills Message.TTL and Message.ReceivedAt.
 	Metadata bool
 	// Polled keeps the socket out of Go's network poller, so that a datagram
-	// does not wake the process. Read such a socket with Reader.TryRead only.
+	// does not wake the process. Reader.Read cannot wait for such a socket.
 	Polled bool
 }
+
+const noDescriptor = -1
 
 // Conn is a bound UDP socket.
 type Conn struct {
 	socket descriptor
+	// number is the socket's descriptor, or noDescriptor after Close.
+	number atomic.Int64
 	// watch is nil for Options.Polled.
-	watch    *inputWatch
-	local    netip.AddrPort
-	metadata bool
+	watch *inputWatch
+	local netip.AddrPort
 }
 
 // descriptor is a file descriptor that is safe to close while it is in use.
@@ -75,7 +80,8 @@ func openSocket(local netip.AddrPort, options Options) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &Conn{socket: newDescriptor(socket, "udp:"+local.String()), metadata: options.Metadata}
+	conn := &Conn{socket: newDescriptor(socket, "udp:"+local.String())}
+	conn.number.Store(int64(socket))
 	err = errors.Join(options.apply(socket, local.Addr().Is4()), address.bind(socket))
 	if err == nil && !options.Polled {
 		conn.watch, err = newInputWatch()
@@ -113,6 +119,11 @@ func (c *Conn) LocalAddress() netip.AddrPort {
 	return c.local
 }
 
+// GetDescriptor returns the socket's file descriptor, or -1 after Close.
+func (c *Conn) GetDescriptor() int {
+	return int(c.number.Load())
+}
+
 // SetReadDeadline makes Reader.Read return os.ErrDeadlineExceeded from deadline
 // on. The zero time removes the deadline.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
@@ -122,6 +133,7 @@ func (c *Conn) SetReadDeadline(deadline time.Time) error {
 // Close releases the socket. Pending and later reads return net.ErrClosed, and
 // later writes count as dropped.
 func (c *Conn) Close() error {
+	c.number.Store(noDescriptor)
 	if c.watch == nil {
 		return c.socket.file.Close()
 	}

@@ -63,9 +63,8 @@ func NewReader(buffers [][]byte) *Reader {
 		messages: make([]Message, len(buffers)),
 	}
 	for index, buffer := range buffers {
-		r.vector.setBuffer(index, buffer)
-		r.vector.headers[index].Control = &r.controls[index][0]
-		r.vector.headers[index].SetControllen(controlSize)
+		r.vector.buffers[index] = newIOVector(buffer)
+		r.vector.headers[index].control = newIOVector(r.controls[index][:])
 	}
 	r.receiveCallback, r.watchCallback = r.receive, r.receiveAndWatch
 	r.waitCallback = func(uintptr) (isDone bool) {
@@ -76,7 +75,29 @@ func NewReader(buffers [][]byte) *Reader {
 }
 
 func (r *Reader) receive(socket uintptr) {
-	r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, socket, r.vector.headers)
+	for index := range r.count {
+		// The kernel has replaced both capacities with the sizes that it used.
+		r.vector.headers[index].addressSize, r.vector.headers[index].control.length = socketAddressSize, controlSize
+	}
+	r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, int(socket), r.vector.headers)
+}
+
+// Receive reads the datagrams that are queued on conn, without waiting, and
+// returns their number. Unlike TryRead, it must not overlap with conn.Close.
+func (r *Reader) Receive(conn *Conn) int {
+	r.receive(uintptr(conn.GetDescriptor()))
+	return r.count
+}
+
+// GetMessage returns the datagram at index of the latest batch.
+func (r *Reader) GetMessage(index int) Message {
+	header := &r.vector.headers[index]
+	message := Message{Payload: r.buffers[index][:0], Source: r.vector.addresses[index].decode()}
+	if header.flags&unix.MSG_TRUNC == 0 {
+		message.Payload = message.Payload[:header.length]
+	}
+	message.TTL, message.ReceivedAt = parseMetadata(r.controls[index][:header.control.length])
+	return message
 }
 
 // receiveAndWatch watches the socket only while it has no backlog.
@@ -94,16 +115,16 @@ func (r *Reader) receiveAndWatch(socket uintptr) {
 func (r *Reader) Read(conn *Conn) ([]Message, error) {
 	r.conn = conn
 	err := conn.watch.raw.Read(r.waitCallback)
-	return r.collectMessages(conn, cmp.Or(err, r.err))
+	return r.collectMessages(cmp.Or(err, r.err))
 }
 
 // TryRead is like Read, but returns an empty batch instead of waiting, and
 // ignores the read deadline.
 func (r *Reader) TryRead(conn *Conn) ([]Message, error) {
-	return r.collectMessages(conn, conn.socket.raw.Control(r.receiveCallback))
+	return r.collectMessages(conn.socket.raw.Control(r.receiveCallback))
 }
 
-func (r *Reader) collectMessages(conn *Conn, err error) ([]Message, error) {
+func (r *Reader) collectMessages(err error) ([]Message, error) {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, os.ErrDeadlineExceeded
 	}
@@ -111,34 +132,22 @@ func (r *Reader) collectMessages(conn *Conn, err error) ([]Message, error) {
 		return nil, net.ErrClosed
 	}
 	for index := range r.count {
-		header, message := &r.vector.headers[index], &r.messages[index]
-		if header.Flags&unix.MSG_TRUNC != 0 {
-			header.length = 0
-		}
-		*message = Message{Payload: r.buffers[index][:header.length], Source: r.vector.addresses[index].decode()}
-		if conn.metadata {
-			message.parseMetadata(r.controls[index][:header.Controllen])
-		}
-		// The kernel has replaced both capacities with the sizes that it used.
-		header.Namelen = socketAddressSize
-		header.SetControllen(controlSize)
+		r.messages[index] = r.GetMessage(index)
 	}
 	return r.messages[:r.count], nil
 }
 
-func (m *Message) parseMetadata(control []byte) {
-	for len(control) >= unix.SizeofCmsghdr {
-		header, data, remainder, err := unix.ParseOneSocketControlMessage(control)
-		if err != nil {
-			return
-		}
+func parseMetadata(control []byte) (ttl int, receivedAt time.Time) {
+	for len(control) > unix.CmsgLen(0) {
+		header, data := (*unix.Cmsghdr)(unsafe.Pointer(&control[0])), control[unix.CmsgLen(0):]
 		switch {
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
-			m.ReceivedAt = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
+			receivedAt = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
 		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_TTL,
 			header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_HOPLIMIT:
-			m.TTL = int(binary.NativeEndian.Uint32(data))
+			ttl = int(binary.NativeEndian.Uint32(data))
 		}
-		control = remainder
+		control = control[min(unix.CmsgSpace(int(header.Len)-unix.CmsgLen(0)), len(control)):]
 	}
+	return ttl, receivedAt
 }

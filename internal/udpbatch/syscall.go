@@ -8,18 +8,39 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ioVector is the kernel's struct iovec: an address and a number of elements.
+//
+// The address is an integer, so that storing it needs no write barrier (package
+// fastpath). It refers to heap memory, which does not move, and which the Reader
+// or Writer keeps alive through an ordinary reference.
+type ioVector struct {
+	base, length uintptr
+}
+
+func newIOVector[T any](elements []T) ioVector {
+	return ioVector{uintptr(unsafe.Pointer(unsafe.SliceData(elements))), uintptr(len(elements))}
+}
+
 // messageHeader is the kernel's struct mmsghdr.
 type messageHeader struct {
-	unix.Msghdr
+	socketMessage
 	length uint32
+}
+
+// socketMessage is the kernel's struct msghdr.
+type socketMessage struct {
+	address          *socketAddress
+	addressSize      uint32
+	buffers, control ioVector
+	flags            int32
 }
 
 // transferMessages calls recvmmsg or sendmmsg. The call cannot block, so it
 // bypasses the scheduler, which would otherwise wake its monitor thread for
 // each batch and start another thread whenever the kernel preempts this one.
-func transferMessages(trap, descriptor uintptr, headers []messageHeader) (int, unix.Errno) {
+func transferMessages(trap uintptr, descriptor int, headers []messageHeader) (int, unix.Errno) {
 	for {
-		count, _, errno := unix.RawSyscall6(trap, descriptor,
+		count, _, errno := unix.RawSyscall6(trap, uintptr(descriptor),
 			uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
 		if errno == 0 {
 			return int(count), 0
@@ -78,24 +99,16 @@ func (a *socketAddress) bind(descriptor int) error {
 // buffer i and address i.
 type messageVector struct {
 	headers   []messageHeader
-	buffers   []unix.Iovec
+	buffers   []ioVector
 	addresses []socketAddress
 }
 
 func newMessageVector(count int) messageVector {
-	vector := messageVector{make([]messageHeader, count), make([]unix.Iovec, count), make([]socketAddress, count)}
+	vector := messageVector{make([]messageHeader, count), make([]ioVector, count), make([]socketAddress, count)}
 	for index := range vector.headers {
-		vector.headers[index].Msghdr = unix.Msghdr{
-			Name:    (*byte)(unsafe.Pointer(&vector.addresses[index])),
-			Namelen: socketAddressSize,
-			Iov:     &vector.buffers[index],
-			Iovlen:  1,
+		vector.headers[index].socketMessage = socketMessage{
+			address: &vector.addresses[index], addressSize: socketAddressSize, buffers: newIOVector(vector.buffers[index:][:1]),
 		}
 	}
 	return vector
-}
-
-func (v *messageVector) setBuffer(index int, buffer []byte) {
-	v.buffers[index].Base = unsafe.SliceData(buffer)
-	v.buffers[index].SetLen(len(buffer))
 }

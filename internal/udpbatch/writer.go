@@ -7,17 +7,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Segments fit a 1500-byte packet, and their total fits one UDP datagram.
 const (
+	// Segments fit a 1500-byte packet, and their total fits one UDP datagram.
 	maxSegmentSize  = 1452
 	maxSegmentCount = 44
+	// payloadBufferSize exceeds the largest UDP datagram.
+	payloadBufferSize = 64 << 10
 )
 
-// queuedDatagram has a nil conn once it is part of a message.
+// queuedDatagram has the socket noDescriptor once it is part of a message.
 type queuedDatagram struct {
-	conn        *Conn
-	payload     []byte
-	destination netip.AddrPort
+	socket      int
+	destination socketAddress
+	payload     ioVector
 }
 
 // segmentControl is the control message UDP_SEGMENT.
@@ -34,28 +36,42 @@ type segmentControl struct {
 // stack as one message, which the kernel or the device splits at the end (UDP
 // segmentation offload). The receiver sees ordinary datagrams.
 type Writer struct {
-	vector       messageVector
-	controls     []segmentControl
-	queue        []queuedDatagram
-	droppedCount int
-
-	// sendCallback sends pending. It is bound once so that Flush does not allocate.
-	sendCallback func(socket uintptr)
-	pending      []messageHeader
+	vector   messageVector
+	controls []segmentControl
+	// The first queuedCount elements of queue refer to the first queuedSize bytes of payloads.
+	queue                   []queuedDatagram
+	payloads                []byte
+	queuedCount, queuedSize int
+	droppedCount            int
 }
 
-// NewWriter returns a Writer that queues up to capacity datagrams.
+// NewWriter returns a Writer that queues up to capacity datagrams. Inlined, it
+// could allocate on the caller's stack, to which an ioVector must not refer.
+//
+//go:noinline
 func NewWriter(capacity int) *Writer {
-	w := &Writer{vector: newMessageVector(capacity), controls: make([]segmentControl, capacity), queue: make([]queuedDatagram, 0, capacity)}
-	w.sendCallback = func(socket uintptr) { w.sendMessages(socket, w.pending) }
-	return w
+	return &Writer{
+		vector: newMessageVector(capacity), controls: make([]segmentControl, capacity),
+		queue: make([]queuedDatagram, capacity), payloads: make([]byte, payloadBufferSize),
+	}
 }
 
-// Add queues payload to be sent from conn to destination, and sends the queue
-// if that fills it. payload must not change until the queue has been sent.
+// Add queues a copy of payload to be sent from conn to destination, and sends
+// the queue if that fills it. conn must not be closed while it has datagrams queued.
 func (w *Writer) Add(conn *Conn, payload []byte, destination netip.AddrPort) {
-	w.queue = append(w.queue, queuedDatagram{conn, payload, destination})
-	if len(w.queue) == cap(w.queue) {
+	socket := conn.GetDescriptor()
+	if socket == noDescriptor || len(payload) >= payloadBufferSize {
+		w.droppedCount++
+		return
+	}
+	if w.queuedSize+len(payload) >= payloadBufferSize {
+		w.sendQueue()
+	}
+	copied := w.payloads[w.queuedSize:][:len(payload)]
+	w.queuedSize += copy(copied, payload)
+	w.queue[w.queuedCount] = queuedDatagram{socket: socket, payload: newIOVector(copied)}
+	w.queue[w.queuedCount].destination.encode(destination)
+	if w.queuedCount++; w.queuedCount == len(w.queue) {
 		w.sendQueue()
 	}
 }
@@ -69,71 +85,60 @@ func (w *Writer) Flush() (droppedCount int) {
 }
 
 func (w *Writer) sendQueue() {
-	for index := range w.queue {
-		if conn := w.queue[index].conn; conn != nil {
-			datagramCount := w.buildPending(conn, w.queue[index:])
-			if conn.socket.raw.Control(w.sendCallback) != nil {
-				w.droppedCount += datagramCount
-			}
+	queue := w.queue[:w.queuedCount]
+	for index := range queue {
+		if socket := queue[index].socket; socket != noDescriptor {
+			w.sendMessages(socket, w.buildMessages(socket, queue[index:]))
 		}
 	}
-	w.queue = w.queue[:0]
+	w.queuedCount, w.queuedSize = 0, 0
 }
 
-// buildPending turns the datagrams of conn into messages.
-func (w *Writer) buildPending(conn *Conn, queue []queuedDatagram) (datagramCount int) {
-	messageCount := 0
+// buildMessages turns the datagrams of socket into messages.
+func (w *Writer) buildMessages(socket int, queue []queuedDatagram) []messageHeader {
+	messageCount, datagramCount := 0, 0
 	for index := range queue {
-		if queue[index].conn == conn {
+		if queue[index].socket == socket {
 			datagramCount += w.buildMessage(messageCount, datagramCount, queue[index:])
 			messageCount++
 		}
 	}
-	w.pending = w.vector.headers[:messageCount]
-	return datagramCount
+	return w.vector.headers[:messageCount]
 }
 
 // buildMessage builds a message from queue[0] and the datagrams that can be its
 // further segments. They take the vector's buffers from firstBuffer on.
 func (w *Writer) buildMessage(messageIndex, firstBuffer int, queue []queuedDatagram) (segmentCount int) {
 	first := queue[0]
-	size := len(first.payload)
+	size := first.payload.length
 	for index := range queue {
 		datagram := &queue[index]
-		if datagram.conn != first.conn || datagram.destination != first.destination {
+		if datagram.socket != first.socket || datagram.destination != first.destination {
 			continue
 		}
-		if segmentCount > 0 && (len(datagram.payload) != size || size == 0 || size > maxSegmentSize || segmentCount == maxSegmentCount) {
+		if segmentCount > 0 && (datagram.payload.length != size || size == 0 || size > maxSegmentSize || segmentCount == maxSegmentCount) {
 			break
 		}
-		w.vector.setBuffer(firstBuffer+segmentCount, datagram.payload)
-		datagram.conn = nil
+		w.vector.buffers[firstBuffer+segmentCount] = datagram.payload
+		datagram.socket = noDescriptor
 		segmentCount++
 	}
-	w.vector.addresses[messageIndex].encode(first.destination)
+	w.vector.addresses[messageIndex] = first.destination
 	header := &w.vector.headers[messageIndex]
-	header.setBuffers(w.vector.buffers[firstBuffer:][:segmentCount])
+	header.buffers, header.control = newIOVector(w.vector.buffers[firstBuffer:][:segmentCount]), ioVector{}
 	if segmentCount > 1 {
-		header.setSegmentSize(&w.controls[messageIndex], size)
+		header.setSegmentSize(&w.controls[messageIndex], uint16(size))
 	}
 	return segmentCount
 }
 
-// setBuffers makes the message one datagram that consists of buffers.
-func (h *messageHeader) setBuffers(buffers []unix.Iovec) {
-	h.Iov = &buffers[0]
-	h.SetIovlen(len(buffers))
-	h.SetControllen(0)
+func (h *messageHeader) setSegmentSize(control *segmentControl, size uint16) {
+	*control = segmentControl{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, size}
+	control.SetLen(unix.CmsgLen(int(unsafe.Sizeof(size))))
+	h.control = ioVector{uintptr(unsafe.Pointer(control)), unsafe.Sizeof(*control)}
 }
 
-func (h *messageHeader) setSegmentSize(control *segmentControl, size int) {
-	*control = segmentControl{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(size)}
-	control.SetLen(unix.CmsgLen(int(unsafe.Sizeof(control.segmentSize))))
-	h.Control = (*byte)(unsafe.Pointer(control))
-	h.SetControllen(int(unsafe.Sizeof(*control)))
-}
-
-func (w *Writer) sendMessages(socket uintptr, messages []messageHeader) {
+func (w *Writer) sendMessages(socket int, messages []messageHeader) {
 	for len(messages) > 0 {
 		count, errno := transferMessages(unix.SYS_SENDMMSG, socket, messages)
 		if errno != 0 {
@@ -145,14 +150,17 @@ func (w *Writer) sendMessages(socket uintptr, messages []messageHeader) {
 
 // retryUnsegmented sends the segments of a refused message one by one, since its
 // route may have a smaller MTU or no offload. A single datagram is dropped.
-func (w *Writer) retryUnsegmented(socket uintptr, refused []messageHeader) {
-	segments := unsafe.Slice(refused[0].Iov, refused[0].Iovlen)
-	if len(segments) == 1 {
+func (w *Writer) retryUnsegmented(socket int, refused []messageHeader) {
+	segments := refused[0].buffers
+	if segments.length == 1 {
 		w.droppedCount++
 		return
 	}
-	for index := range segments {
-		refused[0].setBuffers(segments[index : index+1])
-		w.sendMessages(socket, refused)
+	refused[0].control = ioVector{}
+	for index := range segments.length {
+		refused[0].buffers = ioVector{segments.base + index*unsafe.Sizeof(segments), 1}
+		if _, errno := transferMessages(unix.SYS_SENDMMSG, socket, refused); errno != 0 {
+			w.droppedCount++
+		}
 	}
 }

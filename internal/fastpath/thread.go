@@ -1,0 +1,72 @@
+package fastpath
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"nsfr/internal/monotonic"
+	"nsfr/internal/scheduling"
+)
+
+// thread is the state of a detached loop.
+type thread struct {
+	loop    *Loop
+	handler Handler
+	// id is the kernel's thread ID. It is 0 until the thread has left the scheduler.
+	id        atomic.Int64
+	priority  scheduling.ThreadPriority
+	budget    priorityBudget
+	moderator wakeupModerator
+}
+
+// RunDetached runs the loop on a thread outside the Go scheduler until ctx is
+// done. It calls onStart with the ID of that thread, which sets its own priority.
+//
+// In a build that cannot detach a thread, such as one with the race detector,
+// RunDetached is Run and does not call onStart.
+func (l *Loop) RunDetached(ctx context.Context, handler Handler, onStart func(threadID int)) error {
+	if !CanDetach {
+		return l.Run(ctx, handler)
+	}
+	defer context.AfterFunc(ctx, l.stop)()
+	t := &thread{loop: l, handler: handler, priority: scheduling.GetThreadPriority()}
+	var group sync.WaitGroup
+	group.Go(func() { runOutsideScheduler(t) })
+	for t.id.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	onStart(int(t.id.Load()))
+	group.Wait()
+	runtime.KeepAlive(t)
+	return nil
+}
+
+func (t *thread) run() {
+	t.priority.SetElevated(true)
+	t.id.Store(int64(unix.Gettid()))
+	for !t.loop.isStopRequested.Load() {
+		eventCount := t.loop.waitForEvents(-1)
+		start := monotonic.Now()
+		packetCount, hasBacklog := t.loop.handleEvents(t.handler, eventCount, start)
+		end := monotonic.Now()
+		if t.budget.charge(start, end) {
+			t.priority.SetElevated(!t.budget.isExhausted)
+		}
+		if delay := t.moderator.charge(packetCount, hasBacklog, end); delay > 0 {
+			sleepUntil(monotonic.GetEarlierDeadline(end.Add(delay), t.loop.deadline))
+		}
+	}
+	t.priority.SetElevated(false) // The thread returns to the runtime's pool.
+}
+
+// sleepUntil returns early after a signal.
+func sleepUntil(deadline monotonic.Time) {
+	delay := unix.NsecToTimespec(int64(max(deadline.Sub(monotonic.Now()), 0)))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
+}

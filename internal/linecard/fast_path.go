@@ -1,0 +1,66 @@
+package linecard
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"nsfr/internal/bfd"
+	"nsfr/internal/dataplane"
+	"nsfr/internal/fastpath"
+	"nsfr/internal/monotonic"
+)
+
+// fastPath is the part of a card that must never be late. It is the handler of its loop.
+type fastPath struct {
+	loop   *fastpath.Loop
+	plane  *dataplane.Plane
+	engine *bfd.Engine
+	// bfdChanged is set when engine has changes to report.
+	bfdChanged *fastpath.Signal
+}
+
+func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
+	f := &fastPath{}
+	if f.loop, err = fastpath.NewLoop(); err != nil {
+		return nil, err
+	}
+	if f.bfdChanged, err = fastpath.NewSignal(); err != nil {
+		return nil, errors.Join(err, f.loop.Close())
+	}
+	options.Loop = f.loop
+	if f.plane, err = dataplane.Open(options); err != nil {
+		return nil, errors.Join(err, f.bfdChanged.Close(), f.loop.Close())
+	}
+	f.engine = bfd.NewDrivenEngine(f.loop.Wake)
+	return f, nil
+}
+
+// startFastPath runs the loop in group until ctx is done. onDetach gets the ID of its thread.
+func (f *fastPath) startFastPath(ctx context.Context, group *errgroup.Group, onDetach func(threadID int)) {
+	group.Go(func() error { return f.loop.RunDetached(ctx, f, onDetach) })
+	group.Go(func() error {
+		f.bfdChanged.Serve(ctx, f.engine.ReportChanges)
+		return nil
+	})
+}
+
+func (f *fastPath) close() error {
+	f.engine.Close()
+	return errors.Join(f.plane.Close(), f.bfdChanged.Close(), f.loop.Close())
+}
+
+// ReadInput implements fastpath.Handler.
+func (f *fastPath) ReadInput(descriptors []int) (packetCount int, hasBacklog bool) {
+	return f.plane.Forward(descriptors)
+}
+
+// RunTimers implements fastpath.Handler.
+func (f *fastPath) RunTimers() monotonic.Time {
+	next, hasChanges := f.engine.RunCycle()
+	if hasChanges {
+		f.bfdChanged.Notify()
+	}
+	return next
+}
