@@ -9,6 +9,7 @@ import (
 	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/column"
 	"nsfr/internal/rib/intern"
+	"nsfr/internal/rib/paged"
 	"nsfr/internal/route"
 )
 
@@ -26,6 +27,8 @@ type adjRIBIn struct {
 	writerMutex sync.Mutex
 	sets        intern.Store
 	classes     classTable
+	// originators holds, by set ID, the ORIGINATOR_ID of the sets that have one.
+	originators paged.Array[uint32]
 	// replacedCount bounds the number of unreferenced attribute sets.
 	replacedCount int
 	// receivedSetCount and hasRepeatedSets are the state of isFeedPacked.
@@ -62,7 +65,10 @@ type adjRIBInView struct {
 	rules    *importRules
 	sets     intern.View
 	classes  []pathClass
-	// regularKey is the key of a regular path without MED, except for its rank.
+	// classFlags is the union of the flags of all paths.
+	classFlags  classFlags
+	originators paged.Array[uint32]
+	// regularKey is the key of a path whose class has no flags, except for its rank.
 	regularKey decisionKey
 	isClient   bool
 	// generation changes when set IDs are freed.
@@ -81,6 +87,7 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 		paths:           column.New(&t.rib.pool),
 		sets:            intern.NewStore(&t.rib.pool),
 		classes:         newClassTable(),
+		originators:     paged.NewArray[uint32](&t.rib.pool, 0),
 		rules:           newImportRules(t, &neighbor.config),
 		isClient:        neighbor.config.ReflectorClient,
 		maximumPrefixes: neighbor.config.MaximumPrefixes,
@@ -92,7 +99,7 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 // publishState refreshes the view and the counters.
 func (in *adjRIBIn) publishState() {
 	key := decisionKey{neighborAS: in.neighbor.as, routerID: encodeIdentifier(in.routerID), isInternal: in.rules.isInternal()}
-	in.view = adjRIBInView{in.neighbor, in.rules, in.sets.View, in.classes.classes, key, in.isClient, in.view.generation}
+	in.view = adjRIBInView{in.neighbor, in.rules, in.sets.View, in.classes.classes, in.classes.flags, in.originators, key, in.isClient, in.view.generation}
 	in.publishedCounts.received.Store(int64(in.paths.Len()))
 	in.publishedCounts.accepted.Store(int64(in.acceptedCount))
 	in.publishedCounts.stale.Store(int64(in.staleCount))
@@ -183,6 +190,18 @@ func (in *adjRIBIn) isFeedPacked() bool {
 	return !in.hasRepeatedSets
 }
 
+// storeSets stores the attribute sets of a batch and fills setIDs.
+func (in *adjRIBIn) storeSets(sets [][]byte, setIDs []uint32) error {
+	isPacked := in.isFeedPacked()
+	for _, set := range sets {
+		in.receivedSetCount += countTrue(set != nil)
+	}
+	if isPacked {
+		return in.sets.AppendAll(sets, setIDs)
+	}
+	return in.sets.InternAll(sets, setIDs)
+}
+
 // classifySet returns the cell of a path with the given attribute set. The
 // set's annotation caches the class index under its most recent list mask.
 func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []byte, listMask uint64) (uint32, error) {
@@ -195,11 +214,22 @@ func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []by
 	if err != nil {
 		return 0, err
 	}
+	if class.flags.has(classHasOriginator) {
+		in.storeOriginator(setID, evaluator.attributes.OriginatorID)
+	}
 	classIndex := in.classes.internClass(class)
 	if listMask <= maxCachedListMask {
 		*annotation = uint16(listMask+1)<<8 | uint16(classIndex)
 	}
 	return makeCell(classIndex, setID), nil
+}
+
+// storeOriginator does not repeat a store, because selection may be reading the element.
+func (in *adjRIBIn) storeOriginator(setID, originatorID uint32) {
+	in.originators.Grow(int(setID) + 1)
+	if element := in.originators.At(setID); *element != originatorID {
+		*element = originatorID
+	}
 }
 
 // reclassifyPaths applies in.rules to every path.

@@ -225,16 +225,20 @@ func (out *adjRIBOut) removeFromBacklog(ids []uint32) bool {
 // recordBatch updates the advertised prefixes and the pending withdrawals for
 // a batch that goes to the neighbor with the given source.
 func (out *adjRIBOut) recordBatch(batch *exportBatch, source route.SourceID) {
-	for position, id := range batch.ids {
-		if sent := batch.routes[position]; sent.source != route.NoSource && sent.source != source {
-			out.advertised.Add(id)
-			if out.withdrawals.Len() > 0 {
-				out.withdrawals.Remove(id)
-			}
-		} else if out.advertised.Has(id) || sent.isDisplaced && out.holdsStaleRoutes {
-			out.advertised.Remove(id)
-			out.withdrawals.Add(id)
+	var withdrawnIDs []uint32
+	for id, isDisplaced := range batch.iterateWithheld(source) {
+		if out.advertised.Has(id) || out.withdrawals.Has(id) || isDisplaced && out.holdsStaleRoutes {
+			withdrawnIDs = append(withdrawnIDs, id)
 		}
+	}
+	// These two steps include the neighbor's own routes, and the loops undo that.
+	out.advertised.AddSparse(&batch.announced)
+	out.withdrawals.RemoveSparse(&batch.announced)
+	for id := range batch.iterateWithheld(source) {
+		out.advertised.Remove(id)
+	}
+	for _, id := range withdrawnIDs {
+		out.withdrawals.Add(id)
 	}
 	out.advertisedCount.Store(int64(out.advertised.Len()))
 }

@@ -1,6 +1,8 @@
 package rib
 
 import (
+	"math"
+
 	"nsfr/internal/bgp"
 	"nsfr/internal/rib/intern"
 	"nsfr/internal/route"
@@ -49,12 +51,46 @@ func unpackPreference(preference uint32) pathRank {
 // pathClass is what selection knows of a path without reading its attributes.
 // The zero value is the class of a rejected path.
 type pathClass struct {
-	preference uint32
-	port       route.PortID
-	hasMED     bool
-	// isIrregular is set if the preference is not exact, the path was
-	// reflected, or its first AS is not the neighbor's.
-	isIrregular bool
+	preference        uint32
+	port              route.PortID
+	clusterListLength uint8
+	flags             classFlags
+}
+
+type classFlags uint8
+
+const (
+	// classHasMED marks a MED above 0.
+	classHasMED classFlags = 1 << iota
+	classHasOriginator
+	// classHasForeignAS marks an AS_PATH that does not start with the neighbor's AS.
+	classHasForeignAS
+	// classIsInexact marks a saturated preference or clusterListLength.
+	classIsInexact
+)
+
+func (f classFlags) has(flag classFlags) bool {
+	return f&flag != 0
+}
+
+// newPathClass returns the class of an accepted path from a neighbor in neighborAS.
+func newPathClass(attributes *bgp.Attributes, port route.PortID, neighborAS uint32) pathClass {
+	preference, isExact := packPreference(attributes)
+	clusterListLength := len(attributes.ClusterList) / 4
+	class := pathClass{preference: preference, port: port, clusterListLength: uint8(min(clusterListLength, math.MaxUint8))}
+	if attributes.MED != 0 {
+		class.flags |= classHasMED
+	}
+	if attributes.Present.Has(bgp.AttributeOriginatorID) {
+		class.flags |= classHasOriginator
+	}
+	if attributes.FirstAS != neighborAS {
+		class.flags |= classHasForeignAS
+	}
+	if !isExact || clusterListLength > math.MaxUint8 {
+		class.flags |= classIsInexact
+	}
+	return class
 }
 
 const (
@@ -68,6 +104,8 @@ const (
 // classTable numbers the classes of one Adj-RIB-In.
 type classTable struct {
 	classes []pathClass
+	// flags is the union of the flags of all interned classes.
+	flags classFlags
 	// slots is a hash table of class indexes with linear probing.
 	slots [2 * maxClassCount]uint8
 }
@@ -80,7 +118,8 @@ func (t *classTable) internClass(class pathClass) uint8 {
 	if class.preference == 0 {
 		return rejectedClassIndex
 	}
-	for hash := (class.preference + uint32(class.port)<<20) * 0x9e3779b1 >> 23; ; hash++ {
+	t.flags |= class.flags
+	for hash := (class.preference + uint32(class.port)<<20 + uint32(class.flags)<<28) * 0x9e3779b1 >> 23; ; hash++ {
 		slot := &t.slots[hash%uint32(len(t.slots))]
 		switch {
 		case t.classes[*slot] == class:

@@ -6,6 +6,7 @@ import (
 
 	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/intern"
+	"nsfr/internal/rib/paged"
 	"nsfr/internal/wakeup"
 )
 
@@ -53,7 +54,8 @@ func (c *compactor) run(done <-chan struct{}) {
 }
 
 func (in *adjRIBIn) compact() {
-	var previous intern.View
+	var previousSets intern.View
+	var previousOriginators paged.Array[uint32]
 	in.table.rib.runShared(func() {
 		in.writerMutex.Lock()
 		defer in.writerMutex.Unlock()
@@ -61,9 +63,13 @@ func (in *adjRIBIn) compact() {
 		for _, cell := range in.paths.All() {
 			live.Add(getSetID(cell))
 		}
-		previous = in.sets.Compact(&live)
+		previousSets = in.sets.Compact(&live)
+		previousOriginators, in.originators = in.originators, in.originators.Clone()
 		in.replacedCount, in.receivedSetCount, in.hasRepeatedSets = 0, 0, in.sets.Len() > 0
 		in.excludeReaders(func() { in.view.generation++ })
 	})
-	in.table.rib.runBetweenPasses(previous.Release)
+	in.table.rib.runBetweenPasses(func() {
+		previousSets.Release()
+		previousOriginators.Release()
+	})
 }

@@ -45,6 +45,19 @@ type candidate struct {
 	cell    uint32
 	port    route.PortID
 	isStale bool
+	// unloaded has classHasMED if med is only known to be above 0, and
+	// classHasForeignAS if neighborAS is unknown.
+	unloaded classFlags
+}
+
+// setKey fills as much of the key as class and view tell.
+func (c *candidate) setKey(class pathClass) {
+	c.decisionKey, c.unloaded = c.view.regularKey, class.flags&(classHasMED|classHasForeignAS)
+	c.rank, c.clusterListLength = unpackPreference(class.preference), uint16(class.clusterListLength)
+	c.med = uint32(countTrue(class.flags.has(classHasMED)))
+	if class.flags.has(classHasOriginator) {
+		c.routerID = *c.view.originators.At(getSetID(c.cell))
+	}
 }
 
 type decisionKey struct {
@@ -78,6 +91,11 @@ type decision struct {
 	candidates       []candidate
 	excludedPort     route.PortID
 	alwaysCompareMED bool
+	// loader completes the keys of the candidates, which belong to the prefix id.
+	loader *pathLoader
+	id     uint32
+	// dependsOnPrefix is set if the same cells may give another prefix another result.
+	dependsOnPrefix bool
 }
 
 // selectBest returns nil if there is no candidate.
@@ -111,17 +129,44 @@ func (d *decision) explainLoss(path, best *candidate) Reason {
 // losesOnMED is step 4. MED compares only within one neighbor AS, so it is not
 // transitive: it eliminates a path instead of ordering two.
 func (d *decision) losesOnMED(path *candidate) bool {
-	if path.med == 0 {
-		return false
-	}
+	// The paths without a MED come first, because they can settle it with no load.
+	return path.med != 0 && (d.hasLowerMED(path, false) || d.hasLowerMED(path, true))
+}
+
+// hasLowerMED searches the candidates with or without a MED for one that eliminates path.
+func (d *decision) hasLowerMED(path *candidate, hasMED bool) bool {
 	for index := range d.candidates {
 		other := &d.candidates[index]
-		if other.med < path.med && other.rank == path.rank && other.port != d.excludedPort &&
-			(d.alwaysCompareMED || other.neighborAS == path.neighborAS) {
+		if other == path || (other.med != 0) != hasMED || other.rank != path.rank || other.port == d.excludedPort {
+			continue
+		}
+		if !d.alwaysCompareMED {
+			if d.loadKeys(classHasForeignAS, path, other); other.neighborAS != path.neighborAS {
+				continue
+			}
+		}
+		if hasMED {
+			d.loadKeys(classHasMED, path, other)
+		}
+		if other.med < path.med {
 			return true
 		}
 	}
 	return false
+}
+
+// loadKeys completes the keys that lack the value for which flag stands.
+func (d *decision) loadKeys(flag classFlags, paths ...*candidate) {
+	for _, path := range paths {
+		if path.unloaded.has(flag) {
+			d.loadKey(path)
+		}
+	}
+}
+
+func (d *decision) loadKey(path *candidate) {
+	path.decisionKey, path.unloaded = d.loader.loadKey(path.view, d.id, path.cell), 0
+	d.dependsOnPrefix = d.dependsOnPrefix || len(path.view.rules.policy.caches) > 0
 }
 
 // comparePaths applies every step except MED, and returns the deciding one.

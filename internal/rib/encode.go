@@ -73,7 +73,7 @@ func (out *adjRIBOut) encodeNextBatch() error {
 // getSize returns the approximate memory of an encoded batch in bytes.
 func (b *exportBatch) getSize() int64 {
 	const overhead, routeSize, messageSize = 256, 4 + unsafe.Sizeof(batchRoute{}), unsafe.Sizeof(batchMessage{})
-	return int64(overhead + len(b.data) + len(b.ids)*int(routeSize) + len(b.messages)*int(messageSize))
+	return int64(overhead + len(b.data) + b.announced.GetSize() + len(b.ids)*int(routeSize) + len(b.messages)*int(messageSize))
 }
 
 func (e *encoder) encodeBatch(t *table) {
@@ -95,6 +95,7 @@ func (e *encoder) encodeBatch(t *table) {
 		routes = routes[count:]
 	}
 	e.batch.data, e.batch.messages = slices.Clone(e.data), slices.Clone(e.messages)
+	e.batch.indexRoutes()
 	e.attributes = bgp.Attributes{} // It points into the pool, which Close unmaps.
 }
 
@@ -118,8 +119,14 @@ func (e *encoder) sortRoutes(t *table) {
 	for index, element := range e.order {
 		e.sortedIDs[index] = e.batch.ids[uint32(element)]
 	}
-	e.group.policy.getListMasks(e.sortedIDs, e.scratch)
+	const windowSize = 128
+	var scratch [windowSize]uint32
 	for index, element := range e.order {
+		if index%windowSize == 0 {
+			window := e.sortedIDs[index:min(index+windowSize, count)]
+			t.index.PrefetchPrefixes(window)
+			e.group.policy.getListMasks(window, e.scratch[index:], scratch[:])
+		}
 		e.routes[index] = sortedRoute{t.index.GetPrefix(e.sortedIDs[index]), e.scratch[index], uint32(element >> 32), uint32(element)}
 	}
 }

@@ -127,14 +127,7 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 	case port == route.NoPort:
 		e.rejection = ReasonNextHop
 	default:
-		preference, isExact := packPreference(attributes)
-		isReflected := attributes.Present.Has(bgp.AttributeOriginatorID) || len(attributes.ClusterList) > 0
-		return pathClass{
-			preference:  preference,
-			port:        port,
-			hasMED:      attributes.MED != 0,
-			isIrregular: !isExact || isReflected || attributes.FirstAS != rules.neighborAS,
-		}, nil
+		return newPathClass(attributes, port, rules.neighborAS), nil
 	}
 	return pathClass{}, nil
 }

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -94,12 +95,50 @@ type exportBatch struct {
 	routes   []batchRoute
 	data     []byte
 	messages []batchMessage
+	// announced holds the prefixes that have a route.
+	announced bitset.Sparse
+	// sourceHeads links the routes of each source, by position plus 1.
+	sourceHeads []int32
 }
 
 type batchRoute struct {
 	// source is NoSource if the group has no route for the prefix.
-	source      route.SourceID
-	isDisplaced bool
+	source       route.SourceID
+	isDisplaced  bool
+	nextOfSource int32
+}
+
+// indexRoutes fills announced and sourceHeads.
+func (b *exportBatch) indexRoutes() {
+	for position, id := range b.ids {
+		indexed := &b.routes[position]
+		if indexed.source != route.NoSource {
+			b.announced.Append(id)
+		}
+		indexed.nextOfSource = b.getSourceHead(indexed.source)
+		b.sourceHeads = setElement(b.sourceHeads, int(indexed.source), int32(position+1))
+	}
+}
+
+func (b *exportBatch) getSourceHead(source route.SourceID) int32 {
+	if int(source) >= len(b.sourceHeads) {
+		return 0
+	}
+	return b.sourceHeads[source]
+}
+
+// iterateWithheld yields the prefixes that the neighbor with the given source
+// does not get, and whether each is displaced.
+func (b *exportBatch) iterateWithheld(source route.SourceID) iter.Seq2[uint32, bool] {
+	return func(yield func(id uint32, isDisplaced bool) bool) {
+		for _, link := range [...]int32{b.getSourceHead(route.NoSource), b.getSourceHead(source)} {
+			for ; link != 0; link = b.routes[link-1].nextOfSource {
+				if !yield(b.ids[link-1], b.routes[link-1].isDisplaced) {
+					return
+				}
+			}
+		}
+	}
 }
 
 type batchMessage struct {

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"nsfr/internal/bgp"
-	"nsfr/internal/rib/intern"
 	"nsfr/internal/rib/prefixindex"
 	"nsfr/internal/route"
 )
@@ -22,18 +21,15 @@ const importBatchSize = 1024
 // and MaximumPrefixes does not count it.
 const maxWithdrawalsPerPass = 1 << 17
 
-// routeBatch holds the routes of one family from consecutive UPDATEs.
+// routeBatch holds the routes of one family from consecutive UPDATEs. A section
+// is a run of routes with the same attributes.
 type routeBatch struct {
-	keys     prefixindex.Keys
-	sections []section
-}
-
-// section is a run of routes with the same attributes.
-type section struct {
-	// set is in the form of appendAttributeSet, or nil for withdrawals.
-	set []byte
-	// end is the position in routeBatch.keys after the section's last route.
-	end int
+	keys prefixindex.Keys
+	// sets holds each section's attributes in the form of appendAttributeSet, or
+	// nil for withdrawals.
+	sets [][]byte
+	// sectionEnds holds the position in keys after each section's last route.
+	sectionEnds []int
 }
 
 // importer is the reusable working memory of Import.
@@ -45,9 +41,9 @@ type importer struct {
 	// convertedSets backs the sets that could not be stored as received.
 	convertedSets       []byte
 	ids, cells, scratch []uint32
-	// hashes and setIDs have one element for each section.
-	hashes, setIDs []uint32
-	listMasks      []uint64
+	// setIDs has one element for each section.
+	setIDs    []uint32
+	listMasks []uint64
 }
 
 var importerPool = sync.Pool{New: func() any { return new(importer) }}
@@ -60,30 +56,49 @@ func (s *Stream) Import(updates []byte) error {
 	if s.withdrawalCount >= maxWithdrawalsPerPass {
 		s.rib.runBetweenPasses(func() { s.withdrawalCount = 0 })
 	}
+	var err error
+	for updates = slices.Clip(updates); len(updates) > 0 && err == nil; {
+		if s.scattersIDs() {
+			s.rib.grouping.wait()
+		}
+		updates, err = s.importBatches(updates)
+	}
+	return err
+}
+
+// importBatches applies updates, or at least one batch of them if the stream scatters IDs.
+func (s *Stream) importBatches(updates []byte) (remaining []byte, err error) {
 	s.rib.importSlots <- struct{}{}
 	defer func() { <-s.rib.importSlots }()
 	m := importerPool.Get().(*importer)
 	defer importerPool.Put(m)
-	defer m.reset()
-	updates = slices.Clip(updates)
-	for len(updates) > 0 {
-		m.reset()
-		rest, updateCount, err := m.decodeUpdates(s, updates)
-		if err == nil {
-			err = ErrClosed
-			s.rib.runShared(func() { err = m.applyBatches(s) })
+	for {
+		if updates, err = m.importBatch(s, updates); err != nil || len(updates) == 0 || s.scattersIDs() {
+			return updates, err
 		}
-		if errors.Is(err, errMixedEncoding) && !s.needsConversion {
-			s.needsConversion = true
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		s.neighbor.receivedUpdateCount.Add(updateCount)
-		updates = rest
+		s.rib.bulkBatchCount.Add(1)
 	}
-	return nil
+}
+
+// importBatch applies the first messages of updates.
+func (m *importer) importBatch(s *Stream, updates []byte) (remaining []byte, err error) {
+	defer m.reset()
+	remaining, updateCount, err := m.decodeUpdates(s, updates)
+	if err == nil {
+		err = ErrClosed
+		s.rib.runShared(func() { err = m.applyBatches(s) })
+	}
+	if errors.Is(err, errMixedEncoding) && !s.needsConversion {
+		s.needsConversion = true
+		return updates, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.neighbor.receivedUpdateCount.Add(updateCount)
+	s.updateCount += updateCount
+	s.routeCount += uint64(m.batches[route.IPv4].keys.Len() + m.batches[route.IPv6].keys.Len())
+	return remaining, nil
 }
 
 func (m *importer) reset() {
@@ -91,8 +106,8 @@ func (m *importer) reset() {
 	for family := range m.batches {
 		batch := &m.batches[family]
 		batch.keys.Reset()
-		clear(batch.sections)
-		batch.sections = batch.sections[:0]
+		clear(batch.sets)
+		batch.sets, batch.sectionEnds = batch.sets[:0], batch.sectionEnds[:0]
 	}
 }
 
@@ -167,7 +182,8 @@ func (b *routeBatch) addSection(family route.Family, set, nlri []byte) error {
 	if !b.keys.AddNLRI(family, nlri) {
 		return bgp.ErrInvalidNLRI
 	}
-	b.sections = append(b.sections, section{set, b.keys.Len()})
+	b.sets = append(b.sets, set)
+	b.sectionEnds = append(b.sectionEnds, b.keys.Len())
 	return nil
 }
 
@@ -205,7 +221,7 @@ func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error 
 	}
 	if err != nil {
 		// Let reclamation find the IDs and the attribute sets that stay unused.
-		in.replacedCount += len(batch.sections)
+		in.replacedCount += len(batch.sets)
 		for _, id := range m.ids {
 			in.table.markDirty(id)
 		}
@@ -213,70 +229,44 @@ func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error 
 	return err
 }
 
-// storeSets stores the attribute sets of sections and fills m.setIDs.
-func (m *importer) storeSets(in *adjRIBIn, sections []section) (err error) {
-	m.hashes, m.setIDs = resize(m.hashes, len(sections)), resize(m.setIDs, len(sections))
-	isPacked := in.isFeedPacked()
-	if !isPacked {
-		for index, section := range sections {
-			m.hashes[index] = intern.GetHash(section.set)
-		}
-		in.sets.PrefetchBuckets(m.hashes, m.scratch)
-		in.sets.PrefetchStrings(m.hashes, m.scratch)
-	}
-	for index, section := range sections {
-		switch {
-		case section.set == nil:
-			continue
-		case isPacked:
-			m.setIDs[index], err = in.sets.Append(section.set)
-		default:
-			m.setIDs[index], err = in.sets.Intern(section.set, m.hashes[index])
-		}
-		if err != nil {
-			return err
-		}
-		in.receivedSetCount++
-	}
-	return nil
-}
-
 // classifyRoutes stores the attribute sets of batch and fills m.cells.
 func (m *importer) classifyRoutes(s *Stream, in *adjRIBIn, batch *routeBatch) error {
 	cells, listMasks := m.cells, m.listMasks[:len(m.cells)]
-	if err := m.storeSets(in, batch.sections); err != nil {
+	m.setIDs = resize(m.setIDs, len(batch.sets))
+	if err := in.storeSets(batch.sets, m.setIDs); err != nil {
 		return newResourceError(err)
 	}
-	in.rules.policy.getListMasks(m.ids, listMasks)
+	in.rules.policy.getListMasks(m.ids, listMasks, m.scratch)
 	position, prefetchedCount := 0, 0
-	for sectionIndex, section := range batch.sections {
+	for sectionIndex, set := range batch.sets {
+		end := batch.sectionEnds[sectionIndex]
 		// What storePaths needs loads while the attributes are validated.
-		for prefetchedCount < section.end {
+		for prefetchedCount < end {
 			const step = 16
 			ids := m.ids[prefetchedCount:min(prefetchedCount+step, len(m.ids))]
 			in.paths.Prefetch(ids, m.scratch)
 			in.table.filters.Prefetch(ids)
 			prefetchedCount += step
 		}
-		if section.set == nil {
-			clear(cells[position:section.end])
-			s.withdrawalCount += section.end - position
-			position = section.end
+		if set == nil {
+			clear(cells[position:end])
+			s.withdrawalCount += end - position
+			position = end
 			continue
 		}
-		for position < section.end {
+		for position < end {
 			listMask := listMasks[position]
-			cell, err := in.classifySet(&m.evaluator, m.setIDs[sectionIndex], section.set, listMask)
+			cell, err := in.classifySet(&m.evaluator, m.setIDs[sectionIndex], set, listMask)
 			if err != nil {
 				if !in.neighbor.tolerateError(err) {
 					return err
 				}
 				in.replacedCount++
-				clear(cells[position:section.end])
-				s.withdrawalCount += section.end - position
-				position = section.end
+				clear(cells[position:end])
+				s.withdrawalCount += end - position
+				position = end
 			}
-			for ; position < section.end && listMasks[position] == listMask; position++ {
+			for ; position < end && listMasks[position] == listMask; position++ {
 				cells[position] = cell
 			}
 		}

@@ -2,7 +2,6 @@ package rib
 
 import (
 	"nsfr/internal/bgp"
-	"nsfr/internal/rib/intern"
 	"nsfr/internal/route"
 )
 
@@ -19,10 +18,10 @@ type pathLoader struct {
 	cache      [1 << pathCacheBits]cachedPath
 
 	requests []recordRequest
-	// records holds the new records of requests, which end at recordEnds.
-	records                       []byte
-	recordEnds                    []int
-	hashes, attributeIDs, scratch []uint32
+	// records holds the new records of requests, and recordData backs them.
+	records      [][]byte
+	recordData   []byte
+	attributeIDs []uint32
 }
 
 type cachedPath struct {
@@ -83,7 +82,7 @@ func (l *pathLoader) requestRecord(item *selectionItem, view *adjRIBInView, cell
 // completeRequests runs in stages, so that cache misses overlap and the table
 // is locked once.
 func (l *pathLoader) completeRequests() {
-	l.records, l.recordEnds, l.hashes = l.records[:0], l.recordEnds[:0], l.hashes[:0]
+	l.records, l.recordData = l.records[:0], l.recordData[:0]
 	for index := range l.requests {
 		if request := &l.requests[index]; request.view != nil {
 			request.view.sets.PrefetchString(getSetID(request.cell))
@@ -92,7 +91,7 @@ func (l *pathLoader) completeRequests() {
 	for index := range l.requests {
 		l.prepareRequest(&l.requests[index])
 	}
-	if len(l.hashes) > 0 {
+	if len(l.records) > 0 {
 		l.internRecords()
 	}
 	for _, request := range l.requests {
@@ -125,24 +124,17 @@ func (l *pathLoader) prepareRequest(request *recordRequest) {
 }
 
 func (l *pathLoader) addRecord(origin pathOrigin, attributes *bgp.Attributes) (recordNumber uint32) {
-	start := len(l.records)
-	l.records = appendBestPath(l.records, origin, attributes)
-	l.recordEnds, l.hashes = append(l.recordEnds, len(l.records)), append(l.hashes, intern.GetHash(l.records[start:]))
-	return uint32(len(l.hashes))
+	start := len(l.recordData)
+	l.recordData = appendBestPath(l.recordData, origin, attributes)
+	l.records = append(l.records, l.recordData[start:])
+	return uint32(len(l.records))
 }
 
 // internRecords gives the ID 0 to a record that the store cannot hold. The route
 // is then installed but not advertised, like one that fits no UPDATE.
 func (l *pathLoader) internRecords() {
-	l.attributeIDs, l.scratch = resize(l.attributeIDs, len(l.hashes)), resize(l.scratch, len(l.hashes))
+	l.attributeIDs = resize(l.attributeIDs, len(l.records))
 	l.table.mutex.Lock()
 	defer l.table.mutex.Unlock()
-	store := &l.table.attributes
-	store.PrefetchBuckets(l.hashes, l.scratch)
-	store.PrefetchStrings(l.hashes, l.scratch)
-	start := 0
-	for index, end := range l.recordEnds {
-		l.attributeIDs[index], _ = store.Intern(l.records[start:end], l.hashes[index])
-		start = end
-	}
+	_ = l.table.attributes.InternAll(l.records, l.attributeIDs)
 }

@@ -6,6 +6,7 @@ import (
 	"weak"
 
 	"nsfr/internal/policy"
+	"nsfr/internal/rib/paged"
 	"nsfr/internal/rib/prefixindex"
 )
 
@@ -74,17 +75,24 @@ type boundPolicy struct {
 }
 
 // getListMasks stores, for each of ids, the mask of the lists that match it.
-func (p *boundPolicy) getListMasks(ids []uint32, masks []uint64) {
-	masks = masks[:len(ids)]
+// scratch must be as long as ids.
+func (p *boundPolicy) getListMasks(ids []uint32, masks []uint64, scratch []uint32) {
+	masks, wordIndexes := masks[:len(ids)], scratch[:len(ids)]
 	clear(masks)
+	for position, id := range ids {
+		wordIndexes[position] = id / idsPerMembershipWord
+	}
 	for listIndex, cache := range p.caches {
+		paged.PrefetchSlice(cache.getWords(), wordIndexes)
 		cache.addMatches(ids, masks, 1<<listIndex)
 	}
 }
 
 func (p *boundPolicy) getListMask(id uint32) uint64 {
 	var masks [1]uint64
-	p.getListMasks([]uint32{id}, masks[:])
+	for listIndex, cache := range p.caches {
+		cache.addMatches([]uint32{id}, masks[:], 1<<listIndex)
+	}
 	return masks[0]
 }
 

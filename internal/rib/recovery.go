@@ -1,29 +1,8 @@
 package rib
 
 import (
-	"time"
-
 	"nsfr/internal/route"
 )
-
-// WaitForPrefixes returns once the sessions have imported most of the expected
-// number of distinct prefixes, or after 200 ms for each million.
-//
-// Calling it before LoadInstalled is an optimization. IDs are assigned in order
-// of arrival, and prefixes that share attributes in one feed tend to share them
-// in the others. An UPDATE then touches few cache lines of each array.
-func (r *RIB) WaitForPrefixes(expectedCounts [route.FamilyCount]int) {
-	prefixCount := 0
-	for family, count := range expectedCounts {
-		r.runShared(func() { r.tables[family].index.Reserve(count) })
-		prefixCount += count
-	}
-	const timeoutPerPrefix, pollInterval = 200 * time.Nanosecond, 2 * time.Millisecond
-	deadline := time.Now().Add(time.Duration(prefixCount) * timeoutPerPrefix)
-	for time.Until(deadline) > pollInterval && r.tables[route.IPv4].index.Len()+r.tables[route.IPv6].index.Len() < prefixCount*9/10 {
-		time.Sleep(pollInterval)
-	}
-}
 
 // LoadInstalled adds entries that were read back from the cards, in any order.
 // Call it only before FinishLoading. Sessions may import meanwhile.
@@ -77,6 +56,7 @@ func (r *RIB) SelectAll(family route.Family) {
 	r.runBetweenPasses(func() {
 		if table := r.tables[family]; table.isRecovering {
 			table.isRecovering, table.needsSelectAll = false, true
+			r.selector.expedite.Notify()
 		}
 	})
 }
@@ -94,6 +74,7 @@ func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
 // ahead of the running pass, which lasts long while tables arrive. It does not block.
 func (r *RIB) ExpediteSweeps() {
 	r.selector.isInterrupted.Store(true)
+	r.selector.expedite.Notify()
 }
 
 // markAbandonedEntries and findAbandonedEntries need the selection lock.
@@ -119,9 +100,8 @@ func (t *table) findAbandonedEntries() (ids []uint32) {
 			in.mutex.RUnlock()
 		}
 	}
-	for id := range t.index.GetIDLimit() {
-		state := t.states.At(id)
-		if state.flags.has(flagUnresolved) && (!resends[state.entry.Source].awaitsEntry(state) || !topology.isPortUp(state.entry.Port)) {
+	for id := range t.unresolved.All() {
+		if state := t.states.At(id); !resends[state.entry.Source].awaitsEntry(state) || !topology.isPortUp(state.entry.Port) {
 			ids = append(ids, id)
 		}
 	}

@@ -29,6 +29,10 @@ type RIB struct {
 	// that run at once, so that each keeps its caches for a whole batch.
 	coreCount                int
 	importSlots, encodeSlots chan struct{}
+	// bulkBatchCount counts the imported batches that had more input behind them.
+	// It advances while a session has a backlog.
+	bulkBatchCount atomic.Uint64
+	grouping       groupingPhase
 
 	// configuration serializes changes of settings, ports, neighbors and streams.
 	configuration sync.Mutex
@@ -52,7 +56,7 @@ func New(options Options) *RIB {
 	ctx, cancel := context.WithCancel(context.Background())
 	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	r := &RIB{
-		selector:    selector{wake: wakeup.New(), isLoading: options.Recovering},
+		selector:    selector{wake: wakeup.New(), expedite: wakeup.New(), isLoading: options.Recovering},
 		publisher:   publisher{fib: options.FIB, wake: wakeup.New(), expedite: wakeup.New()},
 		compactor:   compactor{wake: wakeup.New()},
 		coreCount:   coreCount,

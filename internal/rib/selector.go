@@ -12,14 +12,18 @@ import (
 
 const (
 	// minPassInterval coalesces the changes of a burst into fewer FIB batches.
-	minPassInterval = 2 * time.Millisecond
+	minPassInterval = 4 * time.Millisecond
+	// backlogPassInterval applies instead while a session has a backlog. The CPU
+	// is then short, and a large pass costs less for each prefix.
+	backlogPassInterval = 100 * time.Millisecond
 	// selectionBatchSize is the number of prefixes that a worker selects together.
 	selectionBatchSize = 1024
 )
 
 // selector is the state of the goroutine that runs selection passes.
 type selector struct {
-	wake wakeup.Signal
+	// wake requests a pass, and expedite ends backlogPassInterval.
+	wake, expedite wakeup.Signal
 	// isInterrupted makes the pass select the abandoned entries before it continues.
 	isInterrupted atomic.Bool
 
@@ -47,15 +51,24 @@ func (s *selector) takeBarriers() (barriers []func()) {
 }
 
 func (r *RIB) runSelector() {
+	var previousBulkBatchCount uint64
 	for {
 		select {
 		case <-r.done:
 			return
 		case <-r.selector.wake:
 		}
-		start := time.Now()
+		start, bulkBatchCount := time.Now(), r.bulkBatchCount.Load()
 		r.runPass()
 		time.Sleep(minPassInterval - time.Since(start))
+		if bulkBatchCount != previousBulkBatchCount {
+			select {
+			case <-r.done:
+			case <-r.selector.expedite:
+			case <-time.After(backlogPassInterval - time.Since(start)):
+			}
+		}
+		previousBulkBatchCount = bulkBatchCount
 	}
 }
 

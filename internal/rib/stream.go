@@ -22,6 +22,8 @@ type Stream struct {
 	needsConversion bool
 	// withdrawalCount counts the routes withdrawn since Import last waited for a pass.
 	withdrawalCount int
+	// updateCount and routeCount count what Import has applied.
+	updateCount, routeCount uint64
 }
 
 // Open starts a stream, which is owed the whole table, and closes the previous

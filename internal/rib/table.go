@@ -50,6 +50,8 @@ type table struct {
 	// newUnusedCount were added since the last reclamation.
 	unused         bitset.Set
 	newUnusedCount int
+	// unresolved holds the prefixes with flagUnresolved.
+	unresolved bitset.Set
 	entryCounts
 
 	// publishedCounts is a copy of entryCounts as of the last selection pass.
@@ -172,6 +174,11 @@ func (t *table) setState(id uint32, next prefixState) {
 	if state.attributeID != next.attributeID && state.attributeID != 0 {
 		t.replacedCount++
 	}
+	if next.flags.has(flagUnresolved) {
+		t.unresolved.Add(id)
+	} else if state.flags.has(flagUnresolved) {
+		t.unresolved.Remove(id)
+	}
 	*state = next
 }
 
@@ -201,6 +208,7 @@ func (t *table) publishCounts() {
 // visitPrefixes assigns IDs to the items of the table's family, and calls visit
 // for each with t.mutex held. The caller holds the selection lock.
 func visitPrefixes[T any](t *table, items []T, getPrefix func(*T) route.Prefix, visit func(id uint32, item *T)) error {
+	const prefetchWindowSize = 64
 	var selected [importBatchSize]*T
 	var ids [importBatchSize]uint32
 	keys := &t.visitedKeys
@@ -217,6 +225,11 @@ func visitPrefixes[T any](t *table, items []T, getPrefix func(*T) route.Prefix, 
 		}
 		t.mutex.Lock()
 		for position, id := range ids[:keys.Len()] {
+			if position%prefetchWindowSize == 0 {
+				window := ids[position:min(position+prefetchWindowSize, keys.Len())]
+				t.states.Prefetch(window)
+				t.filters.Prefetch(window)
+			}
 			visit(id, selected[position])
 		}
 		t.mutex.Unlock()

@@ -17,6 +17,8 @@ type worker struct {
 	// views and sourceHeads are indexed by SourceID.
 	views       []adjRIBInView
 	sourceHeads []int32
+	// sourceIDs is the working memory of prefetchPaths.
+	sourceIDs []uint32
 
 	items []selectionItem
 	// openItems and openIDs hold the index in items and the ID of each prefix
@@ -50,8 +52,6 @@ type rowDecision struct {
 	decision
 	// backup avoids decision.excludedPort.
 	best, backup *candidate
-	// dependsOnPrefix is set if an equal row may have another result.
-	dependsOnPrefix bool
 }
 
 var workerPool = sync.Pool{New: func() any { return new(worker) }}
@@ -60,6 +60,7 @@ func (w *worker) startPass(t *table, isDirty bool) {
 	w.table, w.topology, w.isDirty = t, t.rib.topology.Load(), isDirty
 	w.views = resize(w.views, len(w.topology.neighbors))
 	w.sourceHeads = resize(w.sourceHeads, len(w.topology.neighbors))
+	w.candidates = resize(w.candidates, len(w.topology.neighbors))
 	w.loader.startPass(t)
 }
 
@@ -71,6 +72,7 @@ func (w *worker) finishPass() {
 
 func (w *worker) selectBatch(ids []uint32) {
 	t := w.table
+	t.states.Prefetch(ids)
 	w.items = resize(w.items, len(ids))
 	for position, id := range ids {
 		w.items[position] = selectionItem{id: id, state: *t.states.At(id)}
@@ -80,12 +82,12 @@ func (w *worker) selectBatch(ids []uint32) {
 	for position := range w.items {
 		if item := &w.items[position]; !w.keepInstalledSource(item) {
 			w.openItems, w.openIDs = append(w.openItems, int32(position)), append(w.openIDs, item.id)
-			t.filters.At(item.id).Store(0)
 		}
 	}
 	w.loader.completeRequests()
 	if len(w.openIDs) > 0 {
 		w.selectOpenItems()
+		t.index.PrefetchPrefixes(w.openIDs)
 		w.loader.completeRequests()
 	}
 	w.commitItems()
@@ -113,11 +115,21 @@ func (w *worker) readInstalledSources() {
 		}
 		in.mutex.RLock()
 		w.views[source] = in.view
+		w.prefetchPaths(in, link)
 		for ; link != 0; link = w.items[link-1].nextOfSource {
 			w.readInstalledSource(in, &w.items[link-1])
 		}
 		in.mutex.RUnlock()
 	}
+}
+
+// prefetchPaths starts to load the cells of the items from link on.
+func (w *worker) prefetchPaths(in *adjRIBIn, link int32) {
+	w.sourceIDs = w.sourceIDs[:0]
+	for ; link != 0; link = w.items[link-1].nextOfSource {
+		w.sourceIDs = append(w.sourceIDs, w.items[link-1].id)
+	}
+	in.paths.Prefetch(w.sourceIDs, w.sourceIDs)
 }
 
 func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
@@ -148,7 +160,11 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 }
 
 func (w *worker) selectOpenItems() {
+	w.table.filters.Prefetch(w.openIDs)
 	w.matrix.reset(w.openIDs, len(w.views))
+	for _, id := range w.openIDs {
+		w.table.filters.At(id).Store(0)
+	}
 	for neighbor := range w.topology.iterateNeighbors {
 		in := neighbor.received[w.table.family]
 		in.mutex.RLock()
@@ -160,42 +176,39 @@ func (w *worker) selectOpenItems() {
 	}
 	w.matrix.findContenders(w.topology, &w.loader.evaluator)
 	var result rowDecision
+	distinctIndex := 0
 	for rowIndex, position := range w.openItems {
-		if result.dependsOnPrefix || !w.matrix.equalsPreviousRow(rowIndex) {
-			result = w.decideRow(rowIndex)
+		item := &w.items[position]
+		if !w.matrix.equalsPreviousRow(rowIndex) {
+			distinctIndex = rowIndex
 		}
-		w.applyDecision(&w.items[position], &result, w.matrix.rows[rowIndex].hasPath)
-	}
-	for rowIndex, id := range w.openIDs {
-		w.table.filters.At(id).Store(w.matrix.rows[rowIndex].threshold)
+		if distinctIndex == rowIndex || result.dependsOnPrefix {
+			w.decideRow(&result, distinctIndex, item.id)
+		}
+		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath)
+		w.table.filters.At(item.id).Store(w.matrix.getFilter(distinctIndex))
 	}
 }
 
-// decideRow runs the decision process. It reads the attributes of a path only
-// if its class does not settle the comparison.
-func (w *worker) decideRow(rowIndex int) (result rowDecision) {
-	row := &w.matrix.rows[rowIndex]
-	result.alwaysCompareMED = w.topology.settings.AlwaysCompareMED
-	comparesEveryMED := result.alwaysCompareMED || row.hasIrregular
-	candidates := resize(w.candidates, len(w.matrix.columns))
+// decideRow runs the decision process for the prefix id. It reads the attributes
+// of a path only if its class does not settle the comparison.
+func (w *worker) decideRow(result *rowDecision, rowIndex int, id uint32) {
+	result.decision = decision{alwaysCompareMED: w.topology.settings.AlwaysCompareMED, loader: &w.loader, id: id}
 	count := 0
-	for link := row.head; link != 0; count++ {
-		path, loaded := &w.matrix.contenders[link-1], &candidates[count]
+	for link := w.matrix.rows[rowIndex].head; link != 0; count++ {
+		path, loaded := &w.matrix.contenders[link-1], &w.candidates[count]
 		column := &w.matrix.columns[path.column]
-		view := column.view
-		loaded.view, loaded.cell, loaded.port = view, path.cell, path.class.port
+		loaded.view, loaded.cell, loaded.port = column.view, path.cell, path.class.port
 		loaded.isStale = column.staleRows.Has(uint32(rowIndex))
-		if path.class.isIrregular || (comparesEveryMED || w.topology.sharesAS[view.neighbor.source]) && path.class.hasMED {
-			loaded.decisionKey, result.dependsOnPrefix = w.loader.loadKey(view, w.openIDs[rowIndex], path.cell), true
+		if path.class.flags.has(classIsInexact) {
+			result.loadKey(loaded)
 		} else {
-			loaded.decisionKey = view.regularKey
-			loaded.rank = unpackPreference(path.class.preference)
+			loaded.setKey(path.class)
 		}
 		link = path.next
 	}
-	w.candidates, result.candidates = candidates, candidates[:count]
-	result.best = result.selectBest()
-	return result
+	result.candidates = w.candidates[:count]
+	result.best, result.backup = result.selectBest(), nil
 }
 
 // applyDecision computes the state of one prefix.
@@ -258,7 +271,9 @@ func (w *worker) commitItems() {
 			}
 			routes = append(routes, publishedRoute{item.id, item.state.attributeID, item.isDisplaced, previous.flags.has(flagUnresolved)})
 		}
-		t.setState(item.id, item.state)
+		if *previous != item.state {
+			t.setState(item.id, item.state)
+		}
 	}
 	t.mutex.Unlock()
 	t.rib.publisher.program(t, w.changes, routes)

@@ -4,13 +4,16 @@ package bitset
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Set holds one bit for each ID up to the largest one added. The zero value is
 // the empty set.
 type Set struct {
 	words []uint64
-	count int
+	// summary has one bit for each nonzero word, so a nearly empty set is cheap to search.
+	summary []uint64
+	count   int
 }
 
 // Len returns the number of IDs in the set.
@@ -20,25 +23,43 @@ func (s *Set) Len() int {
 
 // Has reports whether the set contains id.
 func (s *Set) Has(id uint32) bool {
-	index := int(id / 64)
-	return index < len(s.words) && s.words[index]>>(id%64)&1 != 0
+	return s.hasWord(id/64) && s.words[id/64]>>(id%64)&1 != 0
+}
+
+func (s *Set) hasWord(index uint32) bool {
+	return int(index/64) < len(s.summary) && s.summary[index/64]>>(index%64)&1 != 0
 }
 
 // Add inserts id.
 func (s *Set) Add(id uint32) {
-	if missing := int(id/64) + 1 - len(s.words); missing > 0 {
-		s.words = append(s.words, make([]uint64, missing)...)
+	s.addBits(id/64, 1<<(id%64))
+}
+
+// addBits does not store to a word that stays the same, so its cache line stays clean.
+func (s *Set) addBits(index uint32, mask uint64) {
+	if int(index) >= len(s.words) {
+		s.words = append(s.words, make([]uint64, int(index)+1-len(s.words))...)
+		s.summary = append(s.summary, make([]uint64, int(index/64)+1-len(s.summary))...)
 	}
-	word := &s.words[id/64]
-	s.count += int(^*word >> (id % 64) & 1)
-	*word |= 1 << (id % 64)
+	if added := mask &^ s.words[index]; added != 0 {
+		s.count += bits.OnesCount64(added)
+		s.words[index] |= added
+		s.summary[index/64] |= 1 << (index % 64)
+	}
 }
 
 // Remove deletes id.
 func (s *Set) Remove(id uint32) {
-	if s.Has(id) {
-		s.words[id/64] &^= 1 << (id % 64)
-		s.count--
+	s.removeBits(id/64, 1<<(id%64))
+}
+
+func (s *Set) removeBits(index uint32, mask uint64) {
+	if !s.hasWord(index) {
+		return
+	}
+	s.count -= bits.OnesCount64(s.words[index] & mask)
+	if s.words[index] &^= mask; s.words[index] == 0 {
+		s.summary[index/64] &^= 1 << (index % 64)
 	}
 }
 
@@ -47,25 +68,21 @@ func (s *Set) AddSet(other *Set) {
 	if other.count == 0 {
 		return
 	}
-	if missing := len(other.words) - len(s.words); missing > 0 {
-		s.words = append(s.words, make([]uint64, missing)...)
-	}
-	for index, word := range other.words {
-		s.count += bits.OnesCount64(word &^ s.words[index])
-		s.words[index] |= word
+	for index, word := range slices.Backward(other.words) { // The first step does all the growth.
+		s.addBits(uint32(index), word)
 	}
 }
 
 // All yields the IDs in ascending order. The loop may remove the current ID.
 func (s *Set) All() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		if s.count == 0 {
-			return
-		}
-		for index, word := range s.words {
-			for ; word != 0; word &= word - 1 {
-				if !yield(uint32(index*64 + bits.TrailingZeros64(word))) {
-					return
+		for summaryIndex, summary := range s.summary {
+			for ; summary != 0; summary &= summary - 1 {
+				index := summaryIndex*64 + bits.TrailingZeros64(summary)
+				for word := s.words[index]; word != 0; word &= word - 1 {
+					if !yield(uint32(index*64 + bits.TrailingZeros64(word))) {
+						return
+					}
 				}
 			}
 		}

@@ -57,27 +57,10 @@ func (c *Column) Get(id uint32) uint32 {
 	return c.slots.At(c.findSlot(id)).value
 }
 
-// Gather stores the value of each of ids, which are in ascending order, in values.
-func (c *Column) Gather(ids, values []uint32) {
-	values = values[:len(ids)]
-	if len(ids) > 0 && int(ids[len(ids)-1]) < c.dense.Len() {
-		dense := c.dense
-		for position, id := range ids {
-			values[position] = *dense.At(id)
-		}
-		return
-	}
-	clear(values)
-	for position, id := range ids {
-		if c.present.Has(id) || c.isDense() {
-			values[position] = c.Get(id)
-		}
-	}
-}
-
-// Prefetch starts to load the cache lines of ids. scratch must be as long as ids.
+// Prefetch starts to load the cache lines of ids. scratch must be as long as
+// ids, and may be the same slice.
 func (c *Column) Prefetch(ids, scratch []uint32) {
-	if c.isDense() {
+	if c.IsDense() {
 		last := uint32(c.dense.Len() - 1)
 		for position, id := range ids {
 			scratch[position] = min(id, last)
@@ -94,7 +77,7 @@ func (c *Column) Prefetch(ids, scratch []uint32) {
 // Swap assigns values to ids in order, and stores the previous values in
 // previous. idLimit is above every ID in use.
 func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
-	for len(ids) > 0 && !c.isDense() {
+	for len(ids) > 0 && !c.IsDense() {
 		if c.count*4 >= c.slots.Len()*3 {
 			c.grow(idLimit)
 			continue
@@ -142,7 +125,8 @@ func (c *Column) Release() {
 	c.present, c.count = bitset.Set{}, 0
 }
 
-func (c *Column) isDense() bool {
+// IsDense reports whether the column is an array.
+func (c *Column) IsDense() bool {
 	return c.dense.Len() > 0
 }
 

@@ -9,6 +9,31 @@ import (
 	"nsfr/internal/rib/paged"
 )
 
+func readValues(column *Column, ids, values []uint32) {
+	var reader Reader
+	if reader.Reset(ids); column.IsDense() {
+		reader.ReadDense(column, values)
+	} else {
+		reader.ReadSparse(column, values)
+	}
+}
+
+func TestConsecutiveIDsCrossBlocksAndTheEnd(t *testing.T) {
+	const idLimit = paged.BlockSize/4 + 100
+	var pool paged.Pool
+	defer pool.Close()
+	column, ids, expected := New(&pool), make([]uint32, idLimit+50), make([]uint32, idLimit+50)
+	for id := range ids {
+		ids[id] = uint32(id)
+	}
+	copy(expected, ids[:idLimit])
+	column.Swap(ids[:idLimit], expected, make([]uint32, idLimit), idLimit)
+	values := slices.Repeat([]uint32{1}, len(ids)-7)
+	if readValues(&column, ids[7:], values); !slices.Equal(values, expected[7:]) {
+		t.Error("the values differ from those stored")
+	}
+}
+
 func TestColumnMatchesMap(t *testing.T) {
 	var pool paged.Pool
 	defer pool.Close()
@@ -28,15 +53,17 @@ func TestColumnMatchesMap(t *testing.T) {
 				delete(expected, id)
 			}
 		}
-		column.Gather(ids, values)
+		ids := slices.Compact(ids)
+		values := values[:len(ids)]
+		readValues(&column, ids, values)
 		if !slices.EqualFunc(ids, values, func(id, value uint32) bool { return expected[id] == value }) {
-			t.Fatalf("Gather(%v) returned wrong values %v", ids, values)
+			t.Fatalf("reading %v returned wrong values %v", ids, values)
 		}
 		if idLimit%2000 == 0 && (column.Len() != len(expected) || !maps.Equal(maps.Collect(column.All()), expected)) {
 			t.Fatalf("at idLimit %d the column differs from the map", idLimit)
 		}
 	}
-	if !column.isDense() {
+	if !column.IsDense() {
 		t.Error("a well-filled column is still sparse")
 	}
 	if column.Release(); pool.GetUsedBytes() != 0 {

@@ -11,6 +11,7 @@ import (
 	"hash/maphash"
 	"math"
 	"math/bits"
+	"slices"
 
 	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/paged"
@@ -39,8 +40,7 @@ var ErrFull = fmt.Errorf("attribute sets exceed the limit of %d sets, %d bytes e
 
 var hashSeed = maphash.MakeSeed()
 
-// GetHash returns the hash of value that the methods of Store expect.
-func GetHash(value []byte) uint32 {
+func getHash(value []byte) uint32 {
 	return uint32(maphash.Bytes(hashSeed, value))
 }
 
@@ -74,10 +74,10 @@ func (v *View) PrefetchDescriptor(id uint32) {
 	v.descriptors.Prefetch([]uint32{id})
 }
 
-// PrefetchString starts to load both ends of the string of id.
+// PrefetchString starts to load both ends and the middle of the string of id.
 func (v *View) PrefetchString(id uint32) {
 	descriptor := v.descriptors.At(id)
-	v.data.Prefetch([]uint32{descriptor.offset, descriptor.offset + uint32(descriptor.length) - 1})
+	v.data.Prefetch([]uint32{descriptor.offset, descriptor.offset + uint32(descriptor.length)/2, descriptor.offset + uint32(descriptor.length) - 1})
 }
 
 // Store is a set of non-empty strings. It is not safe for concurrent use.
@@ -89,8 +89,6 @@ type Store struct {
 	dataSize int
 	idLimit  uint32
 	freeIDs  []uint32
-	// matchCount counts the calls of Intern that found their string.
-	matchCount int
 	// largeSize is the total length of the large strings, and compactedLargeSize
 	// its value after the last Compact.
 	largeSize, compactedLargeSize int
@@ -129,42 +127,42 @@ func (s *Store) ClearAnnotations() {
 	}
 }
 
-// PrefetchBuckets starts to load the buckets that Intern will probe for hashes.
-// scratch must be as long as hashes.
-func (s *Store) PrefetchBuckets(hashes, scratch []uint32) {
-	if s.buckets.Len() == 0 {
-		return
+// InternAll stores in ids the ID of each of values, and copies the new ones. An
+// empty value gets the ID 0. So does one that does not fit, and the result is
+// then ErrFull.
+func (s *Store) InternAll(values [][]byte, ids []uint32) (err error) {
+	// The lines of a larger window would leave the cache or the TLB before their use.
+	const windowSize = 128
+	var hashes, scratch [windowSize]uint32
+	for window := range slices.Chunk(values, windowSize) {
+		s.reserveBuckets(len(window))
+		for position, value := range window {
+			hashes[position] = getHash(value)
+			scratch[position] = hashes[position] & uint32(s.buckets.Len()-1)
+		}
+		s.buckets.Prefetch(scratch[:len(window)])
+		s.prefetchMatches(hashes[:len(window)], scratch[:0])
+		for position, value := range window {
+			if ids[position] = s.intern(value, hashes[position]); ids[position] == 0 && len(value) > 0 {
+				err = ErrFull
+			}
+		}
+		ids = ids[len(window):]
 	}
-	mask := uint32(s.buckets.Len() - 1)
-	for position, hash := range hashes {
-		scratch[position] = hash & mask
-	}
-	s.buckets.Prefetch(scratch[:len(hashes)])
+	return err
 }
 
-// PrefetchStrings starts to load the strings that Intern will compare for
-// hashes. It does nothing if most strings since its last call were new.
-func (s *Store) PrefetchStrings(hashes, scratch []uint32) {
-	expectsMatches := s.matchCount > len(hashes)/8
-	if s.matchCount = 0; !expectsMatches {
-		return
-	}
-	matches := scratch[:0]
+// prefetchMatches starts to load the strings that intern will compare for hashes.
+func (s *Store) prefetchMatches(hashes, matches []uint32) {
 	for _, hash := range hashes {
 		if bucket := s.getBucket(hash); bucket.matchTag(hash) != 0 {
 			matches = append(matches, bucket.getID(bucket.matchTag(hash)))
 		}
 	}
 	s.descriptors.Prefetch(matches)
-	for position, id := range matches {
-		matches[position] = s.descriptors.At(id).offset
+	for _, id := range matches {
+		s.PrefetchString(id)
 	}
-	s.data.Prefetch(matches)
-	const cacheLineSize = 64
-	for position, offset := range matches {
-		matches[position] = min(offset+cacheLineSize, uint32(s.dataSize-1))
-	}
-	s.data.Prefetch(matches)
 }
 
 func (s *Store) getBucket(position uint32) *bucket {
@@ -186,41 +184,36 @@ func (s *Store) find(value []byte, hash uint32) (uint32, *bucket) {
 	}
 }
 
-// Intern returns the ID of value, whose GetHash is hash, and stores a copy of a
-// new value.
-func (s *Store) Intern(value []byte, hash uint32) (uint32, error) {
-	if s.Len() >= s.buckets.Len()*maxBucketLoad {
-		s.rebuildBuckets()
-	}
+func (s *Store) intern(value []byte, hash uint32) uint32 {
 	id, bucket := s.find(value, hash)
-	if id != 0 {
-		s.matchCount++
-		return id, nil
+	if id == 0 {
+		if id = s.storeString(value); id != 0 {
+			bucket.add(hash, id)
+		}
 	}
-	id, err := s.storeString(value)
-	if err == nil {
-		bucket.add(hash, id)
-	}
-	return id, err
+	return id
 }
 
-// Append stores a copy of value under a new ID, even if the store has an equal
-// string. It drops the hash table, which the next Intern builds again.
-func (s *Store) Append(value []byte) (uint32, error) {
-	if s.buckets.Len() > 0 {
-		s.buckets.Release()
-		s.matchCount = 0
+// AppendAll is InternAll without the search for equal strings. It drops the hash
+// table, which the next InternAll builds again.
+func (s *Store) AppendAll(values [][]byte, ids []uint32) (err error) {
+	s.buckets.Release()
+	for position, value := range values {
+		if ids[position] = s.storeString(value); ids[position] == 0 && len(value) > 0 {
+			err = ErrFull
+		}
 	}
-	return s.storeString(value)
+	return err
 }
 
-func (s *Store) storeString(value []byte) (uint32, error) {
-	if len(value) > MaxLength || s.Len() == idMask || s.dataSize > maxDataSize-2*paged.BlockSize {
-		return 0, ErrFull
+// storeString returns 0 if value is empty or does not fit.
+func (s *Store) storeString(value []byte) uint32 {
+	if len(value) == 0 || len(value) > MaxLength || s.Len() == idMask || s.dataSize > maxDataSize-2*paged.BlockSize {
+		return 0
 	}
 	id := s.allocateID()
 	*s.descriptors.At(id) = descriptor{offset: s.appendData(value), length: uint16(len(value))}
-	return id, nil
+	return id
 }
 
 // Compact moves the strings whose IDs are in live to new memory, with their IDs
@@ -277,15 +270,19 @@ func (s *Store) appendData(value []byte) uint32 {
 	return offset
 }
 
-// rebuildBuckets replaces the hash table with one that has room for more strings.
-func (s *Store) rebuildBuckets() {
+// reserveBuckets rebuilds the hash table unless it has room for addedCount more strings.
+func (s *Store) reserveBuckets(addedCount int) {
+	required := (s.Len() + addedCount) / maxBucketLoad
+	if required < s.buckets.Len() {
+		return
+	}
 	s.buckets.Release()
-	s.buckets = paged.NewArray[bucket](s.pool, 1<<bits.Len(uint(s.Len()/maxBucketLoad)))
+	s.buckets = paged.NewArray[bucket](s.pool, 1<<bits.Len(uint(required)))
 	for id := uint32(1); id < s.idLimit; id++ {
 		if s.descriptors.At(id).length == 0 {
 			continue
 		}
-		hash := GetHash(s.Get(id))
+		hash := getHash(s.Get(id))
 		position := hash
 		for s.getBucket(position).isFull() {
 			position++

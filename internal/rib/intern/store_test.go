@@ -11,6 +11,12 @@ import (
 	"nsfr/internal/rib/paged"
 )
 
+func internValue(store *Store, value []byte) (uint32, error) {
+	var ids [2]uint32
+	err := store.InternAll([][]byte{nil, value}, ids[:])
+	return ids[1], err
+}
+
 func TestStoreMatchesMap(t *testing.T) {
 	var pool paged.Pool
 	defer pool.Close()
@@ -19,12 +25,9 @@ func TestStoreMatchesMap(t *testing.T) {
 		for range 2000 {
 			number := random.IntN(5000)
 			value := bytes.Repeat(fmt.Append(nil, number, ","), 1+number%40)
-			hash := GetHash(value)
-			store.PrefetchBuckets([]uint32{hash}, []uint32{0})
-			store.PrefetchStrings([]uint32{hash}, []uint32{0})
-			id, err := store.Intern(value, hash)
+			id, err := internValue(&store, value)
 			if known := ids[string(value)]; err != nil || known != 0 && known != id {
-				t.Fatalf("Intern returned %d, %v for the string with ID %d", id, err, known)
+				t.Fatalf("InternAll returned %d, %v for the string with ID %d", id, err, known)
 			}
 			ids[string(value)] = id
 		}
@@ -59,11 +62,11 @@ func TestLengthLimit(t *testing.T) {
 	store := NewStore(&pool)
 	for _, length := range []int{5, MaxLength, MaxLength - 1} {
 		value := bytes.Repeat([]byte{7}, length)
-		if id, err := store.Intern(value, GetHash(value)); err != nil || !bytes.Equal(store.Get(id), value) {
+		if id, err := internValue(&store, value); err != nil || !bytes.Equal(store.Get(id), value) {
 			t.Errorf("a string of %d bytes was not stored: %v", length, err)
 		}
 	}
-	if _, err := store.Intern(make([]byte, MaxLength+1), 0); !errors.Is(err, ErrFull) {
-		t.Errorf("Intern of %d bytes returned %v, expected ErrFull", MaxLength+1, err)
+	if _, err := internValue(&store, make([]byte, MaxLength+1)); !errors.Is(err, ErrFull) {
+		t.Errorf("InternAll of %d bytes returned %v, expected ErrFull", MaxLength+1, err)
 	}
 }

@@ -43,9 +43,33 @@ func (a *Array[T]) Prefetch(indexes []uint32) {
 	prefetchElements(unsafe.SliceData(a.blocks), indexes, unsafe.Sizeof(element))
 }
 
+// PrefetchSlice is Array.Prefetch for a slice. An index may be out of range.
+func PrefetchSlice[T any](elements []T, indexes []uint32) {
+	var element T
+	prefetchContiguous(unsafe.Pointer(unsafe.SliceData(elements)), indexes, unsafe.Sizeof(element))
+}
+
 // Slice returns count elements from index on. They must lie in one block.
 func (a *Array[T]) Slice(index uint32, count int) []T {
 	return unsafe.Slice(a.At(index), count)
+}
+
+// CopyTo fills destination with the elements from index on.
+func (a *Array[T]) CopyTo(destination []T, index uint32) {
+	blockLength := BlockSize / a.getSize(1)
+	for len(destination) > 0 {
+		count := copy(destination, a.Slice(index, blockLength-int(index)%blockLength))
+		destination, index = destination[count:], index+uint32(count)
+	}
+}
+
+// Clone returns a copy in blocks of its own.
+func (a *Array[T]) Clone() Array[T] {
+	clone, blockLength := NewArray[T](a.pool, a.length), BlockSize/a.getSize(1)
+	for start := 0; start < a.length; start += blockLength {
+		a.CopyTo(clone.Slice(uint32(start), min(blockLength, a.length-start)), uint32(start))
+	}
+	return clone
 }
 
 // Len returns the number of elements.

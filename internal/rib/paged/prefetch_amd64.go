@@ -7,3 +7,8 @@ import "unsafe"
 //
 //go:noescape
 func prefetchElements(blocks *unsafe.Pointer, indexes []uint32, elementSize uintptr)
+
+// prefetchContiguous is prefetchElements for an array without a directory.
+//
+//go:noescape
+func prefetchContiguous(base unsafe.Pointer, indexes []uint32, elementSize uintptr)

@@ -24,3 +24,23 @@ next:
 
 done:
 	RET
+
+// func prefetchContiguous(base unsafe.Pointer, indexes []uint32, elementSize uintptr)
+TEXT ·prefetchContiguous(SB), NOSPLIT, $0-40
+	MOVQ base+0(FP), DI
+	MOVQ indexes_base+8(FP), SI
+	MOVQ indexes_len+16(FP), CX
+	MOVQ elementSize+32(FP), DX
+	TESTQ CX, CX
+	JZ done
+
+next:
+	MOVL (SI), AX
+	IMULQ DX, AX
+	PREFETCHT0 (DI)(AX*1)
+	ADDQ $4, SI
+	DECQ CX
+	JNZ next
+
+done:
+	RET

@@ -5,6 +5,10 @@
 // prefix is the prefix itself, so its lookup touches one cache line. The tag of
 // an IPv6 prefix is a hash, confirmed against the stored address.
 //
+// IDs are assigned in order of arrival, and prefixes that share an UPDATE in one
+// feed tend to share one in the others. Resolve therefore tries the following IDs
+// before the hash table (journal/import-cache-misses.md).
+//
 // Lookups take no lock, and insertions claim slots by compare-and-swap. Remove
 // and ReleaseRetired need exclusive access.
 package prefixindex
@@ -27,6 +31,10 @@ const (
 	growthStep       = 1024
 	initialSlotCount = 512
 	missingID        = ^uint32(0)
+	// slotsPerLine is the number of slots in a cache line, at whose start each probe begins.
+	slotsPerLine = 8
+	// tentativeBit is set in an element of Index.tags until its insertion has won a slot.
+	tentativeBit = 1 << 63
 )
 
 // ErrFull reports that a new prefix exceeds Capacity.
@@ -88,12 +96,20 @@ func (x *Index) GetIDLimit() uint32 {
 
 // GetPrefix returns the prefix of an assigned ID.
 func (x *Index) GetPrefix(id uint32) route.Prefix {
-	tag := *x.tags.At(id)
+	tag := atomic.LoadUint64(x.tags.At(id)) &^ tentativeBit
 	if x.family == route.IPv4 {
 		return route.Prefix{High: tag >> 8 << 32, Length: uint8(tag) - 1}
 	}
 	address := x.addresses.At(id)
 	return route.Prefix{High: address.high, Low: address.low, Length: uint8(tag) - 1, Family: route.IPv6}
+}
+
+// PrefetchPrefixes starts to load what GetPrefix reads for ids.
+func (x *Index) PrefetchPrefixes(ids []uint32) {
+	x.tags.Prefetch(ids)
+	if x.family == route.IPv6 {
+		x.addresses.Prefetch(ids)
+	}
 }
 
 // AppendPrefixes appends the prefixes whose IDs are at least start and below end.
@@ -112,56 +128,6 @@ func (x *Index) AppendPrefixes(prefixes []route.Prefix, start, end uint32) []rou
 func (x *Index) Find(prefix route.Prefix) (uint32, bool) {
 	id, _ := x.probe(x.table.Load(), getTag(prefix), address{prefix.High, prefix.Low})
 	return id, id != missingID
-}
-
-// Resolve stores the ID of each prefix of keys in ids, and assigns IDs to new
-// prefixes. If they might exceed Capacity, it assigns none and returns ErrFull.
-func (x *Index) Resolve(keys *Keys, ids []uint32) error {
-	table := x.table.Load()
-	ids = ids[:len(keys.tags)]
-	for position, tag := range keys.tags {
-		ids[position] = x.getHash(tag) & table.mask
-	}
-	// The slots of later steps load while the current step probes.
-	const step, distance = 16, 48
-	table.slots.Prefetch(ids[:min(distance, len(ids))])
-	missingCount := 0
-	for start := 0; start < len(ids); start += step {
-		table.slots.Prefetch(ids[min(start+distance, len(ids)):min(start+distance+step, len(ids))])
-		missingCount += table.findTags(keys.tags[start:min(start+step, len(ids))], ids[start:])
-	}
-	for position, expected := range keys.addresses {
-		if id := ids[position]; id != missingID && *x.addresses.At(id) != expected {
-			ids[position] = missingID
-			missingCount++
-		}
-	}
-	if missingCount == 0 {
-		return nil
-	}
-	return x.insertMissing(keys, ids, missingCount)
-}
-
-// findTags replaces the home slot of each tag, given in ids, with its ID or missingID.
-func (t *hashTable) findTags(tags []uint64, ids []uint32) (missingCount int) {
-	slots, mask, ids := t.slots, t.mask, ids[:len(tags)]
-	for position, tag := range tags {
-		slotIndex := ids[position]
-		// Arithmetic chooses between the first two slots. A branch would often be mispredicted.
-		difference := atomic.LoadUint64(slots.At(slotIndex))>>idBits ^ tag
-		slotIndex += uint32(-difference >> 63)
-		slot := atomic.LoadUint64(slots.At(slotIndex))
-		for slot>>idBits != tag && slot != 0 {
-			slotIndex = (slotIndex + 1) & mask
-			slot = atomic.LoadUint64(slots.At(slotIndex))
-		}
-		ids[position] = uint32(slot % Capacity)
-		if slot == 0 {
-			ids[position] = missingID
-			missingCount++
-		}
-	}
-	return missingCount
 }
 
 // Remove frees id, unless it is already free. It needs exclusive access to the index.
@@ -201,9 +167,9 @@ func (x *Index) updateCount() {
 	x.count.Store(int64(x.GetIDLimit()) - int64(len(x.freeIDs)))
 }
 
-// getHash returns an even value, so that a second probe stays in the cache line.
+// getHash returns a multiple of slotsPerLine.
 func (x *Index) getHash(tag uint64) uint32 {
-	return uint32(mixBits(mixBits(tag^x.seed))) &^ 1
+	return uint32(mixBits(mixBits(tag^x.seed))) &^ (slotsPerLine - 1)
 }
 
 // probe returns the ID and the slot of a prefix, or missingID and the empty

@@ -2,6 +2,7 @@ package prefixindex
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"nsfr/internal/rib/paged"
@@ -15,16 +16,14 @@ func (x *Index) Reserve(prefixCount int) {
 	x.reserveSlots(min(prefixCount, Capacity))
 }
 
-func (x *Index) insertMissing(keys *Keys, ids []uint32, missingCount int) error {
-	table, err := x.beginInsertion(keys, missingCount)
+// insertPending resolves the keys at keys.pending, which are probably new.
+func (x *Index) insertPending(keys *Keys, ids []uint32) error {
+	table, err := x.beginInsertion(keys, len(keys.pending))
 	if err != nil {
 		return err
 	}
 	unusedIDs := keys.reservedIDs
-	for position, id := range ids {
-		if id != missingID {
-			continue
-		}
+	for _, position := range keys.pending {
 		ids[position] = x.insert(table, keys.tags[position], keys.getAddress(position), unusedIDs[0])
 		if ids[position] == unusedIDs[0] {
 			unusedIDs = unusedIDs[1:]
@@ -57,6 +56,7 @@ func (x *Index) endInsertion(unusedIDs []uint32) {
 	if len(unusedIDs) > 0 {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
+		slices.Reverse(unusedIDs) // They are then reused in ascending order.
 		x.freeIDs = append(x.freeIDs, unusedIDs...)
 		x.updateCount()
 	}
@@ -64,17 +64,18 @@ func (x *Index) endInsertion(unusedIDs []uint32) {
 
 // insert returns newID, or the ID that another insertion gave the prefix first.
 func (x *Index) insert(table *hashTable, tag uint64, key address, newID uint32) uint32 {
-	*x.tags.At(newID) = tag
+	atomic.StoreUint64(x.tags.At(newID), tag|tentativeBit)
 	if x.family == route.IPv6 {
 		*x.addresses.At(newID) = key
 	}
 	for {
 		id, slotIndex := x.probe(table, tag, key)
 		if id != missingID {
-			*x.tags.At(newID) = 0
+			atomic.StoreUint64(x.tags.At(newID), 0)
 			return id
 		}
 		if atomic.CompareAndSwapUint64(table.slots.At(slotIndex), 0, tag<<idBits|uint64(newID)) {
+			atomic.StoreUint64(x.tags.At(newID), tag)
 			return newID
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"nsfr/internal/bgp"
 	"nsfr/internal/route"
@@ -18,8 +19,35 @@ var addressSeed = rand.Uint64()
 type Keys struct {
 	tags      []uint64
 	addresses []address // IPv6 only.
-	// reservedIDs is the working memory of an insertion.
-	reservedIDs []uint32
+	// runStarts holds the first position of each run.
+	runStarts []uint32
+
+	// The remaining fields are the working memory of Resolve. pending holds the
+	// positions that its next stage resolves.
+	longRuns                      []run
+	pending, reservedIDs, scratch []uint32
+}
+
+// maxRunLength limits the keys that one unexpected ID sends to the hash table.
+// The tags of a run fit three cache lines.
+const maxRunLength = 17
+
+// run is a range of positions whose prefixes come from one NLRI field.
+type run struct{ start, end uint32 }
+
+// findLongRuns returns the runs with more than one key.
+func (k *Keys) findLongRuns() []run {
+	k.longRuns = slices.Grow(k.longRuns[:0], len(k.runStarts))
+	runs, count := k.longRuns[:len(k.runStarts)], uint32(0)
+	for index, start := range k.runStarts {
+		end := uint32(len(k.tags))
+		if index+1 < len(runs) {
+			end = k.runStarts[index+1]
+		}
+		runs[count] = run{start, end}
+		count += (start + 1 - end) >> 31 // A branch would often be mispredicted.
+	}
+	return runs[:count]
 }
 
 // Len returns the number of prefixes.
@@ -29,11 +57,16 @@ func (k *Keys) Len() int {
 
 // Reset empties the list.
 func (k *Keys) Reset() {
-	k.tags, k.addresses = k.tags[:0], k.addresses[:0]
+	k.tags, k.addresses, k.runStarts = k.tags[:0], k.addresses[:0], k.runStarts[:0]
 }
 
 // Add appends prefix.
 func (k *Keys) Add(prefix route.Prefix) {
+	k.runStarts = append(k.runStarts, uint32(len(k.tags)))
+	k.appendKey(prefix)
+}
+
+func (k *Keys) appendKey(prefix route.Prefix) {
 	k.tags = append(k.tags, getTag(prefix))
 	if prefix.Family == route.IPv6 {
 		k.addresses = append(k.addresses, address{prefix.High, prefix.Low})
@@ -43,48 +76,47 @@ func (k *Keys) Add(prefix route.Prefix) {
 // AddNLRI appends the encoded prefixes of nlri and reports whether all are well
 // formed. It may read up to four bytes of the capacity beyond nlri.
 func (k *Keys) AddNLRI(family route.Family, nlri []byte) bool {
+	start, offset := len(k.tags), 0
 	if family == route.IPv4 {
-		return k.addIPv4NLRI(nlri)
+		offset = k.appendPaddedIPv4(nlri)
 	}
-	for len(nlri) > 0 {
-		prefix, size := bgp.DecodePrefix(family, nlri)
+	for offset < len(nlri) {
+		prefix, size := bgp.DecodePrefix(family, nlri[offset:])
 		if size == 0 {
-			return false
+			break
 		}
-		k.Add(prefix)
-		nlri = nlri[size:]
+		k.appendKey(prefix)
+		offset += size
 	}
-	return true
+	for ; start < len(k.tags); start += maxRunLength {
+		k.runStarts = append(k.runStarts, uint32(start))
+	}
+	return offset == len(nlri)
 }
 
-func (k *Keys) addIPv4NLRI(nlri []byte) bool {
-	// A prefix that has four more bytes of capacity after its length decodes
-	// with one load. The mask removes the bytes that are not its own.
-	tags, padded, offset := k.tags, nlri[:cap(nlri)], 0
-	for end := min(len(nlri), len(padded)-4); offset < end; {
-		length := padded[offset]
+// appendPaddedIPv4 decodes, with one load each, the prefixes that have four more
+// bytes of capacity after their length. It returns the offset at which it
+// stopped, which exceeds len(nlri) if the last prefix is truncated.
+func (k *Keys) appendPaddedIPv4(nlri []byte) (offset int) {
+	if cap(k.tags)-len(k.tags) < len(nlri) {
+		k.tags = slices.Grow(k.tags, len(nlri))
+	}
+	tags, count, padded := k.tags[:cap(k.tags)], len(k.tags), nlri[:cap(nlri)]
+	for end := min(len(nlri), len(padded)-4); offset < end; count++ {
+		encoded := (*[5]byte)(padded[offset : offset+5 : offset+5])
+		length := encoded[0]
 		if length > 32 {
-			return false
+			break
 		}
-		address := binary.BigEndian.Uint32(padded[offset+1:offset+5]) &^ uint32(uint64(math.MaxUint32)>>(length&63))
-		tags, offset = append(tags, makeTag(address, length)), offset+bgp.GetPrefixSize(length)
+		// The mask removes the bytes that are not the prefix's own.
+		tags[count] = makeTag(binary.BigEndian.Uint32(encoded[1:])&^uint32(uint64(math.MaxUint32)>>(length&63)), length)
+		offset += bgp.GetPrefixSize(length)
 	}
-	if offset > len(nlri) {
-		return false
-	}
-	nlri = nlri[offset:]
-	for len(nlri) > 0 {
-		address, length, size := bgp.DecodeIPv4Prefix(nlri)
-		if size == 0 {
-			return false
-		}
-		tags, nlri = append(tags, makeTag(address, length)), nlri[size:]
-	}
-	k.tags = tags
-	return true
+	k.tags = k.tags[:count]
+	return offset
 }
 
-func (k *Keys) getAddress(position int) address {
+func (k *Keys) getAddress(position uint32) address {
 	if len(k.addresses) == 0 {
 		return address{}
 	}

@@ -1,0 +1,85 @@
+package rib
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nsfr/internal/route"
+)
+
+const (
+	// groupingIdleTimePerPrefix limits the time that WaitForPrefixes spends while
+	// no session has a backlog, and maxGroupingTime its whole time.
+	groupingIdleTimePerPrefix = 200 * time.Nanosecond
+	maxGroupingTime           = 2 * time.Second
+	groupingPollInterval      = 5 * time.Millisecond
+)
+
+// groupingPhase is the time of WaitForPrefixes, in which only the feeds that are
+// packed by attributes assign prefix IDs.
+type groupingPhase struct {
+	// gate is held exclusively while isActive is set.
+	gate         sync.RWMutex
+	isActive     atomic.Bool
+	waitingCount atomic.Int64
+}
+
+func (g *groupingPhase) wait() {
+	g.waitingCount.Add(1)
+	g.gate.RLock()
+	defer g.gate.RUnlock()
+	g.waitingCount.Add(-1)
+}
+
+// scattersIDs reports whether the stream must wait for the end of the grouping phase.
+func (s *Stream) scattersIDs() bool {
+	const minUpdateCount, minRoutesPerUpdate = 256, 3
+	return s.updateCount >= minUpdateCount && s.routeCount < minRoutesPerUpdate*s.updateCount && s.rib.grouping.isActive.Load()
+}
+
+// WaitForPrefixes returns once the sessions have imported nearly the expected
+// number of distinct prefixes in the larger family, or are not going to soon.
+//
+// Calling it before LoadInstalled is an optimization. IDs are assigned in order
+// of arrival, and prefixes that share attributes in one feed tend to share them
+// in the others. An UPDATE then touches few cache lines of each array.
+func (r *RIB) WaitForPrefixes(expectedCounts [route.FamilyCount]int) {
+	r.grouping.gate.Lock()
+	defer r.grouping.gate.Unlock()
+	r.grouping.isActive.Store(true)
+	defer r.grouping.isActive.Store(false)
+	larger := route.IPv4
+	for _, family := range route.Families {
+		r.runShared(func() { r.tables[family].index.Reserve(expectedCounts[family]) })
+		if expectedCounts[family] > expectedCounts[larger] {
+			larger = family
+		}
+	}
+	idleTime, deadline := time.Duration(expectedCounts[larger])*groupingIdleTimePerPrefix, time.Now().Add(maxGroupingTime)
+	for idleTime > groupingPollInterval && time.Now().Before(deadline) && !r.isGrouped(larger, expectedCounts[larger]) {
+		if !r.observeBacklog(groupingPollInterval) {
+			idleTime -= groupingPollInterval
+		}
+	}
+}
+
+// isGrouped reports whether further packed feeds would add few prefixes.
+func (r *RIB) isGrouped(family route.Family, expectedCount int) bool {
+	// Four tables' worth of paths in random order contain 98% of the prefixes.
+	const maxPathsPerPrefix, sufficientPercent = 4, 97
+	var neighborCount, pathCount int64
+	for neighbor := range r.topology.Load().iterateNeighbors {
+		neighborCount++
+		pathCount += neighbor.received[family].publishedCounts.received.Load()
+	}
+	return r.tables[family].index.Len() >= expectedCount*sufficientPercent/100 ||
+		pathCount >= int64(maxPathsPerPrefix*expectedCount) || r.grouping.waitingCount.Load() >= neighborCount
+}
+
+// observeBacklog sleeps for duration, and reports whether a session had a backlog meanwhile.
+func (r *RIB) observeBacklog(duration time.Duration) bool {
+	count := r.bulkBatchCount.Load()
+	time.Sleep(duration)
+	return r.bulkBatchCount.Load() != count
+}
