@@ -143,20 +143,3 @@ func decodeResponse[Result any](response io.ReadCloser, err error) (Result, erro
 	}
 	return result, err
 }
-
-// decodeStream calls visit for each JSON line of response, and closes it.
-func decodeStream[Item any](response io.ReadCloser, visit func(*Item) error) error {
-	defer response.Close()
-	decoder := json.NewDecoder(response)
-	for {
-		var item Item
-		if err := decoder.Decode(&item); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("the dump is incomplete: %w", err)
-		}
-		if err := visit(&item); err != nil {
-			return err
-		}
-	}
-}

@@ -16,53 +16,79 @@ const (
 	// cancellationDelay lets the slower processor answer after the search has
 	// ended, because cancelling its request would close a reusable connection.
 	cancellationDelay = 100 * time.Millisecond
+
+	stateNotRunning = "not running"
 )
 
-type roleAnswer struct {
-	slot int
-	role ProcessorRole
-	err  error
+// inactiveRoleError is the answer of a processor that has another role.
+type inactiveRoleError Role
+
+func (e inactiveRoleError) Error() string { return string(e) }
+
+// FindActive returns the role of the active processor.
+func (c *Client) FindActive(ctx context.Context) (ProcessorRole, error) {
+	return queryActive[ProcessorRole](ctx, c, "/v1/role")
 }
 
-// FindActive asks both processors at once and returns the first that is active,
-// so a paused one causes no delay. It waits out a takeover, unless neither
-// processor is running. It fails with ErrNotActive or ErrUnauthorized.
-func (c *Client) FindActive(ctx context.Context) (ProcessorRole, error) {
+type processorAnswer[Result any] struct {
+	slot   int
+	result Result
+	err    error
+}
+
+// queryActive sends a quick GET request to both processors at once and returns
+// the answer of the active one, so a paused one causes no delay. It waits out a
+// takeover, unless neither processor is running, and then fails with ErrNotActive.
+func queryActive[Result any](ctx context.Context, c *Client, path string) (result Result, err error) {
 	ctx, endSearch := context.WithTimeout(ctx, discoveryTimeout)
 	defer endSearch()
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer time.AfterFunc(cancellationDelay, cancelRequests)
 
-	answers := make(chan roleAnswer) // Never closed: the senders stop with ctx.
+	answers := make(chan processorAnswer[Result]) // Never closed: the senders stop with ctx.
 	for slot := range fabric.ProcessorCount {
-		go c.pollRole(requestContext, slot, answers, ctx.Done())
+		go pollProcessor(requestContext, c, slot, path, answers, ctx.Done())
 	}
-	const notRunning = "not running"
 	states := [fabric.ProcessorCount]string{"not answering", "not answering"}
-	for ctx.Err() == nil && (states[0] != notRunning || states[1] != notRunning) {
+	for ctx.Err() == nil && (states[0] != stateNotRunning || states[1] != stateNotRunning) {
 		select {
 		case <-ctx.Done():
 		case answer := <-answers:
-			switch {
-			case answer.role.Role == RoleActive || errors.Is(answer.err, ErrUnauthorized):
-				return answer.role, answer.err
-			case answer.err == nil:
-				states[answer.slot] = string(answer.role.Role)
-			case errors.Is(answer.err, syscall.ECONNREFUSED):
-				states[answer.slot] = notRunning
-			default:
-				states[answer.slot] = "unreachable (" + answer.err.Error() + ")"
+			if states[answer.slot] = describeInactiveState(answer.err); states[answer.slot] == "" {
+				return answer.result, answer.err
 			}
 		}
 	}
-	return ProcessorRole{}, Errorf(ErrNotActive, "no processor is active: processor-0 is %s, processor-1 is %s", states[0], states[1])
+	return result, Errorf(ErrNotActive, "no processor is active: processor-0 is %s, processor-1 is %s", states[0], states[1])
 }
 
-func (c *Client) pollRole(ctx context.Context, slot int, answers chan<- roleAnswer, done <-chan struct{}) {
+// describeInactiveState returns "" if err, which may be nil, ends the search.
+func describeInactiveState(err error) string {
+	role, hasRole := errors.AsType[inactiveRoleError](err)
+	_, isAnswer := errors.AsType[*Error](err)
+	switch {
+	case hasRole:
+		return string(role)
+	case errors.Is(err, ErrNotActive):
+		return "standby or starting"
+	case err == nil || isAnswer:
+		return ""
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return stateNotRunning
+	default:
+		return "unreachable (" + err.Error() + ")"
+	}
+}
+
+func pollProcessor[Result any](ctx context.Context, c *Client, slot int, path string, answers chan<- processorAnswer[Result], done <-chan struct{}) {
 	for {
-		role, err := c.GetRole(ctx, slot)
+		result, err := decodeResponse[Result](c.Open(ctx, fabric.ProcessorMember(slot), path))
+		// Both processors answer the requests whose result states a role.
+		if stated, hasRole := any(result).(interface{ getRole() Role }); hasRole && err == nil && stated.getRole() != RoleActive {
+			err = inactiveRoleError(stated.getRole())
+		}
 		select {
-		case answers <- roleAnswer{slot, role, err}:
+		case answers <- processorAnswer[Result]{slot, result, err}:
 		case <-done:
 			return
 		}
@@ -73,3 +99,5 @@ func (c *Client) pollRole(ctx context.Context, slot int, answers chan<- roleAnsw
 		}
 	}
 }
+
+func (r ProcessorRole) getRole() Role { return r.Role }

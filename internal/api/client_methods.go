@@ -23,7 +23,7 @@ func (c *Client) GetRole(ctx context.Context, slot int) (ProcessorRole, error) {
 
 // GetRedundancy returns the state of the chassis as the active processor sees it.
 func (c *Client) GetRedundancy(ctx context.Context) (Redundancy, error) {
-	return decodeResponse[Redundancy](c.sendToActive(ctx, "/v1/redundancy", nil))
+	return queryActive[Redundancy](ctx, c, "/v1/redundancy")
 }
 
 // GetProcessorRedundancy returns the state of the chassis as the processor in slot sees it.
@@ -39,12 +39,12 @@ func (c *Client) Switchover(ctx context.Context) error {
 
 // GetBGPSummary returns all sessions, ordered by address.
 func (c *Client) GetBGPSummary(ctx context.Context) (BGPSummary, error) {
-	return decodeResponse[BGPSummary](c.sendToActive(ctx, "/v1/bgp/summary", nil))
+	return queryActive[BGPSummary](ctx, c, "/v1/bgp/summary")
 }
 
 // GetNeighbor returns one session.
 func (c *Client) GetNeighbor(ctx context.Context, address netip.Addr) (Neighbor, error) {
-	return decodeResponse[Neighbor](c.sendToActive(ctx, getNeighborPath(address), nil))
+	return queryActive[Neighbor](ctx, c, getNeighborPath(address))
 }
 
 // ClearNeighbor resets one session.
@@ -59,7 +59,7 @@ func getNeighborPath(address netip.Addr) string {
 
 // LookupRoute returns all paths of the longest prefix that covers destination.
 func (c *Client) LookupRoute(ctx context.Context, destination netip.Prefix) (Route, error) {
-	return decodeResponse[Route](c.sendToActive(ctx, "/v1/routes/"+destination.String(), nil))
+	return queryActive[Route](ctx, c, "/v1/routes/"+destination.String())
 }
 
 // WalkRoutes streams the RIB in prefix order.
@@ -68,7 +68,7 @@ func (c *Client) WalkRoutes(ctx context.Context, filter RouteFilter, visit func(
 	if err != nil {
 		return err
 	}
-	return decodeStream(response, visit)
+	return decodeLines(response, visit)
 }
 
 // OpenMRTDump streams the accepted paths of the RIB as an MRT TABLE_DUMP_V2 dump.
@@ -144,7 +144,7 @@ func (c *Client) WalkFIB(ctx context.Context, slot int, visit func(FIBEntry) err
 	if err != nil {
 		return err
 	}
-	return decodeStream(response, func(entry *FIBEntry) error { return visit(*entry) })
+	return decodeLines(response, func(entry *FIBEntry) error { return visit(*entry) })
 }
 
 // OpenFIBDump streams the binary dump, in the format of package fib, of the card in slot.

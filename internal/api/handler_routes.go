@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -72,12 +71,12 @@ func getDisplayRank(path *Path) int {
 }
 
 func (h *processorHandler) dumpRoutes(request *http.Request, writer io.Writer) error {
-	encoder := json.NewEncoder(writer)
+	encodeLine := NewLineEncoder(writer)
 	return h.walkRoutes(request, func(visited *Route) error {
 		if err := describeRoute(visited); err != nil {
 			return err
 		}
-		return encoder.Encode(visited)
+		return encodeLine(visited)
 	})
 }
 

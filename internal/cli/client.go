@@ -72,7 +72,7 @@ func openClient(configPath, stateDirectory string) (*api.Client, error) {
 	if errors.Is(err, fs.ErrNotExist) && configPath == "" {
 		return nil, fmt.Errorf("no router is selected: pass --config FILE or --state-directory DIRECTORY, or set %s (%w)", configVariable, err)
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w\n--state-directory selects the router without its config file", err)
 	}
 	return api.OpenClient(stateDirectory)
 }

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
 	"nsfr/internal/config"
+	"nsfr/internal/yamlfile"
 )
 
 var completeYAMLFiles = cobra.FixedCompletions([]string{"yaml", "yml"}, cobra.ShellCompDirectiveFilterFileExt)
@@ -102,11 +104,7 @@ func newConfigDiffCommand() *cobra.Command {
 		} else if *revision != 0 {
 			return call.client.DiffRollback(ctx, *revision)
 		}
-		_, text, err := config.Load(call.arguments[0])
-		if err != nil {
-			return api.DiffResult{}, err
-		}
-		return call.client.DiffConfig(ctx, string(text))
+		return submitFile(call.arguments[0], func(text string) (api.DiffResult, error) { return call.client.DiffConfig(ctx, text) })
 	}, func(output *textOutput, result api.DiffResult) {
 		if len(result.Changes) == 0 {
 			output.printLine("No changes from revision %d", result.Revision)
@@ -114,6 +112,24 @@ func newConfigDiffCommand() *cobra.Command {
 		}
 		printDiff(output, result.Diff)
 	})
+}
+
+// submitFile passes the text of a config file to submit, and leaves its validation
+// to the router. It parses only an invalid text, for an error that names the file.
+func submitFile[Result any](path string, submit func(text string) (Result, error)) (result Result, err error) {
+	text, err := yamlfile.ReadFile(path)
+	if err != nil {
+		return result, err
+	}
+	err = api.Errorf(api.ErrInvalid, "%s is not UTF-8", path)
+	if utf8.Valid(text) { // JSON would replace the invalid bytes.
+		result, err = submit(string(text))
+	}
+	if errors.Is(err, api.ErrInvalid) {
+		_, parseError := config.Parse(path, text)
+		err = cmp.Or(parseError, err)
+	}
+	return result, err
 }
 
 func printDiff(output *textOutput, diff config.Diff) {

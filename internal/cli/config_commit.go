@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
-	"nsfr/internal/config"
 )
 
 func newConfigCommitCommand() *cobra.Command {
@@ -20,24 +19,27 @@ func newConfigCommitCommand() *cobra.Command {
 		Short:             "Replace the config, once both processors hold the new one",
 		Example:           "  nsfr config commit router.yaml --comment 'add AS 64502' --confirmed 5m",
 		ValidArgsFunction: completeYAMLFiles,
-	}, func(path string, request *api.CommitRequest) error {
-		_, text, err := config.Load(path)
-		request.Text = string(text)
-		return err
+	}, func(ctx context.Context, call invocation, request api.CommitRequest) (api.CommitResult, error) {
+		return submitFile(call.arguments[0], func(text string) (api.CommitResult, error) {
+			request.Text = text
+			return commitWithRetries(ctx, call.client, request)
+		})
 	})
 }
 
 func newConfigRollbackCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rollback REVISION", Short: "Commit the config of an earlier revision"}
-	return newCommittingCommand(command, func(revision string, request *api.CommitRequest) (err error) {
-		request.RollbackTo, err = parseRevision(revision)
-		request.Comment = cmp.Or(request.Comment, "rollback to revision "+revision)
-		return err
+	return newCommittingCommand(command, func(ctx context.Context, call invocation, request api.CommitRequest) (result api.CommitResult, err error) {
+		if request.RollbackTo, err = parseRevision(call.arguments[0]); err != nil {
+			return result, err
+		}
+		request.Comment = cmp.Or(request.Comment, "rollback to revision "+call.arguments[0])
+		return commitWithRetries(ctx, call.client, request)
 	})
 }
 
-// newCommittingCommand returns a command that commits the config that its argument names.
-func newCommittingCommand(command *cobra.Command, setSource func(argument string, request *api.CommitRequest) error) *cobra.Command {
+// newCommittingCommand returns a command that passes the request of its flags to commit.
+func newCommittingCommand(command *cobra.Command, commit func(context.Context, invocation, api.CommitRequest) (api.CommitResult, error)) *cobra.Command {
 	var request api.CommitRequest
 	command.Args = acceptArguments(1, 1)
 	flags := command.Flags()
@@ -49,11 +51,8 @@ func newCommittingCommand(command *cobra.Command, setSource func(argument string
 		if flags.Changed("confirmed") && *confirmTimeout < time.Second {
 			return api.CommitResult{}, fmt.Errorf("--confirmed %s is shorter than 1s", *confirmTimeout)
 		}
-		if err := setSource(call.arguments[0], &request); err != nil {
-			return api.CommitResult{}, err
-		}
 		request.RequestID, request.ConfirmSeconds = cmp.Or(request.RequestID, rand.Text()), confirmTimeout.Seconds()
-		return commitWithRetries(ctx, call.client, request)
+		return commit(ctx, call, request)
 	}, printCommitResult)
 }
 

@@ -38,22 +38,6 @@ func printResult[Result any](command *cobra.Command, result Result, printText fu
 	return cmp.Or(output.writer.Flush(), buffer.Flush())
 }
 
-// printStream prints each item that walk yields as it arrives: as one line of
-// JSON with --json, and otherwise through printText, below header.
-func printStream[Item any](command *cobra.Command, header string, printText func(*bufio.Writer, Item) error, walk func(visit func(Item) error) error) error {
-	buffer := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
-	encoder := json.NewEncoder(buffer)
-	visit := func(item Item) error { return encoder.Encode(item) }
-	if !isJSONRequested(command) {
-		fmt.Fprint(buffer, header)
-		visit = func(item Item) error { return printText(buffer, item) }
-	}
-	if err := walk(visit); err != nil {
-		return err
-	}
-	return buffer.Flush()
-}
-
 // textOutput aligns the columns of consecutive rows and fields.
 type textOutput struct {
 	writer *tabwriter.Writer

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -14,7 +13,7 @@ import (
 	"nsfr/internal/api"
 )
 
-const fibRowFormat = "%-24s %-16s %-16s %s%s\n"
+var fibColumns = columnWidths{24, 16, 16, 0}
 
 func newShowFIBCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -28,12 +27,9 @@ func newShowFIBCommand() *cobra.Command {
 		if *slot < 0 || *slot >= call.client.CardCount() {
 			return fmt.Errorf("--card %d is not from 0 to %d", *slot, call.client.CardCount()-1)
 		}
-		header := fmt.Sprintf(fibRowFormat, "Prefix", "Port", "Backup", "Source", "")
+		header := fibColumns.appendRow(nil, "Prefix", "Port", "Backup", "Source")
 		if len(call.arguments) == 0 {
-			return printStream(call.command, header, func(writer *bufio.Writer, entry api.FIBEntry) error {
-				_, err := writer.WriteString(formatFIBRow(entry))
-				return err
-			}, func(visit func(api.FIBEntry) error) error {
+			return printStream(call.command, header, appendFIBRow, func(visit func(api.FIBEntry) error) error {
 				return call.client.WalkFIB(call.command.Context(), *slot, visit)
 			})
 		}
@@ -45,13 +41,15 @@ func newShowFIBCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(call.command, entry, func(output *textOutput, entry api.FIBEntry) { fmt.Fprint(output.writer, header, formatFIBRow(entry)) })
+		return printResult(call.command, entry, func(output *textOutput, entry api.FIBEntry) {
+			fmt.Fprintf(output.writer, "%s", appendFIBRow(header, entry))
+		})
 	})
 }
 
-func formatFIBRow(entry api.FIBEntry) string {
-	return fmt.Sprintf(fibRowFormat, entry.Prefix, entry.Port, cmp.Or(entry.Backup, absentValue),
-		formatAddress(entry.Source, "local"), chooseText(entry.Stale, " (stale)", ""))
+func appendFIBRow(text []byte, entry api.FIBEntry) []byte {
+	return fibColumns.appendRow(text, entry.Prefix.String(), entry.Port, cmp.Or(entry.Backup, absentValue),
+		formatAddress(entry.Source, "local")+chooseText(entry.Stale, " (stale)", ""))
 }
 
 func queryCards(ctx context.Context, call invocation) ([]api.CardStatus, error) {

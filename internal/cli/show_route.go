@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -26,7 +25,8 @@ func newShowRouteCommand() *cobra.Command {
 	filter := addRouteFilterFlags(command)
 	return newClientCommand(command, func(ctx context.Context, call invocation) error {
 		if len(call.arguments) == 0 {
-			return printStream(call.command, routeTableHeader, printRouteRows, func(visit func(*api.Route) error) error {
+			header := routeColumns.appendRow([]byte(routeLegend), "", "Prefix", "Next hop", "MED", "LocPrf", "", "AS path")
+			return printStream(call.command, header, appendRouteRows, func(visit func(*api.Route) error) error {
 				return call.client.WalkRoutes(call.command.Context(), *filter, visit)
 			})
 		}
@@ -59,23 +59,22 @@ func addRouteFilterFlags(command *cobra.Command) *api.RouteFilter {
 	return filter
 }
 
-// Streamed tables have fixed column widths, because aligning needs all rows.
-const routeRowFormat = "%-3s %-24s %-20s %6s %6s  %s\n"
+const routeLegend = "Status: > best, b backup, S stale, x rejected. Origin: i IGP, e EGP, ? incomplete.\n\n"
 
-var routeTableHeader = "Status: > best, b backup, S stale, x rejected. Origin: i IGP, e EGP, ? incomplete.\n\n" +
-	fmt.Sprintf(routeRowFormat, "", "Prefix", "Next hop", "MED", "LocPrf", "AS path")
+var (
+	routeColumns = columnWidths{3, 24, 20, -6, -6, 0, 0}
+	originCodes  = map[string]string{"igp": "i", "egp": "e", "incomplete": "?"}
+)
 
-var originCodes = map[string]string{"igp": "i", "egp": "e", "incomplete": "?"}
-
-func printRouteRows(writer *bufio.Writer, printed *api.Route) (err error) {
+func appendRouteRows(text []byte, printed *api.Route) []byte {
 	prefix := printed.Prefix.String()
 	for _, path := range printed.Paths {
 		status := chooseText(path.Best, ">", "") + chooseText(path.Backup, "b", "") + chooseText(path.Stale, "S", "") + chooseText(path.Rejected, "x", "")
-		_, err = fmt.Fprintf(writer, routeRowFormat, status, prefix, formatAddress(path.NextHop, path.Port),
-			cmp.Or(formatMED(path.MED), absentValue), chooseText(path.Origin == "", absentValue, fmt.Sprint(path.LocalPreference)),
-			strings.TrimSpace(path.ASPath+" "+originCodes[path.Origin]))
+		localPreference := chooseText(path.Origin == "", absentValue, strconv.FormatUint(uint64(path.LocalPreference), 10))
+		text = routeColumns.appendRow(text, status, prefix, formatAddress(path.NextHop, path.Port),
+			cmp.Or(formatMED(path.MED), absentValue), localPreference, "", strings.TrimSpace(path.ASPath+" "+originCodes[path.Origin]))
 	}
-	return err
+	return text
 }
 
 func formatMED(med *uint32) string {

@@ -34,7 +34,8 @@ func (c Community) String() string {
 	if name, ok := wellKnownCommunities[c]; ok {
 		return name
 	}
-	return strconv.Itoa(int(c>>16)) + ":" + strconv.Itoa(int(c&0xffff))
+	text := strconv.AppendUint(make([]byte, 0, len("65535:65535")), uint64(c>>16), 10)
+	return string(strconv.AppendUint(append(text, ':'), uint64(c&0xffff), 10))
 }
 
 // MarshalText implements encoding.TextMarshaler.

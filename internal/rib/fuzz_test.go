@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -108,12 +107,14 @@ func (s *testSession) importBody(t *testing.T, body []byte) {
 // decodes every path.
 func assertQueriesAgreeWithFIB(t *testing.T, r *RIB, fib *mapFIB) {
 	entries := fib.getEntries()
-	for _, found := range slices.AppendSeq(slices.Collect(r.Walk(route.IPv4)), r.Walk(route.IPv6)) {
-		expected := route.NoSource
-		if found.Paths[0].Best {
-			expected = found.Paths[0].Source
+	for _, family := range route.Families {
+		for found := range r.Walk(family) {
+			expected := route.NoSource
+			if found.Paths[0].Best {
+				expected = found.Paths[0].Source
+			}
+			assertEqual(t, "installed source of "+found.Prefix.String(), entries[found.Prefix].Source, expected)
 		}
-		assertEqual(t, "installed source of "+found.Prefix.String(), entries[found.Prefix].Source, expected)
 	}
 }
 

@@ -42,7 +42,7 @@ func (p *Path) IsRejected() bool {
 
 // LookupExact returns the route of prefix, if it has a path or a FIB entry.
 func (r *RIB) LookupExact(prefix route.Prefix) (Route, bool) {
-	return r.lookup(prefix, (*table).describeRoute)
+	return r.lookup(prefix, new(routeDescriber).describeRoute)
 }
 
 // describeFunc builds the Route of a prefix ID inside runShared.
@@ -59,15 +59,17 @@ func (r *RIB) lookup(prefix route.Prefix, describe describeFunc) (result Route, 
 }
 
 // Walk yields the routes of family in prefix order. It holds no lock while it
-// yields, and omits prefixes that appear after it has started.
+// yields, and omits prefixes that appear after it has started. Each route
+// overwrites the paths of the previous one.
 func (r *RIB) Walk(family route.Family) iter.Seq[Route] {
-	return r.walk(family, (*table).describeRoute)
+	return r.walk(family, new(routeDescriber).describeRoute)
 }
 
 // WalkSource is like Walk, but decodes only the path from source, or with
 // route.NoSource only the installed path. Only a rejected path has a Reason.
 func (r *RIB) WalkSource(family route.Family, source route.SourceID) iter.Seq[Route] {
-	return r.walk(family, func(t *table, id uint32) Route { return t.describeSourcePath(id, source) })
+	var describer routeDescriber
+	return r.walk(family, func(t *table, id uint32) Route { return describer.describeSourcePath(t, id, source) })
 }
 
 func (r *RIB) walk(family route.Family, describe describeFunc) iter.Seq[Route] {
@@ -87,7 +89,7 @@ func (r *RIB) walk(family route.Family, describe describeFunc) iter.Seq[Route] {
 	}
 }
 
-// routeDescriber builds the Route of one prefix.
+// routeDescriber builds the Route of one prefix at a time, and reuses its memory.
 type routeDescriber struct {
 	topology  *topology
 	evaluator pathEvaluator
@@ -106,10 +108,16 @@ func (t *table) copyState(id uint32) prefixState {
 	return *t.states.At(id)
 }
 
-func (t *table) describeSourcePath(id uint32, source route.SourceID) Route {
+func (d *routeDescriber) reset(t *table) {
+	d.topology = t.rib.topology.Load()
+	d.paths, d.candidates, d.pathIndexes = d.paths[:0], d.candidates[:0], d.pathIndexes[:0]
+	d.views, d.blocks = d.views[:0], d.blocks[:0]
+}
+
+func (d *routeDescriber) describeSourcePath(t *table, id uint32, source route.SourceID) Route {
 	state := t.copyState(id)
 	source = cmp.Or(source, state.entry.Source)
-	d := routeDescriber{topology: t.rib.topology.Load()}
+	d.reset(t)
 	if source == route.LocalSource && state.localPort != route.NoPort {
 		d.addLocalPath(t.family, state.localPort)
 	} else if in := d.topology.getAdjRIBIn(source, t.family); in != nil {
@@ -122,9 +130,9 @@ func (t *table) describeSourcePath(id uint32, source route.SourceID) Route {
 	return Route{Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: isInstalled && state.flags.has(flagUnresolved), Paths: d.paths}
 }
 
-func (t *table) describeRoute(id uint32) Route {
+func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
 	state := t.copyState(id)
-	d := routeDescriber{topology: t.rib.topology.Load()}
+	d.reset(t)
 	if state.localPort != route.NoPort {
 		d.addLocalPath(t.family, state.localPort)
 	}
