@@ -44,7 +44,7 @@ func (e *Engine) RunCycle() (next monotonic.Time, hasChanges bool) {
 		session.machine.Expire(now)
 	}
 	hasChanges = e.exchangeStates(active.sessions, now)
-	next = e.transmitPackets(active.sessions, now)
+	next = e.transmitPackets(active, now)
 	e.active.Release()
 	e.previousCycle, e.cycleInterval = now, min(2*e.cycleInterval, maxCycleInterval)
 	return next, hasChanges
@@ -82,14 +82,15 @@ func (e *Engine) exchangeStates(sessions []*Session, now monotonic.Time) (hasCha
 	return hasChanges
 }
 
-func (e *Engine) transmitPackets(sessions []*Session, now monotonic.Time) (next monotonic.Time) {
-	for _, session := range sessions {
+func (e *Engine) transmitPackets(active *sessionSet, now monotonic.Time) (next monotonic.Time) {
+	for _, session := range active.sessions {
 		machine := session.machine
 		session.setPathFailed(machine.GetStatus().HasPathFailed())
 		if machine.HasUrgentPacket() {
 			e.cycleInterval = handshakeInterval
 		}
-		if e.schedule.advance(&session.timer, machine.GetTransmitInterval(), machine.parameters.Multiplier, now) || machine.HasUrgentPacket() {
+		isDue := e.schedule.advance(&session.timer, active.timers, machine.GetTransmitInterval(), machine.parameters.Multiplier, now)
+		if isDue || machine.HasUrgentPacket() {
 			session.queuePacket(e.writer)
 		}
 		for _, deadline := range [...]monotonic.Time{machine.GetDetectionDeadline(), session.timer.dueAt, now.Add(e.cycleInterval)} {

@@ -48,6 +48,7 @@ type Engine struct {
 // sessionSet is the copy of an engine's sessions and endpoints that cycles use.
 type sessionSet struct {
 	sessions  []*Session
+	timers    []*transmitTimer
 	endpoints []endpoint
 }
 
@@ -123,6 +124,9 @@ func (e *Engine) listSessions() []*Session {
 // endpoints. The caller holds mutex.
 func (e *Engine) publishSessions() {
 	active := &sessionSet{sessions: slices.Clone(e.sessions)}
+	for _, session := range e.sessions {
+		active.timers = append(active.timers, &session.timer)
+	}
 	for _, original := range e.endpoints {
 		active.endpoints = append(active.endpoints, endpoint{receiver: original.receiver, sessions: maps.Clone(original.sessions)})
 	}

@@ -3,10 +3,12 @@ package bfd
 import (
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"nsfr/internal/testaddress"
+	"nsfr/internal/testwait"
 	"nsfr/internal/udpbatch"
 )
 
@@ -105,6 +107,42 @@ func TestStandardPortFollowsRFC5881(t *testing.T) {
 	messages, err := udpbatch.NewReader(udpbatch.AllocateBuffers(1, maxDatagramSize)).Read(receiver)
 	if err != nil || messages[0].TTL != 255 || messages[0].Source.Port() < firstSourcePort {
 		t.Errorf("the neighbor received %+v, %v", messages, err)
+	}
+}
+
+func TestCycleDetectsAFailureWhileTheExchangeLockIsHeld(t *testing.T) {
+	card, neighbors := startEngine(t), startEngine(t)
+	local, remote := drawEndpoint(13784), drawEndpoint(13785)
+	var pathFailed atomic.Bool
+	session, err := card.AddSession(SessionConfig{Local: local, Remote: remote, Parameters: defaultParameters, PathFailed: &pathFailed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	neighbor := addSession(t, neighbors, remote, local, nil)
+	waitUntilUp(t, session, neighbor)
+	time.Sleep(2 * maxCycleInterval) // Run has then reported the handshake, for which it takes the lock.
+
+	card.exchange.lock()
+	defer card.exchange.unlock()
+	time.Sleep(300 * time.Millisecond)
+	if status := neighbor.GetStatus(); status.FailureCount != 0 || pathFailed.Load() {
+		t.Errorf("the neighbor has %+v, and pathFailed is %t", status, pathFailed.Load())
+	}
+	neighbor.SetCut(true)
+	testwait.Until(t, "PathFailed is set", pathFailed.Load)
+}
+
+func TestCloseSendsARequestedAdminDown(t *testing.T) {
+	neighbor := listenAsNeighbor(t, drawEndpoint(0), 0)
+	session := addSession(t, NewEngine(), drawEndpoint(13784), neighbor.LocalAddress(), nil)
+	session.SetMode(Disabled)
+	session.Close()
+	messages, err := udpbatch.NewReader(udpbatch.AllocateBuffers(1, maxDatagramSize)).Read(neighbor)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if packet, err := ParsePacket(messages[0].Payload); err != nil || packet.State != AdminDown {
+		t.Errorf("the neighbor received %+v, %v", packet, err)
 	}
 }
 

@@ -2,6 +2,7 @@ package bfd
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func (l *simulatedLink) advance(duration time.Duration) {
 		l.now = l.now.Add(time.Millisecond)
 		for side, machine := range l.machines {
 			machine.Expire(l.now)
-			if l.schedules[side].advance(&l.timers[side], machine.GetTransmitInterval(), machine.parameters.Multiplier, l.now) || machine.HasUrgentPacket() {
+			if l.schedules[side].advance(&l.timers[side], nil, machine.GetTransmitInterval(), machine.parameters.Multiplier, l.now) || machine.HasUrgentPacket() {
 				if packet := machine.BuildPacket(); !l.isLost(side, packet) {
 					l.machines[1-side].Receive(packet, l.now)
 				}
@@ -169,6 +170,31 @@ func TestNeighborCanStopPeriodicPackets(t *testing.T) {
 		if interval := link.machines[0].GetTransmitInterval(); interval != 0 {
 			t.Errorf("%s: transmit interval is %s", name, interval)
 		}
+	}
+}
+
+func TestEverySessionKeepsItsIntervalAndEqualTimersShareCycles(t *testing.T) {
+	const groupCount = 20
+	var schedule transmitSchedule
+	var timers []*transmitTimer
+	var sentAt [2 * groupCount]monotonic.Time
+	for now := monotonic.Time(1); now < 10_000; now++ {
+		if now%7 == 0 && len(timers) < len(sentAt) {
+			timers = append(timers, &transmitTimer{})
+		}
+		for index, timer := range timers {
+			interval := time.Duration(100 + 4*(index%groupCount))
+			if !schedule.advance(timer, timers, interval, 3, now) {
+				continue
+			}
+			if gap := now.Sub(sentAt[index]); sentAt[index] != 0 && (gap < interval*3/4 || gap > interval) {
+				t.Fatalf("session %d with interval %s transmits after %s", index, interval, gap)
+			}
+			sentAt[index] = now
+		}
+	}
+	if !slices.Equal(sentAt[:groupCount], sentAt[groupCount:]) {
+		t.Errorf("sessions with equal timers last transmitted at %v", sentAt)
 	}
 }
 

@@ -8,10 +8,6 @@ import (
 	"nsfr/internal/monotonic"
 )
 
-// maxGroupCount is the number of distinct timers whose sessions transmit together.
-// Sessions with further timers may need a cycle each.
-const maxGroupCount = 8
-
 // transmitTimer times the periodic packets of a session.
 type transmitTimer struct {
 	interval   time.Duration
@@ -22,15 +18,15 @@ type transmitTimer struct {
 // transmitSchedule aligns the periodic packets. Sessions with equal timers form
 // a group that shares its jitter, so that one wakeup serves them all.
 type transmitSchedule struct {
-	// groups holds each group's timer. One that is not due in the future is unused.
-	groups [maxGroupCount]transmitTimer
 	random rand.PCG
 }
 
 // advance reports whether a session with these settings transmits in the cycle at
 // now, and then restarts its timer. An interval of 0 is never due. After a change
 // of the settings, the session joins their group, or transmits at once if there is none.
-func (s *transmitSchedule) advance(timer *transmitTimer, interval time.Duration, multiplier uint8, now monotonic.Time) (isDue bool) {
+func (s *transmitSchedule) advance(
+	timer *transmitTimer, allTimers []*transmitTimer, interval time.Duration, multiplier uint8, now monotonic.Time,
+) (isDue bool) {
 	if interval == 0 {
 		*timer = transmitTimer{}
 		return false
@@ -39,17 +35,13 @@ func (s *transmitSchedule) advance(timer *transmitTimer, interval time.Duration,
 	if isUnchanged && now < timer.dueAt {
 		return false
 	}
-	unusedIndex := maxGroupCount - 1
-	for index, group := range &s.groups {
-		if group.dueAt <= now {
-			unusedIndex = min(unusedIndex, index)
-		} else if group.interval == interval && group.multiplier == multiplier {
-			*timer = group
+	for _, other := range allTimers {
+		if other.interval == interval && other.multiplier == multiplier && now < other.dueAt {
+			*timer = *other
 			return isUnchanged
 		}
 	}
 	*timer = transmitTimer{interval, multiplier, now.Add(applyJitter(interval, multiplier, float64(s.random.Uint64())/math.MaxUint64))}
-	s.groups[unusedIndex] = *timer
 	return true
 }
 

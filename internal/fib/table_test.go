@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"testing"
 
 	"nsfr/internal/route"
@@ -142,6 +143,37 @@ func TestRestoreAcceptsChangesInAnyOrder(t *testing.T) {
 		assertRoutes(t, replica, model)
 		if replica.table.digest != incremental.table.digest || replica.table.counts != incremental.table.counts {
 			t.Errorf("status is %+v, expected %+v", replica.GetStatus(), incremental.GetStatus())
+		}
+	}
+}
+
+func TestLookupsOfUnchangedRoutesStayRightDuringChanges(t *testing.T) {
+	const prefixCount = 4096
+	getStableEntry := func(index uint32) route.Entry { return unpackEntry(index + 1) }
+	replica := NewReplica()
+	for index := uint32(0); index < prefixCount; index += 2 {
+		applyChanges(t, replica, route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: getStableEntry(index)})
+	}
+	var reader sync.WaitGroup
+	t.Cleanup(reader.Wait)
+	reader.Go(func() {
+		random, entries := rand.New(rand.NewPCG(5, 6)), make([]route.Entry, 1)
+		for t.Context().Err() == nil && !t.Failed() {
+			index := 2 * random.Uint32N(prefixCount/2)
+			replica.AcquireTable().LookupBatch([]route.Prefix{route.PrefixFromIPv4(index<<8, 32)}, entries)
+			if replica.ReleaseTable(); entries[0] != getStableEntry(index) {
+				t.Errorf("prefix %d has entry %+v, expected %+v", index, entries[0], getStableEntry(index))
+			}
+		}
+	})
+	random := rand.New(rand.NewPCG(7, 8))
+	for round := range 100 {
+		changes := make([]route.Change, 1000)
+		for index := range changes {
+			changes[index] = route.Change{Prefix: route.PrefixFromIPv4((random.Uint32N(prefixCount)|1)<<8, 24), Entry: unpackEntry(random.Uint32N(2))}
+		}
+		if applyChanges(t, replica, changes...); round%10 == 0 {
+			replica.replaceTable(replica.table.compact())
 		}
 	}
 }
