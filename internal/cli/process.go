@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,10 @@ func newProcessorCommand() *cobra.Command {
 		if settings.slot < 0 || settings.slot >= fabric.ProcessorCount {
 			return fmt.Errorf("--slot %d is neither 0 nor 1", settings.slot)
 		}
+		shutdown, stop := signal.NotifyContext(context.WithoutCancel(ctx), supervisor.ShutdownSignal)
+		defer stop()
 		return processor.Run(ctx, processor.Options{
+			Shutdown:       shutdown.Done(),
 			Slot:           settings.slot,
 			StateDirectory: settings.stateDirectory,
 			Chassis:        settings.Chassis,
@@ -81,7 +85,7 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 		settings.logger = newLogger(supervisor.NewLogWriter(settings.stateDirectory, os.Stderr), getMember(settings.slot).String(), *level)
 		settings.logger.Info("process starting", "pid", os.Getpid(), "version", buildinfo.GetVersion())
 		err = run(command.Context(), settings)
-		if errors.Is(err, context.Canceled) && command.Context().Err() != nil {
+		if errors.Is(err, context.Canceled) {
 			return nil
 		}
 		return err

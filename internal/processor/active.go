@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"nsfr/internal/redundancy"
 	"nsfr/internal/rib"
 	"nsfr/internal/route"
+	"nsfr/internal/session"
 )
 
 const (
@@ -38,8 +38,6 @@ type active struct {
 	programmer *cardlink.Programmer
 	rib        *rib.RIB
 	takeover   *takeover
-	// started is closed once the first topology is stored.
-	started chan struct{}
 	// exclusiveLoad keeps sessions from importing while the entries load first.
 	exclusiveLoad sync.WaitGroup
 
@@ -65,12 +63,10 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 
 	logger := p.logger.With("epoch", term.Epoch.String())
 	a := &active{
-		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, started: make(chan struct{}),
+		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint,
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger),
 	}
 	a.takeover = newTakeover(a)
-	p.endpoint.Handle(fabric.ServiceRelay, a.acceptRelay)
-	defer p.endpoint.Handle(fabric.ServiceRelay, nil)
 	tasks.Go(func() { p.forwardReachability(a) })
 
 	defer p.stopActive(a)
@@ -117,7 +113,6 @@ func (p *processor) startActive(a *active) error {
 		defer a.exclusiveLoad.Done()
 	}
 	a.replaceTopology(p.config, inheritance{directory: snapshot.Directory, checkpoint: readCheckpoint(p.node, a.logger)})
-	close(a.started)
 	a.takeover.begin(snapshot)
 	p.active.Store(a)
 	if !isExpiryImminent {
@@ -159,12 +154,16 @@ func (p *processor) stopActive(a *active) {
 	if !p.active.CompareAndSwap(a, nil) {
 		return
 	}
-	var stops sync.WaitGroup
-	for _, neighbor := range a.getNeighbors() {
-		stops.Go(neighbor.peer.Stop)
-	}
-	stops.Wait()
+	a.endSessions((*session.Peer).Stop)
 	a.rib.Close()
+}
+
+func (a *active) endSessions(end func(*session.Peer)) {
+	var calls sync.WaitGroup
+	for _, neighbor := range a.getNeighbors() {
+		calls.Go(func() { end(neighbor.peer) })
+	}
+	calls.Wait()
 }
 
 // forwardReachability tells the programmer which cards have stopped sending heartbeats.
@@ -182,32 +181,6 @@ func (p *processor) forwardReachability(a *active) {
 
 func (a *active) getNeighbors() map[netip.Addr]*neighbor {
 	return a.topology.Load().neighbors
-}
-
-// acceptRelay serves a BGP connection that a card has accepted.
-func (a *active) acceptRelay(connection net.Conn, _ fabric.Member) {
-	neighbor, refusal := a.readRelayRequest(connection)
-	if cardlink.AnswerRelayRequest(connection, refusal) != nil || refusal != nil {
-		connection.Close()
-		return
-	}
-	neighbor.peer.Accept(connection)
-}
-
-func (a *active) readRelayRequest(connection net.Conn) (*neighbor, error) {
-	request, err := cardlink.ReadRelayRequest(connection)
-	if err != nil {
-		return nil, err
-	}
-	if request.Epoch != a.epoch {
-		return nil, fmt.Errorf("request has epoch %s, expected %s", request.Epoch, a.epoch)
-	}
-	select {
-	case <-a.started:
-	case <-a.ctx.Done():
-		return nil, a.ctx.Err()
-	}
-	return a.findNeighbor(request.Neighbor)
 }
 
 func (a *active) findNeighbor(address netip.Addr) (*neighbor, error) {

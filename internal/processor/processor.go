@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/api"
+	"nsfr/internal/bgp"
 	"nsfr/internal/config"
 	"nsfr/internal/configstore"
 	"nsfr/internal/fabric"
@@ -32,6 +33,7 @@ import (
 	"nsfr/internal/policy"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/scheduling"
+	"nsfr/internal/session"
 	"nsfr/internal/wakeup"
 )
 
@@ -52,6 +54,9 @@ type Options struct {
 	StartupConfig []byte
 	Credentials   fabric.Credentials
 	Logger        *slog.Logger
+	// Shutdown is closed when the whole router stops. The sessions then end with a
+	// Cease, whereas the end of the context lets the neighbors retain the routes.
+	Shutdown <-chan struct{}
 }
 
 // compiledConfig is a committed config in the form that the active processor applies.
@@ -80,7 +85,7 @@ type processor struct {
 	active atomic.Pointer[active]
 }
 
-// Run runs a route processor until ctx ends or it fails.
+// Run runs a route processor until ctx ends, the router shuts down or it fails.
 func Run(ctx context.Context, options Options) error {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
 	debug.SetGCPercent(garbagePercent)
@@ -109,13 +114,30 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 
+	endpoint.Handle(fabric.ServiceRelay, p.acceptRelay)
+
+	ctx, cancel := context.WithCancel(ctx)
 	group, ctx := errgroup.WithContext(ctx)
+	go func() {
+		defer cancel()
+		p.waitForShutdown(ctx, options.Shutdown)
+	}()
 	group.Go(func() error { return p.node.Run(ctx) })
 	group.Go(func() error {
 		server := api.ServerOptions{Chassis: options.Chassis, Member: member, Credentials: options.Credentials, Logger: options.Logger}
 		return api.Serve(ctx, server, api.NewProcessorHandler(p))
 	})
 	return group.Wait()
+}
+
+func (p *processor) waitForShutdown(ctx context.Context, shutdown <-chan struct{}) {
+	select {
+	case <-ctx.Done():
+	case <-shutdown:
+		if active := p.active.Load(); active != nil {
+			active.endSessions(func(peer *session.Peer) { peer.Shutdown(bgp.AdministrativeShutdown) })
+		}
+	}
 }
 
 // applyRevision compiles a committed config, and applies it if this processor is active.

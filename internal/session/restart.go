@@ -103,7 +103,7 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 			m.sweepFamily(family, "neighbor reconnected without the F bit")
 		}
 	}
-	if m.hasNeverBeenUp() {
+	if m.hasNeverBeenUp() || m.checkpoint.LastError == m.retry.transientError {
 		m.checkpoint.LastError = ""
 	}
 	if !m.isUp() {

@@ -53,6 +53,16 @@ func TestSlowHandshakeContinuesTheAdoptedSession(t *testing.T) {
 	})
 }
 
+func TestFailedAttemptOfARestartIsNoLastError(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startAfterTakeover()
+		f.acceptOutbound().close()
+		f.expectStatus("the error of the attempt", func(s session.Status) bool { return s.LastError != "" })
+		f.acceptOutbound().completeHandshake()
+		f.expectStatus("no error", func(s session.Status) bool { return s.LastError == "" })
+	})
+}
+
 func TestRetriesAreFastUntilTheGracePeriodEnds(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.startAfterTakeover()

@@ -36,6 +36,8 @@ type retryState struct {
 	// idleUntil also refuses inbound connections.
 	idleUntil  time.Time
 	errorDelay time.Duration
+	// transientError is a value of LastError that an established connection clears.
+	transientError string
 }
 
 // restart discards the history of errors and schedules a dial.
@@ -96,7 +98,10 @@ func (m *machine) failDial(err error) {
 // collision does not replace the reason for which the session ended.
 func (m *machine) recordFailedAttempt(end termination) {
 	notification := cmp.Or(end.sent, end.received)
-	if m.checkpoint.LastError == "" || m.hasNeverBeenUp() || notification != nil && notification.Code != bgp.ConnectionCollision {
+	switch {
+	case m.checkpoint.LastError == "" || m.hasNeverBeenUp():
+		m.checkpoint.LastError, m.retry.transientError = end.reason, end.reason
+	case notification != nil && notification.Code != bgp.ConnectionCollision:
 		m.checkpoint.LastError = end.reason
 	}
 	maxDelay := maxRetryDelay

@@ -24,9 +24,12 @@ const (
 	stableUptime        = 2 * time.Second
 	minimumRespawnDelay = 100 * time.Millisecond
 	maximumRespawnDelay = 2 * time.Second
-	// stopTimeout is the time from SIGTERM to SIGKILL.
+	// stopTimeout is the time from the first signal to SIGKILL.
 	stopTimeout = 3 * time.Second
 )
+
+// ShutdownSignal tells a processor that the cards stop too.
+const ShutdownSignal = syscall.SIGUSR1
 
 // child is one process of the router, across its restarts.
 type child struct {
@@ -78,7 +81,7 @@ func (c *child) runOnce(ctx context.Context) bool {
 	}
 	startTime := time.Now()
 	c.logger.Info("process started", "pid", command.Process.Pid)
-	defer context.AfterFunc(ctx, func() { terminate(command.Process) })()
+	defer context.AfterFunc(ctx, func() { c.terminate(command.Process) })()
 	waitForExit(command.Process.Pid)
 	err = command.Wait()
 	if ctx.Err() == nil {
@@ -141,15 +144,19 @@ func waitForExit(pid int) {
 func (c *child) adopt(ctx context.Context, pid int) {
 	process, _ := os.FindProcess(pid) // It never fails on Linux, and its pidfd is safe against pid reuse.
 	c.logger.Info("process adopted", "pid", pid)
-	defer context.AfterFunc(ctx, func() { terminate(process) })()
+	defer context.AfterFunc(ctx, func() { c.terminate(process) })()
 	for holder := pid; holder == pid; holder, _ = FindProcess(c.directory) {
 		time.Sleep(pollInterval)
 	}
 }
 
 // terminate ignores errors, which mean that the process has already exited.
-func terminate(process *os.Process) {
-	_ = process.Signal(syscall.SIGTERM)
+func (c *child) terminate(process *os.Process) {
+	signal := syscall.SIGTERM
+	if c.member.IsProcessor() {
+		signal = ShutdownSignal
+	}
+	_ = process.Signal(signal)
 	_ = process.Signal(syscall.SIGCONT)
 	time.AfterFunc(stopTimeout, func() { _ = process.Kill() })
 }

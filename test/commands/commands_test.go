@@ -23,6 +23,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/cli"
+	"nsfr/internal/fabric"
 	"nsfr/internal/supervisor"
 )
 
@@ -43,6 +44,7 @@ func TestScripts(t *testing.T) {
 			"wait_for_output": waitForOutput,
 			"send_signal":     sendSignal,
 			"replace_text":    replaceText,
+			"copy_release":    copyRelease,
 		},
 	})
 }
@@ -120,6 +122,15 @@ func resolveProcessDirectory(script *testscript.TestScript, directory string) st
 	active, err := client.FindActive(context.Background())
 	script.Check(err)
 	return supervisor.GetProcessDirectory(routerDirectory, active.Epoch.Holder())
+}
+
+// copyRelease implements "copy_release VERSION", which copies the config file and
+// the state that the release wrote. The repository holds no credentials.
+func copyRelease(script *testscript.TestScript, _ bool, arguments []string) {
+	script.Check(os.CopyFS(script.MkAbs("."), os.DirFS(filepath.Join("testdata", "releases", arguments[0]))))
+	credentials, err := fabric.GenerateCredentials()
+	script.Check(err)
+	script.Check(credentials.Save(script.MkAbs("state/released")))
 }
 
 // replaceText implements "replace_text FILE OLD NEW", for every occurrence.
