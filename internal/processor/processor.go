@@ -26,6 +26,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/bgp"
+	"nsfr/internal/buildinfo"
 	"nsfr/internal/config"
 	"nsfr/internal/configstore"
 	"nsfr/internal/fabric"
@@ -79,8 +80,9 @@ type processor struct {
 	// configMutex serializes config changes with the start and end of an epoch.
 	configMutex sync.Mutex
 	config      compiledConfig
-	// configError is set if the latest revision is invalid for this version.
-	configError error
+	// configError is set, and configFailed signaled, if a revision is invalid for this version.
+	configError  error
+	configFailed wakeup.Signal
 	// active is nil unless this processor is active and has started its sessions.
 	active atomic.Pointer[active]
 }
@@ -100,7 +102,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer endpoint.Close()
 
-	p := &processor{slot: options.Slot, logger: options.Logger, endpoint: endpoint, viewChanged: wakeup.New()}
+	p := &processor{slot: options.Slot, logger: options.Logger, endpoint: endpoint, viewChanged: wakeup.New(), configFailed: wakeup.New()}
 	p.node, err = redundancy.NewNode(redundancy.Options{
 		Endpoint:       endpoint,
 		StateDirectory: options.StateDirectory,
@@ -116,12 +118,8 @@ func Run(ctx context.Context, options Options) error {
 
 	endpoint.Handle(fabric.ServiceRelay, p.acceptRelay)
 
-	ctx, cancel := context.WithCancel(ctx)
 	group, ctx := errgroup.WithContext(ctx)
-	go func() {
-		defer cancel()
-		p.waitForShutdown(ctx, options.Shutdown)
-	}()
+	group.Go(func() error { return p.waitForExit(ctx, options.Shutdown) })
 	group.Go(func() error { return p.node.Run(ctx) })
 	group.Go(func() error {
 		server := api.ServerOptions{Chassis: options.Chassis, Member: member, Credentials: options.Credentials, Logger: options.Logger}
@@ -130,13 +128,21 @@ func Run(ctx context.Context, options Options) error {
 	return group.Wait()
 }
 
-func (p *processor) waitForShutdown(ctx context.Context, shutdown <-chan struct{}) {
+// waitForExit fails on a config that this version cannot run, so that the standby
+// never looks ready for a takeover that would fail.
+func (p *processor) waitForExit(ctx context.Context, shutdown <-chan struct{}) error {
 	select {
 	case <-ctx.Done():
+		return nil
+	case <-p.configFailed:
+		p.configMutex.Lock()
+		defer p.configMutex.Unlock()
+		return p.configError
 	case <-shutdown:
 		if active := p.active.Load(); active != nil {
 			active.endSessions(func(peer *session.Peer) { peer.Shutdown(bgp.AdministrativeShutdown) })
 		}
+		return context.Canceled
 	}
 }
 
@@ -144,9 +150,10 @@ func (p *processor) waitForShutdown(ctx context.Context, shutdown <-chan struct{
 func (p *processor) applyRevision(revision configstore.Config) {
 	p.configMutex.Lock()
 	defer p.configMutex.Unlock()
-	var compiled compiledConfig
-	if compiled, p.configError = p.compileConfig(revision); p.configError != nil {
-		p.logger.Error("cannot use the committed config", "error", p.configError)
+	compiled, err := p.compileConfig(revision)
+	if err != nil {
+		p.configError = fmt.Errorf("version %s cannot run the committed config: %w", buildinfo.GetVersion(), err)
+		p.configFailed.Notify()
 		return
 	}
 	p.config = compiled
