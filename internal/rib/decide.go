@@ -13,10 +13,11 @@ type Reason = string
 // The reasons for which a path cannot be selected, followed by the steps of the
 // decision process at which it can lose.
 const (
-	ReasonLoop         Reason = "loop detected"
-	ReasonFirstAS      Reason = "AS path does not start with the neighbor's AS"
-	ReasonImportPolicy Reason = "rejected by import policy"
-	ReasonNextHop      Reason = "next hop unreachable"
+	ReasonLoop          Reason = "loop detected"
+	ReasonFirstAS       Reason = "AS path does not start with the neighbor's AS"
+	ReasonAttributeSize Reason = "attributes exceed 60 KiB"
+	ReasonImportPolicy  Reason = "rejected by import policy"
+	ReasonNextHop       Reason = "next hop unreachable"
 
 	ReasonRecovery        Reason = "installed source kept during recovery"
 	ReasonLocalRoute      Reason = "local route preferred"

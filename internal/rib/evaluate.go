@@ -10,7 +10,11 @@ import (
 	"nsfr/internal/route"
 )
 
-const defaultLocalPreference = 100
+const (
+	defaultLocalPreference = 100
+	// maxAcceptedSetSize leaves policy 4 KiB below the limit of an attribute's length field.
+	maxAcceptedSetSize = 60 << 10
+)
 
 // errMixedEncoding reports an attribute block of IPv4 routes that also carries
 // multiprotocol routes, and so cannot be stored as received.
@@ -122,6 +126,8 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 		e.rejection = ReasonLoop
 	case attributes.FirstAS != rules.neighborAS && rules.enforcesFirstAS:
 		e.rejection = ReasonFirstAS
+	case len(set) > maxAcceptedSetSize:
+		e.rejection = ReasonAttributeSize
 	case !e.policy.ApplyForSelection(rules.policy.Policy, attributes, listMask, rules.neighborAS):
 		e.rejection = ReasonImportPolicy
 	case port == route.NoPort:

@@ -31,6 +31,18 @@ func TestChurnOfLargeAttributesCostsBoundedMemory(t *testing.T) {
 	})
 }
 
+func TestAttributesThatPolicyCouldOverflowAreRejected(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		path, prefixes := makePath(0, 1), makePrefixes(0, 1)
+		path.communities = make([]uint32, 16360)
+		block := path.getAttributes().Append(nil, true)
+		r.sessions[0].importUpdates(t, bgp.AppendAnnouncements(nil, r.neighbors[0].address, block, prefixes, bgp.MaxExtendedMessageLength))
+		waitUntilIdle()
+		found, _ := r.LookupExact(prefixes[0])
+		assertEqual(t, "reason", found.Paths[0].Reason, ReasonAttributeSize)
+	})
+}
+
 func TestMaximumPrefixesBoundsRoutesOfRepeatedRestarts(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		const limit = 10

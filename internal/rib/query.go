@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"nsfr/internal/rib/intern"
 	"nsfr/internal/route"
 )
 
@@ -37,7 +38,7 @@ type Path struct {
 
 // IsRejected reports whether the path takes no part in selection.
 func (p *Path) IsRejected() bool {
-	return p.Reason == ReasonLoop || p.Reason == ReasonFirstAS || p.Reason == ReasonImportPolicy || p.Reason == ReasonNextHop
+	return slices.Contains([]Reason{ReasonLoop, ReasonFirstAS, ReasonAttributeSize, ReasonImportPolicy, ReasonNextHop}, p.Reason)
 }
 
 // LookupExact returns the route of prefix, if it has a path or a FIB entry.
@@ -136,6 +137,7 @@ func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
 	if state.localPort != route.NoPort {
 		d.addLocalPath(t.family, state.localPort)
 	}
+	d.prefetchPaths(t.family, id)
 	for neighbor := range d.topology.iterateNeighbors {
 		d.addReceivedPath(neighbor.received[t.family], id)
 	}
@@ -145,6 +147,29 @@ func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
 		d.paths = slices.Insert(slices.Delete(d.paths, index, index+1), 0, best)
 	}
 	return Route{Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: state.flags.has(flagUnresolved), Paths: d.paths}
+}
+
+// prefetchPaths overlaps the cache misses of all neighbors. Each path has three,
+// and each of those depends on the previous one.
+func (d *routeDescriber) prefetchPaths(family route.Family, id uint32) {
+	visitTables := func(visit func(*adjRIBIn)) {
+		for neighbor := range d.topology.iterateNeighbors {
+			in := neighbor.received[family]
+			in.mutex.RLock()
+			if in.paths.Len() > 0 {
+				visit(in)
+			}
+			in.mutex.RUnlock()
+		}
+	}
+	visitTables(func(in *adjRIBIn) { in.paths.Prefetch([]uint32{id}, []uint32{0}) })
+	for _, prefetch := range [...]func(*intern.View, uint32){(*intern.View).PrefetchDescriptor, (*intern.View).PrefetchString} {
+		visitTables(func(in *adjRIBIn) {
+			if cell := in.paths.Get(id); cell != 0 {
+				prefetch(&in.view.sets, getSetID(cell))
+			}
+		})
+	}
 }
 
 func (d *routeDescriber) addLocalPath(family route.Family, port route.PortID) {
