@@ -59,7 +59,7 @@ var lengthLimits = [...]struct{ min, max int }{
 // present, and returns the type and the total length of the message.
 func ParseHeader(data []byte, maxLength int) (MessageType, int, error) {
 	header := data[:HeaderLength]
-	if binary.LittleEndian.Uint64(header)&binary.LittleEndian.Uint64(header[8:]) != ^uint64(0) {
+	if !hasMarker(header) {
 		return 0, 0, NewNotification(ConnectionNotSynchronized)
 	}
 	messageType, length := GetMessageType(header), GetMessageLength(header)
@@ -70,6 +70,10 @@ func ParseHeader(data []byte, maxLength int) (MessageType, int, error) {
 		return 0, 0, NewNotification(BadMessageLength, header[markerLength:markerLength+2]...)
 	}
 	return messageType, length, nil
+}
+
+func hasMarker(header []byte) bool {
+	return binary.LittleEndian.Uint64(header)&binary.LittleEndian.Uint64(header[8:]) == ^uint64(0)
 }
 
 // GetMessageLength returns the length field of the header at the start of data.

@@ -72,6 +72,20 @@ func (p *Parser) ParseUpdate(message []byte, update *Update) error {
 // MaxEndOfRIBLength is the length of the longest End-of-RIB marker.
 const MaxEndOfRIBLength = minUpdateLength + unreachOverhead
 
+// SkipUpdates returns the size and number of the whole UPDATEs at the start of
+// data that have a valid header and are too long to be End-of-RIB.
+func SkipUpdates(data []byte) (size int, updateCount uint64) {
+	for ; size+HeaderLength <= len(data); updateCount++ {
+		header := data[size : size+HeaderLength : size+HeaderLength]
+		length := GetMessageLength(header)
+		if !hasMarker(header) || GetMessageType(header) != TypeUpdate || length <= MaxEndOfRIBLength || size+length > len(data) {
+			break
+		}
+		size += length
+	}
+	return size, updateCount
+}
+
 // ParseEndOfRIB reports whether an UPDATE is the End-of-RIB marker of a
 // supported family (RFC 4724 section 2). It inspects the bytes as received, so
 // an UPDATE that is empty only after error handling is no marker.

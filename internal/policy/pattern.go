@@ -25,6 +25,8 @@ type pathPattern struct {
 	// idleState follows a space when no match is in progress, as is usual.
 	idleState  stateID
 	idleGroups *groupTransitions
+	// filter, which may be nil, rejects most paths without the DFA.
+	filter *numberFilter
 }
 
 // groupTransitions holds the next state for each group of digits.
@@ -51,6 +53,7 @@ func compilePathPattern(source string) (*pathPattern, error) {
 		pattern.groups = buildGroupTransitions(states)
 		pattern.idleState = states[states[startState].next[0]].next[symbolSpace] // No pattern looks for AS 0.
 		pattern.idleGroups = &pattern.groups[pattern.idleState]
+		pattern.filter = buildNumberFilter(states, pattern.idleState)
 	}
 	return pattern, nil
 }
@@ -85,6 +88,10 @@ func (p *pathPattern) getExpression() string {
 func (p *pathPattern) matches(path []byte) bool {
 	if p.states == nil {
 		return p.expression.Match(bgp.AppendASPathText(nil, path))
+	}
+	isOneSequence := len(path) > 2 && bgp.SegmentType(path[0]) == bgp.SegmentSequence && len(path) == 2+4*int(path[1])
+	if p.filter != nil && isOneSequence && !p.filter.mayContainAny(path[2:]) {
+		return false
 	}
 	state := startState
 	for segmentType, members := range bgp.IterateSegments(path) {

@@ -251,44 +251,60 @@ func (in *adjRIBIn) reclassifyPaths() {
 
 // countAccepted returns 1 for the cell of an accepted path and otherwise 0.
 func countAccepted(cell uint32) int {
-	return (int(getClassIndex(cell)) + maxClassCount - 1) / maxClassCount
+	return countTrue(getClassIndex(cell) != rejectedClassIndex)
 }
 
 // storePaths assigns cells to ids in order, and schedules the selections that
 // this requires. scratch is twice as long as ids.
 func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
-	t := in.table
-	cells, previous, filters := cells[:len(ids)], scratch[:len(ids)], scratch[len(ids):][:len(ids)]
-	in.paths.Swap(ids, cells, previous, t.index.GetIDLimit())
-	for position, id := range ids {
-		filters[position] = t.filters.At(id).Load()
-	}
+	cells, previous := cells[:len(ids)], scratch[:len(ids)]
+	in.paths.Swap(ids, cells, previous, in.table.index.GetIDLimit())
 	if in.staleCount > 0 {
 		in.refreshPaths(ids, previous)
 	}
-	source, classes := in.neighbor.source, in.classes.classes
-	acceptedCount, changeCount := in.acceptedCount, len(ids)
-	for position, cell := range cells {
-		oldCell := previous[position]
-		if cell == 0 && in.isAwaited {
-			in.withdrawn.Add(ids[position])
-		}
-		if cell == oldCell {
-			changeCount--
-			// The withdrawal of an absent path may resolve an entry or leave an unused ID.
-			if cell != 0 {
-				continue
+	if in.isAwaited {
+		for position, cell := range cells {
+			if cell == 0 {
+				in.withdrawn.Add(ids[position])
 			}
-		} else if oldCell != 0 {
-			in.replacedCount++
-		}
-		acceptedCount += countAccepted(cell) - countAccepted(oldCell)
-		// The old path counts too: it may have eliminated another by its MED.
-		preference := max(classes[getClassIndex(cell)].preference, classes[getClassIndex(oldCell)].preference)
-		if passesFilter(filters[position], source, preference) {
-			t.markDirty(ids[position])
 		}
 	}
-	in.acceptedCount = acceptedCount
+	in.countChanges(cells, previous)
+	in.table.markEachDirty(in.filterChanges(ids, cells, previous, scratch[len(ids):]), previous)
+}
+
+func (in *adjRIBIn) countChanges(cells, previous []uint32) {
+	previous = previous[:len(cells)]
+	acceptedCount, replacedCount, changeCount := 0, 0, 0
+	for position, cell := range cells {
+		if oldCell := previous[position]; cell != oldCell {
+			changeCount++
+			acceptedCount += countAccepted(cell)
+			if oldCell != 0 {
+				replacedCount++
+				acceptedCount -= countAccepted(oldCell)
+			}
+		}
+	}
+	in.acceptedCount += acceptedCount
+	in.replacedCount += replacedCount
 	in.neighbor.routeChangeCount.Add(uint64(changeCount))
+}
+
+// filterChanges returns, in the storage of passing, the ids whose change from
+// previous to cells can affect selection.
+func (in *adjRIBIn) filterChanges(ids, cells, previous, passing []uint32) []uint32 {
+	cells, previous, passing = cells[:len(ids)], previous[:len(ids)], passing[:len(ids)]
+	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.preferences, 0
+	for position, id := range ids {
+		cell, oldCell := cells[position], previous[position]
+		// The old path counts too: it may have eliminated another by its MED.
+		preference := max(preferences[getClassIndex(cell)], preferences[getClassIndex(oldCell)])
+		// The withdrawal of an absent path may resolve an entry or leave an unused ID.
+		if passesFilter(filters.At(id).Load(), source, preference) && (cell != oldCell || cell == 0) {
+			passing[count] = id
+			count++
+		}
+	}
+	return passing[:count]
 }

@@ -104,6 +104,8 @@ const (
 // classTable numbers the classes of one Adj-RIB-In.
 type classTable struct {
 	classes []pathClass
+	// preferences repeats the preference of each class, for loops without a bounds check.
+	preferences [maxClassCount]uint32
 	// flags is the union of the flags of all interned classes.
 	flags classFlags
 	// slots is a hash table of class indexes with linear probing.
@@ -111,7 +113,10 @@ type classTable struct {
 }
 
 func newClassTable() classTable {
-	return classTable{classes: []pathClass{overflowClassIndex: {preference: maxPreference}}}
+	return classTable{
+		classes:     []pathClass{overflowClassIndex: {preference: maxPreference}},
+		preferences: [maxClassCount]uint32{overflowClassIndex: maxPreference},
+	}
 }
 
 func (t *classTable) internClass(class pathClass) uint8 {
@@ -129,7 +134,7 @@ func (t *classTable) internClass(class pathClass) uint8 {
 			return overflowClassIndex
 		default:
 			*slot = uint8(len(t.classes))
-			t.classes = append(t.classes, class)
+			t.classes, t.preferences[*slot] = append(t.classes, class), class.preference
 			return *slot
 		}
 	}

@@ -68,8 +68,11 @@ func (s *Stream) Import(updates []byte) error {
 
 // importBatches applies updates, or at least one batch of them if the stream scatters IDs.
 func (s *Stream) importBatches(updates []byte) (remaining []byte, err error) {
-	s.rib.importSlots <- struct{}{}
-	defer func() { <-s.rib.importSlots }()
+	// Input without routes takes time too.
+	const maxBytesPerRoute = 256
+	startRouteCount, minCost := s.routeCount, uint64(len(updates)/maxBytesPerRoute+1)
+	s.rib.importSlots.acquire(&s.slotUser)
+	defer func() { s.rib.importSlots.release(&s.slotUser, max(s.routeCount-startRouteCount, minCost)) }()
 	m := importerPool.Get().(*importer)
 	defer importerPool.Put(m)
 	for {

@@ -27,8 +27,9 @@ type RIB struct {
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.
-	coreCount                int
-	importSlots, encodeSlots chan struct{}
+	coreCount   int
+	importSlots importSlots
+	encodeSlots chan struct{}
 	// bulkBatchCount counts the imported batches that had more input behind them.
 	// It advances while a session has a backlog.
 	bulkBatchCount atomic.Uint64
@@ -60,7 +61,7 @@ func New(options Options) *RIB {
 		publisher:   publisher{fib: options.FIB, wake: wakeup.New(), expedite: wakeup.New()},
 		compactor:   compactor{wake: wakeup.New()},
 		coreCount:   coreCount,
-		importSlots: make(chan struct{}, coreCount),
+		importSlots: importSlots{freeCount: coreCount},
 		encodeSlots: make(chan struct{}, coreCount),
 		cancel:      cancel,
 		done:        ctx.Done(),

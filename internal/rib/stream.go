@@ -24,6 +24,7 @@ type Stream struct {
 	withdrawalCount int
 	// updateCount and routeCount count what Import has applied.
 	updateCount, routeCount uint64
+	slotUser                slotUser
 }
 
 // Open starts a stream, which is owed the whole table, and closes the previous
@@ -40,6 +41,7 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 		wake:            wakeup.New(),
 		closed:          make(chan struct{}),
 		needsConversion: !parameters.FourByteAS,
+		slotUser:        slotUser{admitted: make(chan struct{}, 1)},
 	}
 	for family, in := range n.received {
 		in.modify(func() { in.setRouterID(parameters.RouterID) })

@@ -124,8 +124,29 @@ func passesFilter(filter uint32, source route.SourceID, preference uint32) bool 
 
 // markDirty schedules the selection of a prefix. The caller wakes the selector.
 func (t *table) markDirty(id uint32) {
-	if word, bit := t.dirty.At(id/64), uint64(1)<<(id%64); word.Load()&bit == 0 {
-		word.Or(bit)
+	t.setDirtyBits(id/64, 1<<(id%64))
+}
+
+// markEachDirty is markDirty for each of ids, with one atomic operation for
+// those in a row that share a word. scratch is as long as ids.
+func (t *table) markEachDirty(ids, scratch []uint32) {
+	wordIndexes := scratch[:len(ids)]
+	for position, id := range ids {
+		wordIndexes[position] = id / 64
+	}
+	t.dirty.Prefetch(wordIndexes)
+	var mask uint64
+	for position, wordIndex := range wordIndexes {
+		if mask |= 1 << (ids[position] % 64); position+1 == len(ids) || wordIndexes[position+1] != wordIndex {
+			t.setDirtyBits(wordIndex, mask)
+			mask = 0
+		}
+	}
+}
+
+func (t *table) setDirtyBits(wordIndex uint32, mask uint64) {
+	if word := t.dirty.At(wordIndex); word.Load()&mask != mask {
+		word.Or(mask)
 	}
 	if !t.hasDirty.Load() {
 		t.hasDirty.Store(true)

@@ -100,8 +100,13 @@ func (c *connection) dispatchMessages(input []byte) (int, error) {
 // scanUpdates measures the run of UPDATEs at the start of input. next is the
 // End-of-RIB marker or other message that ends the run, if it is complete.
 func scanUpdates(input []byte) (runLength int, updateCount uint64, next []byte, err error) {
-	for ; len(input)-runLength >= bgp.HeaderLength; updateCount++ {
+	for ; ; updateCount++ {
+		skippedSize, skippedCount := bgp.SkipUpdates(input[runLength:])
+		runLength, updateCount = runLength+skippedSize, updateCount+skippedCount
 		rest := input[runLength:]
+		if len(rest) < bgp.HeaderLength {
+			return runLength, updateCount, nil, nil
+		}
 		messageType, length, err := bgp.ParseHeader(rest, bgp.MaxExtendedMessageLength)
 		if err != nil || length > len(rest) {
 			return runLength, updateCount, nil, err
@@ -114,7 +119,6 @@ func scanUpdates(input []byte) (runLength int, updateCount uint64, next []byte, 
 		}
 		runLength += length
 	}
-	return runLength, updateCount, nil, nil
 }
 
 func (c *connection) importUpdates(updates []byte, updateCount uint64) error {

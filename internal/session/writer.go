@@ -89,7 +89,12 @@ func (c *connection) writeWithSendHoldTimer(data []byte) error {
 
 func (c *connection) recordSent(messages []byte) {
 	var messageCount, updateCount uint64
-	for ; len(messages) > 0; messageCount++ {
+	for ; ; messageCount++ {
+		skippedSize, skippedCount := bgp.SkipUpdates(messages)
+		messageCount, updateCount = messageCount+skippedCount, updateCount+skippedCount
+		if messages = messages[skippedSize:]; len(messages) == 0 {
+			break
+		}
 		length := bgp.GetMessageLength(messages)
 		if messageType := bgp.GetMessageType(messages); messageType == bgp.TypeUpdate {
 			updateCount++

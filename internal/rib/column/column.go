@@ -61,17 +61,13 @@ func (c *Column) Get(id uint32) uint32 {
 // ids, and may be the same slice.
 func (c *Column) Prefetch(ids, scratch []uint32) {
 	if c.IsDense() {
-		last := uint32(c.dense.Len() - 1)
-		for position, id := range ids {
-			scratch[position] = min(id, last)
-		}
-		c.dense.Prefetch(scratch[:len(ids)])
-	} else if c.slots.Len() > 0 {
-		for position, id := range ids {
-			scratch[position] = c.getHomeSlot(id)
-		}
-		c.slots.Prefetch(scratch[:len(ids)])
+		c.dense.Prefetch(ids)
+		return
 	}
+	for position, id := range ids {
+		scratch[position] = c.getHomeSlot(id)
+	}
+	c.slots.Prefetch(scratch[:len(ids)])
 }
 
 // Swap assigns values to ids in order, and stores the previous values in
@@ -90,16 +86,17 @@ func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
 		return
 	}
 	c.dense.Grow(int(idLimit))
+	c.count += c.swapDense(ids, values, previous)
+}
+
+func (c *Column) swapDense(ids, values, previous []uint32) (addedCount int) {
 	dense, values, previous := c.dense, values[:len(ids)], previous[:len(ids)]
 	for position, id := range ids {
-		element := dense.At(id)
-		previous[position], *element = *element, values[position]
+		element, value := dense.At(id), values[position]
+		addedCount += countPresent(value) - countPresent(*element)
+		previous[position], *element = *element, value
 	}
-	count := c.count
-	for position, value := range values {
-		count += countPresent(value) - countPresent(previous[position])
-	}
-	c.count = count
+	return addedCount
 }
 
 // All yields every ID and its value. The loop must not modify the column.

@@ -278,15 +278,21 @@ func (s *Store) reserveBuckets(addedCount int) {
 	}
 	s.buckets.Release()
 	s.buckets = paged.NewArray[bucket](s.pool, 1<<bits.Len(uint(required)))
-	for id := uint32(1); id < s.idLimit; id++ {
-		if s.descriptors.At(id).length == 0 {
-			continue
+	// The bucket of each string loads while the following strings are hashed.
+	const distance = 16
+	var hashes [distance]uint32
+	for id := uint32(1); id < s.idLimit+distance; id++ {
+		hash := &hashes[id%distance]
+		if id > distance && s.descriptors.At(id-distance).length > 0 {
+			position := *hash
+			for s.getBucket(position).isFull() {
+				position++
+			}
+			s.getBucket(position).add(*hash, id-distance)
 		}
-		hash := getHash(s.Get(id))
-		position := hash
-		for s.getBucket(position).isFull() {
-			position++
+		if id < s.idLimit && s.descriptors.At(id).length > 0 {
+			*hash = getHash(s.Get(id))
+			s.buckets.Prefetch([]uint32{*hash & uint32(s.buckets.Len()-1)})
 		}
-		s.getBucket(position).add(hash, id)
 	}
 }

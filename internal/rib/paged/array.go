@@ -37,13 +37,13 @@ func (a *Array[T]) At(index uint32) *T {
 }
 
 // Prefetch starts to load the elements at indexes into the cache, and does not
-// wait for them. Each index must be below Len.
+// wait for them. An index may be out of range.
 func (a *Array[T]) Prefetch(indexes []uint32) {
 	var element T
-	prefetchElements(unsafe.SliceData(a.blocks), indexes, unsafe.Sizeof(element))
+	prefetchElements(a.blocks, indexes, unsafe.Sizeof(element))
 }
 
-// PrefetchSlice is Array.Prefetch for a slice. An index may be out of range.
+// PrefetchSlice is Array.Prefetch for a slice.
 func PrefetchSlice[T any](elements []T, indexes []uint32) {
 	var element T
 	prefetchContiguous(unsafe.Pointer(unsafe.SliceData(elements)), indexes, unsafe.Sizeof(element))
@@ -79,13 +79,19 @@ func (a *Array[T]) Len() int {
 
 // Grow appends zeroed elements until the array has at least length of them.
 func (a *Array[T]) Grow(length int) {
+	if length <= a.length {
+		return
+	}
+	if a.getBlockCount(a.length) < largeBlockCount && a.getBlockCount(length) >= largeBlockCount {
+		a.pool.skipNormalPages()
+	}
 	for index := a.getBlockCount(a.length); index < a.getBlockCount(length); index++ {
 		if index == len(a.blocks) {
 			a.blocks = append(a.blocks, nil)
 		}
 		a.blocks[index] = a.pool.allocateBlock()
 	}
-	a.length = max(a.length, length)
+	a.length = length
 }
 
 // Release empties the array and returns its blocks to the pool.

@@ -23,6 +23,8 @@ const (
 	// lowWaterBlockCount is the number of free blocks below which the pool
 	// faults in another huge page.
 	lowWaterBlockCount = 2 * hugePageSize / BlockSize
+	// largeBlockCount is the size of an array that ends the use of the first slab.
+	largeBlockCount = hugePageSize / BlockSize
 )
 
 // Pool allocates zeroed blocks. It is safe for concurrent use, and its zero
@@ -54,6 +56,16 @@ func (p *Pool) Close() {
 		unmapSlab(slab)
 	}
 	p.slabs, p.unused, p.free, p.usedCount = nil, nil, nil, 0
+}
+
+// skipNormalPages makes the next blocks come from huge pages. The first large
+// array is usually the prefix index, whose accesses are the most random.
+func (p *Pool) skipNormalPages() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.slabs) == 1 {
+		p.unused, p.free = nil, nil
+	}
 }
 
 func (p *Pool) allocateBlock() unsafe.Pointer {

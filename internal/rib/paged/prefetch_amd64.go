@@ -6,7 +6,7 @@ import "unsafe"
 // intrinsic for it.
 //
 //go:noescape
-func prefetchElements(blocks *unsafe.Pointer, indexes []uint32, elementSize uintptr)
+func prefetchElements(blocks []unsafe.Pointer, indexes []uint32, elementSize uintptr)
 
 // prefetchContiguous is prefetchElements for an array without a directory.
 //
