@@ -1,7 +1,6 @@
 package emulator
 
 import (
-	"bytes"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -12,9 +11,6 @@ import (
 	"nsfr/internal/workload"
 )
 
-// lookupBatchSize is the number of IPv4 announcements that are looked up together.
-const lookupBatchSize = 512
-
 // adjRIBIn holds the routes received from the router, in two bits for each
 // prefix of the universe plus the sampled digests. Speaker.mutex guards it.
 type adjRIBIn struct {
@@ -22,9 +18,11 @@ type adjRIBIn struct {
 	nextHops [route.FamilyCount][]byte
 	// parser treats the session as internal, so that a LOCAL_PREF sent over eBGP changes the digest.
 	parser bgp.Parser
+	// cache may be nil.
+	cache *UpdateCache
 
-	// fresh is the subset of held that is not stale.
-	held, fresh workload.Bitset
+	// stale is a subset of held.
+	held, stale workload.Bitset
 	heldCounts  [route.FamilyCount]int
 	digests     []workload.Digest
 	digestShift int
@@ -32,7 +30,9 @@ type adjRIBIn struct {
 	// hasStale is set from markStale until sweep, and isComplete from the first End-of-RIB.
 	hasStale, isComplete route.FamilySet
 
-	isWatching        bool
+	isWatching bool
+	// eventMask has no bit in common with the indexes whose events are logged.
+	eventMask         uint32
 	events            []RouteEvent
 	droppedEventCount int
 	counters          ReceiveCounters
@@ -50,149 +50,110 @@ func newAdjRIBIn(config *Config) *adjRIBIn {
 	return &adjRIBIn{
 		universe:    universe,
 		nextHops:    [...][]byte{config.PeerNextHops[route.IPv4].AsSlice(), config.PeerNextHops[route.IPv6].AsSlice()},
+		cache:       config.UpdateCache,
+		eventMask:   uint32(max(config.RouteEventStride, 1) - 1),
 		parser:      bgp.Parser{FourByteAS: true},
 		held:        workload.NewBitset(universe.Len()),
-		fresh:       workload.NewBitset(universe.Len()),
+		stale:       workload.NewBitset(universe.Len()),
 		digests:     make([]workload.Digest, (universe.Len()+config.DigestStride-1)/config.DigestStride),
 		digestShift: bits.TrailingZeros(uint(config.DigestStride)),
 		foreign:     map[route.Prefix]foreignRoute{},
 	}
 }
 
-// processUpdate applies an UPDATE that lies in workspace.buffer. Its IPv4
-// announcements may stay in the workspace until flushBatch. The router must
-// send no malformed attribute, so any error resets the session.
-func (a *adjRIBIn) processUpdate(workspace *readWorkspace, message []byte) error {
-	update := &workspace.update
-	if err := a.parser.ParseUpdate(message, update); err != nil {
-		if bgp.IsTreatAsWithdraw(err) {
-			return bgp.NewNotification(bgp.MalformedAttributeList)
+// applyRun applies the sections of a nonempty run.
+func (a *adjRIBIn) applyRun(run sectionRun) {
+	block, sections := run.block, run.block.sections[run.start:run.end]
+	a.prefetch(block.indexes[sections[0].indexes.start:sections[len(sections)-1].indexes.end])
+	for position := range sections {
+		section := &sections[position]
+		if !section.isWithdrawal {
+			a.announceSection(block, section)
+			continue
 		}
-		return err
-	}
-	a.counters.UpdateCount++
-	a.lastUpdateAt = a.now
-	for section := range update.Withdrawn {
-		if routes := &update.Withdrawn[section]; len(routes.NLRI) > 0 {
-			a.flushBatch(workspace)
-			if err := visitPrefixes(routes, a.withdraw); err != nil {
-				return err
+		for position := int(section.indexes.start); position < int(section.indexes.end); position++ {
+			if index := block.indexes[position]; index != workload.NoIndex {
+				a.withdraw(index)
+			} else if _, isHeld := a.foreign[block.foreign[position]]; isHeld {
+				delete(a.foreign, block.foreign[position])
+				a.counters.WithdrawnCount++
 			}
 		}
 	}
-	for section := range update.Announced {
-		if routes := &update.Announced[section]; len(routes.NLRI) > 0 {
-			if err := a.announceRoutes(workspace, routes, workload.DigestReceived(&update.Attributes)); err != nil {
-				return err
+}
+
+// prefetch loads the state of indexes in a loop without other work, so that the cache misses overlap.
+func (a *adjRIBIn) prefetch(indexes []uint32) {
+	held, stale, digests := a.held, a.stale, a.digests
+	if a.hasStale == (route.FamilySet{}) {
+		stale = nil
+	}
+	if a.digestShift > 0 {
+		digests = nil
+	}
+	var sum uint64
+	for _, index := range indexes {
+		if word := int(index / 64); word < len(held) {
+			if sum += held[word]; word < len(stale) {
+				sum += stale[word]
 			}
 		}
-	}
-	return nil
-}
-
-func visitPrefixes(routes *bgp.Routes, visit func(route.Prefix)) error {
-	for nlri := routes.NLRI; len(nlri) > 0; {
-		prefix, size := bgp.DecodePrefix(routes.Family, nlri)
-		if size == 0 {
-			return bgp.ErrInvalidNLRI
-		}
-		visit(prefix)
-		nlri = nlri[size:]
-	}
-	return nil
-}
-
-func (a *adjRIBIn) announceRoutes(workspace *readWorkspace, routes *bgp.Routes, digest workload.Digest) error {
-	if expected := a.nextHops[routes.Family]; expected != nil && !bytes.Equal(routes.NextHop, expected) {
-		a.counters.WrongNextHopCount++
-	}
-	if routes.Family == route.IPv6 {
-		return visitPrefixes(routes, func(prefix route.Prefix) {
-			a.counters.AnnouncedCount++
-			if index, found := a.universe.FindIndex(prefix); found {
-				a.announce(index, digest)
-			} else {
-				a.foreign[prefix] = foreignRoute{digest: digest}
-			}
-		})
-	}
-	prefixes, digests := workspace.batch.Prefixes, workspace.digests
-	for nlri := routes.NLRI; len(nlri) > 0; {
-		size := bgp.GetPrefixSize(nlri[0])
-		if nlri[0] > 32 || size > len(nlri) {
-			return bgp.ErrInvalidNLRI
-		}
-		prefixes, digests = append(prefixes, workload.DecodeIPv4Prefix(nlri[:5])), append(digests, digest)
-		nlri = nlri[size:]
-	}
-	workspace.batch.Prefixes, workspace.digests = prefixes, digests
-	if len(prefixes) >= lookupBatchSize {
-		a.flushBatch(workspace)
-	}
-	return nil
-}
-
-// flushBatch applies the IPv4 announcements collected in workspace.
-func (a *adjRIBIn) flushBatch(workspace *readWorkspace) {
-	batch := &workspace.batch
-	a.universe.FindIndexes(batch)
-	// Loading the digests in a loop without other work overlaps their cache misses.
-	var sum workload.Digest
-	digests, shift := a.digests, a.digestShift&31
-	for _, index := range batch.Indexes {
-		if sample := int(index >> shift); sample < len(digests) {
-			sum += digests[sample]
+		if int(index) < len(digests) {
+			sum += uint64(digests[index])
 		}
 	}
 	runtime.KeepAlive(sum)
-	for position, index := range batch.Indexes {
-		if index != workload.NoIndex {
-			a.announce(index, workspace.digests[position])
-		} else {
-			prefix := batch.Prefixes[position]
-			a.foreign[route.PrefixFromIPv4(prefix.Address, prefix.Length)] = foreignRoute{digest: workspace.digests[position]}
-		}
-	}
-	a.counters.AnnouncedCount += int64(len(batch.Prefixes))
-	batch.Prefixes, workspace.digests = batch.Prefixes[:0], workspace.digests[:0]
 }
 
-func (a *adjRIBIn) announce(index uint32, digest workload.Digest) {
-	a.fresh.Add(index)
-	wasHeld := a.held.Has(index)
-	if !wasHeld {
-		a.held.Add(index)
-		a.heldCounts[a.universe.GetFamily(index)]++
-		a.logIfWatched(index, RouteAdded)
-	}
-	if sample := index >> a.digestShift; sample<<a.digestShift == index && a.digests[sample] != digest {
-		a.digests[sample] = digest
-		if wasHeld {
-			a.logIfWatched(index, RouteChanged)
+func (a *adjRIBIn) announceSection(block *decodedBlock, section *decodedSection) {
+	indexes, hasStale, sampleMask := block.indexes[section.indexes.start:section.indexes.end], a.hasStale[section.family], uint32(1)<<a.digestShift-1
+	a.counters.AnnouncedCount += int64(len(indexes))
+	for offset, index := range indexes {
+		if index == workload.NoIndex {
+			a.foreign[block.foreign[int(section.indexes.start)+offset]] = foreignRoute{digest: section.digest}
+			continue
+		}
+		if hasStale {
+			a.stale.Remove(index)
+		}
+		wasHeld := a.held.Has(index)
+		if !wasHeld {
+			a.held.Add(index)
+			a.heldCounts[section.family]++
+			a.logIfWatched(section.family, index, RouteAdded)
+		}
+		if index&sampleMask == 0 && a.digests[index>>a.digestShift] != section.digest {
+			a.digests[index>>a.digestShift] = section.digest
+			if wasHeld {
+				a.logIfWatched(section.family, index, RouteChanged)
+			}
 		}
 	}
 }
 
-func (a *adjRIBIn) withdraw(prefix route.Prefix) {
-	if index, found := a.universe.FindIndex(prefix); found && a.held.Has(index) {
+func (a *adjRIBIn) withdraw(index uint32) {
+	if a.held.Has(index) {
+		family := a.universe.GetFamily(index)
+		if a.hasStale[family] {
+			a.stale.Remove(index)
+		}
 		a.held.Remove(index)
-		a.fresh.Remove(index)
-		a.heldCounts[prefix.Family]--
+		a.heldCounts[family]--
 		a.counters.WithdrawnCount++
 		a.logRoute(index, RouteWithdrawn)
-	} else if _, isHeld := a.foreign[prefix]; isHeld {
-		delete(a.foreign, prefix)
-		a.counters.WithdrawnCount++
 	}
 }
 
-func (a *adjRIBIn) logIfWatched(index uint32, action RouteAction) {
-	if a.isWatching && a.isComplete[a.universe.GetFamily(index)] && a.universe.IsStable(index) {
+func (a *adjRIBIn) logIfWatched(family route.Family, index uint32, action RouteAction) {
+	if a.isWatching && a.isComplete[family] {
 		a.logRoute(index, action)
 	}
 }
 
 func (a *adjRIBIn) logRoute(index uint32, action RouteAction) {
+	if index&a.eventMask != 0 || (action == RouteAdded || action == RouteChanged) && !a.universe.IsStable(index) {
+		return
+	}
 	if len(a.events) == MaxLoggedRoutes {
 		a.droppedEventCount++
 		return
@@ -211,7 +172,7 @@ func (a *adjRIBIn) visitWords(family route.Family, visit func(word uint32, mask 
 
 func (a *adjRIBIn) markStale(family route.Family) {
 	a.hasStale[family] = true
-	a.visitWords(family, func(word uint32, mask uint64) { a.fresh[word] &^= mask })
+	a.visitWords(family, func(word uint32, mask uint64) { a.stale[word] |= a.held[word] & mask })
 	for prefix, foreign := range a.foreign {
 		if prefix.Family == family {
 			a.foreign[prefix] = foreignRoute{foreign.digest, true}
@@ -223,7 +184,8 @@ func (a *adjRIBIn) markStale(family route.Family) {
 func (a *adjRIBIn) sweep(family route.Family, now time.Time) (count int) {
 	a.hasStale[family], a.now = false, now
 	a.visitWords(family, func(word uint32, mask uint64) {
-		stale := a.held[word] &^ a.fresh[word] & mask
+		stale := a.stale[word] & mask
+		a.stale[word] &^= stale
 		a.held[word] &^= stale
 		for ; stale != 0 && count < MaxLoggedSweep; stale &= stale - 1 {
 			a.logRoute(word*64+uint32(bits.TrailingZeros64(stale)), RouteSwept)
@@ -256,7 +218,7 @@ func (a *adjRIBIn) countStale() int {
 	if a.hasStale == (route.FamilySet{}) {
 		return 0
 	}
-	count := a.held.Count() - a.fresh.Count()
+	count := a.stale.Count()
 	for _, foreign := range a.foreign {
 		if foreign.isStale {
 			count++
@@ -268,13 +230,10 @@ func (a *adjRIBIn) countStale() int {
 func (a *adjRIBIn) getSnapshot() Snapshot {
 	snapshot := Snapshot{
 		Held:         slices.Clone(a.held),
-		Stale:        slices.Clone(a.held),
+		Stale:        slices.Clone(a.stale),
 		Digests:      slices.Clone(a.digests),
 		DigestStride: 1 << a.digestShift,
 		Foreign:      make(map[route.Prefix]workload.Digest, len(a.foreign)),
-	}
-	for word, fresh := range a.fresh {
-		snapshot.Stale[word] &^= fresh
 	}
 	for prefix, foreign := range a.foreign {
 		snapshot.Foreign[prefix] = foreign.digest

@@ -50,7 +50,11 @@ type Config struct {
 	// DigestStride is a power of two. The speaker stores the attribute digest
 	// (2 bytes) of each prefix whose index is a multiple of it. The default is 1.
 	DigestStride int
-	Behavior     workload.Behavior
+	// RouteEventStride selects the prefixes whose route events are logged, in the same way.
+	RouteEventStride int
+	// UpdateCache, if not nil, is shared with speakers that get the same routes. It needs PeerNextHops.
+	UpdateCache *UpdateCache
+	Behavior    workload.Behavior
 }
 
 // Behavior is defined in package workload, so that file formats can embed it.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"nsfr/internal/bgp"
-	"nsfr/internal/workload"
 )
 
 const (
@@ -23,9 +22,7 @@ const (
 type readWorkspace struct {
 	// buffer has spare bytes, because IPv4 prefixes are decoded by fixed-size loads.
 	buffer  [readBufferSize + 4]byte
-	update  bgp.Update
-	batch   workload.LookupBatch
-	digests []workload.Digest
+	pending pendingUpdates
 }
 
 var readWorkspaces = sync.Pool{New: func() any { return new(readWorkspace) }}
@@ -50,7 +47,7 @@ func (s *Speaker) readMessages(session *connection) error {
 		if err != nil {
 			return err
 		}
-		rest, err := s.processMessages(session, workspace, workspace.buffer[:size])
+		rest, err := s.processMessages(session, &workspace.pending, workspace.buffer[:size])
 		partial = append(partial[:0], rest...)
 		readWorkspaces.Put(workspace)
 		if err != nil {
@@ -103,21 +100,21 @@ func (s *Speaker) waitUntilReading(session *connection) bool {
 }
 
 // processMessages handles the whole messages of data and returns the remaining bytes.
-func (s *Speaker) processMessages(session *connection, workspace *readWorkspace, data []byte) ([]byte, error) {
+func (s *Speaker) processMessages(session *connection, pending *pendingUpdates, data []byte) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.session != session {
 		return nil, net.ErrClosed
 	}
 	s.received.now = time.Now()
-	defer s.received.flushBatch(workspace)
+	defer s.received.applyPending(pending)
 	for len(data) >= bgp.HeaderLength {
 		messageType, length, err := bgp.ParseHeader(data, bgp.MaxMessageLength)
 		if err != nil || length > len(data) {
 			return data, err
 		}
 		s.received.counters.ReceivedBytes += int64(length)
-		if err := s.processMessage(workspace, messageType, data[:length]); err != nil {
+		if err := s.processMessage(pending, messageType, data[:length]); err != nil {
 			return nil, err
 		}
 		data = data[length:]
@@ -125,17 +122,17 @@ func (s *Speaker) processMessages(session *connection, workspace *readWorkspace,
 	return data, nil
 }
 
-func (s *Speaker) processMessage(workspace *readWorkspace, messageType bgp.MessageType, message []byte) error {
+func (s *Speaker) processMessage(pending *pendingUpdates, messageType bgp.MessageType, message []byte) error {
 	switch messageType {
 	case bgp.TypeUpdate:
 		if len(message) <= bgp.MaxEndOfRIBLength {
 			if family, isMarker := bgp.ParseEndOfRIB(message); isMarker {
-				s.received.flushBatch(workspace)
+				s.received.applyPending(pending)
 				s.handleEndOfRIB(family)
 				return nil
 			}
 		}
-		return s.received.processUpdate(workspace, message)
+		return s.received.processUpdate(pending, message)
 	case bgp.TypeKeepalive:
 		return nil
 	case bgp.TypeNotification:

@@ -28,19 +28,22 @@ type Probes struct {
 
 func (l *Lab) startNeighbors(context.Context) error {
 	l.speakers = make([]*emulator.Speaker, len(l.Topology.Neighbors))
+	caches := l.createUpdateCaches()
 	for _, neighbor := range l.Topology.GetNeighborsOn(l.options.Machine) {
 		behavior := neighbor.Behavior
 		behavior.LinkCut = behavior.LinkCut || l.isDeferred(neighbor)
 		speaker, err := emulator.Start(emulator.Config{
-			Feed:         l.Universe.NewFeed(neighbor.Feed),
-			RouterID:     neighbor.RouterID,
-			PeerAS:       neighbor.Router.Config.AS,
-			NextHops:     [route.FamilyCount]netip.Addr{neighbor.IPv4.Address, neighbor.IPv6.Address},
-			PeerNextHops: [route.FamilyCount]netip.Addr{neighbor.IPv4.Peer, neighbor.IPv6.Peer},
-			Local:        neighbor.BGP.Local,
-			RestartTime:  l.Topology.GracePeriod,
-			DigestStride: l.Recorder.GetSampling().DigestStride,
-			Behavior:     behavior,
+			Feed:             l.Universe.NewFeed(neighbor.Feed),
+			RouterID:         neighbor.RouterID,
+			PeerAS:           neighbor.Router.Config.AS,
+			NextHops:         [route.FamilyCount]netip.Addr{neighbor.IPv4.Address, neighbor.IPv6.Address},
+			PeerNextHops:     [route.FamilyCount]netip.Addr{neighbor.IPv4.Peer, neighbor.IPv6.Peer},
+			Local:            neighbor.BGP.Local,
+			RestartTime:      l.Topology.GracePeriod,
+			DigestStride:     l.Recorder.GetSampling().DigestStride,
+			RouteEventStride: int(l.Recorder.GetSampling().Stride),
+			UpdateCache:      caches[neighbor],
+			Behavior:         behavior,
 		})
 		if err != nil {
 			return fmt.Errorf("start neighbor %s: %w", neighbor.Name, err)
@@ -57,6 +60,27 @@ func (l *Lab) startNeighbors(context.Context) error {
 		}
 		return scheduling.RunWithAffinity(l.options.EmulatorCPUs, l.startProbeProcess)
 	})
+}
+
+// createUpdateCaches returns one cache for each set of neighbors with the same router and export policy.
+func (l *Lab) createUpdateCaches() map[*topology.Neighbor]*emulator.UpdateCache {
+	caches := map[*topology.Neighbor]*emulator.UpdateCache{}
+	for _, router := range l.Topology.GetRoutersOn(l.options.Machine) {
+		firstByPolicy := map[string]*topology.Neighbor{}
+		for _, neighbor := range router.Neighbors {
+			policy := router.Config.FindNeighbor(neighbor.IPv4.Address).Export
+			first := firstByPolicy[policy]
+			if first == nil {
+				firstByPolicy[policy] = neighbor
+				continue
+			}
+			if caches[first] == nil {
+				caches[first] = emulator.NewUpdateCache(l.Universe)
+			}
+			caches[neighbor] = caches[first]
+		}
+	}
+	return caches
 }
 
 func (l *Lab) startProbeProcess() (err error) {

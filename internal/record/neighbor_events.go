@@ -85,7 +85,7 @@ func (r *Recorder) AddSpeakerLogs(router *topology.Router, logs []emulator.Log) 
 		}
 		for _, event := range log.Routes {
 			key := RouteEvent{Time: Time(event.Time / int64(routeEventResolution)), PrefixIndex: event.Index, Action: event.Action}
-			if event.Index%r.sampling.Stride == 0 && !seen[key] {
+			if !seen[key] {
 				seen[key] = true
 				added.RouteEvents = append(added.RouteEvents, RouteEvent{convertNanoseconds(event.Time), event.Index, uint16(neighbor), event.Action})
 			}

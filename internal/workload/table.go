@@ -17,6 +17,8 @@ type Table struct {
 	variants map[uint32]Variant
 	// changed holds the keys of variants, and spares most map lookups.
 	changed Bitset
+	// containedGroups holds the groups of the feed, and changedGroups those that have ever had a variant.
+	containedGroups, changedGroups Bitset
 
 	// The remaining fields are scratch space.
 	attributes    Attributes
@@ -25,7 +27,19 @@ type Table struct {
 
 // NewTable returns the table of feed with every route at its Initial variant.
 func NewTable(feed *Feed, nextHops [route.FamilyCount]netip.Addr) *Table {
-	return &Table{feed: feed, nextHops: nextHops}
+	table := &Table{feed: feed, nextHops: nextHops, containedGroups: NewBitset(feed.Universe.GetGroupCount())}
+	for _, family := range route.Families {
+		for group := feed.Universe.groupBounds[family]; group < feed.Universe.groupBounds[family+1] && feed.Carries(family); group++ {
+			if feed.containsGroup(group) {
+				table.containedGroups.Add(group)
+			}
+		}
+	}
+	return table
+}
+
+func (t *Table) mayHaveRoutes(group uint32) bool {
+	return t.containedGroups.Has(group) || t.changedGroups.Has(group)
 }
 
 // GetVariant returns the current variant of a route.
@@ -40,6 +54,7 @@ func (t *Table) GetVariant(index uint32) Variant {
 func (t *Table) SetVariant(index uint32, variant Variant) {
 	if t.changed == nil {
 		t.changed, t.variants = NewBitset(t.feed.Universe.Len()), map[uint32]Variant{}
+		t.changedGroups = NewBitset(t.feed.Universe.GetGroupCount())
 	}
 	if variant == Initial {
 		t.changed.Remove(index)
@@ -47,6 +62,7 @@ func (t *Table) SetVariant(index uint32, variant Variant) {
 		return
 	}
 	t.changed.Add(index)
+	t.changedGroups.Add(t.feed.Universe.groupOf[index])
 	t.variants[index] = variant
 }
 

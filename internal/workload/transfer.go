@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"runtime"
 	"slices"
 
 	"nsfr/internal/route"
@@ -11,6 +12,8 @@ const (
 	addressUnitSize = 64
 	// Prepare extrapolates its size from the first 1/sizeSampleDivisor of the units.
 	sizeSampleDivisor = 16
+	// lookaheadSize is the number of units that are prefetched together.
+	lookaheadSize = 128
 )
 
 // Transfer encodes the routes of one family of a Table, piece by piece. Each
@@ -27,6 +30,8 @@ type Transfer struct {
 	order                permutation
 	position             uint32
 	prefixes             []route.Prefix
+	lookahead            [lookaheadSize]uint32
+	prefetched           []uint32
 
 	// After Prepare, encoded holds all units and prepared describes the unit at
 	// each position. The units in outdated have changed since.
@@ -65,7 +70,7 @@ func (t *Transfer) Prepare() {
 		if position == t.unitCount/sizeSampleDivisor {
 			t.encoded = slices.Grow(t.encoded, len(t.encoded)*sizeSampleDivisor)
 		}
-		unit, start := t.getUnit(position), len(t.encoded)
+		unit, start := t.getNextUnit(position), len(t.encoded)
 		var routeCount int
 		t.encoded, routeCount = t.appendUnit(t.encoded, unit)
 		t.prepared[position] = preparedUnit{start, unit, uint32(routeCount)}
@@ -98,11 +103,14 @@ func (t *Transfer) IsDone() bool {
 func (t *Transfer) Append(buffer []byte, sizeLimit, routeLimit int) (result []byte, routeCount int) {
 	for !t.IsDone() && len(buffer) < sizeLimit && routeCount < routeLimit {
 		var added int
-		if t.prepared != nil && !t.outdated.Has(t.prepared[t.position].unit) {
-			buffer, added = t.appendPrepared(buffer, sizeLimit-len(buffer), routeLimit-routeCount)
-		} else {
-			buffer, added = t.appendUnit(buffer, t.getUnit(t.position))
+		if t.prepared == nil {
+			buffer, added = t.appendUnit(buffer, t.getNextUnit(t.position))
 			t.position++
+		} else if unit := t.prepared[t.position].unit; t.outdated.Has(unit) {
+			buffer, added = t.appendUnit(buffer, unit)
+			t.position++
+		} else {
+			buffer, added = t.appendPrepared(buffer, sizeLimit-len(buffer), routeLimit-routeCount)
 		}
 		routeCount += added
 	}
@@ -129,10 +137,43 @@ func (t *Transfer) getUnit(position uint32) uint32 {
 	return t.firstUnit + t.order.apply(position)
 }
 
+// getNextUnit is getUnit for a caller that visits every position in order.
+func (t *Transfer) getNextUnit(position uint32) uint32 {
+	if position%lookaheadSize == 0 {
+		units := t.lookahead[:min(lookaheadSize, t.unitCount-position)]
+		for offset := range units {
+			units[offset] = t.getUnit(position + uint32(offset))
+		}
+		t.prefetch(units)
+	}
+	return t.lookahead[position%lookaheadSize]
+}
+
+// prefetch loads what encoding units needs, in loops without other work, so that the cache misses overlap.
+func (t *Transfer) prefetch(units []uint32) {
+	universe, indexes := t.table.feed.Universe, t.prefetched[:0]
+	for _, unit := range units {
+		if t.style == Packed && t.table.mayHaveRoutes(unit) {
+			indexes = append(indexes, universe.GetMembers(unit)...)
+		} else if t.style == Unpacked && t.table.mayHaveRoutes(universe.groupOf[unit]) {
+			indexes = append(indexes, unit)
+		}
+	}
+	var sum uint8
+	for _, index := range indexes {
+		sum += universe.prefixes[index].Length
+	}
+	runtime.KeepAlive(sum)
+	t.prefetched = indexes
+}
+
 func (t *Transfer) appendUnit(buffer []byte, unit uint32) (result []byte, routeCount int) {
 	universe := t.table.feed.Universe
 	switch t.style {
 	case Packed:
+		if !t.table.mayHaveRoutes(unit) {
+			return buffer, 0
+		}
 		return t.appendMembers(buffer, unit, universe.GetMembers(unit))
 	case Unpacked:
 		return t.appendMembers(buffer, universe.groupOf[unit], []uint32{unit})
@@ -141,8 +182,11 @@ func (t *Transfer) appendUnit(buffer []byte, unit uint32) (result []byte, routeC
 	first, end = max(unit*addressUnitSize, first), min((unit+1)*addressUnitSize, end)
 	adjacent := make([]uint32, 0, addressUnitSize)
 	for index := first; index < end; index++ {
-		adjacent = append(adjacent, index)
-		if group := universe.groupOf[index]; index+1 == end || universe.groupOf[index+1] != group {
+		group := universe.groupOf[index]
+		if !t.table.mayHaveRoutes(group) {
+			continue
+		}
+		if adjacent = append(adjacent, index); index+1 == end || universe.groupOf[index+1] != group {
 			var added int
 			buffer, added = t.appendMembers(buffer, group, adjacent)
 			routeCount, adjacent = routeCount+added, adjacent[:0]
@@ -153,11 +197,7 @@ func (t *Transfer) appendUnit(buffer []byte, unit uint32) (result []byte, routeC
 
 // appendMembers announces the routes of indexes, which belong to group, and packs the unchanged ones.
 func (t *Transfer) appendMembers(buffer []byte, group uint32, indexes []uint32) (result []byte, routeCount int) {
-	feed := t.table.feed
-	isContained := feed.Carries(t.family) && feed.containsGroup(group)
-	if !isContained && t.table.changed == nil {
-		return buffer, 0
-	}
+	feed, isContained := t.table.feed, t.table.containedGroups.Has(group)
 	t.prefixes = t.prefixes[:0]
 	for _, index := range indexes {
 		switch variant := t.table.GetVariant(index); {
