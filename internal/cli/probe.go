@@ -3,12 +3,16 @@ package cli
 import (
 	"os"
 	"os/signal"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/probe"
 	"nsfr/internal/scheduling"
 )
+
+// cpusPerProbeThread bounds the share of the CPUs that the probe process can take at its elevated priority.
+const cpusPerProbeThread = 4
 
 // newProbeCommand returns the hidden command by which a lab starts its probe process.
 func newProbeCommand() *cobra.Command {
@@ -20,7 +24,8 @@ func newProbeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			// After Ctrl-C the lab collects the results and then closes the input.
 			signal.Ignore(os.Interrupt)
-			_ = scheduling.SetProcessTimeSlice(scheduling.ShortTimeSlice) // Without it, stalls are only more frequent.
+			runtime.GOMAXPROCS(max(1, runtime.NumCPU()/cpusPerProbeThread))
+			_ = scheduling.ElevateProcess() // Without it, stalls are only more frequent.
 			return probe.Serve(command.InOrStdin(), command.OutOrStdout())
 		},
 	}

@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"sort"
@@ -12,14 +13,17 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"nsfr/internal/api"
+	"nsfr/internal/scheduling"
 	"nsfr/internal/topology"
 	"nsfr/internal/wait"
 )
 
 // Dozens of full-table routers that start together on one machine starve each
 // other's heartbeats and never converge (journal/fleet-cold-start.md). A cold
-// start therefore takes a few routers at a time, in two passes. The first starts
-// each router with its links and full feeds, which settles most best paths. The
+// start therefore takes a few routers at a time, in two passes. In the first, each
+// router learns the network's routes over its links, and then connects its full
+// feeds, so that it advertises only those of their routes that are better. The
 // second connects the partial feeds, so that they receive the table only once.
 const (
 	// startingRoutesPerCPU bounds the routes that a pass transfers at one time.
@@ -37,33 +41,66 @@ const (
 	idleTimeout      = 15 * time.Second
 )
 
+// startPass is one pass of a cold start.
+type startPass struct {
+	description string
+	// countTables returns the cost for a router, in table transfers. minRouteCount is the least cost in routes.
+	countTables   func(*Router) int
+	minRouteCount int
+	run           func(*Router, context.Context) error
+}
+
+var launchPass = startPass{
+	description:   "started",
+	countTables:   func(router *Router) int { return launchTableCount + len(router.listNeighbors(false)) },
+	minRouteCount: cpusPerLaunch * startingRoutesPerCPU,
+	run:           (*Router).launch,
+}
+
+var partialFeedPass = startPass{
+	description: "connected to their partial feeds",
+	countTables: func(router *Router) int { return len(router.listNeighbors(true)) },
+	run: func(router *Router, ctx context.Context) error {
+		router.connectNeighbors(ctx, router.listNeighbors(true))
+		return nil
+	},
+}
+
 // isDeferred reports whether neighbor stays silent until the second pass.
 func (l *Lab) isDeferred(neighbor *topology.Neighbor) bool {
 	return len(l.Topology.Routers) > 1 && neighbor.Feed.Fraction > 0 && neighbor.Feed.Fraction < 1
 }
 
+func (r *Router) listNeighbors(areDeferred bool) []*topology.Neighbor {
+	return slices.DeleteFunc(slices.Clone(r.Neighbors), func(neighbor *topology.Neighbor) bool { return r.lab.isDeferred(neighbor) != areDeferred })
+}
+
 // runColdStart is collective.
 func (l *Lab) runColdStart(ctx context.Context) error {
 	firstRouters, otherRouters := l.splitAtFirstTable()
-	if err := l.runPass(ctx, firstRouters, false); err != nil {
+	if err := l.runPass(ctx, firstRouters, launchPass); err != nil {
 		return err
 	}
-	if l.Topology.File.GetMachineCount() > 1 {
+	if l.Topology.File.GetMachineCount() > 1 || l.hasLargeTable() && len(otherRouters) > 0 {
 		if err := l.waitForRouters(ctx, firstRouters, 0, quiet, l.agree); err != nil {
 			return err
 		}
+		l.Logf("the first table has spread")
 	}
-	if err := l.runPass(ctx, otherRouters, false); err != nil {
+	if err := l.runPass(ctx, otherRouters, launchPass); err != nil {
 		return err
 	}
 	if err := l.WaitForMachines(ctx, "routers started"); err != nil {
 		return err
 	}
-	return l.runPass(ctx, l.Routers, true)
+	return l.runPass(ctx, l.Routers, partialFeedPass)
 }
 
+// hasLargeTable reports whether tables, and not processes, are the main cost of a launch.
+func (l *Lab) hasLargeTable() bool { return launchTableCount*l.Universe.Len() >= startingRoutesPerCPU }
+
 // splitAtFirstTable divides this machine's routers after the first router of the
-// topology that has a full feed. On several machines its table spreads alone.
+// topology that has a full feed. In a large fleet its table spreads alone.
 // Otherwise every reflector would send a table of its own to every other.
 func (l *Lab) splitAtFirstTable() (first, others []*Router) {
 	count := len(l.Routers)
@@ -73,27 +110,14 @@ func (l *Lab) splitAtFirstTable() (first, others []*Router) {
 	return l.Routers[:count], l.Routers[count:]
 }
 
-func (l *Lab) runPass(ctx context.Context, routers []*Router, isSecond bool) error {
-	description := "started"
-	if isSecond {
-		description = "connected to their partial feeds"
-	}
+func (l *Lab) runPass(ctx context.Context, routers []*Router, pass startPass) error {
 	capacity := runtime.NumCPU() * startingRoutesPerCPU
 	budget := semaphore.NewWeighted(int64(capacity))
 	group, ctx := errgroup.WithContext(ctx)
 	reportedAt := time.Now()
 	for index, router := range routers {
-		var neighbors []*topology.Neighbor
-		for _, neighbor := range router.Neighbors {
-			if l.isDeferred(neighbor) == isSecond {
-				neighbors = append(neighbors, neighbor)
-			}
-		}
-		routeCount, minimum := len(neighbors)*l.Universe.Len(), 0
-		if !isSecond {
-			routeCount, minimum = routeCount+launchTableCount*l.Universe.Len(), cpusPerLaunch*startingRoutesPerCPU
-		}
-		weight := int64(min(max(routeCount, minimum), capacity))
+		routeCount := pass.countTables(router) * l.Universe.Len()
+		weight := int64(min(max(routeCount, pass.minRouteCount), capacity))
 		if err := budget.Acquire(ctx, weight); err != nil {
 			group.Go(func() error { return err })
 			break
@@ -102,18 +126,12 @@ func (l *Lab) runPass(ctx context.Context, routers []*Router, isSecond bool) err
 			waitForIdleCPU(ctx)
 		}
 		if time.Since(reportedAt) > progressInterval {
-			l.Logf("%d of %d routers %s", slices.Index(l.Routers, router), len(l.Routers), description)
+			l.Logf("%d of %d routers %s", slices.Index(l.Routers, router), len(l.Routers), pass.description)
 			reportedAt = time.Now()
 		}
 		group.Go(func() error {
 			defer budget.Release(weight)
-			if !isSecond {
-				if err := router.start(ctx); err != nil {
-					return err
-				}
-			}
-			l.connectNeighbors(ctx, neighbors)
-			return nil
+			return pass.run(router, ctx)
 		})
 	}
 	return group.Wait()
@@ -122,31 +140,67 @@ func (l *Lab) runPass(ctx context.Context, routers []*Router, isSecond bool) err
 func waitForIdleCPU(ctx context.Context) {
 	// After a timeout or an error the start continues, and may still succeed.
 	_ = wait.Retry(ctx, idleTimeout, func(ctx context.Context) error {
-		system, err := procfs.NewDefaultFS()
-		if err != nil {
-			return err
-		}
 		start := time.Now()
-		before, beforeErr := system.Stat()
+		before, beforeErr := readMeanIdleSeconds()
 		sleepErr := wait.Sleep(ctx, idleSamplePeriod)
-		after, afterErr := system.Stat()
-		if after.CPUTotal.Idle-before.CPUTotal.Idle < idleFraction*time.Since(start).Seconds()*float64(len(after.CPU)) {
-			err = errors.New("the CPUs are busy")
+		after, afterErr := readMeanIdleSeconds()
+		if after-before < idleFraction*time.Since(start).Seconds() {
+			return errors.New("the CPUs are busy")
 		}
-		return errors.Join(beforeErr, sleepErr, afterErr, err)
+		return errors.Join(beforeErr, sleepErr, afterErr)
 	})
+}
+
+// readMeanIdleSeconds returns the mean idle time of the CPUs that the caller may use.
+func readMeanIdleSeconds() (seconds float64, err error) {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	cpus, affinityErr := scheduling.GetAffinity()
+	statistics, err := system.Stat()
+	for _, cpu := range cpus {
+		seconds += statistics.CPU[int64(cpu)].Idle / float64(len(cpus))
+	}
+	return seconds, errors.Join(affinityErr, err)
+}
+
+func (r *Router) launch(ctx context.Context) error {
+	if err := r.start(ctx); err != nil {
+		return err
+	}
+	if r.lab.hasLargeTable() && len(r.Links) > 0 {
+		_ = wait.Retry(ctx, firstTransferTimeout, r.checkEarlierTables) // The order only saves work.
+	}
+	r.connectNeighbors(ctx, r.listNeighbors(false))
+	return nil
+}
+
+// checkEarlierTables requires the table of each adjacent router that precedes this one in the topology.
+func (r *Router) checkEarlierTables(ctx context.Context) error {
+	sleepErr := wait.Sleep(ctx, pollInterval)
+	status, err := r.GetStatus(ctx)
+	for _, link := range r.Links {
+		near, far := link.GetEnds(r.Router)
+		hasTable := slices.ContainsFunc(status.BGP.Neighbors, func(session api.Neighbor) bool {
+			return session.Port == near.Port && len(session.Families) > 0 && session.Families[0].EndOfRIBReceived
+		})
+		if far.Router.Index < r.Index && !hasTable {
+			return fmt.Errorf("the table of %s is incomplete", far.Router.Name)
+		}
+	}
+	return errors.Join(sleepErr, err)
 }
 
 // connectNeighbors gives neighbors their configured behavior and waits for their
 // table transfers. The wait for convergence reports those that fail.
-func (l *Lab) connectNeighbors(ctx context.Context, neighbors []*topology.Neighbor) {
+func (r *Router) connectNeighbors(ctx context.Context, neighbors []*topology.Neighbor) {
 	for _, neighbor := range neighbors {
-		l.GetSpeaker(neighbor).SetBehavior(neighbor.Behavior)
+		r.lab.GetSpeaker(neighbor).SetBehavior(neighbor.Behavior)
 	}
 	_ = wait.Retry(ctx, firstTransferTimeout, func(context.Context) error {
 		for _, neighbor := range neighbors {
-			router, port := l.routers[neighbor.Router.Index], Port{Name: neighbor.Port, Neighbor: neighbor}
-			if !l.GetSpeaker(neighbor).GetStatus().Synchronized && router.expectsSession(port) {
+			if !r.lab.GetSpeaker(neighbor).GetStatus().Synchronized && r.expectsSession(Port{Name: neighbor.Port, Neighbor: neighbor}) {
 				return errors.New("a table transfer is in progress")
 			}
 		}

@@ -11,7 +11,7 @@
 // The child has one sender goroutine, one receiver goroutine and one BFD engine
 // for each router. A probe carries its flow, sequence number and send time, so
 // sender and receiver share no state and may be on different machines. The child
-// sends finished results every second, so its heap does not grow with the run.
+// sends finished results continuously, so its heap does not grow with the run.
 //
 // A stall of this process is not mistaken for a router's: a stalled sender skips
 // no sequence number, arrival times come from the kernel, and both goroutines

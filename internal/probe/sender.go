@@ -29,12 +29,10 @@ type sender struct {
 	cancel    context.CancelFunc
 	goroutine sync.WaitGroup
 
-	mutex   sync.Mutex
-	writer  *udpbatch.Writer
-	buffers [][]byte
-	// queuedCount is the number of buffers that writer has yet to send.
-	queuedCount int
-	lastID      record.FlowID
+	mutex  sync.Mutex
+	writer *udpbatch.Writer
+	buffer [maxDatagramSize]byte
+	lastID record.FlowID
 	// singles have been sent once.
 	continuous, stopped, singles []record.Flow
 	finished                     results
@@ -43,7 +41,7 @@ type sender struct {
 func newSender(machine int, links map[int]*link) *sender {
 	return &sender{
 		machine: machine, links: links, cancel: func() {}, lastID: record.FlowID(machine) << machineShift,
-		writer: udpbatch.NewWriter(sendBatchSize), buffers: udpbatch.AllocateBuffers(sendBatchSize, maxDatagramSize),
+		writer: udpbatch.NewWriter(sendBatchSize),
 	}
 }
 
@@ -111,7 +109,7 @@ func (s *sender) run(ctx context.Context, plan Plan) {
 			s.sendProbe(&single)
 			s.singles = append(s.singles, single)
 		}
-		s.flush()
+		s.writer.Flush()
 		now := record.Now()
 		if due := previous.Add(plan.Interval); now.Sub(due) > stallThreshold {
 			s.finished.Stalls = append(s.finished.Stalls, record.Stall{Machine: s.machine, Start: due, End: now})
@@ -151,13 +149,5 @@ func (s *sender) sendProbe(flow *record.Flow) {
 	if ingress.isCut.Load() {
 		return
 	}
-	s.writer.Add(ingress.conn, sent.appendDatagram(s.buffers[s.queuedCount][:0], flow.Destination), ingress.Packets.Remote)
-	if s.queuedCount++; s.queuedCount == sendBatchSize {
-		s.flush()
-	}
-}
-
-func (s *sender) flush() {
-	s.writer.Flush()
-	s.queuedCount = 0
+	s.writer.Add(ingress.conn, sent.appendDatagram(s.buffer[:0], flow.Destination), ingress.Packets.Remote)
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	resultInterval = time.Second
+	resultInterval = 250 * time.Millisecond
 	// transitTimeout is how long results wait for the probes that were already sent.
 	transitTimeout = 200 * time.Millisecond
 	// messageQueueCapacity covers many changes of every BFD session of a machine,

@@ -30,7 +30,19 @@ func GetThreadPriority() ThreadPriority {
 // SetElevated gives the calling thread the normal nice value with the shortest
 // time slice or, if isElevated and the process is permitted, SCHED_FIFO or else a
 // negative nice value. It makes only raw system calls and does not allocate.
-func (p ThreadPriority) SetElevated(isElevated bool) {
+func (p ThreadPriority) SetElevated(isElevated bool) { p.setElevated(callingThread, isElevated) }
+
+// ElevateProcess is SetElevated(true) for every current and future thread of this
+// process. Nothing limits their CPU time, so the caller must bound its work.
+func ElevateProcess() error {
+	priority := GetThreadPriority()
+	return forEachThread(func(threadID int) error {
+		priority.setElevated(threadID, true)
+		return nil
+	})
+}
+
+func (p ThreadPriority) setElevated(threadID int, isElevated bool) {
 	candidates := []unix.SchedAttr{
 		{Policy: unix.SCHED_FIFO, Priority: realTimePriority},
 		{Nice: min(elevatedNice, p.normalNice), Runtime: uint64(minimumTimeSlice)},
@@ -41,7 +53,7 @@ func (p ThreadPriority) SetElevated(isElevated bool) {
 	}
 	for _, attributes := range candidates {
 		attributes.Size = unix.SizeofSchedAttr
-		if _, _, errno := unix.RawSyscall(unix.SYS_SCHED_SETATTR, callingThread, uintptr(unsafe.Pointer(&attributes)), 0); errno == 0 {
+		if _, _, errno := unix.RawSyscall(unix.SYS_SCHED_SETATTR, uintptr(threadID), uintptr(unsafe.Pointer(&attributes)), 0); errno == 0 {
 			return
 		}
 	}

@@ -57,7 +57,7 @@ func Start(command *exec.Cmd, machine int, recorder *record.Recorder) (stop func
 // and the process must then exit.
 func Serve(input io.Reader, output io.Writer) error {
 	cpus, err := scheduling.GetAffinity()
-	if err != nil {
+	if err := errors.Join(err, scheduling.ElevateProcess()); err != nil {
 		return err
 	}
 	// No thread that wakes has to wait for Go's scheduler.
