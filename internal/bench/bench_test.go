@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -83,6 +84,12 @@ func TestInvalidOptionsAreRejected(t *testing.T) {
 		if _, err := RunSwitchover(t.Context(), options, SwitchoverOptions{KillCount: 1}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("RunSwitchover returned %v, expected %q", err, expected)
 		}
+	}
+}
+
+func TestLateMarkerStandsForOmittedOnes(t *testing.T) {
+	if actual, expected := addOmittedLatencies([]float64{3, 40, 3, 3, 4}), []float64{3, 3, 3, 4, 10, 20, 30, 40}; !slices.Equal(actual, expected) {
+		t.Errorf("latencies are %v, expected %v", actual, expected)
 	}
 }
 

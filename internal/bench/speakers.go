@@ -39,6 +39,7 @@ func prepareSpeakers(speakers []*emulator.Speaker) {
 type speakerTotals struct {
 	establishedAt, tableSentAt, endOfRIBReceivedAt, lastUpdateAt time.Time
 	sentBytes, receivedBytes, updateCount, announcedCount        int64
+	backlogCount                                                 int
 }
 
 func getSpeakerTotals(speakers []*emulator.Speaker) (totals speakerTotals) {
@@ -48,6 +49,7 @@ func getSpeakerTotals(speakers []*emulator.Speaker) (totals speakerTotals) {
 		totals.tableSentAt = getLatest(totals.tableSentAt, status.TableSentAt)
 		totals.endOfRIBReceivedAt = getLatest(totals.endOfRIBReceivedAt, status.EndOfRIBReceivedAt)
 		totals.lastUpdateAt = getLatest(totals.lastUpdateAt, status.LastUpdateAt)
+		totals.backlogCount += status.BacklogCount
 		totals.sentBytes += status.SentBytes
 		totals.receivedBytes += status.ReceivedBytes
 		totals.updateCount += status.UpdateCount

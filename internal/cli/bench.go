@@ -86,6 +86,7 @@ func newBenchmarkCommand(name, summary string, run benchmarkFunction) *cobra.Com
 	flags.StringVar(&options.Workload.PrefixFile, "prefix-file", "", "plain, gzip or bzip2 text `file` with one prefix on each line")
 	flags.StringVar(&options.Workload.RIBFile, "rib-file", "", "MRT RIB dump `file` whose peers' tables are the feeds")
 	flags.StringVar(&options.Workload.UpdateFile, "update-file", "", "MRT update dump `file` that is repeated as the churn")
+	flags.BoolVar(&options.Workload.StationaryChurn, "stationary-churn", false, "return changed routes to their first attributes, as real feeds do")
 	flags.IntVar(&options.Workload.ExtraCommunities, "extra-communities", 0, "communities added to every route")
 	flags.Uint64Var(&options.Workload.Seed, "seed", 1, "seed of the prefixes, feeds, churn and probes")
 	flags.TextVar(&options.Style, "feed-style", workload.Mixed, "order and packing: mixed, packed, address-ordered or unpacked")

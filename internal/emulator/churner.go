@@ -2,7 +2,9 @@ package emulator
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/workload"
@@ -24,8 +26,9 @@ type Churner struct {
 	mutex sync.Mutex
 	churn *workload.Churn
 	// drawn holds the changes of DrawAhead that Run has not applied.
-	drawn   []workload.Change
-	batches [][]workload.Change
+	drawn        []workload.Change
+	batches      [][]workload.Change
+	appliedCount atomic.Int64
 }
 
 // NewChurner returns a churner for speakers, whose feeds nothing else may change.
@@ -42,19 +45,19 @@ func NewChurner(speakers []*Speaker, seed uint64) *Churner {
 	return churner
 }
 
-// Run applies changesPerSecond until ctx ends, and returns the number of
-// changes. The load is open-loop: it does not depend on how fast the router reads.
-func (c *Churner) Run(ctx context.Context, changesPerSecond int) (appliedCount int) {
+// Run applies changesPerSecond until ctx ends. The load is open-loop: it does
+// not depend on how fast the router reads.
+func (c *Churner) Run(ctx context.Context, changesPerSecond int) {
 	if changesPerSecond <= 0 || c.churn == nil {
 		<-ctx.Done()
-		return 0
+		return
 	}
 	ticker := time.NewTicker(max(churnInterval, time.Second/time.Duration(changesPerSecond)))
 	defer ticker.Stop()
 	for start, drawnCount := time.Now(), 0; ctx.Err() == nil; {
 		count := min(int(time.Since(start).Seconds()*float64(changesPerSecond))-drawnCount, maxChurnBatch)
 		drawnCount += count
-		appliedCount += c.applyNext(count)
+		c.applyNext(count)
 		if count < maxChurnBatch {
 			select {
 			case <-ticker.C:
@@ -62,14 +65,14 @@ func (c *Churner) Run(ctx context.Context, changesPerSecond int) (appliedCount i
 			}
 		}
 	}
-	return appliedCount
 }
 
-// DrawAhead draws the next count changes of Run in advance, since one goroutine
-// cannot both draw and apply 500,000 a second. Do not call Vanish until Run has applied them.
+// DrawAhead draws the next count changes of Run in advance, since drawing takes
+// 1 µs for each. Do not call Vanish until Run has applied them.
 func (c *Churner) DrawAhead(count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.drawn = slices.Grow(c.drawn, count)
 	c.draw(count)
 }
 
@@ -83,17 +86,16 @@ func (c *Churner) draw(count int) {
 	}
 }
 
-func (c *Churner) applyNext(count int) (appliedCount int) {
+func (c *Churner) applyNext(count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.draw(count)
-	appliedCount = min(count, len(c.drawn))
-	for _, change := range c.drawn[:appliedCount] {
+	count = min(count, len(c.drawn))
+	for _, change := range c.drawn[:count] {
 		c.addToBatch(change)
 	}
-	c.drawn = c.drawn[appliedCount:]
+	c.drawn = c.drawn[count:]
 	c.applyBatches()
-	return appliedCount
 }
 
 // Vanish withdraws up to count best paths, restores those of its last call, and returns these changes.
@@ -126,6 +128,9 @@ func (c *Churner) ToggleMarker() (change workload.Change, found bool) {
 	return change, found
 }
 
+// GetAppliedCount returns the number of changes that any method has applied.
+func (c *Churner) GetAppliedCount() int64 { return c.appliedCount.Load() }
+
 // GetHistory returns the history of the changes drawn so far.
 func (c *Churner) GetHistory() workload.History {
 	c.mutex.Lock()
@@ -145,6 +150,7 @@ func (c *Churner) applyBatches() {
 	for position, batch := range c.batches {
 		if len(batch) > 0 {
 			c.speakers[position].Apply(batch)
+			c.appliedCount.Add(int64(len(batch)))
 			c.batches[position] = batch[:0]
 		}
 	}

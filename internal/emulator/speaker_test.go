@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -102,8 +103,8 @@ func TestTableSurvivesRestartsUnderChurn(t *testing.T) {
 	neighbor.WatchStableRoutes()
 	churner := NewChurner([]*Speaker{router}, 1)
 	ctx, stopChurn := context.WithCancel(t.Context())
-	appliedCount := make(chan int)
-	go func() { appliedCount <- churner.Run(ctx, 20_000) }()
+	var churning sync.WaitGroup
+	churning.Go(func() { churner.Run(ctx, 20_000) })
 	for sessionCount := 2; sessionCount <= 5; sessionCount++ {
 		if sessionCount%2 == 0 {
 			router.Prepare()
@@ -113,7 +114,7 @@ func TestTableSurvivesRestartsUnderChurn(t *testing.T) {
 		waitForSession(t, neighbor, sessionCount)
 	}
 	stopChurn()
-	if <-appliedCount == 0 {
+	if churning.Wait(); churner.GetAppliedCount() == 0 {
 		t.Error("the churner applied no change")
 	}
 	waitForTable(t, router, neighbor)

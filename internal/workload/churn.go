@@ -24,6 +24,8 @@ const (
 	// maxDrawAttempts bounds the search for a route, since feeds may be empty.
 	maxDrawAttempts = 1000
 	maxMarkerCount  = 128
+	// With Spec.StationaryChurn, one route in routesPerDeviation has changed attributes.
+	routesPerDeviation = 200
 )
 
 // feedRoute is the route of the feed at a position in Churn.feeds.
@@ -46,6 +48,8 @@ type Churn struct {
 	changed map[uint32][]feedRoute
 	// withdrawn and vanished are the routes that await restoration, oldest first.
 	withdrawn, vanished []feedRoute
+	// deviations lists the routes that left their Initial attributes, oldest first, with Spec.StationaryChurn.
+	deviations []feedRoute
 	// markers are the routes of ToggleMarker, at their announced variants.
 	markers     []feedRoute
 	isMarker    Bitset
@@ -171,8 +175,13 @@ func (c *Churn) drawChange() (feedRoute, bool) {
 		oldest := c.withdrawn[0]
 		c.withdrawn = c.withdrawn[1:]
 		return oldest, true
+	case kind >= withdrawalPercent && kind < newPathPercent && len(c.deviations) > c.universe.Len()*len(c.feeds)/routesPerDeviation:
+		return c.revertOldestDeviation()
 	}
 	chosen, found := c.drawSkewedRoute()
+	if c.universe.Spec.StationaryChurn && found && chosen.variant == Initial && kind >= withdrawalPercent && kind < communityChangePercent {
+		c.deviations = append(c.deviations, chosen)
+	}
 	switch {
 	case !found:
 	case kind < withdrawalPercent:
@@ -184,6 +193,17 @@ func (c *Churn) drawChange() (feedRoute, bool) {
 		chosen.variant = chosen.variant&0xff00 | c.drawOtherGeneration(chosen.variant&0xff)
 	}
 	return chosen, found
+}
+
+// revertOldestDeviation postpones a route that is withdrawn.
+func (c *Churn) revertOldestDeviation() (feedRoute, bool) {
+	oldest := c.deviations[0]
+	c.deviations = c.deviations[1:]
+	if slices.Contains(c.changed[oldest.index], feedRoute{oldest.index, oldest.position, Withdrawn}) {
+		c.deviations = append(c.deviations, oldest)
+		return feedRoute{}, false
+	}
+	return oldest, !c.isMarker.Has(oldest.index)
 }
 
 // drawOtherGeneration returns a value from 1 to 254 that differs from current.

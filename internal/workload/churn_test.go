@@ -77,6 +77,20 @@ func TestChurnMix(t *testing.T) {
 	checkNear(t, "share of the busiest 1% of prefixes", float64(busiestCount)/changeCount, 0.58, 0.1)
 }
 
+func TestStationaryChurnBoundsChangedRoutes(t *testing.T) {
+	universe := newTestUniverse(t, Spec{IPv4Prefixes: 20_000, FeedCount: 20, StationaryChurn: true})
+	feeds := newTestFeeds(universe)
+	churn, changed := NewChurn(feeds, 1), map[routeKey]bool{}
+	for range 300_000 {
+		if change, _ := churn.Next(); change.Variant == Initial {
+			delete(changed, routeKey{change.Feed, change.Index})
+		} else if change.Variant != Withdrawn && feeds[change.Feed].Announces(change.Index, Initial) {
+			changed[routeKey{change.Feed, change.Index}] = true
+		}
+	}
+	checkNear(t, "changed route count", float64(len(changed)), float64(universe.Len()*len(feeds)/routesPerDeviation), 50)
+}
+
 func TestVanishRestoresPreviousRoutes(t *testing.T) {
 	universe := newTestUniverse(t, Spec{IPv4Prefixes: 20_000, FeedCount: 4})
 	churn := NewChurn(newTestFeeds(universe), 1)

@@ -51,6 +51,11 @@ type Spec struct {
 	SingleHomedFraction float64 `yaml:"single_homed_fraction,omitempty" json:"single_homed_fraction,omitempty"`
 	// ExtraCommunities lengthens the community list of every route.
 	ExtraCommunities int `yaml:"extra_communities,omitempty" json:"extra_communities,omitempty"`
+	// StationaryChurn returns changed routes to their initial attributes, so that the
+	// number of attribute sets stays level, as in real feeds. It is off by default,
+	// since the targets are set for the harder churn. Turn it on to tell a leak from
+	// growth of the live data (journal/hour-of-churn.md).
+	StationaryChurn bool `yaml:"stationary_churn,omitempty" json:"stationary_churn,omitempty"`
 	// FeedCount is the number of feeds in the whole run. The single-homed
 	// prefixes are divided among the feed IDs below it.
 	FeedCount int `yaml:"-" json:"feed_count"`
