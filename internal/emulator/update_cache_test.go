@@ -41,13 +41,13 @@ func TestCachedUpdatesEqualDecodedOnes(t *testing.T) {
 	}
 	feed, cache, random := universe.NewFeed(workload.FeedSpec{AS: routerAS}), NewUpdateCache(universe), rand.New(rand.NewPCG(1, 2))
 	nextHops, hitCount, messageCount := routerNextHops, 0, 0
-	for speaker := range 20 {
+	for speaker := range 60 {
 		nextHops = [...]netip.Addr{nextHops[0].Next(), nextHops[1].Next()}
 		cached := newAdjRIBIn(&Config{Feed: feed, PeerNextHops: nextHops, DigestStride: 1, UpdateCache: cache})
 		plain := newAdjRIBIn(&Config{Feed: feed, PeerNextHops: nextHops, DigestStride: 1})
 		var cachedUpdates, plainUpdates pendingUpdates
 		for _, message := range encodeUpdates(feed, nextHops) {
-			if choice := random.IntN(40); choice == 0 {
+			if choice := random.IntN(300); choice == 0 {
 				continue
 			} else if choice == 1 {
 				message[bgp.HeaderLength+random.IntN(len(message)-bgp.HeaderLength)] ^= 1 << random.IntN(8)
@@ -65,7 +65,7 @@ func TestCachedUpdatesEqualDecodedOnes(t *testing.T) {
 			t.Fatalf("speaker %d differs with the cache: counters %+v, expected %+v", speaker, cached.counters, plain.counters)
 		}
 	}
-	if hitCount < messageCount*3/4 {
-		t.Errorf("%d of %d UPDATEs were cached, expected three quarters", hitCount, messageCount)
+	if hitCount < messageCount/2 {
+		t.Errorf("%d of %d UPDATEs were cached, expected at least half", hitCount, messageCount)
 	}
 }

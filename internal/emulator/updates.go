@@ -6,8 +6,13 @@ import (
 	"nsfr/internal/bgp"
 )
 
-// blockPrefixCount is the number of prefixes at which a decodedBlock is finished.
-const blockPrefixCount = 2048
+const (
+	// blockPrefixCount is the number of prefixes at which a decodedBlock is finished.
+	blockPrefixCount = 2048
+	// lookupInterval sections are decoded after each cache miss. Churn repeats single
+	// UPDATEs, and hits on those would break a new series into tiny blocks.
+	lookupInterval = 32
+)
 
 // pendingUpdates are received UPDATEs that the Adj-RIB-In does not reflect yet.
 // Either decoder or cached is empty.
@@ -25,7 +30,7 @@ func (a *adjRIBIn) processUpdate(pending *pendingUpdates, message []byte) error 
 		return nil
 	}
 	a.lastUpdateAt = a.now
-	if a.cache != nil {
+	if a.cache != nil && len(pending.decoder.block.sections)%lookupInterval == 0 {
 		if found := a.cache.find(message); found.extend(message, &a.nextHops) {
 			a.applyPending(pending)
 			pending.cached = found

@@ -1,30 +1,31 @@
 // Package stallmonitor measures the time that a machine's CPUs lose to a
 // hypervisor or to the kernel, as evidence beside a violated promise.
 //
-// It runs in a child process, so that no garbage collection or goroutine of the
-// lab delays it. Start is the parent's side and Serve the child's. The child
+// It runs in a child process, because the lab process lowers the priority of all
+// its threads. Start is the parent's side and Serve the child's. The child
 // writes one JSON record.MachineDelay on each line, and exits when its input closes.
 package stallmonitor
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/record"
 	"nsfr/internal/scheduling"
+	"nsfr/internal/wait"
 )
 
-const (
-	// delayQueueCapacity covers the delays of several seconds, in case the parent does not read.
-	delayQueueCapacity = 1 << 12
-	// otherGoroutineCount counts the goroutines of the child that watch no CPU.
-	otherGoroutineCount = 3
-)
+// reportInterval is also the length of a sample of steal time.
+const reportInterval = 250 * time.Millisecond
 
 // Start starts command, which must run Serve on its standard input and output,
 // and adds its delays to recorder until stop is called.
@@ -53,25 +54,31 @@ func Start(command *exec.Cmd, machine int, recorder *record.Recorder) (stop func
 	return func() error { return errors.Join(input.Close(), <-exited) }, nil
 }
 
-// Serve watches every CPU that this process may use. It returns when input ends,
-// and the process must then exit.
+// Serve watches every CPU that this process may use, until input ends.
 func Serve(input io.Reader, output io.Writer) error {
-	cpus, err := scheduling.GetAffinity()
-	if err := errors.Join(err, scheduling.ElevateProcess()); err != nil {
+	system, systemErr := procfs.NewDefaultFS()
+	cpus, affinityErr := scheduling.GetAffinity()
+	if err := errors.Join(systemErr, affinityErr); err != nil {
 		return err
 	}
-	// No thread that wakes has to wait for Go's scheduler.
-	runtime.GOMAXPROCS(len(cpus) + otherGoroutineCount)
-	delays := make(chan record.MachineDelay, delayQueueCapacity) // It is never closed.
-	for _, cpu := range cpus {
-		go watchCPU(cpu, delays)
-	}
-	go watchStealTime(cpus, delays)
+	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
-		for encoder := json.NewEncoder(output); ; {
-			_ = encoder.Encode(<-delays) // If the parent has exited, input ends too.
-		}
+		_, _ = io.Copy(io.Discard, input) // An error ends the input too.
+		cancel()
 	}()
-	_, err = io.Copy(io.Discard, input)
-	return err
+	var watchers errgroup.Group
+	sources := []func() []record.MachineDelay{(&stealWatcher{system: system, cpus: cpus}).takeDelays}
+	for _, cpu := range cpus {
+		watcher := &stallWatcher{cpu: cpu}
+		sources = append(sources, watcher.takeDelays)
+		watchers.Go(func() error { return watcher.run(ctx) })
+	}
+	for encoder := json.NewEncoder(output); wait.Sleep(ctx, reportInterval) == nil; {
+		for _, takeDelays := range sources {
+			for _, delay := range takeDelays() {
+				_ = encoder.Encode(delay) // If the parent has exited, input ends too.
+			}
+		}
+	}
+	return watchers.Wait()
 }

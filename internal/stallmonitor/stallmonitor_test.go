@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"nsfr/internal/fastpath"
 	"nsfr/internal/record"
 	"nsfr/internal/record/recordtest"
 	"nsfr/internal/testwait"
@@ -29,6 +30,9 @@ func TestMain(m *testing.M) {
 
 // To the monitor, SIGSTOP looks like a paused virtual machine.
 func TestPauseIsRecordedAsAStall(t *testing.T) {
+	if !fastpath.CanDetach {
+		t.Skip("this build measures no stalls")
+	}
 	const pause = 200 * time.Millisecond
 	recorder, command := recordtest.NewRecorder(recordtest.New(t, "routers: [{name: edge}]"), 0), exec.Command(os.Args[0], childArgument)
 	stop, err := Start(command, 3, recorder)
