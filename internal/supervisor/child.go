@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/fabric"
+	"nsfr/internal/scheduling"
 	"nsfr/internal/wait"
 )
 
@@ -120,7 +121,7 @@ func (c *child) start() (*exec.Cmd, error) {
 		command.Env = append(command.Environ(), "GOMAXPROCS=1")
 	}
 	command.Stdout, command.Stderr = log, log
-	return command, command.Start()
+	return command, scheduling.RunWithTimerSlack(scheduling.BulkTimerSlack, command.Start)
 }
 
 // waitForExit waits in the network poller, whereas Wait would occupy a thread

@@ -1,0 +1,32 @@
+package scheduling
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// BulkTimerSlack is the time by which the sleeps of a bulk process may end late.
+// Without it, the 20 µs sleeps of the Go runtime's monitor thread cause a third
+// of a router's context switches (journal/fleet-density.md). It affects neither
+// a timerfd nor a real-time thread.
+const BulkTimerSlack = time.Millisecond
+
+// RunWithTimerSlack calls function on a thread with the given timer slack. Every
+// thread of a process that function starts inherits it.
+func RunWithTimerSlack(slack time.Duration, function func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := setTimerSlack(slack); err != nil {
+		return err
+	}
+	return errors.Join(function(), setTimerSlack(0))
+}
+
+// setTimerSlack applies to the calling thread. Zero restores its initial value.
+func setTimerSlack(slack time.Duration) error {
+	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0))
+}
