@@ -3,7 +3,6 @@ package lab
 import (
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"sort"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"nsfr/internal/api"
 	"nsfr/internal/scheduling"
 	"nsfr/internal/topology"
 	"nsfr/internal/wait"
@@ -21,9 +19,8 @@ import (
 
 // Dozens of full-table routers that start together on one machine starve each
 // other's heartbeats and never converge (journal/fleet-cold-start.md). A cold
-// start therefore takes a few routers at a time, in two passes. In the first, each
-// router learns the network's routes over its links, and then connects its full
-// feeds, so that it advertises only those of their routes that are better. The
+// start therefore takes a few routers at a time, in two passes. The first starts
+// each router with its links and full feeds, which settles most best paths. The
 // second connects the partial feeds, so that they receive the table only once.
 const (
 	// startingRoutesPerCPU bounds the routes that a pass transfers at one time.
@@ -81,7 +78,7 @@ func (l *Lab) runColdStart(ctx context.Context) error {
 	if err := l.runPass(ctx, firstRouters, launchPass); err != nil {
 		return err
 	}
-	if l.Topology.File.GetMachineCount() > 1 || l.hasLargeTable() && len(otherRouters) > 0 {
+	if l.Topology.File.GetMachineCount() > 1 {
 		if err := l.waitForRouters(ctx, firstRouters, 0, quiet, l.agree); err != nil {
 			return err
 		}
@@ -96,11 +93,8 @@ func (l *Lab) runColdStart(ctx context.Context) error {
 	return l.runPass(ctx, l.Routers, partialFeedPass)
 }
 
-// hasLargeTable reports whether tables, and not processes, are the main cost of a launch.
-func (l *Lab) hasLargeTable() bool { return launchTableCount*l.Universe.Len() >= startingRoutesPerCPU }
-
 // splitAtFirstTable divides this machine's routers after the first router of the
-// topology that has a full feed. In a large fleet its table spreads alone.
+// topology that has a full feed. On several machines its table spreads alone.
 // Otherwise every reflector would send a table of its own to every other.
 func (l *Lab) splitAtFirstTable() (first, others []*Router) {
 	count := len(l.Routers)
@@ -169,27 +163,8 @@ func (r *Router) launch(ctx context.Context) error {
 	if err := r.start(ctx); err != nil {
 		return err
 	}
-	if r.lab.hasLargeTable() && len(r.Links) > 0 {
-		_ = wait.Retry(ctx, firstTransferTimeout, r.checkEarlierTables) // The order only saves work.
-	}
 	r.connectNeighbors(ctx, r.listNeighbors(false))
 	return nil
-}
-
-// checkEarlierTables requires the table of each adjacent router that precedes this one in the topology.
-func (r *Router) checkEarlierTables(ctx context.Context) error {
-	sleepErr := wait.Sleep(ctx, pollInterval)
-	status, err := r.GetStatus(ctx)
-	for _, link := range r.Links {
-		near, far := link.GetEnds(r.Router)
-		hasTable := slices.ContainsFunc(status.BGP.Neighbors, func(session api.Neighbor) bool {
-			return session.Port == near.Port && len(session.Families) > 0 && session.Families[0].EndOfRIBReceived
-		})
-		if far.Router.Index < r.Index && !hasTable {
-			return fmt.Errorf("the table of %s is incomplete", far.Router.Name)
-		}
-	}
-	return errors.Join(sleepErr, err)
 }
 
 // connectNeighbors gives neighbors their configured behavior and waits for their

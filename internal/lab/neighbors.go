@@ -31,7 +31,7 @@ func (l *Lab) startNeighbors(context.Context) error {
 	caches := l.createUpdateCaches()
 	for _, neighbor := range l.Topology.GetNeighborsOn(l.options.Machine) {
 		behavior := neighbor.Behavior
-		behavior.LinkCut = behavior.LinkCut || len(l.Topology.Routers) > 1 // The cold start connects it.
+		behavior.LinkCut = behavior.LinkCut || l.isDeferred(neighbor)
 		speaker, err := emulator.Start(emulator.Config{
 			Feed:             l.Universe.NewFeed(neighbor.Feed),
 			RouterID:         neighbor.RouterID,
