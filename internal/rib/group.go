@@ -148,17 +148,16 @@ type batchMessage struct {
 	needsNextHop bool
 }
 
-// publish applies the table's publications and wakes the members. It locks once,
-// because each turn can wait behind every encoder.
+// publish applies the table's publications. It locks once, because each turn
+// can wait behind every encoder.
 func (t *table) publish(queue []publication) {
 	t.export.mutex.Lock()
+	defer t.export.mutex.Unlock()
 	for _, item := range queue {
 		if item.table == t {
 			t.export.publishRoutes(item.routes)
 		}
 	}
-	t.export.mutex.Unlock()
-	t.export.wakeMembers()
 }
 
 func (e *exportTable) publishRoutes(routes []publishedRoute) {

@@ -10,16 +10,13 @@ import (
 	"nsfr/internal/wakeup"
 )
 
-// minPublishInterval coalesces the changes of a burst, so that a session makes
-// at most 10 small writes each second (journal/fleet-density.md).
-const minPublishInterval = 100 * time.Millisecond
-
 // publisher programs the FIB, and releases routes for export once the cards
 // hold them. Selection continues meanwhile.
 type publisher struct {
 	fib FIB
 	// wake signals a publication, and expedite one that must not be delayed.
 	wake, expedite wakeup.Signal
+	pacer          pacer
 
 	// programMutex serializes FIB.Program and guards lastSequence.
 	programMutex sync.Mutex
@@ -90,14 +87,15 @@ func (p *publisher) run(ctx context.Context) {
 			return
 		case <-p.wake:
 		}
-		interval := time.After(minPublishInterval)
+		deadline := time.Now().Add(p.pacer.getPublishInterval(time.Now()))
 		if p.publishQueue(ctx) != nil {
 			return
 		}
 		select {
 		case <-ctx.Done():
 		case <-p.expedite:
-		case <-interval:
+		case <-time.After(time.Until(deadline)):
+			p.pacer.observeTimer(deadline, time.Now())
 		}
 	}
 }
@@ -119,6 +117,12 @@ func (p *publisher) publishQueue(ctx context.Context) error {
 	for _, table := range changedTables {
 		if table != nil {
 			table.publish(queue)
+		}
+	}
+	// A session that wakes after both families are published makes one write.
+	for _, table := range changedTables {
+		if table != nil {
+			table.export.wakeMembers()
 		}
 	}
 	for _, item := range queue {

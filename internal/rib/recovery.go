@@ -74,6 +74,8 @@ func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
 // ahead of the running pass, which lasts long while tables arrive. It does not block.
 func (r *RIB) ExpediteSweeps() {
 	r.selector.isInterrupted.Store(true)
+	r.publisher.pacer.reset()
+	r.publisher.expedite.Notify()
 	r.selector.expedite.Notify()
 }
 

@@ -10,19 +10,12 @@ import (
 	"nsfr/internal/wakeup"
 )
 
-const (
-	// minPassInterval coalesces the changes of a burst into fewer FIB batches.
-	minPassInterval = 4 * time.Millisecond
-	// backlogPassInterval applies instead while a session has a backlog. The CPU
-	// is then short, and a large pass costs less for each prefix.
-	backlogPassInterval = 100 * time.Millisecond
-	// selectionBatchSize is the number of prefixes that a worker selects together.
-	selectionBatchSize = 1024
-)
+// selectionBatchSize is the number of prefixes that a worker selects together.
+const selectionBatchSize = 1024
 
 // selector is the state of the goroutine that runs selection passes.
 type selector struct {
-	// wake requests a pass, and expedite ends backlogPassInterval.
+	// wake requests a pass, and expedite one that must not be delayed.
 	wake, expedite wakeup.Signal
 	// isInterrupted makes the pass select the abandoned entries before it continues.
 	isInterrupted atomic.Bool
@@ -51,24 +44,25 @@ func (s *selector) takeBarriers() (barriers []func()) {
 }
 
 func (r *RIB) runSelector() {
-	var previousBulkBatchCount uint64
+	var bulkBatchCount uint64
 	for {
 		select {
 		case <-r.done:
 			return
 		case <-r.selector.wake:
 		}
-		start, bulkBatchCount := time.Now(), r.bulkBatchCount.Load()
-		r.runPass()
-		time.Sleep(minPassInterval - time.Since(start))
-		if bulkBatchCount != previousBulkBatchCount {
-			select {
-			case <-r.done:
-			case <-r.selector.expedite:
-			case <-time.After(backlogPassInterval - time.Since(start)):
-			}
+		start := time.Now()
+		interval := r.publisher.pacer.getPassInterval(start)
+		// While a session has a backlog, large passes leave it more of the CPU.
+		if count := r.bulkBatchCount.Load(); count != bulkBatchCount {
+			bulkBatchCount, interval = count, maxPassInterval
 		}
-		previousBulkBatchCount = bulkBatchCount
+		r.runPass()
+		select {
+		case <-r.done:
+		case <-r.selector.expedite:
+		case <-time.After(interval - time.Since(start)):
+		}
 	}
 }
 

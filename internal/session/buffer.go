@@ -34,14 +34,14 @@ func (b *readBuffer) extend(byteCount int) []byte {
 }
 
 // discard drops byteCount bytes of input. A read that filled the buffer
-// suggests more input, and one that ended with a whole message suggests none.
+// suggests more input, and a small one that ended with a whole message suggests none.
 func (b *readBuffer) discard(byteCount int) {
 	rest, wasFull := b.data[byteCount:], len(b.data) == cap(b.data)
 	switch {
 	case wasFull && b.large == nil:
 		b.large, _ = largeBuffers.Get().(*[largeBufferSize]byte)
 		b.data = b.large[:0]
-	case !wasFull && len(rest) == 0:
+	case len(b.data) < smallBufferSize && len(rest) == 0:
 		b.shrink()
 	}
 	b.data = append(b.data[:0], rest...)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"nsfr/internal/bgp"
+	"nsfr/internal/rawconn"
 	"nsfr/internal/route"
 )
 
@@ -52,7 +53,7 @@ type connection struct {
 
 func startConnection(peer *Peer, id connectionID, socket net.Conn) *connection {
 	c := &connection{
-		peer: peer, id: id, socket: socket,
+		peer: peer, id: id, socket: rawconn.Wrap(socket),
 		readerDone:  make(chan struct{}),
 		writerTasks: make(chan func(), writerQueueCapacity),
 		writeLock:   make(chan struct{}, 1),
