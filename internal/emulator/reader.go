@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"nsfr/internal/bgp"
 )
@@ -65,12 +66,13 @@ func (c *connection) read(raw syscall.RawConn, partial []byte, timeout time.Dura
 		}
 	}
 	var workspace *readWorkspace
-	var size int
-	var readError error
+	var size uintptr
+	var errno syscall.Errno
 	err := raw.Read(func(descriptor uintptr) bool {
 		workspace = readWorkspaces.Get().(*readWorkspace)
-		size, readError = syscall.Read(int(descriptor), workspace.buffer[len(partial):readBufferSize])
-		if errors.Is(readError, syscall.EAGAIN) {
+		// A raw system call, for the reason that package rawconn gives.
+		size, _, errno = syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&workspace.buffer[len(partial)])), uintptr(readBufferSize-len(partial)))
+		if errno == syscall.EAGAIN {
 			readWorkspaces.Put(workspace)
 			return false
 		}
@@ -79,12 +81,12 @@ func (c *connection) read(raw syscall.RawConn, partial []byte, timeout time.Dura
 	switch {
 	case err != nil:
 		return nil, 0, err
-	case readError != nil:
-		return nil, 0, readError
+	case errno != 0:
+		return nil, 0, errno
 	case size == 0:
 		return nil, 0, io.EOF
 	}
-	return workspace, copy(workspace.buffer[:], partial) + size, nil
+	return workspace, copy(workspace.buffer[:], partial) + int(size), nil
 }
 
 // waitUntilReading blocks while the behavior forbids reading. It returns false if the session ends.

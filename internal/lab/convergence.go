@@ -78,15 +78,16 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 		timeout = l.getDefaultTimeout()
 	}
 	start, reportedAt := time.Now(), time.Now()
-	activities := make([]uint64, len(routers))
+	observations := make([]observation, len(routers))
+	// After a bad observation, goodCount is -1, and only the routers that failed are observed until they pass.
 	for goodCount := 0; ; {
-		reasons := findConvergenceErrors(ctx, routers, activities, required)
+		reasons := findConvergenceErrors(ctx, routers, observations, required, goodCount < 0)
 		ready, err := agree(ctx, "convergence", len(reasons) == 0)
 		if err != nil {
 			return err
 		}
 		if goodCount++; !ready {
-			goodCount = 0
+			goodCount = -1
 		}
 		state := "other machines"
 		if len(reasons) > 0 {
@@ -115,30 +116,42 @@ func getPollInterval(routers []*Router) time.Duration {
 	return max(pollInterval, interval)
 }
 
-// findConvergenceErrors returns one reason for each router that has not converged. It
-// compares each router's activity with activities, and updates that.
-func findConvergenceErrors(ctx context.Context, routers []*Router, activities []uint64, required condition) []error {
-	reasons := make([]error, len(routers))
+// observation is what a wait last saw of one router.
+type observation struct {
+	// err is nil if the router had converged.
+	err      error
+	activity uint64
+}
+
+// findConvergenceErrors updates observations, and returns one reason for each router that has not converged.
+func findConvergenceErrors(ctx context.Context, routers []*Router, observations []observation, required condition, skipsConverged bool) (reasons []error) {
 	var group sync.WaitGroup
 	for index, router := range routers {
-		if router.IsOutOfService() {
-			continue
+		if observed := &observations[index]; observed.err != nil || !skipsConverged {
+			group.Go(func() { observed.err = router.checkConverged(ctx, required, &observed.activity) })
 		}
-		group.Go(func() {
-			status, err := router.GetStatus(ctx)
-			if err == nil && required&recovered != 0 {
-				err = router.checkRecovered(status)
-			}
-			if err == nil && required&quiet != 0 {
-				err = router.checkQuiet(status, &activities[index])
-			}
-			if err != nil {
-				reasons[index] = fmt.Errorf("%s: %w", router.Name, err)
-			}
-		})
 	}
 	group.Wait()
-	return slices.DeleteFunc(reasons, func(err error) bool { return err == nil })
+	for index, observed := range observations {
+		if observed.err != nil {
+			reasons = append(reasons, fmt.Errorf("%s: %w", routers[index].Name, observed.err))
+		}
+	}
+	return reasons
+}
+
+func (r *Router) checkConverged(ctx context.Context, required condition, lastActivity *uint64) error {
+	if r.IsOutOfService() {
+		return nil
+	}
+	status, err := r.GetStatus(ctx)
+	if err == nil && required&recovered != 0 {
+		err = r.checkRecovered(status)
+	}
+	if err == nil && required&quiet != 0 {
+		err = r.checkQuiet(status, lastActivity)
+	}
+	return err
 }
 
 func (r *Router) checkRecovered(status Status) error {
