@@ -13,7 +13,9 @@ import (
 const (
 	churnInterval = time.Millisecond
 	// maxChurnBatch bounds the changes drawn at once by a churner that has fallen behind.
-	maxChurnBatch = 4096
+	maxChurnBatch = 16384
+	// minParallelBatch is the number of changes for one speaker that is worth a goroutine.
+	minParallelBatch = 32
 )
 
 // Churner applies a workload.Churn to the speakers of one router. Its methods
@@ -147,11 +149,15 @@ func (c *Churner) addToBatch(change workload.Change) {
 }
 
 func (c *Churner) applyBatches() {
+	var group sync.WaitGroup
 	for position, batch := range c.batches {
-		if len(batch) > 0 {
+		c.appliedCount.Add(int64(len(batch)))
+		if len(batch) >= minParallelBatch {
+			group.Go(func() { c.speakers[position].Apply(batch) })
+		} else if len(batch) > 0 {
 			c.speakers[position].Apply(batch)
-			c.appliedCount.Add(int64(len(batch)))
-			c.batches[position] = batch[:0]
 		}
+		c.batches[position] = batch[:0]
 	}
+	group.Wait()
 }
