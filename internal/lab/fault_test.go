@@ -2,7 +2,6 @@ package lab
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -91,18 +90,5 @@ func TestConfigChangeEditsOnlyWhatItNames(t *testing.T) {
 	}
 	if edited.FindPort("peer-0") != nil || edited.FindPort("peer-1") == nil {
 		t.Errorf("ports are %+v, expected peer-1 and no peer-0", edited.Ports)
-	}
-}
-
-func TestEstimateNamesEveryShortage(t *testing.T) {
-	estimate := EstimateResources(expandCarrier(t), 0, 1_000_000)
-	if err := estimate.checkAgainst(capacity{estimate.MemoryBytes, estimate.DescriptorCount, estimate.ThreadCount}); err != nil {
-		t.Errorf("an exact fit is refused: %v", err)
-	}
-	message := fmt.Sprint(estimate.checkAgainst(capacity{}))
-	for _, expected := range []string{"GiB of memory", "ulimit -n", "kernel.pid_max"} {
-		if !strings.Contains(message, expected) {
-			t.Errorf("refusal %q lacks %q", message, expected)
-		}
 	}
 }

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
-	"sync"
-	"time"
 
 	"nsfr/internal/checker"
 	"nsfr/internal/record"
@@ -47,65 +44,6 @@ func (l *Lab) startObserving(ctx context.Context) error {
 		return nil
 	})
 	return errors.Join(err, l.WaitForMachines(ctx, "start"))
-}
-
-// recordFault records effect on router. The returned function records its end.
-func (l *Lab) recordFault(router *Router, effect record.Fault) (recordEnd func()) {
-	effect.Router = router.Name
-	l.Logf("%s: %s", router.Name, effect.Description)
-	markRepaired := l.Recorder.AddFault(effect)
-	router.effects.add(&effect)
-	return sync.OnceFunc(func() {
-		markRepaired()
-		router.effects.remove(&effect)
-	})
-}
-
-// effectSet holds the recorded faults of a router that have not ended.
-type effectSet struct {
-	mutex     sync.Mutex
-	effects   []*record.Fault
-	changedAt time.Time
-}
-
-func (s *effectSet) add(effect *record.Fault) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.effects = append(s.effects, effect)
-}
-
-func (s *effectSet) remove(effect *record.Fault) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.effects = slices.DeleteFunc(s.effects, func(other *record.Fault) bool { return other == effect })
-	s.changedAt = time.Now()
-}
-
-func (s *effectSet) containsFunc(matches func(*record.Fault) bool) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.effects, matches)
-}
-
-// isRecent reports whether a fault is in force or ended less than period ago.
-func (s *effectSet) isRecent(period time.Duration) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.effects) > 0 || time.Since(s.changedAt) < period
-}
-
-// hasEffect reports whether a fault of one of kinds is in force on port, or on
-// the router as a whole if port is empty.
-func (r *Router) hasEffect(port string, kinds ...record.FaultKind) bool {
-	return r.effects.containsFunc(func(effect *record.Fault) bool {
-		return effect.Port == port && slices.Contains(kinds, effect.Kind)
-	})
-}
-
-func (r *Router) isCardDisabled(slot int) bool {
-	return r.effects.containsFunc(func(effect *record.Fault) bool {
-		return effect.Kind == record.CardOutage && effect.Card == slot
-	})
 }
 
 // SaveRecord writes this machine's record so far to the lab's directory.

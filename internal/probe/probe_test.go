@@ -168,6 +168,16 @@ func TestOwnStallLosesNoProbe(t *testing.T) {
 	}
 }
 
+func TestSingleProbesAreRecordedWithoutCollect(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, func(payload) bool { return true })
+	h.startFlow("192.0.2.1", 100)
+	testwait.Until(t, "single probes and their arrivals are recorded", func() bool {
+		results := h.recorder.GetRecord()
+		return len(results.Flows) > 10 && countLostProbes(results) == 0
+	})
+}
+
 func TestLinkCutFailsBFD(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, nil)
