@@ -36,6 +36,36 @@ about 160,000 solutions. That does not rescue a fleet: 160,000 x 5.6 ms is 15 co
 therefore keep a sample, drawn anew for each dump, and digests of the whole tables. The cycle of single probes
 shrinks with the number of neighbors for the same reason.
 
+A run of 400 routers still took 30 core-minutes, nearly all for single probes. Each row adds to those above it. The input
+was one five-minute record with 46,073 flows and thousands of session failures. Each is one run on a busy machine, and
+all gave the same verdicts and measurements.
+
+| Change | Core-seconds |
+| --- | --- |
+| Before | 528 |
+| Paths share their attributes and cluster lists. Routers start one after another, which explores fewer paths. A view lists outages instead of visiting 24,000 sessions. Adjacent flows go to one worker. | 233 |
+| Flows are judged in group order (14,442 groups for 23,873 prefixes). Peerings are flat values. A router with unchanged feeds reuses its imports from the initial solution. | 123 |
+
+I expected the first row to reach 1 ms for each solution, from counting allocations. It took about 4 ms: importing 2,500
+routes followed pointers through 21,000 sessions' configs, and missed the cache at every step. Two faster designs were
+not built. Starting from the initial solution and propagating only the differences is no longer a cold start. Letting
+all machines probe the same prefixes checks fewer.
+
+## Record size
+
+The full fleet run has about 11M changes and 480,000 single probes, which would have taken about 70 MB.
+
+| Stream | Before | After | Change |
+| --- | --- | --- | --- |
+| Single probe | 47 bytes | 17 | Columns instead of JSON |
+| Change | 4 bytes | about 1 | XOR with a replay of the generator, which leaves the times |
+
+No general compressor helps with changes, whose prefix, neighbor and variant are about 27 random bits. Dropping the
+changes of prefixes that no probe or dump samples would have tied the record to the checker's rules. XOR is lossless
+even where the prediction is wrong, and a checksum detects a generator that has changed since the run.
+
+## Config histories
+
 Config histories need no search, because acknowledgements carry revisions. A test compares that check with
 Porcupine on 3,000 random histories.
 

@@ -45,11 +45,41 @@ others of a busy 32-vCPU guest, four kills each, one build after the other:
 Halving the emulators' work did not shorten the recovery, so they keep parsing as the bytes arrive. They need about
 1.2 s on 8 cores, and would limit a router that came near that.
 
+## Dense fleets
+
+With 12 routers at 1M prefixes and 672 neighbors, the lab took 31% of all CPU time in the cold start. Nearly half of the
+lab process's time went to cache misses in the prefix index and the bitsets.
+
+| Change | Effect |
+| --- | --- |
+| Speakers of one router share decoded UPDATEs, and compare bytes instead of parsing | 97% of the UPDATEs of a cold start or a burst are not decoded, and about 75% in a recovery |
+| A stale bitset in place of a fresh one | Outside restarts, a route touches one bitset and not two |
+| Transfers skip absent groups by a bitset, and prefetch 128 units | Encoding in the cold start: 41 to 23 core-seconds |
+| Neighbors on different cards share their UDP sockets | Idle probe process: 0.45 to 0.27 cores, together with a rewrite of the BFD engine. Most of the rest is the kernel's `sendmmsg`. |
+| Memory samples read `statm` instead of `smaps_rollup` | About 0.1 cores. A thread at nice 15 also no longer holds a card's memory-map lock. |
+| A wait polls only the routers that it still lacks | Not measured |
+
+The first two together took reading in the cold start from 103 to 50 core-seconds. These are single profiles.
+
+The cache at first gained nothing in a burst. Churn repeats single UPDATEs, so the first reader of a new series kept
+hitting old blocks, and cut the series into pieces too small to keep. It now decodes 32 UPDATEs after each miss.
+
+Writing a burst costs as much as reading it at 672 neighbors, because nearly every change is a TCP segment of its own.
+Batching them would also lighten the router's load, so that stays.
+
 ## Churn at 500,000 changes/s
 
 Aiming half of the changes at best paths means comparing 60 paths for each. One goroutine that drew and applied changes
 reached 415,000 a second. `nsfr bench churn` now draws up to 16M changes in advance, and always reports the rate that it
 achieved.
+
+That rate was 490,000 to 499,900, which I read as the generator's limit. It was not: offered 2M, the same loop applied
+1.65M a second. A rate measured to the end of a run is always a little below the offered one. Applying large batches in
+parallel reaches 2.36M, at which the router used about 7 of its 8 cores and still kept up (one run of 5 s).
+
+Three figures were unsound, all in the router's favor. The rate counted what the neighbors applied, whether or not the
+router read it. The backlog left out the socket buffers: in one period it showed 357 changes of 24,258. And no marker is
+sent while one is late, so a long stall was a single sample of the p99.
 
 ## Fairness to slower daemons
 

@@ -36,6 +36,19 @@ order by size. So they may cost 10% there. A bound is worth that.
 Every new full feed changes best paths, and each change goes to every connected neighbor. 54 of an edge router's 58
 external neighbors have partial feeds. Connected after the full feeds have settled, they receive the table about once.
 
+## Failed: uplinks before feeds
+
+A new edge router advertises its own feeds' routes until its uplinks' better ones arrive, and then withdraws most. Taking
+the uplinks' tables first looked like much less work. Seven edge routers and two reflectors, links of 20 Mbit/s, one run
+each at the same time on 8 cores each:
+
+| Order | Cold start | Edge routers, core-seconds | Reflectors |
+| --- | --- | --- | --- |
+| Together (kept) | 34 s | 116 | 51 |
+| Uplinks first (commit 793ab41) | 45 s | 122 | 46 |
+
+What did cut the work was the lab's own share ([emulator-cost.md](emulator-cost.md)).
+
 ## A wrong guess
 
 Twice, thousands of BFD sessions between machines failed in the first 10 to 25 s of a run. I blamed 40 reflectors

@@ -25,6 +25,32 @@ During the hour none of 36M probes was lost, no session dropped, and the final t
 FIBs had a median of 5.1 ms, a p99 of 20.4 ms and one unexplained maximum of 6.0 s.
 
 The failure came after the final dump, while the lab collected and saved the hour's record: all 60 BFD sessions went down
-twice, which violated P2 and raised the peak PSS to 1,936 MiB. The cards logged that their detection time expired. The
-probable cause is a stall of the probe process, which also runs the neighbors' BFD and returns the whole hour's results in
-one message. That is unconfirmed; collecting the results periodically would test it.
+twice, which violated P2 and raised the peak PSS to 1,936 MiB. The cards logged that their detection time expired.
+
+The probe process, which also runs the neighbors' BFD, held the whole hour's results. The same number of single probes in
+170 s stalled its probes for up to 509 ms, but BFD survived that run, so the cause is likely and not proven.
+[probe-gaps.md](probe-gaps.md) has the fix. The latency of 6 s was not reproduced. The lab process, which times the
+markers, grew one slice of changes to over 1 GB. Such a copy cannot be preempted, and stops the process if a garbage
+collection starts meanwhile. The recorder now keeps the parts separately.
+
+## Is real churn like that?
+
+No. The full feed of the rrc06 dump of 2015 has 85,838 attribute sets for 536,844 prefixes. During the 1,266 changes of
+the next five minutes the count stays between 85,832 and 85,846, and ends where it began.
+
+The other update dumps have no table, so this counts only announcements that change a route seen earlier:
+
+| Dump, five minutes each | Back to an earlier set of the route | To a set of other routes | To a new set | Net change in live sets, with withdrawals |
+| --- | --- | --- | --- | --- |
+| rrc06 2015 | 543 | 579 | 265 | -26 |
+| 2016, 35 peers | 6,784 | 9,315 | 5,505 | -465 |
+| July 2010, 14 peers | 319 | 1,162 | 697 | -90 |
+| 2007, 14 peers | 694 | 984 | 1,137 | -26 |
+| rrc15 2010 | 1,204 | 1,248 | 413 | -12 |
+
+Only a quarter create a set, and at least as many sets disappear. Five minutes are short, but full tables agree: they have
+0.17 to 0.18 sets for each prefix in 2010, and 0.16 in 2015.
+
+Repeating a dump is stationary by construction, but touches only a few thousand routes of a small table.
+`--stationary-churn` keeps the size and the skew, and bounds the routes with changed attributes at 0.5%. Sets are still
+created and freed all the time, so a leak would show. The default churn is unchanged.

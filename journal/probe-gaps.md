@@ -58,3 +58,20 @@ of each, on a later commit in which helpers no longer mark stale routes on their
 
 The priority makes no difference. The removed work on the helpers' cards is the likely cause of the improvement, but it
 was not measured by itself. The margin on two cores stays small.
+
+## Stalls of the probe process
+
+It kept every single probe until the end of the run. With 3.4M of them, as in an hour of the churn benchmark, its longest
+stalls were 509, 213 and 200 ms. It now sends finished results four times a second, and runs at the priority of the
+cards' fast path on at most a quarter of the CPUs. The same load, run at the same time on the same cores, then had no
+stall of 10 ms. The two changes were not measured separately.
+
+## Stalls of the machine
+
+Gaps without loss were often put down to the hypervisor, with no evidence. Steal time alone is too coarse, and need not
+include a fault in the host's page tables. A thread on each CPU therefore measures its own lateness, and subtracts its
+run-queue wait from `schedstat`, so that it needs no privilege.
+
+The first version slept 8 ms in a locked goroutine for each CPU. I estimated 0.15% of each CPU, and it raised the lab's
+idle CPU time by 2 to 3% of each of 16. The likely cause is Go's monitor thread, which preempts a goroutine that only
+sleeps in system calls. The threads now use the fast path's detached loop and wake every 20 ms.

@@ -134,3 +134,21 @@ func TestParseNamesTheLineAndCause(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyNeighborsOfDifferentCardsShareUDPEndpoints(t *testing.T) {
+	file, err := Parse("test", []byte("routers: [{name: edge, neighbors: [{count: 16}, {name: pinned, count: 3, card: 2}]}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	network, err := Expand(file, Placement{LoopbackNetwork: 1, SharesUDPEndpoints: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	endpoints, links := map[netip.AddrPort]bool{}, map[config.Transport]bool{}
+	for _, neighbor := range network.Neighbors {
+		endpoints[neighbor.BFD.Local], links[neighbor.BFD] = true, true
+	}
+	if len(endpoints) != 5 || len(links) != 19 {
+		t.Errorf("%d endpoints serve %d distinct links, expected 5 and 19", len(endpoints), len(links))
+	}
+}
