@@ -54,12 +54,12 @@ lab process's time went to cache misses in the prefix index and the bitsets.
 | --- | --- |
 | Speakers of one router share decoded UPDATEs, and compare bytes instead of parsing | 97% of the UPDATEs of a cold start or a burst are not decoded, and about 75% in a recovery |
 | A stale bitset in place of a fresh one | Outside restarts, a route touches one bitset and not two |
-| Transfers skip absent groups by a bitset, and prefetch 128 units | Encoding in the cold start: 41 to 23 core-seconds |
+| Transfers skip absent groups by a bitset, and prefetch 128 units | Encoding in the cold start: 41 to 19 core-seconds |
 | Neighbors on different cards share their UDP sockets | Idle probe process: 0.45 to 0.27 cores, together with a rewrite of the BFD engine. Most of the rest is the kernel's `sendmmsg`. |
 | Memory samples read `statm` instead of `smaps_rollup` | About 0.1 cores. A thread at nice 15 also no longer holds a card's memory-map lock. |
 | A wait polls only the routers that it still lacks | Not measured |
 
-The first two together took reading in the cold start from 103 to 50 core-seconds. These are single profiles.
+The first two together took reading in the cold start from 103 to 37 core-seconds. These are single profiles.
 
 The cache at first gained nothing in a burst. Churn repeats single UPDATEs, so the first reader of a new series kept
 hitting old blocks, and cut the series into pieces too small to keep. It now decodes 32 UPDATEs after each miss.

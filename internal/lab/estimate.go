@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -21,9 +22,17 @@ const (
 	bytesPerRouterPrefix = 150
 	bytesPerPath         = 20
 	bytesPerNeighbor     = 128 << 10
-	threadsPerProcess    = 6
-	// descriptorsPerNeighbor are a listener and a connection in the lab process,
-	// and as many UDP sockets in the probe process.
+	// threadsPerRouter are those of the supervisor and the processors.
+	threadsPerRouter = 31
+	threadsPerCard   = 5
+	// idleCoresPerProcess is mostly heartbeats, and idleCoresPerNeighbor is BFD at both ends.
+	idleCoresPerProcess  = 0.0055
+	idleCoresPerNeighbor = 0.0004
+	// A burst of 20,000 changes/s costs burstCores where it enters, and more wherever its best paths spread.
+	burstCores            = 1.5
+	burstCoresPerCard     = 0.01
+	burstCoresPerNeighbor = 0.002
+	// descriptorsPerNeighbor are a listener and a connection in the lab process.
 	descriptorsPerNeighbor = 2
 	descriptorReserve      = 256
 	gibibyte               = 1 << 30
@@ -36,6 +45,8 @@ type Estimate struct {
 	// PathCount is the number of routes that the routers receive.
 	PathCount   int64
 	MemoryBytes int64
+	// IdleCores is the CPU load without churn or probes, and BurstCores that during a burst.
+	IdleCores, BurstCores float64
 	// DescriptorCount is the number of files that the lab process opens.
 	DescriptorCount int
 	// HostPortCount is the number of ports on the machine's host address.
@@ -55,25 +66,29 @@ func EstimateResources(network *topology.Topology, machine, prefixCount int) Est
 		estimate.RouterCount++
 		estimate.NeighborCount += len(router.Neighbors)
 		estimate.ProcessCount += 1 + fabric.ProcessorCount + cardCount
+		estimate.ThreadCount += threadsPerRouter + cardCount*threadsPerCard
+		estimate.BurstCores += float64(cardCount)*burstCoresPerCard + float64(len(router.Neighbors))*burstCoresPerNeighbor
 		estimate.PathCount += int64(tableCount * float64(prefixCount))
 		estimate.MemoryBytes += int64(prefixCount) * int64(bytesPerRouterPrefix+cardCount*bytesPerCardPrefix)
 	}
 	estimate.MemoryBytes += int64(estimate.ProcessCount)*bytesPerProcess + estimate.PathCount*bytesPerPath +
 		int64(estimate.NeighborCount)*int64(bytesPerNeighbor+prefixCount/2)
-	estimate.ThreadCount = estimate.ProcessCount * threadsPerProcess
+	estimate.IdleCores = float64(estimate.ProcessCount)*idleCoresPerProcess + float64(estimate.NeighborCount)*idleCoresPerNeighbor
+	estimate.BurstCores += estimate.IdleCores + burstCores
 	estimate.DescriptorCount = estimate.NeighborCount*descriptorsPerNeighbor + estimate.ProcessCount + descriptorReserve
 	return estimate
 }
 
 func (e Estimate) String() string {
-	return fmt.Sprintf("routers %d, processes %d, emulated neighbors %d, prefixes %d; needs about %.1f GiB, %d file descriptors and %d host ports",
-		e.RouterCount, e.ProcessCount, e.NeighborCount, e.PrefixCount, float64(e.MemoryBytes)/gibibyte, e.DescriptorCount, e.HostPortCount)
+	return fmt.Sprintf("routers %d, processes %d, emulated neighbors %d, prefixes %d; "+
+		"needs about %.1f GiB, %.1f cores (%.1f at 20,000 changes/s), %d file descriptors and %d host ports",
+		e.RouterCount, e.ProcessCount, e.NeighborCount, e.PrefixCount, float64(e.MemoryBytes)/gibibyte, e.IdleCores, e.BurstCores, e.DescriptorCount, e.HostPortCount)
 }
 
 // capacity is what a machine has left for a lab.
 type capacity struct {
-	memoryBytes                  int64
-	descriptorCount, threadCount int
+	memoryBytes                            int64
+	descriptorCount, threadCount, cpuCount int
 }
 
 func (e Estimate) checkAgainstMachine() error {
@@ -90,15 +105,16 @@ func measureCapacity() (capacity, error) {
 		return capacity{}, err
 	}
 	var descriptors syscall.Rlimit
+	var information syscall.Sysinfo_t
 	memory, memoryErr := system.Meminfo()
 	pidLimits, pidErr := system.SysctlInts("kernel.pid_max")
-	if err := errors.Join(memoryErr, pidErr, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)); err != nil {
+	if err := errors.Join(memoryErr, pidErr, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors), syscall.Sysinfo(&information)); err != nil {
 		return capacity{}, err
 	}
 	if memory.MemAvailableBytes == nil || len(pidLimits) == 0 {
 		return capacity{}, errors.New("/proc has no MemAvailable or no kernel.pid_max")
 	}
-	return capacity{int64(*memory.MemAvailableBytes), int(min(descriptors.Cur, 1<<30)), pidLimits[0]}, nil
+	return capacity{int64(*memory.MemAvailableBytes), int(min(descriptors.Cur, 1<<30)), pidLimits[0] - int(information.Procs), runtime.NumCPU()}, nil
 }
 
 func (e Estimate) checkAgainst(available capacity) error {
@@ -108,11 +124,14 @@ func (e Estimate) checkAgainst(available capacity) error {
 			float64(e.MemoryBytes)/gibibyte, float64(available.memoryBytes)/gibibyte))
 	}
 	if e.DescriptorCount > available.descriptorCount {
-		shortages = append(shortages, fmt.Errorf("it needs %d file descriptors, and the limit (ulimit -n) is %d",
+		shortages = append(shortages, fmt.Errorf("it needs %d file descriptors, and the hard limit (ulimit -n -H) is %d",
 			e.DescriptorCount, available.descriptorCount))
 	}
 	if e.ThreadCount > available.threadCount {
-		shortages = append(shortages, fmt.Errorf("it needs about %d threads, and kernel.pid_max is %d", e.ThreadCount, available.threadCount))
+		shortages = append(shortages, fmt.Errorf("it needs about %d threads, and kernel.pid_max leaves %d", e.ThreadCount, available.threadCount))
+	}
+	if e.IdleCores > float64(available.cpuCount) {
+		shortages = append(shortages, fmt.Errorf("it needs about %.1f cores while idle, and %d are available", e.IdleCores, available.cpuCount))
 	}
 	if len(shortages) == 0 {
 		return nil
