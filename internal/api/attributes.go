@@ -10,8 +10,6 @@ import (
 	"nsfr/internal/config"
 )
 
-const defaultLocalPreference = 100
-
 // formatAttributes converts an attribute block with four-byte AS numbers to text.
 func formatAttributes(block []byte) (Attributes, error) {
 	if len(block) == 0 {
@@ -23,17 +21,15 @@ func formatAttributes(block []byte) (Attributes, error) {
 		return Attributes{}, err
 	}
 	attributes := Attributes{
-		Origin:           view.Origin.String(),
-		ASPath:           string(bgp.AppendASPathText(nil, view.ASPath)),
-		LocalPreference:  defaultLocalPreference,
-		Communities:      formatList(view.Communities, 4, formatCommunity),
-		LargeCommunities: formatList(view.LargeCommunities, 12, formatLargeCommunity),
-		ClusterList:      formatList(view.ClusterList, 4, formatIdentifier),
-		AtomicAggregate:  view.Present.Has(bgp.AttributeAtomicAggregate),
-		Other:            formatOtherAttributes(&view),
-	}
-	if view.Present.Has(bgp.AttributeLocalPreference) {
-		attributes.LocalPreference = view.LocalPreference
+		Origin:            view.Origin.String(),
+		ASPath:            string(bgp.AppendASPathText(nil, view.ASPath)),
+		LocalPreference:   view.LocalPreference,
+		NoLocalPreference: !view.Present.Has(bgp.AttributeLocalPreference),
+		Communities:       formatList(view.Communities, 4, formatCommunity),
+		LargeCommunities:  formatList(view.LargeCommunities, 12, formatLargeCommunity),
+		ClusterList:       formatList(view.ClusterList, 4, formatIdentifier),
+		AtomicAggregate:   view.Present.Has(bgp.AttributeAtomicAggregate),
+		Other:             formatOtherAttributes(&view),
 	}
 	if view.Present.Has(bgp.AttributeMED) {
 		attributes.MED = new(view.MED)

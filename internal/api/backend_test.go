@@ -57,6 +57,7 @@ func newTestRoute() *Route {
 		Unknown:     []byte{0xe0, 99, 1, 0xab},
 	}
 	attributes.SetMED(5)
+	attributes.SetLocalPreference(100)
 	block := attributes.Append(nil, true)
 	return &Route{testPrefix, []Path{
 		{Rejected: true, WireAttributes: block},

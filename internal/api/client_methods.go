@@ -84,6 +84,9 @@ func (f RouteFilter) encodeQuery() string {
 	if f.Neighbor.IsValid() {
 		query.Set("neighbor", f.Neighbor.String())
 	}
+	if f.AdvertisedTo.IsValid() {
+		query.Set("advertised_to", f.AdvertisedTo.String())
+	}
 	return query.Encode()
 }
 

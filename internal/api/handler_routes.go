@@ -119,10 +119,12 @@ func (h *processorHandler) walkRoutes(request *http.Request, visit func(*Route) 
 			err = filter.Family.UnmarshalText([]byte(values[0]))
 		case "neighbor":
 			filter.Neighbor, err = ParseNeighborAddress(values[0])
+		case "advertised_to":
+			filter.AdvertisedTo, err = ParseNeighborAddress(values[0])
 		case "best":
 			filter.BestOnly, err = strconv.ParseBool(values[0])
 		default:
-			err = errors.New("only family, neighbor and best exist")
+			err = errors.New("only family, neighbor, advertised_to and best exist")
 		}
 		if err != nil {
 			return Errorf(ErrInvalid, "parameter %q: %v", name, err)

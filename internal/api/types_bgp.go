@@ -108,6 +108,8 @@ type RouteFilter struct {
 	Family   *route.Family
 	Neighbor netip.Addr
 	BestOnly bool
+	// AdvertisedTo selects the routes exported to that neighbor, as it receives them.
+	AdvertisedTo netip.Addr
 }
 
 // Route is a prefix and its paths.
@@ -143,16 +145,18 @@ const PortDiscard = "discard"
 // Attributes are path attributes in text form. Origin is empty for a FIB entry
 // that its source has not yet resent after a switchover.
 type Attributes struct {
-	Origin           string   `json:"origin"`
-	ASPath           string   `json:"as_path"`
-	LocalPreference  uint32   `json:"local_preference"`
-	MED              *uint32  `json:"med,omitempty"`
-	Communities      []string `json:"communities,omitempty"`
-	LargeCommunities []string `json:"large_communities,omitempty"`
-	OriginatorID     string   `json:"originator_id,omitempty"`
-	ClusterList      []string `json:"cluster_list,omitempty"`
-	AtomicAggregate  bool     `json:"atomic_aggregate,omitempty"`
-	Aggregator       string   `json:"aggregator,omitempty"`
+	Origin          string `json:"origin"`
+	ASPath          string `json:"as_path"`
+	LocalPreference uint32 `json:"local_preference"`
+	// NoLocalPreference is set in a route advertised over eBGP.
+	NoLocalPreference bool     `json:"no_local_preference,omitempty"`
+	MED               *uint32  `json:"med,omitempty"`
+	Communities       []string `json:"communities,omitempty"`
+	LargeCommunities  []string `json:"large_communities,omitempty"`
+	OriginatorID      string   `json:"originator_id,omitempty"`
+	ClusterList       []string `json:"cluster_list,omitempty"`
+	AtomicAggregate   bool     `json:"atomic_aggregate,omitempty"`
+	Aggregator        string   `json:"aggregator,omitempty"`
 	// Other holds each remaining attribute as "type code:hexadecimal value".
 	Other []string `json:"other_attributes,omitempty"`
 }

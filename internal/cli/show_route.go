@@ -31,7 +31,7 @@ func newShowRouteCommand() *cobra.Command {
 			})
 		}
 		if *filter != (api.RouteFilter{}) {
-			return errors.New("--best, --family and --neighbor apply only to the whole table, not to one destination")
+			return errors.New("--advertised-to, --best, --family and --neighbor apply only to the whole table, not to one destination")
 		}
 		destination, err := api.ParseDestination(call.arguments[0])
 		if err != nil {
@@ -52,6 +52,10 @@ func addRouteFilterFlags(command *cobra.Command) *api.RouteFilter {
 		filter.Neighbor, err = api.ParseNeighborAddress(text)
 		return err
 	})
+	command.Flags().Func("advertised-to", "only routes exported to the neighbor with this `ADDRESS`, as it receives them", func(text string) (err error) {
+		filter.AdvertisedTo, err = api.ParseNeighborAddress(text)
+		return err
+	})
 	command.Flags().Func("family", "only this address `FAMILY`: ipv4 or ipv6", func(text string) error {
 		filter.Family = new(route.Family)
 		return filter.Family.UnmarshalText([]byte(text))
@@ -70,7 +74,7 @@ func appendRouteRows(text []byte, printed *api.Route) []byte {
 	prefix := printed.Prefix.String()
 	for _, path := range printed.Paths {
 		status := chooseText(path.Best, ">", "") + chooseText(path.Backup, "b", "") + chooseText(path.Stale, "S", "") + chooseText(path.Rejected, "x", "")
-		localPreference := chooseText(path.Origin == "", absentValue, strconv.FormatUint(uint64(path.LocalPreference), 10))
+		localPreference := chooseText(path.Origin == "" || path.NoLocalPreference, absentValue, strconv.FormatUint(uint64(path.LocalPreference), 10))
 		text = routeColumns.appendRow(text, status, prefix, formatAddress(path.NextHop, path.Port),
 			cmp.Or(formatMED(path.MED), absentValue), localPreference, "", strings.TrimSpace(path.ASPath+" "+originCodes[path.Origin]))
 	}

@@ -2,6 +2,7 @@ package processor
 
 import (
 	"context"
+	"iter"
 	"net/netip"
 	"slices"
 
@@ -55,24 +56,16 @@ func (p *processor) WalkRoutes(_ context.Context, filter api.RouteFilter, visit 
 	if err != nil {
 		return err
 	}
-	source := route.NoSource
-	if filter.Neighbor.IsValid() {
-		neighbor, err := active.findNeighbor(filter.Neighbor)
-		if err != nil {
-			return err
-		}
-		source = neighbor.source
+	walk, err := active.chooseWalk(filter)
+	if err != nil {
+		return err
 	}
 	formatter := newRouteFormatter(active.topology.Load(), filter)
 	for _, family := range route.Families {
 		if filter.Family != nil && *filter.Family != family {
 			continue
 		}
-		routes := active.rib.Walk(family)
-		if filter.BestOnly || source != route.NoSource {
-			routes = active.rib.WalkSource(family, source)
-		}
-		for found := range routes {
+		for found := range walk(family) {
 			if result := formatter.format(found); len(result.Paths) > 0 {
 				if err := visit(result); err != nil {
 					return err
@@ -84,6 +77,29 @@ func (p *processor) WalkRoutes(_ context.Context, filter api.RouteFilter, visit 
 		return api.Errorf(api.ErrNotActive, "epoch %s ended during the dump", active.epoch)
 	}
 	return nil
+}
+
+// chooseWalk returns the cheapest walk that yields every path that passes filter.
+func (a *active) chooseWalk(filter api.RouteFilter) (func(route.Family) iter.Seq[rib.Route], error) {
+	source := route.NoSource
+	if filter.Neighbor.IsValid() {
+		sender, err := a.findNeighbor(filter.Neighbor)
+		if err != nil {
+			return nil, err
+		}
+		source = sender.source
+	}
+	if filter.AdvertisedTo.IsValid() {
+		receiver, err := a.findNeighbor(filter.AdvertisedTo)
+		if err != nil {
+			return nil, err
+		}
+		return receiver.routes.WalkAdvertised, nil
+	}
+	if filter.BestOnly || source != route.NoSource {
+		return func(family route.Family) iter.Seq[rib.Route] { return a.rib.WalkSource(family, source) }, nil
+	}
+	return a.rib.Walk, nil
 }
 
 // routeFormatter converts RIB routes to API routes.
@@ -120,7 +136,7 @@ func (f *routeFormatter) format(found rib.Route) *api.Route {
 	}
 	for _, path := range found.Paths {
 		f.addPath(api.Path{
-			Neighbor:       path.Neighbor,
+			Neighbor:       f.addresses[path.Source],
 			NextHop:        path.NextHop,
 			Port:           f.portNames[path.Port],
 			Best:           path.Best,

@@ -44,7 +44,9 @@ type sortedRoute struct {
 	attributeID, position uint32
 }
 
-var encoderPool = sync.Pool{New: func() any { return &encoder{parser: bgp.Parser{FourByteAS: true}} }}
+func newEncoder() *encoder { return &encoder{parser: bgp.Parser{FourByteAS: true}} }
+
+var encoderPool = sync.Pool{New: func() any { return newEncoder() }}
 
 // encodeNextBatch claims and encodes a batch for the member's group.
 func (out *adjRIBOut) encodeNextBatch() error {

@@ -142,6 +142,17 @@ func formatAttributes(nextHop []byte, attributes *bgp.Attributes) string {
 	return fmt.Sprintf("via %x: %x", nextHop, attributes.Append(nil, true))
 }
 
+// listAdvertised returns the result of WalkAdvertised in the form of receiver.routes.
+func listAdvertised(neighbor *Neighbor) map[route.Prefix]string {
+	routes := map[route.Prefix]string{}
+	for _, family := range route.Families {
+		for found := range neighbor.WalkAdvertised(family) {
+			routes[found.Prefix] = fmt.Sprintf("via %x: %x", found.Paths[0].NextHop.AsSlice(), found.Paths[0].Attributes)
+		}
+	}
+	return routes
+}
+
 func (r *receiver) Write(data []byte) (int, error) {
 	if err := r.waitUntilUnblocked(r.ctx); err != nil {
 		return 0, err

@@ -388,6 +388,7 @@ func (s *simulation) verifyNeighbor(index int) {
 		}
 	}
 	assertEqualMaps(s.t, fmt.Sprintf("neighbor %d", index), s.sessions[index].receiver.getRoutes(), expected)
+	assertEqualMaps(s.t, fmt.Sprintf("WalkAdvertised of neighbor %d", index), listAdvertised(s.handles[index]), expected)
 	var counts [3]int
 	for _, family := range s.handles[index].GetCounters().Families {
 		counts = [...]int{counts[0] + family.Received, counts[1] + family.Stale, counts[2] + family.Advertised}

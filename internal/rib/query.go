@@ -23,12 +23,10 @@ type Route struct {
 // Path is a received or local route.
 type Path struct {
 	Source route.SourceID
-	// Neighbor, RouterID and NextHop are invalid for a local route.
-	Neighbor, RouterID, NextHop netip.Addr
-	NeighborAS                  uint32
-	Port                        route.PortID
-	Internal, Stale             bool
-	Best, Backup                bool
+	// NextHop is invalid for a local route.
+	NextHop             netip.Addr
+	Port                route.PortID
+	Best, Backup, Stale bool
 	// Reason is empty for the best path.
 	Reason Reason
 	// Attributes is a block of bgp.Attributes.Append with four-byte AS numbers,
@@ -63,17 +61,19 @@ func (r *RIB) lookup(prefix route.Prefix, describe describeFunc) (result Route, 
 // yields, and omits prefixes that appear after it has started. Each route
 // overwrites the paths of the previous one.
 func (r *RIB) Walk(family route.Family) iter.Seq[Route] {
-	return r.walk(family, new(routeDescriber).describeRoute)
+	describe := new(routeDescriber).describeRoute
+	return r.walk(family, func(prefix route.Prefix) (Route, bool) { return r.lookup(prefix, describe) })
 }
 
 // WalkSource is like Walk, but decodes only the path from source, or with
 // route.NoSource only the installed path. Only a rejected path has a Reason.
 func (r *RIB) WalkSource(family route.Family, source route.SourceID) iter.Seq[Route] {
 	var describer routeDescriber
-	return r.walk(family, func(t *table, id uint32) Route { return describer.describeSourcePath(t, id, source) })
+	describe := func(t *table, id uint32) Route { return describer.describeSourcePath(t, id, source) }
+	return r.walk(family, func(prefix route.Prefix) (Route, bool) { return r.lookup(prefix, describe) })
 }
 
-func (r *RIB) walk(family route.Family, describe describeFunc) iter.Seq[Route] {
+func (r *RIB) walk(family route.Family, lookup func(route.Prefix) (Route, bool)) iter.Seq[Route] {
 	const idsPerLock = 1 << 14
 	return func(yield func(Route) bool) {
 		index := r.tables[family].index
@@ -83,7 +83,7 @@ func (r *RIB) walk(family route.Family, describe describeFunc) iter.Seq[Route] {
 		}
 		slices.SortFunc(prefixes, route.Prefix.Compare)
 		for _, prefix := range slices.Compact(prefixes) {
-			if result, isFound := r.lookup(prefix, describe); isFound && !yield(result) {
+			if result, isFound := lookup(prefix); isFound && !yield(result) {
 				return
 			}
 		}
@@ -195,11 +195,7 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 	d.blocks = attributes.Append(d.blocks, true)
 	path := Path{
 		Source:     in.neighbor.source,
-		Neighbor:   in.neighbor.address,
-		RouterID:   in.routerID,
-		NeighborAS: in.neighbor.as,
 		Port:       class.port,
-		Internal:   in.rules.isInternal(),
 		Stale:      in.isStale(id),
 		Attributes: slices.Clip(d.blocks[start:]),
 	}
