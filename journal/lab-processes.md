@@ -23,6 +23,10 @@ session of its own. Before that, three of 16 saturated machines went into a casc
 in three minutes) that hit many routers' emulated neighbors at once. The next complete run had 170 on all machines
 together. That run also had short time slices and fewer status polls, so the session's own share is not known.
 
+At nice 15, the speakers of 25 routers had no more weight than one of their processors. On a saturated fleet machine, the
+neighbors of a restarted router then did not finish their tables in 120 s, and the lab printed nothing for 130 s.
+Starvation is inferred from the logs, without a profile. The lab's weight now grows with its routers, up to nice 5.
+
 ## Cuts
 
 Packet filters need root, and failpoints would test code that does not ship. The launcher proxies the paths that a

@@ -21,6 +21,7 @@ import (
 const (
 	redialInterval  = 200 * time.Millisecond
 	helloTimeout    = 5 * time.Second
+	delayThreshold  = 10 * time.Second
 	clockProbeCount = 16
 	messageFrame    = 1
 )
@@ -33,6 +34,8 @@ type Options struct {
 	Port uint16
 	// Fingerprint identifies the schedule. It must be equal on all machines.
 	Fingerprint string
+	// OnDelay, if not nil, is called on machine 0 when it has waited delayThreshold for another.
+	OnDelay func(machine int, step string)
 }
 
 type message struct {
@@ -49,7 +52,8 @@ type message struct {
 type Group struct {
 	machine int
 	// peers holds all other machines on machine 0, and machine 0 on the others.
-	peers []peer
+	peers   []peer
+	onDelay func(machine int, step string)
 }
 
 type peer struct {
@@ -59,7 +63,7 @@ type peer struct {
 
 // Join waits until this machine is connected to the group.
 func Join(ctx context.Context, options Options) (*Group, error) {
-	group := &Group{machine: options.Machine}
+	group := &Group{machine: options.Machine, onDelay: options.OnDelay}
 	if len(options.Hosts) <= 1 {
 		return group, nil
 	}
@@ -129,7 +133,7 @@ func (g *Group) Agree(ctx context.Context, name string, ready bool) (bool, error
 		return answer.Ready, err
 	}
 	for _, follower := range g.peers {
-		vote, err := follower.receive(ctx)
+		vote, err := g.receiveVote(ctx, follower, name)
 		if err != nil {
 			return false, err
 		}
@@ -139,6 +143,13 @@ func (g *Group) Agree(ctx context.Context, name string, ready bool) (bool, error
 		ready = ready && vote.Ready
 	}
 	return ready, g.broadcast(message{Name: name, Ready: ready})
+}
+
+func (g *Group) receiveVote(ctx context.Context, follower peer, step string) (message, error) {
+	if onDelay := g.onDelay; onDelay != nil {
+		defer time.AfterFunc(delayThreshold, func() { onDelay(follower.machine, step) }).Stop()
+	}
+	return follower.receive(ctx)
 }
 
 // MeasureClock returns the clock of machine 0 minus the local clock. The true

@@ -1,10 +1,17 @@
 package checker
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"time"
 
 	"nsfr/internal/record"
+	"nsfr/internal/topology"
 )
+
+// bfdRestartTime is how long a failed BFD session on a working link can take to be Up again.
+const bfdRestartTime = time.Second
 
 // checkBFD requires a fault of the link or its card behind every BFD failure.
 func (j *judge) checkBFD() {
@@ -15,9 +22,8 @@ func (j *judge) checkBFD() {
 		case j.isCausedByStall(session, event):
 			j.addMeasurement(LabBFDDownCount, 1)
 		default:
-			j.addMeasurement(BFDDownCount, 1)
-			j.bfd.addViolation(event.Time, "BFD of %s failed (%s) on a working link%s", session, event.Reason,
-				j.newDelayText(interval{event.Time.Add(-bfdStallWindow), event.Time}, session.Router))
+			delays := j.addFalseFailures(1, interval{event.Time.Add(-bfdStallWindow), event.Time}, session.Router)
+			j.bfd.addViolation(event.Time, "BFD of %s failed (%s) on a working link%s", session, event.Reason, delays)
 		}
 	}
 	j.visitCardStatuses(j.checkLinkBFD)
@@ -36,10 +42,29 @@ func (j *judge) checkLinkBFD(router *routerHistory, previous, current *record.Ca
 			continue
 		}
 		if session := j.sessions[link.ID]; !session.linkFaults.intersects(interval{previous.Start, current.End}) {
-			j.addMeasurement(BFDDownCount, int(count-previous.BFDDownCounts[port]))
-			j.bfd.addViolation(current.End, "BFD of %s has failed %d times on a working link", session, count-previous.BFDDownCounts[port])
+			newCount, changedAt := int(count-previous.BFDDownCounts[port]), current.End.Add(-current.BFDAges[port])
+			delays := j.addFalseFailures(newCount, interval{changedAt.Add(-bfdStallWindow - bfdRestartTime), changedAt}, router.Router, cmp.Or(link.Reverse, link).Router)
+			j.bfd.addViolation(changedAt, "BFD of %s has failed %d times on a working link%s", session, newCount, delays)
 		}
 	}
+}
+
+// addFalseFailures counts failures, of which the last happened in period, and returns the delays of that period.
+func (j *judge) addFalseFailures(count int, period interval, routers ...*topology.Router) delayQuery {
+	j.addMeasurement(BFDDownCount, count)
+	delays := j.newDelayQuery(period, routers...)
+	if delays.sumStalls() >= bfdStallLimit {
+		j.stalledBFDCount++
+	}
+	return delays
+}
+
+func (j *judge) describeBFDFailures() (lines []string) {
+	if count := j.measurements[BFDDownCount]; count > 0 {
+		lines = append(lines, fmt.Sprintf("of %.0f false BFD failures, at least %d followed CPU or network stalls of %s or more on their machines",
+			count, j.stalledBFDCount, bfdStallLimit))
+	}
+	return lines
 }
 
 // measureDetection times the emulated neighbor's detection of a cut. RerouteTime covers the router's.

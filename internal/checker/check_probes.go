@@ -205,7 +205,7 @@ func (c *flowCheck) hasOverflow(known segment, period interval) bool {
 }
 
 func (c *flowCheck) addGap(known segment, period interval, gap Gap) {
-	located := locatedGap{gap, c, known.trace, c.newDelayText(interval{gap.Start, gap.Start.Add(gap.Duration)}, known.routers...)}
+	located := locatedGap{gap, c, known.trace, c.newDelayQuery(interval{gap.Start, gap.Start.Add(gap.Duration)}, known.routers...)}
 	c.addMeasurement(TotalLostProbeCount, gap.LostCount)
 	if !c.failurePeriods.intersects(period) {
 		// No promise limits the delay of probes between failures.

@@ -36,7 +36,11 @@ type judge struct {
 	takeovers []Takeover
 	// One tally for each verdict.
 	p1, p2, p3, p4, p5, bfd, forwarding, advertisements tally
-	gaps                                                gapDiagnosis
+
+	// The diagnosis. stalledBFDCount counts the false BFD failures that followed a long stall.
+	delays          delayIndex
+	gaps            gapDiagnosis
+	stalledBFDCount int
 
 	mutex        sync.Mutex
 	measurements map[string]float64
@@ -48,7 +52,7 @@ func Check(saved *record.Record) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check record %q: %w", saved.Name, err)
 	}
-	j := &judge{oracle: expected, measurements: map[string]float64{}}
+	j := &judge{oracle: expected, delays: newDelayIndex(saved), measurements: map[string]float64{}}
 	for _, measurement := range saved.Measurements {
 		j.raiseMeasurement(measurement.Name, measurement.Value)
 	}
@@ -64,7 +68,7 @@ func Check(saved *record.Record) (*Result, error) {
 	refusals := j.listRefusals()
 	return &Result{
 		Verdicts: j.getVerdicts(), Measurements: j.measurements, Takeovers: j.takeovers, Refusals: refusals, Warnings: j.listWarnings(),
-		Diagnosis: j.gaps.describe(j.timeline),
+		Diagnosis: append(j.gaps.describe(j.timeline), j.describeBFDFailures()...),
 	}, nil
 }
 

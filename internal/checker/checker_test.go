@@ -208,9 +208,9 @@ func TestMachineStallIsEvidenceAndNoExcuse(t *testing.T) {
 	delayed := f.addFlow(101, 0)
 	delayed.Start, delayed.InitialDelayIncrease = getTime(101.08), 80*time.Millisecond
 	f.MachineDelays = []record.MachineDelay{
-		{CPU: 1, Start: getTime(101), End: getTime(101.07)},
-		{CPU: 1, Start: getTime(101), End: getTime(101.25), Steal: 60 * time.Millisecond},
-		{CPU: 2, Start: getTime(102), End: getTime(103)},
+		{Kind: record.CPUStall, CPU: 1, Start: getTime(101), End: getTime(101.07)},
+		{Kind: record.StealTime, CPU: 1, Start: getTime(101), End: getTime(101.25), Steal: 60 * time.Millisecond},
+		{Kind: record.CPUStall, CPU: 2, Start: getTime(102), End: getTime(103)},
 	}
 	result, err := Check(f.Record)
 	var text strings.Builder
@@ -218,10 +218,22 @@ func TestMachineStallIsEvidenceAndNoExcuse(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, expected := range []string{
-		"VIOLATED       longest probe gap 85.0 ms", "path edge (machine 0, cards 2>0)", "CPU stall of 70ms and steal time of 60ms", "and 1 others exceed",
+		"VIOLATED       longest probe gap 85.0 ms", "path edge (machine 0, cards 2>0)", "CPU stall 70 ms, network stall 0 ms, steal time 60 ms", "and 1 exceed",
 	} {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("the text lacks %q:\n%s", expected, &text)
+		}
+	}
+}
+
+func TestNetworkStallBelongsToTheCommonEndOfItsLinks(t *testing.T) {
+	saved := recordtest.New(t, "{machine_count: 3, routers: [{name: a}, {name: b, machine: 1}, {name: c, machine: 2}]}")
+	for _, receiver := range []int{0, 2} {
+		saved.MachineDelays = append(saved.MachineDelays, record.MachineDelay{Kind: record.LinkStall, Machine: receiver, Sender: 1, Start: getTime(5), End: getTime(5.1)})
+	}
+	for machine, expected := range []time.Duration{0, 100 * time.Millisecond, 0} {
+		if actual := newDelayIndex(saved).getTotals(machine, interval{getTime(4), getTime(6)}).networkStall; actual != expected {
+			t.Errorf("network stall of machine %d is %s, expected %s", machine, actual, expected)
 		}
 	}
 }

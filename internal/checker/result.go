@@ -41,7 +41,7 @@ type Result struct {
 	Refusals []string `json:"refusals,omitempty"`
 	// Warnings lists what the record lacks, and the verdicts therefore do not cover.
 	Warnings []string `json:"warnings,omitempty"`
-	// Diagnosis helps to locate the violations of P1. No verdict depends on it.
+	// Diagnosis helps to locate the violations of P1 and BFD. No verdict depends on it.
 	Diagnosis []string `json:"diagnosis,omitempty"`
 }
 
@@ -67,7 +67,7 @@ func (r *Result) WriteText(writer io.Writer) error {
 		}
 	}
 	for _, line := range r.Diagnosis {
-		fmt.Fprintf(&text, "Diagnosis of P1: %s\n", line)
+		fmt.Fprintf(&text, "Diagnosis: %s\n", line)
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&text, "Warning: %s\n", warning)

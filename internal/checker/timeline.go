@@ -43,8 +43,6 @@ type timeline struct {
 	convergences intervalSet
 	// stalls and overflows are those of the probe processes, by machine.
 	stalls, overflows []intervalSet
-	// machineDelays are, by machine, ordered by their end.
-	machineDelays [][]record.MachineDelay
 }
 
 type routerHistory struct {
@@ -115,7 +113,6 @@ func newTimeline(saved *record.Record) (*timeline, error) {
 	t := &timeline{
 		record: saved, network: model.NewNetwork(saved.Topology, saved.Universe),
 		stalls: make([]intervalSet, machineCount), overflows: make([]intervalSet, machineCount),
-		machineDelays: make([][]record.MachineDelay, machineCount),
 	}
 	for _, router := range saved.Topology.Routers {
 		t.routers = append(t.routers, &routerHistory{Router: router, cardOutages: make([]intervalSet, router.Config.Chassis.CardCount)})
@@ -192,9 +189,6 @@ func (t *timeline) distributeEvents() {
 	for _, step := range t.record.RecoverySteps {
 		router := t.getRouter(step.Router)
 		router.recoverySteps = append(router.recoverySteps, step)
-	}
-	for _, delay := range sortByTime(t.record.MachineDelays, func(delay record.MachineDelay) record.Time { return delay.End }) {
-		t.machineDelays[delay.Machine] = append(t.machineDelays[delay.Machine], delay)
 	}
 	for _, stall := range sortByTime(t.record.Stalls, func(stall record.Stall) record.Time { return stall.Start }) {
 		t.stalls[stall.Machine].add(stall.Start, stall.End)

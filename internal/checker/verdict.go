@@ -52,6 +52,7 @@ const (
 	RerouteTime          = "reroute_ms"
 	MaxProberStall       = "max_prober_stall_ms"
 	MaxMachineStall      = "max_machine_stall_ms"
+	MaxLinkStall         = "max_link_stall_ms"
 	RejectedMessageCount = "rejected_message_count"
 )
 

@@ -26,8 +26,9 @@ const (
 	// startingRoutesPerCPU bounds the routes that a pass transfers at one time.
 	startingRoutesPerCPU = 8_000_000
 	// launchTableCount is the cost of loading a router's RIB and FIBs, in table transfers.
-	launchTableCount = 24
+	launchTableCount = 16
 	// cpusPerLaunch applies where tables are small, and starting the processes is the main cost.
+	// Half of it applies where each launch also waits for idle CPU time.
 	cpusPerLaunch = 4
 	// firstTransferTimeout lets the next router start if one does not finish.
 	firstTransferTimeout = 30 * time.Second
@@ -111,12 +112,16 @@ func (l *Lab) runPass(ctx context.Context, routers []*Router, pass startPass) er
 	reportedAt := time.Now()
 	for index, router := range routers {
 		routeCount := pass.countTables(router) * l.Universe.Len()
-		weight := int64(min(max(routeCount, pass.minRouteCount), capacity))
+		isLarge, minRouteCount := routeCount >= startingRoutesPerCPU, pass.minRouteCount
+		if isLarge {
+			minRouteCount /= 2
+		}
+		weight := int64(min(max(routeCount, minRouteCount), capacity))
 		if err := budget.Acquire(ctx, weight); err != nil {
 			group.Go(func() error { return err })
 			break
 		}
-		if index > 0 && routeCount >= startingRoutesPerCPU {
+		if index > 0 && isLarge {
 			waitForIdleCPU(ctx)
 		}
 		if time.Since(reportedAt) > progressInterval {

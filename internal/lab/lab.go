@@ -1,11 +1,11 @@
 // Package lab runs one machine's share of a topology on real processes and
 // sockets, injects faults, and records what the checker needs.
 //
-//	lab process (nice 15)    BGP speakers, churn, config writers, status samples
-//	 ├─ probe process        emulated BFD and probe flows
-//	 ├─ monitor              stalls and steal time of the machine
-//	 └─ launcher             proxies; kills everything below it when the lab is gone
-//	     └─ supervisor       one for each router, with 2 processors and 8 cards
+//	lab process (low priority)  BGP speakers, churn, config writers, status samples
+//	 ├─ probe process           emulated BFD and probe flows
+//	 ├─ monitor                 stalls and steal time of the machine
+//	 └─ launcher                proxies; kills everything below it when the lab is gone
+//	     └─ supervisor          one for each router, with 2 processors and 8 cards
 //
 // Start lowers the priority of the calling process for good. Its children keep
 // the normal priority, in later labs of the same process too.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -81,7 +82,15 @@ func (l *Lab) prepare(file *topology.File) error {
 		return err
 	}
 	l.Logf("logs and record in %s", l.Directory)
-	return scheduling.EnterBulkMode(l.options.EmulatorCPUs)
+	return scheduling.EnterBulkMode(chooseNice(estimate.RouterCount), l.options.EmulatorCPUs)
+}
+
+// chooseNice gives the lab process the CPU weight of one bulk process for each
+// router whose neighbors it emulates. With less, the routers of a saturated machine
+// starve their own neighbors, and no recovery ends (journal/lab-processes.md).
+func chooseNice(routerCount int) int {
+	const weightRatioPerNice, minNice = 1.25, 5
+	return max(scheduling.BulkNice-int(math.Log(float64(max(routerCount, 1)))/math.Log(weightRatioPerNice)), minNice)
 }
 
 // reserveLoopbackNetwork binds a socket in a network that no other lab uses. It
@@ -111,6 +120,7 @@ func (l *Lab) joinMachines(ctx context.Context) error {
 	fingerprint := sha256.Sum256(fmt.Append(text, l.options.Seed, l.options.Hosts, ports, string(l.options.Schedule)))
 	machines, err := barrier.Join(ctx, barrier.Options{
 		Hosts: l.options.Hosts, Machine: l.options.Machine, Port: ports.First, Fingerprint: fmt.Sprintf("%x", fingerprint),
+		OnDelay: func(machine int, step string) { l.Logf("waiting for machine %d to reach %q", machine, step) },
 	})
 	if err != nil {
 		return err
@@ -120,8 +130,12 @@ func (l *Lab) joinMachines(ctx context.Context) error {
 }
 
 func (l *Lab) startMonitor(context.Context) error {
+	settings := stallmonitor.Settings{Machine: l.options.Machine}
+	for _, host := range l.options.Hosts {
+		settings.Endpoints = append(settings.Endpoints, netip.AddrPortFrom(host, l.Topology.Placement.Ports.First))
+	}
 	return scheduling.RunOnReservedThread(func() error {
-		stop, err := stallmonitor.Start(l.newSessionLeader("lab", MonitorCommand), l.options.Machine, l.Recorder)
+		stop, err := stallmonitor.Start(l.newSessionLeader("lab", MonitorCommand), settings, l.Recorder)
 		if err == nil {
 			l.addCleanup(stop)
 		}

@@ -56,15 +56,3 @@ type Stall struct {
 	// Overflowed is set if one of its own sockets filled up and may have dropped probes.
 	Overflowed bool `json:"overflowed,omitempty"`
 }
-
-// MachineDelay is time that one CPU of a machine lost between Start and End. It
-// is evidence for people, and no verdict depends on it.
-type MachineDelay struct {
-	Machine int  `json:"machine"`
-	CPU     int  `json:"cpu"`
-	Start   Time `json:"start"`
-	End     Time `json:"end"`
-	// Steal is the time that the hypervisor reported as taken. If it is 0, the
-	// CPU stalled: it served no timer for the whole period.
-	Steal time.Duration `json:"steal,omitempty"`
-}

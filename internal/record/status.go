@@ -57,6 +57,8 @@ type CardStatus struct {
 	RejectedCount uint64 `json:"rejected_count,omitempty"`
 	// BFDDownCounts holds the nonzero BFD failure counts of the links to other routers, by port.
 	BFDDownCounts map[string]uint64 `json:"bfd_down_counts,omitempty"`
+	// BFDAges holds the time since each of these sessions last changed its state.
+	BFDAges map[string]time.Duration `json:"bfd_ages,omitempty"`
 }
 
 type cardKey struct {
@@ -143,9 +145,10 @@ func (r *Recorder) AddCardStatus(router *topology.Router, requestStart time.Time
 	if card.FIBEpoch != card.Epoch {
 		status.Position.Sequence = card.FIBSequence
 	}
+	ages := map[string]time.Duration{}
 	for _, session := range card.BFDSessions {
 		if session.DownCount > 0 && r.isRouterLink(router, session.Port) {
-			status.BFDDownCounts[session.Port] = session.DownCount
+			status.BFDDownCounts[session.Port], ages[session.Port] = session.DownCount, time.Since(session.Since)
 		}
 	}
 	r.mutex.Lock()
@@ -155,6 +158,6 @@ func (r *Recorder) AddCardStatus(router *topology.Router, requestStart time.Time
 		return
 	}
 	r.lastCards[key] = status
-	status.Start, status.End, status.Position.Sequence = TimeOf(requestStart), Now(), card.FIBSequence
+	status.Start, status.End, status.Position.Sequence, status.BFDAges = TimeOf(requestStart), Now(), card.FIBSequence, ages
 	r.record.CardStatuses = append(r.record.CardStatuses, status)
 }

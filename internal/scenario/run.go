@@ -90,7 +90,9 @@ func (s *Scenario) runOn(ctx context.Context, running *lab.Lab) error {
 		err = readFinalConfigs(ctx, running)
 	}
 	if err != nil {
+		running.Logf("stopping: %v", err)
 		running.AbandonMachines(err)
+		running.StopChurn()
 	}
 	return errors.Join(err, running.StopProbes(ctx))
 }

@@ -102,7 +102,7 @@ func (w *stallWatcher) takeDelays() (delays []record.MachineDelay) {
 	for w.takenCount = max(w.takenCount, count-stallCapacity); w.takenCount < count; w.takenCount++ {
 		stall := &w.stalls[w.takenCount%stallCapacity]
 		start := record.TimeOf(monotonic.Time(stall.start.Load()).ToWallClock())
-		delays = append(delays, record.MachineDelay{CPU: w.cpu, Start: start, End: start.Add(time.Duration(stall.duration.Load()))})
+		delays = append(delays, record.MachineDelay{Kind: record.CPUStall, CPU: w.cpu, Start: start, End: start.Add(time.Duration(stall.duration.Load()))})
 	}
 	return delays
 }

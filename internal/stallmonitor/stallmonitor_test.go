@@ -35,7 +35,7 @@ func TestPauseIsRecordedAsAStall(t *testing.T) {
 	}
 	const pause = 200 * time.Millisecond
 	recorder, command := recordtest.NewRecorder(recordtest.New(t, "routers: [{name: edge}]"), 0), exec.Command(os.Args[0], childArgument)
-	stop, err := Start(command, 3, recorder)
+	stop, err := Start(command, Settings{Machine: 3}, recorder)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,6 +50,19 @@ func TestPauseIsRecordedAsAStall(t *testing.T) {
 	})
 	if err := errors.Join(err, stop()); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestLinkStallExcludesPausesOfTheSender(t *testing.T) {
+	const millisecond, clockOffset = 1000, 5_000_000
+	for next, expected := range map[beacon]time.Duration{
+		{1, 20 * millisecond, clockOffset + 90*millisecond}: 70 * time.Millisecond,
+		{1, 90 * millisecond, clockOffset + 90*millisecond}: 0,
+		{4, 80 * millisecond, clockOffset + 80*millisecond}: 60 * time.Millisecond,
+	} {
+		if actual := (beacon{receivedAt: clockOffset}).findStall(next); actual != expected {
+			t.Errorf("stall before %+v is %s, expected %s", next, actual, expected)
+		}
 	}
 }
 

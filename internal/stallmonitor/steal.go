@@ -37,7 +37,7 @@ func findLargestSteal(cpus []int, before, after procfs.Stat) (largest record.Mac
 	for _, cpu := range cpus {
 		seconds := after.CPU[int64(cpu)].Steal - before.CPU[int64(cpu)].Steal
 		if steal := time.Duration(seconds * float64(time.Second)).Round(time.Millisecond); steal > largest.Steal {
-			largest.CPU, largest.Steal = cpu, steal
+			largest = record.MachineDelay{Kind: record.StealTime, CPU: cpu, Steal: steal}
 		}
 	}
 	return largest
