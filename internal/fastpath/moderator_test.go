@@ -23,13 +23,13 @@ func simulateStream(packetsPerSecond int) (wakeupCount, maxPacketCount int, maxD
 }
 
 func TestModeratorBoundsWakeupsAndDelay(t *testing.T) {
-	const freeRate = int(time.Second / wakeupInterval)
-	if _, _, maxDelay := simulateStream(freeRate); maxDelay != 0 {
-		t.Errorf("%d packets a second are delayed by %s", freeRate, maxDelay)
+	const freeRate, sparseRate = int(time.Second / wakeupInterval), int(time.Second / sparsePacketInterval)
+	if _, _, maxDelay := simulateStream(sparseRate); maxDelay != 0 {
+		t.Errorf("%d packets a second are delayed by %s", sparseRate, maxDelay)
 	}
-	for _, rate := range []int{2 * freeRate, 10 * freeRate, 30 * freeRate} {
+	for _, rate := range []int{2 * sparseRate, 10 * freeRate, 30 * freeRate} {
 		wakeupCount, maxPacketCount, maxDelay := simulateStream(rate)
-		expectedCount := freeRate + rate/efficientPacketCount + 2*wakeupBurstCount
+		expectedCount := freeRate + rate/efficientPacketCount + rate/10 // The moderator starts within rateWindow.
 		if wakeupCount > expectedCount || maxPacketCount > efficientPacketCount || maxDelay > wakeupInterval {
 			t.Errorf("%d packets a second cause %d wakeups, batches of %d and a delay of %s", rate, wakeupCount, maxPacketCount, maxDelay)
 		}

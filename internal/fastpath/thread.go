@@ -14,6 +14,9 @@ import (
 	"nsfr/internal/scheduling"
 )
 
+// timerSlack is Linux's default.
+const timerSlack = 50 * time.Microsecond
+
 // thread is the state of a detached loop.
 type thread struct {
 	loop    *Loop
@@ -48,7 +51,7 @@ func (l *Loop) RunDetached(ctx context.Context, handler Handler, onStart func(th
 }
 
 func (t *thread) run() {
-	t.priority.SetElevated(true)
+	t.setPriority(true)
 	t.id.Store(int64(unix.Gettid()))
 	for !t.loop.isStopRequested.Load() {
 		eventCount := t.loop.waitForEvents(-1)
@@ -56,13 +59,19 @@ func (t *thread) run() {
 		packetCount, hasBacklog := t.loop.handleEvents(t.handler, eventCount, start)
 		end := monotonic.Now()
 		if t.budget.charge(start, end) {
-			t.priority.SetElevated(!t.budget.isExhausted)
+			t.setPriority(!t.budget.isExhausted)
 		}
 		if delay := t.moderator.charge(packetCount, hasBacklog, end); delay > 0 {
 			sleepUntil(monotonic.GetEarlierDeadline(end.Add(delay), t.loop.deadline))
 		}
 	}
 	t.priority.SetElevated(false) // The thread returns to the runtime's pool.
+}
+
+func (t *thread) setPriority(isElevated bool) {
+	t.priority.SetElevated(isElevated)
+	// Leaving SCHED_FIFO restores the process's timer slack, which would lengthen sleepUntil.
+	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
 
 // sleepUntil returns early after a signal.
