@@ -61,8 +61,8 @@ func (t *thread) run() {
 		if t.budget.charge(start, end) {
 			t.setPriority(!t.budget.isExhausted)
 		}
-		if delay := t.moderator.charge(packetCount, hasBacklog, end); delay > 0 {
-			sleepUntil(monotonic.GetEarlierDeadline(end.Add(delay), t.loop.deadline))
+		if next := t.moderator.recordIteration(start, packetCount); next > end && !hasBacklog && eventCount < maxEventCount {
+			sleepUntil(monotonic.GetEarlierDeadline(next, t.loop.deadline))
 		}
 	}
 	t.priority.SetElevated(false) // The thread returns to the runtime's pool.
