@@ -7,7 +7,6 @@ import (
 
 	"nsfr/internal/fabric"
 	"nsfr/internal/fib"
-	"nsfr/internal/route"
 )
 
 // offer is a card's FIB, which can be read on connection.
@@ -18,7 +17,7 @@ type offer struct {
 
 // ReadBack returns the FIB of the card that got furthest in the previous
 // epochs, and makes it the start of this epoch's stream on all cards. The
-// snapshot is empty if no card has kept a FIB.
+// snapshot has its RouteCounts, and is empty if no card has kept a FIB.
 func (p *Programmer) ReadBack() (fib.Snapshot, error) {
 	var snapshot fib.Snapshot
 	for _, offer := range p.collectOffers() {
@@ -79,5 +78,6 @@ func readSnapshot(connection net.Conn) (fib.Snapshot, error) {
 	if err != nil {
 		return fib.Snapshot{}, err
 	}
-	return snapshot, snapshot.Routes.Walk(func(route.Change) {})
+	err = snapshot.CountRoutes()
+	return snapshot, err
 }

@@ -5,8 +5,8 @@ import "sync/atomic"
 const (
 	// An arena grows by chunks, so growth copies nothing and a small table stays small.
 	wordsPerChunk = 8192
-	// wordsPerSizeClass is the granularity of allocation.
-	wordsPerSizeClass = 4
+	// wordsPerSizeClass is the granularity of allocation, and so the alignment of nodes.
+	wordsPerSizeClass = wordsPerCacheLine
 	sizeClassCount    = (headerWordCount+slotCount)/wordsPerSizeClass + 1
 	// emptyNode is the offset of the only node without occupied slots. An absent
 	// child therefore reads as an empty one.

@@ -1,7 +1,6 @@
 package fib
 
 import (
-	"runtime"
 	"sync/atomic"
 
 	"nsfr/internal/route"
@@ -23,10 +22,9 @@ const (
 // the processor overlaps their misses.
 func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
 	var values [lookupGroupSize]*uint32
-	var offsets [lookupGroupSize]uint32
 	for len(keys) > 0 {
 		group := keys[:min(len(keys), lookupGroupSize)]
-		t.preloadHeaders(group, &offsets)
+		t.preloadPaths(group, false)
 		for index, key := range group {
 			values[index] = t.match(key)
 		}
@@ -37,51 +35,53 @@ func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
 	}
 }
 
-// preloadHeaders brings the headers on the paths of prefixes into the cache, level
-// by level. It sets offsets to the nodes that hold the prefixes, or to emptyNode.
-func (t *Table) preloadHeaders(prefixes []route.Prefix, offsets *[lookupGroupSize]uint32) {
-	for index := range prefixes {
-		offsets[index] = t.roots[prefixes[index].Family].Load()
-	}
-	var sum uint32
-	for depth, anyChild := 0, uint32(1); anyChild != emptyNode; depth++ {
-		anyChild = emptyNode
-		for index := range prefixes {
-			if prefix := &prefixes[index]; int(prefix.Length) > (depth+1)*strideBits {
-				offsets[index] = t.arena.getNode(offsets[index]).loadSlot(getChildSlot(*prefix, depth))
-				anyChild |= offsets[index]
-			}
-		}
-		for index := 0; anyChild != emptyNode && index < len(prefixes); index++ {
-			header := t.arena.getNode(offsets[index])
-			sum += header[headerWordCount-1] + header[wordsPerCacheLine] + header[0]
-		}
-	}
-	runtime.KeepAlive(sum) // Go has no prefetch instruction, and would remove unused loads.
-}
-
-// preloadValues brings the memory that a change of prefixes reads into the cache:
-// one word for a prefix that exists, and the whole node for a new one.
-func (t *Table) preloadValues(prefixes []route.Prefix) {
+// preloadPaths brings the memory on the paths of prefixes into the cache, level by
+// level: each header, and the word for the prefix or its child. If that slot is
+// vacant and isInserting, it takes the whole node, which will be copied.
+func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) {
+	// The first count elements describe the descents that continue.
+	var indexes [lookupGroupSize]uint8
 	var offsets [lookupGroupSize]uint32
 	var ranges [lookupGroupSize][]uint32
-	t.preloadHeaders(prefixes, &offsets)
-	for index, prefix := range prefixes {
-		_, slot := locatePrefix(prefix)
-		owner := t.arena.getNode(offsets[index])
-		if wordIndex, isOccupied := owner.findSlot(slot); isOccupied {
-			ranges[index] = owner[wordIndex:][:1]
-		} else {
-			ranges[index] = owner[headerWordCount:owner.getWordCount()]
-		}
+	var links [lookupGroupSize]*uint32
+	for index := range prefixes {
+		indexes[index], offsets[index] = uint8(index), t.roots[prefixes[index].Family].Load()
 	}
-	var sum uint32
-	for _, words := range ranges[:len(prefixes)] {
-		for index := len(words) - 1; index >= 0; index -= wordsPerCacheLine {
-			sum += words[index]
+	for depth, count := 0, len(prefixes); count > 0; depth++ {
+		linkCount := 0
+		for position, index := range indexes[:count] {
+			slot, current := getPathSlot(prefixes[index], depth), t.arena.getNode(offsets[position])
+			wordIndex, isOccupied := current.findSlot(slot)
+			switch {
+			case isOccupied:
+				ranges[position] = current[wordIndex:][:1]
+			case isInserting:
+				ranges[position] = current[:current.getWordCount()]
+			default:
+				ranges[position] = current[:1]
+			}
+			if isOccupied && slot >= firstChildSlot {
+				indexes[linkCount], links[linkCount] = index, &current[wordIndex]
+				linkCount++
+			}
 		}
+		prefetchRanges(ranges[:count])
+		count = linkCount
+		for position, link := range links[:count] {
+			offsets[position] = atomic.LoadUint32(link)
+			ranges[position] = t.arena.getNode(offsets[position])[:headerWordCount]
+		}
+		prefetchRanges(ranges[:count])
 	}
-	runtime.KeepAlive(sum)
+}
+
+// getPathSlot returns the slot at depth that holds prefix, or the child that leads to it.
+func getPathSlot(prefix route.Prefix, depth int) uint {
+	bitCount := int(prefix.Length) - depth*strideBits
+	if bitCount > strideBits {
+		return getChildSlot(prefix, depth)
+	}
+	return (1<<strideBits | getOctet(prefix, depth)) >> uint(strideBits-bitCount)
 }
 
 // walkPreloaded is like changes.walkValues, but first brings the memory that a
@@ -91,7 +91,7 @@ func (t *Table) walkPreloaded(changes Changes, visit func(prefix route.Prefix, v
 	var values [lookupGroupSize]uint32
 	count := 0
 	visitGroup := func() {
-		t.preloadValues(prefixes[:count])
+		t.preloadPaths(prefixes[:count], true)
 		for index := range count {
 			visit(prefixes[index], values[index])
 		}

@@ -13,7 +13,10 @@ import (
 	"nsfr/internal/workload"
 )
 
-const benchmarkBatchSize = 32
+const (
+	benchmarkBatchSize = 32
+	programBatchSize   = 1024
+)
 
 // layout is a longest-prefix-match structure under comparison.
 type layout interface {
@@ -38,7 +41,11 @@ type bartLayout struct{ *bart.Table[route.Entry] }
 
 func (l bartLayout) apply(changes []route.Change) {
 	for _, change := range changes {
-		l.Insert(change.Prefix.NetIP(), change.Entry)
+		if change.Entry == (route.Entry{}) {
+			l.Delete(change.Prefix.NetIP())
+		} else {
+			l.Insert(change.Prefix.NetIP(), change.Entry)
+		}
 	}
 }
 
@@ -91,7 +98,8 @@ func BenchmarkLayout(b *testing.B) {
 		b.Run(name+"/uniform-single", func(b *testing.B) { benchmarkBatches(b, uniformKeys, 1, lookUp) })
 		b.Run(name+"/uniform", func(b *testing.B) { benchmarkBatches(b, uniformKeys, benchmarkBatchSize, lookUp) })
 		b.Run(name+"/zipf", func(b *testing.B) { benchmarkBatches(b, zipfKeys, benchmarkBatchSize, lookUp) })
-		b.Run(name+"/update", func(b *testing.B) { benchmarkBatches(b, updates, 1024, table.apply) })
+		b.Run(name+"/update", func(b *testing.B) { benchmarkUpdates(b, table, updates) })
+		b.Run(name+"/add-remove", func(b *testing.B) { benchmarkMoreSpecifics(b, table, updates) })
 	}
 }
 
@@ -107,6 +115,32 @@ func benchmarkBuild(b *testing.B, create func() layout, routes []route.Change) {
 	b.ReportMetric((size-emptySize)/1e6, "MB")
 	b.ReportMetric(collectionTime.Seconds()*1e3, "ms/GC")
 	b.ReportMetric(float64(len(routes)), "prefixes")
+}
+
+func benchmarkUpdates(b *testing.B, table layout, routes []route.Change) {
+	benchmarkBatches(b, routes, programBatchSize, func(batch []route.Change) {
+		for index := range batch {
+			batch[index].Entry.Stale = !batch[index].Entry.Stale
+		}
+		table.apply(batch)
+	})
+}
+
+// benchmarkMoreSpecifics makes two changes for each prefix: it adds a more specific
+// one, and removes it with the next batch.
+func benchmarkMoreSpecifics(b *testing.B, table layout, routes []route.Change) {
+	var changes []route.Change
+	benchmarkBatches(b, routes, programBatchSize, func(batch []route.Change) {
+		for index := range changes {
+			changes[index].Entry = route.Entry{}
+		}
+		table.apply(changes)
+		changes = append(changes[:0], batch...)
+		for index := range changes {
+			changes[index].Prefix.Length = min(changes[index].Prefix.Length+1, route.IPv4.MaxLength())
+		}
+		table.apply(changes)
+	})
 }
 
 func benchmarkBatches[T any](b *testing.B, items []T, batchSize int, process func([]T)) {

@@ -28,6 +28,14 @@ type Snapshot struct {
 	Position  Position  `json:"position"`
 	Directory Directory `json:"directory"`
 	Routes    Changes   `json:"-"`
+	// RouteCounts is set by CountRoutes.
+	RouteCounts [route.FamilyCount]int `json:"-"`
+}
+
+// CountRoutes validates Routes and sets RouteCounts.
+func (s *Snapshot) CountRoutes() error {
+	clear(s.RouteCounts[:])
+	return s.Routes.walkValues(func(prefix route.Prefix, _ uint32) { s.RouteCounts[prefix.Family]++ })
 }
 
 // TakeSnapshot copies the whole replica. It delays updates but not forwarding.

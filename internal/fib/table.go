@@ -64,8 +64,7 @@ func (t *Table) match(key route.Prefix) *uint32 {
 // locatePrefix returns the depth of the node that holds prefix, and its slot there.
 func locatePrefix(prefix route.Prefix) (depth int, slot uint) {
 	depth = max(int(prefix.Length)-1, 0) / strideBits
-	bitCount := int(prefix.Length) - depth*strideBits
-	return depth, (1<<strideBits | getOctet(prefix, depth)) >> (strideBits - bitCount)
+	return depth, getPathSlot(prefix, depth)
 }
 
 // findPath fills path up to lastDepth, and returns the node there or emptyNode.

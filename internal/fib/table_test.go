@@ -102,7 +102,8 @@ func TestCompactionReleasesMemoryAndKeepsRoutes(t *testing.T) {
 	applyChanges(t, replica, additions...)
 	applyChanges(t, replica, removals...)
 	assertRoutes(t, replica, model)
-	if wordCount := replica.table.arena.end; wordCount > 20_000+len(additions)/256*headerWordCount {
+	nodeCount := len(additions) / 256
+	if wordCount := replica.table.arena.end; wordCount > nodeCount*(headerWordCount+wordsPerSizeClass)+wordsPerChunk {
 		t.Errorf("the arena has %d words for %d routes", wordCount, len(model))
 	}
 }
