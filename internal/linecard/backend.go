@@ -57,13 +57,16 @@ func (c *card) GetCardStatus() api.CardStatus {
 
 func (p *port) describeSession() api.BFDSession {
 	status := p.session.GetStatus()
+	if status.ChangedAt != p.changedAt {
+		p.changedAt, p.changedAtWallClock = status.ChangedAt, status.ChangedAt.ToWallClock()
+	}
 	return api.BFDSession{
 		Port:                          p.Name,
 		Card:                          p.Card,
 		Peer:                          cmp.Or(p.IPv4.Peer, p.IPv6.Peer),
 		State:                         status.State.String(),
 		RemoteState:                   status.RemoteState.String(),
-		Since:                         status.ChangedAt.ToWallClock(),
+		Since:                         p.changedAtWallClock,
 		Diagnostic:                    status.Diagnostic.String(),
 		LocalDiscriminator:            status.LocalDiscriminator,
 		RemoteDiscriminator:           status.RemoteDiscriminator,

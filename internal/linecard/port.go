@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"nsfr/internal/bfd"
 	"nsfr/internal/cardlink"
+	"nsfr/internal/monotonic"
 )
 
 // port is one of the card's own ports with its BFD session.
@@ -22,6 +24,10 @@ type port struct {
 	// earlierFailureCount counts the failures of the port's earlier sessions.
 	earlierFailureCount uint64
 	loggedState         bfd.State
+	// changedAt is the session's latest change of state that the API has reported.
+	// It is converted once, so that every query returns the same time.
+	changedAt          monotonic.Time
+	changedAtWallClock time.Time
 }
 
 func (p *port) needsBFD() bool {
