@@ -10,7 +10,7 @@ import (
 // layers lists the packages under internal/, lowest layer first.
 var layers = [][]string{
 	{
-		"atomicfile", "buildinfo", "congestion", "decompress", "failpoint", "fastpath", "monotonic", "rcu",
+		"atomicfile", "buildinfo", "congestion", "decompress", "failpoint", "fastpath", "heartbeat", "monotonic", "rcu",
 		"rawconn", "scheduling", "statefile",
 		"testaddress", "testdataset", "testwait", "udpbatch", "wait", "wakeup", "yamlfile",
 	},

@@ -150,6 +150,19 @@ func (m *Machine) Receive(from fabric.Member, message *Message) {
 	m.record = m.record.Merge(message.Record)
 }
 
+// GetOverdue returns the connected members that the next Advance may time out.
+func (m *Machine) GetOverdue() (overdue fabric.MemberSet) {
+	for index := range m.peers {
+		if m.peers[index].silence >= HeartbeatTimeout-HeartbeatInterval {
+			overdue = overdue.With(fabric.Member(index))
+		}
+	}
+	return overdue
+}
+
+// NoteInput reports input from a connected member that has not been read yet.
+func (m *Machine) NoteInput(from fabric.Member) { m.peers[from].heard = true }
+
 // FinishStore reports the result of Actions.Store.
 func (m *Machine) FinishStore(record Record, succeeded bool) {
 	m.storing, m.diskFailed = false, !succeeded

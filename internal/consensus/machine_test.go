@@ -84,3 +84,20 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestUnreadInputPreventsATimeout(t *testing.T) {
+	const starved, silent = fabric.Member(0), fabric.Member(1)
+	machine := New(fabric.CardMember(0), 3, 1, Record{})
+	machine.Connect(starved)
+	machine.Connect(silent)
+	var closed fabric.MemberSet
+	for actions := machine.Advance(0); actions.Deadline < 3*HeartbeatTimeout; closed |= actions.Close {
+		if machine.GetOverdue().Contains(starved) {
+			machine.NoteInput(starved)
+		}
+		actions = machine.Advance(actions.Deadline)
+	}
+	if expected := fabric.MemberSet(0).With(silent); closed != expected {
+		t.Errorf("timed out the members %b, expected %b", closed, expected)
+	}
+}

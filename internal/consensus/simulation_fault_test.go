@@ -15,7 +15,7 @@ type fault func(target *slot) (undo func())
 // drawFaults omits a random part of the fault kinds, so that schedules go deep
 // into a few kinds instead of leaving the router without a majority throughout.
 func (c *chassis) drawFaults(kinds ...fault) {
-	kinds = append(kinds, c.crashProcess, c.rollBackDisk, c.rollBackDisk, c.pauseProcess, c.cutLinks, c.fillDisk, c.slowDisk)
+	kinds = append(kinds, c.crashProcess, c.rollBackDisk, c.rollBackDisk, c.pauseProcess, c.starveProcess, c.cutLinks, c.fillDisk, c.slowDisk)
 	c.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	c.faults = kinds[:1+c.IntN(len(kinds)/2+1)]
 }
@@ -97,6 +97,15 @@ func (c *chassis) pauseProcess(target *slot) (undo func()) {
 		target.process.inputs[index].pauseCount++
 	}
 	return target.process.resume
+}
+
+// starveProcess is a pause during which the connections stay open.
+func (c *chassis) starveProcess(target *slot) (undo func()) {
+	undo = c.pauseProcess(target)
+	if target.process != nil {
+		target.process.repeatMessages()
+	}
+	return undo
 }
 
 func (c *chassis) fillDisk(target *slot) (undo func()) {

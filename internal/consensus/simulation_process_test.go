@@ -58,6 +58,7 @@ type linkEnd struct {
 	owner       *process
 	remote      *linkEnd
 	lastArrival time.Duration
+	lastMessage *consensus.Message
 }
 
 func (c *chassis) startProcess(slot *slot) {
@@ -121,9 +122,8 @@ func (p *process) advance() {
 		p.closeLink(member)
 	}
 	for _, envelope := range actions.Messages {
-		if message := envelope.Message; !p.DrawChance(p.lossProbability) {
-			p.transmit(p.links[envelope.To], func(receiver *process) { receiver.machine.Receive(p.member, &message) })
-		}
+		p.links[envelope.To].lastMessage = &envelope.Message
+		p.transmitLastMessage(p.links[envelope.To])
 	}
 	if actions.Store != nil {
 		p.storeRecord(*actions.Store)
@@ -178,6 +178,25 @@ func (p *process) closeLink(member fabric.Member) {
 			receiver.machine.Disconnect(p.member)
 		})
 	}
+}
+
+func (p *process) transmitLastMessage(end *linkEnd) {
+	if message := end.lastMessage; message != nil && !p.DrawChance(p.lossProbability) {
+		p.transmit(end, func(receiver *process) { receiver.machine.Receive(p.member, message) })
+	}
+}
+
+// repeatMessages stands in for heartbeat.Sender until the process resumes.
+func (p *process) repeatMessages() {
+	if !p.isAlive() || p.inputs[p.member].pauseCount == 0 {
+		return
+	}
+	for _, end := range p.links {
+		if end != nil {
+			p.transmitLastMessage(end)
+		}
+	}
+	p.Schedule(2*consensus.HeartbeatInterval, p.repeatMessages)
 }
 
 // transmit delivers in order. A cut loses messages and closes alike.

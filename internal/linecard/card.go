@@ -82,6 +82,7 @@ func Run(ctx context.Context, options Options) error {
 	defer c.close()
 	node, err := redundancy.NewNode(redundancy.Options{
 		Endpoint: c.endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger, OnView: c.setView,
+		HeartbeatSender: c.heartbeats,
 	})
 	if err != nil {
 		return err

@@ -9,14 +9,17 @@ import (
 	"nsfr/internal/bfd"
 	"nsfr/internal/dataplane"
 	"nsfr/internal/fastpath"
+	"nsfr/internal/heartbeat"
 	"nsfr/internal/monotonic"
+	"nsfr/internal/redundancy"
 )
 
 // fastPath is the part of a card that must never be late. It is the handler of its loop.
 type fastPath struct {
-	loop   *fastpath.Loop
-	plane  *dataplane.Plane
-	engine *bfd.Engine
+	loop       *fastpath.Loop
+	plane      *dataplane.Plane
+	engine     *bfd.Engine
+	heartbeats *heartbeat.Sender
 	// bfdChanged is set when engine has changes to report.
 	bfdChanged *fastpath.Signal
 }
@@ -34,6 +37,7 @@ func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
 		return nil, errors.Join(err, f.bfdChanged.Close(), f.loop.Close())
 	}
 	f.engine = bfd.NewDrivenEngine(f.loop.Wake)
+	f.heartbeats = heartbeat.NewSender(redundancy.HeartbeatTimers, f.loop.Wake)
 	return f, nil
 }
 
@@ -62,5 +66,5 @@ func (f *fastPath) RunTimers() monotonic.Time {
 	if hasChanges {
 		f.bfdChanged.Notify()
 	}
-	return next
+	return monotonic.GetEarlierDeadline(next, f.heartbeats.RunTimers())
 }

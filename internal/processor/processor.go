@@ -15,6 +15,7 @@ package processor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -33,7 +34,6 @@ import (
 	"nsfr/internal/failpoint"
 	"nsfr/internal/policy"
 	"nsfr/internal/redundancy"
-	"nsfr/internal/scheduling"
 	"nsfr/internal/session"
 	"nsfr/internal/wakeup"
 )
@@ -88,12 +88,14 @@ type processor struct {
 }
 
 // Run runs a route processor until ctx ends, the router shuts down or it fails.
-func Run(ctx context.Context, options Options) error {
+func Run(ctx context.Context, options Options) (err error) {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
 	debug.SetGCPercent(garbagePercent)
-	if err := scheduling.LowerProcessPriority(scheduling.BulkNice); err != nil {
+	heartbeats, stopHeartbeats, err := startHeartbeatThread()
+	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, stopHeartbeats()) }()
 	failpoint.SetDirectory(options.StateDirectory)
 	member := fabric.ProcessorMember(options.Slot)
 	endpoint, err := fabric.Listen(options.Chassis, member, options.Credentials)
@@ -104,13 +106,14 @@ func Run(ctx context.Context, options Options) error {
 
 	p := &processor{slot: options.Slot, logger: options.Logger, endpoint: endpoint, viewChanged: wakeup.New(), configFailed: wakeup.New()}
 	p.node, err = redundancy.NewNode(redundancy.Options{
-		Endpoint:       endpoint,
-		StateDirectory: options.StateDirectory,
-		Logger:         options.Logger,
-		OnView:         func(redundancy.View) { p.viewChanged.Notify() },
-		StartupConfig:  options.StartupConfig,
-		OnConfig:       p.applyRevision,
-		RunActive:      p.runActive,
+		Endpoint:        endpoint,
+		StateDirectory:  options.StateDirectory,
+		Logger:          options.Logger,
+		OnView:          func(redundancy.View) { p.viewChanged.Notify() },
+		HeartbeatSender: heartbeats,
+		StartupConfig:   options.StartupConfig,
+		OnConfig:        p.applyRevision,
+		RunActive:       p.runActive,
 	})
 	if err != nil {
 		return err

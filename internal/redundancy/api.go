@@ -9,6 +9,7 @@ import (
 	"nsfr/internal/configstore"
 	"nsfr/internal/consensus"
 	"nsfr/internal/fabric"
+	"nsfr/internal/heartbeat"
 )
 
 // Every error of Commit and Switchover matches one of these with errors.Is.
@@ -34,6 +35,8 @@ type Options struct {
 	// before the node votes for a new epoch, so a card fences the previous epoch
 	// in it. It runs under the node's lock: it must not block or call the node.
 	OnView func(View)
+	// HeartbeatSender, if set, writes to the links that have no TLS.
+	HeartbeatSender *heartbeat.Sender
 
 	// The remaining fields apply to processors only.
 

@@ -2,6 +2,7 @@ package redundancy
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"nsfr/internal/consensus"
 	"nsfr/internal/fabric"
+	"nsfr/internal/heartbeat"
 	"nsfr/internal/rawconn"
 	"nsfr/internal/wait"
 )
@@ -25,19 +27,23 @@ const (
 
 // link is the heartbeat connection to one peer.
 type link struct {
-	close context.CancelFunc
-	// mailbox has capacity 1 and is never closed. A message replaces an unsent
-	// predecessor, so a peer that does not read blocks nobody.
-	mailbox chan consensus.Message
+	connection net.Conn
+	close      context.CancelFunc
+	sendFrame  func(frame []byte)
 }
 
 // send is called under the node's mutex only.
 func (l *link) send(message consensus.Message) {
-	select {
-	case <-l.mailbox:
-	default:
-	}
-	l.mailbox <- message
+	var frame bytes.Buffer
+	frame.Grow(heartbeat.MaxFrameSize)
+	_ = fabric.WriteFrame(&frame, frameMessage, consensus.Encode(message)) // A buffer takes any message.
+	l.sendFrame(frame.Bytes())
+}
+
+// hasRecentInput asks the kernel, because the link's reader may be waiting for a CPU.
+func (l *link) hasRecentInput() bool {
+	silence, err := fabric.GetReceiveSilence(l.connection)
+	return err == nil && silence <= HeartbeatTimers.Interval
 }
 
 // startLinks keeps one connection to every other process. The lower member dials.
@@ -68,19 +74,22 @@ func (n *Node) dialLink(member fabric.Member) {
 
 // serveLink reads from connection until it fails, times out or is replaced.
 func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
-	connection = rawconn.Wrap(connection)
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	defer closeWithContext(ctx, connection)()
-	current := &link{close: cancel, mailbox: make(chan consensus.Message, 1)}
-	n.tasks.Go(func() { current.writeMessages(ctx, connection) })
+	sendFrame, err := n.startWriter(ctx, connection)
+	if err != nil {
+		n.logger.Debug("fabric connection closed", "peer", member, "error", err)
+		return
+	}
+	current := &link{connection: connection, close: cancel, sendFrame: sendFrame}
 	n.update(func() {
 		n.closeLink(member)
 		n.links[member] = current
 		n.machine.Connect(member)
 	})
 
-	reader, buffer := bufio.NewReaderSize(connection, linkBufferSize), make([]byte, linkBufferSize)
+	reader, buffer := bufio.NewReaderSize(rawconn.Wrap(connection), linkBufferSize), make([]byte, linkBufferSize)
 	for ctx.Err() == nil {
 		message, err := readMessage(reader, buffer)
 		n.update(func() {
@@ -114,19 +123,4 @@ func readMessage(reader io.Reader, buffer []byte) (consensus.Message, error) {
 		return consensus.Message{}, fmt.Errorf("received frame type %d, expected %d", frameType, frameMessage)
 	}
 	return consensus.Decode[consensus.Message](payload)
-}
-
-// writeMessages leaves the report of a broken connection to the reader.
-func (l *link) writeMessages(ctx context.Context, connection net.Conn) {
-	writer := bufio.NewWriterSize(connection, linkBufferSize)
-	for {
-		select {
-		case message := <-l.mailbox:
-			if fabric.WriteFrame(writer, frameMessage, consensus.Encode(message)) != nil || writer.Flush() != nil {
-				return
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
 }

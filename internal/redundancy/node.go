@@ -130,6 +130,11 @@ func (n *Node) update(event func()) {
 
 func (n *Node) advance() {
 	wasStaging := n.machine.GetProposal().Phase == consensus.PhaseStaging
+	for member := range n.machine.GetOverdue().All() {
+		if n.links[member].hasRecentInput() {
+			n.machine.NoteInput(member)
+		}
+	}
 	now := time.Since(n.startTime)
 	actions := n.machine.Advance(now)
 	if wasStaging && n.machine.GetProposal().Phase == consensus.PhasePublished {
@@ -147,9 +152,7 @@ func (n *Node) advance() {
 		n.logger.Warn("heartbeat timeout", "peer", member)
 		n.closeLink(member)
 	}
-	for _, envelope := range actions.Messages {
-		n.links[envelope.To].send(envelope.Message)
-	}
+	n.sendMessages(actions.Messages)
 	if record := actions.Store; record != nil {
 		n.tasks.Go(func() { n.storeRecord(*record) })
 	}
@@ -161,6 +164,15 @@ func (n *Node) advance() {
 			close(waiter.satisfied)
 			delete(n.waiters, waiter)
 		}
+	}
+}
+
+func (n *Node) sendMessages(envelopes []consensus.Envelope) {
+	for _, envelope := range envelopes {
+		n.links[envelope.To].send(envelope.Message)
+	}
+	if len(envelopes) > 0 && n.options.HeartbeatSender != nil {
+		n.options.HeartbeatSender.Flush()
 	}
 }
 
