@@ -23,9 +23,11 @@ session of its own. Before that, three of 16 saturated machines went into a casc
 in three minutes) that hit many routers' emulated neighbors at once. The next complete run had 170 on all machines
 together. That run also had short time slices and fewer status polls, so the session's own share is not known.
 
-At nice 15, the speakers of 25 routers had no more weight than one of their processors. On a saturated fleet machine, the
-neighbors of a restarted router then did not finish their tables in 120 s, and the lab printed nothing for 130 s.
-Starvation is inferred from the logs, without a profile. The lab's weight now grows with its routers, up to nice 5.
+On one saturated fleet machine, a restarted router lacked 58 End-of-RIB markers after 120 s, and the lab printed nothing
+for 130 s. I guessed that the routers had starved their own neighbors, and raised the lab to nice 5. With 12 routers
+confined to 3 cores, one run each, that made the lab no faster: recovery took 36 s against 31 s, and the cards converged
+7.6 s after End-of-RIB against 1.5 s. It was reverted, and the silence was not reproduced. The lab now reports a slow
+poll and a late machine, and an interrupted run kills its routers before it saves its record.
 
 ## Cuts
 

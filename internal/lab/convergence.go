@@ -81,7 +81,9 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 	observations := make([]observation, len(routers))
 	// After a bad observation, goodCount is -1, and only the routers that failed are observed until they pass.
 	for goodCount := 0; ; {
+		slowPoll := time.AfterFunc(2*progressInterval, func() { l.Logf("a poll of the routers has taken %v: the machine is overloaded", 2*progressInterval) })
 		reasons := findConvergenceErrors(ctx, routers, observations, required, goodCount < 0)
+		slowPoll.Stop()
 		ready, err := agree(ctx, "convergence", len(reasons) == 0)
 		if err != nil {
 			return err

@@ -1,7 +1,7 @@
 // Package lab runs one machine's share of a topology on real processes and
 // sockets, injects faults, and records what the checker needs.
 //
-//	lab process (low priority)  BGP speakers, churn, config writers, status samples
+//	lab process (nice 15)       BGP speakers, churn, config writers, status samples
 //	 ├─ probe process           emulated BFD and probe flows
 //	 ├─ monitor                 stalls and steal time of the machine
 //	 └─ launcher                proxies; kills everything below it when the lab is gone
@@ -79,10 +79,11 @@ type Lab struct {
 	// ColdStart is the time from the launch of the first router to convergence.
 	ColdStart time.Duration
 
-	options   Options
-	startedAt time.Time
-	machines  *barrier.Group
-	launcher  *launcher.Client
+	options         Options
+	startedAt       time.Time
+	machines        *barrier.Group
+	launcher        *launcher.Client
+	stopRoutersOnce func() error
 	// routers and speakers are indexed like Topology.Routers and
 	// Topology.Neighbors. The entries of other machines are nil.
 	routers  []*Router

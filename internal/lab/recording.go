@@ -46,6 +46,15 @@ func (l *Lab) startObserving(ctx context.Context) error {
 	return errors.Join(err, l.WaitForMachines(ctx, "start"))
 }
 
+// Abort ends the record, kills the routers, and only then saves the record, which
+// could take minutes on a machine that they saturate. Only Close may follow.
+func (l *Lab) Abort() error {
+	err := l.probes.Collect()
+	l.Recorder.EndRecord()
+	l.cancelBackground(nil)
+	return errors.Join(err, l.stopRoutersOnce(), l.SaveRecord())
+}
+
 // SaveRecord writes this machine's record so far to the lab's directory.
 func (l *Lab) SaveRecord() error {
 	for _, router := range l.Routers {

@@ -6,12 +6,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os/exec"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -82,15 +82,7 @@ func (l *Lab) prepare(file *topology.File) error {
 		return err
 	}
 	l.Logf("logs and record in %s", l.Directory)
-	return scheduling.EnterBulkMode(chooseNice(estimate.RouterCount), l.options.EmulatorCPUs)
-}
-
-// chooseNice gives the lab process the CPU weight of one bulk process for each
-// router whose neighbors it emulates. With less, the routers of a saturated machine
-// starve their own neighbors, and no recovery ends (journal/lab-processes.md).
-func chooseNice(routerCount int) int {
-	const weightRatioPerNice, minNice = 1.25, 5
-	return max(scheduling.BulkNice-int(math.Log(float64(max(routerCount, 1)))/math.Log(weightRatioPerNice)), minNice)
+	return scheduling.EnterBulkMode(l.options.EmulatorCPUs)
 }
 
 // reserveLoopbackNetwork binds a socket in a network that no other lab uses. It
@@ -155,7 +147,8 @@ func (l *Lab) startRouters(ctx context.Context) (err error) {
 	if l.launcher, err = launcher.Start(exec.Command(l.getBinaryPath(), "lab", LauncherCommand)); err != nil {
 		return err
 	}
-	l.addCleanup(l.stopRouters)
+	l.stopRoutersOnce = sync.OnceValue(l.stopRouters)
+	l.addCleanup(l.stopRoutersOnce)
 	for _, proxy := range l.Topology.Proxies {
 		if proxy.Machine == l.options.Machine {
 			if err := l.launcher.StartProxy(proxy); err != nil {

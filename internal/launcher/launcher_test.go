@@ -58,7 +58,7 @@ func TestCloseKillsAPausedOrphan(t *testing.T) {
 
 func TestChildrenKeepTheInitialPriority(t *testing.T) {
 	before, expected := runScript(t, "nice")
-	err := scheduling.EnterBulkMode(scheduling.BulkNice, nil)
+	err := scheduling.EnterBulkMode(nil)
 	after, actual := runScript(t, "nice")
 	if err := errors.Join(err, before.Close(), after.Close()); err != nil || actual != expected {
 		t.Errorf("nice value is %d with error %v, expected %d", actual, err, expected)

@@ -217,6 +217,15 @@ func TestRecorderDropsRepetitions(t *testing.T) {
 	}
 }
 
+func TestEndedRecordOmitsLaterEvents(t *testing.T) {
+	recorder, earlier := recordtest.NewRecorder(recordtest.New(t, twoMachines), 0), record.Now()
+	recorder.EndRecord()
+	recorder.Add(&record.Record{SessionEvents: []record.SessionEvent{{Time: earlier}, {Time: record.Now() + 1}}})
+	if events := recorder.GetRecord().SessionEvents; len(events) != 1 || events[0].Time != earlier {
+		t.Errorf("session events are %+v, expected only the one at %d", events, earlier)
+	}
+}
+
 func TestOnlyLargeFleetsAreSampled(t *testing.T) {
 	for _, test := range []struct {
 		routerCount, prefixCount int

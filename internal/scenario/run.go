@@ -44,10 +44,13 @@ func (s *Scenario) Run(ctx context.Context, options lab.Options) (outcome Outcom
 	defer func() { err = errors.Join(err, running.Close(err)) }()
 	outcome.Directory = running.Directory
 	stepErr := s.runOn(ctx, running)
+	if ctx.Err() != nil {
+		return outcome, errors.Join(stepErr, running.Abort())
+	}
 	for _, router := range running.Routers {
 		stepErr = errors.Join(stepErr, router.FindPanics())
 	}
-	if ctx.Err() != nil || s.Topology.GetMachineCount() > 1 {
+	if s.Topology.GetMachineCount() > 1 {
 		// No machine may stop its routers while another is still recording.
 		return outcome, errors.Join(stepErr, running.SampleClock(ctx), running.SaveRecord(), running.WaitForMachines(ctx, "end"))
 	}

@@ -30,9 +30,9 @@ func RunOnReservedThread(function func() error) error {
 }
 
 // EnterBulkMode gives every thread of this process, except the reserved one,
-// the given nice value, and restricts it to cpus, or to the initial CPUs
+// the nice value BulkNice, and restricts it to cpus, or to the initial CPUs
 // of the process if that is empty.
-func EnterBulkMode(nice int, cpus []int) error {
+func EnterBulkMode(cpus []int) error {
 	return RunOnReservedThread(func() (err error) {
 		if len(cpus) == 0 {
 			if cpus, err = GetAffinity(); err != nil {
@@ -44,7 +44,7 @@ func EnterBulkMode(nice int, cpus []int) error {
 			if threadID == reservedThreadID {
 				return nil
 			}
-			if err := lowerPriority(threadID, nice); err != nil {
+			if err := lowerPriority(threadID, BulkNice); err != nil {
 				return err
 			}
 			return setAffinity(threadID, cpus)
