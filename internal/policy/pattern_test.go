@@ -56,6 +56,22 @@ func TestDFAAgreesWithRegexp(t *testing.T) {
 	})
 }
 
+func TestNumberFilterAgreesWithRegexp(t *testing.T) {
+	numbers := []uint32{1, 17, 174, 1740, 3356, 64496, 64499, 64500, 174 + filterBitCount, 4294967295}
+	for _, expression := range []string{"_174_", "^174_", "_174$", "^174$", "_174_3356_", "_(17|6449[6-9]|4294967295)_", "^$"} {
+		pattern := mustCompilePattern(t, expression)
+		if pattern.filter == nil {
+			t.Errorf("pattern %q has no filter", expression)
+		}
+		for index := range 3000 {
+			path := buildPath([]uint32{numbers[index%10], numbers[index/10%10], numbers[index/100%10]}[index/1000:], nil)
+			if text := bgp.AppendASPathText(nil, path); pattern.matches(path) != pattern.expression.Match(text) {
+				t.Fatalf("pattern %q reports %t for path %q", expression, pattern.matches(path), text)
+			}
+		}
+	}
+}
+
 func buildAlternation(count int) string {
 	random, numbers := rand.New(rand.NewPCG(1, 1)), make([]string, count)
 	for index := range numbers {

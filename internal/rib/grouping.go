@@ -1,7 +1,6 @@
 package rib
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,23 +18,23 @@ const (
 // groupingPhase is the time of WaitForPrefixes, in which only the feeds that are
 // packed by attributes assign prefix IDs.
 type groupingPhase struct {
-	// gate is held exclusively while isActive is set.
-	gate         sync.RWMutex
-	isActive     atomic.Bool
+	// ended is nil outside the phase, and is closed at its end.
+	ended        atomic.Pointer[chan struct{}]
 	waitingCount atomic.Int64
 }
 
 func (g *groupingPhase) wait() {
-	g.waitingCount.Add(1)
-	g.gate.RLock()
-	defer g.gate.RUnlock()
-	g.waitingCount.Add(-1)
+	if ended := g.ended.Load(); ended != nil {
+		g.waitingCount.Add(1)
+		defer g.waitingCount.Add(-1)
+		<-*ended
+	}
 }
 
 // scattersIDs reports whether the stream must wait for the end of the grouping phase.
 func (s *Stream) scattersIDs() bool {
 	const minUpdateCount, minRoutesPerUpdate = 256, 3
-	return s.updateCount >= minUpdateCount && s.routeCount < minRoutesPerUpdate*s.updateCount && s.rib.grouping.isActive.Load()
+	return s.updateCount >= minUpdateCount && s.routeCount < minRoutesPerUpdate*s.updateCount && s.rib.grouping.ended.Load() != nil
 }
 
 // WaitForPrefixes returns once the sessions have imported nearly the expected
@@ -45,10 +44,10 @@ func (s *Stream) scattersIDs() bool {
 // of arrival, and prefixes that share attributes in one feed tend to share them
 // in the others. An UPDATE then touches few cache lines of each array.
 func (r *RIB) WaitForPrefixes(expectedCounts [route.FamilyCount]int) {
-	r.grouping.gate.Lock()
-	defer r.grouping.gate.Unlock()
-	r.grouping.isActive.Store(true)
-	defer r.grouping.isActive.Store(false)
+	ended := make(chan struct{})
+	defer close(ended)
+	r.grouping.ended.Store(&ended)
+	defer r.grouping.ended.Store(nil)
 	larger := route.IPv4
 	for _, family := range route.Families {
 		r.runShared(func() { r.tables[family].index.Reserve(expectedCounts[family]) })

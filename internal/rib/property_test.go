@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"pgregory.net/rapid"
 
@@ -21,9 +22,17 @@ const (
 	simulatedPrefixCount   = 48
 )
 
+type simulationOptions struct {
+	prefixCount int
+	// hasRegularPaths gives each neighbor an AS of its own, with which all
+	// its paths start. Selection can then rank ties by their class alone.
+	hasRegularPaths bool
+}
+
 // simulation applies the same random operations to a RIB and to the model.
 type simulation struct {
 	model
+	simulationOptions
 	t         failer
 	random    *rand.Rand
 	fib       *mapFIB
@@ -63,9 +72,10 @@ func TestRIBMatchesModel(t *testing.T) {
 	names = append(names, slices.Repeat([]string{"import", "importConcurrently", "wait"}, 3)...)
 	rapid.Check(t, func(t *rapid.T) {
 		seed := rapid.Uint64().Draw(t, "seed")
+		options := simulationOptions{simulatedPrefixCount, rapid.Bool().Draw(t, "hasRegularPaths")}
 		operations := rapid.SliceOfN(rapid.SampledFrom(names), 20, 80).Draw(t, "operations")
 		rapid.SyncTest(t, func(t *rapid.T) {
-			s := newSimulation(t, seed)
+			s := newSimulation(t, seed, options)
 			defer s.stopRIB()
 			for _, name := range operations {
 				simulatedOperations[name](s, s.random.IntN(simulatedNeighborCount))
@@ -75,12 +85,31 @@ func TestRIBMatchesModel(t *testing.T) {
 	})
 }
 
+// The columns become dense, and a pass has several batches and workers.
+func TestLargeTablesMatchModel(t *testing.T) {
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation(t, seed, simulationOptions{prefixCount: 5000, hasRegularPaths: seed%2 == 0})
+			defer s.stopRIB()
+			if seed >= 2 {
+				s.toggleCompareMED()
+			}
+			for !s.handles[0].received[route.IPv4].paths.IsDense() {
+				s.importConcurrently()
+			}
+			waitUntilIdle()
+			s.importUpdates(0)
+			s.verify()
+		})
+	}
+}
+
 func choose[T any](random *rand.Rand, values ...T) T {
 	return values[random.IntN(len(values))]
 }
 
-func newSimulation(t failer, seed uint64) *simulation {
-	s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), fib: newMapFIB()}
+func newSimulation(t failer, seed uint64, options simulationOptions) *simulation {
+	s := &simulation{simulationOptions: options, t: t, random: rand.New(rand.NewPCG(seed, 0)), fib: newMapFIB()}
 	s.ports = makePorts(simulatedPortCount)
 	for index := range simulatedNeighborCount {
 		s.neighbors = append(s.neighbors, s.drawNeighbor(index))
@@ -103,6 +132,9 @@ func (s *simulation) drawNeighbor(index int) *modelNeighbor {
 			LocalNextHops: getLinkAddresses(port, 1),
 		},
 	}
+	if s.hasRegularPaths {
+		neighbor.config.AS = 100 + uint32(index)
+	}
 	s.drawPeering(neighbor)
 	return neighbor
 }
@@ -117,10 +149,13 @@ func (s *simulation) drawPort() route.PortID {
 	return choose(s.random, s.ports...).ID
 }
 
+// drawPrefixes returns scattered or consecutive prefixes of one family.
 func (s *simulation) drawPrefixes() []route.Prefix {
-	family, prefixes := choose(s.random, route.IPv4, route.IPv6), make([]route.Prefix, 1+s.random.IntN(8))
+	family, prefixes := choose(s.random, route.IPv4, route.IPv6), make([]route.Prefix, 1+s.random.IntN(s.prefixCount/6))
+	offset, maxStep := s.random.IntN(s.prefixCount), choose(s.random, 1, 2, s.prefixCount)
 	for index := range prefixes {
-		prefixes[index] = makePrefix(family, s.firstPrefixIndex+s.random.IntN(simulatedPrefixCount))
+		offset += 1 + s.random.IntN(maxStep)
+		prefixes[index] = makePrefix(family, s.firstPrefixIndex+offset%s.prefixCount)
 	}
 	return prefixes
 }
@@ -173,7 +208,7 @@ func (s *simulation) stopRIB() {
 }
 
 func (s *simulation) openSession(index int) {
-	s.neighbors[index].routerID = 1 + s.random.Uint32N(3)
+	s.neighbors[index].routerID = 1 + s.random.Uint32N(6)
 	s.sessions[index] = openSession(s.handles[index], SessionParameters{
 		RouterID:   netip.AddrFrom4([4]byte{3: byte(s.neighbors[index].routerID)}),
 		Families:   bothFamilies,
@@ -311,7 +346,7 @@ func (s *simulation) replacePrefixes() {
 		clear(neighbor.isStale)
 	}
 	waitUntilIdle()
-	s.firstPrefixIndex += simulatedPrefixCount / 2
+	s.firstPrefixIndex += s.prefixCount / 2
 	s.importConcurrently()
 }
 
@@ -350,7 +385,7 @@ func (s *simulation) converge() {
 }
 
 func (s *simulation) iteratePrefixes(yield func(route.Prefix) bool) {
-	for index := range 2 * (s.firstPrefixIndex + simulatedPrefixCount) {
+	for index := range 2 * (s.firstPrefixIndex + s.prefixCount) {
 		if !yield(makePrefix(route.Families[index%2], index/2)) {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"nsfr/internal/bgp"
 	"nsfr/internal/rib/paged"
 	"nsfr/internal/route"
 )
@@ -86,4 +87,46 @@ func TestConcurrentResolveAssignsOneID(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+// Concurrent feeds announce the same groups of prefixes, each with a few omitted.
+func TestPredictedIDsMatchTheHashTable(t *testing.T) {
+	var pool paged.Pool
+	defer pool.Close()
+	for _, family := range route.Families {
+		index := New(&pool, family, func(int) {})
+		var feeds sync.WaitGroup
+		for feed := range uint64(4) {
+			feeds.Go(func() {
+				groups, omissions := rand.New(rand.NewPCG(1, 2)), rand.New(rand.NewPCG(feed, 3))
+				for range 1000 {
+					var prefixes []route.Prefix
+					for range 1 + groups.IntN(60) {
+						if prefix := drawPrefix(groups, family, 1<<20); omissions.IntN(10) > 0 {
+							prefixes = append(prefixes, prefix)
+						}
+					}
+					verifyNLRI(t, index, prefixes)
+				}
+			})
+		}
+		feeds.Wait()
+	}
+}
+
+func verifyNLRI(t *testing.T, index *Index, prefixes []route.Prefix) {
+	var keys Keys
+	var nlri []byte
+	for _, prefix := range prefixes {
+		nlri = bgp.AppendPrefix(nlri, prefix)
+	}
+	ids := make([]uint32, len(prefixes))
+	if !keys.AddNLRI(index.family, nlri) || index.Resolve(&keys, ids) != nil {
+		t.Errorf("%v were not resolved", prefixes)
+	}
+	for position, prefix := range prefixes {
+		if id, _ := index.Find(prefix); id != ids[position] {
+			t.Errorf("%s has the IDs %d and %d", prefix, id, ids[position])
+		}
+	}
 }
