@@ -67,10 +67,14 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger),
 	}
 	a.takeover = newTakeover(a)
+	a.rib = rib.New(rib.Options{FIB: a.programmer, Recovering: true})
+	defer a.rib.Close()
+	inherited := readCheckpoint(p.node, logger)
+	a.rib.Prefault(inherited[routerKey].TableBytes)
 	tasks.Go(func() { p.forwardReachability(a) })
 
 	defer p.stopActive(a)
-	if err := p.startActive(a); err != nil {
+	if err := p.startActive(a, inherited); err != nil {
 		cancel()
 		if ctx.Err() == nil {
 			return fmt.Errorf("take over in epoch %s: %w", term.Epoch, err)
@@ -86,7 +90,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 
 // startActive reads the FIB back and starts the sessions, which import while
 // the RIB loads the entries.
-func (p *processor) startActive(a *active) error {
+func (p *processor) startActive(a *active, inherited checkpoint) error {
 	snapshot, err := a.programmer.ReadBack()
 	if err != nil {
 		return err
@@ -98,11 +102,7 @@ func (p *processor) startActive(a *active) error {
 	if p.configError != nil {
 		return p.configError
 	}
-	a.rib = rib.New(rib.Options{
-		Settings:   getRIBSettings(p.config),
-		FIB:        a.programmer,
-		Recovering: true,
-	})
+	a.rib.SetSettings(getRIBSettings(p.config))
 	for _, family := range route.Families {
 		a.rib.HoldWithdrawals(family, true)
 	}
@@ -112,7 +112,7 @@ func (p *processor) startActive(a *active) error {
 		a.exclusiveLoad.Add(1)
 		defer a.exclusiveLoad.Done()
 	}
-	a.replaceTopology(p.config, inheritance{directory: snapshot.Directory, checkpoint: readCheckpoint(p.node, a.logger)})
+	a.replaceTopology(p.config, inheritance{directory: snapshot.Directory, checkpoint: inherited})
 	a.takeover.begin(snapshot)
 	p.active.Store(a)
 	if !isExpiryImminent {
@@ -147,7 +147,7 @@ func (a *active) loadInstalled(routes fib.Changes) error {
 }
 
 // stopActive closes the sessions without a NOTIFICATION, so that the neighbors
-// keep the routes for the next epoch, and frees the tables.
+// keep the routes for the next epoch.
 func (p *processor) stopActive(a *active) {
 	p.configMutex.Lock()
 	defer p.configMutex.Unlock()
@@ -155,7 +155,6 @@ func (p *processor) stopActive(a *active) {
 		return
 	}
 	a.endSessions((*session.Peer).Stop)
-	a.rib.Close()
 }
 
 func (a *active) endSessions(end func(*session.Peer)) {

@@ -15,7 +15,16 @@ const checkpointInterval = time.Second
 
 // checkpoint carries the identity and counters of the sessions to the standby.
 // It may be arbitrarily old, so no routing decision depends on it.
-type checkpoint map[netip.Addr]session.Checkpoint
+type checkpoint map[netip.Addr]checkpointEntry
+
+// checkpointEntry describes one session, or under routerKey the whole router.
+type checkpointEntry struct {
+	session.Checkpoint
+	TableBytes int `json:"table_bytes,omitempty"`
+}
+
+// routerKey is the address of no neighbor, so release 0.1.0 ignores its entry.
+var routerKey netip.Addr
 
 // publishCheckpoints runs until the epoch ends. A checkpoint's sequence is the
 // number of UPDATEs received, so the standby's lag is counted in UPDATEs.
@@ -26,9 +35,9 @@ func (a *active) publishCheckpoints(node *redundancy.Node) {
 	var previous checkpoint
 	var sequence uint64
 	for {
-		current := checkpoint{}
+		current := checkpoint{routerKey: {TableBytes: a.rib.GetTableBytes()}}
 		for address, neighbor := range a.getNeighbors() {
-			current[address] = neighbor.peer.GetStatus().Checkpoint
+			current[address] = checkpointEntry{Checkpoint: neighbor.peer.GetStatus().Checkpoint}
 			updateCount := current[address].Received.UpdateCount
 			sequence += updateCount - min(updateCount, previous[address].Received.UpdateCount)
 		}

@@ -54,7 +54,7 @@ type neighbor struct {
 func (a *active) startNeighbor(current *topology, configured *config.Neighbor, source route.SourceID, link link, inherited inheritance) *neighbor {
 	n := &neighbor{active: a, address: configured.Address, as: configured.AS, source: source, link: link}
 	n.routes = a.rib.AddNeighbor(n.getRIBConfig(current, configured))
-	n.adopted.Checkpoint = inherited.checkpoint[n.address]
+	n.adopted.Checkpoint = inherited.checkpoint[n.address].Checkpoint
 	n.replicated.Address = n.address
 	previous := inherited.directory.Neighbors[source]
 	for _, family := range configured.Families {

@@ -39,6 +39,11 @@ type Pool struct {
 	// faultingCount counts the blocks that are on their way to free.
 	faultingCount int
 	usedCount     int
+	// sparePages holds the pages of PrefaultPage that are not yet divided into blocks.
+	sparePages [][]byte
+	// pageCount counts the pages taken from the slabs.
+	pageCount     int
+	usesHugePages bool
 }
 
 // GetUsedBytes returns the total size of the allocated blocks.
@@ -55,7 +60,7 @@ func (p *Pool) Close() {
 	for _, slab := range p.slabs {
 		unmapSlab(slab)
 	}
-	p.slabs, p.unused, p.free, p.usedCount = nil, nil, nil, 0
+	p.slabs, p.unused, p.free, p.sparePages, p.usedCount = nil, nil, nil, nil, 0
 }
 
 // skipNormalPages makes the next blocks come from huge pages. The first large
@@ -63,9 +68,45 @@ func (p *Pool) Close() {
 func (p *Pool) skipNormalPages() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.slabs) == 1 {
-		p.unused, p.free = nil, nil
+	if !p.usesHugePages {
+		p.unused, p.free, p.pageCount, p.usesHugePages = nil, nil, 0, true
 	}
+}
+
+// PrefaultPage makes one more huge page resident and reports true, unless the
+// pool has reached totalBytes or the first slab is enough for that.
+func (p *Pool) PrefaultPage(totalBytes int) bool {
+	if totalBytes <= slabSize {
+		return false
+	}
+	p.skipNormalPages()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pageCount*hugePageSize >= totalBytes {
+		return false
+	}
+	page := p.faultPage()
+	p.sparePages = append(p.sparePages, page)
+	return true
+}
+
+// ReleaseSparePage returns a page of PrefaultPage that is still unused to the
+// operating system, and reports whether there was one.
+func (p *Pool) ReleaseSparePage() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	page := p.takeSparePage()
+	if page != nil {
+		discardPage(page)
+	}
+	return page != nil
+}
+
+func (p *Pool) takeSparePage() (page []byte) {
+	if last := len(p.sparePages) - 1; last >= 0 {
+		page, p.sparePages = p.sparePages[last], p.sparePages[:last]
+	}
+	return page
 }
 
 func (p *Pool) allocateBlock() unsafe.Pointer {
@@ -89,27 +130,37 @@ func (p *Pool) releaseBlock(block unsafe.Pointer, usedSize int) {
 	p.usedCount--
 }
 
-// addHugePage divides one huge page into free blocks. It takes the page fault
-// first, with the mutex released: otherwise every thread that got one of the
-// blocks would make the kernel zero a huge page of its own.
+// addHugePage divides one huge page into free blocks.
 func (p *Pool) addHugePage() {
 	const blockCount = hugePageSize / BlockSize
+	page := p.takeSparePage()
+	if page == nil {
+		p.faultingCount += blockCount
+		page = p.faultPage()
+		p.faultingCount -= blockCount
+	}
+	for offset := hugePageSize - BlockSize; offset >= 0; offset -= BlockSize {
+		p.free = append(p.free, unsafe.Pointer(&page[offset]))
+	}
+}
+
+// faultPage returns a new page. It takes the page fault, with the mutex released:
+// otherwise every thread that got one of its blocks would make the kernel zero a
+// huge page of its own.
+func (p *Pool) faultPage() []byte {
 	if len(p.unused) == 0 {
-		slab := mapSlab(slabSize+hugePageSize, len(p.slabs) > 0)
+		p.usesHugePages = p.usesHugePages || len(p.slabs) > 0
+		slab := mapSlab(slabSize+hugePageSize, p.usesHugePages)
 		p.slabs = append(p.slabs, slab)
 		padding := -uintptr(unsafe.Pointer(&slab[0])) % hugePageSize
 		p.unused = slab[padding:][:slabSize]
 	}
 	page := p.unused[:hugePageSize]
 	p.unused = p.unused[hugePageSize:]
+	p.pageCount++
 
-	p.faultingCount += blockCount
 	p.mutex.Unlock()
+	defer p.mutex.Lock()
 	page[0] = 0
-	p.mutex.Lock()
-	p.faultingCount -= blockCount
-
-	for offset := hugePageSize - BlockSize; offset >= 0; offset -= BlockSize {
-		p.free = append(p.free, unsafe.Pointer(&page[offset]))
-	}
+	return page
 }

@@ -25,3 +25,7 @@ func mapSlab(size int, useHugePages bool) []byte {
 func unmapSlab(slab []byte) {
 	_ = unix.Munmap(slab) // It fails only for a range that mapSlab did not return.
 }
+
+func discardPage(page []byte) {
+	_ = unix.Madvise(page, unix.MADV_DONTNEED) // The page stays resident if this fails.
+}

@@ -6,3 +6,5 @@ package paged
 func mapSlab(size int, _ bool) []byte { return make([]byte, size) }
 
 func unmapSlab([]byte) {}
+
+func discardPage([]byte) {}
