@@ -107,12 +107,9 @@ func (out *adjRIBOut) scheduleTable() {
 // spillQueue moves the prefixes of the queued batches to the backlog.
 func (out *adjRIBOut) spillQueue() {
 	for _, batch := range out.queue {
-		precedesMarker := out.endOfRIB != nil && batch.sequence <= out.endOfRIB.lastSequence
-		for _, id := range batch.ids {
-			out.backlog.Add(id)
-			if precedesMarker {
-				out.endOfRIB.owed.Add(id)
-			}
+		out.backlog.AddSparse(&batch.prefixes)
+		if out.endOfRIB != nil && batch.sequence <= out.endOfRIB.lastSequence {
+			out.endOfRIB.owed.AddSparse(&batch.prefixes)
 		}
 	}
 	out.queue = nil
@@ -166,9 +163,7 @@ func (out *adjRIBOut) takeTask() exportTask {
 	out.current, out.queue[0] = out.queue[0], nil
 	out.queue = out.queue[1:]
 	if marker != nil && out.current.sequence > marker.lastSequence {
-		for _, id := range out.current.ids {
-			marker.owed.Remove(id)
-		}
+		marker.owed.RemoveSparse(&out.current.prefixes)
 	}
 	return exportTask{batch: out.current, nextHop: out.nextHop}
 }
@@ -188,7 +183,7 @@ func (out *adjRIBOut) claimBatch(encoder *encoder) *exportBatch {
 	batch, attributeIDs := e.takeBatch(dirty, encoder.attributeIDs)
 	encoder.group, encoder.attributeIDs, encoder.isShared = group, attributeIDs, false
 	for _, member := range group.members {
-		if member == out || !isBacklog || member.removeFromBacklog(batch.ids) {
+		if member == out || !isBacklog || member.removeFromBacklog(&batch.prefixes) {
 			member.enqueue(batch, dirty == &group.repaired)
 			encoder.isShared = encoder.isShared || member != out
 		}
@@ -211,14 +206,12 @@ func (out *adjRIBOut) chooseDirtySet() *dirtySet {
 	}
 }
 
-// removeFromBacklog removes ids if the backlog has them all, and reports that.
-func (out *adjRIBOut) removeFromBacklog(ids []uint32) bool {
-	if out.isLagging || out.backlog.Len() < len(ids) || slices.ContainsFunc(ids, func(id uint32) bool { return !out.backlog.Has(id) }) {
+// removeFromBacklog removes prefixes if the backlog has them all, and reports that.
+func (out *adjRIBOut) removeFromBacklog(prefixes *bitset.Sparse) bool {
+	if out.isLagging || !out.backlog.HasAll(prefixes) {
 		return false
 	}
-	for _, id := range ids {
-		out.backlog.Remove(id)
-	}
+	out.backlog.RemoveSparse(prefixes)
 	return true
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/intern"
 	"nsfr/internal/rib/paged"
 	"nsfr/internal/wakeup"
@@ -59,11 +58,11 @@ func (in *adjRIBIn) compact() {
 	in.table.rib.runShared(func() {
 		in.writerMutex.Lock()
 		defer in.writerMutex.Unlock()
-		var live bitset.Set
+		isLive := make([]bool, in.sets.GetIDLimit())
 		for _, cell := range in.paths.All() {
-			live.Add(getSetID(cell))
+			isLive[getSetID(cell)] = true
 		}
-		previousSets = in.sets.Compact(&live)
+		previousSets = in.sets.Compact(isLive)
 		previousOriginators, in.originators = in.originators, in.originators.Clone()
 		in.replacedCount, in.receivedSetCount, in.hasRepeatedSets = 0, 0, in.sets.Len() > 0
 		in.excludeReaders(func() { in.view.generation++ })

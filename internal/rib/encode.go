@@ -75,7 +75,7 @@ func (out *adjRIBOut) encodeNextBatch() error {
 // getSize returns the approximate memory of an encoded batch in bytes.
 func (b *exportBatch) getSize() int64 {
 	const overhead, routeSize, messageSize = 256, 4 + unsafe.Sizeof(batchRoute{}), unsafe.Sizeof(batchMessage{})
-	return int64(overhead + len(b.data) + b.announced.GetSize() + len(b.ids)*int(routeSize) + len(b.messages)*int(messageSize))
+	return int64(overhead + len(b.data) + b.prefixes.GetSize() + b.announced.GetSize() + len(b.ids)*int(routeSize) + len(b.messages)*int(messageSize))
 }
 
 func (e *encoder) encodeBatch(t *table) {

@@ -85,8 +85,9 @@ type exportBatch struct {
 	sequence uint64
 	// startByteCount is exportTable.sharedByteCount at that time.
 	startByteCount int64
-	// ids is in ascending order.
-	ids []uint32
+	// ids is in ascending order, and prefixes holds the same IDs.
+	ids      []uint32
+	prefixes bitset.Sparse
 	// encoded is closed by the member that took the batch, after it has filled
 	// the following fields.
 	encoded chan struct{}
@@ -206,7 +207,8 @@ func (e *exportTable) iterateMembers(yield func(*adjRIBOut) bool) {
 func (e *exportTable) takeBatch(dirty *dirtySet, buffer []uint32) (batch *exportBatch, attributeIDs []uint32) {
 	count, isWhole := dirty.Len(), dirty.Len() <= exportBatchSize
 	if !isWhole {
-		count, dirty.nextPart = count/partCount, (dirty.nextPart+1)%partCount
+		// The parts differ in size.
+		count, dirty.nextPart = count/(partCount-1), (dirty.nextPart+1)%partCount
 	}
 	e.lastSequence++
 	batch = &exportBatch{
@@ -216,16 +218,17 @@ func (e *exportTable) takeBatch(dirty *dirtySet, buffer []uint32) (batch *export
 		routes:         make([]batchRoute, 0, count),
 		encoded:        make(chan struct{}),
 	}
-	attributeIDs = buffer[:0]
+	attributeIDs = resize(buffer, count)[:0]
 	for id := range dirty.All() {
 		// Withdrawals belong to every part.
 		if attributeID := *e.attributeIDs.At(id); isWhole || attributeID == 0 || getPart(attributeID) == dirty.nextPart {
-			dirty.Remove(id)
+			batch.prefixes.Append(id)
 			attributeIDs = append(attributeIDs, attributeID)
 			batch.ids = append(batch.ids, id)
 			batch.routes = append(batch.routes, batchRoute{isDisplaced: e.displaced.Has(id)})
 		}
 	}
+	dirty.RemoveSparse(&batch.prefixes)
 	return batch, attributeIDs
 }
 

@@ -67,20 +67,20 @@ func (t *table) iterateUnpublished(yield func(publishedRoute) bool) {
 }
 
 func (t *table) compactAttributes() {
-	var live bitset.Set
+	isLive := make([]bool, t.attributes.GetIDLimit())
 	// The attribute ID of every prefixState is either unpublished or published.
 	for published := range t.iterateUnpublished {
-		live.Add(published.attributeID)
+		isLive[published.attributeID] = true
 	}
 	t.export.mutex.Lock()
 	for id := range t.index.GetIDLimit() {
-		live.Add(*t.export.attributeIDs.At(id))
+		isLive[*t.export.attributeIDs.At(id)] = true
 	}
 	t.export.mutex.Unlock()
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := t.attributes.Compact(&live)
+	previous := t.attributes.Compact(isLive)
 	previous.Release()
 	t.replacedCount = 0
 }

@@ -38,14 +38,22 @@ func (s *Set) Add(id uint32) {
 // addBits does not store to a word that stays the same, so its cache line stays clean.
 func (s *Set) addBits(index uint32, mask uint64) {
 	if int(index) >= len(s.words) {
-		s.words = append(s.words, make([]uint64, int(index)+1-len(s.words))...)
-		s.summary = append(s.summary, make([]uint64, int(index/64)+1-len(s.summary))...)
+		s.grow(int(index) + 1)
 	}
 	if added := mask &^ s.words[index]; added != 0 {
 		s.count += bits.OnesCount64(added)
 		s.words[index] |= added
 		s.summary[index/64] |= 1 << (index % 64)
 	}
+}
+
+// grow doubles the capacity. The smaller steps of append leave four times the garbage.
+func (s *Set) grow(wordCount int) {
+	if wordCount > cap(s.words) {
+		s.words = append(make([]uint64, 0, 1<<bits.Len(uint(wordCount-1))), s.words...)
+	}
+	s.words = s.words[:wordCount]
+	s.summary = append(s.summary, make([]uint64, (wordCount+63)/64-len(s.summary))...)
 }
 
 // Remove deletes id.

@@ -63,3 +63,13 @@ func (s *Set) AppendCommonPositions(positions []uint32, list *Sparse) []uint32 {
 	}
 	return positions
 }
+
+// HasAll reports whether the set contains every ID of list.
+func (s *Set) HasAll(list *Sparse) bool {
+	for position, index := range list.wordIndexes {
+		if !s.hasWord(index) || list.words[position]&^s.words[index] != 0 {
+			return false
+		}
+	}
+	return true
+}

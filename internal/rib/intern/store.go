@@ -13,7 +13,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/paged"
 )
 
@@ -106,6 +105,11 @@ func NewStore(pool *paged.Pool) Store {
 // Len returns the number of strings.
 func (s *Store) Len() int {
 	return int(s.idLimit) - 1 - len(s.freeIDs)
+}
+
+// GetIDLimit returns a value above every assigned ID.
+func (s *Store) GetIDLimit() uint32 {
+	return s.idLimit
 }
 
 // HasLargeSizeDoubled reports whether the large strings occupy twice as much as
@@ -216,24 +220,24 @@ func (s *Store) storeString(value []byte) uint32 {
 	return id
 }
 
-// Compact moves the strings whose IDs are in live to new memory, with their IDs
+// Compact moves the strings for whose IDs isLive is set to new memory, with their IDs
 // and annotations, and frees the other IDs. Earlier views stay valid until the
 // caller releases the returned one.
-func (s *Store) Compact(live *bitset.Set) (previous View) {
+func (s *Store) Compact(isLive []bool) (previous View) {
 	previous = s.View
 	s.buckets.Release()
 	*s = NewStore(s.pool)
 	var freeIDs []uint32
-	for id := range live.All() {
+	for id := uint32(1); int(id) < len(isLive); id++ {
+		if !isLive[id] {
+			continue
+		}
 		for s.idLimit < id {
 			freeIDs = append(freeIDs, s.allocateID())
 		}
-		if id != 0 {
-			moved := *previous.descriptors.At(id)
-			moved.offset = s.appendData(previous.Get(id))
-			s.allocateID()
-			*s.descriptors.At(id) = moved
-		}
+		moved := *previous.descriptors.At(id)
+		moved.offset = s.appendData(previous.Get(id))
+		*s.descriptors.At(s.allocateID()) = moved
 	}
 	s.freeIDs, s.compactedLargeSize = freeIDs, s.largeSize
 	return previous

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/paged"
 )
 
@@ -31,16 +30,16 @@ func TestStoreMatchesMap(t *testing.T) {
 			}
 			ids[string(value)] = id
 		}
-		var live bitset.Set
+		isLive := make([]bool, store.GetIDLimit())
 		divisor := 2 + random.Uint32N(3)
 		for value, id := range ids {
 			if id%divisor == 0 {
 				delete(ids, value)
 			} else {
-				live.Add(id)
+				isLive[id] = true
 			}
 		}
-		previous := store.Compact(&live)
+		previous := store.Compact(isLive)
 		if previous.Release(); store.Len() != len(ids) {
 			t.Fatalf("Len is %d, expected %d", store.Len(), len(ids))
 		}
@@ -50,7 +49,7 @@ func TestStoreMatchesMap(t *testing.T) {
 			}
 		}
 	}
-	previous := store.Compact(&bitset.Set{})
+	previous := store.Compact(nil)
 	if previous.Release(); pool.GetUsedBytes() != 0 {
 		t.Errorf("an empty store occupies %d bytes", pool.GetUsedBytes())
 	}
