@@ -22,11 +22,13 @@ type encoder struct {
 
 	// attributeIDs has one element for each prefix of the batch.
 	attributeIDs []uint32
-	// These slices have one element for each prefix with a route. order holds
-	// attributeID<<32 | position.
+	// prefixData holds the encoded prefixes of runs, in the order of the batch.
+	prefixData []byte
+	runs       []prefixRun
+	// order holds attributeID<<32 | index for each of runs.
 	order, scratch []uint64
-	sortedIDs      []uint32
-	routes         []sortedRoute
+	// recordRuns is a copy of the runs with the current record.
+	recordRuns []prefixRun
 
 	parser      bgp.Parser
 	policy      policy.Evaluator
@@ -37,11 +39,11 @@ type encoder struct {
 	messages    []batchMessage
 }
 
-// sortedRoute is a copy that lets the encoder read memory sequentially.
-type sortedRoute struct {
-	prefix                route.Prefix
-	listMask              uint64
-	attributeID, position uint32
+// prefixRun is a range of a batch whose prefixes have the same record and list mask.
+type prefixRun struct {
+	listMask uint64
+	// start and end are positions in the batch, and dataStart and dataEnd in prefixData.
+	start, end, dataStart, dataEnd uint32
 }
 
 func newEncoder() *encoder { return &encoder{parser: bgp.Parser{FourByteAS: true}} }
@@ -83,54 +85,67 @@ func (e *encoder) encodeBatch(t *table) {
 	records := t.attributes.View
 	t.mutex.Unlock()
 	e.family, e.data, e.messages = t.family, e.data[:0], e.messages[:0]
-	e.sortRoutes(t)
-	for routes := e.routes; len(routes) > 0; {
-		count := 1
-		for count < len(routes) && routes[count].attributeID == routes[0].attributeID {
-			count++
-		}
+	e.findRuns(t)
+	e.sortRuns()
+	getAttributeID := func(index int) uint32 { return uint32(e.order[min(index, len(e.order)-1)] >> 32) }
+	for index, element := range e.order {
 		// Later records load while this one is encoded.
-		const distance = 16
-		records.PrefetchDescriptor(routes[min(count+distance, len(routes)-1)].attributeID)
-		records.PrefetchString(routes[min(count, len(routes)-1)].attributeID)
-		e.encodeRecord(records.Get(routes[0].attributeID), routes[:count])
-		routes = routes[count:]
+		const distance = 4
+		records.PrefetchDescriptor(getAttributeID(index + 2*distance))
+		records.PrefetchString(getAttributeID(index + distance))
+		e.recordRuns = append(e.recordRuns, e.runs[uint32(element)])
+		if index+1 == len(e.order) || getAttributeID(index+1) != getAttributeID(index) {
+			e.encodeRecord(records.Get(getAttributeID(index)), e.recordRuns)
+			e.recordRuns = e.recordRuns[:0]
+		}
 	}
 	e.batch.data, e.batch.messages = slices.Clone(e.data), slices.Clone(e.messages)
 	e.batch.indexRoutes()
 	e.attributes = bgp.Attributes{} // It points into the pool, which Close unmaps.
 }
 
-// sortRoutes fills e.routes in order of attribute ID.
-func (e *encoder) sortRoutes(t *table) {
-	e.order = e.order[:0]
-	for position, attributeID := range e.attributeIDs {
-		if attributeID != 0 {
-			e.order = append(e.order, uint64(attributeID)<<32|uint64(position))
-		}
-	}
-	count := len(e.order)
-	e.scratch, e.sortedIDs, e.routes = resize(e.scratch, count), resize(e.sortedIDs, count), resize(e.routes, count)
-	const minRadixSortLength = 512
-	if count < minRadixSortLength {
-		slices.Sort(e.order)
-	} else {
-		sortByDigit(e.scratch, e.order, 32)
-		sortByDigit(e.order, e.scratch, 32+digitBits)
-	}
-	for index, element := range e.order {
-		e.sortedIDs[index] = e.batch.ids[uint32(element)]
-	}
+// findRuns fills e.prefixData, e.runs and e.order from the prefixes that have a route.
+func (e *encoder) findRuns(t *table) {
 	const windowSize = 128
+	var listMasks [windowSize]uint64
 	var scratch [windowSize]uint32
-	for index, element := range e.order {
-		if index%windowSize == 0 {
-			window := e.sortedIDs[index:min(index+windowSize, count)]
-			t.index.PrefetchPrefixes(window)
-			e.group.policy.getListMasks(window, e.scratch[index:], scratch[:])
+	e.prefixData, e.runs, e.order = e.prefixData[:0], e.runs[:0], e.order[:0]
+	position := uint32(0)
+	for window := range slices.Chunk(e.batch.ids, windowSize) {
+		t.index.PrefetchPrefixes(window)
+		e.group.policy.getListMasks(window, listMasks[:], scratch[:])
+		for index, id := range window {
+			if e.attributeIDs[position] != 0 {
+				run := e.findRun(position, listMasks[index])
+				e.prefixData = t.index.AppendNLRI(e.prefixData, id)
+				run.end, run.dataEnd = position+1, uint32(len(e.prefixData))
+			}
+			position++
 		}
-		e.routes[index] = sortedRoute{t.index.GetPrefix(e.sortedIDs[index]), e.scratch[index], uint32(element >> 32), uint32(element)}
 	}
+}
+
+// findRun returns the last run if the prefix at position continues it, or else a new one.
+func (e *encoder) findRun(position uint32, listMask uint64) *prefixRun {
+	attributeID, last := e.attributeIDs[position], len(e.runs)-1
+	if last < 0 || e.runs[last].end != position || e.runs[last].listMask != listMask || e.attributeIDs[position-1] != attributeID {
+		last++
+		e.runs = append(e.runs, prefixRun{listMask: listMask, start: position, dataStart: uint32(len(e.prefixData))})
+		e.order = append(e.order, uint64(attributeID)<<32|uint64(last))
+	}
+	return &e.runs[last]
+}
+
+// sortRuns sorts e.order by attribute ID.
+func (e *encoder) sortRuns() {
+	const minRadixSortLength = 512
+	if len(e.order) < minRadixSortLength {
+		slices.Sort(e.order)
+		return
+	}
+	e.scratch = resize(e.scratch, len(e.order))
+	sortByDigit(e.scratch, e.order, 32)
+	sortByDigit(e.order, e.scratch, 32+digitBits)
 }
 
 // digitBits is half the width of an attribute ID.
@@ -153,25 +168,25 @@ func sortByDigit(destination, source []uint64, shift uint) {
 	}
 }
 
-// encodeRecord announces routes, which share a Loc-RIB record.
+// encodeRecord announces runs, which share a Loc-RIB record.
 // It applies the export policy once for each distinct list mask.
-func (e *encoder) encodeRecord(record []byte, routes []sortedRoute) {
-	if slices.ContainsFunc(routes, func(other sortedRoute) bool { return other.listMask != routes[0].listMask }) {
-		slices.SortFunc(routes, func(a, b sortedRoute) int { return cmp.Compare(a.listMask, b.listMask) })
+func (e *encoder) encodeRecord(record []byte, runs []prefixRun) {
+	if slices.ContainsFunc(runs, func(other prefixRun) bool { return other.listMask != runs[0].listMask }) {
+		slices.SortFunc(runs, func(a, b prefixRun) int { return cmp.Compare(a.listMask, b.listMask) })
 	}
 	key := &e.group.key
 	origin, nextHop, block := splitBestPath(e.family, record)
 	message := batchMessage{source: origin.source, needsNextHop: !key.keepsNextHop || origin.kind == kindLocal}
-	for len(routes) > 0 && (key.hasNextHop || !message.needsNextHop) {
-		listMask, count := routes[0].listMask, 1
-		for count < len(routes) && routes[count].listMask == listMask {
+	for len(runs) > 0 && (key.hasNextHop || !message.needsNextHop) {
+		listMask, count := runs[0].listMask, 1
+		for count < len(runs) && runs[count].listMask == listMask {
 			count++
 		}
 		if e.parser.ParseAttributes(block, false, &e.attributes) == nil && e.applyExportRules(origin, listMask) {
 			e.block = e.attributes.Append(e.block[:0], key.hasFourByteAS)
-			e.appendAnnouncements(message, nextHop, routes[:count])
+			e.appendAnnouncements(message, nextHop, runs[:count])
 		}
-		routes = routes[count:]
+		runs = runs[count:]
 	}
 }
 
@@ -223,21 +238,26 @@ func (e *encoder) editForReflection(origin pathOrigin) {
 	attributes.ClusterList = e.values
 }
 
-// appendAnnouncements packs routes into UPDATEs with e.block. A
-// route that fits no UPDATE is left out, and so withdrawn (RFC 8654 section 4).
-func (e *encoder) appendAnnouncements(message batchMessage, nextHop []byte, routes []sortedRoute) {
+// appendAnnouncements packs runs into UPDATEs with e.block. A route that fits no
+// UPDATE is left out, and so withdrawn (RFC 8654 section 4).
+func (e *encoder) appendAnnouncements(message batchMessage, nextHop []byte, runs []prefixRun) {
 	capacity := e.group.key.maxMessageSize - bgp.GetAnnouncementOverhead(e.family) - len(e.block)
-	for index := range routes {
-		prefix := routes[index].prefix
-		size := bgp.GetPrefixSize(prefix.Length)
-		if size > capacity {
-			continue
+	for _, run := range runs {
+		data, routes := e.prefixData[run.dataStart:run.dataEnd], e.batch.routes[run.start:run.end]
+		for len(e.nlri)+len(data) > capacity && len(data) > 0 {
+			size := bgp.GetPrefixSize(data[0])
+			if size <= capacity {
+				if len(e.nlri)+size > capacity {
+					e.appendMessage(message, nextHop)
+				}
+				e.nlri, routes[0].source = append(e.nlri, data[:size]...), message.source
+			}
+			data, routes = data[size:], routes[1:]
 		}
-		if len(e.nlri)+size > capacity {
-			e.appendMessage(message, nextHop)
+		e.nlri = append(e.nlri, data...)
+		for index := range routes {
+			routes[index].source = message.source
 		}
-		e.nlri = bgp.AppendPrefix(e.nlri, prefix)
-		e.batch.routes[routes[index].position].source = message.source
 	}
 	if len(e.nlri) > 0 {
 		e.appendMessage(message, nextHop)

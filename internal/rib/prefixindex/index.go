@@ -14,11 +14,13 @@
 package prefixindex
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
+	"nsfr/internal/bgp"
 	"nsfr/internal/rib/paged"
 	"nsfr/internal/route"
 )
@@ -102,6 +104,16 @@ func (x *Index) GetPrefix(id uint32) route.Prefix {
 	}
 	address := x.addresses.At(id)
 	return route.Prefix{High: address.high, Low: address.low, Length: uint8(tag) - 1, Family: route.IPv6}
+}
+
+// AppendNLRI appends the prefix of an assigned ID like bgp.AppendPrefix.
+func (x *Index) AppendNLRI(buffer []byte, id uint32) []byte {
+	if x.family == route.IPv6 {
+		return bgp.AppendPrefix(buffer, x.GetPrefix(id))
+	}
+	tag := atomic.LoadUint64(x.tags.At(id))
+	length := uint8(tag) - 1
+	return binary.BigEndian.AppendUint32(append(buffer, length), uint32(tag>>8))[:len(buffer)+bgp.GetPrefixSize(length)]
 }
 
 // PrefetchPrefixes starts to load what GetPrefix reads for ids.
