@@ -35,8 +35,8 @@ side, in one run each, the last withdrawal came after 2.10 s without that change
 
 Again 16 of 17 passed. None of 12.8 million probes was lost, and the longest delay was 34 ms. In `markers-missing` the
 cards stopped forwarding after 0.78 s, down from 2.17 s, but two UPDATEs came after 2.000 and 2.003 s, so it still
-failed. The other 16 cores ran unit tests. What remains lies between the cards and the neighbors, perhaps in the
-socket buffers that the table transfer fills. That has not been traced.
+failed. The other 16 cores ran unit tests. The guess was the socket buffers that the table transfer
+fills, and [it was wrong](late-withdrawals.md).
 
 ## Mistakes in the audit
 
@@ -53,3 +53,14 @@ socket buffers that the table transfer fills. That has not been traced.
 
   The last change makes the speakers the bottleneck: the last End-of-RIB arrives after 4.1 s instead of 3.1 s. The
   audit's recovery times are therefore no benchmark.
+
+## Review of the corrections in 2f4a31f
+
+A model that wrote neither the audit nor the corrections read their diff. No limit or check was loosened.
+
+| Correction | Verdict |
+| --- | --- |
+| Prefaulted heap, and a BFD sender without allocation | As strict. A stall of the sender is only logged, and excuses no failure. |
+| At most one runnable speaker thread fewer than cores | The same tables, churn and limits, but a peak rate about a quarter lower, so F2 is lighter. Readers now also wait for a core, and that wait counts against the router's 2 s. |
+| `crash-in-card-restore` counts from the log line | Stricter: it hits a window that the earlier timing missed. |
+| Restarting neighbors in `both-processors-dead` | Stricter overall. One neighbor's own stale timer now excuses its sweep, up to 4 s before the others'. |

@@ -116,14 +116,9 @@ func (p *processor) startActive(a *active, inherited checkpoint) error {
 	a.takeover.begin(snapshot)
 	p.active.Store(a)
 	if !isExpiryImminent {
-		a.rib.WaitForPrefixes(countEntries(snapshot.Routes))
+		a.rib.WaitForPrefixes(snapshot.RouteCounts)
 	}
 	return a.loadInstalled(snapshot.Routes)
-}
-
-func countEntries(routes fib.Changes) (counts [route.FamilyCount]int) {
-	_ = routes.Walk(func(change route.Change) { counts[change.Prefix.Family]++ }) // ReadBack has validated the routes.
-	return counts
 }
 
 func (a *active) loadInstalled(routes fib.Changes) error {
