@@ -1,6 +1,7 @@
 package cardlink
 
 import (
+	"bufio"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"nsfr/internal/fabric"
 	"nsfr/internal/failpoint"
 	"nsfr/internal/fib"
+	"nsfr/internal/rawconn"
 	"nsfr/internal/wakeup"
 )
 
@@ -88,8 +90,9 @@ func (s *Server) GetRejectedCount() uint64 { return s.rejectedCount.Load() }
 
 // Serve is the fabric.Handler of fabric.ServiceCardControl.
 func (s *Server) Serve(connection net.Conn, from fabric.Member) {
+	connection = rawconn.Wrap(connection)
 	defer connection.Close()
-	stream := serverStream{server: s, connection: connection}
+	stream := serverStream{server: s, connection: connection, writer: bufio.NewWriter(connection)}
 	err := stream.run(from)
 	s.options.Logger.Info("control connection closed", "processor", from, "epoch", stream.epoch, "reason", err)
 

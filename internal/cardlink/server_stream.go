@@ -2,6 +2,7 @@ package cardlink
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,7 @@ type serverStream struct {
 	epoch      fabric.Epoch
 	reader     *bufio.Reader
 	writeMutex sync.Mutex
+	writer     *bufio.Writer
 	// synchronized is set once a restore or a rebase has set sequence.
 	synchronized bool
 	sequence     uint64
@@ -158,5 +160,5 @@ func (s *serverStream) sendPortStates(done <-chan struct{}) {
 func (s *serverStream) write(frameType fabric.FrameType, payload []byte) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return fabric.WriteFrame(s.connection, frameType, payload)
+	return cmp.Or(fabric.WriteFrame(s.writer, frameType, payload), s.writer.Flush())
 }
