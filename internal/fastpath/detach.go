@@ -1,4 +1,4 @@
-//go:build amd64 && !race && !asan && !msan && !go1.27
+//go:build amd64 && !race && !asan && !msan && !nodetach && !go1.27
 
 package fastpath
 
@@ -8,7 +8,7 @@ import _ "unsafe" // For go:linkname.
 //
 // This file depends on the runtime. Before admitting another Go release in its
 // build constraint, read that release's entersyscallblock and exitsyscall, and
-// run the tests of this package and of package linecard.
+// run the tests of this package.
 const CanDetach = true
 
 // The runtime keeps these two linkable, with these signatures (go.dev/issue/67401).

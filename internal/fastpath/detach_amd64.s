@@ -1,4 +1,4 @@
-//go:build !race && !asan && !msan && !go1.27
+//go:build !race && !asan && !msan && !nodetach && !go1.27
 
 #include "textflag.h"
 

@@ -1,4 +1,4 @@
-//go:build !(amd64 && !race && !asan && !msan && !go1.27)
+//go:build !(amd64 && !race && !asan && !msan && !nodetach && !go1.27)
 
 package fastpath
 

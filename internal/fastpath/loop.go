@@ -16,8 +16,11 @@
 //   - use more than StackSize bytes of stack;
 //   - hold the last reference to an object. Package rcu prevents that.
 //
-// A test of package linecard checks the first three rules on the machine code of
-// everything that the loop can reach.
+// TestHandlersNeedNoRuntime checks the first three rules on the machine code of
+// everything that a loop can reach.
+//
+// The build tag nodetach runs every loop as an ordinary goroutine, which loses the
+// priority. Use it with a debugger, since unoptimized code may break the rules.
 package fastpath
 
 import (

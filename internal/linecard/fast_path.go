@@ -3,6 +3,7 @@ package linecard
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,9 @@ type fastPath struct {
 	heartbeats *heartbeat.Sender
 	// bfdChanged is set when engine has changes to report.
 	bfdChanged *fastpath.Signal
+	// A BFD cycle is due from nextBFDCycle on, or once requested.
+	nextBFDCycle        monotonic.Time
+	isBFDCycleRequested atomic.Bool
 }
 
 func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
@@ -36,7 +40,7 @@ func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
 	if f.plane, err = dataplane.Open(options); err != nil {
 		return nil, errors.Join(err, f.bfdChanged.Close(), f.loop.Close())
 	}
-	f.engine = bfd.NewDrivenEngine(f.loop.Wake)
+	f.engine = bfd.NewDrivenEngine(f.requestBFDCycle)
 	f.heartbeats = heartbeat.NewSender(redundancy.HeartbeatTimers, f.loop.Wake)
 	return f, nil
 }
@@ -62,9 +66,16 @@ func (f *fastPath) ReadInput(descriptors []int) (packetCount int, hasBacklog boo
 
 // RunTimers implements fastpath.Handler.
 func (f *fastPath) RunTimers() monotonic.Time {
-	next, hasChanges := f.engine.RunCycle()
-	if hasChanges {
-		f.bfdChanged.Notify()
+	if f.isBFDCycleRequested.Swap(false) || monotonic.Now() >= f.nextBFDCycle {
+		var hasChanges bool
+		if f.nextBFDCycle, hasChanges = f.engine.RunCycle(); hasChanges {
+			f.bfdChanged.Notify()
+		}
 	}
-	return monotonic.GetEarlierDeadline(next, f.heartbeats.RunTimers())
+	return monotonic.GetEarlierDeadline(f.nextBFDCycle, f.heartbeats.RunTimers())
+}
+
+func (f *fastPath) requestBFDCycle() {
+	f.isBFDCycleRequested.Store(true)
+	f.loop.Wake()
 }

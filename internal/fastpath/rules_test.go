@@ -1,4 +1,4 @@
-package linecard
+package fastpath
 
 import (
 	"os/exec"
@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-
-	"nsfr/internal/fastpath"
 )
 
 const (
@@ -21,10 +19,10 @@ const (
 )
 
 var (
-	// indirectCallees gives the target of each indirect call in the fast path, by caller.
-	indirectCallees = map[string]string{
-		"nsfr/internal/fastpath.(*Loop).handleEvents": "nsfr/internal/linecard.(*fastPath).ReadInput",
-		"nsfr/internal/fastpath.(*Loop).runTimers":    "nsfr/internal/linecard.(*fastPath).RunTimers",
+	// handlerMethods gives the method of Handler behind each indirect call, by caller.
+	handlerMethods = map[string]string{
+		"nsfr/internal/fastpath.(*Loop).handleEvents": "ReadInput",
+		"nsfr/internal/fastpath.(*Loop).runTimers":    "RunTimers",
 	}
 	// allowedRuntimeFunction matches those that need no P, or that end the process.
 	allowedRuntimeFunction = regexp.MustCompile(`^(runtime\.(morestack|panic|gopanic|memmove|memequal|memclrNoHeapPointers|mapaccess)` +
@@ -41,20 +39,20 @@ type machineFunction struct {
 	callees   []string
 }
 
-// TestFastPathNeedsNoRuntime enforces the rules of package fastpath on the release binary.
-func TestFastPathNeedsNoRuntime(t *testing.T) {
-	if !fastpath.CanDetach {
+// TestHandlersNeedNoRuntime enforces the rules of this package on every Handler in the release binary.
+func TestHandlersNeedNoRuntime(t *testing.T) {
+	if !CanDetach {
 		t.Skip("this build runs the fast path as a goroutine")
 	}
 	binary := filepath.Join(t.TempDir(), "nsfr")
 	runGo(t, "build", "-buildvcs=false", "-o", binary, "nsfr/cmd/nsfr")
-	functions := map[string]machineFunction{}
+	functions, symbols := map[string]machineFunction{}, runGo(t, "tool", "nm", binary)
 	for pending := []string{fastPathEntry}; len(pending) > 0; {
-		disassembleFunctions(t, binary, pending, functions)
+		disassembleFunctions(t, binary, symbols, pending, functions)
 		pending = listNewCallees(t, pending, functions)
 	}
-	if size := measureStack(t, functions, []string{fastPathEntry}); size+runtimeStackReserve > fastpath.StackSize {
-		t.Errorf("the fast path needs %d bytes of stack, and the limit is %d", size+runtimeStackReserve, fastpath.StackSize)
+	if size := measureStack(t, functions, []string{fastPathEntry}); size+runtimeStackReserve > StackSize {
+		t.Errorf("the fast path needs %d bytes of stack, and the limit is %d", size+runtimeStackReserve, StackSize)
 	}
 }
 
@@ -68,15 +66,15 @@ func runGo(t *testing.T, arguments ...string) string {
 }
 
 // disassembleFunctions adds the functions called names to functions.
-func disassembleFunctions(t *testing.T, binary string, names []string, functions map[string]machineFunction) {
+func disassembleFunctions(t *testing.T, binary, symbols string, names []string, functions map[string]machineFunction) {
 	pattern := strings.ReplaceAll(regexp.QuoteMeta(strings.Join(names, "\n")), "\n", "|")
 	for _, listing := range strings.Split(runGo(t, "tool", "objdump", "-s", "^("+pattern+")$", binary), "TEXT ")[1:] {
 		name, _, _ := strings.Cut(listing, "(SB)")
-		functions[name] = parseListing(t, name, listing)
+		functions[name] = parseListing(t, name, listing, symbols)
 	}
 }
 
-func parseListing(t *testing.T, name, listing string) machineFunction {
+func parseListing(t *testing.T, name, listing, symbols string) machineFunction {
 	function := machineFunction{frameSize: callOverhead}
 	if match := stackAllocation.FindStringSubmatch(listing); match != nil {
 		size, _ := strconv.ParseInt(match[1], 0, 0)
@@ -87,8 +85,11 @@ func parseListing(t *testing.T, name, listing string) machineFunction {
 		case match != nil && match[1] == name && strings.Contains(line, "\tJMP "): // The retry after runtime.morestack.
 		case match != nil:
 			function.callees = append(function.callees, match[1])
-		case strings.Contains(line, "\tCALL ") && indirectCallees[name] != "":
-			function.callees = append(function.callees, indirectCallees[name])
+		case strings.Contains(line, "\tCALL ") && handlerMethods[name] != "":
+			methods := regexp.MustCompile(`(?m)nsfr/\S+\.`+handlerMethods[name]+`$`).FindAllString(symbols, -1)
+			if function.callees = append(function.callees, methods...); len(methods) == 0 {
+				t.Errorf("the binary has no method %s", handlerMethods[name])
+			}
 		case strings.Contains(line, "\tCALL "):
 			t.Errorf("%s makes an indirect call with an unknown target: %s", name, line)
 		}
