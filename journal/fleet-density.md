@@ -54,4 +54,18 @@ One of them was saturated by the first kill and never recovered. The generator n
 ## The estimate
 
 `lab` predicts 29.3 GiB for 48 routers. The routers peaked at 26.1 GiB, and the lab process used 2.3 GiB. For 160
-routers with small tables it predicts 7.1 GiB, against 7.9 measured. It does not estimate CPU.
+routers with small tables it predicts 7.1 GiB, against 7.9 measured.
+
+Its CPU model is a fit to single runs on 16 or 32 cores. A wakeup costs more on an idle virtual CPU, so the fit favors
+the dense cases, where it matters.
+
+| Routers, cards, sessions | Idle cores, measured | Estimated |
+| --- | --- | --- |
+| 40, 8, 6 | 3.7 | 1.9 |
+| 40, 8, 60 | 4.4 | 3.3 |
+| 80, 8, 60 | 6.8 | 6.6 |
+| 400, 8, 6 | 16 to 21 | 18.6 |
+| 400, 8, 60 | Saturated 32 before the last router had started | 32.2 |
+
+The last ran as three labs on loopback addresses, since one lab process would exceed the hard limit of 20,000 file
+descriptors with its connections alone. For a burst among 12 full-table routers the model gives 4.8 cores, against 5.2.

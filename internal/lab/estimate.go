@@ -26,8 +26,8 @@ const (
 	threadsPerRouter = 31
 	threadsPerCard   = 5
 	// idleCoresPerProcess is mostly heartbeats, and idleCoresPerNeighbor is BFD at both ends.
-	idleCoresPerProcess  = 0.0055
-	idleCoresPerNeighbor = 0.0004
+	idleCoresPerProcess  = 0.004
+	idleCoresPerNeighbor = 0.0007
 	// A burst of 20,000 changes/s costs burstCores where it enters, and more wherever its best paths spread.
 	burstCores            = 1.5
 	burstCoresPerCard     = 0.01
