@@ -11,6 +11,9 @@ import (
 	"nsfr/internal/route"
 )
 
+// BytesPerMegabit converts the bandwidth settings.
+const BytesPerMegabit = 1e6 / 8
+
 // Router is the whole configuration of one router.
 type Router struct {
 	Name        string                `yaml:"name,omitempty"`
@@ -51,10 +54,12 @@ type FabricPath struct {
 
 // BGP holds the router-wide BGP settings.
 type BGP struct {
-	ClusterID        netip.Addr    `yaml:"cluster_id,omitempty"`
-	AlwaysCompareMED bool          `yaml:"always_compare_med,omitempty"`
-	GracefulRestart  *bool         `yaml:"graceful_restart,omitempty"`
-	GracePeriod      time.Duration `yaml:"grace_period,omitempty"`
+	ClusterID        netip.Addr `yaml:"cluster_id,omitempty"`
+	AlwaysCompareMED bool       `yaml:"always_compare_med,omitempty"`
+	// TotalBandwidthMbps bounds the sum over the ports that have a BGPBandwidthMbps. 0 is unlimited.
+	TotalBandwidthMbps float64       `yaml:"total_bandwidth_mbps,omitempty"`
+	GracefulRestart    *bool         `yaml:"graceful_restart,omitempty"`
+	GracePeriod        time.Duration `yaml:"grace_period,omitempty"`
 }
 
 // Port is a point-to-point link on a line card.

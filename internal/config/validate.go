@@ -44,6 +44,7 @@ func validate(router *Router, portByPeer map[netip.Addr]*Port) error {
 		v.checkIdentifier(path{"bgp", "cluster_id"}, router.BGP.ClusterID)
 	}
 	v.checkSeconds(path{"bgp", "grace_period"}, router.BGP.GracePeriod, time.Second, MaximumGracePeriod)
+	v.require(router.BGP.TotalBandwidthMbps >= 0, path{"bgp", "total_bandwidth_mbps"}, "%g is negative", router.BGP.TotalBandwidthMbps)
 	v.checkChassis(&router.Chassis)
 	v.checkPorts()
 	v.checkNeighbors()

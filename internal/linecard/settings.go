@@ -10,8 +10,6 @@ import (
 	"nsfr/internal/relay"
 )
 
-const bytesPerMegabit = 1e6 / 8
-
 // listForwardingPorts returns the enabled ports of all cards.
 func listForwardingPorts(settings *cardlink.Settings, ownPorts []*port) []dataplane.Port {
 	pathFailed := map[string]*atomic.Bool{}
@@ -47,7 +45,7 @@ func listRelayNeighbors(settings *cardlink.Settings, slot int) []relay.Neighbor 
 				Transport:      neighbor.Transport,
 				Password:       neighbor.Password,
 				TTLSecurity:    neighbor.TTLSecurity != nil && *neighbor.TTLSecurity,
-				BytesPerSecond: int(math.Ceil(port.BGPBandwidthMbps * bytesPerMegabit / float64(len(neighborsByPort[port.Name])))),
+				BytesPerSecond: int(math.Ceil(port.BGPBandwidthMbps * config.BytesPerMegabit / float64(len(neighborsByPort[port.Name])))),
 			})
 		}
 	}

@@ -38,6 +38,7 @@ type active struct {
 	programmer *cardlink.Programmer
 	rib        *rib.RIB
 	takeover   *takeover
+	bandwidth  sharedBandwidth
 	// exclusiveLoad keeps sessions from importing while the entries load first.
 	exclusiveLoad sync.WaitGroup
 
@@ -49,9 +50,10 @@ type active struct {
 
 // topology is one applied config with its IDs and sessions. It is immutable.
 type topology struct {
-	config    compiledConfig
-	ports     map[string]cardlink.Port
-	neighbors map[netip.Addr]*neighbor
+	config         compiledConfig
+	ports          map[string]cardlink.Port
+	neighbors      map[netip.Addr]*neighbor
+	pacedNeighbors map[netip.Addr]bool
 }
 
 // runActive is the life of one epoch.
@@ -63,7 +65,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 
 	logger := p.logger.With("epoch", term.Epoch.String())
 	a := &active{
-		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint,
+		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, bandwidth: newSharedBandwidth(),
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger),
 	}
 	a.takeover = newTakeover(a)

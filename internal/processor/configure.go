@@ -50,7 +50,11 @@ func (a *active) replaceTopology(compiled compiledConfig, inherited inheritance)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	previous = a.topology.Load()
-	next := &topology{config: compiled, ports: map[string]cardlink.Port{}, neighbors: map[netip.Addr]*neighbor{}}
+	next := &topology{
+		config: compiled, ports: map[string]cardlink.Port{},
+		neighbors: map[netip.Addr]*neighbor{}, pacedNeighbors: map[netip.Addr]bool{},
+	}
+	a.bandwidth.setMbps(compiled.BGP.TotalBandwidthMbps)
 
 	settings := cardlink.Settings{Neighbors: compiled.Neighbors}
 	if compiled.hasGracefulRestart() {
@@ -79,6 +83,7 @@ func (a *active) replaceTopology(compiled compiledConfig, inherited inheritance)
 	}
 	for index, source := range sources {
 		configured := &compiled.Neighbors[index]
+		next.pacedNeighbors[configured.Address] = next.ports[configured.Port].BGPBandwidthMbps > 0
 		if previous.hasNeighbor(configured) {
 			next.neighbors[configured.Address] = previous.neighbors[configured.Address]
 		} else {

@@ -49,7 +49,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
 		}
 	}
 	n.active.takeover.changed.Notify()
-	return stream
+	return pacedStream{Stream: stream, bandwidth: n.active.bandwidth, isPaced: n.hasPacedPort}
 }
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time) {

@@ -48,6 +48,7 @@ type Carrier struct {
 	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
 	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
 	MachineLinkMbps float64       `yaml:"machine_link_mbps,omitempty"`
+	RouterTotalMbps float64       `yaml:"router_total_mbps,omitempty"`
 	Workload        workload.Spec `yaml:"workload,omitempty"`
 }
 
@@ -73,6 +74,7 @@ func (c Carrier) Generate() (*File, error) {
 		GracefulRestart:  c.GracefulRestart,
 		AlwaysCompareMED: true,
 		MachineLinkMbps:  c.MachineLinkMbps,
+		RouterTotalMbps:  c.RouterTotalMbps,
 		Workload:         c.Workload,
 		Routers:          make([]RouterSpec, c.RouterCount),
 	}

@@ -18,7 +18,9 @@ type File struct {
 	// AlwaysCompareMED applies to every router.
 	AlwaysCompareMED bool `yaml:"always_compare_med,omitempty"`
 	// MachineLinkMbps paces BGP on each link between two machines.
-	MachineLinkMbps float64       `yaml:"machine_link_mbps,omitempty"`
+	MachineLinkMbps float64 `yaml:"machine_link_mbps,omitempty"`
+	// RouterTotalMbps bounds the sum over the paced links of each router.
+	RouterTotalMbps float64       `yaml:"router_total_mbps,omitempty"`
 	Workload        workload.Spec `yaml:"workload,omitempty"`
 	// PrefixLists and Policies are copied to every router.
 	PrefixLists map[string]config.PrefixList `yaml:"prefix_lists,omitempty"`

@@ -48,9 +48,10 @@ func newRouterBuilder(topology *Topology, spec *RouterSpec, allocator *allocator
 				API:            netip.AddrPortFrom(address, apiPort),
 			},
 			BGP: config.BGP{
-				AlwaysCompareMED: file.AlwaysCompareMED,
-				GracefulRestart:  cmp.Or(spec.GracefulRestart, file.GracefulRestart),
-				GracePeriod:      topology.GracePeriod,
+				AlwaysCompareMED:   file.AlwaysCompareMED,
+				TotalBandwidthMbps: file.RouterTotalMbps,
+				GracefulRestart:    cmp.Or(spec.GracefulRestart, file.GracefulRestart),
+				GracePeriod:        topology.GracePeriod,
 			},
 			PrefixLists: file.PrefixLists,
 			Policies:    file.Policies,

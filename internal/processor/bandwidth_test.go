@@ -1,0 +1,51 @@
+package processor
+
+import (
+	"context"
+	"io"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"nsfr/internal/session"
+)
+
+// tableStream exports 80 Mbit, in writes that exceed bandwidthBurstBytes.
+type tableStream struct{ session.Stream }
+
+func (tableStream) Export(_ context.Context, writer io.Writer) (err error) {
+	for count := 0; count < 50 && err == nil; count++ {
+		_, err = writer.Write(make([]byte, 200_000))
+	}
+	return err
+}
+
+func TestPacedSessionsShareTheTotalBandwidth(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		mbps     float64
+		isPaced  bool
+		expected time.Duration
+	}{
+		{"paced ports", 40, true, 6 * time.Second},
+		{"other ports", 40, false, 0},
+		{"no total", 0, true, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			stream := pacedStream{tableStream{}, newSharedBandwidth(), func() bool { return test.isPaced }}
+			stream.bandwidth.setMbps(test.mbps)
+			start := time.Now()
+			var sessions sync.WaitGroup
+			for range 3 {
+				sessions.Go(func() {
+					err := stream.Export(t.Context(), io.Discard)
+					if elapsed := time.Since(start); err != nil || (elapsed-test.expected).Abs() > test.expected/20 {
+						t.Errorf("%s: the export took %s with error %v, expected %s", test.name, elapsed, err, test.expected)
+					}
+				})
+			}
+			sessions.Wait()
+		})
+	}
+}
