@@ -47,18 +47,21 @@ all gave the same verdicts and measurements.
 | Flows are judged in group order (14,442 groups for 23,873 prefixes). Peerings are flat values. A router with unchanged feeds reuses its imports from the initial solution. | 123 |
 
 I expected the first row to reach 1 ms for each solution, from counting allocations. It took about 4 ms: importing 2,500
-routes followed pointers through 21,000 sessions' configs, and missed the cache at every step. Two faster designs were
+routes followed pointers through 21,000 sessions' configs, and missed the cache at every step. A later ten-minute record with
+136,000 flows, 4.1M changes and 803 dumps took 97 core-seconds.
+
+Two faster designs were
 not built. Starting from the initial solution and propagating only the differences is no longer a cold start. Letting
 all machines probe the same prefixes checks fewer.
 
 ## Record size
 
-The full fleet run has about 11M changes and 480,000 single probes, which would have taken about 70 MB.
+I estimated the full fleet run at 11M changes and 480,000 single probes, which would have taken about 70 MB.
 
 | Stream | Before | After | Change |
 | --- | --- | --- | --- |
-| Single probe | 47 bytes | 17 | Columns instead of JSON |
-| Change | 4 bytes | about 1 | XOR with a replay of the generator, which leaves the times |
+| Single probe | 47 bytes | 14 | Columns instead of JSON |
+| Change | 4 bytes | 0.33 | XOR with a replay of the generator, which leaves the times |
 
 No general compressor helps with changes, whose prefix, neighbor and variant are about 27 random bits. Dropping the
 changes of prefixes that no probe or dump samples would have tied the record to the checker's rules. XOR is lossless

@@ -13,6 +13,8 @@ Each row adds to those above it. All are single runs on shared virtual machines.
 | Connect partial feeds in a second pass | 400 on 16 | 18 to 24 of 25 routers started in 147 s; cascades on three machines |
 | Wait for idle CPU before each router; spread one table first | 400 on 16 | No cascade and 170 BFD timeouts, but not converged after 465 s |
 | The same on more machines | 400 on 40 | Converged in 140 to 160 s |
+| A fast path on the cards, and a cheaper RIB and lab | 400 on 16 | 249 s. In the first pass, two routers waited 10 s for their paced uplinks, with 20 to 30% of the CPU idle. |
+| Three routers at a time, with further changes to the router | 400 on 16 | 193 s |
 
 ## Socket buffers
 
