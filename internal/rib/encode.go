@@ -104,23 +104,25 @@ func (e *encoder) encodeBatch(t *table) {
 	e.attributes = bgp.Attributes{} // It points into the pool, which Close unmaps.
 }
 
-// findRuns fills e.prefixData, e.runs and e.order from the prefixes that have a route.
+// findRuns fills e.prefixData, e.runs and e.order from the prefixes that have a
+// route. The ID of any other prefix may have been freed.
 func (e *encoder) findRuns(t *table) {
 	const windowSize = 128
 	var listMasks [windowSize]uint64
-	var scratch [windowSize]uint32
+	var ids, positions, scratch [windowSize]uint32
 	e.prefixData, e.runs, e.order = e.prefixData[:0], e.runs[:0], e.order[:0]
-	position := uint32(0)
-	for window := range slices.Chunk(e.batch.ids, windowSize) {
-		t.index.PrefetchPrefixes(window)
-		e.group.policy.getListMasks(window, listMasks[:], scratch[:])
-		for index, id := range window {
-			if e.attributeIDs[position] != 0 {
-				run := e.findRun(position, listMasks[index])
-				e.prefixData = t.index.AppendNLRI(e.prefixData, id)
-				run.end, run.dataEnd = position+1, uint32(len(e.prefixData))
-			}
-			position++
+	for position := 0; position < len(e.batch.ids); {
+		count := 0
+		for ; position < len(e.batch.ids) && count < windowSize; position++ {
+			ids[count], positions[count] = e.batch.ids[position], uint32(position)
+			count += countTrue(e.attributeIDs[position] != 0)
+		}
+		t.index.PrefetchPrefixes(ids[:count])
+		e.group.policy.getListMasks(ids[:count], listMasks[:], scratch[:])
+		for index, id := range ids[:count] {
+			run := e.findRun(positions[index], listMasks[index])
+			e.prefixData = t.index.AppendNLRI(e.prefixData, id)
+			run.end, run.dataEnd = positions[index]+1, uint32(len(e.prefixData))
 		}
 	}
 }

@@ -138,3 +138,24 @@ func TestRepairOvertakesQueuedTable(t *testing.T) {
 		assertEqual(t, "route count at End-of-RIB", r.sessions[2].receiver.countAtEndOfRIB[0], 9)
 	})
 }
+
+func TestBatchMayContainFreedPrefixID(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		config := makeNeighborConfig(2)
+		config.Export = testPolicies[len(testPolicies)-1].compiled // It has a prefix list.
+		r.neighbors[2].Reconfigure(config)
+		r.sessions[2].receiver.setBlocked(true)
+		path, prefixes := testPath{port: r.ports[0].ID}, makePrefixes(0, 200)
+		r.sessions[0].announce(t, path, prefixes[0])
+		for _, transient := range [][]route.Prefix{prefixes[1:100], prefixes[100:]} {
+			waitUntilIdle()
+			r.sessions[0].announce(t, path, transient...)
+			waitUntilIdle()
+			r.sessions[0].withdraw(t, transient...)
+		}
+		waitUntilIdle()
+		r.sessions[2].receiver.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "advertised routes", len(r.sessions[2].receiver.getRoutes()), 1)
+	})
+}
