@@ -17,8 +17,9 @@
 //	                encodes a batch for its whole group, or copies one
 //
 // The stages exchange sets of prefix IDs, so work coalesces when a stage falls
-// behind. One more goroutine, the compactor, frees the attribute sets of one
-// neighbor at a time. No goroutine wakes while nothing changes.
+// behind, and the pacer spaces their turns further while the CPU is short. One
+// more goroutine, the compactor, frees the attribute sets of one neighbor at a
+// time. No goroutine wakes while nothing changes.
 //
 // # Storage
 //
@@ -32,6 +33,6 @@
 //
 // Locks are acquired in this order: RIB.configuration, RIB.selection,
 // RIB.encoding, RIB.access, adjRIBIn.writerMutex, adjRIBIn.mutex, and then the
-// leaves table.mutex, exportTable.mutex and those of the publisher. None is held
-// during a Write.
+// leaves table.mutex, exportTable.mutex, importSlots.mutex and those of the
+// publisher. None is held during a Write.
 package rib

@@ -34,6 +34,7 @@ func (s *selector) addBarrier(action func()) {
 	defer s.mutex.Unlock()
 	s.barriers = append(s.barriers, action)
 	s.wake.Notify()
+	s.expedite.Notify()
 }
 
 func (s *selector) takeBarriers() (barriers []func()) {

@@ -1,0 +1,24 @@
+# Prefaulting at a takeover
+
+**Problem.** Page faults of the tables took 1.03, 0.06 and 0.47 core-seconds in three recoveries that allocated the same
+880 MiB. In a fleet, 182 BFD sessions failed 2 s after a kill.
+
+Both have one cause. These guests report free pages to their host within 2 s. Touching 600 MiB took 2.42 s when the host
+had to supply the pages, and 0.09 s right after they were freed. Returning a few hundred MiB also stalled the guest's
+network twice for 60 ms. A killed processor frees all its tables at once, and its successor asked for them over the
+whole recovery.
+
+| Option | Verdict |
+| --- | --- |
+| A standby that holds the memory in advance | 2,456 MiB, above the 2 GiB target (rib-layout.md) |
+| Turn off free page reporting | It is a setting of the machine, not of the router. |
+| Fault in the predecessor's table size at the start of the epoch | Chosen |
+
+The size travels in the session checkpoint. Up to four threads fault while the FIB is read back. Pages that the tables
+have not used by the end of the recovery are released at 20 MiB a second.
+
+In one profile each on two cores, where the recovery is long enough to lose every page, faults in the importers took
+1.22 core-seconds before and did not appear afterwards. The prefault itself ended before that profile began.
+
+It does not help after SIGSTOP or at a cold start, where nothing was freed, and it does not cover the Go heap of about
+100 MiB. A report that falls between the kill and the prefault still takes the pages.
