@@ -7,15 +7,20 @@ import (
 )
 
 const (
-	// elevatedShareDivisor limits a thread with elevated priority to an eighth of
-	// a CPU, and so the eight cards of a router to one.
-	elevatedShareDivisor = 8
-	// elevatedBurst is the busy time by which the thread may exceed that share.
-	elevatedBurst = 10 * time.Millisecond
+	// elevatedPacketRate is the highest sustained rate at an elevated priority, in
+	// packets per second. It takes about a quarter of a virtual CPU.
+	elevatedPacketRate = 32_000
+	// elevatedBurstCount is the number of packets by which input may exceed that
+	// rate. It covers the backlog after a stall of the machine.
+	elevatedBurstCount = 8192
+	tokenInterval      = time.Second / elevatedPacketRate
 )
 
-// priorityBudget is a token bucket for the time spent at an elevated priority.
-// Without it, a flood of packets would starve heartbeats and FIB programming.
+// priorityBudget is a token bucket for the packets handled at an elevated priority.
+// Without it, a flood would starve FIB programming and the processors.
+//
+// It does not count time, because a stall of the virtual CPU would then lower the
+// priority when the thread is already late.
 type priorityBudget struct {
 	// refilledAt is the time at which the bucket is full again.
 	refilledAt monotonic.Time
@@ -23,11 +28,11 @@ type priorityBudget struct {
 	isExhausted bool
 }
 
-// charge accounts for work from start to end, and reports whether isExhausted has changed.
-func (b *priorityBudget) charge(start, end monotonic.Time) (hasChanged bool) {
-	wasExhausted, wasFull := b.isExhausted, b.refilledAt <= start
-	limit := end.Add(elevatedBurst * elevatedShareDivisor)
-	b.refilledAt = min(max(b.refilledAt, start).Add(end.Sub(start)*elevatedShareDivisor), limit)
+// charge takes packetCount tokens at now, and reports whether isExhausted has changed.
+func (b *priorityBudget) charge(now monotonic.Time, packetCount int) (hasChanged bool) {
+	wasExhausted, wasFull := b.isExhausted, b.refilledAt <= now
+	limit := now.Add(elevatedBurstCount * tokenInterval)
+	b.refilledAt = min(max(b.refilledAt, now).Add(time.Duration(packetCount)*tokenInterval), limit)
 	b.isExhausted = b.refilledAt == limit || wasExhausted && !wasFull
 	return b.isExhausted != wasExhausted
 }

@@ -11,13 +11,15 @@ func TestPriorityBudgetFollowsTheLoad(t *testing.T) {
 	var budget priorityBudget
 	now := monotonic.Time(time.Second)
 	for _, phase := range []struct {
-		busyPercent, milliseconds int
-		expectedExhausted         bool
+		packetsPerMillisecond, milliseconds int
+		expectedExhausted                   bool
 	}{
-		{10, 1000, false}, {100, 8, false}, {100, 8, true}, {15, 1000, true}, {1, 10, true}, {1, 100, false},
+		{30, 1000, false},
+		{0, 200, false}, {300, 20, false}, // A stall and its backlog.
+		{300, 20, true}, {35, 1000, true}, {1, 100, true}, {1, 200, false},
 	} {
 		for range phase.milliseconds {
-			budget.charge(now, now.Add(time.Millisecond*time.Duration(phase.busyPercent)/100))
+			budget.charge(now, phase.packetsPerMillisecond)
 			now = now.Add(time.Millisecond)
 		}
 		if budget.isExhausted != phase.expectedExhausted {

@@ -57,11 +57,11 @@ func (t *thread) run() {
 		eventCount := t.loop.waitForEvents(-1)
 		start := monotonic.Now()
 		packetCount, hasBacklog := t.loop.handleEvents(t.handler, eventCount, start)
-		end := monotonic.Now()
-		if t.budget.charge(start, end) {
+		if t.budget.charge(start, packetCount) {
 			t.setPriority(!t.budget.isExhausted)
 		}
-		if next := t.moderator.recordIteration(start, packetCount); next > end && !hasBacklog && eventCount < maxEventCount {
+		next := t.moderator.recordIteration(start, packetCount)
+		if !hasBacklog && eventCount < maxEventCount && next > monotonic.Now() {
 			sleepUntil(monotonic.GetEarlierDeadline(next, t.loop.deadline))
 		}
 	}
