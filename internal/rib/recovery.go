@@ -41,6 +41,7 @@ func (r *RIB) FinishLoading() {
 	r.runBetweenPasses(func() {
 		r.selector.isLoading = false
 		for _, table := range r.tables {
+			table.maybeUnresolved.AddAllBelow(table.index.GetIDLimit())
 			table.hasAbandonedEntries.Store(true)
 			for neighbor := range r.topology.Load().iterateNeighbors {
 				neighbor.received[table.family].programStaleMarks()
@@ -102,8 +103,10 @@ func (t *table) findAbandonedEntries() (ids []uint32) {
 			in.mutex.RUnlock()
 		}
 	}
-	for id := range t.unresolved.All() {
-		if state := t.states.At(id); !resends[state.entry.Source].awaitsEntry(state) || !topology.isPortUp(state.entry.Port) {
+	for id := range t.maybeUnresolved.All() {
+		if state := t.states.At(id); !state.flags.has(flagUnresolved) {
+			t.maybeUnresolved.Remove(id)
+		} else if !resends[state.entry.Source].awaitsEntry(state) || !topology.isPortUp(state.entry.Port) {
 			ids = append(ids, id)
 		}
 	}

@@ -37,6 +37,8 @@ type table struct {
 	needsSelectAll bool
 	visitedKeys    prefixindex.Keys
 	localIDs       []uint32
+	// maybeUnresolved includes, from FinishLoading on, every prefix with flagUnresolved.
+	maybeUnresolved bitset.Set
 
 	// Writers of this group hold the selection lock and mutex. Readers hold
 	// either, except that a selection worker reads only its own states unlocked.
@@ -50,8 +52,6 @@ type table struct {
 	// newUnusedCount were added since the last reclamation.
 	unused         bitset.Set
 	newUnusedCount int
-	// unresolved holds the prefixes with flagUnresolved.
-	unresolved bitset.Set
 	entryCounts
 
 	// publishedCounts is a copy of entryCounts as of the last selection pass.
@@ -194,11 +194,6 @@ func (t *table) setState(id uint32, next prefixState) {
 	t.countState(&next, 1)
 	if state.attributeID != next.attributeID && state.attributeID != 0 {
 		t.replacedCount++
-	}
-	if next.flags.has(flagUnresolved) {
-		t.unresolved.Add(id)
-	} else if state.flags.has(flagUnresolved) {
-		t.unresolved.Remove(id)
 	}
 	*state = next
 }

@@ -35,6 +35,14 @@ func (s *Set) Add(id uint32) {
 	s.addBits(id/64, 1<<(id%64))
 }
 
+// AddAllBelow inserts every ID below idLimit.
+func (s *Set) AddAllBelow(idLimit uint32) {
+	s.addBits(idLimit/64, 1<<(idLimit%64)-1)
+	for index := range idLimit / 64 {
+		s.addBits(index, ^uint64(0))
+	}
+}
+
 // addBits does not store to a word that stays the same, so its cache line stays clean.
 func (s *Set) addBits(index uint32, mask uint64) {
 	if int(index) >= len(s.words) {
