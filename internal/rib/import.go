@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"nsfr/internal/bgp"
+	"nsfr/internal/rib/paged"
 	"nsfr/internal/rib/prefixindex"
 	"nsfr/internal/route"
 )
@@ -117,7 +118,13 @@ func (m *importer) reset() {
 // decodeUpdates fills m.batches from the first messages of updates.
 func (m *importer) decodeUpdates(s *Stream, updates []byte) (rest []byte, updateCount uint64, err error) {
 	ipv4, ipv6 := &m.batches[route.IPv4], &m.batches[route.IPv6]
-	for ; len(updates) > 0 && ipv4.keys.Len()+ipv6.keys.Len() < importBatchSize; updateCount++ {
+	// The input has left the cache while the stream waited for its slot.
+	const prefetchDistance = 4 << 10
+	for unloaded := updates; len(updates) > 0 && ipv4.keys.Len()+ipv6.keys.Len() < importBatchSize; updateCount++ {
+		for len(unloaded) > max(len(updates)-prefetchDistance, paged.PrefetchSize) {
+			paged.PrefetchBytes(unloaded)
+			unloaded = unloaded[paged.PrefetchSize:]
+		}
 		length := bgp.GetMessageLength(updates)
 		withdrawn, block, nlri, err := bgp.SplitUpdate(updates[:length])
 		switch {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"nsfr/internal/bgp"
+	"nsfr/internal/route"
 )
 
 // minSendHoldTime is the default of RFC 9687 section 6.
@@ -56,6 +57,7 @@ func (c *connection) writeControlMessage(message []byte) {
 
 // Write sends whole messages. It is safe for concurrent use.
 func (c *connection) Write(messages []byte) (int, error) {
+	summary := summarizeMessages(messages) // They may have left the cache after a blocked write.
 	c.writeLock <- struct{}{}
 	defer func() { <-c.writeLock }()
 	if c.writeError == nil {
@@ -64,7 +66,7 @@ func (c *connection) Write(messages []byte) (int, error) {
 	if c.writeError != nil {
 		return 0, fmt.Errorf("%w: %w", errWriteFailed, c.writeError)
 	}
-	c.recordSent(messages)
+	c.recordSent(summary)
 	return len(messages), nil
 }
 
@@ -87,24 +89,42 @@ func (c *connection) writeWithSendHoldTimer(data []byte) error {
 	}
 }
 
-func (c *connection) recordSent(messages []byte) {
-	var messageCount, updateCount uint64
-	for ; ; messageCount++ {
+// messageSummary describes the messages of one Write.
+type messageSummary struct {
+	messageCount, updateCount uint64
+	endOfRIB                  route.FamilySet
+	hasNotification           bool
+}
+
+func summarizeMessages(messages []byte) (summary messageSummary) {
+	for ; ; summary.messageCount++ {
 		skippedSize, skippedCount := bgp.SkipUpdates(messages)
-		messageCount, updateCount = messageCount+skippedCount, updateCount+skippedCount
+		summary.messageCount += skippedCount
+		summary.updateCount += skippedCount
 		if messages = messages[skippedSize:]; len(messages) == 0 {
-			break
+			return summary
 		}
 		length := bgp.GetMessageLength(messages)
 		if messageType := bgp.GetMessageType(messages); messageType == bgp.TypeUpdate {
-			updateCount++
+			summary.updateCount++
 			if family, isMarker := bgp.ParseEndOfRIB(messages[:length]); isMarker {
-				c.isEndOfRIBSent[family].Store(true)
+				summary.endOfRIB[family] = true
 			}
 		} else if messageType == bgp.TypeNotification {
-			c.writeError = os.ErrClosed // No message may follow it.
+			summary.hasNotification = true
 		}
 		messages = messages[length:]
 	}
-	c.peer.sent.add(messageCount, updateCount)
+}
+
+func (c *connection) recordSent(summary messageSummary) {
+	for family, isSent := range summary.endOfRIB {
+		if isSent {
+			c.isEndOfRIBSent[family].Store(true)
+		}
+	}
+	if summary.hasNotification {
+		c.writeError = os.ErrClosed // No message may follow it.
+	}
+	c.peer.sent.add(summary.messageCount, summary.updateCount)
 }

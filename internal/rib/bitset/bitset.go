@@ -60,6 +60,8 @@ func (s *Set) grow(wordCount int) {
 	if wordCount > cap(s.words) {
 		s.words = append(make([]uint64, 0, 1<<bits.Len(uint(wordCount-1))), s.words...)
 	}
+	// A new page that is read before it is written faults twice, and flushes every core's TLB.
+	clear(s.words[len(s.words):wordCount])
 	s.words = s.words[:wordCount]
 	s.summary = append(s.summary, make([]uint64, (wordCount+63)/64-len(s.summary))...)
 }

@@ -49,6 +49,16 @@ func PrefetchSlice[T any](elements []T, indexes []uint32) {
 	prefetchContiguous(unsafe.Pointer(unsafe.SliceData(elements)), indexes, unsafe.Sizeof(element))
 }
 
+// PrefetchSize is the number of bytes that PrefetchBytes loads.
+const PrefetchSize = 1024
+
+// PrefetchBytes starts to load PrefetchSize bytes from the start of data, even if it is shorter.
+func PrefetchBytes(data []byte) {
+	prefetchContiguous(unsafe.Pointer(unsafe.SliceData(data)), lineNumbers[:], PrefetchSize/uintptr(len(lineNumbers)))
+}
+
+var lineNumbers = [...]uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+
 // Slice returns count elements from index on. They must lie in one block.
 func (a *Array[T]) Slice(index uint32, count int) []T {
 	return unsafe.Slice(a.At(index), count)
