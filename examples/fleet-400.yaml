@@ -7,7 +7,7 @@ carrier:
   machine_count: 16
   full_edge_count: 16
   machine_link_mbps: 60
-  router_total_mbps: 400
+  router_total_mbps: 800
   workload: {seed: 400, ipv4_prefixes: 1000000}
 probes: {flows: 6, singles_per_second: 20, through: "role=core,role=full-edge"}
 config_writers: {count: 1, target: role=full-edge, interval: 1s}
