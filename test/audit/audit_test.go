@@ -25,6 +25,7 @@ var (
 	churnRate     = flag.Int("churn", 20_000, "route changes per second")
 	gracePeriod   = flag.Duration("grace-period", 40*time.Second, "the router's grace period, a multiple of 4s and at least 40s")
 	executable    = flag.String("executable", "", "path of nsfr (default: a new release build)")
+	upgradeFrom   = flag.String("upgrade-from", "", "path of an earlier release, which the router runs until it is upgraded")
 	routerCPUs    = flag.String("router-cpus", "", "CPU list of the router, as for taskset (default: that of the test)")
 )
 
@@ -74,10 +75,13 @@ func TestAudit(t *testing.T) {
 		t.Fatalf("-neighbors %d, -prefixes %d or -grace-period %s is out of range", *neighborCount, *prefixCount, *gracePeriod)
 	}
 	configureRuntime()
-	runtime.LockOSThread()
 	bed := startTestbed(t)
 	(&step{T: t, testbed: bed}).run(startCold, false)
-	for _, scenario := range scenarios {
+	selected := scenarios
+	if *upgradeFrom != "" {
+		selected = append([]scenario{upgradeScenario}, scenarios...)
+	}
+	for _, scenario := range selected {
 		t.Run(scenario.name, func(t *testing.T) {
 			for _, inject := range scenario.steps {
 				(&step{T: t, testbed: bed}).run(inject, scenario.isQuiet)
@@ -87,6 +91,7 @@ func TestAudit(t *testing.T) {
 			t.Fatalf("scenario %s left the router in an unknown state", scenario.name)
 		}
 	}
+	bed.checkPriorities(t)
 }
 
 // configureRuntime keeps probes and BFD from waiting for a speaker. Only the

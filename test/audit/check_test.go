@@ -13,6 +13,8 @@ const (
 	maxOutage          = 50 * time.Millisecond
 	maxWithdrawalDelay = 2 * time.Second
 	maxConvergenceTime = 5 * time.Second
+	// maxReplacementTime is what the heartbeat timeout of 1 s may add to a recovery.
+	maxReplacementTime = 1500 * time.Millisecond
 )
 
 // verdict is the result of one check. It keeps the first few violations.
@@ -34,6 +36,7 @@ var checks = map[string]func(*record, *verdict) string{
 	"P2 routes":     checkRoutes,
 	"P3 tables":     checkTables,
 	"P4 epochs":     checkEpochs,
+	"P4 timeout":    checkReplacement,
 	"P4 commits":    checkCommits,
 	"P5 expiry":     checkExpiry,
 	"F3 BFD":        checkBFD,
@@ -138,6 +141,24 @@ func checkEpochs(r *record, v *verdict) string {
 		}
 	}
 	return fmt.Sprintf("ends in epoch %d.%d", previous.Epoch.Counter, previous.Epoch.Slot)
+}
+
+// checkReplacement requires every card to fence a stopped processor in time.
+func checkReplacement(r *record, v *verdict) string {
+	if r.StopTime == 0 {
+		return "no active processor was stopped"
+	}
+	var longestDelay time.Duration
+	for card, samples := range r.CardSamples {
+		delay := never
+		if index := slices.IndexFunc(samples, func(sample cardSample) bool { return samples[0].Epoch.isBefore(sample.Epoch) }); index >= 0 {
+			delay = samples[index].Time - r.StopTime
+		}
+		if longestDelay = max(longestDelay, delay); delay > maxReplacementTime {
+			v.addViolation("card %d kept the epoch of a stopped processor for more than %s", card, maxReplacementTime)
+		}
+	}
+	return fmt.Sprintf("every card had a new epoch %s after SIGSTOP", roundTime(longestDelay))
 }
 
 // checkCommits needs no search for a linearization, because revisions give the order.

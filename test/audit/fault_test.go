@@ -37,12 +37,16 @@ func (s *step) expectExpiry(set neighborSet, deadline time.Duration) {
 // pickCards returns count random cards and allows their links to fail.
 func (s *step) pickCards(count int) (cards []process) {
 	for _, slot := range rand.Perm(cardCount)[:count] {
-		cards = append(cards, firstCard+process(slot))
-		for neighbor := slot; neighbor < *neighborCount; neighbor += cardCount {
-			s.allowLinkFailure(makeSet(neighbor), getTime())
-		}
+		cards = append(cards, s.allowCardFailure(slot))
 	}
 	return cards
+}
+
+func (s *step) allowCardFailure(slot int) (card process) {
+	for neighbor := slot; neighbor < *neighborCount; neighbor += cardCount {
+		s.allowLinkFailure(makeSet(neighbor), getTime())
+	}
+	return firstCard + process(slot)
 }
 
 // failActive calls fail once the standby is synchronized, and returns when the

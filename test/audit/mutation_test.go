@@ -58,6 +58,13 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 		{"silent card", "P3 tables", func(r *record) { r.CardSamples[7] = nil }},
 		{"fenced batch applied", "P4 epochs", func(r *record) { r.CardSamples[0][1].FIBSequence++ }},
 		{"epoch decreased", "P4 epochs", func(r *record) { r.CardSamples[0][3].Epoch = epoch{2, 0} }},
+		{"stopped processor not replaced", "P4 timeout", func(r *record) { r.StopTime = 2 * time.Second }},
+		{"stopped processor replaced late", "P4 timeout", func(r *record) {
+			r.StopTime = 7 * time.Second
+			for card := range r.CardSamples {
+				r.CardSamples[card][3].Epoch.Counter++
+			}
+		}},
 		{"lost commit", "P4 commits", func(r *record) { r.History = r.History[:1] }},
 		{"lost earlier commit", "P4 commits", func(r *record) { r.PreviousHistory = []revision{{2, "request-9"}} }},
 		{"rejected commit applied", "P4 commits", func(r *record) { r.History = append(r.History, revision{3, "request-2"}) }},

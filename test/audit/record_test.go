@@ -76,6 +76,8 @@ type record struct {
 	IsQuiet bool
 	// FaultTime is the last loss of an active processor, or zero.
 	FaultTime time.Duration
+	// StopTime is when the active processor got SIGSTOP, or zero.
+	StopTime time.Duration
 	// SettleTime is when the fault was over and the last End-of-RIB was written.
 	SettleTime time.Duration
 	// StandbyAbsences are the intervals in which a processor was dead.

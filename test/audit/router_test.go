@@ -4,6 +4,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -43,27 +45,25 @@ type router struct {
 
 func startRouter(t *testing.T) *router {
 	directory := t.ArtifactDir()
-	r := &router{executable: *executable, stateDirectory: filepath.Join(directory, "state"), logPath: filepath.Join(directory, "router.log")}
-	if r.executable == "" {
-		r.executable = filepath.Join(t.TempDir(), "nsfr")
-		if output, err := exec.Command("go", "build", "-o", r.executable, "nsfr/cmd/nsfr").CombinedOutput(); err != nil {
+	r := &router{
+		executable:     filepath.Join(t.TempDir(), "nsfr"),
+		stateDirectory: filepath.Join(directory, "state"), logPath: filepath.Join(directory, "router.log"),
+	}
+	if *executable == "" {
+		*executable = filepath.Join(t.TempDir(), "nsfr")
+		t.Cleanup(func() { *executable = "" })
+		if output, err := exec.Command("go", "build", "-o", *executable, "nsfr/cmd/nsfr").CombinedOutput(); err != nil {
 			t.Fatalf("build nsfr: %v\n%s", err, output)
 		}
 	}
+	r.installExecutable(t, cmp.Or(*upgradeFrom, *executable))
 	configPath := filepath.Join(directory, "router.yaml")
 	requireNoError(t, os.WriteFile(configPath, []byte(renderConfig(t, routingConfig{})), 0o600))
 	log, err := os.Create(r.logPath)
 	requireNoError(t, err)
 	defer log.Close()
-	arguments := []string{r.executable, "router", "--config", configPath, "--log-to-stderr"}
-	if *routerCPUs != "" {
-		arguments = append([]string{"taskset", "--cpu-list", *routerCPUs}, arguments...)
-	}
-	supervisor := exec.Command(arguments[0], arguments[1:]...)
+	supervisor := newPinnedCommand(context.Background(), syscall.SIGTERM, r.executable, "router", "--config", configPath, "--log-to-stderr")
 	supervisor.Stderr = log
-	// The signal also stops the router after a panic. It follows the death of the
-	// starting thread, to which TestAudit is locked.
-	supervisor.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	requireNoError(t, supervisor.Start())
 	t.Cleanup(func() {
 		requireNoError(t, supervisor.Process.Signal(syscall.SIGTERM))
@@ -77,17 +77,42 @@ func startRouter(t *testing.T) *router {
 	return r
 }
 
+// newPinnedCommand returns a command for the router's CPUs that gets deathSignal
+// if the test panics. The signal follows the death of the starting thread, so the
+// caller stays locked to its thread.
+func newPinnedCommand(ctx context.Context, deathSignal syscall.Signal, arguments ...string) *exec.Cmd {
+	runtime.LockOSThread()
+	if *routerCPUs != "" {
+		arguments = append([]string{"taskset", "--cpu-list", *routerCPUs}, arguments...)
+	}
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: deathSignal}
+	return command
+}
+
+// installExecutable makes every process that starts from now on run a copy of path.
+func (r *router) installExecutable(t *testing.T, path string) {
+	if output, err := exec.Command("install", path, r.executable).CombinedOutput(); err != nil {
+		t.Fatalf("install %s: %v: %s", path, err, output)
+	}
+}
+
 func (r *router) getDirectory(p process) string { return filepath.Join(r.stateDirectory, p.String()) }
 func (r *router) getHoldPath(p process) string {
 	return filepath.Join(r.stateDirectory, "hold-"+p.String())
 }
 
-func (r *router) sendSignal(t *testing.T, p process, signal syscall.Signal) (pid int) {
+func (r *router) getPID(t *testing.T, p process) (pid int) {
 	text, err := os.ReadFile(filepath.Join(r.getDirectory(p), "pid"))
 	requireNoError(t, err)
 	if pid, err = strconv.Atoi(strings.TrimSpace(string(text))); err != nil || pid <= 1 {
 		t.Fatalf("the pid file of %s holds %q", p, text)
 	}
+	return pid
+}
+
+func (r *router) sendSignal(t *testing.T, p process, signal syscall.Signal) (pid int) {
+	pid = r.getPID(t, p)
 	requireNoError(t, syscall.Kill(pid, signal))
 	return pid
 }

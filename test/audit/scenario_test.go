@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -29,15 +30,25 @@ const stallTimeout = 10 * time.Second
 
 type steps []func(*step)
 
-// scenarios each end with the initial config and all sessions up, so any subset can run.
-var scenarios = []struct {
+type scenario struct {
 	name    string
 	isQuiet bool
 	steps   steps
-}{
+}
+
+// upgradeScenario follows docs/operations.md, with a takeover in each mix of versions.
+var upgradeScenario = scenario{"upgrade", false, steps{
+	upgradeProcessors, upgradeCards(0, 1, 2, 3), pauseActive, upgradeCards(4, 5, 6, 7),
+}}
+
+// scenarios each end with the initial config and all sessions up, so any subset can run.
+var scenarios = []scenario{
 	{"quiet-switchover", true, steps{requestSwitchover}},
 	{"kill-active", false, steps{killActive}},
 	{"pause-active", false, steps{pauseActive}},
+	{"saturated-cpus", false, steps{func(s *step) { s.saturateCPUs(10 * time.Second) }}},
+	{"packet-flood", false, steps{crashDuringFlood}},
+	{"port-changes", false, steps{changeBusyPort}},
 	{"stale-checkpoint", false, steps{crashWithStaleCheckpoint}},
 	{"repeated-crashes", false, steps{crashRepeatedly}},
 	{"kill-standby", false, steps{killStandby}},
@@ -50,6 +61,9 @@ var scenarios = []struct {
 	{"commits-in-recovery", false, steps{commitInRecovery, revertInRecovery}},
 	{"overlapping-restarts", false, steps{overlapRestarts}},
 	{"restarters-expire", false, steps{expireRestarters, restoreNeighbors}},
+	{"crash-before-expiry", false, steps{
+		crashBeforeExpiry(3500 * time.Millisecond), restoreNeighbors, crashBeforeExpiry(100 * time.Millisecond), restoreNeighbors,
+	}},
 	{"markers-missing", false, steps{withholdMarkers, restoreNeighbors}},
 	{"both-processors-dead", false, steps{outlastGracePeriod, restoreProcessors}},
 }
@@ -72,11 +86,54 @@ func killActive(s *step) {
 func pauseActive(s *step) {
 	var paused process
 	s.failActive(func(active process) {
-		paused = active
+		paused, s.record.StopTime = active, getTime()
 		s.sendSignal(s.T, active, syscall.SIGSTOP)
 	})
 	sleepIntoRecovery()
 	s.sendSignal(s.T, paused, syscall.SIGCONT)
+}
+
+// crashDuringFlood exceeds the packet rate at which a card gives up its raised priority.
+func crashDuringFlood(s *step) {
+	defer s.startFlood(rand.N(*neighborCount), 50_000)()
+	time.Sleep(time.Second)
+	killActive(s)
+	s.waitForTransfers()
+}
+
+// changeBusyPort removes and adds a port whose packet rate leaves its card the raised priority.
+func changeBusyPort(s *step) {
+	defer s.startFlood(removedNeighbor, 25_000)()
+	var cardNeighbors neighborSet // Its endpoint closes only with the card's last port.
+	for neighbor := getCard(removedNeighbor); neighbor < *neighborCount; neighbor += cardCount {
+		cardNeighbors |= makeSet(neighbor)
+	}
+	for range 10 {
+		s.commitConfig(routingConfig{removed: cardNeighbors})
+		s.commitConfig(routingConfig{})
+	}
+	s.waitForNeighbors("has BFD up", func(index int) bool { return s.bfdPeers[index].isUp() })
+}
+
+// upgradeProcessors lets each version take over from the other once.
+func upgradeProcessors(s *step) {
+	active, _ := s.waitForStandby(s.T)
+	s.installExecutable(s.T, *executable)
+	s.restartProcesses(func() {}, 1-active)
+	for _, failActive := range (steps{requestSwitchover, killActive, killActive}) {
+		failActive(s)
+		s.waitForTransfers()
+	}
+}
+
+func upgradeCards(slots ...int) func(*step) {
+	return func(s *step) {
+		for _, slot := range slots {
+			s.restartProcesses(func() { time.Sleep(time.Second) }, s.allowCardFailure(slot))
+			s.waitForNeighbors("has BFD up", func(index int) bool { return s.bfdPeers[index].isUp() })
+			s.waitForTransfers()
+		}
+	}
 }
 
 // crashWithStaleCheckpoint keeps 3 s of changes from the standby.
@@ -210,6 +267,16 @@ func beginMissedRestarts(s *step) (deadline time.Duration) {
 }
 
 func expireRestarters(s *step) { sleepUntil(beginMissedRestarts(s)) }
+
+// crashBeforeExpiry leaves the new processor leadTime until the restarters' deadline.
+func crashBeforeExpiry(leadTime time.Duration) func(*step) {
+	return func(s *step) {
+		deadline := beginMissedRestarts(s)
+		sleepUntil(deadline - leadTime)
+		killActive(s)
+		sleepUntil(deadline)
+	}
+}
 
 // withholdMarkers crashes the router twice while it is a helper. Of its own helpers,
 // one never reconnects and one omits End-of-RIB.
