@@ -35,29 +35,30 @@ func (f *forwarder) queueBundle(slot int) {
 	}
 }
 
-// readFabric forwards a batch of bundles that other cards have already routed, and returns its size.
-func (f *forwarder) readFabric(table *egressTable) int {
-	count := f.reader.Receive(f.plane.fabricConn)
-	for index := range count {
-		f.forwardBundle(table, f.reader.GetMessage(index).Payload)
+// readFabric forwards a batch of bundles that other cards have already routed.
+func (f *forwarder) readFabric(table *egressTable) (bundleCount, packetCount int) {
+	bundleCount = f.reader.Receive(f.plane.fabricConn)
+	for index := range bundleCount {
+		packetCount += f.forwardBundle(table, f.reader.GetMessage(index).Payload)
 	}
-	return count
+	return bundleCount, packetCount
 }
 
 // forwardBundle dispatches the packets of bundle, one of the buffers, up to the first invalid one.
-func (f *forwarder) forwardBundle(table *egressTable, bundle []byte) {
-	for len(bundle) > 0 {
+func (f *forwarder) forwardBundle(table *egressTable, bundle []byte) (packetCount int) {
+	for ; len(bundle) > 0; packetCount++ {
 		decision, isAuthentic := decodeHeader(bundle, f.plane.authenticator)
 		if !isAuthentic {
 			f.countDrop(dropUnauthenticated)
-			return
+			break
 		}
 		inner, err := packet.Parse(bundle[headerSize:])
 		if err != nil {
 			f.countDrop(dropMalformed)
-			return
+			break
 		}
 		f.dispatch(table, f.locateFrame(inner), decision)
 		bundle = bundle[headerSize+len(inner):]
 	}
+	return packetCount
 }

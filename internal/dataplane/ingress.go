@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"errors"
 	"maps"
 
 	"nsfr/internal/packet"
@@ -21,7 +22,7 @@ type input struct {
 }
 
 // publishTable returns once forwarding uses only the current ports. The caller holds mutex.
-func (p *Plane) publishTable() {
+func (p *Plane) publishTable() error {
 	inputs := map[int]input{p.fabricConn.GetDescriptor(): {isFabric: true}}
 	for _, socket := range p.sockets {
 		inputs[socket.conn.GetDescriptor()] = input{socket: &portSocket{socket.conn, maps.Clone(socket.ports)}}
@@ -31,7 +32,27 @@ func (p *Plane) publishTable() {
 			inputs[int(port.device)] = input{devicePort: port}
 		}
 	}
-	p.table.Replace(&portTable{egress: p.buildEgressTable(), inputs: inputs})
+	return p.replaceTable(&portTable{egress: p.buildEgressTable(), inputs: inputs})
+}
+
+// replaceTable lets the loop watch a descriptor only while the published table has
+// it. Input that Forward does not read would make the loop spin at its high priority.
+// The next call retries a descriptor that cannot be watched.
+func (p *Plane) replaceTable(table *portTable) (err error) {
+	for descriptor := range p.watched {
+		if _, isRetained := table.inputs[descriptor]; !isRetained {
+			p.options.Loop.Unwatch(descriptor)
+			delete(p.watched, descriptor)
+		}
+	}
+	p.table.Replace(table)
+	for descriptor := range table.inputs {
+		if !p.watched[descriptor] {
+			watchErr := p.options.Loop.Watch(descriptor)
+			p.watched[descriptor], err = watchErr == nil, errors.Join(err, watchErr)
+		}
+	}
+	return err
 }
 
 // Forward forwards one batch from each of descriptors, as fastpath.Handler's
@@ -46,7 +67,9 @@ func (p *Plane) Forward(descriptors []int) (packetCount int, hasBacklog bool) {
 		case source.devicePort != nil:
 			count = f.readDevice(&table.egress, source.devicePort)
 		case source.isFabric:
-			count = f.readFabric(&table.egress)
+			var bundledCount int
+			count, bundledCount = f.readFabric(&table.egress)
+			packetCount += max(bundledCount-count, 0)
 		}
 		packetCount, hasBacklog = packetCount+count, hasBacklog || count == BatchSize
 	}

@@ -69,12 +69,13 @@ type Plane struct {
 	ports      []Port
 	localPorts map[route.PortID]*localPort
 	sockets    map[netip.AddrPort]*portSocket
+	watched    map[int]bool
 	reachable  fabric.MemberSet
 }
 
 // Open starts a data plane that has no ports and reaches no other card.
 func Open(options Options) (*Plane, error) {
-	fabricConn, err := listenInLoop(options.Loop, options.Local)
+	fabricConn, err := listenPolled(options.Local)
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +85,7 @@ func Open(options Options) (*Plane, error) {
 		fabricConn:    fabricConn,
 		localPorts:    map[route.PortID]*localPort{},
 		sockets:       map[netip.AddrPort]*portSocket{},
+		watched:       map[int]bool{},
 	}
 	p.publishTable()
 	p.forwarder = newForwarder(p)
@@ -109,8 +111,7 @@ func (p *Plane) SetPorts(ports []Port) error {
 			err = errors.Join(err, p.openPort(port))
 		}
 	}
-	p.publishTable()
-	return err
+	return errors.Join(err, p.publishTable())
 }
 
 // SetPortDown moves the traffic of one of this card's ports to the routes'
@@ -129,13 +130,14 @@ func (p *Plane) SetReachable(members fabric.MemberSet) {
 	defer p.mutex.Unlock()
 	if members != p.reachable {
 		p.reachable = members
-		p.publishTable()
+		_ = p.publishTable() // It adds no input, so SetPorts has reported any error.
 	}
 }
 
 // Close closes all sockets and devices. Forward has no effect afterwards.
 func (p *Plane) Close() error {
 	err := p.SetPorts(nil)
-	p.table.Replace(&portTable{})
-	return errors.Join(err, p.fabricConn.Close())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return errors.Join(err, p.replaceTable(&portTable{}), p.fabricConn.Close())
 }

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +47,8 @@ type testRouter struct {
 	planes    [3]*Plane
 	ports     []Port
 	neighbors map[route.PortID]*udpbatch.Conn
+	// emptyReadCount counts the calls of Forward that read nothing.
+	emptyReadCount atomic.Int64
 }
 
 func newTestRouter(t testing.TB) *testRouter {
@@ -93,7 +97,9 @@ func (r *testRouter) startCard(slot int) {
 	plane, err := Open(options)
 	r.check(err)
 	result := make(chan error, 1)
-	go func() { result <- loop.RunDetached(r.Context(), forwardingHandler{plane}, func(int) {}) }()
+	go func() {
+		result <- loop.RunDetached(r.Context(), forwardingHandler{plane, &r.emptyReadCount}, func(int) {})
+	}()
 	r.Cleanup(func() {
 		_ = plane.Close() // The test may have closed it.
 		r.check(errors.Join(<-result, loop.Close()))
@@ -103,9 +109,17 @@ func (r *testRouter) startCard(slot int) {
 }
 
 // forwardingHandler is the fastpath.Handler of a card without BFD.
-type forwardingHandler struct{ *Plane }
+type forwardingHandler struct {
+	*Plane
+	emptyReadCount *atomic.Int64
+}
 
-func (h forwardingHandler) ReadInput(descriptors []int) (int, bool) { return h.Forward(descriptors) }
+func (h forwardingHandler) ReadInput(descriptors []int) (packetCount int, hasBacklog bool) {
+	if packetCount, hasBacklog = h.Forward(descriptors); packetCount == 0 {
+		h.emptyReadCount.Add(1)
+	}
+	return packetCount, hasBacklog
+}
 
 func (forwardingHandler) RunTimers() monotonic.Time { return 0 }
 
@@ -279,6 +293,30 @@ func TestPortChangesDoNotDisturbOtherPorts(t *testing.T) {
 	r.expectRoute("10.0.0.1", sameCardPort)
 	if counters, _ := r.planes[0].GetPortCounters(ingressPort); counters.ReceivedCount != 3 {
 		t.Errorf("the unchanged port has counters %+v", counters)
+	}
+}
+
+func TestPortChangesUnderTrafficDoNotMakeTheLoopSpin(t *testing.T) {
+	const roundCount = 20
+	r := newTestRouter(t)
+	var sender sync.WaitGroup
+	t.Cleanup(sender.Wait)
+	sender.Go(func() {
+		for writer := udpbatch.NewWriter(1); t.Context().Err() == nil; {
+			writer.Add(r.neighbors[ingressPort], []byte{0}, r.ports[0].Transport.Local)
+		}
+	})
+	// Opening the further sockets takes time.
+	ports := slices.Clone(r.ports)
+	for index := range uint16(50) {
+		local := netip.AddrPortFrom(r.options.Cards[0].Addr(), 29300+index)
+		ports = append(ports, Port{ID: card2Port + 1 + route.PortID(index), Transport: config.Transport{Local: local}})
+	}
+	for range roundCount {
+		r.check(errors.Join(r.planes[0].SetPorts(nil), r.planes[0].SetPorts(ports)))
+	}
+	if count := r.emptyReadCount.Load(); count > roundCount {
+		t.Errorf("%d removals of a port caused %d iterations without input", roundCount, count)
 	}
 }
 

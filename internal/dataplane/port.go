@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"nsfr/internal/fastpath"
 	"nsfr/internal/packet"
 	"nsfr/internal/route"
 	"nsfr/internal/udpbatch"
@@ -43,16 +42,9 @@ func (s *portSocket) getPortKey(remote netip.AddrPort) netip.AddrPort {
 	return remote
 }
 
-// listenInLoop binds a socket to local, whose input loop reports.
-func listenInLoop(loop *fastpath.Loop, local netip.AddrPort) (*udpbatch.Conn, error) {
-	conn, err := udpbatch.Listen(local, udpbatch.Options{BufferSize: SocketBufferSize, Polled: true})
-	if err != nil {
-		return nil, err
-	}
-	if err := loop.Watch(conn.GetDescriptor()); err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	return conn, nil
+// listenPolled binds a socket that only the fast path's loop watches.
+func listenPolled(local netip.AddrPort) (*udpbatch.Conn, error) {
+	return udpbatch.Listen(local, udpbatch.Options{BufferSize: SocketBufferSize, Polled: true})
 }
 
 // The callers of the following methods hold the plane's mutex.
@@ -60,7 +52,7 @@ func listenInLoop(loop *fastpath.Loop, local netip.AddrPort) (*udpbatch.Conn, er
 func (p *Plane) openPort(settings Port) (err error) {
 	port := &localPort{Port: settings}
 	if settings.TUN != "" {
-		err = p.attachDevice(port)
+		port.device, err = openDevice(settings.TUN)
 	} else {
 		err = p.attachSocket(port)
 	}
@@ -68,16 +60,6 @@ func (p *Plane) openPort(settings Port) (err error) {
 		p.localPorts[port.ID] = port
 	}
 	return err
-}
-
-func (p *Plane) attachDevice(port *localPort) (err error) {
-	if port.device, err = openDevice(port.TUN); err != nil {
-		return err
-	}
-	if err := p.options.Loop.Watch(int(port.device)); err != nil {
-		return errors.Join(err, port.device.Close())
-	}
-	return nil
 }
 
 func (p *Plane) attachSocket(port *localPort) (err error) {
@@ -96,7 +78,7 @@ func (p *Plane) attachSocket(port *localPort) (err error) {
 // openSocket returns the socket at local, and binds it if no port has yet.
 func (p *Plane) openSocket(local netip.AddrPort) (*portSocket, error) {
 	if p.sockets[local] == nil {
-		conn, err := listenInLoop(p.options.Loop, local)
+		conn, err := listenPolled(local)
 		if err != nil {
 			return nil, err
 		}
@@ -122,7 +104,7 @@ func (p *Plane) closePorts(retained map[route.PortID]Port) (err error) {
 		}
 	}
 	if len(unused) > 0 {
-		p.publishTable()
+		err = p.publishTable()
 	}
 	for _, closer := range unused {
 		err = errors.Join(err, closer.Close())

@@ -83,14 +83,14 @@ func NewLoop() (*Loop, error) {
 	return l, nil
 }
 
-// Watch reports the input of descriptor to the handler until descriptor is
-// closed. The handler may get its number once more after that.
+// Watch reports the input of descriptor to the handler, which must read it or
+// else is called again at once.
 func (l *Loop) Watch(descriptor int) error {
 	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
-// Unwatch undoes Watch. The handler may call it.
+// Unwatch undoes Watch. The handler may call it, and may get descriptor once more.
 func (l *Loop) Unwatch(descriptor int) {
 	// It fails only for a descriptor that is not watched.
 	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(l.epoll), unix.EPOLL_CTL_DEL, uintptr(descriptor), 0, 0, 0)

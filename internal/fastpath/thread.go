@@ -57,7 +57,8 @@ func (t *thread) run() {
 		eventCount := t.loop.waitForEvents(-1)
 		start := monotonic.Now()
 		packetCount, hasBacklog := t.loop.handleEvents(t.handler, eventCount, start)
-		if t.budget.charge(start, packetCount) {
+		// An iteration without packets counts too, so that no busy loop keeps the priority.
+		if t.budget.charge(start, max(packetCount, 1)) {
 			t.setPriority(!t.budget.isExhausted)
 		}
 		next := t.moderator.recordIteration(start, packetCount)
