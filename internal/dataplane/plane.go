@@ -87,8 +87,10 @@ func Open(options Options) (*Plane, error) {
 		sockets:       map[netip.AddrPort]*portSocket{},
 		watched:       map[int]bool{},
 	}
-	p.publishTable()
 	p.forwarder = newForwarder(p)
+	if err := p.publishTable(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
 	return p, nil
 }
 
