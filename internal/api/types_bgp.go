@@ -14,6 +14,8 @@ type BGPSummary struct {
 	RouterID  netip.Addr `json:"router_id"`
 	Tables    []Table    `json:"tables"`
 	Neighbors []Neighbor `json:"neighbors"`
+	// HasPendingChanges is set while route changes await selection, the cards or export.
+	HasPendingChanges bool `json:"has_pending_changes,omitempty"`
 }
 
 // Table is the size of the RIB in one address family.

@@ -255,7 +255,7 @@ func (r *Router) checkQuiet(status Status, lastActivity *uint64) (err error) {
 	for _, speaker := range r.Speakers {
 		activity += uint64(speaker.GetStatus().UpdateCount)
 	}
-	if activity != *lastActivity {
+	if activity != *lastActivity || status.BGP.HasPendingChanges {
 		err = errors.New("UPDATEs are in transit")
 	}
 	*lastActivity = activity

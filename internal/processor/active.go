@@ -24,8 +24,8 @@ const (
 	loadBatchSize = 4096
 	// imminentExpiry is how near a grace deadline must be for the read-back
 	// entries to load before any import. That slows the recovery, but nothing
-	// can be withdrawn until they are loaded.
-	imminentExpiry = 3 * time.Second
+	// can be withdrawn until they are loaded, and WaitForPrefixes can take 2 s.
+	imminentExpiry = 5 * time.Second
 )
 
 // active is the state of this processor during one epoch.

@@ -25,6 +25,7 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 	}
 	current := active.topology.Load()
 	summary := api.BGPSummary{Name: current.config.Name, AS: current.config.AS, RouterID: current.config.RouterID}
+	summary.HasPendingChanges = active.rib.HasPendingChanges()
 	for _, family := range route.Families {
 		summary.Tables = append(summary.Tables, api.Table{Family: family, PrefixCount: active.rib.GetCounters(family).Installed})
 	}

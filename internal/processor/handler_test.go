@@ -3,24 +3,42 @@ package processor
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"nsfr/internal/fib"
 	"nsfr/internal/policy"
 	"nsfr/internal/rib"
 	"nsfr/internal/route"
 )
 
-// A RIB that is loading selects nothing, so a sweep that waited would deadlock.
+// runWithBlockedRIB uses a RIB that is loading and so selects nothing. A wait
+// for selection deadlocks.
+func runWithBlockedRIB(t *testing.T, state fib.NeighborFamily, test func(*neighbor)) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &active{ctx: t.Context(), rib: rib.New(rib.Options{Recovering: true})}
+		defer a.rib.Close()
+		a.takeover = newTakeover(a)
+		routes := a.rib.AddNeighbor(rib.NeighborConfig{Source: route.FirstNeighborSource, Import: policy.AcceptAll, Export: policy.AcceptAll})
+		n := &neighbor{active: a, routes: routes}
+		n.replicated.Families[route.IPv4], n.replicated.Families[route.IPv6] = state, state
+		test(n)
+	})
+}
+
 func TestSweepDoesNotWaitForTheOtherFamily(t *testing.T) {
+	restarting := fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: time.Now()}}
 	for _, sweep := range []func(*neighbor, route.Family, string){(*neighbor).Flush, (*neighbor).SweepStale} {
-		synctest.Test(t, func(t *testing.T) {
-			a := &active{ctx: t.Context(), rib: rib.New(rib.Options{Recovering: true})}
-			defer a.rib.Close()
-			a.takeover = newTakeover(a)
-			routes := a.rib.AddNeighbor(rib.NeighborConfig{Source: route.FirstNeighborSource, Import: policy.AcceptAll, Export: policy.AcceptAll})
-			n := &neighbor{active: a, routes: routes}
+		runWithBlockedRIB(t, restarting, func(n *neighbor) {
 			for _, family := range route.Families {
 				sweep(n, family, "expired")
 			}
 		})
 	}
+}
+
+func TestFlushWithoutDeadlineDoesNotDelayTheNextSession(t *testing.T) {
+	runWithBlockedRIB(t, fib.NeighborFamily{Up: true}, func(n *neighbor) {
+		n.Flush(route.IPv4, "BFD is down")
+		n.waitForSweep(route.IPv4)
+	})
 }

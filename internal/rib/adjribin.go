@@ -59,7 +59,7 @@ type adjRIBIn struct {
 
 // adjRIBInView is what a reader needs to interpret the cells that it read under
 // the same lock. A selection worker may use it after unlocking, because
-// the memory of a view is freed only between passes.
+// the memory of a view is freed only with the selection lock held.
 type adjRIBInView struct {
 	neighbor *Neighbor
 	rules    *importRules

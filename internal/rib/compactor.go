@@ -67,7 +67,7 @@ func (in *adjRIBIn) compact() {
 		in.replacedCount, in.receivedSetCount, in.hasRepeatedSets = 0, 0, in.sets.Len() > 0
 		in.excludeReaders(func() { in.view.generation++ })
 	})
-	in.table.rib.runBetweenPasses(func() {
+	in.table.rib.runBetweenBatches(func() {
 		previousSets.Release()
 		previousOriginators.Release()
 	})

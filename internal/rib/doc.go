@@ -31,7 +31,7 @@
 //
 // # Locks
 //
-// Locks are acquired in this order: RIB.configuration, RIB.selection,
+// Locks are acquired in this order: RIB.configuration, RIB.pass, RIB.selection,
 // RIB.encoding, RIB.access, adjRIBIn.writerMutex, adjRIBIn.mutex, and then the
 // leaves table.mutex, exportTable.mutex, importSlots.mutex and those of the
 // publisher. None is held during a Write.

@@ -3,6 +3,7 @@ package rib
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"nsfr/internal/bgp"
 	"nsfr/internal/route"
@@ -157,5 +158,17 @@ func TestBatchMayContainFreedPrefixID(t *testing.T) {
 		r.sessions[2].receiver.setBlocked(false)
 		waitUntilIdle()
 		assertEqual(t, "advertised routes", len(r.sessions[2].receiver.getRoutes()), 1)
+	})
+}
+
+func TestChangeIsPendingUntilExported(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		for _, prefix := range makePrefixes(0, 2) {
+			r.sessions[0].announce(t, testPath{port: r.ports[0].ID}, prefix)
+			time.Sleep(minPublishInterval / 4)
+		}
+		assertEqual(t, "pending within the publish interval", r.HasPendingChanges(), true)
+		r.assertSent(2, 0)
+		assertEqual(t, "pending after the export", r.HasPendingChanges(), false)
 	})
 }

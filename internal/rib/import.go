@@ -55,7 +55,9 @@ var importerPool = sync.Pool{New: func() any { return new(importer) }}
 // Some of the messages before the faulty one may then be unapplied.
 func (s *Stream) Import(updates []byte) error {
 	if s.withdrawalCount >= maxWithdrawalsPerPass {
-		s.rib.runBetweenPasses(func() { s.withdrawalCount = 0 })
+		s.rib.pass.Lock()
+		s.withdrawalCount = 0
+		s.rib.pass.Unlock()
 	}
 	var err error
 	for updates = slices.Clip(updates); len(updates) > 0 && err == nil; {

@@ -65,7 +65,7 @@ func TestWithdrawalsOfNewPrefixesWaitForSelection(t *testing.T) {
 	stream := r.AddNeighbor(makeNeighborConfig(0)).Open(SessionParameters{Families: bothFamilies, FourByteAS: true})
 	var prefixCount int
 	finished := make(chan struct{})
-	r.runBetweenPasses(func() { // It stands for a slow pass.
+	r.runBetweenBatches(func() { // It stands for a slow pass.
 		go func() {
 			defer close(finished)
 			for run := range runCount {

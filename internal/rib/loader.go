@@ -13,7 +13,8 @@ const pathCacheBits = 10
 type pathLoader struct {
 	table     *table
 	evaluator pathEvaluator
-	// passNumber invalidates the cache, because IDs are reused between passes.
+	// passNumber invalidates the cache, because IDs are reused whenever the
+	// selection lock is released.
 	passNumber uint64
 	cache      [1 << pathCacheBits]cachedPath
 

@@ -6,7 +6,7 @@ import (
 
 // SetLocalRoutes replaces the set of local routes.
 func (r *RIB) SetLocalRoutes(routes []LocalRoute) (err error) {
-	r.runBetweenPasses(func() {
+	r.runBetweenBatches(func() {
 		for _, table := range r.tables {
 			if err = table.setLocalRoutes(routes); err != nil {
 				return

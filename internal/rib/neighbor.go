@@ -38,7 +38,7 @@ func (r *RIB) AddNeighbor(config NeighborConfig) *Neighbor {
 	for family, table := range r.tables {
 		n.received[family] = newAdjRIBIn(table, n)
 	}
-	r.runBetweenPasses(func() {
+	r.runBetweenBatches(func() {
 		for _, in := range n.received {
 			in.isAwaited = r.selector.isLoading
 		}
@@ -78,7 +78,7 @@ func (n *Neighbor) Remove() {
 		n.Flush(family)
 		r.compactor.request(n.received[family])
 	}
-	r.runBetweenPasses(func() {
+	r.runBetweenBatches(func() {
 		if r.topology.Load().neighbors[n.source] == n {
 			r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, nil) })
 		}

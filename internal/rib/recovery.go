@@ -14,7 +14,7 @@ import (
 // moves to the best path known so far.
 func (r *RIB) LoadInstalled(installed []route.Change) (err error) {
 	getPrefix := func(change *route.Change) route.Prefix { return change.Prefix }
-	r.runBetweenPasses(func() {
+	r.runBetweenBatches(func() {
 		for _, table := range r.tables {
 			if err = visitPrefixes(table, installed, getPrefix, table.loadEntry); err != nil {
 				return
@@ -38,7 +38,7 @@ func (t *table) loadEntry(id uint32, installed *route.Change) {
 // FinishLoading starts selection in a recovering RIB. Set the ports, local
 // routes and neighbors first: an entry whose source or port is missing is resolved.
 func (r *RIB) FinishLoading() {
-	r.runBetweenPasses(func() {
+	r.runBetweenBatches(func() {
 		r.selector.isLoading = false
 		for _, table := range r.tables {
 			table.maybeUnresolved.AddAllBelow(table.index.GetIDLimit())
@@ -54,7 +54,7 @@ func (r *RIB) FinishLoading() {
 // An unresolved entry with no alternative stays until its source is swept. The
 // selection is asynchronous, and Sync and AllowEndOfRIB wait for it.
 func (r *RIB) SelectAll(family route.Family) {
-	r.runBetweenPasses(func() {
+	r.runBetweenBatches(func() {
 		if table := r.tables[family]; table.isRecovering {
 			table.isRecovering, table.needsSelectAll = false, true
 			r.selector.expedite.Notify()

@@ -207,7 +207,7 @@ func TestExpeditedSweepPrecedesOtherSelection(t *testing.T) {
 		r.neighbors[0].MarkStale(route.IPv6)
 		r.neighbors[0].PublishStaleMarks(route.IPv6)
 		r.switchOver()
-		r.runBetweenPasses(func() { // It stands for a long pass, for which the sweep must not wait.
+		r.runBetweenBatches(func() { // It stands for a long pass, for which the sweep must not wait.
 			r.sessions[1].announce(t, makePath(1, 1), makePrefixes(0, 5000)...)
 			r.neighbors[0].ExpireStale(route.IPv6)
 			r.ExpediteSweeps()

@@ -37,8 +37,9 @@ type RIB struct {
 
 	// configuration serializes changes of settings, ports, neighbors and streams.
 	configuration sync.Mutex
-	// selection is held for a whole selection pass.
-	selection sync.Mutex
+	// pass is held for a whole selection pass, and selection except between its batches.
+	pass      sync.Mutex
+	selection yieldingMutex
 	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
 	encoding sync.RWMutex
 	// access is held shared by every other user of prefix IDs or pool memory,
@@ -117,9 +118,9 @@ func (r *RIB) runShared(action func()) {
 	}
 }
 
-// runBetweenPasses calls action with the selection lock held, unless the RIB is
+// runBetweenBatches calls action with the selection lock held, unless the RIB is
 // closed, and then requests a selection pass.
-func (r *RIB) runBetweenPasses(action func()) {
+func (r *RIB) runBetweenBatches(action func()) {
 	r.selection.Lock()
 	defer r.selection.Unlock()
 	if !r.isClosed {

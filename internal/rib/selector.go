@@ -19,6 +19,7 @@ type selector struct {
 	wake, expedite wakeup.Signal
 	// isInterrupted makes the pass select the abandoned entries before it continues.
 	isInterrupted atomic.Bool
+	isRunning     atomic.Bool
 
 	// The selection lock guards this group.
 	isLoading bool
@@ -68,6 +69,10 @@ func (r *RIB) runSelector() {
 }
 
 func (r *RIB) runPass() {
+	r.pass.Lock()
+	defer r.pass.Unlock()
+	r.selector.isRunning.Store(true)
+	defer r.selector.isRunning.Store(false)
 	r.selection.Lock()
 	defer r.selection.Unlock()
 	if r.selector.isLoading {
@@ -121,29 +126,32 @@ func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32)
 	return unprotected, others
 }
 
-// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps.
+// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps
+// and to each waiter for the selection lock.
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	isInterrupted := &t.rib.selector.isInterrupted
 	for len(ids) > 0 {
 		if isInterrupted.Swap(false) {
 			for _, table := range t.rib.tables {
-				table.selectPrefixes(table.findAbandonedEntries(), true, new(atomic.Bool))
+				table.selectPrefixes(table.findAbandonedEntries(), true, func() bool { return false })
 			}
 		}
-		ids = t.selectPrefixes(ids, isDirty, isInterrupted)
+		ids = t.selectPrefixes(ids, isDirty, func() bool { return isInterrupted.Load() || t.rib.selection.hasWaiter.Load() })
+		t.rib.selection.yield()
 	}
 }
 
-// selectPrefixes selects ids, in parallel if there are many, until isInterrupted
-// is set. isDirty states that the attributes of their best paths may have changed.
-func (t *table) selectPrefixes(ids []uint32, isDirty bool, isInterrupted *atomic.Bool) (remaining []uint32) {
+// selectPrefixes selects ids, in parallel if there are many, until mustStop is
+// true after a batch. isDirty states that the attributes of their best paths may
+// have changed.
+func (t *table) selectPrefixes(ids []uint32, isDirty bool, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
 	selectBatches := func() {
 		w := workerPool.Get().(*worker)
 		defer workerPool.Put(w)
 		w.startPass(t, isDirty)
 		defer w.finishPass()
-		for !isInterrupted.Load() {
+		for isStopped := false; !isStopped; isStopped = mustStop() {
 			start := int(takenCount.Add(selectionBatchSize)) - selectionBatchSize
 			if start >= len(ids) {
 				return

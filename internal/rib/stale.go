@@ -23,7 +23,7 @@ func (n *Neighbor) MarkStale(family route.Family) {
 // or flush of family.
 func (n *Neighbor) PublishStaleMarks(family route.Family) {
 	in := n.received[family]
-	n.rib.runBetweenPasses(func() {
+	n.rib.runBetweenBatches(func() {
 		in.modify(func() { in.publishesMarks = true })
 		in.programStaleMarks()
 	})

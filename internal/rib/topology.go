@@ -9,7 +9,7 @@ import (
 )
 
 // topology is an immutable snapshot of the settings, ports and neighbors. It is
-// replaced only between selection passes.
+// replaced only with the selection lock held.
 type topology struct {
 	settings Settings
 	// ports is indexed by PortID, and neighbors by SourceID. Both have gaps.
@@ -85,7 +85,7 @@ func (r *RIB) SetSettings(settings Settings) {
 	if r.topology.Load().settings == settings {
 		return
 	}
-	r.runBetweenPasses(func() {
+	r.runBetweenBatches(func() {
 		r.editTopology(func(edited *topology) { edited.settings = settings })
 		for _, table := range r.tables {
 			table.markStatesDirty(func(state *prefixState) bool { return state.entry.Source != route.NoSource })
@@ -106,7 +106,7 @@ func (r *RIB) SetPorts(ports []Port) {
 	if slices.Equal(r.topology.Load().ports, portsByID) {
 		return
 	}
-	r.runBetweenPasses(func() {
+	r.runBetweenBatches(func() {
 		previous := r.editTopology(func(edited *topology) { edited.ports = portsByID })
 		current := r.topology.Load()
 		hasChanged := func(port route.PortID) bool { return previous.isPortUp(port) != current.isPortUp(port) }
