@@ -26,8 +26,11 @@ together. That run also had short time slices and fewer status polls, so the ses
 On one saturated fleet machine, a restarted router lacked 58 End-of-RIB markers after 120 s, and the lab printed nothing
 for 130 s. I guessed that the routers had starved their own neighbors, and raised the lab to nice 5. With 12 routers
 confined to 3 cores, one run each, that made the lab no faster: recovery took 36 s against 31 s, and the cards converged
-7.6 s after End-of-RIB against 1.5 s. It was reverted, and the silence was not reproduced. The lab now reports a slow
-poll and a late machine, and an interrupted run kills its routers before it saves its record.
+7.6 s after End-of-RIB against 1.5 s. It was reverted, and the silence was not reproduced.
+
+A goroutine dump of a later run showed the cause: 480 runnable speakers. Each step of a status request waited behind all
+of them in Go's run queues, so even an idle standby seemed not to answer. A semaphore now admits speakers to three
+quarters of the scheduler's contexts. A failed or interrupted run also kills its routers before it saves its record.
 
 ## Cuts
 

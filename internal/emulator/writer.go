@@ -138,6 +138,10 @@ func (w *writer) writeOnce(behavior *Behavior) (size int, err error) {
 }
 
 func (w *writer) fillBuffer(buffer []byte, behavior *Behavior) (filled []byte, isTableEncoded bool) {
+	if !w.isTableSent {
+		acquireWorkSlot()
+		defer releaseWorkSlot()
+	}
 	announced := w.speaker.announced
 	announced.mutex.Lock()
 	defer announced.mutex.Unlock()

@@ -30,7 +30,9 @@ var cardDumpSlots = semaphore.NewWeighted(int64(max(1, runtime.NumCPU()/4)))
 // quiet, and records every card's FIB and the neighbors' tables. It dumps them
 // after a timeout too, so that the checker can say what is wrong.
 func (l *Lab) DumpTables(ctx context.Context) error {
-	l.StopChurn()
+	for _, router := range l.Routers {
+		router.SetChurn(0)
+	}
 	err := l.WaitUntilQuiet(ctx, 0)
 	if err := wait.Sleep(ctx, quietSettleTime); err != nil {
 		return err

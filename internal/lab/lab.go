@@ -144,10 +144,6 @@ func (l *Lab) LeaveMachines(ctx context.Context) error {
 	return err
 }
 
-// AbandonMachines makes the collective calls of the other machines fail with
-// failure, and those of this machine local.
-func (l *Lab) AbandonMachines(failure error) { l.machines.Close(failure) }
-
 func (l *Lab) agree(ctx context.Context, name string, ready bool) (bool, error) {
 	if l.background.Err() != nil {
 		return false, context.Cause(l.background)

@@ -47,12 +47,13 @@ func (l *Lab) startObserving(ctx context.Context) error {
 }
 
 // Abort ends the record, kills the routers, and only then saves the record, which
-// could take minutes on a machine that they saturate. Only Close may follow.
-func (l *Lab) Abort() error {
-	err := l.probes.Collect()
-	l.Recorder.EndRecord()
+// could take minutes on a machine that they saturate. The other machines get failure
+// from their next collective call. Only Close may follow.
+func (l *Lab) Abort(failure error) error {
+	l.Recorder.Abort()
 	l.cancelBackground(nil)
-	return errors.Join(err, l.stopRoutersOnce(), l.SaveRecord())
+	l.machines.Close(failure)
+	return errors.Join(l.stopRoutersOnce(), l.SaveRecord())
 }
 
 // SaveRecord writes this machine's record so far to the lab's directory.

@@ -170,10 +170,3 @@ func (r *Router) SetChurn(changesPerSecond int) {
 		})
 	}
 }
-
-// StopChurn stops the churn of all routers of this machine.
-func (l *Lab) StopChurn() {
-	for _, router := range l.Routers {
-		router.SetChurn(0)
-	}
-}

@@ -38,6 +38,7 @@ type manifest struct {
 	PrefixCount int `json:"prefix_count"`
 	// ChurnHistories predict the changes of the named routers' neighbors.
 	ChurnHistories map[string]workload.History `json:"churn_histories,omitempty"`
+	AbortedAt      Time                        `json:"aborted_at,omitempty"`
 }
 
 // Save writes the record to the subdirectory "record-MACHINE" of directory. A
@@ -48,7 +49,8 @@ func (r *Recorder) Save(directory string) error {
 	file, fileErr := yamlfile.Marshal(saved.Topology.File)
 	r.mutex.Lock()
 	description := manifest{
-		Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, encoded, crc32.ChecksumIEEE(file), r.universe.Len(), maps.Clone(r.churnHistories),
+		Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, encoded, crc32.ChecksumIEEE(file), r.universe.Len(),
+		maps.Clone(r.churnHistories), r.abortedAt,
 	}
 	r.mutex.Unlock()
 	if err := saved.xorPredictedChanges(description.ChurnHistories); err != nil {

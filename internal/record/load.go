@@ -87,6 +87,11 @@ func (m *merger) loadEvents() error {
 	for _, stream := range streams {
 		stream.concatenate(m.Record, parts)
 	}
+	for _, machine := range m.machines {
+		if end := machine.AbortedAt.Add(machine.clockOffset); machine.AbortedAt != 0 && end < m.End {
+			m.truncate(end)
+		}
+	}
 	return err
 }
 

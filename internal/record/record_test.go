@@ -217,12 +217,21 @@ func TestRecorderDropsRepetitions(t *testing.T) {
 	}
 }
 
-func TestEndedRecordOmitsLaterEvents(t *testing.T) {
-	recorder, earlier := recordtest.NewRecorder(recordtest.New(t, twoMachines), 0), record.Now()
-	recorder.EndRecord()
-	recorder.Add(&record.Record{SessionEvents: []record.SessionEvent{{Time: earlier}, {Time: record.Now() + 1}}})
-	if events := recorder.GetRecord().SessionEvents; len(events) != 1 || events[0].Time != earlier {
-		t.Errorf("session events are %+v, expected only the one at %d", events, earlier)
+func TestAbortOfOneMachineEndsTheMergedRecord(t *testing.T) {
+	empty, earlier := recordtest.New(t, twoMachines), record.Now().Add(-time.Minute)
+	first, second := recordtest.NewRecorder(empty, 0), recordtest.NewRecorder(empty, 1)
+	first.Abort()
+	later := record.Now() + 1
+	second.AddClockSample(record.ClockSample{})
+	second.Add(&record.Record{
+		SessionEvents: []record.SessionEvent{{Time: earlier}, {Time: later}}, Flows: []record.Flow{{Start: earlier, End: later}, {Start: later, End: later}},
+	})
+	merged, err := record.Load(save(t, first), save(t, second))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(merged.SessionEvents) != 1 || len(merged.Flows) != 1 || merged.Flows[0].End >= later {
+		t.Errorf("events are %+v and flows %+v, expected one of each before %d", merged.SessionEvents, merged.Flows, later)
 	}
 }
 

@@ -24,6 +24,7 @@ type Recorder struct {
 	parts          []*Record
 	churnHistories map[string]workload.History
 	clock          []ClockSample
+	abortedAt      Time
 	dumpCounts     map[string]uint64
 	// lastStatuses indexes Record.Statuses by router name.
 	lastStatuses  map[string]int
@@ -96,13 +97,6 @@ func (r *Recorder) AddClockSample(sample ClockSample) {
 	r.clock = append(r.clock, sample)
 }
 
-// EndRecord ends the record now. It omits what the neighbors and routers report about later times.
-func (r *Recorder) EndRecord() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.record.End = Now()
-}
-
 // GetRecord returns what has been recorded so far. The result is read-only.
 func (r *Recorder) GetRecord() *Record {
 	r.mutex.Lock()
@@ -111,17 +105,6 @@ func (r *Recorder) GetRecord() *Record {
 	for _, stream := range streams {
 		stream.concatenate(&snapshot, r.parts)
 	}
-	if snapshot.End == 0 {
-		snapshot.End = Now()
-	} else {
-		snapshot.deleteEventsAfterEnd()
-	}
+	snapshot.End = Now()
 	return &snapshot
-}
-
-func (r *Record) deleteEventsAfterEnd() {
-	r.SessionEvents = slices.DeleteFunc(r.SessionEvents, func(event SessionEvent) bool { return event.Time > r.End })
-	r.BFDEvents = slices.DeleteFunc(r.BFDEvents, func(event BFDEvent) bool { return event.Time > r.End })
-	r.RouteEvents = slices.DeleteFunc(r.RouteEvents, func(event RouteEvent) bool { return event.Time > r.End })
-	r.Statuses = slices.DeleteFunc(r.Statuses, func(status Status) bool { return status.Time > r.End })
 }

@@ -43,12 +43,12 @@ func (s *Scenario) Run(ctx context.Context, options lab.Options) (outcome Outcom
 	}
 	defer func() { err = errors.Join(err, running.Close(err)) }()
 	outcome.Directory = running.Directory
-	stepErr := s.runOn(ctx, running)
-	if ctx.Err() != nil {
-		return outcome, errors.Join(stepErr, running.Abort())
-	}
+	isAborted, stepErr := s.runOn(ctx, running)
 	for _, router := range running.Routers {
 		stepErr = errors.Join(stepErr, router.FindPanics())
+	}
+	if isAborted {
+		return outcome, stepErr
 	}
 	if s.Topology.GetMachineCount() > 1 {
 		// No machine may stop its routers while another is still recording.
@@ -73,9 +73,10 @@ func (s *Scenario) completeOptions(options *lab.Options) (err error) {
 	})
 }
 
-func (s *Scenario) runOn(ctx context.Context, running *lab.Lab) error {
+// runOn aborts the lab after a failure, unless this process is to judge the run.
+func (s *Scenario) runOn(ctx context.Context, running *lab.Lab) (isAborted bool, err error) {
 	if err := running.StartProbes(ctx, s.Probes); err != nil {
-		return err
+		return false, err
 	}
 	stopWriters, err := s.startConfigWriters(running)
 	if err == nil {
@@ -92,12 +93,11 @@ func (s *Scenario) runOn(ctx context.Context, running *lab.Lab) error {
 	if err == nil {
 		err = readFinalConfigs(ctx, running)
 	}
-	if err != nil {
+	if err != nil && (ctx.Err() != nil || s.Topology.GetMachineCount() > 1) {
 		running.Logf("stopping: %v", err)
-		running.AbandonMachines(err)
-		running.StopChurn()
+		return true, errors.Join(err, running.Abort(err))
 	}
-	return errors.Join(err, running.StopProbes(ctx))
+	return false, errors.Join(err, running.StopProbes(ctx))
 }
 
 func (s *Scenario) startConfigWriters(running *lab.Lab) (stopAll func(), err error) {
