@@ -1,9 +1,8 @@
-description: 400 routers with small tables, 2 cards and 6 sessions each, on one machine with 32 cores.
+description: 400 routers with small tables and 6 sessions each, on one machine with 32 cores.
 seed: 400
 carrier:
   router_count: 400
   neighbor_count: 6
-  card_count: 2
   workload: {seed: 400, ipv4_prefixes: 2000}
 probes: {through: "core-0,edge-0"}
 steps:

@@ -4,7 +4,7 @@ carrier:
   router_count: 48
   full_edge_count: 4
   workload: {seed: 48, ipv4_prefixes: 1000000}
-probes: {flows: 48, singles_per_second: 200, through: "role=core,role=full-edge"}
+probes: {flows: 200, singles_per_second: 200, through: "role=core,role=full-edge"}
 steps:
   - target: role=core,role=full-edge
     pick: 8

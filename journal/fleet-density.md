@@ -21,6 +21,14 @@ gave 17% of the machine to BFD, 12% to the Go scheduler, 7% to its monitor threa
 The lab's own status polls took 5%. After halving the heartbeats between cards, sending them with raw system calls
 and polling less often, such machines were 35 to 50% busy. These changes were not measured separately.
 
+Under a steady burst, Go's monitor threads made a third of all context switches. These trials ran with 10 routers on each machine:
+
+| Change | Effect |
+| --- | --- |
+| A timer slack of 1 ms for processors and cards (adopted) | From 58 and 53% busy to 49% twice, and from 96,000 and 90,000 switches a second to 73,000 and 69,000. Four machines behaved alike. |
+| `GOMAXPROCS=1` for processors | 10% less CPU time. Not adopted, because a recovery needs the cores. |
+| Each router pinned to one CPU | 10 to 33% less. Not adopted, for the same reason. |
+
 ## A kill during a burst, on 48 routers
 
 | Step | Longest probe gap | False BFD failures |
@@ -45,6 +53,21 @@ The last two rows differ by less than runs do, so the margin to 50 ms is thin.
 
 What remains is run-queue delay. On a saturated machine, `perf sched` showed card threads runnable but not running
 for up to 110 ms. An unprivileged process cannot give forwarding and BFD a real-time priority.
+
+With the cards' fast path, the original 200 flows hold:
+
+| Fleet | Real-time priority is limited by | Longest gap |
+| --- | --- | --- |
+| 48 routers | Elapsed time | 43 ms |
+| 400 small routers with 8 cards | Elapsed time | 655 ms with 65 false BFD failures, and 36 ms in a second run |
+| The same | Elapsed time, with a burst of 250 ms instead of 10 | 40 ms |
+| The same | Packets | 36 and 34 ms |
+| 72 routers | Packets | 27 ms |
+| 48 routers | Not available without root | 31 ms |
+
+In the failed run, whole cards were silent for 150 ms, while the monitor saw 217 CPU stalls of at most 26 ms. The second
+run had 18. A stall of 10 ms used up a card's budget, so it probably lost its priority just when it needed it. No run
+on an equally noisy host has confirmed that.
 
 ## Placement
 
