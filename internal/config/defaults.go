@@ -97,7 +97,7 @@ func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
 		RouteReflectorClient: new(false),
 		NextHopSelf:          new(true), // Without an IGP, no other next hop is reachable.
 		TTLSecurity:          new(false),
-		EnforceFirstAS:       new(true),
+		EnforceFirstAS:       new(false),
 	})
 	for _, name := range []*string{&neighbor.Import, &neighbor.Export} {
 		if isBuiltInPolicy(*name) {

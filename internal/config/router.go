@@ -138,6 +138,8 @@ type Peering struct {
 	NextHopSelf          *bool          `yaml:"next_hop_self,omitempty"`
 	TTLSecurity          *bool          `yaml:"ttl_security,omitempty"`
 	// EnforceFirstAS rejects an eBGP route whose AS_PATH does not start with AS.
+	// It suits every neighbor but a route server. It is off by default, because an
+	// upgrade would drop the routes of one (journal/first-as-check.md).
 	EnforceFirstAS *bool `yaml:"enforce_first_as,omitempty"`
 	// MaximumPrefixes limits the received prefixes of each family. 0 is unlimited.
 	MaximumPrefixes int `yaml:"maximum_prefixes,omitempty"`
