@@ -269,12 +269,13 @@ func beginMissedRestarts(s *step) (deadline time.Duration) {
 func expireRestarters(s *step) { sleepUntil(beginMissedRestarts(s)) }
 
 // crashBeforeExpiry leaves the new processor leadTime until the restarters' deadline.
+// The one that stays connected sends no End-of-RIB, which defers full selection.
 func crashBeforeExpiry(leadTime time.Duration) func(*step) {
 	return func(s *step) {
 		deadline := beginMissedRestarts(s)
 		sleepUntil(deadline - leadTime)
 		killActive(s)
-		sleepUntil(deadline)
+		sleepUntil(s.record.FaultTime + *gracePeriod - stallTimeout)
 	}
 }
 
