@@ -48,9 +48,9 @@ func (s *Speaker) readMessages(session *connection) error {
 		if err != nil {
 			return err
 		}
-		acquireWorkSlot()
+		decodingSlots.acquire()
 		rest, err := s.processMessages(session, &workspace.pending, workspace.buffer[:size])
-		releaseWorkSlot()
+		decodingSlots.release()
 		partial = append(partial[:0], rest...)
 		readWorkspaces.Put(workspace)
 		if err != nil {

@@ -2,12 +2,18 @@ package emulator
 
 import "runtime"
 
-// workSlots admits speakers to decoding and to encoding tables, in order of arrival.
-// It leaves a quarter of Go's scheduler contexts free. Otherwise, on a saturated
-// machine, every other goroutine of the process waits behind hundreds of speakers.
-var workSlots = make(chan struct{}, runtime.NumCPU()-runtime.NumCPU()/4)
+// workSlots admits speakers to bulk work, in order of arrival. Without it, on a
+// saturated machine, every other goroutine of the process waits behind hundreds of them.
+type workSlots chan struct{}
 
-// acquireWorkSlot must not be called with a mutex held.
-func acquireWorkSlot() { workSlots <- struct{}{} }
+// Together these leave an eighth of Go's scheduler contexts free. In one common queue,
+// the few speakers that send a table would wait behind all that receive a burst.
+var (
+	decodingSlots = make(workSlots, max(runtime.NumCPU()/2, 1))
+	encodingSlots = make(workSlots, max(runtime.NumCPU()*3/8, 1))
+)
 
-func releaseWorkSlot() { <-workSlots }
+// acquire must not be called with a mutex held.
+func (s workSlots) acquire() { s <- struct{}{} }
+
+func (s workSlots) release() { <-s }

@@ -139,8 +139,8 @@ func (w *writer) writeOnce(behavior *Behavior) (size int, err error) {
 
 func (w *writer) fillBuffer(buffer []byte, behavior *Behavior) (filled []byte, isTableEncoded bool) {
 	if !w.isTableSent {
-		acquireWorkSlot()
-		defer releaseWorkSlot()
+		encodingSlots.acquire()
+		defer encodingSlots.release()
 	}
 	announced := w.speaker.announced
 	announced.mutex.Lock()
