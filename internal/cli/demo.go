@@ -60,6 +60,9 @@ func runDemo(command *cobra.Command, title string, gracefulRestart bool) (*check
 	}
 	outcome, err := demo.Run(command.Context(), lab.Options{Progress: command.ErrOrStderr()})
 	if outcome.Result != nil {
+		if err == nil {
+			outcome.Result.Diagnosis = nil // The violations are the expected ones.
+		}
 		err = errors.Join(err, printResult(command, outcome.Result.Takeovers, printTimelines), printVerdicts(command, outcome.Result, outcome.Directory))
 	}
 	return outcome.Result, err
