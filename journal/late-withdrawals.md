@@ -24,7 +24,7 @@ Only then did the loop notice the other family. The lab's expiry scenarios never
 | None | 1.17 s | 1.61 s |
 | Sweeps never wait. A goroutine clears the deadline, and only the next event of the same family waits for it. | 0.29, 0.27 s | 0.73, 0.88 s |
 | An expiry interrupts the running selection pass (`ExpediteSweeps`). | 0.30, 0.24 s | 0.87, 1.05 s |
-| The faster import and export of the same day | 0.07 s | 0.52 s |
+| The faster import and export of the same day | 0.07, 0.17 s | 0.52, 0.89 s |
 | The same on 3 cores, without the interruption | 0.49 s | 0.69 s |
 | The same on 3 cores, with it | 0.35 s | 0.57 s |
 
