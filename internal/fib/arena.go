@@ -17,11 +17,8 @@ const (
 type arena struct {
 	index atomic.Pointer[chunkIndex]
 	// end is the offset of the first word that was never allocated.
-	end int
-	// freeLists holds the first free block of each size class, or emptyNode. The
-	// first word of a free block is the offset of the next.
-	freeLists     [sizeClassCount]uint32
-	freeWordCount int
+	end  int
+	free freeLists
 	// retired holds the nodes that were replaced, but that a lookup may still read.
 	retired []uint32
 }
@@ -93,9 +90,7 @@ func (a *arena) storeNode(source node) uint32 {
 func (a *arena) allocate(wordCount int) uint32 {
 	sizeClass := getSizeClass(wordCount)
 	size := sizeClass * wordsPerSizeClass
-	if offset := a.freeLists[sizeClass]; offset != emptyNode {
-		a.freeLists[sizeClass] = a.getNode(offset)[0]
-		a.freeWordCount -= size
+	if offset, isFound := a.free.take(sizeClass); isFound {
 		return offset
 	}
 	if chunk := (a.end + size - 1) / wordsPerChunk; chunk != (a.end-1)/wordsPerChunk {
@@ -120,17 +115,17 @@ func (a *arena) addChunk(chunk int) {
 // began before they were unlinked must have ended.
 func (a *arena) freeRetired() {
 	for _, offset := range a.retired {
-		block := a.getNode(offset)
-		sizeClass := getSizeClass(block.getWordCount())
-		block[0], a.freeLists[sizeClass] = a.freeLists[sizeClass], offset
-		a.freeWordCount += sizeClass * wordsPerSizeClass
+		a.free.add(offset, getSizeClass(a.getNode(offset).getWordCount()))
 	}
 	a.retired = a.retired[:0]
+	if a.free.isMergeDue(a.end) {
+		a.free.mergeAdjacent(a.end)
+	}
 }
 
-// isFragmented reports whether free blocks make up a fifth of a large arena.
+// isFragmented reports whether free blocks make up a third of a large arena.
 func (a *arena) isFragmented() bool {
-	return a.freeWordCount > 32*wordsPerChunk && a.freeWordCount > a.end/5
+	return a.free.wordCount > 32*wordsPerChunk && a.free.wordCount > a.end/3
 }
 
 func getSizeClass(wordCount int) int {

@@ -82,7 +82,7 @@ func TestTableMatchesModel(t *testing.T) {
 		applyChanges(t, replica, route.Change{Prefix: prefix})
 	}
 	table := replica.table
-	if wordCount := table.arena.end - table.arena.freeWordCount; wordCount > table.arena.end/100 || table.digest != 0 {
+	if wordCount := table.arena.end - table.arena.free.wordCount; wordCount > table.arena.end/100 || table.digest != 0 {
 		t.Errorf("the emptied table uses %d words and has digest %x, expected only the ends of chunks and 0", wordCount, table.digest)
 	}
 }
@@ -106,6 +106,22 @@ func TestCompactionReleasesMemoryAndKeepsRoutes(t *testing.T) {
 	if wordCount := replica.table.arena.end; wordCount > nodeCount*(headerWordCount+wordsPerSizeClass)+wordsPerChunk {
 		t.Errorf("the arena has %d words for %d routes", wordCount, len(model))
 	}
+}
+
+func TestLoadingInRandomOrderNeedsNoCompaction(t *testing.T) {
+	random, replica := rand.New(rand.NewPCG(9, 10)), NewReplica()
+	table, changes, model := replica.table, make([]route.Change, 1000), map[route.Prefix]route.Entry{}
+	for range 500 {
+		for index := range changes {
+			changes[index] = route.Change{Prefix: route.PrefixFromIPv4(random.Uint32N(1<<20)<<8, 24), Entry: unpackEntry(random.Uint32() | 1)}
+			model[changes[index].Prefix] = changes[index].Entry
+		}
+		applyChanges(t, replica, changes...)
+	}
+	if arena := &table.arena; arena.free.wordCount > arena.end/3 {
+		t.Errorf("%d of %d words are free", arena.free.wordCount, arena.end)
+	}
+	assertRoutes(t, replica, model)
 }
 
 func assertBatchLookup(t *testing.T, replica *Replica, model map[route.Prefix]route.Entry, random *rand.Rand, keyCount int) {
