@@ -27,4 +27,4 @@ reads after 4, 8, 16 and 32 ms.
 
 A `timerfd` in place of the Go timer would spare the runtime's monitor thread its wakeups. But that thread sleeps
 until the next Go timer, and it is what preempts a busy forwarding goroutine. The BFD timer thus bounds how long a
-saturated card can keep BFD waiting, and it stays.
+saturated card can keep BFD waiting, and it stayed until cards moved BFD to the [fast path](fast-path.md), which has a `timerfd`.

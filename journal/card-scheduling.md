@@ -1,5 +1,7 @@
 # Cards on shared cores: probe cost, delay and idle CPU
 
+This entry describes 0.1.0. [fast-path.md](fast-path.md) replaced its scheduling.
+
 ## Problem
 
 - On two cores, forwarding 240 probe flows took 1.23 cores and starved the processor, which runs at nice 15.

@@ -40,3 +40,33 @@ conversion to `netip` values and no lock. `fib.Table` wins every row, so there i
 Batched lookups were written to close the gap between a card and a bare relay. They did not: the card stayed at 64%
 to 69% of the relay's rate. The kernel takes over 5 µs for each packet, so 0.4 µs is within the noise. The cause was
 elsewhere ([forwarding.md](forwarding.md)).
+
+## Lookups without a lock
+
+The [fast path](fast-path.md) cannot wait for a writer at nice 10, which may be descheduled in mid-change. That rules
+out a sequence lock too. A node and its values now form one block. A changed value is one atomic store, and an
+insertion or removal copies the block and switches the parent's link. Each word of the bitmap carries its rank, so
+finding a slot takes one load.
+
+Three alternating runs of each row, with the machine's other cores busy. Each row adds to those above it.
+
+| Variant | Heap | Build, ms | Lookup, ns | Update, ns | Add and remove, ns |
+| --- | --- | --- | --- | --- | --- |
+| Locked, as in the table above | 12.4 MB | 462 to 489 | 187 to 195 | 303 to 314 | 591 to 788 |
+| Copy-on-write blocks | 10.6 MB | 258 to 302 | 116 to 137 | 130 to 178 | 599 to 735 |
+| Aligned to cache lines | 12.0 MB | 244 to 322 | 124 to 159 | 125 to 190 | 525 to 684 |
+| Prefetch instructions in place of loads (**chosen**) | 12.0 MB | 211 to 252 | 101 to 134 | 115 to 137 | 430 to 500 |
+| Huge pages (not kept) | | 280 to 412 | 89 to 121 | 112 to 158 | 384 to 448 |
+
+Prefetching the next free block gained nothing either. With copy-on-write blocks, taking a snapshot fell from 45 to
+18 ms and restoring one rose from 38 to 44 ms, in one run each.
+
+Copying has a price. Two thirds of the changes of `nsfr bench forwarding` add or remove a more specific prefix, which
+often copies a full parent. At 500,000 changes a second that took 16 to 19% of the core in two profiles, so the card
+still misses 80% of a bare relay there. Sorting each batch was not tried: its 1,024 prefixes fall into about as many nodes.
+
+**Fragmentation.** While a table loads, every node outgrows its block. I first compacted at a fifth of free space, which
+gives the heap sizes above. But all eight cards then held two tables at once, and a typical edge router peaked at 597 to
+662 MiB. Adjacent free blocks are now merged, so a load needs no compaction: 571 and 578 MiB, with a heap of 14.8 MB
+after a load in random order. Merging whenever free space had grown doubled the time to add and remove, so it runs only
+when the arena has grown.

@@ -1,5 +1,7 @@
 # Forwarding rate: the gap to a bare relay was wakeups, not lookups
 
+Cards have since left Go's poller ([fast-path.md](fast-path.md)). The bare relay still reads as described here.
+
 ## Problem
 
 A card must reach 80% of the packet rate of a bare batched UDP relay. The first `nsfr bench forwarding` gave 67%,
