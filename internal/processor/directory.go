@@ -1,6 +1,8 @@
 package processor
 
 import (
+	"time"
+
 	"nsfr/internal/fib"
 	"nsfr/internal/route"
 )
@@ -42,4 +44,13 @@ func (n *neighbor) finishSweep(family route.Family, change directoryChange) {
 // waitForSweep keeps the directory changes of family in the order of their events.
 func (n *neighbor) waitForSweep(family route.Family) {
 	n.sweeps[family].Wait()
+}
+
+// publishUp overtakes a pending sweep, which can take a whole selection pass,
+// unless its deadline has expired and so would apply to the new routes.
+func (n *neighbor) publishUp(family route.Family) {
+	if !time.Now().Before(n.getNextDeadline(family)) {
+		n.waitForSweep(family)
+	}
+	n.publish(family, func(state *fib.NeighborFamily) { state.Up = true })
 }

@@ -41,8 +41,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
 	n.mutex.Unlock()
 	for _, family := range route.Families {
 		if negotiated.Families[family] {
-			n.waitForSweep(family)
-			n.publish(family, func(state *fib.NeighborFamily) { state.Up = true })
+			n.publishUp(family)
 		}
 		if n.active.takeover.isComplete(family) {
 			n.allowEndOfRIB(family)
@@ -108,7 +107,7 @@ func (n *neighbor) Flush(family route.Family, _ string) {
 	}
 	n.expediteExpiry(family)
 	n.markFinished(family)
-	n.finishSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{} })
+	n.finishSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: state.Up} })
 }
 
 // sweepUnresolved removes what the neighbor has not resent.

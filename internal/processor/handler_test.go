@@ -36,9 +36,14 @@ func TestSweepDoesNotWaitForTheOtherFamily(t *testing.T) {
 	}
 }
 
-func TestFlushWithoutDeadlineDoesNotDelayTheNextSession(t *testing.T) {
-	runWithBlockedRIB(t, fib.NeighborFamily{Up: true}, func(n *neighbor) {
-		n.Flush(route.IPv4, "BFD is down")
-		n.waitForSweep(route.IPv4)
-	})
+func TestFlushDoesNotDelayTheNextSession(t *testing.T) {
+	for _, deadline := range []time.Time{{}, time.Now().Add(time.Hour)} {
+		state := fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: deadline}}
+		runWithBlockedRIB(t, state, func(n *neighbor) {
+			n.Flush(route.IPv4, "BFD is down")
+			if n.publishUp(route.IPv4); n.replicated.Families[route.IPv4] != state {
+				t.Errorf("the entry is %+v before the cards hold the flush, expected %+v", n.replicated.Families[route.IPv4], state)
+			}
+		})
+	}
 }
