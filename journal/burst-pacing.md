@@ -23,3 +23,7 @@ do not delay the FIB. A missed grace deadline resets both, because its withdrawa
 Two smaller causes went in with it. IPv4 and IPv6 woke the sessions separately, which doubled the writes. A session also
 read the first 2 KiB of each burst alone, which started a pass for a few changes. The three were not timed separately.
 [docs/scale.md](../docs/scale.md) has the fleet's figures.
+
+**What it broke.** The lab took 200 ms without an UPDATE for convergence, and a paced router can be silent for 600 ms.
+The end of a cold start was then judged as UPDATEs without a change, in one scenario run and in 2 of 33 benchmark runs.
+The router now reports pending changes, and the lab waits for them.

@@ -21,8 +21,8 @@ partly lost, so attribute sets are now interned 128 at a time. A mispredicted br
 ## What each change gained
 
 `go test ./internal/rib -bench Recovery/full-feeds` on 8 cores of a quiet guest. Each row is commit `28853c6` with one
-change disabled, and the builds ran in turn, three times. The guest's speed drifted by 25% meanwhile, so only the first
-three medians lie outside the range of the full build.
+change disabled, and the builds ran in turn, three times. The guest's speed drifted by 25% meanwhile, so only three gains
+lie outside the range of the full build.
 
 | Build | Core-seconds, median and range |
 | --- | --- |
@@ -47,7 +47,8 @@ three medians lie outside the range of the full build.
 These followed the profile and were not timed by themselves: branch-free probing of one cache line, export bookkeeping
 by 64-bit words, a tight scan of message headers, raw system calls on sessions, and ORIGINATOR_ID in an array beside the
 sets, so that reflected ties parse no attributes. Encoding by runs of adjacent prefixes took
-`Recovery/own-export-policies` from 17.2 to 13.5 core-seconds, in one run each on a busy guest.
+`Recovery/own-export-policies` from 17.2 to 13.5 core-seconds, in one run each on a busy guest. Its first version also
+searched prefix lists for withdrawn prefixes, and panicked on a freed ID. The model test found that only on a later run.
 
 ## Wrong guesses and rejected options
 
@@ -58,5 +59,9 @@ sets, so that reflected ties parse no attributes. Encoding by runs of adjacent p
 - **Profile-guided optimization** gave 6.3 and 6.4 core-seconds against 6.9 and 7.7 in the RIB's benchmark. The whole
   router on two cores took 12.1 (11.2 to 13.1) with it and 11.3 (11.2 to 11.9) without. It is not worth a binary
   profile in the repository.
+- **Prefetching each line once** instead of once for each prefix, an early return from the parser and a call-free search
+  of communities changed nothing: the processor took 11.24 core-seconds before and 11.25 after. They were removed.
+- **Prefetching the input** gains nothing in the main job either. It stays because decoding fell from 3.0 to 0.8
+  core-seconds with 100 more communities on each route, in one profile each.
 - **A dictionary for the first bytes of an attribute set** (next hop, origin, first AS) would save 12 to 19 of about 70
   bytes. It was not built: we estimate 0.3 core-seconds for the extra copy, and a fleet runs out of CPU long before memory.

@@ -1,7 +1,7 @@
 # Convergence on two cores
 
 **Problem.** P3 allows 5 s from the last End-of-RIB to converged cards. With 60 x 1M and the whole
-router on two cores, `scenarios/long/f2-two-cores*.yaml` sometimes exceeds that. The tables end up
+router on two cores, `scenarios/long/f2-two-cores*.yaml` sometimes exceeded that. The tables end up
 right in every run. In the slowest runs, a few probes still left by the previous best path after
 the limit, which the checker also counts against P1.
 
@@ -19,6 +19,23 @@ the fix. It made no difference that shows through the noise, and was not kept.
 cores and the eight cards 67%. The two largest symbols were the kernel's context switch and wakeup
 paths. The cards forward 15,000 probes a second one at a time, at a higher priority than the processor.
 
-**Not solved.** Letting cards batch their wakeups frees that time but lengthens probe gaps toward
-the 50 ms of P1 (card-scheduling.md). The other way is to have less left to do after the last
-marker: compute best and backup paths while the last tables arrive, and install them afterwards.
+**What solved it.** Selection became cheaper, and the cards left it more of the cores (card-scheduling.md).
+
+- On two cores, the wait for packed feeds to assign prefix IDs timed out after 200 ms. The FIB then
+  assigned the rest in address order, which leaves selection fewer equal rows to skip. The timeout
+  now counts only the time without a backlog, up to 2 s in all.
+- About 13 of 60 paths tie on preference, and each became a candidate. A bound that includes the
+  BGP Identifier leaves two.
+- Passes run every 100 ms while tables arrive, instead of every 2 ms.
+
+| Version, one run each | Mixed feeds | One prefix per UPDATE |
+| --- | --- | --- |
+| `9329968`: these three and the cards' forwarding thread | 1.62 s | |
+| With fair queueing of importers and the prefault | | 1.24 s |
+| With the later changes to export and the cards | 0.42 s | 0.72 s |
+
+The changes were not timed separately here. import-cache-misses.md has their gains in CPU time.
+
+**Not built.** Keeping best and backup paths current while tables arrive would leave almost nothing
+after the last marker. It adds a write to shared memory for many of the 60M paths, to save a pass
+of about 0.5 core-seconds.
