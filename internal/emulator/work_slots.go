@@ -6,12 +6,9 @@ import "runtime"
 // saturated machine, every other goroutine of the process waits behind hundreds of them.
 type workSlots chan struct{}
 
-// Together these leave an eighth of Go's scheduler contexts free. In one common queue,
-// the few speakers that send a table would wait behind all that receive a burst.
-var (
-	decodingSlots = make(workSlots, max(runtime.NumCPU()/2, 1))
-	encodingSlots = make(workSlots, max(runtime.NumCPU()*3/8, 1))
-)
+// Either kind of work can keep every thread busy, because the kernel shares the CPUs among
+// busy threads. In one queue, the few speakers that send a table would wait behind all that receive a burst.
+var decodingSlots, encodingSlots = make(workSlots, runtime.NumCPU()), make(workSlots, runtime.NumCPU())
 
 // acquire must not be called with a mutex held.
 func (s workSlots) acquire() { s <- struct{}{} }
