@@ -18,6 +18,10 @@ rewrites 1M entries on eight cards, which took more than half of the core.
 The old deadline stays on the cards until they hold the flush. A crash in that time applies it to the new routes, which
 errs on the side of P5.
 
-**What remains.** Importing the 30 tables again takes about 40 s on one core, because each improves a share of the best
-paths and the cards apply every step. On a core shared with other work, the last tables reached the FIB more than 5 s
-after their End-of-RIB, and the checker failed the run. The final tables were right.
+**Not solved.** `scenarios/long/mass-link-failure.yaml` failed both of its runs after the last change. The lab estimates
+1.8 cores for its burst, and the router has one.
+
+- In one run, importing the 30 tables again took about 40 s. The last of them reached the FIB more than 5 s after their
+  End-of-RIB, which the checker counts against Forwarding and Advertisements. The final tables were right.
+- In the other, most sessions learned of the BFD failure 0.8 s late, and the last four flushes ended 2.7 to 3.4 s after
+  it. The cause was not traced. Every session was back within 3.6 s.

@@ -32,8 +32,8 @@ paths. The cards forward 15,000 probes a second one at a time, at a higher prior
 | --- | --- | --- |
 | `9329968`: these three and the cards' forwarding thread | 1.62 s | |
 | With fair queueing of importers and the prefault | | 1.24 s |
-| With the later changes to export and the cards | 0.42 s | 0.72 s |
 
+After the later changes to export and the cards, the two scenarios took 0.42 and 0.72 s.
 The changes were not timed separately here. import-cache-misses.md has their gains in CPU time.
 
 **Not built.** Keeping best and backup paths current while tables arrive would leave almost nothing
