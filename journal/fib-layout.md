@@ -63,7 +63,8 @@ Prefetching the next free block gained nothing either. With copy-on-write blocks
 
 Copying has a price. Two thirds of the changes of `nsfr bench forwarding` add or remove a more specific prefix, which
 often copies a full parent. At 500,000 changes a second that took 16 to 19% of the core in two profiles, so the card
-still misses 80% of a bare relay there. Sorting each batch was not tried: its 1,024 prefixes fall into about as many nodes.
+reaches 76 to 81% of a bare relay there, against a target of 80%.
+Sorting each batch was not tried: its 1,024 prefixes fall into about as many nodes.
 
 **Fragmentation.** While a table loads, every node outgrows its block. I first compacted at a fifth of free space, which
 gives the heap sizes above. But all eight cards then held two tables at once, and a typical edge router peaked at 597 to

@@ -16,7 +16,7 @@
 //   - use more than StackSize bytes of stack;
 //   - hold the last reference to an object. Package rcu prevents that.
 //
-// TestHandlersNeedNoRuntime checks the first three rules on the machine code of
+// cmd/nsfr/fast_path_test.go checks the first three rules on the machine code of
 // everything that a loop can reach.
 //
 // The build tag nodetach runs every loop as an ordinary goroutine, which loses the

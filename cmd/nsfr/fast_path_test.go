@@ -1,4 +1,4 @@
-package fastpath
+package main
 
 import (
 	"os/exec"
@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"nsfr/internal/fastpath"
 )
 
 const (
@@ -39,9 +41,9 @@ type machineFunction struct {
 	callees   []string
 }
 
-// TestHandlersNeedNoRuntime enforces the rules of this package on every Handler in the release binary.
+// TestHandlersNeedNoRuntime enforces the rules of package fastpath on every Handler in the release binary.
 func TestHandlersNeedNoRuntime(t *testing.T) {
-	if !CanDetach {
+	if !fastpath.CanDetach {
 		t.Skip("this build runs the fast path as a goroutine")
 	}
 	binary := filepath.Join(t.TempDir(), "nsfr")
@@ -51,8 +53,8 @@ func TestHandlersNeedNoRuntime(t *testing.T) {
 		disassembleFunctions(t, binary, symbols, pending, functions)
 		pending = listNewCallees(t, pending, functions)
 	}
-	if size := measureStack(t, functions, []string{fastPathEntry}); size+runtimeStackReserve > StackSize {
-		t.Errorf("the fast path needs %d bytes of stack, and the limit is %d", size+runtimeStackReserve, StackSize)
+	if size := measureStack(t, functions, []string{fastPathEntry}); size+runtimeStackReserve > fastpath.StackSize {
+		t.Errorf("the fast path needs %d bytes of stack, and the limit is %d", size+runtimeStackReserve, fastpath.StackSize)
 	}
 }
 
