@@ -29,8 +29,20 @@ confined to 3 cores, one run each, that made the lab no faster: recovery took 36
 7.6 s after End-of-RIB against 1.5 s. It was reverted, and the silence was not reproduced.
 
 A goroutine dump of a later run showed the cause: 480 runnable speakers. Each step of a status request waited behind all
-of them in Go's run queues, so even an idle standby seemed not to answer. A semaphore now admits speakers to three
-quarters of the scheduler's contexts. A failed or interrupted run also kills its routers before it saves its record.
+of them in Go's run queues, so even an idle standby seemed not to answer. A failed or interrupted run now kills its
+routers before it saves its record, and semaphores admit the speakers to bulk work.
+
+That has a price. With 12 routers confined to 2 cores, a router with 58 full feeds was killed during a burst:
+
+| Slots, for 8 scheduler contexts | Routes still stale at a reflector after 60 s | Other routers' statuses recorded as unreachable |
+| --- | --- | --- |
+| Unlimited, three runs | Under 100,000 in the two that were read at that time | 10, 2 and 1 |
+| 6 in one queue | Between 690,000 and 795,000 | 0 |
+| 4 for decoding and 3 for encoding | 650,000 | 0 |
+| 8 and 8 (chosen) | 435,000 | 0 |
+
+Fewer slots mean fewer busy threads, and so a smaller share of a saturated machine. Without slots, the churn probably
+also falls behind, which relieves the routers.
 
 ## Cuts
 
