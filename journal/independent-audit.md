@@ -38,8 +38,38 @@ cards stopped forwarding after 0.78 s, down from 2.17 s, but two UPDATEs came af
 failed. The other 16 cores ran unit tests. The guess was the socket buffers that the table transfer
 fills, and [it was wrong](late-withdrawals.md).
 
+## Release 0.2.0
+
+Another model that wrote none of the router read the changes since 0.1.0, followed the README without root on two
+cores, and added five scenarios and a limit for replacing a stopped processor.
+
+| Finding | Found by | Before the fix | After it |
+| --- | --- | --- | --- |
+| During a port change, the fast path watched a socket that it did not read. It spun at its real-time priority, above the thread that had to finish the change. | Reading, then `port-changes` on one core | All cards stalled for 1.08 s at a time: 27 BFD failures, 11,311 probes lost | 0 lost, longest delay 9 ms |
+| The limit on that priority counted a bundle from another card as one packet. | Reading | Not run | |
+| With `enforce_first_as` on by default, an upgrade would drop a route server's routes, and 0.1.0 cannot commit the exception. | Reading | Not run | Off by default |
+
+The first one needs a packet within a short window. `commits-in-recovery` missed it, and so did 20 commits under a
+burst of packets each millisecond. Evenly spaced packets hit it in the first run.
+
+One guess was wrong: that a takeover 3.5 s before a deadline would withdraw too late, because it waited for imports
+before it loaded the FIB. It took 0.94 s.
+
+| Commit | Run | Passed | Longest delay | Last withdrawal |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | `saturated-cpus` | No: all 60 neighbors lost their connection | 34 ms | |
+| a08bf7a | As root | 20 of 21, see the first mistake below | 23 ms | 1.38 s |
+| a08bf7a | Without root | 7 of 7 | 30 ms | |
+| dbe2fd2 | As root | 21 of 21 | 20 ms | 1.10 s |
+| dbe2fd2 | Without root | 7 of 7 | 30 ms | |
+
+No probe was lost in these runs. None of them was repeated.
+
 ## Mistakes in the audit
 
+- `crash-before-expiry` first compared the tables while a connected neighbor still owed End-of-RIB, where P3 does not
+  apply. It now compares them once the router stops waiting, 10 s before the grace period ends. A model that did not
+  write the correction checked it.
 - It expected four cards to keep forwarding after the other four and both processors crashed. They cannot tell that from
   a partition, and stop on purpose. The scenario now requires no loss with three cards, and convergence with four.
 - Its own BFD sender stalled for over 150 ms during the first transfer of 60 tables, and the cards rightly signaled
