@@ -12,7 +12,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"nsfr/internal/fabric"
 	"nsfr/internal/wait"
@@ -34,8 +37,20 @@ type Options struct {
 	Port uint16
 	// Fingerprint identifies the schedule. It must be equal on all machines.
 	Fingerprint string
-	// OnDelay, if not nil, is called on machine 0 when it has waited delayThreshold for another.
+	// OnDelay, if not nil, is called after a wait of delayThreshold for a message of machine.
 	OnDelay func(machine int, step string)
+	// LossTimeout is the time after which a machine whose kernel acknowledges
+	// nothing counts as lost. With 0, that takes the kernel about 15 minutes.
+	LossTimeout time.Duration
+}
+
+// setLossTimeout is a Control function. Accepted connections inherit the option of their listener.
+func (o Options) setLossTimeout(_, _ string, raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(socket uintptr) {
+		optionErr = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(o.LossTimeout.Milliseconds()))
+	})
+	return errors.Join(err, optionErr)
 }
 
 type message struct {
@@ -80,7 +95,7 @@ func Join(ctx context.Context, options Options) (*Group, error) {
 }
 
 func (g *Group) dialLeader(ctx context.Context, endpoint netip.AddrPort, options Options) error {
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: options.Hosts[g.machine].AsSlice()}}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: options.Hosts[g.machine].AsSlice()}, Control: options.setLossTimeout}
 	for {
 		connection, err := dialer.DialContext(ctx, "tcp4", endpoint.String())
 		if err == nil {
@@ -94,7 +109,7 @@ func (g *Group) dialLeader(ctx context.Context, endpoint netip.AddrPort, options
 }
 
 func (g *Group) acceptFollowers(ctx context.Context, endpoint netip.AddrPort, options Options) error {
-	listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(endpoint))
+	listener, err := (&net.ListenConfig{Control: options.setLossTimeout}).Listen(ctx, "tcp4", endpoint.String())
 	if err != nil {
 		return err
 	}
@@ -133,7 +148,7 @@ func (g *Group) Agree(ctx context.Context, name string, ready bool) (bool, error
 		return answer.Ready, err
 	}
 	for _, follower := range g.peers {
-		vote, err := g.receiveVote(ctx, follower, name)
+		vote, err := g.receiveAtStep(ctx, follower, name)
 		if err != nil {
 			return false, err
 		}
@@ -145,11 +160,11 @@ func (g *Group) Agree(ctx context.Context, name string, ready bool) (bool, error
 	return ready, g.broadcast(message{Name: name, Ready: ready})
 }
 
-func (g *Group) receiveVote(ctx context.Context, follower peer, step string) (message, error) {
+func (g *Group) receiveAtStep(ctx context.Context, sender peer, step string) (message, error) {
 	if onDelay := g.onDelay; onDelay != nil {
-		defer time.AfterFunc(delayThreshold, func() { onDelay(follower.machine, step) }).Stop()
+		defer time.AfterFunc(delayThreshold, func() { onDelay(sender.machine, step) }).Stop()
 	}
-	return follower.receive(ctx)
+	return sender.receive(ctx)
 }
 
 // MeasureClock returns the clock of machine 0 minus the local clock. The true
@@ -200,7 +215,7 @@ func (g *Group) askLeader(ctx context.Context, question message) (message, error
 	if err := g.broadcast(question); err != nil {
 		return message{}, err
 	}
-	return g.peers[0].receive(ctx)
+	return g.receiveAtStep(ctx, g.peers[0], question.Name)
 }
 
 func (g *Group) broadcast(outgoing message) error {
