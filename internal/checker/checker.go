@@ -75,7 +75,7 @@ func Check(saved *record.Record) (*Result, error) {
 func (j *judge) listWarnings() (warnings []string) {
 	for machine := range j.record.Topology.File.GetMachineCount() {
 		if !slices.Contains(j.record.Machines, machine) {
-			warnings = append(warnings, fmt.Sprintf("machine %d has no record, so routes through its routers are excused", machine))
+			warnings = append(warnings, fmt.Sprintf("machine %d has no record, so routes through its routers and prefixes that churn can change are excused", machine))
 		}
 	}
 	if j.measurements[record.DroppedRouteEventCount] > 0 {

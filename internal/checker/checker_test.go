@@ -202,6 +202,21 @@ func TestMissingMachineIsReported(t *testing.T) {
 	}
 }
 
+func TestMissingMachineExcusesOnlyPrefixesThatChurnCanChange(t *testing.T) {
+	for isStable, expected := range map[bool]string{false: "", true: "P3"} {
+		f := newFixture(t)
+		f.Topology.File.MachineCount = 2
+		index := uint32(0)
+		for f.Universe.IsStable(index) != isStable {
+			index++
+		}
+		f.addDump(110).Cards[5].Differences[index] = 0
+		if violated := strings.Join(f.listVerdicts(Violated), " "); violated != expected {
+			t.Errorf("violated verdicts are %q with isStable %t, expected %q", violated, isStable, expected)
+		}
+	}
+}
+
 func TestMachineStallIsEvidenceAndNoExcuse(t *testing.T) {
 	f := newFixture(t)
 	f.addTakeover()

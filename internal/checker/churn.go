@@ -15,11 +15,18 @@ type churnIndex struct {
 	// offsets[i] is the position in changes of the first change of prefix index i.
 	offsets []uint32
 	// periods covers every change.
-	periods intervalSet
+	periods  intervalSet
+	universe *workload.Universe
+	// isIncomplete is set if the log of a machine is missing.
+	isIncomplete bool
 }
 
-func newChurnIndex(changes []record.Change, prefixCount int) *churnIndex {
-	index := &churnIndex{changes: make([]record.Change, len(changes)), offsets: make([]uint32, prefixCount+1)}
+func newChurnIndex(saved *record.Record) *churnIndex {
+	changes, prefixCount := saved.Changes, saved.Universe.Len()
+	index := &churnIndex{
+		changes: make([]record.Change, len(changes)), offsets: make([]uint32, prefixCount+1),
+		universe: saved.Universe, isIncomplete: len(saved.Machines) < saved.Topology.File.GetMachineCount(),
+	}
 	for _, change := range changes {
 		index.offsets[change.PrefixIndex+1]++
 		if !index.periods.includes(change.Time) {
@@ -55,7 +62,11 @@ func (c *churnIndex) split(prefixIndex uint32, instant record.Time) (earlier, la
 	return changes[:position], changes[position:]
 }
 
+// hasChange reports whether a prefix changed within window, or may have in a missing log.
 func (c *churnIndex) hasChange(prefixIndex uint32, window interval) bool {
+	if c.isIncomplete && prefixIndex != workload.NoIndex && !c.universe.IsStable(prefixIndex) {
+		return true
+	}
 	_, later := c.split(prefixIndex, window.start)
 	return len(later) > 0 && later[0].Time <= window.end
 }

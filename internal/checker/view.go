@@ -57,7 +57,7 @@ func newOracle(saved *record.Record) (*oracle, error) {
 	if err != nil {
 		return nil, err
 	}
-	created := &oracle{timeline: history, churn: newChurnIndex(saved.Changes, saved.Universe.Len()), propagationTime: convergenceLimit}
+	created := &oracle{timeline: history, churn: newChurnIndex(saved), propagationTime: convergenceLimit}
 	created.certainOutages = newOutageIndex(history.sessions, func(available availability) intervalSet { return available.certainlyDown })
 	created.possibleOutages = newOutageIndex(history.sessions, func(available availability) intervalSet { return available.possiblyDown })
 	if record.ChooseSampling(saved.Topology, saved.Universe.Len()).Stride > 1 {

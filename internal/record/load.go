@@ -91,6 +91,9 @@ func (m *merger) loadEvents() error {
 		if end := machine.AbortedAt.Add(machine.clockOffset); machine.AbortedAt != 0 && end < m.End {
 			m.truncate(end)
 		}
+		if len(m.machines) > 1 { // A machine that saved first lacks the arrivals of later probes.
+			m.truncateFlows(machine.End.Add(machine.clockOffset))
+		}
 	}
 	return err
 }

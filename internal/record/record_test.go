@@ -235,6 +235,22 @@ func TestAbortOfOneMachineEndsTheMergedRecord(t *testing.T) {
 	}
 }
 
+func TestProbesEndWhenTheFirstMachineSaves(t *testing.T) {
+	empty, earlier, later := recordtest.New(t, twoMachines), record.Now().Add(-time.Minute), record.Now().Add(time.Minute)
+	first, second := recordtest.NewRecorder(empty, 0), recordtest.NewRecorder(empty, 1)
+	second.AddClockSample(record.ClockSample{})
+	second.Add(&record.Record{
+		SessionEvents: []record.SessionEvent{{Time: later}}, Flows: []record.Flow{{Start: earlier, End: later}, {Start: earlier, End: earlier + 1}},
+	})
+	merged, err := record.Load(save(t, first), save(t, second))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(merged.SessionEvents) != 1 || merged.Flows[0].End > record.Now() || merged.Flows[1].End != earlier+1 {
+		t.Errorf("events are %+v and flows %+v, expected only the first flow to be shortened", merged.SessionEvents, merged.Flows)
+	}
+}
+
 func TestOnlyLargeFleetsAreSampled(t *testing.T) {
 	for _, test := range []struct {
 		routerCount, prefixCount int

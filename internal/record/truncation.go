@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// transitTime is how long before an abort a single probe must have been sent to count.
+// transitTime is how long before the end of a record a probe must have been sent to count.
 const transitTime = 200 * time.Millisecond
 
 // Abort ends the run now. Load omits what any machine observed later, when routers were being killed.
@@ -25,9 +25,16 @@ func (r *Record) truncate(end Time) {
 	deleteAfter(&r.Statuses, end, func(status Status) Time { return status.Time })
 	deleteAfter(&r.CardStatuses, end, func(status CardStatus) Time { return status.End })
 	deleteAfter(&r.Dumps, end, func(dump Dump) Time { return dump.End })
+	r.truncateFlows(end)
+}
+
+// truncateFlows deletes the probes that may have arrived after end.
+func (r *Record) truncateFlows(end Time) {
 	deleteAfter(&r.Flows, end, func(flow Flow) Time { return flow.Start.Add(flow.Interval + transitTime) })
 	for index := range r.Flows {
-		r.Flows[index].End = min(r.Flows[index].End, end)
+		if flow := &r.Flows[index]; flow.End > end {
+			flow.End = end.Add(-transitTime)
+		}
 	}
 }
 
