@@ -54,17 +54,18 @@ func newChild(options Options, provisions Provisions, member fabric.Member) *chi
 	}
 }
 
-// supervise keeps the process running until ctx ends, and returns once it has stopped.
-func (c *child) supervise(ctx context.Context) {
+// supervise respawns the process until ctx ends, and returns once it has exited.
+// It terminates the process when processContext ends, which is no earlier than ctx.
+func (c *child) supervise(ctx, processContext context.Context) {
 	var delay time.Duration
 	for ctx.Err() == nil {
 		pid, isRunning := FindProcess(c.directory)
 		switch {
 		case isRunning:
-			c.adopt(ctx, pid)
+			c.adopt(processContext, pid)
 		case isHeld(c.options.StateDirectory, c.member):
 			_ = wait.Sleep(ctx, pollInterval)
-		case c.runOnce(ctx):
+		case c.runOnce(ctx, processContext):
 			delay = 0
 		default:
 			delay = min(max(2*delay, minimumRespawnDelay), maximumRespawnDelay)
@@ -74,7 +75,7 @@ func (c *child) supervise(ctx context.Context) {
 }
 
 // runOnce runs the process until it exits, and reports whether it may restart at once.
-func (c *child) runOnce(ctx context.Context) bool {
+func (c *child) runOnce(ctx, processContext context.Context) bool {
 	command, err := c.start()
 	if err != nil {
 		c.logger.Error("process cannot start", "error", err)
@@ -82,7 +83,7 @@ func (c *child) runOnce(ctx context.Context) bool {
 	}
 	startTime := time.Now()
 	c.logger.Info("process started", "pid", command.Process.Pid)
-	defer context.AfterFunc(ctx, func() { c.terminate(command.Process) })()
+	defer context.AfterFunc(processContext, func() { c.terminate(command.Process) })()
 	waitForExit(command.Process.Pid)
 	err = command.Wait()
 	if ctx.Err() == nil {

@@ -63,9 +63,9 @@ func Run(ctx context.Context, options Options) error {
 	for member := range fabric.CardMember(options.Chassis.CardCount) {
 		child := newChild(options, provisions, member)
 		if member.IsProcessor() {
-			processors.Go(func() { child.supervise(ctx) })
+			processors.Go(func() { child.supervise(ctx, ctx) })
 		} else {
-			cards.Go(func() { child.supervise(cardContext) })
+			cards.Go(func() { child.supervise(ctx, cardContext) })
 		}
 	}
 	processors.Wait()
