@@ -176,7 +176,7 @@ func (i *injection) apply(ctx context.Context, kind FaultKind) error {
 	if err := kind.inject(ctx, i); err != nil {
 		return fmt.Errorf("%s %s: %w", i.Kind, i.Target.WithRouters(i.router.Router), errors.Join(err, i.heal()))
 	}
-	if len(i.repairs) == 0 {
+	if len(i.repairs) == 0 && len(i.effectEnds) == 0 {
 		return nil
 	}
 	i.router.mutex.Lock()

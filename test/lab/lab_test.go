@@ -22,6 +22,7 @@ import (
 
 	"nsfr/internal/cli"
 	"nsfr/internal/labcontrol"
+	"nsfr/internal/record"
 	"nsfr/internal/testwait"
 )
 
@@ -77,6 +78,22 @@ func TestTwoLabsRunSideBySide(t *testing.T) {
 			t.Errorf("processes %v remain", remaining)
 		}
 		expectOutput(t, "0 routes withdrawn", "lab", "check", directory)
+	}
+}
+
+func TestHealEndsAnExternalFault(t *testing.T) {
+	directory := t.TempDir()
+	expectOutput(t, "the lab is up", "lab", "up", writeFile(t, smallTopology), "-d", directory)
+	expectOutput(t, "Done", "lab", "fault", "external", "edge", "degradation", "-d", directory)
+	expectOutput(t, "external edge", "lab", "status", "-d", directory)
+	expectOutput(t, "Done", "lab", "fault", "heal", "edge", "-d", directory)
+	expectOutput(t, "The lab is down", "lab", "down", "-d", directory)
+	saved, err := record.Load(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(saved.Faults) != 1 || saved.Faults[0].End == 0 {
+		t.Errorf("faults are %+v, expected one that has ended", saved.Faults)
 	}
 }
 
