@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -75,12 +76,15 @@ func (r *Router) FindPanics() (err error) {
 		directories = append(directories, r.GetProcessDirectory(process))
 	}
 	for _, directory := range directories {
-		path := filepath.Join(directory, logName)
-		text, readErr := os.ReadFile(path)
-		if line := panicPattern.Find(text); line != nil {
-			readErr = fmt.Errorf("%s: %s", path, line)
+		rotatedNames, _ := fs.Glob(os.DirFS(directory), logName+"-*") // The pattern is valid.
+		for _, name := range append(rotatedNames, logName) {
+			path := filepath.Join(directory, name)
+			text, readErr := os.ReadFile(path)
+			if line := panicPattern.Find(text); line != nil {
+				readErr = fmt.Errorf("%s: %s", path, line)
+			}
+			err = errors.Join(err, readErr)
 		}
-		err = errors.Join(err, readErr)
 	}
 	return err
 }
