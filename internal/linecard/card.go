@@ -73,7 +73,7 @@ type card struct {
 // Run makes this process the line card in options.Slot until ctx is done. It
 // tunes the Go runtime of the whole process.
 func Run(ctx context.Context, options Options) error {
-	tuneRuntime()
+	tuneRuntime(options.Logger)
 	failpoint.SetDirectory(options.StateDirectory)
 	c, err := openCard(options)
 	if err != nil {

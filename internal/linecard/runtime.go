@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"nsfr/internal/fastpath"
 	"nsfr/internal/scheduling"
 )
 
@@ -18,16 +19,26 @@ const (
 	// slowPathNice ranks FIB programming, the relay and heartbeats below every fast
 	// path and above the processors, which produce their work.
 	slowPathNice = 10
+
+	delayWarning = "forwarding may be delayed on saturated CPUs"
 )
 
-func tuneRuntime() {
-	runtime.GOMAXPROCS(runningThreadCount)
+func tuneRuntime(logger *slog.Logger) {
 	debug.SetGCPercent(garbagePercent)
+	if fastpath.CanDetach {
+		runtime.GOMAXPROCS(runningThreadCount)
+		return
+	}
+	// The fast path is a goroutine, which any thread may run.
+	runtime.GOMAXPROCS(runningThreadCount + 1)
+	if err := scheduling.SetProcessTimeSlice(scheduling.ShortTimeSlice); err != nil {
+		logger.Warn(delayWarning, "error", err)
+	}
 }
 
 // lowerSlowPathPriority lowers the priority of every thread but the fast path's.
 func lowerSlowPathPriority(fastPathThreadID int, logger *slog.Logger) {
 	if err := scheduling.LowerProcessPriority(slowPathNice, fastPathThreadID); err != nil {
-		logger.Warn("forwarding may be delayed on saturated CPUs", "error", err)
+		logger.Warn(delayWarning, "error", err)
 	}
 }
