@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/internal/atomicfile"
 	"nsfr/internal/emulator"
 	"nsfr/internal/fabric"
 	"nsfr/internal/launcher"
@@ -87,7 +88,7 @@ func (r *Router) start(ctx context.Context) error {
 	if err := os.Mkdir(r.Directory, 0o700); err != nil {
 		return err
 	}
-	if err := errors.Join(os.WriteFile(r.GetConfigPath(), r.ConfigText, 0o600), os.Link(r.lab.getBinaryPath(), r.getBinaryPath())); err != nil {
+	if err := errors.Join(atomicfile.Write(r.GetConfigPath(), r.ConfigText), os.Link(r.lab.getBinaryPath(), r.getBinaryPath())); err != nil {
 		return err
 	}
 	if err := r.startSupervisor(); err != nil {
