@@ -13,10 +13,12 @@ The fleet of `examples/random-faults.yaml` has 132 processes. So that any path c
 | 1 | 96 | 1 | `1d9892c` | 54.2, 31.9, 36.4, 61.4, 38.5, 38.8 ms | P1 violated in 2 of 6 |
 | 1, no cuts and so no proxies | 96 | 1 | `1d9892c` | 45.8, 27.3, 26.1, 24.5, 29.7, 47.1 ms | Passed in 6 of 6 |
 | 2 | 1,000 | 2 | `1678027` | 40.6 ms | Passed |
+| 1 | 1,000 | | Three runs with the [fast path](fast-path.md) | 29.6, 34.0, 32.3 ms | Passed in 3 of 3 |
+| 1 | 1,000 | | `dbe2fd2` | 41.3 ms | Passed |
 
 The first two rows also had the lab fixes below, which were committed afterwards. No run lost a judged probe, withdrew an unchanged route, left a wrong FIB entry, lost a commit or had a false BFD failure.
 
-## The gaps are not fixed
+## The gaps before the fast path
 
 Every violation is a delay. Nothing in the forwarding path, the proxies or the prober changed between the failing 1,000-fault run and the passing one, so the pass does not show a repair.
 

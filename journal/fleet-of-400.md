@@ -1,0 +1,70 @@
+# 400 routers on machines that stall
+
+**Problem.** Release 0.1.0 did not converge on 16 machines. On 40 and 48 it ran, but an overload sustained itself: each
+false BFD failure caused table transfers, which saturated a machine and caused more. On 40 machines the fleet did not
+leave that state in 12 minutes, and one withdrawal of expired routes was 150 s late.
+
+The [fast path](fast-path.md), [repeated heartbeats](heartbeats-under-load.md) and [burst pacing](burst-pacing.md) ended
+that feedback. They were not timed separately in this fleet. What remains is stalls of the machines' network.
+
+## Every run
+
+Each row is one run. The machines are shared virtual machines with 8 cores. The runs between releases preferred the fastest
+and quietest of a larger pool. From row 8 on, the machines were not selected.
+
+| | Code | Machines | Link, and router total (Mbit/s) | Schedule | False BFD failures | Longest probe gap | Worst recovery |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.1.0 | 16 | 20 | No convergence in 520 s | | | |
+| 2 | 0.1.0 | 40 | 20 | Collapsed after kill 47 | 716 | 11.7 s | 83 s |
+| 3 | 0.1.0 | 48 | 20 | 3 kills, and all else | 258 | 15 s | 41 s |
+| 4 | `a08bf7a` | 32 | 60, 800 | Whole | 16 | 138 ms, none lost | 16.1 s |
+| 5 | Between releases | 16 | | 12 kills and 75 switchovers | 44 | 131 ms, none lost | |
+| 6 | Between releases | 16 | Total of 400 | Overloaded in the waves, and not judged | | | |
+| 7 | Between releases | 16 | | 50 kills, and then the provider took a machine away | 160 | | 31 s |
+| 8 | `d6ec513` | 16 | 60, 800 | Whole | 642 | 16.1 s | 42.9 s |
+
+## Bandwidth
+
+At 20 Mbit/s for each link, one table took 8 s, which was most of a recovery. That limit existed for a reflector that
+sends on 57 links at once. A limit on the router's total protects that case, and lets a single transfer be three times
+as fast.
+
+**No gain:** a smaller TCP segment size and send buffer on paced links, meant to shorten the bursts in the tunnels.
+
+## Where BFD fails
+
+In run 8, the cards logged 316 expired detection times, which the checker counts at both ends. They fall into 14 incidents.
+
+- Every one was on a link between two machines. None of the sessions within a machine failed, over 20,000 in all, although
+  the same threads serve them.
+- In 13 incidents one machine stopped receiving, and in one incident two did. In eight, several senders were affected at once.
+- The largest, with 102 sessions, came in the 126 s during which the schedule only waits for a deadline.
+- The stall monitor saw stalls of 90 ms or more before 588 of the 642 counted failures. In run 4 it saw none before the
+  16, but its beacons cover only two of each machine's outgoing links.
+
+So we measured 13 of the same machines without `nsfr`. A small `SCHED_FIFO` program on each sent a datagram to all others
+every 20 ms, for 40 s in each row. The delay is a gap between kernel receive timestamps, less the 20 ms.
+
+| Other load on each machine | Longest delay, range over the machines | Machines with one above 50 ms |
+| --- | --- | --- |
+| None | 19 to 38 ms | 0 |
+| Mapping and freeing 500 MB every 10 s | 19 to 29 ms | 0 |
+| TCP at 60 Mbit/s to each of the others | 27 to 76 ms | 2 |
+| Eight busy loops at nice 15 | 82 to 91 ms | 13 |
+| All three | 105 to 114 ms | 13 |
+
+A delay of 50 ms violates P1, and one of 100 ms can fail BFD. On other machines of the same provider, freeing 400 MB to
+1 GB stalled the network for 50 to 73 ms, 2 s later, when the guest reported the free pages to its host. Every kill frees
+that much. We left that kernel setting alone, since the machines are not ours.
+
+**Rejected.** Longer BFD timers would hide the failures, and the requirement is 50 ms x 3. Subtracting the measured stalls in
+the checker would remove 1,260 of the 1,488 gaps of run 8, but a probe that is late is late.
+
+## Three defects of the lab
+
+- Run 7 was judged from 15 of 16 records, and 8 of 747,600 FIB entries differed. That record is gone. But omitting the
+  record of a machine with churn from a correct run of three machines gave 4,688 such entries: its changes were unknown,
+  and the checker assumed that there were none. It now excuses them. Both dumps of run 8 match the model.
+- Machines that saved 1.2 s apart showed 1,832 lost probes, which had arrived after the receiver's record ended.
+- `heal` did not end an `external` fault, so the checker excused the router from then on. The results that 0.1.0 gave
+  for a partition, a pause and a power loss were therefore much weaker than they read. They were measured again.
