@@ -17,6 +17,7 @@ import (
 	"nsfr/internal/rib"
 	"nsfr/internal/route"
 	"nsfr/internal/session"
+	"nsfr/internal/wakeup"
 )
 
 const (
@@ -42,10 +43,13 @@ type active struct {
 	// exclusiveLoad keeps sessions from importing while the entries load first.
 	exclusiveLoad sync.WaitGroup
 
-	// mutex serializes the changes of topology and of port states. Readers of
+	// mutex serializes the changes of topology and of the RIB's ports. Readers of
 	// topology do not need it.
 	mutex    sync.Mutex
 	topology atomic.Pointer[topology]
+	// linkMutex keeps the link states that the sessions get in order.
+	linkMutex    sync.Mutex
+	portsChanged wakeup.Signal
 }
 
 // topology is one applied config with its IDs and sessions. It is immutable.
@@ -66,7 +70,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	logger := p.logger.With("epoch", term.Epoch.String())
 	a := &active{
 		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, bandwidth: newSharedBandwidth(),
-		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger),
+		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wakeup.New(),
 	}
 	a.takeover = newTakeover(a)
 	a.rib = rib.New(rib.Options{FIB: a.programmer, Recovering: true})
@@ -83,6 +87,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		}
 	} else {
 		tasks.Go(a.watchCards)
+		tasks.Go(a.watchPorts)
 		tasks.Go(a.takeover.run)
 		tasks.Go(func() { a.publishCheckpoints(p.node) })
 	}

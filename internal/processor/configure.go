@@ -66,7 +66,7 @@ func (a *active) replaceTopology(compiled compiledConfig, inherited inheritance)
 		settings.Ports = append(settings.Ports, next.ports[port.Name])
 	}
 	a.programmer.Configure(settings)
-	links := a.updateRIBPorts(next)
+	a.updateRIBPorts(next)
 	if err := a.rib.SetLocalRoutes(listLocalRoutes(compiled.Routes, settings.Ports)); err != nil {
 		a.logger.Error("cannot install all local routes", "error", err)
 	}
@@ -87,11 +87,11 @@ func (a *active) replaceTopology(compiled compiledConfig, inherited inheritance)
 		if previous.hasNeighbor(configured) {
 			next.neighbors[configured.Address] = previous.neighbors[configured.Address]
 		} else {
-			next.neighbors[configured.Address] = a.startNeighbor(next, configured, source, links[configured.Port], inherited)
+			next.neighbors[configured.Address] = a.startNeighbor(next, configured, source, inherited)
 		}
 	}
-	next.updateLinks(links)
 	a.topology.Store(next)
+	a.updateLinks()
 	return previous
 }
 

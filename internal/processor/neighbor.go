@@ -51,7 +51,8 @@ type neighbor struct {
 
 // startNeighbor adds a neighbor to the RIB and the directory and starts its
 // session. The directory, not the checkpoint, tells which families were up.
-func (a *active) startNeighbor(current *topology, configured *config.Neighbor, source route.SourceID, link link, inherited inheritance) *neighbor {
+func (a *active) startNeighbor(current *topology, configured *config.Neighbor, source route.SourceID, inherited inheritance) *neighbor {
+	link := getLink(a.programmer.GetCards(), current.ports[configured.Port])
 	n := &neighbor{active: a, address: configured.Address, as: configured.AS, source: source, link: link}
 	n.routes = a.rib.AddNeighbor(n.getRIBConfig(current, configured))
 	n.adopted.Checkpoint = inherited.checkpoint[n.address].Checkpoint

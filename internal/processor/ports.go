@@ -38,46 +38,65 @@ func (l link) withFailuresSince(previous link) link {
 	return l
 }
 
-// watchCards applies the cards' reports until the epoch ends.
-func (a *active) watchCards() {
-	for {
-		select {
-		case <-a.programmer.CardsChanged():
-		case <-a.ctx.Done():
-			return
+// getLink returns the state of port. One that its card has not reported yet counts as up.
+func getLink(cards []cardlink.CardState, port cardlink.Port) link {
+	card := cards[port.Card]
+	state := link{card: port.Card, cardLossCount: card.LossCount}
+	for _, reported := range card.Ports {
+		if reported.Name == port.Name {
+			state.PortState = reported
 		}
+	}
+	state.Down = state.Down || card.Lost || port.Disabled
+	return state
+}
+
+// watchCards gives the cards' reports to the sessions until the epoch ends. It
+// never waits for the RIB, because a late failure would reset a session that
+// has reconnected meanwhile.
+func (a *active) watchCards() {
+	for a.waitForSignal(a.programmer.CardsChanged()) {
+		a.updateLinks()
+		a.portsChanged.Notify()
+	}
+}
+
+// watchPorts gives the cards' reports to the RIB until the epoch ends.
+func (a *active) watchPorts() {
+	for a.waitForSignal(a.portsChanged) {
 		a.mutex.Lock()
-		current := a.topology.Load()
-		current.updateLinks(a.updateRIBPorts(current))
+		a.updateRIBPorts(a.topology.Load())
 		a.mutex.Unlock()
 	}
 }
 
-// updateRIBPorts gives the RIB the current state of each port, and returns the
-// links by port name. A port that its card has not reported yet counts as up.
-func (a *active) updateRIBPorts(current *topology) map[string]link {
-	cards := a.programmer.GetCards()
-	links := make(map[string]link, len(current.ports))
-	ports := make([]rib.Port, 0, len(current.ports))
-	for _, port := range current.config.Ports {
-		card := cards[port.Card]
-		state := link{card: port.Card, cardLossCount: card.LossCount}
-		for _, reported := range card.Ports {
-			if reported.Name == port.Name {
-				state.PortState = reported
-			}
-		}
-		state.Down = state.Down || card.Lost || port.Disabled
-		links[port.Name] = state
-		peers := [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Peer, route.IPv6: port.IPv6.Peer}
-		ports = append(ports, rib.Port{ID: current.ports[port.Name].ID, Peers: peers, Up: !state.Down})
+// waitForSignal returns false if the epoch ends first.
+func (a *active) waitForSignal(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-a.ctx.Done():
+		return false
 	}
-	a.rib.SetPorts(ports)
-	return links
 }
 
-func (t *topology) updateLinks(links map[string]link) {
-	for _, configured := range t.config.Neighbors {
-		t.neighbors[configured.Address].setLink(links[configured.Port])
+// updateLinks gives each session the current state of its link.
+func (a *active) updateLinks() {
+	a.linkMutex.Lock()
+	defer a.linkMutex.Unlock()
+	current, cards := a.topology.Load(), a.programmer.GetCards()
+	for _, configured := range current.config.Neighbors {
+		current.neighbors[configured.Address].setLink(getLink(cards, current.ports[configured.Port]))
 	}
+}
+
+// updateRIBPorts gives the RIB the current state of each port. The caller holds a.mutex.
+func (a *active) updateRIBPorts(current *topology) {
+	cards := a.programmer.GetCards()
+	ports := make([]rib.Port, 0, len(current.ports))
+	for _, port := range current.ports {
+		peers := [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Peer, route.IPv6: port.IPv6.Peer}
+		ports = append(ports, rib.Port{ID: port.ID, Peers: peers, Up: !getLink(cards, port).Down})
+	}
+	a.rib.SetPorts(ports)
 }

@@ -1,10 +1,17 @@
 package processor
 
 import (
+	"log/slog"
+	"net/netip"
 	"testing"
 
 	"nsfr/internal/cardlink"
+	"nsfr/internal/config"
+	"nsfr/internal/fabric"
+	"nsfr/internal/fabric/fabrictest"
 	"nsfr/internal/session"
+	"nsfr/internal/testwait"
+	"nsfr/internal/wakeup"
 )
 
 func TestFailureBetweenTwoReportsReachesTheSession(t *testing.T) {
@@ -26,4 +33,27 @@ func TestFailureBetweenTwoReportsReachesTheSession(t *testing.T) {
 			t.Errorf("%s: the link state is %d, expected %d", name, actual, test.expected)
 		}
 	}
+}
+
+func TestSessionLearnsOfFailureWhileRIBIsBusy(t *testing.T) {
+	endpoint := fabrictest.ListenAll(t, 1)[fabric.ProcessorMember(0)]
+	a := &active{
+		ctx: t.Context(), portsChanged: wakeup.New(),
+		programmer: cardlink.NewProgrammer(t.Context(), endpoint, fabric.Epoch{Counter: 1}, slog.New(slog.DiscardHandler)),
+	}
+	n := &neighbor{peer: session.Start(session.Options{Config: session.Config{Passive: true}})}
+	defer n.peer.Stop()
+	a.topology.Store(&topology{
+		config:    compiledConfig{Router: &config.Router{Neighbors: []config.Neighbor{{Address: n.address}}}},
+		neighbors: map[netip.Addr]*neighbor{n.address: n},
+	})
+	a.mutex.Lock() // It stands for a commit or a port change that waits for the RIB.
+	defer a.mutex.Unlock()
+	go a.watchCards()
+	a.programmer.SetReachability(0, 0)
+	testwait.Until(t, "the session's link is down", func() bool {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		return n.link.Down
+	})
 }
