@@ -1,10 +1,12 @@
 package rib
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/intern"
@@ -29,9 +31,10 @@ type table struct {
 	// minTieBreaks holds the lowest tie-break at which a path whose preference
 	// equals the filter passes it. It is stored before the filter and loaded after it.
 	minTieBreaks paged.Array[atomic.Uint32]
-	// dirty has one bit for each prefix that awaits selection.
-	dirty    paged.Array[atomic.Uint64]
-	hasDirty atomic.Bool
+	// dirty holds the prefixes that await selection, and deferred those that a
+	// tableTransfer keeps from it. deferralTimer calls releaseDeferred.
+	dirty, deferred prefixMarks
+	deferralTimer   *time.Timer
 	// hasAbandonedEntries requests markAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
 
@@ -99,11 +102,14 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		family:       family,
 		filters:      paged.NewSharedArray[atomic.Uint32](&r.pool, prefixindex.Capacity),
 		minTieBreaks: paged.NewSharedArray[atomic.Uint32](&r.pool, prefixindex.Capacity),
-		dirty:        paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64),
 		states:       paged.NewSharedArray[prefixState](&r.pool, prefixindex.Capacity),
 		attributes:   intern.NewStore(&r.pool),
 		isRecovering: isRecovering,
 	}
+	t.dirty.words = paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64)
+	t.deferred.words = paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64)
+	t.deferralTimer = time.AfterFunc(math.MaxInt64, func() { r.runShared(t.releaseDeferred) })
+	t.deferralTimer.Stop()
 	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
 	t.export.groups = make(map[groupKey]*updateGroup)
 	t.publishCounts()
@@ -111,7 +117,8 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 	t.index = prefixindex.New(&r.pool, family, func(idCount int) {
 		t.filters.Grow(idCount)
 		t.minTieBreaks.Grow(idCount)
-		t.dirty.Grow(idCount / 64)
+		t.dirty.words.Grow(idCount / 64)
+		t.deferred.words.Grow(idCount / 64)
 		t.states.Grow(idCount)
 		t.export.attributeIDs.Grow(idCount)
 	})
@@ -141,7 +148,7 @@ func passesFilter(filter uint32, source route.SourceID, preference uint32) bool 
 
 // markDirty schedules the selection of a prefix. The caller wakes the selector.
 func (t *table) markDirty(id uint32) {
-	t.setDirtyBits(id/64, 1<<(id%64))
+	t.dirty.add(id/64, 1<<(id%64))
 }
 
 // markEachDirty is markDirty for each of ids, with one atomic operation for
@@ -151,22 +158,13 @@ func (t *table) markEachDirty(ids, scratch []uint32) {
 	for position, id := range ids {
 		wordIndexes[position] = id / 64
 	}
-	t.dirty.Prefetch(wordIndexes)
+	t.dirty.words.Prefetch(wordIndexes)
 	var mask uint64
 	for position, wordIndex := range wordIndexes {
 		if mask |= 1 << (ids[position] % 64); position+1 == len(ids) || wordIndexes[position+1] != wordIndex {
-			t.setDirtyBits(wordIndex, mask)
+			t.dirty.add(wordIndex, mask)
 			mask = 0
 		}
-	}
-}
-
-func (t *table) setDirtyBits(wordIndex uint32, mask uint64) {
-	if word := t.dirty.At(wordIndex); word.Load()&mask != mask {
-		word.Or(mask)
-	}
-	if !t.hasDirty.Load() {
-		t.hasDirty.Store(true)
 	}
 }
 
@@ -189,17 +187,11 @@ func (t *table) markStatesDirty(matches func(*prefixState) bool) {
 
 // takeDirty moves the dirty prefixes to ids, in ascending order.
 func (t *table) takeDirty(ids []uint32) []uint32 {
-	if !t.hasDirty.Swap(false) {
-		return ids
-	}
-	for index := range (t.index.GetIDLimit() + 63) / 64 {
-		if t.dirty.At(index).Load() == 0 {
-			continue
+	t.dirty.takeWords(t.index, func(wordIndex uint32, mask uint64) {
+		for ; mask != 0; mask &= mask - 1 {
+			ids = append(ids, wordIndex*64+uint32(bits.TrailingZeros64(mask)))
 		}
-		for word := t.dirty.At(index).Swap(0); word != 0; word &= word - 1 {
-			ids = append(ids, index*64+uint32(bits.TrailingZeros64(word)))
-		}
-	}
+	})
 	return ids
 }
 

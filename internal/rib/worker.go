@@ -73,6 +73,9 @@ func (w *worker) finishPass() {
 func (w *worker) selectBatch(ids []uint32) {
 	t := w.table
 	t.states.Prefetch(ids)
+	if w.isDirty {
+		t.dirty.remove(ids) // The batch also sees the changes since the start of the pass.
+	}
 	w.items = resize(w.items, len(ids))
 	for position, id := range ids {
 		w.items[position] = selectionItem{id: id, state: *t.states.At(id)}
