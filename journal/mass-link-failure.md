@@ -6,6 +6,10 @@ sessions stayed in OpenConfirm for more than 70 s.
 We reproduced it with 30 of 57 full feeds cut for 500 ms during a burst, on a router with one core. The sessions were
 still in OpenConfirm after 6 s, and a commit ended with an unknown outcome.
 
+**State.** `scenarios/long/mass-link-failure.yaml` passed 5 of 9 runs with the current code. It is not solved.
+
+## Sessions
+
 **Wrong guess.** Each flush might wait for a selection pass of its own. They share passes. One pass is simply long: it
 rewrites 1M entries on eight cards, which took more than half of the core.
 
@@ -18,10 +22,54 @@ rewrites 1M entries on eight cards, which took more than half of the core.
 The old deadline stays on the cards until they hold the flush. A crash in that time applies it to the new routes, which
 errs on the side of P5.
 
-**Not solved.** `scenarios/long/mass-link-failure.yaml` failed both of its runs after the last change. The lab estimates
-1.8 cores for its burst, and the router has one.
+Most sessions still learned of the BFD failure up to 2 s late, because each card's report waited for `rib.SetPorts` and
+for commits. By then 26 of them had reconnected, and the late report reset them. Sessions and the RIB now get the
+reports from separate goroutines. The two session steps then passed in all 23 runs. We also suspected that the flushes
+wait for `RIB.configuration`. They do not take that lock.
 
-- In one run, importing the 30 tables again took about 40 s. The last of them reached the FIB more than 5 s after their
-  End-of-RIB, which the checker counts against Forwarding and Advertisements. The final tables were right.
-- In the other, most sessions learned of the BFD failure 0.8 s late, and the last four flushes ended 2.7 to 3.4 s after
-  it. The cause was not traced. Every session was back within 3.6 s.
+## Tables
+
+The lab estimates 1.8 cores for the burst, and the router has one. A profile of the 42 s after the cut:
+
+| Work | Seconds |
+| --- | --- |
+| Programming eight cards | 6.5 |
+| Relay | 6.3 |
+| Import | 6.1 |
+| Selection | 5.7 |
+| Forwarding and BFD | 5.1 |
+| Export | 3.7 |
+| Commits, status requests, the Go scheduler and the rest | 8.4 |
+
+Five passes of 0.8 to 1M prefixes took up to 11 s each. The socket buffers hold the last tenth of each table, so
+End-of-RIB is sent about 3M routes before it is read. The "UPDATEs without a change" are late, not wrong: they coincide
+with the last passes, and every run ended with all 58M advertised routes right.
+
+Each row includes the ones above it. The time runs from the cut until the network has recovered.
+
+| Change | Runs | Finding |
+| --- | --- | --- |
+| Only the fixes for sessions | Failed in 42 s | 73 late UPDATEs |
+| The import filter also compares the BGP Identifier of a tied path | Failed in 52 s, passed in 46 s | The last passes shrank from 481,000 prefixes to 140,000 or less. It costs 4 bytes for each prefix. |
+| Defer new paths in the first three quarters of a returning table, and throttle the rest | Passed in 40 s | Each neighbor released its own paths, which made two long passes. |
+| One set of deferred prefixes | Passed in 42 s | The pass for the failure ran twice. |
+| A batch clears the newer marks of its prefixes, and one timer serves all transfers | Passed in 42 s, failed in 38 s | A new prefix was still missing 10 s into the pass for the failure. |
+| New prefixes go first, and small sets of newer changes overtake a pass | Passed in 31, 32, 36 and 44 s, failed in 45 s | Releasing everything at once stopped the 30 imports for 10 s, and a change among their input took 12.5 s. |
+| Release gradually, from 55% to 85% of a table (current) | Passed in 38, 38, 42, 42 and 52 s, failed in 63, 65, 70 and 70 s | 1,338 to 7,011 late UPDATEs in the failures, with late withdrawals in three and 5 lost probes in one |
+
+The runs shared their host with other work and did not alternate. One binary took 38 s and, 20 minutes later, 70 s, for
+a reason that we did not trace. The times therefore show no gain in the time to recover.
+
+**Rejected: eight transfers finish at a time.** End-of-RIB then waited at most 1.4 s in the buffers instead of 4.5 s.
+But changes of the waiting neighbors were more than 10 s late, and both runs violated P2.
+
+**Not built: defer until End-of-RIB.** The one pass that follows takes 7 to 10 s on this core.
+
+**Costs.** A better path of a returning table is used later, while its prefix has a best and a backup path. A throttled
+session also reads its withdrawals, and the end of its connection, later. In two alternating runs of three kills each,
+recovery took 1.89 to 2.64 s before and 2.29 to 2.59 s after. The p99 of churn was 14.8 and 13.6 ms before, and 13.5 and
+14.0 ms after. The first of these runs preceded the gradual release.
+
+**What remains.** Draining the buffers took up to 3.5 s in the passing runs that measured it, and 4.3 s in a failing one,
+which leaves too little of the 5 s for selection and export. Not tried: coalescing small reads in the relay while the
+processor has a backlog, and larger FIB batches in address order.
