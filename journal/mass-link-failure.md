@@ -6,7 +6,8 @@ sessions stayed in OpenConfirm for more than 70 s.
 We reproduced it with 30 of 57 full feeds cut for 500 ms during a burst, on a router with one core. The sessions were
 still in OpenConfirm after 6 s, and a commit ended with an unknown outcome.
 
-**State.** `scenarios/long/mass-link-failure.yaml` passed 5 of 9 runs with the current code. It is not solved.
+**State.** `scenarios/long/mass-link-failure.yaml` is not solved. Its sessions now recover in time and its final tables are
+right, but the last changes are late. The changes under [Tables](#tables) made it pass 5 of 9 runs, and were removed.
 
 ## Sessions
 
@@ -55,7 +56,7 @@ Each row includes the ones above it. The time runs from the cut until the networ
 | One set of deferred prefixes | Passed in 42 s | The pass for the failure ran twice. |
 | A batch clears the newer marks of its prefixes, and one timer serves all transfers | Passed in 42 s, failed in 38 s | A new prefix was still missing 10 s into the pass for the failure. |
 | New prefixes go first, and small sets of newer changes overtake a pass | Passed in 31, 32, 36 and 44 s, failed in 45 s | Releasing everything at once stopped the 30 imports for 10 s, and a change among their input took 12.5 s. |
-| Release gradually, from 55% to 85% of a table (current) | Passed in 38, 38, 42, 42 and 52 s, failed in 63, 65, 70 and 70 s | 1,338 to 7,011 late UPDATEs in the failures, with late withdrawals in three and 5 lost probes in one |
+| Release gradually, from 55% to 85% of a table | Passed in 38, 38, 42, 42 and 52 s, failed in 63, 65, 70 and 70 s | 1,338 to 7,011 late UPDATEs in the failures, with late withdrawals in three and 5 lost probes in one |
 
 The runs shared their host with other work and did not alternate. One binary took 38 s and, 20 minutes later, 70 s, for
 a reason that we did not trace. The times therefore show no gain in the time to recover.
@@ -69,6 +70,10 @@ But changes of the waiting neighbors were more than 10 s late, and both runs vio
 session also reads its withdrawals, and the end of its connection, later. In two alternating runs of three kills each,
 recovery took 1.89 to 2.64 s before and 2.29 to 2.59 s after. The p99 of churn was 14.8 and 13.6 ms before, and 13.5 and
 14.0 ms after. The first of these runs preceded the gradual release.
+
+**Decision.** The tie filter (commit `c265a2c`) and the deferral (`1254dd3`) were removed again. They add about 250 lines to
+the most delicate code and shortened no recovery. The throttle delays withdrawals on every router, for a case in which the
+router has half the CPU that its burst alone needs. `f2-two-cores` also converged later with them, in 2.03 s in one run.
 
 **What remains.** Draining the buffers took up to 3.5 s in the passing runs that measured it, and 4.3 s in a failing one,
 which leaves too little of the 5 s for selection and export. Not tried: coalescing small reads in the relay while the

@@ -1,7 +1,6 @@
 package rib
 
 import (
-	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -35,7 +34,6 @@ type adjRIBIn struct {
 	// receivedSetCount and hasRepeatedSets are the state of isFeedPacked.
 	receivedSetCount int
 	hasRepeatedSets  bool
-	transfer         tableTransfer
 
 	// Writers of the remaining fields hold both mutexes, and readers either.
 	mutex sync.RWMutex
@@ -132,7 +130,7 @@ func (in *adjRIBIn) scheduleWork() {
 	if needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) || in.sets.HasLargeSizeDoubled() {
 		r.compactor.request(in)
 	}
-	if in.table.dirty.hasMarks.Load() {
+	if in.table.hasDirty.Load() {
 		r.selector.wake.Notify()
 	}
 }
@@ -258,7 +256,7 @@ func countAccepted(cell uint32) int {
 
 // storePaths assigns cells to ids in order, and schedules the selections that
 // this requires. scratch is twice as long as ids.
-func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32, firstDeferredID uint32) {
+func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 	cells, previous := cells[:len(ids)], scratch[:len(ids)]
 	in.paths.Swap(ids, cells, previous, in.table.index.GetIDLimit())
 	if in.staleCount > 0 {
@@ -272,7 +270,7 @@ func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32, firstDeferredID uin
 		}
 	}
 	in.countChanges(cells, previous)
-	in.table.markEachDirty(in.filterChanges(ids, cells, previous, scratch[len(ids):], firstDeferredID), previous)
+	in.table.markEachDirty(in.filterChanges(ids, cells, previous, scratch[len(ids):]), previous)
 }
 
 func (in *adjRIBIn) countChanges(cells, previous []uint32) {
@@ -295,25 +293,15 @@ func (in *adjRIBIn) countChanges(cells, previous []uint32) {
 
 // filterChanges returns, in the storage of passing, the ids whose change from
 // previous to cells can affect selection.
-func (in *adjRIBIn) filterChanges(ids, cells, previous, passing []uint32, firstDeferredID uint32) []uint32 {
+func (in *adjRIBIn) filterChanges(ids, cells, previous, passing []uint32) []uint32 {
 	cells, previous, passing = cells[:len(ids)], previous[:len(ids)], passing[:len(ids)]
 	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.preferences, 0
-	tieBreak := in.view.getTieBreak()
-	if in.table.rib.topology.Load().sharesAS[source] || in.classes.flags.has(classHasForeignAS) {
-		tieBreak = math.MaxUint32 // The path may eliminate the winner of a tie by its MED.
-	}
 	for position, id := range ids {
-		cell, oldCell, filter := cells[position], previous[position], filters.At(id).Load()
+		cell, oldCell := cells[position], previous[position]
 		// The old path counts too: it may have eliminated another by its MED.
 		preference := max(preferences[getClassIndex(cell)], preferences[getClassIndex(oldCell)])
 		// The withdrawal of an absent path may resolve an entry or leave an unused ID.
-		if !passesFilter(filter, source, preference) || cell == oldCell && cell != 0 || in.table.losesTie(id, filter, preference, tieBreak) {
-			continue
-		}
-		// A prefix with a filter has a best and a backup path, so a further one can wait.
-		if id >= firstDeferredID && oldCell == 0 && filter != 0 {
-			in.table.markDeferred(id)
-		} else {
+		if passesFilter(filters.At(id).Load(), source, preference) && (cell != oldCell || cell == 0) {
 			passing[count] = id
 			count++
 		}

@@ -72,7 +72,6 @@ func (n *Neighbor) GetCounters() NeighborCounters {
 // HasPendingChanges reports whether a change awaits selection, the cards or the
 // next publication, or is being encoded. It tests the stages in that order.
 func (r *RIB) HasPendingChanges() bool {
-	awaitsSelection := func(t *table) bool { return t.deferred.hasMarks.Load() || t.dirty.hasMarks.Load() }
-	return awaitsSelection(r.tables[route.IPv4]) || awaitsSelection(r.tables[route.IPv6]) ||
+	return r.tables[route.IPv4].hasDirty.Load() || r.tables[route.IPv6].hasDirty.Load() ||
 		r.selector.isRunning.Load() || len(r.publisher.getQueue()) > 0 || len(r.encodeSlots) > 0
 }

@@ -21,9 +21,6 @@
 // more goroutine, the compactor, frees the attribute sets of one neighbor at a
 // time. No goroutine wakes while nothing changes.
 //
-// When tables return after a Flush faster than they can be imported, their paths
-// are selected together, toward the end of the transfer (see tableTransfer).
-//
 // # Storage
 //
 // Each prefix has a dense ID. An Adj-RIB-In is a column from that ID to a 32-bit
@@ -34,7 +31,7 @@
 //
 // # Locks
 //
-// Locks are acquired in this order: RIB.configuration, RIB.selection,
+// Locks are acquired in this order: RIB.configuration, RIB.pass, RIB.selection,
 // RIB.encoding, RIB.access, adjRIBIn.writerMutex, adjRIBIn.mutex, and then the
 // leaves table.mutex, exportTable.mutex, importSlots.mutex and those of the
 // publisher. None is held during a Write.

@@ -17,8 +17,8 @@ import (
 // together. A stage is a short loop whose cache misses overlap.
 const importBatchSize = 1024
 
-// maxWithdrawalsPerPass is the high-water mark at which a stream waits for a
-// selection pass. A withdrawn prefix keeps its ID until it is selected,
+// maxWithdrawalsPerPass is the high-water mark at which a stream waits for the
+// running selection pass. A withdrawn prefix keeps its ID until it is selected,
 // and MaximumPrefixes does not count it.
 const maxWithdrawalsPerPass = 1 << 17
 
@@ -54,11 +54,11 @@ var importerPool = sync.Pool{New: func() any { return new(importer) }}
 // not negotiated. An error is ErrClosed or wraps the *bgp.Notification to send.
 // Some of the messages before the faulty one may then be unapplied.
 func (s *Stream) Import(updates []byte) error {
-	if s.withdrawalCount >= maxWithdrawalsPerPass || s.throttledCount >= maxThrottledRoutesPerPass {
-		s.waitForSelection()
-		s.withdrawalCount, s.throttledCount = 0, 0
+	if s.withdrawalCount >= maxWithdrawalsPerPass {
+		s.rib.pass.Lock()
+		s.withdrawalCount = 0
+		s.rib.pass.Unlock()
 	}
-	s.hasBacklog = len(updates) >= minBacklogBytes
 	var err error
 	for updates = slices.Clip(updates); len(updates) > 0 && err == nil; {
 		if s.scattersIDs() {
@@ -67,17 +67,6 @@ func (s *Stream) Import(updates []byte) error {
 		updates, err = s.importBatches(updates)
 	}
 	return err
-}
-
-// waitForSelection returns after the next pass, or when the stream or the RIB closes.
-func (s *Stream) waitForSelection() {
-	selected := make(chan struct{})
-	s.rib.selector.addBarrier(func() { close(selected) })
-	select {
-	case <-selected:
-	case <-s.closed:
-	case <-s.rib.done:
-	}
 }
 
 // importBatches applies updates, or at least one batch of them if the stream scatters IDs.
@@ -240,14 +229,7 @@ func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error 
 		err = m.classifyRoutes(s, in, batch)
 	}
 	if err == nil {
-		firstDeferredID, isThrottled := in.advanceTransfer(len(m.ids), s.hasBacklog)
-		in.excludeReaders(func() { err = m.storeWithinLimit(in, firstDeferredID) })
-		if firstDeferredID != noDeferredID {
-			in.table.deferralTimer.Reset(deferralTimeout)
-		}
-		if isThrottled {
-			s.throttledCount += len(m.ids)
-		}
+		in.excludeReaders(func() { err = m.storeWithinLimit(in) })
 	}
 	if err != nil {
 		// Let reclamation find the IDs and the attribute sets that stay unused.
@@ -307,7 +289,7 @@ func (m *importer) classifyRoutes(s *Stream, in *adjRIBIn, batch *routeBatch) er
 // storeWithinLimit stores m.cells up to the first route that would exceed the
 // neighbor's maximum number of prefixes. With the stale routes, which repeated
 // restarts accumulate, the limit is twice that.
-func (m *importer) storeWithinLimit(in *adjRIBIn, firstDeferredID uint32) error {
+func (m *importer) storeWithinLimit(in *adjRIBIn) error {
 	for ids, cells := m.ids, m.cells; len(ids) > 0; {
 		count := len(ids)
 		if in.maximumPrefixes > 0 {
@@ -318,7 +300,7 @@ func (m *importer) storeWithinLimit(in *adjRIBIn, firstDeferredID uint32) error 
 			}
 			count = min(count, max(available, 1))
 		}
-		in.storePaths(ids[:count], cells, m.scratch, firstDeferredID)
+		in.storePaths(ids[:count], cells, m.scratch)
 		ids, cells = ids[count:], cells[count:]
 	}
 	return nil

@@ -37,7 +37,8 @@ type RIB struct {
 
 	// configuration serializes changes of settings, ports, neighbors and streams.
 	configuration sync.Mutex
-	// selection is held for a selection pass, except between its batches.
+	// pass is held for a whole selection pass, and selection except between its batches.
+	pass      sync.Mutex
 	selection yieldingMutex
 	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
 	encoding sync.RWMutex
@@ -95,7 +96,6 @@ func (r *RIB) Close() {
 
 // Sync returns once everything that was imported or requested before the call
 // is selected and on the cards. In a recovering RIB that takes FinishLoading.
-// It does not wait for the paths that an unfinished tableTransfer defers.
 func (r *RIB) Sync(ctx context.Context) error {
 	selected := make(chan uint64, 1)
 	r.selector.addBarrier(func() { selected <- r.publisher.getLastSequence() })

@@ -10,14 +10,8 @@ import (
 	"nsfr/internal/wakeup"
 )
 
-const (
-	// selectionBatchSize is the number of prefixes that a worker selects together.
-	selectionBatchSize = 1024
-	// After each overtakeInterval of a pass, newer changes go first if they affect
-	// at most maxOvertakingCount prefixes.
-	overtakeInterval   = 500 * time.Millisecond
-	maxOvertakingCount = 1 << 15
-)
+// selectionBatchSize is the number of prefixes that a worker selects together.
+const selectionBatchSize = 1024
 
 // selector is the state of the goroutine that runs selection passes.
 type selector struct {
@@ -75,6 +69,8 @@ func (r *RIB) runSelector() {
 }
 
 func (r *RIB) runPass() {
+	r.pass.Lock()
+	defer r.pass.Unlock()
 	r.selector.isRunning.Store(true)
 	defer r.selector.isRunning.Store(false)
 	r.selection.Lock()
@@ -112,15 +108,16 @@ func (t *table) selectPending() {
 	t.export.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
 }
 
-// separateUnprotected removes the prefixes without a backup path from a large
-// pass. They go first, because neighbors must learn of a lost or new destination
-// sooner than of a changed path.
+// separateUnprotected removes the installed prefixes without a backup path from
+// a large pass. They go first, because neighbors must learn of a lost
+// destination sooner than of a changed path.
 func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32) {
 	if len(ids) <= selectionBatchSize {
 		return nil, ids
 	}
 	others = slices.DeleteFunc(ids, func(id uint32) bool {
-		if t.states.At(id).entry.Backup != route.NoPort {
+		entry := t.states.At(id).entry
+		if entry.Source == route.NoSource || entry.Backup != route.NoPort {
 			return false
 		}
 		unprotected = append(unprotected, id)
@@ -129,36 +126,18 @@ func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32)
 	return unprotected, others
 }
 
-// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps,
-// to each waiter for the selection lock and to small sets of newer changes.
+// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps
+// and to each waiter for the selection lock.
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	isInterrupted := &t.rib.selector.isInterrupted
-	overtakeTime := time.Now().Add(overtakeInterval)
 	for len(ids) > 0 {
 		if isInterrupted.Swap(false) {
 			for _, table := range t.rib.tables {
 				table.selectPrefixes(table.findAbandonedEntries(), true, func() bool { return false })
 			}
 		}
-		if time.Now().After(overtakeTime) {
-			if isDirty {
-				t.dirty.remove(ids)
-			}
-			t.rib.selectNewerChanges()
-			overtakeTime = time.Now().Add(overtakeInterval)
-		}
-		ids = t.selectPrefixes(ids, isDirty, func() bool {
-			return isInterrupted.Load() || t.rib.selection.hasWaiter.Load() || time.Now().After(overtakeTime)
-		})
+		ids = t.selectPrefixes(ids, isDirty, func() bool { return isInterrupted.Load() || t.rib.selection.hasWaiter.Load() })
 		t.rib.selection.yield()
-	}
-}
-
-func (r *RIB) selectNewerChanges() {
-	for _, table := range r.tables {
-		if table.dirty.countIDs(table.index) <= maxOvertakingCount {
-			table.selectPrefixes(table.takeDirty(nil), true, func() bool { return false })
-		}
 	}
 }
 

@@ -33,10 +33,7 @@ func (n *Neighbor) PublishStaleMarks(family route.Family) {
 // also resolves the unresolved entries whose source is this neighbor.
 func (n *Neighbor) SweepStale(family route.Family) (sweptCount int) {
 	in := n.received[family]
-	in.modify(func() {
-		in.finishTransfer()
-		sweptCount = in.deleteStalePaths()
-	})
+	in.modify(func() { sweptCount = in.deleteStalePaths() })
 	in.stopAwaiting()
 	return sweptCount
 }
@@ -54,10 +51,7 @@ func (n *Neighbor) ExpireStale(family route.Family) (sweptCount int) {
 // whose source is this neighbor.
 func (n *Neighbor) Flush(family route.Family) {
 	in := n.received[family]
-	in.modify(func() {
-		in.restartTransfer()
-		in.deleteAllPaths()
-	})
+	in.modify(in.deleteAllPaths)
 	in.stopAwaiting()
 }
 
@@ -130,7 +124,7 @@ func (in *adjRIBIn) deleteStalePaths() int {
 		}
 		absent, scratch := make([]uint32, importBatchSize), make([]uint32, 2*importBatchSize)
 		for ids := range slices.Chunk(staleIDs, importBatchSize) {
-			in.storePaths(ids, absent, scratch, noDeferredID)
+			in.storePaths(ids, absent, scratch)
 		}
 	}
 	in.refreshed, in.publishesMarks = bitset.Set{}, false

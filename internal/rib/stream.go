@@ -20,10 +20,8 @@ type Stream struct {
 	// needsConversion is set if attribute blocks cannot be stored as received.
 	// Only Import uses it.
 	needsConversion bool
-	// withdrawalCount and throttledCount count routes since Import last waited for a pass.
-	withdrawalCount, throttledCount int
-	// hasBacklog is set if the current Import has at least minBacklogBytes.
-	hasBacklog bool
+	// withdrawalCount counts the routes withdrawn since Import last waited for a pass.
+	withdrawalCount int
 	// updateCount and routeCount count what Import has applied.
 	updateCount, routeCount uint64
 	slotUser                slotUser

@@ -1,12 +1,10 @@
 package rib
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"nsfr/internal/rib/bitset"
 	"nsfr/internal/rib/intern"
@@ -28,13 +26,9 @@ type table struct {
 	// selector zeroes a filter before it reads the prefix's paths. An importer
 	// reads it after it has written its path, so one of them sees the other.
 	filters paged.Array[atomic.Uint32]
-	// minTieBreaks holds the lowest tie-break at which a path whose preference
-	// equals the filter passes it. It is stored before the filter and loaded after it.
-	minTieBreaks paged.Array[atomic.Uint32]
-	// dirty holds the prefixes that await selection, and deferred those that a
-	// tableTransfer keeps from it. deferralTimer calls releaseDeferred.
-	dirty, deferred prefixMarks
-	deferralTimer   *time.Timer
+	// dirty has one bit for each prefix that awaits selection.
+	dirty    paged.Array[atomic.Uint64]
+	hasDirty atomic.Bool
 	// hasAbandonedEntries requests markAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
 
@@ -101,24 +95,18 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		rib:          r,
 		family:       family,
 		filters:      paged.NewSharedArray[atomic.Uint32](&r.pool, prefixindex.Capacity),
-		minTieBreaks: paged.NewSharedArray[atomic.Uint32](&r.pool, prefixindex.Capacity),
+		dirty:        paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64),
 		states:       paged.NewSharedArray[prefixState](&r.pool, prefixindex.Capacity),
 		attributes:   intern.NewStore(&r.pool),
 		isRecovering: isRecovering,
 	}
-	t.dirty.words = paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64)
-	t.deferred.words = paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64)
-	t.deferralTimer = time.AfterFunc(math.MaxInt64, func() { r.runShared(t.releaseDeferred) })
-	t.deferralTimer.Stop()
 	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
 	t.export.groups = make(map[groupKey]*updateGroup)
 	t.publishCounts()
 	t.export.isRestarting.Store(isRecovering)
 	t.index = prefixindex.New(&r.pool, family, func(idCount int) {
 		t.filters.Grow(idCount)
-		t.minTieBreaks.Grow(idCount)
-		t.dirty.words.Grow(idCount / 64)
-		t.deferred.words.Grow(idCount / 64)
+		t.dirty.Grow(idCount / 64)
 		t.states.Grow(idCount)
 		t.export.attributeIDs.Grow(idCount)
 	})
@@ -130,25 +118,13 @@ func getPinnedFilter(source route.SourceID) uint32 {
 	return maxPreference + 1 + uint32(source)
 }
 
-// setFilter makes the filter of id pass the paths whose score can reach threshold.
-func (t *table) setFilter(id uint32, threshold uint64) {
-	t.minTieBreaks.At(id).Store(uint32(threshold))
-	t.filters.At(id).Store(uint32(threshold >> 32))
-}
-
-// losesTie reports whether a path that passes filter can be ignored nevertheless.
-// A filter of 0 has no tie-break, because the prefix may be in selection.
-func (t *table) losesTie(id, filter, preference, tieBreak uint32) bool {
-	return preference == filter && filter != 0 && tieBreak < t.minTieBreaks.At(id).Load()
-}
-
 func passesFilter(filter uint32, source route.SourceID, preference uint32) bool {
 	return preference >= filter || filter == getPinnedFilter(source)
 }
 
 // markDirty schedules the selection of a prefix. The caller wakes the selector.
 func (t *table) markDirty(id uint32) {
-	t.dirty.add(id/64, 1<<(id%64))
+	t.setDirtyBits(id/64, 1<<(id%64))
 }
 
 // markEachDirty is markDirty for each of ids, with one atomic operation for
@@ -158,13 +134,22 @@ func (t *table) markEachDirty(ids, scratch []uint32) {
 	for position, id := range ids {
 		wordIndexes[position] = id / 64
 	}
-	t.dirty.words.Prefetch(wordIndexes)
+	t.dirty.Prefetch(wordIndexes)
 	var mask uint64
 	for position, wordIndex := range wordIndexes {
 		if mask |= 1 << (ids[position] % 64); position+1 == len(ids) || wordIndexes[position+1] != wordIndex {
-			t.dirty.add(wordIndex, mask)
+			t.setDirtyBits(wordIndex, mask)
 			mask = 0
 		}
+	}
+}
+
+func (t *table) setDirtyBits(wordIndex uint32, mask uint64) {
+	if word := t.dirty.At(wordIndex); word.Load()&mask != mask {
+		word.Or(mask)
+	}
+	if !t.hasDirty.Load() {
+		t.hasDirty.Store(true)
 	}
 }
 
@@ -187,11 +172,17 @@ func (t *table) markStatesDirty(matches func(*prefixState) bool) {
 
 // takeDirty moves the dirty prefixes to ids, in ascending order.
 func (t *table) takeDirty(ids []uint32) []uint32 {
-	t.dirty.takeWords(t.index, func(wordIndex uint32, mask uint64) {
-		for ; mask != 0; mask &= mask - 1 {
-			ids = append(ids, wordIndex*64+uint32(bits.TrailingZeros64(mask)))
+	if !t.hasDirty.Swap(false) {
+		return ids
+	}
+	for index := range (t.index.GetIDLimit() + 63) / 64 {
+		if t.dirty.At(index).Load() == 0 {
+			continue
 		}
-	})
+		for word := t.dirty.At(index).Swap(0); word != 0; word &= word - 1 {
+			ids = append(ids, index*64+uint32(bits.TrailingZeros64(word)))
+		}
+	}
 	return ids
 }
 

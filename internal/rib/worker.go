@@ -73,9 +73,6 @@ func (w *worker) finishPass() {
 func (w *worker) selectBatch(ids []uint32) {
 	t := w.table
 	t.states.Prefetch(ids)
-	if w.isDirty {
-		t.dirty.remove(ids) // The batch also sees the changes since the start of the pass.
-	}
 	w.items = resize(w.items, len(ids))
 	for position, id := range ids {
 		w.items[position] = selectionItem{id: id, state: *t.states.At(id)}
@@ -164,7 +161,6 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 
 func (w *worker) selectOpenItems() {
 	w.table.filters.Prefetch(w.openIDs)
-	w.table.minTieBreaks.Prefetch(w.openIDs)
 	w.matrix.reset(w.openIDs, len(w.views))
 	for _, id := range w.openIDs {
 		w.table.filters.At(id).Store(0)
@@ -190,7 +186,7 @@ func (w *worker) selectOpenItems() {
 			w.decideRow(&result, distinctIndex, item.id)
 		}
 		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath)
-		w.table.setFilter(item.id, w.matrix.getFilterThreshold(distinctIndex))
+		w.table.filters.At(item.id).Store(w.matrix.getFilter(distinctIndex))
 	}
 }
 
