@@ -62,8 +62,56 @@ before it loaded the FIB. It took 0.94 s.
 | a08bf7a | Without root | 7 of 7 | 30 ms | |
 | dbe2fd2 | As root | 21 of 21 | 20 ms | 1.10 s |
 | dbe2fd2 | Without root | 7 of 7 | 30 ms | |
+| 0722c48 | As root, grace period of 120 s | 21 of 21 | 24 ms | 1.27 s |
+| 0722c48 | Without root, grace period of 120 s | 7 of 7 | 31 ms | |
 
-No probe was lost in these runs. None of them was repeated.
+No probe was lost in these runs. None of them was repeated. A first launch of the last one ended before it started a
+router, because its working directory lacked `testdata`.
+
+## The long scenarios on 0722c48
+
+One run each. The three `expiry-*` ran at the same time, on 8 cores each. All six passed, and lost no probe.
+
+| Scenario | Longest probe gap | Converged after End-of-RIB | Withdrawn after expiry |
+| --- | --- | --- | --- |
+| `f2-two-cores` | 11.1 ms | 0.72 s | |
+| `f2-two-cores-unpacked` | 15.2 ms | 1.73 s | |
+| `f3-full-table-two-cores` | 10.3 ms | 1.20 s | |
+| `expiry-both-processors-dead` | 21.1 ms | | 0.05 s |
+| `expiry-helper-switchover` | 18.3 ms | | 0.05 s |
+| `expiry-restarter-never-finishes` | | | 0.14 s |
+
+[`mass-link-failure`](mass-link-failure.md) failed all three runs. Its session steps, P4 and BFD held, and the final
+FIBs and advertised routes were right.
+
+| Run | Recovered after | Advertisements | Forwarding | P2 |
+| --- | --- | --- | --- | --- |
+| 1 | 57 s | 31,178 UPDATEs without a change | 23 of 9,186 probes lost | Not exercised |
+| 2 | 61 s | 31,637 | 17 of 8,626 | 5 routes withdrawn |
+| 3 | 45 s | 5,097 | Held | Not exercised |
+
+A probe that leaves by the wrong neighbor counts as lost, and the listed evidence shows such probes. The five withdrawals
+went to `primary-4`, `-5` and `-7`, for prefixes whose final best path is from `primary-3`. That fits a selection made
+while the end of that neighbor's table was still unread, but we did not trace it.
+
+## Review of the checker's corrections in 1a95a44 and 28ad032
+
+A model that wrote neither compared the builds of d6ec513 and 0722c48.
+
+| Input | Before | After |
+| --- | --- | --- |
+| The record of 16 machines | 1,488 violations of P1, and 5 other violated verdicts | The same counts |
+| The record of 3 machines that saved 1.2 s apart | 1,832 probes lost | 0 |
+| The same without machine 0 | 4,688 wrong FIB entries | 0, with a warning |
+| All 3 machines, with 253,144 FIB entries deleted, stable or not | All reported | All reported |
+| All 3, with 352 gaps of 100 ms, up to 0.36 s before the first save | All reported | All reported |
+| All 3, with 54 later gaps | 30 more violations | None |
+| The 16 machines, with the end in one manifest moved from 1,325 s to 191 s | 1,488 violations of P1 | **P1 and Forwarding not exercised, with no warning** |
+| A lab whose cards stop for 0.4 s, 12 s after `heal` of an `external` fault | No violation | P2 and BFD violated |
+
+The excuse for a missing machine never applies to a complete record, and `heal` is stricter. The truncation of probes is
+as strict only until 200 ms before the first save. It has no bound and no warning, and includes flows that never touch
+the machine that saved first. One old record among the machines therefore hides every later probe gap.
 
 ## Mistakes in the audit
 
