@@ -98,6 +98,11 @@ func (c *flowCheck) checkFlow() {
 		if known.egress == "" {
 			continue
 		}
+		if end, isKnown := c.record.ArrivalEnds[known.getEgressMachine()]; isKnown {
+			if known.end = min(known.end, end); known.end < known.start {
+				continue
+			}
+		}
 		if c.flow.Single {
 			c.checkSingle(known)
 			continue

@@ -73,9 +73,15 @@ func Check(saved *record.Record) (*Result, error) {
 }
 
 func (j *judge) listWarnings() (warnings []string) {
+	var lastProbeAt record.Time
+	for _, flow := range j.record.Flows {
+		lastProbeAt = max(lastProbeAt, flow.End)
+	}
 	for machine := range j.record.Topology.File.GetMachineCount() {
 		if !slices.Contains(j.record.Machines, machine) {
 			warnings = append(warnings, fmt.Sprintf("machine %d has no record, so routes through its routers and prefixes that churn can change are excused", machine))
+		} else if end, isKnown := j.record.ArrivalEnds[machine]; isKnown && lastProbeAt.Sub(end) > convergenceLimit {
+			warnings = append(warnings, fmt.Sprintf("machine %d saved %.0f s before the last probe, so later probes to it are not judged", machine, lastProbeAt.Sub(end).Seconds()))
 		}
 	}
 	if j.measurements[record.DroppedRouteEventCount] > 0 {

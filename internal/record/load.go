@@ -18,7 +18,7 @@ import (
 
 // Load merges the machine records that lie at any depth under directories.
 func Load(directories ...string) (*Record, error) {
-	merged := &merger{Record: &Record{}}
+	merged := &merger{Record: &Record{ArrivalEnds: map[int]Time{}}}
 	for _, directory := range directories {
 		err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.Name() != manifestName {
@@ -91,8 +91,8 @@ func (m *merger) loadEvents() error {
 		if end := machine.AbortedAt.Add(machine.clockOffset); machine.AbortedAt != 0 && end < m.End {
 			m.truncate(end)
 		}
-		if len(m.machines) > 1 { // A machine that saved first lacks the arrivals of later probes.
-			m.truncateFlows(machine.End.Add(machine.clockOffset))
+		if len(m.machines) > 1 {
+			m.ArrivalEnds[machine.Machine] = machine.End.Add(machine.clockOffset - transitTime)
 		}
 	}
 	return err

@@ -31,8 +31,10 @@ type Record struct {
 	// Universe is derived from Topology.Workload.
 	Universe *workload.Universe
 	// Machines lists the machines whose records are included.
-	Machines   []int
-	Start, End Time
+	Machines []int
+	// ArrivalEnds tells, in a merged record, until when each machine has recorded arriving probes.
+	ArrivalEnds map[int]Time
+	Start, End  Time
 	// ClockUncertainty bounds the error of the difference of two times that
 	// different machines recorded.
 	ClockUncertainty time.Duration

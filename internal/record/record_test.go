@@ -235,19 +235,16 @@ func TestAbortOfOneMachineEndsTheMergedRecord(t *testing.T) {
 	}
 }
 
-func TestProbesEndWhenTheFirstMachineSaves(t *testing.T) {
-	empty, earlier, later := recordtest.New(t, twoMachines), record.Now().Add(-time.Minute), record.Now().Add(time.Minute)
+func TestArrivalsEndWhenTheirMachineSaves(t *testing.T) {
+	empty := recordtest.New(t, twoMachines)
 	first, second := recordtest.NewRecorder(empty, 0), recordtest.NewRecorder(empty, 1)
-	second.AddClockSample(record.ClockSample{})
-	second.Add(&record.Record{
-		SessionEvents: []record.SessionEvent{{Time: later}}, Flows: []record.Flow{{Start: earlier, End: later}, {Start: earlier, End: earlier + 1}},
-	})
+	second.AddClockSample(record.ClockSample{Offset: time.Minute})
 	merged, err := record.Load(save(t, first), save(t, second))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(merged.SessionEvents) != 1 || merged.Flows[0].End > record.Now() || merged.Flows[1].End != earlier+1 {
-		t.Errorf("events are %+v and flows %+v, expected only the first flow to be shortened", merged.SessionEvents, merged.Flows)
+	if ends, now := merged.ArrivalEnds, record.Now(); ends[0] == 0 || ends[0] > now || ends[1] < now {
+		t.Errorf("ArrivalEnds is %v, expected machine 0 before %d and machine 1 after it", ends, now)
 	}
 }
 

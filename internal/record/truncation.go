@@ -25,16 +25,9 @@ func (r *Record) truncate(end Time) {
 	deleteAfter(&r.Statuses, end, func(status Status) Time { return status.Time })
 	deleteAfter(&r.CardStatuses, end, func(status CardStatus) Time { return status.End })
 	deleteAfter(&r.Dumps, end, func(dump Dump) Time { return dump.End })
-	r.truncateFlows(end)
-}
-
-// truncateFlows deletes the probes that may have arrived after end.
-func (r *Record) truncateFlows(end Time) {
 	deleteAfter(&r.Flows, end, func(flow Flow) Time { return flow.Start.Add(flow.Interval + transitTime) })
 	for index := range r.Flows {
-		if flow := &r.Flows[index]; flow.End > end {
-			flow.End = end.Add(-transitTime)
-		}
+		r.Flows[index].End = min(r.Flows[index].End, end)
 	}
 }
 
