@@ -19,7 +19,7 @@ import (
 const (
 	showInterval = 20 * time.Millisecond
 	// With slow neighbors, repairSampleSize best paths are withdrawn every repairInterval.
-	repairInterval   = time.Second
+	repairInterval   = 250 * time.Millisecond
 	repairSampleSize = 10
 )
 
