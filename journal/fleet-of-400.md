@@ -22,6 +22,8 @@ and quietest of a larger pool. From row 8 on, the machines were not selected.
 | 6 | Between releases | 16 | Total of 400 | Overloaded in the waves, and not judged | | | |
 | 7 | Between releases | 16 | | 50 kills, and then the provider took a machine away | 160 | | 31 s |
 | 8 | `d6ec513` | 16 | 60, 800 | Whole | 642 | 16.1 s | 42.9 s |
+| 9 | `0722c48` | 32 | 60, 800 | Whole. We deleted one machine's record by mistake, so these are lower bounds. | 341 | 6.7 s | 15.4 s |
+| 10 | `0722c48` | 16 | 60, 800 | Whole | 68 | 139 ms, none lost | 19.6 s |
 
 ## Bandwidth
 
@@ -66,5 +68,7 @@ the checker would remove 1,260 of the 1,488 gaps of run 8, but a probe that is l
   record of a machine with churn from a correct run of three machines gave 4,688 such entries: its changes were unknown,
   and the checker assumed that there were none. It now excuses them. Both dumps of run 8 match the model.
 - Machines that saved 1.2 s apart showed 1,832 lost probes, which had arrived after the receiver's record ended.
+  The first fix ended all flows at the earliest save. A second model showed that one old record then hid every gap of
+  run 8. Now only the probes that leave by that machine end there, with a warning.
 - `heal` did not end an `external` fault, so the checker excused the router from then on. The results that 0.1.0 gave
   for a partition, a pause and a power loss were therefore much weaker than they read. They were measured again.

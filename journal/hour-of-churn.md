@@ -54,3 +54,12 @@ Only a quarter create a set, and at least as many sets disappear. Five minutes a
 Repeating a dump is stationary by construction, but touches only a few thousand routes of a small table.
 `--stationary-churn` keeps the size and the skew, and bounds the routes with changed attributes at 0.5%. Sets are still
 created and freed all the time, so a leak would show. The default churn is unchanged.
+
+## Both kinds of churn at commit d6ec513
+
+One run each, on two 8-vCPU guests. Neither lost a probe, dropped a session or ended with a wrong route.
+
+| Minute | 6 | 12 | 18 | 24 | 30 | 36 | 42 | 48 | 54 | 60 | p99 latency |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Default, MiB | 1,380 | 1,466 | 1,545 | 1,585 | 1,617 | 1,659 | 1,682 | 1,710 | 1,737 | 1,766 | 28.8 ms |
+| Stationary, MiB | 1,303 | 1,309 | 1,307 | 1,307 | 1,307 | 1,313 | 1,312 | 1,309 | 1,309 | 1,311 | 17.3 ms |

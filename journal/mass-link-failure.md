@@ -8,6 +8,8 @@ still in OpenConfirm after 6 s, and a commit ended with an unknown outcome.
 
 **State.** `scenarios/long/mass-link-failure.yaml` is not solved. Its sessions now recover in time and its final tables are
 right, but the last changes are late. The changes under [Tables](#tables) made it pass 5 of 9 runs, and were removed.
+Without them it failed 3 of 3, with 5,097 to 31,637 late UPDATEs. Two runs lost 17 and 23 probes, and one withdrew 5 routes
+that the checker held to be unchanged. Those fit late selection, but were not traced.
 
 ## Sessions
 
@@ -71,7 +73,7 @@ session also reads its withdrawals, and the end of its connection, later. In two
 recovery took 1.89 to 2.64 s before and 2.29 to 2.59 s after. The p99 of churn was 14.8 and 13.6 ms before, and 13.5 and
 14.0 ms after. The first of these runs preceded the gradual release.
 
-**Decision.** The tie filter (commit `c265a2c`) and the deferral (`1254dd3`) were removed again. They add about 250 lines to
+**Decision.** The tie filter (commit `c265a2c`) and the deferral (`1254dd3`) were removed again. They add about 230 lines to
 the most delicate code and shortened no recovery. The throttle delays withdrawals on every router, for a case in which the
 router has half the CPU that its burst alone needs. `f2-two-cores` also converged later with them, in 2.03 s in one run.
 
