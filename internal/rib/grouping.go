@@ -9,8 +9,10 @@ import (
 
 const (
 	// groupingIdleTimePerPrefix limits the time that WaitForPrefixes spends while
-	// no session has a backlog, and maxGroupingTime its whole time.
+	// no session has a backlog. groupingCPUTimePerPrefix, which the cores share, and
+	// maxGroupingTime limit its whole time, because withdrawals wait for it.
 	groupingIdleTimePerPrefix = 200 * time.Nanosecond
+	groupingCPUTimePerPrefix  = 4 * time.Microsecond
 	maxGroupingTime           = 2 * time.Second
 	groupingPollInterval      = 5 * time.Millisecond
 )
@@ -55,7 +57,9 @@ func (r *RIB) WaitForPrefixes(expectedCounts [route.FamilyCount]int) {
 			larger = family
 		}
 	}
-	idleTime, deadline := time.Duration(expectedCounts[larger])*groupingIdleTimePerPrefix, time.Now().Add(maxGroupingTime)
+	idleTime := time.Duration(expectedCounts[larger]) * groupingIdleTimePerPrefix
+	busyTime := time.Duration(expectedCounts[larger]/r.coreCount) * groupingCPUTimePerPrefix
+	deadline := time.Now().Add(min(max(idleTime, busyTime), maxGroupingTime))
 	for idleTime > groupingPollInterval && time.Now().Before(deadline) && !r.isGrouped(larger, expectedCounts[larger]) {
 		if !r.observeBacklog(groupingPollInterval) {
 			idleTime -= groupingPollInterval
