@@ -142,3 +142,8 @@ A model that wrote neither the audit nor the corrections read their diff. No lim
 | At most one runnable speaker thread fewer than cores | The same tables, churn and limits, but a peak rate about a quarter lower, so F2 is lighter. Readers now also wait for a core, and that wait counts against the router's 2 s. |
 | `crash-in-card-restore` counts from the log line | Stricter: it hits a window that the earlier timing missed. |
 | Restarting neighbors in `both-processors-dead` | Stricter overall. One neighbor's own stale timer now excuses its sweep, up to 4 s before the others'. |
+
+## After the last change to the router
+
+At commit `4398a00`, as root with a grace period of 40 s, 21 of 21 scenarios passed in one run. None of 19.5M probes and 2,558
+commits was lost. The longest probe delay was 29.6 ms, and the last withdrawal came 1.18 s after its deadline.

@@ -36,6 +36,12 @@ paths. The cards forward 15,000 probes a second one at a time, at a higher prior
 After the later changes to export and the cards, the two scenarios took 0.42 and 0.72 s.
 The changes were not timed separately here. import-cache-misses.md has their gains in CPU time.
 
+**What it broke.** Slow neighbors also have a backlog now and then, so the wait lasted over a second on 8 cores, and a
+withdrawn best path stayed that long. The benchmark missed it, because its first withdrawal came after 1 s. It now starts
+after 250 ms, and the limit is 4 µs for each prefix, divided by the cores. In three alternating runs each, the worst repair
+went from 1.06 to 1.25 s to 0.61 to 0.80 s. The main job's worst of three kills took 1.76 to 2.49 s before and 2.33 to
+2.72 s after, on a host that withheld CPUs in all runs but the fastest.
+
 **Not built.** Keeping best and backup paths current while tables arrive would leave almost nothing
 after the last marker. It adds a write to shared memory for many of the 60M paths, to save a pass
 of about 0.5 core-seconds.
