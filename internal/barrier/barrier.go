@@ -27,6 +27,9 @@ const (
 	delayThreshold  = 10 * time.Second
 	clockProbeCount = 16
 	messageFrame    = 1
+	// lossTimeout is the time after which a machine whose kernel acknowledges nothing
+	// counts as lost. It equals the time in which TCP keepalives fail an idle connection.
+	lossTimeout = 150 * time.Second
 )
 
 // Options identify one machine of a group.
@@ -39,16 +42,13 @@ type Options struct {
 	Fingerprint string
 	// OnDelay, if not nil, is called after a wait of delayThreshold for a message of machine.
 	OnDelay func(machine int, step string)
-	// LossTimeout is the time after which a machine whose kernel acknowledges
-	// nothing counts as lost. With 0, that takes the kernel about 15 minutes.
-	LossTimeout time.Duration
 }
 
 // setLossTimeout is a Control function. Accepted connections inherit the option of their listener.
-func (o Options) setLossTimeout(_, _ string, raw syscall.RawConn) error {
+func setLossTimeout(_, _ string, raw syscall.RawConn) error {
 	var optionErr error
 	err := raw.Control(func(socket uintptr) {
-		optionErr = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(o.LossTimeout.Milliseconds()))
+		optionErr = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(lossTimeout.Milliseconds()))
 	})
 	return errors.Join(err, optionErr)
 }
@@ -95,7 +95,7 @@ func Join(ctx context.Context, options Options) (*Group, error) {
 }
 
 func (g *Group) dialLeader(ctx context.Context, endpoint netip.AddrPort, options Options) error {
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: options.Hosts[g.machine].AsSlice()}, Control: options.setLossTimeout}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: options.Hosts[g.machine].AsSlice()}, Control: setLossTimeout}
 	for {
 		connection, err := dialer.DialContext(ctx, "tcp4", endpoint.String())
 		if err == nil {
@@ -109,7 +109,7 @@ func (g *Group) dialLeader(ctx context.Context, endpoint netip.AddrPort, options
 }
 
 func (g *Group) acceptFollowers(ctx context.Context, endpoint netip.AddrPort, options Options) error {
-	listener, err := (&net.ListenConfig{Control: options.setLossTimeout}).Listen(ctx, "tcp4", endpoint.String())
+	listener, err := (&net.ListenConfig{Control: setLossTimeout}).Listen(ctx, "tcp4", endpoint.String())
 	if err != nil {
 		return err
 	}

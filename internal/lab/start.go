@@ -27,8 +27,6 @@ import (
 )
 
 const (
-	// machineLossTimeout equals the time in which TCP keepalives fail an idle connection.
-	machineLossTimeout = 150 * time.Second
 	// Labs use 127.N.0.0/16, with N from firstLoopbackNetwork.
 	firstLoopbackNetwork = 32
 	loopbackNetworkCount = 220
@@ -114,8 +112,7 @@ func (l *Lab) joinMachines(ctx context.Context) error {
 	fingerprint := sha256.Sum256(fmt.Append(text, l.options.Seed, l.options.Hosts, ports, string(l.options.Schedule)))
 	machines, err := barrier.Join(ctx, barrier.Options{
 		Hosts: l.options.Hosts, Machine: l.options.Machine, Port: ports.First, Fingerprint: fmt.Sprintf("%x", fingerprint),
-		OnDelay:     func(machine int, step string) { l.Logf("waiting for machine %d at step %q", machine, step) },
-		LossTimeout: machineLossTimeout,
+		OnDelay: func(machine int, step string) { l.Logf("waiting for machine %d at step %q", machine, step) },
 	})
 	if err != nil {
 		return err
