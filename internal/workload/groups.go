@@ -3,6 +3,7 @@ package workload
 import (
 	"slices"
 
+	"nsfr/internal/bgp"
 	"nsfr/internal/route"
 )
 
@@ -116,6 +117,28 @@ func (u *Universe) listMembers() {
 		u.members[positions[group]] = uint32(index)
 		positions[group]++
 	}
+}
+
+// encodeMembers encodes each group once for all feeds. Its prefixes are scattered
+// over the table, so gathering them costs a cache miss for almost every second one.
+func (u *Universe) encodeMembers() {
+	u.nlriBounds = make([]uint32, len(u.roles)+1)
+	for group := range uint32(len(u.roles)) {
+		u.memberNLRI = u.appendNLRI(u.memberNLRI, u.GetMembers(group))
+		u.nlriBounds[group+1] = uint32(len(u.memberNLRI))
+	}
+}
+
+func (u *Universe) appendNLRI(nlri []byte, indexes []uint32) []byte {
+	for _, index := range indexes {
+		nlri = bgp.AppendPrefix(nlri, u.prefixes[index])
+	}
+	return nlri
+}
+
+// getMemberNLRI returns the encoded prefixes of GetMembers(group).
+func (u *Universe) getMemberNLRI(group uint32) []byte {
+	return u.memberNLRI[u.nlriBounds[group]:u.nlriBounds[group+1]]
 }
 
 // GetGroupCount returns the number of groups.

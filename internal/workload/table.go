@@ -21,8 +21,9 @@ type Table struct {
 	containedGroups, changedGroups Bitset
 
 	// The remaining fields are scratch space.
-	attributes    Attributes
-	values, block []byte
+	attributes               Attributes
+	values, block, routeNLRI []byte
+	prefixes                 []route.Prefix
 }
 
 // NewTable returns the table of feed with every route at its Initial variant.
@@ -69,17 +70,22 @@ func (t *Table) SetVariant(index uint32, variant Variant) {
 // AppendRoute appends the UPDATE that announces or withdraws one route at variant.
 func (t *Table) AppendRoute(buffer []byte, index uint32, variant Variant) []byte {
 	universe := t.feed.Universe
-	prefixes := universe.prefixes[index : index+1]
 	if !t.feed.Announces(index, variant) {
-		return bgp.AppendWithdrawals(buffer, prefixes, bgp.MaxMessageLength)
+		return bgp.AppendWithdrawals(buffer, universe.prefixes[index:index+1], bgp.MaxMessageLength)
 	}
-	return t.appendGroup(buffer, universe.groupOf[index], variant, prefixes)
+	t.routeNLRI = bgp.AppendPrefix(t.routeNLRI[:0], universe.prefixes[index])
+	return t.appendGroup(buffer, universe.GetFamily(index), universe.groupOf[index], variant, t.routeNLRI)
 }
 
-// appendGroup announces prefixes, which all belong to group.
-func (t *Table) appendGroup(buffer []byte, group uint32, variant Variant, prefixes []route.Prefix) []byte {
+// appendGroup announces the prefixes in nlri, which all belong to group.
+func (t *Table) appendGroup(buffer []byte, family route.Family, group uint32, variant Variant, nlri []byte) []byte {
 	t.feed.getGroupAttributes(group, variant, &t.attributes)
-	return t.AppendAnnouncements(buffer, &t.attributes, prefixes)
+	block := t.encodeAttributes(&t.attributes)
+	if bgp.GetAnnouncementOverhead(family)+len(block)+len(nlri) <= bgp.MaxMessageLength {
+		return bgp.AppendAnnouncement(buffer, family, t.nextHops[family].AsSlice(), block, nlri)
+	}
+	t.prefixes, _ = bgp.DecodePrefixes(t.prefixes[:0], family, nlri) // This package has encoded nlri.
+	return bgp.AppendAnnouncements(buffer, t.nextHops[family], block, t.prefixes, bgp.MaxMessageLength)
 }
 
 // AppendAnnouncements appends UPDATEs that announce prefixes of one family with

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 
+	"nsfr/internal/bgp"
 	"nsfr/internal/route"
 )
 
@@ -26,12 +27,12 @@ type Transfer struct {
 	family route.Family
 	style  Style
 	// firstUnit and unitCount give the range of unit numbers.
-	firstUnit, unitCount uint32
-	order                permutation
-	position             uint32
-	prefixes             []route.Prefix
-	lookahead            [lookaheadSize]uint32
-	prefetched           []uint32
+	firstUnit, unitCount    uint32
+	order                   permutation
+	position                uint32
+	unitNLRI, unchangedNLRI []byte
+	lookahead               [lookaheadSize]uint32
+	prefetched              []uint32
 
 	// After Prepare, encoded holds all units and prepared describes the unit at
 	// each position. The units in outdated have changed since.
@@ -151,20 +152,25 @@ func (t *Transfer) getNextUnit(position uint32) uint32 {
 
 // prefetch loads what encoding units needs, in loops without other work, so that the cache misses overlap.
 func (t *Transfer) prefetch(units []uint32) {
-	universe, indexes := t.table.feed.Universe, t.prefetched[:0]
+	universe, offsets := t.table.feed.Universe, t.prefetched[:0]
+	var sum uint8
 	for _, unit := range units {
 		if t.style == Packed && t.table.mayHaveRoutes(unit) {
-			indexes = append(indexes, universe.GetMembers(unit)...)
+			offsets = append(offsets, universe.nlriBounds[unit])
+			sum += uint8(universe.memberBounds[unit])
 		} else if t.style == Unpacked && t.table.mayHaveRoutes(universe.groupOf[unit]) {
-			indexes = append(indexes, unit)
+			offsets = append(offsets, unit)
 		}
 	}
-	var sum uint8
-	for _, index := range indexes {
-		sum += universe.prefixes[index].Length
+	for _, offset := range offsets {
+		if t.style == Unpacked {
+			sum += uint8(universe.prefixes[offset].High) + universe.prefixes[offset].Length // They may be in two cache lines.
+		} else if int(offset) < len(universe.memberNLRI) {
+			sum += universe.memberNLRI[offset]
+		}
 	}
 	runtime.KeepAlive(sum)
-	t.prefetched = indexes
+	t.prefetched = offsets
 }
 
 func (t *Transfer) appendUnit(buffer []byte, unit uint32) (result []byte, routeCount int) {
@@ -174,8 +180,11 @@ func (t *Transfer) appendUnit(buffer []byte, unit uint32) (result []byte, routeC
 		if !t.table.mayHaveRoutes(unit) {
 			return buffer, 0
 		}
-		return t.appendMembers(buffer, unit, universe.GetMembers(unit))
+		return t.appendEncodedMembers(buffer, unit, universe.GetMembers(unit), universe.getMemberNLRI(unit))
 	case Unpacked:
+		if !t.table.mayHaveRoutes(universe.groupOf[unit]) {
+			return buffer, 0
+		}
 		return t.appendMembers(buffer, universe.groupOf[unit], []uint32{unit})
 	}
 	first, end := universe.GetRange(t.family)
@@ -197,19 +206,33 @@ func (t *Transfer) appendUnit(buffer []byte, unit uint32) (result []byte, routeC
 
 // appendMembers announces the routes of indexes, which belong to group, and packs the unchanged ones.
 func (t *Transfer) appendMembers(buffer []byte, group uint32, indexes []uint32) (result []byte, routeCount int) {
-	feed, isContained := t.table.feed, t.table.containedGroups.Has(group)
-	t.prefixes = t.prefixes[:0]
-	for _, index := range indexes {
-		switch variant := t.table.GetVariant(index); {
-		case variant == Initial && isContained:
-			t.prefixes = append(t.prefixes, feed.Universe.prefixes[index])
-		case variant != Initial && variant != Withdrawn:
-			buffer = t.table.AppendRoute(buffer, index, variant)
-			routeCount++
+	t.unitNLRI = t.table.feed.Universe.appendNLRI(t.unitNLRI[:0], indexes)
+	return t.appendEncodedMembers(buffer, group, indexes, t.unitNLRI)
+}
+
+// appendEncodedMembers is appendMembers for a caller that has the prefixes of indexes in nlri.
+func (t *Transfer) appendEncodedMembers(buffer []byte, group uint32, indexes []uint32, nlri []byte) (result []byte, routeCount int) {
+	unchangedCount := len(indexes)
+	if t.table.changedGroups.Has(group) {
+		// The unchanged prefixes in nlri[start:end] are yet to be copied.
+		unchanged, start, end := t.unchangedNLRI[:0], 0, 0
+		for _, index := range indexes {
+			next := end + bgp.GetPrefixSize(nlri[end])
+			if variant := t.table.GetVariant(index); variant != Initial {
+				unchanged, start = append(unchanged, nlri[start:end]...), next
+				unchangedCount--
+				if variant != Withdrawn {
+					buffer = t.table.AppendRoute(buffer, index, variant)
+					routeCount++
+				}
+			}
+			end = next
 		}
+		t.unchangedNLRI = append(unchanged, nlri[start:]...)
+		nlri = t.unchangedNLRI
 	}
-	if len(t.prefixes) > 0 {
-		buffer = t.table.appendGroup(buffer, group, Initial, t.prefixes)
+	if unchangedCount == 0 || !t.table.containedGroups.Has(group) {
+		return buffer, routeCount
 	}
-	return buffer, routeCount + len(t.prefixes)
+	return t.table.appendGroup(buffer, t.family, group, Initial, nlri), routeCount + unchangedCount
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // Universe is the numbered set of all prefixes of a run. Indexes follow address
-// order, IPv4 first. It takes about 50 bytes for each prefix.
+// order, IPv4 first. It takes about 55 bytes for each prefix.
 type Universe struct {
 	Spec Spec
 	// Notes says which parts of the input files are not used.
@@ -35,6 +35,9 @@ type Universe struct {
 	memberBounds []uint32
 	roles        []role
 	groupSeed    uint64
+	// memberNLRI holds the encoded prefixes of group g at nlriBounds[g]:nlriBounds[g+1].
+	memberNLRI []byte
+	nlriBounds []uint32
 
 	// recorded holds the tables of the MRT dumps, largest first.
 	recorded []*recordedTable
@@ -68,6 +71,7 @@ func NewUniverse(spec Spec) (*Universe, error) {
 		universe.index = newPrefixIndex(universe.prefixes)
 	}
 	universe.listMembers()
+	universe.encodeMembers()
 	return universe, nil
 }
 
