@@ -27,12 +27,27 @@ func EncodeNode(value any) (*yaml.Node, error) {
 	}
 	var encoder encoder
 	node := encoder.encode(reflect.ValueOf(value))
-	return node, encoder.err
+	return node, cmp.Or(encoder.err, encoder.fillScalarNodes())
 }
 
 // encoder keeps the first error.
 type encoder struct {
 	err error
+	// scalarNodes are empty until fillScalarNodes encodes scalars into them.
+	scalars     []any
+	scalarNodes []*yaml.Node
+}
+
+// fillScalarNodes calls the library once, because each call allocates an emitter and a parser.
+func (e *encoder) fillScalarNodes() error {
+	var sequence yaml.Node
+	if err := sequence.Encode(e.scalars); err != nil {
+		return err
+	}
+	for index, node := range e.scalarNodes {
+		*node = *sequence.Content[index]
+	}
+	return nil
 }
 
 func (e *encoder) encode(value reflect.Value) *yaml.Node {
@@ -52,7 +67,7 @@ func (e *encoder) encode(value reflect.Value) *yaml.Node {
 		node.SetString(string(text))
 		e.err = cmp.Or(e.err, err)
 	case isCustom || IsScalarType(value.Type()):
-		e.err = cmp.Or(e.err, node.Encode(value.Interface()))
+		e.scalars, e.scalarNodes = append(e.scalars, value.Interface()), append(e.scalarNodes, node)
 	case value.Kind() == reflect.Slice:
 		node.Kind = yaml.SequenceNode
 		for _, item := range value.Seq2() {
