@@ -9,8 +9,8 @@
 // when its input closes.
 //
 // The child has one sender goroutine, one receiver goroutine and one BFD engine
-// for each router. A probe carries its flow, sequence number and send time, so
-// sender and receiver share no state and may be on different machines. The child
+// for every few routers. A probe carries its flow, sequence number and send time,
+// so sender and receiver share no state and may be on different machines. The child
 // sends finished results continuously, so its heap does not grow with the run.
 //
 // A stall of this process is not mistaken for a router's: a stalled sender skips
@@ -60,7 +60,8 @@ const noNeighbor = -1
 // settings is the first value that the parent sends.
 type settings struct {
 	Machine int
-	Links   []linkSettings
+	// Links lists the links of each router consecutively.
+	Links []linkSettings
 }
 
 // request has exactly one field set, and gets one reply.

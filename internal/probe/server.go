@@ -23,6 +23,9 @@ const (
 	// messageQueueCapacity covers many changes of every BFD session of a machine,
 	// so that a slow parent does not block a BFD engine.
 	messageQueueCapacity = 1 << 15
+	// minEngineLinkCount links share a BFD engine, and so its wakeups. More would
+	// make a cycle long enough to delay the probes.
+	minEngineLinkCount = 200
 )
 
 // server is the state of the child.
@@ -77,13 +80,13 @@ func Serve(input io.Reader, output io.Writer) error {
 }
 
 func (s *server) start(ctx context.Context, allSettings []linkSettings) (err error) {
-	engines := map[string]*bfd.Engine{}
+	var engine *bfd.Engine
+	var firstLinkIndex int
 	sockets := map[netip.AddrPort]*socket{}
-	for _, settings := range allSettings {
-		if engines[settings.Router] == nil {
-			engine := bfd.NewEngine()
-			engines[settings.Router] = engine
-			s.goroutines.Go(func() { engine.Run(ctx) })
+	for index, settings := range allSettings {
+		// The links of a router may share sockets, and therefore need the same engine.
+		if index == 0 || index-firstLinkIndex >= minEngineLinkCount && settings.Router != allSettings[index-1].Router {
+			engine, firstLinkIndex = s.startEngine(ctx), index
 		}
 		local := settings.Packets.Local
 		if sockets[local] == nil {
@@ -91,7 +94,7 @@ func (s *server) start(ctx context.Context, allSettings []linkSettings) (err err
 				return err
 			}
 		}
-		opened, err := sockets[local].addLink(settings, engines[settings.Router], func(event record.BFDEvent) { s.messages <- message{BFD: &event} })
+		opened, err := sockets[local].addLink(settings, engine, func(event record.BFDEvent) { s.messages <- message{BFD: &event} })
 		if err != nil {
 			return fmt.Errorf("link %s/%s: %w", settings.Router, settings.Port, err)
 		}
@@ -103,6 +106,12 @@ func (s *server) start(ctx context.Context, allSettings []linkSettings) (err err
 	s.goroutines.Go(func() { s.receiver.run(ctx) })
 	s.goroutines.Go(func() { runEvery(ctx, resultInterval, func() { s.sendResults(false) }) })
 	return nil
+}
+
+func (s *server) startEngine(ctx context.Context) *bfd.Engine {
+	engine := bfd.NewEngine()
+	s.goroutines.Go(func() { engine.Run(ctx) })
+	return engine
 }
 
 // sendResults sends the finished flows together with their arrivals, so that no
