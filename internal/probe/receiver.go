@@ -17,8 +17,11 @@ const (
 	// The receiver polls, because arrival times come from the kernel and a wakeup
 	// for each probe would cost more than the probe. It reads a socket that was
 	// empty only on every idlePollRatio-th poll.
-	pollInterval  = 5 * time.Millisecond
-	idlePollRatio = 4
+	minPollInterval = 5 * time.Millisecond
+	maxPollInterval = 20 * time.Millisecond
+	idlePollRatio   = 4
+	// maxProbeRate is the number of probes per second at which a socket fills between two polls.
+	maxProbeRate = 256_000
 	// maxQueuedProbeSize bounds what the kernel charges a socket for one probe.
 	maxQueuedProbeSize = 1280
 	// delayIncreaseThreshold is the increase in transit time that starts a new record.Arrival.
@@ -31,6 +34,7 @@ type receiver struct {
 	sockets []*socket
 	// socketCapacity is a lower bound of the number of probes that fill a socket.
 	socketCapacity int
+	pollInterval   time.Duration
 
 	mutex        sync.Mutex
 	reader       *udpbatch.Reader
@@ -53,8 +57,10 @@ type run struct {
 }
 
 func newReceiver(machine int, sockets []*socket) *receiver {
+	capacity := getSocketCapacity()
 	return &receiver{
-		machine: machine, sockets: sockets, socketCapacity: getSocketCapacity(),
+		machine: machine, sockets: sockets, socketCapacity: capacity,
+		pollInterval: min(max(time.Duration(capacity)*time.Second/maxProbeRate, minPollInterval), maxPollInterval),
 		reader:       udpbatch.NewReader(udpbatch.AllocateBuffers(receiveBatchSize, maxDatagramSize)),
 		previousPoll: record.Now(), runs: map[runKey]run{},
 	}
@@ -72,7 +78,7 @@ func getSocketCapacity() int {
 
 func (r *receiver) run(ctx context.Context) {
 	pollCount := 0
-	runEvery(ctx, pollInterval, func() {
+	runEvery(ctx, r.pollInterval, func() {
 		pollCount++
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -89,7 +95,7 @@ func (r *receiver) poll(includesIdle bool) {
 		}
 	}
 	now := record.Now()
-	if due := r.previousPoll.Add(pollInterval); overflowed || now.Sub(due) > stallThreshold {
+	if due := r.previousPoll.Add(r.pollInterval); overflowed || now.Sub(due) > stallThreshold {
 		r.finished.Stalls = append(r.finished.Stalls, record.Stall{Machine: r.machine, Start: min(due, now), End: now, Overflowed: overflowed})
 	}
 	r.previousPoll = now
