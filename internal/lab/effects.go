@@ -25,12 +25,28 @@ type effectSet struct {
 	mutex     sync.Mutex
 	effects   []*record.Fault
 	changedAt time.Time
+	// added, unless nil, is closed by the next call of add.
+	added chan struct{}
 }
 
 func (s *effectSet) add(effect *record.Fault) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.effects = append(s.effects, effect)
+	if s.added != nil {
+		close(s.added)
+		s.added = nil
+	}
+}
+
+// watchAddition returns a channel that is closed when the next fault is added.
+func (s *effectSet) watchAddition() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.added == nil {
+		s.added = make(chan struct{})
+	}
+	return s.added
 }
 
 func (s *effectSet) remove(effect *record.Fault) {

@@ -77,30 +77,41 @@ func (r *Router) recordCardStatuses(ctx context.Context) {
 }
 
 func (r *Router) monitorProcessors(ctx context.Context) error {
-	interval := max(statusInterval, 3*getPollInterval(r.lab.Routers))
+	interval := max(statusInterval, 3*getPollInterval(r.lab.Routers)).Truncate(faultStatusInterval)
 	// A random phase keeps the requests to a machine's routers from coinciding.
-	if err := wait.Sleep(ctx, rand.N(faultStatusInterval)); err != nil {
-		return err
-	}
-	for sampledAt := time.Now().Add(-rand.N(interval)); ; {
-		if err := wait.Sleep(ctx, faultStatusInterval); err != nil {
+	for delay := rand.N(interval); ; {
+		if err := r.waitForNextSample(ctx, faultStatusInterval, time.After(delay)); err != nil {
 			return err
 		}
-		if r.effects.isRecent(faultWatchPeriod) || time.Since(sampledAt)+faultStatusInterval > interval {
-			sampledAt = time.Now()
-			r.recordStatus(ctx)
-			r.recordSpeakerLogs()
-		}
+		start := time.Now()
+		r.recordStatus(ctx)
+		r.recordSpeakerLogs()
+		delay = max(interval-time.Since(start), faultStatusInterval)
 	}
 }
 
 func (r *Router) monitorCards(ctx context.Context) error {
 	for {
-		if err := wait.Sleep(ctx, statusInterval); err != nil {
+		if err := r.waitForNextSample(ctx, statusInterval, nil); err != nil {
 			return err
 		}
-		if r.effects.isRecent(faultWatchPeriod) {
-			r.recordCardStatuses(ctx)
-		}
+		r.recordCardStatuses(ctx)
+	}
+}
+
+// waitForNextSample waits for faultInterval if the router has a recent fault. Otherwise
+// it waits until timeout, which may be nil, or until at most faultInterval after the next fault.
+func (r *Router) waitForNextSample(ctx context.Context, faultInterval time.Duration, timeout <-chan time.Time) error {
+	added := r.effects.watchAddition()
+	if r.effects.isRecent(faultWatchPeriod) {
+		return wait.Sleep(ctx, faultInterval)
+	}
+	select {
+	case <-added:
+		return wait.Sleep(ctx, rand.N(faultInterval))
+	case <-timeout:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
