@@ -30,11 +30,12 @@ type Attributes struct {
 
 // reset empties the attributes and keeps the capacity of their slices.
 func (a *Attributes) reset() {
-	*a = Attributes{
-		ASPath: a.ASPath[:0], ASSet: a.ASSet[:0],
-		Communities: a.Communities[:0], LargeCommunities: a.LargeCommunities[:0],
-		Aggregator: a.Aggregator[:0], ExtendedCommunities: a.ExtendedCommunities[:0],
-	}
+	// A composite literal would be built on the stack and then copied, which stalls the CPU.
+	a.Origin, a.MED, a.LocalPreference = 0, 0, 0
+	a.HasMED, a.HasLocalPreference, a.AtomicAggregate = false, false, false
+	a.ASPath, a.ASSet = a.ASPath[:0], a.ASSet[:0]
+	a.Communities, a.LargeCommunities = a.Communities[:0], a.LargeCommunities[:0]
+	a.Aggregator, a.ExtendedCommunities = a.Aggregator[:0], a.ExtendedCommunities[:0]
 }
 
 // Digest is a 16-bit hash of path attributes. It covers ORIGIN, AS_PATH, MED,

@@ -106,14 +106,10 @@ func (t *Table) encodeAttributes(attributes *Attributes) []byte {
 	for _, community := range attributes.LargeCommunities {
 		values = appendNumbers(values, community[:])
 	}
-	view := bgp.Attributes{
-		Origin:              bgp.Origin(attributes.Origin),
-		ASPath:              values[:pathEnd],
-		Communities:         values[pathEnd:communitiesEnd],
-		LargeCommunities:    values[communitiesEnd:],
-		Aggregator:          attributes.Aggregator,
-		ExtendedCommunities: attributes.ExtendedCommunities,
-	}
+	var view bgp.Attributes // It is no composite literal, for the reason that Attributes.reset gives.
+	view.Origin, view.ASPath = bgp.Origin(attributes.Origin), values[:pathEnd]
+	view.Communities, view.LargeCommunities = values[pathEnd:communitiesEnd], values[communitiesEnd:]
+	view.Aggregator, view.ExtendedCommunities = attributes.Aggregator, attributes.ExtendedCommunities
 	if attributes.HasMED {
 		view.SetMED(attributes.MED)
 	}
