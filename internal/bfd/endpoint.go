@@ -35,7 +35,7 @@ type endpoint struct {
 }
 
 func openEndpoint(local netip.AddrPort) (*endpoint, error) {
-	options := udpbatch.Options{BufferSize: socketBufferSize, TTL: requiredTTL, Metadata: true, Unfragmented: true, Polled: true}
+	options := udpbatch.Options{BufferSize: socketBufferSize, TTL: requiredTTL, Metadata: true, Polled: true}
 	receiver, err := udpbatch.Listen(local, options)
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func (e *endpoint) openSender(remote netip.AddrPort) (*udpbatch.Conn, error) {
 	var err error
 	for attempt := 0; e.standardSender == nil && attempt < sourcePortAttemptCount; attempt++ {
 		source := netip.AddrPortFrom(e.receiver.LocalAddress().Addr(), uint16(firstSourcePort+rand.N(sourcePortCount)))
-		e.standardSender, err = udpbatch.Listen(source, udpbatch.Options{TTL: requiredTTL, Unfragmented: true, Polled: true})
+		e.standardSender, err = udpbatch.Listen(source, udpbatch.Options{TTL: requiredTTL, Polled: true})
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			break
 		}

@@ -31,9 +31,6 @@ type Options struct {
 	TTL int
 	// Metadata fills Message.TTL and Message.ReceivedAt.
 	Metadata bool
-	// Unfragmented drops an IPv4 datagram that exceeds the interface's MTU. The kernel
-	// then needs no fragment identifier, whose counters all CPUs share (RFC 6864).
-	Unfragmented bool
 	// Polled keeps the socket out of Go's network poller, so that a datagram
 	// does not wake the process. Reader.Read cannot wait for such a socket.
 	Polled bool
@@ -110,9 +107,6 @@ func (o Options) apply(socket int, isIPv4 bool) error {
 	setOption(unix.SOL_SOCKET, unix.SO_RCVBUF, o.BufferSize)
 	setOption(unix.SOL_SOCKET, unix.SO_SNDBUF, o.BufferSize)
 	setOption(level, sendTTL, o.TTL)
-	if o.Unfragmented && isIPv4 {
-		setOption(level, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
-	}
 	if o.Metadata {
 		setOption(level, receiveTTL, 1)
 		setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
