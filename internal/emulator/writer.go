@@ -1,14 +1,12 @@
 package emulator
 
 import (
-	"io"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"nsfr/internal/bgp"
-	"nsfr/internal/rawconn"
 	"nsfr/internal/route"
 	"nsfr/internal/wakeup"
 	"nsfr/internal/workload"
@@ -32,7 +30,6 @@ var writeBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, bgp.Ma
 type writer struct {
 	speaker *Speaker
 	session *connection
-	socket  io.Writer
 	wakeups wakeup.Signal
 
 	// adjRIBOut.mutex guards these fields.
@@ -54,7 +51,7 @@ type writer struct {
 
 // newWriter requires Speaker.mutex.
 func (s *Speaker) newWriter(session *connection) *writer {
-	created := &writer{speaker: s, session: session, socket: rawconn.Wrap(session.socket), owedTables: session.families, wakeups: wakeup.New()}
+	created := &writer{speaker: s, session: session, owedTables: session.families, wakeups: wakeup.New()}
 	behavior := s.GetBehavior()
 	created.preamble = buildFaultyUpdates(&s.config, behavior)
 	if behavior.EchoRoutes {
@@ -122,7 +119,7 @@ func (w *writer) writeOnce(behavior *Behavior) (size int, err error) {
 	var isTableEncoded bool
 	*buffer, isTableEncoded = w.fillBuffer((*buffer)[:0], behavior)
 	if len(*buffer) > 0 {
-		if size, err = w.socket.Write(*buffer); err != nil {
+		if size, err = w.session.socket.Write(*buffer); err != nil {
 			return size, err
 		}
 		w.speaker.sentBytes.Add(int64(size))
