@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"cmp"
+	"encoding/binary"
+	"fmt"
 	"time"
 
 	"nsfr/internal/configstore"
@@ -117,6 +119,30 @@ type Message struct {
 	// proves that State is more recent than that moment.
 	Echo           Stamp
 	ReplyRequested bool
+}
+
+// Encode returns the fields of value in order, as big-endian integers.
+func Encode[T Message | Record](value T) []byte {
+	encoded, err := binary.Append(nil, binary.BigEndian, &value)
+	if err != nil {
+		panic(err) // Both types have a fixed size.
+	}
+	return encoded
+}
+
+// Decode is the inverse of Encode. It rejects values that are out of range.
+func Decode[T interface {
+	Message | Record
+	isValid() bool
+}](encoded []byte) (T, error) {
+	var value, zero T
+	if size, err := binary.Decode(encoded, binary.BigEndian, &value); err != nil || size != len(encoded) {
+		return zero, fmt.Errorf("%T has %d bytes, expected %d", value, len(encoded), binary.Size(value))
+	}
+	if !value.isValid() {
+		return zero, fmt.Errorf("%T has a slot, role or cause out of range: %x", value, encoded)
+	}
+	return value, nil
 }
 
 func (r Record) isValid() bool {
