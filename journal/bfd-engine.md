@@ -23,6 +23,16 @@ The cost is that a Down signaled by the neighbor waits for the next cycle. A one
 detects, took 185 ms. A first handshake would take one cycle for each step, so after a change of state the engine
 reads after 4, 8, 16 and 32 ms.
 
+## Cheaper cycles in a dense fleet
+
+Nothing here was adopted. [fleet-density.md](fleet-density.md) describes the fleet of 25 routers.
+
+| Option | Result |
+| --- | --- |
+| `IP_PMTUDISC_PROBE`, so that the kernel draws no fragment identifier (commit 8e4a217) | That function was 2 to 4% of the profiles. Without it, fast paths took 81 to 86% of a core against 74 to 88%, in three runs each. |
+| Transmit times rounded to a grid that all processes share, so that their timers fire together | Fast paths took 138 to 150% without a grid (three runs), 133% with 5 ms (one) and 134 to 141% with 12 ms (two), on a busy guest. It would leave the jitter at most three values. |
+| One endpoint for all emulated neighbors of a card, so that segmentation offload carries their packets as one | Not built. It is the only way found to cut the kernel's cost for each packet. But sessions would need configured discriminators, and the card would do less work than with real neighbors. |
+
 ## Not done
 
 A `timerfd` in place of the Go timer would spare the runtime's monitor thread its wakeups. But that thread sleeps

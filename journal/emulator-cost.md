@@ -67,6 +67,24 @@ hitting old blocks, and cut the series into pieces too small to keep. It now dec
 Writing a burst costs as much as reading it at 672 neighbors, because nearly every change is a TCP segment of its own.
 Batching them would also lighten the router's load, so that stays.
 
+## Resending 58 tables
+
+In the first seconds of a full edge router's recovery among 25 routers on 8 CPUs, the lab process took a quarter of the machine.
+Half of that was encoding, and half of the encoding was gathering each group's prefixes from a table of 24 MB. The universe now
+holds them encoded and in group order, in 4 MB, so a packed feed copies them.
+
+`go test ./internal/workload -bench Resend` encodes 58 feeds of 1M routes after 100,000 changes. On 8 CPUs of a guest that ran nothing else, the builds ran in turn:
+
+| Build | First comparison | Second comparison, on a contended host |
+| --- | --- | --- |
+| Before | 0.97, 0.94 and 0.74 s | |
+| Groups encoded once | | 0.78, 0.76 and 0.76 s |
+| Also, attribute structures filled in place | 0.51, 0.53 and 0.53 s | 0.74, 0.75 and 0.47 s |
+
+Together they save over 40%. The second comparison is too noisy to divide that between them. The copies that the second change removed were 10% of a
+profile. What remains is about 300 ns for each of 14M UPDATEs, mostly for generating and encoding attributes. Storing those would
+take 8 MB for each feed.
+
 ## Churn at 500,000 changes/s
 
 Aiming half of the changes at best paths means comparing 60 paths for each. One goroutine that drew and applied changes

@@ -29,6 +29,55 @@ Under a steady burst, Go's monitor threads made a third of all context switches.
 | `GOMAXPROCS=1` for processors | 10% less CPU time. Not adopted, because a recovery needs the cores. |
 | Each router pinned to one CPU | 10 to 33% less. Not adopted, for the same reason. |
 
+## The constant cost of 25 routers
+
+One machine of `examples/fleet-400.yaml` was reproduced as 25 routers with 6 probe flows and a config writer, on 8 CPUs of
+a 32-vCPU EPYC guest. CPU time and context switches come from each thread's `schedstat`. **The attempt to lower the total
+failed:** idle, it was 158, 160 and 187% of a core before, and 157, 178 and 187% with all changes below.
+
+These are medians of three runs before the changes, on a guest that ran nothing else. The idle fleet had 5,000 prefixes,
+and the one under a burst 100,000. On a guest whose other cores were busy, the totals were about 300 and 700%.
+
+| Threads | Idle: % of a core | Switches a second | Burst: % of a core | Switches a second |
+| --- | --- | --- | --- | --- |
+| Cards, fast path | 76 | 10,900 | 85 | 11,300 |
+| Cards, other | 20 | 5,200 | 121 | 23,900 |
+| Processors | 25 | 5,500 | 192 | 28,500 |
+| Probe process | 28 | 1,500 | 32 | 1,600 |
+| Lab process and stall monitor | 11 | 2,300 | 93 | 10,300 |
+
+In a profile, a fast path spends 37% on BFD, 24% on forwarding, 10% on heartbeats and 21% on sleeping and waking. Four fifths
+of it are in the kernel. Two thirds of the probe process are the neighbors' BFD, and not probes. An idle card's other threads
+do little but heartbeats. So BFD is about 35% of the idle total, heartbeats 25% and the 6 flows 20%.
+
+**The floor.** 200 BFD timers, 5,400 hops of probes, two threads for each process's heartbeats, and the lab's timers need
+about 12,700 wakeups a second, which is half of those measured. Most of the others are heartbeats that arrive one by one, and
+the threads that Go wakes for them. 69,000 BFD packets a second take 0.4 cores at the probe process's batched cost of 5.6 µs.
+
+Each change was applied to the old code without others to the same threads, for three runs. Speed drifted by up to 20%
+between runs, so CPU time is given relative to the processors' heartbeat threads, whose code did not change.
+
+| Change | Effect by itself |
+| --- | --- |
+| One BFD engine for 200 emulated links, instead of one for each router | Probe process: from 1,450 to 1,580 switches a second to 1,300 to 1,360. Relative CPU time 7.6 to 7.8, from 7.3 to 8.1. |
+| Probe sockets polled every 20 ms instead of 5, if their buffers allow it | 1,450 switches, and 7.7 to 7.9 |
+| Both, with all other changes | 920 to 1,010 switches, and 6.8 to 6.9. Under a burst, 27 to 30% of a core instead of 32 to 35%. |
+| Status monitors that a fault wakes, and that do not poll for one | Lab process: from 1,720 to 1,940 switches to 1,540 to 1,840, which is within the noise |
+| One call of the YAML library for all scalars | Not visible in the lab's total. `nsfr lab generate --routers 400` takes 8.8 to 9.4 s of user time instead of 11.6 to 13.7. |
+| **Removed:** heartbeats encoded without reflection (commit 81caeae) | A card's other threads: 4.9 to 5.2, from 5.4 to 5.7. That is 1% of the total, for a second list of the fields. |
+| **Removed:** raw system calls for the speakers' writes (commit 2c52d35) | None. Under a burst the lab process took 93 to 97% of a core, against 92 to 104%. |
+
+[bfd-engine.md](bfd-engine.md) has the trials with BFD. The following settings were switched back and forth on a running
+fleet. None was adopted.
+
+| Setting | Effect on the total | Why not |
+| --- | --- | --- |
+| Fast paths and probe process confined to 2 of the 8 CPUs | Idle 4 to 10% less, and 3 to 9% under a burst (three runs). About 20% on the busy guest, idle. | On a slower machine BFD and forwarding would saturate those CPUs. |
+| The same with 4 CPUs | 4 to 9%, and 1 to 7% | Not tried on the fleet's machines |
+| `SCHED_BATCH` for all other threads | Under a burst, about 10% fewer switches and 4% less CPU time (two samples, busy guest) | Within the noise, and it delays every wakeup |
+| A timer slack of 10 ms for Go's monitor threads | Under a burst, 4,000 fewer switches and 1% less CPU time (the same) | It delays the handoff after a blocking system call. |
+| Nice 8 instead of 15 for the processors of the killed router | The network recovered in 12.3 to 19.3 s, against 11.7 to 19.9 s (1M prefixes, four kills each, busy guest) | No gain |
+
 ## A kill during a burst, on 48 routers
 
 | Step | Longest probe gap | False BFD failures |
