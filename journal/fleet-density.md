@@ -63,7 +63,7 @@ between runs, so CPU time is given relative to the processors' heartbeat threads
 | Probe sockets polled every 20 ms instead of 5, if their buffers allow it | 1,450 switches, and 7.7 to 7.9 |
 | Both, with all other changes | 920 to 1,010 switches, and 6.8 to 6.9. Under a burst, 27 to 30% of a core instead of 32 to 35%. |
 | Status monitors that a fault wakes, and that do not poll for one | Lab process: from 1,720 to 1,940 switches to 1,540 to 1,840, which is within the noise |
-| One call of the YAML library for all scalars | Not visible in the lab's total. `nsfr lab generate --routers 400` takes 8.8 to 9.4 s of user time instead of 11.6 to 13.7. |
+| One call of the YAML library for all scalars | Not visible in the lab's total. `nsfr lab generate --routers 400` takes 8.8 to 9.4 s of user time instead of 11.6 to 13.7. That version left map keys unsorted. The fix adds a call for each map, and was not timed. |
 | **Removed:** heartbeats encoded without reflection (commit 81caeae) | A card's other threads: 4.9 to 5.2, from 5.4 to 5.7. That is 1% of the total, for a second list of the fields. |
 | **Removed:** raw system calls for the speakers' writes (commit 2c52d35) | None. Under a burst the lab process took 93 to 97% of a core, against 92 to 104%. |
 

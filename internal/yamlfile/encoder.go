@@ -47,6 +47,7 @@ func (e *encoder) fillScalarNodes() error {
 	for index, node := range e.scalarNodes {
 		*node = *sequence.Content[index]
 	}
+	e.scalars, e.scalarNodes = nil, nil
 	return nil
 }
 
@@ -66,7 +67,9 @@ func (e *encoder) encode(value reflect.Value) *yaml.Node {
 		text, err := marshaler.MarshalText()
 		node.SetString(string(text))
 		e.err = cmp.Or(e.err, err)
-	case isCustom || IsScalarType(value.Type()):
+	case isCustom:
+		e.err = cmp.Or(e.err, node.Encode(value.Interface()))
+	case IsScalarType(value.Type()):
 		e.scalars, e.scalarNodes = append(e.scalars, value.Interface()), append(e.scalarNodes, node)
 	case value.Kind() == reflect.Slice:
 		node.Kind = yaml.SequenceNode
@@ -86,6 +89,7 @@ func (e *encoder) encodeMapEntries(value reflect.Value) []*yaml.Node {
 	for key, item := range value.Seq2() {
 		entries = append(entries, []*yaml.Node{e.encode(key), e.encode(item)})
 	}
+	e.err = cmp.Or(e.err, e.fillScalarNodes()) // Sorting needs the text of the keys.
 	slices.SortFunc(entries, func(a, b []*yaml.Node) int { return cmp.Compare(a[0].Value, b[0].Value) })
 	return slices.Concat(entries...)
 }
