@@ -89,6 +89,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.watchCards)
 		tasks.Go(a.watchPorts)
 		tasks.Go(a.takeover.run)
+		tasks.Go(func() { p.lowerPriorityAfterRecovery(a) })
 		tasks.Go(func() { a.publishCheckpoints(p.node) })
 	}
 	<-ctx.Done()

@@ -7,15 +7,14 @@ import (
 	"nsfr/internal/fastpath"
 	"nsfr/internal/heartbeat"
 	"nsfr/internal/redundancy"
-	"nsfr/internal/scheduling"
 )
 
-// startHeartbeatThread lowers the priority of the whole process, except for a new
-// thread that runs sender until stop is called.
-func startHeartbeatThread() (sender *heartbeat.Sender, stop func() error, err error) {
+// startHeartbeatThread runs sender until stop is called. threadIDs holds the
+// thread that does nothing else, in a build that has one.
+func startHeartbeatThread() (sender *heartbeat.Sender, threadIDs []int, stop func() error, err error) {
 	loop, err := fastpath.NewLoop()
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	sender = heartbeat.NewSender(redundancy.HeartbeatTimers, loop.Wake)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -25,12 +24,8 @@ func startHeartbeatThread() (sender *heartbeat.Sender, stop func() error, err er
 		cancel()
 		return errors.Join(<-result, loop.Close())
 	}
-	var exemptThreadIDs []int
 	if fastpath.CanDetach {
-		exemptThreadIDs = append(exemptThreadIDs, <-detached)
+		threadIDs = append(threadIDs, <-detached)
 	}
-	if err := scheduling.LowerProcessPriority(scheduling.BulkNice, exemptThreadIDs...); err != nil {
-		return nil, nil, errors.Join(err, stop())
-	}
-	return sender, stop, nil
+	return sender, threadIDs, stop, nil
 }

@@ -34,6 +34,7 @@ import (
 	"nsfr/internal/failpoint"
 	"nsfr/internal/policy"
 	"nsfr/internal/redundancy"
+	"nsfr/internal/scheduling"
 	"nsfr/internal/session"
 	"nsfr/internal/wakeup"
 )
@@ -72,6 +73,8 @@ type processor struct {
 	logger   *slog.Logger
 	endpoint *fabric.Endpoint
 	node     *redundancy.Node
+	// heartbeatThreadIDs are exempt from changes of the process's priority.
+	heartbeatThreadIDs []int
 	// parsed spares a commit from parsing its text and the previous one again.
 	parsed config.Cache
 	// viewChanged is signaled when the node's view changes.
@@ -91,11 +94,14 @@ type processor struct {
 func Run(ctx context.Context, options Options) (err error) {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
 	debug.SetGCPercent(garbagePercent)
-	heartbeats, stopHeartbeats, err := startHeartbeatThread()
+	heartbeats, heartbeatThreadIDs, stopHeartbeats, err := startHeartbeatThread()
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, stopHeartbeats()) }()
+	if err := scheduling.LowerProcessPriority(recoveryNice, heartbeatThreadIDs...); err != nil {
+		return err
+	}
 	failpoint.SetDirectory(options.StateDirectory)
 	member := fabric.ProcessorMember(options.Slot)
 	endpoint, err := fabric.Listen(options.Chassis, member, options.Credentials)
@@ -104,7 +110,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer endpoint.Close()
 
-	p := &processor{slot: options.Slot, logger: options.Logger, endpoint: endpoint, viewChanged: wakeup.New(), configFailed: wakeup.New()}
+	p := &processor{
+		slot: options.Slot, logger: options.Logger, endpoint: endpoint, heartbeatThreadIDs: heartbeatThreadIDs,
+		viewChanged: wakeup.New(), configFailed: wakeup.New(),
+	}
 	p.node, err = redundancy.NewNode(redundancy.Options{
 		Endpoint:        endpoint,
 		StateDirectory:  options.StateDirectory,

@@ -24,6 +24,8 @@ type takeover struct {
 	// changed is signaled when a neighbor connects or finishes.
 	changed  wakeup.Signal
 	complete [route.FamilyCount]atomic.Bool
+	// converged is closed once the cards hold the result of the recovery.
+	converged chan struct{}
 	// lastEstablishedAt is kept by the sessions, which connect before run starts.
 	lastEstablishedAt atomic.Pointer[time.Time]
 	// machines are set by begin and then belong to run.
@@ -35,7 +37,7 @@ type takeover struct {
 }
 
 func newTakeover(a *active) *takeover {
-	t := &takeover{active: a, changed: wakeup.New(), status: api.Recovery{InProgress: true, StartedAt: time.Now()}}
+	t := &takeover{active: a, changed: wakeup.New(), converged: make(chan struct{}), status: api.Recovery{InProgress: true, StartedAt: time.Now()}}
 	t.recordEvent(api.EventEpochWon)
 	return t
 }
@@ -96,6 +98,7 @@ func (t *takeover) run() {
 		return
 	}
 	t.recordEvent(api.EventFIBConverged)
+	close(t.converged)
 	t.mutex.Lock()
 	t.status.InProgress, t.status.EndedAt = false, time.Now()
 	t.active.logger.Info("recovery complete", "seconds", t.status.EndedAt.Sub(t.status.StartedAt).Seconds())

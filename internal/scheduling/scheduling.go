@@ -1,6 +1,6 @@
 // Package scheduling sets the Linux scheduling priority and CPU affinity of
-// this process, so that bulk work yields to forwarding and BFD. Only
-// ThreadPriority uses a privilege, if the process has it.
+// this process, so that bulk work yields to forwarding and BFD. Only raising a
+// priority uses a privilege, if the process has it.
 //
 // Linux keeps both settings for each thread, and a new thread or child process
 // inherits them from the thread that creates it. An unprivileged process cannot
@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// BulkNice is the nice value of route processors and feed generators.
+// BulkNice is the nice value of feed generators, and of a route processor after its recovery.
 const BulkNice = 15
 
 // ShortTimeSlice lets a thread that a packet or timer wakes preempt bulk work
@@ -34,12 +34,18 @@ const ShortTimeSlice = 500 * time.Microsecond
 // of this process, except exemptThreadIDs. A thread whose nice value is already
 // higher keeps it.
 func LowerProcessPriority(nice int, exemptThreadIDs ...int) error {
-	return forEachThread(func(threadID int) error {
-		if slices.Contains(exemptThreadIDs, threadID) {
-			return nil
-		}
-		return lowerPriority(threadID, nice)
-	})
+	return forEachThread(func(threadID int) error { return lowerPriority(threadID, nice) }, exemptThreadIDs...)
+}
+
+// LowerProcessPriorityTemporarily is LowerProcessPriority. restore gives the same
+// threads the caller's previous nice value, if the process may raise its priority.
+func LowerProcessPriorityTemporarily(nice int, exemptThreadIDs ...int) (restore func(), err error) {
+	previous, _ := readNice(callingThread) // It cannot fail for the caller.
+	return func() {
+		_ = forEachThread(func(threadID int) error {
+			return unix.Setpriority(unix.PRIO_PROCESS, threadID, previous)
+		}, exemptThreadIDs...)
+	}, LowerProcessPriority(nice, exemptThreadIDs...)
 }
 
 func readNice(threadID int) (int, error) {
@@ -76,9 +82,9 @@ func SetProcessTimeSlice(slice time.Duration) error {
 	})
 }
 
-// forEachThread calls update once for each thread. It lists the threads until
-// it finds no new one, since a thread not yet updated may have created another.
-func forEachThread(update func(threadID int) error) error {
+// forEachThread calls update once for each thread but exemptThreadIDs. It lists the
+// threads until it finds no new one, since a thread not yet updated may have created another.
+func forEachThread(update func(threadID int) error, exemptThreadIDs ...int) error {
 	updated := map[int]bool{}
 	for {
 		entries, err := os.ReadDir("/proc/self/task")
@@ -88,7 +94,7 @@ func forEachThread(update func(threadID int) error) error {
 		previousCount := len(updated)
 		for _, entry := range entries {
 			threadID, err := strconv.Atoi(entry.Name())
-			if err != nil || updated[threadID] {
+			if err != nil || updated[threadID] || slices.Contains(exemptThreadIDs, threadID) {
 				continue
 			}
 			updated[threadID] = true

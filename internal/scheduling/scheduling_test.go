@@ -10,21 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func getNice(threadID int) (int, error) {
-	priority, err := unix.Getpriority(unix.PRIO_PROCESS, threadID)
-	return 20 - priority, err
-}
-
-func TestLowerProcessPriorityCoversEveryThreadAndNeverRaises(t *testing.T) {
-	original, _ := getNice(callingThread)
-	expected := min(original+1, 19)
-	for _, nice := range []int{expected, original} {
-		if err := LowerProcessPriority(nice); err != nil {
-			t.Fatal(err)
-		}
-	}
+func checkProcessNice(t *testing.T, expected int) {
+	t.Helper()
 	err := forEachThread(func(threadID int) error {
-		nice, err := getNice(threadID)
+		nice, err := readNice(threadID)
 		if err == nil && nice != expected {
 			t.Errorf("thread %d has nice value %d, expected %d", threadID, nice, expected)
 		}
@@ -33,6 +22,33 @@ func TestLowerProcessPriorityCoversEveryThreadAndNeverRaises(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestLowerProcessPriorityCoversEveryThreadAndNeverRaises(t *testing.T) {
+	original, _ := readNice(callingThread)
+	expected := min(original+1, 19)
+	for _, nice := range []int{expected, original} {
+		if err := LowerProcessPriority(nice); err != nil {
+			t.Fatal(err)
+		}
+	}
+	checkProcessNice(t, expected)
+}
+
+func TestTemporaryPriorityIsRestoredIfPermitted(t *testing.T) {
+	original, _ := readNice(callingThread)
+	lowered := min(original+1, 19)
+	restore, err := LowerProcessPriorityTemporarily(lowered)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkProcessNice(t, lowered)
+	expected := lowered
+	if unix.Setpriority(unix.PRIO_PROCESS, callingThread, original) == nil {
+		expected = original
+	}
+	restore()
+	checkProcessNice(t, expected)
 }
 
 func TestRunWithAffinityRestrictsOnlyTheChild(t *testing.T) {
