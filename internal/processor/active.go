@@ -27,10 +27,6 @@ const (
 	// entries to load before any import. That slows the recovery, but nothing
 	// can be withdrawn until they are loaded, and WaitForPrefixes can take 2 s.
 	imminentExpiry = 5 * time.Second
-	// In a planned switchover, one processor frees its tables over memoryTransferTime
-	// while the other claims as much, so that few pages are free at any moment
-	// (journal/takeover-prefault.md).
-	memoryTransferTime = 2 * time.Second
 )
 
 // active is the state of this processor during one epoch.
@@ -78,13 +74,9 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	}
 	a.takeover = newTakeover(a)
 	a.rib = rib.New(rib.Options{FIB: a.programmer, Recovering: true})
-	defer a.rib.CloseGradually(memoryTransferTime)
+	defer a.rib.Close()
 	inherited := readCheckpoint(p.node, logger)
-	var prefaultTime time.Duration
-	if term.IsPlanned() {
-		prefaultTime = memoryTransferTime
-	}
-	a.rib.Prefault(inherited[routerKey].TableBytes, prefaultTime)
+	a.rib.Prefault(inherited[routerKey].TableBytes)
 	tasks.Go(func() { p.forwardReachability(a) })
 
 	defer p.stopActive(a)

@@ -69,9 +69,6 @@ type Switchover struct {
 	Cause string `json:"cause"`
 }
 
-// IsPlanned reports whether the previous active processor resigned.
-func (s Switchover) IsPlanned() bool { return s.Cause == consensus.CausePlanned.String() }
-
 // Checkpoint is the state that the active processor replicates asynchronously.
 type Checkpoint struct {
 	Epoch    fabric.Epoch `json:"epoch"`

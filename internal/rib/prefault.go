@@ -10,44 +10,34 @@ import (
 const (
 	// maxPrefaultThreadCount leaves cores for the read-back of the FIB.
 	maxPrefaultThreadCount = 4
-	prefaultInterval       = 20 * time.Millisecond
 	// spareReleaseInterval returns 20 MiB a second.
 	spareReleaseInterval = 100 * time.Millisecond
 )
 
-// Prefault makes byteCount bytes resident for the tables in the background, evenly
-// over duration, and after the recovery gradually releases what they have not used.
-// It must not be called during or after Close.
+// Prefault makes byteCount bytes resident for the tables in the background, and
+// after the recovery gradually releases what they have not used. It must not be
+// called during or after Close.
 //
-// It claims the memory that the previous active processor frees. A
+// It claims the memory that the previous active processor has just freed. A
 // virtual machine may return free pages to its host within seconds, and they
 // then take 25 times longer to fault in (journal/takeover-prefault.md).
-func (r *RIB) Prefault(byteCount int, duration time.Duration) {
-	start := time.Now()
+func (r *RIB) Prefault(byteCount int) {
 	r.goroutines.Go(func() {
 		var threads sync.WaitGroup
 		for range min(r.coreCount, maxPrefaultThreadCount) {
-			threads.Go(func() { r.prefaultPages(byteCount, start, duration) })
+			threads.Go(func() { r.prefaultPages(byteCount) })
 		}
 		threads.Wait()
 		r.releaseSparePages()
 	})
 }
 
-func (r *RIB) prefaultPages(byteCount int, start time.Time, duration time.Duration) {
-	stepCount := max(1, int(duration/prefaultInterval))
-	for step := range stepCount {
+func (r *RIB) prefaultPages(byteCount int) {
+	for r.pool.PrefaultPage(byteCount) {
 		select {
 		case <-r.done:
 			return
-		case <-time.After(time.Until(start.Add(time.Duration(step) * prefaultInterval))):
-		}
-		for r.pool.PrefaultPage(byteCount * (step + 1) / stepCount) {
-			select {
-			case <-r.done:
-				return
-			default:
-			}
+		default:
 		}
 	}
 }

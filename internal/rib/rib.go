@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"nsfr/internal/rib/paged"
 	"nsfr/internal/route"
@@ -83,18 +82,6 @@ func New(options Options) *RIB {
 
 // Close stops the RIB, ends every Stream.Export and unmaps the tables.
 func (r *RIB) Close() {
-	r.stopAccess()
-	r.pool.Close()
-}
-
-// CloseGradually is like Close, but unmaps the tables in the background, evenly over duration.
-func (r *RIB) CloseGradually(duration time.Duration) {
-	r.stopAccess()
-	r.pool.CloseGradually(duration)
-}
-
-// stopAccess returns once nothing uses the tables any more.
-func (r *RIB) stopAccess() {
 	r.cancel()
 	r.goroutines.Wait()
 	r.selection.Lock()
@@ -104,6 +91,7 @@ func (r *RIB) stopAccess() {
 	r.access.Lock()
 	defer r.access.Unlock()
 	r.isClosed = true
+	r.pool.Close()
 }
 
 // Sync returns once everything that was imported or requested before the call

@@ -7,9 +7,7 @@
 package paged
 
 import (
-	"slices"
 	"sync"
-	"time"
 	"unsafe"
 )
 
@@ -57,39 +55,12 @@ func (p *Pool) GetUsedBytes() int {
 
 // Close unmaps all memory. No array of the pool may be used afterwards.
 func (p *Pool) Close() {
-	for _, slab := range p.takeSlabs() {
-		unmapSlab(slab)
-	}
-}
-
-// CloseGradually is like Close, but returns the memory to the operating system
-// in the background, evenly over duration.
-func (p *Pool) CloseGradually(duration time.Duration) {
-	slabs, due := p.takeSlabs(), time.Now()
-	go func() {
-		for _, slab := range slabs {
-			for page := range slices.Chunk(alignSlab(slab), hugePageSize) {
-				discardPage(page)
-				due = due.Add(duration / time.Duration(len(slabs)*slabSize/hugePageSize))
-				time.Sleep(time.Until(due))
-			}
-			unmapSlab(slab)
-		}
-	}()
-}
-
-func (p *Pool) takeSlabs() (slabs [][]byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	slabs = p.slabs
+	for _, slab := range p.slabs {
+		unmapSlab(slab)
+	}
 	p.slabs, p.unused, p.free, p.sparePages, p.usedCount = nil, nil, nil, nil, 0
-	return slabs
-}
-
-// alignSlab returns the slabSize bytes of slab that start at a huge page.
-func alignSlab(slab []byte) []byte {
-	padding := -uintptr(unsafe.Pointer(&slab[0])) % hugePageSize
-	return slab[padding:][:slabSize]
 }
 
 // skipNormalPages makes the next blocks come from huge pages. The first large
@@ -181,7 +152,8 @@ func (p *Pool) faultPage() []byte {
 		p.usesHugePages = p.usesHugePages || len(p.slabs) > 0
 		slab := mapSlab(slabSize+hugePageSize, p.usesHugePages)
 		p.slabs = append(p.slabs, slab)
-		p.unused = alignSlab(slab)
+		padding := -uintptr(unsafe.Pointer(&slab[0])) % hugePageSize
+		p.unused = slab[padding:][:slabSize]
 	}
 	page := p.unused[:hugePageSize]
 	p.unused = p.unused[hugePageSize:]
