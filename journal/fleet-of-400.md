@@ -59,6 +59,27 @@ A delay of 50 ms violates P1, and one of 100 ms can fail BFD. On other machines 
 1 GB stalled the network for 50 to 73 ms, 2 s later, when the guest reported the free pages to its host. Every kill frees
 that much. We left that kernel setting alone, since the machines are not ours.
 
+**That table misled us about the cause.** Five other machines, measured for 12 to 15 s in each row, showed no such delay
+under CPU or TCP load. What stalled them was freed memory, also in the row that followed it. The first table may have had
+the same carry-over, or noisier hosts.
+
+| Other load on each machine | Longest delay, range over the machines |
+| --- | --- |
+| None, twice | 3 to 9 ms |
+| 8 or 40 busy loops at nice 15, or 6 or 7 pinned ones | 3 to 15 ms |
+| 8 busy loops in `SCHED_IDLE` | 83 to 100 ms, in one incident |
+| TCP at 50 to 200 Mbit/s to each of the others, with and without busy loops | 4 to 47 ms |
+| Mapping and freeing 100 MiB every 5 s | 30 to 35 ms |
+| The same with 400 MiB | 67 to 96 ms |
+| The same with 1,500 MiB | 75 to 107 ms |
+| TCP at 200 Mbit/s, directly after the previous row | 108 to 147 ms |
+
+A monitor then sampled the interface counters and the interrupts of free page reporting every 10 ms, beside real fleets.
+Among 200 routers, 5 of 11 stalls of 50 ms or more coincided with a report, all in the waves. They include the one of 130 ms
+that caused all 74 false BFD failures. During those, the interface moved no packet in either direction while the guest's
+threads ran. Among 125 routers none of 3 stalls did, and all ended at one machine. In some of the other stalls the tunnel
+process waited for a CPU. [Pacing the freed memory](takeover-prefault.md#failed-freeing-and-claiming-at-the-same-rate) failed.
+
 **Rejected.** Longer BFD timers would hide the failures, and the requirement is 50 ms x 3. Subtracting the measured stalls in
 the checker would remove 1,260 of the 1,488 gaps of run 8, but a probe that is late is late.
 

@@ -22,3 +22,19 @@ In one profile each on two cores, where the recovery is long enough to lose ever
 
 It does not help after SIGSTOP or at a cold start, where nothing was freed, and it does not cover the Go heap of about
 100 MiB. A report that falls between the kill and the prefault still takes the pages.
+
+## Failed: freeing and claiming at the same rate
+
+In a wave of planned switchovers, most network stalls still coincided with a report of free pages. Commit `a1de8da` made
+the old processor free its tables evenly over 2 s while the new one claimed as much, so that few pages should be free at
+any moment. It made things worse and was removed. Each row is one run of 150 switchovers in waves of 10, on the same six
+machines with 25 routers each.
+
+| Variant | Network stalls above 25 ms during a report | Others | Longest probe gap | Median peak memory of an edge router |
+| --- | --- | --- | --- | --- |
+| Free and claim at once (kept) | 1 | 8 | 109 ms | 579 MiB |
+| Both over 2 s | 29 | 8 | 92 ms, and 4 false BFD failures | 584 MiB |
+| At once, with `GODEBUG=madvdontneed=0`, so that Go keeps its heap pages | 3 | 6 | 83 ms | 645 MiB, above the target |
+
+The guest reports every 2 s, so a transfer of that length meets a report every time, and 100 to 350 MiB were freed before
+each such stall. We did not trace why the new processor did not get those pages. The quick exchange rarely meets one.
