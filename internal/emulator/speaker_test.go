@@ -23,7 +23,7 @@ var (
 	neighborNextHops = [route.FamilyCount]netip.Addr{netip.MustParseAddr("198.18.0.2"), netip.MustParseAddr("2001:db8::2")}
 )
 
-func startSpeaker(t *testing.T, config Config) *Speaker {
+func startSpeaker(t testing.TB, config Config) *Speaker {
 	t.Helper()
 	config.Local, config.RouterID = netip.MustParseAddrPort("127.0.0.1:0"), config.NextHops[route.IPv4]
 	speaker, err := Start(config)
