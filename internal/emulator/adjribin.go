@@ -2,7 +2,6 @@ package emulator
 
 import (
 	"math/bits"
-	"runtime"
 	"slices"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 // prefix of the universe plus the sampled digests. Speaker.mutex guards it.
 type adjRIBIn struct {
 	universe *workload.Universe
-	nextHops [route.FamilyCount][]byte
+	nextHops encodedNextHops
 	// parser treats the session as internal, so that a LOCAL_PREF sent over eBGP changes the digest.
 	parser bgp.Parser
 	// cache may be nil.
@@ -38,6 +37,8 @@ type adjRIBIn struct {
 	counters          ReceiveCounters
 	// now is the time of the read or sweep in progress.
 	now, lastUpdateAt time.Time
+	// isPrefetched is set if startRead has loaded a whole bitset.
+	isPrefetched bool
 }
 
 type foreignRoute struct {
@@ -49,7 +50,7 @@ func newAdjRIBIn(config *Config) *adjRIBIn {
 	universe := config.Feed.Universe
 	return &adjRIBIn{
 		universe:    universe,
-		nextHops:    [...][]byte{config.PeerNextHops[route.IPv4].AsSlice(), config.PeerNextHops[route.IPv6].AsSlice()},
+		nextHops:    encodedNextHops{config.PeerNextHops[route.IPv4].AsSlice(), config.PeerNextHops[route.IPv6].AsSlice()},
 		cache:       config.UpdateCache,
 		eventMask:   uint32(max(config.RouteEventStride, 1) - 1),
 		parser:      bgp.Parser{FourByteAS: true},
@@ -61,74 +62,28 @@ func newAdjRIBIn(config *Config) *adjRIBIn {
 	}
 }
 
-// applyRun applies the sections of a nonempty run.
-func (a *adjRIBIn) applyRun(run sectionRun) {
-	block, sections := run.block, run.block.sections[run.start:run.end]
-	a.prefetch(block.indexes[sections[0].indexes.start:sections[len(sections)-1].indexes.end])
-	for position := range sections {
-		section := &sections[position]
-		if !section.isWithdrawal {
-			a.announceSection(block, section)
-			continue
-		}
-		for position := int(section.indexes.start); position < int(section.indexes.end); position++ {
-			if index := block.indexes[position]; index != workload.NoIndex {
-				a.withdraw(index)
-			} else if _, isHeld := a.foreign[block.foreign[position]]; isHeld {
-				delete(a.foreign, block.foreign[position])
-				a.counters.WithdrawnCount++
-			}
+// announce stores the route of section for one prefix of the universe.
+func (a *adjRIBIn) announce(index uint32, section *decodedSection) {
+	if a.hasStale[section.family] {
+		a.stale.Remove(index)
+	}
+	wasHeld := a.held.Has(index)
+	if !wasHeld {
+		a.held.Add(index)
+		a.heldCounts[section.family]++
+		a.logIfWatched(section.family, index, RouteAdded)
+	}
+	if index&a.getSampleMask() == 0 && a.digests[index>>a.digestShift] != section.digest {
+		a.digests[index>>a.digestShift] = section.digest
+		if wasHeld {
+			a.logIfWatched(section.family, index, RouteChanged)
 		}
 	}
 }
 
-// prefetch loads the state of indexes in a loop without other work, so that the cache misses overlap.
-func (a *adjRIBIn) prefetch(indexes []uint32) {
-	held, stale, digests := a.held, a.stale, a.digests
-	if a.hasStale == (route.FamilySet{}) {
-		stale = nil
-	}
-	if a.digestShift > 0 {
-		digests = nil
-	}
-	var sum uint64
-	for _, index := range indexes {
-		if word := int(index / 64); word < len(held) {
-			if sum += held[word]; word < len(stale) {
-				sum += stale[word]
-			}
-		}
-		if int(index) < len(digests) {
-			sum += uint64(digests[index])
-		}
-	}
-	runtime.KeepAlive(sum)
-}
-
-func (a *adjRIBIn) announceSection(block *decodedBlock, section *decodedSection) {
-	indexes, hasStale, sampleMask := block.indexes[section.indexes.start:section.indexes.end], a.hasStale[section.family], uint32(1)<<a.digestShift-1
-	a.counters.AnnouncedCount += int64(len(indexes))
-	for offset, index := range indexes {
-		if index == workload.NoIndex {
-			a.foreign[block.foreign[int(section.indexes.start)+offset]] = foreignRoute{digest: section.digest}
-			continue
-		}
-		if hasStale {
-			a.stale.Remove(index)
-		}
-		wasHeld := a.held.Has(index)
-		if !wasHeld {
-			a.held.Add(index)
-			a.heldCounts[section.family]++
-			a.logIfWatched(section.family, index, RouteAdded)
-		}
-		if index&sampleMask == 0 && a.digests[index>>a.digestShift] != section.digest {
-			a.digests[index>>a.digestShift] = section.digest
-			if wasHeld {
-				a.logIfWatched(section.family, index, RouteChanged)
-			}
-		}
-	}
+// getSampleMask returns a mask that has no bit in common with the indexes whose digest is stored.
+func (a *adjRIBIn) getSampleMask() uint32 {
+	return 1<<a.digestShift - 1
 }
 
 func (a *adjRIBIn) withdraw(index uint32) {

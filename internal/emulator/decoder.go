@@ -12,23 +12,39 @@ type decodedBlock struct {
 	// indexes has workload.NoIndex at the positions in foreign.
 	indexes []uint32
 	foreign map[int]route.Prefix
-	// messages holds the UPDATEs that an UpdateCache can match.
+	// messages holds the UPDATEs that an UpdateCache can match, with zeroed next hops.
 	messages []byte
 }
 
 // decodedSection holds the withdrawals or the announcements of one family in one UPDATE.
 type decodedSection struct {
-	// indexes and message are ranges of the block's fields, and nextHop is one of
-	// the message. message is empty unless this section is all that the UPDATE contains.
-	indexes, message, nextHop span
-	family                    route.Family
-	isWithdrawal              bool
-	digest                    workload.Digest
+	// indexes and message are ranges of the block's fields. message is empty
+	// unless this section is all that the UPDATE contains.
+	indexes, message span
+	// nextHopOffset and nextHopLength locate the next hop in the message.
+	nextHopOffset uint16
+	nextHopLength uint8
+	family        route.Family
+	isWithdrawal  bool
+	// isLast marks, in a segment, the last of the sections that were added together.
+	isLast bool
+	digest workload.Digest
+}
+
+// getNextHop returns the bytes of message at the position of the section's next hop.
+func (s *decodedSection) getNextHop(message []byte) []byte {
+	return message[s.nextHopOffset:][:s.nextHopLength]
+}
+
+func (b *decodedBlock) getMessage(section *decodedSection) []byte {
+	return b.messages[section.message.start:section.message.end]
 }
 
 type span struct{ start, end uint32 }
 
 func newSpan(start, length int) span { return span{uint32(start), uint32(start + length)} }
+
+func (s span) getLength() int { return int(s.end - s.start) }
 
 // decoder builds a decodedBlock. It looks up all prefixes together, so that their cache misses overlap.
 type decoder struct {
@@ -87,20 +103,24 @@ func (d *decoder) addIPv6Prefixes(nlri []byte) error {
 // slice of message, or empty.
 func (d *decoder) keepMessage(message, nextHop []byte) {
 	section := &d.block.sections[len(d.block.sections)-1]
-	for offset := 0; len(nextHop) > 0 && section.nextHop.end == 0 && offset < len(message); offset++ {
+	for offset := 0; len(nextHop) > 0 && section.nextHopLength == 0 && offset < len(message); offset++ {
 		if &message[offset] == &nextHop[0] {
-			section.nextHop = newSpan(offset, len(nextHop))
+			section.nextHopOffset, section.nextHopLength = uint16(offset), uint8(len(nextHop))
 		}
 	}
 	section.message = newSpan(len(d.block.messages), len(message))
 	d.block.messages = append(d.block.messages, message...)
+	clear(section.getNextHop(d.block.getMessage(section)))
 }
 
-// finishBlock returns the block, which is valid until the next section is added.
-func (d *decoder) finishBlock(universe *workload.Universe) decodedBlock {
+// finishBlock returns the block, which is valid until resetBlock.
+func (d *decoder) finishBlock(universe *workload.Universe) *decodedBlock {
 	universe.FindIndexes(&d.batch)
-	block := d.block
-	block.indexes, block.foreign = d.batch.Indexes, map[int]route.Prefix{}
+	block := &d.block
+	block.indexes = d.batch.Indexes
+	if block.foreign == nil {
+		block.foreign = map[int]route.Prefix{}
+	}
 	ipv6Prefixes := d.ipv6Prefixes
 	for position, ipv4 := range d.batch.Prefixes {
 		if len(ipv6Prefixes) > 0 && ipv6Prefixes[0].position == position {
@@ -112,7 +132,11 @@ func (d *decoder) finishBlock(universe *workload.Universe) decodedBlock {
 			block.foreign[position] = route.PrefixFromIPv4(ipv4.Address, ipv4.Length)
 		}
 	}
-	d.block.sections, d.block.messages = block.sections[:0], block.messages[:0]
-	d.batch.Prefixes, d.ipv6Prefixes = d.batch.Prefixes[:0], d.ipv6Prefixes[:0]
 	return block
+}
+
+func (d *decoder) resetBlock() {
+	clear(d.block.foreign)
+	d.block.sections, d.block.messages = d.block.sections[:0], d.block.messages[:0]
+	d.batch.Prefixes, d.ipv6Prefixes = d.batch.Prefixes[:0], d.ipv6Prefixes[:0]
 }

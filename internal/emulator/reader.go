@@ -28,6 +28,18 @@ type readWorkspace struct {
 
 var readWorkspaces = sync.Pool{New: func() any { return new(readWorkspace) }}
 
+// acquireReadWorkspace waits for a decoding slot. A reader that read first and then
+// waited would hold a workspace meanwhile, and find its data evicted from the CPU cache.
+func acquireReadWorkspace() *readWorkspace {
+	decodingSlots.acquire()
+	return readWorkspaces.Get().(*readWorkspace)
+}
+
+func (w *readWorkspace) release() {
+	readWorkspaces.Put(w)
+	decodingSlots.release()
+}
+
 // readMessages processes an established connection until it fails.
 func (s *Speaker) readMessages(session *connection) error {
 	raw, err := session.socket.SyscallConn()
@@ -37,7 +49,7 @@ func (s *Speaker) readMessages(session *connection) error {
 	var partial []byte
 	for {
 		workspace, size, err := session.read(raw, partial, session.getHoldTime())
-		if !s.waitUntilReading(session) {
+		if err != nil && !s.waitUntilReading(session) {
 			return net.ErrClosed
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -48,11 +60,16 @@ func (s *Speaker) readMessages(session *connection) error {
 		if err != nil {
 			return err
 		}
-		decodingSlots.acquire()
+		if !s.behavior.Load().allowsReading() {
+			decodingSlots.release()
+			if !s.waitUntilReading(session) {
+				return net.ErrClosed
+			}
+			decodingSlots.acquire()
+		}
 		rest, err := s.processMessages(session, &workspace.pending, workspace.buffer[:size])
-		decodingSlots.release()
 		partial = append(partial[:0], rest...)
-		readWorkspaces.Put(workspace)
+		workspace.release()
 		if err != nil {
 			return err
 		}
@@ -60,7 +77,7 @@ func (s *Speaker) readMessages(session *connection) error {
 }
 
 // read returns a workspace that holds partial and the next bytes of the socket.
-// It holds none while it waits. A timeout of 0 is unlimited.
+// It holds none while it waits or after an error. A timeout of 0 is unlimited.
 func (c *connection) read(raw syscall.RawConn, partial []byte, timeout time.Duration) (*readWorkspace, int, error) {
 	if timeout > 0 {
 		if err := c.socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
@@ -71,14 +88,13 @@ func (c *connection) read(raw syscall.RawConn, partial []byte, timeout time.Dura
 	var size uintptr
 	var errno syscall.Errno
 	err := raw.Read(func(descriptor uintptr) bool {
-		workspace = readWorkspaces.Get().(*readWorkspace)
+		workspace = acquireReadWorkspace()
 		// A raw system call, for the reason that package rawconn gives.
 		size, _, errno = syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&workspace.buffer[len(partial)])), uintptr(readBufferSize-len(partial)))
-		if errno == syscall.EAGAIN {
-			readWorkspaces.Put(workspace)
-			return false
+		if errno != 0 || size == 0 {
+			workspace.release()
 		}
-		return true
+		return errno != syscall.EAGAIN
 	})
 	switch {
 	case err != nil:
@@ -91,9 +107,13 @@ func (c *connection) read(raw syscall.RawConn, partial []byte, timeout time.Dura
 	return workspace, copy(workspace.buffer[:], partial) + int(size), nil
 }
 
+func (b *behaviorState) allowsReading() bool {
+	return !b.StopReading && !b.LinkCut
+}
+
 // waitUntilReading blocks while the behavior forbids reading. It returns false if the session ends.
 func (s *Speaker) waitUntilReading(session *connection) bool {
-	for behavior := s.behavior.Load(); behavior.StopReading || behavior.LinkCut; behavior = s.behavior.Load() {
+	for behavior := s.behavior.Load(); !behavior.allowsReading(); behavior = s.behavior.Load() {
 		select {
 		case <-behavior.replaced:
 		case <-session.context.Done():
@@ -110,15 +130,19 @@ func (s *Speaker) processMessages(session *connection, pending *pendingUpdates, 
 	if s.session != session {
 		return nil, net.ErrClosed
 	}
-	s.received.now = time.Now()
+	s.received.startRead(time.Now(), len(data))
 	defer s.received.applyPending(pending)
 	for len(data) >= bgp.HeaderLength {
 		messageType, length, err := bgp.ParseHeader(data, bgp.MaxMessageLength)
 		if err != nil || length > len(data) {
 			return data, err
 		}
-		s.received.counters.ReceivedBytes += int64(length)
-		if err := s.processMessage(pending, messageType, data[:length]); err != nil {
+		if messageType == bgp.TypeUpdate {
+			length, err = s.processUpdates(pending, data, length)
+		} else {
+			err = s.processControlMessage(messageType, data[:length])
+		}
+		if s.received.counters.ReceivedBytes += int64(length); err != nil {
 			return nil, err
 		}
 		data = data[length:]
@@ -126,17 +150,18 @@ func (s *Speaker) processMessages(session *connection, pending *pendingUpdates, 
 	return data, nil
 }
 
-func (s *Speaker) processMessage(pending *pendingUpdates, messageType bgp.MessageType, message []byte) error {
+// processUpdates is adjRIBIn.processUpdates for an UPDATE that may be an End-of-RIB marker.
+func (s *Speaker) processUpdates(pending *pendingUpdates, data []byte, length int) (size int, err error) {
+	if family, isMarker := bgp.ParseEndOfRIB(data[:length]); isMarker {
+		s.received.applyPending(pending)
+		s.handleEndOfRIB(family)
+		return length, nil
+	}
+	return s.received.processUpdates(pending, data, length)
+}
+
+func (s *Speaker) processControlMessage(messageType bgp.MessageType, message []byte) error {
 	switch messageType {
-	case bgp.TypeUpdate:
-		if len(message) <= bgp.MaxEndOfRIBLength {
-			if family, isMarker := bgp.ParseEndOfRIB(message); isMarker {
-				s.received.applyPending(pending)
-				s.handleEndOfRIB(family)
-				return nil
-			}
-		}
-		return s.received.processUpdate(pending, message)
 	case bgp.TypeKeepalive:
 		return nil
 	case bgp.TypeNotification:

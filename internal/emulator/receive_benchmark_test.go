@@ -98,10 +98,11 @@ func BenchmarkReceiveTables(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
+	store := NewUpdateStore(universe)
 	var senders []func()
 	for router := range routerCount {
 		table := newExportedTable(universe.NewFeed(workload.FeedSpec{ID: router, AS: routerAS, Style: workload.Packed}), neighborCount)
-		cache, nextHop := NewUpdateCache(universe), neighborNextHops[route.IPv4]
+		cache, nextHop := NewUpdateCache(store), neighborNextHops[route.IPv4]
 		for neighbor := range neighborCount {
 			nextHop = nextHop.Next()
 			speaker := startSpeaker(b, Config{

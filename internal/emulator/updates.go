@@ -9,38 +9,63 @@ import (
 const (
 	// blockPrefixCount is the number of prefixes at which a decodedBlock is finished.
 	blockPrefixCount = 2048
-	// lookupInterval sections are decoded after each cache miss. Churn repeats single
-	// UPDATEs, and hits on those would break a new series into tiny blocks.
+	// lookupInterval is the number of sections between cache lookups, once a
+	// series of misses is long enough to be cached.
 	lookupInterval = 32
+	// minInterruptingRunLength is the number of cached UPDATEs that ends a series of misses.
+	// Churn repeats single UPDATEs, and a neighbor is not sent its own routes, so what it
+	// caches has gaps. Hits on either would break a new series into tiny runs for all later readers.
+	minInterruptingRunLength = 32
 )
 
-// pendingUpdates are received UPDATEs that the Adj-RIB-In does not reflect yet.
-// Either decoder or cached is empty.
+// pendingUpdates are decoded UPDATEs that the Adj-RIB-In does not reflect yet.
 type pendingUpdates struct {
 	decoder decoder
-	cached  sectionRun
-	// update is scratch space.
-	update bgp.Update
+	// The remaining fields are scratch space.
+	update       bgp.Update
+	cacheScratch cacheScratch
+	matches      []sectionRun
 }
 
-// processUpdate adds an UPDATE to pending. It requires four readable bytes behind message.
-func (a *adjRIBIn) processUpdate(pending *pendingUpdates, message []byte) error {
-	a.counters.UpdateCount++
-	if pending.cached.extend(message, &a.nextHops) {
-		return nil
-	}
+// processUpdates handles the UPDATE data[:length] and any cached ones behind it, and returns
+// their total size. It may overwrite those, and requires four readable bytes behind data.
+func (a *adjRIBIn) processUpdates(pending *pendingUpdates, data []byte, length int) (size int, err error) {
 	a.lastUpdateAt = a.now
-	if a.cache != nil && len(pending.decoder.block.sections)%lookupInterval == 0 {
-		if found := a.cache.find(message); found.extend(message, &a.nextHops) {
-			a.applyPending(pending)
-			pending.cached = found
-			return nil
+	if missCount := len(pending.decoder.block.sections); a.cache != nil && (missCount < minCachedSectionCount || missCount%lookupInterval == 0) {
+		a.cache.visitCandidate(data[:length], func(run sectionRun) { size = a.applyIfMatching(pending, run, data) })
+		if size > 0 {
+			return size, nil
 		}
 	}
-	if pending.cached.block != nil || len(pending.decoder.batch.Prefixes) >= blockPrefixCount {
+	if len(pending.decoder.batch.Prefixes) >= blockPrefixCount {
 		a.applyPending(pending)
 	}
-	return a.decodeUpdate(&pending.decoder, &pending.update, message)
+	a.counters.UpdateCount++
+	return length, a.decodeUpdate(&pending.decoder, &pending.update, data[:length])
+}
+
+// applyIfMatching applies the UPDATEs of candidate with which data starts, and returns their size or 0.
+func (a *adjRIBIn) applyIfMatching(pending *pendingUpdates, candidate sectionRun, data []byte) int {
+	matches, size := candidate.appendMatches(pending.matches[:0], data, &a.nextHops)
+	pending.matches = matches
+	// A match that ends with data or with a cached block does not show a gap in the cache.
+	updateCount, endsAtMismatch := 0, size < len(data)
+	for _, match := range matches {
+		updateCount += len(match.sections)
+		endsAtMismatch = endsAtMismatch && !match.sections[len(match.sections)-1].isLast
+	}
+	if size == 0 || len(pending.decoder.block.sections) > 0 && updateCount < minInterruptingRunLength && endsAtMismatch {
+		for _, match := range matches {
+			data = match.restoreNextHops(data, &a.nextHops)
+		}
+		return 0
+	}
+	a.applyPending(pending)
+	for _, match := range matches {
+		a.applyRun(match)
+	}
+	a.counters.UpdateCount += int64(updateCount)
+	return size
 }
 
 // decodeUpdate makes any error reset the session, because the router must send no malformed attribute.
@@ -78,14 +103,13 @@ func (a *adjRIBIn) decodeUpdate(decoded *decoder, update *bgp.Update, message []
 
 // applyPending applies and empties pending.
 func (a *adjRIBIn) applyPending(pending *pendingUpdates) {
-	if pending.cached.block != nil {
-		a.applyRun(pending.cached)
-		pending.cached = sectionRun{}
-	} else if len(pending.decoder.block.sections) > 0 {
-		block := pending.decoder.finishBlock(a.universe)
-		if a.cache != nil {
-			a.cache.add(&block)
-		}
-		a.applyRun(sectionRun{&block, 0, len(block.sections)})
+	if len(pending.decoder.block.sections) == 0 {
+		return
 	}
+	block := pending.decoder.finishBlock(a.universe)
+	if a.cache != nil {
+		a.cache.add(block, &pending.cacheScratch)
+	}
+	a.applyRun(sectionRun{block, block.sections})
+	pending.decoder.resetBlock()
 }

@@ -50,6 +50,7 @@ func (l *Lab) startNeighbors(context.Context) error {
 // createUpdateCaches returns one cache for each set of neighbors with the same router and export policy.
 func (l *Lab) createUpdateCaches() map[*topology.Neighbor]*emulator.UpdateCache {
 	caches := map[*topology.Neighbor]*emulator.UpdateCache{}
+	store := emulator.NewUpdateStore(l.Universe)
 	for _, router := range l.Topology.GetRoutersOn(l.options.Machine) {
 		firstByPolicy := map[string]*topology.Neighbor{}
 		for _, neighbor := range router.Neighbors {
@@ -60,7 +61,7 @@ func (l *Lab) createUpdateCaches() map[*topology.Neighbor]*emulator.UpdateCache 
 				continue
 			}
 			if caches[first] == nil {
-				caches[first] = emulator.NewUpdateCache(l.Universe)
+				caches[first] = emulator.NewUpdateCache(store)
 			}
 			caches[neighbor] = caches[first]
 		}
