@@ -96,7 +96,7 @@ func (c *Churner) applyNext(count int) {
 	for _, change := range c.drawn[:count] {
 		c.addToBatch(change)
 	}
-	c.drawn = c.drawn[count:]
+	c.drawn = dequeueChanges(c.drawn, count)
 	c.applyBatches()
 }
 

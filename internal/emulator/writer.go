@@ -15,6 +15,8 @@ import (
 const (
 	// writeSize is the size at which a writer stops filling its buffer.
 	writeSize = 128 << 10
+	// transferBufferSize also holds the unit by which a transfer exceeds writeSize.
+	transferBufferSize = writeSize + 32<<10
 	// pacingInterval is the time between the writes of a rate-limited transfer.
 	pacingInterval = 10 * time.Millisecond
 	// idleTimeout is how long a writer with no pending deadline sleeps.
@@ -72,6 +74,15 @@ func (w *writer) enqueue(family route.Family, change workload.Change) {
 	if w.session.families[family] {
 		w.queue = append(w.queue, change)
 	}
+}
+
+// dequeueChanges removes the first count elements of queue. It keeps the
+// capacity of a small queue that becomes empty, so that the next append does not allocate.
+func dequeueChanges(queue []workload.Change, count int) []workload.Change {
+	if count == len(queue) && cap(queue) <= maxChurnBatch {
+		return queue[:0]
+	}
+	return queue[count:]
 }
 
 // run returns when the session ends. A write error is left for the reader to
@@ -156,10 +167,11 @@ func (w *writer) fillBuffer(buffer []byte, behavior *Behavior) (filled []byte, i
 	if buffer = w.appendEchoedRoutes(buffer); w.echoed != nil {
 		return buffer, false
 	}
-	for w.bufferedChangeCount = 0; len(w.queue) > 0 && len(buffer) < writeSize/2; w.bufferedChangeCount++ {
-		buffer = announced.table.AppendRoute(buffer, w.queue[0].Index, w.queue[0].Variant)
-		w.queue = w.queue[1:]
+	for w.bufferedChangeCount = 0; w.bufferedChangeCount < len(w.queue) && len(buffer) < writeSize/2; w.bufferedChangeCount++ {
+		change := w.queue[w.bufferedChangeCount]
+		buffer = announced.table.AppendRoute(buffer, change.Index, change.Variant)
 	}
+	w.queue = dequeueChanges(w.queue, w.bufferedChangeCount)
 	// Every change before completeUntil has been encoded.
 	completeUntil := now.UnixNano()
 	if len(w.queue) > 0 {
@@ -191,6 +203,8 @@ func (w *writer) appendTransfer(buffer []byte, family route.Family, routesPerSec
 	transfer := w.transfers[family]
 	switch {
 	case routesPerSecond == 0:
+		// Growing by appends would allocate five times the final size.
+		buffer = slices.Grow(buffer, max(transferBufferSize-len(buffer), 0))
 		buffer, _ = transfer.Append(buffer, writeSize, math.MaxInt)
 		w.nextTransfer = now
 	case !now.Before(w.nextTransfer):

@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/binary"
 	"net/netip"
+	"sync"
 
 	"nsfr/internal/bgp"
 	"nsfr/internal/route"
@@ -23,8 +24,10 @@ type Table struct {
 	// The remaining fields are scratch space.
 	attributes               Attributes
 	values, block, routeNLRI []byte
-	prefixes                 []route.Prefix
 }
+
+// prefixBuffers holds scratch space for the few groups that exceed one UPDATE. It is too large to keep in each Table.
+var prefixBuffers = sync.Pool{New: func() any { return new([]route.Prefix) }}
 
 // NewTable returns the table of feed with every route at its Initial variant.
 func NewTable(feed *Feed, nextHops [route.FamilyCount]netip.Addr) *Table {
@@ -84,8 +87,10 @@ func (t *Table) appendGroup(buffer []byte, family route.Family, group uint32, va
 	if bgp.GetAnnouncementOverhead(family)+len(block)+len(nlri) <= bgp.MaxMessageLength {
 		return bgp.AppendAnnouncement(buffer, family, t.nextHops[family].AsSlice(), block, nlri)
 	}
-	t.prefixes, _ = bgp.DecodePrefixes(t.prefixes[:0], family, nlri) // This package has encoded nlri.
-	return bgp.AppendAnnouncements(buffer, t.nextHops[family], block, t.prefixes, bgp.MaxMessageLength)
+	prefixes := prefixBuffers.Get().(*[]route.Prefix)
+	defer prefixBuffers.Put(prefixes)
+	*prefixes, _ = bgp.DecodePrefixes((*prefixes)[:0], family, nlri) // This package has encoded nlri.
+	return bgp.AppendAnnouncements(buffer, t.nextHops[family], block, *prefixes, bgp.MaxMessageLength)
 }
 
 // AppendAnnouncements appends UPDATEs that announce prefixes of one family with
