@@ -140,3 +140,19 @@ func TestChurnLeavesMarkerAlone(t *testing.T) {
 		t.Errorf("markers %+v and %+v, expected a withdrawal and %+v", withdrawal, restoration, expected)
 	}
 }
+
+// newPartialFeeds returns feeds that each have 1% of the shared prefixes.
+func newPartialFeeds(universe *Universe) []*Feed {
+	feeds := make([]*Feed, universe.Spec.FeedCount)
+	for id := range feeds {
+		feeds[id] = universe.NewFeed(FeedSpec{ID: id, AS: 65001 + uint32(id), Fraction: 0.01})
+	}
+	return feeds
+}
+
+func BenchmarkChurnOfPartialFeeds(b *testing.B) {
+	churn := NewChurn(newPartialFeeds(newTestUniverse(b, Spec{IPv4Prefixes: 1_000_000, FeedCount: 35})), 1)
+	for b.Loop() {
+		churn.Next()
+	}
+}
