@@ -46,6 +46,8 @@ type Churn struct {
 	logRankRange float64
 	// changed lists, by prefix index, the routes that are not at their Initial variant.
 	changed map[uint32][]feedRoute
+	// isUnannounced holds the prefixes for which a search found no route, until their next change.
+	isUnannounced Bitset
 	// withdrawn and vanished are the routes that await restoration, oldest first.
 	withdrawn, vanished []feedRoute
 	// deviations lists the routes that left their Initial attributes, oldest first, with Spec.StationaryChurn.
@@ -69,14 +71,15 @@ type Churn struct {
 func NewChurn(feeds []*Feed, seed uint64) *Churn {
 	universe := feeds[0].Universe
 	churn := &Churn{
-		universe:     universe,
-		history:      History{Seed: seed},
-		feeds:        feeds,
-		random:       stream(mix(seed)),
-		ranking:      newPermutation(uint32(universe.Len()), seed),
-		logRankRange: math.Log1p(float64(universe.Len()) / zipfOffset),
-		changed:      map[uint32][]feedRoute{},
-		variants:     make([]Variant, len(feeds)),
+		universe:      universe,
+		history:       History{Seed: seed},
+		feeds:         feeds,
+		random:        stream(mix(seed)),
+		ranking:       newPermutation(uint32(universe.Len()), seed),
+		logRankRange:  math.Log1p(float64(universe.Len()) / zipfOffset),
+		changed:       map[uint32][]feedRoute{},
+		isUnannounced: NewBitset(universe.Len()),
+		variants:      make([]Variant, len(feeds)),
 	}
 	isOwner := map[role]bool{}
 	for _, feed := range feeds {
@@ -244,7 +247,16 @@ func (c *Churn) drawSkewedRoute() (feedRoute, bool) {
 
 // drawRoute returns the best or any announced route of an unstable prefix.
 func (c *Churn) drawRoute(index uint32, isBest bool) (feedRoute, bool) {
-	if c.universe.IsStable(index) || c.isMarker.Has(index) {
+	isUnannounced := c.isUnannounced.Has(index)
+	if !isUnannounced && (c.universe.IsStable(index) || c.isMarker.Has(index)) {
+		return feedRoute{}, false
+	}
+	// The sequence depends on this draw, even if there is no route.
+	var start int
+	if !isBest {
+		start = int(c.random.drawBelow(uint32(len(c.feeds))))
+	}
+	if isUnannounced {
 		return feedRoute{}, false
 	}
 	clear(c.variants)
@@ -255,18 +267,18 @@ func (c *Churn) drawRoute(index uint32, isBest bool) (feedRoute, bool) {
 	if isBest {
 		position = c.findBestFeed(index)
 	} else {
-		position = c.drawAnnouncingFeed(index)
+		position = c.findAnnouncingFeed(index, start)
 	}
 	if position < 0 {
+		c.isUnannounced.Add(index)
 		return feedRoute{}, false
 	}
 	return feedRoute{index, uint16(position), c.variants[position]}, true
 }
 
-// drawAnnouncingFeed returns the first feed after a random one that announces
-// the prefix at its entry in c.variants, or -1.
-func (c *Churn) drawAnnouncingFeed(index uint32) int {
-	start := int(c.random.drawBelow(uint32(len(c.feeds))))
+// findAnnouncingFeed returns the first feed from position start, cyclically, that
+// announces the prefix at its entry in c.variants, or -1.
+func (c *Churn) findAnnouncingFeed(index uint32, start int) int {
 	for offset := range c.feeds {
 		if position := (start + offset) % len(c.feeds); c.feeds[position].Announces(index, c.variants[position]) {
 			return position
@@ -302,6 +314,7 @@ func (c *Churn) apply(changed feedRoute) Change {
 		routes = append(routes, changed)
 	}
 	c.changed[changed.index] = routes
+	c.isUnannounced.Remove(changed.index)
 	c.history.addToChecksum(changed)
 	return Change{Index: changed.index, Feed: uint16(c.feeds[changed.position].Spec.ID), Variant: changed.variant}
 }
