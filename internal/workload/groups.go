@@ -160,8 +160,16 @@ func (u *Universe) GetMembers(group uint32) []uint32 {
 // IsStable reports whether a prefix is in the half of the table that Churn
 // never changes. A stable prefix is never a reserve prefix.
 func (u *Universe) IsStable(index uint32) bool {
-	group := u.groupOf[index]
-	return group%2 == 0 && u.roles[group] != reserveRole && !u.replayed.Has(index)
+	return u.stable.Has(index)
+}
+
+func (u *Universe) findStablePrefixes() {
+	u.stable = NewBitset(u.Len())
+	for index, group := range u.groupOf {
+		if group%2 == 0 && u.roles[group] != reserveRole && !u.replayed.Has(uint32(index)) {
+			u.stable.Add(uint32(index))
+		}
+	}
 }
 
 // GetOwner returns the ID of the only feed that may announce a single-homed prefix.

@@ -34,6 +34,7 @@ type Universe struct {
 	members      []uint32
 	memberBounds []uint32
 	roles        []role
+	stable       Bitset
 	groupSeed    uint64
 	// memberNLRI holds the encoded prefixes of group g at nlriBounds[g]:nlriBounds[g+1].
 	memberNLRI []byte
@@ -72,6 +73,7 @@ func NewUniverse(spec Spec) (*Universe, error) {
 	}
 	universe.listMembers()
 	universe.encodeMembers()
+	universe.findStablePrefixes()
 	return universe, nil
 }
 
