@@ -85,6 +85,74 @@ Together they save over 40%. The second comparison is too noisy to divide that b
 profile. What remains is about 300 ns for each of 14M UPDATEs, mostly for generating and encoding attributes. Storing those would
 take 8 MB for each feed.
 
+## Receiving four routers' tables
+
+While four of 25 routers on 8 CPUs switched over, the lab process took 70 of 240 core-seconds. Socket reads were 5.5 of
+those, and processing the bytes was over 30. There were three causes:
+
+- Each read of 128 KiB missed the CPU cache on nearly all of the speaker's two bitsets.
+- A neighbor is not sent its own routes. In captured streams, transit neighbors lacked up to a fifth of the bytes, and the
+  others almost none. A transit neighbor therefore caches blocks with gaps. Later readers hit those, missed at
+  the next gap, decoded 32 UPDATEs and cached that piece.
+- Every cached piece was a new allocation: half of all bytes that the process allocated.
+
+`go test ./internal/emulator -run - -bench ReceiveTables` sends 4 x 58 tables over loopback. On 8 CPUs of an EPYC guest
+that ran nothing else, the builds ran in turn. The figures include the senders, which allocate about 60 MB.
+
+| Build | Core-seconds | Allocated |
+| --- | --- | --- |
+| Before | 15.0, 13.4, 13.6 | 1,090 MB |
+| After | 8.3, 9.1, 7.8 | 68 MB |
+| Lower bound: UPDATEs discarded after their header | 4.8, 4.6, 4.6 | 68 MB |
+
+Each of the next rows is the final build without one change:
+
+| Removed change | Core-seconds |
+| --- | --- |
+| Only a match of 32 UPDATEs ends a series of misses, so a reader replaces a block with gaps as a whole | 13.6, 11.1, 12.9 |
+| Announcements are applied in one loop over one bitset, which a large read first loads in order | 11.9, 11.5, 11.9 |
+| A match skips up to 16 cached UPDATEs without a lookup | 9.0, 9.6, 10.4 |
+| One comparison covers 128 UPDATEs, whose next hops are checked and zeroed first (within the spread) | 8.3, 9.3, 10.0 |
+
+Four changes are for memory, and were not timed separately. The cached UPDATEs of all routers share a ring of 76 MB. A
+reader takes its decoding slot before it reads, so there are about 8 read buffers instead of hundreds. A transfer's write buffer
+grows in one step. The tables share the scratch space for groups that exceed one UPDATE.
+
+The whole lab, with 7 routers at 1M prefixes on the same 8 CPUs: four switch over together, and one then gets 20,000 changes/s for 5 s.
+
+| | Before | After |
+| --- | --- | --- |
+| Seconds until the network has recovered | 5.17, 4.86, 5.13 | 4.18, 3.70, 4.15 |
+| Lab core-seconds in that time | 14.1, 14.6, 15.1 | 9.2, 8.5, 9.2 |
+| Lab core-seconds in the burst | 2.75, 2.66, 2.71 | 2.53, 2.38, 2.44 |
+| Least and most resident MiB over both | 438-570, 432-514, 429-493 | 306-485, 329-486, 340-449 |
+
+Neither build returned memory to the kernel in those 10 s. The new one has a lower peak, but starts lower and so grows more in its first wave.
+
+What failed or was left out:
+
+- I suspected the cache's capacity. With a ring four times as large, the first pass decoded as many UPDATEs. Four times the
+  slots decoded about 15% fewer, and took no less time.
+- Requiring 32 UPDATEs of every match, even directly after another, left a third of the matches or fewer, but decoded more.
+- Checking 128 stale bits in one loop and clearing them in a second gained nothing: 5.7 and 5.6 core-seconds against 5.6 and 6.0.
+- Deferring runs across reads was not built. It would save the load of the bitset, under 2 of 58 core-seconds,
+  and every observer of the state would have to flush first.
+
+In a single profile of the 25 routers, the lab now takes 58 of 240 core-seconds. Socket reads are 6.7, comparing 6.5, the
+bitset 7.6, and prefix lookups and caching about 7. With 7 routers, 3.3% of the UPDATEs are decoded, where once for each router would be 1.7%.
+
+## Drawing changes for partial feeds
+
+With 35 feeds of 1%, most draws find a stable prefix or one without a route, and are repeated. Two bitsets now answer
+both questions, and the sequence is the same. `go test ./internal/workload -run - -bench ChurnOf -benchtime 400000x` on the busy
+development machine, one build after the other, so only a rough guide:
+
+| Build | µs for each change |
+| --- | --- |
+| Before | 2.9, 3.2, 2.8 |
+| Prefixes without a route remembered | 2.2, 1.7, 1.7 |
+| Also, stable prefixes in a bitset | 1.5 |
+
 ## Churn at 500,000 changes/s
 
 Aiming half of the changes at best paths means comparing 60 paths for each. One goroutine that drew and applied changes
