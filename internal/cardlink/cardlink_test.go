@@ -41,6 +41,7 @@ func newChassis(t *testing.T) *chassis {
 func (c *chassis) startCard(slot int) {
 	c.cards[slot] = NewServer(ServerOptions{
 		Replica: fib.NewReplica(), Logger: discardLogger, Configure: func(Settings) {}, SetSynchronized: func(bool) {},
+		SetInputDelay: func(time.Duration) {},
 	})
 	c.cards[slot].SetEpoch(c.epoch, true)
 	c.endpoints[fabric.CardMember(slot)].Handle(fabric.ServiceCardControl, c.cards[slot].Serve)

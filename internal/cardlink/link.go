@@ -55,6 +55,9 @@ type link struct {
 	queueSize int
 	// catchUpSequence is the batch that makes the card synchronized.
 	catchUpSequence uint64
+	// inputDelay is the last one that was queued for the current connection.
+	inputDelay        time.Duration
+	acceptsInputDelay bool
 }
 
 func newLink(programmer *Programmer, member fabric.Member) *link {
@@ -157,6 +160,7 @@ func (l *link) reconcile(connection net.Conn, summary summary) error {
 			snapshot = replica.TakeSnapshot()
 		}
 		l.streaming, l.catchUpSequence = true, l.programmer.sequence
+		l.inputDelay, l.acceptsInputDelay = 0, summary.AcceptsInputDelay
 		if settings := l.programmer.settings; settings != nil {
 			l.enqueue(frame{frameSettings, settings})
 		}

@@ -125,6 +125,19 @@ func (p *Programmer) Configure(settings Settings) (sequence uint64) {
 	return p.appendBatch(fib.Batch{Ports: names})
 }
 
+// SetInputDelay tells the connected cards how long they may hold small BGP
+// messages to relay them together. It sends only changes, and does not wait.
+func (p *Programmer) SetInputDelay(delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, link := range p.links {
+		if link.acceptsInputDelay && link.inputDelay != delay {
+			link.inputDelay = delay
+			link.enqueue(frame{frameInputDelay, encodeJSON(delay)})
+		}
+	}
+}
+
 // UpdateNeighbor appends a directory change to the stream, without waiting.
 func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) {
 	p.appendBatch(fib.Batch{Neighbor: &update})

@@ -47,6 +47,7 @@ const (
 	framePortStates      // []PortState as JSON
 	frameRelayRequest    // RelayRequest as JSON
 	frameRelayAnswer     // error text as JSON, empty on success
+	frameInputDelay      // time.Duration as JSON
 )
 
 const sequenceSize = 8
@@ -87,6 +88,8 @@ type summary struct {
 	Status       fib.Status
 	NextDeadline fib.Deadline `json:",omitzero"`
 	Ports        []PortState
+	// AcceptsInputDelay is false for a card of release 0.2.0 or earlier, which rejects that frame.
+	AcceptsInputDelay bool
 }
 
 func encodeBatch(sequence uint64, batch fib.Batch) (fabric.FrameType, []byte) {

@@ -35,6 +35,8 @@ type ServerOptions struct {
 	Configure func(Settings)
 	// SetSynchronized reports whether the replica follows a processor's stream.
 	SetSynchronized func(bool)
+	// SetInputDelay receives the value of Programmer.SetInputDelay, and 0 when the stream ends.
+	SetInputDelay func(time.Duration)
 }
 
 // Server is a card's end of the control connection. It fences by epoch and
@@ -147,16 +149,18 @@ func (s *Server) detach() {
 	s.options.Replica.StartRecoveryDeadlines(time.Now().Add(gracePeriod))
 	s.expireRoutes()
 	s.options.SetSynchronized(false)
+	s.options.SetInputDelay(0)
 }
 
 func (s *Server) getSummary() summary {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return summary{
-		HasFIB:       s.settings != nil,
-		Status:       s.options.Replica.GetStatus(),
-		NextDeadline: fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
-		Ports:        *s.ports.Load(),
+		AcceptsInputDelay: true,
+		HasFIB:            s.settings != nil,
+		Status:            s.options.Replica.GetStatus(),
+		NextDeadline:      fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
+		Ports:             *s.ports.Load(),
 	}
 }
 

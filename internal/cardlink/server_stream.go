@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"nsfr/internal/fabric"
 	"nsfr/internal/fib"
@@ -93,6 +94,8 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 		})
 	case frameType == frameSettings && s.synchronized:
 		return s.applySettings(payload)
+	case frameType == frameInputDelay:
+		return s.applyInputDelay(payload)
 	case (frameType == frameRouteBatch || frameType == frameDirectoryBatch) && s.synchronized:
 		return s.applyBatch(frameType, payload)
 	default:
@@ -124,6 +127,17 @@ func (s *serverStream) applySettings(payload []byte) error {
 	return s.server.runIfCurrent(s.connection, func() error {
 		s.server.settings = &settings
 		s.server.options.Configure(settings)
+		return nil
+	})
+}
+
+func (s *serverStream) applyInputDelay(payload []byte) error {
+	var delay time.Duration
+	if err := json.Unmarshal(payload, &delay); err != nil {
+		return fmt.Errorf("decode input delay: %w", err)
+	}
+	return s.server.runIfCurrent(s.connection, func() error {
+		s.server.options.SetInputDelay(delay)
 		return nil
 	})
 }

@@ -119,6 +119,7 @@ func openCard(options Options) (*card, error) {
 	}
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
+		SetInputDelay: c.relay.SetInputDelay,
 	})
 	endpoint.Handle(fabric.ServiceCardControl, c.server.Serve)
 	endpoint.Handle(fabric.ServiceRelay, c.relay.Serve)

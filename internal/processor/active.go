@@ -73,7 +73,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wakeup.New(),
 	}
 	a.takeover = newTakeover(a)
-	a.rib = rib.New(rib.Options{FIB: a.programmer, Recovering: true})
+	a.rib = rib.New(rib.Options{FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Recovering: true})
 	defer a.rib.Close()
 	inherited := readCheckpoint(p.node, logger)
 	a.rib.Prefault(inherited[routerKey].TableBytes)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,8 +34,8 @@ func (r *Relay) runConnection(owner *term, c *connection) {
 		return
 	}
 	var directions sync.WaitGroup
-	directions.Go(func() { c.relayDirection(c.neighborSide, c.processorSide) })
-	c.relayDirection(c.processorSide, c.neighborSide)
+	directions.Go(func() { c.relayDirection(c.neighborSide, c.processorSide, new(atomic.Int64)) })
+	c.relayDirection(c.processorSide, c.neighborSide, &r.inputDelay)
 	directions.Wait()
 	c.close()
 
@@ -67,8 +68,8 @@ func (c *connection) reconfigure(neighbor Neighbor) error {
 }
 
 // relayDirection copies source to destination and passes the end of the stream on.
-func (c *connection) relayDirection(destination, source net.Conn) {
-	_ = copyStream(destination, source)
+func (c *connection) relayDirection(destination, source net.Conn, delay *atomic.Int64) {
+	_ = copyStream(destination, source, delay)
 	if halfCloser, ok := destination.(interface{ CloseWrite() error }); ok {
 		_ = halfCloser.CloseWrite()
 	}

@@ -60,6 +60,7 @@ type Relay struct {
 	endpoint      *fabric.Endpoint
 	logger        *slog.Logger
 	rejectedCount atomic.Uint64
+	inputDelay    atomic.Int64
 
 	// mutex guards the fields below. It is never held while waiting for a peer.
 	mutex     sync.Mutex

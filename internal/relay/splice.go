@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -29,12 +30,13 @@ type pipe struct {
 }
 
 // copyStream copies source to destination until source ends or either fails.
+// delay is that of a coalescer.
 //
 // Between two TCP sockets it uses splice, so that the bytes stay in the kernel.
 // io.Copy would too, but it holds a 1 MiB pipe for as long as the connection
 // lasts. An unprivileged user gets 64 of those, after which every new pipe of
 // that user shrinks to 8 KiB. Here an idle connection holds no pipe.
-func copyStream(destination, source net.Conn) error {
+func copyStream(destination, source net.Conn, delay *atomic.Int64) error {
 	destinationTCP, isDestinationTCP := destination.(*net.TCPConn)
 	sourceTCP, isSourceTCP := source.(*net.TCPConn)
 	if !isDestinationTCP || !isSourceTCP {
@@ -44,9 +46,10 @@ func copyStream(destination, source net.Conn) error {
 	rawDestination, destinationErr := destinationTCP.SyscallConn()
 	rawSource, sourceErr := sourceTCP.SyscallConn()
 	err := errors.Join(destinationErr, sourceErr)
+	reader := coalescer{source: sourceTCP, rawSource: rawSource, delay: delay}
 	for err == nil {
 		var filled *pipe
-		if filled, err = fillPipe(rawSource); err == nil {
+		if filled, err = reader.read(); err == nil {
 			err = filled.drainTo(rawDestination)
 		}
 	}

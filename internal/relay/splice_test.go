@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestCopyStreamWithoutSplice(t *testing.T) {
 	destination, consumer := c.connectPair()
 	c.write(producer, "UPDATE")
 	c.check(producer.Close())
-	c.check(copyStream(opaqueConn{destination}, source))
+	c.check(copyStream(opaqueConn{destination}, source, new(atomic.Int64)))
 	c.expectText(consumer, "UPDATE")
 }
 
@@ -45,7 +46,7 @@ func measureThreadCPU(work func()) time.Duration {
 // BenchmarkCopyStream reports the relaying thread's CPU time for each GB.
 func BenchmarkCopyStream(b *testing.B) {
 	for name, relay := range map[string]func(destination, source net.Conn){
-		"pooled-splice":  func(destination, source net.Conn) { _ = copyStream(destination, source) },
+		"pooled-splice":  func(destination, source net.Conn) { _ = copyStream(destination, source, new(atomic.Int64)) },
 		"library-splice": func(destination, source net.Conn) { _, _ = io.Copy(destination, source) },
 		"copy": func(destination, source net.Conn) {
 			_, _ = io.CopyBuffer(opaqueConn{destination}, opaqueConn{source}, make([]byte, 256<<10))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"net/netip"
+	"time"
 
 	"nsfr/internal/policy"
 	"nsfr/internal/route"
@@ -30,6 +31,10 @@ type Settings struct {
 
 // Options configure a new RIB.
 type Options struct {
+	// SetInputDelay, unless nil, is told before each selection pass how long the
+	// sessions' input may wait, because passes are far apart. It must not block.
+	SetInputDelay func(time.Duration)
+
 	Settings
 	FIB FIB
 	// Recovering starts every family in recovery mode. Nothing is selected

@@ -64,3 +64,9 @@ func (p *pacer) getPassInterval(now time.Time) time.Duration {
 	const middle = (minPublishInterval + maxPublishInterval) / 2
 	return max((p.getPublishInterval(now)-middle)*maxPassInterval/(maxPublishInterval-middle), minPassInterval)
 }
+
+// getInputDelay returns about half of passInterval. It has few distinct values,
+// because each change is a message to every card.
+func getInputDelay(passInterval time.Duration) time.Duration {
+	return (passInterval / 2).Round(maxPassInterval / 4)
+}

@@ -58,7 +58,7 @@ func New(options Options) *RIB {
 	ctx, cancel := context.WithCancel(context.Background())
 	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	r := &RIB{
-		selector:    selector{wake: wakeup.New(), expedite: wakeup.New(), isLoading: options.Recovering},
+		selector:    selector{wake: wakeup.New(), expedite: wakeup.New(), isLoading: options.Recovering, setInputDelay: options.SetInputDelay},
 		publisher:   publisher{fib: options.FIB, wake: wakeup.New(), expedite: wakeup.New()},
 		compactor:   compactor{wake: wakeup.New()},
 		coreCount:   coreCount,

@@ -20,6 +20,7 @@ type selector struct {
 	// isInterrupted makes the pass select the abandoned entries before it continues.
 	isInterrupted atomic.Bool
 	isRunning     atomic.Bool
+	setInputDelay func(time.Duration)
 
 	// The selection lock guards this group.
 	isLoading bool
@@ -58,6 +59,9 @@ func (r *RIB) runSelector() {
 		// While a session has a backlog, large passes leave it more of the CPU.
 		if count := r.bulkBatchCount.Load(); count != bulkBatchCount {
 			bulkBatchCount, interval = count, maxPassInterval
+		}
+		if r.selector.setInputDelay != nil {
+			r.selector.setInputDelay(getInputDelay(interval))
 		}
 		r.runPass()
 		select {
