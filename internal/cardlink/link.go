@@ -129,7 +129,7 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 		return err
 	}
 
-	writer := bufio.NewWriter(connection)
+	writer := bufio.NewWriterSize(connection, streamBufferSize)
 	for {
 		select {
 		case <-l.queued:

@@ -21,6 +21,9 @@ const (
 	slowCardTimeout = time.Second
 	// maxBatchesInFlight is the number of uninstalled batches at which Program blocks.
 	maxBatchesInFlight = 256
+	// maxBatchSize is the number of route changes in a batch. It bounds the time
+	// for which a card holds its locks.
+	maxBatchSize = 1024
 )
 
 // CardState is the processor's view of one card.
@@ -122,7 +125,7 @@ func (p *Programmer) Configure(settings Settings) (sequence uint64) {
 		link.enqueue(frame{frameSettings, p.settings})
 	}
 	p.mutex.Unlock()
-	return p.appendBatch(fib.Batch{Ports: names})
+	return p.appendBatches(fib.Batch{Ports: names})
 }
 
 // SetInputDelay tells the connected cards how long they may hold small BGP
@@ -140,22 +143,34 @@ func (p *Programmer) SetInputDelay(delay time.Duration) {
 
 // UpdateNeighbor appends a directory change to the stream, without waiting.
 func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) {
-	p.appendBatch(fib.Batch{Neighbor: &update})
+	p.appendBatches(fib.Batch{Neighbor: &update})
 }
 
 // Program appends changes to the stream. It blocks while the cards are
 // maxBatchesInFlight behind.
 func (p *Programmer) Program(changes []route.Change) (sequence uint64) {
-	sequence = p.appendBatch(fib.Batch{Routes: fib.EncodeChanges(changes)})
+	var batches []fib.Batch
+	for chunk := range slices.Chunk(changes, maxBatchSize) {
+		batches = append(batches, fib.Batch{Routes: fib.EncodeChanges(chunk)})
+	}
+	sequence = p.appendBatches(batches...)
 	if sequence > maxBatchesInFlight {
 		_ = p.WaitInstalled(p.ctx, sequence-maxBatchesInFlight) // The caller's own wait reports the error.
 	}
 	return sequence
 }
 
-func (p *Programmer) appendBatch(batch fib.Batch) uint64 {
+// appendBatches locks once, so that the links send the batches together.
+func (p *Programmer) appendBatches(batches ...fib.Batch) (sequence uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	for _, batch := range batches {
+		p.appendBatch(batch)
+	}
+	return p.sequence
+}
+
+func (p *Programmer) appendBatch(batch fib.Batch) {
 	p.sequence++
 	if err := p.replica.Apply(fib.Position{Epoch: p.epoch, Sequence: p.sequence}, batch); err != nil {
 		panic(fmt.Sprintf("apply own FIB batch: %v", err))
@@ -168,7 +183,6 @@ func (p *Programmer) appendBatch(batch fib.Batch) uint64 {
 	for _, link := range links {
 		link.enqueue(frame{frameType, payload})
 	}
-	return p.sequence
 }
 
 // WaitInstalled returns when every synchronized card has applied the batch

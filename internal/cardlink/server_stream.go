@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	readBufferSize = 16 << 10
+	// streamBufferSize is the size of the buffers at both ends of the FIB stream.
+	streamBufferSize = 64 << 10
 	// maxUnacknowledgedSize forces an acknowledgement in a stream without pauses.
 	maxUnacknowledgedSize = 64 << 10
 )
@@ -51,7 +52,7 @@ func (s *serverStream) run(from fabric.Member) error {
 	// Port reports start after any snapshot, which they must not interleave with.
 	startPortReports := sync.OnceFunc(func() { go s.sendPortStates(done) })
 
-	s.reader = bufio.NewReaderSize(s.connection, readBufferSize)
+	s.reader = bufio.NewReaderSize(s.connection, streamBufferSize)
 	var buffer []byte
 	for unacknowledgedSize := 0; ; {
 		frameType, payload, err := fabric.ReadFrame(s.reader, buffer)

@@ -86,7 +86,7 @@ func (e *encoder) encodeBatch(t *table) {
 	t.mutex.Unlock()
 	e.family, e.data, e.messages = t.family, e.data[:0], e.messages[:0]
 	e.findRuns(t)
-	e.sortRuns()
+	e.scratch = sortByKey(e.order, e.scratch)
 	getAttributeID := func(index int) uint32 { return uint32(e.order[min(index, len(e.order)-1)] >> 32) }
 	for index, element := range e.order {
 		// Later records load while this one is encoded.
@@ -136,38 +136,6 @@ func (e *encoder) findRun(position uint32, listMask uint64) *prefixRun {
 		e.order = append(e.order, uint64(attributeID)<<32|uint64(last))
 	}
 	return &e.runs[last]
-}
-
-// sortRuns sorts e.order by attribute ID.
-func (e *encoder) sortRuns() {
-	const minRadixSortLength = 512
-	if len(e.order) < minRadixSortLength {
-		slices.Sort(e.order)
-		return
-	}
-	e.scratch = resize(e.scratch, len(e.order))
-	sortByDigit(e.scratch, e.order, 32)
-	sortByDigit(e.order, e.scratch, 32+digitBits)
-}
-
-// digitBits is half the width of an attribute ID.
-const digitBits = 12
-
-// sortByDigit is one stable pass of a radix sort, on the digit at shift.
-func sortByDigit(destination, source []uint64, shift uint) {
-	var offsets [1 << digitBits]uint32
-	for _, value := range source {
-		offsets[value>>shift%(1<<digitBits)]++
-	}
-	var total uint32
-	for digit := range offsets {
-		offsets[digit], total = total, total+offsets[digit]
-	}
-	for _, value := range source {
-		offset := &offsets[value>>shift%(1<<digitBits)]
-		destination[*offset] = value
-		*offset++
-	}
 }
 
 // encodeRecord announces runs, which share a Loc-RIB record.

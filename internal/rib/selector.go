@@ -10,8 +10,12 @@ import (
 	"nsfr/internal/wakeup"
 )
 
-// selectionBatchSize is the number of prefixes that a worker selects together.
-const selectionBatchSize = 1024
+const (
+	// selectionBatchSize is the number of prefixes that a worker selects together.
+	selectionBatchSize = 1024
+	// flushSize is the number of prefixes whose changes a worker programs together.
+	flushSize = 32 * selectionBatchSize
+)
 
 // selector is the state of the goroutine that runs selection passes.
 type selector struct {

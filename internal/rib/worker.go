@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"slices"
 	"sync"
 
 	"nsfr/internal/route"
@@ -28,7 +29,12 @@ type worker struct {
 	matrix    pathMatrix
 
 	candidates []candidate
-	changes    []route.Change
+
+	// changes and routes are the results of the selectedCount prefixes since the last flush.
+	changes       []route.Change
+	routes        []publishedRoute
+	selectedCount int
+	sorter        changeSorter
 }
 
 // selectionItem is one prefix of a batch.
@@ -64,8 +70,9 @@ func (w *worker) startPass(t *table, isDirty bool) {
 	w.loader.startPass(t)
 }
 
-// finishPass drops the references that would keep a closed RIB reachable.
+// finishPass flushes, and drops the references that would keep a closed RIB reachable.
 func (w *worker) finishPass() {
+	w.flushResults()
 	w.table, w.topology, w.loader.table = nil, nil, nil
 	clear(w.views)
 }
@@ -91,6 +98,15 @@ func (w *worker) selectBatch(ids []uint32) {
 		w.loader.completeRequests()
 	}
 	w.commitItems()
+	if w.selectedCount += len(ids); w.selectedCount >= flushSize {
+		w.flushResults()
+	}
+}
+
+// flushResults hands the differences to the publisher.
+func (w *worker) flushResults() {
+	w.table.rib.publisher.program(w.table, w.sorter.sortByAddress(w.changes), slices.Clone(w.routes))
+	w.changes, w.routes, w.selectedCount = w.changes[:0], w.routes[:0], 0
 }
 
 func (w *worker) isPinned(item *selectionItem) bool {
@@ -249,11 +265,9 @@ func (w *worker) installPath(item *selectionItem, path *candidate) {
 	state.entry = route.Entry{Source: source, Port: path.port, Stale: path.isStale}
 }
 
-// commitItems stores the results and hands the differences to the publisher.
+// commitItems stores the results and collects the differences.
 func (w *worker) commitItems() {
 	t := w.table
-	w.changes = w.changes[:0]
-	var routes []publishedRoute
 	t.mutex.Lock()
 	for position := range w.items {
 		item := &w.items[position]
@@ -266,15 +280,11 @@ func (w *worker) commitItems() {
 			w.changes = append(w.changes, route.Change{Prefix: t.index.GetPrefix(item.id), Entry: item.state.entry})
 		}
 		if previous.attributeID != item.state.attributeID || item.isDisplaced {
-			if routes == nil {
-				routes = make([]publishedRoute, 0, len(w.items)-position)
-			}
-			routes = append(routes, publishedRoute{item.id, item.state.attributeID, item.isDisplaced, previous.flags.has(flagUnresolved)})
+			w.routes = append(w.routes, publishedRoute{item.id, item.state.attributeID, item.isDisplaced, previous.flags.has(flagUnresolved)})
 		}
 		if *previous != item.state {
 			t.setState(item.id, item.state)
 		}
 	}
 	t.mutex.Unlock()
-	t.rib.publisher.program(t, w.changes, routes)
 }
