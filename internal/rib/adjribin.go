@@ -270,7 +270,11 @@ func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 		}
 	}
 	in.countChanges(cells, previous)
-	in.table.markEachDirty(in.filterChanges(ids, cells, previous, scratch[len(ids):]), previous)
+	passing, urgent := in.filterChanges(ids, cells, previous, scratch[len(ids):])
+	in.table.markEachDirty(passing, previous)
+	if len(urgent) > 0 {
+		in.table.urgent.add(urgent)
+	}
 }
 
 func (in *adjRIBIn) countChanges(cells, previous []uint32) {
@@ -291,20 +295,24 @@ func (in *adjRIBIn) countChanges(cells, previous []uint32) {
 	in.neighbor.routeChangeCount.Add(uint64(changeCount))
 }
 
-// filterChanges returns, in the storage of passing, the ids whose change from
-// previous to cells can affect selection.
-func (in *adjRIBIn) filterChanges(ids, cells, previous, passing []uint32) []uint32 {
-	cells, previous, passing = cells[:len(ids)], previous[:len(ids)], passing[:len(ids)]
+// filterChanges returns, in the storage of buffer, the ids whose change from
+// previous to cells can affect selection, and those of them for the urgentQueue.
+func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passing, urgent []uint32) {
+	cells, previous, passing = cells[:len(ids)], previous[:len(ids)], buffer[:len(ids)]
+	isPassLong := in.table.urgent.isOpen.Load()
 	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.preferences, 0
 	for position, id := range ids {
 		cell, oldCell := cells[position], previous[position]
 		// The old path counts too: it may have eliminated another by its MED.
 		preference := max(preferences[getClassIndex(cell)], preferences[getClassIndex(oldCell)])
 		// The withdrawal of an absent path may resolve an entry or leave an unused ID.
-		if passesFilter(filters.At(id).Load(), source, preference) && (cell != oldCell || cell == 0) {
+		if filter := filters.At(id).Load(); passesFilter(filter, source, preference) && (cell != oldCell || cell == 0) {
 			passing[count] = id
 			count++
+			if isPassLong && isUrgentChange(filter, oldCell, cell) {
+				urgent = append(urgent, id)
+			}
 		}
 	}
-	return passing[:count]
+	return passing[:count], urgent
 }

@@ -102,6 +102,10 @@ func (t *table) selectPending() {
 	selector := &t.rib.selector
 	t.markAbandonedEntries()
 	selector.ids = t.takeDirty(selector.ids[:0])
+	if len(selector.ids) > t.getRoundSize() || t.needsSelectAll {
+		t.urgent.setOpen(true)
+		defer t.urgent.setOpen(false)
+	}
 	unprotected, others := t.separateUnprotected(selector.ids)
 	t.selectInterruptibly(unprotected, true)
 	t.selectInterruptibly(others, true)
@@ -134,8 +138,14 @@ func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32)
 	return unprotected, others
 }
 
-// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps
-// and to each waiter for the selection lock.
+// getRoundSize returns the number of prefixes that a pass selects between two
+// turns of the urgent ones.
+func (t *table) getRoundSize() int {
+	return flushSize * t.rib.coreCount
+}
+
+// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps,
+// to the urgent prefixes and to each waiter for the selection lock.
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	isInterrupted := &t.rib.selector.isInterrupted
 	for len(ids) > 0 {
@@ -144,7 +154,10 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 				table.selectPrefixes(table.findAbandonedEntries(), true, func() bool { return false })
 			}
 		}
-		ids = t.selectPrefixes(ids, isDirty, func() bool { return isInterrupted.Load() || t.rib.selection.hasWaiter.Load() })
+		t.selectUrgent()
+		round := ids[:min(len(ids), t.getRoundSize())]
+		remaining := t.selectPrefixes(round, isDirty, func() bool { return isInterrupted.Load() || t.rib.selection.hasWaiter.Load() })
+		ids = ids[len(round)-len(remaining):]
 		t.rib.selection.yield()
 	}
 }

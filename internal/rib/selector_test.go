@@ -2,6 +2,7 @@ package rib
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -11,11 +12,11 @@ import (
 // callbackFIB calls onProgram for each batch.
 type callbackFIB struct {
 	discardFIB
-	onProgram func()
+	onProgram func([]route.Change)
 }
 
-func (f callbackFIB) Program([]route.Change) uint64 {
-	f.onProgram()
+func (f callbackFIB) Program(changes []route.Change) uint64 {
+	f.onProgram(changes)
 	return 0
 }
 
@@ -23,7 +24,7 @@ func TestConfigurationDoesNotWaitForTheWholePass(t *testing.T) {
 	var r *RIB
 	var programmedCount atomic.Int64
 	countAtTurn := make(chan int64, 1)
-	r = New(Options{Settings: testSettings, Recovering: true, FIB: callbackFIB{onProgram: func() {
+	r = New(Options{Settings: testSettings, Recovering: true, FIB: callbackFIB{onProgram: func([]route.Change) {
 		if programmedCount.Add(1) > 1 {
 			return
 		}
@@ -33,12 +34,39 @@ func TestConfigurationDoesNotWaitForTheWholePass(t *testing.T) {
 		}
 	}}})
 	defer r.Close()
+	r.runBetweenBatches(func() { r.coreCount = 2 })
 	r.SetPorts(makePorts(1))
 	session := openSession(r.AddNeighbor(makeNeighborConfig(0)), SessionParameters{Families: bothFamilies, FourByteAS: true})
 	defer session.close()
-	session.announce(t, testPath{port: route.FirstPort}, makePrefixes(0, 3*r.coreCount*selectionBatchSize)...)
+	session.announce(t, testPath{port: route.FirstPort}, makePrefixes(0, 3*r.coreCount*flushSize)...)
 	r.FinishLoading()
 	if count := <-countAtTurn; count > int64(r.coreCount) {
 		t.Errorf("the call waited for %d batches of %d workers", count, r.coreCount)
+	}
+}
+
+func TestNewAndWithdrawnPrefixesOvertakeALongPass(t *testing.T) {
+	const tableSize = 3 * flushSize
+	prefixes, path := makePrefixes(0, tableSize+1), testPath{port: route.FirstPort}
+	withdrawn, added := prefixes[0], prefixes[tableSize]
+	programmed, resume := make(chan []route.Change, tableSize/flushSize+2), make(chan struct{})
+	r := New(Options{Settings: testSettings, Recovering: true, FIB: callbackFIB{onProgram: func(changes []route.Change) {
+		programmed <- slices.Clone(changes)
+		<-resume
+	}}})
+	defer r.Close()
+	r.runBetweenBatches(func() { r.coreCount = 1 })
+	r.SetPorts(makePorts(1))
+	session := openSession(r.AddNeighbor(makeNeighborConfig(0)), SessionParameters{Families: bothFamilies, FourByteAS: true})
+	defer session.close()
+	session.announce(t, path, prefixes[:tableSize]...)
+	r.FinishLoading()
+
+	entry := (<-programmed)[0].Entry
+	session.announce(t, path, added)
+	session.withdraw(t, withdrawn)
+	close(resume)
+	if actual, expected := <-programmed, []route.Change{{Prefix: withdrawn}, {Prefix: added, Entry: entry}}; !slices.Equal(actual, expected) {
+		t.Errorf("the second call of Program has %d changes from %v on, expected %v", len(actual), actual[0], expected)
 	}
 }

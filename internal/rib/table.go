@@ -29,6 +29,7 @@ type table struct {
 	// dirty has one bit for each prefix that awaits selection.
 	dirty    paged.Array[atomic.Uint64]
 	hasDirty atomic.Bool
+	urgent   urgentQueue
 	// hasAbandonedEntries requests markAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
 
