@@ -102,14 +102,22 @@ CPU seconds from the start of the burst until recovery.
 | Before | Failed: 295 late UPDATEs, 2 lost probes | 53 s | 13.1 | 7.8 | 1.1 |
 | Before | Failed: 11,126 and 14 | 51 s | 12.8 | 7.3 | 1.0 |
 | Before | Failed: 12,680 and 10 | | | | |
+| Before | Failed: 25,004 and 14 | 76 s | | | |
+| Before | Failed: 18,645 and 23 | 71 s | | | |
 | Coalescing | Failed: 0 and 2 | 30 s | 3.9 | 5.4 | 0.8 |
 | Coalescing, sorting | Passed | 34 s | 5.1 | 5.1 | 0.2 |
 | Those two, tie filter | Failed: 0 and 2 | 38 s | 5.7 | 5.7 | 0.3 |
 | Those two, tie filter, urgent queue | Passed | 27 s | 3.7 | 4.1 | 0.2 |
-| Those two, urgent queue (kept) | Failed: 13 and 0 | | | | |
+| Those two, urgent queue (kept) | Failed: 13 and 0 | 30 s | | | |
+| The same | Failed: 9,555 and 0 | 41 s | | | |
+| The same | Passed | 29 s | | | |
+| The same | Failed: 32,263 and 111 | 38 s | | | |
 
-Coalescing gives most of the gain. Sorting shows only on the card links and in the cold start, which took 36 to 39 s with it
-and 43 to 44 s without. The tie filter again showed no gain by itself, and stays out.
+Coalescing gives most of the gain. Sorting shows only on the card links.
+The tie filter again showed no gain by itself, and stays out.
 
-**What remains.** The last UPDATEs come close to the limit of 5 s. Not tried: smaller buffers between a card and the
+**Costs.** In three alternating runs on a quiet host, recovery on 8 cores took 1.71 to 1.98 s before and 1.71 to 1.88 s
+after, and peak memory grew by 33 MiB. The p99 of churn was 7.9, 7.9 and 8.6 ms before, and 7.7, 8.1 and 15.1 ms after.
+
+**What remains.** The last UPDATEs still miss the limit of 5 s. Not tried: smaller buffers between a card and the
 processor, and one descent of the FIB for consecutive changes of a node. Descents are 3 of the cards' 5 s.
