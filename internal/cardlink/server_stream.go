@@ -8,13 +8,15 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"nsfr/internal/fabric"
 	"nsfr/internal/fib"
 )
 
 const (
-	readBufferSize = 16 << 10
+	// streamBufferSize is the size of the buffers at both ends of the FIB stream.
+	streamBufferSize = 64 << 10
 	// maxUnacknowledgedSize forces an acknowledgement in a stream without pauses.
 	maxUnacknowledgedSize = 64 << 10
 )
@@ -50,7 +52,7 @@ func (s *serverStream) run(from fabric.Member) error {
 	// Port reports start after any snapshot, which they must not interleave with.
 	startPortReports := sync.OnceFunc(func() { go s.sendPortStates(done) })
 
-	s.reader = bufio.NewReaderSize(s.connection, readBufferSize)
+	s.reader = bufio.NewReaderSize(s.connection, streamBufferSize)
 	var buffer []byte
 	for unacknowledgedSize := 0; ; {
 		frameType, payload, err := fabric.ReadFrame(s.reader, buffer)
@@ -93,6 +95,8 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 		})
 	case frameType == frameSettings && s.synchronized:
 		return s.applySettings(payload)
+	case frameType == frameInputDelay:
+		return s.applyInputDelay(payload)
 	case (frameType == frameRouteBatch || frameType == frameDirectoryBatch) && s.synchronized:
 		return s.applyBatch(frameType, payload)
 	default:
@@ -124,6 +128,17 @@ func (s *serverStream) applySettings(payload []byte) error {
 	return s.server.runIfCurrent(s.connection, func() error {
 		s.server.settings = &settings
 		s.server.options.Configure(settings)
+		return nil
+	})
+}
+
+func (s *serverStream) applyInputDelay(payload []byte) error {
+	var delay time.Duration
+	if err := json.Unmarshal(payload, &delay); err != nil {
+		return fmt.Errorf("decode input delay: %w", err)
+	}
+	return s.server.runIfCurrent(s.connection, func() error {
+		s.server.options.SetInputDelay(delay)
 		return nil
 	})
 }

@@ -10,8 +10,12 @@ import (
 	"nsfr/internal/wakeup"
 )
 
-// selectionBatchSize is the number of prefixes that a worker selects together.
-const selectionBatchSize = 1024
+const (
+	// selectionBatchSize is the number of prefixes that a worker selects together.
+	selectionBatchSize = 1024
+	// flushSize is the number of prefixes whose changes a worker programs together.
+	flushSize = 32 * selectionBatchSize
+)
 
 // selector is the state of the goroutine that runs selection passes.
 type selector struct {
@@ -20,6 +24,7 @@ type selector struct {
 	// isInterrupted makes the pass select the abandoned entries before it continues.
 	isInterrupted atomic.Bool
 	isRunning     atomic.Bool
+	setInputDelay func(time.Duration)
 
 	// The selection lock guards this group.
 	isLoading bool
@@ -59,6 +64,9 @@ func (r *RIB) runSelector() {
 		if count := r.bulkBatchCount.Load(); count != bulkBatchCount {
 			bulkBatchCount, interval = count, maxPassInterval
 		}
+		if r.selector.setInputDelay != nil {
+			r.selector.setInputDelay(getInputDelay(interval))
+		}
 		r.runPass()
 		select {
 		case <-r.done:
@@ -94,6 +102,10 @@ func (t *table) selectPending() {
 	selector := &t.rib.selector
 	t.markAbandonedEntries()
 	selector.ids = t.takeDirty(selector.ids[:0])
+	if len(selector.ids) > t.getRoundSize() || t.needsSelectAll {
+		t.urgent.setOpen(true)
+		defer t.urgent.setOpen(false)
+	}
 	unprotected, others := t.separateUnprotected(selector.ids)
 	t.selectInterruptibly(unprotected, true)
 	t.selectInterruptibly(others, true)
@@ -126,8 +138,14 @@ func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32)
 	return unprotected, others
 }
 
-// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps
-// and to each waiter for the selection lock.
+// getRoundSize returns the number of prefixes that a pass selects between two
+// turns of the urgent ones.
+func (t *table) getRoundSize() int {
+	return flushSize * t.rib.coreCount
+}
+
+// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps,
+// to the urgent prefixes and to each waiter for the selection lock.
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	isInterrupted := &t.rib.selector.isInterrupted
 	for len(ids) > 0 {
@@ -136,7 +154,10 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 				table.selectPrefixes(table.findAbandonedEntries(), true, func() bool { return false })
 			}
 		}
-		ids = t.selectPrefixes(ids, isDirty, func() bool { return isInterrupted.Load() || t.rib.selection.hasWaiter.Load() })
+		t.selectUrgent()
+		round := ids[:min(len(ids), t.getRoundSize())]
+		remaining := t.selectPrefixes(round, isDirty, func() bool { return isInterrupted.Load() || t.rib.selection.hasWaiter.Load() })
+		ids = ids[len(round)-len(remaining):]
 		t.rib.selection.yield()
 	}
 }
