@@ -86,6 +86,14 @@ func (r *receiver) run(ctx context.Context) {
 	})
 }
 
+// setLinkCut first reads the queued probes, because they arrived in the link's previous state.
+func (r *receiver) setLinkCut(changed *link, isCut bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.poll(true)
+	changed.setCut(isCut)
+}
+
 func (r *receiver) poll(includesIdle bool) {
 	overflowed := false
 	for _, polled := range r.sockets {

@@ -136,7 +136,7 @@ func (s *server) handleRequest(received request) (reply message) {
 	case received.Collect:
 		s.sendResults(true)
 	case received.Cut != nil && s.links[received.Cut.Neighbor] != nil:
-		s.links[received.Cut.Neighbor].setCut(received.Cut.IsCut)
+		s.receiver.setLinkCut(s.links[received.Cut.Neighbor], received.Cut.IsCut)
 	case received.Cut != nil:
 		err = fmt.Errorf("neighbor index %d is not on machine %d", received.Cut.Neighbor, s.machine)
 	}
