@@ -190,11 +190,15 @@ func (c *flowCheck) checkContinuity(known segment) {
 
 // measureGap adds a gap that lies in period.
 func (c *flowCheck) measureGap(known segment, period interval, lostCount int, delayIncrease time.Duration) {
-	overlap := known.getOverlap(period)
+	overlap, hasOverflow := known.getOverlap(period), c.hasOverflow(known, period)
+	if lostCount > 0 && !hasOverflow && known.contains(period) && known.intersects(period) {
+		// Probes that leave a queue together arrive closer than they were sent.
+		overlap = max(overlap, time.Duration(lostCount)*c.flow.Interval)
+	}
 	if overlap == 0 {
 		return
 	}
-	if c.hasOverflow(known, period) {
+	if hasOverflow {
 		overlap -= c.overflows[known.getEgressMachine()].getOverlap(period) + probeGapLimit/2
 	}
 	lostCount = max(min(lostCount, int(overlap/c.flow.Interval)), 0)

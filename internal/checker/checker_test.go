@@ -39,6 +39,8 @@ func addCardStatus(f *fixture, second float64, granted, applied, sequence uint64
 var takeoverCases = []violationCase{
 	{"gap of 50 ms", "", func(f *fixture) { f.addFlow(100, 9) }},
 	{"gap of 55 ms", "P1", func(f *fixture) { f.addFlow(100, 10) }},
+	{"50 ms lost between probes that arrive together", "", func(f *fixture) { f.addFlow(101, 10).Start = getTime(100.996) }},
+	{"55 ms lost between probes that arrive together", "P1", func(f *fixture) { f.addFlow(101, 11).Start = getTime(100.996) }},
 	{"gap after the egress machine saved", "", func(f *fixture) { f.addFlow(100, 20); f.ArrivalEnds = map[int]record.Time{0: getTime(99)} }},
 	{"gap after another machine saved", "P1", func(f *fixture) { f.addFlow(100, 20); f.ArrivalEnds = map[int]record.Time{1: getTime(99)} }},
 	{"gap between failures", "Forwarding", func(f *fixture) { f.addFlow(70, 20) }},
