@@ -76,7 +76,7 @@ fleet. None was adopted.
 | The same with 4 CPUs | 4 to 9%, and 1 to 7% | Not tried on the fleet's machines |
 | `SCHED_BATCH` for all other threads | Under a burst, about 10% fewer switches and 4% less CPU time (two samples, busy guest) | Within the noise, and it delays every wakeup |
 | A timer slack of 10 ms for Go's monitor threads | Under a burst, 4,000 fewer switches and 1% less CPU time (the same) | It delays the handoff after a blocking system call. |
-| Nice 8 instead of 15 for the processors of the killed router | The network recovered in 12.3 to 19.3 s, against 11.7 to 19.9 s (1M prefixes, four kills each, busy guest) | No gain |
+| Nice 8 instead of 15 for the processors of the killed router | The network recovered in 12.3 to 19.3 s, against 11.7 to 19.9 s (1M prefixes, four kills each, busy guest) | No gain in that time. It was [adopted later](recovery-priority.md) for P3. |
 
 ## A kill during a burst, on 48 routers
 

@@ -83,8 +83,11 @@ process waited for a CPU. [Pacing the freed memory](takeover-prefault.md#failed-
 **Rejected.** Longer BFD timers would hide the failures, and the requirement is 50 ms x 3. Subtracting the measured stalls in
 the checker would remove 1,260 of the 1,488 gaps of run 8, but a probe that is late is late.
 
-## Three defects of the lab
+## Four defects of the lab
 
+- The checker limited a count of lost probes by the time between the arrivals around them. After a stall, probes arrive
+  together, so it reported 8, 6 and 0 losses where sequence numbers show 59, 14 and 5. A second model found this. Run 10
+  still has none. The records of the earlier runs were not judged again, so their counts are lower bounds.
 - Run 7 was judged from 15 of 16 records, and 8 of 747,600 FIB entries differed. That record is gone. But omitting the
   record of a machine with churn from a correct run of three machines gave 4,688 such entries: its changes were unknown,
   and the checker assumed that there were none. It now excuses them. Both dumps of run 8 match the model.

@@ -36,5 +36,8 @@ machines with 25 routers each.
 | Both over 2 s | 29 | 8 | 92 ms, and 4 false BFD failures | 584 MiB |
 | At once, with `GODEBUG=madvdontneed=0`, so that Go keeps its heap pages | 3 | 6 | 83 ms | 645 MiB, above the target |
 
+The three runs lost 59, 14 and 5 probes, in series of up to 8. The flows of each incident shared one hop between two
+machines, so a full queue in that tunnel is the likely cause. It was not confirmed.
+
 The guest reports every 2 s, so a transfer of that length meets a report every time, and 100 to 350 MiB were freed before
 each such stall. We did not trace why the new processor did not get those pages. The quick exchange rarely meets one.
