@@ -112,6 +112,7 @@ CPU seconds from the start of the burst until recovery.
 | The same | Failed: 9,555 and 0 | 41 s | | | |
 | The same | Passed | 29 s | | | |
 | The same | Failed: 32,263 and 111 | 38 s | | | |
+| The same | Failed: 17,109 and 7 | | | | |
 
 Coalescing gives most of the gain. Sorting shows only on the card links.
 The tie filter again showed no gain by itself, and stays out.
@@ -119,5 +120,7 @@ The tie filter again showed no gain by itself, and stays out.
 **Costs.** In three alternating runs on a quiet host, recovery on 8 cores took 1.71 to 1.98 s before and 1.71 to 1.88 s
 after, and peak memory grew by 33 MiB. The p99 of churn was 7.9, 7.9 and 8.6 ms before, and 7.7, 8.1 and 15.1 ms after.
 
-**What remains.** The last UPDATEs still miss the limit of 5 s. Not tried: smaller buffers between a card and the
+**What remains.** The last UPDATEs still miss the limit of 5 s, and probes then leave by the previous best path. A new
+prefix that arrives just before a long pass is not in the urgent queue, and is still selected last.
+Not tried: smaller buffers between a card and the
 processor, and one descent of the FIB for consecutive changes of a node. Descents are 3 of the cards' 5 s.
