@@ -8,6 +8,7 @@ carrier:
   full_edge_count: 16
   machine_link_mbps: 60
   router_total_mbps: 800
+  card_input_mbps: 60
   workload: {seed: 400, ipv4_prefixes: 1000000}
 probes: {flows: 6, singles_per_second: 20, through: "role=core,role=full-edge"}
 config_writers: {count: 1, target: role=full-edge, interval: 1s}

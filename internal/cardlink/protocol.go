@@ -60,6 +60,8 @@ type Settings struct {
 	GracePeriod time.Duration
 	Ports       []Port
 	Neighbors   []config.Neighbor
+	// InputMbps is config.BGP.CardInputMbps.
+	InputMbps float64
 }
 
 // Port is a configured port with the ID by which FIB entries name it.

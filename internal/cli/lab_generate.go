@@ -40,6 +40,7 @@ func newLabGenerateCommand() *cobra.Command {
 	flags.DurationVar(&carrier.GracePeriod, "grace-period", 0, "grace period of every router (default 2m)")
 	flags.Float64Var(&carrier.MachineLinkMbps, "machine-link-mbps", 0, "BGP bandwidth of each link between two machines (default unlimited)")
 	flags.Float64Var(&carrier.RouterTotalMbps, "router-total-mbps", 0, "BGP bandwidth of all such links of one router (default unlimited)")
+	flags.Float64Var(&carrier.CardInputMbps, "card-input-mbps", 0, "BGP input of each card from all such links (default unlimited)")
 	flags.IntVar(&carrier.Workload.IPv4Prefixes, "prefixes", 10_000, "IPv4 prefixes in a full table")
 	flags.IntVar(&carrier.Workload.IPv6Prefixes, "ipv6-prefixes", 0, "IPv6 prefixes in a full table")
 	flags.Uint64Var(&carrier.Workload.Seed, "seed", 0, "seed of the tables")

@@ -57,9 +57,11 @@ type BGP struct {
 	ClusterID        netip.Addr `yaml:"cluster_id,omitempty"`
 	AlwaysCompareMED bool       `yaml:"always_compare_med,omitempty"`
 	// TotalBandwidthMbps bounds the sum over the ports that have a BGPBandwidthMbps. 0 is unlimited.
-	TotalBandwidthMbps float64       `yaml:"total_bandwidth_mbps,omitempty"`
-	GracefulRestart    *bool         `yaml:"graceful_restart,omitempty"`
-	GracePeriod        time.Duration `yaml:"grace_period,omitempty"`
+	TotalBandwidthMbps float64 `yaml:"total_bandwidth_mbps,omitempty"`
+	// CardInputMbps bounds what each card receives on those ports. 0 is unlimited.
+	CardInputMbps   float64       `yaml:"card_input_mbps,omitempty"`
+	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
+	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
 }
 
 // Port is a point-to-point link on a line card.

@@ -69,6 +69,7 @@ func (c *card) applySettings(settings *cardlink.Settings, now time.Time) time.Ti
 		return c.applied.retryAt
 	}
 	c.replacePorts(settings)
+	c.relay.SetInputMbps(settings.InputMbps)
 	c.applied = appliedSettings{settings: settings, err: errors.Join(
 		c.plane.SetPorts(listForwardingPorts(settings, c.ports)),
 		c.configureSessions(),

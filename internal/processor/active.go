@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/internal/bandwidth"
 	"nsfr/internal/cardlink"
 	"nsfr/internal/fabric"
 	"nsfr/internal/fib"
@@ -39,7 +40,7 @@ type active struct {
 	programmer *cardlink.Programmer
 	rib        *rib.RIB
 	takeover   *takeover
-	bandwidth  sharedBandwidth
+	bandwidth  bandwidth.Limiter
 	// exclusiveLoad keeps sessions from importing while the entries load first.
 	exclusiveLoad sync.WaitGroup
 
@@ -69,7 +70,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 
 	logger := p.logger.With("epoch", term.Epoch.String())
 	a := &active{
-		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, bandwidth: newSharedBandwidth(),
+		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, bandwidth: bandwidth.NewLimiter(),
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wakeup.New(),
 	}
 	a.takeover = newTakeover(a)

@@ -8,10 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"nsfr/internal/bandwidth"
 	"nsfr/internal/session"
 )
 
-// tableStream exports 80 Mbit, in writes that exceed bandwidthBurstBytes.
+// tableStream exports 80 Mbit, in writes that exceed the burst of the limiter.
 type tableStream struct{ session.Stream }
 
 func (tableStream) Export(_ context.Context, writer io.Writer) (err error) {
@@ -33,8 +34,8 @@ func TestPacedSessionsShareTheTotalBandwidth(t *testing.T) {
 		{"no total", 0, true, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			stream := pacedStream{tableStream{}, newSharedBandwidth(), func() bool { return test.isPaced }}
-			stream.bandwidth.setMbps(test.mbps)
+			stream := pacedStream{tableStream{}, bandwidth.NewLimiter(), func() bool { return test.isPaced }}
+			stream.bandwidth.SetMbps(test.mbps)
 			start := time.Now()
 			var sessions sync.WaitGroup
 			for range 3 {

@@ -54,9 +54,9 @@ func (a *active) replaceTopology(compiled compiledConfig, inherited inheritance)
 		config: compiled, ports: map[string]cardlink.Port{},
 		neighbors: map[netip.Addr]*neighbor{}, pacedNeighbors: map[netip.Addr]bool{},
 	}
-	a.bandwidth.setMbps(compiled.BGP.TotalBandwidthMbps)
+	a.bandwidth.SetMbps(compiled.BGP.TotalBandwidthMbps)
 
-	settings := cardlink.Settings{Neighbors: compiled.Neighbors}
+	settings := cardlink.Settings{Neighbors: compiled.Neighbors, InputMbps: compiled.BGP.CardInputMbps}
 	if compiled.hasGracefulRestart() {
 		settings.GracePeriod = compiled.BGP.GracePeriod
 	}

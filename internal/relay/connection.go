@@ -25,6 +25,7 @@ type connection struct {
 	neighbor      Neighbor
 	neighborSide  *net.TCPConn
 	processorSide net.Conn
+	isPaced       atomic.Bool
 }
 
 // runConnection relays both directions until they end or until owner does.
@@ -34,8 +35,12 @@ func (r *Relay) runConnection(owner *term, c *connection) {
 		return
 	}
 	var directions sync.WaitGroup
-	directions.Go(func() { c.relayDirection(c.neighborSide, c.processorSide, new(atomic.Int64)) })
-	c.relayDirection(c.processorSide, c.neighborSide, &r.inputDelay)
+	directions.Go(func() { c.relayDirection(c.neighborSide, c.processorSide, newUnpacedReads()) })
+	c.relayDirection(c.processorSide, c.neighborSide, readPacing{&r.inputDelay, func(byteCount int) {
+		if c.isPaced.Load() {
+			_ = r.inputBandwidth.WaitForBytes(owner.ctx, byteCount) // The end of the term also closes c.
+		}
+	}})
 	directions.Wait()
 	c.close()
 
@@ -48,7 +53,7 @@ func (r *Relay) runConnection(owner *term, c *connection) {
 func (r *Relay) register(owner *term, c *connection) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if owner != r.term || c.reconfigure(r.neighbors[c.neighbor.Address]) != nil {
+	if owner != r.term || r.reconfigure(c) != nil {
 		return false
 	}
 	r.connections[c] = struct{}{}
@@ -56,20 +61,26 @@ func (r *Relay) register(owner *term, c *connection) bool {
 }
 
 // reconfigure applies the neighbor's current settings, which are zero if it was removed.
-func (c *connection) reconfigure(neighbor Neighbor) error {
+func (r *Relay) reconfigure(c *connection) error {
+	neighbor := r.neighbors[c.neighbor.Address]
 	if !c.neighbor.isCompatible(neighbor) {
 		time.AfterFunc(reconfigureTimeout, c.close)
 		return nil
 	}
-	if err := setPacingRate(c.neighborSide, neighbor.BytesPerSecond); !errors.Is(err, net.ErrClosed) {
+	c.isPaced.Store(neighbor.BytesPerSecond > 0)
+	err := setPacingRate(c.neighborSide, neighbor.BytesPerSecond)
+	if err == nil && c.isPaced.Load() && r.inputBandwidth.HasLimit() {
+		err = configureConn(c.neighborSide, func(s socket) error { return s.limitReceiveWindow(neighbor.BytesPerSecond) })
+	}
+	if !errors.Is(err, net.ErrClosed) {
 		return err
 	}
 	return nil
 }
 
 // relayDirection copies source to destination and passes the end of the stream on.
-func (c *connection) relayDirection(destination, source net.Conn, delay *atomic.Int64) {
-	_ = copyStream(destination, source, delay)
+func (c *connection) relayDirection(destination, source net.Conn, pacing readPacing) {
+	_ = copyStream(destination, source, pacing)
 	if halfCloser, ok := destination.(interface{ CloseWrite() error }); ok {
 		_ = halfCloser.CloseWrite()
 	}

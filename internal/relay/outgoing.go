@@ -39,7 +39,7 @@ func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
 	// If the answer cannot be written, the relayed connection ends at once.
 	_ = cardlink.AnswerRelayRequest(processorSide, err)
 	if err == nil {
-		r.runConnection(owner, &connection{neighbor, neighborSide, processorSide})
+		r.runConnection(owner, &connection{neighbor: neighbor, neighborSide: neighborSide, processorSide: processorSide})
 	}
 }
 

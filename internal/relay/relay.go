@@ -18,6 +18,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"nsfr/internal/bandwidth"
 	"nsfr/internal/config"
 	"nsfr/internal/fabric"
 )
@@ -57,10 +58,11 @@ func newTerm(epoch fabric.Epoch, isLive bool) *term {
 
 // Relay serves the BGP connections of a card. It is safe for concurrent use.
 type Relay struct {
-	endpoint      *fabric.Endpoint
-	logger        *slog.Logger
-	rejectedCount atomic.Uint64
-	inputDelay    atomic.Int64
+	endpoint       *fabric.Endpoint
+	logger         *slog.Logger
+	rejectedCount  atomic.Uint64
+	inputDelay     atomic.Int64
+	inputBandwidth bandwidth.Limiter
 
 	// mutex guards the fields below. It is never held while waiting for a peer.
 	mutex     sync.Mutex
@@ -78,13 +80,14 @@ type Relay struct {
 // Serve as the handler of fabric.ServiceRelay on endpoint.
 func New(endpoint *fabric.Endpoint, logger *slog.Logger) *Relay {
 	return &Relay{
-		endpoint:     endpoint,
-		logger:       logger,
-		term:         newTerm(fabric.Epoch{}, false),
-		reconfigured: make(chan struct{}),
-		listeners:    map[netip.AddrPort]*listener{},
-		held:         map[netip.Addr]*heldConnection{},
-		connections:  map[*connection]struct{}{},
+		endpoint:       endpoint,
+		logger:         logger,
+		inputBandwidth: bandwidth.NewLimiter(),
+		term:           newTerm(fabric.Epoch{}, false),
+		reconfigured:   make(chan struct{}),
+		listeners:      map[netip.AddrPort]*listener{},
+		held:           map[netip.Addr]*heldConnection{},
+		connections:    map[*connection]struct{}{},
 	}
 }
 
@@ -124,7 +127,7 @@ func (r *Relay) SetNeighbors(neighbors []Neighbor) error {
 	}
 	err := r.updateListeners(neighbors)
 	for connection := range r.connections {
-		err = errors.Join(err, connection.reconfigure(r.neighbors[connection.neighbor.Address]))
+		err = errors.Join(err, r.reconfigure(connection))
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -30,27 +29,28 @@ type pipe struct {
 }
 
 // copyStream copies source to destination until source ends or either fails.
-// delay is that of a coalescer.
 //
 // Between two TCP sockets it uses splice, so that the bytes stay in the kernel.
 // io.Copy would too, but it holds a 1 MiB pipe for as long as the connection
 // lasts. An unprivileged user gets 64 of those, after which every new pipe of
 // that user shrinks to 8 KiB. Here an idle connection holds no pipe.
-func copyStream(destination, source net.Conn, delay *atomic.Int64) error {
+func copyStream(destination, source net.Conn, pacing readPacing) error {
 	destinationTCP, isDestinationTCP := destination.(*net.TCPConn)
 	sourceTCP, isSourceTCP := source.(*net.TCPConn)
 	if !isDestinationTCP || !isSourceTCP {
-		_, err := io.Copy(destination, source)
+		_, err := io.Copy(io.MultiWriter(destination, pacing), source)
 		return err
 	}
 	rawDestination, destinationErr := destinationTCP.SyscallConn()
 	rawSource, sourceErr := sourceTCP.SyscallConn()
 	err := errors.Join(destinationErr, sourceErr)
-	reader := coalescer{source: sourceTCP, rawSource: rawSource, delay: delay}
+	reader := coalescer{source: sourceTCP, rawSource: rawSource, delay: pacing.delay}
 	for err == nil {
 		var filled *pipe
 		if filled, err = reader.read(); err == nil {
+			byteCount := filled.size
 			err = filled.drainTo(rawDestination)
+			pacing.waitForBytes(byteCount)
 		}
 	}
 	if errors.Is(err, io.EOF) {

@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"runtime"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,7 +27,7 @@ func TestCopyStreamWithoutSplice(t *testing.T) {
 	destination, consumer := c.connectPair()
 	c.write(producer, "UPDATE")
 	c.check(producer.Close())
-	c.check(copyStream(opaqueConn{destination}, source, new(atomic.Int64)))
+	c.check(copyStream(opaqueConn{destination}, source, newUnpacedReads()))
 	c.expectText(consumer, "UPDATE")
 }
 
@@ -46,7 +45,7 @@ func measureThreadCPU(work func()) time.Duration {
 // BenchmarkCopyStream reports the relaying thread's CPU time for each GB.
 func BenchmarkCopyStream(b *testing.B) {
 	for name, relay := range map[string]func(destination, source net.Conn){
-		"pooled-splice":  func(destination, source net.Conn) { _ = copyStream(destination, source, new(atomic.Int64)) },
+		"pooled-splice":  func(destination, source net.Conn) { _ = copyStream(destination, source, newUnpacedReads()) },
 		"library-splice": func(destination, source net.Conn) { _, _ = io.Copy(destination, source) },
 		"copy": func(destination, source net.Conn) {
 			_, _ = io.CopyBuffer(opaqueConn{destination}, opaqueConn{source}, make([]byte, 256<<10))

@@ -49,6 +49,7 @@ type Carrier struct {
 	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
 	MachineLinkMbps float64       `yaml:"machine_link_mbps,omitempty"`
 	RouterTotalMbps float64       `yaml:"router_total_mbps,omitempty"`
+	CardInputMbps   float64       `yaml:"card_input_mbps,omitempty"`
 	Workload        workload.Spec `yaml:"workload,omitempty"`
 }
 
@@ -75,6 +76,7 @@ func (c Carrier) Generate() (*File, error) {
 		AlwaysCompareMED: true,
 		MachineLinkMbps:  c.MachineLinkMbps,
 		RouterTotalMbps:  c.RouterTotalMbps,
+		CardInputMbps:    c.CardInputMbps,
 		Workload:         c.Workload,
 		Routers:          make([]RouterSpec, c.RouterCount),
 	}

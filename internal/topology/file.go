@@ -20,8 +20,10 @@ type File struct {
 	// MachineLinkMbps paces BGP on each link between two machines.
 	MachineLinkMbps float64 `yaml:"machine_link_mbps,omitempty"`
 	// RouterTotalMbps bounds the sum over the paced links of each router.
-	RouterTotalMbps float64       `yaml:"router_total_mbps,omitempty"`
-	Workload        workload.Spec `yaml:"workload,omitempty"`
+	RouterTotalMbps float64 `yaml:"router_total_mbps,omitempty"`
+	// CardInputMbps bounds what each card receives on its paced links.
+	CardInputMbps float64       `yaml:"card_input_mbps,omitempty"`
+	Workload      workload.Spec `yaml:"workload,omitempty"`
 	// PrefixLists and Policies are copied to every router.
 	PrefixLists map[string]config.PrefixList `yaml:"prefix_lists,omitempty"`
 	Policies    map[string]config.Policy     `yaml:"policies,omitempty"`

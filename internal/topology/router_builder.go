@@ -50,6 +50,7 @@ func newRouterBuilder(topology *Topology, spec *RouterSpec, allocator *allocator
 			BGP: config.BGP{
 				AlwaysCompareMED:   file.AlwaysCompareMED,
 				TotalBandwidthMbps: file.RouterTotalMbps,
+				CardInputMbps:      file.CardInputMbps,
 				GracefulRestart:    cmp.Or(spec.GracefulRestart, file.GracefulRestart),
 				GracePeriod:        topology.GracePeriod,
 			},
