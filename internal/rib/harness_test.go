@@ -85,6 +85,8 @@ type mapFIB struct {
 	changeCount int
 	// firstChange is the first change since changeCount was 0.
 	firstChange route.Change
+	// onProgram, unless nil, is called at the start of Program.
+	onProgram func(changeCount int)
 }
 
 func newMapFIB() *mapFIB {
@@ -92,6 +94,9 @@ func newMapFIB() *mapFIB {
 }
 
 func (f *mapFIB) Program(changes []route.Change) uint64 {
+	if f.onProgram != nil {
+		f.onProgram(len(changes))
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, change := range changes {

@@ -394,6 +394,13 @@ func (s *simulation) iteratePrefixes(yield func(route.Prefix) bool) {
 
 func (s *simulation) verify() {
 	s.converge()
+	s.verifyFIB()
+	for index := range s.neighbors {
+		s.verifyNeighbor(index)
+	}
+}
+
+func (s *simulation) verifyFIB() {
 	entries := make(map[route.Prefix]route.Entry)
 	for prefix := range s.iteratePrefixes {
 		entry, _ := s.selectRoute(prefix)
@@ -409,9 +416,6 @@ func (s *simulation) verify() {
 	ipv4, ipv6 := s.rib.GetCounters(route.IPv4), s.rib.GetCounters(route.IPv6)
 	if ipv4.Installed+ipv6.Installed != len(entries) || ipv4.Unresolved+ipv6.Unresolved != 0 {
 		s.t.Fatalf("counters are %+v and %+v, expected %d installed entries", ipv4, ipv6, len(entries))
-	}
-	for index := range s.neighbors {
-		s.verifyNeighbor(index)
 	}
 }
 
