@@ -126,6 +126,39 @@ func TestTakeoverIgnoresCardThatExpiredItsRoutesAlone(t *testing.T) {
 	c.assertRouteCounts([cardCount]int{1, 1, 1})
 }
 
+// The successor can withdraw from its neighbors only the routes that it reads back.
+func TestDeadlineBetweenTwoProcessorsIsLeftToTheSuccessor(t *testing.T) {
+	c := newChassis(t)
+	c.fenceAtStaleDeadline()
+	if _, snapshot := c.takeOver(t.Context(), time.Hour); snapshot.RouteCounts[route.IPv4] != 1 {
+		t.Errorf("the snapshot has %v routes, expected the expired one", snapshot.RouteCounts)
+	}
+}
+
+func TestCardsExpireRoutesIfNoSuccessorConnects(t *testing.T) {
+	c := newChassis(t)
+	deadline := c.fenceAtStaleDeadline()
+	testwait.Until(t, "all cards are empty", func() bool { return c.getRouteCounts() == [cardCount]int{} })
+	if delay := time.Since(deadline); delay > 2*time.Second {
+		t.Errorf("the routes expired %s after their deadline, expected at most 2s", delay)
+	}
+}
+
+// fenceAtStaleDeadline leaves the cards with one unswept route and no processor.
+func (c *chassis) fenceAtStaleDeadline() (deadline time.Time) {
+	programmer, _ := c.takeOver(c.t.Context(), time.Hour)
+	installRoute(programmer, 1)
+	deadline = time.Now()
+	neighbor := fib.Neighbor{Address: netip.MustParseAddr("192.0.2.1")}
+	neighbor.Families[route.IPv4] = fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: deadline}}
+	programmer.UpdateNeighbor(fib.NeighborUpdate{Source: route.FirstNeighborSource, State: neighbor})
+	c.waitUntilSynchronized(programmer)
+	for _, card := range c.cards {
+		card.SetEpoch(c.epoch, false)
+	}
+	return deadline
+}
+
 func TestBriefCutDoesNotLoseCard(t *testing.T) {
 	c := newChassis(t)
 	programmer, _ := c.takeOver(t.Context(), time.Hour)

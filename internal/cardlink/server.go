@@ -23,6 +23,11 @@ const (
 	// connected processor, which replaces routes where the card can only remove
 	// them. Only a hung processor exceeds it.
 	sweepAllowance = 30 * time.Second
+	// For takeoverTimeout after it loses a processor, the card leaves the sweep to
+	// the successor, which withdraws only the routes that it reads back. It does so
+	// until takeoverAllowance after a deadline, which outlasts a stopped processor's lease.
+	takeoverTimeout   = 500 * time.Millisecond
+	takeoverAllowance = 1200 * time.Millisecond
 )
 
 // ServerOptions connects a Server to its card. The callbacks run one at a time,
@@ -57,6 +62,8 @@ type Server struct {
 	// settings is nil until a processor has sent them.
 	settings    *Settings
 	expiryTimer *time.Timer
+	// takeoverDeadline ends the wait for a successor while current is nil.
+	takeoverDeadline time.Time
 }
 
 // NewServer returns a server that accepts no processor until SetEpoch names one.
@@ -147,6 +154,7 @@ func (s *Server) detach() {
 		gracePeriod = s.settings.GracePeriod
 	}
 	s.options.Replica.StartRecoveryDeadlines(time.Now().Add(gracePeriod))
+	s.takeoverDeadline = time.Now().Add(min(takeoverTimeout, gracePeriod))
 	s.expireRoutes()
 	s.options.SetSynchronized(false)
 	s.options.SetInputDelay(0)
@@ -176,10 +184,14 @@ func (s *Server) runIfCurrent(connection net.Conn, apply func() error) error {
 }
 
 func (s *Server) getSweepAllowance() time.Duration {
-	if s.current == nil {
+	switch {
+	case s.current != nil:
+		return sweepAllowance
+	case time.Now().Before(s.takeoverDeadline):
+		return takeoverAllowance
+	default:
 		return 0
 	}
-	return sweepAllowance
 }
 
 // scheduleExpiry arms the timer for the earliest deadline. The caller holds mutex.
@@ -188,7 +200,11 @@ func (s *Server) scheduleExpiry() {
 		s.expiryTimer.Stop()
 	}
 	if deadline := s.options.Replica.GetNextDeadline(); !deadline.IsZero() {
-		s.expiryTimer = time.AfterFunc(time.Until(deadline)+s.getSweepAllowance(), func() {
+		delay := time.Until(deadline) + s.getSweepAllowance()
+		if s.current == nil {
+			delay = min(delay, max(time.Until(deadline), time.Until(s.takeoverDeadline)))
+		}
+		s.expiryTimer = time.AfterFunc(delay, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.expireRoutes()
