@@ -61,6 +61,7 @@ var scenarios = []scenario{
 	{"commits-in-recovery", false, steps{commitInRecovery, revertInRecovery}},
 	{"overlapping-restarts", false, steps{overlapRestarts}},
 	{"restarters-expire", false, steps{expireRestarters, restoreNeighbors}},
+	{"expiry-in-takeover", false, steps{expireDuringTakeover, restoreNeighbors}},
 	{"crash-before-expiry", false, steps{
 		crashBeforeExpiry(3500 * time.Millisecond), restoreNeighbors, crashBeforeExpiry(100 * time.Millisecond), restoreNeighbors,
 	}},
@@ -277,6 +278,23 @@ func crashBeforeExpiry(leadTime time.Duration) func(*step) {
 		killActive(s)
 		sleepUntil(s.record.FaultTime + *gracePeriod - stallTimeout)
 	}
+}
+
+// expireDuringTakeover is crashBeforeExpiry with a standby that is stopped for 100 ms,
+// so that the cards have no processor at the deadline.
+func expireDuringTakeover(s *step) {
+	const margin = 50 * time.Millisecond
+	deadline := beginMissedRestarts(s)
+	sleepUntil(deadline - time.Second)
+	s.failActive(func(active process) {
+		sleepUntil(deadline - margin)
+		s.record.FaultTime = getTime()
+		s.sendSignal(s.T, 1-active, syscall.SIGSTOP)
+		s.sendSignal(s.T, active, syscall.SIGKILL)
+		sleepUntil(deadline + margin)
+		s.sendSignal(s.T, 1-active, syscall.SIGCONT)
+	})
+	sleepUntil(s.record.FaultTime + *gracePeriod - stallTimeout)
 }
 
 // withholdMarkers crashes the router twice while it is a helper. Of its own helpers,
