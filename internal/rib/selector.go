@@ -120,16 +120,15 @@ func (t *table) selectPending() {
 	t.export.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
 }
 
-// separateUnprotected removes the installed prefixes without a backup path from
-// a large pass. They go first, because neighbors must learn of a lost
-// destination sooner than of a changed path.
+// separateUnprotected removes the prefixes without a backup path from a large
+// pass. They go first, because neighbors must learn of a lost or new destination
+// sooner than of a changed path.
 func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32) {
 	if len(ids) <= selectionBatchSize {
 		return nil, ids
 	}
 	others = slices.DeleteFunc(ids, func(id uint32) bool {
-		entry := t.states.At(id).entry
-		if entry.Source == route.NoSource || entry.Backup != route.NoPort {
+		if t.states.At(id).entry.Backup != route.NoPort {
 			return false
 		}
 		unprotected = append(unprotected, id)
