@@ -147,3 +147,35 @@ A model that wrote neither the audit nor the corrections read their diff. No lim
 
 At commit `4398a00`, as root with a grace period of 40 s, 21 of 21 scenarios passed in one run. None of 19.5M probes and 2,558
 commits was lost. The longest probe delay was 29.6 ms, and the last withdrawal came 1.18 s after its deadline.
+
+## After input coalescing and the urgent queue
+
+A model that wrote none of the changes since `e35bf85` read them and found no defect. The audit found an older one.
+
+`crash-before-expiry` killed the processor 55 ms before two neighbors' deadline, which passed before the successor had
+connected. The cards removed 50,711 routes themselves. The successor never read those back, so it withdrew none of them,
+and neighbors kept the last ones until End-of-RIB. Cards now wait 0.5 s for a successor, but at most 1.2 s past a deadline
+(`5467df6`). The new `expiry-in-takeover` forces that window. The auditing model wrote this fix, and no other has checked it.
+
+| Commit | Run | Passed | Longest delay | Last withdrawal |
+| --- | --- | --- | --- | --- |
+| 6e93b6a | As root | 20 of 21 | 18 ms | **30.5 s** |
+| 6e93b6a | Without root | 6 of 7 | **55.6 ms** | |
+| e35bf85 | `expiry-in-takeover`, 16 x 16,000, on two cores with the audit | No | 23 ms | **30.3 s** |
+| 5467df6 | The same | Yes | 16 ms | 1.35 s |
+| 5467df6 | The same, with two more cores for the router | Yes | 16 ms | 0.31 s |
+| 5467df6 | `expiry-in-takeover`, 60 x 1M | Yes | 9 ms | 1.32 s |
+| 5467df6 | As root | 21 of 21 | 23 ms | 1.46 s |
+| 5467df6 | Without root | 7 of 7 | 30 ms | |
+
+No probe was lost. `upgrade` in reverse, which runs the processors of `e35bf85` with the new cards, passed.
+
+The failure without root was in `saturated-cpus`: 17 of 674,730 probes were over 50 ms late. The fix does not touch
+forwarding, so the later pass does not resolve it. The load average was up to 56, and we did not trace the cause.
+
+Two cases were only read. A processor that stops just before a deadline is replaced after 1 s, and another 1.3 s would
+exceed the 2 s. And a successor that adopts an expired deadline flushes that neighbor, including its refreshed routes.
+
+The RIB's property tests selected urgent prefixes 9 times in one run, by chance, and never reached the flush threshold.
+`TestChangesDuringLongPassMatchModel` reaches both, and failed for six of seven injected bugs. It missed one that cleared
+the dirty bits of adjacent prefixes.
