@@ -155,7 +155,7 @@ A model that wrote none of the changes since `e35bf85` read them and found no de
 `crash-before-expiry` killed the processor 55 ms before two neighbors' deadline, which passed before the successor had
 connected. The cards removed 50,711 routes themselves. The successor never read those back, so it withdrew none of them,
 and neighbors kept the last ones until End-of-RIB. Cards now wait 0.5 s for a successor, but at most 1.2 s past a deadline
-(`5467df6`). The new `expiry-in-takeover` forces that window. The auditing model wrote this fix, and no other has checked it.
+(`5467df6`). The new `expiry-in-takeover` forces that window. The auditing model wrote this fix. Its review is below.
 
 | Commit | Run | Passed | Longest delay | Last withdrawal |
 | --- | --- | --- | --- | --- |
@@ -179,3 +179,47 @@ exceed the 2 s. And a successor that adopts an expired deadline flushes that nei
 The RIB's property tests selected urgent prefixes 9 times in one run, by chance, and never reached the flush threshold.
 `TestChangesDuringLongPassMatchModel` reaches both, and failed for six of seven injected bugs. It missed one that cleared
 the dirty bits of adjacent prefixes.
+
+## Release 0.3.0
+
+A model that wrote none of the code audited `7c02418`. As root, 20 of 22 scenarios passed. Without root, 7 of 7 passed, with
+a longest delay of 44 ms. No probe or commit was lost, and no table differed.
+
+| Failed scenario | Probes over 50 ms | Longest delay | Forwarding ended | Last withdrawal | Late route changes |
+| --- | --- | --- | --- | --- | --- |
+| `expiry-in-takeover` | 7 | **51.9 ms** | 1.73 s | **4.67 s** | 77,169 |
+| `crash-before-expiry`, first crash | 12 | **53.3 ms** | 0.31 s | **3.24 s** | 49,109 |
+| `crash-before-expiry`, second crash | 0 | 34.3 ms | 1.57 s | **2.95 s** | 24,748 |
+
+The failures fell within two minutes, in which the last End-of-RIB took 15 s or more, against 6 to 14 s before. The audit's own
+sender stalled for 46 ms once. Soon afterwards the hypervisor took up to 8% of all 32 cores' time, but that was not sampled
+during the failures. A small lab ran on other cores meanwhile.
+
+To look for a regression, `expiry-in-takeover` then ran alone, once with each build. The last withdrawal came after 1.50 s with
+`7c02418` and after 1.61 s with `5467df6`. That fits a shortage of CPU time but does not prove it, because these routers had not
+been through the earlier scenarios. The failures stand.
+
+### Review of four commits
+
+| Commit | Verdict |
+| --- | --- |
+| `5467df6`, a deadline during a takeover | No defect found. Without a processor, a card waits at most 1.2 s past a deadline. A successor that connects in time takes over the sweep, so forwarding then ends only as fast as it loads the FIB: 1.73 s above. |
+| `2d592f9`, new prefixes first | It changes only the order of a pass. Lost destinations now share the first group with all new prefixes, so a large new table can delay their withdrawal. This was not measured. |
+| `c21779b`, the checker | At least as strict. It only raises the overlap, and neither the lost count nor the gap can decrease with that. |
+| `4d6848b`, input pacing | A low limit expires hold timers, see below. |
+
+Input pacing ran in two labs on loopback addresses, where one card received four tables of 100,000 prefixes.
+
+| `card_input_mbps` | Result |
+| --- | --- |
+| -1, `.nan`, `.inf` | Refused with the file, line and field |
+| 8, 16 | 8.1 and 8.2 Mbit/s, 15.3 Mbit/s |
+| 8, then 16 by a commit during the transfer | 17.5 Mbit/s over 0.8 s, and no flap |
+| 2 | A hold time of 3 s expired repeatedly. |
+| 0.5 | A hold time of 9 s expired too. |
+| 0.05 | The default of 90 s expired too. The two sessions with short hold times lost all routes after the grace period. |
+| 0.01, with SIGSTOP | The card fenced the processor after 0.9 s, and BFD stayed Up. |
+| 0.01, then unlimited by a commit | Two sessions stayed blocked for 85 s more, until their hold timers expired. |
+
+A connection relays up to 256 KiB and then waits for that many bytes, behind the card's other connections. The processor
+receives nothing from it meanwhile, and a new limit does not shorten a wait that has begun.
