@@ -3,14 +3,18 @@ package bandwidth
 
 import (
 	"context"
+	"math"
 
 	"golang.org/x/time/rate"
 
 	"nsfr/internal/config"
 )
 
-// burstBytes is about one write of a table transfer.
-const burstBytes = 128 << 10
+const (
+	// burstBytes is about one write of a table transfer.
+	burstBytes     = 128 << 10
+	turnsPerSecond = 200
+)
 
 // Limiter is safe for concurrent use, and its copies share one limit.
 type Limiter struct{ limiter *rate.Limiter }
@@ -31,6 +35,11 @@ func (l Limiter) SetMbps(mbps float64) {
 
 // HasLimit reports whether a limit is set.
 func (l Limiter) HasLimit() bool { return l.limiter.Limit() != rate.Inf }
+
+// GetTurnSize returns a number of bytes for which a caller delays the others only briefly.
+func (l Limiter) GetTurnSize() int {
+	return int(max(1, min(l.limiter.Limit()/turnsPerSecond, math.MaxInt32)))
+}
 
 // WaitForBytes serves its callers in turn, a burst at a time.
 func (l Limiter) WaitForBytes(ctx context.Context, byteCount int) error {

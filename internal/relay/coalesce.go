@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,10 +27,9 @@ func (r *Relay) SetInputDelay(delay time.Duration) {
 // calls and a wakeup of the card and of the processor. It raises the socket's
 // low-water mark, so bulk input and the end of the stream do not wait.
 type coalescer struct {
+	readPacing
 	source    *net.TCPConn
 	rawSource syscall.RawConn
-	// delay holds a time.Duration.
-	delay *atomic.Int64
 
 	smallReadCount int
 	lastReadTime   time.Time
@@ -42,10 +40,10 @@ func (c *coalescer) read() (filled *pipe, err error) {
 	delay := time.Duration(c.delay.Load())
 	if delay == 0 {
 		c.smallReadCount = 0
-		return fillPipe(c.rawSource)
+		return fillPipe(c.rawSource, c.getReadSize())
 	}
 	if c.smallReadCount < undelayedReadCount {
-		filled, err = fillPipe(c.rawSource)
+		filled, err = fillPipe(c.rawSource, c.getReadSize())
 	} else {
 		filled, err = c.readDelayed(delay)
 	}
@@ -63,10 +61,10 @@ func (c *coalescer) read() (filled *pipe, err error) {
 func (c *coalescer) readDelayed(delay time.Duration) (*pipe, error) {
 	// All connections share their deadlines, so that each process wakes once for them.
 	c.setWakeCondition(coalescingSize, time.Now().Add(delay-time.Duration(time.Now().UnixNano())%delay))
-	filled, err := fillPipe(c.rawSource)
+	filled, err := fillPipe(c.rawSource, c.getReadSize())
 	c.setWakeCondition(1, time.Time{})
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return fillPipe(c.rawSource)
+		return fillPipe(c.rawSource, c.getReadSize())
 	}
 	return filled, err
 }

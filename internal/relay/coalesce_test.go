@@ -13,7 +13,9 @@ func TestCoalescedStreamDeliversEverySmallMessageAndItsEnd(t *testing.T) {
 	var delay atomic.Int64
 	delay.Store(int64(20 * time.Millisecond))
 	result := make(chan error)
-	go func() { result <- copyStream(destination, source, readPacing{&delay, func(int) {}}) }()
+	pacing := newUnpacedReads()
+	pacing.delay = &delay
+	go func() { result <- copyStream(destination, source, pacing) }()
 	for range 3 * undelayedReadCount {
 		c.write(producer, "UPDATE")
 		c.expectText(consumer, "UPDATE")

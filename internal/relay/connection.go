@@ -36,11 +36,7 @@ func (r *Relay) runConnection(owner *term, c *connection) {
 	}
 	var directions sync.WaitGroup
 	directions.Go(func() { c.relayDirection(c.neighborSide, c.processorSide, newUnpacedReads()) })
-	c.relayDirection(c.processorSide, c.neighborSide, readPacing{&r.inputDelay, func(byteCount int) {
-		if c.isPaced.Load() {
-			_ = r.inputBandwidth.WaitForBytes(owner.ctx, byteCount) // The end of the term also closes c.
-		}
-	}})
+	c.relayDirection(c.processorSide, c.neighborSide, r.newInputPacing(owner.ctx, c))
 	directions.Wait()
 	c.close()
 

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"context"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -12,18 +14,46 @@ const minPacedWindow = 128 << 10
 
 // readPacing decides when one direction of a connection reads.
 type readPacing struct {
-	// delay is that of a coalescer.
+	// delay holds the time.Duration of a coalescer.
 	delay *atomic.Int64
-	// waitForBytes is called after byteCount bytes have been relayed.
+	// getReadSize bounds the next read, so that no neighbor waits long behind another.
+	getReadSize func() int
+	// waitForBytes is called after each read.
 	waitForBytes func(byteCount int)
 }
 
-func newUnpacedReads() readPacing { return readPacing{new(atomic.Int64), func(int) {}} }
+func newUnpacedReads() readPacing {
+	return readPacing{new(atomic.Int64), func() int { return maxSpliceSize }, func(int) {}}
+}
 
-// Write calls waitForBytes and discards data.
-func (p readPacing) Write(data []byte) (int, error) {
-	p.waitForBytes(len(data))
-	return len(data), nil
+// newInputPacing applies to what the neighbor of c sends until ctx ends.
+func (r *Relay) newInputPacing(ctx context.Context, c *connection) readPacing {
+	return readPacing{
+		delay: &r.inputDelay,
+		getReadSize: func() int {
+			if c.isPaced.Load() {
+				return min(r.inputBandwidth.GetTurnSize(), maxSpliceSize)
+			}
+			return maxSpliceSize
+		},
+		waitForBytes: func(byteCount int) {
+			if c.isPaced.Load() {
+				_ = r.inputBandwidth.WaitForBytes(ctx, byteCount) // The end of the term also closes c.
+			}
+		},
+	}
+}
+
+// pacedReader applies a readPacing, without its delay, where splice cannot be used.
+type pacedReader struct {
+	source io.Reader
+	pacing readPacing
+}
+
+func (r pacedReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer[:min(len(buffer), r.pacing.getReadSize())])
+	r.pacing.waitForBytes(count)
+	return count, err
 }
 
 // SetInputMbps paces the sum of what the neighbors with a BytesPerSecond send.

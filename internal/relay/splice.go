@@ -38,13 +38,13 @@ func copyStream(destination, source net.Conn, pacing readPacing) error {
 	destinationTCP, isDestinationTCP := destination.(*net.TCPConn)
 	sourceTCP, isSourceTCP := source.(*net.TCPConn)
 	if !isDestinationTCP || !isSourceTCP {
-		_, err := io.Copy(io.MultiWriter(destination, pacing), source)
+		_, err := io.Copy(destination, pacedReader{source, pacing})
 		return err
 	}
 	rawDestination, destinationErr := destinationTCP.SyscallConn()
 	rawSource, sourceErr := sourceTCP.SyscallConn()
 	err := errors.Join(destinationErr, sourceErr)
-	reader := coalescer{source: sourceTCP, rawSource: rawSource, delay: pacing.delay}
+	reader := coalescer{source: sourceTCP, rawSource: rawSource, readPacing: pacing}
 	for err == nil {
 		var filled *pipe
 		if filled, err = reader.read(); err == nil {
@@ -59,13 +59,13 @@ func copyStream(destination, source net.Conn, pacing readPacing) error {
 	return err
 }
 
-// fillPipe waits until source has data and returns a pipe that holds some of it.
-func fillPipe(source syscall.RawConn) (filled *pipe, err error) {
+// fillPipe waits until source has data and returns a pipe that holds up to maxSize bytes of it.
+func fillPipe(source syscall.RawConn, maxSize int) (filled *pipe, err error) {
 	waitErr := source.Read(func(descriptor uintptr) (isDone bool) {
 		if filled, err = acquirePipe(); err != nil {
 			return true
 		}
-		if filled.size, err = splice(int(descriptor), filled.writeEnd, maxSpliceSize); err != nil {
+		if filled.size, err = splice(int(descriptor), filled.writeEnd, maxSize); err != nil {
 			filled.release()
 		}
 		return !errors.Is(err, unix.EAGAIN)

@@ -121,20 +121,25 @@ func (t *table) selectPending() {
 }
 
 // separateUnprotected removes the prefixes without a backup path from a large
-// pass. They go first, because neighbors must learn of a lost or new destination
-// sooner than of a changed path.
+// pass. They go first, because neighbors must learn of a lost destination sooner
+// than of a new one, and of that sooner than of a changed path.
 func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32) {
 	if len(ids) <= selectionBatchSize {
 		return nil, ids
 	}
+	var uninstalled []uint32
 	others = slices.DeleteFunc(ids, func(id uint32) bool {
-		if t.states.At(id).entry.Backup != route.NoPort {
+		switch entry := t.states.At(id).entry; {
+		case entry.Source == route.NoSource:
+			uninstalled = append(uninstalled, id)
+		case entry.Backup == route.NoPort:
+			unprotected = append(unprotected, id)
+		default:
 			return false
 		}
-		unprotected = append(unprotected, id)
 		return true
 	})
-	return unprotected, others
+	return append(unprotected, uninstalled...), others
 }
 
 // getRoundSize returns the number of prefixes that a pass selects between two
