@@ -10,7 +10,8 @@ that feedback. They were not timed separately in this fleet. What remains is sta
 ## Every run
 
 Each row is one run. The machines are shared virtual machines with 8 cores. The runs between releases preferred the fastest
-and quietest of a larger pool. From row 8 on, the machines were not selected.
+and quietest of a larger pool. Rows 8 to 10 took them as they came. Rows 11 and 12 share the 16 of 26 that had the least steal
+time in a short test, and row 13 has the best 24 of another 31.
 
 | | Code | Machines | Link, and router total (Mbit/s) | Schedule | False BFD failures | Longest probe gap | Worst recovery |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -24,6 +25,8 @@ and quietest of a larger pool. From row 8 on, the machines were not selected.
 | 8 | `d6ec513` | 16 | 60, 800 | Whole | 642 | 16.1 s | 42.9 s |
 | 9 | `0722c48` | 32 | 60, 800 | Whole. We deleted one machine's record by mistake, so these are lower bounds. | 341 | 6.7 s | 15.4 s |
 | 10 | `0722c48` | 16 | 60, 800 | Whole | 68 | 139 ms, none lost | 19.6 s |
+| 11 | `6e93b6a` | 16 | 60, 800 | Whole | 120 | 1.0 s | 30.3 s |
+| 12 | `258167e` | 16 | 60, 800, and 60 into a card | We stopped it after 49 kills and 1,300 s. | 2,022 | 39.7 s | One missed its grace period. |
 
 ## Bandwidth
 
@@ -32,6 +35,19 @@ sends on 57 links at once. A limit on the router's total protects that case, and
 as fast.
 
 **No gain:** a smaller TCP segment size and send buffer on paced links, meant to shorten the bursts in the tunnels.
+
+**We had paced only one direction.** In run 11, 84 of 120 false BFD failures followed no stall of 90 ms. The largest
+incident came 2 s after two core routers of one machine switched over. Their 114 neighbors resent at 60 Mbit/s each, and
+BFD from four machines failed while the interface kept receiving. The earlier explanation by stalls had hidden this case.
+
+`bgp.card_input_mbps` now paces what each card reads, and small receive buffers pass that on to the senders. A limit in the
+processor could share the bandwidth better, but the buffers behind the cards would first accept tens of MiB. A lower
+rate for each link would slow the few large transfers. The first version read up to 256 KiB and then waited. A second
+model showed that a low limit then expired the hold timers of the card's other neighbors, so a read is now 5 ms of data.
+
+In run 12, the machine with the edge router that has most best paths lost up to 22% of its CPU time to the host, and its
+network stalled for up to 218 ms. Each BFD failure of that router changes most routes of the fleet. The first such overload
+took 250 s to end, and expired routes were withdrawn 44 s late. We did not rule out that input pacing prolonged it.
 
 ## Where BFD fails
 

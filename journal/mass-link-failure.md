@@ -104,6 +104,7 @@ CPU seconds from the start of the burst until recovery.
 | Before | Failed: 12,680 and 10 | | | | |
 | Before | Failed: 25,004 and 14 | 76 s | | | |
 | Before | Failed: 18,645 and 23 | 71 s | | | |
+| Before | Failed: 17,334 and 26 | | | | |
 | Coalescing | Failed: 0 and 2 | 30 s | 3.9 | 5.4 | 0.8 |
 | Coalescing, sorting | Passed | 34 s | 5.1 | 5.1 | 0.2 |
 | Those two, tie filter | Failed: 0 and 2 | 38 s | 5.7 | 5.7 | 0.3 |
@@ -113,6 +114,8 @@ CPU seconds from the start of the burst until recovery.
 | The same | Passed | 29 s | | | |
 | The same | Failed: 32,263 and 111 | 38 s | | | |
 | The same | Failed: 17,109 and 7 | | | | |
+| The same, five more runs | Failed: 1 to 9,154, and 0 to 2 | 33 to 42 s | | | |
+| New prefixes early in a large pass (kept), four runs | Passed three times. Failed: 367 and 0 | | | | |
 
 Coalescing gives most of the gain. Sorting shows only on the card links.
 The tie filter again showed no gain by itself, and stays out.
@@ -120,7 +123,9 @@ The tie filter again showed no gain by itself, and stays out.
 **Costs.** In three alternating runs on a quiet host, recovery on 8 cores took 1.71 to 1.98 s before and 1.71 to 1.88 s
 after, and peak memory grew by 33 MiB. The p99 of churn was 7.9, 7.9 and 8.6 ms before, and 7.7, 8.1 and 15.1 ms after.
 
-**What remains.** The last UPDATEs still miss the limit of 5 s, and probes then leave by the previous best path. A new
-prefix that arrives just before a long pass is not in the urgent queue, and is still selected last.
-Not tried: smaller buffers between a card and the
-processor, and one descent of the FIB for consecutive changes of a node. Descents are 3 of the cards' 5 s.
+The last row fixes a new prefix that arrived just before a long pass. It was not in the urgent queue, and was selected last.
+That explains why no probe was lost, but not why fewer UPDATEs were late, which probably reflects a quieter host.
+
+**What remains.** The last UPDATEs can still miss the limit of 5 s, and probes then leave by the previous best path.
+Not tried: smaller buffers between a card and the processor, and one descent of the FIB for consecutive changes of a node.
+Descents are 3 of the cards' 5 s.
