@@ -120,26 +120,22 @@ func (t *table) selectPending() {
 	t.export.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
 }
 
-// separateUnprotected removes the prefixes without a backup path from a large
-// pass. They go first, because neighbors must learn of a lost destination sooner
-// than of a new one, and of that sooner than of a changed path.
+// separateUnprotected removes the installed prefixes without a backup path from
+// a large pass. They go first, because neighbors must learn of a lost
+// destination sooner than of a changed path.
 func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32) {
 	if len(ids) <= selectionBatchSize {
 		return nil, ids
 	}
-	var uninstalled []uint32
 	others = slices.DeleteFunc(ids, func(id uint32) bool {
-		switch entry := t.states.At(id).entry; {
-		case entry.Source == route.NoSource:
-			uninstalled = append(uninstalled, id)
-		case entry.Backup == route.NoPort:
-			unprotected = append(unprotected, id)
-		default:
+		entry := t.states.At(id).entry
+		if entry.Source == route.NoSource || entry.Backup != route.NoPort {
 			return false
 		}
+		unprotected = append(unprotected, id)
 		return true
 	})
-	return append(unprotected, uninstalled...), others
+	return unprotected, others
 }
 
 // getRoundSize returns the number of prefixes that a pass selects between two
