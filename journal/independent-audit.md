@@ -223,3 +223,24 @@ Input pacing ran in two labs on loopback addresses, where one card received four
 
 A connection relays up to 256 KiB and then waits for that many bytes, behind the card's other connections. The processor
 receives nothing from it meanwhile, and a new limit does not shorten a wait that has begun.
+
+## The run on e2fcc98
+
+A model that wrote none of the code ran the audit once, as root, and 16 of 20 scenarios passed. It stopped the run for lack of
+time, so `markers-missing` and `both-processors-dead` have no result. Steal time over all 32 cores, sampled every 2 s, averaged
+2.5% and peaked at 6%. It was 2 to 4% around the late withdrawals.
+
+| Failed scenario | Violation | Last withdrawal |
+| --- | --- | --- |
+| `port-changes` | P3: all 68 tables differed. The listed neighbors lacked a route. | |
+| `stale-checkpoint` | P1: 1,351 probes were lost or left by the wrong neighbor. | |
+| `expiry-in-takeover` | P3: 67 tables differed after the neighbors returned. The listed neighbors lacked a route. | 1.71 s |
+| `crash-before-expiry`, first crash | P1: 1 probe was lost. P2, P5: 466 route changes were late. | **2.09 s** |
+| `crash-before-expiry`, second crash | None | 1.50 s |
+
+Both P1 failures directly followed a P3 failure and began before their own crash, so they may have inherited wrong FIBs.
+
+Reading found a defect in `e2fcc98`. `separateUnprotected` concatenates two ascending lists, so a selection batch that spans
+both can be unsorted. `pathMatrix.reset` and `column.Reader.Reset` require ascending IDs, and otherwise can miss a path or read
+another prefix's. That fits the missing routes, but no experiment has linked the two. The cause of the late withdrawals remains
+unknown, and one run does not show that the new order shortened them. The bound on paced reads was only read, not run.
