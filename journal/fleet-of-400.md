@@ -11,7 +11,7 @@ that feedback. They were not timed separately in this fleet. What remains is sta
 
 Each row is one run. The machines are shared virtual machines with 8 cores. The runs between releases preferred the fastest
 and quietest of a larger pool. Rows 8 to 10 took them as they came. Rows 11 and 12 share the 16 of 26 that had the least steal
-time in a short test, and row 13 has the best 24 of another 31.
+time in a short test, and rows 13 and 14 the best 24 of another 31.
 
 | | Code | Machines | Link, and router total (Mbit/s) | Schedule | False BFD failures | Longest probe gap | Worst recovery |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -27,6 +27,7 @@ time in a short test, and row 13 has the best 24 of another 31.
 | 10 | `0722c48` | 16 | 60, 800 | Whole | 68 | 139 ms, none lost | 19.6 s |
 | 11 | `6e93b6a` | 16 | 60, 800 | Whole | 120 | 1.0 s | 30.3 s |
 | 12 | `258167e` | 16 | 60, 800, and 60 into a card | We stopped it after 49 kills and 1,300 s. | 2,022 | 39.7 s | One missed its grace period. |
+| 13 | `e2fcc98` | 24 | The same | We stopped it after 23 kills. [A defect](mass-link-failure.md#second-attempt) crashed processors. | About 370 expired detection times | Not judged | |
 
 ## Bandwidth
 

@@ -115,7 +115,7 @@ CPU seconds from the start of the burst until recovery.
 | The same | Failed: 32,263 and 111 | 38 s | | | |
 | The same | Failed: 17,109 and 7 | | | | |
 | The same, five more runs | Failed: 1 to 9,154, and 0 to 2 | 33 to 42 s | | | |
-| New prefixes early in a large pass (kept), four runs | Passed three times. Failed: 367 and 0 | | | | |
+| New prefixes early in a large pass (`2d592f9`, removed), four runs | Passed three times. Failed: 367 and 0 | | | | |
 
 Coalescing gives most of the gain. Sorting shows only on the card links.
 The tie filter again showed no gain by itself, and stays out.
@@ -125,7 +125,11 @@ after, and peak memory grew by 33 MiB. The p99 of churn was 7.9, 7.9 and 8.6 ms 
 
 The last row fixes a new prefix that arrived just before a long pass. It was not in the urgent queue, and was selected last.
 That explains why no probe was lost, but not why fewer UPDATEs were late, which probably reflects a quieter host.
+It put new prefixes in one list with lost destinations, and the next audit had late withdrawals. Appending them to that
+list instead (`e2fcc98`) broke the rule that the IDs of a batch ascend: the audit found wrong tables, and processors of a
+fleet panicked. Both were removed. A third list is the obvious next step.
 
-**What remains.** The last UPDATEs can still miss the limit of 5 s, and probes then leave by the previous best path.
+**What remains.** The last UPDATEs can still miss the limit of 5 s, and probes then leave by the previous best path. A new
+prefix that arrives just before a long pass is still selected last.
 Not tried: smaller buffers between a card and the processor, and one descent of the FIB for consecutive changes of a node.
 Descents are 3 of the cards' 5 s.
