@@ -15,7 +15,7 @@ var layers = [][]string{
 		"testaddress", "testdataset", "testwait", "udpbatch", "wait", "wakeup", "yamlfile",
 	},
 	{"bgp", "config", "fabric", "mrt", "packet", "route"},
-	{"bfd", "cardlink", "configstore", "consensus", "dataplane", "fib", "policy", "recovery", "redundancy", "relay", "rib", "session"},
+	{"bandwidth", "bfd", "cardlink", "configstore", "consensus", "dataplane", "fib", "policy", "recovery", "redundancy", "relay", "rib", "session"},
 	{"api", "linecard", "processor", "supervisor"},
 	{
 		"barrier", "bench", "checker", "emulator", "forwardbench", "lab", "labcontrol", "launcher", "probe", "proxy",
