@@ -244,3 +244,38 @@ Reading found a defect in `e2fcc98`. `separateUnprotected` concatenates two asce
 both can be unsorted. `pathMatrix.reset` and `column.Reader.Reset` require ascending IDs, and otherwise can miss a path or read
 another prefix's. That fits the missing routes, but no experiment has linked the two. The cause of the late withdrawals remains
 unknown, and one run does not show that the new order shortened them. The bound on paced reads was only read, not run.
+
+## The run on 6551f2a
+
+`857c7e5` restored `internal/rib/selector.go`, and `git diff 5467df6 6551f2a -- internal/rib` is empty. A model that wrote none of
+the code ran the unchanged audit once, as root, on an otherwise idle machine. 21 of 22 scenarios passed. In `expiry-in-takeover`,
+one neighbor read three route changes 20 ms past the limit of 2 s.
+
+| Scenario | Forwarding ended | Last withdrawal |
+| --- | --- | --- |
+| `restarters-expire` | 0.42 s | 0.89 s |
+| `expiry-in-takeover` | 0.83 s | **2.02 s** |
+| `crash-before-expiry`, first crash | 0.19 s | 0.89 s |
+| `crash-before-expiry`, second crash | 0.71 s | 1.49 s |
+| `markers-missing` | 0.33 s | 1.59 s |
+| `both-processors-dead` | 0.45 s | |
+
+Steal time over all 32 cores, sampled every 2 s, averaged 0.1% and peaked at 1%. It was 0% around the late changes, so the
+samples do not support hypervisor contention as their cause, which remains unknown. The restored selector is not enough to hold the
+limit. The 21 scenarios that `5467df6` passed in one run did not include `expiry-in-takeover`. At 60 x 1M, that scenario has passed
+its three runs alone (1.32, 1.50 and 1.61 s) and failed its three runs after the other scenarios, once for wrong tables.
+
+The wrong tables and lost probes of `e2fcc98` did not recur. That fits the unsorted batch as their cause, but one run does not prove it.
+
+| Measure | `7c02418` without root | `7c02418` | `e2fcc98` | `6551f2a` |
+| --- | --- | --- | --- | --- |
+| Scenarios passed | 7 of 7 | **20 of 22** | **16 of 20** | **21 of 22** |
+| Probes lost | 0 of 7.2M | 0 of 24.8M | **1,352** of 21.0M | 0 of 24.0M |
+| Longest probe delay | 44 ms | **53 ms** | 37 ms | 18 ms |
+| Longest BFD gap | 75 ms | 76 ms | 61 ms | 55 ms |
+| Scenarios with wrong tables | 0 | 0 | **2** | 0 |
+| FIBs final after | 1.11 s | 1.34 s | 1.15 s | 1.09 s |
+| Stopped processor fenced after | 1.05 s | 1.03 s | 1.03 s | 1.03 s |
+| Acknowledged commits lost | 0 of 933 | 0 of 2,005 | 0 of 2,098 | 0 of 2,677 |
+| Last forwarded probe after a deadline | Not exercised | 1.73 s | 0.81 s | 0.83 s |
+| Last withdrawal after a deadline | Not exercised | **4.67 s** | **2.09 s** | **2.02 s** |
