@@ -4,8 +4,8 @@
 false BFD failure caused table transfers, which saturated a machine and caused more. On 40 machines the fleet did not
 leave that state in 12 minutes, and one withdrawal of expired routes was 150 s late.
 
-The [fast path](fast-path.md), [repeated heartbeats](heartbeats-under-load.md) and [burst pacing](burst-pacing.md) ended
-that feedback. They were not timed separately in this fleet. What remains is stalls of the machines' network.
+The [fast path](fast-path.md), [repeated heartbeats](heartbeats-under-load.md) and [burst pacing](burst-pacing.md) weakened
+that feedback, although run 12 shows it again. They were not timed separately in this fleet. What remains is stalls of the machines' network.
 
 ## Every run
 
@@ -28,6 +28,7 @@ time in a short test, and rows 13 and 14 the best 24 of another 31.
 | 11 | `6e93b6a` | 16 | 60, 800 | Whole | 120 | 1.0 s | 30.3 s |
 | 12 | `258167e` | 16 | 60, 800, and 60 into a card | We stopped it after 49 kills and 1,300 s. | 2,022 | 39.7 s | One missed its grace period. |
 | 13 | `e2fcc98` | 24 | The same | We stopped it after 23 kills. [A defect](mass-link-failure.md#second-attempt) crashed processors. | About 370 expired detection times | Not judged | |
+| 14 | `75d4576` | 24 | The same | Whole | 234, most on one machine | 245 ms | 16.7 s |
 
 ## Bandwidth
 
@@ -49,6 +50,7 @@ model showed that a low limit then expired the hold timers of the card's other n
 In run 12, the machine with the edge router that has most best paths lost up to 22% of its CPU time to the host, and its
 network stalled for up to 218 ms. Each BFD failure of that router changes most routes of the fleet. The first such overload
 took 250 s to end, and expired routes were withdrawn 44 s late. We did not rule out that input pacing prolonged it.
+No pair of runs isolates its gain either. It slows the median core recovery: 7.9 s in run 14, against 6.4 s in run 11.
 
 ## Where BFD fails
 
