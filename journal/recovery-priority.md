@@ -31,3 +31,5 @@ Old and new code alternated three times on 6 cores of a quiet guest, with one ki
 
 **Risk.** Without a real-time priority, forwarding is now 11 nice levels above a recovery instead of 15. One unprivileged
 [audit](independent-audit.md) with saturated CPUs had a delay of 55.6 ms, on a machine with much other work. It was not traced.
+`scenarios/random.yaml` also failed P1 once as root, with a delay of 62.5 ms and 50 ms of steal time. On 4 CPUs each, beside
+one another, it then failed 2 of 8 completed runs, with gaps of up to 90 ms. Release 0.2.0 failed 1 of 8, with 59 ms.
