@@ -50,7 +50,7 @@ model showed that a low limit then expired the hold timers of the card's other n
 In run 12, the machine with the edge router that has most best paths lost up to 22% of its CPU time to the host, and its
 network stalled for up to 218 ms. Each BFD failure of that router changes most routes of the fleet. The first such overload
 took 250 s to end, and expired routes were withdrawn 44 s late. We did not rule out that input pacing prolonged it.
-No pair of runs isolates its gain either. It slows the median core recovery: 7.9 s in run 14, against 6.4 s in run 11.
+No pair of runs isolates its gain either. It probably slows the median core recovery: 7.9 s in run 14, against 6.4 s on other machines in run 11.
 
 ## Where BFD fails
 
