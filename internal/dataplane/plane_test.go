@@ -19,6 +19,7 @@ import (
 	"nsfr/internal/monotonic"
 	"nsfr/internal/packet"
 	"nsfr/internal/route"
+	"nsfr/internal/scheduling"
 	"nsfr/internal/testwait"
 	"nsfr/internal/udpbatch"
 )
@@ -98,7 +99,7 @@ func (r *testRouter) startCard(slot int) {
 	r.check(err)
 	result := make(chan error, 1)
 	go func() {
-		result <- loop.RunDetached(r.Context(), forwardingHandler{plane, &r.emptyReadCount}, func(int) {})
+		result <- loop.RunDetached(r.Context(), forwardingHandler{plane, &r.emptyReadCount}, scheduling.SelectCPU(0), func(int) {})
 	}()
 	r.Cleanup(func() {
 		_ = plane.Close() // The test may have closed it.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/monotonic"
+	"nsfr/internal/scheduling"
 	"nsfr/internal/testwait"
 )
 
@@ -45,7 +46,7 @@ func startLoop(t *testing.T, handler Handler, isDetached bool) *Loop {
 	result := make(chan error, 1)
 	go func() {
 		if isDetached {
-			result <- loop.RunDetached(t.Context(), handler, func(int) {})
+			result <- loop.RunDetached(t.Context(), handler, scheduling.SelectCPU(0), func(int) {})
 		} else {
 			result <- loop.Run(t.Context(), handler)
 		}

@@ -23,22 +23,23 @@ type thread struct {
 	handler Handler
 	// id is the kernel's thread ID. It is 0 until the thread has left the scheduler.
 	id        atomic.Int64
-	priority  scheduling.ThreadPriority
+	priority  *scheduling.ThreadPriority
 	budget    priorityBudget
 	moderator wakeupModerator
 }
 
 // RunDetached runs the loop on a thread outside the Go scheduler until ctx is
 // done. It calls onStart with the ID of that thread, which sets its own priority.
+// While that is a real-time priority, the thread runs only on realTimeCPU.
 //
 // In a build that cannot detach a thread, such as one with the race detector,
 // RunDetached is Run and does not call onStart.
-func (l *Loop) RunDetached(ctx context.Context, handler Handler, onStart func(threadID int)) error {
+func (l *Loop) RunDetached(ctx context.Context, handler Handler, realTimeCPU int, onStart func(threadID int)) error {
 	if !CanDetach {
 		return l.Run(ctx, handler)
 	}
 	defer context.AfterFunc(ctx, l.stop)()
-	t := &thread{loop: l, handler: handler, priority: scheduling.GetThreadPriority()}
+	t := &thread{loop: l, handler: handler, priority: scheduling.NewThreadPriority(realTimeCPU)}
 	var group sync.WaitGroup
 	group.Go(func() { runOutsideScheduler(t) })
 	for t.id.Load() == 0 {

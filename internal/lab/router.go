@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,7 +121,8 @@ func (l *Lab) getRouterEnvironment() []string {
 	if len(l.Routers) <= cpuOversubscription {
 		return nil
 	}
-	return []string{fmt.Sprintf("GOMAXPROCS=%d", max(1, runtime.NumCPU()*cpuOversubscription/len(l.Routers)))}
+	cpuCount := cmp.Or(len(l.options.RouterCPUs), runtime.NumCPU())
+	return []string{fmt.Sprintf("GOMAXPROCS=%d", max(1, cpuCount*cpuOversubscription/len(l.Routers)))}
 }
 
 func (r *Router) getLastActive() Process { return Process(r.lastRedundancy.Load().Slot) }

@@ -34,6 +34,7 @@ import (
 	"nsfr/internal/fib"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/relay"
+	"nsfr/internal/scheduling"
 	"nsfr/internal/wakeup"
 )
 
@@ -93,7 +94,8 @@ func Run(ctx context.Context, options Options) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return node.Run(ctx) })
 	group.Go(func() error { return api.Serve(ctx, serverOptions, api.NewCardHandler(c)) })
-	c.startFastPath(ctx, group, func(threadID int) { lowerSlowPathPriority(threadID, options.Logger) })
+	realTimeCPU := scheduling.SelectCPU(int(c.endpoint.Self()))
+	c.startFastPath(ctx, group, realTimeCPU, func(threadID int) { lowerSlowPathPriority(threadID, options.Logger) })
 	c.runControlLoop(ctx)
 	return group.Wait()
 }

@@ -22,6 +22,7 @@ import (
 	"nsfr/internal/fib"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/route"
+	"nsfr/internal/scheduling"
 	"nsfr/internal/testwait"
 	"nsfr/internal/udpbatch"
 )
@@ -56,7 +57,7 @@ func newTestCard(t *testing.T) *testCard {
 	group.Go(func() { engine.Run(t.Context()) })
 	group.Go(func() { c.card.runControlLoop(t.Context()) })
 	var fastPathGroup errgroup.Group
-	c.card.startFastPath(t.Context(), &fastPathGroup, func(int) {})
+	c.card.startFastPath(t.Context(), &fastPathGroup, scheduling.SelectCPU(0), func(int) {})
 	t.Cleanup(func() { c.check(fastPathGroup.Wait()) })
 	t.Cleanup(group.Wait)
 	for index := range uint16(2) {

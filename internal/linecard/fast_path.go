@@ -46,8 +46,8 @@ func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
 }
 
 // startFastPath runs the loop in group until ctx is done. onDetach gets the ID of its thread.
-func (f *fastPath) startFastPath(ctx context.Context, group *errgroup.Group, onDetach func(threadID int)) {
-	group.Go(func() error { return f.loop.RunDetached(ctx, f, onDetach) })
+func (f *fastPath) startFastPath(ctx context.Context, group *errgroup.Group, realTimeCPU int, onDetach func(threadID int)) {
+	group.Go(func() error { return f.loop.RunDetached(ctx, f, realTimeCPU, onDetach) })
 	group.Go(func() error {
 		f.bfdChanged.Serve(ctx, f.engine.ReportChanges)
 		return nil

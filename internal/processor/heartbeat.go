@@ -11,7 +11,7 @@ import (
 
 // startHeartbeatThread runs sender until stop is called. threadIDs holds the
 // thread that does nothing else, in a build that has one.
-func startHeartbeatThread() (sender *heartbeat.Sender, threadIDs []int, stop func() error, err error) {
+func startHeartbeatThread(realTimeCPU int) (sender *heartbeat.Sender, threadIDs []int, stop func() error, err error) {
 	loop, err := fastpath.NewLoop()
 	if err != nil {
 		return nil, nil, nil, err
@@ -19,7 +19,9 @@ func startHeartbeatThread() (sender *heartbeat.Sender, threadIDs []int, stop fun
 	sender = heartbeat.NewSender(redundancy.HeartbeatTimers, loop.Wake)
 	ctx, cancel := context.WithCancel(context.Background())
 	detached, result := make(chan int), make(chan error)
-	go func() { result <- loop.RunDetached(ctx, sender, func(threadID int) { detached <- threadID }) }()
+	go func() {
+		result <- loop.RunDetached(ctx, sender, realTimeCPU, func(threadID int) { detached <- threadID })
+	}()
 	stop = func() error {
 		cancel()
 		return errors.Join(<-result, loop.Close())

@@ -94,7 +94,8 @@ type processor struct {
 func Run(ctx context.Context, options Options) (err error) {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
 	debug.SetGCPercent(garbagePercent)
-	heartbeats, heartbeatThreadIDs, stopHeartbeats, err := startHeartbeatThread()
+	member := fabric.ProcessorMember(options.Slot)
+	heartbeats, heartbeatThreadIDs, stopHeartbeats, err := startHeartbeatThread(scheduling.SelectCPU(int(member)))
 	if err != nil {
 		return err
 	}
@@ -103,7 +104,6 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	failpoint.SetDirectory(options.StateDirectory)
-	member := fabric.ProcessorMember(options.Slot)
 	endpoint, err := fabric.Listen(options.Chassis, member, options.Credentials)
 	if err != nil {
 		return err

@@ -3,6 +3,8 @@ package scheduling
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"os"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +26,17 @@ func GetAffinity() ([]int, error) {
 		}
 	}
 	return cpus, nil
+}
+
+// SelectCPU returns one of the caller's CPUs. Children of one process with consecutive
+// values of siblingIndex get consecutive CPUs, from a first one that depends on the parent.
+func SelectCPU(siblingIndex int) int {
+	cpus, err := GetAffinity()
+	if err != nil {
+		return 0 // The machine has more CPUs than a unix.CPUSet holds.
+	}
+	first := rand.New(rand.NewPCG(uint64(os.Getppid()), 0)).IntN(len(cpus))
+	return cpus[(first+siblingIndex)%len(cpus)]
 }
 
 // SetProcessAffinity restricts every current and future thread of this process to cpus.

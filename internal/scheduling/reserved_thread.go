@@ -39,15 +39,11 @@ func EnterBulkMode(cpus []int) error {
 				return err
 			}
 		}
-		reservedThreadID := unix.Gettid()
 		return forEachThread(func(threadID int) error {
-			if threadID == reservedThreadID {
-				return nil
-			}
 			if err := lowerPriority(threadID, BulkNice); err != nil {
 				return err
 			}
 			return setAffinity(threadID, cpus)
-		})
+		}, unix.Gettid())
 	})
 }

@@ -18,35 +18,52 @@ const (
 
 // ThreadPriority switches a latency-critical thread between two priorities.
 type ThreadPriority struct {
-	normalNice int32
+	normalNice               int32
+	normalCPUs, realTimeCPUs unix.CPUSet
 }
 
-// GetThreadPriority returns a ThreadPriority whose normal nice value is the caller's.
-func GetThreadPriority() ThreadPriority {
-	nice, _ := readNice(callingThread) // It cannot fail for the caller.
-	return ThreadPriority{normalNice: int32(nice)}
+// NewThreadPriority returns a ThreadPriority whose normal nice value and CPU
+// affinity are the caller's.
+//
+// Under SCHED_FIFO the thread runs only on realTimeCPU. Linux otherwise tries to
+// migrate waiting real-time threads on every context switch, which with hundreds
+// of them takes most of a large machine (journal/real-time-placement.md).
+func NewThreadPriority(realTimeCPU int) *ThreadPriority {
+	// Neither call can fail for the caller.
+	nice, _ := readNice(callingThread)
+	p := &ThreadPriority{normalNice: int32(nice)}
+	_ = unix.SchedGetaffinity(callingThread, &p.normalCPUs)
+	p.realTimeCPUs.Set(realTimeCPU)
+	return p
 }
 
 // SetElevated gives the calling thread the normal nice value with the shortest
 // time slice or, if isElevated and the process is permitted, SCHED_FIFO or else a
 // negative nice value. It makes only raw system calls and does not allocate.
-func (p ThreadPriority) SetElevated(isElevated bool) { p.setElevated(callingThread, isElevated) }
+func (p *ThreadPriority) SetElevated(isElevated bool) {
+	cpus := &p.normalCPUs
+	if setElevated(callingThread, p.normalNice, isElevated) {
+		cpus = &p.realTimeCPUs
+	}
+	// If those CPUs have become unavailable, the thread keeps its affinity.
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_SETAFFINITY, callingThread, unsafe.Sizeof(*cpus), uintptr(unsafe.Pointer(cpus)))
+}
 
-// ElevateProcess is SetElevated(true) for every current and future thread of this
-// process. Nothing limits their CPU time, so the caller must bound its work.
+// ElevateProcess gives the priority of SetElevated(true) to every current and future
+// thread of this process. Nothing limits their CPU time, so the caller must bound its work.
 func ElevateProcess() error {
-	priority := GetThreadPriority()
+	nice, _ := readNice(callingThread) // It cannot fail for the caller.
 	return forEachThread(func(threadID int) error {
-		priority.setElevated(threadID, true)
+		setElevated(threadID, int32(nice), true)
 		return nil
 	})
 }
 
-func (p ThreadPriority) setElevated(threadID int, isElevated bool) {
+func setElevated(threadID int, normalNice int32, isElevated bool) (isRealTime bool) {
 	candidates := []unix.SchedAttr{
 		{Policy: unix.SCHED_FIFO, Priority: realTimePriority},
-		{Nice: min(elevatedNice, p.normalNice), Runtime: uint64(minimumTimeSlice)},
-		{Nice: p.normalNice, Runtime: uint64(minimumTimeSlice)},
+		{Nice: min(elevatedNice, normalNice), Runtime: uint64(minimumTimeSlice)},
+		{Nice: normalNice, Runtime: uint64(minimumTimeSlice)},
 	}
 	if !isElevated {
 		candidates = candidates[len(candidates)-1:]
@@ -54,7 +71,8 @@ func (p ThreadPriority) setElevated(threadID int, isElevated bool) {
 	for _, attributes := range candidates {
 		attributes.Size = unix.SizeofSchedAttr
 		if _, _, errno := unix.RawSyscall(unix.SYS_SCHED_SETATTR, uintptr(threadID), uintptr(unsafe.Pointer(&attributes)), 0); errno == 0 {
-			return
+			return attributes.Policy == unix.SCHED_FIFO
 		}
 	}
+	return false
 }

@@ -46,7 +46,7 @@ func (w *stallWatcher) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(loop.RunDetached(ctx, w, w.attachThread), loop.Close())
+	return errors.Join(loop.RunDetached(ctx, w, w.cpu, w.attachThread), loop.Close())
 }
 
 func (w *stallWatcher) attachThread(threadID int) {
