@@ -15,7 +15,12 @@ import (
 	"nsfr/internal/lab"
 	"nsfr/internal/record"
 	"nsfr/internal/scenario"
+	"nsfr/internal/scheduling"
 )
+
+// demoMaximumCPUCount is enough for the largest demo. On more virtual CPUs, most
+// wakeups interrupt an idle one, which delays probes (journal/real-time-placement.md).
+const demoMaximumCPUCount = 16
 
 var stepDescriptions = map[string]string{
 	api.EventEpochWon:            "the standby wins a new epoch",
@@ -58,7 +63,12 @@ func runDemo(command *cobra.Command, title string, gracefulRestart bool) (*check
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := demo.Run(command.Context(), lab.Options{Progress: command.ErrOrStderr()})
+	cpus, err := scheduling.GetAffinity()
+	if err != nil {
+		return nil, err
+	}
+	cpus = cpus[:min(len(cpus), demoMaximumCPUCount)]
+	outcome, err := demo.Run(command.Context(), lab.Options{Progress: command.ErrOrStderr(), RouterCPUs: cpus, EmulatorCPUs: cpus})
 	if outcome.Result != nil {
 		if err == nil {
 			outcome.Result.Diagnosis = nil // The violations are the expected ones.
