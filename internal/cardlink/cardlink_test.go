@@ -1,6 +1,7 @@
 package cardlink
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"net/netip"
@@ -126,7 +127,6 @@ func TestTakeoverIgnoresCardThatExpiredItsRoutesAlone(t *testing.T) {
 	c.assertRouteCounts([cardCount]int{1, 1, 1})
 }
 
-// The successor can withdraw from its neighbors only the routes that it reads back.
 func TestDeadlineBetweenTwoProcessorsIsLeftToTheSuccessor(t *testing.T) {
 	c := newChassis(t)
 	c.fenceAtStaleDeadline()
@@ -142,6 +142,17 @@ func TestCardsExpireRoutesIfNoSuccessorConnects(t *testing.T) {
 	if delay := time.Since(deadline); delay > 2*time.Second {
 		t.Errorf("the routes expired %s after their deadline, expected at most 2s", delay)
 	}
+}
+
+func TestLateSuccessorReadsBackExpiredPrefixes(t *testing.T) {
+	c := newChassis(t)
+	c.fenceAtStaleDeadline()
+	testwait.Until(t, "all cards are empty", func() bool { return c.getRouteCounts() == [cardCount]int{} })
+	expected := fib.EncodeChanges([]route.Change{{Prefix: route.PrefixFromIPv4(1<<8, 24)}})
+	if _, snapshot := c.takeOver(t.Context(), time.Hour); !bytes.Equal(snapshot.Expired, expected) {
+		t.Errorf("Snapshot.Expired is %x, expected %x", snapshot.Expired, expected)
+	}
+	c.assertRouteCounts([cardCount]int{})
 }
 
 // fenceAtStaleDeadline leaves the cards with one unswept route and no processor.

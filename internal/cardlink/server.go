@@ -24,7 +24,7 @@ const (
 	// them. Only a hung processor exceeds it.
 	sweepAllowance = 30 * time.Second
 	// For takeoverTimeout after it loses a processor, the card leaves the sweep to
-	// the successor, which withdraws only the routes that it reads back. It does so
+	// the successor, which would have to restore a card that differs. It does so
 	// until takeoverAllowance after a deadline, which outlasts a stopped processor's lease.
 	takeoverTimeout   = 500 * time.Millisecond
 	takeoverAllowance = 1200 * time.Millisecond

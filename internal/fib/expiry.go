@@ -12,6 +12,7 @@ import (
 func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.expiryLog.dropOldRecords()
 	for source, neighbor := range r.directory.Neighbors {
 		for family, state := range neighbor.Families {
 			if state.RecoveryDeadline.IsZero() {
@@ -26,13 +27,8 @@ func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 func (r *Replica) GetNextDeadline() time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.directory.GetNextDeadline()
-}
-
-// GetNextDeadline returns the earliest deadline, or the zero time if none runs.
-func (d Directory) GetNextDeadline() time.Time {
 	var next time.Time
-	for _, neighbor := range d.Neighbors {
+	for _, neighbor := range r.directory.Neighbors {
 		for _, state := range neighbor.Families {
 			next = wait.GetEarlierDeadline(next, state.GetNextDeadline())
 		}
@@ -53,7 +49,7 @@ func (r *Replica) Expire(now time.Time) int {
 	return count
 }
 
-func (r *Replica) expireFamily(family route.Family, now time.Time) int {
+func (r *Replica) expireFamily(family route.Family, now time.Time) (count int) {
 	removeStale, removeAll := map[route.SourceID]bool{}, map[route.SourceID]bool{}
 	for source, neighbor := range r.directory.Neighbors {
 		switch state := &neighbor.Families[family]; {
@@ -68,10 +64,15 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) int {
 	if len(removeStale)+len(removeAll) == 0 {
 		return 0
 	}
-	return r.rewriteEntries(family, func(entry route.Entry) route.Entry {
-		if removeAll[entry.Source] || entry.Stale && removeStale[entry.Source] {
-			return route.Entry{}
+	var removals Changes
+	r.table.walkValues(family, func(prefix route.Prefix, value uint32) {
+		if entry := unpackEntry(value); removeAll[entry.Source] || entry.Stale && removeStale[entry.Source] {
+			removals = removals.appendValue(prefix, 0)
+			count++
 		}
-		return entry
 	})
+	// At a recovery deadline, the neighbors' own timers remove the routes.
+	needsWithdrawal := func(removed route.Entry) bool { return removeStale[removed.Source] }
+	_ = r.applyChanges(removals, needsWithdrawal) // Prefixes that come from the table are well formed.
+	return count
 }

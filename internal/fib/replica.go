@@ -70,6 +70,7 @@ type Replica struct {
 	position     Position
 	changeCount  uint64
 	expiredCount uint64
+	expiryLog    expiryLog
 }
 
 // NewReplica returns an empty replica at the zero position.
@@ -146,6 +147,7 @@ func (r *Replica) rebase(position Position, directory Directory) {
 		directory.Neighbors[source] = neighbor.keepEarlierDeadlines(r.directory.Neighbors[source])
 	}
 	r.position, r.directory = position, directory
+	r.expiryLog.restartRetention()
 }
 
 // Apply applies the batch at position, which must be the next one. After an
@@ -162,7 +164,8 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	if batch.Neighbor != nil {
 		r.updateNeighbor(*batch.Neighbor)
 	}
-	if err := r.applyChanges(batch.Routes); err != nil {
+	r.expiryLog.dropOldRecords()
+	if err := r.applyChanges(batch.Routes, func(removed route.Entry) bool { return removed.Stale }); err != nil {
 		return err
 	}
 	r.position = position
@@ -177,30 +180,22 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 	r.directory.Neighbors[update.Source] = update.State.keepEarlierDeadlines(r.directory.Neighbors[update.Source])
 }
 
-// rewriteEntries replaces each entry of family with rewrite's result and
-// returns the number of entries that differed.
-func (r *Replica) rewriteEntries(family route.Family, rewrite func(route.Entry) route.Entry) int {
-	var changes Changes
-	count := 0
-	r.table.walkValues(family, func(prefix route.Prefix, value uint32) {
-		if rewritten := packEntry(rewrite(unpackEntry(value))); rewritten != value {
-			changes = changes.appendValue(prefix, rewritten)
-			count++
-		}
-	})
-	_ = r.applyChanges(changes) // Prefixes that come from the table are well formed.
-	return count
-}
-
-func (r *Replica) applyChanges(changes Changes) error {
+// applyChanges logs each removal of an entry for which isExpired is true.
+func (r *Replica) applyChanges(changes Changes, isExpired func(route.Entry) bool) error {
+	var expired Changes
 	err := r.table.walkPreloaded(changes, func(prefix route.Prefix, value uint32) {
-		if (r.table.setValue(prefix, value)^value)&sourceAndPortMask != 0 {
+		previous := r.table.setValue(prefix, value)
+		if value == 0 && isExpired(unpackEntry(previous)) {
+			expired = expired.appendValue(prefix, 0)
+		}
+		if (previous^value)&sourceAndPortMask != 0 {
 			r.changeCount++
 		}
 		if len(r.table.arena.retired) > 0 {
 			r.reclaimNodes()
 		}
 	})
+	r.expiryLog.addRemovals(expired)
 	if r.table.arena.isFragmented() {
 		r.replaceTable(r.table.compact())
 	}

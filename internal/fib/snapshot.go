@@ -28,14 +28,19 @@ type Snapshot struct {
 	Position  Position  `json:"position"`
 	Directory Directory `json:"directory"`
 	Routes    Changes   `json:"-"`
+	// Expired holds the removals of expired routes that neighbors may still hold.
+	// None of their prefixes is in Routes.
+	Expired Changes `json:"expired,omitempty"`
 	// RouteCounts is set by CountRoutes.
 	RouteCounts [route.FamilyCount]int `json:"-"`
 }
 
-// CountRoutes validates Routes and sets RouteCounts.
+// CountRoutes validates Routes and Expired, and sets RouteCounts.
 func (s *Snapshot) CountRoutes() error {
 	clear(s.RouteCounts[:])
-	return s.Routes.walkValues(func(prefix route.Prefix, _ uint32) { s.RouteCounts[prefix.Family]++ })
+	return errors.Join(
+		s.Routes.walkValues(func(prefix route.Prefix, _ uint32) { s.RouteCounts[prefix.Family]++ }),
+		s.Expired.walkValues(func(route.Prefix, uint32) {}))
 }
 
 // TakeSnapshot copies the whole replica. It delays updates but not forwarding.
@@ -79,7 +84,7 @@ func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
 	for _, family := range route.Families {
 		r.table.walkValues(family, func(prefix route.Prefix, value uint32) { routes = routes.appendValue(prefix, value) })
 	}
-	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes}
+	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes, Expired: r.expiryLog.listRemovals(r.table)}
 }
 
 // WriteTo implements io.WriterTo.

@@ -152,7 +152,7 @@ func TestRestoreAcceptsChangesInAnyOrder(t *testing.T) {
 		snapshot.Routes = snapshot.Routes.Append(change)
 	}
 	unordered, ordered, incremental := NewReplica(), NewReplica(), NewReplica()
-	err := errors.Join(unordered.Restore(snapshot), ordered.Restore(unordered.TakeSnapshot()), incremental.applyChanges(snapshot.Routes))
+	err := errors.Join(unordered.Restore(snapshot), ordered.Restore(unordered.TakeSnapshot()), incremental.Apply(Position{Sequence: 1}, Batch{Routes: snapshot.Routes}))
 	if err != nil {
 		t.Fatal(err)
 	}
