@@ -7,27 +7,16 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"nsfr/internal/api"
 	"nsfr/internal/bandwidth"
 	"nsfr/internal/cardlink"
 	"nsfr/internal/fabric"
-	"nsfr/internal/fib"
 	"nsfr/internal/redundancy"
 	"nsfr/internal/rib"
 	"nsfr/internal/route"
 	"nsfr/internal/session"
 	"nsfr/internal/wakeup"
-)
-
-const (
-	// loadBatchSize is the number of read-back entries in one call of the RIB.
-	loadBatchSize = 4096
-	// imminentExpiry is how near a grace deadline must be for the read-back
-	// entries to load before any import. That slows the recovery, but nothing
-	// can be withdrawn until they are loaded, and WaitForPrefixes can take 2 s.
-	imminentExpiry = 5 * time.Second
 )
 
 // active is the state of this processor during one epoch.
@@ -41,8 +30,6 @@ type active struct {
 	rib        *rib.RIB
 	takeover   *takeover
 	bandwidth  bandwidth.Limiter
-	// exclusiveLoad keeps sessions from importing while the entries load first.
-	exclusiveLoad sync.WaitGroup
 
 	// mutex serializes the changes of topology and of the RIB's ports. Readers of
 	// topology do not need it.
@@ -115,39 +102,10 @@ func (p *processor) startActive(a *active, inherited checkpoint) error {
 	for _, family := range route.Families {
 		a.rib.HoldWithdrawals(family, true)
 	}
-	deadline := snapshot.Directory.GetNextDeadline()
-	isExpiryImminent := !deadline.IsZero() && time.Until(deadline) < imminentExpiry
-	if isExpiryImminent {
-		a.exclusiveLoad.Add(1)
-		defer a.exclusiveLoad.Done()
-	}
 	a.replaceTopology(p.config, inheritance{directory: snapshot.Directory, checkpoint: inherited})
 	a.takeover.begin(snapshot)
 	p.active.Store(a)
-	if !isExpiryImminent {
-		a.rib.WaitForPrefixes(snapshot.RouteCounts)
-	}
-	return a.loadInstalled(snapshot.Routes)
-}
-
-func (a *active) loadInstalled(routes fib.Changes) error {
-	var err error
-	batch := make([]route.Change, 0, loadBatchSize)
-	flush := func() {
-		if err == nil {
-			err = a.rib.LoadInstalled(batch)
-		}
-		batch = batch[:0]
-	}
-	_ = routes.Walk(func(change route.Change) {
-		if batch = append(batch, change); len(batch) == loadBatchSize {
-			flush()
-		}
-	})
-	if flush(); err == nil {
-		a.rib.FinishLoading()
-	}
-	return err
+	return a.loadSnapshot(snapshot)
 }
 
 // stopActive closes the sessions without a NOTIFICATION, so that the neighbors

@@ -28,7 +28,6 @@ func (n *neighbor) GetRestartFlags() session.RestartFlags {
 }
 
 func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
-	n.active.exclusiveLoad.Wait()
 	stream := n.routes.Open(rib.SessionParameters{
 		RouterID:       negotiated.Open.RouterID,
 		Families:       negotiated.Families,
@@ -124,9 +123,7 @@ func (n *neighbor) expediteExpiry(family route.Family) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if deadline := n.replicated.Families[family].StaleDeadline; !deadline.IsZero() && !time.Now().Before(deadline.Time) {
-		n.hasExpiredRoutes[family] = true
-		n.active.rib.ExpediteSweeps()
-		n.active.takeover.changed.Notify()
+		n.active.rib.ExpediteSweeps(family)
 	}
 }
 

@@ -42,9 +42,6 @@ type neighbor struct {
 	negotiated session.Negotiated
 	// finished lists the families that have no unresolved entries left.
 	finished route.FamilySet
-	// hasExpiredRoutes lists the families in which a restart of the neighbor
-	// missed its deadline.
-	hasExpiredRoutes route.FamilySet
 	// restartCounts tells a pending publication of stale marks that it is outdated.
 	restartCounts [route.FamilyCount]uint64
 }

@@ -204,14 +204,13 @@ func (n *neighbor) observe(family route.Family) recovery.Observation {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return recovery.Observation{
-		Source:           n.source,
-		Finished:         n.finished[family],
-		HasExpiredRoutes: n.hasExpiredRoutes[family],
-		Established:      status.State == session.StateEstablished && n.negotiated.Families[family],
-		SendsEndOfRIB:    n.negotiated.GracefulRestart,
-		Restarting:       n.negotiated.Open.GracefulRestart.Restarted,
-		ReceivedCount:    counters.Received,
-		UnresolvedCount:  counters.Unresolved,
+		Source:          n.source,
+		Finished:        n.finished[family],
+		Established:     status.State == session.StateEstablished && n.negotiated.Families[family],
+		SendsEndOfRIB:   n.negotiated.GracefulRestart,
+		Restarting:      n.negotiated.Open.GracefulRestart.Restarted,
+		ReceivedCount:   counters.Received,
+		UnresolvedCount: counters.Unresolved,
 	}
 }
 

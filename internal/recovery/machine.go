@@ -35,11 +35,8 @@ type Owed struct {
 type Observation struct {
 	Source route.SourceID
 	// Finished is set once the neighbor's unresolved entries have been swept.
-	Finished bool
-	// HasExpiredRoutes is set once the neighbor's own restart has missed its
-	// deadline. The resulting withdrawals are due at once.
-	HasExpiredRoutes bool
-	Established      bool
+	Finished    bool
+	Established bool
 	// SendsEndOfRIB is set if both OPENs have the graceful restart capability.
 	SendsEndOfRIB bool
 	// Restarting is the R bit of the neighbor's OPEN.
@@ -105,9 +102,8 @@ func (m *Machine) GetOwed() []Owed {
 func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	var actions Actions
 	stillOwed := make(map[route.SourceID]*transfer, len(m.owed))
-	unresolvedCount, nearDeadline, hasExpiredRoutes := 0, false, false
+	unresolvedCount, nearDeadline := 0, false
 	for _, neighbor := range neighbors {
-		hasExpiredRoutes = hasExpiredRoutes || neighbor.HasExpiredRoutes
 		transfer := m.owed[neighbor.Source]
 		if transfer == nil || neighbor.Finished {
 			continue
@@ -131,7 +127,7 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	actions.Complete = len(m.owed) == 0
 	actions.SelectAll = !m.selected && (actions.Complete || nearDeadline)
 	m.selected = m.selected || actions.SelectAll
-	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected && !hasExpiredRoutes
+	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
 	for _, neighbor := range neighbors {
 		if neighbor.Established && m.maySendEndOfRIB(neighbor, unresolvedCount) {
 			actions.EndOfRIB = append(actions.EndOfRIB, neighbor.Source)

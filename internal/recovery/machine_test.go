@@ -96,13 +96,6 @@ func TestChurnDoesNotExtendIdleTimeout(t *testing.T) {
 	f.assertStep(15, Actions{Idle: sources{0}, EndOfRIB: sources{0}})
 }
 
-func TestExpiredRestartReleasesWithdrawals(t *testing.T) {
-	f := newFixture(t, 2)
-	f.assertStep(1, Actions{HoldWithdrawals: true})
-	f.neighbors[0].HasExpiredRoutes = true
-	f.assertStep(2, Actions{})
-}
-
 func TestRemovedNeighborOwesNothing(t *testing.T) {
 	f := newFixture(t, 1)
 	f.neighbors = nil

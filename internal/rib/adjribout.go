@@ -34,6 +34,8 @@ type adjRIBOut struct {
 	current *exportBatch
 	// backlog holds the prefixes that this member is owed beyond its group.
 	backlog dirtySet
+	// hasDisplacedBacklog is set until the displaced prefixes of backlog are queued.
+	hasDisplacedBacklog bool
 	// isLagging diverts the group's batches to backlog.
 	isLagging bool
 	// prefersBacklog alternates between backlog and the group's pending set.
@@ -100,6 +102,7 @@ func (out *adjRIBOut) scheduleTable() {
 	out.backlog.AddSet(&out.table.export.present)
 	if out.holdsStaleRoutes {
 		out.backlog.AddSet(&out.table.export.displaced)
+		out.hasDisplacedBacklog = out.table.export.displaced.Len() > 0
 	}
 	out.wake.Notify()
 }
@@ -155,7 +158,7 @@ func (out *adjRIBOut) takeTask() exportTask {
 	case marker != nil && marker.owed.Len() == 0 && (len(out.queue) == 0 || out.queue[0].sequence > marker.lastSequence):
 		out.endOfRIB, out.holdsStaleRoutes = nil, false
 		return exportTask{isEndOfRIB: true}
-	case out.group.repaired.Len() > 0:
+	case out.group.repaired.Len() > 0 || out.hasDisplacedBacklog:
 		return exportTask{needsEncoding: true}
 	case len(out.queue) == 0:
 		return exportTask{needsEncoding: out.group.pending.Len()+out.backlog.Len() > 0}
@@ -178,9 +181,12 @@ func (out *adjRIBOut) claimBatch(encoder *encoder) *exportBatch {
 	if dirty == nil || dirty.Len() == 0 {
 		return nil
 	}
-	isBacklog := dirty == &out.backlog
+	isBacklog := dirty != &group.pending && dirty != &group.repaired
 	out.prefersBacklog = !isBacklog
 	batch, attributeIDs := e.takeBatch(dirty, encoder.attributeIDs)
+	if isBacklog {
+		out.backlog.RemoveSparse(&batch.prefixes)
+	}
 	encoder.group, encoder.attributeIDs, encoder.isShared = group, attributeIDs, false
 	for _, member := range group.members {
 		if member == out || !isBacklog || member.removeFromBacklog(&batch.prefixes) {
@@ -197,6 +203,8 @@ func (out *adjRIBOut) chooseDirtySet() *dirtySet {
 		return nil
 	case group.repaired.Len() > 0:
 		return &group.repaired
+	case out.hasDisplacedBacklog:
+		return out.copyDisplacedBacklog()
 	case len(out.queue) > 0:
 		return nil
 	case group.pending.Len() == 0 || out.prefersBacklog && out.backlog.Len() > 0:
@@ -204,6 +212,19 @@ func (out *adjRIBOut) chooseDirtySet() *dirtySet {
 	default:
 		return &group.pending
 	}
+}
+
+// copyDisplacedBacklog returns the repairs that the member missed before it
+// joined. They precede its table transfer.
+func (out *adjRIBOut) copyDisplacedBacklog() *dirtySet {
+	var missed dirtySet
+	for id := range out.table.export.displaced.All() {
+		if out.backlog.Has(id) {
+			missed.Add(id)
+		}
+	}
+	out.hasDisplacedBacklog = missed.Len() > 0
+	return &missed
 }
 
 // removeFromBacklog removes prefixes if the backlog has them all, and reports that.

@@ -143,7 +143,8 @@ func patchNextHops(data []byte, messages []batchMessage, nextHop []byte, offset 
 }
 
 func (x *exporter) sendWithdrawals(out *adjRIBOut) error {
-	for out.withdrawals.Len() > 0 && !out.table.export.isHoldingWithdrawals.Load() {
+	e := &out.table.export
+	for out.withdrawals.Len() > 0 && (!e.isHoldingWithdrawals.Load() || e.hasExpiredRoutes.Load()) {
 		if err := x.runShared(func() { x.appendWithdrawals(out) }); err != nil {
 			return err
 		}

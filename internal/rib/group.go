@@ -22,6 +22,8 @@ const (
 // groups that advertise it.
 type exportTable struct {
 	isHoldingWithdrawals atomic.Bool
+	// hasExpiredRoutes is set by ExpediteSweeps, and overrides isHoldingWithdrawals.
+	hasExpiredRoutes atomic.Bool
 	// isRestarting is set while neighbors may hold routes from before the crash.
 	isRestarting atomic.Bool
 	// sharedByteCount is the total size of the batches encoded for several members.

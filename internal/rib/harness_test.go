@@ -141,6 +141,8 @@ type receiver struct {
 	announcementCount, withdrawalCount int
 	// countAtEndOfRIB holds len(routes) at each marker.
 	countAtEndOfRIB []int
+	// countAtWithdrawal is announcementCount at the last withdrawal.
+	countAtWithdrawal int
 }
 
 func formatAttributes(nextHop []byte, attributes *bgp.Attributes) string {
@@ -196,6 +198,7 @@ func (r *receiver) applyUpdate(message []byte) error {
 			if index < len(update.Withdrawn) {
 				delete(r.routes, prefix)
 				r.withdrawalCount++
+				r.countAtWithdrawal = r.announcementCount
 			} else {
 				r.routes[prefix] = description
 				r.announcementCount++

@@ -12,17 +12,25 @@ import (
 // its backup port until SelectAll, and is advertised. When its source withdraws
 // the prefix, sends a rejected route, is swept or loses its port, the prefix
 // moves to the best path known so far.
-func (r *RIB) LoadInstalled(installed []route.Change) (err error) {
-	getPrefix := func(change *route.Change) route.Prefix { return change.Prefix }
+func (r *RIB) LoadInstalled(installed []route.Change) error {
+	return r.loadTables(installed, func(t *table, changes []route.Change) error {
+		return visitPrefixes(t, changes, getChangePrefix, t.loadEntry)
+	})
+}
+
+// loadTables calls load for each table, with the selection lock held.
+func (r *RIB) loadTables(changes []route.Change, load func(*table, []route.Change) error) (err error) {
 	r.runBetweenBatches(func() {
 		for _, table := range r.tables {
-			if err = visitPrefixes(table, installed, getPrefix, table.loadEntry); err != nil {
+			if err = load(table, changes); err != nil {
 				return
 			}
 		}
 	})
 	return err
 }
+
+func getChangePrefix(change *route.Change) route.Prefix { return change.Prefix }
 
 func (t *table) loadEntry(id uint32, installed *route.Change) {
 	state := *t.states.At(id)
@@ -71,15 +79,6 @@ func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
 	}
 }
 
-// ExpediteSweeps selects the unresolved entries of the neighbors swept so far
-// ahead of the running pass, which lasts long while tables arrive. It does not block.
-func (r *RIB) ExpediteSweeps() {
-	r.selector.isInterrupted.Store(true)
-	r.publisher.pacer.reset()
-	r.publisher.expedite.Notify()
-	r.selector.expedite.Notify()
-}
-
 // markAbandonedEntries and findAbandonedEntries need the selection lock.
 func (t *table) markAbandonedEntries() {
 	if t.hasAbandonedEntries.Swap(false) {
@@ -102,6 +101,9 @@ func (t *table) findAbandonedEntries() (ids []uint32) {
 			resends[source] = in.resendState
 			in.mutex.RUnlock()
 		}
+	}
+	if t.rib.selector.isLoading {
+		t.maybeUnresolved.AddAllBelow(t.index.GetIDLimit())
 	}
 	for id := range t.maybeUnresolved.All() {
 		if state := t.states.At(id); !state.flags.has(flagUnresolved) {

@@ -74,11 +74,16 @@ func (r *testRouter) announce(index int, prefixes ...route.Prefix) {
 	waitUntilIdle()
 }
 
-func (r *testRouter) switchOver() {
+// beginSwitchover returns the FIB, which the new RIB has not loaded yet.
+func (r *testRouter) beginSwitchover() []route.Change {
 	r.stop()
 	r.fib.changeCount = 0
 	r.start(Options{Recovering: true})
-	if err := r.LoadInstalled(r.fib.readBack()); err != nil {
+	return r.fib.readBack()
+}
+
+func (r *testRouter) switchOver() {
+	if err := r.LoadInstalled(r.beginSwitchover()); err != nil {
 		r.t.Fatal(err)
 	}
 	r.FinishLoading()
@@ -210,7 +215,7 @@ func TestExpeditedSweepPrecedesOtherSelection(t *testing.T) {
 		r.runBetweenBatches(func() { // It stands for a long pass, for which the sweep must not wait.
 			r.sessions[1].announce(t, makePath(1, 1), makePrefixes(0, 5000)...)
 			r.neighbors[0].ExpireStale(route.IPv6)
-			r.ExpediteSweeps()
+			r.ExpediteSweeps(route.IPv6)
 		})
 		waitUntilIdle()
 		assertEqual(t, "first change", r.fib.firstChange, route.Change{Prefix: expired})

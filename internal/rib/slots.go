@@ -11,6 +11,8 @@ import (
 type importSlots struct {
 	mutex     sync.Mutex
 	freeCount int
+	// While pauseCount is positive, no stream is admitted.
+	pauseCount int
 	// virtualTime is the highest start time that was admitted.
 	virtualTime uint64
 	// waiters is in ascending order of start time.
@@ -32,7 +34,7 @@ func (s *importSlots) acquire(user *slotUser) {
 		position--
 	}
 	s.waiters = slices.Insert(s.waiters, position, user)
-	s.admitFirstWaiter()
+	s.admitWaiters()
 	s.mutex.Unlock()
 	<-user.admitted
 }
@@ -42,16 +44,28 @@ func (s *importSlots) release(user *slotUser, cost uint64) {
 	defer s.mutex.Unlock()
 	user.startTime += cost
 	s.freeCount++
-	s.admitFirstWaiter()
+	s.admitWaiters()
 }
 
-func (s *importSlots) admitFirstWaiter() {
-	if s.freeCount == 0 || len(s.waiters) == 0 {
-		return
+// pause admits no stream until resume is called. It does not wait for those that have a slot.
+func (s *importSlots) pause() (resume func()) {
+	s.addToPauseCount(1)
+	return func() { s.addToPauseCount(-1) }
+}
+
+func (s *importSlots) addToPauseCount(delta int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pauseCount += delta
+	s.admitWaiters()
+}
+
+func (s *importSlots) admitWaiters() {
+	for s.pauseCount == 0 && s.freeCount > 0 && len(s.waiters) > 0 {
+		user := s.waiters[0]
+		s.waiters = slices.Delete(s.waiters, 0, 1)
+		s.freeCount--
+		s.virtualTime = max(s.virtualTime, user.startTime)
+		user.admitted <- struct{}{}
 	}
-	user := s.waiters[0]
-	s.waiters = slices.Delete(s.waiters, 0, 1)
-	s.freeCount--
-	s.virtualTime = max(s.virtualTime, user.startTime)
-	user.admitted <- struct{}{}
 }
