@@ -83,6 +83,9 @@ func (r *RIB) runPass() {
 	defer r.selector.isRunning.Store(false)
 	r.selection.Lock()
 	defer r.selection.Unlock()
+	if r.selector.isInterrupted.Swap(false) {
+		r.selectExpired()
+	}
 	if r.selector.isLoading {
 		return
 	}
@@ -150,9 +153,7 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	isInterrupted := &t.rib.selector.isInterrupted
 	for len(ids) > 0 {
 		if isInterrupted.Swap(false) {
-			for _, table := range t.rib.tables {
-				table.selectPrefixes(table.findAbandonedEntries(), true, func() bool { return false })
-			}
+			t.rib.selectExpired()
 		}
 		t.selectUrgent()
 		round := ids[:min(len(ids), t.getRoundSize())]
