@@ -28,8 +28,8 @@ type adjRIBOut struct {
 	// exportTable.mutex guards this group. group is nil after the stream closed.
 	group   *updateGroup
 	nextHop netip.Addr
-	// queue is in ascending order of sequence, except for repairs that were
-	// queued while endOfRIB was nil. current is being sent.
+	// queue holds the repairs, and then the other batches in ascending order of
+	// sequence. current is the last batch that was taken from it.
 	queue   []*exportBatch
 	current *exportBatch
 	// backlog holds the prefixes that this member is owed beyond its group.
@@ -118,9 +118,9 @@ func (out *adjRIBOut) spillQueue() {
 	out.queue = nil
 }
 
-func (out *adjRIBOut) enqueue(batch *exportBatch, isRepair bool) {
+func (out *adjRIBOut) enqueue(batch *exportBatch) {
 	position := len(out.queue)
-	if isRepair && out.endOfRIB == nil {
+	if batch.isRepair {
 		position = 0
 	}
 	out.queue = slices.Insert(out.queue, position, batch)
@@ -145,20 +145,26 @@ func (out *adjRIBOut) scheduleEndOfRIB() {
 	}
 }
 
-// takeTask returns the next task. The previous one must be complete.
-func (out *adjRIBOut) takeTask() exportTask {
+// takeTask returns the next task. The batch of the previous one must be recorded,
+// and also sent unless isRepairOnly is set.
+func (out *adjRIBOut) takeTask(isRepairOnly bool) exportTask {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	out.current, out.isLagging = nil, false
+	out.current, out.isLagging = nil, out.isLagging && isRepairOnly
 	marker := out.endOfRIB
 	switch {
 	case out.group == nil:
 		return exportTask{}
+	case len(out.queue) > 0 && out.queue[0].isRepair:
+	case out.group.repaired.Len() > 0:
+		return exportTask{needsEncoding: true}
+	case isRepairOnly:
+		return exportTask{}
 	case marker != nil && marker.owed.Len() == 0 && (len(out.queue) == 0 || out.queue[0].sequence > marker.lastSequence):
 		out.endOfRIB, out.holdsStaleRoutes = nil, false
 		return exportTask{isEndOfRIB: true}
-	case out.group.repaired.Len() > 0 || out.hasDisplacedBacklog:
+	case out.hasDisplacedBacklog:
 		return exportTask{needsEncoding: true}
 	case len(out.queue) == 0:
 		return exportTask{needsEncoding: out.group.pending.Len()+out.backlog.Len() > 0}
@@ -184,13 +190,14 @@ func (out *adjRIBOut) claimBatch(encoder *encoder) *exportBatch {
 	isBacklog := dirty != &group.pending && dirty != &group.repaired
 	out.prefersBacklog = !isBacklog
 	batch, attributeIDs := e.takeBatch(dirty, encoder.attributeIDs)
+	batch.isRepair = dirty == &group.repaired
 	if isBacklog {
 		out.backlog.RemoveSparse(&batch.prefixes)
 	}
 	encoder.group, encoder.attributeIDs, encoder.isShared = group, attributeIDs, false
 	for _, member := range group.members {
 		if member == out || !isBacklog || member.removeFromBacklog(&batch.prefixes) {
-			member.enqueue(batch, dirty == &group.repaired)
+			member.enqueue(batch)
 			encoder.isShared = encoder.isShared || member != out
 		}
 	}

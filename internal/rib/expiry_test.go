@@ -71,16 +71,40 @@ func TestImportWaitsUntilExpiredEntriesArePublished(t *testing.T) {
 	})
 }
 
-func TestLateSessionGetsExpiredPrefixesBeforeTheTable(t *testing.T) {
+func TestLateSessionGetsRepairsBeforeTheTable(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefixes := makePrefixes(0, 5000)
 		r.announce(0, prefixes[:2]...)
 		r.announce(1, prefixes[1:]...)
 		r.switchOver()
 		r.announce(1, prefixes[1:]...)
-		r.expireFirstNeighbor()
+		r.neighbors[0].Flush(route.IPv4)
+		waitUntilIdle()
 		r.open(2)
 		r.assertSent(len(prefixes)-1, 1)
 		assertEqual(t, "announcement count at the withdrawal", r.sessions[2].receiver.countAtWithdrawal, 1)
+	})
+}
+
+func TestExpiryInterruptsBatchOfOtherFamily(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, exportBatchSize)
+		r.announce(0, makePrefix(route.IPv6, 0))
+		r.announce(1, prefixes...)
+		r.switchOver()
+		r.announce(1, prefixes...)
+		receiver := r.sessions[2].receiver
+		receiver.announcementCount = 0
+		receiver.setBlocked(true)
+		r.sessions[2].Refresh(route.IPv4) // One batch of two writes.
+		waitUntilIdle()
+		r.neighbors[0].Flush(route.IPv6)
+		r.ExpediteSweeps(route.IPv6)
+		waitUntilIdle()
+		receiver.setBlocked(false)
+		r.assertSent(len(prefixes), 1)
+		if receiver.countAtWithdrawal >= len(prefixes) {
+			t.Errorf("the withdrawal followed all %d announcements of the batch", len(prefixes))
+		}
 	})
 }

@@ -59,7 +59,7 @@ func (x *exporter) sendPending(ctx context.Context) error {
 	for isIdle := false; !isIdle; {
 		isIdle = true
 		for _, out := range x.stream.sent {
-			task := out.takeTask()
+			task := out.takeTask(false)
 			isIdle = isIdle && task == exportTask{}
 			if err := x.runTask(out, task); err != nil {
 				return err
@@ -114,6 +114,11 @@ func (x *exporter) sendAnnouncements(batch *exportBatch, nextHop []byte, nextHop
 			data, messages = data[messages[0].length:], messages[1:]
 			continue
 		}
+		if !batch.isRepair {
+			if err := x.sendExpiryRepairs(); err != nil {
+				return err
+			}
+		}
 		start, count, size := len(x.data), 0, 0
 		for ; count < len(messages) && messages[count].source != source && start+size < exportWriteSize; count++ {
 			size += int(messages[count].length)
@@ -124,6 +129,21 @@ func (x *exporter) sendAnnouncements(batch *exportBatch, nextHop []byte, nextHop
 		data, messages = data[size:], messages[count:]
 		if err := x.flush(exportWriteSize); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// sendExpiryRepairs interrupts a batch, which can hold megabytes, for the repairs
+// and withdrawals of each family with a missed deadline.
+func (x *exporter) sendExpiryRepairs() error {
+	for _, out := range x.stream.sent {
+		for hasWork := out.table.export.hasExpiredRoutes.Load(); hasWork; {
+			task := out.takeTask(true)
+			if err := x.runTask(out, task); err != nil {
+				return err
+			}
+			hasWork = task != exportTask{}
 		}
 	}
 	return nil

@@ -87,6 +87,8 @@ type exportBatch struct {
 	sequence uint64
 	// startByteCount is exportTable.sharedByteCount at that time.
 	startByteCount int64
+	// isRepair is set for a batch from updateGroup.repaired.
+	isRepair bool
 	// ids is in ascending order, and prefixes holds the same IDs.
 	ids      []uint32
 	prefixes bitset.Sparse
