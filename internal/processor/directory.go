@@ -5,6 +5,7 @@ import (
 
 	"nsfr/internal/fib"
 	"nsfr/internal/route"
+	"nsfr/internal/session"
 )
 
 // directoryChange edits a neighbor's entry in the cards' directory. It runs with
@@ -38,19 +39,38 @@ func (n *neighbor) finishSweep(family route.Family, change directoryChange) {
 	if change(&changed); changed == n.replicated.Families[family] {
 		return
 	}
-	n.sweeps[family].Go(func() { n.publishWhenInstalled(family, change) })
+	finished := make(chan struct{})
+	n.sweeps[family] = finished
+	go func() {
+		defer close(finished)
+		n.publishWhenInstalled(family, change)
+	}()
 }
 
 // waitForSweep keeps the directory changes of family in the order of their events.
 func (n *neighbor) waitForSweep(family route.Family) {
-	n.sweeps[family].Wait()
+	if n.sweeps[family] != nil {
+		<-n.sweeps[family]
+	}
 }
 
-// publishUp overtakes a pending sweep, which can take a whole selection pass,
-// unless its deadline has expired and so would apply to the new routes.
-func (n *neighbor) publishUp(family route.Family) {
-	if !time.Now().Before(n.getNextDeadline(family)) {
-		n.waitForSweep(family)
+// publishUp overtakes a pending sweep, which can take a whole selection pass. If
+// its deadline has expired and so would apply to new routes, the returned stream
+// imports only after it. Export must not wait, because other withdrawals may be due.
+func (n *neighbor) publishUp(family route.Family, stream session.Stream) session.Stream {
+	if n.sweeps[family] != nil && !time.Now().Before(n.getNextDeadline(family)) {
+		stream = delayedImportStream{Stream: stream, sweepFinished: n.sweeps[family]}
 	}
 	n.publish(family, func(state *fib.NeighborFamily) { state.Up = true })
+	return stream
+}
+
+type delayedImportStream struct {
+	session.Stream
+	sweepFinished <-chan struct{}
+}
+
+func (s delayedImportStream) Import(updates []byte) error {
+	<-s.sweepFinished
+	return s.Stream.Import(updates)
 }

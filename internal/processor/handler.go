@@ -38,16 +38,17 @@ func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
 	n.mutex.Lock()
 	n.stream, n.negotiated = stream, negotiated
 	n.mutex.Unlock()
+	var wrapped session.Stream = pacedStream{Stream: stream, bandwidth: n.active.bandwidth, isPaced: n.hasPacedPort}
 	for _, family := range route.Families {
 		if negotiated.Families[family] {
-			n.publishUp(family)
+			wrapped = n.publishUp(family, wrapped)
 		}
 		if n.active.takeover.isComplete(family) {
 			n.allowEndOfRIB(family)
 		}
 	}
 	n.active.takeover.changed.Notify()
-	return pacedStream{Stream: stream, bandwidth: n.active.bandwidth, isPaced: n.hasPacedPort}
+	return wrapped
 }
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time) {

@@ -9,6 +9,7 @@ import (
 	"nsfr/internal/policy"
 	"nsfr/internal/rib"
 	"nsfr/internal/route"
+	"nsfr/internal/session"
 )
 
 // runWithBlockedRIB uses a RIB that is loading and so selects nothing. A wait
@@ -41,9 +42,26 @@ func TestFlushDoesNotDelayTheNextSession(t *testing.T) {
 		state := fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: deadline}}
 		runWithBlockedRIB(t, state, func(n *neighbor) {
 			n.Flush(route.IPv4, "BFD is down")
-			if n.publishUp(route.IPv4); n.replicated.Families[route.IPv4] != state {
+			if stream := n.publishUp(route.IPv4, nil); stream != nil {
+				t.Errorf("publishUp delays the import with %T", stream)
+			}
+			if n.replicated.Families[route.IPv4] != state {
 				t.Errorf("the entry is %+v before the cards hold the flush, expected %+v", n.replicated.Families[route.IPv4], state)
 			}
 		})
 	}
+}
+
+func TestExpiredDeadlineDelaysOnlyTheImportOfTheNextSession(t *testing.T) {
+	// The clock of a synctest bubble starts in the year 2000.
+	expired := fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: time.Unix(1, 0)}}
+	runWithBlockedRIB(t, expired, func(n *neighbor) {
+		n.Flush(route.IPv4, "expired")
+		stream := n.Establish(session.Negotiated{Families: route.NewFamilySet(route.IPv4)})
+		imported := make(chan error, 1)
+		go func() { imported <- stream.Import(nil) }()
+		if synctest.Wait(); len(imported) > 0 {
+			t.Error("Import returned before the cards held the flush")
+		}
+	})
 }

@@ -30,8 +30,8 @@ type neighbor struct {
 	// adoptedAllStale lists the families in which the neighbor was restarting
 	// then and had no stale marks, so that all of its unresolved entries are stale.
 	adoptedAllStale route.FamilySet
-	// sweeps tracks the goroutine of finishSweep.
-	sweeps [route.FamilyCount]sync.WaitGroup
+	// sweeps is nil, or is closed when the last goroutine of finishSweep ends.
+	sweeps [route.FamilyCount]chan struct{}
 
 	mutex sync.Mutex
 	link  link
