@@ -122,7 +122,12 @@ func (t *takeover) stepFamilies() bool {
 			neighbors[neighbor.source], observations = neighbor, append(observations, observation)
 			isConnected = isConnected && (observation.Established || observation.Finished)
 		}
-		t.perform(family, t.machines[family].Step(time.Now(), observations), neighbors)
+		actions := t.machines[family].Step(time.Now(), observations)
+		for _, observation := range observations {
+			// A restarting neighbor may need the table to meet its deadline.
+			neighbors[observation.Source].routes.HoldExport(family, actions.HoldExport && !observation.Restarting)
+		}
+		t.perform(family, actions, neighbors)
 	}
 	if isConnected {
 		t.recordEventAt(api.EventSessionsEstablished, *t.lastEstablishedAt.Load())
@@ -211,6 +216,7 @@ func (n *neighbor) observe(family route.Family) recovery.Observation {
 		Restarting:      n.negotiated.Open.GracefulRestart.Restarted,
 		ReceivedCount:   counters.Received,
 		UnresolvedCount: counters.Unresolved,
+		StaleDeadline:   status.Families[family].StaleDeadline,
 	}
 }
 

@@ -108,3 +108,18 @@ func TestExpiryInterruptsBatchOfOtherFamily(t *testing.T) {
 		}
 	})
 }
+
+func TestHeldExportSendsOnlyRepairs(t *testing.T) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 2)
+		r.announce(0, prefixes[0])
+		r.announce(1, prefixes[1])
+		r.switchOver()
+		r.neighbors[2].HoldExport(route.IPv4, true)
+		r.announce(1, prefixes[1])
+		r.expireFirstNeighbor()
+		r.assertSent(0, 1)
+		r.neighbors[2].HoldExport(route.IPv4, false)
+		r.assertSent(1, 1)
+	})
+}

@@ -16,7 +16,8 @@ type Neighbor struct {
 	as       uint32
 	received [route.FamilyCount]*adjRIBIn
 	// sent holds the tables of the current stream, for GetCounters.
-	sent [route.FamilyCount]atomic.Pointer[adjRIBOut]
+	sent         [route.FamilyCount]atomic.Pointer[adjRIBOut]
+	isExportHeld [route.FamilyCount]atomic.Bool
 
 	receivedUpdateCount, sentUpdateCount atomic.Uint64
 	routeChangeCount                     atomic.Uint64

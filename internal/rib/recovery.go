@@ -79,6 +79,16 @@ func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
 	}
 }
 
+// HoldExport delays or releases the export of family to the neighbor, except for
+// the running batch and the repairs of unresolved entries.
+func (n *Neighbor) HoldExport(family route.Family, isHeld bool) {
+	if n.isExportHeld[family].Swap(isHeld) && !isHeld {
+		if out := n.sent[family].Load(); out != nil {
+			out.wake.Notify()
+		}
+	}
+}
+
 // markAbandonedEntries and findAbandonedEntries need the selection lock.
 func (t *table) markAbandonedEntries() {
 	if t.hasAbandonedEntries.Swap(false) {
