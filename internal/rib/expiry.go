@@ -2,8 +2,16 @@ package rib
 
 import (
 	"iter"
+	"time"
 
 	"nsfr/internal/route"
+)
+
+// After an expiry is published, import stays paused for about the time that
+// its export to 60 neighbors takes.
+const (
+	exportTimePerExpiredPrefix = 10 * time.Microsecond
+	maxExpiryExportTime        = 400 * time.Millisecond
 )
 
 // ExpediteSweeps states that a sweep of family followed a missed deadline, so its
@@ -25,7 +33,9 @@ func (r *RIB) ExpediteSweeps(family route.Family) {
 func (r *RIB) LoadExpiring(installed, expired iter.Seq[[]route.Change]) error {
 	resumeImport := r.importSlots.pause()
 	defer resumeImport()
+	expiredCount := 0
 	for batch := range expired {
+		expiredCount += len(batch)
 		if err := r.loadTables(batch, (*table).withdrawExpired); err != nil {
 			return err
 		}
@@ -36,6 +46,7 @@ func (r *RIB) LoadExpiring(installed, expired iter.Seq[[]route.Change]) error {
 		}
 	}
 	r.runBetweenBatches(r.selectExpired)
+	r.pauseImportForExport(expiredCount)
 	return nil
 }
 
@@ -74,8 +85,13 @@ func (r *RIB) selectExpired() {
 	r.publisher.addBarrier(func() { close(published) })
 	select {
 	case <-published:
+		r.pauseImportForExport(selectedCount)
 	case <-r.done:
 	}
+}
+
+func (r *RIB) pauseImportForExport(prefixCount int) {
+	time.AfterFunc(min(time.Duration(prefixCount)*exportTimePerExpiredPrefix, maxExpiryExportTime), r.importSlots.pause())
 }
 
 func (e *exportTable) reportExpiry() {
