@@ -2,8 +2,10 @@ package fib
 
 import (
 	"bytes"
+	"io"
 	"net/netip"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"nsfr/internal/fabric"
@@ -110,6 +112,28 @@ func TestSnapshotRoundTrip(t *testing.T) {
 	if drift := restored.GetNextDeadline().Sub(deadline); drift.Abs() > time.Minute {
 		t.Errorf("the restored deadline differs by %v", drift)
 	}
+}
+
+func TestSlowRouteTransferDoesNotPostponeDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replica, _ := newFilledReplica(t)
+		expected := time.Now().Add(time.Hour)
+		applyBatch(t, replica, newNeighborUpdate(expected))
+		var buffer bytes.Buffer
+		if err := replica.WriteSnapshot(&buffer); err != nil {
+			t.Fatal(err)
+		}
+		reader, writer := io.Pipe()
+		go func() {
+			_, _ = writer.Write(buffer.Next(buffer.Len() - 1))
+			time.Sleep(time.Second)
+			_, _ = buffer.WriteTo(writer)
+		}()
+		snapshot, err := ReadSnapshot(reader)
+		if actual := snapshot.Directory.Neighbors[neighborEntry.Source].Families[route.IPv4].StaleDeadline; !actual.Equal(expected) {
+			t.Errorf("the deadline is %v with error %v, expected %v", actual, err, expected)
+		}
+	})
 }
 
 func FuzzRestore(f *testing.F) {

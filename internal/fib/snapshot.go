@@ -114,13 +114,18 @@ func ReadSnapshot(reader io.Reader) (Snapshot, error) {
 	if size > maxSnapshotSize {
 		return Snapshot{}, fmt.Errorf("FIB snapshot has %d bytes, the limit is %d", size, maxSnapshotSize)
 	}
-	body := make([]byte, size)
-	if _, err := io.ReadFull(reader, body); err != nil {
-		return Snapshot{}, fmt.Errorf("read FIB snapshot of %d bytes: %w", size, err)
+	// Deadlines are relative, so reading the routes first would postpone them.
+	var snapshot Snapshot
+	metadata := make([]byte, metadataSize)
+	if _, err := io.ReadFull(reader, metadata); err != nil {
+		return Snapshot{}, fmt.Errorf("read FIB snapshot metadata of %d bytes: %w", metadataSize, err)
 	}
-	snapshot := Snapshot{Routes: body[metadataSize:]}
-	if err := json.Unmarshal(body[:metadataSize], &snapshot); err != nil {
+	if err := json.Unmarshal(metadata, &snapshot); err != nil {
 		return Snapshot{}, fmt.Errorf("decode FIB snapshot metadata: %w", err)
+	}
+	snapshot.Routes = make(Changes, size-metadataSize)
+	if _, err := io.ReadFull(reader, snapshot.Routes); err != nil {
+		return Snapshot{}, fmt.Errorf("read FIB snapshot of %d bytes: %w", size, err)
 	}
 	return snapshot, nil
 }
