@@ -40,7 +40,7 @@ In the 0.52 s run, the router had selected the expired entries after 0.05 s and 
 **Problem.** The audit's `expiry-in-takeover` ended at 2.02 s, and earlier at 4.67 s, with no known cause
 ([independent-audit.md](independent-audit.md)).
 
-All runs below are 60 x 1M, with 8 cores for the audit and 8 for the router. Other jobs used the machine, at load averages of 18
+All runs below are 60 x 1M, with 8 cores for the audit and 8 for the router. Other jobs used the machine, at load averages of 13
 to 226. Where it was sampled, the hypervisor took 12 to 51% of the time that the 16 cores demanded, and the main benchmark took
 about three times its usual time. That exposed every stage, but no difference of a few tenths of a second means anything.
 
@@ -72,7 +72,7 @@ The code of the first three rows is the same in both, so 0.6 s of the difference
 
 ### Runs
 
-The last withdrawal in seconds, with cumulative changes. Each value is one run, and there were no others. All columns but the first
+The last withdrawal in seconds, with cumulative changes. Each value is one run. All columns but the first
 are variants in the temporary copy. In the three with a crash before the deadline, both restarters stay offline.
 
 | Build | `expiry-in-takeover` | Crash 1 s before | 2 s before | 3 s before | SIGSTOP 20 ms before |
@@ -82,9 +82,9 @@ are variants in the temporary copy. In the three with a crash before the deadlin
 | Export during the sweep, interrupted batches | 0.92 | 1.90 | **2.51** | **4.32** | |
 | Export stops before the deadline | 0.92 | 1.46 | 1.74 | 1.54 | **2.24** |
 | Import paused during export | 0.82 | 1.32 | **2.88** | | **3.62** |
-| Metadata decoded first | 1.10 | | 0.52 | | **3.52** |
+| Metadata decoded first | 1.10 | | 0.52 | | **3.52**, **2.58** |
 
-The 0.52 s had the lowest steal time, 12%. The gain of the longer import pause is not separable from the noise. It stays because
+The 0.52 s and the 2.58 s had the lowest steal time, 12%. The gain of the longer import pause is not separable from the noise. It stays because
 without it the median neighbor's withdrawals were encoded 0.23 and 0.30 s after the publication, and with it 0.09 s in the last run,
 although 0.22 s in the one before.
 
@@ -100,6 +100,10 @@ The unchanged audit then ran four scenarios with the last build, at a steal time
 | `expiry-in-takeover` | 0.73 s | 1.10 s | Late probes |
 | `crash-before-expiry` | 0.35, 0.90 s | 1.70, 1.37 s | Late probes. The audit sent no BFD packet for 175 ms, which dropped a session. |
 | `markers-missing` | 0.43 s | 0.85 s | Late probes |
+
+A full audit passed `quiet-switchover` and `kill-active`, and then ended in `pause-active`, whose transfers did not finish in 30 s.
+We did not trace that. Run once more to compare the builds, its last End-of-RIB came after 17.0 s with the old one, which failed
+P1, and after 12.2 s with the new one. The failure stands, and the new build has no complete audit.
 
 Of 18 lab scenarios, `overlap-second-crash` failed with a probe gap of 51.6 ms, at a steal time of 51%. It has no expiry.
 
@@ -125,7 +129,9 @@ Waiting longer for a successor would keep stale routes forwarding, and only move
 
 ### What remains
 
-After SIGSTOP the lease takes 1 s, and the stages after it took 1.25, 2.57 and 2.48 s, against 0.73 to 0.84 s after SIGKILL. A
-stopped processor frees no memory, so its successor may be waiting for [cold pages](takeover-prefault.md).
+After SIGSTOP the lease takes 1 s, and the stages after it took 1.25, 2.57, 2.48 and 1.57 s, against 0.73 to 0.84 s after SIGKILL. A
+stopped processor frees no memory, so its successor may be waiting for [cold pages](takeover-prefault.md). In one run without
+`Prefault`, at a steal time of 36%, those stages took 1.02 s and the last withdrawal came after 2.16 s. Starting `Prefault` only after
+a near expiry is the next thing to try.
 
 The read-back and the processor's replica still precede the first session, and took 0.2 to 0.7 s together.
