@@ -3,7 +3,6 @@ package bandwidth
 
 import (
 	"context"
-	"math"
 
 	"golang.org/x/time/rate"
 
@@ -36,9 +35,9 @@ func (l Limiter) SetMbps(mbps float64) {
 // HasLimit reports whether a limit is set.
 func (l Limiter) HasLimit() bool { return l.limiter.Limit() != rate.Inf }
 
-// GetTurnSize returns a number of bytes for which a caller delays the others only briefly.
-func (l Limiter) GetTurnSize() int {
-	return int(max(1, min(l.limiter.Limit()/turnsPerSecond, math.MaxInt32)))
+// GetTurnSize returns a byte count, from 1 to maxSize, for which a caller delays the others only briefly.
+func (l Limiter) GetTurnSize(maxSize int) int {
+	return int(max(1, min(l.limiter.Limit()/turnsPerSecond, rate.Limit(maxSize))))
 }
 
 // WaitForBytes serves its callers in turn, a burst at a time.

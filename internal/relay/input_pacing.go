@@ -32,7 +32,7 @@ func (r *Relay) newInputPacing(ctx context.Context, c *connection) readPacing {
 		delay: &r.inputDelay,
 		getReadSize: func() int {
 			if c.isPaced.Load() {
-				return min(r.inputBandwidth.GetTurnSize(), maxSpliceSize)
+				return r.inputBandwidth.GetTurnSize(maxSpliceSize)
 			}
 			return maxSpliceSize
 		},
