@@ -26,6 +26,8 @@ type connection struct {
 	neighborSide  *net.TCPConn
 	processorSide net.Conn
 	isPaced       atomic.Bool
+	// windowBytesPerSecond is the rate that sized the receive window, or 0. Relay.mutex guards it.
+	windowBytesPerSecond int
 }
 
 // runConnection relays both directions until they end or until owner does.
@@ -65,7 +67,8 @@ func (r *Relay) reconfigure(c *connection) error {
 	}
 	c.isPaced.Store(neighbor.BytesPerSecond > 0)
 	err := setPacingRate(c.neighborSide, neighbor.BytesPerSecond)
-	if err == nil && c.isPaced.Load() && r.inputBandwidth.HasLimit() {
+	if err == nil && c.isPaced.Load() && r.inputBandwidth.HasLimit() && c.windowBytesPerSecond != neighbor.BytesPerSecond {
+		c.windowBytesPerSecond = neighbor.BytesPerSecond
 		err = configureConn(c.neighborSide, func(s socket) error { return s.limitReceiveWindow(neighbor.BytesPerSecond) })
 	}
 	if !errors.Is(err, net.ErrClosed) {

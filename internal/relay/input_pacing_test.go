@@ -1,8 +1,12 @@
 package relay
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestInputLimitAppliesOnlyToPacedNeighbors(t *testing.T) {
@@ -41,4 +45,27 @@ func TestLowInputLimitPausesOnlyBriefly(t *testing.T) {
 	c.expectText(processorEnd, text[:pacedOffset])
 	c.relay.SetInputMbps(0)
 	c.expectText(processorEnd, text[pacedOffset:])
+}
+
+func TestReceiveWindowIsSetOnlyForANewRate(t *testing.T) {
+	t.Parallel()
+	c := newTestCard(t)
+	c.relay.SetInputMbps(16)
+	c.neighbors[0].BytesPerSecond = 1 << 20
+	c.connectIncoming(c.neighbors[0])
+	c.relay.mutex.Lock()
+	neighborSide := slices.Collect(maps.Keys(c.relay.connections))[0].neighborSide
+	c.relay.mutex.Unlock()
+	c.check(neighborSide.SetReadBuffer(minPacedWindow / 4))
+	for _, rateChange := range []int{0, 1} {
+		c.neighbors[0].BytesPerSecond += rateChange
+		c.check(c.relay.SetNeighbors(c.neighbors))
+		c.check(configureConn(neighborSide, func(s socket) error {
+			size, err := unix.GetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_RCVBUF)
+			if isSet := size >= minPacedWindow; isSet != (rateChange != 0) {
+				t.Errorf("SO_RCVBUF is %d after BytesPerSecond changed by %d", size, rateChange)
+			}
+			return err
+		}))
+	}
 }

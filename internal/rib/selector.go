@@ -1,7 +1,6 @@
 package rib
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,9 +105,9 @@ func (t *table) selectPending() {
 		t.urgent.setOpen(true)
 		defer t.urgent.setOpen(false)
 	}
-	unprotected, others := t.separateUnprotected(selector.ids)
-	t.selectInterruptibly(unprotected, true)
-	t.selectInterruptibly(others, true)
+	for _, ids := range t.splitByPriority(selector.ids) {
+		t.selectInterruptibly(ids, true)
+	}
 	if t.needsSelectAll {
 		t.needsSelectAll = false
 		selector.ids = resize(selector.ids, int(t.index.GetIDLimit()))
@@ -120,22 +119,27 @@ func (t *table) selectPending() {
 	t.export.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
 }
 
-// separateUnprotected removes the installed prefixes without a backup path from
-// a large pass. They go first, because neighbors must learn of a lost
-// destination sooner than of a changed path.
-func (t *table) separateUnprotected(ids []uint32) (unprotected, others []uint32) {
+// splitByPriority divides a large pass into the installed prefixes without a
+// backup path, the new prefixes and the others. Neighbors must learn of a lost
+// destination first, and a changed path still delivers packets. Each list keeps
+// the ascending order that selectPrefixes requires.
+func (t *table) splitByPriority(ids []uint32) [3][]uint32 {
 	if len(ids) <= selectionBatchSize {
-		return nil, ids
+		return [3][]uint32{ids}
 	}
-	others = slices.DeleteFunc(ids, func(id uint32) bool {
-		entry := t.states.At(id).entry
-		if entry.Source == route.NoSource || entry.Backup != route.NoPort {
-			return false
+	var unprotected, added []uint32
+	others := ids[:0]
+	for _, id := range ids {
+		switch entry := t.states.At(id).entry; {
+		case entry.Source == route.NoSource:
+			added = append(added, id)
+		case entry.Backup == route.NoPort:
+			unprotected = append(unprotected, id)
+		default:
+			others = append(others, id)
 		}
-		unprotected = append(unprotected, id)
-		return true
-	})
-	return unprotected, others
+	}
+	return [3][]uint32{unprotected, added, others}
 }
 
 // getRoundSize returns the number of prefixes that a pass selects between two
@@ -162,9 +166,9 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	}
 }
 
-// selectPrefixes selects ids, in parallel if there are many, until mustStop is
-// true after a batch. isDirty states that the attributes of their best paths may
-// have changed.
+// selectPrefixes selects ids, which must ascend strictly, in parallel if there are
+// many, until mustStop is true after a batch. isDirty states that the attributes
+// of their best paths may have changed.
 func (t *table) selectPrefixes(ids []uint32, isDirty bool, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
 	selectBatches := func() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"nsfr/internal/route"
 )
@@ -69,4 +70,36 @@ func TestNewAndWithdrawnPrefixesOvertakeALongPass(t *testing.T) {
 	if actual, expected := <-programmed, []route.Change{{Prefix: withdrawn}, {Prefix: added, Entry: entry}}; !slices.Equal(actual, expected) {
 		t.Errorf("the second call of Program has %d changes from %v on, expected %v", len(actual), actual[0], expected)
 	}
+}
+
+func TestLargePassSelectsLostThenNewThenOtherPrefixes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const protectedCount = 2 * selectionBatchSize
+		prefixes := makePrefixes(0, protectedCount+2)
+		protected, lost, added := prefixes[:protectedCount], prefixes[protectedCount], prefixes[protectedCount+1]
+		var firstPrefixes []route.Prefix
+		r := New(Options{Settings: testSettings, FIB: callbackFIB{onProgram: func(changes []route.Change) {
+			firstPrefixes = append(firstPrefixes, changes[0].Prefix)
+		}}})
+		defer r.Close()
+		r.runBetweenBatches(func() { r.coreCount = 1 })
+		r.SetPorts(makePorts(2))
+		parameters := SessionParameters{Families: bothFamilies, FourByteAS: true}
+		first, second := openSession(r.AddNeighbor(makeNeighborConfig(0)), parameters), openSession(r.AddNeighbor(makeNeighborConfig(1)), parameters)
+		defer first.close()
+		defer second.close()
+		second.announce(t, testPath{port: route.FirstPort + 1}, protected...)
+		first.announce(t, testPath{port: route.FirstPort}, prefixes[:protectedCount+1]...)
+		waitUntilIdle()
+
+		r.runBetweenBatches(func() {
+			firstPrefixes = nil
+			second.announce(t, testPath{port: route.FirstPort + 1}, added)
+			first.withdraw(t, prefixes[:protectedCount+1]...)
+		})
+		waitUntilIdle()
+		if expected := []route.Prefix{lost, added, protected[0]}; !slices.Equal(firstPrefixes, expected) {
+			t.Errorf("the calls of Program start with %v, expected %v", firstPrefixes, expected)
+		}
+	})
 }
