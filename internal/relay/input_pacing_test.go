@@ -52,6 +52,7 @@ func TestReceiveWindowIsSetOnlyForANewRate(t *testing.T) {
 	c := newTestCard(t)
 	c.relay.SetInputMbps(16)
 	c.neighbors[0].BytesPerSecond = 1 << 20
+	c.check(c.relay.SetNeighbors(c.neighbors))
 	c.connectIncoming(c.neighbors[0])
 	c.relay.mutex.Lock()
 	neighborSide := slices.Collect(maps.Keys(c.relay.connections))[0].neighborSide
