@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -301,12 +302,16 @@ func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passin
 	cells, previous, passing = cells[:len(ids)], previous[:len(ids)], buffer[:len(ids)]
 	isPassLong := in.table.urgent.isOpen.Load()
 	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.preferences, 0
+	tieBreak := in.view.getTieBreak()
+	if in.table.rib.topology.Load().sharesAS[source] || in.classes.flags.has(classHasForeignAS) {
+		tieBreak = math.MaxUint32 // The path may eliminate the winner of a tie by its MED.
+	}
 	for position, id := range ids {
-		cell, oldCell := cells[position], previous[position]
+		cell, oldCell, filter := cells[position], previous[position], filters.At(id).Load()
 		// The old path counts too: it may have eliminated another by its MED.
 		preference := max(preferences[getClassIndex(cell)], preferences[getClassIndex(oldCell)])
 		// The withdrawal of an absent path may resolve an entry or leave an unused ID.
-		if filter := filters.At(id).Load(); passesFilter(filter, source, preference) && (cell != oldCell || cell == 0) {
+		if passesFilter(filter, source, preference) && (cell != oldCell || cell == 0) && !in.table.losesTie(id, filter, preference, tieBreak) {
 			passing[count] = id
 			count++
 			if isPassLong && isUrgentChange(filter, oldCell, cell) {

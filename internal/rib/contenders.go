@@ -53,6 +53,8 @@ type pathRow struct {
 	head    int32
 	topPort route.PortID
 	hasPath bool
+	// hasForeignMED is set if a path of any neighbor may eliminate a contender by its MED.
+	hasForeignMED bool
 }
 
 type contender struct {
@@ -81,13 +83,19 @@ func (b scoreBounds) getMinScore(class pathClass) uint64 {
 	return makeScore(class.preference, b.lower)
 }
 
-// getScoreBounds ranks external paths by BGP Identifier, above all internal ones.
-func (m *pathMatrix) getScoreBounds(topology *topology, view *adjRIBInView) scoreBounds {
+// getTieBreak ranks external paths by BGP Identifier, above all internal ones.
+func (v *adjRIBInView) getTieBreak() uint32 {
 	const externalBit = 1 << 31
-	bounds := scoreBounds{upper: externalBit - 1, uncertainFlags: classIsInexact}
+	if v.regularKey.isInternal {
+		return externalBit - 1
+	}
+	return externalBit | ^v.regularKey.routerID>>1
+}
+
+func (m *pathMatrix) getScoreBounds(topology *topology, view *adjRIBInView) scoreBounds {
+	bounds := scoreBounds{upper: view.getTieBreak(), uncertainFlags: classIsInexact}
 	if !view.regularKey.isInternal {
-		bounds.lower = externalBit | ^view.regularKey.routerID>>1
-		bounds.upper = bounds.lower
+		bounds.lower = bounds.upper
 	}
 	switch {
 	case !m.classFlags.has(classHasMED):
@@ -156,9 +164,12 @@ func (m *pathMatrix) equalsPreviousRow(rowIndex int) bool {
 	return rowIndex > 0 && m.differences[rowIndex] == 0
 }
 
-// getFilter returns the lowest preference that can affect a distinct row.
-func (m *pathMatrix) getFilter(rowIndex int) uint32 {
-	return uint32(m.thresholds[rowIndex] >> 32)
+// getFilterThreshold returns the lowest score that can affect a distinct row.
+func (m *pathMatrix) getFilterThreshold(rowIndex int) uint64 {
+	if m.rows[rowIndex].hasForeignMED {
+		return m.thresholds[rowIndex] &^ math.MaxUint32
+	}
+	return m.thresholds[rowIndex]
 }
 
 // findContenders fills m.rows.
@@ -231,6 +242,9 @@ func (m *pathMatrix) linkContenders() {
 		path := &m.contenders[index]
 		row := &m.rows[path.row]
 		path.next, row.head = row.head, int32(index+1)
+		if path.class.flags.has(classHasForeignAS) && path.class.flags.has(classHasMED) {
+			row.hasForeignMED = true
+		}
 		if path.class.flags.has(classHasOriginator) {
 			m.columns[path.column].view.originators.Prefetch([]uint32{getSetID(path.cell)})
 		}

@@ -26,6 +26,9 @@ type table struct {
 	// selector zeroes a filter before it reads the prefix's paths. An importer
 	// reads it after it has written its path, so one of them sees the other.
 	filters paged.Array[atomic.Uint32]
+	// minTieBreaks holds the lowest tie-break at which a path whose preference
+	// equals the filter passes it. It is stored before the filter and loaded after it.
+	minTieBreaks paged.Array[atomic.Uint32]
 	// dirty has one bit for each prefix that awaits selection.
 	dirty    paged.Array[atomic.Uint64]
 	hasDirty atomic.Bool
@@ -96,6 +99,7 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		rib:          r,
 		family:       family,
 		filters:      paged.NewSharedArray[atomic.Uint32](&r.pool, prefixindex.Capacity),
+		minTieBreaks: paged.NewSharedArray[atomic.Uint32](&r.pool, prefixindex.Capacity),
 		dirty:        paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64),
 		states:       paged.NewSharedArray[prefixState](&r.pool, prefixindex.Capacity),
 		attributes:   intern.NewStore(&r.pool),
@@ -107,6 +111,7 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 	t.export.isRestarting.Store(isRecovering)
 	t.index = prefixindex.New(&r.pool, family, func(idCount int) {
 		t.filters.Grow(idCount)
+		t.minTieBreaks.Grow(idCount)
 		t.dirty.Grow(idCount / 64)
 		t.states.Grow(idCount)
 		t.export.attributeIDs.Grow(idCount)
@@ -117,6 +122,18 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 // getPinnedFilter returns the filter that passes the paths of source and no other.
 func getPinnedFilter(source route.SourceID) uint32 {
 	return maxPreference + 1 + uint32(source)
+}
+
+// setFilter makes the filter of id pass the paths whose score can reach threshold.
+func (t *table) setFilter(id uint32, threshold uint64) {
+	t.minTieBreaks.At(id).Store(uint32(threshold))
+	t.filters.At(id).Store(uint32(threshold >> 32))
+}
+
+// losesTie reports whether a path that passes filter can be ignored nevertheless.
+// A filter of 0 has no tie-break, because the prefix may be in selection.
+func (t *table) losesTie(id, filter, preference, tieBreak uint32) bool {
+	return preference == filter && filter != 0 && tieBreak < t.minTieBreaks.At(id).Load()
 }
 
 func passesFilter(filter uint32, source route.SourceID, preference uint32) bool {

@@ -177,6 +177,7 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 
 func (w *worker) selectOpenItems() {
 	w.table.filters.Prefetch(w.openIDs)
+	w.table.minTieBreaks.Prefetch(w.openIDs)
 	w.matrix.reset(w.openIDs, len(w.views))
 	for _, id := range w.openIDs {
 		w.table.filters.At(id).Store(0)
@@ -202,7 +203,7 @@ func (w *worker) selectOpenItems() {
 			w.decideRow(&result, distinctIndex, item.id)
 		}
 		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath)
-		w.table.filters.At(item.id).Store(w.matrix.getFilter(distinctIndex))
+		w.table.setFilter(item.id, w.matrix.getFilterThreshold(distinctIndex))
 	}
 }
 
