@@ -37,8 +37,9 @@ func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
 
 // preloadPaths brings the memory on the paths of prefixes into the cache, level by
 // level: each header, and the word for the prefix or its child. If that slot is
-// vacant and isInserting, it takes the whole node, which will be copied.
-func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) {
+// vacant and isInserting, it takes the whole node, which will be copied. It returns
+// the address of each prefix's value, or nil if the table lacks that prefix.
+func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (values [lookupGroupSize]*uint32) {
 	// The first count elements describe the descents that continue.
 	var indexes [lookupGroupSize]uint8
 	var offsets [lookupGroupSize]uint32
@@ -63,6 +64,8 @@ func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) {
 			if isOccupied && slot >= firstChildSlot {
 				indexes[linkCount], links[linkCount] = index, &current[wordIndex]
 				linkCount++
+			} else if isOccupied {
+				values[index] = &current[wordIndex]
 			}
 		}
 		prefetchRanges(ranges[:count])
@@ -73,6 +76,7 @@ func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) {
 		}
 		prefetchRanges(ranges[:count])
 	}
+	return values
 }
 
 // getPathSlot returns the slot at depth that holds prefix, or the child that leads to it.
@@ -84,25 +88,35 @@ func getPathSlot(prefix route.Prefix, depth int) uint {
 	return (1<<strideBits | getOctet(prefix, depth)) >> uint(strideBits-bitCount)
 }
 
-// walkPreloaded is like changes.walkValues, but first brings the memory that a
-// group of changes will modify into the cache.
-func (t *Table) walkPreloaded(changes Changes, visit func(prefix route.Prefix, value uint32)) error {
+// applyChanges calls onChange after each change. It first brings the memory that
+// a group of changes will modify into the cache.
+func (t *Table) applyChanges(changes Changes, onChange func(previous, value uint32)) error {
 	var prefixes [lookupGroupSize]route.Prefix
 	var values [lookupGroupSize]uint32
 	count := 0
-	visitGroup := func() {
-		t.preloadPaths(prefixes[:count], true)
-		for index := range count {
-			visit(prefixes[index], values[index])
-		}
-		count = 0
-	}
 	err := changes.walkValues(func(prefix route.Prefix, value uint32) {
 		prefixes[count], values[count] = prefix, value
 		if count++; count == lookupGroupSize {
-			visitGroup()
+			t.setValues(prefixes[:], values[:], onChange)
+			count = 0
 		}
 	})
-	visitGroup()
+	t.setValues(prefixes[:count], values[:], onChange)
 	return err
+}
+
+// setValues is setValue for a group. A replaced value needs no second descent.
+func (t *Table) setValues(prefixes []route.Prefix, values []uint32, onChange func(previous, value uint32)) {
+	installed := t.preloadPaths(prefixes, true)
+	for index, prefix := range prefixes {
+		word, value := installed[index], values[index]
+		if word == nil || value == 0 {
+			clear(installed[:]) // An insertion or a removal moves nodes.
+			onChange(t.setValue(prefix, value), value)
+			continue
+		}
+		previous := atomic.SwapUint32(word, value)
+		t.recordChange(prefix, previous, value)
+		onChange(previous, value)
+	}
 }

@@ -193,8 +193,8 @@ func (r *Replica) rewriteEntries(family route.Family, rewrite func(route.Entry) 
 }
 
 func (r *Replica) applyChanges(changes Changes) error {
-	err := r.table.walkPreloaded(changes, func(prefix route.Prefix, value uint32) {
-		if (r.table.setValue(prefix, value)^value)&sourceAndPortMask != 0 {
+	err := r.table.applyChanges(changes, func(previous, value uint32) {
+		if (previous^value)&sourceAndPortMask != 0 {
 			r.changeCount++
 		}
 		if len(r.table.arena.retired) > 0 {

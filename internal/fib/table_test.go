@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 
@@ -84,6 +85,26 @@ func TestTableMatchesModel(t *testing.T) {
 	table := replica.table
 	if wordCount := table.arena.end - table.arena.free.wordCount; wordCount > table.arena.end/100 || table.digest != 0 {
 		t.Errorf("the emptied table uses %d words and has digest %x, expected only the ends of chunks and 0", wordCount, table.digest)
+	}
+}
+
+// The groups replace, insert and remove the same few prefixes in the same few nodes.
+func TestBatchEqualsItsSingleChanges(t *testing.T) {
+	random, batched, single := rand.New(rand.NewPCG(11, 12)), NewReplica(), NewReplica()
+	changes := make([]route.Change, 2*lookupGroupSize+1)
+	for range 500 {
+		for index := range changes {
+			changes[index] = route.Change{Prefix: truncatePrefix(route.PrefixFromIPv4(random.Uint32()&0x01010380, 32), uint8(random.IntN(5)*strideBits))}
+			if random.IntN(16) > 0 {
+				changes[index].Entry = unpackEntry(random.Uint32() | 1<<21)
+			}
+			applyChanges(t, single, changes[index])
+		}
+		applyChanges(t, batched, changes...)
+		actual, expected := batched.GetStatus(), single.GetStatus()
+		if actual.Position = expected.Position; actual != expected || !slices.Equal(batched.TakeSnapshot().Routes, single.TakeSnapshot().Routes) {
+			t.Fatalf("the routes or the status differ: status is %+v, expected %+v", actual, expected)
+		}
 	}
 }
 
