@@ -60,11 +60,15 @@ func (s *Stream) Import(updates []byte) error {
 		s.rib.pass.Unlock()
 	}
 	var err error
+	startRouteCount := s.routeCount
 	for updates = slices.Clip(updates); len(updates) > 0 && err == nil; {
 		if s.scattersIDs() {
 			s.rib.grouping.wait()
 		}
 		updates, err = s.importBatches(updates)
+	}
+	if count := s.routeCount - startRouteCount; count >= importBatchSize {
+		s.rib.importQuota.consume(count)
 	}
 	return err
 }

@@ -29,6 +29,7 @@ type RIB struct {
 	// that run at once, so that each keeps its caches for a whole batch.
 	coreCount   int
 	importSlots importSlots
+	importQuota importQuota
 	encodeSlots chan struct{}
 	// bulkBatchCount counts the imported batches that had more input behind them.
 	// It advances while a session has a backlog.

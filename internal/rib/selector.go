@@ -152,6 +152,7 @@ func (t *table) getRoundSize() int {
 // to the urgent prefixes and to each waiter for the selection lock.
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	isInterrupted := &t.rib.selector.isInterrupted
+	defer t.rib.importQuota.removeLimit()
 	for len(ids) > 0 {
 		if isInterrupted.Swap(false) {
 			for _, table := range t.rib.tables {
@@ -161,7 +162,10 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 		t.selectUrgent()
 		round := ids[:min(len(ids), t.getRoundSize())]
 		remaining := t.selectPrefixes(round, isDirty, func() bool { return isInterrupted.Load() || t.rib.selection.hasWaiter.Load() })
-		ids = ids[len(round)-len(remaining):]
+		selectedCount := len(round) - len(remaining)
+		if ids = ids[selectedCount:]; len(ids) > 0 && !t.isRecovering {
+			t.rib.importQuota.grant(selectedCount)
+		}
 		t.rib.selection.yield()
 	}
 }
