@@ -36,6 +36,7 @@ func (r *Relay) runConnection(owner *term, c *connection) {
 		c.abort()
 		return
 	}
+	c.limitUnsentInput()
 	var directions sync.WaitGroup
 	directions.Go(func() { c.relayDirection(c.neighborSide, c.processorSide, newUnpacedReads()) })
 	c.relayDirection(c.processorSide, c.neighborSide, r.newInputPacing(owner.ctx, c))
@@ -97,9 +98,13 @@ func (c *connection) abort() {
 // close does not wait for a peer, which closing a TLS connection might.
 func (c *connection) close() {
 	_ = c.neighborSide.Close()
+	_ = c.getProcessorSocket().Close()
+}
+
+// getProcessorSocket returns processorSide without its TLS layer.
+func (c *connection) getProcessorSocket() net.Conn {
 	if encrypted, ok := c.processorSide.(*tls.Conn); ok {
-		_ = encrypted.NetConn().Close()
-	} else {
-		_ = c.processorSide.Close()
+		return encrypted.NetConn()
 	}
+	return c.processorSide
 }
