@@ -36,7 +36,6 @@ func (r *Relay) runConnection(owner *term, c *connection) {
 		c.abort()
 		return
 	}
-	c.limitUnsentInput()
 	var directions sync.WaitGroup
 	directions.Go(func() { c.relayDirection(c.neighborSide, c.processorSide, newUnpacedReads()) })
 	c.relayDirection(c.processorSide, c.neighborSide, r.newInputPacing(owner.ctx, c))
@@ -98,13 +97,9 @@ func (c *connection) abort() {
 // close does not wait for a peer, which closing a TLS connection might.
 func (c *connection) close() {
 	_ = c.neighborSide.Close()
-	_ = c.getProcessorSocket().Close()
-}
-
-// getProcessorSocket returns processorSide without its TLS layer.
-func (c *connection) getProcessorSocket() net.Conn {
 	if encrypted, ok := c.processorSide.(*tls.Conn); ok {
-		return encrypted.NetConn()
+		_ = encrypted.NetConn().Close()
+	} else {
+		_ = c.processorSide.Close()
 	}
-	return c.processorSide
 }

@@ -4,20 +4,13 @@ import (
 	"context"
 	"io"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// minPacedWindow is two segments of the largest size.
-	minPacedWindow = 128 << 10
-	// maxInputReadSize and maxUnsentInputSize bound what a card has read from a neighbor
-	// and not yet sent to a busy processor, because a change waits behind it.
-	maxInputReadSize   = 64 << 10
-	maxUnsentInputSize = 16 << 10
-)
+// minPacedWindow is two segments of the largest size.
+const minPacedWindow = 128 << 10
 
 // readPacing decides when one direction of a connection reads.
 type readPacing struct {
@@ -39,9 +32,9 @@ func (r *Relay) newInputPacing(ctx context.Context, c *connection) readPacing {
 		delay: &r.inputDelay,
 		getReadSize: func() int {
 			if c.isPaced.Load() {
-				return r.inputBandwidth.GetTurnSize(maxInputReadSize)
+				return r.inputBandwidth.GetTurnSize(maxSpliceSize)
 			}
-			return maxInputReadSize
+			return maxSpliceSize
 		},
 		waitForBytes: func(byteCount int) {
 			if c.isPaced.Load() {
@@ -79,13 +72,4 @@ func (s socket) limitReceiveWindow(bytesPerSecond int) error {
 	}
 	roundTrip := time.Duration(info.Rtt) * time.Microsecond
 	return unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_RCVBUF, max(minPacedWindow, int(roundTrip.Seconds()*float64(bytesPerSecond))))
-}
-
-// limitUnsentInput does not limit the bytes in flight, as a small send buffer would.
-func (c *connection) limitUnsentInput() {
-	if conn, ok := c.getProcessorSocket().(syscall.Conn); ok {
-		_ = configureConn(conn, func(s socket) error {
-			return unix.SetsockoptInt(int(s), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentInputSize)
-		})
-	}
 }

@@ -1,10 +1,8 @@
 package relay
 
 import (
-	"io"
 	"maps"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -49,29 +47,6 @@ func TestLowInputLimitPausesOnlyBriefly(t *testing.T) {
 	c.expectText(processorEnd, text[pacedOffset:])
 }
 
-func (c *testCard) getOnlyConnection() *connection {
-	c.relay.mutex.Lock()
-	defer c.relay.mutex.Unlock()
-	return slices.Collect(maps.Keys(c.relay.connections))[0]
-}
-
-func TestCardQueuesLittleInputForABusyProcessor(t *testing.T) {
-	t.Parallel()
-	c := newTestCard(t)
-	neighborEnd, processorEnd := c.connectIncoming(c.neighbors[0])
-	text := generateText(8 << 20)
-	c.check(neighborEnd.SetWriteDeadline(time.Now().Add(300 * time.Millisecond)))
-	writtenCount, _ := io.WriteString(neighborEnd, text)
-	c.check(configureConn(c.getOnlyConnection().processorSide.(syscall.Conn), func(s socket) error {
-		size, err := unix.IoctlGetInt(int(s), unix.SIOCOUTQNSD)
-		if limit := maxUnsentInputSize + maxInputReadSize; size > limit {
-			t.Errorf("the socket to the processor has %d unsent bytes, expected at most %d", size, limit)
-		}
-		return err
-	}))
-	c.expectText(processorEnd, text[:writtenCount])
-}
-
 func TestReceiveWindowIsSetOnlyForANewRate(t *testing.T) {
 	t.Parallel()
 	c := newTestCard(t)
@@ -79,7 +54,9 @@ func TestReceiveWindowIsSetOnlyForANewRate(t *testing.T) {
 	c.neighbors[0].BytesPerSecond = 1 << 20
 	c.check(c.relay.SetNeighbors(c.neighbors))
 	c.connectIncoming(c.neighbors[0])
-	neighborSide := c.getOnlyConnection().neighborSide
+	c.relay.mutex.Lock()
+	neighborSide := slices.Collect(maps.Keys(c.relay.connections))[0].neighborSide
+	c.relay.mutex.Unlock()
 	c.check(neighborSide.SetReadBuffer(minPacedWindow / 4))
 	for _, rateChange := range []int{0, 1} {
 		c.neighbors[0].BytesPerSecond += rateChange
