@@ -25,15 +25,13 @@ type arena struct {
 
 // chunkIndex lists the chunks of an arena, followed by nil elements.
 type chunkIndex struct {
-	// A chunk is a slice, because the nil check of a pointer to an array would
-	// load its first cache line.
-	chunks [][]uint32
+	chunks []*[wordsPerChunk]uint32
 	// previous stays reachable for lookups that the garbage collector does not see.
 	previous *chunkIndex
 }
 
 func (a *arena) initialize() {
-	a.index.Store(&chunkIndex{chunks: [][]uint32{make([]uint32, wordsPerChunk)}})
+	a.index.Store(&chunkIndex{chunks: []*[wordsPerChunk]uint32{{}}})
 	a.end = headerWordCount // The empty node.
 }
 
@@ -106,11 +104,11 @@ func (a *arena) allocate(wordCount int) uint32 {
 func (a *arena) addChunk(chunk int) {
 	index := a.index.Load()
 	if chunk == len(index.chunks) {
-		index = &chunkIndex{chunks: make([][]uint32, 2*chunk), previous: index}
+		index = &chunkIndex{chunks: make([]*[wordsPerChunk]uint32, 2*chunk), previous: index}
 		copy(index.chunks, index.previous.chunks)
 		a.index.Store(index)
 	}
-	index.chunks[chunk] = make([]uint32, wordsPerChunk)
+	index.chunks[chunk] = new([wordsPerChunk]uint32)
 }
 
 // freeRetired makes the retired nodes available for reuse. Every lookup that

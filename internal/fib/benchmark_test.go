@@ -1,10 +1,8 @@
 package fib_test
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -28,10 +26,8 @@ type layout interface {
 
 type compactLayout struct{ *fib.Replica }
 
-func (l compactLayout) apply(changes []route.Change) { l.applyEncoded(fib.EncodeChanges(changes)) }
-
-func (l compactLayout) applyEncoded(changes fib.Changes) {
-	if err := l.Apply(l.GetStatus().Position.GetNext(), fib.Batch{Routes: changes}); err != nil {
+func (l compactLayout) apply(changes []route.Change) {
+	if err := l.Apply(l.GetStatus().Position.GetNext(), fib.Batch{Routes: fib.EncodeChanges(changes)}); err != nil {
 		panic(err)
 	}
 }
@@ -171,30 +167,6 @@ func BenchmarkSnapshot(b *testing.B) {
 			if err := fib.NewReplica().Restore(snapshot); err != nil {
 				b.Fatal(err)
 			}
-		}
-	})
-}
-
-// BenchmarkLargePass programs the cards of a router on one core as a long selection
-// pass does: in sorted flushes, of which each card applies one in turn.
-func BenchmarkLargePass(b *testing.B) {
-	const cardCount, flushSize = 8, 32 * programBatchSize
-	routes := generateFullTable(b, rand.New(rand.NewPCG(1, 2)))
-	var cards [cardCount]compactLayout
-	for index := range cards {
-		cards[index] = compactLayout{fib.NewReplica()}
-		cards[index].apply(routes)
-	}
-	for flush := range slices.Chunk(routes, flushSize) {
-		slices.SortFunc(flush, func(a, b route.Change) int { return cmp.Compare(a.Prefix.High, b.Prefix.High) })
-	}
-	benchmarkBatches(b, routes, flushSize, func(flush []route.Change) {
-		for index := range flush {
-			flush[index].Entry.Stale = !flush[index].Entry.Stale
-		}
-		encoded := fib.EncodeChanges(flush)
-		for _, card := range cards {
-			card.applyEncoded(encoded)
 		}
 	})
 }
