@@ -71,3 +71,18 @@ gives the heap sizes above. But all eight cards then held two tables at once, an
 662 MiB. Adjacent free blocks are now merged, so a load needs no compaction: 571 and 578 MiB, with a heap of 14.8 MB
 after a load in random order. Merging whenever free space had grown doubled the time to add and remove, so it runs only
 when the arena has grown.
+
+## Large passes
+
+`BenchmarkLargePass` applies sorted flushes of 32,768 replaced entries to eight tables on one core. Four alternating runs
+on a loaded host, in nanoseconds for each change and table:
+
+| Variant | Time |
+| --- | --- |
+| Before | 205 to 223 |
+| The prefetching descent returns the value's address, so that a replacement needs no second one (**chosen**) | 154 to 183 |
+| Chunks as slices (`dd82500`, removed) | 207 to 244 |
+| Both | 157 to 188 |
+
+**Wrong guess.** A router's profile put 40% of `preloadPaths` on the nil check of a chunk, which loads its first word. Slices
+need no such check, but the benchmark shows no gain. Sharing a descent among the changes of one node was not built.

@@ -9,7 +9,7 @@ still in OpenConfirm after 6 s, and a commit ended with an unknown outcome.
 **State.** `scenarios/long/mass-link-failure.yaml` does not pass reliably. Its sessions recover in time and its final tables
 are right, but the last UPDATEs can be late. The changes under [Tables](#tables) made it pass 5 of 9 runs, and were removed.
 Without them it failed 3 of 3, with 5,097 to 31,637 late UPDATEs. Two runs lost 17 and 23 probes, and one withdrew 5 routes
-that the checker held to be unchanged. [The second attempt](#second-attempt) has the current design.
+that the checker held to be unchanged. [The third attempt](#third-attempt) has the current design.
 
 ## Sessions
 
@@ -133,3 +133,80 @@ fleet panicked. Both were removed. A third list is the obvious next step.
 prefix that arrives just before a long pass is still selected last.
 Not tried: smaller buffers between a card and the processor, and one descent of the FIB for consecutive changes of a node.
 Descents are 3 of the cards' 5 s.
+
+## Third attempt
+
+**Cause.** The profile is flat: forwarding and BFD take 22%, import 13%, selection 11%, export 10%, the relay 10% and FIB
+programming 9%. No single saving helps much, so we traced passes and End-of-RIB. Two delays add up:
+
+- About 1.5 MB of each table wait in five socket buffers and pipes, and in the session's read buffer.
+- Import outran selection. The last two passes still had 914,000 and 737,000 prefixes.
+
+| Change | Effect |
+| --- | --- |
+| Third list | A large pass selects lost destinations, then new prefixes, then the others. Each list ascends. |
+| Tie filter | Restored from `c265a2c`. The last passes shrank to 263,000 and 160,000 prefixes. We had rejected it twice for not shortening the recovery, which was the wrong measure. |
+| [One descent](fib-layout.md#large-passes) | About 20% less time for each FIB change. |
+| Quota | During a pass of several rounds, table transfers import 3 routes for each selected prefix. Passes at End-of-RIB then have about 100,000 prefixes. Imports of fewer than 1,024 routes, and recovery mode, are exempt. |
+| [Small buffers](relay.md#less-buffered-input) (`1323a10`, removed) | End-of-RIB was read about 1 s sooner, but the main job took more CPU time. |
+
+The runs shared a host with a load average of 12 to 230, and one sample showed 26% of steal time on the
+router's CPU. Recoveries took two to five times as long as in the second attempt. Runs with the same number ran side by
+side, on four CPUs each, and only they are comparable. *Lag* runs from the nth End-of-RIB sent until the end of the first
+pass that starts after the nth is read, at its maximum. "All" is the first three changes, and "quota n" adds a quota of n.
+
+| Run | Build | Recovery, s | Lag, s | Late UPDATEs | Lost probes | Late withdrawals |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Before | 69 | | 37,333 | 153 | 217 |
+| 2 | Before | 95 | 12.9 | 27,783 | 35 | 4 |
+| 3 | Third list, tie filter | 89 | 14.3 | 15,052 | 8 | 13 |
+| 4 | Quota 5, granted before each round | 83 | 8.0 | 2,754 | 0 | 0 |
+| 4 | The same, small buffers | 84 | 7.4 | 1,768 | 0 | 0 |
+| 5 | **Quota 3** | 115 | 6.7 | 134 | 0 | 4 |
+| 5 | Quota 3, small buffers | 104 | 5.5 | 41 | 0 | 5 |
+| 6 | Quota 3, exempt above 1/8 | 58 | 6.9 | 17,317 | 71 | 0 |
+| 6 | The same, small buffers | 64 | 7.1 | 28,293 | 299 | 0 |
+| 7 | Quota 3, exempt above 1/3, small buffers | 108 | 10.4 | 5,188 | 2 | 27 |
+| 7 | Quota 4, small buffers | 132 | 15.5 | 4,716 | 8 | 32 |
+| 8 | Before | 65 | 10.0 | 34,695 | 95 | 0 |
+| 8 | Third list | 65 | 10.2 | 43,659 | 36 | 0 |
+| 9 | Quota 3, small buffers | 101 | 7.0 | 557 | 0 | 0 |
+| 9 | Quota 5, small buffers | 104 | 6.1 | 426 | 0 | 0 |
+| 10 | Third list, tie filter | 107 | 10.0 | 8,205 | 4 | 0 |
+| 10 | All | 100 | 8.2 | 5,203 | 6 | 0 |
+| 11 | Before | 133 | 12.3 | 27,388 | 111 | 26 |
+| 11 | Quota 5, small buffers | 158 | 10.4 | 2,903 | 0 | 17 |
+| 12 | Before | 76 | 13.2 | 61,856 | 289 | 1 |
+| 12 | **Quota 3** | 86 | 9.7 | 4,112 | 0 | 0 |
+| 13 | All | 85 | 9.8 | 9,721 | 14 | 23 |
+| 13 | **Quota 3** | 90 | | 7,887 | 4 | 5 |
+| 14 | All | 68 | 8.0 | 7,549 | 0 | 0 |
+| 14 | **Quota 3** | 71 | | 114 | 0 | 0 |
+| 15 | **Quota 3** | 89 | | 4,280 | 0 | 0 |
+| 16 | Before | 75 | | 26,781 | 27 | 6 |
+| 16 | **Quota 3** | 85 | | 838 | 0 | 0 |
+| 17 | Before | 66 | | 19,129 | 12 | 20 |
+| 17 | **Quota 3** | 81 | | 2,176 | 0 | 0 |
+
+A run passes only with no late UPDATE. The kept design is bold, and was not run on a quiet host. From run 8 on, each
+real-time thread was pinned to one CPU.
+
+**Rejected: no quota for imports that dirty many prefixes** (runs 6 and 7). Their changes coalesce, so the exemption was
+meant to save work. But a backlog leaves the filters outdated, which kept the share of dirty prefixes above the
+threshold until it was too late.
+
+**Differing dumps.** Both builds of run 7 also violated P3, with 4,928 and 2,684 entries. The load average was above 120.
+Each processor still selected and published changes after its dump had begun, one of them after 6 s without a pass. The lab
+probably took a stalled router for a quiet one, but no later dump confirms that. The dumps of all other runs were right.
+
+**The late withdrawals** of run 5 are traced, eight of eight that we examined. The neighbor had itself announced and withdrawn the
+prefix, 10 to 18 s earlier. That fits a path that waited behind its table, became the best one briefly, and so was withdrawn from its sender.
+
+**Costs.** Fewer changes coalesce under the quota: 4.4M reached the cards instead of 3.5M in run 12, and the recovery took
+13 to 23% longer in runs 12, 16 and 17. A session that delivers 1,024 routes at once waits behind the other transfers before its next read. The tie filter
+takes 4 bytes for each prefix. With `nsfr bench switchover --router-cores 2 --flows 24 --kills 3`, side by side on the loaded
+host, recovery took 15.8 to 19.2 s before and 16.6 to 18.7 s after, and the cold start 30.2 and 31.7 s.
+
+**What remains.** On a loaded host, draining the buffers alone takes 4 to 6 s. The quota gives each session equal turns
+instead of equal routes, and the tables end up to 20 s apart instead of 8. Not tried: a quota by routes, a smaller read buffer
+in the session, and small buffers only outside recovery mode.

@@ -35,3 +35,11 @@ the direction toward the processor took 0.2 cores in a profile of a recovery on 
 
 Pacing uses `SO_MAX_PACING_RATE`, not a token bucket. It spaces single segments, needs no timer in the card and
 keeps `splice`. Its limit is that it applies to a connection, so two sessions on one port get fixed halves.
+
+## Less buffered input
+
+A change waits behind the buffered part of its neighbor's table ([mass-link-failure.md](mass-link-failure.md)). Commit
+`1323a10` limited each read to 64 KiB, and set `TCP_NOTSENT_LOWAT` to 16 KiB toward the processor. End-of-RIB then waited
+2.8 and 2.9 s instead of 3.7 and 4.0 s. But three recoveries on two cores of a loaded host took 24.3 to 28.8 core-seconds,
+against 21.3 to 24.3 for the old code beside them. The same build without this commit showed no difference, so it was removed. The two
+limits were not measured apart.
