@@ -183,8 +183,7 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 // applyChanges logs each removal of an entry for which isExpired is true.
 func (r *Replica) applyChanges(changes Changes, isExpired func(route.Entry) bool) error {
 	var expired Changes
-	err := r.table.walkPreloaded(changes, func(prefix route.Prefix, value uint32) {
-		previous := r.table.setValue(prefix, value)
+	err := r.table.applyChanges(changes, func(prefix route.Prefix, previous, value uint32) {
 		if value == 0 && isExpired(unpackEntry(previous)) {
 			expired = expired.appendValue(prefix, 0)
 		}
