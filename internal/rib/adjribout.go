@@ -34,7 +34,7 @@ type adjRIBOut struct {
 	current *exportBatch
 	// backlog holds the prefixes that this member is owed beyond its group.
 	backlog dirtySet
-	// hasDisplacedBacklog is set until the displaced prefixes of backlog are queued.
+	// hasDisplacedBacklog is set until one batch of the displaced prefixes of backlog is queued.
 	hasDisplacedBacklog bool
 	// isLagging diverts the group's batches to backlog.
 	isLagging bool
@@ -222,7 +222,7 @@ func (out *adjRIBOut) chooseDirtySet() *dirtySet {
 }
 
 // copyDisplacedBacklog returns the repairs that the member missed before it
-// joined. They precede its table transfer.
+// joined. One batch of them, which has all withdrawals, precedes its table transfer.
 func (out *adjRIBOut) copyDisplacedBacklog() *dirtySet {
 	var missed dirtySet
 	for id := range out.table.export.displaced.All() {
@@ -230,7 +230,7 @@ func (out *adjRIBOut) copyDisplacedBacklog() *dirtySet {
 			missed.Add(id)
 		}
 	}
-	out.hasDisplacedBacklog = missed.Len() > 0
+	out.hasDisplacedBacklog = false
 	return &missed
 }
 

@@ -123,3 +123,25 @@ func TestHeldExportSendsOnlyRepairs(t *testing.T) {
 		r.assertSent(1, 1)
 	})
 }
+
+func TestLateSessionGetsMoreRepairsThanOneBatchHolds(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, exportBatchSize+2)
+		r.announce(0, prefixes...)
+		r.switchOver()
+		r.announce(1, prefixes[1:]...)
+		r.neighbors[0].Flush(route.IPv4)
+		waitUntilIdle()
+		// The test runs the tasks in place of Export, so that it can bound their number.
+		out := r.neighbors[2].Open(r.sessions[2].parameters).findAdjRIBOut(route.IPv4)
+		prefixCount := 0
+		for range 4 * partCount {
+			if task := out.takeTask(false); task.batch != nil {
+				prefixCount += len(task.batch.ids)
+			} else if task.needsEncoding {
+				assertEqual(t, "error of encodeNextBatch", out.encodeNextBatch(), nil)
+			}
+		}
+		assertEqual(t, "exported prefix count", prefixCount, len(prefixes))
+	})
+}
