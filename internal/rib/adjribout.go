@@ -190,7 +190,7 @@ func (out *adjRIBOut) claimBatch(encoder *encoder) *exportBatch {
 	isBacklog := dirty != &group.pending && dirty != &group.repaired
 	out.prefersBacklog = !isBacklog
 	batch, attributeIDs := e.takeBatch(dirty, encoder.attributeIDs)
-	batch.isRepair = dirty == &group.repaired
+	batch.isRepair, batch.isMissedRepair = dirty == &group.repaired, isBacklog && dirty != &out.backlog
 	if isBacklog {
 		out.backlog.RemoveSparse(&batch.prefixes)
 	}
@@ -232,6 +232,13 @@ func (out *adjRIBOut) copyDisplacedBacklog() *dirtySet {
 	}
 	out.hasDisplacedBacklog = false
 	return &missed
+}
+
+// hasMissedRepairs reports whether the batch of copyDisplacedBacklog is still owed.
+func (out *adjRIBOut) hasMissedRepairs() bool {
+	out.table.export.mutex.Lock()
+	defer out.table.export.mutex.Unlock()
+	return out.hasDisplacedBacklog || slices.ContainsFunc(out.queue, func(batch *exportBatch) bool { return batch.isMissedRepair })
 }
 
 // removeFromBacklog removes prefixes if the backlog has them all, and reports that.

@@ -145,3 +145,19 @@ func TestLateSessionGetsMoreRepairsThanOneBatchHolds(t *testing.T) {
 		assertEqual(t, "exported prefix count", prefixCount, len(prefixes))
 	})
 }
+
+func TestHeldExportSendsRepairsToLateSession(t *testing.T) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 2)
+		r.announce(0, prefixes[0])
+		r.announce(1, prefixes[1])
+		r.switchOver()
+		r.announce(1, prefixes[1])
+		r.expireFirstNeighbor()
+		r.neighbors[2].HoldExport(route.IPv4, true)
+		r.open(2)
+		r.assertSent(0, 1)
+		r.neighbors[2].HoldExport(route.IPv4, false)
+		r.assertSent(1, 1)
+	})
+}

@@ -59,7 +59,7 @@ func (x *exporter) sendPending(ctx context.Context) error {
 	for isIdle := false; !isIdle; {
 		isIdle = true
 		for _, out := range x.stream.sent {
-			task := out.takeTask(x.stream.neighbor.isExportHeld[out.table.family].Load())
+			task := out.takeTask(x.stream.neighbor.isExportHeld[out.table.family].Load() && !out.hasMissedRepairs())
 			isIdle = isIdle && task == exportTask{}
 			if err := x.runTask(out, task); err != nil {
 				return err

@@ -89,6 +89,9 @@ type exportBatch struct {
 	startByteCount int64
 	// isRepair is set for a batch from updateGroup.repaired.
 	isRepair bool
+	// isMissedRepair is set for a batch from copyDisplacedBacklog. It must not
+	// overtake other batches, which can hold older routes of its prefixes.
+	isMissedRepair bool
 	// ids is in ascending order, and prefixes holds the same IDs.
 	ids      []uint32
 	prefixes bitset.Sparse
