@@ -173,3 +173,8 @@ At 60 x 100,000 with 20,000 changes/s, BIRD exceeded the timeout of 8 minutes in
 were partly at fault: they gave changes strict priority, so a session that was read more slowly than its churn never
 finished its table. Changes now take at most half of a write. BIRD 2.20.1 and 3.4.1 still time out, with 260,000 and
 320,000 changes waiting at the first neighbor, so the comparison of recovery times uses `--churn 0`.
+
+## The main job afterwards
+
+In three alternating runs, `2d592f9` recovered in 1.60 to 1.91 s with 9.8 to 12.2 core-seconds on 8 cores, and in 6.0 to 7.0 s on two.
+Release 0.2.0 took 1.73 to 2.31 s, 10.9 to 14.6 core-seconds and 6.5 to 8.4 s. Its emulators were slower, and its runs waited longer for the host.

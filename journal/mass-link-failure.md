@@ -6,8 +6,8 @@ sessions stayed in OpenConfirm for more than 70 s.
 We reproduced it with 30 of 57 full feeds cut for 500 ms during a burst, on a router with one core. The sessions were
 still in OpenConfirm after 6 s, and a commit ended with an unknown outcome.
 
-**State.** `scenarios/long/mass-link-failure.yaml` does not pass reliably. Its sessions recover in time and its final tables
-are right, but the last UPDATEs can be late. The changes under [Tables](#tables) made it pass 5 of 9 runs, and were removed.
+**State.** `scenarios/long/mass-link-failure.yaml` passes on a quiet host, and its last UPDATEs are late on a contended one.
+The changes under [Tables](#tables) made it pass 5 of 9 runs, and were removed.
 Without them it failed 3 of 3, with 5,097 to 31,637 late UPDATEs. Two runs lost 17 and 23 probes, and one withdrew 5 routes
 that the checker held to be unchanged. [The third attempt](#third-attempt) has the current design.
 
@@ -147,7 +147,7 @@ programming 9%. No single saving helps much, so we traced passes and End-of-RIB.
 | Third list | A large pass selects lost destinations, then new prefixes, then the others. Each list ascends. |
 | Tie filter | Restored from `c265a2c`. The last passes shrank to 263,000 and 160,000 prefixes. We had rejected it twice for not shortening the recovery, which was the wrong measure. |
 | [One descent](fib-layout.md#large-passes) | About 20% less time for each FIB change. |
-| Quota | During a pass of several rounds, table transfers import 3 routes for each selected prefix. Passes at End-of-RIB then have about 100,000 prefixes. Imports of fewer than 1,024 routes, and recovery mode, are exempt. |
+| Quota | During a pass of several rounds, table transfers import 5 routes for each selected prefix. With 3, passes at End-of-RIB then have about 100,000 prefixes. Imports of fewer than 1,024 routes, and recovery mode, are exempt. |
 | [Small buffers](relay.md#less-buffered-input) (`1323a10`, removed) | End-of-RIB was read about 1 s sooner, but the main job took more CPU time. |
 
 The runs shared a host with a load average of 12 to 230, and one sample showed 26% of steal time on the
@@ -188,8 +188,19 @@ pass that starts after the nth is read, at its maximum. "All" is the first three
 | 17 | Before | 66 | | 19,129 | 12 | 20 |
 | 17 | **Quota 3** | 81 | | 2,176 | 0 | 0 |
 
-A run passes only with no late UPDATE. The kept design is bold, and was not run on a quiet host. From run 8 on, each
+A run passes only with no late UPDATE. The bold rows differ from the kept design only in their quota. From run 8 on, each
 real-time thread was pinned to one CPU.
+
+The host then became quieter. Each of four rounds ran six labs side by side, three of each build. All final tables were right.
+
+| Rounds | Steal time of the machine | Build | Passed | Late UPDATEs and lost probes of the failures |
+| --- | --- | --- | --- | --- |
+| 1 and 2 | 20 and 11 s | Third list, one descent | 2 of 6 | 17,909 and 14; 13,695 and 2; 2 and 0; 25,005 and 6 |
+| 1 and 2 | | Quota 5 (**kept**) | 4 of 6 | 198 and 0; 3,598 and 2 |
+| 3 and 4 | None | Quota 5 (**kept**) | 6 of 6 | |
+| 3 and 4 | | Quota 3 | 6 of 6 | |
+
+We kept 5, which throttles less.
 
 **Rejected: no quota for imports that dirty many prefixes** (runs 6 and 7). Their changes coalesce, so the exemption was
 meant to save work. But a backlog leaves the filters outdated, which kept the share of dirty prefixes above the
@@ -206,6 +217,8 @@ prefix, 10 to 18 s earlier. That fits a path that waited behind its table, becam
 13 to 23% longer in runs 12, 16 and 17. A session that delivers 1,024 routes at once waits behind the other transfers before its next read. The tie filter
 takes 4 bytes for each prefix. With `nsfr bench switchover --router-cores 2 --flows 24 --kills 3`, side by side on the loaded
 host, recovery took 15.8 to 19.2 s before and 16.6 to 18.7 s after, and the cold start 30.2 and 31.7 s.
+In three alternating runs on a quieter one, the cold start on two cores took 13.6 to 14.6 s before and 15.1 to 16.6 s after. Recovery
+took 7.9 to 10.7 s and 6.9 to 8.8 s, and on 8 cores 2.04 to 2.52 s and 2.03 to 2.34 s. That build also pinned real-time threads and had the changes for expiries.
 
 **What remains.** On a loaded host, draining the buffers alone takes 4 to 6 s. The quota gives each session equal turns
 instead of equal routes, and the tables end up to 20 s apart instead of 8. Not tried: a quota by routes, a smaller read buffer

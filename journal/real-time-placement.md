@@ -27,7 +27,7 @@ pinned. A thread that loses the priority under a flood of packets, or never had 
 
 ## Which CPU
 
-The following runs shared the machine with other work. They ran the demo's first half, and those of one group alternated.
+The following runs shared the machine with other work, and steal time is that of all its CPUs. They ran the demo's first half, and those of one group alternated.
 
 | Placement | CPUs of the lab | Longest gap of each run, in ms | System time |
 | --- | --- | --- | --- |
@@ -59,6 +59,10 @@ against 20, 21 and 60 ms on 16 and 28, 37 and 42 ms on 32. The worst of each cam
 On a machine with a high CPU weight on its host, both changes together saved CPU time and no delay. In four alternating runs the demo
 took 173 to 197 core-seconds before and 142 to 151 after, with gaps of 11 to 12 ms in all. Migration thus amplifies steal time, and costs
 little without it.
+
+Full-table fleets on 8-core machines showed no gain. Of 75 routers on three noisy machines, two runs with pinning had gaps of 246 and 78 ms and
+138 and 266 false BFD failures. The runs between and after them, without it, had 110 and 67 ms, and 604 and 252 failures. The first of
+each violated P3, and the first with pinning also P2. With 20 routers on 8 contended CPUs, the gap was 69 ms with pinning, and 62 and 45 ms without.
 
 **What remains.** Other tenants cause steal time too. With the chosen placement on 16 CPUs, 3 of the 15 runs above violated P1,
 by delay alone. In those three, the machine lost 10 to 11 cores to the hypervisor on average, and in the others at most 7.
