@@ -279,3 +279,44 @@ The wrong tables and lost probes of `e2fcc98` did not recur. That fits the unsor
 | Acknowledged commits lost | 0 of 933 | 0 of 2,005 | 0 of 2,098 | 0 of 2,677 |
 | Last forwarded probe after a deadline | Not exercised | 1.73 s | 0.81 s | 0.83 s |
 | Last withdrawal after a deadline | Not exercised | **4.67 s** | **2.09 s** | **2.02 s** |
+
+## The run on 49f8d38
+
+This commit has the [changes for an expiry during a takeover](late-withdrawals.md) and the two fixes below. A model that wrote none
+of the code ran the unchanged audit once, as root, on an otherwise idle machine. All 23 scenarios passed, including `upgrade` from
+`e35bf85`. None of 27.3M probes and 2,998 acknowledged commits was lost, and no table differed. The longest probe delay was 27 ms,
+in `kill-cards`, and the longest BFD gap 57 ms. FIBs were final after 1.13 s, and a stopped processor was fenced after 1.03 s.
+
+| Scenario | Forwarding ended | Last withdrawal | The same on `6551f2a` |
+| --- | --- | --- | --- |
+| `restarters-expire` | 0.43 s | 0.84 s | 0.89 s |
+| `expiry-in-takeover` | 0.39 s | 0.56 s | **2.02 s** |
+| `crash-before-expiry`, first crash | 0.11 s | 0.76 s | 0.89 s |
+| `crash-before-expiry`, second crash | 0.26 s | 0.44 s | 1.49 s |
+| `markers-missing` | 0.10 s | 0.66 s | 1.59 s |
+| `both-processors-dead` | 0.50 s | | |
+
+Steal time, sampled every 2 s, averaged 2.3% of all 32 cores and peaked at 9%. On the 16 cores in use it averaged 4.2% and peaked
+at 17%. This is the first pass of `expiry-in-takeover` after the other scenarios at 60 x 1M. The run does not resolve the failures
+without root, at a high steal time, or after SIGSTOP just before a deadline, because it repeated none of those conditions.
+
+### Review of the expiry changes
+
+A second model reviewed them before the run, proved two defects with tests, and fixed them.
+
+| Fix | Defect |
+| --- | --- |
+| `944b6a0` | The export to a late session livelocked if it had missed more than 65,536 repairs. |
+| `49f8d38` | A held export also held a late session's withdrawals. |
+
+It left four suspicions unproven:
+
+- After one expiry, withdrawals precede announcements in each batch for the rest of the epoch.
+- A restored card does not get the expiry log.
+- A spilled repair loses its priority.
+- A session's close waits for a paused import.
+
+The auditing model read both fixes and found no new defect, but one limit, which it did not test. Above 65,536 missed repairs, the
+first batch holds the prefixes without a route and one of the eight parts of the others. The other seven wait for the end of a hold
+and for the table transfer, so the neighbor keeps their expired attributes until then. They include replacements that reach this
+neighbor as withdrawals, because it is their source or its export policy rejects them.
