@@ -11,7 +11,7 @@ that feedback, although run 12 shows it again. They were not timed separately in
 
 Each row is one run. The machines are shared virtual machines with 8 cores. The runs between releases preferred the fastest
 and quietest of a larger pool. Rows 8 to 10 took them as they came. Rows 11 and 12 share the 16 of 26 that had the least steal
-time in a short test, and rows 13 and 14 the best 24 of another 31.
+time in a short test, and rows 13 and 14 the best 24 of another 31. Row 15 took the fastest and quietest 16 of 24.
 
 | | Code | Machines | Link, and router total (Mbit/s) | Schedule | False BFD failures | Longest probe gap | Worst recovery |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -29,6 +29,12 @@ time in a short test, and rows 13 and 14 the best 24 of another 31.
 | 12 | `258167e` | 16 | 60, 800, and 60 into a card | We stopped it after 49 kills and 1,300 s. | 2,022 | 39.7 s | One missed its grace period. |
 | 13 | `e2fcc98` | 24 | The same | We stopped it after 23 kills. [A defect](mass-link-failure.md#second-attempt) crashed processors. | About 370 expired detection times | Not judged | |
 | 14 | `75d4576` | 24 | The same | Whole | 234, most on one machine | 245 ms | 16.7 s |
+| 15 | `49f8d38` | 16 | The same | Whole | 56 | 111 ms, none lost | 21.1 s |
+
+Run 15 [pinned the real-time threads](real-time-placement.md), but its machines were other ones, so it does not show a gain of that.
+Their steal time was at most 5%. Its 52 kills during bursts lost no probe and failed no BFD session, and 46 of them had no gap above 50 ms. BFD first failed
+while the schedule waited for a deadline, in a network stall of 97 ms. Run 11 lost 334 of 18.0M probes. Its cold start took 156 s, and
+its median recoveries 6.4 s for a core router, 7.6 s for an edge router and 7.9 s in a wave, against 127, 8.2, 6.4 and 7.1 s in run 15.
 
 ## Bandwidth
 

@@ -66,7 +66,7 @@ The code of the first three rows is the same in both, so 0.6 s of the difference
 | The end of that load released 59 importers at the moment that selection began. | 0.66 to 1.3 s from the load to the last publication | Import pauses until the publication, and then for 10 µs a prefix, at most 0.4 s. |
 | An expired neighbor that reconnected was not exported to until its own sweep had passed a whole selection pass. | It was the last reader in both traces of `expiry-in-takeover`. After the first two changes it read until 8.9 s, and the others until 1.3 s. The audit's 2.02 s also came from one neighbor, but we have no trace of that run. | Only its import waits. |
 | A repair waited for the running batch, and one of IPv6 for a batch of IPv4. | IPv6 was read last in three of three crashes 1 to 3 s before the deadline. | Repairs interrupt a batch after an expiry, and overtake a pending End-of-RIB. |
-| A session that opened after the publication got the repairs within its table. | Read, not seen in a trace | It gets the withdrawals first, and replacements up to one batch of 65,536. |
+| A session that opened after the publication got the repairs within its table. | Read, not seen in a trace | It gets them first. Above 65,536 repairs, only the prefixes without a route and an eighth of the others go first. |
 | The table transfer filled the sockets. | Encoded by 0.53 s and read by 1.38 s, which includes the wait for batches | Export stops from 2 s before the first deadline until 0.5 s after it. |
 | A snapshot's relative deadlines were decoded after its routes had arrived. | Sweeps began 0.08 to 0.49 s late. With the change, 0.05 s in one run. | The metadata is decoded first. |
 

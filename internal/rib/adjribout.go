@@ -222,7 +222,8 @@ func (out *adjRIBOut) chooseDirtySet() *dirtySet {
 }
 
 // copyDisplacedBacklog returns the repairs that the member missed before it
-// joined. One batch of them, which has all withdrawals, precedes its table transfer.
+// joined. One batch of them, which has every prefix without a route, precedes its
+// table transfer.
 func (out *adjRIBOut) copyDisplacedBacklog() *dirtySet {
 	var missed dirtySet
 	for id := range out.table.export.displaced.All() {
