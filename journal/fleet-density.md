@@ -118,6 +118,9 @@ In the failed run, whole cards were silent for 150 ms, while the monitor saw 217
 run had 18. A stall of 10 ms used up a card's budget, so it probably lost its priority just when it needed it. No run
 on an equally noisy host has confirmed that.
 
+72 routers recovered in 6.8 to 11.2 s, with 43 GiB and at least 4% of the CPU idle. At `49f8d38`, 96 held every promise with a gap of 45 ms,
+and 108 and 120 never finished their first recovery. Those are single runs, and none was repeated without [pinning](real-time-placement.md).
+
 ## Placement
 
 Round robin over 40 machines put all 18 clients of a reflector pair on two machines, because 20 pairs divide 40.

@@ -103,7 +103,7 @@ The unchanged audit then ran four scenarios with the last build, at a steal time
 
 A full audit passed `quiet-switchover` and `kill-active`, and then ended in `pause-active`, whose transfers did not finish in 30 s.
 We did not trace that. Run once more to compare the builds, its last End-of-RIB came after 17.0 s with the old one, which failed
-P1, and after 12.2 s with the new one. The failure stands, and the new build has no complete audit.
+P1, and after 12.2 s with the new one. The failure stands. After two [further fixes](independent-audit.md), a complete audit passed on a quieter host.
 
 Of 18 lab scenarios, `overlap-second-crash` failed with a probe gap of 51.6 ms, at a steal time of 51%. It has no expiry.
 
