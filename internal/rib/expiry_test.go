@@ -14,9 +14,12 @@ func (r *testRouter) loadExpiring(installed, expired []route.Change) {
 	}
 }
 
+// expireFirstNeighbor keeps an ordinary pass from selecting the sweep before it is expedited.
 func (r *testRouter) expireFirstNeighbor() {
+	r.pass.Lock()
 	r.neighbors[0].Flush(route.IPv4)
 	r.ExpediteSweeps(route.IPv4)
+	r.pass.Unlock()
 	waitUntilIdle()
 }
 

@@ -77,9 +77,11 @@ func TestLargePassSelectsLostThenNewThenOtherPrefixes(t *testing.T) {
 		const protectedCount = 2 * selectionBatchSize
 		prefixes := makePrefixes(0, protectedCount+2)
 		protected, lost, added := prefixes[:protectedCount], prefixes[protectedCount], prefixes[protectedCount+1]
-		var firstPrefixes []route.Prefix
+		var programmed []route.Prefix
 		r := New(Options{Settings: testSettings, FIB: callbackFIB{onProgram: func(changes []route.Change) {
-			firstPrefixes = append(firstPrefixes, changes[0].Prefix)
+			for _, change := range changes {
+				programmed = append(programmed, change.Prefix)
+			}
 		}}})
 		defer r.Close()
 		r.runBetweenBatches(func() { r.coreCount = 1 })
@@ -93,13 +95,14 @@ func TestLargePassSelectsLostThenNewThenOtherPrefixes(t *testing.T) {
 		waitUntilIdle()
 
 		r.runBetweenBatches(func() {
-			firstPrefixes = nil
+			programmed = nil
 			second.announce(t, testPath{port: route.FirstPort + 1}, added)
 			first.withdraw(t, prefixes[:protectedCount+1]...)
 		})
 		waitUntilIdle()
-		if expected := []route.Prefix{lost, added, protected[0]}; !slices.Equal(firstPrefixes, expected) {
-			t.Errorf("the calls of Program start with %v, expected %v", firstPrefixes, expected)
+		if expected := append([]route.Prefix{lost, added}, protected...); !slices.Equal(programmed, expected) {
+			t.Errorf("Program got %d prefixes that start with %v, expected %d that start with %v",
+				len(programmed), programmed[:min(len(programmed), 3)], len(expected), expected[:3])
 		}
 	})
 }
