@@ -9,6 +9,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// newPacedCard returns a card whose first neighbor is subject to inputMbps.
+func newPacedCard(t *testing.T, inputMbps float64) *testCard {
+	t.Helper()
+	c := newTestCard(t)
+	c.relay.SetInputMbps(inputMbps)
+	c.neighbors[0].BytesPerSecond = 1 << 20
+	c.check(c.relay.SetNeighbors(c.neighbors))
+	return c
+}
+
 func TestInputLimitAppliesOnlyToPacedNeighbors(t *testing.T) {
 	t.Parallel()
 	c := newTestCard(t)
@@ -33,10 +43,7 @@ func TestInputLimitAppliesOnlyToPacedNeighbors(t *testing.T) {
 
 func TestLowInputLimitPausesOnlyBriefly(t *testing.T) {
 	t.Parallel()
-	c := newTestCard(t)
-	c.relay.SetInputMbps(0.01)
-	c.neighbors[0].BytesPerSecond = 1 << 20
-	c.check(c.relay.SetNeighbors(c.neighbors))
+	c := newPacedCard(t, 0.01)
 	neighborEnd, processorEnd := c.connectIncoming(c.neighbors[0])
 	// The limiter's first burst ends before pacedOffset.
 	const pacedOffset = 128<<10 + 200
@@ -49,10 +56,7 @@ func TestLowInputLimitPausesOnlyBriefly(t *testing.T) {
 
 func TestReceiveWindowIsSetOnlyForANewRate(t *testing.T) {
 	t.Parallel()
-	c := newTestCard(t)
-	c.relay.SetInputMbps(16)
-	c.neighbors[0].BytesPerSecond = 1 << 20
-	c.check(c.relay.SetNeighbors(c.neighbors))
+	c := newPacedCard(t, 16)
 	c.connectIncoming(c.neighbors[0])
 	c.relay.mutex.Lock()
 	neighborSide := slices.Collect(maps.Keys(c.relay.connections))[0].neighborSide
