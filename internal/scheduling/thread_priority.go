@@ -27,7 +27,7 @@ type ThreadPriority struct {
 //
 // Under SCHED_FIFO the thread runs only on realTimeCPU. Linux otherwise tries to
 // migrate waiting real-time threads on every context switch, which with hundreds
-// of them takes most of a large machine (journal/real-time-placement.md).
+// of them can take most of a contended virtual machine (journal/real-time-placement.md).
 func NewThreadPriority(realTimeCPU int) *ThreadPriority {
 	// Neither call can fail for the caller.
 	nice, _ := readNice(callingThread)
