@@ -1,4 +1,4 @@
-VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/buildinfo/version.go)
+VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/platform/buildinfo/version.go)
 GOARCH ?= $(shell go env GOARCH)
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 

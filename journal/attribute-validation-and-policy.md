@@ -7,7 +7,7 @@ A recovery validates about 10.5 million attribute sets and runs import policy on
 
 ## AS-path patterns
 
-`BenchmarkPattern` in `internal/policy`, on paths of 3 to 6 random AS numbers, one run, AMD EPYC:
+`BenchmarkPattern` in `internal/processor/policy`, on paths of 3 to 6 random AS numbers, one run, AMD EPYC:
 
 | AS numbers in the alternation | `regexp` over the text | DFA over the binary path |
 | --- | --- | --- |
@@ -22,7 +22,7 @@ each lookup, at 4 kB for each state. Beyond 4,096 states a pattern uses `regexp`
 ## The rest
 
 The first profile of the main job showed 1.42 core-seconds in validation and 1.45 in policy.
-`BenchmarkImport` in `internal/policy` reproduces that with six generated feeds and a transit policy.
+`BenchmarkImport` in `internal/processor/policy` reproduces that with six generated feeds and a transit policy.
 The machine was busy, so the table gives the minimum and the median of 75 runs in three alternating
 rounds, in ns for each set. Each row adds to the one above.
 

@@ -73,7 +73,7 @@ In the first seconds of a full edge router's recovery among 25 routers on 8 CPUs
 Half of that was encoding, and half of the encoding was gathering each group's prefixes from a table of 24 MB. The universe now
 holds them encoded and in group order, in 4 MB, so a packed feed copies them.
 
-`go test ./internal/workload -bench Resend` encodes 58 feeds of 1M routes after 100,000 changes. On 8 CPUs of a guest that ran nothing else, the builds ran in turn:
+`go test ./internal/lab/workload -bench Resend` encodes 58 feeds of 1M routes after 100,000 changes. On 8 CPUs of a guest that ran nothing else, the builds ran in turn:
 
 | Build | First comparison | Second comparison, on a contended host |
 | --- | --- | --- |
@@ -96,7 +96,7 @@ those, and processing the bytes was over 30. There were three causes:
   the next gap, decoded 32 UPDATEs and cached that piece.
 - Every cached piece was a new allocation: half of all bytes that the process allocated.
 
-`go test ./internal/emulator -run - -bench ReceiveTables` sends 4 x 58 tables over loopback. On 8 CPUs of an EPYC guest
+`go test ./internal/lab/emulator -run - -bench ReceiveTables` sends 4 x 58 tables over loopback. On 8 CPUs of an EPYC guest
 that ran nothing else, the builds ran in turn. The figures include the senders, which allocate about 60 MB.
 
 | Build | Core-seconds | Allocated |
@@ -144,7 +144,7 @@ bitset 7.6, and prefix lookups and caching about 7. With 7 routers, 3.3% of the 
 ## Drawing changes for partial feeds
 
 With 35 feeds of 1%, most draws find a stable prefix or one without a route, and are repeated. Two bitsets now answer
-both questions, and the sequence is the same. `go test ./internal/workload -run - -bench ChurnOf -benchtime 400000x` on the busy
+both questions, and the sequence is the same. `go test ./internal/lab/workload -run - -bench ChurnOf -benchtime 400000x` on the busy
 development machine, one build after the other, so only a rough guide:
 
 | Build | µs for each change |

@@ -7,7 +7,7 @@ collector spends on it competes with forwarding.
 
 ## Options
 
-`go test -run '^$' -bench Layout -cpu 2 -count 3 ./internal/fib` builds both from 1,020,000 generated IPv4 prefixes
+`go test -run '^$' -bench Layout -cpu 2 -count 3 ./internal/chassis/fib` builds both from 1,020,000 generated IPv4 prefixes
 in random order. The ranges cover three runs on a 32-vCPU EPYC guest whose other cores were busy.
 
 | | `fib.Table` | bart v0.32.2 |

@@ -20,7 +20,7 @@ partly lost, so attribute sets are now interned 128 at a time. A mispredicted br
 
 ## What each change gained
 
-`go test ./internal/rib -bench Recovery/full-feeds` on 8 cores of a quiet guest. Each row is commit `28853c6` with one
+`go test ./internal/processor/rib -bench Recovery/full-feeds` on 8 cores of a quiet guest. Each row is commit `28853c6` with one
 change disabled, and the builds ran in turn, three times. The guest's speed drifted by 25% meanwhile, so only three gains
 lie outside the range of the full build.
 

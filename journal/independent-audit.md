@@ -247,7 +247,7 @@ unknown, and one run does not show that the new order shortened them. The bound 
 
 ## The run on 6551f2a
 
-`857c7e5` restored `internal/rib/selector.go`, and `git diff 5467df6 6551f2a -- internal/rib` is empty. A model that wrote none of
+`857c7e5` restored `internal/processor/rib/selector.go`, and `git diff 5467df6 6551f2a -- internal/processor/rib` is empty. A model that wrote none of
 the code ran the unchanged audit once, as root, on an otherwise idle machine. 21 of 22 scenarios passed. In `expiry-in-takeover`,
 one neighbor read three route changes 20 ms past the limit of 2 s.
 

@@ -6,7 +6,7 @@ In a recovery about 2.5 GB cross the cards, and the whole router may spend 14 co
 
 ## Options
 
-`BenchmarkCopyStream` in `internal/relay` measures the relaying thread's CPU time, with the loopback delivery that
+`BenchmarkCopyStream` in `internal/linecard/relay` measures the relaying thread's CPU time, with the loopback delivery that
 the kernel runs on it. Three runs each, in core-seconds for each GB, with kernel-sized socket buffers. The pipe size
 and the congestion control were varied by editing the code.
 
@@ -22,7 +22,7 @@ One stream runs at 3.2 to 4.4 GB/s with the chosen method, against 1.2 to 1.5 wi
 - **The first version was slower than copying.** It kept the default 64 KiB pipe, on the guess that each of its 16
   slots would hold a 32 KiB fragment and so be large enough. Only the benchmark showed otherwise.
 - **The largest cost was not in this code.** A quarter of the profile was in wakeups and timers, because BBR paces
-  each segment even on loopback. `internal/congestion` selects Reno for loopback endpoints only.
+  each segment even on loopback. `internal/platform/tcp` selects Reno for loopback endpoints only.
 - **`io.Copy` also splices** (0.49 to 0.53 with BBR), but holds a 1 MiB pipe for each direction of each connection.
   With Linux's default quota an unprivileged user gets 64 of those, and one router needs 120. The relay borrows a
   pipe only while bytes are in flight, and 256 KiB keeps a router at full load within the quota.

@@ -34,7 +34,7 @@ that was wrong:
 Each row compares a commit with its parent on a fresh 32-vCPU EPYC guest, alternately, three runs each, on 8 cores.
 Cells give the median and the range. The host has other tenants and its speed drifts by 15%, so rows do not add up.
 
-Core-seconds of `go test ./internal/rib -bench Recovery/full-feeds`, unless stated:
+Core-seconds of `go test ./internal/processor/rib -bench Recovery/full-feeds`, unless stated:
 
 | Commit | Change | Before | After | Verdict |
 | --- | --- | --- | --- | --- |

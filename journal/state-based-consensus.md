@@ -18,7 +18,7 @@ The rollback of `commit --confirmed` is itself a commit, and a commit needs a st
 
 ## Storage of a vote
 
-A takeover waits for two fsyncs in sequence: the epoch, then the config version. `go test ./internal/redundancy -bench . -benchtime 100x` runs ten nodes in one process. Three alternating runs on 8 cores of an AMD EPYC VM with ext4:
+A takeover waits for two fsyncs in sequence: the epoch, then the config version. `go test ./internal/chassis/redundancy -bench . -benchtime 100x` runs ten nodes in one process. Three alternating runs on 8 cores of an AMD EPYC VM with ext4:
 
 | Write | Closed connection to active | Commit of 16 KiB |
 | --- | --- | --- |

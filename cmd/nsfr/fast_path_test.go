@@ -9,11 +9,11 @@ import (
 	"strings"
 	"testing"
 
-	"nsfr/internal/fastpath"
+	"nsfr/internal/platform/fastpath"
 )
 
 const (
-	fastPathEntry = "nsfr/internal/fastpath.(*thread).run"
+	fastPathEntry = "nsfr/internal/platform/fastpath.(*thread).run"
 	// callOverhead is a return address and a frame pointer.
 	callOverhead = 16
 	// runtimeStackReserve covers the stack guard and the allowed runtime functions.
@@ -23,8 +23,8 @@ const (
 var (
 	// handlerMethods gives the method of Handler behind each indirect call, by caller.
 	handlerMethods = map[string]string{
-		"nsfr/internal/fastpath.(*Loop).handleEvents": "ReadInput",
-		"nsfr/internal/fastpath.(*Loop).runTimers":    "RunTimers",
+		"nsfr/internal/platform/fastpath.(*Loop).handleEvents": "ReadInput",
+		"nsfr/internal/platform/fastpath.(*Loop).runTimers":    "RunTimers",
 	}
 	// allowedRuntimeFunction matches those that need no P, or that end the process.
 	allowedRuntimeFunction = regexp.MustCompile(`^(runtime\.(morestack|panic|gopanic|memmove|memequal|memclrNoHeapPointers|mapaccess)` +

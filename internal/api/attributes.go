@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"nsfr/internal/bgp"
 	"nsfr/internal/config"
+	"nsfr/internal/wire/bgp"
 )
 
 // formatAttributes converts an attribute block with four-byte AS numbers to text.

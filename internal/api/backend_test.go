@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"nsfr/internal/bgp"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fabric/fabrictest"
 	"nsfr/internal/config"
-	"nsfr/internal/fabric"
-	"nsfr/internal/fabric/fabrictest"
-	"nsfr/internal/route"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
 )
 
 const testConfig = `as: 64500

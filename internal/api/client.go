@@ -13,8 +13,8 @@ import (
 	"net/url"
 	"time"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
-	"nsfr/internal/fabric"
 )
 
 // responseTimeout bounds a request whose context has no earlier deadline. For

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 )
 
 const (

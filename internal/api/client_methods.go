@@ -8,7 +8,7 @@ import (
 	"net/url"
 	"strconv"
 
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 )
 
 // GetProcess identifies one process.

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"nsfr/internal/fabric"
-	"nsfr/internal/mrt"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/wire/mrt"
 )
 
 func TestFindActiveIgnoresAPausedProcessor(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"nsfr/internal/mrt"
-	"nsfr/internal/route"
+	"nsfr/internal/wire/mrt"
+	"nsfr/internal/wire/route"
 )
 
 // lookupRoute returns the destination itself, or else the longest covering prefix

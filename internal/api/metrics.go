@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"nsfr/internal/buildinfo"
+	"nsfr/internal/platform/buildinfo"
 )
 
 const scrapeTimeout = 5 * time.Second

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 func (h *processorHandler) collectMetrics(ctx context.Context, sink metricSink) {

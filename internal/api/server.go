@@ -18,10 +18,10 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
-	"nsfr/internal/buildinfo"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
-	"nsfr/internal/fabric"
-	"nsfr/internal/yamlfile"
+	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/yamlfile"
 )
 
 // Limits that keep clients from exhausting a process.

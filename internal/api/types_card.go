@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"time"
 
-	"nsfr/internal/fabric"
-	"nsfr/internal/route"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/wire/route"
 )
 
 // CardStatus is the state of a line card.

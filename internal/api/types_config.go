@@ -3,8 +3,8 @@ package api
 import (
 	"time"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
-	"nsfr/internal/fabric"
 )
 
 // Revision describes one committed config.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/bench"
-	"nsfr/internal/workload"
+	"nsfr/internal/lab/bench"
+	"nsfr/internal/lab/workload"
 )
 
 type benchmarkFunction func(context.Context, bench.Options) (*bench.Result, error)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/forwardbench"
+	"nsfr/internal/lab/forwardbench"
 )
 
 func newBenchForwardingCommand() *cobra.Command {

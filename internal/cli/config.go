@@ -12,7 +12,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/config"
-	"nsfr/internal/yamlfile"
+	"nsfr/internal/platform/yamlfile"
 )
 
 var completeYAMLFiles = cobra.FixedCompletions([]string{"yaml", "yml"}, cobra.ShellCompDirectiveFilterFileExt)

@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
-	"nsfr/internal/checker"
-	"nsfr/internal/lab"
-	"nsfr/internal/record"
-	"nsfr/internal/scenario"
-	"nsfr/internal/scheduling"
+	"nsfr/internal/lab/checker"
+	"nsfr/internal/lab/record"
+	"nsfr/internal/lab/runner"
+	"nsfr/internal/lab/scenario"
+	"nsfr/internal/platform/scheduling"
 )
 
 // demoMaximumCPUCount is enough for the largest demo. On more virtual CPUs, most
@@ -68,7 +68,7 @@ func runDemo(command *cobra.Command, title string, gracefulRestart bool) (*check
 		return nil, err
 	}
 	cpus = cpus[:min(len(cpus), demoMaximumCPUCount)]
-	outcome, err := demo.Run(command.Context(), lab.Options{Progress: command.ErrOrStderr(), RouterCPUs: cpus, EmulatorCPUs: cpus})
+	outcome, err := demo.Run(command.Context(), runner.Options{Progress: command.ErrOrStderr(), RouterCPUs: cpus, EmulatorCPUs: cpus})
 	if outcome.Result != nil {
 		if err == nil {
 			outcome.Result.Diagnosis = nil // The violations are the expected ones.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/lab"
-	"nsfr/internal/topology"
-	"nsfr/internal/yamlfile"
+	"nsfr/internal/lab/runner"
+	"nsfr/internal/lab/topology"
+	"nsfr/internal/platform/yamlfile"
 )
 
 func newLabGenerateCommand() *cobra.Command {
@@ -27,7 +27,7 @@ func newLabGenerateCommand() *cobra.Command {
 				return err
 			}
 			prefixCount := network.Workload.IPv4Prefixes + network.Workload.IPv6Prefixes
-			fmt.Fprintln(command.ErrOrStderr(), "machine 0:", lab.EstimateResources(network, 0, prefixCount))
+			fmt.Fprintln(command.ErrOrStderr(), "machine 0:", runner.EstimateResources(network, 0, prefixCount))
 			return printYAML(command, file)
 		},
 	}

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/checker"
-	"nsfr/internal/lab"
-	"nsfr/internal/labcontrol"
-	"nsfr/internal/record"
-	"nsfr/internal/scenario"
+	"nsfr/internal/lab/checker"
+	"nsfr/internal/lab/control"
+	"nsfr/internal/lab/record"
+	"nsfr/internal/lab/runner"
+	"nsfr/internal/lab/scenario"
 )
 
 func newLabRunCommand() *cobra.Command {
@@ -50,7 +50,7 @@ func newLabRunCommand() *cobra.Command {
 
 // runScenarios continues after a failure. Several scenarios share a given
 // directory through one subdirectory each.
-func runScenarios(command *cobra.Command, scenarios []*scenario.Scenario, common lab.Options) error {
+func runScenarios(command *cobra.Command, scenarios []*scenario.Scenario, common runner.Options) error {
 	var failedNames []string
 	for _, current := range scenarios {
 		options, start := common, time.Now()
@@ -92,7 +92,7 @@ func newLabCheckCommand() *cobra.Command {
 			}
 		}
 		if len(directories) == 0 {
-			client, err := labcontrol.Find("")
+			client, err := control.Find("")
 			if err != nil {
 				return fmt.Errorf("name the directory of a finished lab; %w", err)
 			}
@@ -109,7 +109,7 @@ func newLabCheckCommand() *cobra.Command {
 
 func checkDirectories(command *cobra.Command, directories []string) (*checker.Result, error) {
 	for _, directory := range directories {
-		if client := (labcontrol.Client{Directory: directory}); client.IsRunning() {
+		if client := (control.Client{Directory: directory}); client.IsRunning() {
 			if err := client.SaveRecord(command.Context()); err != nil {
 				return nil, err
 			}
@@ -123,12 +123,12 @@ func checkDirectories(command *cobra.Command, directories []string) (*checker.Re
 	if count := saved.Topology.File.GetMachineCount(); count > 1 {
 		command.PrintErrf("merged the records of %d of %d machines; their clocks agree within %v\n", len(saved.Machines), count, saved.ClockUncertainty)
 	}
-	return lab.CheckRecord(saved, filepath.Join(directories[0], lab.ReportName))
+	return runner.CheckRecord(saved, filepath.Join(directories[0], runner.ReportName))
 }
 
 func printVerdicts(command *cobra.Command, result *checker.Result, directory string) error {
 	return printResult(command, result, func(output *textOutput, result *checker.Result) {
 		_ = result.WriteText(output.writer) // printResult reports a failed write.
-		output.printLine("Report: %s", filepath.Join(directory, lab.ReportName))
+		output.printLine("Report: %s", filepath.Join(directory, runner.ReportName))
 	})
 }

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/lab"
-	"nsfr/internal/labcontrol"
-	"nsfr/internal/scenario"
-	"nsfr/internal/topology"
-	"nsfr/internal/yamlfile"
+	"nsfr/internal/lab/control"
+	"nsfr/internal/lab/runner"
+	"nsfr/internal/lab/scenario"
+	"nsfr/internal/lab/topology"
+	"nsfr/internal/platform/yamlfile"
 )
 
 func newLabUpCommand() *cobra.Command {
@@ -31,7 +31,7 @@ func newLabUpCommand() *cobra.Command {
 		if !*isForeground {
 			return startLabInBackground(command, cmp.Or(file.Name, "lab"), options.Directory)
 		}
-		running, err := lab.Start(command.Context(), file, options)
+		running, err := runner.Start(command.Context(), file, options)
 		if err != nil {
 			return err
 		}
@@ -39,7 +39,7 @@ func newLabUpCommand() *cobra.Command {
 			return errors.Join(err, running.Close(err))
 		}
 		running.Logf("the lab is up; next: nsfr lab status, fault, check or down")
-		return labcontrol.Serve(command.Context(), running)
+		return control.Serve(command.Context(), running)
 	}
 	return command
 }
@@ -50,18 +50,18 @@ func startLabInBackground(command *cobra.Command, name, directory string) error 
 	if err != nil {
 		return err
 	}
-	if directory, err = lab.CreateRunDirectory(directory, name); err != nil {
+	if directory, err = runner.CreateRunDirectory(directory, name); err != nil {
 		return err
 	}
 	server := exec.Command(binary, append(os.Args[1:], "--foreground", "--directory", directory)...)
-	return labcontrol.Client{Directory: directory}.StartInBackground(command.Context(), server, command.ErrOrStderr())
+	return control.Client{Directory: directory}.StartInBackground(command.Context(), server, command.ErrOrStderr())
 }
 
 // newRunningLabCommand completes a command that addresses a running lab.
-func newRunningLabCommand(command *cobra.Command, run func(*cobra.Command, labcontrol.Client, []string) error) *cobra.Command {
+func newRunningLabCommand(command *cobra.Command, run func(*cobra.Command, control.Client, []string) error) *cobra.Command {
 	directory := command.Flags().StringP("directory", "d", "", "the lab's directory (default: that of the only running lab)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		client, err := labcontrol.Find(*directory)
+		client, err := control.Find(*directory)
 		if err != nil {
 			return err
 		}
@@ -72,14 +72,14 @@ func newRunningLabCommand(command *cobra.Command, run func(*cobra.Command, labco
 
 func newLabSaveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "save", Short: "Dump the tables of a running lab and save its record", Args: acceptArguments(0, 0)}
-	return newRunningLabCommand(command, func(command *cobra.Command, client labcontrol.Client, _ []string) error {
+	return newRunningLabCommand(command, func(command *cobra.Command, client control.Client, _ []string) error {
 		return client.SaveRecord(command.Context())
 	})
 }
 
 func newLabDownCommand() *cobra.Command {
 	command := &cobra.Command{Use: "down", Short: "Save the record of a lab and end its processes", Args: acceptArguments(0, 0)}
-	return newRunningLabCommand(command, func(command *cobra.Command, client labcontrol.Client, _ []string) error {
+	return newRunningLabCommand(command, func(command *cobra.Command, client control.Client, _ []string) error {
 		if err := errors.Join(client.SaveRecord(command.Context()), client.Stop(command.Context())); err != nil {
 			return err
 		}
@@ -91,19 +91,19 @@ func newLabDownCommand() *cobra.Command {
 func newLabStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the routers of a running lab", Args: acceptArguments(0, 0)}
 	addJSONFlag(command)
-	return newRunningLabCommand(command, func(command *cobra.Command, client labcontrol.Client, _ []string) error {
+	return newRunningLabCommand(command, func(command *cobra.Command, client control.Client, _ []string) error {
 		summaries, err := client.GetStatus(command.Context())
 		if err != nil {
 			return err
 		}
-		return printResult(command, summaries, func(output *textOutput, summaries []lab.Summary) {
+		return printResult(command, summaries, func(output *textOutput, summaries []runner.Summary) {
 			output.printRow("Router", "State", "Epoch", "Sessions", "Prefixes", "Memory", "CPU time", "Faults")
 			for _, row := range summaries {
 				output.printRow(row.Router, row.State, row.Epoch, fmt.Sprintf("%d/%d", row.EstablishedCount, row.SessionCount), row.PrefixCount,
 					fmt.Sprintf("%d MiB", row.Usage.PSSBytes>>20), fmt.Sprintf("%.1f s", row.Usage.CPUSeconds),
 					cmp.Or(strings.Join(row.Faults, ", "), absentValue))
 			}
-			output.printLine("\nInspect a router with: nsfr show redundancy --config %s/%s/ROUTER/router.yaml", client.Directory, lab.RoutersName)
+			output.printLine("\nInspect a router with: nsfr show redundancy --config %s/%s/ROUTER/router.yaml", client.Directory, runner.RoutersName)
 		})
 	})
 }
@@ -116,7 +116,7 @@ func newLabFaultCommand() *cobra.Command {
 		Example: "  nsfr lab fault kill edge-0/active\n  nsfr lab fault pause 'role=core/card-3' --for 5s",
 		Args:    acceptArguments(2, 3),
 	}
-	var fault lab.Fault
+	var fault runner.Fault
 	flags := command.Flags()
 	flags.DurationVar(&fault.Duration, "for", 0, "heal the fault after this time")
 	flags.StringVar(&fault.Peer, "peer", "", "processes at the other side of a fabric cut")
@@ -127,8 +127,8 @@ func newLabFaultCommand() *cobra.Command {
 			return err
 		})
 	}
-	return newRunningLabCommand(command, func(command *cobra.Command, client labcontrol.Client, arguments []string) error {
-		fault.Kind, fault.Target, fault.Value = arguments[0], lab.Target(arguments[1]), strings.Join(arguments[2:], "")
+	return newRunningLabCommand(command, func(command *cobra.Command, client control.Client, arguments []string) error {
+		fault.Kind, fault.Target, fault.Value = arguments[0], runner.Target(arguments[1]), strings.Join(arguments[2:], "")
 		if err := client.Inject(command.Context(), fault); err != nil {
 			return err
 		}
@@ -140,7 +140,7 @@ func newLabFaultCommand() *cobra.Command {
 func describeFaultKinds() string {
 	var text strings.Builder
 	text.WriteString("Inject a fault into a running lab. The kinds are:\n")
-	for _, kind := range lab.GetFaultKinds() {
+	for _, kind := range runner.GetFaultKinds() {
 		fmt.Fprintf(&text, "\n  %s %s %s\n      %s", kind.Name, kind.Target, kind.ValueName+strings.Join(kind.Values, "|"), kind.Summary)
 	}
 	return text.String()

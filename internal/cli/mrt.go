@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/mrt"
+	"nsfr/internal/wire/mrt"
 )
 
 func newMRTCommand() *cobra.Command {

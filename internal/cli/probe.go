@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/probe"
-	"nsfr/internal/scheduling"
+	"nsfr/internal/lab/probe"
+	"nsfr/internal/platform/scheduling"
 )
 
 // cpusPerProbeThread bounds the share of the CPUs that the probe process can take at its elevated priority.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/buildinfo"
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/linecard"
+	"nsfr/internal/platform/buildinfo"
 	"nsfr/internal/processor"
 	"nsfr/internal/supervisor"
 )

@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/buildinfo"
+	"nsfr/internal/platform/buildinfo"
 )
 
 // Execute runs the command that os.Args names, and returns the exit status.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 )
 
 // processTimeout limits how long one paused process delays a query to all.

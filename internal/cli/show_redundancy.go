@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 )
 
 func newShowRedundancyCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 func newShowRouteCommand() *cobra.Command {

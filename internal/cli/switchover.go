@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 )
 
 const requestRetryInterval = 50 * time.Millisecond

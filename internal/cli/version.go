@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/buildinfo"
-	"nsfr/internal/fabric"
-	"nsfr/internal/failpoint"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/failpoint"
 )
 
 type versionReport struct {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 // Defaults of omitted settings.

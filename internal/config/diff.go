@@ -11,7 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"nsfr/internal/yamlfile"
+	"nsfr/internal/platform/yamlfile"
 )
 
 // maximumListedRanges is the number of added or removed ranges of one prefix

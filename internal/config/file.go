@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"nsfr/internal/atomicfile"
-	"nsfr/internal/yamlfile"
+	"nsfr/internal/platform/atomicfile"
+	"nsfr/internal/platform/yamlfile"
 )
 
 // Parse decodes, completes and validates a config. Errors call the file name.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 const baseText = `as: 64500

@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"strings"
 
-	"nsfr/internal/route"
-	"nsfr/internal/yamlfile"
+	"nsfr/internal/platform/yamlfile"
+	"nsfr/internal/wire/route"
 )
 
 // FindNeighbor returns the neighbor with address, or nil.

@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"time"
 
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 // BytesPerMegabit converts the bandwidth settings.

@@ -7,7 +7,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"nsfr/internal/yamlfile"
+	"nsfr/internal/platform/yamlfile"
 )
 
 // Redacted replaces each password in output. In a commit it means "keep the

@@ -8,7 +8,7 @@ import (
 	"time"
 	"unicode"
 
-	"nsfr/internal/yamlfile"
+	"nsfr/internal/platform/yamlfile"
 )
 
 // Limits of a config.

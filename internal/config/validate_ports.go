@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 const (

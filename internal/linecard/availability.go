@@ -3,8 +3,8 @@ package linecard
 import (
 	"time"
 
-	"nsfr/internal/cardlink"
-	"nsfr/internal/redundancy"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/redundancy"
 )
 
 // The reasons for which a card keeps its ports down.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"nsfr/internal/cardlink"
-	"nsfr/internal/redundancy"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/redundancy"
 )
 
 func TestAvailability(t *testing.T) {

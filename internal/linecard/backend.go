@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"nsfr/internal/api"
-	"nsfr/internal/fib"
-	"nsfr/internal/route"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/wire/route"
 )
 
 // A walk of the FIB pauses for about half of its time, which leaves the CPU to

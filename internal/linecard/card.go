@@ -26,16 +26,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/api"
-	"nsfr/internal/cardlink"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
-	"nsfr/internal/dataplane"
-	"nsfr/internal/fabric"
-	"nsfr/internal/failpoint"
-	"nsfr/internal/fib"
-	"nsfr/internal/redundancy"
-	"nsfr/internal/relay"
-	"nsfr/internal/scheduling"
-	"nsfr/internal/wakeup"
+	"nsfr/internal/linecard/dataplane"
+	"nsfr/internal/linecard/relay"
+	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/scheduling"
+	"nsfr/internal/platform/wait"
 )
 
 // Options configure a line card process.
@@ -61,7 +61,7 @@ type card struct {
 	view           atomic.Pointer[redundancy.View]
 	settings       atomic.Pointer[cardlink.Settings]
 	isSynchronized atomic.Bool
-	wakeup         wakeup.Signal
+	wakeup         wait.Signal
 
 	// mutex guards the control loop's state, which the API reads.
 	mutex        sync.Mutex
@@ -108,7 +108,7 @@ func openCard(options Options) (*card, error) {
 	}
 	c := &card{
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
-		relay: relay.New(endpoint, options.Logger), wakeup: wakeup.New(),
+		relay: relay.New(endpoint, options.Logger), wakeup: wait.NewSignal(),
 		availability: availability{reason: reasonStarting},
 	}
 	c.view.Store(&redundancy.View{})

@@ -14,17 +14,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/api"
-	"nsfr/internal/bfd"
-	"nsfr/internal/cardlink"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fabric/fabrictest"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
-	"nsfr/internal/fabric"
-	"nsfr/internal/fabric/fabrictest"
-	"nsfr/internal/fib"
-	"nsfr/internal/redundancy"
-	"nsfr/internal/route"
-	"nsfr/internal/scheduling"
-	"nsfr/internal/testwait"
-	"nsfr/internal/udpbatch"
+	"nsfr/internal/linecard/bfd"
+	"nsfr/internal/platform/scheduling"
+	"nsfr/internal/platform/udpbatch"
+	"nsfr/internal/testutil"
+	"nsfr/internal/wire/route"
 )
 
 // testCard is a card with two ports. The test plays its redundancy.Node, its
@@ -98,7 +98,7 @@ func (c *testCard) takeOver() (crash func()) {
 	_, err := c.programmer.ReadBack()
 	c.check(err)
 	c.programmer.Configure(c.settings)
-	testwait.Until(c, "the card is synchronized", func() bool { return c.programmer.GetCards()[0].Synchronized })
+	testutil.WaitUntil(c, "the card is synchronized", func() bool { return c.programmer.GetCards()[0].Synchronized })
 	return func() {
 		cancel()
 		c.card.setView(redundancy.View{Epoch: c.view.Epoch})
@@ -112,7 +112,7 @@ func (c *testCard) waitUntilInstalled(sequence uint64) {
 
 func (c *testCard) waitUntilUp() {
 	c.Helper()
-	testwait.Until(c, "BFD is Up with fast timers on both sides", func() bool {
+	testutil.WaitUntil(c, "BFD is Up with fast timers on both sides", func() bool {
 		sessions := c.card.GetCardStatus().BFDSessions
 		for index, session := range sessions {
 			if session.State != api.BFDStateUp || session.DetectionTimeMs != 150 ||
@@ -126,7 +126,7 @@ func (c *testCard) waitUntilUp() {
 
 func (c *testCard) expectReport(expected ...cardlink.PortState) {
 	c.Helper()
-	testwait.Until(c, fmt.Sprintf("the processor has the report %+v", expected), func() bool {
+	testutil.WaitUntil(c, fmt.Sprintf("the processor has the report %+v", expected), func() bool {
 		return slices.Equal(c.programmer.GetCards()[0].Ports, expected)
 	})
 }
@@ -185,7 +185,7 @@ func TestCutOffCardSignalsDownUntilItRejoins(t *testing.T) {
 	c.takeOver()
 	c.waitUntilUp()
 	c.card.setView(redundancy.View{Epoch: c.view.Epoch, ProcessorLive: true, CutOff: true})
-	testwait.Until(t, "the neighbor sees a failure", func() bool { return c.neighbors[0].GetStatus().Failed })
+	testutil.WaitUntil(t, "the neighbor sees a failure", func() bool { return c.neighbors[0].GetStatus().Failed })
 	if status := c.card.GetCardStatus(); status.Ready || status.Reason != reasonCutOff || status.Ports[1].Up {
 		t.Errorf("status is %+v", status)
 	}
@@ -201,8 +201,8 @@ func TestLiveChangesDisturbNoOtherSession(t *testing.T) {
 	c.settings.Ports = c.settings.Ports[:1]
 	c.settings.Ports[0].BFD.Interval = 200 * time.Millisecond
 	c.programmer.Configure(c.settings)
-	testwait.Until(t, "the new interval applies", func() bool { return c.neighbors[0].GetStatus().DetectionTime == 600*time.Millisecond })
-	testwait.Until(t, "the removed session ends", func() bool { return c.neighbors[1].GetStatus().State == bfd.Down })
+	testutil.WaitUntil(t, "the new interval applies", func() bool { return c.neighbors[0].GetStatus().DetectionTime == 600*time.Millisecond })
+	testutil.WaitUntil(t, "the removed session ends", func() bool { return c.neighbors[1].GetStatus().State == bfd.Down })
 	c.expectUndisturbed(before)
 	if status := c.neighbors[1].GetStatus(); status.FailureCount != 0 {
 		t.Errorf("the removed port's neighbor has %+v", status)
@@ -214,7 +214,7 @@ func TestEndpointInUseIsRetried(t *testing.T) {
 	conflictingSocket, err := udpbatch.Listen(c.settings.Ports[0].Transport.Local, udpbatch.Options{})
 	c.check(err)
 	c.takeOver()
-	testwait.Until(t, "the port is reported down", func() bool {
+	testutil.WaitUntil(t, "the port is reported down", func() bool {
 		ports := c.programmer.GetCards()[0].Ports
 		return len(ports) > 0 && ports[0].Down
 	})

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"nsfr/internal/cardlink"
+	"nsfr/internal/chassis/cardlink"
 )
 
 // retryInterval separates the attempts to open an endpoint, whose address the

@@ -7,12 +7,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"nsfr/internal/bfd"
-	"nsfr/internal/dataplane"
-	"nsfr/internal/fastpath"
-	"nsfr/internal/heartbeat"
-	"nsfr/internal/monotonic"
-	"nsfr/internal/redundancy"
+	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/linecard/bfd"
+	"nsfr/internal/linecard/dataplane"
+	"nsfr/internal/platform/fastpath"
+	"nsfr/internal/platform/heartbeat"
+	"nsfr/internal/platform/monotonic"
 )
 
 // fastPath is the part of a card that must never be late. It is the handler of its loop.

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nsfr/internal/bfd"
-	"nsfr/internal/cardlink"
-	"nsfr/internal/monotonic"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/linecard/bfd"
+	"nsfr/internal/platform/monotonic"
 )
 
 // port is one of the card's own ports with its BFD session.

@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"nsfr/internal/fastpath"
-	"nsfr/internal/scheduling"
+	"nsfr/internal/platform/fastpath"
+	"nsfr/internal/platform/scheduling"
 )
 
 const (

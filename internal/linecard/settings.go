@@ -4,10 +4,10 @@ import (
 	"math"
 	"sync/atomic"
 
-	"nsfr/internal/cardlink"
+	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/config"
-	"nsfr/internal/dataplane"
-	"nsfr/internal/relay"
+	"nsfr/internal/linecard/dataplane"
+	"nsfr/internal/linecard/relay"
 )
 
 // listForwardingPorts returns the enabled ports of all cards.

@@ -9,14 +9,14 @@ import (
 	"sync/atomic"
 
 	"nsfr/internal/api"
-	"nsfr/internal/bandwidth"
-	"nsfr/internal/cardlink"
-	"nsfr/internal/fabric"
-	"nsfr/internal/redundancy"
-	"nsfr/internal/rib"
-	"nsfr/internal/route"
-	"nsfr/internal/session"
-	"nsfr/internal/wakeup"
+	"nsfr/internal/chassis/bandwidth"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // active is the state of this processor during one epoch.
@@ -37,7 +37,7 @@ type active struct {
 	topology atomic.Pointer[topology]
 	// linkMutex keeps the link states that the sessions get in order.
 	linkMutex    sync.Mutex
-	portsChanged wakeup.Signal
+	portsChanged wait.Signal
 }
 
 // topology is one applied config with its IDs and sessions. It is immutable.
@@ -58,7 +58,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	logger := p.logger.With("epoch", term.Epoch.String())
 	a := &active{
 		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, bandwidth: bandwidth.NewLimiter(),
-		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wakeup.New(),
+		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wait.NewSignal(),
 	}
 	a.takeover = newTakeover(a)
 	a.rib = rib.New(rib.Options{FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Recovering: true})

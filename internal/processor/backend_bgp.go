@@ -7,8 +7,8 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/config"
-	"nsfr/internal/route"
-	"nsfr/internal/session"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 func (p *processor) getActive() (*active, error) {

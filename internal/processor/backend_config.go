@@ -5,10 +5,10 @@ import (
 	"fmt"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
-	"nsfr/internal/configstore"
-	"nsfr/internal/redundancy"
-	"nsfr/internal/session"
+	"nsfr/internal/processor/session"
 )
 
 func (p *processor) ParseConfig(name string, text []byte) (*config.Router, error) {

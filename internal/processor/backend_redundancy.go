@@ -5,9 +5,9 @@ import (
 	"errors"
 
 	"nsfr/internal/api"
-	"nsfr/internal/configstore"
-	"nsfr/internal/fabric"
-	"nsfr/internal/redundancy"
+	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/redundancy"
 )
 
 func (p *processor) GetRole() api.ProcessorRole {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"nsfr/internal/api"
-	"nsfr/internal/rib"
-	"nsfr/internal/route"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/route"
 )
 
 func (p *processor) LookupRoute(_ context.Context, prefix netip.Prefix) (api.Route, error) {

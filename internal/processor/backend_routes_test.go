@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"nsfr/internal/api"
-	"nsfr/internal/rib"
+	"nsfr/internal/processor/rib"
 )
 
 func TestBestPathIsExplainedByTheDecidingStep(t *testing.T) {

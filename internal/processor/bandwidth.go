@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
-	"nsfr/internal/bandwidth"
-	"nsfr/internal/session"
+	"nsfr/internal/chassis/bandwidth"
+	"nsfr/internal/processor/session"
 )
 
 // pacedStream charges the UPDATEs of a session to bandwidth whenever isPaced

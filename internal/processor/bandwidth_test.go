@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"nsfr/internal/bandwidth"
-	"nsfr/internal/session"
+	"nsfr/internal/chassis/bandwidth"
+	"nsfr/internal/processor/session"
 )
 
 // tableStream exports 80 Mbit, in writes that exceed the burst of the limiter.

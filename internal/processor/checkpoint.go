@@ -7,8 +7,8 @@ import (
 	"net/netip"
 	"time"
 
-	"nsfr/internal/redundancy"
-	"nsfr/internal/session"
+	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/processor/session"
 )
 
 const checkpointInterval = time.Second

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"sync"
 
-	"nsfr/internal/cardlink"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
-	"nsfr/internal/fib"
-	"nsfr/internal/rib"
-	"nsfr/internal/route"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/route"
 )
 
 // inheritance is what a new topology takes over from the previous one, or from

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"nsfr/internal/cardlink"
+	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/config"
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 func TestAssignIDsKeepsKnownIDsAndReusesFreeOnes(t *testing.T) {

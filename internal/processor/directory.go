@@ -3,9 +3,9 @@ package processor
 import (
 	"time"
 
-	"nsfr/internal/fib"
-	"nsfr/internal/route"
-	"nsfr/internal/session"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // directoryChange edits a neighbor's entry in the cards' directory. It runs with

@@ -3,11 +3,11 @@ package processor
 import (
 	"time"
 
-	"nsfr/internal/failpoint"
-	"nsfr/internal/fib"
-	"nsfr/internal/rib"
-	"nsfr/internal/route"
-	"nsfr/internal/session"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // This file implements session.Handler. The directory on the cards must be

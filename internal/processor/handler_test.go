@@ -5,11 +5,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"nsfr/internal/fib"
-	"nsfr/internal/policy"
-	"nsfr/internal/rib"
-	"nsfr/internal/route"
-	"nsfr/internal/session"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // runWithBlockedRIB uses a RIB that is loading and so selects nothing. A wait

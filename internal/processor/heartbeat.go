@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"nsfr/internal/fastpath"
-	"nsfr/internal/heartbeat"
-	"nsfr/internal/redundancy"
+	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/fastpath"
+	"nsfr/internal/platform/heartbeat"
 )
 
 // startHeartbeatThread runs sender until stop is called. threadIDs holds the

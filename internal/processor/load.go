@@ -4,8 +4,8 @@ import (
 	"iter"
 	"time"
 
-	"nsfr/internal/fib"
-	"nsfr/internal/route"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/wire/route"
 )
 
 const (

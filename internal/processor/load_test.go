@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"nsfr/internal/fib"
-	"nsfr/internal/policy"
-	"nsfr/internal/rib"
-	"nsfr/internal/route"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/route"
 )
 
 // callbackFIB reports each call of Program, and installs at once.

@@ -6,14 +6,14 @@ import (
 	"net/netip"
 	"sync"
 
-	"nsfr/internal/bgp"
-	"nsfr/internal/cardlink"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
-	"nsfr/internal/fabric"
-	"nsfr/internal/fib"
-	"nsfr/internal/rib"
-	"nsfr/internal/route"
-	"nsfr/internal/session"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
 )
 
 // neighbor joins one session to its routes and to its entry in the cards'

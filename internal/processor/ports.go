@@ -3,10 +3,10 @@ package processor
 import (
 	"net/netip"
 
-	"nsfr/internal/cardlink"
-	"nsfr/internal/rib"
-	"nsfr/internal/route"
-	"nsfr/internal/session"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // link is the state of a port and of its card.

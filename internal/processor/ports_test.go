@@ -5,13 +5,13 @@ import (
 	"net/netip"
 	"testing"
 
-	"nsfr/internal/cardlink"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fabric/fabrictest"
 	"nsfr/internal/config"
-	"nsfr/internal/fabric"
-	"nsfr/internal/fabric/fabrictest"
-	"nsfr/internal/session"
-	"nsfr/internal/testwait"
-	"nsfr/internal/wakeup"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/testutil"
 )
 
 func TestFailureBetweenTwoReportsReachesTheSession(t *testing.T) {
@@ -38,7 +38,7 @@ func TestFailureBetweenTwoReportsReachesTheSession(t *testing.T) {
 func TestSessionLearnsOfFailureWhileRIBIsBusy(t *testing.T) {
 	endpoint := fabrictest.ListenAll(t, 1)[fabric.ProcessorMember(0)]
 	a := &active{
-		ctx: t.Context(), portsChanged: wakeup.New(),
+		ctx: t.Context(), portsChanged: wait.NewSignal(),
 		programmer: cardlink.NewProgrammer(t.Context(), endpoint, fabric.Epoch{Counter: 1}, slog.New(slog.DiscardHandler)),
 	}
 	n := &neighbor{peer: session.Start(session.Options{Config: session.Config{Passive: true}})}
@@ -51,7 +51,7 @@ func TestSessionLearnsOfFailureWhileRIBIsBusy(t *testing.T) {
 	defer a.mutex.Unlock()
 	go a.watchCards()
 	a.programmer.SetReachability(0, 0)
-	testwait.Until(t, "the session's link is down", func() bool {
+	testutil.WaitUntil(t, "the session's link is down", func() bool {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		return n.link.Down

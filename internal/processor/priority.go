@@ -1,6 +1,6 @@
 package processor
 
-import "nsfr/internal/scheduling"
+import "nsfr/internal/platform/scheduling"
 
 // recoveryNice is the nice value of a processor until its cards have converged. It
 // ranks below the cards, and above the other routers of a shared machine, whose

@@ -26,17 +26,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/api"
-	"nsfr/internal/bgp"
-	"nsfr/internal/buildinfo"
+	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
-	"nsfr/internal/configstore"
-	"nsfr/internal/fabric"
-	"nsfr/internal/failpoint"
-	"nsfr/internal/policy"
-	"nsfr/internal/redundancy"
-	"nsfr/internal/scheduling"
-	"nsfr/internal/session"
-	"nsfr/internal/wakeup"
+	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/scheduling"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/bgp"
 )
 
 // spareThreadCount is added to GOMAXPROCS. The RIB occupies at most one thread
@@ -78,14 +78,14 @@ type processor struct {
 	// parsed spares a commit from parsing its text and the previous one again.
 	parsed config.Cache
 	// viewChanged is signaled when the node's view changes.
-	viewChanged wakeup.Signal
+	viewChanged wait.Signal
 
 	// configMutex serializes config changes with the start and end of an epoch.
 	configMutex sync.Mutex
 	config      compiledConfig
 	// configError is set, and configFailed signaled, if a revision is invalid for this version.
 	configError  error
-	configFailed wakeup.Signal
+	configFailed wait.Signal
 	// active is nil unless this processor is active and has started its sessions.
 	active atomic.Pointer[active]
 }
@@ -112,7 +112,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	p := &processor{
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, heartbeatThreadIDs: heartbeatThreadIDs,
-		viewChanged: wakeup.New(), configFailed: wakeup.New(),
+		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(),
 	}
 	p.node, err = redundancy.NewNode(redundancy.Options{
 		Endpoint:        endpoint,

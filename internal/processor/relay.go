@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
-	"nsfr/internal/cardlink"
-	"nsfr/internal/fabric"
-	"nsfr/internal/wait"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/wait"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 )
 
 func TestRelayWaitsOnlyForItsOwnEpoch(t *testing.T) {

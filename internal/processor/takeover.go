@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"nsfr/internal/api"
-	"nsfr/internal/fib"
-	"nsfr/internal/recovery"
-	"nsfr/internal/route"
-	"nsfr/internal/session"
-	"nsfr/internal/wakeup"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/recovery"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // observationInterval is how often a takeover samples the progress of transfers.
@@ -22,7 +22,7 @@ const observationInterval = 20 * time.Millisecond
 type takeover struct {
 	active *active
 	// changed is signaled when a neighbor connects or finishes.
-	changed  wakeup.Signal
+	changed  wait.Signal
 	complete [route.FamilyCount]atomic.Bool
 	// converged is closed once the cards hold the result of the recovery.
 	converged chan struct{}
@@ -37,7 +37,7 @@ type takeover struct {
 }
 
 func newTakeover(a *active) *takeover {
-	t := &takeover{active: a, changed: wakeup.New(), converged: make(chan struct{}), status: api.Recovery{InProgress: true, StartedAt: time.Now()}}
+	t := &takeover{active: a, changed: wait.NewSignal(), converged: make(chan struct{}), status: api.Recovery{InProgress: true, StartedAt: time.Now()}}
 	t.recordEvent(api.EventEpochWon)
 	return t
 }

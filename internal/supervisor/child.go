@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nsfr/internal/fabric"
-	"nsfr/internal/scheduling"
-	"nsfr/internal/wait"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/scheduling"
+	"nsfr/internal/platform/wait"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 )
 
 // cancelingLog calls cancel for every line.

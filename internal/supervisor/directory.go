@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 )
 
 // The files in the directory of a process that are not its own state.

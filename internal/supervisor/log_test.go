@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"nsfr/internal/testwait"
+	"nsfr/internal/testutil"
 )
 
 func TestLogIsBoundedAndEndsWithTheCrash(t *testing.T) {
@@ -28,7 +28,7 @@ func TestLogIsBoundedAndEndsWithTheCrash(t *testing.T) {
 	if current, err := os.ReadFile(filepath.Join(directory, LogFileName)); !bytes.Equal(current, append(mebibyte, "panic"...)) {
 		t.Errorf("the log has %d bytes (error %v), expected the last write and the crash", len(current), err)
 	}
-	testwait.Until(t, "the oldest log is deleted", func() bool {
+	testutil.WaitUntil(t, "the oldest log is deleted", func() bool {
 		files, _ := os.ReadDir(directory)
 		return len(files) == retainedLogCount+1
 	})

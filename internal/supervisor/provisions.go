@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"reflect"
 
-	"nsfr/internal/atomicfile"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
-	"nsfr/internal/fabric"
+	"nsfr/internal/platform/atomicfile"
 )
 
 // StartupConfigFileName is the copy of the config with which the router first started.

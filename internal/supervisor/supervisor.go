@@ -19,8 +19,8 @@ import (
 	"sync"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
-	"nsfr/internal/fabric"
 )
 
 // Options describes the router to supervise.

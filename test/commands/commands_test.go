@@ -22,8 +22,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/cli"
-	"nsfr/internal/fabric"
 	"nsfr/internal/supervisor"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 func TestBFDSurvivesSwitchoverAndDetectsCut(t *testing.T) {

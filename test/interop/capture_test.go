@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"nsfr/internal/api"
-	"nsfr/internal/packet"
-	"nsfr/internal/route"
+	"nsfr/internal/wire/packet"
+	"nsfr/internal/wire/route"
 )
 
 func TestTsharkDecodesAllTraffic(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"nsfr/internal/api"
-	"nsfr/internal/bgp"
-	"nsfr/internal/mrt"
-	"nsfr/internal/route"
-	"nsfr/internal/testdataset"
-	"nsfr/internal/workload"
+	"nsfr/internal/lab/workload"
+	"nsfr/internal/testutil"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/mrt"
+	"nsfr/internal/wire/route"
 )
 
 var measureFullTable = flag.Bool("full-table", false, "measure a switchover with full-table helpers")
@@ -24,7 +24,7 @@ func TestSwitchoverWithFullTableHelper(t *testing.T) {
 	if !*measureFullTable {
 		t.Skip("this measurement runs only with -full-table")
 	}
-	prefixes, err := workload.ReadPrefixFile(testdataset.FindFile(t, "prefixes/full-table.txt.gz"))
+	prefixes, err := workload.ReadPrefixFile(testutil.FindDataset(t, "prefixes/full-table.txt.gz"))
 	requireNoError(t, err)
 	for _, d := range []daemon{bird, frr} {
 		t.Run(d.name, func(t *testing.T) {
@@ -49,7 +49,7 @@ func TestSwitchoverWithFullTableHelper(t *testing.T) {
 
 func TestBestPathsMatchBIRD(t *testing.T) {
 	t.Parallel()
-	feeds, prefixCount := readFullFeeds(t, testdataset.FindFile(t, "rib/rrc07-20100101.mrt.gz"))
+	feeds, prefixCount := readFullFeeds(t, testutil.FindDataset(t, "rib/rrc07-20100101.mrt.gz"))
 	if len(feeds) != 5 {
 		t.Fatalf("the dump has %d full feeds, expected 5", len(feeds))
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 func TestHelperRetainsRoutesOfRestartingDaemon(t *testing.T) {

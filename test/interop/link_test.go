@@ -9,7 +9,7 @@ import (
 	"testing"
 	"text/template"
 
-	"nsfr/internal/route"
+	"nsfr/internal/wire/route"
 )
 
 // link is a dual-stack veth pair, seen from its first end. Its fields are

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"nsfr/internal/bgp"
-	"nsfr/internal/route"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
 )
 
 func TestRouteReflection(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"nsfr/internal/api"
-	"nsfr/internal/fabric"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/supervisor"
-	"nsfr/internal/testwait"
+	"nsfr/internal/testutil"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	testwait.Within(t, hangTimeout, description, func() bool {
+	testutil.WaitWithin(t, hangTimeout, description, func() bool {
 		time.Sleep(commandInterval)
 		return condition()
 	})

@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
-	"nsfr/internal/bgp"
-	"nsfr/internal/route"
-	"nsfr/internal/session"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
 )
 
 // The attributes that a speaker adds on an iBGP session.

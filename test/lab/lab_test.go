@@ -21,9 +21,9 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"nsfr/internal/cli"
-	"nsfr/internal/labcontrol"
-	"nsfr/internal/record"
-	"nsfr/internal/testwait"
+	"nsfr/internal/lab/control"
+	"nsfr/internal/lab/record"
+	"nsfr/internal/testutil"
 )
 
 const smallTopology = "{workload: {ipv4_prefixes: 500}, routers: [{name: edge, card_count: 3, neighbors: [count: 2]}]}"
@@ -105,7 +105,7 @@ func TestNoProcessOutlivesItsLab(t *testing.T) {
 			if err := command.Start(); err != nil {
 				t.Fatal(err)
 			}
-			testwait.Within(t, time.Minute, "the lab is up", labcontrol.Client{Directory: directory}.IsRunning)
+			testutil.WaitWithin(t, time.Minute, "the lab is up", control.Client{Directory: directory}.IsRunning)
 			expectOutput(t, "Done", "lab", "fault", "stop", "edge/supervisor", "-d", directory)
 			expectOutput(t, "Done", "lab", "fault", "pause", "edge/card-1", "-d", directory)
 			if running := findProcesses(t, directory); len(running["linecard"]) != 3 || len(running["router"]) != 0 {
@@ -117,7 +117,7 @@ func TestNoProcessOutlivesItsLab(t *testing.T) {
 			if err := command.Wait(); (err == nil) != (signal == syscall.SIGINT) {
 				t.Errorf("the lab ended with %v", err)
 			}
-			testwait.Until(t, "no process remains", func() bool { return len(findProcesses(t, directory)) == 0 })
+			testutil.WaitUntil(t, "no process remains", func() bool { return len(findProcesses(t, directory)) == 0 })
 		})
 	}
 }

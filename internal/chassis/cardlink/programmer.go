@@ -1,0 +1,234 @@
+package cardlink
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// slowCardTimeout is how long one card may delay the others.
+	slowCardTimeout = time.Second
+	// maxBatchesInFlight is the number of uninstalled batches at which Program blocks.
+	maxBatchesInFlight = 256
+	// maxBatchSize is the number of route changes in a batch. It bounds the time
+	// for which a card holds its locks.
+	maxBatchSize = 1024
+)
+
+// CardState is the processor's view of one card.
+type CardState struct {
+	// Lost is set while the card is dead or unreachable, or has not received
+	// the FIB since then. Its ports count as down.
+	Lost bool
+	// LossCount counts the losses, so that none is missed between two reads.
+	// While it is 0, the card forwards with the FIB that it had before this epoch.
+	LossCount uint64
+	// Synchronized is set while the card keeps up with the stream.
+	Synchronized bool
+	// Sequence is the last batch that the card has acknowledged.
+	Sequence uint64
+	Ports    []PortState
+}
+
+// Programmer keeps the replicas of all cards equal to its own for one epoch.
+// Call ReadBack before any method that changes the FIB. It is safe for
+// concurrent use, and no method blocks once its context has ended.
+type Programmer struct {
+	ctx      context.Context
+	endpoint *fabric.Endpoint
+	epoch    fabric.Epoch
+	logger   *slog.Logger
+	// ready is closed when replica holds the FIB that was read back.
+	ready        chan struct{}
+	cardsChanged wait.Signal
+
+	mutex sync.Mutex
+	// progress is signaled on every change to a link.
+	progress *sync.Cond
+	links    []*link
+	replica  *fib.Replica
+	sequence uint64
+	settings []byte
+}
+
+// NewProgrammer starts connecting to every card, and reconnects until ctx ends.
+func NewProgrammer(ctx context.Context, endpoint *fabric.Endpoint, epoch fabric.Epoch, logger *slog.Logger) *Programmer {
+	programmer := &Programmer{
+		ctx: ctx, endpoint: endpoint, epoch: epoch, logger: logger,
+		ready: make(chan struct{}), cardsChanged: wait.NewSignal(), replica: fib.NewReplica(),
+	}
+	programmer.progress = sync.NewCond(&programmer.mutex)
+	context.AfterFunc(ctx, programmer.wakeWaiters)
+	for slot := range endpoint.MemberCount() - fabric.ProcessorCount {
+		programmer.links = append(programmer.links, newLink(programmer, fabric.CardMember(slot)))
+	}
+	for _, link := range programmer.links {
+		go link.run()
+	}
+	return programmer
+}
+
+// SetReachability names the cards that exchange heartbeats with this processor
+// (reachable) and with any process that it reaches (alive). A card that is not
+// alive is lost at once, and one that is only unreachable after CutOffTimeout.
+func (p *Programmer) SetReachability(reachable, alive fabric.MemberSet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, link := range p.links {
+		link.setUnreachable(!reachable.Contains(link.member))
+		if !alive.Contains(link.member) {
+			link.markLost(errUnreachable)
+		}
+	}
+}
+
+// CardsChanged is signaled when a card is lost or back, or reports its ports.
+func (p *Programmer) CardsChanged() <-chan struct{} { return p.cardsChanged }
+
+// GetCards returns the state of each card, by slot.
+func (p *Programmer) GetCards() []CardState {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	cards := make([]CardState, len(p.links))
+	for slot, link := range p.links {
+		cards[slot] = link.CardState
+	}
+	return cards
+}
+
+// GetStatus summarizes the FIB that the cards are being given.
+func (p *Programmer) GetStatus() fib.Status { return p.replica.GetStatus() }
+
+// GetDirectory returns a copy of the directory that the cards are being given.
+func (p *Programmer) GetDirectory() fib.Directory { return p.replica.GetDirectory() }
+
+// Configure sends settings to every card, behind the batches so far.
+func (p *Programmer) Configure(settings Settings) (sequence uint64) {
+	names := make(map[route.PortID]string, len(settings.Ports))
+	for _, port := range settings.Ports {
+		names[port.ID] = port.Name
+	}
+	p.mutex.Lock()
+	p.settings = encodeJSON(settings)
+	for _, link := range p.links {
+		link.enqueue(frame{frameSettings, p.settings})
+	}
+	p.mutex.Unlock()
+	return p.appendBatches(fib.Batch{Ports: names})
+}
+
+// SetInputDelay tells the connected cards how long they may hold small BGP
+// messages to relay them together. It sends only changes, and does not wait.
+func (p *Programmer) SetInputDelay(delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, link := range p.links {
+		if link.acceptsInputDelay && link.inputDelay != delay {
+			link.inputDelay = delay
+			link.enqueue(frame{frameInputDelay, encodeJSON(delay)})
+		}
+	}
+}
+
+// UpdateNeighbor appends a directory change to the stream, without waiting.
+func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) {
+	p.appendBatches(fib.Batch{Neighbor: &update})
+}
+
+// Program appends changes to the stream. It blocks while the cards are
+// maxBatchesInFlight behind.
+func (p *Programmer) Program(changes []route.Change) (sequence uint64) {
+	var batches []fib.Batch
+	for chunk := range slices.Chunk(changes, maxBatchSize) {
+		batches = append(batches, fib.Batch{Routes: fib.EncodeChanges(chunk)})
+	}
+	sequence = p.appendBatches(batches...)
+	if sequence > maxBatchesInFlight {
+		_ = p.WaitInstalled(p.ctx, sequence-maxBatchesInFlight) // The caller's own wait reports the error.
+	}
+	return sequence
+}
+
+// appendBatches locks once, so that the links send the batches together.
+func (p *Programmer) appendBatches(batches ...fib.Batch) (sequence uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, batch := range batches {
+		p.appendBatch(batch)
+	}
+	return p.sequence
+}
+
+func (p *Programmer) appendBatch(batch fib.Batch) {
+	p.sequence++
+	if err := p.replica.Apply(fib.Position{Epoch: p.epoch, Sequence: p.sequence}, batch); err != nil {
+		panic(fmt.Sprintf("apply own FIB batch: %v", err))
+	}
+	links := p.links
+	if failpoint.IsEnabled("program-half-of-cards") {
+		links = links[len(links)/2:]
+	}
+	frameType, payload := encodeBatch(p.sequence, batch)
+	for _, link := range links {
+		link.enqueue(frame{frameType, payload})
+	}
+}
+
+// WaitInstalled returns when every synchronized card has applied the batch
+// sequence. A card that takes slowCardTimeout longer than the first is no
+// longer synchronized, until it has caught up.
+func (p *Programmer) WaitInstalled(ctx context.Context, sequence uint64) error {
+	defer context.AfterFunc(ctx, p.wakeWaiters)()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isPending := func(link *link) bool { return link.Synchronized && link.Sequence < sequence }
+	isDone := func(link *link) bool { return link.Synchronized && link.Sequence >= sequence }
+	if err := p.waitForLinks(ctx, isPending, isDone); err != nil {
+		return err
+	}
+	for _, link := range p.links {
+		if isPending(link) {
+			p.logger.Warn("card is behind", "card", link.member, "sequence", link.Sequence, "expected", sequence)
+			link.beginCatchUp()
+		}
+	}
+	return nil
+}
+
+// waitForLinks waits until no link is pending, but at most slowCardTimeout
+// after the first one is done. The caller holds mutex.
+func (p *Programmer) waitForLinks(ctx context.Context, isPending, isDone func(*link) bool) error {
+	var deadline time.Time
+	for p.hasLink(isPending) && ctx.Err() == nil && p.ctx.Err() == nil {
+		if deadline.IsZero() && p.hasLink(isDone) {
+			deadline = time.Now().Add(slowCardTimeout)
+			defer time.AfterFunc(slowCardTimeout, p.wakeWaiters).Stop()
+		}
+		if !deadline.IsZero() && !time.Now().Before(deadline) {
+			break
+		}
+		p.progress.Wait()
+	}
+	return cmp.Or(ctx.Err(), p.ctx.Err())
+}
+
+func (p *Programmer) hasLink(matches func(*link) bool) bool {
+	return slices.ContainsFunc(p.links, matches)
+}
+
+func (p *Programmer) wakeWaiters() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.progress.Broadcast()
+}

@@ -1,0 +1,226 @@
+package cardlink
+
+import (
+	"bufio"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/tcp"
+	"nsfr/internal/platform/wait"
+)
+
+const (
+	// grantTimeout bounds the wait for the grant of a connection's epoch.
+	grantTimeout = 5 * time.Second
+	// sweepAllowance is how long after a deadline the card leaves the sweep to a
+	// connected processor, which replaces routes where the card can only remove
+	// them. Only a hung processor exceeds it.
+	sweepAllowance = 30 * time.Second
+	// For takeoverTimeout after it loses a processor, the card leaves the sweep to
+	// the successor, which would have to restore a card that differs. It does so
+	// until takeoverAllowance after a deadline, which outlasts a stopped processor's lease.
+	takeoverTimeout   = 500 * time.Millisecond
+	takeoverAllowance = 1200 * time.Millisecond
+)
+
+// ServerOptions connects a Server to its card. The callbacks run one at a time,
+// and may call only ReportPorts and GetRejectedCount on the server.
+type ServerOptions struct {
+	Replica *fib.Replica
+	Logger  *slog.Logger
+	// Configure applies new settings. Its first call comes after the replica
+	// has received the active processor's FIB.
+	Configure func(Settings)
+	// SetSynchronized reports whether the replica follows a processor's stream.
+	SetSynchronized func(bool)
+	// SetInputDelay receives the value of Programmer.SetInputDelay, and 0 when the stream ends.
+	SetInputDelay func(time.Duration)
+}
+
+// Server is a card's end of the control connection. It fences by epoch and
+// enforces the grace deadlines, with or without a processor.
+type Server struct {
+	options       ServerOptions
+	ports         atomic.Pointer[[]PortState]
+	portsChanged  wait.Signal
+	rejectedCount atomic.Uint64
+
+	// mutex is held while a frame is applied, so no frame applies after its fence.
+	mutex   sync.Mutex
+	epoch   fabric.Epoch
+	live    bool
+	changed chan struct{} // Closed and replaced when epoch or live changes.
+	// current is the only connection that may program the replica, or nil.
+	current net.Conn
+	// settings is nil until a processor has sent them.
+	settings    *Settings
+	expiryTimer *time.Timer
+	// takeoverDeadline ends the wait for a successor while current is nil.
+	takeoverDeadline time.Time
+}
+
+// NewServer returns a server that accepts no processor until SetEpoch names one.
+func NewServer(options ServerOptions) *Server {
+	server := &Server{options: options, portsChanged: wait.NewSignal(), changed: make(chan struct{})}
+	server.ports.Store(new([]PortState))
+	return server
+}
+
+// SetEpoch names the highest granted epoch and tells whether its processor is
+// live. When it returns, no other processor can change the replica.
+func (s *Server) SetEpoch(epoch fabric.Epoch, live bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if epoch == s.epoch && live == s.live {
+		return
+	}
+	s.detach()
+	s.epoch, s.live = epoch, live
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// ReportPorts publishes the states of all of the card's own ports. It keeps
+// the slice and never blocks.
+func (s *Server) ReportPorts(ports []PortState) {
+	s.ports.Store(&ports)
+	s.portsChanged.Notify()
+}
+
+// GetRejectedCount returns the number of messages refused for their epoch.
+func (s *Server) GetRejectedCount() uint64 { return s.rejectedCount.Load() }
+
+// Serve is the fabric.Handler of fabric.ServiceCardControl.
+func (s *Server) Serve(connection net.Conn, from fabric.Member) {
+	connection = tcp.WrapRaw(connection)
+	defer connection.Close()
+	stream := serverStream{server: s, connection: connection, writer: bufio.NewWriter(connection)}
+	err := stream.run(from)
+	s.options.Logger.Info("control connection closed", "processor", from, "epoch", stream.epoch, "reason", err)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current == connection {
+		s.detach()
+	}
+}
+
+// attach waits until epoch is granted and makes connection the current one.
+func (s *Server) attach(connection net.Conn, epoch fabric.Epoch) error {
+	timeout := time.After(grantTimeout)
+	for {
+		s.mutex.Lock()
+		granted, changed := s.epoch, s.changed
+		isGranted := granted == epoch && s.live
+		if isGranted {
+			s.detach()
+			s.current = connection
+			s.scheduleExpiry()
+		}
+		s.mutex.Unlock()
+
+		if isGranted {
+			return nil
+		}
+		if epoch.Compare(granted) >= 0 {
+			select {
+			case <-changed:
+				continue
+			case <-timeout:
+			}
+		}
+		s.rejectedCount.Add(1)
+		return fmt.Errorf("epoch %s is not live, the granted epoch is %s", epoch, granted)
+	}
+}
+
+// detach closes the current connection and starts the recovery deadlines. The
+// caller holds mutex.
+func (s *Server) detach() {
+	if s.current == nil {
+		return
+	}
+	s.current.Close()
+	s.current = nil
+	var gracePeriod time.Duration
+	if s.settings != nil && !failpoint.IsEnabled("flush-fib-on-processor-loss") {
+		gracePeriod = s.settings.GracePeriod
+	}
+	s.options.Replica.StartRecoveryDeadlines(time.Now().Add(gracePeriod))
+	s.takeoverDeadline = time.Now().Add(min(takeoverTimeout, gracePeriod))
+	s.expireRoutes()
+	s.options.SetSynchronized(false)
+	s.options.SetInputDelay(0)
+}
+
+func (s *Server) getSummary() summary {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return summary{
+		AcceptsInputDelay: true,
+		HasFIB:            s.settings != nil,
+		Status:            s.options.Replica.GetStatus(),
+		NextDeadline:      fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
+		Ports:             *s.ports.Load(),
+	}
+}
+
+// runIfCurrent calls apply unless connection has been fenced or replaced.
+func (s *Server) runIfCurrent(connection net.Conn, apply func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current != connection {
+		s.rejectedCount.Add(1)
+		return fmt.Errorf("connection is fenced, the granted epoch is %s", s.epoch)
+	}
+	return apply()
+}
+
+func (s *Server) getSweepAllowance() time.Duration {
+	switch {
+	case s.current != nil:
+		return sweepAllowance
+	case time.Now().Before(s.takeoverDeadline):
+		return takeoverAllowance
+	default:
+		return 0
+	}
+}
+
+// scheduleExpiry arms the timer for the earliest deadline. The caller holds mutex.
+func (s *Server) scheduleExpiry() {
+	if s.expiryTimer != nil {
+		s.expiryTimer.Stop()
+	}
+	if deadline := s.options.Replica.GetNextDeadline(); !deadline.IsZero() {
+		delay := time.Until(deadline) + s.getSweepAllowance()
+		if s.current == nil {
+			delay = min(delay, max(time.Until(deadline), time.Until(s.takeoverDeadline)))
+		}
+		s.expiryTimer = time.AfterFunc(delay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.expireRoutes()
+		})
+	}
+}
+
+// expireRoutes removes the routes that are past their deadline. The caller
+// holds mutex.
+func (s *Server) expireRoutes() {
+	if failpoint.IsEnabled("keep-stale-routes") {
+		return
+	}
+	if routeCount := s.options.Replica.Expire(time.Now().Add(-s.getSweepAllowance())); routeCount > 0 {
+		s.options.Logger.Warn("grace period expired, routes removed", "route_count", routeCount)
+		s.detach() // The replica has left the stream, so the processor must reconcile it.
+	}
+	s.scheduleExpiry()
+}

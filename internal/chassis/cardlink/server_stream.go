@@ -1,0 +1,179 @@
+package cardlink
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+)
+
+const (
+	// streamBufferSize is the size of the buffers at both ends of the FIB stream.
+	streamBufferSize = 64 << 10
+	// maxUnacknowledgedSize forces an acknowledgement in a stream without pauses.
+	maxUnacknowledgedSize = 64 << 10
+)
+
+// serverStream is one control connection on a card.
+type serverStream struct {
+	server     *Server
+	connection net.Conn
+	epoch      fabric.Epoch
+	reader     *bufio.Reader
+	writeMutex sync.Mutex
+	writer     *bufio.Writer
+	// synchronized is set once a restore or a rebase has set sequence.
+	synchronized bool
+	sequence     uint64
+}
+
+func (s *serverStream) run(from fabric.Member) error {
+	if err := fabric.ReadJSONFrame(s.connection, frameOpen, &s.epoch); err != nil {
+		return err
+	}
+	if s.epoch.Holder() != from {
+		return fmt.Errorf("epoch %s does not belong to %s", s.epoch, from)
+	}
+	if err := s.server.attach(s.connection, s.epoch); err != nil {
+		return err
+	}
+	if err := s.write(frameSummary, encodeJSON(s.server.getSummary())); err != nil {
+		return err
+	}
+	done := make(chan struct{})
+	defer close(done)
+	// Port reports start after any snapshot, which they must not interleave with.
+	startPortReports := sync.OnceFunc(func() { go s.sendPortStates(done) })
+
+	s.reader = bufio.NewReaderSize(s.connection, streamBufferSize)
+	var buffer []byte
+	for unacknowledgedSize := 0; ; {
+		frameType, payload, err := fabric.ReadFrame(s.reader, buffer)
+		if err != nil {
+			return err
+		}
+		if err := s.handleFrame(frameType, payload); err != nil {
+			return err
+		}
+		buffer, unacknowledgedSize = payload, unacknowledgedSize+len(payload)
+		if s.synchronized && (s.reader.Buffered() == 0 || unacknowledgedSize > maxUnacknowledgedSize) {
+			startPortReports()
+			unacknowledgedSize = 0
+			// Frames that a dead processor sent earlier still apply, so only
+			// the next read ends the stream.
+			_ = s.write(frameAcknowledgement, binary.BigEndian.AppendUint64(nil, s.sequence))
+		}
+	}
+}
+
+func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) error {
+	replica := s.server.options.Replica
+	switch {
+	case frameType == frameReadSnapshot && !s.synchronized:
+		return replica.WriteSnapshot(s.connection)
+	case frameType == frameRestore:
+		snapshot, err := fib.ReadSnapshot(s.reader)
+		if err != nil {
+			return err
+		}
+		return s.synchronize(snapshot.Position, func() error { return replica.Restore(snapshot) })
+	case frameType == frameRebase:
+		var snapshot fib.Snapshot
+		if err := json.Unmarshal(payload, &snapshot); err != nil {
+			return fmt.Errorf("decode rebase: %w", err)
+		}
+		return s.synchronize(snapshot.Position, func() error {
+			replica.Rebase(snapshot.Position, snapshot.Directory)
+			return nil
+		})
+	case frameType == frameSettings && s.synchronized:
+		return s.applySettings(payload)
+	case frameType == frameInputDelay:
+		return s.applyInputDelay(payload)
+	case (frameType == frameRouteBatch || frameType == frameDirectoryBatch) && s.synchronized:
+		return s.applyBatch(frameType, payload)
+	default:
+		return fmt.Errorf("unexpected frame type %d, synchronized is %t", frameType, s.synchronized)
+	}
+}
+
+// synchronize joins the stream at position, to which move takes the replica.
+func (s *serverStream) synchronize(position fib.Position, move func() error) error {
+	if position.Epoch != s.epoch {
+		return fmt.Errorf("snapshot has epoch %s, expected %s", position.Epoch, s.epoch)
+	}
+	return s.server.runIfCurrent(s.connection, func() error {
+		if err := move(); err != nil {
+			return err
+		}
+		s.synchronized, s.sequence = true, position.Sequence
+		s.server.scheduleExpiry()
+		s.server.options.SetSynchronized(true)
+		return nil
+	})
+}
+
+func (s *serverStream) applySettings(payload []byte) error {
+	var settings Settings
+	if err := json.Unmarshal(payload, &settings); err != nil {
+		return fmt.Errorf("decode settings: %w", err)
+	}
+	return s.server.runIfCurrent(s.connection, func() error {
+		s.server.settings = &settings
+		s.server.options.Configure(settings)
+		return nil
+	})
+}
+
+func (s *serverStream) applyInputDelay(payload []byte) error {
+	var delay time.Duration
+	if err := json.Unmarshal(payload, &delay); err != nil {
+		return fmt.Errorf("decode input delay: %w", err)
+	}
+	return s.server.runIfCurrent(s.connection, func() error {
+		s.server.options.SetInputDelay(delay)
+		return nil
+	})
+}
+
+func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) error {
+	sequence, batch, err := decodeBatch(frameType, payload)
+	if err != nil {
+		return fmt.Errorf("decode FIB batch: %w", err)
+	}
+	return s.server.runIfCurrent(s.connection, func() error {
+		if err := s.server.options.Replica.Apply(fib.Position{Epoch: s.epoch, Sequence: sequence}, batch); err != nil {
+			return err
+		}
+		s.sequence = sequence
+		if batch.Neighbor != nil {
+			s.server.scheduleExpiry()
+		}
+		return nil
+	})
+}
+
+func (s *serverStream) sendPortStates(done <-chan struct{}) {
+	// This stream may consume a signal that is meant for its successor.
+	defer s.server.portsChanged.Notify()
+	for s.write(framePortStates, encodeJSON(*s.server.ports.Load())) == nil {
+		select {
+		case <-s.server.portsChanged:
+		case <-done:
+			return
+		}
+	}
+}
+
+func (s *serverStream) write(frameType fabric.FrameType, payload []byte) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return cmp.Or(fabric.WriteFrame(s.writer, frameType, payload), s.writer.Flush())
+}

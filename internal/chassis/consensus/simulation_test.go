@@ -1,0 +1,162 @@
+package consensus_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/testutil/simulation"
+)
+
+const (
+	faultPhaseDuration = 8 * time.Second
+	// convergenceTimeout covers the last slow fsync, a heartbeat timeout and an election.
+	convergenceTimeout = 6 * time.Second
+)
+
+// chassis is the processes of one router, with their disks and fabric.
+type chassis struct {
+	*simulation.Scheduler
+	chassisHistory
+	slots        []*slot
+	requestCount int
+
+	maximumLatency             time.Duration
+	lossProbability            float64
+	transitionFaultProbability float64
+	faults                     []fault
+	// faultTargets is nil outside the fault phase. A slot may appear several times.
+	faultTargets []*slot
+}
+
+func newChassis(s *simulation.Scheduler, cardCount int) *chassis {
+	c := &chassis{Scheduler: s, chassisHistory: newChassisHistory(), maximumLatency: s.DrawDuration(100*time.Microsecond, 50*time.Millisecond)}
+	for member := range fabric.CardMember(cardCount) {
+		c.slots = append(c.slots, &slot{member: member, cutCounts: make([]int, fabric.CardMember(cardCount))})
+		c.Schedule(c.DrawDuration(time.Millisecond, 50*time.Millisecond), func() { c.startProcess(c.slots[member]) })
+	}
+	c.sendRequests()
+	return c
+}
+
+// waitForCommit runs until a request that starts from now on is acknowledged.
+func (c *chassis) waitForCommit(timeout time.Duration) {
+	for start := c.Now; c.Violation == nil && c.lastAcknowledgementTime <= start; c.RunFor(consensus.HeartbeatInterval) {
+		if c.requestCount++; c.Now-start > timeout {
+			c.ReportViolation("no commit was acknowledged in %s without faults", timeout)
+		}
+	}
+}
+
+func (c *chassis) runFaults(targets []*slot) {
+	c.faultTargets, c.transitionFaultProbability = targets, c.Float64()*0.6
+	c.injectFaultsPeriodically(c.DrawDuration(100*time.Millisecond, 4*time.Second))
+	c.RunFor(faultPhaseDuration)
+	c.faultTargets, c.lossProbability = nil, 0
+	c.RunFor(maximumFaultDuration)
+	c.waitForCommit(convergenceTimeout)
+	c.RunFor(2 * consensus.HeartbeatTimeout)
+	if c.Violation == nil {
+		c.checkConvergence()
+	}
+}
+
+// TestSimulatedChassis checks safety under any faults, and progress once they end.
+func TestSimulatedChassis(t *testing.T) {
+	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
+		c := newChassis(s, []int{1, 2, 3, 4, 8, 8}[s.IntN(6)])
+		c.lossProbability = []float64{0, 0, 0.02, 0.3}[s.IntN(4)]
+		c.RunFor(c.DrawDuration(10*time.Millisecond, time.Second))
+		c.drawFaults(c.partitionRouter, c.partitionRouter, c.cutPower)
+		// About half of the faults hit a processor.
+		c.runFaults(slices.Concat(c.slots, slices.Repeat(c.slots[:fabric.ProcessorCount], len(c.slots)/3)))
+	}, "commit acknowledged", "commit refused", "commit outcome unknown", "automatic rollback", "retry of a committed request", "fault: disk rollback")
+}
+
+// startElectedChassis returns a router of ten processes that all follow one epoch.
+func startElectedChassis(s *simulation.Scheduler) (c *chassis, active, standby *slot) {
+	c = newChassis(s, 8)
+	c.waitForCommit(convergenceTimeout)
+	c.RunFor(consensus.HeartbeatTimeout)
+	return c, c.slots[c.decided.Epoch.Holder()], c.slots[1-c.decided.Epoch.Holder()]
+}
+
+// TestSimulatedMinorityFaultsCauseNoSwitchover lets anything happen to the standby and
+// three cards, including a cut between the processors.
+func TestSimulatedMinorityFaultsCauseNoSwitchover(t *testing.T) {
+	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
+		c, _, standby := startElectedChassis(s)
+		epoch := c.decided.Epoch
+		c.drawFaults()
+		if c.runFaults([]*slot{standby, standby, c.slots[2], c.slots[5], c.slots[9]}); c.decided.Epoch != epoch {
+			c.ReportViolation("epoch %s replaced epoch %s, whose processor was healthy", c.decided.Epoch, epoch)
+		}
+	}, "heartbeat timeout")
+}
+
+// TestSimulatedPause checks the timing of each kind of pause.
+func TestSimulatedPause(t *testing.T) {
+	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
+		c, active, standby := startElectedChassis(s)
+		c.maximumLatency = time.Millisecond
+		paused, duration, expectedCount := []*slot{active}, 1100*time.Millisecond, len(c.wonEpochs)
+		switch s.IntN(4) {
+		case 0:
+			c.Trace("pause below the timeout")
+			duration = 650 * time.Millisecond
+		case 1:
+			c.Trace("pause of the whole machine")
+			paused, duration = c.slots, time.Minute
+		case 2:
+			c.Trace("pause without a standby")
+			c.crashProcess(standby)
+			expectedCount++
+		case 3:
+			c.Trace("pause with a standby")
+			expectedCount++
+			c.Schedule(duration, func() {
+				if !standby.process.machine.IsServing() {
+					c.ReportViolation("the standby is not serving %s after the pause began", duration)
+				}
+			})
+		}
+		for _, slot := range paused {
+			c.Schedule(duration+c.DrawDuration(time.Microsecond, 20*time.Millisecond), c.pauseProcess(slot))
+		}
+		if c.RunFor(duration + 2*consensus.HeartbeatTimeout); len(c.wonEpochs) != expectedCount {
+			c.ReportViolation("%d epochs were won, expected %d", len(c.wonEpochs), expectedCount)
+		}
+	})
+}
+
+// TestSimulatedForgottenAcknowledgement directs a schedule that random faults do not
+// reach. A card acknowledges a version, loses its disk unnoticed, and learns from
+// cards that lack the version. Its acknowledgement must not complete a majority.
+func TestSimulatedForgottenAcknowledgement(t *testing.T) {
+	const processors, rolledBackCard, lateCards = fabric.MemberSet(0b11), fabric.Member(2), fabric.MemberSet(0b111000)
+	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
+		c, active, _ := startElectedChassis(s)
+		c.maximumLatency = time.Millisecond
+		for c.Violation == nil && active.process.observed.phase != consensus.PhaseStaging {
+			c.RunFor(100 * time.Microsecond)
+		}
+		heal := c.isolate(processors.With(rolledBackCard))
+		c.RunFor(30 * time.Millisecond)
+		heal()
+
+		heal = c.isolate(processors)
+		restart := c.rollBackDisk(c.slots[rolledBackCard])
+		pauseDuration := []time.Duration{0, 2 * consensus.HeartbeatTimeout}[s.IntN(2)]
+		for _, slot := range c.slots {
+			c.Schedule(pauseDuration, c.pauseProcess(slot))
+		}
+		restart()
+		c.RunFor(pauseDuration + 2*redialDelay)
+		heal()
+
+		c.isolate(processors | lateCards)
+		c.RunFor(consensus.HeartbeatTimeout)
+	}, "commit outcome unknown")
+}

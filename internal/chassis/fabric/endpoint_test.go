@@ -1,0 +1,157 @@
+package fabric
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"nsfr/internal/config"
+	"nsfr/internal/testutil"
+)
+
+func newChassis() config.Chassis {
+	address := testutil.DrawAddress()
+	return config.Chassis{CardCount: 2, Fabric: netip.AddrPortFrom(address, 17200)}
+}
+
+func newCredentials(t *testing.T) Credentials {
+	t.Helper()
+	credentials, err := GenerateCredentials()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return credentials
+}
+
+// writeSenderName is a Handler that answers with the name of the dialing member.
+func writeSenderName(connection net.Conn, from Member) {
+	defer connection.Close()
+	_, _ = io.WriteString(connection, from.String()) // The reader reports a failure.
+}
+
+func listen(t *testing.T, chassis config.Chassis, self Member, credentials Credentials) *Endpoint {
+	t.Helper()
+	endpoint, err := Listen(chassis, self, credentials)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { endpoint.Close() })
+	endpoint.Handle(ServiceRelay, writeSenderName)
+	return endpoint
+}
+
+// listenWithTLS is what Listen does for an address outside loopback.
+func listenWithTLS(t *testing.T, chassis config.Chassis, self Member, credentials Credentials) *Endpoint {
+	t.Helper()
+	endpoint, err := openEndpoint(chassis, self, credentials, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	endpoint.Handle(ServiceRelay, writeSenderName)
+	t.Cleanup(func() { endpoint.Close() })
+	return endpoint
+}
+
+func expectConnection[T net.Conn](t *testing.T, from *Endpoint, to Member) {
+	t.Helper()
+	connection, err := from.Dial(t.Context(), to, ServiceRelay)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	if _, matches := connection.(T); !matches {
+		t.Errorf("connection is a %T, expected %T", connection, *new(T))
+	}
+	if reply, err := io.ReadAll(connection); err != nil || string(reply) != from.Self().String() {
+		t.Errorf("reply is %q with error %v, expected %q", reply, err, from.Self())
+	}
+}
+
+func TestLoopbackConnectionIsBareTCP(t *testing.T) {
+	chassis, credentials := newChassis(), newCredentials(t)
+	listen(t, chassis, 0, credentials)
+	expectConnection[*net.TCPConn](t, listen(t, chassis, CardMember(1), credentials), 0)
+}
+
+func TestTLSTrustsOnlyTheRoutersCertificate(t *testing.T) {
+	chassis, credentials := newChassis(), newCredentials(t)
+	dialer := listenWithTLS(t, chassis, 0, credentials)
+	listenWithTLS(t, chassis, 1, credentials)
+	expectConnection[*tls.Conn](t, dialer, 1)
+
+	foreign := newCredentials(t)
+	foreign.Token = credentials.Token
+	listenWithTLS(t, chassis, 2, foreign)
+	_, err := dialer.Dial(t.Context(), 2, ServiceRelay)
+	if _, rejected := errors.AsType[*tls.CertificateVerificationError](err); !rejected {
+		t.Errorf("dial to a foreign certificate returned %v", err)
+	}
+}
+
+func TestRefusalNamesItsReason(t *testing.T) {
+	chassis, credentials := newChassis(), newCredentials(t)
+	chassis.FabricPaths = []config.FabricPath{{From: "processor-0", To: "card-1", Via: GetListenAddress(chassis, 1)}}
+	dialer := listen(t, chassis, 0, credentials)
+	listen(t, chassis, 1, credentials)
+	listen(t, chassis, 2, newCredentials(t))
+	for _, test := range []struct {
+		to       Member
+		service  Service
+		expected string
+	}{
+		{1, ServiceConfig, `service "config" is not available on processor-1`},
+		{2, ServiceRelay, "the token does not match"},
+		{3, ServiceRelay, "a connection for card-1 reached processor-1"},
+	} {
+		if _, err := dialer.Dial(t.Context(), test.to, test.service); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("dial to %s returned %v, expected %q", test.to, err, test.expected)
+		}
+	}
+}
+
+func TestVersionMismatchIsReported(t *testing.T) {
+	endpoint := listen(t, newChassis(), 0, newCredentials(t))
+	client, server := net.Pipe()
+	defer client.Close()
+	go endpoint.serveConnection(server)
+	err := exchangeHello(client, hello{Version: ProtocolVersion + 1, Token: endpoint.token, From: 1, Service: ServiceRelay})
+	if mismatch, matches := errors.AsType[*VersionError](err); !matches || mismatch.RemoteVersion != ProtocolVersion {
+		t.Errorf("hello of a newer version returned %v", err)
+	}
+}
+
+func TestDialToUnresponsiveProcessEndsWithContext(t *testing.T) {
+	chassis := newChassis()
+	listener, err := net.Listen("tcp", GetListenAddress(chassis, 1).String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	if _, err := listen(t, chassis, 0, newCredentials(t)).Dial(ctx, 1, ServiceRelay); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("dial returned %v, expected context.DeadlineExceeded", err)
+	}
+}
+
+func FuzzReadHello(f *testing.F) {
+	const token = "SECRET"
+	var seed bytes.Buffer
+	if err := WriteJSONFrame(&seed, frameHello, hello{Version: ProtocolVersion, Token: token, From: 3, Service: ServiceRelay}); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(seed.Bytes())
+	endpoint := &Endpoint{token: token, addresses: make([]netip.AddrPort, 4), handlers: map[Service]Handler{ServiceRelay: writeSenderName}}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, from, err := endpoint.readHello(bytes.NewReader(data)); err == nil && (from == 0 || from > 3) {
+			t.Errorf("accepted a hello from %s", from)
+		}
+	})
+}

@@ -1,0 +1,122 @@
+package fib
+
+import (
+	"sync/atomic"
+
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// lookupGroupSize is the number of lookups that advance together. It exceeds
+	// the number of cache misses that a core can have outstanding.
+	lookupGroupSize   = 32
+	wordsPerCacheLine = 16
+)
+
+// LookupBatch sets entries[i] to the entry of the longest prefix that contains
+// the address of keys[i]. It is fastest for keys of their family's maximum length.
+// It follows the rules of package fastpath.
+//
+// A lookup is a chain of dependent loads, most of which miss the cache in a
+// large table. LookupBatch takes each step for many keys in one loop, so that
+// the processor overlaps their misses.
+func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
+	var values [lookupGroupSize]*uint32
+	for len(keys) > 0 {
+		group := keys[:min(len(keys), lookupGroupSize)]
+		t.preloadPaths(group, false)
+		for index, key := range group {
+			values[index] = t.match(key)
+		}
+		for index := range group {
+			entries[index] = unpackEntry(atomic.LoadUint32(values[index]))
+		}
+		keys, entries = keys[len(group):], entries[len(group):]
+	}
+}
+
+// preloadPaths brings the memory on the paths of prefixes into the cache, level by
+// level: each header, and the word for the prefix or its child. If that slot is
+// vacant and isInserting, it takes the whole node, which will be copied. It returns
+// the address of each prefix's value, or nil if the table lacks that prefix.
+func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (values [lookupGroupSize]*uint32) {
+	// The first count elements describe the descents that continue.
+	var indexes [lookupGroupSize]uint8
+	var offsets [lookupGroupSize]uint32
+	var ranges [lookupGroupSize][]uint32
+	var links [lookupGroupSize]*uint32
+	for index := range prefixes {
+		indexes[index], offsets[index] = uint8(index), t.roots[prefixes[index].Family].Load()
+	}
+	for depth, count := 0, len(prefixes); count > 0; depth++ {
+		linkCount := 0
+		for position, index := range indexes[:count] {
+			slot, current := getPathSlot(prefixes[index], depth), t.arena.getNode(offsets[position])
+			wordIndex, isOccupied := current.findSlot(slot)
+			switch {
+			case isOccupied:
+				ranges[position] = current[wordIndex:][:1]
+			case isInserting:
+				ranges[position] = current[:current.getWordCount()]
+			default:
+				ranges[position] = current[:1]
+			}
+			if isOccupied && slot >= firstChildSlot {
+				indexes[linkCount], links[linkCount] = index, &current[wordIndex]
+				linkCount++
+			} else if isOccupied {
+				values[index] = &current[wordIndex]
+			}
+		}
+		prefetchRanges(ranges[:count])
+		count = linkCount
+		for position, link := range links[:count] {
+			offsets[position] = atomic.LoadUint32(link)
+			ranges[position] = t.arena.getNode(offsets[position])[:headerWordCount]
+		}
+		prefetchRanges(ranges[:count])
+	}
+	return values
+}
+
+// getPathSlot returns the slot at depth that holds prefix, or the child that leads to it.
+func getPathSlot(prefix route.Prefix, depth int) uint {
+	bitCount := int(prefix.Length) - depth*strideBits
+	if bitCount > strideBits {
+		return getChildSlot(prefix, depth)
+	}
+	return (1<<strideBits | getOctet(prefix, depth)) >> uint(strideBits-bitCount)
+}
+
+// applyChanges calls onChange after each change. It first brings the memory that
+// a group of changes will modify into the cache.
+func (t *Table) applyChanges(changes Changes, onChange func(prefix route.Prefix, previous, value uint32)) error {
+	var prefixes [lookupGroupSize]route.Prefix
+	var values [lookupGroupSize]uint32
+	count := 0
+	err := changes.walkValues(func(prefix route.Prefix, value uint32) {
+		prefixes[count], values[count] = prefix, value
+		if count++; count == lookupGroupSize {
+			t.setValues(prefixes[:], values[:], onChange)
+			count = 0
+		}
+	})
+	t.setValues(prefixes[:count], values[:], onChange)
+	return err
+}
+
+// setValues is setValue for a group. A replaced value needs no second descent.
+func (t *Table) setValues(prefixes []route.Prefix, values []uint32, onChange func(prefix route.Prefix, previous, value uint32)) {
+	installed := t.preloadPaths(prefixes, true)
+	for index, prefix := range prefixes {
+		word, value := installed[index], values[index]
+		if word == nil || value == 0 {
+			clear(installed[:]) // An insertion or a removal moves nodes.
+			onChange(prefix, t.setValue(prefix, value), value)
+			continue
+		}
+		previous := atomic.SwapUint32(word, value)
+		t.recordChange(prefix, previous, value)
+		onChange(prefix, previous, value)
+	}
+}

@@ -1,0 +1,57 @@
+package fib
+
+import "nsfr/internal/wire/route"
+
+// tableBuilder collects the values of one node and stores them at once, instead
+// of descending to the node and copying it for each.
+type tableBuilder struct {
+	table *Table
+	// pending is the node being filled, or empty, and base the prefix that it covers.
+	pending  node
+	base     route.Prefix
+	lastSlot uint
+}
+
+// buildTable returns the table that results from changes. They may come in any
+// order, but that of Table.walkValues is the fastest.
+func buildTable(changes Changes) (*Table, error) {
+	builder := tableBuilder{table: newTable()}
+	err := changes.walkValues(builder.add)
+	builder.finishNode()
+	return builder.table, err
+}
+
+func (b *tableBuilder) add(prefix route.Prefix, value uint32) {
+	depth, slot := locatePrefix(prefix)
+	base := truncatePrefix(prefix, uint8(depth*strideBits))
+	if len(b.pending) == 0 || base != b.base || slot <= b.lastSlot || value == 0 {
+		b.finishNode()
+		if value == 0 || b.table.findPath(base, depth, new(nodePath)) != emptyNode {
+			b.table.setValue(prefix, value)
+			return
+		}
+		b.pending, b.base = append(b.pending, make(node, headerWordCount)...), base
+	}
+	b.pending.toggleBit(slot)
+	b.pending, b.lastSlot = append(b.pending, value), slot
+	b.table.recordChange(prefix, 0, value)
+}
+
+func (b *tableBuilder) finishNode() {
+	if len(b.pending) > 0 {
+		b.pending.updateRanks(0)
+		var path nodePath
+		depth := int(b.base.Length / strideBits)
+		b.table.findPath(b.base, depth, &path)
+		b.table.linkNode(b.base, depth, &path, b.table.arena.storeNode(b.pending))
+		b.pending = b.pending[:0]
+	}
+	b.table.arena.freeRetired() // The table has no reader yet.
+}
+
+func truncatePrefix(prefix route.Prefix, length uint8) route.Prefix {
+	prefix.High &^= ^uint64(0) >> length
+	prefix.Low &^= ^uint64(0) >> (max(length, 64) - 64)
+	prefix.Length = length
+	return prefix
+}

@@ -1,0 +1,88 @@
+package fib
+
+import (
+	"encoding/json"
+	"maps"
+	"net/netip"
+	"time"
+
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/route"
+)
+
+// Directory gives the IDs in a table their meaning and holds what a new
+// processor must know about each neighbor.
+type Directory struct {
+	Ports     map[route.PortID]string     `json:"ports"`
+	Neighbors map[route.SourceID]Neighbor `json:"neighbors"`
+}
+
+func (d Directory) clone() Directory {
+	neighbors := make(map[route.SourceID]Neighbor, len(d.Neighbors))
+	maps.Copy(neighbors, d.Neighbors)
+	return Directory{Ports: maps.Clone(d.Ports), Neighbors: neighbors}
+}
+
+// Neighbor is the replicated state of one BGP neighbor.
+type Neighbor struct {
+	Address  netip.Addr                        `json:"address"`
+	Families [route.FamilyCount]NeighborFamily `json:"families"`
+}
+
+// NeighborFamily is the replicated state of one address family of a session.
+type NeighborFamily struct {
+	// Up is set while the session is Established or Restarting. The neighbor
+	// then owes the next processor an End-of-RIB marker.
+	Up bool `json:"up,omitempty"`
+	// StaleDeadline is set while the neighbor restarts. It bounds all of the
+	// neighbor's routes or, once HasStaleMarks is set, those with Entry.Stale.
+	StaleDeadline Deadline `json:"stale_deadline,omitzero"`
+	HasStaleMarks bool     `json:"has_stale_marks,omitempty"`
+	// RecoveryDeadline is set from the loss of a processor until a later one
+	// has swept this neighbor. It bounds all of the neighbor's routes.
+	RecoveryDeadline Deadline `json:"recovery_deadline,omitzero"`
+}
+
+// GetNextDeadline returns the earlier deadline, or the zero time if none runs.
+func (f NeighborFamily) GetNextDeadline() time.Time {
+	return wait.GetEarlierDeadline(f.StaleDeadline.Time, f.RecoveryDeadline.Time)
+}
+
+// keepEarlierDeadlines returns n with no deadline later than in previous.
+func (n Neighbor) keepEarlierDeadlines(previous Neighbor) Neighbor {
+	if n.Address == previous.Address {
+		for family := range n.Families {
+			n.Families[family].StaleDeadline.limitTo(previous.Families[family].StaleDeadline)
+			n.Families[family].RecoveryDeadline.limitTo(previous.Families[family].RecoveryDeadline)
+		}
+	}
+	return n
+}
+
+// Deadline is a point on the monotonic clock. The zero value means none. It is
+// encoded as the nanoseconds that remain, so a step of the wall clock has no
+// effect on it.
+type Deadline struct{ time.Time }
+
+func (d *Deadline) limitTo(limit Deadline) {
+	if !d.IsZero() {
+		d.Time = wait.GetEarlierDeadline(d.Time, limit.Time)
+	}
+}
+
+func (d Deadline) hasExpired(now time.Time) bool {
+	return !d.IsZero() && !now.Before(d.Time)
+}
+
+// MarshalJSON implements json.Marshaler.
+func (d Deadline) MarshalJSON() ([]byte, error) {
+	return json.Marshal(time.Until(d.Time))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (d *Deadline) UnmarshalJSON(data []byte) error {
+	var remaining time.Duration
+	err := json.Unmarshal(data, &remaining)
+	d.Time = time.Now().Add(remaining)
+	return err
+}

@@ -1,0 +1,78 @@
+package fib
+
+import (
+	"time"
+
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/route"
+)
+
+// StartRecoveryDeadlines gives deadline to every neighbor and family that has
+// no recovery deadline. A card calls it when it loses its processor.
+func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.expiryLog.dropOldRecords()
+	for source, neighbor := range r.directory.Neighbors {
+		for family, state := range neighbor.Families {
+			if state.RecoveryDeadline.IsZero() {
+				neighbor.Families[family].RecoveryDeadline = Deadline{deadline}
+			}
+		}
+		r.directory.Neighbors[source] = neighbor
+	}
+}
+
+// GetNextDeadline returns the earliest deadline, or the zero time if none runs.
+func (r *Replica) GetNextDeadline() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var next time.Time
+	for _, neighbor := range r.directory.Neighbors {
+		for _, state := range neighbor.Families {
+			next = wait.GetEarlierDeadline(next, state.GetNextDeadline())
+		}
+	}
+	return next
+}
+
+// Expire removes the routes whose deadline is at or before now, clears those
+// deadlines and returns the number of removed routes.
+func (r *Replica) Expire(now time.Time) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	count := 0
+	for _, family := range route.Families {
+		count += r.expireFamily(family, now)
+	}
+	r.expiredCount += uint64(count)
+	return count
+}
+
+func (r *Replica) expireFamily(family route.Family, now time.Time) (count int) {
+	removeStale, removeAll := map[route.SourceID]bool{}, map[route.SourceID]bool{}
+	for source, neighbor := range r.directory.Neighbors {
+		switch state := &neighbor.Families[family]; {
+		case state.RecoveryDeadline.hasExpired(now):
+			removeAll[source], *state = true, NeighborFamily{}
+		case state.StaleDeadline.hasExpired(now):
+			removeStale[source], removeAll[source] = true, !state.HasStaleMarks
+			state.StaleDeadline, state.HasStaleMarks = Deadline{}, false
+		}
+		r.directory.Neighbors[source] = neighbor
+	}
+	if len(removeStale)+len(removeAll) == 0 {
+		return 0
+	}
+	var removals Changes
+	r.table.walkValues(family, func(prefix route.Prefix, value uint32) {
+		if entry := unpackEntry(value); removeAll[entry.Source] || entry.Stale && removeStale[entry.Source] {
+			removals = removals.appendValue(prefix, 0)
+			count++
+		}
+	})
+	// At a recovery deadline, the neighbors' own timers remove the routes.
+	needsWithdrawal := func(removed route.Entry) bool { return removeStale[removed.Source] }
+	_ = r.applyChanges(removals, needsWithdrawal) // Prefixes that come from the table are well formed.
+	return count
+}

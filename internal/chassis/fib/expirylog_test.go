@@ -1,0 +1,62 @@
+package fib
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"nsfr/internal/wire/route"
+)
+
+func assertExpired(t *testing.T, replica *Replica, prefixes ...route.Prefix) {
+	t.Helper()
+	var expected Changes
+	for _, prefix := range prefixes {
+		expected = expected.Append(route.Change{Prefix: prefix})
+	}
+	if actual := replica.TakeSnapshot().Expired; !bytes.Equal(actual, expected) {
+		t.Fatalf("Snapshot.Expired is %x, expected the removals of %v", actual, prefixes)
+	}
+}
+
+// runAfterSweep removes lostPrefix with a stale mark, and resentPrefix without one.
+func runAfterSweep(t *testing.T, test func(*testing.T, *Replica)) {
+	synctest.Test(t, func(t *testing.T) {
+		replica, _ := newFilledReplica(t)
+		staleEntry := neighborEntry
+		staleEntry.Stale = true
+		applyChanges(t, replica, route.Change{Prefix: lostPrefix, Entry: staleEntry})
+		applyChanges(t, replica, route.Change{Prefix: lostPrefix}, route.Change{Prefix: resentPrefix})
+		assertExpired(t, replica, lostPrefix)
+		test(t, replica)
+	})
+}
+
+func TestExpiryLogOmitsReturnedPrefix(t *testing.T) {
+	runAfterSweep(t, func(t *testing.T, replica *Replica) {
+		applyChanges(t, replica, route.Change{Prefix: lostPrefix, Entry: neighborEntry})
+		assertExpired(t, replica)
+	})
+}
+
+func TestExpiryLogAgesOnlyWithProcessor(t *testing.T) {
+	runAfterSweep(t, func(t *testing.T, replica *Replica) {
+		for range 2 {
+			replica.StartRecoveryDeadlines(time.Now().Add(time.Hour))
+			time.Sleep(2 * expiryLogRetention)
+			assertExpired(t, replica, lostPrefix)
+			replica.Rebase(Position{}, replica.GetDirectory())
+		}
+		time.Sleep(2 * expiryLogRetention)
+		replica.StartRecoveryDeadlines(time.Now().Add(time.Hour))
+		assertExpired(t, replica)
+	})
+}
+
+func TestExpiryLogOmitsRecoveryDeadline(t *testing.T) {
+	replica, _ := newFilledReplica(t)
+	replica.StartRecoveryDeadlines(time.Now())
+	replica.Expire(time.Now())
+	assertExpired(t, replica)
+}

@@ -1,0 +1,218 @@
+package fib
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/rcu"
+	"nsfr/internal/wire/route"
+)
+
+// maxRetiredCount bounds the replaced nodes that a descheduled lookup keeps in memory.
+const maxRetiredCount = 1024
+
+// Position identifies a batch. Each epoch numbers its batches from 1.
+type Position struct {
+	Epoch    fabric.Epoch `json:"epoch"`
+	Sequence uint64       `json:"sequence"`
+}
+
+// Compare orders positions by epoch, then by sequence.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(p.Epoch.Compare(other.Epoch), cmp.Compare(p.Sequence, other.Sequence))
+}
+
+// GetNext returns the position of the batch that follows p in its epoch.
+func (p Position) GetNext() Position {
+	return Position{Epoch: p.Epoch, Sequence: p.Sequence + 1}
+}
+
+// Batch is one step of the update stream. Its parts apply in field order.
+type Batch struct {
+	// Ports replaces the directory's port names, unless it is nil.
+	Ports    map[route.PortID]string `json:"ports,omitzero"`
+	Neighbor *NeighborUpdate         `json:"neighbor,omitempty"`
+	Routes   Changes                 `json:"-"`
+}
+
+// NeighborUpdate replaces the directory entry of Source. A State without an
+// address removes the entry.
+type NeighborUpdate struct {
+	Source route.SourceID `json:"source"`
+	State  Neighbor       `json:"state"`
+}
+
+// Status summarizes a replica.
+type Status struct {
+	Position    Position               `json:"position"`
+	Digest      uint64                 `json:"digest"`
+	RouteCounts [route.FamilyCount]int `json:"route_counts"`
+	// ChangeCount counts the prefixes that were added, removed or moved to
+	// another port or source.
+	ChangeCount uint64 `json:"change_count"`
+	// ExpiredCount counts the routes that Expire removed.
+	ExpiredCount uint64 `json:"expired_count"`
+}
+
+// Replica is a table with its directory and stream position. It is safe for
+// concurrent use.
+type Replica struct {
+	// mutex serializes updates and whole-table reads. Forwarding never takes it.
+	mutex sync.Mutex
+	// published holds table for forwarding.
+	published rcu.Pointer[Table]
+
+	table        *Table
+	directory    Directory
+	position     Position
+	changeCount  uint64
+	expiredCount uint64
+	expiryLog    expiryLog
+}
+
+// NewReplica returns an empty replica at the zero position.
+func NewReplica() *Replica {
+	r := &Replica{directory: Directory{}.clone()}
+	r.replaceTable(newTable())
+	return r
+}
+
+// AcquireTable returns the table for the lookups of one packet batch. It never
+// waits. Only one goroutine at a time may hold the table, and only briefly.
+func (r *Replica) AcquireTable() *Table { return r.published.Acquire() }
+
+// ReleaseTable ends the access that AcquireTable began.
+func (r *Replica) ReleaseTable() { r.published.Release() }
+
+// LookupPrefix returns the longest route that covers all of prefix.
+func (r *Replica) LookupPrefix(prefix netip.Prefix) (match route.Change, found bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for length := prefix.Bits(); length >= 0; length-- {
+		candidate := route.PrefixFrom(netip.PrefixFrom(prefix.Addr(), length))
+		if entry := r.table.Get(candidate); entry != (route.Entry{}) {
+			return route.Change{Prefix: candidate, Entry: entry}, true
+		}
+	}
+	return route.Change{}, false
+}
+
+// GetStatus returns the current summary.
+func (r *Replica) GetStatus() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return Status{
+		Position:     r.position,
+		Digest:       r.table.digest,
+		RouteCounts:  r.table.counts,
+		ChangeCount:  r.changeCount,
+		ExpiredCount: r.expiredCount,
+	}
+}
+
+// GetDirectory returns a copy of the directory.
+func (r *Replica) GetDirectory() Directory {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.directory.clone()
+}
+
+// Restore replaces the replica's state with snapshot. Forwarding uses the old
+// table until the new one is complete. On error nothing changes.
+func (r *Replica) Restore(snapshot Snapshot) error {
+	table, err := buildTable(snapshot.Routes)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.replaceTable(table)
+	r.rebase(snapshot.Position, snapshot.Directory)
+	return nil
+}
+
+// Rebase is Restore for a replica that already holds the right routes.
+func (r *Replica) Rebase(position Position, directory Directory) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rebase(position, directory)
+}
+
+func (r *Replica) rebase(position Position, directory Directory) {
+	directory = directory.clone()
+	for source, neighbor := range directory.Neighbors {
+		directory.Neighbors[source] = neighbor.keepEarlierDeadlines(r.directory.Neighbors[source])
+	}
+	r.position, r.directory = position, directory
+	r.expiryLog.restartRetention()
+}
+
+// Apply applies the batch at position, which must be the next one. After an
+// error the replica needs a Restore.
+func (r *Replica) Apply(position Position, batch Batch) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if expected := r.position.GetNext(); position != expected {
+		return fmt.Errorf("FIB batch has position %v, expected %v", position, expected)
+	}
+	if batch.Ports != nil {
+		r.directory.Ports = batch.Ports
+	}
+	if batch.Neighbor != nil {
+		r.updateNeighbor(*batch.Neighbor)
+	}
+	r.expiryLog.dropOldRecords()
+	if err := r.applyChanges(batch.Routes, func(removed route.Entry) bool { return removed.Stale }); err != nil {
+		return err
+	}
+	r.position = position
+	return nil
+}
+
+func (r *Replica) updateNeighbor(update NeighborUpdate) {
+	if !update.State.Address.IsValid() {
+		delete(r.directory.Neighbors, update.Source)
+		return
+	}
+	r.directory.Neighbors[update.Source] = update.State.keepEarlierDeadlines(r.directory.Neighbors[update.Source])
+}
+
+// applyChanges logs each removal of an entry for which isExpired is true.
+func (r *Replica) applyChanges(changes Changes, isExpired func(route.Entry) bool) error {
+	var expired Changes
+	err := r.table.applyChanges(changes, func(prefix route.Prefix, previous, value uint32) {
+		if value == 0 && isExpired(unpackEntry(previous)) {
+			expired = expired.appendValue(prefix, 0)
+		}
+		if (previous^value)&sourceAndPortMask != 0 {
+			r.changeCount++
+		}
+		if len(r.table.arena.retired) > 0 {
+			r.reclaimNodes()
+		}
+	})
+	r.expiryLog.addRemovals(expired)
+	if r.table.arena.isFragmented() {
+		r.replaceTable(r.table.compact())
+	}
+	return err
+}
+
+// reclaimNodes frees the replaced nodes unless a lookup is in progress. It waits
+// for that lookup only at maxRetiredCount.
+func (r *Replica) reclaimNodes() {
+	if len(r.table.arena.retired) >= maxRetiredCount {
+		r.published.Synchronize()
+	} else if !r.published.IsQuiescent() {
+		return
+	}
+	r.table.arena.freeRetired()
+}
+
+func (r *Replica) replaceTable(table *Table) {
+	r.table = table
+	r.published.Replace(table)
+}

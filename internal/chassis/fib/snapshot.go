@@ -1,0 +1,131 @@
+package fib
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"golang.org/x/sys/unix"
+
+	"nsfr/internal/wire/route"
+)
+
+const (
+	snapshotVersion = 1
+	// maxSnapshotSize allows about 100 million IPv4 routes.
+	maxSnapshotSize    = 1 << 30
+	snapshotHeaderSize = 12
+)
+
+// Snapshot is the whole state of a replica at one position.
+//
+// Its encoding is three big-endian 32-bit numbers (version, metadata size,
+// routes size), the metadata as JSON, and Routes.
+type Snapshot struct {
+	Position  Position  `json:"position"`
+	Directory Directory `json:"directory"`
+	Routes    Changes   `json:"-"`
+	// Expired holds the removals of expired routes that neighbors may still hold.
+	// None of their prefixes is in Routes.
+	Expired Changes `json:"expired,omitempty"`
+	// RouteCounts is set by CountRoutes.
+	RouteCounts [route.FamilyCount]int `json:"-"`
+}
+
+// CountRoutes validates Routes and Expired, and sets RouteCounts.
+func (s *Snapshot) CountRoutes() error {
+	clear(s.RouteCounts[:])
+	return errors.Join(
+		s.Routes.walkValues(func(prefix route.Prefix, _ uint32) { s.RouteCounts[prefix.Family]++ }),
+		s.Expired.walkValues(func(route.Prefix, uint32) {}))
+}
+
+// TakeSnapshot copies the whole replica. It delays updates but not forwarding.
+func (r *Replica) TakeSnapshot() Snapshot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.encodeSnapshot(make([]byte, r.getRoutesSize()))
+}
+
+// WriteSnapshot writes a snapshot to writer, which may block.
+func (r *Replica) WriteSnapshot(writer io.Writer) error {
+	return r.BorrowSnapshot(func(snapshot Snapshot) error {
+		_, err := snapshot.WriteTo(writer)
+		return err
+	})
+}
+
+// BorrowSnapshot calls use, with no lock held, on a snapshot whose routes are
+// valid until use returns. They are outside the Go heap, where they would start
+// a collection and then stay resident, nearly doubling the memory of a card.
+func (r *Replica) BorrowSnapshot(use func(Snapshot) error) error {
+	r.mutex.Lock()
+	buffer, err := unix.Mmap(-1, 0, max(r.getRoutesSize(), 1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		r.mutex.Unlock()
+		return fmt.Errorf("allocate FIB snapshot: %w", err)
+	}
+	snapshot := r.encodeSnapshot(buffer)
+	r.mutex.Unlock()
+	err = use(snapshot)
+	return errors.Join(err, unix.Munmap(buffer))
+}
+
+func (r *Replica) getRoutesSize() int {
+	return r.table.counts[route.IPv4]*ipv4ChangeSize + r.table.counts[route.IPv6]*ipv6ChangeSize
+}
+
+// encodeSnapshot returns a snapshot whose routes are in buffer. The caller holds mutex.
+func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
+	routes := Changes(buffer[:0])
+	for _, family := range route.Families {
+		r.table.walkValues(family, func(prefix route.Prefix, value uint32) { routes = routes.appendValue(prefix, value) })
+	}
+	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes, Expired: r.expiryLog.listRemovals(r.table)}
+}
+
+// WriteTo implements io.WriterTo.
+func (s Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	metadata, err := json.Marshal(s)
+	if err != nil {
+		return 0, fmt.Errorf("encode FIB snapshot: %w", err)
+	}
+	header := binary.BigEndian.AppendUint32(nil, snapshotVersion)
+	header = binary.BigEndian.AppendUint32(header, uint32(len(metadata)))
+	header = binary.BigEndian.AppendUint32(header, uint32(len(s.Routes)))
+	buffers := net.Buffers{header, metadata, s.Routes}
+	return buffers.WriteTo(writer)
+}
+
+// ReadSnapshot reads exactly one snapshot from reader.
+func ReadSnapshot(reader io.Reader) (Snapshot, error) {
+	var header [snapshotHeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return Snapshot{}, fmt.Errorf("read FIB snapshot header: %w", err)
+	}
+	if version := binary.BigEndian.Uint32(header[:]); version != snapshotVersion {
+		return Snapshot{}, fmt.Errorf("FIB snapshot has version %d, expected %d", version, snapshotVersion)
+	}
+	metadataSize := int64(binary.BigEndian.Uint32(header[4:]))
+	size := metadataSize + int64(binary.BigEndian.Uint32(header[8:]))
+	if size > maxSnapshotSize {
+		return Snapshot{}, fmt.Errorf("FIB snapshot has %d bytes, the limit is %d", size, maxSnapshotSize)
+	}
+	// Deadlines are relative, so reading the routes first would postpone them.
+	var snapshot Snapshot
+	metadata := make([]byte, metadataSize)
+	if _, err := io.ReadFull(reader, metadata); err != nil {
+		return Snapshot{}, fmt.Errorf("read FIB snapshot metadata of %d bytes: %w", metadataSize, err)
+	}
+	if err := json.Unmarshal(metadata, &snapshot); err != nil {
+		return Snapshot{}, fmt.Errorf("decode FIB snapshot metadata: %w", err)
+	}
+	snapshot.Routes = make(Changes, size-metadataSize)
+	if _, err := io.ReadFull(reader, snapshot.Routes); err != nil {
+		return Snapshot{}, fmt.Errorf("read FIB snapshot of %d bytes: %w", size, err)
+	}
+	return snapshot, nil
+}

@@ -1,0 +1,115 @@
+package redundancy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/heartbeat"
+)
+
+// Every error of Commit and Switchover matches one of these with errors.Is.
+var (
+	// ErrNotActive means that nothing happened, and that the request belongs on
+	// the other processor or after the election in progress.
+	ErrNotActive = errors.New("this processor is not active")
+	// ErrRefused means that this attempt had no effect and never will.
+	ErrRefused = errors.New("refused")
+	// ErrOutcomeUnknown means that the request may have taken effect. A commit
+	// can be retried safely with the same request ID.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+)
+
+// Options configure a Node.
+type Options struct {
+	// Endpoint identifies the process. The node handles ServiceRedundancy,
+	// ServiceConfig and ServiceCheckpoint on it, and does not close it.
+	Endpoint       *fabric.Endpoint
+	StateDirectory string
+	Logger         *slog.Logger
+	// OnView, if set, receives every change of the View, in order. It returns
+	// before the node votes for a new epoch, so a card fences the previous epoch
+	// in it. It runs under the node's lock: it must not block or call the node.
+	OnView func(View)
+	// HeartbeatSender, if set, writes to the links that have no TLS.
+	HeartbeatSender *heartbeat.Sender
+
+	// The remaining fields apply to processors only.
+
+	// StartupConfig becomes revision 1 if the router has no committed config.
+	StartupConfig []byte
+	// OnConfig, if set, receives committed configs in order, from one goroutine.
+	// On the active processor it returns before Commit does, and before RunActive
+	// starts with that config. On the standby it may skip revisions.
+	OnConfig func(configstore.Config)
+	// RunActive does the work of the active processor for one epoch. Its context
+	// is canceled when the processor resigns or loses its lease. Calls never
+	// overlap. If it returns before the cancellation, Node.Run fails.
+	RunActive func(ctx context.Context, term Term) error
+}
+
+// View is what one process knows about the router.
+type View = consensus.View
+
+// Term describes the start of an epoch to the processor that won it.
+type Term struct {
+	Switchover
+	Config configstore.Config
+}
+
+// Switchover records one election. Epoch.Holder() won it.
+type Switchover struct {
+	Epoch fabric.Epoch `json:"epoch"`
+	Time  time.Time    `json:"time"`
+	// Cause says how the previous epoch ended: a consensus.Cause as text.
+	Cause string `json:"cause"`
+}
+
+// Checkpoint is the state that the active processor replicates asynchronously.
+type Checkpoint struct {
+	Epoch    fabric.Epoch `json:"epoch"`
+	Sequence uint64       `json:"sequence"`
+	Data     []byte       `json:"data"`
+}
+
+// Status is a local snapshot for operators. It involves no other process.
+type Status struct {
+	View
+	Self fabric.Member
+	// Role is "learning", "standby", "candidate" or "active" on a processor, and
+	// "learning" or "voter" on a card.
+	Role string
+	// Members has one element for each process, including this one.
+	Members []MemberStatus
+	// StandbyReady reports whether the standby could take over and commits are
+	// accepted. If not, StandbyReason says why.
+	StandbyReady  bool
+	StandbyReason string
+	// ConfigRevision is the latest revision known here to be committed.
+	ConfigRevision uint64
+	// Confirmation is not nil while that revision awaits confirmation.
+	Confirmation *configstore.Confirmation
+	// CheckpointSequence is the sequence of the latest checkpoint on this
+	// processor. CheckpointLag is how far the standby is behind the active
+	// processor, and is 0 on the standby.
+	CheckpointSequence uint64
+	CheckpointLag      uint64
+	// Switchovers lists the latest elections, oldest first.
+	Switchovers []Switchover
+}
+
+// MemberStatus is the last state that one process reported.
+type MemberStatus struct {
+	Member    fabric.Member
+	Reachable bool
+	// Role is as in Status, or "unreachable".
+	Role           string
+	Epoch          fabric.Epoch
+	ConfigRevision uint64
+	// DiskFailed is set while the process cannot write its votes.
+	DiskFailed bool
+}

@@ -1,0 +1,192 @@
+package redundancy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/platform/failpoint"
+)
+
+// readPoint is a linearizable observation of the active processor.
+type readPoint struct {
+	term     *activeTerm
+	snapshot configstore.Snapshot
+	// standbyError is nil if the standby is ready.
+	standbyError error
+}
+
+// read confirms with a majority that this processor is still active, and waits
+// for isSettled, which runs under the mutex. Every error matches ErrNotActive.
+func (n *Node) read(ctx context.Context, isSettled func(consensus.Round) bool) (readPoint, error) {
+	var round consensus.Round
+	n.update(func() { round = n.machine.StartRound() })
+	var point readPoint
+	var storeError error
+	err := n.waitUntil(ctx, func() bool {
+		if n.machine.GetState().Role != consensus.RoleActive {
+			return true
+		}
+		if !n.machine.IsConfirmed(round) || !isSettled(round) {
+			return false
+		}
+		point.term, point.standbyError = n.term, n.machine.CheckStandby()
+		point.snapshot, storeError = n.store.Get(n.machine.GetCommitted().Snapshot)
+		return true
+	})
+	if err = errors.Join(err, storeError); err != nil {
+		return point, fmt.Errorf("%w: cannot confirm its epoch: %w", ErrNotActive, err)
+	}
+	if point.term == nil {
+		return point, ErrNotActive
+	}
+	return point, nil
+}
+
+func (n *Node) readSnapshot(ctx context.Context) (configstore.Snapshot, error) {
+	point, err := n.read(ctx, func(consensus.Round) bool { return true })
+	return point.snapshot, err
+}
+
+// runExclusive calls change with no other change in progress, so that the
+// snapshot of its readPoint stays the committed one while the term lasts.
+func (n *Node) runExclusive(ctx context.Context, change func(readPoint) error) error {
+	select {
+	case n.commitSemaphore <- struct{}{}:
+		defer func() { <-n.commitSemaphore }()
+	case <-ctx.Done():
+		return refuse(fmt.Errorf("%w: %w", consensus.ErrCommitInProgress, context.Cause(ctx)))
+	}
+	point, err := n.read(ctx, func(round consensus.Round) bool {
+		return n.machine.GetProposal().Phase != consensus.PhasePublished && n.machine.IsOtherProcessorCurrent(round)
+	})
+	if err != nil {
+		return err
+	}
+	return change(point)
+}
+
+func refuse(reason error) error { return fmt.Errorf("%w: %w", ErrRefused, reason) }
+
+// ReadConfig returns the committed config. It is linearizable with Commit.
+func (n *Node) ReadConfig(ctx context.Context) (configstore.Config, error) {
+	snapshot, err := n.readSnapshot(ctx)
+	if err != nil {
+		return configstore.Config{}, err
+	}
+	return n.store.ReadConfig(snapshot.GetLatest())
+}
+
+// GetRevision returns a committed revision, or configstore.ErrUnknownRevision.
+func (n *Node) GetRevision(ctx context.Context, revision uint64) (configstore.Config, error) {
+	snapshot, err := n.readSnapshot(ctx)
+	if err != nil {
+		return configstore.Config{}, err
+	}
+	entry, err := snapshot.FindRetained(revision)
+	if err != nil {
+		return configstore.Config{}, err
+	}
+	return n.store.ReadConfig(entry)
+}
+
+// GetHistory returns the latest committed revisions, oldest first.
+func (n *Node) GetHistory(ctx context.Context) ([]configstore.Entry, error) {
+	snapshot, err := n.readSnapshot(ctx)
+	return slices.Clone(snapshot.History), err
+}
+
+// Commit returns nil once both processors have fsynced the config, a majority
+// has fsynced its version, and OnConfig has returned. The caller validates the text.
+func (n *Node) Commit(ctx context.Context, request configstore.Request) (configstore.Result, error) {
+	var result configstore.Result
+	err := n.runExclusive(ctx, func(point readPoint) (err error) {
+		var next configstore.Snapshot
+		next, result, err = point.snapshot.Apply(request, time.Now())
+		switch {
+		case err != nil:
+			return refuse(err)
+		case failpoint.IsEnabled("acknowledge-before-standby"):
+			return nil
+		case point.standbyError != nil && result.Duplicate:
+			// Refusing would claim that the request has had no effect.
+			return fmt.Errorf("%w: revision %d cannot be acknowledged: %w", ErrOutcomeUnknown, result.Revision, point.standbyError)
+		case point.standbyError != nil:
+			return refuse(point.standbyError)
+		case result.Duplicate || result.Unchanged:
+			return n.waitForDelivery(ctx, result.Revision)
+		}
+		return n.commitSnapshot(ctx, point.term, next, request.Text)
+	})
+	if err != nil {
+		return configstore.Result{}, err
+	}
+	return result, nil
+}
+
+func (n *Node) commitSnapshot(ctx context.Context, term *activeTerm, snapshot configstore.Snapshot, text []byte) error {
+	failpoint.CrashIfEnabled("commit-before-store")
+	id, err := n.store.Put(snapshot, func(configstore.Hash) ([]byte, error) { return text, nil })
+	if err != nil {
+		return refuse(err)
+	}
+	failpoint.CrashIfEnabled("commit-after-store")
+	if err := n.replicate(ctx, term, id, n.machine.Propose); err != nil {
+		if errors.Is(err, ErrRefused) {
+			n.store.Remove(id)
+			n.update(func() { n.machine.SetSnapshots(n.store.List()) })
+		}
+		return err
+	}
+	n.logger.Info("config committed", "revision", id.Revision, "request_id", snapshot.GetLatest().RequestID)
+	failpoint.CrashIfEnabled("commit-before-acknowledge")
+	return n.waitForDelivery(ctx, id.Revision)
+}
+
+// replicate proposes the stored snapshot id and waits for the outcome.
+func (n *Node) replicate(ctx context.Context, term *activeTerm, id configstore.SnapshotID, propose func(configstore.SnapshotID) error) error {
+	err := consensus.ErrEpochEnded
+	n.update(func() {
+		n.machine.SetSnapshots(n.store.List())
+		if n.term == term {
+			err = propose(id)
+		}
+	})
+	if err != nil {
+		return refuse(err)
+	}
+	waitWhile := func(phase consensus.Phase) error {
+		return n.waitUntil(ctx, func() bool { return term.proposal.Phase != phase })
+	}
+	if err = waitWhile(consensus.PhaseStaging); err == nil {
+		failpoint.CrashIfEnabled("commit-after-publish")
+		err = waitWhile(consensus.PhasePublished)
+	}
+	var proposal consensus.Proposal
+	n.update(func() {
+		if proposal = term.proposal; n.term == term {
+			n.machine.RejectProposal(err) // It is still staging only if the wait failed.
+			proposal = n.machine.GetProposal()
+		}
+	})
+	switch proposal.Phase {
+	case consensus.PhaseCommitted:
+		return nil
+	case consensus.PhaseRejected:
+		return refuse(proposal.Reason)
+	default:
+		return fmt.Errorf("%w: revision %d: %w", ErrOutcomeUnknown, id.Revision, cmp.Or(proposal.Reason, err))
+	}
+}
+
+func (n *Node) waitForDelivery(ctx context.Context, revision uint64) error {
+	if err := n.waitUntil(ctx, func() bool { return n.deliveredID.Revision >= revision }); err != nil {
+		return fmt.Errorf("%w: revision %d is not applied yet: %w", ErrOutcomeUnknown, revision, err)
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package redundancy
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/platform/heartbeat"
+)
+
+// HeartbeatTimers configure Options.HeartbeatSender. A repeated message keeps a
+// connection open, but is as old as its original in every quorum.
+var HeartbeatTimers = heartbeat.Timers{Interval: 2*consensus.HeartbeatInterval + 100*time.Millisecond, MaxAge: 5 * time.Second}
+
+// startWriter writes to connection until ctx is done. send never blocks: a frame
+// replaces an unsent predecessor. It is called under the node's mutex only.
+func (n *Node) startWriter(ctx context.Context, connection net.Conn) (send func(frame []byte), err error) {
+	if tcp, isPlaintext := connection.(*net.TCPConn); isPlaintext && n.options.HeartbeatSender != nil {
+		stream, err := n.options.HeartbeatSender.Open(tcp)
+		if err != nil {
+			return nil, err
+		}
+		n.tasks.Go(func() {
+			defer stream.Close()
+			<-ctx.Done()
+		})
+		return stream.Send, nil
+	}
+	mailbox := make(chan []byte, 1)
+	n.tasks.Go(func() { writeFrames(ctx, connection, mailbox) })
+	return func(frame []byte) {
+		select {
+		case <-mailbox:
+		default:
+		}
+		mailbox <- frame
+	}, nil
+}
+
+// writeFrames leaves the report of a broken connection to the reader.
+func writeFrames(ctx context.Context, connection net.Conn, mailbox <-chan []byte) {
+	for {
+		select {
+		case frame := <-mailbox:
+			if _, err := connection.Write(frame); err != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package redundancy
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/heartbeat"
+	"nsfr/internal/platform/tcp"
+	"nsfr/internal/platform/wait"
+)
+
+const (
+	frameMessage fabric.FrameType = 1
+
+	minimumRedialDelay = 5 * time.Millisecond
+	maximumRedialDelay = 200 * time.Millisecond
+	linkBufferSize     = 1024
+)
+
+// link is the heartbeat connection to one peer.
+type link struct {
+	connection net.Conn
+	close      context.CancelFunc
+	sendFrame  func(frame []byte)
+}
+
+// send is called under the node's mutex only.
+func (l *link) send(message consensus.Message) {
+	var frame bytes.Buffer
+	frame.Grow(heartbeat.MaxFrameSize)
+	_ = fabric.WriteFrame(&frame, frameMessage, consensus.Encode(message)) // A buffer takes any message.
+	l.sendFrame(frame.Bytes())
+}
+
+// hasRecentInput asks the kernel, because the link's reader may be waiting for a CPU.
+func (l *link) hasRecentInput() bool {
+	silence, err := fabric.GetReceiveSilence(l.connection)
+	return err == nil && silence <= HeartbeatTimers.Interval
+}
+
+// startLinks keeps one connection to every other process. The lower member dials.
+func (n *Node) startLinks() {
+	n.handle(fabric.ServiceRedundancy, n.serveLink)
+	for member := n.endpoint.Self() + 1; int(member) < n.endpoint.MemberCount(); member++ {
+		n.tasks.Go(func() { n.dialLink(member) })
+	}
+}
+
+func (n *Node) dialLink(member fabric.Member) {
+	var loggedError string
+	for delay := time.Duration(0); wait.Sleep(n.ctx, delay) == nil; delay = min(max(2*delay, minimumRedialDelay), maximumRedialDelay) {
+		connection, err := n.endpoint.Dial(n.ctx, member, fabric.ServiceRedundancy)
+		if err == nil {
+			n.serveLink(connection, member)
+			delay, loggedError = 0, ""
+			continue
+		}
+		// A peer that is down is routine. One that keeps refusing the hello has
+		// another protocol version or other credentials, which needs an operator.
+		if _, isDown := errors.AsType[net.Error](err); !isDown && delay == maximumRedialDelay && err.Error() != loggedError {
+			loggedError = err.Error()
+			n.logger.Error("fabric handshake failed", "peer", member, "error", err)
+		}
+	}
+}
+
+// serveLink reads from connection until it fails, times out or is replaced.
+func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	defer closeWithContext(ctx, connection)()
+	sendFrame, err := n.startWriter(ctx, connection)
+	if err != nil {
+		n.logger.Debug("fabric connection closed", "peer", member, "error", err)
+		return
+	}
+	current := &link{connection: connection, close: cancel, sendFrame: sendFrame}
+	n.update(func() {
+		n.closeLink(member)
+		n.links[member] = current
+		n.machine.Connect(member)
+	})
+
+	reader, buffer := bufio.NewReaderSize(tcp.WrapRaw(connection), linkBufferSize), make([]byte, linkBufferSize)
+	for ctx.Err() == nil {
+		message, err := readMessage(reader, buffer)
+		n.update(func() {
+			switch {
+			case n.links[member] != current:
+			case err != nil:
+				n.logger.Debug("fabric connection closed", "peer", member, "error", err)
+				n.closeLink(member)
+				n.machine.Disconnect(member)
+			default:
+				n.machine.Receive(member, &message)
+			}
+		})
+	}
+}
+
+// closeLink is called under the mutex only.
+func (n *Node) closeLink(member fabric.Member) {
+	if n.links[member] != nil {
+		n.links[member].close()
+		n.links[member] = nil
+	}
+}
+
+func readMessage(reader io.Reader, buffer []byte) (consensus.Message, error) {
+	frameType, payload, err := fabric.ReadFrame(reader, buffer)
+	if err != nil {
+		return consensus.Message{}, err
+	}
+	if frameType != frameMessage {
+		return consensus.Message{}, fmt.Errorf("received frame type %d, expected %d", frameType, frameMessage)
+	}
+	return consensus.Decode[consensus.Message](payload)
+}

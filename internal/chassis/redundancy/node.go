@@ -1,0 +1,248 @@
+// Package redundancy runs the election and config replication of package
+// consensus on real sockets and disks. Every process of a router has one Node.
+//
+// The node's mutex guards the state machine. Whichever goroutine has an event
+// applies it through Node.update, which never blocks: sockets and disks are
+// served by other goroutines, so a slow fsync delays no heartbeat.
+//
+//	every process  one timer; a reader and a writer for each peer (links.go);
+//	               at most one write of the vote file (votefile.go)
+//	processors     delivery of configs and the active term (processor.go);
+//	               at most one snapshot fetch; the receiver of checkpoints
+//	while active   the checkpoint sender (checkpoint.go); the rollback timer
+//	               and the callers of Commit, one at a time (commit.go)
+package redundancy
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/failpoint"
+)
+
+// DirectoryName is the subdirectory of a state directory that a Node owns.
+const DirectoryName = "redundancy"
+
+// Node is one process's part in elections and commits. It is safe for
+// concurrent use. The config, switchover and checkpoint methods are for
+// processors only.
+type Node struct {
+	options  Options
+	endpoint *fabric.Endpoint
+	logger   *slog.Logger
+	voteFile *voteFile
+	// ctx ends when Run stops, and tasks counts the goroutines that Run awaits.
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+
+	mutex     sync.Mutex
+	machine   *consensus.Machine
+	startTime time.Time
+	timer     *time.Timer // Nil until Run starts.
+	links     []*link     // Indexed by member. Nil without a connection.
+	view      View
+	waiters   map[*waiter]struct{}
+
+	*processorState // Nil on a card.
+}
+
+// waiter is a goroutine that is blocked in waitUntil.
+type waiter struct {
+	condition func() bool
+	satisfied chan struct{} // Closed by Node.advance.
+}
+
+// NewNode loads the durable state. Missing or corrupt state is relearned from
+// the other processes; state of another format version is an error.
+func NewNode(options Options) (*Node, error) {
+	node := &Node{
+		options: options, endpoint: options.Endpoint, logger: options.Logger,
+		links: make([]*link, options.Endpoint.MemberCount()), waiters: map[*waiter]struct{}{},
+	}
+	if node.logger == nil {
+		node.logger = slog.Default()
+	}
+	directory := filepath.Join(options.StateDirectory, DirectoryName)
+	voteFile, record, err := openVoteFile(directory, node.logger)
+	if err != nil {
+		return nil, err
+	}
+	node.voteFile = voteFile
+	node.machine = consensus.New(node.endpoint.Self(), node.endpoint.MemberCount(), rand.Uint64()|1, record)
+	if node.endpoint.Self().IsProcessor() {
+		if err := node.openProcessorState(directory); err != nil {
+			return nil, err
+		}
+	}
+	node.ctx, node.stop = context.WithCancelCause(context.Background())
+	return node, nil
+}
+
+// Run takes part in the router until ctx ends, and then returns nil once every
+// callback has returned. It may be called once.
+func (n *Node) Run(ctx context.Context) error {
+	n.update(func() {
+		n.startTime = time.Now()
+		n.timer = time.AfterFunc(consensus.HeartbeatInterval, func() { n.update(func() {}) })
+		n.startLinks()
+		if n.processorState != nil {
+			n.startProcessor()
+		}
+	})
+	var err error
+	select {
+	case <-ctx.Done():
+	case <-n.ctx.Done():
+		err = context.Cause(n.ctx)
+	}
+	n.update(func() {
+		n.stop(nil)
+		n.timer.Stop()
+	})
+	n.tasks.Wait()
+	return err
+}
+
+// GetView returns the view that OnView received last.
+func (n *Node) GetView() View {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.view
+}
+
+// update runs event under the mutex, then advances the machine if it is running.
+func (n *Node) update(event func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	event()
+	if n.timer != nil && n.ctx.Err() == nil {
+		n.advance()
+	}
+}
+
+func (n *Node) advance() {
+	wasStaging := n.machine.GetProposal().Phase == consensus.PhaseStaging
+	for member := range n.machine.GetOverdue().All() {
+		if n.links[member].hasRecentInput() {
+			n.machine.NoteInput(member)
+		}
+	}
+	now := time.Since(n.startTime)
+	actions := n.machine.Advance(now)
+	if wasStaging && n.machine.GetProposal().Phase == consensus.PhasePublished {
+		failpoint.CrashIfEnabled("commit-after-standby")
+	}
+	n.timer.Reset(actions.Deadline - now)
+
+	// Local fencing comes before any message that reveals the new state.
+	if n.processorState != nil {
+		n.updateTerm()
+	}
+	n.publishView()
+
+	for member := range actions.Close.All() {
+		n.logger.Warn("heartbeat timeout", "peer", member)
+		n.closeLink(member)
+	}
+	n.sendMessages(actions.Messages)
+	if record := actions.Store; record != nil {
+		n.tasks.Go(func() { n.storeRecord(*record) })
+	}
+	if id := actions.Fetch; !id.IsZero() {
+		n.tasks.Go(func() { n.fetchSnapshot(id) })
+	}
+	for waiter := range n.waiters {
+		if waiter.condition() {
+			close(waiter.satisfied)
+			delete(n.waiters, waiter)
+		}
+	}
+}
+
+func (n *Node) sendMessages(envelopes []consensus.Envelope) {
+	for _, envelope := range envelopes {
+		n.links[envelope.To].send(envelope.Message)
+	}
+	if len(envelopes) > 0 && n.options.HeartbeatSender != nil {
+		n.options.HeartbeatSender.Flush()
+	}
+}
+
+func (n *Node) publishView() {
+	previous := n.view
+	if n.view = n.machine.GetView(); n.view == previous {
+		return
+	}
+	if n.options.OnView != nil {
+		n.options.OnView(n.view)
+	}
+	switch {
+	case n.view.ProcessorLive && (!previous.ProcessorLive || previous.Epoch != n.view.Epoch):
+		n.logger.Info("processor is active", "processor", n.view.Epoch.Holder(), "epoch", n.view.Epoch.String())
+	case previous.ProcessorLive && !n.view.ProcessorLive:
+		n.logger.Warn("no processor is active", "epoch", previous.Epoch.String(), "cause", n.machine.GetState().Cause.String())
+	}
+}
+
+func (n *Node) storeRecord(record consensus.Record) {
+	failpoint.CrashIfEnabled("vote-before-store")
+	err := n.voteFile.write(record)
+	failpoint.CrashIfEnabled("vote-after-store")
+	n.update(func() {
+		if err != nil && !n.machine.GetState().DiskFailed {
+			n.logger.Error("not voting until the vote file can be written", "error", err)
+		}
+		n.machine.FinishStore(record, err == nil)
+	})
+}
+
+// waitUntil blocks until condition has held once. condition runs under the
+// mutex after every event, so it may capture a consistent state.
+func (n *Node) waitUntil(ctx context.Context, condition func() bool) error {
+	blocked := &waiter{condition: condition, satisfied: make(chan struct{})}
+	n.update(func() { n.waiters[blocked] = struct{}{} })
+	var err error
+	select {
+	case <-blocked.satisfied:
+		return nil
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-n.ctx.Done():
+		err = context.Cause(n.ctx)
+	}
+	n.update(func() { delete(n.waiters, blocked) })
+	return err
+}
+
+// handle serves each connection of service as a task of Run.
+func (n *Node) handle(service fabric.Service, serve fabric.Handler) {
+	n.endpoint.Handle(service, func(connection net.Conn, from fabric.Member) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		if n.ctx.Err() != nil {
+			connection.Close()
+			return
+		}
+		n.tasks.Go(func() {
+			defer closeWithContext(n.ctx, connection)()
+			serve(connection, from)
+		})
+	})
+}
+
+// closeWithContext closes connection when ctx ends or the result is called.
+func closeWithContext(ctx context.Context, connection net.Conn) func() {
+	stop := context.AfterFunc(ctx, func() { connection.Close() })
+	return func() {
+		stop()
+		connection.Close()
+	}
+}

@@ -1,0 +1,46 @@
+package redundancy
+
+import (
+	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/chassis/fabric"
+)
+
+// GetStatus returns the local status without waiting for a socket or a disk.
+func (n *Node) GetStatus() Status {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	status := Status{View: n.view, Self: n.endpoint.Self(), StandbyReady: true}
+	for member := range fabric.Member(n.endpoint.MemberCount()) {
+		status.Members = append(status.Members, n.getMemberStatus(member))
+	}
+	status.Role = status.Members[status.Self].Role
+	if err := n.machine.CheckStandby(); err != nil {
+		status.StandbyReady, status.StandbyReason = false, err.Error()
+	}
+	if n.processorState == nil {
+		return status
+	}
+	status.ConfigRevision = n.machine.GetCommitted().Snapshot.Revision
+	status.Confirmation = n.getConfirmation()
+	status.Switchovers = n.history.list()
+	status.CheckpointSequence = n.checkpoint.Sequence
+	if n.term != nil && n.term.Epoch == n.checkpoint.Epoch {
+		status.CheckpointLag = n.checkpoint.Sequence - min(n.checkpoint.Sequence, n.term.acknowledgedSequence)
+	}
+	return status
+}
+
+func (n *Node) getMemberStatus(member fabric.Member) MemberStatus {
+	state, reachable := n.machine.GetMemberState(member)
+	status := MemberStatus{
+		Member: member, Reachable: reachable, Role: state.Role.String(),
+		Epoch: state.Epoch, ConfigRevision: state.Version.Snapshot.Revision, DiskFailed: state.DiskFailed,
+	}
+	switch {
+	case !reachable:
+		status.Role = "unreachable"
+	case member.IsProcessor() && state.Role == consensus.RoleVoter:
+		status.Role = "standby"
+	}
+	return status
+}

@@ -1,0 +1,30 @@
+package redundancy
+
+import (
+	"log/slog"
+	"testing"
+
+	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/statefile"
+)
+
+func TestTornWriteKeepsThePreviousVote(t *testing.T) {
+	directory := t.TempDir()
+	reopen := func(expectedCounter uint64) *voteFile {
+		file, record, err := openVoteFile(directory, slog.New(slog.DiscardHandler))
+		if err != nil || record.Epoch.Counter != expectedCounter {
+			t.Fatalf("the vote file has epoch %s with error %v, expected counter %d", record.Epoch, err, expectedCounter)
+		}
+		return file
+	}
+	for counter := range uint64(4) {
+		if err := reopen(counter).write(consensus.Record{Epoch: fabric.Epoch{Counter: counter + 1}}); err != nil {
+			t.Fatal(err)
+		}
+		file := reopen(counter + 1)
+		if err := statefile.Overwrite(file.path, int64(file.nextSlot*voteSlotSize+16), []byte("torn")); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

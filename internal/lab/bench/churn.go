@@ -1,0 +1,139 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"nsfr/internal/platform/wait"
+)
+
+const (
+	// churnPeriodCount periods are reported separately, which shows any growth of latency or memory.
+	churnPeriodCount    = 10
+	maxDrawnChangeCount = 64_000_000
+	// drawnTimeFactor covers periods that end late.
+	drawnTimeFactor = 1.1
+	markerInterval  = 7 * time.Millisecond
+)
+
+// RunChurn applies churn for duration and measures the time from a change at a
+// neighbor until all cards report it. That includes the transfer of the UPDATE
+// and the polling of the cards, so it is an upper bound on the router's latency.
+func RunChurn(ctx context.Context, options Options, duration time.Duration) (*Result, error) {
+	if duration <= 0 {
+		return nil, fmt.Errorf("duration %s is not positive", duration)
+	}
+	return labBenchmark{name: "churn", measure: func(ctx context.Context, bed *testbed) error {
+		// The first marker reserves the others, and opens the connections to the cards.
+		if _, err := bed.measureMarker(ctx); err != nil {
+			return err
+		}
+		bed.router.GetChurner().DrawAhead(int(min(drawnTimeFactor*float64(options.ChangesPerSecond)*duration.Seconds(), maxDrawnChangeCount)))
+		if err := bed.measureChurn(ctx, duration/churnPeriodCount); err != nil {
+			return err
+		}
+		return bed.DumpTables(ctx)
+	}}.run(ctx, options)
+}
+
+// churnProgress counts changes, each of which is one UPDATE.
+type churnProgress struct {
+	// time and appliedCount are read after receivedCount, which can only overstate a backlog.
+	time time.Time
+	// The neighbors have applied appliedCount changes, and the router has read receivedCount.
+	appliedCount, receivedCount float64
+}
+
+func (t *testbed) readChurnProgress(ctx context.Context) (progress churnProgress, err error) {
+	summary, err := t.router.Client.GetBGPSummary(ctx)
+	for _, session := range summary.Neighbors {
+		progress.receivedCount += float64(session.Received.UpdateCount)
+	}
+	progress.time, progress.appliedCount = time.Now(), float64(t.router.GetChurner().GetAppliedCount())
+	return progress, err
+}
+
+// measureChurn adds a run for each period, and the figures of all periods together.
+func (t *testbed) measureChurn(ctx context.Context, period time.Duration) error {
+	usage := t.sampleUsage()
+	first, err := t.readChurnProgress(ctx)
+	if err != nil {
+		return err
+	}
+	t.router.SetChurn(t.options.ChangesPerSecond)
+	defer t.router.SetChurn(0)
+	var last churnProgress
+	var all []float64
+	for range churnPeriodCount {
+		latencies, err := t.measureMarkers(ctx, period)
+		if err == nil {
+			last, err = t.readChurnProgress(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		t.result.addRun(Figures{
+			{"period_median_latency_ms", getQuantile(latencies, 0.5)},
+			{"max_latency_ms", getQuantile(latencies, 1)},
+			{"backlog_change_count", last.appliedCount - first.appliedCount - (last.receivedCount - first.receivedCount)},
+			{"unsent_change_count", float64(getSpeakerTotals(t.router.Speakers).backlogCount)},
+			{"pss_bytes", float64(t.sampleUsage().PSSBytes)},
+		})
+		all = append(all, latencies...)
+	}
+	corrected, seconds := addOmittedLatencies(all), last.time.Sub(first.time).Seconds()
+	t.result.Figures.addAll(Figures{
+		{"median_latency_ms", getQuantile(corrected, 0.5)},
+		{"p99_latency_ms", getQuantile(corrected, 0.99)},
+		{"latency_sample_count", float64(len(all))},
+		{"offered_changes_per_second", (last.appliedCount - first.appliedCount) / seconds},
+		{"changes_per_second", (last.receivedCount - first.receivedCount) / seconds},
+		{"cpu_seconds", t.getNetCPUSeconds(usage, t.sampleUsage())},
+	})
+	return nil
+}
+
+// addOmittedLatencies corrects coordinated omission. No marker is sent while one is
+// late, so it adds the latency that each omitted marker would have had. The result is sorted.
+func addOmittedLatencies(latencies []float64) []float64 {
+	corrected := slices.Sorted(slices.Values(latencies))
+	median := getQuantile(corrected, 0.5)
+	cycle := median + getMilliseconds(markerInterval)
+	for _, latency := range latencies {
+		for omitted := latency - cycle; omitted > median; omitted -= cycle {
+			corrected = append(corrected, omitted)
+		}
+	}
+	slices.Sort(corrected)
+	return corrected
+}
+
+// measureMarkers returns the latencies of one period in milliseconds, in ascending order.
+func (t *testbed) measureMarkers(ctx context.Context, period time.Duration) (latencies []float64, err error) {
+	for start := time.Now(); len(latencies) == 0 || time.Since(start) < period; {
+		latency, err := t.measureMarker(ctx)
+		if err != nil {
+			return nil, err
+		}
+		latencies = append(latencies, getMilliseconds(latency))
+	}
+	slices.Sort(latencies)
+	return latencies, nil
+}
+
+func (t *testbed) measureMarker(ctx context.Context) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, t.options.Timeout)
+	defer cancel()
+	if err := wait.Sleep(ctx, markerInterval); err != nil {
+		return 0, err
+	}
+	marker, found := t.router.GetChurner().ToggleMarker()
+	if !found {
+		return 0, errors.New("the table has too few single-homed prefixes to time changes")
+	}
+	err := t.waitForFIBs(ctx, marker)
+	return time.Since(time.Unix(0, marker.Time)), err
+}

@@ -1,0 +1,258 @@
+package checker
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/lab/checker/model"
+	"nsfr/internal/lab/emulator"
+	"nsfr/internal/lab/record"
+	"nsfr/internal/lab/record/recordtest"
+	"nsfr/internal/lab/topology"
+)
+
+func addDelay(f *fixture) {
+	run := f.addFlow(101, 0)
+	run.Start, run.InitialDelayIncrease = getTime(101.08), 80*time.Millisecond
+}
+
+func addBFDFailure(f *fixture) {
+	f.BFDEvents = append(f.BFDEvents, record.BFDEvent{Time: getTime(60.15), Failed: true})
+}
+
+func addCardStatus(f *fixture, second float64, granted, applied, sequence uint64) {
+	f.CardStatuses = append(f.CardStatuses, record.CardStatus{
+		Router: "edge", Start: getTime(second), End: getTime(second), Granted: fabric.Epoch{Counter: granted},
+		Position: fib.Position{Epoch: fabric.Epoch{Counter: applied}, Sequence: sequence},
+	})
+}
+
+// Each case adds observations to a takeover from 100 s to 102 s. Most come in
+// pairs, one on each side of a rule.
+var takeoverCases = []violationCase{
+	{"gap of 50 ms", "", func(f *fixture) { f.addFlow(100, 9) }},
+	{"gap of 55 ms", "P1", func(f *fixture) { f.addFlow(100, 10) }},
+	{"50 ms lost between probes that arrive together", "", func(f *fixture) { f.addFlow(101, 10).Start = getTime(100.996) }},
+	{"55 ms lost between probes that arrive together", "P1", func(f *fixture) { f.addFlow(101, 11).Start = getTime(100.996) }},
+	{"gap after the egress machine saved", "", func(f *fixture) { f.addFlow(100, 20); f.ArrivalEnds = map[int]record.Time{0: getTime(99)} }},
+	{"gap after another machine saved", "P1", func(f *fixture) { f.addFlow(100, 20); f.ArrivalEnds = map[int]record.Time{1: getTime(99)} }},
+	{"gap between failures", "Forwarding", func(f *fixture) { f.addFlow(70, 20) }},
+	{"gap of a changed destination", "", func(f *fixture) {
+		f.addFlow(100, 9999).Egress = "edge/peer-1"
+		f.addWithdrawal(100)
+		f.Flows[0].End = getTime(104)
+	}},
+	{"delay in the router", "P1", addDelay},
+	{"delay in the probe process", "", func(f *fixture) { addDelay(f); f.Stalls = []record.Stall{{Start: getTime(101), End: getTime(101.08)}} }},
+	{"wrong egress", "P1 Forwarding", func(f *fixture) { f.addFlow(101, 0).Egress = "edge/peer-1" }},
+	{"extra hops", "P1 Forwarding", func(f *fixture) { f.addFlow(101, 0).TTL -= 2 }},
+
+	{"swept route", "P2", func(f *fixture) { f.addRouteEvent(102, emulator.RouteSwept) }},
+	{"swept route that vanished", "", func(f *fixture) { f.addWithdrawal(101); f.addRouteEvent(102, emulator.RouteSwept) }},
+	{"UPDATE without a change", "Advertisements", func(f *fixture) { f.addRouteEvent(102, emulator.RouteChanged) }},
+	{"F bit clear", "P2", func(f *fixture) {
+		f.addEvent(0, 102, record.SessionEvent{Kind: emulator.RoutesSwept, Reason: emulator.ReasonNoForwarding, Count: 5})
+	}},
+	{"unexplained reset", "P2", func(f *fixture) {
+		f.addEvent(0, 200, record.SessionEvent{Kind: emulator.ConnectionLost, Reason: emulator.ReasonClosed})
+		f.addSession(0, 201)
+	}},
+
+	{"one card lacks a route", "P3", func(f *fixture) { f.addDump(101).Cards[5].Differences[f.findPrefix()] = 0 }},
+	{"card without a table", "P3", func(f *fixture) { dump := f.addDump(110); dump.Cards = dump.Cards[1:] }},
+	{"route that nobody announced", "P3", func(f *fixture) {
+		f.addDump(110).Cards[0].Foreign = map[netip.Prefix]record.EntryCode{netip.MustParsePrefix("192.0.2.0/24"): record.EntryCode(f.findPrefix() + 1)}
+	}},
+	{"withdrawn route 4.9 s after End-of-RIB", "", func(f *fixture) { f.addWithdrawal(99); f.addDump(106.9) }},
+	{"withdrawn route 5.1 s after End-of-RIB", "P3 Advertisements", func(f *fixture) { f.addWithdrawal(99); f.addDump(107.1) }},
+	{"wrong attributes", "Advertisements", func(f *fixture) { f.addDump(110).Neighbors[0].Digests[f.findPrefix()]++ }},
+	{"stale mark after End-of-RIB", "P5", func(f *fixture) { f.addDump(110).Entries[f.findPrefix()+1].Stale = true }},
+
+	{"batch of the new epoch", "", func(f *fixture) { addCardStatus(f, 99, 1, 1, 50); addCardStatus(f, 102, 2, 2, 1) }},
+	{"batch of a fenced epoch", "P4", func(f *fixture) { addCardStatus(f, 101, 2, 1, 50); addCardStatus(f, 102, 2, 1, 51) }},
+
+	{"BFD failure of a working link", "BFD", addBFDFailure},
+	{"BFD failure of a cut link", "", func(f *fixture) {
+		addBFDFailure(f)
+		f.Faults = append(f.Faults, record.Fault{Kind: record.LinkCut, Router: "edge", Port: "peer-0", Start: getTime(60)})
+	}},
+}
+
+// Each case adds observations to a grace period of peer-0 that ends at 120 s.
+var expiryCases = []violationCase{
+	{"routes kept until the deadline", "", func(f *fixture) { f.addDump(110); f.addDump(126, 0) }},
+	{"routes deleted early", "P3", func(f *fixture) { f.addDump(110, 0) }},
+	{"routes kept after the deadline", "P3 P5 Advertisements", func(f *fixture) { f.addDump(126) }},
+	{"probes forwarded after the deadline", "Forwarding", func(f *fixture) { f.addFlow(70, 0) }},
+	{"withdrawal before the deadline", "P2", func(f *fixture) { f.addRouteEvent(110, emulator.RouteWithdrawn) }},
+	{"withdrawal 1.9 s after the deadline", "", func(f *fixture) { f.addRouteEvent(121.9, emulator.RouteWithdrawn) }},
+	{"withdrawal 2.1 s after the deadline", "P2", func(f *fixture) { f.addRouteEvent(122.1, emulator.RouteWithdrawn) }},
+	{"expiry of a cooperating neighbor", "P2", func(f *fixture) { f.Faults = f.Faults[1:] }},
+}
+
+type violationCase struct {
+	name, violated string
+	edit           func(*fixture)
+}
+
+func runViolationCases(t *testing.T, cases []violationCase, prepare func(*fixture)) {
+	for _, test := range cases {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture(t)
+			prepare(f)
+			test.edit(f)
+			if violated := strings.Join(f.listVerdicts(Violated), " "); violated != test.violated {
+				t.Errorf("violated verdicts are %q, expected %q", violated, test.violated)
+			}
+		})
+	}
+}
+
+func TestViolationsInATakeover(t *testing.T) {
+	runViolationCases(t, takeoverCases, func(f *fixture) { f.addTakeover() })
+}
+
+func TestViolationsAtExpiry(t *testing.T) { runViolationCases(t, expiryCases, (*fixture).addExpiry) }
+
+func TestOnlyExercisedPromisesHold(t *testing.T) {
+	for expected, prepare := range map[string]func(*fixture){
+		"Forwarding Advertisements":                 func(*fixture) {},
+		"P1 P2 P3 BFD Forwarding Advertisements":    func(f *fixture) { f.addTakeover() },
+		"P1 P2 P3 P5 BFD Forwarding Advertisements": func(f *fixture) { f.addExpiry(); f.addDump(126, 0) },
+	} {
+		f := newFixture(t)
+		prepare(f)
+		f.addFlow(70, 0)
+		f.Flows[0].End = getTime(110)
+		f.addDump(110)
+		if held := strings.Join(f.listVerdicts(Held), " "); held != expected {
+			t.Errorf("held verdicts are %q, expected %q", held, expected)
+		}
+	}
+}
+
+func TestIntervalSetMatchesASetOfInstants(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		drawTime := func() record.Time { return record.Time(rapid.IntRange(0, 40).Draw(t, "time")) }
+		var set intervalSet
+		instants := map[record.Time]bool{}
+		for range rapid.IntRange(0, 8).Draw(t, "count") {
+			start, end := drawTime(), drawTime()
+			for set.add(start, end); start <= end; start++ {
+				instants[start] = true
+			}
+		}
+		if instant := drawTime(); set.includes(instant) != instants[instant] {
+			t.Fatalf("set %v includes %d: %t", set, instant, set.includes(instant))
+		}
+	})
+}
+
+func TestPlannedFlowsCrossTheChosenRouterAndEveryCard(t *testing.T) {
+	file, err := topology.Carrier{RouterCount: 20, NeighborCount: 12}.Generate()
+	if err != nil {
+		t.Fatal(err)
+	}
+	empty := recordtest.NewFromFile(t, file)
+	network := model.NewNetwork(empty.Topology, empty.Universe)
+	initial := network.Initial
+	for _, crossed := range []*topology.Router{empty.Topology.Routers[0], empty.Topology.Routers[1], empty.Topology.Routers[19]} {
+		plan := PlanProbes(empty.Topology, empty.Universe, ProbeOptions{FlowCount: 60, CrossedRouters: []string{crossed.Name}})
+		crossingCount, multihopCount, cards := 0, 0, map[int]bool{}
+		for _, flow := range plan.Flows {
+			path := followRoutes(network.Sessions[flow.Ingress], findCoveringPrefixes(network, nil, flow.Destination),
+				func(_ *topology.Router, destination model.Destination) *model.Solution {
+					return initial.Solve(destination, nil)
+				})
+			if path.egress == "" {
+				t.Errorf("flow %+v has no route", flow)
+			}
+			if slices.Contains(path.routers, crossed) {
+				crossingCount++
+			}
+			if len(path.routers) > 1 {
+				multihopCount++
+			}
+			cards[path.links[0].Card] = true
+		}
+		if crossingCount < 30 || multihopCount < 20 || len(cards) != 8 {
+			t.Errorf("of 60 flows, %d cross %s, %d cross several routers, and they enter by %d cards", crossingCount, crossed.Name, multihopCount, len(cards))
+		}
+	}
+}
+
+func TestUnrelatedStallDoesNotShortenAGap(t *testing.T) {
+	f := newFixture(t)
+	f.addTakeover()
+	f.addFlow(70, 0).MaxDelayIncrease = 20 * time.Millisecond
+	f.Stalls = []record.Stall{{Start: getTime(80), End: getTime(81)}}
+	if result, err := Check(f.Record); err != nil || result.Measurements[MaxProbeGap] != 25 {
+		t.Errorf("Check returned %+v, %v, expected a longest gap of 25 ms", result, err)
+	}
+}
+
+func TestMissingMachineIsReported(t *testing.T) {
+	result, err := Check(recordtest.New(t, "{machine_count: 2, routers: [{name: west}, {name: east, machine: 1, neighbors: [{count: 1}]}]}"))
+	var text strings.Builder
+	if err != nil || result.WriteText(&text) != nil || !strings.Contains(text.String(), "Warning: machine 1 has no record") {
+		t.Errorf("Check returned %v and the text %q, expected a warning about machine 1", err, text.String())
+	}
+}
+
+func TestMissingMachineExcusesOnlyPrefixesThatChurnCanChange(t *testing.T) {
+	for isStable, expected := range map[bool]string{false: "", true: "P3"} {
+		f := newFixture(t)
+		f.Topology.File.MachineCount = 2
+		index := uint32(0)
+		for f.Universe.IsStable(index) != isStable {
+			index++
+		}
+		f.addDump(110).Cards[5].Differences[index] = 0
+		if violated := strings.Join(f.listVerdicts(Violated), " "); violated != expected {
+			t.Errorf("violated verdicts are %q with isStable %t, expected %q", violated, isStable, expected)
+		}
+	}
+}
+
+func TestMachineStallIsEvidenceAndNoExcuse(t *testing.T) {
+	f := newFixture(t)
+	f.addTakeover()
+	delayed := f.addFlow(101, 0)
+	delayed.Start, delayed.InitialDelayIncrease = getTime(101.08), 80*time.Millisecond
+	f.MachineDelays = []record.MachineDelay{
+		{Kind: record.CPUStall, CPU: 1, Start: getTime(101), End: getTime(101.07)},
+		{Kind: record.StealTime, CPU: 1, Start: getTime(101), End: getTime(101.25), Steal: 60 * time.Millisecond},
+		{Kind: record.CPUStall, CPU: 2, Start: getTime(102), End: getTime(103)},
+	}
+	result, err := Check(f.Record)
+	var text strings.Builder
+	if err != nil || result.WriteText(&text) != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{
+		"VIOLATED       longest probe gap 85.0 ms", "path edge (machine 0, cards 2>0)", "CPU stall 70 ms, network stall 0 ms, steal time 60 ms", "and 1 exceed",
+	} {
+		if !strings.Contains(text.String(), expected) {
+			t.Errorf("the text lacks %q:\n%s", expected, &text)
+		}
+	}
+}
+
+func TestNetworkStallBelongsToTheCommonEndOfItsLinks(t *testing.T) {
+	saved := recordtest.New(t, "{machine_count: 3, routers: [{name: a}, {name: b, machine: 1}, {name: c, machine: 2}]}")
+	for _, receiver := range []int{0, 2} {
+		saved.MachineDelays = append(saved.MachineDelays, record.MachineDelay{Kind: record.LinkStall, Machine: receiver, Sender: 1, Start: getTime(5), End: getTime(5.1)})
+	}
+	for machine, expected := range []time.Duration{0, 100 * time.Millisecond, 0} {
+		if actual := newDelayIndex(saved).getTotals(machine, interval{getTime(4), getTime(6)}).networkStall; actual != expected {
+			t.Errorf("network stall of machine %d is %s, expected %s", machine, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"nsfr/internal/config"
+	"nsfr/internal/lab/record"
+	"nsfr/internal/wire/route"
+)
+
+func (t *timeline) addReconfigurations() error {
+	current := t.network.GetInitialState().Configs
+	for _, change := range sortByTime(t.record.Reconfigurations, func(change record.Reconfiguration) record.Time { return change.Start }) {
+		after, err := config.Parse(change.Router, []byte(change.ConfigText))
+		if err != nil {
+			return fmt.Errorf("recorded config: %w", err)
+		}
+		router := t.getRouter(change.Router)
+		for _, session := range router.sessions {
+			if resetsSession(current[router.Index], after, session.Port) {
+				t.addLinkFault(session, interval{change.Start, change.End}, maxTime)
+			}
+		}
+		current[router.Index] = after
+		t.reconfigurations = append(t.reconfigurations, reconfiguration{interval{change.Start, change.End}, router, after})
+	}
+	return nil
+}
+
+// resetsSession reports whether a commit starts, stops or resets the session on port.
+func resetsSession(before, after *config.Router, port string) bool {
+	isOnPort := func(neighbor config.Neighbor) bool { return neighbor.Port == port }
+	index := slices.IndexFunc(before.Neighbors, isOnPort)
+	if index < 0 {
+		return slices.ContainsFunc(after.Neighbors, isOnPort)
+	}
+	return !slices.ContainsFunc(after.Neighbors, isOnPort) || before.FindPort(port).Disabled != after.FindPort(port).Disabled ||
+		config.GetResetReason(before, after, before.Neighbors[index].Address) != ""
+}
+
+func (t *timeline) addFault(fault record.Fault) error {
+	router, period := t.getRouter(fault.Router), interval{fault.Start, cmp.Or(fault.End, maxTime)}
+	router.faults = append(router.faults, fault)
+	switch fault.Kind {
+	case record.Takeover, record.ControlOutage:
+		if router.keptEpoch(fault.Start) {
+			t.addInterruption(router, interval{fault.Start, t.findRestoration(max(fault.Start, fault.End))})
+			break
+		}
+		router.restarts = append(router.restarts, restart{Fault: fault, lostAt: router.findLossTime(fault.Start)})
+	case record.CardOutage, record.RouterOutage, record.Degradation:
+		t.addCardOutages(router, fault, period)
+	case record.LinkCut, record.NeighborFault, record.BehaviorChange:
+		found := t.network.FindSession(router.Router, fault.Port)
+		if found == nil {
+			return fmt.Errorf("fault %q names port %q, which router %s lacks", fault.Kind, fault.Port, fault.Router)
+		}
+		t.addSessionFault(t.sessions[found.ID], fault, period)
+	case record.StandbyOutage, record.Redundant:
+	default:
+		return fmt.Errorf("fault kind %q is unknown", fault.Kind)
+	}
+	return nil
+}
+
+// findRestoration returns when every process has noticed a fault and its repair at repairedAt.
+func (t *timeline) findRestoration(repairedAt record.Time) record.Time {
+	return min(repairedAt.Add(detectionTime), t.findConvergence(repairedAt).start)
+}
+
+// addInterruption adds a pause or isolation of the active processor that ended
+// before a takeover. Some cards may have closed their connections by then.
+func (t *timeline) addInterruption(router *routerHistory, period interval) {
+	t.deferrals.add(period.start, period.end)
+	for _, session := range router.sessions {
+		for _, end := range t.getEnds(session) {
+			for family := range end.retentions {
+				end.retentions[family].add(period.start, period.end)
+			}
+		}
+	}
+}
+
+func (t *timeline) addCardOutages(router *routerHistory, fault record.Fault, period interval) {
+	isAffected := func(slot int) bool { return fault.Kind != record.CardOutage || slot == fault.Card }
+	detectedAt := fault.Start.Add(detectionTime)
+	if fault.Kind == record.Degradation {
+		detectedAt = maxTime
+	}
+	for slot := range router.cardOutages {
+		if isAffected(slot) {
+			router.cardOutages[slot].add(period.start, period.end)
+		}
+	}
+	for _, session := range router.sessions {
+		if isAffected(session.Card) {
+			t.addLinkFault(session, period, detectedAt)
+		}
+	}
+}
+
+func (t *timeline) addSessionFault(session *sessionHistory, fault record.Fault, period interval) {
+	switch {
+	case fault.Kind == record.BehaviorChange:
+		session.behaviorChanges = append(session.behaviorChanges, fault)
+	case fault.Kind == record.NeighborFault:
+		t.addReset(session, interval{fault.Start, max(fault.Start, fault.End)})
+	case session.Neighbor != nil && session.Neighbor.BFDDisabled:
+		t.addLinkFault(session, period, maxTime)
+	default:
+		t.addLinkFault(session, period, fault.Start.Add(timerTolerance))
+	}
+}
+
+// getEnds returns session and, on a link between routers, the other end.
+func (t *timeline) getEnds(session *sessionHistory) []*sessionHistory {
+	if session.Reverse == nil {
+		return []*sessionHistory{session}
+	}
+	return []*sessionHistory{session, t.sessions[session.Reverse.ID]}
+}
+
+// addLinkFault is addPortOutage for an outage that the lab injected.
+func (t *timeline) addLinkFault(session *sessionHistory, period interval, detectedAt record.Time) {
+	t.addPortOutage(session, period, detectedAt)
+	for _, end := range t.getEnds(session) {
+		end.linkFaults.add(period.start, period.end.Add(detectionTime))
+	}
+}
+
+// addPortOutage makes a link possibly down during period, and certainly down from detectedAt on.
+func (t *timeline) addPortOutage(session *sessionHistory, period interval, detectedAt record.Time) {
+	restoredAt := t.addReset(session, period)
+	for _, end := range t.getEnds(session) {
+		for _, affected := range []*availability{&end.port, &end.routes[route.IPv4], &end.routes[route.IPv6]} {
+			affected.possiblyDown.add(period.start, restoredAt)
+			if detectedAt < period.end {
+				affected.certainlyDown.add(detectedAt, period.end)
+			}
+		}
+	}
+}
+
+// addReset allows a session to reset because of something that lasted for period,
+// and returns when that allowance ends. For an emulated neighbor, its events
+// then show what happened to its routes.
+func (t *timeline) addReset(session *sessionHistory, period interval) (restoredAt record.Time) {
+	restoredAt = t.findRestoration(period.end)
+	if session.Reverse != nil {
+		restoredAt = t.findSynchronization(session, restoredAt)
+	}
+	for _, end := range t.getEnds(session) {
+		end.disruptions.add(period.start, restoredAt)
+		if session.Reverse != nil {
+			end.addPossibleLoss(period.start, restoredAt)
+		}
+	}
+	return restoredAt
+}
+
+func (s *sessionHistory) addPossibleLoss(start, end record.Time) {
+	for family := range s.routes {
+		s.routes[family].possiblyDown.add(start, end)
+	}
+}

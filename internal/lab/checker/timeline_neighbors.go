@@ -1,0 +1,240 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"nsfr/internal/lab/emulator"
+	"nsfr/internal/lab/record"
+	"nsfr/internal/lab/workload"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// A probe process that stalls for bfdStallLimit within one bfdStallWindow may miss three BFD packets.
+const (
+	bfdStallLimit  = 90 * time.Millisecond
+	bfdStallWindow = 250 * time.Millisecond
+)
+
+// addNeighborHistory derives the history of a session from the events of its emulated neighbor.
+func (t *timeline) addNeighborHistory(session *sessionHistory) {
+	if !slices.Contains(t.record.Machines, session.Router.Machine) {
+		t.addPortOutage(session, interval{minTime, maxTime}, maxTime)
+		return
+	}
+	t.addBFDHistory(session)
+	causesResets := func(behavior workload.Behavior) bool { return behavior.UnparsableUpdate }
+	for _, period := range session.findBehaviorPeriods(causesResets) {
+		session.addPossibleLoss(period.start, t.addReset(session, period)) // The router reads none of the table.
+	}
+	for _, family := range route.Families {
+		if !session.Neighbor.Families[family] {
+			continue
+		}
+		machine := retentionMachine{timeline: t, session: session, family: family, lostAt: maxTime}
+		for _, event := range session.events {
+			machine.handleEvent(event)
+		}
+		machine.finish()
+		session.addReceptionHistory(family)
+	}
+}
+
+// findOnset returns the earliest time at which the router may have seen a failure
+// that the neighbor logged at instant.
+func (s *sessionHistory) findOnset(instant record.Time) record.Time {
+	if cause, found := s.disruptions.find(newInstant(instant)); found {
+		return max(cause.start, instant.Add(-convergenceLimit))
+	}
+	return instant.Add(-timerTolerance)
+}
+
+// isCausedByStall reports whether the lab's own probe process explains a BFD failure.
+func (t *timeline) isCausedByStall(session *sessionHistory, failure record.BFDEvent) bool {
+	return t.stalls[session.Router.Machine].getOverlap(interval{failure.Time.Add(-bfdStallWindow), failure.Time}) >= bfdStallLimit
+}
+
+// addBFDHistory makes the link possibly down while BFD is not Up. Whether a
+// failure was false is a separate verdict.
+func (t *timeline) addBFDHistory(session *sessionHistory) {
+	if session.Neighbor.BFDDisabled {
+		return
+	}
+	downSince := minTime
+	for _, event := range append(slices.Clip(session.bfdEvents), record.BFDEvent{Time: maxTime, Up: true}) {
+		if event.Up {
+			session.port.possiblyDown.add(downSince, event.Time)
+			session.addPossibleLoss(downSince, event.Time)
+			downSince = maxTime
+			continue
+		}
+		downSince = session.findOnset(event.Time)
+		if t.isCausedByStall(session, event) {
+			stall, _ := t.stalls[session.Router.Machine].find(interval{event.Time.Add(-bfdStallWindow), event.Time})
+			t.addPortOutage(session, interval{stall.start, event.Time}, maxTime)
+		}
+	}
+}
+
+// addReceptionHistory finds the periods in which the neighbor lacks the router's current table.
+func (s *sessionHistory) addReceptionHistory(family route.Family) {
+	laggingSince, incompleteSince := minTime, minTime
+	for _, event := range append(slices.Clip(s.events), record.SessionEvent{Kind: emulator.EndOfRIBReceived, Family: family, Time: maxTime}) {
+		switch {
+		case event.Kind == emulator.ConnectionLost:
+			laggingSince = min(laggingSince, event.Time)
+			if event.Reason == emulator.ReasonOwnRestart {
+				incompleteSince = min(incompleteSince, event.Time)
+			}
+		case event.Family != family:
+		case event.Kind == emulator.RoutesSwept && event.Reason != emulator.ReasonEndOfRIB && event.Count > 0:
+			incompleteSince = min(incompleteSince, event.Time)
+		case event.Kind == emulator.EndOfRIBReceived:
+			s.lagging[family].add(laggingSince, event.Time)
+			s.incomplete[family].add(incompleteSince, event.Time)
+			laggingSince, incompleteSince = maxTime, maxTime
+		}
+	}
+	for _, period := range s.findBehaviorPeriods(func(behavior workload.Behavior) bool { return behavior.StopReading }) {
+		s.lagging[family].add(period.start, period.end)
+	}
+}
+
+// retentionMachine applies the rules of graceful restart to the routes that a
+// router has from an emulated neighbor, in one family. A time field that does
+// not apply is maxTime.
+type retentionMachine struct {
+	timeline *timeline
+	session  *sessionHistory
+	family   route.Family
+
+	// sentOpen is the neighbor's latest OPEN. ownOpen and routerOpen belong to the latest session.
+	sentOpen, ownOpen, routerOpen emulator.OpenFlags
+	isHardReset                   bool
+	// lostAt is the start of the retention in progress. The two flags cover the time since then.
+	lostAt                       record.Time
+	hasReconnected, hasSentTable bool
+
+	possiblyDownSince, certainlyDownSince record.Time
+}
+
+func (m *retentionMachine) handleEvent(event record.SessionEvent) {
+	m.expireBefore(event.Time)
+	switch event.Kind {
+	case emulator.OpenSent:
+		m.sentOpen = *event.Open
+	case emulator.SessionEstablished:
+		m.establish(event)
+	case emulator.NotificationSent, emulator.NotificationReceived:
+		m.isHardReset = bgp.ErrorCode(event.Code)<<8|bgp.ErrorCode(event.Subcode) == bgp.HardReset
+	case emulator.ConnectionLost:
+		m.loseConnection(event)
+	case emulator.TableSent:
+		if event.Family == m.family {
+			m.completeTable(event.Time)
+		}
+	case emulator.EndOfRIBSent:
+		if event.Family == m.family {
+			m.endRetention(event.Time)
+		}
+	}
+}
+
+func (m *retentionMachine) establish(event record.SessionEvent) {
+	wasCapable := m.ownOpen.Families[m.family]
+	m.ownOpen, m.routerOpen, m.isHardReset, m.hasReconnected = m.sentOpen, *event.Open, false, true
+	m.session.routes[m.family].certainlyDown.add(m.certainlyDownSince, event.Time)
+	m.certainlyDownSince = maxTime
+	if wasCapable && !m.ownOpen.Forwarding[m.family] { // RFC 4724 section 4.2
+		m.possiblyDownSince = min(m.possiblyDownSince, event.Time.Add(-timerTolerance))
+	}
+}
+
+func (m *retentionMachine) loseConnection(event record.SessionEvent) {
+	earliest := m.session.findOnset(event.Time)
+	hasNotificationBit := m.ownOpen.Notification && m.routerOpen.Notification
+	isSilent := slices.Contains([]emulator.Reason{emulator.ReasonClosed, emulator.ReasonReplaced, emulator.ReasonOwnRestart}, event.Reason)
+	isCapable := m.ownOpen.Families[m.family] && m.routerOpen.GracefulRestart
+	switch {
+	case m.session.port.possiblyDown.includes(event.Time):
+		m.possiblyDownSince = min(m.possiblyDownSince, earliest)
+		m.endRetention(event.Time)
+	case isSilent && m.session.router.hasLostProcessorAt(event.Time) && !m.session.disruptions.includes(event.Time):
+		// The cards keep forwarding on the routes of any neighbor.
+		m.startRetention(event.Time)
+	case isCapable && (isSilent || hasNotificationBit && !m.isHardReset):
+		if m.lostAt != maxTime && !hasNotificationBit { // RFC 8538 section 4.1
+			m.possiblyDownSince = min(m.possiblyDownSince, earliest)
+		}
+		m.startRetention(event.Time)
+	default:
+		m.possiblyDownSince, m.certainlyDownSince = min(m.possiblyDownSince, earliest), event.Time
+		m.endRetention(event.Time)
+	}
+}
+
+func (m *retentionMachine) startRetention(instant record.Time) {
+	if m.lostAt != maxTime {
+		return
+	}
+	m.lostAt, m.hasReconnected, m.hasSentTable = instant, false, false
+	if restart := m.session.router.findRestart(interval{instant.Add(-detectionTime), instant}); restart != nil {
+		m.lostAt = min(instant, restart.lostAt) // A busy neighbor logs the loss late.
+	}
+}
+
+func (m *retentionMachine) completeTable(instant record.Time) {
+	m.session.routes[m.family].possiblyDown.add(m.possiblyDownSince, instant)
+	m.possiblyDownSince, m.hasSentTable = maxTime, true
+	if !m.ownOpen.GracefulRestart && m.lostAt != maxTime { // An idle timeout stands in for the marker.
+		deadline := m.getDeadline()
+		m.endRetention(min(instant.Add(m.timeline.getSelectionMargin(m.session.router, m.lostAt, deadline)), deadline))
+	}
+}
+
+func (m *retentionMachine) endRetention(instant record.Time) {
+	m.session.retentions[m.family].add(m.lostAt, instant)
+	m.timeline.deferrals.add(m.lostAt, instant)
+	m.lostAt = maxTime
+}
+
+func (m *retentionMachine) getDeadline() record.Time {
+	return m.lostAt.Add(m.timeline.getGracePeriod())
+}
+
+// expireBefore applies what ends the retention in progress before instant: a
+// failure of the link, or the deadline.
+func (m *retentionMachine) expireBefore(instant record.Time) {
+	if m.lostAt == maxTime {
+		return
+	}
+	deadline := m.getDeadline()
+	if outage, found := m.session.port.possiblyDown.find(interval{m.lostAt, min(instant, deadline)}); found {
+		m.possiblyDownSince = min(m.possiblyDownSince, outage.start)
+		m.endRetention(outage.start.Add(detectionTime))
+		return
+	}
+	selectedAt := deadline.Add(-m.timeline.getSelectionMargin(m.session.router, m.lostAt, deadline))
+	m.session.router.forcedSelections.add(selectedAt, min(instant, deadline))
+	if selectedAt < instant && !m.hasSentTable {
+		m.possiblyDownSince = min(m.possiblyDownSince, selectedAt)
+	}
+	if deadline >= instant {
+		return
+	}
+	if !m.hasReconnected {
+		m.certainlyDownSince = deadline
+	}
+	if deadline < m.timeline.record.End {
+		m.timeline.expiries = append(m.timeline.expiries, expiry{m.session, deadline})
+	}
+	m.endRetention(deadline)
+}
+
+func (m *retentionMachine) finish() {
+	m.expireBefore(maxTime)
+	routes := &m.session.routes[m.family]
+	routes.possiblyDown.add(m.possiblyDownSince, maxTime)
+	routes.certainlyDown.add(m.certainlyDownSince, maxTime)
+}

@@ -1,0 +1,143 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+
+	"nsfr/internal/lab/record"
+)
+
+// The measurements that every Result has. docs/checker.md defines them.
+const (
+	MaxProbeGap             = "max_probe_gap_ms"
+	LostProbeCount          = "lost_probe_count"
+	JudgedProbeCount        = "judged_probe_count"
+	CrossingFlowCount       = "crossing_flow_count"
+	TotalJudgedProbeCount   = "total_judged_probe_count"
+	TotalLostProbeCount     = "total_lost_probe_count"
+	LoopCount               = "loop_count"
+	RetainedSessionCount    = "retained_session_count"
+	SessionDropCount        = "session_drop_count"
+	WithdrawnRouteCount     = "withdrawn_route_count"
+	ComparedEntryCount      = "compared_entry_count"
+	ExcusedEntryCount       = "excused_entry_count"
+	RecoveredChangeCount    = "recovered_change_count"
+	FIBMismatchCount        = "fib_mismatch_count"
+	EpochChangeCount        = "epoch_change_count"
+	AcknowledgedCommitCount = "acknowledged_commit_count"
+	RefusedCommitCount      = "refused_commit_count"
+	UnknownCommitCount      = "unknown_commit_count"
+	ExpiryCount             = "expiry_count"
+	OverdueRouteCount       = "overdue_route_count"
+	RefusalCount            = "refusal_count"
+	BFDDownCount            = "bfd_down_count"
+	LabBFDDownCount         = "lab_bfd_down_count"
+	ComparedRouteCount      = "compared_route_count"
+	WrongRouteCount         = "wrong_route_count"
+	SpuriousUpdateCount     = "spurious_update_count"
+)
+
+// The measurements that a Result has only if the run contains their event.
+const (
+	RecoveryTime         = "recovery_seconds"
+	ConvergenceTime      = "convergence_seconds"
+	ExpiryWithdrawalTime = "expiry_withdrawal_seconds"
+	LinkCutDetectionTime = "link_cut_detection_ms"
+	RerouteTime          = "reroute_ms"
+	MaxProberStall       = "max_prober_stall_ms"
+	MaxMachineStall      = "max_machine_stall_ms"
+	MaxLinkStall         = "max_link_stall_ms"
+	RejectedMessageCount = "rejected_message_count"
+)
+
+const maxEvidenceCount = 8
+
+// tally accumulates one verdict. It is safe for concurrent use.
+type tally struct {
+	isExercised atomic.Bool
+
+	mutex          sync.Mutex
+	violationCount int
+	earliest       []violation
+}
+
+type violation struct {
+	time        record.Time
+	description string
+}
+
+func (t *tally) addViolation(instant record.Time, format string, arguments ...any) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.violationCount++
+	position, _ := slices.BinarySearchFunc(t.earliest, instant+1, func(kept violation, next record.Time) int { return cmp.Compare(kept.time, next) })
+	if position < maxEvidenceCount {
+		t.earliest = slices.Insert(t.earliest, position, violation{instant, fmt.Sprintf(format, arguments...)})
+		t.earliest = t.earliest[:min(len(t.earliest), maxEvidenceCount)]
+	}
+}
+
+func (j *judge) getVerdicts() []Verdict {
+	return []Verdict{
+		j.newVerdict(&j.p1, "P1", "Unchanged destinations lose traffic for at most 50 ms",
+			j.summarize("longest probe gap %.1f ms, %.0f of %.0f probes lost, %.0f flows through a failed processor's router",
+				MaxProbeGap, LostProbeCount, JudgedProbeCount, CrossingFlowCount)),
+		j.newVerdict(&j.p2, "P2", "Neighbors keep sessions and routes for the grace period, and withdraw within 2 s after it",
+			j.summarize("%.0f sessions retained, %.0f dropped, %.0f routes withdrawn", RetainedSessionCount, SessionDropCount, WithdrawnRouteCount)+
+				j.summarizeNonzero("; expired routes withdrawn within %.2f s", ExpiryWithdrawalTime)),
+		j.newVerdict(&j.p3, "P3", "Every card matches a cold start within 5 s after End-of-RIB",
+			j.summarize("%.0f of %.0f FIB entries differ from a cold start (%.0f prefixes changed during recovery)",
+				FIBMismatchCount, ComparedEntryCount, RecoveredChangeCount)+
+				j.summarizeNonzero("; converged %.2f s after End-of-RIB", ConvergenceTime)),
+		j.newVerdict(&j.p4, "P4", "Cards follow one epoch, and acknowledged config survives",
+			j.summarize("%.0f epoch changes on cards; commits: %.0f acknowledged, %.0f refused, %.0f unknown",
+				EpochChangeCount, AcknowledgedCommitCount, RefusedCommitCount, UnknownCommitCount)),
+		j.newVerdict(&j.p5, "P5", "No stale route outlives the grace period",
+			j.summarize("%.0f routes kept past %.0f expired grace periods, %.0f refused restarts", OverdueRouteCount, ExpiryCount, RefusalCount)),
+		j.newVerdict(&j.bfd, "BFD", "BFD fails only when forwarding does",
+			j.summarize("%.0f false failures", BFDDownCount)+
+				j.summarizeNonzero(", %.0f failures caused by a stall of the lab", LabBFDDownCount)+
+				j.summarizeNonzero(", cuts detected within %.0f ms", LinkCutDetectionTime)+
+				j.summarizeNonzero(", traffic rerouted within %.0f ms", RerouteTime)),
+		j.newVerdict(&j.forwarding, "Forwarding", "Probes follow the model's path during the whole run",
+			j.summarize("%.0f of %.0f probes lost, %.0f loops", TotalLostProbeCount, TotalJudgedProbeCount, LoopCount)),
+		j.newVerdict(&j.advertisements, "Advertisements", "Neighbors are sent the model's routes, and no UPDATE without a change",
+			j.summarize("%.0f of %.0f routes differ, %.0f UPDATEs without a change", WrongRouteCount, ComparedRouteCount, SpuriousUpdateCount)),
+	}
+}
+
+// summarize formats measurements, and sets those that are missing to 0.
+func (j *judge) summarize(format string, names ...string) string {
+	var values []any
+	for _, name := range names {
+		j.addMeasurement(name, 0)
+		values = append(values, j.measurements[name])
+	}
+	return message.NewPrinter(language.English).Sprintf(format, values...)
+}
+
+func (j *judge) summarizeNonzero(format, name string) string {
+	if j.measurements[name] == 0 {
+		return ""
+	}
+	return j.summarize(format, name)
+}
+
+func (j *judge) newVerdict(counted *tally, name, title, summary string) Verdict {
+	verdict := Verdict{Name: name, Title: title, Outcome: NotExercised, Summary: summary, ViolationCount: counted.violationCount}
+	if counted.violationCount > 0 {
+		verdict.Outcome = Violated
+	} else if counted.isExercised.Load() {
+		verdict.Outcome = Held
+	}
+	for _, kept := range counted.earliest {
+		verdict.Evidence = append(verdict.Evidence, fmt.Sprintf("at %s: %s", j.formatTime(kept.time), kept.description))
+	}
+	return verdict
+}

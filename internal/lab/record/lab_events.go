@@ -1,0 +1,101 @@
+package record
+
+import "nsfr/internal/lab/workload"
+
+// FaultKind classifies a fault by its effect, which decides what the checker
+// requires of the network.
+type FaultKind string
+
+// The fault kinds.
+const (
+	// Takeover is the loss of the active processor while the standby can
+	// replace it: a kill, a pause, an isolation or a planned switchover.
+	Takeover FaultKind = "takeover"
+	// ControlOutage leaves the router with no active processor until End.
+	ControlOutage FaultKind = "control-outage"
+	// StandbyOutage keeps the standby dead, paused or cut off from the active
+	// processor until End, so that no commit may be acknowledged.
+	StandbyOutage FaultKind = "standby-outage"
+	// Redundant affects neither routing nor forwarding, such as a restart of the
+	// standby or the loss of the supervisor.
+	Redundant FaultKind = "redundant"
+	// CardOutage kills, pauses or isolates Card until End.
+	CardOutage FaultKind = "card-outage"
+	// LinkCut drops everything on the link of Port until End.
+	LinkCut FaultKind = "link-cut"
+	// NeighborFault is a restart, a reset or a protocol error that the lab
+	// causes on the session of Port.
+	NeighborFault FaultKind = "neighbor"
+	// BehaviorChange gives the emulated neighbor on Port a new Behavior.
+	BehaviorChange FaultKind = "behavior"
+	// RouterOutage stops or isolates the whole router until End.
+	RouterOutage FaultKind = "router-outage"
+	// Degradation may take any of the router's ports or processes out of service
+	// until End, as an arbitrary fabric cut does.
+	Degradation FaultKind = "degradation"
+)
+
+// Fault is one fault that the lab injected.
+type Fault struct {
+	Kind   FaultKind `json:"kind"`
+	Router string    `json:"router"`
+	// Description is for people, such as "SIGKILL processor-0".
+	Description string            `json:"description,omitempty"`
+	Card        int               `json:"card,omitempty"`
+	Port        string            `json:"port,omitempty"`
+	Behavior    workload.Behavior `json:"behavior,omitzero"`
+	// Start is read just before the injection. End is read just before the
+	// repair, and is 0 for a fault that was never repaired. Takeover, Redundant,
+	// NeighborFault and BehaviorChange need no End.
+	Start Time `json:"start"`
+	End   Time `json:"end,omitempty"`
+}
+
+// Outcome is the result of a config operation as its client saw it.
+type Outcome string
+
+// The outcomes of a config operation.
+const (
+	Acknowledged Outcome = "acknowledged"
+	// Refused means that the router stated that it applied nothing.
+	Refused Outcome = "refused"
+	// Unknown covers timeouts, lost connections and "outcome unknown".
+	Unknown Outcome = "unknown"
+)
+
+// ConfigOperation is one commit attempt or read of a config client. Every
+// commit of a run must be recorded, each retry separately.
+type ConfigOperation struct {
+	Router string `json:"router"`
+	Client int    `json:"client"`
+	// RequestID identifies a commit and its retries. It is empty for a read.
+	RequestID string `json:"request_id,omitempty"`
+	// Value identifies the config text that was written or read.
+	Value string `json:"value,omitempty"`
+	// ExpectedRevision, unless 0, is the precondition of the commit.
+	ExpectedRevision uint64  `json:"expected_revision,omitempty"`
+	Start            Time    `json:"start"`
+	End              Time    `json:"end"`
+	Outcome          Outcome `json:"outcome"`
+	// Revision is the revision in an acknowledgement.
+	Revision uint64 `json:"revision,omitempty"`
+	Error    string `json:"error,omitempty"`
+}
+
+// Reconfiguration is a commit that changes routing. It took effect between
+// Start and End.
+type Reconfiguration struct {
+	Router     string `json:"router"`
+	Start      Time   `json:"start"`
+	End        Time   `json:"end"`
+	ConfigText string `json:"config_text"`
+}
+
+// Measurement is a named value that the lab read, such as "checkpoint_lag" just
+// before a kill, or "pss_bytes". The checker reports the maximum of each name.
+type Measurement struct {
+	Name   string  `json:"name"`
+	Router string  `json:"router,omitempty"`
+	Time   Time    `json:"time"`
+	Value  float64 `json:"value"`
+}

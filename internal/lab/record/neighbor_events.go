@@ -1,0 +1,98 @@
+package record
+
+import (
+	"time"
+
+	"nsfr/internal/lab/emulator"
+	"nsfr/internal/lab/topology"
+	"nsfr/internal/lab/workload"
+	"nsfr/internal/wire/route"
+)
+
+// Change is one entry of the churn log: from Time on, the true route of an
+// emulated neighbor for a prefix is Variant. The neighbor sends it at once, or
+// with its next table if it has no connection.
+type Change struct {
+	Time        Time
+	PrefixIndex uint32
+	// Neighbor is a topology.Neighbor.Index.
+	Neighbor uint16
+	Variant  workload.Variant
+}
+
+// SessionEvent is an emulator.Event of one emulated neighbor.
+type SessionEvent struct {
+	Kind emulator.EventKind `json:"kind"`
+	// Neighbor is a topology.Neighbor.Index.
+	Neighbor int                 `json:"neighbor"`
+	Time     Time                `json:"time"`
+	Family   route.Family        `json:"family,omitzero"`
+	Reason   emulator.Reason     `json:"reason,omitempty"`
+	Count    int                 `json:"count,omitempty"`
+	Code     uint8               `json:"code,omitempty"`
+	Subcode  uint8               `json:"subcode,omitempty"`
+	Open     *emulator.OpenFlags `json:"open,omitempty"`
+}
+
+// RouteEvent is an emulator.RouteEvent for a sampled prefix. It stands for the
+// same event at other neighbors of the same router within routeEventResolution.
+type RouteEvent struct {
+	Time        Time
+	PrefixIndex uint32
+	// Neighbor is a topology.Neighbor.Index.
+	Neighbor uint16
+	Action   emulator.RouteAction
+}
+
+const routeEventResolution = time.Second
+
+// DroppedRouteEventCount names the Measurement of route events that overflowed a speaker's log.
+const DroppedRouteEventCount = "dropped_route_event_count"
+
+// BFDEvent reports that the BFD session of an emulated neighbor entered or left Up.
+type BFDEvent struct {
+	// Neighbor is a topology.Neighbor.Index.
+	Neighbor int  `json:"neighbor"`
+	Time     Time `json:"time"`
+	Up       bool `json:"up,omitempty"`
+	// Failed is set for a path failure, and not for AdminDown.
+	Failed bool   `json:"failed,omitempty"`
+	Reason string `json:"reason,omitempty"`
+}
+
+func convertNanoseconds(unixNanoseconds int64) Time { return TimeOf(time.Unix(0, unixNanoseconds)) }
+
+// AddSpeakerLogs records the logs of a router's emulated neighbors. logs[i]
+// belongs to router.Neighbors[i].
+func (r *Recorder) AddSpeakerLogs(router *topology.Router, logs []emulator.Log) {
+	var added Record
+	seen := map[RouteEvent]bool{}
+	droppedCount := 0
+	for position, log := range logs {
+		neighbor := router.Neighbors[position].Index
+		droppedCount += log.DroppedRouteCount
+		for _, event := range log.Events {
+			if event.Kind == emulator.OpenReceived { // SessionEstablished repeats it.
+				continue
+			}
+			added.SessionEvents = append(added.SessionEvents, SessionEvent{
+				Kind: event.Kind, Neighbor: neighbor, Time: convertNanoseconds(event.Time), Family: event.Family,
+				Reason: event.Reason, Count: event.Count, Code: event.Code, Subcode: event.Subcode, Open: event.Open,
+			})
+		}
+		for _, change := range log.Changes {
+			added.Changes = append(added.Changes, Change{convertNanoseconds(change.Time), change.Index, uint16(neighbor), change.Variant})
+		}
+		for _, event := range log.Routes {
+			key := RouteEvent{Time: Time(event.Time / int64(routeEventResolution)), PrefixIndex: event.Index, Action: event.Action}
+			if !seen[key] {
+				seen[key] = true
+				added.RouteEvents = append(added.RouteEvents, RouteEvent{convertNanoseconds(event.Time), event.Index, uint16(neighbor), event.Action})
+			}
+		}
+	}
+	if droppedCount > 0 {
+		added.Measurements = []Measurement{{Name: DroppedRouteEventCount, Router: router.Name, Time: Now(), Value: float64(droppedCount)}}
+	}
+	r.Add(&added)
+}

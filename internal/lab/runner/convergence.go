@@ -1,0 +1,263 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/config"
+	"nsfr/internal/lab/record"
+	"nsfr/internal/platform/wait"
+)
+
+const (
+	// pollInterval is the least time between two observations of all routers.
+	// With many sessions, pollIntervalPerSession bounds the cost of observing.
+	pollInterval           = 100 * time.Millisecond
+	pollIntervalPerSession = 300 * time.Microsecond
+	// confirmationCount is the number of successive good observations that end
+	// a wait. One could miss an UPDATE in transit or a fault not yet detected.
+	confirmationCount = 2
+	progressInterval  = 5 * time.Second
+	minimumTimeout    = 30 * time.Second
+	// routesPerTimeoutSecond extends the default timeout for large tables.
+	routesPerTimeoutSecond = 1_000_000
+)
+
+// condition is a set of the states for which a lab can wait.
+type condition uint8
+
+const (
+	recovered condition = 1 << iota
+	quiet
+)
+
+// WaitUntilRecovered is collective. It waits until no router is recovering,
+// every standby and card is synchronized, and every session has exchanged
+// End-of-RIB, as far as the lasting faults allow. Churn may continue. A timeout
+// of 0 selects one that grows with the topology.
+func (l *Lab) WaitUntilRecovered(ctx context.Context, timeout time.Duration) error {
+	return l.waitForRouters(ctx, l.Routers, timeout, recovered, l.agree)
+}
+
+// WaitUntilTargetRecovered is WaitUntilRecovered for the routers of target.
+func (l *Lab) WaitUntilTargetRecovered(ctx context.Context, target Target, timeout time.Duration) error {
+	routers, err := l.SelectRouters(target)
+	if err != nil {
+		return err
+	}
+	return l.waitForRouters(ctx, routers, timeout, recovered, l.agree)
+}
+
+// WaitUntilQuiet is WaitUntilRecovered, but also waits until no UPDATE or FIB
+// batch is in transit. Churn must be off.
+func (l *Lab) WaitUntilQuiet(ctx context.Context, timeout time.Duration) error {
+	return l.waitForRouters(ctx, l.Routers, timeout, recovered|quiet, l.agree)
+}
+
+// WaitUntilRecovered is Lab.WaitUntilRecovered for one router. It is not collective.
+func (r *Router) WaitUntilRecovered(ctx context.Context) error {
+	agreeLocally := func(_ context.Context, _ string, ready bool) (bool, error) { return ready, nil }
+	return r.lab.waitForRouters(ctx, []*Router{r}, 0, recovered, agreeLocally)
+}
+
+func (l *Lab) getDefaultTimeout() time.Duration {
+	sessionCount := (len(l.Topology.Neighbors) + 2*len(l.Topology.Links)) / l.Topology.File.GetMachineCount()
+	return minimumTimeout + l.Topology.GracePeriod + time.Duration(sessionCount*l.Universe.Len()/routesPerTimeoutSecond)*time.Second
+}
+
+func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout time.Duration, required condition,
+	agree func(context.Context, string, bool) (bool, error),
+) error {
+	if timeout == 0 {
+		timeout = l.getDefaultTimeout()
+	}
+	start, reportedAt := time.Now(), time.Now()
+	observations := make([]observation, len(routers))
+	// After a bad observation, goodCount is -1, and only the routers that failed are observed until they pass.
+	for goodCount := 0; ; {
+		slowPoll := time.AfterFunc(2*progressInterval, func() { l.Logf("a poll of the routers has taken %v: the machine is overloaded", 2*progressInterval) })
+		reasons := findConvergenceErrors(ctx, routers, observations, required, goodCount < 0)
+		slowPoll.Stop()
+		ready, err := agree(ctx, "convergence", len(reasons) == 0)
+		if err != nil {
+			return err
+		}
+		if goodCount++; !ready {
+			goodCount = -1
+		}
+		state := "other machines"
+		if len(reasons) > 0 {
+			state = fmt.Sprintf("%d of %d routers, such as %v", len(reasons), len(routers), reasons[0])
+		}
+		switch {
+		case goodCount == confirmationCount:
+			return nil
+		case !ready && time.Since(start) > timeout:
+			return fmt.Errorf("timeout after %v waiting for %s", timeout, state)
+		case !ready && time.Since(reportedAt) > progressInterval:
+			l.Logf("waiting for %s", state)
+			reportedAt = time.Now()
+		}
+		if err := wait.Sleep(ctx, getPollInterval(routers)); err != nil {
+			return err
+		}
+	}
+}
+
+func getPollInterval(routers []*Router) time.Duration {
+	var interval time.Duration
+	for _, router := range routers {
+		interval += time.Duration(len(router.Config.Neighbors)) * pollIntervalPerSession
+	}
+	return max(pollInterval, interval)
+}
+
+// observation is what a wait last saw of one router.
+type observation struct {
+	// err is nil if the router had converged.
+	err      error
+	activity uint64
+}
+
+// findConvergenceErrors updates observations, and returns one reason for each router that has not converged.
+func findConvergenceErrors(ctx context.Context, routers []*Router, observations []observation, required condition, skipsConverged bool) (reasons []error) {
+	var group sync.WaitGroup
+	for index, router := range routers {
+		if observed := &observations[index]; observed.err != nil || !skipsConverged {
+			group.Go(func() { observed.err = router.checkConverged(ctx, required, &observed.activity) })
+		}
+	}
+	group.Wait()
+	for index, observed := range observations {
+		if observed.err != nil {
+			reasons = append(reasons, fmt.Errorf("%s: %w", routers[index].Name, observed.err))
+		}
+	}
+	return reasons
+}
+
+func (r *Router) checkConverged(ctx context.Context, required condition, lastActivity *uint64) error {
+	if r.IsOutOfService() {
+		return nil
+	}
+	status, err := r.GetStatus(ctx)
+	if err == nil && required&recovered != 0 {
+		err = r.checkRecovered(status)
+	}
+	if err == nil && required&quiet != 0 {
+		err = r.checkQuiet(status, lastActivity)
+	}
+	return err
+}
+
+func (r *Router) checkRecovered(status Status) error {
+	redundancy := status.Redundancy
+	if redundancy.Recovery == nil {
+		return errors.New("the active processor is starting")
+	}
+	if redundancy.Recovery.InProgress {
+		return fmt.Errorf("recovering, %d End-of-RIB markers owed", len(redundancy.Recovery.Owed))
+	}
+	if !redundancy.Ready && !r.hasEffect("", record.Takeover, record.StandbyOutage, record.Redundant, record.CardOutage) {
+		return fmt.Errorf("not ready for a switchover: %s", redundancy.Reason)
+	}
+	for _, card := range redundancy.Cards {
+		if (!card.Reachable || !card.Synchronized) && !r.isCardDisabled(card.Slot) {
+			return fmt.Errorf("card %d is not synchronized", card.Slot)
+		}
+	}
+	sessions := map[netip.Addr]api.Neighbor{}
+	for _, session := range status.BGP.Neighbors {
+		sessions[session.Address] = session
+	}
+	for _, port := range listPorts(r.Router) {
+		if !r.expectsSession(port) {
+			continue
+		}
+		if err := r.checkSession(port, sessions[r.GetPeerAddress(port)]); err != nil {
+			return fmt.Errorf("session %s: %w", port.Name, err)
+		}
+	}
+	return nil
+}
+
+// expectsSession reports whether the faults, behaviors and configs in force let
+// the session of port converge.
+func (r *Router) expectsSession(port Port) bool {
+	if port.Neighbor != nil {
+		behavior := r.lab.GetSpeaker(port.Neighbor).GetBehavior()
+		isAbnormal := behavior.NeverReconnect || behavior.OmitEndOfRIB || behavior.StopReading || behavior.UnparsableUpdate || behavior.LinkCut
+		return !isAbnormal && r.isPortUsable(port.Name)
+	}
+	_, far := port.Link.GetEnds(r.Router)
+	// The faults of another machine's router are not known here.
+	farRouter := r.lab.routers[far.Router.Index]
+	return r.isPortUsable(port.Name) && (farRouter == nil || farRouter.isPortUsable(far.Port))
+}
+
+func (r *Router) isPortUsable(name string) bool {
+	committed := r.configs.committed.Load()
+	hasPort := slices.ContainsFunc(committed.Ports, func(port config.Port) bool {
+		return port.Name == name && !port.Disabled && !r.isCardDisabled(port.Card)
+	})
+	// A session with a prefix limit may rightly be down.
+	hasSession := slices.ContainsFunc(committed.Neighbors, func(neighbor config.Neighbor) bool {
+		return neighbor.Port == name && neighbor.MaximumPrefixes == 0
+	})
+	return hasPort && hasSession && !r.hasEffect(name, record.LinkCut) && !r.IsOutOfService()
+}
+
+// IsOutOfService reports whether a lasting fault may keep the router from routing.
+func (r *Router) IsOutOfService() bool {
+	return r.hasEffect("", record.ControlOutage, record.RouterOutage, record.Degradation)
+}
+
+func (r *Router) checkSession(port Port, session api.Neighbor) error {
+	if session.State != api.StateEstablished {
+		return fmt.Errorf("state %q, last error %q", session.State, session.LastError)
+	}
+	sendsEndOfRIB := true
+	if port.Neighbor != nil {
+		speaker := r.lab.GetSpeaker(port.Neighbor)
+		if !speaker.GetStatus().Synchronized {
+			return errors.New("the neighbor has not exchanged tables")
+		}
+		if !port.Neighbor.BFDDisabled && !r.lab.probes.IsBFDUp(port.Neighbor.Index) {
+			return errors.New("BFD is not up")
+		}
+		sendsEndOfRIB = !speaker.GetBehavior().NoGracefulRestart
+	}
+	for _, family := range session.Families {
+		if !family.EndOfRIBSent || sendsEndOfRIB && !family.EndOfRIBReceived || family.StaleCount > 0 {
+			return fmt.Errorf("%s End-of-RIB sent %t, received %t, %d stale routes",
+				family.Family, family.EndOfRIBSent, family.EndOfRIBReceived, family.StaleCount)
+		}
+	}
+	return nil
+}
+
+func (r *Router) checkQuiet(status Status, lastActivity *uint64) (err error) {
+	var activity uint64
+	for _, session := range status.BGP.Neighbors {
+		activity += session.Received.UpdateCount + session.Sent.UpdateCount
+	}
+	for _, card := range status.Redundancy.Cards {
+		if card.FIBLag > 0 && !r.isCardDisabled(card.Slot) {
+			err = fmt.Errorf("card %d is %d FIB batches behind", card.Slot, card.FIBLag)
+		}
+	}
+	for _, speaker := range r.Speakers {
+		activity += uint64(speaker.GetStatus().UpdateCount)
+	}
+	if activity != *lastActivity || status.BGP.HasPendingChanges {
+		err = errors.New("UPDATEs are in transit")
+	}
+	*lastActivity = activity
+	return err
+}

@@ -1,0 +1,140 @@
+package runner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/lab/topology"
+)
+
+// The cost model. journal/fleet-density.md has the measurements behind it.
+const (
+	bytesPerProcess = 4 << 20
+	// bytesPerCardPrefix is one FIB entry, bytesPerRouterPrefix the processor's
+	// state for a prefix, and bytesPerPath a received route with its attributes.
+	bytesPerCardPrefix   = 20
+	bytesPerRouterPrefix = 150
+	bytesPerPath         = 20
+	bytesPerNeighbor     = 128 << 10
+	// threadsPerRouter are those of the supervisor and the processors.
+	threadsPerRouter = 31
+	threadsPerCard   = 5
+	// idleCoresPerProcess is mostly heartbeats, and idleCoresPerNeighbor is BFD at both ends.
+	idleCoresPerProcess  = 0.004
+	idleCoresPerNeighbor = 0.0007
+	// A burst of 20,000 changes/s costs burstCores where it enters, and more wherever its best paths spread.
+	burstCores            = 1.5
+	burstCoresPerCard     = 0.01
+	burstCoresPerNeighbor = 0.002
+	// descriptorsPerNeighbor are a listener and a connection in the lab process.
+	descriptorsPerNeighbor = 2
+	descriptorReserve      = 256
+	gibibyte               = 1 << 30
+)
+
+// Estimate is what one machine's share of a topology needs.
+type Estimate struct {
+	RouterCount, NeighborCount, PrefixCount int
+	ProcessCount, ThreadCount               int
+	// PathCount is the number of routes that the routers receive.
+	PathCount   int64
+	MemoryBytes int64
+	// IdleCores is the CPU load without churn or probes, and BurstCores that during a burst.
+	IdleCores, BurstCores float64
+	// DescriptorCount is the number of files that the lab process opens.
+	DescriptorCount int
+	// HostPortCount is the number of ports on the machine's host address.
+	HostPortCount int
+}
+
+// EstimateResources returns the needs of one machine, for a table of prefixCount prefixes.
+func EstimateResources(network *topology.Topology, machine, prefixCount int) Estimate {
+	estimate := Estimate{PrefixCount: prefixCount, HostPortCount: network.HostPortCounts[machine]}
+	for _, router := range network.GetRoutersOn(machine) {
+		cardCount, tableCount := router.Config.Chassis.CardCount, float64(len(router.Links))
+		for _, neighbor := range router.Neighbors {
+			if !neighbor.Feed.Empty {
+				tableCount += cmp.Or(neighbor.Feed.Fraction, 1)
+			}
+		}
+		estimate.RouterCount++
+		estimate.NeighborCount += len(router.Neighbors)
+		estimate.ProcessCount += 1 + fabric.ProcessorCount + cardCount
+		estimate.ThreadCount += threadsPerRouter + cardCount*threadsPerCard
+		estimate.BurstCores += float64(cardCount)*burstCoresPerCard + float64(len(router.Neighbors))*burstCoresPerNeighbor
+		estimate.PathCount += int64(tableCount * float64(prefixCount))
+		estimate.MemoryBytes += int64(prefixCount) * int64(bytesPerRouterPrefix+cardCount*bytesPerCardPrefix)
+	}
+	estimate.MemoryBytes += int64(estimate.ProcessCount)*bytesPerProcess + estimate.PathCount*bytesPerPath +
+		int64(estimate.NeighborCount)*int64(bytesPerNeighbor+prefixCount/2)
+	estimate.IdleCores = float64(estimate.ProcessCount)*idleCoresPerProcess + float64(estimate.NeighborCount)*idleCoresPerNeighbor
+	estimate.BurstCores += estimate.IdleCores + burstCores
+	estimate.DescriptorCount = estimate.NeighborCount*descriptorsPerNeighbor + estimate.ProcessCount + descriptorReserve
+	return estimate
+}
+
+func (e Estimate) String() string {
+	return fmt.Sprintf("routers %d, processes %d, emulated neighbors %d, prefixes %d; "+
+		"needs about %.1f GiB, %.1f cores (%.1f at 20,000 changes/s), %d file descriptors and %d host ports",
+		e.RouterCount, e.ProcessCount, e.NeighborCount, e.PrefixCount, float64(e.MemoryBytes)/gibibyte, e.IdleCores, e.BurstCores, e.DescriptorCount, e.HostPortCount)
+}
+
+// capacity is what a machine has left for a lab.
+type capacity struct {
+	memoryBytes                            int64
+	descriptorCount, threadCount, cpuCount int
+}
+
+func (e Estimate) checkAgainstMachine() error {
+	available, err := measureCapacity()
+	if err != nil {
+		return fmt.Errorf("read the limits of this machine: %w", err)
+	}
+	return e.checkAgainst(available)
+}
+
+func measureCapacity() (capacity, error) {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return capacity{}, err
+	}
+	var descriptors syscall.Rlimit
+	var information syscall.Sysinfo_t
+	memory, memoryErr := system.Meminfo()
+	pidLimits, pidErr := system.SysctlInts("kernel.pid_max")
+	if err := errors.Join(memoryErr, pidErr, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors), syscall.Sysinfo(&information)); err != nil {
+		return capacity{}, err
+	}
+	if memory.MemAvailableBytes == nil || len(pidLimits) == 0 {
+		return capacity{}, errors.New("/proc has no MemAvailable or no kernel.pid_max")
+	}
+	return capacity{int64(*memory.MemAvailableBytes), int(min(descriptors.Cur, 1<<30)), pidLimits[0] - int(information.Procs), runtime.NumCPU()}, nil
+}
+
+func (e Estimate) checkAgainst(available capacity) error {
+	var shortages []error
+	if e.MemoryBytes > available.memoryBytes {
+		shortages = append(shortages, fmt.Errorf("it needs about %.1f GiB of memory, and %.1f GiB are available",
+			float64(e.MemoryBytes)/gibibyte, float64(available.memoryBytes)/gibibyte))
+	}
+	if e.DescriptorCount > available.descriptorCount {
+		shortages = append(shortages, fmt.Errorf("it needs %d file descriptors, and the hard limit (ulimit -n -H) is %d",
+			e.DescriptorCount, available.descriptorCount))
+	}
+	if e.ThreadCount > available.threadCount {
+		shortages = append(shortages, fmt.Errorf("it needs about %d threads, and kernel.pid_max leaves %d", e.ThreadCount, available.threadCount))
+	}
+	if e.IdleCores > float64(available.cpuCount) {
+		shortages = append(shortages, fmt.Errorf("it needs about %.1f cores while idle, and %d are available", e.IdleCores, available.cpuCount))
+	}
+	if len(shortages) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the lab does not fit this machine; use fewer routers, neighbors or prefixes, or more machines:\n%w", errors.Join(shortages...))
+}

@@ -1,0 +1,106 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"syscall"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/supervisor"
+)
+
+var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+
+// GetMembers returns the processors and the cards.
+func (r *Router) GetMembers() []Process {
+	members := make([]Process, fabric.ProcessorCount+r.Config.Chassis.CardCount)
+	for index := range members {
+		members[index] = Process(index)
+	}
+	return members
+}
+
+func (r *Router) getProcesses() []Process { return append([]Process{Supervisor}, r.GetMembers()...) }
+
+// GetProcessDirectory returns the state directory of process.
+func (r *Router) GetProcessDirectory(process Process) string {
+	if process == Supervisor {
+		return r.StateDirectory
+	}
+	return supervisor.GetProcessDirectory(r.StateDirectory, process.GetMember())
+}
+
+// FindProcess returns the ID of process, if it is running or paused.
+func (r *Router) FindProcess(process Process) (pid int, running bool) {
+	return supervisor.FindProcess(r.GetProcessDirectory(process))
+}
+
+func (r *Router) waitForProcess(ctx context.Context, process Process) (pid int, err error) {
+	err = wait.Retry(ctx, processTimeout, func(context.Context) error {
+		var running bool
+		if pid, running = r.FindProcess(process); !running {
+			return fmt.Errorf("%s is not running", process)
+		}
+		return nil
+	})
+	return pid, err
+}
+
+func (r *Router) waitForExit(ctx context.Context, process Process, pid int) error {
+	return wait.Retry(ctx, processTimeout, func(context.Context) error {
+		if current, running := r.FindProcess(process); running && current == pid {
+			return fmt.Errorf("%s (pid %d) has not exited", process, pid)
+		}
+		return nil
+	})
+}
+
+func (r *Router) signalIfRunning(process Process, signal syscall.Signal) error {
+	if pid, running := r.FindProcess(process); running {
+		return syscall.Kill(pid, signal)
+	}
+	return nil
+}
+
+// FindPanics returns an error for each log of the router that shows a panic. A
+// respawn can hide one from every other observation.
+func (r *Router) FindPanics() (err error) {
+	directories := []string{r.Directory}
+	for _, process := range r.GetMembers() {
+		directories = append(directories, r.GetProcessDirectory(process))
+	}
+	for _, directory := range directories {
+		rotatedNames, _ := fs.Glob(os.DirFS(directory), logName+"-*") // The pattern is valid.
+		for _, name := range append(rotatedNames, logName) {
+			path := filepath.Join(directory, name)
+			text, readErr := os.ReadFile(path)
+			if line := panicPattern.Find(text); line != nil {
+				readErr = fmt.Errorf("%s: %s", path, line)
+			}
+			err = errors.Join(err, readErr)
+		}
+	}
+	return err
+}
+
+// checkProcessorBinaries verifies that both processors run the installed binary.
+func (r *Router) checkProcessorBinaries() error {
+	for _, process := range r.GetMembers()[:fabric.ProcessorCount] {
+		pid, _ := r.FindProcess(process)
+		installed, installedErr := os.Stat(r.getBinaryPath())
+		running, runningErr := os.Stat(fmt.Sprintf("/proc/%d/exe", pid))
+		if err := errors.Join(installedErr, runningErr); err != nil {
+			return err
+		}
+		if !os.SameFile(installed, running) {
+			return fmt.Errorf("%s (pid %d) still runs the old binary", process, pid)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package scenario
+
+import (
+	"cmp"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"nsfr/internal/lab/runner"
+	"nsfr/internal/lab/topology"
+	"nsfr/internal/platform/yamlfile"
+)
+
+// DefaultProbes holds the defaults of Scenario.Probes.
+var DefaultProbes = runner.Probes{FlowCount: 16, Interval: 5 * time.Millisecond, SinglesPerSecond: 100}
+
+const maxConfigWriterCount = 64
+
+// Load reads a scenario file and checks it against its topology.
+func Load(path string) (*Scenario, error) {
+	s := &Scenario{Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))}
+	document, err := yamlfile.Load(path, s)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Complete(filepath.Dir(path)); err != nil {
+		return nil, document.Locate(err)
+	}
+	return s, nil
+}
+
+// Complete fills in Topology, with the proxies that the steps need, and
+// validates the scenario. Relative paths start at directory.
+func (s *Scenario) Complete(directory string) error {
+	if s.Name != filepath.Base(s.Name) {
+		return yamlfile.Errorf(yamlfile.Path{"name"}, "%q is not usable as the name of a directory", s.Name)
+	}
+	if err := s.loadTopology(directory); err != nil {
+		return err
+	}
+	network, err := topology.Expand(s.Topology, topology.GetExamplePlacement(s.Topology))
+	if err != nil {
+		return yamlfile.Errorf(yamlfile.Path{"topology"}, "%w", err)
+	}
+	s.Probes.FlowCount = cmp.Or(s.Probes.FlowCount, DefaultProbes.FlowCount)
+	s.Probes.Interval = cmp.Or(s.Probes.Interval, DefaultProbes.Interval)
+	s.Probes.SinglesPerSecond = cmp.Or(s.Probes.SinglesPerSecond, DefaultProbes.SinglesPerSecond)
+	if err := s.validateTraffic(network); err != nil {
+		return err
+	}
+	check := &validator{network: network, savedNames: map[string]bool{}}
+	if err := check.validateSteps(yamlfile.Path{"steps"}, s.Steps, nil); err != nil {
+		return err
+	}
+	if err := s.Expect.validate(); err != nil {
+		return yamlfile.Errorf(yamlfile.Path{"expect"}, "%w", err)
+	}
+	return s.Topology.Validate("topology")
+}
+
+func (s *Scenario) loadTopology(directory string) (err error) {
+	switch {
+	case s.Topology != nil && s.TopologyFile == "" && s.Carrier == nil:
+		if err := s.Topology.Validate("topology"); err != nil {
+			return err
+		}
+	case s.Topology == nil && s.TopologyFile != "" && s.Carrier == nil:
+		path := s.TopologyFile
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(directory, path)
+		}
+		if s.Topology, err = topology.Load(path); err != nil {
+			return yamlfile.Errorf(yamlfile.Path{"topology_file"}, "%s", err.Error())
+		}
+	case s.Topology == nil && s.TopologyFile == "" && s.Carrier != nil:
+		if s.Topology, err = s.Carrier.Generate(); err != nil {
+			return yamlfile.Errorf(yamlfile.Path{"carrier"}, "%s", err.Error())
+		}
+	default:
+		return yamlfile.Errorf(nil, "a scenario needs exactly one of topology, topology_file and carrier")
+	}
+	s.TopologyFile, s.Carrier = "", nil
+	return s.Topology.ResolvePaths(directory)
+}
+
+func (s *Scenario) validateTraffic(network *topology.Topology) error {
+	probes, writers := s.Probes, s.ConfigWriters
+	if probes.FlowCount < 0 || probes.SinglesPerSecond < 0 || probes.Interval < time.Millisecond {
+		return yamlfile.Errorf(yamlfile.Path{"probes"}, "flows %d and singles_per_second %d must not be negative, nor interval %v below 1ms",
+			probes.FlowCount, probes.SinglesPerSecond, probes.Interval)
+	}
+	if _, err := probes.Through.SelectRouters(network); err != nil {
+		return yamlfile.Errorf(yamlfile.Path{"probes", "through"}, "%w", err)
+	}
+	if writers.Count < 0 || writers.Count > maxConfigWriterCount {
+		return yamlfile.Errorf(yamlfile.Path{"config_writers", "count"}, "%d is outside 0 to %d", writers.Count, maxConfigWriterCount)
+	}
+	if _, err := writers.Target.SelectRouters(network); err != nil {
+		return yamlfile.Errorf(yamlfile.Path{"config_writers", "target"}, "%w", err)
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/lab/checker"
+	"nsfr/internal/lab/runner"
+	"nsfr/internal/lab/topology"
+)
+
+// loadStep loads a scenario whose only step is on line 3.
+func loadStep(t *testing.T, step string) (*Scenario, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "test.yaml")
+	text := "topology: {routers: [{name: a, neighbors: [{count: 2}]}, {name: b}], links: [between: [a, b]]}\nsteps:\n- " + step
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Load(path)
+}
+
+func TestLoadNamesTheLineAndCauseOfABadStep(t *testing.T) {
+	for step, expected := range map[string]string{
+		"{fault: crash, target: a}":                       `fault "crash" is not one of`,
+		"{fault: kill, target: c/active}":                 `"c" matches no router`,
+		"{fault: kill, target: a/card-8}":                 "card-0 to card-7",
+		"{fault: kill}":                                   "needs a target",
+		"{fault: kill, target: $/active}":                 "outside a block",
+		"{fault: disk, target: a/active, value: slow}":    "not one of old, empty, corrupt, full",
+		"{fault: behavior, target: a/b}":                  "no emulated neighbor",
+		"{sleep: 1s, target: a}":                          "sleep takes no target",
+		"{sleep: -1s}":                                    "sleep -1s is negative",
+		"{churn: 5, pick: 3}":                             "pick 3 exceeds the 2 routers",
+		"{wait: forever}":                                 "neither recovered nor quiet",
+		"{expect: redundancy.lag > 1}":                    "checkpoint_lag",
+		"{expect: redundancy.checkpoint_lag > large}":     `"large" is not a number`,
+		"{expect: redundancy.checkpoint_lag > $before}":   "no earlier step saves",
+		"{random: {count: 1, faults: [kill-everything]}}": "is not one of clear,",
+	} {
+		if _, err := loadStep(t, step); err == nil || !strings.Contains(err.Error(), "test.yaml:3") || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error for %s is %v, expected line 3 and %q", step, err, expected)
+		}
+	}
+}
+
+func TestLoadEnablesOnlyTheProxiesThatStepsNeed(t *testing.T) {
+	loaded, err := loadStep(t, "{target: b, steps: [{fault: cut-fabric, target: $/active}, {fault: cut-link, target: a/peer}]}")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if file := loaded.Topology; file.Routers[0].Proxied || !file.Routers[1].Proxied || file.Links[0].Proxied {
+		t.Errorf("topology is %+v, expected only router b to be proxied", file)
+	}
+}
+
+func TestExamplesLoad(t *testing.T) {
+	for _, name := range []string{"kill", "random-faults", "fleet-48"} {
+		if _, err := Load("../../../examples/" + name + ".yaml"); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestRandomFaultsAreValidAndRepeatWithTheSeed(t *testing.T) {
+	loaded, err := loadStep(t, "{random: {count: 1}}")
+	if err != nil {
+		t.Fatal(err)
+	}
+	network, err := topology.Expand(loaded.Topology, topology.GetExamplePlacement(loaded.Topology))
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, second, spec := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(1, 0)), loaded.Steps[0].Random
+	for index := range 1000 {
+		router := network.Routers[index%2]
+		fault, repeated := spec.drawFault(first, router), spec.drawFault(second, router)
+		if err := fault.Validate(network); err != nil || !reflect.DeepEqual(fault, repeated) {
+			t.Fatalf("fault %d is %+v, then %+v, with error %v", index, fault, repeated, err)
+		}
+	}
+}
+
+func TestConditions(t *testing.T) {
+	status := api.Redundancy{
+		CheckpointLag: 2048, Reason: "standby is absent", Cards: []api.CardState{{FIBLag: 0}, {FIBLag: 3}},
+		Recovery: &api.Recovery{Deadline: time.Unix(1000, 0)},
+	}
+	for text, expected := range map[string]bool{
+		"redundancy.checkpoint_lag >= 2KiB":          true,
+		"redundancy.checkpoint_lag > 2KiB":           false,
+		"redundancy.ready == False":                  true,
+		"redundancy.reason ~ absent$":                true,
+		"redundancy.reason !~ absent":                false,
+		`redundancy.reason == ""`:                    false,
+		"redundancy.reason > 0":                      false,
+		"redundancy.cards.length == 2":               true,
+		"redundancy.cards.last.fib_lag == 3":         true,
+		"redundancy.cards.*.fib_lag == 0":            false,
+		"redundancy.cards.2.fib_lag == 0":            false,
+		"redundancy.switchovers.*.cause != x":        false,
+		"redundancy.recovery.ended_at == 0":          true,
+		"redundancy.recovery.deadline <= $old":       false,
+		"redundancy.recovery.deadline <= $old + 0.5": true,
+	} {
+		parsed, err := parseCondition(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		parsed.query.source = newRouterSource(func(context.Context, *runner.Router) (api.Redundancy, error) { return status, nil })
+		readings, err := parsed.query.read(t.Context(), &runner.Router{Router: &topology.Router{Name: "a"}}, "")
+		if err == nil {
+			err = parsed.check(readings, []reading{{"a", "999.500"}}, false)
+		}
+		if (err == nil) != expected {
+			t.Errorf("%s has error %v, expected it to be %t", text, err, expected)
+		}
+	}
+}
+
+func TestExpectation(t *testing.T) {
+	result := &checker.Result{
+		Verdicts:     []checker.Verdict{{Name: "P1", Outcome: checker.Held}, {Name: "P2", Outcome: checker.Violated}, {Name: "P5", Outcome: checker.NotExercised}},
+		Measurements: map[string]float64{"gap": 7},
+	}
+	broken := []string{"P2"}
+	for expected, expectation := range map[string]Expectation{
+		"<nil>":                              {Held: []string{"p1"}, Violated: broken},
+		"P2 is violated":                     {},
+		"P5 is not exercised, expected held": {Held: []string{"P5"}, Violated: broken},
+		"P1 is held, expected violated":      {Violated: []string{"P1"}},
+		"gap is 7, expected at most 5":       {Violated: broken, Measurements: map[string]Range{"gap": {Maximum: new(5.0)}}},
+	} {
+		if actual := fmt.Sprint(expectation.Check(result)); actual != expected {
+			t.Errorf("error for %+v is %q, expected %q", expectation, actual, expected)
+		}
+	}
+}

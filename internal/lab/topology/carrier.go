@@ -1,0 +1,143 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"nsfr/internal/lab/workload"
+)
+
+// The roles of the routers of a carrier topology.
+const (
+	RoleCore = "core"
+	// RoleEdge has the typical mix: a few full feeds and many partial ones.
+	RoleEdge = "edge"
+	// RoleFullEdge receives the full table from every neighbor.
+	RoleFullEdge = "full-edge"
+)
+
+// DefaultNeighborCount is the default of Carrier.NeighborCount.
+const DefaultNeighborCount = 60
+
+const (
+	carrierAS = 64500
+	// routersPerCorePair makes a tenth of the routers core routers.
+	routersPerCorePair  = 20
+	uplinkCount         = 2
+	transitCount        = 4
+	partialFeedFraction = 0.01
+	// coreSessionShortfall is by how many sessions a core router of the
+	// 400-router fleet (57) stays below an edge router (60).
+	coreSessionShortfall = 3
+)
+
+// Carrier holds the parameters of a generated carrier network: one AS, whose
+// core routers form a full iBGP mesh and whose edge routers are each a
+// route-reflector client of one pair of core routers.
+type Carrier struct {
+	RouterCount  int `yaml:"router_count"`
+	MachineCount int `yaml:"machine_count,omitempty"`
+	// NeighborCount is the number of sessions of an edge router, uplinks
+	// included. Core routers get partial feeds until they have about as many.
+	NeighborCount int `yaml:"neighbor_count,omitempty"`
+	// FullEdgeCount is the number of edge routers with RoleFullEdge.
+	FullEdgeCount   int           `yaml:"full_edge_count,omitempty"`
+	CardCount       int           `yaml:"card_count,omitempty"`
+	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
+	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
+	MachineLinkMbps float64       `yaml:"machine_link_mbps,omitempty"`
+	RouterTotalMbps float64       `yaml:"router_total_mbps,omitempty"`
+	CardInputMbps   float64       `yaml:"card_input_mbps,omitempty"`
+	Workload        workload.Spec `yaml:"workload,omitempty"`
+}
+
+// Generate returns the topology file of the carrier network.
+func (c Carrier) Generate() (*File, error) {
+	c.MachineCount, c.NeighborCount = cmp.Or(c.MachineCount, 1), cmp.Or(c.NeighborCount, DefaultNeighborCount)
+	coreCount := uplinkCount * max(1, (c.RouterCount+routersPerCorePair/2)/routersPerCorePair)
+	edgeCount := c.RouterCount - coreCount
+	switch {
+	case edgeCount < 1 || c.RouterCount > MaxRouterCount:
+		return nil, fmt.Errorf("router count %d is outside %d to %d", c.RouterCount, uplinkCount+1, MaxRouterCount)
+	case c.MachineCount < 1 || c.MachineCount > c.RouterCount:
+		return nil, fmt.Errorf("machine count %d is outside 1 to %d", c.MachineCount, c.RouterCount)
+	case c.NeighborCount <= uplinkCount:
+		return nil, fmt.Errorf("neighbor count %d leaves no external neighbor beside the %d uplinks", c.NeighborCount, uplinkCount)
+	case c.FullEdgeCount < 0 || c.FullEdgeCount > edgeCount:
+		return nil, fmt.Errorf("full edge count %d is outside 0 to %d", c.FullEdgeCount, edgeCount)
+	}
+	file := &File{
+		Name:             fmt.Sprintf("carrier-%d", c.RouterCount),
+		MachineCount:     c.MachineCount,
+		GracePeriod:      c.GracePeriod,
+		GracefulRestart:  c.GracefulRestart,
+		AlwaysCompareMED: true,
+		MachineLinkMbps:  c.MachineLinkMbps,
+		RouterTotalMbps:  c.RouterTotalMbps,
+		CardInputMbps:    c.CardInputMbps,
+		Workload:         c.Workload,
+		Routers:          make([]RouterSpec, c.RouterCount),
+	}
+	cores, edges := file.Routers[:coreCount], file.Routers[coreCount:]
+	for index := range cores {
+		cores[index] = RouterSpec{Name: fmt.Sprintf("core-%d", index), Role: RoleCore}
+		for _, earlier := range cores[:index] {
+			file.Links = append(file.Links, LinkSpec{Between: []string{earlier.Name, cores[index].Name}})
+		}
+	}
+	clientCounts := make([]int, coreCount)
+	for index := range edges {
+		edges[index] = c.generateEdge(index)
+		for uplink := range uplinkCount {
+			// Ties go to the link that is listed first, so the clients of a
+			// pair alternate the order, and both reflectors carry traffic.
+			core := uplinkCount*index%coreCount + (uplink+uplinkCount*index/coreCount)%uplinkCount
+			clientCounts[core]++
+			reflector := cores[core].Name
+			file.Links = append(file.Links, LinkSpec{Between: []string{reflector, edges[index].Name}, Reflector: reflector})
+		}
+	}
+	for index := range cores {
+		if count := c.NeighborCount - coreSessionShortfall - (coreCount - 1) - clientCounts[index]; count > 0 {
+			cores[index].Neighbors = []NeighborGroup{generatePartialGroup(count)}
+		}
+	}
+	for position, index := range c.getPlacementOrder(coreCount) {
+		router := &file.Routers[index]
+		router.AS, router.CardCount, router.Machine = carrierAS, c.CardCount, position%c.MachineCount
+	}
+	return file, file.Validate()
+}
+
+// getPlacementOrder returns the router indexes in the order in which they go to
+// the machines, round robin: by role, and the typical edge routers by reflector
+// pair. The helpers of one reflector thus work on different machines.
+func (c Carrier) getPlacementOrder(coreCount int) []int {
+	order := make([]int, c.RouterCount)
+	for index := range order {
+		order[index] = index
+	}
+	pairCount := coreCount / uplinkCount
+	slices.SortStableFunc(order[coreCount+c.FullEdgeCount:], func(a, b int) int { return a%pairCount - b%pairCount })
+	return order
+}
+
+func (c Carrier) generateEdge(index int) RouterSpec {
+	edge := RouterSpec{Name: fmt.Sprintf("edge-%d", index), Role: RoleEdge}
+	externalCount := c.NeighborCount - uplinkCount
+	fullCount := min(transitCount, externalCount)
+	if index < c.FullEdgeCount {
+		edge.Role, fullCount = RoleFullEdge, externalCount
+	}
+	edge.Neighbors = []NeighborGroup{{Name: "transit", Count: fullCount}}
+	if fullCount < externalCount {
+		edge.Neighbors = append(edge.Neighbors, generatePartialGroup(externalCount-fullCount))
+	}
+	return edge
+}
+
+func generatePartialGroup(count int) NeighborGroup {
+	return NeighborGroup{Name: "peer", Count: count, Feed: Feed{Fraction: partialFeedFraction}}
+}

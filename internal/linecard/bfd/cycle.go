@@ -1,0 +1,102 @@
+package bfd
+
+import (
+	"time"
+
+	"nsfr/internal/platform/monotonic"
+	"nsfr/internal/platform/udpbatch"
+)
+
+const (
+	// maxCycleInterval bounds how long a received packet waits in its socket.
+	maxCycleInterval = 50 * time.Millisecond
+	// handshakeInterval is the first delay after a change of state, when a reply
+	// is expected. It doubles with each cycle.
+	handshakeInterval = 4 * time.Millisecond
+	// batchSize is the number of packets in one system call.
+	batchSize = 32
+	// maxDatagramSize is the largest value of a packet's length field.
+	maxDatagramSize = 255
+)
+
+// cycleState is the part of an Engine that only RunCycle uses.
+type cycleState struct {
+	schedule      transmitSchedule
+	reader        *udpbatch.Reader
+	writer        *udpbatch.Writer
+	previousCycle monotonic.Time
+	cycleInterval time.Duration
+}
+
+// RunCycle receives, checks the deadlines and transmits. It returns the time of
+// the next cycle, which is zero without sessions, and whether ReportChanges is
+// due. It follows the rules of package fastpath, and calls must not overlap.
+func (e *Engine) RunCycle() (next monotonic.Time, hasChanges bool) {
+	active := e.active.Acquire()
+	// The clock is read before the sockets, so that every packet that arrived
+	// before now is seen, however long this thread is descheduled in between.
+	wallClock := time.Now()
+	now := monotonic.FromTime(wallClock)
+	for index := range active.endpoints {
+		e.receivePackets(&active.endpoints[index], wallClock)
+	}
+	for _, session := range active.sessions {
+		session.machine.Expire(now)
+	}
+	hasChanges = e.exchangeStates(active.sessions, now)
+	next = e.transmitPackets(active, now)
+	e.active.Release()
+	e.previousCycle, e.cycleInterval = now, min(2*e.cycleInterval, maxCycleInterval)
+	return next, hasChanges
+}
+
+// receivePackets reads the packets that reached endpoint before wallClock. It
+// stops there, so that a flood cannot keep the engine from transmitting.
+func (e *Engine) receivePackets(endpoint *endpoint, wallClock time.Time) {
+	now := monotonic.FromTime(wallClock)
+	for hasMore := true; hasMore; {
+		count := e.reader.Receive(endpoint.receiver)
+		hasMore = count == batchSize
+		for index := range count {
+			message := e.reader.GetMessage(index)
+			age := time.Duration(wallClock.UnixNano() - message.ReceivedAt.UnixNano())
+			hasMore = hasMore && age >= 0
+			session := endpoint.findSession(&message)
+			if packet, err := ParsePacket(message.Payload); err == nil && session != nil && !session.applied.isCut {
+				// Clamping the age confines the effect of a clock step to one cycle.
+				session.machine.Receive(packet, now.Add(-max(0, min(age, now.Sub(e.previousCycle)))))
+			}
+		}
+	}
+}
+
+func (e *Engine) exchangeStates(sessions []*Session, now monotonic.Time) (hasChanges bool) {
+	if !e.exchange.tryLock() {
+		e.cycleInterval = handshakeInterval
+		return false
+	}
+	for _, session := range sessions {
+		hasChanges = session.exchangeState(now) || hasChanges
+	}
+	e.exchange.unlock()
+	return hasChanges
+}
+
+func (e *Engine) transmitPackets(active *sessionSet, now monotonic.Time) (next monotonic.Time) {
+	for _, session := range active.sessions {
+		machine := session.machine
+		session.setPathFailed(machine.GetStatus().HasPathFailed())
+		if machine.HasUrgentPacket() {
+			e.cycleInterval = handshakeInterval
+		}
+		isDue := e.schedule.advance(&session.timer, active.timers, machine.GetTransmitInterval(), machine.parameters.Multiplier, now)
+		if isDue || machine.HasUrgentPacket() {
+			session.queuePacket(e.writer)
+		}
+		for _, deadline := range [...]monotonic.Time{machine.GetDetectionDeadline(), session.timer.dueAt, now.Add(e.cycleInterval)} {
+			next = monotonic.GetEarlierDeadline(next, deadline)
+		}
+	}
+	e.writer.Flush()
+	return next
+}

@@ -1,0 +1,135 @@
+// Package bfd implements single-hop Bidirectional Forwarding Detection in
+// asynchronous mode (RFC 5880, 5881 and 5882), without echo or authentication.
+//
+// Packet is the codec, Machine is the pure state machine of one session, and
+// Engine runs many sessions on UDP sockets, in one goroutine or in the fast path
+// of a line card.
+//
+// An Engine wakes on a timer only, about once per transmit interval whatever
+// the number of sessions. Each cycle reads all sockets, then checks the
+// detection deadlines, then sends all due packets in one batch. Because reading
+// comes first, a process that was descheduled declares no false timeout.
+// Deadlines count from the kernel's receive timestamps, so the deferred read
+// does not delay detection.
+package bfd
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"nsfr/internal/platform/monotonic"
+	"nsfr/internal/platform/rcu"
+	"nsfr/internal/platform/udpbatch"
+	"nsfr/internal/platform/wait"
+)
+
+// Engine runs BFD sessions. Its methods and those of its sessions are safe for
+// concurrent use. One Engine suits a few hundred sessions, since a socket must
+// buffer the packets of one cycle; use several for more.
+type Engine struct {
+	requestCycle func()
+	// wakeup is nil in a driven engine.
+	wakeup   wait.Signal
+	active   rcu.Pointer[sessionSet]
+	exchange exchangeLock
+	cycleState
+
+	// mutex guards the fields below. A cycle never takes it.
+	mutex     sync.Mutex
+	sessions  []*Session
+	endpoints map[netip.AddrPort]*endpoint
+}
+
+// sessionSet is the copy of an engine's sessions and endpoints that cycles use.
+type sessionSet struct {
+	sessions  []*Session
+	timers    []*transmitTimer
+	endpoints []endpoint
+}
+
+// NewEngine returns an Engine without sessions, for Run.
+func NewEngine() *Engine {
+	signal := wait.NewSignal()
+	e := NewDrivenEngine(signal.Notify)
+	e.wakeup = signal
+	return e
+}
+
+// NewDrivenEngine returns an Engine whose owner calls RunCycle, ReportChanges and
+// Close in place of Run. The engine calls requestCycle when a cycle is due at once.
+func NewDrivenEngine(requestCycle func()) *Engine {
+	e := &Engine{requestCycle: requestCycle, endpoints: map[netip.AddrPort]*endpoint{}, cycleState: cycleState{
+		schedule:      transmitSchedule{random: *rand.NewPCG(rand.Uint64(), rand.Uint64())},
+		reader:        udpbatch.NewReader(udpbatch.AllocateBuffers(batchSize, maxDatagramSize)),
+		writer:        udpbatch.NewWriter(batchSize),
+		cycleInterval: maxCycleInterval,
+	}}
+	e.publishSessions()
+	return e
+}
+
+// Run drives the sessions until ctx is done, then closes the engine. Call it once.
+func (e *Engine) Run(ctx context.Context) {
+	defer e.Close()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		case <-e.wakeup:
+		}
+		next, hasChanges := e.RunCycle()
+		if hasChanges {
+			e.ReportChanges()
+		}
+		if next != 0 {
+			timer.Reset(next.Sub(monotonic.Now()))
+		}
+	}
+}
+
+// ReportChanges calls SessionConfig.OnChange for each session that has changed.
+// Calls must not overlap.
+func (e *Engine) ReportChanges() {
+	for _, session := range e.listSessions() {
+		status := session.GetStatus()
+		if state := status.getReportedState(); state != session.reported && session.config.OnChange != nil {
+			session.reported = state
+			session.config.OnChange(status)
+		}
+	}
+}
+
+// Close closes all sessions without telling their neighbors.
+func (e *Engine) Close() {
+	for _, session := range e.listSessions() {
+		session.Close()
+	}
+}
+
+func (e *Engine) listSessions() []*Session {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Clone(e.sessions)
+}
+
+// publishSessions returns once cycles use only the current sessions and
+// endpoints. The caller holds mutex.
+func (e *Engine) publishSessions() {
+	active := &sessionSet{sessions: slices.Clone(e.sessions)}
+	for _, session := range e.sessions {
+		active.timers = append(active.timers, &session.timer)
+	}
+	for _, original := range e.endpoints {
+		active.endpoints = append(active.endpoints, endpoint{receiver: original.receiver, sessions: maps.Clone(original.sessions)})
+	}
+	e.active.Replace(active)
+	e.requestCycle()
+}

@@ -1,0 +1,164 @@
+package bfd
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"nsfr/internal/platform/udpbatch"
+	"nsfr/internal/testutil"
+)
+
+// drawEndpoint returns a random loopback address, so that test runs can overlap.
+func drawEndpoint(port uint16) netip.AddrPort {
+	return netip.AddrPortFrom(testutil.DrawAddress(), port)
+}
+
+func startEngine(t *testing.T) *Engine {
+	engine := NewEngine()
+	var group sync.WaitGroup
+	group.Go(func() { engine.Run(t.Context()) })
+	t.Cleanup(group.Wait)
+	return engine
+}
+
+func addSession(t *testing.T, engine *Engine, local, remote netip.AddrPort, onChange func(Status)) *Session {
+	t.Helper()
+	session, err := engine.AddSession(SessionConfig{Local: local, Remote: remote, Parameters: defaultParameters, OnChange: onChange})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return session
+}
+
+func waitUntilUp(t *testing.T, sessions ...*Session) {
+	t.Helper()
+	deadline := time.Now().Add(10 * time.Second)
+	for _, session := range sessions {
+		for status := session.GetStatus(); status.State != Up || status.DetectionTime != 150*time.Millisecond; status = session.GetStatus() {
+			if time.Now().After(deadline) {
+				t.Fatalf("session is not Up: %+v", status)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func TestCutAffectsOneSessionOfASharedEndpoint(t *testing.T) {
+	card, neighbors := startEngine(t), startEngine(t)
+	local, first, second := drawEndpoint(13784), drawEndpoint(13785), drawEndpoint(13786)
+	failures := make(chan Status, 16)
+	cut := addSession(t, card, local, first, func(status Status) {
+		if status.Failed {
+			failures <- status
+		}
+	})
+	intact, cutNeighbor := addSession(t, card, local, second, nil), addSession(t, neighbors, first, local, nil)
+	waitUntilUp(t, cut, intact, cutNeighbor, addSession(t, neighbors, second, local, nil))
+
+	cutNeighbor.SetCut(true)
+	if status := <-failures; status.Diagnostic != DetectionTimeExpired {
+		t.Errorf("status after the cut is %+v", status)
+	}
+	cutNeighbor.SetCut(false)
+	waitUntilUp(t, cut, cutNeighbor)
+	if status := intact.GetStatus(); status.FailureCount != 0 {
+		t.Errorf("the other session has %+v", status)
+	}
+	if _, err := card.AddSession(SessionConfig{Local: local, Remote: first, Parameters: defaultParameters}); err == nil {
+		t.Error("a duplicate session was accepted")
+	}
+}
+
+func TestDelayedCycleReadsBeforeItChecksDeadlines(t *testing.T) {
+	engine, local := NewEngine(), drawEndpoint(13784)
+	defer engine.Close()
+	neighbor := listenAsNeighbor(t, drawEndpoint(0), requiredTTL)
+	session := addSession(t, engine, local, neighbor.LocalAddress(), nil)
+	sendState(neighbor, session, Init)
+	engine.RunCycle()
+	time.Sleep(200 * time.Millisecond)
+	sendState(neighbor, session, Up)
+	engine.RunCycle()
+	if status := session.GetStatus(); status.State != Up || status.FailureCount != 0 {
+		t.Errorf("status is %+v", status)
+	}
+}
+
+func TestStandardPortFollowsRFC5881(t *testing.T) {
+	engine, local, remote := NewEngine(), drawEndpoint(StandardPort), drawEndpoint(StandardPort)
+	defer engine.Close()
+	receiver := listenAsNeighbor(t, remote, 0)
+	session := addSession(t, engine, local, remote, nil)
+	for _, test := range []struct {
+		source   netip.Addr
+		ttl      int
+		expected State
+	}{{remote.Addr(), 254, Down}, {local.Addr(), 255, Down}, {remote.Addr(), 255, Up}} {
+		sendState(listenAsNeighbor(t, netip.AddrPortFrom(test.source, 0), test.ttl), session, Init)
+		engine.RunCycle()
+		if state := session.GetStatus().State; state != test.expected {
+			t.Errorf("%+v: state is %s", test, state)
+		}
+	}
+	messages, err := udpbatch.NewReader(udpbatch.AllocateBuffers(1, maxDatagramSize)).Read(receiver)
+	if err != nil || messages[0].TTL != 255 || messages[0].Source.Port() < firstSourcePort {
+		t.Errorf("the neighbor received %+v, %v", messages, err)
+	}
+}
+
+func TestCycleDetectsAFailureWhileTheExchangeLockIsHeld(t *testing.T) {
+	card, neighbors := startEngine(t), startEngine(t)
+	local, remote := drawEndpoint(13784), drawEndpoint(13785)
+	var pathFailed atomic.Bool
+	session, err := card.AddSession(SessionConfig{Local: local, Remote: remote, Parameters: defaultParameters, PathFailed: &pathFailed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	neighbor := addSession(t, neighbors, remote, local, nil)
+	waitUntilUp(t, session, neighbor)
+	time.Sleep(2 * maxCycleInterval) // Run has then reported the handshake, for which it takes the lock.
+
+	card.exchange.lock()
+	defer card.exchange.unlock()
+	time.Sleep(300 * time.Millisecond)
+	if status := neighbor.GetStatus(); status.FailureCount != 0 || pathFailed.Load() {
+		t.Errorf("the neighbor has %+v, and pathFailed is %t", status, pathFailed.Load())
+	}
+	neighbor.SetCut(true)
+	testutil.WaitUntil(t, "PathFailed is set", pathFailed.Load)
+}
+
+func TestCloseSendsARequestedAdminDown(t *testing.T) {
+	neighbor := listenAsNeighbor(t, drawEndpoint(0), 0)
+	session := addSession(t, NewEngine(), drawEndpoint(13784), neighbor.LocalAddress(), nil)
+	session.SetMode(Disabled)
+	session.Close()
+	messages, err := udpbatch.NewReader(udpbatch.AllocateBuffers(1, maxDatagramSize)).Read(neighbor)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if packet, err := ParsePacket(messages[0].Payload); err != nil || packet.State != AdminDown {
+		t.Errorf("the neighbor received %+v, %v", packet, err)
+	}
+}
+
+func listenAsNeighbor(t *testing.T, local netip.AddrPort, ttl int) *udpbatch.Conn {
+	t.Helper()
+	conn, err := udpbatch.Listen(local, udpbatch.Options{TTL: ttl, Metadata: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+func sendState(conn *udpbatch.Conn, to *Session, state State) {
+	packet := Packet{
+		State: state, Multiplier: 3, MyDiscriminator: 1, YourDiscriminator: to.GetStatus().LocalDiscriminator,
+		DesiredTransmitInterval: defaultParameters.Interval, RequiredReceiveInterval: defaultParameters.Interval,
+	}
+	udpbatch.NewWriter(1).Add(conn, new(packet.Encode())[:], to.config.Local)
+}

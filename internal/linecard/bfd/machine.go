@@ -1,0 +1,256 @@
+package bfd
+
+import (
+	"time"
+
+	"nsfr/internal/platform/monotonic"
+)
+
+// slowInterval is the smallest transmit interval of a session that is not Up
+// (RFC 5880 section 6.8.3).
+const slowInterval = time.Second
+
+// Parameters are the local settings of a session.
+type Parameters struct {
+	// Interval is both the desired transmit and the required receive interval.
+	Interval   time.Duration
+	Multiplier uint8
+	// ControlPlaneIndependent is the C bit: the session survives a failure of
+	// this system's control plane.
+	ControlPlaneIndependent bool
+}
+
+// Mode tells whether a session may come Up.
+type Mode uint8
+
+const (
+	// Enabled runs the protocol.
+	Enabled Mode = iota
+	// ForcedDown signals Down, which the neighbor takes as a forwarding failure.
+	ForcedDown
+	// Disabled signals AdminDown, which is no failure (RFC 5882 section 3.2).
+	Disabled
+)
+
+// Status is a snapshot of a session.
+type Status struct {
+	State, RemoteState           State
+	Diagnostic, RemoteDiagnostic Diagnostic
+	// Failed is set from a path failure until the session is Up again or either
+	// side is AdminDown. A session that has never been Up has not failed
+	// (RFC 5882 sections 3.2 and 4.1).
+	Failed bool
+	// FailureCount counts the path failures.
+	FailureCount uint64
+	// ChangedAt is the time at which the session entered State.
+	ChangedAt                               monotonic.Time
+	LocalDiscriminator, RemoteDiscriminator uint32
+	// RemoteControlPlaneIndependent is the C bit of the latest received packet.
+	RemoteControlPlaneIndependent bool
+	// TransmitInterval and DetectionTime are the negotiated values.
+	TransmitInterval, DetectionTime time.Duration
+}
+
+// HasPathFailed reports whether forwarding to the neighbor is known to be broken.
+// Without the neighbor's C bit, a failure may be a mere restart of its control
+// plane (RFC 5882 section 4.3.2).
+func (s Status) HasPathFailed() bool {
+	return s.Failed && s.RemoteControlPlaneIndependent
+}
+
+// intervals is a pair of local timer values.
+type intervals struct {
+	transmit, receive time.Duration
+}
+
+// Machine is the state machine of one session in asynchronous mode (RFC 5880
+// section 6.8). It performs no I/O and reads no clock. Its owner calls Receive
+// for each packet and Expire from GetDetectionDeadline on, and sends
+// BuildPacket every GetTransmitInterval and whenever HasUrgentPacket.
+type Machine struct {
+	status     Status
+	parameters Parameters
+	mode       Mode
+
+	// advertised is sent to the neighbor, and effective drives the timers. They
+	// differ only during a Poll sequence.
+	advertised, effective intervals
+	isPolling             bool
+	isFinalOwed           bool
+	isChangeUnsent        bool
+
+	// remote is the latest received packet. receivedAt is its arrival time, or
+	// zero once the detection time has expired.
+	remote     Packet
+	receivedAt monotonic.Time
+}
+
+// NewMachine returns an Enabled session in state Down. discriminator must not be 0.
+func NewMachine(parameters Parameters, discriminator uint32, now monotonic.Time) *Machine {
+	m := &Machine{
+		status:     Status{State: Down, ChangedAt: now, LocalDiscriminator: discriminator},
+		parameters: parameters,
+		remote:     Packet{State: Down, RequiredReceiveInterval: time.Microsecond},
+	}
+	m.advertiseIntervals()
+	return m
+}
+
+// GetStatus returns a snapshot of the session.
+func (m *Machine) GetStatus() Status {
+	status := m.status
+	status.RemoteState, status.RemoteDiagnostic = m.remote.State, m.remote.Diagnostic
+	status.RemoteDiscriminator = m.remote.MyDiscriminator
+	status.RemoteControlPlaneIndependent = m.remote.ControlPlaneIndependent
+	status.TransmitInterval, status.DetectionTime = m.GetTransmitInterval(), m.getDetectionTime()
+	return status
+}
+
+// SetParameters changes the timers without changing the state.
+func (m *Machine) SetParameters(parameters Parameters) {
+	m.parameters = parameters
+	m.advertiseIntervals()
+}
+
+// SetMode enables the session or holds it in state Down or AdminDown.
+func (m *Machine) SetMode(mode Mode, now monotonic.Time) {
+	if mode == m.mode {
+		return
+	}
+	m.mode = mode
+	switch mode {
+	case Enabled:
+		m.enterState(Down, m.status.Diagnostic, now)
+	case ForcedDown:
+		m.enterState(Down, PathDown, now)
+	case Disabled:
+		m.enterState(AdminDown, AdministrativelyDown, now)
+	}
+}
+
+// Receive processes a packet that ParsePacket accepted and that arrived at
+// arrival (RFC 5880 section 6.8.6).
+func (m *Machine) Receive(packet Packet, arrival monotonic.Time) {
+	if packet.YourDiscriminator != 0 && packet.YourDiscriminator != m.status.LocalDiscriminator {
+		return
+	}
+	m.remote, m.receivedAt = packet, arrival
+	if packet.Final && m.isPolling {
+		m.isPolling, m.effective = false, m.advertised
+	} else if !packet.Final {
+		// A packet without Final separates two Poll sequences (section 6.8.3).
+		m.advertiseIntervals()
+	}
+	if m.mode == Disabled {
+		return
+	}
+	m.isFinalOwed = m.isFinalOwed || packet.Poll
+	if m.mode == Enabled {
+		m.followRemoteState(arrival)
+	}
+}
+
+func (m *Machine) followRemoteState(now monotonic.Time) {
+	switch local, remote := m.status.State, m.remote.State; {
+	case remote == AdminDown && local == Down:
+		m.status.Failed = false
+	case remote == AdminDown, remote == Down && local == Up:
+		m.enterState(Down, NeighborSignaledDown, now)
+	case remote == Down && local == Down:
+		m.enterState(Init, m.status.Diagnostic, now)
+	case remote == Init && local != Up, remote == Up && local == Init:
+		m.enterState(Up, NoDiagnostic, now)
+	}
+}
+
+// GetDetectionDeadline returns the time at which the neighbor counts as lost,
+// or the zero time if it already does.
+func (m *Machine) GetDetectionDeadline() monotonic.Time {
+	if m.receivedAt == 0 {
+		return 0
+	}
+	return m.receivedAt.Add(m.getDetectionTime())
+}
+
+func (m *Machine) getDetectionTime() time.Duration {
+	return time.Duration(m.remote.Multiplier) * max(m.effective.receive, m.remote.DesiredTransmitInterval)
+}
+
+// Expire takes the session Down if the detection deadline has passed (RFC 5880
+// section 6.8.4). Every packet that arrived before now must have been received.
+func (m *Machine) Expire(now monotonic.Time) {
+	if m.receivedAt == 0 || now < m.GetDetectionDeadline() {
+		return
+	}
+	m.receivedAt = 0
+	m.remote.State, m.remote.MyDiscriminator = Down, 0
+	m.remote.RequiredReceiveInterval = time.Microsecond // Section 6.8.18.
+	if m.status.State >= Init {
+		m.enterState(Down, DetectionTimeExpired, now)
+	}
+}
+
+// GetTransmitInterval returns the interval between periodic packets before
+// jitter, or 0 if the neighbor asks for none (RFC 5880 section 6.8.7).
+func (m *Machine) GetTransmitInterval() time.Duration {
+	isDemandActive := m.remote.Demand && m.remote.State == Up && m.status.State == Up && !m.isPolling
+	if m.remote.RequiredReceiveInterval == 0 || isDemandActive {
+		return 0
+	}
+	return max(m.effective.transmit, m.remote.RequiredReceiveInterval)
+}
+
+// HasUrgentPacket reports whether a change of state or the answer to a Poll
+// should be sent without waiting for the next periodic packet.
+func (m *Machine) HasUrgentPacket() bool {
+	return m.isFinalOwed || m.isChangeUnsent
+}
+
+// BuildPacket returns the next packet, which the caller must send.
+func (m *Machine) BuildPacket() Packet {
+	packet := Packet{
+		State:                   m.status.State,
+		Diagnostic:              m.status.Diagnostic,
+		Poll:                    m.isPolling && !m.isFinalOwed,
+		Final:                   m.isFinalOwed,
+		ControlPlaneIndependent: m.parameters.ControlPlaneIndependent,
+		Multiplier:              m.parameters.Multiplier,
+		MyDiscriminator:         m.status.LocalDiscriminator,
+		YourDiscriminator:       m.remote.MyDiscriminator,
+		DesiredTransmitInterval: m.advertised.transmit,
+		RequiredReceiveInterval: m.advertised.receive,
+	}
+	m.isFinalOwed, m.isChangeUnsent = false, false
+	return packet
+}
+
+func (m *Machine) enterState(state State, diagnostic Diagnostic, now monotonic.Time) {
+	switch {
+	case state == Up, state == AdminDown, m.remote.State == AdminDown:
+		m.status.Failed = false
+	case m.status.State == Up:
+		m.status.Failed = true
+		m.status.FailureCount++
+	}
+	if state != m.status.State {
+		m.status.ChangedAt = now
+	}
+	m.status.State, m.status.Diagnostic = state, diagnostic
+	m.isChangeUnsent = true
+	m.advertiseIntervals()
+}
+
+// advertiseIntervals brings the advertised intervals in line with the state and
+// the parameters. While the session is Up that takes a Poll sequence, during
+// which the timers keep the safer of the old and new values (section 6.8.3).
+func (m *Machine) advertiseIntervals() {
+	desired := intervals{transmit: m.parameters.Interval, receive: m.parameters.Interval}
+	switch {
+	case m.status.State != Up:
+		desired.transmit = max(desired.transmit, slowInterval)
+		m.advertised, m.effective, m.isPolling = desired, desired, false
+	case desired != m.advertised && !m.isPolling:
+		m.advertised, m.isPolling = desired, true
+		m.effective = intervals{min(m.effective.transmit, desired.transmit), max(m.effective.receive, desired.receive)}
+	}
+}

@@ -1,0 +1,69 @@
+package dataplane
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/wire/route"
+)
+
+// Between two cards, this header precedes each IP packet:
+//
+//	authenticator (16) | version (1) | hop count (1) | flags (2) | port (2) | backup port (2)
+const (
+	headerSize = 24
+	flagDetour = 1
+	// maxHopCount allows a detour toward both the port and the backup port. It
+	// ends a loop between cards that briefly disagree about who owns a port.
+	maxHopCount = 4
+)
+
+// authenticator shows that the sender of a datagram knows the router's token,
+// without revealing the token. It is the same in every datagram, so it does not
+// protect against someone who can capture the fabric's traffic.
+type authenticator [2]uint64
+
+func deriveAuthenticator(token string) authenticator {
+	mac := hmac.New(sha256.New, []byte(token))
+	mac.Write([]byte("nsfr card-to-card packets"))
+	sum := mac.Sum(nil)
+	return authenticator{binary.BigEndian.Uint64(sum), binary.BigEndian.Uint64(sum[8:])}
+}
+
+// header is the forwarding decision that travels with a packet.
+type header struct {
+	port, backup route.PortID
+	hopCount     uint8
+	// isDetour is set if the receiving card was chosen only to pass the packet on.
+	isDetour bool
+}
+
+func (h header) encode(buffer *[headerSize]byte, key authenticator) {
+	var flags uint16
+	if h.isDetour {
+		flags = flagDetour
+	}
+	binary.BigEndian.PutUint64(buffer[0:], key[0])
+	binary.BigEndian.PutUint64(buffer[8:], key[1])
+	buffer[16], buffer[17] = fabric.ProtocolVersion, h.hopCount
+	binary.BigEndian.PutUint16(buffer[18:], flags)
+	binary.BigEndian.PutUint16(buffer[20:], uint16(h.port))
+	binary.BigEndian.PutUint16(buffer[22:], uint16(h.backup))
+}
+
+// decodeHeader reports false unless datagram starts with key and this version.
+func decodeHeader(datagram []byte, key authenticator) (header, bool) {
+	if len(datagram) < headerSize {
+		return header{}, false
+	}
+	// Both words are compared at once, in constant time.
+	difference := (binary.BigEndian.Uint64(datagram) ^ key[0]) | (binary.BigEndian.Uint64(datagram[8:]) ^ key[1])
+	return header{
+		hopCount: datagram[17],
+		isDetour: binary.BigEndian.Uint16(datagram[18:])&flagDetour != 0,
+		port:     route.PortID(binary.BigEndian.Uint16(datagram[20:])),
+		backup:   route.PortID(binary.BigEndian.Uint16(datagram[22:])),
+	}, difference == 0 && datagram[16] == fabric.ProtocolVersion
+}

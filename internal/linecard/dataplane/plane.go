@@ -1,0 +1,145 @@
+// Package dataplane forwards the packets of one line card.
+//
+//	port socket or TUN device -> FIB lookup, TTL decrement -+-> port socket or TUN device
+//	fabric socket (from another card) ----------------------+-> fabric socket (to another card)
+//
+// Plane.Forward runs in the card's fast path, and follows the rules of package
+// fastpath. It reads an immutable port table, which the Plane's other methods
+// replace, and the FIB. It takes no lock and waits for nothing.
+//
+// Only the ingress card consults the FIB. It passes the route's port and backup
+// port along with the packet, so the card that detects a port failure reroutes
+// at once, whatever the size of the table, and no other card needs to know.
+package dataplane
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/config"
+	"nsfr/internal/platform/fastpath"
+	"nsfr/internal/platform/rcu"
+	"nsfr/internal/platform/udpbatch"
+	"nsfr/internal/wire/route"
+)
+
+// SocketBufferSize lets a socket queue about 10,000 small packets.
+const SocketBufferSize = 4 << 20
+
+// Options identify a card among the cards of its router.
+type Options struct {
+	Slot    int
+	Replica *fib.Replica
+	// Loop watches the sockets and devices. Its handler calls Plane.Forward.
+	Loop *fastpath.Loop
+	// Local is the endpoint at which this card receives from other cards.
+	Local netip.AddrPort
+	// Cards holds, by slot, the endpoint to which this card sends for each card.
+	Cards []netip.AddrPort
+	// Token is the router's secret, which authenticates packets between cards.
+	Token string
+}
+
+// Port is a port of any card of the router.
+type Port struct {
+	ID   route.PortID
+	Card int
+	// Transport carries GRE-in-UDP, unless TUN names a device.
+	Transport config.Transport
+	TUN       string
+	// PathFailed, if not nil, takes a port of this card down while it is set.
+	PathFailed *atomic.Bool
+}
+
+// Plane is the data plane of a card. Its methods are safe for concurrent use.
+type Plane struct {
+	options       Options
+	authenticator authenticator
+	fabricConn    *udpbatch.Conn
+	table         rcu.Pointer[portTable]
+	dropCounts    [dropCauseCount]atomic.Uint64
+	forwarder     *forwarder
+
+	// mutex guards the fields below. Forwarding never takes it.
+	mutex      sync.Mutex
+	ports      []Port
+	localPorts map[route.PortID]*localPort
+	sockets    map[netip.AddrPort]*portSocket
+	watched    map[int]bool
+	reachable  fabric.MemberSet
+}
+
+// Open starts a data plane that has no ports and reaches no other card.
+func Open(options Options) (*Plane, error) {
+	fabricConn, err := listenPolled(options.Local)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plane{
+		options:       options,
+		authenticator: deriveAuthenticator(options.Token),
+		fabricConn:    fabricConn,
+		localPorts:    map[route.PortID]*localPort{},
+		sockets:       map[netip.AddrPort]*portSocket{},
+		watched:       map[int]bool{},
+	}
+	p.forwarder = newForwarder(p)
+	if err := p.publishTable(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// SetPorts replaces the router's ports. A port that has not changed keeps its
+// socket and its counters. A port of this card that cannot be opened is down
+// and named in the error, and the next call tries it again.
+func (p *Plane) SetPorts(ports []Port) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.ports = ports
+	ownPorts := map[route.PortID]Port{}
+	for _, port := range ports {
+		if port.Card == p.options.Slot {
+			ownPorts[port.ID] = port
+		}
+	}
+	err := p.closePorts(ownPorts)
+	for id, port := range ownPorts {
+		if p.localPorts[id] == nil {
+			err = errors.Join(err, p.openPort(port))
+		}
+	}
+	return errors.Join(err, p.publishTable())
+}
+
+// SetPortDown moves the traffic of one of this card's ports to the routes'
+// backup ports, or back. The port keeps receiving.
+func (p *Plane) SetPortDown(id route.PortID, isDown bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if port := p.localPorts[id]; port != nil {
+		port.isDown.Store(isDown)
+	}
+}
+
+// SetReachable names the cards to which this card can send.
+func (p *Plane) SetReachable(members fabric.MemberSet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if members != p.reachable {
+		p.reachable = members
+		_ = p.publishTable() // It adds no input, so SetPorts has reported any error.
+	}
+}
+
+// Close closes all sockets and devices. Forward has no effect afterwards.
+func (p *Plane) Close() error {
+	err := p.SetPorts(nil)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return errors.Join(err, p.replaceTable(&portTable{}), p.fabricConn.Close())
+}

@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+)
+
+// refusalTimeout is how long a held connection waits for the end of a term in
+// which its handover failed. A crashed processor refuses connections a moment
+// before the card learns of the crash.
+const refusalTimeout = time.Second
+
+var (
+	errUnknownSource = errors.New("no single neighbor has this source address")
+	errAbandoned     = errors.New("the neighbor has closed the connection")
+)
+
+// heldConnection is an accepted connection that no processor has taken yet.
+type heldConnection struct {
+	connection
+	cancel context.CancelFunc
+}
+
+// acceptConnection starts the handover of a connection that arrived at source.
+// It replaces the neighbor's earlier held connection, which bounds their number.
+func (r *Relay) acceptConnection(source *listener, neighborSide *net.TCPConn) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	neighbor, found := source.findNeighbor(getRemoteEndpoint(neighborSide))
+	if !found {
+		return errUnknownSource
+	}
+	err := configureConn(neighborSide, func(s socket) error {
+		return s.setTTLSecurity(neighbor.Transport.Local.Addr(), neighbor.TTLSecurity)
+	})
+	if err != nil {
+		return err
+	}
+	if earlier := r.held[neighbor.Address]; earlier != nil {
+		earlier.cancel()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	held := &heldConnection{connection{neighbor: neighbor, neighborSide: neighborSide}, cancel}
+	r.held[neighbor.Address] = held
+	go r.serveHeld(ctx, held)
+	return nil
+}
+
+func getRemoteEndpoint(conn *net.TCPConn) netip.AddrPort {
+	address, _ := conn.RemoteAddr().(*net.TCPAddr)
+	return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port())
+}
+
+func (r *Relay) serveHeld(ctx context.Context, held *heldConnection) {
+	defer held.cancel()
+	owner, err := r.waitForProcessor(ctx, held)
+
+	r.mutex.Lock()
+	if r.held[held.neighbor.Address] == held {
+		delete(r.held, held.neighbor.Address)
+	}
+	r.mutex.Unlock()
+
+	if err != nil {
+		r.logger.Debug("incoming BGP connection closed", "neighbor", held.neighbor.Address, "reason", err)
+		_ = held.neighborSide.Close() // Nothing was written to it.
+		return
+	}
+	r.runConnection(owner, &held.connection)
+}
+
+// waitForProcessor offers held to the processor of each live term, until one
+// accepts it, one that stays live refuses it, or ctx ends.
+func (r *Relay) waitForProcessor(ctx context.Context, held *heldConnection) (*term, error) {
+	for {
+		r.mutex.Lock()
+		current := r.term
+		r.mutex.Unlock()
+
+		var err error
+		var refused <-chan time.Time
+		if current.isLive {
+			if err = r.offerToProcessor(ctx, current, held); err == nil {
+				return current, nil
+			}
+			refused = time.After(refusalTimeout)
+		}
+		select {
+		case <-current.ctx.Done():
+		case <-refused:
+			return nil, err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (r *Relay) offerToProcessor(ctx context.Context, current *term, held *heldConnection) (err error) {
+	// The OPEN in an abandoned connection could replace a working session.
+	if !isEstablished(held.neighborSide) {
+		return errAbandoned
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	request := cardlink.RelayRequest{Epoch: current.epoch, Neighbor: held.neighbor.Address}
+	held.processorSide, err = cardlink.DialRelay(ctx, r.endpoint, current.epoch.Holder(), request)
+	return err
+}

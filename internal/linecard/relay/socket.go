@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/tcp"
+)
+
+const (
+	// maxTTL is the TTL of every sent segment, so that a neighbor may use TTL
+	// security whether or not this router does.
+	maxTTL = 255
+	// unlimitedPacingRate is the kernel's default of SO_MAX_PACING_RATE.
+	unlimitedPacingRate = ^uint64(0)
+	// Offsets of the address behind the family in sockaddr_in and sockaddr_in6.
+	ipv4AddressOffset = 2
+	ipv6AddressOffset = 6
+)
+
+// socket is the descriptor of a TCP socket.
+type socket int
+
+func configureSocket(raw syscall.RawConn, configure func(socket) error) error {
+	var configureErr error
+	if err := raw.Control(func(descriptor uintptr) { configureErr = configure(socket(descriptor)) }); err != nil {
+		return err
+	}
+	return configureErr
+}
+
+// newControlFunction returns the Control function of a net.Dialer or net.ListenConfig.
+func newControlFunction(configure func(socket) error) func(network, address string, raw syscall.RawConn) error {
+	return func(network, address string, raw syscall.RawConn) error {
+		return errors.Join(tcp.SelectForLoopback(network, address, raw), configureSocket(raw, configure))
+	}
+}
+
+func configureConn(conn syscall.Conn, configure func(socket) error) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return configureSocket(raw, configure)
+}
+
+// protect applies the session protection of neighbor to a socket that will dial it.
+func (s socket) protect(neighbor Neighbor) error {
+	if err := s.setTTLSecurity(neighbor.Transport.Local.Addr(), neighbor.TTLSecurity); err != nil || neighbor.Password == "" {
+		return err
+	}
+	return s.setPassword(neighbor.Transport.Remote.Addr(), neighbor.Password)
+}
+
+// setTTLSecurity sends with TTL 255 and, if isEnabled, accepts no lower TTL.
+func (s socket) setTTLSecurity(local netip.Addr, isEnabled bool) error {
+	level, sentOption, minimumOption := unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, unix.IPV6_MINHOPCOUNT
+	if local.Is4() {
+		level, sentOption, minimumOption = unix.IPPROTO_IP, unix.IP_TTL, unix.IP_MINTTL
+	}
+	minimum := 0
+	if isEnabled {
+		minimum = maxTTL
+	}
+	return errors.Join(unix.SetsockoptInt(int(s), level, sentOption, maxTTL), unix.SetsockoptInt(int(s), level, minimumOption, minimum))
+}
+
+// setPassword sets the TCP MD5 key for remote. An empty password removes it.
+func (s socket) setPassword(remote netip.Addr, password string) error {
+	signature := unix.TCPMD5Sig{Keylen: uint16(len(password))}
+	copy(signature.Key[:], password)
+	if remote.Is4() {
+		signature.Addr.Family = unix.AF_INET
+		copy(signature.Addr.Data[ipv4AddressOffset:], remote.AsSlice())
+	} else {
+		signature.Addr.Family = unix.AF_INET6
+		copy(signature.Addr.Data[ipv6AddressOffset:], remote.AsSlice())
+	}
+	if err := unix.SetsockoptTCPMD5Sig(int(s), unix.IPPROTO_TCP, unix.TCP_MD5SIG, &signature); err != nil {
+		return fmt.Errorf("set the TCP MD5 key for %s: %w", remote, err)
+	}
+	return nil
+}
+
+// deferPortSelection lets connect choose the source port instead of bind, which
+// could not reuse a port for different destinations.
+func (s socket) deferPortSelection() error {
+	return unix.SetsockoptInt(int(s), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+}
+
+// setPacingRate makes the kernel space the segments of conn. 0 is unlimited.
+func setPacingRate(conn syscall.Conn, bytesPerSecond int) error {
+	rate := unlimitedPacingRate
+	if bytesPerSecond > 0 {
+		rate = uint64(bytesPerSecond)
+	}
+	return configureConn(conn, func(s socket) error {
+		return unix.SetsockoptUint64(int(s), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, rate)
+	})
+}
+
+// isEstablished reports whether neither side has closed conn, without reading from it.
+func isEstablished(conn syscall.Conn) bool {
+	var info *unix.TCPInfo
+	err := configureConn(conn, func(s socket) (err error) {
+		info, err = unix.GetsockoptTCPInfo(int(s), unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
+	})
+	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED
+}

@@ -1,0 +1,83 @@
+package fastpath
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/monotonic"
+	"nsfr/internal/platform/scheduling"
+)
+
+// timerSlack is Linux's default.
+const timerSlack = 50 * time.Microsecond
+
+// thread is the state of a detached loop.
+type thread struct {
+	loop    *Loop
+	handler Handler
+	// id is the kernel's thread ID. It is 0 until the thread has left the scheduler.
+	id        atomic.Int64
+	priority  *scheduling.ThreadPriority
+	budget    priorityBudget
+	moderator wakeupModerator
+}
+
+// RunDetached runs the loop on a thread outside the Go scheduler until ctx is
+// done. It calls onStart with the ID of that thread, which sets its own priority.
+// While that is a real-time priority, the thread runs only on realTimeCPU.
+//
+// In a build that cannot detach a thread, such as one with the race detector,
+// RunDetached is Run and does not call onStart.
+func (l *Loop) RunDetached(ctx context.Context, handler Handler, realTimeCPU int, onStart func(threadID int)) error {
+	if !CanDetach {
+		return l.Run(ctx, handler)
+	}
+	defer context.AfterFunc(ctx, l.stop)()
+	t := &thread{loop: l, handler: handler, priority: scheduling.NewThreadPriority(realTimeCPU)}
+	var group sync.WaitGroup
+	group.Go(func() { runOutsideScheduler(t) })
+	for t.id.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	onStart(int(t.id.Load()))
+	group.Wait()
+	runtime.KeepAlive(t)
+	return nil
+}
+
+func (t *thread) run() {
+	t.setPriority(true)
+	t.id.Store(int64(unix.Gettid()))
+	for !t.loop.isStopRequested.Load() {
+		eventCount := t.loop.waitForEvents(-1)
+		start := monotonic.Now()
+		packetCount, hasBacklog := t.loop.handleEvents(t.handler, eventCount, start)
+		// An iteration without packets counts too, so that no busy loop keeps the priority.
+		if t.budget.charge(start, max(packetCount, 1)) {
+			t.setPriority(!t.budget.isExhausted)
+		}
+		next := t.moderator.recordIteration(start, packetCount)
+		if !hasBacklog && eventCount < maxEventCount && next > monotonic.Now() {
+			sleepUntil(monotonic.GetEarlierDeadline(next, t.loop.deadline))
+		}
+	}
+	t.priority.SetElevated(false) // The thread returns to the runtime's pool.
+}
+
+func (t *thread) setPriority(isElevated bool) {
+	t.priority.SetElevated(isElevated)
+	// Leaving SCHED_FIFO restores the process's timer slack, which would lengthen sleepUntil.
+	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+}
+
+// sleepUntil returns early after a signal.
+func sleepUntil(deadline monotonic.Time) {
+	delay := unix.NsecToTimespec(int64(max(deadline.Sub(monotonic.Now()), 0)))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
+}

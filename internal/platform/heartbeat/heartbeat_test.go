@@ -1,0 +1,101 @@
+package heartbeat
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/net/nettest"
+
+	"nsfr/internal/platform/monotonic"
+)
+
+var testTimers = Timers{Interval: time.Minute, MaxAge: time.Hour}
+
+// openStream returns a stream, which alone keeps its connection open, and the peer.
+func openStream(t *testing.T) (*Stream, net.Conn) {
+	t.Parallel()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	listener, err := nettest.NewLocalListener("tcp")
+	check(err)
+	defer listener.Close()
+	local, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	check(err)
+	defer local.Close()
+	check(local.SetWriteBuffer(1))
+	peer, err := listener.Accept()
+	check(err)
+	t.Cleanup(func() { _ = peer.Close() })
+	stream, err := NewSender(testTimers, func() {}).Open(local)
+	check(err)
+	return stream, peer
+}
+
+func closeAndRead(t *testing.T, stream *Stream, peer net.Conn) []byte {
+	t.Helper()
+	closeErr := errors.Join(stream.Close(), peer.SetReadDeadline(time.Time{}))
+	received, err := io.ReadAll(peer)
+	if err := errors.Join(closeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	if next := stream.sender.RunTimers(); next != 0 {
+		t.Errorf("the sender has deadline %d after Close, expected none", next)
+	}
+	return received
+}
+
+func TestRepeatsTheLatestFrameUntilMaxAge(t *testing.T) {
+	stream, peer := openStream(t)
+	if next := stream.advance(monotonic.Now()); next != 0 {
+		t.Errorf("deadline is %d before the first frame, expected none", next)
+	}
+	stream.Send([]byte("replaced "))
+	stream.Send([]byte("latest "))
+	repeatAt := stream.sender.RunTimers()
+	if next := stream.advance(repeatAt - 1); next != repeatAt {
+		t.Errorf("deadline moved from %d to %d without a write", repeatAt, next)
+	}
+	stream.advance(repeatAt)
+	if next := stream.advance(repeatAt.Add(testTimers.MaxAge)); next != 0 {
+		t.Errorf("deadline is %d after MaxAge, expected none", next)
+	}
+	stream.Send([]byte("new"))
+	stream.sender.RunTimers()
+	if received, expected := string(closeAndRead(t, stream, peer)), "latest latest new"; received != expected {
+		t.Errorf("received %q, expected %q", received, expected)
+	}
+}
+
+func TestFullSocketKeepsFramesWhole(t *testing.T) {
+	const frameSize = MaxFrameSize - 5
+	stream, peer := openStream(t)
+	for value := byte(0); stream.writtenSize == stream.current.size; value++ {
+		stream.Send(bytes.Repeat([]byte{value % 200}, frameSize))
+		stream.sender.RunTimers()
+	}
+	last := bytes.Repeat([]byte{255}, frameSize)
+	stream.Send(last)
+	var received bytes.Buffer
+	for deadline := time.Now().Add(time.Minute); !bytes.HasSuffix(received.Bytes(), last); {
+		stream.sender.RunTimers()
+		_ = peer.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+		if _, err := received.ReadFrom(peer); !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().After(deadline) {
+			t.Fatalf("the last frame is missing after %d bytes: %v", received.Len(), err)
+		}
+	}
+	for data := range slices.Chunk(append(received.Bytes(), closeAndRead(t, stream, peer)...), frameSize) {
+		if bytes.Count(data, data[:1]) != frameSize {
+			t.Fatalf("received the mixed frame %v", data)
+		}
+	}
+}

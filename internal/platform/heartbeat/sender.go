@@ -1,0 +1,87 @@
+// Package heartbeat writes fabric heartbeats from a fastpath.Loop.
+//
+// The goroutines of a router run at a low priority, and on a saturated machine
+// can wait longer than the heartbeat timeout. Failing over would only add load.
+// A Sender therefore repeats each connection's last frame while the goroutines
+// are late. A process that is stopped or dead still falls silent at once
+// (journal/heartbeats-under-load.md).
+package heartbeat
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/monotonic"
+	"nsfr/internal/platform/rcu"
+)
+
+// Timers says when a Sender repeats a frame.
+type Timers struct {
+	// Interval is the time without a write after which the last frame is repeated.
+	Interval time.Duration
+	// MaxAge ends the repetition, so that peers detect a process that hangs.
+	MaxAge time.Duration
+}
+
+// Sender is the fastpath.Handler that writes to all streams.
+type Sender struct {
+	timers Timers
+	wake   func()
+	// mutex serializes the replacement of streams.
+	mutex   sync.Mutex
+	members map[*Stream]struct{}
+	streams rcu.Pointer[[]*Stream]
+}
+
+// NewSender returns a sender without streams. wake requests a call of RunTimers.
+func NewSender(timers Timers, wake func()) *Sender {
+	s := &Sender{timers: timers, wake: wake, members: map[*Stream]struct{}{}}
+	s.streams.Replace(new([]*Stream))
+	return s
+}
+
+// Open makes the sender the only writer of connection, which stays open at least
+// until the stream is closed.
+func (s *Sender) Open(connection syscall.Conn) (*Stream, error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	stream := &Stream{sender: s}
+	controlErr := raw.Control(func(socket uintptr) { stream.socket, err = unix.FcntlInt(socket, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(controlErr, err); err != nil {
+		return nil, fmt.Errorf("duplicate heartbeat socket: %w", err)
+	}
+	s.updateStreams(func() { s.members[stream] = struct{}{} })
+	return stream, nil
+}
+
+func (s *Sender) updateStreams(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	s.streams.Replace(new(slices.Collect(maps.Keys(s.members))))
+}
+
+// Flush starts to write the frames of all earlier calls of Stream.Send.
+func (s *Sender) Flush() { s.wake() }
+
+// ReadInput implements fastpath.Handler. A sender has no input.
+func (s *Sender) ReadInput([]int) (packetCount int, hasBacklog bool) { return 0, false }
+
+// RunTimers implements fastpath.Handler.
+func (s *Sender) RunTimers() (next monotonic.Time) {
+	now := monotonic.Now()
+	for _, stream := range *s.streams.Acquire() {
+		next = monotonic.GetEarlierDeadline(next, stream.advance(now))
+	}
+	s.streams.Release()
+	return next
+}

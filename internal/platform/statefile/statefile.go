@@ -1,0 +1,106 @@
+// Package statefile defines the envelope of the durable state of a process:
+//
+//	magic "NSFR" | format version (4) | payload size (4) | payload | CRC-32C (4)
+//
+// Integers are big-endian. The envelope itself never changes, so a reader can
+// always tell an intact file of another version from a corrupt one.
+package statefile
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"nsfr/internal/platform/atomicfile"
+	"nsfr/internal/platform/failpoint"
+)
+
+// FormatVersion is the version of every payload that this build reads and writes.
+const FormatVersion = 1
+
+const (
+	magic      = "NSFR"
+	headerSize = 12
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ErrCorrupt means that an envelope is truncated or fails its checksum.
+var ErrCorrupt = errors.New("state file is corrupt")
+
+// VersionError reports an intact envelope of another FormatVersion. The caller
+// must neither ignore nor overwrite it.
+type VersionError struct {
+	Version uint32
+}
+
+func (e *VersionError) Error() string {
+	return fmt.Sprintf("state format version mismatch: the file has version %d, this build supports version %d", e.Version, FormatVersion)
+}
+
+// Encode wraps payload in an envelope of the given format version.
+func Encode(version uint32, payload []byte) []byte {
+	envelope := binary.BigEndian.AppendUint32([]byte(magic), version)
+	envelope = binary.BigEndian.AppendUint32(envelope, uint32(len(payload)))
+	envelope = append(envelope, payload...)
+	return binary.BigEndian.AppendUint32(envelope, crc32.Checksum(envelope, checksumTable))
+}
+
+// Decode returns the payload of the envelope at the start of data. The error is
+// ErrCorrupt or a *VersionError.
+func Decode(data []byte) ([]byte, error) {
+	if len(data) < headerSize || string(data[:len(magic)]) != magic {
+		return nil, ErrCorrupt
+	}
+	end := headerSize + int64(binary.BigEndian.Uint32(data[8:]))
+	if end+crc32.Size > int64(len(data)) || crc32.Checksum(data[:end], checksumTable) != binary.BigEndian.Uint32(data[end:]) {
+		return nil, ErrCorrupt
+	}
+	if version := binary.BigEndian.Uint32(data[4:]); version != FormatVersion {
+		return nil, &VersionError{Version: version}
+	}
+	return data[headerSize:end], nil
+}
+
+// Write replaces the file at path durably, and creates its directory if needed.
+func Write(path string, content []byte) error {
+	if err := checkDiskFull(path); err != nil {
+		return err
+	}
+	directory := filepath.Dir(path)
+	err := os.Mkdir(directory, 0o700)
+	if err == nil {
+		err = atomicfile.SyncDirectory(filepath.Dir(directory))
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return atomicfile.Write(path, content)
+}
+
+// Overwrite durably replaces bytes inside an existing file. It allocates no
+// block and changes no directory, so it succeeds on a full disk and does not
+// wait for the file system's journal. It is not atomic.
+func Overwrite(path string, offset int64, content []byte) error {
+	if err := checkDiskFull(path); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DSYNC, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, offset)
+	return errors.Join(err, file.Close())
+}
+
+func checkDiskFull(path string) error {
+	if failpoint.IsEnabled("disk-full") {
+		return &fs.PathError{Op: "write", Path: path, Err: syscall.ENOSPC}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package policy
+
+import (
+	"encoding/binary"
+	"regexp"
+	"regexp/syntax"
+
+	"nsfr/internal/config"
+	"nsfr/internal/wire/bgp"
+)
+
+// groupBase is the number of values of a group of three decimal digits.
+const groupBase = 1000
+
+// pathPattern matches a regular expression against the text of an AS path
+// without producing the text. It runs a DFA that consumes three decimal digits
+// at a time, so an AS number below one million costs two table lookups, whatever
+// the expression. A state takes 4 kB.
+type pathPattern struct {
+	expression *regexp.Regexp
+	// states is nil if the DFA would exceed maxStateCount. The pattern then runs
+	// expression over the text.
+	states []dfaState
+	groups []groupTransitions
+	// idleState follows a space when no match is in progress, as is usual.
+	idleState  stateID
+	idleGroups *groupTransitions
+	// filter, which may be nil, rejects most paths without the DFA.
+	filter *numberFilter
+}
+
+// groupTransitions holds the next state for each group of digits.
+type groupTransitions struct {
+	// leading omits leading zeros, as the first group of a number does.
+	leading, padded [groupBase]stateID
+}
+
+func compilePathPattern(source string) (*pathPattern, error) {
+	expression, err := config.CompileASPath(source)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := syntax.Parse(expression.String(), syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	program, err := syntax.Compile(tree.Simplify())
+	if err != nil {
+		return nil, err
+	}
+	pattern := &pathPattern{expression: expression, states: buildDFA(program)}
+	if states := pattern.states; states != nil {
+		pattern.groups = buildGroupTransitions(states)
+		pattern.idleState = states[states[startState].next[0]].next[symbolSpace] // No pattern looks for AS 0.
+		pattern.idleGroups = &pattern.groups[pattern.idleState]
+		pattern.filter = buildNumberFilter(states, pattern.idleState)
+	}
+	return pattern, nil
+}
+
+func buildGroupTransitions(states []dfaState) []groupTransitions {
+	groups := make([]groupTransitions, len(states))
+	for index := range states {
+		for value := range groupBase {
+			leading, padded := stateID(index), stateID(index)
+			for weight := groupBase / 10; weight > 0; weight /= 10 {
+				digit := value / weight % 10
+				padded = states[padded].next[digit]
+				if value >= weight || weight == 1 {
+					leading = states[leading].next[digit]
+				}
+			}
+			groups[index].leading[value], groups[index].padded[value] = leading, padded
+		}
+	}
+	return groups
+}
+
+// getExpression returns "" for a nil pattern.
+func (p *pathPattern) getExpression() string {
+	if p == nil {
+		return ""
+	}
+	return p.expression.String()
+}
+
+// matches takes a valid AS_PATH value.
+func (p *pathPattern) matches(path []byte) bool {
+	if p.states == nil {
+		return p.expression.Match(bgp.AppendASPathText(nil, path))
+	}
+	isOneSequence := len(path) > 2 && bgp.SegmentType(path[0]) == bgp.SegmentSequence && len(path) == 2+4*int(path[1])
+	if p.filter != nil && isOneSequence && !p.filter.mayContainAny(path[2:]) {
+		return false
+	}
+	state := startState
+	for segmentType, members := range bgp.IterateSegments(path) {
+		if state != startState {
+			state = p.states[state].next[symbolSpace]
+		}
+		if segmentType == bgp.SegmentSet {
+			state = p.consumeNumbers(p.states[state].next[symbolOpenBrace], members, symbolComma)
+			state = p.states[state].next[symbolCloseBrace]
+		} else {
+			state = p.consumeNumbers(state, members, symbolSpace)
+		}
+	}
+	return p.states[state].matchesAtEnd
+}
+
+func (p *pathPattern) consumeNumbers(state stateID, members []byte, separator int) stateID {
+	groups := p.groups
+	leading := &groups[state].leading
+	for offset := 0; ; {
+		switch as := binary.BigEndian.Uint32(members[offset : offset+4]); {
+		case as < 1e3:
+			state = leading[as]
+		case as < 1e6:
+			state = groups[leading[as/1e3]].padded[as%1e3]
+		case as < 1e9:
+			state = groups[leading[as/1e6]].padded[as/1e3%1e3]
+			state = groups[state].padded[as%1e3]
+		default:
+			state = groups[leading[as/1e9]].padded[as/1e6%1e3]
+			state = groups[groups[state].padded[as/1e3%1e3]].padded[as%1e3]
+		}
+		if offset += 4; offset == len(members) {
+			return state
+		}
+		// The predictable branch lets the CPU overlap the lookups of successive numbers.
+		leading = &p.idleGroups.leading
+		if state = p.states[state].next[separator]; state != p.idleState {
+			leading = &groups[state].leading
+		}
+	}
+}

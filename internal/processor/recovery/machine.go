@@ -1,0 +1,183 @@
+// Package recovery decides the course of a takeover for one address family:
+// when updates are held, when full selection runs, when each neighbor gets
+// End-of-RIB and when a neighbor that owes its marker is given up.
+//
+// Recovery ends when every owed neighbor has finished: it sent End-of-RIB, went
+// down, or reached its deadline, which the cards started at the crash. Machine
+// is pure. The processor passes it the time and its observations, and performs
+// the returned actions.
+package recovery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// maxStallTimeout is the stall timeout for grace periods of 40 s or more.
+	maxStallTimeout = 10 * time.Second
+	// A transfer advances when a count moves by 1/progressDivisor, so that
+	// ordinary churn does not count.
+	progressDivisor = 100
+	// A withdrawal cannot overtake what is in the sockets. The table's export stops
+	// drainTime before the first expiry, and resumes sweepTime after it.
+	drainTime = 2 * time.Second
+	sweepTime = 500 * time.Millisecond
+)
+
+// Owed is a neighbor that owes an End-of-RIB marker.
+type Owed struct {
+	Source route.SourceID
+	// Deadline is the end of the grace period for the neighbor's routes.
+	Deadline time.Time
+}
+
+// Observation is the current state of one neighbor in the machine's family.
+type Observation struct {
+	Source route.SourceID
+	// Finished is set once the neighbor's unresolved entries have been swept.
+	Finished    bool
+	Established bool
+	// SendsEndOfRIB is set if both OPENs have the graceful restart capability.
+	SendsEndOfRIB bool
+	// Restarting is the R bit of the neighbor's OPEN.
+	Restarting      bool
+	ReceivedCount   int
+	UnresolvedCount int
+	// StaleDeadline is the deadline of the neighbor's own restart, or zero.
+	StaleDeadline time.Time
+}
+
+// Actions is the result of a step, to be performed in field order.
+type Actions struct {
+	// Expired lists the neighbors that missed their deadline, and Idle those
+	// without the capability whose transfer has ended. The caller sweeps both
+	// kinds and steps again.
+	Expired, Idle []route.SourceID
+	// SelectAll is set in the one step at which full selection must run.
+	SelectAll bool
+	// HoldWithdrawals is set while an owed transfer may still bring a
+	// replacement for a lost route.
+	HoldWithdrawals bool
+	// HoldExport is set while the neighbors that are not restarting get only repairs.
+	HoldExport bool
+	// EndOfRIB lists the established neighbors that may be sent End-of-RIB.
+	EndOfRIB []route.SourceID
+	// Complete is set once no marker is owed.
+	Complete bool
+}
+
+type transfer struct {
+	Owed
+	// advancedAt is when the transfer last advanced, and last its state then.
+	advancedAt time.Time
+	last       Observation
+}
+
+// Machine is the recovery state of one address family.
+type Machine struct {
+	// stallTimeout is how long a transfer may stand still, and also how long
+	// before a deadline selection runs without the missing markers.
+	stallTimeout time.Duration
+	owed         map[route.SourceID]*transfer
+	selected     bool
+	// firstExpiry is the earliest stale deadline of unresolved entries. It is
+	// final once it has passed, so that later ones cannot starve the export.
+	firstExpiry time.Time
+}
+
+// NewMachine starts a recovery at now.
+func NewMachine(now time.Time, gracePeriod time.Duration, owed []Owed) *Machine {
+	machine := &Machine{stallTimeout: min(maxStallTimeout, gracePeriod/4), owed: map[route.SourceID]*transfer{}}
+	for _, neighbor := range owed {
+		machine.owed[neighbor.Source] = &transfer{Owed: neighbor, advancedAt: now}
+	}
+	return machine
+}
+
+// GetOwed returns the neighbors that still owe a marker, ordered by source.
+func (m *Machine) GetOwed() []Owed {
+	owed := make([]Owed, 0, len(m.owed))
+	for _, transfer := range m.owed {
+		owed = append(owed, transfer.Owed)
+	}
+	slices.SortFunc(owed, func(a, b Owed) int { return cmp.Compare(a.Source, b.Source) })
+	return owed
+}
+
+// Step advances the machine to now. neighbors must describe every configured
+// neighbor: one that is missing has been removed, and owes nothing.
+func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
+	var actions Actions
+	stillOwed := make(map[route.SourceID]*transfer, len(m.owed))
+	unresolvedCount, nearDeadline := 0, false
+	for _, neighbor := range neighbors {
+		transfer := m.owed[neighbor.Source]
+		if transfer == nil || neighbor.Finished {
+			continue
+		}
+		stillOwed[neighbor.Source] = transfer
+		unresolvedCount += neighbor.UnresolvedCount
+		nearDeadline = nearDeadline || transfer.Deadline.Sub(now) <= m.stallTimeout
+
+		transfer.observe(now, neighbor)
+		switch stalled := now.Sub(transfer.advancedAt) >= m.stallTimeout; {
+		case !now.Before(transfer.Deadline):
+			actions.Expired = append(actions.Expired, neighbor.Source)
+		case !stalled:
+			actions.HoldWithdrawals = true
+		case neighbor.Established && !neighbor.SendsEndOfRIB:
+			actions.Idle = append(actions.Idle, neighbor.Source)
+		}
+	}
+	m.owed = stillOwed
+
+	actions.Complete = len(m.owed) == 0
+	actions.SelectAll = !m.selected && (actions.Complete || nearDeadline)
+	m.selected = m.selected || actions.SelectAll
+	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
+	actions.HoldExport = m.observeExpiry(now, neighbors) && actions.HoldWithdrawals
+	for _, neighbor := range neighbors {
+		if neighbor.Established && m.maySendEndOfRIB(neighbor, unresolvedCount) {
+			actions.EndOfRIB = append(actions.EndOfRIB, neighbor.Source)
+		}
+	}
+	return actions
+}
+
+// observeExpiry updates firstExpiry and reports whether it is near.
+func (m *Machine) observeExpiry(now time.Time, neighbors []Observation) bool {
+	if m.firstExpiry.IsZero() || now.Before(m.firstExpiry) {
+		m.firstExpiry = time.Time{}
+		for _, neighbor := range neighbors {
+			if neighbor.UnresolvedCount > 0 {
+				m.firstExpiry = wait.GetEarlierDeadline(m.firstExpiry, neighbor.StaleDeadline)
+			}
+		}
+	}
+	return now.After(m.firstExpiry.Add(-drainTime)) && now.Before(m.firstExpiry.Add(sweepTime))
+}
+
+// maySendEndOfRIB never waits for the neighbor's own marker, which in two
+// adjacent restarts would be a deadlock.
+func (m *Machine) maySendEndOfRIB(neighbor Observation, unresolvedCount int) bool {
+	owedCount := len(m.owed)
+	if m.owed[neighbor.Source] != nil {
+		owedCount--
+		unresolvedCount -= neighbor.UnresolvedCount
+	}
+	return owedCount == 0 || unresolvedCount == 0 && (m.selected || neighbor.Restarting)
+}
+
+func (t *transfer) observe(now time.Time, current Observation) {
+	if current.Established && !t.last.Established ||
+		current.UnresolvedCount < t.last.UnresolvedCount-t.last.UnresolvedCount/progressDivisor ||
+		current.ReceivedCount > t.last.ReceivedCount+t.last.ReceivedCount/progressDivisor {
+		t.advancedAt, t.last = now, current
+	}
+	t.last.Established = current.Established
+}

@@ -1,0 +1,152 @@
+package recovery
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"nsfr/internal/wire/route"
+)
+
+const gracePeriod = 120 * time.Second
+
+var crashTime = time.Unix(1000, 0)
+
+type sources = []route.SourceID
+
+// fixture drives a machine whose neighbors have their index as source.
+type fixture struct {
+	t         *testing.T
+	machine   *Machine
+	neighbors []Observation
+}
+
+func newFixture(t *testing.T, neighborCount int) *fixture {
+	f := &fixture{t: t}
+	var owed []Owed
+	for source := range route.SourceID(neighborCount) {
+		owed = append(owed, Owed{Source: source, Deadline: crashTime.Add(gracePeriod)})
+		f.neighbors = append(f.neighbors, Observation{Source: source, Established: true, SendsEndOfRIB: true, UnresolvedCount: 100})
+	}
+	f.machine = NewMachine(crashTime, gracePeriod, owed)
+	return f
+}
+
+func (f *fixture) assertStep(second int, expected Actions) {
+	f.t.Helper()
+	actual := f.machine.Step(crashTime.Add(time.Duration(second)*time.Second), f.neighbors)
+	if !reflect.DeepEqual(actual, expected) {
+		f.t.Fatalf("actions at %d s are %+v, expected %+v", second, actual, expected)
+	}
+}
+
+func TestFastNeighborDoesNotEndRecovery(t *testing.T) {
+	f := newFixture(t, 2)
+	f.neighbors[0].Finished = true
+	f.neighbors[1].Established = false
+	f.assertStep(1, Actions{HoldWithdrawals: true})
+	f.neighbors[1].Established = true
+	f.assertStep(2, Actions{HoldWithdrawals: true, EndOfRIB: sources{1}})
+	f.neighbors[1].Finished = true
+	f.assertStep(3, Actions{SelectAll: true, Complete: true, EndOfRIB: sources{0, 1}})
+	f.assertStep(4, Actions{Complete: true, EndOfRIB: sources{0, 1}})
+}
+
+func TestMissingMarkerEndsByDeadline(t *testing.T) {
+	f := newFixture(t, 2)
+	f.neighbors[0].Finished = true
+	f.neighbors[1].Established = false
+	f.assertStep(9, Actions{HoldWithdrawals: true})
+	f.assertStep(10, Actions{})
+	f.assertStep(110, Actions{SelectAll: true})
+	f.assertStep(119, Actions{})
+	f.assertStep(120, Actions{Expired: sources{1}})
+	f.neighbors[1].Finished = true
+	f.assertStep(120, Actions{Complete: true, EndOfRIB: sources{0}})
+}
+
+func TestEndOfRIBFollowsEarlySelectionThatResolvesEverything(t *testing.T) {
+	f := newFixture(t, 2)
+	f.neighbors[0].Finished = true
+	f.neighbors[1].Established = false
+	f.assertStep(110, Actions{SelectAll: true})
+	f.neighbors[1].UnresolvedCount = 0
+	f.assertStep(111, Actions{EndOfRIB: sources{0}})
+}
+
+func TestRestartingNeighborGetsEndOfRIBOnceOthersAreResolved(t *testing.T) {
+	f := newFixture(t, 2)
+	f.neighbors[0].Restarting = true
+	f.assertStep(1, Actions{HoldWithdrawals: true})
+	f.neighbors[1].UnresolvedCount = 0
+	f.assertStep(2, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
+}
+
+func TestChurnDoesNotExtendIdleTimeout(t *testing.T) {
+	f := newFixture(t, 1)
+	f.neighbors[0].SendsEndOfRIB = false
+	f.neighbors[0].ReceivedCount, f.neighbors[0].UnresolvedCount = 100_000, 1000
+	f.assertStep(5, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
+	f.neighbors[0].ReceivedCount += 50
+	f.neighbors[0].UnresolvedCount -= 2
+	f.assertStep(14, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
+	f.assertStep(15, Actions{Idle: sources{0}, EndOfRIB: sources{0}})
+}
+
+func TestExportIsHeldOnlyAroundTheFirstExpiry(t *testing.T) {
+	f := newFixture(t, 2)
+	for index, seconds := range []time.Duration{4, 6} {
+		f.neighbors[index].StaleDeadline = crashTime.Add(seconds * time.Second)
+	}
+	for seconds := 1; seconds <= 7; seconds++ {
+		f.assertStep(seconds, Actions{HoldWithdrawals: true, HoldExport: seconds == 3 || seconds == 4})
+	}
+}
+
+func TestFinishedRestartReleasesTheExport(t *testing.T) {
+	f := newFixture(t, 2)
+	f.neighbors[0].StaleDeadline = crashTime.Add(1500 * time.Millisecond)
+	f.assertStep(0, Actions{HoldWithdrawals: true, HoldExport: true})
+	f.neighbors[0].StaleDeadline = time.Time{}
+	f.assertStep(1, Actions{HoldWithdrawals: true})
+}
+
+func TestRemovedNeighborOwesNothing(t *testing.T) {
+	f := newFixture(t, 1)
+	f.neighbors = nil
+	f.assertStep(1, Actions{SelectAll: true, Complete: true})
+}
+
+func TestEveryScheduleEndsInTimeWithoutPrematureEndOfRIB(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		f := newFixture(t, rapid.IntRange(1, 5).Draw(r, "neighbor_count"))
+		selectionCount := 0
+		var actions Actions
+		for _, second := range []int{1, 2, 5, 11, 30, 109, 110, 115, 120, 120} {
+			changed := &f.neighbors[rapid.IntRange(0, len(f.neighbors)-1).Draw(r, "index")]
+			changed.Established = rapid.Bool().Draw(r, "established")
+			changed.Restarting = rapid.Bool().Draw(r, "restarting")
+			changed.UnresolvedCount = rapid.IntRange(0, changed.UnresolvedCount).Draw(r, "unresolved_count")
+
+			actions = f.machine.Step(crashTime.Add(time.Duration(second)*time.Second), f.neighbors)
+			for _, neighbor := range f.neighbors {
+				isOther := func(source route.SourceID) bool { return source != neighbor.Source }
+				if neighbor.UnresolvedCount > 0 && slices.ContainsFunc(actions.EndOfRIB, isOther) {
+					r.Fatalf("End-of-RIB goes to %v while source %d has unresolved entries", actions.EndOfRIB, neighbor.Source)
+				}
+			}
+			for _, source := range actions.Expired {
+				f.neighbors[source].Finished, f.neighbors[source].UnresolvedCount = true, 0
+			}
+			if actions.SelectAll {
+				selectionCount++
+			}
+		}
+		if !actions.Complete || selectionCount != 1 {
+			r.Fatalf("complete is %t after %d selections, expected true after 1", actions.Complete, selectionCount)
+		}
+	})
+}

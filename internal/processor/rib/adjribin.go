@@ -1,0 +1,323 @@
+package rib
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/column"
+	"nsfr/internal/processor/rib/intern"
+	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/wire/route"
+)
+
+// adjRIBIn holds the routes of one family that one neighbor sent, including the
+// rejected ones, so that a policy change needs no route refresh.
+type adjRIBIn struct {
+	table    *table
+	neighbor *Neighbor
+
+	// The counters are copies for readers that take no lock.
+	publishedCounts struct{ received, accepted, stale atomic.Int64 }
+
+	// writerMutex serializes the writers, and alone guards this group. An
+	// importer thus validates attributes while selection reads the paths.
+	writerMutex sync.Mutex
+	sets        intern.Store
+	classes     classTable
+	// originators holds, by set ID, the ORIGINATOR_ID of the sets that have one.
+	originators paged.Array[uint32]
+	// replacedCount bounds the number of unreferenced attribute sets.
+	replacedCount int
+	// receivedSetCount and hasRepeatedSets are the state of isFeedPacked.
+	receivedSetCount int
+	hasRepeatedSets  bool
+
+	// Writers of the remaining fields hold both mutexes, and readers either.
+	mutex sync.RWMutex
+	paths column.Column
+	view  adjRIBInView
+
+	rules           *importRules
+	routerID        netip.Addr
+	isClient        bool
+	maximumPrefixes int
+
+	acceptedCount int
+
+	// While staleCount is positive, a path is stale unless it is in refreshed.
+	staleCount int
+	refreshed  bitset.Set
+	// publishesMarks is set from PublishStaleMarks until the sweep.
+	publishesMarks bool
+	resendState
+	// withdrawn holds the prefixes that the neighbor withdrew while it was awaited.
+	withdrawn bitset.Set
+}
+
+// adjRIBInView is what a reader needs to interpret the cells that it read under
+// the same lock. A selection worker may use it after unlocking, because
+// the memory of a view is freed only with the selection lock held.
+type adjRIBInView struct {
+	neighbor *Neighbor
+	rules    *importRules
+	sets     intern.View
+	classes  []pathClass
+	// classFlags is the union of the flags of all paths.
+	classFlags  classFlags
+	originators paged.Array[uint32]
+	// regularKey is the key of a path whose class has no flags, except for its rank.
+	regularKey decisionKey
+	isClient   bool
+	// generation changes when set IDs are freed.
+	generation uint16
+}
+
+// hasOverflowClass reports whether a cell may have overflowClassIndex.
+func (v *adjRIBInView) hasOverflowClass() bool {
+	return len(v.classes) == maxClassCount
+}
+
+func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
+	in := &adjRIBIn{
+		table:           t,
+		neighbor:        neighbor,
+		paths:           column.New(&t.rib.pool),
+		sets:            intern.NewStore(&t.rib.pool),
+		classes:         newClassTable(),
+		originators:     paged.NewArray[uint32](&t.rib.pool, 0),
+		rules:           newImportRules(t, &neighbor.config),
+		isClient:        neighbor.config.ReflectorClient,
+		maximumPrefixes: neighbor.config.MaximumPrefixes,
+	}
+	in.publishState()
+	return in
+}
+
+// publishState refreshes the view and the counters.
+func (in *adjRIBIn) publishState() {
+	key := decisionKey{neighborAS: in.neighbor.as, routerID: encodeIdentifier(in.routerID), isInternal: in.rules.isInternal()}
+	in.view = adjRIBInView{in.neighbor, in.rules, in.sets.View, in.classes.classes, in.classes.flags, in.originators, key, in.isClient, in.view.generation}
+	in.publishedCounts.received.Store(int64(in.paths.Len()))
+	in.publishedCounts.accepted.Store(int64(in.acceptedCount))
+	in.publishedCounts.stale.Store(int64(in.staleCount))
+}
+
+// modify calls action with both mutexes held, unless the RIB is closed. Methods
+// of adjRIBIn that do not lock are called this way.
+func (in *adjRIBIn) modify(action func()) {
+	in.table.rib.runShared(func() {
+		in.writerMutex.Lock()
+		defer in.writerMutex.Unlock()
+		in.excludeReaders(action)
+		in.scheduleWork()
+	})
+}
+
+// excludeReaders calls action with in.mutex held. The caller holds in.writerMutex.
+func (in *adjRIBIn) excludeReaders(action func()) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	action()
+	in.publishState()
+}
+
+// scheduleWork wakes the goroutines that a modification left work for.
+func (in *adjRIBIn) scheduleWork() {
+	r := in.table.rib
+	if needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) || in.sets.HasLargeSizeDoubled() {
+		r.compactor.request(in)
+	}
+	if in.table.hasDirty.Load() {
+		r.selector.wake.Notify()
+	}
+}
+
+func (in *adjRIBIn) configure(config *NeighborConfig) {
+	in.maximumPrefixes = config.MaximumPrefixes
+	if in.isClient != config.ReflectorClient {
+		in.isClient = config.ReflectorClient
+		in.markAllDirty()
+	}
+	if rules := newImportRules(in.table, config); !rules.equals(in.rules) {
+		in.markAllDirty()
+		in.rules = rules
+		in.reclassifyPaths()
+		in.publishState()
+		in.markAllDirty()
+	}
+}
+
+func (in *adjRIBIn) setRouterID(routerID netip.Addr) {
+	if in.routerID != routerID {
+		in.routerID = routerID
+		in.markAllDirty()
+	}
+}
+
+func (in *adjRIBIn) markCellDirty(id, cell uint32) {
+	in.table.markPathDirty(id, in.neighbor.source, in.view.classes[getClassIndex(cell)].preference)
+}
+
+func (in *adjRIBIn) markAllDirty() {
+	for id, cell := range in.paths.All() {
+		in.markCellDirty(id, cell)
+	}
+}
+
+// markPortsDirty schedules the selection of the paths through matching ports.
+func (in *adjRIBIn) markPortsDirty(matches func(route.PortID) bool) {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	if in.view.hasOverflowClass() || slices.ContainsFunc(in.view.classes, func(class pathClass) bool { return matches(class.port) }) {
+		in.markAllDirty()
+	}
+}
+
+// isFeedPacked reports whether the neighbor is in a first table transfer that
+// sends each attribute set once, so that a search for equal sets is not worth
+// its cache misses. A wrong answer costs at most one set for three routes.
+func (in *adjRIBIn) isFeedPacked() bool {
+	const sampleSize = 4096
+	if in.hasRepeatedSets || in.receivedSetCount < sampleSize {
+		return false
+	}
+	setCount := in.sets.Len()
+	in.hasRepeatedSets = in.receivedSetCount-setCount > sampleSize/16 || setCount > in.paths.Len()/3 ||
+		in.replacedCount > setCount/16 || in.staleCount > 0
+	return !in.hasRepeatedSets
+}
+
+// storeSets stores the attribute sets of a batch and fills setIDs.
+func (in *adjRIBIn) storeSets(sets [][]byte, setIDs []uint32) error {
+	isPacked := in.isFeedPacked()
+	for _, set := range sets {
+		in.receivedSetCount += countTrue(set != nil)
+	}
+	if isPacked {
+		return in.sets.AppendAll(sets, setIDs)
+	}
+	return in.sets.InternAll(sets, setIDs)
+}
+
+// classifySet returns the cell of a path with the given attribute set. The
+// set's annotation caches the class index under its most recent list mask.
+func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []byte, listMask uint64) (uint32, error) {
+	const maxCachedListMask = 254
+	annotation := in.sets.GetAnnotation(setID)
+	if listMask <= maxCachedListMask && uint64(*annotation>>8) == listMask+1 {
+		return makeCell(uint8(*annotation), setID), nil
+	}
+	class, err := evaluator.evaluate(in.rules, set, listMask)
+	if err != nil {
+		return 0, err
+	}
+	if class.flags.has(classHasOriginator) {
+		in.storeOriginator(setID, evaluator.attributes.OriginatorID)
+	}
+	classIndex := in.classes.internClass(class)
+	if listMask <= maxCachedListMask {
+		*annotation = uint16(listMask+1)<<8 | uint16(classIndex)
+	}
+	return makeCell(classIndex, setID), nil
+}
+
+// storeOriginator does not repeat a store, because selection may be reading the element.
+func (in *adjRIBIn) storeOriginator(setID, originatorID uint32) {
+	in.originators.Grow(int(setID) + 1)
+	if element := in.originators.At(setID); *element != originatorID {
+		*element = originatorID
+	}
+}
+
+// reclassifyPaths applies in.rules to every path.
+func (in *adjRIBIn) reclassifyPaths() {
+	ids, cells := make([]uint32, 0, in.paths.Len()), make([]uint32, 0, in.paths.Len())
+	for id, cell := range in.paths.All() {
+		ids, cells = append(ids, id), append(cells, cell)
+	}
+	in.classes, in.acceptedCount = newClassTable(), 0
+	in.sets.ClearAnnotations()
+	var evaluator pathEvaluator
+	for position, id := range ids {
+		setID := getSetID(cells[position])
+		cells[position], _ = in.classifySet(&evaluator, setID, in.sets.Get(setID), in.rules.policy.getListMask(id))
+		in.acceptedCount += countAccepted(cells[position])
+	}
+	in.paths.Swap(ids, cells, make([]uint32, len(ids)), in.table.index.GetIDLimit())
+}
+
+// countAccepted returns 1 for the cell of an accepted path and otherwise 0.
+func countAccepted(cell uint32) int {
+	return countTrue(getClassIndex(cell) != rejectedClassIndex)
+}
+
+// storePaths assigns cells to ids in order, and schedules the selections that
+// this requires. scratch is twice as long as ids.
+func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
+	cells, previous := cells[:len(ids)], scratch[:len(ids)]
+	in.paths.Swap(ids, cells, previous, in.table.index.GetIDLimit())
+	if in.staleCount > 0 {
+		in.refreshPaths(ids, previous)
+	}
+	if in.isAwaited {
+		for position, cell := range cells {
+			if cell == 0 {
+				in.withdrawn.Add(ids[position])
+			}
+		}
+	}
+	in.countChanges(cells, previous)
+	passing, urgent := in.filterChanges(ids, cells, previous, scratch[len(ids):])
+	in.table.markEachDirty(passing, previous)
+	if len(urgent) > 0 {
+		in.table.urgent.add(urgent)
+	}
+}
+
+func (in *adjRIBIn) countChanges(cells, previous []uint32) {
+	previous = previous[:len(cells)]
+	acceptedCount, replacedCount, changeCount := 0, 0, 0
+	for position, cell := range cells {
+		if oldCell := previous[position]; cell != oldCell {
+			changeCount++
+			acceptedCount += countAccepted(cell)
+			if oldCell != 0 {
+				replacedCount++
+				acceptedCount -= countAccepted(oldCell)
+			}
+		}
+	}
+	in.acceptedCount += acceptedCount
+	in.replacedCount += replacedCount
+	in.neighbor.routeChangeCount.Add(uint64(changeCount))
+}
+
+// filterChanges returns, in the storage of buffer, the ids whose change from
+// previous to cells can affect selection, and those of them for the urgentQueue.
+func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passing, urgent []uint32) {
+	cells, previous, passing = cells[:len(ids)], previous[:len(ids)], buffer[:len(ids)]
+	isPassLong := in.table.urgent.isOpen.Load()
+	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.preferences, 0
+	tieBreak := in.view.getTieBreak()
+	if in.table.rib.topology.Load().sharesAS[source] || in.classes.flags.has(classHasForeignAS) {
+		tieBreak = math.MaxUint32 // The path may eliminate the winner of a tie by its MED.
+	}
+	for position, id := range ids {
+		cell, oldCell, filter := cells[position], previous[position], filters.At(id).Load()
+		// The old path counts too: it may have eliminated another by its MED.
+		preference := max(preferences[getClassIndex(cell)], preferences[getClassIndex(oldCell)])
+		// The withdrawal of an absent path may resolve an entry or leave an unused ID.
+		if passesFilter(filter, source, preference) && (cell != oldCell || cell == 0) && !in.table.losesTie(id, filter, preference, tieBreak) {
+			passing[count] = id
+			count++
+			if isPassLong && isUrgentChange(filter, oldCell, cell) {
+				urgent = append(urgent, id)
+			}
+		}
+	}
+	return passing[:count], urgent
+}

@@ -1,0 +1,75 @@
+package bitset
+
+import (
+	"math/bits"
+
+	"nsfr/internal/processor/rib/paged"
+)
+
+// Sparse is a list of ascending IDs in the form of the nonzero words of a Set.
+// Combining it with a Set takes one step for each word.
+type Sparse struct {
+	wordIndexes []uint32
+	words       []uint64
+}
+
+// Reset empties the list.
+func (l *Sparse) Reset() {
+	l.wordIndexes, l.words = l.wordIndexes[:0], l.words[:0]
+}
+
+// Append adds an id that is above all the others.
+func (l *Sparse) Append(id uint32) {
+	if last := len(l.words) - 1; last >= 0 && l.wordIndexes[last] == id/64 {
+		l.words[last] |= 1 << (id % 64)
+	} else {
+		l.wordIndexes, l.words = append(l.wordIndexes, id/64), append(l.words, 1<<(id%64))
+	}
+}
+
+// GetSize returns the size of the list in bytes.
+func (l *Sparse) GetSize() int {
+	return (4 + 8) * len(l.words)
+}
+
+// AddSparse inserts every ID of list.
+func (s *Set) AddSparse(list *Sparse) {
+	paged.PrefetchSlice(s.words, list.wordIndexes)
+	for position, index := range list.wordIndexes {
+		s.addBits(index, list.words[position])
+	}
+}
+
+// RemoveSparse deletes every ID of list.
+func (s *Set) RemoveSparse(list *Sparse) {
+	for position := 0; position < len(list.words) && s.count > 0; position++ {
+		s.removeBits(list.wordIndexes[position], list.words[position])
+	}
+}
+
+// AppendCommonPositions appends the position in list of each ID that the set contains.
+func (s *Set) AppendCommonPositions(positions []uint32, list *Sparse) []uint32 {
+	paged.PrefetchSlice(s.words, list.wordIndexes)
+	precedingCount := 0
+	for position, index := range list.wordIndexes {
+		if int(index) >= len(s.words) {
+			break
+		}
+		word := list.words[position]
+		for common := word & s.words[index]; common != 0; common &= common - 1 {
+			positions = append(positions, uint32(precedingCount+bits.OnesCount64(word&(common&-common-1))))
+		}
+		precedingCount += bits.OnesCount64(word)
+	}
+	return positions
+}
+
+// HasAll reports whether the set contains every ID of list.
+func (s *Set) HasAll(list *Sparse) bool {
+	for position, index := range list.wordIndexes {
+		if !s.hasWord(index) || list.words[position]&^s.words[index] != 0 {
+			return false
+		}
+	}
+	return true
+}

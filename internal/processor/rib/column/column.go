@@ -1,0 +1,190 @@
+// Package column maps dense IDs to nonzero 32-bit values.
+//
+// A column starts as a hash table of 11 to 21 bytes for each value, with one
+// presence bit for each possible ID. It becomes an array of 4 bytes for each
+// possible ID once the hash table would exceed a seventh of that size. A
+// partial feed thus costs memory in proportion to its routes, and a full feed
+// one cache miss for each access.
+package column
+
+import (
+	"iter"
+
+	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/paged"
+)
+
+const (
+	minSlotCount = 64
+	// alwaysSparseSlotCount is the size up to which a hash table grows whatever
+	// the ID limit. At a cold start the first feed owns every ID, however small it is.
+	alwaysSparseSlotCount = 4096
+)
+
+// Column is a map from IDs to values, in which 0 means absent. It is not safe
+// for concurrent modification.
+type Column struct {
+	pool  *paged.Pool
+	dense paged.Array[uint32]
+	// slots is a hash table with linear probing, at most 3/4 full. It is empty
+	// in a dense column.
+	slots paged.Array[slot]
+	// present holds the IDs in slots. It answers most reads of a partial feed.
+	present bitset.Set
+	count   int
+}
+
+type slot struct{ id, value uint32 }
+
+// New returns an empty column, which occupies no block.
+func New(pool *paged.Pool) Column {
+	return Column{pool: pool}
+}
+
+// Len returns the number of values.
+func (c *Column) Len() int {
+	return c.count
+}
+
+// Get returns the value of id.
+func (c *Column) Get(id uint32) uint32 {
+	if int(id) < c.dense.Len() {
+		return *c.dense.At(id)
+	}
+	if !c.present.Has(id) {
+		return 0
+	}
+	return c.slots.At(c.findSlot(id)).value
+}
+
+// Prefetch starts to load the cache lines of ids. scratch must be as long as
+// ids, and may be the same slice.
+func (c *Column) Prefetch(ids, scratch []uint32) {
+	if c.IsDense() {
+		c.dense.Prefetch(ids)
+		return
+	}
+	for position, id := range ids {
+		scratch[position] = c.getHomeSlot(id)
+	}
+	c.slots.Prefetch(scratch[:len(ids)])
+}
+
+// Swap assigns values to ids in order, and stores the previous values in
+// previous. idLimit is above every ID in use.
+func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
+	for len(ids) > 0 && !c.IsDense() {
+		if c.count*4 >= c.slots.Len()*3 {
+			c.grow(idLimit)
+			continue
+		}
+		previous[0] = c.swapSparse(ids[0], values[0])
+		c.count += countPresent(values[0]) - countPresent(previous[0])
+		ids, values, previous = ids[1:], values[1:], previous[1:]
+	}
+	if len(ids) == 0 {
+		return
+	}
+	c.dense.Grow(int(idLimit))
+	c.count += c.swapDense(ids, values, previous)
+}
+
+func (c *Column) swapDense(ids, values, previous []uint32) (addedCount int) {
+	dense, values, previous := c.dense, values[:len(ids)], previous[:len(ids)]
+	for position, id := range ids {
+		element, value := dense.At(id), values[position]
+		addedCount += countPresent(value) - countPresent(*element)
+		previous[position], *element = *element, value
+	}
+	return addedCount
+}
+
+// All yields every ID and its value. The loop must not modify the column.
+func (c *Column) All() iter.Seq2[uint32, uint32] {
+	return func(yield func(id, value uint32) bool) {
+		for id := range uint32(c.dense.Len()) {
+			if value := *c.dense.At(id); value != 0 && !yield(id, value) {
+				return
+			}
+		}
+		for index := range uint32(c.slots.Len()) {
+			if slot := c.slots.At(index); slot.value != 0 && !yield(slot.id, slot.value) {
+				return
+			}
+		}
+	}
+}
+
+// Release empties the column and returns its blocks to the pool.
+func (c *Column) Release() {
+	c.dense.Release()
+	c.slots.Release()
+	c.present, c.count = bitset.Set{}, 0
+}
+
+// IsDense reports whether the column is an array.
+func (c *Column) IsDense() bool {
+	return c.dense.Len() > 0
+}
+
+// countPresent returns 0 for the value 0 and otherwise 1, without a branch.
+func countPresent(value uint32) int {
+	return int((uint64(value) + 1<<32 - 1) >> 32)
+}
+
+// getHomeSlot uses the top bits of the hash, so that growth reads and writes sequentially.
+func (c *Column) getHomeSlot(id uint32) uint32 {
+	return uint32(uint64(id*0x9e3779b9) * uint64(c.slots.Len()) >> 32)
+}
+
+// findSlot returns the slot that holds id, or the empty slot where it belongs.
+func (c *Column) findSlot(id uint32) uint32 {
+	mask := uint32(c.slots.Len() - 1)
+	for index := c.getHomeSlot(id); ; index = (index + 1) & mask {
+		if slot := c.slots.At(index); slot.value == 0 || slot.id == id {
+			return index
+		}
+	}
+}
+
+func (c *Column) swapSparse(id, value uint32) (previous uint32) {
+	index := c.findSlot(id)
+	previous = c.slots.At(index).value
+	if value != 0 {
+		*c.slots.At(index) = slot{id, value}
+		c.present.Add(id)
+	} else if previous != 0 {
+		c.deleteSlot(index)
+		c.present.Remove(id)
+	}
+	return previous
+}
+
+// deleteSlot empties a slot and moves up each later one whose probe passes it.
+func (c *Column) deleteSlot(hole uint32) {
+	mask := uint32(c.slots.Len() - 1)
+	for next := (hole + 1) & mask; c.slots.At(next).value != 0; next = (next + 1) & mask {
+		if moved := *c.slots.At(next); (next-c.getHomeSlot(moved.id))&mask >= (next-hole)&mask {
+			*c.slots.At(hole), hole = moved, next
+		}
+	}
+	*c.slots.At(hole) = slot{}
+}
+
+// grow doubles the hash table or converts it to an array.
+func (c *Column) grow(idLimit uint32) {
+	old := *c
+	defer old.Release()
+	slotCount := max(minSlotCount, 2*c.slots.Len())
+	if slotCount <= max(alwaysSparseSlotCount, int(idLimit)/14) {
+		c.slots = paged.NewArray[slot](c.pool, slotCount)
+		for id, value := range old.All() {
+			*c.slots.At(c.findSlot(id)) = slot{id, value}
+		}
+		return
+	}
+	c.dense, c.slots, c.present = paged.NewArray[uint32](c.pool, int(idLimit)), paged.Array[slot]{}, bitset.Set{}
+	for id, value := range old.All() {
+		*c.dense.At(id) = value
+	}
+}

@@ -1,0 +1,85 @@
+package column
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"nsfr/internal/processor/rib/paged"
+)
+
+func readValues(column *Column, ids, values []uint32) {
+	var reader Reader
+	if reader.Reset(ids); column.IsDense() {
+		reader.ReadDense(column, values)
+	} else {
+		reader.ReadSparse(column, values)
+	}
+}
+
+func TestConsecutiveIDsCrossBlocksAndTheEnd(t *testing.T) {
+	const idLimit = paged.BlockSize/4 + 100
+	var pool paged.Pool
+	defer pool.Close()
+	column, ids, expected := New(&pool), make([]uint32, idLimit+50), make([]uint32, idLimit+50)
+	for id := range ids {
+		ids[id] = uint32(id)
+	}
+	copy(expected, ids[:idLimit])
+	column.Swap(ids[:idLimit], expected, make([]uint32, idLimit), idLimit)
+	values := slices.Repeat([]uint32{1}, len(ids)-7)
+	if readValues(&column, ids[7:], values); !slices.Equal(values, expected[7:]) {
+		t.Error("the values differ from those stored")
+	}
+}
+
+func TestColumnMatchesMap(t *testing.T) {
+	var pool paged.Pool
+	defer pool.Close()
+	random, column, expected := rand.New(rand.NewPCG(1, 2)), New(&pool), make(map[uint32]uint32)
+	ids, values, previous := make([]uint32, 100), make([]uint32, 100), make([]uint32, 100)
+	for idLimit := uint32(100); idLimit < 40000; idLimit += 100 {
+		for position := range ids {
+			ids[position], values[position] = random.Uint32N(idLimit), random.Uint32N(3)
+		}
+		slices.Sort(ids)
+		column.Swap(ids, values, previous, idLimit)
+		for position, id := range ids {
+			if previous[position] != expected[id] {
+				t.Fatalf("Swap returned %d for ID %d, expected %d", previous[position], id, expected[id])
+			}
+			if expected[id] = values[position]; values[position] == 0 {
+				delete(expected, id)
+			}
+		}
+		ids := slices.Compact(ids)
+		values := values[:len(ids)]
+		readValues(&column, ids, values)
+		if !slices.EqualFunc(ids, values, func(id, value uint32) bool { return expected[id] == value }) {
+			t.Fatalf("reading %v returned wrong values %v", ids, values)
+		}
+		if idLimit%2000 == 0 && (column.Len() != len(expected) || !maps.Equal(maps.Collect(column.All()), expected)) {
+			t.Fatalf("at idLimit %d the column differs from the map", idLimit)
+		}
+	}
+	if !column.IsDense() {
+		t.Error("a well-filled column is still sparse")
+	}
+	if column.Release(); pool.GetUsedBytes() != 0 {
+		t.Errorf("%d bytes are in use after Release", pool.GetUsedBytes())
+	}
+}
+
+func TestPartialFeedStaysSparse(t *testing.T) {
+	const idLimit, valueCount = 1_000_000, 20_000
+	var pool paged.Pool
+	defer pool.Close()
+	column := New(&pool)
+	for id := uint32(0); id < idLimit; id += idLimit / valueCount {
+		column.Swap([]uint32{id}, []uint32{1}, []uint32{0}, idLimit)
+	}
+	if size := pool.GetUsedBytes(); size > 22*valueCount {
+		t.Errorf("%d values occupy %d bytes", valueCount, size)
+	}
+}

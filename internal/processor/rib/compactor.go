@@ -1,0 +1,74 @@
+package rib
+
+import (
+	"slices"
+	"sync"
+
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib/intern"
+	"nsfr/internal/processor/rib/paged"
+)
+
+// compactor is the queue of the goroutine that frees unreferenced attribute
+// sets. A compaction pauses the import of its neighbor, but not selection.
+type compactor struct {
+	wake  wait.Signal
+	mutex sync.Mutex
+	queue []*adjRIBIn
+}
+
+func (c *compactor) request(in *adjRIBIn) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !slices.Contains(c.queue, in) {
+		c.queue = append(c.queue, in)
+		c.wake.Notify()
+	}
+}
+
+// takeRequest returns nil if the queue is empty.
+func (c *compactor) takeRequest() *adjRIBIn {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) == 0 {
+		return nil
+	}
+	in := c.queue[0]
+	c.queue = slices.Delete(c.queue, 0, 1)
+	c.wake.Notify()
+	return in
+}
+
+func (c *compactor) run(done <-chan struct{}) {
+	for {
+		select {
+		case <-done:
+			return
+		case <-c.wake:
+		}
+		if in := c.takeRequest(); in != nil {
+			in.compact()
+		}
+	}
+}
+
+func (in *adjRIBIn) compact() {
+	var previousSets intern.View
+	var previousOriginators paged.Array[uint32]
+	in.table.rib.runShared(func() {
+		in.writerMutex.Lock()
+		defer in.writerMutex.Unlock()
+		isLive := make([]bool, in.sets.GetIDLimit())
+		for _, cell := range in.paths.All() {
+			isLive[getSetID(cell)] = true
+		}
+		previousSets = in.sets.Compact(isLive)
+		previousOriginators, in.originators = in.originators, in.originators.Clone()
+		in.replacedCount, in.receivedSetCount, in.hasRepeatedSets = 0, 0, in.sets.Len() > 0
+		in.excludeReaders(func() { in.view.generation++ })
+	})
+	in.table.rib.runBetweenBatches(func() {
+		previousSets.Release()
+		previousOriginators.Release()
+	})
+}

@@ -1,0 +1,252 @@
+package rib
+
+import (
+	"math"
+
+	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/column"
+	"nsfr/internal/wire/route"
+)
+
+// pathMatrix holds the cells of a batch of prefixes, with one row for each
+// prefix and one column for each neighbor, and reduces each row to the paths
+// that can be its best or backup path.
+//
+// It compares scores: a preference in the high half, and the later steps of the
+// decision process in the low half. A class bounds a path's score from both
+// sides. A path is dropped if its upper bound is below the lower bounds of two
+// paths through different ports.
+type pathMatrix struct {
+	ids     []uint32
+	reader  column.Reader
+	rows    []pathRow
+	columns []matrixColumn
+	// classFlags is the union of the flags of all columns.
+	classFlags classFlags
+	// cells is in column-major order.
+	cells []uint32
+	// differences is 0 for a row that equals the previous one. Adjacent prefixes
+	// often have the same attributes from every neighbor.
+	differences []uint32
+	// distinctRows lists the other rows. Only they get a pathRow and a threshold.
+	distinctRows []uint32
+	// thresholds holds each row's highest lower bound among the ports other than topPort.
+	thresholds []uint64
+	// occupiedRows backs matrixColumn.occupiedRows.
+	occupiedRows []uint32
+	passingRows  []uint32
+	contenders   []contender
+}
+
+type matrixColumn struct {
+	view      *adjRIBInView
+	staleRows bitset.Set
+	// occupiedRows lists the rows with a path, unless isDense is set.
+	occupiedRows []uint32
+	isDense      bool
+}
+
+type pathRow struct {
+	// topScore is the highest lower bound, and topPort the port of its path.
+	topScore uint64
+	// head links the contenders that reach the threshold, by index plus 1.
+	head    int32
+	topPort route.PortID
+	hasPath bool
+	// hasForeignMED is set if a path of any neighbor may eliminate a contender by its MED.
+	hasForeignMED bool
+}
+
+type contender struct {
+	class       pathClass
+	maxScore    uint64
+	cell        uint32
+	next        int32
+	row, column uint16
+}
+
+// scoreBounds holds the low halves of the bounds of one column's scores.
+type scoreBounds struct {
+	lower, upper uint32
+	// uncertainFlags are the flags that reduce lower to 0.
+	uncertainFlags classFlags
+}
+
+func makeScore(preference, tieBreak uint32) uint64 {
+	return uint64(preference)<<32 | uint64(tieBreak)
+}
+
+func (b scoreBounds) getMinScore(class pathClass) uint64 {
+	if class.flags.has(b.uncertainFlags) {
+		return makeScore(class.preference, 0)
+	}
+	return makeScore(class.preference, b.lower)
+}
+
+// getTieBreak ranks external paths by BGP Identifier, above all internal ones.
+func (v *adjRIBInView) getTieBreak() uint32 {
+	const externalBit = 1 << 31
+	if v.regularKey.isInternal {
+		return externalBit - 1
+	}
+	return externalBit | ^v.regularKey.routerID>>1
+}
+
+func (m *pathMatrix) getScoreBounds(topology *topology, view *adjRIBInView) scoreBounds {
+	bounds := scoreBounds{upper: view.getTieBreak(), uncertainFlags: classIsInexact}
+	if !view.regularKey.isInternal {
+		bounds.lower = bounds.upper
+	}
+	switch {
+	case !m.classFlags.has(classHasMED):
+	case topology.settings.AlwaysCompareMED:
+		bounds.uncertainFlags |= classHasMED
+	case topology.sharesAS[view.neighbor.source] || m.classFlags.has(classHasForeignAS):
+		// A path that loses the later steps may still eliminate their winner by its MED.
+		bounds.uncertainFlags, bounds.upper = bounds.uncertainFlags|classHasMED, math.MaxUint32
+	}
+	return bounds
+}
+
+// reset starts a matrix without columns. ids is in ascending order.
+func (m *pathMatrix) reset(ids []uint32, maxColumnCount int) {
+	rowCount := len(ids)
+	m.ids, m.classFlags = ids, 0
+	m.columns, m.contenders, m.occupiedRows = m.columns[:0], m.contenders[:0], m.occupiedRows[:0]
+	m.rows, m.differences = resize(m.rows, rowCount), resize(m.differences, rowCount)
+	m.thresholds, m.passingRows = resize(m.thresholds, rowCount), resize(m.passingRows, rowCount)
+	m.cells = resize(m.cells, rowCount*maxColumnCount)
+	m.reader.Reset(ids)
+	clear(m.rows)
+	clear(m.differences)
+}
+
+func (m *pathMatrix) getCells(columnIndex int) []uint32 {
+	return m.cells[columnIndex*len(m.ids):][:len(m.ids)]
+}
+
+// addColumn copies the cells of one neighbor. The caller holds in.mutex.
+func (m *pathMatrix) addColumn(in *adjRIBIn, view *adjRIBInView) {
+	added, cells := matrixColumn{view: view, isDense: in.paths.IsDense()}, m.getCells(len(m.columns))
+	if added.isDense {
+		m.reader.ReadDense(&in.paths, cells)
+		addDifferences(m.differences, cells)
+	} else {
+		start := len(m.occupiedRows)
+		m.occupiedRows = append(m.occupiedRows, m.reader.ReadSparse(&in.paths, cells)...)
+		added.occupiedRows = m.occupiedRows[start:]
+		for _, rowIndex := range added.occupiedRows {
+			previousIndex := max(rowIndex, 1) - 1
+			addDifferences(m.differences[previousIndex:], cells[previousIndex:min(int(rowIndex)+2, len(cells))])
+		}
+	}
+	// Equal cells do not imply an equal stale mark or an equal overflow class.
+	if in.publishesMarks || view.hasOverflowClass() {
+		for rowIndex, id := range m.ids {
+			if m.differences[rowIndex] = 1; in.hasStaleMark(id) {
+				added.staleRows.Add(uint32(rowIndex))
+			}
+		}
+	}
+	m.columns, m.classFlags = append(m.columns, added), m.classFlags|view.classFlags
+}
+
+// addDifferences marks each of cells, after the first, that differs from the previous one.
+func addDifferences(differences, cells []uint32) {
+	differences, previous := differences[:len(cells)], cells[0]
+	for index, cell := range cells {
+		differences[index] |= cell ^ previous
+		previous = cell
+	}
+}
+
+func (m *pathMatrix) equalsPreviousRow(rowIndex int) bool {
+	return rowIndex > 0 && m.differences[rowIndex] == 0
+}
+
+// getFilterThreshold returns the lowest score that can affect a distinct row.
+func (m *pathMatrix) getFilterThreshold(rowIndex int) uint64 {
+	if m.rows[rowIndex].hasForeignMED {
+		return m.thresholds[rowIndex] &^ math.MaxUint32
+	}
+	return m.thresholds[rowIndex]
+}
+
+// findContenders fills m.rows.
+func (m *pathMatrix) findContenders(topology *topology, evaluator *pathEvaluator) {
+	m.distinctRows = m.distinctRows[:0]
+	for rowIndex := range m.rows {
+		m.thresholds[rowIndex] = math.MaxUint64
+		if !m.equalsPreviousRow(rowIndex) {
+			m.distinctRows, m.thresholds[rowIndex] = append(m.distinctRows, uint32(rowIndex)), 0
+		}
+	}
+	for columnIndex := range m.columns {
+		view, cells := m.columns[columnIndex].view, m.getCells(columnIndex)
+		bounds := m.getScoreBounds(topology, view)
+		for _, rowIndex := range m.filterColumn(&m.columns[columnIndex], cells, bounds.upper) {
+			m.rows[rowIndex].hasPath = true
+			if class := evaluator.getExactClass(view, m.ids[rowIndex], cells[rowIndex]); topology.isPortUp(class.port) {
+				m.contenders = append(m.contenders, contender{
+					class: class, maxScore: makeScore(class.preference, bounds.upper),
+					cell: cells[rowIndex], row: uint16(rowIndex), column: uint16(columnIndex),
+				})
+				m.raiseThreshold(rowIndex, bounds.getMinScore(class), class.port)
+			}
+		}
+	}
+	m.linkContenders()
+}
+
+// filterColumn returns the rows in which the column's path reaches the
+// threshold. Its loop has no branch that depends on a cell.
+func (m *pathMatrix) filterColumn(filtered *matrixColumn, cells []uint32, upperBound uint32) []uint32 {
+	rowIndexes := filtered.occupiedRows
+	if filtered.isDense {
+		rowIndexes = m.distinctRows
+	}
+	passingRows, thresholds, classes, count := m.passingRows, m.thresholds[:len(cells)], filtered.view.classes, 0
+	for _, rowIndex := range rowIndexes {
+		cell := cells[rowIndex]
+		passingRows[count] = rowIndex
+		count += countTrue(makeScore(classes[getClassIndex(cell)].preference, upperBound) >= thresholds[rowIndex]) & countTrue(cell != 0)
+	}
+	return passingRows[:count]
+}
+
+// countTrue compiles to one instruction.
+func countTrue(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (m *pathMatrix) raiseThreshold(rowIndex uint32, minScore uint64, port route.PortID) {
+	row := &m.rows[rowIndex]
+	if port != row.topPort {
+		m.thresholds[rowIndex] = max(m.thresholds[rowIndex], min(row.topScore, minScore))
+	}
+	if minScore > row.topScore {
+		row.topScore, row.topPort = minScore, port
+	}
+}
+
+func (m *pathMatrix) linkContenders() {
+	count := 0
+	for _, path := range m.contenders {
+		m.contenders[count] = path
+		count += countTrue(path.maxScore >= m.thresholds[path.row])
+	}
+	for index := range count {
+		path := &m.contenders[index]
+		row := &m.rows[path.row]
+		path.next, row.head = row.head, int32(index+1)
+		if path.class.flags.has(classHasForeignAS) && path.class.flags.has(classHasMED) {
+			row.hasForeignMED = true
+		}
+		if path.class.flags.has(classHasOriginator) {
+			m.columns[path.column].view.originators.Prefetch([]uint32{getSetID(path.cell)})
+		}
+	}
+}

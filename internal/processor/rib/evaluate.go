@@ -1,0 +1,176 @@
+package rib
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+
+	"nsfr/internal/processor/policy"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	defaultLocalPreference = 100
+	// maxAcceptedSetSize leaves policy 4 KiB below the limit of an attribute's length field.
+	maxAcceptedSetSize = 60 << 10
+)
+
+// errMixedEncoding reports an attribute block of IPv4 routes that also carries
+// multiprotocol routes, and so cannot be stored as received.
+var errMixedEncoding = errors.New("the UPDATE has routes in both its NLRI section and a multiprotocol attribute")
+
+// importRules is everything that the class of a path depends on, besides its
+// prefix and attributes. It is immutable.
+type importRules struct {
+	family     route.Family
+	local      identity
+	neighborAS uint32
+	policy     boundPolicy
+	// enforcesFirstAS is false for an internal neighbor.
+	enforcesFirstAS bool
+	// nextHops lists the acceptable next hops, the neighbor's own first.
+	nextHops []nextHop
+}
+
+type nextHop struct {
+	address netip.Addr
+	port    route.PortID
+}
+
+func newImportRules(t *table, config *NeighborConfig) *importRules {
+	topology := t.rib.topology.Load()
+	rules := &importRules{
+		family:     t.family,
+		local:      topology.settings.getIdentity(),
+		neighborAS: config.AS,
+		policy:     t.bindPolicy(config.Import),
+		nextHops:   []nextHop{{topology.getPort(config.Port).Peers[t.family], config.Port}},
+	}
+	rules.enforcesFirstAS = config.EnforceFirstAS && !rules.isInternal()
+	if rules.isInternal() {
+		for _, port := range topology.ports {
+			rules.nextHops = append(rules.nextHops, nextHop{port.Peers[t.family], port.ID})
+		}
+	}
+	rules.nextHops = slices.DeleteFunc(rules.nextHops, func(hop nextHop) bool { return !hop.address.IsValid() })
+	return rules
+}
+
+func (r *importRules) isInternal() bool {
+	return r.neighborAS == r.local.as
+}
+
+func (r *importRules) equals(other *importRules) bool {
+	return r.local == other.local && r.enforcesFirstAS == other.enforcesFirstAS && slices.Equal(r.nextHops, other.nextHops) &&
+		r.policy.GetFingerprint() == other.policy.GetFingerprint()
+}
+
+func (r *importRules) findPort(nextHopBytes []byte) route.PortID {
+	address, _ := netip.AddrFromSlice(nextHopBytes)
+	for index := range r.nextHops {
+		if r.nextHops[index].address == address {
+			return r.nextHops[index].port
+		}
+	}
+	return route.NoPort
+}
+
+// hasLoop applies RFC 4271 section 9.1.2 and RFC 4456 section 8.
+func (r *importRules) hasLoop(attributes *bgp.Attributes) bool {
+	return attributes.HasLoop ||
+		attributes.Present.Has(bgp.AttributeOriginatorID) && attributes.OriginatorID == r.local.routerID ||
+		len(attributes.ClusterList) > 0 && attributes.HasCluster(r.local.clusterID)
+}
+
+// appendAttributeSet appends the form in which an Adj-RIB-In stores attributes.
+// For IPv4 that is an attribute block with NEXT_HOP and four-byte AS numbers,
+// so most received blocks need no conversion. For IPv6 it is the next hop
+// followed by such a block without one.
+func appendAttributeSet(buffer []byte, routes *bgp.Routes, attributes *bgp.Attributes) []byte {
+	if routes.Family == route.IPv4 {
+		buffer = bgp.AppendAttribute(buffer, bgp.FlagTransitive, bgp.AttributeNextHop, routes.NextHop)
+	} else {
+		buffer = append(buffer, routes.NextHop...)
+	}
+	return attributes.Append(buffer, true)
+}
+
+func getAddressSize(family route.Family) int {
+	return int(family.MaxLength() / 8)
+}
+
+// pathEvaluator applies importRules to stored attribute sets. It is not safe
+// for concurrent use.
+type pathEvaluator struct {
+	parser bgp.Parser
+	policy policy.Evaluator
+	// attributes describes the last evaluated path, after import policy. Only
+	// evaluateCell applies the changes of communities.
+	attributes bgp.Attributes
+	// rejection tells why the last evaluated path has the zero class.
+	rejection Reason
+}
+
+// evaluate validates set and returns the class of a path that has it. listMask
+// comes from rules.policy.getListMask. A set that an Adj-RIB-In refers to never
+// gives an error.
+func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64) (pathClass, error) {
+	if err := e.parse(rules, set); err != nil {
+		return pathClass{}, err
+	}
+	attributes := &e.attributes
+	port := rules.findPort(attributes.NextHop)
+	switch {
+	case rules.hasLoop(attributes):
+		e.rejection = ReasonLoop
+	case attributes.FirstAS != rules.neighborAS && rules.enforcesFirstAS:
+		e.rejection = ReasonFirstAS
+	case len(set) > maxAcceptedSetSize:
+		e.rejection = ReasonAttributeSize
+	case !e.policy.ApplyForSelection(rules.policy.Policy, attributes, listMask, rules.neighborAS):
+		e.rejection = ReasonImportPolicy
+	case port == route.NoPort:
+		e.rejection = ReasonNextHop
+	default:
+		return newPathClass(attributes, port, rules.neighborAS), nil
+	}
+	return pathClass{}, nil
+}
+
+func (e *pathEvaluator) parse(rules *importRules, set []byte) error {
+	e.parser.FourByteAS, e.parser.External, e.parser.LocalAS = true, !rules.isInternal(), rules.local.as
+	attributes := &e.attributes
+	var err error
+	if rules.family == route.IPv4 {
+		err = e.parser.ParseAttributes(set, true, attributes)
+	} else {
+		size := getAddressSize(route.IPv6)
+		err = e.parser.ParseAttributes(set[size:], false, attributes)
+		attributes.NextHop = set[:size]
+	}
+	if len(attributes.Reach.NLRI)+len(attributes.Unreach.NLRI) > 0 {
+		return errMixedEncoding
+	}
+	if !attributes.Present.Has(bgp.AttributeLocalPreference) {
+		attributes.SetLocalPreference(defaultLocalPreference)
+	}
+	return err
+}
+
+// evaluateCell evaluates a stored path.
+func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathClass {
+	class, _ := e.evaluate(view.rules, view.sets.Get(getSetID(cell)), view.rules.policy.getListMask(id))
+	if class.preference != 0 {
+		e.policy.EditCommunities(&e.attributes)
+	}
+	return class
+}
+
+// getExactClass returns the class of a stored path, also if that overflowed the class table.
+func (e *pathEvaluator) getExactClass(view *adjRIBInView, id, cell uint32) pathClass {
+	if classIndex := getClassIndex(cell); classIndex != overflowClassIndex {
+		return view.classes[classIndex]
+	}
+	return e.evaluateCell(view, id, cell)
+}

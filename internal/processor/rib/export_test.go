@@ -1,0 +1,174 @@
+package rib
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+func TestRouteIsAdvertisedAfterCardsHoldIt(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.fib.setBlocked(true)
+		r.announce(0, makePrefix(route.IPv4, 0))
+		synced := make(chan error, 1)
+		go func() { synced <- r.Sync(t.Context()) }()
+		r.assertSent(0, 0)
+		assertEqual(t, "number of finished Sync calls", len(synced), 0)
+		r.fib.setBlocked(false)
+		r.assertSent(1, 0)
+		assertEqual(t, "result of Sync", <-synced, nil)
+	})
+}
+
+func TestEndOfRIBFollowsWholeTable(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const setCount, prefixesPerSet = 700, 100 // More than one batch.
+		for index := range setCount {
+			path := makePath(0, 1)
+			path.communities = []uint32{uint32(index)}
+			r.sessions[0].announce(t, path, makePrefixes(index*prefixesPerSet, prefixesPerSet)...)
+		}
+		r.sessions[1].AllowEndOfRIB(route.IPv4)
+		r.sessions[1].AllowEndOfRIB(route.IPv4)
+		r.sessions[2].close()
+		waitUntilIdle()
+		r.open(2)
+		r.sessions[2].AllowEndOfRIB(route.IPv4)
+		waitUntilIdle()
+		for _, session := range r.sessions[1:] {
+			if counts := session.receiver.countAtEndOfRIB; !slices.Equal(counts, []int{setCount * prefixesPerSet}) {
+				t.Errorf("End-of-RIB arrived after %v routes, expected once after %d", counts, setCount*prefixesPerSet)
+			}
+		}
+	})
+}
+
+func TestTableIsPackedByAttributes(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.sessions[2].close()
+		for index, prefix := range makePrefixes(0, 1000) {
+			r.sessions[0].announce(t, makePath(0, 1+index%7), prefix)
+		}
+		waitUntilIdle()
+		r.open(2)
+		r.assertSent(1000, 0)
+		assertEqual(t, "UPDATE count", r.neighbors[2].GetCounters().UpdatesSent, 7)
+	})
+}
+
+func TestBlockedReaderCostsBoundedMemory(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const roundCount = 400
+		prefixes, blocked := makePrefixes(0, 500), r.sessions[1]
+		blocked.receiver.setBlocked(true)
+		for round := range roundCount {
+			r.sessions[0].announce(t, makePath(0, 1+round%200), prefixes...)
+			if waitUntilIdle(); round == 5 {
+				r.announce(0, makePrefix(route.IPv4, len(prefixes)))
+				blocked.AllowEndOfRIB(route.IPv4)
+			}
+		}
+		r.assertSent(roundCount*len(prefixes)+1, 0)
+		assertEqual(t, "queue length of the blocked reader", len(blocked.sent[route.IPv4].queue), 0)
+		blocked.receiver.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "announcement count of the blocked reader", blocked.receiver.announcementCount, 2*len(prefixes)+1)
+		assertEqual(t, "route count at End-of-RIB", blocked.receiver.countAtEndOfRIB[0], len(prefixes)+1)
+	})
+}
+
+func TestRouteThatFitsNoMessageIsWithdrawn(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes, path := makePrefixes(0, 1), makePath(0, 1)
+		r.announce(0, prefixes...)
+		path.communities = make([]uint32, bgp.MaxMessageLength/4)
+		block := path.getAttributes().Append(nil, true)
+		r.sessions[0].importUpdates(t, bgp.AppendAnnouncements(nil, r.neighbors[0].address, block, prefixes, bgp.MaxExtendedMessageLength))
+		r.assertSent(1, 1)
+		assertEqual(t, "source", r.getSourceIndex(prefixes[0]), 0)
+	})
+}
+
+func TestMemoryIsFlatUnderChurn(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const roundCount, prefixesPerRound = 300, 100
+		r.sessions[1].receiver.setBlocked(true)
+		// The blocked reader retains prefix IDs until it reaches its lag limit.
+		const warmUpRoundCount = 50
+		index := r.tables[route.IPv4].index
+		var earlyBytes int
+		var earlyIDLimit uint32
+		for round := range roundCount {
+			prefixes, path := makePrefixes(round*prefixesPerRound, prefixesPerRound), makePath(0, 3)
+			for index, prefix := range prefixes {
+				path.med = uint32(round*prefixesPerRound + index)
+				r.sessions[0].announce(t, path, prefix)
+			}
+			if waitUntilIdle(); round < warmUpRoundCount {
+				earlyBytes, earlyIDLimit = max(earlyBytes, r.GetTableBytes()), index.GetIDLimit()
+			}
+			r.sessions[0].withdraw(t, prefixes...)
+		}
+		r.assertSent(roundCount*prefixesPerRound, roundCount*prefixesPerRound)
+		if size, idLimit := r.GetTableBytes(), index.GetIDLimit(); size > earlyBytes || idLimit > earlyIDLimit {
+			t.Errorf("the tables grew from %d to %d bytes, and from %d to %d prefix IDs", earlyBytes, size, earlyIDLimit, idLimit)
+		}
+	})
+}
+
+func TestRepairOvertakesQueuedTable(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 10)
+		r.announce(0, prefixes...)
+		r.switchOver()
+		r.sessions[2].receiver.setBlocked(true)
+		for _, prefix := range prefixes[1:] {
+			r.announce(0, prefix)
+		}
+		r.sessions[0].withdraw(t, prefixes[0])
+		waitUntilIdle()
+		queue := r.sessions[2].sent[route.IPv4].queue
+		assertEqual(t, "repair is first of several batches", len(queue) > 1 && queue[0].routes[0].isDisplaced, true)
+		r.sessions[2].AllowEndOfRIB(route.IPv4)
+		waitUntilIdle()
+		r.sessions[2].receiver.setBlocked(false)
+		r.assertSent(9, 1)
+		assertEqual(t, "route count at End-of-RIB", r.sessions[2].receiver.countAtEndOfRIB[0], 9)
+	})
+}
+
+func TestBatchMayContainFreedPrefixID(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		config := makeNeighborConfig(2)
+		config.Export = testPolicies[len(testPolicies)-1].compiled // It has a prefix list.
+		r.neighbors[2].Reconfigure(config)
+		r.sessions[2].receiver.setBlocked(true)
+		path, prefixes := testPath{port: r.ports[0].ID}, makePrefixes(0, 200)
+		r.sessions[0].announce(t, path, prefixes[0])
+		for _, transient := range [][]route.Prefix{prefixes[1:100], prefixes[100:]} {
+			waitUntilIdle()
+			r.sessions[0].announce(t, path, transient...)
+			waitUntilIdle()
+			r.sessions[0].withdraw(t, transient...)
+		}
+		waitUntilIdle()
+		r.sessions[2].receiver.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "advertised routes", len(r.sessions[2].receiver.getRoutes()), 1)
+	})
+}
+
+func TestChangeIsPendingUntilExported(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		for _, prefix := range makePrefixes(0, 2) {
+			r.sessions[0].announce(t, testPath{port: r.ports[0].ID}, prefix)
+			time.Sleep(minPublishInterval / 4)
+		}
+		assertEqual(t, "pending within the publish interval", r.HasPendingChanges(), true)
+		r.assertSent(2, 0)
+		assertEqual(t, "pending after the export", r.HasPendingChanges(), false)
+	})
+}

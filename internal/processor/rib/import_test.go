@@ -1,0 +1,147 @@
+package rib
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+func assertNotification(t *testing.T, err error, code bgp.ErrorCode) {
+	t.Helper()
+	if notification, isFound := errors.AsType[*bgp.Notification](err); !isFound || notification.Code != code {
+		t.Fatalf("error is %v, expected NOTIFICATION %s", err, code)
+	}
+}
+
+// makeUpdate returns an UPDATE of neighbor 0 with one more encoded attribute.
+func makeUpdate(prefix route.Prefix, attribute []byte) []byte {
+	_, block, nlri, _ := bgp.SplitUpdate(makePath(0, 1).appendUpdates(nil, true, []route.Prefix{prefix}))
+	return bgp.AppendUpdate(nil, nil, slices.Concat(block, attribute), nlri)
+}
+
+func TestMalformedAttributeWithdrawsRoute(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefix := makePrefix(route.IPv4, 0)
+		r.announce(0, prefix)
+		communities := bgp.AppendAttribute(nil, bgp.FlagOptional|bgp.FlagTransitive, bgp.AttributeCommunities, []byte{1, 2, 3})
+		r.sessions[0].importUpdates(t, makeUpdate(prefix, communities))
+		r.assertSent(1, 1)
+		assertEqual(t, "MalformedUpdates", r.neighbors[0].GetCounters().MalformedUpdates, 1)
+	})
+}
+
+func TestEnforceFirstAS(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		config := makeNeighborConfig(0)
+		for index, asPath := range [][]uint32{{config.AS, 9}, {9, config.AS}, nil} {
+			r.sessions[0].announce(t, testPath{port: config.Port, asPath: asPath}, makePrefix(route.IPv4, index))
+		}
+		r.assertSent(3, 0)
+
+		config.EnforceFirstAS = true
+		r.neighbors[0].Reconfigure(config)
+		r.assertSent(3, 2)
+		found, _ := r.LookupExact(makePrefix(route.IPv4, 1))
+		assertEqual(t, "reason", found.Paths[0].Reason, ReasonFirstAS)
+
+		r.sessions[0].announce(t, testPath{port: config.Port, asPath: []uint32{9}}, makePrefix(route.IPv4, 0))
+		r.assertSent(3, 3)
+	})
+}
+
+func TestInvalidNLRIResetsSession(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		assertNotification(t, r.sessions[0].Import(makeUpdate(route.Prefix{Length: 33}, nil)), bgp.InvalidNetworkField)
+	})
+}
+
+func TestUpdateWithBothEncodings(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		ipv4, ipv6 := makePrefix(route.IPv4, 0), makePrefix(route.IPv6, 0)
+		r.announce(0, ipv6)
+		_, unreach, _, _ := bgp.SplitUpdate(bgp.AppendWithdrawal(nil, route.IPv6, bgp.AppendPrefix(nil, ipv6)))
+		r.sessions[0].importUpdates(t, makeUpdate(ipv4, unreach))
+		assertEqual(t, "sources", [...]int{r.getSourceIndex(ipv4), r.getSourceIndex(ipv6)}, [...]int{0, -1})
+	})
+}
+
+func TestMaximumPrefixes(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		config := makeNeighborConfig(0)
+		config.MaximumPrefixes = 10
+		r.neighbors[0].Reconfigure(config)
+		r.announce(0, makePrefixes(0, 10)...)
+		r.announce(0, makePrefixes(0, 10)...)
+		assertNotification(t, r.sessions[0].Import(makeUpdate(makePrefix(route.IPv4, 10), nil)), bgp.MaximumPrefixesReached)
+		r.assertSent(10, 0)
+	})
+}
+
+func TestSelectionWithMoreClassesThanFitTheTable(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const competingLength = 300 // Also above saturatedPathLength.
+		prefixes := makePrefixes(0, 800)
+		r.sessions[1].announce(t, makePath(1, competingLength), prefixes...)
+		for index, prefix := range prefixes {
+			path := makePath(0, 1+index/2)
+			path.med = uint32(index % 2)
+			r.sessions[0].announce(t, path, prefix)
+		}
+		for index, prefix := range prefixes {
+			assertEqual(t, "source of "+prefix.String(), r.getSourceIndex(prefix), index/2/competingLength)
+		}
+	})
+}
+
+func TestQueriesExplainSelection(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		covering, rejected := route.MustParsePrefix("198.51.0.0/16"), route.MustParsePrefix("198.51.100.0/24")
+		r.sessions[0].announce(t, testPath{port: route.FirstPort, asPath: []uint32{1, localAS}}, rejected, covering)
+		r.announce(1, covering)
+		r.announce(2, covering)
+		found, _ := r.LookupExact(covering)
+		reasons := [...]Reason{found.Paths[0].Reason, found.Paths[1].Reason, found.Paths[2].Reason}
+		assertEqual(t, "reasons", reasons, [...]Reason{"", ReasonLoop, ReasonPathLength})
+		assertEqual(t, "Backup of the last path", found.Paths[2].Backup, true)
+		routes := slices.Collect(r.Walk(route.IPv4))
+		assertEqual(t, "walked prefixes", [...]route.Prefix{routes[0].Prefix, routes[1].Prefix}, [...]route.Prefix{covering, rejected})
+	})
+}
+
+func TestClosedRIBRefusesWork(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefix := makePrefix(route.IPv4, 0)
+		r.announce(0, prefix)
+		r.Close()
+		assertEqual(t, "result of Import", r.sessions[0].Import(makeUpdate(prefix, nil)), ErrClosed)
+		assertEqual(t, "result of Sync", r.Sync(t.Context()), ErrClosed)
+		assertEqual(t, "number of walked routes", len(slices.Collect(r.Walk(route.IPv4))), 0)
+		r.open(1)
+		r.SetPorts(nil)
+		r.neighbors[0].MarkStale(route.IPv4)
+		assertEqual(t, "swept count", r.neighbors[0].SweepStale(route.IPv4), 0)
+		r.neighbors[0].Remove()
+	})
+}
+
+func TestResendOfPackedFeedAddsNoAttributeSet(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const setCount, prefixesPerSet = 6000, 4
+		var updates []byte
+		for index := range setCount {
+			path := makePath(0, 1)
+			path.med = uint32(index)
+			updates = path.appendUpdates(updates, true, makePrefixes(index*prefixesPerSet, prefixesPerSet))
+		}
+		in := r.neighbors[0].received[route.IPv4]
+		r.sessions[0].importUpdates(t, updates)
+		assertEqual(t, "isFeedPacked", in.isFeedPacked(), true)
+		r.neighbors[0].MarkStale(route.IPv4)
+		r.sessions[0].importUpdates(t, updates)
+		r.assertSent(setCount*prefixesPerSet, 0)
+		assertEqual(t, "attribute set count", in.sets.Len(), setCount)
+	})
+}

@@ -1,0 +1,141 @@
+package rib
+
+import (
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+const pathCacheBits = 10
+
+// pathLoader reads the attributes of stored paths for one selection worker, and
+// copies best paths to the Loc-RIB. A direct-mapped cache spares it the
+// attribute sets that many prefixes share.
+type pathLoader struct {
+	table     *table
+	evaluator pathEvaluator
+	// passNumber invalidates the cache, because IDs are reused whenever the
+	// selection lock is released.
+	passNumber uint64
+	cache      [1 << pathCacheBits]cachedPath
+
+	requests []recordRequest
+	// records holds the new records of requests, and recordData backs them.
+	records      [][]byte
+	recordData   []byte
+	attributeIDs []uint32
+}
+
+type cachedPath struct {
+	tag pathTag
+	key decisionKey
+	// attributeID is 0 until the path is interned as a best path. Until then,
+	// recordNumber is 0 or the index plus 1 of its pending record.
+	attributeID, recordNumber uint32
+}
+
+type pathTag struct {
+	passNumber, listMask uint64
+	cell                 uint32
+	source               route.SourceID
+	generation           uint16
+}
+
+// recordRequest asks for the attribute ID of a best path. view is nil for a local route.
+type recordRequest struct {
+	result       *uint32
+	view         *adjRIBInView
+	cached       *cachedPath
+	id, cell     uint32
+	recordNumber uint32
+}
+
+func (l *pathLoader) startPass(t *table) {
+	l.table = t
+	l.passNumber++
+}
+
+// findPath returns the cache element of a path. If isNew is set, l.evaluator
+// holds the path's attributes.
+func (l *pathLoader) findPath(view *adjRIBInView, id, cell uint32) (path *cachedPath, isNew bool) {
+	tag := pathTag{l.passNumber, view.rules.policy.getListMask(id), cell, view.neighbor.source, view.generation}
+	path = &l.cache[(cell+uint32(tag.source)<<18)*0x9e3779b1>>(32-pathCacheBits)]
+	if path.tag == tag {
+		return path, false
+	}
+	l.evaluator.evaluateCell(view, id, cell)
+	*path = cachedPath{tag: tag, key: newDecisionKey(view, &l.evaluator.attributes)}
+	return path, true
+}
+
+func (l *pathLoader) loadKey(view *adjRIBInView, id, cell uint32) decisionKey {
+	path, _ := l.findPath(view, id, cell)
+	return path.key
+}
+
+// requestRecord makes the next completeRequests set the item's attribute ID.
+func (l *pathLoader) requestRecord(item *selectionItem, view *adjRIBInView, cell uint32) {
+	if view != nil {
+		view.sets.PrefetchDescriptor(getSetID(cell))
+	}
+	l.requests = append(l.requests, recordRequest{result: &item.state.attributeID, view: view, id: item.id, cell: cell})
+}
+
+// completeRequests runs in stages, so that cache misses overlap and the table
+// is locked once.
+func (l *pathLoader) completeRequests() {
+	l.records, l.recordData = l.records[:0], l.recordData[:0]
+	for index := range l.requests {
+		if request := &l.requests[index]; request.view != nil {
+			request.view.sets.PrefetchString(getSetID(request.cell))
+		}
+	}
+	for index := range l.requests {
+		l.prepareRequest(&l.requests[index])
+	}
+	if len(l.records) > 0 {
+		l.internRecords()
+	}
+	for _, request := range l.requests {
+		if request.recordNumber == 0 {
+			continue
+		}
+		*request.result = l.attributeIDs[request.recordNumber-1]
+		if path := request.cached; path != nil && path.recordNumber == request.recordNumber {
+			path.attributeID, path.recordNumber = *request.result, 0
+		}
+	}
+	l.requests = l.requests[:0]
+}
+
+// prepareRequest answers request from the cache or assigns it a pending record.
+func (l *pathLoader) prepareRequest(request *recordRequest) {
+	view := request.view
+	if view == nil {
+		request.recordNumber = l.addRecord(pathOrigin{source: route.LocalSource, kind: kindLocal}, newLocalAttributes(l.table.family))
+		return
+	}
+	path, isNew := l.findPath(view, request.id, request.cell)
+	if path.attributeID == 0 && path.recordNumber == 0 {
+		if !isNew {
+			l.evaluator.evaluateCell(view, request.id, request.cell)
+		}
+		path.recordNumber = l.addRecord(view.getOrigin(), &l.evaluator.attributes)
+	}
+	*request.result, request.cached, request.recordNumber = path.attributeID, path, path.recordNumber
+}
+
+func (l *pathLoader) addRecord(origin pathOrigin, attributes *bgp.Attributes) (recordNumber uint32) {
+	start := len(l.recordData)
+	l.recordData = appendBestPath(l.recordData, origin, attributes)
+	l.records = append(l.records, l.recordData[start:])
+	return uint32(len(l.records))
+}
+
+// internRecords gives the ID 0 to a record that the store cannot hold. The route
+// is then installed but not advertised, like one that fits no UPDATE.
+func (l *pathLoader) internRecords() {
+	l.attributeIDs = resize(l.attributeIDs, len(l.records))
+	l.table.mutex.Lock()
+	defer l.table.mutex.Unlock()
+	_ = l.table.attributes.InternAll(l.records, l.attributeIDs)
+}

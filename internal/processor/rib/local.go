@@ -1,0 +1,40 @@
+package rib
+
+import (
+	"nsfr/internal/wire/route"
+)
+
+// SetLocalRoutes replaces the set of local routes.
+func (r *RIB) SetLocalRoutes(routes []LocalRoute) (err error) {
+	r.runBetweenBatches(func() {
+		for _, table := range r.tables {
+			if err = table.setLocalRoutes(routes); err != nil {
+				return
+			}
+		}
+	})
+	return err
+}
+
+func (t *table) setLocalRoutes(routes []LocalRoute) error {
+	t.mutex.Lock()
+	for _, id := range t.localIDs {
+		t.setLocalRoute(id, LocalRoute{})
+	}
+	t.mutex.Unlock()
+	t.localIDs = nil
+	return visitPrefixes(t, routes, func(local *LocalRoute) route.Prefix { return local.Prefix }, func(id uint32, local *LocalRoute) {
+		t.setLocalRoute(id, *local)
+		t.localIDs = append(t.localIDs, id)
+	})
+}
+
+func (t *table) setLocalRoute(id uint32, local LocalRoute) {
+	state := t.states.At(id)
+	state.localPort = local.Port
+	state.flags &^= flagOriginated
+	if local.Originate {
+		state.flags |= flagOriginated
+	}
+	t.markDirty(id)
+}

@@ -1,0 +1,87 @@
+package rib
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/wire/route"
+)
+
+// Neighbor holds the routes of one configured neighbor. They outlive its streams.
+type Neighbor struct {
+	rib      *RIB
+	source   route.SourceID
+	address  netip.Addr
+	as       uint32
+	received [route.FamilyCount]*adjRIBIn
+	// sent holds the tables of the current stream, for GetCounters.
+	sent         [route.FamilyCount]atomic.Pointer[adjRIBOut]
+	isExportHeld [route.FamilyCount]atomic.Bool
+
+	receivedUpdateCount, sentUpdateCount atomic.Uint64
+	routeChangeCount                     atomic.Uint64
+	malformedUpdateCount                 atomic.Uint64
+	lastMalformedCause                   atomic.Pointer[string]
+
+	// mutex guards config and stream. It precedes RIB.access in the lock order.
+	mutex  sync.Mutex
+	config NeighborConfig
+	stream *Stream
+}
+
+// AddNeighbor adds a neighbor whose Source is not in use. In a recovering RIB,
+// the unresolved entries of that source stay until SweepStale or Flush.
+func (r *RIB) AddNeighbor(config NeighborConfig) *Neighbor {
+	r.configuration.Lock()
+	defer r.configuration.Unlock()
+	n := &Neighbor{rib: r, source: config.Source, address: config.Address, as: config.AS, config: config}
+	for family, table := range r.tables {
+		n.received[family] = newAdjRIBIn(table, n)
+	}
+	r.runBetweenBatches(func() {
+		for _, in := range n.received {
+			in.isAwaited = r.selector.isLoading
+		}
+		r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, n) })
+	})
+	return n
+}
+
+// Reconfigure applies config, including its policies, to the routes already
+// received and sent. Source, Address and AS must not change.
+func (n *Neighbor) Reconfigure(config NeighborConfig) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.config = config
+	n.updateRules()
+}
+
+// updateRules applies n.config and the topology. The caller holds n.mutex.
+func (n *Neighbor) updateRules() {
+	for _, in := range n.received {
+		in.modify(func() { in.configure(&n.config) })
+	}
+	if n.stream != nil {
+		n.stream.joinGroups()
+	}
+}
+
+// Remove closes the neighbor's stream, deletes its routes and frees its Source.
+func (n *Neighbor) Remove() {
+	r := n.rib
+	r.configuration.Lock()
+	defer r.configuration.Unlock()
+	n.mutex.Lock()
+	n.closeStream()
+	n.mutex.Unlock()
+	for _, family := range route.Families {
+		n.Flush(family)
+		r.compactor.request(n.received[family])
+	}
+	r.runBetweenBatches(func() {
+		if r.topology.Load().neighbors[n.source] == n {
+			r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, nil) })
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package rib
+
+import (
+	"context"
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"nsfr/internal/processor/policy"
+	"nsfr/internal/wire/route"
+)
+
+// FIB programs the line cards. The RIB never calls Program concurrently, and
+// Program must not call back into the RIB.
+type FIB interface {
+	// Program queues changes and returns their sequence number. It does not
+	// retain the slice, and may block briefly for backpressure.
+	Program(changes []route.Change) uint64
+	// WaitInstalled returns once the cards hold every change up to sequence.
+	// It is called concurrently. After an error the RIB advertises nothing more.
+	WaitInstalled(ctx context.Context, sequence uint64) error
+}
+
+// Settings are the router-wide BGP settings.
+type Settings struct {
+	AS uint32
+	// ClusterID defaults to RouterID. Both are IPv4 addresses.
+	RouterID, ClusterID netip.Addr
+	AlwaysCompareMED    bool
+}
+
+// Options configure a new RIB.
+type Options struct {
+	// SetInputDelay, unless nil, is told before each selection pass how long the
+	// sessions' input may wait, because passes are far apart. It must not block.
+	SetInputDelay func(time.Duration)
+
+	Settings
+	FIB FIB
+	// Recovering starts every family in recovery mode. Nothing is selected
+	// before FinishLoading, and SelectAll ends the mode.
+	Recovering bool
+}
+
+// Port is a next hop of the FIB.
+type Port struct {
+	ID route.PortID
+	// Peers holds the address of the link's other end in each family.
+	Peers [route.FamilyCount]netip.Addr
+	Up    bool
+}
+
+// LocalRoute is a static, discard or host route. While its port is up, it is
+// preferred to every BGP path.
+type LocalRoute struct {
+	Prefix route.Prefix
+	Port   route.PortID
+	// Originate announces the prefix in BGP.
+	Originate bool
+}
+
+// NeighborConfig describes a neighbor. It is internal if AS is the router's.
+type NeighborConfig struct {
+	Source  route.SourceID
+	Address netip.Addr
+	AS      uint32
+	Port    route.PortID
+	// LocalNextHops holds the router's own address on Port in each family.
+	LocalNextHops   [route.FamilyCount]netip.Addr
+	ReflectorClient bool
+	NextHopSelf     bool
+	// EnforceFirstAS rejects an external path that does not start with AS
+	// (RFC 4271 section 6.3, RFC 7606 section 7.2).
+	EnforceFirstAS bool
+	// Import and Export must not be nil.
+	Import, Export *policy.Policy
+	// MaximumPrefixes limits the received routes of each family, not counting
+	// stale ones. 0 is unlimited.
+	MaximumPrefixes int
+}
+
+// SessionParameters are the negotiated parameters of one connection.
+type SessionParameters struct {
+	// RouterID is the neighbor's BGP Identifier.
+	RouterID   netip.Addr
+	Families   route.FamilySet
+	FourByteAS bool
+	// MaxMessageSize is the size of the largest UPDATE that the neighbor accepts.
+	MaxMessageSize int
+}
+
+// encodeIdentifier returns a BGP Identifier as a number, or 0 if it is unset.
+func encodeIdentifier(identifier netip.Addr) uint32 {
+	if !identifier.Is4() {
+		return 0
+	}
+	bytes := identifier.As4()
+	return binary.BigEndian.Uint32(bytes[:])
+}
+
+// identity is the part of Settings that import and export depend on.
+type identity struct {
+	as, routerID, clusterID uint32
+}
+
+func (s Settings) getIdentity() identity {
+	if !s.ClusterID.IsValid() {
+		s.ClusterID = s.RouterID
+	}
+	return identity{as: s.AS, routerID: encodeIdentifier(s.RouterID), clusterID: encodeIdentifier(s.ClusterID)}
+}

@@ -1,0 +1,53 @@
+package rib
+
+import (
+	"sync"
+	"time"
+
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// maxPrefaultThreadCount leaves cores for the read-back of the FIB.
+	maxPrefaultThreadCount = 4
+	// spareReleaseInterval returns 20 MiB a second.
+	spareReleaseInterval = 100 * time.Millisecond
+)
+
+// Prefault makes byteCount bytes resident for the tables in the background, and
+// after the recovery gradually releases what they have not used. It must not be
+// called during or after Close.
+//
+// It claims the memory that the previous active processor has just freed. A
+// virtual machine may return free pages to its host within seconds, and they
+// then take 25 times longer to fault in (journal/takeover-prefault.md).
+func (r *RIB) Prefault(byteCount int) {
+	r.goroutines.Go(func() {
+		var threads sync.WaitGroup
+		for range min(r.coreCount, maxPrefaultThreadCount) {
+			threads.Go(func() { r.prefaultPages(byteCount) })
+		}
+		threads.Wait()
+		r.releaseSparePages()
+	})
+}
+
+func (r *RIB) prefaultPages(byteCount int) {
+	for r.pool.PrefaultPage(byteCount) {
+		select {
+		case <-r.done:
+			return
+		default:
+		}
+	}
+}
+
+func (r *RIB) releaseSparePages() {
+	for r.tables[route.IPv4].export.isRestarting.Load() || r.tables[route.IPv6].export.isRestarting.Load() || r.pool.ReleaseSparePage() {
+		select {
+		case <-r.done:
+			return
+		case <-time.After(spareReleaseInterval):
+		}
+	}
+}

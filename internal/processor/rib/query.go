@@ -1,0 +1,235 @@
+package rib
+
+import (
+	"cmp"
+	"iter"
+	"net/netip"
+	"slices"
+
+	"nsfr/internal/processor/rib/intern"
+	"nsfr/internal/wire/route"
+)
+
+// Route is a copy of everything known about one prefix.
+type Route struct {
+	Prefix route.Prefix
+	// Entry is the FIB entry, which is zero if no path can be selected.
+	Entry      route.Entry
+	Unresolved bool
+	// Paths starts with the best path, if there is one.
+	Paths []Path
+}
+
+// Path is a received or local route.
+type Path struct {
+	Source route.SourceID
+	// NextHop is invalid for a local route.
+	NextHop             netip.Addr
+	Port                route.PortID
+	Best, Backup, Stale bool
+	// Reason is empty for the best path.
+	Reason Reason
+	// Attributes is a block of bgp.Attributes.Append with four-byte AS numbers,
+	// after import policy.
+	Attributes []byte
+}
+
+// IsRejected reports whether the path takes no part in selection.
+func (p *Path) IsRejected() bool {
+	return slices.Contains([]Reason{ReasonLoop, ReasonFirstAS, ReasonAttributeSize, ReasonImportPolicy, ReasonNextHop}, p.Reason)
+}
+
+// LookupExact returns the route of prefix, if it has a path or a FIB entry.
+func (r *RIB) LookupExact(prefix route.Prefix) (Route, bool) {
+	return r.lookup(prefix, new(routeDescriber).describeRoute)
+}
+
+// describeFunc builds the Route of a prefix ID inside runShared.
+type describeFunc func(t *table, id uint32) Route
+
+func (r *RIB) lookup(prefix route.Prefix, describe describeFunc) (result Route, isFound bool) {
+	r.runShared(func() {
+		t := r.tables[prefix.Family]
+		if id, hasID := t.index.Find(prefix); hasID {
+			result = describe(t, id)
+		}
+	})
+	return result, len(result.Paths) > 0 || result.Unresolved
+}
+
+// Walk yields the routes of family in prefix order. It holds no lock while it
+// yields, and omits prefixes that appear after it has started. Each route
+// overwrites the paths of the previous one.
+func (r *RIB) Walk(family route.Family) iter.Seq[Route] {
+	describe := new(routeDescriber).describeRoute
+	return r.walk(family, func(prefix route.Prefix) (Route, bool) { return r.lookup(prefix, describe) })
+}
+
+// WalkSource is like Walk, but decodes only the path from source, or with
+// route.NoSource only the installed path. Only a rejected path has a Reason.
+func (r *RIB) WalkSource(family route.Family, source route.SourceID) iter.Seq[Route] {
+	var describer routeDescriber
+	describe := func(t *table, id uint32) Route { return describer.describeSourcePath(t, id, source) }
+	return r.walk(family, func(prefix route.Prefix) (Route, bool) { return r.lookup(prefix, describe) })
+}
+
+func (r *RIB) walk(family route.Family, lookup func(route.Prefix) (Route, bool)) iter.Seq[Route] {
+	const idsPerLock = 1 << 14
+	return func(yield func(Route) bool) {
+		index := r.tables[family].index
+		prefixes := make([]route.Prefix, 0, index.Len())
+		for start := uint32(0); start < index.GetIDLimit(); start += idsPerLock {
+			r.runShared(func() { prefixes = index.AppendPrefixes(prefixes, start, start+idsPerLock) })
+		}
+		slices.SortFunc(prefixes, route.Prefix.Compare)
+		for _, prefix := range slices.Compact(prefixes) {
+			if result, isFound := lookup(prefix); isFound && !yield(result) {
+				return
+			}
+		}
+	}
+}
+
+// routeDescriber builds the Route of one prefix at a time, and reuses its memory.
+type routeDescriber struct {
+	topology  *topology
+	evaluator pathEvaluator
+	paths     []Path
+	// candidates lists the selectable BGP paths, and pathIndexes their indexes in paths.
+	candidates  []candidate
+	pathIndexes []int
+	views       []adjRIBInView
+	// blocks backs Path.Attributes.
+	blocks []byte
+}
+
+func (t *table) copyState(id uint32) prefixState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return *t.states.At(id)
+}
+
+func (d *routeDescriber) reset(t *table) {
+	d.topology = t.rib.topology.Load()
+	d.paths, d.candidates, d.pathIndexes = d.paths[:0], d.candidates[:0], d.pathIndexes[:0]
+	d.views, d.blocks = d.views[:0], d.blocks[:0]
+}
+
+func (d *routeDescriber) describeSourcePath(t *table, id uint32, source route.SourceID) Route {
+	state := t.copyState(id)
+	source = cmp.Or(source, state.entry.Source)
+	d.reset(t)
+	if source == route.LocalSource && state.localPort != route.NoPort {
+		d.addLocalPath(t.family, state.localPort)
+	} else if in := d.topology.getAdjRIBIn(source, t.family); in != nil {
+		d.addReceivedPath(in, id)
+	}
+	isInstalled := source == state.entry.Source
+	if len(d.candidates) > 0 {
+		d.paths[0].Best, d.paths[0].Backup = isInstalled, d.paths[0].Port == state.entry.Backup
+	}
+	return Route{Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: isInstalled && state.flags.has(flagUnresolved), Paths: d.paths}
+}
+
+func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
+	state := t.copyState(id)
+	d.reset(t)
+	if state.localPort != route.NoPort {
+		d.addLocalPath(t.family, state.localPort)
+	}
+	d.prefetchPaths(t.family, id)
+	for neighbor := range d.topology.iterateNeighbors {
+		d.addReceivedPath(neighbor.received[t.family], id)
+	}
+	d.explainDecision(&state)
+	if index := slices.IndexFunc(d.paths, func(path Path) bool { return path.Best }); index > 0 {
+		best := d.paths[index]
+		d.paths = slices.Insert(slices.Delete(d.paths, index, index+1), 0, best)
+	}
+	return Route{Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: state.flags.has(flagUnresolved), Paths: d.paths}
+}
+
+// prefetchPaths overlaps the cache misses of all neighbors. Each path has three,
+// and each of those depends on the previous one.
+func (d *routeDescriber) prefetchPaths(family route.Family, id uint32) {
+	visitTables := func(visit func(*adjRIBIn)) {
+		for neighbor := range d.topology.iterateNeighbors {
+			in := neighbor.received[family]
+			in.mutex.RLock()
+			if in.paths.Len() > 0 {
+				visit(in)
+			}
+			in.mutex.RUnlock()
+		}
+	}
+	visitTables(func(in *adjRIBIn) { in.paths.Prefetch([]uint32{id}, []uint32{0}) })
+	for _, prefetch := range [...]func(*intern.View, uint32){(*intern.View).PrefetchDescriptor, (*intern.View).PrefetchString} {
+		visitTables(func(in *adjRIBIn) {
+			if cell := in.paths.Get(id); cell != 0 {
+				prefetch(&in.view.sets, getSetID(cell))
+			}
+		})
+	}
+}
+
+func (d *routeDescriber) addLocalPath(family route.Family, port route.PortID) {
+	path := Path{Source: route.LocalSource, Port: port, Best: d.topology.isPortUp(port)}
+	path.Attributes = newLocalAttributes(family).Append(nil, true)
+	if !path.Best {
+		path.Reason = ReasonNextHop
+	}
+	d.paths = append(d.paths, path)
+}
+
+func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	cell := in.paths.Get(id)
+	if cell == 0 {
+		return
+	}
+	d.views = append(d.views, in.view)
+	view, attributes := &d.views[len(d.views)-1], &d.evaluator.attributes
+	class := d.evaluator.evaluateCell(view, id, cell)
+	start := len(d.blocks)
+	d.blocks = attributes.Append(d.blocks, true)
+	path := Path{
+		Source:     in.neighbor.source,
+		Port:       class.port,
+		Stale:      in.isStale(id),
+		Attributes: slices.Clip(d.blocks[start:]),
+	}
+	path.NextHop, _ = netip.AddrFromSlice(attributes.NextHop)
+	switch {
+	case class.preference == 0:
+		path.Reason = d.evaluator.rejection
+	case !d.topology.isPortUp(class.port):
+		path.Reason = ReasonNextHop
+	default:
+		d.candidates = append(d.candidates, candidate{decisionKey: newDecisionKey(view, attributes), view: view, port: class.port})
+		d.pathIndexes = append(d.pathIndexes, len(d.paths))
+	}
+	d.paths = append(d.paths, path)
+}
+
+// explainDecision sets Best, Backup and Reason of the selectable BGP paths.
+func (d *routeDescriber) explainDecision(state *prefixState) {
+	process := decision{candidates: d.candidates, excludedPort: state.entry.Port, alwaysCompareMED: d.topology.settings.AlwaysCompareMED}
+	backup := process.selectBest()
+	process.excludedPort = route.NoPort
+	best := process.selectBest()
+	for index, pathIndex := range d.pathIndexes {
+		path, current := &d.paths[pathIndex], &d.candidates[index]
+		path.Backup = current == backup && current.port == state.entry.Backup
+		switch isPinned := state.flags.has(flagPinned); {
+		case d.topology.isPortUp(state.localPort):
+			path.Reason = ReasonLocalRoute
+		case isPinned && path.Source != state.entry.Source:
+			path.Reason = ReasonRecovery
+		case isPinned || current == best:
+			path.Best = true
+		default:
+			path.Reason = process.explainLoss(current, best)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package rib
+
+import (
+	"iter"
+	"net/netip"
+
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// WalkAdvertised is like RIB.Walk for the routes that the neighbor's stream has
+// been sent or is owed. Each has one path, with its exported attributes and next hop.
+func (n *Neighbor) WalkAdvertised(family route.Family) iter.Seq[Route] {
+	e := newEncoder()
+	describe := func(t *table, id uint32) Route {
+		if out := n.sent[family].Load(); out != nil {
+			return Route{Prefix: t.index.GetPrefix(id), Paths: out.encodePath(e, id, n.source)}
+		}
+		return Route{}
+	}
+	return n.rib.walk(family, func(prefix route.Prefix) (Route, bool) {
+		n.rib.encoding.RLock()
+		defer n.rib.encoding.RUnlock()
+		return n.rib.lookup(prefix, describe)
+	})
+}
+
+// encodePath encodes a batch of one prefix, because an Adj-RIB-Out stores no
+// attributes. It returns nil if receiver does not get the prefix.
+func (out *adjRIBOut) encodePath(e *encoder, id uint32, receiver route.SourceID) []Path {
+	t := out.table
+	t.export.mutex.Lock()
+	if out.group == nil || !t.export.present.Has(id) {
+		t.export.mutex.Unlock()
+		return nil
+	}
+	nextHop, attributeID := out.nextHop, *t.export.attributeIDs.At(id)
+	e.group = out.group
+	t.export.mutex.Unlock()
+	e.batch, e.attributeIDs = &exportBatch{ids: []uint32{id}, routes: make([]batchRoute, 1)}, append(e.attributeIDs[:0], attributeID)
+	if e.encodeBatch(t); len(e.batch.messages) == 0 || e.batch.messages[0].source == receiver {
+		return nil
+	}
+	message := e.batch.messages[0]
+	if !message.needsNextHop {
+		nextHop, _ = netip.AddrFromSlice(e.batch.data[bgp.GetNextHopOffset(t.family):][:getAddressSize(t.family)])
+	}
+	// The block has two-byte AS numbers for a neighbor that needs them.
+	parser := bgp.Parser{FourByteAS: e.group.key.hasFourByteAS}
+	if parser.ParseAttributes(e.block, false, &e.attributes) != nil {
+		return nil
+	}
+	return []Path{{Source: message.source, NextHop: nextHop, Port: t.copyState(id).entry.Port, Best: true, Attributes: e.attributes.Append(nil, true)}}
+}

@@ -1,0 +1,149 @@
+package rib
+
+import (
+	"slices"
+
+	"nsfr/internal/processor/rib/bitset"
+)
+
+const (
+	// minReplacedCount is the least number of replaced paths that starts a compaction.
+	minReplacedCount = 64
+	// minUnusedCount is the least number of new unused prefixes that starts a reclamation.
+	minUnusedCount = 16
+)
+
+// needsCompaction bounds the garbage of an attribute store to about an eighth
+// of its size, and the cost of scanning pathCount paths to a constant for each change.
+func needsCompaction(replacedCount, setCount, pathCount int) bool {
+	return replacedCount > minReplacedCount+max(setCount/8, pathCount/64)
+}
+
+// needsReclamation reports whether enough garbage has accumulated, with the
+// counts divided by divisor.
+func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) {
+	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled(),
+		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256
+}
+
+// reclaimMemory frees Loc-RIB attributes and prefix IDs. It runs between passes.
+func (t *table) reclaimMemory() {
+	hasAttributes, hasPrefixes := t.needsReclamation(1)
+	// During recovery, outgrown index tables are not worth pausing the importers.
+	needsExclusiveAccess := hasPrefixes || t.index.HasRetired() && !t.isRecovering
+	if !hasAttributes && !needsExclusiveAccess {
+		return
+	}
+	r := t.rib
+	if !r.encoding.TryLock() {
+		// Wait for the encoders only if the garbage has doubled meanwhile.
+		if areAttributesUrgent, arePrefixesUrgent := t.needsReclamation(2); !areAttributesUrgent && !arePrefixesUrgent {
+			return
+		}
+		r.encoding.Lock()
+	}
+	defer r.encoding.Unlock()
+	if hasAttributes {
+		t.compactAttributes()
+	}
+	if needsExclusiveAccess {
+		r.access.Lock()
+		defer r.access.Unlock()
+		t.index.ReleaseRetired()
+		t.reclaimPrefixes()
+	}
+}
+
+// iterateUnpublished yields the routes that wait for the cards. Call it before
+// reading the exportTable, to which they move.
+func (t *table) iterateUnpublished(yield func(publishedRoute) bool) {
+	for _, item := range t.rib.publisher.getQueue() {
+		for _, published := range item.routes {
+			if item.table == t && !yield(published) {
+				return
+			}
+		}
+	}
+}
+
+func (t *table) compactAttributes() {
+	isLive := make([]bool, t.attributes.GetIDLimit())
+	// The attribute ID of every prefixState is either unpublished or published.
+	for published := range t.iterateUnpublished {
+		isLive[published.attributeID] = true
+	}
+	t.export.mutex.Lock()
+	for id := range t.index.GetIDLimit() {
+		isLive[*t.export.attributeIDs.At(id)] = true
+	}
+	t.export.mutex.Unlock()
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.attributes.Compact(isLive)
+	previous.Release()
+	t.replacedCount = 0
+}
+
+// reclaimPrefixes frees the IDs of the prefixes that nothing refers to. One
+// whose withdrawal is still on its way stays in t.unused for the next time.
+func (t *table) reclaimPrefixes() {
+	ids := slices.DeleteFunc(slices.Collect(t.unused.All()), func(id uint32) bool { return *t.states.At(id) != prefixState{} })
+	for neighbor := range t.rib.topology.Load().iterateNeighbors {
+		// The exclusive access lock excludes every writer of the column.
+		paths := &neighbor.received[t.family].paths
+		ids = slices.DeleteFunc(ids, func(id uint32) bool { return paths.Get(id) != 0 })
+	}
+	t.unused, t.newUnusedCount = bitset.Set{}, 0
+	if len(ids) == 0 {
+		return
+	}
+	exported := t.getExportedPrefixes()
+	freeIDs := ids[:0]
+	for _, id := range ids {
+		if exported.Has(id) {
+			t.unused.Add(id)
+		} else {
+			t.index.Remove(id)
+			freeIDs = append(freeIDs, id)
+		}
+	}
+	t.memberships.invalidate(freeIDs)
+	t.export.mutex.Lock()
+	defer t.export.mutex.Unlock()
+	for _, id := range freeIDs {
+		t.export.displaced.Remove(id)
+	}
+}
+
+// getExportedPrefixes returns the prefixes that a stream may yet have to withdraw.
+func (t *table) getExportedPrefixes() *bitset.Set {
+	var exported bitset.Set
+	for published := range t.iterateUnpublished {
+		exported.Add(published.id)
+	}
+	e := &t.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	keepsDisplaced := e.isRestarting.Load()
+	batches := make(map[*exportBatch]bool)
+	for member := range e.iterateMembers {
+		keepsDisplaced = keepsDisplaced || member.holdsStaleRoutes
+		exported.AddSet(&member.advertised)
+		exported.AddSet(&member.withdrawals)
+		for _, batch := range member.queue {
+			batches[batch] = true
+		}
+		batches[member.current] = true
+	}
+	delete(batches, nil)
+	for batch := range batches {
+		for _, id := range batch.ids {
+			exported.Add(id)
+		}
+	}
+	if keepsDisplaced {
+		exported.AddSet(&e.displaced)
+	}
+	return &exported
+}

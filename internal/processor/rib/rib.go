@@ -1,0 +1,140 @@
+package rib
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/wire/route"
+)
+
+// ErrClosed reports the use of a closed RIB or Stream.
+var ErrClosed = errors.New("the RIB or its stream is closed")
+
+// RIB is the set of routing tables of one router. All methods of RIB and
+// Neighbor are safe for concurrent use, and have no effect after Close.
+type RIB struct {
+	pool      paged.Pool
+	tables    [route.FamilyCount]*table
+	topology  atomic.Pointer[topology]
+	selector  selector
+	publisher publisher
+	compactor compactor
+
+	// coreCount bounds the importers, the encoders and the selection workers
+	// that run at once, so that each keeps its caches for a whole batch.
+	coreCount   int
+	importSlots importSlots
+	importQuota importQuota
+	encodeSlots chan struct{}
+	// bulkBatchCount counts the imported batches that had more input behind them.
+	// It advances while a session has a backlog.
+	bulkBatchCount atomic.Uint64
+	grouping       groupingPhase
+
+	// configuration serializes changes of settings, ports, neighbors and streams.
+	configuration sync.Mutex
+	// pass is held for a whole selection pass, and selection except between its batches.
+	pass      sync.Mutex
+	selection yieldingMutex
+	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
+	encoding sync.RWMutex
+	// access is held shared by every other user of prefix IDs or pool memory,
+	// and exclusively to free them.
+	access sync.RWMutex
+	// isClosed is written with selection, encoding and access held.
+	isClosed bool
+
+	cancel     context.CancelFunc
+	done       <-chan struct{}
+	goroutines sync.WaitGroup
+}
+
+// New returns an empty RIB. The caller must Close it to free its memory.
+func New(options Options) *RIB {
+	ctx, cancel := context.WithCancel(context.Background())
+	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
+	r := &RIB{
+		selector:    selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), isLoading: options.Recovering, setInputDelay: options.SetInputDelay},
+		publisher:   publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
+		compactor:   compactor{wake: wait.NewSignal()},
+		coreCount:   coreCount,
+		importSlots: importSlots{freeCount: coreCount},
+		encodeSlots: make(chan struct{}, coreCount),
+		cancel:      cancel,
+		done:        ctx.Done(),
+	}
+	r.topology.Store(&topology{settings: options.Settings})
+	for _, family := range route.Families {
+		r.tables[family] = newTable(r, family, options.Recovering)
+	}
+	r.goroutines.Go(r.runSelector)
+	r.goroutines.Go(func() { r.compactor.run(r.done) })
+	r.goroutines.Go(func() {
+		r.publisher.run(ctx)
+		cancel()
+	})
+	return r
+}
+
+// Close stops the RIB, ends every Stream.Export and unmaps the tables.
+func (r *RIB) Close() {
+	r.cancel()
+	r.goroutines.Wait()
+	r.selection.Lock()
+	defer r.selection.Unlock()
+	r.encoding.Lock()
+	defer r.encoding.Unlock()
+	r.access.Lock()
+	defer r.access.Unlock()
+	r.isClosed = true
+	r.pool.Close()
+}
+
+// Sync returns once everything that was imported or requested before the call
+// is selected and on the cards. In a recovering RIB that takes FinishLoading.
+func (r *RIB) Sync(ctx context.Context) error {
+	selected := make(chan uint64, 1)
+	r.selector.addBarrier(func() { selected <- r.publisher.getLastSequence() })
+	select {
+	case sequence := <-selected:
+		return r.publisher.fib.WaitInstalled(ctx, sequence)
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.done:
+		return ErrClosed
+	}
+}
+
+// runShared calls action with the access lock held shared, unless the RIB is closed.
+func (r *RIB) runShared(action func()) {
+	r.access.RLock()
+	defer r.access.RUnlock()
+	if !r.isClosed {
+		action()
+	}
+}
+
+// runBetweenBatches calls action with the selection lock held, unless the RIB is
+// closed, and then requests a selection pass.
+func (r *RIB) runBetweenBatches(action func()) {
+	r.selection.Lock()
+	defer r.selection.Unlock()
+	if !r.isClosed {
+		action()
+		r.selector.wake.Notify()
+	}
+}
+
+// resize returns a slice of length elements with unspecified values, and reuses
+// the storage of buffer if it can.
+func resize[T any](buffer []T, length int) []T {
+	if length > cap(buffer) {
+		return make([]T, length, length+length/4)
+	}
+	return buffer[:length]
+}

@@ -1,0 +1,157 @@
+package rib
+
+import (
+	"slices"
+
+	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/wire/route"
+)
+
+// MarkStale marks every route of family as stale, in constant time. Stale routes
+// are selected and exported like any other. The FIB does not change unless
+// PublishStaleMarks is in effect.
+func (n *Neighbor) MarkStale(family route.Family) {
+	in, publishesMarks := n.received[family], false
+	in.modify(func() { in.staleCount, in.refreshed, publishesMarks = in.paths.Len(), bitset.Set{}, in.publishesMarks })
+	if publishesMarks {
+		n.PublishStaleMarks(family)
+	}
+}
+
+// PublishStaleMarks sets Entry.Stale on the neighbor's installed entries that
+// are stale or unresolved, and keeps those marks current until the next sweep
+// or flush of family.
+func (n *Neighbor) PublishStaleMarks(family route.Family) {
+	in := n.received[family]
+	n.rib.runBetweenBatches(func() {
+		in.modify(func() { in.publishesMarks = true })
+		in.programStaleMarks()
+	})
+}
+
+// SweepStale deletes the stale routes of family and returns their number. It
+// also resolves the unresolved entries whose source is this neighbor.
+func (n *Neighbor) SweepStale(family route.Family) (sweptCount int) {
+	in := n.received[family]
+	in.modify(func() { sweptCount = in.deleteStalePaths() })
+	in.stopAwaiting()
+	return sweptCount
+}
+
+// ExpireStale is like SweepStale, but of the unresolved entries it resolves
+// only those that were already stale when LoadInstalled got them.
+func (n *Neighbor) ExpireStale(family route.Family) (sweptCount int) {
+	in := n.received[family]
+	in.modify(func() { sweptCount, in.hasExpiredMarks = in.deleteStalePaths(), true })
+	in.table.reportAbandonedEntries()
+	return sweptCount
+}
+
+// Flush deletes every route of family, and resolves the unresolved entries
+// whose source is this neighbor.
+func (n *Neighbor) Flush(family route.Family) {
+	in := n.received[family]
+	in.modify(in.deleteAllPaths)
+	in.stopAwaiting()
+}
+
+// programStaleMarks does nothing unless in.publishesMarks is set. The caller
+// holds the selection lock.
+func (in *adjRIBIn) programStaleMarks() {
+	t := in.table
+	var changes []route.Change
+	for ids := range slices.Chunk(in.findUnmarkedEntries(), selectionBatchSize) {
+		changes = changes[:0]
+		t.mutex.Lock()
+		for _, id := range ids {
+			entry := &t.states.At(id).entry
+			entry.Stale = true
+			changes = append(changes, route.Change{Prefix: t.index.GetPrefix(id), Entry: *entry})
+		}
+		t.mutex.Unlock()
+		t.rib.publisher.program(t, changes, nil)
+	}
+}
+
+func (in *adjRIBIn) findUnmarkedEntries() (ids []uint32) {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	if !in.publishesMarks {
+		return nil
+	}
+	for id := range in.table.index.GetIDLimit() {
+		state := in.table.states.At(id)
+		if state.entry.Source == in.neighbor.source && !state.entry.Stale && (in.isStale(id) || state.flags.has(flagUnresolved)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// hasStaleMark reports whether the FIB entry of the path of id must be marked stale.
+func (in *adjRIBIn) hasStaleMark(id uint32) bool {
+	return in.publishesMarks && in.isStale(id)
+}
+
+// isStale reports whether the path of id, which must exist, is stale.
+func (in *adjRIBIn) isStale(id uint32) bool {
+	return in.staleCount > 0 && !in.refreshed.Has(id)
+}
+
+// refreshPaths clears the stale mark of ids, whose cells were previous.
+func (in *adjRIBIn) refreshPaths(ids, previous []uint32) {
+	for position, id := range ids {
+		if previous[position] != 0 && in.isStale(id) {
+			in.staleCount--
+			if in.publishesMarks {
+				in.markCellDirty(id, previous[position])
+			}
+		}
+		in.refreshed.Add(id)
+	}
+}
+
+func (in *adjRIBIn) deleteStalePaths() int {
+	staleCount := in.staleCount
+	if staleCount == in.paths.Len() {
+		in.deleteAllPaths()
+	} else if staleCount > 0 {
+		staleIDs := make([]uint32, 0, staleCount)
+		for id := range in.paths.All() {
+			if in.isStale(id) {
+				staleIDs = append(staleIDs, id)
+			}
+		}
+		absent, scratch := make([]uint32, importBatchSize), make([]uint32, 2*importBatchSize)
+		for ids := range slices.Chunk(staleIDs, importBatchSize) {
+			in.storePaths(ids, absent, scratch)
+		}
+	}
+	in.refreshed, in.publishesMarks = bitset.Set{}, false
+	return staleCount
+}
+
+func (in *adjRIBIn) deleteAllPaths() {
+	in.markAllDirty()
+	in.neighbor.routeChangeCount.Add(uint64(in.paths.Len()))
+	in.replacedCount += in.paths.Len()
+	in.paths.Release()
+	in.sets.ClearAnnotations()
+	in.publishesMarks = false
+	in.classes, in.acceptedCount, in.staleCount, in.refreshed = newClassTable(), 0, 0, bitset.Set{}
+}
+
+// stopAwaiting declares that the neighbor will resend no unresolved entry.
+func (in *adjRIBIn) stopAwaiting() {
+	in.modify(func() {
+		if in.isAwaited {
+			in.isAwaited, in.withdrawn = false, bitset.Set{}
+			in.table.reportAbandonedEntries()
+		}
+	})
+}
+
+func (t *table) reportAbandonedEntries() {
+	t.hasAbandonedEntries.Store(true)
+	t.rib.selector.wake.Notify()
+}

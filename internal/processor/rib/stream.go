@@ -1,0 +1,136 @@
+package rib
+
+import (
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// Stream connects one established BGP connection to the RIB. One goroutine may
+// call Import and one Export. The other methods are safe for concurrent use.
+type Stream struct {
+	rib        *RIB
+	neighbor   *Neighbor
+	parameters SessionParameters
+	// sent has one element for each negotiated family.
+	sent []*adjRIBOut
+	wake wait.Signal
+	// closed is closed by closeStream.
+	closed chan struct{}
+	// needsConversion is set if attribute blocks cannot be stored as received.
+	// Only Import uses it.
+	needsConversion bool
+	// withdrawalCount counts the routes withdrawn since Import last waited for a pass.
+	withdrawalCount int
+	// updateCount and routeCount count what Import has applied.
+	updateCount, routeCount uint64
+	slotUser                slotUser
+}
+
+// Open starts a stream, which is owed the whole table, and closes the previous
+// one. The routes already received stay as they are.
+func (n *Neighbor) Open(parameters SessionParameters) *Stream {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.closeStream()
+	parameters.MaxMessageSize = max(parameters.MaxMessageSize, bgp.MaxMessageLength)
+	n.stream = &Stream{
+		rib:             n.rib,
+		neighbor:        n,
+		parameters:      parameters,
+		wake:            wait.NewSignal(),
+		closed:          make(chan struct{}),
+		needsConversion: !parameters.FourByteAS,
+		slotUser:        slotUser{admitted: make(chan struct{}, 1)},
+	}
+	for family, in := range n.received {
+		in.modify(func() { in.setRouterID(parameters.RouterID) })
+		if parameters.Families[family] {
+			out := &adjRIBOut{table: in.table, wake: n.stream.wake, holdsStaleRoutes: in.table.export.isRestarting.Load()}
+			n.stream.sent = append(n.stream.sent, out)
+			n.sent[family].Store(out)
+		}
+	}
+	n.stream.joinGroups()
+	return n.stream
+}
+
+// Close ends Export and makes Import fail. It leaves the received routes to
+// MarkStale or Flush.
+func (s *Stream) Close() {
+	s.neighbor.mutex.Lock()
+	defer s.neighbor.mutex.Unlock()
+	if s.neighbor.stream == s {
+		s.neighbor.closeStream()
+	}
+}
+
+// AllowEndOfRIB makes Export send the marker of family, once, behind everything
+// that was imported or requested before the call. It does not block.
+func (s *Stream) AllowEndOfRIB(family route.Family) {
+	if out := s.findAdjRIBOut(family); out != nil && !out.isEndOfRIBRequested.Swap(true) {
+		s.rib.selector.addBarrier(func() { s.rib.publisher.addBarrier(out.scheduleEndOfRIB) })
+	}
+}
+
+// Refresh sends every route of family again (RFC 2918).
+func (s *Stream) Refresh(family route.Family) {
+	if out := s.findAdjRIBOut(family); out != nil {
+		out.table.export.mutex.Lock()
+		defer out.table.export.mutex.Unlock()
+		out.scheduleTable()
+	}
+}
+
+func (s *Stream) findAdjRIBOut(family route.Family) *adjRIBOut {
+	for _, out := range s.sent {
+		if out.table.family == family {
+			return out
+		}
+	}
+	return nil
+}
+
+func (s *Stream) isClosed() bool {
+	select {
+	case <-s.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+// joinGroups moves the stream to the update groups that match the neighbor's
+// config. The caller holds the neighbor's mutex.
+func (s *Stream) joinGroups() {
+	config, local := &s.neighbor.config, s.rib.topology.Load().settings.getIdentity()
+	isInternal := config.AS == local.as
+	for _, out := range s.sent {
+		nextHop := config.LocalNextHops[out.table.family]
+		out.joinGroup(nextHop, out.table.bindPolicy(config.Export), groupKey{
+			local:          local,
+			policy:         config.Export.GetFingerprint(),
+			maxMessageSize: s.parameters.MaxMessageSize,
+			hasFourByteAS:  s.parameters.FourByteAS,
+			isInternal:     isInternal,
+			isClient:       isInternal && config.ReflectorClient,
+			keepsNextHop:   isInternal && !config.NextHopSelf,
+			hasNextHop:     nextHop.IsValid(),
+		})
+	}
+}
+
+// closeStream closes the current stream, if any. The caller holds n.mutex.
+func (n *Neighbor) closeStream() {
+	if n.stream == nil {
+		return
+	}
+	close(n.stream.closed)
+	for _, out := range n.stream.sent {
+		n.sent[out.table.family].Store(nil)
+		out.table.export.mutex.Lock()
+		out.leaveGroup()
+		out.table.export.mutex.Unlock()
+	}
+	n.stream = nil
+}

@@ -1,0 +1,139 @@
+package rib
+
+import (
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"nsfr/internal/wire/route"
+)
+
+// topology is an immutable snapshot of the settings, ports and neighbors. It is
+// replaced only with the selection lock held.
+type topology struct {
+	settings Settings
+	// ports is indexed by PortID, and neighbors by SourceID. Both have gaps.
+	ports     []Port
+	neighbors []*Neighbor
+	// sharesAS tells, by SourceID, whether another neighbor has the same AS.
+	sharesAS []bool
+}
+
+func (t *topology) isPortUp(port route.PortID) bool {
+	return t.getPort(port).Up || port == route.DiscardPort
+}
+
+func (t *topology) getPort(port route.PortID) *Port {
+	if int(port) >= len(t.ports) {
+		return &unknownPort
+	}
+	return &t.ports[port]
+}
+
+var unknownPort Port
+
+// getAdjRIBIn returns nil if source is not a neighbor.
+func (t *topology) getAdjRIBIn(source route.SourceID, family route.Family) *adjRIBIn {
+	if int(source) >= len(t.neighbors) || t.neighbors[source] == nil {
+		return nil
+	}
+	return t.neighbors[source].received[family]
+}
+
+func (t *topology) iterateNeighbors(yield func(*Neighbor) bool) {
+	for _, neighbor := range t.neighbors {
+		if neighbor != nil && !yield(neighbor) {
+			return
+		}
+	}
+}
+
+// setNeighbor assigns neighbor, which may be nil, to source.
+func (t *topology) setNeighbor(source route.SourceID, neighbor *Neighbor) {
+	t.neighbors = setElement(slices.Clone(t.neighbors), int(source), neighbor)
+	neighborCounts := make(map[uint32]int)
+	for neighbor := range t.iterateNeighbors {
+		neighborCounts[neighbor.as]++
+	}
+	t.sharesAS = make([]bool, len(t.neighbors))
+	for neighbor := range t.iterateNeighbors {
+		t.sharesAS[neighbor.source] = neighborCounts[neighbor.as] > 1
+	}
+}
+
+// setElement stores value at index, extending elements with zero values as needed.
+func setElement[T any](elements []T, index int, value T) []T {
+	if index >= len(elements) {
+		elements = append(elements, make([]T, index+1-len(elements))...)
+	}
+	elements[index] = value
+	return elements
+}
+
+// editTopology publishes a modified copy of the topology and returns the
+// previous one. The caller holds the configuration and selection locks.
+func (r *RIB) editTopology(edit func(*topology)) (previous *topology) {
+	edited := *r.topology.Load()
+	edit(&edited)
+	return r.topology.Swap(&edited)
+}
+
+// SetSettings applies new settings to every route.
+func (r *RIB) SetSettings(settings Settings) {
+	r.configuration.Lock()
+	defer r.configuration.Unlock()
+	if r.topology.Load().settings == settings {
+		return
+	}
+	r.runBetweenBatches(func() {
+		r.editTopology(func(edited *topology) { edited.settings = settings })
+		for _, table := range r.tables {
+			table.markStatesDirty(func(state *prefixState) bool { return state.entry.Source != route.NoSource })
+		}
+	})
+	r.updateNeighborRules()
+}
+
+// SetPorts replaces the set of ports. A next hop is reachable if it is the peer
+// address of a port that is up; for an external neighbor, of its own port.
+func (r *RIB) SetPorts(ports []Port) {
+	r.configuration.Lock()
+	defer r.configuration.Unlock()
+	var portsByID []Port
+	for _, port := range ports {
+		portsByID = setElement(portsByID, int(port.ID), port)
+	}
+	if slices.Equal(r.topology.Load().ports, portsByID) {
+		return
+	}
+	r.runBetweenBatches(func() {
+		previous := r.editTopology(func(edited *topology) { edited.ports = portsByID })
+		current := r.topology.Load()
+		hasChanged := func(port route.PortID) bool { return previous.isPortUp(port) != current.isPortUp(port) }
+		for _, table := range r.tables {
+			table.markStatesDirty(func(state *prefixState) bool {
+				return state.localPort != route.NoPort && hasChanged(state.localPort) ||
+					state.flags.has(flagUnresolved) && hasChanged(state.entry.Port)
+			})
+			for neighbor := range current.iterateNeighbors {
+				neighbor.received[table.family].markPortsDirty(hasChanged)
+			}
+		}
+	})
+	r.updateNeighborRules()
+}
+
+// updateNeighborRules applies the current topology to every neighbor.
+func (r *RIB) updateNeighborRules() {
+	var group errgroup.Group
+	group.SetLimit(r.coreCount)
+	for neighbor := range r.topology.Load().iterateNeighbors {
+		group.Go(func() error {
+			neighbor.mutex.Lock()
+			defer neighbor.mutex.Unlock()
+			neighbor.updateRules()
+			return nil
+		})
+	}
+	_ = group.Wait() // No function of the group fails.
+}

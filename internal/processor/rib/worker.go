@@ -1,0 +1,291 @@
+package rib
+
+import (
+	"slices"
+	"sync"
+
+	"nsfr/internal/wire/route"
+)
+
+// worker selects batches of prefixes. It reads one Adj-RIB-In at a time for the
+// whole batch, so that it takes each lock once and its cache misses overlap.
+type worker struct {
+	table    *table
+	topology *topology
+	// isDirty states that the attributes of a best path may have changed.
+	isDirty bool
+	loader  pathLoader
+	// views and sourceHeads are indexed by SourceID.
+	views       []adjRIBInView
+	sourceHeads []int32
+	// sourceIDs is the working memory of prefetchPaths.
+	sourceIDs []uint32
+
+	items []selectionItem
+	// openItems and openIDs hold the index in items and the ID of each prefix
+	// that needs the decision process. They are the rows of matrix.
+	openItems []int32
+	openIDs   []uint32
+	matrix    pathMatrix
+
+	candidates []candidate
+
+	// changes and routes are the results of the selectedCount prefixes since the last flush.
+	changes       []route.Change
+	routes        []publishedRoute
+	selectedCount int
+	sorter        changeSorter
+}
+
+// selectionItem is one prefix of a batch.
+type selectionItem struct {
+	id uint32
+	// state starts as the current state and becomes the result.
+	state prefixState
+	// nextOfSource links the items with the same installed source, by index plus 1.
+	nextOfSource int32
+	// resent is the installed source's path, if it has a selectable one.
+	resent candidate
+	// isAwaited is set if the installed source may still resend the prefix.
+	isAwaited bool
+	// isDisplaced is set if the prefix lost the source that it had at the crash.
+	isDisplaced bool
+	isUnused    bool
+}
+
+// rowDecision is the result of the decision process for one row.
+type rowDecision struct {
+	decision
+	// backup avoids decision.excludedPort.
+	best, backup *candidate
+}
+
+var workerPool = sync.Pool{New: func() any { return new(worker) }}
+
+func (w *worker) startPass(t *table, isDirty bool) {
+	w.table, w.topology, w.isDirty = t, t.rib.topology.Load(), isDirty
+	w.views = resize(w.views, len(w.topology.neighbors))
+	w.sourceHeads = resize(w.sourceHeads, len(w.topology.neighbors))
+	w.candidates = resize(w.candidates, len(w.topology.neighbors))
+	w.loader.startPass(t)
+}
+
+// finishPass flushes, and drops the references that would keep a closed RIB reachable.
+func (w *worker) finishPass() {
+	w.flushResults()
+	w.table, w.topology, w.loader.table = nil, nil, nil
+	clear(w.views)
+}
+
+func (w *worker) selectBatch(ids []uint32) {
+	t := w.table
+	t.states.Prefetch(ids)
+	w.items = resize(w.items, len(ids))
+	for position, id := range ids {
+		w.items[position] = selectionItem{id: id, state: *t.states.At(id)}
+	}
+	w.readInstalledSources()
+	w.openItems, w.openIDs = w.openItems[:0], w.openIDs[:0]
+	for position := range w.items {
+		if item := &w.items[position]; !w.keepInstalledSource(item) {
+			w.openItems, w.openIDs = append(w.openItems, int32(position)), append(w.openIDs, item.id)
+		}
+	}
+	w.loader.completeRequests()
+	if len(w.openIDs) > 0 {
+		w.selectOpenItems()
+		t.index.PrefetchPrefixes(w.openIDs)
+		w.loader.completeRequests()
+	}
+	w.commitItems()
+	if w.selectedCount += len(ids); w.selectedCount >= flushSize {
+		w.flushResults()
+	}
+}
+
+// flushResults hands the differences to the publisher.
+func (w *worker) flushResults() {
+	w.table.rib.publisher.program(w.table, w.sorter.sortByAddress(w.changes), slices.Clone(w.routes))
+	w.changes, w.routes, w.selectedCount = w.changes[:0], w.routes[:0], 0
+}
+
+func (w *worker) isPinned(item *selectionItem) bool {
+	return w.table.isRecovering && item.state.flags.has(flagPinned)
+}
+
+// readInstalledSources finds out, for each entry that came from the cards, what
+// its source has said about the prefix.
+func (w *worker) readInstalledSources() {
+	clear(w.sourceHeads)
+	for position := range w.items {
+		item := &w.items[position]
+		source := item.state.entry.Source
+		if (w.isPinned(item) || item.state.flags.has(flagUnresolved)) && int(source) < len(w.sourceHeads) {
+			item.nextOfSource, w.sourceHeads[source] = w.sourceHeads[source], int32(position+1)
+		}
+	}
+	for source, link := range w.sourceHeads {
+		in := w.topology.getAdjRIBIn(route.SourceID(source), w.table.family)
+		if link == 0 || in == nil {
+			continue
+		}
+		in.mutex.RLock()
+		w.views[source] = in.view
+		w.prefetchPaths(in, link)
+		for ; link != 0; link = w.items[link-1].nextOfSource {
+			w.readInstalledSource(in, &w.items[link-1])
+		}
+		in.mutex.RUnlock()
+	}
+}
+
+// prefetchPaths starts to load the cells of the items from link on.
+func (w *worker) prefetchPaths(in *adjRIBIn, link int32) {
+	w.sourceIDs = w.sourceIDs[:0]
+	for ; link != 0; link = w.items[link-1].nextOfSource {
+		w.sourceIDs = append(w.sourceIDs, w.items[link-1].id)
+	}
+	in.paths.Prefetch(w.sourceIDs, w.sourceIDs)
+}
+
+func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
+	view, cell := &w.views[in.neighbor.source], in.paths.Get(item.id)
+	if cell == 0 {
+		item.isAwaited = item.state.flags.has(flagUnresolved) && in.awaitsEntry(&item.state) &&
+			!in.withdrawn.Has(item.id) && w.topology.isPortUp(item.state.entry.Port)
+	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPortUp(class.port) {
+		item.resent = candidate{view: view, cell: cell, port: class.port, isStale: in.hasStaleMark(item.id)}
+	}
+}
+
+// keepInstalledSource applies recovery mode, and reports whether that decides the item.
+func (w *worker) keepInstalledSource(item *selectionItem) bool {
+	switch {
+	case !w.isPinned(item) || w.topology.isPortUp(item.state.localPort):
+		return false
+	case item.resent.view == nil:
+		return item.isAwaited
+	}
+	backup := item.state.entry.Backup
+	w.installPath(item, &item.resent)
+	if backup != item.resent.port {
+		item.state.entry.Backup = backup
+	}
+	item.state.flags &^= flagUnresolved | flagLoadedStale
+	return true
+}
+
+func (w *worker) selectOpenItems() {
+	w.table.filters.Prefetch(w.openIDs)
+	w.table.minTieBreaks.Prefetch(w.openIDs)
+	w.matrix.reset(w.openIDs, len(w.views))
+	for _, id := range w.openIDs {
+		w.table.filters.At(id).Store(0)
+	}
+	for neighbor := range w.topology.iterateNeighbors {
+		in := neighbor.received[w.table.family]
+		in.mutex.RLock()
+		if in.paths.Len() > 0 {
+			w.views[neighbor.source] = in.view
+			w.matrix.addColumn(in, &w.views[neighbor.source])
+		}
+		in.mutex.RUnlock()
+	}
+	w.matrix.findContenders(w.topology, &w.loader.evaluator)
+	var result rowDecision
+	distinctIndex := 0
+	for rowIndex, position := range w.openItems {
+		item := &w.items[position]
+		if !w.matrix.equalsPreviousRow(rowIndex) {
+			distinctIndex = rowIndex
+		}
+		if distinctIndex == rowIndex || result.dependsOnPrefix {
+			w.decideRow(&result, distinctIndex, item.id)
+		}
+		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath)
+		w.table.setFilter(item.id, w.matrix.getFilterThreshold(distinctIndex))
+	}
+}
+
+// decideRow runs the decision process for the prefix id. It reads the attributes
+// of a path only if its class does not settle the comparison.
+func (w *worker) decideRow(result *rowDecision, rowIndex int, id uint32) {
+	result.decision = decision{alwaysCompareMED: w.topology.settings.AlwaysCompareMED, loader: &w.loader, id: id}
+	count := 0
+	for link := w.matrix.rows[rowIndex].head; link != 0; count++ {
+		path, loaded := &w.matrix.contenders[link-1], &w.candidates[count]
+		column := &w.matrix.columns[path.column]
+		loaded.view, loaded.cell, loaded.port = column.view, path.cell, path.class.port
+		loaded.isStale = column.staleRows.Has(uint32(rowIndex))
+		if path.class.flags.has(classIsInexact) {
+			result.loadKey(loaded)
+		} else {
+			loaded.setKey(path.class)
+		}
+		link = path.next
+	}
+	result.candidates = w.candidates[:count]
+	result.best, result.backup = result.selectBest(), nil
+}
+
+// applyDecision computes the state of one prefix.
+func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath bool) {
+	state := &item.state
+	installedSource, wasLoaded := state.entry.Source, w.isPinned(item) || state.flags.has(flagUnresolved)
+	switch {
+	case w.topology.isPortUp(state.localPort):
+		state.entry, state.attributeID = route.Entry{Source: route.LocalSource, Port: state.localPort}, 0
+		if state.flags.has(flagOriginated) {
+			w.loader.requestRecord(item, nil, 0)
+		}
+	case result.best != nil:
+		w.installPath(item, result.best)
+	case item.isAwaited:
+		return
+	default:
+		state.entry, state.attributeID = route.Entry{}, 0
+		item.isUnused = !hasPath && state.localPort == route.NoPort
+	}
+	state.flags &= flagOriginated
+	item.isDisplaced = wasLoaded && state.entry.Source != installedSource
+	if result.excludedPort != state.entry.Port {
+		result.excludedPort = state.entry.Port
+		result.backup = result.selectBest()
+	}
+	if result.backup != nil && state.entry.Port != route.DiscardPort {
+		state.entry.Backup = result.backup.port
+	}
+}
+
+// installPath makes path the item's best path, without a backup.
+func (w *worker) installPath(item *selectionItem, path *candidate) {
+	state, source := &item.state, path.view.neighbor.source
+	if w.isDirty || state.entry.Source != source || state.attributeID == 0 {
+		w.loader.requestRecord(item, path.view, path.cell)
+	}
+	state.entry = route.Entry{Source: source, Port: path.port, Stale: path.isStale}
+}
+
+// commitItems stores the results and collects the differences.
+func (w *worker) commitItems() {
+	t := w.table
+	t.mutex.Lock()
+	for position := range w.items {
+		item := &w.items[position]
+		if item.isUnused {
+			t.unused.Add(item.id)
+			t.newUnusedCount++
+		}
+		previous := t.states.At(item.id)
+		if previous.entry != item.state.entry {
+			w.changes = append(w.changes, route.Change{Prefix: t.index.GetPrefix(item.id), Entry: item.state.entry})
+		}
+		if previous.attributeID != item.state.attributeID || item.isDisplaced {
+			w.routes = append(w.routes, publishedRoute{item.id, item.state.attributeID, item.isDisplaced, previous.flags.has(flagUnresolved)})
+		}
+		if *previous != item.state {
+			t.setState(item.id, item.state)
+		}
+	}
+	t.mutex.Unlock()
+}

@@ -1,0 +1,119 @@
+package session
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nsfr/internal/platform/tcp"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// openHoldTime applies until the hold time is negotiated (RFC 4271 section 8.2.2).
+	openHoldTime = 4 * time.Minute
+	// notificationTimeout bounds the delivery of a NOTIFICATION.
+	notificationTimeout = time.Second
+	// writerQueueCapacity holds the three tasks of a handshake and some refresh requests.
+	writerQueueCapacity = 8
+)
+
+// connection performs the I/O of one TCP connection. The event loop calls the
+// methods in this file.
+type connection struct {
+	peer   *Peer
+	id     connectionID
+	socket net.Conn
+
+	// ctx ends when the machine closes the connection.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// notification is set before ctx ends, and may be nil.
+	notification *bgp.Notification
+	holdTime     atomic.Int64
+
+	// importMutex is held during Stream.Import, and guards writes of stream.
+	importMutex sync.Mutex
+	stream      Stream
+	// The reader closes readerDone when it has read the end of the input.
+	readerDone chan struct{}
+
+	// writerTasks is never closed.
+	writerTasks chan func()
+	// writeLock is a semaphore. Unlike a mutex it is first in, first out, so a
+	// KEEPALIVE waits for one export write at most. It guards writeError.
+	writeLock      chan struct{}
+	writeError     error
+	keepaliveTicks <-chan time.Time
+	isEndOfRIBSent [route.FamilyCount]atomic.Bool
+}
+
+func startConnection(peer *Peer, id connectionID, socket net.Conn) *connection {
+	c := &connection{
+		peer: peer, id: id, socket: tcp.WrapRaw(socket),
+		readerDone:  make(chan struct{}),
+		writerTasks: make(chan func(), writerQueueCapacity),
+		writeLock:   make(chan struct{}, 1),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.holdTime.Store(int64(openHoldTime))
+	peer.goroutines.Go(c.runReader)
+	peer.goroutines.Go(c.runWriter)
+	return c
+}
+
+func (c *connection) getHoldTime() time.Duration { return time.Duration(c.holdTime.Load()) }
+
+// queueTask never blocks. The queue fills only with repeated refresh requests to
+// a neighbor that does not read, and further ones are redundant.
+func (c *connection) queueTask(task func()) {
+	select {
+	case c.writerTasks <- task:
+	default:
+	}
+}
+
+func (c *connection) send(message []byte) {
+	c.queueTask(func() { c.writeControlMessage(message) })
+}
+
+func (c *connection) startKeepalives(holdTime time.Duration) {
+	c.holdTime.Store(int64(holdTime))
+	c.restartHoldTimer()
+	c.queueTask(func() {
+		c.keepaliveTicks = time.Tick(holdTime / 3) // It is nil for hold time 0.
+		c.writeControlMessage(bgp.AppendKeepalive(nil))
+	})
+}
+
+// startStream starts the export behind the queued OPEN and KEEPALIVE.
+func (c *connection) startStream(stream Stream) {
+	c.importMutex.Lock()
+	c.stream = stream
+	c.importMutex.Unlock()
+	c.queueTask(func() { c.peer.goroutines.Go(c.runExporter) })
+}
+
+// close returns once no Stream.Import runs or can start. The writer delivers
+// notification, which may be nil, in the background.
+func (c *connection) close(notification *bgp.Notification) {
+	c.notification = notification
+	c.cancel()
+	var timeout time.Duration
+	if notification != nil {
+		timeout = notificationTimeout
+	}
+	time.AfterFunc(timeout, func() { c.socket.Close() })
+	if c.stream != nil {
+		c.stream.Close()
+	}
+	c.waitForImport()
+}
+
+func (c *connection) waitForImport() {
+	c.importMutex.Lock()
+	defer c.importMutex.Unlock()
+}

@@ -1,0 +1,161 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// machine is the state machine of one session. It performs no I/O and reads no
+// clock. Every event is a method that step runs.
+//
+// handshake.go selects one connection, reset.go ends connections, restart.go
+// decides what happens to routes, and retry.go schedules new connections.
+type machine struct {
+	config     Config
+	link       LinkState
+	checkpoint Checkpoint
+
+	// handshakes lists the open connections, oldest first.
+	handshakes []*handshake
+	// selected is the only connection on which a KEEPALIVE was sent, or nil.
+	selected *handshake
+	// collisionDeadline ends the wait for concurrent handshakes.
+	collisionDeadline  time.Time
+	hasBeenEstablished bool
+
+	families         [route.FamilyCount]FamilyStatus
+	recoveryDeadline time.Time
+	// isClearing is set from a graceful clear until the next connection.
+	isClearing bool
+	retry      retryState
+
+	now     time.Time
+	effects []effect
+}
+
+func newMachine(config Config, adopted Adoption, now time.Time) *machine {
+	m := &machine{config: config, checkpoint: adopted.Checkpoint, now: now}
+	m.adopt(adopted)
+	m.retry.restart(now)
+	return m
+}
+
+// step advances the clock, applies event, which may be nil, and returns the
+// effects. The caller steps again no later than getNextDeadline.
+func (m *machine) step(now time.Time, event func(*machine)) []effect {
+	m.now, m.effects = now, nil
+	m.expireDeadlines()
+	if event != nil {
+		event(m)
+	}
+	m.selectConnection()
+	m.dialIfDue()
+	return m.effects
+}
+
+func (m *machine) emit(output effect) { m.effects = append(m.effects, output) }
+
+// hasExpired reports false for the zero time, which means no deadline.
+func (m *machine) hasExpired(deadline time.Time) bool {
+	return !deadline.IsZero() && !m.now.Before(deadline)
+}
+
+// getNextDeadline returns the zero time if no timer runs.
+func (m *machine) getNextDeadline() time.Time {
+	deadlines := []time.Time{m.collisionDeadline, m.recoveryDeadline, m.getDialTime()}
+	for _, family := range m.families {
+		deadlines = append(deadlines, family.StaleDeadline)
+	}
+	if deadlines = slices.DeleteFunc(deadlines, time.Time.IsZero); len(deadlines) == 0 {
+		return time.Time{}
+	}
+	return slices.MinFunc(deadlines, time.Time.Compare)
+}
+
+func (m *machine) isEstablished() bool { return m.selected != nil && m.selected.isEstablished }
+
+func (m *machine) getStatus() Status {
+	return Status{State: m.getState(), Checkpoint: m.checkpoint, Families: m.families}
+}
+
+func (m *machine) getState() State {
+	switch {
+	case m.isEstablished():
+		return StateEstablished
+	case m.isUp():
+		return StateRestarting
+	case m.selected != nil:
+		return StateOpenConfirm
+	case len(m.handshakes) > 0:
+		return StateOpenSent
+	case m.link != LinkUp || m.now.Before(m.retry.idleUntil):
+		return StateIdle
+	case m.retry.isDialing:
+		return StateConnect
+	default:
+		return StateActive
+	}
+}
+
+// receiveRouteRefresh ignores BoRR and EoRR, because the OPEN does not offer
+// enhanced route refresh (RFC 7313 section 4).
+func (m *machine) receiveRouteRefresh(id connectionID, refresh bgp.RouteRefresh) {
+	if m.requireEstablished(id) && refresh.Subtype == bgp.RefreshRequest && m.families[refresh.Family].Up {
+		m.emit(resendRoutes{id, refresh.Family})
+	}
+}
+
+// setLink applies RFC 5882 sections 4.3 and 10.2.
+func (m *machine) setLink(link LinkState) {
+	if link == m.link {
+		return
+	}
+	m.link = link
+	switch {
+	case link == LinkUp:
+		m.retry.resetBackoff(m.now)
+	case link == LinkDown:
+		m.resetSession(bgp.AdministrativeReset, "port is down")
+	case link == LinkBFDDown || !m.isNeighborRestarting():
+		m.resetSession(bgp.BFDDown, "BFD is down")
+	}
+}
+
+func (m *machine) clear(mode ClearMode) {
+	switch mode {
+	case ClearSoft:
+		m.refreshRoutes()
+		return
+	case ClearGraceful:
+		m.restartConnection("graceful clear requested")
+	case ClearHard:
+		m.resetSession(bgp.AdministrativeReset, "hard clear requested")
+	}
+	m.retry.restart(m.now.Add(minRetryDelay))
+}
+
+func (m *machine) refreshRoutes() {
+	for _, family := range route.Families {
+		if !m.isEstablished() || !m.families[family].Up {
+			continue
+		}
+		if m.selected.negotiated.Open.RouteRefresh {
+			m.emit(requestRefresh{m.selected.id, family})
+		}
+		m.emit(resendRoutes{m.selected.id, family})
+	}
+}
+
+func (m *machine) reconfigure(config Config, resetReason string) {
+	m.config.Passive, m.config.GracePeriod = config.Passive, config.GracePeriod
+	if config == m.config && resetReason == "" {
+		return
+	}
+	m.resetSession(bgp.ConfigurationChange, cmp.Or(resetReason, "session parameters changed"))
+	m.config = config
+	m.retry.restart(m.now.Add(minRetryDelay))
+}

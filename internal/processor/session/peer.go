@@ -1,0 +1,239 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// eventQueueCapacity is far above the one event that each connection can have
+// pending, so the methods of Peer block only while a Handler call is stuck.
+const eventQueueCapacity = 64
+
+// Peer runs the session with one neighbor. Its methods are safe for concurrent
+// use. Except for Stop and Shutdown they are asynchronous.
+type Peer struct {
+	handler Handler
+	dial    func(ctx context.Context) (net.Conn, error)
+	logger  *slog.Logger
+
+	// ctx ends the event loop and a dial in progress.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// events is never closed.
+	events     chan event
+	goroutines sync.WaitGroup
+
+	// The event loop owns these fields.
+	machine          *machine
+	connections      map[connectionID]*connection
+	lastConnectionID connectionID
+
+	linkMutex      sync.Mutex
+	link           LinkState
+	snapshot       atomic.Pointer[snapshot]
+	received, sent messageCounter
+}
+
+type event struct {
+	apply func(*machine)
+	// The event loop closes done, if set, once it has performed the effects.
+	done chan struct{}
+}
+
+// snapshot is what the event loop publishes for GetStatus.
+type snapshot struct {
+	status Status
+	// established may be nil.
+	established *connection
+}
+
+type messageCounter struct {
+	messageCount, updateCount atomic.Uint64
+}
+
+func (c *messageCounter) add(messageCount, updateCount uint64) {
+	c.messageCount.Add(messageCount)
+	c.updateCount.Add(updateCount)
+}
+
+func (c *messageCounter) addTo(counts *MessageCounts) {
+	counts.MessageCount += c.messageCount.Load()
+	counts.UpdateCount += c.updateCount.Load()
+}
+
+// Start starts a session, which dials at once unless it is passive. The caller
+// ends it with Stop or Shutdown.
+func Start(options Options) *Peer {
+	peer := &Peer{
+		handler:     options.Handler,
+		dial:        options.Dial,
+		logger:      cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		events:      make(chan event, eventQueueCapacity),
+		machine:     newMachine(options.Config, options.Adopted, time.Now()),
+		connections: map[connectionID]*connection{},
+		link:        options.Link,
+	}
+	peer.ctx, peer.cancel = context.WithCancel(context.Background())
+	peer.publishSnapshot()
+	peer.post(func(m *machine) { m.setLink(options.Link) })
+	peer.goroutines.Go(peer.runEventLoop)
+	return peer
+}
+
+// Accept takes ownership of a connection that the neighbor opened.
+func (p *Peer) Accept(socket net.Conn) {
+	p.postConnection(socket, (*machine).acceptConnection)
+}
+
+// SetLink reports the state of the path to the neighbor. Repeating a state has
+// no effect.
+func (p *Peer) SetLink(link LinkState) {
+	p.linkMutex.Lock()
+	defer p.linkMutex.Unlock()
+	if p.link != link {
+		p.link = link
+		p.post(func(m *machine) { m.setLink(link) })
+	}
+}
+
+// Clear resets the session. Unless mode is ClearSoft, it also ends the idle
+// period that follows an error.
+func (p *Peer) Clear(mode ClearMode) {
+	p.post(func(m *machine) { m.clear(mode) })
+}
+
+// Reconfigure applies config. It resets the session if resetReason is not empty,
+// or if a setting other than Passive and GracePeriod changes.
+func (p *Peer) Reconfigure(config Config, resetReason string) {
+	p.post(func(m *machine) { m.reconfigure(config, resetReason) })
+}
+
+// Fail ends the established connection, if any, as if Stream.Import had returned err.
+func (p *Peer) Fail(err error) {
+	p.post(func(m *machine) {
+		if m.isEstablished() {
+			m.failConnection(m.selected.id, err)
+		}
+	})
+}
+
+// Stop closes every connection without a NOTIFICATION and without a Handler
+// call, so the neighbor sees a restart. It returns when all goroutines have ended.
+func (p *Peer) Stop() {
+	p.cancel()
+	p.goroutines.Wait()
+}
+
+// Shutdown is like Stop, but first sends a Cease with code, as a Hard Reset
+// where negotiated, and flushes the neighbor's routes.
+func (p *Peer) Shutdown(code bgp.ErrorCode) {
+	p.post(func(m *machine) {
+		m.config.Passive = true
+		m.resetSession(code, "shutdown with "+code.String())
+		p.cancel()
+	})
+	p.goroutines.Wait()
+}
+
+// GetStatus returns a snapshot of the session without blocking.
+func (p *Peer) GetStatus() Status {
+	snapshot := p.snapshot.Load()
+	status := snapshot.status
+	p.received.addTo(&status.Received)
+	p.sent.addTo(&status.Sent)
+	for _, family := range route.Families {
+		status.Families[family].EndOfRIBSent = snapshot.established != nil && snapshot.established.isEndOfRIBSent[family].Load()
+	}
+	return status
+}
+
+func (p *Peer) post(apply func(*machine)) { p.enqueue(event{apply: apply}) }
+
+// postAndWait returns once the event's effects are performed or the peer stops.
+func (p *Peer) postAndWait(apply func(*machine)) {
+	done := make(chan struct{})
+	p.enqueue(event{apply, done})
+	select {
+	case <-done:
+	case <-p.ctx.Done():
+	}
+}
+
+func (p *Peer) enqueue(queued event) {
+	select {
+	case p.events <- queued:
+	case <-p.ctx.Done():
+	}
+}
+
+// postConnection passes socket to the event loop, or closes it if the peer stops first.
+func (p *Peer) postConnection(socket net.Conn, register func(*machine, connectionID)) {
+	cancelClose := context.AfterFunc(p.ctx, func() { socket.Close() })
+	p.post(func(m *machine) {
+		if cancelClose() {
+			p.lastConnectionID++
+			p.connections[p.lastConnectionID] = startConnection(p, p.lastConnectionID, socket)
+			register(m, p.lastConnectionID)
+		}
+	})
+}
+
+func (p *Peer) runDialer(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(p.ctx, timeout)
+	defer cancel()
+	socket, err := p.dial(ctx)
+	if err != nil {
+		p.post(func(m *machine) { m.failDial(err) })
+		return
+	}
+	p.postConnection(socket, (*machine).finishDial)
+}
+
+func (p *Peer) runEventLoop() {
+	var timeout <-chan time.Time
+	for {
+		var next event
+		select {
+		case next = <-p.events:
+		case <-timeout:
+		case <-p.ctx.Done():
+		}
+		if p.ctx.Err() != nil {
+			break
+		}
+		p.handleEvent(next)
+		timeout = nil
+		if deadline := p.machine.getNextDeadline(); !deadline.IsZero() {
+			timeout = time.After(time.Until(deadline))
+		}
+	}
+	for _, connection := range p.connections {
+		connection.close(nil)
+	}
+}
+
+func (p *Peer) handleEvent(next event) {
+	for _, effect := range p.machine.step(time.Now(), next.apply) {
+		effect.perform(p)
+	}
+	p.publishSnapshot()
+	if next.done != nil {
+		close(next.done)
+	}
+}
+
+func (p *Peer) publishSnapshot() {
+	current := &snapshot{status: p.machine.getStatus()}
+	if p.machine.isEstablished() {
+		current.established = p.connections[p.machine.selected.id]
+	}
+	p.snapshot.Store(current)
+}

@@ -1,0 +1,111 @@
+package session
+
+import (
+	"errors"
+	"slices"
+
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// termination describes the end of a connection.
+type termination struct {
+	reason string
+	// At most one of sent and received is set. Neither is for a TCP loss.
+	sent, received *bgp.Notification
+	// isHard deletes the routes on both sides whatever was negotiated.
+	isHard bool
+}
+
+// failConnection handles a transport or protocol error, and sends the
+// *bgp.Notification that err wraps, if any.
+func (m *machine) failConnection(id connectionID, err error) {
+	handshake := m.findHandshake(id)
+	if handshake == nil {
+		return
+	}
+	notification, isProtocolError := errors.AsType[*bgp.Notification](err)
+	if !isProtocolError {
+		m.endConnection(handshake, termination{reason: err.Error()})
+		return
+	}
+	isOverLimit := notification.Code == bgp.MaximumPrefixesReached // RFC 8538 section 5.1
+	m.endConnection(handshake, termination{reason: "sent " + err.Error(), sent: notification, isHard: isOverLimit})
+	switch {
+	case isOverLimit:
+		m.retry.idleUntil = m.now.Add(maxErrorDelay)
+	case handshake.isEstablished && isLikelyToRecur(notification.Code):
+		m.retry.idleUntil = m.now.Add(m.retry.countError())
+	}
+}
+
+func (m *machine) receiveNotification(id connectionID, notification *bgp.Notification) {
+	handshake := m.findHandshake(id)
+	if handshake == nil {
+		return
+	}
+	end := termination{reason: "received " + notification.Error(), received: notification, isHard: notification.Code == bgp.HardReset}
+	m.endConnection(handshake, end)
+	if handshake.isEstablished && isLikelyToRecur(notification.Code) {
+		m.retry.dialTime = m.now.Add(m.retry.countError())
+	}
+}
+
+// isLikelyToRecur reports whether a new connection would probably end with the
+// same NOTIFICATION, after another table transfer.
+func isLikelyToRecur(code bgp.ErrorCode) bool {
+	if code.IsCease() {
+		return code == bgp.MaximumPrefixesReached || code == bgp.OutOfResources || code == bgp.HardReset
+	}
+	return code != bgp.HoldTimerExpired && code != bgp.SendHoldTimerExpired
+}
+
+// restartConnection closes the established connection so that both sides retain
+// routes. Without the N bit, only a plain TCP close does that.
+func (m *machine) restartConnection(reason string) {
+	if !m.isEstablished() {
+		return
+	}
+	m.isClearing = !m.isNeighborRestarting()
+	end := termination{reason: reason}
+	if negotiated := m.selected.negotiated; negotiated.GracefulNotification || !negotiated.GracefulRestart {
+		end.sent = bgp.NewNotification(bgp.AdministrativeReset)
+	}
+	m.endConnection(m.selected, end)
+}
+
+// resetSession closes every connection with a Cease and deletes all routes.
+func (m *machine) resetSession(code bgp.ErrorCode, reason string) {
+	for len(m.handshakes) > 0 {
+		m.endConnection(m.handshakes[0], termination{reason: reason, sent: bgp.NewNotification(code), isHard: true})
+	}
+	if m.isUp() {
+		m.checkpoint.LastError = reason
+	}
+	for _, family := range route.Families {
+		m.flushFamily(family, reason)
+	}
+}
+
+func (m *machine) endConnection(handshake *handshake, end termination) {
+	notification := end.sent
+	if notification != nil && end.isHard && handshake.hasOpen() && handshake.negotiated.GracefulNotification {
+		notification = notification.WrapInHardReset()
+	}
+	m.removeConnection(handshake, notification, end.reason)
+	if handshake.isEstablished {
+		m.checkpoint.LastError = end.reason
+		m.suspendFamilies(handshake.negotiated, end)
+		m.retry.scheduleAfterLoss(m.now, m.now.Sub(handshake.selectionTime))
+	} else if len(m.handshakes) == 0 {
+		m.recordFailedAttempt(end)
+	}
+}
+
+func (m *machine) removeConnection(removed *handshake, notification *bgp.Notification, reason string) {
+	m.handshakes = slices.DeleteFunc(m.handshakes, func(h *handshake) bool { return h == removed })
+	if m.selected == removed {
+		m.selected = nil
+	}
+	m.emit(closeConnection{removed.id, notification, reason})
+}

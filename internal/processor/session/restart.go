@@ -1,0 +1,159 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"nsfr/internal/wire/route"
+)
+
+// A family's stale routes have one deadline, which covers both the reconnection
+// and End-of-RIB. It starts when the connection is lost, and neither a
+// reconnection nor a further loss extends it.
+
+func (m *machine) adopt(adopted Adoption) {
+	for _, family := range route.Families {
+		deadline := adopted.StaleDeadlines[family]
+		m.families[family] = FamilyStatus{Up: adopted.Up[family] || !deadline.IsZero(), StaleDeadline: deadline}
+	}
+	if m.isUp() {
+		m.recoveryDeadline = adopted.RecoveryDeadline
+		m.checkpoint.RestartCount++
+	}
+	if m.checkpoint.Since.IsZero() {
+		m.checkpoint.Since = m.now
+	}
+}
+
+func (m *machine) isUp() bool {
+	return slices.ContainsFunc(m.families[:], func(f FamilyStatus) bool { return f.Up })
+}
+
+func (m *machine) hasNeverBeenUp() bool { return !m.isUp() && m.checkpoint.FlapCount == 0 }
+
+func (m *machine) isNeighborRestarting() bool {
+	return slices.ContainsFunc(m.families[:], func(f FamilyStatus) bool { return !f.StaleDeadline.IsZero() })
+}
+
+// suspendFamilies retains or deletes the routes of an established connection
+// that has ended (RFC 4724 section 4.2, RFC 8538 section 4).
+func (m *machine) suspendFamilies(negotiated *Negotiated, end termination) {
+	for _, family := range route.Families {
+		if !m.families[family].Up {
+			continue
+		}
+		if refusal := getRefusal(negotiated, end, family); refusal != "" {
+			m.flushFamily(family, end.reason+"; "+refusal)
+		} else {
+			m.retainFamily(negotiated, family)
+		}
+	}
+	if m.isUp() {
+		m.checkpoint.RestartCount++
+	}
+}
+
+// getRefusal returns why the routes of family cannot be retained, or "".
+func getRefusal(negotiated *Negotiated, end termination, family route.Family) string {
+	capability := negotiated.Open.GracefulRestart
+	switch {
+	case end.isHard:
+		return "a hard reset retains no routes"
+	case !capability.Present:
+		return "neighbor lacks the graceful restart capability"
+	case !negotiated.GracefulRestart:
+		return "graceful_restart is disabled"
+	case (end.sent != nil || end.received != nil) && !negotiated.GracefulNotification:
+		return "neighbor did not set the N bit"
+	case !capability.Families[family]:
+		return "neighbor's graceful restart capability does not list the family"
+	case capability.RestartTime == 0:
+		return "neighbor's Restart Time is 0"
+	default:
+		return ""
+	}
+}
+
+func (m *machine) retainFamily(negotiated *Negotiated, family route.Family) {
+	deadline := m.families[family].StaleDeadline
+	if deadline.IsZero() {
+		deadline = m.now.Add(min(negotiated.Open.GracefulRestart.RestartTime, m.config.GracePeriod))
+	} else if !negotiated.GracefulNotification { // RFC 8538 section 4.1
+		m.sweepFamily(family, "connection lost again before End-of-RIB")
+	}
+	m.families[family] = FamilyStatus{Up: true, StaleDeadline: deadline}
+	m.emit(retainStale{family, deadline})
+}
+
+// resumeFamilies applies the OPEN of a connection that has become established
+// to the retained routes (RFC 4724 section 4.2). In a graceful clear this router
+// is the restarter, and a helper such as BIRD need not set the F bit.
+func (m *machine) resumeFamilies(negotiated *Negotiated) {
+	capability := negotiated.Open.GracefulRestart
+	isNeighborHelper := m.isClearing && !capability.Restarted
+	m.recoveryDeadline, m.isClearing = time.Time{}, false
+	for _, family := range route.Families {
+		switch {
+		case !negotiated.Families[family]:
+			m.flushFamily(family, "neighbor reconnected without the family")
+		case m.families[family].StaleDeadline.IsZero():
+		case !negotiated.GracefulRestart:
+			m.sweepFamily(family, "neighbor reconnected without the graceful restart capability")
+		case !capability.Forwarding[family] && !isNeighborHelper:
+			m.sweepFamily(family, "neighbor reconnected without the F bit")
+		}
+	}
+	if m.hasNeverBeenUp() || m.checkpoint.LastError == m.retry.transientError {
+		m.checkpoint.LastError = ""
+	}
+	if !m.isUp() {
+		m.checkpoint.Since = m.now
+	}
+	for _, family := range route.Families {
+		m.families[family].Up = negotiated.Families[family]
+	}
+}
+
+func (m *machine) receiveEndOfRIB(id connectionID, family route.Family) {
+	if m.requireEstablished(id) && m.families[family].Up && !m.families[family].EndOfRIBReceived {
+		m.families[family] = FamilyStatus{Up: true, EndOfRIBReceived: true}
+		m.emit(reportEndOfRIB{family})
+	}
+}
+
+func (m *machine) expireDeadlines() {
+	isRecoveryOver := m.hasExpired(m.recoveryDeadline)
+	for _, family := range route.Families {
+		switch {
+		case !isRecoveryOver && !m.hasExpired(m.families[family].StaleDeadline):
+		case m.isEstablished():
+			m.sweepFamily(family, "grace period expired before End-of-RIB")
+		default:
+			m.flushFamily(family, "grace period expired before the neighbor reconnected")
+		}
+	}
+}
+
+func (m *machine) sweepFamily(family route.Family, reason string) {
+	m.families[family].StaleDeadline = time.Time{}
+	m.recordRefusal(family, reason)
+	m.emit(sweepStale{family, reason})
+}
+
+// flushFamily has no effect on a family that is down.
+func (m *machine) flushFamily(family route.Family, reason string) {
+	if !m.families[family].Up {
+		return
+	}
+	m.families[family] = FamilyStatus{}
+	m.recordRefusal(family, reason)
+	m.emit(flush{family, reason})
+	if !m.isUp() {
+		m.checkpoint.FlapCount++
+		m.checkpoint.Since, m.recoveryDeadline = m.now, time.Time{}
+	}
+}
+
+func (m *machine) recordRefusal(family route.Family, reason string) {
+	m.checkpoint.RestartRefusal = family.String() + ": " + reason
+}

@@ -1,0 +1,63 @@
+package session
+
+import (
+	"time"
+
+	"nsfr/internal/wire/route"
+)
+
+// State is the state of a session.
+type State string
+
+// The states of RFC 4271, and StateRestarting for a session that is up without
+// an established connection.
+const (
+	StateIdle        State = "Idle"
+	StateConnect     State = "Connect"
+	StateActive      State = "Active"
+	StateOpenSent    State = "OpenSent"
+	StateOpenConfirm State = "OpenConfirm"
+	StateEstablished State = "Established"
+	StateRestarting  State = "Restarting"
+)
+
+// Status is a snapshot of a session.
+type Status struct {
+	State State
+	Checkpoint
+	Families [route.FamilyCount]FamilyStatus
+}
+
+// Checkpoint is the part of Status that continues across a switchover.
+type Checkpoint struct {
+	// Since is when the session last came up or went down.
+	Since time.Time `json:"since,omitzero"`
+	// FlapCount counts the times that the session went down, and RestartCount
+	// the times that it replaced its connection instead.
+	FlapCount    uint64 `json:"flap_count"`
+	RestartCount uint64 `json:"restart_count"`
+	// LastError says why the last connection ended or failed.
+	LastError string `json:"last_error,omitempty"`
+	// RestartRefusal says why the last graceful restart was refused or aborted.
+	RestartRefusal string `json:"restart_refusal,omitempty"`
+	// Negotiated describes the last established connection.
+	Negotiated Negotiated    `json:"negotiated,omitzero"`
+	Received   MessageCounts `json:"received"`
+	Sent       MessageCounts `json:"sent"`
+}
+
+// MessageCounts counts the messages of one direction.
+type MessageCounts struct {
+	MessageCount uint64 `json:"message_count"`
+	UpdateCount  uint64 `json:"update_count"`
+}
+
+// FamilyStatus is the state of one address family of a session.
+type FamilyStatus struct {
+	// Up is set from Handler.Establish until Handler.Flush.
+	Up bool
+	// StaleDeadline is zero unless stale routes are retained.
+	StaleDeadline time.Time
+	// The End-of-RIB flags refer to the established connection.
+	EndOfRIBReceived, EndOfRIBSent bool
+}

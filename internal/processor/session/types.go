@@ -1,0 +1,175 @@
+package session
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"time"
+
+	"nsfr/internal/config"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// Config holds the settings of one session.
+type Config struct {
+	LocalAS, NeighborAS uint32
+	RouterID            netip.Addr
+	Families            route.FamilySet
+	HoldTime            time.Duration
+	Passive             bool
+	// GracefulRestart enables both roles.
+	GracefulRestart bool
+	// GracePeriod is the Restart Time sent, and the limit of the neighbor's.
+	GracePeriod time.Duration
+}
+
+// NewConfig extracts the session settings of a neighbor of a complete router.
+func NewConfig(router *config.Router, neighbor *config.Neighbor) Config {
+	return Config{
+		LocalAS:         router.AS,
+		NeighborAS:      neighbor.AS,
+		RouterID:        router.RouterID,
+		Families:        route.NewFamilySet(neighbor.Families...),
+		HoldTime:        *neighbor.HoldTime,
+		Passive:         *neighbor.Passive,
+		GracefulRestart: *neighbor.GracefulRestart,
+		GracePeriod:     router.BGP.GracePeriod,
+	}
+}
+
+// Options configure a new Peer.
+type Options struct {
+	Config  Config
+	Handler Handler
+	// Dial connects to the neighbor. ctx must not affect the returned connection.
+	Dial    func(ctx context.Context) (net.Conn, error)
+	Link    LinkState
+	Adopted Adoption
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Adoption is the state that a session takes over from the previous processor.
+// The zero value is a cold start.
+type Adoption struct {
+	// Checkpoint may be outdated or empty. It affects only Status.
+	Checkpoint Checkpoint
+	// Up lists the families that were Established or Restarting. Each is flushed
+	// if the neighbor has not reconnected by RecoveryDeadline.
+	Up               route.FamilySet
+	RecoveryDeadline time.Time
+	// StaleDeadlines is set for the families in which the neighbor was itself
+	// restarting. Handler.RetainStale is not called for them.
+	StaleDeadlines [route.FamilyCount]time.Time
+}
+
+// Handler connects a session to the routing tables. Its methods are called one
+// at a time on the event loop, and must not call Stop or Shutdown. No
+// Stream.Import of an earlier connection runs during or after a call.
+type Handler interface {
+	// GetRestartFlags is called for each OPEN.
+	GetRestartFlags() RestartFlags
+	// Establish starts the exchange of routes on a new connection. Each
+	// negotiated family is up from then until Flush.
+	Establish(negotiated Negotiated) Stream
+	// RetainStale marks every route of family as stale. A repeated call during
+	// one restart passes the same deadline.
+	RetainStale(family route.Family, deadline time.Time)
+	// ReceiveEndOfRIB deletes the stale routes of family, if any, and ends its
+	// deadline. It is called at most once per connection and family, after all
+	// earlier UPDATEs are imported.
+	ReceiveEndOfRIB(family route.Family)
+	// SweepStale deletes the stale routes of family without an End-of-RIB
+	// marker, and ends its deadline. The family stays up.
+	SweepStale(family route.Family, reason string)
+	// Flush deletes every route of family, which is then down.
+	Flush(family route.Family, reason string)
+}
+
+// RestartFlags holds the R and F bits of an OPEN. Once a Peer has been
+// established it sets the F bits regardless (RFC 8538 section 4).
+type RestartFlags struct {
+	Restarted  bool
+	Forwarding route.FamilySet
+}
+
+// Stream exchanges the UPDATEs of one established connection.
+type Stream interface {
+	// Import applies a run of whole UPDATE messages with valid headers and no
+	// End-of-RIB marker, and must not retain it. An error closes the connection,
+	// with the *bgp.Notification that it wraps, if any.
+	Import(updates []byte) error
+	// Export writes UPDATEs and End-of-RIB markers until ctx ends or a Write
+	// fails. Each Write holds whole messages.
+	Export(ctx context.Context, writer io.Writer) error
+	// Refresh makes Export send every route of family again.
+	Refresh(family route.Family)
+	// Close is called once, possibly during Import or Export.
+	Close()
+}
+
+// Negotiated holds the parameters of an established connection.
+type Negotiated struct {
+	// Open is the neighbor's OPEN message.
+	Open     bgp.Open        `json:"open"`
+	Families route.FamilySet `json:"families"`
+	HoldTime time.Duration   `json:"hold_time"`
+	// MaxMessageLength limits the messages sent to the neighbor.
+	MaxMessageLength int `json:"max_message_length"`
+	// GracefulRestart is set if both sides sent the capability, and
+	// GracefulNotification if both set its N bit.
+	GracefulRestart      bool `json:"graceful_restart"`
+	GracefulNotification bool `json:"graceful_notification"`
+}
+
+// ListCapabilities names the capabilities that both sides announced.
+func (n *Negotiated) ListCapabilities() []string {
+	var names []string
+	addIf := func(isNegotiated bool, name string) {
+		if isNegotiated {
+			names = append(names, name)
+		}
+	}
+	addIf(n.Open.FourByteAS, "four-byte-as")
+	addIf(n.Open.RouteRefresh, "route-refresh")
+	addIf(n.Open.ExtendedMessage, "extended-message")
+	addIf(n.GracefulRestart, "graceful-restart")
+	addIf(n.GracefulNotification, "graceful-notification")
+	return names
+}
+
+// LinkState is the state of the path to the neighbor.
+type LinkState uint8
+
+// The link states. No state refuses a connection, because some routers start
+// BFD only once BGP is established.
+const (
+	// LinkUp includes a BFD session that is AdminDown or has never been Up (RFC
+	// 5882 sections 3.2 and 4.2).
+	LinkUp LinkState = iota
+	// LinkDown means that the port is disabled or its card is lost. It ends the
+	// session and any graceful restart.
+	LinkDown
+	// LinkBFDDown is a BFD failure with the C bit set in both directions. It has
+	// the effect of LinkDown (RFC 5882 section 4.3.1).
+	LinkBFDDown
+	// LinkBFDDownDependent is a BFD failure with a C bit clear. It is ignored
+	// while the neighbor restarts (RFC 5882 section 4.3.2).
+	LinkBFDDownDependent
+)
+
+// ClearMode selects how Peer.Clear resets a session.
+type ClearMode string
+
+// The clear modes.
+const (
+	// ClearSoft requests a route refresh and resends every route.
+	ClearSoft ClearMode = "soft"
+	// ClearGraceful replaces the connection while both sides retain routes.
+	ClearGraceful ClearMode = "graceful"
+	// ClearHard resets the session and deletes its routes on both sides.
+	ClearHard ClearMode = "hard"
+)

@@ -1,0 +1,113 @@
+package packet
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+
+	"nsfr/internal/wire/route"
+)
+
+const (
+	protocolUDP       = 17
+	udpHeaderSize     = 8
+	udpLengthOffset   = 4
+	udpChecksumOffset = 6
+
+	ipv4DontFragment = 0x4000
+	// ipv4FragmentMask covers the More Fragments flag and the fragment offset.
+	ipv4FragmentMask = 0x3fff
+)
+
+// ErrNotUDP reports a packet that does not hold one whole UDP datagram.
+var ErrNotUDP = errors.New("packet is a fragment or its protocol is not UDP")
+
+// UDP describes an IP packet that carries UDP, such as a probe. Source and
+// Destination belong to the same address family.
+type UDP struct {
+	Source, Destination netip.AddrPort
+	TTL                 uint8
+	Payload             []byte
+}
+
+// AppendEncapsulated appends a GRE header and the packet: one GRE-in-UDP payload.
+func (u UDP) AppendEncapsulated(buffer []byte) []byte {
+	return u.Append(AppendGREHeader(buffer, route.FamilyOf(u.Destination.Addr())))
+}
+
+// Append appends the IP packet, with valid checksums.
+func (u UDP) Append(buffer []byte) []byte {
+	size := udpHeaderSize + len(u.Payload)
+	start := len(buffer)
+	buffer = appendIPHeader(buffer, u.Source.Addr(), u.Destination.Addr(), protocolUDP, u.TTL, size)
+	buffer = binary.BigEndian.AppendUint16(buffer, u.Source.Port())
+	buffer = binary.BigEndian.AppendUint16(buffer, u.Destination.Port())
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(size))
+	buffer = append(append(buffer, 0, 0), u.Payload...)
+
+	segment := buffer[len(buffer)-size:]
+	checksum := Packet(buffer[start:]).computeTransportChecksum(protocolUDP, segment)
+	if checksum == 0 {
+		checksum = 0xffff // RFC 768: 0 means that no checksum was computed.
+	}
+	binary.BigEndian.PutUint16(segment[udpChecksumOffset:], checksum)
+	return buffer
+}
+
+// ParseUDP decodes the packet as UDP and verifies the checksum. The returned
+// Payload aliases the packet.
+func (p Packet) ParseUDP() (UDP, error) {
+	protocol, segment, isFragment := p.getTransport()
+	if protocol != protocolUDP || isFragment {
+		return UDP{}, ErrNotUDP
+	}
+	if len(segment) < udpHeaderSize || int(binary.BigEndian.Uint16(segment[udpLengthOffset:])) != len(segment) {
+		return UDP{}, ErrTruncated
+	}
+	isChecksumOmitted := p.Family() == route.IPv4 && binary.BigEndian.Uint16(segment[udpChecksumOffset:]) == 0
+	if !isChecksumOmitted && p.computeTransportChecksum(protocolUDP, segment) != 0 {
+		return UDP{}, ErrChecksum
+	}
+	return UDP{
+		Source:      netip.AddrPortFrom(p.Source(), binary.BigEndian.Uint16(segment)),
+		Destination: netip.AddrPortFrom(p.Destination(), binary.BigEndian.Uint16(segment[2:])),
+		TTL:         p.TTL(),
+		Payload:     segment[udpHeaderSize:],
+	}, nil
+}
+
+// getTransport returns what follows the IP header. For IPv6, protocol may name
+// an extension header.
+func (p Packet) getTransport() (protocol uint8, segment []byte, isFragment bool) {
+	if p.Family() == route.IPv6 {
+		return p[ipv6NextHeaderOffset], p[ipv6HeaderSize:], false
+	}
+	isFragment = binary.BigEndian.Uint16(p[ipv4FragmentOffset:])&ipv4FragmentMask != 0
+	return p[ipv4ProtocolOffset], p[getIPv4HeaderSize(p):], isFragment
+}
+
+// computeTransportChecksum returns the checksum of segment and its pseudo-header.
+func (p Packet) computeTransportChecksum(protocol uint8, segment []byte) uint16 {
+	addresses := p[ipv4SourceOffset:ipv4HeaderSize]
+	if p.Family() == route.IPv6 {
+		addresses = p[ipv6SourceOffset:ipv6HeaderSize]
+	}
+	return finishChecksum(sumWords(addresses) + uint64(protocol) + uint64(len(segment)) + sumWords(segment))
+}
+
+func appendIPHeader(buffer []byte, source, destination netip.Addr, protocol, ttl uint8, payloadSize int) []byte {
+	if destination.Is4() {
+		header := [ipv4HeaderSize]byte{0: 4<<4 | ipv4HeaderSize/4, ipv4TTLOffset: ttl, ipv4ProtocolOffset: protocol}
+		binary.BigEndian.PutUint16(header[ipv4LengthOffset:], uint16(ipv4HeaderSize+payloadSize))
+		binary.BigEndian.PutUint16(header[ipv4FragmentOffset:], ipv4DontFragment)
+		*(*[4]byte)(header[ipv4SourceOffset:]) = source.As4()
+		*(*[4]byte)(header[ipv4DestinationOffset:]) = destination.As4()
+		binary.BigEndian.PutUint16(header[ipv4ChecksumOffset:], finishChecksum(sumWords(header[:])))
+		return append(buffer, header[:]...)
+	}
+	header := [ipv6HeaderSize]byte{0: 6 << 4, ipv6NextHeaderOffset: protocol, ipv6HopLimitOffset: ttl}
+	binary.BigEndian.PutUint16(header[ipv6LengthOffset:], uint16(payloadSize))
+	*(*[16]byte)(header[ipv6SourceOffset:]) = source.As16()
+	*(*[16]byte)(header[ipv6DestinationOffset:]) = destination.As16()
+	return append(buffer, header[:]...)
+}
