@@ -36,6 +36,7 @@ func newLabGenerateCommand() *cobra.Command {
 	flags.IntVar(&carrier.MachineCount, "machines", 1, "number of machines")
 	flags.IntVar(&carrier.NeighborCount, "neighbors", topology.DefaultNeighborCount, "sessions of an edge router, its two uplinks included")
 	flags.IntVar(&carrier.FullEdgeCount, "full-edges", 0, "number of edge routers whose neighbors all send the full table")
+	flags.StringVar(&carrier.Policy, "policy", topology.FullPolicy, "full (every route to every neighbor) or carrier (peers and transits get only customer routes)")
 	flags.IntVar(&carrier.CardCount, "cards", 0, "line cards of each router (default 8)")
 	flags.DurationVar(&carrier.GracePeriod, "grace-period", 0, "grace period of every router (default 2m)")
 	flags.Float64Var(&carrier.MachineLinkMbps, "machine-link-mbps", 0, "BGP bandwidth of each link between two machines (default unlimited)")

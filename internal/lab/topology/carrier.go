@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"nsfr/internal/lab/workload"
@@ -16,6 +17,14 @@ const (
 	RoleEdge = "edge"
 	// RoleFullEdge receives the full table from every neighbor.
 	RoleFullEdge = "full-edge"
+)
+
+// The values of Carrier.Policy.
+const (
+	// FullPolicy exports every best route to every neighbor.
+	FullPolicy = "full"
+	// CarrierPolicy gives each neighbor a Relationship.
+	CarrierPolicy = "carrier"
 )
 
 // DefaultNeighborCount is the default of Carrier.NeighborCount.
@@ -31,6 +40,11 @@ const (
 	// coreSessionShortfall is by how many sessions a core router of the
 	// 400-router fleet (57) stays below an edge router (60).
 	coreSessionShortfall = 3
+	// customerTableFraction is the sum of the feed fractions of a fleet's customers. With
+	// feeds of partialFeedFraction, every best route of a large fleet would be a customer's.
+	customerTableFraction = 0.3
+	// fullEdgeCustomerCount customers are added to the full feeds of RoleFullEdge.
+	fullEdgeCustomerCount = 4
 )
 
 // Carrier holds the parameters of a generated carrier network: one AS, whose
@@ -51,6 +65,8 @@ type Carrier struct {
 	RouterTotalMbps float64       `yaml:"router_total_mbps,omitempty"`
 	CardInputMbps   float64       `yaml:"card_input_mbps,omitempty"`
 	Workload        workload.Spec `yaml:"workload,omitempty"`
+	// Policy is FullPolicy, the default, or CarrierPolicy.
+	Policy string `yaml:"policy,omitempty"`
 }
 
 // Generate returns the topology file of the carrier network.
@@ -67,6 +83,8 @@ func (c Carrier) Generate() (*File, error) {
 		return nil, fmt.Errorf("neighbor count %d leaves no external neighbor beside the %d uplinks", c.NeighborCount, uplinkCount)
 	case c.FullEdgeCount < 0 || c.FullEdgeCount > edgeCount:
 		return nil, fmt.Errorf("full edge count %d is outside 0 to %d", c.FullEdgeCount, edgeCount)
+	case !slices.Contains([]string{"", FullPolicy, CarrierPolicy}, strings.ToLower(c.Policy)):
+		return nil, fmt.Errorf("policy %q is neither %s nor %s", c.Policy, FullPolicy, CarrierPolicy)
 	}
 	file := &File{
 		Name:             fmt.Sprintf("carrier-%d", c.RouterCount),
@@ -108,7 +126,38 @@ func (c Carrier) Generate() (*File, error) {
 		router := &file.Routers[index]
 		router.AS, router.CardCount, router.Machine = carrierAS, c.CardCount, position%c.MachineCount
 	}
+	if strings.EqualFold(c.Policy, CarrierPolicy) {
+		applyCarrierPolicy(file)
+	}
 	return file, file.Validate()
+}
+
+// applyCarrierPolicy turns half of the partial feeds of each router into customers.
+func applyCarrierPolicy(file *File) {
+	file.Policies = GetCarrierPolicies()
+	var customerGroups []*NeighborGroup
+	totalCount := 0
+	for index := range file.Routers {
+		router, count := &file.Routers[index], 0
+		if router.Role == RoleFullEdge {
+			count = fullEdgeCustomerCount
+		}
+		for position := range router.Neighbors {
+			group := &router.Neighbors[position]
+			if group.SetRelationship(Relationship(group.Name)); group.Name == string(Peer) {
+				count = group.Count / 2
+				group.Count -= count
+			}
+		}
+		if totalCount += count; count > 0 {
+			router.Neighbors = append(router.Neighbors, NeighborGroup{Name: string(Customer), Count: count})
+			customerGroups = append(customerGroups, &router.Neighbors[len(router.Neighbors)-1])
+		}
+	}
+	for _, group := range customerGroups {
+		group.SetRelationship(Customer)
+		group.Feed.Fraction = customerTableFraction / float64(totalCount)
+	}
 }
 
 // getPlacementOrder returns the router indexes in the order in which they go to
@@ -131,7 +180,7 @@ func (c Carrier) generateEdge(index int) RouterSpec {
 	if index < c.FullEdgeCount {
 		edge.Role, fullCount = RoleFullEdge, externalCount
 	}
-	edge.Neighbors = []NeighborGroup{{Name: "transit", Count: fullCount}}
+	edge.Neighbors = []NeighborGroup{{Name: string(Transit), Count: fullCount}}
 	if fullCount < externalCount {
 		edge.Neighbors = append(edge.Neighbors, generatePartialGroup(externalCount-fullCount))
 	}
@@ -139,5 +188,5 @@ func (c Carrier) generateEdge(index int) RouterSpec {
 }
 
 func generatePartialGroup(count int) NeighborGroup {
-	return NeighborGroup{Name: "peer", Count: count, Feed: Feed{Fraction: partialFeedFraction}}
+	return NeighborGroup{Name: string(Peer), Count: count, Feed: Feed{Fraction: partialFeedFraction}}
 }

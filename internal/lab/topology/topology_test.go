@@ -2,7 +2,9 @@ package topology
 
 import (
 	"encoding/json"
+	"math"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -150,5 +152,34 @@ func TestOnlyNeighborsOfDifferentCardsShareUDPEndpoints(t *testing.T) {
 	}
 	if len(endpoints) != 5 || len(links) != 19 {
 		t.Errorf("%d endpoints serve %d distinct links, expected 5 and 19", len(endpoints), len(links))
+	}
+}
+
+func TestCarrierPolicyKeepsTheFullFeedsAndLimitsTheCustomerRoutes(t *testing.T) {
+	carrier := Carrier{RouterCount: 20, NeighborCount: 10, FullEdgeCount: 2, CardCount: 1}
+	full := expandCarrier(t, carrier)
+	carrier.Policy = "Carrier"
+	network := expandCarrier(t, carrier)
+	countFullFeeds := func(network *Topology) int {
+		return len(slices.DeleteFunc(slices.Clone(network.Neighbors), func(neighbor *Neighbor) bool { return neighbor.Feed.Fraction != 0 }))
+	}
+	if actual, expected := countFullFeeds(network), countFullFeeds(full); actual != expected {
+		t.Errorf("full feed count is %d, expected %d", actual, expected)
+	}
+	customerFraction := 0.0
+	for _, neighbor := range network.Neighbors {
+		session := neighbor.Router.Config.FindNeighbor(neighbor.IPv4.Address)
+		imported, exported := neighbor.Router.Config.Policies[session.Import][0], neighbor.Router.Config.Policies[session.Export][0]
+		isCustomer := neighbor.Group == string(Customer)
+		if isCustomer {
+			customerFraction += neighbor.Feed.Fraction
+		}
+		if slices.Contains(imported.Set.AddCommunities, customerCommunity) != isCustomer ||
+			slices.Contains(exported.Match.Communities, customerCommunity) == isCustomer || *imported.Set.LocalPreference != neighbor.Feed.Preference {
+			t.Errorf("%s with preference %d has import %+v and export %+v", neighbor.Name, neighbor.Feed.Preference, imported, exported)
+		}
+	}
+	if math.Abs(customerFraction-customerTableFraction) > 1e-9 {
+		t.Errorf("customers announce %g of the table, expected %g", customerFraction, customerTableFraction)
 	}
 }
