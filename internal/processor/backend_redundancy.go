@@ -75,7 +75,7 @@ func (p *processor) Switchover(ctx context.Context) error {
 	if status.Role == api.RoleActive && !status.Ready {
 		return api.Errorf(api.ErrRefused, "switchover refused: %s", status.Reason)
 	}
-	_, err = p.node.Switchover(ctx)
+	_, err = p.node.Switchover(ctx, false)
 	return convertError(err)
 }
 

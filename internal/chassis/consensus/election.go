@@ -151,9 +151,9 @@ func (m *Machine) hasLease() bool {
 }
 
 // Resign ends this processor's epoch, if it is active, in favor of the standby.
-func (m *Machine) Resign() {
+func (m *Machine) Resign(cause Cause) {
 	if m.role == RoleActive {
-		m.stepDown(CausePlanned)
+		m.stepDown(cause)
 	}
 }
 

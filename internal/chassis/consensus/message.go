@@ -36,9 +36,10 @@ const (
 	CausePlanned
 	CauseLeaseLost
 	CauseSuperseded
+	CauseResigned
 )
 
-var causeNames = [...]string{"router start", "connection closed", "heartbeat timeout", "planned switchover", "lease lost", "superseded"}
+var causeNames = [...]string{"router start", "connection closed", "heartbeat timeout", "planned switchover", "lease lost", "superseded", "resigned"}
 
 func (c Cause) String() string { return causeNames[c] }
 

@@ -9,7 +9,7 @@ import (
 
 // ProtocolVersion is the version of every service on the fabric. Processes
 // with different versions refuse each other's connections.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 const (
 	frameHello      FrameType = 0xFE
@@ -33,6 +33,10 @@ const (
 	ServiceCardControl Service = "card-control"
 	// ServiceRelay carries the bytes of one BGP connection.
 	ServiceRelay Service = "relay"
+	// ServiceSessionLog carries the session logs of a card to a processor.
+	ServiceSessionLog Service = "session-log"
+	// ServiceReplication carries copies of the Adj-RIBs-In to the standby processor.
+	ServiceReplication Service = "replication"
 )
 
 // VersionError reports a process that speaks another ProtocolVersion.

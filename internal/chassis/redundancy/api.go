@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"nsfr/internal/chassis/configstore"
@@ -44,12 +45,35 @@ type Options struct {
 	StartupConfig []byte
 	// OnConfig, if set, receives committed configs in order, from one goroutine.
 	// On the active processor it returns before Commit does, and before RunActive
-	// starts with that config. On the standby it may skip revisions.
+	// starts with that config. A standby receives the current config at its start
+	// and each later one when it is committed, but may skip superseded revisions.
 	OnConfig func(configstore.Config)
 	// RunActive does the work of the active processor for one epoch. Its context
 	// is canceled when the processor resigns or loses its lease. Calls never
 	// overlap. If it returns before the cancellation, Node.Run fails.
 	RunActive func(ctx context.Context, term Term) error
+	// RunStandby, if set, follows the other processor while that one is active in
+	// epoch and reachable. It starts after OnConfig has returned once. It never
+	// overlaps with RunActive, so a takeover waits for it to return after the
+	// cancellation of its context. If it returns earlier, Node.Run fails.
+	RunStandby func(ctx context.Context, epoch fabric.Epoch) error
+	// GetProtection, if set, is called by GetStatus and Switchover without the
+	// node's lock. It must not block.
+	GetProtection func() Protection
+}
+
+// Protection says which BGP sessions the standby would continue in a takeover.
+type Protection struct {
+	// Enabled reports whether nonstop routing is configured.
+	Enabled bool
+	// Unprotected lists the established sessions that would not continue.
+	Unprotected []UnprotectedSession
+}
+
+// UnprotectedSession is an established session that the standby does not hold.
+type UnprotectedSession struct {
+	Neighbor netip.Addr
+	Reason   string
 }
 
 // View is what one process knows about the router.
@@ -67,6 +91,21 @@ type Switchover struct {
 	Time  time.Time    `json:"time"`
 	// Cause says how the previous epoch ended: a consensus.Cause as text.
 	Cause string `json:"cause"`
+	// Sessions is empty until the winner has called Node.RecordSessions.
+	Sessions TakeoverSessions `json:"sessions,omitzero"`
+	// ResignationReason is set if the winner has ended Epoch with Node.Resign.
+	ResignationReason string `json:"resignation_reason,omitempty"`
+	// UpdateCount orders the copies of this record. Only the winner changes it.
+	UpdateCount uint64 `json:"update_count,omitempty"`
+}
+
+// TakeoverSessions lists the neighbors by what a takeover did to their sessions.
+type TakeoverSessions struct {
+	// Continued sessions kept their connections, Restarted ones reconnected with
+	// graceful restart, and Reset ones reconnected without it.
+	Continued []netip.Addr `json:"continued,omitempty"`
+	Restarted []netip.Addr `json:"restarted,omitempty"`
+	Reset     []netip.Addr `json:"reset,omitempty"`
 }
 
 // Checkpoint is the state that the active processor replicates asynchronously.
@@ -89,6 +128,10 @@ type Status struct {
 	// accepted. If not, StandbyReason says why.
 	StandbyReady  bool
 	StandbyReason string
+	// Protection is the result of Options.GetProtection. NonstopRoutingReady is
+	// set if it is enabled, lists no session, and the standby is ready.
+	Protection          Protection
+	NonstopRoutingReady bool
 	// ConfigRevision is the latest revision known here to be committed.
 	ConfigRevision uint64
 	// Confirmation is not nil while that revision awaits confirmation.

@@ -9,13 +9,15 @@ import (
 	"nsfr/internal/platform/wait"
 )
 
-// The active processor sends the switchover history, then its latest checkpoint
-// whenever the standby has acknowledged the previous one.
-const (
-	frameHistory fabric.FrameType = iota + 1
-	frameCheckpoint
-	frameAcknowledgement
-)
+// The active processor sends an update whenever it has a change and the standby
+// has acknowledged the previous update with one of its own.
+const frameUpdate fabric.FrameType = 1
+
+// replicaUpdate omits what has not changed. The standby answers a history with its own.
+type replicaUpdate struct {
+	History    []Switchover `json:"history,omitempty"`
+	Checkpoint *Checkpoint  `json:"checkpoint,omitempty"`
+}
 
 // PublishCheckpoint replaces the checkpoint of epoch, unless that epoch has
 // ended. It does not block, and takes ownership of data.
@@ -50,62 +52,66 @@ func (n *Node) replicateCheckpoints(term *activeTerm) {
 }
 
 func (n *Node) sendCheckpoints(ctx context.Context, term *activeTerm, connection net.Conn) error {
-	if err := sendAcknowledged(connection, frameHistory, n.history.list()); err != nil {
-		return err
-	}
-	for sentCount := uint64(0); ; {
-		var checkpoint Checkpoint
-		var count uint64
+	historyChangeCount, checkpointCount := n.history.getChangeCount(), uint64(0)
+	for update := (replicaUpdate{History: n.history.list()}); ; {
+		var reply replicaUpdate
+		if err := fabric.WriteJSONFrame(connection, frameUpdate, update); err != nil {
+			return err
+		}
+		if err := fabric.ReadJSONFrame(connection, frameUpdate, &reply); err != nil {
+			return err
+		}
+		n.mergeHistory(reply.History)
+		if update.Checkpoint != nil {
+			n.update(func() { term.acknowledgedSequence = update.Checkpoint.Sequence })
+		}
+		update = replicaUpdate{}
 		err := n.waitUntil(ctx, func() bool {
-			checkpoint, count = n.checkpoint, term.checkpointCount
-			return count != sentCount
+			if count := n.history.getChangeCount(); count != historyChangeCount {
+				historyChangeCount, update.History = count, n.history.list()
+			}
+			if term.checkpointCount != checkpointCount {
+				checkpointCount, update.Checkpoint = term.checkpointCount, new(n.checkpoint)
+			}
+			return update.History != nil || update.Checkpoint != nil
 		})
+		for err == nil && failpoint.IsEnabled("stall-checkpoint") {
+			err = wait.Sleep(ctx, maximumRedialDelay)
+		}
 		if err != nil {
 			return err
 		}
-		for failpoint.IsEnabled("stall-checkpoint") {
-			if wait.Sleep(ctx, maximumRedialDelay) != nil {
-				return context.Cause(ctx)
-			}
-		}
-		if err := sendAcknowledged(connection, frameCheckpoint, checkpoint); err != nil {
-			return err
-		}
-		sentCount = count
-		n.update(func() { term.acknowledgedSequence = checkpoint.Sequence })
 	}
 }
 
 func (n *Node) receiveCheckpoints(connection net.Conn, from fabric.Member) {
 	defer n.closeWithOtherProcessor(n.ctx, connection)()
-	var history []Switchover
-	err := receiveAcknowledged(connection, frameHistory, &history)
-	if err == nil {
-		n.history.merge(history)
-		n.tasks.Go(n.history.save)
-	}
+	var err error
 	for err == nil {
-		var checkpoint Checkpoint
-		err = receiveAcknowledged(connection, frameCheckpoint, &checkpoint)
-		n.update(func() {
-			if err == nil && checkpoint.Epoch.Compare(n.checkpoint.Epoch) >= 0 {
-				n.checkpoint = checkpoint
-			}
-		})
+		var update replicaUpdate
+		if err = fabric.ReadJSONFrame(connection, frameUpdate, &update); err == nil {
+			err = fabric.WriteJSONFrame(connection, frameUpdate, n.applyReplicaUpdate(update))
+		}
 	}
 	n.logger.Debug("checkpoint connection ended", "peer", from, "error", err)
 }
 
-func sendAcknowledged(connection net.Conn, frameType fabric.FrameType, value any) error {
-	if err := fabric.WriteJSONFrame(connection, frameType, value); err != nil {
-		return err
+func (n *Node) applyReplicaUpdate(update replicaUpdate) (reply replicaUpdate) {
+	if update.History != nil {
+		n.mergeHistory(update.History)
+		reply.History = n.history.list()
 	}
-	return fabric.ReadJSONFrame(connection, frameAcknowledgement, &struct{}{})
+	n.update(func() {
+		if update.Checkpoint != nil && update.Checkpoint.Epoch.Compare(n.checkpoint.Epoch) >= 0 {
+			n.checkpoint = *update.Checkpoint
+		}
+	})
+	return reply
 }
 
-func receiveAcknowledged(connection net.Conn, frameType fabric.FrameType, value any) error {
-	if err := fabric.ReadJSONFrame(connection, frameType, value); err != nil {
-		return err
+func (n *Node) mergeHistory(records []Switchover) {
+	if records != nil {
+		n.history.merge(records)
+		n.tasks.Go(n.history.save)
 	}
-	return fabric.WriteJSONFrame(connection, frameAcknowledgement, struct{}{})
 }

@@ -147,6 +147,9 @@ func (n *Node) advance() {
 		n.updateTerm()
 	}
 	n.publishView()
+	if n.processorState != nil {
+		n.updateStandbyTerm()
+	}
 
 	for member := range actions.Close.All() {
 		n.logger.Warn("heartbeat timeout", "peer", member)

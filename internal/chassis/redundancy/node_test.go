@@ -38,7 +38,7 @@ func TestAcknowledgedCommitSurvivesTakeover(t *testing.T) {
 	if _, err := router.nodes[1].Commit(t.Context(), request); !errors.Is(err, redundancy.ErrOutcomeUnknown) {
 		t.Errorf("retry without a standby returned %v, expected ErrOutcomeUnknown", err)
 	}
-	if _, err := router.nodes[1].Switchover(t.Context()); !errors.Is(err, consensus.ErrStandbyUnreachable) {
+	if _, err := router.nodes[1].Switchover(t.Context(), false); !errors.Is(err, consensus.ErrStandbyUnreachable) {
 		t.Errorf("switchover without a standby returned %v", err)
 	}
 
@@ -143,7 +143,7 @@ func TestPlannedSwitchoverKeepsCheckpointAndHistory(t *testing.T) {
 	testutil.WaitUntil(t, "the checkpoint is replicated", func() bool {
 		return router.nodes[1].GetStatus().CheckpointSequence == 70 && router.nodes[0].GetStatus().CheckpointLag == 0
 	})
-	epoch, err := router.nodes[0].Switchover(t.Context())
+	epoch, err := router.nodes[0].Switchover(t.Context(), false)
 	if err != nil || epoch != router.waitForTerm().Epoch || epoch.Slot != 1 {
 		t.Fatalf("switchover returned epoch %s with error %v", epoch, err)
 	}

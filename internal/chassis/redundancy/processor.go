@@ -34,7 +34,8 @@ type processorState struct {
 	fetchLog        rate.Sometimes
 
 	// Guarded by Node.mutex.
-	term        *activeTerm // Nil unless the machine is serving.
+	term        *activeTerm  // Nil unless the machine is serving.
+	followed    *standbyTerm // Nil unless the other processor is active and reachable.
 	deliveredID configstore.SnapshotID
 	delivered   configstore.Config
 	checkpoint  Checkpoint
@@ -54,6 +55,13 @@ type activeTerm struct {
 	acknowledgedSequence uint64
 	// checkpointCount is the number of published checkpoints.
 	checkpointCount uint64
+}
+
+// standbyTerm is a period in which this processor follows the other one.
+type standbyTerm struct {
+	epoch  fabric.Epoch
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 }
 
 func (n *Node) openProcessorState(directory string) error {
@@ -191,20 +199,39 @@ func (n *Node) updateTerm() {
 	}
 }
 
-// runTerms calls RunActive for each term, one at a time.
+// updateStandbyTerm makes n.followed follow the view. It is called under the mutex only.
+func (n *Node) updateStandbyTerm() {
+	isStandby := n.view.ProcessorLive && n.view.Epoch.Holder() != n.endpoint.Self()
+	if n.followed != nil && (!isStandby || n.followed.epoch != n.view.Epoch) {
+		n.followed.cancel(consensus.ErrEpochEnded)
+		n.followed = nil
+	}
+	if n.followed == nil && isStandby && n.options.RunStandby != nil {
+		n.followed = &standbyTerm{epoch: n.view.Epoch}
+		n.followed.ctx, n.followed.cancel = context.WithCancelCause(n.ctx)
+	}
+}
+
+// runTerms calls RunActive or RunStandby for each term, one at a time.
 func (n *Node) runTerms() error {
 	for {
-		var term *activeTerm
-		var config configstore.Config
+		var run func() error
 		err := n.waitUntil(n.ctx, func() bool {
-			term, config = n.term, n.delivered
-			return term != nil && n.deliveredID == n.machine.GetCommitted().Snapshot
+			switch term, followed, config := n.term, n.followed, n.delivered; {
+			case term != nil && n.deliveredID == n.machine.GetCommitted().Snapshot:
+				run = func() error { return n.runTerm(term, config) }
+			case followed != nil && !n.deliveredID.IsZero():
+				run = func() error {
+					return checkEarlyReturn(followed.ctx, followed.epoch, n.options.RunStandby(followed.ctx, followed.epoch))
+				}
+			}
+			return run != nil
 		})
+		if err == nil {
+			err = run()
+		}
 		if err != nil {
 			return err
-		}
-		if err := n.runTerm(term, config); err != nil {
-			return fmt.Errorf("epoch %s: %w", term.Epoch, err)
 		}
 	}
 }
@@ -216,11 +243,15 @@ func (n *Node) runTerm(term *activeTerm, config configstore.Config) error {
 	defer term.cancel(consensus.ErrEpochEnded)
 	tasks.Go(func() { n.replicateCheckpoints(term) })
 	tasks.Go(func() { n.enforceConfirmations(term) })
-	err := n.options.RunActive(term.ctx, Term{Switchover: term.Switchover, Config: config})
+	return checkEarlyReturn(term.ctx, term.Epoch, n.options.RunActive(term.ctx, Term{Switchover: term.Switchover, Config: config}))
+}
+
+// checkEarlyReturn checks the result of a callback that must run until ctx ends.
+func checkEarlyReturn(ctx context.Context, epoch fabric.Epoch, result error) error {
 	select {
-	case <-term.ctx.Done():
+	case <-ctx.Done():
 		return nil
 	default:
-		return errors.Join(errors.New("the active processor stopped before the end of its epoch"), err)
+		return errors.Join(fmt.Errorf("the processor stopped before the end of epoch %s", epoch), result)
 	}
 }

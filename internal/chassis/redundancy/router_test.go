@@ -29,14 +29,21 @@ type testRouter struct {
 	nodes       []*redundancy.Node
 	stops       []func()
 	terms       chan redundancy.Term
+	// adjust, if set, changes the options of each node that starts.
+	adjust func(*redundancy.Options)
 }
 
 func startRouter(t testing.TB, cardCount int) *testRouter {
 	t.Helper()
+	return startAdjustedRouter(t, cardCount, nil)
+}
+
+func startAdjustedRouter(t testing.TB, cardCount int, adjust func(*redundancy.Options)) *testRouter {
+	t.Helper()
 	chassis, credentials := fabrictest.NewChassis(t, cardCount)
 	memberCount := fabric.ProcessorCount + cardCount
 	router := &testRouter{
-		TB: t, chassis: chassis, credentials: credentials,
+		TB: t, chassis: chassis, credentials: credentials, adjust: adjust,
 		nodes: make([]*redundancy.Node, memberCount), stops: make([]func(), memberCount), terms: make(chan redundancy.Term, 100),
 	}
 	for range memberCount {
@@ -56,7 +63,7 @@ func (r *testRouter) newNode(member fabric.Member) (*redundancy.Node, *fabric.En
 	if err != nil {
 		r.Fatal(err)
 	}
-	node, err := redundancy.NewNode(redundancy.Options{
+	options := redundancy.Options{
 		Endpoint: endpoint, StateDirectory: r.directories[member], StartupConfig: []byte(startupText),
 		Logger: slog.New(slog.DiscardHandler),
 		RunActive: func(ctx context.Context, term redundancy.Term) error {
@@ -64,7 +71,11 @@ func (r *testRouter) newNode(member fabric.Member) (*redundancy.Node, *fabric.En
 			<-ctx.Done()
 			return nil
 		},
-	})
+	}
+	if r.adjust != nil {
+		r.adjust(&options)
+	}
+	node, err := redundancy.NewNode(options)
 	return node, endpoint, err
 }
 

@@ -7,9 +7,10 @@ import (
 
 // GetStatus returns the local status without waiting for a socket or a disk.
 func (n *Node) GetStatus() Status {
+	protection := n.getProtection()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	status := Status{View: n.view, Self: n.endpoint.Self(), StandbyReady: true}
+	status := Status{View: n.view, Self: n.endpoint.Self(), StandbyReady: true, Protection: protection}
 	for member := range fabric.Member(n.endpoint.MemberCount()) {
 		status.Members = append(status.Members, n.getMemberStatus(member))
 	}
@@ -17,6 +18,7 @@ func (n *Node) GetStatus() Status {
 	if err := n.machine.CheckStandby(); err != nil {
 		status.StandbyReady, status.StandbyReason = false, err.Error()
 	}
+	status.NonstopRoutingReady = status.StandbyReady && protection.Enabled && protection.Check() == nil
 	if n.processorState == nil {
 		return status
 	}

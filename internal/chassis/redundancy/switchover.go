@@ -2,35 +2,31 @@ package redundancy
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
-	"os"
-	"path/filepath"
-	"slices"
-	"sync"
+	"strings"
 
+	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
-	"nsfr/internal/platform/statefile"
 )
 
-const (
-	historyFileName = "switchovers"
-	historyLength   = 64
-)
+// ErrUnprotectedSessions means that a takeover would interrupt BGP sessions.
+var ErrUnprotectedSessions = errors.New("the standby does not protect every session")
 
 // Switchover resigns in favor of the standby, and returns the standby's epoch
-// once it has won it. It refuses, with the reason, unless the standby is ready.
-func (n *Node) Switchover(ctx context.Context) (fabric.Epoch, error) {
+// once it has won it. It refuses, with the reason, unless the standby is ready
+// and, without force, unless the standby protects every session.
+func (n *Node) Switchover(ctx context.Context, force bool) (fabric.Epoch, error) {
 	var resigned fabric.Epoch
 	err := n.runExclusive(ctx, func(point readPoint) error {
 		if point.standbyError != nil {
 			return refuse(point.standbyError)
 		}
+		if err := n.getProtection().Check(); err != nil && !force {
+			return refuse(err)
+		}
 		resigned = point.term.Epoch
-		n.update(n.machine.Resign)
+		n.update(func() { n.machine.Resign(consensus.CausePlanned) })
 		return nil
 	})
 	if err != nil {
@@ -50,65 +46,59 @@ func (n *Node) Switchover(ctx context.Context) (fabric.Epoch, error) {
 	return next, nil
 }
 
-// switchoverHistory is the list of past elections. It is informational, so it is
-// saved and replicated asynchronously. It is safe for concurrent use.
-type switchoverHistory struct {
-	path      string
-	logger    *slog.Logger
-	saveMutex sync.Mutex
-
-	mutex   sync.Mutex
-	entries []Switchover
+// Resign ends epoch, if this processor is still active in it, because it cannot
+// do its work. The other processor gets the first attempt at the next epoch.
+// Resign does not block, and may be called from RunActive.
+func (n *Node) Resign(epoch fabric.Epoch, reason error) {
+	n.update(func() {
+		if n.term == nil || n.term.Epoch != epoch {
+			return
+		}
+		n.logger.Error("resigning", "epoch", epoch.String(), "reason", reason)
+		n.amendSwitchover(epoch, func(record *Switchover) { record.ResignationReason = reason.Error() })
+		n.machine.Resign(consensus.CauseResigned)
+	})
 }
 
-func openSwitchoverHistory(directory string, logger *slog.Logger) (*switchoverHistory, error) {
-	history := &switchoverHistory{path: filepath.Join(directory, historyFileName), logger: logger}
-	err := history.load()
-	if _, mismatch := errors.AsType[*statefile.VersionError](err); mismatch {
-		return nil, fmt.Errorf("%s: %w", history.path, err)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("ignoring the switchover history", "path", history.path, "error", err)
-	}
-	return history, nil
+// RecordSessions replaces the sessions in the record of the switchover that began
+// epoch. It does not block, and takes ownership of the slices.
+func (n *Node) RecordSessions(epoch fabric.Epoch, sessions TakeoverSessions) {
+	n.update(func() {
+		n.amendSwitchover(epoch, func(record *Switchover) { record.Sessions = sessions })
+	})
 }
 
-func (h *switchoverHistory) load() error {
-	content, err := os.ReadFile(h.path)
-	if err != nil {
-		return err
+// amendSwitchover is called under the mutex only.
+func (n *Node) amendSwitchover(epoch fabric.Epoch, change func(*Switchover)) {
+	if n.ctx.Err() == nil {
+		n.history.amend(epoch, change)
+		n.tasks.Go(n.history.save)
 	}
-	payload, err := statefile.Decode(content)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(payload, &h.entries)
 }
 
-func (h *switchoverHistory) list() []Switchover {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return slices.Clone(h.entries)
+func (n *Node) getProtection() Protection {
+	if n.options.GetProtection == nil {
+		return Protection{}
+	}
+	return n.options.GetProtection()
 }
 
-// merge adds the elections whose epochs are not in the history yet.
-func (h *switchoverHistory) merge(additions []Switchover) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	entries := slices.Concat(h.entries, additions)
-	slices.SortStableFunc(entries, func(a, b Switchover) int { return a.Epoch.Compare(b.Epoch) })
-	entries = slices.CompactFunc(entries, func(a, b Switchover) bool { return a.Epoch == b.Epoch })
-	h.entries = entries[max(0, len(entries)-historyLength):]
-}
-
-func (h *switchoverHistory) save() {
-	h.saveMutex.Lock()
-	defer h.saveMutex.Unlock()
-	payload, err := json.Marshal(h.list())
-	if err == nil {
-		err = statefile.Write(h.path, statefile.Encode(statefile.FormatVersion, payload))
+// Check returns ErrUnprotectedSessions, with the neighbors and reasons, if nonstop
+// routing is enabled and would not continue every session.
+func (p Protection) Check() error {
+	if !p.Enabled || len(p.Unprotected) == 0 {
+		return nil
 	}
-	if err != nil {
-		h.logger.Warn("cannot save the switchover history", "error", err)
+	var reasons []string
+	neighbors := map[string][]string{}
+	for _, session := range p.Unprotected {
+		if neighbors[session.Reason] == nil {
+			reasons = append(reasons, session.Reason)
+		}
+		neighbors[session.Reason] = append(neighbors[session.Reason], session.Neighbor.String())
 	}
+	for index, reason := range reasons {
+		reasons[index] = fmt.Sprintf("%s (%s)", strings.Join(neighbors[reason], ", "), reason)
+	}
+	return fmt.Errorf("%w: %s", ErrUnprotectedSessions, strings.Join(reasons, "; "))
 }

@@ -1,13 +1,19 @@
 package redundancy_test
 
 import (
+	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/testutil"
 )
@@ -26,11 +32,88 @@ func TestSwitchoverToUnsynchronizedStandbyIsRefused(t *testing.T) {
 	}
 	router.start(1)
 	testutil.WaitUntil(t, "the refusal names the missing config", func() bool {
-		_, err := router.nodes[0].Switchover(t.Context())
+		_, err := router.nodes[0].Switchover(t.Context(), false)
 		if !errors.Is(err, redundancy.ErrRefused) {
 			t.Fatalf("switchover returned %v, expected ErrRefused", err)
 		}
 		return errors.Is(err, consensus.ErrStandbyBehind)
 	})
 	router.expectConfig(0, 2, "one")
+}
+
+func TestUnprotectedSessionsRefuseSwitchoverUnlessForced(t *testing.T) {
+	t.Parallel()
+	var protection atomic.Pointer[redundancy.Protection]
+	protection.Store(&redundancy.Protection{Enabled: true})
+	router := startAdjustedRouter(t, 2, func(options *redundancy.Options) {
+		options.GetProtection = func() redundancy.Protection { return *protection.Load() }
+	})
+	if !router.nodes[0].GetStatus().NonstopRoutingReady {
+		t.Error("nonstop routing is not ready although every session is protected")
+	}
+	protection.Store(&redundancy.Protection{Enabled: true, Unprotected: []redundancy.UnprotectedSession{
+		{Neighbor: netip.MustParseAddr("192.0.2.2"), Reason: "copying"}, {Neighbor: netip.MustParseAddr("192.0.2.6"), Reason: "copying"},
+	}})
+	if router.nodes[0].GetStatus().NonstopRoutingReady {
+		t.Error("nonstop routing is ready with unprotected sessions")
+	}
+	_, err := router.nodes[0].Switchover(t.Context(), false)
+	if !errors.Is(err, redundancy.ErrRefused) || !strings.HasSuffix(err.Error(), "192.0.2.2, 192.0.2.6 (copying)") {
+		t.Errorf("switchover returned %v, expected a refusal that names both neighbors", err)
+	}
+	if _, err := router.nodes[0].Switchover(t.Context(), true); err != nil {
+		t.Errorf("forced switchover returned %v", err)
+	}
+}
+
+func TestBothProcessorsRecordSessionsAndResignation(t *testing.T) {
+	t.Parallel()
+	router := startRouter(t, 2)
+	router.nodes[0].Resign(fabric.Epoch{Counter: 1}, errors.New("no card is reachable"))
+	term := router.waitForTerm()
+	if term.Epoch.Slot != 1 || term.Cause != "resigned" {
+		t.Fatalf("term after the resignation is %+v", term)
+	}
+	router.waitForStandby(1)
+	sessions := redundancy.TakeoverSessions{Continued: []netip.Addr{netip.MustParseAddr("192.0.2.2")}}
+	router.nodes[1].RecordSessions(term.Epoch, sessions)
+	for _, node := range router.nodes[:fabric.ProcessorCount] {
+		testutil.WaitUntil(t, "the history has the reason and the sessions", func() bool {
+			history := node.GetStatus().Switchovers
+			return len(history) == 2 && history[0].ResignationReason == "no card is reachable" && reflect.DeepEqual(history[1].Sessions, sessions)
+		})
+	}
+}
+
+func TestStandbyFollowsConfigAndActiveProcessor(t *testing.T) {
+	t.Parallel()
+	var revision atomic.Uint64
+	var followed atomic.Pointer[fabric.Epoch]
+	router := startAdjustedRouter(t, 2, func(options *redundancy.Options) {
+		if options.Endpoint.Self() != 1 {
+			return
+		}
+		options.OnConfig = func(config configstore.Config) { revision.Store(config.Revision) }
+		options.RunStandby = func(ctx context.Context, epoch fabric.Epoch) error {
+			followed.Store(&epoch)
+			<-ctx.Done()
+			followed.Store(nil)
+			return nil
+		}
+	})
+	router.commit(0, configstore.Request{Text: []byte("one")})
+	isFollowing := func() bool {
+		epoch := followed.Load()
+		return revision.Load() == 2 && epoch != nil && *epoch == fabric.Epoch{Counter: 1}
+	}
+	testutil.WaitUntil(t, "the standby has revision 2 and follows epoch 1.0", isFollowing)
+	router.stops[1]()
+	revision.Store(0)
+	router.start(1)
+	testutil.WaitUntil(t, "the restarted standby has revision 2 and follows epoch 1.0", isFollowing)
+	router.stops[0]()
+	router.waitForTerm()
+	if epoch := followed.Load(); epoch != nil {
+		t.Errorf("RunStandby for epoch %s overlaps with RunActive", epoch)
+	}
 }

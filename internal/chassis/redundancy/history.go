@@ -1,0 +1,105 @@
+package redundancy
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/statefile"
+)
+
+const (
+	historyFileName = "switchovers"
+	historyLength   = 64
+)
+
+// switchoverHistory is the list of past elections. It is informational, so it is
+// saved and replicated asynchronously. It is safe for concurrent use.
+type switchoverHistory struct {
+	path      string
+	logger    *slog.Logger
+	saveMutex sync.Mutex
+
+	mutex   sync.Mutex
+	entries []Switchover
+	// changeCount grows with every change that this processor makes as the winner.
+	changeCount uint64
+}
+
+func openSwitchoverHistory(directory string, logger *slog.Logger) (*switchoverHistory, error) {
+	history := &switchoverHistory{path: filepath.Join(directory, historyFileName), logger: logger}
+	err := history.load()
+	if _, mismatch := errors.AsType[*statefile.VersionError](err); mismatch {
+		return nil, fmt.Errorf("%s: %w", history.path, err)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("ignoring the switchover history", "path", history.path, "error", err)
+	}
+	return history, nil
+}
+
+func (h *switchoverHistory) load() error {
+	content, err := os.ReadFile(h.path)
+	if err != nil {
+		return err
+	}
+	payload, err := statefile.Decode(content)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(payload, &h.entries)
+}
+
+func (h *switchoverHistory) list() []Switchover {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Clone(h.entries)
+}
+
+// merge keeps the most recently updated record of each epoch.
+func (h *switchoverHistory) merge(additions []Switchover) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	entries := slices.Concat(h.entries, additions)
+	slices.SortStableFunc(entries, func(a, b Switchover) int {
+		return cmp.Or(a.Epoch.Compare(b.Epoch), cmp.Compare(b.UpdateCount, a.UpdateCount))
+	})
+	entries = slices.CompactFunc(entries, func(a, b Switchover) bool { return a.Epoch == b.Epoch })
+	h.entries = entries[max(0, len(entries)-historyLength):]
+}
+
+func (h *switchoverHistory) amend(epoch fabric.Epoch, change func(*Switchover)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if index := slices.IndexFunc(h.entries, func(entry Switchover) bool { return entry.Epoch == epoch }); index >= 0 {
+		change(&h.entries[index])
+		h.entries[index].UpdateCount++
+		h.changeCount++
+	}
+}
+
+func (h *switchoverHistory) getChangeCount() uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.changeCount
+}
+
+func (h *switchoverHistory) save() {
+	h.saveMutex.Lock()
+	defer h.saveMutex.Unlock()
+	payload, err := json.Marshal(h.list())
+	if err == nil {
+		err = statefile.Write(h.path, statefile.Encode(statefile.FormatVersion, payload))
+	}
+	if err != nil {
+		h.logger.Warn("cannot save the switchover history", "error", err)
+	}
+}
