@@ -59,6 +59,12 @@ type Backend interface {
 	ConfirmCommit(ctx context.Context, requestID string) (Revision, error)
 }
 
+// forcingBackend is a Backend that accepts a forced switchover.
+type forcingBackend interface {
+	// ForceSwitchover is Switchover, but proceeds even if sessions would be reset.
+	ForceSwitchover(ctx context.Context) error
+}
+
 // CardBackend is the state of a line card. Its methods are called concurrently.
 type CardBackend interface {
 	// GetCardStatus reads maintained counters and walks no table.

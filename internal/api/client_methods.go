@@ -33,7 +33,13 @@ func (c *Client) GetProcessorRedundancy(ctx context.Context, slot int) (Redundan
 
 // Switchover makes the standby active, or fails with ErrRefused and the reason.
 func (c *Client) Switchover(ctx context.Context) error {
-	_, err := sendChange[struct{}](ctx, c, "/v1/switchover", struct{}{})
+	_, err := sendChange[struct{}](ctx, c, "/v1/switchover", switchoverRequest{})
+	return err
+}
+
+// ForceSwitchover is Switchover, but proceeds even if sessions would be reset.
+func (c *Client) ForceSwitchover(ctx context.Context) error {
+	_, err := sendChange[struct{}](ctx, c, "/v1/switchover", switchoverRequest{Force: true})
 	return err
 }
 

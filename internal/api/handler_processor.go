@@ -29,7 +29,7 @@ func (h *processorHandler) addRoutes(s *server) {
 	h.logger = s.logger
 	handleQuery(s, "GET /v1/role", func(*http.Request) (ProcessorRole, error) { return h.backend.GetRole(), nil })
 	handleQuery(s, "GET /v1/redundancy", passContext(h.backend.GetRedundancy))
-	handleQuery(s, "POST /v1/switchover", passContext(h.switchOver))
+	handleCommand(s, "POST /v1/switchover", h.switchOver)
 
 	handleQuery(s, "GET /v1/bgp/summary", passContext(h.getSummary))
 	handleQuery(s, "GET /v1/bgp/neighbors/{address}", h.getNeighbor)
@@ -50,9 +50,16 @@ func passContext[Result any](handle func(context.Context) (Result, error)) func(
 	return func(request *http.Request) (Result, error) { return handle(request.Context()) }
 }
 
-func (h *processorHandler) switchOver(ctx context.Context) (struct{}, error) {
-	h.logger.Info("switchover requested")
-	return struct{}{}, h.backend.Switchover(ctx)
+type switchoverRequest struct {
+	Force bool `json:"force,omitempty"`
+}
+
+func (h *processorHandler) switchOver(request *http.Request, body switchoverRequest) (struct{}, error) {
+	h.logger.Info("switchover requested", "force", body.Force)
+	if backend, ok := h.backend.(forcingBackend); ok && body.Force {
+		return struct{}{}, backend.ForceSwitchover(request.Context())
+	}
+	return struct{}{}, h.backend.Switchover(request.Context())
 }
 
 func (h *processorHandler) getSummary(ctx context.Context) (BGPSummary, error) {

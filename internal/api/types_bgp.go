@@ -39,6 +39,10 @@ type Neighbor struct {
 	Port        string     `json:"port"`
 	RouterID    netip.Addr `json:"router_id"`
 	State       string     `json:"state"`
+	// Protected reports whether the standby could continue the session's connection.
+	Protected bool `json:"protected"`
+	// StateReason says what keeps the session down, such as a BFD hold-down.
+	StateReason string `json:"state_reason"`
 	// Since is when the session last came up or went down. A graceful restart does not change it.
 	Since time.Time `json:"since,omitzero"`
 	// ImportPolicy and ExportPolicy are the configured names, empty for none.
@@ -47,7 +51,10 @@ type Neighbor struct {
 	// PolicyWarning says what a missing policy blocks. The server derives it.
 	PolicyWarning   string `json:"policy_warning"`
 	MaximumPrefixes int    `json:"maximum_prefixes"`
-	HoldTimeSeconds int    `json:"hold_time_seconds"`
+	// AttributeBytes is the size that MaximumAttributeBytes limits.
+	AttributeBytes        int `json:"attribute_bytes"`
+	MaximumAttributeBytes int `json:"maximum_attribute_bytes"`
+	HoldTimeSeconds       int `json:"hold_time_seconds"`
 	// Capabilities names what both sides announced, such as "route-refresh".
 	Capabilities []string `json:"capabilities"`
 	// FlapCount counts the times that the session went down, RestartCount its graceful restarts.

@@ -45,6 +45,12 @@ type Redundancy struct {
 	// Ready reports whether a planned switchover would be accepted. Reason says why not.
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason"`
+	// NonstopRouting is the setting bgp.nonstop_routing.
+	NonstopRouting bool `json:"nonstop_routing"`
+	// NonstopRoutingReady reports whether NonstopRouting is set and the standby
+	// could continue every established session. UnprotectedSessions lists the others.
+	NonstopRoutingReady bool                 `json:"nonstop_routing_ready"`
+	UnprotectedSessions []UnprotectedSession `json:"unprotected_sessions"`
 	// CheckpointLag is the number of updates by which the standby's checkpoint trails.
 	CheckpointLag uint64      `json:"checkpoint_lag"`
 	Cards         []CardState `json:"cards"`
@@ -52,6 +58,12 @@ type Redundancy struct {
 	Recovery *Recovery `json:"recovery"`
 	// Switchovers are the past changes of epoch, oldest first.
 	Switchovers []Switchover `json:"switchovers"`
+}
+
+// UnprotectedSession is an established session that a switchover would not continue.
+type UnprotectedSession struct {
+	Neighbor netip.Addr `json:"neighbor"`
+	Reason   string     `json:"reason"`
 }
 
 // CardState is a line card as a processor sees it.
@@ -126,4 +138,12 @@ type Switchover struct {
 	Time  time.Time    `json:"time"`
 	Epoch fabric.Epoch `json:"epoch"`
 	Cause string       `json:"cause"`
+	// DurationSeconds runs from the loss of the previous processor to the end of
+	// recovery. It is 0 until then, and if it was not recorded.
+	DurationSeconds float64 `json:"duration_seconds"`
+	// ContinuedSessions kept their connections, RestartedSessions restarted
+	// gracefully, and ResetSessions went down.
+	ContinuedSessions []netip.Addr `json:"continued_sessions"`
+	RestartedSessions []netip.Addr `json:"restarted_sessions"`
+	ResetSessions     []netip.Addr `json:"reset_sessions"`
 }

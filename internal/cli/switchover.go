@@ -20,10 +20,15 @@ func newSwitchoverCommand() *cobra.Command {
 		Long:  "Make the standby processor active. The router refuses, with the reason, while the standby is not ready.",
 	}
 	waitsUntilReady := command.Flags().Bool("wait", false, "also wait until recovery has ended and the new standby is ready")
+	isForced := command.Flags().Bool("force", false, "switch over even if sessions would be reset")
 	return newQueryCommand(command, func(ctx context.Context, call invocation) (api.Redundancy, error) {
+		switchOver := call.client.Switchover
+		if *isForced {
+			switchOver = call.client.ForceSwitchover
+		}
 		previous, err := call.client.FindActive(ctx)
 		if err == nil {
-			err = call.client.Switchover(ctx)
+			err = switchOver(ctx)
 		}
 		if err != nil {
 			return api.Redundancy{}, err

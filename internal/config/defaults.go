@@ -16,6 +16,10 @@ const (
 	DefaultHoldTime      = 90 * time.Second
 	DefaultBFDInterval   = 50 * time.Millisecond
 	DefaultBFDMultiplier = 3
+	// DefaultMaximumPrefixes is about four times the IPv4 Internet table.
+	DefaultMaximumPrefixes = 4_000_000
+	// DefaultMaximumAttributeBytes is about 30 times the attributes of a full feed.
+	DefaultMaximumAttributeBytes = 256 << 20
 
 	defaultStateDirectory = "state"
 )
@@ -36,6 +40,7 @@ func (r *Router) Complete() error {
 	r.Chassis.API = cmp.Or(r.Chassis.API, netip.MustParseAddrPort("127.0.0.1:17800"))
 	r.BGP.ClusterID = cmp.Or(r.BGP.ClusterID, r.RouterID)
 	r.BGP.GracefulRestart = cmp.Or(r.BGP.GracefulRestart, new(true))
+	r.BGP.NonstopRouting = new(r.BGP.HasNonstopRouting())
 	r.BGP.GracePeriod = cmp.Or(r.BGP.GracePeriod, DefaultGracePeriod)
 	for index := range r.Ports {
 		r.Ports[index].setDefaults()
@@ -90,14 +95,15 @@ func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
 	}
 	neighbor.inherit(r.PeerGroups[neighbor.PeerGroup])
 	neighbor.inherit(Peering{
-		Families:             []route.Family{family},
-		HoldTime:             new(DefaultHoldTime),
-		GracefulRestart:      new(*r.BGP.GracefulRestart),
-		Passive:              new(false),
-		RouteReflectorClient: new(false),
-		NextHopSelf:          new(true), // Without an IGP, no other next hop is reachable.
-		TTLSecurity:          new(false),
-		EnforceFirstAS:       new(false),
+		Families:              []route.Family{family},
+		HoldTime:              new(DefaultHoldTime),
+		GracefulRestart:       new(*r.BGP.GracefulRestart),
+		Passive:               new(false),
+		RouteReflectorClient:  new(false),
+		NextHopSelf:           new(true), // Without an IGP, no other next hop is reachable.
+		TTLSecurity:           new(false),
+		EnforceFirstAS:        new(false),
+		MaximumAttributeBytes: DefaultMaximumAttributeBytes,
 	})
 	for _, name := range []*string{&neighbor.Import, &neighbor.Export} {
 		if isBuiltInPolicy(*name) {
@@ -122,5 +128,11 @@ func (p *Peering) inherit(parent Peering) {
 	p.TTLSecurity = cmp.Or(p.TTLSecurity, parent.TTLSecurity)
 	p.EnforceFirstAS = cmp.Or(p.EnforceFirstAS, parent.EnforceFirstAS)
 	p.MaximumPrefixes = cmp.Or(p.MaximumPrefixes, parent.MaximumPrefixes)
+	p.MaximumAttributeBytes = cmp.Or(p.MaximumAttributeBytes, parent.MaximumAttributeBytes)
 	p.Password = cmp.Or(p.Password, parent.Password)
+}
+
+// HasDefaultPrefixLimit reports whether MaximumPrefixes is left at its default.
+func (p *Peering) HasDefaultPrefixLimit() bool {
+	return cmp.Or(p.MaximumPrefixes, DefaultMaximumPrefixes) == DefaultMaximumPrefixes
 }

@@ -62,6 +62,13 @@ type BGP struct {
 	CardInputMbps   float64       `yaml:"card_input_mbps,omitempty"`
 	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
 	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
+	NonstopRouting  *bool         `yaml:"nonstop_routing,omitempty"`
+}
+
+// HasNonstopRouting reports whether sessions keep their connections through a
+// switchover. Without it, they restart gracefully.
+func (b BGP) HasNonstopRouting() bool {
+	return b.NonstopRouting == nil || *b.NonstopRouting
 }
 
 // Port is a point-to-point link on a line card.
@@ -143,8 +150,11 @@ type Peering struct {
 	// It suits every neighbor but a route server. It is off by default, because an
 	// upgrade would drop the routes of one (journal/first-as-check.md).
 	EnforceFirstAS *bool `yaml:"enforce_first_as,omitempty"`
-	// MaximumPrefixes limits the received prefixes of each family. 0 is unlimited.
+	// MaximumPrefixes limits the received prefixes of each family.
 	MaximumPrefixes int `yaml:"maximum_prefixes,omitempty"`
+	// MaximumAttributeBytes limits the summed size of the distinct attribute sets
+	// of the received routes.
+	MaximumAttributeBytes int `yaml:"maximum_attribute_bytes,omitempty"`
 	// Password is the TCP MD5 key (RFC 2385).
 	Password string `yaml:"password,omitempty"`
 }

@@ -70,6 +70,9 @@ func (v *validator) checkPeering(field path, peering, group Peering) {
 	if peering.MaximumPrefixes != group.MaximumPrefixes {
 		v.require(peering.MaximumPrefixes >= 0, field.With("maximum_prefixes"), "%d is negative", peering.MaximumPrefixes)
 	}
+	if peering.MaximumAttributeBytes != group.MaximumAttributeBytes {
+		v.require(peering.MaximumAttributeBytes >= 0, field.With("maximum_attribute_bytes"), "%d is negative", peering.MaximumAttributeBytes)
+	}
 	if peering.Password != group.Password {
 		v.require(len(peering.Password) <= maximumPasswordLength, field.With("password"), "is longer than %d bytes", maximumPasswordLength)
 	}
