@@ -61,6 +61,7 @@ type Carrier struct {
 	CardCount       int           `yaml:"card_count,omitempty"`
 	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
 	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
+	NonstopRouting  *bool         `yaml:"nonstop_routing,omitempty"`
 	MachineLinkMbps float64       `yaml:"machine_link_mbps,omitempty"`
 	RouterTotalMbps float64       `yaml:"router_total_mbps,omitempty"`
 	CardInputMbps   float64       `yaml:"card_input_mbps,omitempty"`
@@ -91,6 +92,7 @@ func (c Carrier) Generate() (*File, error) {
 		MachineCount:     c.MachineCount,
 		GracePeriod:      c.GracePeriod,
 		GracefulRestart:  c.GracefulRestart,
+		NonstopRouting:   c.NonstopRouting,
 		AlwaysCompareMED: true,
 		MachineLinkMbps:  c.MachineLinkMbps,
 		RouterTotalMbps:  c.RouterTotalMbps,

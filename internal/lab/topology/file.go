@@ -15,6 +15,7 @@ type File struct {
 	MachineCount    int           `yaml:"machine_count,omitempty"`
 	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
 	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
+	NonstopRouting  *bool         `yaml:"nonstop_routing,omitempty"`
 	// AlwaysCompareMED applies to every router.
 	AlwaysCompareMED bool `yaml:"always_compare_med,omitempty"`
 	// MachineLinkMbps paces BGP on each link between two machines.
@@ -40,6 +41,7 @@ type RouterSpec struct {
 	Machine         int             `yaml:"machine,omitempty"`
 	CardCount       int             `yaml:"card_count,omitempty"`
 	GracefulRestart *bool           `yaml:"graceful_restart,omitempty"`
+	NonstopRouting  *bool           `yaml:"nonstop_routing,omitempty"`
 	Neighbors       []NeighborGroup `yaml:"neighbors,omitempty"`
 	Routes          []RouteSpec     `yaml:"routes,omitempty"`
 	// Proxied sends all fabric traffic through the lab, so that faults can cut it.

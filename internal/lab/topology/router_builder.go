@@ -52,6 +52,7 @@ func newRouterBuilder(topology *Topology, spec *RouterSpec, allocator *allocator
 				TotalBandwidthMbps: file.RouterTotalMbps,
 				CardInputMbps:      file.CardInputMbps,
 				GracefulRestart:    cmp.Or(spec.GracefulRestart, file.GracefulRestart),
+				NonstopRouting:     cmp.Or(spec.NonstopRouting, file.NonstopRouting),
 				GracePeriod:        topology.GracePeriod,
 			},
 			PrefixLists: file.PrefixLists,

@@ -183,3 +183,17 @@ func TestCarrierPolicyKeepsTheFullFeedsAndLimitsTheCustomerRoutes(t *testing.T) 
 		t.Errorf("customers announce %g of the table, expected %g", customerFraction, customerTableFraction)
 	}
 }
+
+func TestRouterSettingOfNonstopRoutingOverridesThatOfTheFile(t *testing.T) {
+	file, err := Parse("test", []byte("{nonstop_routing: false, routers: [{name: a}, {name: b, nonstop_routing: true}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	network, err := Expand(file, GetExamplePlacement(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first, second := network.Routers[0].Config.BGP, network.Routers[1].Config.BGP; first.HasNonstopRouting() || !second.HasNonstopRouting() {
+		t.Errorf("settings are %+v and %+v, expected nonstop routing on the second router only", first, second)
+	}
+}
