@@ -54,31 +54,31 @@ func (c *dumpCheck) checkAdvertisement(table *record.NeighborTable, destination 
 
 // checkRouteEvents requires a change in the network behind every withdrawal,
 // sweep and UPDATE that an emulated neighbor logged.
-func (j *judge) checkRouteEvents() {
+func (c *checker) checkRouteEvents() {
 	// The events of one prefix share its solution while that is in the model's cache.
-	events := slices.DeleteFunc(slices.Clone(j.record.RouteEvents), func(event record.RouteEvent) bool { return event.Time <= j.coldStartEnd })
+	events := slices.DeleteFunc(slices.Clone(c.record.RouteEvents), func(event record.RouteEvent) bool { return event.Time <= c.coldStartEnd })
 	slices.SortFunc(events, func(left, right record.RouteEvent) int { return cmp.Compare(left.PrefixIndex, right.PrefixIndex) })
-	visitInParallel(events, j.checkRouteEvent)
+	visitInParallel(events, c.checkRouteEvent)
 }
 
-func (j *judge) checkRouteEvent(event record.RouteEvent) {
-	session, destination := j.sessions[event.Neighbor], j.network.GetDestination(event.PrefixIndex)
-	family, current := destination.Prefix.Family, j.getStepView(getStep(event.Time))
+func (c *checker) checkRouteEvent(event record.RouteEvent) {
+	session, destination := c.sessions[event.Neighbor], c.network.GetDestination(event.PrefixIndex)
+	family, current := destination.Prefix.Family, c.getStepView(getStep(event.Time))
 	// checkSessions judges the deletion of a neighbor's whole table.
 	if session.incomplete[family].intersects(current.window) || session.port.possiblyDown.intersects(current.window) {
 		return
 	}
 	// An event can have waited for as long as the neighbor did not read.
 	if lag, found := session.lagging[family].find(newInstant(current.window.start)); found {
-		current = j.getSpanView(getStep(lag.start), getStep(event.Time))
+		current = c.getSpanView(getStep(lag.start), getStep(event.Time))
 	}
-	if j.hasRecentChange(current, destination) {
+	if c.hasRecentChange(current, destination) {
 		return
 	}
 	if event.Action == emulator.RouteWithdrawn {
-		j.checkExpiryWithdrawal(session, destination, event.Time)
+		c.checkExpiryWithdrawal(session, destination, event.Time)
 	}
-	expected := j.getExpectation(current, session.Router, destination)
+	expected := c.getExpectation(current, session.Router, destination)
 	if expected == nil {
 		return
 	}
@@ -87,41 +87,41 @@ func (j *judge) checkRouteEvent(event record.RouteEvent) {
 	case !isCertain:
 	case isDeletion && isAdvertised:
 		cause := map[emulator.RouteAction]string{emulator.RouteWithdrawn: "a withdrawal", emulator.RouteSwept: "the sweep at End-of-RIB"}
-		j.addMeasurement(WithdrawnRouteCount, 1)
-		j.p2.addViolation(event.Time, "%s lost the unchanged route to %s by %s", session, destination.Prefix, cause[event.Action])
+		c.addMeasurement(WithdrawnRouteCount, 1)
+		c.p2.addViolation(event.Time, "%s lost the unchanged route to %s by %s", session, destination.Prefix, cause[event.Action])
 	case !isDeletion && (!isAdvertised || expected.getAdvertisement(session.Neighbor) != nil):
-		j.addMeasurement(SpuriousUpdateCount, 1)
-		j.advertisements.addViolation(event.Time, "%s received a new route for the unchanged prefix %s", session, destination.Prefix)
+		c.addMeasurement(SpuriousUpdateCount, 1)
+		c.advertisements.addViolation(event.Time, "%s received a new route for the unchanged prefix %s", session, destination.Prefix)
 	}
 }
 
 // checkExpiryWithdrawal times the withdrawal of a route whose source's grace period
 // ended at the neighbor's own router.
-func (j *judge) checkExpiryWithdrawal(session *sessionHistory, destination model.Destination, instant record.Time) {
+func (c *checker) checkExpiryWithdrawal(session *sessionHistory, destination model.Destination, instant record.Time) {
 	var latest *expiry
-	for index, expired := range j.expiries {
+	for index, expired := range c.expiries {
 		if expired.deadline <= instant.Add(timerTolerance) && expired.session.router == session.router {
-			latest = &j.expiries[index]
+			latest = &c.expiries[index]
 		}
 	}
-	if latest == nil || j.hasInjection(interval{latest.deadline, instant}) {
+	if latest == nil || c.hasInjection(interval{latest.deadline, instant}) {
 		return
 	}
 	// A neighbor whose own table is still arriving gets a withdrawal for each route that it wins.
 	if session.routes[destination.Prefix.Family].possiblyDown.intersects(interval{latest.deadline, instant}) {
 		return
 	}
-	before := j.getStepView(getStep(latest.deadline.Add(-j.getGracePeriod() / 2)))
-	expected := j.getExpectation(before, session.Router, destination)
+	before := c.getStepView(getStep(latest.deadline.Add(-c.getGracePeriod() / 2)))
+	expected := c.getExpectation(before, session.Router, destination)
 	if expected == nil || expected[0].GetRoute(session.Router).Egress != latest.session.Session || expected.getAdvertisement(session.Neighbor) == nil ||
-		j.churn.hasChange(destination.Index, interval{before.window.start, instant}) {
+		c.churn.hasChange(destination.Index, interval{before.window.start, instant}) {
 		return
 	}
 	// A withdrawal can seem to precede its deadline by the timers' tolerance.
 	delay := max(instant.Sub(latest.deadline), record.ColumnResolution)
-	j.raiseMeasurement(ExpiryWithdrawalTime, delay.Seconds())
-	if delay > withdrawalLimit+j.record.ClockUncertainty {
-		j.p2.addViolation(instant, "%s was sent the withdrawal of %s %s after the grace period of %s ended", session, destination.Prefix, delay, latest.session)
+	c.raiseMeasurement(ExpiryWithdrawalTime, delay.Seconds())
+	if delay > withdrawalLimit+c.record.ClockUncertainty {
+		c.p2.addViolation(instant, "%s was sent the withdrawal of %s %s after the grace period of %s ended", session, destination.Prefix, delay, latest.session)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // carry revisions, which fix the order of the commits. Linearizability therefore
 // needs no search: that order must agree with the values and with real time.
 type configHistory struct {
-	violations  *tally
+	violations  *verdictCounter
 	uncertainty record.Time
 	// acknowledged holds the acknowledged operations. The Start of a commit is
 	// that of its request's first attempt that may have taken effect.
@@ -24,29 +24,29 @@ type configHistory struct {
 	isRewritten map[string]bool
 }
 
-func (j *judge) checkConfigHistories() {
+func (c *checker) checkConfigHistories() {
 	operations := map[string][]record.ConfigOperation{}
 	counters := map[record.Outcome]string{
 		record.Acknowledged: AcknowledgedCommitCount, record.Refused: RefusedCommitCount, record.Unknown: UnknownCommitCount,
 	}
-	for _, operation := range j.record.ConfigOperations {
+	for _, operation := range c.record.ConfigOperations {
 		operations[operation.Router] = append(operations[operation.Router], operation)
 		if operation.RequestID != "" {
-			j.addMeasurement(counters[operation.Outcome], 1)
+			c.addMeasurement(counters[operation.Outcome], 1)
 		}
 	}
 	for name, routerOperations := range operations {
-		history := newConfigHistory(routerOperations, &j.p4)
-		history.uncertainty = minTime.Add(j.record.ClockUncertainty)
+		history := newConfigHistory(routerOperations, &c.p4)
+		history.uncertainty = minTime.Add(c.record.ClockUncertainty)
 		history.checkValues()
 		history.checkOrder()
-		for _, fault := range j.getRouter(name).faults {
+		for _, fault := range c.getRouter(name).faults {
 			history.checkFault(fault)
 		}
 	}
 }
 
-func newConfigHistory(operations []record.ConfigOperation, violations *tally) *configHistory {
+func newConfigHistory(operations []record.ConfigOperation, violations *verdictCounter) *configHistory {
 	history := &configHistory{violations: violations, writableFrom: map[string]record.Time{}, isRewritten: map[string]bool{}}
 	requestStarts, writers := map[string]record.Time{}, map[string]string{}
 	for _, operation := range sortByTime(operations, func(operation record.ConfigOperation) record.Time { return operation.Start }) {

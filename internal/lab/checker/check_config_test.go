@@ -46,7 +46,7 @@ func drawHistory(random *rand.Rand) (operations []record.ConfigOperation) {
 }
 
 func countViolations(operations []record.ConfigOperation, faults ...record.Fault) int {
-	history := newConfigHistory(operations, &tally{})
+	history := newConfigHistory(operations, &verdictCounter{})
 	history.checkValues()
 	history.checkOrder()
 	for _, fault := range faults {

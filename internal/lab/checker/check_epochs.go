@@ -7,18 +7,18 @@ import (
 
 // visitCardStatuses calls visit with each status of a card and its predecessor,
 // which for the first is the zero status.
-func (j *judge) visitCardStatuses(visit func(router *routerHistory, previous, current *record.CardStatus)) {
+func (c *checker) visitCardStatuses(visit func(router *routerHistory, previous, current *record.CardStatus)) {
 	type cardKey struct {
 		router string
 		slot   int
 	}
 	latest := map[cardKey]record.CardStatus{}
-	for _, current := range sortByTime(j.record.CardStatuses, func(status record.CardStatus) record.Time { return status.Start }) {
+	for _, current := range sortByTime(c.record.CardStatuses, func(status record.CardStatus) record.Time { return status.Start }) {
 		key := cardKey{current.Router, current.Slot}
 		previous := latest[key]
 		// Concurrent requests can have been answered in either order.
 		if current.Start >= previous.End {
-			visit(j.getRouter(current.Router), &previous, &current)
+			visit(c.getRouter(current.Router), &previous, &current)
 			latest[key] = current
 		}
 	}
@@ -26,20 +26,20 @@ func (j *judge) visitCardStatuses(visit func(router *routerHistory, previous, cu
 
 // checkEpochs requires that no card applies a FIB batch of an epoch below one
 // that it has granted or applied.
-func (j *judge) checkEpochs() {
-	j.visitCardStatuses(func(router *routerHistory, previous, current *record.CardStatus) {
-		j.raiseMeasurement(RejectedMessageCount, float64(current.RejectedCount))
+func (c *checker) checkEpochs() {
+	c.visitCardStatuses(func(router *routerHistory, previous, current *record.CardStatus) {
+		c.raiseMeasurement(RejectedMessageCount, float64(current.RejectedCount))
 		applied := current.Position.Epoch
 		// A card that has just started has applied nothing.
 		if applied == (fabric.Epoch{}) || current.Position == previous.Position {
 			return
 		}
 		if applied.Compare(previous.Granted) < 0 || applied.Compare(previous.Position.Epoch) < 0 {
-			j.p4.addViolation(current.End, "%s card %d applied batch %v after it had granted epoch %v and applied batch %v",
+			c.p4.addViolation(current.End, "%s card %d applied batch %v after it had granted epoch %v and applied batch %v",
 				router.Name, current.Slot, current.Position, previous.Granted, previous.Position)
 		} else if previous.Position.Epoch != applied && previous.Position.Epoch != (fabric.Epoch{}) {
-			j.addMeasurement(EpochChangeCount, 1)
-			j.p4.isExercised.Store(true)
+			c.addMeasurement(EpochChangeCount, 1)
+			c.p4.isExercised.Store(true)
 		}
 	})
 }

@@ -28,7 +28,7 @@ type failure struct {
 
 // flowCheck judges the probes of one flow.
 type flowCheck struct {
-	*judge
+	*checker
 	flow record.Flow
 	// covering lists the prefixes that contain the destination, and group is that of the longest.
 	covering []model.Destination
@@ -40,23 +40,23 @@ type flowCheck struct {
 	failurePeriods intervalSet
 }
 
-func (j *judge) checkProbes() {
+func (c *checker) checkProbes() {
 	flows, arrivals := map[record.FlowID]record.Flow{}, map[record.FlowID][]record.Arrival{}
-	for _, flow := range j.record.Flows {
+	for _, flow := range c.record.Flows {
 		if flow.SentCount > 0 {
 			flows[flow.ID] = flow
 		}
 	}
-	for _, arrival := range j.record.Arrivals {
+	for _, arrival := range c.record.Arrivals {
 		arrivals[arrival.Flow] = append(arrivals[arrival.Flow], arrival)
 	}
-	for _, stall := range j.record.Stalls {
-		j.raiseMeasurement(MaxProberStall, getMilliseconds(stall.End.Sub(stall.Start)))
+	for _, stall := range c.record.Stalls {
+		c.raiseMeasurement(MaxProberStall, getMilliseconds(stall.End.Sub(stall.Start)))
 	}
-	failures, periods := j.listFailures()
+	failures, periods := c.listFailures()
 	var checks []*flowCheck
 	for id, flow := range flows {
-		checks = append(checks, &flowCheck{judge: j, flow: flow, arrivals: arrivals[id], failures: failures, failurePeriods: periods})
+		checks = append(checks, &flowCheck{checker: c, flow: flow, arrivals: arrivals[id], failures: failures, failurePeriods: periods})
 	}
 	visitInParallel(checks, (*flowCheck).prepare)
 	// Flows to one group share its solutions while those are in the model's cache.
@@ -74,17 +74,17 @@ func (c *flowCheck) prepare() {
 	}
 }
 
-func (j *judge) listFailures() (failures []failure, periods intervalSet) {
+func (c *checker) listFailures() (failures []failure, periods intervalSet) {
 	add := func(router *routerHistory, start, end record.Time) {
 		failures = append(failures, failure{interval{start, end.Add(convergenceLimit)}, router.Router})
 		periods.add(start, end.Add(convergenceLimit))
 	}
-	for _, takeover := range j.takeovers {
-		add(j.getRouter(takeover.Router), takeover.Start, takeover.End)
+	for _, takeover := range c.takeovers {
+		add(c.getRouter(takeover.Router), takeover.Start, takeover.End)
 	}
-	for _, fault := range j.record.Faults {
+	for _, fault := range c.record.Faults {
 		if slices.Contains([]record.FaultKind{record.Takeover, record.StandbyOutage, record.Redundant}, fault.Kind) {
-			add(j.getRouter(fault.Router), fault.Start, max(fault.Start, fault.End))
+			add(c.getRouter(fault.Router), fault.Start, max(fault.Start, fault.End))
 		}
 	}
 	return failures, periods

@@ -14,73 +14,73 @@ import (
 
 // checkSessions requires a cause other than a takeover behind every dropped
 // session and every expired grace period.
-func (j *judge) checkSessions() {
-	for _, session := range j.sessions {
+func (c *checker) checkSessions() {
+	for _, session := range c.sessions {
 		if count := max(len(session.retentions[route.IPv4]), len(session.retentions[route.IPv6])); count > 0 {
-			j.addMeasurement(RetainedSessionCount, count)
-			j.p2.isExercised.Store(true)
+			c.addMeasurement(RetainedSessionCount, count)
+			c.p2.isExercised.Store(true)
 		}
 		if session.Neighbor != nil {
-			j.checkNeighborEvents(session)
+			c.checkNeighborEvents(session)
 		} else {
-			j.checkLinkFlaps(session)
+			c.checkLinkFlaps(session)
 		}
 	}
-	for _, expired := range slices.Compact(slices.Clone(j.expiries)) {
-		j.addMeasurement(ExpiryCount, 1)
-		if !j.mayExpire(expired.session, expired.deadline) {
-			j.p2.addViolation(expired.deadline, "the grace period of %s ended before End-of-RIB, although every neighbor cooperated", expired.session)
+	for _, expired := range slices.Compact(slices.Clone(c.expiries)) {
+		c.addMeasurement(ExpiryCount, 1)
+		if !c.mayExpire(expired.session, expired.deadline) {
+			c.p2.addViolation(expired.deadline, "the grace period of %s ended before End-of-RIB, although every neighbor cooperated", expired.session)
 		}
 	}
 }
 
-func (j *judge) checkNeighborEvents(session *sessionHistory) {
+func (c *checker) checkNeighborEvents(session *sessionHistory) {
 	unreadPeriods := session.findBehaviorPeriods(func(behavior workload.Behavior) bool { return behavior.StopReading })
-	// isExcused holds from a loss that the lab caused until the next session is complete.
-	isCapable, isExcused := false, false
+	// isExcluded holds from a loss that the lab caused until the next session is complete.
+	isCapable, isExcluded := false, false
 	for _, event := range session.events {
 		isDisrupted := session.disruptions.includes(event.Time)
 		switch event.Kind {
 		case emulator.OpenSent:
 			isCapable = event.Open.GracefulRestart
 		case emulator.ConnectionLost:
-			isExcused = isDisrupted || !isCapable || event.Reason == emulator.ReasonOwnRestart || event.Reason == emulator.ReasonOwnReset
+			isExcluded = isDisrupted || !isCapable || event.Reason == emulator.ReasonOwnRestart || event.Reason == emulator.ReasonOwnReset
 			isSilent := event.Reason == emulator.ReasonClosed || event.Reason == emulator.ReasonReplaced
 			isTakeover := session.router.hasLostProcessorAt(event.Time) || unreadPeriods.intersects(interval{event.Time.Add(-convergenceLimit), event.Time})
-			if !isExcused && (!isSilent || !isTakeover) {
-				j.p2.addViolation(event.Time, "%s lost its connection (%s) without a fault that explains it", session, event.Reason)
+			if !isExcluded && (!isSilent || !isTakeover) {
+				c.p2.addViolation(event.Time, "%s lost its connection (%s) without a fault that explains it", session, event.Reason)
 			}
 		case emulator.SessionDown, emulator.RoutesSwept:
-			if !isExcused && !isDisrupted {
-				j.checkDeletion(session, event)
+			if !isExcluded && !isDisrupted {
+				c.checkDeletion(session, event)
 			}
 		}
 	}
 }
 
 // checkDeletion judges the end of a session, or of all its stale routes, at an emulated neighbor.
-func (j *judge) checkDeletion(session *sessionHistory, event record.SessionEvent) {
+func (c *checker) checkDeletion(session *sessionHistory, event record.SessionEvent) {
 	switch {
 	case event.Reason == emulator.ReasonEndOfRIB: // checkRouteEvents judges each route.
-	case event.Reason == emulator.ReasonDeadline && j.mayExpire(session, event.Time):
+	case event.Reason == emulator.ReasonDeadline && c.mayExpire(session, event.Time):
 	case event.Reason == emulator.ReasonSecondLoss: // RFC 4724 requires it, and P5 allows it.
 	case event.Reason == emulator.ReasonNoForwarding && session.routes[event.Family].possiblyDown.includes(event.Time):
 	case event.Kind == emulator.SessionDown:
-		j.addMeasurement(SessionDropCount, 1)
-		j.p2.addViolation(event.Time, "%s dropped the session (%s)", session, event.Reason)
+		c.addMeasurement(SessionDropCount, 1)
+		c.p2.addViolation(event.Time, "%s dropped the session (%s)", session, event.Reason)
 	case event.Count > 0:
-		j.addMeasurement(WithdrawnRouteCount, event.Count)
-		j.p2.addViolation(event.Time, "%s deleted %d %s routes (%s)", session, event.Count, event.Family, event.Reason)
+		c.addMeasurement(WithdrawnRouteCount, event.Count)
+		c.p2.addViolation(event.Time, "%s deleted %d %s routes (%s)", session, event.Count, event.Family, event.Reason)
 	}
 }
 
 // mayExpire reports whether the lab kept a restart that concerns session from
 // finishing before deadline. Routers wait for each other's End-of-RIB, so the
 // cause may be at any router that was restarting.
-func (j *judge) mayExpire(session *sessionHistory, deadline record.Time) bool {
-	period := interval{deadline.Add(-j.getGracePeriod() - convergenceLimit), deadline}
+func (c *checker) mayExpire(session *sessionHistory, deadline record.Time) bool {
+	period := interval{deadline.Add(-c.getGracePeriod() - convergenceLimit), deadline}
 	restartCount := 0
-	for _, router := range j.routers {
+	for _, router := range c.routers {
 		isInvolved := router == session.router
 		for _, restart := range router.restarts {
 			if !period.intersects(interval{restart.Start, max(restart.settledAt, restart.End)}) {
@@ -117,7 +117,7 @@ func (s *sessionHistory) delaysRestart(period interval) bool {
 }
 
 // checkLinkFlaps uses the flap counter of a session between routers, which no emulated neighbor sees.
-func (j *judge) checkLinkFlaps(session *sessionHistory) {
+func (c *checker) checkLinkFlaps(session *sessionHistory) {
 	var previous *record.Status
 	for index := range session.router.statuses {
 		status := &session.router.statuses[index]
@@ -127,8 +127,8 @@ func (j *judge) checkLinkFlaps(session *sessionHistory) {
 		if previous != nil && status.FlapCounts[session.Port] > previous.FlapCounts[session.Port] {
 			period := interval{previous.LastTime, status.Time}.widen(detectionTime)
 			if !session.routes[route.IPv4].possiblyDown.intersects(period) {
-				j.addMeasurement(SessionDropCount, 1)
-				j.p2.addViolation(status.Time, "%s dropped the session", session)
+				c.addMeasurement(SessionDropCount, 1)
+				c.p2.addViolation(status.Time, "%s dropped the session", session)
 			}
 		}
 		previous = status
@@ -136,12 +136,12 @@ func (j *judge) checkLinkFlaps(session *sessionHistory) {
 }
 
 // listRefusals returns each distinct refusal of graceful restart after the first fault.
-func (j *judge) listRefusals() []string {
+func (c *checker) listRefusals() []string {
 	refusals, firstFault := map[string]bool{}, maxTime
-	for _, fault := range j.record.Faults {
+	for _, fault := range c.record.Faults {
 		firstFault = min(firstFault, fault.Start)
 	}
-	for _, router := range j.routers {
+	for _, router := range c.routers {
 		var initial map[string]string
 		for _, status := range router.statuses {
 			if status.Time < firstFault && !status.Unreachable {
@@ -154,6 +154,6 @@ func (j *judge) listRefusals() []string {
 			}
 		}
 	}
-	j.addMeasurement(RefusalCount, len(refusals))
+	c.addMeasurement(RefusalCount, len(refusals))
 	return slices.Sorted(maps.Keys(refusals))
 }

@@ -18,7 +18,7 @@ const sampleChunkSize = 32
 
 // dumpCheck compares one dump with the oracle.
 type dumpCheck struct {
-	*judge
+	*checker
 	dump   *record.Dump
 	router *routerHistory
 	view   *view
@@ -28,52 +28,52 @@ type dumpCheck struct {
 	neighbors [route.FamilyCount][]*record.NeighborTable
 	// recovery is the router's last restart, if the dump must reflect its end.
 	recovery interval
-	// comparedCount and excusedCount count FIB entries.
-	comparedCount, excusedCount atomic.Int64
+	// comparedCount and excludedCount count FIB entries.
+	comparedCount, excludedCount atomic.Int64
 }
 
 // dumpCounts are the measurements of one unit of work.
 type dumpCounts struct {
-	comparedEntryCount, excusedEntryCount, recoveredChangeCount, comparedRouteCount int
+	comparedEntryCount, excludedEntryCount, recoveredChangeCount, comparedRouteCount int
 }
 
-func (j *judge) checkDumps() {
-	dumps := sortByTime(j.record.Dumps, func(dump record.Dump) record.Time { return dump.Start })
+func (c *checker) checkDumps() {
+	dumps := sortByTime(c.record.Dumps, func(dump record.Dump) record.Time { return dump.Start })
 	// A round is a series of dumps of different routers with the same sample. Its
 	// routers share each solution while that is in the model's cache.
 	round := map[*routerHistory]*dumpCheck{}
 	for index := range dumps {
-		check := j.newDumpCheck(&dumps[index])
+		check := c.newDumpCheck(&dumps[index])
 		if round[check.router] != nil || index > 0 && dumps[index].Offset != dumps[index-1].Offset {
-			j.checkRound(round)
+			c.checkRound(round)
 			clear(round)
 		}
 		round[check.router] = check
 	}
-	j.checkRound(round)
+	c.checkRound(round)
 }
 
 // checkConvergenceTime bounds the time at which the router reported its cards as
 // converged. The lab waits for that report, so a dump alone could come too late.
-func (j *judge) checkConvergenceTime(restart restart, convergedAt record.Time) {
+func (c *checker) checkConvergenceTime(restart restart, convergedAt record.Time) {
 	if restart.Kind == record.ControlOutage && restart.End > restart.settledAt {
 		return // The router starts cold.
 	}
 	delay := convergedAt.Sub(restart.settledAt)
-	j.raiseMeasurement(ConvergenceTime, delay.Seconds())
+	c.raiseMeasurement(ConvergenceTime, delay.Seconds())
 	if delay > convergenceLimit {
-		j.p3.addViolation(convergedAt, "%s converged %s after the last End-of-RIB", restart.Router, delay)
+		c.p3.addViolation(convergedAt, "%s converged %s after the last End-of-RIB", restart.Router, delay)
 	}
 }
 
-func (j *judge) newDumpCheck(dump *record.Dump) *dumpCheck {
-	check := &dumpCheck{judge: j, dump: dump, router: j.getRouter(dump.Router), view: j.newView(j.getDumpWindow(dump))}
+func (c *checker) newDumpCheck(dump *record.Dump) *dumpCheck {
+	check := &dumpCheck{checker: c, dump: dump, router: c.getRouter(dump.Router), view: c.newView(c.getDumpWindow(dump))}
 	for slot, outages := range check.router.cardOutages {
 		index := slices.IndexFunc(dump.Cards, func(card record.CardTable) bool { return card.Slot == slot })
 		switch {
 		case outages.intersects(check.view.window):
 		case index < 0:
-			j.p3.addViolation(dump.Start, "%s card %d gave no table", dump.Router, slot)
+			c.p3.addViolation(dump.Start, "%s card %d gave no table", dump.Router, slot)
 		default:
 			check.cards = append(check.cards, &dump.Cards[index])
 		}
@@ -90,7 +90,7 @@ func (j *judge) newDumpCheck(dump *record.Dump) *dumpCheck {
 // markExercised requires for P3 that most entries were compared.
 func (c *dumpCheck) markExercised() {
 	settled := interval{minTime, c.view.window.start}
-	if first, found := c.deferrals.find(settled); found && settled.contains(first) && c.comparedCount.Load() > c.excusedCount.Load() {
+	if first, found := c.deferrals.find(settled); found && settled.contains(first) && c.comparedCount.Load() > c.excludedCount.Load() {
 		c.p3.isExercised.Store(true)
 	}
 	for _, expired := range c.expiries {
@@ -100,19 +100,19 @@ func (c *dumpCheck) markExercised() {
 	}
 }
 
-func (j *judge) checkRound(round map[*routerHistory]*dumpCheck) {
+func (c *checker) checkRound(round map[*routerHistory]*dumpCheck) {
 	checks := slices.Collect(maps.Values(round))
 	if len(checks) == 0 {
 		return
 	}
 	offset, stride := checks[0].dump.Offset, checks[0].dump.Stride
-	prefixCount, chunkWidth := uint32(j.record.Universe.Len()), sampleChunkSize*stride
+	prefixCount, chunkWidth := uint32(c.record.Universe.Len()), sampleChunkSize*stride
 	runInParallel(int(prefixCount/chunkWidth+1), func(chunk int) {
 		first := uint32(chunk) * chunkWidth
 		for _, check := range checks {
 			var counts dumpCounts
 			for index := first + offset; index < min(first+chunkWidth, prefixCount); index += stride {
-				if destination := j.network.GetDestination(index); !check.checkPrefix(destination, &counts) {
+				if destination := c.network.GetDestination(index); !check.checkPrefix(destination, &counts) {
 					check.checkLoop(round, destination)
 				}
 			}
@@ -128,11 +128,11 @@ func (j *judge) checkRound(round map[*routerHistory]*dumpCheck) {
 
 func (c *dumpCheck) addCounts(counts dumpCounts) {
 	c.addMeasurement(ComparedEntryCount, counts.comparedEntryCount)
-	c.addMeasurement(ExcusedEntryCount, counts.excusedEntryCount)
+	c.addMeasurement(ExcludedEntryCount, counts.excludedEntryCount)
 	c.addMeasurement(RecoveredChangeCount, counts.recoveredChangeCount)
 	c.addMeasurement(ComparedRouteCount, counts.comparedRouteCount)
 	c.comparedCount.Add(int64(counts.comparedEntryCount))
-	c.excusedCount.Add(int64(counts.excusedEntryCount))
+	c.excludedCount.Add(int64(counts.excludedEntryCount))
 }
 
 // checkForeignPrefixes checks the prefixes outside the workload that a table has or a config names.
@@ -164,7 +164,7 @@ func (c *dumpCheck) checkPrefix(destination model.Destination, counts *dumpCount
 		}
 	}
 	if expected == nil {
-		counts.excusedEntryCount += len(c.cards)
+		counts.excludedEntryCount += len(c.cards)
 		return isCorrect
 	}
 	counts.comparedEntryCount += len(c.cards)

@@ -6,7 +6,7 @@
 // and package model into the one route that a router must hold during an
 // observation, or into "excused" if more than one is legal. Each check then
 // compares one kind of observation with the oracle or the timeline, and adds to
-// the tally of a verdict.
+// the verdictCounter of a verdict.
 //
 // docs/checker.md states the rules.
 package checker
@@ -30,12 +30,12 @@ const (
 	convergenceLimit = 5 * time.Second
 )
 
-// judge holds the state of one call of Check.
-type judge struct {
+// checker holds the state of one call of Check.
+type checker struct {
 	*oracle
 	takeovers []Takeover
-	// One tally for each verdict.
-	p1, p2, p3, p4, p5, bfd, forwarding, advertisements tally
+	// One verdictCounter for each verdict.
+	p1, p2, p3, p4, p5, bfd, forwarding, advertisements verdictCounter
 
 	// The diagnosis. stalledBFDCount counts the false BFD failures that followed a long stall.
 	delays          delayIndex
@@ -52,56 +52,56 @@ func Check(saved *record.Record) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check record %q: %w", saved.Name, err)
 	}
-	j := &judge{oracle: expected, delays: newDelayIndex(saved), measurements: map[string]float64{}}
+	c := &checker{oracle: expected, delays: newDelayIndex(saved), measurements: map[string]float64{}}
 	for _, measurement := range saved.Measurements {
-		j.raiseMeasurement(measurement.Name, measurement.Value)
+		c.raiseMeasurement(measurement.Name, measurement.Value)
 	}
-	j.measureMachineDelays()
-	j.describeTakeovers()
-	j.checkDumps()
-	j.checkSessions()
-	j.checkRouteEvents()
-	j.checkProbes()
-	j.checkBFD()
-	j.checkEpochs()
-	j.checkConfigHistories()
-	refusals := j.listRefusals()
+	c.measureMachineDelays()
+	c.describeTakeovers()
+	c.checkDumps()
+	c.checkSessions()
+	c.checkRouteEvents()
+	c.checkProbes()
+	c.checkBFD()
+	c.checkEpochs()
+	c.checkConfigHistories()
+	refusals := c.listRefusals()
 	return &Result{
-		Verdicts: j.getVerdicts(), Measurements: j.measurements, Takeovers: j.takeovers, Refusals: refusals, Warnings: j.listWarnings(),
-		Diagnosis: append(j.gaps.describe(j.timeline), j.describeBFDFailures()...),
+		Verdicts: c.getVerdicts(), Measurements: c.measurements, Takeovers: c.takeovers, Refusals: refusals, Warnings: c.listWarnings(),
+		Diagnosis: append(c.gaps.describe(c.timeline), c.describeBFDFailures()...),
 	}, nil
 }
 
-func (j *judge) listWarnings() (warnings []string) {
+func (c *checker) listWarnings() (warnings []string) {
 	var lastProbeAt record.Time
-	for _, flow := range j.record.Flows {
+	for _, flow := range c.record.Flows {
 		lastProbeAt = max(lastProbeAt, flow.End)
 	}
-	for machine := range j.record.Topology.File.GetMachineCount() {
-		if !slices.Contains(j.record.Machines, machine) {
+	for machine := range c.record.Topology.File.GetMachineCount() {
+		if !slices.Contains(c.record.Machines, machine) {
 			warnings = append(warnings, fmt.Sprintf("machine %d has no record, so routes through its routers and prefixes that churn can change are excused", machine))
-		} else if end, isKnown := j.record.ArrivalEnds[machine]; isKnown && lastProbeAt.Sub(end) > convergenceLimit {
+		} else if end, isKnown := c.record.ArrivalEnds[machine]; isKnown && lastProbeAt.Sub(end) > convergenceLimit {
 			warnings = append(warnings, fmt.Sprintf("machine %d saved %.0f s before the last probe, so later probes to it are not judged", machine, lastProbeAt.Sub(end).Seconds()))
 		}
 	}
-	if j.measurements[record.DroppedRouteEventCount] > 0 {
+	if c.measurements[record.DroppedRouteEventCount] > 0 {
 		warnings = append(warnings, "emulated neighbors received more withdrawals than they can log")
 	}
 	return warnings
 }
 
 // raiseMeasurement sets a measurement to the maximum of its values.
-func (j *judge) raiseMeasurement(name string, value float64) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	j.measurements[name] = max(j.measurements[name], value)
+func (c *checker) raiseMeasurement(name string, value float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.measurements[name] = max(c.measurements[name], value)
 }
 
 // addMeasurement sets a measurement to the sum of its values.
-func (j *judge) addMeasurement(name string, count int) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	j.measurements[name] += float64(count)
+func (c *checker) addMeasurement(name string, count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.measurements[name] += float64(count)
 }
 
 func getMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }

@@ -16,7 +16,7 @@ const maxDiagnosisCount = 5
 
 // formatTime gives the time since the start of the record, and the time of day for searching logs.
 func (t *timeline) formatTime(instant record.Time) string {
-	return fmt.Sprintf("%.3f s (%s)", instant.Sub(t.record.Start).Seconds(), instant.Standard().UTC().Format("15:04:05.000Z"))
+	return fmt.Sprintf("%.3f s (%s)", instant.Sub(t.record.Start).Seconds(), instant.ToTime().UTC().Format("15:04:05.000Z"))
 }
 
 // gapDiagnosis collects the gaps that violate P1. It is safe for concurrent use.

@@ -29,11 +29,11 @@ func newDelayIndex(saved *record.Record) delayIndex {
 	return index
 }
 
-func (j *judge) measureMachineDelays() {
+func (c *checker) measureMachineDelays() {
 	names := map[record.DelayKind]string{record.CPUStall: MaxMachineStall, record.LinkStall: MaxLinkStall}
-	for _, delay := range j.record.MachineDelays {
+	for _, delay := range c.record.MachineDelays {
 		if name, found := names[delay.Kind]; found {
-			j.raiseMeasurement(name, getMilliseconds(delay.End.Sub(delay.Start)))
+			c.raiseMeasurement(name, getMilliseconds(delay.End.Sub(delay.Start)))
 		}
 	}
 }
@@ -75,8 +75,8 @@ type delayQuery struct {
 	routers []*topology.Router
 }
 
-func (j *judge) newDelayQuery(period interval, routers ...*topology.Router) delayQuery {
-	return delayQuery{j.delays, period.widen(j.record.ClockUncertainty), routers}
+func (c *checker) newDelayQuery(period interval, routers ...*topology.Router) delayQuery {
+	return delayQuery{c.delays, period.widen(c.record.ClockUncertainty), routers}
 }
 
 func listMachines(routers []*topology.Router) (machines []int) {

@@ -42,24 +42,24 @@ type Resend struct {
 	RetainedCount, SweptCount int
 }
 
-func (j *judge) describeTakeovers() {
-	for _, router := range j.routers {
+func (c *checker) describeTakeovers() {
+	for _, router := range c.routers {
 		for _, restart := range router.restarts {
-			takeover := j.describeTakeover(router, restart)
+			takeover := c.describeTakeover(router, restart)
 			if takeover.Complete {
-				j.raiseMeasurement(RecoveryTime, takeover.RecoverySeconds)
+				c.raiseMeasurement(RecoveryTime, takeover.RecoverySeconds)
 			}
-			j.takeovers = append(j.takeovers, takeover)
+			c.takeovers = append(c.takeovers, takeover)
 		}
 	}
-	j.takeovers = sortByTime(j.takeovers, func(takeover Takeover) record.Time { return takeover.Start })
+	c.takeovers = sortByTime(c.takeovers, func(takeover Takeover) record.Time { return takeover.Start })
 }
 
-func (j *judge) describeTakeover(router *routerHistory, restart restart) Takeover {
-	deadline := min(restart.lostAt.Add(j.getGracePeriod()), j.record.End)
+func (c *checker) describeTakeover(router *routerHistory, restart restart) Takeover {
+	deadline := min(restart.lostAt.Add(c.getGracePeriod()), c.record.End)
 	takeover := Takeover{Router: router.Name, Description: restart.Description, Start: restart.Start, End: restart.Start}
 	for _, session := range router.sessions {
-		resend := j.describeResend(session, restart.Start, deadline)
+		resend := c.describeResend(session, restart.Start, deadline)
 		completedAt := max(resend.Imported, resend.Exported)
 		if !session.disruptions.intersects(interval{restart.Start, min(completedAt, deadline)}) {
 			takeover.End = max(takeover.End, completedAt)
@@ -81,7 +81,7 @@ func (j *judge) describeTakeover(router *routerHistory, restart restart) Takeove
 			takeover.Steps = append(takeover.Steps, step)
 			if step.Name == api.EventFIBConverged {
 				takeover.End = max(takeover.End, step.Time)
-				j.checkConvergenceTime(restart, step.Time)
+				c.checkConvergenceTime(restart, step.Time)
 			}
 		}
 	}
@@ -91,10 +91,10 @@ func (j *judge) describeTakeover(router *routerHistory, restart restart) Takeove
 }
 
 // describeResend gives maxTime for an event that never happened.
-func (j *judge) describeResend(session *sessionHistory, start, deadline record.Time) Resend {
+func (c *checker) describeResend(session *sessionHistory, start, deadline record.Time) Resend {
 	resend := Resend{Port: session.Port, Established: session.findEventTime(emulator.SessionEstablished, start)}
 	if session.Reverse != nil {
-		resend.Imported, resend.Exported = j.findResendTimes(session, start)
+		resend.Imported, resend.Exported = c.findResendTimes(session, start)
 		return resend
 	}
 	resend.Imported = session.findCompletion(emulator.EndOfRIBSent, resend.Established)
@@ -129,11 +129,11 @@ func (s *sessionHistory) findCompletion(kind emulator.EventKind, start record.Ti
 }
 
 // addTakeoverGap attributes a gap that lies in period to each takeover in progress.
-func (j *judge) addTakeoverGap(period interval, gap Gap) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	for index := range j.takeovers {
-		takeover := &j.takeovers[index]
+func (c *checker) addTakeoverGap(period interval, gap Gap) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.takeovers {
+		takeover := &c.takeovers[index]
 		if !period.intersects(interval{takeover.Start, takeover.End.Add(convergenceLimit)}) {
 			continue
 		}

@@ -26,7 +26,7 @@ const (
 	SessionDropCount        = "session_drop_count"
 	WithdrawnRouteCount     = "withdrawn_route_count"
 	ComparedEntryCount      = "compared_entry_count"
-	ExcusedEntryCount       = "excused_entry_count"
+	ExcludedEntryCount      = "excused_entry_count"
 	RecoveredChangeCount    = "recovered_change_count"
 	FIBMismatchCount        = "fib_mismatch_count"
 	EpochChangeCount        = "epoch_change_count"
@@ -58,8 +58,8 @@ const (
 
 const maxEvidenceCount = 8
 
-// tally accumulates one verdict. It is safe for concurrent use.
-type tally struct {
+// verdictCounter accumulates one verdict. It is safe for concurrent use.
+type verdictCounter struct {
 	isExercised atomic.Bool
 
 	mutex          sync.Mutex
@@ -72,7 +72,7 @@ type violation struct {
 	description string
 }
 
-func (t *tally) addViolation(instant record.Time, format string, arguments ...any) {
+func (t *verdictCounter) addViolation(instant record.Time, format string, arguments ...any) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.violationCount++
@@ -83,53 +83,53 @@ func (t *tally) addViolation(instant record.Time, format string, arguments ...an
 	}
 }
 
-func (j *judge) getVerdicts() []Verdict {
+func (c *checker) getVerdicts() []Verdict {
 	return []Verdict{
-		j.newVerdict(&j.p1, "P1", "Unchanged destinations lose traffic for at most 50 ms",
-			j.summarize("longest probe gap %.1f ms, %.0f of %.0f probes lost, %.0f flows through a failed processor's router",
+		c.newVerdict(&c.p1, "P1", "Unchanged destinations lose traffic for at most 50 ms",
+			c.summarize("longest probe gap %.1f ms, %.0f of %.0f probes lost, %.0f flows through a failed processor's router",
 				MaxProbeGap, LostProbeCount, JudgedProbeCount, CrossingFlowCount)),
-		j.newVerdict(&j.p2, "P2", "Neighbors keep sessions and routes for the grace period, and withdraw within 2 s after it",
-			j.summarize("%.0f sessions retained, %.0f dropped, %.0f routes withdrawn", RetainedSessionCount, SessionDropCount, WithdrawnRouteCount)+
-				j.summarizeNonzero("; expired routes withdrawn within %.2f s", ExpiryWithdrawalTime)),
-		j.newVerdict(&j.p3, "P3", "Every card matches a cold start within 5 s after End-of-RIB",
-			j.summarize("%.0f of %.0f FIB entries differ from a cold start (%.0f prefixes changed during recovery)",
+		c.newVerdict(&c.p2, "P2", "Neighbors keep sessions and routes for the grace period, and withdraw within 2 s after it",
+			c.summarize("%.0f sessions retained, %.0f dropped, %.0f routes withdrawn", RetainedSessionCount, SessionDropCount, WithdrawnRouteCount)+
+				c.summarizeNonzero("; expired routes withdrawn within %.2f s", ExpiryWithdrawalTime)),
+		c.newVerdict(&c.p3, "P3", "Every card matches a cold start within 5 s after End-of-RIB",
+			c.summarize("%.0f of %.0f FIB entries differ from a cold start (%.0f prefixes changed during recovery)",
 				FIBMismatchCount, ComparedEntryCount, RecoveredChangeCount)+
-				j.summarizeNonzero("; converged %.2f s after End-of-RIB", ConvergenceTime)),
-		j.newVerdict(&j.p4, "P4", "Cards follow one epoch, and acknowledged config survives",
-			j.summarize("%.0f epoch changes on cards; commits: %.0f acknowledged, %.0f refused, %.0f unknown",
+				c.summarizeNonzero("; converged %.2f s after End-of-RIB", ConvergenceTime)),
+		c.newVerdict(&c.p4, "P4", "Cards follow one epoch, and acknowledged config survives",
+			c.summarize("%.0f epoch changes on cards; commits: %.0f acknowledged, %.0f refused, %.0f unknown",
 				EpochChangeCount, AcknowledgedCommitCount, RefusedCommitCount, UnknownCommitCount)),
-		j.newVerdict(&j.p5, "P5", "No stale route outlives the grace period",
-			j.summarize("%.0f routes kept past %.0f expired grace periods, %.0f refused restarts", OverdueRouteCount, ExpiryCount, RefusalCount)),
-		j.newVerdict(&j.bfd, "BFD", "BFD fails only when forwarding does",
-			j.summarize("%.0f false failures", BFDDownCount)+
-				j.summarizeNonzero(", %.0f failures caused by a stall of the lab", LabBFDDownCount)+
-				j.summarizeNonzero(", cuts detected within %.0f ms", LinkCutDetectionTime)+
-				j.summarizeNonzero(", traffic rerouted within %.0f ms", RerouteTime)),
-		j.newVerdict(&j.forwarding, "Forwarding", "Probes follow the model's path during the whole run",
-			j.summarize("%.0f of %.0f probes lost, %.0f loops", TotalLostProbeCount, TotalJudgedProbeCount, LoopCount)),
-		j.newVerdict(&j.advertisements, "Advertisements", "Neighbors are sent the model's routes, and no UPDATE without a change",
-			j.summarize("%.0f of %.0f routes differ, %.0f UPDATEs without a change", WrongRouteCount, ComparedRouteCount, SpuriousUpdateCount)),
+		c.newVerdict(&c.p5, "P5", "No stale route outlives the grace period",
+			c.summarize("%.0f routes kept past %.0f expired grace periods, %.0f refused restarts", OverdueRouteCount, ExpiryCount, RefusalCount)),
+		c.newVerdict(&c.bfd, "BFD", "BFD fails only when forwarding does",
+			c.summarize("%.0f false failures", BFDDownCount)+
+				c.summarizeNonzero(", %.0f failures caused by a stall of the lab", LabBFDDownCount)+
+				c.summarizeNonzero(", cuts detected within %.0f ms", LinkCutDetectionTime)+
+				c.summarizeNonzero(", traffic rerouted within %.0f ms", RerouteTime)),
+		c.newVerdict(&c.forwarding, "Forwarding", "Probes follow the model's path during the whole run",
+			c.summarize("%.0f of %.0f probes lost, %.0f loops", TotalLostProbeCount, TotalJudgedProbeCount, LoopCount)),
+		c.newVerdict(&c.advertisements, "Advertisements", "Neighbors are sent the model's routes, and no UPDATE without a change",
+			c.summarize("%.0f of %.0f routes differ, %.0f UPDATEs without a change", WrongRouteCount, ComparedRouteCount, SpuriousUpdateCount)),
 	}
 }
 
 // summarize formats measurements, and sets those that are missing to 0.
-func (j *judge) summarize(format string, names ...string) string {
+func (c *checker) summarize(format string, names ...string) string {
 	var values []any
 	for _, name := range names {
-		j.addMeasurement(name, 0)
-		values = append(values, j.measurements[name])
+		c.addMeasurement(name, 0)
+		values = append(values, c.measurements[name])
 	}
 	return message.NewPrinter(language.English).Sprintf(format, values...)
 }
 
-func (j *judge) summarizeNonzero(format, name string) string {
-	if j.measurements[name] == 0 {
+func (c *checker) summarizeNonzero(format, name string) string {
+	if c.measurements[name] == 0 {
 		return ""
 	}
-	return j.summarize(format, name)
+	return c.summarize(format, name)
 }
 
-func (j *judge) newVerdict(counted *tally, name, title, summary string) Verdict {
+func (c *checker) newVerdict(counted *verdictCounter, name, title, summary string) Verdict {
 	verdict := Verdict{Name: name, Title: title, Outcome: NotExercised, Summary: summary, ViolationCount: counted.violationCount}
 	if counted.violationCount > 0 {
 		verdict.Outcome = Violated
@@ -137,7 +137,7 @@ func (j *judge) newVerdict(counted *tally, name, title, summary string) Verdict 
 		verdict.Outcome = Held
 	}
 	for _, kept := range counted.earliest {
-		verdict.Evidence = append(verdict.Evidence, fmt.Sprintf("at %s: %s", j.formatTime(kept.time), kept.description))
+		verdict.Evidence = append(verdict.Evidence, fmt.Sprintf("at %s: %s", c.formatTime(kept.time), kept.description))
 	}
 	return verdict
 }

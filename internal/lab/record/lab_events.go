@@ -44,6 +44,10 @@ type Fault struct {
 	Card        int               `json:"card,omitempty"`
 	Port        string            `json:"port,omitempty"`
 	Behavior    workload.Behavior `json:"behavior,omitzero"`
+	// NonstopRoutingReady is what the router reported directly before a Takeover.
+	NonstopRoutingReady bool `json:"nonstop_routing_ready,omitempty"`
+	// StarvesCPU marks a fault that takes CPU time from the routers of its machine until End.
+	StarvesCPU bool `json:"starves_cpu,omitempty"`
 	// Start is read just before the injection. End is read just before the
 	// repair, and is 0 for a fault that was never repaired. Takeover, Redundant,
 	// NeighborFault and BehaviorChange need no End.

@@ -77,5 +77,8 @@ func (t Time) Add(duration time.Duration) Time { return t + Time(duration.Micros
 // Sub returns t-other.
 func (t Time) Sub(other Time) time.Duration { return time.Duration(t-other) * time.Microsecond }
 
-// Standard converts t to a time.Time.
-func (t Time) Standard() time.Time { return time.UnixMicro(int64(t)) }
+// ToTime converts t to a time.Time.
+func (t Time) ToTime() time.Time { return time.UnixMicro(int64(t)) }
+
+// Standard is ToTime.
+func (t Time) Standard() time.Time { return t.ToTime() }

@@ -53,7 +53,7 @@ type timeline struct {
 func Write(path string, saved *record.Record, result *checker.Result) error {
 	content := page{
 		Result: result, Record: saved,
-		Started:  saved.Start.Standard().UTC().Format("2006-01-02 15:04:05 MST"),
+		Started:  saved.Start.ToTime().UTC().Format("2006-01-02 15:04:05 MST"),
 		Duration: saved.End.Sub(saved.Start).Round(time.Second),
 		Topology: drawTopology(saved), Faults: drawFaults(saved, result.Takeovers),
 	}
