@@ -27,10 +27,10 @@ func newMRTInfoCommand() *cobra.Command {
 		Args:  acceptArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			summary, err := mrt.ReadFile(arguments[0], func(*mrt.Entry) error { return command.Context().Err() })
-			if err != nil {
+			if err != nil && summary.RecordCount == 0 {
 				return err
 			}
-			return printResult(command, summary, printMRTSummary)
+			return cmp.Or(printResult(command, summary, printMRTSummary), err) // A damaged file shows the counts up to the damage.
 		},
 	}
 	addJSONFlag(command)

@@ -15,6 +15,9 @@ type SegmentType uint8
 const (
 	SegmentSet      SegmentType = 1
 	SegmentSequence SegmentType = 2
+
+	segmentConfederationSequence SegmentType = 3
+	segmentConfederationSet      SegmentType = 4
 )
 
 const maxSegmentLength = 255
@@ -22,7 +25,7 @@ const maxSegmentLength = 255
 // decodePath validates a four-byte AS_PATH value and stores it with the fields
 // that derive from it, in one pass.
 func (a *Attributes) decodePath(path []byte, localAS uint32) bool {
-	pathLength, hasLoop := 0, false
+	pathLength, hasLoop, hasSet := 0, false, false
 	for offset := 0; offset < len(path); {
 		if offset+2 > len(path) {
 			return false
@@ -35,7 +38,7 @@ func (a *Attributes) decodePath(path []byte, localAS uint32) bool {
 		case segmentType == SegmentSequence:
 			pathLength += count
 		case segmentType == SegmentSet:
-			pathLength++
+			pathLength, hasSet = pathLength+1, true
 		default:
 			return false
 		}
@@ -49,7 +52,7 @@ func (a *Attributes) decodePath(path []byte, localAS uint32) bool {
 			}
 		}
 	}
-	a.ASPath, a.PathLength, a.HasLoop, a.FirstAS = path, pathLength, hasLoop, 0
+	a.ASPath, a.PathLength, a.HasLoop, a.hasSet, a.FirstAS = path, pathLength, hasLoop, hasSet, 0
 	if len(path) > 0 && SegmentType(path[0]) == SegmentSequence {
 		a.FirstAS = binary.BigEndian.Uint32(path[2:])
 	}

@@ -132,6 +132,8 @@ type Attributes struct {
 	FirstAS uint32
 	// HasLoop reports that the received AS_PATH contains Parser.LocalAS.
 	HasLoop bool
+	// hasSet reports a set in the received AS_PATH or AS4_PATH.
+	hasSet bool
 
 	ASPath              []byte
 	Aggregator          []byte

@@ -3,7 +3,8 @@
 // It implements the formats of RFC 4271 with multiprotocol unicast routes (RFC
 // 4760), four-byte AS numbers (RFC 6793), route reflection (RFC 4456), route
 // refresh (RFC 2918, 7313), graceful restart (RFC 4724, 8538), extended
-// messages (RFC 8654) and the revised error handling of RFC 7606.
+// messages (RFC 8654), link-local next hops (RFC 2545), and the revised error
+// handling of RFC 7606 and 9774.
 //
 // Every Parse function takes a whole message, header included. Every Append
 // function appends to a buffer that the caller owns. UPDATE processing does not

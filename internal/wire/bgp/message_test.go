@@ -132,8 +132,8 @@ func TestRouteRefresh(t *testing.T) {
 	if decoded != refresh || !isSupported || err != nil || !bytes.Equal(refresh.Append(nil), message) {
 		t.Errorf("decoded %+v, %t, %v and encoded %x", decoded, isSupported, err, refresh.Append(nil))
 	}
-	if _, isSupported, err := ParseRouteRefresh(buildMessage(TypeRouteRefresh, "0001 03 01")); isSupported || err != nil {
-		t.Errorf("unknown subtype: got %t, %v", isSupported, err)
+	if _, isSupported, err := ParseRouteRefresh(buildMessage(TypeRouteRefresh, "0003 00 01")); isSupported || err != nil {
+		t.Errorf("unknown family: got %t, %v", isSupported, err)
 	}
 	if _, _, err := ParseRouteRefresh(buildMessage(TypeRouteRefresh, "0001")); getErrorCode(err) != InvalidRefreshLength {
 		t.Errorf("short message: got %v", err)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 )
 
 // ErrorCode holds the code of a NOTIFICATION in its high byte and the subcode
@@ -130,7 +131,19 @@ func (n *Notification) WrapInHardReset() *Notification {
 // Error implements error.
 func (n *Notification) Error() string {
 	if n.Code == HardReset && len(n.Data) >= 2 {
-		return fmt.Sprintf("NOTIFICATION %s (%s)", n.Code, ErrorCode(binary.BigEndian.Uint16(n.Data)))
+		return fmt.Sprintf("NOTIFICATION %s (%s)", n.Code, describeCause(ErrorCode(binary.BigEndian.Uint16(n.Data)), n.Data[2:]))
 	}
-	return "NOTIFICATION " + n.Code.String()
+	return "NOTIFICATION " + describeCause(n.Code, n.Data)
+}
+
+// describeCause adds the quoted Shutdown Communication (RFC 9003) to code.
+func describeCause(code ErrorCode, data []byte) string {
+	switch {
+	case code != AdministrativeShutdown && code != AdministrativeReset || len(data) == 0 || data[0] == 0:
+		return code.String()
+	case len(data) <= int(data[0]) || !utf8.Valid(data[1:1+int(data[0])]):
+		return fmt.Sprintf("%s: malformed text %.256x", code, data)
+	default:
+		return fmt.Sprintf("%s: %q", code, data[1:1+int(data[0])])
+	}
 }

@@ -80,13 +80,23 @@ func (o *Open) Append(buffer []byte) []byte {
 	return append(append(buffer, byte(len(parameters))), parameters...)
 }
 
-func (o *Open) encodeCapabilities() []byte {
-	var buffer []byte
+func encodeFamilyCapabilities(families route.FamilySet) (buffer []byte) {
 	for _, family := range route.Families {
-		if o.Families[family] {
+		if families[family] {
 			buffer = appendOption(buffer, capabilityMultiprotocol, append(appendAFI(nil, family), 0, safiUnicast))
 		}
 	}
+	return buffer
+}
+
+// NewUnsupportedFamilies returns the NOTIFICATION for an OPEN that has none of
+// families. It lists their capabilities (RFC 5492 section 5).
+func NewUnsupportedFamilies(families route.FamilySet) *Notification {
+	return NewNotification(UnsupportedCapability, encodeFamilyCapabilities(families)...)
+}
+
+func (o *Open) encodeCapabilities() []byte {
+	buffer := encodeFamilyCapabilities(o.Families)
 	if o.RouteRefresh {
 		buffer = appendOption(buffer, capabilityRouteRefresh, nil)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"net/netip"
 	"slices"
 
 	"nsfr/internal/wire/route"
@@ -22,6 +23,11 @@ func (e *AttributeError) Error() string {
 	return fmt.Sprintf("%s %s: routes treated as withdrawn", e.Type, e.Cause)
 }
 
+var (
+	errASSet      error = &AttributeError{AttributeASPath, "contains an AS_SET (RFC 9774)"}
+	errPathLength error = &AttributeError{AttributeASPath, "is too long for four-byte AS numbers"}
+)
+
 // IsTreatAsWithdraw reports whether err is an *AttributeError from a Parser.
 func IsTreatAsWithdraw(err error) bool {
 	_, isAttributeError := errors.AsType[*AttributeError](err)
@@ -37,8 +43,13 @@ type Parser struct {
 	FourByteAS bool
 	// External makes the parser discard the attributes that only iBGP carries.
 	External bool
-	// LocalAS is the AS number that sets Attributes.HasLoop. It may be 0.
+	// LocalAS is the AS number of the receiving router. It sets
+	// Attributes.HasLoop, and makes a path with a set an *AttributeError. It is 0
+	// in a tool that only inspects routes.
 	LocalAS uint32
+	// PrefersLinkLocal selects the link-local address of an IPv6 next hop that has
+	// two (RFC 2545 section 3). It suits a neighbor with a link-local address.
+	PrefersLinkLocal bool
 	// DiscardedCount counts the attributes handled by "attribute discard".
 	DiscardedCount uint64
 
@@ -91,7 +102,12 @@ func (p *Parser) parseRemaining(block []byte, hasNLRI bool, attributes *Attribut
 		return withdrawError
 	}
 	if !p.FourByteAS {
-		p.transition.merge(attributes, p.LocalAS)
+		if p.transition.merge(attributes, p.LocalAS); !fitsOneMessage(attributes) {
+			return errPathLength
+		}
+	}
+	if attributes.hasSet && p.LocalAS != 0 {
+		return errASSet
 	}
 	return checkMandatory(attributes, hasNLRI)
 }
@@ -207,7 +223,7 @@ func (p *Parser) decodeValue(attributeType AttributeType, value []byte, attribut
 	case AttributeClusterList:
 		return decodeList(&attributes.ClusterList, value, 4)
 	case AttributeMPReach:
-		return decodeReach(&attributes.Reach, value)
+		return decodeReach(&attributes.Reach, value, p.PrefersLinkLocal)
 	case AttributeMPUnreach:
 		return decodeUnreach(&attributes.Unreach, value)
 	case AttributeExtendedCommunities:
@@ -257,7 +273,7 @@ func decodeAggregator(field *[]byte, value []byte) bool {
 }
 
 // decodeReach leaves routes empty for an unsupported family.
-func decodeReach(routes *Routes, value []byte) bool {
+func decodeReach(routes *Routes, value []byte, prefersLinkLocal bool) bool {
 	if len(value) < 5 || len(value) < 5+int(value[3]) {
 		return false
 	}
@@ -271,6 +287,12 @@ func decodeReach(routes *Routes, value []byte) bool {
 		return false
 	}
 	*routes = Routes{Family: family, NextHop: value[4 : 4+addressSize], NLRI: value[5+nextHopLength:]}
+	if hasLinkLocal {
+		second := value[4+addressSize : 4+nextHopLength]
+		if netip.AddrFrom16([16]byte(second)).IsLinkLocalUnicast() && (prefersLinkLocal || [16]byte(routes.NextHop) == [16]byte{}) {
+			routes.NextHop = second
+		}
+	}
 	return true
 }
 

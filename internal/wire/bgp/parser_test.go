@@ -142,10 +142,11 @@ func TestTwoByteNeighbor(t *testing.T) {
 func TestDerivedPathFields(t *testing.T) {
 	var update Update
 	message := buildUpdate(originHex + nextHopHex + "400214 0202 00000001 00000002 0102 00000003 0000fbf4")
-	if err := (&Parser{FourByteAS: true, LocalAS: 64500}).ParseUpdate(message, &update); err != nil {
+	if err := (&Parser{FourByteAS: true}).ParseUpdate(message, &update); err != nil {
 		t.Fatal(err)
 	}
 	attributes := &update.Attributes
+	attributes.decodePath(attributes.ASPath, 64500)
 	if attributes.PathLength != 3 || attributes.FirstAS != 1 || !attributes.HasLoop {
 		t.Errorf("got PathLength %d, FirstAS %d, HasLoop %t", attributes.PathLength, attributes.FirstAS, attributes.HasLoop)
 	}

@@ -26,8 +26,15 @@ func (r RouteRefresh) Append(buffer []byte) []byte {
 	return append(appendAFI(buffer, r.Family), byte(r.Subtype), safiUnicast)
 }
 
+// IsRequest reports whether the sender asks for routes. Unless the session has
+// negotiated enhanced route refresh, Subtype is a reserved field that the receiver
+// ignores (RFC 2918 section 3).
+func (r RouteRefresh) IsRequest(isEnhanced bool) bool {
+	return !isEnhanced || r.Subtype == RefreshRequest
+}
+
 // ParseRouteRefresh decodes a ROUTE-REFRESH. isSupported is false for an
-// unknown family or subtype, and the receiver then ignores the message.
+// unknown family, and the receiver then ignores the message.
 func ParseRouteRefresh(message []byte) (refresh RouteRefresh, isSupported bool, err error) {
 	if len(message) != routeRefreshLength {
 		return RouteRefresh{}, false, NewNotification(InvalidRefreshLength, message...)
@@ -35,5 +42,5 @@ func ParseRouteRefresh(message []byte) (refresh RouteRefresh, isSupported bool, 
 	body := message[HeaderLength:]
 	refresh.Subtype = RefreshSubtype(body[2])
 	refresh.Family, isSupported = parseFamily(body, body[3])
-	return refresh, isSupported && refresh.Subtype <= RefreshEnd, nil
+	return refresh, isSupported, nil
 }

@@ -14,6 +14,7 @@ type asTransition struct {
 	// The following fields are valid if Attributes.Present lists their attribute.
 	as4Path       []byte
 	as4PathLength int
+	as4PathHasSet bool
 	as4Aggregator []byte
 }
 
@@ -43,13 +44,35 @@ func (t *asTransition) widenAggregator(value []byte) []byte {
 	return t.widenedAggregator[:]
 }
 
+// decodeAS4Path discards confederation segments (RFC 6793 section 6).
 func (t *asTransition) decodeAS4Path(value []byte) bool {
-	var decoded Attributes
-	if !decoded.decodePath(value, 0) {
-		return false
+	path, hasConfederationSet := t.as4Path[:0], false
+	for len(value) > 0 {
+		if len(value) < 2 || value[1] == 0 || len(value) < 2+4*int(value[1]) {
+			return false
+		}
+		end := 2 + 4*int(value[1])
+		switch SegmentType(value[0]) {
+		case segmentConfederationSequence:
+		case segmentConfederationSet:
+			hasConfederationSet = true
+		default:
+			path = append(path, value[:end]...)
+		}
+		value = value[end:]
 	}
-	t.as4Path, t.as4PathLength = value, decoded.PathLength
-	return true
+	var decoded Attributes
+	isValid := decoded.decodePath(path, 0)
+	t.as4Path, t.as4PathLength, t.as4PathHasSet = path, decoded.PathLength, decoded.hasSet || hasConfederationSet
+	return isValid
+}
+
+// fitsOneMessage reports whether the attributes, whose AS_PATH has doubled in
+// size, can still be encoded in an extended message.
+func fitsOneMessage(a *Attributes) bool {
+	const overhead = 192 // It exceeds all headers, fixed-size attributes and one prefix.
+	size := len(a.ASPath) + len(a.Communities) + len(a.ClusterList) + len(a.ExtendedCommunities) + len(a.LargeCommunities) + len(a.Unknown)
+	return size+overhead <= MaxExtendedMessageLength
 }
 
 // merge reconstructs AS_PATH and AGGREGATOR (RFC 6793 section 4.2.3).
@@ -67,7 +90,9 @@ func (t *asTransition) merge(attributes *Attributes, localAS uint32) {
 	if hasAS4Path && attributes.PathLength >= t.as4PathLength {
 		t.mergedPath = appendPathStart(t.mergedPath[:0], attributes.ASPath, attributes.PathLength-t.as4PathLength)
 		t.mergedPath = append(t.mergedPath, t.as4Path...)
+		hasSet := attributes.hasSet || t.as4PathHasSet
 		attributes.decodePath(t.mergedPath, localAS)
+		attributes.hasSet = hasSet
 	}
 }
 

@@ -2,6 +2,7 @@ package bgp
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/netip"
 
 	"nsfr/internal/wire/route"
@@ -12,7 +13,8 @@ const (
 	// nextHopOverhead is the size of a NEXT_HOP attribute.
 	nextHopOverhead = 3 + 4
 	// reachOverhead is the size of an IPv6 MP_REACH_NLRI without its prefixes.
-	reachOverhead = 4 + 4 + 16 + 1
+	reachOverhead   = 4 + 4 + ipv6AddressSize + 1
+	ipv6AddressSize = 16
 	// unreachOverhead is the size of an MP_UNREACH_NLRI without its prefixes.
 	unreachOverhead = 4 + 3
 )
@@ -20,8 +22,8 @@ const (
 // Routes is a run of encoded prefixes of one family.
 type Routes struct {
 	Family route.Family
-	// NextHop has 4 or 16 bytes for announced routes. An IPv6 link-local next
-	// hop is dropped.
+	// NextHop has 4 or 16 bytes for announced routes. Of two IPv6 addresses it is
+	// the link-local one if the other is "::" or Parser.PrefersLinkLocal is set.
 	NextHop []byte
 	// NLRI is not validated: see DecodePrefix.
 	NLRI []byte
@@ -60,8 +62,10 @@ func (p *Parser) ParseUpdate(message []byte, update *Update) error {
 	attributes := &update.Attributes
 	err = p.ParseAttributes(block, len(nlri) > 0, attributes)
 	if err != nil && len(nlri)+len(attributes.Reach.NLRI) == 0 && IsTreatAsWithdraw(err) {
-		// The error may hide the routes to withdraw (RFC 7606 section 5.2).
-		return NewNotification(MalformedAttributeList)
+		if !errors.Is(err, errASSet) && !errors.Is(err, errPathLength) {
+			// The error may hide the routes to withdraw (RFC 7606 section 5.2).
+			return NewNotification(MalformedAttributeList)
+		}
 	}
 	update.Withdrawn[0].NLRI, update.Withdrawn[1] = withdrawn, attributes.Unreach
 	update.Announced[0].NLRI, update.Announced[1] = nlri, attributes.Reach
@@ -125,12 +129,27 @@ func AppendUpdate(buffer, withdrawn, attributes, nlri []byte) []byte {
 }
 
 // GetAnnouncementOverhead returns the length of a message of AppendAnnouncement
-// without its attributes and prefixes.
+// without its attributes and prefixes, for a next hop of one address.
 func GetAnnouncementOverhead(family route.Family) int {
 	if family == route.IPv4 {
 		return minUpdateLength + nextHopOverhead
 	}
 	return minUpdateLength + reachOverhead
+}
+
+// GetAnnouncementOverheadFor is GetAnnouncementOverhead for a result of EncodeNextHop.
+func GetAnnouncementOverheadFor(family route.Family, nextHop []byte) int {
+	return GetAnnouncementOverhead(family) + max(0, len(nextHop)-ipv6AddressSize)
+}
+
+// EncodeNextHop returns the next hop field for a local address. An IPv6
+// link-local address belongs in the second half (RFC 2545 section 3). The first
+// half repeats it, because some routers refuse "::" there.
+func EncodeNextHop(address netip.Addr) []byte {
+	if address.Is6() && address.IsLinkLocalUnicast() {
+		return append(address.AsSlice(), address.AsSlice()...)
+	}
+	return address.AsSlice()
 }
 
 // GetNextHopOffset returns the offset of the next hop in a message of
@@ -143,11 +162,11 @@ func GetNextHopOffset(family route.Family) int {
 }
 
 // AppendAnnouncement appends one UPDATE that announces nlri. attributes is a
-// block from Attributes.Append, and nextHop has 4 or 16 bytes. The attribute
+// block from Attributes.Append, and nextHop is from EncodeNextHop. The attribute
 // with the next hop comes first (RFC 7606 section 5.1). The caller ensures that
 // the message fits.
 func AppendAnnouncement(buffer []byte, family route.Family, nextHop, attributes, nlri []byte) []byte {
-	length := GetAnnouncementOverhead(family) + len(attributes) + len(nlri)
+	length := GetAnnouncementOverheadFor(family, nextHop) + len(attributes) + len(nlri)
 	buffer = AppendHeader(buffer, TypeUpdate, length)
 	if family == route.IPv4 {
 		blockLength := nextHopOverhead + len(attributes)
@@ -155,8 +174,8 @@ func AppendAnnouncement(buffer []byte, family route.Family, nextHop, attributes,
 			FlagTransitive, byte(AttributeNextHop), 4, nextHop[0], nextHop[1], nextHop[2], nextHop[3])
 		return append(append(buffer, attributes...), nlri...)
 	}
-	buffer = appendIPv6Start(buffer, length, AttributeMPReach, reachOverhead+len(nlri))
-	buffer = append(append(append(buffer, 16), nextHop[:16]...), 0)
+	buffer = appendIPv6Start(buffer, length, AttributeMPReach, reachOverhead-ipv6AddressSize+len(nextHop)+len(nlri))
+	buffer = append(append(append(buffer, byte(len(nextHop))), nextHop...), 0)
 	return append(append(buffer, nlri...), attributes...)
 }
 
@@ -193,15 +212,15 @@ func appendIPv6Start(buffer []byte, messageLength int, attributeType AttributeTy
 // prefixes, which have the family of nextHop. It withdraws the prefixes if the
 // attributes leave no room for one (RFC 8654 section 4).
 func AppendAnnouncements(buffer []byte, nextHop netip.Addr, attributes []byte, prefixes []route.Prefix, maxLength int) []byte {
-	family := route.FamilyOf(nextHop)
-	capacity := maxLength - GetAnnouncementOverhead(family) - len(attributes)
+	family, field := route.FamilyOf(nextHop), EncodeNextHop(nextHop)
+	capacity := maxLength - GetAnnouncementOverheadFor(family, field) - len(attributes)
 	if capacity < GetPrefixSize(family.MaxLength()) {
 		return AppendWithdrawals(buffer, prefixes, maxLength)
 	}
 	nlri := make([]byte, 0, 256)
 	for len(prefixes) > 0 {
 		nlri, prefixes = appendFittingPrefixes(nlri[:0], prefixes, capacity)
-		buffer = AppendAnnouncement(buffer, family, nextHop.AsSlice(), attributes, nlri)
+		buffer = AppendAnnouncement(buffer, family, field, attributes, nlri)
 	}
 	return buffer
 }

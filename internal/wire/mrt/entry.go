@@ -51,7 +51,7 @@ type Entry struct {
 type Summary struct {
 	RecordCount int `json:"record_count"`
 	RouteCount  int `json:"route_count"`
-	// IPv4PrefixCount and IPv6PrefixCount count the runs of routes with one prefix.
+	// IPv4PrefixCount and IPv6PrefixCount count the distinct prefixes of all entries.
 	IPv4PrefixCount   int `json:"ipv4_prefix_count"`
 	IPv6PrefixCount   int `json:"ipv6_prefix_count"`
 	AnnouncementCount int `json:"announcement_count"`

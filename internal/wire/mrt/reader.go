@@ -58,6 +58,7 @@ func Read(source io.Reader, visit func(*Entry) error) (Summary, error) {
 		source:        bufio.NewReaderSize(source, readBufferSize),
 		visit:         visit,
 		summary:       Summary{Notes: map[string]int{}},
+		seenPrefixes:  map[route.Prefix]struct{}{},
 		addPathOffers: map[netip.Addr]route.FamilySet{},
 	}
 	for err == nil {
@@ -83,6 +84,7 @@ type reader struct {
 	peers            []Peer
 	// addPathOffers holds the families for which a peer's OPEN offered to send ADD-PATH.
 	addPathOffers  map[netip.Addr]route.FamilySet
+	seenPrefixes   map[route.Prefix]struct{}
 	previousPrefix route.Prefix
 
 	header      [headerSize]byte
@@ -147,9 +149,12 @@ func (r *reader) addNote(format string, arguments ...any) {
 
 // emitEntry counts r.entry and passes it to the visitor.
 func (r *reader) emitEntry(kind Kind) error {
+	if kind != StateChange {
+		r.countPrefix(r.entry.Prefix)
+	}
 	switch r.entry.Kind = kind; kind {
 	case RIBRoute:
-		r.countRoute(r.entry.Prefix)
+		r.summary.RouteCount++
 	case Announcement:
 		r.summary.AnnouncementCount++
 		if r.entry.Attributes == nil { // Treat-as-withdraw (RFC 7606).
@@ -163,14 +168,15 @@ func (r *reader) emitEntry(kind Kind) error {
 	return r.visit(&r.entry)
 }
 
-func (r *reader) countRoute(prefix route.Prefix) {
-	switch {
-	case prefix == r.previousPrefix && r.summary.RouteCount > 0:
-	case prefix.Family == route.IPv4:
-		r.summary.IPv4PrefixCount++
-	default:
-		r.summary.IPv6PrefixCount++
+func (r *reader) countPrefix(prefix route.Prefix) {
+	previousCount := len(r.seenPrefixes)
+	if prefix == r.previousPrefix && previousCount > 0 { // A RIB dump lists the routes of a prefix together.
+		return
 	}
-	r.summary.RouteCount++
-	r.previousPrefix = prefix
+	r.previousPrefix, r.seenPrefixes[prefix] = prefix, struct{}{}
+	if prefix.Family == route.IPv4 {
+		r.summary.IPv4PrefixCount += len(r.seenPrefixes) - previousCount
+	} else {
+		r.summary.IPv6PrefixCount += len(r.seenPrefixes) - previousCount
+	}
 }
