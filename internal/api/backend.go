@@ -72,6 +72,8 @@ type CardBackend interface {
 	// LookupFIB returns the longest entry that covers prefix, which is a host
 	// prefix when the client looks up an address.
 	LookupFIB(prefix netip.Prefix) (FIBEntry, bool)
+	// LookupFIBBatch returns the result of LookupFIB for each prefix, or the zero FIBEntry.
+	LookupFIBBatch(prefixes []netip.Prefix) []FIBEntry
 	// WalkFIB calls visit for each entry and stops at the first error. visit may
 	// block on a slow client, so no lock is held during the call.
 	WalkFIB(visit func(FIBEntry) error) error

@@ -17,6 +17,7 @@ func NewCardHandler(backend CardBackend) Handler {
 func (h cardHandler) addRoutes(s *server) {
 	handleQuery(s, "GET /v1/card", func(*http.Request) (CardStatus, error) { return h.backend.GetCardStatus(), nil })
 	handleQuery(s, "GET /v1/fib/{destination...}", h.lookupFIB)
+	handleCommand(s, "POST /v1/fib/lookup", h.lookupFIBBatch)
 	handleDump(s, "GET /v1/fib", contentTypeJSONLines, func(_ *http.Request, writer io.Writer) error {
 		return h.backend.WalkFIB(newFIBEncoder(writer).encode)
 	})
