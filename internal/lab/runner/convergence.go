@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	confirmationCount = 2
 	progressInterval  = 5 * time.Second
 	minimumTimeout    = 30 * time.Second
+	// maxReasonCount bounds the routers that a progress line or a timeout names.
+	maxReasonCount = 5
 	// routesPerTimeoutSecond extends the default timeout for large tables.
 	routesPerTimeoutSecond = 1_000_000
 )
@@ -93,7 +96,7 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 		}
 		state := "other machines"
 		if len(reasons) > 0 {
-			state = fmt.Sprintf("%d of %d routers, such as %v", len(reasons), len(routers), reasons[0])
+			state = fmt.Sprintf("%d of %d routers: %s", len(reasons), len(routers), strings.Join(reasons[:min(len(reasons), maxReasonCount)], "; "))
 		}
 		switch {
 		case goodCount == confirmationCount:
@@ -126,7 +129,7 @@ type observation struct {
 }
 
 // findConvergenceErrors updates observations, and returns one reason for each router that has not converged.
-func findConvergenceErrors(ctx context.Context, routers []*Router, observations []observation, required condition, skipsConverged bool) (reasons []error) {
+func findConvergenceErrors(ctx context.Context, routers []*Router, observations []observation, required condition, skipsConverged bool) (reasons []string) {
 	var group sync.WaitGroup
 	for index, router := range routers {
 		if observed := &observations[index]; observed.err != nil || !skipsConverged {
@@ -136,7 +139,7 @@ func findConvergenceErrors(ctx context.Context, routers []*Router, observations 
 	group.Wait()
 	for index, observed := range observations {
 		if observed.err != nil {
-			reasons = append(reasons, fmt.Errorf("%s: %w", routers[index].Name, observed.err))
+			reasons = append(reasons, fmt.Sprintf("%s: %v", routers[index].Name, observed.err))
 		}
 	}
 	return reasons
@@ -206,9 +209,9 @@ func (r *Router) isPortUsable(name string) bool {
 	hasPort := slices.ContainsFunc(committed.Ports, func(port config.Port) bool {
 		return port.Name == name && !port.Disabled && !r.isCardDisabled(port.Card)
 	})
-	// A session with a prefix limit may rightly be down.
+	// A session with a lowered prefix limit may rightly be down.
 	hasSession := slices.ContainsFunc(committed.Neighbors, func(neighbor config.Neighbor) bool {
-		return neighbor.Port == name && neighbor.MaximumPrefixes == 0
+		return neighbor.Port == name && neighbor.HasDefaultPrefixLimit()
 	})
 	return hasPort && hasSession && !r.hasEffect(name, record.LinkCut) && !r.IsOutOfService()
 }
