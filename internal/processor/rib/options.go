@@ -27,6 +27,9 @@ type Settings struct {
 	// ClusterID defaults to RouterID. Both are IPv4 addresses.
 	RouterID, ClusterID netip.Addr
 	AlwaysCompareMED    bool
+	// NonstopRouting sends attribute-only changes of a best path through the FIB
+	// too, and makes Export write watermarks.
+	NonstopRouting bool
 }
 
 // Options configure a new RIB.
@@ -40,6 +43,9 @@ type Options struct {
 	// Recovering starts every family in recovery mode. Nothing is selected
 	// before FinishLoading, and SelectAll ends the mode.
 	Recovering bool
+	// Standby starts the RIB in the standby role, which Promote ends. FIB is nil,
+	// selection programs nothing, and Export is not called.
+	Standby bool
 }
 
 // Port is a next hop of the FIB.
