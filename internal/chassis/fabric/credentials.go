@@ -30,7 +30,7 @@ const ServerName = "nsfr"
 
 // Credentials are the secrets that the processes and clients of a router share.
 type Credentials struct {
-	// Token authenticates the side that connects.
+	// Token authenticates API clients, and both ends of a fabric connection.
 	Token string
 	// CertificatePEM is self-signed and authenticates the side that listens.
 	CertificatePEM []byte

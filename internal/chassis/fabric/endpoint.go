@@ -129,15 +129,15 @@ func (e *Endpoint) Handle(service Service, handler Handler) {
 // Close stops accepting. Established connections stay open.
 func (e *Endpoint) Close() error { return e.listener.Close() }
 
-// Dial connects to service on member to, and returns once the hello has been
-// accepted, or fails after 5 s. ctx has no effect on the returned connection.
+// Dial connects to service on member to, and returns once that member has
+// proved that it holds the token, or fails after 5 s. ctx has no effect on the returned connection.
 func (e *Endpoint) Dial(ctx context.Context, to Member, service Service) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := e.dial(ctx, "tcp", e.GetAddress(to).String())
 	if err == nil {
 		stop := context.AfterFunc(ctx, func() { connection.Close() })
-		err = exchangeHello(connection, hello{Version: ProtocolVersion, Token: e.token, From: e.self, To: to, Service: service})
+		err = exchangeHello(connection, hello{Version: ProtocolVersion, From: e.self, To: to, Service: service}, e.token)
 		if !stop() {
 			err = ctx.Err()
 		}
@@ -167,32 +167,30 @@ func (e *Endpoint) acceptConnections() {
 // side receives and reports the reason for a refusal.
 func (e *Endpoint) serveConnection(connection net.Conn) {
 	timeout := time.AfterFunc(handshakeTimeout, func() { connection.Close() })
-	handler, from, refusal := e.readHello(connection)
-	reply := helloReply{Version: ProtocolVersion}
-	if refusal != nil {
-		reply.Error = refusal.Error()
+	handler, request, err := e.readHello(connection)
+	if err == nil {
+		err = answerHello(connection, request, e.token)
+	} else {
+		err = errors.Join(err, WriteJSONFrame(connection, frameHelloReply, helloReply{Version: ProtocolVersion, Error: err.Error()}))
 	}
-	err := WriteJSONFrame(connection, frameHelloReply, reply)
-	if !timeout.Stop() || refusal != nil || err != nil {
+	if !timeout.Stop() || err != nil {
 		connection.Close()
 		return
 	}
-	handler(connection, from)
+	handler(connection, request.From)
 }
 
-func (e *Endpoint) readHello(connection io.Reader) (Handler, Member, error) {
-	var request hello
+func (e *Endpoint) readHello(connection io.Reader) (handler Handler, request hello, err error) {
 	if err := readBoundedJSONFrame(connection, frameHello, &request, maximumHelloSize); err != nil {
-		return nil, 0, err
+		return nil, request, err
 	}
-	if err := request.validate(e.self, e.MemberCount(), e.token); err != nil {
-		return nil, 0, err
+	if err := request.validate(e.self, e.MemberCount()); err != nil {
+		return nil, request, err
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	handler := e.handlers[request.Service]
-	if handler == nil {
-		return nil, 0, fmt.Errorf("service %q is not available on %s", request.Service, e.self)
+	if handler = e.handlers[request.Service]; handler == nil {
+		return nil, request, fmt.Errorf("service %q is not available on %s", request.Service, e.self)
 	}
-	return handler, request.From, nil
+	return handler, request, nil
 }

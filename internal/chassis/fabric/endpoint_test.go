@@ -121,7 +121,7 @@ func TestVersionMismatchIsReported(t *testing.T) {
 	client, server := net.Pipe()
 	defer client.Close()
 	go endpoint.serveConnection(server)
-	err := exchangeHello(client, hello{Version: ProtocolVersion + 1, Token: endpoint.token, From: 1, Service: ServiceRelay})
+	err := exchangeHello(client, hello{Version: ProtocolVersion + 1, From: 1, Service: ServiceRelay}, endpoint.token)
 	if mismatch, matches := errors.AsType[*VersionError](err); !matches || mismatch.RemoteVersion != ProtocolVersion {
 		t.Errorf("hello of a newer version returned %v", err)
 	}
@@ -142,16 +142,59 @@ func TestDialToUnresponsiveProcessEndsWithContext(t *testing.T) {
 }
 
 func FuzzReadHello(f *testing.F) {
-	const token = "SECRET"
 	var seed bytes.Buffer
-	if err := WriteJSONFrame(&seed, frameHello, hello{Version: ProtocolVersion, Token: token, From: 3, Service: ServiceRelay}); err != nil {
+	if err := WriteJSONFrame(&seed, frameHello, hello{Version: ProtocolVersion, From: 3, Service: ServiceRelay}); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(seed.Bytes())
-	endpoint := &Endpoint{token: token, addresses: make([]netip.AddrPort, 4), handlers: map[Service]Handler{ServiceRelay: writeSenderName}}
+	endpoint := &Endpoint{addresses: make([]netip.AddrPort, 4), handlers: map[Service]Handler{ServiceRelay: writeSenderName}}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, from, err := endpoint.readHello(bytes.NewReader(data)); err == nil && (from == 0 || from > 3) {
-			t.Errorf("accepted a hello from %s", from)
+		if _, request, err := endpoint.readHello(bytes.NewReader(data)); err == nil && (request.From == 0 || request.From > 3) {
+			t.Errorf("accepted a hello from %s", request.From)
 		}
 	})
+}
+
+func TestListenerWithoutTheTokenLearnsNothingAndIsRejected(t *testing.T) {
+	chassis, credentials := newChassis(), newCredentials(t)
+	listener, err := net.Listen("tcp", GetListenAddress(chassis, 1).String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	received := make(chan []byte, 1)
+	go func() {
+		defer close(received)
+		if connection, err := listener.Accept(); err == nil && WriteJSONFrame(connection, frameHelloReply, helloReply{Version: ProtocolVersion}) == nil {
+			defer connection.Close()
+			content, _ := io.ReadAll(connection) // The content up to an error is what counts.
+			received <- content
+		}
+	}()
+	connection, err := listen(t, chassis, 0, credentials).Dial(t.Context(), 1, ServiceRelay)
+	if err == nil {
+		connection.Close()
+		t.Error("dial accepted a listener that gave no proof")
+	}
+	if content := <-received; len(content) == 0 || bytes.Contains(content, []byte(credentials.Token)) {
+		t.Errorf("the listener received %q, expected a hello without the token", content)
+	}
+}
+
+func TestDialerWithoutTheTokenReachesNoHandler(t *testing.T) {
+	endpoint := listen(t, newChassis(), 0, newCredentials(t))
+	request := hello{Version: ProtocolVersion, From: 1, Service: ServiceRelay, Nonce: "nonce"}
+	for name, getProof := range map[string]func(helloReply) []byte{
+		"another token":        func(reply helloReply) []byte { return request.computeProof("other", request.From, reply.Nonce) },
+		"the listener's proof": func(reply helloReply) []byte { return reply.Proof },
+		"an earlier proof":     func(helloReply) []byte { return request.computeProof(endpoint.token, request.From, "earlier") },
+	} {
+		client, server := net.Pipe()
+		go endpoint.serveConnection(server)
+		var reply helloReply
+		err := errors.Join(WriteJSONFrame(client, frameHello, request), ReadJSONFrame(client, frameHelloReply, &reply), WriteFrame(client, frameProof, getProof(reply)))
+		if answer, _ := io.ReadAll(client); err != nil || len(answer) > 0 {
+			t.Errorf("%s got the answer %q with error %v, expected a close", name, answer, err)
+		}
+	}
 }

@@ -1,7 +1,9 @@
 package fabric
 
 import (
-	"crypto/subtle"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +14,7 @@ import (
 const ProtocolVersion = 2
 
 const (
+	frameProof      FrameType = 0xFD
 	frameHello      FrameType = 0xFE
 	frameHelloReply FrameType = 0xFF
 	// maximumHelloSize is small because the sender has not authenticated yet.
@@ -33,8 +36,6 @@ const (
 	ServiceCardControl Service = "card-control"
 	// ServiceRelay carries the bytes of one BGP connection.
 	ServiceRelay Service = "relay"
-	// ServiceSessionLog carries the session logs of a card to a processor.
-	ServiceSessionLog Service = "session-log"
 	// ServiceReplication carries copies of the Adj-RIBs-In to the standby processor.
 	ServiceReplication Service = "replication"
 )
@@ -49,28 +50,40 @@ func (e *VersionError) Error() string {
 		e.RemoteVersion, ProtocolVersion)
 }
 
-// hello and helloReply keep their frame types and their version field in every
-// protocol version, so that a mismatch is always reported as one.
+// errWrongProof means that the other end does not hold this router's token.
+var errWrongProof = errors.New("the token does not match the credentials of this router")
+
+// The handshake is hello, helloReply and the dialer's proof. Neither end sends the
+// token. hello and helloReply keep their frame types and their version field in
+// every protocol version, so that a mismatch is always reported as one.
 type hello struct {
 	Version int     `json:"version"`
-	Token   string  `json:"token"`
 	From    Member  `json:"from"`
 	To      Member  `json:"to"`
 	Service Service `json:"service"`
+	Nonce   string  `json:"nonce"`
 }
 
 type helloReply struct {
 	Version int    `json:"version"`
 	Error   string `json:"error,omitempty"`
+	Nonce   string `json:"nonce,omitempty"`
+	Proof   []byte `json:"proof,omitempty"`
+}
+
+// computeProof covers both nonces, both members and the prover, so a proof is
+// valid for one end of one connection.
+func (h *hello) computeProof(token string, prover Member, listenerNonce string) []byte {
+	mac := hmac.New(sha256.New, []byte(token))
+	fmt.Fprintf(mac, "nsfr fabric %d %d %d %d %q %q %q", h.Version, prover, h.From, h.To, h.Service, h.Nonce, listenerNonce)
+	return mac.Sum(nil)
 }
 
 // validate checks a hello that self received in a router of memberCount processes.
-func (h *hello) validate(self Member, memberCount int, token string) error {
+func (h *hello) validate(self Member, memberCount int) error {
 	switch {
 	case h.Version != ProtocolVersion:
 		return &VersionError{RemoteVersion: h.Version}
-	case subtle.ConstantTimeCompare([]byte(h.Token), []byte(token)) != 1:
-		return errors.New("the token does not match the credentials of this router")
 	case h.To != self:
 		return fmt.Errorf("a connection for %s reached %s", h.To, self)
 	case int(h.From) >= memberCount || h.From == self:
@@ -79,20 +92,36 @@ func (h *hello) validate(self Member, memberCount int, token string) error {
 	return nil
 }
 
-// exchangeHello performs the dialing side of the handshake.
-func exchangeHello(connection io.ReadWriter, request hello) error {
+// exchangeHello performs the dialing side of the handshake, in one round trip.
+func exchangeHello(connection io.ReadWriter, request hello, token string) error {
+	request.Nonce = rand.Text()
 	if err := WriteJSONFrame(connection, frameHello, request); err != nil {
 		return err
 	}
 	var reply helloReply
-	if err := readBoundedJSONFrame(connection, frameHelloReply, &reply, maximumHelloSize); err != nil {
+	switch err := readBoundedJSONFrame(connection, frameHelloReply, &reply, maximumHelloSize); {
+	case err != nil:
+		return err
+	case reply.Version != request.Version:
+		return &VersionError{RemoteVersion: reply.Version}
+	case reply.Error != "":
+		return fmt.Errorf("refused: %s", reply.Error)
+	case !hmac.Equal(reply.Proof, request.computeProof(token, request.To, reply.Nonce)):
+		return errWrongProof
+	}
+	return WriteFrame(connection, frameProof, request.computeProof(token, request.From, reply.Nonce))
+}
+
+// answerHello performs the listening side of the handshake for a valid request.
+func answerHello(connection io.ReadWriter, request hello, token string) error {
+	nonce := rand.Text()
+	reply := helloReply{Version: ProtocolVersion, Nonce: nonce, Proof: request.computeProof(token, request.To, nonce)}
+	if err := WriteJSONFrame(connection, frameHelloReply, reply); err != nil {
 		return err
 	}
-	if reply.Version != request.Version {
-		return &VersionError{RemoteVersion: reply.Version}
+	frameType, proof, err := readBoundedFrame(connection, nil, maximumHelloSize)
+	if err == nil && (frameType != frameProof || !hmac.Equal(proof, request.computeProof(token, request.From, nonce))) {
+		return errWrongProof
 	}
-	if reply.Error != "" {
-		return fmt.Errorf("refused: %s", reply.Error)
-	}
-	return nil
+	return err
 }

@@ -1,10 +1,10 @@
 // Package fabric is the transport between the processes of one router.
 //
 // Each process owns one TCP listener, its Endpoint. A connection starts with a
-// hello that carries the protocol version, the router's token, both members
-// and the requested Service. After the hello the connection belongs to that
-// service. On a loopback fabric it is the bare *net.TCPConn with nothing
-// buffered; on any other address it is a TLS connection.
+// hello that carries the protocol version, both members and the requested
+// Service, and each end proves that it holds the router's token. Then the
+// connection belongs to that service. On a loopback fabric it is the bare
+// *net.TCPConn with nothing buffered; on any other address it is a TLS connection.
 //
 // The package also defines the values that every service shares: Member, Epoch
 // and the frame format.
