@@ -68,6 +68,10 @@ func (p *processor) ConfirmCommit(ctx context.Context, requestID string) (api.Re
 	return p.commit(ctx, configstore.Request{RequestID: requestID, ConfirmOnly: true})
 }
 
+func (p *processor) ConfirmRevision(ctx context.Context, requestID string, revision uint64) (api.Revision, error) {
+	return p.commit(ctx, configstore.Request{RequestID: requestID, ConfirmOnly: true, ExpectedRevision: revision})
+}
+
 func (p *processor) commit(ctx context.Context, request configstore.Request) (api.Revision, error) {
 	result, err := p.node.Commit(ctx, request)
 	return describeRevision(result.Entry, p.node.GetStatus()), convertError(err)

@@ -21,8 +21,9 @@ var (
 	ErrUnknownRevision = errors.New("unknown revision")
 )
 
-// Request asks for a new revision. Every new revision confirms the previous
-// one, unless it has a ConfirmTimeout of its own.
+// Request asks for a new revision. While a revision awaits confirmation, only three
+// requests create one: ConfirmOnly, the text of the rollback, and a change with a
+// ConfirmTimeout whose ExpectedRevision names the pending revision.
 type Request struct {
 	// RequestID, chosen by the client, makes a retry idempotent. It may be empty.
 	RequestID string
@@ -73,8 +74,12 @@ func (s Snapshot) Apply(request Request, now time.Time) (Snapshot, Result, error
 	case request.ConfirmOnly:
 		entry.TextHash, entry.TextSize = latest.TextHash, latest.TextSize
 		entry.Comment = cmp.Or(entry.Comment, fmt.Sprintf("confirm revision %d", latest.Revision))
-	case entry.TextHash == latest.TextHash && s.Confirmation == nil:
-		return s, Result{Entry: latest, Unchanged: true}, nil
+	case s.Confirmation != nil && request.ConfirmTimeout > 0 && request.ExpectedRevision != 0:
+	case entry.TextHash == latest.TextHash:
+		return s, Result{Entry: latest, Unchanged: true, Confirmation: s.Confirmation}, nil
+	case s.Confirmation != nil && entry.TextHash != s.Confirmation.Rollback.TextHash:
+		return s, Result{}, fmt.Errorf("%w: revision %d awaits confirmation until %s: first confirm it, or roll back to revision %d",
+			ErrConflict, latest.Revision, s.Confirmation.Deadline.Format(time.RFC3339), s.Confirmation.Rollback.Revision)
 	}
 	next := s.appendEntry(entry)
 	if request.ConfirmTimeout > 0 {
@@ -95,6 +100,12 @@ func (s Snapshot) RollBack() Snapshot {
 		Comment: fmt.Sprintf("automatic rollback to revision %d: revision %d was not confirmed", target.Revision, s.GetLatest().Revision),
 		Time:    s.Confirmation.Deadline, TextHash: target.TextHash, TextSize: target.TextSize,
 	})
+}
+
+// GetTimeUntilRollback is valid if s.Confirmation is not nil. It never exceeds the
+// requested timeout, also if the clock has stepped back since the commit.
+func (s Snapshot) GetTimeUntilRollback(now time.Time) time.Duration {
+	return min(s.Confirmation.Deadline.Sub(now), s.Confirmation.Deadline.Sub(s.GetLatest().Time))
 }
 
 func (s Snapshot) findRequest(requestID string) (Entry, bool) {

@@ -55,16 +55,33 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 func TestRollbackRestoresTheLastConfirmedRevision(t *testing.T) {
 	initial := NewInitialSnapshot([]byte("confirmed"))
 	snapshot, _ := applyRequest(t, initial, Request{Text: []byte("one"), ConfirmTimeout: time.Minute})
-	snapshot, _ = applyRequest(t, snapshot, Request{Text: []byte("two"), ConfirmTimeout: time.Hour})
+	snapshot, _ = applyRequest(t, snapshot, Request{Text: []byte("two"), ConfirmTimeout: time.Hour, ExpectedRevision: 2})
 	rollback := snapshot.RollBack()
 	latest := rollback.GetLatest()
 	if latest.Revision != 4 || latest.TextHash != initial.GetLatest().TextHash || !latest.Time.Equal(testTime.Add(time.Hour)) || rollback.Confirmation != nil {
 		t.Errorf("rollback is %+v with confirmation %v", latest, rollback.Confirmation)
 	}
-	for _, request := range []Request{{ConfirmOnly: true}, {Text: []byte("two")}} {
-		if confirmed, result := applyRequest(t, snapshot, request); confirmed.Confirmation != nil || result.TextHash != snapshot.GetLatest().TextHash {
-			t.Errorf("request %+v returned %+v", request, result)
+}
+
+func TestOnlyAnIntendedRequestCancelsTheRollback(t *testing.T) {
+	pending, _ := applyRequest(t, NewInitialSnapshot([]byte("confirmed")), Request{Text: []byte("risky"), ConfirmTimeout: time.Minute})
+	for _, request := range []Request{
+		{Text: []byte("risky")}, {Text: []byte("risky"), ExpectedRevision: 2}, {Text: []byte("risky"), ConfirmTimeout: time.Hour},
+		{Text: []byte("other")}, {Text: []byte("other"), ExpectedRevision: 2}, {Text: []byte("other"), ConfirmTimeout: time.Hour},
+		{ConfirmOnly: true, ExpectedRevision: 1},
+	} {
+		next, result, err := pending.Apply(request, testTime)
+		if next.Confirmation != pending.Confirmation || result.Unchanged == errors.Is(err, ErrConflict) {
+			t.Errorf("request %+v returned %+v with error %v, expected the same pending rollback", request, result, err)
 		}
+	}
+	for _, request := range []Request{{ConfirmOnly: true, ExpectedRevision: 2}, {Text: []byte("confirmed")}} {
+		if next, result := applyRequest(t, pending, request); next.Confirmation != nil || result.Revision != 3 {
+			t.Errorf("request %+v returned %+v, expected revision 3 without a rollback", request, result)
+		}
+	}
+	if remaining := pending.GetTimeUntilRollback(testTime.Add(-time.Hour)); remaining != time.Minute {
+		t.Errorf("after a clock step the rollback is due in %s, expected 1m", remaining)
 	}
 }
 

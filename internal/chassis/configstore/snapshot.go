@@ -66,7 +66,7 @@ type Entry struct {
 	TextSize int       `json:"text_size"`
 }
 
-// Confirmation is the rollback that follows unless a commit comes first.
+// Confirmation is the rollback that follows unless the revision is confirmed first.
 type Confirmation struct {
 	Deadline time.Time `json:"deadline"`
 	// Rollback is the last confirmed revision.

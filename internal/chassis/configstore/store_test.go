@@ -33,7 +33,7 @@ func fillStore(t testing.TB, store *Store, revisionCount int) (snapshot Snapshot
 		if revision == 1 {
 			snapshot = NewInitialSnapshot(text)
 		} else {
-			snapshot, _ = applyRequest(t, snapshot, Request{Text: text, ConfirmTimeout: time.Minute})
+			snapshot, _ = applyRequest(t, snapshot, Request{Text: text, ConfirmTimeout: time.Minute, ExpectedRevision: uint64(revision - 1)})
 		}
 		var err error
 		if id, err = store.Put(snapshot, func(Hash) ([]byte, error) { return text, nil }); err != nil {

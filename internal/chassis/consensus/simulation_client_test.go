@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -71,7 +72,14 @@ func (p *process) propose() (id consensus.SnapshotID) {
 		p.ReportViolation("%s serves revision %d without holding it", p.member, committed.Revision)
 		return id
 	}
-	next, result, err := current.Apply(p.operation.request, p.GetWallTime())
+	// A pending revision is followed by its confirmation or by another pending one.
+	request := p.operation.request
+	request.ExpectedRevision, request.ConfirmOnly = committed.Revision, current.Confirmation != nil && request.ConfirmTimeout == 0
+	next, result, err := current.Apply(request, p.GetWallTime())
+	if errors.Is(err, configstore.ErrConflict) { // The first attempt was a confirmation.
+		request.ConfirmOnly = true
+		next, result, err = current.Apply(request, p.GetWallTime())
+	}
 	switch {
 	case err != nil:
 	case current.Confirmation != nil && current.Confirmation.Deadline.Before(p.GetWallTime()):
