@@ -3,6 +3,7 @@ package processor
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/configstore"
@@ -45,12 +46,20 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 		Ready:               status.StandbyReady,
 		Reason:              status.StandbyReason,
 		CheckpointLag:       status.CheckpointLag,
+		NonstopRouting:      status.Protection.Enabled,
+		NonstopRoutingReady: status.NonstopRoutingReady && status.Role == "active",
+	}
+	if err := status.Protection.Check(); err != nil && result.Ready {
+		result.Ready, result.Reason = false, err.Error()
+	}
+	for _, session := range status.Protection.Unprotected {
+		result.UnprotectedSessions = append(result.UnprotectedSessions, api.UnprotectedSession(session))
 	}
 	for slot, card := range status.Members[fabric.ProcessorCount:] {
 		result.Cards = append(result.Cards, api.CardState{Slot: slot, Reachable: card.Reachable})
 	}
 	for _, switchover := range status.Switchovers {
-		result.Switchovers = append(result.Switchovers, api.Switchover{Time: switchover.Time, Epoch: switchover.Epoch, Cause: switchover.Cause})
+		result.Switchovers = append(result.Switchovers, describeSwitchover(switchover))
 	}
 	active := p.active.Load()
 	if active == nil {
@@ -65,6 +74,24 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 		result.Ready, result.Reason = false, "recovery from the previous switchover is in progress"
 	}
 	return result, nil
+}
+
+func describeSwitchover(record redundancy.Switchover) api.Switchover {
+	switchover := api.Switchover{
+		Time: record.Time, Epoch: record.Epoch, Cause: record.Cause,
+		ContinuedSessions: slices.Clone(record.Sessions.Continued),
+		RestartedSessions: slices.Clone(record.Sessions.Restarted),
+		ResetSessions:     slices.Clone(record.Sessions.Reset),
+	}
+	if record.RecoveryDuration > 0 {
+		switchover.DurationSeconds = (record.Vacancy + record.RecoveryDuration).Seconds()
+	}
+	return switchover
+}
+
+func (p *processor) ForceSwitchover(ctx context.Context) error {
+	_, err := p.node.Switchover(ctx, true)
+	return convertError(err)
 }
 
 func (p *processor) Switchover(ctx context.Context) error {

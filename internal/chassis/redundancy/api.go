@@ -91,6 +91,11 @@ type Switchover struct {
 	Time  time.Time    `json:"time"`
 	// Cause says how the previous epoch ended: a consensus.Cause as text.
 	Cause string `json:"cause"`
+	// Vacancy is the time from the last message of the previous active processor to
+	// Time. It is 0 at the start of the router.
+	Vacancy time.Duration `json:"vacancy_nanoseconds,omitempty"`
+	// RecoveryDuration runs from Time to the call of Node.RecordRecoveryEnd.
+	RecoveryDuration time.Duration `json:"recovery_nanoseconds,omitempty"`
 	// Sessions is empty until the winner has called Node.RecordSessions.
 	Sessions TakeoverSessions `json:"sessions,omitzero"`
 	// ResignationReason is set if the winner has ended Epoch with Node.Resign.

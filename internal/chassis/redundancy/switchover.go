@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
@@ -65,6 +66,13 @@ func (n *Node) Resign(epoch fabric.Epoch, reason error) {
 func (n *Node) RecordSessions(epoch fabric.Epoch, sessions TakeoverSessions) {
 	n.update(func() {
 		n.amendSwitchover(epoch, func(record *Switchover) { record.Sessions = sessions })
+	})
+}
+
+// RecordRecoveryEnd records that the recovery at the start of epoch has just ended.
+func (n *Node) RecordRecoveryEnd(epoch fabric.Epoch) {
+	n.update(func() {
+		n.amendSwitchover(epoch, func(record *Switchover) { record.RecoveryDuration = time.Since(record.Time) })
 	})
 }
 

@@ -5,6 +5,7 @@ package failpoint
 import (
 	"os"
 	"syscall"
+	"time"
 )
 
 // Available reports whether this binary contains failpoints.
@@ -28,5 +29,12 @@ func CrashIfEnabled(name string) {
 	if os.Remove(GetPath(directory, name)) == nil {
 		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // A process may always signal itself.
 		select {}
+	}
+}
+
+// BlockWhileEnabled returns once the failpoint's file does not exist.
+func BlockWhileEnabled(name string) {
+	for IsEnabled(name) {
+		time.Sleep(10 * time.Millisecond)
 	}
 }

@@ -13,3 +13,6 @@ func IsEnabled(string) bool { return false }
 
 // CrashIfEnabled has no effect in a release build.
 func CrashIfEnabled(string) {}
+
+// BlockWhileEnabled has no effect in a release build.
+func BlockWhileEnabled(string) {}

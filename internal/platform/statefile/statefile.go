@@ -69,7 +69,7 @@ func Decode(data []byte) ([]byte, error) {
 
 // Write replaces the file at path durably, and creates its directory if needed.
 func Write(path string, content []byte) error {
-	if err := checkDiskFull(path); err != nil {
+	if err := applyDiskFailpoints(path); err != nil {
 		return err
 	}
 	directory := filepath.Dir(path)
@@ -87,7 +87,7 @@ func Write(path string, content []byte) error {
 // block and changes no directory, so it succeeds on a full disk and does not
 // wait for the file system's journal. It is not atomic.
 func Overwrite(path string, offset int64, content []byte) error {
-	if err := checkDiskFull(path); err != nil {
+	if err := applyDiskFailpoints(path); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DSYNC, 0)
@@ -98,7 +98,8 @@ func Overwrite(path string, offset int64, content []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-func checkDiskFull(path string) error {
+func applyDiskFailpoints(path string) error {
+	failpoint.BlockWhileEnabled("disk-hung")
 	if failpoint.IsEnabled("disk-full") {
 		return &fs.PathError{Op: "write", Path: path, Err: syscall.ENOSPC}
 	}
