@@ -55,6 +55,7 @@ type Index struct {
 	idLimit    atomic.Uint32
 	count      atomic.Int64
 	hasRetired atomic.Bool
+	pinCount   atomic.Int32
 
 	// insertion is held shared while slots are claimed, and exclusively to copy the table.
 	insertion sync.RWMutex
