@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -23,8 +24,9 @@ func (c *checker) checkSessions() {
 		if session.Neighbor != nil {
 			c.checkNeighborEvents(session)
 		} else {
-			c.checkLinkFlaps(session)
+			c.checkLinkCounters(session)
 		}
+		c.checkContinuedConnections(session)
 	}
 	for _, expired := range slices.Compact(slices.Clone(c.expiries)) {
 		c.addMeasurement(ExpiryCount, 1)
@@ -35,7 +37,7 @@ func (c *checker) checkSessions() {
 }
 
 func (c *checker) checkNeighborEvents(session *sessionHistory) {
-	unreadPeriods := session.findBehaviorPeriods(func(behavior workload.Behavior) bool { return behavior.StopReading })
+	unreadPeriods := session.findUnreadPeriods()
 	// isExcluded holds from a loss that the lab caused until the next session is complete.
 	isCapable, isExcluded := false, false
 	for _, event := range session.events {
@@ -44,16 +46,39 @@ func (c *checker) checkNeighborEvents(session *sessionHistory) {
 		case emulator.OpenSent:
 			isCapable = event.Open.GracefulRestart
 		case emulator.ConnectionLost:
-			isExcluded = isDisrupted || !isCapable || event.Reason == emulator.ReasonOwnRestart || event.Reason == emulator.ReasonOwnReset
+			isExcluded = isDisrupted || event.Reason == emulator.ReasonOwnRestart || event.Reason == emulator.ReasonOwnReset
 			isSilent := event.Reason == emulator.ReasonClosed || event.Reason == emulator.ReasonReplaced
 			isTakeover := session.router.hasLostProcessorAt(event.Time) || unreadPeriods.intersects(interval{event.Time.Add(-convergenceLimit), event.Time})
-			if !isExcluded && (!isSilent || !isTakeover) {
+			switch {
+			case isExcluded:
+			case c.hadToContinue(session, session.findConnectionStart(event.Time), newInstant(event.Time)):
+				c.p2.addViolation(event.Time, "%s lost its connection (%s), although the router was ready for nonstop routing", session, event.Reason)
+			case isTakeover && !isCapable:
+				isExcluded = true
+			case !isTakeover || !isSilent:
 				c.p2.addViolation(event.Time, "%s lost its connection (%s) without a fault that explains it", session, event.Reason)
 			}
 		case emulator.SessionDown, emulator.RoutesSwept:
 			if !isExcluded && !isDisrupted {
 				c.checkDeletion(session, event)
 			}
+		}
+	}
+}
+
+// checkContinuedConnections requires a processor behind every connection that stays
+// open. Otherwise the neighbor's grace period would start too late, or never.
+func (c *checker) checkContinuedConnections(session *sessionHistory) {
+	for _, restart := range session.router.restarts {
+		if c.findContinuity(session, restart) == continued {
+			c.p2.isExercised.Store(true)
+		}
+		outage := interval{restart.Start, restart.Start.Add(detectionTime + withdrawalLimit)}
+		if restart.Kind != record.ControlOutage || cmp.Or(restart.End, c.record.End) < outage.end || session.findConnectionStart(outage.end) > outage.start {
+			continue
+		}
+		if !session.disruptions.intersects(outage) && !session.findUnreadPeriods().intersects(outage) {
+			c.p2.addViolation(outage.end, "%s still has its connection %s after the loss of both processors", session, outage.end.Sub(outage.start))
 		}
 	}
 }
@@ -116,22 +141,31 @@ func (s *sessionHistory) delaysRestart(period interval) bool {
 	}).intersects(period)
 }
 
-// checkLinkFlaps uses the flap counter of a session between routers, which no emulated neighbor sees.
-func (c *checker) checkLinkFlaps(session *sessionHistory) {
+// checkLinkCounters uses the counters of a session between routers, which no emulated neighbor sees.
+func (c *checker) checkLinkCounters(session *sessionHistory) {
 	var previous *record.Status
 	for index := range session.router.statuses {
 		status := &session.router.statuses[index]
 		if status.Unreachable {
 			continue
 		}
-		if previous != nil && status.FlapCounts[session.Port] > previous.FlapCounts[session.Port] {
-			period := interval{previous.LastTime, status.Time}.widen(detectionTime)
-			if !session.routes[route.IPv4].possiblyDown.intersects(period) {
-				c.addMeasurement(SessionDropCount, 1)
-				c.p2.addViolation(status.Time, "%s dropped the session", session)
-			}
+		if previous != nil && session.countConnectionLosses(status) > session.countConnectionLosses(previous) {
+			c.checkLinkLoss(session, previous, status)
 		}
 		previous = status
+	}
+}
+
+// checkLinkLoss judges the loss of a connection between two successive statuses.
+func (c *checker) checkLinkLoss(session *sessionHistory, previous, current *record.Status) {
+	period := interval{previous.LastTime, current.Time}
+	switch {
+	case session.routes[route.IPv4].possiblyDown.intersects(period.widen(detectionTime)):
+	case current.FlapCounts[session.Port] > previous.FlapCounts[session.Port]:
+		c.addMeasurement(SessionDropCount, 1)
+		c.p2.addViolation(current.Time, "%s dropped the session", session)
+	case !slices.Contains(previous.PendingPorts, session.Port) && c.hadToContinue(session, minTime, period.widen(timerTolerance)):
+		c.p2.addViolation(current.Time, "%s lost its connection, although the failed router was ready for nonstop routing", session)
 	}
 }
 

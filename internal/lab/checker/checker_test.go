@@ -60,10 +60,7 @@ var takeoverCases = []violationCase{
 	{"F bit clear", "P2", func(f *fixture) {
 		f.addEvent(0, 102, record.SessionEvent{Kind: emulator.RoutesSwept, Reason: emulator.ReasonNoForwarding, Count: 5})
 	}},
-	{"unexplained reset", "P2", func(f *fixture) {
-		f.addEvent(0, 200, record.SessionEvent{Kind: emulator.ConnectionLost, Reason: emulator.ReasonClosed})
-		f.addSession(0, 201)
-	}},
+	{"unexplained reset", "P2", func(f *fixture) { f.addReconnection(0, 200) }},
 
 	{"one card lacks a route", "P3", func(f *fixture) { f.addDump(101).Cards[5].Differences[f.findPrefix()] = 0 }},
 	{"card without a table", "P3", func(f *fixture) { dump := f.addDump(110); dump.Cards = dump.Cards[1:] }},

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"nsfr/internal/api"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/lab/checker/model"
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/record"
@@ -58,6 +60,27 @@ func (f *fixture) addTakeover(absent ...int) {
 			f.addSession(neighbor, 102)
 		}
 	}
+}
+
+// addContinuation kills the processor of a router that is ready for nonstop routing
+// at 100 s. The successor wins its epoch 10 ms later, and closes no connection.
+func (f *fixture) addContinuation() {
+	f.Faults = append(f.Faults, record.Fault{Kind: record.Takeover, Router: "edge", Start: getTime(100), NonstopRoutingReady: true})
+	f.addEpochChange("edge", 100.01)
+}
+
+// addEpochChange adds the statuses of a router with nonstop routing whose second epoch starts at second.
+func (f *fixture) addEpochChange(router string, second float64) {
+	f.Statuses = append(f.Statuses,
+		record.Status{Router: router, Time: getTime(2), LastTime: getTime(99.9), NonstopRouting: true, Epoch: fabric.Epoch{Counter: 1}},
+		record.Status{Router: router, Time: getTime(second + 0.2), LastTime: f.End, NonstopRouting: true, Epoch: fabric.Epoch{Counter: 2}})
+	f.RecoverySteps = append(f.RecoverySteps, record.RecoveryStep{Router: router, Name: api.EventEpochWon, Time: getTime(second)})
+}
+
+// addReconnection closes a connection at second, and completes the next one 2 s later.
+func (f *fixture) addReconnection(neighbor int, second float64) {
+	f.addEvent(neighbor, second, record.SessionEvent{Kind: emulator.ConnectionLost, Reason: emulator.ReasonClosed})
+	f.addSession(neighbor, second+2)
 }
 
 // addExpiry is a takeover after which peer-0 never reconnects.
@@ -133,13 +156,17 @@ func (f *fixture) addFlow(gapStart float64, lostCount uint32) (secondRun *record
 	return &f.Arrivals[1]
 }
 
-// listVerdicts returns the names of the verdicts with outcome.
-func (f *fixture) listVerdicts(outcome Outcome) (names []string) {
+func (f *fixture) getResult() *Result {
 	result, err := Check(f.Record)
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	for _, verdict := range result.Verdicts {
+	return result
+}
+
+// listVerdicts returns the names of the verdicts with outcome.
+func (f *fixture) listVerdicts(outcome Outcome) (names []string) {
+	for _, verdict := range f.getResult().Verdicts {
 		if verdict.Outcome == outcome {
 			names = append(names, verdict.Name)
 			f.t.Log(verdict.Name, verdict.Summary, verdict.Evidence)

@@ -19,11 +19,15 @@ type Takeover struct {
 	// End is the end of recovery or, if it did not complete, of the grace period.
 	Start record.Time `json:"start"`
 	End   record.Time `json:"end"`
-	// Complete is set if every working session exchanged End-of-RIB within the grace period.
+	// Complete is set if every working session continued, or exchanged End-of-RIB within the grace period.
 	Complete        bool    `json:"complete"`
 	RecoverySeconds float64 `json:"recovery_seconds"`
 	MaxProbeGapMs   float64 `json:"max_probe_gap_ms"`
 	LostProbeCount  int     `json:"lost_probe_count"`
+	// These count the sessions that kept and that lost their connection. A session
+	// that had none, or that another fault reset, is in neither.
+	ContinuedSessionCount   int `json:"continued_session_count"`
+	ReconnectedSessionCount int `json:"reconnected_session_count"`
 
 	Resends []Resend              `json:"-"`
 	Steps   []record.RecoveryStep `json:"-"`
@@ -31,7 +35,7 @@ type Takeover struct {
 	Gaps []Gap `json:"-"`
 }
 
-// Resend is the course of one session through a takeover. A time is 0 if its
+// Resend is the course of a session that did not continue through a takeover. A time is 0 if its
 // event did not happen within the grace period, or was not observed.
 type Resend struct {
 	Port        string
@@ -49,6 +53,8 @@ func (c *checker) describeTakeovers() {
 			if takeover.Complete {
 				c.raiseMeasurement(RecoveryTime, takeover.RecoverySeconds)
 			}
+			c.addMeasurement(ContinuedSessionCount, takeover.ContinuedSessionCount)
+			c.addMeasurement(ReconnectedSessionCount, takeover.ReconnectedSessionCount)
 			c.takeovers = append(c.takeovers, takeover)
 		}
 	}
@@ -57,8 +63,15 @@ func (c *checker) describeTakeovers() {
 
 func (c *checker) describeTakeover(router *routerHistory, restart restart) Takeover {
 	deadline := min(restart.lostAt.Add(c.getGracePeriod()), c.record.End)
-	takeover := Takeover{Router: router.Name, Description: restart.Description, Start: restart.Start, End: restart.Start}
+	takeover := Takeover{Router: router.Name, Description: restart.Description, Start: restart.Start, End: restart.detectedAt}
 	for _, session := range router.sessions {
+		switch c.findContinuity(session, restart) {
+		case continued:
+			takeover.ContinuedSessionCount++
+			continue
+		case reconnected:
+			takeover.ReconnectedSessionCount++
+		}
 		resend := c.describeResend(session, restart.Start, deadline)
 		completedAt := max(resend.Imported, resend.Exported)
 		if !session.disruptions.intersects(interval{restart.Start, min(completedAt, deadline)}) {

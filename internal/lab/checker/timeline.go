@@ -18,11 +18,13 @@ const (
 	// detectionTime bounds how long a router takes to notice a silent process: the
 	// heartbeat timeout of 1 s and a margin.
 	detectionTime = 1500 * time.Millisecond
+	// connectionHoldTime is how long a card under nonstop routing keeps its
+	// connections without a processor.
+	connectionHoldTime = time.Second
 	// timerTolerance covers the difference between the times at which two
 	// processes see one connection close, and the delay of a fault's injection.
-	timerTolerance = 250 * time.Millisecond
-	// maxSelectionMargin is how long before its deadline a restarter stops waiting for markers.
-	maxSelectionMargin = 10 * time.Second
+	timerTolerance  = 250 * time.Millisecond
+	maxStallTimeout = 10 * time.Second
 )
 
 // timeline says what the network should contain at each time. It is derived from
@@ -43,6 +45,8 @@ type timeline struct {
 	convergences intervalSet
 	// stalls and overflows are those of the probe processes, by machine.
 	stalls, overflows []intervalSet
+	// starvations are, by machine, the periods in which a fault takes CPU time from the routers.
+	starvations []intervalSet
 }
 
 type routerHistory struct {
@@ -62,9 +66,11 @@ type routerHistory struct {
 // restart is a Takeover or a ControlOutage.
 type restart struct {
 	record.Fault
-	// lostAt is when the router's connections closed.
-	lostAt record.Time
-	// settledAt is when the last owed marker was sent, or the grace period ended.
+	// detectedAt is the latest time at which the router can have detected the
+	// failure, and lostAt the latest at which the grace period can have started.
+	detectedAt, lostAt record.Time
+	// settledAt is when the last pending marker was sent or the grace period
+	// ended. If every connection continued, it equals detectedAt.
 	settledAt record.Time
 }
 
@@ -112,7 +118,7 @@ func newTimeline(saved *record.Record) (*timeline, error) {
 	machineCount := saved.Topology.File.GetMachineCount()
 	t := &timeline{
 		record: saved, network: model.NewNetwork(saved.Topology, saved.Universe),
-		stalls: make([]intervalSet, machineCount), overflows: make([]intervalSet, machineCount),
+		stalls: make([]intervalSet, machineCount), overflows: make([]intervalSet, machineCount), starvations: make([]intervalSet, machineCount),
 	}
 	for _, router := range saved.Topology.Routers {
 		t.routers = append(t.routers, &routerHistory{Router: router, cardOutages: make([]intervalSet, router.Config.Chassis.CardCount)})
@@ -198,13 +204,17 @@ func (t *timeline) distributeEvents() {
 	}
 }
 
-// findLossTime returns when the cards closed the connections after a fault at start.
-func (r *routerHistory) findLossTime(start record.Time) record.Time {
-	lostAt := start.Add(detectionTime)
-	for _, session := range r.sessions {
-		lostAt = min(lostAt, session.findEventTime(emulator.ConnectionLost, start))
+// newRestart times the detection of a fault of the active processor.
+func (r *routerHistory) newRestart(fault record.Fault) restart {
+	created := restart{Fault: fault, lostAt: fault.Start.Add(detectionTime)}
+	if fault.Kind == record.ControlOutage && r.hasNonstopRoutingAt(fault.Start) {
+		created.lostAt = created.lostAt.Add(connectionHoldTime)
 	}
-	return lostAt
+	for _, session := range r.sessions {
+		created.lostAt = min(created.lostAt, session.findEventTime(emulator.ConnectionLost, fault.Start))
+	}
+	created.detectedAt = min(created.lostAt, r.findNewEpoch(fault.Start))
+	return created
 }
 
 // findRestart returns the first restart that began within window, or nil.
@@ -219,17 +229,24 @@ func (r *routerHistory) findRestart(window interval) *restart {
 
 // hasLostProcessorAt reports whether a fault of the active processor explains a connection loss at instant.
 func (r *routerHistory) hasLostProcessorAt(instant record.Time) bool {
-	return slices.ContainsFunc(r.faults, func(fault record.Fault) bool {
-		isRecent := fault.Start <= instant && instant.Sub(fault.Start) <= convergenceLimit
-		return isRecent && (fault.Kind == record.Takeover || fault.Kind == record.ControlOutage)
-	})
+	return len(r.listProcessorFaults(interval{instant.Add(-convergenceLimit), instant})) > 0
+}
+
+// listProcessorFaults returns the faults of the active processor that began within window.
+func (r *routerHistory) listProcessorFaults(window interval) (faults []record.Fault) {
+	for _, fault := range r.faults {
+		if (fault.Kind == record.Takeover || fault.Kind == record.ControlOutage) && window.contains(newInstant(fault.Start)) {
+			faults = append(faults, fault)
+		}
+	}
+	return faults
 }
 
 // addRouterDeferrals lets changes wait for the end of each recovery of a router.
 func (t *timeline) addRouterDeferrals(router *routerHistory) {
 	for index := range router.restarts {
 		restart := &router.restarts[index]
-		restart.settledAt = restart.Start
+		restart.settledAt = restart.detectedAt
 		for _, session := range router.sessions {
 			for _, retentions := range session.retentions {
 				if retention, found := retentions.find(interval{restart.Start, restart.lostAt.Add(timerTolerance)}); found {
@@ -258,11 +275,22 @@ func (t *timeline) addRouterDeferrals(router *routerHistory) {
 // the routes of a session that it lost at lostAt.
 func (t *timeline) getSelectionMargin(router *routerHistory, lostAt, deadline record.Time) time.Duration {
 	restart := router.findRestart(interval{lostAt.Add(-convergenceLimit), deadline})
-	if restart == nil || restart.Kind == record.ControlOutage && cmp.Or(restart.End, maxTime) > deadline {
+	if restart == nil {
 		return timerTolerance
 	}
-	return min(maxSelectionMargin, t.getGracePeriod()/4) + timerTolerance
+	margin := timerTolerance
+	if router.hasNonstopRoutingAt(restart.Start) { // The cards start the grace period before they close a connection.
+		margin += min(connectionHoldTime, max(lostAt.Sub(restart.Start), 0))
+	}
+	if restart.Kind == record.ControlOutage && cmp.Or(restart.End, maxTime) > deadline {
+		return margin
+	}
+	return margin + t.getStallTimeout()
 }
+
+// getStallTimeout returns how long a restarter waits for a transfer that makes no
+// progress, and also how long before its deadline it stops waiting for markers.
+func (t *timeline) getStallTimeout() time.Duration { return min(maxStallTimeout, t.getGracePeriod()/4) }
 
 // getEventsFrom returns the events at or after start.
 func (s *sessionHistory) getEventsFrom(start record.Time) []record.SessionEvent {

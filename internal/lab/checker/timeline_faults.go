@@ -43,13 +43,16 @@ func resetsSession(before, after *config.Router, port string) bool {
 func (t *timeline) addFault(fault record.Fault) error {
 	router, period := t.getRouter(fault.Router), interval{fault.Start, cmp.Or(fault.End, maxTime)}
 	router.faults = append(router.faults, fault)
+	if fault.StarvesCPU {
+		t.starvations[router.Machine].add(period.start, period.end)
+	}
 	switch fault.Kind {
 	case record.Takeover, record.ControlOutage:
 		if router.keptEpoch(fault.Start) {
 			t.addInterruption(router, interval{fault.Start, t.findRestoration(max(fault.Start, fault.End))})
 			break
 		}
-		router.restarts = append(router.restarts, restart{Fault: fault, lostAt: router.findLossTime(fault.Start)})
+		router.restarts = append(router.restarts, router.newRestart(fault))
 	case record.CardOutage, record.RouterOutage, record.Degradation:
 		t.addCardOutages(router, fault, period)
 	case record.LinkCut, record.NeighborFault, record.BehaviorChange:

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"nsfr/internal/api"
-	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/lab/record"
 )
 
@@ -31,19 +30,24 @@ func (r *routerHistory) keptEpoch(start record.Time) bool {
 	statuses := r.getStatusesFrom(start)
 	for index, status := range statuses {
 		if !status.Unreachable && (status.LastTime >= start.Add(detectionTime) || index == len(statuses)-1) {
-			return r.findNewEpoch(start) > max(status.Time, start.Add(detectionTime)) && status.Epoch == r.getEpochBefore(start)
+			return r.findNewEpoch(start) > max(status.Time, start.Add(detectionTime)) && status.Epoch == r.getStatusBefore(start).Epoch
 		}
 	}
 	return false
 }
 
-func (r *routerHistory) getEpochBefore(instant record.Time) (epoch fabric.Epoch) {
-	for _, status := range r.statuses {
+// getStatusBefore returns the last answer of an active processor before instant, or the zero status.
+func (r *routerHistory) getStatusBefore(instant record.Time) record.Status {
+	for _, status := range slices.Backward(r.statuses) {
 		if status.Time < instant && !status.Unreachable {
-			epoch = status.Epoch
+			return status
 		}
 	}
-	return epoch
+	return record.Status{}
+}
+
+func (r *routerHistory) hasNonstopRoutingAt(instant record.Time) bool {
+	return r.getStatusBefore(instant).NonstopRouting
 }
 
 // findResendTimes returns when a router that restarted at start had the table of
@@ -84,6 +88,9 @@ func (t *timeline) addLinkHistory(session *sessionHistory) {
 
 	for _, end := range t.getEnds(session) {
 		for _, restart := range end.router.restarts {
+			if t.findContinuity(end, restart) == continued {
+				continue
+			}
 			importedAt, receivedAt := t.findResendTimes(end, restart.Start)
 			if end == session {
 				receivedAt = importedAt

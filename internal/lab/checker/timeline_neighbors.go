@@ -96,9 +96,14 @@ func (s *sessionHistory) addReceptionHistory(family route.Family) {
 			laggingSince, incompleteSince = maxTime, maxTime
 		}
 	}
-	for _, period := range s.findBehaviorPeriods(func(behavior workload.Behavior) bool { return behavior.StopReading }) {
+	for _, period := range s.findUnreadPeriods() {
 		s.lagging[family].add(period.start, period.end)
 	}
+}
+
+// findUnreadPeriods returns the periods in which the neighbor does not read its socket.
+func (s *sessionHistory) findUnreadPeriods() intervalSet {
+	return s.findBehaviorPeriods(func(behavior workload.Behavior) bool { return behavior.StopReading })
 }
 
 // retentionMachine applies the rules of graceful restart to the routes that a
@@ -162,7 +167,7 @@ func (m *retentionMachine) loseConnection(event record.SessionEvent) {
 		m.endRetention(event.Time)
 	case isSilent && m.session.router.hasLostProcessorAt(event.Time) && !m.session.disruptions.includes(event.Time):
 		// The cards keep forwarding on the routes of any neighbor.
-		m.startRetention(event.Time)
+		m.startRetention(m.session.router.findClosingTime(event.Time))
 	case isCapable && (isSilent || hasNotificationBit && !m.isHardReset):
 		if m.lostAt != maxTime && !hasNotificationBit { // RFC 8538 section 4.1
 			m.possiblyDownSince = min(m.possiblyDownSince, earliest)
@@ -179,9 +184,17 @@ func (m *retentionMachine) startRetention(instant record.Time) {
 		return
 	}
 	m.lostAt, m.hasReconnected, m.hasSentTable = instant, false, false
-	if restart := m.session.router.findRestart(interval{instant.Add(-detectionTime), instant}); restart != nil {
-		m.lostAt = min(instant, restart.lostAt) // A busy neighbor logs the loss late.
+}
+
+// findClosingTime returns when the router closed a connection whose loss a
+// neighbor logged at instant. A busy neighbor logs it late.
+func (r *routerHistory) findClosingTime(instant record.Time) record.Time {
+	for _, restart := range slices.Backward(r.restarts) {
+		if restart.Start <= instant && instant.Sub(restart.Start) <= detectionTime+connectionHoldTime {
+			return min(instant, restart.lostAt)
+		}
 	}
+	return instant
 }
 
 func (m *retentionMachine) completeTable(instant record.Time) {

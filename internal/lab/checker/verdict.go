@@ -23,6 +23,8 @@ const (
 	TotalLostProbeCount     = "total_lost_probe_count"
 	LoopCount               = "loop_count"
 	RetainedSessionCount    = "retained_session_count"
+	ContinuedSessionCount   = "continued_session_count"
+	ReconnectedSessionCount = "reconnected_session_count"
 	SessionDropCount        = "session_drop_count"
 	WithdrawnRouteCount     = "withdrawn_route_count"
 	ComparedEntryCount      = "compared_entry_count"
@@ -89,7 +91,8 @@ func (c *checker) getVerdicts() []Verdict {
 			c.summarize("longest probe gap %.1f ms, %.0f of %.0f probes lost, %.0f flows through a failed processor's router",
 				MaxProbeGap, LostProbeCount, JudgedProbeCount, CrossingFlowCount)),
 		c.newVerdict(&c.p2, "P2", "Neighbors keep sessions and routes for the grace period, and withdraw within 2 s after it",
-			c.summarize("%.0f sessions retained, %.0f dropped, %.0f routes withdrawn", RetainedSessionCount, SessionDropCount, WithdrawnRouteCount)+
+			c.summarize("%.0f sessions continued, %.0f reconnected, %.0f retained, %.0f dropped, %.0f routes withdrawn",
+				ContinuedSessionCount, ReconnectedSessionCount, RetainedSessionCount, SessionDropCount, WithdrawnRouteCount)+
 				c.summarizeNonzero("; expired routes withdrawn within %.2f s", ExpiryWithdrawalTime)),
 		c.newVerdict(&c.p3, "P3", "Every card matches a cold start within 5 s after End-of-RIB",
 			c.summarize("%.0f of %.0f FIB entries differ from a cold start (%.0f prefixes changed during recovery)",

@@ -22,6 +22,8 @@ type Status struct {
 	Epoch        fabric.Epoch `json:"epoch"`
 	Recovering   bool         `json:"recovering,omitempty"`
 	StandbyReady bool         `json:"standby_ready,omitempty"`
+	// NonstopRouting is the setting of that name.
+	NonstopRouting bool `json:"nonstop_routing,omitempty"`
 	// UnresolvedCount counts the FIB entries that recovery has yet to confirm,
 	// and StaleCount the routes that the router retains as a helper.
 	UnresolvedCount int `json:"unresolved_count,omitempty"`
@@ -29,8 +31,10 @@ type Status struct {
 	// PendingPorts lists the links to other routers whose session is not
 	// Established with End-of-RIB received in every family.
 	PendingPorts []string `json:"pending_ports,omitempty"`
-	// FlapCounts holds the nonzero flap counts of the links to other routers, by port.
-	FlapCounts map[string]uint64 `json:"flap_counts,omitempty"`
+	// FlapCounts and RestartCounts hold the nonzero counts of flaps and of
+	// graceful restarts of the links to other routers, by port.
+	FlapCounts    map[string]uint64 `json:"flap_counts,omitempty"`
+	RestartCounts map[string]uint64 `json:"restart_counts,omitempty"`
 	// Refusals holds the reason of each session's last refused graceful restart,
 	// by port. That of the router's own restart has the empty key.
 	Refusals map[string]string `json:"refusals,omitempty"`
@@ -71,7 +75,7 @@ type cardKey struct {
 func (r *Recorder) AddStatus(router *topology.Router, requestStart time.Time, redundancy *api.Redundancy, summary *api.BGPSummary) {
 	status := Status{Router: router.Name, Unreachable: redundancy == nil || summary == nil}
 	if !status.Unreachable {
-		status.FlapCounts, status.Refusals = map[string]uint64{}, map[string]string{}
+		status.FlapCounts, status.RestartCounts, status.Refusals = map[string]uint64{}, map[string]uint64{}, map[string]string{}
 		status.addRedundancy(redundancy)
 		for index := range summary.Neighbors {
 			neighbor := &summary.Neighbors[index]
@@ -109,7 +113,7 @@ func (r *Recorder) addRecoverySteps(router *topology.Router, timeline []api.Time
 }
 
 func (s *Status) addRedundancy(redundancy *api.Redundancy) {
-	s.Epoch, s.StandbyReady = redundancy.Epoch, redundancy.Ready
+	s.Epoch, s.StandbyReady, s.NonstopRouting = redundancy.Epoch, redundancy.Ready, redundancy.NonstopRouting
 	if recovery := redundancy.Recovery; recovery != nil {
 		s.Recovering, s.UnresolvedCount = recovery.InProgress, recovery.UnresolvedCount
 		if !recovery.Graceful && recovery.Reason != "" {
@@ -132,6 +136,9 @@ func (s *Status) addNeighbor(neighbor *api.Neighbor, isRouter bool) {
 	}
 	if isRouter && neighbor.FlapCount > 0 {
 		s.FlapCounts[neighbor.Port] = neighbor.FlapCount
+	}
+	if isRouter && neighbor.RestartCount > 0 {
+		s.RestartCounts[neighbor.Port] = neighbor.RestartCount
 	}
 }
 

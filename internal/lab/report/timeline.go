@@ -61,11 +61,13 @@ func (c *chart) addResends(resends []checker.Resend) {
 	resends = slices.SortedStableFunc(slices.Values(resends), func(left, right checker.Resend) int {
 		return cmp.Compare(cmp.Or(right.Imported, c.end), cmp.Or(left.Imported, c.end))
 	})
-	heading := "Sessions, slowest first"
+	heading := "Sessions that reconnected, slowest first"
 	if len(resends) > maxResendCount {
 		heading += fmt.Sprintf(" (%d of %d)", maxResendCount, len(resends))
 	}
-	c.addHeading(heading)
+	if len(resends) > 0 {
+		c.addHeading(heading)
+	}
 	for _, resend := range resends[:min(len(resends), maxResendCount)] {
 		top := c.addRow(resend.Port, rowHeight)
 		addPhase := func(class, name string, start, end record.Time, offset, height float64) {
