@@ -3,6 +3,7 @@ description: >-
   lacks late-0, which has come up and resends slowly. The new processor must wait for late-0 only, as
   the cards say.
 seed: 2
+nonstop_routing: false
 topology:
   grace_period: 20s
   workload: {ipv4_prefixes: 20000}

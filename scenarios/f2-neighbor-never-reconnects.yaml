@@ -2,6 +2,7 @@ description: >-
   F2: one neighbor keeps BFD up and never reconnects. Its routes stay until the grace period ends and
   no longer, and the other neighbors lose nothing else.
 seed: 10
+nonstop_routing: false
 topology:
   grace_period: 8s
   workload: {ipv4_prefixes: 20000}

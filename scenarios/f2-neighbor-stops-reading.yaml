@@ -15,7 +15,8 @@ steps:
   - {churn: 20000, target: edge}
   - {fault: behavior, target: edge/transit-0, behavior: {routes_per_second: 50000}}
   - {fault: kill, target: edge/active}
-  - {expect: neighbor.session_count == 2, target: edge/blocked, within: 3s}
+  - {expect: neighbor.session_count == 2, target: edge/blocked, within: 3s, mode: graceful-restart}
+  - {expect: neighbor.session_count == 1, target: edge/blocked, within: 3s, mode: nonstop-routing}
   - {fault: behavior, target: edge/blocked, behavior: {stop_reading: true}}
   - {expect: neighbor.synchronized == true, target: edge/transit, within: 10s}
   - {sleep: 5s}
@@ -23,7 +24,8 @@ steps:
   - {expect: usage.peak_pss_bytes <= 512MiB, throughout: 5s}
   - {fault: heal, target: edge}
   - {wait: recovered}
-  - {expect: neighbor.session_count == 2}
+  - {expect: neighbor.session_count == 2, mode: graceful-restart}
+  - {expect: neighbor.session_count == 1, mode: nonstop-routing}
 expect:
   held: [P1, P2, P3, BFD, Advertisements]
   measurements:

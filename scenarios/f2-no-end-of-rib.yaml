@@ -2,6 +2,7 @@ description: >-
   F2: one neighbor resends its table but never sends End-of-RIB. The routes that it no longer has
   expire with the grace period.
 seed: 11
+nonstop_routing: false
 topology:
   grace_period: 8s
   workload: {ipv4_prefixes: 20000}

@@ -2,6 +2,7 @@ description: >-
   F2: two neighbors need 8 s for their tables. They delay only their own prefixes, and the router goes
   on programming changes.
 seed: 8
+nonstop_routing: false
 topology:
   grace_period: 20s
   workload: {ipv4_prefixes: 20000}

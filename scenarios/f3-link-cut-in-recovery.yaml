@@ -14,10 +14,10 @@ probes: {flows: 32}
 steps:
   - {churn: 1000}
   - {fault: kill, target: edge/active}
-  - {expect: redundancy.recovery.owed.length == 1, within: 3s}
+  - {expect: redundancy.recovery.owed.length == 1, within: 3s, mode: graceful-restart}
   - {fault: cut-link, target: edge/primary}
   - {expect: bfd.state == Down, target: edge/primary, within: 1s}
-  - {expect: redundancy.recovery.owed.length == 1}
+  - {expect: redundancy.recovery.owed.length == 1, mode: graceful-restart}
   - {wait: recovered}
   - {dump: converged}
   - {fault: heal, target: edge}

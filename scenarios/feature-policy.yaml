@@ -45,9 +45,9 @@ steps:
     config:
       prefix_lists: {preferred: [128.0.0.0/2 ge 20 le 24]}
       sessions: [{ports: peer-0, export: accept}]
-  - {expect: redundancy.recovery.in_progress == true}
+  - {expect: redundancy.recovery.in_progress == true, mode: graceful-restart}
   - {wait: recovered}
-  - {expect: neighbor.session_count == 3}
+  - {expect: neighbor.session_count == 3, mode: graceful-restart}
 expect:
   held: [P1, P2, P3, BFD, Advertisements]
   measurements:

@@ -22,10 +22,10 @@ steps:
       - {fault: kill, target: edge/active}
       - {sleep: 1s}
       - {expect: neighbor.synchronized == true, target: 'edge/transit,malformed', within: 7s}
-      - {expect: redundancy.standby_synchronized == true, within: 3s}
+      - {wait: protected, timeout: 3s}
   - {expect: session.last_error ~ NOTIFICATION.3/, target: edge/unparsable, within: 5s}
   - {expect: redundancy.epoch.counter == $epoch + 2}
-  - {expect: neighbor.session_count == 3, target: 'edge/transit,malformed'}
+  - {expect: neighbor.session_count == 3, target: 'edge/transit,malformed', mode: graceful-restart}
   - {fault: heal, target: edge}
   - {wait: recovered}
 expect:

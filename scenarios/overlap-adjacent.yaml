@@ -22,7 +22,7 @@ steps:
   - {dump: converged}
   - {fault: kill, target: left/active}
   - {sleep: 500ms}
-  - {expect: redundancy.recovery.in_progress == true, target: left}
+  - {expect: redundancy.recovery.in_progress == true, target: left, mode: graceful-restart}
   - {fault: kill, target: right/active}
   - {wait: recovered}
 expect:

@@ -2,6 +2,7 @@ description: >-
   The active processor is killed every second for longer than the grace period, and its slow neighbors
   never finish. No crash extends a deadline: the unconfirmed routes expire 8 s after the first one.
 seed: 17
+nonstop_routing: false
 topology_file: topologies/partial-chain.yaml
 steps:
   - {fault: behavior, target: middle/peer, behavior: {routes_per_second: 100}}
@@ -9,7 +10,7 @@ steps:
   - parallel:
       - repeat: 11
         steps:
-          - {expect: redundancy.standby_synchronized == true, target: middle, within: 3s}
+          - {wait: protected, target: middle, timeout: 3s}
           - {fault: kill, target: middle/active}
           - {sleep: 1s}
       - steps:

@@ -9,7 +9,7 @@ steps:
     steps:
       - repeat: 6
         steps:
-          - {expect: redundancy.standby_synchronized == true, target: middle, within: 5s}
+          - {wait: protected, target: middle, timeout: 5s}
           - {fault: kill, target: middle/active, effect: takeover}
           - {fault: withdraw, target: '*', value: 100}
       - {wait: recovered}

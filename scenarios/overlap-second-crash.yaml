@@ -2,6 +2,7 @@ description: >-
   The new processor is killed in the middle of its recovery. The third epoch inherits the deadlines of
   the first crash, on the cards and at the helpers.
 seed: 16
+nonstop_routing: false
 topology:
   grace_period: 20s
   workload: {ipv4_prefixes: 10000, single_homed_fraction: 0.3}
@@ -19,7 +20,7 @@ steps:
   - {sleep: 500ms}
   - {save: card.deadlines.0.deadline, target: middle/card-0, as: card_deadline}
   - {save: session.families.0.stale_deadline, target: west/middle, as: helper_deadline}
-  - {expect: redundancy.standby_synchronized == true, target: middle, within: 3s}
+  - {wait: protected, target: middle, timeout: 3s}
   - {expect: redundancy.recovery.in_progress == true, target: middle}
   - {fault: kill, target: middle/active}
   - {sleep: 500ms}

@@ -4,6 +4,7 @@ description: >-
   one lacks the N bit. Each gets R=1 and F=1, and recovery ends within a second of the last one
   accepting.
 seed: 24
+nonstop_routing: false
 topology:
   grace_period: 20s
   workload: {ipv4_prefixes: 20000}

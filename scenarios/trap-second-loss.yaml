@@ -2,12 +2,13 @@ description: >-
   A second crash precedes End-of-RIB, and the neighbors lack the N bit. They delete the routes that
   were not refreshed, as RFC 4724 requires, and get them back. The router goes on forwarding.
 seed: 44
+nonstop_routing: false
 topology_file: topologies/partial-chain.yaml
 steps:
   - {fault: behavior, target: middle/peer, behavior: {no_notification_bit: true, routes_per_second: 2000}}
   - {fault: kill, target: middle/active}
   - {sleep: 500ms}
-  - {expect: redundancy.standby_synchronized == true, target: middle, within: 1s}
+  - {wait: protected, target: middle, timeout: 1s}
   - {fault: kill, target: middle/active}
   - {wait: recovered}
   - {expect: neighbor.swept_count > 0, target: middle/peer}

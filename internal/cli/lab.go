@@ -34,11 +34,11 @@ func newLabCommand() *cobra.Command {
 			},
 		},
 		&cobra.Command{
-			Use: runner.SpinCommand + " THREADS_PER_CPU", Hidden: true, Args: acceptArguments(1, 1),
+			Use: runner.SaturateCommand + " THREADS_PER_CPU", Hidden: true, Args: acceptArguments(1, 1),
 			RunE: func(command *cobra.Command, arguments []string) error {
 				count, err := strconv.Atoi(arguments[0])
 				if err == nil {
-					runner.Spin(command.Context(), count)
+					runner.SaturateCPUs(command.Context(), count)
 				}
 				return err
 			},

@@ -24,17 +24,24 @@ func newLabRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run SCENARIO...", Short: "Run scenario files and judge each run", Args: cobra.MinimumNArgs(1)}
 	placement, flags := addPlacementFlags(command), command.Flags()
 	seed := flags.Uint64("seed", 0, "replace the seed of each scenario")
+	hasNonstopRouting := flags.Bool("nonstop-routing", true, "select the recovery mode, and skip the scenarios that require the other")
+	policy := flags.String("policy", "", "replace the policy of each generated fleet: full or carrier")
 	isDryRun := flags.Bool("dry-run", false, "only check the files, and print them in full")
 	isQuiet := flags.BoolP("quiet", "q", false, "print no progress")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		options, err := placement.getOptions(command)
-		scenarios := make([]*scenario.Scenario, len(paths))
-		for index := 0; index < len(paths) && err == nil; index++ {
-			if scenarios[index], err = scenario.Load(paths[index]); err == nil && flags.Changed("seed") {
-				scenarios[index].Seed = *seed
-			}
+		if err != nil {
+			return err
 		}
+		overrides := scenario.Overrides{Policy: *policy}
+		if flags.Changed("seed") {
+			overrides.Seed = seed
+		}
+		if flags.Changed("nonstop-routing") {
+			overrides.NonstopRouting = hasNonstopRouting
+		}
+		scenarios, err := loadScenarios(command, paths, overrides)
 		switch {
 		case err != nil:
 			return err
@@ -46,6 +53,22 @@ func newLabRunCommand() *cobra.Command {
 		return runScenarios(command, scenarios, options)
 	}
 	return command
+}
+
+// loadScenarios omits those that require another recovery mode than overrides.
+func loadScenarios(command *cobra.Command, paths []string, overrides scenario.Overrides) (scenarios []*scenario.Scenario, err error) {
+	for _, path := range paths {
+		loaded, err := overrides.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		if required := loaded.Topology.HasNonstopRouting(); overrides.NonstopRouting != nil && *overrides.NonstopRouting != required {
+			command.PrintErrf("SKIP %s: it requires nonstop_routing: %t\n", loaded.Name, required)
+			continue
+		}
+		scenarios = append(scenarios, loaded)
+	}
+	return scenarios, nil
 }
 
 // runScenarios continues after a failure. Several scenarios share a given

@@ -121,6 +121,8 @@ func newLabFaultCommand() *cobra.Command {
 	flags.DurationVar(&fault.Duration, "for", 0, "heal the fault after this time")
 	flags.StringVar(&fault.Peer, "peer", "", "processes at the other side of a fabric cut")
 	flags.BoolVar(&fault.OneWay, "one-way", false, "cut only what the target sends")
+	flags.DurationVar(&fault.Every, "every", 0, "period of a flapping link (default 1s)")
+	flags.StringVar(&fault.File, "file", "", "the file to damage: vote, switchovers, snapshot, config or obsolete-config")
 	for name, value := range map[string]any{"behavior": &fault.Behavior, "config": &fault.Config} {
 		flags.Func(name, "the fault's "+name+", in `YAML`", func(text string) error {
 			_, err := yamlfile.Decode("--"+name, []byte(text), value)

@@ -16,7 +16,7 @@ steps:
   - {sleep: 1s}
   - {fault: kill, target: edge/active}
   - {sleep: 2s}
-  - {expect: redundancy.recovery.owed.length > 0}
+  - {expect: redundancy.recovery.owed.length > 0, mode: graceful-restart}
   - {fault: cut-link, target: edge/primary}
   - {wait: recovered}
   - {expect: bfd.down_count == 0, target: edge/transit}

@@ -33,13 +33,6 @@ type Process struct {
 	CPUs []int
 }
 
-// Cut is the state of one direction of a proxied path.
-type Cut struct {
-	// From and To are names of topology.ProxyEnd.
-	From, To string
-	Enabled  bool
-}
-
 // Client controls one launcher process. It is safe for concurrent use.
 type Client struct {
 	command *exec.Cmd
@@ -80,9 +73,12 @@ func (c *Client) StartProxy(spec topology.Proxy) error {
 	return c.rpc.Call(serviceName+".StartProxy", spec, nil)
 }
 
-// SetCut cuts or heals one direction. It fails if no proxy carries it.
-func (c *Client) SetCut(cut Cut) error {
-	return c.rpc.Call(serviceName+".SetCut", cut, nil)
+// Impair applies all impairments or none, until heal is called. It fails if a path has no
+// proxy, or if those with OnlyEstablished together select no connection.
+func (c *Client) Impair(impairments []Impairment) (heal func() error, err error) {
+	var id int
+	err = c.rpc.Call(serviceName+".Impair", impairments, &id)
+	return func() error { return c.rpc.Call(serviceName+".Heal", id, nil) }, err
 }
 
 // Close ends the launcher. If it returns nil, every descendant has exited.

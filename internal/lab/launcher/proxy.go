@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -22,11 +23,7 @@ const (
 )
 
 // Proxy forwards TCP and UDP between two parties in user space, so that
-// a lab can cut the path between them, in either direction, without privileges.
-//
-// A cut behaves like a link that loses every packet: datagrams are dropped,
-// the bytes and the end of a stream are withheld until the cut is healed, and
-// no connection is established in either direction.
+// a lab can impair the path between them, in either direction, without privileges.
 type Proxy struct {
 	ends [2]topology.ProxyEnd
 	// gates[side] passes the traffic that ends[side] sends.
@@ -34,6 +31,8 @@ type Proxy struct {
 	// listeners[side] and sockets[side] are bound to ends[side].Alias.
 	listeners [2]net.Listener
 	sockets   [2]*net.UDPConn
+	// connections has each established *connection as a key.
+	connections sync.Map
 }
 
 // StartProxy binds the aliases of spec and forwards until Close.
@@ -76,22 +75,28 @@ func listenUDP(endpoint netip.AddrPort) (*net.UDPConn, error) {
 	return socket, nil
 }
 
-// SetCut cuts or heals one direction, and reports whether the proxy joins the
-// parties named from and to.
-func (p *Proxy) SetCut(from, to string, cut bool) bool {
+// Impair applies impairment until lifetime ends, if the proxy joins its parties. It
+// also returns the number of connections that Impairment.OnlyEstablished selected.
+func (p *Proxy) Impair(lifetime context.Context, impairment Impairment) (connectionCount int, found bool) {
 	for side, end := range p.ends {
-		if end.Name == from && p.ends[1-side].Name == to {
-			p.gates[side].setCut(cut)
-			return true
+		if end.Name != impairment.From || p.ends[1-side].Name != impairment.To {
+			continue
 		}
+		active := &activeImpairment{Impairment: impairment, lifetime: lifetime}
+		for key := range p.connections.Range {
+			if current := key.(*connection); impairment.OnlyEstablished && current.hasPreamble(impairment.Preamble) {
+				active.connections = append(active.connections, current)
+			}
+		}
+		p.gates[side].add(active)
+		return len(active.connections), true
 	}
-	return false
+	return 0, false
 }
 
 // Close releases the aliases. Established connections last until a party closes them.
 func (p *Proxy) Close() {
 	for side := range p.ends {
-		p.gates[side].setCut(false)
 		if p.listeners[side] != nil {
 			p.listeners[side].Close()
 		}
@@ -109,7 +114,7 @@ func (p *Proxy) forwardDatagrams(from int) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err == nil && !p.gates[from].isCut() {
+		if err == nil && !p.gates[from].dropsDatagrams() {
 			_, _ = p.sockets[from].WriteToUDPAddrPort(buffer[:length], p.ends[to].Endpoint) // A failure is packet loss.
 		}
 	}
@@ -129,68 +134,41 @@ func (p *Proxy) acceptConnections(from int) {
 
 func (p *Proxy) forwardConnection(from int, client *net.TCPConn) {
 	defer client.Close()
-	to := 1 - from
-	if p.gates[from].isCut() || p.gates[to].isCut() {
-		p.gates[from].waitUntilHealed()
-		p.gates[to].waitUntilHealed()
+	to, current := 1-from, &connection{}
+	wasForwardCut, wasReverseCut := p.gates[from].waitUntilOpen(current), p.gates[to].waitUntilOpen(current)
+	if wasForwardCut || wasReverseCut {
 		return
 	}
 	source := &net.TCPAddr{IP: p.ends[from].Alias.Addr().AsSlice()}
 	dialer := net.Dialer{LocalAddr: source, Control: tcp.SelectForLoopback}
-	connection, err := dialer.Dial("tcp4", p.ends[to].Endpoint.String())
+	dialed, err := dialer.Dial("tcp4", p.ends[to].Endpoint.String())
 	if err != nil {
 		return
 	}
-	server := connection.(*net.TCPConn)
+	server := dialed.(*net.TCPConn)
 	defer server.Close()
+	p.connections.Store(current, nil)
+	defer p.connections.Delete(current)
 	var group sync.WaitGroup
-	group.Go(func() { copyStream(client, server, &p.gates[to]) })
-	copyStream(server, client, &p.gates[from])
+	group.Go(func() { copyStream(client, server, &p.gates[to], current) })
+	copyStream(server, io.TeeReader(client, current), &p.gates[from], current)
 	group.Wait()
 }
 
 // copyStream passes the bytes of source through gate, and then its end. If
 // destination fails, the opposite direction reports that to source.
-func copyStream(destination, source *net.TCPConn, gate *gate) {
-	buffer := make([]byte, bufferBytes)
-	for {
-		length, readErr := source.Read(buffer)
-		gate.waitUntilHealed()
-		if _, err := destination.Write(buffer[:length]); err != nil || readErr != nil {
-			_ = destination.CloseWrite() // It fails only if the connection has already ended.
+func copyStream(destination *net.TCPConn, source io.Reader, gate *gate, current *connection) {
+	defer destination.CloseWrite() // It fails only if the connection has already ended.
+	for buffer := make([]byte, bufferBytes); ; {
+		length, err := source.Read(buffer)
+		if err != nil {
+			gate.waitUntilOpen(current)
 			return
 		}
-	}
-}
-
-// gate is the state of one direction. The zero gate passes traffic.
-type gate struct {
-	mutex sync.Mutex
-	// healed is nil unless the direction is cut. setCut closes it.
-	healed chan struct{}
-}
-
-func (g *gate) setCut(cut bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if cut && g.healed == nil {
-		g.healed = make(chan struct{})
-	} else if !cut && g.healed != nil {
-		close(g.healed)
-		g.healed = nil
-	}
-}
-
-func (g *gate) getHealed() <-chan struct{} {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.healed
-}
-
-func (g *gate) isCut() bool { return g.getHealed() != nil }
-
-func (g *gate) waitUntilHealed() {
-	if healed := g.getHealed(); healed != nil {
-		<-healed
+		for pending := buffer[:length]; len(pending) > 0; pending = pending[length:] {
+			if length, err = destination.Write(pending[:gate.admit(current, len(pending))]); err != nil {
+				return
+			}
+		}
 	}
 }

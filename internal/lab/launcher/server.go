@@ -103,6 +103,8 @@ func isChild(pid, parentPID int) bool {
 type service struct {
 	mutex   sync.Mutex
 	proxies []*Proxy
+	// heals is indexed by the ID that Impair returned.
+	heals []context.CancelFunc
 }
 
 func (s *service) StartProcess(spec Process, pid *int) error {
@@ -146,15 +148,41 @@ func (s *service) StartProxy(spec topology.Proxy, _ *struct{}) error {
 	return err
 }
 
-func (s *service) SetCut(cut Cut, _ *struct{}) error {
+func (s *service) Impair(impairments []Impairment, id *int) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	found := false
-	for _, candidate := range s.proxies {
-		found = candidate.SetCut(cut.From, cut.To, cut.Enabled) || found
+	lifetime, heal := context.WithCancel(context.Background())
+	if err := s.applyImpairments(lifetime, impairments); err != nil {
+		heal()
+		return err
 	}
-	if !found {
-		return fmt.Errorf("the path from %s to %s has no proxy: set \"proxied: true\" on its router or link", cut.From, cut.To)
+	*id, s.heals = len(s.heals), append(s.heals, heal)
+	return nil
+}
+
+func (s *service) applyImpairments(lifetime context.Context, impairments []Impairment) error {
+	selectedCount := 0
+	for _, impairment := range impairments {
+		hasProxy := false
+		for _, proxy := range s.proxies {
+			count, found := proxy.Impair(lifetime, impairment)
+			selectedCount, hasProxy = selectedCount+count, hasProxy || found
+		}
+		if !hasProxy {
+			return fmt.Errorf("the path from %s to %s has no proxy: set \"proxied: true\" on its router or link", impairment.From, impairment.To)
+		}
 	}
+	for _, impairment := range impairments {
+		if impairment.OnlyEstablished && selectedCount == 0 {
+			return fmt.Errorf("no connection between %s and %s starts with %q", impairment.From, impairment.To, impairment.Preamble)
+		}
+	}
+	return nil
+}
+
+func (s *service) Heal(id int, _ *struct{}) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.heals[id]()
 	return nil
 }

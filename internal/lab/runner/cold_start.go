@@ -139,15 +139,20 @@ func (l *Lab) runPass(ctx context.Context, routers []*Router, pass startPass) er
 func waitForIdleCPU(ctx context.Context) {
 	// After a timeout or an error the start continues, and may still succeed.
 	_ = wait.Retry(ctx, idleTimeout, func(ctx context.Context) error {
-		start := time.Now()
-		before, beforeErr := readMeanIdleSeconds()
-		sleepErr := wait.Sleep(ctx, idleSamplePeriod)
-		after, afterErr := readMeanIdleSeconds()
-		if after-before < idleFraction*time.Since(start).Seconds() {
+		fraction, err := measureIdleFraction(ctx)
+		if fraction < idleFraction {
 			return errors.New("the CPUs are busy")
 		}
-		return errors.Join(beforeErr, sleepErr, afterErr)
+		return err
 	})
+}
+
+func measureIdleFraction(ctx context.Context) (float64, error) {
+	start := time.Now()
+	before, beforeErr := readMeanIdleSeconds()
+	sleepErr := wait.Sleep(ctx, idleSamplePeriod)
+	after, afterErr := readMeanIdleSeconds()
+	return (after - before) / time.Since(start).Seconds(), errors.Join(beforeErr, sleepErr, afterErr)
 }
 
 // readMeanIdleSeconds returns the mean idle time of the CPUs that the caller may use.

@@ -16,8 +16,8 @@ import (
 // The cost model. journal/fleet-density.md has the measurements behind it.
 const (
 	bytesPerProcess = 4 << 20
-	// bytesPerCardPrefix is one FIB entry, bytesPerRouterPrefix the processor's
-	// state for a prefix, and bytesPerPath a received route with its attributes.
+	// bytesPerCardPrefix is one FIB entry, bytesPerRouterPrefix a loaded processor's
+	// state for a prefix, and bytesPerPath its copy of a received route with its attributes.
 	bytesPerCardPrefix   = 20
 	bytesPerRouterPrefix = 150
 	bytesPerPath         = 20
@@ -28,7 +28,11 @@ const (
 	// idleCoresPerProcess is mostly heartbeats, and idleCoresPerNeighbor is BFD at both ends.
 	idleCoresPerProcess  = 0.004
 	idleCoresPerNeighbor = 0.0007
-	// A burst of 20,000 changes/s costs burstCores where it enters, and more wherever its best paths spread.
+	// maximumBurstLoad is the share of the CPUs above which a recovery during a burst
+	// does not end. On 32 cores, 96 full-table routers (81%) recover and 108 (91%) do not.
+	maximumBurstLoad = 0.88
+	burstRate        = 20_000
+	// A burst of burstRate changes/s costs burstCores where it enters, and more wherever its best paths spread.
 	burstCores            = 1.5
 	burstCoresPerCard     = 0.01
 	burstCoresPerNeighbor = 0.002
@@ -68,10 +72,15 @@ func EstimateResources(network *topology.Topology, machine, prefixCount int) Est
 		estimate.ProcessCount += 1 + fabric.ProcessorCount + cardCount
 		estimate.ThreadCount += threadsPerRouter + cardCount*threadsPerCard
 		estimate.BurstCores += float64(cardCount)*burstCoresPerCard + float64(len(router.Neighbors))*burstCoresPerNeighbor
-		estimate.PathCount += int64(tableCount * float64(prefixCount))
-		estimate.MemoryBytes += int64(prefixCount) * int64(bytesPerRouterPrefix+cardCount*bytesPerCardPrefix)
+		pathCount, loadedProcessorCount := int64(tableCount*float64(prefixCount)), int64(1)
+		if router.Config.BGP.HasNonstopRouting() {
+			loadedProcessorCount = fabric.ProcessorCount
+		}
+		estimate.PathCount += pathCount
+		estimate.MemoryBytes += int64(prefixCount*cardCount)*bytesPerCardPrefix +
+			loadedProcessorCount*(int64(prefixCount)*bytesPerRouterPrefix+pathCount*bytesPerPath)
 	}
-	estimate.MemoryBytes += int64(estimate.ProcessCount)*bytesPerProcess + estimate.PathCount*bytesPerPath +
+	estimate.MemoryBytes += int64(estimate.ProcessCount)*bytesPerProcess +
 		int64(estimate.NeighborCount)*int64(bytesPerNeighbor+prefixCount/2)
 	estimate.IdleCores = float64(estimate.ProcessCount)*idleCoresPerProcess + float64(estimate.NeighborCount)*idleCoresPerNeighbor
 	estimate.BurstCores += estimate.IdleCores + burstCores
@@ -91,12 +100,12 @@ type capacity struct {
 	descriptorCount, threadCount, cpuCount int
 }
 
-func (e Estimate) checkAgainstMachine() error {
+func (e Estimate) checkAgainstMachine(churnRate int) error {
 	available, err := measureCapacity()
 	if err != nil {
 		return fmt.Errorf("read the limits of this machine: %w", err)
 	}
-	return e.checkAgainst(available)
+	return e.checkAgainst(available, churnRate)
 }
 
 func measureCapacity() (capacity, error) {
@@ -117,7 +126,7 @@ func measureCapacity() (capacity, error) {
 	return capacity{int64(*memory.MemAvailableBytes), int(min(descriptors.Cur, 1<<30)), pidLimits[0] - int(information.Procs), runtime.NumCPU()}, nil
 }
 
-func (e Estimate) checkAgainst(available capacity) error {
+func (e Estimate) checkAgainst(available capacity, churnRate int) error {
 	var shortages []error
 	if e.MemoryBytes > available.memoryBytes {
 		shortages = append(shortages, fmt.Errorf("it needs about %.1f GiB of memory, and %.1f GiB are available",
@@ -132,6 +141,11 @@ func (e Estimate) checkAgainst(available capacity) error {
 	}
 	if e.IdleCores > float64(available.cpuCount) {
 		shortages = append(shortages, fmt.Errorf("it needs about %.1f cores while idle, and %d are available", e.IdleCores, available.cpuCount))
+	}
+	spreadCores := e.IdleCores + (e.BurstCores-e.IdleCores-burstCores)*float64(churnRate)/burstRate
+	if usableCores := maximumBurstLoad * float64(available.cpuCount); churnRate > 0 && spreadCores > usableCores {
+		shortages = append(shortages, fmt.Errorf("it needs about %.1f cores to spread %d changes/s to every router, and %d cores leave no time for a recovery above %.1f",
+			spreadCores, churnRate, available.cpuCount, usableCores))
 	}
 	if len(shortages) == 0 {
 		return nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"nsfr/internal/lab/record"
@@ -28,11 +29,17 @@ type Fault struct {
 	// Peer selects the processes at the other side of a fabric cut.
 	Peer string `yaml:"peer,omitempty"`
 	// OneWay limits a cut to the traffic that the target sends.
-	OneWay   bool              `yaml:"one_way,omitempty"`
+	OneWay bool `yaml:"one_way,omitempty"`
+	// Every is the period of a flapping link.
+	Every time.Duration `yaml:"every,omitempty"`
+	// File is a key of stateFiles.
+	File     string            `yaml:"file,omitempty"`
 	Behavior workload.Behavior `yaml:"behavior,omitempty"`
 	Config   ConfigChange      `yaml:"config,omitempty"`
 	// Effect replaces the lab's own classification of the fault for the checker.
 	Effect record.FaultKind `yaml:"effect,omitempty"`
+	// SendSignal, if not nil, replaces syscall.Kill, so that a benchmark can act directly before and after the signal.
+	SendSignal func(pid int, signal syscall.Signal) error `yaml:"-" json:"-"`
 }
 
 // TargetType says what the second half of a fault's Target selects.
@@ -58,6 +65,8 @@ type FaultKind struct {
 	ValueName string
 	// validate, if not nil, checks the other fields before a lab starts.
 	validate func(Fault, *topology.Router) error
+	// prepare, if not nil, changes the topology file so that the fault can be injected into a router.
+	prepare func(Fault, *topology.Topology, *topology.Router) error
 	// inject applies the fault to one router of this machine.
 	inject func(context.Context, *injection) error
 }
@@ -129,6 +138,18 @@ func (f Fault) Validate(network *topology.Topology) error {
 	return err
 }
 
+// Prepare enables the proxies and log pipes that the fault needs, in the file from
+// which network was expanded. The change applies when the file is expanded again.
+func (f Fault) Prepare(network *topology.Topology) error {
+	routers, err := f.Target.SelectRouters(network)
+	for _, router := range routers {
+		if prepare := faultKinds[strings.ToLower(f.Kind)].prepare; prepare != nil && err == nil {
+			err = prepare(f, network, router)
+		}
+	}
+	return err
+}
+
 // Inject applies fault to the selected routers of this machine, all at once. It
 // returns the time just before the first effect, such as a signal.
 func (l *Lab) Inject(ctx context.Context, fault Fault) (time.Time, error) {
@@ -166,10 +187,17 @@ type injection struct {
 	lab    *Lab
 	router *Router
 	start  time.Time
+	// respawnsAtOnce leaves a killed process to its supervisor, with no hold to wait for.
+	respawnsAtOnce bool
 	// When the fault heals, effectEnds run, and then repairs, last first.
 	effectEnds []func()
 	repairs    []func() error
 	healOnce   sync.Once
+}
+
+// newPart returns an injection of the same fault that heals separately.
+func (i *injection) newPart() *injection {
+	return &injection{Fault: i.Fault, lab: i.lab, router: i.router}
 }
 
 func (i *injection) apply(ctx context.Context, kind FaultKind) error {
@@ -198,12 +226,13 @@ func (i *injection) apply(ctx context.Context, kind FaultKind) error {
 func (i *injection) recordEffect(effect record.Fault) (recordEnd func()) {
 	now := time.Now()
 	if effect.Start != 0 {
-		now = effect.Start.Standard()
+		now = effect.Start.ToTime()
 	}
 	if i.start.IsZero() {
 		i.start = now
 	}
 	effect.Start, effect.Kind = record.TimeOf(now), cmp.Or(i.Effect, effect.Kind)
+	effect.NonstopRoutingReady = effect.NonstopRoutingReady && effect.Kind == record.Takeover
 	return i.lab.recordFault(i.router, effect)
 }
 

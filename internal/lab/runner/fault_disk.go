@@ -22,6 +22,7 @@ import (
 const (
 	savedDisksName        = "saved-disks"
 	diskFullFailpoint     = "disk-full"
+	diskHungFailpoint     = "disk-hung"
 	failpointPollInterval = 2 * time.Millisecond
 )
 
@@ -33,8 +34,12 @@ var failpointNamePattern = regexp.MustCompile(`^[a-z0-9-]+$`)
 func init() {
 	registerFaults(
 		FaultKind{Name: "disk", Target: ProcessTarget, inject: damageDisks, validate: validateDiskFault,
-			Summary: "restart the process with a bad disk; a full disk stays full until healed",
-			Values:  []string{"old", "empty", "corrupt", "full"}},
+			Summary: "restart the process with a bad disk, or with one bad file; a full disk stays full until healed",
+			Values:  append([]string{"old", "empty", "corrupt", "full"}, fileDamages...)},
+		FaultKind{Name: "damage-file", Target: ProcessTarget, inject: damageFiles, validate: validateDiskFault,
+			Summary: "damage one file of the running process", Values: fileDamages},
+		FaultKind{Name: "hang-disk", Target: ProcessTarget, inject: hangDisks, validate: requireFailpoints,
+			Summary: "block every write of the process to its state until healed"},
 		FaultKind{Name: "save-disks", Target: RouterTarget,
 			Summary: "save the state that \"disk old\" restores (default: the state when the lab started)",
 			inject:  func(ctx context.Context, i *injection) error { return i.router.saveDisks(ctx) }},
@@ -44,16 +49,20 @@ func init() {
 }
 
 func validateDiskFault(fault Fault, router *topology.Router) error {
-	if strings.EqualFold(fault.Value, "full") && !failpoint.Available {
-		return ErrNoFailpoints
+	if strings.EqualFold(fault.Value, "full") {
+		return requireFailpoints(fault, router)
 	}
-	return rejectSupervisor(fault, router)
+	return errors.Join(validateFile(fault), rejectSupervisor(fault, router))
 }
 
 func validateFailpoint(fault Fault, router *topology.Router) error {
 	if !failpointNamePattern.MatchString(fault.Value) {
 		return fmt.Errorf("value %q is not the name of a failpoint", fault.Value)
 	}
+	return requireFailpoints(fault, router)
+}
+
+func requireFailpoints(fault Fault, router *topology.Router) error {
 	if !failpoint.Available {
 		return ErrNoFailpoints
 	}
@@ -70,20 +79,40 @@ func rejectSupervisor(fault Fault, router *topology.Router) error {
 
 func damageDisks(ctx context.Context, i *injection) error {
 	router := i.router
+	if i.File != "" {
+		return i.restartProcesses(ctx, func(process Process) error { return i.damageFile(ctx, process) })
+	}
 	if i.Value != "full" {
 		damage := map[string]func(Process) error{"old": router.restoreDisk, "empty": router.eraseDisk, "corrupt": router.corruptDisk}
 		return i.restartProcesses(ctx, damage[i.Value])
 	}
 	// The duration belongs to the full disk, and the restart is immediate.
-	restart := &injection{Fault: i.Fault, lab: i.lab, router: router}
+	restart := i.newPart()
 	restart.Duration = 0
 	return restart.restartProcesses(ctx, func(process Process) error {
-		path := failpoint.GetPath(router.GetProcessDirectory(process), diskFullFailpoint)
 		i.start = restart.start
 		i.recordProcessLoss(process, record.Fault{Description: "full disk on " + process.String()})
-		i.addRepair(func() error { return os.RemoveAll(path) })
-		return os.WriteFile(path, nil, 0o600)
+		_, err := i.enableFailpoint(process, diskFullFailpoint)
+		return err
 	})
+}
+
+func hangDisks(ctx context.Context, i *injection) error {
+	processes, err := i.Target.SelectProcesses(ctx, i.router)
+	for _, process := range processes {
+		i.recordImpairment(process, "hung disk")
+		if _, err := i.enableFailpoint(process, diskHungFailpoint); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// enableFailpoint creates the failpoint's file, which lasts until the fault heals.
+func (i *injection) enableFailpoint(process Process, name string) (path string, err error) {
+	path = failpoint.GetPath(i.router.GetProcessDirectory(process), name)
+	i.addRepair(func() error { return os.RemoveAll(path) })
+	return path, os.WriteFile(path, nil, 0o600)
 }
 
 func (r *Router) getDiskPaths(process Process) (current, saved string) {
@@ -129,28 +158,23 @@ func (r *Router) corruptDisk(process Process) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		content, err := os.ReadFile(path)
-		if err != nil || len(content) == 0 {
-			return err
-		}
-		content[len(content)/2] ^= 1
-		return os.WriteFile(path, content, 0o600)
+		return flipBit(path)
 	})
 }
 
 func enableFailpoints(ctx context.Context, i *injection) error {
 	processes, err := i.Target.SelectProcesses(ctx, i.router)
 	for _, process := range processes {
-		path := failpoint.GetPath(i.router.GetProcessDirectory(process), i.Value)
 		i.lab.Logf("%s: failpoint %s on %s", i.router.Name, i.Value, i.router.describeProcess(process))
 		enabledAt := record.Now()
-		if err := os.WriteFile(path, nil, 0o600); err != nil {
+		path, err := i.enableFailpoint(process, i.Value)
+		if err != nil {
 			return err
 		}
 		stopWatching := i.lab.runInBackground(func(ctx context.Context) error { return i.recordCrash(ctx, process, path, enabledAt) })
 		i.addRepair(func() error {
 			stopWatching()
-			return os.RemoveAll(path)
+			return nil
 		})
 	}
 	return err
@@ -162,7 +186,7 @@ func (i *injection) recordCrash(ctx context.Context, process Process, path strin
 	for {
 		now := record.Now()
 		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			crash := &injection{Fault: i.Fault, lab: i.lab, router: i.router}
+			crash := i.newPart()
 			description := fmt.Sprintf("%s crashed at %s", i.router.describeProcess(process), i.Value)
 			crash.recordProcessLoss(process, record.Fault{Start: lastSeen, Description: description})
 			return crash.heal()

@@ -32,8 +32,11 @@ func init() {
 			Summary: "send SIGSTOP, and SIGCONT when healed"},
 		FaultKind{Name: "resume", Target: RouterTarget, Summary: "heal the router's pauses",
 			inject: func(_ context.Context, i *injection) error { return i.router.healFaults("pause") }},
-		FaultKind{Name: "switchover", Target: RouterTarget, inject: switchOver,
-			Summary: "request a planned switchover"},
+		FaultKind{Name: "switchover", ValueName: "[force]", Target: RouterTarget, inject: switchOver,
+			Summary:  "request a planned switchover",
+			validate: func(fault Fault, _ *topology.Router) error { return fault.validateOption("force") }},
+		FaultKind{Name: "limit-descriptors", Target: ProcessTarget, inject: limitDescriptors,
+			Summary: "let the process open no file or socket until healed"},
 		FaultKind{Name: "upgrade", ValueName: "[BINARY]", Target: RouterTarget, inject: upgradeProcessors,
 			Summary: "install BINARY (default: a copy of this one), restart the standby, switch over, restart the other"},
 		FaultKind{Name: "saturate-cpu", ValueName: "[COUNT]", Target: RouterTarget, inject: saturateCPUs, validate: validateCount,
@@ -42,6 +45,7 @@ func init() {
 }
 
 func killProcesses(ctx context.Context, i *injection) error {
+	i.respawnsAtOnce = i.Duration == 0
 	return i.restartProcesses(ctx, nil)
 }
 
@@ -113,7 +117,7 @@ func (i *injection) disableProcess(process Process, pid int, signal syscall.Sign
 		repair = func() error { return router.signalIfRunning(process, syscall.SIGCONT) }
 	case process == Supervisor:
 		repair = router.startSupervisor
-	default:
+	case !i.respawnsAtOnce:
 		if err := supervisor.Hold(router.StateDirectory, process.GetMember()); err != nil {
 			return err
 		}
@@ -122,8 +126,11 @@ func (i *injection) disableProcess(process Process, pid int, signal syscall.Sign
 	if i.Value != "" {
 		description += fmt.Sprintf(", %s %s", i.Kind, i.Value)
 	}
-	i.recordProcessLoss(process, record.Fault{Description: description})
+	i.recordProcessLoss(process, record.Fault{Description: description, NonstopRoutingReady: router.wasNonstopRoutingReady()})
 	i.addRepair(repair)
+	if i.SendSignal != nil {
+		return i.SendSignal(pid, signal)
+	}
 	return syscall.Kill(pid, signal)
 }
 
@@ -168,11 +175,52 @@ func (i *injection) recordProcessLoss(process Process, effect record.Fault) {
 	})
 }
 
+// recordImpairment records, until the fault heals, that process runs but may be unable to work.
+func (i *injection) recordImpairment(process Process, cause string) {
+	effect := record.Fault{Kind: record.Degradation, Description: cause + " on " + i.router.describeProcess(process)}
+	if process == Supervisor || process == 1-i.router.getLastActive() {
+		effect.Kind = record.Redundant
+	}
+	i.recordLastingEffect(effect)
+}
+
+func limitDescriptors(ctx context.Context, i *injection) error {
+	processes, err := i.Target.SelectProcesses(ctx, i.router)
+	for _, process := range processes {
+		pid, err := i.router.waitForProcess(ctx, process)
+		if err != nil {
+			return err
+		}
+		var original unix.Rlimit
+		if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &original); err != nil {
+			return err
+		}
+		i.recordImpairment(process, "descriptor limit")
+		i.addRepair(func() error {
+			if current, running := i.router.FindProcess(process); !running || current != pid {
+				return nil
+			}
+			return unix.Prlimit(pid, unix.RLIMIT_NOFILE, &original, nil)
+		})
+		// Only the standard streams lie below this limit, so no closed descriptor can be reused.
+		if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: uint64(unix.Stderr) + 1, Max: original.Max}, nil); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
 func switchOver(ctx context.Context, i *injection) error {
+	request := i.router.Client.Switchover
+	if i.Value != "" {
+		request = i.router.Client.ForceSwitchover
+	}
+	// If no processor is active, the request reports that.
+	wasReady := i.router.findActive(ctx) == nil && i.router.wasNonstopRoutingReady()
 	start := record.Now()
-	err := i.router.Client.Switchover(ctx)
+	err := request(ctx)
 	if err == nil || errors.Is(err, api.ErrOutcomeUnknown) {
-		i.recordInstantEffect(record.Fault{Kind: record.Takeover, Description: "planned switchover", Start: start})
+		i.recordInstantEffect(record.Fault{Kind: record.Takeover, Description: "planned switchover", Start: start, NonstopRoutingReady: wasReady})
 	}
 	return err
 }
@@ -209,9 +257,9 @@ func (f Fault) getCount() (int, error) {
 }
 
 func saturateCPUs(_ context.Context, i *injection) error {
-	i.recordLastingEffect(record.Fault{Kind: record.Redundant, Description: "CPUs saturated"})
+	i.recordLastingEffect(record.Fault{Kind: record.Redundant, Description: "CPUs saturated", StarvesCPU: true})
 	pid, err := i.lab.launcher.StartProcess(launcher.Process{
-		Arguments: []string{i.lab.getBinaryPath(), "lab", SpinCommand, cmp.Or(i.Value, "1")},
+		Arguments: []string{i.lab.getBinaryPath(), "lab", SaturateCommand, cmp.Or(i.Value, "1")},
 		LogPath:   filepath.Join(i.router.Directory, logName),
 		CPUs:      i.lab.options.RouterCPUs,
 	})

@@ -11,8 +11,12 @@ import (
 )
 
 func expandCarrier(t *testing.T) *topology.Topology {
+	return expandNetwork(t, topology.Carrier{RouterCount: 4, NeighborCount: 8, CardCount: 3})
+}
+
+func expandNetwork(t *testing.T, carrier topology.Carrier) *topology.Topology {
 	t.Helper()
-	file, err := topology.Carrier{RouterCount: 4, NeighborCount: 8, CardCount: 3}.Generate()
+	file, err := carrier.Generate()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -39,7 +39,7 @@ import (
 const (
 	LauncherCommand = "launcher"
 	MonitorCommand  = "monitor"
-	SpinCommand     = "spin"
+	SaturateCommand = "saturate"
 )
 
 // Options configure a lab. The zero value runs a one-machine lab silently.
@@ -64,6 +64,8 @@ type Options struct {
 	RouterCPUs, EmulatorCPUs []int
 	// StartTimeout bounds the cold start. It defaults to a time that grows with the topology.
 	StartTimeout time.Duration
+	// PeakChurnRate is the most changes a second that will enter at one router. The lab must have the CPU time for it.
+	PeakChurnRate int
 	// Progress, if not nil, receives one line for each event.
 	Progress io.Writer
 }

@@ -17,7 +17,12 @@ func (l *Lab) startNeighbors(context.Context) error {
 	for _, neighbor := range l.Topology.GetNeighborsOn(l.options.Machine) {
 		behavior := neighbor.Behavior
 		behavior.LinkCut = behavior.LinkCut || l.isDeferred(neighbor)
+		var remote netip.AddrPort
+		if session := neighbor.Router.Config.FindNeighbor(neighbor.IPv4.Address); session.Passive != nil && *session.Passive {
+			remote = neighbor.BGP.Remote
+		}
 		speaker, err := emulator.Start(emulator.Config{
+			Remote:           remote,
 			Feed:             l.Universe.NewFeed(neighbor.Feed),
 			RouterID:         neighbor.RouterID,
 			PeerAS:           neighbor.Router.Config.AS,

@@ -68,14 +68,20 @@ func (r *Router) signalIfRunning(process Process, signal syscall.Signal) error {
 	return nil
 }
 
+func (r *Router) getLogDirectories() []string {
+	directories := []string{r.Directory}
+	if r.logPipe == nil {
+		for _, process := range r.GetMembers() {
+			directories = append(directories, r.GetProcessDirectory(process))
+		}
+	}
+	return directories
+}
+
 // FindPanics returns an error for each log of the router that shows a panic. A
 // respawn can hide one from every other observation.
 func (r *Router) FindPanics() (err error) {
-	directories := []string{r.Directory}
-	for _, process := range r.GetMembers() {
-		directories = append(directories, r.GetProcessDirectory(process))
-	}
-	for _, directory := range directories {
+	for _, directory := range r.getLogDirectories() {
 		rotatedNames, _ := fs.Glob(os.DirFS(directory), logName+"-*") // The pattern is valid.
 		for _, name := range append(rotatedNames, logName) {
 			path := filepath.Join(directory, name)

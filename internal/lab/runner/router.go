@@ -48,6 +48,8 @@ type Router struct {
 	logMutex       sync.Mutex
 	configs        configState
 	usage          usageState
+	// logPipe is nil unless the topology sets PipedLog.
+	logPipe *logPipe
 
 	// initialCounters is what the speakers had received by the end of the cold start.
 	initialCounters emulator.ReceiveCounters
@@ -92,6 +94,11 @@ func (r *Router) start(ctx context.Context) error {
 	if err := errors.Join(atomicfile.Write(r.GetConfigPath(), r.ConfigText), os.Link(r.lab.getBinaryPath(), r.getBinaryPath())); err != nil {
 		return err
 	}
+	if r.lab.Topology.File.Routers[r.Index].PipedLog {
+		if err := r.openLogPipe(); err != nil {
+			return err
+		}
+	}
 	if err := r.startSupervisor(); err != nil {
 		return err
 	}
@@ -106,12 +113,16 @@ func (r *Router) start(ctx context.Context) error {
 }
 
 func (r *Router) startSupervisor() error {
-	_, err := r.lab.launcher.StartProcess(launcher.Process{
+	process := launcher.Process{
 		Arguments:   []string{r.getBinaryPath(), "router", "--config", r.GetConfigPath()},
 		LogPath:     filepath.Join(r.Directory, logName),
 		CPUs:        r.lab.options.RouterCPUs,
 		Environment: r.lab.getRouterEnvironment(),
-	})
+	}
+	if r.logPipe != nil {
+		process.Arguments, process.LogPath = append(process.Arguments, "--log-to-stderr"), r.logPipe.source.Name()
+	}
+	_, err := r.lab.launcher.StartProcess(process)
 	return err
 }
 

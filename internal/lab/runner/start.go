@@ -75,7 +75,7 @@ func (l *Lab) prepare(file *topology.File) error {
 	}
 	estimate := EstimateResources(l.Topology, l.options.Machine, l.Universe.Len())
 	l.Logf("%s: %s", l.options.Name, estimate)
-	if err := estimate.checkAgainstMachine(); err != nil {
+	if err := estimate.checkAgainstMachine(l.options.PeakChurnRate); err != nil {
 		return err
 	}
 	if err := l.createDirectory(); err != nil {
@@ -167,7 +167,7 @@ func (l *Lab) startRouters(ctx context.Context) (err error) {
 	}
 	l.runInBackground(l.sampleUsage)
 	if err := l.WaitUntilQuiet(ctx, l.options.StartTimeout); err != nil {
-		return fmt.Errorf("cold start: %w", err)
+		return fmt.Errorf("cold start: %w\n%s", err, l.Diagnose(ctx))
 	}
 	l.ColdStart = time.Since(launchedAt)
 	l.Logf("converged %.1f s after launch", l.ColdStart.Seconds())
@@ -179,12 +179,16 @@ func (l *Lab) startRouters(ctx context.Context) (err error) {
 }
 
 func (l *Lab) stopRouters() error {
+	err := l.launcher.Close()
 	for _, router := range l.Routers {
 		if router.Client != nil {
 			router.Client.Close()
 		}
+		if router.logPipe != nil {
+			err = errors.Join(err, router.logPipe.close())
+		}
 	}
-	return l.launcher.Close()
+	return err
 }
 
 // forEachRouter calls visit for the routers of this machine, one at a time for each CPU.

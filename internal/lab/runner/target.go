@@ -22,6 +22,9 @@ const (
 	SelectAll        = "all"
 )
 
+// SelectLinks selects the ports that lead to other routers.
+const SelectLinks = "links"
+
 // roleTimeout bounds the search for the active processor where a target names no role.
 const roleTimeout = 200 * time.Millisecond
 
@@ -70,7 +73,7 @@ func (t Target) SelectPorts(router *topology.Router) ([]Port, error) {
 		if port.Neighbor != nil {
 			return []string{port.Name, port.Neighbor.Group}
 		}
-		return []string{port.Name}
+		return []string{port.Name, SelectLinks}
 	})
 }
 

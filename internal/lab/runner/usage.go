@@ -63,7 +63,7 @@ func (r *Router) MeasureUsage() Usage {
 
 // sampleAnonymousMemory reads counters only. Measuring PSS walks the page tables
 // under a lock of the process, which a thread of low priority must rarely hold.
-// No two processes share anonymous memory, so its RSS is also its PSS.
+// No two address spaces share anonymous memory, so its RSS is also its PSS.
 func (r *Router) sampleAnonymousMemory() {
 	r.usage.mutex.Lock()
 	defer r.usage.mutex.Unlock()
@@ -77,6 +77,7 @@ func (r *Router) sampleAnonymousMemory() {
 }
 
 // visitProcessStats notes the CPU time of each running process, and calls visit. It requires usage.mutex.
+// It finds one process for each state directory, so an address space that a helper shares counts once.
 func (r *Router) visitProcessStats(visit func(procfs.Proc, procfs.ProcStat)) {
 	if r.usage.cpuSecondsByPID == nil {
 		r.usage.cpuSecondsByPID = map[int]float64{}

@@ -11,12 +11,14 @@ import (
 )
 
 // Expectation is what a scenario requires of the checker's result. No verdict
-// may be a violation unless Violated names some.
+// may be a violation unless Violated names some or Tolerated names it.
 type Expectation struct {
 	// Held names the verdicts that the run must exercise and hold.
 	Held []string `yaml:"held,omitempty"`
 	// Violated names the verdicts that a deliberately broken router must violate.
-	Violated     []string         `yaml:"violated,omitempty"`
+	Violated []string `yaml:"violated,omitempty"`
+	// Tolerated names the verdicts that may have any outcome, as when a scenario starves the routers of CPU time.
+	Tolerated    []string         `yaml:"tolerated,omitempty"`
 	Measurements map[string]Range `yaml:"measurements,omitempty"`
 }
 
@@ -28,8 +30,8 @@ type Range struct {
 
 func (e Expectation) validate() error {
 	for _, name := range e.Held {
-		if slices.Contains(e.Violated, name) {
-			return fmt.Errorf("%s is in both held and violated", name)
+		if containsName(slices.Concat(e.Violated, e.Tolerated), name) {
+			return fmt.Errorf("%s is in held, and also in violated or tolerated", name)
 		}
 	}
 	return nil
@@ -39,7 +41,7 @@ func (e Expectation) validate() error {
 func (e Expectation) Check(result *checker.Result) error {
 	failures := []error{checkOutcomes(result, e.Held, checker.Held), checkOutcomes(result, e.Violated, checker.Violated)}
 	for _, verdict := range result.Verdicts {
-		if verdict.Outcome == checker.Violated && len(e.Violated) == 0 && !slices.Contains(e.Held, verdict.Name) {
+		if verdict.Outcome == checker.Violated && len(e.Violated) == 0 && !containsName(slices.Concat(e.Held, e.Tolerated), verdict.Name) {
 			failures = append(failures, fmt.Errorf("%s is violated", verdict.Name))
 		}
 	}
@@ -67,4 +69,8 @@ func checkOutcomes(result *checker.Result, names []string, expected checker.Outc
 		}
 	}
 	return err
+}
+
+func containsName(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(candidate string) bool { return strings.EqualFold(candidate, name) })
 }

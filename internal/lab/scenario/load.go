@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"time"
@@ -16,16 +17,36 @@ var DefaultProbes = runner.Probes{FlowCount: 16, Interval: 5 * time.Millisecond,
 
 const maxConfigWriterCount = 64
 
+// Overrides replace settings of a scenario file. The zero value replaces none.
+type Overrides struct {
+	Seed *uint64
+	// NonstopRouting applies unless the file sets the recovery mode.
+	NonstopRouting *bool
+	// Policy replaces that of Scenario.Carrier.
+	Policy string
+}
+
 // Load reads a scenario file and checks it against its topology.
-func Load(path string) (*Scenario, error) {
+func Load(path string) (*Scenario, error) { return Overrides{}.Load(path) }
+
+// Load reads a scenario file, applies the overrides and checks the result.
+func (o Overrides) Load(path string) (*Scenario, error) {
 	s := &Scenario{Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))}
 	document, err := yamlfile.Load(path, s)
 	if err != nil {
 		return nil, err
 	}
+	if o.Policy != "" {
+		if s.Carrier == nil {
+			return nil, fmt.Errorf("%s: policy %s applies only to a scenario with the key carrier", path, o.Policy)
+		}
+		s.Carrier.Policy = o.Policy
+	}
 	if err := s.Complete(filepath.Dir(path)); err != nil {
 		return nil, document.Locate(err)
 	}
+	s.Seed = *cmp.Or(o.Seed, &s.Seed)
+	s.Topology.NonstopRouting = cmp.Or(s.Topology.NonstopRouting, o.NonstopRouting)
 	return s, nil
 }
 
@@ -52,6 +73,7 @@ func (s *Scenario) Complete(directory string) error {
 	if err := check.validateSteps(yamlfile.Path{"steps"}, s.Steps, nil); err != nil {
 		return err
 	}
+	s.peakChurnRate = check.peakChurnRate
 	if err := s.Expect.validate(); err != nil {
 		return yamlfile.Errorf(yamlfile.Path{"expect"}, "%w", err)
 	}
@@ -79,7 +101,8 @@ func (s *Scenario) loadTopology(directory string) (err error) {
 	default:
 		return yamlfile.Errorf(nil, "a scenario needs exactly one of topology, topology_file and carrier")
 	}
-	s.TopologyFile, s.Carrier = "", nil
+	s.Topology.NonstopRouting = cmp.Or(s.NonstopRouting, s.Topology.NonstopRouting)
+	s.TopologyFile, s.Carrier, s.NonstopRouting = "", nil, nil
 	return s.Topology.ResolvePaths(directory)
 }
 

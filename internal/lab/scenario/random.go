@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +25,7 @@ type Random struct {
 	Count int `yaml:"count"`
 	// Concurrency is the number of faults in a round. It defaults to 1.
 	Concurrency int `yaml:"concurrency,omitempty"`
-	// Faults names entries of randomFaults. It defaults to all.
+	// Faults holds glob patterns for the names of basicFaults and extendedFaults. It defaults to basicFaults.
 	Faults []string `yaml:"faults,omitempty"`
 	// RoundsPerDump is the number of rounds between two dumps. It defaults to 10.
 	RoundsPerDump int `yaml:"rounds_per_dump,omitempty"`
@@ -40,13 +41,13 @@ const (
 	// clockUncertaintyMargin follows a dump. On several machines the checker must
 	// excuse the entries that a fault within the clocks' uncertainty could change.
 	clockUncertaintyMargin = 50 * time.Millisecond
-	// drawnDuration stands for a random duration in randomFaults.
+	// drawnDuration stands for a random duration in a template.
 	drawnDuration = time.Second
 )
 
-// randomFaults are templates. A target or peer may be a placeholder of
-// expandPlaceholder, and a value lists alternatives.
-var randomFaults = map[string]runner.Fault{
+// basicFaults are templates. A target or peer may be a placeholder of expandPlaceholder,
+// and a value or file lists alternatives. A new entry would change every seeded schedule.
+var basicFaults = map[string]runner.Fault{
 	"kill-active":      {Kind: "kill", Target: "active"},
 	"kill-standby":     {Kind: "kill", Target: "standby"},
 	"kill-processors":  {Kind: "kill", Target: "processors", Duration: drawnDuration},
@@ -70,11 +71,51 @@ var randomFaults = map[string]runner.Fault{
 	"clear":            {Kind: "clear", Target: "PORT", Value: "soft|graceful|hard"},
 }
 
-func (r *Random) getFaultNames() []string {
-	if len(r.Faults) > 0 {
-		return r.Faults
+const fileDamages = "missing|truncated|flipped"
+
+// extendedFaults are the templates that Random.Faults must name.
+var extendedFaults = map[string]runner.Fault{
+	"block-log":           {Kind: "block-log", Duration: drawnDuration},
+	"hang-disk-active":    {Kind: "hang-disk", Target: "active", Duration: drawnDuration},
+	"hang-disk-standby":   {Kind: "hang-disk", Target: "standby", Duration: drawnDuration},
+	"hang-disk-card":      {Kind: "hang-disk", Target: "CARD", Duration: drawnDuration},
+	"descriptors-active":  {Kind: "limit-descriptors", Target: "active", Duration: drawnDuration},
+	"descriptors-standby": {Kind: "limit-descriptors", Target: "standby", Duration: drawnDuration},
+	"descriptors-card":    {Kind: "limit-descriptors", Target: "CARD", Duration: drawnDuration},
+	"half-open-fib":       {Kind: "half-open-fabric", Target: "CARD", Peer: "active", Value: string(fabric.ServiceCardControl), Duration: drawnDuration},
+	"half-open-standby":   {Kind: "half-open-fabric", Target: "standby", Duration: drawnDuration},
+	"slow-card":           {Kind: "slow-fabric", Target: "CARD", Value: "20000", Duration: drawnDuration},
+	"slow-standby":        {Kind: "slow-fabric", Target: "standby", Value: "20000", Duration: drawnDuration},
+	"cut-to-standby":      {Kind: "cut-fabric", Target: "cards", Peer: "standby", OneWay: true, Duration: drawnDuration},
+	"cut-from-standby":    {Kind: "cut-fabric", Target: "standby", OneWay: true, Duration: drawnDuration},
+	"flap-link":           {Kind: "flap-link", Target: "LOCAL_PORT", Value: "100ms-350ms", Every: 500 * time.Millisecond, Duration: drawnDuration},
+	"file-active":         {Kind: "disk", Target: "active", Value: fileDamages, File: "vote|snapshot|config"},
+	"file-standby":        {Kind: "disk", Target: "standby", Value: fileDamages, File: "vote|snapshot|config"},
+	"file-processors":     {Kind: "disk", Target: "processors", Value: fileDamages, File: "vote|obsolete-config"},
+	"file-card":           {Kind: "disk", Target: "CARD", Value: fileDamages, File: "vote"},
+}
+
+// selectTemplates returns the templates that Faults selects, in the order of its patterns and then by name.
+func (r *Random) selectTemplates() (templates []runner.Fault, err error) {
+	candidates, patterns := maps.Clone(basicFaults), r.Faults
+	if len(patterns) == 0 {
+		patterns = []string{"*"}
+	} else {
+		maps.Copy(candidates, extendedFaults)
 	}
-	return slices.Sorted(maps.Keys(randomFaults))
+	names := slices.Sorted(maps.Keys(candidates))
+	for _, pattern := range patterns {
+		previousCount := len(templates)
+		for _, name := range names {
+			if matches, _ := path.Match(pattern, name); matches { // A malformed pattern matches nothing.
+				templates = append(templates, candidates[name])
+			}
+		}
+		if len(templates) == previousCount {
+			return nil, fmt.Errorf("random fault %q is not one of %s", pattern, strings.Join(names, ", "))
+		}
+	}
+	return templates, nil
 }
 
 // expandPlaceholder returns the parts of router that name can stand for. A
@@ -103,13 +144,9 @@ func expandPlaceholder(name string, router *topology.Router) (parts []string) {
 }
 
 // getTemplates returns the selected templates that apply to router.
-func (r *Random) getTemplates(router *topology.Router) (templates []runner.Fault) {
-	for _, name := range r.getFaultNames() {
-		if template := randomFaults[name]; len(expandPlaceholder(string(template.Target), router)) > 0 {
-			templates = append(templates, template)
-		}
-	}
-	return templates
+func (r *Random) getTemplates(router *topology.Router) []runner.Fault {
+	templates, _ := r.selectTemplates() // validate reports the error.
+	return slices.DeleteFunc(templates, func(template runner.Fault) bool { return len(expandPlaceholder(string(template.Target), router)) == 0 })
 }
 
 func (r *Random) validate(v *validator, routers []*topology.Router) error {
@@ -117,10 +154,8 @@ func (r *Random) validate(v *validator, routers []*topology.Router) error {
 		return fmt.Errorf("count %d and rounds_per_dump %d must be positive, and concurrency %d between 1 and the %d routers",
 			r.Count, r.RoundsPerDump, r.Concurrency, len(routers))
 	}
-	for _, name := range r.Faults {
-		if _, exists := randomFaults[name]; !exists {
-			return fmt.Errorf("random fault %q is not one of %s", name, strings.Join(new(Random).getFaultNames(), ", "))
-		}
+	if _, err := r.selectTemplates(); err != nil {
+		return err
 	}
 	for _, router := range routers {
 		templates := r.getTemplates(router)
@@ -128,8 +163,9 @@ func (r *Random) validate(v *validator, routers []*topology.Router) error {
 			return fmt.Errorf("none of the faults %v applies to router %s", r.Faults, router.Name)
 		}
 		for _, template := range templates {
-			template.Target = runner.Target("/" + strings.Join(expandPlaceholder(string(template.Target), router), ",")).WithRouters(router)
-			if err := template.EnableProxies(v.network); err != nil {
+			example := drawVariant(rand.New(rand.NewPCG(0, 0)), template, router)
+			example.Target = runner.Target("/" + strings.Join(expandPlaceholder(string(template.Target), router), ",")).WithRouters(router)
+			if err := v.validateFault(example); err != nil {
 				return err
 			}
 		}
@@ -146,10 +182,17 @@ func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Durati
 }
 
 func (r *Random) drawFault(random *rand.Rand, router *topology.Router) runner.Fault {
-	fault := drawElement(random, r.getTemplates(router))
+	return drawVariant(random, drawElement(random, r.getTemplates(router)), router)
+}
+
+// drawVariant resolves the placeholders and alternatives of the template fault.
+func drawVariant(random *rand.Rand, fault runner.Fault, router *topology.Router) runner.Fault {
 	fault.Target = runner.Target("/" + drawElement(random, expandPlaceholder(string(fault.Target), router))).WithRouters(router)
 	fault.Peer = drawElement(random, expandPlaceholder(fault.Peer, router))
 	fault.Value = drawElement(random, strings.Split(fault.Value, "|"))
+	if fault.File != "" {
+		fault.File = drawElement(random, strings.Split(fault.File, "|"))
+	}
 	if fault.Duration == drawnDuration {
 		fault.Duration = drawDuration(random, minimumFaultDuration, maximumFaultDuration)
 	}

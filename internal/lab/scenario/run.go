@@ -62,6 +62,7 @@ func (s *Scenario) Run(ctx context.Context, options runner.Options) (outcome Out
 
 func (s *Scenario) completeOptions(options *runner.Options) (err error) {
 	options.Name, options.Seed, options.StartTimeout = s.Name, s.Seed, s.StartTimeout
+	options.PeakChurnRate = s.peakChurnRate
 	if options.Schedule, err = yamlfile.Marshal(s); err != nil || s.RouterCPUCount == 0 {
 		return err
 	}
@@ -92,6 +93,9 @@ func (s *Scenario) runOn(ctx context.Context, running *runner.Lab) (isAborted bo
 	}
 	if err == nil {
 		err = readFinalConfigs(ctx, running)
+	}
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w\n%s", err, running.Diagnose(ctx))
 	}
 	if err != nil && (ctx.Err() != nil || s.Topology.GetMachineCount() > 1) {
 		running.Logf("stopping: %v", err)

@@ -26,6 +26,9 @@ type Scenario struct {
 	TopologyFile string            `yaml:"topology_file,omitempty"`
 	Carrier      *topology.Carrier `yaml:"carrier,omitempty"`
 
+	// NonstopRouting, if set, is the only recovery mode in which the scenario runs.
+	NonstopRouting *bool `yaml:"nonstop_routing,omitempty"`
+
 	// RouterCPUCount, unless 0, restricts the routers to that many CPUs. The
 	// emulators get the others, if there are any.
 	RouterCPUCount int           `yaml:"router_cpu_count,omitempty"`
@@ -34,6 +37,8 @@ type Scenario struct {
 	ConfigWriters  ConfigWriters `yaml:"config_writers,omitempty"`
 	Steps          []Step        `yaml:"steps"`
 	Expect         Expectation   `yaml:"expect,omitempty"`
+
+	peakChurnRate int
 }
 
 // ConfigWriters describes the clients that read and commit configs during the steps.
@@ -48,6 +53,8 @@ type ConfigWriters struct {
 type Step struct {
 	// Fault.Target is also the target of the other actions.
 	runner.Fault `yaml:",inline"`
+	// Mode, unless empty, is the only recovery mode in which the step runs.
+	Mode string `yaml:"mode,omitempty"`
 	// Pick, unless 0, narrows the target to that many routers, drawn at random.
 	Pick int `yaml:"pick,omitempty"`
 	// Error is a regular expression. The fault must fail with a matching error.

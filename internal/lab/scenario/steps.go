@@ -42,6 +42,8 @@ func (r *execution) runSteps(ctx context.Context, path string, steps []Step, sco
 
 func (r *execution) runStep(ctx context.Context, path string, step Step, scope []*topology.Router) error {
 	switch {
+	case step.Mode != "" && strings.EqualFold(step.Mode, modeNonstopRouting) != r.lab.Topology.File.HasNonstopRouting():
+		return nil
 	case step.Steps != nil:
 		return r.runBlock(ctx, path, step, scope)
 	case step.Parallel != nil:
@@ -116,6 +118,8 @@ func (r *execution) runAction(ctx context.Context, step Step, scope []*topology.
 		return r.setChurn(routers, *step.Churn)
 	case strings.EqualFold(step.Wait, waitQuiet):
 		return r.lab.WaitUntilQuiet(ctx, step.Timeout)
+	case strings.EqualFold(step.Wait, waitProtected):
+		return r.forEachLocalRouter(step.Target, func(router *runner.Router) error { return router.WaitUntilProtected(ctx, step.Timeout) })
 	case step.Wait != "":
 		return r.waitUntilRecovered(ctx, step, hasTarget)
 	case strings.EqualFold(step.Dump, dumpConverged):

@@ -13,17 +13,20 @@ import (
 	"nsfr/internal/platform/yamlfile"
 )
 
-// The values of the steps wait and dump.
+// The values of mode, and of the steps wait and dump.
 const (
-	waitRecovered = "recovered"
-	waitQuiet     = "quiet"
-	dumpConverged = "converged"
-	dumpNow       = "now"
+	modeNonstopRouting  = "nonstop-routing"
+	modeGracefulRestart = "graceful-restart"
+	waitProtected       = "protected"
+	waitRecovered       = "recovered"
+	waitQuiet           = "quiet"
+	dumpConverged       = "converged"
+	dumpNow             = "now"
 )
 
-// stepKinds lists each action with the options that it takes.
+// stepKinds lists each action with the options that it takes beside mode.
 var stepKinds = [][]string{
-	{"fault", "target", "pick", "for", "value", "peer", "one_way", "behavior", "config", "effect", "error"},
+	{"fault", "target", "pick", "for", "value", "peer", "one_way", "every", "file", "behavior", "config", "effect", "error"},
 	{"sleep"},
 	{"churn", "target", "pick"},
 	{"wait", "target", "timeout"},
@@ -52,7 +55,7 @@ func (s Step) getAction() (string, error) {
 			continue
 		}
 		for _, key := range keys {
-			if !slices.Contains(kind, key) {
+			if !slices.Contains(kind, key) && key != "mode" {
 				return "", fmt.Errorf("a step with %s takes no %s", kind[0], key)
 			}
 		}
@@ -77,10 +80,12 @@ func bindTarget(target runner.Target, scope []*topology.Router) (runner.Target, 
 	return target.WithRouters(scope...), nil
 }
 
-// validator checks steps, and enables the proxies that their faults need.
+// validator checks steps, and prepares the topology for their faults.
 type validator struct {
 	network    *topology.Topology
 	savedNames map[string]bool
+	// peakChurnRate is the highest rate of a churn step.
+	peakChurnRate int
 }
 
 func (v *validator) validateSteps(path yamlfile.Path, steps []Step, scope []*topology.Router) error {
@@ -109,6 +114,11 @@ func (v *validator) validateStep(step Step, scope []*topology.Router) ([]*topolo
 	if err != nil {
 		return nil, err
 	}
+	if step.Mode != "" {
+		if err := validateChoice("mode", step.Mode, modeNonstopRouting, modeGracefulRestart); err != nil {
+			return nil, err
+		}
+	}
 	if step.Target, err = bindTarget(step.Target, scope); err != nil {
 		return nil, err
 	}
@@ -131,10 +141,11 @@ func (v *validator) validateAction(action string, step Step, routers []*topology
 		if *step.Churn < 0 {
 			return fmt.Errorf("churn %d is negative", *step.Churn)
 		}
+		v.peakChurnRate = max(v.peakChurnRate, *step.Churn)
 	case "wait":
-		return validateChoice(action, step.Wait, waitRecovered, waitQuiet, step.Target)
+		return errors.Join(validateChoice(action, step.Wait, waitRecovered, waitProtected, waitQuiet), rejectTarget(action, step.Wait, waitQuiet, step.Target))
 	case "dump":
-		return validateChoice(action, step.Dump, dumpNow, dumpConverged, step.Target)
+		return errors.Join(validateChoice(action, step.Dump, dumpNow, dumpConverged), rejectTarget(action, step.Dump, dumpConverged, step.Target))
 	case "expect":
 		parsed, err := parseCondition(step.Expect)
 		if err == nil && parsed.savedName != "" && !v.savedNames[parsed.savedName] {
@@ -162,18 +173,19 @@ func (v *validator) validateFault(fault runner.Fault) error {
 	if err := fault.Validate(v.network); err != nil {
 		return err
 	}
-	return fault.EnableProxies(v.network)
+	return fault.Prepare(v.network)
 }
 
-// validateChoice checks an action with one value that takes a target and one
-// that covers the whole lab.
-func validateChoice(action, value, targeted, global string, target runner.Target) error {
-	switch {
-	case strings.EqualFold(value, targeted):
-		return nil
-	case !strings.EqualFold(value, global):
-		return fmt.Errorf("%s %q is neither %s nor %s", action, value, targeted, global)
-	case target != "":
+func validateChoice(key, value string, choices ...string) error {
+	if !slices.Contains(choices, strings.ToLower(value)) {
+		return fmt.Errorf("%s %q is not one of %s", key, value, strings.Join(choices, ", "))
+	}
+	return nil
+}
+
+// rejectTarget checks the action's value global, which covers the whole lab.
+func rejectTarget(action, value, global string, target runner.Target) error {
+	if strings.EqualFold(value, global) && target != "" {
 		return fmt.Errorf("\"%s: %s\" covers the whole lab and takes no target", action, global)
 	}
 	return nil

@@ -74,6 +74,12 @@ func Expand(file *File, placement Placement) (*Topology, error) {
 // GetMachineCount returns MachineCount or its default of 1.
 func (f *File) GetMachineCount() int { return cmp.Or(f.MachineCount, 1) }
 
+// HasNonstopRouting returns NonstopRouting or the router's default.
+func (f *File) HasNonstopRouting() bool {
+	settings := config.BGP{NonstopRouting: f.NonstopRouting}
+	return settings.HasNonstopRouting()
+}
+
 func (f *File) getWorkload() workload.Spec {
 	spec := f.Workload
 	if spec.IPv4Prefixes == 0 && spec.IPv6Prefixes == 0 && !spec.HasFile() {

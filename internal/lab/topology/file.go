@@ -46,6 +46,8 @@ type RouterSpec struct {
 	Routes          []RouteSpec     `yaml:"routes,omitempty"`
 	// Proxied sends all fabric traffic through the lab, so that faults can cut it.
 	Proxied bool `yaml:"proxied,omitempty"`
+	// PipedLog sends the logs of all processes through one pipe, so that a fault can block it.
+	PipedLog bool `yaml:"piped_log,omitempty"`
 }
 
 // NeighborGroup describes Count emulated neighbors, named NAME-0, NAME-1 and so on.

@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// Spin keeps threadsPerCPU threads busy for each available CPU until ctx ends.
-func Spin(ctx context.Context, threadsPerCPU int) {
+// SaturateCPUs keeps threadsPerCPU threads busy for each available CPU until ctx ends.
+func SaturateCPUs(ctx context.Context, threadsPerCPU int) {
 	threadCount := threadsPerCPU * runtime.NumCPU()
 	runtime.GOMAXPROCS(threadCount)
 	var group sync.WaitGroup

@@ -1,0 +1,42 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/platform/wait"
+)
+
+// protectionPollInterval is short, so that a fault can follow the router's first report.
+const protectionPollInterval = time.Millisecond
+
+// WaitUntilProtected waits until the standby can take over and, under nonstop routing, would
+// continue every established session. A timeout of 0 selects Lab.GetWaitTimeout.
+func (r *Router) WaitUntilProtected(ctx context.Context, timeout time.Duration) error {
+	timeout = cmp.Or(timeout, r.lab.GetWaitTimeout())
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout after %v waiting for the protection of %s", timeout, r.Name))
+	defer cancel()
+	return wait.Poll(ctx, protectionPollInterval, func() error {
+		redundancy, err := r.getRedundancy(ctx)
+		if err != nil {
+			return err
+		}
+		return checkProtected(redundancy)
+	})
+}
+
+func checkProtected(redundancy api.Redundancy) error {
+	if !redundancy.StandbySynchronized {
+		return fmt.Errorf("the standby is not synchronized: %s", redundancy.Reason)
+	}
+	if sessions := redundancy.UnprotectedSessions; redundancy.NonstopRouting && len(sessions) > 0 {
+		return fmt.Errorf("%d sessions are unprotected, such as %s: %s", len(sessions), sessions[0].Neighbor, sessions[0].Reason)
+	}
+	return nil
+}
+
+// wasNonstopRoutingReady returns the last report of an active processor, which SelectProcesses renews.
+func (r *Router) wasNonstopRoutingReady() bool { return r.lastRedundancy.Load().NonstopRoutingReady }
