@@ -92,11 +92,15 @@ func (a *active) updateLinks() {
 
 // updateRIBPorts gives the RIB the current state of each port. The caller holds a.mutex.
 func (a *active) updateRIBPorts(current *topology) {
-	cards := a.programmer.GetCards()
-	ports := make([]rib.Port, 0, len(current.ports))
-	for _, port := range current.ports {
+	a.rib.SetPorts(listRIBPorts(current.ports, a.programmer.GetCards()))
+}
+
+// listRIBPorts returns the current state of each port in the RIB's form.
+func listRIBPorts(ports map[string]cardlink.Port, cards []cardlink.CardState) []rib.Port {
+	states := make([]rib.Port, 0, len(ports))
+	for _, port := range ports {
 		peers := [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Peer, route.IPv6: port.IPv6.Peer}
-		ports = append(ports, rib.Port{ID: port.ID, Peers: peers, Up: !getLink(cards, port).Down})
+		states = append(states, rib.Port{ID: port.ID, Peers: peers, Up: !getLink(cards, port).Down})
 	}
-	a.rib.SetPorts(ports)
+	return states
 }
