@@ -21,11 +21,12 @@ type adjRIBIn struct {
 	cache *UpdateCache
 
 	// stale is a subset of held.
-	held, stale workload.Bitset
-	heldCounts  [route.FamilyCount]int
-	digests     []workload.Digest
-	digestShift int
-	foreign     map[route.Prefix]foreignRoute
+	held, stale  workload.Bitset
+	heldCounts   [route.FamilyCount]int
+	digests      []workload.Digest
+	digestShift  int
+	digestOffset uint32
+	foreign      map[route.Prefix]foreignRoute
 	// hasStale is set from markStale until sweep, and isComplete from the first End-of-RIB.
 	hasStale, isComplete route.FamilySet
 
@@ -49,22 +50,24 @@ type foreignRoute struct {
 func newAdjRIBIn(config *Config) *adjRIBIn {
 	universe := config.Feed.Universe
 	return &adjRIBIn{
-		universe:    universe,
-		nextHops:    encodedNextHops{config.PeerNextHops[route.IPv4].AsSlice(), config.PeerNextHops[route.IPv6].AsSlice()},
-		cache:       config.UpdateCache,
-		eventMask:   uint32(max(config.RouteEventStride, 1) - 1),
-		parser:      bgp.Parser{FourByteAS: true},
-		held:        workload.NewBitset(universe.Len()),
-		stale:       workload.NewBitset(universe.Len()),
-		digests:     make([]workload.Digest, (universe.Len()+config.DigestStride-1)/config.DigestStride),
-		digestShift: bits.TrailingZeros(uint(config.DigestStride)),
-		foreign:     map[route.Prefix]foreignRoute{},
+		universe:     universe,
+		nextHops:     encodedNextHops{config.PeerNextHops[route.IPv4].AsSlice(), config.PeerNextHops[route.IPv6].AsSlice()},
+		cache:        config.UpdateCache,
+		eventMask:    uint32(max(config.RouteEventStride, 1) - 1),
+		parser:       bgp.Parser{FourByteAS: true},
+		held:         workload.NewBitset(universe.Len()),
+		stale:        workload.NewBitset(universe.Len()),
+		digests:      make([]workload.Digest, (universe.Len()+config.DigestStride-1)/config.DigestStride),
+		digestShift:  bits.TrailingZeros(uint(config.DigestStride)),
+		digestOffset: uint32(config.DigestOffset),
+		foreign:      map[route.Prefix]foreignRoute{},
 	}
 }
 
 // announce stores the route of section for one prefix of the universe.
 func (a *adjRIBIn) announce(index uint32, section *decodedSection) {
-	if a.hasStale[section.family] {
+	wasStale := a.hasStale[section.family] && a.stale.Has(index)
+	if wasStale {
 		a.stale.Remove(index)
 	}
 	wasHeld := a.held.Has(index)
@@ -73,30 +76,36 @@ func (a *adjRIBIn) announce(index uint32, section *decodedSection) {
 		a.heldCounts[section.family]++
 		a.logIfWatched(section.family, index, RouteAdded)
 	}
-	if index&a.getSampleMask() == 0 && a.digests[index>>a.digestShift] != section.digest {
+	switch {
+	case index&a.getSampleMask() != a.digestOffset:
+	case a.digests[index>>a.digestShift] != section.digest:
 		a.digests[index>>a.digestShift] = section.digest
 		if wasHeld {
 			a.logIfWatched(section.family, index, RouteChanged)
 		}
+	case wasHeld && !wasStale:
+		a.counters.DuplicateCount += 1 << a.digestShift
 	}
 }
 
-// getSampleMask returns a mask that has no bit in common with the indexes whose digest is stored.
+// getSampleMask returns the bits in which the indexes whose digest is stored equal digestOffset.
 func (a *adjRIBIn) getSampleMask() uint32 {
 	return 1<<a.digestShift - 1
 }
 
 func (a *adjRIBIn) withdraw(index uint32) {
-	if a.held.Has(index) {
-		family := a.universe.GetFamily(index)
-		if a.hasStale[family] {
-			a.stale.Remove(index)
-		}
-		a.held.Remove(index)
-		a.heldCounts[family]--
-		a.counters.WithdrawnCount++
-		a.logRoute(index, RouteWithdrawn)
+	if !a.held.Has(index) {
+		a.counters.DuplicateCount++
+		return
 	}
+	family := a.universe.GetFamily(index)
+	if a.hasStale[family] {
+		a.stale.Remove(index)
+	}
+	a.held.Remove(index)
+	a.heldCounts[family]--
+	a.counters.WithdrawnCount++
+	a.logRoute(index, RouteWithdrawn)
 }
 
 func (a *adjRIBIn) logIfWatched(family route.Family, index uint32, action RouteAction) {
@@ -188,6 +197,7 @@ func (a *adjRIBIn) getSnapshot() Snapshot {
 		Stale:        slices.Clone(a.stale),
 		Digests:      slices.Clone(a.digests),
 		DigestStride: 1 << a.digestShift,
+		DigestOffset: int(a.digestOffset),
 		Foreign:      make(map[route.Prefix]workload.Digest, len(a.foreign)),
 	}
 	for prefix, foreign := range a.foreign {

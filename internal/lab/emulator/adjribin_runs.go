@@ -128,9 +128,9 @@ func (a *adjRIBIn) announceInBulk(run sectionRun) {
 	}
 	for offset := 0; ; offset++ {
 		if a.hasStale[family] {
-			offset += refreshRoutes(a.stale, indexes[offset:], sampleMask)
+			offset += refreshRoutes(a.stale, indexes[offset:], sampleMask, a.digestOffset)
 		} else {
-			count, addedCount := addRoutes(a.held, indexes[offset:], addedMask)
+			count, addedCount := addRoutes(a.held, indexes[offset:], addedMask, a.digestOffset&addedMask)
 			offset += count
 			a.heldCounts[family] += addedCount
 		}
@@ -144,11 +144,11 @@ func (a *adjRIBIn) announceInBulk(run sectionRun) {
 	}
 }
 
-// refreshRoutes removes indexes from stale, up to the first that is not in it or has
-// no bit of mask, and returns their number. A stale route is held, so nothing else changes.
-func refreshRoutes(stale workload.Bitset, indexes []uint32, mask uint32) int {
+// refreshRoutes removes indexes from stale, up to the first that is not in it or whose
+// bits of mask equal sampled, and returns their number. A stale route is held, so nothing else changes.
+func refreshRoutes(stale workload.Bitset, indexes []uint32, mask, sampled uint32) int {
 	for offset, index := range indexes {
-		if index&mask == 0 || !stale.Has(index) {
+		if index&mask == sampled || !stale.Has(index) {
 			return offset
 		}
 		stale.Remove(index)
@@ -156,11 +156,11 @@ func refreshRoutes(stale workload.Bitset, indexes []uint32, mask uint32) int {
 	return len(indexes)
 }
 
-// addRoutes adds indexes to held, up to the first that has no bit of mask. It
+// addRoutes adds indexes to held, up to the first whose bits of mask equal sampled. It
 // returns their number, and how many of them were new.
-func addRoutes(held workload.Bitset, indexes []uint32, mask uint32) (count, addedCount int) {
+func addRoutes(held workload.Bitset, indexes []uint32, mask, sampled uint32) (count, addedCount int) {
 	for offset, index := range indexes {
-		if index&mask == 0 {
+		if index&mask == sampled {
 			return offset, addedCount
 		}
 		addedCount += int(^held[index/64] >> (index % 64) & 1)

@@ -20,6 +20,8 @@ type adjRIBOut struct {
 	// prepared holds the pre-encoded transfers of the next session.
 	prepared      [route.FamilyCount]*workload.Transfer
 	transferCount int
+	// finalChanges are applied at the end of the next session's transfers.
+	finalChanges [route.FamilyCount][]workload.Change
 }
 
 func newAdjRIBOut(config *Config) *adjRIBOut {
@@ -29,7 +31,11 @@ func newAdjRIBOut(config *Config) *adjRIBOut {
 func (a *adjRIBOut) apply(changes []workload.Change) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	now := time.Now().UnixNano()
+	a.applyAt(time.Now().UnixNano(), changes)
+}
+
+// applyAt requires the mutex.
+func (a *adjRIBOut) applyAt(now int64, changes []workload.Change) {
 	for _, change := range changes {
 		change.Time, change.Feed = now, uint16(a.feed.Spec.ID)
 		a.changes = append(a.changes, change)
@@ -44,6 +50,16 @@ func (a *adjRIBOut) apply(changes []workload.Change) {
 	}
 	if a.writer != nil {
 		a.writer.wakeups.Notify()
+	}
+}
+
+func (a *adjRIBOut) setFinalChanges(changes []workload.Change) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	clear(a.finalChanges[:])
+	for _, change := range changes {
+		family := a.feed.Universe.GetFamily(change.Index)
+		a.finalChanges[family] = append(a.finalChanges[family], change)
 	}
 }
 

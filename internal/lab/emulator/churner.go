@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"nsfr/internal/lab/workload"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -128,6 +129,18 @@ func (c *Churner) ToggleMarker() (change workload.Change, found bool) {
 		c.applyBatches()
 	}
 	return change, found
+}
+
+// ReserveMarker applies workload.Churn.ReserveMarker for the speaker at position, and returns the prefix's index.
+func (c *Churner) ReserveMarker(position int, family route.Family) (index uint32, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, change := range c.churn.ReserveMarker(position, family) {
+		c.addToBatch(change)
+		index, found = change.Index, true
+	}
+	c.applyBatches()
+	return index, found
 }
 
 // GetAppliedCount returns the number of changes that any method has applied.

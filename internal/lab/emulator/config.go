@@ -48,9 +48,11 @@ type Config struct {
 	// Received routes are retained for the Restart Time of the router's OPEN.
 	RestartTime time.Duration
 	// DigestStride is a power of two. The speaker stores the attribute digest
-	// (2 bytes) of each prefix whose index is a multiple of it. The default is 1.
+	// (2 bytes) of each prefix whose index is DigestOffset modulo it. The default is 1.
 	DigestStride int
-	// RouteEventStride selects the prefixes whose route events are logged, in the same way.
+	// DigestOffset is below DigestStride and a multiple of RouteEventStride.
+	DigestOffset int
+	// RouteEventStride selects the prefixes whose route events are logged: those whose index is a multiple of it.
 	RouteEventStride int
 	// UpdateCache, if not nil, is shared with speakers that get the same routes. It needs PeerNextHops.
 	UpdateCache *UpdateCache

@@ -31,6 +31,7 @@ func (s *Speaker) establish(current *connection) error {
 			s.sweep(family, ReasonNoForwarding)
 		}
 	}
+	s.updateWatch()
 	s.goroutines.Go(s.newWriter(current).run)
 	return nil
 }
@@ -70,6 +71,7 @@ func (s *Speaker) detachSession(reason Reason) {
 	s.session.cancel()
 	s.session, s.lostAt = nil, time.Now()
 	s.announced.detach()
+	s.updateWatch()
 	s.logEvent(Event{Kind: ConnectionLost, Reason: reason})
 }
 

@@ -96,6 +96,9 @@ const (
 	// and a call of WatchStableRoutes. RouteChanged means a different digest.
 	RouteAdded
 	RouteChanged
+	// RouteRepeated is an announcement of a held route that is not stale, with an unchanged
+	// digest. It is logged for every prefix whose digest is stored, after WatchStableRoutes.
+	RouteRepeated
 )
 
 const (
@@ -146,6 +149,8 @@ type Status struct {
 	BacklogCount int `json:"backlog_count"`
 
 	SentBytes int64 `json:"sent_bytes"`
+	// SentTableBytes is the part of SentBytes that belongs to table transfers and route refreshes.
+	SentTableBytes int64 `json:"sent_table_bytes"`
 	ReceiveCounters
 }
 
@@ -157,6 +162,10 @@ type ReceiveCounters struct {
 	// WithdrawnCount and SweptCount count only routes that were held.
 	WithdrawnCount int64 `json:"withdrawn_count"`
 	SweptCount     int64 `json:"swept_count"`
+	// DuplicateCount counts the received routes that changed nothing: withdrawals of routes
+	// that were not held, and announcements that repeat the digest of a route that was not stale.
+	// Each announcement with a stored digest counts for Config.DigestStride of them.
+	DuplicateCount int64 `json:"duplicate_count"`
 	// WrongNextHopCount counts UPDATEs whose next hop is not in Config.PeerNextHops.
 	WrongNextHopCount int64 `json:"wrong_next_hop_count"`
 }
@@ -165,9 +174,9 @@ type ReceiveCounters struct {
 type Snapshot struct {
 	// Held and Stale are sets of prefix indexes. Stale is a subset of Held.
 	Held, Stale workload.Bitset
-	// Digests[i] belongs to prefix index i*DigestStride, if that route is held.
-	Digests      []workload.Digest
-	DigestStride int
+	// Digests[i] belongs to prefix index i*DigestStride+DigestOffset, if that route is held.
+	Digests                    []workload.Digest
+	DigestStride, DigestOffset int
 	// Foreign holds the routes whose prefix is outside the universe.
 	Foreign map[route.Prefix]workload.Digest
 }

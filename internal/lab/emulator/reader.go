@@ -131,6 +131,7 @@ func (s *Speaker) processMessages(session *connection, pending *pendingUpdates, 
 		return nil, net.ErrClosed
 	}
 	s.received.startRead(time.Now(), len(data))
+	defer s.updateWatch()
 	defer s.received.applyPending(pending)
 	for len(data) >= bgp.HeaderLength {
 		messageType, length, err := bgp.ParseHeader(data, bgp.MaxMessageLength)

@@ -32,11 +32,14 @@ type Speaker struct {
 	goroutines sync.WaitGroup
 	behavior   atomic.Pointer[behaviorState]
 	sentBytes  atomic.Int64
+	tableBytes atomic.Int64
 	announced  *adjRIBOut
 
 	mutex    sync.Mutex
 	received *adjRIBIn
 	events   []Event
+	// watch is nil until ExpectRoutes.
+	watch *tableWatch
 	// session is the established connection, and confirming the one in OpenConfirm.
 	session, confirming *connection
 	// unanswered is the latest connection that the behavior delays.
@@ -66,6 +69,9 @@ func Start(config Config) (*Speaker, error) {
 	config.DigestStride = cmp.Or(config.DigestStride, 1)
 	if bits.OnesCount(uint(config.DigestStride)) != 1 {
 		return nil, fmt.Errorf("digest stride %d is not a power of two", config.DigestStride)
+	}
+	if config.DigestOffset < 0 || config.DigestOffset >= config.DigestStride || config.DigestOffset%max(config.RouteEventStride, 1) != 0 {
+		return nil, fmt.Errorf("digest offset %d is no multiple of the route event stride %d below the digest stride %d", config.DigestOffset, config.RouteEventStride, config.DigestStride)
 	}
 	listenConfig := net.ListenConfig{Control: tcp.SelectForLoopback}
 	listener, err := listenConfig.Listen(context.Background(), "tcp", config.Local.String())
@@ -116,6 +122,24 @@ func (s *Speaker) SetBehavior(behavior Behavior) {
 // current time. It does not wait for the socket.
 func (s *Speaker) Apply(changes []workload.Change) {
 	s.announced.apply(changes)
+}
+
+// ApplyAfterTable makes changes the last routes of the next session's table: each is applied
+// when the transfer of its family ends, directly before End-of-RIB. A call replaces the last one.
+func (s *Speaker) ApplyAfterTable(changes []workload.Change) {
+	s.announced.setFinalChanges(changes)
+}
+
+// IsAnnouncing reports whether the speaker's feed now has a route for the prefix with index.
+func (s *Speaker) IsAnnouncing(index uint32) bool {
+	s.announced.mutex.Lock()
+	defer s.announced.mutex.Unlock()
+	return s.config.Feed.Announces(index, s.announced.table.GetVariant(index))
+}
+
+// GetBacklogCount returns Status.BacklogCount, and does not wait for the reader.
+func (s *Speaker) GetBacklogCount() int {
+	return s.announced.getBacklogCount()
 }
 
 // Prepare encodes the table transfer of the next session in advance, at about
@@ -185,6 +209,7 @@ func (s *Speaker) GetStatus() Status {
 		StaleCount:      s.received.countStale(),
 		BacklogCount:    backlogCount,
 		SentBytes:       s.sentBytes.Load(),
+		SentTableBytes:  s.tableBytes.Load(),
 		ReceiveCounters: s.received.counters,
 	}
 	if session := s.session; session != nil {

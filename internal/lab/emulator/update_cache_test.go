@@ -102,6 +102,7 @@ func compareReceivers(universe *workload.Universe, caches []*UpdateCache, router
 		nextHops = [...]netip.Addr{nextHops[0].Next(), nextHops[1].Next()}
 	}
 	config := Config{Feed: universe.NewFeed(workload.FeedSpec{}), PeerNextHops: nextHops, DigestStride: 1 << random.IntN(12), RouteEventStride: 1 << random.IntN(7)}
+	config.DigestOffset = random.IntN(config.DigestStride) &^ (config.RouteEventStride - 1)
 	fast, plain := newAdjRIBIn(&config), newAdjRIBIn(&config)
 	var pending pendingUpdates
 	var batchedCount int64

@@ -143,6 +143,7 @@ func (w *writer) writeOnce(behavior *Behavior) (size int, err error) {
 		w.isTableSent = true
 		w.speaker.mutex.Lock()
 		w.session.tableSentAt = time.Now()
+		w.speaker.updateWatch()
 		w.speaker.mutex.Unlock()
 	}
 	return size, nil
@@ -200,7 +201,7 @@ func (w *writer) fillBuffer(buffer []byte, behavior *Behavior) (filled []byte, i
 
 // appendTransfer appends the next piece of a transfer if the rate allows it, and sets nextTransfer.
 func (w *writer) appendTransfer(buffer []byte, family route.Family, routesPerSecond int, now time.Time) []byte {
-	transfer := w.transfers[family]
+	transfer, initialSize := w.transfers[family], len(buffer)
 	switch {
 	case routesPerSecond == 0:
 		// Growing by appends would allocate five times the final size.
@@ -216,8 +217,15 @@ func (w *writer) appendTransfer(buffer []byte, family route.Family, routesPerSec
 		}
 		w.nextTransfer = w.nextTransfer.Add(time.Duration(routeCount) * time.Second / time.Duration(routesPerSecond))
 	}
-	if transfer.IsDone() {
-		w.transfers[family] = nil
+	w.speaker.tableBytes.Add(int64(len(buffer) - initialSize))
+	if !transfer.IsDone() {
+		return buffer
+	}
+	w.transfers[family] = nil
+	if announced := w.speaker.announced; w.owedTables[family] {
+		// With the time of lastTransferAt, these changes precede End-of-RIB.
+		announced.applyAt(w.lastTransferAt, announced.finalChanges[family])
+		announced.finalChanges[family] = nil
 	}
 	return buffer
 }

@@ -54,8 +54,9 @@ type Churn struct {
 	deviations []feedRoute
 	// markers are the routes of ToggleMarker, at their announced variants.
 	markers     []feedRoute
-	isMarker    Bitset
 	toggleCount int
+	// isMarker holds the prefixes of ToggleMarker and ReserveMarker.
+	isMarker Bitset
 	// reserveGroups and ownedGroups are the reserve groups and the unstable single-homed groups of feeds.
 	reserveGroups, ownedGroups []uint32
 	// replay holds the changes of Spec.UpdateFile, and replayedCount how many Next has returned.
@@ -79,6 +80,7 @@ func NewChurn(feeds []*Feed, seed uint64) *Churn {
 		logRankRange:  math.Log1p(float64(universe.Len()) / zipfOffset),
 		changed:       map[uint32][]feedRoute{},
 		isUnannounced: NewBitset(universe.Len()),
+		isMarker:      NewBitset(universe.Len()),
 		variants:      make([]Variant, len(feeds)),
 	}
 	isOwner := map[role]bool{}
@@ -145,8 +147,8 @@ func (c *Churn) Vanish(count int) []Change {
 // so their presence in a FIB shows whether the router has processed the change.
 func (c *Churn) ToggleMarker() (Change, bool) {
 	c.history.addCall(toggleMarkerMethod, 0)
-	if c.isMarker == nil {
-		c.isMarker = NewBitset(c.universe.Len())
+	if c.markers == nil {
+		c.markers = []feedRoute{}
 		for range min(len(c.ownedGroups), maxMarkerCount) {
 			if marker, found := c.drawRoute(c.drawMember(c.ownedGroups), true); found {
 				c.markers = append(c.markers, marker)
