@@ -81,6 +81,8 @@ func newBenchmarkCommand(name, summary string, run benchmarkFunction) *cobra.Com
 	flags := command.Flags()
 	flags.IntVar(&options.NeighborCount, "neighbors", 60, "number of eBGP neighbors")
 	flags.IntVar(&options.PartialFeedCount, "partial-feeds", 0, "number of neighbors that announce only 2% of the table; a typical edge has 56")
+	flags.IntVar(&options.NoGracefulRestartCount, "no-graceful-restart-neighbors", 0, "number of neighbors that lack graceful restart")
+	nonstopRouting := flags.Bool("nonstop-routing", true, "run the router with nonstop routing; false leaves graceful restart alone")
 	flags.IntVar(&options.Workload.IPv4Prefixes, "prefixes", 1_000_000, "IPv4 prefixes in a full feed; with a file, an upper limit")
 	flags.IntVar(&options.Workload.IPv6Prefixes, "ipv6-prefixes", 0, "IPv6 prefixes in a full feed; with a file, an upper limit")
 	flags.StringVar(&options.Workload.PrefixFile, "prefix-file", "", "plain, gzip or bzip2 text `file` with one prefix on each line")
@@ -90,14 +92,14 @@ func newBenchmarkCommand(name, summary string, run benchmarkFunction) *cobra.Com
 	flags.IntVar(&options.Workload.ExtraCommunities, "extra-communities", 0, "communities added to every route")
 	flags.Uint64Var(&options.Workload.Seed, "seed", 1, "seed of the prefixes, feeds, churn and probes")
 	flags.TextVar(&options.Style, "feed-style", workload.Mixed, "order and packing: mixed, packed, address-ordered or unpacked")
-	flags.StringVar(&options.Policy, "policy", bench.RealisticPolicy, "policies: realistic, per-neighbor or none")
+	flags.StringVar(&options.Policy, "policy", bench.RealisticPolicy, "policies: realistic, per-neighbor, carrier or none")
 	flags.IntVar(&options.FlowCount, "flows", bench.GetDefaultFlowCount(), "continuous probe flows, at 5 ms intervals")
 	flags.IntVar(&options.RouterCoreCount, "router-cores", 8, "CPUs for the router; the emulators get the others, or share them if there are none")
 	flags.DurationVar(&options.Timeout, "timeout", 10*time.Minute, "time limit of the cold start and of each measured step")
 	flags.StringVar(&options.Directory, "directory", "", "`directory` that keeps the logs, the record and the HTML report")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options.Progress = command.ErrOrStderr()
+		options.Progress, options.DisableNonstopRouting = command.ErrOrStderr(), !*nonstopRouting
 		result, err := run(command.Context(), options)
 		if err != nil {
 			return err

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"nsfr/internal/lab/runner"
 	"nsfr/internal/platform/wait"
 )
 
@@ -14,9 +17,11 @@ const (
 	// churnPeriodCount periods are reported separately, which shows any growth of latency or memory.
 	churnPeriodCount    = 10
 	maxDrawnChangeCount = 64_000_000
-	// drawnTimeFactor covers periods that end late.
-	drawnTimeFactor = 1.1
-	markerInterval  = 7 * time.Millisecond
+	// drawnTimeFactor covers periods that end late, and the sample of the CPU use.
+	drawnTimeFactor     = 1.35
+	maxCPUSamplePeriod  = 10 * time.Second
+	standbyRestartCount = 3
+	markerInterval      = 7 * time.Millisecond
 )
 
 // RunChurn applies churn for duration and measures the time from a change at a
@@ -33,6 +38,12 @@ func RunChurn(ctx context.Context, options Options, duration time.Duration) (*Re
 		}
 		bed.router.GetChurner().DrawAhead(int(min(drawnTimeFactor*float64(options.ChangesPerSecond)*duration.Seconds(), maxDrawnChangeCount)))
 		if err := bed.measureChurn(ctx, duration/churnPeriodCount); err != nil {
+			return err
+		}
+		if err := bed.measureChurnCPU(ctx, min(duration/4, maxCPUSamplePeriod)); err != nil {
+			return err
+		}
+		if err := bed.measureSynchronization(ctx); err != nil {
 			return err
 		}
 		return bed.DumpTables(ctx)
@@ -56,17 +67,17 @@ func (t *testbed) readChurnProgress(ctx context.Context) (progress churnProgress
 	return progress, err
 }
 
-// measureChurn adds a run for each period, and the figures of all periods together.
+// measureChurn starts the churn. It adds a run for each period, and the figures of all periods together.
 func (t *testbed) measureChurn(ctx context.Context, period time.Duration) error {
-	usage := t.sampleUsage()
+	usage := t.sampleCPU()
 	first, err := t.readChurnProgress(ctx)
 	if err != nil {
 		return err
 	}
 	t.router.SetChurn(t.options.ChangesPerSecond)
-	defer t.router.SetChurn(0)
 	var last churnProgress
 	var all []float64
+	var unprotectedCount float64
 	for range churnPeriodCount {
 		latencies, err := t.measureMarkers(ctx, period)
 		if err == nil {
@@ -75,12 +86,19 @@ func (t *testbed) measureChurn(ctx context.Context, period time.Duration) error 
 		if err != nil {
 			return err
 		}
+		redundancy, err := t.router.Client.GetProcessorRedundancy(ctx, int(t.activeSlot.Load()))
+		if err != nil {
+			return err
+		}
+		if redundancy.NonstopRouting && !redundancy.NonstopRoutingReady {
+			unprotectedCount++
+		}
 		t.result.addRun(Figures{
 			{"period_median_latency_ms", getQuantile(latencies, 0.5)},
 			{"max_latency_ms", getQuantile(latencies, 1)},
 			{"backlog_change_count", last.appliedCount - first.appliedCount - (last.receivedCount - first.receivedCount)},
 			{"unsent_change_count", float64(getSpeakerTotals(t.router.Speakers).backlogCount)},
-			{"pss_bytes", float64(t.sampleUsage().PSSBytes)},
+			{"pss_bytes", float64(t.router.MeasureUsage().PSSBytes)},
 		})
 		all = append(all, latencies...)
 	}
@@ -91,8 +109,76 @@ func (t *testbed) measureChurn(ctx context.Context, period time.Duration) error 
 		{"latency_sample_count", float64(len(all))},
 		{"offered_changes_per_second", (last.appliedCount - first.appliedCount) / seconds},
 		{"changes_per_second", (last.receivedCount - first.receivedCount) / seconds},
-		{"cpu_seconds", t.getNetCPUSeconds(usage, t.sampleUsage())},
+		{"cpu_seconds", t.getNetCPUSeconds(usage, t.sampleCPU())},
+		{"unprotected_period_count", unprotectedCount},
 	})
+	return nil
+}
+
+// measureChurnCPU samples the router's CPU use without markers, since the lookups that time them cost the cards CPU time.
+func (t *testbed) measureChurnCPU(ctx context.Context, period time.Duration) error {
+	before := t.sampleCPU()
+	if err := wait.Sleep(ctx, period); err != nil {
+		return err
+	}
+	after := t.sampleCPU()
+	seconds := after.time.Sub(before.time).Seconds()
+	t.result.Figures.addAll(Figures{
+		{"cpu_cores", t.getNetCPUSeconds(before, after) / seconds},
+		{"cpu_with_probes_cores", after.getSecondsSince(before) / seconds},
+	})
+	return nil
+}
+
+// measureSynchronization kills the standby several times, and measures the latency until its replacement is ready.
+func (t *testbed) measureSynchronization(ctx context.Context) error {
+	var latencies []float64
+	for range standbyRestartCount {
+		if _, err := t.waitUntilProtected(ctx); err != nil {
+			return err
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		synchronizing, endSynchronization := context.WithCancel(ctx)
+		group.Go(func() error {
+			defer endSynchronization()
+			return t.measureStandbyRestart(ctx)
+		})
+		group.Go(func() error {
+			for isRunning := true; isRunning; isRunning = synchronizing.Err() == nil {
+				latency, err := t.measureMarker(ctx)
+				if err != nil {
+					return err
+				}
+				latencies = append(latencies, getMilliseconds(latency))
+			}
+			return nil
+		})
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	corrected := addOmittedLatencies(latencies)
+	t.result.Figures.addAll(Figures{
+		{"synchronizing_p99_latency_ms", getQuantile(corrected, 0.99)},
+		{"synchronizing_max_latency_ms", getQuantile(corrected, 1)},
+		{"synchronizing_sample_count", float64(len(latencies))},
+	})
+	return nil
+}
+
+func (t *testbed) measureStandbyRestart(ctx context.Context) error {
+	killedAt, err := t.Inject(ctx, runner.Fault{Kind: "kill", Target: routerName + "/" + runner.SelectStandby})
+	if err != nil {
+		return err
+	}
+	startedAt, err := t.getStandbyStart(ctx, killedAt)
+	if err != nil {
+		return err
+	}
+	if _, err := t.waitUntilProtected(ctx); err != nil {
+		return err
+	}
+	t.result.Figures.add("standby_ready_seconds", time.Since(startedAt).Seconds())
 	return nil
 }
 

@@ -46,8 +46,8 @@ func RunDaemonRestart(ctx context.Context, options Options, failures SwitchoverO
 	switch {
 	case !exists:
 		return nil, fmt.Errorf("daemon %q is not one of %s, bird, frr and gobgp", name, OwnDaemon)
-	case failures.Pause || failures.Manage || failures.ProfilePath != "":
-		return nil, fmt.Errorf("SIGSTOP, management requests and CPU profiles apply to %s only, not to %s", OwnDaemon, name)
+	case failures.Pause || failures.Manage || failures.ProfilePath != "" || options.NoGracefulRestartCount > 0:
+		return nil, fmt.Errorf("SIGSTOP, management requests, CPU profiles and neighbors without graceful restart apply to %s only, not to %s", OwnDaemon, name)
 	}
 	options.Policy, options.FlowCount = NoPolicy, 0
 	result, err := options.newResult("switchover")
@@ -173,7 +173,7 @@ func (d *daemonBenchmark) measureRestart(ctx context.Context) error {
 	}
 	traffic, signalAt := getSpeakerTotals(d.speakers), time.Now()
 	d.process.kill()
-	vanishRoutes(d.churner, d.universe)
+	withdrawBestPaths(d.churner, d.universe)
 	if err := d.startProcess(); err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func (t *testbed) measureResend(ctx context.Context) error {
 	defer cancel()
 	restarting, others := t.router.Speakers[:1], t.router.Speakers[1:]
 	prepareSpeakers(restarting)
-	usage, otherUpdateCount := t.sampleUsage(), getSpeakerTotals(others).updateCount
+	usage, otherUpdateCount := t.sampleCPU(), getSpeakerTotals(others).updateCount
 	start, err := t.Inject(ctx, runner.Fault{Kind: "restart-neighbor", Target: t.getFirstNeighbor()})
 	if err != nil {
 		return err
@@ -56,7 +56,7 @@ func (t *testbed) measureResend(ctx context.Context) error {
 		{"reconnection_seconds", totals.establishedAt.Sub(start).Seconds()},
 		{"import_seconds", totals.tableSentAt.Sub(totals.establishedAt).Seconds()},
 		{"export_seconds", totals.endOfRIBReceivedAt.Sub(totals.establishedAt).Seconds()},
-		{"cpu_seconds", t.getNetCPUSeconds(usage, t.sampleUsage())},
+		{"cpu_seconds", t.getNetCPUSeconds(usage, t.sampleCPU())},
 		{"other_neighbors_update_count", float64(getSpeakerTotals(others).updateCount - otherUpdateCount)},
 	})
 	return nil
@@ -119,7 +119,7 @@ func (t *testbed) measureReconvergence(ctx context.Context, namePrefix string, f
 	if err != nil {
 		return err
 	}
-	usage, traffic := t.sampleUsage(), getSpeakerTotals(t.router.Speakers)
+	usage, traffic := t.sampleCPU(), getSpeakerTotals(t.router.Speakers)
 	start, err := t.Inject(ctx, fault)
 	if err != nil {
 		return err
@@ -146,7 +146,7 @@ func (t *testbed) measureReconvergence(ctx context.Context, namePrefix string, f
 	for _, figure := range (Figures{
 		{"fib_seconds", fibChangedAt.Sub(start).Seconds()},
 		{"export_seconds", latest.lastUpdateAt.Sub(start).Seconds()},
-		{"cpu_seconds", t.getNetCPUSeconds(usage, t.sampleUsage())},
+		{"cpu_seconds", t.getNetCPUSeconds(usage, t.sampleCPU())},
 		{"fib_change_count", float64(changeCount-initialCount) / float64(t.router.Client.CardCount())},
 		{"export_route_count", float64(latest.announcedCount - traffic.announcedCount)},
 	}) {

@@ -12,6 +12,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"nsfr/internal/lab/workload"
@@ -24,15 +25,24 @@ const (
 	RealisticPolicy = "realistic"
 	// PerNeighborPolicy is RealisticPolicy with a different export policy for each neighbor.
 	PerNeighborPolicy = "per-neighbor"
+	// CarrierPolicy is RealisticPolicy for customers, peers and transits, of which
+	// the last two receive only the best routes that came from customers.
+	CarrierPolicy = "carrier"
 	// NoPolicy accepts everything in both directions.
 	NoPolicy = "none"
 )
+
+var policyNames = []string{RealisticPolicy, PerNeighborPolicy, CarrierPolicy, NoPolicy}
 
 // Options describe the router and its load.
 type Options struct {
 	NeighborCount int `json:"neighbor_count"`
 	// PartialFeedCount of the neighbors are peers that announce a small part of the table.
 	PartialFeedCount int `json:"partial_feed_count"`
+	// NoGracefulRestartCount of the neighbors lack graceful restart.
+	NoGracefulRestartCount int `json:"no_graceful_restart_neighbor_count"`
+	// DisableNonstopRouting leaves the router with graceful restart alone.
+	DisableNonstopRouting bool `json:"nonstop_routing_disabled"`
 	// Workload.Seed also determines churn and probes.
 	Workload workload.Spec  `json:"workload"`
 	Style    workload.Style `json:"feed_style"`
@@ -66,6 +76,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("neighbor count %d is below 2", o.NeighborCount)
 	case o.PartialFeedCount < 0 || o.PartialFeedCount >= o.NeighborCount:
 		return fmt.Errorf("partial feed count %d is outside 0 to %d", o.PartialFeedCount, o.NeighborCount-1)
+	case o.NoGracefulRestartCount < 0 || o.NoGracefulRestartCount > o.NeighborCount:
+		return fmt.Errorf("count %d of neighbors without graceful restart is outside 0 to %d", o.NoGracefulRestartCount, o.NeighborCount)
 	case o.ChangesPerSecond < 0:
 		return fmt.Errorf("churn %d is negative", o.ChangesPerSecond)
 	case o.FlowCount < 0:
@@ -74,8 +86,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("router core count %d is below 1", o.RouterCoreCount)
 	case o.Timeout <= 0:
 		return fmt.Errorf("timeout %s is not positive", o.Timeout)
-	case !slices.Contains([]string{RealisticPolicy, PerNeighborPolicy, NoPolicy}, o.Policy):
-		return fmt.Errorf("policy %q is not one of %s, %s and %s", o.Policy, RealisticPolicy, PerNeighborPolicy, NoPolicy)
+	case !slices.Contains(policyNames, o.Policy):
+		return fmt.Errorf("policy %q is not one of %s", o.Policy, strings.Join(policyNames, ", "))
 	case o.Workload.IPv4Prefixes == 0 && o.Workload.IPv6Prefixes == 0 && !o.Workload.HasFile():
 		return errors.New("the IPv4 and IPv6 prefix counts are both 0")
 	}

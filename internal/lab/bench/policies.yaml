@@ -29,7 +29,7 @@ policies:
     - {set: {local_preference: 200, add_communities: ["64512:2"]}, action: accept}
   from-preferred:
     - {match: {prefix_list: unroutable}, action: reject}
-    - {set: {local_preference: 300}, action: accept}
+    - {set: {local_preference: 400}, action: accept}
   to-neighbor:
     - {match: {prefix_list: unroutable}, action: reject}
     - {match: {communities: ["64496:300"]}, set: {prepend: 1}}

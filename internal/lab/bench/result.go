@@ -20,9 +20,11 @@ type Figure struct {
 // String formats the value for its unit.
 func (f Figure) String() string {
 	switch {
+	case strings.HasSuffix(f.Name, "_bytes") && f.Value < 10<<20:
+		return fmt.Sprintf("%.0f KiB", f.Value/(1<<10))
 	case strings.HasSuffix(f.Name, "_bytes"):
 		return fmt.Sprintf("%.0f MiB", f.Value/(1<<20))
-	case strings.HasSuffix(f.Name, "_seconds"):
+	case strings.HasSuffix(f.Name, "_seconds"), strings.HasSuffix(f.Name, "_cores"):
 		return fmt.Sprintf("%.3f", f.Value)
 	case strings.HasSuffix(f.Name, "_ms"):
 		return fmt.Sprintf("%.1f", f.Value)

@@ -20,6 +20,7 @@ import (
 
 const (
 	speakerPollInterval = 5 * time.Millisecond
+	writeTimeout        = 20 * time.Millisecond
 	// standaloneNetwork is the second octet of the addresses of speakers outside a lab. They use ephemeral ports.
 	standaloneNetwork = 31
 )
@@ -42,9 +43,20 @@ type speakerTotals struct {
 	backlogCount                                                 int
 }
 
-func getSpeakerTotals(speakers []*emulator.Speaker) (totals speakerTotals) {
-	for _, speaker := range speakers {
-		status := speaker.GetStatus()
+func getSpeakerStatuses(speakers []*emulator.Speaker) []emulator.Status {
+	statuses := make([]emulator.Status, len(speakers))
+	for index, speaker := range speakers {
+		statuses[index] = speaker.GetStatus()
+	}
+	return statuses
+}
+
+func getSpeakerTotals(speakers []*emulator.Speaker) speakerTotals {
+	return sumSpeakerStatuses(getSpeakerStatuses(speakers))
+}
+
+func sumSpeakerStatuses(statuses []emulator.Status) (totals speakerTotals) {
+	for _, status := range statuses {
 		totals.establishedAt = getLatest(totals.establishedAt, status.EstablishedAt)
 		totals.tableSentAt = getLatest(totals.tableSentAt, status.TableSentAt)
 		totals.endOfRIBReceivedAt = getLatest(totals.endOfRIBReceivedAt, status.EndOfRIBReceivedAt)
@@ -65,6 +77,36 @@ func (s speakerTotals) getTrafficSince(before speakerTotals) Figures {
 		{"export_bytes", float64(s.receivedBytes - before.receivedBytes)},
 		{"export_update_count", float64(s.updateCount - before.updateCount)},
 		{"export_route_count", float64(s.announcedCount - before.announcedCount)},
+	}
+}
+
+// getSwitchoverTraffic returns the BGP traffic that a switchover caused, from the speakers' status at the
+// signal, after the recovery and once the next standby is ready. That is all the traffic of a reconnected
+// session during the recovery. Of a continued session it is the repeated routes and tables.
+func getSwitchoverTraffic(initial, recovered, final []emulator.Status) Figures {
+	var bytes, duplicateCount int64
+	for index, before := range initial {
+		after := final[index]
+		duplicates := after.DuplicateCount - before.DuplicateCount
+		duplicateCount += duplicates
+		if after.SessionCount != before.SessionCount {
+			bytes += recovered[index].SentBytes - before.SentBytes + recovered[index].ReceivedBytes - before.ReceivedBytes
+			continue
+		}
+		routeCount := max(after.AnnouncedCount-before.AnnouncedCount+after.WithdrawnCount-before.WithdrawnCount, duplicates, 1)
+		bytes += after.SentTableBytes - before.SentTableBytes + (after.ReceivedBytes-before.ReceivedBytes)*duplicates/routeCount
+	}
+	return Figures{{"switchover_bgp_bytes", float64(bytes)}, {"duplicate_route_count", float64(duplicateCount)}}
+}
+
+// waitUntilWritten returns when each speaker has written its changes to its socket. It
+// gives up after writeTimeout, since a router that does not keep up leaves a backlog.
+func waitUntilWritten(speakers []*emulator.Speaker) {
+	start := time.Now()
+	for _, speaker := range speakers {
+		for speaker.GetBacklogCount() > 0 && time.Since(start) < writeTimeout {
+			runtime.Gosched()
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,13 +20,11 @@ import (
 const (
 	// burstLeadTime is how long churn runs before the signal.
 	burstLeadTime = time.Second
-	// One best path in vanishingDivisor is withdrawn during the outage.
-	vanishingDivisor = 1000
+	// One best path in withdrawalDivisor is withdrawn during the outage.
+	withdrawalDivisor = 1000
 	// Slow neighbors send at rates spread evenly over this range.
 	minSlowRoutesPerSecond = 30_000
 	maxSlowRoutesPerSecond = 130_000
-	statusPollInterval     = 10 * time.Millisecond
-	lossPollInterval       = 100 * time.Microsecond
 )
 
 // SwitchoverOptions describe the failures of RunSwitchover.
@@ -62,11 +62,16 @@ func RunSwitchover(ctx context.Context, options Options, failures SwitchoverOpti
 		return nil, err
 	}
 	return labBenchmark{name: "switchover", measure: func(ctx context.Context, bed *testbed) error {
+		markers, err := bed.reserveMarkers(ctx)
+		if err != nil {
+			return err
+		}
 		for index, behavior := range failures.listBehaviors(options.NeighborCount) {
+			behavior.NoGracefulRestart = bed.router.Neighbors[index].Behavior.NoGracefulRestart
 			bed.router.SetBehavior(bed.router.Neighbors[index], behavior)
 		}
 		for range failures.KillCount {
-			run, err := (&switchover{testbed: bed, SwitchoverOptions: failures}).measure(ctx)
+			run, err := (&switchover{testbed: bed, SwitchoverOptions: failures, markers: markers}).measure(ctx)
 			if err != nil {
 				return fmt.Errorf("switchover %d: %w", len(bed.result.Runs)+1, err)
 			}
@@ -83,56 +88,71 @@ func RunSwitchover(ctx context.Context, options Options, failures SwitchoverOpti
 type switchover struct {
 	*testbed
 	SwitchoverOptions
-	// failed is the processor that gets the signal.
-	failed   api.ProcessorRole
+	markers markerSet
+	// These fields are set when signaled is closed.
+	signaled chan struct{}
 	signalAt time.Time
+	initial  loadSample
+	// getOutageChanges applies the withdrawals of the outage once, and returns them.
+	getOutageChanges func() []workload.Change
 	// recovering ends with the recovery.
 	recovering context.Context
-	// These samples precede the signal.
-	usage              usageSample
-	traffic            speakerTotals
+}
+
+// loadSample holds the counters of the router and its neighbors at one time.
+type loadSample struct {
+	cpu                cpuSample
 	emulatorCPUSeconds float64
+	speakers           []emulator.Status
+}
+
+func (s *switchover) sampleLoad() loadSample {
+	return loadSample{s.sampleCPU(), getOwnCPUSeconds(), getSpeakerStatuses(s.router.Speakers)}
 }
 
 func (s *switchover) measure(ctx context.Context) (run Figures, err error) {
-	ctx, cancel := context.WithTimeout(ctx, s.options.Timeout)
-	defer cancel()
-	prepareSpeakers(s.router.Speakers)
-	s.router.SetChurn(s.options.ChangesPerSecond)
-	if err := wait.Sleep(ctx, burstLeadTime); err != nil {
+	if err := s.startBurst(ctx); err != nil {
 		return nil, err
 	}
-	if s.failed, err = s.router.Client.FindActive(ctx); err != nil {
-		return nil, err
-	}
+	s.activeSlot.Store(1 - s.activeSlot.Load())
 	group, ctx := errgroup.WithContext(ctx)
+	var endRecovery context.CancelFunc
+	s.recovering, endRecovery = context.WithCancel(ctx)
+	defer endRecovery()
 	if s.ProfilePath != "" {
 		group.Go(func() error { return s.saveProfile(ctx) })
 	}
-	s.usage, s.traffic, s.emulatorCPUSeconds = s.sampleUsage(), getSpeakerTotals(s.router.Speakers), getOwnCPUSeconds()
-	group.Go(armVanishing(ctx, s.router.Speakers[0], s.router.GetChurner()))
-	fault := runner.Fault{Kind: "kill", Target: routerName + "/" + runner.SelectActive}
-	if s.Pause {
-		fault.Kind = "pause"
-	}
-	if s.signalAt, err = s.Inject(ctx, fault); err != nil {
-		return nil, err
-	}
-	var endRecovery context.CancelFunc
-	s.recovering, endRecovery = context.WithCancel(ctx)
-	observers := s.listObservers()
+	s.signaled = make(chan struct{})
+	s.getOutageChanges = sync.OnceValue(func() []workload.Change { return withdrawBestPaths(s.router.GetChurner(), s.Universe) })
+	injected := make(chan struct{})
+	observeMainFigures := func(ctx context.Context) (Figures, error) { return s.observeSwitchover(ctx, endRecovery, injected) }
+	observers := append([]observer{observeMainFigures}, s.listObservers()...)
 	observations := make([]Figures, len(observers))
 	for index, observe := range observers {
 		group.Go(func() (err error) {
-			observations[index], err = observe(ctx)
+			select {
+			case <-s.signaled:
+				observations[index], err = observe(ctx)
+			case <-ctx.Done():
+			}
 			return err
 		})
 	}
-	group.Go(func() (err error) {
-		defer endRecovery()
-		if run, err = s.observeRecovery(ctx); err == nil && s.Pause {
-			_, err = s.Inject(ctx, runner.Fault{Kind: "resume", Target: routerName})
+	group.Go(func() error {
+		defer close(injected)
+		fault := runner.Fault{Kind: "kill", Target: routerName + "/" + runner.SelectActive}
+		if s.Pause {
+			fault.Kind = "pause"
 		}
+		fault.SendSignal = func(pid int, signal syscall.Signal) error {
+			err := s.sendSignal(pid, signal)
+			group.Go(func() error {
+				s.getOutageChanges()
+				return nil
+			})
+			return err
+		}
+		_, err := s.Inject(ctx, fault)
 		return err
 	})
 	err = group.Wait()
@@ -142,61 +162,136 @@ func (s *switchover) measure(ctx context.Context) (run Figures, err error) {
 	return run, err
 }
 
-func vanishRoutes(churner *emulator.Churner, universe *workload.Universe) {
-	churner.Vanish(1 + universe.Len()/vanishingDivisor)
-}
-
-// armVanishing returns a function that withdraws routes as soon as speaker loses its current session.
-func armVanishing(ctx context.Context, speaker *emulator.Speaker, churner *emulator.Churner) func() error {
-	establishedAt := speaker.GetStatus().EstablishedAt
-	errStillEstablished := errors.New("the session of the first neighbor did not end")
-	return func() error {
-		return wait.Poll(ctx, lossPollInterval, func() error {
-			if speaker.GetStatus().EstablishedAt.Equal(establishedAt) {
-				return errStillEstablished
-			}
-			vanishRoutes(churner, speaker.GetConfig().Feed.Universe)
-			return nil
-		})
+// startBurst returns when the churn has run for burstLeadTime, the standby is
+// ready, and every card and neighbor has the markers in their present state.
+func (s *switchover) startBurst(ctx context.Context) error {
+	if err := s.findActive(ctx); err != nil {
+		return err
 	}
+	s.markers.armFinalMarkers()
+	prepareSpeakers(s.router.Speakers)
+	s.router.SetChurn(s.options.ChangesPerSecond)
+	if err := wait.Sleep(ctx, burstLeadTime); err != nil {
+		return err
+	}
+	if _, err := s.waitUntilProtected(ctx); err != nil {
+		return err
+	}
+	s.markers.expectAtNeighbors(s.router.Speakers, false)
+	if _, err := s.waitForNeighbors(ctx); err != nil {
+		return err
+	}
+	_, err := s.waitForCards(ctx, s.listExpectedEntries(s.markers.listStates()))
+	return err
 }
 
-func (s *switchover) observeRecovery(ctx context.Context) (Figures, error) {
-	if err := waitForSessions(ctx, s.router.Speakers, s.signalAt); err != nil {
+// sendSignal sends the signal between the marker changes of all neighbors.
+func (s *switchover) sendSignal(pid int, signal syscall.Signal) error {
+	s.markers.expectAtNeighbors(s.router.Speakers, true)
+	s.initial = s.sampleLoad()
+	s.markers.toggleInFlightMarkers()
+	s.markers.toggle(beforeSignal)
+	waitUntilWritten(s.router.Speakers)
+	s.signalAt = time.Now()
+	if err := syscall.Kill(pid, signal); err != nil {
+		return err
+	}
+	if signal == syscall.SIGSTOP {
+		// Until one of its threads has handled the signal, the process could still route the next markers.
+		if err := waitUntilStopped(pid); err != nil {
+			return err
+		}
+	}
+	s.markers.toggle(afterSignal)
+	close(s.signaled)
+	return nil
+}
+
+func withdrawBestPaths(churner *emulator.Churner, universe *workload.Universe) []workload.Change {
+	return churner.Vanish(1 + universe.Len()/withdrawalDivisor)
+}
+
+// observeSwitchover measures from the signal until the next standby is ready.
+func (s *switchover) observeSwitchover(ctx context.Context, endRecovery func(), injected <-chan struct{}) (Figures, error) {
+	recovery, err := s.observeRecovery(ctx)
+	if err != nil {
 		return nil, err
 	}
-	redundancy, err := s.waitForSuccessor(ctx, "has not finished its recovery", func(redundancy api.Redundancy) bool {
-		return redundancy.Recovery != nil && !redundancy.Recovery.InProgress
+	recovered := s.sampleLoad()
+	endRecovery()
+	standby, err := s.observeNextStandby(ctx, injected)
+	if err != nil {
+		return nil, err
+	}
+	final := s.sampleLoad()
+	// A table that was right and then became wrong again had not recovered.
+	repeated, err := s.observeRecovery(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if repeated.earliest.After(recovery.latest) {
+		s.Logf("a marker or a session regressed after the router seemed to have recovered at %s", recovery.latest.Sub(s.signalAt))
+		recovery, recovered = repeated, s.sampleLoad()
+		final = recovered
+	}
+	timeline, err := s.readTimeline(ctx)
+	traffic := sumSpeakerStatuses(recovered.speakers)
+	run := Figures{
+		{"recovery_seconds", recovery.latest.Sub(s.signalAt).Seconds()},
+		{"recovery_uncertainty_ms", getMilliseconds(recovery.latest.Sub(recovery.earliest))},
+		{"reconnected_session_count", float64(len(s.listReconnected(final.speakers)))},
+		{"after_end_of_rib_seconds", max(recovery.latest.Sub(getLatest(traffic.tableSentAt, s.signalAt)), 0).Seconds()},
+		{"cpu_seconds", s.getNetCPUSeconds(s.initial.cpu, recovered.cpu)},
+		{"cpu_with_probes_seconds", recovered.cpu.getSecondsSince(s.initial.cpu)},
+		{"crash_cpu_seconds", s.getNetCPUSeconds(s.initial.cpu, final.cpu)},
+		{"crash_cpu_with_probes_seconds", final.cpu.getSecondsSince(s.initial.cpu)},
+		{"emulator_cpu_seconds", recovered.emulatorCPUSeconds - s.initial.emulatorCPUSeconds},
+		{"pss_bytes", float64(s.router.MeasureUsage().PSSBytes)},
+	}
+	run.addAll(standby)
+	run.addAll(getSwitchoverTraffic(s.initial.speakers, recovered.speakers, final.speakers))
+	run.addAll(traffic.getTrafficSince(sumSpeakerStatuses(s.initial.speakers)))
+	run.addAll(timeline)
+	return run, err
+}
+
+// observeNextStandby times the failed processor until it is a ready standby. It resumes a stopped one.
+func (s *switchover) observeNextStandby(ctx context.Context, injected <-chan struct{}) (Figures, error) {
+	var resumedAt, earliestStart time.Time
+	if <-injected; s.Pause {
+		resumedAt = time.Now()
+		if _, err := s.Inject(ctx, runner.Fault{Kind: "resume", Target: routerName}); err != nil {
+			return nil, err
+		}
+	} else {
+		earliestStart = s.signalAt
+	}
+	redundancy, err := s.waitUntilProtected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	readyAt := time.Now()
+	figures := Figures{{"redundancy_restored_seconds", readyAt.Sub(s.signalAt).Seconds()}}
+	if !redundancy.NonstopRouting {
+		return figures, nil
+	}
+	startedAt, err := s.getStandbyStart(ctx, earliestStart)
+	return append(figures, Figure{"standby_ready_seconds", readyAt.Sub(getLatest(startedAt, resumedAt)).Seconds()}), err
+}
+
+// readTimeline returns the steps of the takeover as the router reports them. They only explain the other figures.
+func (s *switchover) readTimeline(ctx context.Context) (figures Figures, err error) {
+	redundancy, err := s.waitForRedundancy(ctx, "the router's timeline", func(redundancy api.Redundancy) error {
+		if redundancy.Recovery == nil || redundancy.Recovery.InProgress {
+			return errors.New("the successor has not finished its recovery")
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	emulatorCPUSeconds, traffic, usage := getOwnCPUSeconds(), getSpeakerTotals(s.router.Speakers), s.sampleUsage()
-	endedAt := getLatest(traffic.endOfRIBReceivedAt, redundancy.Recovery.EndedAt)
-	run := Figures{
-		{"recovery_seconds", endedAt.Sub(s.signalAt).Seconds()},
-		{"after_end_of_rib_seconds", max(endedAt.Sub(traffic.tableSentAt), 0).Seconds()},
-		{"cpu_seconds", s.getNetCPUSeconds(s.usage, usage)},
-		{"cpu_with_probes_seconds", usage.CPUSeconds - s.usage.CPUSeconds},
-		{"emulator_cpu_seconds", emulatorCPUSeconds - s.emulatorCPUSeconds},
-		{"pss_bytes", float64(usage.PSSBytes)},
-	}
 	for _, event := range redundancy.Recovery.Timeline {
-		run.add(event.Name+"_seconds", event.Time.Sub(s.signalAt).Seconds())
+		figures.add(event.Name+"_seconds", event.Time.Sub(s.signalAt).Seconds())
 	}
-	run.addAll(traffic.getTrafficSince(s.traffic))
-	return run, nil
-}
-
-// waitForSuccessor polls the other processor until it is active and isReached holds.
-func (s *switchover) waitForSuccessor(ctx context.Context, failureMessage string, isReached func(api.Redundancy) bool) (redundancy api.Redundancy, err error) {
-	slot := 1 - s.failed.Slot
-	err = wait.Poll(ctx, statusPollInterval, func() (err error) {
-		redundancy, err = s.router.Client.GetProcessorRedundancy(ctx, slot)
-		if err == nil && (redundancy.Role != api.RoleActive || !isReached(redundancy)) {
-			err = fmt.Errorf("processor %d (%s) %s", slot, redundancy.Role, failureMessage)
-		}
-		return err
-	})
-	return redundancy, err
+	return figures, nil
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -18,6 +19,8 @@ import (
 
 const (
 	showInterval = 20 * time.Millisecond
+	// undisturbedPeriod is the longest time after the signal without a status request.
+	undisturbedPeriod = 100 * time.Millisecond
 	// With slow neighbors, repairSampleSize best paths are withdrawn every repairInterval.
 	repairInterval   = 250 * time.Millisecond
 	repairSampleSize = 10
@@ -41,17 +44,19 @@ func (s *switchover) listObservers() (observers []observer) {
 
 // observeStandby times the respawned processor from its start until it is synchronized.
 func (s *switchover) observeStandby(ctx context.Context) (Figures, error) {
-	_, err := s.waitForSuccessor(ctx, "has no synchronized standby", func(redundancy api.Redundancy) bool { return redundancy.StandbySynchronized })
-	if err != nil {
+	_ = wait.Sleep(s.recovering, undisturbedPeriod) // The end of the recovery also ends the period.
+	if _, err := s.waitForRedundancy(ctx, "a synchronized standby", checkStandbySynchronized); err != nil {
 		return nil, err
 	}
 	readyAt := time.Now()
-	process, err := s.router.Client.GetProcess(ctx, fabric.Member(s.failed.Slot))
-	return Figures{{"standby_synchronization_seconds", readyAt.Sub(process.StartedAt).Seconds()}}, err
+	startedAt, err := s.getStandbyStart(ctx, s.signalAt)
+	return Figures{{"standby_synchronization_seconds", readyAt.Sub(startedAt).Seconds()}}, err
 }
 
 // observeRepairs withdraws best paths during the recovery and times their removal from all FIBs.
 func (s *switchover) observeRepairs(ctx context.Context) (figures Figures, err error) {
+	ctx, cancel := context.WithTimeout(ctx, s.options.Timeout)
+	defer cancel()
 	for wait.Sleep(s.recovering, repairInterval) == nil {
 		start := time.Now()
 		for _, change := range s.router.GetChurner().Vanish(repairSampleSize) {
@@ -68,7 +73,12 @@ func (s *switchover) observeRepairs(ctx context.Context) (figures Figures, err e
 }
 
 func (s *switchover) waitForTakeover(ctx context.Context) error {
-	_, err := s.waitForSuccessor(ctx, "has not taken over", func(redundancy api.Redundancy) bool { return redundancy.Recovery != nil })
+	_, err := s.waitForRedundancy(ctx, "the takeover", func(redundancy api.Redundancy) error {
+		if redundancy.Recovery == nil {
+			return errors.New("the successor has not started its recovery")
+		}
+		return nil
+	})
 	return err
 }
 
@@ -97,13 +107,13 @@ func (s *switchover) observeCommit(ctx context.Context) (Figures, error) {
 }
 
 // saveProfile profiles the standby from before the signal, for about as long as
-// the last recovery or the cold start took.
+// it last took until the next standby was ready, or as the cold start took.
 func (s *switchover) saveProfile(ctx context.Context) error {
-	seconds, found := s.result.Figures.Get("recovery_seconds")
+	seconds, found := s.result.Figures.Get("redundancy_restored_seconds")
 	if !found {
 		seconds = s.ColdStart.Seconds()
 	}
-	response, err := s.router.Client.Open(ctx, fabric.Member(1-s.failed.Slot), fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", seconds+1))
+	response, err := s.router.Client.Open(ctx, fabric.ProcessorMember(int(s.activeSlot.Load())), fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", seconds+1))
 	if err != nil {
 		return fmt.Errorf("request a CPU profile: %w", err)
 	}

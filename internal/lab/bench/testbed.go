@@ -1,15 +1,18 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/lab/checker"
 	"nsfr/internal/lab/runner"
 	"nsfr/internal/lab/topology"
@@ -22,8 +25,10 @@ const (
 	// singlesPerFlow is the rate of single probes for each continuous flow.
 	singlesPerFlow = 4
 	// idleSamplePeriod is how long the router's CPU use is sampled with only probes and BFD.
-	idleSamplePeriod = time.Second
-	fibPollInterval  = 200 * time.Microsecond
+	idleSamplePeriod   = time.Second
+	fibPollInterval    = 200 * time.Microsecond
+	statusPollInterval = 10 * time.Millisecond
+	progressInterval   = 5 * time.Second
 )
 
 // checkerFigures are the measurements of the checker that every result reports.
@@ -37,6 +42,8 @@ type testbed struct {
 	result  *Result
 	// idleCores is the CPU time that the router spends each second on probes and BFD.
 	idleCores float64
+	// activeSlot is the processor that is active, or that is about to take over.
+	activeSlot atomic.Int32
 }
 
 // labBenchmark is a benchmark of an nsfr router.
@@ -89,11 +96,17 @@ func (t *testbed) measureAndCheck(ctx context.Context, measure func(context.Cont
 	if err := t.StartProbes(ctx, runner.Probes{FlowCount: flowCount, Interval: probeInterval, SinglesPerSecond: singlesPerFlow * flowCount}); err != nil {
 		return err
 	}
-	idle := t.sampleUsage()
+	if err := t.findActive(ctx); err != nil {
+		return err
+	}
+	if _, err := t.waitUntilProtected(ctx); err != nil {
+		return err
+	}
+	initialPSSBytes, idle := t.router.MeasureUsage().PSSBytes, t.sampleCPU()
 	if err := wait.Sleep(ctx, idleSamplePeriod); err != nil {
 		return err
 	}
-	t.idleCores = (t.sampleUsage().CPUSeconds - idle.CPUSeconds) / time.Since(idle.time).Seconds()
+	t.idleCores = t.sampleCPU().getSecondsSince(idle) / time.Since(idle.time).Seconds()
 	if err := measure(ctx, t); err != nil {
 		return err
 	}
@@ -104,7 +117,8 @@ func (t *testbed) measureAndCheck(ctx context.Context, measure func(context.Cont
 		return err
 	}
 	figures := &t.result.Figures
-	figures.add("peak_pss_bytes", float64(t.sampleUsage().PeakPSSBytes))
+	figures.add("peak_pss_bytes", float64(t.router.MeasureUsage().PeakPSSBytes))
+	figures.add("initial_pss_bytes", float64(initialPSSBytes))
 	if len(t.result.Check.Takeovers) > 0 {
 		figures.add(checker.MaxProbeGap, t.result.Check.Measurements[checker.MaxProbeGap])
 	}
@@ -116,34 +130,94 @@ func (t *testbed) measureAndCheck(ctx context.Context, measure func(context.Cont
 	return nil
 }
 
-type usageSample struct {
-	time time.Time
-	runner.Usage
+// waitFor repeats attempt until it succeeds or Options.Timeout has passed, and reports the
+// last error of a long wait as progress. The context of attempt ends when a report is due.
+func (t *testbed) waitFor(ctx context.Context, description string, attempt func(context.Context) error) error {
+	for start := time.Now(); ; {
+		period, cancel := context.WithTimeout(ctx, min(progressInterval, t.options.Timeout))
+		err := attempt(period)
+		isDue := period.Err() != nil
+		cancel()
+		switch {
+		case err == nil:
+			return nil
+		case !isDue || ctx.Err() != nil:
+			return fmt.Errorf("wait for %s: %w", description, cmp.Or(context.Cause(ctx), err))
+		case time.Since(start) >= t.options.Timeout:
+			return fmt.Errorf("timeout after %s waiting for %s: %w", t.options.Timeout, description, err)
+		}
+		t.Logf("waiting for %s: %v", description, err)
+	}
 }
 
-func (t *testbed) sampleUsage() usageSample {
-	return usageSample{time.Now(), t.router.MeasureUsage()}
+// waitForRedundancy polls the redundancy state of the active processor until check accepts it.
+func (t *testbed) waitForRedundancy(ctx context.Context, description string, check func(api.Redundancy) error) (redundancy api.Redundancy, err error) {
+	err = t.waitFor(ctx, description, func(ctx context.Context) error {
+		return wait.Poll(ctx, statusPollInterval, func() (err error) {
+			if redundancy, err = t.router.Client.GetProcessorRedundancy(ctx, int(t.activeSlot.Load())); err != nil {
+				return err
+			}
+			if redundancy.Role != api.RoleActive {
+				return fmt.Errorf("processor %d has the role %s", redundancy.Slot, redundancy.Role)
+			}
+			return check(redundancy)
+		})
+	})
+	return redundancy, err
 }
 
-// getNetCPUSeconds returns the router's CPU time between two samples, less that of probes and BFD.
-func (t *testbed) getNetCPUSeconds(before, after usageSample) float64 {
-	return max(after.CPUSeconds-before.CPUSeconds-t.idleCores*after.time.Sub(before.time).Seconds(), 0)
+// waitUntilProtected waits until the standby is synchronized and, with nonstop routing, holds every path.
+func (t *testbed) waitUntilProtected(ctx context.Context) (api.Redundancy, error) {
+	return t.waitForRedundancy(ctx, "a standby that is ready", func(redundancy api.Redundancy) error {
+		if unprotected := redundancy.UnprotectedSessions; redundancy.NonstopRouting && !redundancy.NonstopRoutingReady {
+			return fmt.Errorf("nonstop_routing_ready is false, with %d unprotected sessions such as %v", len(unprotected), unprotected[:min(len(unprotected), 1)])
+		}
+		return checkStandbySynchronized(redundancy)
+	})
+}
+
+func checkStandbySynchronized(redundancy api.Redundancy) error {
+	if !redundancy.StandbySynchronized {
+		return fmt.Errorf("the standby is not synchronized: %s", redundancy.Reason)
+	}
+	return nil
+}
+
+// findActive sets activeSlot.
+func (t *testbed) findActive(ctx context.Context) error {
+	active, err := t.router.Client.FindActive(ctx)
+	t.activeSlot.Store(int32(active.Slot))
+	return err
+}
+
+// getStandbyStart waits until a standby that started after earliest answers, and returns the start of its process.
+func (t *testbed) getStandbyStart(ctx context.Context, earliest time.Time) (startedAt time.Time, err error) {
+	err = t.waitFor(ctx, "a new standby", func(ctx context.Context) error {
+		return wait.Poll(ctx, statusPollInterval, func() error {
+			process, err := t.router.Client.GetProcess(ctx, fabric.ProcessorMember(1-int(t.activeSlot.Load())))
+			if startedAt = process.StartedAt; err == nil && startedAt.Before(earliest) {
+				return fmt.Errorf("the standby has run since %s", startedAt)
+			}
+			return err
+		})
+	})
+	return startedAt, err
 }
 
 // waitForFIBs polls every card until it reflects change: the change's neighbor
 // is the source of the prefix, or no longer is after a withdrawal.
 func (t *testbed) waitForFIBs(ctx context.Context, change workload.Change) error {
-	prefix, source := t.Universe.GetPrefix(change.Index).NetIP(), t.Topology.Neighbors[change.Feed].IPv4.Address
+	expected := t.newExpectedEntry(change)
 	group, ctx := errgroup.WithContext(ctx)
 	for slot := range t.router.Client.CardCount() {
 		group.Go(func() error {
 			return wait.Poll(ctx, fibPollInterval, func() error {
-				entry, err := t.router.Client.LookupFIB(ctx, slot, prefix)
+				entry, err := t.router.Client.LookupFIB(ctx, slot, expected.prefix)
 				if err != nil && !errors.Is(err, api.ErrNotFound) {
 					return err
 				}
-				if isInstalled := entry.Prefix == prefix && entry.Source == source; isInstalled == (change.Variant == workload.Withdrawn) {
-					return fmt.Errorf("card %d does not reflect the change of %s by %s", slot, prefix, source)
+				if !expected.isReflectedBy(entry) {
+					return expected.describeMismatch(slot, entry)
 				}
 				return nil
 			})

@@ -17,7 +17,7 @@ const (
 	partialFeedFraction = 0.02
 	// The local preferences of the policies from-peer and from-preferred.
 	peerPreference      = 200
-	preferredPreference = 300
+	preferredPreference = 400
 )
 
 //go:embed policies.yaml
@@ -28,6 +28,12 @@ func (o *Options) buildTopology() (*topology.File, error) {
 	file := &topology.File{}
 	if _, err := yamlfile.Decode("policies.yaml", policiesText, file); err != nil {
 		return nil, err
+	}
+	if o.Policy == CarrierPolicy {
+		addCarrierPolicies(file)
+	}
+	if o.DisableNonstopRouting {
+		file.NonstopRouting = new(false)
 	}
 	router := topology.RouterSpec{Name: routerName}
 	for index := range o.NeighborCount {
@@ -40,7 +46,13 @@ func (o *Options) buildTopology() (*topology.File, error) {
 			group.Name, group.Import = fmt.Sprintf("peer%d", index), "from-peer"
 			group.Feed.Fraction, group.Feed.Preference = partialFeedFraction, peerPreference
 		}
+		// These neighbors are spread evenly, over relationships and feed sizes too. The first is the last to be one.
+		group.Behavior.NoGracefulRestart = (index+1)*o.NoGracefulRestartCount/o.NeighborCount > index*o.NoGracefulRestartCount/o.NeighborCount
 		switch o.Policy {
+		case CarrierPolicy:
+			relationship := o.getRelationship(index)
+			group.Name = fmt.Sprintf("%s%d", relationship, index)
+			group.SetRelationship(relationship)
 		case NoPolicy:
 			group.Import, group.Export, group.Feed.Preference = string(config.Accept), string(config.Accept), 0
 		case PerNeighborPolicy:
@@ -52,6 +64,32 @@ func (o *Options) buildTopology() (*topology.File, error) {
 	}
 	file.Name, file.Workload, file.Routers = "bench", o.Workload, []topology.RouterSpec{router}
 	return file, nil
+}
+
+// addCarrierPolicies replaces the last term of the realistic import and export policy with each relationship's.
+func addCarrierPolicies(file *topology.File) {
+	dropLastTerm := func(policy config.Policy) config.Policy { return policy[:len(policy)-1] }
+	importTerms, exportTerms := dropLastTerm(file.Policies["from-peer"]), dropLastTerm(file.Policies["to-neighbor"])
+	policies := topology.GetCarrierPolicies()
+	for _, relationship := range []topology.Relationship{topology.Customer, topology.Peer, topology.Transit} {
+		importName, exportName := relationship.GetImportName(), relationship.GetExportName()
+		file.Policies[importName] = slices.Concat(importTerms, policies[importName])
+		file.Policies[exportName] = slices.Concat(exportTerms, policies[exportName])
+	}
+}
+
+// getRelationship makes the last third of the neighbors customers, and up to the
+// first third transits, if they have full feeds. The others are peers.
+func (o *Options) getRelationship(index int) topology.Relationship {
+	third := max(o.NeighborCount/3, 1)
+	switch {
+	case index >= o.NeighborCount-third:
+		return topology.Customer
+	case index < min(third, o.NeighborCount-o.PartialFeedCount):
+		return topology.Transit
+	default:
+		return topology.Peer
+	}
 }
 
 // getFamilies includes IPv6 if the workload may have IPv6 prefixes.
