@@ -102,8 +102,16 @@ func (a *adjRIBOut) detach() {
 	a.writer = nil
 }
 
-// requestRefresh starts the transfer of family again. It requires an attached writer.
-func (a *adjRIBOut) requestRefresh(family route.Family) {
+// sendMessages puts messages ahead of all queued changes. It requires an attached writer.
+func (a *adjRIBOut) sendMessages(messages []byte) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.writer.preamble = append(a.writer.preamble, messages...)
+	a.writer.wakeups.Notify()
+}
+
+// restartTransfer starts the transfer of family again. It requires an attached writer.
+func (a *adjRIBOut) restartTransfer(family route.Family) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.writer.transfers[family] = a.newTransfer(family)

@@ -15,11 +15,23 @@
 package emulator
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/bits"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"nsfr/internal/lab/workload"
+	"nsfr/internal/platform/tcp"
 	"nsfr/internal/wire/route"
+)
+
+const (
+	defaultHoldTime             = 90 * time.Second
+	defaultRestartTime          = 120 * time.Second
+	defaultConnectRetryInterval = 2 * time.Second
 )
 
 // Config describes one speaker.
@@ -40,6 +52,13 @@ type Config struct {
 	// Remote, if valid, is dialed while there is no connection. Without it the
 	// speaker is passive.
 	Remote netip.AddrPort
+	// RefusesInbound makes the speaker close the connections that the router opens. It needs Remote.
+	RefusesInbound bool
+	// Password is the TCP MD5 key (RFC 2385) for PeerAddress, which defaults to the address of Remote.
+	Password    string
+	PeerAddress netip.Addr
+	// TTLSecurity drops segments with a TTL below 255 (RFC 5082). The speaker always sends with that TTL.
+	TTLSecurity bool
 	// ConnectRetryInterval defaults to 2 s.
 	ConnectRetryInterval time.Duration
 	// HoldTime defaults to 90 s.
@@ -57,6 +76,36 @@ type Config struct {
 	// UpdateCache, if not nil, is shared with speakers that get the same routes. It needs PeerNextHops.
 	UpdateCache *UpdateCache
 	Behavior    workload.Behavior
+}
+
+// complete fills in the defaults and validates the config.
+func (c *Config) complete() error {
+	c.HoldTime = cmp.Or(c.HoldTime, defaultHoldTime)
+	c.RestartTime = cmp.Or(c.RestartTime, defaultRestartTime)
+	c.ConnectRetryInterval = cmp.Or(c.ConnectRetryInterval, defaultConnectRetryInterval)
+	c.DigestStride = cmp.Or(c.DigestStride, 1)
+	c.PeerAddress = cmp.Or(c.PeerAddress, c.Remote.Addr())
+	switch {
+	case bits.OnesCount(uint(c.DigestStride)) != 1:
+		return fmt.Errorf("digest stride %d is not a power of two", c.DigestStride)
+	case c.DigestOffset < 0 || c.DigestOffset >= c.DigestStride || c.DigestOffset%max(c.RouteEventStride, 1) != 0:
+		return fmt.Errorf("digest offset %d is no multiple of the route event stride %d below the digest stride %d", c.DigestOffset, c.RouteEventStride, c.DigestStride)
+	case c.Password != "" && !c.PeerAddress.IsValid():
+		return errors.New("a password needs the router's address")
+	case c.RefusesInbound && !c.Remote.IsValid():
+		return errors.New("a speaker that refuses inbound connections needs a remote endpoint")
+	}
+	return nil
+}
+
+// configureSocket is the Control function of the listener and the dialer.
+func (c *Config) configureSocket(network, address string, raw syscall.RawConn) (err error) {
+	controlErr := raw.Control(func(descriptor uintptr) {
+		if err = tcp.SetTTLSecurity(int(descriptor), c.Local.Addr(), c.TTLSecurity); err == nil && c.Password != "" {
+			err = tcp.SetPassword(int(descriptor), c.PeerAddress, c.Password)
+		}
+	})
+	return errors.Join(err, controlErr, tcp.SelectForLoopback(network, address, raw))
 }
 
 // Behavior is defined in package workload, so that file formats can embed it.

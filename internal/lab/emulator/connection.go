@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
-	"nsfr/internal/platform/tcp"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -32,6 +32,10 @@ type connection struct {
 	localOpen, peerOpen bgp.Open
 	families            route.FamilySet
 
+	// writeMutex guards unsent, the rest of a message whose start has been written.
+	writeMutex sync.Mutex
+	unsent     []byte
+
 	// Speaker.mutex guards these fields.
 	endOfRIBReceived                               route.FamilySet
 	establishedAt, tableSentAt, endOfRIBReceivedAt time.Time
@@ -39,6 +43,22 @@ type connection struct {
 
 func (c *connection) getHoldTime() time.Duration {
 	return min(c.localOpen.HoldTime, c.peerOpen.HoldTime)
+}
+
+// write completes a partly written message, and then writes data up to end. It keeps the rest for the next call.
+func (c *connection) write(data []byte, end int) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	for _, part := range [...][]byte{c.unsent, data[:end]} {
+		if len(part) == 0 {
+			continue
+		}
+		if _, err := c.socket.Write(part); err != nil {
+			return err
+		}
+	}
+	c.unsent = append(c.unsent[:0], data[end:]...)
+	return nil
 }
 
 func (c *connection) hasNotificationBit() bool {
@@ -66,7 +86,7 @@ func (s *Speaker) acceptConnections() {
 }
 
 func (s *Speaker) dialConnections() {
-	dialer := net.Dialer{Timeout: connectTimeout, Control: tcp.SelectForLoopback, LocalAddr: &net.TCPAddr{IP: s.config.Local.Addr().AsSlice()}}
+	dialer := net.Dialer{Timeout: connectTimeout, Control: s.config.configureSocket, LocalAddr: &net.TCPAddr{IP: s.config.Local.Addr().AsSlice()}}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(s.context, s.config.ConnectRetryInterval) == nil {
 		s.mutex.Lock()
 		decision, _ := s.decideAdmission(s.GetBehavior())
@@ -91,7 +111,7 @@ func (s *Speaker) serve(socket *net.TCPConn, isInbound bool) {
 	s.mutex.Unlock()
 	defer s.release(current)
 
-	if !s.admit(current) {
+	if isInbound && s.config.RefusesInbound || !s.admit(current) {
 		return
 	}
 	err := s.exchangeOpens(current)
@@ -158,12 +178,7 @@ func (s *Speaker) admit(current *connection) bool {
 		if decision != delayConnection {
 			return decision == answerConnection
 		}
-		select {
-		case <-behavior.replaced:
-		case <-time.After(timeout):
-		case <-current.context.Done():
-		}
-		if current.context.Err() != nil {
+		if behavior.pause(current.context, timeout); current.context.Err() != nil {
 			return false
 		}
 	}
@@ -194,7 +209,8 @@ func (s *Speaker) sendNotification(failed *connection, notification *bgp.Notific
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if failed.socket.SetWriteDeadline(time.Now().Add(notificationTimeout)) == nil {
-		_, _ = failed.socket.Write(notification.Append(nil))
+		message := notification.Append(nil)
+		_ = failed.write(message, len(message)) // The session ends in any case.
 	}
 	s.endByNotification(failed, NotificationSent, notification.Code, reason)
 }

@@ -37,6 +37,8 @@ const (
 	EndOfRIBSent EventKind = "end_of_rib_sent"
 	// EndOfRIBReceived carries Family and the Count of routes held after the sweep.
 	EndOfRIBReceived EventKind = "end_of_rib_received"
+	// RefreshSent carries Family, and precedes a ROUTE-REFRESH of the speaker.
+	RefreshSent EventKind = "refresh_sent"
 )
 
 // Reason is the cause of a connection loss or a sweep.

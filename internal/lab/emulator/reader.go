@@ -48,12 +48,14 @@ func (s *Speaker) readMessages(session *connection) error {
 	}
 	var partial []byte
 	for {
-		workspace, size, err := session.read(raw, partial, session.getHoldTime())
+		behavior := s.behavior.Load()
+		sizeLimit := behavior.getReadSize()
+		workspace, size, err := session.read(raw, partial, sizeLimit, session.getHoldTime())
 		if err != nil && !s.waitUntilReading(session) {
 			return net.ErrClosed
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			if workspace, size, err = session.read(raw, partial, lateReadTimeout); errors.Is(err, os.ErrDeadlineExceeded) {
+			if workspace, size, err = session.read(raw, partial, sizeLimit, lateReadTimeout); errors.Is(err, os.ErrDeadlineExceeded) {
 				return bgp.NewNotification(bgp.HoldTimerExpired)
 			}
 		}
@@ -67,18 +69,22 @@ func (s *Speaker) readMessages(session *connection) error {
 			}
 			decodingSlots.acquire()
 		}
+		readSize := size - len(partial)
 		rest, err := s.processMessages(session, &workspace.pending, workspace.buffer[:size])
 		partial = append(partial[:0], rest...)
 		workspace.release()
 		if err != nil {
 			return err
 		}
+		if rate := behavior.ReadBytesPerSecond; rate > 0 {
+			behavior.pause(session.context, time.Duration(readSize)*time.Second/time.Duration(rate))
+		}
 	}
 }
 
-// read returns a workspace that holds partial and the next bytes of the socket.
+// read returns a workspace that holds partial and up to sizeLimit bytes of the socket.
 // It holds none while it waits or after an error. A timeout of 0 is unlimited.
-func (c *connection) read(raw syscall.RawConn, partial []byte, timeout time.Duration) (*readWorkspace, int, error) {
+func (c *connection) read(raw syscall.RawConn, partial []byte, sizeLimit int, timeout time.Duration) (*readWorkspace, int, error) {
 	if timeout > 0 {
 		if err := c.socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 			return nil, 0, err
@@ -90,7 +96,7 @@ func (c *connection) read(raw syscall.RawConn, partial []byte, timeout time.Dura
 	err := raw.Read(func(descriptor uintptr) bool {
 		workspace = acquireReadWorkspace()
 		// A raw system call, for the reason that package rawconn gives.
-		size, _, errno = syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&workspace.buffer[len(partial)])), uintptr(readBufferSize-len(partial)))
+		size, _, errno = syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&workspace.buffer[len(partial)])), uintptr(min(sizeLimit, readBufferSize-len(partial))))
 		if errno != 0 || size == 0 {
 			workspace.release()
 		}
@@ -105,6 +111,14 @@ func (c *connection) read(raw syscall.RawConn, partial []byte, timeout time.Dura
 		return nil, 0, io.EOF
 	}
 	return workspace, copy(workspace.buffer[:], partial) + int(size), nil
+}
+
+// getReadSize returns the most that one read may take.
+func (b *behaviorState) getReadSize() int {
+	if b.ReadBytesPerSecond == 0 {
+		return readBufferSize
+	}
+	return 1 + int(float64(b.ReadBytesPerSecond)*pacingInterval.Seconds())
 }
 
 func (b *behaviorState) allowsReading() bool {
@@ -170,7 +184,7 @@ func (s *Speaker) processControlMessage(messageType bgp.MessageType, message []b
 	case bgp.TypeRouteRefresh:
 		refresh, isSupported, err := bgp.ParseRouteRefresh(message)
 		if isSupported && refresh.Subtype == bgp.RefreshRequest && s.session.families[refresh.Family] {
-			s.announced.requestRefresh(refresh.Family)
+			s.announced.restartTransfer(refresh.Family)
 		}
 		return err
 	default:

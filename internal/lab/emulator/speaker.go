@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/bits"
 	"net"
 	"slices"
 	"sync"
@@ -12,15 +11,8 @@ import (
 	"time"
 
 	"nsfr/internal/lab/workload"
-	"nsfr/internal/platform/tcp"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
-)
-
-const (
-	defaultHoldTime             = 90 * time.Second
-	defaultRestartTime          = 120 * time.Second
-	defaultConnectRetryInterval = 2 * time.Second
 )
 
 // Speaker is an emulated BGP neighbor. Its methods are safe for concurrent use.
@@ -61,19 +53,22 @@ type behaviorState struct {
 	replaced chan struct{}
 }
 
+// pause waits for duration, or until the behavior is replaced or ctx ends.
+func (b *behaviorState) pause(ctx context.Context, duration time.Duration) {
+	select {
+	case <-b.replaced:
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}
+
 // Start returns a speaker that listens on config.Local.
 func Start(config Config) (*Speaker, error) {
-	config.HoldTime = cmp.Or(config.HoldTime, defaultHoldTime)
-	config.RestartTime = cmp.Or(config.RestartTime, defaultRestartTime)
-	config.ConnectRetryInterval = cmp.Or(config.ConnectRetryInterval, defaultConnectRetryInterval)
-	config.DigestStride = cmp.Or(config.DigestStride, 1)
-	if bits.OnesCount(uint(config.DigestStride)) != 1 {
-		return nil, fmt.Errorf("digest stride %d is not a power of two", config.DigestStride)
+	if err := config.complete(); err != nil {
+		return nil, fmt.Errorf("emulated neighbor %s: %w", config.RouterID, err)
 	}
-	if config.DigestOffset < 0 || config.DigestOffset >= config.DigestStride || config.DigestOffset%max(config.RouteEventStride, 1) != 0 {
-		return nil, fmt.Errorf("digest offset %d is no multiple of the route event stride %d below the digest stride %d", config.DigestOffset, config.RouteEventStride, config.DigestStride)
-	}
-	listenConfig := net.ListenConfig{Control: tcp.SelectForLoopback}
+	listenConfig := net.ListenConfig{Control: config.configureSocket}
+	listenConfig.SetMultipathTCP(false) // Multipath TCP has no MD5 option.
 	listener, err := listenConfig.Listen(context.Background(), "tcp", config.Local.String())
 	if err != nil {
 		return nil, fmt.Errorf("start emulated neighbor %s: %w", config.RouterID, err)
@@ -184,6 +179,24 @@ func (s *Speaker) Reset(isHard bool) {
 		notification = notification.WrapInHardReset()
 	}
 	s.sendNotification(session, notification, ReasonOwnReset)
+}
+
+// RequestRefresh asks the router for all its routes again (RFC 2918), and reports whether there is a session.
+func (s *Speaker) RequestRefresh() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.session == nil {
+		return false
+	}
+	var requests []byte
+	for _, family := range route.Families {
+		if s.session.families[family] {
+			requests = bgp.RouteRefresh{Family: family}.Append(requests)
+			s.logEvent(Event{Kind: RefreshSent, Family: family})
+		}
+	}
+	s.announced.sendMessages(requests)
+	return true
 }
 
 // ReportBFDDown closes the session and deletes its routes, stale ones included.

@@ -37,20 +37,23 @@ func startSpeaker(t testing.TB, config Config) *Speaker {
 // startPair connects two speakers. The first one stands in for the router.
 func startPair(t *testing.T, restartTime time.Duration, routerBehavior, neighborBehavior Behavior) (router, neighbor *Speaker) {
 	t.Helper()
+	return startConfiguredPair(t, Config{RestartTime: restartTime, Behavior: routerBehavior}, Config{Behavior: neighborBehavior})
+}
+
+// startConfiguredPair completes two configs so that the router dials the neighbor.
+func startConfiguredPair(t *testing.T, routerConfig, neighborConfig Config) (router, neighbor *Speaker) {
+	t.Helper()
 	t.Parallel()
 	universe, err := workload.NewUniverse(workload.Spec{IPv4Prefixes: 5000, IPv6Prefixes: 1000, FeedCount: 2})
 	if err != nil {
 		t.Fatal(err)
 	}
-	neighbor = startSpeaker(t, Config{
-		Feed:     universe.NewFeed(workload.FeedSpec{ID: 1, AS: neighborAS, Fraction: 0.1}),
-		NextHops: neighborNextHops, PeerNextHops: routerNextHops, PeerAS: routerAS, Behavior: neighborBehavior,
-	})
-	router = startSpeaker(t, Config{
-		Feed:     universe.NewFeed(workload.FeedSpec{AS: routerAS}),
-		NextHops: routerNextHops, PeerAS: neighborAS, Behavior: routerBehavior,
-		Remote: neighbor.GetConfig().Local, RestartTime: restartTime, ConnectRetryInterval: 20 * time.Millisecond,
-	})
+	neighborConfig.Feed = universe.NewFeed(workload.FeedSpec{ID: 1, AS: neighborAS, Fraction: 0.1})
+	neighborConfig.NextHops, neighborConfig.PeerNextHops, neighborConfig.PeerAS = neighborNextHops, routerNextHops, routerAS
+	neighbor = startSpeaker(t, neighborConfig)
+	routerConfig.Feed, routerConfig.NextHops, routerConfig.PeerAS = universe.NewFeed(workload.FeedSpec{AS: routerAS}), routerNextHops, neighborAS
+	routerConfig.Remote, routerConfig.ConnectRetryInterval = neighbor.GetConfig().Local, 20*time.Millisecond
+	router = startSpeaker(t, routerConfig)
 	return router, neighbor
 }
 

@@ -110,8 +110,8 @@ func TestNeedlessResendCountsAsDuplicates(t *testing.T) {
 	router, neighbor := startPair(t, 0, Behavior{}, Behavior{})
 	routeCount := int64(waitForSession(t, neighbor, 1).RouteCount)
 	tableBytes := waitForSession(t, router, 1).SentTableBytes
-	for _, family := range route.Families {
-		router.announced.requestRefresh(family)
+	if !neighbor.RequestRefresh() || len(filterEvents(neighbor.TakeLog(), RefreshSent)) != route.FamilyCount {
+		t.Fatal("the neighbor did not request a refresh of each family")
 	}
 	status := waitForStatus(t, neighbor, "a second table", func(status Status) bool { return status.AnnouncedCount == 2*routeCount })
 	if sentBytes := router.GetStatus().SentTableBytes; status.DuplicateCount != routeCount || tableBytes == 0 || sentBytes < tableBytes*3/2 {

@@ -38,12 +38,13 @@ type writer struct {
 	transfers           [route.FamilyCount]*workload.Transfer
 	queue               []workload.Change
 	bufferedChangeCount int
+	// preamble holds messages that go ahead of everything else.
+	preamble []byte
 
 	// Only the writer's goroutine uses the remaining fields.
-	preamble []byte
 	// echoed holds the received prefixes that remain to be sent back.
-	echoed                  workload.Bitset
-	owedTables, owedMarkers route.FamilySet
+	echoed                         workload.Bitset
+	pendingTables, pendingEndOfRIB route.FamilySet
 	// bufferedEvents are logged once the buffer is written.
 	bufferedEvents            []Event
 	lastTransferAt            int64
@@ -53,14 +54,14 @@ type writer struct {
 
 // newWriter requires Speaker.mutex.
 func (s *Speaker) newWriter(session *connection) *writer {
-	created := &writer{speaker: s, session: session, owedTables: session.families, wakeups: wait.NewSignal()}
+	created := &writer{speaker: s, session: session, pendingTables: session.families, wakeups: wait.NewSignal()}
 	behavior := s.GetBehavior()
 	created.preamble = buildFaultyUpdates(&s.config, behavior)
 	if behavior.EchoRoutes {
 		created.echoed = slices.Clone(s.received.held)
 	}
 	if session.localOpen.GracefulRestart.Present {
-		created.owedMarkers = session.families
+		created.pendingEndOfRIB = session.families
 	}
 	s.announced.attach(created)
 	return created
@@ -94,7 +95,7 @@ func (w *writer) run() {
 		behavior := w.speaker.behavior.Load()
 		timeout := idleTimeout
 		if !behavior.LinkCut {
-			size, err := w.writeOnce(&behavior.Behavior)
+			size, err := w.writeOnce(behavior)
 			if err != nil {
 				return
 			}
@@ -124,13 +125,13 @@ func (w *writer) getTimeout() time.Duration {
 	return timeout
 }
 
-func (w *writer) writeOnce(behavior *Behavior) (size int, err error) {
+func (w *writer) writeOnce(behavior *behaviorState) (size int, err error) {
 	buffer := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(buffer)
 	var isTableEncoded bool
-	*buffer, isTableEncoded = w.fillBuffer((*buffer)[:0], behavior)
-	if len(*buffer) > 0 {
-		if size, err = w.session.socket.Write(*buffer); err != nil {
+	*buffer, isTableEncoded = w.fillBuffer((*buffer)[:0], &behavior.Behavior)
+	if size = len(*buffer); size > 0 {
+		if err := w.writeMessages(*buffer, behavior); err != nil {
 			return size, err
 		}
 		w.speaker.sentBytes.Add(int64(size))
@@ -147,6 +148,22 @@ func (w *writer) writeOnce(behavior *Behavior) (size int, err error) {
 		w.speaker.mutex.Unlock()
 	}
 	return size, nil
+}
+
+// writeMessages pauses in the middle of the last message if that is an UPDATE and the behavior splits them.
+func (w *writer) writeMessages(messages []byte, behavior *behaviorState) error {
+	last := messages
+	for behavior.SplitUpdates > 0 && bgp.GetMessageLength(last) < len(last) {
+		last = last[bgp.GetMessageLength(last):]
+	}
+	if behavior.SplitUpdates == 0 || bgp.GetMessageType(last) != bgp.TypeUpdate {
+		return w.session.write(messages, len(messages))
+	}
+	if err := w.session.write(messages, len(messages)-len(last)/2); err != nil {
+		return err
+	}
+	behavior.pause(w.session.context, behavior.SplitUpdates)
+	return w.session.write(nil, 0)
 }
 
 func (w *writer) fillBuffer(buffer []byte, behavior *Behavior) (filled []byte, isTableEncoded bool) {
@@ -186,12 +203,12 @@ func (w *writer) fillBuffer(buffer []byte, behavior *Behavior) (filled []byte, i
 		if len(w.queue) > 0 && completeUntil <= w.lastTransferAt {
 			return buffer, false
 		}
-		if w.owedTables[family] {
-			w.owedTables[family] = false
+		if w.pendingTables[family] {
+			w.pendingTables[family] = false
 			w.bufferedEvents = append(w.bufferedEvents, Event{Time: completeUntil, Kind: TableSent, Family: family})
 		}
-		if w.owedMarkers[family] && !behavior.OmitEndOfRIB {
-			buffer, w.owedMarkers[family] = bgp.AppendEndOfRIB(buffer, family), false
+		if w.pendingEndOfRIB[family] && !behavior.OmitEndOfRIB {
+			buffer, w.pendingEndOfRIB[family] = bgp.AppendEndOfRIB(buffer, family), false
 			w.bufferedEvents = append(w.bufferedEvents, Event{Time: completeUntil, Kind: EndOfRIBSent, Family: family})
 		}
 	}
@@ -222,7 +239,7 @@ func (w *writer) appendTransfer(buffer []byte, family route.Family, routesPerSec
 		return buffer
 	}
 	w.transfers[family] = nil
-	if announced := w.speaker.announced; w.owedTables[family] {
+	if announced := w.speaker.announced; w.pendingTables[family] {
 		// With the time of lastTransferAt, these changes precede End-of-RIB.
 		announced.applyAt(w.lastTransferAt, announced.finalChanges[family])
 		announced.finalChanges[family] = nil

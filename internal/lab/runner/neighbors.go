@@ -18,11 +18,15 @@ func (l *Lab) startNeighbors(context.Context) error {
 		behavior := neighbor.Behavior
 		behavior.LinkCut = behavior.LinkCut || l.isDeferred(neighbor)
 		var remote netip.AddrPort
-		if session := neighbor.Router.Config.FindNeighbor(neighbor.IPv4.Address); session.Passive != nil && *session.Passive {
+		session := neighbor.Router.Config.FindNeighbor(neighbor.IPv4.Address)
+		if session.Passive != nil && *session.Passive {
 			remote = neighbor.BGP.Remote
 		}
 		speaker, err := emulator.Start(emulator.Config{
 			Remote:           remote,
+			Password:         session.Password,
+			PeerAddress:      neighbor.BGP.Remote.Addr(),
+			TTLSecurity:      session.TTLSecurity != nil && *session.TTLSecurity,
 			Feed:             l.Universe.NewFeed(neighbor.Feed),
 			RouterID:         neighbor.RouterID,
 			PeerAS:           neighbor.Router.Config.AS,
