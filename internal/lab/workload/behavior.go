@@ -11,6 +11,10 @@ import (
 type Behavior struct {
 	// RoutesPerSecond limits the table transfer. 0 is unlimited.
 	RoutesPerSecond int `yaml:"routes_per_second,omitempty" json:"routes_per_second,omitempty"`
+	// ReadBytesPerSecond limits reading. 0 is unlimited.
+	ReadBytesPerSecond int `yaml:"read_bytes_per_second,omitempty" json:"read_bytes_per_second,omitempty"`
+	// SplitUpdates, unless 0, is a pause in the middle of the last UPDATE of each write.
+	SplitUpdates time.Duration `yaml:"split_updates,omitempty" json:"split_updates,omitempty"`
 	// StopReading leaves received bytes in the socket. Keepalives are still sent.
 	StopReading bool `yaml:"stop_reading,omitempty" json:"stop_reading,omitempty"`
 	// NeverReconnect leaves connections unanswered after the first session. An established session stays.
@@ -46,6 +50,10 @@ func (b Behavior) Validate() error {
 	switch {
 	case b.RoutesPerSecond < 0:
 		return fmt.Errorf("routes_per_second %d is negative", b.RoutesPerSecond)
+	case b.ReadBytesPerSecond < 0:
+		return fmt.Errorf("read_bytes_per_second %d is negative", b.ReadBytesPerSecond)
+	case b.SplitUpdates < 0:
+		return fmt.Errorf("split_updates %s is negative", b.SplitUpdates)
 	case b.ReconnectDelay < 0:
 		return fmt.Errorf("reconnect_delay %s is negative", b.ReconnectDelay)
 	case b.AcceptAndClose < 0:

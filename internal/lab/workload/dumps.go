@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/mrt"
@@ -30,13 +31,16 @@ func (u *Universe) readDump(path, format string, visit dumpVisitor, kinds ...mrt
 	if path == "" {
 		return nil
 	}
-	var usedCount, skippedCount int
+	var usedCount, skippedCount, setCount int
 	summary, err := mrt.ReadFile(path, func(entry *mrt.Entry) error {
 		if !slices.Contains(kinds, entry.Kind) {
 			skippedCount++
 			return nil
 		}
 		usedCount++
+		if entry.Attributes != nil && !u.Spec.KeepInvalidRoutes && hasSet(entry.Attributes.ASPath) {
+			setCount++
+		}
 		visit(peerKey{entry.Peer.Address, entry.Peer.AS}, entry.Prefix, entry.Attributes)
 		return nil
 	})
@@ -44,12 +48,36 @@ func (u *Universe) readDump(path, format string, visit dumpVisitor, kinds ...mrt
 		return err
 	}
 	if usedCount == 0 {
-		return fmt.Errorf("%s is no usable %s: it has %d RIB routes, %d announcements and %d withdrawals; notes: %v",
-			path, format, summary.RouteCount, summary.AnnouncementCount, summary.WithdrawalCount, summary.Notes)
+		return fmt.Errorf("%s is no usable %s: %s", path, format, describeUnusableDump(summary))
 	}
 	for _, note := range slices.Sorted(maps.Keys(summary.Notes)) {
 		u.addNote(summary.Notes[note], path+": "+note)
 	}
+	u.addNote(setCount, path+": paths whose AS_SET is removed")
 	u.addNote(skippedCount, path+": state changes and other entries that are not replayed")
 	return nil
+}
+
+func hasSet(path []byte) bool {
+	for segmentType := range bgp.IterateSegments(path) {
+		if segmentType != bgp.SegmentSequence {
+			return true
+		}
+	}
+	return false
+}
+
+// describeUnusableDump says what a dump contains that has no entry of the required kind.
+func describeUnusableDump(summary mrt.Summary) string {
+	switch changeCount := summary.AnnouncementCount + summary.WithdrawalCount; {
+	case summary.RouteCount > 0:
+		return fmt.Sprintf("it is a RIB dump with %d routes, so pass it as --rib-file (rib_file)", summary.RouteCount)
+	case changeCount > 0:
+		return fmt.Sprintf("it is an update dump with %d changes, so pass it as --update-file (update_file)", changeCount)
+	}
+	parts := []string{fmt.Sprintf("its %d records contain no route", summary.RecordCount)}
+	for _, note := range slices.Sorted(maps.Keys(summary.Notes)) {
+		parts = append(parts, fmt.Sprintf("%s (%d)", note, summary.Notes[note]))
+	}
+	return strings.Join(parts, "; ")
 }

@@ -22,7 +22,7 @@ func writeTestRIB(t *testing.T) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for prefix, peers := range map[string][]mrt.Peer{"11.0.0.0/8": {small, large}, "12.0.0.0/8": {large}, "13.0.0.0/8": {large}} {
+	for prefix, peers := range map[string][]mrt.Peer{"11.0.0.0/8": {small, large}, "12.0.0.0/8": {large}, "13.0.0.0/8": {large}, "127.0.0.0/8": {large}} {
 		var paths []mrt.Path
 		for _, peer := range peers {
 			attributes := Attributes{ASPath: []uint32{peer.AS, 30}, ASSet: []uint32{40, 41}, MED: peer.AS, HasMED: true, Communities: []uint32{7}}
@@ -38,7 +38,7 @@ func writeTestRIB(t *testing.T) string {
 func TestRIBDumpGivesFeeds(t *testing.T) {
 	universe := newTestUniverse(t, Spec{RIBFile: writeTestRIB(t), FeedCount: 2})
 	digests := decodeTransfer(t, encodeTransfer(universe.NewFeed(FeedSpec{AS: 65001}), route.IPv4, 1)).digests
-	expected := Attributes{ASPath: []uint32{65001, 30}, ASSet: []uint32{41, 40}, MED: 20, HasMED: true, Communities: []uint32{7}}
+	expected := Attributes{ASPath: []uint32{65001, 30}, MED: 20, HasMED: true, Communities: []uint32{7}}
 	if len(digests) != 3 || digests[route.MustParsePrefix("12.0.0.0/8")] != expected.Digest() {
 		t.Errorf("feed 0 has digests %v, expected three with %d", digests, expected.Digest())
 	}
@@ -50,18 +50,29 @@ func TestRIBDumpGivesFeeds(t *testing.T) {
 	}
 }
 
+func TestInvalidRoutesCanBeKept(t *testing.T) {
+	universe := newTestUniverse(t, Spec{RIBFile: writeTestRIB(t), FeedCount: 2, KeepInvalidRoutes: true})
+	digests := decodeTransfer(t, encodeTransfer(universe.NewFeed(FeedSpec{AS: 65001}), route.IPv4, 1)).digests
+	expected := Attributes{ASPath: []uint32{65001, 30}, ASSet: []uint32{41, 40}, MED: 20, HasMED: true, Communities: []uint32{7}}
+	if digests[route.MustParsePrefix("127.0.0.0/8")] != expected.Digest() {
+		t.Errorf("feed 0 has digests %v, expected 127.0.0.0/8 with %d", digests, expected.Digest())
+	}
+}
+
 func TestUnusedPartsOfDumpAreReported(t *testing.T) {
 	path := writeTestRIB(t)
-	if notes := newTestUniverse(t, Spec{RIBFile: path, FeedCount: 1}).Notes; !slices.Equal(notes, []string{"peers of the dumps that no neighbor emulates (1)"}) {
-		t.Errorf("notes %q do not name the unused peer", notes)
+	if notes := newTestUniverse(t, Spec{RIBFile: path, FeedCount: 1}).Notes; !slices.Equal(notes, []string{
+		path + ": paths whose AS_SET is removed (5)", "peers of the dumps that no neighbor emulates (1)", "martian ipv4 prefixes of the file omitted (1)",
+	}) {
+		t.Errorf("notes %q do not name the sets, the unused peer and the martian", notes)
 	}
-	if _, err := NewUniverse(Spec{UpdateFile: path}); err == nil || !strings.Contains(err.Error(), "no usable update dump: it has 4 RIB routes") {
+	if _, err := NewUniverse(Spec{UpdateFile: path}); err == nil || !strings.HasSuffix(err.Error(), "no usable update dump: it is a RIB dump with 5 routes, so pass it as --rib-file (rib_file)") {
 		t.Errorf("a RIB dump as update_file gave error %v", err)
 	}
 }
 
 func TestPublicDumpsAreReplayed(t *testing.T) {
-	universe := newTestUniverse(t, Spec{UpdateFile: testutil.FindDataset(t, "updates/rrc06-20150401.mrt.gz"), FeedCount: 1})
+	universe := newTestUniverse(t, Spec{UpdateFile: testutil.FindDataset(t, "updates/rrc06-20150401.mrt.gz"), FeedCount: 1, KeepInvalidRoutes: true})
 	feed := universe.NewFeed(FeedSpec{AS: universe.recorded[0].peerAS})
 	churn, changeCount := NewChurn([]*Feed{feed}, 1), 0
 	_, err := mrt.ReadFile(universe.Spec.UpdateFile, func(entry *mrt.Entry) error {

@@ -86,6 +86,9 @@ func (f *Feed) getGroupAttributes(group uint32, variant Variant, attributes *Att
 	block, isExact := f.recorded.findSet(group, variant)
 	if block != nil {
 		f.recorded.addAttributes(block, attributes)
+		if !f.Universe.Spec.KeepInvalidRoutes {
+			attributes.ASSet = attributes.ASSet[:0]
+		}
 	} else {
 		originHash, pathHash := f.hashPath(group, variant)
 		random := stream(pathHash)

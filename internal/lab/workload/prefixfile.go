@@ -17,13 +17,16 @@ import (
 	"nsfr/internal/wire/route"
 )
 
+// maxPreambleLineCount bounds the search for a header.
+const maxPreambleLineCount = 100
+
 // ReadPrefixFile returns the distinct prefixes of a plain, gzip or bzip2 text
 // file in address order.
 //
 // A line starts with "address/length" or "address,length". Columns are
 // separated by white space, commas or semicolons, and further ones are ignored.
-// So are blank lines, comments that start with '#' or ';', and a header whose
-// first column is "prefix", "network" or "address".
+// So are blank lines and comments that start with '#' or ';'. A header, which
+// may follow a title, can name other columns for the prefix and its length.
 func ReadPrefixFile(path string) ([]route.Prefix, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -45,23 +48,53 @@ func ReadPrefixFile(path string) ([]route.Prefix, error) {
 
 // scanPrefixes returns the prefixes in file order, or the line number of the first error.
 func scanPrefixes(scanner *bufio.Scanner) (prefixes []route.Prefix, lineNumber int, err error) {
+	var layout *columnLayout
+	// titleErr belongs to the first line that is no prefix, and is dropped if a header precedes every prefix.
+	var titleErr error
+	var titleLineNumber int
 	scanner.Split(splitLines)
 	for lineNumber = 1; scanner.Scan(); lineNumber++ {
-		columns := splitColumns(scanner.Text())
-		if len(columns) == 0 || len(prefixes) == 0 && isHeader(columns[0]) {
-			continue
-		}
-		prefix, err := parsePrefixColumns(columns)
-		if err != nil {
+		prefix, isBlank, err := parseLine(scanner.Text(), layout)
+		isPreamble := len(prefixes) == 0 && layout == nil && lineNumber <= maxPreambleLineCount
+		switch {
+		case isBlank:
+		case err != nil && isPreamble:
+			if layout = parseHeader(scanner.Text()); layout != nil {
+				titleErr = nil
+			} else if titleErr == nil {
+				titleErr, titleLineNumber = err, lineNumber
+			}
+		case titleErr != nil:
+			return nil, titleLineNumber, titleErr
+		case err != nil:
 			// A read error cuts the last line short, and is the real cause.
 			return nil, lineNumber, errors.Join(scanner.Err(), err)
-		}
-		if len(prefixes) == MaxPrefixCount {
+		case len(prefixes) == MaxPrefixCount:
 			return nil, lineNumber, fmt.Errorf("the file exceeds the limit of %d prefixes", MaxPrefixCount)
+		default:
+			prefixes = append(prefixes, prefix)
 		}
-		prefixes = append(prefixes, prefix)
+	}
+	if titleErr != nil {
+		return nil, titleLineNumber, errors.Join(scanner.Err(), titleErr)
 	}
 	return prefixes, lineNumber, scanner.Err()
+}
+
+// parseLine takes a nil layout if the file has no header.
+func parseLine(line string, layout *columnLayout) (prefix route.Prefix, isBlank bool, err error) {
+	columns := splitColumns(line)
+	if layout != nil && !layout.isDefault() {
+		columns, err = layout.selectColumns(line)
+	}
+	if err != nil || len(columns) == 0 {
+		return prefix, err == nil, err
+	}
+	prefix, err = parsePrefixColumns(columns)
+	if err != nil && layout == nil && !strings.ContainsAny(columns[0], ".:") {
+		err = fmt.Errorf("%w, and no header names a column %q", err, prefixColumnNames[0])
+	}
+	return prefix, false, err
 }
 
 // splitLines is bufio.ScanLines, except that a lone CR also ends a line.
@@ -90,13 +123,9 @@ func splitColumns(line string) (columns []string) {
 	return columns
 }
 
-func isHeader(column string) bool {
-	return slices.Contains([]string{"prefix", "network", "address"}, strings.ToLower(column))
-}
-
 func parsePrefixColumns(columns []string) (route.Prefix, error) {
 	text := columns[0]
-	if !strings.Contains(text, "/") && len(columns) > 1 {
+	if _, err := netip.ParseAddr(text); err == nil && len(columns) > 1 {
 		text += "/" + columns[1]
 	}
 	prefix, err := netip.ParsePrefix(text)

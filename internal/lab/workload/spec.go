@@ -46,6 +46,9 @@ type Spec struct {
 	// UpdateFile is an MRT update dump. Churn then repeats its changes in their
 	// order instead of drawing changes. Without RIBFile the feeds start empty.
 	UpdateFile string `yaml:"update_file,omitempty" json:"update_file,omitempty"`
+	// KeepInvalidRoutes keeps what a router rejects of the files: martian prefixes, which are
+	// otherwise omitted, and AS_SET segments (RFC 9774), which are otherwise removed from their paths.
+	KeepInvalidRoutes bool `yaml:"keep_invalid_routes,omitempty" json:"keep_invalid_routes,omitempty"`
 	// SingleHomedFraction is the number of prefixes that only one feed
 	// announces, relative to a full feed. The default is 0.01.
 	SingleHomedFraction float64 `yaml:"single_homed_fraction,omitempty" json:"single_homed_fraction,omitempty"`

@@ -114,13 +114,17 @@ func (u *Universe) loadPrefixFile() error {
 	return nil
 }
 
-// selectPrefixes returns the prefixes of one family from a sorted list, thinned
-// evenly to the limit of the spec.
+// selectPrefixes returns the prefixes of one family from a sorted list, without
+// martians and thinned evenly to the limit of the spec.
 func (u *Universe) selectPrefixes(family route.Family, sorted []route.Prefix) []route.Prefix {
 	firstIPv6, _ := slices.BinarySearchFunc(sorted, route.Prefix{Family: route.IPv6}, route.Prefix.Compare)
 	available := sorted[:firstIPv6]
 	if family == route.IPv6 {
 		available = sorted[firstIPv6:]
+	}
+	if count := len(available); !u.Spec.KeepInvalidRoutes {
+		available = slices.DeleteFunc(slices.Clone(available), route.Prefix.IsMartian)
+		u.addNote(count-len(available), fmt.Sprintf("martian %s prefixes of the file omitted", family))
 	}
 	limit := u.Spec.getPrefixCount(family)
 	if u.Spec.IPv4Prefixes+u.Spec.IPv6Prefixes == 0 || limit >= len(available) {
