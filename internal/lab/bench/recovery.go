@@ -6,6 +6,7 @@ import (
 	"net/http/httptrace"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +19,8 @@ import (
 )
 
 // This file finds the end of a recovery from outside. Each neighbor notes by itself when its
-// table becomes right. Only then are the cards asked, so a recovery usually sees no request at all.
+// table becomes right. The cards are asked only once the first of them has, so nearly all of a
+// recovery sees no request. Since export follows the FIBs, the last neighbor usually gives the time.
 
 const (
 	// polledEntryCount is the number of entries in the repeated lookups of a card that is behind.
@@ -39,19 +41,48 @@ func (b timeBounds) include(other timeBounds) timeBounds {
 
 // observeRecovery waits until every neighbor and every card reflects the markers.
 func (s *switchover) observeRecovery(ctx context.Context) (timeBounds, error) {
-	neighborsAt, err := s.waitForNeighbors(ctx)
-	if err != nil {
-		return timeBounds{}, err
+	var cards timeBounds
+	var reconnected []int
+	observeCards := func(ctx context.Context) (err error) {
+		if reconnected, err = s.waitForTables(ctx); err == nil {
+			cards, err = s.waitForCards(ctx, s.listExpectedEntries(s.listRequiredChanges(reconnected)))
+		}
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	var neighborsAt time.Time
+	group.Go(func() (err error) {
+		neighborsAt, err = s.waitForNeighbors(groupContext, sync.OnceFunc(func() {
+			group.Go(func() error { return observeCards(groupContext) })
+		}))
+		return err
+	})
+	err := group.Wait()
+	if err == nil && !slices.Equal(reconnected, s.listReconnected(getSpeakerStatuses(s.router.Speakers))) {
+		err = observeCards(ctx)
 	}
 	neighborsAt = getLatest(neighborsAt, s.signalAt)
-	cards, err := s.waitForCards(ctx, s.listExpectedEntries(s.listRequiredChanges()))
 	return cards.include(timeBounds{neighborsAt, neighborsAt}), err
+}
+
+// waitForTables waits until every neighbor has sent its table in its present session, and lists those that have reconnected.
+func (s *switchover) waitForTables(ctx context.Context) (reconnected []int, err error) {
+	err = s.waitFor(ctx, "the neighbors' tables", func(ctx context.Context) error {
+		return wait.Poll(ctx, time.Millisecond, func() error {
+			statuses := getSpeakerStatuses(s.router.Speakers)
+			if position := slices.IndexFunc(statuses, func(status emulator.Status) bool { return status.TableSentAt.IsZero() }); position >= 0 {
+				return fmt.Errorf("%s has not sent its table", s.router.Neighbors[position].Name)
+			}
+			reconnected = s.listReconnected(statuses)
+			return nil
+		})
+	})
+	return reconnected, err
 }
 
 // listRequiredChanges returns the changes that the cards of a recovered router reflect. For a neighbor that has
 // reconnected they include the last route of its table, and some of the routes that the table lacks.
-func (s *switchover) listRequiredChanges() (changes []workload.Change) {
-	reconnected := s.listReconnected(getSpeakerStatuses(s.router.Speakers))
+func (s *switchover) listRequiredChanges(reconnected []int) (changes []workload.Change) {
 	for _, required := range s.markers {
 		if required.phase != beforeEndOfRIB {
 			changes = append(changes, required.getChange(required.isAnnounced))
@@ -81,9 +112,19 @@ func (s *switchover) listReconnected(statuses []emulator.Status) (positions []in
 	return positions
 }
 
-// waitForNeighbors returns the time since which all neighbors have had their expected routes.
-func (t *testbed) waitForNeighbors(ctx context.Context) (reachedAt time.Time, err error) {
+// waitForNeighbors returns the time since which all neighbors have had their
+// expected routes. Before that it calls onReached, concurrently, for each one that has them.
+func (t *testbed) waitForNeighbors(ctx context.Context, onReached func()) (reachedAt time.Time, err error) {
 	err = t.waitFor(ctx, "the markers at the neighbors", func(ctx context.Context) error {
+		var group sync.WaitGroup
+		for _, speaker := range t.router.Speakers {
+			group.Go(func() {
+				if _, err := speaker.WaitForExpectedRoutes(ctx); err == nil {
+					onReached()
+				}
+			})
+		}
+		group.Wait()
 		// A pass that finds a later time is repeated, since another neighbor may have regressed during it.
 		for isConfirmed := false; !isConfirmed; {
 			isConfirmed = true

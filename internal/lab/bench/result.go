@@ -146,6 +146,8 @@ func (r *Result) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%s", figure.Name, figure)
 		if values := r.getSortedValues(figure.Name); len(values) > 1 {
 			fmt.Fprintf(table, "\t%s\t%s", Figure{figure.Name, getQuantile(values, 0.5)}, Figure{figure.Name, values[0]})
+		} else if len(r.Runs) > 1 {
+			fmt.Fprint(table, "\t\t") // A shorter row would end the columns.
 		}
 		fmt.Fprintln(table)
 	}

@@ -178,7 +178,7 @@ func (s *switchover) startBurst(ctx context.Context) error {
 		return err
 	}
 	s.markers.expectAtNeighbors(s.router.Speakers, false)
-	if _, err := s.waitForNeighbors(ctx); err != nil {
+	if _, err := s.waitForNeighbors(ctx, func() {}); err != nil {
 		return err
 	}
 	_, err := s.waitForCards(ctx, s.listExpectedEntries(s.markers.listStates()))

@@ -74,7 +74,9 @@ func (b labBenchmark) run(ctx context.Context, options Options) (*Result, error)
 		return nil, err
 	}
 	bed := &testbed{Lab: started, router: started.Routers[0], options: options, result: result}
-	err = bed.measureAndCheck(ctx, b.measure)
+	if err = bed.measureAndCheck(ctx, b.measure); err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w\n  %s", err, started.Diagnose(ctx))
+	}
 	return result.finish(started.Directory, errors.Join(err, started.Close(err)))
 }
 
