@@ -11,9 +11,9 @@ ports:
   - {name: transit, card: 2, ipv4: {address: 192.0.2.9, peer: 192.0.2.10}}
 
 peer_groups:
-  customers: {export: to-customer, maximum_prefixes: 1000, enforce_first_as: true}
-  peers: {import: from-peer, export: to-peer, maximum_prefixes: 200000, enforce_first_as: true}
-  transit: {import: from-transit, export: to-transit, enforce_first_as: true}
+  customers: {export: to-customer, maximum_prefixes: 1000}
+  peers: {import: from-peer, export: to-peer, maximum_prefixes: 200000}
+  transit: {import: from-transit, export: to-transit}
 
 neighbors:
   - {address: 192.0.2.2, as: 64501, peer_group: customers, import: from-as64501}

@@ -31,7 +31,6 @@ neighbors:
     families: [ipv4, ipv6]
     import: from-transit
     export: own-prefixes
-    enforce_first_as: true
     transport: {local: "127.0.0.1:10179", remote: "127.0.0.2:10179"}
 
 routes:

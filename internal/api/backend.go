@@ -20,7 +20,7 @@ import (
 // Backend is the state of a route processor. Its methods are called
 // concurrently. All but GetRole and GetRedundancy return ErrNotActive on a
 // processor that is not active. An error that wraps no *Error is reported as
-// ErrInternal, or by Commit and ConfirmCommit as ErrOutcomeUnknown. The server
+// ErrInternal, or by Commit and ConfirmRevision as ErrOutcomeUnknown. The server
 // modifies results, so they must share no memory with the backend's state.
 type Backend interface {
 	// GetRole must not block: clients call it to find the active processor.
@@ -28,6 +28,8 @@ type Backend interface {
 	GetRedundancy(ctx context.Context) (Redundancy, error)
 	// Switchover makes this processor resign, or returns ErrRefused with the reason.
 	Switchover(ctx context.Context) error
+	// ForceSwitchover is Switchover, but proceeds even if sessions would be reset.
+	ForceSwitchover(ctx context.Context) error
 
 	// GetBGPSummary reads maintained counters and walks no table.
 	GetBGPSummary(ctx context.Context) (BGPSummary, error)
@@ -41,7 +43,7 @@ type Backend interface {
 	// client, so no lock is held during the call. It does not retain its argument.
 	WalkRoutes(ctx context.Context, filter RouteFilter, visit func(*Route) error) error
 
-	// ParseConfig is config.Parse. The result may be shared, and must not be modified.
+	// ParseConfig is config.ParseCommitted. The result may be shared, and must not be modified.
 	ParseConfig(name string, text []byte) (*config.Router, error)
 	// ListLimitResets returns the sessions that candidate would end, because they
 	// hold more routes than its maximum_prefixes.
@@ -55,14 +57,9 @@ type Backend interface {
 	// ErrRefused or ErrConflict only if nothing was or will be applied. A
 	// repeated RequestID returns the revision of the first attempt.
 	Commit(ctx context.Context, request CommitRequest) (Revision, error)
-	// ConfirmCommit cancels the pending rollback and returns the current revision.
-	ConfirmCommit(ctx context.Context, requestID string) (Revision, error)
-}
-
-// forcingBackend is a Backend that accepts a forced switchover.
-type forcingBackend interface {
-	// ForceSwitchover is Switchover, but proceeds even if sessions would be reset.
-	ForceSwitchover(ctx context.Context) error
+	// ConfirmRevision cancels the rollback of revision, or returns ErrConflict if
+	// another revision awaits confirmation.
+	ConfirmRevision(ctx context.Context, requestID string, revision uint64) (Revision, error)
 }
 
 // CardBackend is the state of a line card. Its methods are called concurrently.

@@ -46,7 +46,7 @@ func newMemoryBackend(slot int) *memoryBackend {
 		role:        ProcessorRole{Slot: slot, Role: RoleActive},
 		walk:        func(visit func(*Route) error) error { return visit(newTestRoute()) },
 		afterCommit: func() {},
-		configs:     []Config{{Revision{Revision: 1}, testConfig}},
+		configs:     []Config{{Revision: Revision{Revision: 1}, Text: testConfig}},
 	}
 }
 
@@ -68,7 +68,11 @@ func newTestRoute() *Route {
 func (b *memoryBackend) GetRole() ProcessorRole { return b.role }
 
 func (b *memoryBackend) GetRedundancy(context.Context) (Redundancy, error) {
-	return Redundancy{ProcessorRole: b.role, Cards: []CardState{{}}, Recovery: &Recovery{}}, nil
+	return Redundancy{ProcessorRole: b.role, Cards: []CardState{{}}, Recovery: &Recovery{}, Switchovers: []Switchover{
+		{Time: time.Now().Add(-time.Hour), Failure: true},
+		{Time: time.Now(), Failure: true},
+		{Time: time.Now(), Cause: "planned switchover", ResetSessions: []netip.Addr{testNeighbor}},
+	}}, nil
 }
 
 func (b *memoryBackend) GetBGPSummary(context.Context) (BGPSummary, error) {
@@ -97,7 +101,7 @@ func (b *memoryBackend) GetConfig(_ context.Context, revision uint64) (Config, e
 }
 
 func (*memoryBackend) ParseConfig(name string, text []byte) (*config.Router, error) {
-	return config.Parse(name, text)
+	return config.ParseCommitted(name, text)
 }
 
 func (*memoryBackend) ListLimitResets(*config.Router) []config.Reset { return nil }
@@ -115,7 +119,7 @@ func (b *memoryBackend) Commit(_ context.Context, request CommitRequest) (Revisi
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	revision := Revision{Revision: uint64(len(b.configs) + 1), RequestID: request.RequestID}
-	b.configs = append(b.configs, Config{revision, request.Text})
+	b.configs = append(b.configs, Config{Revision: revision, Text: request.Text})
 	b.afterCommit()
 	return revision, nil
 }

@@ -22,7 +22,8 @@ import (
 const responseTimeout = time.Minute
 
 // Client calls the API of one router. It is safe for concurrent use. Requests
-// that name no process go to the active processor.
+// that name no process go to the active processor. It sends the token only over
+// TLS, to a listener that has the router's private key.
 type Client struct {
 	chassis   config.Chassis
 	token     string
@@ -31,12 +32,13 @@ type Client struct {
 
 // NewClient returns a client of the router with the given chassis settings.
 func NewClient(chassis config.Chassis, credentials fabric.Credentials) (*Client, error) {
-	transport := &http.Transport{ResponseHeaderTimeout: responseTimeout, IdleConnTimeout: idleTimeout / 2, DisableCompression: true}
-	if requiresTLS(chassis) {
-		var err error
-		if transport.TLSClientConfig, err = credentials.NewClientTLSConfig(); err != nil {
-			return nil, err
-		}
+	tlsConfig, err := credentials.NewClientTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: responseTimeout,
+		ResponseHeaderTimeout: responseTimeout, IdleConnTimeout: idleTimeout / 2, DisableCompression: true,
 	}
 	return &Client{chassis: chassis, token: credentials.Token, transport: transport}, nil
 }
@@ -71,10 +73,7 @@ func (c *Client) getBaseURL(member fabric.Member) string {
 	if address.Addr().IsUnspecified() { // A wildcard listener accepts both families.
 		address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), address.Port())
 	}
-	base := url.URL{Scheme: "http", Host: address.String()}
-	if requiresTLS(c.chassis) {
-		base.Scheme = "https"
-	}
+	base := url.URL{Scheme: "https", Host: address.String()}
 	return base.String()
 }
 

@@ -122,9 +122,14 @@ func (c *Client) Commit(ctx context.Context, request CommitRequest) (CommitResul
 	return sendChange[CommitResult](ctx, c, "/v1/config/commit", request)
 }
 
-// ConfirmCommit cancels the rollback of a commit with ConfirmSeconds.
+// ConfirmCommit cancels the rollback of the committed revision.
 func (c *Client) ConfirmCommit(ctx context.Context, requestID string) (Revision, error) {
-	return sendChange[Revision](ctx, c, "/v1/config/confirm", confirmRequest{requestID})
+	return c.ConfirmRevision(ctx, requestID, 0)
+}
+
+// ConfirmRevision is ConfirmCommit, but fails if revision is not 0 and not the committed one.
+func (c *Client) ConfirmRevision(ctx context.Context, requestID string, revision uint64) (Revision, error) {
+	return sendChange[Revision](ctx, c, "/v1/config/confirm", confirmRequest{requestID, revision})
 }
 
 // sendChange reports a request that may have arrived, but got no complete

@@ -94,6 +94,24 @@ func TestCommitKeepsSecretsAndSkipsUnchangedConfigs(t *testing.T) {
 	}
 }
 
+func TestConfigOfAnEarlierReleaseIsShownWithWarningsAndCanBeRestored(t *testing.T) {
+	backend := newMemoryBackend(0)
+	earlierText := testConfig + "bgp: {grace_period: 0s}\n"
+	backend.configs[0].Text = earlierText
+	router := startActiveProcessor(t, backend)
+	if shown, err := router.GetConfig(t.Context(), 0); err != nil || len(shown.Warnings) != 1 {
+		t.Errorf("GetConfig = %+v, %v", shown, err)
+	}
+	if _, err := router.Commit(t.Context(), CommitRequest{Text: earlierText}); !errors.Is(err, ErrInvalid) {
+		t.Errorf("error for the same text = %v, expected ErrInvalid", err)
+	}
+	for _, request := range []CommitRequest{{Text: testConfig + "name: a"}, {RollbackTo: 1}} {
+		if result, err := router.Commit(t.Context(), request); err != nil || result.Unchanged {
+			t.Errorf("Commit(%+v) = %+v, %v", request, result, err)
+		}
+	}
+}
+
 func TestCommitRefusesInvalidRequests(t *testing.T) {
 	router := startActiveProcessor(t, newMemoryBackend(0))
 	for request, expected := range map[CommitRequest]error{
@@ -153,8 +171,14 @@ func TestMetricsMatchTheManualAndTheAlertRules(t *testing.T) {
 	router := startActiveProcessor(t, newMemoryBackend(0))
 	router.serve(t, fabric.CardMember(0), NewCardHandler(memoryCard{}))
 	exported := readEndpoint(t, router, 0, "/metrics") + readEndpoint(t, router, fabric.CardMember(0), "/metrics")
-	if sample := `nsfr_bgp_peer_prefixes_stale{afi="ipv4",local_as="64500",peer="192.0.2.2",peer_as="64501",safi="unicast"} 7`; !strings.Contains(exported, sample) {
-		t.Errorf("the metrics lack %s", sample)
+	for _, sample := range []string{
+		`nsfr_bgp_peer_prefixes_stale{afi="ipv4",local_as="64500",peer="192.0.2.2",peer_as="64501",safi="unicast"} 7`,
+		`nsfr_last_switchover_sessions{cause="planned switchover",outcome="reset"} 1`,
+		"nsfr_recent_unplanned_switchovers 1",
+	} {
+		if !strings.Contains(exported, sample) {
+			t.Errorf("the metrics lack %s", sample)
+		}
 	}
 	manual, manualError := os.ReadFile("../../docs/api.md")
 	rules, rulesError := os.ReadFile("../../examples/prometheus/alerts.yaml")

@@ -162,5 +162,5 @@ func ParseNeighborAddress(text string) (netip.Addr, error) {
 	if err != nil {
 		return address, Errorf(ErrInvalid, "neighbor %q is not an IP address", text)
 	}
-	return address, nil
+	return address.WithZone(""), nil
 }

@@ -11,11 +11,13 @@ import (
 	"unicode"
 
 	"nsfr/internal/config"
+	"nsfr/internal/platform/yamlfile"
 )
 
 const (
-	// candidateName is the file name in errors about a submitted config.
+	// candidateName and committedName are the file names in errors about a config.
 	candidateName = "candidate"
+	committedName = "committed config"
 
 	maximumRequestIDLength = 128
 	maximumCommentLength   = 1024
@@ -35,7 +37,22 @@ func (h *processorHandler) getConfig(request *http.Request) (result Config, err 
 	h.parseMutex.Lock()
 	defer h.parseMutex.Unlock()
 	redacted, err := config.Redact([]byte(result.Text))
-	return Config{Revision: result.Revision, Text: string(redacted)}, err
+	if revision == 0 {
+		result.Warnings = h.listWarnings(result.Text)
+	}
+	result.Text = string(redacted)
+	return result, err
+}
+
+func (h *processorHandler) listWarnings(committedText string) []string {
+	router, err := h.backend.ParseConfig(committedName, []byte(committedText))
+	if err == nil {
+		err = router.CheckNew()
+	}
+	if err == nil {
+		return nil
+	}
+	return strings.Split(err.Error(), "\n")
 }
 
 // commitPlan is a validated candidate and its effect on the committed config.
@@ -60,15 +77,11 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	}
 	h.parseMutex.Lock()
 	defer h.parseMutex.Unlock()
-	before, err := h.backend.ParseConfig("committed config", []byte(committed.Text))
+	before, err := h.backend.ParseConfig(committedName, []byte(committed.Text))
 	if err != nil {
 		return commitPlan{}, err
 	}
-	text, err := config.RestoreSecrets(candidateName, []byte(request.Text), before)
-	if err != nil {
-		return commitPlan{}, convertError(err, ErrInvalid)
-	}
-	after, err := h.backend.ParseConfig(candidateName, text)
+	text, after, err := h.parseCandidate(request, before)
 	if err == nil {
 		err = config.CheckCommit(before, after)
 	}
@@ -76,6 +89,26 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 		return commitPlan{}, convertError(err, ErrInvalid)
 	}
 	return commitPlan{committed: committed.Revision, text: string(text), diff: h.compareConfigs(before, after)}, nil
+}
+
+// parseCandidate restores the secrets of request.Text. The text of a rollback has
+// been committed before, so the rules for new configs do not apply to it.
+func (h *processorHandler) parseCandidate(request CommitRequest, committed *config.Router) (text []byte, candidate *config.Router, err error) {
+	text = []byte(request.Text)
+	if request.RollbackTo != 0 {
+		candidate, err = h.backend.ParseConfig(candidateName, text)
+		return text, candidate, err
+	}
+	if err := yamlfile.CheckEntryCount(candidateName, text); err != nil {
+		return nil, nil, err
+	}
+	if text, err = config.RestoreSecrets(candidateName, text, committed); err != nil {
+		return nil, nil, err
+	}
+	if candidate, err = h.backend.ParseConfig(candidateName, text); err != nil {
+		return nil, nil, err
+	}
+	return text, candidate, candidate.CheckNew()
 }
 
 // compareConfigs adds the resets that depend on the received routes to config.Compare.
@@ -151,7 +184,7 @@ func (h *processorHandler) commitConfig(httpRequest *http.Request, request Commi
 }
 
 // commitUnchanged answers a request for the settings that committed already has.
-// That is a retry, the confirmation of a pending commit, or a request with no effect.
+// That is a retry or a request with no effect, and leaves a pending rollback in place.
 func (h *processorHandler) commitUnchanged(ctx context.Context, request CommitRequest, committed Revision) (CommitResult, error) {
 	history, err := h.backend.GetConfigHistory(ctx)
 	if err != nil {
@@ -165,16 +198,13 @@ func (h *processorHandler) commitUnchanged(ctx context.Context, request CommitRe
 	if request.ExpectedRevision != 0 && request.ExpectedRevision != committed.Revision {
 		return CommitResult{}, Errorf(ErrConflict, "the committed revision is %d, not the expected %d", committed.Revision, request.ExpectedRevision)
 	}
-	if !committed.ConfirmDeadline.IsZero() && request.ConfirmSeconds == 0 {
-		if committed, err = h.backend.ConfirmCommit(ctx, request.RequestID); err != nil {
-			return CommitResult{}, convertError(err, ErrOutcomeUnknown)
-		}
-	}
 	return CommitResult{Revision: committed, Unchanged: true}, nil
 }
 
 type confirmRequest struct {
 	RequestID string `json:"request_id"`
+	// Revision is the revision to confirm. 0 stands for the committed one.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
 func (h *processorHandler) confirmCommit(httpRequest *http.Request, body confirmRequest) (Revision, error) {
@@ -182,7 +212,14 @@ func (h *processorHandler) confirmCommit(httpRequest *http.Request, body confirm
 	if err := request.validate(); err != nil {
 		return Revision{}, err
 	}
-	revision, err := h.backend.ConfirmCommit(httpRequest.Context(), request.RequestID)
+	if body.Revision == 0 {
+		committed, err := h.backend.GetConfig(httpRequest.Context(), 0)
+		if err != nil {
+			return Revision{}, err
+		}
+		body.Revision = committed.Revision.Revision
+	}
+	revision, err := h.backend.ConfirmRevision(httpRequest.Context(), request.RequestID, body.Revision)
 	if err != nil {
 		return Revision{}, convertError(err, ErrOutcomeUnknown)
 	}

@@ -56,8 +56,8 @@ type switchoverRequest struct {
 
 func (h *processorHandler) switchOver(request *http.Request, body switchoverRequest) (struct{}, error) {
 	h.logger.Info("switchover requested", "force", body.Force)
-	if backend, ok := h.backend.(forcingBackend); ok && body.Force {
-		return struct{}{}, backend.ForceSwitchover(request.Context())
+	if body.Force {
+		return struct{}{}, h.backend.ForceSwitchover(request.Context())
 	}
 	return struct{}{}, h.backend.Switchover(request.Context())
 }

@@ -33,6 +33,11 @@ func addRedundancyMetrics(sink metricSink, redundancy *Redundancy) {
 	sink.addFlag("switchover_ready", "Whether a planned switchover would be accepted.", redundancy.Ready)
 	sink.addGauge("checkpoint_lag_updates", "Updates by which the standby's checkpoint trails.", float64(redundancy.CheckpointLag))
 	sink.addGauge("config_revision", "The revision of the committed config.", float64(redundancy.ConfigRevision))
+	sink.addFlag("supervisor_lost", "Whether no supervisor would respawn a process.", redundancy.SupervisorLost)
+	sink.addFlag("nonstop_routing_enabled", "The bgp.nonstop_routing setting.", redundancy.NonstopRouting)
+	sink.addFlag("nonstop_routing_ready", "Whether the standby could continue every established session.", redundancy.NonstopRoutingReady)
+	sink.addGauge("unprotected_sessions", "Established sessions that a switchover would not continue.", float64(len(redundancy.UnprotectedSessions)))
+	addSwitchoverMetrics(sink, redundancy.Switchovers)
 	for _, card := range redundancy.Cards {
 		sink := sink.withLabel("card", strconv.Itoa(card.Slot))
 		sink.addFlag("card_reachable", "Whether the card is reachable over the fabric.", card.Reachable)
@@ -44,6 +49,28 @@ func addRedundancyMetrics(sink metricSink, redundancy *Redundancy) {
 		sink.addGauge("recovery_duration_seconds", "The duration of the last recovery, or of the current one so far.", recovery.GetDuration(time.Now()).Seconds())
 		sink.addGauge("recovery_owed_markers", "End-of-RIB markers that recovery awaits.", float64(len(recovery.Owed)))
 		sink.addGauge("recovery_unresolved_prefixes", "FIB entries whose source has not resent them.", float64(recovery.UnresolvedCount))
+	}
+}
+
+// addSwitchoverMetrics derives no counter, because the history is bounded.
+func addSwitchoverMetrics(sink metricSink, switchovers []Switchover) {
+	const window = 15 * time.Minute
+	recentFailureCount := 0
+	for _, switchover := range switchovers {
+		if switchover.Failure && time.Since(switchover.Time) < window {
+			recentFailureCount++
+		}
+	}
+	sink.addGauge("recent_unplanned_switchovers", "Switchovers after a failure in the last 15 minutes.", float64(recentFailureCount))
+	if len(switchovers) == 0 {
+		return
+	}
+	last := switchovers[len(switchovers)-1]
+	sink = sink.withLabel("cause", last.Cause)
+	sink.addGauge("last_switchover_timestamp_seconds", "The Unix time at which this epoch started.", float64(last.Time.UnixMilli())/1000)
+	sink.addGauge("last_switchover_duration_seconds", "The time from the loss of the previous processor to the end of recovery.", last.DurationSeconds)
+	for outcome, sessions := range last.ListOutcomes() {
+		sink.withLabel("outcome", outcome).addGauge("last_switchover_sessions", "Sessions by their outcome in the last switchover.", float64(len(sessions)))
 	}
 }
 
@@ -65,6 +92,10 @@ func addBGPMetrics(sink metricSink, summary *BGPSummary) {
 
 func addNeighborMetrics(sink metricSink, neighbor *Neighbor) {
 	sink.addFlag("bgp_peer_up", "Whether the session is Established or Restarting.", neighbor.IsUp())
+	sink.addFlag("bgp_peer_enabled", "Whether the config lets the session come up.", !neighbor.PortDisabled)
+	sink.addFlag("bgp_peer_protected", "Whether the standby could continue the session's connection.", neighbor.Protected)
+	sink.addGauge("bgp_peer_attribute_bytes", "The size of the distinct attribute sets in the Adj-RIB-In.", float64(neighbor.AttributeBytes))
+	sink.addGauge("bgp_peer_attribute_bytes_limit", "The maximum_attribute_bytes setting.", float64(neighbor.MaximumAttributeBytes))
 	sink.addFlag("bgp_peer_restarting", "Whether the session is in a graceful restart.", neighbor.State == StateRestarting)
 	sink.addCounter("bgp_peer_flaps_total", "Times that the session went down.", neighbor.FlapCount)
 	sink.addCounter("bgp_peer_restarts_total", "Graceful restarts of the session.", neighbor.RestartCount)
@@ -77,7 +108,7 @@ func addNeighborMetrics(sink metricSink, neighbor *Neighbor) {
 		sink.addGauge("bgp_peer_prefixes_accepted", "Received prefixes that were not rejected.", float64(family.AcceptedCount))
 		sink.addGauge("bgp_peer_prefixes_advertised", "Prefixes in the Adj-RIB-Out.", float64(family.AdvertisedCount))
 		sink.addGauge("bgp_peer_prefixes_stale", "Prefixes retained for a restart and not yet resent.", float64(family.StaleCount))
-		sink.addGauge("bgp_peer_prefixes_limit", "The maximum_prefixes setting, or 0 for no limit.", float64(neighbor.MaximumPrefixes))
+		sink.addGauge("bgp_peer_prefixes_limit", "The maximum_prefixes setting.", float64(neighbor.MaximumPrefixes))
 		sink.addGauge("bgp_peer_stale_remaining_seconds", "Time until the stale prefixes expire, or 0.", family.StaleSecondsLeft)
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"nsfr/internal/chassis/fabric"
@@ -26,8 +25,7 @@ import (
 
 // Limits that keep clients from exhausting a process.
 const (
-	maximumConnectionCount = 256
-	maximumHeaderSize      = 16 << 10
+	maximumHeaderSize = 16 << 10
 	// maximumBodySize leaves room for the JSON escapes of the largest config.
 	maximumBodySize = 2 * yamlfile.MaximumSize
 	// bodyMemoryLimit bounds the summed size of the bodies being handled.
@@ -60,10 +58,6 @@ func GetAddress(chassis config.Chassis, member fabric.Member) netip.AddrPort {
 	return netip.AddrPortFrom(chassis.API.Addr(), chassis.API.Port()+uint16(member))
 }
 
-func requiresTLS(chassis config.Chassis) bool {
-	return !chassis.API.Addr().IsLoopback()
-}
-
 // Serve answers requests until ctx ends, and then returns nil.
 func Serve(ctx context.Context, options ServerOptions, handler Handler) error {
 	listener, err := net.Listen("tcp", GetAddress(options.Chassis, options.Member).String())
@@ -75,16 +69,21 @@ func Serve(ctx context.Context, options ServerOptions, handler Handler) error {
 
 func serveListener(ctx context.Context, listener net.Listener, options ServerOptions, handler Handler) error {
 	defer listener.Close()
-	listener = netutil.LimitListener(listener, maximumConnectionCount)
-	if requiresTLS(options.Chassis) {
-		tlsConfig, err := options.Credentials.NewServerTLSConfig()
-		if err != nil {
-			return err
-		}
+	tlsConfig, err := options.Credentials.NewServerTLSConfig()
+	if err != nil {
+		return err
+	}
+	listener = &limitedListener{Listener: listener}
+	if options.Chassis.API.Addr().IsLoopback() {
+		listener = optionalTLSListener{listener, tlsConfig}
+	} else {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	httpServer := &http.Server{
-		Handler:           newServer(options, handler),
+		Handler: newServer(options, handler),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection.(interface{ NetConn() net.Conn }).NetConn())
+		},
 		MaxHeaderBytes:    maximumHeaderSize,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
@@ -97,6 +96,9 @@ func serveListener(ctx context.Context, listener net.Listener, options ServerOpt
 	}
 	return nil
 }
+
+// connectionKey stores the *limitedConnection of a request in its context.
+type connectionKey struct{}
 
 // server authenticates requests and holds the limits that its endpoints share.
 type server struct {
@@ -137,6 +139,13 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, ErrUnauthorized)
 		return
 	}
+	connection := request.Context().Value(connectionKey{}).(*limitedConnection)
+	if !connection.beginRequest() {
+		writer.Header().Set("Connection", "close")
+		writeError(writer, Errorf(ErrBusy, "%d requests are already running", maximumConnectionCount))
+		return
+	}
+	defer connection.endRequest()
 	s.mux.ServeHTTP(writer, request)
 }
 

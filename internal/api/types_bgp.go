@@ -39,6 +39,8 @@ type Neighbor struct {
 	Port        string     `json:"port"`
 	RouterID    netip.Addr `json:"router_id"`
 	State       string     `json:"state"`
+	// PortDisabled reports that the config keeps the session down.
+	PortDisabled bool `json:"port_disabled"`
 	// Protected reports whether the standby could continue the session's connection.
 	Protected bool `json:"protected"`
 	// StateReason says what keeps the session down, such as a BFD hold-down.

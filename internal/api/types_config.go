@@ -22,6 +22,8 @@ type Revision struct {
 type Config struct {
 	Revision
 	Text string `json:"text"`
+	// Warnings say why the committed config would now be refused. The server derives them.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // CommitRequest replaces the committed config.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"iter"
 	"net/netip"
 	"time"
 
@@ -45,6 +46,8 @@ type Redundancy struct {
 	// Ready reports whether a planned switchover would be accepted. Reason says why not.
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason"`
+	// SupervisorLost reports that no supervisor would respawn a process.
+	SupervisorLost bool `json:"supervisor_lost"`
 	// NonstopRouting is the setting bgp.nonstop_routing.
 	NonstopRouting bool `json:"nonstop_routing"`
 	// NonstopRoutingReady reports whether NonstopRouting is set and the standby
@@ -138,6 +141,12 @@ type Switchover struct {
 	Time  time.Time    `json:"time"`
 	Epoch fabric.Epoch `json:"epoch"`
 	Cause string       `json:"cause"`
+	// Failure is false for a planned switchover and for the start of the router.
+	Failure bool `json:"failure"`
+	// Detail says why the previous processor resigned, or how it exited.
+	Detail string `json:"detail"`
+	// VacancySeconds is the time without an active processor before this epoch.
+	VacancySeconds float64 `json:"vacancy_seconds"`
 	// DurationSeconds runs from the loss of the previous processor to the end of
 	// recovery. It is 0 until then, and if it was not recorded.
 	DurationSeconds float64 `json:"duration_seconds"`
@@ -146,4 +155,11 @@ type Switchover struct {
 	ContinuedSessions []netip.Addr `json:"continued_sessions"`
 	RestartedSessions []netip.Addr `json:"restarted_sessions"`
 	ResetSessions     []netip.Addr `json:"reset_sessions"`
+}
+
+// ListOutcomes yields "continued", "restarted" and "reset" with their sessions.
+func (s *Switchover) ListOutcomes() iter.Seq2[string, []netip.Addr] {
+	return func(yield func(string, []netip.Addr) bool) {
+		_ = yield("continued", s.ContinuedSessions) && yield("restarted", s.RestartedSessions) && yield("reset", s.ResetSessions)
+	}
 }

@@ -75,18 +75,27 @@ func parseRevision(text string) (uint64, error) {
 	return revision, nil
 }
 
+// parseOptionalRevision returns 0, the committed revision, without an argument.
+func parseOptionalRevision(arguments []string) (uint64, error) {
+	if len(arguments) == 0 {
+		return 0, nil
+	}
+	return parseRevision(arguments[0])
+}
+
 func newConfigShowCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show [REVISION]", Short: "Print the committed config or an earlier revision, without secrets", Args: acceptArguments(0, 1)}
 	return newQueryCommand(command, func(ctx context.Context, call invocation) (result api.Config, err error) {
-		var revision uint64
-		if len(call.arguments) == 1 {
-			if revision, err = parseRevision(call.arguments[0]); err != nil {
-				return result, err
-			}
+		revision, err := parseOptionalRevision(call.arguments)
+		if err != nil {
+			return result, err
 		}
 		return call.client.GetConfig(ctx, revision)
 	}, func(_ *textOutput, result api.Config) {
 		fmt.Fprint(command.OutOrStdout(), result.Text) // textOutput would expand its tabs.
+		for _, warning := range result.Warnings {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning:", warning)
+		}
 	})
 }
 

@@ -85,15 +85,19 @@ func printCommitResult(output *textOutput, result api.CommitResult) {
 
 func printConfirmDeadline(output *textOutput, revision api.Revision) {
 	if deadline := revision.ConfirmDeadline; !deadline.IsZero() {
-		output.printLine("Revision %d is rolled back in %s, at %s, unless `nsfr config confirm` runs first",
+		output.printLine("Revision %d is rolled back in %s, at %s, unless `nsfr config confirm %[1]d` runs first",
 			revision.Revision, formatTimeLeft(deadline), formatTimestamp(deadline))
 	}
 }
 
 func newConfigConfirmCommand() *cobra.Command {
-	command := &cobra.Command{Use: "confirm", Short: "Keep a config that was committed with --confirmed"}
+	command := &cobra.Command{Use: "confirm [REVISION]", Short: "Keep a config that was committed with --confirmed", Args: acceptArguments(0, 1)}
 	return newQueryCommand(command, func(ctx context.Context, call invocation) (api.Revision, error) {
-		return call.client.ConfirmCommit(ctx, rand.Text())
+		revision, err := parseOptionalRevision(call.arguments)
+		if err != nil {
+			return api.Revision{}, err
+		}
+		return call.client.ConfirmRevision(ctx, rand.Text(), revision)
 	}, func(output *textOutput, revision api.Revision) {
 		output.printLine("Confirmed revision %d", revision.Revision)
 	})

@@ -73,6 +73,14 @@ func formatAddress(address netip.Addr, ifInvalid string) string {
 	return chooseText(address.IsValid(), address.String(), ifInvalid)
 }
 
+// formatAddresses lists the first addresses and counts the others.
+func formatAddresses(addresses []netip.Addr) string {
+	const maximumListedCount = 8
+	listed := addresses[:min(len(addresses), maximumListedCount)]
+	rest := fmt.Sprintf(" and %d more (--json lists all)", len(addresses)-len(listed))
+	return strings.Trim(fmt.Sprint(listed), "[]") + chooseText(len(listed) < len(addresses), rest, "")
+}
+
 func formatTimestamp(timestamp time.Time) string {
 	return chooseText(timestamp.IsZero(), absentValue, timestamp.Local().Format(time.DateTime))
 }

@@ -16,6 +16,8 @@ import (
 // processTimeout limits how long one paused process delays a query to all.
 const processTimeout = time.Second
 
+const stateNotAnswering = "not answering"
+
 func newShowCommand() *cobra.Command {
 	return newCommandGroup("show", "Inspect a running router",
 		newCommandGroup("bgp", "Show BGP sessions", newShowSummaryCommand(), newShowNeighborCommand()),
@@ -56,14 +58,22 @@ func queryProcesses[Result any](ctx context.Context, call invocation, count int,
 
 func newShowProcessesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "processes", Short: "Show the pid, version and uptime of each process"}
+	var processCount int
 	return newQueryCommand(command, func(ctx context.Context, call invocation) ([]api.Process, error) {
-		return queryProcesses(ctx, call, fabric.ProcessorCount+call.client.CardCount(), func(ctx context.Context, index int) (api.Process, error) {
+		processCount = fabric.ProcessorCount + call.client.CardCount()
+		return queryProcesses(ctx, call, processCount, func(ctx context.Context, index int) (api.Process, error) {
 			return call.client.GetProcess(ctx, fabric.Member(index))
 		})
 	}, func(output *textOutput, processes []api.Process) {
 		output.printRow("Process", "PID", "Uptime", "Version")
-		for _, process := range processes {
-			output.printRow(process.Name, process.PID, formatUptime(process.StartedAt), process.Version)
+		for index := range processCount {
+			name := fabric.Member(index).String()
+			if len(processes) == 0 || processes[0].Name != name {
+				output.printRow(name, absentValue, stateNotAnswering, absentValue)
+				continue
+			}
+			output.printRow(name, processes[0].PID, formatUptime(processes[0].StartedAt), processes[0].Version)
+			processes = processes[1:]
 		}
 	})
 }

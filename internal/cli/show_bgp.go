@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,7 @@ func printBGPSummary(output *textOutput, summary api.BGPSummary) {
 	output.printLine("")
 	output.printRow("Neighbor", "AS", "State", "Up/Down", "Flaps", "Received", "Accepted", "Advertised", "Stale", "Description")
 	upCount := 0
+	var unprotected []netip.Addr
 	for _, neighbor := range summary.Neighbors {
 		var total api.NeighborFamily
 		for _, family := range neighbor.Families {
@@ -35,18 +37,26 @@ func printBGPSummary(output *textOutput, summary api.BGPSummary) {
 			total.StaleCount += family.StaleCount
 		}
 		if neighbor.IsUp() {
-			upCount++
+			if upCount++; !neighbor.Protected {
+				unprotected = append(unprotected, neighbor.Address)
+			}
 		}
 		output.printRow(neighbor.Address, neighbor.AS, neighbor.State, formatUptime(neighbor.Since), neighbor.FlapCount,
 			total.ReceivedCount, total.AcceptedCount, total.AdvertisedCount, total.StaleCount, cmp.Or(neighbor.Description, absentValue))
 	}
 	output.printLine("\n%d of %d sessions up", upCount, len(summary.Neighbors))
+	output.printLine("%d protected by nonstop routing", upCount-len(unprotected))
+	if len(unprotected) > 0 && len(unprotected) < upCount {
+		output.printLine("Unprotected: %s", formatAddresses(unprotected))
+	}
 	for _, neighbor := range summary.Neighbors {
 		if neighbor.PolicyWarning != "" {
 			output.printLine("%s: %s", neighbor.Address, neighbor.PolicyWarning)
 		}
-		if !neighbor.IsUp() && neighbor.LastError != "" {
-			output.printLine("%s: %s", neighbor.Address, neighbor.LastError)
+		for _, cause := range []string{neighbor.StateReason, neighbor.LastError} {
+			if !neighbor.IsUp() && cause != "" {
+				output.printLine("%s: %s", neighbor.Address, cause)
+			}
 		}
 	}
 }
@@ -91,6 +101,8 @@ func printNeighbor(output *textOutput, neighbor api.Neighbor) {
 	output.printLine("Neighbor %s, AS %d, on port %s", neighbor.Address, neighbor.AS, neighbor.Port)
 	output.printField("  Description", neighbor.Description)
 	output.printField("  State", neighbor.State)
+	output.printField("  Reason", neighbor.StateReason)
+	output.printField("  Protected", chooseText(neighbor.Protected, "yes", "no"))
 	output.printField("  Up/Down", formatUptime(neighbor.Since))
 	output.printField("  Router ID", formatAddress(neighbor.RouterID, ""))
 	output.printField("  Hold time", fmt.Sprintf("%ds", neighbor.HoldTimeSeconds))
@@ -98,9 +110,8 @@ func printNeighbor(output *textOutput, neighbor api.Neighbor) {
 	output.printField("  Import policy", cmp.Or(neighbor.ImportPolicy, "none"))
 	output.printField("  Export policy", cmp.Or(neighbor.ExportPolicy, "none"))
 	output.printField("  Warning", neighbor.PolicyWarning)
-	if neighbor.MaximumPrefixes > 0 {
-		output.printField("  Maximum prefixes", fmt.Sprint(neighbor.MaximumPrefixes))
-	}
+	output.printField("  Maximum prefixes", fmt.Sprint(neighbor.MaximumPrefixes))
+	output.printField("  Attribute bytes", fmt.Sprintf("%d of at most %d", neighbor.AttributeBytes, neighbor.MaximumAttributeBytes))
 	output.printField("  Messages", fmt.Sprintf("%d received, %d sent", neighbor.Received.MessageCount, neighbor.Sent.MessageCount))
 	output.printField("  UPDATEs", fmt.Sprintf("%d received, %d sent", neighbor.Received.UpdateCount, neighbor.Sent.UpdateCount))
 	if neighbor.MalformedUpdateCount > 0 {

@@ -80,12 +80,22 @@ func printBFDSessions(output *textOutput, sessions []api.BFDSession) {
 
 func newShowCardsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cards", Aliases: []string{"ports"}, Short: "Show the state and the packet counters of the line cards and their ports"}
-	return newQueryCommand(command, queryCards, printCards)
+	var cardCount int
+	return newQueryCommand(command, func(ctx context.Context, call invocation) ([]api.CardStatus, error) {
+		cardCount = call.client.CardCount()
+		return queryCards(ctx, call)
+	}, func(output *textOutput, cards []api.CardStatus) { printCards(output, cards, cardCount) })
 }
 
-func printCards(output *textOutput, cards []api.CardStatus) {
+func printCards(output *textOutput, cards []api.CardStatus, cardCount int) {
 	output.printRow("Card", "State", "Epoch", "Processor", "FIB sequence", "IPv4", "IPv6", "Next expiry", "Drops")
-	for _, card := range cards {
+	for slot := range cardCount {
+		index := slices.IndexFunc(cards, func(card api.CardStatus) bool { return card.Slot == slot })
+		if index < 0 {
+			output.printRow(append([]any{slot, stateNotAnswering}, slices.Repeat([]any{absentValue}, 7)...)...)
+			continue
+		}
+		card := cards[index]
 		output.printRow(card.Slot, chooseText(card.Ready, "ready", card.Reason), card.Epoch, chooseText(card.ProcessorLive, "live", "lost"),
 			card.FIBSequence, card.IPv4PrefixCount, card.IPv6PrefixCount, formatNextExpiry(card.Deadlines), formatDropCounts(card.DropCounts))
 	}

@@ -36,6 +36,11 @@ func printRedundancy(output *textOutput, status api.Redundancy) {
 	output.printField("Config revision", fmt.Sprint(status.ConfigRevision))
 	output.printField("Standby", chooseText(status.StandbySynchronized, "synchronized", "not synchronized"))
 	output.printField("Switchover", chooseText(status.Ready, "ready", "not ready: "+status.Reason))
+	output.printField("Nonstop routing", describeNonstopRouting(status))
+	for _, session := range status.UnprotectedSessions {
+		output.printField("  Unprotected", fmt.Sprintf("%s: %s", session.Neighbor, session.Reason))
+	}
+	output.printField("Supervisor", chooseText(status.SupervisorLost, "not running", ""))
 	output.printField("Checkpoint lag", fmt.Sprint(status.CheckpointLag, " updates"))
 
 	output.printLine("")
@@ -44,20 +49,62 @@ func printRedundancy(output *textOutput, status api.Redundancy) {
 		output.printRow(card.Slot, chooseText(card.Synchronized, "synchronized", chooseText(card.Reachable, "reachable", "unreachable")), card.FIBLag)
 	}
 	if status.Recovery != nil {
-		printRecovery(output, status.Recovery)
+		printRecovery(output, status)
 	}
 	if len(status.Switchovers) > 0 {
-		output.printLine("\nSwitchovers")
-		output.printRow("  Time", "Epoch", "Active", "Cause")
-		for _, switchover := range status.Switchovers {
-			output.printRow("  "+formatTimestamp(switchover.Time), switchover.Epoch, switchover.Epoch.Holder(), switchover.Cause)
+		printSwitchovers(output, status.Switchovers)
+	}
+}
+
+func describeNonstopRouting(status api.Redundancy) string {
+	switch {
+	case status.Role != api.RoleActive:
+		return ""
+	case !status.NonstopRouting:
+		return "disabled"
+	case status.NonstopRoutingReady:
+		return "every established session is protected"
+	default:
+		return "not ready"
+	}
+}
+
+// printSwitchovers names the sessions that did not continue below the table.
+func printSwitchovers(output *textOutput, switchovers []api.Switchover) {
+	output.printLine("\nSwitchovers")
+	output.printRow("  Time", "Epoch", "Active", "Cause", "Vacancy", "Duration", "Continued", "Restarted", "Reset")
+	for _, switchover := range switchovers {
+		output.printRow("  "+formatTimestamp(switchover.Time), switchover.Epoch, switchover.Epoch.Holder(), switchover.Cause,
+			formatSeconds(switchover.VacancySeconds), formatSeconds(switchover.DurationSeconds),
+			len(switchover.ContinuedSessions), len(switchover.RestartedSessions), len(switchover.ResetSessions))
+	}
+	for _, switchover := range switchovers {
+		if switchover.Detail != "" {
+			output.printLine("  Epoch %s cause: %s", switchover.Epoch, switchover.Detail)
+		}
+		for outcome, sessions := range switchover.ListOutcomes() {
+			if outcome != "continued" && len(sessions) > 0 {
+				output.printLine("  Epoch %s %s: %s", switchover.Epoch, outcome, formatAddresses(sessions))
+			}
 		}
 	}
 }
 
-func printRecovery(output *textOutput, recovery *api.Recovery) {
+func formatSeconds(seconds float64) string {
+	return chooseText(seconds == 0, absentValue, fmt.Sprintf("%.3fs", seconds))
+}
+
+func describeRecoveryMethod(status api.Redundancy) string {
+	if count := len(status.Switchovers); count > 0 && len(status.Switchovers[count-1].ContinuedSessions) > 0 {
+		return "with nonstop routing" + chooseText(len(status.Switchovers[count-1].RestartedSessions) > 0, " and graceful restart", "")
+	}
+	return chooseText(status.Recovery.Graceful, "with graceful restart", "without graceful restart: "+status.Recovery.Reason)
+}
+
+func printRecovery(output *textOutput, status api.Redundancy) {
+	recovery := status.Recovery
 	output.printLine("\nRecovery %s %.3fs, %s", chooseText(recovery.InProgress, "in progress for", "completed in"), recovery.GetDuration(time.Now()).Seconds(),
-		chooseText(recovery.Graceful, "with graceful restart", "without graceful restart: "+recovery.Reason))
+		describeRecoveryMethod(status))
 	for _, event := range recovery.Timeline {
 		output.printLine("  %+8.3fs  %s", event.Time.Sub(recovery.StartedAt).Seconds(), event.Name)
 	}

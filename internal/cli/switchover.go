@@ -17,7 +17,7 @@ func newSwitchoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "switchover",
 		Short: "Make the standby processor active",
-		Long:  "Make the standby processor active. The router refuses, with the reason, while the standby is not ready.",
+		Long:  "Make the standby processor active. The router refuses, with the reason, while the standby\nis not ready or a session would be reset.",
 	}
 	waitsUntilReady := command.Flags().Bool("wait", false, "also wait until recovery has ended and the new standby is ready")
 	isForced := command.Flags().Bool("force", false, "switch over even if sessions would be reset")
@@ -37,7 +37,7 @@ func newSwitchoverCommand() *cobra.Command {
 	}, func(output *textOutput, status api.Redundancy) {
 		output.printLine("%s is active in epoch %s", fabric.ProcessorMember(status.Slot), status.Epoch)
 		if *waitsUntilReady {
-			printRecovery(output, status.Recovery)
+			printRecovery(output, status)
 		}
 	})
 }

@@ -23,7 +23,7 @@ type cacheEntry struct {
 	router   *Router
 }
 
-// Parse is like the function Parse, but its result must not be modified.
+// Parse is like ParseCommitted, but its result must not be modified.
 func (c *Cache) Parse(name string, text []byte) (*Router, error) {
 	textHash := sha256.Sum256(text)
 	c.mutex.Lock()
@@ -33,7 +33,7 @@ func (c *Cache) Parse(name string, text []byte) (*Router, error) {
 	case c.entries[1].textHash:
 		c.entries[0], c.entries[1] = c.entries[1], c.entries[0]
 	default:
-		router, err := Parse(name, text)
+		router, err := ParseCommitted(name, text)
 		if len(text) >= largeTextSize {
 			debug.FreeOSMemory()
 		}

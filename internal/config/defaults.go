@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"nsfr/internal/platform/yamlfile"
 	"nsfr/internal/wire/route"
 )
 
@@ -34,6 +35,17 @@ const (
 // Complete fills in defaults, merges peer groups into their neighbors and
 // validates the result. It is idempotent. Its errors come from yamlfile.Errorf.
 func (r *Router) Complete() error {
+	if err := r.complete(new(yamlfile.Document)); err != nil {
+		return err
+	}
+	return r.CheckNew()
+}
+
+// complete takes the document from which r was decoded, or an empty one.
+func (r *Router) complete(document *yamlfile.Document) error {
+	if err := checkCounts(r); err != nil {
+		return err
+	}
 	r.Chassis.StateDirectory = cmp.Or(r.Chassis.StateDirectory, defaultStateDirectory)
 	r.Chassis.CardCount = cmp.Or(r.Chassis.CardCount, DefaultCardCount)
 	r.Chassis.Fabric = cmp.Or(r.Chassis.Fabric, netip.MustParseAddrPort("127.0.0.1:17900"))
@@ -48,9 +60,16 @@ func (r *Router) Complete() error {
 	portByPeer := r.indexPortsByPeer()
 	for index := range r.Neighbors {
 		neighbor := &r.Neighbors[index]
-		r.setNeighborDefaults(neighbor, portByPeer[neighbor.Address])
+		r.setNeighborDefaults(neighbor, portByPeer[neighbor.Address.WithZone("")])
 	}
-	return validate(r, portByPeer)
+	for index := range r.Ports {
+		link := &r.Ports[index].IPv6
+		link.Address, link.Peer = link.Address.WithZone(""), link.Peer.WithZone("")
+	}
+	for index := range r.Routes {
+		r.Routes[index].NextHop = r.Routes[index].NextHop.WithZone("")
+	}
+	return validate(r, portByPeer, document)
 }
 
 func (r *Router) indexPortsByPeer() map[netip.Addr]*Port {
@@ -58,7 +77,7 @@ func (r *Router) indexPortsByPeer() map[netip.Addr]*Port {
 	for index := range r.Ports {
 		port := &r.Ports[index]
 		for _, family := range route.Families {
-			if peer := port.GetLinkAddress(family).Peer; peer.IsValid() && portByPeer[peer] == nil {
+			if peer := port.GetLinkAddress(family).Peer.WithZone(""); peer.IsValid() && portByPeer[peer] == nil {
 				portByPeer[peer] = port
 			}
 		}
@@ -76,6 +95,7 @@ func (p *Port) setDefaults() {
 		p.BFD.Interval = cmp.Or(p.BFD.Interval, DefaultBFDInterval)
 		p.BFD.Multiplier = cmp.Or(p.BFD.Multiplier, DefaultBFDMultiplier)
 		p.BFD.Transport.setDefaults(link, bfdPort)
+		p.BFD.Transport.shareZone(p.Transport.Local.Addr().Zone())
 	}
 }
 
@@ -83,6 +103,18 @@ func (t *Transport) setDefaults(link LinkAddress, portNumber uint16) {
 	if link.Address.IsValid() && link.Peer.IsValid() {
 		t.Local = cmp.Or(t.Local, netip.AddrPortFrom(link.Address, portNumber))
 		t.Remote = cmp.Or(t.Remote, netip.AddrPortFrom(link.Peer, portNumber))
+	}
+	t.shareZone(link.Address.Zone(), link.Peer.Zone())
+}
+
+// shareZone gives each link-local endpoint without a zone that of the other
+// endpoint, or else the first of zones that is set.
+func (t *Transport) shareZone(zones ...string) {
+	zone := cmp.Or(t.Local.Addr().Zone(), t.Remote.Addr().Zone(), cmp.Or(zones...))
+	for _, endpoint := range []*netip.AddrPort{&t.Local, &t.Remote} {
+		if address := endpoint.Addr(); address.IsLinkLocalUnicast() && address.Zone() == "" {
+			*endpoint = netip.AddrPortFrom(address.WithZone(zone), endpoint.Port())
+		}
 	}
 }
 
@@ -92,7 +124,9 @@ func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
 	if port != nil {
 		neighbor.Port = port.Name
 		neighbor.Transport.setDefaults(port.GetLinkAddress(family), bgpPort)
+		neighbor.Transport.shareZone(neighbor.Address.Zone(), port.Transport.Local.Addr().Zone())
 	}
+	neighbor.Address = neighbor.Address.WithZone("")
 	neighbor.inherit(r.PeerGroups[neighbor.PeerGroup])
 	neighbor.inherit(Peering{
 		Families:              []route.Family{family},
@@ -102,7 +136,8 @@ func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
 		RouteReflectorClient:  new(false),
 		NextHopSelf:           new(true), // Without an IGP, no other next hop is reachable.
 		TTLSecurity:           new(false),
-		EnforceFirstAS:        new(false),
+		EnforceFirstAS:        new(true),
+		MaximumPrefixes:       DefaultMaximumPrefixes,
 		MaximumAttributeBytes: DefaultMaximumAttributeBytes,
 	})
 	for _, name := range []*string{&neighbor.Import, &neighbor.Export} {
@@ -134,5 +169,5 @@ func (p *Peering) inherit(parent Peering) {
 
 // HasDefaultPrefixLimit reports whether MaximumPrefixes is left at its default.
 func (p *Peering) HasDefaultPrefixLimit() bool {
-	return cmp.Or(p.MaximumPrefixes, DefaultMaximumPrefixes) == DefaultMaximumPrefixes
+	return p.MaximumPrefixes == DefaultMaximumPrefixes
 }

@@ -8,16 +8,33 @@ import (
 	"nsfr/internal/platform/yamlfile"
 )
 
-// Parse decodes, completes and validates a config. Errors call the file name.
+// Parse decodes, completes and validates a new config. Errors call the file name.
 func Parse(name string, text []byte) (*Router, error) {
-	router := new(Router)
-	document, err := yamlfile.Decode(name, text, router)
+	if err := yamlfile.CheckEntryCount(name, text); err != nil {
+		return nil, err
+	}
+	router, err := ParseCommitted(name, text)
 	if err != nil {
 		return nil, err
 	}
-	if err := router.Complete(); err != nil {
+	if err := router.CheckNew(); err != nil {
+		return nil, err
+	}
+	return router, nil
+}
+
+// ParseCommitted is Parse for a config that this or an earlier release has
+// accepted. It leaves the errors that only concern a new one to Router.CheckNew.
+func ParseCommitted(name string, text []byte) (*Router, error) {
+	router := new(Router)
+	document, err := yamlfile.DecodeLeniently(name, text, router)
+	if err != nil {
+		return nil, err
+	}
+	if err := router.complete(document); err != nil {
 		return nil, document.Locate(err)
 	}
+	router.refusals = document.Locate(router.refusals)
 	return router, nil
 }
 
@@ -96,5 +113,5 @@ func LoadChassis(directory string) (Chassis, error) {
 	}
 	var validator validator
 	validator.checkChassis(&file.Chassis)
-	return file.Chassis, document.Locate(validator.joinErrors())
+	return file.Chassis, document.Locate(validator.errors.join())
 }

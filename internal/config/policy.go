@@ -1,11 +1,6 @@
 package config
 
-import (
-	"fmt"
-	"net/netip"
-	"regexp"
-	"strings"
-)
+import "net/netip"
 
 // Action is the verdict of a policy term. Each action also names a built-in
 // policy that applies it to every route.
@@ -33,24 +28,10 @@ type Term struct {
 // any one of them.
 type Match struct {
 	PrefixList string `yaml:"prefix_list,omitempty"`
-	// ASPath is a regular expression (RE2) over the decimal AS numbers, joined
-	// by spaces, with a set written "{1,2}". "_" matches a separator or an end.
+	// ASPath is a pattern of package pathpattern.
 	ASPath           string           `yaml:"as_path,omitempty"`
 	Communities      []Community      `yaml:"communities,omitempty,flow"`
 	LargeCommunities []LargeCommunity `yaml:"large_communities,omitempty,flow"`
-}
-
-// CompileASPath compiles a value of Match.ASPath. Validation and package policy
-// share it, because a committed config that fails to compile prevents a takeover.
-func CompileASPath(pattern string) (*regexp.Regexp, error) {
-	if _, err := regexp.Compile(pattern); err != nil {
-		return nil, err // It quotes the pattern as written.
-	}
-	expression, err := regexp.Compile(strings.ReplaceAll(pattern, "_", `(?:^|[ ,{}]|$)`))
-	if err != nil {
-		return nil, fmt.Errorf(`"_" cannot be escaped or inside brackets: %w`, err)
-	}
-	return expression, nil
 }
 
 // Set lists attribute changes. Removals apply before additions.

@@ -27,6 +27,9 @@ type Router struct {
 	Routes      []Route               `yaml:"routes,omitempty"`
 	PrefixLists map[string]PrefixList `yaml:"prefix_lists,omitempty"`
 	Policies    map[string]Policy     `yaml:"policies,omitempty"`
+
+	// refusals is the result of CheckNew.
+	refusals error
 }
 
 // Chassis describes the router's processes. A commit cannot change it.
@@ -99,7 +102,8 @@ func (p *Port) GetLinkAddress(family route.Family) LinkAddress {
 	return p.IPv6
 }
 
-// LinkAddress holds the BGP next hops of the two ends of a link.
+// LinkAddress holds the BGP next hops of the two ends of a link. Complete moves
+// the zone of a link-local address to the default transports.
 type LinkAddress struct {
 	Address netip.Addr `yaml:"address,omitempty"`
 	Peer    netip.Addr `yaml:"peer,omitempty"`
@@ -147,8 +151,7 @@ type Peering struct {
 	NextHopSelf          *bool          `yaml:"next_hop_self,omitempty"`
 	TTLSecurity          *bool          `yaml:"ttl_security,omitempty"`
 	// EnforceFirstAS rejects an eBGP route whose AS_PATH does not start with AS.
-	// It suits every neighbor but a route server. It is off by default, because an
-	// upgrade would drop the routes of one (journal/first-as-check.md).
+	// It suits every neighbor but a route server.
 	EnforceFirstAS *bool `yaml:"enforce_first_as,omitempty"`
 	// MaximumPrefixes limits the received prefixes of each family.
 	MaximumPrefixes int `yaml:"maximum_prefixes,omitempty"`

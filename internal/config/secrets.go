@@ -2,7 +2,9 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
@@ -17,37 +19,65 @@ const Redacted = "<redacted>"
 const passwordKey = "password"
 
 // Redact returns text without its passwords. It keeps comments, except those
-// that could hold a commented-out password.
+// that could hold a password or its end.
 func Redact(text []byte) ([]byte, error) {
-	if !bytes.Contains(bytes.ToLower(text), []byte(passwordKey)) {
+	// Only an escape can spell the key in another way.
+	if !bytes.Contains(bytes.ToLower(text), []byte(passwordKey)) && !bytes.ContainsRune(text, '\\') {
 		return text, nil
 	}
 	document, err := yamlfile.Parse("config", text)
 	if err != nil {
 		return nil, err
 	}
-	redactNode(document.Root)
+	if !redactNode(document.Root) {
+		return text, nil
+	}
 	return yamlfile.Marshal(document.Root)
 }
 
-func redactNode(node *yaml.Node) {
-	for _, comment := range []*string{&node.HeadComment, &node.LineComment, &node.FootComment} {
-		if strings.Contains(strings.ToLower(*comment), passwordKey) {
-			*comment = "# " + Redacted
+// visitPasswords calls visit for each password below root that is not empty.
+// entry is value itself or an alias of it.
+func visitPasswords(root *yaml.Node, visit func(key, entry, value *yaml.Node)) {
+	yamlfile.VisitNodes(root, func(node *yaml.Node) {
+		for key, entry := range yamlfile.IterateEntries(node) {
+			if value := cmp.Or(entry.Alias, entry); strings.EqualFold(key.Value, passwordKey) && value.Kind == yaml.ScalarNode && value.Value != "" {
+				visit(key, entry, value)
+			}
 		}
-	}
-	for index, child := range node.Content {
-		if node.Kind == yaml.MappingNode && index%2 == 1 && strings.EqualFold(node.Content[index-1].Value, passwordKey) {
-			setScalar(child, Redacted)
+	})
+}
+
+// redactNode reports whether it has changed anything below root.
+func redactNode(root *yaml.Node) bool {
+	aliasTargets, passwordLines := yamlfile.FindAliasTargets(root), map[int]bool{}
+	var passwords []string
+	visitPasswords(root, func(key, entry, value *yaml.Node) {
+		passwordLines[key.Line], passwordLines[entry.Line], passwordLines[value.Line] = true, true, true
+		if value.Value != Redacted {
+			passwords = append(passwords, value.Value)
 		}
-		redactNode(child)
-	}
+		if !aliasTargets[value] { // An unused anchor is the start of the password.
+			value.Anchor = ""
+		}
+		setScalar(value, Redacted)
+	})
+	isChanged := len(passwordLines) > 0
+	yamlfile.VisitNodes(root, func(node *yaml.Node) {
+		for _, comment := range []*string{&node.HeadComment, &node.LineComment, &node.FootComment} {
+			if *comment != "" && (comment == &node.LineComment && passwordLines[node.Line] || mentionsPassword(*comment, passwords)) {
+				*comment, isChanged = "# "+Redacted, true
+			}
+		}
+	})
+	return isChanged
+}
+
+func mentionsPassword(comment string, passwords []string) bool {
+	return strings.Contains(strings.ToLower(comment), passwordKey) ||
+		slices.ContainsFunc(passwords, func(password string) bool { return strings.Contains(comment, password) })
 }
 
 func setScalar(node *yaml.Node, value string) {
-	if node.Kind == yaml.AliasNode {
-		node = node.Alias
-	}
 	node.Style = 0
 	node.SetString(value)
 }

@@ -31,12 +31,42 @@ type validator struct {
 	router     *Router
 	portByPeer map[netip.Addr]*Port
 	hostPort   *Port
-	errors     []error
-	errorCount int
+	// errors prevent any use of the config, and refusals only a new commit.
+	errors, refusals errorList
+	checkedPatterns  map[string]bool
+	disabledTerms    map[termID]bool
 }
 
-func validate(router *Router, portByPeer map[netip.Addr]*Port) error {
-	v := validator{router: router, portByPeer: portByPeer}
+// errorList keeps the first errors and counts all.
+type errorList struct {
+	first []error
+	count int
+}
+
+func (l *errorList) add(err error) {
+	if l.count++; l.count <= maximumReportedErrors {
+		l.first = append(l.first, err)
+	}
+}
+
+func (l *errorList) join() error {
+	if omittedCount := l.count - len(l.first); omittedCount > 0 {
+		return errors.Join(append(l.first, fmt.Errorf("%d more errors", omittedCount))...)
+	}
+	return errors.Join(l.first...)
+}
+
+// checkCounts runs before any work for each port or neighbor.
+func checkCounts(router *Router) error {
+	var v validator
+	v.require(len(router.Ports) <= MaximumPortCount, path{"ports"}, "has %d ports, but the limit is %d", len(router.Ports), MaximumPortCount)
+	v.require(len(router.Neighbors) <= MaximumNeighborCount, path{"neighbors"},
+		"has %d neighbors, but the limit is %d", len(router.Neighbors), MaximumNeighborCount)
+	return v.errors.join()
+}
+
+func validate(router *Router, portByPeer map[netip.Addr]*Port, document *yamlfile.Document) error {
+	v := validator{router: router, portByPeer: portByPeer, checkedPatterns: map[string]bool{}, disabledTerms: map[termID]bool{}}
 	v.checkText(path{"name"}, router.Name)
 	v.checkAS(path{"as"}, router.AS)
 	v.checkIdentifier(path{"router_id"}, router.RouterID)
@@ -51,24 +81,28 @@ func validate(router *Router, portByPeer map[netip.Addr]*Port) error {
 	v.checkNeighbors()
 	v.checkRoutes()
 	v.checkPolicies()
-	return v.joinErrors()
+	if v.errors.count > 0 {
+		return v.errors.join()
+	}
+	v.checkDocument(document)
+	v.checkNewPolicies()
+	v.checkNewRoutes()
+	v.removeDisabledTerms()
+	router.refusals = v.refusals.join()
+	return nil
 }
 
 // require records an error unless condition holds, and returns condition.
 func (v *validator) require(condition bool, field path, format string, arguments ...any) bool {
 	if !condition {
-		if v.errorCount++; v.errorCount <= maximumReportedErrors {
-			v.errors = append(v.errors, yamlfile.Errorf(field, format, arguments...))
-		}
+		v.errors.add(yamlfile.Errorf(field, format, arguments...))
 	}
 	return condition
 }
 
-func (v *validator) joinErrors() error {
-	if omittedCount := v.errorCount - len(v.errors); omittedCount > 0 {
-		return errors.Join(append(v.errors, fmt.Errorf("%d more errors", omittedCount))...)
-	}
-	return errors.Join(v.errors...)
+// refuse records an error that a committed config may have.
+func (v *validator) refuse(field path, format string, arguments ...any) {
+	v.refusals.add(yamlfile.Errorf(field, format, arguments...))
 }
 
 func (v *validator) checkText(field path, text string) {

@@ -1,9 +1,14 @@
 package config
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
+
+	"nsfr/internal/config/pathpattern"
 )
 
 const (
@@ -20,7 +25,6 @@ func (v *validator) checkNeighbors() {
 		v.checkPeering(path{"peer_groups", name}, v.router.PeerGroups[name], Peering{})
 	}
 	neighbors := v.router.Neighbors
-	v.require(len(neighbors) <= MaximumNeighborCount, path{"neighbors"}, "has %d neighbors, but the limit is %d", len(neighbors), MaximumNeighborCount)
 	addresses := make(map[string]bool, len(neighbors))
 	sockets := newSocketTable()
 	for index := range neighbors {
@@ -75,6 +79,9 @@ func (v *validator) checkPeering(field path, peering, group Peering) {
 	}
 	if peering.Password != group.Password {
 		v.require(len(peering.Password) <= maximumPasswordLength, field.With("password"), "is longer than %d bytes", maximumPasswordLength)
+		if strings.ContainsFunc(peering.Password, unicode.IsControl) {
+			v.refuse(field.With("password"), "contains a line break or another control character")
+		}
 	}
 }
 
@@ -116,9 +123,13 @@ func (v *validator) checkPolicies() {
 func (v *validator) checkTerm(field path, term *Term) {
 	_, isDefined := v.router.PrefixLists[term.Match.PrefixList]
 	v.require(isDefined || term.Match.PrefixList == "", field.With("match", "prefix_list"), "prefix list %q is not defined", term.Match.PrefixList)
-	_, err := CompileASPath(term.Match.ASPath)
-	v.require(err == nil, field.With("match", "as_path"), "%v", err)
+	if source := term.Match.ASPath; source != "" && !v.checkedPatterns[source] {
+		v.checkedPatterns[source] = true
+		if err := pathpattern.CheckSyntax(source); err != nil {
+			v.require(false, field.With("match", "as_path"), "%v", cmp.Or(pathpattern.CheckBrackets(source), err))
+		}
+	}
 	v.require(term.Set.Prepend >= 0 && term.Set.Prepend <= maximumPrependCount, field.With("set", "prepend"),
-		"%d is not from 0 to %d", term.Set.Prepend, maximumPrependCount)
+		"%d is not from 0 to %d: it is the number of copies, not an AS number", term.Set.Prepend, maximumPrependCount)
 	v.require(term.Action == "" || term.Action == Accept || term.Action == Reject, field.With("action"), "%q is neither accept nor reject", term.Action)
 }

@@ -15,7 +15,6 @@ const (
 
 func (v *validator) checkPorts() {
 	ports := v.router.Ports
-	v.require(len(ports) <= MaximumPortCount, path{"ports"}, "has %d ports, but the limit is %d", len(ports), MaximumPortCount)
 	names := make(map[string]bool, len(ports))
 	sockets := newSocketTable()
 	for index := range ports {
@@ -48,7 +47,7 @@ func (v *validator) checkHostSettings(field path, port *Port) {
 }
 
 func (v *validator) checkLinkAddresses(field path, port *Port) bool {
-	errorCount := v.errorCount
+	errorCount := v.errors.count
 	v.require(port.Host || port.IPv4 != LinkAddress{} || port.IPv6 != LinkAddress{}, field, "needs ipv4 or ipv6 link addresses")
 	for _, family := range route.Families {
 		link, field := port.GetLinkAddress(family), field.With(family.String())
@@ -59,11 +58,11 @@ func (v *validator) checkLinkAddresses(field path, port *Port) bool {
 			v.require(v.portByPeer[link.Address] == nil, field.With("address"), "%s is also a peer address", link.Address)
 		}
 	}
-	return v.errorCount == errorCount
+	return v.errors.count == errorCount
 }
 
 func (v *validator) checkUnicast(field path, address netip.Addr, family route.Family) bool {
-	isUnicast := !address.IsUnspecified() && !address.IsMulticast() && !address.Is4In6() && address.Zone() == ""
+	isUnicast := !address.IsUnspecified() && !address.IsMulticast() && !address.Is4In6()
 	return v.require(address.IsValid(), field, "is required") &&
 		v.require(isUnicast && route.FamilyOf(address) == family, field, "%s is not an %s unicast address", address, family)
 }
@@ -100,7 +99,10 @@ func (v *validator) checkTransport(field path, transport Transport, owner socket
 	if !v.checkEndpoint(field.With("local"), local) || !v.checkEndpoint(field.With("remote"), remote) {
 		return
 	}
-	v.checkUnicast(field.With("remote"), remote.Addr().WithZone(""), route.FamilyOf(local.Addr()))
+	v.checkUnicast(field.With("remote"), remote.Addr(), route.FamilyOf(local.Addr()))
+	if address := remote.Addr(); address.Is6() && address.IsLinkLocalUnicast() && (address.Zone() == "" || address.Zone() != local.Addr().Zone()) {
+		v.refuse(field, "link-local addresses need one interface as their zone, such as fe80::1%%eth0, but local is %s and remote is %s", local, remote)
+	}
 	if previous, inUse := sockets.owners[local]; v.require(!inUse || previous == owner, field.With("local"),
 		"%s is already used for %s on card %d", local, previous.protocol, previous.card) {
 		v.require(!sockets.transports[transport], field, "the pair of local %s and remote %s is already in use", local, remote)

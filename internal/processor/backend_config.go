@@ -64,10 +64,6 @@ func (p *processor) Commit(ctx context.Context, request api.CommitRequest) (api.
 	})
 }
 
-func (p *processor) ConfirmCommit(ctx context.Context, requestID string) (api.Revision, error) {
-	return p.commit(ctx, configstore.Request{RequestID: requestID, ConfirmOnly: true})
-}
-
 func (p *processor) ConfirmRevision(ctx context.Context, requestID string, revision uint64) (api.Revision, error) {
 	return p.commit(ctx, configstore.Request{RequestID: requestID, ConfirmOnly: true, ExpectedRevision: revision})
 }

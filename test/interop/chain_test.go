@@ -54,6 +54,8 @@ type chainSettings struct {
 	SingleSession bool
 	// NoGracefulRestart makes nsfr omit the capability.
 	NoGracefulRestart bool
+	// NonstopRouting is off by default, so that a switchover is a graceful restart.
+	NonstopRouting bool
 	// Internal puts the whole chain in one AS, with nsfr and the daemon as route
 	// reflectors. The daemon is the client of nsfr, and the monitor of the daemon.
 	Internal bool

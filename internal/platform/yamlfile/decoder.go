@@ -2,6 +2,7 @@ package yamlfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"reflect"
@@ -15,12 +16,17 @@ import (
 const (
 	maximumAliasedNodeCount = 2_000_000
 	maximumDepth            = 64
+	// bytesPerNode converts the length of a scalar to a number of nodes.
+	bytesPerNode = 64
 )
+
+var errUnknownField = errors.New("unknown field")
 
 // decoder binds nodes to Go values. It stops at the first error.
 type decoder struct {
+	document           *Document
+	aliasTargets       map[*yaml.Node]bool
 	path               Path
-	depth              int
 	remainingNodeCount int
 }
 
@@ -28,16 +34,22 @@ func (d *decoder) errorf(node *yaml.Node, format string, arguments ...any) error
 	return &Error{Line: node.Line, Path: slices.Clone(d.path), Cause: fmt.Errorf(format, arguments...)}
 }
 
-func (d *decoder) decode(node *yaml.Node, target reflect.Value) error {
-	d.depth++
-	defer func() { d.depth-- }()
-	if d.remainingNodeCount--; d.remainingNodeCount < 0 || d.depth > maximumDepth {
+func (d *decoder) countNode(node *yaml.Node, depth int) error {
+	if d.remainingNodeCount -= 1 + len(resolve(node).Value)/bytesPerNode; d.remainingNodeCount < 0 || depth > maximumDepth {
 		return d.errorf(node, "aliases expand to more than %d values or %d levels", maximumAliasedNodeCount, maximumDepth)
+	}
+	return nil
+}
+
+func (d *decoder) decode(node *yaml.Node, target reflect.Value) error {
+	if err := d.countNode(node, len(d.path)); err != nil {
+		return err
 	}
 	node = resolve(node)
 	if node.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(node.ShortTag(), "!!") {
-		return d.errorf(node, `a value that starts with "!" needs quotes`)
+		return d.errorf(node, "%w", ErrLeadingTag)
 	}
+	d.checkProperties(node, target)
 	if target.Kind() == reflect.Pointer {
 		if target.IsNil() {
 			target.Set(reflect.New(target.Type().Elem()))
@@ -54,7 +66,7 @@ func (d *decoder) decode(node *yaml.Node, target reflect.Value) error {
 	switch {
 	case IsScalarType(target.Type()):
 		if err := decodeScalar(node, target); err != nil {
-			return d.errorf(node, "%w", err)
+			return d.errorf(node, "%w%s", err, describeASDot(d.path, node.Value))
 		}
 		return nil
 	case isNull(node):
@@ -62,7 +74,7 @@ func (d *decoder) decode(node *yaml.Node, target reflect.Value) error {
 	case target.Kind() == reflect.Slice:
 		return d.decodeList(node, target)
 	default:
-		return d.decodeMapping(node, target)
+		return d.decodeMapping(node, target, make(map[string]bool, len(node.Content)/2), 0)
 	}
 }
 
@@ -90,50 +102,59 @@ func (d *decoder) decodeList(node *yaml.Node, target reflect.Value) error {
 	return nil
 }
 
-func (d *decoder) decodeMapping(node *yaml.Node, target reflect.Value) error {
+// decodeMapping decodes the entries of node and then those that it merges. It
+// skips the names in setNames, which a mapping of higher precedence has set.
+func (d *decoder) decodeMapping(node *yaml.Node, target reflect.Value, setNames map[string]bool, mergeDepth int) error {
 	if node.Kind != yaml.MappingNode {
 		return d.errorf(node, `expected a mapping of "key: value" pairs`)
 	}
-	if err := d.decodeMergeKeys(node, target); err != nil {
-		return err
-	}
 	lineByName := make(map[string]int, len(node.Content)/2)
-	for key, value := range iterateEntries(node) {
-		if isMergeKey(key) {
-			continue
-		}
+	for key, value := range IterateEntries(node) {
 		name, decodeEntry := key.Value, d.decodeMapEntry
 		if target.Kind() == reflect.Struct {
 			name, decodeEntry = normalizeFieldName(name), d.decodeField
 		}
-		if line, repeated := lineByName[name]; repeated {
+		if isMergeKey(key) {
+			continue
+		} else if line, repeated := lineByName[name]; repeated {
 			return d.errorf(key, "key %q is already set on line %d", key.Value, line)
 		}
 		lineByName[name] = key.Line
-		if err := decodeEntry(key, value, target); err != nil {
+		var err error
+		if !setNames[name] {
+			setNames[name], err = true, decodeEntry(key, value, target)
+		} else {
+			err = d.countNode(key, 0)
+		}
+		if errors.Is(err, errUnknownField) && node.Style&yaml.FlowStyle != 0 && isNull(value) { // The key may be the end of a password.
+			return d.errorf(key, `an entry has an unknown key and no value (inside braces, a value that contains "," needs quotes)`)
+		} else if err != nil {
+			return err
+		}
+	}
+	for _, source := range listMergeSources(node) {
+		err := d.countNode(source, mergeDepth)
+		if err == nil && !isNull(resolve(source)) {
+			err = d.decodeMapping(resolve(source), target, setNames, mergeDepth+1)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// decodeMergeKeys applies "<<" entries. Earlier sources take precedence.
-func (d *decoder) decodeMergeKeys(node *yaml.Node, target reflect.Value) error {
-	for key, value := range iterateEntries(node) {
-		if !isMergeKey(key) {
-			continue
-		}
-		sources := []*yaml.Node{value}
-		if value.Kind == yaml.SequenceNode {
-			sources = value.Content
-		}
-		for _, source := range slices.Backward(sources) {
-			if err := d.decode(source, target); err != nil {
-				return err
-			}
+// listMergeSources returns the values of the "<<" entries of a mapping, in
+// descending order of precedence.
+func listMergeSources(node *yaml.Node) (sources []*yaml.Node) {
+	for index := len(node.Content) - 2; index >= 0 && node.Kind == yaml.MappingNode; index -= 2 {
+		if key, value := resolve(node.Content[index]), node.Content[index+1]; isMergeKey(key) && value.Kind == yaml.SequenceNode {
+			sources = append(sources, value.Content...)
+		} else if isMergeKey(key) {
+			sources = append(sources, value)
 		}
 	}
-	return nil
+	return sources
 }
 
 func (d *decoder) decodeMapEntry(keyNode, valueNode *yaml.Node, target reflect.Value) error {
@@ -156,12 +177,16 @@ func (d *decoder) decodeField(key, value *yaml.Node, target reflect.Value) error
 	keyName := normalizeFieldName(key.Value)
 	for field, fieldValue := range IterateFields(target) {
 		if field.Name == keyName {
-			fieldValue.SetZero() // A key replaces the whole value of a merged key.
-			return d.decodeElement(field.Name, value, fieldValue)
+			fieldValue.SetZero() // A key replaces the whole previous value.
+			err := d.decodeElement(field.Name, value, fieldValue)
+			if err == nil && isEmptyField(value, fieldValue) {
+				d.document.EmptyFields = append(d.document.EmptyFields, EmptyField{d.path.With(field.Name), resolve(value).Kind == yaml.MappingNode})
+			}
+			return err
 		}
 		validNames = append(validNames, field.Name)
 	}
-	return d.errorf(key, "unknown field %q (valid fields: %s)", key.Value, strings.Join(validNames, ", "))
+	return d.errorf(key, "%w %q (valid fields: %s)", errUnknownField, key.Value, strings.Join(validNames, ", "))
 }
 
 // Field is the yaml tag of a struct field.
@@ -193,7 +218,9 @@ func yieldFields(value reflect.Value, yield func(Field, reflect.Value) bool) boo
 	return true
 }
 
-func iterateEntries(node *yaml.Node) iter.Seq2[*yaml.Node, *yaml.Node] {
+// IterateEntries yields each key of a mapping, with aliases resolved, and its
+// value. It yields nothing for another kind of node.
+func IterateEntries(node *yaml.Node) iter.Seq2[*yaml.Node, *yaml.Node] {
 	return func(yield func(key, value *yaml.Node) bool) {
 		if node.Kind != yaml.MappingNode {
 			return

@@ -16,6 +16,8 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"regexp"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 	"golang.org/x/text/encoding/unicode"
@@ -29,6 +31,19 @@ const MaximumSize = 32 << 20
 type Document struct {
 	Name string
 	Root *yaml.Node
+	// Ambiguities lists the values whose start YAML has dropped. Only
+	// DecodeLeniently returns a document that has any.
+	Ambiguities []*Error
+	// EmptyFields lists the fields that are present, but equal to omitted ones.
+	// It excludes booleans and pointers.
+	EmptyFields []EmptyField
+}
+
+// EmptyField is an element of Document.EmptyFields.
+type EmptyField struct {
+	Path Path
+	// IsMapping distinguishes "{}" from a missing value.
+	IsMapping bool
 }
 
 // ReadFile returns the text of a file as UTF-8 without a byte-order mark.
@@ -63,11 +78,24 @@ func Load(path string, target any) (*Document, error) {
 
 // Decode decodes text into the pointer target. Errors call the file name.
 func Decode(name string, text []byte, target any) (*Document, error) {
+	if err := CheckEntryCount(name, text); err != nil {
+		return nil, err
+	}
+	document, err := DecodeLeniently(name, text, target)
+	if err == nil && len(document.Ambiguities) > 0 {
+		return nil, document.Locate(document.Ambiguities[0])
+	}
+	return document, err
+}
+
+// DecodeLeniently is Decode for a text that was accepted before. It tolerates
+// Document.Ambiguities and any number of entries.
+func DecodeLeniently(name string, text []byte, target any) (*Document, error) {
 	document, err := Parse(name, text)
 	if err != nil {
 		return nil, err
 	}
-	decoder := decoder{remainingNodeCount: len(text) + maximumAliasedNodeCount}
+	decoder := decoder{document: document, remainingNodeCount: len(text) + maximumAliasedNodeCount}
 	if err := decoder.decode(document.Root, reflect.ValueOf(target).Elem()); err != nil {
 		return nil, document.Locate(err)
 	}
@@ -111,11 +139,16 @@ func convertSyntaxError(name string, text []byte, err error) error {
 	if line == 0 { // Encoding errors carry only a byte offset.
 		line = 1 + bytes.Count(text[:min(syntaxError.Mark.Index, len(text))], []byte("\n"))
 	}
+	if strings.HasPrefix(message, "unknown anchor") { // The library quotes the name, which may be a password.
+		message = "an alias refers to no anchor"
+	}
 	if start := syntaxError.ContextMark.Line; start != 0 && start != line {
 		message += fmt.Sprintf(" (%s that starts on line %d)", syntaxError.ContextMsg, start)
 	}
 	if suspectLine, cause := findInvisibleCause(text, line); cause != "" {
 		message += fmt.Sprintf("; line %d %s", suspectLine, cause)
+	} else if cause := findUnquotedValue(text, line); cause != "" {
+		message += "; a value that " + cause + " needs quotes"
 	}
 	return &Error{File: name, Line: line, Cause: fmt.Errorf("invalid YAML: %s", message)}
 }
@@ -135,13 +168,35 @@ func findInvisibleCause(text []byte, errorLine int) (lineNumber int, cause strin
 	return 0, ""
 }
 
+// unquotedValue captures the first character of a value that is a YAML
+// indicator, or else a ": " inside a value.
+var unquotedValue = regexp.MustCompile(`(?:: |- )\s*([@%*&!|>?,` + "`" + `])|: [^'"{}\[,#]*(:)(?:\s|$)`)
+
+// findUnquotedValue describes a value on errorLine that YAML reads as syntax.
+func findUnquotedValue(text []byte, errorLine int) string {
+	for line := range bytes.Lines(text) {
+		if errorLine--; errorLine != 0 {
+			continue
+		}
+		if match := unquotedValue.FindSubmatch(line); match != nil && len(match[1]) > 0 {
+			return fmt.Sprintf("starts with %q", match[1])
+		} else if match != nil {
+			return `contains ": "`
+		}
+	}
+	return ""
+}
+
 // Find returns the node at path and its line. If the file lacks that field, the
 // node is nil and the line is that of its closest ancestor.
 func (d *Document) Find(path Path) (node *yaml.Node, line int) {
+	if d.Root == nil {
+		return nil, 0
+	}
 	node = resolve(d.Root)
 	line = node.Line
 	for _, element := range path {
-		start, value := findChild(node, element)
+		start, value := findChild(node, element, map[*yaml.Node]bool{})
 		if value == nil {
 			return nil, line
 		}
@@ -151,17 +206,23 @@ func (d *Document) Find(path Path) (node *yaml.Node, line int) {
 }
 
 // findChild returns the first node and the value of one element of parent.
-func findChild(parent *yaml.Node, element any) (start, value *yaml.Node) {
+func findChild(parent *yaml.Node, element any, visited map[*yaml.Node]bool) (start, value *yaml.Node) {
 	if index, ok := element.(int); ok && parent.Kind == yaml.SequenceNode && index < len(parent.Content) {
 		return parent.Content[index], parent.Content[index]
 	}
 	name := fmt.Sprint(element)
-	for key, candidate := range iterateEntries(parent) {
+	for key, candidate := range IterateEntries(parent) {
 		if key.Value == name {
 			return key, candidate
 		}
-		if normalizeFieldName(key.Value) == name {
+		if len(key.Value) == len(name) && normalizeFieldName(key.Value) == name {
 			start, value = key, candidate
+		}
+	}
+	visited[parent] = true
+	for _, source := range listMergeSources(parent) {
+		if value == nil && !visited[resolve(source)] {
+			start, value = findChild(resolve(source), element, visited)
 		}
 	}
 	return start, value

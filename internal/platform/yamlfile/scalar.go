@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"reflect"
 	"strconv"
 	"strings"
@@ -70,10 +71,23 @@ func describeTextError(text string, valueType reflect.Type, err error) error {
 	if err == nil {
 		return nil
 	}
+	if prefix, prefixError := netip.ParsePrefix(text); prefixError == nil && valueType == reflect.TypeFor[netip.Addr]() {
+		return fmt.Errorf("%q is not an IP address: write %s, without a prefix length", text, prefix.Addr())
+	}
 	if form, ok := addressForms[valueType.String()]; ok {
 		return fmt.Errorf("%q is not %s", text, form)
 	}
 	return err
+}
+
+// describeASDot returns the end of an error message for an AS number in the
+// asdot notation of RFC 5396, and otherwise "".
+func describeASDot(field Path, text string) string {
+	var high, low uint16
+	if _, err := fmt.Sscanf(text+"\n", "%d.%d\n", &high, &low); err != nil || len(field) == 0 || field[len(field)-1] != "as" {
+		return ""
+	}
+	return fmt.Sprintf(": write the asdot number %s as %d", text, uint32(high)<<16|uint32(low))
 }
 
 func decodeBool(text string, target reflect.Value) error {

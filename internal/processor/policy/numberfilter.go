@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"nsfr/internal/config/pathpattern"
 )
 
 const (
@@ -29,7 +31,7 @@ func (f *numberFilter) mayContainAny(numbers []byte) bool {
 
 // filterBuilder enumerates the numbers that are not inert, digit by digit.
 type filterBuilder struct {
-	states    []dfaState
+	states    []pathpattern.State
 	idleState stateID
 	// staysInert tells, for each state, whether every further string of digits is inert.
 	staysInert []bool
@@ -38,10 +40,10 @@ type filterBuilder struct {
 }
 
 // buildNumberFilter returns nil if too many numbers are not inert.
-func buildNumberFilter(states []dfaState, idleState stateID) *numberFilter {
+func buildNumberFilter(states []pathpattern.State, idleState stateID) *numberFilter {
 	builder := filterBuilder{states: states, idleState: idleState, staysInert: slices.Repeat([]bool{true}, len(states))}
 	builder.findInertStates()
-	if builder.addExtensions(0, startState, idleState); builder.stepCount > maxFilterSearchSteps {
+	if builder.addExtensions(0, pathpattern.StartState, idleState); builder.stepCount > maxFilterSearchSteps {
 		return nil
 	}
 	return &builder.filter
@@ -49,7 +51,7 @@ func buildNumberFilter(states []dfaState, idleState stateID) *numberFilter {
 
 // isInert reports whether a number that ends in state is inert.
 func (b *filterBuilder) isInert(state stateID) bool {
-	return !b.states[state].matchesAtEnd && b.states[state].next[symbolSpace] == b.idleState
+	return !b.states[state].MatchesAtEnd && b.states[state].Next[pathpattern.SymbolSpace] == b.idleState
 }
 
 func (b *filterBuilder) findInertStates() {
@@ -57,7 +59,7 @@ func (b *filterBuilder) findInertStates() {
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for index, state := range slices.Backward(b.states) {
-			if b.staysInert[index] && (!b.isInert(stateID(index)) || slices.ContainsFunc(state.next[:digitCount], mayLeave)) {
+			if b.staysInert[index] && (!b.isInert(stateID(index)) || slices.ContainsFunc(state.Next[:digitCount], mayLeave)) {
 				b.staysInert[index], hasChanged = false, true
 			}
 		}
@@ -68,7 +70,7 @@ func (b *filterBuilder) findInertStates() {
 // lead from the start state to fromStart and from the idle state to fromIdle.
 func (b *filterBuilder) addExtensions(value uint64, fromStart, fromIdle stateID) {
 	for digit := range uint64(digitCount) {
-		as, nextFromStart, nextFromIdle := value*digitCount+digit, b.states[fromStart].next[digit], b.states[fromIdle].next[digit]
+		as, nextFromStart, nextFromIdle := value*digitCount+digit, b.states[fromStart].Next[digit], b.states[fromIdle].Next[digit]
 		if as > math.MaxUint32 || b.staysInert[nextFromStart] && b.staysInert[nextFromIdle] {
 			continue
 		}

@@ -1,27 +1,30 @@
 package policy
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"regexp"
-	"regexp/syntax"
 
-	"nsfr/internal/config"
+	"nsfr/internal/config/pathpattern"
 	"nsfr/internal/wire/bgp"
 )
 
 // groupBase is the number of values of a group of three decimal digits.
 const groupBase = 1000
 
+type stateID = pathpattern.StateID
+
 // pathPattern matches a regular expression against the text of an AS path
 // without producing the text. It runs a DFA that consumes three decimal digits
 // at a time, so an AS number below one million costs two table lookups, whatever
 // the expression. A state takes 4 kB.
 type pathPattern struct {
+	fingerprint Fingerprint
+	// states is nil if the DFA would be too large. The pattern then runs
+	// expression, which is otherwise nil, over the text.
 	expression *regexp.Regexp
-	// states is nil if the DFA would exceed maxStateCount. The pattern then runs
-	// expression over the text.
-	states []dfaState
-	groups []groupTransitions
+	states     []pathpattern.State
+	groups     []groupTransitions
 	// idleState follows a space when no match is in progress, as is usual.
 	idleState  stateID
 	idleGroups *groupTransitions
@@ -35,39 +38,34 @@ type groupTransitions struct {
 	leading, padded [groupBase]stateID
 }
 
-func compilePathPattern(source string) (*pathPattern, error) {
-	expression, err := config.CompileASPath(source)
+func compilePathPattern(compiler *pathpattern.Compiler, source string) (*pathPattern, error) {
+	automaton, err := compiler.Compile(source)
 	if err != nil {
 		return nil, err
 	}
-	tree, err := syntax.Parse(expression.String(), syntax.Perl)
-	if err != nil {
-		return nil, err
+	states := automaton.States
+	pattern := &pathPattern{fingerprint: sha256.Sum256([]byte(source)), states: states}
+	if states == nil {
+		pattern.expression, err = regexp.Compile(automaton.Expression)
+		return pattern, err
 	}
-	program, err := syntax.Compile(tree.Simplify())
-	if err != nil {
-		return nil, err
-	}
-	pattern := &pathPattern{expression: expression, states: buildDFA(program)}
-	if states := pattern.states; states != nil {
-		pattern.groups = buildGroupTransitions(states)
-		pattern.idleState = states[states[startState].next[0]].next[symbolSpace] // No pattern looks for AS 0.
-		pattern.idleGroups = &pattern.groups[pattern.idleState]
-		pattern.filter = buildNumberFilter(states, pattern.idleState)
-	}
+	pattern.groups = buildGroupTransitions(states)
+	pattern.idleState = states[states[pathpattern.StartState].Next[0]].Next[pathpattern.SymbolSpace] // No pattern looks for AS 0.
+	pattern.idleGroups = &pattern.groups[pattern.idleState]
+	pattern.filter = buildNumberFilter(states, pattern.idleState)
 	return pattern, nil
 }
 
-func buildGroupTransitions(states []dfaState) []groupTransitions {
+func buildGroupTransitions(states []pathpattern.State) []groupTransitions {
 	groups := make([]groupTransitions, len(states))
 	for index := range states {
 		for value := range groupBase {
 			leading, padded := stateID(index), stateID(index)
 			for weight := groupBase / 10; weight > 0; weight /= 10 {
 				digit := value / weight % 10
-				padded = states[padded].next[digit]
+				padded = states[padded].Next[digit]
 				if value >= weight || weight == 1 {
-					leading = states[leading].next[digit]
+					leading = states[leading].Next[digit]
 				}
 			}
 			groups[index].leading[value], groups[index].padded[value] = leading, padded
@@ -76,12 +74,12 @@ func buildGroupTransitions(states []dfaState) []groupTransitions {
 	return groups
 }
 
-// getExpression returns "" for a nil pattern.
-func (p *pathPattern) getExpression() string {
+// getFingerprint returns zero for a nil pattern.
+func (p *pathPattern) getFingerprint() Fingerprint {
 	if p == nil {
-		return ""
+		return Fingerprint{}
 	}
-	return p.expression.String()
+	return p.fingerprint
 }
 
 // matches takes a valid AS_PATH value.
@@ -93,19 +91,19 @@ func (p *pathPattern) matches(path []byte) bool {
 	if p.filter != nil && isOneSequence && !p.filter.mayContainAny(path[2:]) {
 		return false
 	}
-	state := startState
+	state := pathpattern.StartState
 	for segmentType, members := range bgp.IterateSegments(path) {
-		if state != startState {
-			state = p.states[state].next[symbolSpace]
+		if state != pathpattern.StartState {
+			state = p.states[state].Next[pathpattern.SymbolSpace]
 		}
 		if segmentType == bgp.SegmentSet {
-			state = p.consumeNumbers(p.states[state].next[symbolOpenBrace], members, symbolComma)
-			state = p.states[state].next[symbolCloseBrace]
+			state = p.consumeNumbers(p.states[state].Next[pathpattern.SymbolOpenBrace], members, pathpattern.SymbolComma)
+			state = p.states[state].Next[pathpattern.SymbolCloseBrace]
 		} else {
-			state = p.consumeNumbers(state, members, symbolSpace)
+			state = p.consumeNumbers(state, members, pathpattern.SymbolSpace)
 		}
 	}
-	return p.states[state].matchesAtEnd
+	return p.states[state].MatchesAtEnd
 }
 
 func (p *pathPattern) consumeNumbers(state stateID, members []byte, separator int) stateID {
@@ -129,7 +127,7 @@ func (p *pathPattern) consumeNumbers(state stateID, members []byte, separator in
 		}
 		// The predictable branch lets the CPU overlap the lookups of successive numbers.
 		leading = &p.idleGroups.leading
-		if state = p.states[state].next[separator]; state != p.idleState {
+		if state = p.states[state].Next[separator]; state != p.idleState {
 			leading = &groups[state].leading
 		}
 	}

@@ -2,20 +2,24 @@ package policy
 
 import (
 	"math/rand/v2"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"nsfr/internal/config/pathpattern"
 	"nsfr/internal/wire/bgp"
 )
 
+// mustCompilePattern also sets the expression of a pattern with a DFA, as a reference.
 func mustCompilePattern(t testing.TB, expression string) *pathPattern {
-	pattern, err := compilePathPattern(expression)
+	pattern, err := compilePathPattern(new(pathpattern.Compiler), expression)
 	if err != nil {
 		t.Fatal(err)
 	}
+	pattern.expression = regexp.MustCompile(strings.ReplaceAll(expression, "_", `(?:^|[ ,{}]|$)`))
 	return pattern
 }
 
@@ -32,7 +36,7 @@ func TestPatternSyntax(t *testing.T) {
 	for expression, expected := range map[string]bool{
 		"^64501_": true, "_174_": true, "_17_": false, "17": true, "^174_": false, "^$": false,
 		"_174_4200000001_": true, "_7_": true, `\{7,1000\}$`: true, "_1000$": false, "_42[0-9]{8}_": true,
-		"1.{21}$": false, "1.{22}$": true, // These exceed maxStateCount.
+		"1.{21}$": false, "1.{22}$": true, // These are too large for a DFA.
 	} {
 		if actual := mustCompilePattern(t, expression).matches(path); actual != expected {
 			t.Errorf("pattern %q: got %t, expected %t", expression, actual, expected)
@@ -82,7 +86,7 @@ func buildAlternation(count int) string {
 
 func TestLargeAlternationFitsDFA(t *testing.T) {
 	if mustCompilePattern(t, buildAlternation(1000)).states == nil {
-		t.Errorf("an alternation of 1000 AS numbers exceeds %d states", maxStateCount)
+		t.Error("an alternation of 1000 AS numbers has no DFA")
 	}
 }
 

@@ -10,9 +10,11 @@ package policy
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 
 	"nsfr/internal/config"
+	"nsfr/internal/config/pathpattern"
 )
 
 // MaxPrefixLists is the number of distinct prefix lists that one policy can use.
@@ -50,8 +52,8 @@ func newPolicy(terms []term, prefixLists []*PrefixList) *Policy {
 		content = fmt.Appendf(content, "list %x\n", list.fingerprint)
 	}
 	for _, term := range terms {
-		content = fmt.Appendf(content, "term %d %q %v %v %v %q\n",
-			term.listMask, term.pattern.getExpression(), term.communities, term.largeCommunities, term.changes, term.action)
+		content = fmt.Appendf(content, "term %d %x %v %v %v %q\n",
+			term.listMask, term.pattern.getFingerprint(), term.communities, term.largeCommunities, term.changes, term.action)
 	}
 	return &Policy{terms: terms, prefixLists: prefixLists, fingerprint: sha256.Sum256(content)}
 }
@@ -69,6 +71,7 @@ type Library struct {
 	policies    map[string]*Policy
 	prefixLists map[string]*PrefixList
 	patterns    map[string]*pathPattern
+	compiler    pathpattern.Compiler
 }
 
 // Compile compiles every policy of router. It reuses the unchanged prefix lists
@@ -87,8 +90,8 @@ func Compile(router *config.Router, previous *Library) (*Library, error) {
 			library.prefixLists[name] = NewPrefixList(ranges)
 		}
 	}
-	for name, source := range router.Policies {
-		compiled, err := library.compilePolicy(source)
+	for _, name := range slices.Sorted(maps.Keys(router.Policies)) { // The order decides which patterns fit the budget.
+		compiled, err := library.compilePolicy(router.Policies[name])
 		if err != nil {
 			return nil, fmt.Errorf("policy %q: %w", name, err)
 		}
@@ -132,7 +135,7 @@ func (l *Library) compilePolicy(source config.Policy) (*Policy, error) {
 // getPattern returns nil for an empty expression.
 func (l *Library) getPattern(expression string) (*pathPattern, error) {
 	if expression != "" && l.patterns[expression] == nil {
-		pattern, err := compilePathPattern(expression)
+		pattern, err := compilePathPattern(&l.compiler, expression)
 		if err != nil {
 			return nil, fmt.Errorf("as_path %q: %w", expression, err)
 		}

@@ -1,5 +1,6 @@
 as: 64500
 router_id: {{index .DaemonLink.Local 0}}
+bgp: {nonstop_routing: {{.NonstopRouting}}}
 
 ports:
   - name: daemon
@@ -24,7 +25,9 @@ peer_groups:
     graceful_restart: {{not .NoGracefulRestart}}
     import: accept
     export: accept
+{{- if .Password}}
     password: "{{.Password}}"
+{{- end}}
     ttl_security: {{.TTLSecurity}}
   source: {as: {{.SourceLink.RemoteAS}}, import: accept, export: accept}
 

@@ -1,7 +1,7 @@
-package policy
+package pathpattern
 
 import (
-	"fmt"
+	"encoding/binary"
 	"regexp/syntax"
 	"slices"
 )
@@ -10,32 +10,35 @@ import (
 // it, so a digit is its own symbol.
 const alphabet = "0123456789 ,{}"
 
+// The symbols that are not digits.
 const (
-	symbolSpace = 10 + iota
-	symbolComma
-	symbolOpenBrace
-	symbolCloseBrace
+	SymbolSpace = 10 + iota
+	SymbolComma
+	SymbolOpenBrace
+	SymbolCloseBrace
 )
 
-// maxStateCount limits a pattern to 16 MB. An alternation of 1,000 AS numbers
+// maximumPatternStateCount limits a pattern to 16 MB. An alternation of 1,000 AS numbers
 // fits, and an expression whose DFA grows exponentially does not.
-const maxStateCount = 4096
+const maximumPatternStateCount = 4096
 
 // noCharacter stands for the start or the end of the text.
 const noCharacter rune = -1
 
-type stateID uint16
+// StateID is an index into Automaton.States.
+type StateID uint16
 
 const (
-	// startState is never entered again.
-	startState stateID = iota
+	// StartState is never entered again.
+	StartState StateID = iota
 	// matchState is never left.
 	matchState
 )
 
-type dfaState struct {
-	next         [len(alphabet)]stateID
-	matchesAtEnd bool
+// State is a DFA state, with its successor for each symbol.
+type State struct {
+	Next         [len(alphabet)]StateID
+	MatchesAtEnd bool
 }
 
 // nfaSubset is what a DFA state stands for. Assertions such as "$" depend on the
@@ -50,34 +53,41 @@ type nfaSubset struct {
 type dfaBuilder struct {
 	program  *syntax.Prog
 	subsets  []nfaSubset
-	stateIDs map[string]stateID
+	stateIDs map[string]StateID
+	// visitedAt holds the closureCount at which each instruction was last visited.
+	visitedAt               []int
+	closureCount, stepCount int
 }
 
-// buildDFA returns nil if program needs more than maxStateCount states.
-func buildDFA(program *syntax.Prog) []dfaState {
+// buildDFA returns nil if program needs more than maximumPatternStateCount
+// states, or exceeds the budget. The abandoned states count against the budget,
+// which thus also limits the patterns that need the slow engine.
+func (c *Compiler) buildDFA(program *syntax.Prog) []State {
 	builder := dfaBuilder{
-		program:  program,
-		subsets:  []nfaSubset{startState: {previous: noCharacter}, matchState: {}},
-		stateIDs: map[string]stateID{},
+		program:   program,
+		subsets:   []nfaSubset{StartState: {previous: noCharacter}, matchState: {}},
+		stateIDs:  map[string]StateID{},
+		visitedAt: make([]int, len(program.Inst)),
 	}
-	var states []dfaState
+	var states []State
 	for len(states) < len(builder.subsets) {
-		if len(builder.subsets) > maxStateCount {
+		if len(states) == maximumPatternStateCount || c.CheckBudget() != nil {
 			return nil
 		}
-		states = append(states, builder.buildState(stateID(len(states))))
+		states = append(states, builder.buildState(StateID(len(states))))
+		c.stateCount, c.stepCount, builder.stepCount = c.stateCount+1, c.stepCount+builder.stepCount, 0
 	}
 	return states
 }
 
-func (b *dfaBuilder) buildState(id stateID) dfaState {
-	var state dfaState
-	_, state.matchesAtEnd = b.computeClosure(id, noCharacter)
+func (b *dfaBuilder) buildState(id StateID) State {
+	var state State
+	_, state.MatchesAtEnd = b.computeClosure(id, noCharacter)
 	for symbol, character := range alphabet {
 		if consumers, isMatch := b.computeClosure(id, character); isMatch {
-			state.next[symbol] = matchState
+			state.Next[symbol] = matchState
 		} else {
-			state.next[symbol] = b.internSubset(advance(consumers, character))
+			state.Next[symbol] = b.internSubset(advance(consumers, character))
 		}
 	}
 	return state
@@ -86,18 +96,18 @@ func (b *dfaBuilder) buildState(id stateID) dfaState {
 // computeClosure follows the epsilon transitions that are possible in state id
 // before the character next. It returns the instructions that consume a
 // character, or reports a match.
-func (b *dfaBuilder) computeClosure(id stateID, next rune) (consumers []*syntax.Inst, isMatch bool) {
+func (b *dfaBuilder) computeClosure(id StateID, next rune) (consumers []*syntax.Inst, isMatch bool) {
 	if id == matchState {
 		return nil, true
 	}
 	subset := b.subsets[id]
-	visited := make([]bool, len(b.program.Inst))
+	b.closureCount++
 	queue := append([]uint32{uint32(b.program.Start)}, subset.instructions...)
 	for ; len(queue) > 0; queue = queue[1:] {
-		if visited[queue[0]] {
+		if b.stepCount++; b.visitedAt[queue[0]] == b.closureCount {
 			continue
 		}
-		visited[queue[0]] = true
+		b.visitedAt[queue[0]] = b.closureCount
 		switch instruction := &b.program.Inst[queue[0]]; instruction.Op {
 		case syntax.InstMatch:
 			return nil, true
@@ -133,12 +143,15 @@ func advance(consumers []*syntax.Inst, character rune) nfaSubset {
 	return subset
 }
 
-func (b *dfaBuilder) internSubset(subset nfaSubset) stateID {
-	key := fmt.Sprint(subset)
-	id, exists := b.stateIDs[key]
+func (b *dfaBuilder) internSubset(subset nfaSubset) StateID {
+	key := append(make([]byte, 0, 64), byte(subset.previous))
+	for _, instruction := range subset.instructions {
+		key = binary.AppendUvarint(key, uint64(instruction))
+	}
+	id, exists := b.stateIDs[string(key)]
 	if !exists {
-		id = stateID(len(b.subsets))
-		b.stateIDs[key], b.subsets = id, append(b.subsets, subset)
+		id = StateID(len(b.subsets))
+		b.stateIDs[string(key)], b.subsets = id, append(b.subsets, subset)
 	}
 	return id
 }

@@ -1,0 +1,171 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+
+	"go.yaml.in/yaml/v4"
+
+	"nsfr/internal/config/pathpattern"
+	"nsfr/internal/platform/yamlfile"
+	"nsfr/internal/wire/route"
+)
+
+// This file holds the rules that only a new config must satisfy. A committed
+// revision must open in every later release, so one that breaks them runs with
+// the meaning that accepts no more routes than any reading of its text.
+
+// CheckNew returns the reasons why the config cannot be committed, or start a
+// new router. It is nil for every result of Parse.
+func (r *Router) CheckNew() error {
+	return r.refusals
+}
+
+// fieldsThatMayBeEmpty mean what they say when they are empty or 0. Any other
+// such field would silently get its default, or lose a condition or a limit.
+var fieldsThatMayBeEmpty = []string{
+	"name", "description", "card", "prepend", "chassis", "fabric_paths", "bgp", "bfd", "set",
+	"ports", "peer_groups", "neighbors", "routes", "prefix_lists", "policies",
+}
+
+// termID names a term of a policy.
+type termID struct {
+	policy string
+	index  int
+}
+
+// findTerm returns the term that field lies in, and the rest of field.
+func findTerm(field path) (id termID, rest path, ok bool) {
+	if len(field) < 4 || field[0] != "policies" {
+		return termID{}, nil, false
+	}
+	return termID{field[1].(string), field[2].(int)}, field[3:], true
+}
+
+// checkDocument refuses the text that YAML or a default would silently change.
+func (v *validator) checkDocument(document *yamlfile.Document) {
+	for _, ambiguity := range document.Ambiguities {
+		v.refuse(ambiguity.Path, "%w", ambiguity.Cause)
+		if id, rest, ok := findTerm(ambiguity.Path); ok && rest[0] == "match" && errors.Is(ambiguity.Cause, yamlfile.ErrLeadingTag) {
+			v.distrustCondition(id, rest[1:])
+		}
+	}
+	emptyPaths := map[string]bool{}
+	for _, field := range document.EmptyFields {
+		name := field.Path[len(field.Path)-1].(string)
+		if slices.Contains(fieldsThatMayBeEmpty, name) {
+			continue
+		}
+		v.refuse(field.Path, "is empty or 0: give it a value, or omit it")
+		switch id, rest, isInTerm := findTerm(field.Path); {
+		case !isInTerm:
+			emptyPaths[field.Path.String()] = true
+		case name == "action":
+			v.router.Policies[id.policy][id.index].Action = Reject
+		case rest[0] == "match" && !field.IsMapping: // "match: {}" does mean every route.
+			v.distrustCondition(id, rest[1:])
+		}
+	}
+	v.rejectWithoutPolicy(emptyPaths)
+	if document.Root != nil {
+		visitPasswords(document.Root, v.checkPasswordComment)
+	}
+}
+
+// rejectWithoutPolicy keeps an empty policy name from passing every iBGP route.
+func (v *validator) rejectWithoutPolicy(emptyPaths map[string]bool) {
+	for index := range v.router.Neighbors {
+		neighbor := &v.router.Neighbors[index]
+		for name, policy := range map[string]*string{"import": &neighbor.Import, "export": &neighbor.Export} {
+			if *policy == "" && (emptyPaths[path{"neighbors", index, name}.String()] || emptyPaths[path{"peer_groups", neighbor.PeerGroup, name}.String()]) {
+				*policy = string(Reject)
+			}
+		}
+	}
+}
+
+// distrustCondition makes a condition with an unknown meaning hold for every
+// route in a term that rejects, and for none in any other term. An empty
+// condition stands for the whole match.
+func (v *validator) distrustCondition(id termID, condition path) {
+	term := &v.router.Policies[id.policy][id.index]
+	if term.Action != Reject {
+		v.disabledTerms[id] = true
+		return
+	}
+	for tag, field := range yamlfile.IterateFields(reflect.ValueOf(&term.Match).Elem()) {
+		if len(condition) == 0 || condition[0] == tag.Name {
+			field.SetZero()
+		}
+	}
+}
+
+// removeDisabledTerms runs last, because it changes the indexes of terms.
+func (v *validator) removeDisabledTerms() {
+	if len(v.disabledTerms) == 0 {
+		return
+	}
+	for name, terms := range v.router.Policies {
+		var kept Policy
+		for index, term := range terms {
+			if !v.disabledTerms[termID{name, index}] {
+				kept = append(kept, term)
+			}
+		}
+		v.router.Policies[name] = kept
+	}
+}
+
+// checkPasswordComment refuses an unquoted password that a "#" seems to cut short.
+func (v *validator) checkPasswordComment(_, _, value *yaml.Node) {
+	if value.Style == 0 && len(value.LineComment) > 1 && value.LineComment[1] != ' ' {
+		cause := errors.New(`YAML ends the value at " #": put a password with "#" in quotes, or start the comment with "# "`)
+		v.refusals.add(&yamlfile.Error{Line: value.Line, Path: path{passwordKey}, Cause: cause})
+	}
+}
+
+// checkNewPolicies refuses the terms that cannot do what they seem to, and
+// compiles the patterns in the order that package policy uses.
+func (v *validator) checkNewPolicies() {
+	var compiler pathpattern.Compiler
+	bracketErrors := map[string]error{}
+	for _, name := range slices.Sorted(maps.Keys(v.router.Policies)) {
+		for index, term := range v.router.Policies[name] {
+			field, source := path{"policies", name, index, "match"}, term.Match.ASPath
+			if listName := term.Match.PrefixList; term.Action == Reject && listName != "" && len(v.router.PrefixLists[listName]) == 0 {
+				v.refuse(field.With("prefix_list"), "prefix list %q is empty, so the term rejects nothing", listName)
+			}
+			if _, isChecked := bracketErrors[source]; source != "" && !isChecked {
+				bracketErrors[source] = pathpattern.CheckBrackets(source)
+				if err := cmp.Or(bracketErrors[source], pathpattern.CheckLiterals(source), compileWithinBudget(&compiler, source)); err != nil {
+					v.refuse(field.With("as_path"), "%w", err)
+				}
+			}
+			if bracketErrors[source] != nil && term.Action != Reject {
+				v.disabledTerms[termID{name, index}] = true
+			}
+		}
+	}
+}
+
+// compileWithinBudget reports only the pattern that exceeds the budget first.
+func compileWithinBudget(compiler *pathpattern.Compiler, source string) error {
+	if compiler.CheckBudget() != nil {
+		return nil
+	}
+	_, err := compiler.Compile(source)
+	return cmp.Or(err, compiler.CheckBudget())
+}
+
+// checkNewRoutes refuses to announce a prefix that every neighbor must reject.
+func (v *validator) checkNewRoutes() {
+	for index := range v.router.Routes {
+		if static := &v.router.Routes[index]; static.Originate && route.PrefixFrom(static.Prefix).IsMartian() {
+			v.refuse(path{"routes", index, "originate"}, "%s is not a routable unicast prefix", static.Prefix)
+			static.Originate = false
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package yamlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// MaximumEntryCount limits the list items and mapping entries of a file. The
+// syntax tree takes about 250 bytes for each node, however short its text is.
+const MaximumEntryCount = 1_200_000
+
+// ErrLeadingTag is the cause of an error about a value that starts with "!".
+var ErrLeadingTag = errors.New(`a value that starts with "!" needs quotes, because YAML drops it as a tag (it negates nothing)`)
+
+var errLeadingAnchor = errors.New(`a value that starts with "&" needs quotes, because YAML drops its first word as an anchor`)
+
+// CheckEntryCount bounds the size of the syntax tree of text without building
+// it. It counts the characters that can start an entry, also those in comments.
+func CheckEntryCount(name string, text []byte) error {
+	entryCount := 0
+	for index, character := range text {
+		switch character {
+		case ',', '[', '{', '?':
+			entryCount++
+		case '-', ':':
+			if index+1 == len(text) || text[index+1] <= ' ' || text[index+1] >= 0x80 {
+				entryCount++
+			}
+		}
+		if entryCount > MaximumEntryCount {
+			cause := fmt.Errorf("the file exceeds the limit of %d list items and keys", MaximumEntryCount)
+			return &Error{File: name, Line: 1 + bytes.Count(text[:index], []byte("\n")), Cause: cause}
+		}
+	}
+	return nil
+}
+
+// checkProperties records a tag or an anchor that is more likely the start of an
+// unquoted value, which YAML would drop.
+func (d *decoder) checkProperties(node *yaml.Node, target reflect.Value) {
+	var cause error
+	switch {
+	case node.Tag == "!" || node.Style&yaml.TaggedStyle != 0 && !slices.Contains(standardTags, node.ShortTag()):
+		cause = ErrLeadingTag
+	case node.Anchor != "" && target.Kind() == reflect.String && !d.isAliased(node):
+		cause = errLeadingAnchor
+	default:
+		return
+	}
+	d.document.Ambiguities = append(d.document.Ambiguities, &Error{Line: node.Line, Path: slices.Clone(d.path), Cause: cause})
+}
+
+var standardTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!seq", "!!map"}
+
+func (d *decoder) isAliased(node *yaml.Node) bool {
+	if d.aliasTargets == nil {
+		d.aliasTargets = FindAliasTargets(d.document.Root)
+	}
+	return d.aliasTargets[node]
+}
+
+// FindAliasTargets returns the nodes to which an alias below root refers.
+func FindAliasTargets(root *yaml.Node) map[*yaml.Node]bool {
+	targets := map[*yaml.Node]bool{}
+	VisitNodes(root, func(node *yaml.Node) {
+		if node.Kind == yaml.AliasNode {
+			targets[node.Alias] = true
+		}
+	})
+	return targets
+}
+
+// VisitNodes calls visit for root and each node below it. It follows no alias.
+func VisitNodes(root *yaml.Node, visit func(*yaml.Node)) {
+	visit(root)
+	for _, child := range root.Content {
+		VisitNodes(child, visit)
+	}
+}
+
+// isEmptyField reports whether node, which was decoded into field, has the same
+// effect as an omitted field.
+func isEmptyField(node *yaml.Node, field reflect.Value) bool {
+	switch {
+	case field.Kind() == reflect.Bool || field.Kind() == reflect.Pointer || field.Kind() == reflect.Interface:
+		return false
+	case field.Kind() == reflect.String:
+		return strings.TrimSpace(field.String()) == ""
+	case IsScalarType(field.Type()):
+		return field.IsZero()
+	case field.Kind() == reflect.Struct:
+		return len(resolve(node).Content) == 0
+	default: // A list or a map.
+		return field.Len() == 0
+	}
+}
