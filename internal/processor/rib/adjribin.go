@@ -35,6 +35,8 @@ type adjRIBIn struct {
 	// receivedSetCount and hasRepeatedSets are the state of isFeedPacked.
 	receivedSetCount int
 	hasRepeatedSets  bool
+	// While setPinCount is positive, no set ID is freed.
+	setPinCount int
 
 	// Writers of the remaining fields hold both mutexes, and readers either.
 	mutex sync.RWMutex
@@ -89,7 +91,7 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 		sets:            intern.NewStore(&t.rib.pool),
 		classes:         newClassTable(),
 		originators:     paged.NewArray[uint32](&t.rib.pool, 0),
-		rules:           newImportRules(t, &neighbor.config),
+		rules:           newImportRules(t, &neighbor.config, newSetCodec(t, &neighbor.config)),
 		isClient:        neighbor.config.ReflectorClient,
 		maximumPrefixes: neighbor.config.MaximumPrefixes,
 	}
@@ -128,7 +130,7 @@ func (in *adjRIBIn) excludeReaders(action func()) {
 // scheduleWork wakes the goroutines that a modification left work for.
 func (in *adjRIBIn) scheduleWork() {
 	r := in.table.rib
-	if needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) || in.sets.HasLargeSizeDoubled() {
+	if in.setPinCount == 0 && (needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) || in.sets.HasLargeSizeDoubled()) {
 		r.compactor.request(in)
 	}
 	if in.table.hasDirty.Load() {
@@ -142,7 +144,7 @@ func (in *adjRIBIn) configure(config *NeighborConfig) {
 		in.isClient = config.ReflectorClient
 		in.markAllDirty()
 	}
-	if rules := newImportRules(in.table, config); !rules.equals(in.rules) {
+	if rules := newImportRules(in.table, config, in.rules.codec); !rules.equals(in.rules) {
 		in.markAllDirty()
 		in.rules = rules
 		in.reclassifyPaths()
@@ -191,7 +193,7 @@ func (in *adjRIBIn) isFeedPacked() bool {
 	return !in.hasRepeatedSets
 }
 
-// storeSets stores the attribute sets of a batch and fills setIDs.
+// storeSets stores the compact attribute sets of a batch and fills setIDs.
 func (in *adjRIBIn) storeSets(sets [][]byte, setIDs []uint32) error {
 	isPacked := in.isFeedPacked()
 	for _, set := range sets {
@@ -204,12 +206,16 @@ func (in *adjRIBIn) storeSets(sets [][]byte, setIDs []uint32) error {
 }
 
 // classifySet returns the cell of a path with the given attribute set. The
-// set's annotation caches the class index under its most recent list mask.
+// set's annotation caches the class index under its most recent list mask. set
+// is the plain form, or nil if the caller does not have it.
 func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []byte, listMask uint64) (uint32, error) {
 	const maxCachedListMask = 254
 	annotation := in.sets.GetAnnotation(setID)
 	if listMask <= maxCachedListMask && uint64(*annotation>>8) == listMask+1 {
 		return makeCell(uint8(*annotation), setID), nil
+	}
+	if set == nil {
+		set = evaluator.expandSet(in.rules, in.sets.Get(setID))
 	}
 	class, err := evaluator.evaluate(in.rules, set, listMask)
 	if err != nil {
@@ -223,6 +229,34 @@ func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []by
 		*annotation = uint16(listMask+1)<<8 | uint16(classIndex)
 	}
 	return makeCell(classIndex, setID), nil
+}
+
+// classifyRun is classifySet for paths with one attribute set and the given list masks.
+func (in *adjRIBIn) classifyRun(evaluator *pathEvaluator, setID uint32, set []byte, listMasks []uint64, cells []uint32) error {
+	cells = cells[:len(listMasks)]
+	for position := 0; position < len(listMasks); {
+		listMask := listMasks[position]
+		cell, err := in.classifySet(evaluator, setID, set, listMask)
+		if err != nil {
+			return err
+		}
+		for ; position < len(listMasks) && listMasks[position] == listMask; position++ {
+			cells[position] = cell
+		}
+	}
+	return nil
+}
+
+// rejectMartians gives the paths of martian prefixes the rejected class.
+func (in *adjRIBIn) rejectMartians(ids, cells []uint32) {
+	if index := in.table.index; index.HasMartians() {
+		index.PrefetchPrefixes(ids)
+		for position, id := range ids {
+			if index.GetPrefix(id).IsMartian() {
+				cells[position] = makeCell(rejectedClassIndex, getSetID(cells[position]))
+			}
+		}
+	}
 }
 
 // storeOriginator does not repeat a store, because selection may be reading the element.
@@ -239,20 +273,28 @@ func (in *adjRIBIn) reclassifyPaths() {
 	for id, cell := range in.paths.All() {
 		ids, cells = append(ids, id), append(cells, cell)
 	}
-	in.classes, in.acceptedCount = newClassTable(), 0
+	in.classes = newClassTable()
 	in.sets.ClearAnnotations()
 	var evaluator pathEvaluator
 	for position, id := range ids {
-		setID := getSetID(cells[position])
-		cells[position], _ = in.classifySet(&evaluator, setID, in.sets.Get(setID), in.rules.policy.getListMask(id))
-		in.acceptedCount += countAccepted(cells[position])
+		// The set was validated when it was stored.
+		cells[position], _ = in.classifySet(&evaluator, getSetID(cells[position]), nil, in.rules.policy.getListMask(id))
 	}
+	in.rejectMartians(ids, cells)
+	in.acceptedCount = sumAccepted(cells)
 	in.paths.Swap(ids, cells, make([]uint32, len(ids)), in.table.index.GetIDLimit())
 }
 
 // countAccepted returns 1 for the cell of an accepted path and otherwise 0.
 func countAccepted(cell uint32) int {
 	return countTrue(getClassIndex(cell) != rejectedClassIndex)
+}
+
+func sumAccepted(cells []uint32) (acceptedCount int) {
+	for _, cell := range cells {
+		acceptedCount += countAccepted(cell)
+	}
+	return acceptedCount
 }
 
 // storePaths assigns cells to ids in order, and schedules the selections that

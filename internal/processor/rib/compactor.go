@@ -52,12 +52,21 @@ func (c *compactor) run(done <-chan struct{}) {
 	}
 }
 
+// pinSets keeps every set ID and every view valid until unpin is called.
+func (in *adjRIBIn) pinSets() (unpin func()) {
+	in.modify(func() { in.setPinCount++ })
+	return func() { in.modify(func() { in.setPinCount-- }) }
+}
+
 func (in *adjRIBIn) compact() {
 	var previousSets intern.View
 	var previousOriginators paged.Array[uint32]
 	in.table.rib.runShared(func() {
 		in.writerMutex.Lock()
 		defer in.writerMutex.Unlock()
+		if in.setPinCount > 0 {
+			return
+		}
 		isLive := make([]bool, in.sets.GetIDLimit())
 		for _, cell := range in.paths.All() {
 			isLive[getSetID(cell)] = true
@@ -65,7 +74,10 @@ func (in *adjRIBIn) compact() {
 		previousSets = in.sets.Compact(isLive)
 		previousOriginators, in.originators = in.originators, in.originators.Clone()
 		in.replacedCount, in.receivedSetCount, in.hasRepeatedSets = 0, 0, in.sets.Len() > 0
-		in.excludeReaders(func() { in.view.generation++ })
+		in.excludeReaders(func() {
+			in.view.generation++
+			in.paths.Shrink(in.table.index.GetIDLimit())
+		})
 	})
 	in.table.rib.runBetweenBatches(func() {
 		previousSets.Release()

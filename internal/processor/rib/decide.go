@@ -13,6 +13,7 @@ type Reason = string
 // The reasons for which a path cannot be selected, followed by the steps of the
 // decision process at which it can lose.
 const (
+	ReasonMartian       Reason = "martian prefix"
 	ReasonLoop          Reason = "loop detected"
 	ReasonFirstAS       Reason = "AS path does not start with the neighbor's AS"
 	ReasonAttributeSize Reason = "attributes exceed 60 KiB"

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/setcodec"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -20,6 +21,9 @@ const (
 // multiprotocol routes, and so cannot be stored as received.
 var errMixedEncoding = errors.New("the UPDATE has routes in both its NLRI section and a multiprotocol attribute")
 
+// errIncompleteSet reports an IPv6 set that no UPDATE can have produced.
+var errIncompleteSet = errors.New("the attribute set lacks its next hop or AS_PATH")
+
 // importRules is everything that the class of a path depends on, besides its
 // prefix and attributes. It is immutable.
 type importRules struct {
@@ -27,6 +31,8 @@ type importRules struct {
 	local      identity
 	neighborAS uint32
 	policy     boundPolicy
+	// codec is the same in all rules of one Adj-RIB-In.
+	codec setcodec.Codec
 	// enforcesFirstAS is false for an internal neighbor.
 	enforcesFirstAS bool
 	// nextHops lists the acceptable next hops, the neighbor's own first.
@@ -38,12 +44,13 @@ type nextHop struct {
 	port    route.PortID
 }
 
-func newImportRules(t *table, config *NeighborConfig) *importRules {
+func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *importRules {
 	topology := t.rib.topology.Load()
 	rules := &importRules{
 		family:     t.family,
 		local:      topology.settings.getIdentity(),
 		neighborAS: config.AS,
+		codec:      codec,
 		policy:     t.bindPolicy(config.Import),
 		nextHops:   []nextHop{{topology.getPort(config.Port).Peers[t.family], config.Port}},
 	}
@@ -55,6 +62,16 @@ func newImportRules(t *table, config *NeighborConfig) *importRules {
 	}
 	rules.nextHops = slices.DeleteFunc(rules.nextHops, func(hop nextHop) bool { return !hop.address.IsValid() })
 	return rules
+}
+
+// newSetCodec returns a codec for the neighbor's most likely next hop.
+func newSetCodec(t *table, config *NeighborConfig) setcodec.Codec {
+	codec, nextHop := setcodec.Codec{FirstAS: config.AS, Family: t.family}, config.Address
+	if route.FamilyOf(nextHop) != t.family {
+		nextHop = t.rib.topology.Load().getPort(config.Port).Peers[t.family]
+	}
+	copy(codec.NextHop[:], nextHop.AsSlice())
+	return codec
 }
 
 func (r *importRules) isInternal() bool {
@@ -83,10 +100,8 @@ func (r *importRules) hasLoop(attributes *bgp.Attributes) bool {
 		len(attributes.ClusterList) > 0 && attributes.HasCluster(r.local.clusterID)
 }
 
-// appendAttributeSet appends the form in which an Adj-RIB-In stores attributes.
-// For IPv4 that is an attribute block with NEXT_HOP and four-byte AS numbers,
-// so most received blocks need no conversion. For IPv6 it is the next hop
-// followed by such a block without one.
+// appendAttributeSet appends the plain form of package setcodec. Most received
+// IPv4 blocks have that form already.
 func appendAttributeSet(buffer []byte, routes *bgp.Routes, attributes *bgp.Attributes) []byte {
 	if routes.Family == route.IPv4 {
 		buffer = bgp.AppendAttribute(buffer, bgp.FlagTransitive, bgp.AttributeNextHop, routes.NextHop)
@@ -110,9 +125,17 @@ type pathEvaluator struct {
 	attributes bgp.Attributes
 	// rejection tells why the last evaluated path has the zero class.
 	rejection Reason
+	// plainSet backs attributes if they are those of a stored set.
+	plainSet []byte
 }
 
-// evaluate validates set and returns the class of a path that has it. listMask
+// expandSet returns the plain form of a stored set. It is valid until the next call.
+func (e *pathEvaluator) expandSet(rules *importRules, compact []byte) []byte {
+	e.plainSet = rules.codec.AppendPlain(e.plainSet[:0], compact)
+	return e.plainSet
+}
+
+// evaluate validates the plain set and returns the class of a path that has it. listMask
 // comes from rules.policy.getListMask. A set that an Adj-RIB-In refers to never
 // gives an error.
 func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64) (pathClass, error) {
@@ -145,8 +168,10 @@ func (e *pathEvaluator) parse(rules *importRules, set []byte) error {
 	if rules.family == route.IPv4 {
 		err = e.parser.ParseAttributes(set, true, attributes)
 	} else {
-		size := getAddressSize(route.IPv6)
-		err = e.parser.ParseAttributes(set[size:], false, attributes)
+		size := min(getAddressSize(route.IPv6), len(set))
+		if err = e.parser.ParseAttributes(set[size:], false, attributes); err == nil && !attributes.Present.Has(bgp.AttributeASPath) {
+			err = errIncompleteSet
+		}
 		attributes.NextHop = set[:size]
 	}
 	if len(attributes.Reach.NLRI)+len(attributes.Unreach.NLRI) > 0 {
@@ -160,7 +185,10 @@ func (e *pathEvaluator) parse(rules *importRules, set []byte) error {
 
 // evaluateCell evaluates a stored path.
 func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathClass {
-	class, _ := e.evaluate(view.rules, view.sets.Get(getSetID(cell)), view.rules.policy.getListMask(id))
+	class, _ := e.evaluate(view.rules, e.expandSet(view.rules, view.sets.Get(getSetID(cell))), view.rules.policy.getListMask(id))
+	if getClassIndex(cell) == rejectedClassIndex && view.neighbor.rib.tables[view.rules.family].index.GetPrefix(id).IsMartian() {
+		class, e.rejection = pathClass{}, ReasonMartian
+	}
 	if class.preference != 0 {
 		e.policy.EditCommunities(&e.attributes)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/processor/rib/paged"
 	"nsfr/internal/processor/rib/prefixindex"
+	"nsfr/internal/processor/rib/setcodec"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -41,10 +42,30 @@ type importer struct {
 	evaluator pathEvaluator
 	// convertedSets backs the sets that could not be stored as received.
 	convertedSets       []byte
+	compactSets         setList
 	ids, cells, scratch []uint32
 	// setIDs has one element for each section.
 	setIDs    []uint32
 	listMasks []uint64
+}
+
+// setList is a reusable list of compact attribute sets.
+type setList struct {
+	sets [][]byte
+	data []byte
+}
+
+// encode returns the compact form of each of plainSets that is not nil.
+func (l *setList) encode(codec *setcodec.Codec, plainSets [][]byte) [][]byte {
+	l.sets, l.data = resize(l.sets, len(plainSets)), l.data[:0]
+	for index, plain := range plainSets {
+		if l.sets[index] = nil; plain != nil {
+			start := len(l.data)
+			l.data = codec.AppendCompact(l.data, plain)
+			l.sets[index] = l.data[start:]
+		}
+	}
+	return l.sets
 }
 
 var importerPool = sync.Pool{New: func() any { return new(importer) }}
@@ -249,7 +270,7 @@ func (m *importer) applyBatch(s *Stream, in *adjRIBIn, batch *routeBatch) error 
 func (m *importer) classifyRoutes(s *Stream, in *adjRIBIn, batch *routeBatch) error {
 	cells, listMasks := m.cells, m.listMasks[:len(m.cells)]
 	m.setIDs = resize(m.setIDs, len(batch.sets))
-	if err := in.storeSets(batch.sets, m.setIDs); err != nil {
+	if err := in.storeSets(m.compactSets.encode(&in.rules.codec, batch.sets), m.setIDs); err != nil {
 		return newResourceError(err)
 	}
 	in.rules.policy.getListMasks(m.ids, listMasks, m.scratch)
@@ -264,29 +285,22 @@ func (m *importer) classifyRoutes(s *Stream, in *adjRIBIn, batch *routeBatch) er
 			in.table.filters.Prefetch(ids)
 			prefetchedCount += step
 		}
-		if set == nil {
-			clear(cells[position:end])
-			s.withdrawalCount += end - position
-			position = end
-			continue
-		}
-		for position < end {
-			listMask := listMasks[position]
-			cell, err := in.classifySet(&m.evaluator, m.setIDs[sectionIndex], set, listMask)
-			if err != nil {
+		if set != nil {
+			if err := in.classifyRun(&m.evaluator, m.setIDs[sectionIndex], set, listMasks[position:end], cells[position:end]); err != nil {
 				if !in.neighbor.tolerateError(err) {
 					return err
 				}
 				in.replacedCount++
-				clear(cells[position:end])
-				s.withdrawalCount += end - position
-				position = end
-			}
-			for ; position < end && listMasks[position] == listMask; position++ {
-				cells[position] = cell
+				set = nil
 			}
 		}
+		if set == nil {
+			clear(cells[position:end])
+			s.withdrawalCount += end - position
+		}
+		position = end
 	}
+	in.rejectMartians(m.ids, cells)
 	return nil
 }
 

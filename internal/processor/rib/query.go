@@ -36,7 +36,7 @@ type Path struct {
 
 // IsRejected reports whether the path takes no part in selection.
 func (p *Path) IsRejected() bool {
-	return slices.Contains([]Reason{ReasonLoop, ReasonFirstAS, ReasonAttributeSize, ReasonImportPolicy, ReasonNextHop}, p.Reason)
+	return slices.Contains([]Reason{ReasonMartian, ReasonLoop, ReasonFirstAS, ReasonAttributeSize, ReasonImportPolicy, ReasonNextHop}, p.Reason)
 }
 
 // LookupExact returns the route of prefix, if it has a path or a FIB entry.

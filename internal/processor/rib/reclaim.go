@@ -23,7 +23,7 @@ func needsCompaction(replacedCount, setCount, pathCount int) bool {
 // counts divided by divisor.
 func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) {
 	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled(),
-		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256
+		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256 && !t.index.IsPinned()
 }
 
 // reclaimMemory frees Loc-RIB attributes and prefix IDs. It runs between passes.
@@ -88,6 +88,9 @@ func (t *table) compactAttributes() {
 // reclaimPrefixes frees the IDs of the prefixes that nothing refers to. One
 // whose withdrawal is still on its way stays in t.unused for the next time.
 func (t *table) reclaimPrefixes() {
+	if t.index.IsPinned() {
+		return
+	}
 	ids := slices.DeleteFunc(slices.Collect(t.unused.All()), func(id uint32) bool { return *t.states.At(id) != prefixState{} })
 	for neighbor := range t.rib.topology.Load().iterateNeighbors {
 		// The exclusive access lock excludes every writer of the column.

@@ -134,7 +134,7 @@ func (in *adjRIBIn) deleteStalePaths() int {
 func (in *adjRIBIn) deleteAllPaths() {
 	in.markAllDirty()
 	in.neighbor.routeChangeCount.Add(uint64(in.paths.Len()))
-	in.replacedCount += in.paths.Len()
+	in.replacedCount += max(in.paths.Len(), in.sets.Len())
 	in.paths.Release()
 	in.sets.ClearAnnotations()
 	in.publishesMarks = false

@@ -1,25 +1,28 @@
 // Package column maps dense IDs to nonzero 32-bit values.
 //
-// A column starts as a hash table of 11 to 21 bytes for each value, with one
-// presence bit for each possible ID. It becomes an array of 4 bytes for each
-// possible ID once the hash table would exceed a seventh of that size. A
-// partial feed thus costs memory in proportion to its routes, and a full feed
-// one cache miss for each access.
+// A sparse column is a hash table of 11 to 21 bytes for each value, with one
+// presence bit for each possible ID. A dense one is an array of 4 bytes for each
+// possible ID, less the blocks of IDs without a value. A partial feed thus costs
+// memory in proportion to its routes, and a full feed one cache miss for each access.
 package column
 
 import (
 	"iter"
+	"math/bits"
 
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/paged"
 )
 
-const (
-	minSlotCount = 64
-	// alwaysSparseSlotCount is the size up to which a hash table grows whatever
-	// the ID limit. At a cold start the first feed owns every ID, however small it is.
-	alwaysSparseSlotCount = 4096
-)
+const minSlotCount = 64
+
+// prefersArray reports whether count values below idLimit are worth an array.
+// A small column needs a higher density, because at a cold start most IDs are
+// yet to be assigned.
+func prefersArray(count int, idLimit uint32) bool {
+	const smallCount = 48_000
+	return count > max(3000, min(int(idLimit)/4, max(smallCount, int(idLimit)/22)))
+}
 
 // Column is a map from IDs to values, in which 0 means absent. It is not safe
 // for concurrent modification.
@@ -73,9 +76,12 @@ func (c *Column) Prefetch(ids, scratch []uint32) {
 // Swap assigns values to ids in order, and stores the previous values in
 // previous. idLimit is above every ID in use.
 func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
+	if c.IsDense() && c.dense.Len() < int(idLimit) && !prefersArray(2*c.count, idLimit) {
+		c.Reserve(c.count, idLimit)
+	}
 	for len(ids) > 0 && !c.IsDense() {
 		if c.count*4 >= c.slots.Len()*3 {
-			c.grow(idLimit)
+			c.Reserve(c.count, idLimit)
 			continue
 		}
 		previous[0] = c.swapSparse(ids[0], values[0])
@@ -85,7 +91,8 @@ func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
 	if len(ids) == 0 {
 		return
 	}
-	c.dense.Grow(int(idLimit))
+	c.dense.GrowWithHoles(int(idLimit))
+	c.dense.FillHoles(ids)
 	c.count += c.swapDense(ids, values, previous)
 }
 
@@ -112,6 +119,35 @@ func (c *Column) All() iter.Seq2[uint32, uint32] {
 				return
 			}
 		}
+	}
+}
+
+// ReadRange stores the values of the IDs from start on in values.
+func (c *Column) ReadRange(values []uint32, start uint32) {
+	count := min(len(values), max(0, c.dense.Len()-int(start)))
+	c.dense.CopyTo(values[:count], start)
+	for index := count; index < len(values); index++ {
+		values[index] = c.Get(start + uint32(index))
+	}
+}
+
+// ListSparse appends the IDs of a sparse column in ascending order, and their values.
+func (c *Column) ListSparse(ids, values []uint32) (allIDs, allValues []uint32) {
+	for id := range c.present.All() {
+		ids, values = append(ids, id), append(values, c.slots.At(c.findSlot(id)).value)
+	}
+	return ids, values
+}
+
+// Shrink returns the memory that the values no longer need.
+func (c *Column) Shrink(idLimit uint32) {
+	switch {
+	case c.count == 0:
+		c.Release()
+	case c.IsDense() && prefersArray(2*c.count, idLimit):
+		c.dense.PunchHoles()
+	case c.IsDense() || c.slots.Len() > 2*getSlotCount(c.count):
+		c.Reserve(c.count, idLimit)
 	}
 }
 
@@ -171,20 +207,31 @@ func (c *Column) deleteSlot(hole uint32) {
 	*c.slots.At(hole) = slot{}
 }
 
-// grow doubles the hash table or converts it to an array.
-func (c *Column) grow(idLimit uint32) {
+// getSlotCount returns the size of a hash table with room for more than count values.
+func getSlotCount(count int) int {
+	return max(minSlotCount, 1<<bits.Len(uint(count*4/3)))
+}
+
+// Reserve rebuilds the column in the form and size that suit count values, which
+// is at least Len.
+func (c *Column) Reserve(count int, idLimit uint32) {
 	old := *c
 	defer old.Release()
-	slotCount := max(minSlotCount, 2*c.slots.Len())
-	if slotCount <= max(alwaysSparseSlotCount, int(idLimit)/14) {
-		c.slots = paged.NewArray[slot](c.pool, slotCount)
+	*c = Column{pool: c.pool, count: c.count}
+	if prefersArray(count, idLimit) {
+		c.dense = paged.NewArray[uint32](c.pool, 0)
+		c.dense.GrowWithHoles(int(idLimit))
 		for id, value := range old.All() {
-			*c.slots.At(c.findSlot(id)) = slot{id, value}
+			c.dense.FillHoles([]uint32{id})
+			*c.dense.At(id) = value
 		}
 		return
 	}
-	c.dense, c.slots, c.present = paged.NewArray[uint32](c.pool, int(idLimit)), paged.Array[slot]{}, bitset.Set{}
+	c.slots, c.present = paged.NewArray[slot](c.pool, getSlotCount(count)), old.present
 	for id, value := range old.All() {
-		*c.dense.At(id) = value
+		*c.slots.At(c.findSlot(id)) = slot{id, value}
+		if old.IsDense() {
+			c.present.Add(id)
+		}
 	}
 }

@@ -79,6 +79,28 @@ func (v *View) PrefetchString(id uint32) {
 	v.data.Prefetch([]uint32{descriptor.offset, descriptor.offset + uint32(descriptor.length)/2, descriptor.offset + uint32(descriptor.length) - 1})
 }
 
+// PrefetchDescriptors is PrefetchDescriptor for each of ids.
+func (v *View) PrefetchDescriptors(ids []uint32) {
+	v.descriptors.Prefetch(ids)
+}
+
+// PrefetchStrings starts to load both ends of the string of each of ids.
+func (v *View) PrefetchStrings(ids []uint32) {
+	var offsets [64]uint32
+	for window := range slices.Chunk(ids, len(offsets)/2) {
+		for position, id := range window {
+			descriptor := v.descriptors.At(id)
+			offsets[2*position], offsets[2*position+1] = descriptor.offset, descriptor.offset+uint32(descriptor.length)-1
+		}
+		v.data.Prefetch(offsets[:2*len(window)])
+	}
+}
+
+// GetIDCapacity returns a positive value above every ID of the view.
+func (v *View) GetIDCapacity() int {
+	return max(1, v.descriptors.Len())
+}
+
 // Store is a set of non-empty strings. It is not safe for concurrent use.
 type Store struct {
 	View
@@ -163,10 +185,8 @@ func (s *Store) prefetchMatches(hashes, matches []uint32) {
 			matches = append(matches, bucket.getID(bucket.matchTag(hash)))
 		}
 	}
-	s.descriptors.Prefetch(matches)
-	for _, id := range matches {
-		s.PrefetchString(id)
-	}
+	s.PrefetchDescriptors(matches)
+	s.PrefetchStrings(matches)
 }
 
 func (s *Store) getBucket(position uint32) *bucket {

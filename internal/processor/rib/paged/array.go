@@ -11,6 +11,8 @@ type Array[T any] struct {
 	blocks []unsafe.Pointer
 	pool   *Pool
 	length int
+	// holeCount counts the blocks that are zeroBlock.
+	holeCount int
 }
 
 // NewArray returns an array of length zeroed elements.
@@ -92,9 +94,7 @@ func (a *Array[T]) Grow(length int) {
 	if length <= a.length {
 		return
 	}
-	if a.getBlockCount(a.length) < largeBlockCount && a.getBlockCount(length) >= largeBlockCount {
-		a.pool.skipNormalPages()
-	}
+	a.adviseSize(length)
 	for index := a.getBlockCount(a.length); index < a.getBlockCount(length); index++ {
 		if index == len(a.blocks) {
 			a.blocks = append(a.blocks, nil)
@@ -104,13 +104,22 @@ func (a *Array[T]) Grow(length int) {
 	a.length = length
 }
 
+// adviseSize tells the pool if growth to length makes the array large.
+func (a *Array[T]) adviseSize(length int) {
+	if a.getBlockCount(a.length) < largeBlockCount && a.getBlockCount(length) >= largeBlockCount {
+		a.pool.skipNormalPages()
+	}
+}
+
 // Release empties the array and returns its blocks to the pool.
 func (a *Array[T]) Release() {
 	size := a.getSize(a.length)
 	for index, block := range a.blocks[:a.getBlockCount(a.length)] {
-		a.pool.releaseBlock(block, min(BlockSize, size-index*BlockSize))
+		if !isHole(block) {
+			a.pool.releaseBlock(block, min(BlockSize, size-index*BlockSize))
+		}
 	}
-	a.blocks, a.length = nil, 0
+	a.blocks, a.length, a.holeCount = nil, 0, 0
 }
 
 func (a *Array[T]) getSize(length int) int {

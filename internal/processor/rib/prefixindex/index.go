@@ -56,6 +56,8 @@ type Index struct {
 	count      atomic.Int64
 	hasRetired atomic.Bool
 	pinCount   atomic.Int32
+	// martianCount is raised before the insertion of a martian prefix.
+	martianCount atomic.Int32
 
 	// insertion is held shared while slots are claimed, and exclusively to copy the table.
 	insertion sync.RWMutex
@@ -107,6 +109,11 @@ func (x *Index) GetPrefix(id uint32) route.Prefix {
 	return route.Prefix{High: address.high, Low: address.low, Length: uint8(tag) - 1, Family: route.IPv6}
 }
 
+// HasMartians reports whether the prefix of any assigned ID may be martian.
+func (x *Index) HasMartians() bool {
+	return x.martianCount.Load() > 0
+}
+
 // AppendNLRI appends the prefix of an assigned ID like bgp.AppendPrefix.
 func (x *Index) AppendNLRI(buffer []byte, id uint32) []byte {
 	if x.family == route.IPv6 {
@@ -149,6 +156,9 @@ func (x *Index) Remove(id uint32) {
 		return
 	}
 	table, prefix := x.table.Load(), x.GetPrefix(id)
+	if prefix.IsMartian() {
+		x.martianCount.Add(-1)
+	}
 	_, hole := x.probe(table, *x.tags.At(id), address{prefix.High, prefix.Low})
 	// Backward-shift deletion: move up each later slot whose probe passes the hole.
 	for next := (hole + 1) & table.mask; *table.slots.At(next) != 0; next = (next + 1) & table.mask {

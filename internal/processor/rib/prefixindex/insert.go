@@ -23,13 +23,13 @@ func (x *Index) insertPending(keys *Keys, ids []uint32) error {
 		return err
 	}
 	unusedIDs := keys.reservedIDs
+	defer func() { x.endInsertion(unusedIDs) }()
 	for _, position := range keys.pending {
 		ids[position] = x.insert(table, keys.tags[position], keys.getAddress(position), unusedIDs[0])
 		if ids[position] == unusedIDs[0] {
 			unusedIDs = unusedIDs[1:]
 		}
 	}
-	x.endInsertion(unusedIDs)
 	return nil
 }
 
@@ -68,9 +68,16 @@ func (x *Index) insert(table *hashTable, tag uint64, key address, newID uint32) 
 	if x.family == route.IPv6 {
 		*x.addresses.At(newID) = key
 	}
+	isMartian := x.GetPrefix(newID).IsMartian()
+	if isMartian {
+		x.martianCount.Add(1)
+	}
 	for {
 		id, slotIndex := x.probe(table, tag, key)
 		if id != missingID {
+			if isMartian {
+				x.martianCount.Add(-1)
+			}
 			atomic.StoreUint64(x.tags.At(newID), 0)
 			return id
 		}

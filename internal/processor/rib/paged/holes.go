@@ -1,0 +1,51 @@
+package paged
+
+import (
+	"bytes"
+	"unsafe"
+)
+
+// zeroBlock stands in for every hole: a block that reads as zeros and occupies no memory.
+var zeroBlock [BlockSize]byte
+
+func isHole(block unsafe.Pointer) bool {
+	return block == unsafe.Pointer(&zeroBlock)
+}
+
+// GrowWithHoles is Grow without an allocation. Call FillHoles before each write.
+func (a *Array[T]) GrowWithHoles(length int) {
+	if length > a.length {
+		a.adviseSize(length)
+		for len(a.blocks) < a.getBlockCount(length) {
+			a.blocks, a.holeCount = append(a.blocks, unsafe.Pointer(&zeroBlock)), a.holeCount+1
+		}
+		a.length = length
+	}
+}
+
+// FillHoles makes the elements at indexes writable.
+func (a *Array[T]) FillHoles(indexes []uint32) {
+	for position := 0; position < len(indexes) && a.holeCount > 0; position++ {
+		if block := &a.blocks[a.getSize(int(indexes[position]))/BlockSize]; isHole(*block) {
+			*block, a.holeCount = a.pool.allocateBlock(), a.holeCount-1
+		}
+	}
+}
+
+// PunchHoles returns the blocks that hold only zeros to the pool, and invalidates all views.
+func (a *Array[T]) PunchHoles() {
+	for index, block := range a.blocks {
+		if !isHole(block) && isZero(block) {
+			a.pool.releaseBlock(block, 0)
+			a.blocks[index], a.holeCount = unsafe.Pointer(&zeroBlock), a.holeCount+1
+		}
+	}
+}
+
+func isZero(block unsafe.Pointer) bool {
+	return bytes.Equal(getBytes(block), zeroBlock[:])
+}
+
+func getBytes(block unsafe.Pointer) []byte {
+	return unsafe.Slice((*byte)(block), BlockSize)
+}
