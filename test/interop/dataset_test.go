@@ -110,8 +110,11 @@ func readFullFeeds(t *testing.T, path string) (feeds []*recordedFeed, prefixCoun
 	feeds = slices.DeleteFunc(feeds, func(feed *recordedFeed) bool { return feed.routeCount < fullFeedSize })
 	var prefixes []route.Prefix
 	for _, feed := range feeds {
-		for _, group := range feed.prefixesByAttributes {
-			prefixes = append(prefixes, group...)
+		for block, group := range feed.prefixesByAttributes {
+			// Both routers treat a path with an AS_SET as withdrawn.
+			if (&bgp.Parser{FourByteAS: true, LocalAS: routerAS}).ParseAttributes([]byte(block), false, new(bgp.Attributes)) == nil {
+				prefixes = append(prefixes, group...)
+			}
 		}
 	}
 	slices.SortFunc(prefixes, route.Prefix.Compare)

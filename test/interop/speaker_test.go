@@ -4,17 +4,13 @@ package interop
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
-	"io"
 	"maps"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
-	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -29,11 +25,14 @@ const (
 // sends its feed on each connection and records what it receives. Like any
 // helper it retains routes through a restart.
 type speaker struct {
-	family     route.Family
-	as         uint32
-	nextHop    netip.Addr
-	routerID   uint32
-	isInternal bool
+	family        route.Family
+	as            uint32
+	nextHop       netip.Addr
+	routerID      uint32
+	routerAddress netip.Addr
+	isInternal    bool
+	// updates passes UPDATEs to a connection that has sent the feed. It is never closed.
+	updates chan []byte
 
 	mutex sync.Mutex
 	feed  []byte
@@ -57,20 +56,12 @@ type withdrawal struct {
 func startSpeaker(n *namespace, l link, family route.Family, routerID netip.Addr, neighborAS uint32) *speaker {
 	s := &speaker{
 		family: family, as: l.RemoteAS, nextHop: l.Remote[family], routerID: binary.BigEndian.Uint32(routerID.AsSlice()),
-		isInternal: l.RemoteAS == neighborAS, routes: map[route.Prefix]string{},
+		isInternal: l.RemoteAS == neighborAS, routes: map[route.Prefix]string{}, routerAddress: routerID, updates: make(chan []byte),
 	}
 	s.holdTransfer()
-	peer := session.Start(session.Options{
-		Config: session.Config{
-			LocalAS: s.as, NeighborAS: neighborAS, RouterID: routerID, Families: route.NewFamilySet(family),
-			HoldTime: 90 * time.Second, GracefulRestart: true, GracePeriod: 120 * time.Second,
-		},
-		Handler: s,
-		Dial: func(ctx context.Context) (net.Conn, error) {
-			return n.dial(ctx, "tcp", netip.AddrPortFrom(l.Local[family], bgp.Port))
-		},
-	})
-	n.t.Cleanup(peer.Stop)
+	var group sync.WaitGroup
+	group.Go(func() { s.runSessions(n.t.Context(), n, netip.AddrPortFrom(l.Local[family], bgp.Port)) })
+	n.t.Cleanup(group.Wait)
 	return s
 }
 
@@ -127,19 +118,13 @@ func (s *speaker) getRoutes() map[route.Prefix]string {
 	return maps.Clone(s.routes)
 }
 
-func (s *speaker) GetRestartFlags() session.RestartFlags       { return session.RestartFlags{} }
-func (s *speaker) Establish(session.Negotiated) session.Stream { return s }
-func (s *speaker) ReceiveEndOfRIB(family route.Family)         { s.SweepStale(family, "End-of-RIB") }
-func (s *speaker) Refresh(route.Family)                        {}
-func (s *speaker) Close()                                      {}
-
-func (s *speaker) RetainStale(route.Family, time.Time) {
+func (s *speaker) retainStale() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.staleRoutes = maps.Clone(s.routes)
 }
 
-func (s *speaker) SweepStale(route.Family, string) {
+func (s *speaker) sweepStale() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for prefix := range s.staleRoutes {
@@ -147,47 +132,29 @@ func (s *speaker) SweepStale(route.Family, string) {
 	}
 }
 
-func (s *speaker) Flush(family route.Family, reason string) {
-	s.RetainStale(family, time.Time{})
-	s.SweepStale(family, reason)
+func (s *speaker) flush() {
+	s.retainStale()
+	s.sweepStale()
 }
 
-func (s *speaker) Export(ctx context.Context, writer io.Writer) error {
-	s.mutex.Lock()
-	gate := s.transferGate
-	s.mutex.Unlock()
-	select {
-	case <-gate:
-	case <-ctx.Done():
-		return ctx.Err()
+func (s *speaker) importUpdate(message []byte) error {
+	if _, isEndOfRIB := bgp.ParseEndOfRIB(message); isEndOfRIB {
+		s.sweepStale()
+		return nil
 	}
-	s.mutex.Lock()
-	feed := s.feed
-	s.mutex.Unlock()
-	_, err := writer.Write(feed)
-	return err
-}
-
-func (s *speaker) Import(updates []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var update bgp.Update
 	parser := bgp.Parser{FourByteAS: true, External: !s.isInternal, LocalAS: s.as}
-	for len(updates) > 0 {
-		var update bgp.Update
-		length := bgp.GetMessageLength(updates)
-		if err := parser.ParseUpdate(updates[:length], &update); err != nil {
-			return err
-		}
-		var attributes string
-		if !update.Attributes.HasLoop && update.Attributes.OriginatorID != s.routerID {
-			attributes = string(update.Attributes.Append(nil, true))
-		}
-		if err := cmp.Or(s.setRoutes(update.Withdrawn, ""), s.setRoutes(update.Announced, attributes)); err != nil {
-			return err
-		}
-		updates = updates[length:]
+	err := parser.ParseUpdate(message, &update)
+	if err != nil && !bgp.IsTreatAsWithdraw(err) {
+		return err
 	}
-	return nil
+	var attributes string
+	if err == nil && !update.Attributes.HasLoop && update.Attributes.OriginatorID != s.routerID {
+		attributes = string(update.Attributes.Append(nil, true))
+	}
+	return cmp.Or(s.setRoutes(update.Withdrawn, ""), s.setRoutes(update.Announced, attributes))
 }
 
 func (s *speaker) setRoutes(sections [2]bgp.Routes, attributes string) error {
