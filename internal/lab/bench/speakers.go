@@ -40,6 +40,7 @@ func prepareSpeakers(speakers []*emulator.Speaker) {
 type speakerTotals struct {
 	establishedAt, tableSentAt, endOfRIBReceivedAt, lastUpdateAt time.Time
 	sentBytes, receivedBytes, updateCount, announcedCount        int64
+	withdrawnCount                                               int64
 	backlogCount                                                 int
 }
 
@@ -65,6 +66,7 @@ func sumSpeakerStatuses(statuses []emulator.Status) (totals speakerTotals) {
 		totals.sentBytes += status.SentBytes
 		totals.receivedBytes += status.ReceivedBytes
 		totals.updateCount += status.UpdateCount
+		totals.withdrawnCount += status.WithdrawnCount
 		totals.announcedCount += status.AnnouncedCount
 	}
 	return totals
@@ -77,6 +79,7 @@ func (s speakerTotals) getTrafficSince(before speakerTotals) Figures {
 		{"export_bytes", float64(s.receivedBytes - before.receivedBytes)},
 		{"export_update_count", float64(s.updateCount - before.updateCount)},
 		{"export_route_count", float64(s.announcedCount - before.announcedCount)},
+		{"export_withdrawal_count", float64(s.withdrawnCount - before.withdrawnCount)},
 	}
 }
 

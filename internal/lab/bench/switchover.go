@@ -208,7 +208,7 @@ func (s *switchover) sendSignal(pid int, signal syscall.Signal) error {
 }
 
 func withdrawBestPaths(churner *emulator.Churner, universe *workload.Universe) []workload.Change {
-	return churner.Vanish(1 + universe.Len()/withdrawalDivisor)
+	return churner.WithdrawBestPaths(1 + universe.Len()/withdrawalDivisor)
 }
 
 // observeSwitchover measures from the signal until the next standby is ready.

@@ -59,7 +59,7 @@ func (s *switchover) observeRepairs(ctx context.Context) (figures Figures, err e
 	defer cancel()
 	for wait.Sleep(s.recovering, repairInterval) == nil {
 		start := time.Now()
-		for _, change := range s.router.GetChurner().Vanish(repairSampleSize) {
+		for _, change := range s.router.GetChurner().WithdrawBestPaths(repairSampleSize) {
 			if change.Variant != workload.Withdrawn {
 				continue
 			}

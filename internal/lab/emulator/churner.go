@@ -71,7 +71,7 @@ func (c *Churner) Run(ctx context.Context, changesPerSecond int) {
 }
 
 // DrawAhead draws the next count changes of Run in advance, since drawing takes
-// 1 µs for each. Do not call Vanish until Run has applied them.
+// 1 µs for each. Do not call WithdrawBestPaths until Run has applied them.
 func (c *Churner) DrawAhead(count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -101,14 +101,14 @@ func (c *Churner) applyNext(count int) {
 	c.applyBatches()
 }
 
-// Vanish withdraws up to count best paths, restores those of its last call, and returns these changes.
-func (c *Churner) Vanish(count int) []workload.Change {
+// WithdrawBestPaths withdraws up to count best paths, restores those of its last call, and returns these changes.
+func (c *Churner) WithdrawBestPaths(count int) []workload.Change {
 	if c.churn == nil {
 		return nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	changes := c.churn.Vanish(count)
+	changes := c.churn.WithdrawBestPaths(count)
 	for _, change := range changes {
 		c.addToBatch(change)
 	}

@@ -113,7 +113,7 @@ func TestTableSurvivesRestartsUnderChurn(t *testing.T) {
 			router.Prepare()
 		}
 		router.Restart(10 * time.Millisecond)
-		churner.Vanish(20)
+		churner.WithdrawBestPaths(20)
 		waitForSession(t, neighbor, sessionCount)
 	}
 	stopChurn()

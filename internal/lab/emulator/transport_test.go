@@ -105,6 +105,6 @@ func TestSplitUpdatePausesInMidMessage(t *testing.T) {
 func TestSplitUpdatesDeliverTheTable(t *testing.T) {
 	router, neighbor := startPair(t, 0, Behavior{SplitUpdates: time.Millisecond}, Behavior{})
 	waitForSession(t, neighbor, 1)
-	NewChurner([]*Speaker{router}, 1).Vanish(100)
+	NewChurner([]*Speaker{router}, 1).WithdrawBestPaths(100)
 	waitForTable(t, router, neighbor)
 }

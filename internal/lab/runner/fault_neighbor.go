@@ -103,7 +103,7 @@ func withdrawRoutes(_ context.Context, i *injection) error {
 	count, err := i.getCount()
 	if err == nil {
 		i.lab.Logf("%s: neighbors withdraw %d best paths", i.router.Name, count)
-		i.router.GetChurner().Vanish(count)
+		i.router.GetChurner().WithdrawBestPaths(count)
 	}
 	return err
 }

@@ -48,8 +48,8 @@ type Churn struct {
 	changed map[uint32][]feedRoute
 	// isUnannounced holds the prefixes for which a search found no route, until their next change.
 	isUnannounced Bitset
-	// withdrawn and vanished are the routes that await restoration, oldest first.
-	withdrawn, vanished []feedRoute
+	// withdrawn (by Next) and lastWithdrawn (by WithdrawBestPaths) are the routes that await restoration, oldest first.
+	withdrawn, lastWithdrawn []feedRoute
 	// deviations lists the routes that left their Initial attributes, oldest first, with Spec.StationaryChurn.
 	deviations []feedRoute
 	// markers are the routes of ToggleMarker, at their announced variants.
@@ -119,22 +119,22 @@ func (c *Churn) Next() (Change, bool) {
 	return Change{}, false
 }
 
-// Vanish restores the routes that its last call withdrew, and withdraws up to
+// WithdrawBestPaths restores the routes that its last call withdrew, and withdraws up to
 // count best paths. Up to half of them are the only path of their prefix.
-func (c *Churn) Vanish(count int) []Change {
-	c.history.addCall(vanishMethod, count)
+func (c *Churn) WithdrawBestPaths(count int) []Change {
+	c.history.addCall(withdrawBestPathsMethod, count)
 	var changes []Change
-	for _, vanished := range c.vanished {
-		changes = append(changes, c.apply(vanished))
+	for _, restored := range c.lastWithdrawn {
+		changes = append(changes, c.apply(restored))
 	}
-	c.vanished = c.vanished[:0]
-	for attempt := 0; len(c.vanished) < count && attempt < 10*count && c.universe.Len() > 0; attempt++ {
+	c.lastWithdrawn = c.lastWithdrawn[:0]
+	for attempt := 0; len(c.lastWithdrawn) < count && attempt < 10*count && c.universe.Len() > 0; attempt++ {
 		index := c.random.drawBelow(uint32(c.universe.Len()))
 		if attempt%3 == 0 && len(c.ownedGroups) > 0 {
 			index = c.drawMember(c.ownedGroups)
 		}
 		if best, found := c.drawRoute(index, true); found {
-			c.vanished = append(c.vanished, best)
+			c.lastWithdrawn = append(c.lastWithdrawn, best)
 			best.variant = Withdrawn
 			changes = append(changes, c.apply(best))
 		}
@@ -320,3 +320,6 @@ func (c *Churn) apply(changed feedRoute) Change {
 	c.history.addToChecksum(changed)
 	return Change{Index: changed.index, Feed: uint16(c.feeds[changed.position].Spec.ID), Variant: changed.variant}
 }
+
+// Vanish is WithdrawBestPaths.
+func (c *Churn) Vanish(count int) []Change { return c.WithdrawBestPaths(count) }

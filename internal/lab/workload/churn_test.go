@@ -91,13 +91,13 @@ func TestStationaryChurnBoundsChangedRoutes(t *testing.T) {
 	checkNear(t, "changed route count", float64(len(changed)), float64(universe.Len()*len(feeds)/routesPerDeviation), 50)
 }
 
-func TestVanishRestoresPreviousRoutes(t *testing.T) {
+func TestWithdrawBestPathsRestoresPreviousRoutes(t *testing.T) {
 	universe := newTestUniverse(t, Spec{IPv4Prefixes: 20_000, FeedCount: 4})
 	churn := NewChurn(newTestFeeds(universe), 1)
-	first, singleHomedCount := churn.Vanish(50), 0
-	second := churn.Vanish(0)
+	first, singleHomedCount := churn.WithdrawBestPaths(50), 0
+	second := churn.WithdrawBestPaths(0)
 	if len(first) != 50 || len(second) != 50 {
-		t.Fatalf("Vanish returned %d and %d changes, expected 50 each", len(first), len(second))
+		t.Fatalf("WithdrawBestPaths returned %d and %d changes, expected 50 each", len(first), len(second))
 	}
 	for position, change := range first {
 		if _, isSingleHomed := universe.GetOwner(change.Index); isSingleHomed {
@@ -108,7 +108,7 @@ func TestVanishRestoresPreviousRoutes(t *testing.T) {
 		}
 	}
 	if singleHomedCount < 10 {
-		t.Errorf("%d of 50 vanished routes are single-homed, expected at least 10", singleHomedCount)
+		t.Errorf("%d of 50 withdrawn routes are single-homed, expected at least 10", singleHomedCount)
 	}
 }
 

@@ -7,9 +7,9 @@ import (
 
 // The methods of a Churn that draw changes.
 const (
-	nextMethod         = "next"
-	vanishMethod       = "vanish"
-	toggleMarkerMethod = "toggle-marker"
+	nextMethod              = "next"
+	withdrawBestPathsMethod = "vanish"
+	toggleMarkerMethod      = "toggle-marker"
 )
 
 // History determines every change that a Churn has drawn.
@@ -59,8 +59,8 @@ func (h History) Replay(feeds []*Feed, visit func(Change)) error {
 				visitIfFound(churn.Next())
 			case toggleMarkerMethod:
 				visitIfFound(churn.ToggleMarker())
-			case vanishMethod:
-				for _, change := range churn.Vanish(call.Argument) {
+			case withdrawBestPathsMethod:
+				for _, change := range churn.WithdrawBestPaths(call.Argument) {
 					visit(change)
 				}
 			}

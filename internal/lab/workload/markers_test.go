@@ -24,7 +24,7 @@ func TestReservedMarkerIsSingleHomedAndLeftAlone(t *testing.T) {
 		}
 		markers[index] = true
 	}
-	changes := churn.Vanish(50)
+	changes := churn.WithdrawBestPaths(50)
 	for range 20_000 {
 		change, _ := churn.Next()
 		changes = append(changes, change)

@@ -63,6 +63,9 @@ func scanPrefixes(scanner *bufio.Scanner) (prefixes []route.Prefix, lineNumber i
 				titleErr = nil
 			} else if titleErr == nil {
 				titleErr, titleLineNumber = err, lineNumber
+				if !strings.ContainsAny(scanner.Text(), ".:") {
+					titleErr = fmt.Errorf("%w, and no header names a column %q", err, prefixColumnNames[0])
+				}
 			}
 		case titleErr != nil:
 			return nil, titleLineNumber, titleErr
@@ -91,9 +94,6 @@ func parseLine(line string, layout *columnLayout) (prefix route.Prefix, isBlank 
 		return prefix, err == nil, err
 	}
 	prefix, err = parsePrefixColumns(columns)
-	if err != nil && layout == nil && !strings.ContainsAny(columns[0], ".:") {
-		err = fmt.Errorf("%w, and no header names a column %q", err, prefixColumnNames[0])
-	}
 	return prefix, false, err
 }
 
@@ -126,7 +126,8 @@ func splitColumns(line string) (columns []string) {
 func parsePrefixColumns(columns []string) (route.Prefix, error) {
 	text := columns[0]
 	if _, err := netip.ParseAddr(text); err == nil && len(columns) > 1 {
-		text += "/" + columns[1]
+		// Data tools write a column of integers with gaps as floating-point numbers.
+		text += "/" + strings.TrimSuffix(columns[1], ".0")
 	}
 	prefix, err := netip.ParsePrefix(text)
 	switch {

@@ -42,7 +42,7 @@ func TestPrefixFileForms(t *testing.T) {
 		"unsorted with duplicates":   "2001:DB8::/32\n\n  192.0.2.0/24  \n10.0.0.0/8\n10.0.0.0/8",
 		"comments and columns":       "; origins\n10.0.0.0/8\t64500\n# second\n192.0.2.0/24 # test\n2001:db8::/32\t64501\n",
 		"header with a later column": "holder,origin_as,prefix\n\"Example, Inc. #2\",64500,10.0.0.0/8\n,,\nA; B,,192.0.2.0/24\n,1,2001:db8::/32\n",
-		"title and length column":    "Routes of March\n\nLength;Origin AS;Network\n8;1;10.0.0.0\n24;2;192.0.2.0\n32;3;2001:db8::\n",
+		"title and length column":    "Routes of March\n\nLength;Origin AS;Network\n8;1;10.0.0.0\n24.0;2;192.0.2.0\n32;3;2001:db8::\n",
 		"aligned columns":            "AS  Prefix\n1   10.0.0.0/8\n22  192.0.2.0/24\n333 2001:db8::/32\n",
 		"CSV":                        "Address,Length,AS\n10.0.0.0,8,64500\n,,\n\"192.0.2.0\",\"24\",1\n2001:db8::;32;1\n",
 	} {
