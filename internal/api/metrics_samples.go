@@ -120,6 +120,8 @@ func (h cardHandler) collectMetrics(_ context.Context, sink metricSink) {
 	sink.addFlag("card_ready", "Whether the card's ports may come up.", status.Ready)
 	sink.addFlag("card_processor_live", "Whether the card has contact with an active processor.", status.ProcessorLive)
 	sink.addCounter("card_stale_epoch_messages_total", "Messages rejected for a lower epoch.", status.StaleEpochCount)
+	sink.addGauge("card_socket_buffer_bytes", "The buffer size that the kernel grants a packet socket.", float64(status.SocketBufferBytes))
+	sink.addGauge("card_unreachable_cards", "Live cards that do not answer this card's packets.", float64(len(status.UnreachableCards)))
 	sink.addGauge("card_grace_deadlines", "Grace deadlines that are running on the card.", float64(len(status.Deadlines)))
 	sink.withFamily(route.IPv4).addGauge("fib_prefixes", prefixesHelp, float64(status.IPv4PrefixCount))
 	sink.withFamily(route.IPv6).addGauge("fib_prefixes", prefixesHelp, float64(status.IPv6PrefixCount))

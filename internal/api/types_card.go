@@ -29,6 +29,13 @@ type CardStatus struct {
 	// ReceivedPacketCount and SentPacketCount count packets on the card's ports.
 	ReceivedPacketCount uint64 `json:"received_packet_count"`
 	SentPacketCount     uint64 `json:"sent_packet_count"`
+	// SocketBufferBytes is the size that the kernel grants a packet socket, and
+	// RequestedSocketBufferBytes the size that the card asks for.
+	SocketBufferBytes          int `json:"socket_buffer_bytes"`
+	RequestedSocketBufferBytes int `json:"requested_socket_buffer_bytes"`
+	// UnreachableCards lists the live cards that do not answer this card's packets,
+	// so that traffic to them takes a detour.
+	UnreachableCards []int `json:"unreachable_cards"`
 	// DropCounts counts dropped packets by cause, such as "no_route".
 	DropCounts  map[string]uint64 `json:"drop_counts"`
 	Ports       []PortStatus      `json:"ports"`
@@ -42,12 +49,14 @@ type PortStatus struct {
 	Up                  bool   `json:"up"`
 	ReceivedPacketCount uint64 `json:"received_packet_count"`
 	SentPacketCount     uint64 `json:"sent_packet_count"`
+	// Reason says why the port is down, or why it is down for one family while Up is set.
+	Reason string `json:"reason"`
 }
 
 // BFDStateUp is the State of a BFD session that is up.
 const BFDStateUp = "Up"
 
-// BFDSession is the state of the BFD session of a port.
+// BFDSession is the state of one BFD session of a port.
 type BFDSession struct {
 	Port string     `json:"port"`
 	Card int        `json:"card"`

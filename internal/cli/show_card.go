@@ -99,11 +99,21 @@ func printCards(output *textOutput, cards []api.CardStatus, cardCount int) {
 		output.printRow(card.Slot, chooseText(card.Ready, "ready", card.Reason), card.Epoch, chooseText(card.ProcessorLive, "live", "lost"),
 			card.FIBSequence, card.IPv4PrefixCount, card.IPv6PrefixCount, formatNextExpiry(card.Deadlines), formatDropCounts(card.DropCounts))
 	}
+	for _, card := range cards {
+		if card.SocketBufferBytes < card.RequestedSocketBufferBytes {
+			output.printLine("Card %d: socket buffers are capped at %d bytes; raise net.core.rmem_max and net.core.wmem_max to %d",
+				card.Slot, card.SocketBufferBytes, card.RequestedSocketBufferBytes)
+		}
+		if len(card.UnreachableCards) > 0 {
+			output.printLine("Card %d: no answer to packets from cards %v", card.Slot, card.UnreachableCards)
+		}
+	}
 	output.printLine("")
-	output.printRow("Port", "Card", "State", "Packets in", "Packets out")
+	output.printRow("Port", "Card", "State", "Packets in", "Packets out", "Reason")
 	for _, card := range cards {
 		for _, port := range card.Ports {
-			output.printRow(port.Name, card.Slot, chooseText(port.Up, "up", "down"), port.ReceivedPacketCount, port.SentPacketCount)
+			output.printRow(port.Name, card.Slot, chooseText(port.Up, "up", "down"), port.ReceivedPacketCount, port.SentPacketCount,
+				cmp.Or(port.Reason, absentValue))
 		}
 	}
 }

@@ -4,6 +4,7 @@ package interop
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -41,11 +42,16 @@ func TestBFDFailureWithoutCBitDoesNotAbortRestart(t *testing.T) {
 	}
 }
 
+// waitForBFD returns the session in BFDFamily.
 func (c *chain) waitForBFD() api.BFDSession {
 	c.t.Helper()
-	return waitForResult(c.router, "BFD is Up at 3 x 50 ms", func(sessions []api.BFDSession) bool {
-		return len(sessions) == 1 && sessions[0].State == api.BFDStateUp && sessions[0].DetectionTimeMs == 150
-	}, "show", "bfd")[0]
+	isUp := func(session api.BFDSession) bool {
+		return c.HasBFD(session.Peer) && session.State == api.BFDStateUp && session.DetectionTimeMs == 150
+	}
+	sessions := waitForResult(c.router, "BFD is Up at 3 x 50 ms", func(sessions []api.BFDSession) bool {
+		return slices.ContainsFunc(sessions, isUp)
+	}, "show", "bfd")
+	return sessions[slices.IndexFunc(sessions, isUp)]
 }
 
 // checkLinkCut drops every packet while the link keeps its carrier, so only BFD

@@ -3,26 +3,61 @@
 package interop
 
 import (
+	"fmt"
 	"net/netip"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"nsfr/internal/api"
 	"nsfr/internal/wire/packet"
 	"nsfr/internal/wire/route"
 )
 
+// capture is a running packet capture.
+type capture struct {
+	*namespace
+	path string
+}
+
+// startCapture takes a filter in the syntax of pcap, or "".
+func (n *namespace) startCapture(device, filter string) capture {
+	path := n.getPath("capture.pcapng")
+	n.start("dumpcap.log", "dumpcap", "-q", "-i", device, "-f", filter, "-w", path)
+	waitUntil(n.t, "the capture has started", func() bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+	return capture{n, path}
+}
+
+// findFrames returns one line for each frame that matches a display filter.
+func (c capture) findFrames(filter string) (frames string) {
+	c.t.Helper()
+	waitUntil(c.t, "tshark reads the capture, whose last frame may be incomplete", func() bool {
+		var err error
+		frames, err = c.tryRun("tshark", "-n", "-r", c.path, "-o", "ip.check_checksum:TRUE", "-Y", filter)
+		return err == nil
+	})
+	return strings.TrimSpace(frames)
+}
+
+func (c capture) waitForFrame(filter string) {
+	c.t.Helper()
+	waitUntil(c.t, "the capture has a frame that matches "+filter, func() bool { return c.findFrames(filter) != "" })
+}
+
+// formatTimeFilter returns a display filter for the frames since start.
+func formatTimeFilter(start time.Time) string {
+	return fmt.Sprintf("frame.time_epoch >= %d.%09d", start.Unix(), start.Nanosecond())
+}
+
 func TestTsharkDecodesAllTraffic(t *testing.T) {
 	t.Parallel()
 	c := newChain(t, frr, chainSettings{BFDFamily: "ipv4"})
-	capturePath := c.router.getPath("capture.pcapng")
-	c.router.start("dumpcap.log", "dumpcap", "-q", "-i", c.DaemonLink.Name, "-w", capturePath)
-	waitUntil(t, "the capture has started", func() bool {
-		_, err := os.Stat(capturePath)
-		return err == nil
-	})
+	capture := c.router.startCapture(c.DaemonLink.Name, "")
 	c.configureDaemon(c.chainSettings)
 	c.startProcesses()
 	c.waitUntilConverged()
@@ -34,16 +69,7 @@ func TestTsharkDecodesAllTraffic(t *testing.T) {
 	c.clearDaemonSessions("soft", func(before, after api.Neighbor) bool { return after.Sent.UpdateCount > before.Sent.UpdateCount })
 	c.clearDaemonSessions("hard", func(_, after api.Neighbor) bool { return after.FlapCount == 1 })
 
-	findFrames := func(filter string) string {
-		fromRouter := "(ip.src == " + c.DaemonLink.Local[route.IPv4].String() + " || ipv6.src == " + c.DaemonLink.Local[route.IPv6].String() + ")"
-		var frames string
-		waitUntil(t, "tshark reads the capture, whose last frame may be incomplete", func() bool {
-			var err error
-			frames, err = c.router.tryRun("tshark", "-n", "-r", capturePath, "-o", "ip.check_checksum:TRUE", "-Y", fromRouter+" && ("+filter+")")
-			return err == nil
-		})
-		return strings.TrimSpace(frames)
-	}
+	fromRouter := "(ip.src == " + c.DaemonLink.Local[route.IPv4].String() + " || ipv6.src == " + c.DaemonLink.Local[route.IPv6].String() + ") && "
 	for _, filter := range []string{
 		"bgp.notify.minor_error_cease == 9",
 		"bgp.cap.gr.timers.restart_flag == 1 && bgp.cap.gr.flag.pfs == 1",
@@ -54,9 +80,9 @@ func TestTsharkDecodesAllTraffic(t *testing.T) {
 		"gre.proto == 0x0800 && udp.dstport == 9",
 		"gre.proto == 0x86dd && udp.dstport == 9",
 	} {
-		waitUntil(t, "the capture has a frame that matches "+filter, func() bool { return findFrames(filter) != "" })
+		capture.waitForFrame(fromRouter + filter)
 	}
-	if frames := findFrames(`_ws.malformed || _ws.expert.severity == "Error" || _ws.expert.group == "Malformed"`); frames != "" {
+	if frames := capture.findFrames(fromRouter + `(_ws.malformed || _ws.expert.severity == "Error" || _ws.expert.group == "Malformed")`); frames != "" {
 		t.Errorf("tshark reports malformed frames:\n%s", frames)
 	}
 }

@@ -56,6 +56,12 @@ type chainSettings struct {
 	NoGracefulRestart bool
 	// NonstopRouting is off by default, so that a switchover is a graceful restart.
 	NonstopRouting bool
+	// DaemonLacksGracefulRestart disables it on the daemon's sessions with nsfr.
+	DaemonLacksGracefulRestart bool
+	// HoldTime is what nsfr proposes to the daemon, unless it is 0.
+	HoldTime time.Duration
+	// LinkLocal makes the IPv6 session use link-local addresses.
+	LinkLocal bool
 	// Internal puts the whole chain in one AS, with nsfr and the daemon as route
 	// reflectors. The daemon is the client of nsfr, and the monitor of the daemon.
 	Internal bool
@@ -112,6 +118,9 @@ func newChain(t *testing.T, d daemon, settings chainSettings) *chain {
 	sourceNamespace, monitorNamespace := newNamespace(t, "source"), newNamespace(t, "monitor")
 	c.DaemonRestartSeconds = cmp.Or(c.DaemonRestartSeconds, 120)
 	c.DaemonLink = newLink(0, c.router.namespace, c.daemonNamespace, c.selectAS(daemonAS))
+	if c.LinkLocal {
+		c.DaemonLink.useLinkLocalAddresses(c.router.namespace, c.daemonNamespace)
+	}
 	c.SourceLink = newLink(1, c.router.namespace, sourceNamespace, c.selectAS(sourceAS))
 	c.MonitorLink = newLink(2, c.daemonNamespace, monitorNamespace, c.selectAS(monitorAS))
 	if c.sourcePrefixes == nil {
@@ -137,9 +146,14 @@ func (c *chain) startProcesses() {
 // waitUntilConverged returns the router's sessions with the daemon.
 func (c *chain) waitUntilConverged() []api.Neighbor {
 	c.t.Helper()
+	c.waitForAllRoutes()
+	return c.waitForDaemonSessions("both sides have sent End-of-RIB", isSynchronized)
+}
+
+func (c *chain) waitForAllRoutes() {
+	c.t.Helper()
 	c.monitor.waitForRoutes(c.source)
 	c.source.waitForRoutes(c.monitor)
-	return c.waitForDaemonSessions("both sides have sent End-of-RIB", isSynchronized)
 }
 
 func (c *chain) startDaemon(flags ...string) {
@@ -221,11 +235,17 @@ func (s *site) holdTransfer() {
 // releaseTransfer omits omittedCount routes of each family without withdrawing them.
 func (s *site) releaseTransfer(omittedCount int) {
 	for family, speaker := range s.speakers {
-		keptCount := len(s.prefixes[family]) - omittedCount
-		s.vanished[family] = slices.Concat(s.prefixes[family][keptCount:], s.vanished[family])
-		s.prefixes[family] = s.prefixes[family][:keptCount]
+		s.removePrefixes(family, omittedCount)
 		speaker.releaseTransfer(speaker.encodeFeed(s.prefixes[family]))
 	}
+}
+
+// removePrefixes moves the last count prefixes to vanished, and returns them.
+func (s *site) removePrefixes(family, count int) []route.Prefix {
+	keptCount := len(s.prefixes[family]) - count
+	s.vanished[family] = slices.Concat(s.prefixes[family][keptCount:], s.vanished[family])
+	s.prefixes[family] = s.prefixes[family][:keptCount]
+	return s.vanished[family][:count]
 }
 
 // waitForRoutes waits until s holds as many routes as origin announces.

@@ -34,6 +34,15 @@ func newLink(index int, local, remote *namespace, remoteAS uint32) link {
 	return l
 }
 
+// useLinkLocalAddresses leaves only the second end with a global IPv6 address.
+func (l *link) useLinkLocalAddresses(local, remote *namespace) {
+	local.run("ip", "-6", "address", "flush", "dev", l.Name)
+	remote.run("ip", "-6", "address", "flush", "dev", l.Name, "scope", "link")
+	local.addAddress(l.Name, "fe80::1/64")
+	remote.addAddress(l.Name, "fe80::2/64")
+	l.Local[route.IPv6], l.Remote[route.IPv6] = netip.MustParseAddr("fe80::1"), netip.MustParseAddr("fe80::2")
+}
+
 func renderTemplate(t *testing.T, fileName string, data any) string {
 	t.Helper()
 	parsed, err := template.ParseFiles("testdata/" + fileName)

@@ -74,10 +74,14 @@ func (s *speaker) holdTransfer() {
 
 // releaseTransfer makes the held and later connections send the UPDATEs in feed.
 func (s *speaker) releaseTransfer(feed []byte) {
+	s.setFeed(feed)
+	close(s.transferGate)
+}
+
+func (s *speaker) setFeed(feed []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.feed = bgp.AppendEndOfRIB(feed, s.family)
-	close(s.transferGate)
 }
 
 // encodeFeed gives every six prefixes their own AS path, as in a real table.

@@ -1,3 +1,4 @@
+{{$zone := ""}}{{if .LinkLocal}}{{$zone = print "%" .DaemonLink.Name}}{{end -}}
 as: 64500
 router_id: {{index .DaemonLink.Local 0}}
 bgp: {nonstop_routing: {{.NonstopRouting}}}
@@ -6,11 +7,11 @@ ports:
   - name: daemon
     card: 0
     ipv4: {address: {{index .DaemonLink.Local 0}}, peer: {{index .DaemonLink.Remote 0}}}
-    ipv6: {address: "{{index .DaemonLink.Local 1}}", peer: "{{index .DaemonLink.Remote 1}}"}
+    ipv6: {address: "{{index .DaemonLink.Local 1}}{{$zone}}", peer: "{{index .DaemonLink.Remote 1}}"}
 {{- if not .BFDFamily}}
     bfd: {disabled: true}
 {{- else if eq .BFDFamily "ipv6"}}
-    bfd: {transport: {local: "[{{index .DaemonLink.Local 1}}]:3784", remote: "[{{index .DaemonLink.Remote 1}}]:3784"}}
+    bfd: {transport: {local: "[{{index .DaemonLink.Local 1}}{{$zone}}]:3784", remote: "[{{index .DaemonLink.Remote 1}}]:3784"}}
 {{- end}}
   - name: source
     card: 1
@@ -27,6 +28,9 @@ peer_groups:
     export: accept
 {{- if .Password}}
     password: "{{.Password}}"
+{{- end}}
+{{- if .HoldTime}}
+    hold_time: {{.HoldTime}}
 {{- end}}
     ttl_security: {{.TTLSecurity}}
   source: {as: {{.SourceLink.RemoteAS}}, import: accept, export: accept}
