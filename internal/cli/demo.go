@@ -1,18 +1,14 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"runtime"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/api"
 	"nsfr/internal/lab/checker"
-	"nsfr/internal/lab/record"
 	"nsfr/internal/lab/runner"
 	"nsfr/internal/lab/scenario"
 	"nsfr/internal/platform/scheduling"
@@ -22,80 +18,80 @@ import (
 // wakeups interrupt an idle one, which delays probes (journal/real-time-placement.md).
 const demoMaximumCPUCount = 16
 
-var stepDescriptions = map[string]string{
-	api.EventEpochWon:            "the standby wins a new epoch",
-	api.EventFIBReadBack:         "the FIBs are read back from the cards",
-	api.EventSessionsEstablished: "all sessions are reconnected",
-	api.EventEndOfRIBReceived:    "all neighbors have resent their tables",
-	api.EventFIBConverged:        "every card holds the converged table",
-	api.EventEndOfRIBSent:        "End-of-RIB is sent to all neighbors",
+// demoRows lists the measurements that the demo compares.
+var demoRows = []struct {
+	label, measurement, format string
+	scale                      float64
+}{
+	{"Longest pause in traffic", checker.MaxProbeGap, "%.0f ms", 1},
+	{"Test packets lost", checker.LostProbeCount, "%.0f", 1},
+	{"Routes that neighbors lost", checker.WithdrawnRouteCount, "%.0f", 1},
+	{"Neighbors that had to reconnect", checker.ReconnectedSessionCount, "%.0f", 1},
+	{"Time until routing was restored", checker.RecoveryTime, "%.0f ms", 1000},
 }
 
-// demoComparison lists the label and name of each measurement that the demo compares.
-var demoComparison = [][2]string{
-	{"Longest probe gap (ms)", "max_probe_gap_ms"},
-	{"Lost probes", "lost_probe_count"},
-	{"Routes withdrawn by neighbors", "withdrawn_route_count"},
-}
+const demoExplanation = `Without protection, neighbors drop the router's routes until it has sent them again.
+With graceful restart, they keep the routes, reconnect and resend their whole tables.
+With nonstop routing, the standby processor continues each connection.`
 
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Kill a processor in a small fleet, with and without graceful restart",
+		Short: "Crash a processor with no protection, with graceful restart and with nonstop routing",
 		Args:  acceptArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			graceful, err := runDemo(command, "1. A processor crash with graceful restart", true)
-			if err != nil {
-				return err
+			outcomes := make([]scenario.Outcome, len(scenario.DemoModes))
+			for index := range outcomes {
+				var err error
+				if outcomes[index], err = runDemo(command, index); err != nil {
+					return err
+				}
 			}
-			plain, err := runDemo(command, "\n2. The same crash without it; violations are expected", false)
-			if err != nil {
-				return err
-			}
-			return printResult(command, [2]*checker.Result{graceful, plain}, printDemoComparison)
+			return printResult(command, outcomes, printDemoComparison)
 		},
 	}
 }
 
-func runDemo(command *cobra.Command, title string, gracefulRestart bool) (*checker.Result, error) {
-	fmt.Fprintf(command.OutOrStdout(), "%s\n\n", title)
-	demo, err := scenario.NewDemo(runtime.NumCPU(), gracefulRestart)
-	if err != nil {
-		return nil, err
+// runDemo prints the verdicts only if they are not the expected ones.
+func runDemo(command *cobra.Command, modeIndex int) (outcome scenario.Outcome, err error) {
+	mode := scenario.DemoModes[modeIndex]
+	demo, demoErr := scenario.NewDemo(runtime.NumCPU(), mode)
+	cpus, affinityErr := scheduling.GetAffinity()
+	if err := errors.Join(demoErr, affinityErr); err != nil {
+		return outcome, err
 	}
-	cpus, err := scheduling.GetAffinity()
-	if err != nil {
-		return nil, err
+	if modeIndex == 0 {
+		command.PrintErrf("%d routers exchange %d routes. One router's processor crashes while routes change.\n",
+			len(demo.Topology.Routers), demo.Topology.Workload.IPv4Prefixes)
 	}
+	command.PrintErrf("Run %d of %d: %s\n", modeIndex+1, len(scenario.DemoModes), mode.Name)
 	cpus = cpus[:min(len(cpus), demoMaximumCPUCount)]
-	outcome, err := demo.Run(command.Context(), runner.Options{Progress: command.ErrOrStderr(), RouterCPUs: cpus, EmulatorCPUs: cpus})
-	if outcome.Result != nil {
-		if err == nil {
-			outcome.Result.Diagnosis = nil // The violations are the expected ones.
-		}
-		err = errors.Join(err, printResult(command, outcome.Result.Takeovers, printTimelines), printVerdicts(command, outcome.Result, outcome.Directory))
+	outcome, err = demo.Run(command.Context(), runner.Options{RouterCPUs: cpus, EmulatorCPUs: cpus})
+	if err != nil && outcome.Result != nil {
+		err = errors.Join(err, printVerdicts(command, outcome.Result, outcome.Directory))
 	}
-	return outcome.Result, err
+	return outcome, err
 }
 
-func printTimelines(output *textOutput, takeovers []checker.Takeover) {
-	for _, takeover := range takeovers {
-		output.printLine("\nTakeover on %s:", takeover.Router)
-		steps := append([]record.RecoveryStep{{Name: takeover.Description, Time: takeover.Start}}, takeover.Steps...)
-		slices.SortStableFunc(steps, func(a, b record.RecoveryStep) int { return cmp.Compare(a.Time, b.Time) })
-		for _, step := range steps {
-			description := cmp.Or(stepDescriptions[step.Name], strings.ReplaceAll(step.Name, "_", " "))
-			output.printLine("%9.1f ms  %s", step.Time.Sub(takeover.Start).Seconds()*1000, description)
+func printDemoComparison(output *textOutput, outcomes []scenario.Outcome) {
+	printRow := func(label string, formatCell func(modeIndex int) string) {
+		cells := []any{label}
+		for index := range outcomes {
+			cells = append(cells, formatCell(index))
 		}
-		output.printLine("")
+		output.printRow(cells...)
 	}
-}
-
-func printDemoComparison(output *textOutput, results [2]*checker.Result) {
 	output.printLine("")
-	output.printRow("Graceful restart", "on", "off")
-	for _, row := range demoComparison {
-		label, name := row[0], row[1]
-		output.printRow(label, fmt.Sprintf("%.0f", results[0].Measurements[name]), fmt.Sprintf("%.0f", results[1].Measurements[name]))
+	printRow("", func(index int) string { return scenario.DemoModes[index].Name })
+	for _, row := range demoRows {
+		printRow(row.label, func(index int) string {
+			value, exists := outcomes[index].Result.Measurements[row.measurement]
+			return chooseText(exists, fmt.Sprintf(row.format, value*row.scale), absentValue)
+		})
+	}
+	printRow("Every promise held", func(index int) string { return chooseText(outcomes[index].Result.HasViolation(), "no", "yes") })
+	output.printLine("\n%s\n\nThe reports have the timelines and every violation:", demoExplanation)
+	for _, outcome := range outcomes {
+		output.printLine("  %s", filepath.Join(runner.RunsDirectory, filepath.Base(outcome.Directory), runner.ReportName))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -143,7 +144,11 @@ expect: {held: [P2, P3], measurements: {epoch_change_count: {min: 3, max: 3}}}
 	expectOutput(t, "2 of 2 machines", "lab", "check", directory, "--scenario", scenario)
 }
 
-func TestDemoComparesBothRuns(t *testing.T) {
+func TestDemoComparesThreeModesOnOneScreen(t *testing.T) {
 	t.Chdir(t.TempDir())
-	expectOutput(t, "Routes withdrawn by neighbors  0 ", "demo")
+	output, err := exec.Command("nsfr", "demo").CombinedOutput()
+	expected := regexp.MustCompile(`(?s)Routes that neighbors lost +[1-9]\d* +0 +0\n.*Every promise held +no +yes +yes\n`)
+	if err != nil || !expected.Match(output) || bytes.Count(output, []byte("\n")) > 24 {
+		t.Errorf("nsfr demo: %v, expected at most 24 lines that match %s:\n%s", err, expected, output)
+	}
 }

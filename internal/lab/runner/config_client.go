@@ -106,7 +106,7 @@ func (r *Router) readConfig(ctx context.Context, client int) (revision uint64, e
 	if err != nil {
 		return 0, err
 	}
-	parsed, err := config.Parse("committed config", []byte(committed.Text))
+	parsed, err := config.ParseCommitted("committed config", []byte(committed.Text))
 	if err != nil {
 		return 0, err
 	}

@@ -255,7 +255,7 @@ func (i *injection) heal() (err error) {
 		for _, repair := range slices.Backward(i.repairs) {
 			err = errors.Join(err, repair())
 		}
-		i.repairs = nil
+		i.effectEnds, i.repairs = nil, nil
 		i.router.mutex.Lock()
 		defer i.router.mutex.Unlock()
 		if index := slices.Index(i.router.injections, i); index >= 0 {

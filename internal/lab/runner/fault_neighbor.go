@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"nsfr/internal/api"
@@ -21,6 +22,8 @@ func init() {
 			Summary: "restart the emulated neighbor gracefully; it is unreachable for the duration"},
 		FaultKind{Name: "reset-neighbor", Target: NeighborTarget, inject: resetNeighbors,
 			Summary: "make the emulated neighbor send a Cease", Values: []string{"graceful", "hard"}},
+		FaultKind{Name: "refresh", Target: NeighborTarget, inject: requestRefreshes,
+			Summary: "make the emulated neighbor send a ROUTE-REFRESH"},
 		FaultKind{Name: "clear", Target: PortTarget, inject: clearSessions,
 			Summary: "make the router reset the session, as \"nsfr clear bgp\" does", Values: []string{"soft", "graceful", "hard"}},
 		FaultKind{Name: "burst", ValueName: "RATE", Target: RouterTarget, inject: startBurst, validate: validateCount,
@@ -66,6 +69,16 @@ func resetNeighbors(_ context.Context, i *injection) error {
 		i.recordSessionFault(neighbor.Port, fmt.Sprintf("%s reset by neighbor %s", i.Value, neighbor.Port))
 		speaker.Reset(i.Value == "hard")
 	})
+}
+
+func requestRefreshes(_ context.Context, i *injection) (err error) {
+	selectionErr := i.forEachSpeaker(func(neighbor *topology.Neighbor, speaker *emulator.Speaker) {
+		i.recordInstantEffect(record.Fault{Kind: record.Redundant, Description: "route refresh by neighbor " + neighbor.Port})
+		if !speaker.RequestRefresh() {
+			err = fmt.Errorf("neighbor %s has no session", neighbor.Name)
+		}
+	})
+	return errors.Join(selectionErr, err)
 }
 
 func clearSessions(ctx context.Context, i *injection) error {

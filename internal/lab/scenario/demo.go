@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"strings"
 	"time"
 
 	"nsfr/internal/lab/runner"
@@ -22,9 +23,23 @@ const (
 	DemoRouter = "edge-0"
 )
 
+// DemoMode is one way for the demo's routers to survive the crash.
+type DemoMode struct {
+	// Name is for people, and in lower case names the run.
+	Name                            string
+	GracefulRestart, NonstopRouting bool
+}
+
+// DemoModes lists the modes that "nsfr demo" compares.
+var DemoModes = []DemoMode{
+	{Name: "No protection"},
+	{Name: "Graceful restart", GracefulRestart: true},
+	{Name: "Nonstop routing", GracefulRestart: true, NonstopRouting: true},
+}
+
 // NewDemo returns the scenario of "nsfr demo" for a machine with cpuCount CPUs:
 // a commit, then a kill of the active processor in the middle of a burst.
-func NewDemo(cpuCount int, gracefulRestart bool) (*Scenario, error) {
+func NewDemo(cpuCount int, mode DemoMode) (*Scenario, error) {
 	file, err := topology.Carrier{
 		RouterCount:   min(max(cpuCount, demoMinimumRouterCount), demoMaximumRouterCount),
 		NeighborCount: demoNeighborCount,
@@ -33,15 +48,16 @@ func NewDemo(cpuCount int, gracefulRestart bool) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	file.GracefulRestart = &gracefulRestart
+	file.GracefulRestart, file.NonstopRouting = &mode.GracefulRestart, &mode.NonstopRouting
 	demo := &Scenario{
-		Name:     "demo",
+		Name:     "demo-" + strings.ReplaceAll(strings.ToLower(mode.Name), " ", "-"),
 		Topology: file,
 		Probes:   DefaultProbes,
 		Steps: []Step{
 			{Churn: new(min(cpuCount*demoChurnPerCPU, demoMaximumChurn)), Fault: runner.Fault{Target: DemoRouter}},
 			{Sleep: 2 * time.Second},
 			{Fault: runner.Fault{Kind: "commit", Target: DemoRouter}},
+			{Wait: waitProtected, Fault: runner.Fault{Target: DemoRouter}},
 			{Fault: runner.Fault{Kind: "kill", Target: DemoRouter + "/" + runner.SelectActive}},
 			{Fault: runner.Fault{Kind: "withdraw", Target: DemoRouter, Value: "100"}},
 			{Wait: waitRecovered},
@@ -50,8 +66,8 @@ func NewDemo(cpuCount int, gracefulRestart bool) (*Scenario, error) {
 	}
 	demo.Probes.Through = DemoRouter
 	demo.Probes.FlowCount = min(max(cpuCount*demoFlowsPerCPU, DefaultProbes.FlowCount), demoMaximumFlowCount)
-	if !gracefulRestart {
-		demo.Name, demo.Expect.Violated = "demo-without-graceful-restart", []string{"P2"}
+	if !mode.GracefulRestart {
+		demo.Expect.Violated = []string{"P2"}
 	}
 	return demo, demo.Complete(".")
 }

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -75,8 +76,34 @@ func TestExamplesLoad(t *testing.T) {
 	}
 }
 
-func TestRandomFaultsAreValidAndRepeatWithTheSeed(t *testing.T) {
-	loaded, err := loadStep(t, "{random: {count: 1}}")
+func TestScenarioFilesLoad(t *testing.T) {
+	topLevel, _ := filepath.Glob("../../../scenarios/*.yaml")
+	long, _ := filepath.Glob("../../../scenarios/long/*.yaml")
+	if len(topLevel) == 0 || len(long) == 0 {
+		t.Fatal("found no scenario files")
+	}
+	for _, path := range append(topLevel, long...) {
+		if _, err := Load(path); err != nil && !strings.Contains(err.Error(), runner.ErrNoFailpoints.Error()) {
+			t.Error(err)
+		}
+	}
+}
+
+func TestOverridesLeaveARequiredRecoveryMode(t *testing.T) {
+	for path, expected := range map[string]bool{"examples/kill.yaml": true, "scenarios/trap-restarter.yaml": false} {
+		loaded, err := Overrides{NonstopRouting: new(true), Seed: new(uint64(99))}.Load("../../../" + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := loaded.Topology.HasNonstopRouting(); actual != expected || loaded.Seed != 99 {
+			t.Errorf("%s has nonstop routing %t and seed %d, expected %t and 99", path, actual, loaded.Seed, expected)
+		}
+	}
+}
+
+func loadRandomStep(t *testing.T, options string) (*Random, *topology.Topology) {
+	t.Helper()
+	loaded, err := loadStep(t, "{random: "+options+"}")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +111,25 @@ func TestRandomFaultsAreValidAndRepeatWithTheSeed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	first, second, spec := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(1, 0)), loaded.Steps[0].Random
+	return loaded.Steps[0].Random, network
+}
+
+// The schedule of a seed must not change when a kind of fault is added.
+func TestDefaultRandomFaultsKeepTheirSchedule(t *testing.T) {
+	spec, network := loadRandomStep(t, "{count: 1}")
+	random, digest := rand.New(rand.NewPCG(1, 0)), crc32.NewIEEE()
+	for range 100 {
+		fault := spec.drawFault(random, network.Routers[0])
+		fmt.Fprintln(digest, fault.Kind, fault.Target, fault.Peer, fault.Value, fault.Duration)
+	}
+	if expected := uint32(0xa2eabcb8); digest.Sum32() != expected {
+		t.Errorf("digest of the schedule is %#x, expected %#x", digest.Sum32(), expected)
+	}
+}
+
+func TestRandomFaultsAreValidAndRepeatWithTheSeed(t *testing.T) {
+	spec, network := loadRandomStep(t, "{count: 1, faults: ['[^h]*', half-*]}") // A hung disk needs failpoints.
+	first, second := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(1, 0))
 	for index := range 1000 {
 		router := network.Routers[index%2]
 		fault, repeated := spec.drawFault(first, router), spec.drawFault(second, router)
@@ -141,6 +186,8 @@ func TestExpectation(t *testing.T) {
 		"<nil>":                              {Held: []string{"p1"}, Violated: broken},
 		"P2 is violated":                     {},
 		"P5 is not exercised, expected held": {Held: []string{"P5"}, Violated: broken},
+		"P2 is violated, expected held":      {Held: broken, Tolerated: []string{"P1"}},
+		"gap is 7, expected at least 8":      {Tolerated: []string{"p2"}, Measurements: map[string]Range{"gap": {Minimum: new(8.0)}}},
 		"P1 is held, expected violated":      {Violated: []string{"P1"}},
 		"gap is 7, expected at most 5":       {Violated: broken, Measurements: map[string]Range{"gap": {Maximum: new(5.0)}}},
 	} {

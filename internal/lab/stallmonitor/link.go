@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"nsfr/internal/lab/record"
@@ -12,13 +13,13 @@ import (
 )
 
 const (
-	// receiverCount is the number of following machines to which each one sends beacons.
-	receiverCount    = 2
 	beaconSize       = 16
 	receiveBatchSize = 64
+	// bufferBytesPerSender holds the beacons of 2 s, with the kernel's overhead.
+	bufferBytesPerSender = 64 << 10
 )
 
-// beacon is the datagram that a machine sends every wakeupInterval.
+// beacon is the datagram that a machine sends to each other one every wakeupInterval.
 type beacon struct {
 	sequence uint64
 	// sentAt is on the sender's clock, and receivedAt is the receiving kernel's timestamp.
@@ -39,39 +40,55 @@ type linkWatcher struct {
 	Settings
 	conn   *udpbatch.Conn
 	reader *udpbatch.Reader
-	// latest holds the last beacon of each machine.
+	// latest holds the last beacon of each machine. It belongs to run.
 	latest map[int]beacon
+
+	mutex  sync.Mutex
+	delays []record.MachineDelay
 }
 
 func openLinkWatcher(settings Settings) (*linkWatcher, error) {
-	conn, err := udpbatch.Listen(settings.Endpoints[settings.Machine], udpbatch.Options{Metadata: true, Polled: true})
-	return &linkWatcher{settings, conn, udpbatch.NewReader(udpbatch.AllocateBuffers(receiveBatchSize, beaconSize)), map[int]beacon{}}, err
+	options := udpbatch.Options{BufferSize: len(settings.Endpoints) * bufferBytesPerSender, Metadata: true, Polled: true}
+	conn, err := udpbatch.Listen(settings.Endpoints[settings.Machine], options)
+	reader := udpbatch.NewReader(udpbatch.AllocateBuffers(receiveBatchSize, beaconSize))
+	return &linkWatcher{Settings: settings, conn: conn, reader: reader, latest: map[int]beacon{}}, err
 }
 
-// run sends beacons until ctx ends, and closes the socket.
+// run sends and receives beacons until ctx ends, and closes the socket.
 func (w *linkWatcher) run(ctx context.Context) error {
-	writer := udpbatch.NewWriter(receiverCount)
+	writer := udpbatch.NewWriter(len(w.Endpoints))
 	for sequence := uint64(0); wait.Sleep(ctx, wakeupInterval) == nil; sequence++ {
 		payload := binary.BigEndian.AppendUint64(make([]byte, 0, beaconSize), sequence)
 		payload = binary.BigEndian.AppendUint64(payload, uint64(record.Now()))
-		for distance := range min(receiverCount, len(w.Endpoints)-1) {
+		for distance := range len(w.Endpoints) - 1 {
 			writer.Add(w.conn, payload, w.Endpoints[(w.Machine+1+distance)%len(w.Endpoints)])
 		}
 		writer.Flush()
+		w.receiveBeacons()
 	}
 	return w.conn.Close()
 }
 
 func (w *linkWatcher) takeDelays() (delays []record.MachineDelay) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	delays, w.delays = w.delays, nil
+	return delays
+}
+
+// receiveBeacons runs at every wakeup, because a full socket buffer would look like a stall.
+func (w *linkWatcher) receiveBeacons() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	for {
 		messages, _ := w.reader.TryRead(w.conn) // A closed socket has no messages.
 		for _, message := range messages {
 			if delay, isStall := w.addBeacon(message); isStall {
-				delays = append(delays, delay)
+				w.delays = append(w.delays, delay)
 			}
 		}
 		if len(messages) < receiveBatchSize {
-			return delays
+			return
 		}
 	}
 }

@@ -2,6 +2,7 @@ package stallmonitor
 
 import (
 	"errors"
+	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/lab/record"
 	"nsfr/internal/lab/record/recordtest"
@@ -64,6 +66,39 @@ func TestLinkStallExcludesPausesOfTheSender(t *testing.T) {
 			t.Errorf("stall before %+v is %s, expected %s", next, actual, expected)
 		}
 	}
+}
+
+func TestEveryMachineMeasuresTheLinkFromEveryOther(t *testing.T) {
+	const machineCount, silence = 5, 10 * wakeupInterval
+	address, endpoints := testutil.DrawAddress(), make([]netip.AddrPort, machineCount)
+	for machine := range endpoints {
+		endpoints[machine] = netip.AddrPortFrom(address, 16000+uint16(machine))
+	}
+	var watchers []*linkWatcher
+	for machine := range endpoints {
+		watcher, err := openLinkWatcher(Settings{Machine: machine, Endpoints: endpoints})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for sender := range endpoints { // Each link has lost its beacons since this one.
+			watcher.latest[sender] = beacon{sequence: 100, receivedAt: record.Now().Add(-silence)}
+		}
+		watchers = append(watchers, watcher)
+	}
+	var group errgroup.Group
+	t.Cleanup(func() { _ = group.Wait() })
+	for _, watcher := range watchers {
+		group.Go(func() error { return watcher.run(t.Context()) })
+	}
+	stalledLinks := map[[2]int]bool{}
+	testutil.WaitUntil(t, "every link has a stall", func() bool {
+		for machine, watcher := range watchers {
+			for _, delay := range watcher.takeDelays() {
+				stalledLinks[[2]int{delay.Sender, machine}] = true
+			}
+		}
+		return len(stalledLinks) == machineCount*(machineCount-1)
+	})
 }
 
 func TestLargestStealIgnoresOtherCPUs(t *testing.T) {

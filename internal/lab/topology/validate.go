@@ -1,11 +1,13 @@
 package topology
 
 import (
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/config"
 	"nsfr/internal/lab/workload"
 	"nsfr/internal/platform/yamlfile"
 )
@@ -155,10 +157,16 @@ func (f *File) validateLink(path yamlfile.Path, link LinkSpec, indexes map[strin
 	case link.Reflector != "" && first.getAS(firstIndex) != second.getAS(secondIndex):
 		return yamlfile.Errorf(extendPath(path, "reflector"), "route reflection needs one AS, and the ends have %d and %d",
 			first.getAS(firstIndex), second.getAS(secondIndex))
+	case link.Proxied && slices.ContainsFunc(slices.Collect(maps.Values(link.Peering)), needsDirectConnection):
+		return yamlfile.Errorf(path, "the lab cannot cut a link with password or ttl_security, because its proxy ends the TCP connection")
 	case link.Proxied && first.Machine != second.Machine:
 		return yamlfile.Errorf(path, "the lab cannot cut a link between machines %d and %d", first.Machine, second.Machine)
 	}
 	return nil
+}
+
+func needsDirectConnection(peering config.Peering) bool {
+	return peering.Password != "" || peering.TTLSecurity != nil && *peering.TTLSecurity
 }
 
 func newNameError(path yamlfile.Path, name string) error {
