@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -59,6 +61,14 @@ func (c *connection) write(data []byte, end int) error {
 	}
 	c.unsent = append(c.unsent[:0], data[end:]...)
 	return nil
+}
+
+// getUnacknowledgedBytes returns 0 for a closed socket.
+func (c *connection) getUnacknowledgedBytes() (size int) {
+	if raw, err := c.socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { size, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	}
+	return size
 }
 
 func (c *connection) hasNotificationBit() bool {

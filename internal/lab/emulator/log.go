@@ -149,6 +149,8 @@ type Status struct {
 	StaleCount int `json:"stale_count"`
 	// BacklogCount is the number of changes not yet written to the socket.
 	BacklogCount int `json:"backlog_count"`
+	// UnacknowledgedBytes are written to the socket, and the router's kernel has not acknowledged them.
+	UnacknowledgedBytes int `json:"unacknowledged_bytes"`
 
 	SentBytes int64 `json:"sent_bytes"`
 	// SentTableBytes is the part of SentBytes that belongs to table transfers and route refreshes.

@@ -108,3 +108,13 @@ func TestSplitUpdatesDeliverTheTable(t *testing.T) {
 	NewChurner([]*Speaker{router}, 1).WithdrawBestPaths(100)
 	waitForTable(t, router, neighbor)
 }
+
+func TestUnreadChangesAreUnacknowledged(t *testing.T) {
+	router, neighbor := startPair(t, 0, Behavior{}, Behavior{})
+	waitForSession(t, neighbor, 1)
+	neighbor.SetBehavior(Behavior{StopReading: true})
+	router.Apply(make([]workload.Change, 100_000))
+	waitForStatus(t, router, "a full socket", func(status Status) bool { return status.UnacknowledgedBytes > 64<<10 })
+	neighbor.SetBehavior(Behavior{})
+	waitForStatus(t, router, "an empty socket", func(status Status) bool { return status.UnacknowledgedBytes+status.BacklogCount == 0 })
+}
