@@ -3,7 +3,7 @@
 //
 //	redundancy.Node --view------+                  +--> dataplane.Plane  (fast path)
 //	cardlink.Server --settings--+--> control loop -+--> bfd.Engine       (fast path)
-//	bfd.Engine      --state-----+                  +--> relay.Relay      (two goroutines per connection)
+//	bfd.Engine      --state-----+                  +--> relay.Relay      (BGP connections)
 //	                                               +--> port states, to the processor
 //
 // The sources on the left only store their latest value and wake the control
@@ -121,7 +121,7 @@ func openCard(options Options) (*card, error) {
 	}
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
-		SetInputDelay: c.relay.SetInputDelay,
+		Relay: c.relay,
 	})
 	endpoint.Handle(fabric.ServiceCardControl, c.server.Serve)
 	endpoint.Handle(fabric.ServiceRelay, c.relay.Serve)

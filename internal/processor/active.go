@@ -14,6 +14,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
@@ -27,9 +28,13 @@ type active struct {
 	logger     *slog.Logger
 	endpoint   *fabric.Endpoint
 	programmer *cardlink.Programmer
-	rib        *rib.RIB
-	takeover   *takeover
-	bandwidth  bandwidth.Limiter
+	// rib is that of tables, which mutex guards.
+	rib         *rib.RIB
+	tables      *tables
+	replication *replication.Sender
+	node        *redundancy.Node
+	takeover    *takeover
+	bandwidth   bandwidth.Limiter
 
 	// mutex serializes the changes of topology and of the RIB's ports. Readers of
 	// topology do not need it.
@@ -38,14 +43,6 @@ type active struct {
 	// linkMutex keeps the link states that the sessions get in order.
 	linkMutex    sync.Mutex
 	portsChanged wait.Signal
-}
-
-// topology is one applied config with its IDs and sessions. It is immutable.
-type topology struct {
-	config         compiledConfig
-	ports          map[string]cardlink.Port
-	neighbors      map[netip.Addr]*neighbor
-	pacedNeighbors map[netip.Addr]bool
 }
 
 // runActive is the life of one epoch.
@@ -57,18 +54,14 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 
 	logger := p.logger.With("epoch", term.Epoch.String())
 	a := &active{
-		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, bandwidth: bandwidth.NewLimiter(),
+		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, node: p.node, bandwidth: bandwidth.NewLimiter(),
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wait.NewSignal(),
 	}
 	a.takeover = newTakeover(a)
-	a.rib = rib.New(rib.Options{FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Recovering: true})
-	defer a.rib.Close()
-	inherited := readCheckpoint(p.node, logger)
-	a.rib.Prefault(inherited[routerKey].TableBytes)
 	tasks.Go(func() { p.forwardReachability(a) })
 
 	defer p.stopActive(a)
-	if err := p.startActive(a, inherited); err != nil {
+	if err := p.startActive(a); err != nil {
 		cancel()
 		if ctx.Err() == nil {
 			return fmt.Errorf("take over in epoch %s: %w", term.Epoch, err)
@@ -77,17 +70,19 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.watchCards)
 		tasks.Go(a.watchPorts)
 		tasks.Go(a.takeover.run)
+		tasks.Go(a.replication.RunRetention)
 		tasks.Go(func() { p.lowerPriorityAfterRecovery(a) })
-		tasks.Go(func() { a.publishCheckpoints(p.node) })
+		tasks.Go(a.publishCheckpoints)
 	}
 	<-ctx.Done()
 	return nil
 }
 
-// startActive reads the FIB back and starts the sessions, which import while
-// the RIB loads the entries.
-func (p *processor) startActive(a *active, inherited checkpoint) error {
-	snapshot, err := a.programmer.ReadBack()
+// startActive takes the tables over and starts the sessions. Without loaded
+// tables, those import while the RIB loads the FIB.
+func (p *processor) startActive(a *active) error {
+	inherited, err := p.inherit(a, *p.compiled.Load())
+	a.replication = replication.NewSender(a.ctx, a.rib, a.programmer, a.logger)
 	if err != nil {
 		return err
 	}
@@ -98,25 +93,36 @@ func (p *processor) startActive(a *active, inherited checkpoint) error {
 	if p.configError != nil {
 		return p.configError
 	}
-	a.rib.SetSettings(getRIBSettings(p.config))
-	for _, family := range route.Families {
-		a.rib.HoldWithdrawals(family, true)
+	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory)
+	a.mutex.Lock()
+	reconfigureNeighbors(current, a.applyLayout(current, inherited.snapshot.Directory))
+	if inherited.isLoaded {
+		a.promoteTables(current, inherited)
+	} else {
+		for _, family := range route.Families {
+			a.rib.HoldWithdrawals(family, true)
+		}
 	}
-	a.replaceTopology(p.config, inheritance{directory: snapshot.Directory, checkpoint: inherited})
-	a.takeover.begin(snapshot)
+	a.startSessions(current, inherited)
+	a.mutex.Unlock()
+	a.takeover.begin(inherited)
 	p.active.Store(a)
-	return a.loadSnapshot(snapshot)
+	if inherited.isLoaded {
+		return nil
+	}
+	return a.loadSnapshot(inherited.snapshot)
 }
 
 // stopActive closes the sessions without a NOTIFICATION, so that the neighbors
-// keep the routes for the next epoch.
+// keep the routes for the next epoch. It then frees the tables.
 func (p *processor) stopActive(a *active) {
 	p.configMutex.Lock()
 	defer p.configMutex.Unlock()
-	if !p.active.CompareAndSwap(a, nil) {
-		return
+	if p.active.CompareAndSwap(a, nil) {
+		a.endSessions((*session.Peer).Stop)
 	}
-	a.endSessions((*session.Peer).Stop)
+	a.replication.Close()
+	a.rib.Close()
 }
 
 func (a *active) endSessions(end func(*session.Peer)) {

@@ -32,8 +32,11 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 	for _, local := range current.config.Routes {
 		summary.Tables[route.FamilyOf(local.Prefix.Addr())].PathCount++
 	}
+	reasons := active.replication.GetProtection().Reasons
 	for _, configured := range current.config.Neighbors {
 		neighbor := current.neighbors[configured.Address].describe(configured)
+		reason, isEstablished := reasons[configured.Address]
+		neighbor.Protected, neighbor.PortDisabled = isEstablished && reason == "", current.ports[configured.Port].Disabled
 		summary.Neighbors = append(summary.Neighbors, neighbor)
 		for _, family := range neighbor.Families {
 			summary.Tables[family.Family].PathCount += family.ReceivedCount
@@ -45,26 +48,27 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
 	status, counters := n.peer.GetStatus(), n.routes.GetCounters()
 	neighbor := api.Neighbor{
-		Address:              n.address,
-		AS:                   configured.AS,
-		Description:          configured.Description,
-		Port:                 configured.Port,
-		RouterID:             status.Negotiated.Open.RouterID,
-		State:                string(status.State),
-		Since:                status.Since,
-		ImportPolicy:         configured.Import,
-		ExportPolicy:         configured.Export,
-		MaximumPrefixes:      configured.MaximumPrefixes,
-		HoldTimeSeconds:      int(status.Negotiated.HoldTime.Seconds()),
-		Capabilities:         status.Negotiated.ListCapabilities(),
-		FlapCount:            status.FlapCount,
-		RestartCount:         status.RestartCount,
-		LastError:            status.LastError,
-		RestartRefusal:       status.RestartRefusal,
-		MalformedUpdateCount: counters.MalformedUpdates,
-		LastMalformedCause:   counters.LastMalformedCause,
-		Received:             api.MessageCounts(status.Received),
-		Sent:                 api.MessageCounts(status.Sent),
+		Address:               n.address,
+		AS:                    configured.AS,
+		Description:           configured.Description,
+		Port:                  configured.Port,
+		RouterID:              status.Negotiated.Open.RouterID,
+		State:                 string(status.State),
+		Since:                 status.Since,
+		ImportPolicy:          configured.Import,
+		ExportPolicy:          configured.Export,
+		MaximumPrefixes:       configured.MaximumPrefixes,
+		MaximumAttributeBytes: configured.MaximumAttributeBytes,
+		HoldTimeSeconds:       int(status.Negotiated.HoldTime.Seconds()),
+		Capabilities:          status.Negotiated.ListCapabilities(),
+		FlapCount:             status.FlapCount,
+		RestartCount:          status.RestartCount,
+		LastError:             status.LastError,
+		RestartRefusal:        status.RestartRefusal,
+		MalformedUpdateCount:  counters.MalformedUpdates,
+		LastMalformedCause:    counters.LastMalformedCause,
+		Received:              api.MessageCounts(status.Received),
+		Sent:                  api.MessageCounts(status.Sent),
 	}
 	for _, family := range configured.Families {
 		state, routes := status.Families[family], counters.Families[family]

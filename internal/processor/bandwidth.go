@@ -5,32 +5,26 @@ import (
 	"io"
 
 	"nsfr/internal/chassis/bandwidth"
-	"nsfr/internal/processor/session"
 )
 
-// pacedStream charges the UPDATEs of a session to bandwidth whenever isPaced
+// pacedWriter charges the UPDATEs of a session to bandwidth whenever isPaced
 // returns true. Keepalives do not pass through it. Each card paces its own ports,
 // but only the processor sees their sum.
-type pacedStream struct {
-	session.Stream
+type pacedWriter struct {
+	ctx       context.Context
+	writer    io.Writer
 	bandwidth bandwidth.Limiter
 	isPaced   func() bool
 }
 
-func (s pacedStream) Export(ctx context.Context, writer io.Writer) error {
-	return s.Stream.Export(ctx, writerFunc(func(data []byte) (int, error) {
-		if s.isPaced() {
-			if err := s.bandwidth.WaitForBytes(ctx, len(data)); err != nil {
-				return 0, err
-			}
+func (w pacedWriter) Write(data []byte) (int, error) {
+	if w.isPaced() {
+		if err := w.bandwidth.WaitForBytes(w.ctx, len(data)); err != nil {
+			return 0, err
 		}
-		return writer.Write(data)
-	}))
+	}
+	return w.writer.Write(data)
 }
-
-type writerFunc func(data []byte) (int, error)
-
-func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 // hasPacedPort reports whether the neighbor's port has a BGP bandwidth.
 func (n *neighbor) hasPacedPort() bool {

@@ -1,7 +1,6 @@
 package processor
 
 import (
-	"context"
 	"io"
 	"sync"
 	"testing"
@@ -9,13 +8,10 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/bandwidth"
-	"nsfr/internal/processor/session"
 )
 
-// tableStream exports 80 Mbit, in writes that exceed the burst of the limiter.
-type tableStream struct{ session.Stream }
-
-func (tableStream) Export(_ context.Context, writer io.Writer) (err error) {
+// exportTable writes 80 Mbit, in writes that exceed the burst of the limiter.
+func exportTable(writer io.Writer) (err error) {
 	for count := 0; count < 50 && err == nil; count++ {
 		_, err = writer.Write(make([]byte, 200_000))
 	}
@@ -34,13 +30,13 @@ func TestPacedSessionsShareTheTotalBandwidth(t *testing.T) {
 		{"no total", 0, true, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			stream := pacedStream{tableStream{}, bandwidth.NewLimiter(), func() bool { return test.isPaced }}
-			stream.bandwidth.SetMbps(test.mbps)
+			writer := pacedWriter{t.Context(), io.Discard, bandwidth.NewLimiter(), func() bool { return test.isPaced }}
+			writer.bandwidth.SetMbps(test.mbps)
 			start := time.Now()
 			var sessions sync.WaitGroup
 			for range 3 {
 				sessions.Go(func() {
-					err := stream.Export(t.Context(), io.Discard)
+					err := exportTable(writer)
 					if elapsed := time.Since(start); err != nil || (elapsed-test.expected).Abs() > test.expected/20 {
 						t.Errorf("%s: the export took %s with error %v, expected %s", test.name, elapsed, err, test.expected)
 					}

@@ -23,12 +23,12 @@ type checkpointEntry struct {
 	TableBytes int `json:"table_bytes,omitempty"`
 }
 
-// routerKey is the address of no neighbor, so release 0.1.0 ignores its entry.
+// routerKey is the address of no neighbor.
 var routerKey netip.Addr
 
 // publishCheckpoints runs until the epoch ends. A checkpoint's sequence is the
 // number of UPDATEs received, so the standby's lag is counted in UPDATEs.
-func (a *active) publishCheckpoints(node *redundancy.Node) {
+func (a *active) publishCheckpoints() {
 	ticker := time.NewTicker(checkpointInterval)
 	defer ticker.Stop()
 	var published []byte
@@ -45,7 +45,7 @@ func (a *active) publishCheckpoints(node *redundancy.Node) {
 		if data, err := json.Marshal(current); err != nil {
 			a.logger.Error("cannot encode the session checkpoint", "error", err)
 		} else if !bytes.Equal(data, published) {
-			node.PublishCheckpoint(a.epoch, sequence, data)
+			a.node.PublishCheckpoint(a.epoch, sequence, data)
 			published = data
 		}
 		select {

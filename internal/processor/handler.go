@@ -1,11 +1,13 @@
 package processor
 
 import (
+	"net"
 	"time"
 
+	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/failpoint"
-	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
@@ -27,18 +29,21 @@ func (n *neighbor) GetRestartFlags() session.RestartFlags {
 	return flags
 }
 
-func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
-	stream := n.routes.Open(rib.SessionParameters{
-		RouterID:       negotiated.Open.RouterID,
-		Families:       negotiated.Families,
-		FourByteAS:     negotiated.Open.FourByteAS,
-		MaxMessageSize: negotiated.MaxMessageLength,
-	})
+func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) session.Stream {
+	relay, _ := socket.(*cardlink.RelayConn)
+	stream := &connectionStream{neighbor: n, relay: relay, negotiated: negotiated}
+	description := replication.Description{ID: relay.Status.ID, Neighbor: n.address, Card: relay.GetCard(), Negotiated: negotiated}
+	if n.continued != nil && n.continued.Relay == relay {
+		stream.Stream, description.Input = n.continued.Stream, n.continued.Input
+	} else {
+		stream.Stream = replication.OpenStream(n.routes, negotiated)
+	}
+	stream.record = n.active.replication.AddSession(description, n.routes, n.isSteady)
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
-	n.stream, n.negotiated = stream, negotiated
+	n.stream, n.negotiated = stream.Stream, negotiated
 	n.mutex.Unlock()
-	var wrapped session.Stream = pacedStream{Stream: stream, bandwidth: n.active.bandwidth, isPaced: n.hasPacedPort}
+	var wrapped session.Stream = stream
 	for _, family := range route.Families {
 		if negotiated.Families[family] {
 			wrapped = n.publishUp(family, wrapped)
@@ -49,6 +54,19 @@ func (n *neighbor) Establish(negotiated session.Negotiated) session.Stream {
 	}
 	n.active.takeover.changed.Notify()
 	return wrapped
+}
+
+// isSteady reports whether the neighbor's routes depend only on the input of its
+// established connection.
+func (n *neighbor) isSteady() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for family, state := range n.replicated.Families {
+		if !n.finished[family] || !state.GetNextDeadline().IsZero() {
+			return false
+		}
+	}
+	return true
 }
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time) {

@@ -5,8 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
@@ -18,7 +20,7 @@ func runWithBlockedRIB(t *testing.T, state fib.NeighborFamily, test func(*neighb
 	synctest.Test(t, func(t *testing.T) {
 		a := &active{ctx: t.Context(), rib: rib.New(rib.Options{Recovering: true})}
 		defer a.rib.Close()
-		a.takeover = newTakeover(a)
+		a.takeover, a.replication = newTakeover(a), replication.NewSender(a.ctx, a.rib, nil, nil)
 		routes := a.rib.AddNeighbor(rib.NeighborConfig{Source: route.FirstNeighborSource, Import: policy.AcceptAll, Export: policy.AcceptAll})
 		n := &neighbor{active: a, routes: routes}
 		n.replicated.Families[route.IPv4], n.replicated.Families[route.IPv6] = state, state
@@ -57,7 +59,7 @@ func TestExpiredDeadlineDelaysOnlyTheImportOfTheNextSession(t *testing.T) {
 	expired := fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: time.Unix(1, 0)}}
 	runWithBlockedRIB(t, expired, func(n *neighbor) {
 		n.Flush(route.IPv4, "expired")
-		stream := n.Establish(session.Negotiated{Families: route.NewFamilySet(route.IPv4)})
+		stream := n.Establish(session.Negotiated{Families: route.NewFamilySet(route.IPv4)}, &cardlink.RelayConn{})
 		imported := make(chan error, 1)
 		go func() { imported <- stream.Import(nil) }()
 		if synctest.Wait(); len(imported) > 0 {

@@ -10,6 +10,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
+	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/bgp"
@@ -21,12 +22,13 @@ import (
 type neighbor struct {
 	active  *active
 	address netip.Addr
-	as      uint32
 	source  route.SourceID
 	routes  *rib.Neighbor
 	peer    *session.Peer
 	// adopted is the session's state at the end of the previous epoch.
 	adopted session.Adoption
+	// continued is nil unless its connection was continued.
+	continued *replication.Continued
 	// adoptedAllStale lists the families in which the neighbor was restarting
 	// then and had no stale marks, so that all of its unresolved entries are stale.
 	adoptedAllStale route.FamilySet
@@ -46,18 +48,17 @@ type neighbor struct {
 	restartCounts [route.FamilyCount]uint64
 }
 
-// startNeighbor adds a neighbor to the RIB and the directory and starts its
-// session. The directory, not the checkpoint, tells which families were up.
-func (a *active) startNeighbor(current *topology, configured *config.Neighbor, source route.SourceID, inherited inheritance) *neighbor {
-	link := getLink(a.programmer.GetCards(), current.ports[configured.Port])
-	n := &neighbor{active: a, address: configured.Address, as: configured.AS, source: source, link: link}
-	n.routes = a.rib.AddNeighbor(n.getRIBConfig(current, configured))
+// startNeighbor adds a neighbor to the directory and starts its session. The
+// directory, not the checkpoint, tells which families were up.
+func (a *active) startNeighbor(current *layout, configured *config.Neighbor, link link, inherited inheritance) *neighbor {
+	n := &neighbor{
+		active: a, address: configured.Address, source: current.sources[configured.Address], routes: a.tables.routes[configured.Address],
+		link: link, continued: inherited.continued[configured.Address], replicated: inherited.getRestartingEntry(current, configured),
+	}
 	n.adopted.Checkpoint = inherited.checkpoint[n.address].Checkpoint
-	n.replicated.Address = n.address
-	previous := inherited.directory.Neighbors[source]
-	for _, family := range configured.Families {
-		if state := previous.Families[family]; previous.Address == n.address && state.Up {
-			n.replicated.Families[family] = state
+	for _, family := range route.Families {
+		switch state := &n.replicated.Families[family]; {
+		case state.Up:
 			n.adopted.Up[family] = true
 			n.adopted.StaleDeadlines[family] = state.StaleDeadline.Time
 			n.adoptedAllStale[family] = !state.StaleDeadline.IsZero() && !state.HasStaleMarks
@@ -65,18 +66,23 @@ func (a *active) startNeighbor(current *topology, configured *config.Neighbor, s
 			if state.RecoveryDeadline.After(n.adopted.RecoveryDeadline) {
 				n.adopted.RecoveryDeadline = state.RecoveryDeadline.Time
 			}
-		}
-	}
-	for _, family := range route.Families {
-		if !n.adopted.Up[family] {
+		case n.continued != nil:
+			state.Up, n.finished[family] = n.continued.Negotiated.Families[family], true
+		default:
 			n.routes.Flush(family)
 			n.finished[family] = true
 		}
 	}
-	a.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: source, State: n.replicated})
+	a.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
 	for _, family := range route.Families {
 		if n.adoptedAllStale[family] {
 			n.scheduleStaleMarks(family, n.adopted.StaleDeadlines[family], 0)
+		}
+	}
+	if n.continued != nil {
+		n.adopted.Continued = &session.Continuation{Socket: n.continued.Relay, Negotiated: n.continued.Negotiated, Input: n.continued.Input}
+		for family, watermark := range n.continued.Watermarks {
+			n.adopted.Continued.IsEndOfRIBSent[family] = watermark.IsEndOfRIBSent
 		}
 	}
 
@@ -91,34 +97,20 @@ func (a *active) startNeighbor(current *topology, configured *config.Neighbor, s
 	return n
 }
 
-func (n *neighbor) getRIBConfig(current *topology, configured *config.Neighbor) rib.NeighborConfig {
-	port := current.ports[configured.Port]
-	return rib.NeighborConfig{
-		Source:          n.source,
-		Address:         n.address,
-		AS:              configured.AS,
-		Port:            port.ID,
-		LocalNextHops:   [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Address, route.IPv6: port.IPv6.Address},
-		ReflectorClient: *configured.RouteReflectorClient,
-		NextHopSelf:     *configured.NextHopSelf,
-		EnforceFirstAS:  *configured.EnforceFirstAS,
-		Import:          current.config.policies.GetImportPolicy(configured),
-		Export:          current.config.policies.GetExportPolicy(configured),
-		MaximumPrefixes: configured.MaximumPrefixes,
-	}
-}
-
 func (n *neighbor) dial(ctx context.Context) (net.Conn, error) {
 	n.mutex.Lock()
 	card := fabric.CardMember(n.link.card)
 	n.mutex.Unlock()
-	return cardlink.DialRelay(ctx, n.active.endpoint, card, cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address})
+	relay, err := cardlink.DialRelay(ctx, n.active.endpoint, card, cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address})
+	if err != nil {
+		return nil, err
+	}
+	return relay, nil
 }
 
-func (n *neighbor) reconfigure(previous, current *topology) {
+func (n *neighbor) reconfigure(previous, current *layout) {
 	configured := current.config.FindNeighbor(n.address)
 	resetReason := config.GetResetReason(previous.config.Router, current.config.Router, n.address)
-	n.routes.Reconfigure(n.getRIBConfig(current, configured))
 	n.peer.Reconfigure(session.NewConfig(current.config.Router, configured), resetReason)
 	if err := n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes); err != nil {
 		n.peer.Fail(err)
@@ -136,10 +128,9 @@ func (n *neighbor) setLink(current link) {
 	}
 }
 
-// remove ends the session, and frees the source once the cards have no route of it.
+// remove ends the session, which flushes its routes, and frees the source once the cards have no route of it.
 func (n *neighbor) remove() {
 	n.peer.Shutdown(bgp.PeerDeconfigured)
-	n.routes.Remove()
 	if n.active.rib.Sync(n.active.ctx) != nil {
 		return
 	}

@@ -61,15 +61,6 @@ func (a *active) watchCards() {
 	}
 }
 
-// watchPorts gives the cards' reports to the RIB until the epoch ends.
-func (a *active) watchPorts() {
-	for a.waitForSignal(a.portsChanged) {
-		a.mutex.Lock()
-		a.updateRIBPorts(a.topology.Load())
-		a.mutex.Unlock()
-	}
-}
-
 // waitForSignal returns false if the epoch ends first.
 func (a *active) waitForSignal(signal <-chan struct{}) bool {
 	select {
@@ -88,11 +79,6 @@ func (a *active) updateLinks() {
 	for _, configured := range current.config.Neighbors {
 		current.neighbors[configured.Address].setLink(getLink(cards, current.ports[configured.Port]))
 	}
-}
-
-// updateRIBPorts gives the RIB the current state of each port. The caller holds a.mutex.
-func (a *active) updateRIBPorts(current *topology) {
-	a.rib.SetPorts(listRIBPorts(current.ports, a.programmer.GetCards()))
 }
 
 // listRIBPorts returns the current state of each port in the RIB's form.

@@ -44,7 +44,7 @@ func TestSessionLearnsOfFailureWhileRIBIsBusy(t *testing.T) {
 	n := &neighbor{peer: session.Start(session.Options{Config: session.Config{Passive: true}})}
 	defer n.peer.Stop()
 	a.topology.Store(&topology{
-		config:    compiledConfig{Router: &config.Router{Neighbors: []config.Neighbor{{Address: n.address}}}},
+		layout:    &layout{config: compiledConfig{Router: &config.Router{Neighbors: []config.Neighbor{{Address: n.address}}}}},
 		neighbors: map[netip.Addr]*neighbor{n.address: n},
 	})
 	a.mutex.Lock() // It stands for a commit or a port change that waits for the RIB.

@@ -1,19 +1,21 @@
 // Package processor is the route processor process. It connects the mechanisms
 // and holds no routing logic of its own.
 //
-//	redundancy.Node --wins an epoch--> active
-//	                                     |- cardlink.Programmer  FIB stream, card and port states
-//	                                     |- rib.RIB              tables
-//	                                     |- neighbor (each)      session.Peer <-> rib.Neighbor
-//	                                     '- takeover             recovery.Machine for each family
+//	redundancy.Node --follows an epoch--> replication.Standby --> tables
+//	                --wins an epoch-----> active
+//	                                        |- tables               the standby's, or new ones
+//	                                        |- cardlink.Programmer  FIB stream, card and port states
+//	                                        |- replication.Sender   the next standby
+//	                                        |- neighbor (each)      session.Peer <-> rib.Neighbor
+//	                                        '- takeover             recovery.Machine for each family
 //
-// The standby only compiles each committed config. Everything that an active
-// value owns belongs to one epoch and is discarded with it, so a cold start, a
-// takeover and a return after a lost lease all run the same code: read the FIB
-// back from the cards, then relearn the routes from the neighbors.
+// A cold start, a takeover and a return after a lost lease all run the same code
+// (inherit.go). It continues each connection that the standby holds, and relearns
+// the routes of every other neighbor.
 package processor
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +37,8 @@ import (
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/replication"
+	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/bgp"
 )
@@ -65,6 +69,7 @@ type Options struct {
 type compiledConfig struct {
 	*config.Router
 	revision uint64
+	text     []byte
 	policies *policy.Library
 }
 
@@ -73,6 +78,8 @@ type processor struct {
 	logger   *slog.Logger
 	endpoint *fabric.Endpoint
 	node     *redundancy.Node
+	// standby is used only by runStandby and runActive, which never overlap.
+	standby replication.Standby
 	// heartbeatThreadIDs are exempt from changes of the process's priority.
 	heartbeatThreadIDs []int
 	// parsed spares a commit from parsing its text and the previous one again.
@@ -82,7 +89,8 @@ type processor struct {
 
 	// configMutex serializes config changes with the start and end of an epoch.
 	configMutex sync.Mutex
-	config      compiledConfig
+	// compiled is the latest committed config. Readers need no lock.
+	compiled atomic.Pointer[compiledConfig]
 	// configError is set, and configFailed signaled, if a revision is invalid for this version.
 	configError  error
 	configFailed wait.Signal
@@ -114,6 +122,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, heartbeatThreadIDs: heartbeatThreadIDs,
 		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(),
 	}
+	p.standby = replication.Standby{
+		Endpoint: endpoint, Logger: options.Logger, NewTables: func() replication.Tables { return p.newTables(rib.Options{Standby: true}) },
+	}
 	p.node, err = redundancy.NewNode(redundancy.Options{
 		Endpoint:        endpoint,
 		StateDirectory:  options.StateDirectory,
@@ -129,6 +140,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 
 	endpoint.Handle(fabric.ServiceRelay, p.acceptRelay)
+	endpoint.Handle(fabric.ServiceReplication, p.serveStandby)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.waitForExit(ctx, options.Shutdown) })
@@ -168,17 +180,26 @@ func (p *processor) applyRevision(revision configstore.Config) {
 		p.configFailed.Notify()
 		return
 	}
-	p.config = compiled
+	if err := compiled.CheckNew(); err != nil {
+		p.logger.Warn("a commit of this config would be refused, it runs with the safe meaning", "revision", revision.Revision, "error", err)
+	}
+	p.compiled.Store(&compiled)
 	if active := p.active.Load(); active != nil {
 		active.applyConfig(compiled)
 	}
 }
 
 func (p *processor) compileConfig(revision configstore.Config) (compiledConfig, error) {
+	var previous *policy.Library
+	if latest := p.compiled.Load(); latest != nil && latest.revision == revision.Revision && bytes.Equal(latest.text, revision.Text) {
+		return *latest, nil
+	} else if latest != nil {
+		previous = latest.policies
+	}
 	router, err := p.ParseConfig(fmt.Sprintf("revision %d", revision.Revision), revision.Text)
 	if err != nil {
 		return compiledConfig{}, err
 	}
-	policies, err := policy.Compile(router, p.config.policies)
-	return compiledConfig{Router: router, revision: revision.Revision, policies: policies}, err
+	policies, err := policy.Compile(router, previous)
+	return compiledConfig{Router: router, revision: revision.Revision, text: revision.Text, policies: policies}, err
 }

@@ -20,25 +20,30 @@ const (
 )
 
 // acceptRelay serves a BGP connection that a card has accepted.
-func (p *processor) acceptRelay(connection net.Conn, _ fabric.Member) {
-	neighbor, refusal := p.readRelayRequest(connection)
-	if cardlink.AnswerRelayRequest(connection, refusal) != nil || refusal != nil {
+func (p *processor) acceptRelay(connection net.Conn, from fabric.Member) {
+	var neighbor *neighbor
+	request, refusal := cardlink.ReadRelayRequest(connection)
+	if refusal == nil {
+		neighbor, refusal = p.findRelayedNeighbor(request, from)
+	}
+	if cardlink.AnswerRelayRequest(connection, cardlink.RelayStatus{}, refusal) != nil || refusal != nil {
 		connection.Close()
 		return
 	}
-	neighbor.peer.Accept(connection)
+	neighbor.peer.Accept(cardlink.NewRelayConn(connection, p.endpoint, from, request, cardlink.RelayStatus{ID: request.ID}))
 }
 
-func (p *processor) readRelayRequest(connection net.Conn) (*neighbor, error) {
-	request, err := cardlink.ReadRelayRequest(connection)
-	if err != nil {
-		return nil, err
-	}
+func (p *processor) findRelayedNeighbor(request cardlink.RelayRequest, from fabric.Member) (*neighbor, error) {
 	active, err := p.waitForEpoch(request.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	return active.findNeighbor(request.Neighbor)
+	current := active.topology.Load()
+	configured := current.config.FindNeighbor(request.Neighbor)
+	if configured == nil || fabric.CardMember(current.ports[configured.Port].Card) != from {
+		return nil, fmt.Errorf("%s has no neighbor %s", from, request.Neighbor)
+	}
+	return current.neighbors[request.Neighbor], nil
 }
 
 func (p *processor) waitForEpoch(epoch fabric.Epoch) (current *active, err error) {

@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/recovery"
 	"nsfr/internal/processor/session"
@@ -20,7 +21,8 @@ const observationInterval = 20 * time.Millisecond
 
 // takeover drives the recovery machines of one epoch and records their progress.
 type takeover struct {
-	active *active
+	active    *active
+	startTime time.Time
 	// changed is signaled when a neighbor connects or finishes.
 	changed  wait.Signal
 	complete [route.FamilyCount]atomic.Bool
@@ -37,13 +39,14 @@ type takeover struct {
 }
 
 func newTakeover(a *active) *takeover {
-	t := &takeover{active: a, changed: wait.NewSignal(), converged: make(chan struct{}), status: api.Recovery{InProgress: true, StartedAt: time.Now()}}
+	t := &takeover{active: a, startTime: time.Now(), changed: wait.NewSignal(), converged: make(chan struct{}), status: api.Recovery{InProgress: true, StartedAt: time.Now()}}
 	t.recordEvent(api.EventEpochWon)
 	return t
 }
 
 // begin derives the owed markers from what the neighbors adopted from the cards.
-func (t *takeover) begin(snapshot fib.Snapshot) {
+func (t *takeover) begin(inherited inheritance) {
+	snapshot := inherited.snapshot
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lastEstablishedAt.Store(new(time.Now()))
@@ -63,6 +66,7 @@ func (t *takeover) begin(snapshot fib.Snapshot) {
 		}
 		t.machines[family] = recovery.NewMachine(time.Now(), current.config.BGP.GracePeriod, owed)
 	}
+	t.status.Graceful = t.status.Graceful || len(inherited.continued) > 0
 	switch {
 	case t.status.Graceful:
 	case snapshot.Position.Epoch.IsZero():
@@ -72,7 +76,7 @@ func (t *takeover) begin(snapshot fib.Snapshot) {
 	default:
 		t.status.Reason = "the grace period has expired, or no session was up"
 	}
-	t.active.logger.Info("recovery started", "graceful", t.status.Graceful, "reason", t.status.Reason)
+	t.active.logger.Info("recovery started", "graceful", t.status.Graceful, "continued_session_count", len(inherited.continued), "reason", t.status.Reason)
 }
 
 // run returns when every neighbor has been sent End-of-RIB or the epoch ends.
@@ -90,6 +94,7 @@ func (t *takeover) run() {
 		}
 		return true
 	}
+	t.recordSessions()
 	if !waitUntil(t.stepFamilies) {
 		return
 	}
@@ -99,6 +104,8 @@ func (t *takeover) run() {
 	}
 	t.recordEvent(api.EventFIBConverged)
 	close(t.converged)
+	t.recordSessions()
+	t.active.node.RecordRecoveryEnd(t.active.epoch)
 	t.mutex.Lock()
 	t.status.InProgress, t.status.EndedAt = false, time.Now()
 	t.active.logger.Info("recovery complete", "seconds", t.status.EndedAt.Sub(t.status.StartedAt).Seconds())
@@ -106,6 +113,25 @@ func (t *takeover) run() {
 	if waitUntil(t.hasSentEveryEndOfRIB) {
 		t.recordEvent(api.EventEndOfRIBSent)
 	}
+}
+
+// recordSessions adds the outcome for each session to the history of switchovers.
+// Until a neighbor has reconnected, its previous capabilities decide.
+func (t *takeover) recordSessions() {
+	var sessions redundancy.TakeoverSessions
+	current := t.active.topology.Load()
+	for _, configured := range current.config.Neighbors {
+		switch n := current.neighbors[configured.Address]; {
+		case n.continued != nil:
+			sessions.Continued = append(sessions.Continued, n.address)
+		case n.adopted.Up == route.FamilySet{}:
+		case n.peer.GetStatus().Negotiated.GracefulRestart:
+			sessions.Restarted = append(sessions.Restarted, n.address)
+		default:
+			sessions.Reset = append(sessions.Reset, n.address)
+		}
+	}
+	t.active.node.RecordSessions(t.active.epoch, sessions)
 }
 
 // stepFamilies reports whether recovery is complete in every family.
@@ -118,7 +144,7 @@ func (t *takeover) stepFamilies() bool {
 		neighbors := map[route.SourceID]*neighbor{}
 		var observations []recovery.Observation
 		for _, neighbor := range t.active.getNeighbors() {
-			observation := neighbor.observe(family)
+			observation := neighbor.getObservation(family)
 			neighbors[neighbor.source], observations = neighbor, append(observations, observation)
 			isConnected = isConnected && (observation.Established || observation.Finished)
 		}
@@ -127,7 +153,7 @@ func (t *takeover) stepFamilies() bool {
 			// A restarting neighbor may need the table to meet its deadline.
 			neighbors[observation.Source].routes.HoldExport(family, actions.HoldExport && !observation.Restarting)
 		}
-		t.perform(family, actions, neighbors)
+		t.applyActions(family, actions, neighbors)
 	}
 	if isConnected {
 		t.recordEventAt(api.EventSessionsEstablished, *t.lastEstablishedAt.Load())
@@ -135,7 +161,7 @@ func (t *takeover) stepFamilies() bool {
 	return !t.isInProgress()
 }
 
-func (t *takeover) perform(family route.Family, actions recovery.Actions, neighbors map[route.SourceID]*neighbor) {
+func (t *takeover) applyActions(family route.Family, actions recovery.Actions, neighbors map[route.SourceID]*neighbor) {
 	for _, source := range actions.Expired {
 		neighbors[source].abandonMarker(family, "the grace period has expired")
 	}
@@ -204,7 +230,7 @@ func (t *takeover) getStatus() *api.Recovery {
 	return &status
 }
 
-func (n *neighbor) observe(family route.Family) recovery.Observation {
+func (n *neighbor) getObservation(family route.Family) recovery.Observation {
 	status, counters := n.peer.GetStatus(), n.routes.GetCounters().Families[family]
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

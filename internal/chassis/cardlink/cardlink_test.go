@@ -28,11 +28,17 @@ type chassis struct {
 	t         *testing.T
 	endpoints []*fabric.Endpoint
 	epoch     fabric.Epoch
+	logger    *slog.Logger
 	cards     [cardCount]*Server
 }
 
+type absentRelay struct{}
+
+func (absentRelay) SetInputDelay(time.Duration)                  {}
+func (absentRelay) Retain(map[ConnectionID]uint64) []RelayStatus { return nil }
+
 func newChassis(t *testing.T) *chassis {
-	c := &chassis{t: t, endpoints: fabrictest.ListenAll(t, cardCount)}
+	c := &chassis{t: t, logger: discardLogger, endpoints: fabrictest.ListenAll(t, cardCount)}
 	for slot := range c.cards {
 		c.startCard(slot)
 	}
@@ -42,19 +48,24 @@ func newChassis(t *testing.T) *chassis {
 func (c *chassis) startCard(slot int) {
 	c.cards[slot] = NewServer(ServerOptions{
 		Replica: fib.NewReplica(), Logger: discardLogger, Configure: func(Settings) {}, SetSynchronized: func(bool) {},
-		SetInputDelay: func(time.Duration) {},
+		Relay: absentRelay{},
 	})
 	c.cards[slot].SetEpoch(c.epoch, true)
 	c.endpoints[fabric.CardMember(slot)].Handle(fabric.ServiceCardControl, c.cards[slot].Serve)
 }
 
-// takeOver grants the next epoch to the other processor and reads the FIB back.
-func (c *chassis) takeOver(ctx context.Context, gracePeriod time.Duration) (*Programmer, fib.Snapshot) {
+// startEpoch grants the next epoch to the other processor.
+func (c *chassis) startEpoch(ctx context.Context) *Programmer {
 	c.epoch = fabric.Epoch{Counter: c.epoch.Counter + 1, Slot: 1 - c.epoch.Slot}
 	for _, card := range c.cards {
 		card.SetEpoch(c.epoch, true)
 	}
-	programmer := NewProgrammer(ctx, c.endpoints[c.epoch.Holder()], c.epoch, discardLogger)
+	return NewProgrammer(ctx, c.endpoints[c.epoch.Holder()], c.epoch, c.logger)
+}
+
+// takeOver starts an epoch and reads the FIB back.
+func (c *chassis) takeOver(ctx context.Context, gracePeriod time.Duration) (*Programmer, fib.Snapshot) {
+	programmer := c.startEpoch(ctx)
 	snapshot, err := programmer.ReadBack()
 	if err != nil {
 		c.t.Fatal(err)
@@ -91,9 +102,16 @@ func (c *chassis) assertRouteCounts(expected [cardCount]int) {
 	}
 }
 
+func listRoutes(first, count uint32) (changes []route.Change) {
+	for index := first; index < first+count; index++ {
+		entry := route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort}
+		changes = append(changes, route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: entry, Fingerprint: index})
+	}
+	return changes
+}
+
 func installRoute(programmer *Programmer, index uint32) {
-	entry := route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort}
-	_ = programmer.WaitInstalled(programmer.ctx, programmer.Program([]route.Change{{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: entry}}))
+	_ = programmer.WaitInstalled(programmer.ctx, programmer.Program(listRoutes(index, 1)))
 }
 
 func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
@@ -189,7 +207,7 @@ func TestFencedProcessorCannotProgram(t *testing.T) {
 	c := newChassis(t)
 	fenced, _ := c.takeOver(t.Context(), time.Hour)
 	c.takeOver(t.Context(), time.Hour)
-	installRoute(fenced, 1)
+	fenced.Program(listRoutes(1, 1))
 	for slot, card := range c.cards {
 		testutil.WaitUntil(t, "the card rejects the old epoch", func() bool { return fenced.GetCards()[slot].Lost && card.GetRejectedCount() > 0 })
 	}

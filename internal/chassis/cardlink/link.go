@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/fabric"
-	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/wait"
 )
 
@@ -21,14 +20,20 @@ const (
 	// to the active processor. It outlasts a stall of the processor, and the
 	// lease of a processor that is being cut off from all cards.
 	CutOffTimeout = 3 * time.Second
-	// maxQueueSize is the backlog in bytes beyond which a card counts as lost
-	// and later gets a snapshot instead.
-	maxQueueSize = 64 << 20
+	// progressTimeout ends a connection on which a card that has work answers nothing.
+	// A slow card loses little by that, because it continues where it was.
+	progressTimeout = 3 * time.Second
+	// stalledConnectionTimeout ends a handshake or a restore that stands still for
+	// longer than a shortage of CPU time explains.
+	stalledConnectionTimeout = 15 * time.Second
+	// A restore that follows another within restoreMemory waits for a doubling delay.
+	minRestoreDelay, maxRestoreDelay, restoreMemory = 250 * time.Millisecond, 8 * time.Second, 30 * time.Second
 )
 
 var (
 	errUnreachable = errors.New("heartbeats have stopped")
-	errBacklog     = fmt.Errorf("backlog exceeds %d bytes", maxQueueSize)
+	errBacklog     = fmt.Errorf("backlog exceeds %d bytes", maxJournalSize)
+	errNoProgress  = fmt.Errorf("no acknowledgement for %s", progressTimeout)
 	errNoFIB       = errors.New("card has no FIB yet")
 )
 
@@ -38,17 +43,22 @@ type frame struct {
 }
 
 // link is the programmer's connection to one card. The programmer's mutex
-// guards the fields below queued.
+// guards the fields from CardState on.
 type link struct {
 	programmer *Programmer
 	member     fabric.Member
 	queued     wait.Signal
+	// The goroutine of run owns these two.
+	restoreTime  time.Time
+	restoreDelay time.Duration
 
 	CardState
 	unreachable bool
 	// disconnect ends the current connection attempt.
 	disconnect context.CancelCauseFunc
-	offer      *offer
+	source     *source
+	// awaitsSweep is set while a restore would reinstall expired routes.
+	awaitsSweep bool
 	// streaming is set while batches are appended to queue.
 	streaming bool
 	queue     []frame
@@ -56,8 +66,11 @@ type link struct {
 	// catchUpSequence is the batch that makes the card synchronized.
 	catchUpSequence uint64
 	// inputDelay is the last one that was queued for the current connection.
-	inputDelay        time.Duration
-	acceptsInputDelay bool
+	inputDelay time.Duration
+	// retention is the last encoded Retention, from which the next two fields come.
+	retention       []byte
+	keepsJournal    bool
+	journalSequence uint64
 }
 
 func newLink(programmer *Programmer, member fabric.Member) *link {
@@ -83,7 +96,8 @@ func (l *link) run() {
 		}
 		cancel(err)
 		l.update(func() {
-			l.offer, l.streaming, l.queue, l.queueSize, l.Synchronized = nil, false, nil, 0, false
+			l.source, l.streaming, l.queue, l.queueSize = nil, false, nil, 0
+			l.Synchronized, l.Retained, l.awaitsSweep = false, Retained{}, false
 			if err != nil && time.Since(lastContact) >= CutOffTimeout {
 				l.markLost(err)
 			}
@@ -100,6 +114,7 @@ func (l *link) open(ctx context.Context) (net.Conn, summary, error) {
 		return nil, result, err
 	}
 	context.AfterFunc(ctx, func() { connection.Close() })
+	defer time.AfterFunc(stalledConnectionTimeout, func() { connection.Close() }).Stop()
 	if err := fabric.WriteJSONFrame(connection, frameOpen, l.programmer.epoch); err != nil {
 		return nil, result, err
 	}
@@ -116,7 +131,7 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 			l.markLost(errNoFIB)
 			return
 		}
-		l.offer, l.Synchronized = &offer{connection, summary}, !l.Lost
+		l.source, l.Synchronized = &source{l, connection, summary}, !l.Lost
 		l.setPorts(summary.Ports)
 	})
 	select {
@@ -125,9 +140,11 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 		return ctx.Err()
 	}
 	go func() { disconnect(l.readReports(ctx, connection)) }()
-	if err := l.reconcile(connection, summary); err != nil {
+	size, err := l.reconcile(ctx, progressWriter{connection}, summary)
+	if err != nil {
 		return err
 	}
+	go func() { disconnect(l.watchProgress(ctx, size)) }()
 
 	writer := bufio.NewWriterSize(connection, streamBufferSize)
 	for {
@@ -135,6 +152,9 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 		case <-l.queued:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		for l.programmer.isWithholding() {
+			time.Sleep(redialInterval)
 		}
 		for _, frame := range l.takeQueue() {
 			if err := fabric.WriteFrame(writer, frame.frameType, frame.payload); err != nil {
@@ -147,33 +167,31 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 	}
 }
 
-// reconcile takes the card to the current position and starts queuing from there.
-func (l *link) reconcile(connection net.Conn, summary summary) error {
-	var snapshot fib.Snapshot
-	var hasRoutes bool
-	l.update(func() {
-		replica := l.programmer.replica
-		status := replica.GetStatus()
-		if hasRoutes = status.Digest == summary.Status.Digest; hasRoutes {
-			snapshot = fib.Snapshot{Position: status.Position, Directory: replica.GetDirectory()}
-		} else {
-			snapshot = replica.TakeSnapshot()
+// watchProgress fails when the card lacks batches and acknowledges none. It may
+// take longer for the first, which follows reconciliationSize bytes.
+func (l *link) watchProgress(ctx context.Context, reconciliationSize int64) error {
+	const minBytesPerSecond = 256 << 10
+	timeout := progressTimeout + time.Duration(reconciliationSize/minBytesPerSecond)*time.Second
+	for {
+		var acknowledged uint64
+		var hadWork, isStalled bool
+		l.update(func() { acknowledged, hadWork = l.Sequence, l.Sequence < l.programmer.sequence })
+		interval := progressTimeout / 3
+		for remaining := timeout; remaining > 0; remaining -= interval {
+			if err := wait.Sleep(ctx, interval); err != nil {
+				return err
+			}
+			if l.update(func() { isStalled = hadWork && l.Sequence == acknowledged }); !isStalled {
+				break
+			}
 		}
-		l.streaming, l.catchUpSequence = true, l.programmer.sequence
-		l.inputDelay, l.acceptsInputDelay = 0, summary.AcceptsInputDelay
-		if settings := l.programmer.settings; settings != nil {
-			l.enqueue(frame{frameSettings, settings})
+		if isStalled && !l.programmer.isWithholding() {
+			return errNoProgress
 		}
-	})
-	if hasRoutes {
-		return fabric.WriteJSONFrame(connection, frameRebase, snapshot)
+		if hadWork {
+			timeout = progressTimeout
+		}
 	}
-	l.programmer.logger.Info("restoring the FIB of a card", "card", l.member, "position", summary.Status.Position)
-	if err := fabric.WriteFrame(connection, frameRestore, nil); err != nil {
-		return err
-	}
-	_, err := snapshot.WriteTo(connection)
-	return err
 }
 
 func (l *link) readReports(ctx context.Context, connection net.Conn) error {
@@ -202,6 +220,7 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 		if l.Sequence, err = decodeSequence(payload); err != nil || l.Sequence < l.catchUpSequence {
 			return err
 		}
+		defer l.programmer.updateInstalledSequence()
 		if l.Lost {
 			l.programmer.cardsChanged.Notify()
 		}
@@ -212,6 +231,12 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 			return fmt.Errorf("decode port states: %w", err)
 		}
 		l.setPorts(ports)
+	case frameRetained:
+		var retained Retained
+		if err := json.Unmarshal(payload, &retained); err != nil {
+			return fmt.Errorf("decode retained state: %w", err)
+		}
+		l.Retained = retained
 	default:
 		return fmt.Errorf("unexpected frame type %d", frameType)
 	}
@@ -242,11 +267,13 @@ func (l *link) enqueue(frame frame) {
 	}
 	l.queue, l.queueSize = append(l.queue, frame), l.queueSize+len(frame.payload)
 	l.queued.Notify()
-	if l.queueSize > maxQueueSize && !l.Synchronized {
-		l.markLost(errBacklog)
+	if l.queueSize > maxJournalSize && !l.Synchronized {
 		l.disconnect(errBacklog)
 	}
 }
+
+// canBeProgrammed reports whether waiting for the card can succeed.
+func (l *link) canBeProgrammed() bool { return !l.unreachable && !l.awaitsSweep }
 
 func (l *link) beginCatchUp() {
 	l.Synchronized, l.catchUpSequence = false, l.programmer.sequence

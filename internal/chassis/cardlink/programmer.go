@@ -39,34 +39,43 @@ type CardState struct {
 	// Sequence is the last batch that the card has acknowledged.
 	Sequence uint64
 	Ports    []PortState
+	// Retained is the card's latest answer to Retain on its current connection.
+	Retained Retained
 }
 
 // Programmer keeps the replicas of all cards equal to its own for one epoch.
-// Call ReadBack before any method that changes the FIB. It is safe for
+// Call ReadTail or ReadBack before any method that changes the FIB. It is safe for
 // concurrent use, and no method blocks once its context has ended.
 type Programmer struct {
-	ctx      context.Context
-	endpoint *fabric.Endpoint
-	epoch    fabric.Epoch
-	logger   *slog.Logger
+	ctx       context.Context
+	endpoint  *fabric.Endpoint
+	epoch     fabric.Epoch
+	logger    *slog.Logger
+	startTime time.Time
 	// ready is closed when replica holds the FIB that was read back.
-	ready        chan struct{}
-	cardsChanged wait.Signal
+	ready                  chan struct{}
+	cardsChanged, advanced wait.Signal
 
 	mutex sync.Mutex
 	// progress is signaled on every change to a link.
 	progress *sync.Cond
 	links    []*link
 	replica  *fib.Replica
-	sequence uint64
-	settings []byte
+	journal  *journal
+	// sequence is that of the last batch, and startSequence that of the FIB that was read back.
+	sequence, startSequence uint64
+	// installedSequence is the last batch that every synchronized card has acknowledged.
+	installedSequence uint64
+	// awaitedSequence is the last batch for which WaitInstalled has returned.
+	awaitedSequence uint64
+	settings        []byte
 }
 
 // NewProgrammer starts connecting to every card, and reconnects until ctx ends.
 func NewProgrammer(ctx context.Context, endpoint *fabric.Endpoint, epoch fabric.Epoch, logger *slog.Logger) *Programmer {
 	programmer := &Programmer{
-		ctx: ctx, endpoint: endpoint, epoch: epoch, logger: logger,
-		ready: make(chan struct{}), cardsChanged: wait.NewSignal(), replica: fib.NewReplica(),
+		ctx: ctx, endpoint: endpoint, epoch: epoch, logger: logger, startTime: time.Now(),
+		ready: make(chan struct{}), cardsChanged: wait.NewSignal(), advanced: wait.NewSignal(), replica: fib.NewReplica(),
 	}
 	programmer.progress = sync.NewCond(&programmer.mutex)
 	context.AfterFunc(ctx, programmer.wakeWaiters)
@@ -95,6 +104,9 @@ func (p *Programmer) SetReachability(reachable, alive fabric.MemberSet) {
 
 // CardsChanged is signaled when a card is lost or back, or reports its ports.
 func (p *Programmer) CardsChanged() <-chan struct{} { return p.cardsChanged }
+
+// Advanced is signaled when the cards have installed more.
+func (p *Programmer) Advanced() <-chan struct{} { return p.advanced }
 
 // GetCards returns the state of each card, by slot.
 func (p *Programmer) GetCards() []CardState {
@@ -125,7 +137,7 @@ func (p *Programmer) Configure(settings Settings) (sequence uint64) {
 		link.enqueue(frame{frameSettings, p.settings})
 	}
 	p.mutex.Unlock()
-	return p.appendBatches(fib.Batch{Ports: names})
+	return p.appendDirectoryBatch(fib.Batch{Ports: names})
 }
 
 // SetInputDelay tells the connected cards how long they may hold small BGP
@@ -134,7 +146,7 @@ func (p *Programmer) SetInputDelay(delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, link := range p.links {
-		if link.acceptsInputDelay && link.inputDelay != delay {
+		if link.inputDelay != delay {
 			link.inputDelay = delay
 			link.enqueue(frame{frameInputDelay, encodeJSON(delay)})
 		}
@@ -143,67 +155,120 @@ func (p *Programmer) SetInputDelay(delay time.Duration) {
 
 // UpdateNeighbor appends a directory change to the stream, without waiting.
 func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) {
-	p.appendBatches(fib.Batch{Neighbor: &update})
+	p.appendDirectoryBatch(fib.Batch{Neighbor: &update})
 }
 
 // Program appends changes to the stream. It blocks while the cards are
 // maxBatchesInFlight behind.
 func (p *Programmer) Program(changes []route.Change) (sequence uint64) {
-	var batches []fib.Batch
+	var batches []RouteBatch
 	for chunk := range slices.Chunk(changes, maxBatchSize) {
-		batches = append(batches, fib.Batch{Routes: fib.EncodeChanges(chunk)})
+		batches = append(batches, NewRouteBatch(chunk))
 	}
-	sequence = p.appendBatches(batches...)
+	sequence = p.appendRouteBatches(batches)
 	if sequence > maxBatchesInFlight {
 		_ = p.WaitInstalled(p.ctx, sequence-maxBatchesInFlight) // The caller's own wait reports the error.
 	}
 	return sequence
 }
 
-// appendBatches locks once, so that the links send the batches together.
-func (p *Programmer) appendBatches(batches ...fib.Batch) (sequence uint64) {
+// appendRouteBatches locks once, so that the links send the batches together.
+func (p *Programmer) appendRouteBatches(batches []RouteBatch) (sequence uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, batch := range batches {
-		p.appendBatch(batch)
+		p.applyBatch(fib.Batch{Routes: batch.GetRoutes()})
+		batch.setPosition(p.sequence, p.replica.GetStatus().Digest)
+		p.journal.append(batch)
+		p.broadcast(frame{frameRouteBatch, batch})
 	}
+	p.trimJournal()
 	return p.sequence
 }
 
-func (p *Programmer) appendBatch(batch fib.Batch) {
+func (p *Programmer) appendDirectoryBatch(batch fib.Batch) (sequence uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.applyBatch(batch)
+	p.broadcast(frame{frameDirectoryBatch, encodeDirectoryBatch(p.sequence, batch)})
+	return p.sequence
+}
+
+func (p *Programmer) applyBatch(batch fib.Batch) {
 	p.sequence++
 	if err := p.replica.Apply(fib.Position{Epoch: p.epoch, Sequence: p.sequence}, batch); err != nil {
 		panic(fmt.Sprintf("apply own FIB batch: %v", err))
 	}
+}
+
+func (p *Programmer) broadcast(batch frame) {
 	links := p.links
 	if failpoint.IsEnabled("program-half-of-cards") {
 		links = links[len(links)/2:]
 	}
-	frameType, payload := encodeBatch(p.sequence, batch)
 	for _, link := range links {
-		link.enqueue(frame{frameType, payload})
+		link.enqueue(batch)
 	}
 }
 
 // WaitInstalled returns when every synchronized card has applied the batch
 // sequence. A card that takes slowCardTimeout longer than the first is no
-// longer synchronized, until it has caught up.
+// longer synchronized, until it has caught up. While no card has applied it, the
+// call waits for any that can.
 func (p *Programmer) WaitInstalled(ctx context.Context, sequence uint64) error {
+	if p.isWithholding() {
+		return nil
+	}
 	defer context.AfterFunc(ctx, p.wakeWaiters)()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isPending := func(link *link) bool { return link.Synchronized && link.Sequence < sequence }
-	isDone := func(link *link) bool { return link.Synchronized && link.Sequence >= sequence }
+	isBehind := func(link *link) bool { return link.Synchronized && link.Sequence < sequence }
+	isDone := func(link *link) bool { return link.Sequence >= sequence }
+	isPending := func(link *link) bool { return isBehind(link) || link.canBeProgrammed() && !p.hasLink(isDone) }
 	if err := p.waitForLinks(ctx, isPending, isDone); err != nil {
 		return err
 	}
 	for _, link := range p.links {
-		if isPending(link) {
+		if isBehind(link) {
 			p.logger.Warn("card is behind", "card", link.member, "sequence", link.Sequence, "expected", sequence)
 			link.beginCatchUp()
 		}
 	}
+	p.awaitedSequence = max(p.awaitedSequence, sequence)
+	p.updateInstalledSequence()
 	return nil
+}
+
+// WaitForCard returns when card has applied every batch for which WaitInstalled
+// has returned. A neighbor may be sent only what its own card has recorded.
+func (p *Programmer) WaitForCard(ctx context.Context, card fabric.Member) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	own, sequence := p.links[card-fabric.ProcessorCount], p.awaitedSequence
+	if own.Sequence >= sequence {
+		return nil
+	}
+	defer context.AfterFunc(ctx, p.wakeWaiters)()
+	return p.waitForLinks(ctx, func(*link) bool { return own.Sequence < sequence }, func(*link) bool { return false })
+}
+
+// updateInstalledSequence requires mutex.
+func (p *Programmer) updateInstalledSequence() {
+	sequence, hasCard := p.sequence, false
+	for _, link := range p.links {
+		if link.Synchronized {
+			sequence, hasCard = min(sequence, link.Sequence), true
+		}
+	}
+	if hasCard && sequence > p.installedSequence {
+		p.installedSequence = sequence
+		p.advanced.Notify()
+	}
+}
+
+// isWithholding is true while a failpoint breaks the router by delaying its first batches.
+func (p *Programmer) isWithholding() bool {
+	return failpoint.IsEnabled("withhold-fib-batches") && p.epoch.Counter > 1 && time.Since(p.startTime) < 8*time.Second
 }
 
 // waitForLinks waits until no link is pending, but at most slowCardTimeout

@@ -6,15 +6,16 @@
 //	processor                               card
 //	open(epoch)                        ->
 //	                                   <-   summary(FIB status, port states)
-//	read snapshot (one card)           ->
-//	                                   <-   snapshot
+//	read snapshot or journal (one card) ->
+//	                                   <-   snapshot, or the batches that a standby lacks
 //	restore(snapshot) or rebase        ->
-//	settings, batch, batch, ...        ->
-//	                                   <-   acknowledgement(sequence), port states
+//	settings, batch, retention, ...    ->
+//	                                   <-   acknowledgement(sequence), port states, retained
 //
 // A connection belongs to one epoch, and the card closes it when that epoch
 // ends. Every failure is repaired in the same way: a new connection, then a
-// restore, or only a rebase if the card's digest shows the right routes.
+// rebase with the batches that the card's digest shows it to lack. A restore is
+// for a card whose table is not in the processor's journal.
 //
 // Each BGP connection is relayed over a fabric connection of its own, which
 // starts with the handshake in relay.go.
@@ -39,15 +40,22 @@ const (
 	frameReadSnapshot
 	// frameRestore is empty, and a bare fib.Snapshot follows it.
 	frameRestore
-	frameRebase          // fib.Snapshot without routes, as JSON
+	// frameRebase is empty, and a bare fib.Snapshot follows whose routes are changes.
+	frameRebase
 	frameSettings        // Settings as JSON
-	frameRouteBatch      // sequence, fib.Changes
+	frameRouteBatch      // RouteBatch
 	frameDirectoryBatch  // sequence, fib.Batch as JSON
 	frameAcknowledgement // sequence
 	framePortStates      // []PortState as JSON
 	frameRelayRequest    // RelayRequest as JSON
-	frameRelayAnswer     // error text as JSON, empty on success
+	frameRelayAnswer     // RelayAnswer as JSON
 	frameInputDelay      // time.Duration as JSON
+	frameRetention       // Retention as JSON
+	frameRetained        // Retained as JSON
+	// frameReadJournal has a sequence as JSON. The card answers with the later
+	// route batches, an empty frameJournalEnd and a bare fib.Snapshot without routes.
+	frameReadJournal
+	frameJournalEnd
 )
 
 const sequenceSize = 8
@@ -56,7 +64,7 @@ const sequenceSize = 8
 // receives all ports and neighbors, and serves those of its own slot.
 type Settings struct {
 	// GracePeriod is how long a card keeps routes without a processor. It is
-	// zero if graceful restart is off for every neighbor.
+	// zero if neither nonstop routing nor graceful restart is in use.
 	GracePeriod time.Duration
 	Ports       []Port
 	Neighbors   []config.Neighbor
@@ -77,26 +85,24 @@ type summary struct {
 	Status       fib.Status
 	NextDeadline fib.Deadline `json:",omitzero"`
 	Ports        []PortState
-	// AcceptsInputDelay is false for a card of release 0.2.0 or earlier, which rejects that frame.
-	AcceptsInputDelay bool
+	Retained
 }
 
-func encodeBatch(sequence uint64, batch fib.Batch) (fabric.FrameType, []byte) {
-	payload := binary.BigEndian.AppendUint64(make([]byte, 0, sequenceSize+len(batch.Routes)), sequence)
-	if len(batch.Routes) > 0 {
-		return frameRouteBatch, append(payload, batch.Routes...)
-	}
-	return frameDirectoryBatch, append(payload, encodeJSON(batch)...)
+func encodeDirectoryBatch(sequence uint64, batch fib.Batch) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, sequence), encodeJSON(batch)...)
 }
 
 func decodeBatch(frameType fabric.FrameType, payload []byte) (sequence uint64, batch fib.Batch, err error) {
-	if sequence, err = decodeSequence(payload); err != nil {
-		return 0, batch, err
-	}
 	if frameType == frameRouteBatch {
-		return sequence, fib.Batch{Routes: payload[sequenceSize:]}, nil
+		routes, err := ParseRouteBatch(payload)
+		if err != nil {
+			return 0, batch, err
+		}
+		return routes.GetSequence(), fib.Batch{Routes: routes.GetRoutes()}, nil
 	}
-	err = json.Unmarshal(payload[sequenceSize:], &batch)
+	if sequence, err = decodeSequence(payload); err == nil {
+		err = json.Unmarshal(payload[sequenceSize:], &batch)
+	}
 	return sequence, batch, err
 }
 

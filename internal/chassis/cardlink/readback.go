@@ -1,73 +1,226 @@
 package cardlink
 
 import (
+	"bufio"
 	"cmp"
+	"errors"
+	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/wait"
 )
 
-// offer is a card's FIB, which can be read on connection.
-type offer struct {
+// source is a card's FIB, which can be read on connection.
+type source struct {
+	link       *link
 	connection net.Conn
 	summary
+}
+
+// Mirror is a standby's copy of the FIB stream.
+type Mirror struct {
+	// Replica holds the routes at Position.
+	Replica  *fib.Replica
+	Position fib.Position
+}
+
+// Tail is what a Mirror lacks of the FIB of the card that got furthest.
+type Tail struct {
+	// Snapshot has no Routes.
+	Snapshot fib.Snapshot
+	Batches  []RouteBatch
+	// FencedCards are known to be at most at Snapshot.Position.
+	FencedCards fabric.MemberSet
+}
+
+// ReadTail is ReadBack for a successor that holds most of the FIB, and takes
+// over mirror.Replica. After an error, mirror is unusable and ReadBack is required.
+func (p *Programmer) ReadTail(mirror Mirror) (Tail, error) {
+	var tail Tail
+	sources := p.collectSources()
+	for _, source := range sources {
+		tail.FencedCards = tail.FencedCards.With(source.link.member)
+	}
+	err := errors.New("no card has a FIB")
+	for _, source := range sources {
+		position := source.Status.Position
+		if position != sources[0].Status.Position {
+			break
+		}
+		if position.Epoch != mirror.Position.Epoch || position.Sequence < mirror.Position.Sequence {
+			return tail, fmt.Errorf("the cards are at %v, and the standby at %v", position, mirror.Position)
+		}
+		if !source.HasJournal || source.JournalStart > mirror.Position.Sequence {
+			err = fmt.Errorf("the cards have not retained the batches after %v", mirror.Position)
+			continue
+		}
+		if err = readTail(source.connection, mirror.Position.Sequence, &tail); err == nil {
+			return tail, p.adoptMirror(mirror, tail, source.Status.Digest)
+		}
+		p.abandonSource(source, err)
+	}
+	return tail, err
+}
+
+func readTail(connection net.Conn, after uint64, tail *Tail) (err error) {
+	defer func() { err = errors.Join(err, connection.SetDeadline(time.Time{})) }()
+	if err := cmp.Or(connection.SetDeadline(time.Now().Add(slowCardTimeout)), fabric.WriteJSONFrame(connection, frameReadJournal, after)); err != nil {
+		return err
+	}
+	reader := bufio.NewReader(connection) // The card sends nothing after its answer.
+	for tail.Batches = nil; ; {
+		frameType, payload, err := fabric.ReadFrame(reader, nil)
+		if err != nil {
+			return err
+		}
+		if frameType == frameJournalEnd {
+			tail.Snapshot, err = fib.ReadSnapshot(reader)
+			return cmp.Or(err, tail.Snapshot.CountRoutes())
+		}
+		batch, err := ParseRouteBatch(payload)
+		if err = cmp.Or(err, connection.SetDeadline(time.Now().Add(slowCardTimeout))); err != nil {
+			return err
+		}
+		tail.Batches = append(tail.Batches, batch)
+	}
+}
+
+func (p *Programmer) adoptMirror(mirror Mirror, tail Tail, expectedDigest uint64) error {
+	recent := newJournal(fib.Status{Position: mirror.Position, Digest: mirror.Replica.GetStatus().Digest})
+	for _, batch := range tail.Batches {
+		if err := mirror.Replica.ApplyRoutes(batch.GetRoutes()); err != nil {
+			return err
+		}
+		recent.append(batch)
+	}
+	if digest := mirror.Replica.GetStatus().Digest; digest != expectedDigest {
+		return fmt.Errorf("the standby's FIB has digest %x, and the cards' %x", digest, expectedDigest)
+	}
+	sequence := tail.Snapshot.Position.Sequence
+	mirror.Replica.Rebase(fib.Position{Epoch: p.epoch, Sequence: sequence}, tail.Snapshot.Directory)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.replica, p.journal, p.sequence, p.startSequence = mirror.Replica, recent, sequence, sequence
+	close(p.ready)
+	return nil
 }
 
 // ReadBack returns the FIB of the card that got furthest in the previous
 // epochs, and makes it the start of this epoch's stream on all cards. The
 // snapshot has its RouteCounts, and is empty if no card has kept a FIB.
 func (p *Programmer) ReadBack() (fib.Snapshot, error) {
-	var snapshot fib.Snapshot
-	for _, offer := range p.collectOffers() {
-		read, err := readSnapshot(offer.connection)
-		if err == nil {
-			snapshot = read
-			break
-		}
-		p.logger.Warn("cannot read the FIB of a card", "error", err)
-		offer.connection.Close()
-	}
-	if err := p.ctx.Err(); err != nil {
-		return fib.Snapshot{}, err
+	snapshot, err := p.readBestSnapshot()
+	if err != nil {
+		return snapshot, err
 	}
 
 	// The caller loads the snapshot into its RIB while the replica is built.
 	start := snapshot
-	start.Position = fib.Position{Epoch: p.epoch}
+	start.Position.Epoch = p.epoch
 	p.mutex.Lock()
 	go func() {
 		defer p.mutex.Unlock()
 		_ = p.replica.Restore(start) // readSnapshot has validated the routes.
+		p.journal, p.sequence, p.startSequence = newJournal(p.replica.GetStatus()), start.Position.Sequence, start.Position.Sequence
 		close(p.ready)
 	}()
 	return snapshot, nil
 }
 
-// collectOffers waits for the cards' summaries and returns their FIBs, best first.
-func (p *Programmer) collectOffers() []offer {
+// readBestSnapshot retries for as long as any card may have a FIB, because an
+// empty result erases them all.
+func (p *Programmer) readBestSnapshot() (fib.Snapshot, error) {
+	for {
+		sources := p.collectSources()
+		if len(sources) == 0 {
+			return fib.Snapshot{}, p.ctx.Err()
+		}
+		// A card that was cut off may have expired most of its routes.
+		best := sources[0].Status
+		sources = slices.DeleteFunc(sources, func(s source) bool { return 2*countRoutes(s.Status) < countRoutes(best) })
+		if snapshot, isRead := p.readFirstSnapshot(sources); isRead {
+			return snapshot, nil
+		}
+		if err := wait.Sleep(p.ctx, redialInterval); err != nil {
+			return fib.Snapshot{}, err
+		}
+	}
+}
+
+func countRoutes(status fib.Status) int { return status.RouteCounts[0] + status.RouteCounts[1] }
+
+// readFirstSnapshot starts on a further source whenever one fails, and after
+// doubling intervals, so that one slow card does not delay the takeover.
+func (p *Programmer) readFirstSnapshot(sources []source) (fib.Snapshot, bool) {
+	type result struct {
+		index    int
+		snapshot fib.Snapshot
+		err      error
+	}
+	results, running := make(chan result, len(sources)), map[int]source{}
+	for index, delay := 0, slowCardTimeout; index < len(sources) || len(running) > 0; index, delay = index+1, 2*delay {
+		var next <-chan time.Time
+		if index < len(sources) {
+			running[index], next = sources[index], time.After(delay)
+			go func() {
+				snapshot, err := readSnapshot(sources[index].connection)
+				results <- result{index, snapshot, err}
+			}()
+		}
+		select {
+		case <-next:
+		case finished := <-results:
+			delete(running, finished.index)
+			if finished.err != nil {
+				p.abandonSource(sources[finished.index], finished.err)
+				continue
+			}
+			for _, slower := range running {
+				p.abandonSource(slower, errors.New("another card was faster"))
+			}
+			return finished.snapshot, true
+		}
+	}
+	return fib.Snapshot{}, false
+}
+
+// abandonSource makes the card's link start a new connection.
+func (p *Programmer) abandonSource(abandoned source, reason error) {
+	p.logger.Warn("cannot read the FIB of a card", "card", abandoned.link.member, "error", reason)
+	abandoned.link.update(func() {
+		if current := abandoned.link.source; current != nil && current.connection == abandoned.connection {
+			abandoned.link.source = nil
+			abandoned.link.disconnect(reason)
+		}
+	})
+}
+
+// collectSources waits for the cards' summaries and returns their FIBs, best
+// first. It returns none only if every card is lost or the epoch has ended.
+func (p *Programmer) collectSources() (sources []source) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	hasOffer := func(link *link) bool { return link.offer != nil }
-	if p.waitForLinks(p.ctx, func(link *link) bool { return !hasOffer(link) && !link.Lost }, hasOffer) != nil {
+	hasSource := func(link *link) bool { return link.source != nil }
+	if p.waitForLinks(p.ctx, func(link *link) bool { return !hasSource(link) && !link.Lost }, hasSource) != nil {
 		return nil
 	}
-
-	var offers []offer
 	for _, link := range p.links {
-		if hasOffer(link) {
-			offers = append(offers, *link.offer)
+		if hasSource(link) {
+			sources = append(sources, *link.source)
 		}
 	}
 	// A card that was cut off in a quiet network has the same position as the
 	// others, but earlier deadlines, and may already have expired routes.
-	slices.SortFunc(offers, func(a, b offer) int {
+	slices.SortFunc(sources, func(a, b source) int {
 		return cmp.Or(b.Status.Position.Compare(a.Status.Position),
 			slices.Compare(b.Status.RouteCounts[:], a.Status.RouteCounts[:]),
 			b.NextDeadline.Compare(a.NextDeadline.Time))
 	})
-	return offers
+	return sources
 }
 
 func readSnapshot(connection net.Conn) (fib.Snapshot, error) {

@@ -4,66 +4,170 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
+	"time"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/tcp"
 )
 
-// RelayRequest opens the relay of one BGP connection. The processor sends it to
-// have a card dial the neighbor, and a card sends it for a connection that it
-// accepted. After the answer, the fabric connection carries bare BGP.
+const (
+	// ContinuationTimeout is how long a protected connection waits for a processor.
+	// A neighbor's grace period starts this much later than the card's, and P2 allows 2 s.
+	ContinuationTimeout = time.Second
+	// terminateTimeout bounds the delivery of a RelayTerminate request to the card.
+	terminateTimeout = 5 * time.Second
+)
+
+// RelayAction is what a RelayRequest asks for.
+type RelayAction uint8
+
+const (
+	// RelayOpen starts a new connection. A processor sends it to have a card dial
+	// the neighbor, and a card sends it for a connection that it accepted.
+	RelayOpen RelayAction = iota
+	// RelayContinue takes over a connection of an earlier epoch.
+	RelayContinue
+	// RelayTerminate ends a connection after the message that is being written.
+	// It has a fabric connection of its own, so that it overtakes queued output.
+	RelayTerminate
+)
+
+// ConnectionID names a BGP connection. A card draws it at random, so it is not
+// reused after a restart either.
+type ConnectionID uint64
+
+// RelayRequest starts a connection of fabric.ServiceRelay. After the answer, that
+// carries the neighbor's bytes to the processor, and whole BGP messages and the
+// control messages of relay_control.go to the card.
 type RelayRequest struct {
 	Epoch    fabric.Epoch
 	Neighbor netip.Addr
+	Action   RelayAction  `json:",omitempty"`
+	ID       ConnectionID `json:",omitempty"`
+	// InputOffset is where the input of RelayContinue starts.
+	InputOffset uint64 `json:",omitempty"`
+	// Notification is the last message of RelayTerminate, or empty.
+	Notification []byte `json:",omitempty"`
 }
 
-// DialRelay sends request to member and returns the connection once member has
-// accepted it. ctx has no effect on the returned connection.
-func DialRelay(ctx context.Context, endpoint *fabric.Endpoint, member fabric.Member, request RelayRequest) (net.Conn, error) {
-	connection, err := endpoint.Dial(ctx, member, fabric.ServiceRelay)
+// RelayAnswer accepts a RelayRequest unless Refusal is set.
+type RelayAnswer struct {
+	Refusal string `json:",omitempty"`
+	RelayStatus
+}
+
+// RelayStatus is a card's state of one connection.
+type RelayStatus struct {
+	ID ConnectionID `json:",omitempty"`
+	// The card retains the input from InputStart, and has read it up to InputEnd.
+	InputStart, InputEnd uint64 `json:",omitempty"`
+	// Watermark is the last one whose preceding messages the card has accepted.
+	Watermark []byte `json:",omitempty"`
+}
+
+// RelayConn is a processor's end of a relayed BGP connection.
+type RelayConn struct {
+	net.Conn
+	// Status is the card's state at the start of the relay.
+	Status RelayStatus
+
+	endpoint *fabric.Endpoint
+	card     fabric.Member
+	request  RelayRequest
+	unread   []byte
+}
+
+// NewRelayConn returns the relay that request and its answer have started on connection.
+func NewRelayConn(connection net.Conn, endpoint *fabric.Endpoint, card fabric.Member, request RelayRequest, status RelayStatus) *RelayConn {
+	return &RelayConn{Conn: tcp.WrapRaw(connection), Status: status, endpoint: endpoint, card: card, request: request}
+}
+
+// Unread puts input, which it keeps, before the bytes that have not been read yet.
+func (c *RelayConn) Unread(input []byte) { c.unread = input }
+
+func (c *RelayConn) Read(buffer []byte) (int, error) {
+	if len(c.unread) == 0 {
+		c.unread = nil
+		return c.Conn.Read(buffer)
+	}
+	count := copy(buffer, c.unread)
+	c.unread = c.unread[count:]
+	return count, nil
+}
+
+// GetCard returns the card that owns the connection.
+func (c *RelayConn) GetCard() fabric.Member { return c.card }
+
+// Terminate makes the card discard the unsent output, send notification unless
+// it is empty, and close the connection. Close alone leaves a protected
+// connection to the next processor.
+func (c *RelayConn) Terminate(notification []byte) error {
+	ctx, cancel := context.WithTimeout(context.Background(), terminateTimeout)
+	defer cancel()
+	request := RelayRequest{Epoch: c.request.Epoch, Neighbor: c.request.Neighbor, Action: RelayTerminate, ID: c.Status.ID, Notification: notification}
+	connection, _, err := SendRelayRequest(ctx, c.endpoint, c.card, request)
+	if err != nil {
+		return err
+	}
+	return connection.Close()
+}
+
+// DialRelay sends a processor's request to card and returns the relay.
+func DialRelay(ctx context.Context, endpoint *fabric.Endpoint, card fabric.Member, request RelayRequest) (*RelayConn, error) {
+	connection, status, err := SendRelayRequest(ctx, endpoint, card, request)
 	if err != nil {
 		return nil, err
 	}
+	return NewRelayConn(connection, endpoint, card, request, status), nil
+}
+
+// SendRelayRequest returns the connection once member has accepted request.
+// ctx has no effect on the returned connection.
+func SendRelayRequest(ctx context.Context, endpoint *fabric.Endpoint, member fabric.Member, request RelayRequest) (net.Conn, RelayStatus, error) {
+	connection, err := endpoint.Dial(ctx, member, fabric.ServiceRelay)
+	if err != nil {
+		return nil, RelayStatus{}, err
+	}
 	stop := context.AfterFunc(ctx, func() { connection.Close() })
-	err = exchangeRelayRequest(connection, request)
+	status, err := exchangeRelayRequest(connection, request)
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		connection.Close()
-		return nil, fmt.Errorf("relay for %s through %s: %w", request.Neighbor, member, err)
+		return nil, status, fmt.Errorf("relay for %s through %s: %w", request.Neighbor, member, err)
 	}
-	return connection, nil
+	return connection, status, nil
 }
 
-func exchangeRelayRequest(connection net.Conn, request RelayRequest) error {
-	if err := fabric.WriteJSONFrame(connection, frameRelayRequest, request); err != nil {
-		return err
+func exchangeRelayRequest(connection net.Conn, request RelayRequest) (RelayStatus, error) {
+	var answer RelayAnswer
+	err := fabric.WriteJSONFrame(connection, frameRelayRequest, request)
+	if err == nil {
+		err = fabric.ReadJSONFrame(connection, frameRelayAnswer, &answer)
 	}
-	var refusal string
-	if err := fabric.ReadJSONFrame(connection, frameRelayAnswer, &refusal); err != nil {
-		return err
+	if err == nil && answer.Refusal != "" {
+		err = errors.New(answer.Refusal)
 	}
-	if refusal != "" {
-		return errors.New(refusal)
-	}
-	return nil
+	return answer.RelayStatus, err
 }
 
 // ReadRelayRequest reads the request that starts a connection of
 // fabric.ServiceRelay. The caller then calls AnswerRelayRequest.
-func ReadRelayRequest(connection net.Conn) (RelayRequest, error) {
+func ReadRelayRequest(connection io.Reader) (RelayRequest, error) {
 	var request RelayRequest
 	err := fabric.ReadJSONFrame(connection, frameRelayRequest, &request)
 	return request, err
 }
 
 // AnswerRelayRequest accepts the request if refusal is nil.
-func AnswerRelayRequest(connection net.Conn, refusal error) error {
-	text := ""
+func AnswerRelayRequest(connection io.Writer, status RelayStatus, refusal error) error {
+	answer := RelayAnswer{RelayStatus: status}
 	if refusal != nil {
-		text = refusal.Error()
+		answer.Refusal = refusal.Error()
 	}
-	return fabric.WriteJSONFrame(connection, frameRelayAnswer, text)
+	return fabric.WriteJSONFrame(connection, frameRelayAnswer, answer)
 }

@@ -19,15 +19,15 @@ import (
 const (
 	// grantTimeout bounds the wait for the grant of a connection's epoch.
 	grantTimeout = 5 * time.Second
-	// sweepAllowance is how long after a deadline the card leaves the sweep to a
+	// sweepTimeout is how long after a deadline the card leaves the sweep to a
 	// connected processor, which replaces routes where the card can only remove
 	// them. Only a hung processor exceeds it.
-	sweepAllowance = 30 * time.Second
+	sweepTimeout = 30 * time.Second
 	// For takeoverTimeout after it loses a processor, the card leaves the sweep to
 	// the successor, which would have to restore a card that differs. It does so
-	// until takeoverAllowance after a deadline, which outlasts a stopped processor's lease.
-	takeoverTimeout   = 500 * time.Millisecond
-	takeoverAllowance = 1200 * time.Millisecond
+	// until takeoverSweepTimeout after a deadline, which outlasts a stopped processor's lease.
+	takeoverTimeout      = 500 * time.Millisecond
+	takeoverSweepTimeout = 1200 * time.Millisecond
 )
 
 // ServerOptions connects a Server to its card. The callbacks run one at a time,
@@ -40,8 +40,15 @@ type ServerOptions struct {
 	Configure func(Settings)
 	// SetSynchronized reports whether the replica follows a processor's stream.
 	SetSynchronized func(bool)
+	Relay           Relay
+}
+
+// Relay is the part of a card that owns its BGP connections.
+type Relay interface {
 	// SetInputDelay receives the value of Programmer.SetInputDelay, and 0 when the stream ends.
-	SetInputDelay func(time.Duration)
+	SetInputDelay(time.Duration)
+	// Retain applies Retention.InputOffsets and returns the states of those connections.
+	Retain(inputOffsets map[ConnectionID]uint64) []RelayStatus
 }
 
 // Server is a card's end of the control connection. It fences by epoch and
@@ -60,7 +67,9 @@ type Server struct {
 	// current is the only connection that may program the replica, or nil.
 	current net.Conn
 	// settings is nil until a processor has sent them.
-	settings    *Settings
+	settings *Settings
+	// journal is nil unless the card retains route batches for a standby.
+	journal     *journal
 	expiryTimer *time.Timer
 	// takeoverDeadline ends the wait for a successor while current is nil.
 	takeoverDeadline time.Time
@@ -99,9 +108,10 @@ func (s *Server) GetRejectedCount() uint64 { return s.rejectedCount.Load() }
 
 // Serve is the fabric.Handler of fabric.ServiceCardControl.
 func (s *Server) Serve(connection net.Conn, from fabric.Member) {
-	connection = tcp.WrapRaw(connection)
+	socket := connection
+	connection = tcp.WrapRaw(socket)
 	defer connection.Close()
-	stream := serverStream{server: s, connection: connection, writer: bufio.NewWriter(connection)}
+	stream := serverStream{server: s, socket: socket, connection: connection, writer: bufio.NewWriter(connection)}
 	err := stream.run(from)
 	s.options.Logger.Info("control connection closed", "processor", from, "epoch", stream.epoch, "reason", err)
 
@@ -157,19 +167,27 @@ func (s *Server) detach() {
 	s.takeoverDeadline = time.Now().Add(min(takeoverTimeout, gracePeriod))
 	s.expireRoutes()
 	s.options.SetSynchronized(false)
-	s.options.SetInputDelay(0)
+	s.options.Relay.SetInputDelay(0)
 }
 
 func (s *Server) getSummary() summary {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return summary{
-		AcceptsInputDelay: true,
-		HasFIB:            s.settings != nil,
-		Status:            s.options.Replica.GetStatus(),
-		NextDeadline:      fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
-		Ports:             *s.ports.Load(),
+		Retained:     s.describeJournal(),
+		HasFIB:       s.settings != nil,
+		Status:       s.options.Replica.GetStatus(),
+		NextDeadline: fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
+		Ports:        *s.ports.Load(),
 	}
+}
+
+// describeJournal requires mutex.
+func (s *Server) describeJournal() Retained {
+	if s.journal == nil {
+		return Retained{}
+	}
+	return Retained{HasJournal: true, JournalStart: s.journal.start}
 }
 
 // runIfCurrent calls apply unless connection has been fenced or replaced.
@@ -183,12 +201,12 @@ func (s *Server) runIfCurrent(connection net.Conn, apply func() error) error {
 	return apply()
 }
 
-func (s *Server) getSweepAllowance() time.Duration {
+func (s *Server) getSweepTimeout() time.Duration {
 	switch {
 	case s.current != nil:
-		return sweepAllowance
+		return sweepTimeout
 	case time.Now().Before(s.takeoverDeadline):
-		return takeoverAllowance
+		return takeoverSweepTimeout
 	default:
 		return 0
 	}
@@ -200,7 +218,7 @@ func (s *Server) scheduleExpiry() {
 		s.expiryTimer.Stop()
 	}
 	if deadline := s.options.Replica.GetNextDeadline(); !deadline.IsZero() {
-		delay := time.Until(deadline) + s.getSweepAllowance()
+		delay := time.Until(deadline) + s.getSweepTimeout()
 		if s.current == nil {
 			delay = min(delay, max(time.Until(deadline), time.Until(s.takeoverDeadline)))
 		}
@@ -218,8 +236,9 @@ func (s *Server) expireRoutes() {
 	if failpoint.IsEnabled("keep-stale-routes") {
 		return
 	}
-	if routeCount := s.options.Replica.Expire(time.Now().Add(-s.getSweepAllowance())); routeCount > 0 {
+	if routeCount := s.options.Replica.Expire(time.Now().Add(-s.getSweepTimeout())); routeCount > 0 {
 		s.options.Logger.Warn("grace period expired, routes removed", "route_count", routeCount)
+		s.journal = nil
 		s.detach() // The replica has left the stream, so the processor must reconcile it.
 	}
 	s.scheduleExpiry()

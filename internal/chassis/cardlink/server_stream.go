@@ -2,16 +2,19 @@ package cardlink
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/tcp"
 )
 
 const (
@@ -23,12 +26,13 @@ const (
 
 // serverStream is one control connection on a card.
 type serverStream struct {
-	server     *Server
-	connection net.Conn
-	epoch      fabric.Epoch
-	reader     *bufio.Reader
-	writeMutex sync.Mutex
-	writer     *bufio.Writer
+	server *Server
+	// connection wraps socket.
+	socket, connection net.Conn
+	epoch              fabric.Epoch
+	reader             *bufio.Reader
+	writeMutex         sync.Mutex
+	writer             *bufio.Writer
 	// synchronized is set once a restore or a rebase has set sequence.
 	synchronized bool
 	sequence     uint64
@@ -50,7 +54,11 @@ func (s *serverStream) run(from fabric.Member) error {
 	done := make(chan struct{})
 	defer close(done)
 	// Port reports start after any snapshot, which they must not interleave with.
-	startPortReports := sync.OnceFunc(func() { go s.sendPortStates(done) })
+	startPortReports := sync.OnceFunc(func() {
+		// The card must notice a half-open connection, because its FIB then ages.
+		_ = tcp.SetSilenceTimeout(s.socket, CutOffTimeout) // It fails only on a closed socket.
+		go s.sendPortStates(done)
+	})
 
 	s.reader = bufio.NewReaderSize(s.connection, streamBufferSize)
 	var buffer []byte
@@ -78,18 +86,22 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 	switch {
 	case frameType == frameReadSnapshot && !s.synchronized:
 		return replica.WriteSnapshot(s.connection)
-	case frameType == frameRestore:
+	case frameType == frameReadJournal && !s.synchronized:
+		return s.writeJournal(payload)
+	case frameType == frameRetention && s.synchronized:
+		return s.applyRetention(payload)
+	case frameType == frameRestore || frameType == frameRebase:
 		snapshot, err := fib.ReadSnapshot(s.reader)
 		if err != nil {
 			return err
 		}
-		return s.synchronize(snapshot.Position, func() error { return replica.Restore(snapshot) })
-	case frameType == frameRebase:
-		var snapshot fib.Snapshot
-		if err := json.Unmarshal(payload, &snapshot); err != nil {
-			return fmt.Errorf("decode rebase: %w", err)
-		}
 		return s.synchronize(snapshot.Position, func() error {
+			if frameType == frameRestore {
+				return replica.Restore(snapshot)
+			}
+			if err := replica.ApplyRoutes(snapshot.Routes); err != nil {
+				return err
+			}
 			replica.Rebase(snapshot.Position, snapshot.Directory)
 			return nil
 		})
@@ -110,6 +122,7 @@ func (s *serverStream) synchronize(position fib.Position, move func() error) err
 		return fmt.Errorf("snapshot has epoch %s, expected %s", position.Epoch, s.epoch)
 	}
 	return s.server.runIfCurrent(s.connection, func() error {
+		s.server.journal = nil
 		if err := move(); err != nil {
 			return err
 		}
@@ -138,7 +151,7 @@ func (s *serverStream) applyInputDelay(payload []byte) error {
 		return fmt.Errorf("decode input delay: %w", err)
 	}
 	return s.server.runIfCurrent(s.connection, func() error {
-		s.server.options.SetInputDelay(delay)
+		s.server.options.Relay.SetInputDelay(delay)
 		return nil
 	})
 }
@@ -153,11 +166,69 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 			return err
 		}
 		s.sequence = sequence
+		if frameType == frameRouteBatch && s.server.journal != nil {
+			s.server.journal.append(bytes.Clone(payload))
+		}
 		if batch.Neighbor != nil {
 			s.server.scheduleExpiry()
 		}
 		return nil
 	})
+}
+
+func (s *serverStream) applyRetention(payload []byte) error {
+	var retention Retention
+	if err := json.Unmarshal(payload, &retention); err != nil {
+		return fmt.Errorf("decode retention: %w", err)
+	}
+	var retained Retained
+	err := s.server.runIfCurrent(s.connection, func() error {
+		switch {
+		case !retention.KeepsJournal:
+			s.server.journal = nil
+		case s.server.journal == nil:
+			s.server.journal = newJournal(s.server.options.Replica.GetStatus())
+		default:
+			s.server.journal.trim(retention.Sequence, 0)
+		}
+		retained = s.server.describeJournal()
+		retained.Connections = s.server.options.Relay.Retain(retention.InputOffsets)
+		return nil
+	})
+	if err == nil {
+		_ = s.write(frameRetained, encodeJSON(retained)) // Only the next read ends the stream.
+	}
+	return err
+}
+
+// writeJournal answers frameReadJournal.
+func (s *serverStream) writeJournal(payload []byte) error {
+	var after uint64
+	if err := json.Unmarshal(payload, &after); err != nil {
+		return fmt.Errorf("decode journal request: %w", err)
+	}
+	var batches []RouteBatch
+	var snapshot fib.Snapshot
+	err := s.server.runIfCurrent(s.connection, func() error {
+		isComplete, replica := false, s.server.options.Replica
+		if s.server.journal != nil {
+			batches, isComplete = s.server.journal.listBetween(after, math.MaxUint64)
+		}
+		if !isComplete {
+			return fmt.Errorf("the batches after sequence %d are not retained", after)
+		}
+		snapshot = fib.Snapshot{Position: replica.GetStatus().Position, Directory: replica.GetDirectory(), Expired: replica.ListExpired()}
+		return nil
+	})
+	for _, batch := range batches {
+		err = cmp.Or(err, fabric.WriteFrame(s.writer, frameRouteBatch, batch))
+	}
+	if err != nil {
+		return err
+	}
+	err = fabric.WriteFrame(s.writer, frameJournalEnd, nil)
+	_, snapshotErr := snapshot.WriteTo(s.writer)
+	return cmp.Or(err, snapshotErr, s.writer.Flush())
 }
 
 func (s *serverStream) sendPortStates(done <-chan struct{}) {

@@ -39,6 +39,9 @@ func unpackEntry(value uint32) route.Entry {
 // length byte of an IPv6 prefix is offset by ipv6LengthOffset.
 type Changes []byte
 
+// MinChangeSize is the size of an IPv4 change.
+const MinChangeSize = ipv4ChangeSize
+
 const (
 	ipv6LengthOffset = 33
 	ipv4ChangeSize   = 1 + 4 + 4

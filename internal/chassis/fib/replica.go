@@ -14,7 +14,7 @@ import (
 // maxRetiredCount bounds the replaced nodes that a descheduled lookup keeps in memory.
 const maxRetiredCount = 1024
 
-// Position identifies a batch. Each epoch numbers its batches from 1.
+// Position identifies a batch. An epoch continues the sequence of the FIB that it took over.
 type Position struct {
 	Epoch    fabric.Epoch `json:"epoch"`
 	Sequence uint64       `json:"sequence"`
@@ -170,6 +170,20 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	}
 	r.position = position
 	return nil
+}
+
+// ApplyRoutes changes routes outside the order of the stream. A Rebase follows.
+func (r *Replica) ApplyRoutes(changes Changes) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.applyChanges(changes, func(removed route.Entry) bool { return removed.Stale })
+}
+
+// ListExpired returns the value of Snapshot.Expired.
+func (r *Replica) ListExpired() Changes {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.expiryLog.listRemovals(r.table)
 }
 
 func (r *Replica) updateNeighbor(update NeighborUpdate) {

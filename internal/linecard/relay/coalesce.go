@@ -4,10 +4,12 @@ import (
 	"errors"
 	"net"
 	"os"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/tcp"
 )
 
 const (
@@ -27,52 +29,81 @@ func (r *Relay) SetInputDelay(delay time.Duration) {
 // calls and a wakeup of the card and of the processor. It raises the socket's
 // low-water mark, so bulk input and the end of the stream do not wait.
 type coalescer struct {
-	readPacing
-	source    *net.TCPConn
-	rawSource syscall.RawConn
+	source *net.TCPConn
+	reader net.Conn
+	// delay holds a time.Duration.
+	delay *atomic.Int64
 
 	smallReadCount int
 	lastReadTime   time.Time
+	isDelaying     bool
+	// hasMoreInput is set if the last read filled its buffer.
+	hasMoreInput bool
 }
 
-// read is fillPipe, which may wait for more input after a series of small reads.
-func (c *coalescer) read() (filled *pipe, err error) {
+func newCoalescer(source *net.TCPConn, delay *atomic.Int64) *coalescer {
+	return &coalescer{source: source, reader: tcp.WrapRaw(source), delay: delay}
+}
+
+// read may wait for more input after a series of small reads.
+func (c *coalescer) read(buffer []byte) (byteCount int, err error) {
 	delay := time.Duration(c.delay.Load())
-	if delay == 0 {
-		c.smallReadCount = 0
-		return fillPipe(c.rawSource, c.getReadSize())
+	if delay > 0 && c.smallReadCount >= undelayedReadCount {
+		byteCount, err = c.readDelayed(buffer, delay)
 	}
-	if c.smallReadCount < undelayedReadCount {
-		filled, err = fillPipe(c.rawSource, c.getReadSize())
-	} else {
-		filled, err = c.readDelayed(delay)
-	}
-	if err != nil {
-		return nil, err
+	if byteCount == 0 && err == nil {
+		c.stopDelaying()
+		byteCount, err = c.reader.Read(buffer)
 	}
 	now := time.Now()
-	if c.smallReadCount++; filled.size >= coalescingSize || now.Sub(c.lastReadTime) > undelayedReadCount*delay {
+	if c.smallReadCount++; byteCount >= coalescingSize || now.Sub(c.lastReadTime) > undelayedReadCount*max(delay, 10*time.Millisecond) {
 		c.smallReadCount = 0
 	}
-	c.lastReadTime = now
-	return filled, nil
+	c.lastReadTime, c.hasMoreInput = now, byteCount == len(buffer)
+	return byteCount, err
 }
 
-func (c *coalescer) readDelayed(delay time.Duration) (*pipe, error) {
-	// All connections share their deadlines, so that each process wakes once for them.
-	c.setWakeCondition(coalescingSize, time.Now().Add(delay-time.Duration(time.Now().UnixNano())%delay))
-	filled, err := fillPipe(c.rawSource, c.getReadSize())
-	c.setWakeCondition(1, time.Time{})
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return fillPipe(c.rawSource, c.getReadSize())
+// readDelayed returns 0 and no error if undelayedReadCount intervals bring no input.
+func (c *coalescer) readDelayed(buffer []byte, delay time.Duration) (int, error) {
+	if !c.isDelaying {
+		c.isDelaying = true
+		c.setLowWaterMark(coalescingSize)
 	}
-	return filled, err
+	for range undelayedReadCount {
+		if !c.hasMoreInput {
+			// All connections share their deadlines, so that each process wakes once for them.
+			c.waitForBulkInput(time.Now().Add(delay - time.Duration(time.Now().UnixNano())%delay))
+		}
+		c.hasMoreInput = false
+		if byteCount, err := tcp.ReadAvailable(c.source, buffer); byteCount > 0 || err != nil {
+			return byteCount, err
+		}
+	}
+	return 0, nil
 }
 
-// setWakeCondition fails only on a closed socket, which the next read reports.
-func (c *coalescer) setWakeCondition(byteCount int, deadline time.Time) {
-	_ = configureSocket(c.rawSource, func(s socket) error {
+// waitForBulkInput returns at deadline, or when the socket reaches its low-water mark or fails.
+func (c *coalescer) waitForBulkInput(deadline time.Time) {
+	raw, err := c.source.SyscallConn()
+	if errors.Join(err, c.source.SetReadDeadline(deadline)) != nil {
+		return // The socket is closed, which the next read reports.
+	}
+	hasWaited := false
+	if err := raw.Read(func(uintptr) (isDone bool) { isDone, hasWaited = hasWaited, true; return isDone }); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		_ = c.source.SetReadDeadline(time.Time{})
+	}
+}
+
+func (c *coalescer) stopDelaying() {
+	if c.isDelaying {
+		c.isDelaying = false
+		c.setLowWaterMark(1)
+	}
+}
+
+// setLowWaterMark fails only on a closed socket, which the next read reports.
+func (c *coalescer) setLowWaterMark(byteCount int) {
+	_ = configureConn(c.source, func(s socket) error {
 		return unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
 	})
-	_ = c.source.SetReadDeadline(deadline)
 }

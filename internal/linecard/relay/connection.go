@@ -1,13 +1,18 @@
 package relay
 
 import (
-	"crypto/tls"
+	"context"
 	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/platform/tcp"
 )
 
 const (
@@ -19,50 +24,90 @@ const (
 	reconfigureTimeout = time.Second
 )
 
-// connection joins a neighbor's TCP connection to a processor's fabric connection.
-// Its methods ignore errors that only mean that a side is already closed.
+// connection is a neighbor's TCP connection. It can outlive its attachment to a
+// processor. Its methods ignore errors that only mean that a side is already closed.
+//
+// Locks are acquired in this order: writeMutex, Relay.mutex, mutex.
 type connection struct {
-	neighbor      Neighbor
-	neighborSide  *net.TCPConn
-	processorSide net.Conn
-	isPaced       atomic.Bool
+	id             cardlink.ConnectionID
+	neighbor       Neighbor
+	neighborSide   *net.TCPConn
+	neighborWriter io.Writer
+	// ctx ends when the neighbor's side is closed.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	isPaced atomic.Bool
 	// windowBytesPerSecond is the rate that sized the receive window, or 0. Relay.mutex guards it.
 	windowBytesPerSecond int
+
+	// writeMutex is held while messages are written to the neighbor.
+	writeMutex    sync.Mutex
+	lastWriteTime time.Time
+	// unfinishedMessage is the rest of a message whose write terminate has interrupted.
+	unfinishedMessage []byte
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex sync.Mutex
+	// attached is nil between two processors, and after terminate.
+	attached *attachment
+	// changed is signaled when attached or isEnding changes.
+	changed  *sync.Cond
+	isEnding bool
+	input    inputLog
+	// watermark is nil until a processor has sent one.
+	watermark  []byte
+	parameters *cardlink.SessionParameters
+	// lastAcceptTime is when a processor last sent a message.
+	lastAcceptTime    time.Time
+	continuationTimer *time.Timer
 }
 
-// runConnection relays both directions until they end or until owner does.
-func (r *Relay) runConnection(owner *term, c *connection) {
-	if !r.register(owner, c) {
-		c.abort()
-		return
-	}
-	var directions sync.WaitGroup
-	directions.Go(func() { c.relayDirection(c.neighborSide, c.processorSide, newUnpacedReads()) })
-	c.relayDirection(c.processorSide, c.neighborSide, r.newInputPacing(owner.ctx, c))
-	directions.Wait()
-	c.close()
-
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	delete(r.connections, c)
+// attachment is the fabric connection to one processor.
+type attachment struct {
+	net.Conn
+	socket net.Conn
+	// ready is closed once the answer and the retained input have been written.
+	ready chan struct{}
 }
 
-// register subjects c to the next fence. It reports false if owner has ended.
-func (r *Relay) register(owner *term, c *connection) bool {
+func newAttachment(processorSide net.Conn) *attachment {
+	return &attachment{Conn: tcp.WrapRaw(processorSide), socket: processorSide, ready: make(chan struct{})}
+}
+
+func newConnection(neighbor Neighbor, neighborSide *net.TCPConn) *connection {
+	c := &connection{id: cardlink.ConnectionID(rand.Uint64() | 1), neighbor: neighbor, neighborSide: neighborSide, neighborWriter: tcp.WrapRaw(neighborSide)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.changed = sync.NewCond(&c.mutex)
+	return c
+}
+
+// startConnection relays c to the processor of owner, unless owner has ended.
+func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Conn) {
+	c.attached = newAttachment(processorSide)
+	close(c.attached.ready)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if owner != r.term || r.reconfigure(c) != nil {
-		return false
+		c.abort()
+		return
 	}
-	r.connections[c] = struct{}{}
-	return true
+	r.connections[c.id] = c
+	go c.relayOutput(c.attached)
+	go func() {
+		c.relayInput(r.newInputPacing(c))
+		<-c.ctx.Done()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.connections, c.id)
+		r.announceChange()
+	}()
 }
 
 // reconfigure applies the neighbor's current settings, which are zero if it was removed.
 func (r *Relay) reconfigure(c *connection) error {
 	neighbor := r.neighbors[c.neighbor.Address]
 	if !c.neighbor.isCompatible(neighbor) {
-		time.AfterFunc(reconfigureTimeout, c.close)
+		time.AfterFunc(reconfigureTimeout, func() { c.terminate(nil) })
 		return nil
 	}
 	c.isPaced.Store(neighbor.BytesPerSecond > 0)
@@ -77,29 +122,139 @@ func (r *Relay) reconfigure(c *connection) error {
 	return nil
 }
 
-// relayDirection copies source to destination and passes the end of the stream on.
-func (c *connection) relayDirection(destination, source net.Conn, pacing readPacing) {
-	_ = copyStream(destination, source, pacing)
-	if halfCloser, ok := destination.(interface{ CloseWrite() error }); ok {
-		_ = halfCloser.CloseWrite()
+func (c *connection) getStatus() cardlink.RelayStatus {
+	return cardlink.RelayStatus{ID: c.id, InputStart: c.input.getStart(), InputEnd: c.input.end, Watermark: c.watermark}
+}
+
+// isProtected reports whether another processor could continue c. The caller holds mutex.
+func (c *connection) isProtected() bool {
+	return c.input.isRetaining && c.watermark != nil && !c.isEnding
+}
+
+// continueWith attaches a detached connection to a processor. It returns the
+// input from inputOffset, which the caller writes before it closes next.ready.
+func (c *connection) continueWith(next *attachment, inputOffset uint64) (cardlink.RelayStatus, []byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.attached != nil || !c.isProtected() {
+		return cardlink.RelayStatus{}, nil, fmt.Errorf("connection %d does not await a processor", c.id)
 	}
-	time.AfterFunc(drainTimeout, c.abort)
-	// Closing a socket with unread input would discard its unsent output.
-	_, _ = io.Copy(io.Discard, source)
+	input, err := c.input.readFrom(inputOffset)
+	if err != nil {
+		return cardlink.RelayStatus{}, nil, err
+	}
+	c.continuationTimer.Stop()
+	c.attached = next
+	c.changed.Broadcast()
+	return c.getStatus(), input, nil
+}
+
+// fence accepts no further message from the attached processor. A protected
+// connection then waits for the next one, and any other is reset.
+func (c *connection) fence() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.attached != nil {
+		c.detach()
+	}
+}
+
+// detach requires mutex and an attachment.
+func (c *connection) detach() {
+	if !c.isProtected() {
+		c.abortLocked()
+		return
+	}
+	c.dropAttachment()
+	c.continuationTimer = time.AfterFunc(cardlink.ContinuationTimeout, c.abortIfDetached)
+}
+
+func (c *connection) dropAttachment() {
+	if c.attached != nil {
+		_ = tcp.Unwrap(c.attached.socket).Close()
+	}
+	c.attached = nil
+	c.changed.Broadcast()
+}
+
+// abortIfDetached resets a connection that waits for a processor.
+func (c *connection) abortIfDetached() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.attached == nil && !c.isEnding {
+		c.abortLocked()
+	}
 }
 
 // abort resets the neighbor's connection and discards what has not been sent.
 func (c *connection) abort() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.abortLocked()
+}
+
+func (c *connection) abortLocked() {
 	_ = c.neighborSide.SetLinger(0)
+	c.isEnding = true
+	c.dropAttachment()
 	c.close()
 }
 
-// close does not wait for a peer, which closing a TLS connection might.
 func (c *connection) close() {
 	_ = c.neighborSide.Close()
-	if encrypted, ok := c.processorSide.(*tls.Conn); ok {
-		_ = encrypted.NetConn().Close()
-	} else {
-		_ = c.processorSide.Close()
+	c.cancel()
+}
+
+// terminate discards the output after the message that is being written, sends
+// notification, which may be empty, and closes the connection once the neighbor
+// has. It returns when the kernel has the notification, or after drainTimeout.
+func (c *connection) terminate(notification []byte) {
+	if c.beginTermination() {
+		c.finishTermination(notification)
 	}
+}
+
+// beginTermination reports false if c was already ending.
+func (c *connection) beginTermination() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isEnding {
+		return false
+	}
+	c.isEnding = true
+	c.dropAttachment()
+	_ = c.neighborSide.SetWriteDeadline(time.Now())
+	time.AfterFunc(drainTimeout, c.abort)
+	return true
+}
+
+func (c *connection) finishTermination(notification []byte) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	_ = c.neighborSide.SetWriteDeadline(time.Time{})
+	_, _ = c.neighborSide.Write(append(c.unfinishedMessage, notification...))
+	_ = c.neighborSide.CloseWrite()
+}
+
+func (c *connection) getShutdownNotification() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.parameters == nil {
+		return nil
+	}
+	return c.parameters.ShutdownNotification
+}
+
+// isTerminating reports whether a NOTIFICATION may still be on its way.
+func (c *connection) isTerminating() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isEnding && c.ctx.Err() == nil
+}
+
+// discardInput reads until the neighbor closes. Closing a socket with unread
+// input would discard its unsent output.
+func (c *connection) discardInput() {
+	_, _ = io.Copy(io.Discard, c.neighborSide)
+	c.close()
 }

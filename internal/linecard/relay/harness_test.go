@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"reflect"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"nsfr/internal/chassis/fabric/fabrictest"
 	"nsfr/internal/config"
 	"nsfr/internal/testutil"
+	"nsfr/internal/wire/bgp"
 )
 
 var firstEpoch, secondEpoch = fabric.Epoch{Counter: 1, Slot: 0}, fabric.Epoch{Counter: 2, Slot: 1}
@@ -41,9 +44,9 @@ func newTestCard(t testing.TB) *testCard {
 	t.Cleanup(func() { c.check(c.relay.Close()) })
 	cardEndpoint.Handle(fabric.ServiceRelay, c.relay.Serve)
 	for _, endpoint := range c.endpoints[:fabric.ProcessorCount] {
-		endpoint.Handle(fabric.ServiceRelay, func(conn net.Conn, _ fabric.Member) {
-			if request, err := cardlink.ReadRelayRequest(conn); err == nil && cardlink.AnswerRelayRequest(conn, nil) == nil {
-				c.offers <- offer{conn, request}
+		endpoint.Handle(fabric.ServiceRelay, func(conn net.Conn, from fabric.Member) {
+			if request, err := cardlink.ReadRelayRequest(conn); err == nil && cardlink.AnswerRelayRequest(conn, cardlink.RelayStatus{}, nil) == nil {
+				c.offers <- offer{cardlink.NewRelayConn(conn, endpoint, from, request, cardlink.RelayStatus{ID: request.ID}), request}
 			}
 		})
 	}
@@ -92,7 +95,7 @@ func (c *testCard) acceptOffer(epoch fabric.Epoch, neighbor Neighbor) net.Conn {
 	c.Helper()
 	testutil.WaitUntil(c, "a processor gets the connection", func() bool { return len(c.offers) > 0 })
 	accepted := <-c.offers
-	if expected := (cardlink.RelayRequest{Epoch: epoch, Neighbor: neighbor.Address}); accepted.request != expected {
+	if expected := (cardlink.RelayRequest{Epoch: epoch, Neighbor: neighbor.Address, ID: accepted.request.ID}); !reflect.DeepEqual(accepted.request, expected) {
 		c.Fatalf("request is %+v, expected %+v", accepted.request, expected)
 	}
 	return c.adopt(accepted.Conn, nil)
@@ -107,7 +110,11 @@ func (c *testCard) connectIncoming(neighbor Neighbor) (neighborEnd, processorEnd
 
 func (c *testCard) requestDial(epoch fabric.Epoch, neighbor Neighbor) (net.Conn, error) {
 	request := cardlink.RelayRequest{Epoch: epoch, Neighbor: neighbor.Address}
-	return cardlink.DialRelay(c.Context(), c.endpoints[epoch.Holder()], fabric.CardMember(0), request)
+	relay, err := cardlink.DialRelay(c.Context(), c.endpoints[epoch.Holder()], fabric.CardMember(0), request)
+	if err != nil {
+		return nil, err
+	}
+	return relay, nil
 }
 
 func (c *testCard) listenAsNeighbor(neighbor Neighbor) net.Listener {
@@ -142,12 +149,21 @@ func (c *testCard) expectText(conn net.Conn, expected string) {
 	}
 }
 
+// encodeMessages wraps text in UPDATE headers, since a card accepts only whole messages.
+func encodeMessages(text string) string {
+	var messages []byte
+	for body := range slices.Chunk([]byte(text), 4000) {
+		messages = append(bgp.AppendHeader(messages, bgp.TypeUpdate, bgp.HeaderLength+len(body)), body...)
+	}
+	return string(messages)
+}
+
 func (c *testCard) expectRelayed(neighborEnd, processorEnd net.Conn) {
 	c.Helper()
 	c.write(neighborEnd, "from neighbor")
 	c.expectText(processorEnd, "from neighbor")
-	c.write(processorEnd, "from processor")
-	c.expectText(neighborEnd, "from processor")
+	c.write(processorEnd, encodeMessages("from processor"))
+	c.expectText(neighborEnd, encodeMessages("from processor"))
 }
 
 // expectClosed requires that conn ends without another byte.

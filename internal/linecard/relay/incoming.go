@@ -22,7 +22,8 @@ var (
 
 // heldConnection is an accepted connection that no processor has taken yet.
 type heldConnection struct {
-	connection
+	*connection
+	// cancel ends the handover.
 	cancel context.CancelFunc
 }
 
@@ -45,7 +46,7 @@ func (r *Relay) acceptConnection(source *listener, neighborSide *net.TCPConn) er
 		earlier.cancel()
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	held := &heldConnection{connection{neighbor: neighbor, neighborSide: neighborSide}, cancel}
+	held := &heldConnection{newConnection(neighbor, neighborSide), cancel}
 	r.held[neighbor.Address] = held
 	go r.serveHeld(ctx, held)
 	return nil
@@ -58,7 +59,7 @@ func getRemoteEndpoint(conn *net.TCPConn) netip.AddrPort {
 
 func (r *Relay) serveHeld(ctx context.Context, held *heldConnection) {
 	defer held.cancel()
-	owner, err := r.waitForProcessor(ctx, held)
+	owner, processorSide, err := r.waitForProcessor(ctx, held)
 
 	r.mutex.Lock()
 	if r.held[held.neighbor.Address] == held {
@@ -68,47 +69,48 @@ func (r *Relay) serveHeld(ctx context.Context, held *heldConnection) {
 
 	if err != nil {
 		r.logger.Debug("incoming BGP connection closed", "neighbor", held.neighbor.Address, "reason", err)
-		_ = held.neighborSide.Close() // Nothing was written to it.
+		held.close() // Nothing was written to it.
 		return
 	}
-	r.runConnection(owner, &held.connection)
+	r.startConnection(owner, held.connection, processorSide)
 }
 
 // waitForProcessor offers held to the processor of each live term, until one
 // accepts it, one that stays live refuses it, or ctx ends.
-func (r *Relay) waitForProcessor(ctx context.Context, held *heldConnection) (*term, error) {
+func (r *Relay) waitForProcessor(ctx context.Context, held *heldConnection) (*term, net.Conn, error) {
 	for {
 		r.mutex.Lock()
 		current := r.term
 		r.mutex.Unlock()
 
 		var err error
+		var processorSide net.Conn
 		var refused <-chan time.Time
 		if current.isLive {
-			if err = r.offerToProcessor(ctx, current, held); err == nil {
-				return current, nil
+			if processorSide, err = r.offerToProcessor(ctx, current, held); err == nil {
+				return current, processorSide, nil
 			}
 			refused = time.After(refusalTimeout)
 		}
 		select {
 		case <-current.ctx.Done():
 		case <-refused:
-			return nil, err
+			return nil, nil, err
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, nil, ctx.Err()
 		}
 	}
 }
 
-func (r *Relay) offerToProcessor(ctx context.Context, current *term, held *heldConnection) (err error) {
+func (r *Relay) offerToProcessor(ctx context.Context, current *term, held *heldConnection) (net.Conn, error) {
 	// The OPEN in an abandoned connection could replace a working session.
 	if !isEstablished(held.neighborSide) {
-		return errAbandoned
+		return nil, errAbandoned
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
-	request := cardlink.RelayRequest{Epoch: current.epoch, Neighbor: held.neighbor.Address}
-	held.processorSide, err = cardlink.DialRelay(ctx, r.endpoint, current.epoch.Holder(), request)
-	return err
+	request := cardlink.RelayRequest{Epoch: current.epoch, Neighbor: held.neighbor.Address, ID: held.id}
+	processorSide, _, err := cardlink.SendRelayRequest(ctx, r.endpoint, current.epoch.Holder(), request)
+	return processorSide, err
 }

@@ -1,8 +1,7 @@
 package relay
 
 import (
-	"context"
-	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 // minPacedWindow is two segments of the largest size.
 const minPacedWindow = 128 << 10
 
-// readPacing decides when one direction of a connection reads.
+// readPacing decides when the card reads from a neighbor.
 type readPacing struct {
 	// delay holds the time.Duration of a coalescer.
 	delay *atomic.Int64
@@ -22,38 +21,22 @@ type readPacing struct {
 	waitForBytes func(byteCount int)
 }
 
-func newUnpacedReads() readPacing {
-	return readPacing{new(atomic.Int64), func() int { return maxSpliceSize }, func(int) {}}
-}
-
-// newInputPacing applies to what the neighbor of c sends until ctx ends.
-func (r *Relay) newInputPacing(ctx context.Context, c *connection) readPacing {
+// newInputPacing applies to what the neighbor of c sends.
+func (r *Relay) newInputPacing(c *connection) readPacing {
 	return readPacing{
 		delay: &r.inputDelay,
 		getReadSize: func() int {
 			if c.isPaced.Load() {
-				return r.inputBandwidth.GetTurnSize(maxSpliceSize)
+				return r.inputBandwidth.GetTurnSize(math.MaxInt32)
 			}
-			return maxSpliceSize
+			return math.MaxInt32
 		},
 		waitForBytes: func(byteCount int) {
 			if c.isPaced.Load() {
-				_ = r.inputBandwidth.WaitForBytes(ctx, byteCount) // The end of the term also closes c.
+				_ = r.inputBandwidth.WaitForBytes(c.ctx, byteCount) // It fails only when c is closed.
 			}
 		},
 	}
-}
-
-// pacedReader applies a readPacing, without its delay, where splice cannot be used.
-type pacedReader struct {
-	source io.Reader
-	pacing readPacing
-}
-
-func (r pacedReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer[:min(len(buffer), r.pacing.getReadSize())])
-	r.pacing.waitForBytes(count)
-	return count, err
 }
 
 // SetInputMbps paces the sum of what the neighbors with a BytesPerSecond send.

@@ -59,7 +59,7 @@ func TestReceiveWindowIsSetOnlyForANewRate(t *testing.T) {
 	c := newPacedCard(t, 16)
 	c.connectIncoming(c.neighbors[0])
 	c.relay.mutex.Lock()
-	neighborSide := slices.Collect(maps.Keys(c.relay.connections))[0].neighborSide
+	neighborSide := slices.Collect(maps.Values(c.relay.connections))[0].neighborSide
 	c.relay.mutex.Unlock()
 	c.check(neighborSide.SetReadBuffer(minPacedWindow / 4))
 	for _, rateChange := range []int{0, 1} {

@@ -3,72 +3,56 @@ package relay
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
-	"nsfr/internal/chassis/fabric"
 )
 
-const (
-	// grantTimeout bounds the wait for a request's epoch and neighbor, which
-	// reach the card on other connections than the request.
-	grantTimeout = 5 * time.Second
-	// dialTimeout ends an attempt before the kernel's SYN backoff grows long.
-	dialTimeout = 5 * time.Second
-)
+// dialTimeout ends an attempt before the kernel's SYN backoff grows long.
+const dialTimeout = 5 * time.Second
 
 var errIncomingHeld = errors.New("the neighbor's own connection is being handed to the processor")
 
-// Serve is the fabric.Handler of fabric.ServiceRelay. It dials the neighbor
-// that the processor asks for.
-func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
-	defer processorSide.Close()
-	request, err := cardlink.ReadRelayRequest(processorSide)
+// serveOpen dials the neighbor that the processor asks for.
+func (r *Relay) serveOpen(processorSide net.Conn, request cardlink.RelayRequest) error {
+	var owner *term
+	var neighbor Neighbor
+	err := r.runWhenGranted(request, func(isGranted bool) (isDone bool, err error) {
+		if held := r.held[request.Neighbor]; held != nil && isEstablished(held.neighborSide) {
+			return true, errIncomingHeld // A second handshake could make one restart look like two.
+		}
+		owner = r.term
+		neighbor, isDone = r.neighbors[request.Neighbor]
+		return isGranted && isDone && r.endEarlierConnections(request.Neighbor), nil
+	})
 	if err != nil {
-		r.logger.Debug("cannot read relay request", "processor", from, "error", err)
-		return
+		return err
 	}
-	var neighborSide *net.TCPConn
-	owner, neighbor, err := r.waitForGrant(request, from)
-	if err == nil {
-		neighborSide, err = dialNeighbor(owner.ctx, neighbor)
+	neighborSide, err := dialNeighbor(owner.ctx, neighbor)
+	if err != nil {
+		return err
 	}
+	c := newConnection(neighbor, neighborSide)
 	// If the answer cannot be written, the relayed connection ends at once.
-	_ = cardlink.AnswerRelayRequest(processorSide, err)
-	if err == nil {
-		r.runConnection(owner, &connection{neighbor: neighbor, neighborSide: neighborSide, processorSide: processorSide})
-	}
+	_ = cardlink.AnswerRelayRequest(processorSide, cardlink.RelayStatus{ID: c.id}, nil)
+	r.startConnection(owner, c, processorSide)
+	return nil
 }
 
-// waitForGrant waits until the request's epoch is live and its neighbor is configured.
-func (r *Relay) waitForGrant(request cardlink.RelayRequest, from fabric.Member) (*term, Neighbor, error) {
-	timeout := time.After(grantTimeout)
-	for {
-		r.mutex.Lock()
-		current, reconfigured, held := r.term, r.reconfigured, r.held[request.Neighbor]
-		neighbor, isConfigured := r.neighbors[request.Neighbor]
-		r.mutex.Unlock()
-
-		switch {
-		case request.Epoch.Compare(current.epoch) < 0 || request.Epoch.Holder() != from:
-			r.rejectedCount.Add(1)
-			return nil, Neighbor{}, fmt.Errorf("epoch %s of %s is fenced, the granted epoch is %s", request.Epoch, from, current.epoch)
-		case held != nil && isEstablished(held.neighborSide):
-			// A second handshake could make one restart look like two.
-			return nil, Neighbor{}, errIncomingHeld
-		case request.Epoch == current.epoch && current.isLive && isConfigured:
-			return current, neighbor, nil
-		}
-		select {
-		case <-current.ctx.Done():
-		case <-reconfigured:
-		case <-timeout:
-			return nil, Neighbor{}, fmt.Errorf("card has no neighbor %s in a live epoch %s after %s", request.Neighbor, request.Epoch, grantTimeout)
+// endEarlierConnections resets the neighbor's connections that no processor has
+// continued. It reports false while one may still deliver a NOTIFICATION, which
+// a new connection would turn into a graceful restart. The caller holds mutex.
+func (r *Relay) endEarlierConnections(address netip.Addr) (haveEnded bool) {
+	haveEnded = true
+	for _, c := range r.connections {
+		if c.neighbor.Address == address {
+			c.abortIfDetached()
+			haveEnded = haveEnded && !c.isTerminating()
 		}
 	}
+	return haveEnded
 }
 
 func dialNeighbor(ctx context.Context, neighbor Neighbor) (*net.TCPConn, error) {

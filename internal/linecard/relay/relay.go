@@ -1,27 +1,40 @@
 // Package relay terminates the BGP TCP connections of one line card and relays
-// their bytes to the active processor, over one fabric connection each.
+// them to the active processor, over one fabric connection each.
 //
 //	neighbor <--- TCP (MD5, TTL security, pacing) ---> card <--- fabric ---> processor
 //
-// The relay never parses or writes a BGP message. Each relayed connection
-// belongs to one epoch. When the card loses that epoch's processor or grants a
-// newer epoch, the relay resets the connection, which the neighbor sees as the
-// start of a graceful restart, and a fenced processor can reach it no more. A
-// connection that arrives while no processor is active is held for the next.
+// Input passes as bytes. Output is accepted in whole messages, so the card can
+// add a KEEPALIVE or a NOTIFICATION, and another processor can carry on.
+//
+// A connection is protected while the processor has the card retain its input
+// for a standby. When the card loses that processor, a protected connection waits
+// for a successor to continue it. Any other is reset, which the neighbor sees as
+// the start of a graceful restart. A connection that arrives while no processor
+// is active is held for the next.
+//
+// Each connection has one goroutine for its input, one for the output of each
+// processor, and one for late KEEPALIVEs.
 package relay
 
 import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"nsfr/internal/chassis/bandwidth"
+	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
 )
+
+// shutdownTimeout bounds the wait for the neighbors to read the Cease of Close.
+const shutdownTimeout = 500 * time.Millisecond
 
 // Neighbor holds the transport settings of a BGP session.
 type Neighbor struct {
@@ -68,12 +81,12 @@ type Relay struct {
 	mutex     sync.Mutex
 	term      *term
 	neighbors map[netip.Addr]Neighbor
-	// reconfigured is closed and replaced when neighbors changes.
-	reconfigured chan struct{}
-	listeners    map[netip.AddrPort]*listener
+	// changed is closed and replaced when term or neighbors changes, or a connection ends.
+	changed   chan struct{}
+	listeners map[netip.AddrPort]*listener
 	// held has each neighbor's latest connection that no processor has taken yet.
 	held        map[netip.Addr]*heldConnection
-	connections map[*connection]struct{}
+	connections map[cardlink.ConnectionID]*connection
 }
 
 // New returns a relay without neighbors or a processor. The caller registers
@@ -84,15 +97,15 @@ func New(endpoint *fabric.Endpoint, logger *slog.Logger) *Relay {
 		logger:         logger,
 		inputBandwidth: bandwidth.NewLimiter(),
 		term:           newTerm(fabric.Epoch{}, false),
-		reconfigured:   make(chan struct{}),
+		changed:        make(chan struct{}),
 		listeners:      map[netip.AddrPort]*listener{},
 		held:           map[netip.Addr]*heldConnection{},
-		connections:    map[*connection]struct{}{},
+		connections:    map[cardlink.ConnectionID]*connection{},
 	}
 }
 
 // SetEpoch names the highest granted epoch and tells whether its processor is
-// live. When it returns, no byte of another processor can reach a neighbor.
+// live. When it returns, no further message of another processor is accepted.
 func (r *Relay) SetEpoch(epoch fabric.Epoch, isLive bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -101,10 +114,15 @@ func (r *Relay) SetEpoch(epoch fabric.Epoch, isLive bool) {
 	}
 	r.term.cancel()
 	r.term = newTerm(epoch, isLive)
-	for connection := range r.connections {
-		connection.abort()
+	for _, connection := range r.connections {
+		connection.fence()
 	}
-	clear(r.connections)
+	r.announceChange()
+}
+
+func (r *Relay) announceChange() {
+	close(r.changed)
+	r.changed = make(chan struct{})
 }
 
 // SetNeighbors replaces the card's neighbors. The connections of a neighbor
@@ -117,8 +135,7 @@ func (r *Relay) SetNeighbors(neighbors []Neighbor) error {
 	for _, neighbor := range neighbors {
 		r.neighbors[neighbor.Address] = neighbor
 	}
-	close(r.reconfigured)
-	r.reconfigured = make(chan struct{})
+	r.announceChange()
 
 	for address, held := range r.held {
 		if !held.neighbor.isCompatible(r.neighbors[address]) {
@@ -126,7 +143,7 @@ func (r *Relay) SetNeighbors(neighbors []Neighbor) error {
 		}
 	}
 	err := r.updateListeners(neighbors)
-	for connection := range r.connections {
+	for _, connection := range r.connections {
 		err = errors.Join(err, r.reconfigure(connection))
 	}
 	return err
@@ -137,8 +154,24 @@ func (r *Relay) GetRejectedCount() uint64 {
 	return r.rejectedCount.Load()
 }
 
-// Close closes all listeners and connections.
+// Close closes all listeners and connections. The neighbors get a Cease, because
+// the card no longer forwards and they must not retain its routes.
 func (r *Relay) Close() error {
+	r.mutex.Lock()
+	connections := slices.Collect(maps.Values(r.connections))
+	r.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	for _, c := range connections {
+		go c.terminate(c.getShutdownNotification())
+	}
+	for _, c := range connections {
+		select {
+		case <-c.ctx.Done():
+		case <-ctx.Done():
+			c.abort()
+		}
+	}
 	r.SetEpoch(fabric.Epoch{}, false)
 	return r.SetNeighbors(nil)
 }

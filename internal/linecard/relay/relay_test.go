@@ -30,16 +30,16 @@ func TestRelaysLargeStreamsInBothDirections(t *testing.T) {
 	neighborEnd, processorEnd := c.connectIncoming(c.neighbors[1])
 	text := generateText(32 << 20)
 	writeInBackground(neighborEnd, text)
-	writeInBackground(processorEnd, text[1:])
+	writeInBackground(processorEnd, encodeMessages(text))
 	c.expectText(processorEnd, text)
-	c.expectText(neighborEnd, text[1:])
+	c.expectText(neighborEnd, encodeMessages(text))
 }
 
 func TestFenceResetsConnectionsAndRefusesTheOldEpoch(t *testing.T) {
 	c := newTestCard(t)
 	neighborEnd, processorEnd := c.connectIncoming(c.neighbors[0])
 	c.relay.SetEpoch(secondEpoch, false)
-	_, _ = io.WriteString(processorEnd, "Cease of a fenced processor")
+	_, _ = io.WriteString(processorEnd, encodeMessages("Cease of a fenced processor"))
 	c.expectClosed(neighborEnd)
 	if _, err := c.requestDial(firstEpoch, c.neighbors[0]); err == nil || c.relay.GetRejectedCount() != 1 {
 		t.Errorf("the old epoch got %v, and %d requests were rejected", err, c.relay.GetRejectedCount())
@@ -101,9 +101,9 @@ func TestFinalNotificationReachesANeighborThatIsStillSending(t *testing.T) {
 	text := generateText(32 << 20)
 	writeInBackground(neighborEnd, text)
 	c.expectText(processorEnd, text[:1<<20])
-	c.write(processorEnd, "NOTIFICATION")
+	c.write(processorEnd, encodeMessages("NOTIFICATION"))
 	c.check(processorEnd.Close())
-	c.expectText(neighborEnd, "NOTIFICATION")
+	c.expectText(neighborEnd, encodeMessages("NOTIFICATION"))
 	c.expectClosed(neighborEnd)
 }
 
@@ -113,8 +113,8 @@ func TestRemovingANeighborDoesNotDisturbAnother(t *testing.T) {
 	keptEnd, keptProcessorEnd := c.connectIncoming(c.neighbors[0])
 	removedEnd, removedProcessorEnd := c.connectIncoming(c.neighbors[1])
 	c.check(c.relay.SetNeighbors(c.neighbors[:1]))
-	c.write(removedProcessorEnd, "Cease")
-	c.expectText(removedEnd, "Cease")
+	c.write(removedProcessorEnd, encodeMessages("Cease"))
+	c.expectText(removedEnd, encodeMessages("Cease"))
 	c.expectClosed(removedEnd)
 	c.expectClosed(c.dialFromNeighbor(c.neighbors[1]))
 	c.expectRelayed(keptEnd, keptProcessorEnd)
@@ -167,7 +167,7 @@ func TestPacingAppliesToAnEstablishedConnection(t *testing.T) {
 	neighborEnd, processorEnd := c.connectIncoming(c.neighbors[0])
 	c.neighbors[0].BytesPerSecond = 4 << 20
 	c.check(c.relay.SetNeighbors(c.neighbors))
-	text, start := generateText(3<<20), time.Now()
+	text, start := encodeMessages(generateText(3<<20)), time.Now()
 	writeInBackground(processorEnd, text)
 	c.expectText(neighborEnd, text)
 	// The kernel does not pace the first 10 segments, which is under 1 MiB.

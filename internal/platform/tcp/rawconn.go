@@ -2,6 +2,7 @@ package tcp
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"syscall"
@@ -45,6 +46,24 @@ func (c *conn) Write(data []byte) (total int, err error) {
 		count, err = transfer(c.raw.Write, syscall.SYS_WRITE, data[total:])
 	}
 	return total, err
+}
+
+// ReadAvailable reads what connection has received, and returns 0 instead of waiting.
+func ReadAvailable(connection syscall.Conn, buffer []byte) (int, error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	attemptOnce := func(attempt func(uintptr) bool) error { return raw.Control(func(socket uintptr) { attempt(socket) }) }
+	count, err := transfer(attemptOnce, syscall.SYS_READ, buffer)
+	switch {
+	case errors.Is(err, syscall.EAGAIN):
+		return 0, nil
+	case err == nil && count == 0:
+		return 0, io.EOF
+	default:
+		return count, err
+	}
 }
 
 // transfer repeats the system call trap, through wait, until it would not block.

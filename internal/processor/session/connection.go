@@ -24,9 +24,13 @@ const (
 // connection performs the I/O of one TCP connection. The event loop calls the
 // methods in this file.
 type connection struct {
-	peer   *Peer
-	id     connectionID
-	socket net.Conn
+	peer *Peer
+	id   connectionID
+	// socket wraps relay.
+	socket, relay net.Conn
+	// input belongs to the reader, which copies its counts to refreshCounts.
+	input         InputState
+	refreshCounts [route.FamilyCount]atomic.Uint64
 
 	// ctx ends when the machine closes the connection.
 	ctx    context.Context
@@ -51,18 +55,21 @@ type connection struct {
 	isEndOfRIBSent [route.FamilyCount]atomic.Bool
 }
 
-func startConnection(peer *Peer, id connectionID, socket net.Conn) *connection {
+func newConnection(peer *Peer, id connectionID, socket net.Conn) *connection {
 	c := &connection{
-		peer: peer, id: id, socket: tcp.WrapRaw(socket),
+		peer: peer, id: id, socket: tcp.WrapRaw(socket), relay: socket,
 		readerDone:  make(chan struct{}),
 		writerTasks: make(chan func(), writerQueueCapacity),
 		writeLock:   make(chan struct{}, 1),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.holdTime.Store(int64(openHoldTime))
-	peer.goroutines.Go(c.runReader)
-	peer.goroutines.Go(c.runWriter)
 	return c
+}
+
+func (c *connection) start() {
+	c.peer.goroutines.Go(c.runReader)
+	c.peer.goroutines.Go(c.runWriter)
 }
 
 func (c *connection) getHoldTime() time.Duration { return time.Duration(c.holdTime.Load()) }
@@ -97,6 +104,29 @@ func (c *connection) startStream(stream Stream) {
 	c.queueTask(func() { c.peer.goroutines.Go(c.runExporter) })
 }
 
+// terminate ends the connection for the neighbor too. The notification of an
+// established one overtakes the queued output, where the socket can do that.
+func (c *connection) terminate(notification *bgp.Notification) {
+	terminator, canTerminate := c.relay.(Terminator)
+	if !canTerminate || c.stream == nil {
+		c.close(notification)
+		return
+	}
+	var message []byte
+	if notification != nil {
+		message = notification.Append(nil)
+		c.peer.sent.add(1, 0)
+	}
+	c.peer.goroutines.Go(func() {
+		if err := terminator.Terminate(message); err != nil {
+			c.peer.logger.Debug("cannot terminate the BGP connection", "error", err)
+		}
+		c.socket.Close()
+	})
+	c.cancel()
+	c.closeStream()
+}
+
 // close returns once no Stream.Import runs or can start. The writer delivers
 // notification, which may be nil, in the background.
 func (c *connection) close(notification *bgp.Notification) {
@@ -107,6 +137,10 @@ func (c *connection) close(notification *bgp.Notification) {
 		timeout = notificationTimeout
 	}
 	time.AfterFunc(timeout, func() { c.socket.Close() })
+	c.closeStream()
+}
+
+func (c *connection) closeStream() {
 	if c.stream != nil {
 		c.stream.Close()
 	}

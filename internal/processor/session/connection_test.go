@@ -2,7 +2,6 @@ package session_test
 
 import (
 	"bytes"
-	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -95,21 +94,6 @@ func TestSocketIsReadBeforeHoldTimerExpires(t *testing.T) {
 	})
 }
 
-func TestSendHoldTimerExpires(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.onExport = func(writer io.Writer) error {
-			time.Sleep(time.Minute)
-			_, err := writer.Write(update)
-			return err
-		}
-		_, socket := f.establishFaulty()
-		blocked, _ := net.Pipe()
-		socket.blocked.Store(&blocked)
-		f.expectCallsAt(9*time.Minute, "close", "retain ipv4 until 660s")
-		f.expectStatus("the reason", func(s session.Status) bool { return strings.Contains(s.LastError, "send hold timer") })
-	})
-}
-
 func TestMaximumPrefixesHoldsSessionIdleUntilCleared(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.onImport = func([]byte) error { return bgp.NewNotification(bgp.MaximumPrefixesReached) }
@@ -133,7 +117,8 @@ func TestRouteRefresh(t *testing.T) {
 		for _, refresh := range []bgp.RouteRefresh{{}, {Family: route.IPv6}, {Subtype: bgp.RefreshBegin}, {Subtype: bgp.RefreshEnd}} {
 			neighbor.send(refresh.Append(nil))
 		}
-		f.expectCalls("refresh ipv4")
+		// Without enhanced route refresh, the subtype is a reserved field (RFC 2918).
+		f.expectCalls("refresh ipv4", "refresh ipv4", "refresh ipv4")
 		f.peer.Clear(session.ClearSoft)
 		neighbor.expectMessages("ROUTE-REFRESH")
 		f.expectCalls("refresh ipv4")

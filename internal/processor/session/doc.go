@@ -1,11 +1,12 @@
 // Package session runs the BGP session with one neighbor: the state machine of
 // RFC 4271 with graceful restart as restarter and helper (RFC 4724, RFC 8538),
-// route refresh (RFC 2918), extended messages (RFC 8654), the send hold timer
-// (RFC 9687) and the reaction to BFD (RFC 5882, RFC 9384). It knows nothing of
+// route refresh (RFC 2918), extended messages (RFC 8654) and
+// the reaction to BFD (RFC 5882, RFC 9384). It knows nothing of
 // the RIB, which it reaches through Handler and Stream.
 //
 // A session outlives its TCP connections. While either side restarts it is in
-// StateRestarting, and no flap is counted.
+// StateRestarting, and no flap is counted. A connection can also outlive its
+// Peer: another processor replays the input (InputState) and continues it.
 //
 // # Goroutines
 //

@@ -11,6 +11,9 @@ import (
 // event of a closed connection cannot affect its successor.
 type connectionID uint64
 
+// continuedConnectionID names the connection of Adoption.Continued.
+const continuedConnectionID connectionID = 1
+
 // effect is an output of the machine. A Peer performs effects in order.
 type effect interface {
 	perform(peer *Peer)
@@ -87,7 +90,8 @@ func (e establish) perform(peer *Peer) {
 	restart := e.negotiated.Open.GracefulRestart
 	peer.logger.Info("BGP connection established",
 		"capabilities", e.negotiated.ListCapabilities(), "neighbor_restarted", restart.Restarted)
-	peer.connections[e.id].startStream(peer.handler.Establish(e.negotiated))
+	connection := peer.connections[e.id]
+	connection.startStream(peer.handler.Establish(e.negotiated, connection.relay))
 }
 
 func (e requestRefresh) perform(peer *Peer) {
@@ -95,7 +99,8 @@ func (e requestRefresh) perform(peer *Peer) {
 }
 
 func (e resendRoutes) perform(peer *Peer) {
-	peer.connections[e.id].stream.Refresh(e.family)
+	connection := peer.connections[e.id]
+	connection.stream.RefreshFor(e.family, connection.refreshCounts[e.family].Load())
 }
 
 func (e closeConnection) perform(peer *Peer) {
@@ -104,7 +109,7 @@ func (e closeConnection) perform(peer *Peer) {
 		log = peer.logger.Info
 	}
 	log("BGP connection closed", "reason", e.reason)
-	connection.close(e.notification)
+	connection.terminate(e.notification)
 	delete(peer.connections, e.id)
 }
 

@@ -100,14 +100,18 @@ func (f *fixture) record(format string, arguments ...any) {
 	f.calls <- fmt.Sprintf(format, arguments...)
 }
 
-func (f *fixture) GetRestartFlags() session.RestartFlags       { return f.flags }
-func (f *fixture) Establish(session.Negotiated) session.Stream { f.record("establish"); return f }
-func (f *fixture) ReceiveEndOfRIB(family route.Family)         { f.record("end-of-rib %s", family) }
-func (f *fixture) SweepStale(family route.Family, _ string)    { f.record("sweep %s", family) }
-func (f *fixture) Flush(family route.Family, _ string)         { f.record("flush %s", family) }
-func (f *fixture) Refresh(family route.Family)                 { f.record("refresh %s", family) }
-func (f *fixture) Close()                                      { f.record("close") }
-func (f *fixture) Import(updates []byte) error                 { return f.onImport(updates) }
+func (f *fixture) GetRestartFlags() session.RestartFlags { return f.flags }
+func (f *fixture) Establish(session.Negotiated, net.Conn) session.Stream {
+	f.record("establish")
+	return f
+}
+func (f *fixture) ReceiveEndOfRIB(family route.Family)      { f.record("end-of-rib %s", family) }
+func (f *fixture) SweepStale(family route.Family, _ string) { f.record("sweep %s", family) }
+func (f *fixture) Flush(family route.Family, _ string)      { f.record("flush %s", family) }
+func (f *fixture) RecordInput([]byte, session.InputState)   {}
+func (f *fixture) RefreshFor(family route.Family, _ uint64) { f.record("refresh %s", family) }
+func (f *fixture) Close()                                   { f.record("close") }
+func (f *fixture) Import(updates []byte) error              { return f.onImport(updates) }
 
 func (f *fixture) Export(_ context.Context, writer io.Writer) error { return f.onExport(writer) }
 

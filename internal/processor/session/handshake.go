@@ -98,7 +98,7 @@ func (m *machine) receiveOpen(id connectionID, open bgp.Open) {
 		return
 	}
 	if handshake.hasOpen() {
-		m.rejectUnexpectedMessage(handshake)
+		m.rejectUnexpectedMessage(handshake, bgp.TypeOpen)
 		return
 	}
 	negotiated, err := negotiate(m.config, open)
@@ -145,7 +145,7 @@ func negotiate(config Config, open bgp.Open) (*Negotiated, error) {
 	case open.AS == config.LocalAS && open.RouterID == config.RouterID:
 		return nil, fmt.Errorf("%w: OPEN has the local router ID %s", bgp.NewNotification(bgp.BadIdentifier), open.RouterID)
 	case negotiated.Families == route.FamilySet{}:
-		return nil, fmt.Errorf("%w: OPEN has none of the configured address families", bgp.NewNotification(bgp.UnsupportedCapability))
+		return nil, fmt.Errorf("%w: OPEN has none of the configured address families", bgp.NewUnsupportedFamilies(config.Families))
 	}
 	return negotiated, nil
 }
@@ -156,7 +156,7 @@ func (m *machine) receiveKeepalive(id connectionID) {
 	switch {
 	case handshake == nil || handshake.isEstablished:
 	case handshake.lacksOpen():
-		m.rejectUnexpectedMessage(handshake)
+		m.rejectUnexpectedMessage(handshake, bgp.TypeKeepalive)
 	case handshake == m.selected:
 		m.enterEstablished()
 	default:
@@ -236,21 +236,21 @@ func (m *machine) closeCollided(handshake *handshake) {
 
 // requireEstablished reports whether an UPDATE or a ROUTE-REFRESH is valid on
 // the connection, and closes the connection otherwise.
-func (m *machine) requireEstablished(id connectionID) bool {
+func (m *machine) requireEstablished(id connectionID, messageType bgp.MessageType) bool {
 	handshake := m.findHandshake(id)
 	if handshake != nil && !handshake.isEstablished {
-		m.rejectUnexpectedMessage(handshake)
+		m.rejectUnexpectedMessage(handshake, messageType)
 	}
 	return handshake != nil && handshake.isEstablished
 }
 
 // rejectUnexpectedMessage sends a finite state machine error (RFC 6608).
-func (m *machine) rejectUnexpectedMessage(handshake *handshake) {
+func (m *machine) rejectUnexpectedMessage(handshake *handshake, messageType bgp.MessageType) {
 	code := bgp.UnexpectedInOpenSent
 	if handshake.isEstablished {
 		code = bgp.UnexpectedInEstablished
 	} else if handshake.hasOpen() {
 		code = bgp.UnexpectedInOpenConfirm
 	}
-	m.failConnection(handshake.id, bgp.NewNotification(code))
+	m.failConnection(handshake.id, bgp.NewNotification(code, byte(messageType)))
 }

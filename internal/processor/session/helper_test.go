@@ -186,6 +186,7 @@ func TestRefreshMarkersBeforeEndOfRIBSweepNothing(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.startNeighborRestart()
 		f.establish().send(bgp.RouteRefresh{Subtype: bgp.RefreshBegin}.Append(nil), bgp.RouteRefresh{Subtype: bgp.RefreshEnd}.Append(nil))
+		f.expectCalls("refresh ipv4", "refresh ipv4")
 		f.expectCallsAt(gracePeriod, "sweep ipv4")
 	})
 }

@@ -104,7 +104,7 @@ func (m *machine) getState() State {
 // receiveRouteRefresh ignores BoRR and EoRR, because the OPEN does not offer
 // enhanced route refresh (RFC 7313 section 4).
 func (m *machine) receiveRouteRefresh(id connectionID, refresh bgp.RouteRefresh) {
-	if m.requireEstablished(id) && refresh.Subtype == bgp.RefreshRequest && m.families[refresh.Family].Up {
+	if m.requireEstablished(id, bgp.TypeRouteRefresh) && refresh.IsRequest(false) && m.families[refresh.Family].Up {
 		m.emit(resendRoutes{id, refresh.Family})
 	}
 }
@@ -119,6 +119,7 @@ func (m *machine) setLink(link LinkState) {
 	case link == LinkUp:
 		m.retry.resetBackoff(m.now)
 	case link == LinkDown:
+		m.hasBeenEstablished = false // The card may have lost its FIB.
 		m.resetSession(bgp.AdministrativeReset, "port is down")
 	case link == LinkBFDDown || !m.isNeighborRestarting():
 		m.resetSession(bgp.BFDDown, "BFD is down")

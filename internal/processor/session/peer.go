@@ -82,10 +82,28 @@ func Start(options Options) *Peer {
 		link:        options.Link,
 	}
 	peer.ctx, peer.cancel = context.WithCancel(context.Background())
+	if continued := options.Adopted.Continued; continued != nil {
+		peer.continueConnection(continued)
+	}
 	peer.publishSnapshot()
 	peer.post(func(m *machine) { m.setLink(options.Link) })
 	peer.goroutines.Go(peer.runEventLoop)
 	return peer
+}
+
+// continueConnection has its stream before the reader starts.
+func (p *Peer) continueConnection(continued *Continuation) {
+	p.lastConnectionID = continuedConnectionID
+	c := newConnection(p, continuedConnectionID, continued.Socket)
+	p.connections[continuedConnectionID], c.input = c, continued.Input
+	for _, family := range route.Families {
+		c.refreshCounts[family].Store(c.input.RefreshCounts[family])
+		c.isEndOfRIBSent[family].Store(continued.IsEndOfRIBSent[family])
+	}
+	c.holdTime.Store(int64(continued.Negotiated.HoldTime))
+	c.keepaliveTicks = time.Tick(continued.Negotiated.HoldTime / 3)
+	c.startStream(p.handler.Establish(continued.Negotiated, continued.Socket))
+	c.start()
 }
 
 // Accept takes ownership of a connection that the neighbor opened.
@@ -126,7 +144,7 @@ func (p *Peer) Fail(err error) {
 }
 
 // Stop closes every connection without a NOTIFICATION and without a Handler
-// call, so the neighbor sees a restart. It returns when all goroutines have ended.
+// call, so the neighbor sees a restart, unless another processor continues the connection. It returns when all goroutines have ended.
 func (p *Peer) Stop() {
 	p.cancel()
 	p.goroutines.Wait()
@@ -180,7 +198,8 @@ func (p *Peer) postConnection(socket net.Conn, register func(*machine, connectio
 	p.post(func(m *machine) {
 		if cancelClose() {
 			p.lastConnectionID++
-			p.connections[p.lastConnectionID] = startConnection(p, p.lastConnectionID, socket)
+			p.connections[p.lastConnectionID] = newConnection(p, p.lastConnectionID, socket)
+			p.connections[p.lastConnectionID].start()
 			register(m, p.lastConnectionID)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"nsfr/internal/platform/tcp"
 	"nsfr/internal/wire/bgp"
 )
 
@@ -29,22 +30,24 @@ func (c *connection) reportFailure(err error) {
 
 // readMessages processes input until it fails or the connection is closed.
 func (c *connection) readMessages() error {
-	buffer := newReadBuffer()
-	defer buffer.shrink()
+	buffer := tcp.NewReadBuffer()
+	defer buffer.Release()
 	c.restartHoldTimer()
 	for c.ctx.Err() == nil {
-		byteCount, err := c.read(buffer.getFreeSpace())
+		byteCount, err := c.read(buffer.GetFreeSpace())
 		if err != nil {
 			return err
 		}
-		consumedCount, err := c.dispatchMessages(buffer.extend(byteCount))
+		input := buffer.Extend(byteCount)
+		consumedCount, err := c.dispatchMessages(input)
 		if err != nil {
 			return err
 		}
 		if consumedCount > 0 {
 			c.restartHoldTimer()
+			c.recordInput(input[:consumedCount])
 		}
-		buffer.discard(consumedCount)
+		buffer.Discard(consumedCount)
 	}
 	return c.ctx.Err()
 }
@@ -87,6 +90,7 @@ func (c *connection) dispatchMessages(input []byte) (int, error) {
 		if err := c.importUpdates(input[offset:offset+runLength], updateCount); err != nil {
 			return 0, err
 		}
+		c.input.addUpdates(runLength, updateCount)
 		offset += runLength + len(next)
 		if next == nil {
 			return offset, headerError
@@ -127,7 +131,7 @@ func (c *connection) importUpdates(updates []byte, updateCount uint64) error {
 	}
 	c.peer.received.add(updateCount, updateCount)
 	if !c.hasStream() {
-		c.peer.postAndWait(func(m *machine) { m.requireEstablished(c.id) })
+		c.peer.postAndWait(func(m *machine) { m.requireEstablished(c.id, bgp.TypeUpdate) })
 	}
 	c.importMutex.Lock()
 	defer c.importMutex.Unlock()
@@ -135,6 +139,14 @@ func (c *connection) importUpdates(updates []byte, updateCount uint64) error {
 		return os.ErrClosed
 	}
 	return c.stream.Import(updates)
+}
+
+func (c *connection) recordInput(messages []byte) {
+	c.importMutex.Lock()
+	defer c.importMutex.Unlock()
+	if c.stream != nil && c.ctx.Err() == nil {
+		c.stream.RecordInput(messages, c.input)
+	}
 }
 
 func (c *connection) hasStream() bool {
@@ -147,6 +159,12 @@ func (c *connection) hasStream() bool {
 // thus precede the import of any later UPDATE.
 func (c *connection) handleMessage(message []byte) error {
 	c.peer.received.add(1, 0)
+	if !c.input.addMessage(message) {
+		c.input.Offset += uint64(len(message))
+	}
+	for family, count := range c.input.RefreshCounts {
+		c.refreshCounts[family].Store(count)
+	}
 	event, err := c.decodeEvent(message)
 	if event != nil {
 		c.peer.postAndWait(event)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
@@ -16,12 +17,24 @@ func (m *machine) adopt(adopted Adoption) {
 		deadline := adopted.StaleDeadlines[family]
 		m.families[family] = FamilyStatus{Up: adopted.Up[family] || !deadline.IsZero(), StaleDeadline: deadline}
 	}
-	if m.isUp() {
+	if adopted.Continued != nil {
+		m.adoptConnection(adopted.Continued)
+	} else if m.isUp() {
 		m.recoveryDeadline = adopted.RecoveryDeadline
 		m.checkpoint.RestartCount++
 	}
 	if m.checkpoint.Since.IsZero() {
 		m.checkpoint.Since = m.now
+	}
+}
+
+func (m *machine) adoptConnection(continued *Continuation) {
+	m.selected = &handshake{
+		id: continuedConnectionID, isOpenSent: true, negotiated: &continued.Negotiated, selectionTime: m.now, isEstablished: true,
+	}
+	m.handshakes, m.hasBeenEstablished, m.checkpoint.Negotiated = []*handshake{m.selected}, true, continued.Negotiated
+	for family, isUp := range continued.Negotiated.Families {
+		m.families[family] = FamilyStatus{Up: isUp, EndOfRIBReceived: isUp && continued.Input.EndOfRIB[family]}
 	}
 }
 
@@ -115,7 +128,7 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 }
 
 func (m *machine) receiveEndOfRIB(id connectionID, family route.Family) {
-	if m.requireEstablished(id) && m.families[family].Up && !m.families[family].EndOfRIBReceived {
+	if m.requireEstablished(id, bgp.TypeUpdate) && m.families[family].Up && !m.families[family].EndOfRIBReceived {
 		m.families[family] = FamilyStatus{Up: true, EndOfRIBReceived: true}
 		m.emit(reportEndOfRIB{family})
 	}

@@ -195,7 +195,7 @@ func (p *simulatedPort) export(exported prefixSet) {
 	if announced, withdrawn := exported&^socket.advertised, socket.advertised&^exported; announced|withdrawn != 0 {
 		socket.advertised = exported
 		socket.send(func(m *machine, id connectionID) {
-			if m.requireEstablished(id) {
+			if m.requireEstablished(id, bgp.TypeUpdate) {
 				receiver.removeRoutes(withdrawn)
 				receiver.addRoutes(announced)
 			}

@@ -64,6 +64,25 @@ type Adoption struct {
 	// StaleDeadlines is set for the families in which the neighbor was itself
 	// restarting. Handler.RetainStale is not called for them.
 	StaleDeadlines [route.FamilyCount]time.Time
+	// Continued, unless nil, replaces Up and the deadlines.
+	Continued *Continuation
+}
+
+// Continuation is an established connection of the previous processor.
+type Continuation struct {
+	// Socket reads from Input.Offset.
+	Socket     net.Conn
+	Negotiated Negotiated
+	Input      InputState
+	// IsEndOfRIBSent lists the families whose marker the neighbor has been sent.
+	IsEndOfRIBSent route.FamilySet
+}
+
+// Terminator is a socket that outlives its Close, and can end out of band.
+type Terminator interface {
+	// Terminate discards unsent messages, sends notification unless it is empty,
+	// and closes the neighbor's connection.
+	Terminate(notification []byte) error
 }
 
 // Handler connects a session to the routing tables. Its methods are called one
@@ -72,9 +91,9 @@ type Adoption struct {
 type Handler interface {
 	// GetRestartFlags is called for each OPEN.
 	GetRestartFlags() RestartFlags
-	// Establish starts the exchange of routes on a new connection. Each
+	// Establish starts the exchange of routes on a new or continued connection. Each
 	// negotiated family is up from then until Flush.
-	Establish(negotiated Negotiated) Stream
+	Establish(negotiated Negotiated, socket net.Conn) Stream
 	// RetainStale marks every route of family as stale. A repeated call during
 	// one restart passes the same deadline.
 	RetainStale(family route.Family, deadline time.Time)
@@ -98,15 +117,14 @@ type RestartFlags struct {
 
 // Stream exchanges the UPDATEs of one established connection.
 type Stream interface {
-	// Import applies a run of whole UPDATE messages with valid headers and no
-	// End-of-RIB marker, and must not retain it. An error closes the connection,
-	// with the *bgp.Notification that it wraps, if any.
-	Import(updates []byte) error
+	Importer
+	// RecordInput follows the effects of whole messages, which it must not retain.
+	// state includes them.
+	RecordInput(messages []byte, state InputState)
 	// Export writes UPDATEs and End-of-RIB markers until ctx ends or a Write
-	// fails. Each Write holds whole messages.
+	// fails. Each Write holds whole messages, which may include the socket's own
+	// control messages.
 	Export(ctx context.Context, writer io.Writer) error
-	// Refresh makes Export send every route of family again.
-	Refresh(family route.Family)
 	// Close is called once, possibly during Import or Export.
 	Close()
 }

@@ -4,14 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
-
-// minSendHoldTime is the default of RFC 9687 section 6.
-const minSendHoldTime = 8 * time.Minute
 
 var errWriteFailed = errors.New("write to neighbor")
 
@@ -61,32 +57,13 @@ func (c *connection) Write(messages []byte) (int, error) {
 	c.writeLock <- struct{}{}
 	defer func() { <-c.writeLock }()
 	if c.writeError == nil {
-		c.writeError = c.writeWithSendHoldTimer(messages)
+		_, c.writeError = c.socket.Write(messages)
 	}
 	if c.writeError != nil {
 		return 0, fmt.Errorf("%w: %w", errWriteFailed, c.writeError)
 	}
 	c.recordSent(summary)
 	return len(messages), nil
-}
-
-// writeWithSendHoldTimer fails once the neighbor has accepted no byte for a
-// whole send hold time (RFC 9687).
-func (c *connection) writeWithSendHoldTimer(data []byte) error {
-	for {
-		if err := c.socket.SetWriteDeadline(time.Now().Add(max(minSendHoldTime, 2*c.getHoldTime()))); err != nil {
-			return err
-		}
-		byteCount, err := c.socket.Write(data)
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
-		if byteCount == 0 {
-			c.reportFailure(bgp.NewNotification(bgp.SendHoldTimerExpired))
-			return err
-		}
-		data = data[byteCount:]
-	}
 }
 
 // messageSummary describes the messages of one Write.
@@ -112,6 +89,8 @@ func summarizeMessages(messages []byte) (summary messageSummary) {
 			}
 		} else if messageType == bgp.TypeNotification {
 			summary.hasNotification = true
+		} else if messageType > bgp.TypeRouteRefresh {
+			summary.messageCount-- // A control message of the socket does not reach the neighbor.
 		}
 		messages = messages[length:]
 	}

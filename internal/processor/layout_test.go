@@ -1,8 +1,8 @@
 package processor
 
 import (
+	"maps"
 	"net/netip"
-	"slices"
 	"testing"
 
 	"nsfr/internal/chassis/cardlink"
@@ -10,10 +10,10 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-func TestAssignIDsKeepsKnownIDsAndReusesFreeOnes(t *testing.T) {
+func TestAssignIDsKeepsKnownIDsAndReusesARemovedOneLast(t *testing.T) {
 	previous := map[route.PortID]string{2: "removed", 3: "b", 5: "a"}
-	actual := assignIDs(previous, route.FirstPort, []string{"new-1", "a", "new-2", "new-3", "b"}, func(name string) string { return name })
-	if expected := []route.PortID{2, 5, 4, 6, 3}; !slices.Equal(actual, expected) {
+	actual := assignIDs(previous, route.FirstPort, 6, []string{"new-1", "a", "new-2", "new-3", "b"}, func(name string) string { return name })
+	if expected := (map[string]route.PortID{"new-1": 4, "a": 5, "new-2": 6, "new-3": 2, "b": 3}); !maps.Equal(actual, expected) {
 		t.Errorf("the IDs are %v, expected %v", actual, expected)
 	}
 }

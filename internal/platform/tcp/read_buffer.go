@@ -1,4 +1,4 @@
-package session
+package tcp
 
 import "sync"
 
@@ -11,44 +11,46 @@ const (
 
 var largeBuffers = sync.Pool{New: func() any { return new([largeBufferSize]byte) }}
 
-// readBuffer holds the unprocessed input of a connection. It borrows a large
-// buffer only while input arrives in bulk, so an idle session costs 2 KiB.
-type readBuffer struct {
+// ReadBuffer holds the unprocessed input of a connection. It borrows a large
+// buffer only while input arrives in bulk, so an idle connection costs 2 KiB.
+type ReadBuffer struct {
 	// data starts at the beginning of small or large.
 	data  []byte
 	small []byte
 	large *[largeBufferSize]byte
 }
 
-func newReadBuffer() *readBuffer {
+// NewReadBuffer returns an empty buffer. Release returns its memory.
+func NewReadBuffer() *ReadBuffer {
 	small := make([]byte, 0, smallBufferSize)
-	return &readBuffer{data: small, small: small}
+	return &ReadBuffer{data: small, small: small}
 }
 
-func (b *readBuffer) getFreeSpace() []byte { return b.data[len(b.data):cap(b.data)] }
+// GetFreeSpace returns the memory for the next read.
+func (b *ReadBuffer) GetFreeSpace() []byte { return b.data[len(b.data):cap(b.data)] }
 
-// extend adds byteCount bytes of the free space to the input and returns the input.
-func (b *readBuffer) extend(byteCount int) []byte {
+// Extend adds byteCount bytes of the free space to the input and returns the input.
+func (b *ReadBuffer) Extend(byteCount int) []byte {
 	b.data = b.data[:len(b.data)+byteCount]
 	return b.data
 }
 
-// discard drops byteCount bytes of input. A read that filled the buffer
+// Discard drops byteCount bytes of input. A read that filled the buffer
 // suggests more input, and a small one that ended with a whole message suggests none.
-func (b *readBuffer) discard(byteCount int) {
+func (b *ReadBuffer) Discard(byteCount int) {
 	rest, wasFull := b.data[byteCount:], len(b.data) == cap(b.data)
 	switch {
 	case wasFull && b.large == nil:
 		b.large, _ = largeBuffers.Get().(*[largeBufferSize]byte)
 		b.data = b.large[:0]
 	case len(b.data) < smallBufferSize && len(rest) == 0:
-		b.shrink()
+		b.Release()
 	}
 	b.data = append(b.data[:0], rest...)
 }
 
-// shrink drops all input and returns the large buffer to its pool.
-func (b *readBuffer) shrink() {
+// Release drops all input and returns the large buffer to its pool.
+func (b *ReadBuffer) Release() {
 	if b.large != nil {
 		largeBuffers.Put(b.large)
 	}

@@ -1,0 +1,64 @@
+package cardlink
+
+import (
+	"slices"
+	"sort"
+
+	"nsfr/internal/chassis/fib"
+)
+
+// maxJournalSize bounds a journal in bytes. It holds a few changes of every
+// prefix of a full table, beyond which a snapshot is cheaper.
+const maxJournalSize = 48 << 20
+
+// journal holds every route batch after the sequence start, at which the table
+// had startDigest. A card keeps one for the standby, and the processor for the
+// standby and for cards that reconnect.
+type journal struct {
+	start, startDigest uint64
+	batches            []RouteBatch
+	size               int
+}
+
+func newJournal(status fib.Status) *journal {
+	return &journal{start: status.Position.Sequence, startDigest: status.Digest}
+}
+
+func (j *journal) append(batch RouteBatch) {
+	j.batches, j.size = append(j.batches, batch), j.size+len(batch)
+	for j.size > maxJournalSize {
+		j.dropFirst()
+	}
+}
+
+// trim drops batches up to sequence while the journal is larger than keptSize.
+func (j *journal) trim(sequence uint64, keptSize int) {
+	for j.size > keptSize && j.batches[0].GetSequence() <= sequence {
+		j.dropFirst()
+	}
+}
+
+func (j *journal) dropFirst() {
+	first := j.batches[0]
+	j.start, j.startDigest, j.size = first.GetSequence(), first.GetDigest(), j.size-len(first)
+	j.batches[0], j.batches = nil, j.batches[1:]
+}
+
+// listBetween returns the batches after the sequence after, up to and including
+// through. It reports false if some of them have been dropped.
+func (j *journal) listBetween(after, through uint64) ([]RouteBatch, bool) {
+	findEnd := func(sequence uint64) int {
+		return sort.Search(len(j.batches), func(index int) bool { return j.batches[index].GetSequence() > sequence })
+	}
+	return slices.Clone(j.batches[findEnd(after):findEnd(max(after, through))]), after >= j.start
+}
+
+// listAfterDigest returns the batches that bring a table with digest up to date.
+func (j *journal) listAfterDigest(digest uint64) ([]RouteBatch, bool) {
+	for index, batch := range slices.Backward(j.batches) {
+		if batch.GetDigest() == digest {
+			return slices.Clone(j.batches[index+1:]), true
+		}
+	}
+	return slices.Clone(j.batches), j.startDigest == digest
+}

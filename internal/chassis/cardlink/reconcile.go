@@ -1,0 +1,107 @@
+package cardlink
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/wait"
+)
+
+// reconcile takes the card to the current position and starts queuing from
+// there. It returns the number of bytes that this took.
+func (l *link) reconcile(ctx context.Context, connection io.Writer, card summary) (int64, error) {
+	var snapshot fib.Snapshot
+	frameType := frameRebase
+	for isRestoreDue := false; ; {
+		var isStreaming bool
+		l.update(func() {
+			var isInJournal bool
+			if snapshot, isInJournal = l.programmer.listMissingChanges(card.Status.Digest); !isInJournal {
+				// The card may have enforced a deadline, which is final.
+				deadline := l.programmer.replica.GetNextDeadline()
+				l.Synchronized, l.awaitsSweep = false, !deadline.IsZero() && !time.Now().Before(deadline)
+				if l.awaitsSweep || !isRestoreDue {
+					return
+				}
+				snapshot, frameType = l.programmer.replica.TakeSnapshot(), frameRestore
+			}
+			l.startStreaming()
+			isStreaming = true
+		})
+		if isStreaming {
+			break
+		}
+		delay := redialInterval
+		if !isRestoreDue {
+			delay, isRestoreDue = l.getRestoreDelay(), true
+		}
+		if err := wait.Sleep(ctx, delay); err != nil {
+			return 0, err
+		}
+	}
+	if frameType == frameRestore {
+		l.programmer.logger.Info("restoring the FIB of a card", "card", l.member, "position", card.Status.Position)
+		l.restoreTime = time.Now()
+	}
+	if err := fabric.WriteFrame(connection, frameType, nil); err != nil {
+		return 0, err
+	}
+	return snapshot.WriteTo(connection)
+}
+
+// listMissingChanges returns a snapshot whose routes are the changes that a table
+// with digest lacks. It reports false if the journal does not have them. The
+// caller holds mutex.
+func (p *Programmer) listMissingChanges(digest uint64) (snapshot fib.Snapshot, isInJournal bool) {
+	batches, isInJournal := p.journal.listAfterDigest(digest)
+	if !isInJournal {
+		return snapshot, false
+	}
+	snapshot = fib.Snapshot{Position: p.replica.GetStatus().Position, Directory: p.replica.GetDirectory()}
+	for _, batch := range batches {
+		snapshot.Routes = append(snapshot.Routes, batch.GetRoutes()...)
+	}
+	return snapshot, true
+}
+
+// getRestoreDelay grows while restores follow each other, since each costs both
+// processes as much as a million changes.
+func (l *link) getRestoreDelay() time.Duration {
+	if time.Since(l.restoreTime) > restoreMemory {
+		l.restoreDelay = 0
+	} else {
+		l.restoreDelay = min(max(2*l.restoreDelay, minRestoreDelay), maxRestoreDelay)
+	}
+	return time.Until(l.restoreTime.Add(l.restoreDelay))
+}
+
+// startStreaming requires the programmer's mutex.
+func (l *link) startStreaming() {
+	l.streaming, l.awaitsSweep, l.catchUpSequence, l.inputDelay = true, false, l.programmer.sequence, 0
+	if settings := l.programmer.settings; settings != nil {
+		l.enqueue(frame{frameSettings, settings})
+	}
+	if l.retention != nil {
+		l.enqueue(frame{frameRetention, l.retention})
+	}
+}
+
+// progressWriter fails if the card reads nothing for stalledConnectionTimeout.
+type progressWriter struct{ connection net.Conn }
+
+func (w progressWriter) Write(data []byte) (total int, err error) {
+	for chunk := range slices.Chunk(data, streamBufferSize) {
+		deadlineErr := w.connection.SetWriteDeadline(time.Now().Add(stalledConnectionTimeout))
+		count, err := w.connection.Write(chunk)
+		if total += count; err != nil || deadlineErr != nil {
+			return total, errors.Join(err, deadlineErr)
+		}
+	}
+	return total, w.connection.SetWriteDeadline(time.Time{})
+}

@@ -1,0 +1,72 @@
+package cardlink
+
+import (
+	"bytes"
+
+	"nsfr/internal/chassis/fabric"
+)
+
+// MaxRetainedInput is the most input that a card keeps for one connection.
+const MaxRetainedInput = 16 << 20
+
+// Retention tells a card what the standby has not acknowledged. The zero value
+// retains nothing.
+type Retention struct {
+	// KeepsJournal retains the route batches after Sequence.
+	KeepsJournal bool   `json:",omitempty"`
+	Sequence     uint64 `json:",omitempty"`
+	// InputOffsets has the first byte to retain for each protected connection.
+	InputOffsets map[ConnectionID]uint64 `json:",omitempty"`
+}
+
+// Retained is a card's answer to a Retention.
+type Retained struct {
+	// With HasJournal, the card holds every route batch after JournalStart.
+	HasJournal   bool          `json:",omitempty"`
+	JournalStart uint64        `json:",omitempty"`
+	Connections  []RelayStatus `json:",omitempty"`
+}
+
+// Retain sends retention to card, now and after each reconnection, without
+// waiting. The answer appears in CardState. Unless isPoll is set, a repetition is
+// not sent. The first call of an epoch resets the card's BGP connections that have
+// not been continued.
+func (p *Programmer) Retain(card fabric.Member, retention Retention, isPoll bool) {
+	payload := encodeJSON(retention)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	link := p.links[card-fabric.ProcessorCount]
+	if isPoll && link.Synchronized || !bytes.Equal(payload, link.retention) {
+		link.retention = payload
+		link.enqueue(frame{frameRetention, payload})
+	}
+	link.keepsJournal, link.journalSequence = retention.KeepsJournal, retention.Sequence
+}
+
+// ReadJournal returns the route batches after the sequence after that the cards
+// have installed, and the sequence that they reach. It reports false if some are
+// no longer in the journal.
+func (p *Programmer) ReadJournal(after uint64) (batches []RouteBatch, through uint64, isComplete bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	after = max(after, p.startSequence)
+	through = max(after, p.installedSequence)
+	batches, isComplete = p.journal.listBetween(after, through)
+	return batches, through, isComplete
+}
+
+// trimJournal keeps what the standby and the cards in service lack, and
+// otherwise enough for a card that returns soon. The caller holds mutex.
+func (p *Programmer) trimJournal() {
+	const keptSize = 2 << 20
+	sequence := p.sequence
+	for _, link := range p.links {
+		if link.keepsJournal {
+			sequence = min(sequence, link.journalSequence)
+		}
+		if !link.Lost {
+			sequence = min(sequence, link.Sequence)
+		}
+	}
+	p.journal.trim(sequence, keptSize)
+}

@@ -1,0 +1,76 @@
+package cardlink
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	routeBatchHeaderSize = 8 + 8 + 4
+	fingerprintSize      = 4
+)
+
+// RouteBatch is one step of the FIB stream as the cards and the standby get it:
+// its sequence, the table's digest after it, the size of its fib.Changes, those
+// changes, and the attribute fingerprint of each, all big-endian. Only the
+// standby reads the fingerprints. A batch is immutable.
+type RouteBatch []byte
+
+// NewRouteBatch encodes changes with sequence and digest 0.
+func NewRouteBatch(changes []route.Change) RouteBatch {
+	encoded := make(fib.Changes, routeBatchHeaderSize, routeBatchHeaderSize+len(changes)*(fib.MinChangeSize+fingerprintSize))
+	for _, change := range changes {
+		encoded = encoded.Append(change)
+	}
+	binary.BigEndian.PutUint32(encoded[16:], uint32(len(encoded)-routeBatchHeaderSize))
+	for _, change := range changes {
+		encoded = binary.BigEndian.AppendUint32(encoded, change.Fingerprint)
+	}
+	return RouteBatch(encoded)
+}
+
+// ParseRouteBatch checks the header of payload, which the result shares.
+func ParseRouteBatch(payload []byte) (RouteBatch, error) {
+	if len(payload) < routeBatchHeaderSize || RouteBatch(payload).getRoutesEnd() > len(payload) {
+		return nil, fmt.Errorf("route batch of %d bytes is truncated", len(payload))
+	}
+	return payload, nil
+}
+
+func (b RouteBatch) setPosition(sequence, digest uint64) {
+	binary.BigEndian.PutUint64(b, sequence)
+	binary.BigEndian.PutUint64(b[8:], digest)
+}
+
+// GetSequence returns the batch's number in the stream.
+func (b RouteBatch) GetSequence() uint64 { return binary.BigEndian.Uint64(b) }
+
+// GetDigest returns the digest of a table that has applied the batch.
+func (b RouteBatch) GetDigest() uint64 { return binary.BigEndian.Uint64(b[8:]) }
+
+func (b RouteBatch) getRoutesEnd() int {
+	return routeBatchHeaderSize + int(binary.BigEndian.Uint32(b[16:]))
+}
+
+// GetRoutes returns the changes without their fingerprints.
+func (b RouteBatch) GetRoutes() fib.Changes {
+	return fib.Changes(b[routeBatchHeaderSize:b.getRoutesEnd()])
+}
+
+// AppendChanges appends the decoded changes, with their fingerprints, to changes.
+func (b RouteBatch) AppendChanges(changes []route.Change) ([]route.Change, error) {
+	start, fingerprints := len(changes), b[b.getRoutesEnd():]
+	if err := b.GetRoutes().Walk(func(change route.Change) { changes = append(changes, change) }); err != nil {
+		return nil, err
+	}
+	if count := len(changes) - start; len(fingerprints) != count*fingerprintSize {
+		return nil, fmt.Errorf("route batch has %d bytes of fingerprints for %d changes", len(fingerprints), count)
+	}
+	for index := range changes[start:] {
+		changes[start+index].Fingerprint = binary.BigEndian.Uint32(fingerprints[index*fingerprintSize:])
+	}
+	return changes, nil
+}

@@ -1,0 +1,63 @@
+package relay
+
+import (
+	"time"
+
+	"nsfr/internal/platform/tcp"
+)
+
+// relayInput passes the neighbor's bytes to each processor in turn, until the connection ends.
+func (c *connection) relayInput(pacing readPacing) {
+	buffer, reader := tcp.NewReadBuffer(), newCoalescer(c.neighborSide, pacing.delay)
+	defer buffer.Release()
+	for isRelaying := true; isRelaying; {
+		space := buffer.GetFreeSpace()
+		byteCount, err := reader.read(space[:min(len(space), pacing.getReadSize())])
+		if err != nil {
+			c.relayEndOfInput()
+			break
+		}
+		isRelaying = c.forwardInput(buffer.Extend(byteCount))
+		buffer.Discard(byteCount)
+		pacing.waitForBytes(byteCount)
+	}
+	reader.stopDelaying()
+	c.discardInput()
+}
+
+// forwardInput blocks while no processor reads, and reports false once c is ending.
+func (c *connection) forwardInput(input []byte) bool {
+	c.mutex.Lock()
+	c.input.append(input)
+	receiver := c.attached
+	c.mutex.Unlock()
+	if receiver != nil {
+		<-receiver.ready
+		if _, err := receiver.Write(input); err == nil {
+			return true
+		}
+	}
+	// The next processor gets input from the log.
+	return c.waitForAttachment(receiver) != nil
+}
+
+// waitForAttachment returns an attachment other than previous, or nil once c is ending.
+func (c *connection) waitForAttachment(previous *attachment) *attachment {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for !c.isEnding && (c.attached == nil || c.attached == previous) {
+		c.changed.Wait()
+	}
+	return c.attached
+}
+
+// relayEndOfInput tells each processor that the neighbor has closed, until one ends the connection.
+func (c *connection) relayEndOfInput() {
+	defer time.AfterFunc(drainTimeout, c.abort).Stop()
+	for receiver := c.waitForAttachment(nil); receiver != nil; receiver = c.waitForAttachment(receiver) {
+		<-receiver.ready
+		if halfCloser, canHalfClose := receiver.socket.(interface{ CloseWrite() error }); canHalfClose {
+			_ = halfCloser.CloseWrite()
+		}
+	}
+}

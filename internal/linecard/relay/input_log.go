@@ -1,0 +1,47 @@
+package relay
+
+import (
+	"bytes"
+	"fmt"
+
+	"nsfr/internal/chassis/cardlink"
+)
+
+// inputLog counts a connection's input and, while isRetaining, keeps the part
+// that the standby has not acknowledged.
+type inputLog struct {
+	isRetaining bool
+	// retained ends at the offset end.
+	retained []byte
+	end      uint64
+}
+
+func (l *inputLog) getStart() uint64 { return l.end - uint64(len(l.retained)) }
+
+func (l *inputLog) append(input []byte) {
+	l.end += uint64(len(input))
+	if l.isRetaining {
+		l.retained = append(l.retained, input...)
+		l.retainFrom(l.end - min(l.end, cardlink.MaxRetainedInput))
+	}
+}
+
+// retainFrom discards the input before offset.
+func (l *inputLog) retainFrom(offset uint64) {
+	l.isRetaining = true
+	if offset >= l.end {
+		l.retained = nil
+	} else if offset > l.getStart() {
+		l.retained = l.retained[offset-l.getStart():]
+	}
+}
+
+func (l *inputLog) stopRetaining() { l.isRetaining, l.retained = false, nil }
+
+// readFrom returns a copy of the input from offset.
+func (l *inputLog) readFrom(offset uint64) ([]byte, error) {
+	if offset < l.getStart() || offset > l.end {
+		return nil, fmt.Errorf("input offset %d is outside the retained range %d to %d", offset, l.getStart(), l.end)
+	}
+	return bytes.Clone(l.retained[offset-l.getStart():]), nil
+}

@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/platform/tcp"
+	"nsfr/internal/wire/bgp"
+)
+
+const (
+	// minSendHoldTime is the default of RFC 9687 section 6.
+	minSendHoldTime = 8 * time.Minute
+	// maxProcessorSilence is how long the card sends KEEPALIVEs for an attached
+	// processor that sends none, which may be starved or cut off.
+	maxProcessorSilence = 2 * time.Minute
+)
+
+var errFenced = errors.New("the processor is no longer attached")
+
+// relayOutput writes the whole messages of one processor to the neighbor.
+func (c *connection) relayOutput(sender *attachment) {
+	buffer := tcp.NewReadBuffer()
+	defer buffer.Release()
+	for {
+		byteCount, err := sender.Read(buffer.GetFreeSpace())
+		if err == nil {
+			byteCount, err = c.forwardOutput(sender, buffer.Extend(byteCount))
+		}
+		if err != nil {
+			break
+		}
+		buffer.Discard(byteCount)
+	}
+
+	c.mutex.Lock()
+	isAttached, isEstablished := c.attached == sender, c.parameters != nil
+	if isAttached && isEstablished {
+		c.detach()
+	}
+	c.mutex.Unlock()
+	if isAttached && !isEstablished {
+		c.terminate(nil) // The last message of a handshake may be a NOTIFICATION.
+	}
+}
+
+// forwardOutput writes the whole messages at the start of output and returns
+// their size. Once accepted they are written even if the processor is fenced,
+// because its watermark says so.
+func (c *connection) forwardOutput(sender *attachment, output []byte) (int, error) {
+	parsed, err := parseOutput(output)
+	if err != nil || parsed.size == 0 {
+		return 0, err
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if !c.acceptOutput(sender, parsed) {
+		return 0, errFenced
+	}
+	c.writeMessages(parsed.messages)
+	return parsed.size, nil
+}
+
+// parsedOutput is a run of whole messages, divided by their recipient.
+type parsedOutput struct {
+	size       int
+	messages   []byte
+	watermark  []byte
+	parameters *cardlink.SessionParameters
+}
+
+// parseOutput moves the BGP messages to the start of output.
+func parseOutput(output []byte) (parsed parsedOutput, err error) {
+	parsed.messages = output[:0]
+	for {
+		rest := output[parsed.size:]
+		length, _ := bgp.SkipUpdates(rest)
+		if length == 0 {
+			if len(rest) < bgp.HeaderLength || len(rest) < bgp.GetMessageLength(rest) {
+				return parsed, nil
+			}
+			if length = bgp.GetMessageLength(rest); length < bgp.HeaderLength {
+				return parsed, fmt.Errorf("message has length %d, expected at least %d", length, bgp.HeaderLength)
+			}
+		}
+		switch body := rest[bgp.HeaderLength:length]; bgp.GetMessageType(rest) {
+		case cardlink.TypeWatermark:
+			parsed.watermark = bytes.Clone(body)
+		case cardlink.TypeSessionParameters:
+			if err := json.Unmarshal(body, &parsed.parameters); err != nil {
+				return parsed, fmt.Errorf("decode session parameters: %w", err)
+			}
+		default:
+			parsed.messages = append(parsed.messages, rest[:length]...) // A move onto itself costs nothing.
+		}
+		parsed.size += length
+	}
+}
+
+// acceptOutput applies the control messages, unless sender has been fenced.
+func (c *connection) acceptOutput(sender *attachment, parsed parsedOutput) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.attached != sender {
+		return false
+	}
+	c.lastAcceptTime = time.Now()
+	if parsed.watermark != nil {
+		c.watermark = parsed.watermark
+	}
+	if parsed.parameters != nil && c.parameters == nil {
+		c.parameters = parsed.parameters
+		_ = tcp.SetDeliveryTimeout(c.neighborSide, max(minSendHoldTime, 2*c.parameters.HoldTime)) // It fails only on a closed socket.
+		if holdTime := c.parameters.HoldTime; holdTime > 0 {
+			// The processor sends one every third of the hold time.
+			go c.sendLateKeepalives(holdTime * 2 / 5)
+		}
+	}
+	return true
+}
+
+// writeMessages leaves a failure to relayInput, which first passes on any
+// NOTIFICATION that the neighbor sent. The caller holds writeMutex.
+func (c *connection) writeMessages(messages []byte) {
+	if len(messages) == 0 {
+		return
+	}
+	byteCount, err := c.neighborWriter.Write(messages)
+	c.lastWriteTime = time.Now()
+	if errors.Is(err, os.ErrDeadlineExceeded) && byteCount > 0 {
+		end := 0
+		for end < byteCount {
+			end += bgp.GetMessageLength(messages[end:])
+		}
+		c.unfinishedMessage = bytes.Clone(messages[byteCount:end])
+	}
+}
+
+// sendLateKeepalives sends a KEEPALIVE whenever nothing has been written for interval.
+func (c *connection) sendLateKeepalives(interval time.Duration) {
+	for delay := interval; ; {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		c.writeMutex.Lock()
+		if delay = interval - time.Since(c.lastWriteTime); delay <= 0 {
+			if delay = interval; c.maySendKeepalive() {
+				c.writeMessages(bgp.AppendKeepalive(nil))
+			}
+		}
+		c.writeMutex.Unlock()
+	}
+}
+
+func (c *connection) maySendKeepalive() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.isEnding && time.Since(c.lastAcceptTime) < maxProcessorSilence
+}

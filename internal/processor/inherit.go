@@ -1,0 +1,97 @@
+package processor
+
+import (
+	"net/netip"
+
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/config"
+	"nsfr/internal/processor/replication"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/route"
+)
+
+// inheritance is what an epoch takes over from the previous one.
+type inheritance struct {
+	checkpoint checkpoint
+	// snapshot is the cards' state. With isLoaded, the RIB has its routes already.
+	snapshot  fib.Snapshot
+	isLoaded  bool
+	continued map[netip.Addr]*replication.Continued
+}
+
+// inherit sets a.tables: to the standby's if they can be brought up to date, and
+// otherwise to empty ones, for which it reads the whole FIB back.
+func (p *processor) inherit(a *active, current compiledConfig) (inherited inheritance, err error) {
+	inherited.checkpoint = readCheckpoint(p.node, a.logger)
+	if !current.BGP.HasNonstopRouting() {
+		p.standby.Discard()
+	}
+	if state := p.standby.TakeState(); state != nil {
+		held, _ := state.Tables.(*tables)
+		tail, continued, err := state.TakeOver(a.ctx, replication.Successor{
+			Endpoint: a.endpoint, Epoch: a.epoch, Programmer: a.programmer, Logger: a.logger,
+			MayContinue: func(session *replication.HeldSession) bool {
+				return held.layout.config.revision == current.revision || current.FindNeighbor(session.Neighbor) != nil &&
+					config.GetResetReason(held.layout.config.Router, current.Router, session.Neighbor) == ""
+			},
+		})
+		if err == nil {
+			a.tables, a.rib = held, held.rib
+			inherited.snapshot, inherited.isLoaded, inherited.continued = tail.Snapshot, true, map[netip.Addr]*replication.Continued{}
+			for index := range continued {
+				inherited.continued[continued[index].Neighbor] = &continued[index]
+			}
+			return inherited, nil
+		}
+		a.logger.Warn("cannot use the standby's tables, every session restarts", "reason", err)
+		held.rib.Close()
+	}
+	a.tables = p.newTables(rib.Options{FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Recovering: true})
+	a.rib = a.tables.rib
+	a.rib.Prefault(inherited.checkpoint[routerKey].TableBytes)
+	inherited.snapshot, err = a.programmer.ReadBack()
+	return inherited, err
+}
+
+// promoteTables makes the standby's RIB the active one. It removes from
+// inherited the connections whose neighbor the layout has replaced.
+func (a *active) promoteTables(current *layout, inherited inheritance) {
+	promotion := rib.Promotion{
+		FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Sequence: inherited.snapshot.Position.Sequence,
+		Resumed: map[*rib.Stream]replication.Watermarks{}, Awaited: map[*rib.Neighbor]route.FamilySet{},
+	}
+	for address, continued := range inherited.continued {
+		if continued.Routes == a.tables.routes[address] {
+			promotion.Resumed[continued.Stream] = continued.Watermarks
+		} else {
+			_ = continued.Relay.Close() // The card resets the connection.
+			delete(inherited.continued, address)
+		}
+	}
+	for index := range current.config.Neighbors {
+		configured := &current.config.Neighbors[index]
+		var awaited route.FamilySet
+		for family, state := range inherited.getRestartingEntry(current, configured).Families {
+			awaited[family] = state.Up
+		}
+		if awaited != (route.FamilySet{}) {
+			promotion.Awaited[a.tables.routes[configured.Address]] = awaited
+		}
+	}
+	a.rib.Promote(promotion)
+}
+
+// getRestartingEntry returns the neighbor's directory entry, reduced to the
+// families that were up and must be sent again.
+func (i inheritance) getRestartingEntry(current *layout, configured *config.Neighbor) fib.Neighbor {
+	entry, previous := fib.Neighbor{Address: configured.Address}, i.snapshot.Directory.Neighbors[current.sources[configured.Address]]
+	if previous.Address != configured.Address || i.continued[configured.Address] != nil {
+		return entry
+	}
+	for _, family := range configured.Families {
+		if previous.Families[family].Up {
+			entry.Families[family] = previous.Families[family]
+		}
+	}
+	return entry
+}

@@ -1,0 +1,230 @@
+package replication
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/session"
+)
+
+const (
+	// batchInterval is the least time between two small batches. It bounds the
+	// input that a successor must still apply.
+	batchInterval  = 25 * time.Millisecond
+	largeBatchSize = 1 << 20
+	// candidateInterval is how often the sessions that the standby lacks are examined.
+	candidateInterval = 100 * time.Millisecond
+	// progressTimeout ends a feed whose standby answers nothing. The next one starts
+	// with a copy of everything, so it outlasts any shortage of CPU time that a router survives.
+	progressTimeout = 2 * time.Minute
+)
+
+var errDisabled = errors.New("nonstop routing is disabled")
+
+// feed is the stream to one standby.
+type feed struct {
+	*Sender
+	connection net.Conn
+	writer     *bufio.Writer
+
+	sentLayout *Layout
+	sentPorts  *[]rib.Port
+	sent       position
+}
+
+func newFeed(sender *Sender, connection net.Conn) *feed {
+	return &feed{Sender: sender, connection: connection, writer: bufio.NewWriterSize(connection, streamBufferSize)}
+}
+
+// batch is what the sessions and the config have for the standby.
+type batch struct {
+	dropped      []cardlink.ConnectionID
+	layout       *Layout
+	ports        *[]rib.Port
+	inputs       []batchInput
+	lacksSession bool
+}
+
+type batchInput struct {
+	session *Session
+	payload []byte
+	state   session.InputState
+}
+
+func (f *feed) run(ctx context.Context) error {
+	if err := f.waitUntilEnabled(ctx); err != nil {
+		return err
+	}
+	if err := f.sendInstalled(ctx); err != nil {
+		return err
+	}
+	for {
+		startTime := time.Now()
+		next, err := f.takeBatch()
+		if errors.Is(err, errDisabled) {
+			return cmp.Or(fabric.WriteFrame(f.writer, frameStop, nil), f.writer.Flush(), err)
+		}
+		size, err := f.sendBatch(next)
+		if err == nil && next.lacksSession {
+			err = f.copySessions()
+		}
+		if err != nil {
+			return err
+		}
+		if size < largeBatchSize {
+			if err := f.waitForWork(ctx, startTime.Add(batchInterval), next.lacksSession); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (f *feed) waitUntilEnabled(ctx context.Context) error {
+	for {
+		f.mutex.Lock()
+		isEnabled := f.isEnabled
+		f.hasStandby = isEnabled
+		f.mutex.Unlock()
+		if isEnabled {
+			return nil
+		}
+		select {
+		case <-f.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (f *feed) waitForWork(ctx context.Context, earliest time.Time, lacksSession bool) error {
+	// An empty batch now and then shows that the standby is still there.
+	interval := time.Second
+	if lacksSession {
+		interval = candidateInterval
+	}
+	if err := wait.Sleep(ctx, time.Until(earliest)); err != nil {
+		return err
+	}
+	select {
+	case <-f.changed:
+	case <-f.programmer.Advanced():
+	case <-time.After(interval):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// sendInstalled starts the standby's tables and its mirror of the FIB.
+func (f *feed) sendInstalled(ctx context.Context) error {
+	f.retain() // The journal must not be trimmed past the copy.
+	err := cmp.Or(f.extendDeadline(), fabric.WriteJSONFrame(f.writer, frameStart, start{TableBytes: f.rib.GetTableBytes()}), f.writer.Flush())
+	sequence, batches := f.rib.CopyInstalled()
+	for changes := range batches {
+		if err = cmp.Or(err, fabric.WriteFrame(f.writer, frameInstalled, cardlink.NewRouteBatch(changes))); err != nil {
+			break
+		}
+	}
+	f.sent = position{Sequence: sequence, JournalStart: sequence}
+	if err != nil {
+		return err
+	}
+	return f.programmer.WaitInstalled(ctx, sequence)
+}
+
+func (f *feed) extendDeadline() error {
+	return f.connection.SetDeadline(time.Now().Add(progressTimeout))
+}
+
+func (f *feed) takeBatch() (next batch, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.isEnabled {
+		return next, errDisabled
+	}
+	next = batch{dropped: f.dropped, layout: f.layout, ports: f.ports}
+	f.dropped = nil
+	for _, session := range f.sessions {
+		if payload := session.takeUnsent(); len(payload) > 0 {
+			next.inputs = append(next.inputs, batchInput{session, payload, session.Input})
+		}
+		next.lacksSession = next.lacksSession || session.state == stateAbsent
+	}
+	return next, nil
+}
+
+// sendBatch returns, once the standby has applied next, the size of its input and routes.
+func (f *feed) sendBatch(next batch) (size int, err error) {
+	routes, through, isComplete := f.programmer.ReadJournal(f.sent.Sequence)
+	if !isComplete {
+		return 0, fmt.Errorf("the standby is too far behind: the FIB batches after %d are gone", f.sent.Sequence)
+	}
+	err = f.extendDeadline()
+	writeFrame := func(frameType fabric.FrameType, payload []byte) {
+		err, size = cmp.Or(err, fabric.WriteFrame(f.writer, frameType, payload)), size+len(payload)
+	}
+	for _, id := range next.dropped {
+		writeFrame(frameDrop, appendConnectionID(nil, id))
+	}
+	if next.layout != f.sentLayout {
+		layout := *next.layout
+		layout.Ports = *next.ports
+		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameLayout, layout))
+	} else if next.ports != f.sentPorts {
+		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, framePorts, next.ports))
+	}
+	for _, input := range next.inputs {
+		writeFrame(frameInput, input.payload)
+	}
+	for _, routeBatch := range routes {
+		writeFrame(frameRoutes, routeBatch)
+	}
+	f.sentLayout, f.sentPorts = next.layout, next.ports
+	f.mutex.Lock()
+	if f.lastRouteSequence = max(f.lastRouteSequence, f.sent.JournalStart); len(routes) > 0 {
+		f.lastRouteSequence = routes[len(routes)-1].GetSequence()
+	}
+	f.sent = position{Sequence: through, JournalStart: max(f.sent.JournalStart, min(f.minWatermark, f.lastRouteSequence))}
+	f.mirrored.JournalStart = f.sent.JournalStart
+	f.mutex.Unlock()
+	if err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameBatchEnd, f.sent)); err != nil {
+		return 0, err
+	}
+	return size, f.waitForAcknowledgement(func() {
+		if !f.hasMirror {
+			f.retentionChanged.Notify()
+		}
+		f.hasMirror, f.mirrored = true, f.sent
+		for _, input := range next.inputs {
+			input.session.acknowledged = input.state
+		}
+	})
+}
+
+// waitForAcknowledgement calls record with the sender's mutex held.
+func (f *feed) waitForAcknowledgement(record func()) error {
+	var answer acknowledgement
+	if err := f.writer.Flush(); err != nil {
+		return err
+	}
+	if err := fabric.ReadJSONFrame(f.connection, frameAcknowledgement, &answer); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	record()
+	for id, reason := range answer.Failures {
+		if failed := f.sessions[id]; failed != nil {
+			failed.drop("the standby failed to apply it: " + reason)
+		}
+	}
+	return nil
+}

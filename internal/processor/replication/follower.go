@@ -1,0 +1,253 @@
+package replication
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
+)
+
+// parallelInputSize is the size from which a session's input gets a goroutine of its own.
+const parallelInputSize = 32 << 10
+
+// follower applies one stream to a State.
+type follower struct {
+	*State
+	standby    *Standby
+	epoch      fabric.Epoch
+	connection net.Conn
+	reader     *bufio.Reader
+	changes    []route.Change
+
+	// importers apply the large inputs of the current batch.
+	importers     sync.WaitGroup
+	failuresMutex sync.Mutex
+	failures      map[cardlink.ConnectionID]string
+}
+
+func (f *follower) run(ctx context.Context) error {
+	defer f.finishImports()
+	var buffer []byte
+	for {
+		frameType, payload, err := fabric.ReadFrame(f.reader, buffer)
+		for err == nil && failpoint.IsEnabled("stall-standby-log") {
+			err = wait.Sleep(ctx, 10*time.Millisecond)
+		}
+		if err != nil {
+			return err
+		}
+		if buffer = payload; len(payload) >= parallelInputSize {
+			buffer = nil // An importer may keep it.
+		}
+		switch frameType {
+		case frameStop:
+			return errDisabled
+		case frameRound:
+			err = f.loadRound(ctx, payload)
+		default:
+			if err = f.applyFrame(frameType, payload); err != nil {
+				f.isUsable = false
+			}
+		}
+		if err == nil && (frameType == frameRound || frameType == frameBatchEnd) {
+			err = fabric.WriteJSONFrame(f.connection, frameAcknowledgement, acknowledgement{Failures: f.finishImports()})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (f *follower) applyFrame(frameType fabric.FrameType, payload []byte) error {
+	table := f.Tables.GetRIB()
+	switch frameType {
+	case frameLayout:
+		var layout Layout
+		if err := json.Unmarshal(payload, &layout); err != nil {
+			return fmt.Errorf("decode layout: %w", err)
+		}
+		return f.Tables.ApplyLayout(layout)
+	case framePorts:
+		var ports []rib.Port
+		if err := json.Unmarshal(payload, &ports); err != nil {
+			return fmt.Errorf("decode ports: %w", err)
+		}
+		table.SetPorts(ports)
+	case frameInstalled, frameRoutes:
+		return f.applyRoutes(payload)
+	case frameDrop:
+		id, _, err := splitConnectionID(payload)
+		f.dropSession(id)
+		return err
+	case frameInput:
+		return f.applyInput(payload)
+	case frameBatchEnd:
+		var reached position
+		if err := json.Unmarshal(payload, &reached); err != nil {
+			return fmt.Errorf("decode position: %w", err)
+		}
+		if reached.JournalStart > f.journalStart {
+			table.TrimJournal(reached.JournalStart)
+		}
+		f.Mirror.Position.Sequence, f.journalStart, f.isUsable = reached.Sequence, reached.JournalStart, true
+	default:
+		return fmt.Errorf("unexpected frame type %d", frameType)
+	}
+	return nil
+}
+
+func (f *follower) applyRoutes(payload []byte) error {
+	batch, err := cardlink.ParseRouteBatch(payload)
+	if err != nil {
+		return err
+	}
+	if err := f.Mirror.Replica.ApplyRoutes(batch.GetRoutes()); err != nil {
+		return err
+	}
+	if sequence := batch.GetSequence(); sequence > 0 {
+		if digest := f.Mirror.Replica.GetStatus().Digest; digest != batch.GetDigest() {
+			return fmt.Errorf("the FIB has digest %x after batch %d, expected %x", digest, sequence, batch.GetDigest())
+		}
+		f.Mirror.Position.Sequence = sequence
+	}
+	f.changes, err = f.mirrorBatch(batch, f.changes)
+	return err
+}
+
+// mirrorBatch gives batch to the RIB, and returns buffer for the next call.
+func (s *State) mirrorBatch(batch cardlink.RouteBatch, buffer []route.Change) ([]route.Change, error) {
+	changes, err := batch.AppendChanges(buffer[:0])
+	if err != nil {
+		return nil, err
+	}
+	return changes, s.Tables.GetRIB().MirrorInstalled(batch.GetSequence(), changes)
+}
+
+func (f *follower) applyInput(payload []byte) error {
+	id, input, err := splitConnectionID(payload)
+	held := f.sessions[id]
+	if held == nil {
+		return err // The standby has dropped the session, and the sender does not know yet.
+	}
+	replay := func() {
+		var importer session.Importer = held.Stream
+		if failpoint.IsEnabled("lose-input-message") {
+			importer = discardingImporter{importer}
+		}
+		if size := held.Input.Replay(input, importer); size < len(input) {
+			f.recordFailure(id, fmt.Errorf("the message at offset %d ends the connection", held.Input.Offset))
+		}
+	}
+	if len(payload) >= parallelInputSize {
+		f.importers.Go(replay)
+	} else {
+		replay()
+	}
+	return nil
+}
+
+// discardingImporter breaks the router for a failpoint.
+type discardingImporter struct{ session.Importer }
+
+func (discardingImporter) Import([]byte) error { return nil }
+
+func (f *follower) recordFailure(id cardlink.ConnectionID, err error) {
+	f.failuresMutex.Lock()
+	defer f.failuresMutex.Unlock()
+	if f.failures == nil {
+		f.failures = map[cardlink.ConnectionID]string{}
+	}
+	f.failures[id] = err.Error()
+}
+
+// finishImports drops and returns the sessions that have failed since its last call.
+func (f *follower) finishImports() (failures map[cardlink.ConnectionID]string) {
+	f.importers.Wait()
+	failures, f.failures = f.failures, nil
+	for id := range failures {
+		f.dropSession(id)
+	}
+	return failures
+}
+
+func (s *State) dropSession(id cardlink.ConnectionID) {
+	if held := s.sessions[id]; held != nil {
+		delete(s.sessions, id)
+		held.Stream.Close()
+		for _, family := range route.Families {
+			held.Routes.Flush(family)
+		}
+	}
+}
+
+// loadRound leaves each session whose paths are incomplete to finishImports.
+func (f *follower) loadRound(ctx context.Context, payload []byte) error {
+	var descriptions []Description
+	if err := json.Unmarshal(payload, &descriptions); err != nil {
+		return fmt.Errorf("decode round: %w", err)
+	}
+	if err := f.loadSessions(ctx, descriptions); err != nil {
+		return err
+	}
+	return f.Tables.GetRIB().WaitSelected(ctx)
+}
+
+func (f *follower) loadSessions(ctx context.Context, descriptions []Description) error {
+	loader := f.Tables.GetRIB().NewCopyLoader()
+	defer loader.Close()
+	if err := loader.ReadPrefixes(f.reader); err != nil {
+		return err
+	}
+	var loads errgroup.Group
+	loads.SetLimit(runtime.NumCPU())
+	for _, description := range descriptions {
+		routes := f.Tables.FindRoutes(description.Neighbor)
+		if routes == nil || ctx.Err() != nil {
+			f.recordFailure(description.ID, errors.Join(ctx.Err(), errors.New("the neighbor is not loaded")))
+			continue
+		}
+		held := &HeldSession{Description: description, Routes: routes, Stream: OpenStream(routes, description.Negotiated)}
+		for family, count := range description.Input.RefreshCounts {
+			if count > 0 {
+				held.Stream.RefreshFor(route.Family(family), count)
+			}
+		}
+		f.sessions[held.ID] = held
+		loads.Go(func() error {
+			if err := f.loadPaths(ctx, loader, held); err != nil {
+				f.recordFailure(held.ID, err)
+			}
+			return nil
+		})
+	}
+	return loads.Wait()
+}
+
+func (f *follower) loadPaths(ctx context.Context, loader *rib.CopyLoader, held *HeldSession) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connection, err := f.standby.dial(ctx, request{Epoch: f.epoch, Paths: held.ID})
+	if err != nil {
+		return err
+	}
+	reader := bufio.NewReaderSize(connection, streamBufferSize)
+	if err := loader.ReadPaths(held.Stream, reader); err != nil {
+		return err
+	}
+	return fabric.ReadJSONFrame(reader, frameAcknowledgement, &acknowledgement{})
+}

@@ -1,0 +1,142 @@
+package replication
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+)
+
+// retentionInterval is how often the cards learn what the standby has acknowledged.
+const retentionInterval = 100 * time.Millisecond
+
+// RunRetention tells the cards what to retain until the epoch ends. Call it once
+// the sessions of the previous epoch have been continued.
+func (s *Sender) RunRetention() {
+	for {
+		var next <-chan time.Time
+		if s.retain() {
+			next = time.After(retentionInterval)
+		}
+		select {
+		case <-next:
+		case <-s.retentionChanged:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// retain sends each card its Retention, and reports whether there is a standby.
+func (s *Sender) retain() (hasStandby bool) {
+	s.retentionMutex.Lock()
+	defer s.retentionMutex.Unlock()
+	cards := s.programmer.GetCards()
+	retentions, needsPoll := make([]cardlink.Retention, len(cards)), make([]bool, len(cards))
+
+	s.mutex.Lock()
+	for slot := range retentions {
+		retentions[slot] = cardlink.Retention{KeepsJournal: s.hasStandby, Sequence: s.mirrored.Sequence, InputOffsets: map[cardlink.ConnectionID]uint64{}}
+	}
+	statuses := indexStatuses(cards)
+	s.minWatermark = s.mirrored.Sequence
+	for id, session := range s.sessions {
+		if session.state != stateAbsent {
+			// A missing report counts as 0.
+			_, watermark, _ := decodeWatermarks(statuses[id].Watermark, session.Negotiated.Families)
+			slot := session.Card - fabric.ProcessorCount
+			retentions[slot].InputOffsets[id] = session.acknowledged.Offset
+			needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence || s.explainRetention(session, statuses) != ""
+			s.minWatermark = min(s.minWatermark, watermark)
+		}
+	}
+	hasStandby = s.hasStandby
+	s.mutex.Unlock()
+
+	for slot, retention := range retentions {
+		s.programmer.Retain(fabric.CardMember(slot), retention, needsPoll[slot])
+	}
+	return hasStandby
+}
+
+func indexStatuses(cards []cardlink.CardState) map[cardlink.ConnectionID]cardlink.RelayStatus {
+	statuses := map[cardlink.ConnectionID]cardlink.RelayStatus{}
+	for _, card := range cards {
+		for _, status := range card.Retained.Connections {
+			statuses[status.ID] = status
+		}
+	}
+	return statuses
+}
+
+// Protection describes what a takeover would do now.
+type Protection struct {
+	// Reasons has an element for each established session: why the standby
+	// would not continue it, or "".
+	Reasons map[netip.Addr]string
+	// UpdateLag counts the UPDATEs of held sessions that the standby has not applied.
+	UpdateLag uint64
+}
+
+// GetProtection examines every established session.
+func (s *Sender) GetProtection() Protection {
+	cards := s.programmer.GetCards()
+	statuses, protection := indexStatuses(cards), Protection{Reasons: map[netip.Addr]string{}}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	common := s.explainMirror(cards)
+	for _, session := range s.sessions {
+		protection.Reasons[session.Neighbor] = cmp.Or(common, session.explainCopy(), s.explainRetention(session, statuses))
+		if session.state != stateAbsent {
+			protection.UpdateLag += session.Input.UpdateCount - session.acknowledged.UpdateCount
+		}
+	}
+	return protection
+}
+
+// The following functions return "" or a reason, and require the sender's mutex.
+
+func (s *Sender) explainMirror(cards []cardlink.CardState) string {
+	lacksJournal := func(card cardlink.CardState) bool {
+		return card.Synchronized && (!card.Retained.HasJournal || card.Retained.JournalStart > s.mirrored.Sequence)
+	}
+	switch {
+	case !s.isEnabled:
+		return errDisabled.Error()
+	case !s.hasStandby:
+		return "no standby is connected"
+	case !s.hasMirror:
+		return "the standby is loading the FIB"
+	case slices.ContainsFunc(cards, lacksJournal):
+		return "a card does not retain the FIB changes that the standby lacks"
+	default:
+		return ""
+	}
+}
+
+func (r *Session) explainCopy() string {
+	switch {
+	case r.state == stateHeld:
+		return ""
+	case r.state == stateCopying:
+		return "the standby is loading its routes"
+	default:
+		return cmp.Or(r.dropReason, "its table transfer or graceful restart has not finished")
+	}
+}
+
+func (s *Sender) explainRetention(session *Session, statuses map[cardlink.ConnectionID]cardlink.RelayStatus) string {
+	status, isReported := statuses[session.ID]
+	_, watermark, err := decodeWatermarks(status.Watermark, session.Negotiated.Families)
+	switch {
+	case !isReported || status.InputStart > session.acknowledged.Offset:
+		return "its card does not retain the input that the standby lacks"
+	case err != nil || watermark < s.mirrored.JournalStart:
+		return "the neighbor has not read the changes from before the standby started"
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,148 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/tcp"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib"
+)
+
+// Sender is the active processor's end of replication, for one epoch. It is safe
+// for concurrent use, and no method waits for the standby.
+type Sender struct {
+	ctx        context.Context
+	rib        *rib.RIB
+	programmer *cardlink.Programmer
+	logger     *slog.Logger
+	// changed wakes the feed, and retentionChanged the goroutine of RunRetention.
+	changed, retentionChanged wait.Signal
+	// feedMutex is held while a feed runs.
+	feedMutex sync.Mutex
+	// retentionMutex keeps the calls of Programmer.Retain in order.
+	retentionMutex sync.Mutex
+	// users counts the calls of serve, which use rib.
+	users sync.WaitGroup
+
+	mutex     sync.Mutex
+	isClosed  bool
+	isEnabled bool
+	layout    *Layout
+	ports     *[]rib.Port
+	sessions  map[cardlink.ConnectionID]*Session
+	// cancelFeed ends the latest feed.
+	cancelFeed context.CancelFunc
+
+	// The remaining fields describe the standby, and are zero without one.
+	hasStandby, hasMirror bool
+	// mirrored is the last position that the standby has acknowledged, except that
+	// its JournalStart is the last one that was sent.
+	mirrored position
+	// minWatermark is the lowest that the cards have reported for a held session.
+	minWatermark uint64
+	// lastRouteSequence is the highest sent one that a watermark is certain to reach.
+	lastRouteSequence uint64
+	dropped           []cardlink.ConnectionID
+	unsentSize        int
+	round             *round
+}
+
+// NewSender returns a disabled sender. The caller runs RunRetention, and calls
+// Close before it closes table.
+func NewSender(ctx context.Context, table *rib.RIB, programmer *cardlink.Programmer, logger *slog.Logger) *Sender {
+	return &Sender{
+		ctx: ctx, rib: table, programmer: programmer, logger: logger, changed: wait.NewSignal(), retentionChanged: wait.NewSignal(),
+		sessions: map[cardlink.ConnectionID]*Session{}, ports: new([]rib.Port), cancelFeed: func() {},
+	}
+}
+
+// SetLayout passes on the config that the RIB runs, and whether that enables nonstop routing.
+func (s *Sender) SetLayout(layout Layout, isEnabled bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.layout, s.isEnabled = &layout, isEnabled
+	s.changed.Notify()
+}
+
+// SetPorts passes on the RIB's ports.
+func (s *Sender) SetPorts(ports []rib.Port) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.Equal(ports, *s.ports) {
+		s.ports = &ports
+		s.changed.Notify()
+	}
+}
+
+// Close returns when no request is being served. The sender's context must have ended.
+func (s *Sender) Close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.users.Wait()
+}
+
+// ServeRequest reads a standby's request from connection, and serves it from the
+// sender that findSender returns for its epoch.
+func ServeRequest(connection net.Conn, findSender func(fabric.Epoch) (*Sender, error)) error {
+	defer tcp.Unwrap(connection).Close()
+	var received request
+	if err := fabric.ReadJSONFrame(connection, frameRequest, &received); err != nil {
+		return err
+	}
+	sender, err := findSender(received.Epoch)
+	if err != nil {
+		return err
+	}
+	return sender.serve(connection, received)
+}
+
+func (s *Sender) serve(connection net.Conn, received request) error {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { tcp.Unwrap(connection).Close() })
+
+	s.mutex.Lock()
+	if s.isClosed {
+		s.mutex.Unlock()
+		return fmt.Errorf("epoch %s has ended", received.Epoch)
+	}
+	s.users.Add(1)
+	defer s.users.Done()
+	current := s.round
+	if received.Paths == 0 {
+		s.cancelFeed()
+		s.cancelFeed = cancel
+	}
+	s.mutex.Unlock()
+
+	if received.Paths != 0 {
+		return current.writePaths(connection, received.Paths)
+	}
+	s.feedMutex.Lock()
+	defer s.feedMutex.Unlock()
+	defer s.forgetStandby()
+	err := newFeed(s, connection).run(ctx)
+	if s.ctx.Err() == nil {
+		s.logger.Info("replication to the standby ended", "reason", err)
+	}
+	return nil
+}
+
+func (s *Sender) forgetStandby() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, session := range s.sessions {
+		session.takeUnsent()
+		session.state, session.dropReason = stateAbsent, ""
+	}
+	s.hasStandby, s.hasMirror, s.mirrored, s.minWatermark, s.dropped = false, false, position{}, 0, nil
+	s.retentionChanged.Notify()
+}

@@ -1,0 +1,132 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/wire/route"
+)
+
+// drainTimeout ends the wait for a card that sends nothing of the input that it owes.
+const drainTimeout = 3 * time.Second
+
+// Continued is a connection that a successor has taken over, with all of the
+// input that its card had read.
+type Continued struct {
+	*HeldSession
+	Relay      *cardlink.RelayConn
+	Watermarks Watermarks
+}
+
+// Successor holds what a standby needs to take over.
+type Successor struct {
+	Endpoint   *fabric.Endpoint
+	Epoch      fabric.Epoch
+	Programmer *cardlink.Programmer
+	Logger     *slog.Logger
+	// MayContinue reports whether the current config allows the connection.
+	MayContinue func(*HeldSession) bool
+}
+
+// TakeOver brings the state up to what the cards hold: the FIB, and the input of
+// each connection that can continue. It drops the other sessions. After an error
+// no connection continues, and the state is unusable.
+func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tail, []Continued, error) {
+	// The cards close the connections soon, so those do not wait for the FIB.
+	var attempts sync.WaitGroup
+	results := make([]struct {
+		Continued
+		cancel context.CancelFunc
+		err    error
+	}, len(s.sessions))
+	index := 0
+	for _, held := range s.sessions {
+		result := &results[index]
+		attemptContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		result.HeldSession, result.cancel, index = held, cancel, index+1
+		attempts.Go(func() { result.err = s.continueSession(attemptContext, successor, &result.Continued) })
+	}
+
+	tail, err := successor.Programmer.ReadTail(s.Mirror)
+	var changes []route.Change
+	for _, batch := range tail.Batches {
+		if err == nil {
+			changes, err = s.mirrorBatch(batch, changes)
+		}
+	}
+	for index := range results {
+		if result := &results[index]; err != nil || !tail.FencedCards.Contains(result.Card) {
+			result.cancel()
+		}
+	}
+	attempts.Wait()
+
+	var continued []Continued
+	for _, result := range results {
+		if result.err == nil && !tail.FencedCards.Contains(result.Card) {
+			result.err = fmt.Errorf("%s has not reported its FIB", result.Card)
+		}
+		if result.err == nil && err == nil {
+			continued = append(continued, result.Continued)
+			continue
+		}
+		if err == nil {
+			successor.Logger.Warn("cannot continue the BGP connection", "neighbor", result.Neighbor, "reason", result.err)
+			s.dropSession(result.ID)
+		}
+		if result.Relay != nil {
+			_ = result.Relay.Close() // The first Retain of the epoch resets the connection.
+		}
+	}
+	return tail, continued, err
+}
+
+func (s *State) continueSession(ctx context.Context, successor Successor, result *Continued) (err error) {
+	if !successor.MayContinue(result.HeldSession) {
+		return fmt.Errorf("the config of %s has changed", result.Neighbor)
+	}
+	result.Relay, err = cardlink.DialRelay(ctx, successor.Endpoint, result.Card, cardlink.RelayRequest{
+		Epoch: successor.Epoch, Neighbor: result.Neighbor, Action: cardlink.RelayContinue, ID: result.ID, InputOffset: result.Input.Offset,
+	})
+	if err != nil {
+		return err
+	}
+	var watermark uint64
+	if result.Watermarks, watermark, err = decodeWatermarks(result.Relay.Status.Watermark, result.Negotiated.Families); err != nil {
+		return err
+	}
+	if watermark < s.journalStart {
+		return fmt.Errorf("its watermark %d precedes the journal, which starts at %d", watermark, s.journalStart)
+	}
+	defer context.AfterFunc(ctx, func() { _ = result.Relay.Close() })()
+	return drainInput(result)
+}
+
+// drainInput replays the input that the card had read when the connection was
+// continued. What it cannot apply is left for the session to read.
+func drainInput(result *Continued) error {
+	relay := result.Relay
+	var unapplied []byte
+	for remaining := int(relay.Status.InputEnd - result.Input.Offset); remaining > 0; {
+		size := min(remaining, streamBufferSize)
+		unapplied = slices.Grow(unapplied, size)
+		if err := relay.SetReadDeadline(time.Now().Add(drainTimeout)); err != nil {
+			return err
+		}
+		count, err := relay.Read(unapplied[len(unapplied):][:size])
+		if err != nil {
+			return fmt.Errorf("read the retained input: %w", err)
+		}
+		unapplied, remaining = unapplied[:len(unapplied)+count], remaining-count
+		unapplied = unapplied[result.Input.Replay(unapplied, result.Stream):]
+	}
+	relay.Unread(unapplied)
+	return nil
+}

@@ -1,0 +1,70 @@
+package processor
+
+import (
+	"context"
+	"io"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/processor/replication"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// connectionStream is the session.Stream of one established connection. It joins
+// the RIB's stream to the connection's card and to the standby.
+type connectionStream struct {
+	*rib.Stream
+	neighbor   *neighbor
+	relay      *cardlink.RelayConn
+	negotiated session.Negotiated
+	record     *replication.Session
+}
+
+func (s *connectionStream) RecordInput(messages []byte, state session.InputState) {
+	s.record.RecordInput(messages, state)
+}
+
+func (s *connectionStream) Close() {
+	s.record.Close()
+	s.Stream.Close()
+}
+
+func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
+	cease := bgp.NewNotification(bgp.AdministrativeShutdown)
+	if s.negotiated.GracefulNotification {
+		cease = cease.WrapInHardReset()
+	}
+	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, ShutdownNotification: cease.Append(nil)}
+	if _, err := writer.Write(cardlink.AppendSessionParameters(nil, parameters)); err != nil {
+		return err
+	}
+	a := s.neighbor.active
+	return s.Stream.Export(ctx, exportWriter{
+		writer:      pacedWriter{ctx: ctx, writer: writer, bandwidth: a.bandwidth, isPaced: s.neighbor.hasPacedPort},
+		waitForCard: func() error { return a.programmer.WaitForCard(ctx, s.relay.GetCard()) },
+	})
+}
+
+// exportWriter writes nothing before the neighbor's own card holds it, so that
+// this card can tell a successor what the neighbor may have been sent.
+type exportWriter struct {
+	writer      io.Writer
+	waitForCard func() error
+}
+
+func (w exportWriter) Write(messages []byte) (int, error) {
+	if err := w.waitForCard(); err != nil {
+		return 0, err
+	}
+	return w.writer.Write(messages)
+}
+
+// WriteWatermarks implements rib.WatermarkWriter.
+func (w exportWriter) WriteWatermarks(watermarks replication.Watermarks) error {
+	_, err := w.Write(replication.AppendWatermarks(nil, watermarks))
+	return err
+}
+
+func (s *connectionStream) RefreshFor(family route.Family, _ uint64) { s.Refresh(family) }
