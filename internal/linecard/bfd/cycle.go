@@ -14,7 +14,7 @@ const (
 	// is expected. It doubles with each cycle.
 	handshakeInterval = 4 * time.Millisecond
 	// batchSize is the number of packets in one system call.
-	batchSize = 32
+	batchSize = 8
 	// maxDatagramSize is the largest value of a packet's length field.
 	maxDatagramSize = 255
 )
@@ -23,7 +23,6 @@ const (
 type cycleState struct {
 	schedule      transmitSchedule
 	reader        *udpbatch.Reader
-	writer        *udpbatch.Writer
 	previousCycle monotonic.Time
 	cycleInterval time.Duration
 }
@@ -37,10 +36,8 @@ func (e *Engine) RunCycle() (next monotonic.Time, hasChanges bool) {
 	// before now is seen, however long this thread is descheduled in between.
 	wallClock := time.Now()
 	now := monotonic.FromTime(wallClock)
-	for index := range active.endpoints {
-		e.receivePackets(&active.endpoints[index], wallClock)
-	}
 	for _, session := range active.sessions {
+		e.receivePackets(session, wallClock)
 		session.machine.Expire(now)
 	}
 	hasChanges = e.exchangeStates(active.sessions, now)
@@ -50,19 +47,18 @@ func (e *Engine) RunCycle() (next monotonic.Time, hasChanges bool) {
 	return next, hasChanges
 }
 
-// receivePackets reads the packets that reached endpoint before wallClock. It
+// receivePackets reads the packets that reached session before wallClock. It
 // stops there, so that a flood cannot keep the engine from transmitting.
-func (e *Engine) receivePackets(endpoint *endpoint, wallClock time.Time) {
+func (e *Engine) receivePackets(session *Session, wallClock time.Time) {
 	now := monotonic.FromTime(wallClock)
 	for hasMore := true; hasMore; {
-		count := e.reader.Receive(endpoint.receiver)
+		count := e.reader.Receive(session.receiver)
 		hasMore = count == batchSize
 		for index := range count {
 			message := e.reader.GetMessage(index)
 			age := time.Duration(wallClock.UnixNano() - message.ReceivedAt.UnixNano())
 			hasMore = hasMore && age >= 0
-			session := endpoint.findSession(&message)
-			if packet, err := ParsePacket(message.Payload); err == nil && session != nil && !session.applied.isCut {
+			if packet, err := ParsePacket(message.Payload); err == nil && message.Source.Addr() == session.remoteAddress && !session.applied.isCut {
 				// Clamping the age confines the effect of a clock step to one cycle.
 				session.machine.Receive(packet, now.Add(-max(0, min(age, now.Sub(e.previousCycle)))))
 			}
@@ -91,12 +87,11 @@ func (e *Engine) transmitPackets(active *sessionSet, now monotonic.Time) (next m
 		}
 		isDue := e.schedule.advance(&session.timer, active.timers, machine.GetTransmitInterval(), machine.parameters.Multiplier, now)
 		if isDue || machine.HasUrgentPacket() {
-			session.queuePacket(e.writer)
+			session.sendPacket()
 		}
 		for _, deadline := range [...]monotonic.Time{machine.GetDetectionDeadline(), session.timer.dueAt, now.Add(e.cycleInterval)} {
 			next = monotonic.GetEarlierDeadline(next, deadline)
 		}
 	}
-	e.writer.Flush()
 	return next
 }

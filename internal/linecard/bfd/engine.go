@@ -7,7 +7,7 @@
 //
 // An Engine wakes on a timer only, about once per transmit interval whatever
 // the number of sessions. Each cycle reads all sockets, then checks the
-// detection deadlines, then sends all due packets in one batch. Because reading
+// detection deadlines, then sends all due packets. Because reading
 // comes first, a process that was descheduled declares no false timeout.
 // Deadlines count from the kernel's receive timestamps, so the deferred read
 // does not delay detection.
@@ -15,9 +15,7 @@ package bfd
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -29,8 +27,7 @@ import (
 )
 
 // Engine runs BFD sessions. Its methods and those of its sessions are safe for
-// concurrent use. One Engine suits a few hundred sessions, since a socket must
-// buffer the packets of one cycle; use several for more.
+// concurrent use.
 type Engine struct {
 	requestCycle func()
 	// wakeup is nil in a driven engine.
@@ -40,16 +37,14 @@ type Engine struct {
 	cycleState
 
 	// mutex guards the fields below. A cycle never takes it.
-	mutex     sync.Mutex
-	sessions  []*Session
-	endpoints map[netip.AddrPort]*endpoint
+	mutex    sync.Mutex
+	sessions []*Session
 }
 
-// sessionSet is the copy of an engine's sessions and endpoints that cycles use.
+// sessionSet is the copy of an engine's sessions that cycles use.
 type sessionSet struct {
-	sessions  []*Session
-	timers    []*transmitTimer
-	endpoints []endpoint
+	sessions []*Session
+	timers   []*transmitTimer
 }
 
 // NewEngine returns an Engine without sessions, for Run.
@@ -63,10 +58,9 @@ func NewEngine() *Engine {
 // NewDrivenEngine returns an Engine whose owner calls RunCycle, ReportChanges and
 // Close in place of Run. The engine calls requestCycle when a cycle is due at once.
 func NewDrivenEngine(requestCycle func()) *Engine {
-	e := &Engine{requestCycle: requestCycle, endpoints: map[netip.AddrPort]*endpoint{}, cycleState: cycleState{
+	e := &Engine{requestCycle: requestCycle, cycleState: cycleState{
 		schedule:      transmitSchedule{random: *rand.NewPCG(rand.Uint64(), rand.Uint64())},
 		reader:        udpbatch.NewReader(udpbatch.AllocateBuffers(batchSize, maxDatagramSize)),
-		writer:        udpbatch.NewWriter(batchSize),
 		cycleInterval: maxCycleInterval,
 	}}
 	e.publishSessions()
@@ -120,15 +114,11 @@ func (e *Engine) listSessions() []*Session {
 	return slices.Clone(e.sessions)
 }
 
-// publishSessions returns once cycles use only the current sessions and
-// endpoints. The caller holds mutex.
+// publishSessions returns once cycles use only the current sessions. The caller holds mutex.
 func (e *Engine) publishSessions() {
 	active := &sessionSet{sessions: slices.Clone(e.sessions)}
 	for _, session := range e.sessions {
 		active.timers = append(active.timers, &session.timer)
-	}
-	for _, original := range e.endpoints {
-		active.endpoints = append(active.endpoints, endpoint{receiver: original.receiver, sessions: maps.Clone(original.sessions)})
 	}
 	e.active.Replace(active)
 	e.requestCycle()

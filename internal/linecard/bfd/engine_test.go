@@ -1,9 +1,11 @@
 package bfd
 
 import (
+	"errors"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,7 +18,7 @@ func drawEndpoint(port uint16) netip.AddrPort {
 	return netip.AddrPortFrom(testutil.DrawAddress(), port)
 }
 
-func startEngine(t *testing.T) *Engine {
+func startEngine(t testing.TB) *Engine {
 	engine := NewEngine()
 	var group sync.WaitGroup
 	group.Go(func() { engine.Run(t.Context()) })
@@ -24,7 +26,7 @@ func startEngine(t *testing.T) *Engine {
 	return engine
 }
 
-func addSession(t *testing.T, engine *Engine, local, remote netip.AddrPort, onChange func(Status)) *Session {
+func addSession(t testing.TB, engine *Engine, local, remote netip.AddrPort, onChange func(Status)) *Session {
 	t.Helper()
 	session, err := engine.AddSession(SessionConfig{Local: local, Remote: remote, Parameters: defaultParameters, OnChange: onChange})
 	if err != nil {
@@ -104,7 +106,7 @@ func TestStandardPortFollowsRFC5881(t *testing.T) {
 		}
 	}
 	messages, err := udpbatch.NewReader(udpbatch.AllocateBuffers(1, maxDatagramSize)).Read(receiver)
-	if err != nil || messages[0].TTL != 255 || messages[0].Source.Port() < firstSourcePort {
+	if err != nil || messages[0].TTL != 255 || messages[0].TrafficClass != 0xc0 || messages[0].Source.Port() < 49152 {
 		t.Errorf("the neighbor received %+v, %v", messages, err)
 	}
 }
@@ -145,9 +147,54 @@ func TestCloseSendsARequestedAdminDown(t *testing.T) {
 	}
 }
 
+func TestRetiredSessionRepeatsAdminDownAndReleasesItsEndpoint(t *testing.T) {
+	card, local, neighbor := startEngine(t), drawEndpoint(13784), listenAsNeighbor(t, drawEndpoint(0), 0)
+	addSession(t, card, local, neighbor.LocalAddress(), nil).Retire()
+	session := addSession(t, card, local, neighbor.LocalAddress(), nil) // It replaces the retired one.
+	testutil.WaitUntil(t, "the session is Up", func() bool {
+		sendState(neighbor, session, Init)
+		return session.GetStatus().State == Up
+	})
+	session.Retire()
+	testutil.WaitUntil(t, "the endpoint is free", func() bool {
+		conn, err := udpbatch.Listen(local, udpbatch.Options{})
+		return err == nil && conn.Close() == nil
+	})
+	messages, _ := udpbatch.NewReader(udpbatch.AllocateBuffers(1000, maxDatagramSize)).TryRead(neighbor)
+	adminDownCount := 0
+	for _, message := range messages {
+		if packet, _ := ParsePacket(message.Payload); packet.State == AdminDown && packet.MyDiscriminator == session.GetStatus().LocalDiscriminator {
+			adminDownCount++
+		}
+	}
+	if adminDownCount < int(defaultParameters.Multiplier) {
+		t.Errorf("the neighbor received %d AdminDown packets, expected at least %d", adminDownCount, defaultParameters.Multiplier)
+	}
+}
+
+func TestEndpointOfAnotherEngineIsRefused(t *testing.T) {
+	card, local := startEngine(t), drawEndpoint(StandardPort)
+	addSession(t, card, local, drawEndpoint(StandardPort), nil)
+	addSession(t, card, local, drawEndpoint(StandardPort), nil)
+	_, err := startEngine(t).AddSession(SessionConfig{Local: local, Remote: drawEndpoint(StandardPort), Parameters: defaultParameters})
+	if !errors.Is(err, syscall.EADDRINUSE) {
+		t.Errorf("AddSession returned %v, expected EADDRINUSE", err)
+	}
+}
+
+func TestLinkLocalSession(t *testing.T) {
+	testutil.RunInNetworkNamespace(t, func() {
+		testutil.RunIP(t, "link add near type veth peer name far", "link set near up", "link set far up",
+			"address add fe80::1/64 dev near nodad", "address add fe80::2/64 dev far nodad")
+		engine, parse := startEngine(t), netip.MustParseAddrPort
+		waitUntilUp(t, addSession(t, engine, parse("[fe80::1%near]:3784"), parse("[fe80::2%near]:3784"), nil),
+			addSession(t, engine, parse("[fe80::2%far]:3784"), parse("[fe80::1%far]:3784"), nil))
+	})
+}
+
 func listenAsNeighbor(t *testing.T, local netip.AddrPort, ttl int) *udpbatch.Conn {
 	t.Helper()
-	conn, err := udpbatch.Listen(local, udpbatch.Options{TTL: ttl, Metadata: true})
+	conn, err := udpbatch.Listen(local, udpbatch.Options{TTL: ttl, Metadata: true, ReceivesTrafficClass: true})
 	if err != nil {
 		t.Fatal(err)
 	}

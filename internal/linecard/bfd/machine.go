@@ -40,6 +40,8 @@ type Status struct {
 	// side is AdminDown. A session that has never been Up has not failed
 	// (RFC 5882 sections 3.2 and 4.1).
 	Failed bool
+	// IsNeighborHeard is set while the neighbor's packets arrive, in any state.
+	IsNeighborHeard bool
 	// FailureCount counts the path failures.
 	FailureCount uint64
 	// ChangedAt is the time at which the session entered State.
@@ -76,8 +78,12 @@ type Machine struct {
 	// differ only during a Poll sequence.
 	advertised, effective intervals
 	isPolling             bool
-	isFinalOwed           bool
+	isFinalPending        bool
 	isChangeUnsent        bool
+	// The next repeatCount packets in state AdminDown keep repeatInterval, the one
+	// of state Up. The neighbor would otherwise time out if the first is lost.
+	repeatCount    int
+	repeatInterval time.Duration
 
 	// remote is the latest received packet. receivedAt is its arrival time, or
 	// zero once the detection time has expired.
@@ -100,7 +106,7 @@ func NewMachine(parameters Parameters, discriminator uint32, now monotonic.Time)
 func (m *Machine) GetStatus() Status {
 	status := m.status
 	status.RemoteState, status.RemoteDiagnostic = m.remote.State, m.remote.Diagnostic
-	status.RemoteDiscriminator = m.remote.MyDiscriminator
+	status.RemoteDiscriminator, status.IsNeighborHeard = m.remote.MyDiscriminator, m.receivedAt != 0
 	status.RemoteControlPlaneIndependent = m.remote.ControlPlaneIndependent
 	status.TransmitInterval, status.DetectionTime = m.GetTransmitInterval(), m.getDetectionTime()
 	return status
@@ -124,6 +130,7 @@ func (m *Machine) SetMode(mode Mode, now monotonic.Time) {
 	case ForcedDown:
 		m.enterState(Down, PathDown, now)
 	case Disabled:
+		m.repeatCount, m.repeatInterval = int(m.parameters.Multiplier)+1, m.GetTransmitInterval()
 		m.enterState(AdminDown, AdministrativelyDown, now)
 	}
 }
@@ -144,7 +151,7 @@ func (m *Machine) Receive(packet Packet, arrival monotonic.Time) {
 	if m.mode == Disabled {
 		return
 	}
-	m.isFinalOwed = m.isFinalOwed || packet.Poll
+	m.isFinalPending = m.isFinalPending || packet.Poll
 	if m.mode == Enabled {
 		m.followRemoteState(arrival)
 	}
@@ -197,13 +204,16 @@ func (m *Machine) GetTransmitInterval() time.Duration {
 	if m.remote.RequiredReceiveInterval == 0 || isDemandActive {
 		return 0
 	}
+	if m.status.State == AdminDown && m.repeatCount > 0 {
+		return max(m.repeatInterval, m.remote.RequiredReceiveInterval)
+	}
 	return max(m.effective.transmit, m.remote.RequiredReceiveInterval)
 }
 
 // HasUrgentPacket reports whether a change of state or the answer to a Poll
 // should be sent without waiting for the next periodic packet.
 func (m *Machine) HasUrgentPacket() bool {
-	return m.isFinalOwed || m.isChangeUnsent
+	return m.isFinalPending || m.isChangeUnsent
 }
 
 // BuildPacket returns the next packet, which the caller must send.
@@ -211,8 +221,8 @@ func (m *Machine) BuildPacket() Packet {
 	packet := Packet{
 		State:                   m.status.State,
 		Diagnostic:              m.status.Diagnostic,
-		Poll:                    m.isPolling && !m.isFinalOwed,
-		Final:                   m.isFinalOwed,
+		Poll:                    m.isPolling && !m.isFinalPending,
+		Final:                   m.isFinalPending,
 		ControlPlaneIndependent: m.parameters.ControlPlaneIndependent,
 		Multiplier:              m.parameters.Multiplier,
 		MyDiscriminator:         m.status.LocalDiscriminator,
@@ -220,7 +230,7 @@ func (m *Machine) BuildPacket() Packet {
 		DesiredTransmitInterval: m.advertised.transmit,
 		RequiredReceiveInterval: m.advertised.receive,
 	}
-	m.isFinalOwed, m.isChangeUnsent = false, false
+	m.isFinalPending, m.isChangeUnsent, m.repeatCount = false, false, max(m.repeatCount-1, 0)
 	return packet
 }
 

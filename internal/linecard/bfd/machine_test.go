@@ -93,6 +93,23 @@ func TestAdminDownIsNoFailure(t *testing.T) {
 	link.expectStatus(t, 1, AdminDown, false, 0)
 }
 
+func TestAdminDownSurvivesTheLossOfItsFirstPacket(t *testing.T) {
+	link := newEstablishedLink(t, defaultParameters, defaultParameters)
+	sentCount := 0
+	link.isLost = func(_ int, packet Packet) bool {
+		if packet.State == AdminDown {
+			sentCount++
+		}
+		return packet.State == AdminDown && sentCount == 1
+	}
+	link.machines[1].SetMode(Disabled, link.now)
+	link.advance(10 * time.Second)
+	link.expectStatus(t, 0, Down, false, 0)
+	if sentCount > 20 {
+		t.Errorf("%d packets in 10 s, expected a return to the slow rate", sentCount)
+	}
+}
+
 func TestForcedDownIsAFailureUntilEnabled(t *testing.T) {
 	link := newEstablishedLink(t, defaultParameters, defaultParameters)
 	link.machines[1].SetMode(ForcedDown, link.now)

@@ -51,7 +51,8 @@ func (d Diagnostic) String() string {
 const PacketSize = 24
 
 const (
-	version = 1
+	version                 = 1
+	yourDiscriminatorOffset = 8
 
 	flagPoll                    = 0x20
 	flagFinal                   = 0x10
@@ -107,7 +108,7 @@ func ParsePacket(data []byte) (Packet, error) {
 		ControlPlaneIndependent: data[1]&flagControlPlaneIndependent != 0,
 		Multiplier:              data[2],
 		MyDiscriminator:         binary.BigEndian.Uint32(data[4:]),
-		YourDiscriminator:       binary.BigEndian.Uint32(data[8:]),
+		YourDiscriminator:       binary.BigEndian.Uint32(data[yourDiscriminatorOffset:]),
 		DesiredTransmitInterval: time.Duration(binary.BigEndian.Uint32(data[12:])) * time.Microsecond,
 		RequiredReceiveInterval: time.Duration(binary.BigEndian.Uint32(data[16:])) * time.Microsecond,
 	}
@@ -123,7 +124,7 @@ func (p Packet) Encode() [PacketSize]byte {
 		encodeFlag(p.ControlPlaneIndependent, flagControlPlaneIndependent)
 	encoded := [PacketSize]byte{version<<5 | byte(p.Diagnostic), byte(p.State)<<6 | flags, p.Multiplier, PacketSize}
 	binary.BigEndian.PutUint32(encoded[4:], p.MyDiscriminator)
-	binary.BigEndian.PutUint32(encoded[8:], p.YourDiscriminator)
+	binary.BigEndian.PutUint32(encoded[yourDiscriminatorOffset:], p.YourDiscriminator)
 	binary.BigEndian.PutUint32(encoded[12:], uint32(p.DesiredTransmitInterval.Microseconds()))
 	binary.BigEndian.PutUint32(encoded[16:], uint32(p.RequiredReceiveInterval.Microseconds()))
 	return encoded

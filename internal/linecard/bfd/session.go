@@ -7,9 +7,9 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"nsfr/internal/platform/monotonic"
-	"nsfr/internal/platform/udpbatch"
 )
 
 // SessionConfig describes a session of an Engine.
@@ -21,8 +21,8 @@ type SessionConfig struct {
 	// Mode is the initial mode.
 	Mode Mode
 	// OnChange, if not nil, is called by Engine.ReportChanges with the latest status
-	// after State, RemoteState, Failed or FailureCount has changed. It may call
-	// methods of the engine and its sessions, and must not block.
+	// after State, RemoteState, Failed, IsNeighborHeard or FailureCount has changed.
+	// It may call methods of the engine and its sessions, and must not block.
 	OnChange func(Status)
 	// PathFailed, if not nil, follows Status.HasPathFailed. The cycle itself sets
 	// it, so forwarding reacts without waiting for any goroutine.
@@ -34,17 +34,23 @@ type SessionConfig struct {
 type Session struct {
 	engine *Engine
 	config SessionConfig
-	sender *udpbatch.Conn
+	sessionSockets
+	// remoteAddress has no zone. Until a socket is connected, it may receive from others.
+	remoteAddress netip.Addr
 
-	// machine, timer and applied belong to the cycle until the session is closed.
+	// The next four fields belong to the cycle until the session is closed.
 	machine *Machine
 	timer   transmitTimer
 	applied settings
+	// isFlagSet is the value last stored in PathFailed, which a successor may share.
+	isFlagSet bool
 	// The engine's exchange lock guards requested and published.
 	requested settings
 	published Status
 	// reported belongs to Engine.ReportChanges.
 	reported reportedState
+	// The engine's mutex guards isRetired.
+	isRetired bool
 }
 
 // settings are what the owner of a session can change.
@@ -56,26 +62,30 @@ type settings struct {
 
 // reportedState is the part of Status whose changes OnChange reports.
 type reportedState struct {
-	state, remoteState State
-	failed             bool
-	failureCount       uint64
+	state, remoteState      State
+	failed, isNeighborHeard bool
+	failureCount            uint64
 }
 
 func (s Status) getReportedState() reportedState {
-	return reportedState{s.State, s.RemoteState, s.Failed, s.FailureCount}
+	return reportedState{s.State, s.RemoteState, s.Failed, s.IsNeighborHeard, s.FailureCount}
 }
 
-// AddSession binds config.Local, unless another session has, and starts a session.
-func (e *Engine) AddSession(config SessionConfig) (*Session, error) {
+// AddSession starts a session. It replaces a retired one with the same endpoints.
+func (e *Engine) AddSession(config SessionConfig) (_ *Session, err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	now := monotonic.Now()
-	session := &Session{
-		engine: e, config: config, machine: NewMachine(config.Parameters, e.drawDiscriminator(), now),
-		requested: settings{parameters: config.Parameters, mode: config.Mode},
+	for _, other := range slices.Clone(e.sessions) {
+		if other.isRetired && other.config.Local == config.Local && other.config.getSource() == config.getSource() {
+			other.remove()
+		}
 	}
-	if err := session.attachEndpoint(); err != nil {
-		e.releaseEndpoint(config.Local)
+	now, discriminator := monotonic.Now(), e.drawDiscriminator()
+	session := &Session{
+		engine: e, config: config, remoteAddress: config.Remote.Addr().WithZone(""),
+		machine: NewMachine(config.Parameters, discriminator, now), requested: settings{parameters: config.Parameters, mode: config.Mode},
+	}
+	if session.sessionSockets, err = e.openSockets(config, discriminator); err != nil {
 		return nil, fmt.Errorf("add BFD session from %s to %s: %w", config.Local, config.Remote, err)
 	}
 	session.exchangeState(now)
@@ -93,34 +103,6 @@ func (e *Engine) drawDiscriminator() uint32 {
 			return discriminator
 		}
 	}
-}
-
-// releaseEndpoint closes the endpoint at local if no session uses it.
-func (e *Engine) releaseEndpoint(local netip.AddrPort) {
-	if endpoint := e.endpoints[local]; endpoint != nil && len(endpoint.sessions) == 0 {
-		delete(e.endpoints, local)
-		e.publishSessions()
-		endpoint.close()
-	}
-}
-
-func (s *Session) attachEndpoint() (err error) {
-	endpoint := s.engine.endpoints[s.config.Local]
-	if endpoint == nil {
-		if endpoint, err = openEndpoint(s.config.Local); err != nil {
-			return err
-		}
-		s.engine.endpoints[s.config.Local] = endpoint
-	}
-	key := endpoint.getSessionKey(s.config.Remote)
-	if other := endpoint.sessions[key]; other != nil {
-		return fmt.Errorf("its packets cannot be told from those of the session to %s", other.config.Remote)
-	}
-	if s.sender, err = endpoint.openSender(s.config.Remote); err != nil {
-		return err
-	}
-	endpoint.sessions[key] = s
-	return nil
 }
 
 // GetStatus returns the status that the latest cycle has published.
@@ -153,22 +135,39 @@ func (s *Session) request(modify func()) {
 	s.engine.requestCycle()
 }
 
+// Retire signals AdminDown, so that the neighbor sees no failure, and closes the
+// session once the neighbor's detection time has passed (RFC 5880 section 6.8.16).
+func (s *Session) Retire() {
+	var duration time.Duration
+	s.request(func() {
+		s.requested.mode = Disabled
+		duration = s.published.TransmitInterval * time.Duration(s.requested.parameters.Multiplier)
+	})
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
+	s.isRetired = true
+	time.AfterFunc(max(duration, slowInterval), s.Close)
+}
+
 // Close removes the session, which the neighbor sees as a failure unless
 // SetMode(Disabled) came first. Closing it again has no effect.
 func (s *Session) Close() {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
+	s.remove()
+}
+
+// remove is Close for a caller that holds the engine's mutex.
+func (s *Session) remove() {
 	index := slices.Index(s.engine.sessions, s)
 	if index < 0 {
 		return
 	}
 	s.engine.sessions = slices.Delete(s.engine.sessions, index, index+1)
-	endpoint := s.engine.endpoints[s.config.Local]
-	delete(endpoint.sessions, endpoint.getSessionKey(s.config.Remote))
 	s.engine.publishSessions()
 	s.finishRequests()
 	s.setPathFailed(false)
-	s.engine.releaseEndpoint(s.config.Local)
+	s.close()
 }
 
 // finishRequests does what the next cycle would have done for a removed session.
@@ -177,7 +176,7 @@ func (s *Session) finishRequests() {
 	s.exchangeState(monotonic.Now())
 	s.engine.exchange.unlock()
 	if s.machine.HasUrgentPacket() {
-		s.queuePacket(udpbatch.NewWriter(1)) // A full queue is sent at once.
+		s.sendPacket()
 	}
 }
 
@@ -195,13 +194,14 @@ func (s *Session) exchangeState(now monotonic.Time) (hasChanged bool) {
 }
 
 func (s *Session) setPathFailed(hasFailed bool) {
-	if flag := s.config.PathFailed; flag != nil && flag.Load() != hasFailed {
+	if flag := s.config.PathFailed; flag != nil && s.isFlagSet != hasFailed {
+		s.isFlagSet = hasFailed
 		flag.Store(hasFailed)
 	}
 }
 
-func (s *Session) queuePacket(writer *udpbatch.Writer) {
+func (s *Session) sendPacket() {
 	if encoded := s.machine.BuildPacket().Encode(); !s.applied.isCut {
-		writer.Add(s.sender, encoded[:], s.config.Remote)
+		s.sender.Send(encoded[:])
 	}
 }

@@ -3,40 +3,36 @@
 //
 // A Conn is a socket, and any number of goroutines may share it. A Reader or a
 // Writer holds the system call's arguments. It belongs to one goroutine and
-// works with any Conn. Reader.Receive, Reader.GetMessage and the methods of
-// Writer follow the rules of package fastpath.
+// works with any Conn. Conn.Send, Reader.Receive, Reader.GetMessage and the
+// methods of Writer follow the rules of package fastpath.
 //
-// Sockets are never connected, so Linux reports no ICMP error on them: a peer
-// that has closed its socket cannot fail a read or a write.
+// An ICMP error, such as that of a peer that has closed its socket, fails no read
+// and no write. The zone of a local address binds the socket to that interface.
+// Other addresses need no zone, and Message.Source has none.
 package udpbatch
 
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// Options configures a socket. The zero value keeps the system's defaults.
-type Options struct {
-	// BufferSize is the size of each kernel buffer in bytes. Linux caps it at
-	// net.core.rmem_max and net.core.wmem_max.
-	BufferSize int
-	// TTL is the TTL or hop limit of sent datagrams.
-	TTL int
-	// Metadata fills Message.TTL and Message.ReceivedAt.
-	Metadata bool
-	// Polled keeps the socket out of Go's network poller, so that a datagram
-	// does not wake the process. Reader.Read cannot wait for such a socket.
-	Polled bool
-}
-
-const noDescriptor = -1
+const (
+	noDescriptor = -1
+	// The dynamic ports are 49152 to 65535 (RFC 6335 section 6).
+	firstDynamicPort        = 49152
+	dynamicPortCount        = 16384
+	dynamicPortAttemptCount = 100
+)
 
 // Conn is a bound UDP socket.
 type Conn struct {
@@ -70,12 +66,41 @@ func Listen(local netip.AddrPort, options Options) (*Conn, error) {
 	return conn, nil
 }
 
+// ListenOnDynamicPort binds a socket to a random unused port from 49152 to 65535,
+// the range of the source ports of BFD and GRE-in-UDP.
+func ListenOnDynamicPort(address netip.Addr, options Options) (conn *Conn, err error) {
+	for range dynamicPortAttemptCount {
+		conn, err = Listen(netip.AddrPortFrom(address, uint16(firstDynamicPort+rand.N(dynamicPortCount))), options)
+		if !errors.Is(err, unix.EADDRINUSE) {
+			break
+		}
+	}
+	return conn, err
+}
+
+// ListenOnSameEndpoint binds a further socket, with buffers of its own, to the endpoint
+// of c. Each must have another Options.Remote. Listen still fails on that endpoint.
+func (c *Conn) ListenOnSameEndpoint(options Options) (*Conn, error) {
+	if err := unix.SetsockoptInt(c.GetDescriptor(), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
+		return nil, fmt.Errorf("share UDP endpoint %s: %w", c.local, err)
+	}
+	options.isShared = true
+	return Listen(c.local, options)
+}
+
 func openSocket(local netip.AddrPort, options Options) (*Conn, error) {
 	if !local.IsValid() {
 		return nil, unix.EINVAL
 	}
 	var address socketAddress
 	address.encode(local)
+	if zone := local.Addr().Zone(); zone != "" {
+		device, err := net.InterfaceByName(zone)
+		if err != nil {
+			return nil, err
+		}
+		address.Scope_id = uint32(device.Index)
+	}
 	socket, err := unix.Socket(int(address.Family), unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -83,35 +108,17 @@ func openSocket(local netip.AddrPort, options Options) (*Conn, error) {
 	conn := &Conn{socket: newDescriptor(socket, "udp:"+local.String())}
 	conn.number.Store(int64(socket))
 	err = errors.Join(options.apply(socket, local.Addr().Is4()), address.bind(socket))
+	if err == nil && options.Remote.IsValid() {
+		err = connect(socket, options.Remote)
+	}
 	if err == nil && !options.Polled {
 		conn.watch, err = newInputWatch()
 	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	conn.local = address.decode()
+	conn.local = netip.AddrPortFrom(local.Addr(), address.decode().Port())
 	return conn, nil
-}
-
-func (o Options) apply(socket int, isIPv4 bool) error {
-	level, sendTTL, receiveTTL := unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, unix.IPV6_RECVHOPLIMIT
-	if isIPv4 {
-		level, sendTTL, receiveTTL = unix.IPPROTO_IP, unix.IP_TTL, unix.IP_RECVTTL
-	}
-	var err error
-	setOption := func(level, name, value int) {
-		if value != 0 {
-			err = errors.Join(err, unix.SetsockoptInt(socket, level, name, value))
-		}
-	}
-	setOption(unix.SOL_SOCKET, unix.SO_RCVBUF, o.BufferSize)
-	setOption(unix.SOL_SOCKET, unix.SO_SNDBUF, o.BufferSize)
-	setOption(level, sendTTL, o.TTL)
-	if o.Metadata {
-		setOption(level, receiveTTL, 1)
-		setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
-	}
-	return err
 }
 
 // LocalAddress returns the endpoint that the socket is bound to.
@@ -122,6 +129,38 @@ func (c *Conn) LocalAddress() netip.AddrPort {
 // GetDescriptor returns the socket's file descriptor, or -1 after Close.
 func (c *Conn) GetDescriptor() int {
 	return int(c.number.Load())
+}
+
+// Send sends payload to Options.Remote, or drops it if the kernel refuses it. It
+// never blocks, and must not overlap with Close.
+func (c *Conn) Send(payload []byte) {
+	// A pending ICMP error fails one call.
+	for range 2 {
+		if _, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.GetDescriptor()),
+			uintptr(unsafe.Pointer(unsafe.SliceData(payload))), uintptr(len(payload)), unix.MSG_DONTWAIT, 0, 0); errno == 0 {
+			return
+		}
+	}
+}
+
+// Statistics describe the kernel's buffers of a socket.
+type Statistics struct {
+	// BufferSize is the smaller of the two buffers, in the unit of Options.BufferSize.
+	BufferSize int
+	// DropCount counts the datagrams that did not fit the receive buffer, had a wrong
+	// checksum or matched Options.Filter. It wraps around.
+	DropCount uint32
+}
+
+// GetStatistics returns the zero value after Close.
+func (c *Conn) GetStatistics() Statistics {
+	var values [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(values))
+	// It fails only for a closed socket.
+	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(c.GetDescriptor()), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
+	// Linux doubles a requested size to cover its overhead.
+	return Statistics{int(min(values[unix.SK_MEMINFO_RCVBUF], values[unix.SK_MEMINFO_SNDBUF])) / 2, values[unix.SK_MEMINFO_DROPS]}
 }
 
 // SetReadDeadline makes Reader.Read return os.ErrDeadlineExceeded from deadline

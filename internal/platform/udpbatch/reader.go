@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// controlSize holds the two control messages of Options.Metadata.
-const controlSize = 64
+// controlSize holds the three control messages that Options can request.
+const controlSize = 80
 
 // Message is a received datagram.
 type Message struct {
@@ -29,6 +29,8 @@ type Message struct {
 	// ReceivedAt is the wall-clock time at which the kernel got the datagram.
 	// It needs Options.Metadata.
 	ReceivedAt time.Time
+	// TrafficClass holds DSCP and ECN. It needs Options.ReceivesTrafficClass.
+	TrafficClass uint8
 }
 
 // Reader receives batches of datagrams. It is not safe for concurrent use.
@@ -80,6 +82,9 @@ func (r *Reader) receive(socket uintptr) {
 		r.vector.headers[index].addressSize, r.vector.headers[index].control.length = socketAddressSize, controlSize
 	}
 	r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, int(socket), r.vector.headers)
+	if r.errno != 0 && r.errno != unix.EAGAIN { // The call has returned a pending ICMP error.
+		r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, int(socket), r.vector.headers)
+	}
 }
 
 // Receive reads the datagrams that are queued on conn, without waiting, and
@@ -96,7 +101,7 @@ func (r *Reader) GetMessage(index int) Message {
 	if header.flags&unix.MSG_TRUNC == 0 {
 		message.Payload = message.Payload[:header.length]
 	}
-	message.TTL, message.ReceivedAt = parseMetadata(r.controls[index][:header.control.length])
+	message.TTL, message.ReceivedAt, message.TrafficClass = parseMetadata(r.controls[index][:header.control.length])
 	return message
 }
 
@@ -137,7 +142,7 @@ func (r *Reader) collectMessages(err error) ([]Message, error) {
 	return r.messages[:r.count], nil
 }
 
-func parseMetadata(control []byte) (ttl int, receivedAt time.Time) {
+func parseMetadata(control []byte) (ttl int, receivedAt time.Time, trafficClass uint8) {
 	for len(control) > unix.CmsgLen(0) {
 		header, data := (*unix.Cmsghdr)(unsafe.Pointer(&control[0])), control[unix.CmsgLen(0):]
 		switch {
@@ -146,8 +151,12 @@ func parseMetadata(control []byte) (ttl int, receivedAt time.Time) {
 		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_TTL,
 			header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_HOPLIMIT:
 			ttl = int(binary.NativeEndian.Uint32(data))
+		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_TOS:
+			trafficClass = data[0]
+		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_TCLASS:
+			trafficClass = uint8(binary.NativeEndian.Uint32(data))
 		}
 		control = control[min(unix.CmsgSpace(int(header.Len)-unix.CmsgLen(0)), len(control)):]
 	}
-	return ttl, receivedAt
+	return ttl, receivedAt, trafficClass
 }

@@ -2,6 +2,7 @@ package udpbatch
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"unsafe"
 
@@ -91,6 +92,15 @@ func (a *socketAddress) bind(descriptor int) error {
 	}
 	if errno != 0 {
 		return errno
+	}
+	return nil
+}
+
+func connect(descriptor int, remote netip.AddrPort) error {
+	var address socketAddress
+	address.encode(remote)
+	if _, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(descriptor), uintptr(unsafe.Pointer(&address)), socketAddressSize); errno != 0 {
+		return fmt.Errorf("connect to %s: %w", remote, errno)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package udpbatch
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"unsafe"
 
@@ -17,27 +18,40 @@ const (
 
 // queuedDatagram has the socket noDescriptor once it is part of a message.
 type queuedDatagram struct {
-	socket      int
-	destination socketAddress
-	payload     ioVector
+	socket       int
+	destination  socketAddress
+	payload      ioVector
+	trafficClass uint8
 }
 
-// segmentControl is the control message UDP_SEGMENT.
-type segmentControl struct {
+// messageControls has room for a traffic class and a segment size.
+type messageControls [2]controlMessage
+
+// controlMessage is a control message with a value of up to 8 bytes.
+type controlMessage struct {
 	unix.Cmsghdr
-	segmentSize uint16
+	value [8]byte
+}
+
+const controlMessageSize = unsafe.Sizeof(controlMessage{})
+
+// setHeader returns the message's value of size bytes.
+func (c *controlMessage) setHeader(level, kind int32, size int) (value []byte) {
+	c.Level, c.Type = level, kind
+	c.SetLen(unix.CmsgLen(size))
+	return c.value[:size]
 }
 
 // Writer queues datagrams and sends them with one system call for each socket,
 // in order for each destination. It never blocks: like a router's interface, it
 // drops what the kernel does not accept. It is not safe for concurrent use.
 //
-// Consecutive datagrams of one size to one destination pass through the network
+// Consecutive datagrams of one size and traffic class to one destination pass through the network
 // stack as one message, which the kernel or the device splits at the end (UDP
 // segmentation offload). The receiver sees ordinary datagrams.
 type Writer struct {
 	vector   messageVector
-	controls []segmentControl
+	controls []messageControls
 	// The first queuedCount elements of queue refer to the first queuedSize bytes of payloads.
 	queue                   []queuedDatagram
 	payloads                []byte
@@ -51,7 +65,7 @@ type Writer struct {
 //go:noinline
 func NewWriter(capacity int) *Writer {
 	return &Writer{
-		vector: newMessageVector(capacity), controls: make([]segmentControl, capacity),
+		vector: newMessageVector(capacity), controls: make([]messageControls, capacity),
 		queue: make([]queuedDatagram, capacity), payloads: make([]byte, payloadBufferSize),
 	}
 }
@@ -59,6 +73,11 @@ func NewWriter(capacity int) *Writer {
 // Add queues a copy of payload to be sent from conn to destination, and sends
 // the queue if that fills it. conn must not be closed while it has datagrams queued.
 func (w *Writer) Add(conn *Conn, payload []byte, destination netip.AddrPort) {
+	w.AddWithTrafficClass(conn, payload, destination, 0)
+}
+
+// AddWithTrafficClass is Add with the datagram's DSCP and ECN. 0 keeps Options.TrafficClass.
+func (w *Writer) AddWithTrafficClass(conn *Conn, payload []byte, destination netip.AddrPort, trafficClass uint8) {
 	socket := conn.GetDescriptor()
 	if socket == noDescriptor || len(payload) >= payloadBufferSize {
 		w.droppedCount++
@@ -69,7 +88,7 @@ func (w *Writer) Add(conn *Conn, payload []byte, destination netip.AddrPort) {
 	}
 	copied := w.payloads[w.queuedSize:][:len(payload)]
 	w.queuedSize += copy(copied, payload)
-	w.queue[w.queuedCount] = queuedDatagram{socket: socket, payload: newIOVector(copied)}
+	w.queue[w.queuedCount] = queuedDatagram{socket: socket, payload: newIOVector(copied), trafficClass: trafficClass}
 	w.queue[w.queuedCount].destination.encode(destination)
 	if w.queuedCount++; w.queuedCount == len(w.queue) {
 		w.sendQueue()
@@ -116,7 +135,8 @@ func (w *Writer) buildMessage(messageIndex, firstBuffer int, queue []queuedDatag
 		if datagram.socket != first.socket || datagram.destination != first.destination {
 			continue
 		}
-		if segmentCount > 0 && (datagram.payload.length != size || size == 0 || size > maxSegmentSize || segmentCount == maxSegmentCount) {
+		if segmentCount > 0 && (datagram.payload.length != size || datagram.trafficClass != first.trafficClass ||
+			size == 0 || size > maxSegmentSize || segmentCount == maxSegmentCount) {
 			break
 		}
 		w.vector.buffers[firstBuffer+segmentCount] = datagram.payload
@@ -125,17 +145,27 @@ func (w *Writer) buildMessage(messageIndex, firstBuffer int, queue []queuedDatag
 	}
 	w.vector.addresses[messageIndex] = first.destination
 	header := &w.vector.headers[messageIndex]
-	header.buffers, header.control = newIOVector(w.vector.buffers[firstBuffer:][:segmentCount]), ioVector{}
-	if segmentCount > 1 {
-		header.setSegmentSize(&w.controls[messageIndex], uint16(size))
-	}
+	header.buffers = newIOVector(w.vector.buffers[firstBuffer:][:segmentCount])
+	header.control = w.controls[messageIndex].encode(&first, segmentCount)
 	return segmentCount
 }
 
-func (h *messageHeader) setSegmentSize(control *segmentControl, size uint16) {
-	*control = segmentControl{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, size}
-	control.SetLen(unix.CmsgLen(int(unsafe.Sizeof(size))))
-	h.control = ioVector{uintptr(unsafe.Pointer(control)), unsafe.Sizeof(*control)}
+// encode returns the control messages of segmentCount datagrams like first.
+func (c *messageControls) encode(first *queuedDatagram, segmentCount int) ioVector {
+	var count uintptr
+	if first.trafficClass != 0 {
+		level, kind := int32(unix.IPPROTO_IPV6), int32(unix.IPV6_TCLASS)
+		if first.destination.Family == unix.AF_INET {
+			level, kind = unix.IPPROTO_IP, unix.IP_TOS
+		}
+		binary.NativeEndian.PutUint32(c[count].setHeader(level, kind, 4), uint32(first.trafficClass))
+		count++
+	}
+	if segmentCount > 1 {
+		binary.NativeEndian.PutUint16(c[count].setHeader(unix.SOL_UDP, unix.UDP_SEGMENT, 2), uint16(first.payload.length))
+		count++
+	}
+	return ioVector{uintptr(unsafe.Pointer(c)), count * controlMessageSize}
 }
 
 func (w *Writer) sendMessages(socket int, messages []messageHeader) {
@@ -156,7 +186,7 @@ func (w *Writer) retryUnsegmented(socket int, refused []messageHeader) {
 		w.droppedCount++
 		return
 	}
-	refused[0].control = ioVector{}
+	refused[0].control.length -= controlMessageSize // UDP_SEGMENT is the last control message.
 	for index := range segments.length {
 		refused[0].buffers = ioVector{segments.base + index*unsafe.Sizeof(segments), 1}
 		if _, errno := transferMessages(unix.SYS_SENDMMSG, socket, refused); errno != 0 {

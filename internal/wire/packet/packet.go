@@ -33,6 +33,9 @@ const (
 	ipv6DestinationOffset = 24
 )
 
+// NetworkControl is the traffic class of routing protocols: DSCP CS6 (RFC 4594 section 3.2).
+const NetworkControl = 48 << 2
+
 // Decoding errors. They carry no values, because a flood of malformed packets
 // must not allocate.
 var (
@@ -103,10 +106,14 @@ func (p Packet) getAddress(ipv4Offset, ipv6Offset int) netip.Addr {
 
 // DestinationPrefix returns the destination as a host prefix, the key of a FIB lookup.
 func (p Packet) DestinationPrefix() route.Prefix {
+	return p.getHostPrefix(ipv4DestinationOffset, ipv6DestinationOffset)
+}
+
+func (p Packet) getHostPrefix(ipv4Offset, ipv6Offset int) route.Prefix {
 	if p.Family() == route.IPv4 {
-		return route.PrefixFromIPv4(binary.BigEndian.Uint32(p[ipv4DestinationOffset:]), 32)
+		return route.PrefixFromIPv4(binary.BigEndian.Uint32(p[ipv4Offset:]), 32)
 	}
-	address := p[ipv6DestinationOffset:]
+	address := p[ipv6Offset:]
 	return route.Prefix{High: binary.BigEndian.Uint64(address), Low: binary.BigEndian.Uint64(address[8:]), Length: 128, Family: route.IPv6}
 }
 
@@ -128,20 +135,19 @@ func (p Packet) DecrementTTL() bool {
 		p[ipv6HopLimitOffset]--
 		return true
 	}
-	p[ipv4TTLOffset]--
-	// RFC 1624 equation 3, for a 16-bit word that decreases by 0x0100.
-	checksum := binary.BigEndian.Uint16(p[ipv4ChecksumOffset:])
-	binary.BigEndian.PutUint16(p[ipv4ChecksumOffset:], finishChecksum(uint64(^checksum)+0xfeff))
+	p.setIPv4Word(ipv4TTLOffset, binary.BigEndian.Uint16(p[ipv4TTLOffset:])-0x0100)
 	return true
 }
 
-// IsRoutable reports whether a unicast router may forward the packet: its
-// destination is not multicast, the limited broadcast address or IPv6 link-local.
+// setIPv4Word stores a word of the header and updates the checksum (RFC 1624 equation 3).
+func (p Packet) setIPv4Word(offset int, value uint16) {
+	checksum, previous := binary.BigEndian.Uint16(p[ipv4ChecksumOffset:]), binary.BigEndian.Uint16(p[offset:])
+	binary.BigEndian.PutUint16(p[offset:], value)
+	binary.BigEndian.PutUint16(p[ipv4ChecksumOffset:], finishChecksum(uint64(^checksum)+uint64(^previous)+uint64(value)))
+}
+
+// IsRoutable reports whether a unicast router may forward the packet: neither of
+// its addresses is martian (RFC 1812 section 5.3.7, RFC 4291 section 2.5).
 func (p Packet) IsRoutable() bool {
-	if p.Family() == route.IPv4 {
-		destination := binary.BigEndian.Uint32(p[ipv4DestinationOffset:])
-		return destination>>28 != 0xe && destination != 0xffffffff // 224.0.0.0/4, 255.255.255.255
-	}
-	high := binary.BigEndian.Uint64(p[ipv6DestinationOffset:])
-	return high>>56 != 0xff && high>>54 != 0xfe80>>6 // ff00::/8, fe80::/10
+	return !p.DestinationPrefix().IsMartian() && !p.getHostPrefix(ipv4SourceOffset, ipv6SourceOffset).IsMartian()
 }

@@ -88,11 +88,15 @@ func (p Packet) getTransport() (protocol uint8, segment []byte, isFragment bool)
 
 // computeTransportChecksum returns the checksum of segment and its pseudo-header.
 func (p Packet) computeTransportChecksum(protocol uint8, segment []byte) uint16 {
-	addresses := p[ipv4SourceOffset:ipv4HeaderSize]
+	return finishChecksum(sumWords(p.getAddressPair()) + uint64(protocol) + uint64(len(segment)) + sumWords(segment))
+}
+
+// getAddressPair returns the source and the destination address.
+func (p Packet) getAddressPair() []byte {
 	if p.Family() == route.IPv6 {
-		addresses = p[ipv6SourceOffset:ipv6HeaderSize]
+		return p[ipv6SourceOffset:ipv6HeaderSize]
 	}
-	return finishChecksum(sumWords(addresses) + uint64(protocol) + uint64(len(segment)) + sumWords(segment))
+	return p[ipv4SourceOffset:ipv4HeaderSize]
 }
 
 func appendIPHeader(buffer []byte, source, destination netip.Addr, protocol, ttl uint8, payloadSize int) []byte {

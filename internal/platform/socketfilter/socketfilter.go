@@ -1,0 +1,97 @@
+// Package socketfilter drops packets in the kernel, before they reach a TCP or UDP
+// socket. A Program is a list of rules, which it compiles to classic BPF.
+package socketfilter
+
+import (
+	"encoding/binary"
+	"math"
+	"net/netip"
+	"os"
+	"slices"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// networkHeader is SKF_NET_OFF: offsets from it address the IP header. Offsets
+// from 0 address the TCP or UDP header.
+const networkHeader = 1<<32 - 0x100000
+
+const (
+	ipv4TTLOffset, ipv6HopLimitOffset  = 8, 7
+	ipv4SourceOffset, ipv6SourceOffset = 12, 8
+	udpHeaderSize                      = 8
+	wordSize                           = 4
+)
+
+// Condition compares a big-endian field of a packet with a value.
+type Condition struct {
+	offset uint32
+	size   int
+	test   bpf.JumpTest
+	value  uint32
+}
+
+// MatchTTLBelow holds if the TTL or hop limit of a packet in the family of address is below ttl.
+func MatchTTLBelow(address netip.Addr, ttl uint8) Condition {
+	if address.Is4() {
+		return Condition{networkHeader + ipv4TTLOffset, 1, bpf.JumpLessThan, uint32(ttl)}
+	}
+	return Condition{networkHeader + ipv6HopLimitOffset, 1, bpf.JumpLessThan, uint32(ttl)}
+}
+
+// MatchSource returns the conditions that hold together for a packet from source.
+// Port 0 matches any port.
+func MatchSource(source netip.AddrPort) (conditions []Condition) {
+	offset := uint32(networkHeader + ipv6SourceOffset)
+	if source.Addr().Is4() {
+		offset = networkHeader + ipv4SourceOffset
+	}
+	for word := range slices.Chunk(source.Addr().AsSlice(), wordSize) {
+		conditions = append(conditions, Condition{offset, wordSize, bpf.JumpEqual, binary.BigEndian.Uint32(word)})
+		offset += wordSize
+	}
+	if source.Port() != 0 {
+		conditions = append(conditions, Condition{0, 2, bpf.JumpEqual, uint32(source.Port())})
+	}
+	return conditions
+}
+
+// MatchUDPPayload tests the size bytes at offset in a UDP payload. A datagram that
+// ends before them is dropped.
+func MatchUDPPayload(offset uint32, size int, test bpf.JumpTest, value uint32) Condition {
+	return Condition{udpHeaderSize + offset, size, test, value}
+}
+
+// Rule drops a packet for which all of its conditions hold.
+type Rule []Condition
+
+// Program accepts the packets that none of its rules drops.
+type Program []Rule
+
+// DropAll is the program of a socket that only sends.
+var DropAll = Program{Rule{}}
+
+// Attach replaces the filter of socket. The connections that a listener accepts
+// inherit its filter. The filter counts against net.core.optmem_max.
+func (p Program) Attach(socket int) error {
+	var instructions []bpf.Instruction
+	for _, rule := range p {
+		for index, condition := range rule {
+			instructions = append(instructions, bpf.LoadAbsolute{Off: condition.offset, Size: condition.size},
+				bpf.JumpIf{Cond: condition.test, Val: condition.value, SkipFalse: uint8(2*(len(rule)-index) - 1)})
+		}
+		instructions = append(instructions, bpf.RetConstant{Val: 0})
+	}
+	assembled, err := bpf.Assemble(append(instructions, bpf.RetConstant{Val: math.MaxUint32}))
+	if err != nil {
+		return err
+	}
+	filters := make([]unix.SockFilter, len(assembled))
+	for index, instruction := range assembled {
+		filters[index] = unix.SockFilter{Code: instruction.Op, Jt: instruction.Jt, Jf: instruction.Jf, K: instruction.K}
+	}
+	// The kernel refuses more than 4,096 instructions.
+	program := unix.SockFprog{Len: uint16(min(len(filters), math.MaxUint16)), Filter: &filters[0]}
+	return os.NewSyscallError("attach socket filter", unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
+}
