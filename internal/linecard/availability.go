@@ -4,50 +4,92 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/linecard/dataplane"
+	"nsfr/internal/platform/monotonic"
 )
 
 // The reasons for which a card keeps its ports down.
 const (
-	reasonStarting = "waiting for the FIB of an active processor"
-	reasonCutOff   = "cut off from the other cards"
-	reasonBehind   = "cut off from the processor that programs the other cards"
+	reasonStarting     = "waiting for the FIB of an active processor"
+	reasonCutOff       = "cut off from the other cards"
+	reasonBehind       = "cut off from the processor that programs the other cards"
+	reasonUnprogrammed = "not programmed by the processor that programs the other cards"
+	reasonNoPacketPath = "no other card answers its packets"
 )
 
+// unprogrammedTimeout is how long a card may lack the FIB stream that others have.
+// It outlasts a reconnection and the transfer of a full table.
+const unprogrammedTimeout = 5 * time.Second
+
+// availabilityInput is what a card knows about its place in the router.
+type availabilityInput struct {
+	view redundancy.View
+	// isReconciled tells whether the card has a processor's FIB stream and settings.
+	isReconciled bool
+	// otherCards holds the cards with which it exchanges heartbeats.
+	otherCards fabric.MemberSet
+	probes     dataplane.FabricStatus
+}
+
+// getCutCards returns the live cards to which packets take a detour.
+func (i availabilityInput) getCutCards() fabric.MemberSet {
+	return i.otherCards & i.probes.Cut
+}
+
 // availability decides whether the card may attract traffic. It is a pure state
-// machine. The loss of all processors is no reason to stop: that is the failure
-// through which a card must keep forwarding.
+// machine. Each reason to stop compares the card with the others. The loss or the
+// slowness of all processors is none: a card must forward through that failure.
 type availability struct {
 	// reason is empty while the card is in service.
 	reason string
-	// behindDeadline is set while other processes have a processor and this card has none.
-	behindDeadline time.Time
+	// Each deadline is set while its condition holds.
+	behind, unprogrammed, noPacketPath conditionDeadline
+}
+
+// conditionDeadline is the time from which a lasting condition counts, or zero.
+type conditionDeadline monotonic.Time
+
+// update reports whether the condition has held for timeout.
+func (d *conditionDeadline) update(holds bool, timeout time.Duration, now monotonic.Time) bool {
+	if !holds {
+		*d = 0
+	} else if *d == 0 {
+		*d = conditionDeadline(now.Add(timeout))
+	}
+	return holds && now >= monotonic.Time(*d)
 }
 
 func (a *availability) isInService() bool {
 	return a.reason == ""
 }
 
-// update returns the time at which it must be called again, or the zero time.
-// isReconciled tells whether the card has a processor's FIB stream and settings.
-func (a *availability) update(view redundancy.View, isReconciled bool, now time.Time) time.Time {
-	if view.ProcessorLive || !view.ProcessorLiveElsewhere {
-		a.behindDeadline = time.Time{}
-	} else if a.behindDeadline.IsZero() {
-		a.behindDeadline = now.Add(cardlink.CutOffTimeout)
-	}
+// update returns the time at which it must be called again, or zero.
+func (a *availability) update(input availabilityInput, now monotonic.Time) (next monotonic.Time) {
+	view := input.view
+	isBehind := a.behind.update(!view.ProcessorLive && view.ProcessorLiveElsewhere, cardlink.CutOffTimeout, now)
+	isUnprogrammed := a.unprogrammed.update(view.ProcessorLive && !input.isReconciled && input.probes.Programmed != 0, unprogrammedTimeout, now)
+	// Of only two cards, neither can tell that the fault is its own.
+	hasNoPacketPath := a.noPacketPath.update(input.otherCards.Len() > 1 && input.getCutCards() == input.otherCards, cardlink.CutOffTimeout, now)
 	switch {
-	case isReconciled && !view.CutOff:
-		a.reason = ""
 	case view.CutOff:
 		a.reason = reasonCutOff
-	case !a.behindDeadline.IsZero() && !now.Before(a.behindDeadline):
+	case hasNoPacketPath:
+		a.reason = reasonNoPacketPath
+	case input.isReconciled:
+		a.reason = ""
+	case isBehind:
 		a.reason = reasonBehind
+	case isUnprogrammed:
+		a.reason = reasonUnprogrammed
 	case !a.isInService():
 		a.reason = reasonStarting
 	}
-	if a.behindDeadline.After(now) {
-		return a.behindDeadline
+	for _, deadline := range [...]conditionDeadline{a.behind, a.unprogrammed, a.noPacketPath} {
+		if monotonic.Time(deadline) > now {
+			next = monotonic.GetEarlierDeadline(next, monotonic.Time(deadline))
+		}
 	}
-	return time.Time{}
+	return next
 }

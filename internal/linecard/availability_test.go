@@ -5,36 +5,53 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/linecard/dataplane"
+	"nsfr/internal/platform/monotonic"
 )
 
 func TestAvailability(t *testing.T) {
-	live, behind := redundancy.View{ProcessorLive: true, ProcessorLiveElsewhere: true}, redundancy.View{ProcessorLiveElsewhere: true}
-	machine, now := availability{reason: reasonStarting}, time.Unix(1, 0)
+	live := availabilityInput{view: redundancy.View{ProcessorLive: true, ProcessorLiveElsewhere: true}}
+	behind := availabilityInput{view: redundancy.View{ProcessorLiveElsewhere: true}}
+	oneCard := fabric.MemberSet(0).With(fabric.CardMember(1))
+	twoCards := oneCard.With(fabric.CardMember(2))
+	reconciled := availabilityInput{view: live.view, isReconciled: true}
+	unprogrammed := availabilityInput{view: live.view, probes: dataplane.FabricStatus{Programmed: oneCard}}
+	newCut := func(otherCards, cut fabric.MemberSet) availabilityInput {
+		return availabilityInput{view: live.view, isReconciled: true, otherCards: otherCards, probes: dataplane.FabricStatus{Cut: cut}}
+	}
+	machine, now := availability{reason: reasonStarting}, monotonic.Time(1)
 	for _, step := range []struct {
 		name           string
 		delay          time.Duration
-		view           redundancy.View
-		isReconciled   bool
+		input          availabilityInput
 		expectedReason string
 		expectsTimer   bool
 	}{
-		{"start", 0, live, false, reasonStarting, false},
-		{"first FIB", 0, live, true, "", false},
-		{"processor crashes, and this card notices first", 0, behind, false, "", true},
-		{"both processors stay dead", time.Hour, redundancy.View{}, false, "", false},
-		{"slow takeover", time.Hour, live, false, "", false},
-		{"cut from the processor", 0, behind, false, "", true},
-		{"just before the timeout", cardlink.CutOffTimeout - 1, behind, false, "", true},
-		{"timeout", 1, behind, false, reasonBehind, false},
-		{"cut heals", 0, live, false, reasonStarting, false},
-		{"reconciled", 0, live, true, "", false},
-		{"cut from the cards", 0, redundancy.View{ProcessorLive: true, CutOff: true}, true, reasonCutOff, false},
-		{"cut heals without a processor", 0, redundancy.View{}, false, reasonStarting, false},
+		{"start", 0, live, reasonStarting, false},
+		{"first FIB", 0, reconciled, "", false},
+		{"processor crashes, and this card notices first", 0, behind, "", true},
+		{"both processors stay dead", time.Hour, availabilityInput{}, "", false},
+		{"slow takeover", time.Hour, live, "", false},
+		{"cut from the processor", 0, behind, "", true},
+		{"just before the timeout", cardlink.CutOffTimeout - 1, behind, "", true},
+		{"timeout", 1, behind, reasonBehind, false},
+		{"cut heals", 0, live, reasonStarting, false},
+		{"reconciled", 0, reconciled, "", false},
+		{"only this card loses the FIB stream", 0, unprogrammed, "", true},
+		{"the stream stays lost", unprogrammedTimeout, unprogrammed, reasonUnprogrammed, false},
+		{"the stream returns", 0, reconciled, "", false},
+		{"the only other card answers no packet", 0, newCut(oneCard, oneCard), "", false},
+		{"one of two cards answers no packet", 0, newCut(twoCards, oneCard), "", false},
+		{"neither card answers", 0, newCut(twoCards, twoCards), "", true},
+		{"that lasts", cardlink.CutOffTimeout, newCut(twoCards, twoCards), reasonNoPacketPath, false},
+		{"cut from the cards", 0, availabilityInput{view: redundancy.View{ProcessorLive: true, CutOff: true}, isReconciled: true}, reasonCutOff, false},
+		{"cut heals without a processor", 0, availabilityInput{}, reasonStarting, false},
 	} {
 		now = now.Add(step.delay)
-		deadline := machine.update(step.view, step.isReconciled, now)
-		if machine.reason != step.expectedReason || deadline.IsZero() == step.expectsTimer {
+		deadline := machine.update(step.input, now)
+		if machine.reason != step.expectedReason || (deadline == 0) == step.expectsTimer {
 			t.Fatalf("%s: reason is %q and deadline is %v", step.name, machine.reason, deadline)
 		}
 	}

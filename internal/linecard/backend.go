@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/linecard/dataplane"
 	"nsfr/internal/wire/route"
 )
 
@@ -40,41 +41,23 @@ func (c *card) GetCardStatus() api.CardStatus {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status.Ready, status.Reason = c.availability.isInService(), c.availability.reason
-	for index, port := range c.ports {
+	status.SocketBufferBytes, status.RequestedSocketBufferBytes = c.plane.GetSocketBufferSize(), dataplane.SocketBufferSize
+	status.UnreachableCards = listSlots(c.cutCards)
+	for _, port := range c.ports {
 		counters, _ := c.plane.GetPortCounters(port.ID)
 		status.ReceivedPacketCount += counters.ReceivedCount
 		status.SentPacketCount += counters.SentCount
 		status.Ports = append(status.Ports, api.PortStatus{
-			Name: port.Name, Up: !c.portStates[index].Down,
+			Name: port.Name, Up: port.getDownFamilies() != route.NewFamilySet(route.Families[:]...), Reason: port.getDownReason(),
 			ReceivedPacketCount: counters.ReceivedCount, SentPacketCount: counters.SentCount,
 		})
-		if port.session != nil {
-			status.BFDSessions = append(status.BFDSessions, port.describeSession())
+		for _, family := range route.Families {
+			if path := &port.paths[family]; path.session != nil {
+				status.BFDSessions = append(status.BFDSessions, path.describe(&port.Port, port.GetLinkAddress(family).Peer))
+			}
 		}
 	}
 	return status
-}
-
-func (p *port) describeSession() api.BFDSession {
-	status := p.session.GetStatus()
-	if status.ChangedAt != p.changedAt {
-		p.changedAt, p.changedAtWallClock = status.ChangedAt, status.ChangedAt.ToWallClock()
-	}
-	return api.BFDSession{
-		Port:                          p.Name,
-		Card:                          p.Card,
-		Peer:                          cmp.Or(p.IPv4.Peer, p.IPv6.Peer),
-		State:                         status.State.String(),
-		RemoteState:                   status.RemoteState.String(),
-		Since:                         p.changedAtWallClock,
-		Diagnostic:                    status.Diagnostic.String(),
-		LocalDiscriminator:            status.LocalDiscriminator,
-		RemoteDiscriminator:           status.RemoteDiscriminator,
-		TransmitIntervalMs:            float64(status.TransmitInterval) / float64(time.Millisecond),
-		DetectionTimeMs:               float64(status.DetectionTime) / float64(time.Millisecond),
-		RemoteControlPlaneIndependent: status.RemoteControlPlaneIndependent,
-		DownCount:                     p.earlierFailureCount + status.FailureCount,
-	}
 }
 
 // listDeadlines returns the running grace deadlines, ordered by neighbor and family.

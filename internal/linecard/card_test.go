@@ -27,6 +27,8 @@ import (
 	"nsfr/internal/wire/route"
 )
 
+var bgpNeighbor = netip.MustParseAddr("192.0.2.2")
+
 // testCard is a card with two ports. The test plays its redundancy.Node, its
 // processors and its neighbors' BFD. Only neighbor 0 sets the C bit.
 type testCard struct {
@@ -36,13 +38,20 @@ type testCard struct {
 	programmer *cardlink.Programmer
 	view       redundancy.View
 	settings   cardlink.Settings
+	engine     *bfd.Engine
 	neighbors  []*bfd.Session
 }
 
 func newTestCard(t *testing.T) *testCard {
 	t.Parallel()
+	return startTestCard(t)
+}
+
+func startTestCard(t *testing.T) *testCard {
 	chassis, credentials := fabrictest.NewChassis(t, 1)
-	c := &testCard{T: t, settings: cardlink.Settings{GracePeriod: time.Minute}}
+	c := &testCard{T: t, settings: cardlink.Settings{GracePeriod: time.Minute, Neighbors: []config.Neighbor{{
+		Address: bgpNeighbor, Port: "port-1", Transport: config.Transport{Local: netip.AddrPortFrom(chassis.Fabric.Addr(), 29179)},
+	}}}}
 	var err error
 	c.card, err = openCard(Options{Chassis: chassis, Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
 	c.check(err)
@@ -53,20 +62,20 @@ func newTestCard(t *testing.T) *testCard {
 		t.Cleanup(func() { _ = c.processors[slot].Close() })
 	}
 	var group sync.WaitGroup
-	engine := bfd.NewEngine()
-	group.Go(func() { engine.Run(t.Context()) })
+	c.engine = bfd.NewEngine()
+	group.Go(func() { c.engine.Run(t.Context()) })
 	group.Go(func() { c.card.runControlLoop(t.Context()) })
 	var fastPathGroup errgroup.Group
 	c.card.startFastPath(t.Context(), &fastPathGroup, scheduling.SelectCPU(0), func(int) {})
 	t.Cleanup(func() { c.check(fastPathGroup.Wait()) })
 	t.Cleanup(group.Wait)
 	for index := range uint16(2) {
-		c.addPort(engine, chassis.Fabric.Addr(), index)
+		c.addPort(chassis.Fabric.Addr(), index)
 	}
 	return c
 }
 
-func (c *testCard) addPort(engine *bfd.Engine, address netip.Addr, index uint16) {
+func (c *testCard) addPort(address netip.Addr, index uint16) {
 	newTransport := func(base uint16) config.Transport {
 		return config.Transport{Local: netip.AddrPortFrom(address, base), Remote: netip.AddrPortFrom(address, base+1+index)}
 	}
@@ -74,12 +83,19 @@ func (c *testCard) addPort(engine *bfd.Engine, address netip.Addr, index uint16)
 		Name: fmt.Sprint("port-", index), Transport: newTransport(29200),
 		BFD: config.BFD{Interval: 50 * time.Millisecond, Multiplier: 3, Transport: newTransport(29300)},
 	}}
-	session, err := engine.AddSession(bfd.SessionConfig{
+	session, err := c.engine.AddSession(bfd.SessionConfig{
 		Local: port.BFD.Transport.Remote, Remote: port.BFD.Transport.Local,
 		Parameters: bfd.Parameters{Interval: 50 * time.Millisecond, Multiplier: 3, ControlPlaneIndependent: index == 0},
 	})
 	c.check(err)
 	c.settings.Ports, c.neighbors = append(c.settings.Ports, port), append(c.neighbors, session)
+}
+
+// setSessionUp tells the card the state of the BGP session on port 1.
+func (c *testCard) setSessionUp(isUp bool) {
+	neighbor := fib.Neighbor{Address: bgpNeighbor}
+	neighbor.Families[route.IPv4].Up = isUp
+	c.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: route.LocalSource + 1, State: neighbor})
 }
 
 func (c *testCard) check(err error) {
@@ -98,6 +114,7 @@ func (c *testCard) takeOver() (crash func()) {
 	_, err := c.programmer.ReadBack()
 	c.check(err)
 	c.programmer.Configure(c.settings)
+	c.setSessionUp(true)
 	testutil.WaitUntil(c, "the card is synchronized", func() bool { return c.programmer.GetCards()[0].Synchronized })
 	return func() {
 		cancel()
@@ -124,10 +141,13 @@ func (c *testCard) waitUntilUp() {
 	})
 }
 
-func (c *testCard) expectReport(expected ...cardlink.PortState) {
+// expectPaths waits for a report in which both families of each port have the expected state.
+func (c *testCard) expectPaths(expected ...cardlink.PathState) {
 	c.Helper()
 	testutil.WaitUntil(c, fmt.Sprintf("the processor has the report %+v", expected), func() bool {
-		return slices.Equal(c.programmer.GetCards()[0].Ports, expected)
+		return slices.EqualFunc(c.programmer.GetCards()[0].Ports, expected, func(port cardlink.PortState, path cardlink.PathState) bool {
+			return !port.Down && port.Paths == [route.FamilyCount]cardlink.PathState{path, path}
+		})
 	})
 }
 
@@ -163,9 +183,9 @@ func TestBFDFailureTakesAPortDownOnlyWithTheNeighborsCBit(t *testing.T) {
 		for _, neighbor := range c.neighbors {
 			neighbor.SetCut(isCut)
 		}
-		c.expectReport(
-			cardlink.PortState{Name: "port-0", Down: isCut, BFDFailed: isCut, BFDFailureCount: 1, PeerIndependent: true},
-			cardlink.PortState{Name: "port-1", BFDFailed: isCut, BFDFailureCount: 1})
+		c.expectPaths(
+			cardlink.PathState{Down: isCut, BFDFailed: isCut, BFDFailureCount: 1, PeerIndependent: true},
+			cardlink.PathState{BFDFailed: isCut, BFDFailureCount: 1})
 	}
 }
 
@@ -175,9 +195,7 @@ func TestAdminDownOfTheNeighborKeepsThePortUp(t *testing.T) {
 	c.waitUntilUp()
 	c.neighbors[0].SetMode(bfd.Disabled)
 	c.neighbors[1].SetCut(true) // Its later failure shows that the report is current.
-	c.expectReport(
-		cardlink.PortState{Name: "port-0", PeerIndependent: true},
-		cardlink.PortState{Name: "port-1", BFDFailed: true, BFDFailureCount: 1})
+	c.expectPaths(cardlink.PathState{PeerIndependent: true}, cardlink.PathState{BFDFailed: true, BFDFailureCount: 1})
 }
 
 func TestCutOffCardSignalsDownUntilItRejoins(t *testing.T) {

@@ -3,10 +3,16 @@ package linecard
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/linecard/dataplane"
+	"nsfr/internal/platform/monotonic"
+	"nsfr/internal/wire/route"
 )
 
 // retryInterval separates the attempts to open an endpoint, whose address the
@@ -16,83 +22,111 @@ const retryInterval = time.Second
 // appliedSettings records the latest attempt to apply settings.
 type appliedSettings struct {
 	settings *cardlink.Settings
+	// links holds the link states of that moment. An endpoint may open after a change.
+	links *map[string]linkState
 	// err names the endpoints that could not be opened. They are due at retryAt.
 	err     error
-	retryAt time.Time
+	retryAt monotonic.Time
 }
 
 func (c *card) runControlLoop(ctx context.Context) {
-	var deadline, retry <-chan time.Time
+	if size := c.plane.GetSocketBufferSize(); size < dataplane.SocketBufferSize {
+		c.logger.Warn("net.core.rmem_max or net.core.wmem_max caps the socket buffers, so bursts may be dropped",
+			"bytes", size, "requested_bytes", dataplane.SocketBufferSize)
+	}
+	var deadline <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.wakeup:
 		case <-deadline:
-		case <-retry:
 		}
 		c.mutex.Lock()
-		now, settings := time.Now(), c.settings.Load()
-		c.plane.SetReachable(c.view.Load().Reachable)
-		deadline = startTimer(c.updateAvailability(settings != nil, now))
-		retry = startTimer(c.applySettings(settings, now))
-		c.updatePortStates()
+		now, settings := monotonic.Now(), c.settings.Load()
+		next := c.updateAvailability(settings != nil, now)
+		next = monotonic.GetEarlierDeadline(next, c.applySettings(settings, now))
+		next = monotonic.GetEarlierDeadline(next, c.updatePortStates(now))
 		c.mutex.Unlock()
+		if deadline = nil; next != 0 {
+			deadline = time.After(next.Sub(monotonic.Now()))
+		}
 	}
 }
 
-// startTimer returns a channel that receives at deadline, or nil for the zero time.
-func startTimer(deadline time.Time) <-chan time.Time {
-	if deadline.IsZero() {
-		return nil
+func (c *card) readAvailabilityInput(hasSettings bool) availabilityInput {
+	input := availabilityInput{view: *c.view.Load(), isReconciled: hasSettings && c.isSynchronized.Load(), probes: c.plane.GetFabricStatus()}
+	for member := range input.view.Reachable.All() {
+		if !member.IsProcessor() && member.Slot() != c.slot {
+			input.otherCards = input.otherCards.With(member)
+		}
 	}
-	return time.After(time.Until(deadline))
+	return input
 }
 
-func (c *card) updateAvailability(hasSettings bool, now time.Time) (deadline time.Time) {
-	wasInService := c.availability.isInService()
-	deadline = c.availability.update(*c.view.Load(), hasSettings && c.isSynchronized.Load(), now)
+func (c *card) updateAvailability(hasSettings bool, now monotonic.Time) (next monotonic.Time) {
+	input, wasInService := c.readAvailabilityInput(hasSettings), c.availability.isInService()
+	c.plane.SetReachable(input.view.Reachable &^ input.probes.Cut)
+	c.plane.ConfigureProbes(input.isReconciled, input.view.ProcessorLive && !input.isReconciled || input.getCutCards() != 0)
+	next = c.availability.update(input, now)
 	switch isInService := c.availability.isInService(); {
 	case isInService && !wasInService:
 		c.logger.Info("card is in service")
 	case wasInService && !isInService:
 		c.logger.Warn("card is out of service and signals BFD Down", "reason", c.availability.reason)
 	}
-	return deadline
+	if cutCards := input.getCutCards(); cutCards != c.cutCards {
+		c.cutCards = cutCards
+		c.logger.Warn("the set of live cards that do not answer packets has changed", "cards", listSlots(cutCards))
+	}
+	return next
 }
 
-// applySettings opens and closes endpoints if settings are new or a retry is
-// due. It returns the time of the next retry, or the zero time.
-func (c *card) applySettings(settings *cardlink.Settings, now time.Time) time.Time {
-	isNew := settings != c.applied.settings
-	if !isNew && (c.applied.err == nil || now.Before(c.applied.retryAt)) {
-		return c.applied.retryAt
+func listSlots(cards fabric.MemberSet) []int {
+	slots := []int{}
+	for member := range cards.All() {
+		slots = append(slots, member.Slot())
+	}
+	return slots
+}
+
+// applySettings opens and closes endpoints if the settings or the links have changed,
+// or a retry is due. It returns the time of the next retry, or zero.
+func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) monotonic.Time {
+	previous, links := c.applied, c.links.states.Load()
+	if settings == nil || settings == previous.settings && links == previous.links && (previous.err == nil || now < previous.retryAt) {
+		return previous.retryAt
+	}
+	if c.applied = (appliedSettings{settings: settings, links: links}); settings != previous.settings {
+		c.links.setPorts(settings.Ports, c.slot)
 	}
 	c.replacePorts(settings)
 	c.relay.SetInputMbps(settings.InputMbps)
-	c.applied = appliedSettings{settings: settings, err: errors.Join(
+	c.applied.err = errors.Join(
 		c.plane.SetPorts(listForwardingPorts(settings, c.ports)),
 		c.configureSessions(),
 		c.relay.SetNeighbors(listRelayNeighbors(settings, c.slot)),
-	)}
+	)
 	if c.applied.err != nil {
 		c.applied.retryAt = now.Add(retryInterval)
-		if isNew {
+		if settings != previous.settings || previous.err == nil {
 			c.logger.Error("cannot open all endpoints, retrying", "interval", retryInterval, "error", c.applied.err)
 		}
-	} else if !isNew {
+	} else if previous.err != nil {
 		c.logger.Info("all endpoints are open")
 	}
 	return c.applied.retryAt
 }
 
-// updatePortStates passes each port's state to BFD, forwarding and the processor.
-func (c *card) updatePortStates() {
-	states := make([]cardlink.PortState, len(c.ports))
+// updatePortStates passes each port's state to BFD, forwarding and the processor. It
+// returns the time at which it must be called again, or zero.
+func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
+	states, listUpNeighbors := make([]cardlink.PortState, len(c.ports)), sync.OnceValue(c.listUpNeighbors)
 	for index, port := range c.ports {
-		isOperational := c.isOperational(port)
-		states[index] = port.updateState(isOperational)
-		c.plane.SetPortDown(port.ID, !isOperational)
+		port.fault = c.findFault(port)
+		next = monotonic.GetEarlierDeadline(next, port.updatePaths(c.availability.isInService(), listUpNeighbors, now))
+		states[index] = port.getState()
+		c.plane.SetPortDown(port.ID, port.getDownFamilies())
 	}
 	if !slices.Equal(states, c.portStates) {
 		c.portStates = states
@@ -100,6 +134,16 @@ func (c *card) updatePortStates() {
 	}
 	// Logging comes last, so that a slow disk does not delay rerouting.
 	for _, port := range c.ports {
-		port.logBFDChange(c.logger)
+		port.logChanges(c.logger)
 	}
+	return next
+}
+
+// listUpNeighbors returns the neighbors whose BGP session is established or restarting.
+func (c *card) listUpNeighbors() map[netip.Addr]bool {
+	isUp := map[netip.Addr]bool{}
+	for _, neighbor := range c.replica.GetDirectory().Neighbors {
+		isUp[neighbor.Address] = neighbor.Families[route.IPv4].Up || neighbor.Families[route.IPv6].Up
+	}
+	return isUp
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/linecard/bfd"
 	"nsfr/internal/linecard/dataplane"
@@ -21,42 +22,47 @@ type fastPath struct {
 	plane      *dataplane.Plane
 	engine     *bfd.Engine
 	heartbeats *heartbeat.Sender
-	// bfdChanged is set when engine has changes to report.
-	bfdChanged *fastpath.Signal
+	links      *linkWatcher
+	// cutCards belongs to the control loop.
+	cutCards fabric.MemberSet
+	// changed is set when engine or the plane's probes have changes to report.
+	changed *fastpath.Signal
 	// A BFD cycle is due from nextBFDCycle on, or once requested.
 	nextBFDCycle        monotonic.Time
 	isBFDCycleRequested atomic.Bool
 }
 
 func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
-	f := &fastPath{}
+	f := &fastPath{links: newLinkWatcher()}
 	if f.loop, err = fastpath.NewLoop(); err != nil {
 		return nil, err
 	}
-	if f.bfdChanged, err = fastpath.NewSignal(); err != nil {
+	if f.changed, err = fastpath.NewSignal(); err != nil {
 		return nil, errors.Join(err, f.loop.Close())
 	}
 	options.Loop = f.loop
 	if f.plane, err = dataplane.Open(options); err != nil {
-		return nil, errors.Join(err, f.bfdChanged.Close(), f.loop.Close())
+		return nil, errors.Join(err, f.changed.Close(), f.loop.Close())
 	}
 	f.engine = bfd.NewDrivenEngine(f.requestBFDCycle)
 	f.heartbeats = heartbeat.NewSender(redundancy.HeartbeatTimers, f.loop.Wake)
 	return f, nil
 }
 
-// startFastPath runs the loop in group until ctx is done. onDetach gets the ID of its thread.
-func (f *fastPath) startFastPath(ctx context.Context, group *errgroup.Group, realTimeCPU int, onDetach func(threadID int)) {
-	group.Go(func() error { return f.loop.RunDetached(ctx, f, realTimeCPU, onDetach) })
+// startFastPath runs the loop and the sources of its events in group until ctx is done.
+// onStart gets the ID of the loop's thread.
+func (c *card) startFastPath(ctx context.Context, group *errgroup.Group, realTimeCPU int, onStart func(threadID int)) {
+	group.Go(func() error { return c.loop.RunDetached(ctx, c.fastPath, realTimeCPU, onStart) })
+	group.Go(func() error { return c.links.run(ctx, c.logger, c.wakeup.Notify) })
 	group.Go(func() error {
-		f.bfdChanged.Serve(ctx, f.engine.ReportChanges)
+		c.changed.Serve(ctx, c.wakeup.Notify)
 		return nil
 	})
 }
 
 func (f *fastPath) close() error {
 	f.engine.Close()
-	return errors.Join(f.plane.Close(), f.bfdChanged.Close(), f.loop.Close())
+	return errors.Join(f.plane.Close(), f.changed.Close(), f.loop.Close())
 }
 
 // ReadInput implements fastpath.Handler.
@@ -66,13 +72,16 @@ func (f *fastPath) ReadInput(descriptors []int) (packetCount int, hasBacklog boo
 
 // RunTimers implements fastpath.Handler.
 func (f *fastPath) RunTimers() monotonic.Time {
-	if f.isBFDCycleRequested.Swap(false) || monotonic.Now() >= f.nextBFDCycle {
-		var hasChanges bool
-		if f.nextBFDCycle, hasChanges = f.engine.RunCycle(); hasChanges {
-			f.bfdChanged.Notify()
-		}
+	var hasBFDChanged bool
+	now := monotonic.Now()
+	if f.isBFDCycleRequested.Swap(false) || now >= f.nextBFDCycle {
+		f.nextBFDCycle, hasBFDChanged = f.engine.RunCycle()
 	}
-	return monotonic.GetEarlierDeadline(f.nextBFDCycle, f.heartbeats.RunTimers())
+	nextProbes, hasFabricChanged := f.plane.RunProbes(now)
+	if hasBFDChanged || hasFabricChanged {
+		f.changed.Notify()
+	}
+	return monotonic.GetEarlierDeadline(monotonic.GetEarlierDeadline(f.nextBFDCycle, nextProbes), f.heartbeats.RunTimers())
 }
 
 func (f *fastPath) requestBFDCycle() {

@@ -5,33 +5,31 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
 	"sync/atomic"
-	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/config"
 	"nsfr/internal/linecard/bfd"
 	"nsfr/internal/platform/monotonic"
+	"nsfr/internal/wire/route"
 )
 
-// port is one of the card's own ports with its BFD session.
+// port is one of the card's own ports.
 type port struct {
 	cardlink.Port
-	// session is nil if the port runs no BFD or its endpoint could not be opened.
-	session *bfd.Session
-	mode    bfd.Mode
-	// pathFailed passes a BFD failure to forwarding within the fast path.
-	pathFailed atomic.Bool
-	// earlierFailureCount counts the failures of the port's earlier sessions.
-	earlierFailureCount uint64
-	loggedState         bfd.State
-	// changedAt is the session's latest change of state that the API has reported.
-	// It is converted once, so that every query returns the same time.
-	changedAt          monotonic.Time
-	changedAtWallClock time.Time
-}
-
-func (p *port) needsBFD() bool {
-	return !p.Host && !p.BFD.Disabled
+	// paths holds a BFD session for each family. A family without an informative
+	// one depends on the other's.
+	paths [route.FamilyCount]path
+	// failureCounts counts the failures of whichever session each family depended on.
+	failureCounts [route.FamilyCount]uint64
+	// neighbors holds the addresses of the port's BGP neighbors.
+	neighbors []netip.Addr
+	// fault says why the port cannot forward, BFD aside. It is empty if it can.
+	fault        string
+	loggedReason string
 }
 
 // replacePorts makes c.ports match settings. A BFD session continues, with its
@@ -43,106 +41,181 @@ func (c *card) replacePorts(settings *cardlink.Settings) {
 	}
 	c.ports = nil
 	for _, configured := range settings.Ports {
-		if configured.Card != c.slot {
-			continue
+		if configured.Card == c.slot {
+			current := cmp.Or(previous[configured.Name], &port{})
+			delete(previous, configured.Name)
+			current.configure(configured, settings.Neighbors)
+			c.ports = append(c.ports, current)
 		}
-		current := cmp.Or(previous[configured.Name], &port{loggedState: bfd.Down})
-		delete(previous, configured.Name)
-		hasMoved := current.BFD.Transport != configured.BFD.Transport
-		if current.Port = configured; hasMoved || !current.needsBFD() {
-			current.stopSession()
-		}
-		c.ports = append(c.ports, current)
 	}
 	for _, removed := range previous {
-		removed.stopSession()
+		removed.configure(cardlink.Port{}, nil)
 	}
 }
 
-// configureSessions follows replacePorts, which stops the sessions whose endpoints
-// a new one may take over.
+func (p *port) configure(configured cardlink.Port, allNeighbors []config.Neighbor) {
+	p.Port, p.neighbors = configured, nil
+	var transports [route.FamilyCount]config.Transport
+	transports[p.getPrimaryFamily()] = p.BFD.Transport
+	for _, neighbor := range allNeighbors {
+		if neighbor.Port != p.Name {
+			continue
+		}
+		p.neighbors = append(p.neighbors, neighbor.Address)
+		// RFC 5881 section 2 asks for a session in each family. The neighbor's transport has the zone.
+		if candidate := getStandardBFDTransport(neighbor.Transport.Local.Addr(), neighbor.Transport.Remote.Addr()); candidate.Local.Addr().WithZone("") == p.IPv6.Address &&
+			p.BFD.Transport == getStandardBFDTransport(p.IPv4.Address, p.IPv4.Peer) && neighbor.Address.Is6() {
+			transports[route.IPv6] = candidate
+		}
+	}
+	for family, transport := range transports {
+		if p.Host || p.BFD.Disabled {
+			transport = config.Transport{}
+		}
+		p.paths[family].setTransport(transport)
+	}
+}
+
+func getStandardBFDTransport(local, remote netip.Addr) config.Transport {
+	return config.Transport{Local: netip.AddrPortFrom(local, bfd.StandardPort), Remote: netip.AddrPortFrom(remote, bfd.StandardPort)}
+}
+
+// getPrimaryFamily returns the family of the path that has the configured BFD transport.
+func (p *port) getPrimaryFamily() route.Family {
+	if p.IPv6.Peer.IsValid() && !p.IPv4.Peer.IsValid() {
+		return route.IPv6
+	}
+	return route.IPv4
+}
+
+// getFailureFlags returns the flag that the fast path reads for each family.
+func (p *port) getFailureFlags() (flags [route.FamilyCount]*atomic.Bool) {
+	for family := range flags {
+		if flags[family] = &p.paths[family].failed; !p.paths[family].transport.Local.IsValid() {
+			flags[family] = &p.paths[p.getPrimaryFamily()].failed
+		}
+	}
+	return flags
+}
+
+// selectPath returns the path on which family depends.
+func (p *port) selectPath(family route.Family) *path {
+	if other := &p.paths[route.FamilyCount-1-family]; !p.paths[family].isInformative() && (other.isInformative() || p.paths[family].session == nil) {
+		return other
+	}
+	return &p.paths[family]
+}
+
+// configureSessions starts the BFD sessions or updates their timers. It follows
+// replacePorts, which retires the sessions whose endpoints a new one may take over.
 func (c *card) configureSessions() (err error) {
 	for _, current := range c.ports {
-		err = errors.Join(err, c.configureSession(current))
+		for family := range current.paths {
+			if sessionErr := c.configureSession(current, &current.paths[family]); sessionErr != nil {
+				err = errors.Join(err, fmt.Errorf("port %s: %w", current.Name, sessionErr))
+			}
+		}
 	}
 	return err
 }
 
-// configureSession starts the port's BFD session or updates its timers.
-func (c *card) configureSession(p *port) (err error) {
-	parameters := bfd.Parameters{Interval: p.BFD.Interval, Multiplier: p.BFD.Multiplier, ControlPlaneIndependent: true}
+func (c *card) configureSession(owner *port, p *path) (err error) {
+	parameters := bfd.Parameters{Interval: owner.BFD.Interval, Multiplier: owner.BFD.Multiplier, ControlPlaneIndependent: true}
 	if p.session != nil {
 		p.session.SetParameters(parameters)
-		return nil
+	} else if p.transport.Local.IsValid() && !owner.Disabled {
+		owner.fault = c.findFault(owner)
+		p.mode, p.loggedState = owner.selectMode(), bfd.Down
+		p.session, err = c.engine.AddSession(bfd.SessionConfig{
+			Local: p.transport.Local, Remote: p.transport.Remote, Parameters: parameters, Mode: p.mode,
+			PathFailed: &p.failed,
+		})
 	}
-	if !p.needsBFD() || p.Disabled {
-		return nil
-	}
-	p.mode = p.selectMode(c.isOperational(p))
-	p.session, err = c.engine.AddSession(bfd.SessionConfig{
-		Local: p.BFD.Transport.Local, Remote: p.BFD.Transport.Remote, Parameters: parameters, Mode: p.mode,
-		OnChange: func(bfd.Status) { c.wakeup.Notify() }, PathFailed: &p.pathFailed,
-	})
-	if err != nil {
-		return fmt.Errorf("port %s: %w", p.Name, err)
-	}
-	return nil
+	return err
 }
 
-// isOperational reports whether the card can forward on p, BFD aside.
-func (c *card) isOperational(p *port) bool {
-	_, isOpen := c.plane.GetPortCounters(p.ID)
-	return isOpen && c.availability.isInService()
-}
-
-// stopSession signals AdminDown first, so that the neighbor sees no failure.
-func (p *port) stopSession() {
-	if p.session != nil {
-		p.session.SetMode(bfd.Disabled)
-		p.session.Close()
-		p.earlierFailureCount += p.session.GetStatus().FailureCount
-		p.session = nil
+// findFault returns why the card cannot forward on p, BFD aside, or "".
+func (c *card) findFault(p *port) string {
+	switch _, isOpen := c.plane.GetPortCounters(p.ID); {
+	case p.Disabled:
+		return "disabled"
+	case !c.availability.isInService():
+		return "card is out of service"
+	case isOpen:
+		return (*c.applied.links)[p.Name].reason
+	default:
+		return cmp.Or((*c.applied.links)[p.Name].reason, "cannot open the endpoint")
 	}
 }
 
-func (p *port) selectMode(isOperational bool) bfd.Mode {
+func (p *port) selectMode() bfd.Mode {
 	switch {
 	case p.Disabled:
 		return bfd.Disabled
-	case isOperational:
+	case p.fault == "":
 		return bfd.Enabled
 	default:
 		return bfd.ForcedDown
 	}
 }
 
-// updateState lets BFD signal whether the port is operational, and returns the
-// port's resulting state.
-func (p *port) updateState(isOperational bool) cardlink.PortState {
-	var status bfd.Status
-	if p.session != nil {
-		if mode := p.selectMode(isOperational); mode != p.mode {
-			p.mode = mode
-			p.session.SetMode(mode)
-		}
-		status = p.session.GetStatus()
+// updatePaths lets BFD signal the port's fault, and decides which paths are in use. It
+// returns the time at which it must be called again, or zero.
+func (p *port) updatePaths(isInService bool, listUpNeighbors func() map[netip.Addr]bool, now monotonic.Time) (next monotonic.Time) {
+	for family := range p.paths {
+		p.paths[family].readStatus(p.selectMode())
 	}
-	return cardlink.PortState{
-		Name:            p.Name,
-		Down:            !isOperational || status.HasPathFailed(),
-		BFDFailed:       status.Failed,
-		BFDFailureCount: p.earlierFailureCount + status.FailureCount,
-		PeerIndependent: status.RemoteControlPlaneIndependent,
+	for _, family := range route.Families {
+		p.failureCounts[family] += p.selectPath(family).newFailureCount
+		current := &p.paths[family]
+		next = monotonic.GetEarlierDeadline(next, current.damper.update(pathEvent{
+			status: current.status, hasNewFailure: current.newFailureCount > 0, isLocalFault: !isInService,
+			hasBGPSession: func() bool {
+				return slices.ContainsFunc(p.neighbors, func(neighbor netip.Addr) bool {
+					return p.selectPath(route.FamilyOf(neighbor)) == current && listUpNeighbors()[neighbor]
+				})
+			},
+		}, now))
 	}
+	return next
 }
 
-func (p *port) logBFDChange(logger *slog.Logger) {
-	if p.session == nil {
-		return
+func (p *port) getState() cardlink.PortState {
+	state := cardlink.PortState{Name: p.Name, Down: p.fault != ""}
+	for _, family := range route.Families {
+		state.Paths[family] = p.selectPath(family).getState(p.failureCounts[family])
 	}
-	if status := p.session.GetStatus(); status.State != p.loggedState && status.State != bfd.Init {
-		p.loggedState = status.State
-		logger.Info("BFD state changed", "port", p.Name, "state", status.State.String(),
-			"diagnostic", status.Diagnostic.String(), "failure_count", status.FailureCount)
+	return state
+}
+
+// getDownFamilies returns the families that the port does not forward.
+func (p *port) getDownFamilies() (families route.FamilySet) {
+	for _, family := range route.Families {
+		families[family] = p.fault != "" || p.selectPath(family).damper.isDown
+	}
+	return families
+}
+
+// getDownReason says why the port does not forward one or both families, or returns "".
+func (p *port) getDownReason() string {
+	if p.fault != "" || p.selectPath(route.IPv4) == p.selectPath(route.IPv6) {
+		return cmp.Or(p.fault, p.selectPath(route.IPv4).getDownReason())
+	}
+	var reasons []string
+	for _, family := range route.Families {
+		if reason := p.paths[family].getDownReason(); reason != "" {
+			reasons = append(reasons, family.String()+": "+reason)
+		}
+	}
+	return strings.Join(reasons, "; ")
+}
+
+func (p *port) logChanges(logger *slog.Logger) {
+	for _, family := range route.Families {
+		p.paths[family].logChange(logger, p.Name, p.GetLinkAddress(family).Peer)
+	}
+	if reason := p.getDownReason(); reason != p.loggedReason {
+		p.loggedReason = reason
+		logger.Info("port state changed", "port", p.Name, "state", cmp.Or(reason, "up"))
 	}
 }

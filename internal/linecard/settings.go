@@ -8,13 +8,14 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/dataplane"
 	"nsfr/internal/linecard/relay"
+	"nsfr/internal/wire/route"
 )
 
 // listForwardingPorts returns the enabled ports of all cards.
 func listForwardingPorts(settings *cardlink.Settings, ownPorts []*port) []dataplane.Port {
-	pathFailed := map[string]*atomic.Bool{}
+	pathFailed := map[string][route.FamilyCount]*atomic.Bool{}
 	for _, port := range ownPorts {
-		pathFailed[port.Name] = &port.pathFailed
+		pathFailed[port.Name] = port.getFailureFlags()
 	}
 	var ports []dataplane.Port
 	for _, port := range settings.Ports {

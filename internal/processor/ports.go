@@ -9,20 +9,27 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// link is the state of a port and of its card.
+// link is the state of a port and of its card, as one family sees it.
 type link struct {
 	cardlink.PortState
+	family        route.Family
 	card          int
 	cardLossCount uint64
 }
 
+// forNeighbor returns the link on which the session with address depends.
+func (l link) forNeighbor(address netip.Addr) link {
+	l.family = route.FamilyOf(address)
+	return l
+}
+
 func (l link) getSessionState() session.LinkState {
-	switch {
-	case l.BFDFailed && l.PeerIndependent:
-		return session.LinkBFDDown
+	switch path := l.Paths[l.family]; {
 	case l.Down:
 		return session.LinkDown
-	case l.BFDFailed:
+	case path.Down || path.BFDFailed && path.PeerIndependent:
+		return session.LinkBFDDown
+	case path.BFDFailed:
 		return session.LinkBFDDownDependent
 	default:
 		return session.LinkUp
@@ -34,7 +41,10 @@ func (l link) getSessionState() session.LinkState {
 func (l link) withFailuresSince(previous link) link {
 	l.Down = l.Down || l.cardLossCount > previous.cardLossCount
 	// A port that had not been reported has no count to compare with.
-	l.BFDFailed = l.BFDFailed || l.Name == previous.Name && l.BFDFailureCount > previous.BFDFailureCount
+	path := &l.Paths[l.family]
+	if l.Name == previous.Name && path.BFDFailureCount > previous.Paths[l.family].BFDFailureCount && !path.BFDFailed {
+		path.BFDFailed, path.PeerHeard = true, true
+	}
 	return l
 }
 
@@ -77,7 +87,7 @@ func (a *active) updateLinks() {
 	defer a.linkMutex.Unlock()
 	current, cards := a.topology.Load(), a.programmer.GetCards()
 	for _, configured := range current.config.Neighbors {
-		current.neighbors[configured.Address].setLink(getLink(cards, current.ports[configured.Port]))
+		current.neighbors[configured.Address].setLink(getLink(cards, current.ports[configured.Port]).forNeighbor(configured.Address))
 	}
 }
 
@@ -86,7 +96,9 @@ func listRIBPorts(ports map[string]cardlink.Port, cards []cardlink.CardState) []
 	states := make([]rib.Port, 0, len(ports))
 	for _, port := range ports {
 		peers := [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Peer, route.IPv6: port.IPv6.Peer}
-		states = append(states, rib.Port{ID: port.ID, Peers: peers, Up: !getLink(cards, port).Down})
+		current := getLink(cards, port)
+		failed := route.FamilySet{route.IPv4: current.Paths[route.IPv4].Down, route.IPv6: current.Paths[route.IPv6].Down}
+		states = append(states, rib.Port{ID: port.ID, Peers: peers, Up: !current.Down && failed != route.NewFamilySet(route.Families[:]...)})
 	}
 	return states
 }

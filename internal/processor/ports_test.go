@@ -12,11 +12,13 @@ import (
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/testutil"
+	"nsfr/internal/wire/route"
 )
 
 func TestFailureBetweenTwoReportsReachesTheSession(t *testing.T) {
 	newLink := func(failureCount, cardLossCount uint64, isIndependent bool) link {
-		state := cardlink.PortState{Name: "uplink", BFDFailureCount: failureCount, PeerIndependent: isIndependent}
+		state := cardlink.PortState{Name: "uplink"}
+		state.Paths[route.IPv4] = cardlink.PathState{BFDFailureCount: failureCount, PeerIndependent: isIndependent}
 		return link{PortState: state, cardLossCount: cardLossCount}
 	}
 	for name, test := range map[string]struct {

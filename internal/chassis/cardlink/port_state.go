@@ -1,14 +1,27 @@
 package cardlink
 
+import "nsfr/internal/wire/route"
+
 // PortState is a card's report on one of its own ports.
 type PortState struct {
 	Name string
-	// Down is set while the card does not forward to the port.
+	// Down is set while the port is disabled, has no link, or its card is out of service.
 	Down bool
+	// Paths holds what BFD knows about each family.
+	Paths [route.FamilyCount]PathState
+}
+
+// PathState is the state of the BFD session that protects one family of a port.
+type PathState struct {
+	// Down is set while the card does not forward this family because of BFD. Without
+	// BFDFailed, BFD is Up again and the card holds an unstable link down.
+	Down bool `json:",omitzero"`
 	// BFDFailed is set from a BFD path failure until BFD is Up again.
-	BFDFailed bool
+	BFDFailed bool `json:",omitzero"`
+	// PeerHeard is set while BFDFailed is, if the peer's BFD packets arrive.
+	PeerHeard bool `json:",omitzero"`
 	// BFDFailureCount counts path failures, so that none is missed between reports.
-	BFDFailureCount uint64
+	BFDFailureCount uint64 `json:",omitzero"`
 	// PeerIndependent is the C bit of the peer's BFD packets.
-	PeerIndependent bool
+	PeerIndependent bool `json:",omitzero"`
 }

@@ -52,6 +52,11 @@ func (f *forwarder) forwardBundle(table *egressTable, bundle []byte) (packetCoun
 			f.countDrop(dropUnauthenticated)
 			break
 		}
+		if decision.kind != kindPacket {
+			f.receiveProbe(decision)
+			bundle = bundle[headerSize:]
+			continue
+		}
 		inner, err := packet.Parse(bundle[headerSize:])
 		if err != nil {
 			f.countDrop(dropMalformed)

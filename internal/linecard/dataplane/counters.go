@@ -1,6 +1,9 @@
 package dataplane
 
-import "nsfr/internal/wire/route"
+import (
+	"nsfr/internal/platform/udpbatch"
+	"nsfr/internal/wire/route"
+)
 
 type dropCause uint8
 
@@ -8,23 +11,31 @@ const (
 	dropUnknownSource dropCause = iota
 	dropUnauthenticated
 	dropMalformed
+	dropMartian
+	dropCongestion
 	dropTTLExpired
 	dropNoRoute
 	dropDiscardRoute
 	dropPortDown
 	dropSendFailed
+	dropReceiveBufferFull
+	dropFabricUnanswered
 	dropCauseCount
 )
 
 var dropCauseNames = [dropCauseCount]string{
-	dropUnknownSource:   "unknown_source",
-	dropUnauthenticated: "unauthenticated",
-	dropMalformed:       "malformed",
-	dropTTLExpired:      "ttl_expired",
-	dropNoRoute:         "no_route",
-	dropDiscardRoute:    "discard_route",
-	dropPortDown:        "port_down",
-	dropSendFailed:      "send_failed",
+	dropUnknownSource:     "unknown_source",
+	dropUnauthenticated:   "unauthenticated",
+	dropMalformed:         "malformed",
+	dropMartian:           "martian",
+	dropCongestion:        "congestion",
+	dropTTLExpired:        "ttl_expired",
+	dropNoRoute:           "no_route",
+	dropDiscardRoute:      "discard_route",
+	dropPortDown:          "port_down",
+	dropSendFailed:        "send_failed",
+	dropReceiveBufferFull: "receive_buffer_full",
+	dropFabricUnanswered:  "fabric_unanswered",
 }
 
 // PortCounters count the packets of a port since it was opened.
@@ -45,9 +56,33 @@ func (p *Plane) GetPortCounters(id route.PortID) (counters PortCounters, isOpen 
 
 // GetDropCounts returns the number of dropped packets by cause, such as "no_route".
 func (p *Plane) GetDropCounts() map[string]uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.collectSocketDrops()
 	counts := make(map[string]uint64, dropCauseCount)
 	for cause, name := range dropCauseNames {
 		counts[name] = p.dropCounts[cause].Load()
 	}
 	return counts
+}
+
+// GetSocketBufferSize returns SocketBufferSize, or the size at which the kernel caps it.
+func (p *Plane) GetSocketBufferSize() int {
+	return p.fabricConn.GetStatistics().BufferSize
+}
+
+// collectSocketDrops counts what the kernel has dropped since the previous call.
+// The caller holds mutex.
+func (p *Plane) collectSocketDrops() {
+	current := map[*udpbatch.Conn]uint32{p.fabricConn: 0}
+	for _, socket := range p.sockets {
+		current[socket.conn] = 0
+	}
+	for conn := range current {
+		if conn.GetDescriptor() >= 0 {
+			current[conn] = conn.GetStatistics().DropCount
+			p.dropCounts[dropReceiveBufferFull].Add(uint64(current[conn] - p.socketDropCounts[conn]))
+		}
+	}
+	p.socketDropCounts = current
 }

@@ -3,6 +3,7 @@ package dataplane
 import (
 	"errors"
 	"fmt"
+	"net"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,8 +18,13 @@ const deviceMTU = 1500 - packet.GREHeaderSize - 8 - 40
 // IP packet in each system call.
 type device int
 
-// openDevice opens the TUN device name, and creates it if it does not exist.
-func openDevice(name string) (device, error) {
+// openDevice opens the TUN device name. If it does not exist and mayCreate is set, it creates it.
+func openDevice(name string, mayCreate bool) (device, error) {
+	if !mayCreate {
+		if _, err := net.InterfaceByName(name); err != nil {
+			return 0, fmt.Errorf("open TUN device %q, which was deleted: %w", name, err)
+		}
+	}
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open TUN device %q: %w", name, err)
@@ -50,6 +56,10 @@ func (d device) configure(name string) error {
 	return errors.Join(unix.IoctlIfreq(socket, unix.SIOCSIFMTU, request), unix.Close(socket))
 }
 
+func (d device) isDeleted() bool {
+	return errors.Is(unix.IoctlIfreq(int(d), unix.TUNGETIFF, new(unix.Ifreq)), unix.EBADFD)
+}
+
 // Close implements io.Closer.
 func (d device) Close() error { return unix.Close(int(d)) }
 
@@ -70,7 +80,8 @@ func (f *forwarder) readDevice(table *egressTable, port *localPort) (count int) 
 		if errno != 0 {
 			break
 		}
-		f.admit(packet.Parse(buffer[:min(size, len(buffer))]))
+		inner, err := packet.Parse(buffer[:min(size, len(buffer))])
+		f.admit(inner, 0, err)
 	}
 	port.receivedCount.Add(uint64(count))
 	f.routeAdmitted(table)

@@ -1,6 +1,8 @@
 package dataplane
 
 import (
+	"sync/atomic"
+
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/wire/route"
 )
@@ -11,9 +13,10 @@ const noCard = -1
 // nextHop says where this card sends the packets for one port: out of local if
 // that is not nil, and otherwise to the card in slot.
 type nextHop struct {
-	local    *localPort
-	slot     int
-	isDetour bool
+	local      *localPort
+	pathFailed [route.FamilyCount]*atomic.Bool
+	slot       int
+	isDetour   bool
 }
 
 var unusableNextHop = nextHop{slot: noCard}
@@ -34,7 +37,7 @@ func (p *Plane) buildEgressTable() egressTable {
 		}
 		switch {
 		case port.Card == p.options.Slot:
-			table.nextHops[port.ID].local = p.localPorts[port.ID]
+			table.nextHops[port.ID] = nextHop{local: p.localPorts[port.ID], pathFailed: port.PathFailed, slot: noCard}
 		case p.reachable.Contains(fabric.CardMember(port.Card)):
 			table.nextHops[port.ID].slot = port.Card
 		default:
@@ -58,30 +61,30 @@ func (p *Plane) findDetour(slot int) nextHop {
 }
 
 // selectNextHop returns the next hop toward decision's port or, if that is not
-// usable, moves the backup port into its position and returns that one's.
-func (t *egressTable) selectNextHop(decision *header) nextHop {
-	if len(t.nextHops) == 0 && !decision.isDetour {
+// usable, moves the backup port into its position and returns that one's, or nil.
+func (t *egressTable) selectNextHop(decision *header, family route.Family) *nextHop {
+	if len(t.nextHops) == 0 && !decision.isDetour && t.anyCard.isUsable(family) {
 		// This card has restarted, and the port was one of its own.
 		decision.port, decision.backup = decision.backup, route.NoPort
-		return t.anyCard
+		return &t.anyCard
 	}
-	if hop := t.getNextHop(decision.port); hop.isUsable() && (!hop.isDetour || !decision.isDetour) {
+	if hop := t.findUsableNextHop(decision.port, family); hop != nil && (!hop.isDetour || !decision.isDetour) {
 		return hop
 	}
 	decision.port, decision.backup = decision.backup, route.NoPort
-	return t.getNextHop(decision.port)
+	return t.findUsableNextHop(decision.port, family)
 }
 
-func (t *egressTable) getNextHop(id route.PortID) nextHop {
-	if int(id) >= len(t.nextHops) {
-		return unusableNextHop
+func (t *egressTable) findUsableNextHop(id route.PortID, family route.Family) *nextHop {
+	if int(id) >= len(t.nextHops) || !t.nextHops[id].isUsable(family) {
+		return nil
 	}
-	return t.nextHops[id]
+	return &t.nextHops[id]
 }
 
-func (h nextHop) isUsable() bool {
-	if h.local != nil {
-		return h.local.isUsable()
+func (h *nextHop) isUsable(family route.Family) bool {
+	if h.local == nil {
+		return h.slot != noCard
 	}
-	return h.slot != noCard
+	return !h.local.isDown[family].Load() && (h.pathFailed[family] == nil || !h.pathFailed[family].Load())
 }

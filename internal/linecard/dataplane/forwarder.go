@@ -38,6 +38,8 @@ type forwarder struct {
 	writer *udpbatch.Writer
 	// bundles holds, by slot, the unfinished bundle for each card.
 	bundles []bundle
+	// paths holds, by slot, the state of the probes to each card.
+	paths []fabricPath
 	// admitted holds the batch's packets that await their FIB lookup,
 	// destinations their keys and entries the results.
 	admittedCount int
@@ -52,6 +54,7 @@ func newForwarder(plane *Plane) *forwarder {
 		memory:  make([]byte, BatchSize*(headroom+bufferSize)),
 		writer:  udpbatch.NewWriter(2 * BatchSize), // A port socket and the fabric socket often have input together.
 		bundles: make([]bundle, len(plane.options.Cards)),
+		paths:   make([]fabricPath, len(plane.options.Cards)),
 	}
 	buffers := make([][]byte, BatchSize)
 	for index := range buffers {
@@ -73,12 +76,15 @@ func (f *forwarder) locateFrame(inner packet.Packet) frameSpan {
 }
 
 // admit takes the result of parsing one of the buffers, and counts the hop.
-func (f *forwarder) admit(inner packet.Packet, err error) {
+// outerClass is the traffic class of the tunnel header, if there was one.
+func (f *forwarder) admit(inner packet.Packet, outerClass uint8, err error) {
 	switch {
 	case err != nil || len(inner) > MaxPacketSize:
 		f.countDrop(dropMalformed)
 	case !inner.IsRoutable():
-		f.countDrop(dropNoRoute)
+		f.countDrop(dropMartian)
+	case !inner.ApplyOuterECN(outerClass):
+		f.countDrop(dropCongestion)
 	case !inner.DecrementTTL():
 		f.countDrop(dropTTLExpired)
 	default:
@@ -108,14 +114,15 @@ func (f *forwarder) routeAdmitted(table *egressTable) {
 // dispatch queues a copy of a routed packet for a port of this card or for another card.
 func (f *forwarder) dispatch(table *egressTable, span frameSpan, decision header) {
 	outgoing := frame(f.memory[span.start:span.end])
-	switch hop := table.selectNextHop(&decision); {
-	case !hop.isUsable() || hop.local == nil && decision.hopCount >= maxHopCount:
+	switch hop := table.selectNextHop(&decision, outgoing.getPacket().Family()); {
+	case hop == nil || hop.local == nil && decision.hopCount >= maxHopCount:
 		f.countDrop(dropPortDown)
 	case hop.local != nil:
 		f.transmit(outgoing, hop.local)
 	default:
 		decision.hopCount, decision.isDetour = decision.hopCount+1, hop.isDetour
 		decision.encode((*[headerSize]byte)(outgoing), f.plane.authenticator)
+		f.paths[hop.slot].sentCount++
 		f.sendToCard(outgoing, hop.slot)
 	}
 }
@@ -123,9 +130,9 @@ func (f *forwarder) dispatch(table *egressTable, span frameSpan, decision header
 func (f *forwarder) transmit(outgoing frame, port *localPort) {
 	port.sentCount.Add(1)
 	if port.socket != nil {
-		datagram := outgoing[headroom-packet.GREHeaderSize:]
-		packet.PutGREHeader(datagram, outgoing.getPacket().Family())
-		f.writer.Add(port.socket.conn, datagram, port.Transport.Remote)
+		inner, datagram := outgoing.getPacket(), outgoing[headroom-packet.GREHeaderSize:]
+		packet.PutGREHeader(datagram, inner.Family())
+		f.writer.AddWithTrafficClass(port.selectSender(inner), datagram, port.transport.Remote, inner.TrafficClass())
 	} else if _, errno := port.device.transfer(unix.SYS_WRITE, outgoing.getPacket()); errno != 0 {
 		f.countDrop(dropSendFailed)
 	}

@@ -11,7 +11,9 @@ import (
 
 // Between two cards, this header precedes each IP packet:
 //
-//	authenticator (16) | version (1) | hop count (1) | flags (2) | port (2) | backup port (2)
+//	authenticator (16) | version (1) | hop count (1) | flags (1) | kind (1) | port (2) | backup port (2)
+//
+// A probe and its reply are a header alone, with the sender's slot in place of the port.
 const (
 	headerSize = 24
 	flagDetour = 1
@@ -32,23 +34,35 @@ func deriveAuthenticator(token string) authenticator {
 	return authenticator{binary.BigEndian.Uint64(sum), binary.BigEndian.Uint64(sum[8:])}
 }
 
+// headerKind tells what follows a header.
+type headerKind uint8
+
+const (
+	kindPacket headerKind = iota
+	kindProbe
+	kindReply
+	// kindProgrammedReply comes from a card that follows a processor's FIB stream.
+	kindProgrammedReply
+)
+
 // header is the forwarding decision that travels with a packet.
 type header struct {
 	port, backup route.PortID
 	hopCount     uint8
+	kind         headerKind
 	// isDetour is set if the receiving card was chosen only to pass the packet on.
 	isDetour bool
 }
 
 func (h header) encode(buffer *[headerSize]byte, key authenticator) {
-	var flags uint16
+	var flags uint8
 	if h.isDetour {
 		flags = flagDetour
 	}
 	binary.BigEndian.PutUint64(buffer[0:], key[0])
 	binary.BigEndian.PutUint64(buffer[8:], key[1])
 	buffer[16], buffer[17] = fabric.ProtocolVersion, h.hopCount
-	binary.BigEndian.PutUint16(buffer[18:], flags)
+	buffer[18], buffer[19] = flags, uint8(h.kind)
 	binary.BigEndian.PutUint16(buffer[20:], uint16(h.port))
 	binary.BigEndian.PutUint16(buffer[22:], uint16(h.backup))
 }
@@ -62,7 +76,8 @@ func decodeHeader(datagram []byte, key authenticator) (header, bool) {
 	difference := (binary.BigEndian.Uint64(datagram) ^ key[0]) | (binary.BigEndian.Uint64(datagram[8:]) ^ key[1])
 	return header{
 		hopCount: datagram[17],
-		isDetour: binary.BigEndian.Uint16(datagram[18:])&flagDetour != 0,
+		isDetour: datagram[18]&flagDetour != 0,
+		kind:     headerKind(datagram[19]),
 		port:     route.PortID(binary.BigEndian.Uint16(datagram[20:])),
 		backup:   route.PortID(binary.BigEndian.Uint16(datagram[22:])),
 	}, difference == 0 && datagram[16] == fabric.ProtocolVersion

@@ -89,7 +89,8 @@ func (f *forwarder) readSocket(table *egressTable, socket *portSocket) int {
 			continue
 		}
 		port.receivedCount.Add(1)
-		f.admit(packet.Decapsulate(message.Payload))
+		inner, err := packet.Decapsulate(message.Payload)
+		f.admit(inner, message.TrafficClass, err)
 	}
 	f.routeAdmitted(table)
 	return count

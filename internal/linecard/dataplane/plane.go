@@ -51,8 +51,9 @@ type Port struct {
 	// Transport carries GRE-in-UDP, unless TUN names a device.
 	Transport config.Transport
 	TUN       string
-	// PathFailed, if not nil, takes a port of this card down while it is set.
-	PathFailed *atomic.Bool
+	// PathFailed holds, for each family of a port of this card, nil or a flag that
+	// takes the port down while it is set.
+	PathFailed [route.FamilyCount]*atomic.Bool
 }
 
 // Plane is the data plane of a card. Its methods are safe for concurrent use.
@@ -63,6 +64,7 @@ type Plane struct {
 	table         rcu.Pointer[portTable]
 	dropCounts    [dropCauseCount]atomic.Uint64
 	forwarder     *forwarder
+	monitor       fabricMonitor
 
 	// mutex guards the fields below. Forwarding never takes it.
 	mutex      sync.Mutex
@@ -71,21 +73,27 @@ type Plane struct {
 	sockets    map[netip.AddrPort]*portSocket
 	watched    map[int]bool
 	reachable  fabric.MemberSet
+	// deletedDevices names the TUN devices that were deleted while open. Whoever
+	// did so is to create them again, with their addresses.
+	deletedDevices map[string]bool
+	// socketDropCounts holds the kernel's counters at the latest collectSocketDrops.
+	socketDropCounts map[*udpbatch.Conn]uint32
 }
 
 // Open starts a data plane that has no ports and reaches no other card.
 func Open(options Options) (*Plane, error) {
-	fabricConn, err := listenPolled(options.Local)
+	fabricConn, err := udpbatch.Listen(options.Local, udpbatch.Options{BufferSize: SocketBufferSize, Polled: true})
 	if err != nil {
 		return nil, err
 	}
 	p := &Plane{
-		options:       options,
-		authenticator: deriveAuthenticator(options.Token),
-		fabricConn:    fabricConn,
-		localPorts:    map[route.PortID]*localPort{},
-		sockets:       map[netip.AddrPort]*portSocket{},
-		watched:       map[int]bool{},
+		options:        options,
+		authenticator:  deriveAuthenticator(options.Token),
+		fabricConn:     fabricConn,
+		localPorts:     map[route.PortID]*localPort{},
+		sockets:        map[netip.AddrPort]*portSocket{},
+		watched:        map[int]bool{},
+		deletedDevices: map[string]bool{},
 	}
 	p.forwarder = newForwarder(p)
 	if err := p.publishTable(); err != nil {
@@ -95,11 +103,12 @@ func Open(options Options) (*Plane, error) {
 }
 
 // SetPorts replaces the router's ports. A port that has not changed keeps its
-// socket and its counters. A port of this card that cannot be opened is down
-// and named in the error, and the next call tries it again.
+// socket and its counters. A port of this card that cannot be opened, or whose
+// TUN device was deleted, is down and named in the error. The next call tries it again.
 func (p *Plane) SetPorts(ports []Port) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.collectSocketDrops()
 	p.ports = ports
 	ownPorts := map[route.PortID]Port{}
 	for _, port := range ports {
@@ -116,13 +125,15 @@ func (p *Plane) SetPorts(ports []Port) error {
 	return errors.Join(err, p.publishTable())
 }
 
-// SetPortDown moves the traffic of one of this card's ports to the routes'
-// backup ports, or back. The port keeps receiving.
-func (p *Plane) SetPortDown(id route.PortID, isDown bool) {
+// SetPortDown moves the traffic of families from one of this card's ports to the
+// routes' backup ports, and that of the others back. The port keeps receiving.
+func (p *Plane) SetPortDown(id route.PortID, families route.FamilySet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if port := p.localPorts[id]; port != nil {
-		port.isDown.Store(isDown)
+		for family, isDown := range families {
+			port.isDown[family].Store(isDown)
+		}
 	}
 }
 

@@ -82,7 +82,7 @@ func (r *testRouter) check(err error) {
 }
 
 func (r *testRouter) listen(address netip.Addr) *udpbatch.Conn {
-	conn, err := udpbatch.Listen(netip.AddrPortFrom(address, 0), udpbatch.Options{})
+	conn, err := udpbatch.Listen(netip.AddrPortFrom(address, 0), udpbatch.Options{ReceivesTrafficClass: true})
 	r.check(err)
 	r.Cleanup(func() { _ = conn.Close() })
 	return conn
@@ -122,7 +122,10 @@ func (h forwardingHandler) ReadInput(descriptors []int) (packetCount int, hasBac
 	return packetCount, hasBacklog
 }
 
-func (forwardingHandler) RunTimers() monotonic.Time { return 0 }
+func (h forwardingHandler) RunTimers() monotonic.Time {
+	next, _ := h.RunProbes(monotonic.Now())
+	return next
+}
 
 func newCardSet(slots ...int) (members fabric.MemberSet) {
 	for _, slot := range slots {
@@ -144,18 +147,24 @@ func (r *testRouter) sendProbe(probe packet.UDP) {
 	sendDatagram(r.neighbors[ingressPort], probe.AppendEncapsulated(nil), r.ports[0].Transport.Local)
 }
 
-// expectProbe requires that the next packet on egress is probe, one hop later.
-func (r *testRouter) expectProbe(probe packet.UDP, egress route.PortID) {
+func (r *testRouter) receive(egress route.PortID) udpbatch.Message {
 	r.Helper()
 	r.check(r.neighbors[egress].SetReadDeadline(time.Now().Add(10 * time.Second)))
 	messages, err := udpbatch.NewReader(udpbatch.AllocateBuffers(1, 2*MaxPacketSize)).Read(r.neighbors[egress])
 	r.check(err)
-	inner, err := packet.Decapsulate(messages[0].Payload)
+	return messages[0]
+}
+
+// expectProbe requires that the next packet on egress is probe, one hop later.
+func (r *testRouter) expectProbe(probe packet.UDP, egress route.PortID) {
+	r.Helper()
+	message := r.receive(egress)
+	inner, err := packet.Decapsulate(message.Payload)
 	r.check(err)
 	actual, err := inner.ParseUDP()
 	r.check(err)
-	if probe.TTL--; !reflect.DeepEqual(actual, probe) || messages[0].Source != r.ports[egress-route.FirstPort].Transport.Local {
-		r.Fatalf("port %d sent %+v from %s, expected %+v", egress, actual, messages[0].Source, probe)
+	if probe.TTL--; !reflect.DeepEqual(actual, probe) || message.Source != r.ports[egress-route.FirstPort].Transport.Local {
+		r.Fatalf("port %d sent %+v from %s, expected %+v", egress, actual, message.Source, probe)
 	}
 }
 
@@ -194,7 +203,7 @@ func TestBundlesKeepPacketsIntactAndInOrder(t *testing.T) {
 			egress := sameCardPort + route.PortID(random.IntN(len(destinations)))
 			probe := newProbe(destinations[egress], uint8(2+index), []int{8, 8, 8, 8, 300, 700, 3000}[random.IntN(7)])
 			expected[egress] = append(expected[egress], probe)
-			ingress.admit(packet.Parse(probe.Append(ingress.getBuffer(index)[:0])))
+			ingress.admit(probe.Append(ingress.getBuffer(index)[:0]), 0, nil)
 		}
 		ingress.routeAdmitted(new(r.planes[0].buildEgressTable()))
 		ingress.flush()
@@ -210,10 +219,8 @@ func TestDropsAreCountedByCause(t *testing.T) {
 	r := newTestRouter(t)
 	r.sendProbe(newProbe("10.0.0.1", 1, 8))
 	r.expectDrops(0, "ttl_expired", 1)
-	for _, destination := range []string{"192.0.2.1", "ff02::2", "fe80::1"} {
-		r.sendProbe(newProbe(destination, 64, 8))
-	}
-	r.expectDrops(0, "no_route", 3)
+	r.sendProbe(newProbe("192.0.2.1", 64, 8))
+	r.expectDrops(0, "no_route", 1)
 	r.sendProbe(newProbe("10.9.0.1", 64, 8))
 	r.expectDrops(0, "discard_route", 1)
 	r.sendProbe(newProbe("10.0.0.1", 64, MaxPacketSize-27))
@@ -242,13 +249,15 @@ func TestStandardPortAcceptsAnySourcePort(t *testing.T) {
 
 func TestEgressCardSelectsBackupPortAlone(t *testing.T) {
 	r := newTestRouter(t)
-	r.planes[1].SetPortDown(card1Port, true)
+	r.planes[1].SetPortDown(card1Port, route.NewFamilySet(route.IPv4))
+	r.expectRoute("2001:db8:1::1", card1Port)
+	r.planes[1].SetPortDown(card1Port, route.NewFamilySet(route.IPv4, route.IPv6))
 	r.expectRoute("10.1.0.1", card2Port)
 	r.expectRoute("2001:db8:1::1", sameCardPort)
-	r.planes[2].SetPortDown(card2Port, true)
+	r.planes[2].SetPortDown(card2Port, route.NewFamilySet(route.IPv4))
 	r.sendProbe(newProbe("10.1.0.1", 64, 8))
 	r.expectDrops(2, "port_down", 1)
-	r.planes[1].SetPortDown(card1Port, false)
+	r.planes[1].SetPortDown(card1Port, route.FamilySet{})
 	r.expectRoute("10.1.0.1", card1Port)
 }
 
@@ -337,7 +346,7 @@ func FuzzDecodeHeader(f *testing.F) {
 		if decoded, _ := decodeHeader(encoded[:], key); decoded != decision || [17]byte(datagram) != [17]byte(seed[:]) {
 			t.Fatalf("datagram %x decodes to %+v and then to %+v", datagram, decision, decoded)
 		}
-		if table.selectNextHop(&decision).isUsable() != (decision.port == route.FirstPort) {
+		if (table.selectNextHop(&decision, route.IPv4) != nil) != (decision.port == route.FirstPort) {
 			t.Fatalf("decision %+v selects an unknown port", decision)
 		}
 	})

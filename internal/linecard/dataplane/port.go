@@ -7,23 +7,60 @@ import (
 	"net/netip"
 	"sync/atomic"
 
+	"nsfr/internal/config"
+	"nsfr/internal/platform/socketfilter"
 	"nsfr/internal/platform/udpbatch"
 	"nsfr/internal/wire/packet"
 	"nsfr/internal/wire/route"
 )
 
+// sourcePortCount is the number of UDP source ports over which a port spreads its
+// flows. Each needs a socket.
+const sourcePortCount = 16
+
 // localPort is an open port of this card. It has a device if socket is nil.
 type localPort struct {
-	Port
-	socket *portSocket
-	device device
+	transport config.Transport
+	tun       string
+	socket    *portSocket
+	// senders is empty unless the neighbor has the standard port number, on which it
+	// ignores the source port. Otherwise socket sends.
+	senders []*udpbatch.Conn
+	device  device
 
-	isDown                   atomic.Bool
+	isDown                   [route.FamilyCount]atomic.Bool
 	receivedCount, sentCount atomic.Uint64
 }
 
-func (p *localPort) isUsable() bool {
-	return !p.isDown.Load() && (p.PathFailed == nil || !p.PathFailed.Load())
+// selectSender gives each flow one source port (RFC 8086 section 3.2.1).
+func (p *localPort) selectSender(inner packet.Packet) *udpbatch.Conn {
+	if len(p.senders) == 0 {
+		return p.socket.conn
+	}
+	return p.senders[inner.HashFlow()%sourcePortCount]
+}
+
+func (p *localPort) openSenders() error {
+	for p.transport.Remote.Port() == packet.GREPort && len(p.senders) < sourcePortCount {
+		sender, err := udpbatch.ListenOnDynamicPort(p.transport.Local.Addr(),
+			udpbatch.Options{BufferSize: SocketBufferSize, Polled: true, Filter: socketfilter.DropAll})
+		if err != nil {
+			return err
+		}
+		p.senders = append(p.senders, sender)
+	}
+	return nil
+}
+
+// Close closes what the port shares with no other.
+func (p *localPort) Close() (err error) {
+	if p.tun != "" {
+		return p.device.Close()
+	}
+	for _, sender := range p.senders {
+		err = errors.Join(err, sender.Close())
+	}
+	return err
 }
 
 // portSocket is a local GRE-in-UDP endpoint that one or more ports share.
@@ -42,34 +79,38 @@ func (s *portSocket) getPortKey(remote netip.AddrPort) netip.AddrPort {
 	return remote
 }
 
-// listenPolled binds a socket that only the fast path's loop watches.
-func listenPolled(local netip.AddrPort) (*udpbatch.Conn, error) {
-	return udpbatch.Listen(local, udpbatch.Options{BufferSize: SocketBufferSize, Polled: true})
+// getSource returns the neighbor's endpoint as a received datagram has it.
+func (p *localPort) getSource() netip.AddrPort {
+	return netip.AddrPortFrom(p.transport.Remote.Addr().WithZone(""), p.transport.Remote.Port())
 }
 
 // The callers of the following methods hold the plane's mutex.
 
 func (p *Plane) openPort(settings Port) (err error) {
-	port := &localPort{Port: settings}
-	if settings.TUN != "" {
-		port.device, err = openDevice(settings.TUN)
-	} else {
-		err = p.attachSocket(port)
+	port := &localPort{transport: settings.Transport, tun: settings.TUN}
+	if port.tun != "" {
+		port.device, err = openDevice(port.tun, !p.deletedDevices[port.tun])
+	} else if err = p.attachSocket(port); err != nil {
+		err = errors.Join(err, port.Close())
 	}
 	if err == nil {
-		p.localPorts[port.ID] = port
+		p.localPorts[settings.ID] = port
+		delete(p.deletedDevices, port.tun)
 	}
 	return err
 }
 
 func (p *Plane) attachSocket(port *localPort) (err error) {
-	if port.socket, err = p.openSocket(port.Transport.Local); err != nil {
+	if err = port.openSenders(); err != nil {
 		return err
 	}
-	key := port.socket.getPortKey(port.Transport.Remote)
+	if port.socket, err = p.openSocket(port.transport.Local); err != nil {
+		return err
+	}
+	key := port.socket.getPortKey(port.getSource())
 	if other := port.socket.ports[key]; other != nil {
 		return fmt.Errorf("endpoint %s cannot tell the packets of %s from those of %s",
-			port.Transport.Local, port.Transport.Remote, other.Transport.Remote)
+			port.transport.Local, port.transport.Remote, other.transport.Remote)
 	}
 	port.socket.ports[key] = port
 	return nil
@@ -78,7 +119,7 @@ func (p *Plane) attachSocket(port *localPort) (err error) {
 // openSocket returns the socket at local, and binds it if no port has yet.
 func (p *Plane) openSocket(local netip.AddrPort) (*portSocket, error) {
 	if p.sockets[local] == nil {
-		conn, err := listenPolled(local)
+		conn, err := udpbatch.Listen(local, udpbatch.Options{BufferSize: SocketBufferSize, Polled: true, ReceivesTrafficClass: true})
 		if err != nil {
 			return nil, err
 		}
@@ -91,15 +132,17 @@ func (p *Plane) openSocket(local netip.AddrPort) (*portSocket, error) {
 func (p *Plane) closePorts(retained map[route.PortID]Port) (err error) {
 	var unused []io.Closer
 	for id, port := range p.localPorts {
-		if retained[id] == port.Port {
+		if port.socket == nil && port.device.isDeleted() {
+			p.deletedDevices[port.tun] = true
+		} else if settings, isRetained := retained[id]; isRetained && settings.Transport == port.transport && settings.TUN == port.tun {
 			continue
 		}
-		if delete(p.localPorts, id); port.socket == nil {
-			unused = append(unused, port.device)
+		delete(p.localPorts, id)
+		if unused = append(unused, port); port.socket == nil {
 			continue
 		}
-		if delete(port.socket.ports, port.socket.getPortKey(port.Transport.Remote)); len(port.socket.ports) == 0 {
-			delete(p.sockets, port.Transport.Local)
+		if delete(port.socket.ports, port.socket.getPortKey(port.getSource())); len(port.socket.ports) == 0 {
+			delete(p.sockets, port.transport.Local)
 			unused = append(unused, port.socket.conn)
 		}
 	}

@@ -1,0 +1,118 @@
+package linecard
+
+import (
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/config"
+	"nsfr/internal/linecard/bfd"
+	"nsfr/internal/platform/monotonic"
+)
+
+// path is one BFD session of a port, with what the card concludes from it.
+type path struct {
+	// transport is zero if the port runs no such session.
+	transport config.Transport
+	// session is nil if transport is zero or could not be opened.
+	session *bfd.Session
+	mode    bfd.Mode
+	// failed passes a BFD failure to forwarding within the fast path.
+	failed atomic.Bool
+	damper pathDamper
+
+	// status is the session's at the latest readStatus, which found newFailureCount
+	// failures. failureCount includes those of earlier sessions.
+	status                        bfd.Status
+	newFailureCount, failureCount uint64
+	loggedState                   bfd.State
+	// changedAt is the session's latest change of state that the API has reported.
+	// It is converted once, so that every query returns the same time.
+	changedAt          monotonic.Time
+	changedAtWallClock time.Time
+}
+
+// setTransport retires a session with other endpoints.
+func (p *path) setTransport(transport config.Transport) {
+	if transport != p.transport && p.session != nil {
+		p.session.Retire()
+		p.session, p.status, p.damper = nil, bfd.Status{}, pathDamper{}
+	}
+	p.transport = transport
+}
+
+// readStatus passes mode to the session and reads its status.
+func (p *path) readStatus(mode bfd.Mode) {
+	if p.newFailureCount = 0; p.session == nil {
+		return
+	}
+	if mode != p.mode {
+		p.mode = mode
+		p.session.SetMode(mode)
+	}
+	previousCount := p.status.FailureCount
+	p.status = p.session.GetStatus()
+	p.newFailureCount = p.status.FailureCount - previousCount
+	p.failureCount += p.newFailureCount
+}
+
+// isInformative reports whether the neighbor runs the session, or did until a failure.
+func (p *path) isInformative() bool {
+	return p.status.State == bfd.Up || p.status.Failed
+}
+
+func (p *path) getState(failureCount uint64) cardlink.PathState {
+	return cardlink.PathState{
+		Down:            p.damper.isDown,
+		BFDFailed:       p.status.Failed,
+		PeerHeard:       p.status.Failed && p.status.IsNeighborHeard,
+		BFDFailureCount: failureCount,
+		PeerIndependent: p.status.RemoteControlPlaneIndependent,
+	}
+}
+
+// getDownReason returns "" for a path that is in use.
+func (p *path) getDownReason() string {
+	switch holdTime := p.damper.getHoldTime(); {
+	case !p.damper.isDown:
+		return ""
+	case holdTime > 0:
+		return fmt.Sprintf("held down after repeated BFD failures, until BFD has been Up for %s", holdTime)
+	default:
+		return "BFD is down"
+	}
+}
+
+func (p *path) describe(port *cardlink.Port, peer netip.Addr) api.BFDSession {
+	status := p.session.GetStatus()
+	if status.ChangedAt != p.changedAt {
+		p.changedAt, p.changedAtWallClock = status.ChangedAt, status.ChangedAt.ToWallClock()
+	}
+	return api.BFDSession{
+		Port:                          port.Name,
+		Card:                          port.Card,
+		Peer:                          peer,
+		State:                         status.State.String(),
+		RemoteState:                   status.RemoteState.String(),
+		Since:                         p.changedAtWallClock,
+		Diagnostic:                    status.Diagnostic.String(),
+		LocalDiscriminator:            status.LocalDiscriminator,
+		RemoteDiscriminator:           status.RemoteDiscriminator,
+		TransmitIntervalMs:            float64(status.TransmitInterval) / float64(time.Millisecond),
+		DetectionTimeMs:               float64(status.DetectionTime) / float64(time.Millisecond),
+		RemoteControlPlaneIndependent: status.RemoteControlPlaneIndependent,
+		DownCount:                     p.failureCount + status.FailureCount - p.status.FailureCount,
+	}
+}
+
+func (p *path) logChange(logger *slog.Logger, port string, peer netip.Addr) {
+	if p.session != nil && p.status.State != p.loggedState && p.status.State != bfd.Init {
+		p.loggedState = p.status.State
+		logger.Info("BFD state changed", "port", port, "peer", peer, "state", p.status.State.String(),
+			"diagnostic", p.status.Diagnostic.String(), "failure_count", p.status.FailureCount)
+	}
+}
