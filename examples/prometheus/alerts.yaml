@@ -1,8 +1,15 @@
-# Prometheus alert rules. They expect the label "router" on every target, as in
-# the scrape config of docs/api.md.
+# Prometheus alert rules. They expect the labels job="nsfr" and "router" on every
+# target, as in prometheus.yaml. Test them with `promtool test rules alerts_test.yaml`.
 groups:
   - name: nsfr
     rules:
+      - alert: RouterDown
+        expr: max by (router) (up{job="nsfr"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No process of {{ $labels.router }} answers"
+
       - alert: NoActiveProcessor
         expr: max by (router) (nsfr_card_processor_live) == 0
         for: 10s
@@ -11,11 +18,31 @@ groups:
           summary: "{{ $labels.router }} has no active processor and stops forwarding when the grace period ends"
 
       - alert: ProcessDown
-        expr: up{job="nsfr"} == 0
+        expr: up{job="nsfr"} == 0 and on (router) max by (router) (up{job="nsfr"}) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The process at {{ $labels.instance }} of {{ $labels.router }} does not answer"
+
+      - alert: ProcessCrashLoop
+        expr: changes(process_start_time_seconds{job="nsfr"}[10m]) > 3
+        labels: {severity: critical}
+        annotations:
+          summary: "The process at {{ $labels.instance }} of {{ $labels.router }} restarted {{ $value }} times in 10 minutes"
+
+      - alert: SupervisorDown
+        expr: max by (router) (nsfr_supervisor_lost) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.router }} has no supervisor, so a process that exits is not respawned"
+
+      - alert: SessionsUnprotected
+        expr: max by (router) (nsfr_nonstop_routing_enabled - nsfr_nonstop_routing_ready) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A switchover of {{ $labels.router }} would interrupt sessions; `nsfr show redundancy` names them"
 
       - alert: StandbyNotReady
         expr: nsfr_switchover_ready == 0
@@ -24,11 +51,17 @@ groups:
         annotations:
           summary: "{{ $labels.router }} cannot switch over; `nsfr show redundancy` gives the reason"
 
-      - alert: RepeatedSwitchovers
-        expr: max by (router) (changes(nsfr_epoch[15m])) > 2
+      - alert: ProcessorFailed
+        expr: max by (router) (nsfr_recent_unplanned_switchovers) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.router }} changed epoch {{ $value }} times in 15 minutes"
+          summary: "The active processor of {{ $labels.router }} failed; `nsfr show redundancy` gives the cause"
+
+      - alert: RepeatedSwitchovers
+        expr: max by (router) (nsfr_recent_unplanned_switchovers) > 2
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.router }} had {{ $value }} unplanned switchovers in 15 minutes"
 
       - alert: SlowRecovery
         expr: nsfr_recovery_duration_seconds > 60 and nsfr_recovery_in_progress == 1
@@ -44,7 +77,7 @@ groups:
           summary: "Card {{ $labels.card }} of {{ $labels.router }} does not follow the FIB"
 
       - alert: BGPSessionDown
-        expr: max by (router, peer, peer_as) (nsfr_bgp_peer_up) == 0
+        expr: max by (router, peer, peer_as) (nsfr_bgp_peer_enabled - nsfr_bgp_peer_up) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -62,6 +95,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.peer }} is at {{ $value | humanizePercentage }} of its prefix limit on {{ $labels.router }}"
+
+      - alert: NearMaximumAttributeBytes
+        expr: nsfr_bgp_peer_attribute_bytes / (nsfr_bgp_peer_attribute_bytes_limit > 0) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} is at {{ $value | humanizePercentage }} of its attribute limit on {{ $labels.router }}"
 
       - alert: BFDFlapping
         expr: increase(nsfr_bfd_peer_failures_total[10m]) > 2

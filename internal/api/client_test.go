@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"os/exec"
 	"reflect"
 	"regexp"
 	"strings"
@@ -163,6 +164,19 @@ func TestEmptyListsAreNotNull(t *testing.T) {
 	for _, path := range []string{"/v1/redundancy", "/v1/bgp/summary"} {
 		if text := readEndpoint(t, router, 0, path); strings.Contains(text, "null") {
 			t.Errorf("%s = %s", path, text)
+		}
+	}
+}
+
+func TestAlertRulesFire(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not installed")
+	}
+	for _, arguments := range [][]string{{"test", "rules", "alerts_test.yaml"}, {"check", "config", "--syntax-only", "prometheus.yaml"}} {
+		command := exec.Command("promtool", arguments...)
+		command.Dir = "../../examples/prometheus"
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Errorf("promtool %v: %v\n%s", arguments, err, output)
 		}
 	}
 }

@@ -96,6 +96,7 @@ func TestInheritCoversEveryField(t *testing.T) {
 func TestParseErrorsNameLineAndCause(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{"as: 64500", "as: 1.10", `router.yaml:1: as: "1.10" is not a decimal integer`},
+		{"own-secret", `""`, "router.yaml:14: neighbors[1].password: is empty"},
 		{"as: 64500", "as: 23456", "router.yaml:1: as: AS 23456 is reserved"},
 		{"router_id: 192.0.2.1", "name: x", "router.yaml:1: router_id: is required"},
 		{"card: 1", "card: 8", "router.yaml:8: ports[1].card: 8 is not from 0 to 7"},

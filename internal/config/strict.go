@@ -138,7 +138,7 @@ func (v *validator) checkNewPolicies() {
 			if listName := term.Match.PrefixList; term.Action == Reject && listName != "" && len(v.router.PrefixLists[listName]) == 0 {
 				v.refuse(field.With("prefix_list"), "prefix list %q is empty, so the term rejects nothing", listName)
 			}
-			if _, isChecked := bracketErrors[source]; source != "" && !isChecked {
+			if _, isChecked := bracketErrors[source]; v.checkedPatterns[source] && !isChecked {
 				bracketErrors[source] = pathpattern.CheckBrackets(source)
 				if err := cmp.Or(bracketErrors[source], pathpattern.CheckLiterals(source), compileWithinBudget(&compiler, source)); err != nil {
 					v.refuse(field.With("as_path"), "%w", err)
@@ -153,7 +153,7 @@ func (v *validator) checkNewPolicies() {
 
 // compileWithinBudget reports only the pattern that exceeds the budget first.
 func compileWithinBudget(compiler *pathpattern.Compiler, source string) error {
-	if compiler.CheckBudget() != nil {
+	if compiler.IsExhausted() {
 		return nil
 	}
 	_, err := compiler.Compile(source)

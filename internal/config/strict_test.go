@@ -9,15 +9,15 @@ import (
 
 const firstTerm = "{match: {prefix_list: private}, action: reject}"
 
-// checkOnlyCommittedOpens returns the meaning of a text that Parse must refuse with expectedError.
+// checkOnlyCommittedOpens returns the meaning of a text that CheckNew must refuse with expectedError.
 func checkOnlyCommittedOpens(t *testing.T, text, expectedError string) *Router {
 	t.Helper()
-	if _, err := Parse("f", []byte(text)); err == nil || !strings.Contains(err.Error(), expectedError) {
-		t.Errorf("error = %v, expected %s", err, expectedError)
-	}
 	router, err := ParseCommitted("f", []byte(text))
 	if err != nil {
 		t.Fatalf("a committed config does not open: %v", err)
+	}
+	if err := router.CheckNew(); err == nil || !strings.Contains(err.Error(), expectedError) {
+		t.Errorf("CheckNew = %v, expected %s", err, expectedError)
 	}
 	return router
 }
@@ -119,7 +119,11 @@ func TestFirstASIsEnforcedByDefault(t *testing.T) {
 }
 
 func TestPatternsBeyondTheBudgetAreRefused(t *testing.T) {
-	for format, expectedError := range map[string]string{"1.{9}%d$": "automaton states", "(%d1234567){1000}": "exceed the budget"} {
+	for format, expectedError := range map[string]string{
+		"1.{9}%d$":                         "automaton states",
+		"(%d1234567){1000}":                "exceed the budget",
+		"%d" + strings.Repeat("(?:)", 500): "budget of 1048576 bytes",
+	} {
 		var terms strings.Builder
 		for index := range 1000 {
 			fmt.Fprintf(&terms, "    - {match: {as_path: '"+format+"'}, action: reject}\n", index)

@@ -33,6 +33,7 @@ type validator struct {
 	hostPort   *Port
 	// errors prevent any use of the config, and refusals only a new commit.
 	errors, refusals errorList
+	patternTextSize  int
 	checkedPatterns  map[string]bool
 	disabledTerms    map[termID]bool
 }

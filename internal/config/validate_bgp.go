@@ -123,13 +123,23 @@ func (v *validator) checkPolicies() {
 func (v *validator) checkTerm(field path, term *Term) {
 	_, isDefined := v.router.PrefixLists[term.Match.PrefixList]
 	v.require(isDefined || term.Match.PrefixList == "", field.With("match", "prefix_list"), "prefix list %q is not defined", term.Match.PrefixList)
-	if source := term.Match.ASPath; source != "" && !v.checkedPatterns[source] {
-		v.checkedPatterns[source] = true
-		if err := pathpattern.CheckSyntax(source); err != nil {
-			v.require(false, field.With("match", "as_path"), "%v", cmp.Or(pathpattern.CheckBrackets(source), err))
-		}
-	}
+	v.checkPattern(field.With("match", "as_path"), term.Match.ASPath)
 	v.require(term.Set.Prepend >= 0 && term.Set.Prepend <= maximumPrependCount, field.With("set", "prepend"),
 		"%d is not from 0 to %d: it is the number of copies, not an AS number", term.Set.Prepend, maximumPrependCount)
 	v.require(term.Action == "" || term.Action == Accept || term.Action == Reject, field.With("action"), "%q is neither accept nor reject", term.Action)
+}
+
+// checkPattern parses each distinct pattern once, and none beyond the limit.
+func (v *validator) checkPattern(field path, source string) {
+	if source == "" || v.checkedPatterns[source] || v.patternTextSize > pathpattern.MaximumTextSize {
+		return
+	}
+	if v.patternTextSize += len(source); v.patternTextSize > pathpattern.MaximumTextSize {
+		v.refuse(field, "the as_path patterns up to this one exceed the budget of %d bytes", pathpattern.MaximumTextSize)
+		return
+	}
+	v.checkedPatterns[source] = true
+	if err := pathpattern.CheckSyntax(source); err != nil {
+		v.require(false, field, "%v", cmp.Or(pathpattern.CheckBrackets(source), err))
+	}
 }

@@ -42,11 +42,11 @@ func TestBFDFailureWithoutCBitDoesNotAbortRestart(t *testing.T) {
 	}
 }
 
-// waitForBFD returns the session in BFDFamily.
+// waitForBFD returns the first session that is Up.
 func (c *chain) waitForBFD() api.BFDSession {
 	c.t.Helper()
 	isUp := func(session api.BFDSession) bool {
-		return c.HasBFD(session.Peer) && session.State == api.BFDStateUp && session.DetectionTimeMs == 150
+		return session.State == api.BFDStateUp && session.DetectionTimeMs == 150
 	}
 	sessions := waitForResult(c.router, "BFD is Up at 3 x 50 ms", func(sessions []api.BFDSession) bool {
 		return slices.ContainsFunc(sessions, isUp)

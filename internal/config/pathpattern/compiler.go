@@ -14,6 +14,9 @@ import (
 // The budget of one config. It bounds the memory of its patterns to about
 // 200 MiB, and their compilation to a few seconds.
 const (
+	// MaximumTextSize limits the bytes of all distinct patterns. The caller checks
+	// it, because parsing takes 130 times the size of a pattern.
+	MaximumTextSize = 1 << 20
 	// MaximumStateCount limits the DFA states. Package policy spends 4 kB on each.
 	MaximumStateCount = 40_000
 	// MaximumInstructionCount limits the size of the expressions, with repetitions expanded.
@@ -43,7 +46,7 @@ func (c *Compiler) Compile(source string) (Automaton, error) {
 		return Automaton{}, err
 	}
 	automaton := Automaton{Expression: expand(source)}
-	if c.CheckBudget() != nil {
+	if c.IsExhausted() {
 		return automaton, nil
 	}
 	program, err := syntax.Compile(tree.Simplify())
@@ -54,6 +57,9 @@ func (c *Compiler) Compile(source string) (Automaton, error) {
 	automaton.States = c.buildDFA(program)
 	return automaton, nil
 }
+
+// IsExhausted reports whether CheckBudget fails.
+func (c *Compiler) IsExhausted() bool { return c.CheckBudget() != nil }
 
 // CheckBudget returns an error if the patterns so far exceed the budget.
 func (c *Compiler) CheckBudget() error {

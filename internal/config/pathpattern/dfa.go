@@ -71,7 +71,7 @@ func (c *Compiler) buildDFA(program *syntax.Prog) []State {
 	}
 	var states []State
 	for len(states) < len(builder.subsets) {
-		if len(states) == maximumPatternStateCount || c.CheckBudget() != nil {
+		if len(states) == maximumPatternStateCount || c.IsExhausted() {
 			return nil
 		}
 		states = append(states, builder.buildState(StateID(len(states))))

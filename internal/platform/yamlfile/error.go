@@ -43,7 +43,11 @@ func Errorf(path Path, format string, arguments ...any) error {
 
 // Error returns "file:line: path: cause", without the parts that are unknown.
 func (e *Error) Error() string {
+	const keptLength = 500 // A cause may quote a value of any size.
 	text := e.Cause.Error()
+	if len(text) > 2*keptLength {
+		text = strings.ToValidUTF8(text[:keptLength]+" [...] "+text[len(text)-keptLength:], "")
+	}
 	if len(e.Path) > 0 {
 		text = e.Path.String() + ": " + text
 	}

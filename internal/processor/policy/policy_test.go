@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"nsfr/internal/config"
+	"nsfr/internal/config/pathpattern"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -31,6 +32,31 @@ func mustCompile(t testing.TB, router *config.Router, previous *Library) *Librar
 func describeRoute(attributes *bgp.Attributes) string {
 	return fmt.Sprintf("preference %d, path %s, communities %x",
 		attributes.LocalPreference, bgp.AppendASPathText(nil, attributes.ASPath), attributes.Communities)
+}
+
+// A committed config may exceed the budget, and must still run.
+func TestPatternsBeyondTheBudgetMatchWithBoundedMemory(t *testing.T) {
+	var terms config.Policy
+	for index := range 1000 {
+		terms = append(terms, config.Term{Match: config.Match{ASPath: fmt.Sprintf("1.{9}%d$", 1000+index)}, Action: config.Accept})
+	}
+	library, err := Compile(&config.Router{Policies: map[string]config.Policy{"in": terms}}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stateCount := 0
+	for _, pattern := range library.patterns {
+		stateCount += len(pattern.groups)
+	}
+	if stateCount > pathpattern.MaximumStateCount {
+		t.Errorf("the patterns have %d states, expected at most %d", stateCount, pathpattern.MaximumStateCount)
+	}
+	for origin, expected := range map[uint32]bool{1999: true, 2000: false} {
+		attributes := bgp.Attributes{ASPath: bgp.AppendASSequence(nil, 1, 7777777, origin)}
+		if actual := new(Evaluator).Apply(library.GetPolicy("in"), &attributes, 0, 0); actual != expected {
+			t.Errorf("origin %d: got %t, expected %t", origin, actual, expected)
+		}
+	}
 }
 
 func TestCustomerPeerTransitExample(t *testing.T) {
