@@ -20,7 +20,7 @@ import (
 
 // This file finds the end of a recovery from outside. Each neighbor notes by itself when its
 // table becomes right. The cards are asked only once the first of them has, so nearly all of a
-// recovery sees no request. Since export follows the FIBs, the last neighbor usually gives the time.
+// recovery sees no request, and each at first for an eighth of the markers. Since export follows the FIBs, the last neighbor usually gives the time.
 
 const (
 	// polledEntryCount is the number of entries in the repeated lookups of a card that is behind.
@@ -41,25 +41,28 @@ func (b timeBounds) include(other timeBounds) timeBounds {
 
 // observeRecovery waits until every neighbor and every card reflects the markers.
 func (s *switchover) observeRecovery(ctx context.Context) (timeBounds, error) {
+	var neighborsAt time.Time
 	var cards timeBounds
 	var reconnected []int
-	observeCards := func(ctx context.Context) (err error) {
-		if reconnected, err = s.waitForTables(ctx); err == nil {
-			cards, err = s.waitForCards(ctx, s.listExpectedEntries(s.listRequiredChanges(reconnected)))
+	group, groupContext := errgroup.WithContext(ctx)
+	timeCards := func() (err error) {
+		if reconnected, err = s.waitForTables(groupContext); err == nil {
+			cards, err = s.waitForCards(groupContext, s.listRequiredChanges(reconnected), s.router.Client.CardCount())
 		}
 		return err
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	var neighborsAt time.Time
 	group.Go(func() (err error) {
-		neighborsAt, err = s.waitForNeighbors(groupContext, sync.OnceFunc(func() {
-			group.Go(func() error { return observeCards(groupContext) })
-		}))
+		neighborsAt, err = s.waitForNeighbors(groupContext, sync.OnceFunc(func() { group.Go(timeCards) }))
 		return err
 	})
-	err := group.Wait()
-	if err == nil && !slices.Equal(reconnected, s.listReconnected(getSpeakerStatuses(s.router.Speakers))) {
-		err = observeCards(ctx)
+	if err := group.Wait(); err != nil {
+		return timeBounds{}, err
+	}
+	// Now that no export waits behind it, each card gets the lookup of all markers.
+	nowReconnected := s.listReconnected(getSpeakerStatuses(s.router.Speakers))
+	confirmation, err := s.waitForCards(ctx, s.listRequiredChanges(nowReconnected), 1)
+	if !confirmation.earliest.IsZero() || !slices.Equal(reconnected, nowReconnected) {
+		cards = confirmation
 	}
 	neighborsAt = getLatest(neighborsAt, s.signalAt)
 	return cards.include(timeBounds{neighborsAt, neighborsAt}), err
@@ -160,14 +163,6 @@ func (t *testbed) newExpectedEntry(change workload.Change) expectedEntry {
 	}
 }
 
-func (t *testbed) listExpectedEntries(changes []workload.Change) []expectedEntry {
-	entries := make([]expectedEntry, len(changes))
-	for index, change := range changes {
-		entries[index] = t.newExpectedEntry(change)
-	}
-	return entries
-}
-
 // isReflectedBy takes the longest match for the prefix.
 func (e expectedEntry) isReflectedBy(match api.FIBEntry) bool {
 	return (match.Prefix == e.prefix && match.Source == e.source) == e.isInstalled || e.isObsolete()
@@ -181,12 +176,16 @@ func (e expectedEntry) describeMismatch(slot int, match api.FIBEntry) error {
 	return fmt.Errorf("after the %s of %s by %s, card %d has %+v", kind, e.prefix, e.source, slot, match)
 }
 
-// waitForCards waits until every card has the expected entries, and none of the matches is stale.
-func (t *testbed) waitForCards(ctx context.Context, expected []expectedEntry) (all timeBounds, err error) {
+// waitForCards waits until every card reflects changes, and none of their entries is stale. The changes
+// are divided into shareCount shares, and each card is asked for one: a lookup takes the card's only thread 4 µs for each prefix.
+func (t *testbed) waitForCards(ctx context.Context, changes []workload.Change, shareCount int) (all timeBounds, err error) {
 	watches := make([]cardWatch, t.router.Client.CardCount())
 	group, ctx := errgroup.WithContext(ctx)
 	for slot := range watches {
-		watches[slot] = cardWatch{client: t.router.Client, slot: slot, pending: slices.Clone(expected)}
+		watches[slot] = cardWatch{client: t.router.Client, slot: slot}
+		for position := slot % shareCount; position < len(changes); position += shareCount {
+			watches[slot].pending = append(watches[slot].pending, t.newExpectedEntry(changes[position]))
+		}
 		group.Go(func() error { return t.waitFor(ctx, "the markers at the cards", watches[slot].wait) })
 	}
 	err = group.Wait()

@@ -181,7 +181,7 @@ func (s *switchover) startBurst(ctx context.Context) error {
 	if _, err := s.waitForNeighbors(ctx, func() {}); err != nil {
 		return err
 	}
-	_, err := s.waitForCards(ctx, s.listExpectedEntries(s.markers.listStates()))
+	_, err := s.waitForCards(ctx, s.markers.listStates(), 1)
 	return err
 }
 
