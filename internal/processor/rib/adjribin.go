@@ -35,6 +35,8 @@ type adjRIBIn struct {
 	// receivedSetCount and hasRepeatedSets are the state of isFeedPacked.
 	receivedSetCount int
 	hasRepeatedSets  bool
+	// hasThirdPartyNextHop is set if the class of a set may depend on other ports.
+	hasThirdPartyNextHop bool
 	// While setPinCount is positive, no set ID is freed.
 	setPinCount int
 
@@ -144,9 +146,9 @@ func (in *adjRIBIn) configure(config *NeighborConfig) {
 		in.isClient = config.ReflectorClient
 		in.markAllDirty()
 	}
-	if rules := newImportRules(in.table, config, in.rules.codec); !rules.equals(in.rules) {
+	previous := in.rules
+	if in.rules = newImportRules(in.table, config, previous.codec); !in.rules.equals(previous, in.hasThirdPartyNextHop) {
 		in.markAllDirty()
-		in.rules = rules
 		in.reclassifyPaths()
 		in.publishState()
 		in.markAllDirty()
@@ -221,6 +223,7 @@ func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []by
 	if err != nil {
 		return 0, err
 	}
+	in.hasThirdPartyNextHop = in.hasThirdPartyNextHop || evaluator.hasThirdPartyNextHop
 	if class.flags.has(classHasOriginator) {
 		in.storeOriginator(setID, evaluator.attributes.OriginatorID)
 	}
@@ -273,7 +276,7 @@ func (in *adjRIBIn) reclassifyPaths() {
 	for id, cell := range in.paths.All() {
 		ids, cells = append(ids, id), append(cells, cell)
 	}
-	in.classes = newClassTable()
+	in.classes, in.hasThirdPartyNextHop = newClassTable(), false
 	in.sets.ClearAnnotations()
 	var evaluator pathEvaluator
 	for position, id := range ids {

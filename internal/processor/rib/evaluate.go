@@ -2,8 +2,8 @@ package rib
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
-	"slices"
 
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/rib/setcodec"
@@ -35,32 +35,26 @@ type importRules struct {
 	codec setcodec.Codec
 	// enforcesFirstAS is false for an internal neighbor.
 	enforcesFirstAS bool
-	// nextHops lists the acceptable next hops, the neighbor's own first.
-	nextHops []nextHop
-}
-
-type nextHop struct {
-	address netip.Addr
-	port    route.PortID
+	// port is the neighbor's own port, and peer that port's peer address, if it has one.
+	port route.PortID
+	peer netip.Addr
+	// portsByPeer resolves third-party next hops (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1).
+	portsByPeer map[netip.Addr]route.PortID
 }
 
 func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *importRules {
 	topology := t.rib.topology.Load()
 	rules := &importRules{
-		family:     t.family,
-		local:      topology.settings.getIdentity(),
-		neighborAS: config.AS,
-		codec:      codec,
-		policy:     t.bindPolicy(config.Import),
-		nextHops:   []nextHop{{topology.getPort(config.Port).Peers[t.family], config.Port}},
+		family:      t.family,
+		local:       topology.settings.getIdentity(),
+		neighborAS:  config.AS,
+		codec:       codec,
+		policy:      t.bindPolicy(config.Import),
+		port:        config.Port,
+		peer:        topology.getPort(config.Port).Peers[t.family],
+		portsByPeer: topology.portsByPeer,
 	}
 	rules.enforcesFirstAS = config.EnforceFirstAS && !rules.isInternal()
-	if rules.isInternal() {
-		for _, port := range topology.ports {
-			rules.nextHops = append(rules.nextHops, nextHop{port.Peers[t.family], port.ID})
-		}
-	}
-	rules.nextHops = slices.DeleteFunc(rules.nextHops, func(hop nextHop) bool { return !hop.address.IsValid() })
 	return rules
 }
 
@@ -78,19 +72,20 @@ func (r *importRules) isInternal() bool {
 	return r.neighborAS == r.local.as
 }
 
-func (r *importRules) equals(other *importRules) bool {
-	return r.local == other.local && r.enforcesFirstAS == other.enforcesFirstAS && slices.Equal(r.nextHops, other.nextHops) &&
-		r.policy.GetFingerprint() == other.policy.GetFingerprint()
+// equals reports whether the rules give each path the same class. Other ports
+// matter only if a path has a third-party next hop.
+func (r *importRules) equals(other *importRules, hasThirdPartyNextHop bool) bool {
+	return r.local == other.local && r.enforcesFirstAS == other.enforcesFirstAS && r.port == other.port && r.peer == other.peer &&
+		r.policy.GetFingerprint() == other.policy.GetFingerprint() && (!hasThirdPartyNextHop || maps.Equal(r.portsByPeer, other.portsByPeer))
 }
 
-func (r *importRules) findPort(nextHopBytes []byte) route.PortID {
-	address, _ := netip.AddrFromSlice(nextHopBytes)
-	for index := range r.nextHops {
-		if r.nextHops[index].address == address {
-			return r.nextHops[index].port
-		}
+// findPort returns route.NoPort if no port leads to the next hop.
+func (r *importRules) findPort(nextHop []byte) (port route.PortID, isThirdParty bool) {
+	address, _ := netip.AddrFromSlice(nextHop)
+	if r.peer.IsValid() && (address == r.peer || isLinkScoped(address)) {
+		return r.port, false
 	}
-	return route.NoPort
+	return r.portsByPeer[address], true
 }
 
 // hasLoop applies RFC 4271 section 9.1.2 and RFC 4456 section 8.
@@ -124,7 +119,8 @@ type pathEvaluator struct {
 	// evaluateCell applies the changes of communities.
 	attributes bgp.Attributes
 	// rejection tells why the last evaluated path has the zero class.
-	rejection Reason
+	rejection            Reason
+	hasThirdPartyNextHop bool
 	// plainSet backs attributes if they are those of a stored set.
 	plainSet []byte
 }
@@ -143,7 +139,8 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 		return pathClass{}, err
 	}
 	attributes := &e.attributes
-	port := rules.findPort(attributes.NextHop)
+	var port route.PortID
+	port, e.hasThirdPartyNextHop = rules.findPort(attributes.NextHop)
 	switch {
 	case rules.hasLoop(attributes):
 		e.rejection = ReasonLoop

@@ -173,7 +173,8 @@ func (m *importer) decodeUpdates(s *Stream, updates []byte) (rest []byte, update
 // convertUpdate adds the routes of an UPDATE of any form.
 func (m *importer) convertUpdate(s *Stream, message []byte) error {
 	m.parser.FourByteAS = s.parameters.FourByteAS
-	m.parser.External = s.neighbor.as != s.rib.topology.Load().settings.AS
+	m.parser.LocalAS = s.rib.topology.Load().settings.AS
+	m.parser.External, m.parser.PrefersLinkLocal = s.neighbor.as != m.parser.LocalAS, s.neighbor.hasLinkLocalPeer.Load()
 	err := m.parser.ParseUpdate(message, &m.update)
 	isMalformed := err != nil
 	if isMalformed && !s.neighbor.tolerateError(err) {

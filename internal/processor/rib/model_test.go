@@ -50,7 +50,6 @@ func (m *model) getSelectablePaths(prefix route.Prefix, excludedPort route.PortI
 	for _, neighbor := range m.neighbors {
 		path, isPresent := neighbor.paths[prefix]
 		if !neighbor.isInternal() {
-			isPresent = isPresent && path.port == neighbor.config.Port
 			path.localPreference, path.originator, path.clusterList = 0, 0, nil
 		}
 		localID := encodeIdentifier(localRouterID)

@@ -18,6 +18,8 @@ type Neighbor struct {
 	// sent holds the tables of the current stream, for GetCounters.
 	sent         [route.FamilyCount]atomic.Pointer[adjRIBOut]
 	isExportHeld [route.FamilyCount]atomic.Bool
+	// hasLinkLocalPeer is set if the IPv6 peer address of the neighbor's port is link-local.
+	hasLinkLocalPeer atomic.Bool
 
 	receivedUpdateCount, sentUpdateCount atomic.Uint64
 	routeChangeCount                     atomic.Uint64
@@ -39,6 +41,7 @@ func (r *RIB) AddNeighbor(config NeighborConfig) *Neighbor {
 	for family, table := range r.tables {
 		n.received[family] = newAdjRIBIn(table, n)
 	}
+	n.updateRules()
 	r.runBetweenBatches(func() {
 		for _, in := range n.received {
 			in.isAwaited = r.selector.isLoading
@@ -59,6 +62,7 @@ func (n *Neighbor) Reconfigure(config NeighborConfig) {
 
 // updateRules applies n.config and the topology. The caller holds n.mutex.
 func (n *Neighbor) updateRules() {
+	n.hasLinkLocalPeer.Store(isLinkScoped(n.rib.topology.Load().getPort(n.config.Port).Peers[route.IPv6]))
 	for _, in := range n.received {
 		in.modify(func() { in.configure(&n.config) })
 	}

@@ -54,6 +54,8 @@ type Port struct {
 	// Peers holds the address of the link's other end in each family.
 	Peers [route.FamilyCount]netip.Addr
 	Up    bool
+	// FailedFamilies lists the families whose BFD session has failed while the port is Up.
+	FailedFamilies route.FamilySet
 }
 
 // LocalRoute is a static, discard or host route. While its port is up, it is

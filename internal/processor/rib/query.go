@@ -93,6 +93,7 @@ func (r *RIB) walk(family route.Family, lookup func(route.Prefix) (Route, bool))
 // routeDescriber builds the Route of one prefix at a time, and reuses its memory.
 type routeDescriber struct {
 	topology  *topology
+	family    route.Family
 	evaluator pathEvaluator
 	paths     []Path
 	// candidates lists the selectable BGP paths, and pathIndexes their indexes in paths.
@@ -110,7 +111,7 @@ func (t *table) copyState(id uint32) prefixState {
 }
 
 func (d *routeDescriber) reset(t *table) {
-	d.topology = t.rib.topology.Load()
+	d.topology, d.family = t.rib.topology.Load(), t.family
 	d.paths, d.candidates, d.pathIndexes = d.paths[:0], d.candidates[:0], d.pathIndexes[:0]
 	d.views, d.blocks = d.views[:0], d.blocks[:0]
 }
@@ -120,7 +121,7 @@ func (d *routeDescriber) describeSourcePath(t *table, id uint32, source route.So
 	source = cmp.Or(source, state.entry.Source)
 	d.reset(t)
 	if source == route.LocalSource && state.localPort != route.NoPort {
-		d.addLocalPath(t.family, state.localPort)
+		d.addLocalPath(state.localPort)
 	} else if in := d.topology.getAdjRIBIn(source, t.family); in != nil {
 		d.addReceivedPath(in, id)
 	}
@@ -135,9 +136,9 @@ func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
 	state := t.copyState(id)
 	d.reset(t)
 	if state.localPort != route.NoPort {
-		d.addLocalPath(t.family, state.localPort)
+		d.addLocalPath(state.localPort)
 	}
-	d.prefetchPaths(t.family, id)
+	d.prefetchPaths(id)
 	for neighbor := range d.topology.iterateNeighbors {
 		d.addReceivedPath(neighbor.received[t.family], id)
 	}
@@ -151,10 +152,10 @@ func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
 
 // prefetchPaths overlaps the cache misses of all neighbors. Each path has three,
 // and each of those depends on the previous one.
-func (d *routeDescriber) prefetchPaths(family route.Family, id uint32) {
+func (d *routeDescriber) prefetchPaths(id uint32) {
 	visitTables := func(visit func(*adjRIBIn)) {
 		for neighbor := range d.topology.iterateNeighbors {
-			in := neighbor.received[family]
+			in := neighbor.received[d.family]
 			in.mutex.RLock()
 			if in.paths.Len() > 0 {
 				visit(in)
@@ -172,9 +173,9 @@ func (d *routeDescriber) prefetchPaths(family route.Family, id uint32) {
 	}
 }
 
-func (d *routeDescriber) addLocalPath(family route.Family, port route.PortID) {
-	path := Path{Source: route.LocalSource, Port: port, Best: d.topology.isPortUp(port)}
-	path.Attributes = newLocalAttributes(family).Append(nil, true)
+func (d *routeDescriber) addLocalPath(port route.PortID) {
+	path := Path{Source: route.LocalSource, Port: port, Best: d.topology.isPortUp(port, d.family)}
+	path.Attributes = newLocalAttributes(d.family).Append(nil, true)
 	if !path.Best {
 		path.Reason = ReasonNextHop
 	}
@@ -203,7 +204,7 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 	switch {
 	case class.preference == 0:
 		path.Reason = d.evaluator.rejection
-	case !d.topology.isPortUp(class.port):
+	case !d.topology.isPortUp(class.port, d.family):
 		path.Reason = ReasonNextHop
 	default:
 		d.candidates = append(d.candidates, candidate{decisionKey: newDecisionKey(view, attributes), view: view, port: class.port})
@@ -222,7 +223,7 @@ func (d *routeDescriber) explainDecision(state *prefixState) {
 		path, current := &d.paths[pathIndex], &d.candidates[index]
 		path.Backup = current == backup && current.port == state.entry.Backup
 		switch isPinned := state.flags.has(flagPinned); {
-		case d.topology.isPortUp(state.localPort):
+		case d.topology.isPortUp(state.localPort, d.family):
 			path.Reason = ReasonLocalRoute
 		case isPinned && path.Source != state.entry.Source:
 			path.Reason = ReasonRecovery

@@ -118,7 +118,7 @@ func (t *table) findAbandonedEntries() (ids []uint32) {
 	for id := range t.maybeUnresolved.All() {
 		if state := t.states.At(id); !state.flags.has(flagUnresolved) {
 			t.maybeUnresolved.Remove(id)
-		} else if !resends[state.entry.Source].awaitsEntry(state) || !topology.isPortUp(state.entry.Port) {
+		} else if !resends[state.entry.Source].awaitsEntry(state) || !topology.isPortUp(state.entry.Port, t.family) {
 			ids = append(ids, id)
 		}
 	}

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"net/netip"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -15,12 +16,15 @@ type topology struct {
 	// ports is indexed by PortID, and neighbors by SourceID. Both have gaps.
 	ports     []Port
 	neighbors []*Neighbor
+	// portsByPeer finds a port by a peer address that is not link-local.
+	portsByPeer map[netip.Addr]route.PortID
 	// sharesAS tells, by SourceID, whether another neighbor has the same AS.
 	sharesAS []bool
 }
 
-func (t *topology) isPortUp(port route.PortID) bool {
-	return t.getPort(port).Up || port == route.DiscardPort
+func (t *topology) isPortUp(id route.PortID, family route.Family) bool {
+	port := t.getPort(id)
+	return port.Up && !port.FailedFamilies[family] || id == route.DiscardPort
 }
 
 func (t *topology) getPort(port route.PortID) *Port {
@@ -46,6 +50,22 @@ func (t *topology) iterateNeighbors(yield func(*Neighbor) bool) {
 			return
 		}
 	}
+}
+
+func (t *topology) setPorts(portsByID []Port) {
+	t.ports, t.portsByPeer = portsByID, make(map[netip.Addr]route.PortID)
+	for _, port := range slices.Backward(portsByID) {
+		for _, peer := range port.Peers {
+			if peer.IsValid() && !isLinkScoped(peer) {
+				t.portsByPeer[peer] = port.ID
+			}
+		}
+	}
+}
+
+// isLinkScoped reports whether address identifies a host only together with its link.
+func isLinkScoped(address netip.Addr) bool {
+	return address.Is6() && address.IsLinkLocalUnicast()
 }
 
 // setNeighbor assigns neighbor, which may be nil, to source.
@@ -95,7 +115,7 @@ func (r *RIB) SetSettings(settings Settings) {
 }
 
 // SetPorts replaces the set of ports. A next hop is reachable if it is the peer
-// address of a port that is up; for an external neighbor, of its own port.
+// address of a port that is up. A link-local one means the neighbor's own port.
 func (r *RIB) SetPorts(ports []Port) {
 	r.configuration.Lock()
 	defer r.configuration.Unlock()
@@ -107,10 +127,12 @@ func (r *RIB) SetPorts(ports []Port) {
 		return
 	}
 	r.runBetweenBatches(func() {
-		previous := r.editTopology(func(edited *topology) { edited.ports = portsByID })
+		previous := r.editTopology(func(edited *topology) { edited.setPorts(portsByID) })
 		current := r.topology.Load()
-		hasChanged := func(port route.PortID) bool { return previous.isPortUp(port) != current.isPortUp(port) }
 		for _, table := range r.tables {
+			hasChanged := func(port route.PortID) bool {
+				return previous.isPortUp(port, table.family) != current.isPortUp(port, table.family)
+			}
 			table.markStatesDirty(func(state *prefixState) bool {
 				return state.localPort != route.NoPort && hasChanged(state.localPort) ||
 					state.flags.has(flagUnresolved) && hasChanged(state.entry.Port)

@@ -152,8 +152,8 @@ func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
 	view, cell := &w.views[in.neighbor.source], in.paths.Get(item.id)
 	if cell == 0 {
 		item.isAwaited = item.state.flags.has(flagUnresolved) && in.awaitsEntry(&item.state) &&
-			!in.withdrawn.Has(item.id) && w.topology.isPortUp(item.state.entry.Port)
-	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPortUp(class.port) {
+			!in.withdrawn.Has(item.id) && w.topology.isPortUp(item.state.entry.Port, w.table.family)
+	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPortUp(class.port, w.table.family) {
 		item.resent = candidate{view: view, cell: cell, port: class.port, isStale: in.hasStaleMark(item.id)}
 	}
 }
@@ -161,7 +161,7 @@ func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
 // keepInstalledSource applies recovery mode, and reports whether that decides the item.
 func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	switch {
-	case !w.isPinned(item) || w.topology.isPortUp(item.state.localPort):
+	case !w.isPinned(item) || w.topology.isPortUp(item.state.localPort, w.table.family):
 		return false
 	case item.resent.view == nil:
 		return item.isAwaited
@@ -233,7 +233,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	state := &item.state
 	installedSource, wasLoaded := state.entry.Source, w.isPinned(item) || state.flags.has(flagUnresolved)
 	switch {
-	case w.topology.isPortUp(state.localPort):
+	case w.topology.isPortUp(state.localPort, w.table.family):
 		state.entry, state.attributeID = route.Entry{Source: route.LocalSource, Port: state.localPort}, 0
 		if state.flags.has(flagOriginated) {
 			w.loader.requestRecord(item, nil, 0)
