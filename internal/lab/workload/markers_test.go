@@ -39,7 +39,8 @@ func TestReservedMarkerIsSingleHomedAndLeftAlone(t *testing.T) {
 func TestReserveMarkerEndsWithThePrefixes(t *testing.T) {
 	universe := newTestUniverse(t, Spec{IPv4Prefixes: 100, FeedCount: 2})
 	churn, count := NewChurn(newTestFeeds(universe), 1), 0
-	for ; count <= universe.Len() && len(churn.ReserveMarker(0, route.IPv4)) > 0; count++ {
+	for count <= universe.Len() && len(churn.ReserveMarker(0, route.IPv4)) > 0 {
+		count++
 	}
 	if count == 0 || count >= universe.Len() {
 		t.Errorf("%d markers of %d prefixes, expected about half", count, universe.Len())
