@@ -31,6 +31,31 @@ func TestBFDSurvivesSwitchoverAndDetectsCut(t *testing.T) {
 	}
 }
 
+// BIRD deletes a BFD session together with its BGP session.
+func TestClearingOneFamilyLeavesTheOtherUp(t *testing.T) {
+	t.Parallel()
+	for _, cleared := range route.Families {
+		t.Run(cleared.String(), func(t *testing.T) {
+			t.Parallel()
+			c := startChain(t, bird, chainSettings{BFDFamily: "both"})
+			c.waitForBFD()
+			time.Sleep(quietPeriod) // Every BFD session comes up.
+			clearedAddress := c.DaemonLink.Remote[cleared]
+			_, err := c.router.runCLI("clear", "bgp", clearedAddress.String(), "hard")
+			requireNoError(t, err)
+			time.Sleep(quietPeriod)
+			for _, neighbor := range c.waitUntilConverged() {
+				if isCleared := neighbor.Address == clearedAddress; (neighbor.FlapCount > 0) != isCleared {
+					t.Errorf("session with %s has %d flaps: %s", neighbor.Address, neighbor.FlapCount, neighbor.LastError)
+				}
+			}
+			var expected prefixesByFamily
+			expected[cleared] = c.monitor.prefixes[cleared]
+			c.source.checkWithdrawals(expected)
+		})
+	}
+}
+
 // BIRD's BFD has the C bit clear and ends with its BGP process.
 func TestBFDFailureWithoutCBitDoesNotAbortRestart(t *testing.T) {
 	t.Parallel()

@@ -46,7 +46,7 @@ type chain struct {
 // chainSettings is the input of the config templates. The options apply to the
 // link between nsfr and the daemon.
 type chainSettings struct {
-	// BFDFamily is "ipv4" or "ipv6", or empty for no BFD.
+	// BFDFamily is "ipv4", "ipv6" or "both", or empty for no BFD.
 	BFDFamily   string
 	Password    string
 	TTLSecurity bool
@@ -75,7 +75,7 @@ type chainSettings struct {
 
 // HasBFD reports whether BFD runs in the family of address.
 func (s chainSettings) HasBFD(address netip.Addr) bool {
-	return s.BFDFamily == route.FamilyOf(address).String()
+	return s.BFDFamily == "both" || s.BFDFamily == route.FamilyOf(address).String()
 }
 
 // daemonSession is one session between nsfr (Local) and the daemon (Remote).
