@@ -108,7 +108,7 @@ func (p *processor) startActive(a *active) error {
 	a.takeover.begin(inherited)
 	p.active.Store(a)
 	if inherited.isLoaded {
-		return nil
+		return a.loadExpired(inherited.snapshot)
 	}
 	return a.loadSnapshot(inherited.snapshot)
 }

@@ -28,21 +28,35 @@ func (a *active) loadSnapshot(snapshot fib.Snapshot) error {
 		}
 	}
 	isExpiring := func(change route.Change) bool { return isImminent[change.Entry.Source][change.Prefix.Family] }
+	if err := a.loadExpired(snapshot); err != nil {
+		return err
+	}
 	if hasExpiry {
-		expired := iterateBatches(snapshot.Expired, func(route.Change) bool { return true })
-		if err := a.rib.LoadExpiring(iterateBatches(snapshot.Routes, isExpiring), expired); err != nil {
+		if err := loadBatches(a.rib.LoadInstalled, snapshot.Routes, isExpiring); err != nil {
 			return err
 		}
 	} else {
 		// This can take 2 s, during which no new path would replace an expired one.
 		a.rib.WaitForPrefixes(snapshot.RouteCounts)
 	}
-	for batch := range iterateBatches(snapshot.Routes, func(change route.Change) bool { return !isExpiring(change) }) {
-		if err := a.rib.LoadInstalled(batch); err != nil {
+	if err := loadBatches(a.rib.LoadInstalled, snapshot.Routes, func(change route.Change) bool { return !isExpiring(change) }); err != nil {
+		return err
+	}
+	a.rib.FinishLoading()
+	return nil
+}
+
+// loadExpired withdraws or replaces the routes that the cards removed at a deadline.
+func (a *active) loadExpired(snapshot fib.Snapshot) error {
+	return loadBatches(a.rib.LoadExpired, snapshot.Expired, func(route.Change) bool { return true })
+}
+
+func loadBatches(load func([]route.Change) error, changes fib.Changes, matches func(route.Change) bool) error {
+	for batch := range iterateBatches(changes, matches) {
+		if err := load(batch); err != nil {
 			return err
 		}
 	}
-	a.rib.FinishLoading()
 	return nil
 }
 

@@ -33,7 +33,6 @@ func TestExpiredEntriesAreRemovedBeforeOthersLoad(t *testing.T) {
 		defer a.rib.Close()
 		a.rib.SetPorts([]rib.Port{{ID: route.FirstPort, Up: true}})
 		a.rib.AddNeighbor(rib.NeighborConfig{Source: otherSource, Import: policy.AcceptAll, Export: policy.AcceptAll})
-		a.rib.ExpediteSweeps(route.IPv4)
 
 		var expired fib.Neighbor
 		expired.Families[route.IPv4].StaleDeadline.Time = time.Now()

@@ -149,10 +149,6 @@ func (t *takeover) stepFamilies() bool {
 			isConnected = isConnected && (observation.Established || observation.Finished)
 		}
 		actions := t.machines[family].Step(time.Now(), observations)
-		for _, observation := range observations {
-			// A restarting neighbor may need the table to meet its deadline.
-			neighbors[observation.Source].routes.HoldExport(family, actions.HoldExport && !observation.Restarting)
-		}
 		t.applyActions(family, actions, neighbors)
 	}
 	if isConnected {
@@ -242,7 +238,6 @@ func (n *neighbor) getObservation(family route.Family) recovery.Observation {
 		Restarting:      n.negotiated.Open.GracefulRestart.Restarted,
 		ReceivedCount:   counters.Received,
 		UnresolvedCount: counters.Unresolved,
-		StaleDeadline:   status.Families[family].StaleDeadline,
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/route"
 )
 
@@ -23,10 +22,6 @@ const (
 	// A transfer advances when a count moves by 1/progressDivisor, so that
 	// ordinary churn does not count.
 	progressDivisor = 100
-	// A withdrawal cannot overtake what is in the sockets. The table's export stops
-	// drainTime before the first expiry, and resumes sweepTime after it.
-	drainTime = 2 * time.Second
-	sweepTime = 500 * time.Millisecond
 )
 
 // Owed is a neighbor that owes an End-of-RIB marker.
@@ -48,8 +43,6 @@ type Observation struct {
 	Restarting      bool
 	ReceivedCount   int
 	UnresolvedCount int
-	// StaleDeadline is the deadline of the neighbor's own restart, or zero.
-	StaleDeadline time.Time
 }
 
 // Actions is the result of a step, to be performed in field order.
@@ -63,8 +56,6 @@ type Actions struct {
 	// HoldWithdrawals is set while an owed transfer may still bring a
 	// replacement for a lost route.
 	HoldWithdrawals bool
-	// HoldExport is set while the neighbors that are not restarting get only repairs.
-	HoldExport bool
 	// EndOfRIB lists the established neighbors that may be sent End-of-RIB.
 	EndOfRIB []route.SourceID
 	// Complete is set once no marker is owed.
@@ -85,9 +76,6 @@ type Machine struct {
 	stallTimeout time.Duration
 	owed         map[route.SourceID]*transfer
 	selected     bool
-	// firstExpiry is the earliest stale deadline of unresolved entries. It is
-	// final once it has passed, so that later ones cannot starve the export.
-	firstExpiry time.Time
 }
 
 // NewMachine starts a recovery at now.
@@ -140,26 +128,12 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	actions.SelectAll = !m.selected && (actions.Complete || nearDeadline)
 	m.selected = m.selected || actions.SelectAll
 	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
-	actions.HoldExport = m.observeExpiry(now, neighbors) && actions.HoldWithdrawals
 	for _, neighbor := range neighbors {
 		if neighbor.Established && m.maySendEndOfRIB(neighbor, unresolvedCount) {
 			actions.EndOfRIB = append(actions.EndOfRIB, neighbor.Source)
 		}
 	}
 	return actions
-}
-
-// observeExpiry updates firstExpiry and reports whether it is near.
-func (m *Machine) observeExpiry(now time.Time, neighbors []Observation) bool {
-	if m.firstExpiry.IsZero() || now.Before(m.firstExpiry) {
-		m.firstExpiry = time.Time{}
-		for _, neighbor := range neighbors {
-			if neighbor.UnresolvedCount > 0 {
-				m.firstExpiry = wait.GetEarlierDeadline(m.firstExpiry, neighbor.StaleDeadline)
-			}
-		}
-	}
-	return now.After(m.firstExpiry.Add(-drainTime)) && now.Before(m.firstExpiry.Add(sweepTime))
 }
 
 // maySendEndOfRIB never waits for the neighbor's own marker, which in two

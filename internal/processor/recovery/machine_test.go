@@ -96,24 +96,6 @@ func TestChurnDoesNotExtendIdleTimeout(t *testing.T) {
 	f.assertStep(15, Actions{Idle: sources{0}, EndOfRIB: sources{0}})
 }
 
-func TestExportIsHeldOnlyAroundTheFirstExpiry(t *testing.T) {
-	f := newFixture(t, 2)
-	for index, seconds := range []time.Duration{4, 6} {
-		f.neighbors[index].StaleDeadline = crashTime.Add(seconds * time.Second)
-	}
-	for seconds := 1; seconds <= 7; seconds++ {
-		f.assertStep(seconds, Actions{HoldWithdrawals: true, HoldExport: seconds == 3 || seconds == 4})
-	}
-}
-
-func TestFinishedRestartReleasesTheExport(t *testing.T) {
-	f := newFixture(t, 2)
-	f.neighbors[0].StaleDeadline = crashTime.Add(1500 * time.Millisecond)
-	f.assertStep(0, Actions{HoldWithdrawals: true, HoldExport: true})
-	f.neighbors[0].StaleDeadline = time.Time{}
-	f.assertStep(1, Actions{HoldWithdrawals: true})
-}
-
 func TestRemovedNeighborOwesNothing(t *testing.T) {
 	f := newFixture(t, 1)
 	f.neighbors = nil

@@ -1,13 +1,12 @@
 package rib
 
 import (
-	"net/netip"
+	"bytes"
 	"slices"
 	"sync/atomic"
 
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib/bitset"
-	"nsfr/internal/wire/route"
 )
 
 // A member may fall behind by about two encoded tables. Its queue then becomes
@@ -17,119 +16,191 @@ const (
 	lagLimitBytesPerPrefix = 64
 )
 
-// adjRIBOut is what one stream was sent and is owed in one family. It stores no
-// attributes: a changed prefix is sent with its current route.
+// adjRIBOut is what one stream was sent and has yet to be sent in one family. It
+// stores no attributes: a changed prefix is sent with its current route.
 type adjRIBOut struct {
 	table               *table
+	stream              *Stream
 	wake                wait.Signal
 	isEndOfRIBRequested atomic.Bool
 	advertisedCount     atomic.Int64
 
 	// exportTable.mutex guards this group. group is nil after the stream closed.
 	group   *updateGroup
-	nextHop netip.Addr
-	// queue holds the repairs, and then the other batches in ascending order of
-	// sequence. current is the last batch that was taken from it.
-	queue   []*exportBatch
-	current *exportBatch
-	// backlog holds the prefixes that this member is owed beyond its group.
-	backlog dirtySet
-	// hasDisplacedBacklog is set until one batch of the displaced prefixes of backlog is queued.
-	hasDisplacedBacklog bool
-	// isLagging diverts the group's batches to backlog.
+	nextHop []byte
+	// Each of queues is in the order in which the routes were read. current is the
+	// batch of the last task.
+	queues  [priorityCount][]queuedBatch
+	current queuedBatch
+	// backlogs hold the prefixes that this member needs beyond those of its group.
+	backlogs [priorityCount]dirtySet
+	// unchecked holds the prefixes that it was sent under previousRules.
+	unchecked     dirtySet
+	previousRules *exportRules
+	// isLagging diverts the group's batches to backlogs.
 	isLagging bool
-	// prefersBacklog alternates between backlog and the group's pending set.
+	// prefersBacklog alternates between the member's sets and those of its group.
 	prefersBacklog bool
-	// endOfRIB is not nil while the marker waits for earlier routes.
-	endOfRIB *pendingMarker
+	// endOfRIBVersion, unless 0, is the version up to which the routes precede the marker.
+	endOfRIBVersion uint64
 	// holdsStaleRoutes is set while the neighbor may hold routes from before the
 	// crash. A displaced prefix is then withdrawn even if it was not advertised.
-	// Only Export writes it.
 	holdsStaleRoutes bool
+	progress         transferProgress
 
-	// Export owns these sets, and modifies them with the access lock held shared.
-	advertised  bitset.Set
-	withdrawals bitset.Set
+	// Export owns these sets, and modifies them with exportTable.mutex held or the
+	// access lock held shared. advertised holds the prefixes for which the neighbor
+	// may have a route, and held those of them whose withdrawal is held.
+	advertised bitset.Set
+	held       dirtySet
+	// superseded holds the prefixes to omit from the first bulk batch.
+	superseded bitset.Set
 }
 
-// pendingMarker describes what must precede End-of-RIB: the queued batches up
-// to lastSequence, and a later batch for each prefix of owed.
-type pendingMarker struct {
-	lastSequence uint64
-	owed         bitset.Set
-}
-
-// exportTask is the next step of Export for one family. The zero value means idle.
+// exportTask is the next step of Export for one family.
 type exportTask struct {
-	batch         *exportBatch
-	nextHop       netip.Addr
-	needsEncoding bool
-	isEndOfRIB    bool
+	kind taskKind
+	// The remaining fields describe a chunk: the messages of batch after start, up to end.
+	queuedBatch
+	priority   priority
+	start, end int
+	nextHop    []byte
+	// holdsStaleRoutes and transferVersion are copies from the adjRIBOut.
+	holdsStaleRoutes bool
+	transferVersion  uint64
 }
 
-// joinGroup resends the table if the key or the next hop differs from the current one.
-func (out *adjRIBOut) joinGroup(nextHop netip.Addr, exportPolicy boundPolicy, key groupKey) {
+type taskKind uint8
+
+const (
+	taskNone taskKind = iota
+	taskEncode
+	taskAwaitEncoder
+	taskSendChunk
+	taskSendEndOfRIB
+)
+
+// joinGroup schedules what the neighbor needs under rules and nextHop.
+func (out *adjRIBOut) joinGroup(nextHop []byte, rules *exportRules) {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if out.group != nil {
-		if out.group.key == key && out.nextHop == nextHop {
+	previous, hasSameNextHop := out.group, bytes.Equal(out.nextHop, nextHop)
+	if previous != nil {
+		if previous.rules.key == rules.key && hasSameNextHop {
 			return
 		}
-		out.group.copyUnencoded(&out.backlog.Set)
-		out.spillQueue()
-		out.leaveGroup()
+		out.abandonGroup()
 	}
-	if e.groups[key] == nil {
-		e.groups[key] = &updateGroup{key: key, policy: exportPolicy}
+	if e.groups[rules.key] == nil {
+		e.groups[rules.key] = &updateGroup{rules: rules}
 	}
-	out.group, out.nextHop = e.groups[key], nextHop
+	out.group, out.nextHop = e.groups[rules.key], nextHop
 	out.group.members = append(out.group.members, out)
-	out.scheduleTable()
+	out.progress.exportHash = hashExport(rules.key, nextHop)
+	if previous != nil && hasSameNextHop {
+		out.scheduleComparison(previous.rules)
+	} else {
+		out.scheduleTable()
+	}
 }
 
-// leaveGroup, scheduleTable, spillQueue and enqueue need exportTable.mutex.
+// The following methods need exportTable.mutex, unless they lock it.
+
+// abandonGroup leaves the group, and moves everything unsent to the backlogs.
+func (out *adjRIBOut) abandonGroup() {
+	for priority := range priorityCount {
+		pending := &out.group.pending[priority]
+		out.backlogs[priority].addDirtySet(pending)
+		out.spillQueue(priority, 0)
+	}
+	out.backlogs[priorityBulk].addDirtySet(&out.unchecked)
+	out.unchecked = dirtySet{}
+	out.leaveGroup()
+}
+
 func (out *adjRIBOut) leaveGroup() {
 	group := out.group
 	group.members = slices.DeleteFunc(group.members, func(member *adjRIBOut) bool { return member == out })
 	if len(group.members) == 0 {
-		delete(out.table.export.groups, group.key)
+		delete(out.table.export.groups, group.rules.key)
 	}
-	out.group, out.queue = nil, nil
+	out.group, out.queues = nil, [priorityCount][]queuedBatch{}
+}
+
+// beginTransfer returns the position from which the prefixes of a new transfer are dirty.
+func (out *adjRIBOut) beginTransfer() exportPosition {
+	position := &out.table.export.position
+	since := *position
+	position.version++
+	out.progress.transferVersion = position.version
+	out.wake.Notify()
+	return since
 }
 
 func (out *adjRIBOut) scheduleTable() {
-	out.backlog.AddSet(&out.table.export.present)
+	e, since := &out.table.export, out.beginTransfer()
+	out.backlogs[priorityBulk].extend(since).AddSet(&e.present)
 	if out.holdsStaleRoutes {
-		out.backlog.AddSet(&out.table.export.displaced)
-		out.hasDisplacedBacklog = out.table.export.displaced.Len() > 0
+		out.backlogs[priorityUrgent].extend(since).AddSet(&e.displaced)
 	}
-	out.wake.Notify()
 }
 
-// spillQueue moves the prefixes of the queued batches to the backlog.
-func (out *adjRIBOut) spillQueue() {
-	for _, batch := range out.queue {
-		out.backlog.AddSparse(&batch.prefixes)
-		if out.endOfRIB != nil && batch.sequence <= out.endOfRIB.lastSequence {
-			out.endOfRIB.owed.AddSparse(&batch.prefixes)
+// scheduleComparison schedules the routes that previousRules export in another form.
+func (out *adjRIBOut) scheduleComparison(previousRules *exportRules) {
+	out.previousRules = previousRules
+	out.unchecked.extend(out.beginTransfer()).AddSet(&out.table.export.present)
+	for priority := range priorityCount {
+		out.unchecked.RemoveSet(&out.backlogs[priority].Set)
+	}
+}
+
+func (out *adjRIBOut) isChangingRules() bool {
+	return out.unchecked.Len() > 0
+}
+
+// spillQueue moves the unsent prefixes of a queue, from the index start on, to its backlog.
+func (out *adjRIBOut) spillQueue(priority priority, start int) {
+	queue := out.queues[priority]
+	for _, queued := range queue[start:] {
+		backlog, batch := out.backlogs[priority].extend(queued.since), queued.batch
+		if queued.takenCount == 0 {
+			backlog.AddSparse(&batch.prefixes)
+		} else {
+			backlog.AddAll(batch.ids[batch.messages[queued.takenCount].idEnd:])
 		}
 	}
-	out.queue = nil
+	out.queues[priority] = slices.Delete(queue, start, len(queue))
 }
 
-func (out *adjRIBOut) enqueue(batch *exportBatch) {
-	position := len(out.queue)
-	if batch.isRepair {
-		position = 0
-	}
-	out.queue = slices.Insert(out.queue, position, batch)
+func (out *adjRIBOut) enqueue(priority priority, queued queuedBatch) {
+	queue := append(out.queues[priority], queued)
+	out.queues[priority] = queue
 	lagLimit := int64(minLagLimitBytes + lagLimitBytesPerPrefix*out.table.export.present.Len())
-	if out.isLagging || batch.startByteCount-out.queue[0].startByteCount > lagLimit {
+	if out.isLagging || queued.batch.startByteCount-queue[0].batch.startByteCount > lagLimit {
+		// A batch that has begun is finished, so that each of its prefixes gets a turn.
 		out.isLagging = true
-		out.spillQueue()
+		out.spillQueue(priority, min(queue[0].takenCount, 1))
 	}
 	out.wake.Notify()
+}
+
+// supersede cancels the bulk changes of prefixes, which an urgent batch contains.
+// overlaps caches the intersections for the other members.
+func (out *adjRIBOut) supersede(prefixes *bitset.Sparse, overlaps map[*exportBatch]bitset.Sparse) {
+	out.backlogs[priorityBulk].RemoveSparse(prefixes)
+	out.unchecked.RemoveSparse(prefixes)
+	for index := range out.queues[priorityBulk] {
+		queued := &out.queues[priorityBulk][index]
+		overlap, isCached := overlaps[queued.batch]
+		if !isCached {
+			overlap = prefixes.Intersect(&queued.batch.prefixes)
+			overlaps[queued.batch] = overlap
+		}
+		if !overlap.IsEmpty() {
+			queued.superseded = append(queued.superseded, overlap)
+		}
+	}
 }
 
 // scheduleEndOfRIB orders the marker behind everything published so far.
@@ -137,137 +208,174 @@ func (out *adjRIBOut) scheduleEndOfRIB() {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if out.group != nil {
-		out.endOfRIB = &pendingMarker{lastSequence: e.lastSequence}
-		out.group.copyUnencoded(&out.endOfRIB.owed)
-		out.endOfRIB.owed.AddSet(&out.backlog.Set)
-		out.wake.Notify()
-	}
+	out.endOfRIBVersion = e.position.version
+	out.wake.Notify()
 }
 
-// takeTask returns the next task. The batch of the previous one must be recorded,
-// and also sent unless isRepairOnly is set.
-func (out *adjRIBOut) takeTask(isRepairOnly bool) exportTask {
-	e := &out.table.export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	out.current, out.isLagging = nil, out.isLagging && isRepairOnly
-	marker := out.endOfRIB
-	switch {
-	case out.group == nil:
-		return exportTask{}
-	case len(out.queue) > 0 && out.queue[0].isRepair:
-	case out.group.repaired.Len() > 0:
-		return exportTask{needsEncoding: true}
-	case isRepairOnly:
-		return exportTask{}
-	case marker != nil && marker.owed.Len() == 0 && (len(out.queue) == 0 || out.queue[0].sequence > marker.lastSequence):
-		out.endOfRIB, out.holdsStaleRoutes = nil, false
-		return exportTask{isEndOfRIB: true}
-	case out.hasDisplacedBacklog:
-		return exportTask{needsEncoding: true}
-	case len(out.queue) == 0:
-		return exportTask{needsEncoding: out.group.pending.Len()+out.backlog.Len() > 0}
-	}
-	out.current, out.queue[0] = out.queue[0], nil
-	out.queue = out.queue[1:]
-	if marker != nil && out.current.sequence > marker.lastSequence {
-		marker.owed.RemoveSparse(&out.current.prefixes)
-	}
-	return exportTask{batch: out.current, nextHop: out.nextHop}
-}
-
-// claimBatch takes a batch that the caller must encode, and queues it for every
-// member that needs it. It returns nil if another member has done that meanwhile.
-func (out *adjRIBOut) claimBatch(encoder *encoder) *exportBatch {
-	e := &out.table.export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	group, dirty := out.group, out.chooseDirtySet()
-	if dirty == nil || dirty.Len() == 0 {
-		return nil
-	}
-	isBacklog := dirty != &group.pending && dirty != &group.repaired
-	out.prefersBacklog = !isBacklog
-	batch, attributeIDs := e.takeBatch(dirty, encoder.attributeIDs)
-	batch.isRepair, batch.isMissedRepair = dirty == &group.repaired, isBacklog && dirty != &out.backlog
-	if isBacklog {
-		out.backlog.RemoveSparse(&batch.prefixes)
-	}
-	encoder.group, encoder.attributeIDs, encoder.isShared = group, attributeIDs, false
-	for _, member := range group.members {
-		if member == out || !isBacklog || member.removeFromBacklog(&batch.prefixes) {
-			member.enqueue(batch)
-			encoder.isShared = encoder.isShared || member != out
+// getSentPosition returns a position up to which every change has been in a
+// finished task. It ignores the held withdrawals.
+func (out *adjRIBOut) getSentPosition() exportPosition {
+	position := out.unchecked.limitPosition(out.table.export.position)
+	for priority := range priorityCount {
+		position = out.backlogs[priority].limitPosition(out.group.pending[priority].limitPosition(position))
+		for index := range out.queues[priority] {
+			position = position.getEarlier(out.queues[priority][index].since)
 		}
 	}
+	if out.current.batch != nil {
+		position = position.getEarlier(out.current.since)
+	}
+	return position
+}
+
+// takeTask finishes the previous task and returns the next. A chunk has about size bytes.
+func (out *adjRIBOut) takeTask(size int) exportTask {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	out.current, out.isLagging = queuedBatch{}, false
+	if out.group == nil || e.isSuspended {
+		return exportTask{}
+	}
+	if out.held.Len() > 0 && !e.hold.isActive {
+		out.releaseWithdrawals()
+	}
+	for priority := range priorityCount {
+		switch {
+		case priority == priorityBulk && out.endOfRIBVersion != 0 && out.getSentPosition().version >= out.endOfRIBVersion:
+			out.endOfRIBVersion, out.holdsStaleRoutes = 0, false
+			return exportTask{kind: taskSendEndOfRIB}
+		case len(out.queues[priority]) > 0:
+			return out.takeChunk(priority, size)
+		case out.chooseDirtySet(priority) != nil:
+			return exportTask{kind: taskEncode}
+		}
+	}
+	out.backlogs, out.unchecked, out.previousRules = [priorityCount]dirtySet{}, dirtySet{}, nil
+	return exportTask{}
+}
+
+// releaseWithdrawals makes the held prefixes dirty, because they may have a route
+// by now. It leaves out those that a bulk change will send anyway.
+func (out *adjRIBOut) releaseWithdrawals() {
+	out.held.RemoveSet(&out.group.pending[priorityBulk].Set)
+	for _, queued := range out.queues[priorityBulk] {
+		isReadAfterRelease := !queued.batch.holdsWithdrawals && queued.batch.holdRequestCount == out.table.export.hold.requestCount
+		if isReadAfterRelease && queued.batch.previousRules == nil {
+			out.held.RemoveSparse(&queued.batch.prefixes)
+		}
+	}
+	out.backlogs[priorityUrgent].addDirtySet(&out.held)
+	out.held = dirtySet{}
+}
+
+func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
+	queued := &out.queues[priority][0]
+	if !queued.batch.isEncoded() {
+		return exportTask{kind: taskAwaitEncoder, queuedBatch: *queued}
+	}
+	task := exportTask{
+		kind: taskSendChunk, queuedBatch: *queued, priority: priority, nextHop: out.nextHop,
+		start: queued.takenCount, end: queued.batch.findChunkEnd(queued.takenCount, size),
+		holdsStaleRoutes: out.holdsStaleRoutes, transferVersion: out.progress.transferVersion,
+	}
+	out.current, queued.takenCount, queued.superseded = *queued, task.end, nil
+	if task.end == len(queued.batch.messages)-1 {
+		out.queues[priority] = slices.Delete(out.queues[priority], 0, 1)
+	}
+	return task
+}
+
+// chooseDirtySet returns nil if nothing of priority awaits a batch.
+func (out *adjRIBOut) chooseDirtySet(priority priority) *dirtySet {
+	own, shared := &out.backlogs[priority], &out.group.pending[priority]
+	if own.Len() == 0 && priority == priorityBulk {
+		own = &out.unchecked
+	}
+	switch {
+	case own.Len() > 0 && (shared.Len() == 0 || out.prefersBacklog):
+		return own
+	case shared.Len() > 0:
+		return shared
+	}
+	return nil
+}
+
+// claimBatch gives encoder a batch, and queues it for every member that needs it.
+// It reports false if another member has done that meanwhile.
+func (out *adjRIBOut) claimBatch(encoder *encoder) bool {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for priority := range priorityCount {
+		if out.group == nil || len(out.queues[priority]) > 0 {
+			break
+		}
+		if dirty := out.chooseDirtySet(priority); dirty != nil {
+			encoder.rules = out.group.rules
+			encoder.batch = e.newBatch(dirty, encoder)
+			encoder.isShared = out.distributeBatch(encoder.batch, priority, dirty) > 1
+			return true
+		}
+	}
+	return false
+}
+
+// newBatch reads the routes of the next prefixes of dirty into encoder.
+func (e *exportTable) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
+	batch := &exportBatch{
+		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
+		startByteCount: e.sharedByteCount.Load(), encoded: make(chan struct{}),
+	}
+	encoder.ids = dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position)
+	encoder.attributeIDs = resize(encoder.attributeIDs, len(encoder.ids))
+	for position, id := range encoder.ids {
+		batch.prefixes.Append(id)
+		encoder.attributeIDs[position] = *e.attributeIDs.At(id)
+	}
+	batch.displaced, batch.expired = e.displaced.IntersectSparse(&batch.prefixes), e.hold.expired.IntersectSparse(&batch.prefixes)
 	return batch
 }
 
-func (out *adjRIBOut) chooseDirtySet() *dirtySet {
-	switch group := out.group; {
-	case group == nil:
-		return nil
-	case group.repaired.Len() > 0:
-		return &group.repaired
-	case out.hasDisplacedBacklog:
-		return out.copyDisplacedBacklog()
-	case len(out.queue) > 0:
-		return nil
-	case group.pending.Len() == 0 || out.prefersBacklog && out.backlog.Len() > 0:
-		return &out.backlog
-	default:
-		return &group.pending
+// distributeBatch queues a batch from dirty for the whole group if the set is the
+// group's, and otherwise for the members whose corresponding set has all of it.
+func (out *adjRIBOut) distributeBatch(batch *exportBatch, priority priority, dirty *dirtySet) (memberCount int) {
+	isForGroup := dirty == &out.group.pending[priority]
+	out.isLagging = false
+	if out.prefersBacklog = isForGroup; dirty == &out.unchecked {
+		batch.previousRules = out.previousRules
 	}
+	overlaps := map[*exportBatch]bitset.Sparse{}
+	for _, member := range out.group.members {
+		source := dirty
+		if !isForGroup {
+			if source = member.findSetWithAll(batch, priority); source == nil {
+				continue
+			}
+			source.RemoveSparse(&batch.prefixes)
+		}
+		if priority == priorityUrgent {
+			member.supersede(&batch.prefixes, overlaps)
+		}
+		member.enqueue(priority, queuedBatch{batch: batch, since: source.since})
+		memberCount++
+	}
+	if isForGroup {
+		dirty.RemoveSparse(&batch.prefixes)
+	}
+	return memberCount
 }
 
-// copyDisplacedBacklog returns the repairs that the member missed before it
-// joined. One batch of them, which has every prefix without a route, precedes its
-// table transfer.
-func (out *adjRIBOut) copyDisplacedBacklog() *dirtySet {
-	var missed dirtySet
-	for id := range out.table.export.displaced.All() {
-		if out.backlog.Has(id) {
-			missed.Add(id)
+// findSetWithAll returns the member's set from which it could have taken batch, or nil.
+func (out *adjRIBOut) findSetWithAll(batch *exportBatch, priority priority) *dirtySet {
+	dirty := &out.backlogs[priority]
+	if batch.previousRules != nil {
+		if dirty = &out.unchecked; !out.isChangingRules() || out.previousRules.key != batch.previousRules.key {
+			return nil
 		}
 	}
-	out.hasDisplacedBacklog = false
-	return &missed
-}
-
-// hasMissedRepairs reports whether the batch of copyDisplacedBacklog is still owed.
-func (out *adjRIBOut) hasMissedRepairs() bool {
-	out.table.export.mutex.Lock()
-	defer out.table.export.mutex.Unlock()
-	return out.hasDisplacedBacklog || slices.ContainsFunc(out.queue, func(batch *exportBatch) bool { return batch.isMissedRepair })
-}
-
-// removeFromBacklog removes prefixes if the backlog has them all, and reports that.
-func (out *adjRIBOut) removeFromBacklog(prefixes *bitset.Sparse) bool {
-	if out.isLagging || !out.backlog.HasAll(prefixes) {
-		return false
+	if out.isLagging || !dirty.HasAll(&batch.prefixes) {
+		return nil
 	}
-	out.backlog.RemoveSparse(prefixes)
-	return true
-}
-
-// recordBatch updates the advertised prefixes and the pending withdrawals for
-// a batch that goes to the neighbor with the given source.
-func (out *adjRIBOut) recordBatch(batch *exportBatch, source route.SourceID) {
-	var withdrawnIDs []uint32
-	for id, isDisplaced := range batch.iterateWithheld(source) {
-		if out.advertised.Has(id) || out.withdrawals.Has(id) || isDisplaced && out.holdsStaleRoutes {
-			withdrawnIDs = append(withdrawnIDs, id)
-		}
-	}
-	// These two steps include the neighbor's own routes, and the loops undo that.
-	out.advertised.AddSparse(&batch.announced)
-	out.withdrawals.RemoveSparse(&batch.announced)
-	for id := range batch.iterateWithheld(source) {
-		out.advertised.Remove(id)
-	}
-	for _, id := range withdrawnIDs {
-		out.withdrawals.Add(id)
-	}
-	out.advertisedCount.Store(int64(out.advertised.Len()))
+	return dirty
 }

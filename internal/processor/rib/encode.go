@@ -2,27 +2,24 @@ package rib
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"sync"
-	"unsafe"
 
-	"nsfr/internal/processor/policy"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
 // encoder is the reusable working memory for encoding one exportBatch.
 type encoder struct {
+	routeExporter
 	family route.Family
 	batch  *exportBatch
-	group  *updateGroup
 	// isShared is set if several members queued the batch.
 	isShared bool
 
-	// attributeIDs has one element for each prefix of the batch.
-	attributeIDs []uint32
-	// prefixData holds the encoded prefixes of runs, in the order of the batch.
+	// ids holds the prefixes of the batch in ascending order, and attributeIDs their routes.
+	ids, attributeIDs []uint32
+	// prefixData holds the encoded prefixes of runs, in the order of ids.
 	prefixData []byte
 	runs       []prefixRun
 	// order holds attributeID<<32 | index for each of runs.
@@ -30,25 +27,20 @@ type encoder struct {
 	// recordRuns is a copy of the runs with the current record.
 	recordRuns []prefixRun
 
-	parser      bgp.Parser
-	policy      policy.Evaluator
-	attributes  bgp.Attributes
-	values      []byte
-	block, nlri []byte
-	data        []byte
-	messages    []batchMessage
+	nlri, data []byte
+	messages   []batchMessage
+	// announcedIDs holds the prefixes of messages, and rejectedIDs the others.
+	announcedIDs, rejectedIDs []uint32
 }
 
 // prefixRun is a range of a batch whose prefixes have the same record and list mask.
 type prefixRun struct {
 	listMask uint64
-	// start and end are positions in the batch, and dataStart and dataEnd in prefixData.
+	// start and end are positions in ids, and dataStart and dataEnd in prefixData.
 	start, end, dataStart, dataEnd uint32
 }
 
-func newEncoder() *encoder { return &encoder{parser: bgp.Parser{FourByteAS: true}} }
-
-var encoderPool = sync.Pool{New: func() any { return newEncoder() }}
+var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 
 // encodeNextBatch claims and encodes a batch for the member's group.
 func (out *adjRIBOut) encodeNextBatch() error {
@@ -62,7 +54,7 @@ func (out *adjRIBOut) encodeNextBatch() error {
 	}
 	e := encoderPool.Get().(*encoder)
 	defer encoderPool.Put(e)
-	if e.batch = out.claimBatch(e); e.batch == nil {
+	if !out.claimBatch(e) {
 		return nil
 	}
 	e.encodeBatch(t)
@@ -70,21 +62,18 @@ func (out *adjRIBOut) encodeNextBatch() error {
 		t.export.sharedByteCount.Add(e.batch.getSize())
 	}
 	close(e.batch.encoded)
-	e.batch, e.group = nil, nil
+	e.batch = nil
+	e.release()
 	return nil
 }
 
-// getSize returns the approximate memory of an encoded batch in bytes.
-func (b *exportBatch) getSize() int64 {
-	const overhead, routeSize, messageSize = 256, 4 + unsafe.Sizeof(batchRoute{}), unsafe.Sizeof(batchMessage{})
-	return int64(overhead + len(b.data) + b.prefixes.GetSize() + b.announced.GetSize() + len(b.ids)*int(routeSize) + len(b.messages)*int(messageSize))
-}
-
 func (e *encoder) encodeBatch(t *table) {
-	t.mutex.Lock()
-	records := t.attributes.View
-	t.mutex.Unlock()
+	if e.batch.previousRules != nil {
+		e.omitUnchangedPrefixes(t)
+	}
+	records := t.getRecords()
 	e.family, e.data, e.messages = t.family, e.data[:0], e.messages[:0]
+	e.announcedIDs, e.rejectedIDs = e.announcedIDs[:0], e.rejectedIDs[:0]
 	e.findRuns(t)
 	e.scratch = sortByKey(e.order, e.scratch)
 	getAttributeID := func(index int) uint32 { return uint32(e.order[min(index, len(e.order)-1)] >> 32) }
@@ -99,9 +88,22 @@ func (e *encoder) encodeBatch(t *table) {
 			e.recordRuns = e.recordRuns[:0]
 		}
 	}
-	e.batch.data, e.batch.messages = slices.Clone(e.data), slices.Clone(e.messages)
-	e.batch.indexRoutes()
-	e.attributes = bgp.Attributes{} // It points into the pool, which Close unmaps.
+	e.fillBatch()
+}
+
+// fillBatch copies the results. The prefixes without a route come first.
+func (e *encoder) fillBatch() {
+	const groupSize = 1024
+	batch, rejectedCount := e.batch, uint32(len(e.rejectedIDs))
+	batch.data, batch.ids = slices.Clone(e.data), slices.Concat(e.rejectedIDs, e.announcedIDs)
+	batch.messages = make([]batchMessage, 1, 2+len(e.rejectedIDs)/groupSize+len(e.messages))
+	for start := uint32(0); start < rejectedCount; start += groupSize {
+		batch.messages = append(batch.messages, batchMessage{idEnd: min(start+groupSize, rejectedCount)})
+	}
+	for _, message := range e.messages {
+		message.idEnd += rejectedCount
+		batch.messages = append(batch.messages, message)
+	}
 }
 
 // findRuns fills e.prefixData, e.runs and e.order from the prefixes that have a
@@ -111,14 +113,18 @@ func (e *encoder) findRuns(t *table) {
 	var listMasks [windowSize]uint64
 	var ids, positions, scratch [windowSize]uint32
 	e.prefixData, e.runs, e.order = e.prefixData[:0], e.runs[:0], e.order[:0]
-	for position := 0; position < len(e.batch.ids); {
+	for position := 0; position < len(e.ids); {
 		count := 0
-		for ; position < len(e.batch.ids) && count < windowSize; position++ {
-			ids[count], positions[count] = e.batch.ids[position], uint32(position)
-			count += countTrue(e.attributeIDs[position] != 0)
+		for ; position < len(e.ids) && count < windowSize; position++ {
+			if e.attributeIDs[position] == 0 {
+				e.rejectedIDs = append(e.rejectedIDs, e.ids[position])
+			} else {
+				ids[count], positions[count] = e.ids[position], uint32(position)
+				count++
+			}
 		}
 		t.index.PrefetchPrefixes(ids[:count])
-		e.group.policy.getListMasks(ids[:count], listMasks[:], scratch[:])
+		e.rules.policy.getListMasks(ids[:count], listMasks[:], scratch[:])
 		for index, id := range ids[:count] {
 			run := e.findRun(positions[index], listMasks[index])
 			e.prefixData = t.index.AppendNLRI(e.prefixData, id)
@@ -144,99 +150,56 @@ func (e *encoder) encodeRecord(record []byte, runs []prefixRun) {
 	if slices.ContainsFunc(runs, func(other prefixRun) bool { return other.listMask != runs[0].listMask }) {
 		slices.SortFunc(runs, func(a, b prefixRun) int { return cmp.Compare(a.listMask, b.listMask) })
 	}
-	key := &e.group.key
-	origin, nextHop, block := splitBestPath(e.family, record)
-	message := batchMessage{source: origin.source, needsNextHop: !key.keepsNextHop || origin.kind == kindLocal}
-	for len(runs) > 0 && (key.hasNextHop || !message.needsNextHop) {
+	for len(runs) > 0 {
 		listMask, count := runs[0].listMask, 1
 		for count < len(runs) && runs[count].listMask == listMask {
 			count++
 		}
-		if e.parser.ParseAttributes(block, false, &e.attributes) == nil && e.applyExportRules(origin, listMask) {
-			e.block = e.attributes.Append(e.block[:0], key.hasFourByteAS)
-			e.appendAnnouncements(message, nextHop, runs[:count])
+		if exported := e.exportRecord(e.family, record, listMask); exported.source != route.NoSource {
+			e.appendAnnouncements(exported, runs[:count])
+		} else {
+			for _, run := range runs[:count] {
+				e.rejectedIDs = append(e.rejectedIDs, e.ids[run.start:run.end]...)
+			}
 		}
 		runs = runs[count:]
 	}
 }
 
-// applyExportRules edits e.attributes and reports whether the group gets the route.
-func (e *encoder) applyExportRules(origin pathOrigin, listMask uint64) bool {
-	key, attributes := &e.group.key, &e.attributes
-	// RFC 4456 section 6 reflects a non-client's route only to clients.
-	if !policy.IsExportAllowed(attributes, !key.isInternal) || key.isInternal && origin.kind == kindNonClient && !key.isClient {
-		return false
-	}
-	if !key.isInternal { // A received MED stays in the AS (RFC 4271 section 5.1.4).
-		attributes.Present.Remove(bgp.AttributeMED)
-	}
-	if !e.policy.Apply(e.group.policy.Policy, attributes, listMask, key.local.as) {
-		return false
-	}
-	if !key.isInternal {
-		e.editForExternalNeighbor()
-	} else if origin.kind == kindClient || origin.kind == kindNonClient {
-		e.editForReflection(origin)
-	}
-	return true
-}
+// nextHopPlaceholder fills the field that each member overwrites.
+var nextHopPlaceholder [32]byte
 
-func (e *encoder) editForExternalNeighbor() {
-	attributes := &e.attributes
-	attributes.Present.Remove(bgp.AttributeLocalPreference)
-	attributes.Present.Remove(bgp.AttributeOriginatorID)
-	attributes.ClusterList = nil
-	e.values = attributes.PrependAS(e.values[:0], e.group.key.local.as, 1)
-
-	const extendedCommunitySize, nonTransitiveBit = 8, 0x40 // RFC 4360 sections 2 and 6.
-	start := len(e.values)
-	for values := attributes.ExtendedCommunities; len(values) > 0; values = values[extendedCommunitySize:] {
-		if values[0]&nonTransitiveBit == 0 {
-			e.values = append(e.values, values[:extendedCommunitySize]...)
-		}
+// appendAnnouncements packs runs into UPDATEs. A route that fits no UPDATE is
+// left out, and so withdrawn (RFC 8654 section 4).
+func (e *encoder) appendAnnouncements(exported exportedRoute, runs []prefixRun) {
+	message := batchMessage{source: exported.source, needsNextHop: exported.nextHop == nil}
+	if message.needsNextHop {
+		exported.nextHop = nextHopPlaceholder[:e.rules.key.nextHopSize]
 	}
-	attributes.ExtendedCommunities = e.values[start:]
-}
-
-// editForReflection applies RFC 4456 section 8.
-func (e *encoder) editForReflection(origin pathOrigin) {
-	attributes := &e.attributes
-	if !attributes.Present.Has(bgp.AttributeOriginatorID) {
-		attributes.SetOriginatorID(origin.routerID)
-	}
-	e.values = append(binary.BigEndian.AppendUint32(e.values[:0], e.group.key.local.clusterID), attributes.ClusterList...)
-	attributes.ClusterList = e.values
-}
-
-// appendAnnouncements packs runs into UPDATEs with e.block. A route that fits no
-// UPDATE is left out, and so withdrawn (RFC 8654 section 4).
-func (e *encoder) appendAnnouncements(message batchMessage, nextHop []byte, runs []prefixRun) {
-	capacity := e.group.key.maxMessageSize - bgp.GetAnnouncementOverhead(e.family) - len(e.block)
+	capacity := e.rules.key.maxMessageSize - bgp.GetAnnouncementOverheadFor(e.family, exported.nextHop) - len(exported.block)
 	for _, run := range runs {
-		data, routes := e.prefixData[run.dataStart:run.dataEnd], e.batch.routes[run.start:run.end]
+		data, ids := e.prefixData[run.dataStart:run.dataEnd], e.ids[run.start:run.end]
 		for len(e.nlri)+len(data) > capacity && len(data) > 0 {
 			size := bgp.GetPrefixSize(data[0])
-			if size <= capacity {
+			if size > capacity {
+				e.rejectedIDs = append(e.rejectedIDs, ids[0])
+			} else {
 				if len(e.nlri)+size > capacity {
-					e.appendMessage(message, nextHop)
+					e.appendMessage(message, exported)
 				}
-				e.nlri, routes[0].source = append(e.nlri, data[:size]...), message.source
+				e.nlri, e.announcedIDs = append(e.nlri, data[:size]...), append(e.announcedIDs, ids[0])
 			}
-			data, routes = data[size:], routes[1:]
+			data, ids = data[size:], ids[1:]
 		}
-		e.nlri = append(e.nlri, data...)
-		for index := range routes {
-			routes[index].source = message.source
-		}
+		e.nlri, e.announcedIDs = append(e.nlri, data...), append(e.announcedIDs, ids...)
 	}
 	if len(e.nlri) > 0 {
-		e.appendMessage(message, nextHop)
+		e.appendMessage(message, exported)
 	}
 }
 
-func (e *encoder) appendMessage(message batchMessage, nextHop []byte) {
-	start := len(e.data)
-	e.data = bgp.AppendAnnouncement(e.data, e.family, nextHop, e.block, e.nlri)
-	message.length = uint16(len(e.data) - start)
+func (e *encoder) appendMessage(message batchMessage, exported exportedRoute) {
+	e.data = bgp.AppendAnnouncement(e.data, e.family, exported.nextHop, exported.block, e.nlri)
+	message.dataEnd, message.idEnd, message.nlriSize = uint32(len(e.data)), uint32(len(e.announcedIDs)), uint16(len(e.nlri))
 	e.messages, e.nlri = append(e.messages, message), e.nlri[:0]
 }

@@ -1,25 +1,21 @@
 package rib
 
 import (
-	"slices"
 	"testing"
 
 	"nsfr/internal/wire/route"
 )
 
-func (r *testRouter) loadExpiring(installed, expired []route.Change) {
+func (r *testRouter) load(method func([]route.Change) error, changes []route.Change) {
 	r.t.Helper()
-	if err := r.LoadExpiring(slices.Chunk(installed, importBatchSize), slices.Chunk(expired, importBatchSize)); err != nil {
+	if err := method(changes); err != nil {
 		r.t.Fatal(err)
 	}
 }
 
-// expireFirstNeighbor keeps an ordinary pass from selecting the sweep before it is expedited.
 func (r *testRouter) expireFirstNeighbor() {
-	r.pass.Lock()
+	r.neighbors[0].MarkExpired(route.IPv4)
 	r.neighbors[0].Flush(route.IPv4)
-	r.ExpediteSweeps(route.IPv4)
-	r.pass.Unlock()
 	waitUntilIdle()
 }
 
@@ -35,7 +31,7 @@ func TestExpiredEntryIsWithdrawnBeforeOtherEntriesLoad(t *testing.T) {
 			if expiresBeforeLoad {
 				r.expireFirstNeighbor()
 			}
-			r.loadExpiring(installed[:2], nil)
+			r.load(r.LoadInstalled, installed[:2])
 			if !expiresBeforeLoad {
 				r.assertSent(0, 0)
 				r.expireFirstNeighbor()
@@ -51,7 +47,7 @@ func TestPrefixThatCardsRemovedIsWithdrawn(t *testing.T) {
 		prefix := makePrefix(route.IPv6, 0)
 		r.beginSwitchover()
 		r.HoldWithdrawals(route.IPv6, true)
-		r.loadExpiring(nil, []route.Change{{Prefix: prefix}})
+		r.load(r.LoadExpired, []route.Change{{Prefix: prefix}})
 		r.assertSent(0, 1)
 		r.FinishLoading()
 		r.announce(1, prefix)
@@ -59,18 +55,31 @@ func TestPrefixThatCardsRemovedIsWithdrawn(t *testing.T) {
 	})
 }
 
-func TestImportWaitsUntilExpiredEntriesArePublished(t *testing.T) {
+func TestReplacedExpiredRouteIsWithdrawnUntilItsSourceResends(t *testing.T) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
+		prefix := makePrefix(route.IPv4, 0)
+		r.announce(1, prefix)
+		r.switchOver()
+		r.HoldWithdrawals(route.IPv4, true)
+		r.load(r.LoadExpired, []route.Change{{Prefix: prefix}})
+		r.assertSent(0, 1)
+		r.announce(1, prefix)
+		r.assertSent(1, 1)
+	})
+}
+
+func TestExpiryReleasesOnlyItsOwnWithdrawals(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefixes := makePrefixes(0, 2)
 		r.announce(0, prefixes[0])
+		r.announce(1, prefixes[1])
 		r.switchOver()
-		r.fib.setBlocked(true)
+		r.HoldWithdrawals(route.IPv4, true)
+		r.sessions[1].withdraw(t, prefixes[1])
 		r.expireFirstNeighbor()
-		go r.sessions[1].announce(t, makePath(1, 1), prefixes[1])
-		waitUntilIdle()
-		assertEqual(t, "imported UPDATE count", r.neighbors[1].receivedUpdateCount.Load(), 0)
-		r.fib.setBlocked(false)
-		r.assertSent(1, 1)
+		r.assertSent(0, 1)
+		r.HoldWithdrawals(route.IPv4, false)
+		r.assertSent(0, 2)
 	})
 }
 
@@ -99,10 +108,9 @@ func TestExpiryInterruptsBatchOfOtherFamily(t *testing.T) {
 		receiver := r.sessions[2].receiver
 		receiver.announcementCount = 0
 		receiver.setBlocked(true)
-		r.sessions[2].Refresh(route.IPv4) // One batch of two writes.
+		r.sessions[2].Refresh(route.IPv4) // One batch of several writes.
 		waitUntilIdle()
 		r.neighbors[0].Flush(route.IPv6)
-		r.ExpediteSweeps(route.IPv6)
 		waitUntilIdle()
 		receiver.setBlocked(false)
 		r.assertSent(len(prefixes), 1)
@@ -112,55 +120,23 @@ func TestExpiryInterruptsBatchOfOtherFamily(t *testing.T) {
 	})
 }
 
-func TestHeldExportSendsOnlyRepairs(t *testing.T) {
-	runWithRouter(t, func(_ *testing.T, r *testRouter) {
-		prefixes := makePrefixes(0, 2)
-		r.announce(0, prefixes[0])
-		r.announce(1, prefixes[1])
-		r.switchOver()
-		r.neighbors[2].HoldExport(route.IPv4, true)
-		r.announce(1, prefixes[1])
-		r.expireFirstNeighbor()
-		r.assertSent(0, 1)
-		r.neighbors[2].HoldExport(route.IPv4, false)
-		r.assertSent(1, 1)
-	})
-}
-
-func TestLateSessionGetsMoreRepairsThanOneBatchHolds(t *testing.T) {
+func TestLateSessionGetsEveryRepairBeforeTheTable(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		prefixes := makePrefixes(0, exportBatchSize+2)
-		r.announce(0, prefixes...)
+		const repairCount, otherCount, setCount = 2 * exportBatchSize, 1000, 1024
+		repaired, others := makePrefixes(0, repairCount), makePrefixes(repairCount, otherCount)
+		r.announce(0, repaired...)
+		r.announce(1, others...)
 		r.switchOver()
-		r.announce(1, prefixes[1:]...)
-		r.neighbors[0].Flush(route.IPv4)
-		waitUntilIdle()
-		// The test runs the tasks in place of Export, so that it can bound their number.
-		out := r.neighbors[2].Open(r.sessions[2].parameters).findAdjRIBOut(route.IPv4)
-		prefixCount := 0
-		for range 4 * partCount {
-			if task := out.takeTask(false); task.batch != nil {
-				prefixCount += len(task.batch.ids)
-			} else if task.needsEncoding {
-				assertEqual(t, "error of encodeNextBatch", out.encodeNextBatch(), nil)
+		r.announce(1, others...)
+		r.announceWithDistinctAttributes(1, repaired, setCount)
+		r.expireFirstNeighbor()
+		receiver := newReceiver(r.sessions[2].parameters)
+		receiver.onAnnouncement = func(prefix route.Prefix) {
+			if prefix.Compare(others[0]) >= 0 && receiver.announcementCount < repairCount {
+				t.Errorf("%s arrived after %d of %d repairs", prefix, receiver.announcementCount, repairCount)
 			}
 		}
-		assertEqual(t, "exported prefix count", prefixCount, len(prefixes))
-	})
-}
-
-func TestHeldExportSendsRepairsToLateSession(t *testing.T) {
-	runWithRouter(t, func(_ *testing.T, r *testRouter) {
-		prefixes := makePrefixes(0, 2)
-		r.announce(0, prefixes[0])
-		r.announce(1, prefixes[1])
-		r.switchOver()
-		r.announce(1, prefixes[1])
-		r.expireFirstNeighbor()
-		r.neighbors[2].HoldExport(route.IPv4, true)
-		r.open(2)
-		r.assertSent(0, 1)
-		r.neighbors[2].HoldExport(route.IPv4, false)
-		r.assertSent(1, 1)
+		r.sessions[2] = startSession(r.neighbors[2].Open(r.sessions[2].parameters), receiver)
+		r.assertSent(repairCount+otherCount, 0)
 	})
 }

@@ -3,17 +3,27 @@ package rib
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
+	"time"
 
+	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
 )
 
-// exportWriteSize is the number of buffered bytes at which Export writes.
-const exportWriteSize = 128 << 10
+// Nothing overtakes or cancels the bytes of a Write, so their number follows the
+// reader: it doubles after a Write that took less than maxWriteTime, and else halves.
+const (
+	minWriteSize = 8 << 10
+	maxWriteSize = 128 << 10
+	maxWriteTime = 50 * time.Millisecond
+)
 
 // exportBuffer is the memory that an exporter holds only while it has work.
 type exportBuffer struct {
-	data, nlri []byte
+	data, nlri   []byte
+	withdrawnIDs []uint32
 }
 
 var exportBufferPool = sync.Pool{New: func() any { return new(exportBuffer) }}
@@ -22,16 +32,29 @@ var exportBufferPool = sync.Pool{New: func() any { return new(exportBuffer) }}
 type exporter struct {
 	*exportBuffer
 	stream *Stream
-	writer io.Writer
+	// writer is nil on a standby, which only records what would be sent.
+	writer    io.Writer
+	writeSize int
 	// updateCount is the number of messages in data.
 	updateCount uint64
+
+	// watermarkWriter may be nil. watermarks is nil until they are first written.
+	watermarkWriter WatermarkWriter
+	watermarks      *[route.FamilyCount]Watermark
+	// transferVersions holds exportTask.transferVersion of each family's last chunk.
+	transferVersions [route.FamilyCount]uint64
 }
 
 // Export writes UPDATEs to writer until ctx ends, the stream or the RIB closes,
 // or a Write fails, and returns the cause. Each Write holds whole messages. A
-// route is never sent to the neighbor that it came from.
+// route is never sent to the neighbor that it came from. writer may implement
+// WatermarkWriter.
 func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
-	x := exporter{stream: s, writer: writer}
+	x := exporter{stream: s, writer: writer, writeSize: minWriteSize}
+	x.watermarkWriter, _ = writer.(WatermarkWriter)
+	if err := x.writeWatermarks(); err != nil {
+		return err
+	}
 	for {
 		if err := x.sendPending(ctx); err != nil {
 			return err
@@ -59,9 +82,9 @@ func (x *exporter) sendPending(ctx context.Context) error {
 	for isIdle := false; !isIdle; {
 		isIdle = true
 		for _, out := range x.stream.sent {
-			task := out.takeTask(x.stream.neighbor.isExportHeld[out.table.family].Load() && !out.hasMissedRepairs())
-			isIdle = isIdle && task == exportTask{}
-			if err := x.runTask(out, task); err != nil {
+			task := out.takeTask(x.writeSize)
+			isIdle = isIdle && task.kind == taskNone
+			if err := x.runTask(out, &task); err != nil {
 				return err
 			}
 		}
@@ -69,137 +92,225 @@ func (x *exporter) sendPending(ctx context.Context) error {
 			return err
 		}
 	}
-	return x.flush(1)
+	return x.flush()
 }
 
-func (x *exporter) runTask(out *adjRIBOut, task exportTask) error {
-	if err := x.sendWithdrawals(out); err != nil {
-		return err
-	}
-	switch {
-	case task.needsEncoding:
+func (x *exporter) runTask(out *adjRIBOut, task *exportTask) error {
+	switch task.kind {
+	case taskNone:
+	case taskEncode:
 		return out.encodeNextBatch()
-	case task.isEndOfRIB:
+	case taskAwaitEncoder:
+		<-task.batch.encoded // Encoding does no I/O, so the wait is short.
+	case taskSendChunk:
+		return x.sendChunk(out, task)
+	case taskSendEndOfRIB:
 		x.data = bgp.AppendEndOfRIB(x.data, out.table.family)
 		x.updateCount++
-		return x.flush(1)
-	case task.batch != nil:
-		<-task.batch.encoded // Encoding does no I/O, so the wait is short.
-		if err := x.runShared(func() { out.recordBatch(task.batch, x.stream.neighbor.source) }); err != nil {
-			return err
-		}
-		return x.sendAnnouncements(task.batch, task.nextHop.AsSlice(), bgp.GetNextHopOffset(out.table.family))
+		out.markEndOfRIBSent()
+		return x.flush()
 	}
 	return nil
 }
 
-// runShared calls action unless the stream or the RIB is closed. Reclamation
-// does not protect the prefix IDs of a closed stream.
-func (x *exporter) runShared(action func()) error {
+func (x *exporter) sendChunk(out *adjRIBOut, task *exportTask) error {
+	// The watermark must show a transfer before its first message.
+	if version := &x.transferVersions[out.table.family]; *version != task.transferVersion {
+		*version = task.transferVersion
+		if err := x.flush(); err != nil {
+			return err
+		}
+	}
 	err := ErrClosed
 	x.stream.rib.runShared(func() {
+		// Reclamation does not protect the prefix IDs of a closed stream.
 		if !x.stream.isClosed() {
-			action()
+			x.appendChunk(out, task)
 			err = nil
 		}
 	})
+	if err == nil && len(x.data) >= x.writeSize/2 {
+		err = x.flush()
+	}
 	return err
 }
 
-// sendAnnouncements copies the messages of batch and patches their next hop.
-func (x *exporter) sendAnnouncements(batch *exportBatch, nextHop []byte, nextHopOffset int) error {
-	source, data, messages := x.stream.neighbor.source, batch.data, batch.messages
-	for len(messages) > 0 {
-		if messages[0].source == source {
-			data, messages = data[messages[0].length:], messages[1:]
-			continue
-		}
-		if !batch.isRepair {
-			if err := x.sendExpiryRepairs(); err != nil {
-				return err
-			}
-		}
-		start, count, size := len(x.data), 0, 0
-		for ; count < len(messages) && messages[count].source != source && start+size < exportWriteSize; count++ {
-			size += int(messages[count].length)
-		}
-		x.data = append(x.data, data[:size]...)
-		patchNextHops(x.data[start:], messages[:count], nextHop, nextHopOffset)
-		x.updateCount += uint64(count)
-		data, messages = data[size:], messages[count:]
-		if err := x.flush(exportWriteSize); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// sendExpiryRepairs interrupts a batch, which can hold megabytes, for the repairs
-// and withdrawals of each family with a missed deadline.
-func (x *exporter) sendExpiryRepairs() error {
-	for _, out := range x.stream.sent {
-		for hasWork := out.table.export.hasExpiredRoutes.Load(); hasWork; {
-			task := out.takeTask(true)
-			if err := x.runTask(out, task); err != nil {
-				return err
-			}
-			hasWork = task != exportTask{}
-		}
-	}
-	return nil
-}
-
-func patchNextHops(data []byte, messages []batchMessage, nextHop []byte, offset int) {
-	for _, message := range messages {
+// appendChunk encodes the neighbor's share of a chunk, and records it in out.
+func (x *exporter) appendChunk(out *adjRIBOut, task *exportTask) {
+	batch, superseded := task.batch, out.prepareChunk(task)
+	x.withdrawnIDs = x.withdrawnIDs[:0]
+	for index := task.start + 1; index <= task.end; {
+		previous, message := &batch.messages[index-1], &batch.messages[index]
+		ids := batch.ids[previous.idEnd:message.idEnd]
 		switch {
-		case !message.needsNextHop:
-		case len(nextHop) == 4: // A fixed size compiles to one store.
-			*(*[4]byte)(data[offset:]) = [4]byte(nextHop)
+		case x.isWithheld(message):
+			x.withdrawPrefixes(out, task, ids, superseded)
+			index++
+		case superseded.Len() > 0 && slices.ContainsFunc(ids, superseded.Has):
+			x.appendPartialMessage(out, task, index, superseded)
+			index++
 		default:
-			copy(data[offset:], nextHop)
-		}
-		offset += int(message.length)
-	}
-}
-
-func (x *exporter) sendWithdrawals(out *adjRIBOut) error {
-	e := &out.table.export
-	for out.withdrawals.Len() > 0 && (!e.isHoldingWithdrawals.Load() || e.hasExpiredRoutes.Load()) {
-		if err := x.runShared(func() { x.appendWithdrawals(out) }); err != nil {
-			return err
-		}
-		if err := x.flush(exportWriteSize); err != nil {
-			return err
+			end := index
+			for end < task.end && superseded.Len() == 0 && !x.isWithheld(&batch.messages[end+1]) {
+				end++
+			}
+			x.appendMessages(out, task, batch.messages[index-1:end+1])
+			index = end + 1
 		}
 	}
-	return nil
+	x.appendWithdrawals(out.table)
+	out.advertisedCount.Store(int64(out.advertised.Len()))
 }
 
-// appendWithdrawals encodes pending withdrawals until the buffer is full.
-func (x *exporter) appendWithdrawals(out *adjRIBOut) {
-	family := out.table.family
-	capacity := x.stream.parameters.MaxMessageSize - bgp.GetWithdrawalOverhead(family) - bgp.GetPrefixSize(family.MaxLength())
-	x.nlri = x.nlri[:0]
-	for id := range out.withdrawals.All() {
-		out.withdrawals.Remove(id)
-		x.nlri = bgp.AppendPrefix(x.nlri, out.table.index.GetPrefix(id))
-		if len(x.nlri) > capacity || out.withdrawals.Len() == 0 {
-			x.data, x.nlri = bgp.AppendWithdrawal(x.data, family, x.nlri), x.nlri[:0]
-			x.updateCount++
-			if len(x.data) >= exportWriteSize || out.withdrawals.Len() == 0 {
-				return
+// prepareChunk returns the prefixes that the chunk must omit.
+func (out *adjRIBOut) prepareChunk(task *exportTask) (superseded *bitset.Set) {
+	superseded = &noPrefixes
+	if task.priority == priorityBulk {
+		if superseded = &out.superseded; task.start == 0 {
+			superseded.Clear()
+		}
+		for index := range task.superseded {
+			superseded.AddSparse(&task.superseded[index])
+		}
+	}
+	if task.start == 0 && task.holdsStaleRoutes && task.batch.previousRules == nil {
+		for id := range task.batch.displaced.All() {
+			if !superseded.Has(id) {
+				out.advertised.Add(id)
 			}
 		}
 	}
+	return superseded
 }
 
-// flush writes the buffer if it holds at least minSize bytes.
-func (x *exporter) flush(minSize int) error {
-	if len(x.data) < minSize {
+// noPrefixes is never modified.
+var noPrefixes bitset.Set
+
+func (x *exporter) isWithheld(message *batchMessage) bool {
+	return message.source == route.NoSource || message.source == x.stream.neighbor.source
+}
+
+// withdrawPrefixes withdraws or holds those of ids that the neighbor may have.
+func (x *exporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids []uint32, superseded *bitset.Set) {
+	for _, id := range ids {
+		switch {
+		case !out.advertised.Has(id) || superseded.Has(id):
+		case task.batch.holdsWithdrawals && !task.batch.expired.Has(id):
+			out.held.extend(task.since).Add(id)
+		default:
+			out.advertised.Remove(id)
+			out.held.Remove(id)
+			x.withdrawnIDs = append(x.withdrawnIDs, id)
+		}
+	}
+}
+
+func (out *adjRIBOut) recordAnnouncements(ids []uint32) {
+	out.advertised.AddAll(ids)
+	for index := 0; index < len(ids) && out.held.Len() > 0; index++ {
+		out.held.Remove(ids[index])
+	}
+}
+
+// appendMessages copies messages, after the first, and patches their next hop.
+func (x *exporter) appendMessages(out *adjRIBOut, task *exportTask, messages []batchMessage) {
+	first, last := &messages[0], &messages[len(messages)-1]
+	out.recordAnnouncements(task.batch.ids[first.idEnd:last.idEnd])
+	if x.writer == nil {
+		return
+	}
+	offset := len(x.data) - int(first.dataEnd) + bgp.GetNextHopOffset(out.table.family)
+	x.data = append(x.data, task.batch.data[first.dataEnd:last.dataEnd]...)
+	x.updateCount += uint64(len(messages) - 1)
+	for index := range messages[1:] {
+		switch field := x.data[offset+int(messages[index].dataEnd):]; {
+		case !messages[index+1].needsNextHop:
+		case len(task.nextHop) == 4: // A fixed size compiles to one store.
+			*(*[4]byte)(field) = [4]byte(task.nextHop)
+		default:
+			copy(field, task.nextHop)
+		}
+	}
+}
+
+// appendPartialMessage encodes the message at index again without the superseded prefixes.
+func (x *exporter) appendPartialMessage(out *adjRIBOut, task *exportTask, index int, superseded *bitset.Set) {
+	batch, family := task.batch, out.table.family
+	previous, message := &batch.messages[index-1], &batch.messages[index]
+	nextHop, block, nlri := splitAnnouncement(family, batch.data[previous.dataEnd:message.dataEnd], int(message.nlriSize))
+	if message.needsNextHop {
+		nextHop = task.nextHop
+	}
+	x.nlri = x.nlri[:0]
+	for position := previous.idEnd; position < message.idEnd; position++ {
+		size := bgp.GetPrefixSize(nlri[0])
+		if !superseded.Has(batch.ids[position]) {
+			out.recordAnnouncements(batch.ids[position : position+1])
+			x.nlri = append(x.nlri, nlri[:size]...)
+		}
+		nlri = nlri[size:]
+	}
+	if len(x.nlri) > 0 {
+		x.data = bgp.AppendAnnouncement(x.data, family, nextHop, block, x.nlri)
+		x.updateCount++
+	}
+}
+
+// splitAnnouncement returns the arguments from which bgp.AppendAnnouncement made message.
+func splitAnnouncement(family route.Family, message []byte, nlriSize int) (nextHop, block, nlri []byte) {
+	offset := bgp.GetNextHopOffset(family)
+	nextHop = message[offset:][:message[offset-1]]
+	rest := message[bgp.GetAnnouncementOverheadFor(family, nextHop):]
+	if family == route.IPv4 {
+		return nextHop, rest[:len(rest)-nlriSize], rest[len(rest)-nlriSize:]
+	}
+	return nextHop, rest[nlriSize:], rest[:nlriSize]
+}
+
+// appendWithdrawals encodes x.withdrawnIDs.
+func (x *exporter) appendWithdrawals(t *table) {
+	if x.writer == nil {
+		return
+	}
+	capacity := x.stream.parameters.MaxMessageSize - bgp.GetWithdrawalOverhead(t.family) - bgp.GetPrefixSize(t.family.MaxLength())
+	x.nlri = x.nlri[:0]
+	for position, id := range x.withdrawnIDs {
+		if x.nlri = t.index.AppendNLRI(x.nlri, id); len(x.nlri) > capacity || position+1 == len(x.withdrawnIDs) {
+			x.data, x.nlri = bgp.AppendWithdrawal(x.data, t.family, x.nlri), x.nlri[:0]
+			x.updateCount++
+		}
+	}
+}
+
+// flush writes the buffer and then the watermarks.
+func (x *exporter) flush() error {
+	if len(x.data) > 0 && x.writer != nil {
+		x.stream.neighbor.sentUpdateCount.Add(x.updateCount)
+		start := time.Now()
+		if _, err := x.writer.Write(x.data); err != nil {
+			return err
+		}
+		if time.Since(start) < maxWriteTime {
+			x.writeSize = min(x.writeSize*2, maxWriteSize)
+		} else {
+			x.writeSize = max(x.writeSize/2, minWriteSize)
+		}
+	}
+	x.data, x.updateCount = x.data[:0], 0
+	return x.writeWatermarks()
+}
+
+func (x *exporter) writeWatermarks() error {
+	if x.watermarkWriter == nil || !x.stream.rib.publisher.tracksSequences.Load() {
 		return nil
 	}
-	x.stream.neighbor.sentUpdateCount.Add(x.updateCount)
-	_, err := x.writer.Write(x.data)
-	x.data, x.updateCount = x.data[:0], 0
-	return err
+	var watermarks [route.FamilyCount]Watermark
+	for _, out := range x.stream.sent {
+		watermarks[out.table.family] = out.advanceWatermark()
+	}
+	if x.watermarks != nil && *x.watermarks == watermarks {
+		return nil
+	}
+	x.watermarks = &watermarks
+	return x.watermarkWriter.WriteWatermarks(watermarks)
 }

@@ -72,7 +72,7 @@ func TestBlockedReaderCostsBoundedMemory(t *testing.T) {
 			}
 		}
 		r.assertSent(roundCount*len(prefixes)+1, 0)
-		assertEqual(t, "queue length of the blocked reader", len(blocked.sent[route.IPv4].queue), 0)
+		assertEqual(t, "queue length of the blocked reader", len(blocked.sent[route.IPv4].queues[priorityBulk]), 0)
 		blocked.receiver.setBlocked(false)
 		waitUntilIdle()
 		assertEqual(t, "announcement count of the blocked reader", blocked.receiver.announcementCount, 2*len(prefixes)+1)
@@ -130,12 +130,11 @@ func TestRepairOvertakesQueuedTable(t *testing.T) {
 		}
 		r.sessions[0].withdraw(t, prefixes[0])
 		waitUntilIdle()
-		queue := r.sessions[2].sent[route.IPv4].queue
-		assertEqual(t, "repair is first of several batches", len(queue) > 1 && queue[0].routes[0].isDisplaced, true)
 		r.sessions[2].AllowEndOfRIB(route.IPv4)
 		waitUntilIdle()
 		r.sessions[2].receiver.setBlocked(false)
 		r.assertSent(9, 1)
+		assertEqual(t, "announcement count at the withdrawal", r.sessions[2].receiver.countAtWithdrawal, 1)
 		assertEqual(t, "route count at End-of-RIB", r.sessions[2].receiver.countAtEndOfRIB[0], 9)
 	})
 }

@@ -1,29 +1,18 @@
 package rib
 
 import (
-	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/paged"
-	"nsfr/internal/wire/route"
-)
-
-const (
-	// exportBatchSize is the number of prefixes above which a dirty set is split.
-	exportBatchSize = 1 << 16
-	// partCount is the number of parts into which attribute IDs divide such a set.
-	partCount = 8
 )
 
 // exportTable is the part of a Loc-RIB that the cards hold, with the update
 // groups that advertise it.
 type exportTable struct {
-	isHoldingWithdrawals atomic.Bool
-	// hasExpiredRoutes is set by ExpediteSweeps, and overrides isHoldingWithdrawals.
-	hasExpiredRoutes atomic.Bool
 	// isRestarting is set while neighbors may hold routes from before the crash.
 	isRestarting atomic.Bool
 	// sharedByteCount is the total size of the batches encoded for several members.
@@ -32,13 +21,16 @@ type exportTable struct {
 	// mutex guards the following fields, every updateGroup, and the scheduling
 	// state of every adjRIBOut.
 	mutex        sync.Mutex
+	position     exportPosition
 	attributeIDs paged.Array[uint32]
 	// present holds the prefixes whose attribute ID is not 0.
 	present bitset.Set
-	// displaced holds the prefixes that lost the source they had at the crash.
-	displaced    bitset.Set
-	groups       map[groupKey]*updateGroup
-	lastSequence uint64
+	// displaced holds the prefixes that lost the route they had at the crash.
+	displaced bitset.Set
+	groups    map[groupKey]*updateGroup
+	hold      withdrawalHold
+	// isSuspended stops every stream from a promotion until the cards hold the mirror.
+	isSuspended bool
 }
 
 // groupKey is everything that an encoded UPDATE depends on, except the local
@@ -47,156 +39,88 @@ type groupKey struct {
 	local          identity
 	policy         policy.Fingerprint
 	maxMessageSize int
-	hasFourByteAS  bool
-	isInternal     bool
-	isClient       bool
-	keepsNextHop   bool
-	// hasNextHop is false if the port has no local address in the family.
-	hasNextHop bool
+	// nextHopSize is the length of the local next hop's field, and 0 if the port
+	// has no address in the family.
+	nextHopSize   int
+	hasFourByteAS bool
+	isInternal    bool
+	isClient      bool
+	keepsNextHop  bool
+}
+
+// exportRules turn a Loc-RIB record into what a neighbor gets. They are immutable.
+type exportRules struct {
+	key    groupKey
+	policy boundPolicy
 }
 
 // updateGroup is a set of streams that get the same UPDATEs. The first member
 // that runs out of work encodes the pending prefixes for all.
 type updateGroup struct {
-	key     groupKey
-	policy  boundPolicy
+	rules   *exportRules
 	members []*adjRIBOut
-	pending dirtySet
-	// repaired holds displaced prefixes that no batch has contained yet. Their
-	// batch may therefore overtake the queued table transfer.
-	repaired dirtySet
+	pending [priorityCount]dirtySet
 }
 
-// copyUnencoded adds the prefixes that await a batch to destination.
-func (g *updateGroup) copyUnencoded(destination *bitset.Set) {
-	destination.AddSet(&g.pending.Set)
-	destination.AddSet(&g.repaired.Set)
-}
-
-// dirtySet holds prefixes whose current route must be sent.
-type dirtySet struct {
-	bitset.Set
-	// nextPart rotates, so that no prefix starves.
-	nextPart uint32
-}
-
-// exportBatch is a set of prefixes with the UPDATEs that announce them. It is
-// immutable once encoded is closed.
-type exportBatch struct {
-	// sequence orders the batches by the time at which their routes were read.
-	sequence uint64
-	// startByteCount is exportTable.sharedByteCount at that time.
-	startByteCount int64
-	// isRepair is set for a batch from updateGroup.repaired.
-	isRepair bool
-	// isMissedRepair is set for a batch from copyDisplacedBacklog. It must not
-	// overtake other batches, which can hold older routes of its prefixes.
-	isMissedRepair bool
-	// ids is in ascending order, and prefixes holds the same IDs.
-	ids      []uint32
-	prefixes bitset.Sparse
-	// encoded is closed by the member that took the batch, after it has filled
-	// the following fields.
-	encoded chan struct{}
-
-	// routes has one element for each of ids.
-	routes   []batchRoute
-	data     []byte
-	messages []batchMessage
-	// announced holds the prefixes that have a route.
-	announced bitset.Sparse
-	// sourceHeads links the routes of each source, by position plus 1.
-	sourceHeads []int32
-}
-
-type batchRoute struct {
-	// source is NoSource if the group has no route for the prefix.
-	source       route.SourceID
-	isDisplaced  bool
-	nextOfSource int32
-}
-
-// indexRoutes fills announced and sourceHeads.
-func (b *exportBatch) indexRoutes() {
-	for position, id := range b.ids {
-		indexed := &b.routes[position]
-		if indexed.source != route.NoSource {
-			b.announced.Append(id)
-		}
-		indexed.nextOfSource = b.getSourceHead(indexed.source)
-		b.sourceHeads = setElement(b.sourceHeads, int(indexed.source), int32(position+1))
-	}
-}
-
-func (b *exportBatch) getSourceHead(source route.SourceID) int32 {
-	if int(source) >= len(b.sourceHeads) {
-		return 0
-	}
-	return b.sourceHeads[source]
-}
-
-// iterateWithheld yields the prefixes that the neighbor with the given source
-// does not get, and whether each is displaced.
-func (b *exportBatch) iterateWithheld(source route.SourceID) iter.Seq2[uint32, bool] {
-	return func(yield func(id uint32, isDisplaced bool) bool) {
-		for _, link := range [...]int32{b.getSourceHead(route.NoSource), b.getSourceHead(source)} {
-			for ; link != 0; link = b.routes[link-1].nextOfSource {
-				if !yield(b.ids[link-1], b.routes[link-1].isDisplaced) {
-					return
-				}
-			}
-		}
-	}
-}
-
-type batchMessage struct {
-	length uint16
-	source route.SourceID
-	// needsNextHop tells each member to write its own address into its copy.
-	needsNextHop bool
-}
-
-// publish applies the table's publications. It locks once, because each turn
-// can wait behind every encoder.
-func (t *table) publish(queue []publication) {
-	t.export.mutex.Lock()
-	defer t.export.mutex.Unlock()
-	for _, item := range queue {
-		if item.table == t {
-			t.export.publishRoutes(item.routes)
-		}
-	}
-}
-
-func (e *exportTable) publishRoutes(routes []publishedRoute) {
+// publish makes routes, which the cards hold as of sequence, available to the
+// streams. It locks once, because each turn can wait behind every encoder.
+func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64) {
+	unchanged := t.findUnchangedRoutes(routes)
+	e := &t.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	since := exportPosition{e.position.version, min(e.position.sequence, max(firstSequence, 1)-1)}
+	e.position = exportPosition{since.version + 1, sequence}
 	for _, published := range routes {
-		*e.attributeIDs.At(published.id) = published.attributeID
-		if published.attributeID != 0 {
-			e.present.Add(published.id)
-		} else {
-			e.present.Remove(published.id)
-		}
-		if published.isDisplaced {
+		e.setRoute(published.id, published.attributeID)
+		if published.flags.has(routeIsDisplaced) {
 			e.displaced.Add(published.id)
 		}
+		e.hold.observeRoute(published)
 	}
 	for _, group := range e.groups {
-		for _, published := range routes {
-			if published.isDisplaced && published.wasUnresolved {
-				group.repaired.Add(published.id)
-			} else {
-				group.pending.Add(published.id)
-			}
+		skipped := unchanged[group]
+		// A member that is changing its rules may hold another form of the previous route.
+		if slices.ContainsFunc(group.members, (*adjRIBOut).isChangingRules) {
+			skipped = bitset.Set{}
 		}
+		group.addRoutes(routes, &skipped, since)
+	}
+}
+
+func (e *exportTable) setRoute(id, attributeID uint32) {
+	if *e.attributeIDs.At(id) = attributeID; attributeID != 0 {
+		e.present.Add(id)
+	} else {
+		e.present.Remove(id)
+	}
+}
+
+// addRoutes schedules routes, except those whose index is in skipped.
+func (g *updateGroup) addRoutes(routes []publishedRoute, skipped *bitset.Set, since exportPosition) {
+	urgent, bulk := g.pending[priorityUrgent].extend(since), g.pending[priorityBulk].extend(since)
+	for index, published := range routes {
+		if published.flags.has(routeIsUrgent) {
+			urgent.Add(published.id)
+			bulk.Remove(published.id)
+		} else if !urgent.Has(published.id) && !skipped.Has(uint32(index)) {
+			bulk.Add(published.id)
+		}
+	}
+}
+
+// modify calls action with e.mutex held, and then wakes every stream.
+func (e *exportTable) modify(action func()) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	action()
+	for member := range e.iterateMembers {
+		member.wake.Notify()
 	}
 }
 
 func (e *exportTable) wakeMembers() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for member := range e.iterateMembers {
-		member.wake.Notify()
-	}
+	e.modify(func() {})
 }
 
 func (e *exportTable) iterateMembers(yield func(*adjRIBOut) bool) {
@@ -207,40 +131,4 @@ func (e *exportTable) iterateMembers(yield func(*adjRIBOut) bool) {
 			}
 		}
 	}
-}
-
-// takeBatch moves prefixes from dirty to a new batch, and returns their
-// attribute IDs in the storage of buffer. The caller holds e.mutex.
-func (e *exportTable) takeBatch(dirty *dirtySet, buffer []uint32) (batch *exportBatch, attributeIDs []uint32) {
-	count, isWhole := dirty.Len(), dirty.Len() <= exportBatchSize
-	if !isWhole {
-		// The parts differ in size.
-		count, dirty.nextPart = count/(partCount-1), (dirty.nextPart+1)%partCount
-	}
-	e.lastSequence++
-	batch = &exportBatch{
-		sequence:       e.lastSequence,
-		startByteCount: e.sharedByteCount.Load(),
-		ids:            make([]uint32, 0, count),
-		routes:         make([]batchRoute, 0, count),
-		encoded:        make(chan struct{}),
-	}
-	attributeIDs = resize(buffer, count)[:0]
-	for id := range dirty.All() {
-		// Withdrawals belong to every part.
-		if attributeID := *e.attributeIDs.At(id); isWhole || attributeID == 0 || getPart(attributeID) == dirty.nextPart {
-			batch.prefixes.Append(id)
-			attributeIDs = append(attributeIDs, attributeID)
-			batch.ids = append(batch.ids, id)
-			batch.routes = append(batch.routes, batchRoute{isDisplaced: e.displaced.Has(id)})
-		}
-	}
-	dirty.RemoveSparse(&batch.prefixes)
-	return batch, attributeIDs
-}
-
-// getPart keeps the prefixes of one attribute set in one batch, so that they
-// share UPDATEs.
-func getPart(attributeID uint32) uint32 {
-	return attributeID / 64 % partCount
 }

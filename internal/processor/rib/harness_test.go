@@ -79,10 +79,14 @@ func (b *blocker) waitUntilUnblocked(ctx context.Context) error {
 
 // mapFIB is a FIB whose acknowledgements can be blocked.
 type mapFIB struct {
-	blocker
-	mutex       sync.Mutex
-	entries     map[route.Prefix]route.Entry
-	changeCount int
+	blocker blocker
+	mutex   sync.Mutex
+	entries map[route.Prefix]route.Entry
+	// batches holds the arguments of Program. The sequence of each is its index plus 1.
+	batches [][]route.Change
+	// acknowledgedSequence is the highest one for which WaitInstalled has returned.
+	acknowledgedSequence uint64
+	changeCount          int
 	// firstChange is the first change since changeCount was 0.
 	firstChange route.Change
 	// onProgram, unless nil, is called at the start of Program.
@@ -99,20 +103,39 @@ func (f *mapFIB) Program(changes []route.Change) uint64 {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.applyBatch(slices.Clone(changes))
+	if f.changeCount == 0 {
+		f.firstChange = changes[0]
+	}
+	f.changeCount += len(changes)
+	return uint64(len(f.batches))
+}
+
+func (f *mapFIB) applyBatch(changes []route.Change) {
+	f.batches = append(f.batches, changes)
 	for _, change := range changes {
 		if f.entries[change.Prefix] = change.Entry; change.Entry == (route.Entry{}) {
 			delete(f.entries, change.Prefix)
 		}
 	}
-	if f.changeCount == 0 {
-		f.firstChange = changes[0]
-	}
-	f.changeCount += len(changes)
-	return uint64(f.changeCount)
 }
 
-func (f *mapFIB) WaitInstalled(ctx context.Context, _ uint64) error {
-	return f.waitUntilUnblocked(ctx)
+func (f *mapFIB) setBlocked(isBlocked bool) { f.blocker.setBlocked(isBlocked) }
+
+func (f *mapFIB) WaitInstalled(ctx context.Context, sequence uint64) error {
+	f.mutex.Lock()
+	isAcknowledged := sequence <= f.acknowledgedSequence
+	f.mutex.Unlock()
+	if isAcknowledged {
+		return nil
+	}
+	if err := f.blocker.waitUntilUnblocked(ctx); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.acknowledgedSequence = max(f.acknowledgedSequence, sequence)
+	return nil
 }
 
 func (f *mapFIB) getEntries() map[route.Prefix]route.Entry {
@@ -132,8 +155,9 @@ func (f *mapFIB) readBack() (installed []route.Change) {
 // receiver decodes what one stream exports. Its writes can be blocked.
 type receiver struct {
 	blocker
-	ctx    context.Context
-	parser bgp.Parser
+	watermarkBlocker blocker
+	ctx              context.Context
+	parser           bgp.Parser
 
 	mutex sync.Mutex
 	// routes maps each prefix to formatAttributes of its route.
@@ -143,6 +167,14 @@ type receiver struct {
 	countAtEndOfRIB []int
 	// countAtWithdrawal is announcementCount at the last withdrawal.
 	countAtWithdrawal int
+	// onAnnouncement may be nil.
+	onAnnouncement func(route.Prefix)
+	// stale holds the prefixes that End-of-RIB removes, and lost those that were removed.
+	stale map[route.Prefix]bool
+	lost  []route.Prefix
+	// watermarks is the last of watermarkHistory.
+	watermarks       [route.FamilyCount]Watermark
+	watermarkHistory [][route.FamilyCount]Watermark
 }
 
 func formatAttributes(nextHop []byte, attributes *bgp.Attributes) string {
@@ -180,7 +212,12 @@ func (r *receiver) Write(data []byte) (int, error) {
 }
 
 func (r *receiver) applyUpdate(message []byte) error {
-	if _, isMarker := bgp.ParseEndOfRIB(message); isMarker {
+	if family, isMarker := bgp.ParseEndOfRIB(message); isMarker {
+		for prefix := range r.stale {
+			if prefix.Family == family {
+				r.removeRoute(prefix)
+			}
+		}
 		r.countAtEndOfRIB = append(r.countAtEndOfRIB, len(r.routes))
 		return nil
 	}
@@ -196,15 +233,38 @@ func (r *receiver) applyUpdate(message []byte) error {
 		description := formatAttributes(routes.NextHop, &update.Attributes)
 		for _, prefix := range prefixes {
 			if index < len(update.Withdrawn) {
-				delete(r.routes, prefix)
+				r.removeRoute(prefix)
 				r.withdrawalCount++
 				r.countAtWithdrawal = r.announcementCount
 			} else {
+				if r.onAnnouncement != nil {
+					r.onAnnouncement(prefix)
+				}
 				r.routes[prefix] = description
+				delete(r.stale, prefix)
 				r.announcementCount++
 			}
 		}
 	}
+	return nil
+}
+
+func (r *receiver) removeRoute(prefix route.Prefix) {
+	if r.routes[prefix] != "" {
+		r.lost = append(r.lost, prefix)
+	}
+	delete(r.routes, prefix)
+	delete(r.stale, prefix)
+}
+
+// WriteWatermarks can be blocked too, so that a crash can separate it from Write.
+func (r *receiver) WriteWatermarks(watermarks [route.FamilyCount]Watermark) error {
+	if err := r.watermarkBlocker.waitUntilUnblocked(r.ctx); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.watermarks, r.watermarkHistory = watermarks, append(r.watermarkHistory, watermarks)
 	return nil
 }
 
@@ -222,13 +282,18 @@ type testSession struct {
 }
 
 func openSession(neighbor *Neighbor, parameters SessionParameters) *testSession {
-	ctx, cancel := context.WithCancel(context.Background())
-	session := &testSession{
-		Stream:   neighbor.Open(parameters),
-		receiver: &receiver{ctx: ctx, parser: bgp.Parser{FourByteAS: parameters.FourByteAS}, routes: make(map[route.Prefix]string)},
-		cancel:   cancel,
-	}
-	go func() { _ = session.Export(ctx, session.receiver) }()
+	return startSession(neighbor.Open(parameters), newReceiver(parameters))
+}
+
+func newReceiver(parameters SessionParameters) *receiver {
+	return &receiver{parser: bgp.Parser{FourByteAS: parameters.FourByteAS}, routes: make(map[route.Prefix]string)}
+}
+
+// startSession needs the previous Export to receiver, if any, to have returned.
+func startSession(stream *Stream, receiver *receiver) *testSession {
+	session := &testSession{Stream: stream, receiver: receiver}
+	receiver.ctx, session.cancel = context.WithCancel(context.Background())
+	go func() { _ = session.Export(receiver.ctx, receiver) }()
 	return session
 }
 

@@ -131,11 +131,18 @@ func (l *pathLoader) addRecord(origin pathOrigin, attributes *bgp.Attributes) (r
 	return uint32(len(l.records))
 }
 
-// internRecords gives the ID 0 to a record that the store cannot hold. The route
-// is then installed but not advertised, like one that fits no UPDATE.
+// internRecords gives the ID 0 to a record that the store cannot hold, and selects
+// the prefixes again after a compaction.
 func (l *pathLoader) internRecords() {
+	t := l.table
 	l.attributeIDs = resize(l.attributeIDs, len(l.records))
-	l.table.mutex.Lock()
-	defer l.table.mutex.Unlock()
-	_ = l.table.attributes.InternAll(l.records, l.attributeIDs)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.attributes.InternAll(l.records, l.attributeIDs) != nil {
+		t.isStoreFull = true
+		for _, request := range l.requests {
+			t.markDirty(request.id)
+		}
+		t.rib.selector.wake.Notify()
+	}
 }

@@ -124,6 +124,11 @@ func (m *model) selectRoute(prefix route.Prefix) (entry route.Entry, exported *m
 // getAdvertisement returns formatAttributes of the route that to must hold, or "".
 func (m *model) getAdvertisement(prefix route.Prefix, to *modelNeighbor) string {
 	_, best := m.selectRoute(prefix)
+	return exportPath(prefix, best, to)
+}
+
+// exportPath is getAdvertisement for the given best path, which may be nil.
+func exportPath(prefix route.Prefix, best *modelPath, to *modelNeighbor) string {
 	if best == nil || best.from == to || slices.Contains(best.communities, bgp.CommunityNoAdvertise) {
 		return ""
 	}

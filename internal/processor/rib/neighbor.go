@@ -16,8 +16,7 @@ type Neighbor struct {
 	as       uint32
 	received [route.FamilyCount]*adjRIBIn
 	// sent holds the tables of the current stream, for GetCounters.
-	sent         [route.FamilyCount]atomic.Pointer[adjRIBOut]
-	isExportHeld [route.FamilyCount]atomic.Bool
+	sent [route.FamilyCount]atomic.Pointer[adjRIBOut]
 	// hasLinkLocalPeer is set if the IPv6 peer address of the neighbor's port is link-local.
 	hasLinkLocalPeer atomic.Bool
 

@@ -8,34 +8,40 @@ import (
 
 // Each selection pass costs a message to every card, and each publication a
 // write to every session, however few changes it carries. The intervals between
-// them therefore grow while the CPU is short (journal/burst-pacing.md). A change
+// them therefore grow while passes queue up (journal/burst-pacing.md). A change
 // after a pause is never delayed.
 const (
 	minPassInterval    = 4 * time.Millisecond
 	maxPassInterval    = 100 * time.Millisecond
 	minPublishInterval = 100 * time.Millisecond
 	maxPublishInterval = 500 * time.Millisecond
+	// standbyPassInterval bounds the selection that a promotion has to catch up on.
+	standbyPassInterval = 20 * time.Millisecond
 
-	// maxTimerDelay is the delay of a timer above which the CPU counts as short.
-	maxTimerDelay = 3 * time.Millisecond
-	// Each such delay multiplies the publish interval by backoffFactor, and it
-	// halves again in backoffHalfLife.
-	backoffFactor   = 1.5
-	backoffHalfLife = 8 * time.Second
+	// maxQueuedPassCount is the number of passes that may end during one publication.
+	// Each excess multiplies the publish interval by backoffFactor, and it halves
+	// again in backoffHalfLife.
+	maxQueuedPassCount = 1
+	backoffFactor      = 1.5
+	backoffHalfLife    = 8 * time.Second
+
+	// pacingSuspension is the time without intervals after a promotion or an expiry.
+	pacingSuspension = 300 * time.Millisecond
 )
 
-// pacer derives the intervals from the delays of timers. Its zero value gives
-// the shortest ones, and it is safe for concurrent use.
+// pacer derives the intervals from the length of the publisher's queue. Its zero
+// value gives the shortest ones, and it is safe for concurrent use.
 type pacer struct {
 	mutex sync.Mutex
 	// peakInterval was the publish interval at peakTime.
-	peakInterval time.Duration
-	peakTime     time.Time
+	peakInterval   time.Duration
+	peakTime       time.Time
+	suspendedUntil time.Time
 }
 
-// observeTimer records that a timer for deadline was received at now.
-func (p *pacer) observeTimer(deadline, now time.Time) {
-	if now.Sub(deadline) <= maxTimerDelay {
+// observeBacklog records the number of passes that queued up behind a publication.
+func (p *pacer) observeBacklog(passCount uint64, now time.Time) {
+	if passCount <= maxQueuedPassCount {
 		return
 	}
 	interval := min(time.Duration(float64(p.getPublishInterval(now))*backoffFactor), maxPublishInterval)
@@ -44,29 +50,44 @@ func (p *pacer) observeTimer(deadline, now time.Time) {
 	p.peakInterval, p.peakTime = interval, now
 }
 
-// reset returns to the shortest intervals.
-func (p *pacer) reset() {
+// suspend removes the intervals for pacingSuspension, after which they are the shortest.
+func (p *pacer) suspend(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.peakInterval = 0
+	p.peakInterval, p.suspendedUntil = 0, now.Add(pacingSuspension)
 }
 
 func (p *pacer) getPublishInterval(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if now.Before(p.suspendedUntil) {
+		return 0
+	}
 	decay := math.Exp2(-now.Sub(p.peakTime).Seconds() / backoffHalfLife.Seconds())
 	return max(time.Duration(float64(p.peakInterval)*decay), minPublishInterval)
 }
 
-// getPassInterval grows only in the upper half of the publish interval's range,
-// so that a few late timers do not delay the FIB.
-func (p *pacer) getPassInterval(now time.Time) time.Duration {
+// getPassInterval returns at least minInterval unless pacing is suspended. It grows
+// only in the upper half of the publish interval's range, so that a short backlog
+// does not delay the FIB.
+func (p *pacer) getPassInterval(now time.Time, minInterval time.Duration) time.Duration {
 	const middle = (minPublishInterval + maxPublishInterval) / 2
-	return max((p.getPublishInterval(now)-middle)*maxPassInterval/(maxPublishInterval-middle), minPassInterval)
+	publishInterval := p.getPublishInterval(now)
+	if publishInterval == 0 {
+		return 0
+	}
+	return max((publishInterval-middle)*maxPassInterval/(maxPublishInterval-middle), minInterval)
 }
 
 // getInputDelay returns about half of passInterval. It has few distinct values,
 // because each change is a message to every card.
 func getInputDelay(passInterval time.Duration) time.Duration {
 	return (passInterval / 2).Round(maxPassInterval / 4)
+}
+
+// suspendPacing also ends the running intervals.
+func (r *RIB) suspendPacing() {
+	r.pacer.suspend(time.Now())
+	r.selector.expedite.Notify()
+	r.publisher.expedite.Notify()
 }

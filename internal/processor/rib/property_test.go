@@ -26,7 +26,8 @@ type simulationOptions struct {
 	prefixCount int
 	// hasRegularPaths gives each neighbor an AS of its own, with which all
 	// its paths start. Selection can then rank ties by their class alone.
-	hasRegularPaths bool
+	hasRegularPaths   bool
+	hasNonstopRouting bool
 }
 
 // simulation applies the same random operations to a RIB and to the model.
@@ -72,7 +73,7 @@ func TestRIBMatchesModel(t *testing.T) {
 	names = append(names, slices.Repeat([]string{"import", "importConcurrently", "wait"}, 3)...)
 	rapid.Check(t, func(t *rapid.T) {
 		seed := rapid.Uint64().Draw(t, "seed")
-		options := simulationOptions{simulatedPrefixCount, rapid.Bool().Draw(t, "hasRegularPaths")}
+		options := simulationOptions{simulatedPrefixCount, rapid.Bool().Draw(t, "hasRegularPaths"), rapid.Bool().Draw(t, "hasNonstopRouting")}
 		operations := rapid.SliceOfN(rapid.SampledFrom(names), 20, 80).Draw(t, "operations")
 		rapid.SyncTest(t, func(t *rapid.T) {
 			s := newSimulation(t, seed, options)
@@ -108,8 +109,12 @@ func choose[T any](random *rand.Rand, values ...T) T {
 	return values[random.IntN(len(values))]
 }
 
+func newRandom(seed uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(seed, 0))
+}
+
 func newSimulation(t failer, seed uint64, options simulationOptions) *simulation {
-	s := &simulation{simulationOptions: options, t: t, random: rand.New(rand.NewPCG(seed, 0)), fib: newMapFIB()}
+	s := &simulation{simulationOptions: options, t: t, random: newRandom(seed), fib: newMapFIB()}
 	s.ports = makePorts(simulatedPortCount)
 	for index := range simulatedNeighborCount {
 		s.neighbors = append(s.neighbors, s.drawNeighbor(index))
@@ -188,9 +193,12 @@ func (s *simulation) drawPath(config *NeighborConfig) testPath {
 	return path
 }
 
+func (s *simulation) getSettings() Settings {
+	return Settings{AS: localAS, RouterID: localRouterID, AlwaysCompareMED: s.alwaysCompareMED, NonstopRouting: s.hasNonstopRouting}
+}
+
 func (s *simulation) startRIB(options Options) {
-	options.Settings, options.FIB = testSettings, s.fib
-	options.AlwaysCompareMED = s.alwaysCompareMED
+	options.Settings, options.FIB = s.getSettings(), s.fib
 	s.rib = New(options)
 	s.rib.SetPorts(s.ports)
 	s.applyLocalRoutes()
@@ -320,7 +328,7 @@ func (s *simulation) togglePort(index int) {
 
 func (s *simulation) toggleCompareMED() {
 	s.alwaysCompareMED = !s.alwaysCompareMED
-	s.rib.SetSettings(Settings{AS: localAS, RouterID: localRouterID, AlwaysCompareMED: s.alwaysCompareMED})
+	s.rib.SetSettings(s.getSettings())
 }
 
 func (s *simulation) setLocalRoutes() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/platform/wait"
@@ -13,16 +14,20 @@ import (
 // publisher programs the FIB, and releases routes for export once the cards
 // hold them. Selection continues meanwhile.
 type publisher struct {
-	fib FIB
+	rib *RIB
 	// wake signals a publication, and expedite one that must not be delayed.
 	wake, expedite wait.Signal
-	pacer          pacer
+	// tracksSequences is set once every published change has its own FIB sequence
+	// number, which watermarks require.
+	tracksSequences atomic.Bool
 
 	// programMutex serializes FIB.Program and guards lastSequence.
 	programMutex sync.Mutex
 	lastSequence uint64
 
+	// queueMutex guards this group. Writers of fib also hold programMutex.
 	queueMutex sync.Mutex
+	fib        FIB
 	// queue is bounded by the backpressure of FIB.Program. A publication stays
 	// in it until it is complete, so that reclamation sees its IDs.
 	queue []publication
@@ -38,18 +43,57 @@ type publication struct {
 
 type publishedRoute struct {
 	id, attributeID uint32
-	isDisplaced     bool
-	// wasUnresolved is set for the first publication of an entry from the cards.
-	wasUnresolved bool
+	// previousID is the attribute ID that it replaces, if both are of one source.
+	previousID     uint32
+	previousSource route.SourceID
+	flags          routeFlags
 }
 
+type routeFlags uint8
+
+const (
+	// routeIsUrgent selects priorityUrgent.
+	routeIsUrgent routeFlags = 1 << iota
+	// routeIsDisplaced marks a prefix that lost the route it had at the crash.
+	routeIsDisplaced
+	// routeIsExpired marks a prefix that the cards removed at a deadline.
+	routeIsExpired
+)
+
+func (f routeFlags) has(flag routeFlags) bool {
+	return f&flag != 0
+}
+
+// standbyFIB stands in for the cards until a promotion.
+type standbyFIB struct{}
+
+func (standbyFIB) Program([]route.Change) uint64               { return 0 }
+func (standbyFIB) WaitInstalled(context.Context, uint64) error { return nil }
+
+func (p *publisher) setFIB(fib FIB, sequence uint64) {
+	p.programMutex.Lock()
+	defer p.programMutex.Unlock()
+	p.queueMutex.Lock()
+	defer p.queueMutex.Unlock()
+	p.fib, p.lastSequence = fib, sequence
+}
+
+func (p *publisher) waitInstalled(ctx context.Context, sequence uint64) error {
+	p.queueMutex.Lock()
+	fib := p.fib
+	p.queueMutex.Unlock()
+	return fib.WaitInstalled(ctx, sequence)
+}
+
+// program sends changes to the cards, and publishes routes behind them.
 func (p *publisher) program(t *table, changes []route.Change, routes []publishedRoute) {
 	p.programMutex.Lock()
 	defer p.programMutex.Unlock()
 	if len(changes) > 0 {
 		p.lastSequence = p.fib.Program(changes)
 	}
-	if len(routes) > 0 {
+	// Watermarks also pass the changes that neighbors do not see.
+	if len(routes) > 0 || len(changes) > 0 && t.rib.topology.Load().settings.NonstopRouting {
 		p.enqueue(publication{sequence: p.lastSequence, table: t, routes: routes})
 	}
 }
@@ -62,7 +106,9 @@ func (p *publisher) getLastSequence() uint64 {
 
 // addBarrier calls action once everything programmed so far is published.
 func (p *publisher) addBarrier(action func()) {
-	p.enqueue(publication{sequence: p.getLastSequence(), barrier: action})
+	p.programMutex.Lock()
+	defer p.programMutex.Unlock()
+	p.enqueue(publication{sequence: p.lastSequence, barrier: action})
 	p.expedite.Notify()
 }
 
@@ -87,43 +133,29 @@ func (p *publisher) run(ctx context.Context) {
 			return
 		case <-p.wake:
 		}
-		deadline := time.Now().Add(p.pacer.getPublishInterval(time.Now()))
+		start, passCount := time.Now(), p.rib.selector.passCount.Load()
 		if p.publishQueue(ctx) != nil {
 			return
 		}
+		p.rib.pacer.observeBacklog(p.rib.selector.passCount.Load()-passCount, time.Now())
 		select {
 		case <-ctx.Done():
 		case <-p.expedite:
-		case <-time.After(time.Until(deadline)):
-			p.pacer.observeTimer(deadline, time.Now())
+		case <-time.After(p.rib.pacer.getPublishInterval(start) - time.Since(start)):
 		}
 	}
 }
 
 func (p *publisher) publishQueue(ctx context.Context) error {
 	queue := p.getQueue()
-	if len(queue) == 0 {
-		return nil
-	}
-	if err := p.fib.WaitInstalled(ctx, queue[len(queue)-1].sequence); err != nil {
-		return err
-	}
-	var changedTables [route.FamilyCount]*table
-	for _, item := range queue {
-		if item.table != nil {
-			changedTables[item.table.family] = item.table
+	if len(queue) > 0 {
+		if err := p.waitInstalled(ctx, queue[len(queue)-1].sequence); err != nil {
+			return err
 		}
+		p.publishRoutes(queue)
 	}
-	for _, table := range changedTables {
-		if table != nil {
-			table.publish(queue)
-		}
-	}
-	// A session that wakes after both families are published makes one write.
-	for _, table := range changedTables {
-		if table != nil {
-			table.export.wakeMembers()
-		}
+	if p.rib.isStandby.Load() {
+		p.rib.recordExports(ctx)
 	}
 	for _, item := range queue {
 		if item.barrier != nil {
@@ -134,4 +166,23 @@ func (p *publisher) publishQueue(ctx context.Context) error {
 	defer p.queueMutex.Unlock()
 	p.queue = slices.Delete(p.queue, 0, len(queue))
 	return nil
+}
+
+func (p *publisher) publishRoutes(queue []publication) {
+	for _, table := range p.rib.tables {
+		var parts [][]publishedRoute
+		for _, item := range queue {
+			if item.table == table {
+				parts = append(parts, item.routes)
+			}
+		}
+		table.publish(slices.Concat(parts...), queue[0].sequence, queue[len(queue)-1].sequence)
+	}
+	if !slices.ContainsFunc(queue, func(item publication) bool { return item.table != nil }) {
+		return
+	}
+	// A session that wakes after both families are published makes one write.
+	for _, table := range p.rib.tables {
+		table.export.wakeMembers()
+	}
 }

@@ -9,9 +9,9 @@ import (
 )
 
 // WalkAdvertised is like RIB.Walk for the routes that the neighbor's stream has
-// been sent or is owed. Each has one path, with its exported attributes and next hop.
+// been sent or will be. Each has one path, with its exported attributes and next hop.
 func (n *Neighbor) WalkAdvertised(family route.Family) iter.Seq[Route] {
-	e := newEncoder()
+	e := new(encoder)
 	describe := func(t *table, id uint32) Route {
 		if out := n.sent[family].Load(); out != nil {
 			return Route{Prefix: t.index.GetPrefix(id), Paths: out.encodePath(e, id, n.source)}
@@ -34,19 +34,21 @@ func (out *adjRIBOut) encodePath(e *encoder, id uint32, receiver route.SourceID)
 		t.export.mutex.Unlock()
 		return nil
 	}
-	nextHop, attributeID := out.nextHop, *t.export.attributeIDs.At(id)
-	e.group = out.group
+	field, attributeID := out.nextHop, *t.export.attributeIDs.At(id)
+	e.rules = out.group.rules
 	t.export.mutex.Unlock()
-	e.batch, e.attributeIDs = &exportBatch{ids: []uint32{id}, routes: make([]batchRoute, 1)}, append(e.attributeIDs[:0], attributeID)
-	if e.encodeBatch(t); len(e.batch.messages) == 0 || e.batch.messages[0].source == receiver {
+	e.batch, e.ids, e.attributeIDs = new(exportBatch), append(e.ids[:0], id), append(e.attributeIDs[:0], attributeID)
+	e.encodeBatch(t)
+	message := e.batch.messages[1]
+	if message.source == route.NoSource || message.source == receiver {
 		return nil
 	}
-	message := e.batch.messages[0]
 	if !message.needsNextHop {
-		nextHop, _ = netip.AddrFromSlice(e.batch.data[bgp.GetNextHopOffset(t.family):][:getAddressSize(t.family)])
+		field = e.batch.data[bgp.GetNextHopOffset(t.family):]
 	}
+	nextHop, _ := netip.AddrFromSlice(field[:getAddressSize(t.family)])
 	// The block has two-byte AS numbers for a neighbor that needs them.
-	parser := bgp.Parser{FourByteAS: e.group.key.hasFourByteAS}
+	parser := bgp.Parser{FourByteAS: e.rules.key.hasFourByteAS}
 	if parser.ParseAttributes(e.block, false, &e.attributes) != nil {
 		return nil
 	}

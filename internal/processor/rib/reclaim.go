@@ -22,8 +22,8 @@ func needsCompaction(replacedCount, setCount, pathCount int) bool {
 // needsReclamation reports whether enough garbage has accumulated, with the
 // counts divided by divisor.
 func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) {
-	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled(),
-		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256 && !t.index.IsPinned()
+	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled() || t.isStoreFull,
+		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256 && !t.index.IsPinned() && !t.index.IsPinned()
 }
 
 // reclaimMemory frees Loc-RIB attributes and prefix IDs. It runs between passes.
@@ -70,7 +70,7 @@ func (t *table) compactAttributes() {
 	isLive := make([]bool, t.attributes.GetIDLimit())
 	// The attribute ID of every prefixState is either unpublished or published.
 	for published := range t.iterateUnpublished {
-		isLive[published.attributeID] = true
+		isLive[published.attributeID], isLive[published.previousID] = true, true
 	}
 	t.export.mutex.Lock()
 	for id := range t.index.GetIDLimit() {
@@ -82,12 +82,15 @@ func (t *table) compactAttributes() {
 	defer t.mutex.Unlock()
 	previous := t.attributes.Compact(isLive)
 	previous.Release()
-	t.replacedCount = 0
+	t.replacedCount, t.isStoreFull = 0, false
 }
 
 // reclaimPrefixes frees the IDs of the prefixes that nothing refers to. One
 // whose withdrawal is still on its way stays in t.unused for the next time.
 func (t *table) reclaimPrefixes() {
+	if t.index.IsPinned() {
+		return
+	}
 	if t.index.IsPinned() {
 		return
 	}
@@ -102,6 +105,12 @@ func (t *table) reclaimPrefixes() {
 		return
 	}
 	exported := t.getExportedPrefixes()
+	if t.mirror != nil {
+		t.mirror.trimJournal()
+		exported.AddSet(&t.mirror.journaled)
+		exported.AddSet(&t.mirror.differing)
+		exported.AddSet(&t.mirror.uncompared)
+	}
 	freeIDs := ids[:0]
 	for _, id := range ids {
 		if exported.Has(id) {
@@ -116,6 +125,7 @@ func (t *table) reclaimPrefixes() {
 	defer t.export.mutex.Unlock()
 	for _, id := range freeIDs {
 		t.export.displaced.Remove(id)
+		t.export.hold.expired.Remove(id)
 	}
 }
 
@@ -133,17 +143,14 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 	for member := range e.iterateMembers {
 		keepsDisplaced = keepsDisplaced || member.holdsStaleRoutes
 		exported.AddSet(&member.advertised)
-		exported.AddSet(&member.withdrawals)
-		for _, batch := range member.queue {
-			batches[batch] = true
+		for _, queued := range slices.Concat(member.queues[:]...) {
+			batches[queued.batch] = true
 		}
-		batches[member.current] = true
+		batches[member.current.batch] = true
 	}
 	delete(batches, nil)
 	for batch := range batches {
-		for _, id := range batch.ids {
-			exported.Add(id)
-		}
+		exported.AddSparse(&batch.prefixes)
 	}
 	if keepsDisplaced {
 		exported.AddSet(&e.displaced)

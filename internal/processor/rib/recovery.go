@@ -1,20 +1,50 @@
 package rib
 
 import (
+	"slices"
+
+	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
 
 // LoadInstalled adds entries that were read back from the cards, in any order.
-// Call it only before FinishLoading. Sessions may import meanwhile.
+// Call it only before FinishLoading, and set the ports, local routes and neighbors
+// first. Sessions may import meanwhile.
 //
 // Every entry starts unresolved: it stays in the FIB and is neither advertised
 // nor withdrawn. When its source resends the prefix, it keeps that source and
 // its backup port until SelectAll, and is advertised. When its source withdraws
 // the prefix, sends a rejected route, is swept or loses its port, the prefix
-// moves to the best path known so far.
+// moves to the best path known so far, even before FinishLoading. If there is
+// none, it becomes an unresolved entry of the neighbor on its backup port.
 func (r *RIB) LoadInstalled(installed []route.Change) error {
 	return r.loadTables(installed, func(t *table, changes []route.Change) error {
-		return visitPrefixes(t, changes, getChangePrefix, t.loadEntry)
+		var abandonedIDs []uint32
+		isAbandoned := t.newAbandonmentTest()
+		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, installed *route.Change) {
+			if t.loadEntry(id, installed.Entry); isAbandoned(t.states.At(id)) {
+				abandonedIDs = append(abandonedIDs, id)
+			}
+		})
+		slices.Sort(abandonedIDs)
+		t.selectAtOnce(slices.Compact(abandonedIDs))
+		return err
+	})
+}
+
+// LoadExpired adds prefixes whose routes the cards have removed or replaced at a
+// deadline, and which neighbors may still hold. Each is advertised with its current
+// route or else withdrawn, and HoldWithdrawals does not apply to it.
+func (r *RIB) LoadExpired(expired []route.Change) error {
+	r.suspendPacing()
+	return r.loadTables(expired, func(t *table, changes []route.Change) error {
+		var routes []publishedRoute
+		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, _ *route.Change) {
+			routes = append(routes, publishedRoute{id: id, attributeID: t.states.At(id).attributeID, flags: routeIsUrgent | routeIsDisplaced | routeIsExpired})
+			t.markDirty(id) // Only a selection finds that an ID is unused.
+		})
+		r.publisher.program(t, nil, routes)
+		return err
 	})
 }
 
@@ -32,24 +62,25 @@ func (r *RIB) loadTables(changes []route.Change, load func(*table, []route.Chang
 
 func getChangePrefix(change *route.Change) route.Prefix { return change.Prefix }
 
-func (t *table) loadEntry(id uint32, installed *route.Change) {
+func (t *table) loadEntry(id uint32, entry route.Entry) {
 	state := *t.states.At(id)
-	state.entry = installed.Entry
-	state.flags |= flagUnresolved | flagPinned
-	if state.entry.Stale {
-		state.flags |= flagLoadedStale
-	}
+	state.setUnresolved(entry)
 	t.setState(id, state)
-	t.filters.At(id).Store(getPinnedFilter(state.entry.Source))
+	t.filters.At(id).Store(getPinnedFilter(entry.Source))
 }
 
-// FinishLoading starts selection in a recovering RIB. Set the ports, local
-// routes and neighbors first: an entry whose source or port is missing is resolved.
+func (s *prefixState) setUnresolved(entry route.Entry) {
+	s.entry, s.attributeID = entry, 0
+	if s.flags |= flagUnresolved | flagPinned; entry.Stale {
+		s.flags |= flagLoadedStale
+	}
+}
+
+// FinishLoading starts selection in a recovering RIB.
 func (r *RIB) FinishLoading() {
 	r.runBetweenBatches(func() {
 		r.selector.isLoading = false
 		for _, table := range r.tables {
-			table.maybeUnresolved.AddAllBelow(table.index.GetIDLimit())
 			table.hasAbandonedEntries.Store(true)
 			for neighbor := range r.topology.Load().iterateNeighbors {
 				neighbor.received[table.family].programStaleMarks()
@@ -70,59 +101,41 @@ func (r *RIB) SelectAll(family route.Family) {
 	})
 }
 
-// HoldWithdrawals delays or releases the withdrawals of family to every
-// neighbor. A held withdrawal is dropped if its prefix is advertised again.
-func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
-	export := &r.tables[family].export
-	if export.isHoldingWithdrawals.Swap(isHeld) && !isHeld {
-		export.wakeMembers()
-	}
-}
-
-// HoldExport delays or releases the export of family to the neighbor, except for
-// the running batch and the repairs of unresolved entries.
-func (n *Neighbor) HoldExport(family route.Family, isHeld bool) {
-	if n.isExportHeld[family].Swap(isHeld) && !isHeld {
-		if out := n.sent[family].Load(); out != nil {
-			out.wake.Notify()
-		}
-	}
-}
-
-// markAbandonedEntries and findAbandonedEntries need the selection lock.
-func (t *table) markAbandonedEntries() {
-	if t.hasAbandonedEntries.Swap(false) {
-		for _, id := range t.findAbandonedEntries() {
-			t.markDirty(id)
-		}
-	}
-}
-
 // findAbandonedEntries returns the unresolved entries that can no longer be resent.
+// It needs the selection lock.
 func (t *table) findAbandonedEntries() (ids []uint32) {
 	if t.unresolvedCount == 0 {
+		t.maybeUnresolved = bitset.Set{}
 		return nil
 	}
-	topology := t.rib.topology.Load()
-	resends := make([]resendState, len(t.unresolvedBySource))
-	for source := range resends {
-		if in := topology.getAdjRIBIn(route.SourceID(source), t.family); in != nil {
-			in.mutex.RLock()
-			resends[source] = in.resendState
-			in.mutex.RUnlock()
-		}
-	}
-	if t.rib.selector.isLoading {
-		t.maybeUnresolved.AddAllBelow(t.index.GetIDLimit())
-	}
+	isAbandoned := t.newAbandonmentTest()
 	for id := range t.maybeUnresolved.All() {
 		if state := t.states.At(id); !state.flags.has(flagUnresolved) {
 			t.maybeUnresolved.Remove(id)
-		} else if !resends[state.entry.Source].awaitsEntry(state) || !topology.isPortUp(state.entry.Port, t.family) {
+		} else if isAbandoned(state) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+// newAbandonmentTest returns a test for unresolved entries, as of the time of this call.
+func (t *table) newAbandonmentTest() func(*prefixState) bool {
+	topology := t.rib.topology.Load()
+	resends := make([]resendState, len(topology.neighbors))
+	for neighbor := range topology.iterateNeighbors {
+		resends[neighbor.source] = neighbor.received[t.family].getResendState()
+	}
+	return func(state *prefixState) bool {
+		source := int(state.entry.Source)
+		return source >= len(resends) || !resends[source].awaitsEntry(state) || !topology.isPortUp(state.entry.Port, t.family)
+	}
+}
+
+func (in *adjRIBIn) getResendState() resendState {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	return in.resendState
 }
 
 // resendState tells which of the unresolved entries that name a neighbor are awaited.
@@ -134,4 +147,18 @@ type resendState struct {
 
 func (s resendState) awaitsEntry(state *prefixState) bool {
 	return s.isAwaited && (!s.hasExpiredMarks || !state.flags.has(flagLoadedStale))
+}
+
+// mayResend reports whether the neighbor is awaited and has not withdrawn the prefix id.
+func (in *adjRIBIn) mayResend(id uint32) bool {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	return in.isAwaited && !in.hasExpiredMarks && !in.withdrawn.Has(id)
+}
+
+// getPort returns the neighbor's own port.
+func (in *adjRIBIn) getPort() route.PortID {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	return in.rules.port
 }

@@ -74,6 +74,17 @@ func (r *testRouter) announce(index int, prefixes ...route.Prefix) {
 	waitUntilIdle()
 }
 
+// announceWithDistinctAttributes is announce with setCount different communities.
+func (r *testRouter) announceWithDistinctAttributes(index int, prefixes []route.Prefix, setCount int) {
+	r.t.Helper()
+	path := makePath(index, index+1)
+	for chunk := range slices.Chunk(prefixes, len(prefixes)/setCount) {
+		path.communities = []uint32{uint32(chunk[0].High >> 40)}
+		r.sessions[index].announce(r.t, path, chunk...)
+	}
+	waitUntilIdle()
+}
+
 // beginSwitchover returns the FIB, which the new RIB has not loaded yet.
 func (r *testRouter) beginSwitchover() []route.Change {
 	r.stop()
@@ -205,7 +216,7 @@ func TestExpireStaleResolvesOnlyEntriesLoadedAsStale(t *testing.T) {
 	})
 }
 
-func TestExpeditedSweepPrecedesOtherSelection(t *testing.T) {
+func TestSweepPrecedesOtherSelection(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		expired := makePrefix(route.IPv6, 0)
 		r.announce(0, expired)
@@ -215,7 +226,6 @@ func TestExpeditedSweepPrecedesOtherSelection(t *testing.T) {
 		r.runBetweenBatches(func() { // It stands for a long pass, for which the sweep must not wait.
 			r.sessions[1].announce(t, makePath(1, 1), makePrefixes(0, 5000)...)
 			r.neighbors[0].ExpireStale(route.IPv6)
-			r.ExpediteSweeps(route.IPv6)
 		})
 		waitUntilIdle()
 		assertEqual(t, "first change", r.fib.firstChange, route.Change{Prefix: expired})

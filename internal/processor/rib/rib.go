@@ -23,7 +23,10 @@ type RIB struct {
 	topology  atomic.Pointer[topology]
 	selector  selector
 	publisher publisher
+	pacer     pacer
 	compactor compactor
+	// isStandby is set from Options.Standby until Promote.
+	isStandby atomic.Bool
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.
@@ -69,10 +72,16 @@ func New(options Options) *RIB {
 		done:        ctx.Done(),
 	}
 	r.topology.Store(&topology{settings: options.Settings})
+	r.selector.rib, r.publisher.rib = r, r
+	r.selector.programsAttributes = options.NonstopRouting
+	r.publisher.tracksSequences.Store(options.NonstopRouting)
+	if r.isStandby.Store(options.Standby); options.Standby {
+		r.publisher.fib = standbyFIB{}
+	}
 	for _, family := range route.Families {
 		r.tables[family] = newTable(r, family, options.Recovering)
 	}
-	r.goroutines.Go(r.runSelector)
+	r.goroutines.Go(r.selector.run)
 	r.goroutines.Go(func() { r.compactor.run(r.done) })
 	r.goroutines.Go(func() {
 		r.publisher.run(ctx)
@@ -102,12 +111,34 @@ func (r *RIB) Sync(ctx context.Context) error {
 	r.selector.addBarrier(func() { selected <- r.publisher.getLastSequence() })
 	select {
 	case sequence := <-selected:
-		return r.publisher.fib.WaitInstalled(ctx, sequence)
+		return r.publisher.waitInstalled(ctx, sequence)
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-r.done:
 		return ErrClosed
 	}
+}
+
+// callWhenPublished calls action, which must not block, once everything that was
+// imported or requested before the call is selected and published.
+func (r *RIB) callWhenPublished(action func()) {
+	r.selector.addBarrier(func() { r.publisher.addBarrier(action) })
+}
+
+// runInParallel calls action for each index below count, on at most coreCount goroutines.
+func (r *RIB) runInParallel(count int, action func(index int)) {
+	var takenCount atomic.Int64
+	runActions := func() {
+		for index := int(takenCount.Add(1)) - 1; index < count; index = int(takenCount.Add(1)) - 1 {
+			action(index)
+		}
+	}
+	var helpers sync.WaitGroup
+	for range min(r.coreCount, count) - 1 {
+		helpers.Go(runActions)
+	}
+	runActions()
+	helpers.Wait()
 }
 
 // runShared calls action with the access lock held shared, unless the RIB is closed.

@@ -18,16 +18,20 @@ const (
 
 // selector is the state of the goroutine that runs selection passes.
 type selector struct {
+	rib *RIB
 	// wake requests a pass, and expedite one that must not be delayed.
 	wake, expedite wait.Signal
-	// isInterrupted makes the pass select the abandoned entries before it continues.
-	isInterrupted atomic.Bool
-	isRunning     atomic.Bool
-	setInputDelay func(time.Duration)
+	isRunning      atomic.Bool
+	passCount      atomic.Uint64
+	// trimmedSequence is the last argument of TrimJournal.
+	trimmedSequence atomic.Uint64
 
 	// The selection lock guards this group.
-	isLoading bool
-	ids       []uint32
+	setInputDelay func(time.Duration)
+	isLoading     bool
+	// programsAttributes is Settings.NonstopRouting as of the start of the pass.
+	programsAttributes bool
+	ids                []uint32
 
 	mutex    sync.Mutex
 	barriers []func()
@@ -49,60 +53,116 @@ func (s *selector) takeBarriers() (barriers []func()) {
 	return barriers
 }
 
-func (r *RIB) runSelector() {
+func (s *selector) run() {
+	r := s.rib
 	var bulkBatchCount uint64
 	for {
 		select {
 		case <-r.done:
 			return
-		case <-r.selector.wake:
+		case <-s.wake:
 		}
-		start := time.Now()
-		interval := r.publisher.pacer.getPassInterval(start)
+		start, minInterval := time.Now(), minPassInterval
+		if r.isStandby.Load() {
+			minInterval = standbyPassInterval
+		}
 		// While a session has a backlog, large passes leave it more of the CPU.
 		if count := r.bulkBatchCount.Load(); count != bulkBatchCount {
-			bulkBatchCount, interval = count, maxPassInterval
+			bulkBatchCount, minInterval = count, maxPassInterval
 		}
-		if r.selector.setInputDelay != nil {
-			r.selector.setInputDelay(getInputDelay(interval))
-		}
-		r.runPass()
+		interval := r.pacer.getPassInterval(start, minInterval)
+		s.runExclusively(func() {
+			if s.setInputDelay != nil {
+				s.setInputDelay(getInputDelay(interval))
+			}
+			s.runPass()
+		})
+		s.passCount.Add(1)
 		select {
 		case <-r.done:
-		case <-r.selector.expedite:
+		case <-s.expedite:
 		case <-time.After(interval - time.Since(start)):
 		}
 	}
 }
 
-func (r *RIB) runPass() {
-	r.pass.Lock()
-	defer r.pass.Unlock()
-	r.selector.isRunning.Store(true)
-	defer r.selector.isRunning.Store(false)
-	r.selection.Lock()
-	defer r.selection.Unlock()
-	if r.selector.isInterrupted.Swap(false) {
-		r.selectExpired()
+// runExclusively calls action with the locks of a pass, unless the RIB is closed.
+func (s *selector) runExclusively(action func()) {
+	s.rib.pass.Lock()
+	defer s.rib.pass.Unlock()
+	s.isRunning.Store(true)
+	defer s.isRunning.Store(false)
+	s.rib.selection.Lock()
+	defer s.rib.selection.Unlock()
+	if !s.rib.isClosed {
+		action()
 	}
-	if r.selector.isLoading {
+}
+
+func (s *selector) runPass() {
+	if s.isLoading {
+		s.applyNonstopRouting()
+		s.selectAbandonedEntries()
 		return
 	}
-	barriers := r.selector.takeBarriers()
-	for _, table := range r.tables {
-		table.selectPending()
-	}
+	barriers := s.takeBarriers()
+	s.selectPending()
 	for _, barrier := range barriers {
 		barrier()
 	}
-	for _, table := range r.tables {
+	for _, table := range s.rib.tables {
 		table.reclaimMemory()
 	}
 }
 
+// applyNonstopRouting starts or stops the watermarks behind the changes that were
+// selected under the previous setting.
+func (s *selector) applyNonstopRouting() {
+	r := s.rib
+	isEnabled := r.topology.Load().settings.NonstopRouting
+	if s.programsAttributes == isEnabled {
+		return
+	}
+	s.programsAttributes = isEnabled
+	r.publisher.addBarrier(func() {
+		r.publisher.tracksSequences.Store(isEnabled)
+		for _, table := range r.tables {
+			table.export.wakeMembers()
+		}
+	})
+}
+
+func (s *selector) selectPending() {
+	s.applyNonstopRouting()
+	s.selectAbandonedEntries()
+	for _, table := range s.rib.tables {
+		table.selectPending()
+	}
+	for _, table := range s.rib.tables {
+		if table.mirror != nil {
+			table.updateMirror()
+		}
+	}
+}
+
+// selectAbandonedEntries precedes all other selection, in either family, because
+// the cards forward to a source that has no route.
+func (s *selector) selectAbandonedEntries() {
+	for _, table := range s.rib.tables {
+		if table.hasAbandonedEntries.Swap(false) {
+			table.selectAtOnce(table.findAbandonedEntries())
+		}
+	}
+}
+
+// mustInterrupt reports whether more urgent work waits for the running pass.
+func (s *selector) mustInterrupt() bool {
+	r := s.rib
+	return r.selection.hasWaiter.Load() || r.tables[route.IPv4].hasAbandonedEntries.Load() || r.tables[route.IPv6].hasAbandonedEntries.Load()
+}
+
 func (t *table) selectPending() {
 	selector := &t.rib.selector
-	t.markAbandonedEntries()
 	selector.ids = t.takeDirty(selector.ids[:0])
 	if len(selector.ids) > t.getRoundSize() || t.needsSelectAll {
 		t.urgent.setOpen(true)
@@ -151,18 +211,15 @@ func (t *table) getRoundSize() int {
 	return flushSize * t.rib.coreCount
 }
 
-// selectInterruptibly selects ids, and gives way to each call of ExpediteSweeps,
-// to the urgent prefixes and to each waiter for the selection lock.
+// selectInterruptibly selects ids, and yields to the abandoned entries, to the
+// urgent prefixes and to each waiter for the selection lock.
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
-	isInterrupted := &t.rib.selector.isInterrupted
 	defer t.rib.importQuota.removeLimit()
 	for len(ids) > 0 {
-		if isInterrupted.Swap(false) {
-			t.rib.selectExpired()
-		}
+		t.rib.selector.selectAbandonedEntries()
 		t.selectUrgent()
 		round := ids[:min(len(ids), t.getRoundSize())]
-		remaining := t.selectPrefixes(round, isDirty, func() bool { return isInterrupted.Load() || t.rib.selection.hasWaiter.Load() })
+		remaining := t.selectPrefixes(round, isDirty, t.rib.selector.mustInterrupt)
 		selectedCount := len(round) - len(remaining)
 		if ids = ids[selectedCount:]; len(ids) > 0 && !t.isRecovering {
 			t.rib.importQuota.grant(selectedCount)
@@ -171,12 +228,19 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	}
 }
 
+// selectAtOnce selects ids, which must ascend strictly, without interruption.
+func (t *table) selectAtOnce(ids []uint32) {
+	if len(ids) > 0 {
+		t.selectPrefixes(ids, true, func() bool { return false })
+	}
+}
+
 // selectPrefixes selects ids, which must ascend strictly, in parallel if there are
 // many, until mustStop is true after a batch. isDirty states that the attributes
 // of their best paths may have changed.
 func (t *table) selectPrefixes(ids []uint32, isDirty bool, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
-	selectBatches := func() {
+	t.rib.runInParallel(min(t.rib.coreCount, max(len(ids)/selectionBatchSize, 1)), func(int) {
 		w := workerPool.Get().(*worker)
 		defer workerPool.Put(w)
 		w.startPass(t, isDirty)
@@ -188,13 +252,7 @@ func (t *table) selectPrefixes(ids []uint32, isDirty bool, mustStop func() bool)
 			}
 			w.selectBatch(ids[start:min(start+selectionBatchSize, len(ids))])
 		}
-	}
-	var helpers sync.WaitGroup
-	for range min(t.rib.coreCount, len(ids)/selectionBatchSize) - 1 {
-		helpers.Go(selectBatches)
-	}
-	selectBatches()
-	helpers.Wait()
+	})
 	t.publishCounts()
 	return ids[min(int(takenCount.Load()), len(ids)):]
 }

@@ -64,9 +64,8 @@ func (in *adjRIBIn) programStaleMarks() {
 		changes = changes[:0]
 		t.mutex.Lock()
 		for _, id := range ids {
-			entry := &t.states.At(id).entry
-			entry.Stale = true
-			changes = append(changes, route.Change{Prefix: t.index.GetPrefix(id), Entry: *entry})
+			t.states.At(id).entry.Stale = true
+			changes = append(changes, t.getChange(id))
 		}
 		t.mutex.Unlock()
 		t.rib.publisher.program(t, changes, nil)

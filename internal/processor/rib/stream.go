@@ -27,7 +27,7 @@ type Stream struct {
 	slotUser                slotUser
 }
 
-// Open starts a stream, which is owed the whole table, and closes the previous
+// Open starts a stream, which is sent the whole table, and closes the previous
 // one. The routes already received stay as they are.
 func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 	n.mutex.Lock()
@@ -46,10 +46,12 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 	for family, in := range n.received {
 		in.modify(func() { in.setRouterID(parameters.RouterID) })
 		if parameters.Families[family] {
-			out := &adjRIBOut{table: in.table, wake: n.stream.wake, holdsStaleRoutes: in.table.export.isRestarting.Load()}
+			out := &adjRIBOut{table: in.table, stream: n.stream, wake: n.stream.wake, holdsStaleRoutes: in.table.export.isRestarting.Load()}
 			n.stream.sent = append(n.stream.sent, out)
-			n.sent[family].Store(out)
 		}
+	}
+	for _, out := range n.stream.sent {
+		n.sent[out.table.family].Store(out)
 	}
 	n.stream.joinGroups()
 	return n.stream
@@ -69,17 +71,13 @@ func (s *Stream) Close() {
 // that was imported or requested before the call. It does not block.
 func (s *Stream) AllowEndOfRIB(family route.Family) {
 	if out := s.findAdjRIBOut(family); out != nil && !out.isEndOfRIBRequested.Swap(true) {
-		s.rib.selector.addBarrier(func() { s.rib.publisher.addBarrier(out.scheduleEndOfRIB) })
+		s.rib.callWhenPublished(out.scheduleEndOfRIB)
 	}
 }
 
 // Refresh sends every route of family again (RFC 2918).
 func (s *Stream) Refresh(family route.Family) {
-	if out := s.findAdjRIBOut(family); out != nil {
-		out.table.export.mutex.Lock()
-		defer out.table.export.mutex.Unlock()
-		out.scheduleTable()
-	}
+	s.RefreshFor(family, 0)
 }
 
 func (s *Stream) findAdjRIBOut(family route.Family) *adjRIBOut {
@@ -106,8 +104,8 @@ func (s *Stream) joinGroups() {
 	config, local := &s.neighbor.config, s.rib.topology.Load().settings.getIdentity()
 	isInternal := config.AS == local.as
 	for _, out := range s.sent {
-		nextHop := config.LocalNextHops[out.table.family]
-		out.joinGroup(nextHop, out.table.bindPolicy(config.Export), groupKey{
+		nextHop := bgp.EncodeNextHop(config.LocalNextHops[out.table.family])
+		out.joinGroup(nextHop, &exportRules{policy: out.table.bindPolicy(config.Export), key: groupKey{
 			local:          local,
 			policy:         config.Export.GetFingerprint(),
 			maxMessageSize: s.parameters.MaxMessageSize,
@@ -115,8 +113,11 @@ func (s *Stream) joinGroups() {
 			isInternal:     isInternal,
 			isClient:       isInternal && config.ReflectorClient,
 			keepsNextHop:   isInternal && !config.NextHopSelf,
-			hasNextHop:     nextHop.IsValid(),
-		})
+			nextHopSize:    len(nextHop),
+		}})
+	}
+	if s.rib.isStandby.Load() {
+		s.rib.publisher.wake.Notify()
 	}
 }
 

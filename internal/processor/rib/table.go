@@ -33,7 +33,7 @@ type table struct {
 	dirty    paged.Array[atomic.Uint64]
 	hasDirty atomic.Bool
 	urgent   urgentQueue
-	// hasAbandonedEntries requests markAbandonedEntries.
+	// hasAbandonedEntries requests selectAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
 
 	// The selection lock guards this group.
@@ -41,8 +41,10 @@ type table struct {
 	needsSelectAll bool
 	visitedKeys    prefixindex.Keys
 	localIDs       []uint32
-	// maybeUnresolved includes, from FinishLoading on, every prefix with flagUnresolved.
+	// maybeUnresolved includes every prefix with flagUnresolved.
 	maybeUnresolved bitset.Set
+	// mirror is nil unless the RIB is a standby.
+	mirror *mirror
 
 	// Writers of this group hold the selection lock and mutex. Readers hold
 	// either, except that a selection worker reads only its own states unlocked.
@@ -52,6 +54,8 @@ type table struct {
 	attributes intern.Store
 	// replacedCount bounds the number of unreferenced records in attributes.
 	replacedCount int
+	// isStoreFull is set from a record that did not fit until the next compaction.
+	isStoreFull bool
 	// unused holds prefixes that had no path at their last selection, of which
 	// newUnusedCount were added since the last reclamation.
 	unused         bitset.Set
@@ -88,6 +92,9 @@ const (
 	flagLoadedStale
 	// flagOriginated announces the local route in BGP.
 	flagOriginated
+	// flagInherited marks an entry from the mirror whose attributes are unknown. Its
+	// next selection is programmed and published even if it changes nothing.
+	flagInherited
 )
 
 func (f stateFlags) has(flag stateFlags) bool {
@@ -107,6 +114,9 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 	}
 	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
 	t.export.groups = make(map[groupKey]*updateGroup)
+	if r.isStandby.Load() {
+		t.mirror = &mirror{entries: paged.NewArray[mirroredEntry](&r.pool, 0)}
+	}
 	t.publishCounts()
 	t.export.isRestarting.Store(isRecovering)
 	t.index = prefixindex.New(&r.pool, family, func(idCount int) {
@@ -213,7 +223,22 @@ func (t *table) setState(id uint32, next prefixState) {
 	if state.attributeID != next.attributeID && state.attributeID != 0 {
 		t.replacedCount++
 	}
-	*state = next
+	if *state = next; next.flags.has(flagUnresolved) {
+		t.maybeUnresolved.Add(id)
+	}
+}
+
+// getChange returns the installed state of a prefix. The caller holds t.mutex.
+func (t *table) getChange(id uint32) route.Change {
+	state := t.states.At(id)
+	return route.Change{Prefix: t.index.GetPrefix(id), Entry: state.entry, Fingerprint: getFingerprint(&t.attributes.View, state.attributeID)}
+}
+
+// getRecords returns a view that is valid while the encoding lock is held shared.
+func (t *table) getRecords() intern.View {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.attributes.View
 }
 
 func (c *entryCounts) countState(state *prefixState, delta int) {

@@ -57,7 +57,5 @@ func (t *table) selectUrgent() {
 	for _, id := range ids {
 		t.dirty.At(id / 64).And(^(1 << (id % 64)))
 	}
-	if len(ids) > 0 {
-		t.selectPrefixes(ids, true, func() bool { return false })
-	}
+	t.selectAtOnce(ids)
 }

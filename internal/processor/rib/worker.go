@@ -18,6 +18,10 @@ type worker struct {
 	// views and sourceHeads are indexed by SourceID.
 	views       []adjRIBInView
 	sourceHeads []int32
+	// awaitedByPort holds, in recovery mode, an awaited neighbor of each port that has one.
+	awaitedByPort []*adjRIBIn
+	// sourceColumns holds, by SourceID, the index plus 1 of a column of matrix.
+	sourceColumns []int
 	// sourceIDs is the working memory of prefetchPaths.
 	sourceIDs []uint32
 
@@ -50,6 +54,8 @@ type selectionItem struct {
 	isAwaited bool
 	// isDisplaced is set if the prefix lost the source that it had at the crash.
 	isDisplaced bool
+	// hasLostPath is set if the path of the previous entry can no longer be selected.
+	hasLostPath bool
 	isUnused    bool
 }
 
@@ -67,13 +73,21 @@ func (w *worker) startPass(t *table, isDirty bool) {
 	w.views = resize(w.views, len(w.topology.neighbors))
 	w.sourceHeads = resize(w.sourceHeads, len(w.topology.neighbors))
 	w.candidates = resize(w.candidates, len(w.topology.neighbors))
+	w.sourceColumns = resize(w.sourceColumns, len(w.topology.neighbors))
 	w.loader.startPass(t)
+	w.awaitedByPort = nil
+	for neighbor := range w.topology.iterateNeighbors {
+		if in := neighbor.received[t.family]; t.isRecovering && in.getResendState().isAwaited {
+			w.awaitedByPort = setElement(w.awaitedByPort, int(in.getPort()), in)
+		}
+	}
 }
 
 // finishPass flushes, and drops the references that would keep a closed RIB reachable.
 func (w *worker) finishPass() {
 	w.flushResults()
 	w.table, w.topology, w.loader.table = nil, nil, nil
+	w.awaitedByPort = nil
 	clear(w.views)
 }
 
@@ -182,12 +196,14 @@ func (w *worker) selectOpenItems() {
 	for _, id := range w.openIDs {
 		w.table.filters.At(id).Store(0)
 	}
+	clear(w.sourceColumns)
 	for neighbor := range w.topology.iterateNeighbors {
 		in := neighbor.received[w.table.family]
 		in.mutex.RLock()
 		if in.paths.Len() > 0 {
 			w.views[neighbor.source] = in.view
 			w.matrix.addColumn(in, &w.views[neighbor.source])
+			w.sourceColumns[neighbor.source] = len(w.matrix.columns)
 		}
 		in.mutex.RUnlock()
 	}
@@ -202,9 +218,23 @@ func (w *worker) selectOpenItems() {
 		if distinctIndex == rowIndex || result.dependsOnPrefix {
 			w.decideRow(&result, distinctIndex, item.id)
 		}
-		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath)
+		previous := item.state.entry
+		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath, w.findAwaitedBackup(item, rowIndex))
+		item.hasLostPath = item.state.entry.Source != previous.Source && w.hasLostPath(previous, rowIndex)
 		w.table.setFilter(item.id, w.matrix.getFilterThreshold(distinctIndex))
 	}
+}
+
+// hasLostPath reports whether entry, which a row had installed, has no selectable path.
+func (w *worker) hasLostPath(entry route.Entry, rowIndex int) bool {
+	return entry.Source != route.NoSource && (countAccepted(w.getCell(entry.Source, rowIndex)) == 0 || !w.topology.isPortUp(entry.Port, w.table.family))
+}
+
+func (w *worker) getCell(source route.SourceID, rowIndex int) uint32 {
+	if int(source) >= len(w.sourceColumns) || w.sourceColumns[source] == 0 {
+		return 0
+	}
+	return w.matrix.getCells(w.sourceColumns[source] - 1)[rowIndex]
 }
 
 // decideRow runs the decision process for the prefix id. It reads the attributes
@@ -228,10 +258,11 @@ func (w *worker) decideRow(result *rowDecision, rowIndex int, id uint32) {
 	result.best, result.backup = result.selectBest(), nil
 }
 
-// applyDecision computes the state of one prefix.
-func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath bool) {
+// applyDecision computes the state of one prefix. The installed backup port stays
+// in use while awaitedBackup is not nil.
+func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath bool, awaitedBackup *Neighbor) {
 	state := &item.state
-	installedSource, wasLoaded := state.entry.Source, w.isPinned(item) || state.flags.has(flagUnresolved)
+	installed, wasLoaded := state.entry, w.isPinned(item) || state.flags.has(flagUnresolved)
 	switch {
 	case w.topology.isPortUp(state.localPort, w.table.family):
 		state.entry, state.attributeID = route.Entry{Source: route.LocalSource, Port: state.localPort}, 0
@@ -242,19 +273,42 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		w.installPath(item, result.best)
 	case item.isAwaited:
 		return
+	case awaitedBackup != nil:
+		// Whether that path was stale is unknown, so any expiry of its neighbor removes it.
+		state.flags &= flagOriginated
+		state.setUnresolved(route.Entry{Source: awaitedBackup.source, Port: installed.Backup, Stale: true})
+		item.isDisplaced = true
+		return
 	default:
 		state.entry, state.attributeID = route.Entry{}, 0
 		item.isUnused = !hasPath && state.localPort == route.NoPort
 	}
 	state.flags &= flagOriginated
-	item.isDisplaced = wasLoaded && state.entry.Source != installedSource
+	item.isDisplaced = wasLoaded && state.entry.Source != installed.Source
 	if result.excludedPort != state.entry.Port {
 		result.excludedPort = state.entry.Port
 		result.backup = result.selectBest()
 	}
-	if result.backup != nil && state.entry.Port != route.DiscardPort {
+	switch {
+	case state.entry.Source == route.NoSource || state.entry.Port == route.DiscardPort:
+	case awaitedBackup != nil && installed.Backup != state.entry.Port:
+		state.entry.Backup = installed.Backup
+	case result.backup != nil:
 		state.entry.Backup = result.backup.port
 	}
+}
+
+// findAwaitedBackup returns the neighbor on the item's backup port, if that port is
+// up and the neighbor may still resend the prefix.
+func (w *worker) findAwaitedBackup(item *selectionItem, rowIndex int) *Neighbor {
+	port := item.state.entry.Backup
+	if int(port) >= len(w.awaitedByPort) || w.awaitedByPort[port] == nil || !w.topology.isPortUp(port, w.table.family) {
+		return nil
+	}
+	if in := w.awaitedByPort[port]; w.getCell(in.neighbor.source, rowIndex) == 0 && in.mayResend(item.id) {
+		return in.neighbor
+	}
+	return nil
 }
 
 // installPath makes path the item's best path, without a backup.
@@ -276,16 +330,35 @@ func (w *worker) commitItems() {
 			t.unused.Add(item.id)
 			t.newUnusedCount++
 		}
-		previous := t.states.At(item.id)
-		if previous.entry != item.state.entry {
-			w.changes = append(w.changes, route.Change{Prefix: t.index.GetPrefix(item.id), Entry: item.state.entry})
-		}
-		if previous.attributeID != item.state.attributeID || item.isDisplaced {
-			w.routes = append(w.routes, publishedRoute{item.id, item.state.attributeID, item.isDisplaced, previous.flags.has(flagUnresolved)})
-		}
-		if *previous != item.state {
-			t.setState(item.id, item.state)
+		if previous := *t.states.At(item.id); previous != item.state {
+			w.commitItem(item, &previous)
 		}
 	}
 	t.mutex.Unlock()
+}
+
+func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
+	t, state := w.table, &item.state
+	t.setState(item.id, *state)
+	isDisplaced := item.isDisplaced || previous.flags.has(flagInherited)
+	isPublished := isDisplaced || previous.attributeID != state.attributeID
+	switch {
+	case t.mirror != nil:
+		t.mirror.uncompared.Add(item.id)
+	case previous.entry != state.entry || isPublished && t.rib.selector.programsAttributes:
+		w.changes = append(w.changes, t.getChange(item.id))
+	}
+	if !isPublished {
+		return
+	}
+	published := publishedRoute{id: item.id, attributeID: state.attributeID, previousSource: previous.entry.Source}
+	switch {
+	case isDisplaced:
+		published.flags = routeIsUrgent | routeIsDisplaced
+	case item.hasLostPath || state.attributeID == 0:
+		published.flags = routeIsUrgent
+	case previous.entry.Source == state.entry.Source:
+		published.previousID = previous.attributeID
+	}
+	w.routes = append(w.routes, published)
 }

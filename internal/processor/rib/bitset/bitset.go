@@ -106,3 +106,49 @@ func (s *Set) All() iter.Seq[uint32] {
 		}
 	}
 }
+
+// AddAll inserts ids, with one step for those in a row that share a word.
+func (s *Set) AddAll(ids []uint32) {
+	var mask uint64
+	for position, id := range ids {
+		if mask |= 1 << (id % 64); position+1 == len(ids) || ids[position+1]/64 != id/64 {
+			s.addBits(id/64, mask)
+			mask = 0
+		}
+	}
+}
+
+// RemoveSet deletes every ID of other.
+func (s *Set) RemoveSet(other *Set) {
+	if s.count == 0 || other.count == 0 {
+		return
+	}
+	for index, word := range other.words {
+		s.removeBits(uint32(index), word)
+	}
+}
+
+// RetainSet deletes every ID that other lacks.
+func (s *Set) RetainSet(other *Set) {
+	for index := range uint32(len(s.words)) {
+		s.removeBits(index, ^other.getWord(index))
+	}
+}
+
+func (s *Set) getWord(index uint32) uint64 {
+	if !s.hasWord(index) {
+		return 0
+	}
+	return s.words[index]
+}
+
+// Clear empties the set and keeps its storage.
+func (s *Set) Clear() {
+	for summaryIndex, summary := range s.summary {
+		for ; summary != 0; summary &= summary - 1 {
+			s.words[summaryIndex*64+bits.TrailingZeros64(summary)] = 0
+		}
+	}
+	clear(s.summary)
+	s.count = 0
+}

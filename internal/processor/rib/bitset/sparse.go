@@ -1,7 +1,9 @@
 package bitset
 
 import (
+	"iter"
 	"math/bits"
+	"slices"
 
 	"nsfr/internal/processor/rib/paged"
 )
@@ -72,4 +74,65 @@ func (s *Set) HasAll(list *Sparse) bool {
 		}
 	}
 	return true
+}
+
+// IsEmpty reports whether the list has no ID.
+func (l *Sparse) IsEmpty() bool {
+	return len(l.words) == 0
+}
+
+// Has reports whether the list contains id. It takes logarithmic time.
+func (l *Sparse) Has(id uint32) bool {
+	position, isFound := slices.BinarySearch(l.wordIndexes, id/64)
+	return isFound && l.words[position]>>(id%64)&1 != 0
+}
+
+// All yields the IDs in ascending order.
+func (l *Sparse) All() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for position, word := range l.words {
+			for ; word != 0; word &= word - 1 {
+				if !yield(l.wordIndexes[position]*64 + uint32(bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Intersect returns the IDs that both lists contain.
+func (l *Sparse) Intersect(other *Sparse) (common Sparse) {
+	otherPosition := 0
+	for position, index := range l.wordIndexes {
+		for otherPosition < len(other.words) && other.wordIndexes[otherPosition] < index {
+			otherPosition++
+		}
+		if otherPosition < len(other.words) && other.wordIndexes[otherPosition] == index {
+			common.appendWord(index, l.words[position]&other.words[otherPosition])
+		}
+	}
+	return common
+}
+
+// IntersectSparse returns the IDs of list that the set contains.
+func (s *Set) IntersectSparse(list *Sparse) (common Sparse) {
+	for position := 0; position < len(list.words) && s.count > 0; position++ {
+		index := list.wordIndexes[position]
+		common.appendWord(index, list.words[position]&s.getWord(index))
+	}
+	return common
+}
+
+func (l *Sparse) appendWord(index uint32, word uint64) {
+	if word != 0 {
+		l.wordIndexes, l.words = append(l.wordIndexes, index), append(l.words, word)
+	}
+}
+
+// ToSparse returns the IDs of the set as a list.
+func (s *Set) ToSparse() (list Sparse) {
+	for index, word := range s.words {
+		list.appendWord(uint32(index), word)
+	}
+	return list
 }

@@ -1,0 +1,83 @@
+package rib
+
+import (
+	"sort"
+	"unsafe"
+
+	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/wire/route"
+)
+
+// exportBatch is a set of prefixes with the UPDATEs that announce them. It is
+// immutable once encoded is closed.
+type exportBatch struct {
+	prefixes bitset.Sparse
+	// displaced and expired are the subsets of prefixes that were in the table's
+	// sets of these names when the routes were read.
+	displaced, expired bitset.Sparse
+	// holdsWithdrawals is set if HoldWithdrawals was in effect at that time, and
+	// holdRequestCount is withdrawalHold.requestCount.
+	holdsWithdrawals bool
+	holdRequestCount uint64
+	// previousRules, unless nil, omits the prefixes that they export in the same form.
+	previousRules *exportRules
+	// startByteCount is exportTable.sharedByteCount at that time.
+	startByteCount int64
+	// encoded is closed by the member that took the batch, after it has filled
+	// the following fields.
+	encoded chan struct{}
+
+	// messages starts with a zero element, so that each one has a predecessor.
+	// Each names the range of data and ids between their ends.
+	messages []batchMessage
+	data     []byte
+	ids      []uint32
+}
+
+// batchMessage is one UPDATE, or a group of prefixes for which the update group
+// has no route. The latter has no data, and its source is route.NoSource.
+type batchMessage struct {
+	dataEnd, idEnd uint32
+	nlriSize       uint16
+	source         route.SourceID
+	// needsNextHop tells each member to write its own address into its copy.
+	needsNextHop bool
+}
+
+func (b *exportBatch) isEncoded() bool {
+	select {
+	case <-b.encoded:
+		return true
+	default:
+		return false
+	}
+}
+
+// getSize returns the approximate memory of an encoded batch in bytes.
+func (b *exportBatch) getSize() int64 {
+	const overhead, idSize, messageSize = 512, 4, int(unsafe.Sizeof(batchMessage{}))
+	return int64(overhead + len(b.data) + b.prefixes.GetSize() + len(b.ids)*idSize + len(b.messages)*messageSize)
+}
+
+// findChunkEnd returns the index of the first message after start with which the
+// output reaches size bytes, or else of the last message. Any prefix may need a
+// withdrawal.
+func (b *exportBatch) findChunkEnd(start, size int) int {
+	const withdrawalSize = 4
+	getOffset := func(index int) int {
+		return int(b.messages[index].dataEnd) + withdrawalSize*int(b.messages[index].idEnd)
+	}
+	return start + sort.Search(len(b.messages)-1-start, func(count int) bool { return getOffset(start+count)-getOffset(start) >= size })
+}
+
+// queuedBatch is the progress of one member through a batch.
+type queuedBatch struct {
+	batch *exportBatch
+	// since is that of the dirtySet from which the member's prefixes came.
+	since exportPosition
+	// takenCount is the number of messages that Export has taken.
+	takenCount int
+	// superseded lists prefixes that are also in a newer batch that overtakes this
+	// one. Export takes the lists with the next messages.
+	superseded []bitset.Sparse
+}

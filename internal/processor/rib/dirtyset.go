@@ -1,0 +1,100 @@
+package rib
+
+import (
+	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/paged"
+)
+
+const (
+	// exportBatchSize is the number of prefixes above which a dirtySet is split.
+	exportBatchSize = 1 << 16
+	// partCount is the number of parts into which attribute IDs divide such a set.
+	partCount = 8
+)
+
+// priority orders the export of changes. A stream sends a bulk change only while
+// it has no urgent one.
+type priority uint8
+
+const (
+	// priorityUrgent is for a prefix whose advertised route no longer exists.
+	priorityUrgent priority = iota
+	priorityBulk
+	priorityCount
+)
+
+// exportPosition is a point in the history of an exportTable.
+type exportPosition struct {
+	// version counts the publications and the requests for a table transfer.
+	version uint64
+	// sequence is the FIB sequence number of the last publication.
+	sequence uint64
+}
+
+func (p exportPosition) getEarlier(other exportPosition) exportPosition {
+	return exportPosition{min(p.version, other.version), min(p.sequence, other.sequence)}
+}
+
+// dirtySet holds prefixes whose current route must be sent.
+type dirtySet struct {
+	bitset.Set
+	// since precedes the reason for sending each prefix of the set.
+	since exportPosition
+	// A set that exceeds one batch is taken in rounds, so that since advances even
+	// if it never becomes empty. round holds what the current one has left, and
+	// laterSince is since for the other prefixes.
+	round      bitset.Set
+	laterSince exportPosition
+}
+
+// extend must precede the addition of prefixes that became dirty after since.
+func (d *dirtySet) extend(since exportPosition) *bitset.Set {
+	if d.Len() == 0 {
+		d.since, d.laterSince, d.round = since, since, bitset.Set{}
+	}
+	d.since, d.laterSince = d.since.getEarlier(since), d.laterSince.getEarlier(since)
+	return &d.Set
+}
+
+func (d *dirtySet) addDirtySet(other *dirtySet) {
+	if other.Len() > 0 {
+		d.extend(other.since).AddSet(&other.Set)
+	}
+}
+
+// limitPosition returns position, or since if the set is not empty and that is earlier.
+func (d *dirtySet) limitPosition(position exportPosition) exportPosition {
+	if d.Len() == 0 {
+		return position
+	}
+	return position.getEarlier(d.since)
+}
+
+// appendNextBatch appends the prefixes to send next, in ascending order, and
+// leaves their removal to the caller. now is the table's position.
+func (d *dirtySet) appendNextBatch(ids []uint32, attributeIDs *paged.Array[uint32], now exportPosition) []uint32 {
+	candidates := &d.Set
+	if d.Len() > exportBatchSize {
+		if d.round.RetainSet(&d.Set); d.round.Len() == 0 {
+			d.round.AddSet(&d.Set)
+			d.since, d.laterSince = d.laterSince, now
+		}
+		candidates = &d.round
+	}
+	// The prefixes of one attribute set stay in one part, so that they share UPDATEs.
+	// Those without a route belong to every part.
+	isWhole, chosenPart := candidates.Len() <= exportBatchSize, uint32(partCount)
+	for id := range candidates.All() {
+		if !isWhole && *attributeIDs.At(id) != 0 {
+			part := *attributeIDs.At(id) / 64 % partCount
+			if chosenPart == partCount {
+				chosenPart = part
+			} else if part != chosenPart {
+				continue
+			}
+		}
+		d.round.Remove(id)
+		ids = append(ids, id)
+	}
+	return ids
+}

@@ -1,0 +1,64 @@
+package rib
+
+import (
+	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/wire/route"
+)
+
+// withdrawalHold is the state of RIB.HoldWithdrawals for one family.
+type withdrawalHold struct {
+	isActive bool
+	// isRequested is the last argument. requestCount counts its changes, so that
+	// a new hold cancels a release that is on its way.
+	isRequested  bool
+	requestCount uint64
+	// expired holds the prefixes that are exempt, because they lost a route of one
+	// of expiredSources or because the cards removed them.
+	expired, expiredSources bitset.Set
+}
+
+func (h *withdrawalHold) observeRoute(published publishedRoute) {
+	hasExpiredSource := published.flags.has(routeIsUrgent) && h.expiredSources.Has(uint32(published.previousSource))
+	if h.isActive && (hasExpiredSource || published.flags.has(routeIsExpired)) {
+		h.expired.Add(published.id)
+	}
+}
+
+// HoldWithdrawals delays or releases the withdrawals of family to every neighbor,
+// except those of expired routes. A held withdrawal is dropped if its prefix is
+// advertised again. A release does not block, and takes effect behind everything
+// that was imported or requested before it.
+func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
+	e := &r.tables[family].export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.hold.isRequested == isHeld {
+		return
+	}
+	e.hold.isRequested, e.hold.isActive = isHeld, true
+	e.hold.requestCount++
+	if isHeld {
+		return
+	}
+	requestCount := e.hold.requestCount
+	r.callWhenPublished(func() {
+		e.modify(func() {
+			if e.hold.requestCount == requestCount {
+				e.hold = withdrawalHold{requestCount: requestCount}
+			}
+		})
+	})
+}
+
+// MarkExpired states that the neighbor's next sweep or flush of family follows a
+// missed deadline, so that its withdrawals are due within 2 s. Neither
+// HoldWithdrawals nor pacing delays them.
+func (n *Neighbor) MarkExpired(family route.Family) {
+	e := &n.rib.tables[family].export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.hold.isActive {
+		e.hold.expiredSources.Add(uint32(n.source))
+	}
+	n.rib.suspendPacing()
+}

@@ -1,0 +1,201 @@
+package rib
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/wire/route"
+)
+
+var errNotStandby = errors.New("the RIB is not a standby")
+
+// Promotion is the state with which a standby RIB becomes active.
+type Promotion struct {
+	FIB           FIB
+	SetInputDelay func(time.Duration)
+	// Sequence is the position of the mirror, which is the base on the cards.
+	Sequence uint64
+	// Resumed holds the continued connections with their cards' watermarks. The
+	// journal must cover every change after each of them.
+	Resumed map[*Stream][route.FamilyCount]Watermark
+	// Awaited holds the restarted sessions, which will resend their paths.
+	Awaited map[*Neighbor]route.FamilySet
+}
+
+// WaitSelected returns once everything that was imported before the call is
+// selected and published. On a standby, the advertised prefixes are then current.
+func (r *RIB) WaitSelected(ctx context.Context) error {
+	published := make(chan struct{})
+	r.callWhenPublished(func() { close(published) })
+	select {
+	case <-published:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.done:
+		return ErrClosed
+	}
+}
+
+// recordExports makes the streams of a standby record what they would send.
+func (r *RIB) recordExports(ctx context.Context) {
+	var streams []*Stream
+	for neighbor := range r.topology.Load().iterateNeighbors {
+		for family := range neighbor.sent {
+			if out := neighbor.sent[family].Load(); out != nil && !slices.Contains(streams, out.stream) {
+				streams = append(streams, out.stream)
+			}
+		}
+	}
+	r.runInParallel(len(streams), func(index int) {
+		x := exporter{stream: streams[index], writeSize: maxWriteSize}
+		_ = x.sendPending(ctx) // It fails only for a stream or a RIB that has closed.
+	})
+}
+
+// Promote makes a standby RIB active, and closes the streams that are not resumed.
+// The mirror becomes the installed state, and only the prefixes whose selection
+// differs from it are programmed.
+//
+// A family with an awaited neighbor enters recovery mode with its withdrawals held,
+// as after FinishLoading. Only the entries of awaited sources are unresolved.
+//
+// A resumed stream is sent each prefix that changed after its watermark, or the
+// whole table if the watermark shows other rules or an unfinished transfer. Open
+// new streams and call CopyInstalled only after Promote has returned.
+func (r *RIB) Promote(promotion Promotion) {
+	r.configuration.Lock()
+	defer r.configuration.Unlock()
+	for neighbor := range r.topology.Load().iterateNeighbors {
+		neighbor.mutex.Lock()
+		if _, isResumed := promotion.Resumed[neighbor.stream]; !isResumed {
+			neighbor.closeStream()
+		}
+		neighbor.mutex.Unlock()
+	}
+	r.suspendPacing()
+	r.selector.runExclusively(func() {
+		r.selector.selectPending()
+		if !r.isStandby.Load() || !r.endStandbyRole() {
+			return
+		}
+		r.selector.setInputDelay = promotion.SetInputDelay
+		r.publisher.setFIB(promotion.FIB, promotion.Sequence)
+		for _, table := range r.tables {
+			table.promote(&promotion)
+		}
+		r.publisher.addBarrier(func() {
+			for _, table := range r.tables {
+				table.export.modify(func() { table.export.isSuspended = false })
+			}
+		})
+		r.selector.selectPending()
+	})
+}
+
+// endStandbyRole waits until the publisher has recorded every selection, and stops
+// it from recording more. It reports false if the RIB has closed.
+func (r *RIB) endStandbyRole() bool {
+	ended := make(chan struct{})
+	r.publisher.addBarrier(func() {
+		r.isStandby.Store(false)
+		close(ended)
+	})
+	select {
+	case <-ended:
+		return true
+	case <-r.done:
+		return false
+	}
+}
+
+// promote needs the selection lock, and an empty publisher.
+func (t *table) promote(promotion *Promotion) {
+	var awaitedSources bitset.Set
+	for neighbor, families := range promotion.Awaited {
+		if in := neighbor.received[t.family]; families[t.family] {
+			in.modify(func() { in.isAwaited = true })
+			awaitedSources.Add(uint32(neighbor.source))
+		}
+	}
+	t.isRecovering = awaitedSources.Len() > 0
+	t.export.isRestarting.Store(t.isRecovering)
+	t.rib.HoldWithdrawals(t.family, t.isRecovering)
+	unknown := t.adoptMirror(&awaitedSources)
+
+	e := &t.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isSuspended, e.position.sequence = true, promotion.Sequence
+	for id := range unknown.All() {
+		e.setRoute(id, 0)
+	}
+	journal, unknownList := slices.Collect(t.mirror.journaled.All()), unknown.ToSparse()
+	members := slices.Collect(e.iterateMembers)
+	for _, out := range members {
+		out.resume(promotion.Resumed[out.stream][t.family])
+	}
+	t.rib.runInParallel(len(members), func(index int) { members[index].inheritChanges(journal, &unknownList) })
+	t.mirror.entries.Release()
+	t.mirror = nil
+}
+
+// adoptMirror gives each differing prefix its mirrored entry, and schedules its
+// selection. It returns those whose advertised attributes are unknown. Each of
+// them is published when it is resolved, even if it has no route.
+func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
+	unknown = new(bitset.Set)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id := range t.mirror.differing.All() {
+		state, mirrored := *t.states.At(id), t.mirror.entries.At(id)
+		t.markDirty(id)
+		if awaitedSources.Has(uint32(mirrored.entry.Source)) {
+			unknown.Add(id)
+			t.loadEntry(id, mirrored.entry)
+			continue
+		}
+		if state.entry = mirrored.entry; getFingerprint(&t.attributes.View, state.attributeID) != mirrored.fingerprint {
+			unknown.Add(id)
+			state.attributeID, state.flags = 0, state.flags|flagInherited
+		}
+		t.setState(id, state)
+	}
+	t.publishCounts()
+	return unknown
+}
+
+// resume continues from the watermark of the previous processor. The caller holds
+// exportTable.mutex.
+func (out *adjRIBOut) resume(watermark Watermark) {
+	e, progress := &out.table.export, &out.progress
+	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
+	if watermark.Export != progress.exportHash || watermark.Refresh < progress.refreshRequest {
+		out.advertised.AddSet(&e.present)
+		out.scheduleTable()
+	}
+	progress.watermark, progress.refreshRequest = watermark, max(progress.refreshRequest, watermark.Refresh)
+}
+
+// inheritChanges schedules the prefixes of journal that changed after the watermark.
+// The neighbor may hold any of them, and any of unknown.
+func (out *adjRIBOut) inheritChanges(journal []uint32, unknown *bitset.Sparse) {
+	t, sequence := out.table, out.progress.watermark.Sequence
+	since := exportPosition{t.export.position.version, sequence}
+	backlog := out.backlogs[priorityUrgent].extend(since)
+	for _, id := range journal {
+		if t.mirror.isChangedAfter(id, sequence) {
+			backlog.Add(id)
+		}
+	}
+	if !failpoint.IsEnabled("lose-resumed-withdrawal") {
+		out.advertised.AddSet(backlog)
+		out.advertised.AddSparse(unknown)
+	}
+	out.advertisedCount.Store(int64(out.advertised.Len()))
+	backlog.RemoveSparse(unknown)
+}

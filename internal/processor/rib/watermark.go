@@ -1,0 +1,84 @@
+package rib
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"nsfr/internal/wire/route"
+)
+
+// Watermark tells a successor what one connection has been sent in one family.
+type Watermark struct {
+	// Sequence is a FIB sequence number. Every prefix whose last change is at or
+	// before it has been written, or needs no message. It never decreases.
+	Sequence uint64
+	// Export is a hash of the export rules and the next hop under which the whole
+	// table has been written. It is 0 from before the first message of a first
+	// transfer, a refresh or a policy change until after its last.
+	Export uint64
+	// Refresh is the request of the last RefreshFor whose table has been written.
+	Refresh        uint64
+	IsEndOfRIBSent bool
+}
+
+// WatermarkWriter is an optional interface of the writer of Stream.Export. While
+// Settings.NonstopRouting is set, Export calls it at its start and whenever a
+// watermark has changed, after the Write of the messages that they cover. A family
+// that is not negotiated has the zero value.
+type WatermarkWriter interface {
+	WriteWatermarks([route.FamilyCount]Watermark) error
+}
+
+// transferProgress is the state from which an adjRIBOut derives its Watermark.
+type transferProgress struct {
+	exportHash uint64
+	// transferVersion is the version that the last request for a transfer created.
+	transferVersion uint64
+	refreshRequest  uint64
+	watermark       Watermark
+}
+
+// hashExport returns Watermark.Export. If another software version computes
+// another value, its takeover repeats the table.
+func hashExport(key groupKey, nextHop []byte) uint64 {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%v %x", key, nextHop))
+	return max(binary.LittleEndian.Uint64(hash[:]), 1)
+}
+
+// advanceWatermark needs the output of every finished task to have been written.
+func (out *adjRIBOut) advanceWatermark() Watermark {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	progress := &out.progress
+	if out.group != nil {
+		position := out.held.limitPosition(out.getSentPosition())
+		progress.watermark.Sequence, progress.watermark.Export = max(progress.watermark.Sequence, position.sequence), 0
+		if position.version >= progress.transferVersion {
+			progress.watermark.Export, progress.watermark.Refresh = progress.exportHash, progress.refreshRequest
+		}
+	}
+	return progress.watermark
+}
+
+// RefreshFor is Refresh for the ROUTE-REFRESH at the input offset request, which
+// increases. A standby only records request.
+func (s *Stream) RefreshFor(family route.Family, request uint64) {
+	out := s.findAdjRIBOut(family)
+	if out == nil {
+		return
+	}
+	out.table.export.mutex.Lock()
+	defer out.table.export.mutex.Unlock()
+	out.progress.refreshRequest = max(out.progress.refreshRequest, request)
+	if !s.rib.isStandby.Load() {
+		out.scheduleTable()
+	}
+}
+
+func (out *adjRIBOut) markEndOfRIBSent() {
+	out.table.export.mutex.Lock()
+	defer out.table.export.mutex.Unlock()
+	out.progress.watermark.IsEndOfRIBSent = true
+}
