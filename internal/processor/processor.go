@@ -134,6 +134,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		StartupConfig:   options.StartupConfig,
 		OnConfig:        p.applyRevision,
 		RunActive:       p.runActive,
+		RunStandby:      p.runStandby,
+		GetProtection:   p.getProtection,
 	})
 	if err != nil {
 		return err

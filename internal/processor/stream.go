@@ -9,7 +9,6 @@ import (
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/bgp"
-	"nsfr/internal/wire/route"
 )
 
 // connectionStream is the session.Stream of one established connection. It joins
@@ -66,5 +65,3 @@ func (w exportWriter) WriteWatermarks(watermarks replication.Watermarks) error {
 	_, err := w.Write(replication.AppendWatermarks(nil, watermarks))
 	return err
 }
-
-func (s *connectionStream) RefreshFor(family route.Family, _ uint64) { s.Refresh(family) }
