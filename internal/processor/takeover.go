@@ -10,6 +10,7 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/recovery"
 	"nsfr/internal/processor/session"
@@ -112,6 +113,25 @@ func (t *takeover) run() {
 	t.mutex.Unlock()
 	if waitUntil(t.hasSentEveryEndOfRIB) {
 		t.recordEvent(api.EventEndOfRIBSent)
+	}
+	if failpoint.IsEnabled("repeat-table-transfer") && t.active.epoch.Counter > 1 {
+		t.repeatTransfers()
+	}
+}
+
+// repeatTransfers breaks the router for a failpoint.
+func (t *takeover) repeatTransfers() {
+	for count := 0; count < 5 && wait.Sleep(t.active.ctx, 200*time.Millisecond) == nil; count++ {
+		for _, neighbor := range t.active.getNeighbors() {
+			neighbor.mutex.Lock()
+			stream := neighbor.stream
+			neighbor.mutex.Unlock()
+			for _, family := range route.Families {
+				if stream != nil {
+					stream.Refresh(family)
+				}
+			}
+		}
 	}
 }
 

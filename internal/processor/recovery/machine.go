@@ -19,9 +19,15 @@ import (
 const (
 	// maxStallTimeout is the stall timeout for grace periods of 40 s or more.
 	maxStallTimeout = 10 * time.Second
-	// A transfer advances when a count moves by 1/progressDivisor, so that
-	// ordinary churn does not count.
-	progressDivisor = 100
+	// maxIdleTimeout ends the transfer of a neighbor that sends no End-of-RIB,
+	// soon enough for P3's 5 s.
+	maxIdleTimeout = 3 * time.Second
+	// A transfer advances when the most routes that the neighbor has had grow by
+	// minProgress and by 1/progressDivisor. Neither churn nor a repeated transfer counts.
+	minProgress, progressDivisor = 100, 1000
+	// A neighbor is given up endOfRIBMargin before its deadline, so that the others
+	// get End-of-RIB before their own timers expire.
+	endOfRIBMargin = 500 * time.Millisecond
 )
 
 // Owed is a neighbor that owes an End-of-RIB marker.
@@ -64,9 +70,10 @@ type Actions struct {
 
 type transfer struct {
 	Owed
-	// advancedAt is when the transfer last advanced, and last its state then.
-	advancedAt time.Time
-	last       Observation
+	// advancedAt is when the transfer last advanced, and receivedCount its size then.
+	advancedAt    time.Time
+	receivedCount int
+	hasConnected  bool
 }
 
 // Machine is the recovery state of one address family.
@@ -112,14 +119,14 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 		unresolvedCount += neighbor.UnresolvedCount
 		nearDeadline = nearDeadline || transfer.Deadline.Sub(now) <= m.stallTimeout
 
-		transfer.observe(now, neighbor)
-		switch stalled := now.Sub(transfer.advancedAt) >= m.stallTimeout; {
-		case !now.Before(transfer.Deadline):
+		transfer.recordProgress(now, neighbor)
+		switch pause := now.Sub(transfer.advancedAt); {
+		case !now.Before(transfer.Deadline.Add(-endOfRIBMargin)):
 			actions.Expired = append(actions.Expired, neighbor.Source)
-		case !stalled:
-			actions.HoldWithdrawals = true
-		case neighbor.Established && !neighbor.SendsEndOfRIB:
+		case neighbor.Established && !neighbor.SendsEndOfRIB && pause >= min(maxIdleTimeout, m.stallTimeout):
 			actions.Idle = append(actions.Idle, neighbor.Source)
+		case pause < m.stallTimeout:
+			actions.HoldWithdrawals = true
 		}
 	}
 	m.owed = stillOwed
@@ -147,11 +154,8 @@ func (m *Machine) maySendEndOfRIB(neighbor Observation, unresolvedCount int) boo
 	return owedCount == 0 || unresolvedCount == 0 && (m.selected || neighbor.Restarting)
 }
 
-func (t *transfer) observe(now time.Time, current Observation) {
-	if current.Established && !t.last.Established ||
-		current.UnresolvedCount < t.last.UnresolvedCount-t.last.UnresolvedCount/progressDivisor ||
-		current.ReceivedCount > t.last.ReceivedCount+t.last.ReceivedCount/progressDivisor {
-		t.advancedAt, t.last = now, current
+func (t *transfer) recordProgress(now time.Time, current Observation) {
+	if current.Established && !t.hasConnected || current.ReceivedCount >= t.receivedCount+max(minProgress, t.receivedCount/progressDivisor) {
+		t.advancedAt, t.receivedCount, t.hasConnected = now, current.ReceivedCount, true
 	}
-	t.last.Established = current.Established
 }

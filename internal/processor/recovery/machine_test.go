@@ -92,8 +92,32 @@ func TestChurnDoesNotExtendIdleTimeout(t *testing.T) {
 	f.assertStep(5, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
 	f.neighbors[0].ReceivedCount += 50
 	f.neighbors[0].UnresolvedCount -= 2
-	f.assertStep(14, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
-	f.assertStep(15, Actions{Idle: sources{0}, EndOfRIB: sources{0}})
+	f.assertStep(7, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
+	f.assertStep(8, Actions{Idle: sources{0}, EndOfRIB: sources{0}})
+}
+
+func TestNoNeighborRenewsTheHoldWithoutProgress(t *testing.T) {
+	for name, misbehave := range map[string]func(*Observation){
+		"reconnects":         func(n *Observation) { n.Established = !n.Established },
+		"adds a prefix":      func(n *Observation) { n.ReceivedCount++ },
+		"resolves an entry":  func(n *Observation) { n.UnresolvedCount-- },
+		"repeats a transfer": func(n *Observation) { n.ReceivedCount = 5000 - n.ReceivedCount },
+	} {
+		f := newFixture(t, 1)
+		for second := range 30 {
+			misbehave(&f.neighbors[0])
+			if actions := f.machine.Step(crashTime.Add(time.Duration(second)*time.Second), f.neighbors); actions.HoldWithdrawals && second > 11 {
+				t.Fatalf("a neighbor that %s holds the withdrawals at %d s", name, second)
+			}
+		}
+	}
+}
+
+func TestEndOfRIBPrecedesTheTimersOfTheOtherNeighbors(t *testing.T) {
+	f := newFixture(t, 1)
+	if actions := f.machine.Step(crashTime.Add(gracePeriod-400*time.Millisecond), f.neighbors); len(actions.Expired) != 1 {
+		t.Errorf("actions just before the deadline are %+v, expected an expiry", actions)
+	}
 }
 
 func TestRemovedNeighborOwesNothing(t *testing.T) {
