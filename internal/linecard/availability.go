@@ -19,15 +19,20 @@ const (
 	reasonNoPacketPath = "no other card answers its packets"
 )
 
-// unprogrammedTimeout is how long a card may lack the FIB stream that others have.
-// It outlasts a reconnection and the transfer of a full table.
-const unprogrammedTimeout = 5 * time.Second
+// A card may lack the FIB stream that others have for detachedTimeout while the processor
+// has no connection to it. With one, a slow transfer may last for unprogrammedTimeout.
+const (
+	detachedTimeout     = 5 * time.Second
+	unprogrammedTimeout = 30 * time.Second
+)
 
 // availabilityInput is what a card knows about its place in the router.
 type availabilityInput struct {
 	view redundancy.View
 	// isReconciled tells whether the card has a processor's FIB stream and settings.
 	isReconciled bool
+	// isAttached tells whether a processor is connected, perhaps to send those.
+	isAttached bool
 	// otherCards holds the cards with which it exchanges heartbeats.
 	otherCards fabric.MemberSet
 	probes     dataplane.FabricStatus
@@ -45,7 +50,7 @@ type availability struct {
 	// reason is empty while the card is in service.
 	reason string
 	// Each deadline is set while its condition holds.
-	behind, unprogrammed, noPacketPath conditionDeadline
+	behind, detached, unprogrammed, noPacketPath conditionDeadline
 }
 
 // conditionDeadline is the time from which a lasting condition counts, or zero.
@@ -69,7 +74,9 @@ func (a *availability) isInService() bool {
 func (a *availability) update(input availabilityInput, now monotonic.Time) (next monotonic.Time) {
 	view := input.view
 	isBehind := a.behind.update(!view.ProcessorLive && view.ProcessorLiveElsewhere, cardlink.CutOffTimeout, now)
-	isUnprogrammed := a.unprogrammed.update(view.ProcessorLive && !input.isReconciled && input.probes.Programmed != 0, unprogrammedTimeout, now)
+	lacksStream := view.ProcessorLive && !input.isReconciled && input.probes.Programmed != 0
+	isDetached := a.detached.update(lacksStream && !input.isAttached, detachedTimeout, now)
+	isUnprogrammed := a.unprogrammed.update(lacksStream, unprogrammedTimeout, now)
 	// Of only two cards, neither can tell that the fault is its own.
 	hasNoPacketPath := a.noPacketPath.update(input.otherCards.Len() > 1 && input.getCutCards() == input.otherCards, cardlink.CutOffTimeout, now)
 	switch {
@@ -81,12 +88,12 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 		a.reason = ""
 	case isBehind:
 		a.reason = reasonBehind
-	case isUnprogrammed:
+	case isDetached, isUnprogrammed:
 		a.reason = reasonUnprogrammed
 	case !a.isInService():
 		a.reason = reasonStarting
 	}
-	for _, deadline := range [...]conditionDeadline{a.behind, a.unprogrammed, a.noPacketPath} {
+	for _, deadline := range [...]conditionDeadline{a.behind, a.detached, a.unprogrammed, a.noPacketPath} {
 		if monotonic.Time(deadline) > now {
 			next = monotonic.GetEarlierDeadline(next, monotonic.Time(deadline))
 		}

@@ -18,6 +18,7 @@ func TestAvailability(t *testing.T) {
 	twoCards := oneCard.With(fabric.CardMember(2))
 	reconciled := availabilityInput{view: live.view, isReconciled: true}
 	unprogrammed := availabilityInput{view: live.view, probes: dataplane.FabricStatus{Programmed: oneCard}}
+	restoring := availabilityInput{view: live.view, isAttached: true, probes: unprogrammed.probes}
 	newCut := func(otherCards, cut fabric.MemberSet) availabilityInput {
 		return availabilityInput{view: live.view, isReconciled: true, otherCards: otherCards, probes: dataplane.FabricStatus{Cut: cut}}
 	}
@@ -40,7 +41,11 @@ func TestAvailability(t *testing.T) {
 		{"cut heals", 0, live, reasonStarting, false},
 		{"reconciled", 0, reconciled, "", false},
 		{"only this card loses the FIB stream", 0, unprogrammed, "", true},
-		{"the stream stays lost", unprogrammedTimeout, unprogrammed, reasonUnprogrammed, false},
+		{"the stream stays lost", detachedTimeout, unprogrammed, reasonUnprogrammed, true},
+		{"the stream returns", 0, reconciled, "", false},
+		{"a slow restore begins", 0, restoring, "", true},
+		{"it lasts", unprogrammedTimeout - 1, restoring, "", true},
+		{"it never ends", 1, restoring, reasonUnprogrammed, false},
 		{"the stream returns", 0, reconciled, "", false},
 		{"the only other card answers no packet", 0, newCut(oneCard, oneCard), "", false},
 		{"one of two cards answers no packet", 0, newCut(twoCards, oneCard), "", false},

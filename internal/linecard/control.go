@@ -55,7 +55,9 @@ func (c *card) runControlLoop(ctx context.Context) {
 }
 
 func (c *card) readAvailabilityInput(hasSettings bool) availabilityInput {
-	input := availabilityInput{view: *c.view.Load(), isReconciled: hasSettings && c.isSynchronized.Load(), probes: c.plane.GetFabricStatus()}
+	input := availabilityInput{
+		view: *c.view.Load(), isReconciled: hasSettings && c.isSynchronized.Load(), isAttached: c.server.IsAttached(), probes: c.plane.GetFabricStatus(),
+	}
 	for member := range input.view.Reachable.All() {
 		if !member.IsProcessor() && member.Slot() != c.slot {
 			input.otherCards = input.otherCards.With(member)

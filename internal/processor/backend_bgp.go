@@ -54,6 +54,7 @@ func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
 		Port:                  configured.Port,
 		RouterID:              status.Negotiated.Open.RouterID,
 		State:                 string(status.State),
+		StateReason:           n.getLinkReason(),
 		Since:                 status.Since,
 		ImportPolicy:          configured.Import,
 		ExportPolicy:          configured.Export,

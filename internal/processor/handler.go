@@ -69,16 +69,20 @@ func (n *neighbor) isSteady() bool {
 	return true
 }
 
-func (n *neighbor) RetainStale(family route.Family, deadline time.Time) {
+func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extension time.Duration) {
 	n.waitForSweep(family)
 	var restartCount uint64
 	n.publish(family, func(state *fib.NeighborFamily) {
-		state.StaleDeadline.Time, state.HasStaleMarks = deadline, false
+		state.StaleDeadline.Time, state.StaleExtension, state.HasStaleMarks = deadline, extension, false
 		n.restartCounts[family]++
 		restartCount = n.restartCounts[family]
 	})
 	n.routes.MarkStale(family)
 	n.scheduleStaleMarks(family, deadline, restartCount)
+}
+
+func (n *neighbor) ExtendStale(family route.Family, deadline time.Time) {
+	n.publish(family, func(state *fib.NeighborFamily) { state.StaleDeadline.Time, state.StaleExtension = deadline, 0 })
 }
 
 // scheduleStaleMarks tells the cards, halfway to deadline, which routes are

@@ -53,14 +53,14 @@ type neighbor struct {
 func (a *active) startNeighbor(current *layout, configured *config.Neighbor, link link, inherited inheritance) *neighbor {
 	n := &neighbor{
 		active: a, address: configured.Address, source: current.sources[configured.Address], routes: a.tables.routes[configured.Address],
-		link: link, continued: inherited.continued[configured.Address], replicated: inherited.getRestartingEntry(current, configured),
+		link: link.forNeighbor(configured.Address), continued: inherited.continued[configured.Address], replicated: inherited.getRestartingEntry(current, configured),
 	}
 	n.adopted.Checkpoint = inherited.checkpoint[n.address].Checkpoint
 	for _, family := range route.Families {
 		switch state := &n.replicated.Families[family]; {
 		case state.Up:
 			n.adopted.Up[family] = true
-			n.adopted.StaleDeadlines[family] = state.StaleDeadline.Time
+			n.adopted.StaleDeadlines[family], n.adopted.StaleExtensions[family] = state.StaleDeadline.Time, state.StaleExtension
 			n.adoptedAllStale[family] = !state.StaleDeadline.IsZero() && !state.HasStaleMarks
 			// The takeover enforces the earlier deadline of another family.
 			if state.RecoveryDeadline.After(n.adopted.RecoveryDeadline) {
@@ -90,7 +90,7 @@ func (a *active) startNeighbor(current *layout, configured *config.Neighbor, lin
 		Config:  session.NewConfig(current.config.Router, configured),
 		Handler: n,
 		Dial:    n.dial,
-		Link:    link.getSessionState(),
+		Link:    n.link.getSessionState(),
 		Adopted: n.adopted,
 		Logger:  a.logger.With("neighbor", n.address),
 	})
@@ -114,17 +114,6 @@ func (n *neighbor) reconfigure(previous, current *layout) {
 	n.peer.Reconfigure(session.NewConfig(current.config.Router, configured), resetReason)
 	if err := n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes); err != nil {
 		n.peer.Fail(err)
-	}
-}
-
-func (n *neighbor) setLink(current link) {
-	n.mutex.Lock()
-	previous := n.link
-	n.link = current
-	n.mutex.Unlock()
-	if current != previous {
-		n.peer.SetLink(current.withFailuresSince(previous).getSessionState())
-		n.peer.SetLink(current.getSessionState())
 	}
 }
 

@@ -27,12 +27,42 @@ func (l link) getSessionState() session.LinkState {
 	switch path := l.Paths[l.family]; {
 	case l.Down:
 		return session.LinkDown
-	case path.Down || path.BFDFailed && path.PeerIndependent:
+	case path.BFDFailed && (path.Down || path.PeerIndependent):
 		return session.LinkBFDDown
+	case path.Down:
+		return session.LinkHeldDown
+	case path.BFDFailed && path.PeerHeard:
+		return session.LinkBFDRestarting
 	case path.BFDFailed:
 		return session.LinkBFDDownDependent
 	default:
 		return session.LinkUp
+	}
+}
+
+// linkReasons holds api.Neighbor.StateReason for each state of the link.
+var linkReasons = map[session.LinkState]string{
+	session.LinkDown:             "port is down",
+	session.LinkBFDDown:          "BFD is down (set bfd.disabled if the neighbor no longer runs it)",
+	session.LinkBFDDownDependent: "BFD is down, and the neighbor may be restarting",
+	session.LinkBFDRestarting:    "BFD is down, and the neighbor may be restarting",
+	session.LinkHeldDown:         "held down after repeated BFD failures",
+}
+
+func (n *neighbor) getLinkReason() string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return linkReasons[n.link.getSessionState()]
+}
+
+func (n *neighbor) setLink(current link) {
+	n.mutex.Lock()
+	previous := n.link
+	n.link = current
+	n.mutex.Unlock()
+	if current != previous {
+		n.peer.SetLink(current.withFailuresSince(previous).getSessionState())
+		n.peer.SetLink(current.getSessionState())
 	}
 }
 

@@ -3,7 +3,9 @@ package processor
 import (
 	"log/slog"
 	"net/netip"
+	"strings"
 	"testing"
+	"testing/synctest"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
@@ -28,7 +30,7 @@ func TestFailureBetweenTwoReportsReachesTheSession(t *testing.T) {
 		"no failure":                {newLink(1, 1, true), newLink(1, 1, true), session.LinkUp},
 		"failure before this epoch": {link{}, newLink(3, 0, true), session.LinkUp},
 		"BFD failure":               {newLink(0, 0, true), newLink(1, 0, true), session.LinkBFDDown},
-		"BFD failure without C bit": {newLink(0, 0, false), newLink(1, 0, false), session.LinkBFDDownDependent},
+		"BFD failure without C bit": {newLink(0, 0, false), newLink(1, 0, false), session.LinkBFDRestarting},
 		"card restart":              {newLink(2, 0, true), newLink(0, 1, true), session.LinkDown},
 	} {
 		if actual := test.current.withFailuresSince(test.previous).getSessionState(); actual != test.expected {
@@ -53,9 +55,44 @@ func TestSessionLearnsOfFailureWhileRIBIsBusy(t *testing.T) {
 	defer a.mutex.Unlock()
 	go a.watchCards()
 	a.programmer.SetReachability(0, 0)
-	testutil.WaitUntil(t, "the session's link is down", func() bool {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		return n.link.Down
+	testutil.WaitUntil(t, "the session is idle", func() bool { return n.peer.GetStatus().State == session.StateIdle })
+}
+
+// flushCounter is the Handler of a session that never connects.
+type flushCounter struct {
+	session.Handler
+	count int
+}
+
+func (h *flushCounter) Flush(route.Family, string) { h.count++ }
+
+func TestSessionFollowsEachReportOfItsFamily(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, current := &flushCounter{}, link{}.forNeighbor(netip.IPv6Loopback())
+		n := &neighbor{link: current, peer: session.Start(session.Options{
+			Config: session.Config{Passive: true}, Handler: handler, Adopted: session.Adoption{Up: route.NewFamilySet(route.IPv6)},
+		})}
+		defer n.peer.Stop()
+		for _, step := range []struct {
+			name       string
+			family     route.Family
+			path       cardlink.PathState
+			state      session.State
+			reason     string
+			flushCount int
+		}{
+			{"the other family fails", route.IPv4, cardlink.PathState{Down: true, BFDFailed: true, BFDFailureCount: 1}, session.StateRestarting, "", 0},
+			{"a failure has begun and ended", route.IPv6, cardlink.PathState{BFDFailureCount: 1}, session.StateActive, "", 1},
+			{"the card holds the link down", route.IPv6, cardlink.PathState{Down: true, BFDFailureCount: 2}, session.StateIdle, "held down", 1},
+			{"the hold ends", route.IPv6, cardlink.PathState{BFDFailureCount: 2}, session.StateActive, "", 1},
+		} {
+			current.Paths[step.family] = step.path
+			n.setLink(current)
+			synctest.Wait()
+			state, reason := n.peer.GetStatus().State, n.getLinkReason()
+			if state != step.state || handler.count != step.flushCount || !strings.Contains(reason, step.reason) || (reason == "") != (step.reason == "") {
+				t.Fatalf("%s: state %s with reason %q after %d flushes", step.name, state, reason, handler.count)
+			}
+		}
 	})
 }

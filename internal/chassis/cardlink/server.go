@@ -58,6 +58,7 @@ type Server struct {
 	ports         atomic.Pointer[[]PortState]
 	portsChanged  wait.Signal
 	rejectedCount atomic.Uint64
+	isAttached    atomic.Bool
 
 	// mutex is held while a frame is applied, so no frame applies after its fence.
 	mutex   sync.Mutex
@@ -106,6 +107,10 @@ func (s *Server) ReportPorts(ports []PortState) {
 // GetRejectedCount returns the number of messages refused for their epoch.
 func (s *Server) GetRejectedCount() uint64 { return s.rejectedCount.Load() }
 
+// IsAttached reports whether a processor is connected, even if the replica does not
+// follow its stream yet. SetSynchronized is called when that ends.
+func (s *Server) IsAttached() bool { return s.isAttached.Load() }
+
 // Serve is the fabric.Handler of fabric.ServiceCardControl.
 func (s *Server) Serve(connection net.Conn, from fabric.Member) {
 	socket := connection
@@ -132,6 +137,7 @@ func (s *Server) attach(connection net.Conn, epoch fabric.Epoch) error {
 		if isGranted {
 			s.detach()
 			s.current = connection
+			s.isAttached.Store(true)
 			s.scheduleExpiry()
 		}
 		s.mutex.Unlock()
@@ -159,6 +165,7 @@ func (s *Server) detach() {
 	}
 	s.current.Close()
 	s.current = nil
+	s.isAttached.Store(false)
 	var gracePeriod time.Duration
 	if s.settings != nil && !failpoint.IsEnabled("flush-fib-on-processor-loss") {
 		gracePeriod = s.settings.GracePeriod

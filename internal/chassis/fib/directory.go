@@ -38,6 +38,9 @@ type NeighborFamily struct {
 	// neighbor's routes or, once HasStaleMarks is set, those with Entry.Stale.
 	StaleDeadline Deadline `json:"stale_deadline,omitzero"`
 	HasStaleMarks bool     `json:"has_stale_marks,omitempty"`
+	// StaleExtension is the time by which the neighbor's reconnection may move
+	// StaleDeadline, from its Restart Time to the grace period.
+	StaleExtension time.Duration `json:"stale_extension,omitempty"`
 	// RecoveryDeadline is set from the loss of a processor until a later one
 	// has swept this neighbor. It bounds all of the neighbor's routes.
 	RecoveryDeadline Deadline `json:"recovery_deadline,omitzero"`
@@ -48,11 +51,15 @@ func (f NeighborFamily) GetNextDeadline() time.Time {
 	return wait.GetEarlierDeadline(f.StaleDeadline.Time, f.RecoveryDeadline.Time)
 }
 
-// keepEarlierDeadlines returns n with no deadline later than in previous.
+// keepEarlierDeadlines returns n with no deadline later than previous allows.
 func (n Neighbor) keepEarlierDeadlines(previous Neighbor) Neighbor {
 	if n.Address == previous.Address {
 		for family := range n.Families {
-			n.Families[family].StaleDeadline.limitTo(previous.Families[family].StaleDeadline)
+			limit := previous.Families[family].StaleDeadline
+			if !limit.IsZero() {
+				limit.Time = limit.Add(previous.Families[family].StaleExtension - n.Families[family].StaleExtension)
+			}
+			n.Families[family].StaleDeadline.limitTo(limit)
 			n.Families[family].RecoveryDeadline.limitTo(previous.Families[family].RecoveryDeadline)
 		}
 	}

@@ -55,6 +55,11 @@ type (
 // Effects on routes, which are calls of the Handler.
 type (
 	retainStale struct {
+		family    route.Family
+		deadline  time.Time
+		extension time.Duration
+	}
+	extendStale struct {
 		family   route.Family
 		deadline time.Time
 	}
@@ -115,7 +120,11 @@ func (e closeConnection) perform(peer *Peer) {
 
 func (e retainStale) perform(peer *Peer) {
 	peer.logger.Info("routes retained as stale", "family", e.family, "deadline", e.deadline)
-	peer.handler.RetainStale(e.family, e.deadline)
+	peer.handler.RetainStale(e.family, e.deadline, e.extension)
+}
+
+func (e extendStale) perform(peer *Peer) {
+	peer.handler.ExtendStale(e.family, e.deadline)
 }
 
 func (e reportEndOfRIB) perform(peer *Peer) {

@@ -115,8 +115,12 @@ func (f *fixture) Import(updates []byte) error              { return f.onImport(
 
 func (f *fixture) Export(_ context.Context, writer io.Writer) error { return f.onExport(writer) }
 
-func (f *fixture) RetainStale(family route.Family, deadline time.Time) {
+func (f *fixture) RetainStale(family route.Family, deadline time.Time, _ time.Duration) {
 	f.record("retain %s until %gs", family, deadline.Sub(f.startTime).Seconds())
+}
+
+func (f *fixture) ExtendStale(family route.Family, deadline time.Time) {
+	f.record("extend %s until %gs", family, deadline.Sub(f.startTime).Seconds())
 }
 
 // takeQueued returns the contents of queue once every goroutine is blocked.

@@ -56,7 +56,7 @@ func (m *machine) acceptConnection(id connectionID) {
 		m.emit(closeConnection{id, bgp.NewNotification(bgp.ConnectionRejected), "session is idle after an error"})
 		return
 	}
-	if len(m.handshakes) >= maxConnectionCount {
+	if len(m.handshakes) >= maxConnectionCount || len(m.handshakes) > 0 && m.selected == nil && m.isBlockedByLink() {
 		oldest := slices.IndexFunc(m.handshakes, func(h *handshake) bool { return h != m.selected })
 		m.closeCollided(m.handshakes[oldest])
 	}
@@ -73,7 +73,7 @@ func (m *machine) finishDial(id connectionID) {
 }
 
 func (m *machine) sendOpenOnce(handshake *handshake) {
-	if handshake.isOpenSent {
+	if handshake.isOpenSent || m.isBlockedByLink() {
 		return
 	}
 	open := bgp.Open{
@@ -172,6 +172,10 @@ func (m *machine) selectConnection() {
 	if m.selected != nil {
 		return
 	}
+	if m.isBlockedByLink() {
+		m.collisionDeadline = time.Time{}
+		return
+	}
 	for _, handshake := range m.handshakes {
 		m.sendOpenOnce(handshake)
 	}
@@ -218,6 +222,7 @@ func (m *machine) enterEstablished() {
 	m.closeUnselected(func(h *handshake) bool { return h.isOpenSent })
 	m.selected.isEstablished, m.hasBeenEstablished = true, true
 	m.checkpoint.Negotiated = *m.selected.negotiated
+	m.startLinkTolerance()
 	m.resumeFamilies(m.selected.negotiated)
 	m.emit(establish{m.selected.id, *m.selected.negotiated})
 }

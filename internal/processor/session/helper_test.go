@@ -207,11 +207,23 @@ func TestEventsThatAbortARestart(t *testing.T) {
 	}
 }
 
-func TestBFDFailureWithoutCBitLeavesARestartAlone(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.startNeighborRestart()
-		f.peer.SetLink(session.LinkBFDDownDependent)
-		f.establish().send(endOfRIB)
-		f.expectCalls("end-of-rib ipv4")
-	})
+func TestRestartTimeBoundsOnlyTheReconnection(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		runFixture(t, func(f *fixture) {
+			f.open.GracefulRestart.RestartTime = 5 * time.Second
+			f.establish().close()
+			f.expectCalls("close", "retain ipv4 until 5s")
+			f.sleepUntil(time.Second)
+			neighbor := f.establish("extend ipv4 until 120s")
+			f.sleepUntil(time.Minute)
+			neighbor.close()
+			f.expectCalls("close", "retain ipv4 until 65s")
+			if !returns {
+				f.expectCallsAt(65*time.Second, "flush ipv4")
+				return
+			}
+			f.establish("extend ipv4 until 120s")
+			f.expectCallsAt(gracePeriod, "sweep ipv4")
+		})
+	}
 }

@@ -13,10 +13,12 @@ import (
 // clock. Every event is a method that step runs.
 //
 // handshake.go selects one connection, reset.go ends connections, restart.go
-// decides what happens to routes, and retry.go schedules new connections.
+// decides what happens to routes, link.go applies the state of the link, and
+// retry.go schedules new connections.
 type machine struct {
 	config     Config
 	link       LinkState
+	linkTimers linkTimers
 	checkpoint Checkpoint
 
 	// handshakes lists the open connections, oldest first.
@@ -27,8 +29,13 @@ type machine struct {
 	collisionDeadline  time.Time
 	hasBeenEstablished bool
 
-	families         [route.FamilyCount]FamilyStatus
+	families [route.FamilyCount]FamilyStatus
+	// staleExtensions holds the time by which a reconnection moves each StaleDeadline.
+	staleExtensions  [route.FamilyCount]time.Duration
 	recoveryDeadline time.Time
+	// isFlapCounted is set from a takeover that the neighbor took for a reset until
+	// the session is established or down.
+	isFlapCounted bool
 	// isClearing is set from a graceful clear until the next connection.
 	isClearing bool
 	retry      retryState
@@ -52,6 +59,7 @@ func (m *machine) step(now time.Time, event func(*machine)) []effect {
 	if event != nil {
 		event(m)
 	}
+	m.enforceLink()
 	m.selectConnection()
 	m.dialIfDue()
 	return m.effects
@@ -66,7 +74,7 @@ func (m *machine) hasExpired(deadline time.Time) bool {
 
 // getNextDeadline returns the zero time if no timer runs.
 func (m *machine) getNextDeadline() time.Time {
-	deadlines := []time.Time{m.collisionDeadline, m.recoveryDeadline, m.getDialTime()}
+	deadlines := append(m.listLinkDeadlines(), m.collisionDeadline, m.recoveryDeadline, m.getDialTime())
 	for _, family := range m.families {
 		deadlines = append(deadlines, family.StaleDeadline)
 	}
@@ -90,7 +98,7 @@ func (m *machine) getState() State {
 		return StateRestarting
 	case m.selected != nil:
 		return StateOpenConfirm
-	case len(m.handshakes) > 0:
+	case len(m.handshakes) > 0 && !m.isBlockedByLink():
 		return StateOpenSent
 	case m.link != LinkUp || m.now.Before(m.retry.idleUntil):
 		return StateIdle
@@ -106,23 +114,6 @@ func (m *machine) getState() State {
 func (m *machine) receiveRouteRefresh(id connectionID, refresh bgp.RouteRefresh) {
 	if m.requireEstablished(id, bgp.TypeRouteRefresh) && refresh.IsRequest(false) && m.families[refresh.Family].Up {
 		m.emit(resendRoutes{id, refresh.Family})
-	}
-}
-
-// setLink applies RFC 5882 sections 4.3 and 10.2.
-func (m *machine) setLink(link LinkState) {
-	if link == m.link {
-		return
-	}
-	m.link = link
-	switch {
-	case link == LinkUp:
-		m.retry.resetBackoff(m.now)
-	case link == LinkDown:
-		m.hasBeenEstablished = false // The card may have lost its FIB.
-		m.resetSession(bgp.AdministrativeReset, "port is down")
-	case link == LinkBFDDown || !m.isNeighborRestarting():
-		m.resetSession(bgp.BFDDown, "BFD is down")
 	}
 }
 

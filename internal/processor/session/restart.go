@@ -8,9 +8,9 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// A family's stale routes have one deadline, which covers both the reconnection
-// and End-of-RIB. It starts when the connection is lost, and neither a
-// reconnection nor a further loss extends it.
+// The deadline of a family's stale routes is the neighbor's Restart Time while it
+// is disconnected, and the local grace period while its End-of-RIB is due (RFC 4724
+// section 4.2). The grace period starts at the first loss, and nothing extends it.
 
 func (m *machine) adopt(adopted Adoption) {
 	for _, family := range route.Families {
@@ -20,11 +20,23 @@ func (m *machine) adopt(adopted Adoption) {
 	if adopted.Continued != nil {
 		m.adoptConnection(adopted.Continued)
 	} else if m.isUp() {
-		m.recoveryDeadline = adopted.RecoveryDeadline
+		m.recoveryDeadline, m.staleExtensions = adopted.RecoveryDeadline, adopted.StaleExtensions
 		m.checkpoint.RestartCount++
+		m.countTakeoverFlap(&m.checkpoint.Negotiated)
 	}
 	if m.checkpoint.Since.IsZero() {
 		m.checkpoint.Since = m.now
+	}
+}
+
+// countTakeoverFlap turns the restart of a takeover into a flap, if negotiated is
+// known and shows that the neighbor has not retained this router's routes.
+func (m *machine) countTakeoverFlap(negotiated *Negotiated) {
+	if negotiated.Families != (route.FamilySet{}) && !negotiated.GracefulRestart && !m.isFlapCounted {
+		m.checkpoint.RestartCount--
+		m.checkpoint.FlapCount++
+		m.checkpoint.Since, m.isFlapCounted = m.now, true
+		m.checkpoint.LastError = "a switchover reset the session, which has no graceful restart"
 	}
 }
 
@@ -88,14 +100,20 @@ func getRefusal(negotiated *Negotiated, end termination, family route.Family) st
 }
 
 func (m *machine) retainFamily(negotiated *Negotiated, family route.Family) {
-	deadline := m.families[family].StaleDeadline
-	if deadline.IsZero() {
-		deadline = m.now.Add(min(negotiated.Open.GracefulRestart.RestartTime, m.config.GracePeriod))
-	} else if !negotiated.GracefulNotification { // RFC 8538 section 4.1
-		m.sweepFamily(family, "connection lost again before End-of-RIB")
+	graceDeadline := m.now.Add(m.config.GracePeriod)
+	if !m.families[family].StaleDeadline.IsZero() {
+		graceDeadline = m.getGraceDeadline(family)
+		if !negotiated.GracefulNotification { // RFC 8538 section 4.1
+			m.sweepFamily(family, "connection lost again before End-of-RIB")
+		}
 	}
-	m.families[family] = FamilyStatus{Up: true, StaleDeadline: deadline}
-	m.emit(retainStale{family, deadline})
+	extension := max(graceDeadline.Sub(m.now)-negotiated.Open.GracefulRestart.RestartTime, 0)
+	m.families[family], m.staleExtensions[family] = FamilyStatus{Up: true, StaleDeadline: graceDeadline.Add(-extension)}, extension
+	m.emit(retainStale{family, m.families[family].StaleDeadline, extension})
+}
+
+func (m *machine) getGraceDeadline(family route.Family) time.Time {
+	return m.families[family].StaleDeadline.Add(m.staleExtensions[family])
 }
 
 // resumeFamilies applies the OPEN of a connection that has become established
@@ -104,6 +122,9 @@ func (m *machine) retainFamily(negotiated *Negotiated, family route.Family) {
 func (m *machine) resumeFamilies(negotiated *Negotiated) {
 	capability := negotiated.Open.GracefulRestart
 	isNeighborHelper := m.isClearing && !capability.Restarted
+	if !m.recoveryDeadline.IsZero() {
+		m.countTakeoverFlap(negotiated)
+	}
 	m.recoveryDeadline, m.isClearing = time.Time{}, false
 	for _, family := range route.Families {
 		switch {
@@ -114,13 +135,16 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 			m.sweepFamily(family, "neighbor reconnected without the graceful restart capability")
 		case !capability.Forwarding[family] && !isNeighborHelper:
 			m.sweepFamily(family, "neighbor reconnected without the F bit")
+		case m.staleExtensions[family] > 0:
+			m.families[family].StaleDeadline, m.staleExtensions[family] = m.getGraceDeadline(family), 0
+			m.emit(extendStale{family, m.families[family].StaleDeadline})
 		}
 	}
 	if m.hasNeverBeenUp() || m.checkpoint.LastError == m.retry.transientError {
 		m.checkpoint.LastError = ""
 	}
-	if !m.isUp() {
-		m.checkpoint.Since = m.now
+	if !m.isUp() || m.isFlapCounted {
+		m.checkpoint.Since, m.isFlapCounted = m.now, false
 	}
 	for _, family := range route.Families {
 		m.families[family].Up = negotiated.Families[family]
@@ -129,6 +153,9 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 
 func (m *machine) receiveEndOfRIB(id connectionID, family route.Family) {
 	if m.requireEstablished(id, bgp.TypeUpdate) && m.families[family].Up && !m.families[family].EndOfRIBReceived {
+		if !m.families[family].StaleDeadline.IsZero() {
+			m.linkTimers.restartEndTime = m.now
+		}
 		m.families[family] = FamilyStatus{Up: true, EndOfRIBReceived: true}
 		m.emit(reportEndOfRIB{family})
 	}
@@ -161,10 +188,14 @@ func (m *machine) flushFamily(family route.Family, reason string) {
 	m.families[family] = FamilyStatus{}
 	m.recordRefusal(family, reason)
 	m.emit(flush{family, reason})
-	if !m.isUp() {
-		m.checkpoint.FlapCount++
-		m.checkpoint.Since, m.recoveryDeadline = m.now, time.Time{}
+	if m.isUp() {
+		return
 	}
+	if !m.isFlapCounted {
+		m.checkpoint.FlapCount++
+		m.checkpoint.Since = m.now
+	}
+	m.recoveryDeadline, m.isFlapCounted = time.Time{}, false
 }
 
 func (m *machine) recordRefusal(family route.Family, reason string) {

@@ -92,6 +92,39 @@ func TestAdoptedStaleDeadlineIsNotExtended(t *testing.T) {
 	})
 }
 
+func TestAdoptedRestartTimeIsExtendedByAReconnection(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.options.Adopted.StaleDeadlines[route.IPv4], f.options.Adopted.StaleExtensions[route.IPv4] = f.startTime.Add(7*time.Second), time.Minute
+		f.startAfterTakeover()
+		f.open.GracefulRestart.Forwarding = onlyIPv4
+		f.acceptOutbound().completeHandshake("extend ipv4 until 67s")
+		f.expectCallsAt(67*time.Second, "sweep ipv4")
+	})
+}
+
+func TestTakeoverIsOneFlapForANeighborWithoutGracefulRestart(t *testing.T) {
+	for name, test := range map[string]struct{ isCheckpointed, returns bool }{
+		"it returns": {true, true}, "it stays away": {true, false}, "the checkpoint is empty": {false, true},
+	} {
+		runNamedFixture(t, name, func(f *fixture) {
+			f.options.Adopted = session.Adoption{Up: onlyIPv4, RecoveryDeadline: f.startTime.Add(gracePeriod)}
+			f.options.Adopted.Checkpoint.Since = f.startTime.Add(-time.Hour)
+			f.options.Adopted.Checkpoint.Negotiated.Families[route.IPv4] = test.isCheckpointed
+			f.open.GracefulRestart.Present = false
+			f.start()
+			expectedSince := f.startTime
+			if time.Sleep(time.Second); test.returns {
+				f.establish()
+				expectedSince = time.Now()
+			}
+			time.Sleep(time.Hour)
+			f.expectStatus("one flap, no restart and a new uptime", func(s session.Status) bool {
+				return s.FlapCount == 1 && s.RestartCount == 0 && s.Since.Equal(expectedSince)
+			})
+		})
+	}
+}
+
 func TestStopSendsNoCease(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		neighbor := f.establish()

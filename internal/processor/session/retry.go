@@ -66,7 +66,7 @@ func (r *retryState) countError() time.Duration {
 // getDialTime returns the zero time if no dial is needed. A handshake in
 // progress is never abandoned for a new one, however slow it is.
 func (m *machine) getDialTime() time.Time {
-	if m.config.Passive || m.retry.isDialing || len(m.handshakes) > 0 {
+	if m.config.Passive || m.retry.isDialing || len(m.handshakes) > 0 || m.isBlockedByLink() {
 		return time.Time{}
 	}
 	if m.retry.idleUntil.After(m.retry.dialTime) {

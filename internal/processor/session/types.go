@@ -22,7 +22,7 @@ type Config struct {
 	Passive             bool
 	// GracefulRestart enables both roles.
 	GracefulRestart bool
-	// GracePeriod is the Restart Time sent, and the limit of the neighbor's.
+	// GracePeriod is the Restart Time sent, and the limit for a neighbor's restart.
 	GracePeriod time.Duration
 }
 
@@ -64,6 +64,8 @@ type Adoption struct {
 	// StaleDeadlines is set for the families in which the neighbor was itself
 	// restarting. Handler.RetainStale is not called for them.
 	StaleDeadlines [route.FamilyCount]time.Time
+	// StaleExtensions holds the extension of each of those deadlines.
+	StaleExtensions [route.FamilyCount]time.Duration
 	// Continued, unless nil, replaces Up and the deadlines.
 	Continued *Continuation
 }
@@ -94,9 +96,11 @@ type Handler interface {
 	// Establish starts the exchange of routes on a new or continued connection. Each
 	// negotiated family is up from then until Flush.
 	Establish(negotiated Negotiated, socket net.Conn) Stream
-	// RetainStale marks every route of family as stale. A repeated call during
-	// one restart passes the same deadline.
-	RetainStale(family route.Family, deadline time.Time)
+	// RetainStale marks every route of family as stale. A reconnection may move
+	// deadline by extension. During one restart, their sum stays the same.
+	RetainStale(family route.Family, deadline time.Time, extension time.Duration)
+	// ExtendStale moves the deadline by its whole extension.
+	ExtendStale(family route.Family, deadline time.Time)
 	// ReceiveEndOfRIB deletes the stale routes of family, if any, and ends its
 	// deadline. It is called at most once per connection and family, after all
 	// earlier UPDATEs are imported.
@@ -158,26 +162,6 @@ func (n *Negotiated) ListCapabilities() []string {
 	addIf(n.GracefulNotification, "graceful-notification")
 	return names
 }
-
-// LinkState is the state of the path to the neighbor.
-type LinkState uint8
-
-// The link states. No state refuses a connection, because some routers start
-// BFD only once BGP is established.
-const (
-	// LinkUp includes a BFD session that is AdminDown or has never been Up (RFC
-	// 5882 sections 3.2 and 4.2).
-	LinkUp LinkState = iota
-	// LinkDown means that the port is disabled or its card is lost. It ends the
-	// session and any graceful restart.
-	LinkDown
-	// LinkBFDDown is a BFD failure with the C bit set in both directions. It has
-	// the effect of LinkDown (RFC 5882 section 4.3.1).
-	LinkBFDDown
-	// LinkBFDDownDependent is a BFD failure with a C bit clear. It is ignored
-	// while the neighbor restarts (RFC 5882 section 4.3.2).
-	LinkBFDDownDependent
-)
 
 // ClearMode selects how Peer.Clear resets a session.
 type ClearMode string

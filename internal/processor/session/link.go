@@ -1,0 +1,138 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"nsfr/internal/wire/bgp"
+)
+
+// LinkState is the state of the path to the neighbor. In every state but LinkUp the
+// session is down, and connections wait without an OPEN (RFC 5882 section 4.1). There
+// are two exceptions: a restart of the neighbor, and a trial connection.
+type LinkState uint8
+
+// The link states.
+const (
+	// LinkUp includes a BFD session that is AdminDown or has never been Up (RFC
+	// 5882 sections 3.2 and 4.2).
+	LinkUp LinkState = iota
+	// LinkDown means that the port is disabled, has no link, or has lost its card.
+	LinkDown
+	// LinkBFDDown is a BFD failure that has taken the port down, as one with the C bit
+	// set in both directions does at once (RFC 5882 section 4.3.1).
+	LinkBFDDown
+	// LinkBFDDownDependent is a BFD failure with a C bit clear. It is tolerated
+	// while the neighbor restarts (RFC 5882 section 4.3.2).
+	LinkBFDDownDependent
+	// LinkBFDRestarting is LinkBFDDownDependent while the neighbor's BFD packets arrive.
+	LinkBFDRestarting
+	// LinkHeldDown means that BFD is Up, but has failed too often for the port to return yet.
+	LinkHeldDown
+)
+
+const (
+	// bfdStartTimeout is how long the BFD of a restarting neighbor may take for its first
+	// packet after the reconnection, and again for the handshake. It sends once a second.
+	bfdStartTimeout = 2 * time.Second
+	// bfdReportDelay is how long after End-of-RIB a Down that the neighbor signals still
+	// belongs to its restart. The two reach the processor on different paths.
+	bfdReportDelay = time.Second
+
+	// Some routers run BFD only while BGP is established. So once BFD has been down for
+	// the trial delay, which doubles, one connection gets trialDuration for BFD to come Up.
+	minTrialDelay = 10 * time.Second
+	maxTrialDelay = time.Minute
+	trialDuration = 3 * time.Second
+)
+
+func (l LinkState) isDependent() bool { return l == LinkBFDDownDependent || l == LinkBFDRestarting }
+func (l LinkState) isBFDFailed() bool { return l == LinkBFDDown || l.isDependent() }
+
+// linkTimers bound the time for which a session may be up while its link is not.
+type linkTimers struct {
+	toleranceDeadline time.Time
+	// restartEndTime is when the neighbor's latest restart ended with End-of-RIB.
+	restartEndTime time.Time
+	// trialTime is when the next trial connection is due.
+	trialTime  time.Time
+	trialDelay time.Duration
+	isOnTrial  bool
+}
+
+func (m *machine) setLink(link LinkState) {
+	previous, timers := m.link, &m.linkTimers
+	if m.link = link; link == previous {
+		return
+	}
+	switch {
+	case link == LinkUp:
+		timers.trialDelay, timers.isOnTrial = 0, false
+		m.retry.resetBackoff(m.now)
+	case link == LinkDown:
+		m.hasBeenEstablished = false // The card may have lost its FIB.
+	case link.isBFDFailed() && !previous.isBFDFailed():
+		timers.trialDelay = max(timers.trialDelay, minTrialDelay)
+		timers.trialTime = m.now.Add(timers.trialDelay)
+	}
+	if link == LinkBFDRestarting && (m.isNeighborRestarting() || m.now.Before(timers.restartEndTime.Add(bfdReportDelay))) {
+		timers.toleranceDeadline = m.now.Add(bfdStartTimeout)
+	}
+}
+
+// startLinkTolerance is called when a connection is established, before its families are up.
+func (m *machine) startLinkTolerance() {
+	switch timers := &m.linkTimers; {
+	case m.isNeighborRestarting():
+		timers.toleranceDeadline = m.now.Add(bfdStartTimeout)
+	case m.link != LinkUp:
+		timers.toleranceDeadline, timers.isOnTrial = m.now.Add(trialDuration), true
+		timers.trialDelay = min(2*timers.trialDelay, maxTrialDelay)
+		timers.trialTime = timers.toleranceDeadline.Add(timers.trialDelay)
+	}
+}
+
+// isBlockedByLink reports whether the link forbids a new handshake.
+func (m *machine) isBlockedByLink() bool {
+	isTrialDue := m.link.isBFDFailed() && m.hasExpired(m.linkTimers.trialTime)
+	return m.link != LinkUp && !isTrialDue && (!m.link.isDependent() || !m.isUp())
+}
+
+// isLinkTolerated reports whether a session that is up may stay so.
+func (m *machine) isLinkTolerated() bool {
+	isInTime := m.now.Before(m.linkTimers.toleranceDeadline)
+	switch m.link {
+	case LinkUp:
+		return true
+	case LinkDown:
+		return false
+	case LinkHeldDown:
+		return m.linkTimers.isOnTrial // A reset would end the neighbor's BFD session too.
+	case LinkBFDDown:
+		return m.linkTimers.isOnTrial && isInTime
+	default:
+		return m.isNeighborRestarting() || isInTime
+	}
+}
+
+// enforceLink follows every event, so that no failure is overlooked because it was
+// tolerated when it was reported (RFC 5882 sections 4.3 and 10.2).
+func (m *machine) enforceLink() {
+	hasSentOpen := slices.ContainsFunc(m.handshakes, func(h *handshake) bool { return h.isOpenSent })
+	switch {
+	case m.isUp() && m.isLinkTolerated(), !m.isUp() && (!hasSentOpen || !m.isBlockedByLink()):
+	case m.link == LinkDown:
+		m.resetSession(bgp.AdministrativeReset, "port is down")
+	default:
+		m.resetSession(bgp.BFDDown, "BFD is down")
+	}
+	m.linkTimers.isOnTrial = m.linkTimers.isOnTrial && m.isUp()
+}
+
+// listLinkDeadlines returns the timers of the link that have yet to expire.
+func (m *machine) listLinkDeadlines() []time.Time {
+	if !m.link.isBFDFailed() {
+		return nil
+	}
+	return slices.DeleteFunc([]time.Time{m.linkTimers.toleranceDeadline, m.linkTimers.trialTime}, m.hasExpired)
+}
