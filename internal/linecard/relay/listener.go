@@ -1,23 +1,32 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"reflect"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/socketfilter"
 )
 
 // acceptRetryInterval keeps a listener from spinning when descriptors run out.
 const acceptRetryInterval = 100 * time.Millisecond
 
 // listener is a local BGP endpoint that one or more neighbors share. The
-// relay's mutex guards neighbors.
+// relay's mutex guards its other fields.
 type listener struct {
 	*net.TCPListener
 	neighbors []Neighbor
+	// keyed holds the addresses that have an MD5 key on the socket.
+	keyed  map[netip.Addr]bool
+	filter socketfilter.Program
 }
 
 // updateListeners opens, changes and closes listeners to match neighbors. The
@@ -47,20 +56,24 @@ func (r *Relay) updateListener(local netip.AddrPort, neighbors []Neighbor) error
 		return configureConn(existing, func(s socket) error { return existing.setNeighbors(s, neighbors) })
 	}
 	opened, err := openListener(local, neighbors)
-	if err != nil {
-		return err
+	if opened != nil {
+		r.listeners[local] = opened
+		go r.acceptConnections(opened)
 	}
-	r.listeners[local] = opened
-	go r.acceptConnections(opened)
-	return nil
+	return err
 }
 
-// openListener installs the neighbors' keys before the socket accepts anything.
+// openListener protects the neighbors before the socket accepts anything. If it cannot
+// protect some, it returns both an error and a listener for the others.
 func openListener(local netip.AddrPort, neighbors []Neighbor) (*listener, error) {
-	opened := &listener{}
+	var neighborErr error
+	opened := &listener{keyed: map[netip.Addr]bool{}}
 	listenConfig := net.ListenConfig{
 		KeepAlive: -1,
-		Control:   newControlFunction(func(s socket) error { return opened.setNeighbors(s, neighbors) }),
+		Control: newControlFunction(func(s socket) error {
+			neighborErr = opened.setNeighbors(s, neighbors)
+			return s.markAsNetworkControl(local.Addr())
+		}),
 	}
 	listenConfig.SetMultipathTCP(false) // Multipath TCP has no MD5 option.
 	generic, err := listenConfig.Listen(context.Background(), getNetwork(local), local.String())
@@ -68,7 +81,7 @@ func openListener(local netip.AddrPort, neighbors []Neighbor) (*listener, error)
 		return nil, err
 	}
 	opened.TCPListener, _ = generic.(*net.TCPListener)
-	return opened, nil
+	return opened, neighborErr
 }
 
 func getNetwork(local netip.AddrPort) string {
@@ -78,32 +91,71 @@ func getNetwork(local netip.AddrPort) string {
 	return "tcp6"
 }
 
-// setNeighbors installs the neighbors' keys on the listening socket. A key that
-// stays is never absent in between, so no unsigned connection gets through.
-func (l *listener) setNeighbors(s socket, neighbors []Neighbor) error {
-	passwords := map[netip.Addr]string{}
-	for _, previous := range l.neighbors {
-		if previous.Password != "" {
-			passwords[previous.Transport.Remote.Addr()] = ""
+// setNeighbors installs the neighbors' protection on the listening socket. A neighbor
+// whose protection does not fit is not accepted at all.
+func (l *listener) setNeighbors(s socket, neighbors []Neighbor) (err error) {
+	for remote := range l.keyed {
+		// A key that stays is never absent in between, so no unsigned connection gets through.
+		if !slices.ContainsFunc(neighbors, func(n Neighbor) bool { return n.Password != "" && n.Transport.Remote.Addr() == remote }) {
+			err = errors.Join(err, s.setPassword(remote, ""))
+			delete(l.keyed, remote)
 		}
 	}
-	isTTLSecurityShared := true
+	var accepted []Neighbor
+	var refused []netip.Addr
+	var firstErr error
+	ttlErr := l.setTTLSecurity(s, neighbors)
 	for _, neighbor := range neighbors {
-		if neighbor.Password != "" {
-			passwords[neighbor.Transport.Remote.Addr()] = neighbor.Password
+		var neighborErr error
+		if remote := neighbor.Transport.Remote.Addr(); neighbor.Password != "" {
+			if neighborErr = s.setPassword(remote, neighbor.Password); neighborErr == nil {
+				l.keyed[remote] = true
+			}
 		}
-		isTTLSecurityShared = isTTLSecurityShared && neighbor.TTLSecurity
-	}
-	err := s.setTTLSecurity(neighbors[0].Transport.Local.Addr(), isTTLSecurityShared)
-	for remote, password := range passwords {
-		if keyErr := s.setPassword(remote, password); keyErr != nil {
-			// Without its key, a neighbor must not be accepted at all.
-			neighbors = slices.DeleteFunc(neighbors, func(n Neighbor) bool { return n.Transport.Remote.Addr() == remote })
-			err = errors.Join(err, keyErr)
+		if neighbor.TTLSecurity {
+			neighborErr = cmp.Or(neighborErr, ttlErr)
+		}
+		if neighborErr == nil {
+			accepted = append(accepted, neighbor)
+		} else {
+			refused, firstErr = append(refused, neighbor.Address), cmp.Or(firstErr, neighborErr)
 		}
 	}
-	l.neighbors = neighbors
-	return err
+	l.neighbors = accepted
+	if errors.Is(firstErr, unix.ENOMEM) {
+		firstErr = fmt.Errorf("%w (raise net.core.optmem_max)", firstErr)
+	}
+	if firstErr != nil {
+		return errors.Join(err, fmt.Errorf("%w: no connection is accepted from %v", firstErr, refused))
+	}
+	return errors.Join(err, ttlErr)
+}
+
+// setTTLSecurity makes the kernel check the TTL from the first segment on. A socket has
+// only one minimum, so where the neighbors differ, a filter selects them by source.
+func (l *listener) setTTLSecurity(s socket, neighbors []Neighbor) error {
+	local := neighbors[0].Transport.Local.Addr()
+	isShared := !slices.ContainsFunc(neighbors, func(n Neighbor) bool { return !n.TTLSecurity })
+	var filter socketfilter.Program
+	for _, neighbor := range neighbors {
+		if isShared || !neighbor.TTLSecurity {
+			continue
+		}
+		// This is the rule of findNeighbor.
+		source := neighbor.Transport.Remote
+		if !slices.ContainsFunc(neighbors, func(n Neighbor) bool { return n != neighbor && n.Transport.Remote.Addr() == source.Addr() }) {
+			source = netip.AddrPortFrom(source.Addr(), 0)
+		}
+		filter = append(filter, append(socketfilter.MatchSource(source), socketfilter.MatchTTLBelow(local, maxTTL)))
+	}
+	var err error
+	// A replacement needs room for both filters, which the keys may have taken.
+	if !reflect.DeepEqual(filter, l.filter) {
+		if err = filter.Attach(int(s)); err == nil {
+			l.filter = filter
+		}
+	}
+	return errors.Join(err, s.setTTLSecurity(local, isShared))
 }
 
 // findNeighbor returns the neighbor whose endpoint is source, or else the only

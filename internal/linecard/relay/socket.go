@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/platform/tcp"
+	"nsfr/internal/wire/packet"
 )
 
 const (
@@ -50,10 +51,19 @@ func configureConn(conn syscall.Conn, configure func(socket) error) error {
 
 // protect applies the session protection of neighbor to a socket that will dial it.
 func (s socket) protect(neighbor Neighbor) error {
-	if err := s.setTTLSecurity(neighbor.Transport.Local.Addr(), neighbor.TTLSecurity); err != nil || neighbor.Password == "" {
+	local := neighbor.Transport.Local.Addr()
+	if err := errors.Join(s.markAsNetworkControl(local), s.setTTLSecurity(local, neighbor.TTLSecurity)); err != nil || neighbor.Password == "" {
 		return err
 	}
 	return s.setPassword(neighbor.Transport.Remote.Addr(), neighbor.Password)
+}
+
+// markAsNetworkControl sends with DSCP CS6. Accepted connections inherit it.
+func (s socket) markAsNetworkControl(local netip.Addr) error {
+	if local.Is4() {
+		return unix.SetsockoptInt(int(s), unix.IPPROTO_IP, unix.IP_TOS, packet.NetworkControl)
+	}
+	return unix.SetsockoptInt(int(s), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, packet.NetworkControl)
 }
 
 // setTTLSecurity sends with TTL 255 and, if isEnabled, accepts no lower TTL.
