@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -99,7 +100,9 @@ func (c *Client) send(ctx context.Context, member fabric.Member, path string, bo
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", contentTypeJSON)
 	response, err := c.transport.RoundTrip(request)
-	if err != nil {
+	if _, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain {
+		return nil, fmt.Errorf("%s answers without TLS, so it is another program or release 0.3.0, which needs its own nsfr command: %w", member, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s does not answer: %w", member, err)
 	}
 	if response.StatusCode == http.StatusOK {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"runtime"
@@ -50,10 +51,11 @@ func TestClientSendsNoTokenToAnUnverifiedListener(t *testing.T) {
 			buffer := make([]byte, 64<<10)
 			size, _ := connection.Read(buffer) // The test rejects an empty result.
 			received <- buffer[:size]
+			fmt.Fprint(connection, "HTTP/1.1 400 Bad Request\r\n\r\n")
 		}
 	}()
 	_, err := router.GetCardStatus(t.Context(), 0)
-	if data := <-received; err == nil || len(data) == 0 || bytes.Contains(data, []byte(router.options.Credentials.Token)) {
+	if data := <-received; !strings.Contains(fmt.Sprint(err), "without TLS") || len(data) == 0 || bytes.Contains(data, []byte(router.options.Credentials.Token)) {
 		t.Errorf("error = %v, and the listener received %q", err, data)
 	}
 

@@ -51,11 +51,20 @@ func runTool(t *testing.T, name string, arguments ...string) []byte {
 func compareWithBgpdump(t *testing.T, path string) {
 	t.Helper()
 	var expected []string
+	prefixes := map[string]bool{}
 	for line := range strings.Lines(string(runTool(t, "bgpdump", "-m", path))) {
-		if fields := strings.Split(line, "|"); fields[2] == "A" || fields[2] == "B" {
+		fields := strings.Split(strings.TrimSpace(line), "|")
+		if fields[2] != "STATE" {
+			prefixes[fields[5]] = true
+		}
+		if fields[2] == "A" || fields[2] == "B" {
 			expected = append(expected, fmt.Sprintf("%s|%s|%s|%s|%s",
 				netip.MustParseAddr(fields[3]), fields[4], netip.MustParsePrefix(fields[5]), fields[6], netip.MustParseAddr(fields[8])))
 		}
+	}
+	summary, err := ReadFile(path, ignoreEntry)
+	if prefixCount := summary.IPv4PrefixCount + summary.IPv6PrefixCount; err != nil || prefixCount != len(prefixes) {
+		t.Errorf("counted %d prefixes (error %v), but bgpdump lists %d", prefixCount, err, len(prefixes))
 	}
 	slices.Sort(expected)
 	actual := listRoutes(t, path)
