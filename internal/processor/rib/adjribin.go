@@ -21,7 +21,11 @@ type adjRIBIn struct {
 	neighbor *Neighbor
 
 	// The counters are copies for readers that take no lock.
-	publishedCounts struct{ received, accepted, stale atomic.Int64 }
+	publishedCounts struct {
+		received, accepted, stale, attributeSize atomic.Int64
+		// hasGarbage is set if an attribute set may be unreferenced.
+		hasGarbage atomic.Bool
+	}
 
 	// writerMutex serializes the writers, and alone guards this group. An
 	// importer thus validates attributes while selection reads the paths.
@@ -45,10 +49,9 @@ type adjRIBIn struct {
 	paths column.Column
 	view  adjRIBInView
 
-	rules           *importRules
-	routerID        netip.Addr
-	isClient        bool
-	maximumPrefixes int
+	rules    *importRules
+	routerID netip.Addr
+	isClient bool
 
 	acceptedCount int
 
@@ -87,15 +90,14 @@ func (v *adjRIBInView) hasOverflowClass() bool {
 
 func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 	in := &adjRIBIn{
-		table:           t,
-		neighbor:        neighbor,
-		paths:           column.New(&t.rib.pool),
-		sets:            intern.NewStore(&t.rib.pool),
-		classes:         newClassTable(),
-		originators:     paged.NewArray[uint32](&t.rib.pool, 0),
-		rules:           newImportRules(t, &neighbor.config, newSetCodec(t, &neighbor.config)),
-		isClient:        neighbor.config.ReflectorClient,
-		maximumPrefixes: neighbor.config.MaximumPrefixes,
+		table:       t,
+		neighbor:    neighbor,
+		paths:       column.New(&t.rib.pool),
+		sets:        intern.NewStore(&t.rib.pool),
+		classes:     newClassTable(),
+		originators: paged.NewArray[uint32](&t.rib.pool, 0),
+		rules:       newImportRules(t, &neighbor.config, newSetCodec(t, &neighbor.config)),
+		isClient:    neighbor.config.ReflectorClient,
 	}
 	in.publishState()
 	return in
@@ -125,15 +127,21 @@ func (in *adjRIBIn) modify(action func()) {
 func (in *adjRIBIn) excludeReaders(action func()) {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
+	defer in.publishState()
 	action()
-	in.publishState()
 }
 
-// scheduleWork wakes the goroutines that a modification left work for.
+// scheduleWork publishes the size of the attribute sets, and wakes the goroutines
+// that a modification left work for. The caller holds in.writerMutex.
 func (in *adjRIBIn) scheduleWork() {
 	r := in.table.rib
-	if in.setPinCount == 0 && (needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) || in.sets.HasLargeSizeDoubled()) {
-		r.compactor.request(in)
+	if size := int64(in.sets.GetSize()); size != in.publishedCounts.attributeSize.Load() {
+		r.importer.limiter.attributeSize.Add(size - in.publishedCounts.attributeSize.Swap(size))
+	}
+	in.publishedCounts.hasGarbage.Store(in.replacedCount > 0)
+	if in.setPinCount == 0 && (needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) || in.sets.HasLargeSizeDoubled() && in.replacedCount > 0 ||
+		in.paths.Len() == 0 && in.replacedCount > 0) {
+		r.importer.compactor.request(in)
 	}
 	if in.table.hasDirty.Load() {
 		r.selector.wake.Notify()
@@ -141,7 +149,6 @@ func (in *adjRIBIn) scheduleWork() {
 }
 
 func (in *adjRIBIn) configure(config *NeighborConfig) {
-	in.maximumPrefixes = config.MaximumPrefixes
 	if in.isClient != config.ReflectorClient {
 		in.isClient = config.ReflectorClient
 		in.markAllDirty()
@@ -347,7 +354,7 @@ func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passin
 	cells, previous, passing = cells[:len(ids)], previous[:len(ids)], buffer[:len(ids)]
 	isPassLong := in.table.urgent.isOpen.Load()
 	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.preferences, 0
-	tieBreak := in.view.getTieBreak()
+	_, tieBreak := in.view.getTieBreakBounds()
 	if in.table.rib.topology.Load().sharesAS[source] || in.classes.flags.has(classHasForeignAS) {
 		tieBreak = math.MaxUint32 // The path may eliminate the winner of a tie by its MED.
 	}

@@ -23,31 +23,6 @@ func getSetID(cell uint32) uint32 {
 	return cell % (1 << intern.IDBits)
 }
 
-// A preference packs the first three steps of the decision process into 31
-// bits: local preference (21), AS_PATH length (8) and ORIGIN (2). Higher is
-// better, and 0 marks a path that cannot be selected. Values that do not fit
-// saturate, so a better path never has a lower preference.
-const (
-	maxPreference            = 1<<31 - 1
-	saturatedLocalPreference = 1<<21 - 1
-	saturatedPathLength      = 255
-)
-
-func packPreference(attributes *bgp.Attributes) (preference uint32, isExact bool) {
-	switch {
-	case attributes.LocalPreference >= saturatedLocalPreference:
-		return saturatedLocalPreference<<10 | 1, false
-	case attributes.PathLength >= saturatedPathLength:
-		return attributes.LocalPreference<<10 | 1, false
-	}
-	return attributes.LocalPreference<<10 | uint32(saturatedPathLength-attributes.PathLength)<<2 | uint32(3-attributes.Origin), true
-}
-
-// unpackPreference inverts packPreference for an exact preference.
-func unpackPreference(preference uint32) pathRank {
-	return makeRank(preference>>10, saturatedPathLength-int(uint8(preference>>2)), bgp.Origin(3-preference&3))
-}
-
 // pathClass is what selection knows of a path without reading its attributes.
 // The zero value is the class of a rejected path.
 type pathClass struct {
@@ -75,7 +50,7 @@ func (f classFlags) has(flag classFlags) bool {
 
 // newPathClass returns the class of an accepted path from a neighbor in neighborAS.
 func newPathClass(attributes *bgp.Attributes, port route.PortID, neighborAS uint32) pathClass {
-	preference, isExact := packPreference(attributes)
+	preference, isExact := makeRank(attributes).getPreference()
 	clusterListLength := len(attributes.ClusterList) / 4
 	class := pathClass{preference: preference, port: port, clusterListLength: uint8(min(clusterListLength, math.MaxUint8))}
 	if attributes.MED != 0 {

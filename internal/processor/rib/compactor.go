@@ -9,7 +9,7 @@ import (
 	"nsfr/internal/processor/rib/paged"
 )
 
-// compactor is the queue of the goroutine that frees unreferenced attribute
+// compactor is the queue of the Adj-RIBs-In that have unreferenced attribute
 // sets. A compaction pauses the import of its neighbor, but not selection.
 type compactor struct {
 	wake  wait.Signal
@@ -39,19 +39,6 @@ func (c *compactor) takeRequest() *adjRIBIn {
 	return in
 }
 
-func (c *compactor) run(done <-chan struct{}) {
-	for {
-		select {
-		case <-done:
-			return
-		case <-c.wake:
-		}
-		if in := c.takeRequest(); in != nil {
-			in.compact()
-		}
-	}
-}
-
 // pinSets keeps every set ID and every view valid until unpin is called.
 func (in *adjRIBIn) pinSets() (unpin func()) {
 	in.modify(func() { in.setPinCount++ })
@@ -78,6 +65,7 @@ func (in *adjRIBIn) compact() {
 			in.view.generation++
 			in.paths.Shrink(in.table.index.GetIDLimit())
 		})
+		in.scheduleWork()
 	})
 	in.table.rib.runBetweenBatches(func() {
 		previousSets.Release()

@@ -83,20 +83,9 @@ func (b scoreBounds) getMinScore(class pathClass) uint64 {
 	return makeScore(class.preference, b.lower)
 }
 
-// getTieBreak ranks external paths by BGP Identifier, above all internal ones.
-func (v *adjRIBInView) getTieBreak() uint32 {
-	const externalBit = 1 << 31
-	if v.regularKey.isInternal {
-		return externalBit - 1
-	}
-	return externalBit | ^v.regularKey.routerID>>1
-}
-
 func (m *pathMatrix) getScoreBounds(topology *topology, view *adjRIBInView) scoreBounds {
-	bounds := scoreBounds{upper: view.getTieBreak(), uncertainFlags: classIsInexact}
-	if !view.regularKey.isInternal {
-		bounds.lower = bounds.upper
-	}
+	bounds := scoreBounds{uncertainFlags: classIsInexact}
+	bounds.lower, bounds.upper = view.getTieBreakBounds()
 	switch {
 	case !m.classFlags.has(classHasMED):
 	case topology.settings.AlwaysCompareMED:

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/processor/rib/prefixindex"
 	"nsfr/internal/processor/rib/setcodec"
 	"nsfr/internal/wire/route"
@@ -102,7 +103,9 @@ func (l *CopyLoader) ReadPaths(s *Stream, input *bufio.Reader) error {
 	var closedError error
 	err := r.readSection(input, recordStartPaths, func(record copyRecord) error {
 		in := s.neighbor.received[record.family]
-		err := s.writeAdjRIBIn(in, func() error { return r.loadRecord(l, s, in, record) })
+		err := l.rib.tryShared(func() error {
+			return s.writeAdjRIBIn(in, func() error { return r.loadRecord(l, s, in, record) })
+		})
 		if errors.Is(err, ErrClosed) {
 			closedError, err = err, nil
 		}
@@ -111,6 +114,9 @@ func (l *CopyLoader) ReadPaths(s *Stream, input *bufio.Reader) error {
 	if err != nil {
 		s.deletePaths()
 		return err
+	}
+	if failpoint.IsEnabled("lose-standby-path") && s.neighbor.source == route.FirstNeighborSource {
+		s.deletePaths()
 	}
 	return closedError
 }
@@ -128,30 +134,6 @@ func (l *CopyLoader) fillMemberships(rules *importRules, masks []uint64) {
 			}
 			cache.addMatches(prefixIDs[end-len(masks):min(end, len(prefixIDs))], masks, 0)
 		}
-	}
-}
-
-// writeAdjRIBIn calls write with in.writerMutex held, unless the stream or the RIB is closed.
-func (s *Stream) writeAdjRIBIn(in *adjRIBIn, write func() error) error {
-	return s.rib.tryShared(func() error {
-		in.writerMutex.Lock()
-		defer in.writerMutex.Unlock()
-		if s.isClosed() {
-			return ErrClosed
-		}
-		defer in.scheduleWork()
-		return write()
-	})
-}
-
-// deletePaths deletes every path of the neighbor, unless the stream is closed.
-func (s *Stream) deletePaths() {
-	for _, in := range s.neighbor.received {
-		// The owner of a closed stream decides what becomes of its paths.
-		_ = s.writeAdjRIBIn(in, func() error {
-			in.excludeReaders(in.deleteAllPaths)
-			return nil
-		})
 	}
 }
 

@@ -1,8 +1,6 @@
 package rib
 
 import (
-	"math"
-
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -32,14 +30,6 @@ const (
 	ReasonNeighborAddress Reason = "higher neighbor address"
 )
 
-// pathRank packs local preference (32 bits), AS_PATH length (24) and ORIGIN (8)
-// so that higher is better.
-type pathRank uint64
-
-func makeRank(localPreference uint32, pathLength int, origin bgp.Origin) pathRank {
-	return pathRank(localPreference)<<32 | pathRank(math.MaxUint32-uint32(pathLength)<<8-uint32(origin))
-}
-
 // candidate is a selectable path with the values that the decision process compares.
 type candidate struct {
 	decisionKey
@@ -55,7 +45,7 @@ type candidate struct {
 // setKey fills as much of the key as class and view tell.
 func (c *candidate) setKey(class pathClass) {
 	c.decisionKey, c.unloaded = c.view.regularKey, class.flags&(classHasMED|classHasForeignAS)
-	c.rank, c.clusterListLength = unpackPreference(class.preference), uint16(class.clusterListLength)
+	c.rank, c.clusterListLength = widenPreference(class.preference), uint16(class.clusterListLength)
 	c.med = uint32(countTrue(class.flags.has(classHasMED)))
 	if class.flags.has(classHasOriginator) {
 		c.routerID = *c.view.originators.At(getSetID(c.cell))
@@ -73,7 +63,7 @@ type decisionKey struct {
 
 func newDecisionKey(view *adjRIBInView, attributes *bgp.Attributes) decisionKey {
 	key := decisionKey{
-		rank:              makeRank(attributes.LocalPreference, attributes.PathLength, attributes.Origin),
+		rank:              makeRank(attributes),
 		med:               attributes.MED,
 		neighborAS:        attributes.FirstAS,
 		routerID:          view.regularKey.routerID,
@@ -86,9 +76,8 @@ func newDecisionKey(view *adjRIBInView, attributes *bgp.Attributes) decisionKey 
 	return key
 }
 
-// decision runs the decision process of RFC 4271 section 9.1.2.2 and RFC 4456
-// section 9 on the candidates that avoid excludedPort. Its result does not
-// depend on their order.
+// decision applies the decision order to the candidates that avoid excludedPort.
+// Its result does not depend on their order.
 type decision struct {
 	candidates       []candidate
 	excludedPort     route.PortID
@@ -104,15 +93,7 @@ type decision struct {
 func (d *decision) selectBest() (best *candidate) {
 	for index := range d.candidates {
 		path := &d.candidates[index]
-		if path.port == d.excludedPort {
-			continue
-		}
-		if best != nil {
-			if isBetter, _ := comparePaths(path, best); !isBetter {
-				continue
-			}
-		}
-		if !d.losesOnMED(path) {
+		if path.port != d.excludedPort && (best == nil || isBetterPath(path, best)) && !d.losesOnMED(path) {
 			best = path
 		}
 	}
@@ -124,8 +105,7 @@ func (d *decision) explainLoss(path, best *candidate) Reason {
 	if path.rank == best.rank && d.losesOnMED(path) {
 		return ReasonMED
 	}
-	_, step := comparePaths(path, best)
-	return step
+	return findDecidingStep(path, best)
 }
 
 // losesOnMED is step 4. MED compares only within one neighbor AS, so it is not
@@ -169,25 +149,4 @@ func (d *decision) loadKeys(flag classFlags, paths ...*candidate) {
 func (d *decision) loadKey(path *candidate) {
 	path.decisionKey, path.unloaded = d.loader.loadKey(path.view, d.id, path.cell), 0
 	d.dependsOnPrefix = d.dependsOnPrefix || len(path.view.rules.policy.caches) > 0
-}
-
-// comparePaths applies every step except MED, and returns the deciding one.
-// There is no IGP cost, because every next hop is directly connected.
-func comparePaths(path, other *candidate) (isBetter bool, step Reason) {
-	switch {
-	case path.rank>>32 != other.rank>>32: // 1. Local preference.
-		return path.rank > other.rank, ReasonLocalPreference
-	case path.rank>>8 != other.rank>>8: // 2. AS_PATH length.
-		return path.rank > other.rank, ReasonPathLength
-	case path.rank != other.rank: // 3. ORIGIN.
-		return path.rank > other.rank, ReasonOrigin
-	case path.isInternal != other.isInternal: // 5. eBGP over iBGP.
-		return other.isInternal, ReasonInternal
-	case path.routerID != other.routerID: // 6. BGP Identifier.
-		return path.routerID < other.routerID, ReasonRouterID
-	case path.clusterListLength != other.clusterListLength: // 7. CLUSTER_LIST length.
-		return path.clusterListLength < other.clusterListLength, ReasonClusterList
-	default: // 8. Neighbor address.
-		return path.view.neighbor.address.Less(other.view.neighbor.address), ReasonNeighborAddress
-	}
 }

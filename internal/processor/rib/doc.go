@@ -18,13 +18,13 @@
 //
 // The stages exchange sets of prefix IDs, so work coalesces when a stage falls
 // behind, and the pacer spaces their turns further while the CPU is short. One
-// more goroutine, the compactor, frees the attribute sets of one neighbor at a
-// time. No goroutine wakes while nothing changes.
+// more goroutine, the importer's, frees the attribute sets of one neighbor at a
+// time and enforces the limits. No goroutine wakes while nothing changes.
 //
 // # Storage
 //
 // Each prefix has a dense ID. An Adj-RIB-In is a column from that ID to a 32-bit
-// cell, which names an interned attribute block, as received, and a pathClass,
+// cell, which names an interned attribute set (package setcodec) and a pathClass,
 // which summarizes the block after import policy. Most paths are compared by
 // their class alone. Only the best path is copied, with the policy applied, to
 // the Loc-RIB. All of this memory is pointer-free and outside the Go heap.
@@ -33,6 +33,6 @@
 //
 // Locks are acquired in this order: RIB.configuration, RIB.pass, RIB.selection,
 // RIB.encoding, RIB.access, adjRIBIn.writerMutex, adjRIBIn.mutex, and then the
-// leaves table.mutex, exportTable.mutex, importSlots.mutex and those of the
+// leaves table.mutex, exportTable.mutex, importScheduler.mutex and those of the
 // publisher. None is held during a Write.
 package rib

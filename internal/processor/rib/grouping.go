@@ -25,18 +25,21 @@ type groupingPhase struct {
 	waitingCount atomic.Int64
 }
 
-func (g *groupingPhase) wait() {
+func (g *groupingPhase) wait(cancelled <-chan struct{}) {
 	if ended := g.ended.Load(); ended != nil {
 		g.waitingCount.Add(1)
 		defer g.waitingCount.Add(-1)
-		<-*ended
+		select {
+		case <-*ended:
+		case <-cancelled:
+		}
 	}
 }
 
 // scattersIDs reports whether the stream must wait for the end of the grouping phase.
 func (s *Stream) scattersIDs() bool {
 	const minUpdateCount, minRoutesPerUpdate = 256, 3
-	return s.updateCount >= minUpdateCount && s.routeCount < minRoutesPerUpdate*s.updateCount && s.rib.grouping.ended.Load() != nil
+	return s.input.updateCount >= minUpdateCount && s.input.routeCount < minRoutesPerUpdate*s.input.updateCount && s.rib.importer.grouping.ended.Load() != nil
 }
 
 // WaitForPrefixes returns once the sessions have imported nearly the expected
@@ -48,8 +51,8 @@ func (s *Stream) scattersIDs() bool {
 func (r *RIB) WaitForPrefixes(expectedCounts [route.FamilyCount]int) {
 	ended := make(chan struct{})
 	defer close(ended)
-	r.grouping.ended.Store(&ended)
-	defer r.grouping.ended.Store(nil)
+	r.importer.grouping.ended.Store(&ended)
+	defer r.importer.grouping.ended.Store(nil)
 	larger := route.IPv4
 	for _, family := range route.Families {
 		r.runShared(func() { r.tables[family].index.Reserve(expectedCounts[family]) })
@@ -77,12 +80,12 @@ func (r *RIB) isGrouped(family route.Family, expectedCount int) bool {
 		pathCount += neighbor.received[family].publishedCounts.received.Load()
 	}
 	return r.tables[family].index.Len() >= expectedCount*sufficientPercent/100 ||
-		pathCount >= int64(maxPathsPerPrefix*expectedCount) || r.grouping.waitingCount.Load() >= neighborCount
+		pathCount >= int64(maxPathsPerPrefix*expectedCount) || r.importer.grouping.waitingCount.Load() >= neighborCount
 }
 
 // observeBacklog sleeps for duration, and reports whether a session had a backlog meanwhile.
 func (r *RIB) observeBacklog(duration time.Duration) bool {
-	count := r.bulkBatchCount.Load()
+	count := r.importer.bulkBatchCount.Load()
 	time.Sleep(duration)
-	return r.bulkBatchCount.Load() != count
+	return r.importer.bulkBatchCount.Load() != count
 }

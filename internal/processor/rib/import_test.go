@@ -2,8 +2,12 @@ package rib
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -82,7 +86,7 @@ func TestMaximumPrefixes(t *testing.T) {
 
 func TestSelectionWithMoreClassesThanFitTheTable(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		const competingLength = 300 // Also above saturatedPathLength.
+		const competingLength = 300 // Its preference is inexact.
 		prefixes := makePrefixes(0, 800)
 		r.sessions[1].announce(t, makePath(1, competingLength), prefixes...)
 		for index, prefix := range prefixes {
@@ -143,5 +147,61 @@ func TestResendOfPackedFeedAddsNoAttributeSet(t *testing.T) {
 		r.sessions[0].importUpdates(t, updates)
 		r.assertSent(setCount*prefixesPerSet, 0)
 		assertEqual(t, "attribute set count", in.sets.Len(), setCount)
+	})
+}
+
+func TestMessagesBeforeAFatalOneAreApplied(t *testing.T) {
+	for name, fatalUpdate := range map[string][]byte{
+		"invalid NLRI":      makeUpdate(route.Prefix{Length: 33}, nil),
+		"unknown attribute": makeUpdate(makePrefix(route.IPv4, 9), bgp.AppendAttribute(nil, bgp.FlagTransitive, 99, nil)),
+	} {
+		runWithRouter(t, func(t *testing.T, r *testRouter) {
+			ipv4, ipv6, later := makePrefix(route.IPv4, 0), makePrefix(route.IPv6, 0), makePrefix(route.IPv4, 1)
+			r.announce(0, ipv4)
+			r.announce(0, ipv6)
+			updates := slices.Concat(
+				bgp.AppendWithdrawals(nil, []route.Prefix{ipv4}, bgp.MaxMessageLength),
+				bgp.AppendWithdrawals(nil, []route.Prefix{ipv6}, bgp.MaxMessageLength), fatalUpdate, makeUpdate(later, nil))
+			_, isNotification := errors.AsType[*bgp.Notification](r.sessions[0].Import(updates))
+			waitUntilIdle()
+			assertEqual(t, name+": the error is a NOTIFICATION", isNotification, true)
+			assertEqualMaps(t, name+": the FIB", r.fib.getEntries(), nil)
+		})
+	}
+}
+
+func TestMalformedUpdatesAreLoggedAtALimitedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		config := makeNeighborConfig(0)
+		config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		r := newImportRouter(config)
+		defer r.Close()
+		update := makeUpdate(makePrefix(route.IPv4, 0), bgp.AppendAttribute(nil, bgp.FlagOptional, bgp.AttributeMED, nil))
+		for range 15 {
+			r.importUpdates(t, 0, update)
+			time.Sleep(malformedLogInterval / 10)
+		}
+		assertEqual(t, "log lines", strings.Count(log.String(), "MULTI_EXIT_DISC has a malformed value"), 2)
+		assertEqual(t, "the second line has the count", strings.HasSuffix(log.String(), "total_count=11\n"), true)
+	})
+}
+
+func TestImportRecoversFromAPanic(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 2)
+		r.announce(0, prefixes[0])
+		r.announce(1, prefixes[0])
+		waitUntilIdle()
+		policy := &r.neighbors[0].received[route.IPv4].rules.policy
+		policy.caches = []*membershipCache{nil}
+		assertEqual(t, "the error is ErrImportPanic", errors.Is(r.sessions[0].Import(makeUpdate(prefixes[1], nil)), ErrImportPanic), true)
+		assertEqual(t, "source after the panic", r.getSourceIndex(prefixes[0]), 1)
+		policy.caches = nil
+		r.sessions[0].close()
+		r.open(0)
+		r.announce(0, prefixes...)
+		assertEqual(t, "source in the next session", r.getSourceIndex(prefixes[0]), 0)
+		assertEqual(t, "free cores", r.importer.scheduler.backlog.freeCoreCount, r.coreCount)
 	})
 }

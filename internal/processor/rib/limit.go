@@ -1,6 +1,234 @@
 package rib
 
-import "nsfr/internal/wire/route"
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"nsfr/internal/processor/rib/prefixindex"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// The shared limits follow the neighbors' own, so that raising those is enough
+// (journal/import-limits.md).
+const (
+	// A table holds a quarter more prefixes than the largest MaximumPrefixes.
+	minSharedPrefixCount = 5_000_000
+	maxSharedPrefixCount = prefixindex.Capacity * 7 / 8
+	// All attribute sets occupy at most the largest MaximumAttributeBytes, and this much
+	// for each neighbor, which is twice a full feed. The Loc-RIB can hold that.
+	sharedAttributeBytesPerNeighbor = 16 << 20
+	maxSharedAttributeBytes         = 1536 << 20
+)
+
+// ErrLimitExceeded is wrapped by the error of a neighbor that exceeds a limit of
+// its own, or uses the most of a shared one.
+var ErrLimitExceeded = errors.New("limit exceeded")
+
+// limiter holds the shared limits, and the usage that import compares with them.
+// Usage includes garbage, so reaching a limit only starts enforceLimits.
+type limiter struct {
+	// requests is unbuffered and never closed. The importer's goroutine closes the
+	// channel that it receives after enforceLimits.
+	requests chan chan struct{}
+	// mutex serializes updateLimits.
+	mutex sync.Mutex
+	// minPrefixCount is minSharedPrefixCount except in tests.
+	minPrefixCount                   int
+	maxPrefixCount, maxAttributeSize atomic.Int64
+	// attributeSize is the size of all neighbors' attribute sets.
+	attributeSize atomic.Int64
+	// checkedIDCounts holds each table's number of IDs at the last check, if it is overfull.
+	checkedIDCounts [route.FamilyCount]atomic.Int64
+}
+
+func (l *limiter) initialize() {
+	l.requests, l.minPrefixCount = make(chan chan struct{}), minSharedPrefixCount
+	l.maxPrefixCount.Store(minSharedPrefixCount)
+}
+
+// updateLimits derives the shared limits from those of the neighbors.
+func (l *limiter) updateLimits(r *RIB) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var prefixCount, attributeSize, neighborCount int64
+	for neighbor := range r.topology.Load().iterateNeighbors {
+		prefixCount = max(prefixCount, cmp.Or(neighbor.maximumPrefixes.Load(), int64(l.minPrefixCount)*4/5))
+		attributeSize = max(attributeSize, cmp.Or(neighbor.maximumAttributeBytes.Load(), maxSharedAttributeBytes))
+		neighborCount++
+	}
+	l.maxPrefixCount.Store(min(max(min(prefixCount, maxSharedPrefixCount)*5/4, int64(l.minPrefixCount)), maxSharedPrefixCount))
+	l.maxAttributeSize.Store(min(min(attributeSize, maxSharedAttributeBytes)+neighborCount*sharedAttributeBytesPerNeighbor, maxSharedAttributeBytes))
+}
+
+// addGarbageAllowance returns the usage above which a limit is checked. A check
+// thus frees a sixteenth of the limit or resets a neighbor, which bounds its cost.
+func addGarbageAllowance(limit int64) int64 {
+	return limit + limit/16
+}
+
+func (l *limiter) isOverfull(t *table) bool {
+	return int64(t.index.Len()) > addGarbageAllowance(l.maxPrefixCount.Load())
+}
+
+func (l *limiter) needsPrefixCheck(t *table) bool {
+	return l.isOverfull(t) && int64(t.index.Len()) > addGarbageAllowance(l.checkedIDCounts[t.family].Load())
+}
+
+func (l *limiter) needsAttributeCheck() bool {
+	return l.attributeSize.Load() > addGarbageAllowance(l.maxAttributeSize.Load())
+}
+
+// getAttributeSize returns the size of the neighbor's stored attribute sets, and
+// whether some of them may be unreferenced.
+func (n *Neighbor) getAttributeSize() (size int64, hasGarbage bool) {
+	for _, in := range n.received {
+		size, hasGarbage = size+in.publishedCounts.attributeSize.Load(), hasGarbage || in.publishedCounts.hasGarbage.Load()
+	}
+	return size, hasGarbage
+}
+
+func (n *Neighbor) needsAttributeCheck() bool {
+	limit := n.maximumAttributeBytes.Load()
+	size, hasGarbage := n.getAttributeSize()
+	return limit > 0 && size > limit && (!hasGarbage || size-limit > limit/16)
+}
+
+// waitForLimitCheck returns once every limit that the neighbor's input may have
+// exceeded is enforced, or cancelled is closed. A standby enforces none: it
+// follows the decisions of the active processor.
+func (i *importer) waitForLimitCheck(n *Neighbor, cancelled <-chan struct{}) {
+	l, r := &i.limiter, i.rib
+	if r.isStandby.Load() || !n.needsAttributeCheck() && !l.needsAttributeCheck() && !slices.ContainsFunc(r.tables[:], l.needsPrefixCheck) {
+		return
+	}
+	for requests, checked := l.requests, make(chan struct{}); ; requests = nil {
+		select {
+		case requests <- checked:
+			continue
+		case <-checked:
+		case <-cancelled:
+		case <-r.done:
+		}
+		return
+	}
+}
+
+// enforceLimits resets the neighbors that exceed their own limit of attribute
+// bytes, and then the largest users of each shared limit that is exceeded.
+func (i *importer) enforceLimits() {
+	neighbors := slices.Collect(i.rib.topology.Load().iterateNeighbors)
+	for _, n := range neighbors {
+		if limit := n.maximumAttributeBytes.Load(); n.needsAttributeCheck() && n.measureAttributeSets() > limit {
+			n.evict(newLimitError(bgp.NewNotification(bgp.OutOfResources), "attribute sets exceed maximum_attribute_bytes %d", limit))
+		}
+	}
+	if i.limiter.needsAttributeCheck() {
+		limit, sizes := i.limiter.maxAttributeSize.Load(), make([]float64, len(neighbors))
+		for index, n := range neighbors {
+			sizes[index] = float64(n.measureAttributeSets())
+		}
+		for evictLargestUser(neighbors, sizes, limit, "attribute bytes") {
+		}
+	}
+	for family, t := range i.rib.tables {
+		if i.limiter.needsPrefixCheck(t) {
+			i.updateTableBacklog()
+			for evictLargestUser(neighbors, t.measurePrefixShares(neighbors), i.limiter.maxPrefixCount.Load(), t.family.String()+" prefixes") {
+			}
+			i.limiter.checkedIDCounts[family].Store(int64(t.index.Len()))
+		}
+	}
+}
+
+// updateTableBacklog tells the scheduler whether a table is overfull.
+func (i *importer) updateTableBacklog() {
+	i.scheduler.update(func() {
+		i.scheduler.backlog.isTableOverfull = false
+		for family, t := range i.rib.tables {
+			if i.limiter.isOverfull(t) && !i.rib.isStandby.Load() {
+				i.scheduler.backlog.isTableOverfull = true
+			} else {
+				i.limiter.checkedIDCounts[family].Store(0)
+			}
+		}
+	})
+}
+
+// measureAttributeSets frees the neighbor's unreferenced attribute sets and returns
+// the size of the others. Those that a copy has pinned count as well.
+func (n *Neighbor) measureAttributeSets() int64 {
+	for _, in := range n.received {
+		if in.publishedCounts.hasGarbage.Load() {
+			in.compact()
+		}
+	}
+	size, _ := n.getAttributeSize()
+	return size
+}
+
+// measurePrefixShares divides each prefix equally among the neighbors that have
+// a path for it. One of many full feeds thus has a smaller share than a leak.
+func (t *table) measurePrefixShares(neighbors []*Neighbor) []float64 {
+	holderCounts, shares := make([]uint16, t.index.GetIDLimit()), make([]float64, len(neighbors))
+	visitPaths := func(visit func(neighborIndex int, holderCount *uint16)) {
+		for index, n := range neighbors {
+			in := n.received[t.family]
+			t.rib.runShared(func() {
+				in.mutex.RLock()
+				defer in.mutex.RUnlock()
+				for id := range in.paths.All() {
+					if int(id) < len(holderCounts) {
+						visit(index, &holderCounts[id])
+					}
+				}
+			})
+		}
+	}
+	visitPaths(func(_ int, holderCount *uint16) { *holderCount++ })
+	visitPaths(func(index int, holderCount *uint16) { shares[index] += 1 / float64(max(*holderCount, 1)) })
+	return shares
+}
+
+// evictLargestUser reports whether usages, which has one element for each
+// neighbor, exceeds limit. If so it evicts one neighbor and zeroes its usage.
+func evictLargestUser(neighbors []*Neighbor, usages []float64, limit int64, unit string) bool {
+	total, largest := 0.0, 0
+	for index, usage := range usages {
+		if total += usage; usage > usages[largest] {
+			largest = index
+		}
+	}
+	if total <= float64(limit) {
+		return false
+	}
+	neighbors[largest].evict(newLimitError(bgp.NewNotification(bgp.OutOfResources),
+		"all neighbors together have %.0f %s, the limit is %d, and this one has the largest share, %.0f", total, unit, limit, usages[largest]))
+	usages[largest] = 0
+	return true
+}
+
+// evict deletes the neighbor's routes, makes its stream fail with cause, and
+// reports that to NeighborConfig.OnLimitExceeded.
+func (n *Neighbor) evict(cause error) {
+	n.mutex.Lock()
+	if n.stream != nil {
+		n.stream.input.failure.Store(&cause)
+	}
+	for _, family := range route.Families {
+		n.Flush(family)
+	}
+	if n.config.OnLimitExceeded != nil {
+		go n.config.OnLimitExceeded(cause)
+	}
+	n.mutex.Unlock()
+	n.measureAttributeSets()
+}
 
 // CheckMaximumPrefixes returns the error of Import if the routes that are not
 // stale exceed limit, a value for MaximumPrefixes.
@@ -11,4 +239,46 @@ func (n *Neighbor) CheckMaximumPrefixes(limit int) error {
 		}
 	}
 	return nil
+}
+
+// storeWithinLimit stores cells up to the first route that would exceed the
+// neighbor's maximum number of prefixes. With the stale routes, which repeated
+// restarts accumulate, the limit is twice that.
+func (in *adjRIBIn) storeWithinLimit(ids, cells, scratch []uint32) error {
+	limit := int(in.neighbor.maximumPrefixes.Load())
+	for len(ids) > 0 {
+		count := len(ids)
+		if limit > 0 {
+			refreshable := limit - (in.paths.Len() - in.staleCount)
+			available := refreshable - max(0, in.staleCount-limit)
+			if cells[0] != 0 && (available <= 0 && in.paths.Get(ids[0]) == 0 || refreshable <= 0 && in.isStale(ids[0])) {
+				return newMaximumPrefixesError(in.table.family, limit)
+			}
+			count = min(count, max(available, 1))
+		}
+		in.storePaths(ids[:count], cells, scratch)
+		ids, cells = ids[count:], cells[count:]
+	}
+	return nil
+}
+
+// newMaximumPrefixesError returns the Cease of RFC 4486 section 4, whose data is
+// the AFI, the SAFI and the limit.
+func newMaximumPrefixesError(family route.Family, limit int) error {
+	data := binary.BigEndian.AppendUint32([]byte{0, byte(family) + 1, 1}, uint32(limit))
+	return newLimitError(bgp.NewNotification(bgp.MaximumPrefixesReached, data...), "%s routes exceed maximum_prefixes %d", family, limit)
+}
+
+// limitError is an ErrLimitExceeded that wraps the NOTIFICATION to send.
+type limitError struct{ error }
+
+func (e limitError) Unwrap() []error { return []error{e.error, ErrLimitExceeded} }
+
+func newLimitError(notification error, format string, arguments ...any) error {
+	return limitError{fmt.Errorf("%s: %w", fmt.Sprintf(format, arguments...), notification)}
+}
+
+// newResourceError reports that the capacity of a data structure is exhausted.
+func newResourceError(cause error) error {
+	return newLimitError(bgp.NewNotification(bgp.OutOfResources), "%v", cause)
 }

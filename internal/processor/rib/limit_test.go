@@ -1,7 +1,13 @@
 package rib
 
 import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"nsfr/internal/wire/bgp"
@@ -81,7 +87,159 @@ func TestWithdrawalsOfNewPrefixesWaitForSelection(t *testing.T) {
 		prefixCount = r.GetCounters(route.IPv4).Prefixes
 	})
 	<-finished
-	if limit := maxWithdrawalsPerPass + runLength; prefixCount > limit {
+	if limit := maxUnselectedWithdrawals + runLength; prefixCount > limit {
 		t.Errorf("withdrawals took %d prefix IDs during one pass, expected at most %d", prefixCount, limit)
 	}
+}
+
+// limitedRouter is an importRouter that records the calls of OnLimitExceeded.
+type limitedRouter struct {
+	*importRouter
+	mutex  sync.Mutex
+	causes map[int]error
+}
+
+func runWithLimits(t *testing.T, neighborCount int, limits NeighborConfig, test func(*testing.T, *limitedRouter)) {
+	synctest.Test(t, func(t *testing.T) {
+		r, configs := &limitedRouter{causes: map[int]error{}}, makeNeighborConfigs(neighborCount)
+		for index := range configs {
+			configs[index].MaximumPrefixes, configs[index].MaximumAttributeBytes = limits.MaximumPrefixes, limits.MaximumAttributeBytes
+			configs[index].OnLimitExceeded = func(cause error) {
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
+				r.causes[index] = cause
+			}
+		}
+		r.importRouter = newImportRouter(configs...)
+		defer r.Close()
+		test(t, r)
+	})
+}
+
+// assertEvicted checks that exactly the neighbors at indexes were reset and have no route.
+func (r *limitedRouter) assertEvicted(t *testing.T, indexes ...int) {
+	t.Helper()
+	waitUntilIdle()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if actual := slices.Sorted(maps.Keys(r.causes)); !slices.Equal(actual, indexes) {
+		t.Fatalf("neighbors %v were reset, expected %v: %v", actual, indexes, r.causes)
+	}
+	for index, cause := range r.causes {
+		assertNotification(t, cause, bgp.OutOfResources)
+		assertEqual(t, "routes of a reset neighbor", r.neighbors[index].GetCounters().Families[route.IPv4].Received, 0)
+		assertEqual(t, "its next Import fails", errors.Is(r.streams[index].Import(makeUpdate(makePrefix(route.IPv4, 0), nil)), ErrLimitExceeded), true)
+	}
+}
+
+// makeLargeUpdates returns count routes with about 4,000 bytes of attributes that differ with med.
+func makeLargeUpdates(index, count int, med uint32) (updates []byte) {
+	path := makePath(index, 1)
+	path.communities = make([]uint32, 995)
+	for position, prefix := range makePrefixes(index<<16, count) {
+		path.med = med + uint32(position)
+		updates = path.appendUpdates(updates, true, []route.Prefix{prefix})
+	}
+	return updates
+}
+
+func TestMaximumAttributeBytesCountsOnlyLiveSets(t *testing.T) {
+	runWithLimits(t, 2, NeighborConfig{MaximumAttributeBytes: 1 << 20}, func(t *testing.T, r *limitedRouter) {
+		for round := range uint32(20) {
+			r.importUpdates(t, 0, makeLargeUpdates(0, 255, 1000*round))
+		}
+		r.assertEvicted(t)
+		usedBytes := r.GetTableBytes()
+		assertNotification(t, r.streams[1].Import(makeLargeUpdates(1, 270, 1)), bgp.OutOfResources)
+		r.assertEvicted(t, 1)
+		assertEqual(t, "FIB entries", len(r.fib.getEntries()), 255)
+		if growth := r.GetTableBytes() - usedBytes; growth > 256<<10 {
+			t.Errorf("the tables are %d bytes larger after the reset", growth)
+		}
+
+		config := r.neighbors[0].config
+		config.MaximumAttributeBytes /= 2
+		r.neighbors[0].Reconfigure(config)
+		r.assertEvicted(t, 0, 1)
+	})
+}
+
+func TestLargestUserOfAttributeBytesIsReset(t *testing.T) {
+	runWithLimits(t, 3, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
+		r.importer.limiter.maxAttributeSize.Store(4 << 20)
+		r.importUpdates(t, 0, makeLargeUpdates(0, 400, 1))
+		r.importUpdates(t, 1, makeLargeUpdates(1, 600, 1))
+		r.importUpdates(t, 2, makeLargeUpdates(2, 200, 1))
+		r.assertEvicted(t, 1)
+		assertEqual(t, "FIB entries", len(r.fib.getEntries()), 600)
+	})
+}
+
+// Each leak is smaller than a healthy feed and than maximum_prefixes.
+func TestLeaksThatFillTheTableTogetherResetOnlyOffenders(t *testing.T) {
+	const healthyCount, tableSize, sharedLimit = 8, 60_000, 100_000
+	runWithLimits(t, healthyCount+3, NeighborConfig{MaximumPrefixes: 80_000}, func(t *testing.T, r *limitedRouter) {
+		r.importer.limiter.minPrefixCount = sharedLimit
+		r.importer.limiter.updateLimits(r.RIB)
+		announce := func(index, start, count int) error {
+			return r.streams[index].Import(makePath(index, 1).appendUpdates(nil, true, makePrefixes(start, count)))
+		}
+		for index := range healthyCount {
+			assertEqual(t, "error of a healthy feed", announce(index, 0, tableSize), nil)
+		}
+		assertEqual(t, "error of the first leak", announce(healthyCount, 100_000, 25_000), nil)
+		assertEqual(t, "error of the second leak", announce(healthyCount+1, 200_000, 20_000), nil)
+		assertEqual(t, "error of the healthy feed that reaches the limit", announce(0, tableSize, 2000), nil)
+		r.assertEvicted(t, healthyCount)
+		assertEqual(t, "the third leak fails", errors.Is(announce(healthyCount+2, 300_000, 50_000), ErrLimitExceeded), true)
+		r.assertEvicted(t, healthyCount, healthyCount+2)
+		assertEqual(t, "prefix IDs", r.GetCounters(route.IPv4).Prefixes, tableSize+2000+20_000)
+	})
+}
+
+func TestOverfullTableDelaysOnlyStreamsThatAddPrefixes(t *testing.T) {
+	const sharedLimit, runLength = 40_000, 10_000
+	runWithLimits(t, 2, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
+		r.importer.limiter.minPrefixCount = sharedLimit
+		r.importer.limiter.updateLimits(r.RIB)
+		unpin := r.pinPrefixes()
+		var isFinished atomic.Bool
+		go func() {
+			for run := range 20 {
+				r.importUpdates(t, 0, bgp.AppendWithdrawals(nil, makePrefixes(run*runLength, runLength), bgp.MaxMessageLength))
+			}
+			isFinished.Store(true)
+		}()
+		waitUntilIdle()
+		r.importUpdates(t, 1, makePath(1, 1).appendUpdates(nil, true, makePrefixes(0, 2*runLength)))
+		assertEqual(t, "prefix IDs", r.GetCounters(route.IPv4).Prefixes, sharedLimit+3*runLength)
+		unpin()
+		r.assertEvicted(t)
+		assertEqual(t, "the import has finished", isFinished.Load(), true)
+	})
+}
+
+func TestMemoryReturnsAfterALeak(t *testing.T) {
+	const tableSize, leakSize = 10_000, 300_000
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.announce(0, makePrefixes(0, tableSize)...)
+		waitUntilIdle()
+		r.announce(2, makePrefixes(tableSize, leakSize)...)
+		r.announce(0, makePrefix(route.IPv4, tableSize+leakSize))
+		waitUntilIdle()
+		peakBytes := r.GetTableBytes()
+		r.sessions[1].receiver.setBlocked(true)
+		r.neighbors[2].Flush(route.IPv4)
+		waitUntilIdle()
+		r.sessions[1].receiver.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "prefix IDs", r.GetCounters(route.IPv4).Prefixes, tableSize+1)
+		// The column and the hash table of the index.
+		if freedBytes, expected := peakBytes-r.GetTableBytes(), leakSize*(4+12); freedBytes < expected {
+			t.Errorf("%d bytes were freed, expected at least %d", freedBytes, expected)
+		}
+		r.announce(2, makePrefixes(tableSize/2, tableSize)...)
+		waitUntilIdle()
+		assertEqual(t, "FIB entries", len(r.fib.getEntries()), tableSize*3/2+1)
+	})
 }

@@ -1,9 +1,13 @@
 package rib
 
 import (
+	"log/slog"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"nsfr/internal/wire/route"
 )
@@ -16,7 +20,12 @@ type Neighbor struct {
 	as       uint32
 	received [route.FamilyCount]*adjRIBIn
 	// sent holds the tables of the current stream, for GetCounters.
-	sent [route.FamilyCount]atomic.Pointer[adjRIBOut]
+	sent   [route.FamilyCount]atomic.Pointer[adjRIBOut]
+	logger *slog.Logger
+	// malformedLogLimit limits the log lines about malformed UPDATEs.
+	malformedLogLimit rate.Sometimes
+	// maximumPrefixes and maximumAttributeBytes are copies from config.
+	maximumPrefixes, maximumAttributeBytes atomic.Int64
 	// hasLinkLocalPeer is set if the IPv6 peer address of the neighbor's port is link-local.
 	hasLinkLocalPeer atomic.Bool
 
@@ -36,7 +45,8 @@ type Neighbor struct {
 func (r *RIB) AddNeighbor(config NeighborConfig) *Neighbor {
 	r.configuration.Lock()
 	defer r.configuration.Unlock()
-	n := &Neighbor{rib: r, source: config.Source, address: config.Address, as: config.AS, config: config}
+	n := &Neighbor{rib: r, source: config.Source, address: config.Address, as: config.AS, config: config, logger: config.Logger}
+	n.malformedLogLimit.Interval = malformedLogInterval
 	for family, table := range r.tables {
 		n.received[family] = newAdjRIBIn(table, n)
 	}
@@ -47,6 +57,7 @@ func (r *RIB) AddNeighbor(config NeighborConfig) *Neighbor {
 		}
 		r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, n) })
 	})
+	r.importer.limiter.updateLimits(r)
 	return n
 }
 
@@ -54,13 +65,29 @@ func (r *RIB) AddNeighbor(config NeighborConfig) *Neighbor {
 // received and sent. Source, Address and AS must not change.
 func (n *Neighbor) Reconfigure(config NeighborConfig) {
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	n.config = config
 	n.updateRules()
+	n.mutex.Unlock()
+	n.rib.importer.limiter.updateLimits(n.rib)
+	n.rib.importer.waitForLimitCheck(n, nil)
+}
+
+// malformedLogInterval is the shortest time between two log lines about one neighbor's malformed UPDATEs.
+const malformedLogInterval = 10 * time.Second
+
+// reportMalformedUpdates counts and logs UPDATEs that were treated as withdrawals (RFC 7606 section 6).
+func (n *Neighbor) reportMalformedUpdates(count uint64, lastCause error) {
+	n.lastMalformedCause.Store(new(lastCause.Error()))
+	totalCount := n.malformedUpdateCount.Add(count)
+	if n.logger != nil && !n.rib.isStandby.Load() {
+		n.malformedLogLimit.Do(func() { n.logger.Warn("malformed UPDATE", "error", lastCause, "total_count", totalCount) })
+	}
 }
 
 // updateRules applies n.config and the topology. The caller holds n.mutex.
 func (n *Neighbor) updateRules() {
+	n.maximumPrefixes.Store(int64(n.config.MaximumPrefixes))
+	n.maximumAttributeBytes.Store(int64(n.config.MaximumAttributeBytes))
 	n.hasLinkLocalPeer.Store(isLinkScoped(n.rib.topology.Load().getPort(n.config.Port).Peers[route.IPv6]))
 	for _, in := range n.received {
 		in.modify(func() { in.configure(&n.config) })
@@ -80,11 +107,12 @@ func (n *Neighbor) Remove() {
 	n.mutex.Unlock()
 	for _, family := range route.Families {
 		n.Flush(family)
-		r.compactor.request(n.received[family])
+		r.importer.compactor.request(n.received[family])
 	}
 	r.runBetweenBatches(func() {
 		if r.topology.Load().neighbors[n.source] == n {
 			r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, nil) })
 		}
 	})
+	r.importer.limiter.updateLimits(r)
 }

@@ -3,6 +3,7 @@ package rib
 import (
 	"context"
 	"encoding/binary"
+	"log/slog"
 	"net/netip"
 	"time"
 
@@ -83,8 +84,15 @@ type NeighborConfig struct {
 	// Import and Export must not be nil.
 	Import, Export *policy.Policy
 	// MaximumPrefixes limits the received routes of each family, not counting
-	// stale ones. 0 is unlimited.
-	MaximumPrefixes int
+	// stale ones. MaximumAttributeBytes limits the stored size of their distinct
+	// attribute sets in both families. With 0, only the shared limits apply.
+	MaximumPrefixes, MaximumAttributeBytes int
+	// OnLimitExceeded, unless nil, is called on a new goroutine after the RIB has
+	// deleted the neighbor's routes because of MaximumAttributeBytes or a shared
+	// limit. It must reset the session with the *bgp.Notification that cause wraps.
+	OnLimitExceeded func(cause error)
+	// Logger, unless nil, reports malformed UPDATEs and panics. Reconfigure ignores it.
+	Logger *slog.Logger
 }
 
 // SessionParameters are the negotiated parameters of one connection.

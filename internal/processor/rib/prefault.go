@@ -1,10 +1,9 @@
 package rib
 
 import (
+	"slices"
 	"sync"
 	"time"
-
-	"nsfr/internal/wire/route"
 )
 
 const (
@@ -15,8 +14,8 @@ const (
 )
 
 // Prefault makes byteCount bytes resident for the tables in the background, and
-// after the recovery gradually releases what they have not used. It must not be
-// called during or after Close.
+// after the recovery or the loading of a copy gradually releases what they have
+// not used. It must not be called during or after Close.
 //
 // It claims the memory that the previous active processor has just freed. A
 // virtual machine may return free pages to its host within seconds, and they
@@ -42,8 +41,13 @@ func (r *RIB) prefaultPages(byteCount int) {
 	}
 }
 
+// isFilling reports whether a recovery or a copy is in progress.
+func (t *table) isFilling() bool {
+	return t.export.isRestarting.Load() || t.index.IsPinned()
+}
+
 func (r *RIB) releaseSparePages() {
-	for r.tables[route.IPv4].export.isRestarting.Load() || r.tables[route.IPv6].export.isRestarting.Load() || r.pool.ReleaseSparePage() {
+	for slices.ContainsFunc(r.tables[:], (*table).isFilling) || r.pool.ReleaseSparePage() {
 		select {
 		case <-r.done:
 			return

@@ -23,7 +23,7 @@ func needsCompaction(replacedCount, setCount, pathCount int) bool {
 // counts divided by divisor.
 func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) {
 	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled() || t.isStoreFull,
-		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256 && !t.index.IsPinned() && !t.index.IsPinned()
+		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256 && !t.index.IsPinned()
 }
 
 // reclaimMemory frees Loc-RIB attributes and prefix IDs. It runs between passes.
@@ -51,6 +51,7 @@ func (t *table) reclaimMemory() {
 		defer r.access.Unlock()
 		t.index.ReleaseRetired()
 		t.reclaimPrefixes()
+		t.releaseFreeIDs()
 	}
 }
 
@@ -88,9 +89,6 @@ func (t *table) compactAttributes() {
 // reclaimPrefixes frees the IDs of the prefixes that nothing refers to. One
 // whose withdrawal is still on its way stays in t.unused for the next time.
 func (t *table) reclaimPrefixes() {
-	if t.index.IsPinned() {
-		return
-	}
 	if t.index.IsPinned() {
 		return
 	}

@@ -24,20 +24,14 @@ type RIB struct {
 	selector  selector
 	publisher publisher
 	pacer     pacer
-	compactor compactor
+	importer  *importer
 	// isStandby is set from Options.Standby until Promote.
 	isStandby atomic.Bool
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.
 	coreCount   int
-	importSlots importSlots
-	importQuota importQuota
 	encodeSlots chan struct{}
-	// bulkBatchCount counts the imported batches that had more input behind them.
-	// It advances while a session has a backlog.
-	bulkBatchCount atomic.Uint64
-	grouping       groupingPhase
 
 	// configuration serializes changes of settings, ports, neighbors and streams.
 	configuration sync.Mutex
@@ -64,15 +58,13 @@ func New(options Options) *RIB {
 	r := &RIB{
 		selector:    selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), isLoading: options.Recovering, setInputDelay: options.SetInputDelay},
 		publisher:   publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
-		compactor:   compactor{wake: wait.NewSignal()},
 		coreCount:   coreCount,
-		importSlots: importSlots{freeCount: coreCount},
 		encodeSlots: make(chan struct{}, coreCount),
 		cancel:      cancel,
 		done:        ctx.Done(),
 	}
 	r.topology.Store(&topology{settings: options.Settings})
-	r.selector.rib, r.publisher.rib = r, r
+	r.selector.rib, r.publisher.rib, r.importer = r, r, newImporter(r)
 	r.selector.programsAttributes = options.NonstopRouting
 	r.publisher.tracksSequences.Store(options.NonstopRouting)
 	if r.isStandby.Store(options.Standby); options.Standby {
@@ -82,7 +74,7 @@ func New(options Options) *RIB {
 		r.tables[family] = newTable(r, family, options.Recovering)
 	}
 	r.goroutines.Go(r.selector.run)
-	r.goroutines.Go(func() { r.compactor.run(r.done) })
+	r.goroutines.Go(r.importer.run)
 	r.goroutines.Go(func() {
 		r.publisher.run(ctx)
 		cancel()

@@ -67,7 +67,7 @@ func (s *selector) run() {
 			minInterval = standbyPassInterval
 		}
 		// While a session has a backlog, large passes leave it more of the CPU.
-		if count := r.bulkBatchCount.Load(); count != bulkBatchCount {
+		if count := r.importer.bulkBatchCount.Load(); count != bulkBatchCount {
 			bulkBatchCount, minInterval = count, maxPassInterval
 		}
 		interval := r.pacer.getPassInterval(start, minInterval)
@@ -100,6 +100,8 @@ func (s *selector) runExclusively(action func()) {
 }
 
 func (s *selector) runPass() {
+	s.rib.importer.scheduler.startPass()
+	defer s.rib.importer.finishPass()
 	if s.isLoading {
 		s.applyNonstopRouting()
 		s.selectAbandonedEntries()
@@ -112,6 +114,7 @@ func (s *selector) runPass() {
 	}
 	for _, table := range s.rib.tables {
 		table.reclaimMemory()
+		table.scheduleReclamation()
 	}
 }
 
@@ -214,7 +217,8 @@ func (t *table) getRoundSize() int {
 // selectInterruptibly selects ids, and yields to the abandoned entries, to the
 // urgent prefixes and to each waiter for the selection lock.
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
-	defer t.rib.importQuota.removeLimit()
+	scheduler := &t.rib.importer.scheduler
+	defer scheduler.reportSelection(0, 0)
 	for len(ids) > 0 {
 		t.rib.selector.selectAbandonedEntries()
 		t.selectUrgent()
@@ -222,7 +226,7 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 		remaining := t.selectPrefixes(round, isDirty, t.rib.selector.mustInterrupt)
 		selectedCount := len(round) - len(remaining)
 		if ids = ids[selectedCount:]; len(ids) > 0 && !t.isRecovering {
-			t.rib.importQuota.grant(selectedCount)
+			scheduler.reportSelection(selectedCount, len(ids))
 		}
 		t.rib.selection.yield()
 	}
@@ -230,6 +234,10 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 
 // selectAtOnce selects ids, which must ascend strictly, without interruption.
 func (t *table) selectAtOnce(ids []uint32) {
+	if scheduler := &t.rib.importer.scheduler; len(ids) > selectionBatchSize {
+		scheduler.reportUrgentBacklog(len(ids))
+		defer scheduler.reportUrgentBacklog(0)
+	}
 	if len(ids) > 0 {
 		t.selectPrefixes(ids, true, func() bool { return false })
 	}

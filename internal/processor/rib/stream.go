@@ -17,14 +17,7 @@ type Stream struct {
 	wake wait.Signal
 	// closed is closed by closeStream.
 	closed chan struct{}
-	// needsConversion is set if attribute blocks cannot be stored as received.
-	// Only Import uses it.
-	needsConversion bool
-	// withdrawalCount counts the routes withdrawn since Import last waited for a pass.
-	withdrawalCount int
-	// updateCount and routeCount count what Import has applied.
-	updateCount, routeCount uint64
-	slotUser                slotUser
+	input  *streamInput
 }
 
 // Open starts a stream, which is sent the whole table, and closes the previous
@@ -35,13 +28,12 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 	n.closeStream()
 	parameters.MaxMessageSize = max(parameters.MaxMessageSize, bgp.MaxMessageLength)
 	n.stream = &Stream{
-		rib:             n.rib,
-		neighbor:        n,
-		parameters:      parameters,
-		wake:            wait.NewSignal(),
-		closed:          make(chan struct{}),
-		needsConversion: !parameters.FourByteAS,
-		slotUser:        slotUser{admitted: make(chan struct{}, 1)},
+		rib:        n.rib,
+		neighbor:   n,
+		parameters: parameters,
+		wake:       wait.NewSignal(),
+		closed:     make(chan struct{}),
+		input:      newStreamInput(parameters),
 	}
 	for family, in := range n.received {
 		in.modify(func() { in.setRouterID(parameters.RouterID) })

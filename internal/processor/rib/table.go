@@ -37,10 +37,11 @@ type table struct {
 	hasAbandonedEntries atomic.Bool
 
 	// The selection lock guards this group.
-	isRecovering   bool
-	needsSelectAll bool
-	visitedKeys    prefixindex.Keys
-	localIDs       []uint32
+	isRecovering           bool
+	needsSelectAll         bool
+	isReclamationScheduled bool
+	visitedKeys            prefixindex.Keys
+	localIDs               []uint32
 	// maybeUnresolved includes every prefix with flagUnresolved.
 	maybeUnresolved bitset.Set
 	// mirror is nil unless the RIB is a standby.

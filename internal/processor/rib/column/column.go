@@ -109,9 +109,11 @@ func (c *Column) swapDense(ids, values, previous []uint32) (addedCount int) {
 // All yields every ID and its value. The loop must not modify the column.
 func (c *Column) All() iter.Seq2[uint32, uint32] {
 	return func(yield func(id, value uint32) bool) {
-		for id := range uint32(c.dense.Len()) {
-			if value := *c.dense.At(id); value != 0 && !yield(id, value) {
-				return
+		for start, values := range c.dense.Blocks {
+			for offset, value := range values {
+				if value != 0 && !yield(start+uint32(offset), value) {
+					return
+				}
 			}
 		}
 		for index := range uint32(c.slots.Len()) {

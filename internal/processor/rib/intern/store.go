@@ -106,10 +106,11 @@ type Store struct {
 	View
 	pool *paged.Pool
 	// buckets is a hash table with linear probing.
-	buckets  paged.Array[bucket]
-	dataSize int
-	idLimit  uint32
-	freeIDs  []uint32
+	buckets paged.Array[bucket]
+	// dataSize includes the unused ends of blocks, and stringSize does not.
+	dataSize, stringSize int
+	idLimit              uint32
+	freeIDs              []uint32
 	// largeSize is the total length of the large strings, and compactedLargeSize
 	// its value after the last Compact.
 	largeSize, compactedLargeSize int
@@ -127,6 +128,11 @@ func NewStore(pool *paged.Pool) Store {
 // Len returns the number of strings.
 func (s *Store) Len() int {
 	return int(s.idLimit) - 1 - len(s.freeIDs)
+}
+
+// GetSize returns the total length of the strings.
+func (s *Store) GetSize() int {
+	return s.stringSize
 }
 
 // GetIDLimit returns a value above every assigned ID.
@@ -284,6 +290,7 @@ func (s *Store) appendData(value []byte) uint32 {
 	}
 	offset := uint32(s.dataSize)
 	s.dataSize += len(value)
+	s.stringSize += len(value)
 	if len(value) > largeLength {
 		s.largeSize += len(value)
 	}

@@ -42,6 +42,16 @@ func (a *Array[T]) PunchHoles() {
 	}
 }
 
+// Blocks yields the index of the first element, and the elements, of each block but the holes.
+func (a *Array[T]) Blocks(yield func(start uint32, elements []T) bool) {
+	blockLength := BlockSize / a.getSize(1)
+	for start := 0; start < a.length; start += blockLength {
+		if !isHole(a.blocks[start/blockLength]) && !yield(uint32(start), a.Slice(uint32(start), min(blockLength, a.length-start))) {
+			return
+		}
+	}
+}
+
 func isZero(block unsafe.Pointer) bool {
 	return bytes.Equal(getBytes(block), zeroBlock[:])
 }

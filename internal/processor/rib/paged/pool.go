@@ -29,7 +29,7 @@ const (
 
 // Pool allocates zeroed blocks. It is safe for concurrent use, and its zero
 // value is ready for use. Released blocks are reused, and return to the
-// operating system in Close.
+// operating system in Trim and Close.
 type Pool struct {
 	mutex sync.Mutex
 	slabs [][]byte
@@ -41,6 +41,10 @@ type Pool struct {
 	usedCount     int
 	// sparePages holds the pages of PrefaultPage that are not yet divided into blocks.
 	sparePages [][]byte
+	// discardedPages holds the pages that were returned to the operating system.
+	discardedPages [][]byte
+	// scatteredCount is the number of free blocks among which Trim found no whole page.
+	scatteredCount int
 	// pageCount counts the pages taken from the slabs.
 	pageCount     int
 	usesHugePages bool
@@ -60,7 +64,7 @@ func (p *Pool) Close() {
 	for _, slab := range p.slabs {
 		unmapSlab(slab)
 	}
-	p.slabs, p.unused, p.free, p.sparePages, p.usedCount = nil, nil, nil, nil, 0
+	p.slabs, p.unused, p.free, p.sparePages, p.discardedPages, p.usedCount = nil, nil, nil, nil, nil, 0
 }
 
 // skipNormalPages makes the next blocks come from huge pages. The first large
@@ -95,16 +99,17 @@ func (p *Pool) PrefaultPage(totalBytes int) bool {
 func (p *Pool) ReleaseSparePage() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	page := p.takeSparePage()
+	page := takeLastPage(&p.sparePages)
 	if page != nil {
 		discardPage(page)
+		p.discardedPages = append(p.discardedPages, page)
 	}
 	return page != nil
 }
 
-func (p *Pool) takeSparePage() (page []byte) {
-	if last := len(p.sparePages) - 1; last >= 0 {
-		page, p.sparePages = p.sparePages[last], p.sparePages[:last]
+func takeLastPage(pages *[][]byte) (page []byte) {
+	if last := len(*pages) - 1; last >= 0 {
+		page, *pages = (*pages)[last], (*pages)[:last]
 	}
 	return page
 }
@@ -118,6 +123,7 @@ func (p *Pool) allocateBlock() unsafe.Pointer {
 	block := p.free[len(p.free)-1]
 	p.free = p.free[:len(p.free)-1]
 	p.usedCount++
+	p.scatteredCount = min(p.scatteredCount, len(p.free))
 	return block
 }
 
@@ -133,7 +139,7 @@ func (p *Pool) releaseBlock(block unsafe.Pointer, usedSize int) {
 // addHugePage divides one huge page into free blocks.
 func (p *Pool) addHugePage() {
 	const blockCount = hugePageSize / BlockSize
-	page := p.takeSparePage()
+	page := takeLastPage(&p.sparePages)
 	if page == nil {
 		p.faultingCount += blockCount
 		page = p.faultPage()
@@ -148,6 +154,17 @@ func (p *Pool) addHugePage() {
 // otherwise every thread that got one of its blocks would make the kernel zero a
 // huge page of its own.
 func (p *Pool) faultPage() []byte {
+	page := takeLastPage(&p.discardedPages)
+	if page == nil {
+		page = p.takeNewPage()
+	}
+	p.mutex.Unlock()
+	defer p.mutex.Lock()
+	page[0] = 0
+	return page
+}
+
+func (p *Pool) takeNewPage() []byte {
 	if len(p.unused) == 0 {
 		p.usesHugePages = p.usesHugePages || len(p.slabs) > 0
 		slab := mapSlab(slabSize+hugePageSize, p.usesHugePages)
@@ -158,9 +175,5 @@ func (p *Pool) faultPage() []byte {
 	page := p.unused[:hugePageSize]
 	p.unused = p.unused[hugePageSize:]
 	p.pageCount++
-
-	p.mutex.Unlock()
-	defer p.mutex.Lock()
-	page[0] = 0
 	return page
 }

@@ -2,9 +2,13 @@
 
 package paged
 
+import "unsafe"
+
 // mapSlab allocates on the Go heap, the only memory that the race detector observes.
 func mapSlab(size int, _ bool) []byte { return make([]byte, size) }
 
 func unmapSlab([]byte) {}
 
 func discardPage([]byte) {}
+
+func discardBlock(unsafe.Pointer) {}

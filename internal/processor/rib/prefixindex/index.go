@@ -65,6 +65,8 @@ type Index struct {
 	// mutex guards the assignment of IDs. It precedes insertion in the lock order.
 	mutex   sync.Mutex
 	freeIDs []uint32
+	// shrunkFreeCount is the least length of freeIDs that Shrink has seen since it last worked.
+	shrunkFreeCount int
 	// retired holds outgrown tables, which lookups may still be reading.
 	retired []*hashTable
 }

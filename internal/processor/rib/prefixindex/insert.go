@@ -28,6 +28,7 @@ func (x *Index) insertPending(keys *Keys, ids []uint32) error {
 		ids[position] = x.insert(table, keys.tags[position], keys.getAddress(position), unusedIDs[0])
 		if ids[position] == unusedIDs[0] {
 			unusedIDs = unusedIDs[1:]
+			keys.insertedCount++
 		}
 	}
 	return nil
@@ -118,9 +119,14 @@ func (x *Index) reserveSlots(prefixCount int) *hashTable {
 	if required < old.slots.Len() {
 		return old
 	}
+	return x.rebuildTable(1 << bits.Len(uint(required)))
+}
+
+// rebuildTable replaces the hash table with one of slotCount slots.
+func (x *Index) rebuildTable(slotCount int) *hashTable {
 	x.insertion.Lock()
 	defer x.insertion.Unlock()
-	table := x.newTable(1 << bits.Len(uint(required)))
+	old, table := x.table.Load(), x.newTable(slotCount)
 	for oldIndex := range old.mask + 1 {
 		if slot := *old.slots.At(oldIndex); slot != 0 {
 			slotIndex := x.getHash(slot>>idBits) & table.mask

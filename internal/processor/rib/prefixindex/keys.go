@@ -26,6 +26,7 @@ type Keys struct {
 	// positions that its next stage resolves.
 	longRuns                      []run
 	pending, reservedIDs, scratch []uint32
+	insertedCount                 int
 }
 
 // maxRunLength limits the keys that one unexpected ID sends to the hash table.
@@ -53,6 +54,11 @@ func (k *Keys) findLongRuns() []run {
 // Len returns the number of prefixes.
 func (k *Keys) Len() int {
 	return len(k.tags)
+}
+
+// GetInsertedCount returns the number of IDs that the last Resolve assigned.
+func (k *Keys) GetInsertedCount() int {
+	return k.insertedCount
 }
 
 // Reset empties the list.

@@ -8,7 +8,7 @@ import (
 // Resolve stores the ID of each prefix of keys in ids, and assigns IDs to new
 // prefixes. If they might exceed Capacity, it assigns none and returns ErrFull.
 func (x *Index) Resolve(keys *Keys, ids []uint32) error {
-	ids, keys.pending = ids[:len(keys.tags)], keys.pending[:0]
+	ids, keys.pending, keys.insertedCount = ids[:len(keys.tags)], keys.pending[:0], 0
 	missingCount := x.findTags(keys, keys.runStarts, ids)
 	if len(keys.runStarts) < len(ids) {
 		x.predictRuns(keys, ids)

@@ -1,0 +1,268 @@
+package rib
+
+import (
+	"sync"
+
+	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/processor/rib/prefixindex"
+	"nsfr/internal/processor/rib/setcodec"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// importBatchSize is the number of routes that pass each stage of import
+	// together. A stage is a short loop whose cache misses overlap.
+	importBatchSize = 1024
+	// maxBatchUpdateCount ends a batch of messages that have no routes.
+	maxBatchUpdateCount = importBatchSize
+)
+
+// routeBatch holds the routes of one family from consecutive UPDATEs. A section
+// is a run of routes with the same attributes.
+type routeBatch struct {
+	keys prefixindex.Keys
+	// sets holds each section's attributes in the form of appendAttributeSet, or
+	// nil for withdrawals.
+	sets [][]byte
+	// sectionEnds holds the position in keys after each section's last route.
+	sectionEnds []int
+}
+
+// importBatch is the reusable working memory of Import.
+type importBatch struct {
+	routes [route.FamilyCount]routeBatch
+	// result sums up the batches of the current turn.
+	result turnResult
+	// malformedCount counts the UPDATEs that are treated as withdrawals, and
+	// malformedCause is the error of the last one.
+	malformedCount uint64
+	malformedCause error
+
+	parser    bgp.Parser
+	update    bgp.Update
+	evaluator pathEvaluator
+	// convertedSets backs the sets that do not have their plain form as received.
+	convertedSets       []byte
+	compactSets         setList
+	ids, cells, scratch []uint32
+	// setIDs has one element for each section.
+	setIDs    []uint32
+	listMasks []uint64
+}
+
+var importBatchPool = sync.Pool{New: func() any { return new(importBatch) }}
+
+// importMessages applies at most maxUpdateCount messages from the start of
+// updates. After an error it returns updates.
+func (b *importBatch) importMessages(s *Stream, updates []byte, maxUpdateCount uint64) (remaining []byte, err error) {
+	defer b.reset()
+	remaining, updateCount, err := b.decodeUpdates(s, updates, maxUpdateCount)
+	if err == nil {
+		err = s.rib.tryShared(func() error { return b.applyRoutes(s) })
+	}
+	if err != nil {
+		return updates, err
+	}
+	routeCount := b.routes[route.IPv4].keys.Len() + b.routes[route.IPv6].keys.Len()
+	b.result.routeCount += routeCount
+	s.input.routeCount += uint64(routeCount)
+	s.input.updateCount += updateCount
+	s.neighbor.receivedUpdateCount.Add(updateCount)
+	if b.malformedCount > 0 {
+		s.neighbor.reportMalformedUpdates(b.malformedCount, b.malformedCause)
+	}
+	return remaining, nil
+}
+
+func (b *importBatch) reset() {
+	b.convertedSets, b.malformedCount, b.malformedCause = b.convertedSets[:0], 0, nil
+	for family := range b.routes {
+		routes := &b.routes[family]
+		routes.keys.Reset()
+		clear(routes.sets)
+		routes.sets, routes.sectionEnds = routes.sets[:0], routes.sectionEnds[:0]
+	}
+}
+
+// decodeUpdates fills b.routes from the first messages of updates.
+func (b *importBatch) decodeUpdates(s *Stream, updates []byte, maxUpdateCount uint64) (rest []byte, updateCount uint64, err error) {
+	ipv4, ipv6 := &b.routes[route.IPv4], &b.routes[route.IPv6]
+	// The input has left the cache while the stream waited for its turn.
+	const prefetchDistance = 4 << 10
+	needsConversion, minRestSize := s.input.needsConversion, max(len(updates)-maxTurnSize, 0)
+	for unloaded := updates; len(updates) > minRestSize && ipv4.keys.Len()+ipv6.keys.Len() < importBatchSize && updateCount < maxUpdateCount; updateCount++ {
+		for len(unloaded) > max(len(updates)-prefetchDistance, paged.PrefetchSize) {
+			paged.PrefetchBytes(unloaded)
+			unloaded = unloaded[paged.PrefetchSize:]
+		}
+		length := bgp.GetMessageLength(updates)
+		if failpoint.Available {
+			triggerImportFailpoints(updates[:length])
+		}
+		withdrawn, block, nlri, err := bgp.SplitUpdate(updates[:length])
+		switch {
+		case err != nil:
+		case len(withdrawn) == 0 && len(block) > 0 && len(nlri) > 0 && !needsConversion:
+			// The block is validated later, and only if it is new.
+			err = ipv4.addSection(route.IPv4, block, nlri)
+		default:
+			err = b.convertUpdate(s, updates[:length])
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		updates = updates[length:]
+	}
+	return updates, updateCount, nil
+}
+
+// convertUpdate adds the routes of an UPDATE of any form.
+func (b *importBatch) convertUpdate(s *Stream, message []byte) error {
+	b.parser.FourByteAS, b.parser.LocalAS = s.parameters.FourByteAS, s.rib.topology.Load().settings.AS
+	b.parser.External, b.parser.PrefersLinkLocal = s.neighbor.as != b.parser.LocalAS, s.neighbor.hasLinkLocalPeer.Load()
+	err := b.parser.ParseUpdate(message, &b.update)
+	isMalformed := err != nil
+	if isMalformed && !b.tolerateError(err) {
+		return err
+	}
+	for index := range b.update.Withdrawn {
+		routes := &b.update.Withdrawn[index]
+		if err := b.routes[routes.Family].addSection(routes.Family, nil, routes.NLRI); err != nil {
+			return err
+		}
+	}
+	for index := range b.update.Announced {
+		routes := &b.update.Announced[index]
+		var set []byte
+		if !isMalformed && len(routes.NLRI) > 0 {
+			start := len(b.convertedSets)
+			b.convertedSets = appendAttributeSet(b.convertedSets, routes, &b.update.Attributes)
+			set = b.convertedSets[start:]
+		}
+		if err := b.routes[routes.Family].addSection(routes.Family, set, routes.NLRI); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tolerateError reports whether the action for err is treat-as-withdraw
+// (RFC 7606), and if so records it.
+func (b *importBatch) tolerateError(err error) bool {
+	if !bgp.IsTreatAsWithdraw(err) {
+		return false
+	}
+	b.malformedCount, b.malformedCause = b.malformedCount+1, err
+	return true
+}
+
+func (r *routeBatch) addSection(family route.Family, set, nlri []byte) error {
+	if len(nlri) == 0 {
+		return nil
+	}
+	if !r.keys.AddNLRI(family, nlri) {
+		return bgp.ErrInvalidNLRI
+	}
+	r.sets = append(r.sets, set)
+	r.sectionEnds = append(r.sectionEnds, r.keys.Len())
+	return nil
+}
+
+// applyRoutes stores b.routes. Only IPv4 has sets that are not yet validated. It
+// goes first, so that their errors occur before any route is stored.
+func (b *importBatch) applyRoutes(s *Stream) error {
+	for family, in := range s.neighbor.received {
+		if routes := &b.routes[family]; routes.keys.Len() > 0 && s.parameters.Families[family] {
+			if err := b.applyFamily(s, in, routes); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *importBatch) applyFamily(s *Stream, in *adjRIBIn, routes *routeBatch) error {
+	count := routes.keys.Len()
+	b.ids, b.cells, b.scratch = resize(b.ids, count), resize(b.cells, count), resize(b.scratch, 2*count)
+	b.listMasks = resize(b.listMasks, count)
+	if err := in.table.index.Resolve(&routes.keys, b.ids); err != nil {
+		return newResourceError(err)
+	}
+	b.result.newIDCount += routes.keys.GetInsertedCount()
+	isStored := false
+	defer func() {
+		if !isStored {
+			in.table.markEachDirty(b.ids, b.scratch) // Only a selection finds that an ID is unused.
+			s.rib.selector.wake.Notify()
+		}
+	}()
+	return s.writeAdjRIBIn(in, func() error {
+		err := b.classifyRoutes(in, routes)
+		if err == nil {
+			in.excludeReaders(func() { err = in.storeWithinLimit(b.ids, b.cells, b.scratch) })
+		}
+		if isStored = err == nil; !isStored {
+			in.replacedCount += len(routes.sets)
+		}
+		return err
+	})
+}
+
+// classifyRoutes stores the attribute sets of routes and fills b.cells.
+func (b *importBatch) classifyRoutes(in *adjRIBIn, routes *routeBatch) error {
+	cells, listMasks := b.cells, b.listMasks[:len(b.cells)]
+	b.setIDs = resize(b.setIDs, len(routes.sets))
+	if err := in.storeSets(b.compactSets.encode(&in.rules.codec, routes.sets), b.setIDs); err != nil {
+		return newResourceError(err)
+	}
+	in.rules.policy.getListMasks(b.ids, listMasks, b.scratch)
+	position, prefetchedCount := 0, 0
+	for sectionIndex, set := range routes.sets {
+		end := routes.sectionEnds[sectionIndex]
+		// What storePaths needs loads while the attributes are validated.
+		for prefetchedCount < end {
+			const step = 16
+			ids := b.ids[prefetchedCount:min(prefetchedCount+step, len(b.ids))]
+			in.paths.Prefetch(ids, b.scratch)
+			in.table.filters.Prefetch(ids)
+			prefetchedCount += step
+		}
+		if set != nil {
+			if err := in.classifyRun(&b.evaluator, b.setIDs[sectionIndex], set, listMasks[position:end], cells[position:end]); err != nil {
+				if !b.tolerateError(err) {
+					return err
+				}
+				in.replacedCount++
+				set = nil
+			}
+		}
+		if set == nil {
+			clear(cells[position:end])
+			b.result.withdrawalCount += end - position
+		}
+		position = end
+	}
+	in.rejectMartians(b.ids, cells)
+	return nil
+}
+
+// setList is a reusable list of compact attribute sets.
+type setList struct {
+	sets [][]byte
+	data []byte
+}
+
+// encode returns the compact form of each of plainSets that is not nil.
+func (l *setList) encode(codec *setcodec.Codec, plainSets [][]byte) [][]byte {
+	l.sets, l.data = resize(l.sets, len(plainSets)), l.data[:0]
+	for index, plain := range plainSets {
+		if l.sets[index] = nil; plain != nil {
+			start := len(l.data)
+			l.data = codec.AppendCompact(l.data, plain)
+			l.sets[index] = l.data[start:]
+		}
+	}
+	return l.sets
+}

@@ -1,0 +1,114 @@
+package rib
+
+import (
+	"math"
+	"math/bits"
+
+	"nsfr/internal/wire/bgp"
+)
+
+// This file is the one definition of the decision order (RFC 4271 section 9.1.2.2,
+// RFC 4456 section 9). Paths compare by their rank, then by MED (decision.losesOnMED),
+// then by their tie rank, and last by neighbor address. There is no IGP cost,
+// because every next hop is directly connected.
+//
+// Both ranks hold one bit field for each step, with the first step in the highest
+// bits, and higher is better. The fast filters compare narrowed ranks and know no step.
+
+// pathRank holds the steps before MED, and tieRank those after it.
+type (
+	pathRank uint64
+	tieRank  uint64
+)
+
+// The lowest bit of each step's field.
+const (
+	localPreferenceShift, pathLengthShift, originShift = 32, 2, 0
+	externalShift, routerIDShift, clusterListShift     = 63, 31, 0
+)
+
+func makeRank(attributes *bgp.Attributes) pathRank {
+	return pathRank(attributes.LocalPreference)<<localPreferenceShift | // 1. Higher local preference.
+		pathRank(^(uint32(attributes.PathLength)<<pathLengthShift | // 2. Shorter AS_PATH.
+			uint32(attributes.Origin)<<originShift)) // 3. Lower ORIGIN.
+}
+
+func (k *decisionKey) getTieRank() tieRank {
+	return ^(tieRank(countTrue(k.isInternal))<<externalShift | // 5. eBGP over iBGP.
+		tieRank(k.routerID)<<routerIDShift | // 6. Lower BGP Identifier.
+		tieRank(k.clusterListLength)<<clusterListShift) // 7. Shorter CLUSTER_LIST.
+}
+
+// isBetterPath applies every step except MED.
+func isBetterPath(path, other *candidate) bool {
+	if path.rank != other.rank {
+		return path.rank > other.rank
+	}
+	if tie, otherTie := path.getTieRank(), other.getTieRank(); tie != otherTie {
+		return tie > otherTie
+	}
+	return path.view.neighbor.address.Less(other.view.neighbor.address) // 8. Lower neighbor address.
+}
+
+// findDecidingStep returns the step at which isBetterPath decides.
+func findDecidingStep(path, other *candidate) Reason {
+	rankBits, tieBits := bits.Len64(uint64(path.rank^other.rank)), bits.Len64(uint64(path.getTieRank()^other.getTieRank()))
+	switch {
+	case rankBits > localPreferenceShift:
+		return ReasonLocalPreference
+	case rankBits > pathLengthShift:
+		return ReasonPathLength
+	case rankBits > originShift:
+		return ReasonOrigin
+	case tieBits > externalShift:
+		return ReasonInternal
+	case tieBits > routerIDShift:
+		return ReasonRouterID
+	case tieBits > clusterListShift:
+		return ReasonClusterList
+	default:
+		return ReasonNeighborAddress
+	}
+}
+
+// A preference is a pathRank narrowed to 31 bits: the low 21 bits of its high half,
+// and the low 10 of its low half. Other ranks saturate, so a better path never has
+// a lower preference. 0 marks a path that cannot be selected.
+const (
+	maxPreference       = 1<<31 - 1
+	preferenceLowBits   = 10
+	maxPreferenceLow    = 1<<preferenceLowBits - 1
+	maxPreferenceHigh   = maxPreference >> preferenceLowBits
+	saturatedPreference = 1
+)
+
+// getPreference narrows the rank. If isExact is set, widenPreference restores it.
+func (r pathRank) getPreference() (preference uint32, isExact bool) {
+	high, deficit := uint32(r>>32), math.MaxUint32-uint32(r)
+	switch {
+	case high >= maxPreferenceHigh:
+		return maxPreferenceHigh<<preferenceLowBits | saturatedPreference, false
+	case deficit >= maxPreferenceLow-saturatedPreference:
+		return high<<preferenceLowBits | saturatedPreference, false
+	}
+	return high<<preferenceLowBits | (maxPreferenceLow - deficit), true
+}
+
+func widenPreference(preference uint32) pathRank {
+	return pathRank(preference>>preferenceLowBits)<<32 | pathRank(preference|^uint32(maxPreferenceLow))
+}
+
+// getTieBreak narrows the rank, so that a better path never has a lower result.
+func (r tieRank) getTieBreak() uint32 {
+	return uint32(r >> 32)
+}
+
+// getTieBreakBounds returns bounds of the tie-break of each of the neighbor's
+// paths. Only an internal path has attributes that enter its tie rank.
+func (v *adjRIBInView) getTieBreakBounds() (lower, upper uint32) {
+	if v.regularKey.isInternal {
+		return 0, (&decisionKey{isInternal: true}).getTieRank().getTieBreak()
+	}
+	tieBreak := v.regularKey.getTieRank().getTieBreak()
+	return tieBreak, tieBreak
+}

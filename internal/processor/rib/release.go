@@ -1,0 +1,43 @@
+package rib
+
+import "time"
+
+// reclamationRetryInterval is the time after which reclamation looks again at
+// many prefixes whose withdrawals were still on their way.
+const reclamationRetryInterval = time.Second
+
+// scheduleReclamation keeps a table from holding many unused prefixes until its
+// next change. The caller holds the selection lock.
+func (t *table) scheduleReclamation() {
+	if t.isReclamationScheduled || t.unused.Len() <= minUnusedCount+t.index.Len()/32 {
+		return
+	}
+	t.isReclamationScheduled = true
+	time.AfterFunc(reclamationRetryInterval, func() {
+		t.rib.runBetweenBatches(func() { t.isReclamationScheduled, t.newUnusedCount = false, t.unused.Len() })
+	})
+}
+
+// releaseFreeIDs returns the memory of long ranges of free prefix IDs to the
+// operating system. The caller holds the selection lock and exclusive access.
+func (t *table) releaseFreeIDs() {
+	t.index.Shrink(func(start, end uint32) {
+		t.filters.Discard(start, end)
+		t.minTieBreaks.Discard(start, end)
+		t.states.Discard(start, end)
+		t.export.attributeIDs.Discard(start, end)
+		if t.mirror != nil {
+			t.mirror.discardEntries(start, end)
+		}
+	})
+}
+
+// discardEntries drops the sequences that remain in the entries of free IDs.
+func (m *mirror) discardEntries(start, end uint32) {
+	for id := start; id < min(end, uint32(m.entries.Len())); id++ {
+		if entry := m.entries.At(id); entry.sequence != 0 {
+			entry.sequence = 0
+		}
+	}
+	m.entries.Discard(start, end)
+}
