@@ -161,7 +161,7 @@ func (n *neighbor) allowEndOfRIB(family route.Family) {
 	n.mutex.Lock()
 	stream, isNegotiated := n.stream, n.negotiated.Families[family]
 	n.mutex.Unlock()
-	if isNegotiated {
+	if isNegotiated && !failpoint.IsEnabled("omit-end-of-rib") {
 		stream.AllowEndOfRIB(family)
 	}
 }

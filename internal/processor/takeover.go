@@ -187,7 +187,7 @@ func (t *takeover) applyActions(family route.Family, actions recovery.Actions, n
 	if actions.SelectAll {
 		t.active.rib.SelectAll(family)
 	}
-	t.active.rib.HoldWithdrawals(family, actions.HoldWithdrawals)
+	t.active.rib.HoldWithdrawals(family, actions.HoldWithdrawals && !failpoint.IsEnabled("release-withdrawals-early"))
 	if actions.Complete {
 		// A session that is established after this store allows its own marker.
 		t.complete[family].Store(true)

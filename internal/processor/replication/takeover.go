@@ -10,6 +10,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/wire/route"
 )
 
@@ -89,7 +90,7 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 }
 
 func (s *State) continueSession(ctx context.Context, successor Successor, result *Continued) (err error) {
-	if !successor.MayContinue(result.HeldSession) {
+	if !successor.MayContinue(result.HeldSession) || failpoint.IsEnabled("restart-protected-sessions") {
 		return fmt.Errorf("the config of %s has changed", result.Neighbor)
 	}
 	result.Relay, err = cardlink.DialRelay(ctx, successor.Endpoint, result.Card, cardlink.RelayRequest{
