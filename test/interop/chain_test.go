@@ -58,8 +58,8 @@ type chainSettings struct {
 	NonstopRouting bool
 	// DaemonLacksGracefulRestart disables it on the daemon's sessions with nsfr.
 	DaemonLacksGracefulRestart bool
-	// HoldTime is what nsfr proposes to the daemon, unless it is 0.
-	HoldTime time.Duration
+	// HoldTime and GracePeriod replace the defaults of nsfr, unless they are 0.
+	HoldTime, GracePeriod time.Duration
 	// LinkLocal makes the IPv6 session use link-local addresses.
 	LinkLocal bool
 	// Internal puts the whole chain in one AS, with nsfr and the daemon as route

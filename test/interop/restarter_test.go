@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/internal/chassis/fabric"
 )
 
 func TestSwitchoverAfterSIGKILL(t *testing.T) {
@@ -47,7 +49,12 @@ func TestRecoveryEndsWithoutEndOfRIBIfGracefulRestartIsDisabled(t *testing.T) {
 func (c *chain) checkSwitchover(signal syscall.Signal) {
 	c.t.Helper()
 	c.source.holdTransfer()
-	epoch := c.router.signalActive(signal)
+	c.checkGracefulTakeover(c.router.signalActive(signal))
+}
+
+// checkGracefulTakeover releases the source's held table after epoch has ended.
+func (c *chain) checkGracefulTakeover(epoch fabric.Epoch) {
+	c.t.Helper()
 	time.Sleep(quietPeriod)
 	c.monitor.checkWithdrawals(c.source.vanished)
 	c.source.releaseTransfer(vanishingCount)

@@ -1,7 +1,7 @@
 {{$zone := ""}}{{if .LinkLocal}}{{$zone = print "%" .DaemonLink.Name}}{{end -}}
 as: 64500
 router_id: {{index .DaemonLink.Local 0}}
-bgp: {nonstop_routing: {{.NonstopRouting}}}
+bgp: {nonstop_routing: {{.NonstopRouting}}{{if .GracePeriod}}, grace_period: {{.GracePeriod}}{{end}}}
 
 ports:
   - name: daemon
