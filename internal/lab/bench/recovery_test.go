@@ -74,14 +74,17 @@ func TestTimeoutNamesTheMissingEntry(t *testing.T) {
 }
 
 func TestSwitchoverTrafficOmitsChurnOfContinuedSessions(t *testing.T) {
-	initial := []emulator.Status{{SessionCount: 1}, {SessionCount: 1}}
-	recovered := []emulator.Status{{SessionCount: 1}, {SessionCount: 2, SentBytes: 3000, ReceiveCounters: emulator.ReceiveCounters{ReceivedBytes: 4000}}}
-	final := []emulator.Status{
-		{SessionCount: 1, SentBytes: 1e6, ReceiveCounters: emulator.ReceiveCounters{ReceivedBytes: 50_000, AnnouncedCount: 1000, DuplicateCount: 10}},
-		{SessionCount: 2, SentBytes: 1e6},
+	newSample := func(second int64, speakers ...emulator.Status) loadSample {
+		return loadSample{cpu: cpuSample{time: time.Unix(second, 0)}, speakers: speakers}
 	}
-	if bytes, _ := getSwitchoverTraffic(initial, recovered, final).Get("switchover_bgp_bytes"); bytes != 7500 {
-		t.Errorf("%g bytes, expected 7000 of the reconnected session and 500 of duplicates", bytes)
+	burstStart := newSample(0, emulator.Status{}, emulator.Status{})
+	initial := newSample(1, emulator.Status{ReceiveCounters: emulator.ReceiveCounters{DuplicateCount: 5}}, emulator.Status{})
+	recovered := newSample(2, emulator.Status{}, emulator.Status{SessionCount: 1, SentBytes: 3000, ReceiveCounters: emulator.ReceiveCounters{ReceivedBytes: 4000}})
+	final := newSample(3,
+		emulator.Status{SentBytes: 1e6, ReceiveCounters: emulator.ReceiveCounters{ReceivedBytes: 50_000, AnnouncedCount: 1000, DuplicateCount: 25}},
+		emulator.Status{SessionCount: 1, SentBytes: 1e6})
+	if bytes, _ := getSwitchoverTraffic(burstStart, initial, recovered, final).Get("switchover_bgp_bytes"); bytes != 7500 {
+		t.Errorf("%g bytes, expected 7000 of the reconnected session and 500 of 10 additional duplicates", bytes)
 	}
 }
 

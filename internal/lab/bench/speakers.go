@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -83,23 +84,30 @@ func (s speakerTotals) getTrafficSince(before speakerTotals) Figures {
 	}
 }
 
-// getSwitchoverTraffic returns the BGP traffic that a switchover caused, from the speakers' status at the
-// signal, after the recovery and once the next standby is ready. That is all the traffic of a reconnected
-// session during the recovery. Of a continued session it is the repeated routes and tables.
-func getSwitchoverTraffic(initial, recovered, final []emulator.Status) Figures {
-	var bytes, duplicateCount int64
-	for index, before := range initial {
-		after := final[index]
-		duplicates := after.DuplicateCount - before.DuplicateCount
-		duplicateCount += duplicates
+// getSwitchoverTraffic returns the BGP traffic that a switchover caused, from samples at the start of the burst, at the signal,
+// after the recovery and once the next standby is ready. That is all the traffic of a reconnected session during the recovery.
+// Of a continued session it is the repeated tables, and the routes that changed nothing beyond their rate before the signal.
+func getSwitchoverTraffic(burstStart, initial, recovered, final loadSample) Figures {
+	var bytes, duplicateBytes, duplicateCount, usualCount float64
+	periodRatio := final.cpu.time.Sub(initial.cpu.time).Seconds() / initial.cpu.time.Sub(burstStart.cpu.time).Seconds()
+	for index, before := range initial.speakers {
+		after := final.speakers[index]
+		count := float64(after.DuplicateCount - before.DuplicateCount)
+		usual := periodRatio * float64(before.DuplicateCount-burstStart.speakers[index].DuplicateCount)
+		duplicateCount, usualCount = duplicateCount+count, usualCount+usual
 		if after.SessionCount != before.SessionCount {
-			bytes += recovered[index].SentBytes - before.SentBytes + recovered[index].ReceivedBytes - before.ReceivedBytes
+			bytes += float64(recovered.speakers[index].SentBytes - before.SentBytes + recovered.speakers[index].ReceivedBytes - before.ReceivedBytes)
 			continue
 		}
-		routeCount := max(after.AnnouncedCount-before.AnnouncedCount+after.WithdrawnCount-before.WithdrawnCount, duplicates, 1)
-		bytes += after.SentTableBytes - before.SentTableBytes + (after.ReceivedBytes-before.ReceivedBytes)*duplicates/routeCount
+		routeCount := max(float64(after.AnnouncedCount-before.AnnouncedCount+after.WithdrawnCount-before.WithdrawnCount), count, 1)
+		bytes += float64(after.SentTableBytes - before.SentTableBytes)
+		duplicateBytes += float64(after.ReceivedBytes-before.ReceivedBytes) * (count - usual) / routeCount
 	}
-	return Figures{{"switchover_bgp_bytes", float64(bytes)}, {"duplicate_route_count", float64(duplicateCount)}}
+	return Figures{
+		{"switchover_bgp_bytes", math.Round(bytes + max(duplicateBytes, 0))},
+		{"duplicate_route_count", duplicateCount},
+		{"usual_duplicate_route_count", math.Round(usualCount)},
+	}
 }
 
 // waitUntilWritten returns when each speaker has written its changes to its socket. It

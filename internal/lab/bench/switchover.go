@@ -88,7 +88,8 @@ func RunSwitchover(ctx context.Context, options Options, failures SwitchoverOpti
 type switchover struct {
 	*testbed
 	SwitchoverOptions
-	markers markerSet
+	markers    markerSet
+	burstStart loadSample
 	// These fields are set when signaled is closed.
 	signaled chan struct{}
 	signalAt time.Time
@@ -171,6 +172,7 @@ func (s *switchover) startBurst(ctx context.Context) error {
 	s.markers.armFinalMarkers()
 	prepareSpeakers(s.router.Speakers)
 	s.router.SetChurn(s.options.ChangesPerSecond)
+	s.burstStart = s.sampleLoad()
 	if err := wait.Sleep(ctx, burstLeadTime); err != nil {
 		return err
 	}
@@ -249,7 +251,7 @@ func (s *switchover) observeSwitchover(ctx context.Context, endRecovery func(), 
 		{"pss_bytes", float64(s.router.MeasureUsage().PSSBytes)},
 	}
 	run.addAll(standby)
-	run.addAll(getSwitchoverTraffic(s.initial.speakers, recovered.speakers, final.speakers))
+	run.addAll(getSwitchoverTraffic(s.burstStart, s.initial, recovered, final))
 	run.addAll(traffic.getTrafficSince(sumSpeakerStatuses(s.initial.speakers)))
 	run.addAll(timeline)
 	return run, err
