@@ -46,7 +46,9 @@ type adjRIBOut struct {
 	// holdsStaleRoutes is set while the neighbor may hold routes from before the
 	// crash. A displaced prefix is then withdrawn even if it was not advertised.
 	holdsStaleRoutes bool
-	progress         transferProgress
+	// holdsInheritedRoutes is set from a promotion until the next transfer.
+	holdsInheritedRoutes bool
+	progress             transferProgress
 
 	// Export owns these sets, and modifies them with exportTable.mutex held or the
 	// access lock held shared. advertised holds the prefixes for which the neighbor
@@ -65,9 +67,9 @@ type exportTask struct {
 	priority   priority
 	start, end int
 	nextHop    []byte
-	// holdsStaleRoutes and transferVersion are copies from the adjRIBOut.
-	holdsStaleRoutes bool
-	transferVersion  uint64
+	// These are copies from the adjRIBOut.
+	holdsStaleRoutes, holdsInheritedRoutes bool
+	transferVersion                        uint64
 }
 
 type taskKind uint8
@@ -133,7 +135,7 @@ func (out *adjRIBOut) beginTransfer() exportPosition {
 	position := &out.table.export.position
 	since := *position
 	position.version++
-	out.progress.transferVersion = position.version
+	out.progress.transferVersion, out.holdsInheritedRoutes = position.version, false
 	out.wake.Notify()
 	return since
 }
@@ -277,7 +279,7 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 	task := exportTask{
 		kind: taskSendChunk, queuedBatch: *queued, priority: priority, nextHop: out.nextHop,
 		start: queued.takenCount, end: queued.batch.findChunkEnd(queued.takenCount, size),
-		holdsStaleRoutes: out.holdsStaleRoutes, transferVersion: out.progress.transferVersion,
+		holdsStaleRoutes: out.holdsStaleRoutes, holdsInheritedRoutes: out.holdsInheritedRoutes, transferVersion: out.progress.transferVersion,
 	}
 	out.current, queued.takenCount, queued.superseded = *queued, task.end, nil
 	if task.end == len(queued.batch.messages)-1 {
@@ -334,6 +336,7 @@ func (e *exportTable) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
 		encoder.attributeIDs[position] = *e.attributeIDs.At(id)
 	}
 	batch.displaced, batch.expired = e.displaced.IntersectSparse(&batch.prefixes), e.hold.expired.IntersectSparse(&batch.prefixes)
+	batch.inherited = e.inherited.IntersectSparse(&batch.prefixes)
 	return batch
 }
 

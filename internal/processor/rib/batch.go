@@ -12,9 +12,9 @@ import (
 // immutable once encoded is closed.
 type exportBatch struct {
 	prefixes bitset.Sparse
-	// displaced and expired are the subsets of prefixes that were in the table's
+	// displaced, inherited and expired are the subsets of prefixes that were in the table's
 	// sets of these names when the routes were read.
-	displaced, expired bitset.Sparse
+	displaced, inherited, expired bitset.Sparse
 	// holdsWithdrawals is set if HoldWithdrawals was in effect at that time, and
 	// holdRequestCount is withdrawalHold.requestCount.
 	holdsWithdrawals bool

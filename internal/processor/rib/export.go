@@ -143,7 +143,7 @@ func (x *exporter) appendChunk(out *adjRIBOut, task *exportTask) {
 		previous, message := &batch.messages[index-1], &batch.messages[index]
 		ids := batch.ids[previous.idEnd:message.idEnd]
 		switch {
-		case x.isWithheld(message):
+		case out.isWithheld(message):
 			x.withdrawPrefixes(out, task, ids, superseded)
 			index++
 		case superseded.Len() > 0 && slices.ContainsFunc(ids, superseded.Has):
@@ -151,7 +151,7 @@ func (x *exporter) appendChunk(out *adjRIBOut, task *exportTask) {
 			index++
 		default:
 			end := index
-			for end < task.end && superseded.Len() == 0 && !x.isWithheld(&batch.messages[end+1]) {
+			for end < task.end && superseded.Len() == 0 && !out.isWithheld(&batch.messages[end+1]) {
 				end++
 			}
 			x.appendMessages(out, task, batch.messages[index-1:end+1])
@@ -173,6 +173,9 @@ func (out *adjRIBOut) prepareChunk(task *exportTask) (superseded *bitset.Set) {
 			superseded.AddSparse(&task.superseded[index])
 		}
 	}
+	if task.start == 0 && task.holdsInheritedRoutes && task.priority == priorityBulk && !task.batch.inherited.IsEmpty() {
+		out.omitInheritedRoutes(task.batch)
+	}
 	if task.start == 0 && task.holdsStaleRoutes && task.batch.previousRules == nil {
 		for id := range task.batch.displaced.All() {
 			if !superseded.Has(id) {
@@ -183,11 +186,29 @@ func (out *adjRIBOut) prepareChunk(task *exportTask) (superseded *bitset.Set) {
 	return superseded
 }
 
+// omitInheritedRoutes supersedes what the previous processor has sent. The promotion
+// counted all of it as advertised, which is wrong where the batch has no route.
+func (out *adjRIBOut) omitInheritedRoutes(batch *exportBatch) {
+	var inherited bitset.Set
+	inherited.AddSparse(&batch.inherited)
+	for index := 1; index < len(batch.messages); index++ {
+		if !out.isWithheld(&batch.messages[index]) {
+			continue
+		}
+		for _, id := range batch.ids[batch.messages[index-1].idEnd:batch.messages[index].idEnd] {
+			if inherited.Has(id) && !out.superseded.Has(id) {
+				out.advertised.Remove(id)
+			}
+		}
+	}
+	out.superseded.AddSparse(&batch.inherited)
+}
+
 // noPrefixes is never modified.
 var noPrefixes bitset.Set
 
-func (x *exporter) isWithheld(message *batchMessage) bool {
-	return message.source == route.NoSource || message.source == x.stream.neighbor.source
+func (out *adjRIBOut) isWithheld(message *batchMessage) bool {
+	return message.source == route.NoSource || message.source == out.stream.neighbor.source
 }
 
 // withdrawPrefixes withdraws or holds those of ids that the neighbor may have.

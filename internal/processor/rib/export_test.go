@@ -1,10 +1,15 @@
 package rib
 
 import (
+	"fmt"
+	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"nsfr/internal/config"
+	"nsfr/internal/processor/policy"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -169,5 +174,98 @@ func TestChangeIsPendingUntilExported(t *testing.T) {
 		assertEqual(t, "pending within the publish interval", r.HasPendingChanges(), true)
 		r.assertSent(2, 0)
 		assertEqual(t, "pending after the export", r.HasPendingChanges(), false)
+	})
+}
+
+func (r *testRouter) setExportPolicy(index int, exportPolicy *policy.Policy) {
+	config := makeNeighborConfig(index)
+	config.Export = exportPolicy
+	r.neighbors[index].Reconfigure(config)
+}
+
+func TestPolicyChangeCancelsTheRunningTransfer(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.sessions[2].receiver.setBlocked(true)
+		r.announceWithDistinctAttributes(0, makePrefixes(0, 50_000), 100)
+		r.setExportPolicy(2, policy.RejectAll)
+		r.sessions[2].receiver.setBlocked(false)
+		waitUntilIdle()
+		writtenCount := r.sessions[2].receiver.announcementCount
+		if writtenCount == 0 || writtenCount > minWriteSize/4 {
+			t.Errorf("%d rejected routes arrived, expected those of one write of %d bytes", writtenCount, minWriteSize)
+		}
+		r.assertSent(writtenCount, writtenCount)
+	})
+}
+
+func TestPolicyChangeSendsOnlyDifferences(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const prefixCount, listedCount = 1000, 100
+		r.announce(0, makePrefixes(0, prefixCount)...)
+		r.setExportPolicy(2, compilePolicy(config.Term{Match: matchCommunity, Action: config.Reject}))
+		r.assertSent(prefixCount, 0)
+		r.setExportPolicy(2, compilePolicy(config.Term{Match: matchListed, Set: config.Set{Prepend: 1}}))
+		r.assertSent(prefixCount+listedCount, 0)
+		r.setExportPolicy(2, compilePolicy(config.Term{Match: matchListed, Action: config.Reject}))
+		r.assertSent(prefixCount+listedCount, listedCount)
+	})
+}
+
+func TestChangeThatExportRemovesIsNotSent(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefix, path := makePrefix(route.IPv4, 0), makePath(0, 1)
+		r.announce(0, prefix)
+		path.med = 5
+		r.sessions[0].announce(t, path, prefix)
+		r.assertSent(1, 0)
+		path.communities = []uint32{7}
+		r.sessions[0].announce(t, path, prefix)
+		r.assertSent(2, 0)
+	})
+}
+
+func TestWithdrawalOvertakesAndCancelsQueuedAnnouncement(t *testing.T) {
+	for _, family := range route.Families {
+		runWithRouter(t, func(t *testing.T, r *testRouter) {
+			const prefixCount = 20_000
+			var prefixes []route.Prefix
+			for index := range prefixCount {
+				prefixes = append(prefixes, makePrefix(family, index))
+			}
+			r.announce(0, prefixes...)
+			receiver := newReceiver(r.sessions[2].parameters)
+			receiver.setBlocked(true)
+			r.sessions[2] = startSession(r.neighbors[2].Open(r.sessions[2].parameters), receiver)
+			waitUntilIdle()
+			// A batch with one attribute set is in the order of the IDs.
+			index := r.tables[family].index
+			r.sessions[0].withdraw(t, index.GetPrefix(1), index.GetPrefix(prefixCount-2))
+			waitUntilIdle()
+			receiver.setBlocked(false)
+			r.assertSent(prefixCount-1, 1)
+			assertEqualMaps(t, "the neighbor", receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+			if receiver.countAtWithdrawal > minWriteSize/4 {
+				t.Errorf("the withdrawal followed %d announcements, expected those of one write", receiver.countAtWithdrawal)
+			}
+		})
+	}
+}
+
+func TestLinkLocalNextHopIsNotPassedOn(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		local, peer := netip.MustParseAddr("fe80::1"), netip.MustParseAddr("fe80::2")
+		r.ports[0].Peers[route.IPv6] = peer
+		r.SetPorts(r.ports)
+		internal := makeNeighborConfig(2)
+		internal.AS, internal.LocalNextHops[route.IPv6] = localAS, local
+		r.neighbors[2].Remove()
+		r.neighbors[2] = r.AddNeighbor(internal)
+		r.open(2)
+		receiver, prefix := r.sessions[2].receiver, makePrefix(route.IPv6, 0)
+		r.sessions[0].importUpdates(t, bgp.AppendAnnouncements(nil, peer, makePath(0, 1).getAttributes().Append(nil, true), []route.Prefix{prefix}, bgp.MaxMessageLength))
+		r.assertSent(1, 0)
+		if actual, expected := receiver.getRoutes()[prefix], fmt.Sprintf("via %x:", local.AsSlice()); !strings.HasPrefix(actual, expected) {
+			t.Errorf("the route is %q, expected %q", actual, expected)
+		}
 	})
 }

@@ -27,6 +27,9 @@ type exportTable struct {
 	present bitset.Set
 	// displaced holds the prefixes that lost the route they had at the crash.
 	displaced bitset.Set
+	// inherited holds the prefixes of unresolved entries that every resumed stream was
+	// sent before the promotion, for as long as their routes have not changed.
+	inherited bitset.Set
 	groups    map[groupKey]*updateGroup
 	hold      withdrawalHold
 	// isSuspended stops every stream from a promotion until the cards hold the mirror.
@@ -75,6 +78,9 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		e.setRoute(published.id, published.attributeID)
 		if published.flags.has(routeIsDisplaced) {
 			e.displaced.Add(published.id)
+		}
+		if !published.flags.has(routeMatchesMirror) {
+			e.inherited.Remove(published.id)
 		}
 		e.hold.observeRoute(published)
 	}

@@ -131,11 +131,17 @@ func (t *table) promote(promotion *Promotion) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isSuspended, e.position.sequence = true, promotion.Sequence
-	for id := range unknown.All() {
-		e.setRoute(id, 0)
-	}
 	journal, unknownList := slices.Collect(t.mirror.journaled.All()), unknown.ToSparse()
 	members := slices.Collect(e.iterateMembers)
+	minSequence := promotion.Sequence
+	for _, out := range members {
+		minSequence = min(minSequence, promotion.Resumed[out.stream][t.family].Sequence)
+	}
+	for id := range unknown.All() {
+		if e.setRoute(id, 0); t.states.At(id).flags.has(flagUnresolved) && !t.mirror.isChangedAfter(id, minSequence) {
+			e.inherited.Add(id)
+		}
+	}
 	for _, out := range members {
 		out.resume(promotion.Resumed[out.stream][t.family])
 	}
@@ -157,9 +163,13 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
 		if awaitedSources.Has(uint32(mirrored.entry.Source)) {
 			unknown.Add(id)
 			t.loadEntry(id, mirrored.entry)
+			t.unresolvedFingerprints.Grow(int(id) + 1)
+			*t.unresolvedFingerprints.At(id) = mirrored.fingerprint
 			continue
 		}
-		if state.entry = mirrored.entry; getFingerprint(&t.attributes.View, state.attributeID) != mirrored.fingerprint {
+		// An entry without a fingerprint may have been unresolved, with any attributes.
+		wasUnresolved := mirrored.entry.Source != route.NoSource && mirrored.fingerprint == 0
+		if state.entry = mirrored.entry; wasUnresolved || getFingerprint(&t.attributes.View, state.attributeID) != mirrored.fingerprint {
 			unknown.Add(id)
 			state.attributeID, state.flags = 0, state.flags|flagInherited
 		}
@@ -169,11 +179,18 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
 	return unknown
 }
 
+// matchesMirror reports whether a prefix that was unresolved has the attributes
+// that it had in the mirror. The caller holds t.mutex.
+func (t *table) matchesMirror(id uint32) bool {
+	return int(id) < t.unresolvedFingerprints.Len() && *t.unresolvedFingerprints.At(id) == getFingerprint(&t.attributes.View, t.states.At(id).attributeID)
+}
+
 // resume continues from the watermark of the previous processor. The caller holds
 // exportTable.mutex.
 func (out *adjRIBOut) resume(watermark Watermark) {
 	e, progress := &out.table.export, &out.progress
 	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
+	out.holdsInheritedRoutes = true
 	if watermark.Export != progress.exportHash || watermark.Refresh < progress.refreshRequest {
 		out.advertised.AddSet(&e.present)
 		out.scheduleTable()

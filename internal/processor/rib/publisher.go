@@ -58,6 +58,9 @@ const (
 	routeIsDisplaced
 	// routeIsExpired marks a prefix that the cards removed at a deadline.
 	routeIsExpired
+	// routeMatchesMirror marks an unresolved entry that was resent with the attributes
+	// that the previous processor advertised.
+	routeMatchesMirror
 )
 
 func (f routeFlags) has(flag routeFlags) bool {

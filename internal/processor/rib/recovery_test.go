@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"nsfr/internal/config"
 	"nsfr/internal/wire/route"
 )
 
@@ -260,4 +261,61 @@ func TestFlushRemovesLostPrefixFirst(t *testing.T) {
 		waitUntilIdle()
 		assertEqual(t, "first change", r.fib.firstChange, route.Change{Prefix: prefixes[sharedCount]})
 	})
+}
+
+func TestHeldWithdrawalWaitsForTheFullSelection(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		// The last neighbor gets only customer routes, which the transit path is not.
+		prefix, transit := makePrefix(route.IPv4, 0), makePath(0, 5)
+		transit.communities = []uint32{testCommunity}
+		customersOnly := compilePolicy(config.Term{Match: matchCommunity, Action: config.Reject})
+		r.announce(0, prefix)
+		r.switchOver()
+		r.setExportPolicy(2, customersOnly)
+		r.HoldWithdrawals(route.IPv4, true)
+		r.announce(0, prefix)
+		r.sessions[0].announce(t, transit, prefix)
+		r.announce(1, prefix)
+		r.fib.setBlocked(true)
+		r.SelectAll(route.IPv4)
+		r.HoldWithdrawals(route.IPv4, false)
+		r.assertSent(1, 0)
+		r.fib.setBlocked(false)
+		r.assertSent(2, 0)
+	})
+}
+
+func TestInstalledBackupForwardsUntilItsNeighborResends(t *testing.T) {
+	for _, isResent := range []bool{true, false} {
+		runWithRouter(t, func(t *testing.T, r *testRouter) {
+			prefixes := makePrefixes(0, 3)
+			learned, static, withdrawn := prefixes[0], prefixes[1], prefixes[2]
+			localRoutes := []LocalRoute{{Prefix: static, Port: r.ports[0].ID}}
+			assertEqual(t, "error of SetLocalRoutes", r.SetLocalRoutes(localRoutes), nil)
+			r.announce(0, learned, withdrawn)
+			r.announce(1, prefixes...)
+			installed := r.beginSwitchover()
+			assertEqual(t, "error of SetLocalRoutes", r.SetLocalRoutes(localRoutes), nil)
+			r.load(r.LoadInstalled, installed)
+			r.FinishLoading()
+			r.sessions[1].withdraw(t, withdrawn)
+			waitUntilIdle()
+			assertEqual(t, "backup port of the static route", r.fib.getEntries()[static].Backup, r.ports[1].ID)
+
+			r.ports[0].Up = false
+			r.SetPorts(r.ports)
+			getSources := func() [3]int {
+				return [...]int{r.getSourceIndex(learned), r.getSourceIndex(static), r.getSourceIndex(withdrawn)}
+			}
+			assertEqual(t, "sources after the failure", getSources(), [...]int{1, 1, -1})
+			assertEqual(t, "port after the failure", r.fib.getEntries()[learned].Port, r.ports[1].ID)
+			expected := [...]int{-1, -1, -1}
+			if isResent {
+				r.announce(1, learned, static)
+				expected = [...]int{1, 1, -1}
+			}
+			r.neighbors[1].SweepStale(route.IPv4)
+			assertEqual(t, "sources after End-of-RIB", getSources(), expected)
+		})
+	}
 }

@@ -46,6 +46,8 @@ type table struct {
 	maybeUnresolved bitset.Set
 	// mirror is nil unless the RIB is a standby.
 	mirror *mirror
+	// unresolvedFingerprints holds the mirror's fingerprints of the unresolved entries.
+	unresolvedFingerprints paged.Array[uint32]
 
 	// Writers of this group hold the selection lock and mutex. Readers hold
 	// either, except that a selection worker reads only its own states unlocked.
@@ -114,6 +116,7 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		isRecovering: isRecovering,
 	}
 	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
+	t.unresolvedFingerprints = paged.NewArray[uint32](&r.pool, 0)
 	t.export.groups = make(map[groupKey]*updateGroup)
 	if r.isStandby.Load() {
 		t.mirror = &mirror{entries: paged.NewArray[mirroredEntry](&r.pool, 0)}

@@ -299,7 +299,8 @@ func (s *takeoverSimulation) startStandby() {
 	s.standby = &simulatedStandby{RIB: New(Options{Settings: s.getSettings(), Standby: true})}
 	sequence, batches := s.rib.CopyInstalled()
 	s.scheduler.Trace("standby starts", sequence)
-	s.standby.copySequence, s.standby.sequence = sequence, sequence
+	// After a graceful restart, sequence is 0 until the first change.
+	s.standby.copySequence, s.standby.sequence = sequence, uint64(len(s.fib.batches))
 	for batch := range batches {
 		s.mirrorBatch(0, batch)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/wire/route"
 )
 
@@ -14,7 +15,9 @@ type worker struct {
 	topology *topology
 	// isDirty states that the attributes of a best path may have changed.
 	isDirty bool
-	loader  pathLoader
+	// omitsBackupPorts is a failpoint.
+	omitsBackupPorts bool
+	loader           pathLoader
 	// views and sourceHeads are indexed by SourceID.
 	views       []adjRIBInView
 	sourceHeads []int32
@@ -75,7 +78,7 @@ func (w *worker) startPass(t *table, isDirty bool) {
 	w.candidates = resize(w.candidates, len(w.topology.neighbors))
 	w.sourceColumns = resize(w.sourceColumns, len(w.topology.neighbors))
 	w.loader.startPass(t)
-	w.awaitedByPort = nil
+	w.awaitedByPort, w.omitsBackupPorts = nil, failpoint.IsEnabled("omit-backup-port")
 	for neighbor := range w.topology.iterateNeighbors {
 		if in := neighbor.received[t.family]; t.isRecovering && in.getResendState().isAwaited {
 			w.awaitedByPort = setElement(w.awaitedByPort, int(in.getPort()), in)
@@ -293,7 +296,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	case state.entry.Source == route.NoSource || state.entry.Port == route.DiscardPort:
 	case awaitedBackup != nil && installed.Backup != state.entry.Port:
 		state.entry.Backup = installed.Backup
-	case result.backup != nil:
+	case result.backup != nil && !w.omitsBackupPorts:
 		state.entry.Backup = result.backup.port
 	}
 }
@@ -357,6 +360,8 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 		published.flags = routeIsUrgent | routeIsDisplaced
 	case item.hasLostPath || state.attributeID == 0:
 		published.flags = routeIsUrgent
+	case previous.flags.has(flagUnresolved) && t.matchesMirror(item.id):
+		published.flags = routeMatchesMirror
 	case previous.entry.Source == state.entry.Source:
 		published.previousID = previous.attributeID
 	}

@@ -1,0 +1,237 @@
+package rib
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"nsfr/internal/wire/route"
+)
+
+var nonstopSettings = Settings{AS: localAS, RouterID: localRouterID, NonstopRouting: true}
+
+// testStandby follows a testRouter. The test gives it the input.
+type testStandby struct {
+	*RIB
+	neighbors [3]*Neighbor
+	sessions  [3]testSession
+	sequence  uint64
+}
+
+// runWithStandby starts a standby of a router that has prefixes from its first two neighbors.
+func runWithStandby(t *testing.T, prefixes []route.Prefix, test func(*testing.T, *testRouter, *testStandby)) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.SetSettings(nonstopSettings)
+		s := &testStandby{RIB: New(Options{Settings: nonstopSettings, Standby: true})}
+		defer s.Close()
+		s.SetPorts(r.ports)
+		for index, session := range r.sessions {
+			s.neighbors[index] = s.AddNeighbor(makeNeighborConfig(index))
+			s.sessions[index].Stream = s.neighbors[index].Open(session.parameters)
+		}
+		for index := range 2 {
+			r.announce(index, prefixes...)
+			s.sessions[index].announce(t, makePath(index, index+1), prefixes...)
+		}
+		sequence, batches := r.CopyInstalled()
+		for batch := range batches {
+			assertEqual(t, "error of MirrorInstalled", s.MirrorInstalled(0, batch), nil)
+		}
+		s.sequence = sequence
+		test(t, r, s)
+	})
+}
+
+func (s *testStandby) advanceMirror(r *testRouter) {
+	for ; s.sequence < uint64(len(r.fib.batches)); s.sequence++ {
+		assertEqual(r.t, "error of MirrorInstalled", s.MirrorInstalled(s.sequence+1, r.fib.batches[s.sequence]), nil)
+	}
+}
+
+// promote crashes r, resumes the sessions that do not restart on s, and resets the counters.
+func (r *testRouter) promote(s *testStandby, restartedIndexes ...int) {
+	waitUntilIdle()
+	r.stop()
+	synctest.Wait()
+	s.advanceMirror(r)
+	promotion := Promotion{FIB: r.fib, Sequence: s.sequence, Resumed: map[*Stream][route.FamilyCount]Watermark{}}
+	for index, session := range r.sessions {
+		promotion.Resumed[s.sessions[index].Stream] = session.receiver.watermarks
+	}
+	promotion.Awaited = map[*Neighbor]route.FamilySet{}
+	for _, index := range restartedIndexes {
+		delete(promotion.Resumed, s.sessions[index].Stream)
+		promotion.Awaited[s.neighbors[index]] = bothFamilies
+		s.neighbors[index].Flush(route.IPv4)
+	}
+	r.fib.changeCount = 0
+	s.Promote(promotion)
+	r.RIB, r.neighbors = s.RIB, s.neighbors
+	for index, session := range r.sessions {
+		session.receiver.announcementCount, session.receiver.withdrawalCount = 0, 0
+		session.receiver.setBlocked(false)
+		if slices.Contains(restartedIndexes, index) {
+			r.open(index)
+		} else {
+			r.sessions[index] = startSession(s.sessions[index].Stream, session.receiver)
+		}
+	}
+}
+
+func TestQuietPromotionSendsAndProgramsNothing(t *testing.T) {
+	prefixes := makePrefixes(0, 5000)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		r.promote(s)
+		r.assertSent(0, 0)
+		assertEqual(t, "FIB change count", r.fib.changeCount, 0)
+		assertEqual(t, "advertised count", r.neighbors[2].GetCounters().Families[route.IPv4].Advertised, len(prefixes))
+		assertEqual(t, "error of MirrorInstalled", s.MirrorInstalled(1, nil), errNotStandby)
+	})
+}
+
+func TestPromotionSendsOnlyChangesInFlight(t *testing.T) {
+	prefixes := makePrefixes(0, 5000)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		written, unwritten, unselected := prefixes[0], prefixes[1], prefixes[2]
+		withdrawEverywhere := func(prefix route.Prefix) {
+			for index := range 2 {
+				r.sessions[index].withdraw(t, prefix)
+				s.sessions[index].withdraw(t, prefix)
+			}
+			waitUntilIdle()
+		}
+		withdrawEverywhere(written)
+		r.sessions[2].receiver.setBlocked(true)
+		withdrawEverywhere(unwritten)
+		s.sessions[0].announce(t, testPath{port: route.FirstPort, asPath: []uint32{1}, communities: []uint32{7}}, unselected)
+		r.promote(s)
+		r.assertSent(1, 1)
+		assertEqual(t, "FIB change count", r.fib.changeCount, 1)
+	})
+}
+
+func TestResumedStreamGetsOnlyWhatARestartedSessionChanges(t *testing.T) {
+	prefixes := makePrefixes(0, 5000)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		r.promote(s, 0)
+		r.assertSent(0, 0)
+		assertEqual(t, "FIB change count", r.fib.changeCount, 0)
+		r.announce(0, prefixes[2:]...)
+		r.assertSent(0, 0)
+		r.sessions[0].announce(t, makePath(0, 2), prefixes[0])
+		r.neighbors[0].SweepStale(route.IPv4)
+		r.assertSent(2, 0)
+		assertEqualMaps(t, "the neighbor", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+	})
+}
+
+func TestResumedStreamWaitsUntilCardsHoldTheMirror(t *testing.T) {
+	prefixes := makePrefixes(0, 2)
+	runWithStandby(t, prefixes[:1], func(t *testing.T, r *testRouter, s *testStandby) {
+		r.fib.setBlocked(true)
+		r.announce(0, prefixes[1])
+		s.sessions[0].announce(t, makePath(0, 1), prefixes[1])
+		r.promote(s)
+		r.assertSent(0, 0)
+		r.fib.setBlocked(false)
+		r.assertSent(1, 0)
+	})
+}
+
+func TestStandbyMemoryIsFlatUnderChurn(t *testing.T) {
+	runWithStandby(t, makePrefixes(0, 1), func(t *testing.T, r *testRouter, s *testStandby) {
+		const roundCount, prefixesPerRound = 100, 100
+		for round := range roundCount {
+			prefixes := makePrefixes(1+round*prefixesPerRound, prefixesPerRound)
+			r.announce(0, prefixes...)
+			s.sessions[0].announce(t, makePath(0, 1), prefixes...)
+			s.advanceMirror(r)
+			r.sessions[0].withdraw(t, prefixes...)
+			s.sessions[0].withdraw(t, prefixes...)
+			waitUntilIdle()
+			s.advanceMirror(r)
+			s.TrimJournal(s.sequence)
+		}
+		if count := s.GetCounters(route.IPv4).Prefixes; count > 4*prefixesPerRound {
+			t.Errorf("the standby has %d prefix IDs after rounds of %d prefixes", count, prefixesPerRound)
+		}
+	})
+}
+
+func TestJournalKeepsDeletedPrefixesUntilItIsTrimmed(t *testing.T) {
+	prefixes := makePrefixes(0, 400)
+	runWithStandby(t, prefixes[:200], func(t *testing.T, r *testRouter, s *testStandby) {
+		r.sessions[2].receiver.setBlocked(true)
+		for index := range 2 {
+			r.sessions[index].withdraw(t, prefixes[:200]...)
+			s.sessions[index].withdraw(t, prefixes[:200]...)
+		}
+		waitUntilIdle()
+		s.TrimJournal(s.sequence)
+		s.advanceMirror(r)
+		waitUntilIdle()
+		s.sessions[0].announce(t, makePath(0, 1), prefixes[200:]...) // They would reuse freed IDs.
+		r.promote(s)
+		r.assertSent(200, 200)
+	})
+}
+
+func TestCopyInstalledIgnoresLaterChanges(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 400)
+		r.announce(0, prefixes[:200]...)
+		expected := slices.Concat(r.fib.batches...)
+		sequence, batches := r.CopyInstalled()
+		assertEqual(t, "sequence", sequence, uint64(len(r.fib.batches)))
+		r.sessions[0].withdraw(t, prefixes[:200]...)
+		waitUntilIdle()
+		r.announce(1, prefixes[200:]...)
+		var actual []route.Change
+		for batch := range batches {
+			actual = append(actual, batch...)
+		}
+		if !slices.Equal(actual, expected) || actual[0].Fingerprint == 0 {
+			t.Errorf("the copy has %d entries from %v on, expected %d from %v on", len(actual), actual[0], len(expected), expected[0])
+		}
+	})
+}
+
+func TestWatermarkShowsRefreshBeforeItsFirstMessage(t *testing.T) {
+	runWithStandby(t, makePrefixes(0, 10), func(t *testing.T, r *testRouter, _ *testStandby) {
+		receiver := r.sessions[2].receiver
+		before := receiver.watermarks[route.IPv4]
+		receiver.setBlocked(true)
+		r.sessions[2].RefreshFor(route.IPv4, 7)
+		waitUntilIdle()
+		assertEqual(t, "watermark during the refresh", receiver.watermarks[route.IPv4], Watermark{Sequence: before.Sequence})
+		receiver.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "watermark after the refresh", receiver.watermarks[route.IPv4], Watermark{Sequence: before.Sequence, Export: before.Export, Refresh: 7})
+	})
+}
+
+func TestWatermarkAdvancesWhileASetNeverEmpties(t *testing.T) {
+	r := New(Options{FIB: discardFIB{}})
+	defer r.Close()
+	const prefixCount = 3 * exportBatchSize
+	attributeIDs := &r.tables[route.IPv4].export.attributeIDs
+	attributeIDs.Grow(prefixCount)
+	var dirty dirtySet
+	lastSentVersions := make([]uint64, prefixCount)
+	const batchCount = 4 * partCount
+	for version := range uint64(batchCount) {
+		// Each prefix changes before each batch, and moves to another part.
+		dirty.extend(exportPosition{version: version}).AddAllBelow(prefixCount)
+		for id := range uint32(prefixCount) {
+			*attributeIDs.At(id) = 1 + id*uint32(version+1)%4096
+		}
+		for _, id := range dirty.appendNextBatch(nil, attributeIDs, exportPosition{version: version + 1}) {
+			dirty.Remove(id)
+			lastSentVersions[id] = version + 1
+		}
+		if oldest := slices.Min(lastSentVersions); dirty.since.version > oldest {
+			t.Fatalf("since is %d, but a prefix was last taken at %d", dirty.since.version, oldest)
+		}
+	}
+	assertEqual(t, "since has advanced", dirty.since.version > 0, true)
+}
