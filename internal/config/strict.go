@@ -131,33 +131,38 @@ func (v *validator) checkPasswordComment(_, _, value *yaml.Node) {
 // compiles the patterns in the order that package policy uses.
 func (v *validator) checkNewPolicies() {
 	var compiler pathpattern.Compiler
-	bracketErrors := map[string]error{}
+	isTooBroad := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(v.router.Policies)) {
 		for index, term := range v.router.Policies[name] {
 			field, source := path{"policies", name, index, "match"}, term.Match.ASPath
 			if listName := term.Match.PrefixList; term.Action == Reject && listName != "" && len(v.router.PrefixLists[listName]) == 0 {
 				v.refuse(field.With("prefix_list"), "prefix list %q is empty, so the term rejects nothing", listName)
 			}
-			if _, isChecked := bracketErrors[source]; v.checkedPatterns[source] && !isChecked {
-				bracketErrors[source] = pathpattern.CheckBrackets(source)
-				if err := cmp.Or(bracketErrors[source], pathpattern.CheckLiterals(source), compileWithinBudget(&compiler, source)); err != nil {
-					v.refuse(field.With("as_path"), "%w", err)
-				}
+			if _, isChecked := isTooBroad[source]; v.checkedPatterns[source] && !isChecked {
+				isTooBroad[source] = v.checkNewPattern(field.With("as_path"), source, &compiler)
 			}
-			if bracketErrors[source] != nil && term.Action != Reject {
+			if isTooBroad[source] && term.Action != Reject {
 				v.disabledTerms[termID{name, index}] = true
 			}
 		}
 	}
 }
 
-// compileWithinBudget reports only the pattern that exceeds the budget first.
-func compileWithinBudget(compiler *pathpattern.Compiler, source string) error {
-	if compiler.IsExhausted() {
-		return nil
+// checkNewPattern reports whether source matches far more paths than it seems
+// to. Of the patterns beyond the budget, it refuses only the first for that.
+func (v *validator) checkNewPattern(field path, source string, compiler *pathpattern.Compiler) (isTooBroad bool) {
+	breadthError := pathpattern.CheckBrackets(source)
+	var compileError error
+	if !compiler.IsExhausted() {
+		automaton, err := compiler.Compile(source)
+		if compileError = cmp.Or(err, compiler.CheckBudget()); compileError == nil {
+			breadthError = cmp.Or(breadthError, automaton.CheckEmptyMatch())
+		}
 	}
-	_, err := compiler.Compile(source)
-	return cmp.Or(err, compiler.CheckBudget())
+	if err := cmp.Or(breadthError, pathpattern.CheckLiterals(source), compileError); err != nil {
+		v.refuse(field, "%w", err)
+	}
+	return breadthError != nil
 }
 
 // checkNewRoutes refuses to announce a prefix that every neighbor must reject.

@@ -1,6 +1,7 @@
 package pathpattern
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"regexp/syntax"
@@ -40,6 +41,19 @@ func repeatsCharacter(members string) bool {
 		}
 	}
 	return false
+}
+
+// CheckEmptyMatch returns an error if the pattern matches at an end of every
+// path without reading a character, as "_${AS}_" does with an empty variable.
+func (a Automaton) CheckEmptyMatch() error {
+	expression, err := regexp.Compile(a.Expression)
+	if err != nil {
+		return err
+	}
+	if match := expression.FindStringIndex("x"); match != nil && match[0] == match[1] {
+		return errors.New(`matches every path, because it requires no AS number: add the missing number, or omit as_path`)
+	}
+	return nil
 }
 
 // CheckLiterals returns an error if the valid pattern source demands a
