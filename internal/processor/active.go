@@ -95,7 +95,7 @@ func (p *processor) startActive(a *active) error {
 	}
 	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory)
 	a.mutex.Lock()
-	reconfigureNeighbors(current, a.applyLayout(current, inherited.snapshot.Directory))
+	a.tables.reconfigureNeighbors(current, a.applyLayout(current, inherited.snapshot.Directory))
 	if inherited.isLoaded {
 		a.promoteTables(current, inherited)
 	} else {

@@ -35,7 +35,7 @@ func (a *active) applyConfig(compiled compiledConfig) {
 	a.startSessions(next, inheritance{})
 	a.mutex.Unlock()
 
-	reconfigureNeighbors(next, kept)
+	a.tables.reconfigureNeighbors(next, kept)
 	for address := range kept {
 		previous.neighbors[address].reconfigure(previous.layout, next)
 	}

@@ -113,17 +113,18 @@ func (l *layout) getRIBSettings() rib.Settings {
 func (l *layout) getRIBConfig(configured *config.Neighbor) rib.NeighborConfig {
 	port := l.ports[configured.Port]
 	return rib.NeighborConfig{
-		Source:          l.sources[configured.Address],
-		Address:         configured.Address,
-		AS:              configured.AS,
-		Port:            port.ID,
-		LocalNextHops:   [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Address, route.IPv6: port.IPv6.Address},
-		ReflectorClient: *configured.RouteReflectorClient,
-		NextHopSelf:     *configured.NextHopSelf,
-		EnforceFirstAS:  *configured.EnforceFirstAS,
-		Import:          l.config.policies.GetImportPolicy(configured),
-		Export:          l.config.policies.GetExportPolicy(configured),
-		MaximumPrefixes: configured.MaximumPrefixes,
+		Source:                l.sources[configured.Address],
+		Address:               configured.Address,
+		AS:                    configured.AS,
+		Port:                  port.ID,
+		LocalNextHops:         [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Address, route.IPv6: port.IPv6.Address},
+		ReflectorClient:       *configured.RouteReflectorClient,
+		NextHopSelf:           *configured.NextHopSelf,
+		EnforceFirstAS:        *configured.EnforceFirstAS,
+		Import:                l.config.policies.GetImportPolicy(configured),
+		Export:                l.config.policies.GetExportPolicy(configured),
+		MaximumPrefixes:       configured.MaximumPrefixes,
+		MaximumAttributeBytes: configured.MaximumAttributeBytes,
 	}
 }
 

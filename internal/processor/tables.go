@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/config"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 )
@@ -15,14 +16,13 @@ import (
 type tables struct {
 	rib *rib.RIB
 	// layout is nil before the first call of setLayout.
-	layout *layout
-	routes map[netip.Addr]*rib.Neighbor
-	// compile is the processor's compiler of configs.
-	compile func(configstore.Config) (compiledConfig, error)
+	layout    *layout
+	routes    map[netip.Addr]*rib.Neighbor
+	processor *processor
 }
 
 func (p *processor) newTables(options rib.Options) *tables {
-	return &tables{rib: rib.New(options), routes: map[netip.Addr]*rib.Neighbor{}, compile: p.compileConfig}
+	return &tables{rib: rib.New(options), routes: map[netip.Addr]*rib.Neighbor{}, processor: p}
 }
 
 // setLayout applies next, except to the neighbors that it keeps, which it returns
@@ -46,7 +46,7 @@ func (t *tables) setLayout(next *layout, ports []rib.Port) (kept map[netip.Addr]
 	t.rib.SetPorts(ports)
 	for index := range next.config.Neighbors {
 		if configured := &next.config.Neighbors[index]; t.routes[configured.Address] == nil {
-			t.routes[configured.Address] = t.rib.AddNeighbor(next.getRIBConfig(configured))
+			t.routes[configured.Address] = t.rib.AddNeighbor(t.getRIBConfig(next, configured))
 		}
 	}
 	if err := t.rib.SetLocalRoutes(listLocalRoutes(next.config.Routes, next.listPorts())); err != nil {
@@ -55,11 +55,24 @@ func (t *tables) setLayout(next *layout, ports []rib.Port) (kept map[netip.Addr]
 	return kept, nil
 }
 
+func (t *tables) getRIBConfig(current *layout, configured *config.Neighbor) rib.NeighborConfig {
+	result := current.getRIBConfig(configured)
+	result.Logger = t.processor.logger.With("neighbor", configured.Address)
+	result.OnLimitExceeded = func(cause error) {
+		if a := t.processor.active.Load(); a != nil {
+			if neighbor := a.getNeighbors()[configured.Address]; neighbor != nil {
+				neighbor.peer.Fail(cause)
+			}
+		}
+	}
+	return result
+}
+
 // reconfigureNeighbors can take as long as evaluating a policy for every path.
-func reconfigureNeighbors(current *layout, neighbors map[netip.Addr]*rib.Neighbor) {
+func (t *tables) reconfigureNeighbors(current *layout, neighbors map[netip.Addr]*rib.Neighbor) {
 	var changes sync.WaitGroup
 	for address, routes := range neighbors {
-		changes.Go(func() { routes.Reconfigure(current.getRIBConfig(current.config.FindNeighbor(address))) })
+		changes.Go(func() { routes.Reconfigure(t.getRIBConfig(current, current.config.FindNeighbor(address))) })
 	}
 	changes.Wait()
 }
@@ -71,12 +84,12 @@ func (t *tables) GetRIB() *rib.RIB { return t.rib }
 func (t *tables) FindRoutes(neighbor netip.Addr) *rib.Neighbor { return t.routes[neighbor] }
 
 func (t *tables) ApplyLayout(described replication.Layout) error {
-	compiled, err := t.compile(configstore.Config{Entry: configstore.Entry{Revision: described.Revision}, Text: described.Text})
+	compiled, err := t.processor.compileConfig(configstore.Config{Entry: configstore.Entry{Revision: described.Revision}, Text: described.Text})
 	if err != nil {
 		return err
 	}
 	next := newLayout(compiled, described.PortIDs, described.Sources)
 	kept, err := t.setLayout(next, described.Ports)
-	reconfigureNeighbors(next, kept)
+	t.reconfigureNeighbors(next, kept)
 	return err
 }

@@ -79,10 +79,14 @@ func (p *pacer) getPassInterval(now time.Time, minInterval time.Duration) time.D
 	return max((publishInterval-middle)*maxPassInterval/(maxPublishInterval-middle), minInterval)
 }
 
-// getInputDelay returns about half of passInterval. It has few distinct values,
-// because each change is a message to every card.
+// getInputDelay returns about half of passInterval, and at least enough for the
+// sessions of a burst to share their wakeups. It has few distinct values, because
+// each change is a message to every card.
 func getInputDelay(passInterval time.Duration) time.Duration {
-	return (passInterval / 2).Round(maxPassInterval / 4)
+	if passInterval == 0 {
+		return 0
+	}
+	return max((passInterval / 2).Round(maxPassInterval/4), 2*minPassInterval)
 }
 
 // suspendPacing also ends the running intervals.
