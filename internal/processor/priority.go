@@ -8,8 +8,12 @@ import "nsfr/internal/platform/scheduling"
 const recoveryNice = 11
 
 // lowerPriorityAfterRecovery returns when the epoch ends. Without a privilege the
-// lower priority then stays, also for a later epoch of this process.
+// lower priority then stays, also for a later epoch of this process. It does
+// nothing with nonstop routing, where the standby's copy would outrank routing.
 func (p *processor) lowerPriorityAfterRecovery(a *active) {
+	if a.topology.Load().config.BGP.HasNonstopRouting() {
+		return
+	}
 	select {
 	case <-a.takeover.converged:
 	case <-a.ctx.Done():

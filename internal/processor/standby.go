@@ -47,10 +47,12 @@ func (p *processor) getProtection() redundancy.Protection {
 		return redundancy.Protection{Enabled: current != nil && current.BGP.HasNonstopRouting()}
 	}
 	protection := redundancy.Protection{Enabled: a.topology.Load().config.BGP.HasNonstopRouting()}
-	if !protection.Enabled {
-		return protection
-	}
 	for address, reason := range a.replication.GetProtection().Reasons {
+		if neighbor := a.getNeighbors()[address]; !protection.Enabled && neighbor != nil {
+			if reason = ""; !neighbor.peer.GetStatus().Negotiated.GracefulRestart {
+				reason = "neither nonstop routing nor graceful restart is in use"
+			}
+		}
 		if reason != "" {
 			protection.Unprotected = append(protection.Unprotected, redundancy.UnprotectedSession{Neighbor: address, Reason: reason})
 		}

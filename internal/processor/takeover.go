@@ -53,13 +53,13 @@ func (t *takeover) begin(inherited inheritance) {
 	t.lastEstablishedAt.Store(new(time.Now()))
 	current := t.active.topology.Load()
 	for _, family := range route.Families {
-		var owed []recovery.Owed
+		var owed []recovery.Pending
 		for _, neighbor := range current.neighbors {
 			if !neighbor.adopted.Up[family] {
 				continue
 			}
 			deadline := snapshot.Directory.Neighbors[neighbor.source].Families[family].RecoveryDeadline.Time
-			owed = append(owed, recovery.Owed{Source: neighbor.source, Deadline: deadline})
+			owed = append(owed, recovery.Pending{Source: neighbor.source, Deadline: deadline})
 			t.owed[family] = append(t.owed[family], api.OwedEndOfRIB{Neighbor: neighbor.address, Family: family})
 			if !t.status.Graceful || deadline.Before(t.status.Deadline) {
 				t.status.Graceful, t.status.Deadline = true, deadline
@@ -200,7 +200,7 @@ func (t *takeover) applyActions(family route.Family, actions recovery.Actions, n
 	}
 
 	stillOwed := map[netip.Addr]bool{}
-	for _, owed := range t.machines[family].GetOwed() {
+	for _, owed := range t.machines[family].GetPending() {
 		stillOwed[neighbors[owed.Source].address] = true
 	}
 	t.mutex.Lock()

@@ -2,7 +2,7 @@
 // when updates are held, when full selection runs, when each neighbor gets
 // End-of-RIB and when a neighbor that owes its marker is given up.
 //
-// Recovery ends when every owed neighbor has finished: it sent End-of-RIB, went
+// Recovery ends when every pending neighbor has finished: it sent End-of-RIB, went
 // down, or reached its deadline, which the cards started at the crash. Machine
 // is pure. The processor passes it the time and its observations, and performs
 // the returned actions.
@@ -30,8 +30,8 @@ const (
 	endOfRIBMargin = 500 * time.Millisecond
 )
 
-// Owed is a neighbor that owes an End-of-RIB marker.
-type Owed struct {
+// Pending is a neighbor that owes an End-of-RIB marker.
+type Pending struct {
 	Source route.SourceID
 	// Deadline is the end of the grace period for the neighbor's routes.
 	Deadline time.Time
@@ -59,17 +59,17 @@ type Actions struct {
 	Expired, Idle []route.SourceID
 	// SelectAll is set in the one step at which full selection must run.
 	SelectAll bool
-	// HoldWithdrawals is set while an owed transfer may still bring a
+	// HoldWithdrawals is set while an pending transfer may still bring a
 	// replacement for a lost route.
 	HoldWithdrawals bool
 	// EndOfRIB lists the established neighbors that may be sent End-of-RIB.
 	EndOfRIB []route.SourceID
-	// Complete is set once no marker is owed.
+	// Complete is set once no marker is pending.
 	Complete bool
 }
 
 type transfer struct {
-	Owed
+	Pending
 	// advancedAt is when the transfer last advanced, and receivedCount its size then.
 	advancedAt    time.Time
 	receivedCount int
@@ -81,41 +81,41 @@ type Machine struct {
 	// stallTimeout is how long a transfer may stand still, and also how long
 	// before a deadline selection runs without the missing markers.
 	stallTimeout time.Duration
-	owed         map[route.SourceID]*transfer
+	pending      map[route.SourceID]*transfer
 	selected     bool
 }
 
 // NewMachine starts a recovery at now.
-func NewMachine(now time.Time, gracePeriod time.Duration, owed []Owed) *Machine {
-	machine := &Machine{stallTimeout: min(maxStallTimeout, gracePeriod/4), owed: map[route.SourceID]*transfer{}}
-	for _, neighbor := range owed {
-		machine.owed[neighbor.Source] = &transfer{Owed: neighbor, advancedAt: now}
+func NewMachine(now time.Time, gracePeriod time.Duration, pending []Pending) *Machine {
+	machine := &Machine{stallTimeout: min(maxStallTimeout, gracePeriod/4), pending: map[route.SourceID]*transfer{}}
+	for _, neighbor := range pending {
+		machine.pending[neighbor.Source] = &transfer{Pending: neighbor, advancedAt: now}
 	}
 	return machine
 }
 
-// GetOwed returns the neighbors that still owe a marker, ordered by source.
-func (m *Machine) GetOwed() []Owed {
-	owed := make([]Owed, 0, len(m.owed))
-	for _, transfer := range m.owed {
-		owed = append(owed, transfer.Owed)
+// GetPending returns the neighbors that still owe a marker, ordered by source.
+func (m *Machine) GetPending() []Pending {
+	pending := make([]Pending, 0, len(m.pending))
+	for _, transfer := range m.pending {
+		pending = append(pending, transfer.Pending)
 	}
-	slices.SortFunc(owed, func(a, b Owed) int { return cmp.Compare(a.Source, b.Source) })
-	return owed
+	slices.SortFunc(pending, func(a, b Pending) int { return cmp.Compare(a.Source, b.Source) })
+	return pending
 }
 
 // Step advances the machine to now. neighbors must describe every configured
 // neighbor: one that is missing has been removed, and owes nothing.
 func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	var actions Actions
-	stillOwed := make(map[route.SourceID]*transfer, len(m.owed))
+	stillPending := make(map[route.SourceID]*transfer, len(m.pending))
 	unresolvedCount, nearDeadline := 0, false
 	for _, neighbor := range neighbors {
-		transfer := m.owed[neighbor.Source]
+		transfer := m.pending[neighbor.Source]
 		if transfer == nil || neighbor.Finished {
 			continue
 		}
-		stillOwed[neighbor.Source] = transfer
+		stillPending[neighbor.Source] = transfer
 		unresolvedCount += neighbor.UnresolvedCount
 		nearDeadline = nearDeadline || transfer.Deadline.Sub(now) <= m.stallTimeout
 
@@ -129,9 +129,9 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 			actions.HoldWithdrawals = true
 		}
 	}
-	m.owed = stillOwed
+	m.pending = stillPending
 
-	actions.Complete = len(m.owed) == 0
+	actions.Complete = len(m.pending) == 0
 	actions.SelectAll = !m.selected && (actions.Complete || nearDeadline)
 	m.selected = m.selected || actions.SelectAll
 	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
@@ -146,12 +146,12 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 // maySendEndOfRIB never waits for the neighbor's own marker, which in two
 // adjacent restarts would be a deadlock.
 func (m *Machine) maySendEndOfRIB(neighbor Observation, unresolvedCount int) bool {
-	owedCount := len(m.owed)
-	if m.owed[neighbor.Source] != nil {
-		owedCount--
+	pendingCount := len(m.pending)
+	if m.pending[neighbor.Source] != nil {
+		pendingCount--
 		unresolvedCount -= neighbor.UnresolvedCount
 	}
-	return owedCount == 0 || unresolvedCount == 0 && (m.selected || neighbor.Restarting)
+	return pendingCount == 0 || unresolvedCount == 0 && (m.selected || neighbor.Restarting)
 }
 
 func (t *transfer) recordProgress(now time.Time, current Observation) {

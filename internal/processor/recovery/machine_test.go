@@ -26,12 +26,12 @@ type fixture struct {
 
 func newFixture(t *testing.T, neighborCount int) *fixture {
 	f := &fixture{t: t}
-	var owed []Owed
+	var pending []Pending
 	for source := range route.SourceID(neighborCount) {
-		owed = append(owed, Owed{Source: source, Deadline: crashTime.Add(gracePeriod)})
+		pending = append(pending, Pending{Source: source, Deadline: crashTime.Add(gracePeriod)})
 		f.neighbors = append(f.neighbors, Observation{Source: source, Established: true, SendsEndOfRIB: true, UnresolvedCount: 100})
 	}
-	f.machine = NewMachine(crashTime, gracePeriod, owed)
+	f.machine = NewMachine(crashTime, gracePeriod, pending)
 	return f
 }
 

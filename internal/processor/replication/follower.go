@@ -214,7 +214,8 @@ func (f *follower) loadSessions(ctx context.Context, descriptions []Description)
 		return err
 	}
 	var loads errgroup.Group
-	loads.SetLimit(runtime.NumCPU())
+	// The active processor needs cores to encode the paths, and to keep routing.
+	loads.SetLimit(max(runtime.NumCPU()*5/8, 1))
 	for _, description := range descriptions {
 		routes := f.Tables.FindRoutes(description.Neighbor)
 		if routes == nil || ctx.Err() != nil {

@@ -76,13 +76,13 @@ func (r *simulatedRouter) takeOver() {
 	r.Trace("takeover", r.index)
 	directory := r.card.GetDirectory()
 	r.card.Rebase(fib.Position{Epoch: fabric.Epoch{Counter: r.card.GetStatus().Position.Epoch.Counter + 1}}, directory)
-	var owed []recovery.Owed
+	var pending []recovery.Pending
 	for _, port := range r.ports {
 		if port.adopt(directory.Neighbors[port.source].Families[route.IPv4]); port.wasUp {
-			owed = append(owed, recovery.Owed{Source: port.source, Deadline: port.replicated.RecoveryDeadline.Time})
+			pending = append(pending, recovery.Pending{Source: port.source, Deadline: port.replicated.RecoveryDeadline.Time})
 		}
 	}
-	r.recovery, r.isRecovered = recovery.NewMachine(r.GetWallTime(), simulatedGracePeriod, owed), false
+	r.recovery, r.isRecovered = recovery.NewMachine(r.GetWallTime(), simulatedGracePeriod, pending), false
 	for _, port := range r.ports {
 		port.startSession()
 	}
