@@ -47,7 +47,7 @@ func addRedundancyMetrics(sink metricSink, redundancy *Redundancy) {
 	if recovery := redundancy.Recovery; recovery != nil {
 		sink.addFlag("recovery_in_progress", "Whether the processor is in recovery mode.", recovery.InProgress)
 		sink.addGauge("recovery_duration_seconds", "The duration of the last recovery, or of the current one so far.", recovery.GetDuration(time.Now()).Seconds())
-		sink.addGauge("recovery_owed_markers", "End-of-RIB markers that recovery awaits.", float64(len(recovery.Owed)))
+		sink.addGauge("recovery_owed_markers", "End-of-RIB markers that recovery awaits.", float64(len(recovery.Pending)))
 		sink.addGauge("recovery_unresolved_prefixes", "FIB entries whose source has not resent them.", float64(recovery.UnresolvedCount))
 	}
 }

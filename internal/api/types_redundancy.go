@@ -89,15 +89,15 @@ type Recovery struct {
 	StartedAt time.Time `json:"started_at"`
 	EndedAt   time.Time `json:"ended_at,omitzero"`
 	// Deadline is the end of the grace period.
-	Deadline        time.Time      `json:"deadline,omitzero"`
-	UnresolvedCount int            `json:"unresolved_count"`
-	Owed            []OwedEndOfRIB `json:"owed"`
+	Deadline        time.Time         `json:"deadline,omitzero"`
+	UnresolvedCount int               `json:"unresolved_count"`
+	Pending         []PendingEndOfRIB `json:"owed"`
 	// Timeline lists the steps reached so far, oldest first.
 	Timeline []TimelineEvent `json:"timeline"`
 }
 
-// OwedEndOfRIB is an End-of-RIB marker that recovery still awaits.
-type OwedEndOfRIB struct {
+// PendingEndOfRIB is an End-of-RIB marker that recovery still awaits.
+type PendingEndOfRIB struct {
 	Neighbor netip.Addr   `json:"neighbor"`
 	Family   route.Family `json:"family"`
 }

@@ -115,7 +115,7 @@ func printRecovery(output *textOutput, status api.Redundancy) {
 	if !recovery.Deadline.IsZero() {
 		output.printField("  Grace period left", formatTimeLeft(recovery.Deadline))
 	}
-	for _, owed := range recovery.Owed {
-		output.printField("  End-of-RIB owed by", fmt.Sprintf("%s (%s)", owed.Neighbor, owed.Family))
+	for _, pending := range recovery.Pending {
+		output.printField("  End-of-RIB owed by", fmt.Sprintf("%s (%s)", pending.Neighbor, pending.Family))
 	}
 }

@@ -36,7 +36,7 @@ type takeover struct {
 
 	mutex  sync.Mutex
 	status api.Recovery
-	owed   [route.FamilyCount][]api.OwedEndOfRIB
+	owed   [route.FamilyCount][]api.PendingEndOfRIB
 }
 
 func newTakeover(a *active) *takeover {
@@ -60,7 +60,7 @@ func (t *takeover) begin(inherited inheritance) {
 			}
 			deadline := snapshot.Directory.Neighbors[neighbor.source].Families[family].RecoveryDeadline.Time
 			owed = append(owed, recovery.Pending{Source: neighbor.source, Deadline: deadline})
-			t.owed[family] = append(t.owed[family], api.OwedEndOfRIB{Neighbor: neighbor.address, Family: family})
+			t.owed[family] = append(t.owed[family], api.PendingEndOfRIB{Neighbor: neighbor.address, Family: family})
 			if !t.status.Graceful || deadline.Before(t.status.Deadline) {
 				t.status.Graceful, t.status.Deadline = true, deadline
 			}
@@ -205,7 +205,7 @@ func (t *takeover) applyActions(family route.Family, actions recovery.Actions, n
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.owed[family] = slices.DeleteFunc(t.owed[family], func(owed api.OwedEndOfRIB) bool { return !stillOwed[owed.Neighbor] })
+	t.owed[family] = slices.DeleteFunc(t.owed[family], func(owed api.PendingEndOfRIB) bool { return !stillOwed[owed.Neighbor] })
 }
 
 func (t *takeover) hasSentEveryEndOfRIB() bool {
@@ -238,7 +238,7 @@ func (t *takeover) recordEventAt(name string, eventTime time.Time) {
 func (t *takeover) getStatus() *api.Recovery {
 	t.mutex.Lock()
 	status := t.status
-	status.Timeline, status.Owed = slices.Clone(status.Timeline), slices.Concat(t.owed[:]...)
+	status.Timeline, status.Pending = slices.Clone(status.Timeline), slices.Concat(t.owed[:]...)
 	t.mutex.Unlock()
 	for _, family := range route.Families {
 		status.UnresolvedCount += t.active.rib.GetCounters(family).Unresolved

@@ -165,7 +165,7 @@ func (r *Router) checkRecovered(status Status) error {
 		return errors.New("the active processor is starting")
 	}
 	if redundancy.Recovery.InProgress {
-		return fmt.Errorf("recovering, %d End-of-RIB markers owed", len(redundancy.Recovery.Owed))
+		return fmt.Errorf("recovering, %d End-of-RIB markers owed", len(redundancy.Recovery.Pending))
 	}
 	if !redundancy.Ready && !r.hasEffect("", record.Takeover, record.StandbyOutage, record.Redundant, record.CardOutage) {
 		return fmt.Errorf("not ready for a switchover: %s", redundancy.Reason)
