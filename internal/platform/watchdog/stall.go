@@ -1,0 +1,64 @@
+package watchdog
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Stall adds up the time in which a process could have made progress. That is the
+// elapsed time less the time that its threads waited for a CPU, and at least its CPU time.
+type Stall struct {
+	PID int
+
+	duration time.Duration
+	// The latest sample. threads is by thread ID, and nil before the first one.
+	sampleTime time.Time
+	threads    map[int]threadSample
+}
+
+type threadSample struct {
+	isRunnable bool
+	// waitTime lacks a wait that has not ended.
+	cpuTime, waitTime time.Duration
+}
+
+// Reset records progress.
+func (s *Stall) Reset() { *s = Stall{PID: s.PID} }
+
+// Measure returns the time since its first call after Reset. Call it at every
+// PollInterval. A longer interval counts as PollInterval, since the caller did not run.
+func (s *Stall) Measure() time.Duration {
+	now, threads := time.Now(), sampleThreads(s.PID)
+	elapsed := min(now.Sub(s.sampleTime), PollInterval)
+	var cpuTime, waitTime time.Duration
+	for id, current := range threads {
+		previous := s.threads[id]
+		cpuTime += current.cpuTime - previous.cpuTime
+		waitTime += current.waitTime - previous.waitTime
+		if current.isRunnable && current == previous {
+			waitTime += elapsed
+		}
+	}
+	if len(s.threads) > 0 && len(threads) > 0 {
+		s.duration += min(elapsed, max(elapsed-waitTime, cpuTime))
+	}
+	s.sampleTime, s.threads = now, threads
+	return s.duration
+}
+
+// sampleThreads omits what it cannot read, such as a thread that has just exited.
+func sampleThreads(pid int) map[int]threadSample {
+	samples := map[int]threadSample{}
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		status, statusError := thread.Stat()
+		times, timesError := thread.Schedstat()
+		if statusError == nil && timesError == nil {
+			samples[thread.PID] = threadSample{
+				isRunnable: status.State == "R", cpuTime: time.Duration(times.RunningNanoseconds), waitTime: time.Duration(times.WaitingNanoseconds),
+			}
+		}
+	}
+	return samples
+}

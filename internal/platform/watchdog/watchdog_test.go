@@ -1,0 +1,61 @@
+package watchdog
+
+import (
+	"errors"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"nsfr/internal/platform/scheduling"
+)
+
+func TestOnlyPendingWorkWithoutProgressStalls(t *testing.T) {
+	t.Parallel()
+	for name, getProgress := range map[string]func() (uint64, bool){
+		"pending": func() (uint64, bool) { return 7, true },
+		"blocked": func() (uint64, bool) { <-t.Context().Done(); return 0, false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var watchdog Watchdog
+			var counter atomic.Uint64
+			watchdog.Watch("idle", time.Nanosecond, func() (uint64, bool) { return 0, false })
+			watchdog.Watch("progressing", time.Nanosecond, func() (uint64, bool) { return counter.Add(1), true })
+			watchdog.Watch("stopped", time.Nanosecond, getProgress)()
+			watchdog.Watch(name, PollInterval+time.Millisecond, getProgress)
+			if stall, isStall := errors.AsType[*StallError](watchdog.Run(t.Context())); !isStall || stall.Name != name {
+				t.Errorf("Run returned %v, expected a stall of %q", stall, name)
+			}
+		})
+	}
+}
+
+func startBusyProcess(t *testing.T, cpu int) int {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
+	if err := scheduling.RunWithAffinity([]int{cpu}, command.Start); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = command.Wait() }) // It is killed.
+	return command.Process.Pid
+}
+
+func TestWaitingForACPUIsNoStall(t *testing.T) {
+	t.Parallel()
+	cpu := scheduling.SelectCPU(0)
+	startBusyProcess(t, cpu)
+	starved, stopped := Stall{PID: startBusyProcess(t, cpu)}, Stall{PID: startBusyProcess(t, cpu)}
+	if err := errors.Join(syscall.Setpriority(syscall.PRIO_PROCESS, starved.PID, 19), syscall.Kill(stopped.PID, syscall.SIGSTOP)); err != nil {
+		t.Fatal(err)
+	}
+	for range 3 {
+		starved.Measure()
+		stopped.Measure()
+		time.Sleep(PollInterval)
+	}
+	if starvedTime, stoppedTime := starved.Measure(), stopped.Measure(); starvedTime > 3*PollInterval/2 || stoppedTime < 2*PollInterval {
+		t.Errorf("in %s a starved process stalled for %s and a stopped one for %s", 3*PollInterval, starvedTime, stoppedTime)
+	}
+}
