@@ -7,6 +7,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 )
@@ -43,14 +44,13 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 		PeerRole:            convertRole(status.Members[fabric.ProcessorMember(1-p.slot)].Role),
 		ConfigRevision:      status.ConfigRevision,
 		StandbySynchronized: status.StandbyReady,
-		Ready:               status.StandbyReady,
-		Reason:              status.StandbyReason,
+		Ready:               status.SwitchoverError == nil,
 		CheckpointLag:       status.CheckpointLag,
 		NonstopRouting:      status.Protection.Enabled,
 		NonstopRoutingReady: status.NonstopRoutingReady && status.Role == "active",
 	}
-	if err := status.Protection.Check(); err != nil && result.Ready {
-		result.Ready, result.Reason = false, err.Error()
+	if !result.Ready {
+		result.Reason = status.SwitchoverError.Error()
 	}
 	for _, session := range status.Protection.Unprotected {
 		result.UnprotectedSessions = append(result.UnprotectedSessions, api.UnprotectedSession(session))
@@ -58,9 +58,7 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 	for slot, card := range status.Members[fabric.ProcessorCount:] {
 		result.Cards = append(result.Cards, api.CardState{Slot: slot, Reachable: card.Reachable})
 	}
-	for _, switchover := range status.Switchovers {
-		result.Switchovers = append(result.Switchovers, describeSwitchover(switchover))
-	}
+	result.Switchovers = describeSwitchovers(status.Switchovers)
 	active := p.active.Load()
 	if active == nil {
 		return result, nil
@@ -76,17 +74,24 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 	return result, nil
 }
 
-func describeSwitchover(record redundancy.Switchover) api.Switchover {
-	switchover := api.Switchover{
-		Time: record.Time, Epoch: record.Epoch, Cause: record.Cause,
-		ContinuedSessions: slices.Clone(record.Sessions.Continued),
-		RestartedSessions: slices.Clone(record.Sessions.Restarted),
-		ResetSessions:     slices.Clone(record.Sessions.Reset),
+func describeSwitchovers(records []redundancy.Switchover) (switchovers []api.Switchover) {
+	for index, record := range records {
+		switchover := api.Switchover{
+			Time: record.Time, Epoch: record.Epoch, Cause: record.Cause, VacancySeconds: record.Vacancy.Seconds(),
+			Failure:           record.Cause != consensus.CauseStart.String() && record.Cause != consensus.CausePlanned.String(),
+			ContinuedSessions: slices.Clone(record.Sessions.Continued),
+			RestartedSessions: slices.Clone(record.Sessions.Restarted),
+			ResetSessions:     slices.Clone(record.Sessions.Reset),
+		}
+		if record.RecoveryDuration > 0 {
+			switchover.DurationSeconds = (record.Vacancy + record.RecoveryDuration).Seconds()
+		}
+		if index > 0 && record.Cause == consensus.CauseResigned.String() {
+			switchover.Detail = records[index-1].ResignationReason
+		}
+		switchovers = append(switchovers, switchover)
 	}
-	if record.RecoveryDuration > 0 {
-		switchover.DurationSeconds = (record.Vacancy + record.RecoveryDuration).Seconds()
-	}
-	return switchover
+	return switchovers
 }
 
 func (p *processor) ForceSwitchover(ctx context.Context) error {

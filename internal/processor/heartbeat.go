@@ -5,12 +5,13 @@ import (
 	"errors"
 
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/exitnotify"
 	"nsfr/internal/platform/fastpath"
 	"nsfr/internal/platform/heartbeat"
 )
 
 // startHeartbeatThread runs sender until stop is called. threadIDs holds the
-// thread that does nothing else, in a build that has one.
+// threads that tell the other processes whether this one runs.
 func startHeartbeatThread(realTimeCPU int) (sender *heartbeat.Sender, threadIDs []int, stop func() error, err error) {
 	loop, err := fastpath.NewLoop()
 	if err != nil {
@@ -26,6 +27,7 @@ func startHeartbeatThread(realTimeCPU int) (sender *heartbeat.Sender, threadIDs 
 		cancel()
 		return errors.Join(<-result, loop.Close())
 	}
+	threadIDs = exitnotify.GetThreadIDs()
 	if fastpath.CanDetach {
 		threadIDs = append(threadIDs, <-detached)
 	}

@@ -21,26 +21,42 @@ const (
 	textSuffix     = ".config"
 )
 
-// Store is the set of snapshots in one directory. It holds a snapshot only
-// together with its retained texts and its rollback. It is safe for concurrent
-// use, and readers never wait for a write.
+// Store is the set of snapshots in one directory. It holds a snapshot while the
+// files are intact that a processor needs to run it: the snapshot, its own text,
+// and the same of its rollback. These are also in memory. The loss of an older text
+// costs only that revision. A Store is safe for concurrent use, and readers never
+// wait for a write.
 type Store struct {
 	directory string
+	logger    *slog.Logger
 
 	writeMutex sync.Mutex
-	texts      map[Hash]bool // The intact text files. Guarded by writeMutex.
+	verified   map[string]verification // By path. Guarded by writeMutex.
 
+	// A change of the remaining fields needs both mutexes.
 	mutex     sync.Mutex
-	snapshots map[SnapshotID]Snapshot
+	snapshots map[SnapshotID]knownSnapshot
+	// texts has the latest text of each snapshot, unless it was never readable.
+	texts map[Hash][]byte
+	held  []SnapshotID
+}
+
+// knownSnapshot is a snapshot whose files may have been damaged since it was read or written.
+type knownSnapshot struct {
+	Snapshot
+	rollbackID SnapshotID // Zero without a Confirmation.
 }
 
 // TextSource supplies a text that the store lacks.
 type TextSource func(Hash) ([]byte, error)
 
-// Open verifies the files in directory, which need not exist. It logs and
-// ignores corrupt files, and fails on a file of another format version.
+// Open verifies the files in directory, which need not exist, and changes none. It
+// logs and ignores corrupt files, and fails on a file of another format version.
 func Open(directory string, logger *slog.Logger) (*Store, error) {
-	store := &Store{directory: directory, texts: map[Hash]bool{}, snapshots: map[SnapshotID]Snapshot{}}
+	store := &Store{
+		directory: directory, logger: logger,
+		verified: map[string]verification{}, snapshots: map[SnapshotID]knownSnapshot{}, texts: map[Hash][]byte{},
+	}
 	files, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -50,73 +66,96 @@ func Open(directory string, logger *slog.Logger) (*Store, error) {
 		if !isSnapshot {
 			continue
 		}
-		err := store.load(id)
+		snapshot, err := store.readSnapshot(id)
 		if _, mismatch := errors.AsType[*statefile.VersionError](err); mismatch {
 			return nil, fmt.Errorf("%s: %w", store.getSnapshotPath(id), err)
+		}
+		if err == nil {
+			_, err = store.add(snapshot)
 		}
 		if err != nil {
 			logger.Warn("ignoring an unusable config snapshot", "path", store.getSnapshotPath(id), "error", err)
 		}
 	}
+	store.verifyFiles()
 	return store, nil
 }
 
-func (s *Store) load(id SnapshotID) error {
+func (s *Store) readSnapshot(id SnapshotID) (Snapshot, error) {
 	content, err := os.ReadFile(s.getSnapshotPath(id))
 	if err != nil {
-		return err
+		return Snapshot{}, err
 	}
 	encoded, err := statefile.Decode(content)
 	if err != nil {
-		return err
+		return Snapshot{}, err
 	}
-	snapshot, err := decodeSnapshot(id, encoded)
-	if err != nil {
-		return err
-	}
-	for _, entry := range snapshot.listRetained() {
-		if !s.texts[entry.TextHash] {
-			if _, err := s.readText(entry.TextHash); err != nil {
-				return err
-			}
-			s.texts[entry.TextHash] = true
-		}
-	}
-	if snapshot.Confirmation != nil {
-		rollbackID, _, err := snapshot.RollBack().Encode()
-		if err = errors.Join(err, s.load(rollbackID)); err != nil {
-			return err
-		}
-	}
-	s.snapshots[id] = snapshot
-	return nil
+	return decodeSnapshot(id, encoded)
 }
 
-// List returns the IDs of the stored snapshots, in no particular order.
+// add makes snapshot and its rollback known. verifyFiles decides whether they are held.
+func (s *Store) add(snapshot Snapshot) (id SnapshotID, err error) {
+	known := knownSnapshot{Snapshot: snapshot}
+	if snapshot.Confirmation != nil {
+		if known.rollbackID, err = s.add(snapshot.RollBack()); err != nil {
+			return id, err
+		}
+	}
+	if id, _, err = snapshot.Encode(); err != nil {
+		return id, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.snapshots[id] = known
+	return id, nil
+}
+
+// List returns the IDs of the held snapshots, in no particular order.
 func (s *Store) List() []SnapshotID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Collect(maps.Keys(s.snapshots))
+	return slices.Clone(s.held)
 }
 
-// Get returns the snapshot id, which must not be modified.
+// Get returns the snapshot id, which must not be modified. It reads no file.
 func (s *Store) Get(id SnapshotID) (Snapshot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	snapshot, found := s.snapshots[id]
+	known, found := s.snapshots[id]
 	if !found {
 		return Snapshot{}, fmt.Errorf("%w: snapshot %s of revision %d is not stored", ErrUnknownRevision, id.Hash, id.Revision)
 	}
-	return snapshot, nil
+	return known.Snapshot, nil
 }
 
-// ReadConfig reads and verifies the text of entry.
+// GetConfig returns the latest config of snapshot id, if it is or was held. It reads no file.
+func (s *Store) GetConfig(id SnapshotID) (config Config, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if known, isKnown := s.snapshots[id]; isKnown {
+		config.Entry = known.GetLatest()
+		config.Text, found = s.texts[config.TextHash]
+	}
+	return config, found
+}
+
+// ReadConfig returns the verified text of entry, or ErrUnknownRevision.
 func (s *Store) ReadConfig(entry Entry) (Config, error) {
-	text, err := s.readText(entry.TextHash)
+	text, err := s.getText(entry.TextHash)
 	if err != nil {
-		return Config{}, fmt.Errorf("read the text of revision %d: %w", entry.Revision, err)
+		return Config{}, fmt.Errorf("%w: the text of revision %d is unreadable: %w", ErrUnknownRevision, entry.Revision, err)
 	}
 	return Config{Entry: entry, Text: text}, nil
+}
+
+func (s *Store) getText(hash Hash) ([]byte, error) {
+	s.mutex.Lock()
+	text, isCached := s.texts[hash]
+	s.mutex.Unlock()
+	if isCached {
+		return text, nil
+	}
+	return s.readText(hash)
 }
 
 func (s *Store) readText(hash Hash) ([]byte, error) {
@@ -132,88 +171,104 @@ func (s *Store) readText(hash Hash) ([]byte, error) {
 func (s *Store) Put(snapshot Snapshot, source TextSource) (SnapshotID, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if snapshot.Confirmation != nil {
-		if _, err := s.write(snapshot.RollBack(), source); err != nil {
-			return SnapshotID{}, err
-		}
-	}
-	id, err := s.write(snapshot, source)
-	if err != nil {
+	defer s.verifyFiles()
+	if err := s.write(snapshot, source); err != nil {
 		return SnapshotID{}, err
 	}
-	s.removeSnapshots(func(other SnapshotID) bool { return other.Revision+1 < id.Revision })
-	return id, nil
+	id, err := s.add(snapshot)
+	if err == nil {
+		s.removeSnapshots(func(other SnapshotID) bool { return other.Revision+1 < id.Revision })
+	}
+	return id, err
 }
 
 // Remove deletes a snapshot that was never published.
 func (s *Store) Remove(id SnapshotID) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	var rollbackID SnapshotID
-	if snapshot, err := s.Get(id); err == nil && snapshot.Confirmation != nil {
-		rollbackID, _, _ = snapshot.RollBack().Encode() // Put has encoded it before.
-	}
+	defer s.verifyFiles()
+	rollbackID := s.snapshots[id].rollbackID
 	s.removeSnapshots(func(other SnapshotID) bool { return other == id || other == rollbackID })
 }
 
-func (s *Store) write(snapshot Snapshot, source TextSource) (SnapshotID, error) {
-	id, encoded, err := snapshot.Encode()
-	if err != nil || slices.Contains(s.List(), id) {
-		return id, err
-	}
-	for _, entry := range snapshot.listRetained() {
-		if err := s.writeText(entry.TextHash, source); err != nil {
-			return id, fmt.Errorf("store the text of revision %d: %w", entry.Revision, err)
+// write creates or replaces every file of snapshot and its rollback that is not intact.
+func (s *Store) write(snapshot Snapshot, source TextSource) error {
+	if snapshot.Confirmation != nil {
+		if err := s.write(snapshot.RollBack(), source); err != nil {
+			return err
 		}
 	}
-	if err := statefile.Write(s.getSnapshotPath(id), statefile.Encode(statefile.FormatVersion, encoded)); err != nil {
-		return id, fmt.Errorf("store the snapshot of revision %d: %w", id.Revision, err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.snapshots[id] = snapshot
-	return id, nil
-}
-
-func (s *Store) writeText(hash Hash, source TextSource) error {
-	if s.texts[hash] {
-		return nil
-	}
-	text, err := source(hash)
+	id, encoded, err := snapshot.Encode()
 	if err != nil {
 		return err
+	}
+	for _, entry := range snapshot.listRetained() {
+		// Verify reports an older text that is still missing.
+		if err := s.writeText(entry.TextHash, source); err != nil && entry.Revision == id.Revision {
+			return fmt.Errorf("store the text of revision %d: %w", entry.Revision, err)
+		}
+	}
+	if s.isSnapshotIntact(id) {
+		return nil
+	}
+	if err := statefile.Write(s.getSnapshotPath(id), statefile.Encode(statefile.FormatVersion, encoded)); err != nil {
+		return fmt.Errorf("store the snapshot of revision %d: %w", id.Revision, err)
+	}
+	return nil
+}
+
+func (s *Store) writeText(hash Hash, source TextSource) (err error) {
+	if s.isTextIntact(hash) {
+		return nil
+	}
+	text, isCached := s.texts[hash]
+	if !isCached {
+		if text, err = source(hash); err != nil {
+			return err
+		}
 	}
 	if err := verifyHash(text, hash); err != nil {
 		return err
 	}
-	if err := statefile.Write(s.getTextPath(hash), text); err != nil {
-		return err
-	}
-	s.texts[hash] = true
-	return nil
+	return statefile.Write(s.getTextPath(hash), text)
 }
 
-// removeSnapshots drops the obsolete snapshots, and every file that no
-// remaining snapshot needs. The next call retries a failed removal.
+// removeSnapshots deletes the obsolete snapshots and then, if there was one, the
+// texts that no other retains. It keeps every text while a snapshot is unreadable.
+// The next call retries a failed removal.
 func (s *Store) removeSnapshots(isObsolete func(SnapshotID) bool) {
-	neededPaths := map[string]bool{}
-	clear(s.texts)
 	s.mutex.Lock()
-	maps.DeleteFunc(s.snapshots, func(id SnapshotID, _ Snapshot) bool { return isObsolete(id) })
-	for id, snapshot := range s.snapshots {
-		neededPaths[s.getSnapshotPath(id)] = true
+	maps.DeleteFunc(s.snapshots, func(id SnapshotID, _ knownSnapshot) bool { return isObsolete(id) })
+	s.mutex.Unlock()
+	retainedPaths := map[string]bool{}
+	for _, snapshot := range s.snapshots {
 		for _, entry := range snapshot.listRetained() {
-			neededPaths[s.getTextPath(entry.TextHash)] = true
-			s.texts[entry.TextHash] = true
+			retainedPaths[s.getTextPath(entry.TextHash)] = true
 		}
 	}
-	s.mutex.Unlock()
-	files, _ := os.ReadDir(s.directory)
+	var obsoletePaths, unusedTextPaths []string
+	hasUnreadable := false
+	files, err := os.ReadDir(s.directory)
 	for _, file := range files {
 		path := filepath.Join(s.directory, file.Name())
-		if suffix := filepath.Ext(path); !neededPaths[path] && (suffix == snapshotSuffix || suffix == textSuffix) {
-			os.Remove(path)
+		switch id, isSnapshot := parseSnapshotName(file.Name()); {
+		case isSnapshot && isObsolete(id):
+			obsoletePaths = append(obsoletePaths, path)
+		case isSnapshot && s.snapshots[id].History == nil:
+			hasUnreadable = true
+		case filepath.Ext(path) == textSuffix && !retainedPaths[path]:
+			unusedTextPaths = append(unusedTextPaths, path)
 		}
+	}
+	if err == nil && len(obsoletePaths) > 0 && !hasUnreadable {
+		obsoletePaths = append(obsoletePaths, unusedTextPaths...)
+	}
+	for _, path := range obsoletePaths {
+		delete(s.verified, path)
+		err = errors.Join(err, os.Remove(path))
+	}
+	if err != nil {
+		s.logger.Warn("cannot remove obsolete config files", "error", err)
 	}
 }
 

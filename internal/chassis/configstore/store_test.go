@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -84,12 +85,12 @@ func TestSnapshotWithCorruptTextIsNotHeld(t *testing.T) {
 	if err := os.WriteFile(store.getTextPath(snapshot.GetLatest().TextHash), []byte("3"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := store.ReadConfig(snapshot.GetLatest()); err == nil {
-		t.Error("ReadConfig returned a corrupt text")
+	if damaged := store.Verify(); len(damaged) != 1 || slices.Contains(store.List(), id) {
+		t.Errorf("the running store holds %v and reports %v, expected one damaged file", store.List(), damaged)
 	}
 	reopened := openStore(t, store.directory)
-	if _, err := reopened.Get(id); !errors.Is(err, ErrUnknownRevision) {
-		t.Errorf("Get returned %v, expected ErrUnknownRevision", err)
+	if _, err := reopened.ReadConfig(snapshot.GetLatest()); !errors.Is(err, ErrUnknownRevision) || slices.Contains(reopened.List(), id) {
+		t.Errorf("the reopened store holds %v and reads the text with error %v, expected ErrUnknownRevision", reopened.List(), err)
 	}
 	if _, err := reopened.Put(snapshot, func(Hash) ([]byte, error) { return []byte("4"), nil }); err == nil {
 		t.Error("Put accepted a text with the wrong hash")
@@ -101,7 +102,8 @@ func FuzzServe(f *testing.F) {
 	store := openStore(f, f.TempDir())
 	snapshot, id := fillStore(f, store, 1)
 	var seed bytes.Buffer
-	if err := errors.Join(fabric.WriteJSONFrame(&seed, frameSnapshotRequest, id), fabric.WriteJSONFrame(&seed, frameTextRequest, snapshot.GetLatest().TextHash)); err != nil {
+	if err := errors.Join(fabric.WriteJSONFrame(&seed, frameRequest, contentRequest{Snapshot: id}),
+		fabric.WriteJSONFrame(&seed, frameRequest, contentRequest{Text: snapshot.GetLatest().TextHash})); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(seed.Bytes())
@@ -112,8 +114,8 @@ func FuzzServe(f *testing.F) {
 			io.Writer
 		}{bytes.NewReader(requests), &replies})
 		for replies.Len() > 0 {
-			_, content, err := fabric.ReadFrame(&replies, nil)
-			if err != nil || sha256.Sum256(content) != id.Hash && string(content) != "1" {
+			frameType, content, err := fabric.ReadFrame(&replies, nil)
+			if err != nil || frameType == frameContent && sha256.Sum256(content) != id.Hash && string(content) != "1" {
 				t.Fatalf("served %q with error %v", content, err)
 			}
 		}

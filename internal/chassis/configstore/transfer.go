@@ -2,53 +2,62 @@ package configstore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	"nsfr/internal/chassis/fabric"
 )
 
-// A transfer is one snapshot request, then one request for each missing text.
-// The serving side closes the connection if it lacks either.
+// A transfer is a sequence of requests. Each is answered with frameContent, or
+// with frameUnavailable and the reason.
 const (
-	frameSnapshotRequest fabric.FrameType = iota + 1
-	frameTextRequest
+	frameRequest fabric.FrameType = iota + 1
 	frameContent
+	frameUnavailable
 )
 
-// Serve answers one Fetch of the other processor.
-func (s *Store) Serve(connection io.ReadWriter) error {
-	var id SnapshotID
-	if err := fabric.ReadJSONFrame(connection, frameSnapshotRequest, &id); err != nil {
-		return err
-	}
-	snapshot, err := s.Get(id)
-	if err != nil {
-		return err
-	}
-	_, content, err := snapshot.Encode()
-	for err == nil {
-		if err = fabric.WriteFrame(connection, frameContent, content); err == nil {
-			content, err = s.readRequestedText(connection)
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
+// contentRequest names a snapshot or, if Snapshot is zero, a text.
+type contentRequest struct {
+	Snapshot SnapshotID `json:"snapshot,omitzero"`
+	Text     Hash       `json:"text,omitzero"`
 }
 
-func (s *Store) readRequestedText(connection io.Reader) ([]byte, error) {
-	var hash Hash
-	if err := fabric.ReadJSONFrame(connection, frameTextRequest, &hash); err != nil {
+// Serve answers the requests of the other processor until it closes connection.
+func (s *Store) Serve(connection io.ReadWriter) error {
+	for {
+		var request contentRequest
+		if err := fabric.ReadJSONFrame(connection, frameRequest, &request); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		frameType := frameContent
+		content, err := s.readContent(request)
+		if err != nil {
+			frameType, content = frameUnavailable, []byte(err.Error())
+		}
+		if err := fabric.WriteFrame(connection, frameType, content); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) readContent(request contentRequest) ([]byte, error) {
+	if request.Snapshot.IsZero() {
+		return s.getText(request.Text)
+	}
+	snapshot, err := s.Get(request.Snapshot)
+	if err != nil {
 		return nil, err
 	}
-	return s.readText(hash)
+	_, content, err := snapshot.Encode()
+	return content, err
 }
 
 // Fetch copies snapshot id from the store that serves connection, verifies it
 // and stores it durably.
 func (s *Store) Fetch(connection io.ReadWriter, id SnapshotID) error {
-	encoded, err := requestContent(connection, frameSnapshotRequest, id)
+	encoded, err := requestContent(connection, contentRequest{Snapshot: id})
 	if err != nil {
 		return err
 	}
@@ -56,14 +65,32 @@ func (s *Store) Fetch(connection io.ReadWriter, id SnapshotID) error {
 	if err != nil {
 		return err
 	}
-	_, err = s.Put(snapshot, func(hash Hash) ([]byte, error) { return requestContent(connection, frameTextRequest, hash) })
+	_, err = s.Put(snapshot, NewRemoteSource(connection))
 	return err
 }
 
-func requestContent(connection io.ReadWriter, frameType fabric.FrameType, name any) ([]byte, error) {
-	if err := fabric.WriteJSONFrame(connection, frameType, name); err != nil {
+// NewRemoteSource returns the texts of the store that serves connection.
+func NewRemoteSource(connection io.ReadWriter) TextSource {
+	return func(hash Hash) ([]byte, error) { return requestContent(connection, contentRequest{Text: hash}) }
+}
+
+// NewLocalSource returns a source that has only text.
+func NewLocalSource(text []byte) TextSource {
+	return func(hash Hash) ([]byte, error) {
+		if verifyHash(text, hash) != nil {
+			return nil, fmt.Errorf("text %s is not available on this processor", hash)
+		}
+		return text, nil
+	}
+}
+
+func requestContent(connection io.ReadWriter, request contentRequest) ([]byte, error) {
+	if err := fabric.WriteJSONFrame(connection, frameRequest, request); err != nil {
 		return nil, err
 	}
-	_, content, err := fabric.ReadFrame(connection, nil)
+	frameType, content, err := fabric.ReadFrame(connection, nil)
+	if err == nil && frameType != frameContent {
+		return nil, fmt.Errorf("the other processor cannot supply it: %s", content)
+	}
 	return content, err
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"nsfr/internal/chassis/configstore"
@@ -11,16 +10,11 @@ import (
 // SnapshotID names the config state that a Version publishes.
 type SnapshotID = configstore.SnapshotID
 
-// The reasons for which a standby is not ready or a proposal is rejected.
+// The reasons, beside those of CheckStandby, for which a proposal is rejected.
 var (
-	ErrNoActiveProcessor  = errors.New("no processor is active")
-	ErrStandbyUnreachable = errors.New("the standby is unreachable")
-	ErrStandbyLearning    = errors.New("the standby is still learning the current epoch")
-	ErrStandbyDiskFailed  = errors.New("the standby cannot write to its disk")
-	ErrStandbyBehind      = errors.New("the standby does not hold the current config yet")
-	ErrStageFailed        = errors.New("the standby failed to store the config")
-	ErrCommitInProgress   = errors.New("the previous commit is still in progress")
-	ErrEpochEnded         = errors.New("the epoch of this processor has ended")
+	ErrStageFailed      = errors.New("the standby failed to store the config")
+	ErrCommitInProgress = errors.New("the previous commit is still in progress")
+	ErrEpochEnded       = errors.New("the epoch of this processor has ended")
 )
 
 // Phase is the progress of a proposal.
@@ -85,9 +79,16 @@ func (m *Machine) holdsConfig() bool { return m.holds(m.getCurrentSnapshot()) }
 func (m *Machine) GetCommitted() Version { return m.config.committed }
 
 // IsServing reports whether this processor is active and has committed the
-// config under its own epoch. Only then may it act on GetCommitted.
+// config under its own epoch. Only then may it answer a read or propose a change.
 func (m *Machine) IsServing() bool {
 	return m.role == RoleActive && m.config.committed.Epoch == m.record.Epoch
+}
+
+// MayRoute reports whether this processor is active and may apply GetCommitted. That
+// needs no wait for IsServing if the latest version of its voters is one that it
+// knows to be committed, because no later one can have been acknowledged.
+func (m *Machine) MayRoute() bool {
+	return m.IsServing() || m.role == RoleActive && m.config.committed.Snapshot == m.record.Version.Snapshot
 }
 
 // IsConfirmed reports whether this processor is serving, and no later epoch had
@@ -101,45 +102,6 @@ func (m *Machine) IsConfirmed(round Round) bool {
 func (m *Machine) IsOtherProcessorCurrent(round Round) bool {
 	other := m.getOtherProcessor()
 	return !other.reachable || other.hasAnswered(round)
-}
-
-// CheckStandby returns nil if the standby is synchronized, as far as this
-// process knows, and otherwise the reason.
-func (m *Machine) CheckStandby() error {
-	active, _ := m.GetMemberState(m.record.Epoch.Holder())
-	standbyMember := 1 - m.record.Epoch.Holder()
-	standby, _ := m.GetMemberState(standbyMember)
-	current := m.record.Version.Snapshot
-	switch {
-	case !m.hasIncumbent():
-		return m.explainNoActiveProcessor()
-	case !active.Reachable.Contains(standbyMember):
-		return ErrStandbyUnreachable
-	case standby.Role == RoleLearning || standby.Epoch != m.record.Epoch:
-		return ErrStandbyLearning
-	case standby.DiskFailed:
-		return ErrStandbyDiskFailed
-	case standby.HoldsConfig && standby.Version.Snapshot == current, standby.Staged == current && !standby.StageFailed:
-		return nil
-	}
-	return ErrStandbyBehind
-}
-
-// explainNoActiveProcessor adds to ErrNoActiveProcessor what prevents an election.
-func (m *Machine) explainNoActiveProcessor() error {
-	first, _ := m.GetMemberState(0)
-	second, _ := m.GetMemberState(1)
-	switch {
-	case m.role == RoleLearning:
-		return fmt.Errorf("%w: %s is still learning the current epoch, and reaches %d of %d processes",
-			ErrNoActiveProcessor, m.self, m.getReachable().Len(), len(m.peers))
-	case !first.HoldsConfig && !second.HoldsConfig:
-		return fmt.Errorf("%w: no reachable processor holds the committed config, revision %d",
-			ErrNoActiveProcessor, m.getCurrentSnapshot().Revision)
-	case !m.hasMajority(firstRound, func(state State) bool { return !state.DiskFailed }):
-		return fmt.Errorf("%w: fewer than %d processes are reachable and able to vote", ErrNoActiveProcessor, m.quorums.Majority)
-	}
-	return ErrNoActiveProcessor
 }
 
 // Propose starts to commit id, a stored successor of the committed snapshot. It

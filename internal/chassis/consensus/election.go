@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 // observe that it lost the majority.
 const leaseHoldDown = 2 * HeartbeatInterval
 
+// yieldDelay is how long an active processor must be incapable, and the standby
+// capable, before it resigns.
+const yieldDelay = 2 * HeartbeatTimeout
+
 type electionState struct {
 	// While a majority is unbound, vacant is set and vacantSince is the running
 	// time at which that began.
@@ -24,6 +29,8 @@ type electionState struct {
 	// interruptedIncarnations holds, for each member, the incarnation that lost
 	// its connection to this processor while it was active.
 	interruptedIncarnations []uint64
+	// yieldTime is the running time at which the active processor resigns, unless the reason ends.
+	yieldTime time.Duration
 }
 
 // getIncumbent returns the peer that is active in this process's epoch, or nil.
@@ -63,9 +70,18 @@ func (m *Machine) advanceElection() {
 	case RoleCandidate:
 		m.advanceCandidacy()
 	case RoleActive:
-		if !m.hasLease() {
-			m.stepDown(CauseLeaseLost)
-		}
+		m.advanceTerm()
+	}
+}
+
+func (m *Machine) advanceTerm() {
+	switch {
+	case !m.hasLease():
+		m.stepDown(CauseLeaseLost)
+	case !m.isOnlyOtherProcessorCapable():
+		m.election.yieldTime = m.runningTime + yieldDelay
+	case m.runningTime >= m.election.yieldTime:
+		m.stepDown(CauseResigned)
 	}
 }
 
@@ -73,6 +89,7 @@ func canVote(state State) bool { return state.Unbound && !state.DiskFailed }
 
 // advancePreVote claims an epoch only after a round has confirmed that a
 // majority would grant it, so a failed candidacy fences no healthy incumbent.
+// The round is unnecessary after the incumbent's exit.
 func (m *Machine) advancePreVote() {
 	election := &m.election
 	if !m.isUnbound() || !m.holdsConfig() || !m.hasMajority(firstRound, canVote) {
@@ -85,25 +102,48 @@ func (m *Machine) advancePreVote() {
 	waitsForOther := m.runningTime-election.vacantSince < HeartbeatTimeout
 	switch {
 	case waitsForOther && m.isOtherProcessorPreferred():
+	case m.hasIncumbentExited():
+		m.claimEpoch()
 	case election.preVoteRound == 0:
 		election.preVoteRound = m.StartRound()
 	case waitsForOther && !m.IsOtherProcessorCurrent(election.preVoteRound):
 		// Its claim may have reached only a few cards so far.
 	case m.hasMajority(election.preVoteRound, canVote):
-		m.role = RoleCandidate
-		election.claim = fabric.Epoch{Counter: m.record.Epoch.Counter + 1, Slot: uint8(m.self)}
+		m.claimEpoch()
 	}
 }
 
-// isOtherProcessorPreferred reports whether the other processor gets the first attempt:
-// slot 0 at the first boot, and afterwards the one that did not hold the last epoch.
+// hasIncumbentExited reports whether no healthy incumbent can exist: the holder of
+// the latest epoch has exited, and no successor has appeared in its slot.
+func (m *Machine) hasIncumbentExited() bool {
+	return m.cause == CauseProcessExited && m.vacancy.exitedEpoch == m.record.Epoch &&
+		m.getVacancy() < HeartbeatInterval && !m.getOtherProcessor().connected
+}
+
+func (m *Machine) claimEpoch() {
+	m.role = RoleCandidate
+	m.election.claim = fabric.Epoch{Counter: m.record.Epoch.Counter + 1, Slot: uint8(m.self)}
+}
+
+// isOtherProcessorPreferred reports whether the other processor gets the first
+// attempt. That is slot 0 at the first boot, and the standby after a resignation.
+// Otherwise it is the one that can serve more cards, or else the previous standby.
 func (m *Machine) isOtherProcessorPreferred() bool {
-	preferred := 1 - m.record.Epoch.Holder()
-	if m.record.Epoch.IsZero() {
-		preferred = 0
+	other, wasActive := m.getOtherProcessor(), m.record.Epoch.Holder() == m.self
+	switch {
+	case !other.reachable:
+		return m.isOnlyOtherProcessorCapable()
+	case !other.HoldsConfig:
+		return false
+	case m.record.Epoch.IsZero():
+		return m.self != 0
 	}
-	other := m.getOtherProcessor()
-	return preferred != m.self && other.reachable && other.HoldsConfig
+	holder, _ := m.GetMemberState(m.record.Epoch.Holder())
+	if holder.Cause == CausePlanned || holder.Cause == CauseResigned || other.Role == RoleLearning {
+		return wasActive
+	}
+	order := cmp.Compare(countServableCards(other.State), countServableCards(m.GetState()))
+	return order > 0 || order == 0 && wasActive
 }
 
 // advanceCandidacy has no timeout, because a slow fsync must not restart it. It
@@ -119,7 +159,8 @@ func (m *Machine) advanceCandidacy() {
 		m.role, m.election = RoleVoter, electionState{}
 	case m.hasMajority(firstRound, hasVoted):
 		m.role, m.cause = RoleActive, m.getCommonCause()
-		m.election = electionState{interruptedIncarnations: make([]uint64, len(m.peers))}
+		m.election = electionState{interruptedIncarnations: make([]uint64, len(m.peers)), yieldTime: m.runningTime + yieldDelay}
+		m.vacancy = vacancyState{last: m.getMedianVacancy()}
 		m.recommitConfig()
 	}
 }

@@ -57,6 +57,7 @@ type peer struct {
 	connected bool
 	reachable bool // A message has arrived, so State is valid.
 	stamp     Stamp
+	vacancy   time.Duration
 	// echoTime is the time of our latest message that State reflects, or 0.
 	echoTime time.Duration
 
@@ -93,12 +94,14 @@ type Machine struct {
 	durable    Record
 	storing    bool
 	diskFailed bool
+	health     Health
 	announced  State
 	outbox     []Envelope
 
 	learning learningState
 	election electionState
 	config   configState
+	vacancy  vacancyState
 }
 
 // New returns the machine of a process that starts at time 0 with the record
@@ -131,14 +134,24 @@ func (m *Machine) dropPeer(member fabric.Member, cause Cause) {
 	m.peers[member] = peer{}
 }
 
-// Receive reports a message on the current connection to from. The messages of
-// one connection arrive in order.
+// ReportExit reports that the process of member has exited. It implies Disconnect.
+func (m *Machine) ReportExit(member fabric.Member) {
+	m.Disconnect(member)
+	if member == m.record.Epoch.Holder() && m.cause == CauseConnectionClosed {
+		m.cause, m.vacancy.exitedEpoch = CauseProcessExited, m.record.Epoch
+	}
+}
+
+// Receive reports a message on the current connection to from.
 func (m *Machine) Receive(from fabric.Member, message *Message) {
 	sender := &m.peers[from]
+	if message.Stamp.Time < sender.stamp.Time {
+		return
+	}
 	if m.getIncumbent() == sender && message.Role != RoleActive {
 		m.cause = message.Cause
 	}
-	sender.State, sender.stamp = message.State, message.Stamp
+	sender.State, sender.stamp, sender.vacancy = message.State, message.Stamp, message.Vacancy
 	sender.reachable, sender.heard = true, true
 	sender.replyDue = sender.replyDue || message.ReplyRequested
 	if message.Echo.Incarnation == m.incarnation {
@@ -171,6 +184,12 @@ func (m *Machine) FinishStore(record Record, succeeded bool) {
 	}
 }
 
+// ReportDiskFailure reports that a write would fail. The next successful one ends the failure.
+func (m *Machine) ReportDiskFailure() { m.diskFailed = true }
+
+// SetHealth replaces the health of this process.
+func (m *Machine) SetHealth(health Health) { m.health = health }
+
 // Round identifies a moment. A peer answers it with any later State.
 type Round time.Duration
 
@@ -194,6 +213,7 @@ func (m *Machine) Advance(now time.Duration) Actions {
 	if m.role == RoleLearning {
 		m.advanceLearning()
 	}
+	m.advanceVacancy()
 	m.grantClaim()
 	if m.self.IsProcessor() {
 		m.advanceElection()
@@ -201,7 +221,7 @@ func (m *Machine) Advance(now time.Duration) Actions {
 		actions.Fetch = m.selectFetch(heartbeatDue)
 	}
 	// A failed write is retried once per heartbeat.
-	if m.record != m.durable && !m.storing && (heartbeatDue || !m.diskFailed) {
+	if !m.storing && (m.diskFailed && heartbeatDue || !m.diskFailed && m.record != m.durable) {
 		m.storing = true
 		actions.Store = new(m.record)
 	}
@@ -262,7 +282,7 @@ func (m *Machine) collectMessages(heartbeatDue bool) []Envelope {
 			peer.replyDue = false
 			m.outbox = append(m.outbox, Envelope{To: member, Message: Message{
 				State: state, Stamp: Stamp{Incarnation: m.incarnation, Time: m.lastStampTime},
-				Echo: peer.stamp, ReplyRequested: peer.echoTime < m.roundTime,
+				Echo: peer.stamp, ReplyRequested: peer.echoTime < m.roundTime, Vacancy: m.getVacancy(),
 			}})
 		}
 	}
@@ -272,13 +292,14 @@ func (m *Machine) collectMessages(heartbeatDue bool) []Envelope {
 // GetState returns what this process tells the others.
 func (m *Machine) GetState() State {
 	state := State{
-		Record: m.record, Role: m.role, Cause: m.cause, DiskFailed: m.diskFailed, Unbound: m.isUnbound(),
+		Record: m.record, Health: m.health, Role: m.role, Cause: m.cause, DiskFailed: m.diskFailed, Unbound: m.isUnbound(),
 		EpochDurable: m.durable.Epoch == m.record.Epoch, VersionDurable: m.durable.Version == m.record.Version,
 		HasIncumbent: m.hasIncumbent(), Reachable: m.getReachable(), Claim: m.election.claim,
 	}
 	if m.self.IsProcessor() {
 		m.describeConfig(&state)
 	}
+	state.Capable = m.getCapableProcessors(&state)
 	return state
 }
 

@@ -37,9 +37,12 @@ const (
 	CauseLeaseLost
 	CauseSuperseded
 	CauseResigned
+	CauseProcessExited
 )
 
-var causeNames = [...]string{"router start", "connection closed", "heartbeat timeout", "planned switchover", "lease lost", "superseded", "resigned"}
+var causeNames = [...]string{
+	"router start", "connection closed", "heartbeat timeout", "planned switchover", "lease lost", "superseded", "resigned", "process exited",
+}
 
 func (c Cause) String() string { return causeNames[c] }
 
@@ -72,16 +75,25 @@ func (r Record) Merge(other Record) Record {
 	return r
 }
 
+// Health is what a process has observed about its resources.
+type Health struct {
+	// DiskStalled is set while an access to the disk is overdue.
+	DiskStalled bool
+	// OutOfDescriptors is set while the process cannot open a file or a socket.
+	OutOfDescriptors bool
+}
+
 // State is everything that a process tells the others about itself.
 type State struct {
 	Record
+	Health
 	Role  Role
 	Cause Cause
 	// EpochDurable is the vote for Epoch, and VersionDurable the acknowledgement
 	// of Version: the field has been fsynced.
 	EpochDurable   bool
 	VersionDurable bool
-	// DiskFailed is set while the last write of Record has failed.
+	// DiskFailed is set while the last write of Record, or a later probe, has failed.
 	DiskFailed bool
 	// HasIncumbent is set while the process is, or reaches, the active processor.
 	HasIncumbent bool
@@ -90,6 +102,9 @@ type State struct {
 	Unbound bool
 	// Reachable holds the process and those that it exchanges heartbeats with.
 	Reachable fabric.MemberSet
+	// Capable holds those processors in Reachable that hold the config and could
+	// serve most of the cards.
+	Capable fabric.MemberSet
 
 	// The remaining fields are set by processors only.
 
@@ -112,7 +127,7 @@ type Stamp struct {
 }
 
 // Message is the only message of the protocol. It replaces every earlier
-// message of its sender, so a transport may drop those that it has not sent yet.
+// message of its sender, so a transport may drop or reorder them.
 type Message struct {
 	State
 	Stamp Stamp
@@ -120,6 +135,8 @@ type Message struct {
 	// proves that State is more recent than that moment.
 	Echo           Stamp
 	ReplyRequested bool
+	// Vacancy is the time since the sender lost the active processor, or 0.
+	Vacancy time.Duration
 }
 
 // Encode returns the fields of value in order, as big-endian integers.

@@ -33,7 +33,10 @@ func (p *peer) hasAnswered(round Round) bool { return p.echoTime >= time.Duratio
 // counting only states that are learned, later than round, and fresh. Learning
 // relies on the last requirement: see advanceLearning.
 func (m *Machine) hasMajority(round Round, condition func(State) bool) bool {
-	count := 0
+	return m.countVoters(round, condition) >= m.quorums.Majority
+}
+
+func (m *Machine) countVoters(round Round, condition func(State) bool) (count int) {
 	if condition(m.GetState()) {
 		count++
 	}
@@ -43,5 +46,5 @@ func (m *Machine) hasMajority(round Round, condition func(State) bool) bool {
 			count++
 		}
 	}
-	return count >= m.quorums.Majority
+	return count
 }

@@ -51,6 +51,7 @@ func (c *chassis) crashProcess(target *slot) (undo func()) {
 		target.process = nil
 		for member := range fabric.Member(len(c.slots)) {
 			if c.DrawChance(0.8) { // Otherwise the close is lost, as in a power failure.
+				p.notifyExit(member)
 				p.closeLink(member)
 			}
 		}

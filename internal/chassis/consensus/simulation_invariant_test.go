@@ -47,6 +47,9 @@ func (p *process) checkInvariants() {
 	if state.HasIncumbent && state.Role != consensus.RoleActive && !p.wonEpochs[state.Epoch] {
 		p.ReportViolation("%s follows epoch %s, which nobody won", p.member, state.Epoch)
 	}
+	if p.machine.MayRoute() {
+		p.checkRouting(state.Epoch, p.observed.committed.Snapshot)
+	}
 	if p.observed == previous {
 		return
 	}
@@ -65,6 +68,13 @@ func (p *process) checkInvariants() {
 	p.checkQuorumIntersection()
 	if state.Role == consensus.RoleCandidate || p.observed.phase == consensus.PhasePublished {
 		p.injectFaultsAtTransition()
+	}
+}
+
+// checkRouting checks that the latest epoch runs a config no older than any that a client has seen.
+func (p *process) checkRouting(epoch fabric.Epoch, id consensus.SnapshotID) {
+	if epoch.Compare(p.decided.Epoch) >= 0 && id.Revision < p.visibleRevision {
+		p.ReportViolation("epoch %s routes with revision %d, after revision %d was visible", epoch, id.Revision, p.visibleRevision)
 	}
 }
 

@@ -180,6 +180,25 @@ func (p *process) closeLink(member fabric.Member) {
 	}
 }
 
+// notifyExit stands in for the exit notifier, which half of the processors have.
+// Its notice passes a cut, and overtakes the messages in flight.
+func (p *process) notifyExit(member fabric.Member) {
+	end := p.links[member]
+	if end == nil || !p.member.IsProcessor() || p.startTime%2 == 0 {
+		return
+	}
+	receiver := end.remote.owner
+	p.Schedule(10*time.Microsecond, func() {
+		receiver.handle(p.member, func() {
+			if current := receiver.links[p.member]; current == nil || current.remote.owner == p {
+				p.Trace("exit noticed", member)
+				receiver.links[p.member] = nil
+				receiver.machine.ReportExit(p.member)
+			}
+		})
+	})
+}
+
 func (p *process) transmitLastMessage(end *linkEnd) {
 	if message := end.lastMessage; message != nil && !p.DrawChance(p.lossProbability) {
 		p.transmit(end, func(receiver *process) { receiver.machine.Receive(p.member, message) })

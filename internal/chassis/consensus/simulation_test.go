@@ -72,7 +72,7 @@ func TestSimulatedChassis(t *testing.T) {
 		c.drawFaults(c.partitionRouter, c.partitionRouter, c.cutPower)
 		// About half of the faults hit a processor.
 		c.runFaults(slices.Concat(c.slots, slices.Repeat(c.slots[:fabric.ProcessorCount], len(c.slots)/3)))
-	}, "commit acknowledged", "commit refused", "commit outcome unknown", "automatic rollback", "retry of a committed request", "fault: disk rollback")
+	}, "commit acknowledged", "commit refused", "commit outcome unknown", "automatic rollback", "retry of a committed request", "fault: disk rollback", "exit noticed")
 }
 
 // startElectedChassis returns a router of ten processes that all follow one epoch.
@@ -159,4 +159,67 @@ func TestSimulatedForgottenAcknowledgement(t *testing.T) {
 		c.isolate(processors | lateCards)
 		c.RunFor(consensus.HeartbeatTimeout)
 	}, "commit outcome unknown")
+}
+
+// cutOffCards cuts both directions between processor and the first cardCount cards.
+func (c *chassis) cutOffCards(processor *slot, cardCount int) {
+	for _, card := range c.slots[fabric.ProcessorCount:][:cardCount] {
+		incrementCounts(&processor.cutCounts[card.member], &card.cutCounts[processor.member])
+	}
+}
+
+// TestSimulatedProcessorThatServesMoreIsActive checks each reason for which an
+// active processor with a lease yields, and that it never yields to a worse standby.
+func TestSimulatedProcessorThatServesMoreIsActive(t *testing.T) {
+	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
+		c, active, standby := startElectedChassis(s)
+		expected, expectedCount := standby, len(c.wonEpochs)+1
+		exhaustDescriptors := func(p *process) {
+			p.handle(p.member, func() { p.machine.SetHealth(consensus.Health{OutOfDescriptors: true}) })
+		}
+		switch s.IntN(3) {
+		case 0:
+			c.Trace("the active processor reaches half of the cards")
+			c.cutOffCards(active, 4)
+		case 1:
+			c.Trace("the active processor cannot connect to the standby")
+			exhaustDescriptors(active.process)
+			incrementCounts(&active.cutCounts[standby.member], &standby.cutCounts[active.member])
+		case 2:
+			c.Trace("neither processor is capable")
+			exhaustDescriptors(standby.process)
+			c.cutOffCards(active, 4)
+			expected, expectedCount = active, expectedCount-1
+		}
+		c.RunFor(10 * consensus.HeartbeatTimeout)
+		if c.decided.Epoch.Holder() != expected.member || len(c.wonEpochs) != expectedCount {
+			c.ReportViolation("%s won the last of %d epochs, expected %s and %d", c.decided.Epoch.Holder(), len(c.wonEpochs), expected.member, expectedCount)
+		}
+	})
+}
+
+func TestSimulatedElectionPrefersTheProcessorWithMoreCards(t *testing.T) {
+	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
+		c, active, standby := startElectedChassis(s)
+		c.cutOffCards(standby, 2)
+		c.RunFor(2 * consensus.HeartbeatTimeout)
+		epoch, p := c.decided.Epoch, active.process
+		p.handle(p.member, func() { p.machine.Resign(consensus.CauseLeaseLost) })
+		if c.RunFor(2 * consensus.HeartbeatTimeout); c.decided.Epoch == epoch || c.decided.Epoch.Holder() != active.member {
+			c.ReportViolation("epoch %s followed epoch %s, expected a new one of %s", c.decided.Epoch, epoch, active.member)
+		}
+	})
+}
+
+func TestSimulatedVacancyIsKnownToARestartedProcessor(t *testing.T) {
+	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
+		const outage = 20 * time.Second
+		c, active, standby := startElectedChassis(s)
+		c.crashProcess(standby)
+		c.Schedule(outage, c.crashProcess(active))
+		c.RunFor(outage + 3*consensus.HeartbeatTimeout)
+		if vacancy := active.process.machine.GetLastVacancy(); vacancy < outage || vacancy > outage+3*consensus.HeartbeatTimeout {
+			c.ReportViolation("the vacancy is %s after an outage of %s", vacancy, outage)
+		}
+	})
 }

@@ -56,7 +56,6 @@ func (m *Machine) getReachable() fabric.MemberSet {
 // those that the active processor reaches, or all without an active processor.
 // Exactly half of them suffices together with a processor.
 func (m *Machine) isCutOff(reachable fabric.MemberSet) bool {
-	const processors = fabric.MemberSet(1<<fabric.ProcessorCount - 1)
 	inServiceCount := len(m.peers) - fabric.ProcessorCount
 	if incumbent := m.getIncumbent(); incumbent != nil {
 		inServiceCount = ((incumbent.Reachable | reachable) &^ processors).Len()

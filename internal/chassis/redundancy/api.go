@@ -38,6 +38,8 @@ type Options struct {
 	OnView func(View)
 	// HeartbeatSender, if set, writes to the links that have no TLS.
 	HeartbeatSender *heartbeat.Sender
+	// OnStall, if set, replaces the panic that ends a process with stalled work: see Node.Watch.
+	OnStall func(error)
 
 	// The remaining fields apply to processors only.
 
@@ -60,6 +62,9 @@ type Options struct {
 	// GetProtection, if set, is called by GetStatus and Switchover without the
 	// node's lock. It must not block.
 	GetProtection func() Protection
+	// CheckSwitchover, if set, is called like GetProtection. It returns any further
+	// reason for which a switchover would not be hitless.
+	CheckSwitchover func() error
 }
 
 // Protection says which BGP sessions the standby would continue in a takeover.
@@ -98,7 +103,7 @@ type Switchover struct {
 	RecoveryDuration time.Duration `json:"recovery_nanoseconds,omitempty"`
 	// Sessions is empty until the winner has called Node.RecordSessions.
 	Sessions TakeoverSessions `json:"sessions,omitzero"`
-	// ResignationReason is set if the winner has ended Epoch with Node.Resign.
+	// ResignationReason is set if the winner has ended Epoch because it could not serve.
 	ResignationReason string `json:"resignation_reason,omitempty"`
 	// UpdateCount orders the copies of this record. Only the winner changes it.
 	UpdateCount uint64 `json:"update_count,omitempty"`
@@ -133,6 +138,8 @@ type Status struct {
 	// accepted. If not, StandbyReason says why.
 	StandbyReady  bool
 	StandbyReason string
+	// SwitchoverError is nil if a switchover would be hitless, and otherwise the reason.
+	SwitchoverError error
 	// Protection is the result of Options.GetProtection. NonstopRoutingReady is
 	// set if it is enabled, lists no session, and the standby is ready.
 	Protection          Protection

@@ -61,7 +61,9 @@ func (n *Node) sendCheckpoints(ctx context.Context, term *activeTerm, connection
 		if err := fabric.ReadJSONFrame(connection, frameUpdate, &reply); err != nil {
 			return err
 		}
-		n.mergeHistory(reply.History)
+		if reply.History != nil {
+			n.history.merge(reply.History)
+		}
 		if update.Checkpoint != nil {
 			n.update(func() { term.acknowledgedSequence = update.Checkpoint.Sequence })
 		}
@@ -98,7 +100,7 @@ func (n *Node) receiveCheckpoints(connection net.Conn, from fabric.Member) {
 
 func (n *Node) applyReplicaUpdate(update replicaUpdate) (reply replicaUpdate) {
 	if update.History != nil {
-		n.mergeHistory(update.History)
+		n.history.merge(update.History)
 		reply.History = n.history.list()
 	}
 	n.update(func() {
@@ -107,11 +109,4 @@ func (n *Node) applyReplicaUpdate(update replicaUpdate) (reply replicaUpdate) {
 		}
 	})
 	return reply
-}
-
-func (n *Node) mergeHistory(records []Switchover) {
-	if records != nil {
-		n.history.merge(records)
-		n.tasks.Go(n.history.save)
-	}
 }

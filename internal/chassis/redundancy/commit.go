@@ -17,6 +17,7 @@ import (
 type readPoint struct {
 	term     *activeTerm
 	snapshot configstore.Snapshot
+	rollback pendingRollback
 	// standbyError is nil if the standby is ready.
 	standbyError error
 }
@@ -35,7 +36,7 @@ func (n *Node) read(ctx context.Context, isSettled func(consensus.Round) bool) (
 		if !n.machine.IsConfirmed(round) || !isSettled(round) {
 			return false
 		}
-		point.term, point.standbyError = n.term, n.machine.CheckStandby()
+		point.term, point.rollback, point.standbyError = n.term, n.rollback, n.machine.CheckStandby()
 		point.snapshot, storeError = n.store.Get(n.machine.GetCommitted().Snapshot)
 		return true
 	})
@@ -121,7 +122,7 @@ func (n *Node) Commit(ctx context.Context, request configstore.Request) (configs
 		case result.Duplicate || result.Unchanged:
 			return n.waitForDelivery(ctx, result.Revision)
 		}
-		return n.commitSnapshot(ctx, point.term, next, request.Text)
+		return n.commitSnapshot(ctx, point, next, request.Text)
 	})
 	if err != nil {
 		return configstore.Result{}, err
@@ -129,17 +130,28 @@ func (n *Node) Commit(ctx context.Context, request configstore.Request) (configs
 	return result, nil
 }
 
-func (n *Node) commitSnapshot(ctx context.Context, term *activeTerm, snapshot configstore.Snapshot, text []byte) error {
-	failpoint.CrashIfEnabled("commit-before-store")
-	id, err := n.store.Put(snapshot, func(configstore.Hash) ([]byte, error) { return text, nil })
+// commitSnapshot gives up before the publication if a disk hangs or a rollback is due.
+func (n *Node) commitSnapshot(ctx context.Context, point readPoint, snapshot configstore.Snapshot, text []byte) error {
+	stagingContext, cancel := point.rollback.limitContext(ctx)
+	defer cancel()
+	stagingContext, cancel = context.WithTimeoutCause(stagingContext, transferTimeout, fmt.Errorf("the config was not stored in %s", transferTimeout))
+	defer cancel()
+	id, _, err := snapshot.Encode()
+	if err == nil {
+		failpoint.CrashIfEnabled("commit-before-store")
+		err = n.changeStore(stagingContext, func() error {
+			_, err := n.store.Put(snapshot, configstore.NewLocalSource(text))
+			return err
+		})
+	}
 	if err != nil {
 		return refuse(err)
 	}
 	failpoint.CrashIfEnabled("commit-after-store")
-	if err := n.replicate(ctx, term, id, n.machine.Propose); err != nil {
+	if err := n.replicate(ctx, stagingContext, point.term, id, n.machine.Propose); err != nil {
 		if errors.Is(err, ErrRefused) {
-			n.store.Remove(id)
-			n.update(func() { n.machine.SetSnapshots(n.store.List()) })
+			// A snapshot that stays has no effect, and a later commit removes it.
+			_ = n.changeStore(stagingContext, func() error { n.store.Remove(id); return nil })
 		}
 		return err
 	}
@@ -148,11 +160,11 @@ func (n *Node) commitSnapshot(ctx context.Context, term *activeTerm, snapshot co
 	return n.waitForDelivery(ctx, id.Revision)
 }
 
-// replicate proposes the stored snapshot id and waits for the outcome.
-func (n *Node) replicate(ctx context.Context, term *activeTerm, id configstore.SnapshotID, propose func(configstore.SnapshotID) error) error {
+// replicate proposes the stored snapshot id and waits for the outcome. The wait
+// for the standby also ends with stagingContext, which derives from ctx.
+func (n *Node) replicate(ctx, stagingContext context.Context, term *activeTerm, id configstore.SnapshotID, propose func(configstore.SnapshotID) error) error {
 	err := consensus.ErrEpochEnded
 	n.update(func() {
-		n.machine.SetSnapshots(n.store.List())
 		if n.term == term {
 			err = propose(id)
 		}
@@ -160,12 +172,12 @@ func (n *Node) replicate(ctx context.Context, term *activeTerm, id configstore.S
 	if err != nil {
 		return refuse(err)
 	}
-	waitWhile := func(phase consensus.Phase) error {
+	waitWhile := func(ctx context.Context, phase consensus.Phase) error {
 		return n.waitUntil(ctx, func() bool { return term.proposal.Phase != phase })
 	}
-	if err = waitWhile(consensus.PhaseStaging); err == nil {
+	if err = waitWhile(stagingContext, consensus.PhaseStaging); err == nil {
 		failpoint.CrashIfEnabled("commit-after-publish")
-		err = waitWhile(consensus.PhasePublished)
+		err = waitWhile(ctx, consensus.PhasePublished)
 	}
 	var proposal consensus.Proposal
 	n.update(func() {

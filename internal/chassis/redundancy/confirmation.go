@@ -2,6 +2,7 @@ package redundancy
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"nsfr/internal/chassis/configstore"
@@ -9,9 +10,43 @@ import (
 	"nsfr/internal/platform/wait"
 )
 
-// enforceConfirmations rolls back each revision whose confirmation deadline
-// passes during term. The deadline is part of the committed snapshot, so a new
-// term continues it.
+var errRollbackDue = errors.New("the deadline of the unconfirmed revision has passed")
+
+// pendingRollback is the confirmation deadline of a committed snapshot on the
+// monotonic clock. Each processor derives it when it learns of the commit, so that
+// no later step of the wall clock moves it.
+type pendingRollback struct {
+	snapshotID configstore.SnapshotID
+	// confirmation is nil if the snapshot has none.
+	confirmation *configstore.Confirmation
+	deadline     time.Time
+}
+
+// updateRollbackTime is called under the mutex only.
+func (n *Node) updateRollbackTime() {
+	id := n.machine.GetCommitted().Snapshot
+	if id == n.rollback.snapshotID {
+		return
+	}
+	n.rollback = pendingRollback{}
+	if snapshot, err := n.store.Get(id); err == nil { // A standby may not have fetched it yet.
+		n.rollback = pendingRollback{snapshotID: id, confirmation: snapshot.Confirmation}
+		if now := time.Now(); snapshot.Confirmation != nil {
+			n.rollback.deadline = now.Add(snapshot.GetTimeUntilRollback(now))
+		}
+	}
+}
+
+// limitContext returns a context that also ends when the rollback is due.
+func (r pendingRollback) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.confirmation == nil {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadlineCause(ctx, r.deadline, errRollbackDue)
+}
+
+// enforceConfirmations rolls back each revision whose confirmation deadline passes
+// during term. It needs neither this processor's disk nor its callbacks.
 func (n *Node) enforceConfirmations(term *activeTerm) {
 	for term.ctx.Err() == nil {
 		if !n.waitForExpiry(term) {
@@ -26,26 +61,16 @@ func (n *Node) enforceConfirmations(term *activeTerm) {
 // waitForExpiry returns false if another commit or the end of term comes first.
 func (n *Node) waitForExpiry(term *activeTerm) bool {
 	n.mutex.Lock()
-	committed, confirmation := n.machine.GetCommitted(), n.getConfirmation()
+	rollback := n.rollback
 	n.mutex.Unlock()
-	ctx := term.ctx
-	if confirmation != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, confirmation.Deadline)
-		defer cancel()
-	}
-	return n.waitUntil(ctx, func() bool { return n.machine.GetCommitted() != committed }) != nil && term.ctx.Err() == nil
-}
-
-// getConfirmation is called under the mutex only.
-func (n *Node) getConfirmation() *configstore.Confirmation {
-	snapshot, _ := n.store.Get(n.machine.GetCommitted().Snapshot) // A standby may not have fetched it yet.
-	return snapshot.Confirmation
+	ctx, cancel := rollback.limitContext(term.ctx)
+	defer cancel()
+	return errors.Is(n.waitUntil(ctx, func() bool { return n.rollback.snapshotID != rollback.snapshotID }), errRollbackDue)
 }
 
 func (n *Node) rollBackExpired(point readPoint) error {
-	confirmation := point.snapshot.Confirmation
-	if confirmation == nil || time.Now().Before(confirmation.Deadline) {
+	confirmation := point.rollback.confirmation
+	if confirmation == nil || time.Now().Before(point.rollback.deadline) {
 		return nil
 	}
 	id, _, err := point.snapshot.RollBack().Encode()
@@ -53,5 +78,5 @@ func (n *Node) rollBackExpired(point readPoint) error {
 		return err
 	}
 	n.logger.Warn("rolling back an unconfirmed config", "revision", id.Revision, "restored_revision", confirmation.Rollback.Revision)
-	return n.replicate(point.term.ctx, point.term, id, n.machine.ProposeRollback)
+	return n.replicate(point.term.ctx, point.term.ctx, point.term, id, n.machine.ProposeRollback)
 }

@@ -2,6 +2,7 @@ package redundancy
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,22 +12,26 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/statefile"
+	"nsfr/internal/platform/wait"
 )
 
 const (
 	historyFileName = "switchovers"
 	historyLength   = 64
+	// historySaveDelay keeps the fsyncs of a save out of the takeover that it records.
+	historySaveDelay = 100 * time.Millisecond
 )
 
 // switchoverHistory is the list of past elections. It is informational, so it is
 // saved and replicated asynchronously. It is safe for concurrent use.
 type switchoverHistory struct {
-	path      string
-	logger    *slog.Logger
-	saveMutex sync.Mutex
+	path    string
+	logger  *slog.Logger
+	changed wait.Signal
 
 	mutex   sync.Mutex
 	entries []Switchover
@@ -35,13 +40,14 @@ type switchoverHistory struct {
 }
 
 func openSwitchoverHistory(directory string, logger *slog.Logger) (*switchoverHistory, error) {
-	history := &switchoverHistory{path: filepath.Join(directory, historyFileName), logger: logger}
+	history := &switchoverHistory{path: filepath.Join(directory, historyFileName), logger: logger, changed: wait.NewSignal()}
 	err := history.load()
 	if _, mismatch := errors.AsType[*statefile.VersionError](err); mismatch {
 		return nil, fmt.Errorf("%s: %w", history.path, err)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("ignoring the switchover history", "path", history.path, "error", err)
+		damagedPath := history.path + ".damaged"
+		logger.Warn("ignoring the switchover history", "path", damagedPath, "error", errors.Join(err, os.Rename(history.path, damagedPath)))
 	}
 	return history, nil
 }
@@ -74,6 +80,7 @@ func (h *switchoverHistory) merge(additions []Switchover) {
 	})
 	entries = slices.CompactFunc(entries, func(a, b Switchover) bool { return a.Epoch == b.Epoch })
 	h.entries = entries[max(0, len(entries)-historyLength):]
+	h.changed.Notify()
 }
 
 func (h *switchoverHistory) amend(epoch fabric.Epoch, change func(*Switchover)) {
@@ -83,6 +90,7 @@ func (h *switchoverHistory) amend(epoch fabric.Epoch, change func(*Switchover)) 
 		change(&h.entries[index])
 		h.entries[index].UpdateCount++
 		h.changeCount++
+		h.changed.Notify()
 	}
 }
 
@@ -92,9 +100,22 @@ func (h *switchoverHistory) getChangeCount() uint64 {
 	return h.changeCount
 }
 
+// saveChanges saves the history after each change, until ctx ends.
+func (h *switchoverHistory) saveChanges(ctx context.Context) {
+	for {
+		select {
+		case <-h.changed:
+			_ = wait.Sleep(ctx, historySaveDelay) // The end of ctx only shortens the delay.
+			h.save()
+		case <-ctx.Done():
+			if len(h.changed) == 0 {
+				return
+			}
+		}
+	}
+}
+
 func (h *switchoverHistory) save() {
-	h.saveMutex.Lock()
-	defer h.saveMutex.Unlock()
 	payload, err := json.Marshal(h.list())
 	if err == nil {
 		err = statefile.Write(h.path, statefile.Encode(statefile.FormatVersion, payload))

@@ -14,7 +14,7 @@ import (
 var HeartbeatTimers = heartbeat.Timers{Interval: 2*consensus.HeartbeatInterval + 100*time.Millisecond, MaxAge: 5 * time.Second}
 
 // startWriter writes to connection until ctx is done. send never blocks: a frame
-// replaces an unsent predecessor. It is called under the node's mutex only.
+// may replace an unsent predecessor. It is called under the node's mutex only.
 func (n *Node) startWriter(ctx context.Context, connection net.Conn) (send func(frame []byte), err error) {
 	if tcp, isPlaintext := connection.(*net.TCPConn); isPlaintext && n.options.HeartbeatSender != nil {
 		stream, err := n.options.HeartbeatSender.Open(tcp)
@@ -22,8 +22,8 @@ func (n *Node) startWriter(ctx context.Context, connection net.Conn) (send func(
 			return nil, err
 		}
 		n.tasks.Go(func() {
-			defer stream.Close()
 			<-ctx.Done()
+			n.update(func() { stream.Close() }) // No send is in progress, and none follows.
 		})
 		return stream.Send, nil
 	}

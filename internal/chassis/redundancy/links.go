@@ -2,24 +2,19 @@ package redundancy
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net"
 	"time"
 
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
-	"nsfr/internal/platform/heartbeat"
+	"nsfr/internal/platform/exitnotify"
 	"nsfr/internal/platform/tcp"
 	"nsfr/internal/platform/wait"
 )
 
 const (
-	frameMessage fabric.FrameType = 1
-
 	minimumRedialDelay = 5 * time.Millisecond
 	maximumRedialDelay = 200 * time.Millisecond
 	linkBufferSize     = 1024
@@ -30,14 +25,13 @@ type link struct {
 	connection net.Conn
 	close      context.CancelFunc
 	sendFrame  func(frame []byte)
+	// notifierID names the exit notifier of the peer, and is 0 if it has none.
+	notifierID exitnotify.ID
 }
 
 // send is called under the node's mutex only.
 func (l *link) send(message consensus.Message) {
-	var frame bytes.Buffer
-	frame.Grow(heartbeat.MaxFrameSize)
-	_ = fabric.WriteFrame(&frame, frameMessage, consensus.Encode(message)) // A buffer takes any message.
-	l.sendFrame(frame.Bytes())
+	l.sendFrame(encodeFrame(message, exitnotify.GetID()))
 }
 
 // hasRecentInput asks the kernel, because the link's reader may be waiting for a CPU.
@@ -89,9 +83,9 @@ func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
 		n.machine.Connect(member)
 	})
 
-	reader, buffer := bufio.NewReaderSize(tcp.WrapRaw(connection), linkBufferSize), make([]byte, linkBufferSize)
+	reader, buffer := bufio.NewReaderSize(tcp.WrapRaw(connection), linkBufferSize), make([]byte, frameSize)
 	for ctx.Err() == nil {
-		message, err := readMessage(reader, buffer)
+		message, notifierID, err := readFrame(reader, buffer)
 		n.update(func() {
 			switch {
 			case n.links[member] != current:
@@ -100,6 +94,8 @@ func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
 				n.closeLink(member)
 				n.machine.Disconnect(member)
 			default:
+				current.notifierID = notifierID
+				n.watchExit(member, notifierID)
 				n.machine.Receive(member, &message)
 			}
 		})
@@ -114,13 +110,22 @@ func (n *Node) closeLink(member fabric.Member) {
 	}
 }
 
-func readMessage(reader io.Reader, buffer []byte) (consensus.Message, error) {
-	frameType, payload, err := fabric.ReadFrame(reader, buffer)
-	if err != nil {
-		return consensus.Message{}, err
+// watchExit reports the exit of a processor before the kernel has freed its memory
+// and closed its link. It is called under the mutex only.
+func (n *Node) watchExit(member fabric.Member, id exitnotify.ID) {
+	if !member.IsProcessor() || id == 0 || id == n.watchedNotifiers[member] {
+		return
 	}
-	if frameType != frameMessage {
-		return consensus.Message{}, fmt.Errorf("received frame type %d, expected %d", frameType, frameMessage)
-	}
-	return consensus.Decode[consensus.Message](payload)
+	n.watchedNotifiers[member] = id
+	n.tasks.Go(func() {
+		err := exitnotify.Wait(n.ctx, id, func() {
+			n.update(func() {
+				if n.links[member] == nil || n.links[member].notifierID == id {
+					n.closeLink(member)
+					n.machine.ReportExit(member)
+				}
+			})
+		})
+		n.logger.Debug("exit notifier is no longer watched", "peer", member, "error", err)
+	})
 }

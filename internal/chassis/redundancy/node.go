@@ -5,10 +5,12 @@
 // applies it through Node.update, which never blocks: sockets and disks are
 // served by other goroutines, so a slow fsync delays no heartbeat.
 //
-//	every process  one timer; a reader and a writer for each peer (links.go);
-//	               at most one write of the vote file (votefile.go)
-//	processors     delivery of configs and the active term (processor.go);
-//	               at most one snapshot fetch; the receiver of checkpoints
+//	every process  one timer; a reader for each peer and a watcher of each
+//	               processor's exit (links.go); at most one write of the vote file
+//	               (votefile.go); the watchdog and the disk probe (health.go)
+//	processors     delivery of configs and the current role (processor.go); at most
+//	               one snapshot fetch, and the repair of files (storage.go); the
+//	               receiver of checkpoints; the writer of the history (history.go)
 //	while active   the checkpoint sender (checkpoint.go); the rollback timer
 //	               and the callers of Commit, one at a time (commit.go)
 package redundancy
@@ -24,7 +26,9 @@ import (
 
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/exitnotify"
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/watchdog"
 )
 
 // DirectoryName is the subdirectory of a state directory that a Node owns.
@@ -38,6 +42,7 @@ type Node struct {
 	endpoint *fabric.Endpoint
 	logger   *slog.Logger
 	voteFile *voteFile
+	watchdog watchdog.Watchdog
 	// ctx ends when Run stops, and tasks counts the goroutines that Run awaits.
 	ctx   context.Context
 	stop  context.CancelCauseFunc
@@ -50,6 +55,11 @@ type Node struct {
 	links     []*link     // Indexed by member. Nil without a connection.
 	view      View
 	waiters   map[*waiter]struct{}
+	health    consensus.Health
+	// stalledAccessCount is the number of calls of accessDisk that are overdue.
+	stalledAccessCount int
+	// watchedNotifiers has, for each processor, the exit notifier that was watched last.
+	watchedNotifiers [fabric.ProcessorCount]exitnotify.ID
 
 	*processorState // Nil on a card.
 }
@@ -93,6 +103,7 @@ func (n *Node) Run(ctx context.Context) error {
 		n.startTime = time.Now()
 		n.timer = time.AfterFunc(consensus.HeartbeatInterval, func() { n.update(func() {}) })
 		n.startLinks()
+		n.startHealthChecks()
 		if n.processorState != nil {
 			n.startProcessor()
 		}
@@ -155,7 +166,9 @@ func (n *Node) advance() {
 		n.logger.Warn("heartbeat timeout", "peer", member)
 		n.closeLink(member)
 	}
-	n.sendMessages(actions.Messages)
+	for _, envelope := range actions.Messages {
+		n.links[envelope.To].send(envelope.Message)
+	}
 	if record := actions.Store; record != nil {
 		n.tasks.Go(func() { n.storeRecord(*record) })
 	}
@@ -167,15 +180,6 @@ func (n *Node) advance() {
 			close(waiter.satisfied)
 			delete(n.waiters, waiter)
 		}
-	}
-}
-
-func (n *Node) sendMessages(envelopes []consensus.Envelope) {
-	for _, envelope := range envelopes {
-		n.links[envelope.To].send(envelope.Message)
-	}
-	if len(envelopes) > 0 && n.options.HeartbeatSender != nil {
-		n.options.HeartbeatSender.Flush()
 	}
 }
 
@@ -197,11 +201,11 @@ func (n *Node) publishView() {
 
 func (n *Node) storeRecord(record consensus.Record) {
 	failpoint.CrashIfEnabled("vote-before-store")
-	err := n.voteFile.write(record)
+	err := n.accessDisk(func() error { return n.voteFile.write(record) })
 	failpoint.CrashIfEnabled("vote-after-store")
 	n.update(func() {
-		if err != nil && !n.machine.GetState().DiskFailed {
-			n.logger.Error("not voting until the vote file can be written", "error", err)
+		if err != nil {
+			n.logDiskFailure(err)
 		}
 		n.machine.FinishStore(record, err == nil)
 	})

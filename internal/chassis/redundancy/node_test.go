@@ -1,12 +1,14 @@
 package redundancy_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -213,4 +215,27 @@ func BenchmarkCommit(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		router.commit(0, configstore.Request{Text: fmt.Appendf(make([]byte, 16<<10), "%d", index)})
 	}
+}
+
+func TestRollbackOvertakesACommitWhoseWriteHangs(t *testing.T) {
+	t.Parallel()
+	router := startRouter(t, 2)
+	router.commit(0, configstore.Request{Text: []byte("unconfirmed"), ConfirmTimeout: time.Second})
+	// Opening a FIFO for writing blocks until it has a reader.
+	fifoPath := router.getTextPath(0, "next") + ".tmp"
+	if err := syscall.Mkfifo(fifoPath, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		if reader, err := os.OpenFile(fifoPath, os.O_RDONLY|syscall.O_NONBLOCK, 0); err == nil {
+			reader.Close()
+		}
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	if _, err := router.nodes[0].Commit(ctx, configstore.Request{Text: []byte("next"), ConfirmTimeout: time.Hour, ExpectedRevision: 2}); !errors.Is(err, redundancy.ErrRefused) || ctx.Err() != nil {
+		t.Fatalf("the commit returned %v, expected a refusal at the deadline of the rollback", err)
+	}
+	testutil.WaitUntil(t, "the rollback is committed", func() bool { return router.nodes[0].GetStatus().ConfigRevision == 3 })
+	router.expectConfig(0, 3, startupText)
 }

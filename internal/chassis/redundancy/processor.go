@@ -1,11 +1,11 @@
 package redundancy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,14 +13,6 @@ import (
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
-	"nsfr/internal/platform/failpoint"
-)
-
-const (
-	// fetchTimeout bounds one attempt. The texts that it stored are kept.
-	fetchTimeout = 30 * time.Second
-	// fetchLogInterval limits the reports of a fetch that keeps failing.
-	fetchLogInterval = 10 * time.Second
 )
 
 // processorState is the part of a Node that cards lack.
@@ -31,14 +23,17 @@ type processorState struct {
 	// commitSemaphore has capacity 1 and is never closed. It serializes commits,
 	// rollbacks and planned switchovers.
 	commitSemaphore chan struct{}
-	fetchLog        rate.Sometimes
+	// storeSemaphore has capacity 1 and is never closed. See changeStore.
+	storeSemaphore chan struct{}
+	fetchLog       rate.Sometimes
 
 	// Guarded by Node.mutex.
-	term        *activeTerm  // Nil unless the machine is serving.
+	term        *activeTerm  // Nil unless this processor may route.
 	followed    *standbyTerm // Nil unless the other processor is active and reachable.
 	deliveredID configstore.SnapshotID
 	delivered   configstore.Config
 	checkpoint  Checkpoint
+	rollback    pendingRollback
 }
 
 // activeTerm is the runtime state of an epoch that this processor has won.
@@ -51,6 +46,8 @@ type activeTerm struct {
 
 	// proposal follows the machine, and keeps its outcome after the term.
 	proposal consensus.Proposal
+	// resignation is the argument of Node.Resign.
+	resignation error
 	// acknowledgedSequence is the sequence of the checkpoint on the standby.
 	acknowledgedSequence uint64
 	// checkpointCount is the number of published checkpoints.
@@ -74,7 +71,8 @@ func (n *Node) openProcessorState(directory string) error {
 		return err
 	}
 	n.processorState = &processorState{
-		store: store, history: history, commitSemaphore: make(chan struct{}, 1), fetchLog: rate.Sometimes{Interval: fetchLogInterval},
+		store: store, history: history, fetchLog: rate.Sometimes{Interval: fetchLogInterval},
+		commitSemaphore: make(chan struct{}, 1), storeSemaphore: make(chan struct{}, 1),
 	}
 	if n.initialID, _, err = configstore.NewInitialSnapshot(n.options.StartupConfig).Encode(); err != nil {
 		return err
@@ -85,14 +83,11 @@ func (n *Node) openProcessorState(directory string) error {
 }
 
 func (n *Node) startProcessor() {
-	n.handle(fabric.ServiceConfig, func(connection net.Conn, from fabric.Member) {
-		defer n.closeWithOtherProcessor(n.ctx, connection)()
-		if err := n.store.Serve(connection); err != nil {
-			n.logger.Debug("config transfer failed", "peer", from, "error", err)
-		}
-	})
+	n.handle(fabric.ServiceConfig, n.serveStore)
 	n.handle(fabric.ServiceCheckpoint, n.receiveCheckpoints)
-	n.tasks.Go(func() { n.stop(n.deliverConfigs()) })
+	n.tasks.Go(n.deliverConfigs)
+	n.tasks.Go(n.maintainStore)
+	n.tasks.Go(func() { n.history.saveChanges(n.ctx) })
 	n.tasks.Go(func() { n.stop(n.runTerms()) })
 }
 
@@ -127,56 +122,24 @@ func (n *Node) callOtherProcessor(ctx context.Context, service fabric.Service, e
 	return exchange(ctx, connection)
 }
 
-func (n *Node) copySnapshot(id configstore.SnapshotID) error {
-	if text := n.options.StartupConfig; id == n.initialID {
-		_, err := n.store.Put(configstore.NewInitialSnapshot(text), func(configstore.Hash) ([]byte, error) { return text, nil })
-		return err
-	}
-	ctx, cancel := context.WithTimeout(n.ctx, fetchTimeout)
-	defer cancel()
-	return n.callOtherProcessor(ctx, fabric.ServiceConfig, func(_ context.Context, connection net.Conn) error {
-		failpoint.CrashIfEnabled("standby-before-store")
-		defer failpoint.CrashIfEnabled("standby-after-store")
-		return n.store.Fetch(connection, id)
-	})
-}
-
-func (n *Node) fetchSnapshot(id configstore.SnapshotID) {
-	if err := n.copySnapshot(id); err != nil {
-		n.fetchLog.Do(func() {
-			n.logger.Warn("cannot obtain and store the config", "revision", id.Revision, "error", err)
-		})
-	}
-	n.update(func() {
-		n.machine.SetSnapshots(n.store.List())
-		n.machine.FinishFetch(id)
-	})
-}
-
 // deliverConfigs passes each committed snapshot that is stored here to OnConfig.
-// A text that has become unreadable stops the node: the next start ignores it
-// and fetches it again.
-func (n *Node) deliverConfigs() error {
+func (n *Node) deliverConfigs() {
 	for {
 		var id configstore.SnapshotID
-		var snapshot configstore.Snapshot
-		err := n.waitUntil(n.ctx, func() bool {
-			if id = n.machine.GetCommitted().Snapshot; id == n.deliveredID {
-				return false
+		var config configstore.Config
+		err := n.waitUntil(n.ctx, func() (found bool) {
+			if id = n.machine.GetCommitted().Snapshot; id != n.deliveredID {
+				config, found = n.store.GetConfig(id)
 			}
-			var err error
-			snapshot, err = n.store.Get(id)
-			return err == nil
+			return found
 		})
 		if err != nil {
-			return err
-		}
-		config, err := n.store.ReadConfig(snapshot.GetLatest())
-		if err != nil {
-			return err
+			return
 		}
 		if n.options.OnConfig != nil {
+			stopWatch := n.Watch("applying the config", configTimeout, func() (uint64, bool) { return 0, true })
 			n.options.OnConfig(config)
+			stopWatch()
 		}
 		n.update(func() { n.deliveredID, n.delivered = id, config })
 	}
@@ -184,18 +147,26 @@ func (n *Node) deliverConfigs() error {
 
 // updateTerm makes n.term follow the machine. It is called under the mutex only.
 func (n *Node) updateTerm() {
+	n.updateRollbackTime()
 	if n.term != nil {
 		n.term.proposal = n.machine.GetProposal()
 	}
-	switch serving := n.machine.IsServing(); {
-	case n.term != nil && !serving:
+	switch mayRoute := n.machine.MayRoute(); {
+	case n.term != nil && !mayRoute:
+		if n.machine.GetState().Cause == consensus.CauseResigned {
+			n.recordResignation(n.term.Epoch, cmp.Or(n.term.resignation, n.machine.CheckCapability()))
+		}
 		n.term.cancel(consensus.ErrEpochEnded)
 		n.term = nil
-	case n.term == nil && serving:
+	case n.term == nil && mayRoute:
 		state := n.machine.GetState()
-		n.term = &activeTerm{Switchover: Switchover{Epoch: state.Epoch, Time: time.Now(), Cause: state.Cause.String()}}
-		n.term.ctx, n.term.cancel = context.WithCancelCause(n.ctx)
-		n.history.merge([]Switchover{n.term.Switchover})
+		term := &activeTerm{Switchover: Switchover{Epoch: state.Epoch, Time: time.Now(), Cause: state.Cause.String(), Vacancy: n.machine.GetLastVacancy()}}
+		term.ctx, term.cancel = context.WithCancelCause(n.ctx)
+		n.term = term
+		n.history.merge([]Switchover{term.Switchover})
+		n.tasks.Go(func() { n.replicateCheckpoints(term) })
+		n.tasks.Go(func() { n.enforceConfirmations(term) })
+		n.tasks.Go(func() { n.yieldOnDiskStall(term) })
 	}
 }
 
@@ -213,45 +184,34 @@ func (n *Node) updateStandbyTerm() {
 }
 
 // runTerms calls RunActive or RunStandby for each term, one at a time.
-func (n *Node) runTerms() error {
-	for {
-		var run func() error
-		err := n.waitUntil(n.ctx, func() bool {
-			switch term, followed, config := n.term, n.followed, n.delivered; {
-			case term != nil && n.deliveredID == n.machine.GetCommitted().Snapshot:
-				run = func() error { return n.runTerm(term, config) }
-			case followed != nil && !n.deliveredID.IsZero():
-				run = func() error {
-					return checkEarlyReturn(followed.ctx, followed.epoch, n.options.RunStandby(followed.ctx, followed.epoch))
-				}
-			}
-			return run != nil
+func (n *Node) runTerms() (err error) {
+	for err == nil {
+		var term *activeTerm
+		var followed *standbyTerm
+		var config configstore.Config
+		err = n.waitUntil(n.ctx, func() bool {
+			term, followed, config = n.term, n.followed, n.delivered
+			return term != nil && n.deliveredID == n.machine.GetCommitted().Snapshot || followed != nil && !n.deliveredID.IsZero()
 		})
-		if err == nil {
-			err = run()
-		}
-		if err != nil {
-			return err
+		switch {
+		case err != nil:
+		case term != nil:
+			err = n.runRole(term.ctx, term.Epoch, func() error { return n.options.RunActive(term.ctx, Term{Switchover: term.Switchover, Config: config}) })
+		default:
+			err = n.runRole(followed.ctx, followed.epoch, func() error { return n.options.RunStandby(followed.ctx, followed.epoch) })
 		}
 	}
+	return err
 }
 
-func (n *Node) runTerm(term *activeTerm, config configstore.Config) error {
-	n.tasks.Go(n.history.save)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	defer term.cancel(consensus.ErrEpochEnded)
-	tasks.Go(func() { n.replicateCheckpoints(term) })
-	tasks.Go(func() { n.enforceConfirmations(term) })
-	return checkEarlyReturn(term.ctx, term.Epoch, n.options.RunActive(term.ctx, Term{Switchover: term.Switchover, Config: config}))
-}
-
-// checkEarlyReturn checks the result of a callback that must run until ctx ends.
-func checkEarlyReturn(ctx context.Context, epoch fabric.Epoch, result error) error {
+// runRole calls run, which must return when ctx ends, and no earlier.
+func (n *Node) runRole(ctx context.Context, epoch fabric.Epoch, run func() error) error {
+	defer n.Watch("ending epoch "+epoch.String(), ProgressTimeout, func() (uint64, bool) { return 0, ctx.Err() != nil })()
+	err := run()
 	select {
 	case <-ctx.Done():
 		return nil
 	default:
-		return errors.Join(fmt.Errorf("the processor stopped before the end of epoch %s", epoch), result)
+		return errors.Join(fmt.Errorf("the processor stopped before the end of epoch %s", epoch), err)
 	}
 }

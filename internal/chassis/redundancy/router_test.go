@@ -3,6 +3,7 @@ package redundancy_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -103,8 +104,9 @@ func (r *testRouter) startAll() {
 	}
 }
 
+// stopAll stops the cards first, so that no takeover happens meanwhile.
 func (r *testRouter) stopAll() {
-	for _, stop := range r.stops {
+	for _, stop := range slices.Backward(r.stops) {
 		if stop != nil {
 			stop()
 		}

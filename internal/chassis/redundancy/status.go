@@ -1,13 +1,15 @@
 package redundancy
 
 import (
+	"cmp"
+
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 )
 
 // GetStatus returns the local status without waiting for a socket or a disk.
 func (n *Node) GetStatus() Status {
-	protection := n.getProtection()
+	protection, processError := n.checkProcess()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	status := Status{View: n.view, Self: n.endpoint.Self(), StandbyReady: true, Protection: protection}
@@ -18,12 +20,13 @@ func (n *Node) GetStatus() Status {
 	if err := n.machine.CheckStandby(); err != nil {
 		status.StandbyReady, status.StandbyReason = false, err.Error()
 	}
-	status.NonstopRoutingReady = status.StandbyReady && protection.Enabled && protection.Check() == nil
+	status.NonstopRoutingReady = status.StandbyReady && protection.Enabled && protection.check() == nil
+	status.SwitchoverError = cmp.Or(n.machine.CheckSwitchover(), processError)
 	if n.processorState == nil {
 		return status
 	}
 	status.ConfigRevision = n.machine.GetCommitted().Snapshot.Revision
-	status.Confirmation = n.getConfirmation()
+	status.Confirmation = n.rollback.confirmation
 	status.Switchovers = n.history.list()
 	status.CheckpointSequence = n.checkpoint.Sequence
 	if n.term != nil && n.term.Epoch == n.checkpoint.Epoch {

@@ -2,28 +2,25 @@ package redundancy
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 )
 
-// ErrUnprotectedSessions means that a takeover would interrupt BGP sessions.
-var ErrUnprotectedSessions = errors.New("the standby does not protect every session")
-
-// Switchover resigns in favor of the standby, and returns the standby's epoch
-// once it has won it. It refuses, with the reason, unless the standby is ready
-// and, without force, unless the standby protects every session.
+// Switchover resigns in favor of the standby, and returns the standby's epoch once
+// it has won it. It refuses, with the reason, if Status.SwitchoverError is set. With
+// force it refuses only if the standby could not be elected.
 func (n *Node) Switchover(ctx context.Context, force bool) (fabric.Epoch, error) {
 	var resigned fabric.Epoch
-	err := n.runExclusive(ctx, func(point readPoint) error {
-		if point.standbyError != nil {
-			return refuse(point.standbyError)
+	err := n.runExclusive(ctx, func(point readPoint) (err error) {
+		if force {
+			n.update(func() { err = n.machine.CheckSuccessor() })
+		} else {
+			err = n.GetStatus().SwitchoverError
 		}
-		if err := n.getProtection().Check(); err != nil && !force {
+		if err != nil {
 			return refuse(err)
 		}
 		resigned = point.term.Epoch
@@ -52,61 +49,27 @@ func (n *Node) Switchover(ctx context.Context, force bool) (fabric.Epoch, error)
 // Resign does not block, and may be called from RunActive.
 func (n *Node) Resign(epoch fabric.Epoch, reason error) {
 	n.update(func() {
-		if n.term == nil || n.term.Epoch != epoch {
-			return
+		if n.term != nil && n.term.Epoch == epoch {
+			n.term.resignation = reason
+			n.machine.Resign(consensus.CauseResigned)
 		}
-		n.logger.Error("resigning", "epoch", epoch.String(), "reason", reason)
-		n.amendSwitchover(epoch, func(record *Switchover) { record.ResignationReason = reason.Error() })
-		n.machine.Resign(consensus.CauseResigned)
 	})
+}
+
+func (n *Node) recordResignation(epoch fabric.Epoch, reason error) {
+	n.logger.Error("resigned", "epoch", epoch.String(), "reason", reason)
+	n.history.amend(epoch, func(record *Switchover) { record.ResignationReason = fmt.Sprint(reason) })
 }
 
 // RecordSessions replaces the sessions in the record of the switchover that began
 // epoch. It does not block, and takes ownership of the slices.
 func (n *Node) RecordSessions(epoch fabric.Epoch, sessions TakeoverSessions) {
-	n.update(func() {
-		n.amendSwitchover(epoch, func(record *Switchover) { record.Sessions = sessions })
-	})
+	n.update(func() { n.history.amend(epoch, func(record *Switchover) { record.Sessions = sessions }) })
 }
 
 // RecordRecoveryEnd records that the recovery at the start of epoch has just ended.
 func (n *Node) RecordRecoveryEnd(epoch fabric.Epoch) {
 	n.update(func() {
-		n.amendSwitchover(epoch, func(record *Switchover) { record.RecoveryDuration = time.Since(record.Time) })
+		n.history.amend(epoch, func(record *Switchover) { record.RecoveryDuration = time.Since(record.Time) })
 	})
-}
-
-// amendSwitchover is called under the mutex only.
-func (n *Node) amendSwitchover(epoch fabric.Epoch, change func(*Switchover)) {
-	if n.ctx.Err() == nil {
-		n.history.amend(epoch, change)
-		n.tasks.Go(n.history.save)
-	}
-}
-
-func (n *Node) getProtection() Protection {
-	if n.options.GetProtection == nil {
-		return Protection{}
-	}
-	return n.options.GetProtection()
-}
-
-// Check returns ErrUnprotectedSessions, with the neighbors and reasons, if nonstop
-// routing is enabled and would not continue every session.
-func (p Protection) Check() error {
-	if !p.Enabled || len(p.Unprotected) == 0 {
-		return nil
-	}
-	var reasons []string
-	neighbors := map[string][]string{}
-	for _, session := range p.Unprotected {
-		if neighbors[session.Reason] == nil {
-			reasons = append(reasons, session.Reason)
-		}
-		neighbors[session.Reason] = append(neighbors[session.Reason], session.Neighbor.String())
-	}
-	for index, reason := range reasons {
-		reasons[index] = fmt.Sprintf("%s (%s)", strings.Join(neighbors[reason], ", "), reason)
-	}
-	return fmt.Errorf("%w: %s", ErrUnprotectedSessions, strings.Join(reasons, "; "))
 }

@@ -10,11 +10,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/config"
 	"nsfr/internal/testutil"
 )
 
@@ -115,5 +117,66 @@ func TestStandbyFollowsConfigAndActiveProcessor(t *testing.T) {
 	router.waitForTerm()
 	if epoch := followed.Load(); epoch != nil {
 		t.Errorf("RunStandby for epoch %s overlaps with RunActive", epoch)
+	}
+}
+
+// blockVoteFile makes every write of member's vote fail, as a read-only disk would.
+func (r *testRouter) blockVoteFile(member fabric.Member) {
+	r.Helper()
+	path := filepath.Join(r.directories[member], redundancy.DirectoryName, "vote")
+	testutil.WaitUntil(r, "the vote file is a directory", func() bool {
+		return os.Remove(path) == nil && os.MkdirAll(filepath.Join(path, "entry"), 0o700) == nil
+	})
+}
+
+func TestSwitchoverThatWouldNotBeHitlessIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		inject   func(*testRouter)
+		expected error
+	}{
+		"standby disk": {func(r *testRouter) { r.blockVoteFile(1) }, consensus.ErrStandbyDiskFailed},
+		"card disks": {func(r *testRouter) {
+			for slot := range 4 {
+				r.blockVoteFile(fabric.CardMember(slot))
+			}
+		}, consensus.ErrNoQuorum},
+		"stopped cards": {func(r *testRouter) {
+			for slot := range 4 {
+				r.stops[fabric.CardMember(slot)]()
+			}
+		}, consensus.ErrNoQuorum},
+		"standby cut off": {func(r *testRouter) {
+			r.stops[1]()
+			r.chassis.FabricPaths = []config.FabricPath{{From: "processor-1", To: "card-3", Via: r.chassis.API}} // Nothing listens there.
+			r.start(1)
+		}, consensus.ErrStandbyLacksCards},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			router := startRouter(t, 8)
+			testutil.WaitUntil(t, "a switchover would be hitless", func() bool { return router.nodes[0].GetStatus().SwitchoverError == nil })
+			test.inject(router)
+			testutil.WaitUntil(t, "the fault has settled", func() bool {
+				err := router.nodes[0].GetStatus().SwitchoverError
+				return errors.Is(err, test.expected) && (test.expected != consensus.ErrStandbyLacksCards || strings.HasSuffix(err.Error(), ": [card-3]"))
+			})
+			if _, err := router.nodes[0].Switchover(t.Context(), false); !errors.Is(err, redundancy.ErrRefused) || !errors.Is(err, test.expected) {
+				t.Errorf("switchover returned %v, expected a refusal with %q", err, test.expected)
+			}
+		})
+	}
+}
+
+func TestStuckProcessorResigns(t *testing.T) {
+	t.Parallel()
+	stalls := make(chan error, 1)
+	router := startAdjustedRouter(t, 2, func(options *redundancy.Options) { options.OnStall = func(err error) { stalls <- err } })
+	router.nodes[0].Watch("selection", time.Millisecond, func() (uint64, bool) { return 0, true })
+	if term := router.waitForTerm(); term.Epoch.Slot != 1 || term.Cause != "resigned" {
+		t.Errorf("term after the stall is %+v", term)
+	}
+	if err := <-stalls; !strings.Contains(err.Error(), "selection has made no progress") {
+		t.Errorf("the stall is %q", err)
 	}
 }

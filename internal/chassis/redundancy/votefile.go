@@ -72,3 +72,12 @@ func (f *voteFile) write(record consensus.Record) error {
 	f.allocated = f.allocated || err == nil
 	return err
 }
+
+// probe checks that the file could be written. It is safe for concurrent use. A
+// missing file is no failure, since write creates it.
+func (f *voteFile) probe(flushes bool) error {
+	if err := statefile.Probe(f.path, flushes); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

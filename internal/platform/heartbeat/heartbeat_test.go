@@ -32,7 +32,7 @@ func openStream(t *testing.T) (*Stream, net.Conn) {
 	local, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	check(err)
 	defer local.Close()
-	check(local.SetWriteBuffer(1))
+	check(local.SetWriteBuffer(16 << 10))
 	peer, err := listener.Accept()
 	check(err)
 	t.Cleanup(func() { _ = peer.Close() })
@@ -56,42 +56,39 @@ func closeAndRead(t *testing.T, stream *Stream, peer net.Conn) []byte {
 
 func TestRepeatsTheLatestFrameUntilMaxAge(t *testing.T) {
 	stream, peer := openStream(t)
-	if next := stream.advance(monotonic.Now()); next != 0 {
-		t.Errorf("deadline is %d before the first frame, expected none", next)
-	}
-	stream.Send([]byte("replaced "))
+	stream.Send([]byte("first "))
 	stream.Send([]byte("latest "))
 	repeatAt := stream.sender.RunTimers()
 	if next := stream.advance(repeatAt - 1); next != repeatAt {
 		t.Errorf("deadline moved from %d to %d without a write", repeatAt, next)
 	}
 	stream.advance(repeatAt)
-	if next := stream.advance(repeatAt.Add(testTimers.MaxAge)); next != 0 {
-		t.Errorf("deadline is %d after MaxAge, expected none", next)
-	}
+	stream.advance(repeatAt.Add(testTimers.MaxAge))
 	stream.Send([]byte("new"))
-	stream.sender.RunTimers()
-	if received, expected := string(closeAndRead(t, stream, peer)), "latest latest new"; received != expected {
+	if received, expected := string(closeAndRead(t, stream, peer)), "first latest latest new"; received != expected {
 		t.Errorf("received %q, expected %q", received, expected)
 	}
 }
 
-func TestFullSocketKeepsFramesWhole(t *testing.T) {
-	const frameSize = MaxFrameSize - 5
+func TestFullSocketKeepsFramesWholeAndGetsTheLatest(t *testing.T) {
+	const frameSize, frameCount = MaxFrameSize - 5, 100_000
 	stream, peer := openStream(t)
-	for value := byte(0); stream.writtenSize == stream.current.size; value++ {
-		stream.Send(bytes.Repeat([]byte{value % 200}, frameSize))
-		stream.sender.RunTimers()
+	for index := range frameCount {
+		stream.Send(bytes.Repeat([]byte{byte(index % 200)}, frameSize))
 	}
 	last := bytes.Repeat([]byte{255}, frameSize)
 	stream.Send(last)
 	var received bytes.Buffer
 	for deadline := time.Now().Add(time.Minute); !bytes.HasSuffix(received.Bytes(), last); {
-		stream.sender.RunTimers()
+		stream.repeatedAt = 0
+		stream.advance(monotonic.Now().Add(testTimers.Interval))
 		_ = peer.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
 		if _, err := received.ReadFrom(peer); !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().After(deadline) {
 			t.Fatalf("the last frame is missing after %d bytes: %v", received.Len(), err)
 		}
+	}
+	if received.Len() >= frameCount*frameSize {
+		t.Fatal("the socket was never full")
 	}
 	for data := range slices.Chunk(append(received.Bytes(), closeAndRead(t, stream, peer)...), frameSize) {
 		if bytes.Count(data, data[:1]) != frameSize {

@@ -1,10 +1,14 @@
-// Package heartbeat writes fabric heartbeats from a fastpath.Loop.
+// Package heartbeat repeats fabric heartbeats from a fastpath.Loop.
 //
 // The goroutines of a router run at a low priority, and on a saturated machine
 // can wait longer than the heartbeat timeout. Failing over would only add load.
 // A Sender therefore repeats each connection's last frame while the goroutines
 // are late. A process that is stopped or dead still falls silent at once
 // (journal/heartbeats-under-load.md).
+//
+// The caller and the loop write without a lock, so that neither can delay the
+// other. The receiver must therefore discard a repetition that a newer frame has
+// overtaken, and close the connection after a frame that a full socket has truncated.
 package heartbeat
 
 import (
@@ -30,7 +34,7 @@ type Timers struct {
 	MaxAge time.Duration
 }
 
-// Sender is the fastpath.Handler that writes to all streams.
+// Sender is the fastpath.Handler that repeats the frames of all streams.
 type Sender struct {
 	timers Timers
 	wake   func()
@@ -60,6 +64,7 @@ func (s *Sender) Open(connection syscall.Conn) (*Stream, error) {
 		return nil, fmt.Errorf("duplicate heartbeat socket: %w", err)
 	}
 	s.updateStreams(func() { s.members[stream] = struct{}{} })
+	s.wake()
 	return stream, nil
 }
 
@@ -69,9 +74,6 @@ func (s *Sender) updateStreams(change func()) {
 	change()
 	s.streams.Replace(new(slices.Collect(maps.Keys(s.members))))
 }
-
-// Flush starts to write the frames of all earlier calls of Stream.Send.
-func (s *Sender) Flush() { s.wake() }
 
 // ReadInput implements fastpath.Handler. A sender has no input.
 func (s *Sender) ReadInput([]int) (packetCount int, hasBacklog bool) { return 0, false }

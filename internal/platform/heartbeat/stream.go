@@ -14,7 +14,6 @@ const MaxFrameSize = 256
 
 // frame has no pointer, so the loop can keep a copy.
 type frame struct {
-	sequence  uint64
 	createdAt monotonic.Time
 	size      int
 	data      [MaxFrameSize]byte
@@ -22,23 +21,21 @@ type frame struct {
 
 // Stream is the sending half of one connection.
 type Stream struct {
-	sender       *Sender
-	socket       int
-	lastSequence uint64
-	latest       rcu.Pointer[frame]
+	sender *Sender
+	socket int
+	latest rcu.Pointer[frame]
 
 	// The fields below belong to the loop.
-	current     frame
-	writtenSize int
-	repeatAt    monotonic.Time
+	current    frame
+	repeatedAt monotonic.Time
 }
 
-// Send queues data until Sender.Flush. It replaces an unsent predecessor, so a
-// peer that does not read blocks nobody. The caller serializes its calls.
+// Send writes data unless the socket is full, so a peer that does not read blocks
+// nobody. The caller serializes its calls of Send and Close.
 func (s *Stream) Send(data []byte) {
-	s.lastSequence++
-	next := &frame{sequence: s.lastSequence, createdAt: monotonic.Now(), size: len(data)}
+	next := &frame{createdAt: monotonic.Now(), size: len(data)}
 	copy(next.data[:len(data)], data)
+	s.write(next)
 	s.latest.Replace(next)
 }
 
@@ -48,42 +45,26 @@ func (s *Stream) Close() error {
 	return unix.Close(s.socket)
 }
 
-// advance writes what is due, and returns the time of the next write or zero.
+// advance repeats the latest frame if that is due, and returns the time of the next call.
 func (s *Stream) advance(now monotonic.Time) monotonic.Time {
-	timers := s.sender.timers
-	if !s.finishFrame() {
-		return now.Add(timers.Interval)
-	}
-	isNew := s.loadLatest()
-	if !isNew && (s.current.size == 0 || now.Sub(s.current.createdAt) > timers.MaxAge) {
-		return 0
-	}
-	if isNew || now >= s.repeatAt {
-		s.writtenSize, s.repeatAt = 0, now.Add(timers.Interval)
-		s.finishFrame()
-	}
-	return s.repeatAt
-}
-
-// loadLatest reports whether it has replaced the current frame.
-func (s *Stream) loadLatest() (isNew bool) {
-	latest := s.latest.Acquire()
-	if isNew = latest != nil && latest.sequence != s.current.sequence; isNew {
+	if latest := s.latest.Acquire(); latest != nil && latest.createdAt != s.current.createdAt {
 		s.current = *latest
 	}
 	s.latest.Release()
-	return isNew
+	timers := s.sender.timers
+	if repeatAt := max(s.current.createdAt, s.repeatedAt).Add(timers.Interval); now < repeatAt {
+		return repeatAt
+	}
+	if s.current.size > 0 && now.Sub(s.current.createdAt) <= timers.MaxAge {
+		s.write(&s.current)
+	}
+	s.repeatedAt = now
+	return now.Add(timers.Interval)
 }
 
-// finishFrame reports whether the socket has taken all of the current frame. It
-// leaves the report of a broken connection to that connection's reader.
-func (s *Stream) finishFrame() bool {
-	if rest := s.current.data[s.writtenSize:s.current.size]; len(rest) > 0 {
-		count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO,
-			uintptr(s.socket), uintptr(unsafe.Pointer(&rest[0])), uintptr(len(rest)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-		if errno == 0 {
-			s.writtenSize += int(count)
-		}
-	}
-	return s.writtenSize == s.current.size
+// write passes MSG_EOR, with which the kernel takes a frame whole or not at all,
+// unless it lacks memory. It leaves the report of a broken connection to that connection's reader.
+func (s *Stream) write(f *frame) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO,
+		uintptr(s.socket), uintptr(unsafe.Pointer(&f.data[0])), uintptr(f.size), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL|unix.MSG_EOR, 0, 0)
 }

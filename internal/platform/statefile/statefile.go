@@ -98,6 +98,22 @@ func Overwrite(path string, offset int64, content []byte) error {
 	return errors.Join(err, file.Close())
 }
 
+// Probe opens the file at path for writing, and writes nothing. With flushes it also
+// waits for the device.
+func Probe(path string, flushes bool) error {
+	if err := applyDiskFailpoints(path); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if flushes {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
 func applyDiskFailpoints(path string) error {
 	failpoint.BlockWhileEnabled("disk-hung")
 	if failpoint.IsEnabled("disk-full") {
