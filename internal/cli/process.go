@@ -13,6 +13,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/linecard"
 	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/exitnotify"
 	"nsfr/internal/processor"
 	"nsfr/internal/supervisor"
 )
@@ -36,12 +37,13 @@ func newProcessorCommand() *cobra.Command {
 	})
 }
 
-// processSettings are what a provisioned state directory tells a process.
+// processSettings are what its state directory tells a process.
 type processSettings struct {
-	supervisor.Provisions
+	supervisor.StartupFiles
 	slot           int
 	stateDirectory string
 	logger         *slog.Logger
+	supervisorLink *supervisor.Link
 }
 
 const linecardCommandName = "linecard"
@@ -68,22 +70,31 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 		Short: description + " (`nsfr router` starts it)",
 		Args:  acceptArguments(0, 0),
 	}
-	command.Flags().StringVar(&settings.stateDirectory, "state-directory", "", "`DIRECTORY` of this process, provisioned by nsfr router")
+	command.Flags().StringVar(&settings.stateDirectory, "state-directory", "", "`DIRECTORY` of this process, prepared by nsfr router")
 	command.Flags().IntVar(&settings.slot, "slot", 0, "slot number `N`")
 	command.MarkFlagsOneRequired("state-directory")
 	command.MarkFlagsOneRequired("slot")
 	level := addLogLevelFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if settings.Provisions, err = supervisor.LoadProvisions(settings.stateDirectory); err != nil {
+		if settings.StartupFiles, err = supervisor.LoadStartupFiles(settings.stateDirectory); err != nil {
 			return err
+		}
+		member := getMember(settings.slot)
+		var finishLogging func(error)
+		settings.logger, finishLogging = startLogging(supervisor.NewLogWriter(settings.stateDirectory, os.Stderr), member.String(), *level)
+		defer func() { finishLogging(err) }()
+		if member.IsProcessor() {
+			if err := exitnotify.Start(); err != nil {
+				settings.logger.Warn("a crash of this process will be noticed only after its memory is freed", "error", err)
+			}
 		}
 		unlock, err := supervisor.LockDirectory(settings.stateDirectory)
 		if err != nil {
 			return err
 		}
 		defer unlock()
-		settings.logger = newLogger(supervisor.NewLogWriter(settings.stateDirectory, os.Stderr), getMember(settings.slot).String(), *level)
 		settings.logger.Info("process starting", "pid", os.Getpid(), "version", buildinfo.GetVersion())
+		settings.supervisorLink = supervisor.Connect(settings.Chassis, member)
 		err = run(command.Context(), settings)
 		if errors.Is(err, context.Canceled) {
 			return nil

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -27,52 +29,57 @@ func newRouterCommand() *cobra.Command {
 	command.Flags().BoolVar(&logToStderr, "log-to-stderr", false, "send the logs of all processes to standard error, not to their log files")
 	level := addLogLevelFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options := supervisor.Options{Logger: newLogger(os.Stderr, "supervisor", *level), ExtraArguments: []string{"--log-level", level.String()}}
+		options := supervisor.Options{ExtraArguments: []string{"--log-level", level.String()}}
 		if logToStderr {
 			options.SharedLog = os.Stderr
 		}
-		return runRouter(command.Context(), configPath, options)
+		return runRouter(command.Context(), configPath, options, *level)
 	}
 	return command
 }
 
-func runRouter(ctx context.Context, configPath string, options supervisor.Options) (err error) {
-	if err := loadStartupConfig(configPath, &options); err != nil {
-		if !loadExistingRouter(configPath, &options) {
-			return err
-		}
-		options.Logger.Warn("the config file is invalid: the router runs its committed config", "error", err)
-	}
-	if options.StateDirectory, err = filepath.Abs(options.StateDirectory); err != nil {
-		return err
+func runRouter(ctx context.Context, configPath string, options supervisor.Options, level slog.Level) (err error) {
+	runtime.GOMAXPROCS(1) // The supervisor only waits, and each further CPU costs memory.
+	name, configError := loadStartupConfig(configPath, &options)
+	if options.StateDirectory, err = findStateDirectory(configPath); err != nil {
+		return cmp.Or(configError, err)
 	}
 	if options.Executable, err = os.Executable(); err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(1) // The supervisor only waits, and each further CPU costs memory.
+	if err := os.Setenv(routerNameVariable, name); err != nil {
+		return err
+	}
+	var finishLogging func(error)
+	options.Logger, finishLogging = startLogging(os.Stderr, "supervisor", level)
+	defer func() { finishLogging(err) }()
+	options.ConfigError = configError
 	return supervisor.Run(ctx, options)
 }
 
-func loadStartupConfig(configPath string, options *supervisor.Options) error {
+// loadStartupConfig checks the file as a commit would, since it becomes revision 1.
+func loadStartupConfig(configPath string, options *supervisor.Options) (routerName string, err error) {
 	router, text, err := config.Load(configPath)
 	if err != nil {
-		return err
+		return "", err
 	}
-	options.StateDirectory, options.Chassis, options.StartupConfig = router.Chassis.GetStateDirectory(configPath), router.Chassis, text
+	options.Chassis, options.StartupConfig = router.Chassis, text
 	_, err = config.RestoreSecrets(configPath, text, new(config.Router))
-	return err
+	return router.Name, err
 }
 
-// loadExistingRouter reports whether the router has started before. It then does
-// not need the config file, so a mistake there must not keep it down after a reboot.
-func loadExistingRouter(configPath string, options *supervisor.Options) bool {
+// findStateDirectory returns the directory that the config file names. If the file
+// is unreadable or names none, the environment variable applies, unless only the
+// default directory holds a router.
+func findStateDirectory(configPath string) (string, error) {
 	directory, err := config.LoadStateDirectory(configPath)
-	if err != nil {
-		if directory = os.Getenv(stateDirectoryVariable); directory == "" {
-			return false
-		}
+	switch variable := os.Getenv(stateDirectoryVariable); {
+	case variable == "":
+	case err != nil, directory == config.GetDefaultStateDirectory(configPath) && (supervisor.HasRouter(variable) || !supervisor.HasRouter(directory)):
+		directory, err = variable, nil
 	}
-	provisions, err := supervisor.LoadProvisions(directory)
-	options.StateDirectory, options.Chassis, options.StartupConfig = directory, provisions.Chassis, provisions.StartupConfig
-	return err == nil
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(directory)
 }

@@ -8,18 +8,18 @@ import (
 	"os/exec"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/platform/watchdog"
 )
 
 const (
-	// pollInterval applies to holds and adopted processes, which signal no event.
+	// pollInterval applies to holds, which signal no event.
 	pollInterval = 50 * time.Millisecond
 	// A process that fails within stableUptime is respawned with a growing delay.
 	stableUptime        = 2 * time.Second
@@ -27,6 +27,8 @@ const (
 	maximumRespawnDelay = 2 * time.Second
 	// stopTimeout is the time from the first signal to SIGKILL.
 	stopTimeout = 3 * time.Second
+	// stuckTimeout is the time without a heartbeat after which a process is replaced.
+	stuckTimeout = 30 * time.Second
 )
 
 // ShutdownSignal tells a processor that the cards stop too.
@@ -34,23 +36,26 @@ const ShutdownSignal = syscall.SIGUSR1
 
 // child is one process of the router, across its restarts.
 type child struct {
-	options    Options
-	provisions Provisions
-	member     fabric.Member
-	directory  string
-	logger     *slog.Logger
+	options   Options
+	files     StartupFiles
+	member    fabric.Member
+	directory string
+	logger    *slog.Logger
+	// stuckTimeout is the constant of that name, except in tests.
+	stuckTimeout time.Duration
+
+	// linkedPID is the process whose link is open, or 0.
+	linkedPID      atomic.Int32
+	heartbeatCount atomic.Uint64
 }
 
-func newChild(options Options, provisions Provisions, member fabric.Member) *child {
+func newChild(options Options, files StartupFiles, member fabric.Member) *child {
 	if !member.IsProcessor() {
-		provisions.StartupConfig = nil
+		files.StartupConfig = nil
 	}
 	return &child{
-		options:    options,
-		provisions: provisions,
-		member:     member,
-		directory:  GetProcessDirectory(options.StateDirectory, member),
-		logger:     options.Logger.With("child", member.String()),
+		options: options, files: files, member: member, directory: GetProcessDirectory(options.StateDirectory, member),
+		logger: options.Logger.With("child", member.String()), stuckTimeout: stuckTimeout,
 	}
 }
 
@@ -59,10 +64,8 @@ func newChild(options Options, provisions Provisions, member fabric.Member) *chi
 func (c *child) supervise(ctx, processContext context.Context) {
 	var delay time.Duration
 	for ctx.Err() == nil {
-		pid, isRunning := FindProcess(c.directory)
 		switch {
-		case isRunning:
-			c.adopt(processContext, pid)
+		case c.adopt(ctx, processContext):
 		case isHeld(c.options.StateDirectory, c.member):
 			_ = wait.Sleep(ctx, pollInterval)
 		case c.runOnce(ctx, processContext):
@@ -74,6 +77,32 @@ func (c *child) supervise(ctx, processContext context.Context) {
 	}
 }
 
+// adopt waits for the exit of a process that an earlier supervisor started, and
+// reports whether there was one. Its link identifies a process whose directory is gone.
+func (c *child) adopt(ctx, processContext context.Context) bool {
+	pid, isRunning := int(c.linkedPID.Load()), true
+	if pid == 0 {
+		pid, isRunning = FindProcess(c.directory)
+	}
+	if !isRunning {
+		return false
+	}
+	process, err := openProcess(pid)
+	if err != nil {
+		return false
+	}
+	defer process.close()
+	if process.waitForExit(0) {
+		return false
+	}
+	c.logger.Info("process adopted", "pid", pid)
+	c.monitor(processContext, process)
+	if ctx.Err() == nil {
+		c.logger.Warn("process exited", "pid", pid, "status", "unknown for an adopted process", "directory", c.directory)
+	}
+	return true
+}
+
 // runOnce runs the process until it exits, and reports whether it may restart at once.
 func (c *child) runOnce(ctx, processContext context.Context) bool {
 	command, err := c.start()
@@ -83,33 +112,37 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 	}
 	startTime := time.Now()
 	c.logger.Info("process started", "pid", command.Process.Pid)
-	defer context.AfterFunc(processContext, func() { c.terminate(command.Process) })()
-	waitForExit(command.Process.Pid)
+	if process, err := openProcess(command.Process.Pid); err != nil {
+		c.logger.Error("process cannot be supervised", "error", errors.Join(err, command.Process.Kill()))
+	} else {
+		defer process.close()
+		c.monitor(processContext, process)
+	}
 	err = command.Wait()
 	if ctx.Err() == nil {
-		c.logger.Warn("process exited", "status", command.ProcessState.String(), "directory", c.directory)
+		c.logger.Warn("process exited", "pid", command.Process.Pid, "status", command.ProcessState.String(), "directory", c.directory)
 	}
 	exitError, hasFailed := errors.AsType[*exec.ExitError](err)
 	wasKilled := hasFailed && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
 	return wasKilled || time.Since(startTime) >= stableUptime
 }
 
-// startMutex serializes starts, since each concurrent one would leave a thread behind.
-var startMutex sync.Mutex
+// forkMutex serializes the forks, since each concurrent one would leave a thread behind.
+var forkMutex sync.Mutex
 
 func (c *child) start() (*exec.Cmd, error) {
-	startMutex.Lock()
-	defer startMutex.Unlock()
-	if err := c.provisions.save(c.directory); err != nil {
+	if err := c.files.save(c.directory); err != nil {
 		return nil, err
 	}
 	log := c.options.SharedLog
 	if log == nil {
-		var err error
-		if log, err = openLogFile(c.directory); err != nil {
-			return nil, err
+		file, err := openLogFile(c.directory)
+		if log = file; err != nil {
+			c.logger.Warn("the process logs to the supervisor's standard error", "error", err)
+			log = os.Stderr
+		} else {
+			defer file.Close()
 		}
-		defer log.Close()
 	}
 	subcommand := "linecard"
 	if c.member.IsProcessor() {
@@ -122,43 +155,34 @@ func (c *child) start() (*exec.Cmd, error) {
 		command.Env = append(command.Environ(), "GOMAXPROCS=1")
 	}
 	command.Stdout, command.Stderr = log, log
+	forkMutex.Lock()
+	defer forkMutex.Unlock()
 	return command, scheduling.RunWithTimerSlack(scheduling.BulkTimerSlack, command.Start)
 }
 
-// waitForExit waits in the network poller, whereas Wait would occupy a thread
-// for each child. On any error it returns early, and Wait does the waiting.
-func waitForExit(pid int) {
-	descriptor, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
-	if err != nil {
-		return
-	}
-	file := os.NewFile(uintptr(descriptor), "pidfd")
-	defer file.Close()
-	if raw, err := file.SyscallConn(); err == nil {
-		_ = raw.Read(func(uintptr) (isDone bool) {
-			count, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
-			return count > 0 || err != nil
-		})
-	}
-}
-
-// adopt waits for a process that an earlier supervisor started.
-func (c *child) adopt(ctx context.Context, pid int) {
-	process, _ := os.FindProcess(pid) // It never fails on Linux, and its pidfd is safe against pid reuse.
-	c.logger.Info("process adopted", "pid", pid)
+// monitor returns when process has exited. It terminates the process when ctx ends,
+// and kills it if it sends no heartbeat although it is not waiting for a CPU.
+func (c *child) monitor(ctx context.Context, process *process) {
 	defer context.AfterFunc(ctx, func() { c.terminate(process) })()
-	for holder := pid; holder == pid; holder, _ = FindProcess(c.directory) {
-		time.Sleep(pollInterval)
+	stall, count, isKilled := watchdog.Stall{PID: process.pid}, c.heartbeatCount.Load(), false
+	for !process.waitForExit(watchdog.PollInterval) {
+		previousCount := count
+		if count = c.heartbeatCount.Load(); count != previousCount {
+			stall.Reset()
+		} else if !isKilled && stall.Measure() >= c.stuckTimeout {
+			c.logger.Error("killing a process that is stuck or stopped", "pid", process.pid, "timeout", c.stuckTimeout.String())
+			process.signal(syscall.SIGKILL)
+			isKilled = true
+		}
 	}
 }
 
-// terminate ignores errors, which mean that the process has already exited.
-func (c *child) terminate(process *os.Process) {
+func (c *child) terminate(process *process) {
 	signal := syscall.SIGTERM
 	if c.member.IsProcessor() {
 		signal = ShutdownSignal
 	}
-	_ = process.Signal(signal)
-	_ = process.Signal(syscall.SIGCONT)
-	time.AfterFunc(stopTimeout, func() { _ = process.Kill() })
+	process.signal(signal)
+	process.signal(syscall.SIGCONT)
+	time.AfterFunc(stopTimeout, func() { process.signal(syscall.SIGKILL) })
 }

@@ -2,12 +2,18 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/testutil"
 )
 
 // cancelingLog calls cancel for every line.
@@ -29,9 +35,53 @@ func TestCardThatExitsDuringShutdownIsNotRespawned(t *testing.T) {
 	log := &cancelingLog{cancel: stopRouter}
 	options := Options{Executable: "true", StateDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(log, nil))}
 
-	newChild(options, Provisions{}, fabric.CardMember(0)).supervise(ctx, cardContext)
+	newChild(options, StartupFiles{}, fabric.CardMember(0)).supervise(ctx, cardContext)
 
 	if text := log.String(); strings.Count(text, "\n") != 1 || !strings.Contains(text, "process started") {
 		t.Errorf("log is %q, expected one start and no warning", text)
 	}
+}
+
+// startScript supervises a shell script as member until the test ends.
+func startScript(t *testing.T, stateDirectory string, member fabric.Member, script string) (countStarts func() int) {
+	t.Helper()
+	executable, startsPath := filepath.Join(t.TempDir(), "script"), filepath.Join(t.TempDir(), "starts")
+	forkMutex.Lock() // A concurrent fork would keep the file open for writing.
+	err := os.WriteFile(executable, []byte("#!/bin/sh\necho >> "+startsPath+"\n"+script), 0o700)
+	if forkMutex.Unlock(); err != nil {
+		t.Fatal(err)
+	}
+	child := newChild(Options{Executable: executable, StateDirectory: stateDirectory, Logger: slog.New(slog.DiscardHandler)}, StartupFiles{}, member)
+	child.stuckTimeout = time.Second
+	var group sync.WaitGroup
+	group.Go(func() { child.supervise(t.Context(), t.Context()) })
+	t.Cleanup(func() { waitWithTimeout(&group, time.Second) })
+	return func() int {
+		content, _ := os.ReadFile(startsPath)
+		return len(content)
+	}
+}
+
+func TestEachProcessStartsWhateverTheLogFilesDo(t *testing.T) {
+	t.Parallel()
+	directory, hung, unwritable := t.TempDir(), fabric.CardMember(0), fabric.CardMember(1)
+	// Opening a FIFO blocks, as on a disk that hangs.
+	fifoPath := filepath.Join(GetProcessDirectory(directory, hung), LogFileName)
+	err := errors.Join(os.MkdirAll(filepath.Dir(fifoPath), directoryMode), syscall.Mkfifo(fifoPath, fileMode),
+		os.MkdirAll(filepath.Join(GetProcessDirectory(directory, unwritable), LogFileName), directoryMode))
+	if err != nil {
+		t.Fatal(err)
+	}
+	startScript(t, directory, hung, "exit")
+	countStarts := startScript(t, directory, unwritable, "exit")
+	testutil.WaitUntil(t, "the process has started three times", func() bool { return countStarts() >= 3 })
+	if reader, err := os.OpenFile(fifoPath, os.O_RDONLY|syscall.O_NONBLOCK, 0); err == nil {
+		t.Cleanup(func() { reader.Close() })
+	}
+}
+
+func TestStoppedProcessIsReplaced(t *testing.T) {
+	t.Parallel()
+	countStarts := startScript(t, t.TempDir(), fabric.CardMember(0), "kill -STOP $$")
+	testutil.WaitUntil(t, "the stopped process is replaced", func() bool { return countStarts() == 2 })
 }

@@ -1,11 +1,15 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,21 +34,27 @@ func GetProcessDirectory(routerDirectory string, member fabric.Member) string {
 }
 
 // LockDirectory makes this process the only user of directory until it exits or
-// calls unlock. It takes a POSIX record lock, whose holder FindProcess can query
-// without competing for it.
+// calls unlock. It also works on a read-only or full disk that has the pid file.
 func LockDirectory(directory string) (unlock func(), err error) {
-	file, err := os.OpenFile(filepath.Join(directory, PIDFileName), os.O_RDWR|os.O_CREATE, fileMode)
-	if err != nil {
-		return nil, err
+	path := filepath.Join(directory, PIDFileName)
+	file, writeError := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
+	if writeError != nil {
+		if file, err = os.Open(path); err != nil {
+			return nil, writeError
+		}
 	}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+	// The first lock excludes others. The second has a holder that FindProcess can query.
+	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+		err = unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+	}
+	if err != nil {
 		file.Close()
 		if pid, isRunning := FindProcess(directory); isRunning {
 			return nil, fmt.Errorf("state directory %s is in use by process %d", directory, pid)
 		}
-		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
+		return nil, fmt.Errorf("state directory %s is in use or cannot be locked: %w", directory, err)
 	}
-	// The content only informs operators, so a full disk does not prevent the start.
+	// The content only informs operators.
 	if file.Truncate(0) == nil {
 		fmt.Fprintln(file, os.Getpid())
 	}
@@ -65,6 +75,42 @@ func FindProcess(directory string) (pid int, isRunning bool) {
 		return 0, false
 	}
 	return int(lock.Pid), true
+}
+
+// inspectionTimeout is how long a start waits for the disks of the processes.
+const inspectionTimeout = 5 * time.Second
+
+// processDirectory is what a starting supervisor finds in the directory of one process.
+type processDirectory struct {
+	member    fabric.Member
+	path      string
+	isRunning bool
+	files     *StartupFiles // Nil if they are unreadable.
+}
+
+// inspectProcessDirectories returns them in the order of their members, without those whose disks hang.
+func inspectProcessDirectories(routerDirectory string) (directories []processDirectory) {
+	entries, _ := os.ReadDir(routerDirectory) // Reading the router's own files reports the error.
+	results := make(chan processDirectory, len(entries))
+	var readers sync.WaitGroup
+	for _, entry := range entries {
+		if member, err := fabric.ParseMember(entry.Name()); err == nil {
+			readers.Go(func() {
+				directory := processDirectory{member: member, path: filepath.Join(routerDirectory, entry.Name())}
+				_, directory.isRunning = FindProcess(directory.path)
+				if files, err := LoadStartupFiles(directory.path); err == nil {
+					directory.files = &files
+				}
+				results <- directory
+			})
+		}
+	}
+	waitWithTimeout(&readers, inspectionTimeout)
+	for len(results) > 0 {
+		directories = append(directories, <-results)
+	}
+	slices.SortFunc(directories, func(a, b processDirectory) int { return cmp.Compare(a.member, b.member) })
+	return directories
 }
 
 func getHoldPath(routerDirectory string, member fabric.Member) string {

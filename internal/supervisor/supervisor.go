@@ -1,22 +1,27 @@
-// Package supervisor starts the processes of one router and respawns those that exit.
+// Package supervisor starts the processes of one router, and replaces those that
+// exit or stay stuck.
 //
-// The router's state directory holds its Provisions and one subdirectory for
-// each process. Before every start the supervisor copies the provisions into
-// that subdirectory, so processes share no files and a wiped disk heals itself.
+// The router's state directory holds its StartupFiles and one subdirectory for
+// each process. Before every start the supervisor copies those files into that
+// subdirectory, so processes share no files and a wiped disk heals itself.
 //
 // The router does not depend on the supervisor. Each process holds a lock on its
-// pid file, and a new supervisor adopts the processes whose locks are held. One
-// goroutine owns each process.
+// pid file and sends heartbeats to the supervisor (link.go), and a new supervisor
+// adopts the processes that it finds either way. One goroutine owns each process,
+// and only that goroutine waits for its disk.
 package supervisor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
+	"time"
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
@@ -31,15 +36,21 @@ type Options struct {
 	// ExtraArguments are appended to the command line of each process.
 	ExtraArguments []string
 	StateDirectory string
-	Chassis        config.Chassis
-	StartupConfig  []byte
-	Logger         *slog.Logger
+	// Chassis and StartupConfig come from the config file, unless ConfigError is set.
+	// A router that has started before needs neither.
+	Chassis       config.Chassis
+	StartupConfig []byte
+	ConfigError   error
+	Logger        *slog.Logger
 	// SharedLog, unless nil, replaces the log file of each process.
 	SharedLog *os.File
 }
 
 // Run supervises the router until ctx ends, and then stops all its processes.
 func Run(ctx context.Context, options Options) error {
+	if options.ConfigError != nil && !HasRouter(options.StateDirectory) {
+		return options.ConfigError
+	}
 	if err := os.MkdirAll(options.StateDirectory, directoryMode); err != nil {
 		return err
 	}
@@ -48,45 +59,83 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer unlock()
-	if err := checkEndpoints(options); err != nil {
-		return err
-	}
-	provisions, err := initializeProvisions(options)
+	directories := inspectProcessDirectories(options.StateDirectory)
+	files, err := selectStartupFiles(options, directories)
 	if err != nil {
 		return err
 	}
-	options.Logger.Info("router starting", "state_directory", options.StateDirectory, "api", options.Chassis.API)
+	listener, err := claimEndpoints(files.Chassis, directories)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := files.save(options.StateDirectory); err != nil {
+		return err
+	}
+	options.Logger.Info("router starting", "state_directory", options.StateDirectory, "api", files.Chassis.API)
+	var children []*child
+	for member := range fabric.CardMember(files.Chassis.CardCount) {
+		children = append(children, newChild(options, files, member))
+	}
+	go serveLinks(listener, children)
+	superviseChildren(ctx, children)
+	options.Logger.Info("router stopped")
+	return nil
+}
 
-	// The cards stop last, because they relay the processors' last messages.
+// superviseChildren stops the cards last, because they relay the processors' last messages.
+func superviseChildren(ctx context.Context, children []*child) {
 	cardContext, stopCards := context.WithCancel(context.WithoutCancel(ctx))
 	var processors, cards sync.WaitGroup
-	for member := range fabric.CardMember(options.Chassis.CardCount) {
-		child := newChild(options, provisions, member)
-		if member.IsProcessor() {
+	for _, child := range children {
+		if child.member.IsProcessor() {
 			processors.Go(func() { child.supervise(ctx, ctx) })
 		} else {
 			cards.Go(func() { child.supervise(ctx, cardContext) })
 		}
 	}
-	processors.Wait()
+	<-ctx.Done()
+	waitWithTimeout(&processors, 2*stopTimeout)
 	stopCards()
-	cards.Wait()
-	options.Logger.Info("router stopped")
-	return nil
+	waitWithTimeout(&cards, 2*stopTimeout)
 }
 
-// checkEndpoints fails at once for an endpoint on which a process could never listen.
-func checkEndpoints(options Options) error {
-	for member := range fabric.CardMember(options.Chassis.CardCount) {
-		if _, isRunning := FindProcess(GetProcessDirectory(options.StateDirectory, member)); isRunning {
-			return nil // Nothing may prevent the adoption of a running router.
-		}
+// waitWithTimeout abandons the goroutines of group that wait for a disk that hangs.
+func waitWithTimeout(group *sync.WaitGroup, timeout time.Duration) {
+	done := make(chan struct{})
+	go func() {
+		group.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(timeout):
 	}
-	for member := range fabric.CardMember(options.Chassis.CardCount) {
-		if err := checkEndpoint(fabric.GetListenAddress(options.Chassis, member)); err != nil {
+}
+
+// claimEndpoints returns the listener for links, which excludes every other supervisor
+// with the same fabric, also one that runs a copy of the state directory. It fails at
+// once for an endpoint on which a process could never listen.
+func claimEndpoints(chassis config.Chassis, directories []processDirectory) (*net.UnixListener, error) {
+	listener, err := net.ListenUnix("unix", getLinkAddress(chassis))
+	if err != nil {
+		return nil, fmt.Errorf("chassis.fabric of processor-0: another router is running on %s: %w", chassis.Fabric, err)
+	}
+	if slices.ContainsFunc(directories, func(directory processDirectory) bool { return directory.isRunning }) {
+		return listener, nil // The endpoints are in use by the processes to adopt.
+	}
+	if err := checkEndpoints(chassis); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+func checkEndpoints(chassis config.Chassis) error {
+	for member := range fabric.CardMember(chassis.CardCount) {
+		if err := checkEndpoint(fabric.GetListenAddress(chassis, member)); err != nil {
 			return fmt.Errorf("chassis.fabric of %s: %w", member, err)
 		}
-		if err := checkEndpoint(api.GetAddress(options.Chassis, member)); err != nil {
+		if err := checkEndpoint(api.GetAddress(chassis, member)); err != nil {
 			return fmt.Errorf("chassis.api of %s: %w", member, err)
 		}
 	}
