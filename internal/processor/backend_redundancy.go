@@ -67,11 +67,23 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 	for slot, card := range cards {
 		result.Cards[slot].Synchronized, result.Cards[slot].FIBLag = card.Synchronized, sequence-card.Sequence
 	}
-	// Helpers may drop the routes that a second restart finds still stale.
-	if result.Recovery = active.takeover.getStatus(); result.Ready && result.Recovery.InProgress {
-		result.Ready, result.Reason = false, "recovery from the previous switchover is in progress"
+	if result.NonstopRouting {
+		result.CheckpointLag = active.replication.GetProtection().UpdateLag
+	}
+	result.Recovery = active.takeover.getStatus()
+	if err := p.checkSwitchover(); err != nil && result.Ready {
+		result.Ready, result.Reason = false, err.Error()
 	}
 	return result, nil
+}
+
+// checkSwitchover returns the reasons against a switchover that the node cannot know.
+func (p *processor) checkSwitchover() error {
+	// Helpers may drop the routes that a second restart finds still stale.
+	if active := p.active.Load(); active != nil && active.takeover.getStatus().InProgress {
+		return errors.New("recovery from the previous switchover is in progress")
+	}
+	return nil
 }
 
 func describeSwitchovers(records []redundancy.Switchover) (switchovers []api.Switchover) {
@@ -100,14 +112,10 @@ func (p *processor) ForceSwitchover(ctx context.Context) error {
 }
 
 func (p *processor) Switchover(ctx context.Context) error {
-	status, err := p.GetRedundancy(ctx)
-	if err != nil {
-		return err
+	if err := p.checkSwitchover(); err != nil {
+		return api.Errorf(api.ErrRefused, "switchover refused: %v", err)
 	}
-	if status.Role == api.RoleActive && !status.Ready {
-		return api.Errorf(api.ErrRefused, "switchover refused: %s", status.Reason)
-	}
-	_, err = p.node.Switchover(ctx, false)
+	_, err := p.node.Switchover(ctx, false)
 	return convertError(err)
 }
 

@@ -56,6 +56,7 @@ func startAdjustedRouter(t testing.TB, cardCount int, adjust func(*redundancy.Op
 		t.Fatalf("first term is %+v, expected epoch 1.0 with the startup config", term)
 	}
 	router.waitForStandby(0)
+	testutil.WaitUntil(t, "a switchover would be hitless", func() bool { return router.nodes[0].GetStatus().SwitchoverError == nil })
 	return router
 }
 

@@ -155,7 +155,6 @@ func TestSwitchoverThatWouldNotBeHitlessIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			router := startRouter(t, 8)
-			testutil.WaitUntil(t, "a switchover would be hitless", func() bool { return router.nodes[0].GetStatus().SwitchoverError == nil })
 			test.inject(router)
 			testutil.WaitUntil(t, "the fault has settled", func() bool {
 				err := router.nodes[0].GetStatus().SwitchoverError
