@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/logqueue"
 )
 
 const scrapeTimeout = 5 * time.Second
@@ -41,6 +42,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	defer cancel()
 	sink := metricSink{metrics: metrics}
 	sink.withLabel("version", buildinfo.GetVersion()).addGauge("build_info", "The version of the running binary.", 1)
+	sink.addCounter("log_dropped_lines_total", "Log lines dropped because the log did not keep up.", logqueue.GetDroppedLineCount())
 	c.handler.collectMetrics(ctx, sink)
 }
 

@@ -20,6 +20,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/logqueue"
 	"nsfr/internal/platform/yamlfile"
 )
 
@@ -118,7 +119,11 @@ func newServer(options ServerOptions, handler Handler) *server {
 		bodyMemory: semaphore.NewWeighted(bodyMemoryLimit),
 	}
 	process := Process{Name: options.Member.String(), PID: os.Getpid(), Version: buildinfo.GetVersion(), StartedAt: time.Now()}
-	handleQuery(s, "GET /v1/process", func(*http.Request) (Process, error) { return process, nil })
+	handleQuery(s, "GET /v1/process", func(*http.Request) (Process, error) {
+		current := process
+		current.DroppedLogLines = logqueue.GetDroppedLineCount()
+		return current, nil
+	})
 	s.mux.Handle("GET /metrics", newMetricsHandler(handler))
 	s.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	s.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -33,6 +33,8 @@ type Process struct {
 	PID       int       `json:"pid"`
 	Version   string    `json:"version"`
 	StartedAt time.Time `json:"started_at"`
+	// DroppedLogLines counts the lines lost because the log did not keep up.
+	DroppedLogLines uint64 `json:"dropped_log_lines"`
 }
 
 // Redundancy is the state of the chassis as the answering processor sees it.

@@ -71,7 +71,8 @@ type Options struct {
 type Protection struct {
 	// Enabled reports whether nonstop routing is configured.
 	Enabled bool
-	// Unprotected lists the established sessions that would not continue.
+	// Unprotected lists the established sessions that would not continue or, if
+	// nonstop routing is disabled, that would be reset.
 	Unprotected []UnprotectedSession
 }
 

@@ -22,10 +22,9 @@ func (n *Node) checkProcess() (protection Protection, err error) {
 	return protection, cmp.Or(err, protection.check())
 }
 
-// check returns ErrUnprotectedSessions, with the neighbors and reasons, if nonstop
-// routing is enabled and would not continue every session.
+// check returns ErrUnprotectedSessions, with the neighbors and reasons, if there are any.
 func (p Protection) check() error {
-	if !p.Enabled || len(p.Unprotected) == 0 {
+	if len(p.Unprotected) == 0 {
 		return nil
 	}
 	var reasons []string
