@@ -67,6 +67,7 @@ func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
 		LastError:             status.LastError,
 		RestartRefusal:        status.RestartRefusal,
 		MalformedUpdateCount:  counters.MalformedUpdates,
+		AttributeBytes:        counters.AttributeBytes,
 		LastMalformedCause:    counters.LastMalformedCause,
 		Received:              api.MessageCounts(status.Received),
 		Sent:                  api.MessageCounts(status.Sent),

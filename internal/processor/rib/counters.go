@@ -32,6 +32,8 @@ type NeighborCounters struct {
 	// MalformedUpdates counts the UPDATEs treated as withdrawals (RFC 7606).
 	MalformedUpdates   uint64
 	LastMalformedCause string
+	// AttributeBytes is the stored size of the attribute sets, including some that await compaction.
+	AttributeBytes int
 }
 
 // GetCounters takes constant time and no lock.
@@ -54,6 +56,8 @@ func (n *Neighbor) GetCounters() NeighborCounters {
 		RouteChanges:     n.routeChangeCount.Load(),
 		MalformedUpdates: n.malformedUpdateCount.Load(),
 	}
+	attributeSize, _ := n.getAttributeSize()
+	counters.AttributeBytes = int(attributeSize)
 	if cause := n.lastMalformedCause.Load(); cause != nil {
 		counters.LastMalformedCause = *cause
 	}

@@ -149,6 +149,7 @@ func TestMaximumAttributeBytesCountsOnlyLiveSets(t *testing.T) {
 			r.importUpdates(t, 0, makeLargeUpdates(0, 255, 1000*round))
 		}
 		r.assertEvicted(t)
+		assertEqual(t, "AttributeBytes", r.neighbors[0].GetCounters().AttributeBytes, 255*(1+7+4+4*995))
 		usedBytes := r.GetTableBytes()
 		assertNotification(t, r.streams[1].Import(makeLargeUpdates(1, 270, 1)), bgp.OutOfResources)
 		r.assertEvicted(t, 1)
