@@ -44,7 +44,7 @@ type machineFunction struct {
 // TestHandlersNeedNoRuntime enforces the rules of package fastpath on every Handler in the release binary.
 func TestHandlersNeedNoRuntime(t *testing.T) {
 	if !fastpath.CanDetach {
-		t.Skip("this build runs the fast path as a goroutine")
+		t.Skip("this build runs the fast path on a locked thread")
 	}
 	binary := filepath.Join(t.TempDir(), "nsfr")
 	runGo(t, "build", "-buildvcs=false", "-o", binary, "nsfr/cmd/nsfr")

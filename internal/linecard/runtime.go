@@ -19,26 +19,25 @@ const (
 	// slowPathNice ranks FIB programming, the relay and heartbeats below every fast
 	// path and above the processors, which produce their work.
 	slowPathNice = 10
-
-	delayWarning = "forwarding may be delayed on saturated CPUs"
 )
 
-func tuneRuntime(logger *slog.Logger) {
+func tuneRuntime(*slog.Logger) {
 	debug.SetGCPercent(garbagePercent)
 	if fastpath.CanDetach {
 		runtime.GOMAXPROCS(runningThreadCount)
-		return
-	}
-	// The fast path is a goroutine, which any thread may run.
-	runtime.GOMAXPROCS(runningThreadCount + 1)
-	if err := scheduling.SetProcessTimeSlice(scheduling.ShortTimeSlice); err != nil {
-		logger.Warn(delayWarning, "error", err)
+	} else {
+		runtime.GOMAXPROCS(runningThreadCount + 1) // A locked thread needs a P.
 	}
 }
 
 // lowerSlowPathPriority lowers the priority of every thread but the fast path's.
 func lowerSlowPathPriority(fastPathThreadID int, logger *slog.Logger) {
+	thread := "locked"
+	if fastpath.CanDetach {
+		thread = "detached"
+	}
+	logger.Info("fast path started", "thread", thread, "priority", scheduling.DescribePolicy(fastPathThreadID))
 	if err := scheduling.LowerProcessPriority(slowPathNice, fastPathThreadID); err != nil {
-		logger.Warn(delayWarning, "error", err)
+		logger.Warn("forwarding may be delayed on saturated CPUs", "error", err)
 	}
 }

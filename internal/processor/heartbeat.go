@@ -27,9 +27,5 @@ func startHeartbeatThread(realTimeCPU int) (sender *heartbeat.Sender, threadIDs 
 		cancel()
 		return errors.Join(<-result, loop.Close())
 	}
-	threadIDs = exitnotify.GetThreadIDs()
-	if fastpath.CanDetach {
-		threadIDs = append(threadIDs, <-detached)
-	}
-	return sender, threadIDs, stop, nil
+	return sender, append(exitnotify.GetThreadIDs(), <-detached), stop, nil
 }

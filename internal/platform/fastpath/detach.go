@@ -27,8 +27,8 @@ const stackGuardSize = 2048
 // prologue fails.
 func setStackGuard(reserve uintptr)
 
-// runOutsideScheduler calls t.run in the state of a blocking system call.
-func runOutsideScheduler(t *thread) {
+// runOnOwnThread calls t.run in the state of a blocking system call.
+func runOnOwnThread(t *thread) {
 	growStack(0)
 	runInSyscallState(t)
 }

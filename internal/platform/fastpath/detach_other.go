@@ -2,7 +2,15 @@
 
 package fastpath
 
+import "runtime"
+
 // CanDetach tells whether RunDetached leaves the Go scheduler in this build.
 const CanDetach = false
 
-func runOutsideScheduler(*thread) { panic("this build cannot detach a thread") }
+// runOnOwnThread calls t.run on a locked thread. The runtime creates no thread from
+// such a one, so none inherits its priority.
+func runOnOwnThread(t *thread) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	t.run()
+}

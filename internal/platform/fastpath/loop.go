@@ -1,8 +1,8 @@
 // Package fastpath is the event loop in which a line card forwards packets and
 // runs BFD: one thread, one epoll instance and one timer.
 //
-// A goroutine cannot have a scheduling priority of its own. Even on a locked
-// thread it waits for other threads: for a P after each preemption, for the
+// A goroutine on a locked thread has that thread's scheduling priority, but still
+// waits for other threads: for a P after each preemption, for the
 // scheduler's lock, and for the end of each stop-the-world pause. RunDetached
 // therefore runs the loop in the state of a blocking system call, as cgo runs C
 // code. The runtime neither stops that thread nor wakes another on its behalf
@@ -19,12 +19,12 @@
 // cmd/nsfr/fast_path_test.go checks the first three rules on the machine code of
 // everything that a loop can reach.
 //
-// The build tag nodetach runs every loop as an ordinary goroutine, which loses the
-// priority. Use it with a debugger, since unoptimized code may break the rules.
+// A build that cannot detach runs each loop on a locked thread. That has the same
+// priority, but also waits for the runtime. The build tag nodetach selects it for a
+// debugger, since unoptimized code may break the rules.
 package fastpath
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -41,6 +41,9 @@ const StackSize = 8 << 10
 
 // maxEventCount bounds the descriptors that one iteration serves.
 const maxEventCount = 16
+
+// noTimeout is -1, for epoll_pwait.
+const noTimeout = ^uintptr(0)
 
 // Handler is the work of a Loop. Its methods follow the rules of this package.
 type Handler interface {
@@ -107,39 +110,20 @@ func (l *Loop) Close() error {
 	return errors.Join(l.timer.close(), unix.Close(l.epoll))
 }
 
-// Run runs the loop as an ordinary goroutine until ctx is done. Call it, or
-// RunDetached, once.
-func (l *Loop) Run(ctx context.Context, handler Handler) error {
-	defer context.AfterFunc(ctx, l.stop)()
-	duplicate, err := unix.FcntlInt(uintptr(l.epoll), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return fmt.Errorf("duplicate epoll descriptor: %w", err)
-	}
-	err = unix.SetNonblock(duplicate, true) // Only then does Go's poller watch the file.
-	file := os.NewFile(uintptr(duplicate), "epoll")
-	raw, _ := file.SyscallConn() // It fails only for a nil file.
-	var eventCount int
-	poll := func(uintptr) (isDone bool) {
-		eventCount = l.waitForEvents(0)
-		return eventCount > 0
-	}
-	for err == nil && !l.isStopRequested.Load() {
-		if err = raw.Read(poll); err == nil {
-			l.handleEvents(handler, eventCount, monotonic.Now())
-		}
-	}
-	return errors.Join(err, file.Close())
-}
-
 func (l *Loop) stop() {
 	l.isStopRequested.Store(true)
 	l.Wake()
 }
 
-// waitForEvents fills l.events and returns their number. A timeoutMs of -1 means none.
-func (l *Loop) waitForEvents(timeoutMs int) int {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
-		uintptr(l.epoll), uintptr(unsafe.Pointer(&l.events)), maxEventCount, uintptr(timeoutMs), 0, 0)
+// waitForEvents fills l.events and returns their number.
+func (l *Loop) waitForEvents() int {
+	var count uintptr
+	var errno unix.Errno
+	if CanDetach {
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&l.events)), maxEventCount, noTimeout, 0, 0)
+	} else {
+		count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&l.events)), maxEventCount, noTimeout, 0, 0)
+	}
 	if errno != 0 {
 		return 0 // A signal has interrupted the call.
 	}

@@ -38,25 +38,21 @@ func (h *countingHandler) RunTimers() monotonic.Time {
 	return monotonic.Now().Add(h.interval)
 }
 
-func startLoop(t *testing.T, handler Handler, isDetached bool) *Loop {
+func startLoop(t *testing.T, handler Handler) (_ *Loop, threadID int) {
 	loop, err := NewLoop()
 	if err != nil {
 		t.Fatal(err)
 	}
-	result := make(chan error, 1)
+	result, started := make(chan error, 1), make(chan int, 1)
 	go func() {
-		if isDetached {
-			result <- loop.RunDetached(t.Context(), handler, scheduling.SelectCPU(0), func(int) {})
-		} else {
-			result <- loop.Run(t.Context(), handler)
-		}
+		result <- loop.RunDetached(t.Context(), handler, scheduling.SelectCPU(0), func(threadID int) { started <- threadID })
 	}()
 	t.Cleanup(func() {
 		if err := errors.Join(<-result, loop.Close()); err != nil {
 			t.Error(err)
 		}
 	})
-	return loop
+	return loop, <-started
 }
 
 func newTestSignal(t *testing.T) *Signal {
@@ -69,35 +65,47 @@ func newTestSignal(t *testing.T) *Signal {
 }
 
 func TestLoopMissesNoInputAndNoWakeRequest(t *testing.T) {
-	for _, isDetached := range []bool{false, true} {
-		handler, input := &countingHandler{}, newTestSignal(t)
-		loop := startLoop(t, handler, isDetached)
-		if err := loop.Watch(input.descriptor); err != nil {
-			t.Fatal(err)
-		}
-		const roundCount = 300
-		for range roundCount {
-			previousCount := handler.timerCount.Load()
-			input.Notify()
-			loop.Wake()
-			// Without a sleep, the next request overlaps with the end of RunTimers.
-			for deadline := time.Now().Add(10 * time.Second); handler.timerCount.Load() == previousCount; runtime.Gosched() {
-				if time.Now().After(deadline) {
-					t.Fatalf("isDetached %t: a Wake after %d timer runs was lost", isDetached, previousCount)
-				}
+	handler, input := &countingHandler{}, newTestSignal(t)
+	loop, _ := startLoop(t, handler)
+	if err := loop.Watch(input.descriptor); err != nil {
+		t.Fatal(err)
+	}
+	const roundCount = 300
+	for range roundCount {
+		previousCount := handler.timerCount.Load()
+		input.Notify()
+		loop.Wake()
+		// Without a sleep, the next request overlaps with the end of RunTimers.
+		for deadline := time.Now().Add(10 * time.Second); handler.timerCount.Load() == previousCount; runtime.Gosched() {
+			if time.Now().After(deadline) {
+				t.Fatalf("a Wake after %d timer runs was lost", previousCount)
 			}
 		}
-		testutil.WaitUntil(t, "all input is read", func() bool { return handler.inputCount.Load() == roundCount })
+	}
+	testutil.WaitUntil(t, "all input is read", func() bool { return handler.inputCount.Load() == roundCount })
+}
+
+func TestLoopHasRealTimePriorityInEveryBuild(t *testing.T) {
+	runtime.LockOSThread() // The thread exits with the test.
+	if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0); err != nil {
+		t.Skipf("this process may not use SCHED_FIFO: %v", err)
+	}
+	if err := unix.SchedSetAttr(0, &unix.SchedAttr{Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0); err != nil {
+		t.Fatal(err)
+	}
+	_, threadID := startLoop(t, &countingHandler{})
+	if policy := scheduling.DescribePolicy(threadID); policy != "SCHED_FIFO 1" {
+		t.Errorf("the loop's thread has the policy %s", policy)
 	}
 }
 
 func TestDetachedLoopRunsWhileNoGoroutineCan(t *testing.T) {
 	if !CanDetach {
-		t.Skip("this build runs the loop as a goroutine")
+		t.Skip("this build runs the loop on a locked thread")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	handler := &countingHandler{interval: time.Millisecond}
-	startLoop(t, handler, true)
+	startLoop(t, handler)
 	testutil.WaitUntil(t, "the loop runs", func() bool { return handler.timerCount.Load() > 0 })
 	for range 10 {
 		runtime.GC()

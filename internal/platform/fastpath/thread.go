@@ -17,31 +17,27 @@ import (
 // timerSlack is Linux's default.
 const timerSlack = 50 * time.Microsecond
 
-// thread is the state of a detached loop.
+// thread is the state of a running loop.
 type thread struct {
 	loop    *Loop
 	handler Handler
-	// id is the kernel's thread ID. It is 0 until the thread has left the scheduler.
+	// id is the kernel's thread ID. It is 0 until the thread has its priority.
 	id        atomic.Int64
 	priority  *scheduling.ThreadPriority
 	budget    priorityBudget
 	moderator wakeupModerator
 }
 
-// RunDetached runs the loop on a thread outside the Go scheduler until ctx is
-// done. It calls onStart with the ID of that thread, which sets its own priority.
-// While that is a real-time priority, the thread runs only on realTimeCPU.
+// RunDetached runs the loop on a thread of its own until ctx is done: outside the Go
+// scheduler if CanDetach, and otherwise locked to a goroutine. Call it once.
 //
-// In a build that cannot detach a thread, such as one with the race detector,
-// RunDetached is Run and does not call onStart.
+// It calls onStart with the ID of that thread, which sets its own priority. While
+// that is a real-time priority, the thread runs only on realTimeCPU.
 func (l *Loop) RunDetached(ctx context.Context, handler Handler, realTimeCPU int, onStart func(threadID int)) error {
-	if !CanDetach {
-		return l.Run(ctx, handler)
-	}
 	defer context.AfterFunc(ctx, l.stop)()
 	t := &thread{loop: l, handler: handler, priority: scheduling.NewThreadPriority(realTimeCPU)}
 	var group sync.WaitGroup
-	group.Go(func() { runOutsideScheduler(t) })
+	group.Go(func() { runOnOwnThread(t) })
 	for t.id.Load() == 0 {
 		time.Sleep(time.Millisecond)
 	}
@@ -55,7 +51,7 @@ func (t *thread) run() {
 	t.setPriority(true)
 	t.id.Store(int64(unix.Gettid()))
 	for !t.loop.isStopRequested.Load() {
-		eventCount := t.loop.waitForEvents(-1)
+		eventCount := t.loop.waitForEvents()
 		start := monotonic.Now()
 		packetCount, hasBacklog := t.loop.handleEvents(t.handler, eventCount, start)
 		// An iteration without packets counts too, so that no busy loop keeps the priority.
@@ -79,5 +75,9 @@ func (t *thread) setPriority(isElevated bool) {
 // sleepUntil returns early after a signal.
 func sleepUntil(deadline monotonic.Time) {
 	delay := unix.NsecToTimespec(int64(max(deadline.Sub(monotonic.Now()), 0)))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
+	if CanDetach {
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
+	} else {
+		_ = unix.Nanosleep(&delay, nil)
+	}
 }

@@ -1,6 +1,7 @@
 package scheduling
 
 import (
+	"fmt"
 	"time"
 	"unsafe"
 
@@ -47,6 +48,18 @@ func (p *ThreadPriority) SetElevated(isElevated bool) {
 	}
 	// If those CPUs have become unavailable, the thread keeps its affinity.
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_SETAFFINITY, callingThread, unsafe.Sizeof(*cpus), uintptr(unsafe.Pointer(cpus)))
+}
+
+// DescribePolicy returns the priority of a thread, such as "SCHED_FIFO 1" or "nice -10".
+func DescribePolicy(threadID int) string {
+	switch attributes, err := unix.SchedGetAttr(threadID, 0); {
+	case err != nil:
+		return err.Error()
+	case attributes.Policy == unix.SCHED_FIFO:
+		return fmt.Sprint("SCHED_FIFO ", attributes.Priority)
+	default:
+		return fmt.Sprint("nice ", attributes.Nice)
+	}
 }
 
 // ElevateProcess gives the priority of SetElevated(true) to every current and future

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestThreadIsPinnedOnlyAtRealTimePriority(t *testing.T) {
+func TestElevatedThreadIsRealTimeAndPinned(t *testing.T) {
 	runtime.LockOSThread() // The thread exits with the test.
 	original, err := GetAffinity()
 	if err != nil {
@@ -16,14 +16,21 @@ func TestThreadIsPinnedOnlyAtRealTimePriority(t *testing.T) {
 	}
 	lastCPU := original[len(original)-1]
 	priority := NewThreadPriority(lastCPU)
-	for _, isElevated := range []bool{true, false, true, false} {
+	// The test takes the priority itself, to learn whether the process may.
+	isPermitted := unix.SchedSetAttr(callingThread, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: realTimePriority}, 0) == nil
+	for _, isElevated := range []bool{false, true, false, true, false} {
 		priority.SetElevated(isElevated)
 		attributes, err := unix.SchedGetAttr(callingThread, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
+		// Linux reports the time slice from 6.12 on.
+		isRealTime := attributes.Policy == unix.SCHED_FIFO
+		if isRealTime != (isElevated && isPermitted) || !isRealTime && attributes.Runtime != 0 && attributes.Runtime != uint64(minimumTimeSlice) {
+			t.Errorf("isElevated %t, isPermitted %t: the attributes are %+v", isElevated, isPermitted, attributes)
+		}
 		expected := original
-		if isElevated && attributes.Policy == unix.SCHED_FIFO {
+		if isRealTime {
 			expected = []int{lastCPU}
 		}
 		if current, _ := GetAffinity(); !slices.Equal(current, expected) {
