@@ -1,6 +1,7 @@
 package linecard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -100,15 +101,17 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 		return previous.retryAt
 	}
 	if c.applied = (appliedSettings{settings: settings, links: links}); settings != previous.settings {
-		c.links.setPorts(settings.Ports, c.slot)
+		c.links.setPorts(settings, c.slot)
 	}
-	c.replacePorts(settings)
-	c.relay.SetInputMbps(settings.InputMbps)
-	c.applied.err = errors.Join(
-		c.plane.SetPorts(listForwardingPorts(settings, c.ports)),
-		c.configureSessions(),
-		c.relay.SetNeighbors(listRelayNeighbors(settings, c.slot)),
-	)
+	if replaced := c.listPortsOnReplacedInterfaces(); len(replaced) > 0 {
+		reduced := *settings
+		reduced.Ports = slices.DeleteFunc(slices.Clone(settings.Ports), func(port cardlink.Port) bool { return replaced[port.Name] })
+		_ = c.openEndpoints(&reduced) // The next call reports any error again.
+	}
+	c.applied.err = c.openEndpoints(settings)
+	for _, port := range c.ports {
+		port.deviceIndex = cmp.Or((*links)[port.Name].deviceIndex, port.deviceIndex)
+	}
 	if c.applied.err != nil {
 		c.applied.retryAt = now.Add(retryInterval)
 		if settings != previous.settings || previous.err == nil {
@@ -118,6 +121,29 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 		c.logger.Info("all endpoints are open")
 	}
 	return c.applied.retryAt
+}
+
+// openEndpoints makes the card's sockets and devices match settings.
+func (c *card) openEndpoints(settings *cardlink.Settings) error {
+	c.replacePorts(settings)
+	c.relay.SetInputMbps(settings.InputMbps)
+	return errors.Join(
+		c.plane.SetPorts(listForwardingPorts(settings, c.ports)),
+		c.configureSessions(),
+		c.relay.SetNeighbors(listRelayNeighbors(settings, c.slot)),
+	)
+}
+
+// listPortsOnReplacedInterfaces returns the ports whose link-local sockets are bound
+// to an interface that has been deleted and created again.
+func (c *card) listPortsOnReplacedInterfaces() map[string]bool {
+	names := map[string]bool{}
+	for _, port := range c.ports {
+		if index := (*c.applied.links)[port.Name].deviceIndex; port.TUN == "" && index != 0 && port.deviceIndex != 0 && index != port.deviceIndex {
+			names[port.Name] = true
+		}
+	}
+	return names
 }
 
 // updatePortStates passes each port's state to BFD, forwarding and the processor. It

@@ -1,10 +1,10 @@
 package linecard
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,14 +20,21 @@ const linkCheckPause = 20 * time.Millisecond
 type linkState struct {
 	// reason is empty if the link is up.
 	reason string
-	// deviceIndex tells a TUN device from an earlier one of the same name.
+	// deviceIndex tells a TUN device, or the interface of a link-local endpoint, from an
+	// earlier one of the same name. It is 0 if there is none.
 	deviceIndex int
+}
+
+// watchedPort is a port with the zone of its link-local endpoints, if it has any.
+type watchedPort struct {
+	cardlink.Port
+	zone string
 }
 
 // linkWatcher follows the links of a card's ports, apart from the control loop
 // because a query can wait for the kernel. A port without a state is up.
 type linkWatcher struct {
-	ports    atomic.Pointer[[]cardlink.Port]
+	ports    atomic.Pointer[[]watchedPort]
 	checkDue wait.Signal
 	// states is keyed by port name, and is replaced when it changes.
 	states atomic.Pointer[map[string]linkState]
@@ -35,16 +42,24 @@ type linkWatcher struct {
 
 func newLinkWatcher() *linkWatcher {
 	w := &linkWatcher{checkDue: wait.NewSignal()}
-	w.ports.Store(new([]cardlink.Port))
+	w.ports.Store(new([]watchedPort))
 	w.states.Store(new(map[string]linkState))
 	return w
 }
 
 // setPorts selects the ports of the card in slot that have a link. One on loopback has none.
-func (w *linkWatcher) setPorts(ports []cardlink.Port, slot int) {
-	w.ports.Store(new(slices.DeleteFunc(slices.Clone(ports), func(port cardlink.Port) bool {
-		return port.Card != slot || port.Disabled || port.Transport.Remote.Addr().IsLoopback()
-	})))
+func (w *linkWatcher) setPorts(settings *cardlink.Settings, slot int) {
+	zones := map[string]string{}
+	for _, neighbor := range settings.Neighbors {
+		zones[neighbor.Port] = cmp.Or(zones[neighbor.Port], neighbor.Transport.Local.Addr().Zone())
+	}
+	var ports []watchedPort
+	for _, port := range settings.Ports {
+		if port.Card == slot && !port.Disabled && !port.Transport.Remote.Addr().IsLoopback() {
+			ports = append(ports, watchedPort{port, cmp.Or(port.Transport.Local.Addr().Zone(), port.BFD.Transport.Local.Addr().Zone(), zones[port.Name])})
+		}
+	}
+	w.ports.Store(&ports)
 	w.checkDue.Notify()
 }
 
@@ -76,7 +91,7 @@ func (w *linkWatcher) run(ctx context.Context, logger *slog.Logger, onChange fun
 	}
 }
 
-func checkLinks(ports []cardlink.Port) (map[string]linkState, error) {
+func checkLinks(ports []watchedPort) (map[string]linkState, error) {
 	if len(ports) == 0 {
 		return nil, nil
 	}
@@ -90,6 +105,7 @@ func checkLinks(ports []cardlink.Port) (map[string]linkState, error) {
 		if port.TUN != "" {
 			state.deviceIndex, state.reason = snapshot.CheckDevice(port.TUN)
 		} else {
+			state.deviceIndex, _ = snapshot.CheckDevice(port.zone)
 			state.reason = snapshot.CheckPath(port.Transport.Local.Addr(), port.Transport.Remote.Addr())
 		}
 		states[port.Name] = state

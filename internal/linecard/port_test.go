@@ -117,6 +117,30 @@ func TestPortWithoutBFDFollowsItsLink(t *testing.T) {
 	})
 }
 
+func TestLinkLocalPortSurvivesTheReplacementOfItsInterface(t *testing.T) {
+	testutil.RunInNetworkNamespace(t, func() {
+		c, parse := startTestCard(t), netip.MustParseAddrPort
+		c.settings.Ports = c.settings.Ports[:1]
+		c.settings.Ports[0].Transport = config.Transport{Local: parse("[fe80::1%near]:4754"), Remote: parse("[fe80::2%near]:4754")}
+		c.settings.Ports[0].BFD.Transport = config.Transport{Local: parse("[fe80::1%near]:3784"), Remote: parse("[fe80::2%near]:3784")}
+		c.takeOver()
+		for range 3 {
+			c.expectPort("interface near does not exist")
+			testutil.RunIP(t, "link add near type veth peer name far", "link set near up", "link set far up",
+				"address add fe80::1/64 dev near nodad", "address add fe80::2/64 dev far nodad")
+			session, err := c.engine.AddSession(bfd.SessionConfig{
+				Local: parse("[fe80::2%far]:3784"), Remote: parse("[fe80::1%far]:3784"), Parameters: bfd.Parameters{Interval: 50 * time.Millisecond, Multiplier: 3},
+			})
+			c.check(err)
+			c.neighbors = []*bfd.Session{session}
+			c.waitUntilUp()
+			c.expectPort("")
+			testutil.RunIP(t, "link delete near")
+			session.Close()
+		}
+	})
+}
+
 func TestHostPortFollowsItsDevice(t *testing.T) {
 	testutil.RunInNetworkNamespace(t, func() {
 		device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
