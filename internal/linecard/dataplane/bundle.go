@@ -48,7 +48,7 @@ func (f *forwarder) readFabric(table *egressTable) (bundleCount, packetCount int
 func (f *forwarder) forwardBundle(table *egressTable, bundle []byte) (packetCount int) {
 	for ; len(bundle) > 0; packetCount++ {
 		decision, isAuthentic := decodeHeader(bundle, f.plane.authenticator)
-		if !isAuthentic {
+		if !isAuthentic || int(decision.sender) >= len(f.paths) {
 			f.countDrop(dropUnauthenticated)
 			break
 		}
@@ -57,6 +57,7 @@ func (f *forwarder) forwardBundle(table *egressTable, bundle []byte) (packetCoun
 			bundle = bundle[headerSize:]
 			continue
 		}
+		f.paths[decision.sender].isReplyDue = true
 		inner, err := packet.Parse(bundle[headerSize:])
 		if err != nil {
 			f.countDrop(dropMalformed)

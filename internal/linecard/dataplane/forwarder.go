@@ -121,6 +121,7 @@ func (f *forwarder) dispatch(table *egressTable, span frameSpan, decision header
 		f.transmit(outgoing, hop.local)
 	default:
 		decision.hopCount, decision.isDetour = decision.hopCount+1, hop.isDetour
+		decision.sender = uint8(f.plane.options.Slot)
 		decision.encode((*[headerSize]byte)(outgoing), f.plane.authenticator)
 		f.paths[hop.slot].sentCount++
 		f.sendToCard(outgoing, hop.slot)

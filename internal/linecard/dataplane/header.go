@@ -11,12 +11,12 @@ import (
 
 // Between two cards, this header precedes each IP packet:
 //
-//	authenticator (16) | version (1) | hop count (1) | flags (1) | kind (1) | port (2) | backup port (2)
+//	authenticator (16) | version (1) | hop count (1) | sender (1) | kind (1) | port (2) | backup port (2)
 //
-// A probe and its reply are a header alone, with the sender's slot in place of the port.
+// A probe and its reply are a header alone. The top bit of sender is the detour flag.
 const (
 	headerSize = 24
-	flagDetour = 1
+	flagDetour = 0x80
 	// maxHopCount allows a detour toward both the port and the backup port. It
 	// ends a loop between cards that briefly disagree about who owns a port.
 	maxHopCount = 4
@@ -49,20 +49,22 @@ const (
 type header struct {
 	port, backup route.PortID
 	hopCount     uint8
-	kind         headerKind
+	// sender is the slot of the card that has sent this datagram.
+	sender uint8
+	kind   headerKind
 	// isDetour is set if the receiving card was chosen only to pass the packet on.
 	isDetour bool
 }
 
 func (h header) encode(buffer *[headerSize]byte, key authenticator) {
-	var flags uint8
+	sender := h.sender
 	if h.isDetour {
-		flags = flagDetour
+		sender |= flagDetour
 	}
 	binary.BigEndian.PutUint64(buffer[0:], key[0])
 	binary.BigEndian.PutUint64(buffer[8:], key[1])
 	buffer[16], buffer[17] = fabric.ProtocolVersion, h.hopCount
-	buffer[18], buffer[19] = flags, uint8(h.kind)
+	buffer[18], buffer[19] = sender, uint8(h.kind)
 	binary.BigEndian.PutUint16(buffer[20:], uint16(h.port))
 	binary.BigEndian.PutUint16(buffer[22:], uint16(h.backup))
 }
@@ -76,6 +78,7 @@ func decodeHeader(datagram []byte, key authenticator) (header, bool) {
 	difference := (binary.BigEndian.Uint64(datagram) ^ key[0]) | (binary.BigEndian.Uint64(datagram[8:]) ^ key[1])
 	return header{
 		hopCount: datagram[17],
+		sender:   datagram[18] &^ flagDetour,
 		isDetour: datagram[18]&flagDetour != 0,
 		kind:     headerKind(datagram[19]),
 		port:     route.PortID(binary.BigEndian.Uint16(datagram[20:])),

@@ -6,7 +6,6 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/monotonic"
-	"nsfr/internal/wire/route"
 )
 
 const (
@@ -14,11 +13,11 @@ const (
 	// of the loop, and at maxRoundInterval at the latest.
 	minRoundInterval = 100 * time.Millisecond
 	maxRoundInterval = 150 * time.Millisecond
-	// healthyRoundCount is the number of rounds between the probes of a path that answers.
-	healthyRoundCount = 2
-	// maxUnansweredCount probes declare a path cut. They are counted, not timed, so a
+	// replyRoundCount is the number of rounds between the replies to a stream of packets.
+	replyRoundCount = 2
+	// After maxUnansweredCount rounds a path is cut. They are counted, not timed, so a
 	// card that was itself descheduled declares nothing.
-	maxUnansweredCount = 5
+	maxUnansweredCount = 6
 )
 
 // FabricStatus is what the probes of a card have shown about the other cards.
@@ -30,8 +29,12 @@ type FabricStatus struct {
 	Programmed fabric.MemberSet
 }
 
-// fabricMonitor probes the paths on which a card sends packets to others. Heartbeats
-// use TCP, and prove nothing about these. A path without traffic costs nothing.
+// fabricMonitor checks the paths on which a card sends packets to others. Heartbeats
+// use TCP, and prove nothing about these.
+//
+// A card replies periodically to each card from which packets arrive, so a path that is
+// overloaded still counts as working. A sender that gets no reply also sends probes, each
+// of which is answered at once. A path without traffic costs nothing.
 type fabricMonitor struct {
 	isProgrammed, probesAllCards atomic.Bool
 	// cut and programmed are the FabricStatus of the latest round.
@@ -44,9 +47,11 @@ type fabricMonitor struct {
 
 type fabricPath struct {
 	// sentCount counts the packets since the latest reply.
-	sentCount       uint64
+	sentCount uint64
+	// unansweredCount counts the rounds since the first packet or probe after that reply.
 	unansweredCount int
 	isProgrammed    bool
+	isReplyDue      bool
 }
 
 // ConfigureProbes says whether this card follows a processor, which its replies tell the
@@ -93,10 +98,16 @@ func (p *Plane) runProbeRound() (status FabricStatus) {
 		if path.isProgrammed = path.isProgrammed && probesAllCards; path.isProgrammed {
 			status.Programmed = status.Programmed.With(fabric.CardMember(slot))
 		}
-		isMonitored := path.sentCount > 0 || probesAllCards && slot != p.options.Slot
-		if path.unansweredCount > 0 || isMonitored && m.roundCount%healthyRoundCount == 0 {
+		isReplyRound := m.roundCount%replyRoundCount == 0
+		isPolled := probesAllCards && isReplyRound && slot != p.options.Slot
+		if path.sentCount > 0 || path.unansweredCount > 0 || isPolled {
 			path.unansweredCount = min(path.unansweredCount+1, maxUnansweredCount)
+		}
+		if path.unansweredCount > replyRoundCount+1 || isPolled {
 			p.forwarder.sendProbe(kindProbe, slot)
+		}
+		if path.isReplyDue && isReplyRound {
+			p.forwarder.sendReply(slot)
 		}
 	}
 	p.forwarder.flush()
@@ -105,20 +116,23 @@ func (p *Plane) runProbeRound() (status FabricStatus) {
 
 func (f *forwarder) sendProbe(kind headerKind, slot int) {
 	var encoded [headerSize]byte
-	header{kind: kind, port: route.PortID(f.plane.options.Slot)}.encode(&encoded, f.plane.authenticator)
+	header{kind: kind, sender: uint8(f.plane.options.Slot)}.encode(&encoded, f.plane.authenticator)
 	f.sendToCard(encoded[:], slot)
+}
+
+func (f *forwarder) sendReply(slot int) {
+	if f.paths[slot].isReplyDue = false; f.plane.monitor.isProgrammed.Load() {
+		f.sendProbe(kindProgrammedReply, slot)
+	} else {
+		f.sendProbe(kindReply, slot)
+	}
 }
 
 // receiveProbe handles a probe or a reply.
 func (f *forwarder) receiveProbe(received header) {
-	switch m, slot := &f.plane.monitor, int(received.port); {
-	case slot >= len(f.paths):
-		f.countDrop(dropMalformed)
-	case received.kind != kindProbe:
-		f.paths[slot] = fabricPath{isProgrammed: received.kind == kindProgrammedReply}
-	case m.isProgrammed.Load():
-		f.sendProbe(kindProgrammedReply, slot)
-	default:
-		f.sendProbe(kindReply, slot)
+	if path := &f.paths[received.sender]; received.kind == kindProbe {
+		f.sendReply(int(received.sender))
+	} else {
+		path.sentCount, path.unansweredCount, path.isProgrammed = 0, 0, received.kind == kindProgrammedReply
 	}
 }

@@ -3,6 +3,7 @@ package dataplane
 import (
 	"testing"
 
+	"nsfr/internal/platform/udpbatch"
 	"nsfr/internal/testutil"
 )
 
@@ -21,6 +22,22 @@ func TestSilentPathIsFoundByItsTrafficAndHeals(t *testing.T) {
 	r.expectDrops(0, "fabric_unanswered", 1)
 	r.check(silent.options.Loop.Watch(silent.fabricConn.GetDescriptor()))
 	r.expectFabricStatus(0, FabricStatus{})
+}
+
+func TestPathThatDeliversOnlyPacketsIsNotCut(t *testing.T) {
+	r := newTestRouter(t)
+	// This socket stands for card 0, and sends no probe.
+	r.check(r.planes[0].Close())
+	sender, err := udpbatch.Listen(r.options.Cards[0], udpbatch.Options{})
+	r.check(err)
+	defer sender.Close()
+	var encoded [headerSize]byte
+	header{port: card1Port}.encode(&encoded, r.planes[1].authenticator)
+	sendDatagram(sender, newProbe("10.1.0.1", 64, 8).Append(encoded[:]), r.options.Cards[1])
+	r.neighbors[ingressPort] = sender
+	if reply, _ := decodeHeader(r.receive(ingressPort).Payload, r.planes[1].authenticator); reply != (header{kind: kindReply, sender: 1}) {
+		t.Errorf("card 1 sent %+v, expected a reply", reply)
+	}
 }
 
 func TestProbesFindTheProgrammedCards(t *testing.T) {
