@@ -26,21 +26,44 @@ const (
 	unprogrammedTimeout = 30 * time.Second
 )
 
-// availabilityInput is what a card knows about its place in the router.
+// cutOffDelay lets the probes show whether cards without heartbeats still forward.
+const cutOffDelay = 400 * time.Millisecond
+
+// availabilityInput is what a card knows about itself and the rest of the router.
 type availabilityInput struct {
 	view redundancy.View
 	// isReconciled tells whether the card has a processor's FIB stream and settings.
 	isReconciled bool
 	// isAttached tells whether a processor is connected, perhaps to send those.
 	isAttached bool
-	// otherCards holds the cards with which it exchanges heartbeats.
-	otherCards fabric.MemberSet
-	probes     dataplane.FabricStatus
+	// liveCards holds the other cards with which it exchanges heartbeats, and silentCards the rest.
+	liveCards, silentCards fabric.MemberSet
+	probes                 dataplane.FabricStatus
 }
 
 // getCutCards returns the live cards to which packets take a detour.
 func (i availabilityInput) getCutCards() fabric.MemberSet {
-	return i.otherCards & i.probes.Cut
+	return i.liveCards & i.probes.Cut
+}
+
+// getForwardingCards returns the cards to which packets can go.
+func (i availabilityInput) getForwardingCards() fabric.MemberSet {
+	return (i.liveCards | i.silentCards&i.probes.Answering) &^ i.probes.Cut
+}
+
+// isCutOff is view.CutOff, unless a majority of the cards forwards and some only lack CPU time.
+func (i availabilityInput) isCutOff() bool {
+	hasMajority := 2*(i.getForwardingCards().Len()+1) > (i.liveCards|i.silentCards).Len()+1
+	return i.view.CutOff && (!hasMajority || i.silentCards&i.probes.Answering == 0)
+}
+
+// getProbeSettings polls every card while a reason to leave service may arise.
+func (i availabilityInput) getProbeSettings() dataplane.ProbeSettings {
+	settings := dataplane.ProbeSettings{IsProgrammed: i.isReconciled, Silent: i.silentCards}
+	if !i.isReconciled && (i.view.ProcessorLive || i.view.ProcessorLiveElsewhere) || i.getCutCards() != 0 {
+		settings.Polled = i.liveCards
+	}
+	return settings
 }
 
 // availability decides whether the card may attract traffic. It is a pure state
@@ -50,7 +73,7 @@ type availability struct {
 	// reason is empty while the card is in service.
 	reason string
 	// Each deadline is set while its condition holds.
-	behind, detached, unprogrammed, noPacketPath conditionDeadline
+	cutOff, behind, detached, unprogrammed, noPacketPath conditionDeadline
 }
 
 // conditionDeadline is the time from which a lasting condition counts, or zero.
@@ -74,13 +97,16 @@ func (a *availability) isInService() bool {
 func (a *availability) update(input availabilityInput, now monotonic.Time) (next monotonic.Time) {
 	view := input.view
 	isBehind := a.behind.update(!view.ProcessorLive && view.ProcessorLiveElsewhere, cardlink.CutOffTimeout, now)
-	lacksStream := view.ProcessorLive && !input.isReconciled && input.probes.Programmed != 0
+	// The heartbeats of a process that lacks CPU time repeat an outdated view.
+	isBehind = isBehind && (input.probes.Programmed != 0 || input.getForwardingCards() == 0)
+	isCutOff := a.cutOff.update(input.isCutOff(), cutOffDelay, now) || input.isCutOff() && !a.isInService()
+	lacksStream := !input.isReconciled && input.probes.Programmed != 0
 	isDetached := a.detached.update(lacksStream && !input.isAttached, detachedTimeout, now)
 	isUnprogrammed := a.unprogrammed.update(lacksStream, unprogrammedTimeout, now)
 	// Of only two cards, neither can tell that the fault is its own.
-	hasNoPacketPath := a.noPacketPath.update(input.otherCards.Len() > 1 && input.getCutCards() == input.otherCards, cardlink.CutOffTimeout, now)
+	hasNoPacketPath := a.noPacketPath.update(input.liveCards.Len() > 1 && input.getForwardingCards() == 0, cardlink.CutOffTimeout, now)
 	switch {
-	case view.CutOff:
+	case isCutOff:
 		a.reason = reasonCutOff
 	case hasNoPacketPath:
 		a.reason = reasonNoPacketPath
@@ -93,7 +119,7 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 	case !a.isInService():
 		a.reason = reasonStarting
 	}
-	for _, deadline := range [...]conditionDeadline{a.behind, a.detached, a.unprogrammed, a.noPacketPath} {
+	for _, deadline := range [...]conditionDeadline{a.cutOff, a.behind, a.detached, a.unprogrammed, a.noPacketPath} {
 		if monotonic.Time(deadline) > now {
 			next = monotonic.GetEarlierDeadline(next, monotonic.Time(deadline))
 		}

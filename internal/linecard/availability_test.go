@@ -13,14 +13,18 @@ import (
 
 func TestAvailability(t *testing.T) {
 	live := availabilityInput{view: redundancy.View{ProcessorLive: true, ProcessorLiveElsewhere: true}}
-	behind := availabilityInput{view: redundancy.View{ProcessorLiveElsewhere: true}}
 	oneCard := fabric.MemberSet(0).With(fabric.CardMember(1))
 	twoCards := oneCard.With(fabric.CardMember(2))
+	unconfirmed := availabilityInput{view: redundancy.View{ProcessorLiveElsewhere: true}, liveCards: oneCard}
+	behind := availabilityInput{view: unconfirmed.view, liveCards: oneCard, probes: dataplane.FabricStatus{Programmed: oneCard}}
+	cutOff := availabilityInput{view: redundancy.View{ProcessorLive: true, CutOff: true}, isReconciled: true, silentCards: twoCards}
+	starvedOthers := cutOff
+	starvedOthers.probes.Answering = oneCard
 	reconciled := availabilityInput{view: live.view, isReconciled: true}
 	unprogrammed := availabilityInput{view: live.view, probes: dataplane.FabricStatus{Programmed: oneCard}}
 	restoring := availabilityInput{view: live.view, isAttached: true, probes: unprogrammed.probes}
-	newCut := func(otherCards, cut fabric.MemberSet) availabilityInput {
-		return availabilityInput{view: live.view, isReconciled: true, otherCards: otherCards, probes: dataplane.FabricStatus{Cut: cut}}
+	newCut := func(liveCards, cut fabric.MemberSet) availabilityInput {
+		return availabilityInput{view: live.view, isReconciled: true, liveCards: liveCards, probes: dataplane.FabricStatus{Cut: cut}}
 	}
 	machine, now := availability{reason: reasonStarting}, monotonic.Time(1)
 	for _, step := range []struct {
@@ -35,9 +39,12 @@ func TestAvailability(t *testing.T) {
 		{"processor crashes, and this card notices first", 0, behind, "", true},
 		{"both processors stay dead", time.Hour, availabilityInput{}, "", false},
 		{"slow takeover", time.Hour, live, "", false},
+		{"a starved card still claims a processor", 0, unconfirmed, "", true},
+		{"it never confirms that", time.Hour, unconfirmed, "", false},
+		{"the processor returns", 0, live, "", false},
 		{"cut from the processor", 0, behind, "", true},
 		{"just before the timeout", cardlink.CutOffTimeout - 1, behind, "", true},
-		{"timeout", 1, behind, reasonBehind, false},
+		{"timeout", 1, behind, reasonBehind, true},
 		{"cut heals", 0, live, reasonStarting, false},
 		{"reconciled", 0, reconciled, "", false},
 		{"only this card loses the FIB stream", 0, unprogrammed, "", true},
@@ -51,7 +58,11 @@ func TestAvailability(t *testing.T) {
 		{"one of two cards answers no packet", 0, newCut(twoCards, oneCard), "", false},
 		{"neither card answers", 0, newCut(twoCards, twoCards), "", true},
 		{"that lasts", cardlink.CutOffTimeout, newCut(twoCards, twoCards), reasonNoPacketPath, false},
-		{"cut from the cards", 0, availabilityInput{view: redundancy.View{ProcessorLive: true, CutOff: true}, isReconciled: true}, reasonCutOff, false},
+		{"the packets return", 0, reconciled, "", false},
+		{"the heartbeats of the cards stop", 0, cutOff, "", true},
+		{"most of them still forward", time.Hour, starvedOthers, "", false},
+		{"cut from the cards", 0, cutOff, "", true},
+		{"no probe is answered", cutOffDelay, cutOff, reasonCutOff, false},
 		{"cut heals without a processor", 0, availabilityInput{}, reasonStarting, false},
 	} {
 		now = now.Add(step.delay)

@@ -59,9 +59,13 @@ func (c *card) readAvailabilityInput(hasSettings bool) availabilityInput {
 	input := availabilityInput{
 		view: *c.view.Load(), isReconciled: hasSettings && c.isSynchronized.Load(), isAttached: c.server.IsAttached(), probes: c.plane.GetFabricStatus(),
 	}
-	for member := range input.view.Reachable.All() {
-		if !member.IsProcessor() && member.Slot() != c.slot {
-			input.otherCards = input.otherCards.With(member)
+	for slot := range c.endpoint.MemberCount() - fabric.ProcessorCount {
+		switch member := fabric.CardMember(slot); {
+		case slot == c.slot:
+		case input.view.Reachable.Contains(member):
+			input.liveCards = input.liveCards.With(member)
+		default:
+			input.silentCards = input.silentCards.With(member)
 		}
 	}
 	return input
@@ -69,8 +73,8 @@ func (c *card) readAvailabilityInput(hasSettings bool) availabilityInput {
 
 func (c *card) updateAvailability(hasSettings bool, now monotonic.Time) (next monotonic.Time) {
 	input, wasInService := c.readAvailabilityInput(hasSettings), c.availability.isInService()
-	c.plane.SetReachable(input.view.Reachable &^ input.probes.Cut)
-	c.plane.ConfigureProbes(input.isReconciled, input.view.ProcessorLive && !input.isReconciled || input.getCutCards() != 0)
+	c.plane.SetReachable(input.getForwardingCards())
+	c.plane.ConfigureProbes(input.getProbeSettings())
 	next = c.availability.update(input, now)
 	switch isInService := c.availability.isInService(); {
 	case isInService && !wasInService:

@@ -77,8 +77,8 @@ func (f *fastPath) RunTimers() monotonic.Time {
 	if f.isBFDCycleRequested.Swap(false) || now >= f.nextBFDCycle {
 		f.nextBFDCycle, hasBFDChanged = f.engine.RunCycle()
 	}
-	nextProbes, hasFabricChanged := f.plane.RunProbes(now)
-	if hasBFDChanged || hasFabricChanged {
+	nextProbes, needsSlowPath := f.plane.RunProbes(now)
+	if hasBFDChanged || needsSlowPath {
 		f.changed.Notify()
 	}
 	return monotonic.GetEarlierDeadline(monotonic.GetEarlierDeadline(f.nextBFDCycle, nextProbes), f.heartbeats.RunTimers())

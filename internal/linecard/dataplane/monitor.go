@@ -18,57 +18,83 @@ const (
 	// After maxUnansweredCount rounds a path is cut. They are counted, not timed, so a
 	// card that was itself descheduled declares nothing.
 	maxUnansweredCount = 6
+	// A card replies that it is programmed for confirmationLifetime after its slow path has
+	// said so. It counts as programmed after minProgrammedCount such replies in a row, which
+	// take longer, so a slow path that lacks CPU time vouches for no processor.
+	confirmationLifetime = 400 * time.Millisecond
+	minProgrammedCount   = 8
 )
 
-// FabricStatus is what the probes of a card have shown about the other cards.
+// FabricStatus is what a card has learned from the replies of the other cards.
 type FabricStatus struct {
 	// Cut holds the cards that do not answer.
 	Cut fabric.MemberSet
-	// Programmed holds the cards whose latest reply said that they follow a processor.
-	// It is empty unless the plane probes all cards.
+	// Answering holds the cards of ProbeSettings.Silent that have answered since.
+	Answering fabric.MemberSet
+	// Programmed holds the polled cards that keep confirming that they follow a processor.
 	Programmed fabric.MemberSet
 }
 
+// ProbeSettings are the slow path's input to the probes.
+type ProbeSettings struct {
+	// IsProgrammed tells whether this card follows a processor's FIB stream.
+	IsProgrammed bool
+	// Silent holds the cards whose heartbeats have stopped, and Polled further ones to
+	// probe even if no packet goes to them.
+	Silent, Polled fabric.MemberSet
+}
+
 // fabricMonitor checks the paths on which a card sends packets to others. Heartbeats
-// use TCP, and prove nothing about these.
+// use TCP and the slow path, so they prove nothing about these, either way.
 //
 // A card replies periodically to each card from which packets arrive, so a path that is
 // overloaded still counts as working. A sender that gets no reply also sends probes, each
 // of which is answered at once. A path without traffic costs nothing.
 type fabricMonitor struct {
-	isProgrammed, probesAllCards atomic.Bool
-	// cut and programmed are the FabricStatus of the latest round.
-	cut, programmed atomic.Uint64
+	// These hold the ProbeSettings. programmedUntil is a monotonic.Time.
+	silent, polled  atomic.Uint64
+	programmedUntil atomic.Int64
+	// These hold the FabricStatus of the latest round.
+	cut, answering, programmed atomic.Uint64
 
 	// The fields below belong to the fast path.
 	roundTime  monotonic.Time
 	roundCount int
+	wasProbed  bool
 }
 
+// fabricPath is the state of the path to one card.
 type fabricPath struct {
 	// sentCount counts the packets since the latest reply.
 	sentCount uint64
 	// unansweredCount counts the rounds since the first packet or probe after that reply.
 	unansweredCount int
-	isProgrammed    bool
-	isReplyDue      bool
+	programmedCount int
+	// hasAnswered is set by a reply, and cleared in each round in which the card is not silent.
+	hasAnswered, wasSilent bool
+	isReplyDue             bool
 }
 
-// ConfigureProbes says whether this card follows a processor, which its replies tell the
-// others, and whether it also probes the cards to which it sends no packets.
-func (p *Plane) ConfigureProbes(isProgrammed, probesAllCards bool) {
-	p.monitor.isProgrammed.Store(isProgrammed)
-	p.monitor.probesAllCards.Store(probesAllCards)
+// ConfigureProbes must also be called whenever RunProbes asks for it.
+func (p *Plane) ConfigureProbes(settings ProbeSettings) {
+	var programmedUntil monotonic.Time
+	if settings.IsProgrammed {
+		programmedUntil = monotonic.Now().Add(confirmationLifetime)
+	}
+	p.monitor.programmedUntil.Store(int64(programmedUntil))
+	p.monitor.silent.Store(uint64(settings.Silent))
+	p.monitor.polled.Store(uint64(settings.Silent | settings.Polled))
 }
 
 // GetFabricStatus returns the result of the latest round of probes.
 func (p *Plane) GetFabricStatus() FabricStatus {
-	return FabricStatus{fabric.MemberSet(p.monitor.cut.Load()), fabric.MemberSet(p.monitor.programmed.Load())}
+	m := &p.monitor
+	return FabricStatus{fabric.MemberSet(m.cut.Load()), fabric.MemberSet(m.answering.Load()), fabric.MemberSet(m.programmed.Load())}
 }
 
-// RunProbes sends the probes that are due, and returns the time of the next call and
-// whether the FabricStatus has changed. It runs in the thread that calls Forward.
-func (p *Plane) RunProbes(now monotonic.Time) (next monotonic.Time, hasChanged bool) {
+// RunProbes sends the probes that are due, in the thread that calls Forward. It returns
+// the time of the next call, and whether GetFabricStatus and ConfigureProbes are due.
+func (p *Plane) RunProbes(now monotonic.Time) (next monotonic.Time, needsSlowPath bool) {
 	m := &p.monitor
 	if now.Sub(m.roundTime) < minRoundInterval {
 		return m.roundTime.Add(maxRoundInterval), false
@@ -76,42 +102,48 @@ func (p *Plane) RunProbes(now monotonic.Time) (next monotonic.Time, hasChanged b
 	m.roundTime, m.roundCount = now, m.roundCount+1
 	var status FabricStatus
 	if isOpen := p.table.Acquire().inputs != nil; isOpen {
-		status = p.runProbeRound()
+		for slot := range p.forwarder.paths {
+			if slot != p.options.Slot {
+				p.forwarder.advancePath(slot, &status)
+			}
+		}
+		p.forwarder.flush()
 	}
 	p.table.Release()
-	hasChanged = status != p.GetFabricStatus()
+	needsSlowPath, m.wasProbed = m.wasProbed || status != p.GetFabricStatus(), false
 	m.cut.Store(uint64(status.Cut))
+	m.answering.Store(uint64(status.Answering))
 	m.programmed.Store(uint64(status.Programmed))
-	return now.Add(maxRoundInterval), hasChanged
+	return now.Add(maxRoundInterval), needsSlowPath
 }
 
-func (p *Plane) runProbeRound() (status FabricStatus) {
-	m := &p.monitor
-	probesAllCards := m.probesAllCards.Load()
-	for slot := range p.forwarder.paths {
-		path := &p.forwarder.paths[slot]
-		if path.unansweredCount == maxUnansweredCount {
-			status.Cut = status.Cut.With(fabric.CardMember(slot))
-			p.dropCounts[dropFabricUnanswered].Add(path.sentCount)
-			path.sentCount, path.isProgrammed = 0, false
-		}
-		if path.isProgrammed = path.isProgrammed && probesAllCards; path.isProgrammed {
-			status.Programmed = status.Programmed.With(fabric.CardMember(slot))
-		}
-		isReplyRound := m.roundCount%replyRoundCount == 0
-		isPolled := probesAllCards && isReplyRound && slot != p.options.Slot
-		if path.sentCount > 0 || path.unansweredCount > 0 || isPolled {
-			path.unansweredCount = min(path.unansweredCount+1, maxUnansweredCount)
-		}
-		if path.unansweredCount > replyRoundCount+1 || isPolled {
-			p.forwarder.sendProbe(kindProbe, slot)
-		}
-		if path.isReplyDue && isReplyRound {
-			p.forwarder.sendReply(slot)
-		}
+// advancePath runs one round for the card in slot, and adds it to the sets of status.
+func (f *forwarder) advancePath(slot int, status *FabricStatus) {
+	m, path, card := &f.plane.monitor, &f.paths[slot], fabric.CardMember(slot)
+	isSilent, isPolled := fabric.MemberSet(m.silent.Load()).Contains(card), fabric.MemberSet(m.polled.Load()).Contains(card)
+	isOverdue := path.unansweredCount > replyRoundCount
+	if path.unansweredCount == maxUnansweredCount {
+		status.Cut = status.Cut.With(card)
+		f.plane.dropCounts[dropFabricUnanswered].Add(path.sentCount)
+		path.sentCount = 0
 	}
-	p.forwarder.flush()
-	return status
+	if path.hasAnswered, path.wasSilent = path.hasAnswered && isSilent && path.wasSilent && !isOverdue, isSilent; path.hasAnswered {
+		status.Answering = status.Answering.With(card)
+	}
+	if !isPolled || isOverdue {
+		path.programmedCount = 0
+	} else if path.programmedCount >= minProgrammedCount {
+		status.Programmed = status.Programmed.With(card)
+	}
+	if path.sentCount > 0 || path.unansweredCount > 0 || isPolled {
+		path.unansweredCount = min(path.unansweredCount+1, maxUnansweredCount)
+	}
+	if isOverdue || isPolled {
+		f.sendProbe(kindProbe, slot)
+	}
+	if path.isReplyDue && m.roundCount%replyRoundCount == 0 {
+		f.sendReply(slot)
+	}
 }
 
 func (f *forwarder) sendProbe(kind headerKind, slot int) {
@@ -121,7 +153,7 @@ func (f *forwarder) sendProbe(kind headerKind, slot int) {
 }
 
 func (f *forwarder) sendReply(slot int) {
-	if f.paths[slot].isReplyDue = false; f.plane.monitor.isProgrammed.Load() {
+	if f.paths[slot].isReplyDue = false; int64(monotonic.Now()) < f.plane.monitor.programmedUntil.Load() {
 		f.sendProbe(kindProgrammedReply, slot)
 	} else {
 		f.sendProbe(kindReply, slot)
@@ -130,9 +162,14 @@ func (f *forwarder) sendReply(slot int) {
 
 // receiveProbe handles a probe or a reply.
 func (f *forwarder) receiveProbe(received header) {
-	if path := &f.paths[received.sender]; received.kind == kindProbe {
+	if received.kind == kindProbe {
+		f.plane.monitor.wasProbed = true
 		f.sendReply(int(received.sender))
-	} else {
-		path.sentCount, path.unansweredCount, path.isProgrammed = 0, 0, received.kind == kindProgrammedReply
+		return
+	}
+	path := &f.paths[received.sender]
+	path.sentCount, path.unansweredCount, path.hasAnswered = 0, 0, true
+	if path.programmedCount++; received.kind != kindProgrammedReply {
+		path.programmedCount = 0
 	}
 }

@@ -40,11 +40,24 @@ func TestPathThatDeliversOnlyPacketsIsNotCut(t *testing.T) {
 	}
 }
 
-func TestProbesFindTheProgrammedCards(t *testing.T) {
+func TestOnlyACardThatKeepsConfirmingCountsAsProgrammed(t *testing.T) {
 	r := newTestRouter(t)
-	r.planes[2].ConfigureProbes(true, false)
-	r.planes[0].ConfigureProbes(false, true)
-	r.expectFabricStatus(0, FabricStatus{Programmed: newCardSet(2)})
-	r.planes[0].ConfigureProbes(true, false)
+	r.planes[0].ConfigureProbes(ProbeSettings{Polled: newCardSet(1, 2)})
+	r.planes[1].ConfigureProbes(ProbeSettings{IsProgrammed: true})
+	testutil.WaitUntil(t, "a card counts as programmed", func() bool {
+		r.planes[2].ConfigureProbes(ProbeSettings{IsProgrammed: true})
+		return r.planes[0].GetFabricStatus().Programmed != 0
+	})
+	if status := r.planes[0].GetFabricStatus(); status.Programmed != newCardSet(2) {
+		t.Errorf("the status is %+v, expected only card 2 as programmed", status)
+	}
 	r.expectFabricStatus(0, FabricStatus{})
+}
+
+func TestCardWithoutHeartbeatsAnswersUntilItDies(t *testing.T) {
+	r := newTestRouter(t)
+	r.planes[0].ConfigureProbes(ProbeSettings{Silent: newCardSet(1)})
+	r.expectFabricStatus(0, FabricStatus{Answering: newCardSet(1)})
+	r.check(r.planes[1].Close())
+	r.expectFabricStatus(0, FabricStatus{Cut: newCardSet(1)})
 }
