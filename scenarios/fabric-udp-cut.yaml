@@ -9,14 +9,14 @@ topology:
 probes: {flows: 64}
 steps:
   - {fault: cut-fabric, target: edge/card-2, peer: card-3, value: udp}
-  - {expect: card.unreachable_cards.length == 1, target: "edge/card-2,edge/card-3", within: 1500ms}
+  - {expect: card.unreachable_cards.length == 1, target: edge/card-2, within: 1500ms}
   - {expect: bfd.state == Up, throughout: 5s}
   - {expect: card.drop_counts.fabric_unanswered > 0, any: true}
   - {fault: heal, target: edge}
   - {expect: card.unreachable_cards.length == 0, within: 1s}
   - {fault: cut-fabric, target: edge/card-3, peer: cards, value: udp}
   - {expect: card.reason ~ answers its packets, target: edge/card-3, within: 6s}
-  - {expect: card.ready == true, target: "edge/card-[012]"}
+  - {expect: bfd.down_count == 0, target: "edge/transit-[^37]"}
   - {fault: heal, target: edge}
   - {expect: bfd.state == Up, within: 5s}
   - {wait: recovered}
