@@ -30,13 +30,15 @@ func tuneRuntime(*slog.Logger) {
 	}
 }
 
-// lowerSlowPathPriority lowers the priority of every thread but the fast path's.
+// lowerSlowPathPriority lowers the priority of every thread but a detached fast path's. A
+// locked one waits for those threads in the runtime, so they keep theirs.
 func lowerSlowPathPriority(fastPathThreadID int, logger *slog.Logger) {
-	thread := "locked"
-	if fastpath.CanDetach {
-		thread = "detached"
+	priority := scheduling.DescribePolicy(fastPathThreadID)
+	if !fastpath.CanDetach {
+		logger.Info("fast path started", "thread", "locked", "priority", priority)
+		return
 	}
-	logger.Info("fast path started", "thread", thread, "priority", scheduling.DescribePolicy(fastPathThreadID))
+	logger.Info("fast path started", "thread", "detached", "priority", priority)
 	if err := scheduling.LowerProcessPriority(slowPathNice, fastPathThreadID); err != nil {
 		logger.Warn("forwarding may be delayed on saturated CPUs", "error", err)
 	}
