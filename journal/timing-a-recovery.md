@@ -39,8 +39,17 @@ with the router on 4 cores of a shared machine.
 The wrong guess was that a batch of 300 lookups is cheap. It takes a card 1.2 ms, and a card has one thread, which also relays the
 exports that are being timed. With 60 neighbors the first and the last also finish together, so the early start gained nothing there.
 
+## Resolution under nonstop routing
+
+A temporary build read the neighbors' sockets with `SO_TIMESTAMPNS`. At 60 x 1M, with the router and the neighbors on 4 cores each,
+the reported end of eight recoveries (89 to 145 ms) lay 0.05 to 0.34 ms after the kernel's arrival time of the last data in the deciding reads. The cards
+had answered earlier in all eight.
+
 ## Bytes caused by a switchover
 
 A burst of 20,000 changes/s sends tens of MB a second to 60 neighbors, so subtracting the usual rate could not resolve 10 MB. The
 neighbors count instead the routes that changed nothing. Large runs store the attribute digest of only every 64th prefix, so
 repeated announcements are an estimate.
+
+Churn causes such duplicates without any switchover, 30,000 to 50,000 a second at 60 x 100,000. Subtracting that rate over the whole period gave 0 bytes in most runs,
+because a router exports nothing during the outage. So duplicates during the recovery count in full, and the rate is subtracted only afterwards.

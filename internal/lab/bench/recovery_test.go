@@ -77,14 +77,19 @@ func TestSwitchoverTrafficOmitsChurnOfContinuedSessions(t *testing.T) {
 	newSample := func(second int64, speakers ...emulator.Status) loadSample {
 		return loadSample{cpu: cpuSample{time: time.Unix(second, 0)}, speakers: speakers}
 	}
-	burstStart := newSample(0, emulator.Status{}, emulator.Status{})
-	initial := newSample(1, emulator.Status{ReceiveCounters: emulator.ReceiveCounters{DuplicateCount: 5}}, emulator.Status{})
-	recovered := newSample(2, emulator.Status{}, emulator.Status{SessionCount: 1, SentBytes: 3000, ReceiveCounters: emulator.ReceiveCounters{ReceivedBytes: 4000}})
-	final := newSample(3,
-		emulator.Status{SentBytes: 1e6, ReceiveCounters: emulator.ReceiveCounters{ReceivedBytes: 50_000, AnnouncedCount: 1000, DuplicateCount: 25}},
-		emulator.Status{SessionCount: 1, SentBytes: 1e6})
-	if bytes, _ := getSwitchoverTraffic(burstStart, initial, recovered, final).Get("switchover_bgp_bytes"); bytes != 7500 {
-		t.Errorf("%g bytes, expected 7000 of the reconnected session and 500 of 10 additional duplicates", bytes)
+	// Each route of the continued session has 50 bytes.
+	newContinued := func(routeCount, duplicateCount int64) emulator.Status {
+		return emulator.Status{SentBytes: routeCount, ReceiveCounters: emulator.ReceiveCounters{ReceivedBytes: 50 * routeCount, AnnouncedCount: routeCount, DuplicateCount: duplicateCount}}
+	}
+	burstStart := newSample(0, newContinued(0, 0), emulator.Status{})
+	initial := newSample(1, newContinued(1000, 5), emulator.Status{})
+	recovered := newSample(2, newContinued(2000, 7), emulator.Status{SessionCount: 1, SentBytes: 3000, ReceiveCounters: emulator.ReceiveCounters{ReceivedBytes: 4000}})
+	// The reconnected session has 7000 bytes, and the other 2 duplicates during the recovery. 10 more are usual afterwards.
+	for laterCount, expected := range map[int64]float64{0: 7100, 10: 7100, 18: 7500} {
+		final := newSample(4, newContinued(4000, 7+laterCount), emulator.Status{SessionCount: 1, SentBytes: 1e6})
+		if bytes, _ := getSwitchoverTraffic(burstStart, initial, recovered, final).Get("switchover_bgp_bytes"); bytes != expected {
+			t.Errorf("%d later duplicates give %g bytes, expected %g", laterCount, bytes, expected)
+		}
 	}
 }
 

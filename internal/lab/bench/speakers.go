@@ -86,28 +86,30 @@ func (s speakerTotals) getTrafficSince(before speakerTotals) Figures {
 
 // getSwitchoverTraffic returns the BGP traffic that a switchover caused, from samples at the start of the burst, at the signal,
 // after the recovery and once the next standby is ready. That is all the traffic of a reconnected session during the recovery.
-// Of a continued session it is the repeated tables, and the routes that changed nothing beyond their rate before the signal.
+// Of a continued session it is the repeated tables and the routes that changed nothing: all of those
+// during the recovery, and afterwards what exceeds their rate before the signal.
 func getSwitchoverTraffic(burstStart, initial, recovered, final loadSample) Figures {
-	var bytes, duplicateBytes, duplicateCount, usualCount float64
-	periodRatio := final.cpu.time.Sub(initial.cpu.time).Seconds() / initial.cpu.time.Sub(burstStart.cpu.time).Seconds()
+	var bytes, laterBytes float64
+	var duplicateCount int64
+	periodRatio := final.cpu.time.Sub(recovered.cpu.time).Seconds() / initial.cpu.time.Sub(burstStart.cpu.time).Seconds()
 	for index, before := range initial.speakers {
-		after := final.speakers[index]
-		count := float64(after.DuplicateCount - before.DuplicateCount)
-		usual := periodRatio * float64(before.DuplicateCount-burstStart.speakers[index].DuplicateCount)
-		duplicateCount, usualCount = duplicateCount+count, usualCount+usual
+		during, after := recovered.speakers[index], final.speakers[index]
+		duplicateCount += during.DuplicateCount - before.DuplicateCount
 		if after.SessionCount != before.SessionCount {
-			bytes += float64(recovered.speakers[index].SentBytes - before.SentBytes + recovered.speakers[index].ReceivedBytes - before.ReceivedBytes)
+			bytes += float64(during.SentBytes - before.SentBytes + during.ReceivedBytes - before.ReceivedBytes)
 			continue
 		}
-		routeCount := max(float64(after.AnnouncedCount-before.AnnouncedCount+after.WithdrawnCount-before.WithdrawnCount), count, 1)
-		bytes += float64(after.SentTableBytes - before.SentTableBytes)
-		duplicateBytes += float64(after.ReceivedBytes-before.ReceivedBytes) * (count - usual) / routeCount
+		bytes += float64(after.SentTableBytes-before.SentTableBytes) + getDuplicateBytes(before, during)
+		laterBytes += getDuplicateBytes(during, after) - periodRatio*getDuplicateBytes(burstStart.speakers[index], before)
 	}
-	return Figures{
-		{"switchover_bgp_bytes", math.Round(bytes + max(duplicateBytes, 0))},
-		{"duplicate_route_count", duplicateCount},
-		{"usual_duplicate_route_count", math.Round(usualCount)},
-	}
+	return Figures{{"switchover_bgp_bytes", math.Round(bytes + max(laterBytes, 0))}, {"duplicate_route_count", float64(duplicateCount)}}
+}
+
+// getDuplicateBytes returns the duplicates' share of the bytes that a speaker received between two samples.
+func getDuplicateBytes(before, after emulator.Status) float64 {
+	duplicateCount := after.DuplicateCount - before.DuplicateCount
+	routeCount := max(after.AnnouncedCount-before.AnnouncedCount+after.WithdrawnCount-before.WithdrawnCount, duplicateCount, 1)
+	return float64(after.ReceivedBytes-before.ReceivedBytes) * float64(duplicateCount) / float64(routeCount)
 }
 
 // waitUntilWritten returns when each speaker has written its changes to its socket. It
