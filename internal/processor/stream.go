@@ -60,8 +60,8 @@ func (w exportWriter) Write(messages []byte) (int, error) {
 	return w.writer.Write(messages)
 }
 
-// WriteWatermarks implements rib.WatermarkWriter.
-func (w exportWriter) WriteWatermarks(watermarks replication.Watermarks) error {
-	_, err := w.Write(replication.AppendWatermarks(nil, watermarks))
+// WriteWithWatermarks implements rib.WatermarkWriter.
+func (w exportWriter) WriteWithWatermarks(messages []byte, watermarks replication.Watermarks) error {
+	_, err := w.Write(replication.AppendWatermarks(messages, watermarks))
 	return err
 }

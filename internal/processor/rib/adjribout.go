@@ -57,6 +57,8 @@ type adjRIBOut struct {
 	held       dirtySet
 	// superseded holds the prefixes to omit from the first bulk batch.
 	superseded bitset.Set
+	// reportedTransferVersion is exportTask.transferVersion of the last chunk.
+	reportedTransferVersion uint64
 }
 
 // exportTask is the next step of Export for one family.

@@ -20,9 +20,16 @@ type installedCopy struct {
 }
 
 // CopyInstalled returns the installed entries as of sequence, the last one that
-// FIB.Program returned. The caller must consume or stop batches once, and no prefix
+// FIB.Program returned. It waits for FinishLoading and for one selection pass. The caller must consume or stop batches once, and no prefix
 // ID is freed until then. Each batch overwrites the previous one.
 func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]) {
+	// The state is incomplete while entries load, and until a promotion's first pass.
+	selected := make(chan struct{})
+	r.selector.addBarrier(func() { close(selected) })
+	select {
+	case <-selected:
+	case <-r.done:
+	}
 	var copies []installedCopy
 	for _, t := range r.tables {
 		// The pages are touched before selection is stalled.

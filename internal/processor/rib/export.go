@@ -38,11 +38,10 @@ type exporter struct {
 	// updateCount is the number of messages in data.
 	updateCount uint64
 
-	// watermarkWriter may be nil. watermarks is nil until they are first written.
+	// watermarkWriter may be nil. watermarks is valid once hasWatermarks is set.
 	watermarkWriter WatermarkWriter
-	watermarks      *[route.FamilyCount]Watermark
-	// transferVersions holds exportTask.transferVersion of each family's last chunk.
-	transferVersions [route.FamilyCount]uint64
+	watermarks      [route.FamilyCount]Watermark
+	hasWatermarks   bool
 }
 
 // Export writes UPDATEs to writer until ctx ends, the stream or the RIB closes,
@@ -52,9 +51,6 @@ type exporter struct {
 func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
 	x := exporter{stream: s, writer: writer, writeSize: minWriteSize}
 	x.watermarkWriter, _ = writer.(WatermarkWriter)
-	if err := x.writeWatermarks(); err != nil {
-		return err
-	}
 	for {
 		if err := x.sendPending(ctx); err != nil {
 			return err
@@ -115,8 +111,8 @@ func (x *exporter) runTask(out *adjRIBOut, task *exportTask) error {
 
 func (x *exporter) sendChunk(out *adjRIBOut, task *exportTask) error {
 	// The watermark must show a transfer before its first message.
-	if version := &x.transferVersions[out.table.family]; *version != task.transferVersion {
-		*version = task.transferVersion
+	if out.reportedTransferVersion != task.transferVersion {
+		out.reportedTransferVersion = task.transferVersion
 		if err := x.flush(); err != nil {
 			return err
 		}
@@ -271,7 +267,7 @@ func (x *exporter) appendPartialMessage(out *adjRIBOut, task *exportTask, index 
 		}
 		nlri = nlri[size:]
 	}
-	if len(x.nlri) > 0 {
+	if len(x.nlri) > 0 && x.writer != nil {
 		x.data = bgp.AppendAnnouncement(x.data, family, nextHop, block, x.nlri)
 		x.updateCount++
 	}
@@ -303,35 +299,37 @@ func (x *exporter) appendWithdrawals(t *table) {
 	}
 }
 
-// flush writes the buffer and then the watermarks.
-func (x *exporter) flush() error {
-	if len(x.data) > 0 && x.writer != nil {
-		x.stream.neighbor.sentUpdateCount.Add(x.updateCount)
-		start := time.Now()
-		if _, err := x.writer.Write(x.data); err != nil {
-			return err
-		}
-		if time.Since(start) < maxWriteTime {
-			x.writeSize = min(x.writeSize*2, maxWriteSize)
-		} else {
-			x.writeSize = max(x.writeSize/2, minWriteSize)
-		}
-	}
+// flush writes the buffer, and the watermarks if they have changed.
+func (x *exporter) flush() (err error) {
+	data, hasWatermarks, start := x.data, x.advanceWatermarks(), time.Now()
+	x.stream.neighbor.sentUpdateCount.Add(x.updateCount)
 	x.data, x.updateCount = x.data[:0], 0
-	return x.writeWatermarks()
+	if hasWatermarks {
+		err = x.watermarkWriter.WriteWithWatermarks(data, x.watermarks)
+	} else if len(data) > 0 {
+		_, err = x.writer.Write(data)
+	}
+	if time.Since(start) >= maxWriteTime {
+		x.writeSize = max(x.writeSize/2, minWriteSize)
+	} else if len(data) > 0 {
+		x.writeSize = min(x.writeSize*2, maxWriteSize)
+	}
+	return err
 }
 
-func (x *exporter) writeWatermarks() error {
+// advanceWatermarks reports whether x.watermarks must be written.
+func (x *exporter) advanceWatermarks() bool {
 	if x.watermarkWriter == nil || !x.stream.rib.publisher.tracksSequences.Load() {
-		return nil
+		return false
 	}
 	var watermarks [route.FamilyCount]Watermark
 	for _, out := range x.stream.sent {
-		watermarks[out.table.family] = out.advanceWatermark()
+		var isValid bool
+		if watermarks[out.table.family], isValid = out.advanceWatermark(); !isValid {
+			return false
+		}
 	}
-	if x.watermarks != nil && *x.watermarks == watermarks {
-		return nil
-	}
-	x.watermarks = &watermarks
-	return x.watermarkWriter.WriteWatermarks(watermarks)
+	hasChanged := !x.hasWatermarks || watermarks != x.watermarks
+	x.watermarks, x.hasWatermarks = watermarks, true
+	return hasChanged
 }

@@ -27,12 +27,12 @@ type exportTable struct {
 	present bitset.Set
 	// displaced holds the prefixes that lost the route they had at the crash.
 	displaced bitset.Set
-	// inherited holds the prefixes of unresolved entries that every resumed stream was
-	// sent before the promotion, for as long as their routes have not changed.
+	// inherited holds the prefixes whose attributes were unknown at a promotion, and
+	// which every resumed stream had been sent, until their routes change.
 	inherited bitset.Set
 	groups    map[groupKey]*updateGroup
 	hold      withdrawalHold
-	// isSuspended stops every stream from a promotion until the cards hold the mirror.
+	// isSuspended stops every stream from a promotion until its differences are published.
 	isSuspended bool
 }
 

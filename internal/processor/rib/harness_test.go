@@ -257,8 +257,13 @@ func (r *receiver) removeRoute(prefix route.Prefix) {
 	delete(r.stale, prefix)
 }
 
-// WriteWatermarks can be blocked too, so that a crash can separate it from Write.
-func (r *receiver) WriteWatermarks(watermarks [route.FamilyCount]Watermark) error {
+// WriteWithWatermarks can be blocked between its parts, so that a crash can separate them.
+func (r *receiver) WriteWithWatermarks(data []byte, watermarks [route.FamilyCount]Watermark) error {
+	if len(data) > 0 {
+		if _, err := r.Write(data); err != nil {
+			return err
+		}
+	}
 	if err := r.watermarkBlocker.waitUntilUnblocked(r.ctx); err != nil {
 		return err
 	}

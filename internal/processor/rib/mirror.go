@@ -29,6 +29,12 @@ type mirroredEntry struct {
 	sequence uint32
 }
 
+// hasAttributes reports whether the prefix is known to be advertised with
+// fingerprint. An entry without one may have been unresolved, with any attributes.
+func (e *mirroredEntry) hasAttributes(fingerprint uint32) bool {
+	return e.fingerprint == fingerprint && (fingerprint != 0 || e.entry.Source == route.NoSource)
+}
+
 func (m *mirror) isChangedAfter(id uint32, sequence uint64) bool {
 	return m.journaled.Has(id) && int32(m.entries.At(id).sequence-uint32(sequence)) > 0
 }

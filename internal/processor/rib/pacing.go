@@ -25,8 +25,11 @@ const (
 	backoffFactor      = 1.5
 	backoffHalfLife    = 8 * time.Second
 
-	// pacingSuspension is the time without intervals after a promotion or an expiry.
-	pacingSuspension = 300 * time.Millisecond
+	// For pacingSuspension after a promotion or an expiry, the intervals are only
+	// long enough to keep tiny turns from taking the CPU from the first ones.
+	pacingSuspension         = 300 * time.Millisecond
+	suspendedPassInterval    = 2 * time.Millisecond
+	suspendedPublishInterval = 10 * time.Millisecond
 )
 
 // pacer derives the intervals from the length of the publisher's queue. Its zero
@@ -41,7 +44,7 @@ type pacer struct {
 
 // observeBacklog records the number of passes that queued up behind a publication.
 func (p *pacer) observeBacklog(passCount uint64, now time.Time) {
-	if passCount <= maxQueuedPassCount {
+	if passCount <= maxQueuedPassCount || p.isSuspended(now) {
 		return
 	}
 	interval := min(time.Duration(float64(p.getPublishInterval(now))*backoffFactor), maxPublishInterval)
@@ -50,18 +53,24 @@ func (p *pacer) observeBacklog(passCount uint64, now time.Time) {
 	p.peakInterval, p.peakTime = interval, now
 }
 
-// suspend removes the intervals for pacingSuspension, after which they are the shortest.
+// suspend shortens the intervals for pacingSuspension, and forgets any backlog.
 func (p *pacer) suspend(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.peakInterval, p.suspendedUntil = 0, now.Add(pacingSuspension)
 }
 
+func (p *pacer) isSuspended(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now.Before(p.suspendedUntil)
+}
+
 func (p *pacer) getPublishInterval(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now.Before(p.suspendedUntil) {
-		return 0
+		return suspendedPublishInterval
 	}
 	decay := math.Exp2(-now.Sub(p.peakTime).Seconds() / backoffHalfLife.Seconds())
 	return max(time.Duration(float64(p.peakInterval)*decay), minPublishInterval)
@@ -72,11 +81,10 @@ func (p *pacer) getPublishInterval(now time.Time) time.Duration {
 // does not delay the FIB.
 func (p *pacer) getPassInterval(now time.Time, minInterval time.Duration) time.Duration {
 	const middle = (minPublishInterval + maxPublishInterval) / 2
-	publishInterval := p.getPublishInterval(now)
-	if publishInterval == 0 {
-		return 0
+	if p.isSuspended(now) {
+		return suspendedPassInterval
 	}
-	return max((publishInterval-middle)*maxPassInterval/(maxPublishInterval-middle), minInterval)
+	return max((p.getPublishInterval(now)-middle)*maxPassInterval/(maxPublishInterval-middle), minInterval)
 }
 
 // getInputDelay returns about half of passInterval, and at least enough for the

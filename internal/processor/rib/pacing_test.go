@@ -22,7 +22,7 @@ func TestIntervalsFollowTheBacklog(t *testing.T) {
 	now = now.Add(backoffHalfLife)
 	assertIntervals(maxPublishInterval/2, minPassInterval)
 	p.suspend(now)
-	assertIntervals(0, 0)
+	assertIntervals(suspendedPublishInterval, suspendedPassInterval)
 	now = now.Add(pacingSuspension)
 	assertIntervals(minPublishInterval, minPassInterval)
 }

@@ -59,14 +59,14 @@ func (r *RIB) recordExports(ctx context.Context) {
 
 // Promote makes a standby RIB active, and closes the streams that are not resumed.
 // The mirror becomes the installed state, and only the prefixes whose selection
-// differs from it are programmed.
+// differs from it are programmed. It does not wait for that selection.
 //
 // A family with an awaited neighbor enters recovery mode with its withdrawals held,
 // as after FinishLoading. Only the entries of awaited sources are unresolved.
 //
 // A resumed stream is sent each prefix that changed after its watermark, or the
 // whole table if the watermark shows other rules or an unfinished transfer. Open
-// new streams and call CopyInstalled only after Promote has returned.
+// new streams only after Promote has returned.
 func (r *RIB) Promote(promotion Promotion) {
 	r.configuration.Lock()
 	defer r.configuration.Unlock()
@@ -77,9 +77,7 @@ func (r *RIB) Promote(promotion Promotion) {
 		}
 		neighbor.mutex.Unlock()
 	}
-	r.suspendPacing()
-	r.selector.runExclusively(func() {
-		r.selector.selectPending()
+	r.runBetweenBatches(func() {
 		if !r.isStandby.Load() || !r.endStandbyRole() {
 			return
 		}
@@ -88,12 +86,21 @@ func (r *RIB) Promote(promotion Promotion) {
 		for _, table := range r.tables {
 			table.promote(&promotion)
 		}
-		r.publisher.addBarrier(func() {
-			for _, table := range r.tables {
-				table.export.modify(func() { table.export.isSuspended = false })
-			}
-		})
-		r.selector.selectPending()
+		r.suspendPacing()
+		r.selector.addBarrier(r.finishPromotion)
+	})
+}
+
+// finishPromotion follows the selection of every prefix that differed from the
+// mirror. The streams then send those and their inherited changes in one write.
+func (r *RIB) finishPromotion() {
+	for _, table := range r.tables {
+		table.isPromoting = false
+	}
+	r.publisher.addBarrier(func() {
+		for _, table := range r.tables {
+			table.export.modify(func() { table.export.isSuspended = false })
+		}
 	})
 }
 
@@ -122,7 +129,7 @@ func (t *table) promote(promotion *Promotion) {
 			awaitedSources.Add(uint32(neighbor.source))
 		}
 	}
-	t.isRecovering = awaitedSources.Len() > 0
+	t.isPromoting, t.isRecovering = true, awaitedSources.Len() > 0
 	t.export.isRestarting.Store(t.isRecovering)
 	t.rib.HoldWithdrawals(t.family, t.isRecovering)
 	unknown := t.adoptMirror(&awaitedSources)
@@ -138,7 +145,7 @@ func (t *table) promote(promotion *Promotion) {
 		minSequence = min(minSequence, promotion.Resumed[out.stream][t.family].Sequence)
 	}
 	for id := range unknown.All() {
-		if e.setRoute(id, 0); t.states.At(id).flags.has(flagUnresolved) && !t.mirror.isChangedAfter(id, minSequence) {
+		if e.setRoute(id, 0); !t.mirror.isChangedAfter(id, minSequence) {
 			e.inherited.Add(id)
 		}
 	}
@@ -146,14 +153,19 @@ func (t *table) promote(promotion *Promotion) {
 		out.resume(promotion.Resumed[out.stream][t.family])
 	}
 	t.rib.runInParallel(len(members), func(index int) { members[index].inheritChanges(journal, &unknownList) })
-	t.mirror.entries.Release()
-	t.mirror = nil
+	t.inheritedEntries, t.mirror = t.mirror.entries, nil
 }
 
 // adoptMirror gives each differing prefix its mirrored entry, and schedules its
 // selection. It returns those whose advertised attributes are unknown. Each of
-// them is published when it is resolved, even if it has no route.
+// them is published when it is selected or resolved, even if it has no route.
 func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
+	t.updateMirror()
+	for id := uint32(0); awaitedSources.Len() > 0 && int(id) < t.mirror.entries.Len(); id++ {
+		if awaitedSources.Has(uint32(t.mirror.entries.At(id).entry.Source)) {
+			t.mirror.differing.Add(id)
+		}
+	}
 	unknown = new(bitset.Set)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -163,13 +175,9 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
 		if awaitedSources.Has(uint32(mirrored.entry.Source)) {
 			unknown.Add(id)
 			t.loadEntry(id, mirrored.entry)
-			t.unresolvedFingerprints.Grow(int(id) + 1)
-			*t.unresolvedFingerprints.At(id) = mirrored.fingerprint
 			continue
 		}
-		// An entry without a fingerprint may have been unresolved, with any attributes.
-		wasUnresolved := mirrored.entry.Source != route.NoSource && mirrored.fingerprint == 0
-		if state.entry = mirrored.entry; wasUnresolved || getFingerprint(&t.attributes.View, state.attributeID) != mirrored.fingerprint {
+		if state.entry = mirrored.entry; !mirrored.hasAttributes(getFingerprint(&t.attributes.View, state.attributeID)) {
 			unknown.Add(id)
 			state.attributeID, state.flags = 0, state.flags|flagInherited
 		}
@@ -179,10 +187,10 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
 	return unknown
 }
 
-// matchesMirror reports whether a prefix that was unresolved has the attributes
-// that it had in the mirror. The caller holds t.mutex.
+// matchesMirror reports whether a prefix that was unresolved or inherited has the
+// attributes that it had in the mirror. The caller holds t.mutex.
 func (t *table) matchesMirror(id uint32) bool {
-	return int(id) < t.unresolvedFingerprints.Len() && *t.unresolvedFingerprints.At(id) == getFingerprint(&t.attributes.View, t.states.At(id).attributeID)
+	return int(id) < t.inheritedEntries.Len() && t.inheritedEntries.At(id).hasAttributes(getFingerprint(&t.attributes.View, t.states.At(id).attributeID))
 }
 
 // resume continues from the watermark of the previous processor. The caller holds
@@ -190,7 +198,7 @@ func (t *table) matchesMirror(id uint32) bool {
 func (out *adjRIBOut) resume(watermark Watermark) {
 	e, progress := &out.table.export, &out.progress
 	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
-	out.holdsInheritedRoutes = true
+	out.holdsInheritedRoutes, out.reportedTransferVersion = true, progress.transferVersion
 	if watermark.Export != progress.exportHash || watermark.Refresh < progress.refreshRequest {
 		out.advertised.AddSet(&e.present)
 		out.scheduleTable()

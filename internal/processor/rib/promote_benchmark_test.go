@@ -23,15 +23,12 @@ func (f *sequenceFIB) Program([]route.Change) uint64 {
 }
 
 // watermarkWaiter discards UPDATEs, and ends Export at the watermark sequence.
-type watermarkWaiter struct {
-	sequence   uint64
-	watermarks [route.FamilyCount]Watermark
-}
+type watermarkWaiter struct{ sequence uint64 }
 
 func (*watermarkWaiter) Write(data []byte) (int, error) { return len(data), nil }
 
-func (w *watermarkWaiter) WriteWatermarks(watermarks [route.FamilyCount]Watermark) error {
-	if w.watermarks = watermarks; watermarks[route.IPv4].Sequence >= w.sequence && watermarks[route.IPv4].Export != 0 {
+func (w *watermarkWaiter) WriteWithWatermarks(_ []byte, watermarks [route.FamilyCount]Watermark) error {
+	if watermarks[route.IPv4].Sequence >= w.sequence && watermarks[route.IPv4].Export != 0 {
 		return context.Canceled
 	}
 	return nil
@@ -71,16 +68,14 @@ func BenchmarkPromote(b *testing.B) {
 			}
 			promotion.Resumed[neighbor.stream] = watermarks
 		}
-		fib := &sequenceFIB{sequence: mirrorSequence}
-		promotion.FIB = fib
+		promotion.FIB = &sequenceFIB{sequence: mirrorSequence}
 		time.Sleep(time.Second)
 		b.StartTimer()
 		start := time.Now()
 		r.Promote(promotion)
-		b.Logf("Promote returned after %v", time.Since(start))
 		var exporters sync.WaitGroup
 		for stream := range promotion.Resumed {
-			exporters.Go(func() { _ = stream.Export(b.Context(), &watermarkWaiter{sequence: fib.sequence}) })
+			exporters.Go(func() { _ = stream.Export(b.Context(), &watermarkWaiter{sequence: mirrorSequence + 1}) })
 		}
 		exporters.Wait()
 		b.StopTimer()

@@ -16,6 +16,8 @@ type testStandby struct {
 	neighbors [3]*Neighbor
 	sessions  [3]testSession
 	sequence  uint64
+	// beforePromotion, unless nil, runs directly before Promote.
+	beforePromotion func()
 }
 
 // runWithStandby starts a standby of a router that has prefixes from its first two neighbors.
@@ -65,6 +67,10 @@ func (r *testRouter) promote(s *testStandby, restartedIndexes ...int) {
 		s.neighbors[index].Flush(route.IPv4)
 	}
 	r.fib.changeCount = 0
+	if s.beforePromotion != nil {
+		synctest.Wait()
+		s.beforePromotion()
+	}
 	s.Promote(promotion)
 	r.RIB, r.neighbors = s.RIB, s.neighbors
 	for index, session := range r.sessions {
@@ -122,6 +128,22 @@ func TestResumedStreamGetsOnlyWhatARestartedSessionChanges(t *testing.T) {
 		r.neighbors[0].SweepStale(route.IPv4)
 		r.assertSent(2, 0)
 		assertEqualMaps(t, "the neighbor", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+	})
+}
+
+func TestLaggingStandbyRepeatsNothingThatWasSent(t *testing.T) {
+	prefixes := makePrefixes(0, 10)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		r.sessions[0].withdraw(t, prefixes...)
+		r.sessions[1].withdraw(t, prefixes[0])
+		s.beforePromotion = func() {
+			s.sessions[0].withdraw(t, prefixes...)
+			s.sessions[1].withdraw(t, prefixes[0])
+		}
+		r.promote(s)
+		r.assertSent(0, 0)
+		assertEqual(t, "FIB change count", r.fib.changeCount, 0)
+		assertEqual(t, "advertised count", r.neighbors[2].GetCounters().Families[route.IPv4].Advertised, len(prefixes)-1)
 	})
 }
 

@@ -58,8 +58,8 @@ const (
 	routeIsDisplaced
 	// routeIsExpired marks a prefix that the cards removed at a deadline.
 	routeIsExpired
-	// routeMatchesMirror marks an unresolved entry that was resent with the attributes
-	// that the previous processor advertised.
+	// routeMatchesMirror marks the first route of a prefix after a promotion, if it
+	// has the attributes that the previous processor installed.
 	routeMatchesMirror
 )
 

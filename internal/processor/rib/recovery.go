@@ -106,7 +106,6 @@ func (r *RIB) SelectAll(family route.Family) {
 func (t *table) findAbandonedEntries() (ids []uint32) {
 	if t.unresolvedCount == 0 {
 		t.maybeUnresolved = bitset.Set{}
-		t.unresolvedFingerprints.Release()
 		return nil
 	}
 	isAbandoned := t.newAbandonmentTest()

@@ -12,6 +12,8 @@ import (
 const (
 	// selectionBatchSize is the number of prefixes that a worker selects together.
 	selectionBatchSize = 1024
+	// minWorkerShare is the number of prefixes that is worth another worker.
+	minWorkerShare = 256
 	// flushSize is the number of prefixes whose changes a worker programs together.
 	flushSize = 32 * selectionBatchSize
 )
@@ -111,6 +113,10 @@ func (s *selector) runPass() {
 	s.selectPending()
 	for _, barrier := range barriers {
 		barrier()
+	}
+	if s.rib.pacer.isSuspended(time.Now()) {
+		time.AfterFunc(pacingSuspension, s.wake.Notify) // Reclamation can wait.
+		return
 	}
 	for _, table := range s.rib.tables {
 		table.reclaimMemory()
@@ -248,17 +254,19 @@ func (t *table) selectAtOnce(ids []uint32) {
 // of their best paths may have changed.
 func (t *table) selectPrefixes(ids []uint32, isDirty bool, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
-	t.rib.runInParallel(min(t.rib.coreCount, max(len(ids)/selectionBatchSize, 1)), func(int) {
+	workerCount := min(t.rib.coreCount, max(len(ids)/minWorkerShare, 1))
+	batchSize := min(selectionBatchSize, len(ids)/workerCount+1)
+	t.rib.runInParallel(workerCount, func(int) {
 		w := workerPool.Get().(*worker)
 		defer workerPool.Put(w)
 		w.startPass(t, isDirty)
 		defer w.finishPass()
 		for isStopped := false; !isStopped; isStopped = mustStop() {
-			start := int(takenCount.Add(selectionBatchSize)) - selectionBatchSize
+			start := int(takenCount.Add(int64(batchSize))) - batchSize
 			if start >= len(ids) {
 				return
 			}
-			w.selectBatch(ids[start:min(start+selectionBatchSize, len(ids))])
+			w.selectBatch(ids[start:min(start+batchSize, len(ids))])
 		}
 	})
 	t.publishCounts()

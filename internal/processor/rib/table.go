@@ -46,8 +46,9 @@ type table struct {
 	maybeUnresolved bitset.Set
 	// mirror is nil unless the RIB is a standby.
 	mirror *mirror
-	// unresolvedFingerprints holds the mirror's fingerprints of the unresolved entries.
-	unresolvedFingerprints paged.Array[uint32]
+	// inheritedEntries keeps its entries while isPromoting is set or any is unresolved.
+	inheritedEntries paged.Array[mirroredEntry]
+	isPromoting      bool
 
 	// Writers of this group hold the selection lock and mutex. Readers hold
 	// either, except that a selection worker reads only its own states unlocked.
@@ -96,7 +97,7 @@ const (
 	// flagOriginated announces the local route in BGP.
 	flagOriginated
 	// flagInherited marks an entry from the mirror whose attributes are unknown. Its
-	// next selection is programmed and published even if it changes nothing.
+	// next selection is published even if it changes nothing.
 	flagInherited
 )
 
@@ -116,7 +117,6 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		isRecovering: isRecovering,
 	}
 	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
-	t.unresolvedFingerprints = paged.NewArray[uint32](&r.pool, 0)
 	t.export.groups = make(map[groupKey]*updateGroup)
 	if r.isStandby.Load() {
 		t.mirror = &mirror{entries: paged.NewArray[mirroredEntry](&r.pool, 0)}

@@ -23,11 +23,13 @@ type Watermark struct {
 }
 
 // WatermarkWriter is an optional interface of the writer of Stream.Export. While
-// Settings.NonstopRouting is set, Export calls it at its start and whenever a
-// watermark has changed, after the Write of the messages that they cover. A family
-// that is not negotiated has the zero value.
+// Settings.NonstopRouting is set, Export uses it in place of Write at its start
+// and whenever a watermark has changed.
 type WatermarkWriter interface {
-	WriteWatermarks([route.FamilyCount]Watermark) error
+	// WriteWithWatermarks writes messages, which may be empty, and then the watermarks
+	// that cover them. It may append to messages. A family that is not negotiated has
+	// the zero value.
+	WriteWithWatermarks(messages []byte, watermarks [route.FamilyCount]Watermark) error
 }
 
 // transferProgress is the state from which an adjRIBOut derives its Watermark.
@@ -46,20 +48,21 @@ func hashExport(key groupKey, nextHop []byte) uint64 {
 	return max(binary.LittleEndian.Uint64(hash[:]), 1)
 }
 
-// advanceWatermark needs the output of every finished task to have been written.
-func (out *adjRIBOut) advanceWatermark() Watermark {
+// advanceWatermark returns the watermark that follows the output of every finished
+// task. It reports false while the export is suspended.
+func (out *adjRIBOut) advanceWatermark() (Watermark, bool) {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	progress := &out.progress
-	if out.group != nil {
+	if out.group != nil && !e.isSuspended {
 		position := out.held.limitPosition(out.getSentPosition())
 		progress.watermark.Sequence, progress.watermark.Export = max(progress.watermark.Sequence, position.sequence), 0
 		if position.version >= progress.transferVersion {
 			progress.watermark.Export, progress.watermark.Refresh = progress.exportHash, progress.refreshRequest
 		}
 	}
-	return progress.watermark
+	return progress.watermark, !e.isSuspended
 }
 
 // RefreshFor is Refresh for the ROUTE-REFRESH at the input offset request, which

@@ -343,12 +343,13 @@ func (w *worker) commitItems() {
 func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	t, state := w.table, &item.state
 	t.setState(item.id, *state)
-	isDisplaced := item.isDisplaced || previous.flags.has(flagInherited)
-	isPublished := isDisplaced || previous.attributeID != state.attributeID
+	isInherited := previous.flags.has(flagInherited)
+	matchesMirror := previous.flags.has(flagInherited|flagUnresolved) && !item.isDisplaced && t.matchesMirror(item.id)
+	isPublished := item.isDisplaced || isInherited || previous.attributeID != state.attributeID
 	switch {
 	case t.mirror != nil:
 		t.mirror.uncompared.Add(item.id)
-	case previous.entry != state.entry || isPublished && t.rib.selector.programsAttributes:
+	case previous.entry != state.entry || isPublished && t.rib.selector.programsAttributes && (!isInherited || !matchesMirror):
 		w.changes = append(w.changes, t.getChange(item.id))
 	}
 	if !isPublished {
@@ -356,12 +357,12 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	}
 	published := publishedRoute{id: item.id, attributeID: state.attributeID, previousSource: previous.entry.Source}
 	switch {
-	case isDisplaced:
+	case matchesMirror:
+		published.flags = routeMatchesMirror
+	case item.isDisplaced || isInherited:
 		published.flags = routeIsUrgent | routeIsDisplaced
 	case item.hasLostPath || state.attributeID == 0:
 		published.flags = routeIsUrgent
-	case previous.flags.has(flagUnresolved) && t.matchesMirror(item.id):
-		published.flags = routeMatchesMirror
 	case previous.entry.Source == state.entry.Source:
 		published.previousID = previous.attributeID
 	}
