@@ -44,7 +44,7 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 		PeerRole:            convertRole(status.Members[fabric.ProcessorMember(1-p.slot)].Role),
 		ConfigRevision:      status.ConfigRevision,
 		StandbySynchronized: status.StandbyReady,
-		Ready:               status.SwitchoverError == nil,
+		Ready:               status.IsRedundant(),
 		CheckpointLag:       status.CheckpointLag,
 		NonstopRouting:      status.Protection.Enabled,
 		NonstopRoutingReady: status.NonstopRoutingReady && status.Role == "active",

@@ -40,3 +40,9 @@ func (p Protection) check() error {
 	}
 	return fmt.Errorf("%w: %s", ErrUnprotectedSessions, strings.Join(reasons, "; "))
 }
+
+// IsRedundant reports whether the router has all the redundancy that its config
+// allows. Without nonstop routing, that includes sessions that nothing can protect.
+func (s *Status) IsRedundant() bool {
+	return s.SwitchoverError == nil || !s.Protection.Enabled && errors.Is(s.SwitchoverError, ErrUnprotectedSessions)
+}
