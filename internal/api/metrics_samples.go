@@ -30,7 +30,7 @@ const epochHelp = "The counter of the highest epoch that this process knows."
 
 func addRedundancyMetrics(sink metricSink, redundancy *Redundancy) {
 	sink.addFlag("standby_synchronized", "Whether the standby can take over after a crash.", redundancy.StandbySynchronized)
-	sink.addFlag("switchover_ready", "Whether a planned switchover would be accepted.", redundancy.Ready)
+	sink.addFlag("switchover_ready", "Whether the standby is ready for a planned switchover.", redundancy.Ready)
 	sink.addGauge("checkpoint_lag_updates", "Updates by which the standby's checkpoint trails.", float64(redundancy.CheckpointLag))
 	sink.addGauge("config_revision", "The revision of the committed config.", float64(redundancy.ConfigRevision))
 	sink.addFlag("supervisor_lost", "Whether no supervisor would respawn a process.", redundancy.SupervisorLost)

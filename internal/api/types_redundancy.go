@@ -45,7 +45,8 @@ type Redundancy struct {
 	ConfigRevision uint64 `json:"config_revision"`
 	// StandbySynchronized reports whether the standby can take over after a crash.
 	StandbySynchronized bool `json:"standby_synchronized"`
-	// Ready reports whether a planned switchover would be accepted. Reason says why not.
+	// Ready reports whether the standby is ready for a planned switchover. Reason says
+	// why not. Without nonstop routing, UnprotectedSessions can still cause a refusal.
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason"`
 	// SupervisorLost reports that no supervisor would respawn a process.
