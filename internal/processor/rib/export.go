@@ -49,7 +49,7 @@ type exporter struct {
 // route is never sent to the neighbor that it came from. writer may implement
 // WatermarkWriter.
 func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
-	x := exporter{stream: s, writer: writer, writeSize: minWriteSize}
+	x := exporter{stream: s, writer: writer, writeSize: s.firstWriteSize}
 	x.watermarkWriter, _ = writer.(WatermarkWriter)
 	for {
 		if err := x.sendPending(ctx); err != nil {

@@ -1,20 +1,25 @@
 package rib
 
 import (
+	"time"
+
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/paged"
 	"nsfr/internal/wire/route"
 )
+
+// journalTrimInterval bounds the cost of a long journal.
+const journalTrimInterval = 250 * time.Millisecond
 
 // mirror is a standby's copy of what the active processor has installed in one
 // family, with the journal of its recent changes. The selection lock guards it.
 type mirror struct {
 	entries paged.Array[mirroredEntry]
 	// journaled includes every prefix that changed after trimmedSequence.
-	// trimmedCount was its size after the last removal of the others.
+	// The others were last removed at trimTime.
 	journaled       bitset.Set
 	trimmedSequence uint64
-	trimmedCount    int
+	trimTime        time.Time
 	// differing holds the prefixes whose selection differs from their entry, except
 	// that it may be wrong about those in uncompared.
 	differing, uncompared bitset.Set
@@ -37,6 +42,15 @@ func (e *mirroredEntry) hasAttributes(fingerprint uint32) bool {
 
 func (m *mirror) isChangedAfter(id uint32, sequence uint64) bool {
 	return m.journaled.Has(id) && int32(m.entries.At(id).sequence-uint32(sequence)) > 0
+}
+
+func (m *mirror) listChangesAfter(sequence uint64) (ids []uint32) {
+	for id := range m.journaled.All() {
+		if m.isChangedAfter(id, sequence) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // MirrorInstalled records, on a standby, changes that the active processor
@@ -66,8 +80,7 @@ func (r *RIB) TrimJournal(sequence uint64) {
 	r.selector.trimmedSequence.Store(sequence)
 }
 
-// updateMirror brings mirror.differing up to date, and trims the journal in
-// amortized constant time for each change.
+// updateMirror brings mirror.differing up to date, and trims the journal.
 func (t *table) updateMirror() {
 	m := t.mirror
 	m.entries.Grow(int(t.index.GetIDLimit()))
@@ -80,17 +93,19 @@ func (t *table) updateMirror() {
 		}
 	}
 	m.uncompared.Clear()
-	const minTrimCount = 1024
-	if m.trimmedSequence = t.rib.selector.trimmedSequence.Load(); m.journaled.Len() > 2*m.trimmedCount+minTrimCount {
-		m.trimJournal()
+	if time.Since(m.trimTime) >= journalTrimInterval {
+		m.trimJournal(t.rib.selector.trimmedSequence.Load())
 	}
 }
 
-func (m *mirror) trimJournal() {
+func (m *mirror) trimJournal(sequence uint64) {
+	if sequence <= m.trimmedSequence {
+		return
+	}
 	for id := range m.journaled.All() {
-		if m.trimmedSequence != 0 && !m.isChangedAfter(id, m.trimmedSequence) {
+		if !m.isChangedAfter(id, sequence) {
 			m.journaled.Remove(id)
 		}
 	}
-	m.trimmedCount = m.journaled.Len()
+	m.trimmedSequence, m.trimTime = sequence, time.Now()
 }

@@ -74,6 +74,8 @@ func (r *RIB) Promote(promotion Promotion) {
 		neighbor.mutex.Lock()
 		if _, isResumed := promotion.Resumed[neighbor.stream]; !isResumed {
 			neighbor.closeStream()
+		} else {
+			neighbor.stream.firstWriteSize = maxWriteSize
 		}
 		neighbor.mutex.Unlock()
 	}
@@ -138,10 +140,8 @@ func (t *table) promote(promotion *Promotion) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isSuspended, e.position.sequence = true, promotion.Sequence
-	journal, unknownList := slices.Collect(t.mirror.journaled.All()), unknown.ToSparse()
-	members := slices.Collect(e.iterateMembers)
 	minSequence := promotion.Sequence
-	for _, out := range members {
+	for out := range e.iterateMembers {
 		minSequence = min(minSequence, promotion.Resumed[out.stream][t.family].Sequence)
 	}
 	for id := range unknown.All() {
@@ -149,10 +149,19 @@ func (t *table) promote(promotion *Promotion) {
 			e.inherited.Add(id)
 		}
 	}
-	for _, out := range members {
-		out.resume(promotion.Resumed[out.stream][t.family])
+	journal := journalReader{mirror: t.mirror, ids: t.mirror.listChangesAfter(minSequence), lists: map[uint64]*bitset.Sparse{}}
+	unknownList := unknown.ToSparse()
+	for _, group := range e.groups {
+		for _, out := range group.members {
+			out.resume(promotion.Resumed[out.stream][t.family])
+		}
+		group.inheritChanges(e, &journal, unknown)
 	}
-	t.rib.runInParallel(len(members), func(index int) { members[index].inheritChanges(journal, &unknownList) })
+	members := slices.Collect(e.iterateMembers)
+	t.rib.runInParallel(len(members), func(index int) {
+		out := members[index]
+		out.assumeAdvertised(journal.getChangesAfter(out.progress.watermark.Sequence), &unknownList)
+	})
 	t.inheritedEntries, t.mirror = t.mirror.entries, nil
 }
 
@@ -206,21 +215,64 @@ func (out *adjRIBOut) resume(watermark Watermark) {
 	progress.watermark, progress.refreshRequest = watermark, max(progress.refreshRequest, watermark.Refresh)
 }
 
-// inheritChanges schedules the prefixes of journal that changed after the watermark.
-// The neighbor may hold any of them, and any of unknown.
-func (out *adjRIBOut) inheritChanges(journal []uint32, unknown *bitset.Sparse) {
-	t, sequence := out.table, out.progress.watermark.Sequence
-	since := exportPosition{t.export.position.version, sequence}
-	backlog := out.backlogs[priorityUrgent].extend(since)
-	for _, id := range journal {
-		if t.mirror.isChangedAfter(id, sequence) {
-			backlog.Add(id)
+// inheritChanges schedules, for each member, the prefixes that changed after its
+// watermark. Those of unknown are left to their selection.
+func (g *updateGroup) inheritChanges(e *exportTable, journal *journalReader, unknown *bitset.Set) {
+	var maxSequence uint64
+	for _, out := range g.members {
+		maxSequence = max(maxSequence, out.progress.watermark.Sequence)
+	}
+	common := journal.getChangesAfter(maxSequence)
+	for id := range common.All() {
+		if priority := priorityBulk; !unknown.Has(id) {
+			if !e.present.Has(id) {
+				priority = priorityUrgent
+			}
+			g.pending[priority].extend(exportPosition{e.position.version, maxSequence}).Add(id)
 		}
 	}
-	if !failpoint.IsEnabled("lose-resumed-withdrawal") {
-		out.advertised.AddSet(backlog)
-		out.advertised.AddSparse(unknown)
+	for _, out := range g.members {
+		sequence := out.progress.watermark.Sequence
+		if sequence == maxSequence {
+			continue
+		}
+		for id := range journal.getChangesAfter(sequence).All() {
+			if !unknown.Has(id) && !journal.mirror.isChangedAfter(id, maxSequence) {
+				out.backlogs[priorityUrgent].extend(exportPosition{e.position.version, sequence}).Add(id)
+			}
+		}
+	}
+}
+
+// assumeAdvertised makes sure that the prefixes of lists are withdrawn if they have no route.
+func (out *adjRIBOut) assumeAdvertised(lists ...*bitset.Sparse) {
+	if failpoint.IsEnabled("lose-resumed-withdrawal") {
+		return
+	}
+	for _, list := range lists {
+		out.advertised.AddSparse(list)
 	}
 	out.advertisedCount.Store(int64(out.advertised.Len()))
-	backlog.RemoveSparse(unknown)
+}
+
+// journalReader lists the changes after each distinct watermark once. Concurrent
+// calls may ask only for sequences that it has listed.
+type journalReader struct {
+	mirror *mirror
+	// ids holds the changes after the lowest watermark, in ascending order.
+	ids   []uint32
+	lists map[uint64]*bitset.Sparse
+}
+
+func (j *journalReader) getChangesAfter(sequence uint64) *bitset.Sparse {
+	if j.lists[sequence] == nil {
+		list := new(bitset.Sparse)
+		for _, id := range j.ids {
+			if j.mirror.isChangedAfter(id, sequence) {
+				list.Append(id)
+			}
+		}
+		j.lists[sequence] = list
+	}
+	return j.lists[sequence]
 }

@@ -107,7 +107,7 @@ func (t *table) reclaimPrefixes() {
 	}
 	exported := t.getExportedPrefixes()
 	if t.mirror != nil {
-		t.mirror.trimJournal()
+		t.mirror.trimJournal(t.rib.selector.trimmedSequence.Load())
 		exported.AddSet(&t.mirror.journaled)
 		exported.AddSet(&t.mirror.differing)
 		exported.AddSet(&t.mirror.uncompared)

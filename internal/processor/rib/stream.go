@@ -15,6 +15,8 @@ type Stream struct {
 	// sent has one element for each negotiated family.
 	sent []*adjRIBOut
 	wake wait.Signal
+	// firstWriteSize is small for a table transfer, whose reader may be slow.
+	firstWriteSize int
 	// closed is closed by closeStream.
 	closed chan struct{}
 	input  *streamInput
@@ -28,12 +30,13 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 	n.closeStream()
 	parameters.MaxMessageSize = max(parameters.MaxMessageSize, bgp.MaxMessageLength)
 	n.stream = &Stream{
-		rib:        n.rib,
-		neighbor:   n,
-		parameters: parameters,
-		wake:       wait.NewSignal(),
-		closed:     make(chan struct{}),
-		input:      newStreamInput(parameters),
+		rib:            n.rib,
+		neighbor:       n,
+		firstWriteSize: minWriteSize,
+		parameters:     parameters,
+		wake:           wait.NewSignal(),
+		closed:         make(chan struct{}),
+		input:          newStreamInput(parameters),
 	}
 	for family, in := range n.received {
 		in.modify(func() { in.setRouterID(parameters.RouterID) })
