@@ -11,6 +11,11 @@ import (
 	"nsfr/internal/wire/route"
 )
 
+// maxCombinationCount bounds the combinations of variants that isAlwaysAdvertised evaluates.
+const maxCombinationCount = 64
+
+var deletionCauses = map[emulator.RouteAction]string{emulator.RouteWithdrawn: "a withdrawal", emulator.RouteSwept: "the sweep at End-of-RIB"}
+
 // selectNeighbors finds the emulated neighbors that must have the router's current table.
 func (c *dumpCheck) selectNeighbors() {
 	for index := range c.dump.Neighbors {
@@ -31,25 +36,52 @@ func (c *dumpCheck) selectNeighbors() {
 
 func (c *dumpCheck) checkAdvertisement(table *record.NeighborTable, destination model.Destination, expected expectation) {
 	session := c.sessions[table.Neighbor]
-	var digest workload.Digest
-	var isHeld, hasDigest bool
+	var isHeld bool
 	if destination.IsForeign() {
-		digest, isHeld = table.Foreign[destination.Prefix.NetIP()]
-		hasDigest = isHeld
-	} else if isHeld = table.Holds(destination.Index / c.dump.Stride); isHeld && destination.Index%table.DigestStride == 0 {
-		digest, hasDigest = table.Digests[destination.Index/table.DigestStride], true
+		_, isHeld = table.Foreign[destination.Prefix.NetIP()]
+	} else {
+		isHeld = table.Holds(destination.Index / c.dump.Stride)
 	}
 	if isAdvertised, isCertain := expected.isAdvertised(session.Neighbor); isCertain && isAdvertised != isHeld {
-		c.addMeasurement(WrongRouteCount, 1)
-		c.advertisements.addViolation(c.dump.Start, "%s holds %s: %t, expected %t", session, destination.Prefix, isHeld, isAdvertised)
+		c.addWrongRoute(session, expected, "%s holds %s: %t, expected %t", session, destination.Prefix, isHeld, isAdvertised)
 	}
-	if !hasDigest {
+	c.checkAttributes(table, destination, expected)
+}
+
+// checkAttributes compares the digest of a route, if the neighbor stores one.
+func (c *dumpCheck) checkAttributes(table *record.NeighborTable, destination model.Destination, expected expectation) {
+	var digest workload.Digest
+	if destination.IsForeign() {
+		digest = table.Foreign[destination.Prefix.NetIP()]
+	} else if destination.Index%table.DigestStride == table.DigestOffset {
+		digest = table.Digests[destination.Index/table.DigestStride]
+	}
+	if digest == 0 {
 		return
 	}
+	session := c.sessions[table.Neighbor]
 	if sent := expected.getAdvertisement(session.Neighbor); sent != nil && sent.Digest() != digest {
-		c.addMeasurement(WrongRouteCount, 1)
-		c.advertisements.addViolation(c.dump.Start, "%s holds %s with other attributes than %+v", session, destination.Prefix, *sent)
+		c.addWrongRoute(session, expected, "%s holds %s with other attributes than %+v", session, destination.Prefix, *sent)
 	}
+}
+
+// checkUnsampledAttributes covers the stored digests of a prefix whose index is a
+// multiple of the dump's stride, which a sample with an offset lacks.
+func (c *dumpCheck) checkUnsampledAttributes(destination model.Destination) {
+	for _, table := range c.neighbors[destination.Prefix.Family] {
+		if destination.Index%table.DigestStride != table.DigestOffset {
+			continue
+		}
+		if expected := c.getExpectation(c.view, c.router.Router, destination); expected != nil {
+			c.checkAttributes(table, destination, expected)
+		}
+	}
+}
+
+func (c *dumpCheck) addWrongRoute(session *sessionHistory, expected expectation, format string, arguments ...any) {
+	c.addMeasurement(WrongRouteCount, 1)
+	c.attributeRoute(expected, session.Router, c.dump.Start, session.Session)
+	c.advertisements.addViolation(c.dump.Start, format, arguments...)
 }
 
 // checkRouteEvents requires a change in the network behind every withdrawal,
@@ -72,7 +104,13 @@ func (c *checker) checkRouteEvent(event record.RouteEvent) {
 	if lag, found := session.lagging[family].find(newInstant(current.window.start)); found {
 		current = c.getSpanView(getStep(lag.start), getStep(event.Time))
 	}
+	isDeletion := event.Action == emulator.RouteWithdrawn || event.Action == emulator.RouteSwept
 	if c.hasRecentChange(current, destination) {
+		if isDeletion && c.isAlwaysAdvertised(current, session, destination) {
+			c.addMeasurement(WithdrawnRouteCount, 1)
+			c.p2.addViolation(event.Time, "%s lost the route to %s by %s, although it is to have one before and after each change",
+				session, destination.Prefix, deletionCauses[event.Action])
+		}
 		return
 	}
 	if event.Action == emulator.RouteWithdrawn {
@@ -83,45 +121,78 @@ func (c *checker) checkRouteEvent(event record.RouteEvent) {
 		return
 	}
 	isAdvertised, isCertain := expected.isAdvertised(session.Neighbor)
-	switch isDeletion := event.Action == emulator.RouteWithdrawn || event.Action == emulator.RouteSwept; {
+	switch {
 	case !isCertain:
+	case event.Action == emulator.RouteRepeated:
+		if !session.mayGetRepeatedRoutes(current) {
+			c.attributeRoute(expected, session.Router, event.Time, session.Session)
+			c.addMeasurement(DuplicateUpdateCount, 1)
+			c.advertisements.addViolation(event.Time, "%s received the route that it held for the unchanged prefix %s", session, destination.Prefix)
+		}
 	case isDeletion && isAdvertised:
-		cause := map[emulator.RouteAction]string{emulator.RouteWithdrawn: "a withdrawal", emulator.RouteSwept: "the sweep at End-of-RIB"}
+		c.attributeRoute(expected, session.Router, event.Time, session.Session)
 		c.addMeasurement(WithdrawnRouteCount, 1)
-		c.p2.addViolation(event.Time, "%s lost the unchanged route to %s by %s", session, destination.Prefix, cause[event.Action])
+		c.p2.addViolation(event.Time, "%s lost the unchanged route to %s by %s", session, destination.Prefix, deletionCauses[event.Action])
 	case !isDeletion && (!isAdvertised || expected.getAdvertisement(session.Neighbor) != nil):
+		c.attributeRoute(expected, session.Router, event.Time, session.Session)
 		c.addMeasurement(SpuriousUpdateCount, 1)
 		c.advertisements.addViolation(event.Time, "%s received a new route for the unchanged prefix %s", session, destination.Prefix)
 	}
 }
 
+// mayGetRepeatedRoutes reports whether a route refresh, a soft reset or a commit explains
+// repeated routes, or the search of several routers for new paths, which can end at the old ones.
+func (s *sessionHistory) mayGetRepeatedRoutes(current *view) bool {
+	return len(s.Router.Links) > 0 && len(current.models) > 1 ||
+		current.hasReconfiguration || s.disruptions.intersects(current.window) || s.findEventTime(emulator.RefreshSent, current.window.start) <= current.window.end
+}
+
+// isAlwaysAdvertised reports whether a prefix that changed around a restart is exported
+// to session in whichever order the router applies the changes of different neighbors.
+func (c *checker) isAlwaysAdvertised(current *view, session *sessionHistory, destination model.Destination) bool {
+	// Between routers, the search for a new path can pass through states without any.
+	if len(session.Router.Links) > 0 || len(current.models) > 1 || !c.deferrals.intersects(current.window) || c.churn.isIncomplete {
+		return false
+	}
+	// A router releases the withdrawals that it holds once a transfer has stalled.
+	for _, other := range session.router.sessions {
+		for _, retention := range other.retentions[destination.Prefix.Family] {
+			if stalledAt := retention.start.Add(c.getStallTimeout() - timerTolerance); stalledAt < retention.end && (interval{stalledAt, retention.end}).intersects(current.window) {
+				return false
+			}
+		}
+	}
+	combinations := c.churn.listCombinations(destination.Index, c.getChangeWindow(current), maxCombinationCount)
+	return len(combinations) > 0 && !slices.ContainsFunc(combinations, func(overrides []model.Override) bool {
+		isAdvertised, _ := expectation{current.models[0].Solve(destination, overrides)}.isAdvertised(session.Neighbor)
+		return !isAdvertised
+	})
+}
+
 // checkExpiryWithdrawal times the withdrawal of a route whose source's grace period
 // ended at the neighbor's own router.
 func (c *checker) checkExpiryWithdrawal(session *sessionHistory, destination model.Destination, instant record.Time) {
-	var latest *expiry
-	for index, expired := range c.expiries {
-		if expired.deadline <= instant.Add(timerTolerance) && expired.session.router == session.router {
-			latest = &c.expiries[index]
+	for _, expired := range slices.Backward(c.expiries) {
+		if expired.session.router != session.router || expired.deadline.Sub(instant) > MaxExpiryLead {
+			continue
 		}
-	}
-	if latest == nil || c.hasInjection(interval{latest.deadline, instant}) {
+		// A neighbor whose own table is still arriving gets a withdrawal for each route that it wins.
+		elapsed := interval{min(expired.deadline, instant), instant}
+		if c.hasInjection(elapsed) || session.routes[destination.Prefix.Family].possiblyDown.intersects(elapsed) {
+			return
+		}
+		before := c.getStepView(getStep(expired.deadline.Add(-c.getGracePeriod()/2 - connectionHoldTime)))
+		expected := c.getExpectation(before, session.Router, destination)
+		if expected == nil || expected[0].GetRoute(session.Router).Egress != expired.session.Session || expected.getAdvertisement(session.Neighbor) == nil ||
+			c.churn.hasChange(destination.Index, interval{before.window.start, instant}) {
+			continue
+		}
+		delay := max(instant.Sub(expired.deadline), record.ColumnResolution)
+		c.raiseMeasurement(ExpiryWithdrawalTime, delay.Seconds())
+		if delay > withdrawalLimit+c.record.ClockUncertainty {
+			c.p2.addViolation(instant, "%s was sent the withdrawal of %s %s after the grace period of %s ended", session, destination.Prefix, delay, expired.session)
+		}
 		return
-	}
-	// A neighbor whose own table is still arriving gets a withdrawal for each route that it wins.
-	if session.routes[destination.Prefix.Family].possiblyDown.intersects(interval{latest.deadline, instant}) {
-		return
-	}
-	before := c.getStepView(getStep(latest.deadline.Add(-c.getGracePeriod() / 2)))
-	expected := c.getExpectation(before, session.Router, destination)
-	if expected == nil || expected[0].GetRoute(session.Router).Egress != latest.session.Session || expected.getAdvertisement(session.Neighbor) == nil ||
-		c.churn.hasChange(destination.Index, interval{before.window.start, instant}) {
-		return
-	}
-	// A withdrawal can seem to precede its deadline by the timers' tolerance.
-	delay := max(instant.Sub(latest.deadline), record.ColumnResolution)
-	c.raiseMeasurement(ExpiryWithdrawalTime, delay.Seconds())
-	if delay > withdrawalLimit+c.record.ClockUncertainty {
-		c.p2.addViolation(instant, "%s was sent the withdrawal of %s %s after the grace period of %s ended", session, destination.Prefix, delay, latest.session)
 	}
 }
 

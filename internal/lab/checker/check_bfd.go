@@ -2,12 +2,10 @@ package checker
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"nsfr/internal/lab/record"
-	"nsfr/internal/lab/topology"
 )
 
 // bfdRestartTime is how long a failed BFD session on a working link can take to be Up again.
@@ -17,14 +15,17 @@ const bfdRestartTime = time.Second
 func (c *checker) checkBFD() {
 	c.bfd.isExercised.Store(len(c.record.BFDEvents) > 0 && len(c.record.Faults) > 0)
 	for _, event := range c.record.BFDEvents {
-		switch session := c.sessions[event.Neighbor]; {
-		case !event.Failed || session.linkFaults.includes(event.Time):
-		case c.isCausedByStall(session, event):
-			c.addMeasurement(LabBFDDownCount, 1)
-		default:
-			delays := c.addFalseFailures(1, interval{event.Time.Add(-bfdStallWindow), event.Time}, session.Router)
-			c.bfd.addViolation(event.Time, "BFD of %s failed (%s) on a working link%s", session, event.Reason, delays)
+		session := c.sessions[event.Neighbor]
+		if !event.Failed || session.linkFaults.includes(event.Time) {
+			continue
 		}
+		var proberStall string
+		if c.isCausedByStall(session, event) {
+			c.addMeasurement(LabBFDDownCount, 1)
+			proberStall = "; the probe process stalled"
+		}
+		delays := c.addFalseFailures(session, 1, event.Time, interval{event.Time.Add(-bfdStallWindow), event.Time})
+		c.bfd.addViolation(event.Time, "BFD of %s failed (%s) on a working link%s%s", session, event.Reason, proberStall, delays)
 	}
 	c.visitCardStatuses(c.checkLinkBFD)
 	for _, fault := range c.record.Faults {
@@ -43,28 +44,26 @@ func (c *checker) checkLinkBFD(router *routerHistory, previous, current *record.
 		}
 		if session := c.sessions[link.ID]; !session.linkFaults.intersects(interval{previous.Start, current.End}) {
 			newCount, changedAt := int(count-previous.BFDDownCounts[port]), current.End.Add(-current.BFDAges[port])
-			delays := c.addFalseFailures(newCount, interval{changedAt.Add(-bfdStallWindow - bfdRestartTime), changedAt}, router.Router, cmp.Or(link.Reverse, link).Router)
+			period := interval{changedAt.Add(-bfdStallWindow - bfdRestartTime), changedAt}
+			if newCount > 1 { // The card knows only the time of the last.
+				period.start = min(period.start, previous.Start)
+			}
+			delays := c.addFalseFailures(session, newCount, changedAt, period)
 			c.bfd.addViolation(changedAt, "BFD of %s has failed %d times on a working link%s", session, newCount, delays)
 		}
 	}
 }
 
-// addFalseFailures counts failures, of which the last happened in period, and returns the delays of that period.
-func (c *checker) addFalseFailures(count int, period interval, routers ...*topology.Router) delayQuery {
+// addFalseFailures counts failures that happened in period, the last at failedAt,
+// and returns the delays of that period.
+func (c *checker) addFalseFailures(session *sessionHistory, count int, failedAt record.Time, period interval) delayQuery {
 	c.addMeasurement(BFDDownCount, count)
-	delays := c.newDelayQuery(period, routers...)
-	if delays.sumStalls() >= bfdStallLimit {
-		c.stalledBFDCount++
+	delays := c.newDelayQuery(period, session.Router, cmp.Or(session.Reverse, session.Session).Router, session.Router)
+	if stalledAt, found := delays.findStall(minFailingStall); found {
+		c.addStallOutage(session, interval{stalledAt, failedAt})
+		c.attribute(failedAt)
 	}
 	return delays
-}
-
-func (c *checker) describeBFDFailures() (lines []string) {
-	if count := c.measurements[BFDDownCount]; count > 0 {
-		lines = append(lines, fmt.Sprintf("of %.0f false BFD failures, at least %d followed CPU or network stalls of %s or more on their machines",
-			count, c.stalledBFDCount, bfdStallLimit))
-	}
-	return lines
 }
 
 // measureDetection times the emulated neighbor's detection of a cut. RerouteTime covers the router's.

@@ -131,14 +131,18 @@ func (c *flowCheck) checkStrayArrivals(known segment) {
 			continue
 		}
 		instant, hopCount := max(arrival.Start, known.start), record.InitialTTL-int(arrival.TTL)
+		addViolation := func(format string, arguments ...any) {
+			c.attributeSessions(min(arrival.End, known.end), known.links...)
+			c.forwarding.addViolation(instant, format, arguments...)
+		}
 		switch {
 		case known.egress == "":
-			c.forwarding.addViolation(instant, "probes %s left by %s, expected no route", c, arrival.Egress)
+			addViolation("probes %s left by %s, expected no route", c, arrival.Egress)
 		case hopCount > len(c.routers):
 			c.addMeasurement(LoopCount, 1)
-			c.forwarding.addViolation(instant, "probes %s looped: they took %d hops, expected %d", c, hopCount, len(known.routers))
+			addViolation("probes %s looped: they took %d hops, expected %d", c, hopCount, len(known.routers))
 		case known.getOverlap(interval{arrival.Start, arrival.End}) > probeGapLimit:
-			c.forwarding.addViolation(instant, "probes %s left by %s after %d hops, expected %s after %d",
+			addViolation("probes %s left by %s after %d hops, expected %s after %d",
 				c, arrival.Egress, hopCount, known.egress, len(known.routers))
 		}
 	}
@@ -219,6 +223,7 @@ func (c *flowCheck) addGap(known segment, period interval, gap Gap) {
 	if !c.failurePeriods.intersects(period) {
 		// No promise limits the delay of probes between failures.
 		if min(gap.Duration, time.Duration(gap.LostCount)*c.flow.Interval) > probeGapLimit {
+			c.attributeGap(located)
 			c.forwarding.addViolation(gap.Start, "%s", located)
 		}
 		return
@@ -228,6 +233,7 @@ func (c *flowCheck) addGap(known segment, period interval, gap Gap) {
 	c.addTakeoverGap(period, gap)
 	if gap.Duration > probeGapLimit {
 		c.gaps.add(located)
+		c.attributeGap(located)
 		c.p1.addViolation(gap.Start, "%s", located)
 	}
 }

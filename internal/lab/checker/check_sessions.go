@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/record"
@@ -21,6 +22,7 @@ func (c *checker) checkSessions() {
 			c.addMeasurement(RetainedSessionCount, count)
 			c.p2.isExercised.Store(true)
 		}
+		c.measureResets(session)
 		if session.Neighbor != nil {
 			c.checkNeighborEvents(session)
 		} else {
@@ -31,7 +33,7 @@ func (c *checker) checkSessions() {
 	for _, expired := range slices.Compact(slices.Clone(c.expiries)) {
 		c.addMeasurement(ExpiryCount, 1)
 		if !c.mayExpire(expired.session, expired.deadline) {
-			c.p2.addViolation(expired.deadline, "the grace period of %s ended before End-of-RIB, although every neighbor cooperated", expired.session)
+			c.addSessionViolation(expired.session, expired.deadline, "reached the end of its grace period before End-of-RIB, although every neighbor cooperated")
 		}
 	}
 }
@@ -52,11 +54,11 @@ func (c *checker) checkNeighborEvents(session *sessionHistory) {
 			switch {
 			case isExcluded:
 			case c.hadToContinue(session, session.findConnectionStart(event.Time), newInstant(event.Time)):
-				c.p2.addViolation(event.Time, "%s lost its connection (%s), although the router was ready for nonstop routing", session, event.Reason)
+				c.addSessionViolation(session, event.Time, "lost its connection (%s), although the router was ready for nonstop routing", event.Reason)
 			case isTakeover && !isCapable:
 				isExcluded = true
 			case !isTakeover || !isSilent:
-				c.p2.addViolation(event.Time, "%s lost its connection (%s) without a fault that explains it", session, event.Reason)
+				c.addSessionViolation(session, event.Time, "lost its connection (%s) without a fault that explains it", event.Reason)
 			}
 		case emulator.SessionDown, emulator.RoutesSwept:
 			if !isExcluded && !isDisrupted {
@@ -64,6 +66,12 @@ func (c *checker) checkNeighborEvents(session *sessionHistory) {
 			}
 		}
 	}
+}
+
+// addSessionViolation adds a violation of P2. Its description follows the name of session.
+func (c *checker) addSessionViolation(session *sessionHistory, instant record.Time, format string, arguments ...any) {
+	c.attributeSessions(instant, session.Session)
+	c.p2.addViolation(instant, "%s "+format, append([]any{session}, arguments...)...)
 }
 
 // checkContinuedConnections requires a processor behind every connection that stays
@@ -78,7 +86,7 @@ func (c *checker) checkContinuedConnections(session *sessionHistory) {
 			continue
 		}
 		if !session.disruptions.intersects(outage) && !session.findUnreadPeriods().intersects(outage) {
-			c.p2.addViolation(outage.end, "%s still has its connection %s after the loss of both processors", session, outage.end.Sub(outage.start))
+			c.addSessionViolation(session, outage.end, "still has its connection %s after the loss of both processors", outage.end.Sub(outage.start))
 		}
 	}
 }
@@ -92,52 +100,71 @@ func (c *checker) checkDeletion(session *sessionHistory, event record.SessionEve
 	case event.Reason == emulator.ReasonNoForwarding && session.routes[event.Family].possiblyDown.includes(event.Time):
 	case event.Kind == emulator.SessionDown:
 		c.addMeasurement(SessionDropCount, 1)
-		c.p2.addViolation(event.Time, "%s dropped the session (%s)", session, event.Reason)
+		c.addSessionViolation(session, event.Time, "dropped the session (%s)", event.Reason)
 	case event.Count > 0:
 		c.addMeasurement(WithdrawnRouteCount, event.Count)
-		c.p2.addViolation(event.Time, "%s deleted %d %s routes (%s)", session, event.Count, event.Family, event.Reason)
+		c.addSessionViolation(session, event.Time, "deleted %d %s routes (%s)", event.Count, event.Family, event.Reason)
+	case event.Reason == emulator.ReasonDeadline:
+		c.addSessionViolation(session, event.Time, "was not sent its %s End-of-RIB within the grace period", event.Family)
 	}
 }
 
 // mayExpire reports whether the lab kept a restart that concerns session from
-// finishing before deadline. Routers wait for each other's End-of-RIB, so the
-// cause may be at any router that was restarting.
+// finishing before deadline. A restarting router waits for the End-of-RIB of its
+// neighbors until just before its own deadline. That spares its emulated neighbors,
+// but for a link the cause may lie at the end of a chain of restarting routers.
 func (c *checker) mayExpire(session *sessionHistory, deadline record.Time) bool {
 	period := interval{deadline.Add(-c.getGracePeriod() - convergenceLimit), deadline}
+	var chain []*routerHistory
+	for _, end := range c.getEnds(session) {
+		chain = append(chain, end.router)
+	}
 	restartCount := 0
-	for _, router := range c.routers {
-		isInvolved := router == session.router
+	for index := 0; index < len(chain); index++ {
+		router, isRestarting := chain[index], false
 		for _, restart := range router.restarts {
 			if !period.intersects(interval{restart.Start, max(restart.settledAt, restart.End)}) {
 				continue
 			}
-			if restart.Kind == record.ControlOutage {
+			// A processor that is back within the first half of the grace period has time to recover.
+			if restart.Kind == record.ControlOutage && cmp.Or(restart.End, maxTime) >= deadline.Add(-c.getGracePeriod()/2) {
 				return true
 			}
-			isInvolved = true
-			if restart.settledAt >= deadline.Add(-detectionTime) {
+			if isRestarting = true; restart.settledAt >= deadline.Add(-detectionTime) {
 				restartCount++
 			}
 		}
-		if isInvolved && slices.ContainsFunc(router.sessions, func(other *sessionHistory) bool { return other.delaysRestart(period) }) {
-			return true
+		if !isRestarting || session.Neighbor != nil {
+			continue
+		}
+		for _, other := range router.sessions {
+			if c.delaysRestart(other, period) {
+				return true
+			}
+			if far := c.getEnds(other); len(far) > 1 && !slices.Contains(chain, far[1].router) {
+				chain = append(chain, far[1].router)
+			}
 		}
 	}
-	return restartCount > maxHitlessRestartCount
+	return restartCount > maxHitlessRestartCount || c.delaysRestart(session, period)
 }
 
 // maxHitlessRestartCount is the number of overlapping takeovers that must finish
 // in time. P5 lets a cycle of restarting routers or a crash loop end by the deadline.
 const maxHitlessRestartCount = 2
 
-// delaysRestart reports whether an emulated neighbor withheld its table or marker within period.
-func (s *sessionHistory) delaysRestart(period interval) bool {
-	if s.Neighbor == nil {
+// delaysRestart reports whether, within period, an emulated neighbor withheld its
+// table or marker for half of the grace period or more.
+func (t *timeline) delaysRestart(session *sessionHistory, period interval) bool {
+	if session.Neighbor == nil {
 		return false
 	}
-	return s.disruptions.intersects(period) || s.findBehaviorPeriods(func(behavior workload.Behavior) bool {
-		return behavior.NeverReconnect || behavior.OmitEndOfRIB || behavior.StopReading ||
-			behavior.RoutesPerSecond > 0 || behavior.ReconnectDelay > 0 || behavior.AcceptAndClose > 0
+	return session.disruptions.intersects(period) || session.findBehaviorPeriods(func(behavior workload.Behavior) bool {
+		delay := max(behavior.ReconnectDelay, behavior.AcceptAndClose)
+		if behavior.RoutesPerSecond > 0 {
+			delay += time.Duration(t.record.Universe.Len()) * time.Second / time.Duration(behavior.RoutesPerSecond)
+		}
+		return behavior.NeverReconnect || behavior.OmitEndOfRIB || behavior.StopReading || behavior.ReadBytesPerSecond > 0 || delay >= t.getGracePeriod()/2
 	}).intersects(period)
 }
 
@@ -163,9 +190,9 @@ func (c *checker) checkLinkLoss(session *sessionHistory, previous, current *reco
 	case session.routes[route.IPv4].possiblyDown.intersects(period.widen(detectionTime)):
 	case current.FlapCounts[session.Port] > previous.FlapCounts[session.Port]:
 		c.addMeasurement(SessionDropCount, 1)
-		c.p2.addViolation(current.Time, "%s dropped the session", session)
+		c.addSessionViolation(session, current.Time, "dropped the session")
 	case !slices.Contains(previous.PendingPorts, session.Port) && c.hadToContinue(session, minTime, period.widen(timerTolerance)):
-		c.p2.addViolation(current.Time, "%s lost its connection, although the failed router was ready for nonstop routing", session)
+		c.addSessionViolation(session, current.Time, "lost its connection, although the failed router was ready for nonstop routing")
 	}
 }
 

@@ -22,10 +22,12 @@ type dumpCheck struct {
 	dump   *record.Dump
 	router *routerHistory
 	view   *view
-	// cards are those that no fault excuses.
+	// cards are those that no fault excludes.
 	cards []*record.CardTable
 	// neighbors are, by family, those that must have the router's current table.
 	neighbors [route.FamilyCount][]*record.NeighborTable
+	// adjRIBsIn are those of the dump that have digests.
+	adjRIBsIn []adjRIBIn
 	// recovery is the router's last restart, if the dump must reflect its end.
 	recovery interval
 	// comparedCount and excludedCount count FIB entries.
@@ -34,7 +36,7 @@ type dumpCheck struct {
 
 // dumpCounts are the measurements of one unit of work.
 type dumpCounts struct {
-	comparedEntryCount, excludedEntryCount, recoveredChangeCount, comparedRouteCount int
+	comparedEntryCount, excludedEntryCount, recoveredChangeCount, comparedRouteCount, comparedPathCount int
 }
 
 func (c *checker) checkDumps() {
@@ -54,7 +56,7 @@ func (c *checker) checkDumps() {
 }
 
 // checkConvergenceTime bounds the time at which the router reported its cards as
-// converged. The lab waits for that report, so a dump alone could come too late.
+// converged. That report can only add a violation to what the dumps show.
 func (c *checker) checkConvergenceTime(restart restart, convergedAt record.Time) {
 	if restart.Kind == record.ControlOutage && restart.End > restart.settledAt {
 		return // The router starts cold.
@@ -79,6 +81,7 @@ func (c *checker) newDumpCheck(dump *record.Dump) *dumpCheck {
 		}
 	}
 	check.selectNeighbors()
+	check.selectAdjRIBsIn()
 	for _, restart := range check.router.restarts {
 		if restart.settledAt <= check.view.window.start {
 			check.recovery = interval{restart.Start, restart.settledAt}
@@ -116,19 +119,26 @@ func (c *checker) checkRound(round map[*routerHistory]*dumpCheck) {
 					check.checkLoop(round, destination)
 				}
 			}
+			for index := first; offset != 0 && index < min(first+chunkWidth, prefixCount); index += stride {
+				check.checkUnsampledAttributes(c.network.GetDestination(index))
+			}
 			check.addCounts(counts)
 		}
 	})
 	runInParallel(len(checks), func(index int) {
 		checks[index].checkForeignPrefixes()
 		checks[index].checkWholeTables()
+		checks[index].checkPathCounts()
 		checks[index].markExercised()
 	})
 }
 
 func (c *dumpCheck) addCounts(counts dumpCounts) {
 	c.addMeasurement(ComparedEntryCount, counts.comparedEntryCount)
-	c.addMeasurement(ExcludedEntryCount, counts.excludedEntryCount)
+	if !c.dump.AtDeadline { // Churn continues during such a dump.
+		c.addMeasurement(ExcludedEntryCount, counts.excludedEntryCount)
+	}
+	c.addMeasurement(ComparedPathCount, counts.comparedPathCount)
 	c.addMeasurement(RecoveredChangeCount, counts.recoveredChangeCount)
 	c.addMeasurement(ComparedRouteCount, counts.comparedRouteCount)
 	c.comparedCount.Add(int64(counts.comparedEntryCount))
@@ -171,6 +181,7 @@ func (c *dumpCheck) checkPrefix(destination model.Destination, counts *dumpCount
 	if c.churn.hasChange(destination.Index, c.recovery) {
 		counts.recoveredChangeCount++
 	}
+	counts.comparedPathCount += c.checkPaths(destination, expected)
 	for _, table := range c.neighbors[destination.Prefix.Family] {
 		c.checkAdvertisement(table, destination, expected)
 		counts.comparedRouteCount++
@@ -192,15 +203,23 @@ func (c *dumpCheck) getEntry(card *record.CardTable, destination model.Destinati
 
 // checkEntry compares entry with expected, unless that is nil.
 func (c *dumpCheck) checkEntry(card *record.CardTable, destination model.Destination, entry *record.Entry, expected expectation) (isCorrect bool) {
-	correct := record.Entry{Stale: entry.Stale}
+	correct := record.Entry{Backup: entry.Backup, Stale: entry.Stale}
 	if expected != nil {
 		correct.Port, correct.Source = expected[0].GetRoute(c.router.Router).Port, expected[0].GetSource(c.router.Router)
+	}
+	// Models that agree on the best path can differ in the backup.
+	if len(expected) == 1 && c.dump.HasBackups {
+		correct.Backup = expected[0].GetBackupPort(c.router.Router)
 	}
 	isCorrect = expected == nil || *entry == correct
 	if !isCorrect {
 		c.addMeasurement(FIBMismatchCount, 1)
+		if c.dump.AtDeadline {
+			c.extendTakeover(c.dump)
+		}
+		c.attributeRoute(expected, c.router.Router, c.dump.Start)
 		c.p3.addViolation(c.dump.Start, "%s card %d has %s for %s, expected %s",
-			c.router.Name, card.Slot, entryText(*entry), destination.Prefix, entryText{Port: correct.Port, Source: correct.Source})
+			c.router.Name, card.Slot, entryText(*entry), destination.Prefix, entryText{Port: correct.Port, Backup: correct.Backup, Source: correct.Source})
 	}
 	if (!isCorrect || entry.Stale) && c.isOverdue(entry, destination.Prefix.Family) {
 		c.addMeasurement(OverdueRouteCount, 1)
@@ -272,6 +291,10 @@ func (c *dumpCheck) checkLoop(round map[*routerHistory]*dumpCheck, destination m
 type entryText record.Entry
 
 func (e entryText) String() string {
+	if backup := e.Backup; backup != "" {
+		e.Backup = ""
+		return fmt.Sprintf("%s with backup %s", e.String(), backup)
+	}
 	switch {
 	case e.Port == "":
 		return "no route"

@@ -4,9 +4,9 @@
 // the emulated neighbors did, says when each session's routes must be present,
 // must be absent, or may be either. An oracle turns the timeline, the churn log
 // and package model into the one route that a router must hold during an
-// observation, or into "excused" if more than one is legal. Each check then
+// observation, or into none if more than one is legal. Each check then
 // compares one kind of observation with the oracle or the timeline, and adds to
-// the verdictCounter of a verdict.
+// the counter of a verdict.
 //
 // docs/checker.md states the rules.
 package checker
@@ -30,17 +30,31 @@ const (
 	convergenceLimit = 5 * time.Second
 )
 
+// The times from which the lab derives when to dump.
+const (
+	// MaxDetectionTime is the latest that a grace period can start after a fault.
+	MaxDetectionTime = detectionTime + connectionHoldTime
+	// MaxExpiryLead is how long before the latest possible deadline a restarter may give a
+	// neighbor up, so that its End-of-RIB reaches the others in time.
+	MaxExpiryLead = MaxDetectionTime + 500*time.Millisecond + timerTolerance
+	// DeadlineDumpDelay is the time from the end of a restart until the dump.
+	DeadlineDumpDelay = convergenceLimit + timerTolerance
+)
+
 // checker holds the state of one call of Check.
 type checker struct {
 	*oracle
 	takeovers []Takeover
-	// One verdictCounter for each verdict.
+	// One counter for each verdict.
 	p1, p2, p3, p4, p5, bfd, forwarding, advertisements verdictCounter
 
-	// The diagnosis. stalledBFDCount counts the false BFD failures that followed a long stall.
-	delays          delayIndex
-	gaps            gapDiagnosis
-	stalledBFDCount int
+	// recording is violated by a missing part of the record.
+	recording verdictCounter
+
+	// The diagnosis.
+	delays      delayIndex
+	gaps        gapDiagnosis
+	containment containment
 
 	mutex        sync.Mutex
 	measurements map[string]float64
@@ -56,20 +70,35 @@ func Check(saved *record.Record) (*Result, error) {
 	for _, measurement := range saved.Measurements {
 		c.raiseMeasurement(measurement.Name, measurement.Value)
 	}
+	c.containment.outages = map[int]intervalSet{}
 	c.measureMachineDelays()
 	c.describeTakeovers()
+	c.checkMachines()
+	c.checkBFD()
 	c.checkDumps()
 	c.checkSessions()
 	c.checkRouteEvents()
 	c.checkProbes()
-	c.checkBFD()
 	c.checkEpochs()
 	c.checkConfigHistories()
-	refusals := c.listRefusals()
-	return &Result{
-		Verdicts: c.getVerdicts(), Measurements: c.measurements, Takeovers: c.takeovers, Refusals: refusals, Warnings: c.listWarnings(),
-		Diagnosis: append(c.gaps.describe(c.timeline), c.describeBFDFailures()...),
-	}, nil
+	result := &Result{Measurements: c.measurements, Takeovers: c.takeovers, Refusals: c.listRefusals(), Warnings: c.listWarnings()}
+	result.Verdicts = c.getVerdicts()
+	violationCount := 0
+	for _, verdict := range result.Verdicts {
+		violationCount += verdict.ViolationCount
+	}
+	result.Diagnosis = append(c.gaps.describe(c.timeline), c.measureContainment(violationCount)...)
+	return result, nil
+}
+
+// checkMachines requires the record of every machine, since a missing one may hold any violation.
+func (c *checker) checkMachines() {
+	for machine := range c.record.Topology.File.GetMachineCount() {
+		if !slices.Contains(c.record.Machines, machine) {
+			c.recording.addViolation(c.record.Start,
+				"machine %d has no record, so routes through its routers and prefixes that churn can change are not compared", machine)
+		}
+	}
 }
 
 func (c *checker) listWarnings() (warnings []string) {
@@ -77,10 +106,8 @@ func (c *checker) listWarnings() (warnings []string) {
 	for _, flow := range c.record.Flows {
 		lastProbeAt = max(lastProbeAt, flow.End)
 	}
-	for machine := range c.record.Topology.File.GetMachineCount() {
-		if !slices.Contains(c.record.Machines, machine) {
-			warnings = append(warnings, fmt.Sprintf("machine %d has no record, so routes through its routers and prefixes that churn can change are excused", machine))
-		} else if end, isKnown := c.record.ArrivalEnds[machine]; isKnown && lastProbeAt.Sub(end) > convergenceLimit {
+	for _, machine := range c.record.Machines {
+		if end, isKnown := c.record.ArrivalEnds[machine]; isKnown && lastProbeAt.Sub(end) > convergenceLimit {
 			warnings = append(warnings, fmt.Sprintf("machine %d saved %.0f s before the last probe, so later probes to it are not judged", machine, lastProbeAt.Sub(end).Seconds()))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/lab/checker/model"
@@ -16,6 +17,8 @@ import (
 	"nsfr/internal/lab/record"
 	"nsfr/internal/lab/record/recordtest"
 	"nsfr/internal/lab/topology"
+	"nsfr/internal/lab/workload"
+	"nsfr/internal/wire/route"
 )
 
 func addDelay(f *fixture) {
@@ -57,6 +60,11 @@ var takeoverCases = []violationCase{
 	{"swept route", "P2", func(f *fixture) { f.addRouteEvent(102, emulator.RouteSwept) }},
 	{"swept route that vanished", "", func(f *fixture) { f.addWithdrawal(101); f.addRouteEvent(102, emulator.RouteSwept) }},
 	{"UPDATE without a change", "Advertisements", func(f *fixture) { f.addRouteEvent(102, emulator.RouteChanged) }},
+	{"second table transfer", "Advertisements", func(f *fixture) { f.addRouteEvent(102.5, emulator.RouteRepeated) }},
+	{"table transfer on request", "", func(f *fixture) {
+		f.addEvent(1, 102.4, record.SessionEvent{Kind: emulator.RefreshSent})
+		f.addRouteEvent(102.5, emulator.RouteRepeated)
+	}},
 	{"F bit clear", "P2", func(f *fixture) {
 		f.addEvent(0, 102, record.SessionEvent{Kind: emulator.RoutesSwept, Reason: emulator.ReasonNoForwarding, Count: 5})
 	}},
@@ -69,13 +77,49 @@ var takeoverCases = []violationCase{
 	}},
 	{"withdrawn route 4.9 s after End-of-RIB", "", func(f *fixture) { f.addWithdrawal(99); f.addDump(106.9) }},
 	{"withdrawn route 5.1 s after End-of-RIB", "P3 Advertisements", func(f *fixture) { f.addWithdrawal(99); f.addDump(107.1) }},
+	{"withdrawn route 5.1 s after a table without End-of-RIB", "P3 Advertisements", func(f *fixture) {
+		removeGracefulRestart(f)
+		f.SessionEvents = slices.DeleteFunc(f.SessionEvents, func(event record.SessionEvent) bool {
+			return event.Neighbor == 0 && event.Kind == emulator.EndOfRIBSent
+		})
+		f.addWithdrawal(99)
+		f.addDump(107.1)
+	}},
 	{"wrong attributes", "Advertisements", func(f *fixture) { f.addDump(110).Neighbors[0].Digests[f.findPrefix()]++ }},
+	{"wrong attributes outside the sample of entries", "Advertisements", func(f *fixture) {
+		index, dump := f.findPrefix(), f.addDump(110)
+		table := &dump.Neighbors[0]
+		table.Digests, table.DigestStride, table.DigestOffset = []workload.Digest{table.Digests[index] + 1}, 1024, index
+		// The sample has no position, and the index is a multiple of its stride.
+		dump.Stride, dump.Offset, dump.AdjRIBsIn = max(index, 1), 1024, nil
+	}},
+	{"wrong backup port", "P3", func(f *fixture) { f.addDump(110).Entries[f.findPrefix()+1].Backup = "peer-0" }},
+	{"no backup port in an old record", "", func(f *fixture) {
+		dump := f.addDump(110)
+		dump.HasBackups, dump.Entries[f.findPrefix()+1].Backup = false, ""
+	}},
+	{"lost non-best path", "P3", func(f *fixture) { f.addDump(110).AdjRIBsIn[1].Digests[f.findSharedPrefix()] = 0 }},
+	{"non-best path with old attributes", "P3", func(f *fixture) { f.addDump(110).AdjRIBsIn[1].Digests[f.findSharedPrefix()]++ }},
+	{"lost path of a session that is only counted", "P3", func(f *fixture) { f.addDump(110).AdjRIBsIn[2].PathCounts[route.IPv4]-- }},
+	{"withdrawn non-best path that is only counted", "P3", func(f *fixture) {
+		f.Changes = []record.Change{{Time: getTime(50), PrefixIndex: f.findSharedPrefix(), Neighbor: 2, Variant: workload.Withdrawn}}
+		f.addDump(110).HasBackups = false
+	}},
+	{"withdrawn route in the dump at the deadline", "P3", func(f *fixture) {
+		f.addWithdrawal(101)
+		dump := f.addDump(102 + DeadlineDumpDelay.Seconds())
+		dump.AtDeadline, dump.Neighbors, dump.AdjRIBsIn = true, nil, nil
+	}},
 	{"stale mark after End-of-RIB", "P5", func(f *fixture) { f.addDump(110).Entries[f.findPrefix()+1].Stale = true }},
 
 	{"batch of the new epoch", "", func(f *fixture) { addCardStatus(f, 99, 1, 1, 50); addCardStatus(f, 102, 2, 2, 1) }},
 	{"batch of a fenced epoch", "P4", func(f *fixture) { addCardStatus(f, 101, 2, 1, 50); addCardStatus(f, 102, 2, 1, 51) }},
 
 	{"BFD failure of a working link", "BFD", addBFDFailure},
+	{"BFD failure during a stall of the probe process", "BFD", func(f *fixture) {
+		addBFDFailure(f)
+		f.Stalls = []record.Stall{{Start: getTime(60), End: getTime(60.15)}}
+	}},
 	{"BFD failure of a cut link", "", func(f *fixture) {
 		addBFDFailure(f)
 		f.Faults = append(f.Faults, record.Fault{Kind: record.LinkCut, Router: "edge", Port: "peer-0", Start: getTime(60)})
@@ -92,6 +136,16 @@ var expiryCases = []violationCase{
 	{"withdrawal 1.9 s after the deadline", "", func(f *fixture) { f.addRouteEvent(121.9, emulator.RouteWithdrawn) }},
 	{"withdrawal 2.1 s after the deadline", "P2", func(f *fixture) { f.addRouteEvent(122.1, emulator.RouteWithdrawn) }},
 	{"expiry of a cooperating neighbor", "P2", func(f *fixture) { f.Faults = f.Faults[1:] }},
+	{"expiry of a neighbor that waits for 1 s", "P2", func(f *fixture) { f.Faults[0].Behavior = workload.Behavior{ReconnectDelay: time.Second} }},
+	{"expiry of a neighbor that sends at a sufficient rate", "P2", func(f *fixture) { f.Faults[0].Behavior = workload.Behavior{RoutesPerSecond: 1000} }},
+	{"expiry of a neighbor that sends too slowly", "", func(f *fixture) { f.Faults[0].Behavior = workload.Behavior{RoutesPerSecond: 10} }},
+	{"expiry at a neighbor that cooperated", "P2", func(f *fixture) {
+		f.addEvent(1, 120, record.SessionEvent{Kind: emulator.RoutesSwept, Reason: emulator.ReasonDeadline})
+	}},
+	{"expiry after a short outage", "P2", func(f *fixture) {
+		f.Faults = f.Faults[1:]
+		f.Faults[0].Kind, f.Faults[0].End = record.ControlOutage, getTime(101)
+	}},
 }
 
 type violationCase struct {
@@ -131,6 +185,44 @@ func TestOnlyExercisedPromisesHold(t *testing.T) {
 		f.addDump(110)
 		if held := strings.Join(f.listVerdicts(Held), " "); held != expected {
 			t.Errorf("held verdicts are %q, expected %q", held, expected)
+		}
+	}
+}
+
+func TestOutageOfAnotherRouterExplainsNoExpiry(t *testing.T) {
+	f := newFixtureFromText(t, "{grace_period: 20s, workload: {ipv4_prefixes: 500}, routers: [{name: edge, neighbors: [{count: 3}]}, {name: other}]}")
+	f.addTakeover(0)
+	f.Faults = append(f.Faults, record.Fault{Kind: record.ControlOutage, Router: "other", Start: getTime(90)})
+	if violated := strings.Join(f.listVerdicts(Violated), " "); violated != "P2" {
+		t.Errorf("violated verdicts are %q, expected P2", violated)
+	}
+}
+
+func TestWrongTableAtTheDeadlineOverridesTheReportedRecoveryTime(t *testing.T) {
+	f := newFixture(t)
+	f.addContinuation()
+	f.RecoverySteps = append(f.RecoverySteps, record.RecoveryStep{Router: "edge", Name: api.EventFIBConverged, Time: getTime(100.02)})
+	f.addWithdrawal(100.1)
+	f.addDump(105.25).AtDeadline = true
+	if seconds := f.getResult().Measurements[RecoveryTime]; seconds != 5.25 {
+		t.Errorf("%s is %g, expected 5.25", RecoveryTime, seconds)
+	}
+}
+
+func TestHeldDownLinkNeedNotForward(t *testing.T) {
+	for failureCount, expected := range map[int]string{1: "Forwarding", 2: ""} {
+		f := newFixture(t)
+		for index := range failureCount {
+			second := 60 - float64(index)
+			f.Faults = append(f.Faults, record.Fault{Kind: record.LinkCut, Router: "edge", Port: "peer-2", Start: getTime(second), End: getTime(second + 0.3)})
+			f.BFDEvents = slices.Insert(f.BFDEvents, 3,
+				record.BFDEvent{Neighbor: 2, Time: getTime(second + 0.15), Failed: true}, record.BFDEvent{Neighbor: 2, Time: getTime(second + 0.4), Up: true})
+		}
+		f.addEvent(2, 60.15, record.SessionEvent{Kind: emulator.ConnectionLost, Reason: emulator.ReasonBFDDown})
+		f.addSession(2, 76)
+		f.addFlow(60, 3000)
+		if violated := strings.Join(f.listVerdicts(Violated), " "); violated != expected {
+			t.Errorf("violated verdicts are %q after %d failures, expected %q", violated, failureCount, expected)
 		}
 	}
 }
@@ -195,16 +287,16 @@ func TestUnrelatedStallDoesNotShortenAGap(t *testing.T) {
 	}
 }
 
-func TestMissingMachineIsReported(t *testing.T) {
+func TestMissingMachineIsAViolation(t *testing.T) {
 	result, err := Check(recordtest.New(t, "{machine_count: 2, routers: [{name: west}, {name: east, machine: 1, neighbors: [{count: 1}]}]}"))
 	var text strings.Builder
-	if err != nil || result.WriteText(&text) != nil || !strings.Contains(text.String(), "Warning: machine 1 has no record") {
-		t.Errorf("Check returned %v and the text %q, expected a warning about machine 1", err, text.String())
+	if err != nil || result.WriteText(&text) != nil || !result.HasViolation() || !strings.Contains(text.String(), "machine 1 has no record") {
+		t.Errorf("Check returned %v and the text %q, expected a violation that names machine 1", err, text.String())
 	}
 }
 
-func TestMissingMachineExcusesOnlyPrefixesThatChurnCanChange(t *testing.T) {
-	for isStable, expected := range map[bool]string{false: "", true: "P3"} {
+func TestMissingMachineExcludesOnlyPrefixesThatChurnCanChange(t *testing.T) {
+	for isStable, expected := range map[bool]string{false: "Record", true: "P3 Record"} {
 		f := newFixture(t)
 		f.Topology.File.MachineCount = 2
 		index := uint32(0)
@@ -218,7 +310,7 @@ func TestMissingMachineExcusesOnlyPrefixesThatChurnCanChange(t *testing.T) {
 	}
 }
 
-func TestMachineStallIsEvidenceAndNoExcuse(t *testing.T) {
+func TestMachineStallChangesNoVerdict(t *testing.T) {
 	f := newFixture(t)
 	f.addTakeover()
 	delayed := f.addFlow(101, 0)
@@ -234,22 +326,10 @@ func TestMachineStallIsEvidenceAndNoExcuse(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, expected := range []string{
-		"VIOLATED       longest probe gap 85.0 ms", "path edge (machine 0, cards 2>0)", "CPU stall 70 ms, network stall 0 ms, steal time 60 ms", "and 1 exceed",
+		"VIOLATED       longest probe gap 85.0 ms", "path edge (machine 0, cards 2>0)", "CPUs of machine 0: stall 70 ms, steal time 60 ms", "and 1 exceed",
 	} {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("the text lacks %q:\n%s", expected, &text)
-		}
-	}
-}
-
-func TestNetworkStallBelongsToTheCommonEndOfItsLinks(t *testing.T) {
-	saved := recordtest.New(t, "{machine_count: 3, routers: [{name: a}, {name: b, machine: 1}, {name: c, machine: 2}]}")
-	for _, receiver := range []int{0, 2} {
-		saved.MachineDelays = append(saved.MachineDelays, record.MachineDelay{Kind: record.LinkStall, Machine: receiver, Sender: 1, Start: getTime(5), End: getTime(5.1)})
-	}
-	for machine, expected := range []time.Duration{0, 100 * time.Millisecond, 0} {
-		if actual := newDelayIndex(saved).getTotals(machine, interval{getTime(4), getTime(6)}).networkStall; actual != expected {
-			t.Errorf("network stall of machine %d is %s, expected %s", machine, actual, expected)
 		}
 	}
 }

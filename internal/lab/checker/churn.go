@@ -81,3 +81,27 @@ func (c *churnIndex) getOverrides(prefixIndex uint32, instant record.Time) (over
 	}
 	return overrides
 }
+
+// listCombinations returns the overrides of each way to choose, for every neighbor,
+// one of the variants that it had within window. It returns nil for more than limit.
+func (c *churnIndex) listCombinations(prefixIndex uint32, window interval, limit int) [][]model.Override {
+	_, later := c.split(prefixIndex, window.start)
+	combinations := [][]model.Override{c.getOverrides(prefixIndex, window.start)}
+	for _, change := range later {
+		if change.Time > window.end {
+			break
+		}
+		for _, earlier := range combinations {
+			changed := slices.DeleteFunc(slices.Clone(earlier), func(override model.Override) bool { return override.Neighbor == change.Neighbor })
+			changed = append(changed, model.Override{Neighbor: change.Neighbor, Variant: change.Variant})
+			slices.SortFunc(changed, func(left, right model.Override) int { return cmp.Compare(left.Neighbor, right.Neighbor) })
+			if !slices.ContainsFunc(combinations, func(other []model.Override) bool { return slices.Equal(other, changed) }) {
+				combinations = append(combinations, changed)
+			}
+		}
+		if len(combinations) > limit {
+			return nil
+		}
+	}
+	return combinations
+}

@@ -108,7 +108,7 @@ func (t *timeline) hadToContinue(session *sessionHistory, establishedAt record.T
 // isProtected reports whether fault is the failure of a single processor, in a
 // router that was ready for nonstop routing and had CPU time.
 func (t *timeline) isProtected(router *routerHistory, fault record.Fault) bool {
-	takeover := interval{fault.Start.Add(-readinessAge), fault.Start.Add(detectionTime + connectionHoldTime)}
+	takeover := interval{fault.Start.Add(-readinessAge), fault.Start.Add(MaxDetectionTime)}
 	return fault.Kind == record.Takeover && fault.NonstopRoutingReady && !t.starvations[router.Machine].intersects(takeover) &&
 		!slices.ContainsFunc(router.faults, func(other record.Fault) bool {
 			return other.Kind == record.StandbyOutage && interval{other.Start, cmp.Or(other.End, maxTime)}.intersects(interval{takeover.start, fault.Start})

@@ -6,7 +6,6 @@ import (
 
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/record"
-	"nsfr/internal/lab/record/recordtest"
 )
 
 // removeGracefulRestart removes the capability from the OPENs of peer-0.
@@ -31,6 +30,11 @@ var continuationCases = []violationCase{
 	{"no connection closes", "", func(f *fixture) { f.addDump(110) }},
 	{"gap of 55 ms", "P1", func(f *fixture) { f.addFlow(100, 10) }},
 	{"withdrawal without a change", "P2", func(f *fixture) { f.addRouteEvent(100.1, emulator.RouteWithdrawn) }},
+	{"duplicate of a prefix in flight", "", func(f *fixture) { f.addWithdrawal(99.99); f.addRouteEvent(100.1, emulator.RouteRepeated) }},
+	{"duplicate of a prefix that changed long before", "Advertisements", func(f *fixture) {
+		f.Changes = []record.Change{{Time: getTime(50), PrefixIndex: f.findPrefix(), Variant: 1}}
+		f.addRouteEvent(100.1, emulator.RouteRepeated)
+	}},
 	{"withdrawn route 4.9 s after the detection", "", func(f *fixture) { f.addWithdrawal(99.99); f.addDump(104.9) }},
 	{"withdrawn route 5.1 s after the detection", "P3 Advertisements", func(f *fixture) { f.addWithdrawal(99.99); f.addDump(105.1) }},
 	{"routes of a neighbor without graceful restart stay", "", func(f *fixture) { removeGracefulRestart(f); f.addDump(130) }},
@@ -82,7 +86,7 @@ func TestTakeoverCountsContinuedAndReconnectedSessions(t *testing.T) {
 
 func TestHelperRevealsTheReconnectionOfALink(t *testing.T) {
 	for restartCount, expected := range []Outcome{Held, Violated} {
-		f := &fixture{t: t, Record: recordtest.New(t, "{routers: [{name: edge}, {name: core}], links: [{between: [edge, core]}]}")}
+		f := newFixtureFromText(t, "{routers: [{name: edge}, {name: core}], links: [{between: [edge, core]}]}")
 		f.addContinuation()
 		port := f.Topology.Links[0].Ends[1].Port
 		f.Statuses = append(f.Statuses,

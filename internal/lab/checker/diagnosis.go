@@ -36,6 +36,12 @@ func (g locatedGap) String() string {
 	return fmt.Sprintf("probes %s had a gap of %s, with %d lost; path %s%s", g.flow, g.Duration, g.LostCount, g.path, g.delays)
 }
 
+// isExplainedByStalls reports whether the gap exceeds the limit by no more than the stalls on its path.
+func (g locatedGap) isExplainedByStalls() bool {
+	stall := g.delays.sumStalls()
+	return stall > 0 && g.Duration-stall <= probeGapLimit
+}
+
 func (d *gapDiagnosis) add(gap locatedGap) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -58,7 +64,7 @@ func (d *gapDiagnosis) describe(history *timeline) (lines []string) {
 		if gap.LostCount > 0 {
 			lossCount++
 		}
-		if gap.Duration-gap.delays.sumStalls() <= probeGapLimit {
+		if gap.isExplainedByStalls() {
 			stallCount++
 		}
 	}

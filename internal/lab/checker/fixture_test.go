@@ -26,10 +26,14 @@ type fixture struct {
 
 // newFixture returns a router with a grace period of 20 s that converged at 1 s.
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, Record: recordtest.New(t, `
+	return newFixtureFromText(t, `
 grace_period: 20s
 workload: {ipv4_prefixes: 500}
-routers: [{name: edge, card_count: 8, neighbors: [{count: 3}]}]`)}
+routers: [{name: edge, card_count: 8, neighbors: [{count: 3}]}]`)
+}
+
+func newFixtureFromText(t *testing.T, topologyText string) *fixture {
+	f := &fixture{t: t, Record: recordtest.New(t, topologyText)}
 	f.network = model.NewNetwork(f.Topology, f.Universe)
 	for neighbor := range f.Topology.Neighbors {
 		f.BFDEvents = append(f.BFDEvents, record.BFDEvent{Neighbor: neighbor, Time: getTime(0), Up: true})
@@ -99,12 +103,12 @@ func (f *fixture) addDump(second float64, absent ...uint32) *record.Dump {
 		state.DownSessions[route.IPv4].Add(neighbor)
 	}
 	expected := f.network.NewModel(state)
-	dump := record.Dump{Router: "edge", Start: getTime(second), End: getTime(second + 0.1), Stride: 1, Entries: []record.Entry{{}}}
+	dump := record.Dump{Router: "edge", Start: getTime(second), End: getTime(second + 0.1), HasBackups: true, Stride: 1, Entries: []record.Entry{{}}}
 	table := record.NeighborTable{Neighbor: 1, Held: make([]byte, f.Universe.Len()/8+1), Digests: make([]workload.Digest, f.Universe.Len()), DigestStride: 1}
 	for index := range uint32(f.Universe.Len()) {
 		solution := expected.Solve(f.network.GetDestination(index), nil)
 		dump.Codes = append(dump.Codes, record.EntryCode(len(dump.Entries)))
-		dump.Entries = append(dump.Entries, record.Entry{Port: solution.GetRoute(router).Port, Source: solution.GetSource(router)})
+		dump.Entries = append(dump.Entries, record.Entry{Port: solution.GetRoute(router).Port, Backup: solution.GetBackupPort(router), Source: solution.GetSource(router)})
 		if sent := solution.GetAdvertisement(f.Topology.Neighbors[1]); sent != nil {
 			table.Held[index/8] |= 1 << (index % 8)
 			table.Digests[index] = sent.Digest()
@@ -114,8 +118,39 @@ func (f *fixture) addDump(second float64, absent ...uint32) *record.Dump {
 		dump.Cards = append(dump.Cards, record.CardTable{Slot: slot, Differences: map[uint32]record.EntryCode{}})
 	}
 	dump.Neighbors = []record.NeighborTable{table}
+	if len(absent) == 0 {
+		dump.AdjRIBsIn = f.listAdjRIBsIn()
+	}
 	f.Dumps = append(f.Dumps, dump)
 	return &f.Dumps[len(f.Dumps)-1]
+}
+
+// listAdjRIBsIn returns the initial feeds. That of peer-2 is only counted.
+func (f *fixture) listAdjRIBsIn() (tables []record.AdjRIBIn) {
+	for _, neighbor := range f.Topology.Neighbors {
+		feed, table := f.Universe.NewFeed(neighbor.Feed), record.AdjRIBIn{Port: neighbor.Port, Digests: make([]workload.Digest, f.Universe.Len())}
+		for index := range uint32(f.Universe.Len()) {
+			if attributes := new(workload.Attributes); feed.Announces(index, workload.Initial) {
+				feed.GetAttributes(index, workload.Initial, attributes)
+				attributes.LocalPreference, attributes.HasLocalPreference = 100, true
+				table.Digests[index] = record.GetPathDigest(attributes.Digest())
+				table.PathCounts[route.IPv4]++
+			}
+		}
+		tables = append(tables, table)
+	}
+	tables[2].Digests = nil
+	return tables
+}
+
+// findSharedPrefix returns the index of a prefix that all neighbors announce, and whose best path is that of peer-0.
+func (f *fixture) findSharedPrefix() uint32 {
+	for index := uint32(0); ; index++ {
+		selected := f.network.Initial.Solve(f.network.GetDestination(index), nil).GetRoute(f.Topology.Routers[0])
+		if _, isSingleHomed := f.Universe.GetOwner(index); !isSingleHomed && selected.Egress == f.network.Sessions[0] {
+			return index
+		}
+	}
 }
 
 // findPrefix returns the index of a /24 whose best path is that of peer-0.

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -14,17 +13,28 @@ import (
 // maxMachineDelay bounds the search for the delays that overlap a period.
 const maxMachineDelay = time.Minute
 
-// delayIndex holds the delays that concern each machine, ordered by their end.
-// A link stall concerns both ends.
-type delayIndex [][]record.MachineDelay
+// delaySource is the CPUs of a machine if sender equals receiver, and otherwise
+// one direction of the network between two machines.
+type delaySource struct{ sender, receiver int }
+
+func (s delaySource) String() string {
+	if s.sender == s.receiver {
+		return fmt.Sprintf("CPUs of machine %d", s.sender)
+	}
+	return fmt.Sprintf("network from machine %d to %d", s.sender, s.receiver)
+}
+
+// delayIndex holds the delays of each source, ordered by their end.
+type delayIndex map[delaySource][]record.MachineDelay
 
 func newDelayIndex(saved *record.Record) delayIndex {
-	index := make(delayIndex, saved.Topology.File.GetMachineCount())
+	index := delayIndex{}
 	for _, delay := range sortByTime(saved.MachineDelays, func(delay record.MachineDelay) record.Time { return delay.End }) {
-		index[delay.Machine] = append(index[delay.Machine], delay)
+		source := delaySource{delay.Machine, delay.Machine}
 		if delay.Kind == record.LinkStall {
-			index[delay.Sender] = append(index[delay.Sender], delay)
+			source.sender = delay.Sender
 		}
+		index[source] = append(index[source], delay)
 	}
 	return index
 }
@@ -38,37 +48,7 @@ func (c *checker) measureMachineDelays() {
 	}
 }
 
-// delayTotals is the time that one machine lost in a period.
-type delayTotals struct {
-	// cpuStall and steal belong to the worst CPU. networkStall belongs to the second
-	// worst link, since the stall of only one may be that of its other end.
-	cpuStall, networkStall, steal time.Duration
-}
-
-func (x delayIndex) getTotals(machine int, period interval) (totals delayTotals) {
-	delays, stallsByCPU, stallsByLink := x[machine], map[int]time.Duration{}, map[[2]int]time.Duration{}
-	first := sort.Search(len(delays), func(index int) bool { return delays[index].End >= period.start })
-	for _, delay := range delays[first:] {
-		if delay.End.Sub(period.end) > maxMachineDelay {
-			break
-		}
-		switch overlap := period.getOverlap(interval{delay.Start, delay.End}); {
-		case delay.Kind == record.CPUStall:
-			stallsByCPU[delay.CPU] += overlap
-			totals.cpuStall = max(totals.cpuStall, stallsByCPU[delay.CPU])
-		case delay.Kind == record.LinkStall:
-			stallsByLink[[2]int{delay.Sender, delay.Machine}] += overlap
-		case overlap > 0:
-			totals.steal = max(totals.steal, delay.Steal)
-		}
-	}
-	if stalls := slices.Sorted(maps.Values(stallsByLink)); len(stalls) > 1 {
-		totals.networkStall = stalls[len(stalls)-2]
-	}
-	return totals
-}
-
-// delayQuery selects the delays of the machines of some routers. It is evaluated only when needed.
+// delayQuery selects the delays along a path of routers. It is evaluated only when needed.
 type delayQuery struct {
 	index   delayIndex
 	period  interval
@@ -88,30 +68,75 @@ func listMachines(routers []*topology.Router) (machines []int) {
 	return machines
 }
 
-// visitTotals omits the network if all routers are on one machine.
-func (q delayQuery) visitTotals(visit func(machine int, totals delayTotals)) {
-	machines := listMachines(q.routers)
-	for _, machine := range machines {
-		totals := q.index.getTotals(machine, q.period)
-		if len(machines) == 1 {
-			totals.networkStall = 0
-		}
-		if totals != (delayTotals{}) {
-			visit(machine, totals)
+// listSources returns the machines of the routers, and the links between successive ones.
+func (q delayQuery) listSources() (sources []delaySource) {
+	for index, router := range q.routers {
+		for _, sender := range []int{q.routers[max(index-1, 0)].Machine, router.Machine} {
+			if source := (delaySource{sender, router.Machine}); !slices.Contains(sources, source) {
+				sources = append(sources, source)
+			}
 		}
 	}
+	return sources
 }
 
-// sumStalls adds the longer stall of each machine.
+// listDelays returns the delays of source that overlap the period.
+func (q delayQuery) listDelays(source delaySource) (overlapping []record.MachineDelay) {
+	delays := q.index[source]
+	for _, delay := range delays[sort.Search(len(delays), func(index int) bool { return delays[index].End > q.period.start }):] {
+		if delay.End.Sub(q.period.end) > maxMachineDelay {
+			break
+		}
+		if delay.Start < q.period.end {
+			overlapping = append(overlapping, delay)
+		}
+	}
+	return overlapping
+}
+
+// getTotals returns the time that source lost in the period. Of a machine, the worst CPU counts.
+func (q delayQuery) getTotals(source delaySource) (stall, steal time.Duration) {
+	stallsByCPU := map[int]time.Duration{}
+	for _, delay := range q.listDelays(source) {
+		if steal = max(steal, delay.Steal); delay.Kind != record.StealTime {
+			stallsByCPU[delay.CPU] += q.period.getOverlap(interval{delay.Start, delay.End})
+			stall = max(stall, stallsByCPU[delay.CPU])
+		}
+	}
+	return stall, steal
+}
+
+// sumStalls adds the stalls of all sources.
 func (q delayQuery) sumStalls() (sum time.Duration) {
-	q.visitTotals(func(_ int, totals delayTotals) { sum += max(totals.cpuStall, totals.networkStall) })
+	for _, source := range q.listSources() {
+		stall, _ := q.getTotals(source)
+		sum += stall
+	}
 	return sum
 }
 
+// findStall returns the start of the first stall in the period that lasted for minimum or longer.
+func (q delayQuery) findStall(minimum time.Duration) (start record.Time, found bool) {
+	start = maxTime
+	for _, source := range q.listSources() {
+		for _, delay := range q.listDelays(source) {
+			if delay.Kind != record.StealTime && delay.End.Sub(delay.Start) >= minimum {
+				start = min(start, delay.Start)
+			}
+		}
+	}
+	return start, start != maxTime
+}
+
 func (q delayQuery) String() (text string) {
-	q.visitTotals(func(machine int, totals delayTotals) {
-		text += fmt.Sprintf("; machine %d: CPU stall %d ms, network stall %d ms, steal time %d ms",
-			machine, totals.cpuStall.Milliseconds(), totals.networkStall.Milliseconds(), totals.steal.Milliseconds())
-	})
+	for _, source := range q.listSources() {
+		stall, steal := q.getTotals(source)
+		if stall > 0 || steal > 0 {
+			text += fmt.Sprintf("; %s: stall %d ms", source, stall.Milliseconds())
+		}
+		if steal > 0 {
+			text += fmt.Sprintf(", steal time %d ms", steal.Milliseconds())
+		}
+	}
 	return text
 }

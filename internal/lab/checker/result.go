@@ -20,7 +20,8 @@ const (
 
 // Verdict is the judgment of a promise or of a supporting check.
 type Verdict struct {
-	// Name is "P1" to "P5", "BFD", "Forwarding" or "Advertisements".
+	// Name is "P1" to "P5", "BFD", "Forwarding", "Advertisements" or, only
+	// if violated, "Record".
 	Name    string  `json:"name"`
 	Title   string  `json:"title"`
 	Outcome Outcome `json:"outcome"`
@@ -41,7 +42,7 @@ type Result struct {
 	Refusals []string `json:"refusals,omitempty"`
 	// Warnings lists what the record lacks, and the verdicts therefore do not cover.
 	Warnings []string `json:"warnings,omitempty"`
-	// Diagnosis helps to locate the violations of P1 and BFD. No verdict depends on it.
+	// Diagnosis helps to locate violations. No verdict depends on it.
 	Diagnosis []string `json:"diagnosis,omitempty"`
 }
 

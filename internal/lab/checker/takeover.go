@@ -103,6 +103,22 @@ func (c *checker) describeTakeover(router *routerHistory, restart restart) Takeo
 	return takeover
 }
 
+// extendTakeover makes the last takeover of a router end no earlier than a dump
+// at its deadline that has a wrong entry, whatever the router reported.
+func (c *checker) extendTakeover(dump *record.Dump) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, takeover := range slices.Backward(c.takeovers) {
+		if takeover.Router == dump.Router && takeover.Start < dump.Start {
+			extended := &c.takeovers[index]
+			extended.End = max(takeover.End, dump.Start)
+			extended.RecoverySeconds = extended.End.Sub(takeover.Start).Seconds()
+			c.measurements[RecoveryTime] = max(c.measurements[RecoveryTime], extended.RecoverySeconds)
+			return
+		}
+	}
+}
+
 // describeResend gives maxTime for an event that never happened.
 func (c *checker) describeResend(session *sessionHistory, start, deadline record.Time) Resend {
 	resend := Resend{Port: session.Port, Established: session.findEventTime(emulator.SessionEstablished, start)}

@@ -120,6 +120,7 @@ func newTimeline(saved *record.Record) (*timeline, error) {
 		record: saved, network: model.NewNetwork(saved.Topology, saved.Universe),
 		stalls: make([]intervalSet, machineCount), overflows: make([]intervalSet, machineCount), starvations: make([]intervalSet, machineCount),
 	}
+	t.network.AcceptsInvalidRoutes = saved.AcceptedInvalidRoutes()
 	for _, router := range saved.Topology.Routers {
 		t.routers = append(t.routers, &routerHistory{Router: router, cardOutages: make([]intervalSet, router.Config.Chassis.CardCount)})
 	}
@@ -235,7 +236,7 @@ func (r *routerHistory) hasLostProcessorAt(instant record.Time) bool {
 // listProcessorFaults returns the faults of the active processor that began within window.
 func (r *routerHistory) listProcessorFaults(window interval) (faults []record.Fault) {
 	for _, fault := range r.faults {
-		if (fault.Kind == record.Takeover || fault.Kind == record.ControlOutage) && window.contains(newInstant(fault.Start)) {
+		if fault.Kind.FailsActiveProcessor() && window.contains(newInstant(fault.Start)) {
 			faults = append(faults, fault)
 		}
 	}

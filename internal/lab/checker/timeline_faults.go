@@ -13,7 +13,7 @@ import (
 func (t *timeline) addReconfigurations() error {
 	current := t.network.GetInitialState().Configs
 	for _, change := range sortByTime(t.record.Reconfigurations, func(change record.Reconfiguration) record.Time { return change.Start }) {
-		after, err := config.Parse(change.Router, []byte(change.ConfigText))
+		after, err := config.ParseCommitted(change.Router, []byte(change.ConfigText))
 		if err != nil {
 			return fmt.Errorf("recorded config: %w", err)
 		}

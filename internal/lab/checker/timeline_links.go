@@ -96,7 +96,7 @@ func (t *timeline) addLinkHistory(session *sessionHistory) {
 				receivedAt = importedAt
 			}
 			deadline := restart.lostAt.Add(t.getGracePeriod())
-			// A link that is down owes no marker.
+			// No marker is pending on a link that is down.
 			if outage, found := session.disruptions.find(interval{restart.Start, min(receivedAt, deadline)}); found {
 				session.addPossibleLoss(outage.start, receivedAt)
 				receivedAt = min(receivedAt, max(outage.start, restart.Start).Add(detectionTime))

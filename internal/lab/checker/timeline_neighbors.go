@@ -17,6 +17,9 @@ const (
 	bfdStallWindow = 250 * time.Millisecond
 )
 
+// maxHoldDownTime bounds how long a router may leave a link unused after repeated BFD failures.
+const maxHoldDownTime = time.Minute + convergenceLimit
+
 // addNeighborHistory derives the history of a session from the events of its emulated neighbor.
 func (t *timeline) addNeighborHistory(session *sessionHistory) {
 	if !slices.Contains(t.record.Machines, session.Router.Machine) {
@@ -51,24 +54,31 @@ func (s *sessionHistory) findOnset(instant record.Time) record.Time {
 }
 
 // isCausedByStall reports whether the lab's own probe process explains a BFD failure.
+// The failure is a violation nonetheless, because the router may have caused the stall.
 func (t *timeline) isCausedByStall(session *sessionHistory, failure record.BFDEvent) bool {
 	return t.stalls[session.Router.Machine].getOverlap(interval{failure.Time.Add(-bfdStallWindow), failure.Time}) >= bfdStallLimit
 }
 
-// addBFDHistory makes the link possibly down while BFD is not Up. Whether a
+// addBFDHistory makes the link possibly down while BFD is not Up or has just returned. Whether a
 // failure was false is a separate verdict.
 func (t *timeline) addBFDHistory(session *sessionHistory) {
 	if session.Neighbor.BFDDisabled {
 		return
 	}
-	downSince := minTime
+	downSince, failureCount := minTime, 0
 	for _, event := range append(slices.Clip(session.bfdEvents), record.BFDEvent{Time: maxTime, Up: true}) {
 		if event.Up {
-			session.port.possiblyDown.add(downSince, event.Time)
-			session.addPossibleLoss(downSince, event.Time)
+			restoredAt := event.Time
+			// The router holds an unstable link down, and its session shows until when.
+			if failureCount > 1 && session.findConnectionStart(event.Time) == maxTime {
+				restoredAt = min(session.findEventTime(emulator.SessionEstablished, event.Time), event.Time.Add(maxHoldDownTime))
+			}
+			session.port.possiblyDown.add(downSince, restoredAt)
+			session.addPossibleLoss(downSince, restoredAt)
 			downSince = maxTime
 			continue
 		}
+		failureCount++
 		downSince = session.findOnset(event.Time)
 		if t.isCausedByStall(session, event) {
 			stall, _ := t.stalls[session.Router.Machine].find(interval{event.Time.Add(-bfdStallWindow), event.Time})
@@ -101,9 +111,9 @@ func (s *sessionHistory) addReceptionHistory(family route.Family) {
 	}
 }
 
-// findUnreadPeriods returns the periods in which the neighbor does not read its socket.
+// findUnreadPeriods returns the periods in which the neighbor reads its socket slowly or not at all.
 func (s *sessionHistory) findUnreadPeriods() intervalSet {
-	return s.findBehaviorPeriods(func(behavior workload.Behavior) bool { return behavior.StopReading })
+	return s.findBehaviorPeriods(func(behavior workload.Behavior) bool { return behavior.StopReading || behavior.ReadBytesPerSecond > 0 })
 }
 
 // retentionMachine applies the rules of graceful restart to the routes that a
@@ -190,7 +200,7 @@ func (m *retentionMachine) startRetention(instant record.Time) {
 // neighbor logged at instant. A busy neighbor logs it late.
 func (r *routerHistory) findClosingTime(instant record.Time) record.Time {
 	for _, restart := range slices.Backward(r.restarts) {
-		if restart.Start <= instant && instant.Sub(restart.Start) <= detectionTime+connectionHoldTime {
+		if restart.Start <= instant && instant.Sub(restart.Start) <= MaxDetectionTime {
 			return min(instant, restart.lostAt)
 		}
 	}
@@ -200,9 +210,8 @@ func (r *routerHistory) findClosingTime(instant record.Time) record.Time {
 func (m *retentionMachine) completeTable(instant record.Time) {
 	m.session.routes[m.family].possiblyDown.add(m.possiblyDownSince, instant)
 	m.possiblyDownSince, m.hasSentTable = maxTime, true
-	if !m.ownOpen.GracefulRestart && m.lostAt != maxTime { // An idle timeout stands in for the marker.
-		deadline := m.getDeadline()
-		m.endRetention(min(instant.Add(m.timeline.getSelectionMargin(m.session.router, m.lostAt, deadline)), deadline))
+	if !m.ownOpen.GracefulRestart { // The end of the table stands in for the marker.
+		m.endRetention(instant)
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 	ExcludedEntryCount      = "excused_entry_count"
 	RecoveredChangeCount    = "recovered_change_count"
 	FIBMismatchCount        = "fib_mismatch_count"
+	ComparedPathCount       = "compared_path_count"
+	WrongPathCount          = "wrong_path_count"
 	EpochChangeCount        = "epoch_change_count"
 	AcknowledgedCommitCount = "acknowledged_commit_count"
 	RefusedCommitCount      = "refused_commit_count"
@@ -43,6 +45,11 @@ const (
 	ComparedRouteCount      = "compared_route_count"
 	WrongRouteCount         = "wrong_route_count"
 	SpuriousUpdateCount     = "spurious_update_count"
+	DuplicateUpdateCount    = "duplicate_update_count"
+
+	UnattributedViolationCount = "unattributed_violation_count"
+	MaxLinkResetCount          = "max_link_reset_count"
+	QuietTime                  = "quiet_seconds"
 )
 
 // The measurements that a Result has only if the run contains their event.
@@ -86,7 +93,7 @@ func (t *verdictCounter) addViolation(instant record.Time, format string, argume
 }
 
 func (c *checker) getVerdicts() []Verdict {
-	return []Verdict{
+	verdicts := []Verdict{
 		c.newVerdict(&c.p1, "P1", "Unchanged destinations lose traffic for at most 50 ms",
 			c.summarize("longest probe gap %.1f ms, %.0f of %.0f probes lost, %.0f flows through a failed processor's router",
 				MaxProbeGap, LostProbeCount, JudgedProbeCount, CrossingFlowCount)),
@@ -95,8 +102,8 @@ func (c *checker) getVerdicts() []Verdict {
 				ContinuedSessionCount, ReconnectedSessionCount, RetainedSessionCount, SessionDropCount, WithdrawnRouteCount)+
 				c.summarizeNonzero("; expired routes withdrawn within %.2f s", ExpiryWithdrawalTime)),
 		c.newVerdict(&c.p3, "P3", "Every card matches a cold start within 5 s after End-of-RIB",
-			c.summarize("%.0f of %.0f FIB entries differ from a cold start (%.0f prefixes changed during recovery)",
-				FIBMismatchCount, ComparedEntryCount, RecoveredChangeCount)+
+			c.summarize("%.0f of %.0f FIB entries and %.0f of %.0f paths differ from a cold start (%.0f prefixes changed during recovery)",
+				FIBMismatchCount, ComparedEntryCount, WrongPathCount, ComparedPathCount, RecoveredChangeCount)+
 				c.summarizeNonzero("; converged %.2f s after End-of-RIB", ConvergenceTime)),
 		c.newVerdict(&c.p4, "P4", "Cards follow one epoch, and acknowledged config survives",
 			c.summarize("%.0f epoch changes on cards; commits: %.0f acknowledged, %.0f refused, %.0f unknown",
@@ -105,14 +112,20 @@ func (c *checker) getVerdicts() []Verdict {
 			c.summarize("%.0f routes kept past %.0f expired grace periods, %.0f refused restarts", OverdueRouteCount, ExpiryCount, RefusalCount)),
 		c.newVerdict(&c.bfd, "BFD", "BFD fails only when forwarding does",
 			c.summarize("%.0f false failures", BFDDownCount)+
-				c.summarizeNonzero(", %.0f failures caused by a stall of the lab", LabBFDDownCount)+
+				c.summarizeNonzero(", %.0f of them during a stall of the probe process", LabBFDDownCount)+
 				c.summarizeNonzero(", cuts detected within %.0f ms", LinkCutDetectionTime)+
 				c.summarizeNonzero(", traffic rerouted within %.0f ms", RerouteTime)),
 		c.newVerdict(&c.forwarding, "Forwarding", "Probes follow the model's path during the whole run",
 			c.summarize("%.0f of %.0f probes lost, %.0f loops", TotalLostProbeCount, TotalJudgedProbeCount, LoopCount)),
 		c.newVerdict(&c.advertisements, "Advertisements", "Neighbors are sent the model's routes, and no UPDATE without a change",
-			c.summarize("%.0f of %.0f routes differ, %.0f UPDATEs without a change", WrongRouteCount, ComparedRouteCount, SpuriousUpdateCount)),
+			c.summarize("%.0f of %.0f routes differ, %.0f UPDATEs without a change, %.0f duplicates",
+				WrongRouteCount, ComparedRouteCount, SpuriousUpdateCount, DuplicateUpdateCount)),
 	}
+	if c.recording.violationCount > 0 {
+		verdicts = append(verdicts, c.newVerdict(&c.recording, "Record", "Every machine's record is present",
+			fmt.Sprintf("%d of %d machines", len(c.record.Machines), c.record.Topology.File.GetMachineCount())))
+	}
+	return verdicts
 }
 
 // summarize formats measurements, and sets those that are missing to 0.

@@ -50,6 +50,8 @@ type view struct {
 	// models holds the extremes, with all possibly down sessions up and with all
 	// of them down, for each config in the window.
 	models []*model.Model
+	// hasReconfiguration is set if a commit that changes routing lies in the window.
+	hasReconfiguration bool
 }
 
 func newOracle(saved *record.Record) (*oracle, error) {
@@ -69,7 +71,9 @@ func newOracle(saved *record.Record) (*oracle, error) {
 		}
 	}
 	for index := range saved.Dumps {
-		created.dumpWindows = append(created.dumpWindows, created.getDumpWindow(&saved.Dumps[index]))
+		if dump := &saved.Dumps[index]; !dump.AtDeadline { // It says nothing about other routers.
+			created.dumpWindows = append(created.dumpWindows, created.getDumpWindow(dump))
+		}
 	}
 	created.dumpWindows = sortByTime(created.dumpWindows, func(window interval) record.Time { return window.end })
 	configs := history.network.GetInitialState().Configs
@@ -164,6 +168,7 @@ func (o *oracle) newView(window interval) *view {
 			break
 		}
 		if change.intersects(window) {
+			created.hasReconfiguration = true
 			addModels(appliedCount)
 		}
 		configs[change.router.Index] = change.config
@@ -173,10 +178,14 @@ func (o *oracle) newView(window interval) *view {
 	return created
 }
 
-// hasRecentChange excuses the probes and route events of a prefix for longer than
+// hasRecentChange excludes the probes and route events of a prefix for longer than
 // its FIB entry. They are judged for promises about unchanged destinations only.
 func (o *oracle) hasRecentChange(current *view, destination model.Destination) bool {
-	return o.churn.hasChange(destination.Index, interval{current.window.start.Add(-o.propagationTime), current.window.end})
+	return o.churn.hasChange(destination.Index, o.getChangeWindow(current))
+}
+
+func (o *oracle) getChangeWindow(current *view) interval {
+	return interval{current.window.start.Add(-o.propagationTime), current.window.end}
 }
 
 // expectation holds the solution of one prefix in each model of a view. They

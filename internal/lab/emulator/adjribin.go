@@ -85,6 +85,9 @@ func (a *adjRIBIn) announce(index uint32, section *decodedSection) {
 		}
 	case wasHeld && !wasStale:
 		a.counters.DuplicateCount += 1 << a.digestShift
+		if a.isWatching {
+			a.logRoute(index, RouteRepeated)
+		}
 	}
 }
 

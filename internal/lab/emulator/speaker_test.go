@@ -145,7 +145,7 @@ func TestChangeOfStableRouteIsLogged(t *testing.T) {
 	for _, event := range neighbor.TakeLog().Routes {
 		actions = append(actions, event.Action)
 	}
-	if expected := []RouteAction{RouteChanged, RouteWithdrawn, RouteAdded}; !slices.Equal(actions, expected) {
+	if expected := []RouteAction{RouteRepeated, RouteChanged, RouteWithdrawn, RouteAdded}; !slices.Equal(actions, expected) {
 		t.Errorf("route actions %v, expected %v", actions, expected)
 	}
 }

@@ -6,13 +6,14 @@ import (
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/lab/workload"
+	"nsfr/internal/wire/route"
 )
 
 // DiscardPort is the Port of an Entry that drops packets.
 const DiscardPort = "(discard)"
 
-// Dump is the sampled state of one router: the tables of its cards and the
-// routes that its emulated neighbors hold. Position n of the sample is prefix
+// Dump is the sampled state of one router: the tables of its cards, its Adj-RIBs-In
+// and the routes that its emulated neighbors hold. Position n of the sample is prefix
 // index Offset+n*Stride. Offset is drawn anew for each dump of a router.
 type Dump struct {
 	Router string `json:"router"`
@@ -20,8 +21,12 @@ type Dump struct {
 	End    Time   `json:"end"`
 	// SettleTime, unless 0, replaces the 5 s that P3 allows by a stricter limit.
 	SettleTime time.Duration `json:"settle_time,omitempty"`
-	Offset     uint32        `json:"offset,omitempty"`
-	Stride     uint32        `json:"stride"`
+	// AtDeadline marks a dump of the cards alone, taken when the limit of P3 had passed.
+	AtDeadline bool `json:"at_deadline,omitempty"`
+	// HasBackups is false in records before version 3, whose entries lack Backup.
+	HasBackups bool   `json:"has_backups,omitempty"`
+	Offset     uint32 `json:"offset,omitempty"`
+	Stride     uint32 `json:"stride"`
 	// Entries lists the distinct FIB entries. An EntryCode indexes it, and
 	// entry 0 means no route.
 	Entries []Entry `json:"entries"`
@@ -29,14 +34,16 @@ type Dump struct {
 	Codes     []EntryCode     `json:"codes"`
 	Cards     []CardTable     `json:"cards"`
 	Neighbors []NeighborTable `json:"neighbors,omitempty"`
+	AdjRIBsIn []AdjRIBIn      `json:"adj_ribs_in,omitempty"`
 }
 
 // EntryCode is an index into Dump.Entries.
-type EntryCode uint16
+type EntryCode uint32
 
 // Entry is a FIB entry with its IDs resolved.
 type Entry struct {
-	Port string `json:"port,omitempty"`
+	Port   string `json:"port,omitempty"`
+	Backup string `json:"backup,omitempty"`
 	// Source is the neighbor that announced the route. It is invalid for a local route.
 	Source netip.Addr `json:"source,omitzero"`
 	Stale  bool       `json:"stale,omitempty"`
@@ -56,6 +63,19 @@ type CardTable struct {
 	Foreign map[netip.Prefix]EntryCode `json:"foreign,omitempty"`
 }
 
+// AdjRIBIn holds the paths that the active processor has from one session.
+type AdjRIBIn struct {
+	Port string `json:"port"`
+	// PathCounts covers the whole table, rejected paths included.
+	PathCounts [route.FamilyCount]int `json:"path_counts"`
+	// Digests has, for each sample position, the GetPathDigest of the accepted
+	// path or 0. It is nil for the sessions that the dump did not select.
+	Digests []workload.Digest `json:"digests,omitempty"`
+}
+
+// GetPathDigest returns the nonzero value that stands for attributes with digest.
+func GetPathDigest(digest workload.Digest) workload.Digest { return max(digest, 1) }
+
 // NeighborTable holds the routes that an emulated neighbor received from its router.
 type NeighborTable struct {
 	// Neighbor is a topology.Neighbor.Index.
@@ -63,9 +83,10 @@ type NeighborTable struct {
 	WrongNextHopCount int64 `json:"wrong_next_hop_count,omitempty"`
 	// Held has one bit for each sample position.
 	Held []byte `json:"held"`
-	// Digests[n] belongs to prefix index n*DigestStride, and is 0 if that route is not held.
+	// Digests[n] belongs to prefix index n*DigestStride+DigestOffset, and is 0 if that route is not held.
 	Digests      []workload.Digest                `json:"digests"`
 	DigestStride uint32                           `json:"digest_stride"`
+	DigestOffset uint32                           `json:"digest_offset,omitempty"`
 	Foreign      map[netip.Prefix]workload.Digest `json:"foreign,omitempty"`
 }
 

@@ -23,9 +23,11 @@ const maxForeignCount = 1 << 16
 // DumpBuilder reduces whole tables to a Dump. AddCard and AddNeighbor may be
 // called concurrently.
 type DumpBuilder struct {
-	recorder   *Recorder
-	router     *topology.Router
-	random     *rand.Rand
+	recorder *Recorder
+	router   *topology.Router
+	random   *rand.Rand
+	// number counts the dumps of the series from 1.
+	number     int
 	sampleSize uint32
 
 	mutex sync.Mutex
@@ -35,23 +37,39 @@ type DumpBuilder struct {
 	reductions map[uint32]func() (CardTable, error)
 }
 
+// dumpSeries identifies the dumps of one router that are taken on the same occasions.
+type dumpSeries struct {
+	router      string
+	isConverged bool
+}
+
 // BeginDump starts a dump of router. Call it before requesting any table.
 // settleTime becomes Dump.SettleTime.
 func (r *Recorder) BeginDump(router *topology.Router, settleTime time.Duration) *DumpBuilder {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.dumpCounts[router.Name]++
-	// The nth dumps of all routers have the same sample, so the checker evaluates it once.
-	random := rand.New(rand.NewPCG(r.universe.Spec.Seed, r.dumpCounts[router.Name]))
+	series := dumpSeries{router.Name, settleTime > 0}
+	r.dumpCounts[series]++
+	// The nth converged dumps of all routers have the same sample, so the checker evaluates it once.
+	random := rand.New(rand.NewPCG(r.universe.Spec.Seed, r.dumpCounts[series]))
 	stride := r.sampling.Stride
 	offset := random.Uint32N(stride)
 	return &DumpBuilder{
-		recorder: r, router: router, random: random,
+		recorder: r, router: router, random: random, number: int(r.dumpCounts[series]),
 		sampleSize: (uint32(r.universe.Len()) + stride - 1 - offset) / stride,
-		dump:       Dump{Router: router.Name, Start: Now(), SettleTime: settleTime, Offset: offset, Stride: stride, Entries: []Entry{{}}},
+		dump: Dump{
+			Router: router.Name, Start: Now(), SettleTime: settleTime, HasBackups: true, Offset: offset, Stride: stride, Entries: []Entry{{}},
+		},
 		codes:      map[Entry]EntryCode{{}: 0},
 		reductions: map[uint32]func() (CardTable, error){},
 	}
+}
+
+// BeginDeadlineDump is BeginDump for a dump with Dump.AtDeadline.
+func (r *Recorder) BeginDeadlineDump(router *topology.Router) *DumpBuilder {
+	builder := r.BeginDump(router, 0)
+	builder.dump.AtDeadline = true
+	return builder
 }
 
 // SelectNeighbors returns the emulated neighbors whose tables belong in the
@@ -101,7 +119,6 @@ func (b *DumpBuilder) reduceSnapshot(snapshot fib.Snapshot) (CardTable, error) {
 	sample := make([]EntryCode, b.sampleSize)
 	codes := map[route.Entry]EntryCode{}
 	getCode := func(entry route.Entry) EntryCode {
-		entry.Backup = route.NoPort
 		code, found := codes[entry]
 		if !found {
 			code = b.internEntry(resolveEntry(entry, snapshot.Directory))
@@ -126,11 +143,17 @@ func (b *DumpBuilder) reduceSnapshot(snapshot fib.Snapshot) (CardTable, error) {
 }
 
 func resolveEntry(entry route.Entry, directory fib.Directory) Entry {
-	port := cmp.Or(directory.Ports[entry.Port], fmt.Sprintf("(unnamed port %d)", entry.Port))
-	if entry.Port == route.DiscardPort {
-		port = DiscardPort
+	getName := func(port route.PortID) string {
+		if port == route.DiscardPort {
+			return DiscardPort
+		}
+		return cmp.Or(directory.Ports[port], fmt.Sprintf("(unnamed port %d)", port))
 	}
-	return Entry{Port: port, Source: directory.Neighbors[entry.Source].Address, Stale: entry.Stale}
+	resolved := Entry{Port: getName(entry.Port), Source: directory.Neighbors[entry.Source].Address, Stale: entry.Stale}
+	if entry.Backup != route.NoPort {
+		resolved.Backup = getName(entry.Backup)
+	}
+	return resolved
 }
 
 func (b *DumpBuilder) internEntry(entry Entry) EntryCode {
@@ -165,7 +188,7 @@ func (b *DumpBuilder) AddNeighbor(neighbor *topology.Neighbor, speaker *emulator
 	table := NeighborTable{
 		Neighbor: neighbor.Index, WrongNextHopCount: speaker.GetStatus().WrongNextHopCount,
 		Held:    make([]byte, (b.sampleSize+7)/8),
-		Digests: snapshot.Digests, DigestStride: uint32(snapshot.DigestStride),
+		Digests: snapshot.Digests, DigestStride: uint32(snapshot.DigestStride), DigestOffset: uint32(snapshot.DigestOffset),
 		Foreign: map[netip.Prefix]workload.Digest{},
 	}
 	for position := range b.sampleSize {
@@ -174,7 +197,7 @@ func (b *DumpBuilder) AddNeighbor(neighbor *topology.Neighbor, speaker *emulator
 		}
 	}
 	for position := range table.Digests {
-		if !snapshot.Held.Has(uint32(position) * table.DigestStride) {
+		if index := uint32(position)*table.DigestStride + table.DigestOffset; int(index) >= b.recorder.universe.Len() || !snapshot.Held.Has(index) {
 			table.Digests[position] = 0
 		}
 	}
@@ -193,4 +216,9 @@ func (b *DumpBuilder) Finish() {
 	b.dump.End = Now()
 	slices.SortFunc(b.dump.Cards, func(left, right CardTable) int { return left.Slot - right.Slot })
 	b.recorder.Add(&Record{Dumps: []Dump{b.dump}})
+	if b.dump.SettleTime > 0 {
+		b.recorder.mutex.Lock()
+		defer b.recorder.mutex.Unlock()
+		b.recorder.lastConvergences[b.router.Name] = b.dump.Start.Add(-b.dump.SettleTime)
+	}
 }

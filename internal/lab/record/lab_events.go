@@ -35,6 +35,9 @@ const (
 	Degradation FaultKind = "degradation"
 )
 
+// FailsActiveProcessor reports whether the kind is Takeover or ControlOutage.
+func (k FaultKind) FailsActiveProcessor() bool { return k == Takeover || k == ControlOutage }
+
 // Fault is one fault that the lab injected.
 type Fault struct {
 	Kind   FaultKind `json:"kind"`

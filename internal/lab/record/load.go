@@ -113,9 +113,12 @@ func (s savedMachine) loadEvents(destination *Record) error {
 }
 
 func (m *merger) loadTopology(description *manifest) (err error) {
-	m.Name, m.topologyDigest, m.Topology = description.Name, description.TopologyDigest, &topology.Topology{}
+	m.Version, m.Name, m.topologyDigest, m.Topology = description.Version, description.Name, description.TopologyDigest, &topology.Topology{}
 	if err := json.Unmarshal(description.Topology, m.Topology); err != nil {
 		return err
+	}
+	if m.AcceptedInvalidRoutes() { // Omitting them would shift the prefix indexes.
+		m.Topology.Workload.KeepInvalidRoutes = true
 	}
 	if m.Universe, err = workload.NewUniverse(m.Topology.Workload); err == nil && m.Universe.Len() < description.PrefixCount {
 		return fmt.Errorf("the workload has %d prefixes, and had %d during the run", m.Universe.Len(), description.PrefixCount)

@@ -34,8 +34,9 @@ type SessionEvent struct {
 	Open     *emulator.OpenFlags `json:"open,omitempty"`
 }
 
-// RouteEvent is an emulator.RouteEvent for a sampled prefix. It stands for the
-// same event at other neighbors of the same router within routeEventResolution.
+// RouteEvent is an emulator.RouteEvent for a sampled prefix. Of equal events
+// within routeEventResolution at the neighbors of one router and export policy,
+// a record keeps maxEqualEventCount.
 type RouteEvent struct {
 	Time        Time
 	PrefixIndex uint32
@@ -44,7 +45,17 @@ type RouteEvent struct {
 	Action   emulator.RouteAction
 }
 
-const routeEventResolution = time.Second
+const (
+	routeEventResolution = time.Second
+	// One would not do, because the source of a new best path rightly gets a withdrawal.
+	maxEqualEventCount = 2
+)
+
+// routeEventKey is equal for the route events of which a record keeps only some.
+type routeEventKey struct {
+	RouteEvent
+	exportPolicy string
+}
 
 // DroppedRouteEventCount names the Measurement of route events that overflowed a speaker's log.
 const DroppedRouteEventCount = "dropped_route_event_count"
@@ -66,7 +77,7 @@ func convertNanoseconds(unixNanoseconds int64) Time { return TimeOf(time.Unix(0,
 // belongs to router.Neighbors[i].
 func (r *Recorder) AddSpeakerLogs(router *topology.Router, logs []emulator.Log) {
 	var added Record
-	seen := map[RouteEvent]bool{}
+	counts := map[routeEventKey]int{}
 	droppedCount := 0
 	for position, log := range logs {
 		neighbor := router.Neighbors[position].Index
@@ -83,10 +94,14 @@ func (r *Recorder) AddSpeakerLogs(router *topology.Router, logs []emulator.Log) 
 		for _, change := range log.Changes {
 			added.Changes = append(added.Changes, Change{convertNanoseconds(change.Time), change.Index, uint16(neighbor), change.Variant})
 		}
+		var key routeEventKey
+		if len(log.Routes) > 0 {
+			key.exportPolicy = router.Config.FindNeighbor(router.Neighbors[position].IPv4.Address).Export
+		}
 		for _, event := range log.Routes {
-			key := RouteEvent{Time: Time(event.Time / int64(routeEventResolution)), PrefixIndex: event.Index, Action: event.Action}
-			if !seen[key] {
-				seen[key] = true
+			key.RouteEvent = RouteEvent{Time: Time(event.Time / int64(routeEventResolution)), PrefixIndex: event.Index, Action: event.Action}
+			if counts[key] < maxEqualEventCount {
+				counts[key]++
 				added.RouteEvents = append(added.RouteEvents, RouteEvent{convertNanoseconds(event.Time), event.Index, uint16(neighbor), event.Action})
 			}
 		}

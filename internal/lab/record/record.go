@@ -20,11 +20,13 @@ import (
 )
 
 // Version identifies the format of a saved record.
-const Version = 2
+const Version = 3
 
 // Record is the content of a run. Slices are in the order of recording, machine
 // by machine.
 type Record struct {
+	// Version is that of the format in which the record was saved.
+	Version int
 	// Name is the name of the scenario or benchmark.
 	Name     string
 	Topology *topology.Topology
@@ -57,6 +59,10 @@ type Record struct {
 	Measurements     []Measurement
 }
 
+// AcceptedInvalidRoutes reports whether the routers of the run accepted martian
+// prefixes and paths with an AS_SET.
+func (r *Record) AcceptedInvalidRoutes() bool { return r.Version < 3 }
+
 // Time is a wall-clock time in microseconds since the Unix epoch.
 type Time int64
 
@@ -79,6 +85,3 @@ func (t Time) Sub(other Time) time.Duration { return time.Duration(t-other) * ti
 
 // ToTime converts t to a time.Time.
 func (t Time) ToTime() time.Time { return time.UnixMicro(int64(t)) }
-
-// Standard is ToTime.
-func (t Time) Standard() time.Time { return t.ToTime() }

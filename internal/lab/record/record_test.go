@@ -82,13 +82,13 @@ func TestPredictedChangesAreSmallAndLossless(t *testing.T) {
 	events := recordtest.New(t, twoMachines)
 	router := events.Topology.Routers[1]
 	churn := workload.NewChurn([]*workload.Feed{events.Universe.NewFeed(router.Neighbors[0].Feed), events.Universe.NewFeed(router.Neighbors[1].Feed)}, 5)
-	drawn := churn.Vanish(20)
+	drawn := churn.WithdrawBestPaths(20)
 	for range 20_000 {
 		change, _ := churn.Next()
 		drawn = append(drawn, change)
 	}
 	drawn[1000].Index++ // The prediction of this change is wrong.
-	for _, change := range append(drawn, churn.Vanish(5)...) {
+	for _, change := range append(drawn, churn.WithdrawBestPaths(5)...) {
 		events.Changes = append(events.Changes, record.Change{PrefixIndex: change.Index, Neighbor: change.Feed, Variant: change.Variant})
 	}
 	recorder := recordtest.NewRecorder(events, 0)
@@ -104,13 +104,15 @@ func TestPredictedChangesAreSmallAndLossless(t *testing.T) {
 	}
 }
 
-func TestRecordOfVersion1Loads(t *testing.T) {
-	loaded, err := record.Load("testdata/version-1")
-	if err != nil || len(loaded.Flows) == 0 || len(loaded.Arrivals) == 0 || len(loaded.Changes) == 0 {
-		t.Fatalf("Load returned %v, or a record without flows, arrivals or changes", err)
-	}
-	if first := loaded.Changes[0]; first.Time < loaded.Start || first.Time > loaded.End {
-		t.Errorf("first change %+v lies outside the run", first)
+func TestRecordsOfEarlierVersionsLoad(t *testing.T) {
+	for _, directory := range []string{"testdata/version-1", "testdata/version-2"} {
+		loaded, err := record.Load(directory)
+		if err != nil || len(loaded.Flows) == 0 || len(loaded.Arrivals) == 0 || len(loaded.Changes) == 0 {
+			t.Fatalf("Load of %s returned %v, or a record without flows, arrivals or changes", directory, err)
+		}
+		if first := loaded.Changes[0]; first.Time < loaded.Start || first.Time > loaded.End {
+			t.Errorf("first change %+v of %s lies outside the run", first, directory)
+		}
 	}
 }
 
@@ -155,7 +157,7 @@ func TestLoadRejectsUnusableRecords(t *testing.T) {
 		"differs from that of":   {valid, save(t, other)},
 		"dumps.jsonl.gz":         {saveEdited("dumps.jsonl.gz", func(content []byte) []byte { return content[:len(content)-3] })},
 		"record version is 9": {saveEdited("record.json", func(content []byte) []byte {
-			return bytes.Replace(content, []byte(`"version":2`), []byte(`"version":9`), 1)
+			return bytes.Replace(content, []byte(`"version":3`), []byte(`"version":9`), 1)
 		})},
 	} {
 		if _, err := record.Load(directories...); err == nil || !strings.Contains(err.Error(), expected) {
@@ -168,13 +170,13 @@ func TestDumpKeepsDifferencesAndForeignRoutes(t *testing.T) {
 	empty := recordtest.New(t, twoMachines)
 	recorder, source := recordtest.NewRecorder(empty, 0), netip.MustParseAddr("192.0.2.1")
 	directory := fib.Directory{
-		Ports:     map[route.PortID]string{route.FirstPort: "peer-0"},
+		Ports:     map[route.PortID]string{route.FirstPort: "peer-0", route.FirstPort + 1: "peer-1"},
 		Neighbors: map[route.SourceID]fib.Neighbor{route.FirstNeighborSource: {Address: source}},
 	}
 	foreign := route.MustParsePrefix("192.0.2.0/24")
 	routes := []route.Change{
 		{Prefix: foreign, Entry: route.Entry{Source: route.LocalSource, Port: route.DiscardPort}},
-		{Prefix: empty.Universe.GetPrefix(7), Entry: route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort, Stale: true}},
+		{Prefix: empty.Universe.GetPrefix(7), Entry: route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort, Backup: route.FirstPort + 1, Stale: true}},
 	}
 	builder := recorder.BeginDump(empty.Topology.Routers[0], 0)
 	for slot, held := range [][]route.Change{routes, routes[:1], routes} {
@@ -184,7 +186,7 @@ func TestDumpKeepsDifferencesAndForeignRoutes(t *testing.T) {
 	}
 	builder.Finish()
 	dump := recorder.GetRecord().Dumps[0]
-	if entry, expected := dump.Entries[dump.Codes[7]], (record.Entry{Port: "peer-0", Source: source, Stale: true}); entry != expected {
+	if entry, expected := dump.Entries[dump.Codes[7]], (record.Entry{Port: "peer-0", Backup: "peer-1", Source: source, Stale: true}); entry != expected {
 		t.Errorf("entry 7 is %+v, expected %+v", entry, expected)
 	}
 	if entry := dump.Entries[dump.Cards[1].Foreign[foreign.NetIP()]]; entry.Port != record.DiscardPort {
@@ -201,19 +203,19 @@ func TestRecorderDropsRepetitions(t *testing.T) {
 	recorder, router := recordtest.NewRecorder(empty, 0), empty.Topology.Routers[0]
 	summary := &api.BGPSummary{Neighbors: []api.Neighbor{{Port: "east"}, {Port: "peer-0"}}}
 	for second := range 3 {
-		recorder.AddStatus(router, recordtest.GetTime(float64(second)).Standard(), &api.Redundancy{}, summary)
+		recorder.AddStatus(router, recordtest.GetTime(float64(second)).ToTime(), &api.Redundancy{}, summary)
 	}
-	recorder.AddStatus(router, recordtest.GetTime(3).Standard(), nil, nil)
+	recorder.AddStatus(router, recordtest.GetTime(3).ToTime(), nil, nil)
 	log := emulator.Log{Routes: []emulator.RouteEvent{{Time: 1, Index: 5}}}
-	recorder.AddSpeakerLogs(router, []emulator.Log{log, log})
+	recorder.AddSpeakerLogs(router, []emulator.Log{log, {Routes: slices.Repeat(log.Routes, 5)}})
 
 	recorded := recorder.GetRecord()
 	if statuses := recorded.Statuses; len(statuses) != 2 || statuses[0].LastTime != recordtest.GetTime(2) ||
 		!reflect.DeepEqual(statuses[0].PendingPorts, []string{"east"}) || !statuses[1].Unreachable {
 		t.Errorf("statuses are %+v, expected one with port east pending until 2 s and one unreachable", statuses)
 	}
-	if len(recorded.RouteEvents) != 1 {
-		t.Errorf("route events are %+v, expected one", recorded.RouteEvents)
+	if len(recorded.RouteEvents) != 2 {
+		t.Errorf("route events are %+v, expected two", recorded.RouteEvents)
 	}
 }
 

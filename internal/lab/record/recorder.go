@@ -20,12 +20,13 @@ type Recorder struct {
 	// record holds the events that the Recorder's methods create, and parts the
 	// arguments of Add. Growing one slice of millions of events is a copy that
 	// cannot be preempted, and stops the process at the next garbage collection.
-	record         Record
-	parts          []*Record
-	churnHistories map[string]workload.History
-	clock          []ClockSample
-	abortedAt      Time
-	dumpCounts     map[string]uint64
+	record           Record
+	parts            []*Record
+	churnHistories   map[string]workload.History
+	clock            []ClockSample
+	abortedAt        Time
+	dumpCounts       map[dumpSeries]uint64
+	lastConvergences map[string]Time
 	// lastStatuses indexes Record.Statuses by router name.
 	lastStatuses  map[string]int
 	lastCards     map[cardKey]CardStatus
@@ -43,8 +44,8 @@ type ClockSample struct {
 func NewRecorder(name string, network *topology.Topology, universe *workload.Universe, machine int) *Recorder {
 	return &Recorder{
 		machine: machine, universe: universe, sampling: ChooseSampling(network, universe.Len()),
-		record:     Record{Name: name, Topology: network, Universe: universe, Machines: []int{machine}, Start: Now()},
-		dumpCounts: map[string]uint64{}, lastStatuses: map[string]int{}, lastCards: map[cardKey]CardStatus{},
+		record:     Record{Version: Version, Name: name, Topology: network, Universe: universe, Machines: []int{machine}, Start: Now()},
+		dumpCounts: map[dumpSeries]uint64{}, lastConvergences: map[string]Time{}, lastStatuses: map[string]int{}, lastCards: map[cardKey]CardStatus{},
 		recordedSteps: map[RecoveryStep]bool{}, churnHistories: map[string]workload.History{},
 	}
 }
@@ -72,6 +73,31 @@ func (r *Recorder) AddFault(fault Fault) (markRepaired func()) {
 		defer r.mutex.Unlock()
 		r.record.Faults[index].End = Now()
 	}
+}
+
+// RouterState is the latest that a Recorder holds about one router.
+type RouterState struct {
+	Status Status
+	// FailedAt is the start of the last fault of the active processor.
+	FailedAt Time
+	// ConvergedAt is the time up to which the last converged dump had to reflect every event.
+	ConvergedAt Time
+}
+
+// GetRouterState returns zero values for what has not been recorded.
+func (r *Recorder) GetRouterState(name string) RouterState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state := RouterState{ConvergedAt: r.lastConvergences[name]}
+	if index, found := r.lastStatuses[name]; found {
+		state.Status = r.record.Statuses[index]
+	}
+	for _, fault := range r.record.Faults {
+		if fault.Router == name && fault.Kind.FailsActiveProcessor() {
+			state.FailedAt = max(state.FailedAt, fault.Start)
+		}
+	}
+	return state
 }
 
 // AddConfigOperation records a commit attempt or a read.

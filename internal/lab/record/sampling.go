@@ -42,3 +42,9 @@ func ChooseSampling(network *topology.Topology, prefixCount int) Sampling {
 func getStride(count, limit int) int {
 	return 1 << bits.Len(uint(max(count-1, 0)/limit))
 }
+
+// GetDigestOffset returns the value for emulator.Config.DigestOffset. Successive
+// neighbors take the possible samples in turn, from one that seed selects.
+func (s Sampling) GetDigestOffset(neighbor *topology.Neighbor, seed uint64) int {
+	return int((seed+uint64(neighbor.Index))%uint64(s.DigestStride/int(s.Stride))) * int(s.Stride)
+}

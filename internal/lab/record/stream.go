@@ -42,7 +42,7 @@ var commonStreams = []stream{
 	newColumnStream("routes", func(r *Record) *[]RouteEvent { return &r.RouteEvents }, routeEventColumns),
 }
 
-// streams are those of Version.
+// streams are those of version 2 and later.
 var streams = slices.Concat(commonStreams, []stream{
 	newColumnStream("flows", getFlows, flowColumns),
 	newColumnStream("arrivals", getArrivals, arrivalColumns),
@@ -51,6 +51,7 @@ var streams = slices.Concat(commonStreams, []stream{
 
 var streamsByVersion = map[int][]stream{
 	1:       slices.Concat(commonStreams, []stream{newJSONStream("flows", getFlows), newJSONStream("arrivals", getArrivals)}),
+	2:       streams,
 	Version: streams,
 }
 

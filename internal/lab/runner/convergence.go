@@ -78,7 +78,7 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 	agree func(context.Context, string, bool) (bool, error),
 ) error {
 	if timeout == 0 {
-		timeout = l.getDefaultTimeout()
+		timeout = l.GetWaitTimeout()
 	}
 	start, reportedAt := time.Now(), time.Now()
 	observations := make([]observation, len(routers))
@@ -165,9 +165,9 @@ func (r *Router) checkRecovered(status Status) error {
 		return errors.New("the active processor is starting")
 	}
 	if redundancy.Recovery.InProgress {
-		return fmt.Errorf("recovering, %d End-of-RIB markers owed", len(redundancy.Recovery.Pending))
+		return fmt.Errorf("recovering, %d End-of-RIB markers pending", len(redundancy.Recovery.Pending))
 	}
-	if !redundancy.Ready && !r.hasEffect("", record.Takeover, record.StandbyOutage, record.Redundant, record.CardOutage) {
+	if !r.isAsReadyAsPossible(redundancy) && !r.hasEffect("", record.Takeover, record.StandbyOutage, record.Redundant, record.CardOutage) {
 		return fmt.Errorf("not ready for a switchover: %s", redundancy.Reason)
 	}
 	for _, card := range redundancy.Cards {
@@ -190,6 +190,18 @@ func (r *Router) checkRecovered(status Status) error {
 	return nil
 }
 
+// isAsReadyAsPossible disregards the sessions that no standby can protect.
+func (r *Router) isAsReadyAsPossible(redundancy api.Redundancy) bool {
+	if redundancy.Ready || !redundancy.StandbySynchronized || len(redundancy.UnprotectedSessions) == 0 {
+		return redundancy.Ready
+	}
+	return !redundancy.NonstopRouting || !slices.ContainsFunc(listPorts(r.Router), func(port Port) bool {
+		return r.expectsSession(port) && slices.ContainsFunc(redundancy.UnprotectedSessions, func(session api.UnprotectedSession) bool {
+			return session.Neighbor == r.GetPeerAddress(port)
+		})
+	})
+}
+
 // expectsSession reports whether the faults, behaviors and configs in force let
 // the session of port converge.
 func (r *Router) expectsSession(port Port) bool {
@@ -204,7 +216,10 @@ func (r *Router) expectsSession(port Port) bool {
 	return r.isPortUsable(port.Name) && (farRouter == nil || farRouter.isPortUsable(far.Port))
 }
 
-func (r *Router) isPortUsable(name string) bool {
+func (r *Router) isPortUsable(name string) bool { return r.isPortEnabled(name) && !r.IsOutOfService() }
+
+// isPortEnabled reports whether the config, the link and the card let a session be up.
+func (r *Router) isPortEnabled(name string) bool {
 	committed := r.configs.committed.Load()
 	hasPort := slices.ContainsFunc(committed.Ports, func(port config.Port) bool {
 		return port.Name == name && !port.Disabled && !r.isCardDisabled(port.Card)
@@ -213,7 +228,7 @@ func (r *Router) isPortUsable(name string) bool {
 	hasSession := slices.ContainsFunc(committed.Neighbors, func(neighbor config.Neighbor) bool {
 		return neighbor.Port == name && neighbor.HasDefaultPrefixLimit()
 	})
-	return hasPort && hasSession && !r.hasEffect(name, record.LinkCut) && !r.IsOutOfService()
+	return hasPort && hasSession && !r.hasEffect(name, record.LinkCut)
 }
 
 // IsOutOfService reports whether a lasting fault may keep the router from routing.
@@ -255,8 +270,18 @@ func (r *Router) checkQuiet(status Status, lastActivity *uint64) (err error) {
 			err = fmt.Errorf("card %d is %d FIB batches behind", card.Slot, card.FIBLag)
 		}
 	}
-	for _, speaker := range r.Speakers {
-		activity += uint64(speaker.GetStatus().UpdateCount)
+	for _, port := range listPorts(r.Router) {
+		if port.Neighbor == nil {
+			continue
+		}
+		progress := r.lab.GetSpeaker(port.Neighbor).GetStatus()
+		activity += uint64(progress.UpdateCount)
+		if (progress.BacklogCount > 0 || progress.UnacknowledgedBytes > 0) && r.expectsSession(port) {
+			err = fmt.Errorf("neighbor %s has yet to deliver its changes", port.Name)
+		}
+	}
+	if r.isAboutToExpire() {
+		err = errors.New("a grace period is about to end")
 	}
 	if activity != *lastActivity || status.BGP.HasPendingChanges {
 		err = errors.New("UPDATEs are in transit")

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/netip"
 	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"nsfr/internal/api"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/lab/record"
 	"nsfr/internal/platform/wait"
@@ -49,48 +52,67 @@ func (l *Lab) DumpTables(ctx context.Context) error {
 
 // DumpTables records the router's FIBs and its neighbors' tables as they are
 // now. The checker allows changes settleTime to take effect, or the 5 s of P3
-// if that is 0.
+// if that is 0. Only a dump with a settleTime includes the Adj-RIBs-In.
 func (r *Router) DumpTables(ctx context.Context, settleTime time.Duration) error {
 	r.recordStatus(ctx)
 	r.recordCardStatuses(ctx)
 	r.recordSpeakerLogs()
 	dump := r.lab.Recorder.BeginDump(r.Router, settleTime)
+	defer dump.Finish()
 	var group errgroup.Group
-	for slot := range r.Config.Chassis.CardCount {
-		group.Go(func() error { return r.dumpCard(ctx, dump, slot) })
+	group.Go(func() error { return r.dumpCards(ctx, dump) })
+	// A fleet that is too large for whole tables has the paths of its failed routers read.
+	isSelected := r.lab.Recorder.GetSampling().Stride == 1 || r.lab.Recorder.GetRouterState(r.Name).FailedAt != 0
+	if settleTime > 0 && isSelected && !r.IsOutOfService() {
+		group.Go(func() error { return r.dumpAdjRIBsIn(ctx, dump) })
 	}
 	for _, neighbor := range dump.SelectNeighbors() {
 		dump.AddNeighbor(neighbor, r.lab.GetSpeaker(neighbor))
 	}
-	err := group.Wait()
-	dump.Finish()
-	return err
+	return group.Wait()
 }
 
-// dumpCard omits a card that a fault keeps from answering.
-func (r *Router) dumpCard(ctx context.Context, dump *record.DumpBuilder, slot int) error {
+func (r *Router) dumpAdjRIBsIn(ctx context.Context, dump *record.DumpBuilder) error {
+	ctx, cancel := context.WithTimeout(ctx, dumpTimeout)
+	defer cancel()
+	summary, err := r.Client.GetBGPSummary(ctx)
+	if err != nil {
+		return fmt.Errorf("dump the paths of %s: %w", r.Name, err)
+	}
+	return dump.AddAdjRIBsIn(summary.Neighbors, func(neighbor netip.Addr) (io.ReadCloser, error) {
+		return r.Client.OpenMRTDump(ctx, api.RouteFilter{Neighbor: neighbor})
+	})
+}
+
+// dumpCards omits a card that a fault keeps from answering.
+func (r *Router) dumpCards(ctx context.Context, dump *record.DumpBuilder) error {
+	var group errgroup.Group
+	for slot := range r.Config.Chassis.CardCount {
+		group.Go(func() error {
+			timeout, isDisabled := dumpTimeout, r.isCardDisabled(slot)
+			if isDisabled {
+				timeout = cardStatusTimeout
+			}
+			switch snapshot, err := r.readFIB(ctx, slot, timeout); {
+			case err == nil:
+				return dump.AddCard(slot, snapshot)
+			case isDisabled:
+				return nil
+			default:
+				return fmt.Errorf("dump the FIB of %s/card-%d: %w", r.Name, slot, err)
+			}
+		})
+	}
+	return group.Wait()
+}
+
+func (r *Router) readFIB(ctx context.Context, slot int, timeout time.Duration) (fib.Snapshot, error) {
 	if err := cardDumpSlots.Acquire(ctx, 1); err != nil {
-		return err
+		return fib.Snapshot{}, err
 	}
 	defer cardDumpSlots.Release(1)
-	timeout, isDisabled := dumpTimeout, r.isCardDisabled(slot)
-	if isDisabled {
-		timeout = cardStatusTimeout
-	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	snapshot, err := r.readFIB(ctx, slot)
-	switch {
-	case err == nil:
-		return dump.AddCard(slot, snapshot)
-	case isDisabled:
-		return nil
-	default:
-		return fmt.Errorf("dump the FIB of %s/card-%d: %w", r.Name, slot, err)
-	}
-}
-
-func (r *Router) readFIB(ctx context.Context, slot int) (fib.Snapshot, error) {
 	reader, err := r.Client.OpenFIBDump(ctx, slot)
 	if err != nil {
 		return fib.Snapshot{}, err

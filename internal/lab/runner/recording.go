@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"nsfr/internal/lab/checker"
+	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/record"
 	"nsfr/internal/lab/report"
 )
@@ -36,14 +37,26 @@ func (l *Lab) startObserving(ctx context.Context) error {
 		}
 	}
 	err := l.forEachRouter(func(router *Router) error {
-		router.initialCounters = router.sumReceiveCounters()
+		router.initialCounters = router.sumNeighborCounters()
 		router.recordStatus(ctx)
 		router.recordCardStatuses(ctx)
 		l.runInBackground(router.monitorProcessors)
 		l.runInBackground(router.monitorCards)
+		l.runInBackground(router.monitorDeadlines)
 		return nil
 	})
 	return errors.Join(err, l.WaitForMachines(ctx, "start"))
+}
+
+func (r *Router) sumNeighborCounters() (sum emulator.ReceiveCounters) {
+	for _, speaker := range r.Speakers {
+		status := speaker.GetStatus()
+		sum.UpdateCount += status.UpdateCount
+		sum.WithdrawnCount += status.WithdrawnCount
+		sum.DuplicateCount += status.DuplicateCount
+		sum.ReceivedBytes += status.ReceivedBytes
+	}
+	return sum
 }
 
 // Abort ends the record, kills the routers, and only then saves the record, which
@@ -63,9 +76,15 @@ func (l *Lab) SaveRecord() error {
 		if l.Topology.File.GetMachineCount() > 1 { // Only such records are copied over a network.
 			l.Recorder.SetChurnHistory(router.Router, router.GetChurner().GetHistory())
 		}
-		usage, counters := router.MeasureUsage(), router.sumReceiveCounters()
-		l.Recorder.AddMeasurement("neighbor_update_count", router.Name, float64(counters.UpdateCount-router.initialCounters.UpdateCount))
-		l.Recorder.AddMeasurement("neighbor_withdrawal_count", router.Name, float64(counters.WithdrawnCount-router.initialCounters.WithdrawnCount))
+		usage, counters := router.MeasureUsage(), router.sumNeighborCounters()
+		for name, count := range map[string]int64{
+			"neighbor_update_count":     counters.UpdateCount - router.initialCounters.UpdateCount,
+			"neighbor_withdrawal_count": counters.WithdrawnCount - router.initialCounters.WithdrawnCount,
+			"neighbor_duplicate_count":  counters.DuplicateCount - router.initialCounters.DuplicateCount,
+			"neighbor_byte_count":       counters.ReceivedBytes - router.initialCounters.ReceivedBytes,
+		} {
+			l.Recorder.AddMeasurement(name, router.Name, float64(count))
+		}
 		l.Recorder.AddMeasurement("peak_pss_bytes", router.Name, float64(usage.PeakPSSBytes))
 		l.Recorder.AddMeasurement("pss_bytes", router.Name, float64(usage.PSSBytes))
 		l.Recorder.AddMeasurement("cpu_seconds", router.Name, usage.CPUSeconds)

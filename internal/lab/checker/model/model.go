@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"nsfr/internal/config"
+	"nsfr/internal/lab/record"
 	"nsfr/internal/lab/topology"
 	"nsfr/internal/lab/workload"
 	"nsfr/internal/wire/route"
@@ -72,6 +73,11 @@ func (n *Network) NewModel(state State) *Model {
 	return created
 }
 
+// HasFamily reports whether the config of session's router enables family on it.
+func (m *Model) HasFamily(session *Session, family route.Family) bool {
+	return m.routers[session.routerIndex].peerings[session.position].families[family]
+}
+
 // Destination is a prefix with its index in the universe, or workload.NoIndex.
 type Destination struct {
 	Prefix route.Prefix
@@ -110,7 +116,7 @@ type solutionKey struct {
 	details string
 }
 
-// Solve returns every router's route to destination.
+// Solve returns every router's route to destination. It keeps overrides.
 func (m *Model) Solve(destination Destination, overrides []Override) *Solution {
 	key, network := m.getKey(destination, overrides), m.network
 	if cached, found := network.solutions.Load(key); found {
@@ -134,6 +140,7 @@ func (m *Model) getKey(destination Destination, overrides []Override) solutionKe
 		key.localPrefix = destination.Prefix
 	}
 	details := append(make([]byte, 0, 64), byte(destination.Prefix.Family), encodeBool(m.localPrefixes[destination.Prefix]))
+	details = append(details, encodeBool(m.network.rejects(destination.Prefix.NetIP())))
 	for _, list := range m.prefixLists {
 		details = append(details, encodeBool(list.contains(destination.Prefix.NetIP())))
 	}
@@ -157,10 +164,12 @@ type Solution struct {
 	Oscillates bool
 
 	model *Model
-	// prefix stands for every prefix that has this solution.
-	prefix     netip.Prefix
-	family     route.Family
-	selections []selection
+	// destination and its prefix stand for every prefix that has this solution.
+	destination Destination
+	overrides   []Override
+	prefix      netip.Prefix
+	family      route.Family
+	selections  []selection
 	// external holds each router's candidates from emulated neighbors.
 	external [][]*path
 }
@@ -169,8 +178,9 @@ type selection struct {
 	Route
 	// advertised is nil if the router has nothing to advertise.
 	advertised *path
-	// recipients is computed on first use.
+	// recipients and backupPort are computed on first use.
 	recipients atomic.Pointer[workload.Bitset]
+	backupPort atomic.Pointer[string]
 }
 
 // Route is a router's FIB entry. The zero Route means none.
@@ -192,6 +202,42 @@ func (s *Solution) GetSource(owner *topology.Router) netip.Addr {
 		return best.from.address
 	}
 	return netip.Addr{}
+}
+
+// GetBackupPort returns the port of a router's best BGP path that avoids the port
+// of its route, or "". A discard route has none.
+func (s *Solution) GetBackupPort(owner *topology.Router) string {
+	selected := &s.selections[owner.Index]
+	if cached := selected.backupPort.Load(); cached != nil {
+		return *cached
+	}
+	candidates := s.importFeeds(owner, selected.Egress)
+	for _, session := range s.getLinks(owner.Index) {
+		if received := s.transfer(session.Reverse); received != nil && session != selected.Egress {
+			candidates = append(candidates, received)
+		}
+	}
+	var port string
+	if backup := selectBest(candidates, s.model.routers[owner.Index].alwaysComparesMED); backup != nil && selected.Port != record.DiscardPort {
+		port = backup.from.session.Port
+	}
+	selected.backupPort.Store(&port)
+	return port
+}
+
+// GetReceived returns the attributes, after import policy, of the path that a
+// router accepts on session, or nil.
+func (s *Solution) GetReceived(session *Session) *workload.Attributes {
+	var received *path
+	if receiver := s.model.routers[session.routerIndex]; session.Reverse != nil {
+		received = s.transfer(session.Reverse)
+	} else if received = newPath(); s.destination.IsForeign() || !s.importFeed(receiver, &receiver.peerings[session.position], session.ID, received) {
+		return nil
+	}
+	if received == nil {
+		return nil
+	}
+	return received.Attributes
 }
 
 // GetRecipients returns the positions in owner.Neighbors of the emulated

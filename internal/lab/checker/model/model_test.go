@@ -152,3 +152,20 @@ func BenchmarkPropagate(b *testing.B) {
 		})
 	}
 }
+
+// The backup must be what the router selects once the session of its best path is down.
+func TestBackupPortIsTheBestPathWithoutThePrimary(t *testing.T) {
+	network := newNetwork(t, "{workload: {ipv4_prefixes: 300}, routers: [{name: edge, neighbors: [{count: 4}]}]}")
+	edge := network.Topology.Routers[0]
+	for index := range uint32(network.Universe.Len()) {
+		destination := network.GetDestination(index)
+		solution, expected := network.Initial.Solve(destination, nil), ""
+		if primary := solution.GetRoute(edge).Egress; primary != nil {
+			withdrawal := []Override{{Neighbor: uint16(primary.ID), Variant: workload.Withdrawn}}
+			expected = network.Initial.Solve(destination, withdrawal).GetRoute(edge).Port
+		}
+		if actual := solution.GetBackupPort(edge); actual != expected {
+			t.Errorf("backup port of %s is %q, expected %q", destination.Prefix, actual, expected)
+		}
+	}
+}

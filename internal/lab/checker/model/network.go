@@ -50,6 +50,8 @@ type Network struct {
 	Sessions []*Session
 	// Initial is the model of GetInitialState.
 	Initial *Model
+	// AcceptsInvalidRoutes, if set before the first Solve, admits martians and paths with an AS_SET.
+	AcceptsInvalidRoutes bool
 
 	sessionsByRouter [][]*Session
 	// feeds is indexed by topology.Neighbor.Index.

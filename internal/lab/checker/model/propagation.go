@@ -13,9 +13,6 @@ const maxSelectionsPerRouter = 200
 // propagation is the exchange of one prefix among all routers.
 type propagation struct {
 	*Solution
-	destination Destination
-	// unusedPath receives the next route of an emulated neighbor.
-	unusedPath *path
 	// received holds the path on each session between routers, by getLinkIndex.
 	received []*path
 	// queue lists the routers that must select again, each once.
@@ -28,15 +25,14 @@ func (m *Model) propagate(destination Destination, overrides []Override) *Soluti
 	routerCount := len(m.routers)
 	run := propagation{
 		Solution: &Solution{
-			model: m, prefix: destination.Prefix.NetIP(), family: destination.Prefix.Family,
+			model: m, destination: destination, overrides: overrides, prefix: destination.Prefix.NetIP(), family: destination.Prefix.Family,
 			selections: make([]selection, routerCount), external: make([][]*path, routerCount),
 		},
-		destination: destination, unusedPath: newPath(),
 		received: make([]*path, 2*len(m.network.Topology.Links)),
 		isQueued: make([]bool, routerCount), hasSelected: make([]bool, routerCount),
 	}
 	if !destination.IsForeign() {
-		run.importAllFeeds(overrides)
+		run.importAllFeeds()
 	}
 	// Routers that start one after another explore far fewer paths than routers that start together.
 	for index := range routerCount {
@@ -67,63 +63,79 @@ func (p *propagation) enqueue(routerIndex int) {
 	}
 }
 
-func (p *propagation) isUp(from *peering, sessionID int) bool {
-	return from.families[p.family] && !p.model.DownSessions[p.family].Has(uint32(sessionID))
+func (s *Solution) isUp(from *peering, sessionID int) bool {
+	return from.families[s.family] && !s.model.DownSessions[s.family].Has(uint32(sessionID))
 }
 
 func (p *propagation) getLinkIndex(session *Session) int {
 	return session.ID - len(p.model.network.Topology.Neighbors)
 }
 
-func (p *propagation) getLinks(routerIndex int) []*Session {
-	owner := p.model.network.Topology.Routers[routerIndex]
-	return p.model.network.GetSessions(owner)[len(owner.Neighbors):]
+func (s *Solution) getLinks(routerIndex int) []*Session {
+	owner := s.model.network.Topology.Routers[routerIndex]
+	return s.model.network.GetSessions(owner)[len(owner.Neighbors):]
 }
 
 // importAllFeeds fills in external.
-func (p *propagation) importAllFeeds(overrides []Override) {
+func (p *propagation) importAllFeeds() {
 	network := p.model.network
 	isUnchanged := slices.Clone(p.model.hasInitialFeeds)
-	variants := make([]workload.Variant, len(network.feeds))
-	for _, override := range overrides {
-		variants[override.Neighbor], isUnchanged[network.Sessions[override.Neighbor].routerIndex] = override.Variant, false
+	for _, override := range p.overrides {
+		isUnchanged[network.Sessions[override.Neighbor].routerIndex] = false
 	}
 	var initial *Solution
-	if (p.model != network.Initial || len(overrides) > 0) && slices.Contains(isUnchanged, true) {
+	if (p.model != network.Initial || len(p.overrides) > 0) && slices.Contains(isUnchanged, true) {
 		initial = network.Initial.Solve(p.destination, nil)
 	}
 	for index, owner := range network.Topology.Routers {
 		if initial != nil && isUnchanged[index] {
 			p.external[index] = initial.external[index]
-		} else if len(owner.Neighbors) > 0 {
-			p.external[index] = p.importFeeds(owner, variants)
+		} else {
+			p.external[index] = p.importFeeds(owner, nil)
 		}
 	}
 }
 
-// importFeeds returns the paths of the best rank that a router accepts from its
-// emulated neighbors. No other of their paths can affect its selection.
-func (p *propagation) importFeeds(owner *topology.Router, variants []workload.Variant) (candidates []*path) {
-	receiver, firstID := p.model.routers[owner.Index], owner.Neighbors[0].Index
+// importFeeds returns the paths of the best rank that a router accepts from its emulated
+// neighbors other than that of excluded. No other of their paths can affect its selection.
+func (s *Solution) importFeeds(owner *topology.Router, excluded *Session) (candidates []*path) {
+	if len(owner.Neighbors) == 0 || s.destination.IsForeign() {
+		return nil
+	}
+	receiver, firstID, unused := s.model.routers[owner.Index], owner.Neighbors[0].Index, newPath()
 	for position := range owner.Neighbors {
-		id, from := firstID+position, &receiver.peerings[position]
-		source, received := &p.model.network.feeds[id], p.unusedPath
-		if !source.Announces(p.destination.Index, variants[id]) || !p.isUp(from, id) {
-			continue
-		}
-		source.GetAttributes(p.destination.Index, variants[id], received.Attributes)
-		received.identifier = source.routerID
-		if !receiver.importPath(from, p.prefix, received) {
+		from, received := &receiver.peerings[position], unused
+		if from.session == excluded || !s.importFeed(receiver, from, firstID+position, received) {
 			continue
 		}
 		if len(candidates) == 0 || received.getRank() == candidates[0].getRank() {
-			candidates, p.unusedPath = append(candidates, received), newPath()
+			candidates, unused = append(candidates, received), newPath()
 		} else if received.getRank().compare(candidates[0].getRank()) < 0 {
-			p.unusedPath = candidates[0]
+			unused = candidates[0]
 			candidates = append(candidates[:0], received)
 		}
 	}
 	return candidates
+}
+
+// importFeed overwrites received with the path of the emulated neighbor with
+// sessionID, and reports whether there is one that the router accepts.
+func (s *Solution) importFeed(receiver *router, from *peering, sessionID int, received *path) bool {
+	source, variant := &s.model.network.feeds[sessionID], workload.Initial
+	for _, override := range s.overrides {
+		if int(override.Neighbor) == sessionID {
+			variant = override.Variant
+		}
+	}
+	if !source.Announces(s.destination.Index, variant) || !s.isUp(from, sessionID) {
+		return false
+	}
+	source.GetAttributes(s.destination.Index, variant, received.Attributes)
+	received.identifier = source.routerID
+	if network := s.model.network; network.rejects(s.prefix) || len(received.ASSet) > 0 && !network.AcceptsInvalidRoutes { // RFC 9774
+		return false
+	}
+	return receiver.importPath(from, s.prefix, received)
 }
 
 // originated is the path of every locally originated route.
@@ -164,18 +176,18 @@ func (p *propagation) advertise(routerIndex int) {
 }
 
 // transfer returns the usable path that the far end of session gets, or nil.
-func (p *propagation) transfer(session *Session) *path {
-	sender, receiver := p.model.routers[session.routerIndex], p.model.routers[session.Reverse.routerIndex]
+func (s *Solution) transfer(session *Session) *path {
+	sender, receiver := s.model.routers[session.routerIndex], s.model.routers[session.Reverse.routerIndex]
 	to, from := &sender.peerings[session.position], &receiver.peerings[session.Reverse.position]
-	best := p.selections[session.routerIndex].advertised
-	if best == nil || !to.families[p.family] || !p.isUp(from, session.Reverse.ID) {
+	best := s.selections[session.routerIndex].advertised
+	if best == nil || !to.families[s.family] || !s.isUp(from, session.Reverse.ID) {
 		return nil
 	}
 	// There is no IGP, so a next hop beyond the sender is unreachable.
 	if !to.setsNextHop && best.from != nil {
 		return nil
 	}
-	if sent := sender.exportPath(to, p.prefix, best); sent != nil && receiver.importPath(from, p.prefix, sent) {
+	if sent := sender.exportPath(to, s.prefix, best); sent != nil && receiver.importPath(from, s.prefix, sent) {
 		return sent
 	}
 	return nil

@@ -21,6 +21,20 @@ const (
 	noExportSubconfederation = 0xffffff03
 )
 
+// martianRanges hold no unicast destination (RFC 1812 section 5.3.7, RFC 4291 section 2.5).
+var martianRanges = []netip.Prefix{
+	netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("169.254.0.0/16"), netip.MustParsePrefix("224.0.0.0/3"),
+	netip.MustParsePrefix("::/96"), netip.MustParsePrefix("::ffff:0:0/96"), netip.MustParsePrefix("fe80::/10"), netip.MustParsePrefix("ff00::/8"),
+}
+
+// rejects reports whether prefix is a martian that no router accepts.
+func (n *Network) rejects(prefix netip.Prefix) bool {
+	return n.Universe.Spec.KeepInvalidRoutes && !n.AcceptsInvalidRoutes &&
+		slices.ContainsFunc(martianRanges, func(martian netip.Prefix) bool {
+			return prefix.Bits() >= martian.Bits() && martian.Contains(prefix.Addr())
+		})
+}
+
 // router is one config of one router. It and its peerings copy what they need
 // of the config, because a solution for a fleet is bound by cache misses.
 type router struct {

@@ -39,7 +39,7 @@ func NewFromFile(t testing.TB, file *topology.File) *record.Record {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &record.Record{Name: t.Name(), Topology: expanded, Universe: universe, Machines: []int{0}, Start: start, End: GetTime(1000)}
+	return &record.Record{Version: record.Version, Name: t.Name(), Topology: expanded, Universe: universe, Machines: []int{0}, Start: start, End: GetTime(1000)}
 }
 
 // NewRecorder returns a recorder for one machine of the topology of empty.
