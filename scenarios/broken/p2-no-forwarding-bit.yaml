@@ -1,6 +1,7 @@
 description: >-
   A router that reconnects with F=0 makes its neighbors delete its routes, which violates P2.
 seed: 35
+nonstop_routing: false
 topology:
   grace_period: 4s
   workload: {ipv4_prefixes: 5000}

@@ -2,6 +2,7 @@ description: >-
   A router that does not sweep at the end of recovery keeps the routes that were withdrawn during the
   outage, which violates P3.
 seed: 36
+nonstop_routing: false
 topology:
   grace_period: 30s
   workload: {ipv4_prefixes: 5000}
