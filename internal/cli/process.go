@@ -26,13 +26,14 @@ func newProcessorCommand() *cobra.Command {
 		shutdown, stop := signal.NotifyContext(context.WithoutCancel(ctx), supervisor.ShutdownSignal)
 		defer stop()
 		return processor.Run(ctx, processor.Options{
-			Shutdown:       shutdown.Done(),
-			Slot:           settings.slot,
-			StateDirectory: settings.stateDirectory,
-			Chassis:        settings.Chassis,
-			StartupConfig:  settings.StartupConfig,
-			Credentials:    settings.Credentials,
-			Logger:         settings.logger,
+			Shutdown:        shutdown.Done(),
+			CheckSupervisor: settings.supervisorLink.Check,
+			Slot:            settings.slot,
+			StateDirectory:  settings.stateDirectory,
+			Chassis:         settings.Chassis,
+			StartupConfig:   settings.StartupConfig,
+			Credentials:     settings.Credentials,
+			Logger:          settings.logger,
 		})
 	})
 }

@@ -28,6 +28,9 @@ func (p *processor) ListLimitResets(candidate *config.Router) (resets []config.R
 		if neighbor.routes.CheckMaximumPrefixes(configured.MaximumPrefixes) != nil {
 			reason := fmt.Sprintf("received routes exceed maximum_prefixes %d", configured.MaximumPrefixes)
 			resets = append(resets, config.Reset{Neighbor: configured.Address, Reason: reason})
+		} else if neighbor.routes.GetCounters().AttributeBytes > configured.MaximumAttributeBytes {
+			reason := fmt.Sprintf("received attributes exceed maximum_attribute_bytes %d", configured.MaximumAttributeBytes)
+			resets = append(resets, config.Reset{Neighbor: configured.Address, Reason: reason})
 		}
 	}
 	return resets

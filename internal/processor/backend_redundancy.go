@@ -45,6 +45,7 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 		ConfigRevision:      status.ConfigRevision,
 		StandbySynchronized: status.StandbyReady,
 		Ready:               status.IsRedundant(),
+		SupervisorLost:      p.checkSupervisor() != nil,
 		CheckpointLag:       status.CheckpointLag,
 		NonstopRouting:      status.Protection.Enabled,
 		NonstopRoutingReady: status.NonstopRoutingReady && status.Role == "active",
@@ -71,19 +72,7 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 		result.CheckpointLag = active.replication.GetProtection().UpdateLag
 	}
 	result.Recovery = active.takeover.getStatus()
-	if err := p.checkSwitchover(); err != nil && result.Ready {
-		result.Ready, result.Reason = false, err.Error()
-	}
 	return result, nil
-}
-
-// checkSwitchover returns the reasons against a switchover that the node cannot know.
-func (p *processor) checkSwitchover() error {
-	// Helpers may drop the routes that a second restart finds still stale.
-	if active := p.active.Load(); active != nil && active.takeover.getStatus().InProgress {
-		return errors.New("recovery from the previous switchover is in progress")
-	}
-	return nil
 }
 
 func describeSwitchovers(records []redundancy.Switchover) (switchovers []api.Switchover) {
@@ -112,9 +101,6 @@ func (p *processor) ForceSwitchover(ctx context.Context) error {
 }
 
 func (p *processor) Switchover(ctx context.Context) error {
-	if err := p.checkSwitchover(); err != nil {
-		return api.Errorf(api.ErrRefused, "switchover refused: %v", err)
-	}
 	_, err := p.node.Switchover(ctx, false)
 	return convertError(err)
 }

@@ -63,6 +63,8 @@ type Options struct {
 	// Shutdown is closed when the whole router stops. The sessions then end with a
 	// Cease, whereas the end of the context lets the neighbors retain the routes.
 	Shutdown <-chan struct{}
+	// CheckSupervisor returns an error while no supervisor would replace a process.
+	CheckSupervisor func() error
 }
 
 // compiledConfig is a committed config in the form that the active processor applies.
@@ -80,6 +82,9 @@ type processor struct {
 	node     *redundancy.Node
 	// standby is used only by runStandby and runActive, which never overlap.
 	standby replication.Standby
+	// latestRIB is the RIB that was created last, for the watchdog.
+	latestRIB       atomic.Pointer[rib.RIB]
+	checkSupervisor func() error
 	// heartbeatThreadIDs are exempt from changes of the process's priority.
 	heartbeatThreadIDs []int
 	// parsed spares a commit from parsing its text and the previous one again.
@@ -120,7 +125,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	p := &processor{
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, heartbeatThreadIDs: heartbeatThreadIDs,
-		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(),
+		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(), checkSupervisor: options.CheckSupervisor,
 	}
 	p.standby = replication.Standby{
 		Endpoint: endpoint, Logger: options.Logger, NewTables: func() replication.Tables { return p.newTables(rib.Options{Standby: true}) },
@@ -136,11 +141,13 @@ func Run(ctx context.Context, options Options) (err error) {
 		RunActive:       p.runActive,
 		RunStandby:      p.runStandby,
 		GetProtection:   p.getProtection,
+		CheckSwitchover: p.checkSwitchover,
 	})
 	if err != nil {
 		return err
 	}
 
+	defer p.node.Watch("route selection", selectionTimeout, p.getSelectionProgress)()
 	endpoint.Handle(fabric.ServiceRelay, p.acceptRelay)
 	endpoint.Handle(fabric.ServiceReplication, p.serveStandby)
 

@@ -22,7 +22,9 @@ type tables struct {
 }
 
 func (p *processor) newTables(options rib.Options) *tables {
-	return &tables{rib: rib.New(options), routes: map[netip.Addr]*rib.Neighbor{}, processor: p}
+	created := &tables{rib: rib.New(options), routes: map[netip.Addr]*rib.Neighbor{}, processor: p}
+	p.latestRIB.Store(created.rib)
+	return created
 }
 
 // setLayout applies next, except to the neighbors that it keeps, which it returns

@@ -1,0 +1,48 @@
+package processor
+
+import (
+	"errors"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/redundancy"
+)
+
+// selectionTimeout is far above the longest pass, which selects the whole table.
+const selectionTimeout = 2 * redundancy.ProgressTimeout
+
+// getSelectionProgress reports the RIB to the watchdog. A pass may wait for the
+// cards, so it counts as pending only while they have nothing left to install.
+func (p *processor) getSelectionProgress() (counter uint64, isPending bool) {
+	tables := p.latestRIB.Load()
+	if tables == nil {
+		return 0, false
+	}
+	counter, isPending = tables.GetProgress()
+	if a := p.active.Load(); a != nil {
+		sequence := a.programmer.GetStatus().Position.Sequence
+		return counter + sequence, areCardsCurrent(a.programmer.GetCards(), sequence) && isPending
+	}
+	view := p.node.GetView()
+	return counter, isPending && view.Epoch.Holder() != p.endpoint.Self()
+}
+
+// areCardsCurrent reports whether every card that follows the FIB stream has reached
+// sequence, and there is one.
+func areCardsCurrent(cards []cardlink.CardState, sequence uint64) (hasCard bool) {
+	for _, card := range cards {
+		if card.Synchronized && card.Sequence < sequence {
+			return false
+		}
+		hasCard = hasCard || card.Synchronized
+	}
+	return hasCard
+}
+
+// checkSwitchover returns the reasons against a switchover that the node cannot know.
+func (p *processor) checkSwitchover() error {
+	// Helpers may drop the routes that a second restart finds still stale.
+	if active := p.active.Load(); active != nil && active.takeover.getStatus().InProgress {
+		return errors.New("recovery from the previous switchover is in progress")
+	}
+	return p.checkSupervisor()
+}
