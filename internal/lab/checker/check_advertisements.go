@@ -170,10 +170,11 @@ func (c *checker) isAlwaysAdvertised(current *view, session *sessionHistory, des
 }
 
 // checkExpiryWithdrawal times the withdrawal of a route whose source's grace period
-// ended at the neighbor's own router.
+// ended at the neighbor's own router, or at an adjacent one that was restarting.
 func (c *checker) checkExpiryWithdrawal(session *sessionHistory, destination model.Destination, instant record.Time) {
 	for _, expired := range slices.Backward(c.expiries) {
-		if expired.session.router != session.router || expired.deadline.Sub(instant) > MaxExpiryLead {
+		egresses := c.listEgresses(session.router, expired)
+		if egresses == nil || expired.deadline.Sub(instant) > MaxExpiryLead {
 			continue
 		}
 		// A neighbor whose own table is still arriving gets a withdrawal for each route that it wins.
@@ -183,8 +184,8 @@ func (c *checker) checkExpiryWithdrawal(session *sessionHistory, destination mod
 		}
 		before := c.getStepView(getStep(expired.deadline.Add(-c.getGracePeriod()/2 - connectionHoldTime)))
 		expected := c.getExpectation(before, session.Router, destination)
-		if expected == nil || expected[0].GetRoute(session.Router).Egress != expired.session.Session || expected.getAdvertisement(session.Neighbor) == nil ||
-			c.churn.hasChange(destination.Index, interval{before.window.start, instant}) {
+		if expected == nil || expected.getAdvertisement(session.Neighbor) == nil || c.churn.hasChange(destination.Index, interval{before.window.start, instant}) ||
+			slices.ContainsFunc(egresses, func(egress *model.Session) bool { return expected[0].GetRoute(egress.Router).Egress != egress }) {
 			continue
 		}
 		delay := max(instant.Sub(expired.deadline), record.ColumnResolution)
@@ -194,6 +195,22 @@ func (c *checker) checkExpiryWithdrawal(session *sessionHistory, destination mod
 		}
 		return
 	}
+}
+
+// listEgresses returns the sessions by which router reaches that of expired, itself
+// included, or nil if P2 does not bound when router withdraws its routes.
+func (t *timeline) listEgresses(router *routerHistory, expired expiry) []*model.Session {
+	source := expired.session
+	if source.router == router {
+		return []*model.Session{source.Session}
+	}
+	for _, link := range router.sessions {
+		if link.Reverse != nil && link.Reverse.Router == source.Router &&
+			source.router.findRestart(interval{expired.deadline.Add(-t.getGracePeriod() - MaxDetectionTime), expired.deadline}) != nil {
+			return []*model.Session{link.Session, source.Session}
+		}
+	}
+	return nil
 }
 
 // hasInjection reports whether the lab injected or repaired a fault, or changed a config, within window.

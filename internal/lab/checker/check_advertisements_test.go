@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,6 +48,24 @@ func TestWithdrawalsFollowEachNeighborsExport(t *testing.T) {
 		f.RouteEvents = []record.RouteEvent{{Time: getTime(102), PrefixIndex: index, Neighbor: test.recipient, Action: emulator.RouteWithdrawn}}
 		if violated := strings.Join(f.listVerdicts(Violated), " "); violated != test.violated {
 			t.Errorf("%s: violated verdicts are %q, expected %q", test.name, violated, test.violated)
+		}
+	}
+}
+
+func TestHelperWithdrawsTheExpiredRoutesOfARestarter(t *testing.T) {
+	for second, expected := range map[float64]string{121.9: "", 122.1: "P2"} {
+		f := newFixtureFromText(t, `
+grace_period: 20s
+workload: {ipv4_prefixes: 500}
+routers: [{name: edge, neighbors: [{count: 3}]}, {name: helper, neighbors: [{count: 1, feed: {empty: true}}]}]
+links: [{between: [edge, helper]}]`)
+		f.addExpiry()
+		f.SessionEvents = slices.DeleteFunc(f.SessionEvents, func(event record.SessionEvent) bool { return event.Neighbor == 3 && event.Time > getTime(99) })
+		f.addEpochChange("edge", 100.01)
+		f.Statuses = append(f.Statuses, record.Status{Router: "helper", Time: getTime(2), LastTime: f.End})
+		f.RouteEvents = []record.RouteEvent{{Time: getTime(second), PrefixIndex: f.findPrefix(), Neighbor: 3, Action: emulator.RouteWithdrawn}}
+		if violated := strings.Join(f.listVerdicts(Violated), " "); violated != expected {
+			t.Errorf("violated verdicts are %q for a withdrawal at %g s, expected %q", violated, second, expected)
 		}
 	}
 }
