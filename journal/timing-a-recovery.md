@@ -45,6 +45,17 @@ A temporary build read the neighbors' sockets with `SO_TIMESTAMPNS`. At 60 x 1M,
 the reported end of eight recoveries (89 to 145 ms) lay 0.05 to 0.34 ms after the kernel's arrival time of the last data in the deciding reads. The cards
 had answered earlier in all eight.
 
+## Broken routers
+
+Each failpoint was set by hand in a run with 6 neighbors and 10,000 prefixes.
+
+| Failpoint | Result |
+| --- | --- |
+| `withhold-fib-batches`, in both modes | 8.05 and 8.06 s. Only the cards show this fault. |
+| `lose-resumed-withdrawal` | A timeout that names a marker which a neighbor still holds |
+| `skip-recovery-sweep` | A timeout that names a withdrawn marker on a card |
+| `repeat-table-transfer` | Missed at first: the tables came after the next standby was ready. Bytes now count until the network is quiet. |
+
 ## Bytes caused by a switchover
 
 A burst of 20,000 changes/s sends tens of MB a second to 60 neighbors, so subtracting the usual rate could not resolve 10 MB. The

@@ -85,7 +85,7 @@ func (s speakerTotals) getTrafficSince(before speakerTotals) Figures {
 }
 
 // getSwitchoverTraffic returns the BGP traffic that a switchover caused, from samples at the start of the burst, at the signal,
-// after the recovery and once the next standby is ready. That is all the traffic of a reconnected session during the recovery.
+// after the recovery and at the end of the burst. That is all the traffic of a reconnected session during the recovery.
 // Of a continued session it is the repeated tables and the routes that changed nothing: all of those
 // during the recovery, and afterwards what exceeds their rate before the signal.
 func getSwitchoverTraffic(burstStart, initial, recovered, final loadSample) Figures {

@@ -76,9 +76,6 @@ func RunSwitchover(ctx context.Context, options Options, failures SwitchoverOpti
 				return fmt.Errorf("switchover %d: %w", len(bed.result.Runs)+1, err)
 			}
 			bed.result.addRun(run)
-			if err := bed.DumpTables(ctx); err != nil {
-				return err
-			}
 		}
 		return nil
 	}}.run(ctx, options)
@@ -88,8 +85,9 @@ func RunSwitchover(ctx context.Context, options Options, failures SwitchoverOpti
 type switchover struct {
 	*testbed
 	SwitchoverOptions
-	markers    markerSet
-	burstStart loadSample
+	markers markerSet
+	// These samples are from the start of the burst, the end of the recovery, and when the next standby is ready.
+	burstStart, recovered, final loadSample
 	// These fields are set when signaled is closed.
 	signaled chan struct{}
 	signalAt time.Time
@@ -111,10 +109,27 @@ func (s *switchover) sampleLoad() loadSample {
 	return loadSample{s.sampleCPU(), getOwnCPUSeconds(), getSpeakerStatuses(s.router.Speakers)}
 }
 
-func (s *switchover) measure(ctx context.Context) (run Figures, err error) {
+// measure ends with a quiet network whose tables are recorded for the checker.
+func (s *switchover) measure(ctx context.Context) (Figures, error) {
 	if err := s.startBurst(ctx); err != nil {
 		return nil, err
 	}
+	run, err := s.failActiveProcessor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.DumpTables(ctx); err != nil {
+		return nil, err
+	}
+	// A router may send a table or reset a session after its standby is ready.
+	s.final.speakers = getSpeakerStatuses(s.router.Speakers)
+	run.add("reconnected_session_count", float64(len(s.listReconnected(s.final.speakers))))
+	run.addAll(getSwitchoverTraffic(s.burstStart, s.initial, s.recovered, s.final))
+	return run, nil
+}
+
+// failActiveProcessor sends the signal, and runs the observers from then on.
+func (s *switchover) failActiveProcessor(ctx context.Context) (run Figures, err error) {
 	s.activeSlot.Store(1 - s.activeSlot.Load())
 	group, ctx := errgroup.WithContext(ctx)
 	var endRecovery context.CancelFunc
@@ -241,7 +256,7 @@ func (s *switchover) observeSwitchover(ctx context.Context, endRecovery func(), 
 	run := Figures{
 		{"recovery_seconds", recovery.latest.Sub(s.signalAt).Seconds()},
 		{"recovery_uncertainty_ms", getMilliseconds(recovery.latest.Sub(recovery.earliest))},
-		{"reconnected_session_count", float64(len(s.listReconnected(final.speakers)))},
+		{"reconnected_session_count", float64(len(s.listReconnected(recovered.speakers)))},
 		{"after_end_of_rib_seconds", max(recovery.latest.Sub(getLatest(traffic.tableSentAt, s.signalAt)), 0).Seconds()},
 		{"cpu_seconds", s.getNetCPUSeconds(s.initial.cpu, recovered.cpu)},
 		{"cpu_with_probes_seconds", recovered.cpu.getSecondsSince(s.initial.cpu)},
@@ -251,7 +266,7 @@ func (s *switchover) observeSwitchover(ctx context.Context, endRecovery func(), 
 		{"pss_bytes", float64(s.router.MeasureUsage().PSSBytes)},
 	}
 	run.addAll(standby)
-	run.addAll(getSwitchoverTraffic(s.burstStart, s.initial, recovered, final))
+	s.recovered, s.final = recovered, final
 	run.addAll(traffic.getTrafficSince(sumSpeakerStatuses(s.initial.speakers)))
 	run.addAll(timeline)
 	return run, err
