@@ -25,8 +25,8 @@ const (
 	// A transfer advances when the most routes that the neighbor has had grow by
 	// minProgress and by 1/progressDivisor. Neither churn nor a repeated transfer counts.
 	minProgress, progressDivisor = 100, 1000
-	// A neighbor is given up endOfRIBMargin before its deadline, so that the others
-	// get End-of-RIB before their own timers expire.
+	// A neighbor that has ended its transfer without End-of-RIB is given up endOfRIBMargin
+	// before its deadline, so that the others get ours before their own timers expire.
 	endOfRIBMargin = 500 * time.Millisecond
 )
 
@@ -121,7 +121,9 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 
 		transfer.recordProgress(now, neighbor)
 		switch pause := now.Sub(transfer.advancedAt); {
-		case !now.Before(transfer.Deadline.Add(-endOfRIBMargin)):
+		case !now.Before(transfer.Deadline):
+			actions.Expired = append(actions.Expired, neighbor.Source)
+		case neighbor.Established && !neighbor.Restarting && pause >= m.stallTimeout && transfer.Deadline.Sub(now) <= endOfRIBMargin:
 			actions.Expired = append(actions.Expired, neighbor.Source)
 		case neighbor.Established && !neighbor.SendsEndOfRIB && pause >= min(maxIdleTimeout, m.stallTimeout):
 			actions.Idle = append(actions.Idle, neighbor.Source)

@@ -115,6 +115,7 @@ func TestNoNeighborRenewsTheHoldWithoutProgress(t *testing.T) {
 
 func TestEndOfRIBPrecedesTheTimersOfTheOtherNeighbors(t *testing.T) {
 	f := newFixture(t, 1)
+	f.machine.Step(crashTime, f.neighbors)
 	if actions := f.machine.Step(crashTime.Add(gracePeriod-400*time.Millisecond), f.neighbors); len(actions.Expired) != 1 {
 		t.Errorf("actions just before the deadline are %+v, expected an expiry", actions)
 	}
