@@ -23,6 +23,8 @@ package:
 	for shell in bash zsh fish; do \
 		GOARCH= go run -trimpath ./cmd/nsfr completion $$shell > dist/completion/nsfr.$$shell || exit; \
 	done
+	printf 'nsfr (%s) unstable; urgency=medium\n\n  * See /usr/share/doc/nsfr/CHANGELOG.md.\n\n -- %s  %s\n' $(VERSION) \
+		"$$(sed -n 's/^maintainer: //p' packaging/nfpm.yaml)" "$$(date -R -r CHANGELOG.md)" | gzip -9n > dist/changelog.gz
 	GOARCH= VERSION=$(VERSION) ARCHITECTURE=$(GOARCH) $(NFPM) package --config packaging/nfpm.yaml --packager deb --target dist
 
 clean:

@@ -14,6 +14,9 @@ contents:
   - {src: dist/nsfr, dst: /usr/bin/nsfr}
   - {src: packaging/nsfr.service, dst: /lib/systemd/system/nsfr.service}
   - {src: packaging/router.yaml, dst: /etc/nsfr/router.yaml, type: config|noreplace}
+  - {src: packaging/needrestart.conf, dst: /etc/needrestart/conf.d/nsfr.conf, type: config|noreplace}
+  - {src: dist/changelog.gz, dst: /usr/share/doc/nsfr/changelog.gz}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/nsfr/CHANGELOG.md}
   - {src: dist/completion/nsfr.bash, dst: /usr/share/bash-completion/completions/nsfr}
   - {src: dist/completion/nsfr.zsh, dst: /usr/share/zsh/vendor-completions/_nsfr}
   - {src: dist/completion/nsfr.fish, dst: /usr/share/fish/vendor_completions.d/nsfr.fish}
@@ -22,3 +25,4 @@ contents:
 scripts:
   postinstall: packaging/postinst
   preremove: packaging/prerm
+  postremove: packaging/postrm
