@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -88,8 +89,9 @@ func (id ID) getAddress(index int) string {
 }
 
 func listenPrivately(address string) (listener int, err error) {
-	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
-		return 0, os.NewSyscallError("unshare", err)
+	// This closes nothing. Unlike unshare, containers permit it by default.
+	if err := unix.CloseRange(math.MaxInt32, math.MaxInt32, unix.CLOSE_RANGE_UNSHARE); err != nil {
+		return 0, os.NewSyscallError("close_range", err)
 	}
 	if listener, err = unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0); err != nil {
 		return 0, os.NewSyscallError("socket", err)
