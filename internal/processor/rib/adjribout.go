@@ -186,7 +186,6 @@ func (out *adjRIBOut) enqueue(priority priority, queued queuedBatch) {
 		out.isLagging = true
 		out.spillQueue(priority, min(queue[0].takenCount, 1))
 	}
-	out.wake.Notify()
 }
 
 // supersede cancels the bulk changes of prefixes, which an urgent batch contains.
@@ -305,70 +304,29 @@ func (out *adjRIBOut) chooseDirtySet(priority priority) *dirtySet {
 	return nil
 }
 
-// claimBatch gives encoder a batch, and queues it for every member that needs it.
-// It reports false if another member has done that meanwhile.
+// claimBatch gives encoder the member's next batch, and queues it for every member
+// that needs it. It reports false if another member has done that meanwhile.
 func (out *adjRIBOut) claimBatch(encoder *encoder) bool {
-	e := &out.table.export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	for priority := range priorityCount {
 		if out.group == nil || len(out.queues[priority]) > 0 {
 			break
 		}
 		if dirty := out.chooseDirtySet(priority); dirty != nil {
-			encoder.rules = out.group.rules
-			encoder.batch = e.newBatch(dirty, encoder)
-			encoder.isShared = out.distributeBatch(encoder.batch, priority, dirty) > 1
+			out.isLagging, out.prefersBacklog = false, dirty == &out.group.pending[priority]
+			batch := out.table.export.newBatch(dirty, encoder)
+			if dirty == &out.unchecked {
+				batch.previousRules = out.previousRules
+			}
+			out.group.distributeBatch(encoder, priority, dirty)
 			return true
 		}
 	}
 	return false
 }
 
-// newBatch reads the routes of the next prefixes of dirty into encoder.
-func (e *exportTable) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
-	batch := &exportBatch{
-		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
-		startByteCount: e.sharedByteCount.Load(), encoded: make(chan struct{}),
-	}
-	encoder.ids = dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position)
-	encoder.attributeIDs = resize(encoder.attributeIDs, len(encoder.ids))
-	for position, id := range encoder.ids {
-		batch.prefixes.Append(id)
-		encoder.attributeIDs[position] = *e.attributeIDs.At(id)
-	}
-	batch.displaced, batch.expired = e.displaced.IntersectSparse(&batch.prefixes), e.hold.expired.IntersectSparse(&batch.prefixes)
-	batch.inherited = e.inherited.IntersectSparse(&batch.prefixes)
-	return batch
-}
-
-// distributeBatch queues a batch from dirty for the whole group if the set is the
-// group's, and otherwise for the members whose corresponding set has all of it.
-func (out *adjRIBOut) distributeBatch(batch *exportBatch, priority priority, dirty *dirtySet) (memberCount int) {
-	isForGroup := dirty == &out.group.pending[priority]
-	out.isLagging = false
-	if out.prefersBacklog = isForGroup; dirty == &out.unchecked {
-		batch.previousRules = out.previousRules
-	}
-	overlaps := map[*exportBatch]bitset.Sparse{}
-	for _, member := range out.group.members {
-		source := dirty
-		if !isForGroup {
-			if source = member.findSetWithAll(batch, priority); source == nil {
-				continue
-			}
-			source.RemoveSparse(&batch.prefixes)
-		}
-		if priority == priorityUrgent {
-			member.supersede(&batch.prefixes, overlaps)
-		}
-		member.enqueue(priority, queuedBatch{batch: batch, since: source.since})
-		memberCount++
-	}
-	if isForGroup {
-		dirty.RemoveSparse(&batch.prefixes)
-	}
-	return memberCount
+// isIdle reports whether the member waits for its group's next batch of priority.
+func (out *adjRIBOut) isIdle(priority priority) bool {
+	return len(out.queues[priority]) == 0 && out.current.batch == nil && !out.isLagging
 }
 
 // findSetWithAll returns the member's set from which it could have taken batch, or nil.

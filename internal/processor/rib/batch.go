@@ -81,3 +81,47 @@ type queuedBatch struct {
 	// one. Export takes the lists with the next messages.
 	superseded []bitset.Sparse
 }
+
+// newBatch reads the routes of the next prefixes of dirty into encoder. The caller
+// holds e.mutex.
+func (e *exportTable) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
+	batch := &exportBatch{
+		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
+		startByteCount: e.sharedByteCount.Load(), encoded: make(chan struct{}),
+	}
+	encoder.batch, encoder.ids = batch, dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position)
+	encoder.attributeIDs = resize(encoder.attributeIDs, len(encoder.ids))
+	e.attributeIDs.Prefetch(encoder.ids[:min(len(encoder.ids), maxEagerCount)])
+	for position, id := range encoder.ids {
+		batch.prefixes.Append(id)
+		encoder.attributeIDs[position] = *e.attributeIDs.At(id)
+	}
+	batch.displaced, batch.inherited = e.displaced.IntersectSparse(&batch.prefixes), e.inherited.IntersectSparse(&batch.prefixes)
+	batch.expired = e.hold.expired.IntersectSparse(&batch.prefixes)
+	return batch
+}
+
+// distributeBatch queues the encoder's batch for the whole group if dirty is the
+// group's set, and otherwise for the members whose corresponding set has all of it.
+func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty *dirtySet) {
+	batch, isForGroup, memberCount := encoder.batch, dirty == &g.pending[priority], 0
+	overlaps := map[*exportBatch]bitset.Sparse{}
+	for _, member := range g.members {
+		source := dirty
+		if !isForGroup {
+			if source = member.findSetWithAll(batch, priority); source == nil {
+				continue
+			}
+			source.RemoveSparse(&batch.prefixes)
+		}
+		if priority == priorityUrgent {
+			member.supersede(&batch.prefixes, overlaps)
+		}
+		member.enqueue(priority, queuedBatch{batch: batch, since: source.since})
+		memberCount++
+	}
+	if isForGroup {
+		dirty.RemoveSparse(&batch.prefixes)
+	}
+	encoder.rules, encoder.isShared = g.rules, memberCount > 1
+}

@@ -42,9 +42,9 @@ type prefixRun struct {
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 
-// encodeNextBatch claims and encodes a batch for the member's group.
-func (out *adjRIBOut) encodeNextBatch() error {
-	t := out.table
+// encodeNextBatch encodes the batch that claim, which runs with exportTable.mutex
+// held, gives to the encoder, if any.
+func (t *table) encodeNextBatch(claim func(*encoder) bool) error {
 	t.rib.encodeSlots <- struct{}{}
 	defer func() { <-t.rib.encodeSlots }()
 	t.rib.encoding.RLock()
@@ -54,7 +54,10 @@ func (out *adjRIBOut) encodeNextBatch() error {
 	}
 	e := encoderPool.Get().(*encoder)
 	defer encoderPool.Put(e)
-	if !out.claimBatch(e) {
+	t.export.mutex.Lock()
+	isClaimed := claim(e)
+	t.export.mutex.Unlock()
+	if !isClaimed {
 		return nil
 	}
 	e.encodeBatch(t)

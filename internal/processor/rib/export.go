@@ -26,7 +26,10 @@ type exportBuffer struct {
 	withdrawnIDs []uint32
 }
 
-var exportBufferPool = sync.Pool{New: func() any { return new(exportBuffer) }}
+var exportBufferPool = sync.Pool{New: func() any {
+	// The last message of a chunk may exceed its size, and a chunk may follow half a write.
+	return &exportBuffer{data: make([]byte, 0, 2*maxWriteSize)}
+}}
 
 // exporter is the state of one call of Export.
 type exporter struct {
@@ -95,7 +98,7 @@ func (x *exporter) runTask(out *adjRIBOut, task *exportTask) error {
 	switch task.kind {
 	case taskNone:
 	case taskEncode:
-		return out.encodeNextBatch()
+		return out.table.encodeNextBatch(out.claimBatch)
 	case taskAwaitEncoder:
 		<-task.batch.encoded // Encoding does no I/O, so the wait is short.
 	case taskSendChunk:

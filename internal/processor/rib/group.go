@@ -115,18 +115,48 @@ func (g *updateGroup) addRoutes(routes []publishedRoute, skipped *bitset.Set, si
 	}
 }
 
-// modify calls action with e.mutex held, and then wakes every stream.
-func (e *exportTable) modify(action func()) {
+// maxEagerCount is the size up to which the publisher encodes a group's pending
+// prefixes. A stream then wakes once, and does not wait for an encoder.
+const maxEagerCount = 8192
+
+// encodeSmallBatches serves the groups that have an idle member.
+func (t *table) encodeSmallBatches() {
+	e := &t.export
+	var claims []func(*encoder) bool
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	action()
-	for member := range e.iterateMembers {
-		member.wake.Notify()
+	for _, group := range e.groups {
+		for priority := range priorityCount {
+			dirty := &group.pending[priority]
+			isDue := func() bool {
+				return dirty.Len() > 0 && dirty.Len() <= maxEagerCount && !e.isSuspended &&
+					slices.ContainsFunc(group.members, func(member *adjRIBOut) bool { return member.isIdle(priority) })
+			}
+			if isDue() {
+				claims = append(claims, func(encoder *encoder) bool {
+					if !isDue() {
+						return false
+					}
+					e.newBatch(dirty, encoder)
+					group.distributeBatch(encoder, priority, dirty)
+					return true
+				})
+			}
+		}
 	}
+	e.mutex.Unlock()
+	t.rib.runInParallel(len(claims), func(index int) {
+		_ = t.encodeNextBatch(claims[index]) // The RIB does not close while the publisher runs.
+	})
 }
 
 func (e *exportTable) wakeMembers() {
-	e.modify(func() {})
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for member := range e.iterateMembers {
+		if !e.isSuspended {
+			member.wake.Notify()
+		}
+	}
 }
 
 func (e *exportTable) iterateMembers(yield func(*adjRIBOut) bool) {

@@ -42,11 +42,12 @@ func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
 	}
 	requestCount := e.hold.requestCount
 	r.callWhenPublished(func() {
-		e.modify(func() {
-			if e.hold.requestCount == requestCount {
-				e.hold = withdrawalHold{requestCount: requestCount}
-			}
-		})
+		defer e.wakeMembers()
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if e.hold.requestCount == requestCount {
+			e.hold = withdrawalHold{requestCount: requestCount}
+		}
 	})
 }
 

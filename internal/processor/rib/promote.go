@@ -101,8 +101,11 @@ func (r *RIB) finishPromotion() {
 	}
 	r.publisher.addBarrier(func() {
 		for _, table := range r.tables {
-			table.export.modify(func() { table.export.isSuspended = false })
+			table.export.mutex.Lock()
+			table.export.isSuspended = false
+			table.export.mutex.Unlock()
 		}
+		r.publisher.wakeStreams()
 	})
 }
 

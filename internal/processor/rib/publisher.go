@@ -181,10 +181,16 @@ func (p *publisher) publishRoutes(queue []publication) {
 		}
 		table.publish(slices.Concat(parts...), queue[0].sequence, queue[len(queue)-1].sequence)
 	}
-	if !slices.ContainsFunc(queue, func(item publication) bool { return item.table != nil }) {
-		return
+	if slices.ContainsFunc(queue, func(item publication) bool { return item.table != nil }) {
+		p.wakeStreams()
 	}
-	// A session that wakes after both families are published makes one write.
+}
+
+// wakeStreams follows the publication of both families, so that a stream makes one write.
+func (p *publisher) wakeStreams() {
+	for _, table := range p.rib.tables {
+		table.encodeSmallBatches()
+	}
 	for _, table := range p.rib.tables {
 		table.export.wakeMembers()
 	}

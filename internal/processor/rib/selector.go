@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/route"
 )
@@ -102,6 +103,7 @@ func (s *selector) runExclusively(action func()) {
 }
 
 func (s *selector) runPass() {
+	failpoint.BlockWhileEnabled("stall-selection")
 	s.rib.importer.scheduler.startPass()
 	defer s.rib.importer.finishPass()
 	if s.isLoading {
