@@ -52,6 +52,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	epochContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 
+	postponeGarbageCollection()
 	logger := p.logger.With("epoch", term.Epoch.String())
 	a := &active{
 		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, node: p.node, bandwidth: bandwidth.NewLimiter(),

@@ -2,6 +2,7 @@ package processor
 
 import (
 	"net/netip"
+	"sync"
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
@@ -22,7 +23,9 @@ type inheritance struct {
 // inherit sets a.tables: to the standby's if they can be brought up to date, and
 // otherwise to empty ones, for which it reads the whole FIB back.
 func (p *processor) inherit(a *active, current compiledConfig) (inherited inheritance, err error) {
-	inherited.checkpoint = readCheckpoint(p.node, a.logger)
+	getCheckpoint := sync.OnceValue(func() checkpoint { return readCheckpoint(p.node, a.logger) })
+	go getCheckpoint()
+	defer func() { inherited.checkpoint = getCheckpoint() }()
 	if !current.BGP.HasNonstopRouting() {
 		p.standby.Discard()
 	}
@@ -48,7 +51,7 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 	}
 	a.tables = p.newTables(rib.Options{FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Recovering: true})
 	a.rib = a.tables.rib
-	a.rib.Prefault(inherited.checkpoint[routerKey].TableBytes)
+	a.rib.Prefault(getCheckpoint()[routerKey].TableBytes)
 	inherited.snapshot, err = a.programmer.ReadBack()
 	return inherited, err
 }

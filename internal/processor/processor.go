@@ -24,6 +24,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,6 +51,14 @@ const spareThreadCount = 2
 // garbagePercent is GOGC. The heap holds mostly pointer-free buffers, so a
 // collection is cheap, and the default would double their memory.
 const garbagePercent = 40
+
+// postponeGarbageCollection keeps a collection, which takes a quarter of the
+// cores for several milliseconds, out of the first moments of a takeover.
+func postponeGarbageCollection() {
+	const percent, duration = 400, 200 * time.Millisecond
+	debug.SetGCPercent(percent)
+	time.AfterFunc(duration, func() { debug.SetGCPercent(garbagePercent) })
+}
 
 // Options configure a route processor.
 type Options struct {

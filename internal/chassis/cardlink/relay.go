@@ -131,6 +131,16 @@ func SendRelayRequest(ctx context.Context, endpoint *fabric.Endpoint, member fab
 	if err != nil {
 		return nil, RelayStatus{}, err
 	}
+	status, err := SendRelayRequestOn(ctx, connection, member, request)
+	if err != nil {
+		return nil, status, err
+	}
+	return connection, status, nil
+}
+
+// SendRelayRequestOn is SendRelayRequest on an unused connection of
+// fabric.ServiceRelay, which it closes after an error.
+func SendRelayRequestOn(ctx context.Context, connection net.Conn, member fabric.Member, request RelayRequest) (RelayStatus, error) {
 	stop := context.AfterFunc(ctx, func() { connection.Close() })
 	status, err := exchangeRelayRequest(connection, request)
 	if !stop() {
@@ -138,9 +148,9 @@ func SendRelayRequest(ctx context.Context, endpoint *fabric.Endpoint, member fab
 	}
 	if err != nil {
 		connection.Close()
-		return nil, status, fmt.Errorf("relay for %s through %s: %w", request.Neighbor, member, err)
+		return status, fmt.Errorf("relay for %s through %s: %w", request.Neighbor, member, err)
 	}
-	return connection, status, nil
+	return status, nil
 }
 
 func exchangeRelayRequest(connection net.Conn, request RelayRequest) (RelayStatus, error) {

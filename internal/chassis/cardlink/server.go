@@ -54,11 +54,12 @@ type Relay interface {
 // Server is a card's end of the control connection. It fences by epoch and
 // enforces the grace deadlines, with or without a processor.
 type Server struct {
-	options       ServerOptions
-	ports         atomic.Pointer[[]PortState]
-	portsChanged  wait.Signal
-	rejectedCount atomic.Uint64
-	isAttached    atomic.Bool
+	options         ServerOptions
+	ports           atomic.Pointer[[]PortState]
+	portsChanged    wait.Signal
+	rejectedCount   atomic.Uint64
+	encodedSettings atomic.Pointer[[]byte]
+	isAttached      atomic.Bool
 
 	// mutex is held while a frame is applied, so no frame applies after its fence.
 	mutex   sync.Mutex

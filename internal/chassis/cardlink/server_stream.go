@@ -134,12 +134,16 @@ func (s *serverStream) synchronize(position fib.Position, move func() error) err
 }
 
 func (s *serverStream) applySettings(payload []byte) error {
+	if current := s.server.encodedSettings.Load(); current != nil && bytes.Equal(*current, payload) {
+		return nil // Each takeover repeats them.
+	}
 	var settings Settings
 	if err := json.Unmarshal(payload, &settings); err != nil {
 		return fmt.Errorf("decode settings: %w", err)
 	}
 	return s.server.runIfCurrent(s.connection, func() error {
 		s.server.settings = &settings
+		s.server.encodedSettings.Store(new(bytes.Clone(payload)))
 		s.server.options.Configure(settings)
 		return nil
 	})

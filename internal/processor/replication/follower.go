@@ -188,6 +188,7 @@ func (f *follower) finishImports() (failures map[cardlink.ConnectionID]string) {
 func (s *State) dropSession(id cardlink.ConnectionID) {
 	if held := s.sessions[id]; held != nil {
 		delete(s.sessions, id)
+		held.closeSpare()
 		held.Stream.Close()
 		for _, family := range route.Families {
 			held.Routes.Flush(family)
@@ -250,5 +251,9 @@ func (f *follower) loadPaths(ctx context.Context, loader *rib.CopyLoader, held *
 	if err := loader.ReadPaths(held.Stream, reader); err != nil {
 		return err
 	}
-	return fabric.ReadJSONFrame(reader, frameAcknowledgement, &acknowledgement{})
+	if err := fabric.ReadJSONFrame(reader, frameAcknowledgement, &acknowledgement{}); err != nil {
+		return err
+	}
+	held.spare, err = f.standby.Endpoint.Dial(ctx, held.Card, fabric.ServiceRelay)
+	return err
 }

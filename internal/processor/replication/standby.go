@@ -43,6 +43,15 @@ type HeldSession struct {
 	Description
 	Routes *rib.Neighbor
 	Stream *rib.Stream
+	// spare is nil, or an unused connection to the card, which saves a successor the handshake.
+	spare net.Conn
+}
+
+func (h *HeldSession) closeSpare() {
+	if h.spare != nil {
+		_ = tcp.Unwrap(h.spare).Close()
+		h.spare = nil
+	}
 }
 
 // Standby is a standby processor's end of replication. Its methods must not overlap.
@@ -91,6 +100,9 @@ func (s *Standby) TakeState() (state *State) {
 // Discard frees what the standby holds.
 func (s *Standby) Discard() {
 	if s.state != nil {
+		for _, held := range s.state.sessions {
+			held.closeSpare()
+		}
 		s.state.Tables.GetRIB().Close()
 		s.state = nil
 	}

@@ -14,7 +14,7 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// drainTimeout ends the wait for a card that sends nothing of the input that it owes.
+// drainTimeout ends the wait for a card that does not answer, or sends none of the retained input.
 const drainTimeout = 3 * time.Second
 
 // Continued is a connection that a successor has taken over, with all of the
@@ -90,13 +90,11 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 }
 
 func (s *State) continueSession(ctx context.Context, successor Successor, result *Continued) (err error) {
+	defer result.closeSpare()
 	if !successor.MayContinue(result.HeldSession) || failpoint.IsEnabled("restart-protected-sessions") {
 		return fmt.Errorf("the config of %s has changed", result.Neighbor)
 	}
-	result.Relay, err = cardlink.DialRelay(ctx, successor.Endpoint, result.Card, cardlink.RelayRequest{
-		Epoch: successor.Epoch, Neighbor: result.Neighbor, Action: cardlink.RelayContinue, ID: result.ID, InputOffset: result.Input.Offset,
-	})
-	if err != nil {
+	if result.Relay, err = result.requestContinuation(ctx, successor); err != nil {
 		return err
 	}
 	var watermark uint64
@@ -108,6 +106,20 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 	}
 	defer context.AfterFunc(ctx, func() { _ = result.Relay.Close() })()
 	return drainInput(result)
+}
+
+// requestContinuation dials again if the spare connection has failed.
+func (h *HeldSession) requestContinuation(ctx context.Context, successor Successor) (*cardlink.RelayConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	request := cardlink.RelayRequest{Epoch: successor.Epoch, Neighbor: h.Neighbor, Action: cardlink.RelayContinue, ID: h.ID, InputOffset: h.Input.Offset}
+	if spare := h.spare; spare != nil {
+		h.spare = nil
+		if status, err := cardlink.SendRelayRequestOn(ctx, spare, h.Card, request); err == nil {
+			return cardlink.NewRelayConn(spare, successor.Endpoint, h.Card, request, status), nil
+		}
+	}
+	return cardlink.DialRelay(ctx, successor.Endpoint, h.Card, request)
 }
 
 // drainInput replays the input that the card had read when the connection was
