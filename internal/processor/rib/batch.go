@@ -14,7 +14,9 @@ type exportBatch struct {
 	prefixes bitset.Sparse
 	// displaced, inherited and expired are the subsets of prefixes that were in the table's
 	// sets of these names when the routes were read.
-	displaced, inherited, expired bitset.Sparse
+	// inherited is nil if it is empty.
+	displaced, expired bitset.Sparse
+	inherited          *bitset.Set
 	// holdsWithdrawals is set if HoldWithdrawals was in effect at that time, and
 	// holdRequestCount is withdrawalHold.requestCount.
 	holdsWithdrawals bool
@@ -96,8 +98,11 @@ func (e *exportTable) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
 		batch.prefixes.Append(id)
 		encoder.attributeIDs[position] = *e.attributeIDs.At(id)
 	}
-	batch.displaced, batch.inherited = e.displaced.IntersectSparse(&batch.prefixes), e.inherited.IntersectSparse(&batch.prefixes)
-	batch.expired = e.hold.expired.IntersectSparse(&batch.prefixes)
+	batch.displaced, batch.expired = e.displaced.IntersectSparse(&batch.prefixes), e.hold.expired.IntersectSparse(&batch.prefixes)
+	if inherited := e.inherited.IntersectSparse(&batch.prefixes); !inherited.IsEmpty() {
+		batch.inherited = new(bitset.Set)
+		batch.inherited.AddSparse(&inherited)
+	}
 	return batch
 }
 

@@ -134,87 +134,86 @@ func (x *exporter) sendChunk(out *adjRIBOut, task *exportTask) error {
 	return err
 }
 
+// omissions are the prefixes of a chunk that need no message. Either set may be nil.
+type omissions struct {
+	// superseded holds those that a newer batch has sent, and inherited those that
+	// the previous processor has sent.
+	superseded, inherited *bitset.Set
+}
+
+func (o omissions) isSuperseded(id uint32) bool { return o.superseded != nil && o.superseded.Has(id) }
+func (o omissions) isInherited(id uint32) bool  { return o.inherited != nil && o.inherited.Has(id) }
+func (o omissions) has(id uint32) bool          { return o.isSuperseded(id) || o.isInherited(id) }
+
 // appendChunk encodes the neighbor's share of a chunk, and records it in out.
 func (x *exporter) appendChunk(out *adjRIBOut, task *exportTask) {
-	batch, superseded := task.batch, out.prepareChunk(task)
+	batch, omitted := task.batch, out.prepareChunk(task)
+	getIDs := func(index int) []uint32 { return batch.ids[batch.messages[index-1].idEnd:batch.messages[index].idEnd] }
+	isWhole := func(index int) bool {
+		return !out.isWithheld(&batch.messages[index]) && (omitted == omissions{} || !slices.ContainsFunc(getIDs(index), omitted.has))
+	}
 	x.withdrawnIDs = x.withdrawnIDs[:0]
-	for index := task.start + 1; index <= task.end; {
-		previous, message := &batch.messages[index-1], &batch.messages[index]
-		ids := batch.ids[previous.idEnd:message.idEnd]
+	for index := task.start + 1; index <= task.end; index++ {
 		switch {
-		case out.isWithheld(message):
-			x.withdrawPrefixes(out, task, ids, superseded)
-			index++
-		case superseded.Len() > 0 && slices.ContainsFunc(ids, superseded.Has):
-			x.appendPartialMessage(out, task, index, superseded)
-			index++
+		case out.isWithheld(&batch.messages[index]):
+			x.withdrawPrefixes(out, task, getIDs(index), omitted)
+		case !isWhole(index):
+			x.appendPartialMessage(out, task, index, omitted)
 		default:
-			end := index
-			for end < task.end && superseded.Len() == 0 && !out.isWithheld(&batch.messages[end+1]) {
-				end++
+			start := index - 1
+			for index < task.end && isWhole(index+1) {
+				index++
 			}
-			x.appendMessages(out, task, batch.messages[index-1:end+1])
-			index = end + 1
+			x.appendMessages(out, task, batch.messages[start:index+1])
 		}
 	}
 	x.appendWithdrawals(out.table)
 	out.advertisedCount.Store(int64(out.advertised.Len()))
 }
 
-// prepareChunk returns the prefixes that the chunk must omit.
-func (out *adjRIBOut) prepareChunk(task *exportTask) (superseded *bitset.Set) {
-	superseded = &noPrefixes
+func (out *adjRIBOut) prepareChunk(task *exportTask) (omitted omissions) {
+	batch := task.batch
 	if task.priority == priorityBulk {
-		if superseded = &out.superseded; task.start == 0 {
-			superseded.Clear()
+		if task.start == 0 && out.superseded.Len() > 0 {
+			out.superseded.Clear()
 		}
 		for index := range task.superseded {
-			superseded.AddSparse(&task.superseded[index])
+			out.superseded.AddSparse(&task.superseded[index])
+		}
+		if out.superseded.Len() > 0 {
+			omitted.superseded = &out.superseded
+		}
+		if task.holdsInheritedRoutes {
+			omitted.inherited = batch.inherited
 		}
 	}
-	if task.start == 0 && task.holdsInheritedRoutes && task.priority == priorityBulk && !task.batch.inherited.IsEmpty() {
-		out.omitInheritedRoutes(task.batch)
+	if task.start > 0 {
+		return omitted
 	}
-	if task.start == 0 && task.holdsStaleRoutes && task.batch.previousRules == nil {
-		for id := range task.batch.displaced.All() {
-			if !superseded.Has(id) {
+	if len(batch.ids) <= maxEagerCount {
+		out.advertised.Prefetch(&batch.prefixes)
+	}
+	if task.holdsStaleRoutes && batch.previousRules == nil {
+		for id := range batch.displaced.All() {
+			if !omitted.isSuperseded(id) {
 				out.advertised.Add(id)
 			}
 		}
 	}
-	return superseded
+	return omitted
 }
-
-// omitInheritedRoutes supersedes what the previous processor has sent. The promotion
-// counted all of it as advertised, which is wrong where the batch has no route.
-func (out *adjRIBOut) omitInheritedRoutes(batch *exportBatch) {
-	var inherited bitset.Set
-	inherited.AddSparse(&batch.inherited)
-	for index := 1; index < len(batch.messages); index++ {
-		if !out.isWithheld(&batch.messages[index]) {
-			continue
-		}
-		for _, id := range batch.ids[batch.messages[index-1].idEnd:batch.messages[index].idEnd] {
-			if inherited.Has(id) && !out.superseded.Has(id) {
-				out.advertised.Remove(id)
-			}
-		}
-	}
-	out.superseded.AddSparse(&batch.inherited)
-}
-
-// noPrefixes is never modified.
-var noPrefixes bitset.Set
 
 func (out *adjRIBOut) isWithheld(message *batchMessage) bool {
 	return message.source == route.NoSource || message.source == out.stream.neighbor.source
 }
 
 // withdrawPrefixes withdraws or holds those of ids that the neighbor may have.
-func (x *exporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids []uint32, superseded *bitset.Set) {
+func (x *exporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids []uint32, omitted omissions) {
 	for _, id := range ids {
 		switch {
-		case !out.advertised.Has(id) || superseded.Has(id):
+		case !out.advertised.Has(id) || omitted.isSuperseded(id):
+		case omitted.isInherited(id): // The promotion had counted it as advertised.
+			out.advertised.Remove(id)
 		case task.batch.holdsWithdrawals && !task.batch.expired.Has(id):
 			out.held.extend(task.since).Add(id)
 		default:
@@ -253,8 +252,8 @@ func (x *exporter) appendMessages(out *adjRIBOut, task *exportTask, messages []b
 	}
 }
 
-// appendPartialMessage encodes the message at index again without the superseded prefixes.
-func (x *exporter) appendPartialMessage(out *adjRIBOut, task *exportTask, index int, superseded *bitset.Set) {
+// appendPartialMessage encodes the message at index again without the omitted prefixes.
+func (x *exporter) appendPartialMessage(out *adjRIBOut, task *exportTask, index int, omitted omissions) {
 	batch, family := task.batch, out.table.family
 	previous, message := &batch.messages[index-1], &batch.messages[index]
 	nextHop, block, nlri := splitAnnouncement(family, batch.data[previous.dataEnd:message.dataEnd], int(message.nlriSize))
@@ -264,7 +263,7 @@ func (x *exporter) appendPartialMessage(out *adjRIBOut, task *exportTask, index 
 	x.nlri = x.nlri[:0]
 	for position := previous.idEnd; position < message.idEnd; position++ {
 		size := bgp.GetPrefixSize(nlri[0])
-		if !superseded.Has(batch.ids[position]) {
+		if !omitted.has(batch.ids[position]) {
 			out.recordAnnouncements(batch.ids[position : position+1])
 			x.nlri = append(x.nlri, nlri[:size]...)
 		}

@@ -29,7 +29,7 @@ const (
 	// long enough to keep tiny turns from taking the CPU from the first ones.
 	pacingSuspension         = 300 * time.Millisecond
 	suspendedPassInterval    = 2 * time.Millisecond
-	suspendedPublishInterval = 10 * time.Millisecond
+	suspendedPublishInterval = 5 * time.Millisecond
 )
 
 // pacer derives the intervals from the length of the publisher's queue. Its zero

@@ -34,9 +34,14 @@ func (l *Sparse) GetSize() int {
 	return (4 + 8) * len(l.words)
 }
 
+// Prefetch starts to load the words for the IDs of list.
+func (s *Set) Prefetch(list *Sparse) {
+	paged.PrefetchSlice(s.words, list.wordIndexes)
+}
+
 // AddSparse inserts every ID of list.
 func (s *Set) AddSparse(list *Sparse) {
-	paged.PrefetchSlice(s.words, list.wordIndexes)
+	s.Prefetch(list)
 	for position, index := range list.wordIndexes {
 		s.addBits(index, list.words[position])
 	}
