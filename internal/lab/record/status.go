@@ -29,7 +29,7 @@ type Status struct {
 	UnresolvedCount int `json:"unresolved_count,omitempty"`
 	StaleCount      int `json:"stale_count,omitempty"`
 	// PendingPorts lists the links to other routers whose session is not
-	// Established with End-of-RIB received in every family.
+	// Established on a working link, with End-of-RIB received in every family.
 	PendingPorts []string `json:"pending_ports,omitempty"`
 	// FlapCounts and RestartCounts hold the nonzero counts of flaps and of
 	// graceful restarts of the links to other routers, by port.
@@ -123,7 +123,7 @@ func (s *Status) addRedundancy(redundancy *api.Redundancy) {
 }
 
 func (s *Status) addNeighbor(neighbor *api.Neighbor, isRouter bool) {
-	isPending := neighbor.State != api.StateEstablished
+	isPending := neighbor.State != api.StateEstablished || neighbor.StateReason != ""
 	for _, family := range neighbor.Families {
 		s.StaleCount += family.StaleCount
 		isPending = isPending || !family.EndOfRIBReceived

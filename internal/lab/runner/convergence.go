@@ -240,6 +240,9 @@ func (r *Router) checkSession(port Port, session api.Neighbor) error {
 	if session.State != api.StateEstablished {
 		return fmt.Errorf("state %q, last error %q", session.State, session.LastError)
 	}
+	if session.StateReason != "" {
+		return errors.New(session.StateReason)
+	}
 	sendsEndOfRIB := true
 	if port.Neighbor != nil {
 		speaker := r.lab.GetSpeaker(port.Neighbor)
