@@ -58,6 +58,7 @@ func TestFeedsOfAnyPackingFinishTogether(t *testing.T) {
 
 func TestCloseEndsAWaitingImport(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		waitUntilIdle()
 		r.importer.scheduler.reportSelection(0, 1)
 		results := make(chan error, 1)
 		go func() {
