@@ -22,6 +22,7 @@ type benchmarkLoad struct {
 	style            workload.Style
 	partialFeedCount int
 	alwaysCompareMED bool
+	isNonstop        bool
 	hasOwnExport     bool
 
 	configs []NeighborConfig
@@ -57,6 +58,10 @@ func (l *benchmarkLoad) generate(b *testing.B) {
 		})
 	}
 	group.Wait()
+}
+
+func (l *benchmarkLoad) getSettings() Settings {
+	return Settings{AS: localAS, RouterID: localRouterID, AlwaysCompareMED: l.alwaysCompareMED, NonstopRouting: l.isNonstop}
 }
 
 func encodeFeed(table *workload.Table) (runs [][]byte) {
@@ -95,8 +100,7 @@ func (w *markerWriter) Write(data []byte) (int, error) {
 
 // recoverTable returns a RIB that has imported every feed and exported its table.
 func (l *benchmarkLoad) recoverTable(b *testing.B, fib FIB, installed []route.Change) (*RIB, []*Neighbor) {
-	settings := Settings{AS: localAS, RouterID: localRouterID, AlwaysCompareMED: l.alwaysCompareMED}
-	r := New(Options{Settings: settings, FIB: fib, Recovering: true})
+	r := New(Options{Settings: l.getSettings(), FIB: fib, Recovering: true})
 	r.SetPorts(makePorts(len(l.configs)))
 	neighbors, streams := make([]*Neighbor, len(l.configs)), make([]*Stream, len(l.configs))
 	var importers, exporters sync.WaitGroup

@@ -162,7 +162,7 @@ func (w *feedWriter) writeFeed(in *adjRIBIn, numbering *prefixNumbering) error {
 		w.begin(recordFeed, in.table.family)
 		w.appendNumber(uint32(in.paths.Len()))
 		w.appendNumber(in.rules.codec.FirstAS)
-		w.data = append(w.data, in.rules.codec.NextHop[:]...)
+		w.data = append(append(w.data, in.rules.codec.NextHop[:]...), byte(countTrue(in.rules.codec.IsIdentity)))
 		w.end()
 		if in.paths.IsDense() {
 			idLimit = in.table.index.GetIDLimit()

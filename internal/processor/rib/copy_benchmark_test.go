@@ -16,7 +16,7 @@ import (
 func BenchmarkCopy(b *testing.B) {
 	for name, partialFeedCount := range map[string]int{"full-feeds": 0, "typical-edge": 56} {
 		b.Run(name, func(b *testing.B) {
-			load := benchmarkLoad{spec: fullTableSpec, partialFeedCount: partialFeedCount}
+			load := benchmarkLoad{spec: fullTableSpec, partialFeedCount: partialFeedCount, isNonstop: true}
 			load.generate(b)
 			active, neighbors := load.recoverTable(b, discardFIB{}, nil)
 			defer active.Close()
@@ -24,11 +24,11 @@ func BenchmarkCopy(b *testing.B) {
 			var tableBytes int
 			for b.Loop() {
 				start, startCPUTime := time.Now(), getCPUTime(b)
-				standby := New(Options{Settings: testSettings, FIB: discardFIB{}})
+				standby := New(Options{Settings: load.getSettings(), Standby: true})
 				standby.SetPorts(makePorts(len(load.configs)))
 				copyOverTCP(b, active, neighbors, standby, load.configs)
 				loadTime, loadCPUTime = loadTime+time.Since(start), loadCPUTime+getCPUTime(b)-startCPUTime
-				if err := standby.Sync(b.Context()); err != nil {
+				if err := standby.WaitSelected(b.Context()); err != nil {
 					b.Fatal(err)
 				}
 				b.StopTimer()

@@ -28,8 +28,12 @@ type importRouter struct {
 }
 
 func newImportRouter(configs ...NeighborConfig) *importRouter {
+	return newImportRouterWith(nonstopSettings, configs)
+}
+
+func newImportRouterWith(settings Settings, configs []NeighborConfig) *importRouter {
 	r := &importRouter{fib: newMapFIB()}
-	r.RIB = New(Options{Settings: testSettings, FIB: r.fib})
+	r.RIB = New(Options{Settings: settings, FIB: r.fib})
 	r.SetPorts(makePorts(len(configs)))
 	for _, config := range configs {
 		neighbor := r.AddNeighbor(config)
@@ -155,7 +159,10 @@ func testCopyAndReplay(t *testing.T, seed uint64) {
 	for index := range configs {
 		configs[index].Import = choose(s.random, testPolicies...).compiled
 	}
-	active, standby := newImportRouter(configs...), newImportRouter(configs...)
+	// The active processor of seed 1 stores plain attribute sets.
+	settings := nonstopSettings
+	settings.NonstopRouting = seed != 1
+	active, standby := newImportRouterWith(settings, configs), newImportRouter(configs...)
 	defer active.Close()
 	defer standby.Close()
 	logs := make([][]byte, neighborCount)
@@ -220,10 +227,10 @@ func newSmallRouter(t failer) *importRouter {
 var smallCopy = []string{
 	"0100 01000000", "0400 03000000", "0500 18010000 18010001 18010002", "0300",
 	"0200 01000000",
-	"0600 03000000 01000000 0a000202000000000000000000000000", "0700 0500 1000000001 0100 00", "0800 00000000 01010000 00020000",
-	"0601 01000000 01000000 fd000000000000020000000000000002", "0701 0100 00", "0901 0f000000 7020010db800000000000000000000 00010000", "0300",
+	"0600 03000000 01000000 0a000202000000000000000000000000 00", "0700 0400 00020100 0200 0001", "0800 00000000 01010000 00020000",
+	"0601 01000000 01000000 fd000000000000020000000000000002 00", "0701 0200 0001", "0901 0f000000 7020010db800000000000000000000 00010000", "0300",
 	"0200 01000000",
-	"0600 03000000 02000000 00000000000000000000000000000000", "0700 0900 140a00030200000002 0500 040a000302",
+	"0600 03000000 02000000 00000000000000000000000000000000 00", "0700 0800 040a000302020200 0600 040a00030201",
 	"0900 0c000000 18010000 18010001 18010002 01010000 00020000", "0300",
 }
 

@@ -37,8 +37,8 @@ const (
 	recordPrefixCount
 	// recordPrefixes holds NLRI.
 	recordPrefixes
-	// recordFeed holds an estimate of the number of paths (4), and the first AS (4)
-	// and next hop (16) of the setcodec.Codec of its sets.
+	// recordFeed holds an estimate of the number of paths (4), and the FirstAS (4),
+	// NextHop (16) and IsIdentity (1) of the setcodec.Codec of its sets.
 	recordFeed
 	// recordSets holds compact attribute sets, each after its length (2).
 	recordSets

@@ -149,6 +149,7 @@ type feedReader struct {
 	evaluator     pathEvaluator
 	keys          prefixindex.Keys
 	sets          [][]byte
+	plainSets     []byte
 	convertedSets setList
 	listedIDs     []uint32
 	cells         [maxRecordPathCount]uint32
@@ -189,12 +190,15 @@ func (r *feedReader) loadRecord(l *CopyLoader, s *Stream, in *adjRIBIn, record c
 }
 
 func (r *feedReader) startFeed(in *adjRIBIn, record copyRecord) error {
-	const size = 8 + len(r.codec.NextHop)
+	const size = 8 + len(r.codec.NextHop) + 1
 	if len(record.payload) != size {
 		return newCopyError("the start of a feed has %d bytes, expected %d", len(record.payload), size)
 	}
 	r.in, r.setIDs = in, append(r.setIDs[:0], 0)
-	r.codec = setcodec.Codec{FirstAS: binary.LittleEndian.Uint32(record.payload[4:]), NextHop: [16]byte(record.payload[8:]), Family: record.family}
+	r.codec = setcodec.Codec{
+		FirstAS: binary.LittleEndian.Uint32(record.payload[4:]), NextHop: [16]byte(record.payload[8:]),
+		Family: record.family, IsIdentity: record.payload[size-1] != 0,
+	}
 	pathCount, idLimit := binary.LittleEndian.Uint32(record.payload), in.table.index.GetIDLimit()
 	in.excludeReaders(func() { in.paths.Reserve(max(int(min(pathCount, idLimit)), in.paths.Len()), idLimit) })
 	return nil
@@ -215,8 +219,11 @@ func (r *feedReader) loadSets(payload []byte) error {
 	}
 	r.sets = sets
 	if codec := &r.in.rules.codec; *codec != r.codec {
+		r.plainSets = r.plainSets[:0]
 		for index, set := range sets {
-			sets[index] = r.codec.AppendPlain(nil, set)
+			start := len(r.plainSets)
+			r.plainSets = r.codec.AppendPlain(r.plainSets, set)
+			sets[index] = r.plainSets[start:]
 		}
 		sets = r.convertedSets.encode(codec, sets)
 	}

@@ -58,11 +58,18 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 	return rules
 }
 
-// newSetCodec returns a codec for the neighbor's most likely next hop.
+// newSetCodec returns a codec for the neighbor's most likely next hop. The compact
+// form saves a third of the tables' memory and adds a sixth to the time of a table
+// transfer. Nonstop routing stores each path twice and rarely transfers a table, and
+// graceful restart alone does the opposite (journal/compact-attribute-sets.md).
 func newSetCodec(t *table, config *NeighborConfig) setcodec.Codec {
+	topology := t.rib.topology.Load()
+	if !topology.settings.NonstopRouting {
+		return setcodec.Codec{Family: t.family, IsIdentity: true}
+	}
 	codec, nextHop := setcodec.Codec{FirstAS: config.AS, Family: t.family}, config.Address
 	if route.FamilyOf(nextHop) != t.family {
-		nextHop = t.rib.topology.Load().getPort(config.Port).Peers[t.family]
+		nextHop = topology.getPort(config.Port).Peers[t.family]
 	}
 	copy(codec.NextHop[:], nextHop.AsSlice())
 	return codec

@@ -46,7 +46,7 @@ func FuzzImportAndExport(f *testing.F) {
 	f.Fuzz(func(t *testing.T, firstKind uint8, firstBody []byte, secondKind uint8, secondBody []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			fib := newMapFIB()
-			r := New(Options{Settings: testSettings, FIB: fib})
+			r := New(Options{Settings: nonstopSettings, FIB: fib})
 			defer r.Close()
 			r.SetPorts(makePorts(int(sessionKindCount)))
 			var sessions [sessionKindCount]*testSession

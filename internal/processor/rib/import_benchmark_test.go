@@ -12,6 +12,7 @@ import (
 func BenchmarkImport(b *testing.B) {
 	for name, load := range map[string]benchmarkLoad{
 		"full-feeds":   {spec: fullTableSpec},
+		"compact-sets": {spec: fullTableSpec, isNonstop: true},
 		"typical-edge": {spec: fullTableSpec, partialFeedCount: 56},
 		"unpacked":     {spec: fullTableSpec, style: workload.Unpacked},
 	} {
@@ -21,7 +22,7 @@ func BenchmarkImport(b *testing.B) {
 			var tableBytes int
 			for b.Loop() {
 				start := getCPUTime(b)
-				r := New(Options{Settings: testSettings, FIB: discardFIB{}, Recovering: true})
+				r := New(Options{Settings: load.getSettings(), FIB: discardFIB{}, Recovering: true})
 				r.SetPorts(makePorts(len(load.configs)))
 				var importers sync.WaitGroup
 				for index, config := range load.configs {

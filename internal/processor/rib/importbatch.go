@@ -256,6 +256,9 @@ type setList struct {
 
 // encode returns the compact form of each of plainSets that is not nil.
 func (l *setList) encode(codec *setcodec.Codec, plainSets [][]byte) [][]byte {
+	if codec.IsIdentity {
+		return plainSets
+	}
 	l.sets, l.data = resize(l.sets, len(plainSets)), l.data[:0]
 	for index, plain := range plainSets {
 		if l.sets[index] = nil; plain != nil {

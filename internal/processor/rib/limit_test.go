@@ -149,14 +149,11 @@ func TestMaximumAttributeBytesCountsOnlyLiveSets(t *testing.T) {
 			r.importUpdates(t, 0, makeLargeUpdates(0, 255, 1000*round))
 		}
 		r.assertEvicted(t)
-		assertEqual(t, "AttributeBytes", r.neighbors[0].GetCounters().AttributeBytes, 255*(1+7+4+4*995))
-		usedBytes := r.GetTableBytes()
+		assertEqual(t, "AttributeBytes", r.neighbors[0].GetCounters().AttributeBytes, 255*(1+1+2+4+4*995))
 		assertNotification(t, r.streams[1].Import(makeLargeUpdates(1, 270, 1)), bgp.OutOfResources)
 		r.assertEvicted(t, 1)
 		assertEqual(t, "FIB entries", len(r.fib.getEntries()), 255)
-		if growth := r.GetTableBytes() - usedBytes; growth > 256<<10 {
-			t.Errorf("the tables are %d bytes larger after the reset", growth)
-		}
+		assertEqual(t, "AttributeBytes after the reset", r.neighbors[1].GetCounters().AttributeBytes, 0)
 
 		config := r.neighbors[0].config
 		config.MaximumAttributeBytes /= 2

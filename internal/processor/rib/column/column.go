@@ -92,7 +92,6 @@ func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
 		return
 	}
 	c.dense.GrowWithHoles(int(idLimit))
-	c.dense.FillHoles(ids)
 	c.count += c.swapDense(ids, values, previous)
 }
 
@@ -100,6 +99,9 @@ func (c *Column) swapDense(ids, values, previous []uint32) (addedCount int) {
 	dense, values, previous := c.dense, values[:len(ids)], previous[:len(ids)]
 	for position, id := range ids {
 		element, value := dense.At(id), values[position]
+		if paged.IsInHole(element) {
+			element = c.dense.FillHole(id)
+		}
 		addedCount += countPresent(value) - countPresent(*element)
 		previous[position], *element = *element, value
 	}
@@ -224,8 +226,7 @@ func (c *Column) Reserve(count int, idLimit uint32) {
 		c.dense = paged.NewArray[uint32](c.pool, 0)
 		c.dense.GrowWithHoles(int(idLimit))
 		for id, value := range old.All() {
-			c.dense.FillHoles([]uint32{id})
-			*c.dense.At(id) = value
+			*c.dense.FillHole(id) = value
 		}
 		return
 	}

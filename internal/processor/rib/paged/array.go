@@ -11,8 +11,6 @@ type Array[T any] struct {
 	blocks []unsafe.Pointer
 	pool   *Pool
 	length int
-	// holeCount counts the blocks that are zeroBlock.
-	holeCount int
 }
 
 // NewArray returns an array of length zeroed elements.
@@ -119,7 +117,7 @@ func (a *Array[T]) Release() {
 			a.pool.releaseBlock(block, min(BlockSize, size-index*BlockSize))
 		}
 	}
-	a.blocks, a.length, a.holeCount = nil, 0, 0
+	a.blocks, a.length = nil, 0
 }
 
 func (a *Array[T]) getSize(length int) int {

@@ -12,24 +12,28 @@ func isHole(block unsafe.Pointer) bool {
 	return block == unsafe.Pointer(&zeroBlock)
 }
 
-// GrowWithHoles is Grow without an allocation. Call FillHoles before each write.
+// GrowWithHoles is Grow without an allocation. A write to a hole needs FillHole.
 func (a *Array[T]) GrowWithHoles(length int) {
 	if length > a.length {
 		a.adviseSize(length)
 		for len(a.blocks) < a.getBlockCount(length) {
-			a.blocks, a.holeCount = append(a.blocks, unsafe.Pointer(&zeroBlock)), a.holeCount+1
+			a.blocks = append(a.blocks, unsafe.Pointer(&zeroBlock))
 		}
 		a.length = length
 	}
 }
 
-// FillHoles makes the elements at indexes writable.
-func (a *Array[T]) FillHoles(indexes []uint32) {
-	for position := 0; position < len(indexes) && a.holeCount > 0; position++ {
-		if block := &a.blocks[a.getSize(int(indexes[position]))/BlockSize]; isHole(*block) {
-			*block, a.holeCount = a.pool.allocateBlock(), a.holeCount-1
-		}
+// IsInHole reports whether an element is read-only until FillHole.
+func IsInHole[T any](element *T) bool {
+	return uintptr(unsafe.Pointer(element))-uintptr(unsafe.Pointer(&zeroBlock)) < BlockSize
+}
+
+// FillHole makes the element at index writable and returns its address.
+func (a *Array[T]) FillHole(index uint32) *T {
+	if block := &a.blocks[a.getSize(int(index))/BlockSize]; isHole(*block) {
+		*block = a.pool.allocateBlock()
 	}
+	return a.At(index)
 }
 
 // PunchHoles returns the blocks that hold only zeros to the pool, and invalidates all views.
@@ -37,7 +41,7 @@ func (a *Array[T]) PunchHoles() {
 	for index, block := range a.blocks {
 		if !isHole(block) && isZero(block) {
 			a.pool.releaseBlock(block, 0)
-			a.blocks[index], a.holeCount = unsafe.Pointer(&zeroBlock), a.holeCount+1
+			a.blocks[index] = unsafe.Pointer(&zeroBlock)
 		}
 	}
 }

@@ -1,18 +1,20 @@
 // Package setcodec removes from an attribute set the bytes that nearly all sets
-// of one neighbor share: the headers of ORIGIN, AS_PATH and NEXT_HOP, the next
-// hop and the first AS. That is 19 of the 53 bytes of a mean IPv4 set.
+// of one neighbor share: the headers of the common attributes, the next hop, the
+// first AS, and the high halves of most AS numbers and communities. A mean IPv4
+// set shrinks from 53 bytes to 22.
 //
 // The plain form of an IPv4 set is an attribute block with NEXT_HOP and four-byte
 // AS numbers. That of an IPv6 set is the next hop and such a block without one.
 //
-// The compact form starts with one byte:
+// The compact form starts with a byte that holds ORIGIN and the flags below. If
+// its ORIGIN is 3, the plain form follows unchanged. Otherwise these do:
 //
-//	bits 0-1  ORIGIN, or 3 if the plain form follows unchanged
-//	bit  2    the next hop follows, because it is not the codec's
-//	bit  3    the first AS is among the AS numbers, because it is not the codec's
-//	bits 4-7  the length of AS_PATH, which is one sequence, minus 1
+//	next hop      if flagHasNextHop is set
+//	word list     AS_PATH, which is one sequence
+//	MED           2 or 4 bytes in little-endian order, if flagHasMED is set
+//	word list     COMMUNITIES, if flagHasCommunities is set
+//	rest          the other attributes as received
 //
-// After the next hop come the AS numbers, and the other attributes as received.
 // Copies between processors contain this form, so a change needs a new version
 // of their format.
 package setcodec
@@ -25,21 +27,29 @@ import (
 )
 
 const (
-	originMask      = 3
-	plainOrigin     = 3
-	flagHasNextHop  = 1 << 2
-	flagHasFirstAS  = 1 << 3
-	pathLengthShift = 4
-	maxPathLength   = 16
-	nextHopHeader   = 0x400304
-	ipv4NextHopSize = 3 + 4
-	ipv6NextHopSize = 16
-	// pathStart is ORIGIN and the headers of AS_PATH and its sequence, up to the
-	// number of AS numbers. pathStartMask excludes ORIGIN's value and the length.
-	pathStart, pathStartMask = 0x40010100_40020002, 0xffffff00_ffff00ff
-	numbersOffset            = 9
-	// copySize is the number of bytes that copyShort moves without a branch on the length.
-	copySize = 64
+	originMask  = 3
+	plainOrigin = 3
+)
+
+const (
+	// flagHasNextHop and flagHasFirstAS mark values that are not the codec's.
+	flagHasNextHop = 4 << iota
+	flagHasFirstAS
+	// flagHasExtendedLength marks an AS_PATH with that flag, which FRR always sets.
+	flagHasExtendedLength
+	flagHasMED
+	flagHasLongMED
+	flagHasCommunities
+)
+
+// The headers of attributes, and the sizes of those with a fixed one.
+const (
+	originHeader, originSize        = 0x400101, 4
+	nextHopHeader, medHeader        = 0x400304, 0x800404
+	integerSize                     = 7
+	pathHeader, extendedPathHeader  = 0x4002, 0x500200
+	communitiesHeader, sequenceType = 0xc008, 2
+	ipv6NextHopSize                 = 16
 )
 
 // Codec converts the attribute sets of one neighbor in one family. Its values
@@ -49,26 +59,26 @@ type Codec struct {
 	NextHop [ipv6NextHopSize]byte
 	FirstAS uint32
 	Family  route.Family
+	// IsIdentity makes the compact form equal to the plain form.
+	IsIdentity bool
 }
 
-// AppendCompact appends the compact form of plain, which may be malformed. It may
-// read the capacity of plain and overwrite that of buffer.
+// AppendCompact appends the compact form of plain, which may be malformed.
 func (c *Codec) AppendCompact(buffer, plain []byte) []byte {
-	nextHop, block := c.cutNextHop(plain)
-	pathLength := getPathLength(block)
-	if pathLength == 0 {
+	if c.IsIdentity {
+		return append(buffer, plain...)
+	}
+	nextHop, rest := c.cutNextHop(plain)
+	header, numbers, rest := cutOriginAndPath(rest)
+	if nextHop == nil && c.Family == route.IPv4 {
+		nextHop, rest = c.cutNextHop(rest) // In ascending order, NEXT_HOP follows AS_PATH.
+	}
+	if numbers == nil || nextHop == nil {
 		return append(append(buffer, plainOrigin), plain...)
 	}
-	header, numbers, rest := block[3]|byte(pathLength-1)<<pathLengthShift, block[numbersOffset:], block[:0]
-	if nextHop == nil {
-		// In ascending order, NEXT_HOP follows AS_PATH.
-		if nextHop, rest = c.cutNextHop(numbers[4*pathLength:]); nextHop == nil {
-			return append(append(buffer, plainOrigin), plain...)
-		}
-		numbers = numbers[:4*pathLength]
-	}
 	start := len(buffer)
-	buffer = append(slices.Grow(buffer, len(plain)+copySize), 0)
+	// packWords needs the room.
+	buffer = slices.Grow(buffer, 2*len(plain))[:start+1]
 	if !c.isOwnNextHop(nextHop) {
 		header, buffer = header|flagHasNextHop, append(buffer, nextHop...)
 	}
@@ -77,18 +87,34 @@ func (c *Codec) AppendCompact(buffer, plain []byte) []byte {
 	} else {
 		header |= flagHasFirstAS
 	}
-	buffer[start], buffer = header, copyShort(buffer, numbers)
-	if len(rest) > 0 {
-		buffer = copyShort(buffer, rest)
+	buffer = packWords(buffer, numbers, 0, 0)
+	if startsWithInteger(rest, medHeader) {
+		med := binary.BigEndian.Uint32(rest[3:])
+		header, buffer, rest = header|flagHasMED|flagHasLongMED, binary.LittleEndian.AppendUint32(buffer, med), rest[integerSize:]
+		if med>>16 == 0 {
+			header, buffer = header&^flagHasLongMED, buffer[:len(buffer)-2]
+		}
+	}
+	if len(rest) >= 3 && binary.BigEndian.Uint16(rest) == communitiesHeader && rest[2]%4 == 0 && len(rest) >= 3+int(rest[2]) {
+		end := 3 + int(rest[2])
+		header, buffer, rest = header|flagHasCommunities, packWords(buffer, rest[3:end], c.FirstAS<<16, highHalf), rest[end:]
+	}
+	if buffer[start] = header; len(rest) > 0 {
+		buffer = append(buffer, rest...)
 	}
 	return buffer
+}
+
+// startsWithInteger tests for a three-byte header and a four-byte value.
+func startsWithInteger(block []byte, header uint32) bool {
+	return len(block) >= integerSize && binary.BigEndian.Uint32(block)>>8 == header
 }
 
 // cutNextHop returns nil and data unless data starts with the next hop.
 func (c *Codec) cutNextHop(data []byte) (nextHop, rest []byte) {
 	switch {
-	case c.Family == route.IPv4 && len(data) >= ipv4NextHopSize && binary.BigEndian.Uint32(data)>>8 == nextHopHeader:
-		return data[3:ipv4NextHopSize], data[ipv4NextHopSize:]
+	case c.Family == route.IPv4 && startsWithInteger(data, nextHopHeader):
+		return data[3:integerSize], data[integerSize:]
 	case c.Family == route.IPv6 && len(data) >= ipv6NextHopSize:
 		return data[:ipv6NextHopSize], data[ipv6NextHopSize:]
 	}
@@ -102,54 +128,78 @@ func (c *Codec) isOwnNextHop(nextHop []byte) bool {
 	return [ipv6NextHopSize]byte(nextHop) == c.NextHop
 }
 
-// getPathLength returns 0 unless block starts with a valid ORIGIN and an AS_PATH
-// of one sequence that the compact form can describe.
-func getPathLength(block []byte) int {
-	if len(block) < numbersOffset || binary.BigEndian.Uint64(block)&pathStartMask != pathStart || block[3] >= plainOrigin {
-		return 0
+// cutOriginAndPath returns no numbers unless block starts with a valid ORIGIN and
+// an AS_PATH of one sequence in less than 256 bytes.
+func cutOriginAndPath(block []byte) (header byte, numbers, rest []byte) {
+	const minSize = originSize + 3 + 2 + 4
+	if len(block) < minSize || binary.BigEndian.Uint32(block)-originHeader<<8 >= plainOrigin {
+		return 0, nil, nil
 	}
-	pathLength := int(block[numbersOffset-1])
-	if pathLength > maxPathLength || int(block[numbersOffset-3]) != 2+4*pathLength || len(block) < numbersOffset+4*pathLength {
-		return 0
+	header, rest = block[3], block[originSize+2:]
+	if start := binary.BigEndian.Uint32(block[originSize:]); start>>8 == extendedPathHeader {
+		header, rest = header|flagHasExtendedLength, rest[1:]
+	} else if start>>16 != pathHeader {
+		return 0, nil, nil
 	}
-	return pathLength
-}
-
-// copyShort is append for a buffer with room for data and copySize more bytes.
-// The branches of memmove on the length are mispredicted for most sets.
-func copyShort(buffer, data []byte) []byte {
-	if len(data) > copySize || cap(data) < copySize {
-		return append(buffer, data...)
+	end := 3 + 4*int(rest[2])
+	if int(rest[0]) != end-1 || rest[1] != sequenceType || end == 3 || end > len(rest) {
+		return 0, nil, nil
 	}
-	destination, source := (*[copySize]byte)(buffer[len(buffer):][:copySize]), (*[copySize]byte)(data[:copySize])
-	// An assignment of 16 bytes is one instruction, and a larger one is a call.
-	*(*[16]byte)(destination[0:]), *(*[16]byte)(destination[16:]) = [16]byte(source[0:]), [16]byte(source[16:])
-	*(*[16]byte)(destination[32:]), *(*[16]byte)(destination[48:]) = [16]byte(source[32:]), [16]byte(source[48:])
-	return buffer[:len(buffer)+len(data)]
+	return header, rest[3:end], rest[end:]
 }
 
 // AppendPlain inverts AppendCompact, except that NEXT_HOP may move to the front.
-// compact must not be empty. If it is truncated, so is the result.
+// compact must not be empty. Any other input gives a result, which needs validation.
 func (c *Codec) AppendPlain(buffer, compact []byte) []byte {
+	if c.IsIdentity {
+		return append(buffer, compact...)
+	}
 	header, rest := compact[0], compact[1:]
 	if header&originMask == plainOrigin {
 		return append(buffer, rest...)
 	}
-	const maxStartSize = ipv6NextHopSize + numbersOffset + 4
-	buffer = slices.Grow(buffer, maxStartSize+len(rest)+copySize)
 	nextHop := c.NextHop
 	if header&flagHasNextHop != 0 {
 		rest = rest[copy(nextHop[:c.Family.MaxLength()/8], rest):]
 	}
 	if c.Family == route.IPv4 {
-		buffer = binary.BigEndian.AppendUint64(buffer, nextHopHeader<<40|uint64(binary.BigEndian.Uint32(nextHop[:]))<<8)[:len(buffer)+ipv4NextHopSize]
+		buffer = appendInteger(buffer, nextHopHeader, binary.BigEndian.Uint32(nextHop[:]))
 	} else {
 		buffer = append(buffer, nextHop[:]...)
 	}
-	pathLength := header>>pathLengthShift + 1
-	buffer = append(binary.BigEndian.AppendUint64(buffer, pathStart|uint64(header&originMask)<<32|uint64(2+4*pathLength)<<8), pathLength)
+	buffer, rest = c.appendOriginAndPath(buffer, header, rest)
+	if header&flagHasMED != 0 {
+		var med [4]byte
+		rest = rest[copy(med[:2+2*(header&flagHasLongMED/flagHasLongMED)], rest):]
+		buffer = appendInteger(buffer, medHeader, binary.LittleEndian.Uint32(med[:]))
+	}
+	if header&flagHasCommunities != 0 {
+		start := len(buffer) + 3
+		buffer, rest = unpackWords(append(buffer, communitiesHeader>>8, communitiesHeader&0xff, 0), rest, c.FirstAS<<16, highHalf)
+		buffer[start-1] = byte(len(buffer) - start)
+	}
+	if len(rest) > 0 {
+		buffer = append(buffer, rest...)
+	}
+	return buffer
+}
+
+func (c *Codec) appendOriginAndPath(buffer []byte, header byte, compact []byte) (result, rest []byte) {
+	buffer = binary.BigEndian.AppendUint32(buffer, originHeader<<8|uint32(header&originMask))
+	if header&flagHasExtendedLength != 0 {
+		buffer = append(buffer, extendedPathHeader>>16, pathHeader&0xff, 0, 0, sequenceType, 0)
+	} else {
+		buffer = append(buffer, pathHeader>>8, pathHeader&0xff, 0, sequenceType, 0)
+	}
+	start := len(buffer)
 	if header&flagHasFirstAS == 0 {
 		buffer = binary.BigEndian.AppendUint32(buffer, c.FirstAS)
 	}
-	return append(buffer, rest...)
+	buffer, rest = unpackWords(buffer, compact, 0, 0)
+	buffer[start-3], buffer[start-1] = byte(len(buffer)-start+2), byte((len(buffer)-start)/4)
+	return buffer, rest
+}
+
+func appendInteger(buffer []byte, header, value uint32) []byte {
+	return binary.BigEndian.AppendUint64(buffer, uint64(header)<<40|uint64(value)<<8)[:len(buffer)+integerSize]
 }

@@ -14,7 +14,9 @@ const (
 	ownNextHop, otherNextHop = "400304 c0000201", "400304 c0000202"
 	ownIPv6NextHop           = "c0000201 00000000 00000000 00000000"
 	ownPath, otherPath       = "40010102 40020a 0202 0000fbf0 00000009", "40010100 400206 0201 00000007"
-	communities              = "c00804 00010002"
+	communities              = "c0080c fbf00001 00020003 00020004"
+	packedCommunities        = "0a 0100 03000200 0400"
+	atomicAggregate          = "400600"
 )
 
 var encodings = []struct {
@@ -22,10 +24,12 @@ var encodings = []struct {
 	family         route.Family
 	plain, compact string
 }{
-	{"next hop first", route.IPv4, ownNextHop + ownPath + communities, "12 00000009" + communities},
-	{"ascending order", route.IPv4, ownPath + ownNextHop + communities, "12 00000009" + communities},
-	{"other next hop and first AS", route.IPv4, otherNextHop + otherPath, "0c c0000202 00000007"},
-	{"IPv6", route.IPv6, ownIPv6NextHop + ownPath, "12 00000009"},
+	{"next hop first", route.IPv4, ownNextHop + ownPath + communities, "82 02 0900" + packedCommunities},
+	{"ascending order", route.IPv4, ownPath + ownNextHop + "800404 00000005" + atomicAggregate, "22 02 0900 0500" + atomicAggregate},
+	{"other next hop and first AS", route.IPv4, otherNextHop + otherPath, "0c c0000202 02 0700"},
+	{"extended length and long words", route.IPv4, ownNextHop + "40010100 5002000a 0202 0000fbf0 00010009 800404 00020005", "70 03 09000100 05000200"},
+	{"two groups", route.IPv4, ownNextHop + "40010100 400222 0208 0000fbf0" + strings.Repeat("00000001", 7), "00 80" + strings.Repeat("0100", 7) + "01"},
+	{"IPv6", route.IPv6, ownIPv6NextHop + ownPath, "02 02 0900"},
 	{"empty path", route.IPv4, ownNextHop + "40010100 400200", "03" + ownNextHop + "40010100 400200"},
 	{"late next hop", route.IPv4, ownPath + communities + ownNextHop, "03" + ownPath + communities + ownNextHop},
 }
@@ -56,24 +60,22 @@ func FuzzRoundTrip(f *testing.F) {
 		for length := range len(plain) + 1 {
 			f.Add(test.family == route.IPv6, plain[:length])
 		}
-		f.Add(test.family == route.IPv6, append(plain, make([]byte, copySize)...))
+		f.Add(test.family == route.IPv6, decodeHex(f, test.compact))
 	}
 	f.Fuzz(func(t *testing.T, isIPv6 bool, plain []byte) {
 		codec := newCodec(route.IPv4)
 		if isIPv6 {
 			codec.Family = route.IPv6
 		}
-		codec.AppendPlain(nil, append(slices.Clone(plain), 0)) // Any input decodes.
-		expected := plain
-		if end := numbersOffset + 4*getPathLength(plain); !isIPv6 && end > numbersOffset {
-			if nextHop, rest := codec.cutNextHop(plain[end:]); nextHop != nil {
-				expected = slices.Concat(plain[end:end+ipv4NextHopSize], plain[:end], rest)
-			}
+		for length := range len(plain) {
+			codec.AppendPlain(nil, plain[:length+1]) // Any input decodes.
 		}
-		for _, input := range [][]byte{slices.Clip(plain), slices.Grow(plain, copySize)} {
-			if actual := codec.AppendPlain(nil, codec.AppendCompact([]byte{1}, input)[1:]); !bytes.Equal(actual, expected) {
-				t.Fatalf("%x decodes to %x, expected %x", plain, actual, expected)
-			}
+		expected := plain
+		if _, numbers, rest := cutOriginAndPath(plain); !isIPv6 && numbers != nil && startsWithInteger(rest, nextHopHeader) {
+			expected = slices.Concat(rest[:integerSize], plain[:len(plain)-len(rest)], rest[integerSize:])
+		}
+		if actual := codec.AppendPlain(nil, codec.AppendCompact([]byte{1}, plain)[1:]); !bytes.Equal(actual, expected) {
+			t.Fatalf("%x decodes to %x, expected %x", plain, actual, expected)
 		}
 	})
 }
