@@ -21,8 +21,9 @@ overrides it. Only the benchmark, which plants its own changes, measures millise
 ## Paths and duplicates
 
 An MRT dump of 60M paths is gigabytes. Counts cover every session and find a lost path. Attributes are read for about
-1M paths in each dump, from the sessions in turn. Backup ports are computed only for dumps: 1.2 s of CPU for the sample of
-400 routers, beside 1.5 s for the best paths.
+1M paths in each dump, from the sessions in turn. Importing the feeds a second time for the backup port made the check
+of two dumps at 60 x 1M take 134 CPU seconds. Keeping the second rank in the first pass takes 85, and slows the solution
+of one prefix on 400 routers from 1.4 to 1.6 ms (one run each, on a shared machine).
 
 A counter of duplicates has no bound, since the prefixes in flight depend on the churn. Each sampled duplicate is logged
 instead, and judged against the churn log like a withdrawal. The first run of random faults had 8, when a router

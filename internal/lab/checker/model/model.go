@@ -13,7 +13,7 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// maxCachedSelectionCount bounds the cache of solutions to about 500 MB.
+// maxCachedSelectionCount bounds the cache of solutions to about 700 MB.
 const maxCachedSelectionCount = 1 << 19
 
 // State is the variable part of a network.
@@ -211,7 +211,7 @@ func (s *Solution) GetBackupPort(owner *topology.Router) string {
 	if cached := selected.backupPort.Load(); cached != nil {
 		return *cached
 	}
-	candidates := s.importFeeds(owner, selected.Egress)
+	candidates := slices.DeleteFunc(slices.Clone(s.external[owner.Index]), func(candidate *path) bool { return candidate.from.session == selected.Egress })
 	for _, session := range s.getLinks(owner.Index) {
 		if received := s.transfer(session.Reverse); received != nil && session != selected.Egress {
 			candidates = append(candidates, received)

@@ -91,28 +91,29 @@ func (p *propagation) importAllFeeds() {
 		if initial != nil && isUnchanged[index] {
 			p.external[index] = initial.external[index]
 		} else {
-			p.external[index] = p.importFeeds(owner, nil)
+			p.external[index] = p.importFeeds(owner)
 		}
 	}
 }
 
-// importFeeds returns the paths of the best rank that a router accepts from its emulated
-// neighbors other than that of excluded. No other of their paths can affect its selection.
-func (s *Solution) importFeeds(owner *topology.Router, excluded *Session) (candidates []*path) {
-	if len(owner.Neighbors) == 0 || s.destination.IsForeign() {
+// importFeeds returns the paths from a router's emulated neighbors whose rank is at least
+// as good as that of the second best. No other can be its best or backup path.
+func (s *Solution) importFeeds(owner *topology.Router) (candidates []*path) {
+	if len(owner.Neighbors) == 0 {
 		return nil
 	}
-	receiver, firstID, unused := s.model.routers[owner.Index], owner.Neighbors[0].Index, newPath()
+	receiver, firstID, received := s.model.routers[owner.Index], owner.Neighbors[0].Index, newPath()
 	for position := range owner.Neighbors {
-		from, received := &receiver.peerings[position], unused
-		if from.session == excluded || !s.importFeed(receiver, from, firstID+position, received) {
+		if !s.importFeed(receiver, &receiver.peerings[position], firstID+position, received) {
 			continue
 		}
-		if len(candidates) == 0 || received.getRank() == candidates[0].getRank() {
-			candidates, unused = append(candidates, received), newPath()
-		} else if received.getRank().compare(candidates[0].getRank()) < 0 {
-			unused = candidates[0]
-			candidates = append(candidates[:0], received)
+		index, _ := slices.BinarySearchFunc(candidates, received.getRank(), func(kept *path, added rank) int { return kept.getRank().compare(added) })
+		candidates, received = slices.Insert(candidates, index, received), nil
+		for last := len(candidates) - 1; last > 1 && candidates[last].getRank() != candidates[1].getRank(); last-- {
+			candidates, received = candidates[:last], candidates[last]
+		}
+		if received == nil {
+			received = newPath()
 		}
 	}
 	return candidates
