@@ -14,6 +14,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/importguard"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
@@ -30,6 +31,7 @@ type active struct {
 	programmer *cardlink.Programmer
 	// rib is that of tables, which mutex guards.
 	rib         *rib.RIB
+	guard       *importguard.Guard
 	tables      *tables
 	replication *replication.Sender
 	node        *redundancy.Node
@@ -55,7 +57,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	postponeGarbageCollection()
 	logger := p.logger.With("epoch", term.Epoch.String())
 	a := &active{
-		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, node: p.node, bandwidth: bandwidth.NewLimiter(),
+		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, node: p.node, guard: p.guard, bandwidth: bandwidth.NewLimiter(),
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wait.NewSignal(),
 	}
 	a.takeover = newTakeover(a)

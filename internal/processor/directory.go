@@ -13,13 +13,18 @@ import (
 type directoryChange func(*fib.NeighborFamily)
 
 func (n *neighbor) publish(family route.Family, change directoryChange) {
+	n.publishEntry(func(entry *fib.Neighbor) { change(&entry.Families[family]) })
+}
+
+// publishEntry returns the sequence of the change, or 0 if there is none.
+func (n *neighbor) publishEntry(change func(*fib.Neighbor)) (sequence uint64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	previous := n.replicated
-	change(&n.replicated.Families[family])
-	if n.replicated != previous && n.replicated.Address.IsValid() {
-		n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
+	if change(&n.replicated); n.replicated == previous || !n.replicated.Address.IsValid() {
+		return 0
 	}
+	return n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
 }
 
 func (n *neighbor) publishWhenInstalled(family route.Family, change directoryChange) {

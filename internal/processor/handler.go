@@ -7,6 +7,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/processor/importguard"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
@@ -38,6 +39,10 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	} else {
 		stream.Stream = replication.OpenStream(n.routes, negotiated)
 	}
+	stream.importer = importguard.Importer{
+		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.Stream.Import, RunSuspect: n.runSuspect,
+	}
+	n.publishHoldDown(time.Time{})
 	stream.record = n.active.replication.AddSession(description, n.routes, n.isSteady)
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()

@@ -3,6 +3,7 @@ package processor
 import (
 	"net/netip"
 	"sync"
+	"time"
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
@@ -57,17 +58,19 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 }
 
 // promoteTables makes the standby's RIB the active one. It removes from
-// inherited the connections whose neighbor the layout has replaced.
+// inherited the connections whose neighbor is held down, or replaced by the layout.
 func (a *active) promoteTables(current *layout, inherited inheritance) {
 	promotion := rib.Promotion{
 		FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Sequence: inherited.snapshot.Position.Sequence,
 		Resumed: map[*rib.Stream]replication.Watermarks{}, Awaited: map[*rib.Neighbor]route.FamilySet{},
 	}
 	for address, continued := range inherited.continued {
-		if continued.Routes == a.tables.routes[address] {
+		isHeldDown := !inherited.snapshot.Directory.Neighbors[current.sources[address]].HoldDownDeadline.IsZero()
+		if continued.Routes == a.tables.routes[address] && !isHeldDown {
 			promotion.Resumed[continued.Stream] = continued.Watermarks
 		} else {
 			_ = continued.Relay.Close() // The card resets the connection.
+			continued.Drop()
 			delete(inherited.continued, address)
 		}
 	}
@@ -89,6 +92,10 @@ func (a *active) promoteTables(current *layout, inherited inheritance) {
 func (i inheritance) getRestartingEntry(current *layout, configured *config.Neighbor) fib.Neighbor {
 	entry, previous := fib.Neighbor{Address: configured.Address}, i.snapshot.Directory.Neighbors[current.sources[configured.Address]]
 	if previous.Address != configured.Address || i.continued[configured.Address] != nil {
+		return entry
+	}
+	if time.Now().Before(previous.HoldDownDeadline.Time) {
+		entry.HoldDownDeadline = previous.HoldDownDeadline
 		return entry
 	}
 	for _, family := range configured.Families {

@@ -55,7 +55,7 @@ func (a *active) startNeighbor(current *layout, configured *config.Neighbor, lin
 		active: a, address: configured.Address, source: current.sources[configured.Address], routes: a.tables.routes[configured.Address],
 		link: link.forNeighbor(configured.Address), continued: inherited.continued[configured.Address], replicated: inherited.getRestartingEntry(current, configured),
 	}
-	n.adopted.Checkpoint = inherited.checkpoint[n.address].Checkpoint
+	n.adopted.Checkpoint, n.adopted.HoldDownDeadline = inherited.checkpoint[n.address].Checkpoint, n.replicated.HoldDownDeadline.Time
 	for _, family := range route.Families {
 		switch state := &n.replicated.Families[family]; {
 		case state.Up:

@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -37,6 +38,7 @@ import (
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/importguard"
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
@@ -69,6 +71,8 @@ type Options struct {
 	StartupConfig []byte
 	Credentials   fabric.Credentials
 	Logger        *slog.Logger
+	// CrashRecord, if set, is a file in memory that this process's replacement also gets.
+	CrashRecord *os.File
 	// Shutdown is closed when the whole router stops. The sessions then end with a
 	// Cease, whereas the end of the context lets the neighbors retain the routes.
 	Shutdown <-chan struct{}
@@ -89,6 +93,7 @@ type processor struct {
 	logger   *slog.Logger
 	endpoint *fabric.Endpoint
 	node     *redundancy.Node
+	guard    *importguard.Guard
 	// standby is used only by runStandby and runActive, which never overlap.
 	standby replication.Standby
 	// latestRIB is the RIB that was created last, for the watchdog.
@@ -135,6 +140,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	p := &processor{
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, heartbeatThreadIDs: heartbeatThreadIDs,
 		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(), checkSupervisor: options.CheckSupervisor,
+	}
+	if p.guard, err = importguard.Open(options.CrashRecord); err != nil {
+		return err
 	}
 	p.standby = replication.Standby{
 		Endpoint: endpoint, Logger: options.Logger, NewTables: func() replication.Tables { return p.newTables(rib.Options{Standby: true}) },

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/processor/importguard"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
@@ -19,6 +20,11 @@ type connectionStream struct {
 	relay      *cardlink.RelayConn
 	negotiated session.Negotiated
 	record     *replication.Session
+	importer   importguard.Importer
+}
+
+func (s *connectionStream) Import(updates []byte) error {
+	return convertImportError(s.importer.Import(updates))
 }
 
 func (s *connectionStream) RecordInput(messages []byte, state session.InputState) {

@@ -63,7 +63,7 @@ func (t *tables) getRIBConfig(current *layout, configured *config.Neighbor) rib.
 	result.OnLimitExceeded = func(cause error) {
 		if a := t.processor.active.Load(); a != nil {
 			if neighbor := a.getNeighbors()[configured.Address]; neighbor != nil {
-				neighbor.peer.Fail(cause)
+				neighbor.peer.Fail(convertImportError(cause))
 			}
 		}
 	}

@@ -154,8 +154,8 @@ func (p *Programmer) SetInputDelay(delay time.Duration) {
 }
 
 // UpdateNeighbor appends a directory change to the stream, without waiting.
-func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) {
-	p.appendDirectoryBatch(fib.Batch{Neighbor: &update})
+func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) (sequence uint64) {
+	return p.appendDirectoryBatch(fib.Batch{Neighbor: &update})
 }
 
 // Program appends changes to the stream. It blocks while the cards are

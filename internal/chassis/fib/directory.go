@@ -27,6 +27,9 @@ func (d Directory) clone() Directory {
 type Neighbor struct {
 	Address  netip.Addr                        `json:"address"`
 	Families [route.FamilyCount]NeighborFamily `json:"families"`
+	// HoldDownDeadline is set while an UPDATE is applied that may be fatal. If the
+	// processor then dies, its successors keep the session down until that time.
+	HoldDownDeadline Deadline `json:"hold_down_deadline,omitzero"`
 }
 
 // NeighborFamily is the replicated state of one address family of a session.

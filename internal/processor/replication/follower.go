@@ -147,7 +147,7 @@ func (f *follower) applyInput(payload []byte) error {
 	replay := func() {
 		var importer session.Importer = held.Stream
 		if failpoint.IsEnabled("lose-input-message") {
-			importer = discardingImporter{importer}
+			importer = replacedImport{importer, func([]byte) error { return nil }}
 		}
 		if size := held.Input.Replay(input, importer); size < len(input) {
 			f.recordFailure(id, fmt.Errorf("the message at offset %d ends the connection", held.Input.Offset))
@@ -160,11 +160,6 @@ func (f *follower) applyInput(payload []byte) error {
 	}
 	return nil
 }
-
-// discardingImporter breaks the router for a failpoint.
-type discardingImporter struct{ session.Importer }
-
-func (discardingImporter) Import([]byte) error { return nil }
 
 func (f *follower) recordFailure(id cardlink.ConnectionID, err error) {
 	f.failuresMutex.Lock()
@@ -188,11 +183,7 @@ func (f *follower) finishImports() (failures map[cardlink.ConnectionID]string) {
 func (s *State) dropSession(id cardlink.ConnectionID) {
 	if held := s.sessions[id]; held != nil {
 		delete(s.sessions, id)
-		held.closeSpare()
-		held.Stream.Close()
-		for _, family := range route.Families {
-			held.Routes.Flush(family)
-		}
+		held.Drop()
 	}
 }
 

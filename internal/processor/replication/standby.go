@@ -15,6 +15,8 @@ import (
 	"nsfr/internal/platform/tcp"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // redialInterval separates the attempts to reach the active processor.
@@ -26,6 +28,8 @@ type Tables interface {
 	ApplyLayout(Layout) error
 	// FindRoutes returns nil for an address that the layout lacks.
 	FindRoutes(neighbor netip.Addr) *rib.Neighbor
+	// GuardImport returns stream.Import for UPDATEs that no processor has survived yet.
+	GuardImport(neighbor netip.Addr, stream *rib.Stream) func(updates []byte) error
 }
 
 // State is what a standby holds.
@@ -46,6 +50,23 @@ type HeldSession struct {
 	// spare is nil, or an unused connection to the card, which saves a successor the handshake.
 	spare net.Conn
 }
+
+// Drop deletes the session's routes.
+func (h *HeldSession) Drop() {
+	h.closeSpare()
+	h.Stream.Close()
+	for _, family := range route.Families {
+		h.Routes.Flush(family)
+	}
+}
+
+// replacedImport is a stream with another Import.
+type replacedImport struct {
+	session.Importer
+	importUpdates func(updates []byte) error
+}
+
+func (r replacedImport) Import(updates []byte) error { return r.importUpdates(updates) }
 
 func (h *HeldSession) closeSpare() {
 	if h.spare != nil {

@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
 
@@ -105,7 +106,7 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 		return fmt.Errorf("its watermark %d precedes the journal, which starts at %d", watermark, s.journalStart)
 	}
 	defer context.AfterFunc(ctx, func() { _ = result.Relay.Close() })()
-	return drainInput(result)
+	return drainInput(result, replacedImport{result.Stream, s.Tables.GuardImport(result.Neighbor, result.Stream)})
 }
 
 // requestContinuation dials again if the spare connection has failed.
@@ -124,7 +125,7 @@ func (h *HeldSession) requestContinuation(ctx context.Context, successor Success
 
 // drainInput replays the input that the card had read when the connection was
 // continued. What it cannot apply is left for the session to read.
-func drainInput(result *Continued) error {
+func drainInput(result *Continued, importer session.Importer) error {
 	relay := result.Relay
 	var unapplied []byte
 	for remaining := int(relay.Status.InputEnd - result.Input.Offset); remaining > 0; {
@@ -138,7 +139,7 @@ func drainInput(result *Continued) error {
 			return fmt.Errorf("read the retained input: %w", err)
 		}
 		unapplied, remaining = unapplied[:len(unapplied)+count], remaining-count
-		unapplied = unapplied[result.Input.Replay(unapplied, result.Stream):]
+		unapplied = unapplied[result.Input.Replay(unapplied, importer):]
 	}
 	relay.Unread(unapplied)
 	return nil

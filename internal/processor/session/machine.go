@@ -48,6 +48,9 @@ func newMachine(config Config, adopted Adoption, now time.Time) *machine {
 	m := &machine{config: config, checkpoint: adopted.Checkpoint, now: now}
 	m.adopt(adopted)
 	m.retry.restart(now)
+	if m.retry.idleUntil = adopted.HoldDownDeadline; now.Before(m.retry.idleUntil) {
+		m.checkpoint.LastError = "one of its UPDATEs killed a processor, " + ErrHoldDown.Error()
+	}
 	return m
 }
 

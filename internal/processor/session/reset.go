@@ -29,7 +29,7 @@ func (m *machine) failConnection(id connectionID, err error) {
 		m.endConnection(handshake, termination{reason: err.Error()})
 		return
 	}
-	isOverLimit := notification.Code == bgp.MaximumPrefixesReached // RFC 8538 section 5.1
+	isOverLimit := notification.Code == bgp.MaximumPrefixesReached || errors.Is(err, ErrHoldDown) // RFC 8538 section 5.1
 	m.endConnection(handshake, termination{reason: "sent " + err.Error(), sent: notification, isHard: isOverLimit})
 	switch {
 	case isOverLimit:

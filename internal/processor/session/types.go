@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -12,6 +13,10 @@ import (
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
+
+// ErrHoldDown, in the error that ends a connection, makes that a hard reset after
+// which the session stays down for a while.
+var ErrHoldDown = errors.New("the session is held down")
 
 // Config holds the settings of one session.
 type Config struct {
@@ -66,6 +71,8 @@ type Adoption struct {
 	StaleDeadlines [route.FamilyCount]time.Time
 	// StaleExtensions holds the extension of each of those deadlines.
 	StaleExtensions [route.FamilyCount]time.Duration
+	// HoldDownDeadline, unless zero, keeps the session down until then, or until a clear.
+	HoldDownDeadline time.Time
 	// Continued, unless nil, replaces Up and the deadlines.
 	Continued *Continuation
 }
