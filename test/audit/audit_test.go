@@ -20,19 +20,22 @@ import (
 )
 
 var (
-	neighborCount = flag.Int("neighbors", 60, "number of neighbors, from 10 to 64")
-	prefixCount   = flag.Int("prefixes", 1_000_000, "number of prefixes, at least 10,000")
-	churnRate     = flag.Int("churn", 20_000, "route changes per second")
-	gracePeriod   = flag.Duration("grace-period", 40*time.Second, "the router's grace period, a multiple of 4s and at least 40s")
-	executable    = flag.String("executable", "", "path of nsfr (default: a new release build)")
-	upgradeFrom   = flag.String("upgrade-from", "", "path of an earlier release, which the router runs until it is upgraded")
-	routerCPUs    = flag.String("router-cpus", "", "CPU list of the router, as for taskset (default: that of the test)")
+	neighborCount  = flag.Int("neighbors", 60, "number of neighbors, from 10 to 64")
+	prefixCount    = flag.Int("prefixes", 1_000_000, "number of prefixes, at least 10,000")
+	churnRate      = flag.Int("churn", 20_000, "route changes per second")
+	gracePeriod    = flag.Duration("grace-period", 40*time.Second, "the router's grace period, a multiple of 4s and at least 40s")
+	nonstopRouting = flag.Bool("nonstop-routing", true, "false audits graceful restart alone")
+	executable     = flag.String("executable", "", "path of nsfr (default: a new release build)")
+	upgradeFrom    = flag.String("upgrade-from", "", "path of an earlier release, which the router runs until it is upgraded")
+	routerCPUs     = flag.String("router-cpus", "", "CPU list of the router, as for taskset (default: that of the test)")
 )
 
 const (
 	pollInterval = 5 * time.Millisecond
 	waitTimeout  = 30 * time.Second
-	writerCount  = 3
+	// The documented times after which a stopped and a hung processor are detected.
+	heartbeatTimeout, hangTimeout = time.Second, 6 * time.Second
+	writerCount                   = 3
 	// loadMargin is how long the load runs before a fault and after the last End-of-RIB.
 	loadMargin = time.Second
 )
@@ -60,6 +63,7 @@ type testbed struct {
 	*router
 	speakers []*speaker
 	bfdPeers []*bfdPeer
+	versions []uint32
 	prober   prober
 	client   configClient
 	events   recorder[event]
@@ -77,14 +81,10 @@ func TestAudit(t *testing.T) {
 	configureRuntime()
 	bed := startTestbed(t)
 	(&step{T: t, testbed: bed}).run(startCold, false)
-	selected := scenarios
-	if *upgradeFrom != "" {
-		selected = append([]scenario{upgradeScenario}, scenarios...)
-	}
-	for _, scenario := range selected {
+	for _, scenario := range selectScenarios(bed.router) {
 		t.Run(scenario.name, func(t *testing.T) {
 			for _, inject := range scenario.steps {
-				(&step{T: t, testbed: bed}).run(inject, scenario.isQuiet)
+				(&step{T: t, testbed: bed}).run(inject, scenario.traits&isQuiet != 0)
 			}
 		})
 		if bed.isStepUnfinished {
@@ -98,7 +98,7 @@ func TestAudit(t *testing.T) {
 // kernel schedules the speakers, the heap is faulted in before they start, and
 // garbage is collected between steps.
 func configureRuntime() {
-	const heapBytesPerRoute = 16
+	const heapBytesPerRoute = 20
 	runtime.GOMAXPROCS(2**neighborCount + 32)
 	debug.SetGCPercent(-1)
 	runtime.KeepAlive(slices.Repeat([]byte{1}, heapBytesPerRoute*getRouteCount()))
@@ -106,14 +106,14 @@ func configureRuntime() {
 }
 
 func startTestbed(t *testing.T) *testbed {
-	bed := &testbed{router: startRouter(t)}
+	bed := &testbed{router: startRouter(t), versions: make([]uint32, *prefixCount)}
 	bed.client.router, bed.prober.arrivals = bed.router, make([]recorder[arrival], *neighborCount)
 	for index := range *neighborCount {
 		listener, err := net.Listen("tcp", getNeighborEndpoint(index, bgpPort).String())
 		requireNoError(t, err)
 		t.Cleanup(func() { listener.Close() })
-		s := newSpeaker(index, &bed.events)
-		s.listener = listener
+		s := newSpeaker(index, &bed.events, bed.versions)
+		go s.runListener(listener)
 		peer := &bfdPeer{socket: listenUDP(t, index, bfdPort), state: bfdDown, onFailure: func(cause string) {
 			bed.events.add(event{Time: getTime(), Kind: bfdFailed, Neighbor: index, Detail: cause})
 			s.helper.dropSession("BFD failed")
@@ -141,6 +141,11 @@ type step struct {
 func (s *step) run(inject func(*step), isQuiet bool) {
 	s.record, s.isStepUnfinished = newRecord(*neighborCount), true
 	s.record.IsQuiet = isQuiet
+	s.retireRoutes(0)
+	s.restrictNeighbors(s.config.restricted)
+	for _, neighbor := range s.speakers {
+		neighbor.isQuiet.Store(isQuiet)
+	}
 	var observers, load sync.WaitGroup
 	observing, stopObservers := context.WithCancel(s.Context())
 	defer stopObservers()
@@ -215,7 +220,7 @@ func (s *step) compareTables() []string {
 	}
 	for index, neighbor := range s.speakers {
 		if isEstablished[index] {
-			startComparison(func() string { return neighbor.helper.compareRoutes(best, s.config.filtered.contains(index)) })
+			startComparison(func() string { return neighbor.helper.compareRoutes(best, s.versions, s.config) })
 		}
 	}
 	for slot := range process(cardCount) {
@@ -236,7 +241,8 @@ func (s *step) finishRecord() {
 		}
 	}
 	s.record.History, s.record.Events = s.history, s.events.takeAll()
-	for _, peer := range s.bfdPeers {
+	for index, peer := range s.bfdPeers {
+		s.record.Receptions = append(s.record.Receptions, s.speakers[index].helper.takeReception())
 		s.record.BFDGaps = append(s.record.BFDGaps, peer.takeLongestGap())
 	}
 }

@@ -13,8 +13,8 @@ const (
 	maxOutage          = 50 * time.Millisecond
 	maxWithdrawalDelay = 2 * time.Second
 	maxConvergenceTime = 5 * time.Second
-	// maxReplacementTime is what the heartbeat timeout of 1 s may add to a recovery.
-	maxReplacementTime = 1500 * time.Millisecond
+	// maxElectionTime follows the detection of a stopped processor.
+	maxElectionTime = 500 * time.Millisecond
 )
 
 // verdict is the result of one check. It keeps the first few violations.
@@ -34,6 +34,9 @@ var checks = map[string]func(*record, *verdict) string{
 	"P1 forwarding": checkForwarding,
 	"P2 sessions":   checkSessions,
 	"P2 routes":     checkRoutes,
+	"P2 order":      checkOrder,
+	"P2 continuity": checkContinuity,
+	"P3 progress":   checkProgress,
 	"P3 tables":     checkTables,
 	"P4 epochs":     checkEpochs,
 	"P4 timeout":    checkReplacement,
@@ -74,7 +77,7 @@ func checkSessions(r *record, v *verdict) string {
 		allowed := r.Allowances[e.Neighbor]
 		switch {
 		case e.Time >= allowed.ResetTime:
-		case e.Kind == sessionDropped:
+		case e.Kind == sessionDropped, e.Kind == endOfRIBRepeated, e.Kind == connectionOpened && allowed.keepsConnection():
 			v.addViolation("%+v", e)
 		case e.Kind == connectionLost:
 			if lossCounts[e.Neighbor]++; lossCounts[e.Neighbor] > allowed.ConnectionLossCount {
@@ -90,12 +93,61 @@ func checkSessions(r *record, v *verdict) string {
 func checkRoutes(r *record, v *verdict) string {
 	for _, e := range r.Events {
 		for owner, allowed := range r.Allowances {
-			if e.Owners.contains(owner) && e.Time < min(allowed.RerouteTime, r.Allowances[e.Neighbor].ExportChangeTime) {
+			if e.Kind == routeChanged && e.Owners.contains(owner) && e.Time < min(allowed.RerouteTime, r.Allowances[e.Neighbor].ExportChangeTime) {
 				v.addViolation("owner %d: %+v", owner, e)
 			}
 		}
 	}
 	return fmt.Sprintf("%d unexpected changes of stable routes", v.violationCount)
+}
+
+// checkOrder accepts no return to an older state, whatever the fault.
+func checkOrder(r *record, v *verdict) string {
+	for _, e := range r.Events {
+		if e.Kind == routeRegressed {
+			v.addViolation("%+v", e)
+		}
+	}
+	return fmt.Sprintf("%d returns to an older state", v.violationCount)
+}
+
+// checkContinuity requires that a neighbor whose connection survives is sent only
+// real changes. The routes of a source that reconnects may be sent again.
+func checkContinuity(r *record, v *verdict) string {
+	for _, e := range r.Events {
+		receiver := r.Allowances[e.Neighbor]
+		for owner, source := range r.Allowances {
+			if e.Kind == sharedRouteLost && e.Owners.contains(owner) && receiver.keepsConnection() && source.keepsConnection() &&
+				e.Time < min(source.RerouteTime, receiver.ExportChangeTime) {
+				v.addViolation("fallback source %d: %+v", owner, e)
+			}
+		}
+	}
+	hasSameSources := !slices.ContainsFunc(r.Allowances, func(a allowance) bool { return !a.keepsConnection() || a.RerouteTime != never })
+	var updateCount, repeatedCount int
+	for neighbor, received := range r.Receptions {
+		updateCount, repeatedCount = updateCount+received.UpdateCount, repeatedCount+received.RepeatedCount
+		if allowed := r.Allowances[neighbor]; hasSameSources && allowed.ExportChangeTime == never && !allowed.IsRefreshing &&
+			(received.RepeatedCount > 0 || r.IsQuiet && received.UpdateCount > 0) {
+			v.addViolation("neighbor %d read %d UPDATEs with %d unchanged routes", neighbor, received.UpdateCount, received.RepeatedCount)
+		}
+	}
+	return fmt.Sprintf("%d UPDATEs read, with %d unchanged routes", updateCount, repeatedCount)
+}
+
+// checkProgress requires changes to pass between the neighbors that the fault does not affect.
+func checkProgress(r *record, v *verdict) string {
+	var longestDelay time.Duration
+	for neighbor, received := range r.Receptions {
+		for owner, source := range r.Allowances {
+			if delay := received.Delays[owner]; source == noAllowance && r.Allowances[neighbor] == noAllowance {
+				if longestDelay = max(longestDelay, delay); delay > r.DetectionTime+maxConvergenceTime {
+					v.addViolation("a change took %s from neighbor %d to %d", delay, owner, neighbor)
+				}
+			}
+		}
+	}
+	return fmt.Sprintf("a change between unaffected neighbors took at most %s", roundTime(longestDelay))
 }
 
 // checkTables relies on the samples to show that the compared FIBs were final in time.
@@ -148,6 +200,7 @@ func checkReplacement(r *record, v *verdict) string {
 	if r.StopTime == 0 {
 		return "no active processor was stopped"
 	}
+	maxReplacementTime := r.DetectionTime + maxElectionTime
 	var longestDelay time.Duration
 	for card, samples := range r.CardSamples {
 		delay := never
@@ -158,7 +211,7 @@ func checkReplacement(r *record, v *verdict) string {
 			v.addViolation("card %d kept the epoch of a stopped processor for more than %s", card, maxReplacementTime)
 		}
 	}
-	return fmt.Sprintf("every card had a new epoch %s after SIGSTOP", roundTime(longestDelay))
+	return fmt.Sprintf("every card had a new epoch %s after the stop", roundTime(longestDelay))
 }
 
 // checkCommits needs no search for a linearization, because revisions give the order.
@@ -214,7 +267,7 @@ func checkExpiry(r *record, v *verdict) string {
 	}
 	for _, e := range r.Events {
 		for owner, allowed := range r.Allowances {
-			if delay := e.Time - allowed.ExpiryTime; e.Owners.contains(owner) && e.Time < r.Allowances[e.Neighbor].ExportChangeTime {
+			if delay := e.Time - allowed.ExpiryTime; e.Kind == routeChanged && e.Owners.contains(owner) && e.Time < r.Allowances[e.Neighbor].ExportChangeTime {
 				if withdrawalTime = max(withdrawalTime, delay); delay > maxWithdrawalDelay {
 					v.addViolation("%s after the deadline of neighbor %d: %+v", delay, owner, e)
 				}

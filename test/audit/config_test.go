@@ -22,9 +22,16 @@ type routingConfig struct {
 	// A demoted neighbor has a lower local preference and no accepted aggregates.
 	// A filtered one is sent no aggregates.
 	removed, demoted, filtered neighborSet
+	// A restricted one is sent only the routes of customers (carrier policy).
+	restricted neighborSet
 }
 
-func renderConfig(t *testing.T, config routingConfig) string {
+func (c routingConfig) isExported(index, source, neighbor int) bool {
+	return source != neighbor && (!c.filtered.contains(neighbor) || !isAggregate(index)) &&
+		(!c.restricted.contains(neighbor) || customers.contains(source))
+}
+
+func (r *router) renderConfig(t *testing.T, config routingConfig) string {
 	var neighbors []map[string]any
 	for index := range *neighborCount {
 		if !config.removed.contains(index) {
@@ -32,12 +39,16 @@ func renderConfig(t *testing.T, config routingConfig) string {
 				"Index": index, "Card": getCard(index), "AS": firstAS + index, "Passive": isDialer(index),
 				"Local": getCardEndpoint(index, 0).Addr(), "Remote": getNeighborEndpoint(index, 0).Addr(),
 				"Demoted": config.demoted.contains(index), "Filtered": config.filtered.contains(index),
+				"Restricted": config.restricted.contains(index), "Tagged": config.restricted != 0 && customers.contains(index),
 			})
 		}
 	}
 	var text strings.Builder
 	requireNoError(t, template.Must(template.ParseFiles("testdata/router.yaml")).Execute(&text,
-		map[string]any{"Network": network, "APIPort": apiPort, "GracePeriod": *gracePeriod, "Neighbors": neighbors}))
+		map[string]any{
+			"Network": network, "APIPort": apiPort, "GracePeriod": *gracePeriod, "Neighbors": neighbors,
+			"DisablesNonstopRouting": !*nonstopRouting && !r.isLegacy,
+		}))
 	return text.String()
 }
 

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -49,22 +50,89 @@ func (s *step) allowCardFailure(slot int) (card process) {
 	return firstCard + process(slot)
 }
 
-// failActive calls fail once the standby is synchronized, and returns when the
-// neighbors have lost their connections. Some routes vanish during the outage.
-func (s *step) failActive(fail func(active process)) {
-	if !s.record.IsQuiet {
-		for _, neighbor := range s.speakers {
-			neighbor.omitRoutes()
+// allowReconnection declares a fault that nonstop routing need not hide.
+func (s *step) allowReconnection(set neighborSet) {
+	s.allow(set, func(a *allowance) { a.ConnectionLossCount++ })
+}
+
+// getProtection returns the sessions that must survive a failure of the active processor now.
+func (s *step) getProtection() (active process, status redundancyStatus, protected neighborSet) {
+	for _, neighbor := range s.speakers {
+		if hasReadUpdate, _ := neighbor.getSessionState(); hasReadUpdate {
+			protected |= makeSet(neighbor.index)
 		}
 	}
-	active, status := s.waitForStandby(s.T)
-	s.allow(allNeighbors, func(a *allowance) { a.ConnectionLossCount++ })
+	active, status = s.waitForStandby(s.T)
+	return active, status, protected & status.getProtected()
+}
+
+// waitForProtection returns as soon as the router protects every session that can be steady.
+func (s *step) waitForProtection() {
+	start := getTime()
+	var status redundancyStatus
+	defer func() {
+		s.Logf("waited %s for protection, unprotected: %v", roundTime(getTime()-start), status.UnprotectedSessions)
+	}()
+	waitUntil(s.T, "every steady session is protected", func() bool {
+		var protected neighborSet
+		_, status, protected = s.getProtection()
+		return !slices.ContainsFunc(s.speakers, func(neighbor *speaker) bool {
+			_, isCooperative := neighbor.getSessionState()
+			return isCooperative && !s.config.removed.contains(neighbor.index) && !protected.contains(neighbor.index)
+		})
+	})
+}
+
+// failActive is failActiveNow once nonstop routing, if enabled, protects the sessions.
+func (s *step) failActive(fail func(active process)) {
+	if s.hasNonstopRouting() {
+		s.waitForProtection()
+	}
+	s.failActiveNow(fail)
+}
+
+// failActiveNow calls fail once the standby is synchronized. Only the sessions that
+// the router does not report as protected may reconnect.
+func (s *step) failActiveNow(fail func(active process)) { s.injectFailure(allNeighbors, fail) }
+
+// failBoth is for a fault that involves the standby too, so every session may reconnect.
+func (s *step) failBoth(fail func(active process)) { s.injectFailure(0, fail) }
+
+// injectFailure returns when each connection has been closed or continued.
+func (s *step) injectFailure(protectable neighborSet, fail func(active process)) {
+	active, status, protected := s.getProtection()
+	if status.NonstopRouting != s.hasNonstopRouting() {
+		s.Fatalf("nonstop_routing is %t, expected %t", status.NonstopRouting, s.hasNonstopRouting())
+	}
+	protected &= protectable
+	s.allowReconnection(^protected)
 	s.record.FaultTime = getTime()
 	fail(active)
-	s.Logf("%s failed at %s with %d markers owed", active, roundTime(s.record.FaultTime), len(status.Recovery.Owed))
-	waitUntil(s.T, "the old connections have closed", func() bool {
-		return !slices.ContainsFunc(s.speakers, func(neighbor *speaker) bool { return neighbor.isEstablishedSince(s.record.FaultTime) })
+	var continued neighborSet
+	waitUntil(s.T, "the old connections have been closed or continued", func() bool {
+		if s.hasNonstopRouting() {
+			continued = s.getContinued(1-active, status.Epoch)
+		}
+		return !slices.ContainsFunc(s.speakers, func(neighbor *speaker) bool {
+			return !continued.contains(neighbor.index) && neighbor.isEstablishedSince(s.record.FaultTime)
+		})
 	})
+	s.Logf("%s failed at %s with %d markers pending and %d sessions protected, %d continued", active, roundTime(s.record.FaultTime),
+		len(status.Recovery.Owed), bits.OnesCount64(uint64(protected)), bits.OnesCount64(uint64(continued)))
+}
+
+// retireRoutes forbids the routes of set to return to a neighbor that has seen them replaced.
+func (s *step) retireRoutes(set neighborSet) {
+	for _, neighbor := range s.speakers {
+		neighbor.helper.modify("", func() { neighbor.helper.retiredOwners = set })
+	}
+}
+
+// restrictNeighbors tells the neighbors in set, and no others, to expect the carrier policy.
+func (s *step) restrictNeighbors(set neighborSet) {
+	for _, neighbor := range s.speakers {
+		neighbor.helper.modify("", func() { neighbor.helper.isRestricted = set.contains(neighbor.index) })
+	}
 }
 
 // restartProcesses kills the processes and calls whileDead before they restart.
@@ -92,7 +160,6 @@ func (s *step) restartNeighbor(index int, next behavior) {
 		s.record.Allowances[index].ExportChangeTime = getTime()
 	}
 	s.speakers[index].setBehavior(next, true)
-	s.speakers[index].omitRoutes()
 	s.speakers[index].disconnect()
 }
 
@@ -101,8 +168,12 @@ func (s *step) commitConfig(next routingConfig) {
 	now := getTime()
 	s.allowLinkFailure(next.removed, now)
 	s.allow(s.config.demoted^next.demoted, func(a *allowance) { a.RerouteTime = min(a.RerouteTime, now) })
-	s.allow(s.config.filtered^next.filtered, func(a *allowance) { a.ExportChangeTime = min(a.ExportChangeTime, now) })
-	text := renderConfig(s.T, next)
+	s.restrictNeighbors(s.config.restricted | next.restricted)
+	s.allow(s.config.filtered^next.filtered|(s.config.restricted^next.restricted), func(a *allowance) { a.ExportChangeTime = min(a.ExportChangeTime, now) })
+	if s.config.restricted != next.restricted { // The customers' routes gain or lose a community.
+		s.allow(customers, func(a *allowance) { a.IsRefreshing = true })
+	}
+	text := s.renderConfig(s.T, next)
 	waitUntil(s.T, "the commit is acknowledged", func() bool { return s.client.editConfig(s.Context(), text) == acknowledged })
 	s.config = next
 }

@@ -5,6 +5,7 @@ package audit
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,8 +21,15 @@ type helper struct {
 	// timers holds the stale timer of each family while it runs.
 	timers      [2]*time.Timer
 	hasEndOfRIB [2]bool
-	// change collects the stable routes that changed during one call of modify.
-	change event
+	// versions has the highest version that each versioned prefix has arrived with.
+	versions []uint32
+	// retiredOwners have routes that must not return once they have been replaced.
+	retiredOwners neighborSet
+	// isRestricted is set if the neighbor may be sent only the routes of customers.
+	isRestricted bool
+	reception    reception
+	// changes collects an event of each kind during one call of modify.
+	changes []event
 }
 
 type helperEntry struct {
@@ -33,28 +41,68 @@ type helperEntry struct {
 func (h *helper) modify(cause string, apply func()) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if apply(); h.change.Owners != 0 {
-		h.events.add(event{getTime(), routeChanged, h.neighbor, h.change.Owners, cause + " of " + h.change.Detail})
-		h.change = event{}
+	apply()
+	for _, change := range h.changes {
+		h.events.add(event{getTime(), change.Kind, h.neighbor, change.Owners, cause + " of " + change.Detail})
+	}
+	h.changes = h.changes[:0]
+}
+
+func (h *helper) recordChange(kind eventKind, index, owner int) {
+	if found := slices.IndexFunc(h.changes, func(change event) bool { return change.Kind == kind }); found >= 0 {
+		h.changes[found].Owners |= makeSet(owner)
+	} else {
+		h.changes = append(h.changes, event{Kind: kind, Owners: makeSet(owner), Detail: getPrefix(index).String()})
 	}
 }
 
 func (h *helper) setRoute(index int, next route) {
 	previous := h.entries[index].route
 	h.entries[index] = helperEntry{route: next}
-	if previous != next && previous.path != 0 && isStable(index) && int(previous.source) == getOwner(index) {
-		if h.change.Owners == 0 {
-			h.change.Detail = getPrefix(index).String()
+	switch owner := getOwner(index); {
+	case !isStable(index):
+		if previous.path != 0 && next.path == 0 && !h.isRestricted && hasBetterFallback(h.neighbor, index) {
+			h.recordChange(sharedRouteLost, index, getFallbackSource(index))
 		}
-		h.change.Owners |= makeSet(getOwner(index))
+	case previous == next:
+		if next.path != 0 && !isVersioned(index) {
+			h.reception.RepeatedCount++
+		}
+	case previous.path != 0 && int(previous.source) == owner:
+		h.recordChange(routeChanged, index, owner)
+	case next.path != 0 && int(next.source) == owner && h.retiredOwners.contains(owner):
+		h.recordChange(routeRegressed, index, owner)
 	}
 }
+
+// setVersion takes the version of a route from the prefix's owner.
+func (h *helper) setVersion(index int, version uint32) {
+	switch owner := getOwner(index); {
+	case version < h.versions[index]:
+		h.recordChange(routeRegressed, index, owner)
+	case version > h.versions[index]:
+		h.versions[index] = version
+		h.reception.Delays[owner] = max(h.reception.Delays[owner], getTime()-time.Duration(version)*versionUnit)
+	}
+}
+
+func (h *helper) takeReception() (taken reception) {
+	h.modify("", func() { taken, h.reception = h.reception, reception{} })
+	return taken
+}
+
+// discardRoutes empties the table without an event, as before a route refresh.
+func (h *helper) discardRoutes() { h.modify("", func() { clear(h.entries) }) }
 
 func (h *helper) applyUpdate(body []byte) (err error) {
 	u := decodeUpdate(body)
 	h.modify("UPDATE", func() {
+		h.reception.UpdateCount++
 		for _, f := range families {
 			if u.isEndOfRIB[f] {
+				if h.hasEndOfRIB[f] {
+					h.events.add(event{Time: getTime(), Kind: endOfRIBRepeated, Neighbor: h.neighbor})
+				}
 				h.deleteRoutes(f, true)
 				h.hasEndOfRIB[f] = true
 				h.events.add(event{Time: getTime(), Kind: endOfRIBReceived, Neighbor: h.neighbor})
@@ -83,6 +131,9 @@ func (h *helper) applyPrefixes(u *update, f family) (err error) {
 		}
 		if !isValid || u.originAS != firstOrigin+index/groupSize {
 			return fmt.Errorf("%s has next hop %x and a path from AS %d to AS %d", getPrefix(index), u.nextHop[f], u.leftmostAS, u.originAS)
+		}
+		if u.route.path != 0 && int(u.route.source) == getOwner(index) && isVersioned(index) {
+			h.setVersion(index, u.version)
 		}
 	}
 	return nil
@@ -135,18 +186,21 @@ func (h *helper) dropSession(cause string) {
 }
 
 // compareRoutes describes the first difference from what the router should export, or returns "".
-func (h *helper) compareRoutes(best []route, isFiltered bool) string {
+func (h *helper) compareRoutes(best []route, versions []uint32, config routingConfig) string {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.hasEndOfRIB != [2]bool{true, true} {
 		return fmt.Sprintf("neighbor %d lacks End-of-RIB", h.neighbor)
 	}
 	for index, expected := range best {
-		if int(expected.source) == h.neighbor || isFiltered && isAggregate(index) {
+		if !config.isExported(index, int(expected.source), h.neighbor) {
 			expected = route{}
 		}
 		if actual := h.entries[index].route; actual != expected {
 			return fmt.Sprintf("neighbor %d has %+v for %s, expected %+v", h.neighbor, actual, getPrefix(index), expected)
+		}
+		if expected.path != 0 && int(expected.source) == getOwner(index) && isVersioned(index) && h.versions[index] != versions[index] {
+			return fmt.Sprintf("neighbor %d has version %d of %s, expected %d", h.neighbor, h.versions[index], getPrefix(index), versions[index])
 		}
 	}
 	return ""

@@ -12,7 +12,7 @@ import (
 // makeValidRecord has a takeover at 1 s, and the routes of neighbor 2 expire at 3 s.
 func makeValidRecord() *record {
 	r := newRecord(3)
-	r.SettleTime = 3 * time.Second
+	r.SettleTime, r.DetectionTime, r.Receptions = 3*time.Second, heartbeatTimeout, make([]reception, 3)
 	r.Allowances[0].ConnectionLossCount = 1
 	r.Allowances[2].RerouteTime, r.Allowances[2].ExpiryTime = 3*time.Second, 3*time.Second
 	r.Events = []event{{Time: time.Second, Kind: connectionLost}, {Time: 4 * time.Second, Kind: routeChanged, Owners: makeSet(2)}}
@@ -52,6 +52,15 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 		{"extra reconnection", "P2 sessions", func(r *record) { r.Events = append(r.Events, r.Events[0]) }},
 		{"withdrawn route", "P2 routes", func(r *record) { r.Events[1].Owners = makeSet(1, 2) }},
 		{"early withdrawal", "P2 routes", func(r *record) { r.Events[1].Time = 2 * time.Second }},
+		{"protected connection lost", "P2 sessions", func(r *record) { r.Events[0].Neighbor = 1 }},
+		{"second connection", "P2 sessions", func(r *record) { r.Events[0] = event{Kind: connectionOpened, Neighbor: 1} }},
+		{"second End-of-RIB", "P2 sessions", func(r *record) { r.Events[0].Kind = endOfRIBRepeated }},
+		{"older state", "P2 order", func(r *record) { r.Events[0].Kind = routeRegressed }},
+		{"shared route lost", "P2 continuity", func(r *record) { r.Events[0] = event{Kind: sharedRouteLost, Neighbor: 1, Owners: makeSet(2)} }},
+		{"table repeated", "P2 continuity", func(r *record) {
+			*r = record{Allowances: newRecord(3).Allowances, CardSamples: r.CardSamples, SettleTime: r.SettleTime, Receptions: []reception{{RepeatedCount: 1}}}
+		}},
+		{"late change", "P3 progress", func(r *record) { r.Receptions[1].Delays[1] = 7 * time.Second }},
 		{"wrong table", "P3 tables", func(r *record) { r.Differences = []string{"card-0 lacks a prefix"} }},
 		{"late FIB change", "P3 tables", func(r *record) { r.CardSamples[7][3].FIBChangeCount++ }},
 		{"FIB change in a quiet network", "P3 tables", func(r *record) { r.IsQuiet = true }},
@@ -90,14 +99,14 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 func TestComparisonsFindEachDifference(t *testing.T) {
 	const line = `{"prefix":"16.0.0.0/20","port":"port-1","stale":false}`
 	installed := route{1, makePath(3, 0)}
-	received := helper{entries: []helperEntry{{route: installed}, {}}, hasEndOfRIB: [2]bool{true, true}}
+	received := helper{entries: []helperEntry{{route: installed}, {}}, versions: make([]uint32, 2), hasEndOfRIB: [2]bool{true, true}}
 	for name, best := range map[string][]route{
 		"equal":   {installed, {}},
 		"extra":   {{}, {}},
 		"missing": {installed, installed},
 		"moved":   {{2, installed.path}, {}},
 	} {
-		for _, difference := range []string{compareFIB(bufio.NewScanner(strings.NewReader(line)), best), received.compareRoutes(best, false)} {
+		for _, difference := range []string{compareFIB(bufio.NewScanner(strings.NewReader(line)), best), received.compareRoutes(best, received.versions, routingConfig{})} {
 			if (difference == "") != (name == "equal") {
 				t.Errorf("%s: difference is %q", name, difference)
 			}

@@ -12,25 +12,48 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// checkPriorities requires exactly one thread of each process to run above the
-// slow path, at a real-time priority if and only if this user may have one.
+const slowPathNice = 10
+
+// listThreads returns the scheduling attributes of each thread of p by its ID.
+func (r *router) listThreads(t *testing.T, p process) map[int]unix.SchedAttr {
+	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", r.getPID(t, p)))
+	requireNoError(t, err)
+	threads := map[int]unix.SchedAttr{}
+	for _, entry := range entries {
+		threadID, err := strconv.Atoi(entry.Name())
+		requireNoError(t, err)
+		if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
+			threads[threadID] = *attributes
+		}
+	}
+	return threads
+}
+
+// checkPriorities requires exactly one thread of each process to run above the slow
+// path, at a real-time priority if and only if this user may have one. A processor
+// also has two threads that only report its exit, without a real-time priority.
 func (r *router) checkPriorities(t *testing.T) {
-	const slowPathNice = 10
 	isPermitted := exec.Command("chrt", "--fifo", "1", "true").Run() == nil
 	t.Logf("real-time priority is permitted: %t", isPermitted)
 	for p := range firstCard + cardCount {
-		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", r.getPID(t, p)))
-		requireNoError(t, err)
-		var fastThreads []unix.SchedAttr
-		for _, thread := range threads {
-			threadID, err := strconv.Atoi(thread.Name())
-			requireNoError(t, err)
-			if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil && attributes.Nice < slowPathNice {
-				fastThreads = append(fastThreads, *attributes)
+		type counts struct{ fast, realTime int }
+		actual, expected := counts{}, counts{fast: 1}
+		if p < firstCard {
+			expected.fast += 2
+		}
+		if isPermitted {
+			expected.realTime = 1
+		}
+		for _, attributes := range r.listThreads(t, p) {
+			if attributes.Nice < slowPathNice {
+				actual.fast++
+			}
+			if attributes.Policy == unix.SCHED_FIFO {
+				actual.realTime++
 			}
 		}
-		if len(fastThreads) != 1 || (fastThreads[0].Policy == unix.SCHED_FIFO) != isPermitted {
-			t.Errorf("%s has the threads %+v below nice %d, expected one with real-time priority %t", p, fastThreads, slowPathNice, isPermitted)
+		if actual != expected {
+			t.Errorf("%s has the thread counts %+v, expected %+v", p, actual, expected)
 		}
 	}
 }

@@ -39,9 +39,13 @@ type eventKind string
 
 const (
 	connectionLost   eventKind = "connection lost"
+	connectionOpened eventKind = "connection opened by the router"
 	sessionDropped   eventKind = "session dropped"
 	endOfRIBReceived eventKind = "End-of-RIB received"
+	endOfRIBRepeated eventKind = "End-of-RIB repeated"
 	routeChanged     eventKind = "stable route changed"
+	routeRegressed   eventKind = "route returned to an older state"
+	sharedRouteLost  eventKind = "route with a fallback path withdrawn"
 	bfdFailed        eventKind = "BFD failed"
 )
 
@@ -50,7 +54,7 @@ type event struct {
 	Time     time.Duration
 	Kind     eventKind
 	Neighbor int
-	// Owners are the neighbors whose stable routes were withdrawn, swept or replaced.
+	// Owners are the sources of the routes concerned, or of their fallback paths.
 	Owners neighborSet
 	Detail string
 }
@@ -66,6 +70,21 @@ type allowance struct {
 	RerouteTime, ExportChangeTime time.Duration
 	// ExpiryTime is the end of the grace period for its routes.
 	ExpiryTime time.Duration
+	// IsSlow is set if it limits its rate, and IsRefreshing if it has a reason to get routes again.
+	IsSlow, IsRefreshing bool
+}
+
+var noAllowance = allowance{ResetTime: never, LinkFailureTime: never, RerouteTime: never, ExportChangeTime: never, ExpiryTime: never}
+
+// keepsConnection reports whether the neighbor's connection must outlast the step.
+func (a allowance) keepsConnection() bool { return a.ConnectionLossCount == 0 && a.ResetTime == never }
+
+// reception summarizes the UPDATEs that one neighbor has read.
+type reception struct {
+	// RepeatedCount counts the announcements of a route that the neighbor held and that never changes.
+	UpdateCount, RepeatedCount int
+	// Delays has, for each owner, the longest time from a new version to its arrival.
+	Delays [64]time.Duration
 }
 
 // record is what the clients sent and received during one step.
@@ -76,8 +95,9 @@ type record struct {
 	IsQuiet bool
 	// FaultTime is the last loss of an active processor, or zero.
 	FaultTime time.Duration
-	// StopTime is when the active processor got SIGSTOP, or zero.
-	StopTime time.Duration
+	// StopTime is when the active processor was stopped, or zero. DetectionTime is
+	// the documented timeout after which that is noticed.
+	StopTime, DetectionTime time.Duration
 	// SettleTime is when the fault was over and the last End-of-RIB was written.
 	SettleTime time.Duration
 	// StandbyAbsences are the intervals in which a processor was dead.
@@ -85,6 +105,7 @@ type record struct {
 
 	Events      []event
 	Flows       []flow `json:"-"`
+	Receptions  []reception
 	BFDGaps     []time.Duration
 	CardSamples [cardCount][]cardSample
 	Operations  []operation
@@ -97,7 +118,7 @@ type record struct {
 func newRecord(neighborCount int) *record {
 	r := &record{StartTime: startTime}
 	for range neighborCount {
-		r.Allowances = append(r.Allowances, allowance{0, never, never, never, never, never})
+		r.Allowances = append(r.Allowances, noAllowance)
 	}
 	return r
 }

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -10,12 +11,15 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -40,7 +44,25 @@ func (p process) String() string {
 
 // router is the system under test, reached only as docs/operations.md and docs/api.md describe.
 type router struct {
-	executable, stateDirectory, logPath, token string
+	executable, stateDirectory, configPath, logPath, token string
+	// isLegacy is set while it runs a release with another fabric protocol, which has no nonstop routing.
+	isLegacy   bool
+	supervisor *exec.Cmd
+	// logPipe is every process's standard error. It is not read while logMutex is held.
+	logPipe  *os.File
+	logMutex sync.Mutex
+}
+
+func (r *router) hasNonstopRouting() bool { return *nonstopRouting && !r.isLegacy }
+
+func getFabricProtocol(t *testing.T, path string) string {
+	output, err := exec.Command(path, "version").Output()
+	requireNoError(t, err)
+	protocol := regexp.MustCompile(`(?i)fabric protocol\D*\d+`).Find(output)
+	if protocol == nil {
+		t.Fatalf("%s version names no fabric protocol: %s", path, output)
+	}
+	return string(protocol)
 }
 
 func startRouter(t *testing.T) *router {
@@ -48,6 +70,7 @@ func startRouter(t *testing.T) *router {
 	r := &router{
 		executable:     filepath.Join(t.TempDir(), "nsfr"),
 		stateDirectory: filepath.Join(directory, "state"), logPath: filepath.Join(directory, "router.log"),
+		configPath: filepath.Join(directory, "router.yaml"),
 	}
 	if *executable == "" {
 		*executable = filepath.Join(t.TempDir(), "nsfr")
@@ -57,24 +80,54 @@ func startRouter(t *testing.T) *router {
 		}
 	}
 	r.installExecutable(t, cmp.Or(*upgradeFrom, *executable))
-	configPath := filepath.Join(directory, "router.yaml")
-	requireNoError(t, os.WriteFile(configPath, []byte(renderConfig(t, routingConfig{})), 0o600))
-	log, err := os.Create(r.logPath)
-	requireNoError(t, err)
-	defer log.Close()
-	supervisor := newPinnedCommand(context.Background(), syscall.SIGTERM, r.executable, "router", "--config", configPath, "--log-to-stderr")
-	supervisor.Stderr = log
-	requireNoError(t, supervisor.Start())
-	t.Cleanup(func() {
-		requireNoError(t, supervisor.Process.Signal(syscall.SIGTERM))
-		requireNoError(t, supervisor.Wait())
-	})
+	r.isLegacy = getFabricProtocol(t, r.executable) != getFabricProtocol(t, *executable)
+	requireNoError(t, os.WriteFile(r.configPath, []byte(r.renderConfig(t, routingConfig{})), 0o600))
+	r.startLogCopy(t)
+	r.startSupervisor(t)
+	t.Cleanup(func() { r.stopSupervisor(t) })
 	waitUntil(t, "the router has written its token", func() bool {
 		token, _ := os.ReadFile(filepath.Join(r.stateDirectory, "token"))
 		r.token = strings.TrimSpace(string(token))
 		return r.token != ""
 	})
 	return r
+}
+
+func (r *router) startLogCopy(t *testing.T) {
+	log, err := os.Create(r.logPath)
+	requireNoError(t, err)
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	r.logPipe = writer
+	t.Cleanup(func() { writer.Close() })
+	go func() {
+		defer log.Close()
+		for lines := bufio.NewScanner(reader); lines.Scan(); {
+			r.logMutex.Lock()
+			if len(lines.Bytes()) > 0 {
+				fmt.Fprintln(log, lines.Text())
+			}
+			r.logMutex.Unlock()
+		}
+	}()
+}
+
+// startSupervisor starts it from a thread that lives as long as the test process.
+func (r *router) startSupervisor(t *testing.T) {
+	result := make(chan error)
+	go func() {
+		r.supervisor = newPinnedCommand(context.Background(), syscall.SIGTERM, r.executable, "router", "--config", r.configPath, "--log-to-stderr")
+		r.supervisor.Stderr = r.logPipe
+		result <- r.supervisor.Start()
+		select {}
+	}()
+	requireNoError(t, <-result)
+}
+
+// stopSupervisor stops the whole router.
+func (r *router) stopSupervisor(t *testing.T) {
+	requireNoError(t, r.supervisor.Process.Signal(syscall.SIGTERM))
+	requireNoError(t, r.supervisor.Wait())
 }
 
 // newPinnedCommand returns a command for the router's CPUs that gets deathSignal
@@ -184,7 +237,49 @@ func (r *router) callAPI(timeout time.Duration, p process, path string, body, re
 type redundancyStatus struct {
 	Role                string
 	StandbySynchronized bool `json:"standby_synchronized"`
-	Recovery            struct{ Owed []struct{} }
+	Epoch               epoch
+	NonstopRouting      bool `json:"nonstop_routing"`
+	NonstopRoutingReady bool `json:"nonstop_routing_ready"`
+	UnprotectedSessions []struct {
+		Neighbor netip.Addr
+		Reason   string
+	} `json:"unprotected_sessions"`
+	Recovery    struct{ Owed []struct{} }
+	Switchovers []struct {
+		Epoch             epoch
+		ContinuedSessions []netip.Addr `json:"continued_sessions"`
+	}
+}
+
+func getNeighborIndex(address netip.Addr) int { return int(address.As4()[2]) }
+
+// getProtected returns the neighbors whose sessions, if established, the router promises to continue.
+func (s redundancyStatus) getProtected() neighborSet {
+	if s.NonstopRoutingReady {
+		return allNeighbors
+	}
+	if !s.NonstopRouting || len(s.UnprotectedSessions) == 0 {
+		return 0
+	}
+	protected := allNeighbors
+	for _, session := range s.UnprotectedSessions {
+		protected &^= makeSet(getNeighborIndex(session.Neighbor))
+	}
+	return protected
+}
+
+// getContinued returns the neighbors whose connections a successor of failed says that it has continued.
+func (r *router) getContinued(successor process, failed epoch) (continued neighborSet) {
+	var status redundancyStatus
+	r.callAPI(queryTimeout, successor, "/v1/redundancy", nil, &status)
+	for _, switchover := range status.Switchovers {
+		for _, address := range switchover.ContinuedSessions {
+			if failed.isBefore(switchover.Epoch) {
+				continued |= makeSet(getNeighborIndex(address))
+			}
+		}
+	}
+	return continued
 }
 
 // waitForStandby returns the active processor once the other one can take over.

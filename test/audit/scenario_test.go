@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"testing"
 	"time"
 )
 
@@ -30,43 +31,80 @@ const stallTimeout = 10 * time.Second
 
 type steps []func(*step)
 
-type scenario struct {
-	name    string
-	isQuiet bool
-	steps   steps
-}
+type traits int
 
-// upgradeScenario follows docs/operations.md, with a takeover in each mix of versions.
-var upgradeScenario = scenario{"upgrade", false, steps{
-	upgradeProcessors, upgradeCards(0, 1, 2, 3), pauseActive, upgradeCards(4, 5, 6, 7),
-}}
+const (
+	// isQuiet omits churn and config writers.
+	isQuiet traits = 1 << iota
+	// isShort includes the scenario in a run with -short.
+	isShort
+	needsNonstopRouting
+)
+
+type scenario struct {
+	name   string
+	traits traits
+	steps  steps
+}
 
 // scenarios each end with the initial config and all sessions up, so any subset can run.
 var scenarios = []scenario{
-	{"quiet-switchover", true, steps{requestSwitchover}},
-	{"kill-active", false, steps{killActive}},
-	{"pause-active", false, steps{pauseActive}},
-	{"saturated-cpus", false, steps{func(s *step) { s.saturateCPUs(10 * time.Second) }}},
-	{"packet-flood", false, steps{crashDuringFlood}},
-	{"port-changes", false, steps{changeBusyPort}},
-	{"stale-checkpoint", false, steps{crashWithStaleCheckpoint}},
-	{"repeated-crashes", false, steps{crashRepeatedly}},
-	{"kill-standby", false, steps{killStandby}},
-	{"empty-disks", false, steps{wipeProcessorsInTurn}},
-	{"old-disk", false, steps{restartWithOldDisk}},
-	{"kill-cards", false, steps{killCardsAndActive}},
-	{"crash-in-card-restore", true, steps{crashWhileCardRestores}},
-	{"pause-card", false, steps{pauseCardInRecovery}},
-	{"lose-majority", false, steps{killHalf, killMajority}},
-	{"commits-in-recovery", false, steps{commitInRecovery, revertInRecovery}},
-	{"overlapping-restarts", false, steps{overlapRestarts}},
-	{"restarters-expire", false, steps{expireRestarters, restoreNeighbors}},
-	{"expiry-in-takeover", false, steps{expireDuringTakeover, restoreNeighbors}},
-	{"crash-before-expiry", false, steps{
+	{"quiet-switchover", isQuiet | isShort, steps{requestSwitchover}},
+	{"kill-active", isShort, steps{killActive}},
+	{"pause-active", isShort, steps{pauseActive}},
+	{"planned-switchovers", needsNonstopRouting | isShort, steps{repeatFault(3, requestSwitchover)}},
+	{"crashes-at-readiness", needsNonstopRouting | isShort, steps{repeatFault(5, killActive)}},
+	{"crashes-in-synchronization", needsNonstopRouting, steps{repeatFault(4, crashInSynchronization)}},
+	{"lagging-standby", needsNonstopRouting | isShort, steps{crashWithLaggingStandby}},
+	{"withdrawals-in-flight", needsNonstopRouting | isShort, steps{crashWithChangesInFlight(0), crashWithChangesInFlight(makePath(3, 0))}},
+	{"route-refresh", needsNonstopRouting | isShort, steps{crashInRouteRefresh}},
+	{"blocked-readers", needsNonstopRouting, steps{crashWithBlockedReaders}},
+	{"crash-after-commit", needsNonstopRouting, steps{crashAfterDemotion, revertConfig}},
+	{"crash-with-neighbors", needsNonstopRouting, steps{crashWithNeighbors}},
+	{"crash-with-stopped-card", needsNonstopRouting, steps{crashWithStoppedCard}},
+	{"slow-neighbors", isShort, steps{crashWithSlowNeighbors}},
+	{"no-graceful-restart", 0, steps{setHalfBehavior(omitGracefulRestart), crashWithoutGracefulRestart, setHalfBehavior(sendTable)}},
+	{"carrier-policy", isShort, steps{commitCarrierPolicy, killActive, revertConfig}},
+	{"hung-active", 0, steps{hangActive}},
+	{"hung-standby", 0, steps{hangStandby, killActive}},
+	{"hung-card", 0, steps{hangCard}},
+	{"blocked-log", isShort, steps{crashWithBlockedLog}},
+	{"saturated-cpus", 0, steps{func(s *step) { s.saturateCPUs(10 * time.Second) }}},
+	{"packet-flood", 0, steps{crashDuringFlood}},
+	{"port-changes", 0, steps{changeBusyPort}},
+	{"stale-checkpoint", 0, steps{crashWithStaleCheckpoint}},
+	{"repeated-crashes", isShort, steps{crashRepeatedly}},
+	{"kill-standby", 0, steps{killStandby}},
+	{"empty-disks", 0, steps{wipeProcessorsInTurn}},
+	{"old-disk", 0, steps{restartWithOldDisk}},
+	{"kill-cards", isShort, steps{killCardsAndActive}},
+	{"crash-in-card-restore", isQuiet, steps{crashWhileCardRestores}},
+	{"pause-card", 0, steps{pauseCardInRecovery}},
+	{"lose-majority", 0, steps{killHalf, killMajority}},
+	{"commits-in-recovery", 0, steps{commitInRecovery, revertInRecovery}},
+	{"overlapping-restarts", isShort, steps{overlapRestarts}},
+	{"restarters-expire", 0, steps{expireRestarters, restoreNeighbors}},
+	{"expiry-in-takeover", 0, steps{expireDuringTakeover, restoreNeighbors}},
+	{"crash-before-expiry", 0, steps{
 		crashBeforeExpiry(3500 * time.Millisecond), restoreNeighbors, crashBeforeExpiry(100 * time.Millisecond), restoreNeighbors,
 	}},
-	{"markers-missing", false, steps{withholdMarkers, restoreNeighbors}},
-	{"both-processors-dead", false, steps{outlastGracePeriod, restoreProcessors}},
+	{"markers-missing", 0, steps{withholdMarkers, restoreNeighbors}},
+	{"both-processors-dead", 0, steps{outlastGracePeriod, restoreProcessors}},
+}
+
+// selectScenarios puts the upgrade of docs/operations.md first.
+func selectScenarios(r *router) (selected []scenario) {
+	if r.isLegacy {
+		selected = []scenario{{"upgrade", 0, steps{killActive, startIncompatibleStandby, restartRouter, killActive}}}
+	} else if *upgradeFrom != "" {
+		selected = []scenario{{"upgrade", 0, steps{upgradeProcessors, upgradeCards(0, 1, 2, 3), pauseActive, upgradeCards(4, 5, 6, 7)}}}
+	}
+	for _, candidate := range scenarios {
+		if (*nonstopRouting || candidate.traits&needsNonstopRouting == 0) && (!testing.Short() || candidate.traits&isShort != 0) {
+			selected = append(selected, candidate)
+		}
+	}
+	return selected
 }
 
 func startCold(s *step) { s.allowReset(allNeighbors, 0) }
@@ -79,15 +117,16 @@ func requestSwitchover(s *step) {
 	})
 }
 
-func killActive(s *step) {
-	s.failActive(func(active process) { s.sendSignal(s.T, active, syscall.SIGKILL) })
-}
+func (s *step) killProcess(p process) { s.sendSignal(s.T, p, syscall.SIGKILL) }
+
+func killActive(s *step)    { s.failActive(s.killProcess) }
+func killActiveNow(s *step) { s.failActiveNow(s.killProcess) }
 
 // pauseActive resumes the old processor while its successor recovers.
 func pauseActive(s *step) {
 	var paused process
 	s.failActive(func(active process) {
-		paused, s.record.StopTime = active, getTime()
+		paused, s.record.StopTime, s.record.DetectionTime = active, getTime(), heartbeatTimeout
 		s.sendSignal(s.T, active, syscall.SIGSTOP)
 	})
 	sleepIntoRecovery()
@@ -127,6 +166,28 @@ func upgradeProcessors(s *step) {
 	}
 }
 
+// startIncompatibleStandby restarts the standby after the installation of a release with
+// another fabric protocol. The router must go on without it, and refuse a switchover.
+func startIncompatibleStandby(s *step) {
+	active, _ := s.waitForStandby(s.T)
+	s.installExecutable(s.T, *executable)
+	s.restartProcesses(func() {}, 1-active)
+	time.Sleep(2 * time.Second)
+	s.requireRefusedSwitchover(active)
+	s.installExecutable(s.T, *upgradeFrom)
+	s.restartProcesses(func() {}, 1-active)
+}
+
+// restartRouter starts the new release on the stored state of the old one.
+func restartRouter(s *step) {
+	s.allowLinkFailure(allNeighbors, getTime())
+	s.stopSupervisor(s.T)
+	s.installExecutable(s.T, *executable)
+	s.startSupervisor(s.T)
+	s.isLegacy = false
+	s.commitConfig(s.config)
+}
+
 func upgradeCards(slots ...int) func(*step) {
 	return func(s *step) {
 		for _, slot := range slots {
@@ -139,7 +200,10 @@ func upgradeCards(slots ...int) func(*step) {
 
 // crashWithStaleCheckpoint keeps 3 s of changes from the standby.
 func crashWithStaleCheckpoint(s *step) {
-	s.failActive(func(active process) {
+	if s.hasNonstopRouting() {
+		s.waitForProtection()
+	}
+	s.failBoth(func(active process) {
 		s.sendSignal(s.T, 1-active, syscall.SIGSTOP)
 		time.Sleep(3 * time.Second)
 		s.record.FaultTime = getTime()
@@ -150,7 +214,13 @@ func crashWithStaleCheckpoint(s *step) {
 func crashRepeatedly(s *step) {
 	for range 4 {
 		sleepIntoRecovery()
-		killActive(s)
+		killActiveNow(s)
+	}
+}
+
+func (s *step) requireRefusedSwitchover(active process) {
+	if status := s.callAPI(commandTimeout, active, "/v1/switchover", struct{}{}, new(any)); status != http.StatusConflict {
+		s.Errorf("a switchover without a standby has status %d, expected %d", status, http.StatusConflict)
 	}
 }
 
@@ -158,9 +228,7 @@ func killStandby(s *step) {
 	active, _ := s.waitForStandby(s.T)
 	s.restartProcesses(func() {
 		time.Sleep(time.Second)
-		if status := s.callAPI(commandTimeout, active, "/v1/switchover", struct{}{}, new(any)); status != http.StatusConflict {
-			s.Errorf("a switchover without a standby has status %d, expected %d", status, http.StatusConflict)
-		}
+		s.requireRefusedSwitchover(active)
 	}, 1-active)
 	start := getTime()
 	s.waitForStandby(s.T)
@@ -180,7 +248,7 @@ func restartWithOldDisk(s *step) {
 	directory := filepath.Join(s.getDirectory(standby), "redundancy")
 	s.restartProcesses(func() { requireNoError(s.T, os.CopyFS(backup, os.DirFS(directory))) }, standby)
 	s.commitConfig(s.config)
-	s.failActive(func(process) { s.holdProcesses(s.T, standby, active) })
+	s.failBoth(func(process) { s.holdProcesses(s.T, standby, active) })
 	requireNoError(s.T, os.RemoveAll(directory))
 	requireNoError(s.T, os.CopyFS(directory, os.DirFS(backup)))
 	s.releaseProcesses(s.T, standby)
@@ -218,22 +286,22 @@ func pauseCardInRecovery(s *step) {
 }
 
 func killHalf(s *step) {
-	s.failActive(func(active process) { s.restartProcesses(func() {}, append(s.pickCards(3), 1-active, active)...) })
+	s.failBoth(func(active process) { s.restartProcesses(func() {}, append(s.pickCards(3), 1-active, active)...) })
 }
 
 // killMajority leaves four cards that cannot tell the crash from a partition, so they stop too.
 func killMajority(s *step) {
 	s.allowLinkFailure(allNeighbors, getTime())
-	s.failActive(func(active process) { s.restartProcesses(func() {}, append(s.pickCards(4), 1-active, active)...) })
+	s.failBoth(func(active process) { s.restartProcesses(func() {}, append(s.pickCards(4), 1-active, active)...) })
 }
 
-var changedConfig = routingConfig{makeSet(removedNeighbor), makeSet(demotedNeighbor), makeSet(filteredNeighbor)}
+var changedConfig = routingConfig{removed: makeSet(removedNeighbor), demoted: makeSet(demotedNeighbor), filtered: makeSet(filteredNeighbor)}
 
 // commitInRecovery swaps one neighbor for another in one commit, so that IDs are reused.
 func commitInRecovery(s *step) {
 	killActive(s)
 	s.commitConfig(routingConfig{removed: makeSet(replacedNeighbor)})
-	killActive(s)
+	killActiveNow(s)
 	sleepIntoRecovery()
 	s.commitConfig(changedConfig)
 }
@@ -244,7 +312,7 @@ func revertInRecovery(s *step) {
 	killActive(s)
 	sleepIntoRecovery()
 	s.commitConfig(routingConfig{})
-	killActive(s)
+	killActiveNow(s)
 }
 
 func overlapRestarts(s *step) {
@@ -260,6 +328,7 @@ func overlapRestarts(s *step) {
 func beginMissedRestarts(s *step) (deadline time.Duration) {
 	deadline = getTime() + getRestartTime(offlineRestarter)
 	s.expectExpiry(makeSet(offlineRestarter, stalledRestarter), deadline)
+	s.retireRoutes(makeSet(offlineRestarter, stalledRestarter))
 	s.restartNeighbor(offlineRestarter, stayOffline)
 	s.restartNeighbor(stalledRestarter, sendNothing)
 	time.Sleep(2 * maxWithdrawalDelay)
@@ -298,12 +367,17 @@ func expireDuringTakeover(s *step) {
 }
 
 // withholdMarkers crashes the router twice while it is a helper. Of its own helpers,
-// one never reconnects and one omits End-of-RIB.
+// one never reconnects and one omits End-of-RIB. Under nonstop routing the first
+// crash includes the standby, so that they have to reconnect.
 func withholdMarkers(s *step) {
 	restartDeadline := beginMissedRestarts(s)
 	s.speakers[omittingHelper].setBehavior(omitEndOfRIB, false)
 	s.speakers[offlineHelper].setBehavior(stayOffline, false)
-	killActive(s)
+	if s.hasNonstopRouting() {
+		s.failBoth(func(active process) { s.restartProcesses(func() {}, 1-active, active) })
+	} else {
+		killActive(s)
+	}
 	deadline := s.record.FaultTime + *gracePeriod
 	s.allow(makeSet(offlineHelper), func(a *allowance) {
 		a.ExportChangeTime, a.RerouteTime, a.ExpiryTime = s.record.FaultTime, deadline-stallTimeout, deadline
@@ -324,7 +398,7 @@ func restoreNeighbors(s *step) {
 func outlastGracePeriod(s *step) {
 	s.record.Allowances[stalledRestarter].ExportChangeTime = getTime() + *gracePeriod // Its timer starts at its own restart.
 	beginMissedRestarts(s)
-	s.failActive(func(active process) { s.holdProcesses(s.T, 1-active, active) })
+	s.failBoth(func(active process) { s.holdProcesses(s.T, 1-active, active) })
 	s.hasNoProcessor = true
 	s.allow(allNeighbors, func(a *allowance) { a.ExportChangeTime = min(a.ExportChangeTime, s.record.FaultTime+*gracePeriod) })
 	s.expectExpiry(^makeSet(offlineRestarter, stalledRestarter), s.record.FaultTime+*gracePeriod)

@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
@@ -21,6 +22,8 @@ const (
 	holdTime       = 9 * time.Second
 	redialInterval = 20 * time.Millisecond
 	chunkSize      = 64 << 10
+	// A version is the time of the change in versionUnit.
+	versionUnit = 100 * time.Microsecond
 )
 
 // behavior is what a speaker does on its next connection.
@@ -28,6 +31,8 @@ type behavior int
 
 const (
 	sendTable behavior = iota
+	// omitGracefulRestart sends the table, but neither the capability nor End-of-RIB.
+	omitGracefulRestart
 	omitEndOfRIB
 	sendNothing
 	stayOffline
@@ -38,26 +43,37 @@ const (
 type speaker struct {
 	index    int
 	helper   *helper
-	listener net.Listener
+	accepted chan net.Conn
 	wakeup   chan struct{}
+	// bytesPerSecond limits each direction unless it is 0. While isReadPaused is set, nothing is read.
+	bytesPerSecond atomic.Int64
+	isReadPaused   atomic.Bool
+	// isQuiet keeps routes from vanishing while there is no connection.
+	isQuiet atomic.Bool
 
-	mutex        sync.Mutex
-	paths        []path
+	mutex sync.Mutex
+	paths []path
+	// versions is shared by the speakers. Each accesses the prefixes that it owns.
+	versions     []uint32
 	behavior     behavior
 	isRestarting bool
 	connection   net.Conn
 	// establishedAt is zero unless connection is established.
 	establishedAt time.Duration
 	// pending lists the changed prefixes to send on the established connection.
-	pending []int
+	pending          []int
+	isRefreshPending bool
+	// hasReadUpdate shows that the router too regards the connection as established.
+	hasReadUpdate bool
 	// hasSentTable is set once the connection has carried all that behavior allows.
 	hasSentTable bool
 }
 
-func newSpeaker(index int, events *recorder[event]) *speaker {
+func newSpeaker(index int, events *recorder[event], versions []uint32) *speaker {
 	s := &speaker{
 		index: index, wakeup: make(chan struct{}, 1), paths: make([]path, *prefixCount),
-		helper: &helper{neighbor: index, events: events, entries: make([]helperEntry, *prefixCount)},
+		accepted: make(chan net.Conn, 1024), versions: versions,
+		helper: &helper{neighbor: index, events: events, entries: make([]helperEntry, *prefixCount), versions: make([]uint32, *prefixCount)},
 	}
 	for prefix := range s.paths {
 		s.paths[prefix] = getInitialPath(index, prefix)
@@ -67,6 +83,9 @@ func newSpeaker(index int, events *recorder[event]) *speaker {
 
 func isDialer(neighbor int) bool { return neighbor%2 == 1 }
 
+// isPacked is false for a neighbor that sends one prefix in each UPDATE.
+func isPacked(neighbor int) bool { return neighbor%20 != 19 }
+
 // getRestartTime is short for two neighbors, so that their expiry takes little time.
 func getRestartTime(neighbor int) time.Duration {
 	if neighbor == offlineRestarter || neighbor == stalledRestarter {
@@ -75,18 +94,30 @@ func getRestartTime(neighbor int) time.Duration {
 	return *gracePeriod
 }
 
+// runListener also records the connections that arrive beside an established one.
+func (s *speaker) runListener(listener net.Listener) {
+	defer close(s.accepted)
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		s.helper.events.add(event{Time: getTime(), Kind: connectionOpened, Neighbor: s.index})
+		s.accepted <- connection
+	}
+}
+
 func (s *speaker) run(ctx context.Context) {
 	lowerThreadPriority()
 	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(getNeighborEndpoint(s.index, 0))}
 	for ; ctx.Err() == nil; time.Sleep(redialInterval) {
 		var connection net.Conn
-		var err error
 		if isDialer(s.index) {
-			connection, err = dialer.DialContext(ctx, "tcp", getCardEndpoint(s.index, bgpPort).String())
+			connection, _ = dialer.DialContext(ctx, "tcp", getCardEndpoint(s.index, bgpPort).String()) // It is nil after an error.
 		} else {
-			connection, err = s.listener.Accept()
+			connection = <-s.accepted
 		}
-		if err == nil {
+		if connection != nil {
 			s.serveConnection(connection)
 		}
 	}
@@ -98,14 +129,18 @@ func (s *speaker) serveConnection(connection net.Conn) {
 	s.connection = connection
 	behavior, open := s.behavior, encodeOpen(s.index, getRestartTime(s.index), s.isRestarting)
 	s.mutex.Unlock()
-	if behavior == stayOffline {
+	switch behavior {
+	case stayOffline:
 		return
+	case omitGracefulRestart:
+		open = encodeOpen(s.index, 0, false)
+	default:
 	}
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	acquireCore()
 	defer releaseCore()
-	reader := bufio.NewReaderSize(sessionReader{connection}, 4*chunkSize)
+	reader := bufio.NewReaderSize(sessionReader{connection, s}, 4*chunkSize)
 	_, _ = connection.Write(open) // A failed write also fails the next read.
 	messageType, body, err := readMessage(reader)
 	if err != nil || messageType != bgp.BGP_MSG_OPEN {
@@ -128,31 +163,68 @@ func (s *speaker) serveConnection(connection net.Conn) {
 	writer.Go(func() { s.writeUpdates(connection, behavior, closed) })
 	if err := s.readUpdates(reader); err != nil {
 		s.helper.dropSession(err.Error())
+	} else if behavior == omitGracefulRestart {
+		s.helper.dropSession("connection lost without graceful restart")
 	}
 	s.helper.events.add(event{Time: getTime(), Kind: connectionLost, Neighbor: s.index})
 	s.disconnect()
+	s.omitRoutes()
 	s.helper.retainRoutes(restartTime)
 }
 
-// sessionReader enforces the hold time, and frees the caller's core while it blocks.
-type sessionReader struct{ net.Conn }
+// sessionReader enforces the hold time and the speaker's rate, and frees the caller's core while it blocks.
+type sessionReader struct {
+	net.Conn
+	speaker *speaker
+}
+
+// limitTransfer returns how many of byteCount bytes to transfer now. A slow speaker
+// sleeps for their duration, and divides messages at random.
+func (s *speaker) limitTransfer(byteCount int) int {
+	const transfersPerSecond = 50
+	rate := int(s.bytesPerSecond.Load())
+	if rate == 0 {
+		return byteCount
+	}
+	byteCount = 1 + rand.N(min(byteCount, rate/transfersPerSecond))
+	time.Sleep(time.Duration(byteCount) * time.Second / time.Duration(rate))
+	return byteCount
+}
+
+func (s *speaker) writeMessages(connection net.Conn, messages []byte) (err error) {
+	for byteCount := 0; len(messages) > 0 && err == nil; messages = messages[byteCount:] {
+		byteCount, err = connection.Write(messages[:s.limitTransfer(len(messages))])
+	}
+	return err
+}
 
 func (r sessionReader) Read(buffer []byte) (int, error) {
 	releaseCore()
 	defer acquireCore()
+	for r.speaker.isReadPaused.Load() {
+		time.Sleep(pollInterval)
+	}
+	buffer = buffer[:r.speaker.limitTransfer(len(buffer))]
 	_ = r.SetReadDeadline(time.Now().Add(holdTime)) // It fails only if the read fails too.
 	return r.Conn.Read(buffer)
 }
 
 // readUpdates returns nil for a plain loss of the connection.
 func (s *speaker) readUpdates(reader *bufio.Reader) error {
-	for {
+	for isFirstUpdate := true; ; {
 		switch messageType, body, err := readMessage(reader); {
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return fmt.Errorf("hold time of %s expired", holdTime)
 		case messageType == bgp.BGP_MSG_NOTIFICATION:
 			return fmt.Errorf("NOTIFICATION % x", body)
+		case messageType == bgp.BGP_MSG_OPEN:
+			return errors.New("OPEN on an established connection")
 		case messageType == bgp.BGP_MSG_UPDATE:
+			if isFirstUpdate {
+				s.mutex.Lock()
+				isFirstUpdate, s.hasReadUpdate = false, s.establishedAt != 0
+				s.mutex.Unlock()
+			}
 			if err := s.helper.applyUpdate(body); err != nil {
 				return err
 			}
@@ -178,7 +250,7 @@ func (s *speaker) writeUpdates(connection net.Conn, behavior behavior, closed <-
 		if isLastChunk && behavior == sendTable {
 			buffer = append(append(buffer, endOfRIB[ipv4]...), endOfRIB[ipv6]...)
 		}
-		if _, err := connection.Write(buffer); err != nil {
+		if s.writeMessages(connection, buffer) != nil {
 			return
 		}
 		if buffer = buffer[:0]; isLastChunk {
@@ -199,26 +271,28 @@ func (s *speaker) writeUpdates(connection net.Conn, behavior behavior, closed <-
 	}
 }
 
-// appendChunk encodes the pending changes and the next groups. Every 20th
-// neighbor sends one prefix in each UPDATE.
+// appendChunk encodes the pending changes and the next groups.
 func (s *speaker) appendChunk(buffer []byte, groups []int) (_ []byte, remainingGroups []int) {
 	acquireCore()
 	defer releaseCore()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, index := range s.pending {
-		buffer = appendUpdate(buffer, s.index, index, index+1, s.paths[index])
+		buffer = appendUpdate(buffer, s.index, index, index+1, s.paths[index], s.getVersion(index))
+	}
+	if s.isRefreshPending {
+		buffer, s.isRefreshPending = append(buffer, routeRefresh...), false
 	}
 	s.pending = s.pending[:0]
-	for isPacked := s.index%20 != 19; len(groups) > 0 && len(buffer) < chunkSize; groups = groups[1:] {
+	for ; len(groups) > 0 && len(buffer) < chunkSize; groups = groups[1:] {
 		groupLimit := min((groups[0]+1)*groupSize, *prefixCount)
 		for first := groups[0] * groupSize; first < groupLimit; {
 			limit := first + 1
-			for isPacked && limit < groupLimit && s.paths[limit] == s.paths[first] {
+			for isPacked(s.index) && limit < groupLimit && s.paths[limit] == s.paths[first] && s.getVersion(limit) == s.getVersion(first) {
 				limit++
 			}
 			if s.paths[first] != 0 {
-				buffer = appendUpdate(buffer, s.index, first, limit, s.paths[first])
+				buffer = appendUpdate(buffer, s.index, first, limit, s.paths[first], s.getVersion(first))
 			}
 			first = limit
 		}
@@ -226,27 +300,63 @@ func (s *speaker) appendChunk(buffer []byte, groups []int) (_ []byte, remainingG
 	return buffer, groups
 }
 
+// getVersion requires the mutex.
+func (s *speaker) getVersion(index int) uint32 {
+	if getOwner(index) != s.index {
+		return 0
+	}
+	return s.versions[index]
+}
+
 // setPath changes an announcement. The router learns of a withdrawal during an
 // outage only from the route's absence in the next table.
 func (s *speaker) setPath(index int, announced path) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.paths[index] = announced; s.establishedAt != 0 {
+	s.paths[index] = announced
+	s.queueChange(index)
+}
+
+func (s *speaker) raiseVersion(index int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.versions[index] = uint32(getTime() / versionUnit)
+	s.queueChange(index)
+}
+
+// requestRefresh discards the router's routes and requests them again.
+func (s *speaker) requestRefresh() {
+	s.helper.discardRoutes()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRefreshPending = true
+	s.wakeWriter()
+}
+
+// queueChange requires the mutex.
+func (s *speaker) queueChange(index int) {
+	if s.establishedAt != 0 {
 		s.pending = append(s.pending, index)
 	}
+	s.wakeWriter()
+}
+
+func (s *speaker) wakeWriter() {
 	select {
 	case s.wakeup <- struct{}{}:
 	default:
 	}
 }
 
-// omitRoutes deletes about 1% of the unstable routes without an UPDATE. The
-// caller must end the connection next.
+// omitRoutes deletes about 1% of the unstable routes between two connections.
 func (s *speaker) omitRoutes() {
+	if s.isQuiet.Load() {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for range *prefixCount / 100 {
-		if index := rand.N(*prefixCount); !isStable(index) {
+		if index := rand.N(*prefixCount); !isStable(index) && getFallbackSource(index) != s.index {
 			s.paths[index] = 0
 		}
 	}
@@ -258,7 +368,7 @@ func (s *speaker) disconnect() {
 	if s.connection != nil {
 		s.connection.Close()
 	}
-	s.connection, s.establishedAt, s.pending, s.hasSentTable = nil, 0, nil, false
+	s.connection, s.establishedAt, s.pending, s.hasSentTable, s.hasReadUpdate = nil, 0, nil, false, false
 }
 
 func (s *speaker) setBehavior(next behavior, isRestarting bool) {
@@ -271,6 +381,14 @@ func (s *speaker) isEstablishedSince(start time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.establishedAt != 0 && s.establishedAt < start
+}
+
+// getSessionState reports whether the router has sent an UPDATE on the current
+// connection, and whether the speaker will finish its table transfer.
+func (s *speaker) getSessionState() (hasReadUpdate, isCooperative bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasReadUpdate, s.behavior == sendTable || s.behavior == omitGracefulRestart
 }
 
 func (s *speaker) hasFinishedTransfer() bool {
@@ -290,19 +408,23 @@ func (s *speaker) getAnnouncements() (paths []path, isEstablished bool) {
 }
 
 // runChurn changes Zipf-distributed unstable prefixes at churnRate, open loop,
-// half of them at their owner. It returns the number of changes.
+// half of them at their owner, and raises versions in addition. It returns the
+// number of changes to unstable prefixes.
 func runChurn(ctx context.Context, speakers []*speaker) (changeCount int) {
 	const scatterFactor = 2_654_435_761 // A prime, so that ranks map to distinct prefixes.
 	ranks := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.05, 10, uint64(*prefixCount-1))
 	for start := time.Now(); ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 		for dueCount := int(time.Since(start).Seconds() * float64(*churnRate)); changeCount < dueCount; {
 			index := int(ranks.Uint64()) * scatterFactor % *prefixCount
+			if isVersioned(index) {
+				speakers[getOwner(index)].raiseVersion(index)
+			}
 			if isStable(index) {
 				continue
 			}
 			neighbor, announced := getOwner(index), makePath(2+rand.N(4), rand.N(3))
 			if !isExclusive(index) && rand.N(2) == 0 {
-				neighbor = (neighbor + 1 + rand.N(3)) % len(speakers)
+				neighbor = (neighbor + 1 + rand.N(churningNeighborCount-1)) % len(speakers)
 			}
 			if rand.N(3) == 0 {
 				announced = 0

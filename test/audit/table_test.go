@@ -9,7 +9,9 @@ import (
 
 // The table is a function of the prefix index. Consecutive prefixes form a
 // group with one origin AS and one owner, the neighbor with the shortest path.
-// Churn never touches a stable group, and only the owner has an exclusive one.
+// Churn never changes the path of a stable group, and only the owner has an
+// exclusive one. A versioned group is stable, but its owner raises a number in a
+// large community. A shared group also has a fallback path, which never changes.
 const (
 	groupSize    = 6
 	firstIPv4    = 16 << 24
@@ -48,7 +50,21 @@ func getRouteCount() int         { return *neighborCount * *prefixCount }
 func getOwner(index int) int     { return index / groupSize % *neighborCount }
 func isStable(index int) bool    { return index/groupSize / *neighborCount % 2 == 0 }
 func isExclusive(index int) bool { return index/groupSize / *neighborCount % 16 < 2 }
+func isVersioned(index int) bool { return isStable(index) && index/groupSize / *neighborCount % 16 < 4 }
 func isAggregate(index int) bool { return index%aggregateGap == 0 && getFamily(index) == ipv4 }
+
+// churningNeighborCount is how many neighbors, from the owner on, change their path to a prefix.
+const churningNeighborCount = 4
+
+func getFallbackSource(index int) int {
+	return (getOwner(index) + churningNeighborCount) % *neighborCount
+}
+
+// hasBetterFallback reports whether the fallback path always beats the neighbor's own.
+func hasBetterFallback(neighbor, index int) bool {
+	isChurning := (neighbor-getOwner(index)+*neighborCount)%*neighborCount < churningNeighborCount
+	return !isChurning && getInitialPath(neighbor, index).getLength() > 4
+}
 
 func getPrefix(index int) netip.Prefix {
 	address := [16]byte{0x2a}
@@ -88,6 +104,8 @@ func getInitialPath(neighbor, index int) path {
 		return makePath(3, 0)
 	case isExclusive(index):
 		return 0
+	case neighbor == getFallbackSource(index):
+		return makePath(4, 0)
 	default:
 		return makePath(4+(index/groupSize*(neighbor+7)>>3)%4, 0)
 	}
@@ -102,7 +120,13 @@ type route struct {
 // neighborSet has one bit for each neighbor index.
 type neighborSet uint64
 
-const allNeighbors = ^neighborSet(0)
+const (
+	allNeighbors = ^neighborSet(0)
+	// halfOfNeighbors has dialers and listeners, and no neighbor with a role.
+	halfOfNeighbors neighborSet = 0xcccc_cccc_cccc_cc01
+	// customers are those of the carrier policy.
+	customers neighborSet = 0x9249_2492_4924_9249
+)
 
 func makeSet(neighbors ...int) (set neighborSet) {
 	for _, neighbor := range neighbors {

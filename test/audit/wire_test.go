@@ -21,7 +21,9 @@ const headerSize = 19
 var (
 	marker    = bytes.Repeat([]byte{0xff}, 16)
 	keepalive = appendMessage(nil, bgp.BGP_MSG_KEEPALIVE)
-	endOfRIB  = [...][]byte{
+	// routeRefresh requests both families.
+	routeRefresh = appendMessage(appendMessage(nil, bgp.BGP_MSG_ROUTE_REFRESH, 0, 1, 0, 1), bgp.BGP_MSG_ROUTE_REFRESH, 0, 2, 0, 1)
+	endOfRIB     = [...][]byte{
 		ipv4: appendMessage(nil, bgp.BGP_MSG_UPDATE, 0, 0, 0, 0),
 		ipv6: appendMessage(nil, bgp.BGP_MSG_UPDATE, 0, 0, 0, 6, 0x80, 15, 3, 0, 2, 1),
 	}
@@ -45,18 +47,25 @@ func readMessage(reader *bufio.Reader) (messageType byte, body []byte, err error
 	return message[18], message[headerSize:], err
 }
 
-// encodeOpen sets the N bit, and the F bit of both families.
+// encodeOpen sets the N bit, and the F bit of both families. It omits graceful
+// restart if restartTime is 0.
 func encodeOpen(neighbor int, restartTime time.Duration, isRestarting bool) []byte {
 	restart := 0x4000 | int(restartTime.Seconds())
 	if isRestarting {
 		restart |= 0x8000
 	}
 	as := firstAS + neighbor
-	return appendMessage(nil, bgp.BGP_MSG_OPEN, 4, byte(as>>8), byte(as), 0, 90, 10, 0, byte(neighbor), 2, 32, 2, 30,
+	capabilities := []byte{
 		1, 4, 0, 1, 0, 1, // IPv4 unicast
 		1, 4, 0, 2, 0, 1, // IPv6 unicast
-		65, 4, 0, 0, byte(as>>8), byte(as), // four-byte AS
-		64, 10, byte(restart>>8), byte(restart), 0, 1, 1, 0x80, 0, 2, 1, 0x80) // graceful restart
+		65, 4, 0, 0, byte(as >> 8), byte(as), // four-byte AS
+		2, 0, // route refresh
+	}
+	if restartTime != 0 {
+		capabilities = append(capabilities, 64, 10, byte(restart>>8), byte(restart), 0, 1, 1, 0x80, 0, 2, 1, 0x80)
+	}
+	size := byte(len(capabilities))
+	return appendMessage(nil, bgp.BGP_MSG_OPEN, append([]byte{4, byte(as >> 8), byte(as), 0, 90, 10, 0, byte(neighbor), 2, size + 2, 2, size}, capabilities...)...)
 }
 
 // decodeOpen returns the Restart Time and the F bit of each family.
@@ -86,7 +95,7 @@ func appendLinkAddress(buffer []byte, f family, neighbor int, host byte) []byte 
 
 // appendUpdate announces the prefixes from first up to limit, which are in one
 // group, or withdraws them if announced is zero.
-func appendUpdate(buffer []byte, neighbor, first, limit int, announced path) []byte {
+func appendUpdate(buffer []byte, neighbor, first, limit int, announced path, version uint32) []byte {
 	appendPrefixes := func() {
 		for index := first; index < limit; index++ {
 			prefix := getPrefix(index)
@@ -121,6 +130,9 @@ func appendUpdate(buffer []byte, neighbor, first, limit int, announced path) []b
 	if announced != 0 {
 		buffer = appendPathAttributes(buffer, neighbor, first/groupSize, announced)
 	}
+	if version != 0 {
+		buffer = binary.BigEndian.AppendUint32(append(buffer, 0xc0, byte(bgp.BGP_ATTR_TYPE_LARGE_COMMUNITY), 12, 0, 0, 0xfd, 0xe8, 0, 0, 0, 0), version)
+	}
 	if endSection(attributes); f == ipv4 && announced != 0 {
 		appendPrefixes()
 	}
@@ -144,6 +156,7 @@ type update struct {
 	withdrawn, announced, nextHop [2][]byte
 	isEndOfRIB                    [2]bool
 	route                         route
+	version                       uint32
 	leftmostAS, originAS          int
 }
 
@@ -172,6 +185,8 @@ func decodeUpdate(body []byte) (u update) {
 			u.nextHop[ipv4] = value
 		case bgp.BGP_ATTR_TYPE_COMMUNITIES:
 			u.route.path |= makePath(0, int(value[3]))
+		case bgp.BGP_ATTR_TYPE_LARGE_COMMUNITY:
+			u.version = binary.BigEndian.Uint32(value[8:])
 		case bgp.BGP_ATTR_TYPE_MP_REACH_NLRI:
 			u.nextHop[ipv6], u.announced[ipv6] = value[4:20], value[5+value[3]:]
 		case bgp.BGP_ATTR_TYPE_MP_UNREACH_NLRI:

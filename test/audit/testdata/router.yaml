@@ -1,7 +1,7 @@
 as: 64500
 router_id: 192.0.2.1
 chassis: {fabric: "{{.Network}}.1:11900", api: "{{.Network}}.1:{{.APIPort}}"}
-bgp: {grace_period: {{.GracePeriod}}}
+bgp: {grace_period: {{.GracePeriod}}{{if .DisablesNonstopRouting}}, nonstop_routing: false{{end}}}
 ports:
 {{- range .Neighbors}}
   - name: port-{{.Index}}
@@ -20,13 +20,17 @@ neighbors:
     families: [ipv4, ipv6]
     hold_time: 9s
     passive: {{.Passive}}
-    import: {{if .Demoted}}demote{{else}}accept{{end}}
-    export: {{if .Filtered}}omit-aggregates{{else}}accept{{end}}
+    import: {{if .Demoted}}demote{{else if .Tagged}}from-customer{{else}}accept{{end}}
+    export: {{if .Filtered}}omit-aggregates{{else if .Restricted}}customers-only{{else}}accept{{end}}
     transport: {local: "{{.Local}}:10179", remote: "{{.Remote}}:10179"}
 {{- end}}
 prefix_lists:
   aggregates: [0.0.0.0/0 le 20]
 policies:
+  from-customer:
+    - {set: {add_communities: ["65001:0"]}, action: accept}
+  customers-only:
+    - {match: {communities: ["65001:0"]}, action: accept}
   demote:
     - {match: {prefix_list: aggregates}, action: reject}
     - {set: {local_preference: 50}, action: accept}
