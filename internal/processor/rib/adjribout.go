@@ -9,13 +9,6 @@ import (
 	"nsfr/internal/processor/rib/bitset"
 )
 
-// A member may fall behind by about two encoded tables. Its queue then becomes
-// bits in its backlog, so a slow reader costs bounded memory and delays nobody.
-const (
-	minLagLimitBytes       = 256 << 10
-	lagLimitBytesPerPrefix = 64
-)
-
 // adjRIBOut is what one stream was sent and has yet to be sent in one family. It
 // stores no attributes: a changed prefix is sent with its current route.
 type adjRIBOut struct {
@@ -37,6 +30,8 @@ type adjRIBOut struct {
 	// unchecked holds the prefixes that it was sent under previousRules.
 	unchecked     dirtySet
 	previousRules *exportRules
+	// isWaiting is set if the last task was taskNone.
+	isWaiting bool
 	// isLagging diverts the group's batches to backlogs.
 	isLagging bool
 	// prefersBacklog alternates between the member's sets and those of its group.
@@ -178,9 +173,9 @@ func (out *adjRIBOut) spillQueue(priority priority, start int) {
 }
 
 func (out *adjRIBOut) enqueue(priority priority, queued queuedBatch) {
-	queue := append(out.queues[priority], queued)
+	queue, limits := append(out.queues[priority], queued), &out.table.rib.exportLimits
 	out.queues[priority] = queue
-	lagLimit := int64(minLagLimitBytes + lagLimitBytesPerPrefix*out.table.export.present.Len())
+	lagLimit := int64(limits.minLagSize + limits.lagSizePerPrefix*out.table.export.present.Len())
 	if out.isLagging || queued.batch.startByteCount-queue[0].batch.startByteCount > lagLimit {
 		// A batch that has begun is finished, so that each of its prefixes gets a turn.
 		out.isLagging = true
@@ -232,10 +227,11 @@ func (out *adjRIBOut) getSentPosition() exportPosition {
 }
 
 // takeTask finishes the previous task and returns the next. A chunk has about size bytes.
-func (out *adjRIBOut) takeTask(size int) exportTask {
+func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	defer func() { out.isWaiting = task.kind == taskNone }()
 	out.current, out.isLagging = queuedBatch{}, false
 	if out.group == nil || e.isSuspended {
 		return exportTask{}
@@ -313,7 +309,7 @@ func (out *adjRIBOut) claimBatch(encoder *encoder) bool {
 		}
 		if dirty := out.chooseDirtySet(priority); dirty != nil {
 			out.isLagging, out.prefersBacklog = false, dirty == &out.group.pending[priority]
-			batch := out.table.export.newBatch(dirty, encoder)
+			batch := out.table.newBatch(dirty, encoder)
 			if dirty == &out.unchecked {
 				batch.previousRules = out.previousRules
 			}
@@ -326,7 +322,7 @@ func (out *adjRIBOut) claimBatch(encoder *encoder) bool {
 
 // isIdle reports whether the member waits for its group's next batch of priority.
 func (out *adjRIBOut) isIdle(priority priority) bool {
-	return len(out.queues[priority]) == 0 && out.current.batch == nil && !out.isLagging
+	return out.isWaiting && len(out.queues[priority]) == 0
 }
 
 // findSetWithAll returns the member's set from which it could have taken batch, or nil.

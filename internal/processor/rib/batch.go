@@ -85,15 +85,16 @@ type queuedBatch struct {
 }
 
 // newBatch reads the routes of the next prefixes of dirty into encoder. The caller
-// holds e.mutex.
-func (e *exportTable) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
+// holds exportTable.mutex.
+func (t *table) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
+	e, limits := &t.export, &t.rib.exportLimits
 	batch := &exportBatch{
 		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
 		startByteCount: e.sharedByteCount.Load(), encoded: make(chan struct{}),
 	}
-	encoder.batch, encoder.ids = batch, dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position)
+	encoder.batch, encoder.ids = batch, dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position, limits.batchSize)
 	encoder.attributeIDs = resize(encoder.attributeIDs, len(encoder.ids))
-	e.attributeIDs.Prefetch(encoder.ids[:min(len(encoder.ids), maxEagerCount)])
+	e.attributeIDs.Prefetch(encoder.ids[:min(len(encoder.ids), limits.smallBatchSize)])
 	for position, id := range encoder.ids {
 		batch.prefixes.Append(id)
 		encoder.attributeIDs[position] = *e.attributeIDs.At(id)

@@ -5,12 +5,8 @@ import (
 	"nsfr/internal/processor/rib/paged"
 )
 
-const (
-	// exportBatchSize is the number of prefixes above which a dirtySet is split.
-	exportBatchSize = 1 << 16
-	// partCount is the number of parts into which attribute IDs divide such a set.
-	partCount = 8
-)
+// A large dirtySet is divided into partCount parts, by runs of partStride attribute IDs.
+const partCount, partStride = 8, 64
 
 // priority orders the export of changes. A stream sends a bulk change only while
 // it has no urgent one.
@@ -72,9 +68,9 @@ func (d *dirtySet) limitPosition(position exportPosition) exportPosition {
 
 // appendNextBatch appends the prefixes to send next, in ascending order, and
 // leaves their removal to the caller. now is the table's position.
-func (d *dirtySet) appendNextBatch(ids []uint32, attributeIDs *paged.Array[uint32], now exportPosition) []uint32 {
+func (d *dirtySet) appendNextBatch(ids []uint32, attributeIDs *paged.Array[uint32], now exportPosition, batchSize int) []uint32 {
 	candidates := &d.Set
-	if d.Len() > exportBatchSize {
+	if d.Len() > batchSize {
 		if d.round.RetainSet(&d.Set); d.round.Len() == 0 {
 			d.round.AddSet(&d.Set)
 			d.since, d.laterSince = d.laterSince, now
@@ -83,10 +79,10 @@ func (d *dirtySet) appendNextBatch(ids []uint32, attributeIDs *paged.Array[uint3
 	}
 	// The prefixes of one attribute set stay in one part, so that they share UPDATEs.
 	// Those without a route belong to every part.
-	isWhole, chosenPart := candidates.Len() <= exportBatchSize, uint32(partCount)
+	isWhole, chosenPart := candidates.Len() <= batchSize, uint32(partCount)
 	for id := range candidates.All() {
 		if !isWhole && *attributeIDs.At(id) != 0 {
-			part := *attributeIDs.At(id) / 64 % partCount
+			part := *attributeIDs.At(id) / partStride % partCount
 			if chosenPart == partCount {
 				chosenPart = part
 			} else if part != chosenPart {

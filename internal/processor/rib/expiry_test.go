@@ -100,7 +100,7 @@ func TestLateSessionGetsRepairsBeforeTheTable(t *testing.T) {
 
 func TestExpiryInterruptsBatchOfOtherFamily(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		prefixes := makePrefixes(0, exportBatchSize)
+		prefixes := makePrefixes(0, defaultExportLimits.batchSize)
 		r.announce(0, makePrefix(route.IPv6, 0))
 		r.announce(1, prefixes...)
 		r.switchOver()
@@ -122,7 +122,7 @@ func TestExpiryInterruptsBatchOfOtherFamily(t *testing.T) {
 
 func TestLateSessionGetsEveryRepairBeforeTheTable(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		const repairCount, otherCount, setCount = 2 * exportBatchSize, 1000, 1024
+		const repairCount, otherCount, setCount = 1 << 17, 1000, 1024
 		repaired, others := makePrefixes(0, repairCount), makePrefixes(repairCount, otherCount)
 		r.announce(0, repaired...)
 		r.announce(1, others...)

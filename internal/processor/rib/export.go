@@ -12,13 +12,26 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// Nothing overtakes or cancels the bytes of a Write, so their number follows the
-// reader: it doubles after a Write that took less than maxWriteTime, and else halves.
-const (
-	minWriteSize = 8 << 10
-	maxWriteSize = 128 << 10
-	maxWriteTime = 50 * time.Millisecond
-)
+// exportLimits are the sizes of the export's queues and batches. Tests reduce them.
+type exportLimits struct {
+	// batchSize is the number of prefixes above which a dirtySet is split, and
+	// smallBatchSize the number up to which the publisher encodes it.
+	batchSize, smallBatchSize int
+	// A member may fall behind by about two encoded tables, in bytes. Its queue then
+	// becomes bits in its backlog, so a slow reader costs bounded memory and delays nobody.
+	minLagSize, lagSizePerPrefix int
+	// Nothing overtakes or cancels the bytes of a Write, so their number follows the
+	// reader: it doubles after a Write that took less than maxWriteTime, and else halves.
+	minWriteSize, maxWriteSize int
+}
+
+var defaultExportLimits = exportLimits{
+	batchSize: 1 << 16, smallBatchSize: 8192,
+	minLagSize: 256 << 10, lagSizePerPrefix: 64,
+	minWriteSize: 8 << 10, maxWriteSize: 128 << 10,
+}
+
+const maxWriteTime = 50 * time.Millisecond
 
 // exportBuffer is the memory that an exporter holds only while it has work.
 type exportBuffer struct {
@@ -28,7 +41,7 @@ type exportBuffer struct {
 
 var exportBufferPool = sync.Pool{New: func() any {
 	// The last message of a chunk may exceed its size, and a chunk may follow half a write.
-	return &exportBuffer{data: make([]byte, 0, 2*maxWriteSize)}
+	return &exportBuffer{data: make([]byte, 0, 2*defaultExportLimits.maxWriteSize)}
 }}
 
 // exporter is the state of one call of Export.
@@ -190,7 +203,7 @@ func (out *adjRIBOut) prepareChunk(task *exportTask) (omitted omissions) {
 	if task.start > 0 {
 		return omitted
 	}
-	if len(batch.ids) <= maxEagerCount {
+	if len(batch.ids) <= out.table.rib.exportLimits.smallBatchSize {
 		out.advertised.Prefetch(&batch.prefixes)
 	}
 	if task.holdsStaleRoutes && batch.previousRules == nil {
@@ -311,10 +324,10 @@ func (x *exporter) flush() (err error) {
 	} else if len(data) > 0 {
 		_, err = x.writer.Write(data)
 	}
-	if time.Since(start) >= maxWriteTime {
-		x.writeSize = max(x.writeSize/2, minWriteSize)
+	if limits := &x.stream.rib.exportLimits; time.Since(start) >= maxWriteTime {
+		x.writeSize = max(x.writeSize/2, limits.minWriteSize)
 	} else if len(data) > 0 {
-		x.writeSize = min(x.writeSize*2, maxWriteSize)
+		x.writeSize = min(x.writeSize*2, limits.maxWriteSize)
 	}
 	return err
 }

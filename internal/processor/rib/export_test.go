@@ -191,8 +191,8 @@ func TestPolicyChangeCancelsTheRunningTransfer(t *testing.T) {
 		r.sessions[2].receiver.setBlocked(false)
 		waitUntilIdle()
 		writtenCount := r.sessions[2].receiver.announcementCount
-		if writtenCount == 0 || writtenCount > minWriteSize/4 {
-			t.Errorf("%d rejected routes arrived, expected those of one write of %d bytes", writtenCount, minWriteSize)
+		if writtenCount == 0 || writtenCount > defaultExportLimits.minWriteSize/4 {
+			t.Errorf("%d rejected routes arrived, expected those of one write of %d bytes", writtenCount, defaultExportLimits.minWriteSize)
 		}
 		r.assertSent(writtenCount, writtenCount)
 	})
@@ -244,7 +244,7 @@ func TestWithdrawalOvertakesAndCancelsQueuedAnnouncement(t *testing.T) {
 			receiver.setBlocked(false)
 			r.assertSent(prefixCount-1, 1)
 			assertEqualMaps(t, "the neighbor", receiver.getRoutes(), listAdvertised(r.neighbors[2]))
-			if receiver.countAtWithdrawal > minWriteSize/4 {
+			if receiver.countAtWithdrawal > defaultExportLimits.minWriteSize/4 {
 				t.Errorf("the withdrawal followed %d announcements, expected those of one write", receiver.countAtWithdrawal)
 			}
 		})

@@ -115,11 +115,8 @@ func (g *updateGroup) addRoutes(routes []publishedRoute, skipped *bitset.Set, si
 	}
 }
 
-// maxEagerCount is the size up to which the publisher encodes a group's pending
-// prefixes. A stream then wakes once, and does not wait for an encoder.
-const maxEagerCount = 8192
-
-// encodeSmallBatches serves the groups that have an idle member.
+// encodeSmallBatches serves the groups that have an idle member. A stream then
+// wakes once, and does not wait for an encoder.
 func (t *table) encodeSmallBatches() {
 	e := &t.export
 	var claims []func(*encoder) bool
@@ -128,7 +125,7 @@ func (t *table) encodeSmallBatches() {
 		for priority := range priorityCount {
 			dirty := &group.pending[priority]
 			isDue := func() bool {
-				return dirty.Len() > 0 && dirty.Len() <= maxEagerCount && !e.isSuspended &&
+				return dirty.Len() > 0 && dirty.Len() <= t.rib.exportLimits.smallBatchSize && !e.isSuspended &&
 					slices.ContainsFunc(group.members, func(member *adjRIBOut) bool { return member.isIdle(priority) })
 			}
 			if isDue() {
@@ -136,7 +133,7 @@ func (t *table) encodeSmallBatches() {
 					if !isDue() {
 						return false
 					}
-					e.newBatch(dirty, encoder)
+					t.newBatch(dirty, encoder)
 					group.distributeBatch(encoder, priority, dirty)
 					return true
 				})

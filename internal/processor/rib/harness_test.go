@@ -64,6 +64,16 @@ func (b *blocker) setBlocked(isBlocked bool) {
 	}
 }
 
+// releaseWaiters resumes the suspended callers, and suspends later ones.
+func (b *blocker) releaseWaiters() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.unblocked != nil {
+		close(b.unblocked)
+	}
+	b.unblocked = make(chan struct{})
+}
+
 func (b *blocker) waitUntilUnblocked(ctx context.Context) error {
 	b.mutex.Lock()
 	unblocked := b.unblocked

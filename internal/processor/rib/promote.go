@@ -52,7 +52,7 @@ func (r *RIB) recordExports(ctx context.Context) {
 		}
 	}
 	r.runInParallel(len(streams), func(index int) {
-		x := exporter{stream: streams[index], writeSize: maxWriteSize}
+		x := exporter{stream: streams[index], writeSize: r.exportLimits.maxWriteSize}
 		_ = x.sendPending(ctx) // It fails only for a stream or a RIB that has closed.
 	})
 }
@@ -75,7 +75,7 @@ func (r *RIB) Promote(promotion Promotion) {
 		if _, isResumed := promotion.Resumed[neighbor.stream]; !isResumed {
 			neighbor.closeStream()
 		} else {
-			neighbor.stream.firstWriteSize = maxWriteSize
+			neighbor.stream.firstWriteSize = r.exportLimits.maxWriteSize
 		}
 		neighbor.mutex.Unlock()
 	}
@@ -101,12 +101,23 @@ func (r *RIB) finishPromotion() {
 	}
 	r.publisher.addBarrier(func() {
 		for _, table := range r.tables {
-			table.export.mutex.Lock()
-			table.export.isSuspended = false
-			table.export.mutex.Unlock()
+			table.export.endSuspension()
 		}
 		r.publisher.wakeStreams()
 	})
+}
+
+// endSuspension extends each running transfer to the routes that were unknown at its
+// start. No journal shows those of them that needed no programming.
+func (e *exportTable) endSuspension() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isSuspended = false
+	for member := range e.iterateMembers {
+		if !member.holdsInheritedRoutes {
+			member.beginTransfer()
+		}
+	}
 }
 
 // endStandbyRole waits until the publisher has recorded every selection, and stops

@@ -235,7 +235,7 @@ func TestWatermarkShowsRefreshBeforeItsFirstMessage(t *testing.T) {
 func TestWatermarkAdvancesWhileASetNeverEmpties(t *testing.T) {
 	r := New(Options{FIB: discardFIB{}})
 	defer r.Close()
-	const prefixCount = 3 * exportBatchSize
+	const batchSize, prefixCount = 1000, 3000
 	attributeIDs := &r.tables[route.IPv4].export.attributeIDs
 	attributeIDs.Grow(prefixCount)
 	var dirty dirtySet
@@ -247,7 +247,7 @@ func TestWatermarkAdvancesWhileASetNeverEmpties(t *testing.T) {
 		for id := range uint32(prefixCount) {
 			*attributeIDs.At(id) = 1 + id*uint32(version+1)%4096
 		}
-		for _, id := range dirty.appendNextBatch(nil, attributeIDs, exportPosition{version: version + 1}) {
+		for _, id := range dirty.appendNextBatch(nil, attributeIDs, exportPosition{version: version + 1}, batchSize) {
 			dirty.Remove(id)
 			lastSentVersions[id] = version + 1
 		}

@@ -28,6 +28,8 @@ type simulationOptions struct {
 	// its paths start. Selection can then rank ties by their class alone.
 	hasRegularPaths   bool
 	hasNonstopRouting bool
+	// hasSmallLimits makes small tables split batches and writes, and overflow queues.
+	hasSmallLimits bool
 }
 
 // simulation applies the same random operations to a RIB and to the model.
@@ -73,7 +75,7 @@ func TestRIBMatchesModel(t *testing.T) {
 	names = append(names, slices.Repeat([]string{"import", "importConcurrently", "wait"}, 3)...)
 	rapid.Check(t, func(t *rapid.T) {
 		seed := rapid.Uint64().Draw(t, "seed")
-		options := simulationOptions{simulatedPrefixCount, rapid.Bool().Draw(t, "hasRegularPaths"), rapid.Bool().Draw(t, "hasNonstopRouting")}
+		options := simulationOptions{simulatedPrefixCount, rapid.Bool().Draw(t, "hasRegularPaths"), rapid.Bool().Draw(t, "hasNonstopRouting"), rapid.Bool().Draw(t, "hasSmallLimits")}
 		operations := rapid.SliceOfN(rapid.SampledFrom(names), 20, 80).Draw(t, "operations")
 		rapid.SyncTest(t, func(t *rapid.T) {
 			s := newSimulation(t, seed, options)
@@ -197,9 +199,18 @@ func (s *simulation) getSettings() Settings {
 	return Settings{AS: localAS, RouterID: localRouterID, AlwaysCompareMED: s.alwaysCompareMED, NonstopRouting: s.hasNonstopRouting}
 }
 
+func (s *simulation) newRIB(options Options) *RIB {
+	options.Settings = s.getSettings()
+	r := New(options)
+	if s.hasSmallLimits {
+		r.exportLimits = exportLimits{batchSize: 4, smallBatchSize: 2, minLagSize: 2000, minWriteSize: 50, maxWriteSize: 200}
+	}
+	return r
+}
+
 func (s *simulation) startRIB(options Options) {
-	options.Settings, options.FIB = s.getSettings(), s.fib
-	s.rib = New(options)
+	options.FIB = s.fib
+	s.rib = s.newRIB(options)
 	s.rib.SetPorts(s.ports)
 	s.applyLocalRoutes()
 	for index, neighbor := range s.neighbors {

@@ -30,8 +30,9 @@ type RIB struct {
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.
-	coreCount   int
-	encodeSlots chan struct{}
+	coreCount    int
+	encodeSlots  chan struct{}
+	exportLimits exportLimits
 
 	// configuration serializes changes of settings, ports, neighbors and streams.
 	configuration sync.Mutex
@@ -56,12 +57,13 @@ func New(options Options) *RIB {
 	ctx, cancel := context.WithCancel(context.Background())
 	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	r := &RIB{
-		selector:    selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), isLoading: options.Recovering, setInputDelay: options.SetInputDelay},
-		publisher:   publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
-		coreCount:   coreCount,
-		encodeSlots: make(chan struct{}, coreCount),
-		cancel:      cancel,
-		done:        ctx.Done(),
+		selector:     selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), isLoading: options.Recovering, setInputDelay: options.SetInputDelay},
+		publisher:    publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
+		coreCount:    coreCount,
+		exportLimits: defaultExportLimits,
+		encodeSlots:  make(chan struct{}, coreCount),
+		cancel:       cancel,
+		done:         ctx.Done(),
 	}
 	r.topology.Store(&topology{settings: options.Settings})
 	r.selector.rib, r.publisher.rib, r.importer = r, r, newImporter(r)

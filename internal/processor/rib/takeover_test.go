@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"testing"
@@ -56,6 +57,7 @@ var takeoverOperations = []struct {
 	{1, func(s *takeoverSimulation, index int) {
 		s.sessions[index].receiver.watermarkBlocker.setBlocked(s.random.IntN(2) == 0)
 	}},
+	{2, (*takeoverSimulation).readOneWrite},
 	{1, func(s *takeoverSimulation, index int) { s.fib.setBlocked(index%3 == 0) }},
 	{6, func(s *takeoverSimulation, _ int) {
 		time.Sleep(s.scheduler.DrawDuration(time.Millisecond, time.Second))
@@ -97,7 +99,7 @@ func TestSimulatedTakeovers(t *testing.T) {
 }
 
 func newTakeoverSimulation(scheduler *schedules.Scheduler) *takeoverSimulation {
-	options := simulationOptions{prefixCount: 12, hasRegularPaths: scheduler.DrawChance(0.5), hasNonstopRouting: true}
+	options := simulationOptions{prefixCount: 12, hasRegularPaths: scheduler.DrawChance(0.5), hasNonstopRouting: true, hasSmallLimits: scheduler.DrawChance(0.5)}
 	s := &takeoverSimulation{simulation: newSimulation(scheduleFailer{scheduler}, scheduler.Uint64(), options), scheduler: scheduler}
 	s.isRecovering = true
 	s.verifyConvergence()
@@ -115,10 +117,14 @@ func (s *takeoverSimulation) stopProcessors() {
 
 // observeModel must follow each change of the model.
 func (s *takeoverSimulation) observeModel() {
-	for prefix := range s.iteratePrefixes {
+	s.observePrefixes(s.iteratePrefixes)
+}
+
+func (s *takeoverSimulation) observePrefixes(prefixes iter.Seq[route.Prefix]) {
+	for prefix := range prefixes {
 		_, best := s.selectRoute(prefix)
 		for index, neighbor := range s.neighbors {
-			if exportPath(prefix, best, neighbor) == "" {
+			if !s.mayLose[index][prefix] && exportPath(prefix, best, neighbor) == "" {
 				s.mayLose[index][prefix] = true
 			}
 		}
@@ -194,7 +200,7 @@ func (s *takeoverSimulation) changePaths(index int) {
 				updates = bgp.AppendWithdrawals(nil, prefixes, bgp.MaxMessageLength)
 			}
 		}
-		s.observeModel()
+		s.observePrefixes(slices.Values(prefixes))
 		s.sendUpdates(index, updates)
 		synctest.Wait()
 	}
@@ -244,6 +250,11 @@ func (s *takeoverSimulation) resendPrefixes(index, count int) {
 		}
 	}
 	synctest.Wait()
+}
+
+// readOneWrite lets a neighbor read the pending write, and blocks the next.
+func (s *takeoverSimulation) readOneWrite(index int) {
+	s.sessions[index].receiver.releaseWaiters()
 }
 
 // requestRefresh also discards the neighbor's routes, so that a lost request is noticed.
@@ -296,7 +307,7 @@ func (s *takeoverSimulation) synchronizeStandby(int) {
 }
 
 func (s *takeoverSimulation) startStandby() {
-	s.standby = &simulatedStandby{RIB: New(Options{Settings: s.getSettings(), Standby: true})}
+	s.standby = &simulatedStandby{RIB: s.newRIB(Options{Standby: true})}
 	sequence, batches := s.rib.CopyInstalled()
 	s.scheduler.Trace("standby starts", sequence)
 	// After a graceful restart, sequence is 0 until the first change.
@@ -385,7 +396,7 @@ func (s *takeoverSimulation) loseUnacknowledgedBatches() {
 
 func (s *takeoverSimulation) restartGracefully() {
 	s.scheduler.Trace("graceful restart")
-	s.rib = New(Options{Settings: s.getSettings(), FIB: s.fib, Recovering: true})
+	s.rib = s.newRIB(Options{FIB: s.fib, Recovering: true})
 	s.rib.SetPorts(s.ports)
 	for _, family := range route.Families {
 		s.rib.HoldWithdrawals(family, true)
