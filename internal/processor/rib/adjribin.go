@@ -41,6 +41,8 @@ type adjRIBIn struct {
 	hasRepeatedSets  bool
 	// hasThirdPartyNextHop is set if the class of a set may depend on other ports.
 	hasThirdPartyNextHop bool
+	// urgentIDs is the working memory of filterChanges.
+	urgentIDs []uint32
 	// While setPinCount is positive, no set ID is freed.
 	setPinCount int
 
@@ -348,10 +350,10 @@ func (in *adjRIBIn) countChanges(cells, previous []uint32) {
 	in.neighbor.routeChangeCount.Add(uint64(changeCount))
 }
 
-// filterChanges returns, in the storage of buffer, the ids whose change from
+// filterChanges returns, in reused storage, the ids whose change from
 // previous to cells can affect selection, and those of them for the urgentQueue.
 func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passing, urgent []uint32) {
-	cells, previous, passing = cells[:len(ids)], previous[:len(ids)], buffer[:len(ids)]
+	cells, previous, passing, urgent = cells[:len(ids)], previous[:len(ids)], buffer[:len(ids)], in.urgentIDs[:0]
 	isPassLong := in.table.urgent.isOpen.Load()
 	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.preferences, 0
 	_, tieBreak := in.view.getTieBreakBounds()
@@ -371,5 +373,6 @@ func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passin
 			}
 		}
 	}
+	in.urgentIDs = urgent
 	return passing[:count], urgent
 }

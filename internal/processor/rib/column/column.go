@@ -9,6 +9,7 @@ package column
 import (
 	"iter"
 	"math/bits"
+	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/paged"
@@ -137,6 +138,7 @@ func (c *Column) ReadRange(values []uint32, start uint32) {
 
 // ListSparse appends the IDs of a sparse column in ascending order, and their values.
 func (c *Column) ListSparse(ids, values []uint32) (allIDs, allValues []uint32) {
+	ids, values = slices.Grow(ids, c.count), slices.Grow(values, c.count)
 	for id := range c.present.All() {
 		ids, values = append(ids, id), append(values, c.slots.At(c.findSlot(id)).value)
 	}

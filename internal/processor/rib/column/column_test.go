@@ -83,3 +83,32 @@ func TestPartialFeedStaysSparse(t *testing.T) {
 		t.Errorf("%d values occupy %d bytes", valueCount, size)
 	}
 }
+
+func TestColumnFollowsItsDensity(t *testing.T) {
+	const valueCount, idLimit = 20_000, 1_000_000
+	var pool paged.Pool
+	defer pool.Close()
+	column := New(&pool)
+	store := func(start, count, value, idLimit uint32) {
+		for id := start; id < start+count; id++ {
+			column.Swap([]uint32{id}, []uint32{value}, []uint32{0}, idLimit)
+		}
+	}
+	assertSize := func(step string, isDense bool, maxSize int) {
+		if size := pool.GetUsedBytes(); column.IsDense() != isDense || size > maxSize || column.Get(valueCount-1) != 1 {
+			t.Fatalf("%s: IsDense is %t with %d bytes, expected %t with at most %d", step, column.IsDense(), size, isDense, maxSize)
+		}
+	}
+	store(0, valueCount, 1, valueCount)
+	assertSize("the first feed", true, 2*paged.BlockSize)
+	store(0, 1, 1, idLimit)
+	assertSize("after other feeds", false, 22*valueCount)
+	store(0, 10*valueCount, 1, idLimit)
+	store(idLimit/2, 10*valueCount, 1, idLimit)
+	store(idLimit/2, 10*valueCount, 0, idLimit)
+	column.Shrink(idLimit)
+	assertSize("after a withdrawal", true, 4*10*valueCount+paged.BlockSize)
+	store(valueCount, 9*valueCount, 0, idLimit)
+	column.Shrink(idLimit)
+	assertSize("after another withdrawal", false, 22*valueCount)
+}
