@@ -173,7 +173,7 @@ func (out *adjRIBOut) spillQueue(priority priority, start int) {
 }
 
 func (out *adjRIBOut) enqueue(priority priority, queued queuedBatch) {
-	queue, limits := append(out.queues[priority], queued), &out.table.rib.exportLimits
+	queue, limits := append(out.queues[priority], queued), &out.table.rib.exporter.limits
 	out.queues[priority] = queue
 	lagLimit := int64(limits.minLagSize + limits.lagSizePerPrefix*out.table.export.present.Len())
 	if out.isLagging || queued.batch.startByteCount-queue[0].batch.startByteCount > lagLimit {

@@ -87,7 +87,7 @@ type queuedBatch struct {
 // newBatch reads the routes of the next prefixes of dirty into encoder. The caller
 // holds exportTable.mutex.
 func (t *table) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
-	e, limits := &t.export, &t.rib.exportLimits
+	e, limits := &t.export, &t.rib.exporter.limits
 	batch := &exportBatch{
 		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
 		startByteCount: e.sharedByteCount.Load(), encoded: make(chan struct{}),

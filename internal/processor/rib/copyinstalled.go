@@ -43,13 +43,13 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 		for index := range copies {
 			copies[index].copyStates()
 		}
-		r.encoding.RLock() // It keeps the records until their fingerprints are read.
+		r.exporter.encoding.RLock() // It keeps the records until their fingerprints are read.
 	})
 	if isOpen {
 		for index := range copies {
 			copies[index].readFingerprints()
 		}
-		r.encoding.RUnlock()
+		r.exporter.encoding.RUnlock()
 	}
 	return sequence, func(yield func([]route.Change) bool) {
 		isStopped := false

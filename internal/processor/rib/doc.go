@@ -17,9 +17,22 @@
 //	                encodes a batch for its whole group, or copies one
 //
 // The stages exchange sets of prefix IDs, so work coalesces when a stage falls
-// behind, and the pacer spaces their turns further while the CPU is short. One
+// behind, and the pacer spaces their turns further while passes queue up. One
 // more goroutine, the importer's, frees the attribute sets of one neighbor at a
 // time and enforces the limits. No goroutine wakes while nothing changes.
+//
+// # Priority
+//
+// A change is urgent if the route that neighbors hold no longer exists, and
+// otherwise bulk. Urgent changes overtake a long selection pass and a stream's
+// queued bulk batches, in which they cancel the older state of their prefixes.
+//
+// # Nonstop routing
+//
+// A standby RIB imports and selects like an active one, but programs nothing, and
+// its streams only record what they would send. It also mirrors what the active
+// processor has installed, with the sequence number of each recent change. Promote
+// programs the differences, and resumes each stream from its Watermark.
 //
 // # Storage
 //
@@ -31,8 +44,8 @@
 //
 // # Locks
 //
-// Locks are acquired in this order: RIB.configuration, RIB.pass, RIB.selection,
-// RIB.encoding, RIB.access, adjRIBIn.writerMutex, adjRIBIn.mutex, and then the
+// Locks are acquired in this order: RIB.configuration, selector.lock,
+// exporter.encoding, RIB.access, adjRIBIn.writerMutex, adjRIBIn.mutex, and then the
 // leaves table.mutex, exportTable.mutex, importScheduler.mutex and those of the
 // publisher. None is held during a Write.
 package rib

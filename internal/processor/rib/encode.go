@@ -45,10 +45,10 @@ var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 // encodeNextBatch encodes the batch that claim, which runs with exportTable.mutex
 // held, gives to the encoder, if any.
 func (t *table) encodeNextBatch(claim func(*encoder) bool) error {
-	t.rib.encodeSlots <- struct{}{}
-	defer func() { <-t.rib.encodeSlots }()
-	t.rib.encoding.RLock()
-	defer t.rib.encoding.RUnlock()
+	t.rib.exporter.encodeSlots <- struct{}{}
+	defer func() { <-t.rib.exporter.encodeSlots }()
+	t.rib.exporter.encoding.RLock()
+	defer t.rib.exporter.encoding.RUnlock()
 	if t.rib.isClosed {
 		return ErrClosed
 	}

@@ -33,7 +33,17 @@ var defaultExportLimits = exportLimits{
 
 const maxWriteTime = 50 * time.Millisecond
 
-// exportBuffer is the memory that an exporter holds only while it has work.
+// exporter is the state that the exports of all streams and families share. Each
+// table's exportTable has the rest.
+type exporter struct {
+	limits exportLimits
+	// encodeSlots has the capacity RIB.coreCount, and is never closed.
+	encodeSlots chan struct{}
+	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
+	encoding sync.RWMutex
+}
+
+// exportBuffer is the memory that a streamExporter holds only while it has work.
 type exportBuffer struct {
 	data, nlri   []byte
 	withdrawnIDs []uint32
@@ -44,8 +54,8 @@ var exportBufferPool = sync.Pool{New: func() any {
 	return &exportBuffer{data: make([]byte, 0, 2*defaultExportLimits.maxWriteSize)}
 }}
 
-// exporter is the state of one call of Export.
-type exporter struct {
+// streamExporter is the state of one call of Export.
+type streamExporter struct {
 	*exportBuffer
 	stream *Stream
 	// writer is nil on a standby, which only records what would be sent.
@@ -65,7 +75,7 @@ type exporter struct {
 // route is never sent to the neighbor that it came from. writer may implement
 // WatermarkWriter.
 func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
-	x := exporter{stream: s, writer: writer, writeSize: s.firstWriteSize}
+	x := streamExporter{stream: s, writer: writer, writeSize: s.firstWriteSize}
 	x.watermarkWriter, _ = writer.(WatermarkWriter)
 	for {
 		if err := x.sendPending(ctx); err != nil {
@@ -84,7 +94,7 @@ func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
 }
 
 // sendPending alternates between the families until both are idle.
-func (x *exporter) sendPending(ctx context.Context) error {
+func (x *streamExporter) sendPending(ctx context.Context) error {
 	x.exportBuffer = exportBufferPool.Get().(*exportBuffer)
 	x.data = x.data[:0]
 	defer func() {
@@ -107,7 +117,7 @@ func (x *exporter) sendPending(ctx context.Context) error {
 	return x.flush()
 }
 
-func (x *exporter) runTask(out *adjRIBOut, task *exportTask) error {
+func (x *streamExporter) runTask(out *adjRIBOut, task *exportTask) error {
 	switch task.kind {
 	case taskNone:
 	case taskEncode:
@@ -125,7 +135,7 @@ func (x *exporter) runTask(out *adjRIBOut, task *exportTask) error {
 	return nil
 }
 
-func (x *exporter) sendChunk(out *adjRIBOut, task *exportTask) error {
+func (x *streamExporter) sendChunk(out *adjRIBOut, task *exportTask) error {
 	// The watermark must show a transfer before its first message.
 	if out.reportedTransferVersion != task.transferVersion {
 		out.reportedTransferVersion = task.transferVersion
@@ -159,7 +169,7 @@ func (o omissions) isInherited(id uint32) bool  { return o.inherited != nil && o
 func (o omissions) has(id uint32) bool          { return o.isSuperseded(id) || o.isInherited(id) }
 
 // appendChunk encodes the neighbor's share of a chunk, and records it in out.
-func (x *exporter) appendChunk(out *adjRIBOut, task *exportTask) {
+func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
 	batch, omitted := task.batch, out.prepareChunk(task)
 	getIDs := func(index int) []uint32 { return batch.ids[batch.messages[index-1].idEnd:batch.messages[index].idEnd] }
 	isWhole := func(index int) bool {
@@ -203,7 +213,7 @@ func (out *adjRIBOut) prepareChunk(task *exportTask) (omitted omissions) {
 	if task.start > 0 {
 		return omitted
 	}
-	if len(batch.ids) <= out.table.rib.exportLimits.smallBatchSize {
+	if len(batch.ids) <= out.table.rib.exporter.limits.smallBatchSize {
 		out.advertised.Prefetch(&batch.prefixes)
 	}
 	if task.holdsStaleRoutes && batch.previousRules == nil {
@@ -221,7 +231,7 @@ func (out *adjRIBOut) isWithheld(message *batchMessage) bool {
 }
 
 // withdrawPrefixes withdraws or holds those of ids that the neighbor may have.
-func (x *exporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids []uint32, omitted omissions) {
+func (x *streamExporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids []uint32, omitted omissions) {
 	for _, id := range ids {
 		switch {
 		case !out.advertised.Has(id) || omitted.isSuperseded(id):
@@ -245,7 +255,7 @@ func (out *adjRIBOut) recordAnnouncements(ids []uint32) {
 }
 
 // appendMessages copies messages, after the first, and patches their next hop.
-func (x *exporter) appendMessages(out *adjRIBOut, task *exportTask, messages []batchMessage) {
+func (x *streamExporter) appendMessages(out *adjRIBOut, task *exportTask, messages []batchMessage) {
 	first, last := &messages[0], &messages[len(messages)-1]
 	out.recordAnnouncements(task.batch.ids[first.idEnd:last.idEnd])
 	if x.writer == nil {
@@ -266,7 +276,7 @@ func (x *exporter) appendMessages(out *adjRIBOut, task *exportTask, messages []b
 }
 
 // appendPartialMessage encodes the message at index again without the omitted prefixes.
-func (x *exporter) appendPartialMessage(out *adjRIBOut, task *exportTask, index int, omitted omissions) {
+func (x *streamExporter) appendPartialMessage(out *adjRIBOut, task *exportTask, index int, omitted omissions) {
 	batch, family := task.batch, out.table.family
 	previous, message := &batch.messages[index-1], &batch.messages[index]
 	nextHop, block, nlri := splitAnnouncement(family, batch.data[previous.dataEnd:message.dataEnd], int(message.nlriSize))
@@ -300,7 +310,7 @@ func splitAnnouncement(family route.Family, message []byte, nlriSize int) (nextH
 }
 
 // appendWithdrawals encodes x.withdrawnIDs.
-func (x *exporter) appendWithdrawals(t *table) {
+func (x *streamExporter) appendWithdrawals(t *table) {
 	if x.writer == nil {
 		return
 	}
@@ -315,7 +325,7 @@ func (x *exporter) appendWithdrawals(t *table) {
 }
 
 // flush writes the buffer, and the watermarks if they have changed.
-func (x *exporter) flush() (err error) {
+func (x *streamExporter) flush() (err error) {
 	data, hasWatermarks, start := x.data, x.advanceWatermarks(), time.Now()
 	x.stream.neighbor.sentUpdateCount.Add(x.updateCount)
 	x.data, x.updateCount = x.data[:0], 0
@@ -324,7 +334,7 @@ func (x *exporter) flush() (err error) {
 	} else if len(data) > 0 {
 		_, err = x.writer.Write(data)
 	}
-	if limits := &x.stream.rib.exportLimits; time.Since(start) >= maxWriteTime {
+	if limits := &x.stream.rib.exporter.limits; time.Since(start) >= maxWriteTime {
 		x.writeSize = max(x.writeSize/2, limits.minWriteSize)
 	} else if len(data) > 0 {
 		x.writeSize = min(x.writeSize*2, limits.maxWriteSize)
@@ -333,7 +343,7 @@ func (x *exporter) flush() (err error) {
 }
 
 // advanceWatermarks reports whether x.watermarks must be written.
-func (x *exporter) advanceWatermarks() bool {
+func (x *streamExporter) advanceWatermarks() bool {
 	if x.watermarkWriter == nil || !x.stream.rib.publisher.tracksSequences.Load() {
 		return false
 	}

@@ -177,17 +177,28 @@ func TestChangeIsPendingUntilExported(t *testing.T) {
 	})
 }
 
-func (r *testRouter) setExportPolicy(index int, exportPolicy *policy.Policy) {
-	config := makeNeighborConfig(index)
+// setExportPolicy reconfigures the last neighbor.
+func (r *testRouter) setExportPolicy(exportPolicy *policy.Policy) {
+	config := makeNeighborConfig(2)
 	config.Export = exportPolicy
-	r.neighbors[index].Reconfigure(config)
+	r.neighbors[2].Reconfigure(config)
+}
+
+// openBlocked replaces a session with one that is blocked in its first write.
+func (r *testRouter) openBlocked(index int) *receiver {
+	parameters := r.sessions[index].parameters
+	receiver := newReceiver(parameters)
+	receiver.setBlocked(true)
+	r.sessions[index] = startSession(r.neighbors[index].Open(parameters), receiver)
+	waitUntilIdle()
+	return receiver
 }
 
 func TestPolicyChangeCancelsTheRunningTransfer(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		r.sessions[2].receiver.setBlocked(true)
 		r.announceWithDistinctAttributes(0, makePrefixes(0, 50_000), 100)
-		r.setExportPolicy(2, policy.RejectAll)
+		r.openBlocked(2)
+		r.setExportPolicy(policy.RejectAll)
 		r.sessions[2].receiver.setBlocked(false)
 		waitUntilIdle()
 		writtenCount := r.sessions[2].receiver.announcementCount
@@ -199,14 +210,14 @@ func TestPolicyChangeCancelsTheRunningTransfer(t *testing.T) {
 }
 
 func TestPolicyChangeSendsOnlyDifferences(t *testing.T) {
-	runWithRouter(t, func(t *testing.T, r *testRouter) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
 		const prefixCount, listedCount = 1000, 100
 		r.announce(0, makePrefixes(0, prefixCount)...)
-		r.setExportPolicy(2, compilePolicy(config.Term{Match: matchCommunity, Action: config.Reject}))
+		r.setExportPolicy(compilePolicy(config.Term{Match: matchCommunity, Action: config.Reject}))
 		r.assertSent(prefixCount, 0)
-		r.setExportPolicy(2, compilePolicy(config.Term{Match: matchListed, Set: config.Set{Prepend: 1}}))
+		r.setExportPolicy(compilePolicy(config.Term{Match: matchListed, Set: config.Set{Prepend: 1}}))
 		r.assertSent(prefixCount+listedCount, 0)
-		r.setExportPolicy(2, compilePolicy(config.Term{Match: matchListed, Action: config.Reject}))
+		r.setExportPolicy(compilePolicy(config.Term{Match: matchListed, Action: config.Reject}))
 		r.assertSent(prefixCount+listedCount, listedCount)
 	})
 }
@@ -233,10 +244,7 @@ func TestWithdrawalOvertakesAndCancelsQueuedAnnouncement(t *testing.T) {
 				prefixes = append(prefixes, makePrefix(family, index))
 			}
 			r.announce(0, prefixes...)
-			receiver := newReceiver(r.sessions[2].parameters)
-			receiver.setBlocked(true)
-			r.sessions[2] = startSession(r.neighbors[2].Open(r.sessions[2].parameters), receiver)
-			waitUntilIdle()
+			receiver := r.openBlocked(2)
 			// A batch with one attribute set is in the order of the IDs.
 			index := r.tables[family].index
 			r.sessions[0].withdraw(t, index.GetPrefix(1), index.GetPrefix(prefixCount-2))

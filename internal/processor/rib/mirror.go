@@ -25,6 +25,10 @@ type mirror struct {
 	differing, uncompared bitset.Set
 }
 
+func newMirror(t *table) *mirror {
+	return &mirror{entries: paged.NewArray[mirroredEntry](&t.rib.pool, 0)}
+}
+
 // mirroredEntry occupies 16 bytes.
 type mirroredEntry struct {
 	entry       route.Entry

@@ -18,7 +18,8 @@ type FIB interface {
 	// retain the slice, and may block briefly for backpressure.
 	Program(changes []route.Change) uint64
 	// WaitInstalled returns once the cards hold every change up to sequence.
-	// It is called concurrently. After an error the RIB advertises nothing more.
+	// It is called concurrently. After an error the RIB advertises nothing more
+	// until it is demoted.
 	WaitInstalled(ctx context.Context, sequence uint64) error
 }
 

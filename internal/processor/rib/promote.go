@@ -52,7 +52,7 @@ func (r *RIB) recordExports(ctx context.Context) {
 		}
 	}
 	r.runInParallel(len(streams), func(index int) {
-		x := exporter{stream: streams[index], writeSize: r.exportLimits.maxWriteSize}
+		x := streamExporter{stream: streams[index], writeSize: r.exporter.limits.maxWriteSize}
 		_ = x.sendPending(ctx) // It fails only for a stream or a RIB that has closed.
 	})
 }
@@ -75,7 +75,7 @@ func (r *RIB) Promote(promotion Promotion) {
 		if _, isResumed := promotion.Resumed[neighbor.stream]; !isResumed {
 			neighbor.closeStream()
 		} else {
-			neighbor.stream.firstWriteSize = r.exportLimits.maxWriteSize
+			neighbor.stream.firstWriteSize = r.exporter.limits.maxWriteSize
 		}
 		neighbor.mutex.Unlock()
 	}
@@ -176,6 +176,7 @@ func (t *table) promote(promotion *Promotion) {
 		out := members[index]
 		out.assumeAdvertised(journal.getChangesAfter(out.progress.watermark.Sequence), &unknownList)
 	})
+	t.inheritedEntries.Release()
 	t.inheritedEntries, t.mirror = t.mirror.entries, nil
 }
 

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -256,4 +257,35 @@ func TestWatermarkAdvancesWhileASetNeverEmpties(t *testing.T) {
 		}
 	}
 	assertEqual(t, "since has advanced", dirty.since.version > 0, true)
+}
+
+// failedFIB belongs to an epoch that has ended.
+type failedFIB struct{ discardFIB }
+
+func (failedFIB) WaitInstalled(context.Context, uint64) error { return context.Canceled }
+
+func TestDemotionOutlastsAFailedFIB(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &testRouter{t: t, RIB: New(Options{Settings: nonstopSettings, FIB: failedFIB{}, Recovering: true})}
+		defer r.Close()
+		r.SetPorts(makePorts(2))
+		for index := range 2 {
+			r.neighbors[index] = r.AddNeighbor(makeNeighborConfig(index))
+			r.open(index)
+		}
+		prefixes := makePrefixes(0, 2)
+		r.load(r.LoadInstalled, []route.Change{{Prefix: prefixes[0], Entry: route.Entry{Source: r.neighbors[1].source, Port: route.FirstPort + 1}}})
+		r.FinishLoading()
+		r.announce(0, prefixes[1])
+		assertEqual(t, "announcement count", r.sessions[1].receiver.announcementCount, 0)
+		r.Demote()
+		assertEqual(t, "counters", r.GetCounters(route.IPv4), TableCounters{Prefixes: 2, Installed: 1})
+
+		fib := newMapFIB()
+		r.Promote(Promotion{FIB: fib})
+		r.open(1)
+		waitUntilIdle()
+		assertEqual(t, "FIB entry count", len(fib.getEntries()), 1)
+		assertEqual(t, "announcement count", r.sessions[1].receiver.announcementCount, 1)
+	})
 }

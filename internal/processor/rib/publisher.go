@@ -28,6 +28,8 @@ type publisher struct {
 	// queueMutex guards this group. Writers of fib also hold programMutex.
 	queueMutex sync.Mutex
 	fib        FIB
+	// cancelWait, unless nil, ends the publisher's wait for fib.
+	cancelWait context.CancelFunc
 	// queue is bounded by the backpressure of FIB.Program. A publication stays
 	// in it until it is complete, so that reclamation sees its IDs.
 	queue []publication
@@ -78,7 +80,9 @@ func (p *publisher) setFIB(fib FIB, sequence uint64) {
 	defer p.programMutex.Unlock()
 	p.queueMutex.Lock()
 	defer p.queueMutex.Unlock()
-	p.fib, p.lastSequence = fib, sequence
+	if p.fib, p.lastSequence = fib, sequence; p.cancelWait != nil {
+		p.cancelWait()
+	}
 }
 
 func (p *publisher) waitInstalled(ctx context.Context, sequence uint64) error {
@@ -86,6 +90,24 @@ func (p *publisher) waitInstalled(ctx context.Context, sequence uint64) error {
 	fib := p.fib
 	p.queueMutex.Unlock()
 	return fib.WaitInstalled(ctx, sequence)
+}
+
+// waitForCards is waitInstalled, except that it outlasts a failure of the FIB: it
+// then waits until setFIB has replaced that, or ctx ends.
+func (p *publisher) waitForCards(ctx context.Context, sequence uint64) error {
+	for ctx.Err() == nil {
+		waitContext, cancel := context.WithCancel(ctx)
+		p.queueMutex.Lock()
+		fib := p.fib
+		p.cancelWait = cancel
+		p.queueMutex.Unlock()
+		if fib.WaitInstalled(waitContext, sequence) == nil {
+			cancel()
+			return nil
+		}
+		<-waitContext.Done()
+	}
+	return ctx.Err()
 }
 
 // program sends changes to the cards, and publishes routes behind them.
@@ -128,7 +150,7 @@ func (p *publisher) getQueue() []publication {
 	return slices.Clone(p.queue)
 }
 
-// run returns when ctx ends or the FIB fails.
+// run returns when ctx ends.
 func (p *publisher) run(ctx context.Context) {
 	for {
 		select {
@@ -152,7 +174,7 @@ func (p *publisher) run(ctx context.Context) {
 func (p *publisher) publishQueue(ctx context.Context) error {
 	queue := p.getQueue()
 	if len(queue) > 0 {
-		if err := p.waitInstalled(ctx, queue[len(queue)-1].sequence); err != nil {
+		if err := p.waitForCards(ctx, queue[len(queue)-1].sequence); err != nil {
 			return err
 		}
 		p.publishRoutes(queue)

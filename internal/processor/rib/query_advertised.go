@@ -19,8 +19,8 @@ func (n *Neighbor) WalkAdvertised(family route.Family) iter.Seq[Route] {
 		return Route{}
 	}
 	return n.rib.walk(family, func(prefix route.Prefix) (Route, bool) {
-		n.rib.encoding.RLock()
-		defer n.rib.encoding.RUnlock()
+		n.rib.exporter.encoding.RLock()
+		defer n.rib.exporter.encoding.RUnlock()
 		return n.rib.lookup(prefix, describe)
 	})
 }

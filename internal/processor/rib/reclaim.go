@@ -38,14 +38,14 @@ func (t *table) reclaimMemory() {
 		return
 	}
 	r := t.rib
-	if !r.encoding.TryLock() {
+	if !r.exporter.encoding.TryLock() {
 		// Wait for the encoders only if the garbage has doubled meanwhile.
 		if areAttributesUrgent, arePrefixesUrgent := t.needsReclamation(2); !areAttributesUrgent && !arePrefixesUrgent {
 			return
 		}
-		r.encoding.Lock()
+		r.exporter.encoding.Lock()
 	}
-	defer r.encoding.Unlock()
+	defer r.exporter.encoding.Unlock()
 	if hasAttributes {
 		t.compactAttributes()
 	}

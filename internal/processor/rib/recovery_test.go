@@ -271,7 +271,7 @@ func TestHeldWithdrawalWaitsForTheFullSelection(t *testing.T) {
 		customersOnly := compilePolicy(config.Term{Match: matchCommunity, Action: config.Reject})
 		r.announce(0, prefix)
 		r.switchOver()
-		r.setExportPolicy(2, customersOnly)
+		r.setExportPolicy(customersOnly)
 		r.HoldWithdrawals(route.IPv4, true)
 		r.announce(0, prefix)
 		r.sessions[0].announce(t, transit, prefix)

@@ -23,28 +23,22 @@ type RIB struct {
 	topology  atomic.Pointer[topology]
 	selector  selector
 	publisher publisher
+	exporter  exporter
 	pacer     pacer
 	importer  *importer
-	// isStandby is set from Options.Standby until Promote.
+	// isStandby is set by Options.Standby or Demote, until Promote.
 	isStandby atomic.Bool
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.
-	coreCount    int
-	encodeSlots  chan struct{}
-	exportLimits exportLimits
+	coreCount int
 
 	// configuration serializes changes of settings, ports, neighbors and streams.
 	configuration sync.Mutex
-	// pass is held for a whole selection pass, and selection except between its batches.
-	pass      sync.Mutex
-	selection yieldingMutex
-	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
-	encoding sync.RWMutex
 	// access is held shared by every other user of prefix IDs or pool memory,
 	// and exclusively to free them.
 	access sync.RWMutex
-	// isClosed is written with selection, encoding and access held.
+	// isClosed is written with the selection, encoding and access locks held.
 	isClosed bool
 
 	cancel     context.CancelFunc
@@ -57,13 +51,12 @@ func New(options Options) *RIB {
 	ctx, cancel := context.WithCancel(context.Background())
 	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	r := &RIB{
-		selector:     selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), isLoading: options.Recovering, setInputDelay: options.SetInputDelay},
-		publisher:    publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
-		coreCount:    coreCount,
-		exportLimits: defaultExportLimits,
-		encodeSlots:  make(chan struct{}, coreCount),
-		cancel:       cancel,
-		done:         ctx.Done(),
+		selector:  selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), isLoading: options.Recovering, setInputDelay: options.SetInputDelay},
+		publisher: publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
+		coreCount: coreCount,
+		exporter:  exporter{limits: defaultExportLimits, encodeSlots: make(chan struct{}, coreCount)},
+		cancel:    cancel,
+		done:      ctx.Done(),
 	}
 	r.topology.Store(&topology{settings: options.Settings})
 	r.selector.rib, r.publisher.rib, r.importer = r, r, newImporter(r)
@@ -77,10 +70,7 @@ func New(options Options) *RIB {
 	}
 	r.goroutines.Go(r.selector.run)
 	r.goroutines.Go(r.importer.run)
-	r.goroutines.Go(func() {
-		r.publisher.run(ctx)
-		cancel()
-	})
+	r.goroutines.Go(func() { r.publisher.run(ctx) })
 	return r
 }
 
@@ -88,10 +78,10 @@ func New(options Options) *RIB {
 func (r *RIB) Close() {
 	r.cancel()
 	r.goroutines.Wait()
-	r.selection.Lock()
-	defer r.selection.Unlock()
-	r.encoding.Lock()
-	defer r.encoding.Unlock()
+	r.selector.lock.Lock()
+	defer r.selector.lock.Unlock()
+	r.exporter.encoding.Lock()
+	defer r.exporter.encoding.Unlock()
 	r.access.Lock()
 	defer r.access.Unlock()
 	r.isClosed = true
@@ -147,8 +137,8 @@ func (r *RIB) runShared(action func()) {
 // runBetweenBatches calls action with the selection lock held, unless the RIB is
 // closed, and then requests a selection pass.
 func (r *RIB) runBetweenBatches(action func()) {
-	r.selection.Lock()
-	defer r.selection.Unlock()
+	r.selector.lock.Lock()
+	defer r.selector.lock.Unlock()
 	if !r.isClosed {
 		action()
 		r.selector.wake.Notify()

@@ -29,7 +29,9 @@ type selector struct {
 	// trimmedSequence is the last argument of TrimJournal.
 	trimmedSequence atomic.Uint64
 
-	// The selection lock guards this group.
+	// lock is the selection lock. A pass holds it except between its batches, and it
+	// guards this group.
+	lock          yieldingMutex
 	setInputDelay func(time.Duration)
 	isLoading     bool
 	// programsAttributes is Settings.NonstopRouting as of the start of the pass.
@@ -74,12 +76,7 @@ func (s *selector) run() {
 			bulkBatchCount, minInterval = count, maxPassInterval
 		}
 		interval := r.pacer.getPassInterval(start, minInterval)
-		s.runExclusively(func() {
-			if s.setInputDelay != nil {
-				s.setInputDelay(getInputDelay(interval))
-			}
-			s.runPass()
-		})
+		s.runPass(interval)
 		s.passCount.Add(1)
 		select {
 		case <-r.done:
@@ -89,20 +86,15 @@ func (s *selector) run() {
 	}
 }
 
-// runExclusively calls action with the locks of a pass, unless the RIB is closed.
-func (s *selector) runExclusively(action func()) {
-	s.rib.pass.Lock()
-	defer s.rib.pass.Unlock()
+// runPass needs the time until the next pass.
+func (s *selector) runPass(interval time.Duration) {
 	s.isRunning.Store(true)
 	defer s.isRunning.Store(false)
-	s.rib.selection.Lock()
-	defer s.rib.selection.Unlock()
-	if !s.rib.isClosed {
-		action()
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	if s.setInputDelay != nil {
+		s.setInputDelay(getInputDelay(interval))
 	}
-}
-
-func (s *selector) runPass() {
 	failpoint.BlockWhileEnabled("stall-selection")
 	s.rib.importer.scheduler.startPass()
 	defer s.rib.importer.finishPass()
@@ -169,7 +161,7 @@ func (s *selector) selectAbandonedEntries() {
 // mustInterrupt reports whether more urgent work waits for the running pass.
 func (s *selector) mustInterrupt() bool {
 	r := s.rib
-	return r.selection.hasWaiter.Load() || r.tables[route.IPv4].hasAbandonedEntries.Load() || r.tables[route.IPv6].hasAbandonedEntries.Load()
+	return s.lock.hasWaiter.Load() || r.tables[route.IPv4].hasAbandonedEntries.Load() || r.tables[route.IPv6].hasAbandonedEntries.Load()
 }
 
 func (t *table) selectPending() {
@@ -236,7 +228,7 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 		if ids = ids[selectedCount:]; len(ids) > 0 && !t.isRecovering {
 			scheduler.reportSelection(selectedCount, len(ids))
 		}
-		t.rib.selection.yield()
+		t.rib.selector.lock.yield()
 	}
 }
 

@@ -30,7 +30,7 @@ func TestConfigurationDoesNotWaitForTheWholePass(t *testing.T) {
 			return
 		}
 		go r.runBetweenBatches(func() { countAtTurn <- programmedCount.Load() })
-		for !r.selection.hasWaiter.Load() {
+		for !r.selector.lock.hasWaiter.Load() {
 			runtime.Gosched()
 		}
 	}}})

@@ -32,7 +32,7 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 	n.stream = &Stream{
 		rib:            n.rib,
 		neighbor:       n,
-		firstWriteSize: n.rib.exportLimits.minWriteSize,
+		firstWriteSize: n.rib.exporter.limits.minWriteSize,
 		parameters:     parameters,
 		wake:           wait.NewSignal(),
 		closed:         make(chan struct{}),

@@ -119,7 +119,7 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
 	t.export.groups = make(map[groupKey]*updateGroup)
 	if r.isStandby.Load() {
-		t.mirror = &mirror{entries: paged.NewArray[mirroredEntry](&r.pool, 0)}
+		t.mirror = newMirror(t)
 	}
 	t.publishCounts()
 	t.export.isRestarting.Store(isRecovering)

@@ -23,10 +23,13 @@ type takeoverSimulation struct {
 	// once its End-of-RIB has arrived.
 	unsent       [simulatedNeighborCount][]route.Prefix
 	isRecovering bool
+	// hasRestarted tells which sessions the last takeover did not continue.
+	hasRestarted [simulatedNeighborCount]bool
 	// mayLose holds, for each neighbor, the prefixes for which the model had no
 	// route at some time since the last convergence.
-	mayLose      [simulatedNeighborCount]map[route.Prefix]bool
-	refreshCount uint64
+	mayLose [simulatedNeighborCount]map[route.Prefix]bool
+	// takeoverSequence is the last one of the previous processor.
+	takeoverSequence, refreshCount uint64
 	// refreshRequests holds the last request of each connection for IPv4.
 	refreshRequests [simulatedNeighborCount]uint64
 }
@@ -95,7 +98,7 @@ func TestSimulatedTakeovers(t *testing.T) {
 			s.verifyConvergence()
 		})
 	}, "graceful restart", "every session continues", "mixed takeover", "takeover during a recovery",
-		"unacknowledged FIB batch is lost", "watermark is behind", "resumed transfer")
+		"unacknowledged FIB batch is lost", "watermark is behind", "resumed transfer", "demotion")
 }
 
 func newTakeoverSimulation(scheduler *schedules.Scheduler) *takeoverSimulation {
@@ -308,16 +311,20 @@ func (s *takeoverSimulation) synchronizeStandby(int) {
 
 func (s *takeoverSimulation) startStandby() {
 	s.standby = &simulatedStandby{RIB: s.newRIB(Options{Standby: true})}
-	sequence, batches := s.rib.CopyInstalled()
-	s.scheduler.Trace("standby starts", sequence)
-	// After a graceful restart, sequence is 0 until the first change.
-	s.standby.copySequence, s.standby.sequence = sequence, uint64(len(s.fib.batches))
-	for batch := range batches {
-		s.mirrorBatch(0, batch)
-	}
+	s.copyInstalled()
 	s.standby.SetPorts(s.ports)
 	for index, neighbor := range s.neighbors {
 		s.standby.handles[index] = s.standby.AddNeighbor(neighbor.config)
+	}
+}
+
+func (s *takeoverSimulation) copyInstalled() {
+	sequence, batches := s.rib.CopyInstalled()
+	s.scheduler.Trace("standby starts", sequence)
+	// After a graceful restart, sequence is 0 until the first change.
+	s.standby.copySequence, s.standby.sequence = sequence, max(sequence, s.takeoverSequence)
+	for batch := range batches {
+		s.mirrorBatch(0, batch)
 	}
 }
 
@@ -363,20 +370,53 @@ func (s *takeoverSimulation) takeOver(int) {
 	if s.isRecovering {
 		s.scheduler.Trace("takeover during a recovery")
 	}
-	s.stopRIB()
+	var demoted *simulatedStandby
+	if s.standby != nil && s.random.IntN(3) == 0 {
+		demoted = s.demoteActive()
+	} else {
+		s.stopRIB()
+	}
 	synctest.Wait()
-	if s.standby != nil && s.random.IntN(6) == 0 {
+	if s.standby != nil && demoted == nil && s.random.IntN(4) == 0 {
 		s.standby.Close()
 		s.standby = nil
 	}
 	s.loseUnacknowledgedBatches()
+	clear(s.hasRestarted[:])
 	if s.isRecovering = true; s.standby != nil {
 		s.promoteStandby()
 	} else {
 		s.restartGracefully()
 	}
 	s.observeModel()
-	s.resendPrefixes(0, 0)
+	if s.resendPrefixes(0, 0); demoted != nil {
+		s.resumeStandby(demoted)
+	}
+}
+
+func (s *takeoverSimulation) demoteActive() *simulatedStandby {
+	s.scheduler.Trace("demotion")
+	for _, session := range s.sessions {
+		session.close()
+	}
+	s.rib.Demote()
+	return &simulatedStandby{RIB: s.rib, handles: s.handles}
+}
+
+// resumeStandby keeps the paths of the continued sessions on a demoted processor.
+func (s *takeoverSimulation) resumeStandby(demoted *simulatedStandby) {
+	s.standby = demoted
+	for index, handle := range demoted.handles {
+		if !s.hasRestarted[index] {
+			demoted.streams[index] = handle.Open(s.sessions[index].parameters)
+			demoted.streams[index].RefreshFor(route.IPv4, s.refreshRequests[index])
+			continue
+		}
+		for _, family := range route.Families {
+			handle.Flush(family)
+		}
+	}
+	s.copyInstalled()
 }
 
 func (s *takeoverSimulation) loseUnacknowledgedBatches() {
@@ -388,7 +428,7 @@ func (s *takeoverSimulation) loseUnacknowledgedBatches() {
 	if int(sequence) < len(batches) {
 		s.scheduler.Trace("unacknowledged FIB batch is lost", sequence, len(batches))
 	}
-	s.fib = newMapFIB()
+	s.fib, s.takeoverSequence = newMapFIB(), sequence
 	for _, batch := range batches[:sequence] {
 		s.fib.applyBatch(batch)
 	}
@@ -419,7 +459,7 @@ func (s *takeoverSimulation) restartSession(index int) {
 	for prefix := range receiver.routes {
 		receiver.stale[prefix] = true
 	}
-	s.unsent[index], s.refreshRequests[index] = []route.Prefix{}, 0
+	s.unsent[index], s.refreshRequests[index], s.hasRestarted[index] = []route.Prefix{}, 0, true
 	for _, prefix := range s.listPrefixes(index) {
 		if s.random.IntN(8) == 0 {
 			delete(s.neighbors[index].paths, prefix)

@@ -57,8 +57,8 @@ func (t *table) findUnchangedRoutes(routes []publishedRoute) map[*updateGroup]bi
 	t.export.mutex.Lock()
 	groups := slices.Collect(maps.Values(t.export.groups))
 	t.export.mutex.Unlock()
-	t.rib.encoding.RLock()
-	defer t.rib.encoding.RUnlock()
+	t.rib.exporter.encoding.RLock()
+	defer t.rib.exporter.encoding.RUnlock()
 	sets := make([]bitset.Set, len(groups))
 	t.rib.runInParallel(len(groups), func(groupIndex int) {
 		comparer := newRouteComparer(t, groups[groupIndex].rules, groups[groupIndex].rules)

@@ -37,16 +37,44 @@ func TestSetMatchesMap(t *testing.T) {
 			t.Fatalf("the common positions are %v, expected %v", positions, expectedPositions)
 		}
 		switch {
+		case !isAddition && random.IntN(2) == 0:
+			set.RemoveSet(&other)
 		case !isAddition:
 			set.Remove(ids[0])
 			set.RemoveSparse(&list)
 		case random.IntN(2) == 0:
 			set.AddSparse(&list)
+		case random.IntN(2) == 0:
+			random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+			set.AddAll(ids)
 		default:
 			set.AddSet(&other)
 		}
 		if set.Len() != len(expected) || !slices.Equal(slices.Collect(set.All()), slices.Sorted(maps.Keys(expected))) {
 			t.Fatalf("the set with %d IDs differs from the map with %d", set.Len(), len(expected))
+		}
+	}
+}
+
+func TestIntersectionsMatchFilteredIDs(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 300 {
+		ids, list, set := drawIDs(random)
+		otherIDs, otherList, otherSet := drawIDs(random)
+		expected := slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return !slices.Contains(otherIDs, id) })
+		set.RetainSet(&otherSet)
+		for name, common := range map[string]Sparse{
+			"Intersect": list.Intersect(&otherList), "IntersectSparse": otherSet.IntersectSparse(&list), "RetainSet": set.ToSparse(),
+		} {
+			if actual := slices.Collect(common.All()); !slices.Equal(actual, expected) || common.IsEmpty() != (len(expected) == 0) {
+				t.Fatalf("%s gives %v, expected %v", name, actual, expected)
+			}
+		}
+		if actual := slices.DeleteFunc(ids, func(id uint32) bool { return !otherList.Has(id) }); !slices.Equal(actual, expected) {
+			t.Fatalf("Has is true for %v, expected %v", actual, expected)
+		}
+		if otherSet.Clear(); otherSet.Len() != 0 || slices.ContainsFunc(otherIDs, otherSet.Has) {
+			t.Fatalf("a cleared set has %d IDs", otherSet.Len())
 		}
 	}
 }

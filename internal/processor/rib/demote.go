@@ -1,0 +1,54 @@
+package rib
+
+import (
+	"context"
+
+	"nsfr/internal/processor/rib/bitset"
+)
+
+// Demote makes an active RIB a standby with an empty mirror, and closes its streams.
+// It keeps the neighbors, settings, ports and paths, ends recovery mode and drops the
+// unresolved entries. It returns once that is selected. The FIB may have failed, but
+// its Program must not block.
+func (r *RIB) Demote() {
+	r.configuration.Lock()
+	defer r.configuration.Unlock()
+	for neighbor := range r.topology.Load().iterateNeighbors {
+		neighbor.mutex.Lock()
+		neighbor.closeStream()
+		neighbor.mutex.Unlock()
+	}
+	r.runBetweenBatches(func() {
+		if r.isStandby.Swap(true) {
+			return
+		}
+		r.selector.setInputDelay, r.selector.isLoading = nil, false
+		r.selector.trimmedSequence.Store(0)
+		r.publisher.setFIB(standbyFIB{}, 0)
+		for _, table := range r.tables {
+			table.demote()
+		}
+	})
+	_ = r.WaitSelected(context.Background()) // It fails only if the RIB has closed.
+	for _, table := range r.tables {
+		table.export.forgetTakeover()
+	}
+}
+
+// demote needs the selection lock.
+func (t *table) demote() {
+	t.mirror = newMirror(t)
+	t.mirror.uncompared.AddAllBelow(t.index.GetIDLimit())
+	t.isRecovering, t.needsSelectAll = false, t.needsSelectAll || t.isRecovering
+	for neighbor := range t.rib.topology.Load().iterateNeighbors {
+		in := neighbor.received[t.family]
+		in.stopAwaiting()
+		in.modify(func() { in.hasExpiredMarks = false })
+	}
+}
+
+func (e *exportTable) forgetTakeover() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.displaced, e.inherited, e.hold = bitset.Set{}, bitset.Set{}, withdrawalHold{requestCount: e.hold.requestCount + 1}
+}
