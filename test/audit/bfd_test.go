@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"log"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,8 @@ const (
 type bfdPeer struct {
 	socket    *udpSocket
 	onFailure func(cause string)
+	// isSilent makes the link fail toward the card.
+	isSilent atomic.Bool
 
 	mutex               sync.Mutex
 	state               byte
@@ -32,6 +35,9 @@ type bfdPeer struct {
 }
 
 func (p *bfdPeer) sendControl(flags byte) {
+	if p.isSilent.Load() {
+		return
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	const size, interval = 24, uint32(bfdInterval / time.Microsecond)

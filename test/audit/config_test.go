@@ -23,7 +23,8 @@ type routingConfig struct {
 	// A filtered one is sent no aggregates.
 	removed, demoted, filtered neighborSet
 	// A restricted one is sent only the routes of customers (carrier policy).
-	restricted neighborSet
+	restricted             neighborSet
+	disablesNonstopRouting bool
 }
 
 func (c routingConfig) isExported(index, source, neighbor int) bool {
@@ -47,7 +48,7 @@ func (r *router) renderConfig(t *testing.T, config routingConfig) string {
 	requireNoError(t, template.Must(template.ParseFiles("testdata/router.yaml")).Execute(&text,
 		map[string]any{
 			"Network": network, "APIPort": apiPort, "GracePeriod": *gracePeriod, "Neighbors": neighbors,
-			"DisablesNonstopRouting": !*nonstopRouting && !r.isLegacy,
+			"DisablesNonstopRouting": config.disablesNonstopRouting || !*nonstopRouting && !r.isLegacy,
 		}))
 	return text.String()
 }

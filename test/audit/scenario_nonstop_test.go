@@ -101,13 +101,62 @@ func crashWithBlockedReaders(s *step) {
 }
 
 // crashAfterDemotion kills the active processor while it applies an import and an export policy.
-func crashAfterDemotion(s *step) {
-	s.retireRoutes(makeSet(demotedNeighbor))
-	s.failActive(func(active process) {
-		s.commitConfig(routingConfig{demoted: makeSet(demotedNeighbor), filtered: makeSet(filteredNeighbor)})
-		time.Sleep(rand.N(10 * time.Millisecond))
-		s.killProcess(active)
+func crashAfterDemotion(demoted neighborSet) func(*step) {
+	return func(s *step) {
+		s.retireRoutes(demoted)
+		s.failActive(func(active process) {
+			s.commitConfig(routingConfig{demoted: demoted, filtered: makeSet(filteredNeighbor)})
+			time.Sleep(rand.N(10 * time.Millisecond))
+			s.killProcess(active)
+		})
+	}
+}
+
+// crashAfterEnabling turns nonstop routing off and on again before a crash.
+func crashAfterEnabling(s *step) {
+	s.commitConfig(routingConfig{disablesNonstopRouting: true})
+	time.Sleep(time.Second)
+	s.commitConfig(routingConfig{})
+	killActive(s)
+}
+
+// crashAfterSessionEnds ends three sessions for good, at intervals, while the standby
+// lags. The successor must not bring their routes back.
+func (s *step) crashAfterSessionEnds(interval time.Duration, end func(neighbor int)) {
+	ended := []int{offlineHelper, offlineRestarter, stalledRestarter}
+	s.retireRoutes(makeSet(ended...))
+	s.delayStandby(func() {
+		s.allowLinkFailure(makeSet(ended...), getTime())
+		for _, neighbor := range ended {
+			s.speakers[neighbor].setBehavior(stayOffline, false)
+			end(neighbor)
+			time.Sleep(interval)
+		}
 	})
+}
+
+func crashAfterHardResets(s *step) {
+	s.crashAfterSessionEnds(30*time.Millisecond, func(neighbor int) { s.speakers[neighbor].sendMessages(hardReset) })
+}
+
+func crashAfterLinkFailures(s *step) {
+	s.crashAfterSessionEnds(bfdDetectionTime*2/3, func(neighbor int) { s.bfdPeers[neighbor].isSilent.Store(true) })
+	time.Sleep(time.Second)
+	for _, peer := range s.bfdPeers {
+		peer.isSilent.Store(false)
+	}
+}
+
+// crashInTableResend floods the standby with the tables of protected sessions (F2).
+func crashInTableResend(s *step) {
+	s.waitForProtection()
+	for _, neighbor := range s.speakers {
+		neighbor.resendTable()
+	}
+	sleepIntoRecovery()
+	killActiveNow(s)
+	s.allow(allNeighbors, func(a *allowance) { a.IsSlow = true }) // Each change waits behind its neighbor's table.
+	time.Sleep(time.Duration(getRouteCount()) * 50 * time.Nanosecond)
 }
 
 // revertConfig crashes the router directly after the commit.
@@ -182,7 +231,7 @@ func setHalfBehavior(next behavior) func(*step) {
 
 // crashWithoutGracefulRestart resets those sessions unless nonstop routing protects them.
 func crashWithoutGracefulRestart(s *step) {
-	const idleTimeout = 10 * time.Second // It replaces their End-of-RIB.
+	const idleTimeout = 3 * time.Second // It replaces their End-of-RIB.
 	if s.hasNonstopRouting() {
 		killActive(s)
 		pauseActive(s)

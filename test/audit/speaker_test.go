@@ -49,7 +49,8 @@ type speaker struct {
 	bytesPerSecond atomic.Int64
 	isReadPaused   atomic.Bool
 	// isQuiet keeps routes from vanishing while there is no connection.
-	isQuiet atomic.Bool
+	isQuiet         atomic.Bool
+	isResendPending atomic.Bool
 
 	mutex sync.Mutex
 	paths []path
@@ -61,8 +62,9 @@ type speaker struct {
 	// establishedAt is zero unless connection is established.
 	establishedAt time.Duration
 	// pending lists the changed prefixes to send on the established connection.
-	pending          []int
-	isRefreshPending bool
+	pending []int
+	// pendingMessages follow them.
+	pendingMessages []byte
 	// hasReadUpdate shows that the router too regards the connection as established.
 	hasReadUpdate bool
 	// hasSentTable is set once the connection has carried all that behavior allows.
@@ -237,7 +239,8 @@ func (s *speaker) readUpdates(reader *bufio.Reader) error {
 // writeUpdates sends the table in a new random order, interleaved with the changes.
 func (s *speaker) writeUpdates(connection net.Conn, behavior behavior, closed <-chan struct{}) {
 	lowerThreadPriority()
-	groups := rand.Perm((*prefixCount + groupSize - 1) / groupSize)
+	groupCount := (*prefixCount + groupSize - 1) / groupSize
+	groups := rand.Perm(groupCount)
 	buffer := make([]byte, 0, 2*chunkSize)
 	keepalives := time.Tick(time.Second)
 	for isInitial := true; ; {
@@ -258,7 +261,10 @@ func (s *speaker) writeUpdates(connection net.Conn, behavior behavior, closed <-
 			isInitial, s.hasSentTable, s.isRestarting = false, s.connection == connection, s.connection != connection && s.isRestarting
 			s.mutex.Unlock()
 		}
-		if isInitial {
+		if s.isResendPending.Swap(false) {
+			groups = rand.Perm(groupCount)
+		}
+		if len(groups) > 0 {
 			continue
 		}
 		select {
@@ -280,9 +286,7 @@ func (s *speaker) appendChunk(buffer []byte, groups []int) (_ []byte, remainingG
 	for _, index := range s.pending {
 		buffer = appendUpdate(buffer, s.index, index, index+1, s.paths[index], s.getVersion(index))
 	}
-	if s.isRefreshPending {
-		buffer, s.isRefreshPending = append(buffer, routeRefresh...), false
-	}
+	buffer, s.pendingMessages = append(buffer, s.pendingMessages...), nil
 	s.pending = s.pending[:0]
 	for ; len(groups) > 0 && len(buffer) < chunkSize; groups = groups[1:] {
 		groupLimit := min((groups[0]+1)*groupSize, *prefixCount)
@@ -327,9 +331,19 @@ func (s *speaker) raiseVersion(index int) {
 // requestRefresh discards the router's routes and requests them again.
 func (s *speaker) requestRefresh() {
 	s.helper.discardRoutes()
+	s.sendMessages(routeRefresh)
+}
+
+// resendTable announces every route again, as after a change of the neighbor's policy.
+func (s *speaker) resendTable() {
+	s.isResendPending.Store(true)
+	s.wakeWriter()
+}
+
+func (s *speaker) sendMessages(messages []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isRefreshPending = true
+	s.pendingMessages = append(s.pendingMessages, messages...)
 	s.wakeWriter()
 }
 
@@ -368,7 +382,8 @@ func (s *speaker) disconnect() {
 	if s.connection != nil {
 		s.connection.Close()
 	}
-	s.connection, s.establishedAt, s.pending, s.hasSentTable, s.hasReadUpdate = nil, 0, nil, false, false
+	s.connection, s.establishedAt, s.hasSentTable, s.hasReadUpdate = nil, 0, false, false
+	s.pending, s.pendingMessages = nil, nil
 }
 
 func (s *speaker) setBehavior(next behavior, isRestarting bool) {

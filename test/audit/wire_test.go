@@ -23,7 +23,9 @@ var (
 	keepalive = appendMessage(nil, bgp.BGP_MSG_KEEPALIVE)
 	// routeRefresh requests both families.
 	routeRefresh = appendMessage(appendMessage(nil, bgp.BGP_MSG_ROUTE_REFRESH, 0, 1, 0, 1), bgp.BGP_MSG_ROUTE_REFRESH, 0, 2, 0, 1)
-	endOfRIB     = [...][]byte{
+	// hardReset is a Cease that ends graceful restart (RFC 8538).
+	hardReset = appendMessage(nil, bgp.BGP_MSG_NOTIFICATION, 6, 9, 6, 2)
+	endOfRIB  = [...][]byte{
 		ipv4: appendMessage(nil, bgp.BGP_MSG_UPDATE, 0, 0, 0, 0),
 		ipv6: appendMessage(nil, bgp.BGP_MSG_UPDATE, 0, 0, 0, 6, 0x80, 15, 3, 0, 2, 1),
 	}
