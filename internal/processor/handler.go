@@ -33,17 +33,16 @@ func (n *neighbor) GetRestartFlags() session.RestartFlags {
 func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) session.Stream {
 	relay, _ := socket.(*cardlink.RelayConn)
 	stream := &connectionStream{neighbor: n, relay: relay, negotiated: negotiated}
-	description := replication.Description{ID: relay.Status.ID, Neighbor: n.address, Card: relay.GetCard(), Negotiated: negotiated}
 	if n.continued != nil && n.continued.Relay == relay {
-		stream.Stream, description.Input = n.continued.Stream, n.continued.Input
+		stream.Stream, stream.record = n.continued.Stream, n.active.replication.AddContinuedSession(n.continued, n.isSteady)
 	} else {
-		stream.Stream = replication.OpenStream(n.routes, negotiated)
+		description := replication.Description{ID: relay.Status.ID, Neighbor: n.address, Card: relay.GetCard(), Negotiated: negotiated}
+		stream.Stream, stream.record = replication.OpenStream(n.routes, negotiated), n.active.replication.AddSession(description, n.routes, n.isSteady)
 	}
 	stream.importer = importguard.Importer{
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.Stream.Import, RunSuspect: n.runSuspect,
 	}
 	n.publishHoldDown(time.Time{})
-	stream.record = n.active.replication.AddSession(description, n.routes, n.isSteady)
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
 	n.stream, n.negotiated = stream.Stream, negotiated

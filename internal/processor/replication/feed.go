@@ -23,9 +23,9 @@ const (
 	largeBatchSize = 1 << 20
 	// candidateInterval is how often the sessions that the standby lacks are examined.
 	candidateInterval = 100 * time.Millisecond
-	// progressTimeout ends a feed whose standby answers nothing. The next one starts
-	// with a copy of everything, so it outlasts any shortage of CPU time that a router survives.
-	progressTimeout = 2 * time.Minute
+	// progressTimeout ends a feed whose standby answers nothing. A copy that it
+	// interrupts is repeated, so it outlasts a shortage of CPU time.
+	progressTimeout = time.Minute
 )
 
 var errDisabled = errors.New("nonstop routing is disabled")
@@ -55,16 +55,24 @@ type batch struct {
 }
 
 type batchInput struct {
-	session *Session
-	payload []byte
-	state   session.InputState
+	session  *Session
+	messages []byte
+	state    session.InputState
 }
 
-func (f *feed) run(ctx context.Context) error {
-	if err := f.waitUntilEnabled(ctx); err != nil {
+func (f *feed) run(ctx context.Context, received request) error {
+	started, err := f.waitUntilEnabled(ctx, received)
+	if err != nil {
 		return err
 	}
-	if err := f.sendInstalled(ctx); err != nil {
+	f.retain() // The journal must not be trimmed past the mirror.
+	started.TableBytes = f.rib.GetTableBytes()
+	if err := cmp.Or(f.extendDeadline(), fabric.WriteJSONFrame(f.writer, frameStart, started), f.writer.Flush()); err != nil {
+		return err
+	}
+	if started.KeepsTables && received.Mirror != nil {
+		f.sent = *received.Mirror
+	} else if err := f.sendInstalled(ctx); err != nil {
 		return err
 	}
 	for {
@@ -88,19 +96,15 @@ func (f *feed) run(ctx context.Context) error {
 	}
 }
 
-func (f *feed) waitUntilEnabled(ctx context.Context) error {
+func (f *feed) waitUntilEnabled(ctx context.Context, received request) (start, error) {
 	for {
-		f.mutex.Lock()
-		isEnabled := f.isEnabled
-		f.hasStandby = isEnabled
-		f.mutex.Unlock()
-		if isEnabled {
-			return nil
+		if started, isEnabled := f.connectStandby(received); isEnabled {
+			return started, nil
 		}
 		select {
 		case <-f.changed:
 		case <-ctx.Done():
-			return ctx.Err()
+			return start{}, ctx.Err()
 		}
 	}
 }
@@ -123,13 +127,11 @@ func (f *feed) waitForWork(ctx context.Context, earliest time.Time, lacksSession
 	return ctx.Err()
 }
 
-// sendInstalled starts the standby's tables and its mirror of the FIB.
-func (f *feed) sendInstalled(ctx context.Context) error {
-	f.retain() // The journal must not be trimmed past the copy.
-	err := cmp.Or(f.extendDeadline(), fabric.WriteJSONFrame(f.writer, frameStart, start{TableBytes: f.rib.GetTableBytes()}), f.writer.Flush())
+// sendInstalled starts the standby's mirror of the FIB.
+func (f *feed) sendInstalled(ctx context.Context) (err error) {
 	sequence, batches := f.rib.CopyInstalled()
 	for changes := range batches {
-		if err = cmp.Or(err, fabric.WriteFrame(f.writer, frameInstalled, cardlink.NewRouteBatch(changes))); err != nil {
+		if err = fabric.WriteFrame(f.writer, frameInstalled, cardlink.NewRouteBatch(changes)); err != nil {
 			break
 		}
 	}
@@ -153,8 +155,8 @@ func (f *feed) takeBatch() (next batch, err error) {
 	next = batch{dropped: f.dropped, layout: f.layout, ports: f.ports}
 	f.dropped = nil
 	for _, session := range f.sessions {
-		if payload := session.takeUnsent(); len(payload) > 0 {
-			next.inputs = append(next.inputs, batchInput{session, payload, session.Input})
+		if len(session.backlog) > 0 {
+			next.inputs = append(next.inputs, batchInput{session, session.backlog, session.Input})
 		}
 		next.lacksSession = next.lacksSession || session.state == stateAbsent
 	}
@@ -182,7 +184,7 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, framePorts, next.ports))
 	}
 	for _, input := range next.inputs {
-		writeFrame(frameInput, input.payload)
+		writeFrame(frameInput, append(appendConnectionID(nil, input.session.ID), input.messages...))
 	}
 	for _, routeBatch := range routes {
 		writeFrame(frameRoutes, routeBatch)
@@ -204,7 +206,7 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 		}
 		f.hasMirror, f.mirrored = true, f.sent
 		for _, input := range next.inputs {
-			input.session.acknowledged = input.state
+			input.session.acknowledge(input.state)
 		}
 	})
 }

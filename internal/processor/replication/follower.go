@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,10 +41,24 @@ type follower struct {
 	failures      map[cardlink.ConnectionID]string
 }
 
+// resumeSessions drops every session but resumed.
+func (f *follower) resumeSessions(ctx context.Context, resumed []Description) {
+	for id, held := range f.sessions {
+		index := slices.IndexFunc(resumed, func(description Description) bool { return description.ID == id })
+		if index < 0 {
+			f.dropSession(id)
+			continue
+		}
+		if held.open(resumed[index]); held.spare == nil {
+			held.spare, _ = f.standby.Endpoint.Dial(ctx, held.Card, fabric.ServiceRelay) // A successor dials if it must.
+		}
+	}
+}
+
 func (f *follower) run(ctx context.Context) error {
 	defer f.finishImports()
 	var buffer []byte
-	for {
+	for isFirstBatch := true; ; {
 		frameType, payload, err := fabric.ReadFrame(f.reader, buffer)
 		for err == nil && failpoint.IsEnabled("stall-standby-log") {
 			err = wait.Sleep(ctx, 10*time.Millisecond)
@@ -63,6 +78,10 @@ func (f *follower) run(ctx context.Context) error {
 			if err = f.applyFrame(frameType, payload); err != nil {
 				f.isUsable = false
 			}
+		}
+		if err == nil && (frameType == frameRound || frameType == frameBatchEnd && isFirstBatch) {
+			// A takeover is quick only once the selection has caught up.
+			isFirstBatch, err = false, f.Tables.GetRIB().WaitSelected(ctx)
 		}
 		if err == nil && (frameType == frameRound || frameType == frameBatchEnd) {
 			err = fabric.WriteJSONFrame(f.connection, frameAcknowledgement, acknowledgement{Failures: f.finishImports()})
@@ -193,13 +212,6 @@ func (f *follower) loadRound(ctx context.Context, payload []byte) error {
 	if err := json.Unmarshal(payload, &descriptions); err != nil {
 		return fmt.Errorf("decode round: %w", err)
 	}
-	if err := f.loadSessions(ctx, descriptions); err != nil {
-		return err
-	}
-	return f.Tables.GetRIB().WaitSelected(ctx)
-}
-
-func (f *follower) loadSessions(ctx context.Context, descriptions []Description) error {
 	loader := f.Tables.GetRIB().NewCopyLoader()
 	defer loader.Close()
 	if err := loader.ReadPrefixes(f.reader); err != nil {
@@ -214,12 +226,8 @@ func (f *follower) loadSessions(ctx context.Context, descriptions []Description)
 			f.recordFailure(description.ID, errors.Join(ctx.Err(), errors.New("the neighbor is not loaded")))
 			continue
 		}
-		held := &HeldSession{Description: description, Routes: routes, Stream: OpenStream(routes, description.Negotiated)}
-		for family, count := range description.Input.RefreshCounts {
-			if count > 0 {
-				held.Stream.RefreshFor(route.Family(family), count)
-			}
-		}
+		held := &HeldSession{Routes: routes}
+		held.open(description)
 		f.sessions[held.ID] = held
 		loads.Go(func() error {
 			if err := f.loadPaths(ctx, loader, held); err != nil {

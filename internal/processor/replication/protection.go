@@ -106,7 +106,7 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 	switch {
 	case !s.isEnabled:
 		return errDisabled.Error()
-	case !s.hasStandby:
+	case !s.isConnected:
 		return "no standby is connected"
 	case !s.hasMirror:
 		return "the standby is loading the FIB"

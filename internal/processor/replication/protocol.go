@@ -15,6 +15,9 @@
 // never delays the active processor. A session whose backlog grows too large is
 // dropped, and copied again later.
 //
+// A stream that breaks resumes without a copy if the standby returns within
+// resumeTimeout. So does a processor that has just been active.
+//
 // The standby is always behind. The cards retain what it has not acknowledged:
 // each connection's input, and the FIB batches. They also keep each connection's
 // export watermark. A successor reads all three (takeover.go).
@@ -65,11 +68,20 @@ type request struct {
 	Epoch fabric.Epoch
 	// Paths asks for that session's part of the current round, instead of the stream.
 	Paths cardlink.ConnectionID `json:",omitempty"`
+	// Sessions lists the connections whose routes the standby still has, from an
+	// earlier stream or from its own epoch.
+	Sessions []cardlink.ConnectionID `json:",omitempty"`
+	// Mirror is the position of its mirror, unless that is empty.
+	Mirror *position `json:",omitempty"`
 }
 
 type start struct {
 	// TableBytes is the memory of the active processor's tables.
 	TableBytes int
+	// KeepsTables is set if the standby's tables stay. It then drops every session
+	// but Resumed, whose input follows again from the state in their description.
+	KeepsTables bool
+	Resumed     []Description
 }
 
 // position is the state of the mirror after a batch.

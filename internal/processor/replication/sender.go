@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
@@ -14,6 +15,10 @@ import (
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
 )
+
+// resumeTimeout is how long the active processor and the cards keep what a standby lacks
+// after its stream has ended. Its tables can take over or resume until then.
+const resumeTimeout = 5 * time.Second
 
 // Sender is the active processor's end of replication, for one epoch. It is safe
 // for concurrent use, and no method waits for the standby.
@@ -39,9 +44,12 @@ type Sender struct {
 	sessions  map[cardlink.ConnectionID]*Session
 	// cancelFeed ends the latest feed.
 	cancelFeed context.CancelFunc
+	// resumeTimer runs while no feed does.
+	resumeTimer *time.Timer
 
 	// The remaining fields describe the standby, and are zero without one.
-	hasStandby, hasMirror bool
+	// hasStandby outlasts isConnected by resumeTimeout.
+	hasStandby, isConnected, hasMirror bool
 	// mirrored is the last position that the standby has acknowledged, except that
 	// its JournalStart is the last one that was sent.
 	mirrored position
@@ -50,17 +58,19 @@ type Sender struct {
 	// lastRouteSequence is the highest sent one that a watermark is certain to reach.
 	lastRouteSequence uint64
 	dropped           []cardlink.ConnectionID
-	unsentSize        int
+	backlogSize       int
 	round             *round
 }
 
 // NewSender returns a disabled sender. The caller runs RunRetention, and calls
 // Close before it closes table.
 func NewSender(ctx context.Context, table *rib.RIB, programmer *cardlink.Programmer, logger *slog.Logger) *Sender {
-	return &Sender{
+	s := &Sender{
 		ctx: ctx, rib: table, programmer: programmer, logger: logger, changed: wait.NewSignal(), retentionChanged: wait.NewSignal(),
 		sessions: map[cardlink.ConnectionID]*Session{}, ports: new([]rib.Port), cancelFeed: func() {},
 	}
+	s.resumeTimer = time.AfterFunc(resumeTimeout, s.forgetAbsentStandby)
+	return s
 }
 
 // SetLayout passes on the config that the RIB runs, and whether that enables nonstop routing.
@@ -85,6 +95,7 @@ func (s *Sender) SetPorts(ports []rib.Port) {
 func (s *Sender) Close() {
 	s.mutex.Lock()
 	s.isClosed = true
+	s.resumeTimer.Stop()
 	s.mutex.Unlock()
 	s.users.Wait()
 }
@@ -128,21 +139,59 @@ func (s *Sender) serve(connection net.Conn, received request) error {
 	}
 	s.feedMutex.Lock()
 	defer s.feedMutex.Unlock()
-	defer s.forgetStandby()
-	err := newFeed(s, connection).run(ctx)
+	defer s.awaitStandby()
+	err := newFeed(s, connection).run(ctx, received)
 	if s.ctx.Err() == nil {
 		s.logger.Info("replication to the standby ended", "reason", err)
 	}
 	return nil
 }
 
-func (s *Sender) forgetStandby() {
+func (s *Sender) awaitStandby() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, session := range s.sessions {
-		session.takeUnsent()
-		session.state, session.dropReason = stateAbsent, ""
+	s.isConnected = false
+	s.resumeTimer.Reset(resumeTimeout)
+}
+
+func (s *Sender) forgetAbsentStandby() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isConnected {
+		return
 	}
-	s.hasStandby, s.hasMirror, s.mirrored, s.minWatermark, s.dropped = false, false, position{}, 0, nil
+	for _, session := range s.sessions {
+		session.forget()
+	}
+	s.hasStandby, s.hasMirror, s.mirrored, s.minWatermark = false, false, position{}, 0
 	s.retentionChanged.Notify()
+}
+
+// connectStandby decides what the standby of received keeps. It reports false while
+// nonstop routing is disabled.
+func (s *Sender) connectStandby(received request) (started start, isEnabled bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isEnabled {
+		return started, false
+	}
+	started.KeepsTables = received.Mirror == nil
+	if received.Mirror != nil && s.hasMirror {
+		_, _, started.KeepsTables = s.programmer.ReadJournal(received.Mirror.Sequence)
+	}
+	for id, session := range s.sessions {
+		if started.KeepsTables && session.state == stateHeld && slices.Contains(received.Sessions, id) {
+			description := session.Description
+			description.Input = session.acknowledged
+			started.Resumed = append(started.Resumed, description)
+		} else {
+			session.forget()
+		}
+	}
+	if received.Mirror == nil || !started.KeepsTables {
+		s.mirrored, s.minWatermark, s.lastRouteSequence = position{}, 0, 0
+	}
+	s.hasStandby, s.isConnected, s.hasMirror, s.dropped = true, true, false, nil
+	s.resumeTimer.Stop()
+	return started, true
 }

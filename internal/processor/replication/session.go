@@ -42,9 +42,9 @@ type Session struct {
 	lastBulkTime time.Time
 	state        sessionState
 	// Unless state is stateAbsent, the standby has the input up to acknowledged,
-	// and unsent is the payload of the next frameInput.
+	// and backlog holds the rest. A feed may read its current bytes without the mutex.
 	acknowledged session.InputState
-	unsent       []byte
+	backlog      []byte
 
 	dropReason string
 	retryTime  time.Time
@@ -55,12 +55,27 @@ type Session struct {
 // no stale routes and owes no End-of-RIB, which must then stay true.
 func (s *Sender) AddSession(description Description, routes *rib.Neighbor, isSteady func() bool) *Session {
 	added := &Session{sender: s, routes: routes, isSteady: isSteady, Description: description, lastBulkTime: time.Now()}
-	if description.Input.Offset > 0 {
-		added.lastBulkTime = time.Time{}
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sessions[description.ID] = added
+	return s.addSession(added)
+}
+
+// AddContinuedSession is AddSession for a connection of the previous epoch, whose
+// processor may return as the standby with the routes that it had.
+func (s *Sender) AddContinuedSession(continued *Continued, isSteady func() bool) *Session {
+	added := &Session{
+		sender: s, routes: continued.Routes, isSteady: isSteady, Description: continued.Description,
+		state: stateHeld, acknowledged: continued.start, backlog: continued.replayed,
+	}
+	continued.replayed = nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.backlogSize += len(added.backlog)
+	return s.addSession(added)
+}
+
+func (s *Sender) addSession(added *Session) *Session {
+	s.sessions[added.ID] = added
 	s.changed.Notify()
 	return added
 }
@@ -79,14 +94,11 @@ func (r *Session) RecordInput(messages []byte, state session.InputState) {
 	if r.state == stateAbsent {
 		return
 	}
-	if len(r.unsent) == 0 {
-		r.unsent = appendConnectionID(r.unsent, r.ID)
-	}
-	r.unsent, s.unsentSize = append(r.unsent, messages...), s.unsentSize+len(messages)
+	r.backlog, s.backlogSize = append(r.backlog, messages...), s.backlogSize+len(messages)
 	s.changed.Notify()
-	if r.getBacklog() > maxSessionBacklog {
+	if len(r.backlog) > maxSessionBacklog {
 		r.drop("the standby is too far behind")
-	} else if s.unsentSize > maxTotalBacklog {
+	} else if s.backlogSize > maxTotalBacklog {
 		s.findLargestBacklog().drop("the standby is too far behind")
 	}
 }
@@ -101,22 +113,31 @@ func (r *Session) Close() {
 
 // The remaining functions require the sender's mutex.
 
-func (r *Session) getBacklog() uint64 { return r.Input.Offset - r.acknowledged.Offset }
-
 func (s *Sender) findLargestBacklog() (largest *Session) {
 	for _, candidate := range s.sessions {
-		if largest == nil || len(candidate.unsent) > len(largest.unsent) {
+		if largest == nil || len(candidate.backlog) > len(largest.backlog) {
 			largest = candidate
 		}
 	}
 	return largest
 }
 
-// takeUnsent returns the payload of a frameInput, or nothing.
-func (r *Session) takeUnsent() (payload []byte) {
-	payload, r.unsent = r.unsent, nil
-	r.sender.unsentSize -= max(len(payload)-connectionIDSize, 0)
-	return payload
+// acknowledge discards the backlog up to state, unless the session was dropped meanwhile.
+func (r *Session) acknowledge(state session.InputState) {
+	if r.state == stateAbsent {
+		return
+	}
+	size := int(state.Offset - r.acknowledged.Offset)
+	r.acknowledged, r.backlog, r.sender.backlogSize = state, r.backlog[size:], r.sender.backlogSize-size
+	if len(r.backlog) == 0 {
+		r.backlog = nil
+	}
+}
+
+// forget stops recording the input.
+func (r *Session) forget() {
+	r.sender.backlogSize -= len(r.backlog)
+	r.state, r.backlog, r.dropReason = stateAbsent, nil, ""
 }
 
 func (r *Session) drop(reason string) {
@@ -130,9 +151,9 @@ func (r *Session) drop(reason string) {
 	if time.Since(r.retryTime) > 2*maxRetryDelay {
 		r.retryDelay = 0
 	}
-	r.takeUnsent()
+	r.forget()
 	r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
-	r.state, r.dropReason, r.retryTime = stateAbsent, reason, time.Now().Add(r.retryDelay)
+	r.dropReason, r.retryTime = reason, time.Now().Add(r.retryDelay)
 	s.dropped = append(s.dropped, r.ID)
 	s.changed.Notify()
 }

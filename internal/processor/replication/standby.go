@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -37,7 +39,9 @@ type State struct {
 	Tables Tables
 	Mirror cardlink.Mirror
 	// isUsable is set from the first whole batch until one cannot be applied.
-	isUsable     bool
+	isUsable bool
+	// isDemoted is set until the tables of this processor's own epoch get a stream.
+	isDemoted    bool
 	journalStart uint64
 	sessions     map[cardlink.ConnectionID]*HeldSession
 }
@@ -51,10 +55,25 @@ type HeldSession struct {
 	spare net.Conn
 }
 
+// open starts the session's stream at description.
+func (h *HeldSession) open(description Description) {
+	h.Description = description
+	if h.Stream == nil {
+		h.Stream = OpenStream(h.Routes, description.Negotiated)
+	}
+	for family, count := range description.Input.RefreshCounts {
+		if count > 0 {
+			h.Stream.RefreshFor(route.Family(family), count)
+		}
+	}
+}
+
 // Drop deletes the session's routes.
 func (h *HeldSession) Drop() {
 	h.closeSpare()
-	h.Stream.Close()
+	if h.Stream != nil {
+		h.Stream.Close()
+	}
 	for _, family := range route.Families {
 		h.Routes.Flush(family)
 	}
@@ -91,11 +110,11 @@ type Standby struct {
 func (s *Standby) Follow(ctx context.Context, epoch fabric.Epoch) {
 	var retryDelay time.Duration
 	for {
-		previous, startTime := s.state, time.Now()
-		err := s.followStream(ctx, epoch)
+		startTime := time.Now()
+		hasStarted, err := s.followStream(ctx, epoch)
 		delay := redialInterval
-		if s.state != previous && ctx.Err() == nil {
-			// Each stream starts with a copy of every table.
+		if hasStarted && ctx.Err() == nil {
+			// A stream may start with a copy of every table.
 			if time.Since(startTime) > 2*maxRetryDelay {
 				retryDelay = 0
 			}
@@ -116,6 +135,21 @@ func (s *Standby) TakeState() (state *State) {
 	}
 	s.Discard()
 	return state
+}
+
+// Keep makes tables, whose RIB has been demoted, those of the standby. routes has
+// the connections that were established until the end of the epoch.
+func (s *Standby) Keep(tables Tables, routes map[cardlink.ConnectionID]*rib.Neighbor) {
+	s.Discard()
+	s.state = newState(tables)
+	s.state.isDemoted = true
+	for id, kept := range routes {
+		s.state.sessions[id] = &HeldSession{Routes: kept}
+	}
+}
+
+func newState(tables Tables) *State {
+	return &State{Tables: tables, Mirror: cardlink.Mirror{Replica: fib.NewReplica()}, sessions: map[cardlink.ConnectionID]*HeldSession{}}
 }
 
 // Discard frees what the standby holds.
@@ -139,26 +173,34 @@ func (s *Standby) dial(ctx context.Context, sent request) (net.Conn, error) {
 	return connection, fabric.WriteJSONFrame(connection, frameRequest, sent)
 }
 
-func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) error {
+func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStarted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connection, err := s.dial(ctx, request{Epoch: epoch})
+	sent := request{Epoch: epoch}
+	isResumable := s.state != nil && (s.state.isDemoted || s.state.isUsable && s.state.Mirror.Position.Epoch == epoch)
+	if isResumable {
+		if sent.Sessions = slices.Collect(maps.Keys(s.state.sessions)); !s.state.isDemoted {
+			sent.Mirror = &position{Sequence: s.state.Mirror.Position.Sequence, JournalStart: s.state.journalStart}
+		}
+	}
+	connection, err := s.dial(ctx, sent)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var started start
 	if err := fabric.ReadJSONFrame(connection, frameStart, &started); err != nil {
-		return err
+		return false, err
 	}
-	s.Discard()
-	s.state = &State{
-		Tables: s.NewTables(), Mirror: cardlink.Mirror{Replica: fib.NewReplica(), Position: fib.Position{Epoch: epoch}},
-		sessions: map[cardlink.ConnectionID]*HeldSession{},
+	if !isResumable || !started.KeepsTables {
+		s.Discard()
+		s.state = newState(s.NewTables())
+		s.state.Tables.GetRIB().Prefault(started.TableBytes)
 	}
-	s.state.Tables.GetRIB().Prefault(started.TableBytes)
+	s.state.isDemoted, s.state.Mirror.Position.Epoch = false, epoch
 	stream := follower{standby: s, State: s.state, epoch: epoch, connection: connection, reader: bufio.NewReaderSize(connection, streamBufferSize)}
+	stream.resumeSessions(ctx, started.Resumed)
 	if err = stream.run(ctx); errors.Is(err, errDisabled) {
 		s.Discard()
 	}
-	return err
+	return true, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +23,9 @@ type Continued struct {
 	*HeldSession
 	Relay      *cardlink.RelayConn
 	Watermarks Watermarks
+	// replayed is the input from start, which is where the standby was.
+	start    session.InputState
+	replayed []byte
 }
 
 // Successor holds what a standby needs to take over.
@@ -127,20 +129,21 @@ func (h *HeldSession) requestContinuation(ctx context.Context, successor Success
 // continued. What it cannot apply is left for the session to read.
 func drainInput(result *Continued, importer session.Importer) error {
 	relay := result.Relay
-	var unapplied []byte
-	for remaining := int(relay.Status.InputEnd - result.Input.Offset); remaining > 0; {
-		size := min(remaining, streamBufferSize)
-		unapplied = slices.Grow(unapplied, size)
+	result.start = result.Input
+	input := make([]byte, 0, min(relay.Status.InputEnd-result.Input.Offset, cardlink.MaxRetainedInput))
+	appliedSize := 0
+	for len(input) < cap(input) {
 		if err := relay.SetReadDeadline(time.Now().Add(drainTimeout)); err != nil {
 			return err
 		}
-		count, err := relay.Read(unapplied[len(unapplied):][:size])
+		count, err := relay.Read(input[len(input):cap(input)])
 		if err != nil {
 			return fmt.Errorf("read the retained input: %w", err)
 		}
-		unapplied, remaining = unapplied[:len(unapplied)+count], remaining-count
-		unapplied = unapplied[result.Input.Replay(unapplied, importer):]
+		input = input[:len(input)+count]
+		appliedSize += result.Input.Replay(input[appliedSize:], importer)
 	}
-	relay.Unread(unapplied)
+	result.replayed = input[:appliedSize:appliedSize]
+	relay.Unread(input[appliedSize:])
 	return nil
 }
