@@ -121,16 +121,20 @@ func newLabCheckCommand() *cobra.Command {
 			}
 			directories = []string{client.Directory}
 		}
-		result, err := checkDirectories(command, directories)
+		saved, err := loadRecords(command, directories)
 		if err != nil {
 			return err
 		}
-		return errors.Join(printVerdicts(command, result, directories[0]), expected.Expect.Check(result))
+		result, err := runner.CheckRecord(saved, filepath.Join(directories[0], runner.ReportName))
+		if err != nil {
+			return err
+		}
+		return errors.Join(printVerdicts(command, result, directories[0]), expected.Expect.Check(result, saved.Topology.File.HasNonstopRouting()))
 	}
 	return command
 }
 
-func checkDirectories(command *cobra.Command, directories []string) (*checker.Result, error) {
+func loadRecords(command *cobra.Command, directories []string) (*record.Record, error) {
 	for _, directory := range directories {
 		if client := (control.Client{Directory: directory}); client.IsRunning() {
 			if err := client.SaveRecord(command.Context()); err != nil {
@@ -146,7 +150,7 @@ func checkDirectories(command *cobra.Command, directories []string) (*checker.Re
 	if count := saved.Topology.File.GetMachineCount(); count > 1 {
 		command.PrintErrf("merged the records of %d of %d machines; their clocks agree within %v\n", len(saved.Machines), count, saved.ClockUncertainty)
 	}
-	return runner.CheckRecord(saved, filepath.Join(directories[0], runner.ReportName))
+	return saved, nil
 }
 
 func printVerdicts(command *cobra.Command, result *checker.Result, directory string) error {

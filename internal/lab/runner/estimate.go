@@ -36,7 +36,7 @@ const (
 	burstCores            = 1.5
 	burstCoresPerCard     = 0.01
 	burstCoresPerNeighbor = 0.002
-	// descriptorsPerNeighbor are a listener and a connection in the lab process.
+	// descriptorsPerNeighbor are a listener and a connection in the lab process, which exceed those in the probe process.
 	descriptorsPerNeighbor = 2
 	descriptorReserve      = 256
 	gibibyte               = 1 << 30

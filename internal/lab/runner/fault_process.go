@@ -35,8 +35,6 @@ func init() {
 		FaultKind{Name: "switchover", ValueName: "[force]", Target: RouterTarget, inject: switchOver,
 			Summary:  "request a planned switchover",
 			validate: func(fault Fault, _ *topology.Router) error { return fault.validateOption("force") }},
-		FaultKind{Name: "limit-descriptors", Target: ProcessTarget, inject: limitDescriptors,
-			Summary: "let the process open no file or socket until healed"},
 		FaultKind{Name: "upgrade", ValueName: "[BINARY]", Target: RouterTarget, inject: upgradeProcessors,
 			Summary: "install BINARY (default: a copy of this one), restart the standby, switch over, restart the other"},
 		FaultKind{Name: "saturate-cpu", ValueName: "[COUNT]", Target: RouterTarget, inject: saturateCPUs, validate: validateCount,
@@ -173,41 +171,6 @@ func (i *injection) recordProcessLoss(process Process, effect record.Fault) {
 		}
 		router.controlOutageEnds = nil
 	})
-}
-
-// recordImpairment records, until the fault heals, that process runs but may be unable to work.
-func (i *injection) recordImpairment(process Process, cause string) {
-	effect := record.Fault{Kind: record.Degradation, Description: cause + " on " + i.router.describeProcess(process)}
-	if process == Supervisor || process == 1-i.router.getLastActive() {
-		effect.Kind = record.Redundant
-	}
-	i.recordLastingEffect(effect)
-}
-
-func limitDescriptors(ctx context.Context, i *injection) error {
-	processes, err := i.Target.SelectProcesses(ctx, i.router)
-	for _, process := range processes {
-		pid, err := i.router.waitForProcess(ctx, process)
-		if err != nil {
-			return err
-		}
-		var original unix.Rlimit
-		if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &original); err != nil {
-			return err
-		}
-		i.recordImpairment(process, "descriptor limit")
-		i.addRepair(func() error {
-			if current, running := i.router.FindProcess(process); !running || current != pid {
-				return nil
-			}
-			return unix.Prlimit(pid, unix.RLIMIT_NOFILE, &original, nil)
-		})
-		// Only the standard streams lie below this limit, so no closed descriptor can be reused.
-		if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: uint64(unix.Stderr) + 1, Max: original.Max}, nil); err != nil {
-			return err
-		}
-	}
-	return err
 }
 
 func switchOver(ctx context.Context, i *injection) error {

@@ -35,6 +35,7 @@ func (l *Lab) startNeighbors(context.Context) error {
 			Local:            neighbor.BGP.Local,
 			RestartTime:      l.Topology.GracePeriod,
 			DigestStride:     l.Recorder.GetSampling().DigestStride,
+			DigestOffset:     l.Recorder.GetSampling().GetDigestOffset(neighbor, l.options.Seed),
 			RouteEventStride: int(l.Recorder.GetSampling().Stride),
 			UpdateCache:      caches[neighbor],
 			Behavior:         behavior,
@@ -84,15 +85,6 @@ func (l *Lab) setNeighborCut(neighbor *topology.Neighbor, cut bool) error {
 	behavior.LinkCut = cut
 	speaker.SetBehavior(behavior)
 	return l.probes.SetLinkCut(neighbor.Index, cut)
-}
-
-func (r *Router) sumReceiveCounters() (sum emulator.ReceiveCounters) {
-	for _, speaker := range r.Speakers {
-		status := speaker.GetStatus()
-		sum.UpdateCount += status.UpdateCount
-		sum.WithdrawnCount += status.WithdrawnCount
-	}
-	return sum
 }
 
 func (r *Router) recordSpeakerLogs() {

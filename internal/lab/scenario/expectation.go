@@ -26,6 +26,8 @@ type Expectation struct {
 type Range struct {
 	Minimum *float64 `yaml:"min,omitempty"`
 	Maximum *float64 `yaml:"max,omitempty"`
+	// Mode, unless empty, is the only recovery mode in which the limits apply.
+	Mode Mode `yaml:"mode,omitempty"`
 }
 
 func (e Expectation) validate() error {
@@ -37,8 +39,8 @@ func (e Expectation) validate() error {
 	return nil
 }
 
-// Check returns an error for each way in which result departs from the expectation.
-func (e Expectation) Check(result *checker.Result) error {
+// Check returns an error for each way in which result, of a run with or without nonstop routing, departs from the expectation.
+func (e Expectation) Check(result *checker.Result, hasNonstopRouting bool) error {
 	failures := []error{checkOutcomes(result, e.Held, checker.Held), checkOutcomes(result, e.Violated, checker.Violated)}
 	for _, verdict := range result.Verdicts {
 		if verdict.Outcome == checker.Violated && len(e.Violated) == 0 && !containsName(slices.Concat(e.Held, e.Tolerated), verdict.Name) {
@@ -48,6 +50,7 @@ func (e Expectation) Check(result *checker.Result) error {
 	for _, name := range slices.Sorted(maps.Keys(e.Measurements)) {
 		limits := e.Measurements[name]
 		switch value, exists := result.Measurements[name]; {
+		case !limits.Mode.includes(hasNonstopRouting):
 		case !exists:
 			failures = append(failures, fmt.Errorf("measurement %q is not one of %v", name, slices.Sorted(maps.Keys(result.Measurements))))
 		case limits.Minimum != nil && value < *limits.Minimum:

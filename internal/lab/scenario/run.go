@@ -57,7 +57,7 @@ func (s *Scenario) Run(ctx context.Context, options runner.Options) (outcome Out
 	if outcome.Result, err = running.Check(); err != nil || stepErr != nil {
 		return outcome, errors.Join(stepErr, err)
 	}
-	return outcome, s.Expect.Check(outcome.Result)
+	return outcome, s.Expect.Check(outcome.Result, s.Topology.HasNonstopRouting())
 }
 
 func (s *Scenario) completeOptions(options *runner.Options) (err error) {

@@ -54,7 +54,7 @@ type Step struct {
 	// Fault.Target is also the target of the other actions.
 	runner.Fault `yaml:",inline"`
 	// Mode, unless empty, is the only recovery mode in which the step runs.
-	Mode string `yaml:"mode,omitempty"`
+	Mode Mode `yaml:"mode,omitempty"`
 	// Pick, unless 0, narrows the target to that many routers, drawn at random.
 	Pick int `yaml:"pick,omitempty"`
 	// Error is a regular expression. The fault must fail with a matching error.

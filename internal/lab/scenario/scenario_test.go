@@ -188,10 +188,13 @@ func TestExpectation(t *testing.T) {
 		"P5 is not exercised, expected held": {Held: []string{"P5"}, Violated: broken},
 		"P2 is violated, expected held":      {Held: broken, Tolerated: []string{"P1"}},
 		"gap is 7, expected at least 8":      {Tolerated: []string{"p2"}, Measurements: map[string]Range{"gap": {Minimum: new(8.0)}}},
-		"P1 is held, expected violated":      {Violated: []string{"P1"}},
-		"gap is 7, expected at most 5":       {Violated: broken, Measurements: map[string]Range{"gap": {Maximum: new(5.0)}}},
+		"gap is 7, expected at most 6": {Violated: broken, Measurements: map[string]Range{
+			"gap": {Maximum: new(6.0), Mode: modeNonstopRouting}, "absent": {Mode: modeGracefulRestart},
+		}},
+		"P1 is held, expected violated": {Violated: []string{"P1"}},
+		"gap is 7, expected at most 5":  {Violated: broken, Measurements: map[string]Range{"gap": {Maximum: new(5.0)}}},
 	} {
-		if actual := fmt.Sprint(expectation.Check(result)); actual != expected {
+		if actual := fmt.Sprint(expectation.Check(result, true)); actual != expected {
 			t.Errorf("error for %+v is %q, expected %q", expectation, actual, expected)
 		}
 	}

@@ -42,7 +42,7 @@ func (r *execution) runSteps(ctx context.Context, path string, steps []Step, sco
 
 func (r *execution) runStep(ctx context.Context, path string, step Step, scope []*topology.Router) error {
 	switch {
-	case step.Mode != "" && strings.EqualFold(step.Mode, modeNonstopRouting) != r.lab.Topology.File.HasNonstopRouting():
+	case !step.Mode.includes(r.lab.Topology.File.HasNonstopRouting()):
 		return nil
 	case step.Steps != nil:
 		return r.runBlock(ctx, path, step, scope)

@@ -13,15 +13,13 @@ import (
 	"nsfr/internal/platform/yamlfile"
 )
 
-// The values of mode, and of the steps wait and dump.
+// The values of the steps wait and dump.
 const (
-	modeNonstopRouting  = "nonstop-routing"
-	modeGracefulRestart = "graceful-restart"
-	waitProtected       = "protected"
-	waitRecovered       = "recovered"
-	waitQuiet           = "quiet"
-	dumpConverged       = "converged"
-	dumpNow             = "now"
+	waitProtected = "protected"
+	waitRecovered = "recovered"
+	waitQuiet     = "quiet"
+	dumpConverged = "converged"
+	dumpNow       = "now"
 )
 
 // stepKinds lists each action with the options that it takes beside mode.
@@ -113,11 +111,6 @@ func (v *validator) validateStep(step Step, scope []*topology.Router) ([]*topolo
 	action, err := step.getAction()
 	if err != nil {
 		return nil, err
-	}
-	if step.Mode != "" {
-		if err := validateChoice("mode", step.Mode, modeNonstopRouting, modeGracefulRestart); err != nil {
-			return nil, err
-		}
 	}
 	if step.Target, err = bindTarget(step.Target, scope); err != nil {
 		return nil, err
