@@ -12,6 +12,7 @@ topology:
         - {name: transit, count: 8}
 steps:
   - {fault: failpoint, target: edge/active, value: stall-checkpoint}
+  - {fault: failpoint, target: edge/standby, value: stall-standby-log, mode: nonstop-routing}
   - {churn: 20000, target: edge}
   - {expect: redundancy.checkpoint_lag >= 60000, within: 30s}
   - {sleep: 500ms}
@@ -27,5 +28,6 @@ expect:
   measurements:
     lost_probe_count: {max: 0}
     expiry_count: {max: 0}
-    recovered_change_count: {min: 100}
+    recovered_change_count: {min: 100, mode: graceful-restart}
+    reconnected_session_count: {max: 0, mode: nonstop-routing}
     checkpoint_lag: {min: 50000}

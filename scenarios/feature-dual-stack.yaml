@@ -27,4 +27,5 @@ expect:
   measurements:
     lost_probe_count: {max: 0}
     expiry_count: {max: 0}
-    recovered_change_count: {min: 100}
+    recovered_change_count: {min: 100, mode: graceful-restart}
+    reconnected_session_count: {max: 0, mode: nonstop-routing}

@@ -48,9 +48,10 @@ steps:
   - {expect: redundancy.recovery.in_progress == true, mode: graceful-restart}
   - {wait: recovered}
   - {expect: neighbor.session_count == 3, mode: graceful-restart}
+  - {expect: neighbor.session_count == 1, mode: nonstop-routing}
 expect:
   held: [P1, P2, P3, BFD, Advertisements]
   measurements:
     lost_probe_count: {max: 0}
     expiry_count: {max: 0}
-    recovered_change_count: {min: 100}
+    recovered_change_count: {min: 100, mode: graceful-restart}

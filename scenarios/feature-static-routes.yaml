@@ -27,6 +27,8 @@ steps:
   - {fault: stop, target: edge/standby}
   - {fault: stop, target: edge/active}
   - {expect: card.ipv4_prefix_count == 5, target: edge/cards, within: 8s}
+  # The helpers' grace period started when the cards closed the connections, 1 s after the loss.
+  - {sleep: 1s, mode: nonstop-routing}
   - {fault: heal, target: edge}
   - {wait: recovered}
   - {fault: cut-link, target: edge/peer-0}

@@ -16,6 +16,8 @@ topology:
 steps:
   - {save: redundancy.epoch.counter, as: epoch}
   - {fault: behavior, target: edge/unparsable, behavior: {unparsable_update: true}}
+  # No takeover starts a new session for this neighbor.
+  - {fault: restart-neighbor, target: edge/unparsable, mode: nonstop-routing}
   - {churn: 2000, target: edge}
   - repeat: 2
     steps:
@@ -26,6 +28,7 @@ steps:
   - {expect: session.last_error ~ NOTIFICATION.3/, target: edge/unparsable, within: 5s}
   - {expect: redundancy.epoch.counter == $epoch + 2}
   - {expect: neighbor.session_count == 3, target: 'edge/transit,malformed', mode: graceful-restart}
+  - {expect: neighbor.session_count == 1, target: 'edge/transit,malformed', mode: nonstop-routing}
   - {fault: heal, target: edge}
   - {wait: recovered}
 expect:
