@@ -320,6 +320,3 @@ func (c *Churn) apply(changed feedRoute) Change {
 	c.history.addToChecksum(changed)
 	return Change{Index: changed.index, Feed: uint16(c.feeds[changed.position].Spec.ID), Variant: changed.variant}
 }
-
-// Vanish is WithdrawBestPaths.
-func (c *Churn) Vanish(count int) []Change { return c.WithdrawBestPaths(count) }
