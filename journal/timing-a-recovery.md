@@ -43,7 +43,7 @@ exports that are being timed. With 60 neighbors the first and the last also fini
 
 A temporary build read the neighbors' sockets with `SO_TIMESTAMPNS`. At 60 x 1M, with the router and the neighbors on 4 cores each,
 the reported end of eight recoveries (89 to 145 ms) lay 0.05 to 0.34 ms after the kernel's arrival time of the last data in the deciding reads. The cards
-had answered earlier in all eight.
+had answered earlier in all eight. With the router and the neighbors on the same saturated cores, `recovery_uncertainty_ms` reached 12.
 
 ## Broken routers
 
@@ -54,6 +54,7 @@ Each failpoint was set by hand in a run with 6 neighbors and 10,000 prefixes.
 | `withhold-fib-batches`, in both modes | 8.05 and 8.06 s. Only the cards show this fault. |
 | `lose-resumed-withdrawal` | A timeout that names a marker which a neighbor still holds |
 | `skip-recovery-sweep` | A timeout that names a withdrawn marker on a card |
+| `release-withdrawals-early` with the carrier policy | Nothing at this size. With 12 slow neighbors and 100,000 prefixes the checker found 119 withdrawn routes. |
 | `repeat-table-transfer` | Missed at first: the tables came after the next standby was ready. Bytes now count until the network is quiet. |
 
 ## Bytes caused by a switchover
