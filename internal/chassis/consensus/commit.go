@@ -206,7 +206,7 @@ func (m *Machine) selectFetch(mayRetry bool) SnapshotID {
 }
 
 func (m *Machine) describeConfig(state *State) {
-	state.HoldsConfig = m.holdsConfig()
+	state.HoldsConfig, state.Routing = m.holdsConfig(), m.MayRoute()
 	state.Committed = m.role == RoleActive && m.config.committed == m.record.Version
 	if m.config.proposal.Phase == PhaseStaging {
 		state.Staged = m.config.proposal.Snapshot

@@ -89,10 +89,10 @@ func canVote(state State) bool { return state.Unbound && !state.DiskFailed }
 
 // advancePreVote claims an epoch only after a round has confirmed that a
 // majority would grant it, so a failed candidacy fences no healthy incumbent.
-// The round is unnecessary after the incumbent's exit.
+// After the incumbent's exit there is none, and the claim waits for no message.
 func (m *Machine) advancePreVote() {
 	election := &m.election
-	if !m.isUnbound() || !m.holdsConfig() || !m.hasMajority(firstRound, canVote) {
+	if !m.isUnbound() || !m.holdsConfig() || !m.hasMajority(firstRound, m.willBeAbleToVote) {
 		*election = electionState{}
 		return
 	}
@@ -102,7 +102,7 @@ func (m *Machine) advancePreVote() {
 	waitsForOther := m.runningTime-election.vacantSince < HeartbeatTimeout
 	switch {
 	case waitsForOther && m.isOtherProcessorPreferred():
-	case m.hasIncumbentExited():
+	case m.hasIncumbentExited() && m.record.Epoch == m.vacancy.exitedEpoch:
 		m.claimEpoch()
 	case election.preVoteRound == 0:
 		election.preVoteRound = m.StartRound()
@@ -113,11 +113,15 @@ func (m *Machine) advancePreVote() {
 	}
 }
 
-// hasIncumbentExited reports whether no healthy incumbent can exist: the holder of
-// the latest epoch has exited, and no successor has appeared in its slot.
+// hasIncumbentExited reports whether the holder of exitedEpoch has just exited, and
+// no successor has appeared in its slot.
 func (m *Machine) hasIncumbentExited() bool {
-	return m.cause == CauseProcessExited && m.vacancy.exitedEpoch == m.record.Epoch &&
-		m.getVacancy() < HeartbeatInterval && !m.getOtherProcessor().connected
+	return m.cause == CauseProcessExited && m.getVacancy() < HeartbeatInterval && !m.getOtherProcessor().connected
+}
+
+// willBeAbleToVote includes a process that has yet to notice the incumbent's exit.
+func (m *Machine) willBeAbleToVote(state State) bool {
+	return canVote(state) || m.hasIncumbentExited() && state.Epoch == m.vacancy.exitedEpoch && !state.DiskFailed
 }
 
 func (m *Machine) claimEpoch() {
@@ -152,7 +156,7 @@ func (m *Machine) advanceCandidacy() {
 	claim := m.election.claim
 	hasVoted := func(state State) bool { return state.Epoch == claim && state.EpochDurable }
 	mayVote := func(state State) bool {
-		return hasVoted(state) || canVote(state) || state.Epoch == claim && !state.DiskFailed
+		return hasVoted(state) || m.willBeAbleToVote(state) || state.Epoch == claim && !state.DiskFailed
 	}
 	switch {
 	case m.record.Epoch.Compare(claim) > 0 || !m.holdsConfig() || !m.hasMajority(firstRound, mayVote):
@@ -160,7 +164,7 @@ func (m *Machine) advanceCandidacy() {
 	case m.hasMajority(firstRound, hasVoted):
 		m.role, m.cause = RoleActive, m.getCommonCause()
 		m.election = electionState{interruptedIncarnations: make([]uint64, len(m.peers)), yieldTime: m.runningTime + yieldDelay}
-		m.vacancy = vacancyState{last: m.getMedianVacancy()}
+		m.vacancy = vacancyState{last: m.getMedianVacancy(), endTime: m.runningTime}
 		m.recommitConfig()
 	}
 }

@@ -27,6 +27,8 @@ const (
 	// HeartbeatTimeout is the silence after which a connection is closed. It is
 	// also the age after which a reported State counts toward no quorum.
 	HeartbeatTimeout = time.Second
+	// recommitDelay is about the duration of a takeover: see isStoreDue.
+	recommitDelay = 50 * time.Millisecond
 )
 
 // Actions is the output of Advance.
@@ -220,8 +222,7 @@ func (m *Machine) Advance(now time.Duration) Actions {
 		m.advanceCommit()
 		actions.Fetch = m.selectFetch(heartbeatDue)
 	}
-	// A failed write is retried once per heartbeat.
-	if !m.storing && (m.diskFailed && heartbeatDue || !m.diskFailed && m.record != m.durable) {
+	if m.isStoreDue(heartbeatDue) {
 		m.storing = true
 		actions.Store = new(m.record)
 	}
@@ -229,6 +230,22 @@ func (m *Machine) Advance(now time.Duration) Actions {
 	m.deadline = now + m.getSleepDuration()
 	actions.Deadline = m.deadline
 	return actions
+}
+
+// isStoreDue retries a failed write once per heartbeat. It keeps the write that only
+// repeats the config under a new epoch out of the takeover, unless routing waits for it.
+func (m *Machine) isStoreDue(heartbeatDue bool) bool {
+	switch {
+	case m.storing:
+		return false
+	case m.diskFailed:
+		return heartbeatDue
+	case m.record.Epoch != m.durable.Epoch || m.record.Version.Snapshot != m.durable.Version.Snapshot:
+		return true
+	}
+	incumbent := m.getIncumbent()
+	isRouting := m.MayRoute() || incumbent != nil && incumbent.Routing
+	return m.record != m.durable && (!isRouting || m.runningTime >= m.vacancy.endTime+recommitDelay)
 }
 
 // advanceClock returns the members that have timed out.
@@ -254,31 +271,37 @@ func (m *Machine) advanceClock(now time.Duration) (timedOut fabric.MemberSet) {
 	return timedOut
 }
 
-// getSleepDuration is exact for heartbeat timeouts. The other timers are
-// checked at each heartbeat.
+// getSleepDuration is exact for heartbeat timeouts and recommitDelay. The other
+// timers are checked at each heartbeat.
 func (m *Machine) getSleepDuration() time.Duration {
 	duration := m.nextHeartbeat - m.runningTime
+	if remaining := m.vacancy.endTime + recommitDelay - m.runningTime; remaining > 0 && m.hasIncumbent() {
+		duration = min(duration, remaining)
+	}
 	for index := range m.peers {
 		duration = min(duration, HeartbeatTimeout-m.peers[index].silence)
 	}
 	return duration
 }
 
-// collectMessages announces changes at once. Between two cards, only a change
-// of epoch or role is that urgent, and every second heartbeat is skipped: cards
-// run at normal priority, and their links are most of the mesh.
+// collectMessages announces changes at once. Between two cards, only a new role is
+// that urgent, and a new epoch whose holder does not reach the recipient. Every second
+// heartbeat is skipped there, because those links are most of the mesh.
 func (m *Machine) collectMessages(heartbeatDue bool) []Envelope {
 	state := m.GetState()
 	changed := state != m.announced
-	sendToAll := heartbeatDue && m.heartbeatCount%2 == 0 || m.roundTime > m.lastStampTime ||
-		state.Epoch != m.announced.Epoch || state.Role != m.announced.Role
+	sendToAll := heartbeatDue && m.heartbeatCount%2 == 0 || m.roundTime > m.lastStampTime || state.Role != m.announced.Role
+	var unawareOfEpoch fabric.MemberSet
+	if state.Epoch != m.announced.Epoch {
+		unawareOfEpoch = ^m.peers[state.Epoch.Holder()].Reachable
+	}
 	m.announced = state
 	m.lastStampTime = max(m.now, m.lastStampTime+1)
 	m.outbox = m.outbox[:0]
 	for index := range m.peers {
 		peer, member := &m.peers[index], fabric.Member(index)
 		hasProcessor := m.self.IsProcessor() || member.IsProcessor()
-		if peer.connected && (sendToAll || peer.replyDue || hasProcessor && (changed || heartbeatDue)) {
+		if peer.connected && (sendToAll || peer.replyDue || unawareOfEpoch.Contains(member) || hasProcessor && (changed || heartbeatDue)) {
 			peer.replyDue = false
 			m.outbox = append(m.outbox, Envelope{To: member, Message: Message{
 				State: state, Stamp: Stamp{Incarnation: m.incarnation, Time: m.lastStampTime},

@@ -114,6 +114,8 @@ type State struct {
 	HoldsConfig bool
 	// Committed is set by the active processor once a majority holds Version.
 	Committed bool
+	// Routing is set by the active processor while it may route.
+	Routing bool
 	// Staged is the snapshot that the active processor asks the standby to store.
 	// The standby repeats it once it has done so or, with StageFailed, has failed.
 	Staged      configstore.SnapshotID

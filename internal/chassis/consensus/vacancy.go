@@ -12,6 +12,8 @@ type vacancyState struct {
 	// While isVacant is set, startTime is when this process lost the active processor.
 	isVacant  bool
 	startTime time.Duration
+	// endTime is the running time at which this process last gained an active processor.
+	endTime time.Duration
 	// exitedEpoch is the latest epoch whose holder is known to have exited.
 	exitedEpoch fabric.Epoch
 	// last is the vacancy that this processor's latest election ended.
@@ -25,6 +27,9 @@ func (m *Machine) advanceVacancy() {
 		if m.cause == CauseHeartbeatTimeout {
 			m.vacancy.startTime -= HeartbeatTimeout
 		}
+	}
+	if m.vacancy.isVacant && !isVacant {
+		m.vacancy.endTime = m.runningTime
 	}
 	m.vacancy.isVacant = isVacant
 }
