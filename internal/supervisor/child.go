@@ -169,7 +169,7 @@ func (c *child) monitor(ctx context.Context, process *process) {
 		previousCount := count
 		if count = c.heartbeatCount.Load(); count != previousCount {
 			stall.Reset()
-		} else if !isKilled && stall.Measure() >= c.stuckTimeout {
+		} else if !isKilled && stall.Measure() >= c.stuckTimeout && !isHeld(c.options.StateDirectory, c.member) {
 			c.logger.Error("killing a process that is stuck or stopped", "pid", process.pid, "timeout", c.stuckTimeout.String())
 			process.signal(syscall.SIGKILL)
 			isKilled = true

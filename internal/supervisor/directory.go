@@ -117,7 +117,7 @@ func getHoldPath(routerDirectory string, member fabric.Member) string {
 	return filepath.Join(routerDirectory, "hold-"+member.String())
 }
 
-// Hold keeps member from being started until Release. It does not stop the process.
+// Hold keeps member from being started or replaced until Release. It does not stop the process.
 func Hold(routerDirectory string, member fabric.Member) error {
 	return os.WriteFile(getHoldPath(routerDirectory, member), nil, fileMode)
 }
