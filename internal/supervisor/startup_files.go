@@ -74,7 +74,7 @@ func HasRouter(directory string) bool {
 // selectStartupFiles returns the files of the router's first start, which are new if
 // this is that start. A mistake in the config file must not keep an existing router down.
 func selectStartupFiles(options Options, directories []processDirectory) (StartupFiles, error) {
-	files, err := findStartupFiles(options.StateDirectory, directories)
+	files, err := findStartupFiles(options, directories)
 	if errors.Is(err, fs.ErrNotExist) && options.ConfigError == nil {
 		files = StartupFiles{Chassis: options.Chassis}
 		files.Credentials, err = fabric.GenerateCredentials()
@@ -82,28 +82,24 @@ func selectStartupFiles(options Options, directories []processDirectory) (Startu
 	if err != nil {
 		return StartupFiles{}, errors.Join(options.ConfigError, err)
 	}
-	if options.ConfigError != nil {
+	switch changes := config.CompareChassis(files.Chassis, options.Chassis); {
+	case options.ConfigError != nil:
 		options.Logger.Warn("the config file is invalid: the router runs its committed config", "error", options.ConfigError)
-		return files, nil
-	}
-	if changes := config.CompareChassis(files.Chassis, options.Chassis); len(changes) > 0 {
+	case len(changes) > 0:
 		options.Logger.Warn("the config file has other chassis settings, which need a new state directory: the router runs its committed config",
 			"setting", changes[0].Path, "in_use", changes[0].Before, "in_file", changes[0].After)
-		return files, nil
-	}
-	if files.StartupConfig == nil {
+	case files.StartupConfig == nil:
 		files.StartupConfig = options.StartupConfig
-	}
-	if !bytes.Equal(files.StartupConfig, options.StartupConfig) {
+	case !bytes.Equal(files.StartupConfig, options.StartupConfig):
 		options.Logger.Warn("the config file has changed since the first start: the router runs its committed config, and `nsfr config commit` applies the file")
 	}
 	return files, nil
 }
 
-// findStartupFiles compares the files in routerDirectory with the processes' copies,
+// findStartupFiles compares the router's files with the processes' copies,
 // because other credentials would lock out the processes that are still running. It
 // uses the commonest copy if the files are unreadable, and fails if they are outnumbered.
-func findStartupFiles(routerDirectory string, directories []processDirectory) (StartupFiles, error) {
+func findStartupFiles(options Options, directories []processDirectory) (StartupFiles, error) {
 	directories = slices.DeleteFunc(slices.Clone(directories), func(directory processDirectory) bool { return directory.files == nil })
 	countCopies := func(files StartupFiles) (count int) {
 		for _, directory := range directories {
@@ -113,7 +109,7 @@ func findStartupFiles(routerDirectory string, directories []processDirectory) (S
 		}
 		return count
 	}
-	files, err := LoadStartupFiles(routerDirectory)
+	files, err := LoadStartupFiles(options.StateDirectory)
 	if len(directories) == 0 {
 		return files, err
 	}
@@ -121,11 +117,12 @@ func findStartupFiles(routerDirectory string, directories []processDirectory) (S
 	commonest := slices.MaxFunc(directories, func(a, b processDirectory) int { return countCopies(*a.files) - countCopies(*b.files) })
 	switch count := countCopies(*commonest.files); {
 	case err != nil:
-		return *commonest.files, nil
+		options.Logger.Warn("restoring the files of the state directory", "source", commonest.path, "error", err)
+		files = *commonest.files
 	case count > countCopies(files):
 		name := files.findDifference(*commonest.files)
 		return files, fmt.Errorf("%s differs from the copies of %d processes: restore it from %s",
-			filepath.Join(routerDirectory, name), count, filepath.Join(commonest.path, name))
+			filepath.Join(options.StateDirectory, name), count, filepath.Join(commonest.path, name))
 	}
 	return files, nil
 }

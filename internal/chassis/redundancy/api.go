@@ -38,7 +38,7 @@ type Options struct {
 	OnView func(View)
 	// HeartbeatSender, if set, writes to the links that have no TLS.
 	HeartbeatSender *heartbeat.Sender
-	// OnStall, if set, replaces the panic that ends a process with stalled work: see Node.Watch.
+	// OnStall, if set, replaces the exit of a process with stalled work: see Node.Watch.
 	OnStall func(error)
 
 	// The remaining fields apply to processors only.

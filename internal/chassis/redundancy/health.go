@@ -3,8 +3,8 @@ package redundancy
 import (
 	"context"
 	"errors"
-	"fmt"
-	"runtime/debug"
+	"os"
+	"runtime/pprof"
 	"syscall"
 	"time"
 
@@ -60,13 +60,14 @@ func (n *Node) handleStall(reason error) {
 	if n.processorState != nil {
 		go func() { n.Resign(n.GetView().Epoch, reason) }() // The mutex may be what is stuck.
 	}
-	time.Sleep(resignationDelay)
 	if n.options.OnStall != nil {
 		n.options.OnStall(reason)
 		return
 	}
-	debug.SetTraceback("all")
-	panic(fmt.Sprint("watchdog: ", reason))
+	// Unlike a panic, this also ends a process whose standard error blocks.
+	go func() { _ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) }()
+	time.Sleep(resignationDelay)
+	os.Exit(1)
 }
 
 // probeDisk finds out before an election whether this process could vote.

@@ -158,7 +158,7 @@ func TestSwitchoverThatWouldNotBeHitlessIsRefused(t *testing.T) {
 			test.inject(router)
 			testutil.WaitUntil(t, "the fault has settled", func() bool {
 				err := router.nodes[0].GetStatus().SwitchoverError
-				return errors.Is(err, test.expected) && (test.expected != consensus.ErrStandbyLacksCards || strings.HasSuffix(err.Error(), ": [card-3]"))
+				return errors.Is(err, test.expected) && (!errors.Is(err, consensus.ErrStandbyLacksCards) || strings.HasSuffix(err.Error(), ": [card-3]"))
 			})
 			if _, err := router.nodes[0].Switchover(t.Context(), false); !errors.Is(err, redundancy.ErrRefused) || !errors.Is(err, test.expected) {
 				t.Errorf("switchover returned %v, expected a refusal with %q", err, test.expected)

@@ -1,13 +1,16 @@
 package watchdog
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
 
 // Stall adds up the time in which a process could have made progress. That is the
-// elapsed time less the time that its threads waited for a CPU, and at least its CPU time.
+// elapsed time less the time that its threads waited for a CPU, and at least the CPU
+// time of those with the lowest priority. A busy fast path thus proves nothing.
 type Stall struct {
 	PID int
 
@@ -19,6 +22,8 @@ type Stall struct {
 
 type threadSample struct {
 	isRunnable bool
+	// priority is higher for a thread that gets less CPU time, as in /proc.
+	priority int
 	// waitTime lacks a wait that has not ended.
 	cpuTime, waitTime time.Duration
 }
@@ -29,18 +34,23 @@ func (s *Stall) Reset() { *s = Stall{PID: s.PID} }
 // Measure returns the time since its first call after Reset. Call it at every
 // PollInterval. A longer interval counts as PollInterval, since the caller did not run.
 func (s *Stall) Measure() time.Duration {
-	now, threads := time.Now(), sampleThreads(s.PID)
+	return s.addSample(time.Now(), sampleThreads(s.PID))
+}
+
+func (s *Stall) addSample(now time.Time, threads map[int]threadSample) time.Duration {
 	elapsed := min(now.Sub(s.sampleTime), PollInterval)
-	var cpuTime, waitTime time.Duration
+	var waitTime time.Duration
+	cpuTimeByPriority := map[int]time.Duration{}
 	for id, current := range threads {
 		previous := s.threads[id]
-		cpuTime += current.cpuTime - previous.cpuTime
+		cpuTimeByPriority[current.priority] += current.cpuTime - previous.cpuTime
 		waitTime += current.waitTime - previous.waitTime
 		if current.isRunnable && current == previous {
 			waitTime += elapsed
 		}
 	}
 	if len(s.threads) > 0 && len(threads) > 0 {
+		cpuTime := cpuTimeByPriority[slices.Max(slices.Collect(maps.Keys(cpuTimeByPriority)))]
 		s.duration += min(elapsed, max(elapsed-waitTime, cpuTime))
 	}
 	s.sampleTime, s.threads = now, threads
@@ -56,7 +66,8 @@ func sampleThreads(pid int) map[int]threadSample {
 		times, timesError := thread.Schedstat()
 		if statusError == nil && timesError == nil {
 			samples[thread.PID] = threadSample{
-				isRunnable: status.State == "R", cpuTime: time.Duration(times.RunningNanoseconds), waitTime: time.Duration(times.WaitingNanoseconds),
+				isRunnable: status.State == "R", priority: status.Priority,
+				cpuTime: time.Duration(times.RunningNanoseconds), waitTime: time.Duration(times.WaitingNanoseconds),
 			}
 		}
 	}

@@ -59,3 +59,15 @@ func TestWaitingForACPUIsNoStall(t *testing.T) {
 		t.Errorf("in %s a starved process stalled for %s and a stopped one for %s", 3*PollInterval, starvedTime, stoppedTime)
 	}
 }
+
+func TestOnlyTheCPUTimeOfOrdinaryThreadsCounts(t *testing.T) {
+	const realTime, ordinary = -2, 30
+	for busyPriority, expected := range map[int]time.Duration{realTime: 0, ordinary: PollInterval} {
+		var stall Stall
+		now, waiting := time.Now(), threadSample{isRunnable: true, priority: ordinary}
+		stall.addSample(now, map[int]threadSample{1: waiting, 2: {priority: busyPriority}})
+		if actual := stall.addSample(now.Add(PollInterval), map[int]threadSample{1: waiting, 2: {priority: busyPriority, cpuTime: PollInterval}}); actual != expected {
+			t.Errorf("with a busy thread of priority %d the stall is %s, expected %s", busyPriority, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+description: >-
+  Route selection blocks in an active processor that still sends heartbeats. It resigns and is
+  replaced, and the standby applies the changes. Until then the cards forward by the old routes.
+seed: 1
+topology_file: topologies/chassis.yaml
+steps:
+  - {churn: 1000, target: subject}
+  - {save: redundancy.epoch.counter, as: epoch, target: subject}
+  - {fault: failpoint, target: subject/active, value: stall-selection}
+  - {expect: card.fib_epoch.counter == $epoch, target: subject, throughout: 15s}
+  - {expect: card.fib_epoch.counter == $epoch + 1, target: subject, within: 15s}
+  - {fault: heal, target: subject}
+  - {wait: recovered}
+  - {expect: neighbor.flap_count == 0, target: subject}
+expect:
+  held: [P4, Advertisements]
+  tolerated: [Forwarding]
+  measurements: {bfd_down_count: {max: 0}}
