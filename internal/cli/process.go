@@ -27,6 +27,7 @@ func newProcessorCommand() *cobra.Command {
 		defer stop()
 		return processor.Run(ctx, processor.Options{
 			Shutdown:        shutdown.Done(),
+			CrashRecord:     supervisor.OpenCrashRecord(),
 			CheckSupervisor: settings.supervisorLink.Check,
 			Slot:            settings.slot,
 			StateDirectory:  settings.stateDirectory,

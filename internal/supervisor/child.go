@@ -41,6 +41,8 @@ type child struct {
 	member    fabric.Member
 	directory string
 	logger    *slog.Logger
+	// crashRecord is nil before the first start of a processor, and for a card.
+	crashRecord *os.File
 	// stuckTimeout is the constant of that name, except in tests.
 	stuckTimeout time.Duration
 
@@ -153,6 +155,8 @@ func (c *child) start() (*exec.Cmd, error) {
 	if !c.member.IsProcessor() {
 		// Otherwise the runtime allocates for every CPU before the card sets its own limit.
 		command.Env = append(command.Environ(), "GOMAXPROCS=1")
+	} else if err := c.passCrashRecord(command); err != nil {
+		return nil, err
 	}
 	command.Stdout, command.Stderr = log, log
 	forkMutex.Lock()

@@ -85,3 +85,14 @@ func TestStoppedProcessIsReplaced(t *testing.T) {
 	countStarts := startScript(t, t.TempDir(), fabric.CardMember(0), "kill -STOP $$")
 	testutil.WaitUntil(t, "the stopped process is replaced", func() bool { return countStarts() == 2 })
 }
+
+func TestCrashRecordOutlivesAProcessor(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	copyPath := filepath.Join(directory, "copy")
+	startScript(t, directory, fabric.ProcessorMember(0), "record=/dev/fd/$"+crashRecordVariable+"; printf x >> $record; cat $record > "+copyPath)
+	testutil.WaitUntil(t, "a process has read what its predecessor wrote", func() bool {
+		content, _ := os.ReadFile(copyPath)
+		return len(content) >= 2
+	})
+}

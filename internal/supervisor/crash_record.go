@@ -1,0 +1,40 @@
+package supervisor
+
+import (
+	"os"
+	"os/exec"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// A crash record is a file in memory that outlives each processor of one slot, so
+// that a processor can tell its successor what it was doing when it died.
+const (
+	crashRecordName = "nsfr-crash-record"
+	// crashRecordVariable holds its descriptor.
+	crashRecordVariable = "NSFR_CRASH_RECORD_DESCRIPTOR"
+)
+
+// passCrashRecord lets the process of command inherit the record of c.
+func (c *child) passCrashRecord(command *exec.Cmd) error {
+	if c.crashRecord == nil {
+		descriptor, err := unix.MemfdCreate(crashRecordName, unix.MFD_CLOEXEC)
+		if err != nil {
+			return os.NewSyscallError("memfd_create", err)
+		}
+		c.crashRecord = os.NewFile(uintptr(descriptor), crashRecordName)
+	}
+	command.ExtraFiles = append(command.ExtraFiles, c.crashRecord)
+	command.Env = append(command.Environ(), crashRecordVariable+"="+strconv.Itoa(unix.Stderr+len(command.ExtraFiles)))
+	return nil
+}
+
+// OpenCrashRecord returns the record that this processor has inherited, or nil if no
+// supervisor has started it. Call it once.
+func OpenCrashRecord() *os.File {
+	if descriptor, err := strconv.Atoi(os.Getenv(crashRecordVariable)); err == nil {
+		return os.NewFile(uintptr(descriptor), crashRecordName)
+	}
+	return nil
+}
