@@ -56,7 +56,13 @@ func startAdjustedRouter(t testing.TB, cardCount int, adjust func(*redundancy.Op
 		t.Fatalf("first term is %+v, expected epoch 1.0 with the startup config", term)
 	}
 	router.waitForStandby(0)
-	testutil.WaitUntil(t, "a switchover would be hitless", func() bool { return router.nodes[0].GetStatus().SwitchoverError == nil })
+	testutil.WaitUntil(t, "every process follows epoch 1.0, and a switchover would be hitless", func() bool {
+		status := router.nodes[0].GetStatus()
+		isLate := func(member redundancy.MemberStatus) bool {
+			return member.Epoch != status.Epoch || member.Role == "learning"
+		}
+		return status.SwitchoverError == nil && !slices.ContainsFunc(status.Members, isLate)
+	})
 	return router
 }
 
