@@ -241,3 +241,19 @@ func TestMemoryReturnsAfterALeak(t *testing.T) {
 		assertEqual(t, "FIB entries", len(r.fib.getEntries()), tableSize*3/2+1)
 	})
 }
+
+func TestMemoryOfLargeBestPathsReturns(t *testing.T) {
+	const routeCount = 4000
+	runWithLimits(t, 2, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
+		r.importUpdates(t, 0, makePath(0, 1).appendUpdates(nil, true, makePrefixes(1<<17, 100_000)))
+		waitUntilIdle()
+		initialBytes := r.GetTableBytes()
+		r.importUpdates(t, 1, makeLargeUpdates(1, routeCount, 1))
+		waitUntilIdle()
+		r.neighbors[1].Flush(route.IPv4)
+		waitUntilIdle()
+		if growth := r.GetTableBytes() - initialBytes; growth > 1<<20 {
+			t.Errorf("the tables are %d bytes larger after the flush", growth)
+		}
+	})
+}

@@ -22,7 +22,7 @@ func needsCompaction(replacedCount, setCount, pathCount int) bool {
 // needsReclamation reports whether enough garbage has accumulated, with the
 // counts divided by divisor.
 func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) {
-	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled() || t.isStoreFull,
+	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled() || t.isStoreFull || t.isCompactionDue.Load(),
 		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256 && !t.index.IsPinned()
 }
 
@@ -87,6 +87,7 @@ func (t *table) compactAttributes() {
 	previous := t.attributes.Compact(isLive)
 	previous.Release()
 	t.replacedCount, t.isStoreFull = 0, false
+	t.isCompactionDue.Store(false)
 }
 
 // reclaimPrefixes frees the IDs of the prefixes that nothing refers to. One

@@ -18,6 +18,18 @@ func (t *table) scheduleReclamation() {
 	})
 }
 
+// scheduleCompaction frees the large records that were replaced, once their
+// replacements are published. The caller holds the selection lock.
+func (t *table) scheduleCompaction() {
+	if t.attributes.HasLargeGarbage() && !t.isCompactionDue.Load() && !t.isCompactionScheduled.Swap(true) {
+		t.rib.publisher.addBarrier(func() {
+			t.isCompactionDue.Store(true)
+			t.isCompactionScheduled.Store(false)
+			t.rib.selector.wake.Notify()
+		})
+	}
+}
+
 // releaseFreeIDs returns the memory of long ranges of free prefix IDs to the
 // operating system. The caller holds the selection lock and exclusive access.
 func (t *table) releaseFreeIDs() {

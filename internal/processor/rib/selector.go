@@ -113,6 +113,7 @@ func (s *selector) runPass(interval time.Duration) {
 		return
 	}
 	for _, table := range s.rib.tables {
+		table.scheduleCompaction()
 		table.reclaimMemory()
 		table.scheduleReclamation()
 	}

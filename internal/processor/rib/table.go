@@ -33,6 +33,8 @@ type table struct {
 	dirty    paged.Array[atomic.Uint64]
 	hasDirty atomic.Bool
 	urgent   urgentQueue
+	// isCompactionScheduled is set by scheduleCompaction until it sets isCompactionDue.
+	isCompactionScheduled, isCompactionDue atomic.Bool
 	// hasAbandonedEntries requests selectAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
 
@@ -226,6 +228,7 @@ func (t *table) setState(id uint32, next prefixState) {
 	t.countState(&next, 1)
 	if state.attributeID != next.attributeID && state.attributeID != 0 {
 		t.replacedCount++
+		t.attributes.RecordReplacement(state.attributeID)
 	}
 	if *state = next; next.flags.has(flagUnresolved) {
 		t.maybeUnresolved.Add(id)

@@ -114,6 +114,8 @@ type Store struct {
 	// largeSize is the total length of the large strings, and compactedLargeSize
 	// its value after the last Compact.
 	largeSize, compactedLargeSize int
+	// replacedLargeSize sums up the calls of RecordReplacement since then.
+	replacedLargeSize int
 }
 
 // NewStore returns an empty store, which occupies no block.
@@ -144,6 +146,21 @@ func (s *Store) GetIDLimit() uint32 {
 // after the last Compact. Counting replaced strings underestimates their garbage.
 func (s *Store) HasLargeSizeDoubled() bool {
 	return s.largeSize > 2*s.compactedLargeSize+minLargeGrowth
+}
+
+// HasLargeGarbage reports whether half of the large strings may have been replaced.
+func (s *Store) HasLargeGarbage() bool {
+	return s.replacedLargeSize > s.largeSize/2+minLargeGrowth
+}
+
+// RecordReplacement tells HasLargeGarbage that a reference to id has gone. It reads
+// no memory of the string unless the store has many large ones.
+func (s *Store) RecordReplacement(id uint32) {
+	if s.largeSize > minLargeGrowth {
+		if length := int(s.descriptors.At(id).length); length > largeLength {
+			s.replacedLargeSize += length
+		}
+	}
 }
 
 // GetAnnotation returns the address of 16 bits that the owner keeps with the
