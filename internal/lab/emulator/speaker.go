@@ -161,7 +161,10 @@ func (s *Speaker) Restart(downtime time.Duration) {
 		s.detachSession(ReasonOwnRestart)
 	}
 	for _, family := range route.Families {
-		s.received.markStale(family)
+		// A family that is not negotiated would never get the End-of-RIB that ends this state.
+		if s.received.countRoutes(family) > 0 {
+			s.received.markStale(family)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package emulator
 
 import (
 	"context"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -117,4 +118,17 @@ func TestNeedlessResendCountsAsDuplicates(t *testing.T) {
 	if sentBytes := router.GetStatus().SentTableBytes; status.DuplicateCount != routeCount || tableBytes == 0 || sentBytes < tableBytes*3/2 {
 		t.Errorf("%d duplicates and %d table bytes, expected %d and twice %d", status.DuplicateCount, sentBytes, routeCount, tableBytes)
 	}
+}
+
+func TestWatchIgnoresAFamilyThatIsNotNegotiated(t *testing.T) {
+	universe := newTestUniverse(t)
+	neighbor := startSpeaker(t, Config{Feed: universe.NewFeed(workload.FeedSpec{AS: neighborAS}), NextHops: neighborNextHops, PeerAS: routerAS})
+	startSpeaker(t, Config{
+		Feed: universe.NewFeed(workload.FeedSpec{AS: routerAS}), NextHops: [route.FamilyCount]netip.Addr{route.IPv4: routerNextHops[route.IPv4]},
+		PeerAS: neighborAS, Remote: neighbor.GetConfig().Local, ConnectRetryInterval: 20 * time.Millisecond,
+	})
+	waitForSession(t, neighbor, 1)
+	neighbor.Restart(0)
+	neighbor.ExpectRoutes(nil)
+	waitForExpectedRoutes(t, neighbor)
 }
