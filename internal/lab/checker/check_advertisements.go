@@ -143,7 +143,10 @@ func (c *checker) checkRouteEvent(event record.RouteEvent) {
 // mayGetRepeatedRoutes reports whether a route refresh, a soft reset or a commit explains
 // repeated routes, or the search of several routers for new paths, which can end at the old ones.
 func (s *sessionHistory) mayGetRepeatedRoutes(current *view) bool {
-	return len(s.Router.Links) > 0 && len(current.models) > 1 ||
+	isSoftReset := func(fault record.Fault) bool {
+		return fault.ResendsTable && fault.Port == s.Port && current.window.contains(newInstant(fault.Start))
+	}
+	return len(s.Router.Links) > 0 && len(current.models) > 1 || slices.ContainsFunc(s.router.faults, isSoftReset) ||
 		current.hasReconfiguration || s.disruptions.intersects(current.window) || s.findEventTime(emulator.RefreshSent, current.window.start) <= current.window.end
 }
 

@@ -30,6 +30,11 @@ func addBFDFailure(f *fixture) {
 	f.BFDEvents = append(f.BFDEvents, record.BFDEvent{Time: getTime(60.15), Failed: true})
 }
 
+func addSoftReset(f *fixture, port string) {
+	f.Faults = append(f.Faults, record.Fault{Kind: record.Redundant, Router: "edge", Port: port, ResendsTable: true, Start: getTime(110), End: getTime(110)})
+	f.addRouteEvent(110.5, emulator.RouteRepeated)
+}
+
 func addCardStatus(f *fixture, second float64, granted, applied, sequence uint64) {
 	f.CardStatuses = append(f.CardStatuses, record.CardStatus{
 		Router: "edge", Start: getTime(second), End: getTime(second), Granted: fabric.Epoch{Counter: granted},
@@ -65,6 +70,8 @@ var takeoverCases = []violationCase{
 		f.addEvent(1, 102.4, record.SessionEvent{Kind: emulator.RefreshSent})
 		f.addRouteEvent(102.5, emulator.RouteRepeated)
 	}},
+	{"table transfer after a soft reset", "", func(f *fixture) { addSoftReset(f, "peer-1") }},
+	{"table transfer after the soft reset of another session", "Advertisements", func(f *fixture) { addSoftReset(f, "peer-2") }},
 	{"F bit clear", "P2", func(f *fixture) {
 		f.addEvent(0, 102, record.SessionEvent{Kind: emulator.RoutesSwept, Reason: emulator.ReasonNoForwarding, Count: 5})
 	}},

@@ -49,6 +49,8 @@ type Fault struct {
 	Behavior    workload.Behavior `json:"behavior,omitzero"`
 	// NonstopRoutingReady is what the router reported directly before a Takeover.
 	NonstopRoutingReady bool `json:"nonstop_routing_ready,omitempty"`
+	// ResendsTable marks a soft reset of the session on Port.
+	ResendsTable bool `json:"resends_table,omitempty"`
 	// StarvesCPU marks a fault that takes CPU time from the routers of its machine until End.
 	StarvesCPU bool `json:"starves_cpu,omitempty"`
 	// Start is read just before the injection. End is read just before the

@@ -86,7 +86,7 @@ func clearSessions(ctx context.Context, i *injection) error {
 	for _, port := range ports {
 		mode, description := api.ClearMode(i.Value), fmt.Sprintf("%s clear of session %s", i.Value, port.Name)
 		if mode == api.ClearSoft {
-			i.recordInstantEffect(record.Fault{Kind: record.Redundant, Description: description})
+			i.recordInstantEffect(record.Fault{Kind: record.Redundant, Description: description, Port: port.Name, ResendsTable: true})
 		} else {
 			i.recordSessionFault(port.Name, description)
 		}
