@@ -45,5 +45,7 @@ without links.
   omitted the marker passed, until its broken scenario failed to fail.
 - Attributing a late loss to the first restart within 2.5 s, instead of the last, excluded 151,920 entries in
   `overlap-rapid-crashes`.
-- A restarter gives a neighbor up 500 ms before the deadline. The lab then saw a quiet network while the checker still
+- Requiring the router's End-of-RIB in time while another neighbor is absent contradicts that neighbor's own grace period.
+  Only a missing marker no longer explains a late End-of-RIB.
+- A restarter may give a neighbor up 500 ms before the deadline. The lab then saw a quiet network while the checker still
   allowed the old routes, and P5 was not exercised. The lab now waits for the deadline.

@@ -32,7 +32,7 @@ func (c *checker) checkSessions() {
 	}
 	for _, expired := range slices.Compact(slices.Clone(c.expiries)) {
 		c.addMeasurement(ExpiryCount, 1)
-		if !c.mayExpire(expired.session, expired.deadline) {
+		if !c.mayExpire(expired.session, expired.deadline, expired.session.Reverse != nil) {
 			c.addSessionViolation(expired.session, expired.deadline, "reached the end of its grace period before End-of-RIB, although every neighbor cooperated")
 		}
 	}
@@ -95,7 +95,7 @@ func (c *checker) checkContinuedConnections(session *sessionHistory) {
 func (c *checker) checkDeletion(session *sessionHistory, event record.SessionEvent) {
 	switch {
 	case event.Reason == emulator.ReasonEndOfRIB: // checkRouteEvents judges each route.
-	case event.Reason == emulator.ReasonDeadline && c.mayExpire(session, event.Time):
+	case event.Reason == emulator.ReasonDeadline && c.mayExpire(session, event.Time, true):
 	case event.Reason == emulator.ReasonSecondLoss: // RFC 4724 requires it, and P5 allows it.
 	case event.Reason == emulator.ReasonNoForwarding && session.routes[event.Family].possiblyDown.includes(event.Time):
 	case event.Kind == emulator.SessionDown:
@@ -109,11 +109,11 @@ func (c *checker) checkDeletion(session *sessionHistory, event record.SessionEve
 	}
 }
 
-// mayExpire reports whether the lab kept a restart that concerns session from
-// finishing before deadline. A restarting router waits for the End-of-RIB of its
-// neighbors until just before its own deadline. That spares its emulated neighbors,
-// but for a link the cause may lie at the end of a chain of restarting routers.
-func (c *checker) mayExpire(session *sessionHistory, deadline record.Time) bool {
+// mayExpire reports whether the lab kept a restart that concerns session from finishing
+// before deadline. With isRouterMarker, the missing End-of-RIB is a router's. A restarting
+// router waits for the tables of its neighbors, so the cause may then lie at the end of a
+// chain of restarting routers.
+func (c *checker) mayExpire(session *sessionHistory, deadline record.Time, isRouterMarker bool) bool {
 	period := interval{deadline.Add(-c.getGracePeriod() - convergenceLimit), deadline}
 	var chain []*routerHistory
 	for _, end := range c.getEnds(session) {
@@ -134,11 +134,12 @@ func (c *checker) mayExpire(session *sessionHistory, deadline record.Time) bool 
 				restartCount++
 			}
 		}
-		if !isRestarting || session.Neighbor != nil {
+		if !isRestarting || !isRouterMarker {
 			continue
 		}
 		for _, other := range router.sessions {
-			if c.delaysRestart(other, period) {
+			// A router stops waiting for a mere marker just before its own deadline, but not before that of an earlier restart.
+			if c.withholdsTable(other, period) || session.Reverse != nil && other.withholdsMarker(period) {
 				return true
 			}
 			if far := c.getEnds(other); len(far) > 1 && !slices.Contains(chain, far[1].router) {
@@ -146,16 +147,20 @@ func (c *checker) mayExpire(session *sessionHistory, deadline record.Time) bool 
 			}
 		}
 	}
-	return restartCount > maxHitlessRestartCount || c.delaysRestart(session, period)
+	return restartCount > maxHitlessRestartCount || c.withholdsTable(session, period) || session.withholdsMarker(period)
 }
 
 // maxHitlessRestartCount is the number of overlapping takeovers that must finish
 // in time. P5 lets a cycle of restarting routers or a crash loop end by the deadline.
 const maxHitlessRestartCount = 2
 
-// delaysRestart reports whether, within period, an emulated neighbor withheld its
-// table or marker for half of the grace period or more.
-func (t *timeline) delaysRestart(session *sessionHistory, period interval) bool {
+func (s *sessionHistory) withholdsMarker(period interval) bool {
+	return s.Neighbor != nil && s.findBehaviorPeriods(func(behavior workload.Behavior) bool { return behavior.OmitEndOfRIB }).intersects(period)
+}
+
+// withholdsTable reports whether, within period, an emulated neighbor withheld its
+// table for half of the grace period or more.
+func (t *timeline) withholdsTable(session *sessionHistory, period interval) bool {
 	if session.Neighbor == nil {
 		return false
 	}
@@ -164,7 +169,7 @@ func (t *timeline) delaysRestart(session *sessionHistory, period interval) bool 
 		if behavior.RoutesPerSecond > 0 {
 			delay += time.Duration(t.record.Universe.Len()) * time.Second / time.Duration(behavior.RoutesPerSecond)
 		}
-		return behavior.NeverReconnect || behavior.OmitEndOfRIB || behavior.StopReading || behavior.ReadBytesPerSecond > 0 || delay >= t.getGracePeriod()/2
+		return behavior.NeverReconnect || behavior.StopReading || behavior.ReadBytesPerSecond > 0 || delay >= t.getGracePeriod()/2
 	}).intersects(period)
 }
 

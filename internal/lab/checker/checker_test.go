@@ -35,6 +35,10 @@ func addSoftReset(f *fixture, port string) {
 	f.addRouteEvent(110.5, emulator.RouteRepeated)
 }
 
+func addNeighborExpiry(f *fixture) {
+	f.addEvent(1, 120, record.SessionEvent{Kind: emulator.RoutesSwept, Reason: emulator.ReasonDeadline})
+}
+
 func addCardStatus(f *fixture, second float64, granted, applied, sequence uint64) {
 	f.CardStatuses = append(f.CardStatuses, record.CardStatus{
 		Router: "edge", Start: getTime(second), End: getTime(second), Granted: fabric.Epoch{Counter: granted},
@@ -146,9 +150,12 @@ var expiryCases = []violationCase{
 	{"expiry of a neighbor that waits for 1 s", "P2", func(f *fixture) { f.Faults[0].Behavior = workload.Behavior{ReconnectDelay: time.Second} }},
 	{"expiry of a neighbor that sends at a sufficient rate", "P2", func(f *fixture) { f.Faults[0].Behavior = workload.Behavior{RoutesPerSecond: 1000} }},
 	{"expiry of a neighbor that sends too slowly", "", func(f *fixture) { f.Faults[0].Behavior = workload.Behavior{RoutesPerSecond: 10} }},
-	{"expiry at a neighbor that cooperated", "P2", func(f *fixture) {
-		f.addEvent(1, 120, record.SessionEvent{Kind: emulator.RoutesSwept, Reason: emulator.ReasonDeadline})
+	{"expiry at a neighbor while another's table is missing", "", addNeighborExpiry},
+	{"expiry at a neighbor while another's End-of-RIB is missing", "P2", func(f *fixture) {
+		f.Faults[0].Behavior = workload.Behavior{OmitEndOfRIB: true}
+		addNeighborExpiry(f)
 	}},
+	{"expiry of a neighbor while another's table is missing", "P2", func(f *fixture) { f.Faults[0].Port = "peer-1" }},
 	{"expiry after a short outage", "P2", func(f *fixture) {
 		f.Faults = f.Faults[1:]
 		f.Faults[0].Kind, f.Faults[0].End = record.ControlOutage, getTime(101)
