@@ -7,9 +7,9 @@ import (
 	"nsfr/internal/testutil"
 )
 
-func (r *testRouter) expectFabricStatus(slot int, expected FabricStatus) {
+func (r *testRouter) expectFabricStatus(expected FabricStatus) {
 	r.Helper()
-	testutil.WaitUntil(r, "the probes have their expected result", func() bool { return r.planes[slot].GetFabricStatus() == expected })
+	testutil.WaitUntil(r, "the probes have their expected result", func() bool { return r.planes[0].GetFabricStatus() == expected })
 }
 
 func TestSilentPathIsFoundByItsTrafficAndHeals(t *testing.T) {
@@ -18,10 +18,10 @@ func TestSilentPathIsFoundByItsTrafficAndHeals(t *testing.T) {
 	silent.options.Loop.Unwatch(silent.fabricConn.GetDescriptor())
 	r.sendProbe(newProbe("10.1.0.1", 64, 8))
 	r.expectRoute("10.2.0.1", card2Port)
-	r.expectFabricStatus(0, FabricStatus{Cut: newCardSet(1)})
+	r.expectFabricStatus(FabricStatus{Cut: newCardSet(1)})
 	r.expectDrops(0, "fabric_unanswered", 1)
 	r.check(silent.options.Loop.Watch(silent.fabricConn.GetDescriptor()))
-	r.expectFabricStatus(0, FabricStatus{})
+	r.expectFabricStatus(FabricStatus{})
 }
 
 func TestPathThatDeliversOnlyPacketsIsNotCut(t *testing.T) {
@@ -51,13 +51,13 @@ func TestOnlyACardThatKeepsConfirmingCountsAsProgrammed(t *testing.T) {
 	if status := r.planes[0].GetFabricStatus(); status.Programmed != newCardSet(2) {
 		t.Errorf("the status is %+v, expected only card 2 as programmed", status)
 	}
-	r.expectFabricStatus(0, FabricStatus{})
+	r.expectFabricStatus(FabricStatus{})
 }
 
 func TestCardWithoutHeartbeatsAnswersUntilItDies(t *testing.T) {
 	r := newTestRouter(t)
 	r.planes[0].ConfigureProbes(ProbeSettings{Silent: newCardSet(1)})
-	r.expectFabricStatus(0, FabricStatus{Answering: newCardSet(1)})
+	r.expectFabricStatus(FabricStatus{Answering: newCardSet(1)})
 	r.check(r.planes[1].Close())
-	r.expectFabricStatus(0, FabricStatus{Cut: newCardSet(1)})
+	r.expectFabricStatus(FabricStatus{Cut: newCardSet(1)})
 }

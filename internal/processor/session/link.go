@@ -9,7 +9,8 @@ import (
 
 // LinkState is the state of the path to the neighbor. In every state but LinkUp the
 // session is down, and connections wait without an OPEN (RFC 5882 section 4.1). There
-// are two exceptions: a restart of the neighbor, and a trial connection.
+// are three exceptions: a restart of the neighbor, a trial connection, and an iBGP
+// session during a short failure (journal/unstable-links.md).
 type LinkState uint8
 
 // The link states.
@@ -38,6 +39,10 @@ const (
 	// bfdReportDelay is how long after End-of-RIB a Down that the neighbor signals still
 	// belongs to its restart. The two reach the processor on different paths.
 	bfdReportDelay = time.Second
+
+	// outageTimeout is how long an iBGP session outlasts a BFD failure. The port is down
+	// meanwhile, so traffic leaves the link, but its return costs no table transfer.
+	outageTimeout = 2 * time.Second
 
 	// Some routers run BFD only while BGP is established. So once BFD has been down for
 	// the trial delay, which doubles, one connection gets trialDuration for BFD to come Up.
@@ -74,6 +79,9 @@ func (m *machine) setLink(link LinkState) {
 	case link.isBFDFailed() && !previous.isBFDFailed():
 		timers.trialDelay = max(timers.trialDelay, minTrialDelay)
 		timers.trialTime = m.now.Add(timers.trialDelay)
+		if link == LinkBFDDown && m.canOutlastFailure() {
+			timers.toleranceDeadline = m.now.Add(outageTimeout)
+		}
 	}
 	if link == LinkBFDRestarting && (m.isNeighborRestarting() || m.now.Before(timers.restartEndTime.Add(bfdReportDelay))) {
 		timers.toleranceDeadline = m.now.Add(bfdStartTimeout)
@@ -92,6 +100,11 @@ func (m *machine) startLinkTolerance() {
 	}
 }
 
+// canOutlastFailure excludes eBGP, since only a router of the same AS can be expected to do the same.
+func (m *machine) canOutlastFailure() bool {
+	return m.config.LocalAS == m.config.NeighborAS && m.isEstablished() && !m.isNeighborRestarting()
+}
+
 // isBlockedByLink reports whether the link forbids a new handshake.
 func (m *machine) isBlockedByLink() bool {
 	isTrialDue := m.link.isBFDFailed() && m.hasExpired(m.linkTimers.trialTime)
@@ -107,9 +120,9 @@ func (m *machine) isLinkTolerated() bool {
 	case LinkDown:
 		return false
 	case LinkHeldDown:
-		return m.linkTimers.isOnTrial // A reset would end the neighbor's BFD session too.
+		return m.canOutlastFailure() || m.linkTimers.isOnTrial // A reset would end the neighbor's BFD session too.
 	case LinkBFDDown:
-		return m.linkTimers.isOnTrial && isInTime
+		return (m.canOutlastFailure() || m.linkTimers.isOnTrial) && isInTime
 	default:
 		return m.isNeighborRestarting() || isInTime
 	}

@@ -123,3 +123,32 @@ func TestUnstableLinkGetsNoTrialConnection(t *testing.T) {
 		f.expectCalls()
 	})
 }
+
+func TestInternalSessionOutlastsOnlyAShortFailureThatTookThePortDown(t *testing.T) {
+	runInternal := func(name string, test func(*fixture, *remote)) {
+		runNamedFixture(t, name, func(f *fixture) {
+			f.options.Config.NeighborAS, f.open.AS = f.options.Config.LocalAS, f.options.Config.LocalAS
+			test(f, f.establish())
+		})
+	}
+	runInternal("short failures, then a long one", func(f *fixture, _ *remote) {
+		for _, afterwards := range []session.LinkState{session.LinkUp, session.LinkHeldDown, session.LinkHeldDown} {
+			f.peer.SetLink(session.LinkBFDDown)
+			time.Sleep(time.Second)
+			f.peer.SetLink(afterwards)
+			time.Sleep(9 * time.Second)
+		}
+		f.peer.SetLink(session.LinkBFDDown)
+		f.expectCallsAt(32*time.Second, "close", "flush ipv4")
+	})
+	runInternal("the connection ends too", func(f *fixture, neighbor *remote) {
+		f.peer.SetLink(session.LinkBFDDown)
+		f.expectCalls()
+		neighbor.close()
+		f.expectCalls("close", retained, "flush ipv4")
+	})
+	runInternal("the port forwards until the session ends", func(f *fixture, _ *remote) {
+		f.peer.SetLink(session.LinkBFDDownDependent)
+		f.expectCalls("close", "flush ipv4")
+	})
+}
