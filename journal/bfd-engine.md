@@ -33,6 +33,32 @@ Nothing here was adopted. [fleet-density.md](fleet-density.md) describes the fle
 | Transmit times rounded to a grid that all processes share, so that their timers fire together | Fast paths took 138 to 150% without a grid (three runs), 133% with 5 ms (one) and 134 to 141% with 12 ms (two), on a busy guest. It would leave the jitter at most three values. |
 | One endpoint for all emulated neighbors of a card, so that segmentation offload carries their packets as one | Not built. It is the only way found to cut the kernel's cost for each packet. But sessions would need configured discriminators, and the card would do less work than with real neighbors. |
 
+## Sockets for each session
+
+Sessions on one local address shared their sockets. 300,000 datagrams a second filled the receive buffer between two cycles, and
+packets that awaited ARP for 100 absent peers filled the send buffer. Either failed a healthy session.
+
+| Option | Result |
+| --- | --- |
+| Shorter cycles during a flood | Not built. It needs a large `rmem_max`, and spends real-time CPU on the flood. |
+| One socket with a filter on the configured sources | Not built. A configured neighbor can still flood, and the send buffer stays shared. |
+| A connected socket for each session, with a filter on version, TTL and discriminator (**chosen**) | The kernel sorts the packets, and a connected socket needs no route lookup. |
+
+CPU time of one session in one cycle, in µs, from `BenchmarkIdleCycle` with 8 sessions. The variants ran concurrently, three times.
+
+| Variant | Own address, UDP 3784 | One shared lab endpoint |
+| --- | --- | --- |
+| Shared sockets | 15.0 to 16.2 | 11.5 to 15.0 |
+| Own sockets | 13.1 to 14.8 | 12.6 to 15.0 |
+| The same without the filter | 11.9 to 13.7 | 12.0 to 13.2 |
+| The same without the TTL control message | 12.8 to 14.6 | 12.8 to 14.5 |
+| The same without the second, empty read | 12.6 to 14.8 | 12.2 to 14.8 |
+
+An earlier alternating series gave 14.5 to 16.6 against 14.6 to 15.8, and 10.2 to 12.7 against 14.3 to 15.3. So standard ports cost
+up to a tenth less, and **the lab's shared endpoints cost 4 to 25% more**. The aim of making an idle session much cheaper was missed. Two
+thirds of a cycle is the send, half of which is loopback delivery, and no function stands out. Jitter of at most 10% would save 8% of
+the packets, but RFC 5880 expects 12.5% on average.
+
 ## Not done
 
 A `timerfd` in place of the Go timer would spare the runtime's monitor thread its wakeups. But that thread sleeps

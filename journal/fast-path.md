@@ -13,10 +13,10 @@ All runs were on 32-vCPU EPYC guests whose other cores were busy. Fleet figures 
 
 | Option | Result |
 | --- | --- |
-| A locked thread with ordinary blocking system calls | Not built. In the runtime's source, sysmon retakes its P and then polls every 20 µs. The thread needs the scheduler's lock on each return, and a low-priority thread may hold that. |
+| A locked thread with ordinary blocking system calls | [Measured later](#a-locked-thread), and used by builds that cannot detach. |
 | A locked thread that keeps its P, with raw system calls | Not built. It is preempted every 10 ms through another thread, unless it is pinned. Pinned, it blocks every stop-the-world pause that it does not join, and one that it joins ends at the low priority. sysmon never sleeps. |
 | A forwarding process for each card, with the FIB in shared memory | Not built. It isolates as well, but three more threads for each of 3,200 cards exceed the default `pid_max`, and SIGSTOP of a card would leave its BFD Up. |
-| Goroutines with one epoll loop and no locks | Kept as `-tags nodetach`, and for other architectures and Go releases. |
+| Goroutines with one epoll loop and no locks | Removed. It has no priority. |
 | A thread in system call state, without a P (**chosen**) | The runtime treats it like a cgo call: it is never stopped, and wakes no other thread. |
 
 A carrier fleet at 1M prefixes on 8 cores, with three kills during bursts of 20,000 changes/s:
@@ -38,6 +38,21 @@ code may not allocate or store a pointer, and a violation could crash only durin
 the release binary and walks the call graph, and the build constraint admits only the Go release that was read.
 `time.Time` holds a pointer, so BFD got its own time type. The TUN library takes a mutex, so it was replaced by plain
 reads and writes, without segmentation offload.
+
+## A locked thread
+
+A locked thread needs no patch of the runtime, and can have `SCHED_FIFO` too. But after each wait it needs a P, and starved
+goroutines can hold them all. One router with 200,000 prefixes and 20,000 changes/s, on two CPUs with 8 busy threads each for 12 s,
+three alternating runs:
+
+| Fast path under `SCHED_FIFO` | Longest probe gap, ms | False BFD failures |
+| --- | --- | --- |
+| Detached (**kept**) | 6, 6, 10 | 0, 0, 0 |
+| Locked, slow path at nice 10 | 140, 97, 145 | 16, 10, 10 |
+| Locked, slow path at nice 0 (builds that cannot detach) | 30, 30, 61 | 0, 0, 2 |
+
+With 32 busy threads on each CPU, the first two had 0 and 60 failures (one run). I had expected the priority alone to close most of the
+gap. Lowering the slow path instead inverts it.
 
 ## CPU of a card
 

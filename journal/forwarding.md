@@ -39,3 +39,17 @@ too, and FIB programming becomes a larger share of a core. [performance.md](../d
 
 The receivers poll their sockets. If they slept, both targets would pay for waking them, and that common cost would
 push the ratio toward 100%.
+
+## Source ports of GRE-in-UDP
+
+Linux takes the source port from the socket, so each port has 16 sockets toward UDP 4754, selected by flow. A raw socket would need a
+capability. With 64-byte packets of many flows, a batch then has no two packets for one message, so segmentation offload is lost.
+The benchmark, edited to put its neighbors on UDP 4754, gave these medians of three rounds for uniform destinations:
+
+| Bare relay | Relay, packets/s | Card | Ratio |
+| --- | --- | --- | --- |
+| With one source port | 395,000 | 195,000 | 50% |
+| With 16 for each neighbor | 219,000 | 203,000 | 92% |
+
+Packets of mixed sizes get little from that offload anyway. Toward other port numbers nothing changes, since the neighbor
+identifies the sender by its source port.

@@ -10,8 +10,12 @@ probes: {flows: 64}
 steps:
   - {fault: cut-fabric, target: edge/card-2, peer: card-3, value: udp}
   - {expect: card.unreachable_cards.length == 1, target: edge/card-2, within: 1500ms}
-  - {expect: bfd.state == Up, throughout: 5s}
+  - {sleep: 1s}
   - {expect: card.drop_counts.fabric_unanswered > 0, any: true}
+  - {save: card.drop_counts.fabric_unanswered, as: lost}
+  - {expect: bfd.state == Up, throughout: 4s}
+  - {expect: card.drop_counts.fabric_unanswered == $lost}
+  - {expect: card.drop_counts.port_down == 0}
   - {fault: heal, target: edge}
   - {expect: card.unreachable_cards.length == 0, within: 1s}
   - {fault: cut-fabric, target: edge/card-3, peer: cards, value: udp}
