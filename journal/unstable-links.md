@@ -12,7 +12,7 @@ Both keep the BFD timers, and both take the port down at once.
 
 1. **Hold down.** A link that fails within 2 minutes of its return waits until BFD has been Up for 8 s, then 16, 32 and 60.
    The card owns this state, so it survives a switchover and forwarding agrees with it.
-2. **Also let an iBGP session outlast the failure**, for 2 s of BFD Down and through any hold. Its routes are unusable
+2. **Also let an iBGP session outlast the failure**, for 2 s of BFD Down. Its routes are unusable
    meanwhile, so their withdrawals still spread, but nothing is transferred over the link afterwards.
 
 Eight routers with 1M prefixes on 8 cores of a shared 32-vCPU EPYC guest. All 8 links of one reflector and one edge router
@@ -24,7 +24,11 @@ were cut for 300 ms. Three alternating runs each. The end includes the lab's wai
 | Hold down and outlast (**chosen**) | 0 | 8.6, 8.1, 8.3 | 141 ms |
 
 With 90 s of stalls of 100 to 350 ms each second (50,000 prefixes, one run each), holding down alone reset each session at most
-twice, and the fleet was quiet 9.4 s after the last stall. STALLS_OUTLAST
+twice, and the fleet was quiet 9.4 s after the last stall.
+
+I first let the session outlast the hold too. That saved nothing in the stalls, since BFD, which sends once a second while Down,
+stayed Down for 2 s sooner or later and every session was reset once. It also showed a session as Established on a port that was down for 8 s,
+which misled the lab's wait for convergence in the random faults. A hold now ends the session.
 
 eBGP sessions are still reset, because another AS's router resets its end anyway. So is a session whose neighbor clears the
 C bit: that port forwards for as long as the session is up, so outlasting would keep traffic on a failed link.

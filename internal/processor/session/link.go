@@ -120,7 +120,7 @@ func (m *machine) isLinkTolerated() bool {
 	case LinkDown:
 		return false
 	case LinkHeldDown:
-		return m.canOutlastFailure() || m.linkTimers.isOnTrial // A reset would end the neighbor's BFD session too.
+		return m.linkTimers.isOnTrial // A reset would end the neighbor's BFD session too.
 	case LinkBFDDown:
 		return (m.canOutlastFailure() || m.linkTimers.isOnTrial) && isInTime
 	default:

@@ -131,15 +131,19 @@ func TestInternalSessionOutlastsOnlyAShortFailureThatTookThePortDown(t *testing.
 			test(f, f.establish())
 		})
 	}
-	runInternal("short failures, then a long one", func(f *fixture, _ *remote) {
-		for _, afterwards := range []session.LinkState{session.LinkUp, session.LinkHeldDown, session.LinkHeldDown} {
-			f.peer.SetLink(session.LinkBFDDown)
-			time.Sleep(time.Second)
-			f.peer.SetLink(afterwards)
-			time.Sleep(9 * time.Second)
-		}
+	runInternal("a short failure, then a long one", func(f *fixture, _ *remote) {
 		f.peer.SetLink(session.LinkBFDDown)
-		f.expectCallsAt(32*time.Second, "close", "flush ipv4")
+		time.Sleep(time.Second)
+		f.peer.SetLink(session.LinkUp)
+		time.Sleep(9 * time.Second)
+		f.peer.SetLink(session.LinkBFDDown)
+		f.expectCallsAt(12*time.Second, "close", "flush ipv4")
+	})
+	runInternal("the link is then held down", func(f *fixture, _ *remote) {
+		f.peer.SetLink(session.LinkBFDDown)
+		f.expectCalls()
+		f.peer.SetLink(session.LinkHeldDown)
+		f.expectCalls("close", "flush ipv4")
 	})
 	runInternal("the connection ends too", func(f *fixture, neighbor *remote) {
 		f.peer.SetLink(session.LinkBFDDown)
