@@ -27,3 +27,8 @@ read the first 2 KiB of each burst alone, which started a pass for a few changes
 **What it broke.** The lab took 200 ms without an UPDATE for convergence, and a paced router can be silent for 600 ms.
 The end of a cold start was then judged as UPDATEs without a change, in one scenario run and in 2 of 33 benchmark runs.
 The router now reports pending changes, and the lab waits for them.
+
+## The pass interval
+
+With a loaded standby, `nsfr bench churn` used 0.86 cores with a p99 of 14.8 ms. A pass interval of 8 ms instead of 4 ms
+used 0.54 cores, but its p99 of 26.6 ms misses the target. Each is one run.
