@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,12 @@ func (i *importer) run() {
 			}
 		case <-i.memoryChanged:
 		case <-trim:
-			i.rib.pool.Trim(trimSize)
+			if i.rib.pool.Trim(trimSize); !i.rib.pool.CanTrim() {
+				// The routes left garbage on the heap too, and a quiet process rarely
+				// collects. A sync.Pool keeps its objects for one collection.
+				runtime.GC()
+				runtime.GC()
+			}
 			trim = nil
 		}
 		if trim == nil && i.rib.pool.CanTrim() {

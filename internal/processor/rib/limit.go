@@ -18,7 +18,7 @@ import (
 // (journal/import-limits.md).
 const (
 	// A table holds a quarter more prefixes than the largest MaximumPrefixes.
-	minSharedPrefixCount = 3_750_000
+	minSharedPrefixCount = 5_000_000
 	maxSharedPrefixCount = prefixindex.Capacity * 7 / 8
 	// All attribute sets occupy at most the largest MaximumAttributeBytes, and this much
 	// for each neighbor, which is twice a full feed. The Loc-RIB can hold that.
