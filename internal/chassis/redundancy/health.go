@@ -119,7 +119,7 @@ func (n *Node) accessDisk(access func() error) error {
 func (n *Node) countStalledAccesses(change int) {
 	n.update(func() {
 		if n.stalledAccessCount += change; n.stalledAccessCount == 1 && change > 0 {
-			n.logger.Error("the disk does not respond", "timeout", diskStallTimeout)
+			n.logger.Error("the disk does not respond", "timeout", diskStallTimeout.String())
 		}
 		n.health.DiskStalled = n.stalledAccessCount > 0
 		n.machine.SetHealth(n.health)

@@ -83,7 +83,7 @@ func (n *Node) changeStore(ctx context.Context, change func() error) error {
 		n.update(func() { n.machine.SetSnapshots(n.store.List()) })
 		return err
 	case <-ctx.Done():
-		return fmt.Errorf("the disk of %s does not complete a write: %w", n.endpoint.Self(), context.Cause(ctx))
+		return fmt.Errorf("%s has not finished writing to its disk: %w", n.endpoint.Self(), context.Cause(ctx))
 	case <-n.ctx.Done():
 		return context.Cause(n.ctx)
 	}
