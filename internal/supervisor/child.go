@@ -27,8 +27,8 @@ const (
 	maximumRespawnDelay = 2 * time.Second
 	// stopTimeout is the time from the first signal to SIGKILL.
 	stopTimeout = 3 * time.Second
-	// stuckTimeout is the time without a heartbeat after which a process is replaced.
-	stuckTimeout = 30 * time.Second
+	// stuckTimeout runs from the first missed heartbeat until the process is replaced.
+	stuckTimeout = 20 * time.Second
 )
 
 // ShutdownSignal tells a processor that the cards stop too.
@@ -169,10 +169,11 @@ func (c *child) start() (*exec.Cmd, error) {
 func (c *child) monitor(ctx context.Context, process *process) {
 	defer context.AfterFunc(ctx, func() { c.terminate(process) })()
 	stall, count, isKilled := watchdog.Stall{PID: process.pid}, c.heartbeatCount.Load(), false
-	for !process.waitForExit(watchdog.PollInterval) {
+	for interval := watchdog.PollInterval; !process.waitForExit(interval); {
 		previousCount := count
-		if count = c.heartbeatCount.Load(); count != previousCount {
+		if count, interval = c.heartbeatCount.Load(), watchdog.PollInterval; count != previousCount {
 			stall.Reset()
+			interval = replyTimeout
 		} else if !isKilled && stall.Measure() >= c.stuckTimeout && !isHeld(c.options.StateDirectory, c.member) {
 			c.logger.Error("killing a process that is stuck or stopped", "pid", process.pid, "timeout", c.stuckTimeout.String())
 			process.signal(syscall.SIGKILL)

@@ -16,8 +16,8 @@ import (
 
 const (
 	// A process sends its member number at every heartbeatInterval, and the supervisor returns it.
-	heartbeatInterval = time.Second
-	replyTimeout      = 3 * time.Second
+	heartbeatInterval = 5 * time.Second
+	replyTimeout      = heartbeatInterval + 2*time.Second
 	redialDelay       = 200 * time.Millisecond
 )
 

@@ -20,10 +20,11 @@ const (
 	// resignationDelay lets a stalled processor announce and save its resignation.
 	resignationDelay = 500 * time.Millisecond
 
-	// The vote file is opened at every probeInterval, which costs no I/O, and
-	// flushed at every probesPerFlush-th of these.
-	probeInterval  = time.Second
-	probesPerFlush = 10
+	// A probe opens the vote file, which costs no I/O but several wakeups, so cards
+	// probe less often. It also flushes the file once in each flushInterval.
+	probeInterval     = time.Second
+	cardProbeInterval = 5 * time.Second
+	flushInterval     = 10 * time.Second
 	// diskStallTimeout is the duration from which an access to the disk counts as stalled.
 	diskStallTimeout = 3 * time.Second
 	// diskYieldDelay is how long the active processor reports a stalled disk before it
@@ -71,19 +72,36 @@ func (n *Node) handleStall(reason error) {
 }
 
 // probeDisk finds out before an election whether this process could vote.
+// A probe that changes nothing is no event, because it would trigger early heartbeats.
 func (n *Node) probeDisk() {
-	for count := 1; wait.Sleep(n.ctx, probeInterval) == nil; count++ {
+	var probeTime, flushTime time.Time
+	var lastError error
+	for wait.Sleep(n.ctx, probeInterval) == nil {
 		n.mutex.Lock()
 		active, _ := n.machine.GetMemberState(n.view.Epoch.Holder())
 		n.mutex.Unlock()
-		err := n.accessDisk(func() error { return n.voteFile.probe(count%probesPerFlush == 0 || active.DiskStalled) })
-		n.update(func() {
-			n.health.OutOfDescriptors = errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
-			if n.machine.SetHealth(n.health); err != nil {
-				n.logDiskFailure(err)
-				n.machine.ReportDiskFailure()
-			}
-		})
+		if n.processorState == nil && !active.DiskStalled && lastError == nil && time.Since(probeTime) < cardProbeInterval {
+			continue
+		}
+		probeTime = time.Now()
+		flushes := active.DiskStalled || probeTime.Sub(flushTime) >= flushInterval
+		if flushes {
+			flushTime = probeTime
+		}
+		err := n.accessDisk(func() error { return n.voteFile.probe(flushes) })
+		if err != nil || lastError != nil {
+			n.update(func() { n.reportProbe(err) })
+		}
+		lastError = err
+	}
+}
+
+// reportProbe is called under the mutex only.
+func (n *Node) reportProbe(err error) {
+	n.health.OutOfDescriptors = errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	if n.machine.SetHealth(n.health); err != nil {
+		n.logDiskFailure(err)
+		n.machine.ReportDiskFailure()
 	}
 }
 

@@ -25,7 +25,9 @@ type processorState struct {
 	commitSemaphore chan struct{}
 	// storeSemaphore has capacity 1 and is never closed. See changeStore.
 	storeSemaphore chan struct{}
-	fetchLog       rate.Sometimes
+	// hadDamage is the last result of verifyStore, and belongs to its goroutine.
+	hadDamage bool
+	fetchLog  rate.Sometimes
 
 	// Guarded by Node.mutex.
 	term        *activeTerm  // Nil unless this processor may route.

@@ -116,7 +116,9 @@ func (n *Node) maintainStore() {
 }
 
 func (n *Node) verifyStore() (damagedPaths []string) {
-	damagedPaths = n.store.Verify()
-	n.update(func() { n.machine.SetSnapshots(n.store.List()) })
+	if damagedPaths = n.store.Verify(); len(damagedPaths) > 0 || n.hadDamage {
+		n.update(func() { n.machine.SetSnapshots(n.store.List()) })
+	}
+	n.hadDamage = len(damagedPaths) > 0
 	return damagedPaths
 }
