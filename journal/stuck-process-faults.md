@@ -42,3 +42,10 @@ No counter moved meanwhile, which was the lab's test for a quiet network.
 The estimate for a burst is 27.5 of 32 cores for 96 routers, which recover, and 30.7 for 108, which do not. It is 8.1 of 8
 for a machine of the 400-router fleet, which runs. The fixed 1.5 cores at the router where the burst enters explain that:
 without them the three are at 81%, 91% and 83%. The limit of 88% rests on these three points alone.
+
+Memory is fitted to the peaks of one run of four routers at 1M prefixes with a burst, in MB:
+
+| Edge router | Graceful restart, measured and estimated | Nonstop routing |
+| --- | --- | --- |
+| 4 full and 54 partial feeds | 558 and 562 | 967 and 921 |
+| 58 full feeds | 1,295 and 1,204 | 1,994 and 2,204 |

@@ -158,7 +158,7 @@ func (p *Proxy) forwardConnection(from int, client *net.TCPConn) {
 // copyStream passes the bytes of source through gate, and then its end. If
 // destination fails, the opposite direction reports that to source.
 func copyStream(destination *net.TCPConn, source io.Reader, gate *gate, current *connection) {
-	defer destination.CloseWrite() // It fails only if the connection has already ended.
+	defer func() { _ = destination.CloseWrite() }() // It fails only if the connection has already ended.
 	for buffer := make([]byte, bufferBytes); ; {
 		length, err := source.Read(buffer)
 		if err != nil {

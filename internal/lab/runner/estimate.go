@@ -13,15 +13,17 @@ import (
 	"nsfr/internal/lab/topology"
 )
 
-// The cost model. journal/fleet-density.md has the measurements behind it.
+// The cost model. journal/fleet-density.md and journal/stuck-process-faults.md have the measurements behind it.
 const (
 	bytesPerProcess = 4 << 20
 	// bytesPerCardPrefix is one FIB entry, bytesPerRouterPrefix a loaded processor's
 	// state for a prefix, and bytesPerPath its copy of a received route with its attributes.
 	bytesPerCardPrefix   = 20
-	bytesPerRouterPrefix = 150
-	bytesPerPath         = 20
+	bytesPerRouterPrefix = 280
+	bytesPerPath         = 12
 	bytesPerNeighbor     = 128 << 10
+	// maxLinkTableCount bounds the tables that a router receives from others, which send only best paths.
+	maxLinkTableCount = 18
 	// threadsPerRouter are those of the supervisor and the processors.
 	threadsPerRouter = 31
 	threadsPerCard   = 5
@@ -61,7 +63,7 @@ type Estimate struct {
 func EstimateResources(network *topology.Topology, machine, prefixCount int) Estimate {
 	estimate := Estimate{PrefixCount: prefixCount, HostPortCount: network.HostPortCounts[machine]}
 	for _, router := range network.GetRoutersOn(machine) {
-		cardCount, tableCount := router.Config.Chassis.CardCount, float64(len(router.Links))
+		cardCount, tableCount := router.Config.Chassis.CardCount, float64(min(len(router.Links), maxLinkTableCount))
 		for _, neighbor := range router.Neighbors {
 			if !neighbor.Feed.Empty {
 				tableCount += cmp.Or(neighbor.Feed.Fraction, 1)

@@ -35,6 +35,9 @@ func checkProtected(redundancy api.Redundancy) error {
 	if sessions := redundancy.UnprotectedSessions; redundancy.NonstopRouting && len(sessions) > 0 {
 		return fmt.Errorf("%d sessions are unprotected, such as %s: %s", len(sessions), sessions[0].Neighbor, sessions[0].Reason)
 	}
+	if redundancy.NonstopRouting && !redundancy.NonstopRoutingReady {
+		return fmt.Errorf("nonstop routing is not ready: %s", redundancy.Reason)
+	}
 	return nil
 }
 
