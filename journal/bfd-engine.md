@@ -59,6 +59,9 @@ up to a tenth less, and **the lab's shared endpoints cost 4 to 25% more**. The a
 thirds of a cycle is the send, half of which is loopback delivery, and no function stands out. Jitter of at most 10% would save 8% of
 the packets, but RFC 5880 expects 12.5% on average.
 
+Eight idle routers with 60 sessions each and two probe flows, both builds at once, twice: the cards' fast paths took 21.9 and 24.6% of a
+core against 22.7 and 25.7% at `01f17d4`, and the probe process 13.7 and 16.1% against 11.4 and 13.6%. A card wakes 22 times a second for BFD.
+
 ## Not done
 
 A `timerfd` in place of the Go timer would spare the runtime's monitor thread its wakeups. But that thread sleeps

@@ -22,5 +22,5 @@ Rounds are counted and not timed, so a descheduled card blames no other.
 
 A reply also says whether its sender follows a processor. A plain flag would be as outdated as the heartbeat. So the slow path
 must renew it every 400 ms while the card is probed, and a card counts only after 8 such replies in a row. A card leaves service
-for lack of a processor or of its FIB stream only with such a witness, and forwards to any card whose fast path answers. The
+for lack of a processor or of its FIB stream only with such a confirmation, and forwards to any card whose fast path answers. The
 starved run then had no BFD failure (one run).

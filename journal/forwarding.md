@@ -53,3 +53,6 @@ The benchmark, edited to put its neighbors on UDP 4754, gave these medians of th
 
 Packets of mixed sizes get little from that offload anyway. Toward other port numbers nothing changes, since the neighbor
 identifies the sender by its source port.
+
+The unedited benchmark, with the checks of martian sources and ECN, gave 94, 90 and 89% of the relay for uniform destinations, against
+104, 115 and 96% at `01f17d4`. Those were alternating runs on a loaded guest, where the relay itself varied by 60%.

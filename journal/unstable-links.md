@@ -4,7 +4,7 @@
 
 Each BFD failure reset a session, and each reconnection started a table transfer. While a host stalled one machine of a
 fleet, 535 links had 3,719 BFD timeouts, and the transfers kept the fleet from recovering. A session could also come up
-on a port that was still down, and a failure that a neighbor's restart excused was never looked at again.
+on a port that was still down, and a failure that a neighbor's restart made tolerable was never looked at again.
 
 ## Two designs
 

@@ -13,10 +13,10 @@ const (
 	minHoldTime = 8 * time.Second
 	maxHoldTime = time.Minute
 	stableTime  = 2 * time.Minute
-	// verdictTimeout is how long after a failure without the C bit the end of the BGP
-	// session is attributed to it, and verdictPollInterval how often the card checks.
-	verdictTimeout      = time.Second
-	verdictPollInterval = 50 * time.Millisecond
+	// attributionTimeout is how long after a failure without the C bit the end of the BGP
+	// session is attributed to it, and attributionPollInterval how often the card checks.
+	attributionTimeout      = time.Second
+	attributionPollInterval = 50 * time.Millisecond
 )
 
 // pathEvent is the input of a pathDamper.
@@ -38,19 +38,19 @@ type pathDamper struct {
 	isDown   bool
 	holdTime time.Duration
 	// returnTime is when the path last returned from a fault of the link.
-	returnTime      monotonic.Time
-	isLinkFault     bool
-	verdictDeadline monotonic.Time
+	returnTime          monotonic.Time
+	isLinkFault         bool
+	attributionDeadline monotonic.Time
 }
 
 // update returns the time at which it must be called again, or zero.
 func (d *pathDamper) update(event pathEvent, now monotonic.Time) (next monotonic.Time) {
 	if event.hasNewFailure && !d.isDown {
-		d.verdictDeadline = now.Add(verdictTimeout)
+		d.attributionDeadline = now.Add(attributionTimeout)
 	}
-	if !d.isDown && (event.status.Failed || now < d.verdictDeadline) {
+	if !d.isDown && (event.status.Failed || now < d.attributionDeadline) {
 		if !event.status.RemoteControlPlaneIndependent && event.hasBGPSession() {
-			return now.Add(verdictPollInterval)
+			return now.Add(attributionPollInterval)
 		}
 		d.takeDown(!event.isLocalFault, now)
 	}
@@ -68,7 +68,7 @@ func (d *pathDamper) update(event pathEvent, now monotonic.Time) (next monotonic
 }
 
 func (d *pathDamper) takeDown(isLinkFault bool, now monotonic.Time) {
-	d.isDown, d.isLinkFault, d.verdictDeadline = true, isLinkFault, 0
+	d.isDown, d.isLinkFault, d.attributionDeadline = true, isLinkFault, 0
 	switch {
 	case !isLinkFault:
 	case d.returnTime != 0 && now.Sub(d.returnTime) < stableTime:
