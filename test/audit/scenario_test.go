@@ -330,13 +330,15 @@ func overlapRestarts(s *step) {
 	s.restartNeighbor(0, sendTable)
 }
 
-// beginMissedRestarts restarts a neighbor that never returns, and twice one that never sends its table.
+// beginMissedRestarts restarts a neighbor that never returns, and twice one that never
+// sends its table. The Restart Time of the first and the grace period of the second end together.
 func beginMissedRestarts(s *step) (deadline time.Duration) {
-	deadline = getTime() + getRestartTime(offlineRestarter)
+	deadline = getTime() + *gracePeriod
 	s.expectExpiry(makeSet(offlineRestarter, stalledRestarter), deadline)
 	s.retireRoutes(makeSet(offlineRestarter, stalledRestarter))
-	s.restartNeighbor(offlineRestarter, stayOffline)
 	s.restartNeighbor(stalledRestarter, sendNothing)
+	sleepUntil(deadline - getRestartTime(offlineRestarter))
+	s.restartNeighbor(offlineRestarter, stayOffline)
 	time.Sleep(2 * maxWithdrawalDelay)
 	s.restartNeighbor(stalledRestarter, sendNothing)
 	return deadline
@@ -402,8 +404,8 @@ func restoreNeighbors(s *step) {
 
 // outlastGracePeriod leaves the cards alone with the deadlines of two restarting neighbors and their own.
 func outlastGracePeriod(s *step) {
-	s.record.Allowances[stalledRestarter].ExportChangeTime = getTime() + *gracePeriod // Its timer starts at its own restart.
-	beginMissedRestarts(s)
+	restartTime := beginMissedRestarts(s) - getRestartTime(offlineRestarter)
+	s.record.Allowances[stalledRestarter].ExportChangeTime = restartTime + *gracePeriod // Its timer starts at its own restart.
 	s.failBoth(func(active process) { s.holdProcesses(s.T, 1-active, active) })
 	s.hasNoProcessor = true
 	s.allow(allNeighbors, func(a *allowance) { a.ExportChangeTime = min(a.ExportChangeTime, s.record.FaultTime+*gracePeriod) })
