@@ -117,15 +117,37 @@ func (p *processor) startActive(a *active) error {
 }
 
 // stopActive closes the sessions without a NOTIFICATION, so that the neighbors
-// keep the routes for the next epoch. It then frees the tables.
+// keep the routes for the next epoch. With nonstop routing the tables
+// become those of the standby, and otherwise they are freed.
 func (p *processor) stopActive(a *active) {
 	p.configMutex.Lock()
 	defer p.configMutex.Unlock()
-	if p.active.CompareAndSwap(a, nil) {
+	hasStarted := p.active.CompareAndSwap(a, nil)
+	if hasStarted {
 		a.endSessions((*session.Peer).Stop)
 	}
 	a.replication.Close()
-	a.rib.Close()
+	established := map[cardlink.ConnectionID]*rib.Neighbor{}
+	if hasStarted && a.topology.Load().config.BGP.HasNonstopRouting() {
+		for _, neighbor := range a.getNeighbors() {
+			if neighbor.peer.GetStatus().State == session.StateEstablished && neighbor.isSteady() {
+				established[neighbor.connectionID] = neighbor.routes
+			}
+		}
+	}
+	if len(established) == 0 {
+		a.rib.Close()
+		return
+	}
+	a.rib.Demote()
+	for _, neighbor := range a.getNeighbors() {
+		for _, family := range route.Families {
+			if established[neighbor.connectionID] == nil {
+				neighbor.routes.Flush(family)
+			}
+		}
+	}
+	p.standby.Keep(a.tables, established)
 }
 
 func (a *active) endSessions(end func(*session.Peer)) {

@@ -45,7 +45,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	n.publishHoldDown(time.Time{})
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
-	n.stream, n.negotiated = stream.Stream, negotiated
+	n.connectionID, n.stream, n.negotiated = relay.Status.ID, stream.Stream, negotiated
 	n.mutex.Unlock()
 	var wrapped session.Stream = stream
 	for _, family := range route.Families {

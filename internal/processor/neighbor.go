@@ -39,9 +39,10 @@ type neighbor struct {
 	link  link
 	// replicated is the entry that the cards hold. It is zero after remove.
 	replicated fib.Neighbor
-	// stream and negotiated belong to the latest established connection.
-	stream     *rib.Stream
-	negotiated session.Negotiated
+	// These three belong to the latest established connection.
+	connectionID cardlink.ConnectionID
+	stream       *rib.Stream
+	negotiated   session.Negotiated
 	// finished lists the families that have no unresolved entries left.
 	finished route.FamilySet
 	// restartCounts tells a pending publication of stale marks that it is outdated.

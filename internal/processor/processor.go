@@ -52,7 +52,7 @@ const spareThreadCount = 2
 
 // garbagePercent is GOGC. The heap holds mostly pointer-free buffers, so a
 // collection is cheap, and the default would double their memory.
-const garbagePercent = 40
+const garbagePercent = 15
 
 // postponeGarbageCollection keeps a collection, which takes a quarter of the
 // cores for several milliseconds, out of the first moments of a takeover.

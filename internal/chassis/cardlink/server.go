@@ -48,7 +48,7 @@ type Relay interface {
 	// SetInputDelay receives the value of Programmer.SetInputDelay, and 0 when the stream ends.
 	SetInputDelay(time.Duration)
 	// Retain applies Retention.InputOffsets and returns the states of those connections.
-	Retain(inputOffsets map[ConnectionID]uint64) []RelayStatus
+	Retain(epoch fabric.Epoch, inputOffsets map[ConnectionID]uint64) []RelayStatus
 }
 
 // Server is a card's end of the control connection. It fences by epoch and

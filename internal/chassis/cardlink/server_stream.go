@@ -196,7 +196,7 @@ func (s *serverStream) applyRetention(payload []byte) error {
 			s.server.journal.trim(retention.Sequence, 0)
 		}
 		retained = s.server.describeJournal()
-		retained.Connections = s.server.options.Relay.Retain(retention.InputOffsets)
+		retained.Connections = s.server.options.Relay.Retain(s.epoch, retention.InputOffsets)
 		return nil
 	})
 	if err == nil {

@@ -67,7 +67,7 @@ func (c *coalescer) read(buffer []byte) (byteCount int, err error) {
 func (c *coalescer) readDelayed(buffer []byte, delay time.Duration) (int, error) {
 	if !c.isDelaying {
 		c.isDelaying = true
-		c.setLowWaterMark(coalescingSize)
+		setLowWaterMark(c.source, coalescingSize)
 	}
 	for range undelayedReadCount {
 		if !c.hasMoreInput {
@@ -97,13 +97,13 @@ func (c *coalescer) waitForBulkInput(deadline time.Time) {
 func (c *coalescer) stopDelaying() {
 	if c.isDelaying {
 		c.isDelaying = false
-		c.setLowWaterMark(1)
+		setLowWaterMark(c.source, 1)
 	}
 }
 
 // setLowWaterMark fails only on a closed socket, which the next read reports.
-func (c *coalescer) setLowWaterMark(byteCount int) {
-	_ = configureConn(c.source, func(s socket) error {
+func setLowWaterMark(source *net.TCPConn, byteCount int) {
+	_ = configureConn(source, func(s socket) error {
 		return unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/tcp"
 )
 
@@ -50,6 +51,8 @@ type connection struct {
 	mutex sync.Mutex
 	// attached is nil between two processors, and after terminate.
 	attached *attachment
+	// epoch is that of the latest attachment.
+	epoch fabric.Epoch
 	// changed is signaled when attached or isEnding changes.
 	changed  *sync.Cond
 	isEnding bool
@@ -83,7 +86,7 @@ func newConnection(neighbor Neighbor, neighborSide *net.TCPConn) *connection {
 
 // startConnection relays c to the processor of owner, unless owner has ended.
 func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Conn) {
-	c.attached = newAttachment(processorSide)
+	c.attached, c.epoch = newAttachment(processorSide), owner.epoch
 	close(c.attached.ready)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -133,7 +136,7 @@ func (c *connection) isProtected() bool {
 
 // continueWith attaches a detached connection to a processor. It returns the
 // input from inputOffset, which the caller writes before it closes next.ready.
-func (c *connection) continueWith(next *attachment, inputOffset uint64) (cardlink.RelayStatus, []byte, error) {
+func (c *connection) continueWith(next *attachment, epoch fabric.Epoch, inputOffset uint64) (cardlink.RelayStatus, []byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.attached != nil || !c.isProtected() {
@@ -144,7 +147,7 @@ func (c *connection) continueWith(next *attachment, inputOffset uint64) (cardlin
 		return cardlink.RelayStatus{}, nil, err
 	}
 	c.continuationTimer.Stop()
-	c.attached = next
+	c.attached, c.epoch = next, epoch
 	c.changed.Broadcast()
 	return c.getStatus(), input, nil
 }
@@ -167,6 +170,7 @@ func (c *connection) detach() {
 	}
 	c.dropAttachment()
 	c.continuationTimer = time.AfterFunc(cardlink.ContinuationTimeout, c.abortIfDetached)
+	setLowWaterMark(c.neighborSide, 1) // The successor must not wait for a coalescer.
 }
 
 func (c *connection) dropAttachment() {
@@ -182,6 +186,16 @@ func (c *connection) abortIfDetached() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.attached == nil && !c.isEnding {
+		c.abortLocked()
+	}
+}
+
+// abortIfLeftBehind resets a connection that the processor of epoch has not
+// continued. One that this processor has lost may still go to its successor.
+func (c *connection) abortIfLeftBehind(epoch fabric.Epoch) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.epoch != epoch && !c.isEnding {
 		c.abortLocked()
 	}
 }

@@ -24,7 +24,7 @@ func (c *testCard) connectProtected(holdTime time.Duration) (neighborEnd net.Con
 	parameters := cardlink.SessionParameters{HoldTime: holdTime, ShutdownNotification: []byte("Cease")}
 	c.write(processorEnd, string(cardlink.AppendWatermark(cardlink.AppendSessionParameters(nil, parameters), []byte("first"))))
 	testutil.WaitUntil(c, "the card has the watermark", func() bool {
-		status := c.relay.Retain(map[cardlink.ConnectionID]uint64{processorEnd.Status.ID: 0})[0]
+		status := c.relay.Retain(firstEpoch, map[cardlink.ConnectionID]uint64{processorEnd.Status.ID: 0})[0]
 		inputOffset = status.InputStart
 		return status.Watermark != nil
 	})
@@ -43,7 +43,7 @@ func TestSuccessorGetsRetainedInputAndNoPartialOutput(t *testing.T) {
 	c.write(neighborEnd, "acknowledged, read by the first")
 	c.expectText(first, "acknowledged, read by the first")
 	inputOffset += uint64(len("acknowledged, "))
-	c.relay.Retain(map[cardlink.ConnectionID]uint64{first.Status.ID: inputOffset})
+	c.relay.Retain(firstEpoch, map[cardlink.ConnectionID]uint64{first.Status.ID: inputOffset})
 	whole := encodeMessages("whole")
 	c.write(first, whole+string(cardlink.AppendWatermark(nil, []byte("second")))+encodeMessages("partial")[:21])
 	c.expectText(neighborEnd, whole)
@@ -94,11 +94,21 @@ func TestFirstRetentionResetsWhatWasNotContinued(t *testing.T) {
 	c := newTestCard(t)
 	neighborEnd, first, inputOffset := c.connectProtected(0)
 	c.relay.SetEpoch(secondEpoch, true)
-	c.relay.Retain(nil)
+	c.relay.Retain(secondEpoch, nil)
 	if _, err := c.requestContinuation(first.Status.ID, inputOffset); err == nil {
 		t.Error("the connection was continued")
 	}
 	c.expectClosed(neighborEnd)
+}
+
+func TestLastRetentionOfADeadProcessorKeepsTheConnection(t *testing.T) {
+	c := newTestCard(t)
+	neighborEnd, first, inputOffset := c.connectProtected(0)
+	c.relay.SetEpoch(firstEpoch, false)
+	c.relay.Retain(firstEpoch, map[cardlink.ConnectionID]uint64{first.Status.ID: inputOffset})
+	c.relay.SetEpoch(secondEpoch, true)
+	c.relay.Retain(firstEpoch, nil)
+	c.expectRelayed(neighborEnd, c.adopt(c.requestContinuation(first.Status.ID, inputOffset)))
 }
 
 func TestNotificationOvertakesQueuedOutputAtAMessageBoundary(t *testing.T) {

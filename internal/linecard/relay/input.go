@@ -6,6 +6,9 @@ import (
 	"nsfr/internal/platform/tcp"
 )
 
+// maxUnattendedInput is the size up to which the log grows while no processor reads.
+const maxUnattendedInput = 256 << 10
+
 // relayInput passes the neighbor's bytes to each processor in turn, until the connection ends.
 func (c *connection) relayInput(pacing readPacing) {
 	buffer, reader := tcp.NewReadBuffer(), newCoalescer(c.neighborSide, pacing.delay)
@@ -29,7 +32,7 @@ func (c *connection) relayInput(pacing readPacing) {
 func (c *connection) forwardInput(input []byte) bool {
 	c.mutex.Lock()
 	c.input.append(input)
-	receiver := c.attached
+	receiver, hasRoom := c.attached, c.isProtected() && len(c.input.retained) < maxUnattendedInput
 	c.mutex.Unlock()
 	if receiver != nil {
 		<-receiver.ready
@@ -38,7 +41,7 @@ func (c *connection) forwardInput(input []byte) bool {
 		}
 	}
 	// The next processor gets input from the log.
-	return c.waitForAttachment(receiver) != nil
+	return hasRoom || c.waitForAttachment(receiver) != nil
 }
 
 // waitForAttachment returns an attachment other than previous, or nil once c is ending.

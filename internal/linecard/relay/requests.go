@@ -84,7 +84,7 @@ func (r *Relay) serveContinue(processorSide net.Conn, request cardlink.RelayRequ
 			return false, nil
 		}
 		if c, err = r.findConnection(request); err == nil {
-			status, input, err = c.continueWith(next, request.InputOffset)
+			status, input, err = c.continueWith(next, request.Epoch, request.InputOffset)
 		}
 		return true, err
 	})
@@ -120,11 +120,14 @@ func (r *Relay) serveTerminate(processorSide net.Conn, request cardlink.RelayReq
 // Retain keeps the input of the named connections from their offsets, and that
 // of no other. It returns their states. A processor calls it only after it has
 // continued the connections that it can, so the remaining ones are reset.
-func (r *Relay) Retain(inputOffsets map[cardlink.ConnectionID]uint64) (statuses []cardlink.RelayStatus) {
+func (r *Relay) Retain(epoch fabric.Epoch, inputOffsets map[cardlink.ConnectionID]uint64) (statuses []cardlink.RelayStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if epoch != r.term.epoch {
+		return nil
+	}
 	for id, c := range r.connections {
-		c.abortIfDetached()
+		c.abortIfLeftBehind(epoch)
 		c.mutex.Lock()
 		if offset, isNamed := inputOffsets[id]; isNamed && !c.isEnding {
 			c.input.retainFrom(offset)

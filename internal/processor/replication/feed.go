@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// batchInterval is the least time between two small batches. It bounds the
-	// input that a successor must still apply.
-	batchInterval  = 25 * time.Millisecond
-	largeBatchSize = 1 << 20
+	// The time between two small batches bounds the input that a successor must still
+	// apply. It grows with their round trip, so that a busy machine handles fewer.
+	minBatchInterval, maxBatchInterval, roundTripsPerInterval = 25 * time.Millisecond, 400 * time.Millisecond, 10
+	largeBatchSize                                            = 1 << 20
 	// candidateInterval is how often the sessions that the standby lacks are examined.
 	candidateInterval = 100 * time.Millisecond
 	// progressTimeout ends a feed whose standby answers nothing. A copy that it
@@ -82,6 +82,7 @@ func (f *feed) run(ctx context.Context, received request) error {
 			return cmp.Or(fabric.WriteFrame(f.writer, frameStop, nil), f.writer.Flush(), err)
 		}
 		size, err := f.sendBatch(next)
+		interval := min(max(roundTripsPerInterval*time.Since(startTime), minBatchInterval), maxBatchInterval)
 		if err == nil && next.lacksSession {
 			err = f.copySessions()
 		}
@@ -89,7 +90,7 @@ func (f *feed) run(ctx context.Context, received request) error {
 			return err
 		}
 		if size < largeBatchSize {
-			if err := f.waitForWork(ctx, startTime.Add(batchInterval), next.lacksSession); err != nil {
+			if err := f.waitForWork(ctx, startTime.Add(interval), next.lacksSession); err != nil {
 				return err
 			}
 		}
@@ -111,7 +112,7 @@ func (f *feed) waitUntilEnabled(ctx context.Context, received request) (start, e
 
 func (f *feed) waitForWork(ctx context.Context, earliest time.Time, lacksSession bool) error {
 	// An empty batch now and then shows that the standby is still there.
-	interval := time.Second
+	interval := resumeTimeout
 	if lacksSession {
 		interval = candidateInterval
 	}

@@ -10,16 +10,17 @@ import (
 	"nsfr/internal/chassis/fabric"
 )
 
-// retentionInterval is how often the cards learn what the standby has acknowledged.
-const retentionInterval = 100 * time.Millisecond
+// The cards learn what the standby has acknowledged every retentionInterval, and
+// every pollInterval while a session waits for their answer to be protected.
+const retentionInterval, pollInterval = 400 * time.Millisecond, 50 * time.Millisecond
 
 // RunRetention tells the cards what to retain until the epoch ends. Call it once
 // the sessions of the previous epoch have been continued.
 func (s *Sender) RunRetention() {
 	for {
 		var next <-chan time.Time
-		if s.retain() {
-			next = time.After(retentionInterval)
+		if interval := s.retain(); interval > 0 {
+			next = time.After(interval)
 		}
 		select {
 		case <-next:
@@ -30,8 +31,9 @@ func (s *Sender) RunRetention() {
 	}
 }
 
-// retain sends each card its Retention, and reports whether there is a standby.
-func (s *Sender) retain() (hasStandby bool) {
+// retain sends each card its Retention, and returns the time until the next
+// one, or 0 if there is no standby.
+func (s *Sender) retain() (interval time.Duration) {
 	s.retentionMutex.Lock()
 	defer s.retentionMutex.Unlock()
 	cards := s.programmer.GetCards()
@@ -41,6 +43,9 @@ func (s *Sender) retain() (hasStandby bool) {
 	for slot := range retentions {
 		retentions[slot] = cardlink.Retention{KeepsJournal: s.hasStandby, Sequence: s.mirrored.Sequence, InputOffsets: map[cardlink.ConnectionID]uint64{}}
 	}
+	if s.hasStandby {
+		interval = retentionInterval
+	}
 	statuses := indexStatuses(cards)
 	s.minWatermark = s.mirrored.Sequence
 	for id, session := range s.sessions {
@@ -49,17 +54,20 @@ func (s *Sender) retain() (hasStandby bool) {
 			_, watermark, _ := decodeWatermarks(statuses[id].Watermark, session.Negotiated.Families)
 			slot := session.Card - fabric.ProcessorCount
 			retentions[slot].InputOffsets[id] = session.acknowledged.Offset
-			needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence || s.explainRetention(session, statuses) != ""
+			isWaiting := s.explainRetention(session, statuses) != ""
+			needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence || isWaiting
+			if isWaiting && s.isConnected && session.state == stateHeld {
+				interval = pollInterval
+			}
 			s.minWatermark = min(s.minWatermark, watermark)
 		}
 	}
-	hasStandby = s.hasStandby
 	s.mutex.Unlock()
 
 	for slot, retention := range retentions {
 		s.programmer.Retain(fabric.CardMember(slot), retention, needsPoll[slot])
 	}
-	return hasStandby
+	return interval
 }
 
 func indexStatuses(cards []cardlink.CardState) map[cardlink.ConnectionID]cardlink.RelayStatus {

@@ -8,7 +8,7 @@ import (
 
 // Each selection pass costs a message to every card, and each publication a
 // write to every session, however few changes it carries. The intervals between
-// them therefore grow while passes queue up (journal/burst-pacing.md). A change
+// them therefore grow while passes queue up or wait for a CPU (journal/burst-pacing.md). A change
 // after a pause is never delayed.
 const (
 	minPassInterval    = 4 * time.Millisecond
@@ -18,10 +18,12 @@ const (
 	// standbyPassInterval bounds the selection that a promotion has to catch up on.
 	standbyPassInterval = 20 * time.Millisecond
 
-	// maxQueuedPassCount is the number of passes that may end during one publication.
-	// Each excess multiplies the publish interval by backoffFactor, and it halves
+	// maxQueuedPassCount is the number of passes that may end during one publication,
+	// and maxTimerDelay how late the interval after it may end. On a saturated machine
+	// passes are as slow as publications, so only the delay shows. Each excess multiplies the publish interval by backoffFactor, and it halves
 	// again in backoffHalfLife.
 	maxQueuedPassCount = 1
+	maxTimerDelay      = 4 * time.Millisecond
 	backoffFactor      = 1.5
 	backoffHalfLife    = 8 * time.Second
 
@@ -32,7 +34,7 @@ const (
 	suspendedPublishInterval = 5 * time.Millisecond
 )
 
-// pacer derives the intervals from the length of the publisher's queue. Its zero
+// pacer derives the intervals from the publisher's queue and delays. Its zero
 // value gives the shortest ones, and it is safe for concurrent use.
 type pacer struct {
 	mutex sync.Mutex
@@ -42,9 +44,10 @@ type pacer struct {
 	suspendedUntil time.Time
 }
 
-// observeBacklog records the number of passes that queued up behind a publication.
-func (p *pacer) observeBacklog(passCount uint64, now time.Time) {
-	if passCount <= maxQueuedPassCount || p.isSuspended(now) {
+// recordPublication takes the number of passes that queued up behind a publication,
+// and the delay of the timer that ended its interval.
+func (p *pacer) recordPublication(passCount uint64, timerDelay time.Duration, now time.Time) {
+	if passCount <= maxQueuedPassCount && timerDelay <= maxTimerDelay || p.isSuspended(now) {
 		return
 	}
 	interval := min(time.Duration(float64(p.getPublishInterval(now))*backoffFactor), maxPublishInterval)
@@ -91,7 +94,7 @@ func (p *pacer) getPassInterval(now time.Time, minInterval time.Duration) time.D
 // sessions of a burst to share their wakeups. It has few distinct values, because
 // each change is a message to every card.
 func getInputDelay(passInterval time.Duration) time.Duration {
-	if passInterval == 0 {
+	if passInterval < minPassInterval {
 		return 0
 	}
 	return max((passInterval / 2).Round(maxPassInterval/4), 2*minPassInterval)

@@ -13,10 +13,11 @@ func TestIntervalsFollowTheBacklog(t *testing.T) {
 		assertEqual(t, "publish interval", p.getPublishInterval(now), publishInterval)
 		assertEqual(t, "pass interval", p.getPassInterval(now, minPassInterval), passInterval)
 	}
-	p.observeBacklog(maxQueuedPassCount, now)
+	p.recordPublication(maxQueuedPassCount, maxTimerDelay, now)
 	assertIntervals(minPublishInterval, minPassInterval)
-	for range 10 {
-		p.observeBacklog(maxQueuedPassCount+1, now)
+	for range 2 {
+		p.recordPublication(maxQueuedPassCount+1, 0, now)
+		p.recordPublication(0, 2*maxTimerDelay, now)
 	}
 	assertIntervals(maxPublishInterval, maxPassInterval)
 	now = now.Add(backoffHalfLife)

@@ -162,12 +162,16 @@ func (p *publisher) run(ctx context.Context) {
 		if p.publishQueue(ctx) != nil {
 			return
 		}
-		p.rib.pacer.observeBacklog(p.rib.selector.passCount.Load()-passCount, time.Now())
+		passCount = p.rib.selector.passCount.Load() - passCount
+		var timerDelay time.Duration
+		deadline := time.Now().Add(max(p.rib.pacer.getPublishInterval(start)-time.Since(start), 0))
 		select {
 		case <-ctx.Done():
 		case <-p.expedite:
-		case <-time.After(p.rib.pacer.getPublishInterval(start) - time.Since(start)):
+		case <-time.After(time.Until(deadline)):
+			timerDelay = time.Since(deadline)
 		}
+		p.rib.pacer.recordPublication(passCount, timerDelay, time.Now())
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// ErrHoldDown, in the error that ends a connection, makes that a hard reset after
+// ErrHoldDown in the error that ends a connection makes that a hard reset, after
 // which the session stays down for a while.
 var ErrHoldDown = errors.New("the session is held down")
 
