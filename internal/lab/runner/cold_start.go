@@ -80,7 +80,7 @@ func (l *Lab) runColdStart(ctx context.Context) error {
 		return err
 	}
 	if l.Topology.File.GetMachineCount() > 1 {
-		if err := l.waitForRouters(ctx, firstRouters, 0, quiet, l.agree); err != nil {
+		if err := l.waitForRouters(ctx, firstRouters, 0, quiet, l.agreeWithMachines); err != nil {
 			return err
 		}
 		l.Logf("the first table has spread")

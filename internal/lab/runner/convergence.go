@@ -45,7 +45,7 @@ const (
 // End-of-RIB, as far as the lasting faults allow. Churn may continue. A timeout
 // of 0 selects one that grows with the topology.
 func (l *Lab) WaitUntilRecovered(ctx context.Context, timeout time.Duration) error {
-	return l.waitForRouters(ctx, l.Routers, timeout, recovered, l.agree)
+	return l.waitForRouters(ctx, l.Routers, timeout, recovered, l.agreeWithMachines)
 }
 
 // WaitUntilTargetRecovered is WaitUntilRecovered for the routers of target.
@@ -54,13 +54,13 @@ func (l *Lab) WaitUntilTargetRecovered(ctx context.Context, target Target, timeo
 	if err != nil {
 		return err
 	}
-	return l.waitForRouters(ctx, routers, timeout, recovered, l.agree)
+	return l.waitForRouters(ctx, routers, timeout, recovered, l.agreeWithMachines)
 }
 
 // WaitUntilQuiet is WaitUntilRecovered, but also waits until no UPDATE or FIB
 // batch is in transit. Churn must be off.
 func (l *Lab) WaitUntilQuiet(ctx context.Context, timeout time.Duration) error {
-	return l.waitForRouters(ctx, l.Routers, timeout, recovered|quiet, l.agree)
+	return l.waitForRouters(ctx, l.Routers, timeout, recovered|quiet, l.agreeWithMachines)
 }
 
 // WaitUntilRecovered is Lab.WaitUntilRecovered for one router. It is not collective.

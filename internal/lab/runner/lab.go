@@ -134,7 +134,7 @@ func (l *Lab) GetSpeaker(neighbor *topology.Neighbor) *emulator.Speaker {
 // WaitForMachines is collective. It returns when all machines have reached the
 // step called name. It also reports the failure of a background task.
 func (l *Lab) WaitForMachines(ctx context.Context, name string) error {
-	_, err := l.agree(ctx, name, true)
+	_, err := l.agreeWithMachines(ctx, name, true)
 	return err
 }
 
@@ -146,7 +146,7 @@ func (l *Lab) LeaveMachines(ctx context.Context) error {
 	return err
 }
 
-func (l *Lab) agree(ctx context.Context, name string, ready bool) (bool, error) {
+func (l *Lab) agreeWithMachines(ctx context.Context, name string, ready bool) (bool, error) {
 	if l.background.Err() != nil {
 		return false, context.Cause(l.background)
 	}
