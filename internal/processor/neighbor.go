@@ -88,12 +88,13 @@ func (a *active) startNeighbor(current *layout, configured *config.Neighbor, lin
 	}
 
 	n.peer = session.Start(session.Options{
-		Config:  session.NewConfig(current.config.Router, configured),
-		Handler: n,
-		Dial:    n.dial,
-		Link:    n.link.getSessionState(),
-		Adopted: n.adopted,
-		Logger:  a.logger.With("neighbor", n.address),
+		Config:   session.NewConfig(current.config.Router, configured),
+		Handler:  n,
+		Dial:     n.dial,
+		Link:     n.link.getSessionState(),
+		Adopted:  n.adopted,
+		IsFenced: func() bool { return a.ctx.Err() != nil },
+		Logger:   a.logger.With("neighbor", n.address),
 	})
 	return n
 }

@@ -180,3 +180,15 @@ func FuzzInput(fuzzer *testing.F) {
 		})
 	})
 }
+
+func TestFencedPeerLeavesAFailedConnectionToItsSuccessor(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		var isFenced atomic.Bool
+		f.options.IsFenced = isFenced.Load
+		neighbor := f.establish()
+		isFenced.Store(true)
+		neighbor.close()
+		f.expectCalls("close")
+		f.expectStatus("Established", func(s session.Status) bool { return s.State == session.StateEstablished })
+	})
+}

@@ -20,9 +20,10 @@ const eventQueueCapacity = 64
 // Peer runs the session with one neighbor. Its methods are safe for concurrent
 // use. Except for Stop and Shutdown they are asynchronous.
 type Peer struct {
-	handler Handler
-	dial    func(ctx context.Context) (net.Conn, error)
-	logger  *slog.Logger
+	handler  Handler
+	dial     func(ctx context.Context) (net.Conn, error)
+	logger   *slog.Logger
+	isFenced func() bool
 
 	// ctx ends the event loop and a dial in progress.
 	ctx    context.Context
@@ -74,6 +75,7 @@ func (c *messageCounter) addTo(counts *MessageCounts) {
 func Start(options Options) *Peer {
 	peer := &Peer{
 		handler:     options.Handler,
+		isFenced:    options.IsFenced,
 		dial:        options.Dial,
 		logger:      cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		events:      make(chan event, eventQueueCapacity),
@@ -224,6 +226,9 @@ func (p *Peer) runEventLoop() {
 		case next = <-p.events:
 		case <-timeout:
 		case <-p.ctx.Done():
+		}
+		if p.isFenced != nil && p.isFenced() {
+			p.cancel()
 		}
 		if p.ctx.Err() != nil {
 			break

@@ -53,6 +53,9 @@ type Options struct {
 	Dial    func(ctx context.Context) (net.Conn, error)
 	Link    LinkState
 	Adopted Adoption
+	// IsFenced, unless nil, reports that another processor may be continuing the
+	// connection. The peer then acts on no further event, and stops.
+	IsFenced func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
