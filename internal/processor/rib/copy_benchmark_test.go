@@ -39,12 +39,26 @@ func BenchmarkCopy(b *testing.B) {
 				standby.Close()
 				b.StartTimer()
 			}
+			b.ReportMetric(float64(measureCopy(b, active, neighbors))/1e6, "copy-MB")
 			b.ReportMetric(cpuTime.Seconds()/float64(b.N), "core-s/op")
 			b.ReportMetric(loadTime.Seconds()/float64(b.N), "load-s/op")
 			b.ReportMetric(loadCPUTime.Seconds()/float64(b.N), "load-core-s/op")
 			b.ReportMetric(float64(tableBytes>>20), "table-MiB")
 		})
 	}
+}
+
+// countingWriter discards its input.
+type countingWriter int
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	*w += countingWriter(len(data))
+	return len(data), nil
+}
+
+func measureCopy(b *testing.B, active *RIB, neighbors []*Neighbor) (size countingWriter) {
+	(&importRouter{RIB: active}).writeCopy(b, &size, neighbors)
+	return size
 }
 
 func copyOverTCP(b *testing.B, active *RIB, neighbors []*Neighbor, standby *RIB, configs []NeighborConfig) {
