@@ -143,6 +143,10 @@ func (out *adjRIBOut) scheduleTable() {
 	if out.holdsStaleRoutes {
 		out.backlogs[priorityUrgent].extend(since).AddSet(&e.displaced)
 	}
+	// The group's pending prefixes are dirty from before the transfer, and are part of it.
+	for priority := range priorityCount {
+		out.backlogs[priorityBulk].RemoveSet(&out.group.pending[priority].Set)
+	}
 }
 
 // scheduleComparison schedules the routes that previousRules export in another form.

@@ -277,3 +277,18 @@ func TestLinkLocalNextHopIsNotPassedOn(t *testing.T) {
 		}
 	})
 }
+
+func TestNewStreamGetsPendingPrefixesOnce(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		// The only other member of the group does not export, so a change stays pending.
+		prefixes := makePrefixes(0, 2)
+		r.sessions[0].close()
+		r.announce(1, prefixes[0])
+		r.sessions[1].close()
+		r.sessions[2].close()
+		r.sessions[1] = &testSession{Stream: r.neighbors[1].Open(r.sessions[1].parameters), cancel: func() {}}
+		r.announce(1, prefixes[1])
+		r.open(2)
+		r.assertSent(len(prefixes), 0)
+	})
+}

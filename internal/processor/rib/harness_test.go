@@ -148,6 +148,12 @@ func (f *mapFIB) WaitInstalled(ctx context.Context, sequence uint64) error {
 	return nil
 }
 
+func (f *mapFIB) getBatches() [][]route.Change {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.batches
+}
+
 func (f *mapFIB) getEntries() map[route.Prefix]route.Entry {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -281,6 +287,25 @@ func (r *receiver) WriteWithWatermarks(data []byte, watermarks [route.FamilyCoun
 	defer r.mutex.Unlock()
 	r.watermarks, r.watermarkHistory = watermarks, append(r.watermarkHistory, watermarks)
 	return nil
+}
+
+func (r *receiver) getWatermarks() [route.FamilyCount]Watermark {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.watermarks
+}
+
+func (r *receiver) takeLostPrefixes() (lost []route.Prefix) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	lost, r.lost = r.lost, nil
+	return lost
+}
+
+func (r *receiver) discardRoutes(family route.Family) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.routes, func(prefix route.Prefix, _ string) bool { return prefix.Family == family })
 }
 
 func (r *receiver) getRoutes() map[route.Prefix]string {

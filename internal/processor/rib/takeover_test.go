@@ -136,12 +136,11 @@ func (s *takeoverSimulation) observePrefixes(prefixes iter.Seq[route.Prefix]) {
 
 func (s *takeoverSimulation) checkLostRoutes() {
 	for index, session := range s.sessions {
-		for _, prefix := range session.receiver.lost {
+		for _, prefix := range session.receiver.takeLostPrefixes() {
 			if !s.mayLose[index][prefix] {
 				s.t.Fatalf("neighbor %d lost %s, for which it had a route throughout", index, prefix)
 			}
 		}
-		session.receiver.lost = nil
 	}
 }
 
@@ -158,7 +157,7 @@ func (s *takeoverSimulation) verifyConvergence() {
 	s.verifyFIB()
 	for index := range s.neighbors {
 		if s.verifyNeighbor(index); s.mayLose[index] == nil {
-			s.sessions[index].receiver.lost = nil
+			s.sessions[index].receiver.takeLostPrefixes()
 		}
 		s.verifyWatermarks(index)
 	}
@@ -265,7 +264,7 @@ func (s *takeoverSimulation) requestRefresh(index int) {
 	s.scheduler.Trace("refresh", index)
 	s.refreshCount++
 	s.refreshRequests[index] = s.refreshCount
-	maps.DeleteFunc(s.sessions[index].receiver.routes, func(prefix route.Prefix, _ string) bool { return prefix.Family == route.IPv4 })
+	s.sessions[index].receiver.discardRoutes(route.IPv4)
 	s.sessions[index].RefreshFor(route.IPv4, s.refreshCount)
 	if s.standby != nil && s.standby.streams[index] != nil {
 		s.standby.streams[index].RefreshFor(route.IPv4, s.refreshCount)
@@ -340,10 +339,10 @@ func (s *takeoverSimulation) advanceStandby(index int) {
 		return
 	}
 	s.drainInput(index)
-	s.advanceMirror(min(s.standby.sequence+s.random.Uint64N(8), uint64(len(s.fib.batches))))
+	s.advanceMirror(min(s.standby.sequence+s.random.Uint64N(8), uint64(len(s.fib.getBatches()))))
 	trimmedSequence := s.standby.sequence
 	for _, session := range s.sessions {
-		for _, watermark := range session.receiver.watermarks {
+		for _, watermark := range session.receiver.getWatermarks() {
 			trimmedSequence = min(trimmedSequence, watermark.Sequence)
 		}
 	}
@@ -361,7 +360,7 @@ func (s *takeoverSimulation) drainInput(index int) {
 
 func (s *takeoverSimulation) advanceMirror(sequence uint64) {
 	for ; s.standby.sequence < sequence; s.standby.sequence++ {
-		s.mirrorBatch(s.standby.sequence+1, s.fib.batches[s.standby.sequence])
+		s.mirrorBatch(s.standby.sequence+1, s.fib.getBatches()[s.standby.sequence])
 	}
 }
 
@@ -420,7 +419,7 @@ func (s *takeoverSimulation) resumeStandby(demoted *simulatedStandby) {
 }
 
 func (s *takeoverSimulation) loseUnacknowledgedBatches() {
-	batches, minSequence := s.fib.batches, s.fib.acknowledgedSequence
+	batches, minSequence := s.fib.getBatches(), s.fib.acknowledgedSequence
 	if s.standby != nil {
 		minSequence = max(minSequence, s.standby.sequence)
 	}
@@ -473,7 +472,7 @@ func (s *takeoverSimulation) restartSession(index int) {
 func (s *takeoverSimulation) promoteStandby() {
 	standby := s.standby
 	promotion := Promotion{
-		FIB: s.fib, Sequence: uint64(len(s.fib.batches)),
+		FIB: s.fib, Sequence: uint64(len(s.fib.getBatches())),
 		Resumed: map[*Stream][route.FamilyCount]Watermark{}, Awaited: map[*Neighbor]route.FamilySet{},
 	}
 	s.advanceMirror(promotion.Sequence)

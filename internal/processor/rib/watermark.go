@@ -75,7 +75,7 @@ func (s *Stream) RefreshFor(family route.Family, request uint64) {
 	out.table.export.mutex.Lock()
 	defer out.table.export.mutex.Unlock()
 	out.progress.refreshRequest = max(out.progress.refreshRequest, request)
-	if !s.rib.isStandby.Load() {
+	if out.group != nil && !s.rib.isStandby.Load() {
 		out.scheduleTable()
 	}
 }
