@@ -73,5 +73,7 @@ meanwhile from 36 to 22 ms.
 ## A fatal UPDATE
 
 A record in the state directory would put a page fault on a hung disk into the import path, and one in `/dev/shm` outlives the router. The supervisor's memfd has neither problem.
-The two processors do not share it, which alone would take four deaths. The deadline on the cards makes it three. A message is named by its length and last eight bytes,
+The two processors do not share it, which alone would take four deaths. The first remedy was a flag on the cards around each run of suspects, which held the neighbor down if the
+processor died. Four kills after repeated withdrawals broke it: thousands of round trips delayed one session for 7 s, and the next kill held it down. Now the flag only delays the successor's import by a second,
+the verdict comes from the exact record, and a suspect is cleared once any processor has survived it. A message is named by its length and last eight bytes,
 since a checksum would read every byte again.

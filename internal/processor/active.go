@@ -109,6 +109,7 @@ func (p *processor) startActive(a *active) error {
 	a.startSessions(current, inherited)
 	a.mutex.Unlock()
 	a.takeover.begin(inherited)
+	a.holdDown(p.getFatalNeighbor())
 	p.active.Store(a)
 	if inherited.isLoaded {
 		return a.loadExpired(inherited.snapshot)

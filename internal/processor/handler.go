@@ -32,7 +32,7 @@ func (n *neighbor) GetRestartFlags() session.RestartFlags {
 
 func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) session.Stream {
 	relay, _ := socket.(*cardlink.RelayConn)
-	stream := &connectionStream{neighbor: n, relay: relay, negotiated: negotiated}
+	stream := &connectionStream{neighbor: n, relay: relay, negotiated: negotiated, closed: make(chan struct{})}
 	if n.continued != nil && n.continued.Relay == relay {
 		stream.Stream, stream.record = n.continued.Stream, n.active.replication.AddContinuedSession(n.continued, n.isSteady)
 	} else {
@@ -40,7 +40,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 		stream.Stream, stream.record = replication.OpenStream(n.routes, negotiated), n.active.replication.AddSession(description, n.routes, n.isSteady)
 	}
 	stream.importer = importguard.Importer{
-		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.Stream.Import, RunSuspect: n.runSuspect,
+		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.Stream.Import, BeforeSuspect: n.announceSuspect,
 	}
 	n.publishHoldDown(time.Time{})
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))

@@ -13,9 +13,17 @@ import (
 	"nsfr/internal/wire/bgp"
 )
 
-// fatalUpdateHoldDown is how long a session stays down after one of its UPDATEs
-// has killed a processor repeatedly. A clear ends it.
-const fatalUpdateHoldDown = 10 * time.Minute
+const (
+	// fatalUpdateHoldDown is how long a session stays down after one of its UPDATEs
+	// has killed a processor repeatedly. A clear ends it.
+	fatalUpdateHoldDown = 10 * time.Minute
+	// If a processor dies within suspectTimeout of applying a suspect, its successor
+	// imports nothing from that neighbor for the rest of that time, at least half of it.
+	// The replacement process meanwhile reports whether the suspect was fatal.
+	suspectTimeout = time.Second
+	// fatalReportTimeout is how long after its start a process repeats that report.
+	fatalReportTimeout = 5 * time.Second
+)
 
 var errSuspectUpdate = errors.New("an UPDATE was being applied when a processor died")
 
@@ -23,24 +31,46 @@ var errSuspectUpdate = errors.New("an UPDATE was being applied when a processor 
 func (t *tables) GuardImport(neighbor netip.Addr, stream *rib.Stream) func(updates []byte) error {
 	importer := importguard.Importer{
 		Guard: t.processor.guard, Source: t.layout.sources[neighbor], Neighbor: neighbor, Apply: stream.Import,
-		RunSuspect: func(func() error) error { return errSuspectUpdate },
+		BeforeSuspect: func() error { return errSuspectUpdate },
 	}
 	return importer.Import
 }
 
-// runSuspect calls apply while the cards hold a deadline that makes the next
-// processor keep this neighbor down.
-func (n *neighbor) runSuspect(apply func() error) error {
-	defer n.publishHoldDown(time.Time{})
-	if err := n.active.programmer.WaitInstalled(n.active.ctx, n.publishHoldDown(time.Now().Add(fatalUpdateHoldDown))); err != nil {
-		return err
+// ClearSuspects implements replication.Tables.
+func (t *tables) ClearSuspects(neighbor netip.Addr) { t.processor.guard.ClearSuspects(neighbor) }
+
+// announceSuspect returns once the cards have a SuspectDeadline for the neighbor.
+func (n *neighbor) announceSuspect() error {
+	sequence := n.publishEntry(func(entry *fib.Neighbor) {
+		if time.Until(entry.SuspectDeadline.Time) < suspectTimeout/2 {
+			entry.SuspectDeadline.Time = time.Now().Add(suspectTimeout)
+		}
+	})
+	if sequence == 0 {
+		return nil
 	}
-	return apply()
+	return n.active.programmer.WaitInstalled(n.active.ctx, sequence)
 }
 
-// publishHoldDown returns the sequence of the change, or 0 if there is none.
-func (n *neighbor) publishHoldDown(deadline time.Time) (sequence uint64) {
-	return n.publishEntry(func(entry *fib.Neighbor) { entry.HoldDownDeadline.Time = deadline })
+// getFatalNeighbor returns the neighbor whose UPDATE has just killed the previous process, if any.
+func (p *processor) getFatalNeighbor() netip.Addr {
+	if time.Since(p.startTime) > fatalReportTimeout {
+		return netip.Addr{}
+	}
+	return p.guard.FatalNeighbor
+}
+
+// holdDown ends the session of address, if there is one, for fatalUpdateHoldDown.
+func (a *active) holdDown(address netip.Addr) {
+	if n := a.getNeighbors()[address]; n != nil {
+		deadline := time.Now().Add(fatalUpdateHoldDown)
+		n.publishHoldDown(deadline)
+		n.peer.HoldDown(deadline)
+	}
+}
+
+func (n *neighbor) publishHoldDown(deadline time.Time) {
+	n.publishEntry(func(entry *fib.Neighbor) { entry.HoldDownDeadline.Time = deadline })
 }
 
 // convertImportError holds the session down if the RIB has deleted its routes.

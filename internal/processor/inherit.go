@@ -58,19 +58,17 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 }
 
 // promoteTables makes the standby's RIB the active one. It removes from
-// inherited the connections whose neighbor is held down, or replaced by the layout.
+// inherited the connections whose neighbor the layout has replaced.
 func (a *active) promoteTables(current *layout, inherited inheritance) {
 	promotion := rib.Promotion{
 		FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Sequence: inherited.snapshot.Position.Sequence,
 		Resumed: map[*rib.Stream]replication.Watermarks{}, Awaited: map[*rib.Neighbor]route.FamilySet{},
 	}
 	for address, continued := range inherited.continued {
-		isHeldDown := !inherited.snapshot.Directory.Neighbors[current.sources[address]].HoldDownDeadline.IsZero()
-		if continued.Routes == a.tables.routes[address] && !isHeldDown {
+		if continued.Routes == a.tables.routes[address] {
 			promotion.Resumed[continued.Stream] = continued.Watermarks
 		} else {
 			_ = continued.Relay.Close() // The card resets the connection.
-			continued.Drop()
 			delete(inherited.continued, address)
 		}
 	}
@@ -97,6 +95,9 @@ func (i inheritance) getRestartingEntry(current *layout, configured *config.Neig
 	if time.Now().Before(previous.HoldDownDeadline.Time) {
 		entry.HoldDownDeadline = previous.HoldDownDeadline
 		return entry
+	}
+	if time.Now().Before(previous.SuspectDeadline.Time) {
+		entry.SuspectDeadline = previous.SuspectDeadline
 	}
 	for _, family := range configured.Families {
 		if previous.Families[family].Up {

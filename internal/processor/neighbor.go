@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
@@ -29,6 +30,8 @@ type neighbor struct {
 	adopted session.Adoption
 	// continued is nil unless its connection was continued.
 	continued *replication.Continued
+	// importTime is the inherited SuspectDeadline.
+	importTime time.Time
 	// adoptedAllStale lists the families in which the neighbor was restarting
 	// then and had no stale marks, so that all of its unresolved entries are stale.
 	adoptedAllStale route.FamilySet
@@ -56,6 +59,7 @@ func (a *active) startNeighbor(current *layout, configured *config.Neighbor, lin
 		active: a, address: configured.Address, source: current.sources[configured.Address], routes: a.tables.routes[configured.Address],
 		link: link.forNeighbor(configured.Address), continued: inherited.continued[configured.Address], replicated: inherited.getRestartingEntry(current, configured),
 	}
+	n.importTime = n.replicated.SuspectDeadline.Time
 	n.adopted.Checkpoint, n.adopted.HoldDownDeadline = inherited.checkpoint[n.address].Checkpoint, n.replicated.HoldDownDeadline.Time
 	for _, family := range route.Families {
 		switch state := &n.replicated.Families[family]; {

@@ -89,11 +89,12 @@ type compiledConfig struct {
 }
 
 type processor struct {
-	slot     int
-	logger   *slog.Logger
-	endpoint *fabric.Endpoint
-	node     *redundancy.Node
-	guard    *importguard.Guard
+	slot      int
+	logger    *slog.Logger
+	endpoint  *fabric.Endpoint
+	node      *redundancy.Node
+	startTime time.Time
+	guard     *importguard.Guard
 	// standby is used only by runStandby and runActive, which never overlap.
 	standby replication.Standby
 	// latestRIB is the RIB that was created last, for the watchdog.
@@ -138,14 +139,15 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer endpoint.Close()
 
 	p := &processor{
-		slot: options.Slot, logger: options.Logger, endpoint: endpoint, heartbeatThreadIDs: heartbeatThreadIDs,
+		slot: options.Slot, startTime: time.Now(), logger: options.Logger, endpoint: endpoint, heartbeatThreadIDs: heartbeatThreadIDs,
 		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(), checkSupervisor: options.CheckSupervisor,
 	}
 	if p.guard, err = importguard.Open(options.CrashRecord); err != nil {
 		return err
 	}
 	p.standby = replication.Standby{
-		Endpoint: endpoint, Logger: options.Logger, NewTables: func() replication.Tables { return p.newTables(rib.Options{Standby: true}) },
+		GetFatalNeighbor: p.getFatalNeighbor,
+		Endpoint:         endpoint, Logger: options.Logger, NewTables: func() replication.Tables { return p.newTables(rib.Options{Standby: true}) },
 	}
 	p.node, err = redundancy.NewNode(redundancy.Options{
 		Endpoint:        endpoint,

@@ -24,11 +24,12 @@ func (p *processor) runStandby(ctx context.Context, epoch fabric.Epoch) error {
 
 // serveStandby is the handler of fabric.ServiceReplication.
 func (p *processor) serveStandby(connection net.Conn, _ fabric.Member) {
-	err := replication.ServeRequest(connection, func(epoch fabric.Epoch) (*replication.Sender, error) {
+	err := replication.ServeRequest(connection, func(epoch fabric.Epoch, fatalNeighbor netip.Addr) (*replication.Sender, error) {
 		a, err := p.waitForEpoch(epoch)
 		if err != nil {
 			return nil, err
 		}
+		a.holdDown(fatalNeighbor)
 		select {
 		case <-a.takeover.converged:
 		case <-time.After(time.Until(a.takeover.startTime.Add(maxStandbyDelay))):

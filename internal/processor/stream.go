@@ -3,6 +3,7 @@ package processor
 import (
 	"context"
 	"io"
+	"time"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/processor/importguard"
@@ -21,9 +22,18 @@ type connectionStream struct {
 	negotiated session.Negotiated
 	record     *replication.Session
 	importer   importguard.Importer
+	// closed is closed by Close.
+	closed chan struct{}
 }
 
 func (s *connectionStream) Import(updates []byte) error {
+	if delay := time.Until(s.neighbor.importTime); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-s.closed:
+			return rib.ErrClosed
+		}
+	}
 	return convertImportError(s.importer.Import(updates))
 }
 
@@ -32,6 +42,7 @@ func (s *connectionStream) RecordInput(messages []byte, state session.InputState
 }
 
 func (s *connectionStream) Close() {
+	close(s.closed)
 	s.record.Close()
 	s.Stream.Close()
 }

@@ -27,8 +27,9 @@ func (d Directory) clone() Directory {
 type Neighbor struct {
 	Address  netip.Addr                        `json:"address"`
 	Families [route.FamilyCount]NeighborFamily `json:"families"`
-	// HoldDownDeadline is set while an UPDATE is applied that may be fatal. If the
-	// processor then dies, its successors keep the session down until that time.
+	// A successor imports nothing from the neighbor before SuspectDeadline, and keeps
+	// the session down until HoldDownDeadline. Both concern a fatal UPDATE.
+	SuspectDeadline  Deadline `json:"suspect_deadline,omitzero"`
 	HoldDownDeadline Deadline `json:"hold_down_deadline,omitzero"`
 }
 

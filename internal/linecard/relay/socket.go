@@ -2,7 +2,6 @@ package relay
 
 import (
 	"errors"
-	"fmt"
 	"net/netip"
 	"syscall"
 
@@ -18,9 +17,6 @@ const (
 	maxTTL = 255
 	// unlimitedPacingRate is the kernel's default of SO_MAX_PACING_RATE.
 	unlimitedPacingRate = ^uint64(0)
-	// Offsets of the address behind the family in sockaddr_in and sockaddr_in6.
-	ipv4AddressOffset = 2
-	ipv6AddressOffset = 6
 )
 
 // socket is the descriptor of a TCP socket.
@@ -66,34 +62,12 @@ func (s socket) markAsNetworkControl(local netip.Addr) error {
 	return unix.SetsockoptInt(int(s), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, packet.NetworkControl)
 }
 
-// setTTLSecurity sends with TTL 255 and, if isEnabled, accepts no lower TTL.
 func (s socket) setTTLSecurity(local netip.Addr, isEnabled bool) error {
-	level, sentOption, minimumOption := unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, unix.IPV6_MINHOPCOUNT
-	if local.Is4() {
-		level, sentOption, minimumOption = unix.IPPROTO_IP, unix.IP_TTL, unix.IP_MINTTL
-	}
-	minimum := 0
-	if isEnabled {
-		minimum = maxTTL
-	}
-	return errors.Join(unix.SetsockoptInt(int(s), level, sentOption, maxTTL), unix.SetsockoptInt(int(s), level, minimumOption, minimum))
+	return tcp.SetTTLSecurity(int(s), local, isEnabled)
 }
 
-// setPassword sets the TCP MD5 key for remote. An empty password removes it.
 func (s socket) setPassword(remote netip.Addr, password string) error {
-	signature := unix.TCPMD5Sig{Keylen: uint16(len(password))}
-	copy(signature.Key[:], password)
-	if remote.Is4() {
-		signature.Addr.Family = unix.AF_INET
-		copy(signature.Addr.Data[ipv4AddressOffset:], remote.AsSlice())
-	} else {
-		signature.Addr.Family = unix.AF_INET6
-		copy(signature.Addr.Data[ipv6AddressOffset:], remote.AsSlice())
-	}
-	if err := unix.SetsockoptTCPMD5Sig(int(s), unix.IPPROTO_TCP, unix.TCP_MD5SIG, &signature); err != nil {
-		return fmt.Errorf("set the TCP MD5 key for %s: %w", remote, err)
-	}
-	return nil
+	return tcp.SetPassword(int(s), remote, password)
 }
 
 // deferPortSelection lets connect choose the source port instead of bind, which

@@ -2,8 +2,8 @@
 //
 // While messages are imported, their fingerprints stand in a record that outlives
 // the process. Its replacement reads them as suspects. Most are innocent, since a
-// process can die at any time, so a suspect is applied again: but alone, and after
-// the caller has arranged that a further death holds its neighbor down.
+// process can die at any time, so each is applied once more, alone. A process
+// that dies then has found the fatal one.
 package importguard
 
 import (
@@ -34,6 +34,7 @@ type record struct {
 	headers [fib.MaxSource + 1]struct {
 		address      [16]byte
 		messageCount atomic.Uint32
+		isAlone      atomic.Bool
 	}
 	fingerprints [fib.MaxSource + 1][maxMessageCount]uint32
 }
@@ -41,8 +42,10 @@ type record struct {
 // Guard is safe for concurrent use by different sources.
 type Guard struct {
 	record *record
-	// suspects is immutable.
-	suspects map[[16]byte]map[uint32]bool
+	// FatalNeighbor is valid if the previous process died of that neighbor's suspect.
+	FatalNeighbor netip.Addr
+	// suspects has a map[uint32]bool for each netip.Addr, which only that neighbor's Importer changes.
+	suspects sync.Map
 	// exclusion is held exclusively while a suspect is applied.
 	exclusion sync.RWMutex
 }
@@ -62,19 +65,26 @@ func Open(file *os.File) (*Guard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map the import record: %w", err)
 	}
-	g := &Guard{record: (*record)(unsafe.Pointer(&memory[0])), suspects: map[[16]byte]map[uint32]bool{}}
+	g := &Guard{record: (*record)(unsafe.Pointer(&memory[0]))}
 	for source := range g.record.headers {
 		header := &g.record.headers[source]
 		if count := header.messageCount.Swap(0); g.record.version == recordVersion && count > 0 && count <= maxMessageCount {
-			g.suspects[header.address] = map[uint32]bool{}
-			for _, fingerprint := range g.record.fingerprints[source][:count] {
-				g.suspects[header.address][fingerprint] = true
+			neighbor, suspects := netip.AddrFrom16(header.address).Unmap(), map[uint32]bool{}
+			if header.isAlone.Load() {
+				g.FatalNeighbor = neighbor
 			}
+			for _, fingerprint := range g.record.fingerprints[source][:count] {
+				suspects[fingerprint] = true
+			}
+			g.suspects.Store(neighbor, suspects)
 		}
 	}
 	g.record.version = recordVersion
 	return g, nil
 }
+
+// ClearSuspects records that another processor has survived the neighbor's input.
+func (g *Guard) ClearSuspects(neighbor netip.Addr) { g.suspects.Delete(neighbor) }
 
 // Importer applies the UPDATEs of one neighbor through a Guard.
 type Importer struct {
@@ -83,21 +93,21 @@ type Importer struct {
 	Neighbor netip.Addr
 	// Apply imports whole UPDATE messages.
 	Apply func(updates []byte) error
-	// RunSuspect calls apply once a death would hold the neighbor down, or returns an error.
-	RunSuspect func(apply func() error) error
+	// BeforeSuspect precedes each suspect, and may refuse it.
+	BeforeSuspect func() error
 }
 
 // Import applies whole UPDATE messages in order.
 func (i *Importer) Import(updates []byte) error {
-	address := i.Neighbor.As16()
-	header, fingerprints, suspects := &i.Guard.record.headers[i.Source], &i.Guard.record.fingerprints[i.Source], i.Guard.suspects[address]
-	header.address = address
+	stored, _ := i.Guard.suspects.Load(i.Neighbor)
+	suspects, _ := stored.(map[uint32]bool)
+	fingerprints := &i.Guard.record.fingerprints[i.Source]
 	for len(updates) > 0 {
 		size, count, isSuspect := 0, 0, false
-		for ; size < len(updates) && count < maxMessageCount; count++ {
+		for ; size < len(updates) && count < maxMessageCount && !isSuspect; count++ {
 			length := bgp.GetMessageLength(updates[size:])
 			fingerprint := getFingerprint(updates[size : size+length])
-			if suspects != nil && suspects[fingerprint] != isSuspect {
+			if suspects != nil && suspects[fingerprint] {
 				if count > 0 {
 					break
 				}
@@ -105,28 +115,33 @@ func (i *Importer) Import(updates []byte) error {
 			}
 			fingerprints[count], size = fingerprint, size+length
 		}
-		apply := func() error {
-			header.messageCount.Store(uint32(count))
-			defer header.messageCount.Store(0)
-			return i.Apply(updates[:size])
-		}
-		if err := i.run(apply, isSuspect); err != nil {
+		if err := i.applyRecorded(updates[:size], count, isSuspect); err != nil {
 			return err
+		}
+		if isSuspect {
+			delete(suspects, fingerprints[0])
 		}
 		updates = updates[size:]
 	}
 	return nil
 }
 
-func (i *Importer) run(apply func() error, isSuspect bool) error {
-	if !isSuspect {
-		i.Guard.exclusion.RLock()
-		defer i.Guard.exclusion.RUnlock()
-		return apply()
+func (i *Importer) applyRecorded(updates []byte, messageCount int, isSuspect bool) error {
+	lock := i.Guard.exclusion.RLocker()
+	if isSuspect {
+		if err := i.BeforeSuspect(); err != nil {
+			return err
+		}
+		lock = &i.Guard.exclusion
 	}
-	i.Guard.exclusion.Lock()
-	defer i.Guard.exclusion.Unlock()
-	return i.RunSuspect(apply)
+	lock.Lock()
+	defer lock.Unlock()
+	header := &i.Guard.record.headers[i.Source]
+	header.address = i.Neighbor.As16()
+	header.isAlone.Store(isSuspect)
+	header.messageCount.Store(uint32(messageCount))
+	defer header.messageCount.Store(0)
+	return i.Apply(updates)
 }
 
 // getFingerprint reads only the length and the end of message, which is usually

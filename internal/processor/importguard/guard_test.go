@@ -23,13 +23,16 @@ func encodeWithdrawals(first, count int) (updates []byte) {
 func importAll(t *testing.T, guard *Guard, neighbor string, updates []byte, onApply func()) (suspects []byte) {
 	t.Helper()
 	var applied []byte
+	var isSuspect bool
 	importer := Importer{
 		Guard: guard, Source: route.FirstNeighborSource, Neighbor: netip.MustParseAddr(neighbor),
-		Apply: func(part []byte) error { applied = append(applied, part...); onApply(); return nil },
-		RunSuspect: func(apply func() error) error {
-			start := len(applied)
-			defer func() { suspects = append(suspects, applied[start:]...) }()
-			return apply()
+		BeforeSuspect: func() error { isSuspect = true; return nil },
+		Apply: func(part []byte) error {
+			if applied = append(applied, part...); isSuspect {
+				suspects, isSuspect = append(suspects, part...), false
+			}
+			onApply()
+			return nil
 		},
 	}
 	if err := importer.Import(updates); err != nil || !bytes.Equal(applied, updates) {
@@ -62,6 +65,16 @@ func TestOnlyMessagesInFlightAtADeathAreSuspects(t *testing.T) {
 	importAll(t, first, "192.0.2.1", inFlight, func() { replacement = startProcess() })
 	if suspects := importAll(t, replacement, "192.0.2.1", table, doNothing); !slices.Equal(suspects, inFlight) {
 		t.Errorf("the suspects are %x, expected %x", suspects, inFlight)
+	}
+	if suspects := importAll(t, replacement, "192.0.2.1", table, doNothing); len(suspects) > 0 || replacement.FatalNeighbor.IsValid() {
+		t.Errorf("%d bytes stay suspects after they were applied, and the fatal neighbor is %s", len(suspects), replacement.FatalNeighbor)
+	}
+
+	var third *Guard
+	importAll(t, first, "192.0.2.1", inFlight, func() { replacement = startProcess() })
+	importAll(t, replacement, "192.0.2.1", encodeWithdrawals(100, 1), func() { third = startProcess() })
+	if third.FatalNeighbor != netip.MustParseAddr("192.0.2.1") {
+		t.Errorf("after a death with a suspect, the fatal neighbor is %s", third.FatalNeighbor)
 	}
 	if suspects := importAll(t, replacement, "192.0.2.2", table, doNothing); len(suspects) > 0 {
 		t.Errorf("another neighbor has %d bytes of suspects", len(suspects))

@@ -202,7 +202,7 @@ func (f *follower) finishImports() (failures map[cardlink.ConnectionID]string) {
 func (s *State) dropSession(id cardlink.ConnectionID) {
 	if held := s.sessions[id]; held != nil {
 		delete(s.sessions, id)
-		held.Drop()
+		held.drop()
 	}
 }
 
@@ -229,6 +229,7 @@ func (f *follower) loadRound(ctx context.Context, payload []byte) error {
 		held := &HeldSession{Routes: routes}
 		held.open(description)
 		f.sessions[held.ID] = held
+		f.Tables.ClearSuspects(held.Neighbor)
 		loads.Go(func() error {
 			if err := f.loadPaths(ctx, loader, held); err != nil {
 				f.recordFailure(held.ID, err)

@@ -68,6 +68,8 @@ type request struct {
 	Epoch fabric.Epoch
 	// Paths asks for that session's part of the current round, instead of the stream.
 	Paths cardlink.ConnectionID `json:",omitempty"`
+	// FatalNeighbor is set if its UPDATE has just killed the standby's previous process.
+	FatalNeighbor netip.Addr `json:",omitzero"`
 	// Sessions lists the connections whose routes the standby still has, from an
 	// earlier stream or from its own epoch.
 	Sessions []cardlink.ConnectionID `json:",omitempty"`

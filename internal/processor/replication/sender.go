@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -102,13 +103,13 @@ func (s *Sender) Close() {
 
 // ServeRequest reads a standby's request from connection, and serves it from the
 // sender that findSender returns for its epoch.
-func ServeRequest(connection net.Conn, findSender func(fabric.Epoch) (*Sender, error)) error {
+func ServeRequest(connection net.Conn, findSender func(epoch fabric.Epoch, fatalNeighbor netip.Addr) (*Sender, error)) error {
 	defer tcp.Unwrap(connection).Close()
 	var received request
 	if err := fabric.ReadJSONFrame(connection, frameRequest, &received); err != nil {
 		return err
 	}
-	sender, err := findSender(received.Epoch)
+	sender, err := findSender(received.Epoch, received.FatalNeighbor)
 	if err != nil {
 		return err
 	}

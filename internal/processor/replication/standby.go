@@ -32,6 +32,8 @@ type Tables interface {
 	FindRoutes(neighbor netip.Addr) *rib.Neighbor
 	// GuardImport returns stream.Import for UPDATEs that no processor has survived yet.
 	GuardImport(neighbor netip.Addr, stream *rib.Stream) func(updates []byte) error
+	// ClearSuspects records that the active processor has survived the neighbor's input.
+	ClearSuspects(neighbor netip.Addr)
 }
 
 // State is what a standby holds.
@@ -68,8 +70,8 @@ func (h *HeldSession) open(description Description) {
 	}
 }
 
-// Drop deletes the session's routes.
-func (h *HeldSession) Drop() {
+// drop deletes the session's routes.
+func (h *HeldSession) drop() {
 	h.closeSpare()
 	if h.Stream != nil {
 		h.Stream.Close()
@@ -100,6 +102,8 @@ type Standby struct {
 	Logger   *slog.Logger
 	// NewTables returns empty tables in the standby role.
 	NewTables func() Tables
+	// GetFatalNeighbor, unless nil, returns what the active processor is told of a fatal UPDATE.
+	GetFatalNeighbor func() netip.Addr
 
 	// state is nil before the first stream.
 	state *State
@@ -177,6 +181,9 @@ func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStar
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sent := request{Epoch: epoch}
+	if s.GetFatalNeighbor != nil {
+		sent.FatalNeighbor = s.GetFatalNeighbor()
+	}
 	isResumable := s.state != nil && (s.state.isDemoted || s.state.isUsable && s.state.Mirror.Position.Epoch == epoch)
 	if isResumable {
 		if sent.Sessions = slices.Collect(maps.Keys(s.state.sessions)); !s.state.isDemoted {

@@ -48,8 +48,8 @@ func newMachine(config Config, adopted Adoption, now time.Time) *machine {
 	m := &machine{config: config, checkpoint: adopted.Checkpoint, now: now}
 	m.adopt(adopted)
 	m.retry.restart(now)
-	if m.retry.idleUntil = adopted.HoldDownDeadline; now.Before(m.retry.idleUntil) {
-		m.checkpoint.LastError = "one of its UPDATEs killed a processor, " + ErrHoldDown.Error()
+	if now.Before(adopted.HoldDownDeadline) {
+		m.holdDown(adopted.HoldDownDeadline)
 	}
 	return m
 }
@@ -118,6 +118,12 @@ func (m *machine) receiveRouteRefresh(id connectionID, refresh bgp.RouteRefresh)
 	if m.requireEstablished(id, bgp.TypeRouteRefresh) && refresh.IsRequest(false) && m.families[refresh.Family].Up {
 		m.emit(resendRoutes{id, refresh.Family})
 	}
+}
+
+func (m *machine) holdDown(deadline time.Time) {
+	reason := "one of its UPDATEs killed a processor, " + ErrHoldDown.Error()
+	m.resetSession(bgp.OutOfResources, reason)
+	m.retry.idleUntil, m.checkpoint.LastError = deadline, reason
 }
 
 func (m *machine) clear(mode ClearMode) {

@@ -136,6 +136,11 @@ func (p *Peer) Reconfigure(config Config, resetReason string) {
 	p.post(func(m *machine) { m.reconfigure(config, resetReason) })
 }
 
+// HoldDown resets the session, and keeps it down until deadline or a clear.
+func (p *Peer) HoldDown(deadline time.Time) {
+	p.post(func(m *machine) { m.holdDown(deadline) })
+}
+
 // Fail ends the established connection, if any, as if Stream.Import had returned err.
 func (p *Peer) Fail(err error) {
 	p.post(func(m *machine) {
