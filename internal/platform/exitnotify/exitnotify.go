@@ -2,7 +2,7 @@
 // has exited.
 //
 // Linux closes the sockets of a process, and signals its pidfd, only after the last
-// thread has freed its memory, which takes up to 120 ms for each GiB. A thread with
+// thread has freed its memory, which can take 200 ms for 1 GiB. A thread with
 // a descriptor table of its own closes that table when it exits, so only the last
 // thread is late. Two such threads each hold a connection to every watcher, and at
 // most one of them is the last (journal/takeover-latency.md).
