@@ -66,8 +66,11 @@ func (s *step) getProtection() (active process, status redundancyStatus, protect
 	return active, status, protected & status.getProtected()
 }
 
-// waitForProtection returns as soon as the router protects every session that can be steady.
+// waitForProtection returns as soon as nonstop routing, if enabled, protects every session that can be steady.
 func (s *step) waitForProtection() {
+	if !s.hasNonstopRouting() {
+		return
+	}
 	start := getTime()
 	var status redundancyStatus
 	defer func() {
@@ -83,11 +86,9 @@ func (s *step) waitForProtection() {
 	})
 }
 
-// failActive is failActiveNow once nonstop routing, if enabled, protects the sessions.
+// failActive is failActiveNow once the sessions are protected.
 func (s *step) failActive(fail func(active process)) {
-	if s.hasNonstopRouting() {
-		s.waitForProtection()
-	}
+	s.waitForProtection()
 	s.failActiveNow(fail)
 }
 

@@ -147,7 +147,8 @@ func crashAfterLinkFailures(s *step) {
 	}
 }
 
-// crashInTableResend floods the standby with the tables of protected sessions (F2).
+// crashInTableResend floods the standby with the tables of protected sessions (F2). When it
+// repeats, a processor gets the UPDATEs again that it was importing at its last death.
 func crashInTableResend(s *step) {
 	s.waitForProtection()
 	for _, neighbor := range s.speakers {

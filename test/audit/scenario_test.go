@@ -65,7 +65,7 @@ var scenarios = []scenario{
 	{"crash-with-neighbors", needsNonstopRouting, steps{crashWithNeighbors}},
 	{"crash-after-hard-reset", needsNonstopRouting, steps{crashAfterHardResets, restoreNeighbors}},
 	{"crash-after-link-failure", needsNonstopRouting, steps{crashAfterLinkFailures, restoreNeighbors}},
-	{"crash-in-table-resend", needsNonstopRouting, steps{crashInTableResend}},
+	{"crashes-in-table-resend", 0, steps{crashInTableResend, crashInTableResend, crashInTableResend}},
 	{"crash-after-enabling", needsNonstopRouting, steps{crashAfterEnabling}},
 	{"crash-with-stopped-card", needsNonstopRouting, steps{crashWithStoppedCard}},
 	{"slow-neighbors", isShort, steps{crashWithSlowNeighbors}},
@@ -206,9 +206,7 @@ func upgradeCards(slots ...int) func(*step) {
 
 // crashWithStaleCheckpoint keeps 3 s of changes from the standby.
 func crashWithStaleCheckpoint(s *step) {
-	if s.hasNonstopRouting() {
-		s.waitForProtection()
-	}
+	s.waitForProtection()
 	s.failBoth(func(active process) {
 		s.sendSignal(s.T, 1-active, syscall.SIGSTOP)
 		time.Sleep(3 * time.Second)
