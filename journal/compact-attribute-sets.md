@@ -49,3 +49,8 @@ An array allocates only the blocks that it writes. Otherwise a leak of 4M prefix
 The edge router then still peaked at 865 to 888 MiB, during its cold start. The active processor had 128 MiB of live
 heap, mostly pooled buffers, in 190 MiB. With GOGC 15 instead of 40 the peak was 727 and 758 MiB. Flushing selection
 results four times as often gained nothing on top of that.
+
+On two cores the cold start of 60 full feeds peaked at 2,102 to 2,210 MiB. The standby followed the table transfers and
+fell behind: its backlog of 96 MiB occupied 215 MiB of the active processor's heap and was on the cards too, and each card
+had a FIB journal of up to 48 MiB. A transfer is now dropped at a total backlog of 16 MiB and copied after its end, and a
+card's journal holds 8 MiB. Together they gave 1,659 to 1,747 MiB in three runs. They were not measured separately.

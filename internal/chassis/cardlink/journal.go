@@ -7,9 +7,14 @@ import (
 	"nsfr/internal/chassis/fib"
 )
 
-// maxJournalSize bounds a journal in bytes. It holds a few changes of every
-// prefix of a full table, beyond which a snapshot is cheaper.
-const maxJournalSize = 48 << 20
+const (
+	// maxJournalSize bounds the processor's journal in bytes. It holds a few changes
+	// of every prefix of a full table, beyond which a snapshot is cheaper.
+	maxJournalSize = 48 << 20
+	// maxCardJournalSize is smaller, because every card has a journal. A standby
+	// that is further behind is not ready until it has caught up.
+	maxCardJournalSize = 8 << 20
+)
 
 // journal holds every route batch after the sequence start, at which the table
 // had startDigest. A card keeps one for the standby, and the processor for the
@@ -24,9 +29,9 @@ func newJournal(status fib.Status) *journal {
 	return &journal{start: status.Position.Sequence, startDigest: status.Digest}
 }
 
-func (j *journal) append(batch RouteBatch) {
+func (j *journal) append(batch RouteBatch, maxSize int) {
 	j.batches, j.size = append(j.batches, batch), j.size+len(batch)
-	for j.size > maxJournalSize {
+	for j.size > maxSize {
 		j.dropFirst()
 	}
 }

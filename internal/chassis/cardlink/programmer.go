@@ -179,7 +179,7 @@ func (p *Programmer) appendRouteBatches(batches []RouteBatch) (sequence uint64) 
 	for _, batch := range batches {
 		p.applyBatch(fib.Batch{Routes: batch.GetRoutes()})
 		batch.setPosition(p.sequence, p.replica.GetStatus().Digest)
-		p.journal.append(batch)
+		p.journal.append(batch, maxJournalSize)
 		p.broadcast(frame{frameRouteBatch, batch})
 	}
 	p.trimJournal()

@@ -95,7 +95,7 @@ func (p *Programmer) adoptMirror(mirror Mirror, tail Tail, expectedDigest uint64
 		if err := mirror.Replica.ApplyRoutes(batch.GetRoutes()); err != nil {
 			return err
 		}
-		recent.append(batch)
+		recent.append(batch, maxJournalSize)
 	}
 	if digest := mirror.Replica.GetStatus().Digest; digest != expectedDigest {
 		return fmt.Errorf("the standby's FIB has digest %x, and the cards' %x", digest, expectedDigest)

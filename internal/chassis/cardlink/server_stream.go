@@ -171,7 +171,7 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 		}
 		s.sequence = sequence
 		if frameType == frameRouteBatch && s.server.journal != nil {
-			s.server.journal.append(bytes.Clone(payload))
+			s.server.journal.append(bytes.Clone(payload), maxCardJournalSize)
 		}
 		if batch.Neighbor != nil {
 			s.server.scheduleExpiry()

@@ -13,6 +13,9 @@ const (
 	// knows of an overrun first. maxTotalBacklog bounds the sum over all sessions.
 	maxSessionBacklog = cardlink.MaxRetainedInput * 3 / 4
 	maxTotalBacklog   = 96 << 20
+	// maxTransferBacklog is the sum above which a table transfer is not recorded. The
+	// cards hold the backlog too, and a copy after the transfer is cheaper.
+	maxTransferBacklog = 16 << 20
 
 	// A session without End-of-RIB is copied once no read of bulkInputSize bytes
 	// has arrived for transferPause, because a table transfer would overrun it.
@@ -96,7 +99,7 @@ func (r *Session) RecordInput(messages []byte, state session.InputState) {
 	}
 	r.backlog, s.backlogSize = append(r.backlog, messages...), s.backlogSize+len(messages)
 	s.changed.Notify()
-	if len(r.backlog) > maxSessionBacklog {
+	if len(r.backlog) > maxSessionBacklog || s.backlogSize > maxTransferBacklog && len(r.backlog) > maxTransferBacklog/64 && r.isTransferring() {
 		r.drop("the standby is too far behind")
 	} else if s.backlogSize > maxTotalBacklog {
 		s.findLargestBacklog().drop("the standby is too far behind")
