@@ -73,7 +73,10 @@ meanwhile from 36 to 22 ms.
 ## A fatal UPDATE
 
 A record in the state directory would put a page fault on a hung disk into the import path, and one in `/dev/shm` outlives the router. The supervisor's memfd has neither problem.
-The two processors do not share it, which alone would take four deaths. The first remedy was a flag on the cards around each run of suspects, which held the neighbor down if the
+At first the two processors did not share it, which alone would take four deaths. The first remedy was a flag on the cards around each run of suspects, which held the neighbor down if the
 processor died. Four kills after repeated withdrawals broke it: thousands of round trips delayed one session for 7 s, and the next kill held it down. Now the flag only delays the successor's import by a second,
-the verdict comes from the exact record, and a suspect is cleared once any processor has survived it. A message is named by its length and last eight bytes,
+and the verdict comes from the exact record.
+
+That was not enough. One kill during a table transfer still left thousands of suspects for each neighbor, so some message was alone for much of the next transfer. In one of four runs of the
+[audit](independent-audit.md), four outside kills held down an innocent neighbor. The processors now share the record, only a stream that holds a scheduler turn counts, and a suspect needs two deaths. A message is named by its length and last eight bytes,
 since a checksum would read every byte again.

@@ -40,7 +40,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 		stream.Stream, stream.record = replication.OpenStream(n.routes, negotiated), n.active.replication.AddSession(description, n.routes, n.isSteady)
 	}
 	stream.importer = importguard.Importer{
-		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.Stream.Import, BeforeSuspect: n.announceSuspect,
+		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,
 	}
 	n.publishHoldDown(time.Time{})
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))

@@ -22,7 +22,7 @@ func runWithBlockedRIB(t *testing.T, state fib.NeighborFamily, test func(*neighb
 		a := &active{ctx: t.Context(), rib: rib.New(rib.Options{Recovering: true})}
 		defer a.rib.Close()
 		a.takeover, a.replication = newTakeover(a), replication.NewSender(a.ctx, a.rib, nil, nil)
-		a.guard, _ = importguard.Open(nil)
+		a.guard, _ = importguard.Open(nil, 0)
 		routes := a.rib.AddNeighbor(rib.NeighborConfig{Source: route.FirstNeighborSource, Import: policy.AcceptAll, Export: policy.AcceptAll})
 		n := &neighbor{active: a, routes: routes}
 		n.replicated.Families[route.IPv4], n.replicated.Families[route.IPv6] = state, state

@@ -25,19 +25,16 @@ const (
 	fatalReportTimeout = 5 * time.Second
 )
 
-var errSuspectUpdate = errors.New("an UPDATE was being applied when a processor died")
+var errSuspectUpdate = errors.New("an UPDATE was being applied when two processors died")
 
 // GuardImport implements replication.Tables. Only a session can apply a suspect.
 func (t *tables) GuardImport(neighbor netip.Addr, stream *rib.Stream) func(updates []byte) error {
 	importer := importguard.Importer{
-		Guard: t.processor.guard, Source: t.layout.sources[neighbor], Neighbor: neighbor, Apply: stream.Import,
+		Guard: t.processor.guard, Source: t.layout.sources[neighbor], Neighbor: neighbor, Apply: stream.ImportWithFlag,
 		BeforeSuspect: func() error { return errSuspectUpdate },
 	}
 	return importer.Import
 }
-
-// ClearSuspects implements replication.Tables.
-func (t *tables) ClearSuspects(neighbor netip.Addr) { t.processor.guard.ClearSuspects(neighbor) }
 
 // announceSuspect returns once the cards have a SuspectDeadline for the neighbor.
 func (n *neighbor) announceSuspect() error {

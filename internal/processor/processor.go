@@ -71,7 +71,7 @@ type Options struct {
 	StartupConfig []byte
 	Credentials   fabric.Credentials
 	Logger        *slog.Logger
-	// CrashRecord, if set, is a file in memory that this process's replacement also gets.
+	// CrashRecord, if set, is a file in memory that the other processor and this one's replacement also get.
 	CrashRecord *os.File
 	// Shutdown is closed when the whole router stops. The sessions then end with a
 	// Cease, whereas the end of the context lets the neighbors retain the routes.
@@ -142,7 +142,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		slot: options.Slot, startTime: time.Now(), logger: options.Logger, endpoint: endpoint, heartbeatThreadIDs: heartbeatThreadIDs,
 		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(), checkSupervisor: options.CheckSupervisor,
 	}
-	if p.guard, err = importguard.Open(options.CrashRecord); err != nil {
+	if p.guard, err = importguard.Open(options.CrashRecord, options.Slot); err != nil {
 		return err
 	}
 	p.standby = replication.Standby{

@@ -41,8 +41,8 @@ type child struct {
 	member    fabric.Member
 	directory string
 	logger    *slog.Logger
-	// crashRecord is nil before the first start of a processor, and for a card.
-	crashRecord *os.File
+	// getCrashRecord creates the record at its first call. The processors share one.
+	getCrashRecord func() (*os.File, error)
 	// stuckTimeout is the constant of that name, except in tests.
 	stuckTimeout time.Duration
 
@@ -57,7 +57,7 @@ func newChild(options Options, files StartupFiles, member fabric.Member) *child 
 	}
 	return &child{
 		options: options, files: files, member: member, directory: GetProcessDirectory(options.StateDirectory, member),
-		logger: options.Logger.With("child", member.String()), stuckTimeout: stuckTimeout,
+		logger: options.Logger.With("child", member.String()), stuckTimeout: stuckTimeout, getCrashRecord: sync.OnceValues(createCrashRecord),
 	}
 }
 

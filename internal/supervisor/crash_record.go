@@ -8,24 +8,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A crash record is a file in memory that outlives each processor of one slot, so
-// that a processor can tell its successor what it was doing when it died.
+// A crash record is a file in memory that outlives the processors, so that
+// each can tell its successors what it was doing when it died.
 const (
 	crashRecordName = "nsfr-crash-record"
 	// crashRecordVariable holds its descriptor.
 	crashRecordVariable = "NSFR_CRASH_RECORD_DESCRIPTOR"
 )
 
+func createCrashRecord() (*os.File, error) {
+	descriptor, err := unix.MemfdCreate(crashRecordName, unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	return os.NewFile(uintptr(descriptor), crashRecordName), nil
+}
+
 // passCrashRecord lets the process of command inherit the record of c.
 func (c *child) passCrashRecord(command *exec.Cmd) error {
-	if c.crashRecord == nil {
-		descriptor, err := unix.MemfdCreate(crashRecordName, unix.MFD_CLOEXEC)
-		if err != nil {
-			return os.NewSyscallError("memfd_create", err)
-		}
-		c.crashRecord = os.NewFile(uintptr(descriptor), crashRecordName)
+	record, err := c.getCrashRecord()
+	if err != nil {
+		return err
 	}
-	command.ExtraFiles = append(command.ExtraFiles, c.crashRecord)
+	command.ExtraFiles = append(command.ExtraFiles, record)
 	command.Env = append(command.Environ(), crashRecordVariable+"="+strconv.Itoa(unix.Stderr+len(command.ExtraFiles)))
 	return nil
 }

@@ -77,6 +77,7 @@ func Run(ctx context.Context, options Options) error {
 	for member := range fabric.CardMember(files.Chassis.CardCount) {
 		children = append(children, newChild(options, files, member))
 	}
+	children[1].getCrashRecord = children[0].getCrashRecord
 	go serveLinks(listener, children)
 	superviseChildren(ctx, children)
 	options.Logger.Info("router stopped")

@@ -1,9 +1,9 @@
 // Package importguard finds an UPDATE that kills the processor which applies it.
 //
-// While messages are imported, their fingerprints stand in a record that outlives
-// the process. Its replacement reads them as suspects. Most are innocent, since a
-// process can die at any time, so each is applied once more, alone. A process
-// that dies then has found the fatal one.
+// While messages are imported, their fingerprints stand in a record that both
+// processors share and that outlives them. A process can die at any time, so only
+// a message that was being applied at two deaths is a suspect. It is applied once
+// more, alone. A process that dies then has found the fatal one.
 package importguard
 
 import (
@@ -17,97 +17,130 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
 const (
-	recordVersion = 1
+	// recordOffset differs for each layout of record, so that two versions can share the file.
+	recordOffset = 1 << 30
 	// maxMessageCount is the number of messages that are imported together.
 	maxMessageCount = 4096
+	// generationCount covers the running process of a slot and its last two predecessors.
+	generationCount = 3
 )
 
-// record has one element for each source. Only the pages in use take memory.
+// record is the file's content. Only the pages in use take memory.
 type record struct {
-	version uint32
-	headers [fib.MaxSource + 1]struct {
-		address      [16]byte
-		messageCount atomic.Uint32
-		isAlone      atomic.Bool
-	}
+	startCounts [fabric.ProcessorCount]uint32
+	processes   [fabric.ProcessorCount * generationCount]processRecord
+}
+
+// processRecord has one element for each source.
+type processRecord struct {
+	headers      [fib.MaxSource + 1]header
 	fingerprints [fib.MaxSource + 1][maxMessageCount]uint32
+}
+
+type header struct {
+	address      [16]byte
+	messageCount uint32
+	isAlone      bool
+	isApplying   atomic.Bool
 }
 
 // Guard is safe for concurrent use by different sources.
 type Guard struct {
 	record *record
+	own    *processRecord
 	// FatalNeighbor is valid if the previous process died of that neighbor's suspect.
 	FatalNeighbor netip.Addr
-	// suspects has a map[uint32]bool for each netip.Addr, which only that neighbor's Importer changes.
-	suspects sync.Map
 	// exclusion is held exclusively while a suspect is applied.
 	exclusion sync.RWMutex
 }
 
-// Open reads the suspects from file, and keeps the record in it for the life of
-// the process. With a nil file, nothing outlives the process.
-func Open(file *os.File) (*Guard, error) {
+// Open keeps the record of the processor in slot in file, for the life of the
+// process. With a nil file, nothing outlives the process.
+func Open(file *os.File, slot int) (*Guard, error) {
 	const size = int(unsafe.Sizeof(record{}))
-	descriptor, flags := -1, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS
+	descriptor, offset, flags := -1, int64(0), unix.MAP_PRIVATE|unix.MAP_ANONYMOUS
 	if file != nil {
-		if err := file.Truncate(int64(size)); err != nil {
+		descriptor, offset, flags = int(file.Fd()), recordOffset, unix.MAP_SHARED
+		// Unlike a truncation, this never shrinks the other processor's mapping.
+		if _, err := file.WriteAt([]byte{0}, offset+int64(size)); err != nil {
 			return nil, fmt.Errorf("size the import record: %w", err)
 		}
-		descriptor, flags = int(file.Fd()), unix.MAP_SHARED
 	}
-	memory, err := unix.Mmap(descriptor, 0, size, unix.PROT_READ|unix.PROT_WRITE, flags)
+	memory, err := unix.Mmap(descriptor, offset, size, unix.PROT_READ|unix.PROT_WRITE, flags)
 	if err != nil {
 		return nil, fmt.Errorf("map the import record: %w", err)
 	}
-	g := &Guard{record: (*record)(unsafe.Pointer(&memory[0]))}
-	for source := range g.record.headers {
-		header := &g.record.headers[source]
-		if count := header.messageCount.Swap(0); g.record.version == recordVersion && count > 0 && count <= maxMessageCount {
-			neighbor, suspects := netip.AddrFrom16(header.address).Unmap(), map[uint32]bool{}
-			if header.isAlone.Load() {
-				g.FatalNeighbor = neighbor
-			}
-			for _, fingerprint := range g.record.fingerprints[source][:count] {
-				suspects[fingerprint] = true
-			}
-			g.suspects.Store(neighbor, suspects)
+	shared := (*record)(unsafe.Pointer(&memory[0]))
+	generations, startCount := shared.processes[slot*generationCount:], &shared.startCounts[slot]
+	g, previous := &Guard{record: shared, own: &generations[(*startCount+1)%generationCount]}, &generations[*startCount%generationCount]
+	clear(g.own.headers[:])
+	*startCount++
+	for source := range previous.headers {
+		if header := &previous.headers[source]; header.isAlone && header.isApplying.Load() {
+			g.FatalNeighbor = netip.AddrFrom16(header.address).Unmap()
 		}
 	}
-	g.record.version = recordVersion
 	return g, nil
 }
 
-// ClearSuspects records that another processor has survived the neighbor's input.
-func (g *Guard) ClearSuspects(neighbor netip.Addr) { g.suspects.Delete(neighbor) }
+// listSuspects returns the fingerprints that two other processes were applying for a neighbor.
+func (g *Guard) listSuspects(source route.SourceID, address [16]byte) map[uint32]bool {
+	var lists [][]uint32
+	for index := range g.record.processes {
+		other := &g.record.processes[index]
+		if header := &other.headers[source]; other != g.own && header.isApplying.Load() && header.address == address {
+			lists = append(lists, other.fingerprints[source][:min(header.messageCount, maxMessageCount)])
+		}
+	}
+	suspects, firstLists := map[uint32]bool{}, map[uint32]int{}
+	if len(lists) < 2 {
+		return suspects
+	}
+	for index, list := range lists {
+		for _, fingerprint := range list {
+			if first, isKnown := firstLists[fingerprint]; !isKnown {
+				firstLists[fingerprint] = index
+			} else if first != index {
+				suspects[fingerprint] = true
+			}
+		}
+	}
+	return suspects
+}
 
 // Importer applies the UPDATEs of one neighbor through a Guard.
 type Importer struct {
 	Guard    *Guard
 	Source   route.SourceID
 	Neighbor netip.Addr
-	// Apply imports whole UPDATE messages.
-	Apply func(updates []byte) error
+	// Apply imports whole UPDATE messages, and sets isApplying except while it waits.
+	Apply func(updates []byte, isApplying *atomic.Bool) error
 	// BeforeSuspect precedes each suspect, and may refuse it.
 	BeforeSuspect func() error
+
+	// suspects is nil before the first Import. A message leaves it once it has been applied.
+	suspects map[uint32]bool
 }
 
 // Import applies whole UPDATE messages in order.
 func (i *Importer) Import(updates []byte) error {
-	stored, _ := i.Guard.suspects.Load(i.Neighbor)
-	suspects, _ := stored.(map[uint32]bool)
-	fingerprints := &i.Guard.record.fingerprints[i.Source]
+	if i.suspects == nil {
+		i.suspects = i.Guard.listSuspects(i.Source, i.Neighbor.As16())
+	}
+	fingerprints := &i.Guard.own.fingerprints[i.Source]
 	for len(updates) > 0 {
 		size, count, isSuspect := 0, 0, false
 		for ; size < len(updates) && count < maxMessageCount && !isSuspect; count++ {
 			length := bgp.GetMessageLength(updates[size:])
 			fingerprint := getFingerprint(updates[size : size+length])
-			if suspects != nil && suspects[fingerprint] {
+			if len(i.suspects) > 0 && i.suspects[fingerprint] {
 				if count > 0 {
 					break
 				}
@@ -119,7 +152,7 @@ func (i *Importer) Import(updates []byte) error {
 			return err
 		}
 		if isSuspect {
-			delete(suspects, fingerprints[0])
+			delete(i.suspects, fingerprints[0])
 		}
 		updates = updates[size:]
 	}
@@ -136,12 +169,9 @@ func (i *Importer) applyRecorded(updates []byte, messageCount int, isSuspect boo
 	}
 	lock.Lock()
 	defer lock.Unlock()
-	header := &i.Guard.record.headers[i.Source]
-	header.address = i.Neighbor.As16()
-	header.isAlone.Store(isSuspect)
-	header.messageCount.Store(uint32(messageCount))
-	defer header.messageCount.Store(0)
-	return i.Apply(updates)
+	header := &i.Guard.own.headers[i.Source]
+	header.address, header.messageCount, header.isAlone = i.Neighbor.As16(), uint32(messageCount), isSuspect
+	return i.Apply(updates, &header.isApplying)
 }
 
 // getFingerprint reads only the length and the end of message, which is usually

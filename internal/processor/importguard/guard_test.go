@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"nsfr/internal/wire/bgp"
@@ -19,64 +20,83 @@ func encodeWithdrawals(first, count int) (updates []byte) {
 	return updates
 }
 
-// importAll returns the input that was applied as suspect.
-func importAll(t *testing.T, guard *Guard, neighbor string, updates []byte, onApply func()) (suspects []byte) {
-	t.Helper()
-	var applied []byte
-	var isSuspect bool
-	importer := Importer{
-		Guard: guard, Source: route.FirstNeighborSource, Neighbor: netip.MustParseAddr(neighbor),
-		BeforeSuspect: func() error { isSuspect = true; return nil },
-		Apply: func(part []byte) error {
-			if applied = append(applied, part...); isSuspect {
-				suspects, isSuspect = append(suspects, part...), false
-			}
-			onApply()
-			return nil
-		},
-	}
-	if err := importer.Import(updates); err != nil || !bytes.Equal(applied, updates) {
-		t.Fatalf("applied %d of %d bytes, with error %v", len(applied), len(updates), err)
-	}
-	return suspects
+const testNeighbor = "192.0.2.1"
+
+// testRouter starts processes that share one record.
+type testRouter struct {
+	*testing.T
+	file *os.File
 }
 
-func TestOnlyMessagesInFlightAtADeathAreSuspects(t *testing.T) {
+func newTestRouter(t *testing.T) testRouter {
 	file, err := os.Create(filepath.Join(t.TempDir(), "record"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer file.Close()
-	startProcess := func() *Guard {
-		guard, err := Open(file)
-		if err != nil {
-			t.Fatal(err)
+	t.Cleanup(func() { file.Close() })
+	return testRouter{t, file}
+}
+
+func (r testRouter) startProcess(slot int) *Guard {
+	guard, err := Open(r.file, slot)
+	if err != nil {
+		r.Fatal(err)
+	}
+	return guard
+}
+
+// importAll starts a process, and returns the part of updates that it applied as suspect.
+// With dies, the process ends inside its last Apply.
+func (r testRouter) importAll(slot int, neighbor string, updates []byte, dies bool) (suspects []byte) {
+	r.Helper()
+	var applied []byte
+	var isSuspect bool
+	importer := Importer{
+		Guard: r.startProcess(slot), Source: route.FirstNeighborSource, Neighbor: netip.MustParseAddr(neighbor),
+		Apply: func(part []byte, isApplying *atomic.Bool) error {
+			if applied = append(applied, part...); isSuspect {
+				suspects, isSuspect = append(suspects, part...), false
+			}
+			isApplying.Store(dies)
+			return nil
+		},
+		BeforeSuspect: func() error { isSuspect = true; return nil },
+	}
+	if err := importer.Import(updates); err != nil || !bytes.Equal(applied, updates) {
+		r.Fatalf("applied %d of %d bytes, with error %v", len(applied), len(updates), err)
+	}
+	return suspects
+}
+
+func TestOnlyMessagesInFlightAtTwoDeathsAreSuspects(t *testing.T) {
+	table, common := encodeWithdrawals(0, 3*maxMessageCount), encodeWithdrawals(100, 2)
+	for name, test := range map[string]struct {
+		secondSlot int
+		secondDies bool
+		neighbor   string
+		expected   []byte
+	}{
+		"one death":                {1, false, testNeighbor, nil},
+		"a death in each slot":     {1, true, testNeighbor, common},
+		"two deaths in one slot":   {0, true, testNeighbor, common},
+		"the source is reassigned": {1, true, "192.0.2.2", nil},
+	} {
+		r := newTestRouter(t)
+		r.importAll(0, testNeighbor, slices.Concat(encodeWithdrawals(0, 102), encodeWithdrawals(0, 1)), true)
+		r.importAll(test.secondSlot, testNeighbor, encodeWithdrawals(100, 50), test.secondDies)
+		// The second copy of the table shows that a suspect is applied alone only once.
+		if suspects := r.importAll(0, test.neighbor, slices.Concat(table, table), false); !slices.Equal(suspects, test.expected) {
+			t.Errorf("%s: %d bytes are suspects, expected %x", name, len(suspects), test.expected)
 		}
-		return guard
 	}
-	first, table, doNothing := startProcess(), encodeWithdrawals(0, 3*maxMessageCount), func() {}
-	importAll(t, first, "192.0.2.1", table, doNothing)
-	if suspects := importAll(t, startProcess(), "192.0.2.1", table, doNothing); len(suspects) > 0 {
-		t.Errorf("a death between imports left %d bytes of suspects", len(suspects))
-	}
+}
 
-	var replacement *Guard
-	inFlight := encodeWithdrawals(100, 2)
-	importAll(t, first, "192.0.2.1", inFlight, func() { replacement = startProcess() })
-	if suspects := importAll(t, replacement, "192.0.2.1", table, doNothing); !slices.Equal(suspects, inFlight) {
-		t.Errorf("the suspects are %x, expected %x", suspects, inFlight)
-	}
-	if suspects := importAll(t, replacement, "192.0.2.1", table, doNothing); len(suspects) > 0 || replacement.FatalNeighbor.IsValid() {
-		t.Errorf("%d bytes stay suspects after they were applied, and the fatal neighbor is %s", len(suspects), replacement.FatalNeighbor)
-	}
-
-	var third *Guard
-	importAll(t, first, "192.0.2.1", inFlight, func() { replacement = startProcess() })
-	importAll(t, replacement, "192.0.2.1", encodeWithdrawals(100, 1), func() { third = startProcess() })
-	if third.FatalNeighbor != netip.MustParseAddr("192.0.2.1") {
-		t.Errorf("after a death with a suspect, the fatal neighbor is %s", third.FatalNeighbor)
-	}
-	if suspects := importAll(t, replacement, "192.0.2.2", table, doNothing); len(suspects) > 0 {
-		t.Errorf("another neighbor has %d bytes of suspects", len(suspects))
+func TestOnlyADeathWithASuspectNamesTheNeighbor(t *testing.T) {
+	r, fatal := newTestRouter(t), encodeWithdrawals(0, 1)
+	for index, expected := range []netip.Addr{{}, {}, netip.MustParseAddr(testNeighbor)} {
+		r.importAll(index%2, testNeighbor, fatal, true)
+		if actual := r.startProcess(index % 2).FatalNeighbor; actual != expected {
+			t.Errorf("after death %d the fatal neighbor is %s, expected %s", index+1, actual, expected)
+		}
 	}
 }

@@ -229,7 +229,6 @@ func (f *follower) loadRound(ctx context.Context, payload []byte) error {
 		held := &HeldSession{Routes: routes}
 		held.open(description)
 		f.sessions[held.ID] = held
-		f.Tables.ClearSuspects(held.Neighbor)
 		loads.Go(func() error {
 			if err := f.loadPaths(ctx, loader, held); err != nil {
 				f.recordFailure(held.ID, err)

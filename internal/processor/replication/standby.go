@@ -32,8 +32,6 @@ type Tables interface {
 	FindRoutes(neighbor netip.Addr) *rib.Neighbor
 	// GuardImport returns stream.Import for UPDATEs that no processor has survived yet.
 	GuardImport(neighbor netip.Addr, stream *rib.Stream) func(updates []byte) error
-	// ClearSuspects records that the active processor has survived the neighbor's input.
-	ClearSuspects(neighbor netip.Addr)
 }
 
 // State is what a standby holds.

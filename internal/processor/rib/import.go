@@ -20,6 +20,8 @@ var ErrImportPanic = errors.New("panic during import")
 // streamInput is the import state of one Stream. Only Import uses it, except for failure.
 type streamInput struct {
 	scheduled scheduledStream
+	// isApplying is the flag of a plain Import.
+	isApplying atomic.Bool
 	// needsConversion is set if attribute blocks cannot be stored as received.
 	needsConversion bool
 	// updateCount and routeCount count what Import has applied.
@@ -38,12 +40,15 @@ func newStreamInput(parameters SessionParameters) *streamInput {
 //
 // An error is ErrClosed, or wraps ErrImportPanic or the *bgp.Notification to send.
 // The messages before a malformed one are applied, and none after it.
-func (s *Stream) Import(updates []byte) (err error) {
+func (s *Stream) Import(updates []byte) error { return s.ImportWithFlag(updates, &s.input.isApplying) }
+
+// ImportWithFlag is Import that sets isApplying while it holds a turn of the scheduler.
+func (s *Stream) ImportWithFlag(updates []byte, isApplying *atomic.Bool) (err error) {
 	for updates = slices.Clip(updates); len(updates) > 0 && err == nil; {
 		if s.scattersIDs() {
 			s.rib.importer.grouping.wait(s.closed)
 		}
-		if updates, err = s.importTurn(updates); err == nil {
+		if updates, err = s.importTurn(updates, isApplying); err == nil {
 			s.rib.importer.waitForLimitCheck(s.neighbor, s.closed)
 			err = s.getFailure()
 		}
@@ -63,7 +68,7 @@ func (s *Stream) getFailure() error {
 }
 
 // importTurn applies the first messages of updates, as far as the scheduler allows.
-func (s *Stream) importTurn(updates []byte) (remaining []byte, err error) {
+func (s *Stream) importTurn(updates []byte, isApplying *atomic.Bool) (remaining []byte, err error) {
 	importer := s.rib.importer
 	credit := importer.scheduler.startTurn(&s.input.scheduled, len(updates), s.closed, s.rib.done)
 	if credit == 0 {
@@ -71,7 +76,9 @@ func (s *Stream) importTurn(updates []byte) (remaining []byte, err error) {
 	}
 	batch := importBatchPool.Get().(*importBatch)
 	batch.result = turnResult{}
+	isApplying.Store(true)
 	defer func() {
+		isApplying.Store(false)
 		if importer.scheduler.finishTurn(&s.input.scheduled, batch.result) {
 			s.rib.selector.wake.Notify()
 			s.rib.selector.expedite.Notify()
