@@ -52,6 +52,38 @@ func (n *neighbor) finishSweep(family route.Family, change directoryChange) {
 	}()
 }
 
+// publishStaleMarks tells the cards which routes of a reconnected neighbor are
+// still stale, so that its deadline spares the others even without a processor.
+// The marks are ordered with the sweeps, but no sweep waits for the cards.
+func (n *neighbor) publishStaleMarks(family route.Family) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	restartCount := n.restartCounts[family]
+	lacksMarks := func() bool {
+		state := n.replicated.Families[family]
+		return n.restartCounts[family] == restartCount && !state.StaleDeadline.IsZero() && !state.HasStaleMarks
+	}
+	if !lacksMarks() {
+		return
+	}
+	previous, finished := n.sweeps[family], make(chan struct{})
+	n.sweeps[family] = finished
+	go func() {
+		if previous != nil {
+			<-previous
+		}
+		n.mutex.Lock()
+		isNeeded := lacksMarks()
+		n.mutex.Unlock()
+		if isNeeded {
+			n.routes.PublishStaleMarks(family)
+		}
+		if close(finished); isNeeded {
+			n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { state.HasStaleMarks = state.HasStaleMarks || lacksMarks() })
+		}
+	}()
+}
+
 // waitForSweep keeps the directory changes of family in the order of their events.
 func (n *neighbor) waitForSweep(family route.Family) {
 	if n.sweeps[family] != nil {

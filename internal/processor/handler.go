@@ -51,6 +51,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	for _, family := range route.Families {
 		if negotiated.Families[family] {
 			wrapped = n.publishUp(family, wrapped)
+			n.publishStaleMarks(family)
 		}
 		if n.active.takeover.isComplete(family) {
 			n.allowEndOfRIB(family)
@@ -75,36 +76,17 @@ func (n *neighbor) isSteady() bool {
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extension time.Duration) {
 	n.waitForSweep(family)
-	var restartCount uint64
 	n.publish(family, func(state *fib.NeighborFamily) {
 		state.StaleDeadline.Time, state.StaleExtension, state.HasStaleMarks = deadline, extension, false
 		n.restartCounts[family]++
-		restartCount = n.restartCounts[family]
 	})
 	n.routes.MarkStale(family)
-	n.scheduleStaleMarks(family, deadline, restartCount)
 }
 
 func (n *neighbor) ExtendStale(family route.Family, deadline time.Time) {
 	n.publish(family, func(state *fib.NeighborFamily) { state.StaleDeadline.Time, state.StaleExtension = deadline, 0 })
 }
 
-// scheduleStaleMarks tells the cards, halfway to deadline, which routes are
-// still stale. Most restarts have ended by then, and cause no FIB work.
-func (n *neighbor) scheduleStaleMarks(family route.Family, deadline time.Time, restartCount uint64) {
-	isCurrent := func() bool {
-		return n.restartCounts[family] == restartCount && !n.replicated.Families[family].StaleDeadline.IsZero()
-	}
-	time.AfterFunc(time.Until(deadline)/2, func() {
-		n.mutex.Lock()
-		isUnfinished := isCurrent()
-		n.mutex.Unlock()
-		if isUnfinished {
-			n.routes.PublishStaleMarks(family)
-			n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { state.HasStaleMarks = state.HasStaleMarks || isCurrent() })
-		}
-	})
-}
 
 func (n *neighbor) ReceiveEndOfRIB(family route.Family) {
 	n.waitForSweep(family)

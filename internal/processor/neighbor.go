@@ -79,11 +79,6 @@ func (a *active) startNeighbor(current *layout, configured *config.Neighbor, lin
 		}
 	}
 	a.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
-	for _, family := range route.Families {
-		if n.adoptedAllStale[family] {
-			n.scheduleStaleMarks(family, n.adopted.StaleDeadlines[family], 0)
-		}
-	}
 	if n.continued != nil {
 		n.adopted.Continued = &session.Continuation{Socket: n.continued.Relay, Negotiated: n.continued.Negotiated, Input: n.continued.Input}
 		for family, watermark := range n.continued.Watermarks {

@@ -126,10 +126,10 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 }
 
 func (r *Session) explainCopy() string {
-	switch {
-	case r.state == stateHeld:
+	switch r.state {
+	case stateHeld:
 		return ""
-	case r.state == stateCopying:
+	case stateCopying:
 		return "the standby is loading its routes"
 	default:
 		return cmp.Or(r.dropReason, "its table transfer or graceful restart has not finished")

@@ -279,7 +279,7 @@ func TestLinkLocalNextHopIsNotPassedOn(t *testing.T) {
 }
 
 func TestNewStreamGetsPendingPrefixesOnce(t *testing.T) {
-	runWithRouter(t, func(t *testing.T, r *testRouter) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
 		// The only other member of the group does not export, so a change stays pending.
 		prefixes := makePrefixes(0, 2)
 		r.sessions[0].close()
