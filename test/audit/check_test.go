@@ -204,7 +204,7 @@ func checkReplacement(r *record, v *verdict) string {
 	var longestDelay time.Duration
 	for card, samples := range r.CardSamples {
 		delay := never
-		if index := slices.IndexFunc(samples, func(sample cardSample) bool { return samples[0].Epoch.isBefore(sample.Epoch) }); index >= 0 {
+		if index := slices.IndexFunc(samples, func(sample cardSample) bool { return r.StoppedEpoch.isBefore(sample.Epoch) }); index >= 0 {
 			delay = samples[index].Time - r.StopTime
 		}
 		if longestDelay = max(longestDelay, delay); delay > maxReplacementTime {

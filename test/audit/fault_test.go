@@ -5,6 +5,7 @@ package audit
 import (
 	"math/bits"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -120,6 +121,15 @@ func (s *step) injectFailure(protectable neighborSet, fail func(active process))
 	})
 	s.Logf("%s failed at %s with %d markers pending and %d sessions protected, %d continued", active, roundTime(s.record.FaultTime),
 		len(status.Recovery.Owed), bits.OnesCount64(uint64(protected)), bits.OnesCount64(uint64(continued)))
+}
+
+// recordStop precedes a stop of the active processor.
+func (s *step) recordStop(active process, detectionTime time.Duration) {
+	var status redundancyStatus
+	if code := s.callAPI(commandTimeout, active, "/v1/role", nil, &status); code != http.StatusOK {
+		s.Fatalf("the role of %s has status %d", active, code)
+	}
+	s.record.StopTime, s.record.DetectionTime, s.record.StoppedEpoch = getTime(), detectionTime, status.Epoch
 }
 
 // retireRoutes forbids the routes of set to return to a neighbor that has seen them replaced.

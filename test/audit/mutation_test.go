@@ -21,6 +21,7 @@ func makeValidRecord() *record {
 		{Owner: 2, Probes: []probe{{2 * time.Second, time.Millisecond, 0, 2}, {6 * time.Second, 0, 0, noEgress}}},
 	}
 	first, second := epoch{1, 0}, epoch{2, 1}
+	r.StoppedEpoch = second
 	for card := range r.CardSamples {
 		r.CardSamples[card] = []cardSample{
 			{time.Second, true, second, 9, fibSummary{FIBEpoch: first}},

@@ -98,6 +98,7 @@ type record struct {
 	// StopTime is when the active processor was stopped, or zero. DetectionTime is
 	// the documented timeout after which that is noticed.
 	StopTime, DetectionTime time.Duration
+	StoppedEpoch            epoch
 	// SettleTime is when the fault was over and the last End-of-RIB was written.
 	SettleTime time.Duration
 	// StandbyAbsences are the intervals in which a processor was dead.

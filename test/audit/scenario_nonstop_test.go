@@ -18,6 +18,22 @@ func repeatFault(count int, inject func(*step)) func(*step) {
 	}
 }
 
+// mixTakeovers lets a standby take over with each origin of its tables: a copy, its own
+// epoch, and a stream that it has resumed.
+func mixTakeovers(s *step) {
+	pauseStandby := func(s *step) {
+		active, _ := s.waitForStandby(s.T)
+		s.sendSignal(s.T, 1-active, syscall.SIGSTOP)
+		time.Sleep(heartbeatTimeout + rand.N(heartbeatTimeout))
+		s.sendSignal(s.T, 1-active, syscall.SIGCONT)
+	}
+	faults := steps{requestSwitchover, requestSwitchover, pauseActive, pauseStandby, killActive}
+	for _, index := range rand.Perm(len(faults)) {
+		faults[index](s)
+	}
+	killActive(s)
+}
+
 // crashInSynchronization kills the successor while its new standby loads the tables.
 func crashInSynchronization(s *step) {
 	killActive(s)

@@ -34,7 +34,7 @@ func (s *step) hangProcess(p process) (resume func()) {
 func hangActive(s *step) {
 	var resume func()
 	s.failActive(func(active process) {
-		s.record.StopTime, s.record.DetectionTime = getTime(), hangTimeout
+		s.recordStop(active, hangTimeout)
 		resume = s.hangProcess(active)
 	})
 	sleepIntoRecovery()

@@ -54,6 +54,7 @@ var scenarios = []scenario{
 	{"pause-active", isShort, steps{pauseActive}},
 	{"planned-switchovers", needsNonstopRouting | isShort, steps{repeatFault(3, requestSwitchover)}},
 	{"crashes-at-readiness", needsNonstopRouting | isShort, steps{repeatFault(5, killActive)}},
+	{"mixed-takeovers", needsNonstopRouting, steps{mixTakeovers, mixTakeovers}},
 	{"crashes-in-synchronization", needsNonstopRouting, steps{repeatFault(4, crashInSynchronization)}},
 	{"lagging-standby", needsNonstopRouting | isShort, steps{crashWithLaggingStandby}},
 	{"withdrawals-in-flight", needsNonstopRouting | isShort, steps{crashWithChangesInFlight(0), crashWithChangesInFlight(makePath(3, 0))}},
@@ -132,7 +133,8 @@ func killActiveNow(s *step) { s.failActiveNow(s.killProcess) }
 func pauseActive(s *step) {
 	var paused process
 	s.failActive(func(active process) {
-		paused, s.record.StopTime, s.record.DetectionTime = active, getTime(), heartbeatTimeout
+		paused = active
+		s.recordStop(active, heartbeatTimeout)
 		s.sendSignal(s.T, active, syscall.SIGSTOP)
 	})
 	sleepIntoRecovery()
