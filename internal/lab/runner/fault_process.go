@@ -35,8 +35,6 @@ func init() {
 		FaultKind{Name: "switchover", ValueName: "[force]", Target: RouterTarget, inject: switchOver,
 			Summary:  "request a planned switchover",
 			validate: func(fault Fault, _ *topology.Router) error { return fault.validateOption("force") }},
-		FaultKind{Name: "upgrade", ValueName: "[BINARY]", Target: RouterTarget, inject: upgradeProcessors,
-			Summary: "install BINARY (default: a copy of this one), restart the standby, switch over, restart the other"},
 		FaultKind{Name: "saturate-cpu", ValueName: "[COUNT]", Target: RouterTarget, inject: saturateCPUs, validate: validateCount,
 			Summary: "run COUNT (default 1) busy threads at normal priority for each CPU of the routers until healed"},
 	)
@@ -186,23 +184,6 @@ func switchOver(ctx context.Context, i *injection) error {
 		i.recordInstantEffect(record.Fault{Kind: record.Takeover, Description: "planned switchover", Start: start, NonstopRoutingReady: wasReady})
 	}
 	return err
-}
-
-func upgradeProcessors(ctx context.Context, i *injection) error {
-	router := i.router
-	if err := copyExecutable(cmp.Or(i.Value, i.lab.getBinaryPath()), router.getBinaryPath()); err != nil {
-		return err
-	}
-	restartStandby := Fault{Kind: "kill", Target: Target(router.Name + "/" + SelectStandby)}
-	for _, step := range []Fault{restartStandby, {Kind: "switchover", Target: Target(router.Name)}, restartStandby} {
-		if _, err := i.lab.Inject(ctx, step); err != nil {
-			return err
-		}
-		if err := router.WaitUntilRecovered(ctx); err != nil {
-			return err
-		}
-	}
-	return router.checkProcessorBinaries()
 }
 
 func validateCount(fault Fault, _ *topology.Router) error {

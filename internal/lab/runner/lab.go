@@ -91,6 +91,8 @@ type Lab struct {
 	routers  []*Router
 	speakers []*emulator.Speaker
 	probes   *probe.Process
+	// stagedBinaries maps the Value of an upgrade to the path of its staged copy.
+	stagedBinaries sync.Map
 
 	// background ends at Close, or with the first failure of a background task.
 	background       context.Context

@@ -94,19 +94,3 @@ func (r *Router) FindPanics() (err error) {
 	}
 	return err
 }
-
-// checkProcessorBinaries verifies that both processors run the installed binary.
-func (r *Router) checkProcessorBinaries() error {
-	for _, process := range r.GetMembers()[:fabric.ProcessorCount] {
-		pid, _ := r.FindProcess(process)
-		installed, installedErr := os.Stat(r.getBinaryPath())
-		running, runningErr := os.Stat(fmt.Sprintf("/proc/%d/exe", pid))
-		if err := errors.Join(installedErr, runningErr); err != nil {
-			return err
-		}
-		if !os.SameFile(installed, running) {
-			return fmt.Errorf("%s (pid %d) still runs the old binary", process, pid)
-		}
-	}
-	return nil
-}

@@ -48,6 +48,8 @@ type Router struct {
 	logMutex       sync.Mutex
 	configs        configState
 	usage          usageState
+	// installedBinaries has the Value of each past upgrade as a key.
+	installedBinaries sync.Map
 	// logPipe is nil unless the topology sets PipedLog.
 	logPipe *logPipe
 

@@ -73,7 +73,7 @@ func (s *Scenario) Complete(directory string) error {
 	if err := check.validateSteps(yamlfile.Path{"steps"}, s.Steps, nil); err != nil {
 		return err
 	}
-	s.peakChurnRate = check.peakChurnRate
+	s.peakChurnRate, s.faults = check.peakChurnRate, check.faults
 	if err := s.Expect.validate(); err != nil {
 		return yamlfile.Errorf(yamlfile.Path{"expect"}, "%w", err)
 	}

@@ -76,6 +76,11 @@ func (s *Scenario) completeOptions(options *runner.Options) (err error) {
 
 // runOn aborts the lab after a failure, unless this process is to judge the run.
 func (s *Scenario) runOn(ctx context.Context, running *runner.Lab) (isAborted bool, err error) {
+	for _, fault := range s.faults {
+		if err := running.StageFault(fault); err != nil {
+			return true, err
+		}
+	}
 	if err := running.StartProbes(ctx, s.Probes); err != nil {
 		return false, err
 	}

@@ -39,6 +39,7 @@ type Scenario struct {
 	Expect         Expectation   `yaml:"expect,omitempty"`
 
 	peakChurnRate int
+	faults        []runner.Fault
 }
 
 // ConfigWriters describes the clients that read and commit configs during the steps.

@@ -84,6 +84,8 @@ type validator struct {
 	savedNames map[string]bool
 	// peakChurnRate is the highest rate of a churn step.
 	peakChurnRate int
+	// faults are those of the steps, without the random ones.
+	faults []runner.Fault
 }
 
 func (v *validator) validateSteps(path yamlfile.Path, steps []Step, scope []*topology.Router) error {
@@ -128,6 +130,7 @@ func (v *validator) validateStep(step Step, scope []*topology.Router) ([]*topolo
 func (v *validator) validateAction(action string, step Step, routers []*topology.Router) error {
 	switch action {
 	case "fault":
+		v.faults = append(v.faults, step.Fault)
 		_, err := regexp.Compile(step.Error)
 		return errors.Join(err, v.validateFault(step.Fault))
 	case "churn":
