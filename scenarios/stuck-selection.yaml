@@ -6,7 +6,7 @@ topology_file: topologies/chassis.yaml
 steps:
   - {churn: 1000, target: subject}
   - {save: redundancy.epoch.counter, as: epoch, target: subject}
-  - {fault: failpoint, target: subject/active, value: stall-selection}
+  - {fault: failpoint, target: subject/active, value: stall-selection, effect: takeover}
   - {expect: card.fib_epoch.counter == $epoch, target: subject, throughout: 15s}
   - {expect: card.fib_epoch.counter == $epoch + 1, target: subject, within: 15s}
   - {fault: heal, target: subject}
@@ -14,5 +14,10 @@ steps:
   - {expect: neighbor.flap_count == 0, target: subject}
 expect:
   held: [P4, Advertisements]
-  tolerated: [Forwarding]
-  measurements: {bfd_down_count: {max: 0}}
+  # Changes take effect up to 25 s late, when the checker already takes their prefixes for unchanged.
+  tolerated: [P2, Forwarding]
+  measurements:
+    bfd_down_count: {max: 0}
+    session_drop_count: {max: 0}
+    expiry_count: {max: 0}
+    reconnected_session_count: {max: 0, mode: nonstop-routing}

@@ -171,6 +171,10 @@ func enableFailpoints(ctx context.Context, i *injection) error {
 		if err != nil {
 			return err
 		}
+		if i.Effect == record.Takeover { // The failpoint makes the processor resign instead of crashing it.
+			i.effectEnds = append(i.effectEnds, i.watchResignation())
+			continue
+		}
 		stopWatching := i.lab.runInBackground(func(ctx context.Context) error { return i.recordCrash(ctx, process, path, enabledAt) })
 		i.addRepair(func() error {
 			stopWatching()
