@@ -320,3 +320,55 @@ The auditing model read both fixes and found no new defect, but one limit, which
 first batch holds the prefixes without a route and one of the eight parts of the others. The other seven wait for the end of a hold
 and for the table transfer, so the neighbor keeps their expired attributes until then. They include replacements that reach this
 neighbor as withdrawals, because it is their source or its export policy rejects them.
+
+## Nonstop routing
+
+A model that wrote none of the new core extended the audit to both recovery modes, and read the replication, the card link and the relay.
+
+### Findings
+
+| Finding | Found by | Before the fix | After it |
+| --- | --- | --- | --- |
+| A card applied a retention frame of the dead processor after it had fenced the relay, and so reset every connection that waited for the successor. | `crashes-in-table-resend` at 60 x 1M on `eaba681`. The core's author found it at the same time. | 30 of 60 protected sessions reconnected, on four cards | None |
+| One kill during a table transfer made thousands of UPDATEs suspects of being [fatal](nonstop-routing.md#a-fatal-update). Each was later applied alone, after a round trip to the cards. | Reading, then `crashes-in-table-resend` at 16 x 300,000 on `aad0a64` | A graceful restart had not ended after 18 s, instead of 0.35 s. Under nonstop routing, tables were wrong after 5 s. | See the next row |
+| The first fix removed the round trips but kept the suspects, so some message was alone for much of the next transfer. | Reading, then `repeated-crashes` at 24 x 400,000 on `fb42a99` | In 1 of 4 runs, four outside kills held an innocent neighbor down for 10 minutes. At 60 x 1M, recovery took 8 to 9 s. | 0 of 5 runs, and 2.6 to 3.4 s |
+
+The auditing model wrote the last fix (`4477a40`), so its own runs are no independent check of that commit.
+
+These suspicions from reading became scenarios, and were wrong: that a successor brings back the routes of a session which ended just before the crash,
+that a standby which is applying a policy misses the cards' 1 s, and that fingerprints from a time without nonstop routing cause a resend.
+
+### Can the new checks fail?
+
+One run of `kill-active` and `withdrawals-in-flight` against each broken router, at 12 x 20,000:
+
+| Failpoint | Checks that failed |
+| --- | --- |
+| `lose-input-message` | Order, tables |
+| `lose-resumed-withdrawal` | Tables |
+| `lose-standby-path` | Forwarding, routes, tables |
+| `repeat-table-transfer` | Continuity |
+| `restart-protected-sessions` | Sessions, continuity |
+
+### Changes to existing scenarios
+
+No second model has reviewed these.
+
+- All five scenarios with a deadline failed at first. They expected the routes of a neighbor that reconnects to expire at its Restart Time, which now bounds
+  only the reconnection. That neighbor now restarts 30 s earlier, so that its grace period ends at the same point of the scenario. The 2 s are unchanged.
+- Routes now vanish when a connection is lost instead of before each crash, because a continued session sends no table. One fallback path of each prefix never vanishes.
+- `markers-missing` kills both processors at first under nonstop routing, since its helpers would otherwise not reconnect.
+- A processor may have two more threads above the slow path, without a real-time priority. They report its exit.
+- The limit for replacing a stopped processor compared with the first epoch of the step, so an earlier takeover satisfied it. It now uses the stopped epoch.
+
+### Review of the changed tests
+
+Every test and scenario that removed or changed a line since `01f17d4` was read. No seed, time limit or load of a fault scenario was loosened. These became weaker:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The checker's `expiry at a neighbor that cooperated` (`301e974`) | A cooperating neighbor's stale timer may now expire while another neighbor's table is missing. That was a violation of P2. | With cause. A new check of the audit saw the same in `markers-missing`: an earlier End-of-RIB would sweep the absent neighbor's routes before their deadline. It now has the same exception, and no other route is swept. |
+| `overlap-rapid-crashes` | It waits for protection, so under nonstop routing no kill precedes the read-back, as its description says. | Unchanged with graceful restart alone. The audit's `repeated-crashes` does not wait. |
+| `f2-*`, `f1-checkpoint-lag`, `feature-*` | Under nonstop routing they no longer require 100 changes during the recovery, and eight `f1`, `f2`, `trap` and `overlap` scenarios run only without it. | With cause: there is no resend. Most require no reconnection instead, and CI runs both modes. |
+| `TestSendHoldTimerExpires` | The kernel now enforces that timer, and the new test checks the socket option. | No test sees a session end for that reason. |
+| Three RIB and recovery tests of held exports and paused imports | Deleted with those mechanisms | With cause |

@@ -79,6 +79,8 @@ func checkSessions(r *record, v *verdict) string {
 		case e.Time >= allowed.ResetTime:
 		case e.Kind == sessionDropped, e.Kind == endOfRIBRepeated, e.Kind == connectionOpened && allowed.keepsConnection():
 			v.addViolation("%+v", e)
+		case e.Kind == staleTimerExpired && e.Time < allowed.ExportChangeTime && !r.HasAbsentHelper:
+			v.addViolation("%+v before the router's End-of-RIB", e)
 		case e.Kind == connectionLost:
 			if lossCounts[e.Neighbor]++; lossCounts[e.Neighbor] > allowed.ConnectionLossCount {
 				v.addViolation("%+v, expected at most %d losses", e, allowed.ConnectionLossCount)

@@ -165,6 +165,7 @@ func (h *helper) retainRoutes(restartTime time.Duration) {
 		timer = time.AfterFunc(restartTime, func() {
 			h.modify("expiry", func() {
 				if h.timers[f] == timer {
+					h.events.add(event{Time: getTime(), Kind: staleTimerExpired, Neighbor: h.neighbor})
 					h.deleteRoutes(f, true)
 				}
 			})

@@ -56,6 +56,7 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 		{"protected connection lost", "P2 sessions", func(r *record) { r.Events[0].Neighbor = 1 }},
 		{"second connection", "P2 sessions", func(r *record) { r.Events[0] = event{Kind: connectionOpened, Neighbor: 1} }},
 		{"second End-of-RIB", "P2 sessions", func(r *record) { r.Events[0].Kind = endOfRIBRepeated }},
+		{"late End-of-RIB", "P2 sessions", func(r *record) { r.Events[0].Kind = staleTimerExpired }},
 		{"older state", "P2 order", func(r *record) { r.Events[0].Kind = routeRegressed }},
 		{"shared route lost", "P2 continuity", func(r *record) { r.Events[0] = event{Kind: sharedRouteLost, Neighbor: 1, Owners: makeSet(2)} }},
 		{"table repeated", "P2 continuity", func(r *record) {

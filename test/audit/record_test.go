@@ -38,15 +38,16 @@ func (r *recorder[Item]) takeAll() (items []Item) {
 type eventKind string
 
 const (
-	connectionLost   eventKind = "connection lost"
-	connectionOpened eventKind = "connection opened by the router"
-	sessionDropped   eventKind = "session dropped"
-	endOfRIBReceived eventKind = "End-of-RIB received"
-	endOfRIBRepeated eventKind = "End-of-RIB repeated"
-	routeChanged     eventKind = "stable route changed"
-	routeRegressed   eventKind = "route returned to an older state"
-	sharedRouteLost  eventKind = "route with a fallback path withdrawn"
-	bfdFailed        eventKind = "BFD failed"
+	connectionLost    eventKind = "connection lost"
+	connectionOpened  eventKind = "connection opened by the router"
+	sessionDropped    eventKind = "session dropped"
+	endOfRIBReceived  eventKind = "End-of-RIB received"
+	endOfRIBRepeated  eventKind = "End-of-RIB repeated"
+	staleTimerExpired eventKind = "stale timer expired"
+	routeChanged      eventKind = "stable route changed"
+	routeRegressed    eventKind = "route returned to an older state"
+	sharedRouteLost   eventKind = "route with a fallback path withdrawn"
+	bfdFailed         eventKind = "BFD failed"
 )
 
 // event is something that a neighbor observed.
@@ -93,6 +94,9 @@ type record struct {
 	Allowances []allowance
 	// IsQuiet is set if the step has neither churn nor config writers.
 	IsQuiet bool
+	// HasAbsentHelper is set if a neighbor never reconnects. The router's End-of-RIB would
+	// sweep its routes, so it cannot precede the stale timers of the other neighbors.
+	HasAbsentHelper bool
 	// FaultTime is the last loss of an active processor, or zero.
 	FaultTime time.Duration
 	// StopTime is when the active processor was stopped, or zero. DetectionTime is

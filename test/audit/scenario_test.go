@@ -381,6 +381,7 @@ func withholdMarkers(s *step) {
 	restartDeadline := beginMissedRestarts(s)
 	s.speakers[omittingHelper].setBehavior(omitEndOfRIB, false)
 	s.speakers[offlineHelper].setBehavior(stayOffline, false)
+	s.record.HasAbsentHelper = true
 	if s.hasNonstopRouting() {
 		s.failBoth(func(active process) { s.restartProcesses(func() {}, 1-active, active) })
 	} else {
