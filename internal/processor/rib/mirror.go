@@ -33,8 +33,8 @@ func newMirror(t *table) *mirror {
 type mirroredEntry struct {
 	entry       route.Entry
 	fingerprint uint32
-	// sequence is the low half of the sequence number of the last change. The
-	// journal never spans 2^31 FIB batches.
+	// sequence is the low half of the sequence number of the last exported change.
+	// The journal never spans 2^31 FIB batches.
 	sequence uint32
 }
 
@@ -42,6 +42,12 @@ type mirroredEntry struct {
 // fingerprint. An entry without one may have been unresolved, with any attributes.
 func (e *mirroredEntry) hasAttributes(fingerprint uint32) bool {
 	return e.fingerprint == fingerprint && (fingerprint != 0 || e.entry.Source == route.NoSource)
+}
+
+// changesOnlyForwarding reports whether change replaces a port or the stale mark,
+// and nothing that a neighbor is sent.
+func (e *mirroredEntry) changesOnlyForwarding(change *route.Change) bool {
+	return e.entry != change.Entry && e.entry.Source == change.Entry.Source && e.hasAttributes(change.Fingerprint)
 }
 
 func (m *mirror) isChangedAfter(id uint32, sequence uint64) bool {
@@ -67,11 +73,13 @@ func (r *RIB) MirrorInstalled(sequence uint64, changes []route.Change) error {
 		return visitPrefixes(t, changes, getChangePrefix, func(id uint32, change *route.Change) {
 			m := t.mirror
 			m.entries.Grow(int(id) + 1)
-			*m.entries.At(id) = mirroredEntry{change.Entry, change.Fingerprint, uint32(sequence)}
-			m.uncompared.Add(id)
-			if sequence != 0 {
+			mirrored := m.entries.At(id)
+			if sequence != 0 && !mirrored.changesOnlyForwarding(change) {
+				mirrored.sequence = uint32(sequence)
 				m.journaled.Add(id)
 			}
+			mirrored.entry, mirrored.fingerprint = change.Entry, change.Fingerprint
+			m.uncompared.Add(id)
 			if change.Entry.Source == route.NoSource {
 				t.markDirty(id) // Only a selection finds that an ID is unused.
 			}

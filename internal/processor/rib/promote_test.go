@@ -132,6 +132,25 @@ func TestResumedStreamGetsOnlyWhatARestartedSessionChanges(t *testing.T) {
 	})
 }
 
+func TestStaleMarksAreNotSentAfterAPromotion(t *testing.T) {
+	prefixes := makePrefixes(0, 100)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		waitUntilIdle()
+		r.sessions[2].receiver.setBlocked(true)
+		// An unwritten change keeps the neighbor's watermark before the marks.
+		unwritten := makePrefixes(100, 1)
+		r.announce(1, unwritten...)
+		s.sessions[1].announce(t, makePath(1, 2), unwritten...)
+		waitUntilIdle()
+		r.neighbors[0].MarkStale(route.IPv4)
+		r.neighbors[0].PublishStaleMarks(route.IPv4)
+		r.promote(s, 0)
+		r.announce(0, prefixes...)
+		r.neighbors[0].SweepStale(route.IPv4)
+		r.assertSent(1, 0)
+	})
+}
+
 func TestLaggingStandbyRepeatsNothingThatWasSent(t *testing.T) {
 	prefixes := makePrefixes(0, 10)
 	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
