@@ -162,7 +162,7 @@ func (a *active) endSessions(end func(*session.Peer)) {
 // forwardReachability tells the programmer which cards have stopped sending heartbeats.
 func (p *processor) forwardReachability(a *active) {
 	for {
-		view := p.node.GetView()
+		view := p.view.Load()
 		a.programmer.SetReachability(view.Reachable, view.Reachable|view.ReachableByCards)
 		select {
 		case <-p.viewChanged:

@@ -104,7 +104,8 @@ type processor struct {
 	heartbeatThreadIDs []int
 	// parsed spares a commit from parsing its text and the previous one again.
 	parsed config.Cache
-	// viewChanged is signaled when the node's view changes.
+	// view is the node's latest, and viewChanged is signaled when it changes.
+	view        atomic.Pointer[redundancy.View]
 	viewChanged wait.Signal
 
 	// configMutex serializes config changes with the start and end of an epoch.
@@ -153,7 +154,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		Endpoint:        endpoint,
 		StateDirectory:  options.StateDirectory,
 		Logger:          options.Logger,
-		OnView:          func(redundancy.View) { p.viewChanged.Notify() },
+		OnView:          p.setView,
 		HeartbeatSender: heartbeats,
 		StartupConfig:   options.StartupConfig,
 		OnConfig:        p.applyRevision,
@@ -178,6 +179,11 @@ func Run(ctx context.Context, options Options) (err error) {
 		return api.Serve(ctx, server, api.NewProcessorHandler(p))
 	})
 	return group.Wait()
+}
+
+func (p *processor) setView(view redundancy.View) {
+	p.view.Store(&view)
+	p.viewChanged.Notify()
 }
 
 // waitForExit fails on a config that this version cannot run, so that the standby

@@ -113,29 +113,38 @@ func (s *Scheduler) ReportViolation(format string, arguments ...any) {
 // RunSchedules runs simulate for each seed. It fails on a violation, on a seed
 // that does not replay identically, and if a required situation never occurred.
 func RunSchedules(t *testing.T, simulate func(*Scheduler), requiredSituations ...string) {
-	runSeed := func(seed uint64, log func(string, ...any)) *Scheduler {
-		s := newScheduler(seed)
-		s.log = log
-		if simulate(s); s.Violation != nil {
-			t.Errorf("%v\nreplay in this package: go test -run '^%s$' -seed %d -v", s.Violation, t.Name(), seed)
+	if *replaySeed == 0 {
+		first, second := runSeed(t, simulate, 1, nil), runSeed(t, simulate, 1, nil)
+		if first.eventCount != second.eventCount || first.Uint64() != second.Uint64() {
+			t.Fatal("two runs of seed 1 differ")
 		}
-		return s
 	}
+	RunConcurrentSchedules(t, runtime.GOMAXPROCS(0), simulate, requiredSituations...)
+}
+
+func runSeed(t *testing.T, simulate func(*Scheduler), seed uint64, log func(string, ...any)) *Scheduler {
+	s := newScheduler(seed)
+	s.log = log
+	if simulate(s); s.Violation != nil {
+		t.Errorf("%v\nreplay in this package: go test -run '^%s$' -seed %d -v", s.Violation, t.Name(), seed)
+	}
+	return s
+}
+
+// RunConcurrentSchedules is RunSchedules for a simulation in real time, which
+// mostly waits and does not replay identically. It runs concurrency seeds at once.
+func RunConcurrentSchedules(t *testing.T, concurrency int, simulate func(*Scheduler), requiredSituations ...string) {
 	if *replaySeed != 0 {
-		runSeed(*replaySeed, t.Logf)
+		runSeed(t, simulate, *replaySeed, t.Logf)
 		return
 	}
-	if first, second := runSeed(1, nil), runSeed(1, nil); first.eventCount != second.eventCount || first.Uint64() != second.Uint64() {
-		t.Fatal("two runs of seed 1 differ")
-	}
-
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(concurrency)
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	for seed := uint64(1); seed <= *scheduleCount && !t.Failed(); seed++ {
 		group.Go(func() error {
-			s := runSeed(seed, nil)
+			s := runSeed(t, simulate, seed, nil)
 			mutex.Lock()
 			defer mutex.Unlock()
 			totals["event"] += s.eventCount
