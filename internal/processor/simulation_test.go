@@ -1,0 +1,479 @@
+package processor
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"nsfr/internal/api"
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fabric/fabrictest"
+	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/testutil/simulation"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// convergenceTimeout is exceeded only by a hang or a wrong result.
+	convergenceTimeout = 40 * time.Second
+	// A schedule whose goroutines wait for longer than maxSchedulingDelay can miss the
+	// deadlines of the cards. It ends without a verdict if it then loses a connection or a copy.
+	maxSchedulingDelay = cardlink.ContinuationTimeout / 5
+	schedulesPerCPU    = 25
+)
+
+var errStarved = errors.New("the schedule lacked CPU time")
+
+// schedule is a router in one process, with real processors, card links and relays
+// on loopback sockets. The seed determines the script of inputs and faults. Time,
+// the order of goroutines and the timers are real, so a replay may take another course.
+type schedule struct {
+	// Only the script draws random numbers, and uses the fields before mutex.
+	random     *simulation.Scheduler
+	startTime  time.Time
+	node       *redundancy.Node
+	fabric     *faultyFabric
+	endpoints  []*fabric.Endpoint
+	cards      []simulatedCard
+	processors [fabric.ProcessorCount]*simulatedProcessor
+	epoch      fabric.Epoch
+	revision   atomic.Uint64
+	tasks      sync.WaitGroup
+	log        synchronizedBuffer
+
+	mutex       sync.Mutex
+	neighbors   [neighborCount]scriptedNeighbor
+	histories   [prefixCount]prefixHistory
+	lastVersion uint16
+	// lastTick is the last time at which a periodic goroutine ran.
+	lastTick  time.Time
+	isStarved bool
+	// outcome is the first violation, errStarved or context.Canceled.
+	outcome error
+}
+
+type synchronizedBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (b *synchronizedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.Write(data)
+}
+
+func (s *schedule) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+}
+
+// trace, reportViolation, reportLateness and detectStarvation require mutex.
+func (s *schedule) trace(situation string, details ...any) {
+	if s.outcome == nil {
+		s.random.Now = time.Since(s.startTime)
+		s.random.Trace(situation, details...)
+		fmt.Fprintln(&s.log, time.Now().Format("time=2006-01-02T15:04:05.000Z07:00"), situation, details)
+	}
+}
+
+func (s *schedule) reportViolation(format string, arguments ...any) {
+	if s.outcome == nil {
+		s.trace("violation")
+		s.outcome = fmt.Errorf(format, arguments...)
+	}
+}
+
+// reportLateness is reportViolation for an invariant that depends on a timeout.
+func (s *schedule) reportLateness(format string, arguments ...any) {
+	if s.detectStarvation(); s.isStarved && s.outcome == nil {
+		s.trace("no verdict for lack of CPU time")
+		s.outcome = errStarved
+	}
+	s.reportViolation(format, arguments...)
+}
+
+func (s *schedule) detectStarvation() {
+	s.isStarved, s.lastTick = s.isStarved || time.Since(s.lastTick) > maxSchedulingDelay, time.Now()
+}
+
+// waitUntil polls check, with mutex held, until it returns nil or timeout passes, and returns its last result.
+func (s *schedule) waitUntil(timeout time.Duration, check func() error) (err error) {
+	for deadline, interval := time.Now().Add(timeout), time.Millisecond; ; interval = min(2*interval, 16*time.Millisecond) {
+		s.update(func() {
+			if err = nil; s.outcome == nil {
+				err = check()
+			}
+		})
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(interval)
+	}
+}
+
+// settle ends every fault, and waits until check passes.
+func (s *schedule) settle(check func(*active) error) {
+	s.fabric.resumeAll()
+	err := s.waitUntil(convergenceTimeout, func() error {
+		for index := range s.neighbors {
+			s.neighbors[index].holdsTransfer = false
+			s.neighbors[index].flush(1)
+		}
+		if a := s.getActive(); a != nil {
+			return check(a)
+		}
+		return fmt.Errorf("epoch %s has not started", s.epoch)
+	})
+	if err != nil {
+		s.update(func() { s.reportViolation("no convergence within %s: %v", convergenceTimeout, err) })
+	}
+}
+
+func (s *schedule) checkConvergence(a *active) (err error) {
+	for index := range s.neighbors {
+		err = cmp.Or(err, s.neighbors[index].compareWithColdStart())
+	}
+	if _, isSent := a.takeover.getStatus().GetEventTime(api.EventEndOfRIBSent); !isSent {
+		err = cmp.Or(err, fmt.Errorf("the takeover has not finished: %+v", a.takeover.getStatus()))
+	}
+	return cmp.Or(err, s.compareTablesWithColdStart(a))
+}
+
+// listProtected returns the neighbors whose current connection the router reports as protected.
+func (s *schedule) listProtected() (isProtected [neighborCount]bool, err error) {
+	a := s.getActive()
+	if a == nil {
+		return isProtected, fmt.Errorf("epoch %s has not started", s.epoch)
+	}
+	// The heartbeats, which the schedule lacks, report the death of a standby.
+	var hasStandby bool
+	s.fabric.update(func() { hasStandby = s.fabric.hasAnsweredStandby })
+	reasons := a.replication.GetProtection().Reasons
+	for index := range s.neighbors {
+		// An End-of-RIB shows that the report is not about an earlier connection.
+		reason, isListed := reasons[getNeighborAddress(index, route.IPv4)]
+		if isProtected[index] = hasStandby && isListed && reason == "" && s.neighbors[index].hasEndOfRIB != (route.FamilySet{}); !isProtected[index] {
+			err = fmt.Errorf("neighbor %d is not protected: %q", index, reason)
+		}
+	}
+	return isProtected, err
+}
+
+func (s *schedule) checkProtection(*active) error {
+	_, err := s.listProtected()
+	return err
+}
+
+// endEpoch records which connections the next takeover must continue.
+func (s *schedule) endEpoch(situation string, hasStandby bool) {
+	s.update(func() {
+		isProtected, _ := s.listProtected()
+		s.trace(situation, isProtected)
+		for index := range s.neighbors {
+			n := &s.neighbors[index]
+			if n.isProtected = isProtected[index] && hasStandby; !n.isProtected {
+				n.interruptHistories(path{isUnknown: true})
+			} else if s.trace("takeover of a protected session"); len(n.unsent) > 0 {
+				s.trace("takeover of a protected session with cut input")
+			}
+		}
+		for _, paused := range channels {
+			if s.fabric.isBlocked(paused) {
+				s.trace("takeover with paused " + string(paused.service))
+			}
+		}
+	})
+}
+
+var channels = []channel{
+	{service: fabric.ServiceReplication}, {service: servicePaths},
+	{fabric.ServiceCardControl, fabric.CardMember(0)}, {fabric.ServiceCardControl, fabric.CardMember(1)},
+	{fabric.ServiceRelay, fabric.CardMember(0)}, {fabric.ServiceRelay, fabric.CardMember(1)},
+}
+
+func (s *schedule) sleep(maximum time.Duration) {
+	time.Sleep(s.random.DrawDuration(10*time.Microsecond, maximum))
+}
+
+func (s *schedule) drawNeighbor() *scriptedNeighbor {
+	return &s.neighbors[s.random.IntN(neighborCount)]
+}
+
+// churn changes random paths, and cuts each neighbor's output at a random byte.
+func (s *schedule) churn(changeCount int) {
+	s.update(func() {
+		for range changeCount {
+			// A few prefixes get most of the changes.
+			n, prefix, next := s.drawNeighbor(), s.random.IntN(1+s.random.IntN(prefixCount)), path{}
+			if s.random.DrawChance(0.6) {
+				s.lastVersion++
+				next = path{version: s.lastVersion, rank: 1 + n.index + neighborCount*s.random.IntN(maxRank/neighborCount)}
+			}
+			n.setPath(prefix, next)
+		}
+		for index := range s.neighbors {
+			s.neighbors[index].flush(min(1, 2*s.random.Float64()))
+		}
+	})
+}
+
+func (s *schedule) pauseChannel(paused channel) {
+	byteCount := int(s.random.DrawDuration(1, 4000)) - 1
+	s.update(func() { s.trace("pause "+string(paused.service), paused.card, byteCount) })
+	s.fabric.pauseAfter(paused, byteCount)
+}
+
+// churnUntilBlocked lets a paused channel use up its budget.
+func (s *schedule) churnUntilBlocked(paused channel) {
+	s.churn(10)
+	_ = s.waitUntil(300*time.Millisecond, func() error {
+		if !s.fabric.isBlocked(paused) {
+			return errors.New("the channel is not blocked")
+		}
+		return nil
+	})
+}
+
+func (s *schedule) breakChannel(broken channel) {
+	s.update(func() { s.trace("break "+string(broken.service), broken.card) })
+	s.fabric.breakConnections(func(c *faultyConn) bool { return c.channel == broken })
+}
+
+func (s *schedule) restartNeighbor(n *scriptedNeighbor) {
+	s.update(func() {
+		if n.holdsTransfer = s.random.DrawChance(0.5); s.random.DrawChance(0.2) {
+			s.trace("hard reset", n.index)
+			n.resetHard()
+		} else {
+			s.trace("graceful restart", n.index)
+			n.disconnect()
+		}
+	})
+}
+
+func (s *schedule) restartStandby() {
+	slot := 1 - int(s.epoch.Slot)
+	s.update(func() { s.trace("restart of the standby") })
+	s.kill(slot)
+	s.startProcessor(slot)
+	s.follow(slot)
+}
+
+// injectFault injects one event that leaves the active processor in place.
+func (s *schedule) injectFault() {
+	switch kind := s.random.IntN(12); kind {
+	case 0, 1, 2:
+		paused := channels[s.random.IntN(len(channels))]
+		s.pauseChannel(paused)
+		if kind == 0 {
+			s.churnUntilBlocked(paused)
+		}
+	case 3:
+		s.pauseChannel(channels[0])
+	case 4:
+		s.fabric.resumeAll()
+	case 5:
+		// The stream of the standby, the paths of a session, or the FIB stream of a card.
+		broken := channels[s.random.IntN(2+cardCount)]
+		s.pauseChannel(broken)
+		s.churnUntilBlocked(broken)
+		s.breakChannel(broken)
+		s.fabric.resumeAll()
+		s.sleep(500 * time.Millisecond)
+	case 6, 7:
+		n, family := s.drawNeighbor(), route.Families[s.random.IntN(route.FamilyCount)]
+		s.update(func() { s.trace("refresh", n.index, family); n.requestRefresh(family) })
+	case 8:
+		s.restartNeighbor(s.drawNeighbor())
+	case 9:
+		s.update(func() { s.trace("commit", s.revision.Add(1)) })
+		for _, p := range s.processors {
+			s.tasks.Go(func() { s.deliverConfig(p) })
+		}
+	default:
+		s.interruptCopy()
+	}
+}
+
+// interruptCopy changes the paths while a new standby copies them, and may end a session meanwhile.
+func (s *schedule) interruptCopy() {
+	paused := channels[s.random.IntN(2)]
+	s.pauseChannel(paused)
+	s.restartStandby()
+	s.churnUntilBlocked(paused)
+	s.churn(20)
+	if s.random.DrawChance(0.5) {
+		s.update(func() {
+			if s.fabric.isBlocked(channel{service: servicePaths}) {
+				s.trace("session ended during a copy")
+			}
+		})
+		s.restartNeighbor(s.drawNeighbor())
+	}
+	if s.sleep(30 * time.Millisecond); s.random.DrawChance(0.7) {
+		s.fabric.resumeAll()
+		s.sleep(200 * time.Millisecond)
+	}
+}
+
+// killActive starts a takeover, which may find the standby dead too.
+func (s *schedule) killActive(situation string, hasStandby bool) {
+	slot := int(s.epoch.Slot)
+	s.endEpoch(situation, hasStandby)
+	s.kill(slot)
+	s.announceEpoch(false)
+	if s.fabric.resumeAll(); !hasStandby {
+		s.restartStandby()
+	}
+	s.churn(s.random.IntN(4))
+	s.sleep(20 * time.Millisecond)
+}
+
+func (s *schedule) electStandby() {
+	slot := int(s.epoch.Slot)
+	s.elect(1 - slot)
+	s.startProcessor(slot)
+	s.follow(slot)
+}
+
+// killTwice kills the successor at a random byte of its takeover or of its standby's synchronization.
+func (s *schedule) killTwice() {
+	s.killActive("kill", true)
+	paused := channels[s.random.IntN(len(channels))]
+	s.pauseChannel(paused)
+	s.electStandby()
+	s.churnUntilBlocked(paused)
+	s.sleep(20 * time.Millisecond)
+	s.killActive("second kill", true)
+	s.electStandby()
+}
+
+// depose ends the epoch of a processor that lives on as the standby. It may learn that only after the election.
+func (s *schedule) depose(situation string, isPlanned bool) {
+	slot := int(s.epoch.Slot)
+	s.endEpoch(situation, true)
+	if isPlanned {
+		s.processors[slot].cancelRole()
+		s.announceEpoch(false)
+	} else {
+		s.announceEpoch(false)
+		s.fabric.resumeAll()
+	}
+	s.elect(1 - slot)
+	if s.churn(5); !isPlanned {
+		s.sleep(100 * time.Millisecond)
+	}
+	s.follow(slot)
+}
+
+// swapRoles requires that a planned switchover of a healthy router copies no paths.
+func (s *schedule) swapRoles() {
+	s.settle(func(a *active) error { return cmp.Or(s.checkConvergence(a), s.checkProtection(a)) })
+	copyCount := s.fabric.getPathsCopyCount()
+	s.churn(10)
+	s.sleep(5 * time.Millisecond)
+	s.depose("role swap", true)
+	s.settle(s.checkProtection)
+	s.update(func() {
+		if copyCount = s.fabric.getPathsCopyCount() - copyCount; copyCount > 0 {
+			s.reportLateness("a role swap has copied the paths of %d sessions, expected 0", copyCount)
+		}
+	})
+}
+
+func (s *schedule) runScript() {
+	for range 2 {
+		if s.random.DrawChance(0.85) {
+			s.settle(s.checkProtection)
+		}
+		for range s.random.IntN(5) {
+			s.injectFault()
+			s.churn(s.random.IntN(12))
+			s.sleep(60 * time.Millisecond)
+		}
+		switch kind := s.random.IntN(10); kind {
+		case 0, 1:
+			s.swapRoles()
+		case 2:
+			s.depose("lost lease", false)
+		case 3, 4:
+			s.killTwice()
+		default:
+			s.killActive("kill", kind != 5 || s.random.DrawChance(0.5))
+			s.electStandby()
+		}
+		// Further changes would overwrite what the takeover has lost.
+		if s.random.DrawChance(0.7) {
+			s.settle(s.checkConvergence)
+		}
+	}
+	s.settle(s.checkConvergence)
+}
+
+func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, node *redundancy.Node) {
+	s := &schedule{random: random, startTime: time.Now(), lastTick: time.Now(), node: node, fabric: newFaultyFabric()}
+	s.revision.Store(1)
+	for index := range s.neighbors {
+		s.neighbors[index] = scriptedNeighbor{schedule: s, index: index}
+		for prefix := range s.histories {
+			s.histories[prefix][index] = []path{{}}
+		}
+	}
+	s.churn(4 * prefixCount)
+	for prefix := range s.histories {
+		for index := range neighborCount {
+			// The router never sees the earlier paths.
+			s.histories[prefix][index] = []path{{}, s.histories[prefix].getCurrent(index)}
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.tasks.Go(func() {
+		for wait.Sleep(ctx, maxSchedulingDelay/5) == nil {
+			s.update(s.detectStarvation)
+		}
+	})
+	err := s.startRouter(ctx, credentials)
+	if err == nil {
+		s.runScript()
+	}
+	s.update(func() {
+		err = cmp.Or(err, s.outcome)
+		s.outcome = context.Canceled
+	})
+	cancel()
+	s.stopRouter()
+	if err != nil && !errors.Is(err, errStarved) {
+		s.log.mutex.Lock()
+		defer s.log.mutex.Unlock()
+		random.ReportViolation("%v\n%s", err, &s.log.buffer)
+	}
+}
+
+func TestSimulatedTakeovers(t *testing.T) {
+	// A takeover sets a low GOGC, at which a small heap would be collected continuously.
+	ballast := make([]byte, 512<<20)
+	defer runtime.KeepAlive(ballast)
+	defer debug.SetGCPercent(debug.SetGCPercent(garbagePercent))
+	_, credentials := fabrictest.NewChassis(t, cardCount)
+	// The node never runs, and only receives the records of the takeovers.
+	node, err := redundancy.NewNode(redundancy.Options{Endpoint: fabrictest.ListenAll(t, cardCount)[0], StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	simulation.RunConcurrentSchedules(t, schedulesPerCPU*runtime.GOMAXPROCS(0), func(random *simulation.Scheduler) { runSchedule(random, credentials, node) },
+		"takeover of a protected session with cut input", "takeover with paused replication", "takeover with paused paths",
+		"takeover with paused card-control", "takeover with paused relay", "session ended during a copy")
+}
