@@ -28,6 +28,8 @@ var simulatedPrefixes = func() (prefixes []route.Prefix) {
 	return prefixes
 }()
 
+var hardReset = bgp.NewNotification(bgp.AdministrativeReset).WrapInHardReset().Append(nil)
+
 // receivedRoute is a route that the router has advertised.
 type receivedRoute struct {
 	source  int
@@ -149,7 +151,7 @@ func (n *scriptedNeighbor) disconnect() {
 // resetHard ends the connection so that both ends delete its routes.
 func (n *scriptedNeighbor) resetHard() {
 	n.interruptHistories(path{})
-	n.unsent = bgp.NewNotification(bgp.AdministrativeReset).WrapInHardReset().Append(n.unsent)
+	n.unsent = append(n.unsent, hardReset...)
 	n.flush(1)
 	n.received = [prefixCount]receivedRoute{}
 	n.disconnect()

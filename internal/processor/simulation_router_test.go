@@ -155,7 +155,7 @@ func (s *schedule) startProcessor(slot int) {
 		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(),
 	}}
 	close(p.roleEnded)
-	p.guard, _ = importguard.Open(nil) // It fails only with a file.
+	p.guard, _ = importguard.Open(nil, 0) // It fails only with a file.
 	p.standby = replication.Standby{
 		Endpoint: endpoint, Logger: p.logger, GetFatalNeighbor: p.getFatalNeighbor,
 		NewTables: func() replication.Tables { return p.newTables(rib.Options{Standby: true}) },

@@ -361,6 +361,32 @@ func (s *schedule) killTwice() {
 	s.electStandby()
 }
 
+// killAfterFlush kills a processor that has ended a session, before the standby or the card's relay learns that.
+func (s *schedule) killAfterFlush() {
+	s.settle(func(a *active) error { return cmp.Or(s.checkConvergence(a), s.checkProtection(a)) })
+	n := s.drawNeighbor()
+	address := getNeighborAddress(n.index, route.IPv4)
+	s.fabric.pauseAfter(channel{service: fabric.ServiceReplication}, 0)
+	s.fabric.pauseAfter(channel{fabric.ServiceRelay, fabric.CardMember(n.index % cardCount)}, len(hardReset))
+	s.update(n.resetHard)
+	err := s.waitUntil(time.Second, func() error {
+		if s.cards[0].replica.GetDirectory().Neighbors[s.getActive().topology.Load().sources[address]].Families[route.IPv4].Up {
+			return errors.New("the session is up")
+		}
+		return nil
+	})
+	s.killActive("kill", true)
+	s.electStandby()
+	s.settle(func(a *active) error {
+		if err == nil {
+			if s.trace("kill after a flush"); a.getNeighbors()[address].continued != nil {
+				s.reportViolation("the connection of neighbor %d is continued after its routes were flushed", n.index)
+			}
+		}
+		return nil
+	})
+}
+
 // depose ends the epoch of a processor that lives on as the standby. It may learn that only after the election.
 func (s *schedule) depose(situation string, isPlanned bool) {
 	slot := int(s.epoch.Slot)
@@ -404,13 +430,15 @@ func (s *schedule) runScript() {
 			s.churn(s.random.IntN(12))
 			s.sleep(60 * time.Millisecond)
 		}
-		switch kind := s.random.IntN(10); kind {
+		switch kind := s.random.IntN(11); kind {
 		case 0, 1:
 			s.swapRoles()
 		case 2:
 			s.depose("lost lease", false)
 		case 3, 4:
 			s.killTwice()
+		case 10:
+			s.killAfterFlush()
 		default:
 			s.killActive("kill", kind != 5 || s.random.DrawChance(0.5))
 			s.electStandby()
@@ -475,5 +503,5 @@ func TestSimulatedTakeovers(t *testing.T) {
 	}
 	simulation.RunConcurrentSchedules(t, schedulesPerCPU*runtime.GOMAXPROCS(0), func(random *simulation.Scheduler) { runSchedule(random, credentials, node) },
 		"takeover of a protected session with cut input", "takeover with paused replication", "takeover with paused paths",
-		"takeover with paused card-control", "takeover with paused relay", "session ended during a copy")
+		"takeover with paused card-control", "takeover with paused relay", "session ended during a copy", "kill after a flush")
 }
