@@ -42,6 +42,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	stream.importer = importguard.Importer{
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,
 	}
+	n.publishEntry(func(entry *fib.Neighbor) { entry.ConnectionID = uint64(relay.Status.ID) })
 	n.publishHoldDown(time.Time{})
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
@@ -86,7 +87,6 @@ func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extensio
 func (n *neighbor) ExtendStale(family route.Family, deadline time.Time) {
 	n.publish(family, func(state *fib.NeighborFamily) { state.StaleDeadline.Time, state.StaleExtension = deadline, 0 })
 }
-
 
 func (n *neighbor) ReceiveEndOfRIB(family route.Family) {
 	n.waitForSweep(family)

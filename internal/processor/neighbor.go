@@ -73,6 +73,7 @@ func (a *active) startNeighbor(current *layout, configured *config.Neighbor, lin
 			}
 		case n.continued != nil:
 			state.Up, n.finished[family] = n.continued.Negotiated.Families[family], true
+			n.replicated.ConnectionID = uint64(n.continued.ID)
 		default:
 			n.routes.Flush(family)
 			n.finished[family] = true

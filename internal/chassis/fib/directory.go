@@ -27,6 +27,8 @@ func (d Directory) clone() Directory {
 type Neighbor struct {
 	Address  netip.Addr                        `json:"address"`
 	Families [route.FamilyCount]NeighborFamily `json:"families"`
+	// ConnectionID names the latest established connection. A successor continues no other.
+	ConnectionID uint64 `json:"connection_id,omitempty"`
 	// A successor imports nothing from the neighbor before SuspectDeadline, and keeps
 	// the session down until HoldDownDeadline. Both concern a fatal UPDATE.
 	SuspectDeadline  Deadline `json:"suspect_deadline,omitzero"`

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
@@ -77,6 +79,9 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 		if result.err == nil && !tail.FencedCards.Contains(result.Card) {
 			result.err = fmt.Errorf("%s has not reported its FIB", result.Card)
 		}
+		if result.err == nil && !result.isCurrent(tail.Snapshot.Directory) {
+			result.err = errors.New("the previous processor has ended it")
+		}
 		if result.err == nil && err == nil {
 			continued = append(continued, result.Continued)
 			continue
@@ -90,6 +95,17 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 		}
 	}
 	return tail, continued, err
+}
+
+// isCurrent reports false if the FIB may reflect the end of the connection, of which
+// neither the standby nor the card's relay need have learned. Its routes would return.
+func (h *HeldSession) isCurrent(directory fib.Directory) bool {
+	for _, entry := range directory.Neighbors {
+		if entry.ConnectionID == uint64(h.ID) {
+			return h.Negotiated.Families == route.FamilySet{entry.Families[route.IPv4].Up, entry.Families[route.IPv6].Up}
+		}
+	}
+	return false
 }
 
 func (s *State) continueSession(ctx context.Context, successor Successor, result *Continued) (err error) {
