@@ -46,8 +46,12 @@ func (h *prefixHistory) advance(cursor *historyCursor, source int, matches func(
 }
 
 // explainAnnouncement reports whether source's version was the best path at or after cursor.
-func (h *prefixHistory) explainAnnouncement(cursor *historyCursor, source int, version uint16) bool {
+// With isRestarting it need not be the best, because a recovery keeps the installed source.
+func (h *prefixHistory) explainAnnouncement(cursor *historyCursor, source int, version uint16, isRestarting bool) bool {
 	isExplained := h.advance(cursor, source, func(p path) bool { return p.version == version })
+	if isRestarting {
+		return isExplained
+	}
 	rank := h[source][cursor[source]].rank
 	for other := range h {
 		isExplained = isExplained && h.advance(cursor, other, func(p path) bool { return !p.exists() || p.rank >= rank })
@@ -73,10 +77,10 @@ func TestHistoryRejectsOlderRoutesAndFalseWithdrawals(t *testing.T) {
 	first, second, backup := path{version: 1, rank: 1}, path{version: 2, rank: 1}, path{version: 3, rank: 2}
 	history := prefixHistory{{{}, first, second}, {{}, backup}, {{}}, {{}}}
 	var cursor historyCursor
-	if !history.explainAnnouncement(&cursor, 1, backup.version) || !history.explainAnnouncement(&cursor, 0, second.version) {
+	if !history.explainAnnouncement(&cursor, 1, backup.version, false) || !history.explainAnnouncement(&cursor, 0, second.version, false) {
 		t.Fatal("a valid sequence of announcements is rejected")
 	}
-	if history.explainAnnouncement(new(cursor), 0, first.version) || history.explainAnnouncement(new(cursor), 1, backup.version) {
+	if history.explainAnnouncement(new(cursor), 0, first.version, false) || history.explainAnnouncement(new(cursor), 1, backup.version, false) {
 		t.Error("the return to an older route is accepted")
 	}
 	history[0] = append(history[0], path{isUnknown: true}, second)

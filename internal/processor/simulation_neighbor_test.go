@@ -56,9 +56,11 @@ type scriptedNeighbor struct {
 	holdsTransfer bool
 	// isProtected is set while a takeover must keep the connection.
 	isProtected bool
-	hasEndOfRIB route.FamilySet
-	received    [prefixCount]receivedRoute
-	cursors     [prefixCount]historyCursor
+	// mayBeRestarting is set from a takeover without protection until the next convergence.
+	mayBeRestarting bool
+	hasEndOfRIB     route.FamilySet
+	received        [prefixCount]receivedRoute
+	cursors         [prefixCount]historyCursor
 }
 
 func getNeighborAddress(index int, family route.Family) netip.Addr {
@@ -219,7 +221,7 @@ func (n *scriptedNeighbor) receiveUpdate(message []byte) {
 	for _, prefix := range n.decodePrefixes(update.Announced) {
 		communities := update.Attributes.Communities
 		announced := receivedRoute{source: int(communities[1]) - 1, version: binary.BigEndian.Uint16(communities[2:]), revision: uint64(update.Attributes.MED)}
-		if history := &n.histories[prefix]; !history.explainAnnouncement(&n.cursors[prefix], announced.source, announced.version) {
+		if history := &n.histories[prefix]; !history.explainAnnouncement(&n.cursors[prefix], announced.source, announced.version, n.neighbors[announced.source].mayBeRestarting) {
 			n.reportViolation("neighbor %d is sent the older route %+v for prefix %d after %+v, history %v", n.index, announced, prefix, n.received[prefix], *history)
 		}
 		n.received[prefix] = announced

@@ -149,7 +149,12 @@ func (s *schedule) checkConvergence(a *active) (err error) {
 	if _, isSent := a.takeover.getStatus().GetEventTime(api.EventEndOfRIBSent); !isSent {
 		err = cmp.Or(err, fmt.Errorf("the takeover has not finished: %+v", a.takeover.getStatus()))
 	}
-	return cmp.Or(err, s.compareTablesWithColdStart(a))
+	if err = cmp.Or(err, s.compareTablesWithColdStart(a)); err == nil {
+		for index := range s.neighbors {
+			s.neighbors[index].mayBeRestarting = false
+		}
+	}
+	return err
 }
 
 // listProtected returns the neighbors whose current connection the router reports as protected.
@@ -186,6 +191,7 @@ func (s *schedule) endEpoch(situation string, hasStandby bool) {
 			n := &s.neighbors[index]
 			if n.isProtected = isProtected[index] && hasStandby; !n.isProtected {
 				n.interruptHistories(path{isUnknown: true})
+				n.mayBeRestarting = true
 			} else if s.trace("takeover of a protected session"); len(n.unsent) > 0 {
 				s.trace("takeover of a protected session with cut input")
 			}
