@@ -66,7 +66,8 @@ func (f *feed) copySessions() error {
 func (f *feed) listCandidates() (candidates []*Session) {
 	f.mutex.Lock()
 	for _, session := range f.sessions {
-		if session.state == stateAbsent && !session.isTransferring() && !time.Now().Before(session.retryTime) {
+		// Only the first RecordInput tells the offset at which the handshake has ended.
+		if session.state == stateAbsent && session.Input.Offset > 0 && !session.isTransferring() && !time.Now().Before(session.retryTime) {
 			candidates = append(candidates, session)
 		}
 	}

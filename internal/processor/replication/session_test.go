@@ -1,0 +1,32 @@
+package replication
+
+import (
+	"log/slog"
+	"net/netip"
+	"testing"
+	"time"
+
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// The handshake counts in the offsets, but only its last part may reach RecordInput.
+func TestCopyWaitsForTheOffsetOfTheFirstInput(t *testing.T) {
+	const openSize = 63
+	sender, address := NewSender(t.Context(), nil, nil, slog.New(slog.DiscardHandler)), netip.MustParseAddr("192.0.2.2")
+	defer sender.Close()
+	sender.SetLayout(Layout{Sources: map[netip.Addr]route.SourceID{address: route.FirstNeighborSource}}, true)
+	f := newFeed(sender, nil)
+	f.sentLayout = sender.layout
+	record := sender.AddSession(Description{ID: 1, Neighbor: address}, nil, func() bool { return true })
+	record.lastBulkTime = time.Time{}
+
+	for count := range uint64(2) {
+		f.beginCopying(f.listCandidates())
+		record.RecordInput(bgp.AppendKeepalive(nil), session.InputState{Offset: openSize + (count+1)*bgp.HeaderLength})
+	}
+	if size := record.Input.Offset - record.acknowledged.Offset; record.state != stateCopying || size != uint64(len(record.backlog)) {
+		t.Errorf("state is %d with a backlog of %d bytes, expected %d with %d", record.state, len(record.backlog), stateCopying, size)
+	}
+}
