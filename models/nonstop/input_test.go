@@ -87,8 +87,6 @@ type standbyState struct {
 	paths               adjRIBIn
 	offset, copiedCount uint8
 	isLoading, isHeld   bool
-	// isOutdated is set if the copy belongs to an earlier connection, and so has another ID.
-	isOutdated bool
 }
 
 // inputBudget holds the remaining number of each event.
@@ -100,7 +98,8 @@ type inputState struct {
 	active    activeState
 	standby   standbyState
 	// visible exists only for the invariants. It holds the active processor's paths,
-	// but reflects the end of the connection only once the cards have installed that.
+	// but reflects a flush only once the cards have installed it, and stale marks
+	// only from the next connection, because a successor may continue this one.
 	visible adjRIBIn
 	budget  inputBudget
 }
@@ -163,14 +162,16 @@ func (m *inputModel) addConnectionSteps(x *expansion[inputState]) {
 	}
 	if !s.active.isEndInstalled {
 		next := x.addStep("the cards install the end of the session")
-		next.active.isEndInstalled, next.visible = true, s.active.paths
+		if next.active.isEndInstalled = true; s.active.end == endFlush {
+			next.visible = adjRIBIn{}
+		}
 	}
 	if s.card.isOpen {
 		x.addStep("the card closes the connection").card = cardState{}
 	} else if s.active.isEndInstalled {
 		next := x.addStep("the neighbor reconnects")
 		next.card, next.active = cardState{isOpen: true}, activeState{paths: s.active.paths, needsDrop: s.active.needsDrop}
-		next.standby.isOutdated = s.standby != standbyState{}
+		next.visible = s.active.paths
 	}
 }
 
@@ -231,7 +232,9 @@ func (m *inputModel) addStreamSteps(x *expansion[inputState]) {
 		card.start = max(card.start, s.active.acknowledged)
 	}
 	if card != s.card {
-		x.addStep("the card learns what to retain").card = card
+		next := x.addStep("the card learns what to retain")
+		next.card = card
+		x.checkInvariant(isReportedAsProtected(next) || !isReportedAsProtected(s), "protection ends without a fault")
 	}
 }
 
@@ -277,7 +280,6 @@ func (m *inputModel) canContinue(s *inputState) bool {
 	isFlushInstalled := s.active.end == endFlush && s.active.isEndInstalled
 	return s.card.isOpen && s.card.isRetaining &&
 		(s.standby.isHeld || s.standby.isLoading && m.mutations["continuePartialCopy"]) &&
-		(!s.standby.isOutdated || m.mutations["reusedConnectionID"]) &&
 		(s.card.start <= s.standby.offset || m.mutations["noGapCheck"]) &&
 		(!isFlushInstalled || m.mutations["noDirectoryCheck"])
 }

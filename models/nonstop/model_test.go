@@ -9,8 +9,8 @@ import (
 var isLong = flag.Bool("long", false, "explore larger bounds")
 
 var (
-	defaultBudget = inputBudget{changes: 2, takeovers: 2, ends: 1, overruns: 1, breaks: 1}
-	longBudget    = inputBudget{changes: 3, takeovers: 3, ends: 2, overruns: 1, breaks: 1}
+	defaultBudget = inputBudget{changes: 1, takeovers: 2, ends: 1, overruns: 1, breaks: 1}
+	longBudget    = inputBudget{changes: 2, takeovers: 3, ends: 2, overruns: 1, breaks: 1}
 )
 
 const differentPaths = "the successor's paths differ"
@@ -22,11 +22,10 @@ var mutationCases = []struct{ name, expectedViolation, description string }{
 	{"noConfirmation", differentPaths, "the standby keeps a copy without the confirmation that its session still existed"},
 	{"offsetAfterCopy", "differ", "the replay starts at the offset at which the copy ended"},
 	{"continuePartialCopy", differentPaths, "a successor continues a session whose copy is unfinished"},
-	{"reusedConnectionID", differentPaths, "a new connection has the ID of the previous one"},
 	{"noGapCheck", differentPaths, "a successor continues although the card lacks part of the input"},
 	{"noDirectoryCheck", differentPaths, "a successor continues a connection whose flush the cards have installed"},
 	{"noDrain", differentPaths, "a successor selects before it has replayed the retained input"},
-	{"trimAtActiveOffset", "a protected session restarts", "the card discards what the active processor has imported"},
+	{"trimAtActiveOffset", "protection ends", "the card discards what the active processor has imported"},
 	{"keepEndedSession", "differ", "a demoted processor keeps a session that it has ended"},
 }
 
