@@ -278,9 +278,26 @@ func (s *schedule) restartStandby() {
 	s.follow(slot)
 }
 
+// killIdleStandby requires that protection ends with the standby, even if there is nothing to send it.
+func (s *schedule) killIdleStandby() {
+	s.settle(func(a *active) error { return cmp.Or(s.checkConvergence(a), s.checkProtection(a)) })
+	s.sleep(time.Second)
+	s.kill(1 - int(s.epoch.Slot))
+	err := s.waitUntil(2*time.Second, func() error {
+		if protection := s.processors[s.epoch.Slot].getProtection(); len(protection.Unprotected) < neighborCount {
+			return fmt.Errorf("protection is %+v without a standby", protection)
+		}
+		return nil
+	})
+	if err != nil {
+		s.update(func() { s.reportLateness("%v", err) })
+	}
+	s.restartStandby()
+}
+
 // injectFault injects one event that leaves the active processor in place.
 func (s *schedule) injectFault() {
-	switch kind := s.random.IntN(12); kind {
+	switch kind := s.random.IntN(13); kind {
 	case 0, 1, 2:
 		paused := channels[s.random.IntN(len(channels))]
 		s.pauseChannel(paused)
@@ -309,6 +326,8 @@ func (s *schedule) injectFault() {
 		for _, p := range s.processors {
 			s.tasks.Go(func() { s.deliverConfig(p) })
 		}
+	case 12:
+		s.killIdleStandby()
 	default:
 		s.interruptCopy()
 	}

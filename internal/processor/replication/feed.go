@@ -35,6 +35,9 @@ type feed struct {
 	*Sender
 	connection net.Conn
 	writer     *bufio.Writer
+	// acknowledgements is closed once readError is set.
+	acknowledgements chan acknowledgement
+	readError        error
 
 	sentLayout *Layout
 	sentPorts  *[]rib.Port
@@ -42,7 +45,7 @@ type feed struct {
 }
 
 func newFeed(sender *Sender, connection net.Conn) *feed {
-	return &feed{Sender: sender, connection: connection, writer: bufio.NewWriterSize(connection, streamBufferSize)}
+	return &feed{Sender: sender, connection: connection, writer: bufio.NewWriterSize(connection, streamBufferSize), acknowledgements: make(chan acknowledgement)}
 }
 
 // batch is what the sessions and the config have for the standby.
@@ -65,6 +68,7 @@ func (f *feed) run(ctx context.Context, received request) error {
 	if err != nil {
 		return err
 	}
+	go f.readAcknowledgements(ctx)
 	f.retain() // The journal must not be trimmed past the mirror.
 	started.TableBytes = f.rib.GetTableBytes()
 	if err := cmp.Or(f.extendDeadline(), fabric.WriteJSONFrame(f.writer, frameStart, started), f.writer.Flush()); err != nil {
@@ -97,6 +101,21 @@ func (f *feed) run(ctx context.Context, received request) error {
 	}
 }
 
+// readAcknowledgements also reads between two batches, so that an idle feed ends with its standby.
+func (f *feed) readAcknowledgements(ctx context.Context) {
+	defer close(f.acknowledgements)
+	for f.readError == nil {
+		var answer acknowledgement
+		if f.readError = fabric.ReadJSONFrame(f.connection, frameAcknowledgement, &answer); f.readError == nil {
+			select {
+			case f.acknowledgements <- answer:
+			case <-ctx.Done():
+				f.readError = ctx.Err()
+			}
+		}
+	}
+}
+
 func (f *feed) waitUntilEnabled(ctx context.Context, received request) (start, error) {
 	for {
 		if started, isEnabled := f.connectStandby(received); isEnabled {
@@ -121,6 +140,11 @@ func (f *feed) waitForWork(ctx context.Context, earliest time.Time, lacksSession
 	}
 	select {
 	case <-f.changed:
+	case _, isOpen := <-f.acknowledgements:
+		if isOpen {
+			return errors.New("the standby has acknowledged a batch that was not sent")
+		}
+		return f.readError
 	case <-f.programmer.Advanced():
 	case <-time.After(interval):
 	case <-ctx.Done():
@@ -214,12 +238,12 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 
 // waitForAcknowledgement calls record with the sender's mutex held.
 func (f *feed) waitForAcknowledgement(record func()) error {
-	var answer acknowledgement
 	if err := f.writer.Flush(); err != nil {
 		return err
 	}
-	if err := fabric.ReadJSONFrame(f.connection, frameAcknowledgement, &answer); err != nil {
-		return err
+	answer, isOpen := <-f.acknowledgements
+	if !isOpen {
+		return f.readError
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
