@@ -329,13 +329,15 @@ func (s *schedule) injectFault() {
 	case 12:
 		s.killIdleStandby()
 	default:
-		s.interruptCopy()
+		if s.interruptCopy(channels[s.random.IntN(2)]); s.random.DrawChance(0.7) {
+			s.fabric.resumeAll()
+			s.sleep(200 * time.Millisecond)
+		}
 	}
 }
 
 // interruptCopy changes the paths while a new standby copies them, and may end a session meanwhile.
-func (s *schedule) interruptCopy() {
-	paused := channels[s.random.IntN(2)]
+func (s *schedule) interruptCopy(paused channel) {
 	s.pauseChannel(paused)
 	s.restartStandby()
 	s.churnUntilBlocked(paused)
@@ -348,10 +350,7 @@ func (s *schedule) interruptCopy() {
 		})
 		s.restartNeighbor(s.drawNeighbor())
 	}
-	if s.sleep(30 * time.Millisecond); s.random.DrawChance(0.7) {
-		s.fabric.resumeAll()
-		s.sleep(200 * time.Millisecond)
-	}
+	s.sleep(30 * time.Millisecond)
 }
 
 // killActive starts a takeover, which may find the standby dead too.
@@ -456,13 +455,18 @@ func (s *schedule) runScript() {
 			s.churn(s.random.IntN(12))
 			s.sleep(60 * time.Millisecond)
 		}
-		switch kind := s.random.IntN(11); kind {
+		switch kind := s.random.IntN(12); kind {
 		case 0, 1:
 			s.swapRoles()
 		case 2:
 			s.depose("lost lease", false)
 		case 3, 4:
 			s.killTwice()
+		case 9:
+			s.settle(s.checkProtection)
+			s.interruptCopy(channel{service: servicePaths})
+			s.killActive("kill", true)
+			s.electStandby()
 		case 10:
 			s.killAfterFlush()
 		default:
