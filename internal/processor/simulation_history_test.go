@@ -18,6 +18,8 @@ type path struct {
 
 func (p path) exists() bool { return p.version != 0 }
 
+func (p path) isWithdrawal() bool { return p == path{} }
+
 // prefixHistory holds the successive paths of each neighbor. Each starts with a withdrawal.
 type prefixHistory [neighborCount][]path
 
@@ -68,7 +70,7 @@ func (h *prefixHistory) explainWithdrawal(cursor *historyCursor, receiver int) b
 		}
 	}
 	for source := range h {
-		isExplained = isExplained && h.advance(cursor, source, func(p path) bool { return p == path{} || p.rank >= ownRank })
+		isExplained = isExplained && h.advance(cursor, source, func(p path) bool { return p.isWithdrawal() || p.rank >= ownRank })
 	}
 	return isExplained
 }

@@ -32,6 +32,9 @@ type simulatedCard struct {
 	replica *fib.Replica
 	server  *cardlink.Server
 	relay   *relay.Relay
+	// sources has the result of the last sampleFIBs, and cursors what all of them imply.
+	sources [prefixCount]route.SourceID
+	cursors [prefixCount]historyCursor
 }
 
 // simulatedProcessor is a processor whose roles the schedule assigns.
@@ -89,7 +92,7 @@ func (s *schedule) startRouter(ctx context.Context, credentials fabric.Credentia
 	}
 	for slot := range cardCount {
 		endpoint := s.endpoints[fabric.CardMember(slot)]
-		card := simulatedCard{replica: fib.NewReplica(), relay: relay.New(endpoint, s.newLogger(endpoint))}
+		card := &simulatedCard{replica: fib.NewReplica(), relay: relay.New(endpoint, s.newLogger(endpoint))}
 		card.server = cardlink.NewServer(cardlink.ServerOptions{
 			Replica: card.replica, Relay: card.relay, Logger: s.newLogger(endpoint), Configure: func(cardlink.Settings) {}, SetSynchronized: func(bool) {},
 		})
@@ -222,6 +225,21 @@ func (s *schedule) getActive() *active {
 		return a
 	}
 	return nil
+}
+
+// sampleFIBs requires that a card loses a prefix only after its source has withdrawn it.
+func (s *schedule) sampleFIBs() {
+	for slot, card := range s.cards {
+		for index, prefix := range simulatedPrefixes {
+			installed, isInstalled := card.replica.LookupPrefix(prefix.NetIP())
+			history, cursor, previous := &s.histories[index], &card.cursors[index], card.sources[index]
+			if card.sources[index] = installed.Entry.Source; isInstalled {
+				history.advance(cursor, int(installed.Entry.Source-route.FirstNeighborSource), path.exists)
+			} else if previous != route.NoSource && !history.advance(cursor, int(previous-route.FirstNeighborSource), path.isWithdrawal) {
+				s.reportViolation("card %d has lost prefix %d of source %d, history %v", slot, index, previous, *history)
+			}
+		}
+	}
 }
 
 // compareTablesWithColdStart returns the first difference in an Adj-RIB-In or in a card's FIB.

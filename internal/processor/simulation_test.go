@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,10 +29,10 @@ import (
 const (
 	// convergenceTimeout is exceeded only by a hang or a wrong result.
 	convergenceTimeout = 40 * time.Second
-	// A schedule whose goroutines wait for longer than maxSchedulingDelay can miss the
-	// deadlines of the cards. It ends without a verdict if it then loses a connection or a copy.
-	maxSchedulingDelay = cardlink.ContinuationTimeout / 5
-	schedulesPerCPU    = 25
+	tickInterval       = 40 * time.Millisecond
+	// A channel pauses after up to maxByteBudget bytes, which it may not reach within blockTimeout.
+	maxByteBudget, blockTimeout     = 4000, 300 * time.Millisecond
+	schedulesPerCPU, maxConcurrency = 20, 80
 )
 
 var errStarved = errors.New("the schedule lacked CPU time")
@@ -45,7 +47,7 @@ type schedule struct {
 	node       *redundancy.Node
 	fabric     *faultyFabric
 	endpoints  []*fabric.Endpoint
-	cards      []simulatedCard
+	cards      []*simulatedCard
 	processors [fabric.ProcessorCount]*simulatedProcessor
 	epoch      fabric.Epoch
 	revision   atomic.Uint64
@@ -56,9 +58,9 @@ type schedule struct {
 	neighbors   [neighborCount]scriptedNeighbor
 	histories   [prefixCount]prefixHistory
 	lastVersion uint16
-	// lastTick is the last time at which a periodic goroutine ran.
-	lastTick  time.Time
-	isStarved bool
+	// lastTick is the last time at which a periodic goroutine ran, and longestDelay its longest interval.
+	lastTick     time.Time
+	longestDelay time.Duration
 	// outcome is the first violation, errStarved or context.Canceled.
 	outcome error
 }
@@ -80,7 +82,8 @@ func (s *schedule) update(change func()) {
 	change()
 }
 
-// trace, reportViolation, reportLateness and detectStarvation require mutex.
+// The methods from trace to measureDelay require mutex.
+
 func (s *schedule) trace(situation string, details ...any) {
 	if s.outcome == nil {
 		s.random.Now = time.Since(s.startTime)
@@ -90,23 +93,27 @@ func (s *schedule) trace(situation string, details ...any) {
 }
 
 func (s *schedule) reportViolation(format string, arguments ...any) {
-	if s.outcome == nil {
-		s.trace("violation")
-		s.outcome = fmt.Errorf(format, arguments...)
-	}
+	s.reportUnlessStarved(cardlink.CutOffTimeout, fmt.Errorf(format, arguments...))
 }
 
-// reportLateness is reportViolation for an invariant that depends on a timeout.
+// reportLateness is reportViolation for an invariant that depends on a shorter timeout.
 func (s *schedule) reportLateness(format string, arguments ...any) {
-	if s.detectStarvation(); s.isStarved && s.outcome == nil {
-		s.trace("no verdict for lack of CPU time")
-		s.outcome = errStarved
-	}
-	s.reportViolation(format, arguments...)
+	s.reportUnlessStarved(cardlink.ContinuationTimeout, fmt.Errorf(format, arguments...))
 }
 
-func (s *schedule) detectStarvation() {
-	s.isStarved, s.lastTick = s.isStarved || time.Since(s.lastTick) > maxSchedulingDelay, time.Now()
+// reportUnlessStarved ends the schedule. It has no verdict if its goroutines have
+// waited for so long that a few steps may have exceeded timeout.
+func (s *schedule) reportUnlessStarved(timeout time.Duration, violation error) {
+	situation := "violation"
+	if s.measureDelay(); s.longestDelay > timeout/5 {
+		situation, violation = "no verdict for lack of CPU time", errStarved
+	}
+	s.trace(situation)
+	s.outcome = cmp.Or(s.outcome, violation)
+}
+
+func (s *schedule) measureDelay() {
+	s.longestDelay, s.lastTick = max(s.longestDelay, time.Since(s.lastTick)), time.Now()
 }
 
 // waitUntil polls check, with mutex held, until it returns nil or timeout passes, and returns its last result.
@@ -114,6 +121,7 @@ func (s *schedule) waitUntil(timeout time.Duration, check func() error) (err err
 	for deadline, interval := time.Now().Add(timeout), time.Millisecond; ; interval = min(2*interval, 16*time.Millisecond) {
 		s.update(func() {
 			if err = nil; s.outcome == nil {
+				s.sampleFIBs()
 				err = check()
 			}
 		})
@@ -236,16 +244,16 @@ func (s *schedule) churn(changeCount int) {
 	})
 }
 
-func (s *schedule) pauseChannel(paused channel) {
-	byteCount := int(s.random.DrawDuration(1, 4000)) - 1
+func (s *schedule) pauseChannel(paused channel, maxByteCount int) {
+	byteCount := int(math.Pow(float64(maxByteCount), s.random.Float64())) - 1
 	s.update(func() { s.trace("pause "+string(paused.service), paused.card, byteCount) })
 	s.fabric.pauseAfter(paused, byteCount)
 }
 
 // churnUntilBlocked lets a paused channel use up its budget.
-func (s *schedule) churnUntilBlocked(paused channel) {
+func (s *schedule) churnUntilBlocked(paused channel, timeout time.Duration) {
 	s.churn(10)
-	_ = s.waitUntil(300*time.Millisecond, func() error {
+	_ = s.waitUntil(timeout, func() error {
 		if !s.fabric.isBlocked(paused) {
 			return errors.New("the channel is not blocked")
 		}
@@ -300,19 +308,19 @@ func (s *schedule) injectFault() {
 	switch kind := s.random.IntN(13); kind {
 	case 0, 1, 2:
 		paused := channels[s.random.IntN(len(channels))]
-		s.pauseChannel(paused)
+		s.pauseChannel(paused, maxByteBudget)
 		if kind == 0 {
-			s.churnUntilBlocked(paused)
+			s.churnUntilBlocked(paused, blockTimeout)
 		}
 	case 3:
-		s.pauseChannel(channels[0])
+		s.pauseChannel(channels[0], maxByteBudget)
 	case 4:
 		s.fabric.resumeAll()
 	case 5:
 		// The stream of the standby, the paths of a session, or the FIB stream of a card.
 		broken := channels[s.random.IntN(2+cardCount)]
-		s.pauseChannel(broken)
-		s.churnUntilBlocked(broken)
+		s.pauseChannel(broken, maxByteBudget)
+		s.churnUntilBlocked(broken, blockTimeout)
 		s.breakChannel(broken)
 		s.fabric.resumeAll()
 		s.sleep(500 * time.Millisecond)
@@ -329,7 +337,7 @@ func (s *schedule) injectFault() {
 	case 12:
 		s.killIdleStandby()
 	default:
-		if s.interruptCopy(channels[s.random.IntN(2)]); s.random.DrawChance(0.7) {
+		if s.interruptCopy(channels[s.random.IntN(2)], maxByteBudget, blockTimeout); s.random.DrawChance(0.7) {
 			s.fabric.resumeAll()
 			s.sleep(200 * time.Millisecond)
 		}
@@ -337,10 +345,10 @@ func (s *schedule) injectFault() {
 }
 
 // interruptCopy changes the paths while a new standby copies them, and may end a session meanwhile.
-func (s *schedule) interruptCopy(paused channel) {
-	s.pauseChannel(paused)
+func (s *schedule) interruptCopy(paused channel, maxByteCount int, timeout time.Duration) {
+	s.pauseChannel(paused, maxByteCount)
 	s.restartStandby()
-	s.churnUntilBlocked(paused)
+	s.churnUntilBlocked(paused, timeout)
 	s.churn(20)
 	if s.random.DrawChance(0.5) {
 		s.update(func() {
@@ -377,9 +385,9 @@ func (s *schedule) electStandby() {
 func (s *schedule) killTwice() {
 	s.killActive("kill", true)
 	paused := channels[s.random.IntN(len(channels))]
-	s.pauseChannel(paused)
+	s.pauseChannel(paused, maxByteBudget)
 	s.electStandby()
-	s.churnUntilBlocked(paused)
+	s.churnUntilBlocked(paused, blockTimeout)
 	s.sleep(20 * time.Millisecond)
 	s.killActive("second kill", true)
 	s.electStandby()
@@ -464,7 +472,8 @@ func (s *schedule) runScript() {
 			s.killTwice()
 		case 9:
 			s.settle(s.checkProtection)
-			s.interruptCopy(channel{service: servicePaths})
+			// Every copy has more than 300 bytes, so it blocks however slow the machine is.
+			s.interruptCopy(channel{service: servicePaths}, 300, 10*time.Second)
 			s.killActive("kill", true)
 			s.electStandby()
 		case 10:
@@ -499,8 +508,8 @@ func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, n
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.tasks.Go(func() {
-		for wait.Sleep(ctx, maxSchedulingDelay/5) == nil {
-			s.update(s.detectStarvation)
+		for wait.Sleep(ctx, tickInterval) == nil {
+			s.update(s.measureDelay)
 		}
 	})
 	err := s.startRouter(ctx, credentials)
@@ -531,7 +540,11 @@ func TestSimulatedTakeovers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	simulation.RunConcurrentSchedules(t, schedulesPerCPU*runtime.GOMAXPROCS(0), func(random *simulation.Scheduler) { runSchedule(random, credentials, node) },
+	concurrency := schedulesPerCPU * runtime.GOMAXPROCS(0)
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		concurrency /= 5
+	}
+	simulation.RunConcurrentSchedules(t, min(concurrency, maxConcurrency), func(random *simulation.Scheduler) { runSchedule(random, credentials, node) },
 		"takeover of a protected session with cut input", "takeover with paused replication", "takeover with paused paths",
 		"takeover with paused card-control", "takeover with paused relay", "session ended during a copy", "kill after a flush")
 }
