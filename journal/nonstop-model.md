@@ -1,0 +1,62 @@
+# Checking nonstop routing: a model and a simulation
+
+## Problem
+
+The protocol was designed with a model in which each card keeps a log of messages and decisions, both processors read it, and a copy is exact. The build differs in four ways:
+
+- The active processor feeds the standby. A card retains only the bytes that the standby has not acknowledged.
+- Only a steady session is protected: it has no stale routes and owes no End-of-RIB from a takeover.
+- Decisions (stale, swept, flushed) are in no log. The end of a session makes the standby drop it.
+- A copy is fuzzy, and the input is replayed from an offset before it.
+
+Two of these were mutations that failed in the first model ("decisions reach the standby only from the active processor", "the dump reads a table that keeps changing"). So the input protocol needed a model of its own, and the code that connects it to the cards had no test.
+
+## The model
+
+`models/nonstop` has one neighbor, two prefixes and two attribute values. Its events are a change, the end of the session (graceful or flushed), an overrun, a broken and resumed stream, a crash and a role swap. Every step may be delayed without bound. The invariants:
+
+- After its drain, a successor has the paths that its predecessor would have after the same input, including any flush that the cards have installed.
+- A session that is reported as protected continues, and only a fault ends protection.
+- In a quiescent state both processors hold the announcements, and the session is protected.
+
+| Bounds, with one overrun and one broken stream | States | Time | Violations |
+| --- | --- | --- | --- |
+| 1 change, 2 takeovers, 1 session end (default, with all mutations) | 392,603 | 0.3 s | 0 |
+| 2 changes, 3 takeovers, 2 session ends (`-long`) | 24,452,066 | 42 s | 0 |
+
+Each of ten mutations violates an invariant. `go test -v` prints the shortest traces.
+
+| Without the rule | What happens |
+| --- | --- |
+| No copy of a session with stale routes | The copy has no marks, so End-of-RIB never sweeps it. |
+| No copy while an End-of-RIB is owed | The next successor lacks the routes that exist only in the FIB. |
+| Confirmation after a copy | The copy reads a flushed table, the processor dies before any card knows, and a live connection continues without its routes. |
+| Replay from before the copy | A change to a prefix that was already copied is lost. |
+| Only a whole copy continues | Paths are missing. |
+| The card must have the standby's offset | Input from before the retention began is lost. |
+| The directory must show the connection as up | Flushed routes return. |
+| Drain before selection | The successor selects older paths. |
+| Retention up to the acknowledgement | Protection ends without a fault. |
+| A demoted processor drops ended sessions | It keeps stale marks that nothing sweeps. |
+
+A fuzzy copy is safe because a steady session's input only overwrites prefixes. End-of-RIB, the one record whose effect depends on earlier state, has nothing to sweep. An eleventh mutation, a reused connection ID, violated nothing and was removed: the model's card retains a new connection only after the standby has dropped the old one.
+
+Not modeled: output and watermarks, timers, several neighbors or families, the expiry of stale routes, and a new connection that overtakes the end of the previous one. Visited states are identified by a 64-bit hash.
+
+## The simulation
+
+`TestSimulatedTakeovers` in `internal/processor` runs two processors and two cards in one process, on loopback sockets, with four scripted neighbors and 24 prefixes. The sessions, RIBs, replication, card links, relays and recovery are the real ones. The script replaces the election. There is no fast path or BFD.
+
+Each UPDATE that a neighbor receives must be the best path in some combination of the sources' histories that is no older than that of the previous UPDATE. This detects a transient older route or false withdrawal without a clock. After a takeover, the neighbors, FIBs and path counts must equal those of a cold start.
+
+**It is not deterministic.** The seed fixes the changes, the faults, the fraction of its pending bytes that each neighbor writes, and the byte at which a fabric channel pauses. The order of goroutines, the timers, the connection IDs and the stage that a fault hits are real. Virtual time (`testing/synctest`) would need a relay without `*net.TCPConn` and no waits on mutexes. So a failure prints its whole log, and a replay of its seed may pass. A schedule that fails after its goroutines have stalled for 200 ms (for the continuation) or 600 ms (for anything else) is counted as having no verdict.
+
+It found three faults:
+
+| Fault | Fix |
+| --- | --- |
+| A processor died after it had flushed a session, but before the standby or the relay knew. The successor advertised the routes again. This is the price of keeping decisions out of the card's log. | The directory, which is ordered with the FIB, names the connection. |
+| A copy that began before a session's first recorded input had a wrong offset, and its acknowledgement crashed the active processor. It took a few thousand schedules on busy CPUs. | A copy waits for that input. |
+| An idle stream did not notice the standby's death, so sessions were shown as protected for up to 5 s. | The feed always reads. |
+
+Two wrong guesses in the test: a recovery may advertise the resent route of the installed source although another is better, and a standby stops following before the cards fence its predecessor.
