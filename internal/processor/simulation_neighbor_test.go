@@ -235,6 +235,10 @@ func (n *scriptedNeighbor) receiveEndOfRIB(family route.Family) {
 	n.hasEndOfRIB[family] = true
 	for prefix, received := range n.received {
 		if received.isStale && simulatedPrefixes[prefix].Family == family {
+			// A recovery may keep this neighbor's own path installed, and End-of-RIB does not wait for that to end.
+			if n.mayBeRestarting && slices.ContainsFunc(n.histories[prefix][n.index][n.cursors[prefix][n.index]:], path.exists) {
+				n.received[prefix] = receivedRoute{}
+			}
 			n.withdraw(prefix)
 		}
 	}
