@@ -21,6 +21,6 @@ steps:
   - {expect: neighbor.session_count == 1}
 expect:
   held: [BFD]
-  # Changes may take longer than these verdicts allow.
-  tolerated: [P1, P2, Forwarding]
-  measurements: {bfd_down_count: {max: 0}, excused_entry_count: {max: 0}}
+  # Changes may take longer than these verdicts allow. The final routes must be right.
+  tolerated: [P1, P2, Forwarding, Advertisements]
+  measurements: {bfd_down_count: {max: 0}, excused_entry_count: {max: 0}, wrong_route_count: {max: 0}}
