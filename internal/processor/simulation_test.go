@@ -286,6 +286,22 @@ func (s *schedule) restartStandby() {
 	s.follow(slot)
 }
 
+// restartSlowly leaves stale routes for longer than a copy waits for a paused transfer.
+func (s *schedule) restartSlowly(n *scriptedNeighbor) {
+	s.settle(s.checkProtection)
+	s.update(func() {
+		s.trace("slow restart", n.index)
+		n.disconnect()
+		n.holdsTransfer = true
+		for range prefixCount / 2 {
+			n.setPath(s.random.IntN(prefixCount), path{})
+		}
+		n.flush(1)
+	})
+	time.Sleep(1200 * time.Millisecond)
+	s.settle(s.checkProtection)
+}
+
 // killIdleStandby requires that protection ends with the standby, even if there is nothing to send it.
 func (s *schedule) killIdleStandby() {
 	s.settle(func(a *active) error { return cmp.Or(s.checkConvergence(a), s.checkProtection(a)) })
@@ -305,7 +321,7 @@ func (s *schedule) killIdleStandby() {
 
 // injectFault injects one event that leaves the active processor in place.
 func (s *schedule) injectFault() {
-	switch kind := s.random.IntN(13); kind {
+	switch kind := s.random.IntN(14); kind {
 	case 0, 1, 2:
 		paused := channels[s.random.IntN(len(channels))]
 		s.pauseChannel(paused, maxByteBudget)
@@ -334,6 +350,8 @@ func (s *schedule) injectFault() {
 		for _, p := range s.processors {
 			s.tasks.Go(func() { s.deliverConfig(p) })
 		}
+	case 13:
+		s.restartSlowly(s.drawNeighbor())
 	case 12:
 		s.killIdleStandby()
 	default:
