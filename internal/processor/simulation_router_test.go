@@ -94,14 +94,17 @@ func (s *schedule) startRouter(ctx context.Context, credentials fabric.Credentia
 		endpoint := s.endpoints[fabric.CardMember(slot)]
 		card := &simulatedCard{replica: fib.NewReplica(), relay: relay.New(endpoint, s.newLogger(endpoint))}
 		card.server = cardlink.NewServer(cardlink.ServerOptions{
-			Replica: card.replica, Relay: card.relay, Logger: s.newLogger(endpoint), Configure: func(cardlink.Settings) {}, SetSynchronized: func(bool) {},
+			Replica: card.replica, Relay: card.relay, Logger: s.newLogger(endpoint), SetSynchronized: func(bool) {},
+			// A card has no sessions before it has a FIB.
+			Configure: func(cardlink.Settings) {
+				if err := card.relay.SetNeighbors(cardNeighbors[slot]); err != nil {
+					s.update(func() { s.reportViolation("card %d: %v", slot, err) })
+				}
+			},
 		})
 		s.cards = append(s.cards, card)
 		s.fabric.handle(endpoint, fabric.ServiceCardControl, card.server.Serve)
 		s.fabric.handle(endpoint, fabric.ServiceRelay, card.relay.Serve)
-		if err := card.relay.SetNeighbors(cardNeighbors[slot]); err != nil {
-			return err
-		}
 	}
 	s.startProcessor(0)
 	s.elect(0)
