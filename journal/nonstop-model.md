@@ -59,4 +59,18 @@ It found three faults:
 | A copy that began before a session's first recorded input had a wrong offset, and its acknowledgement crashed the active processor. It took a few thousand schedules on busy CPUs. | A copy waits for that input. |
 | An idle stream did not notice the standby's death, so sessions were shown as protected for up to 5 s. | The feed always reads. |
 
-Two wrong guesses in the test: a recovery may advertise the resent route of the installed source although another is better, and a standby stops following before the cards fence its predecessor.
+### Results
+
+A schedule takes about 90 ms of CPU time, so 100,000 would need about 40 minutes on 4 CPUs. They have not been run. These runs were on shared CPUs, in this order, and each stops at its first failure:
+
+| Schedules | Result |
+| --- | --- |
+| About 8,750 | End-of-RIB swept a route after two takeovers without protection. The probable cause, not confirmed: the recovery had kept the receiver's own path installed, and End-of-RIB does not wait for the receiver's own marker. The check now allows that. |
+| 12,000, in 270 s on 4 CPUs | No violation and none without a verdict, in 27,893 takeovers that continued 52,699 protected sessions |
+| About 1,400, from here on with slow restarts | A fault of the test: its cards had sessions before they had a FIB. |
+| About 4,000 | **Unexplained.** In one role swap (seed 4002) the successor continued nothing for 1 s, and a card reset a protected connection. No stall was measured, and five replays passed. |
+| About 4,200 | A fault of the test: it checked the FIB of a card that had no settings yet. |
+
+Two more wrong guesses in the test: a recovery may advertise the resent route of the installed source although another is better, and a standby stops following before the cards fence its predecessor. With the race detector and 25 schedules for each CPU on a saturated machine, sessions were reset and routes lost after long delays, so that build runs a fifth as many at once.
+
+Ten mutations of the real code each fail a test: a drain that imports nothing, a discarded partial message, no FIB tail in the mirror, no tables kept in a role swap, a copy of an unsteady session, no awaited neighbors, no held withdrawals, protection without the card's retention, no final selection, and no confirmation after a copy. Three survived at first. They led to the check of the cards' FIBs, the slow restart, and a unit test of the confirmation.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -32,6 +33,8 @@ type simulatedCard struct {
 	replica *fib.Replica
 	server  *cardlink.Server
 	relay   *relay.Relay
+	// isConfigured is set by the first settings, without which a card has no port and forwards nothing.
+	isConfigured atomic.Bool
 	// sources has the result of the last sampleFIBs, and cursors what all of them imply.
 	sources [prefixCount]route.SourceID
 	cursors [prefixCount]historyCursor
@@ -97,6 +100,7 @@ func (s *schedule) startRouter(ctx context.Context, credentials fabric.Credentia
 			Replica: card.replica, Relay: card.relay, Logger: s.newLogger(endpoint), SetSynchronized: func(bool) {},
 			// A card has no sessions before it has a FIB.
 			Configure: func(cardlink.Settings) {
+				card.isConfigured.Store(true)
 				if err := card.relay.SetNeighbors(cardNeighbors[slot]); err != nil {
 					s.update(func() { s.reportViolation("card %d: %v", slot, err) })
 				}
@@ -233,6 +237,9 @@ func (s *schedule) getActive() *active {
 // sampleFIBs requires that a card loses a prefix only after its source has withdrawn it.
 func (s *schedule) sampleFIBs() {
 	for slot, card := range s.cards {
+		if !card.isConfigured.Load() {
+			continue
+		}
 		for index, prefix := range simulatedPrefixes {
 			installed, isInstalled := card.replica.LookupPrefix(prefix.NetIP())
 			history, cursor, previous := &s.histories[index], &card.cursors[index], card.sources[index]
