@@ -22,7 +22,6 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,22 +44,6 @@ import (
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/bgp"
 )
-
-// spareThreadCount is added to GOMAXPROCS. The RIB occupies at most one thread
-// for each core, so heartbeats and keepalives never queue behind it.
-const spareThreadCount = 2
-
-// garbagePercent is GOGC. The heap holds mostly pointer-free buffers, so a
-// collection is cheap, and the default would double their memory.
-const garbagePercent = 15
-
-// postponeGarbageCollection keeps a collection, which takes a quarter of the
-// cores for several milliseconds, out of the first moments of a takeover.
-func postponeGarbageCollection() {
-	const percent, duration = 400, 200 * time.Millisecond
-	debug.SetGCPercent(percent)
-	time.AfterFunc(duration, func() { debug.SetGCPercent(garbagePercent) })
-}
 
 // Options configure a route processor.
 type Options struct {
@@ -121,8 +104,7 @@ type processor struct {
 
 // Run runs a route processor until ctx ends, the router shuts down or it fails.
 func Run(ctx context.Context, options Options) (err error) {
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
-	debug.SetGCPercent(garbagePercent)
+	defer runtime.KeepAlive(tuneRuntime())
 	member := fabric.ProcessorMember(options.Slot)
 	heartbeats, heartbeatThreadIDs, stopHeartbeats, err := startHeartbeatThread(scheduling.SelectCPU(int(member)))
 	if err != nil {

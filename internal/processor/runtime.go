@@ -1,0 +1,34 @@
+package processor
+
+import (
+	"runtime"
+	"runtime/debug"
+	"time"
+)
+
+const (
+	// spareThreadCount is added to GOMAXPROCS. The RIB occupies at most one thread
+	// for each core, so heartbeats and keepalives never queue behind it.
+	spareThreadCount = 2
+	// garbagePercent is GOGC. The default would double the memory of a table transfer's buffers.
+	garbagePercent = 15
+	// minGarbageSize is the least allocation between two collections. The tables lie
+	// outside the heap, so a percentage of it alone can be less than one buffer.
+	minGarbageSize = 10 << 20
+)
+
+// tuneRuntime returns a ballast, which the caller keeps reachable. It is never
+// written, so it takes only address space.
+func tuneRuntime() (ballast []byte) {
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
+	debug.SetGCPercent(garbagePercent)
+	return make([]byte, minGarbageSize*100/garbagePercent)
+}
+
+// postponeGarbageCollection keeps a collection, which takes a quarter of the
+// cores for several milliseconds, out of the first moments of a takeover.
+func postponeGarbageCollection() {
+	const percent, duration = 100, 200 * time.Millisecond
+	debug.SetGCPercent(percent)
+	time.AfterFunc(duration, func() { debug.SetGCPercent(garbagePercent) })
+}
