@@ -80,3 +80,7 @@ and the verdict comes from the exact record.
 That was not enough. One kill during a table transfer still left thousands of suspects for each neighbor, so some message was alone for much of the next transfer. In one of four runs of the
 [audit](independent-audit.md), four outside kills held down an innocent neighbor. The processors now share the record, only a stream that holds a scheduler turn counts, and a suspect needs two deaths. A message is named by its length and last eight bytes,
 since a checksum would read every byte again.
+
+`nonstop-withdrawals-in-flight` then failed once: it repeats the same withdrawals before each of four kills, so they were suspects at the last one, although three successors had applied them
+unharmed. A successor that has replayed a connection's retained input now clears that neighbor's records. Clearing each fingerprint as it is applied would also cover graceful restart, but an innocent
+message with the same length and prefix would then clear a fatal one.

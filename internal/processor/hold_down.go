@@ -28,12 +28,11 @@ const (
 var errSuspectUpdate = errors.New("an UPDATE was being applied when two processors died")
 
 // GuardImport implements replication.Tables. Only a session can apply a suspect.
-func (t *tables) GuardImport(neighbor netip.Addr, stream *rib.Stream) func(updates []byte) error {
-	importer := importguard.Importer{
+func (t *tables) GuardImport(neighbor netip.Addr, stream *rib.Stream) *importguard.Importer {
+	return &importguard.Importer{
 		Guard: t.processor.guard, Source: t.layout.sources[neighbor], Neighbor: neighbor, Apply: stream.ImportWithFlag,
 		BeforeSuspect: func() error { return errSuspectUpdate },
 	}
-	return importer.Import
 }
 
 // announceSuspect returns once the cards have a SuspectDeadline for the neighbor.

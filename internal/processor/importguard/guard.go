@@ -126,7 +126,21 @@ type Importer struct {
 	BeforeSuspect func() error
 
 	// suspects is nil before the first Import. A message leaves it once it has been applied.
-	suspects map[uint32]bool
+	suspects  map[uint32]bool
+	hasFailed bool
+}
+
+// ClearEarlierDeaths states that Import has been given everything that earlier
+// processes may have been applying. Unless it failed, none of that is fatal.
+func (i *Importer) ClearEarlierDeaths() {
+	if i.hasFailed {
+		return
+	}
+	for index := range i.Guard.record.processes {
+		if header := &i.Guard.record.processes[index].headers[i.Source]; header.address == i.Neighbor.As16() {
+			header.isApplying.Store(false)
+		}
+	}
 }
 
 // Import applies whole UPDATE messages in order.
@@ -149,6 +163,7 @@ func (i *Importer) Import(updates []byte) error {
 			fingerprints[count], size = fingerprint, size+length
 		}
 		if err := i.applyRecorded(updates[:size], count, isSuspect); err != nil {
+			i.hasFailed = true
 			return err
 		}
 		if isSuspect {

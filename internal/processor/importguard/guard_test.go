@@ -2,6 +2,7 @@ package importguard
 
 import (
 	"bytes"
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -97,6 +98,26 @@ func TestOnlyADeathWithASuspectNamesTheNeighbor(t *testing.T) {
 		r.importAll(index%2, testNeighbor, fatal, true)
 		if actual := r.startProcess(index % 2).FatalNeighbor; actual != expected {
 			t.Errorf("after death %d the fatal neighbor is %s, expected %s", index+1, actual, expected)
+		}
+	}
+}
+
+func TestSurvivedMessagesAreNoLongerSuspects(t *testing.T) {
+	updates := encodeWithdrawals(0, 2)
+	for applyError, expected := range map[error][]byte{nil: nil, os.ErrClosed: updates} {
+		r := newTestRouter(t)
+		r.importAll(0, testNeighbor, updates, true)
+		successor := Importer{
+			Guard: r.startProcess(1), Source: route.FirstNeighborSource, Neighbor: netip.MustParseAddr(testNeighbor),
+			Apply: func([]byte, *atomic.Bool) error { return applyError },
+		}
+		if err := successor.Import(updates); !errors.Is(err, applyError) {
+			t.Fatalf("Import returned %v, expected %v", err, applyError)
+		}
+		successor.ClearEarlierDeaths()
+		r.importAll(1, testNeighbor, updates, true)
+		if suspects := r.importAll(0, testNeighbor, updates, false); !bytes.Equal(suspects, expected) {
+			t.Errorf("after a replay with error %v the suspects are %x, expected %x", applyError, suspects, expected)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/tcp"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/importguard"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
@@ -30,8 +31,8 @@ type Tables interface {
 	ApplyLayout(Layout) error
 	// FindRoutes returns nil for an address that the layout lacks.
 	FindRoutes(neighbor netip.Addr) *rib.Neighbor
-	// GuardImport returns stream.Import for UPDATEs that no processor has survived yet.
-	GuardImport(neighbor netip.Addr, stream *rib.Stream) func(updates []byte) error
+	// GuardImport returns the importer of stream for UPDATEs that no processor has survived yet.
+	GuardImport(neighbor netip.Addr, stream *rib.Stream) *importguard.Importer
 }
 
 // State is what a standby holds.

@@ -124,7 +124,11 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 		return fmt.Errorf("its watermark %d precedes the journal, which starts at %d", watermark, s.journalStart)
 	}
 	defer context.AfterFunc(ctx, func() { _ = result.Relay.Close() })()
-	return drainInput(result, replacedImport{result.Stream, s.Tables.GuardImport(result.Neighbor, result.Stream)})
+	importer := s.Tables.GuardImport(result.Neighbor, result.Stream)
+	if err = drainInput(result, replacedImport{result.Stream, importer.Import}); err == nil {
+		importer.ClearEarlierDeaths()
+	}
+	return err
 }
 
 // requestContinuation dials again if the spare connection has failed.
