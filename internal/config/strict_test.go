@@ -179,6 +179,7 @@ func TestRedactFindsEverySpellingOfAPassword(t *testing.T) {
 	for _, text := range []string{
 		"as: 1\nrouter_id: 192.0.2.1\npeer_groups: {a: {\"pass\\x77ord\": S3cret}}",
 		"name: &key Password\n" + start + "*key : S3cret",
+		"name: &text S3cret\n" + start + "password: *text",
 		start + "password: abc #S3cret",
 		start + "password: # S3cret\n      abc",
 		start + "password: &S3cret abc",

@@ -1,6 +1,8 @@
 package processor
 
 import (
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +14,13 @@ import (
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
+)
+
+var (
+	testNeighborConfig = rib.NeighborConfig{Source: route.FirstNeighborSource, Port: route.FirstPort, Import: policy.AcceptAll, Export: policy.AcceptAll}
+	testPeers          = [route.FamilyCount]netip.Addr{netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("2001:db8::2")}
 )
 
 // runWithBlockedRIB uses a RIB that is loading and so selects nothing. A wait
@@ -23,10 +31,45 @@ func runWithBlockedRIB(t *testing.T, state fib.NeighborFamily, test func(*neighb
 		defer a.rib.Close()
 		a.takeover, a.replication = newTakeover(a), replication.NewSender(a.ctx, a.rib, nil, nil)
 		a.guard, _ = importguard.Open(nil, 0)
-		routes := a.rib.AddNeighbor(rib.NeighborConfig{Source: route.FirstNeighborSource, Import: policy.AcceptAll, Export: policy.AcceptAll})
+		routes := a.rib.AddNeighbor(testNeighborConfig)
 		n := &neighbor{active: a, routes: routes}
 		n.replicated.Families[route.IPv4], n.replicated.Families[route.IPv6] = state, state
 		test(n)
+	})
+}
+
+// importStaleRoutes gives n one stale route in each family.
+func importStaleRoutes(t *testing.T, n *neighbor) {
+	stream := n.routes.Open(rib.SessionParameters{Families: route.NewFamilySet(route.IPv4, route.IPv6), FourByteAS: true})
+	block := bgp.AppendAttribute(nil, bgp.FlagTransitive, bgp.AttributeOrigin, []byte{0})
+	block = bgp.AppendAttribute(block, bgp.FlagTransitive, bgp.AttributeASPath, nil)
+	for family, text := range [...]string{route.IPv4: "10.1.0.0/16", route.IPv6: "2001:db8:1::/48"} {
+		prefix := route.MustParsePrefix(text)
+		err := stream.Import(bgp.AppendAnnouncement(nil, prefix.Family, testPeers[family].AsSlice(), block, bgp.AppendPrefix(nil, prefix)))
+		if n.routes.MarkStale(prefix.Family); err != nil || n.routes.GetCounters().Families[family].Stale != 1 {
+			t.Errorf("%s is not a stale route: %v", prefix, err)
+		}
+	}
+}
+
+func TestStaleMarksAreNotPublishedAfterTheSweep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var changeCount atomic.Int64
+		a := &active{ctx: t.Context(), rib: rib.New(rib.Options{FIB: callbackFIB(func(changes []route.Change) { changeCount.Add(int64(len(changes))) })})}
+		defer a.rib.Close()
+		a.rib.SetPorts([]rib.Port{{ID: route.FirstPort, Peers: testPeers, Up: true}})
+		n := &neighbor{active: a, routes: a.rib.AddNeighbor(testNeighborConfig)}
+		importStaleRoutes(t, n)
+		n.replicated.Families[route.IPv4] = fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: time.Now().Add(time.Hour)}}
+		sweepFinished := make(chan struct{})
+		n.sweeps[route.IPv4] = sweepFinished
+		n.publishStaleMarks(route.IPv4)
+		n.publish(route.IPv4, func(state *fib.NeighborFamily) { state.StaleDeadline = fib.Deadline{} })
+		close(sweepFinished)
+		time.Sleep(time.Minute)
+		if count := changeCount.Load(); count != route.FamilyCount {
+			t.Errorf("the FIB has had %d changes, expected only the %d additions", count, route.FamilyCount)
+		}
 	})
 }
 
@@ -34,8 +77,11 @@ func TestSweepDoesNotWaitForTheOtherFamily(t *testing.T) {
 	restarting := fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: time.Now()}}
 	for _, sweep := range []func(*neighbor, route.Family, string){(*neighbor).Flush, (*neighbor).SweepStale} {
 		runWithBlockedRIB(t, restarting, func(n *neighbor) {
+			importStaleRoutes(t, n)
 			for _, family := range route.Families {
-				sweep(n, family, "expired")
+				if sweep(n, family, "expired"); n.routes.GetCounters().Families[family].Received != 0 {
+					t.Errorf("the sweep has left the stale %s route", family)
+				}
 			}
 		})
 	}

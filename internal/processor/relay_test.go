@@ -1,11 +1,15 @@
 package processor
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/config"
 )
 
 func TestRelayWaitsOnlyForItsOwnEpoch(t *testing.T) {
@@ -17,5 +21,20 @@ func TestRelayWaitsOnlyForItsOwnEpoch(t *testing.T) {
 				t.Errorf("a request of epoch %d before the start of epoch 2 has error %v", counter, err)
 			}
 		})
+	}
+}
+
+func TestOnlyTheNeighborsOwnCardMayRelayForIt(t *testing.T) {
+	const ownSlot = 1
+	address := netip.MustParseAddr("192.0.2.2")
+	router := &config.Router{Ports: []config.Port{{Name: "uplink", Card: ownSlot}}, Neighbors: []config.Neighbor{{Address: address, Port: "uplink"}}}
+	a := &active{epoch: fabric.Epoch{Counter: 1}}
+	a.topology.Store(&topology{layout: assignLayout(compiledConfig{Router: router}, fib.Directory{})})
+	var p processor
+	p.active.Store(a)
+	for slot := range 3 {
+		if _, err := p.findRelayedNeighbor(cardlink.RelayRequest{Epoch: a.epoch, Neighbor: address}, fabric.CardMember(slot)); (err == nil) != (slot == ownSlot) {
+			t.Errorf("the request of card %d for a neighbor of card %d has error %v", slot, ownSlot, err)
+		}
 	}
 }

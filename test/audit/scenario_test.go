@@ -92,6 +92,7 @@ var scenarios = []scenario{
 	{"overlapping-restarts", isShort, steps{overlapRestarts}},
 	{"restarters-expire", 0, steps{expireRestarters, restoreNeighbors}},
 	{"expiry-in-takeover", 0, steps{expireDuringTakeover, restoreNeighbors}},
+	{"pause-before-expiry", 0, steps{pauseBeforeExpiry, restoreNeighbors}},
 	{"crash-before-expiry", 0, steps{
 		crashBeforeExpiry(3500 * time.Millisecond), restoreNeighbors, crashBeforeExpiry(100 * time.Millisecond), restoreNeighbors,
 	}},
@@ -371,6 +372,23 @@ func expireDuringTakeover(s *step) {
 		sleepUntil(deadline + margin)
 		s.sendSignal(s.T, 1-active, syscall.SIGCONT)
 	})
+	sleepUntil(s.record.FaultTime + *gracePeriod - stallTimeout)
+}
+
+// pauseBeforeExpiry leaves the successor half of the limit for withdrawals, because
+// the lease takes the other half.
+func pauseBeforeExpiry(s *step) {
+	const margin = 20 * time.Millisecond
+	deadline := beginMissedRestarts(s)
+	sleepUntil(deadline - time.Second)
+	var paused process
+	s.failActive(func(active process) {
+		sleepUntil(deadline - margin)
+		paused, s.record.FaultTime = active, getTime()
+		s.sendSignal(s.T, active, syscall.SIGSTOP)
+	})
+	sleepUntil(deadline + 2*maxWithdrawalDelay)
+	s.sendSignal(s.T, paused, syscall.SIGCONT)
 	sleepUntil(s.record.FaultTime + *gracePeriod - stallTimeout)
 }
 

@@ -42,6 +42,15 @@ func TestLinkLocalNextHopMeansTheNeighborsPort(t *testing.T) {
 	})
 }
 
+func TestLinkLocalNextHopIsUsableOnAPortWithAGlobalPeer(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefix, block := makePrefix(route.IPv6, 0), makePath(1, 1).getAttributes().Append(nil, true)
+		nextHop := append(netip.IPv6Unspecified().AsSlice(), netip.MustParseAddr("fe80::2").AsSlice()...)
+		r.sessions[1].importUpdates(t, bgp.AppendAnnouncement(nil, route.IPv6, nextHop, block, bgp.AppendPrefix(nil, prefix)))
+		assertEqual(t, "port", r.getPort(prefix), r.ports[1].ID)
+	})
+}
+
 func TestPortFailsForOneFamily(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		ipv4, ipv6 := makePrefix(route.IPv4, 0), makePrefix(route.IPv6, 0)

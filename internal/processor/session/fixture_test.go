@@ -162,6 +162,8 @@ type remote struct {
 	messages chan string
 	// open is the OPEN that the peer sent.
 	open bgp.Open
+	// notificationData is valid once messages has yielded a NOTIFICATION.
+	notificationData []byte
 }
 
 // newRemote also returns the peer's end of the connection.
@@ -215,6 +217,7 @@ func (r *remote) readMessages() {
 			r.messages <- "EOF"
 			return
 		case messageType == bgp.TypeNotification:
+			r.notificationData = slices.Clone(message[bgp.HeaderLength+2:])
 			r.messages <- fmt.Sprintf("%d/%d", message[bgp.HeaderLength], message[bgp.HeaderLength+1])
 			r.close()
 			return
