@@ -111,6 +111,9 @@ func (p *processor) startActive(a *active) error {
 	a.takeover.begin(inherited)
 	a.holdDown(p.getFatalNeighbor())
 	p.active.Store(a)
+	if len(inherited.snapshot.Expired) > 0 {
+		defer func() { go a.confirmExpiry() }()
+	}
 	if inherited.isLoaded {
 		return a.loadExpired(inherited.snapshot)
 	}

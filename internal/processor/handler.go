@@ -96,24 +96,26 @@ func (n *neighbor) ReceiveEndOfRIB(family route.Family) {
 
 func (n *neighbor) SweepStale(family route.Family, _ string) {
 	n.waitForSweep(family)
-	n.expediteExpiry(family)
-	switch {
-	case failpoint.IsEnabled("keep-stale-routes"):
-	case n.adoptedAllStale[family]:
-		n.routes.SweepStale(family)
-	default:
-		n.routes.ExpireStale(family)
-	}
+	n.runSweep(family, func() {
+		switch {
+		case failpoint.IsEnabled("keep-stale-routes"):
+		case n.adoptedAllStale[family]:
+			n.routes.SweepStale(family)
+		default:
+			n.routes.ExpireStale(family)
+		}
+	})
 	n.finishSweep(family, func(state *fib.NeighborFamily) { state.StaleDeadline, state.HasStaleMarks = fib.Deadline{}, false })
 }
 
 func (n *neighbor) Flush(family route.Family, _ string) {
 	n.waitForSweep(family)
 	n.publish(family, func(state *fib.NeighborFamily) { state.Up = false })
-	n.expediteExpiry(family)
-	if !failpoint.IsEnabled("keep-stale-routes") {
-		n.routes.Flush(family)
-	}
+	n.runSweep(family, func() {
+		if !failpoint.IsEnabled("keep-stale-routes") {
+			n.routes.Flush(family)
+		}
+	})
 	n.markFinished(family)
 	n.finishSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: state.Up} })
 }
@@ -124,16 +126,6 @@ func (n *neighbor) sweepUnresolved(family route.Family) {
 		n.routes.SweepStale(family)
 	}
 	n.markFinished(family)
-}
-
-// expediteExpiry gives the next sweep priority over the takeover if it follows a missed
-// deadline, because its withdrawals are then due within 2 s.
-func (n *neighbor) expediteExpiry(family route.Family) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if deadline := n.replicated.Families[family].StaleDeadline; !deadline.IsZero() && !time.Now().Before(deadline.Time) {
-		n.routes.MarkExpired(family)
-	}
 }
 
 func (n *neighbor) markFinished(family route.Family) {

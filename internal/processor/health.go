@@ -2,6 +2,7 @@ package processor
 
 import (
 	"errors"
+	"time"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/redundancy"
@@ -9,6 +10,18 @@ import (
 
 // selectionTimeout is far above the longest pass, which selects the whole table.
 const selectionTimeout = 2 * redundancy.ProgressTimeout
+
+// stepTimeout is far above the longest turn of import or batch of export, which may
+// evaluate the most expensive policy for 65,536 routes.
+const stepTimeout = 2 * time.Minute
+
+// getStepProgress reports import and export to the watchdog.
+func (p *processor) getStepProgress() (counter uint64, isPending bool) {
+	if tables := p.latestRIB.Load(); tables != nil {
+		return tables.GetOldestStep()
+	}
+	return 0, false
+}
 
 // getSelectionProgress reports the RIB to the watchdog. A pass may wait for the
 // cards, so it counts as pending only while they have nothing left to install.

@@ -150,6 +150,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 
 	defer p.node.Watch("route selection", selectionTimeout, p.getSelectionProgress)()
+	defer p.node.Watch("import or export", stepTimeout, p.getStepProgress)()
 	endpoint.Handle(fabric.ServiceRelay, p.acceptRelay)
 	endpoint.Handle(fabric.ServiceReplication, p.serveStandby)
 

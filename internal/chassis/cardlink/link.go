@@ -221,6 +221,7 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 			return err
 		}
 		defer l.programmer.updateInstalledSequence()
+		l.programmer.trimJournal()
 		if l.Lost {
 			l.programmer.cardsChanged.Notify()
 		}

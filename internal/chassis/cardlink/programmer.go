@@ -76,6 +76,7 @@ func NewProgrammer(ctx context.Context, endpoint *fabric.Endpoint, epoch fabric.
 	programmer := &Programmer{
 		ctx: ctx, endpoint: endpoint, epoch: epoch, logger: logger, startTime: time.Now(),
 		ready: make(chan struct{}), cardsChanged: wait.NewSignal(), advanced: wait.NewSignal(), replica: fib.NewReplica(),
+		journal: newJournal(fib.Status{}),
 	}
 	programmer.progress = sync.NewCond(&programmer.mutex)
 	context.AfterFunc(ctx, programmer.wakeWaiters)
@@ -156,6 +157,11 @@ func (p *Programmer) SetInputDelay(delay time.Duration) {
 // UpdateNeighbor appends a directory change to the stream, without waiting.
 func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) (sequence uint64) {
 	return p.appendDirectoryBatch(fib.Batch{Neighbor: &update})
+}
+
+// ConfirmAdvertised appends fib.Batch.AdvertisedSequence to the stream, without waiting.
+func (p *Programmer) ConfirmAdvertised(sequence uint64) {
+	p.appendDirectoryBatch(fib.Batch{AdvertisedSequence: sequence})
 }
 
 // Program appends changes to the stream. It blocks while the cards are

@@ -41,6 +41,7 @@ func (p *Programmer) Retain(card fabric.Member, retention Retention, isPoll bool
 		link.enqueue(frame{frameRetention, payload})
 	}
 	link.keepsJournal, link.journalSequence = retention.KeepsJournal, retention.Sequence
+	p.trimJournal()
 }
 
 // ReadJournal returns the route batches after the sequence after that the cards

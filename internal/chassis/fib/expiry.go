@@ -36,6 +36,15 @@ func (r *Replica) GetNextDeadline() time.Time {
 	return next
 }
 
+// hasExpired reports whether the stale deadline that bounds entry has passed.
+func (r *Replica) hasExpired(family route.Family, entry route.Entry) bool {
+	if !r.mayBeRestarting[entry.Source] {
+		return false
+	}
+	state := r.directory.Neighbors[entry.Source].Families[family]
+	return !state.StaleDeadline.IsZero() && (entry.Stale || !state.HasStaleMarks) && state.StaleDeadline.hasExpired(time.Now())
+}
+
 // Expire removes the routes whose deadline is at or before now, clears those
 // deadlines and returns the number of removed routes.
 func (r *Replica) Expire(now time.Time) int {
@@ -72,7 +81,7 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) (count int) {
 		}
 	})
 	// At a recovery deadline, the neighbors' own timers remove the routes.
-	needsWithdrawal := func(removed route.Entry) bool { return removeStale[removed.Source] }
+	needsWithdrawal := func(_ route.Family, removed route.Entry) bool { return removeStale[removed.Source] }
 	_ = r.applyChanges(removals, needsWithdrawal) // Prefixes that come from the table are well formed.
 	return count
 }

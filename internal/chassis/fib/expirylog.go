@@ -11,19 +11,33 @@ import (
 // expired prefix from its neighbors, which is due within 2 s.
 const expiryLogRetention = 5 * time.Second
 
-// expiryLog holds the removals of expired routes, oldest first. A route leaves
+// expiryLog holds the prefixes of expired routes, oldest first. A route leaves
 // the cards before it is withdrawn, so only this log tells a new processor that
 // its neighbors may still hold one.
 type expiryLog []expiryRecord
 
 type expiryRecord struct {
-	removals  Changes
+	// replacements holds the prefixes that have another source now. A new processor may
+	// have to withdraw them too, so they stay only until they have been advertised.
+	removals, replacements Changes
+	// sequence is the position before these changes.
+	sequence  uint64
 	startTime time.Time
 }
 
-func (l *expiryLog) addRemovals(removals Changes) {
-	if len(removals) > 0 {
-		*l = append(*l, expiryRecord{removals, time.Now()})
+func (l *expiryLog) addRecord(record expiryRecord) {
+	if len(record.removals)+len(record.replacements) > 0 {
+		record.startTime = time.Now()
+		*l = append(*l, record)
+	}
+}
+
+// dropReplacements applies Batch.AdvertisedSequence.
+func (l *expiryLog) dropReplacements(advertisedSequence uint64) {
+	for index := range *l {
+		if record := &(*l)[index]; record.sequence < advertisedSequence {
+			record.replacements = nil
+		}
 	}
 }
 
@@ -42,14 +56,15 @@ func (l *expiryLog) restartRetention() {
 	}
 }
 
-// listRemovals omits the prefixes that have returned to table.
-func (l *expiryLog) listRemovals(table *Table) (removals Changes) {
+// listPrefixes omits the removed prefixes that have returned to table.
+func (l *expiryLog) listPrefixes(table *Table) (prefixes Changes) {
 	for _, record := range *l {
 		_ = record.removals.walkValues(func(prefix route.Prefix, _ uint32) { // They were validated when they were applied.
 			if table.Get(prefix) == (route.Entry{}) {
-				removals = removals.appendValue(prefix, 0)
+				prefixes = prefixes.appendValue(prefix, 0)
 			}
 		})
+		prefixes = append(prefixes, record.replacements...)
 	}
-	return removals
+	return prefixes
 }

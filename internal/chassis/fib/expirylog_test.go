@@ -60,3 +60,26 @@ func TestExpiryLogOmitsRecoveryDeadline(t *testing.T) {
 	replica.Expire(time.Now())
 	assertExpired(t, replica)
 }
+
+// newSweptReplica removes lostPrefix and replaces resentPrefix, which have no stale marks.
+func newSweptReplica(t *testing.T, untilDeadline time.Duration) *Replica {
+	replica, _ := newFilledReplica(t)
+	update := newNeighborUpdate(time.Now().Add(untilDeadline))
+	update.Neighbor.State.Families[route.IPv4].HasStaleMarks = false
+	applyBatch(t, replica, update)
+	applyChanges(t, replica, route.Change{Prefix: lostPrefix}, route.Change{Prefix: resentPrefix, Entry: localEntry}, route.Change{Prefix: ipv6Prefix})
+	return replica
+}
+
+func TestExpiryLogHoldsAReplacementUntilItIsAdvertised(t *testing.T) {
+	replica := newSweptReplica(t, 0)
+	sequence := replica.GetStatus().Position.Sequence
+	applyBatch(t, replica, Batch{AdvertisedSequence: sequence - 1})
+	assertExpired(t, replica, lostPrefix, resentPrefix)
+	applyBatch(t, replica, Batch{AdvertisedSequence: sequence})
+	assertExpired(t, replica, lostPrefix)
+}
+
+func TestExpiryLogOmitsChangesBeforeTheDeadline(t *testing.T) {
+	assertExpired(t, newSweptReplica(t, time.Hour))
+}

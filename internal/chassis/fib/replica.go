@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"runtime/debug"
 	"sync"
+	"time"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/rcu"
@@ -13,6 +15,8 @@ import (
 
 // maxRetiredCount bounds the replaced nodes that a descheduled lookup keeps in memory.
 const maxRetiredCount = 1024
+
+const memoryReleaseDelay = 3 * time.Second
 
 // Position identifies a batch. An epoch continues the sequence of the FIB that it took over.
 type Position struct {
@@ -35,7 +39,10 @@ type Batch struct {
 	// Ports replaces the directory's port names, unless it is nil.
 	Ports    map[route.PortID]string `json:"ports,omitzero"`
 	Neighbor *NeighborUpdate         `json:"neighbor,omitempty"`
-	Routes   Changes                 `json:"-"`
+	// AdvertisedSequence states that the neighbors have been sent the replacements of
+	// the routes that expired up to that batch.
+	AdvertisedSequence uint64  `json:"advertised_sequence,omitempty"`
+	Routes             Changes `json:"-"`
 }
 
 // NeighborUpdate replaces the directory entry of Source. A State without an
@@ -71,6 +78,9 @@ type Replica struct {
 	changeCount  uint64
 	expiredCount uint64
 	expiryLog    expiryLog
+	// mayBeRestarting, by source, spares the usual change a lookup in directory.
+	mayBeRestarting [MaxSource + 1]bool
+	releaseTimer    *time.Timer
 }
 
 // NewReplica returns an empty replica at the zero position.
@@ -145,6 +155,7 @@ func (r *Replica) rebase(position Position, directory Directory) {
 	directory = directory.clone()
 	for source, neighbor := range directory.Neighbors {
 		directory.Neighbors[source] = neighbor.keepEarlierDeadlines(r.directory.Neighbors[source])
+		r.mayBeRestarting[source&MaxSource] = neighbor.isRestarting()
 	}
 	r.position, r.directory = position, directory
 	r.expiryLog.restartRetention()
@@ -165,7 +176,10 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 		r.updateNeighbor(*batch.Neighbor)
 	}
 	r.expiryLog.dropOldRecords()
-	if err := r.applyChanges(batch.Routes, func(removed route.Entry) bool { return removed.Stale }); err != nil {
+	if batch.AdvertisedSequence != 0 {
+		r.expiryLog.dropReplacements(batch.AdvertisedSequence)
+	}
+	if err := r.applyChanges(batch.Routes, r.hasExpired); err != nil {
 		return err
 	}
 	r.position = position
@@ -176,14 +190,14 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 func (r *Replica) ApplyRoutes(changes Changes) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.applyChanges(changes, func(removed route.Entry) bool { return removed.Stale })
+	return r.applyChanges(changes, r.hasExpired)
 }
 
 // ListExpired returns the value of Snapshot.Expired.
 func (r *Replica) ListExpired() Changes {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.expiryLog.listRemovals(r.table)
+	return r.expiryLog.listPrefixes(r.table)
 }
 
 func (r *Replica) updateNeighbor(update NeighborUpdate) {
@@ -192,14 +206,20 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 		return
 	}
 	r.directory.Neighbors[update.Source] = update.State.keepEarlierDeadlines(r.directory.Neighbors[update.Source])
+	r.mayBeRestarting[update.Source&MaxSource] = update.State.isRestarting()
 }
 
-// applyChanges logs each removal of an entry for which isExpired is true.
-func (r *Replica) applyChanges(changes Changes, isExpired func(route.Entry) bool) error {
-	var expired Changes
+// applyChanges logs each entry that loses its source, if isExpired is true for it, and
+// each removal of a stale one.
+func (r *Replica) applyChanges(changes Changes, isExpired func(route.Family, route.Entry) bool) error {
+	expired := expiryRecord{sequence: r.position.Sequence}
 	err := r.table.applyChanges(changes, func(prefix route.Prefix, previous, value uint32) {
-		if value == 0 && isExpired(unpackEntry(previous)) {
-			expired = expired.appendValue(prefix, 0)
+		switch entry := unpackEntry(previous); {
+		case previous == 0 || entry.Source == unpackEntry(value).Source:
+		case value == 0 && (entry.Stale || isExpired(prefix.Family, entry)):
+			expired.removals = expired.removals.appendValue(prefix, 0)
+		case value != 0 && isExpired(prefix.Family, entry):
+			expired.replacements = expired.replacements.appendValue(prefix, 0)
 		}
 		if (previous^value)&sourceAndPortMask != 0 {
 			r.changeCount++
@@ -208,11 +228,21 @@ func (r *Replica) applyChanges(changes Changes, isExpired func(route.Entry) bool
 			r.reclaimNodes()
 		}
 	})
-	r.expiryLog.addRemovals(expired)
+	r.expiryLog.addRecord(expired)
 	if r.table.arena.isFragmented() {
 		r.replaceTable(r.table.compact())
+		r.scheduleMemoryRelease()
 	}
 	return err
+}
+
+// scheduleMemoryRelease returns the replaced tables to the operating system once the
+// compactions have ended. An idle process would otherwise keep them for minutes.
+func (r *Replica) scheduleMemoryRelease() {
+	if r.releaseTimer != nil {
+		r.releaseTimer.Stop()
+	}
+	r.releaseTimer = time.AfterFunc(memoryReleaseDelay, debug.FreeOSMemory)
 }
 
 // reclaimNodes frees the replaced nodes unless a lookup is in progress. It waits

@@ -29,7 +29,7 @@ type Snapshot struct {
 	Directory Directory `json:"directory"`
 	Routes    Changes   `json:"-"`
 	// Expired holds the removals of expired routes that neighbors may still hold.
-	// None of their prefixes is in Routes.
+	// A prefix that has another source now is also in Routes.
 	Expired Changes `json:"expired,omitempty"`
 	// RouteCounts is set by CountRoutes.
 	RouteCounts [route.FamilyCount]int `json:"-"`
@@ -84,7 +84,7 @@ func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
 	for _, family := range route.Families {
 		r.table.walkValues(family, func(prefix route.Prefix, value uint32) { routes = routes.appendValue(prefix, value) })
 	}
-	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes, Expired: r.expiryLog.listRemovals(r.table)}
+	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes, Expired: r.expiryLog.listPrefixes(r.table)}
 }
 
 // WriteTo implements io.WriterTo.

@@ -30,8 +30,8 @@ type adjRIBOut struct {
 	// unchecked holds the prefixes that it was sent under previousRules.
 	unchecked     dirtySet
 	previousRules *exportRules
-	// isWaiting is set if the last task was taskNone.
-	isWaiting bool
+	// isWaiting is set if the last task was taskNone, and isUrgent if it was an urgent chunk.
+	isWaiting, isUrgent bool
 	// isLagging diverts the group's batches to backlogs.
 	isLagging bool
 	// prefersBacklog alternates between the member's sets and those of its group.
@@ -235,7 +235,9 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	defer func() { out.isWaiting = task.kind == taskNone }()
+	defer func() {
+		out.isWaiting, out.isUrgent = task.kind == taskNone, task.kind == taskSendChunk && task.priority == priorityUrgent
+	}()
 	out.current, out.isLagging = queuedBatch{}, false
 	if out.group == nil || e.isSuspended {
 		return exportTask{}
@@ -256,6 +258,13 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	}
 	out.backlogs, out.unchecked, out.previousRules = [priorityCount]dirtySet{}, dirtySet{}, nil
 	return exportTask{}
+}
+
+func (out *adjRIBOut) hasUrgentTask() bool {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return out.group != nil && (out.isUrgent || len(out.queues[priorityUrgent]) > 0 || out.chooseDirtySet(priorityUrgent) != nil)
 }
 
 // releaseWithdrawals makes the held prefixes dirty, because they may have a route

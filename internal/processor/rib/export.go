@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -100,9 +101,11 @@ func (x *streamExporter) sendPending(ctx context.Context) error {
 	defer func() {
 		exportBufferPool.Put(x.exportBuffer)
 		x.exportBuffer = nil
+		x.stream.neighbor.exportWork.end()
 	}()
 	for isIdle := false; !isIdle; {
 		isIdle = true
+		x.stream.neighbor.exportWork.begin()
 		for _, out := range x.stream.sent {
 			task := out.takeTask(x.writeSize)
 			isIdle = isIdle && task.kind == taskNone
@@ -143,6 +146,7 @@ func (x *streamExporter) sendChunk(out *adjRIBOut, task *exportTask) error {
 			return err
 		}
 	}
+	failpoint.BlockWhileEnabled("stall-export")
 	err := ErrClosed
 	x.stream.rib.runShared(func() {
 		// Reclamation does not protect the prefix IDs of a closed stream.
@@ -151,6 +155,9 @@ func (x *streamExporter) sendChunk(out *adjRIBOut, task *exportTask) error {
 			err = nil
 		}
 	})
+	if task.priority == priorityUrgent {
+		x.stream.hasUrgentOutput.Store(true)
+	}
 	if err == nil && len(x.data) >= x.writeSize/2 {
 		err = x.flush()
 	}
@@ -329,11 +336,14 @@ func (x *streamExporter) flush() (err error) {
 	data, hasWatermarks, start := x.data, x.advanceWatermarks(), time.Now()
 	x.stream.neighbor.sentUpdateCount.Add(x.updateCount)
 	x.data, x.updateCount = x.data[:0], 0
+	x.stream.neighbor.exportWork.end() // The neighbor decides how long a Write takes.
 	if hasWatermarks {
 		err = x.watermarkWriter.WriteWithWatermarks(data, x.watermarks)
 	} else if len(data) > 0 {
 		_, err = x.writer.Write(data)
 	}
+	x.stream.neighbor.exportWork.begin()
+	x.stream.hasUrgentOutput.Store(false)
 	if limits := &x.stream.rib.exporter.limits; time.Since(start) >= maxWriteTime {
 		x.writeSize = max(x.writeSize/2, limits.minWriteSize)
 	} else if len(data) > 0 {

@@ -76,8 +76,10 @@ func (s *Stream) importTurn(updates []byte, isApplying *atomic.Bool) (remaining 
 	}
 	batch := importBatchPool.Get().(*importBatch)
 	batch.result = turnResult{}
+	s.neighbor.importWork.begin()
 	isApplying.Store(true)
 	defer func() {
+		s.neighbor.importWork.end()
 		isApplying.Store(false)
 		if importer.scheduler.finishTurn(&s.input.scheduled, batch.result) {
 			s.rib.selector.wake.Notify()

@@ -38,6 +38,8 @@ type Neighbor struct {
 	mutex  sync.Mutex
 	config NeighborConfig
 	stream *Stream
+
+	importWork, exportWork workStep
 }
 
 // AddNeighbor adds a neighbor whose Source is not in use. In a recovering RIB,

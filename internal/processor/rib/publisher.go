@@ -20,6 +20,7 @@ type publisher struct {
 	// tracksSequences is set once every published change has its own FIB sequence
 	// number, which watermarks require.
 	tracksSequences atomic.Bool
+	work            workStep
 
 	// programMutex serializes FIB.Program and guards lastSequence.
 	programMutex sync.Mutex
@@ -198,6 +199,8 @@ func (p *publisher) publishQueue(ctx context.Context) error {
 }
 
 func (p *publisher) publishRoutes(queue []publication) {
+	p.work.begin()
+	defer p.work.end()
 	for _, table := range p.rib.tables {
 		var parts [][]publishedRoute
 		for _, item := range queue {

@@ -1,6 +1,8 @@
 package rib
 
 import (
+	"sync/atomic"
+
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -17,6 +19,8 @@ type Stream struct {
 	wake wait.Signal
 	// firstWriteSize is small for a table transfer, whose reader may be slow.
 	firstWriteSize int
+	// hasUrgentOutput is set while Export has encoded an urgent change but not written it.
+	hasUrgentOutput atomic.Bool
 	// closed is closed by closeStream.
 	closed chan struct{}
 	input  *streamInput
@@ -73,6 +77,17 @@ func (s *Stream) AllowEndOfRIB(family route.Family) {
 // Refresh sends every route of family again (RFC 2918).
 func (s *Stream) Refresh(family route.Family) {
 	s.RefreshFor(family, 0)
+}
+
+// HasUrgentChanges reports whether the neighbor's stream has yet to write the
+// withdrawal or replacement of a route that no longer exists.
+func (n *Neighbor) HasUrgentChanges() bool {
+	for family := range n.sent {
+		if out := n.sent[family].Load(); out != nil && (out.hasUrgentTask() || out.stream.hasUrgentOutput.Load()) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Stream) findAdjRIBOut(family route.Family) *adjRIBOut {

@@ -1,0 +1,69 @@
+package processor
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// withdrawalTimeout is P2's limit from a deadline to the withdrawal of its routes.
+	withdrawalTimeout      = 2 * time.Second
+	withdrawalPollInterval = 10 * time.Millisecond
+)
+
+var errNotAdvertised = errors.New("urgent changes are unsent")
+
+// runSweep calls sweep. If that follows a missed deadline, its changes are due within
+// withdrawalTimeout: they overtake a takeover, and the cards log them for a successor.
+func (n *neighbor) runSweep(family route.Family, sweep func()) {
+	n.mutex.Lock()
+	deadline := n.replicated.Families[family].StaleDeadline
+	hasExpired := !deadline.IsZero() && !time.Now().Before(deadline.Time)
+	if hasExpired && n.replicated.Address.IsValid() {
+		// Deadlines travel as durations, so a card's own may not have passed yet.
+		n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
+	}
+	n.mutex.Unlock()
+	if hasExpired {
+		n.routes.MarkExpired(family)
+	}
+	if sweep(); hasExpired {
+		go n.active.confirmExpiry()
+	}
+}
+
+// confirmExpiry tells the cards when the neighbors have been sent the routes that replace
+// the expired ones so far. It does not wait for a slow neighbor beyond withdrawalTimeout.
+func (a *active) confirmExpiry() {
+	if a.rib.Sync(a.ctx) != nil {
+		return
+	}
+	sequence := a.programmer.GetStatus().Position.Sequence
+	if a.rib.WaitSelected(a.ctx) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, withdrawalTimeout)
+	defer cancel()
+	for _, neighbor := range a.getNeighbors() {
+		_ = wait.Poll(ctx, withdrawalPollInterval, neighbor.checkAdvertised) // Either result ends the wait.
+	}
+	if a.ctx.Err() == nil {
+		a.programmer.ConfirmAdvertised(sequence)
+	}
+}
+
+// checkAdvertised fails while the neighbor may hold a route that no longer exists.
+func (n *neighbor) checkAdvertised() error {
+	n.mutex.Lock()
+	awaitsReconnection := n.stream == nil && n.finished != route.NewFamilySet(route.Families[:]...)
+	n.mutex.Unlock()
+	if awaitsReconnection || n.routes.HasUrgentChanges() {
+		return errNotAdvertised
+	}
+	return nil
+}
