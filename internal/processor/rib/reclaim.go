@@ -93,17 +93,7 @@ func (t *table) compactAttributes() {
 // reclaimPrefixes frees the IDs of the prefixes that nothing refers to. One
 // whose withdrawal is still on its way stays in t.unused for the next time.
 func (t *table) reclaimPrefixes() {
-	if t.index.IsPinned() {
-		return
-	}
-	ids := slices.DeleteFunc(slices.Collect(t.unused.All()), func(id uint32) bool { return *t.states.At(id) != prefixState{} })
-	for neighbor := range t.rib.topology.Load().iterateNeighbors {
-		// The exclusive access lock excludes every writer of the column.
-		paths := &neighbor.received[t.family].paths
-		ids = slices.DeleteFunc(ids, func(id uint32) bool { return paths.Get(id) != 0 })
-	}
-	t.unused, t.newUnusedCount = bitset.Set{}, 0
-	if len(ids) == 0 {
+	if t.index.IsPinned() || t.unused.Len() == 0 {
 		return
 	}
 	exported := t.getExportedPrefixes()
@@ -113,14 +103,22 @@ func (t *table) reclaimPrefixes() {
 		exported.AddSet(&t.mirror.differing)
 		exported.AddSet(&t.mirror.uncompared)
 	}
-	freeIDs := ids[:0]
-	for _, id := range ids {
-		if exported.Has(id) {
-			t.unused.Add(id)
-		} else {
-			t.index.Remove(id)
+	// A slow reader can keep a whole table waiting, so those prefixes must cost no lookup.
+	var freeIDs []uint32
+	for id := range t.unused.All() {
+		if !exported.Has(id) && *t.states.At(id) == (prefixState{}) {
 			freeIDs = append(freeIDs, id)
 		}
+	}
+	t.unused.RetainSet(exported)
+	t.newUnusedCount = 0
+	for neighbor := range t.rib.topology.Load().iterateNeighbors {
+		// The exclusive access lock excludes every writer of the column.
+		paths := &neighbor.received[t.family].paths
+		freeIDs = slices.DeleteFunc(freeIDs, func(id uint32) bool { return paths.Get(id) != 0 })
+	}
+	for _, id := range freeIDs {
+		t.index.Remove(id)
 	}
 	t.memberships.invalidate(freeIDs)
 	t.export.mutex.Lock()
