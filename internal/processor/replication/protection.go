@@ -10,21 +10,22 @@ import (
 	"nsfr/internal/chassis/fabric"
 )
 
-// The cards learn what the standby has acknowledged every retentionInterval, and
-// every pollInterval while a session waits for their answer to be protected.
+// The cards learn what the standby has acknowledged every retentionInterval. While a
+// session waits for their answer to be protected, the interval grows from pollInterval.
 const retentionInterval, pollInterval = 400 * time.Millisecond, 50 * time.Millisecond
 
 // RunRetention tells the cards what to retain until the epoch ends. Call it once
 // the sessions of the previous epoch have been continued.
 func (s *Sender) RunRetention() {
-	for {
+	for changeTime := time.Now(); ; {
 		var next <-chan time.Time
 		if interval := s.retain(); interval > 0 {
-			next = time.After(interval)
+			next = time.After(min(max(interval, time.Since(changeTime)/4), retentionInterval))
 		}
 		select {
 		case <-next:
 		case <-s.retentionChanged:
+			changeTime = time.Now()
 		case <-s.ctx.Done():
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -30,6 +31,9 @@ type Sender struct {
 	logger     *slog.Logger
 	// changed wakes the feed, and retentionChanged the goroutine of RunRetention.
 	changed, retentionChanged wait.Signal
+	// isIdle is set after each round, until the next. idleChanged follows it.
+	isIdle      atomic.Bool
+	idleChanged wait.Signal
 	// feedMutex is held while a feed runs.
 	feedMutex sync.Mutex
 	// retentionMutex keeps the calls of Programmer.Retain in order.
@@ -68,7 +72,7 @@ type Sender struct {
 func NewSender(ctx context.Context, table *rib.RIB, programmer *cardlink.Programmer, logger *slog.Logger) *Sender {
 	s := &Sender{
 		ctx: ctx, rib: table, programmer: programmer, logger: logger, changed: wait.NewSignal(), retentionChanged: wait.NewSignal(),
-		sessions: map[cardlink.ConnectionID]*Session{}, ports: new([]rib.Port), cancelFeed: func() {},
+		sessions: map[cardlink.ConnectionID]*Session{}, ports: new([]rib.Port), cancelFeed: func() {}, idleChanged: wait.NewSignal(),
 	}
 	s.resumeTimer = time.AfterFunc(resumeTimeout, s.forgetAbsentStandby)
 	return s
