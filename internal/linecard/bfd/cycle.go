@@ -13,6 +13,9 @@ const (
 	// handshakeInterval is the first delay after a change of state, when a reply
 	// is expected. It doubles with each cycle.
 	handshakeInterval = 4 * time.Millisecond
+	// minStallDuration is the lateness from which a cycle was stalled. The machine's
+	// network may have stalled with it, so silence meanwhile proves nothing.
+	minStallDuration = 25 * time.Millisecond
 	// batchSize is the number of packets in one system call.
 	batchSize = 8
 	// maxDatagramSize is the largest value of a packet's length field.
@@ -24,6 +27,7 @@ type cycleState struct {
 	schedule      transmitSchedule
 	reader        *udpbatch.Reader
 	previousCycle monotonic.Time
+	nextCycle     monotonic.Time
 	cycleInterval time.Duration
 }
 
@@ -38,12 +42,15 @@ func (e *Engine) RunCycle() (next monotonic.Time, hasChanges bool) {
 	now := monotonic.FromTime(wallClock)
 	for _, session := range active.sessions {
 		e.receivePackets(session, wallClock)
+		if e.nextCycle != 0 && now.Sub(e.nextCycle) >= minStallDuration {
+			session.machine.DiscountStall(e.nextCycle, now)
+		}
 		session.machine.Expire(now)
 	}
 	hasChanges = e.exchangeStates(active.sessions, now)
 	next = e.transmitPackets(active, now)
 	e.active.Release()
-	e.previousCycle, e.cycleInterval = now, min(2*e.cycleInterval, maxCycleInterval)
+	e.previousCycle, e.nextCycle, e.cycleInterval = now, next, min(2*e.cycleInterval, maxCycleInterval)
 	return next, hasChanges
 }
 

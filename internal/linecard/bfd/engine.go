@@ -8,7 +8,8 @@
 // An Engine wakes on a timer only, about once per transmit interval whatever
 // the number of sessions. Each cycle reads all sockets, then checks the
 // detection deadlines, then sends all due packets. Because reading
-// comes first, a process that was descheduled declares no false timeout.
+// comes first and its own stall does not count, a process that was descheduled
+// declares no false timeout.
 // Deadlines count from the kernel's receive timestamps, so the deferred read
 // does not delay detection.
 package bfd

@@ -89,6 +89,26 @@ func TestDelayedCycleReadsBeforeItChecksDeadlines(t *testing.T) {
 	}
 }
 
+func TestDetectionTimeExcludesAStallOfTheEngine(t *testing.T) {
+	engine, neighbor := NewEngine(), listenAsNeighbor(t, drawEndpoint(0), requiredTTL)
+	defer engine.Close()
+	session := addSession(t, engine, drawEndpoint(13784), neighbor.LocalAddress(), nil)
+	testutil.WaitUntil(t, "the session is Up", func() bool {
+		sendState(neighbor, session, Init)
+		engine.RunCycle()
+		return session.GetStatus().State == Up
+	})
+	time.Sleep(300 * time.Millisecond)
+	engine.RunCycle()
+	if status := session.GetStatus(); status.State != Up {
+		t.Fatalf("status after the stall is %+v", status)
+	}
+	testutil.WaitUntil(t, "the silent neighbor times out", func() bool {
+		engine.RunCycle()
+		return session.GetStatus().Diagnostic == DetectionTimeExpired
+	})
+}
+
 func TestStandardPortFollowsRFC5881(t *testing.T) {
 	engine, local, remote := NewEngine(), drawEndpoint(StandardPort), drawEndpoint(StandardPort)
 	defer engine.Close()

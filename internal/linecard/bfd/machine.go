@@ -183,6 +183,14 @@ func (m *Machine) getDetectionTime() time.Duration {
 	return time.Duration(m.remote.Multiplier) * max(m.effective.receive, m.remote.DesiredTransmitInterval)
 }
 
+// DiscountStall leaves the time from start to end, in which the owner could not run,
+// out of the detection time.
+func (m *Machine) DiscountStall(start, end monotonic.Time) {
+	if m.receivedAt != 0 && m.receivedAt < end {
+		m.receivedAt = m.receivedAt.Add(end.Sub(max(start, m.receivedAt)))
+	}
+}
+
 // Expire takes the session Down if the detection deadline has passed (RFC 5880
 // section 6.8.4). Every packet that arrived before now must have been received.
 func (m *Machine) Expire(now monotonic.Time) {
