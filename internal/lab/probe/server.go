@@ -80,13 +80,18 @@ func Serve(input io.Reader, output io.Writer) error {
 }
 
 func (s *server) start(ctx context.Context, allSettings []linkSettings) (err error) {
+	driver, err := newBFDDriver()
+	if err != nil {
+		return err
+	}
+	defer s.goroutines.Go(func() { driver.run(ctx) })
 	var engine *bfd.Engine
 	var firstLinkIndex int
 	sockets := map[netip.AddrPort]*socket{}
 	for index, settings := range allSettings {
 		// The links of a router may share sockets, and therefore need the same engine.
 		if index == 0 || index-firstLinkIndex >= minEngineLinkCount && settings.Router != allSettings[index-1].Router {
-			engine, firstLinkIndex = s.startEngine(ctx), index
+			engine, firstLinkIndex = driver.addEngine(), index
 		}
 		local := settings.Packets.Local
 		if sockets[local] == nil {
@@ -106,12 +111,6 @@ func (s *server) start(ctx context.Context, allSettings []linkSettings) (err err
 	s.goroutines.Go(func() { s.receiver.run(ctx) })
 	s.goroutines.Go(func() { runEvery(ctx, resultInterval, func() { s.sendResults(false) }) })
 	return nil
-}
-
-func (s *server) startEngine(ctx context.Context) *bfd.Engine {
-	engine := bfd.NewEngine()
-	s.goroutines.Go(func() { engine.Run(ctx) })
-	return engine
 }
 
 // sendResults sends the finished flows together with their arrivals, so that no

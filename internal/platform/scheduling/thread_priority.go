@@ -89,3 +89,8 @@ func setElevated(threadID int, normalNice int32, isElevated bool) (isRealTime bo
 	}
 	return false
 }
+
+// YieldCPU lets the waiting threads of the caller's priority run. It makes a raw system call.
+func YieldCPU() {
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+}
