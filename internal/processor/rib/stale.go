@@ -53,6 +53,7 @@ func (n *Neighbor) Flush(family route.Family) {
 	in := n.received[family]
 	in.modify(in.deleteAllPaths)
 	in.stopAwaiting()
+	n.rib.callWhenPublished(func() {}) // The withdrawals must not wait for the end of an interval.
 }
 
 // programStaleMarks does nothing unless in.publishesMarks is set. The caller
