@@ -36,7 +36,9 @@ type active struct {
 	replication *replication.Sender
 	node        *redundancy.Node
 	takeover    *takeover
-	bandwidth   bandwidth.Limiter
+	// endExpiry is set by runAfterExpiry, and may be called repeatedly.
+	endExpiry func()
+	bandwidth bandwidth.Limiter
 
 	// mutex serializes the changes of topology and of the RIB's ports. Readers of
 	// topology do not need it.
@@ -124,6 +126,7 @@ func (p *processor) startActive(a *active) error {
 // keep the routes for the next epoch. With nonstop routing the tables
 // become those of the standby, and otherwise they are freed.
 func (p *processor) stopActive(a *active) {
+	a.finishExpiry()
 	p.configMutex.Lock()
 	defer p.configMutex.Unlock()
 	hasStarted := p.active.CompareAndSwap(a, nil)

@@ -3,6 +3,7 @@ package processor
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"nsfr/internal/chassis/fib"
@@ -54,6 +55,29 @@ func (a *active) confirmExpiry() {
 	}
 	if a.ctx.Err() == nil {
 		a.programmer.ConfirmAdvertised(sequence)
+		a.finishExpiry()
+	}
+}
+
+// runAfterExpiry calls startBulkWork at once, unless a deadline has passed before this
+// takeover. The lease may then have taken half of withdrawalTimeout, so that work and
+// the table transfers wait for the withdrawals, at most for the other half.
+func (a *active) runAfterExpiry(startBulkWork func()) {
+	if !a.programmer.HasExpiry() {
+		startBulkWork()
+		return
+	}
+	a.rib.SetExpiryDue(true)
+	a.endExpiry = sync.OnceFunc(func() {
+		a.rib.SetExpiryDue(false)
+		startBulkWork()
+	})
+	time.AfterFunc(withdrawalTimeout/2, a.endExpiry)
+}
+
+func (a *active) finishExpiry() {
+	if a.endExpiry != nil {
+		a.endExpiry()
 	}
 }
 

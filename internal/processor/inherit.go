@@ -52,7 +52,7 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 	}
 	a.tables = p.newTables(rib.Options{FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Recovering: true})
 	a.rib = a.tables.rib
-	a.rib.Prefault(getCheckpoint()[routerKey].TableBytes)
+	a.runAfterExpiry(func() { a.rib.Prefault(getCheckpoint()[routerKey].TableBytes) })
 	inherited.snapshot, err = a.programmer.ReadBack()
 	return inherited, err
 }

@@ -131,6 +131,13 @@ func (p *Programmer) ReadBack() (fib.Snapshot, error) {
 	return snapshot, nil
 }
 
+// HasExpiry reports whether a deadline has passed that no processor has
+// swept. It waits only for the summaries of the cards.
+func (p *Programmer) HasExpiry() bool {
+	sources := p.collectSources()
+	return len(sources) > 0 && !sources[0].NextDeadline.IsZero() && !time.Now().Before(sources[0].NextDeadline.Time)
+}
+
 // readBestSnapshot retries for as long as any card may have a FIB, because an
 // empty result erases them all.
 func (p *Programmer) readBestSnapshot() (fib.Snapshot, error) {

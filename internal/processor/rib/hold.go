@@ -63,3 +63,9 @@ func (n *Neighbor) MarkExpired(family route.Family) {
 	}
 	n.rib.suspendPacing()
 }
+
+// SetExpiryDue states whether the withdrawals of expired routes are unsent. Table
+// transfers are not imported meanwhile, and so cause no export either.
+func (r *RIB) SetExpiryDue(isDue bool) {
+	r.importer.scheduler.update(func() { r.importer.scheduler.backlog.isExpiryDue = isDue })
+}

@@ -30,6 +30,8 @@ type importBacklog struct {
 	unselectedCount, selectedCount, bulkRouteCount int
 	// urgentCount is the number of prefixes in a large selection that precedes all others.
 	urgentCount int
+	// isExpiryDue is the argument of SetExpiryDue.
+	isExpiryDue bool
 	// isTableOverfull is set while prefix IDs beyond the shared limit await reclamation.
 	isTableOverfull bool
 }
@@ -47,7 +49,7 @@ type streamBacklog struct {
 func getImportCredit(shared importBacklog, stream streamBacklog) int {
 	switch isBulk := stream.inputSize >= minBulkTurnSize; {
 	case shared.freeCoreCount <= 0,
-		isBulk && shared.urgentCount > 0,
+		isBulk && (shared.urgentCount > 0 || shared.isExpiryDue),
 		isBulk && shared.unselectedCount > 0 && shared.bulkRouteCount >= routesPerSelection*shared.selectedCount,
 		stream.withdrawalCount >= maxUnselectedWithdrawals,
 		stream.excessIDCount >= maxExcessIDCount && shared.isTableOverfull:
