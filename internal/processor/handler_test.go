@@ -60,6 +60,7 @@ func TestStaleMarksAreNotPublishedAfterTheSweep(t *testing.T) {
 		a.rib.SetPorts([]rib.Port{{ID: route.FirstPort, Peers: testPeers, Up: true}})
 		n := &neighbor{active: a, routes: a.rib.AddNeighbor(testNeighborConfig)}
 		importStaleRoutes(t, n)
+		time.Sleep(time.Minute)
 		n.replicated.Families[route.IPv4] = fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: time.Now().Add(time.Hour)}}
 		sweepFinished := make(chan struct{})
 		n.sweeps[route.IPv4] = sweepFinished

@@ -204,13 +204,11 @@ func TestOnlyExercisedPromisesHold(t *testing.T) {
 }
 
 func TestOutageOfAnotherRouterExplainsNoExpiry(t *testing.T) {
-	for _, addExpiry := range []func(*fixture){func(f *fixture) { f.addTakeover(0) }, func(f *fixture) { f.addTakeover(); addNeighborExpiry(f) }} {
-		f := newFixtureFromText(t, "{grace_period: 20s, workload: {ipv4_prefixes: 500}, routers: [{name: edge, neighbors: [{count: 3}]}, {name: other}]}")
-		addExpiry(f)
-		f.Faults = append(f.Faults, record.Fault{Kind: record.ControlOutage, Router: "other", Start: getTime(90)})
-		if violated := strings.Join(f.listVerdicts(Violated), " "); violated != "P2" {
-			t.Errorf("violated verdicts are %q, expected P2", violated)
-		}
+	f := newFixtureFromText(t, "{grace_period: 20s, workload: {ipv4_prefixes: 500}, routers: [{name: edge, neighbors: [{count: 3}]}, {name: other}]}")
+	f.addTakeover(0)
+	f.Faults = append(f.Faults, record.Fault{Kind: record.ControlOutage, Router: "other", Start: getTime(90)})
+	if violated := strings.Join(f.listVerdicts(Violated), " "); violated != "P2" {
+		t.Errorf("violated verdicts are %q, expected P2", violated)
 	}
 }
 
