@@ -14,7 +14,9 @@ import (
 
 const (
 	// coalescingSize is the number of buffered bytes that are relayed without delay.
-	coalescingSize = 16 << 10
+	coalescingSize = 64 << 10
+	// bulkReadSize is the size from which an undelayed read shows a fast sender.
+	bulkReadSize = 16 << 10
 	// undelayedReadCount exceeds the reads of a handshake or of the end of a table.
 	undelayedReadCount = 4
 )
@@ -56,11 +58,20 @@ func (c *coalescer) read(buffer []byte) (byteCount int, err error) {
 		byteCount, err = c.reader.Read(buffer)
 	}
 	now := time.Now()
-	if c.smallReadCount++; byteCount >= coalescingSize || now.Sub(c.lastReadTime) > undelayedReadCount*max(delay, 10*time.Millisecond) {
+	if c.smallReadCount++; c.isBulkRead(byteCount) || now.Sub(c.lastReadTime) > undelayedReadCount*max(delay, 10*time.Millisecond) {
 		c.smallReadCount = 0
 	}
 	c.lastReadTime, c.hasMoreInput = now, byteCount == len(buffer)
 	return byteCount, err
+}
+
+// isBulkRead reports whether input arrives in large pieces by itself. A slow table
+// transfer also reaches the low-water mark, but only because of the delay.
+func (c *coalescer) isBulkRead(byteCount int) bool {
+	if c.isDelaying {
+		return byteCount >= 2*coalescingSize
+	}
+	return byteCount >= bulkReadSize
 }
 
 // readDelayed returns 0 and no error if undelayedReadCount intervals bring no input.
