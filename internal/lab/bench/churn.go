@@ -220,6 +220,6 @@ func (t *testbed) measureMarker(ctx context.Context) (time.Duration, error) {
 	if !found {
 		return 0, errors.New("the table has too few single-homed prefixes to time changes")
 	}
-	err := t.waitForFIBs(ctx, marker)
+	err := t.waitForFIBs(ctx, marker, fibPollInterval)
 	return time.Since(time.Unix(0, marker.Time)), err
 }

@@ -63,7 +63,7 @@ func (s *switchover) observeRepairs(ctx context.Context) (figures Figures, err e
 			if change.Variant != workload.Withdrawn {
 				continue
 			}
-			if err := s.waitForFIBs(ctx, change); err != nil {
+			if err := s.waitForFIBs(ctx, change, statusPollInterval); err != nil {
 				return nil, err
 			}
 		}

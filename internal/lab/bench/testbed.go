@@ -208,12 +208,12 @@ func (t *testbed) getStandbyStart(ctx context.Context, earliest time.Time) (star
 
 // waitForFIBs polls every card until it reflects change: the change's neighbor
 // is the source of the prefix, or no longer is after a withdrawal.
-func (t *testbed) waitForFIBs(ctx context.Context, change workload.Change) error {
+func (t *testbed) waitForFIBs(ctx context.Context, change workload.Change, pollInterval time.Duration) error {
 	expected := t.newExpectedEntry(change)
 	group, ctx := errgroup.WithContext(ctx)
 	for slot := range t.router.Client.CardCount() {
 		group.Go(func() error {
-			return wait.Poll(ctx, fibPollInterval, func() error {
+			return wait.Poll(ctx, pollInterval, func() error {
 				entry, err := t.router.Client.LookupFIB(ctx, slot, expected.prefix)
 				if err != nil && !errors.Is(err, api.ErrNotFound) {
 					return err
