@@ -62,7 +62,8 @@ func (h *prefixHistory) explainAnnouncement(cursor *historyCursor, source int, v
 }
 
 // explainWithdrawal reports whether, at or after cursor, there was no path or the receiver's own was the best.
-func (h *prefixHistory) explainWithdrawal(cursor *historyCursor, receiver int) bool {
+// With ignoresUnknown, the receiver's own path also wins against one that awaits its resend.
+func (h *prefixHistory) explainWithdrawal(cursor *historyCursor, receiver int, ignoresUnknown bool) bool {
 	ownRank, isExplained := maxRank+1, true
 	for _, own := range h[receiver][cursor[receiver]:] {
 		if own.exists() {
@@ -70,7 +71,9 @@ func (h *prefixHistory) explainWithdrawal(cursor *historyCursor, receiver int) b
 		}
 	}
 	for source := range h {
-		isExplained = isExplained && h.advance(cursor, source, func(p path) bool { return p.isWithdrawal() || p.rank >= ownRank })
+		isExplained = isExplained && h.advance(cursor, source, func(p path) bool {
+			return p.isWithdrawal() || p.rank >= ownRank || p.isUnknown && ignoresUnknown && ownRank <= maxRank
+		})
 	}
 	return isExplained
 }
@@ -86,7 +89,7 @@ func TestHistoryRejectsOlderRoutesAndFalseWithdrawals(t *testing.T) {
 		t.Error("the return to an older route is accepted")
 	}
 	history[0] = append(history[0], path{isUnknown: true}, second)
-	if history[1] = append(history[1], path{}); history.explainWithdrawal(new(cursor), 2) {
+	if history[1] = append(history[1], path{}); history.explainWithdrawal(new(cursor), 2, true) {
 		t.Error("the withdrawal of a path that awaits its resend is accepted")
 	}
 }

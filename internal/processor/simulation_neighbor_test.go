@@ -216,7 +216,7 @@ func (n *scriptedNeighbor) receiveUpdate(message []byte) {
 		return
 	}
 	for _, prefix := range n.decodePrefixes(update.Withdrawn) {
-		n.withdraw(prefix)
+		n.withdraw(prefix, false)
 	}
 	for _, prefix := range n.decodePrefixes(update.Announced) {
 		communities := update.Attributes.Communities
@@ -236,16 +236,13 @@ func (n *scriptedNeighbor) receiveEndOfRIB(family route.Family) {
 	for prefix, received := range n.received {
 		if received.isStale && simulatedPrefixes[prefix].Family == family {
 			// A recovery may keep this neighbor's own path installed, and End-of-RIB does not wait for that to end.
-			if n.mayBeRestarting && slices.ContainsFunc(n.histories[prefix][n.index][n.cursors[prefix][n.index]:], path.exists) {
-				n.received[prefix] = receivedRoute{}
-			}
-			n.withdraw(prefix)
+			n.withdraw(prefix, n.mayBeRestarting)
 		}
 	}
 }
 
-func (n *scriptedNeighbor) withdraw(prefix int) {
-	if history := &n.histories[prefix]; n.received[prefix].version != 0 && !history.explainWithdrawal(&n.cursors[prefix], n.index) {
+func (n *scriptedNeighbor) withdraw(prefix int, ignoresUnknown bool) {
+	if history := &n.histories[prefix]; n.received[prefix].version != 0 && !history.explainWithdrawal(&n.cursors[prefix], n.index, ignoresUnknown) {
 		n.reportViolation("neighbor %d is sent a false withdrawal of prefix %d after %+v, history %v", n.index, prefix, n.received[prefix], *history)
 	}
 	n.received[prefix] = receivedRoute{}

@@ -10,7 +10,9 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -108,8 +110,21 @@ func (s *schedule) reportUnlessStarved(timeout time.Duration, violation error) {
 	if s.measureDelay(); s.longestDelay > timeout/5 {
 		situation, violation = "no verdict for lack of CPU time", errStarved
 	}
-	s.trace(situation)
+	if s.trace(situation); s.outcome == nil && !errors.Is(violation, errStarved) {
+		s.logGoroutines()
+	}
 	s.outcome = cmp.Or(s.outcome, violation)
+}
+
+// logGoroutines logs the stacks of the goroutines that have the schedule's profile label.
+func (s *schedule) logGoroutines() {
+	var profile strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // A Builder does not fail.
+	for stack := range strings.SplitAfterSeq(profile.String(), "\n\n") {
+		if strings.Contains(stack, fmt.Sprintf("%p", s)) {
+			fmt.Fprint(&s.log, stack)
+		}
+	}
 }
 
 func (s *schedule) measureDelay() {
@@ -510,6 +525,7 @@ func (s *schedule) runScript() {
 
 func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, node *redundancy.Node) {
 	s := &schedule{random: random, startTime: time.Now(), lastTick: time.Now(), node: node, fabric: newFaultyFabric()}
+	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("schedule", fmt.Sprintf("%p", s))))
 	s.revision.Store(1)
 	for index := range s.neighbors {
 		s.neighbors[index] = scriptedNeighbor{schedule: s, index: index}
