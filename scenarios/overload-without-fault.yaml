@@ -21,6 +21,11 @@ steps:
   - {expect: neighbor.session_count == 1}
 expect:
   held: [BFD]
-  # Changes may take longer than these verdicts allow. The final routes must be right.
+  # Changes may take longer than these verdicts allow. No other route may change, and the final ones must be right.
   tolerated: [P1, P2, Forwarding, Advertisements]
-  measurements: {bfd_down_count: {max: 0}, excused_entry_count: {max: 0}, wrong_route_count: {max: 0}}
+  measurements:
+    bfd_down_count: {max: 0}
+    session_drop_count: {max: 0}
+    excused_entry_count: {max: 0}
+    wrong_route_count: {max: 0}
+    stable_route_event_count: {max: 0}

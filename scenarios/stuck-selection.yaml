@@ -19,5 +19,6 @@ expect:
   measurements:
     bfd_down_count: {max: 0}
     session_drop_count: {max: 0}
+    stable_route_event_count: {max: 0}
     expiry_count: {max: 0}
     reconnected_session_count: {max: 0, mode: nonstop-routing}

@@ -22,6 +22,7 @@ func (c *dumpCheck) selectNeighbors() {
 		table := &c.dump.Neighbors[index]
 		session := c.sessions[table.Neighbor]
 		if table.WrongNextHopCount > 0 {
+			c.addMeasurement(WrongRouteCount, 1)
 			c.advertisements.addViolation(c.dump.Start, "%s received %d UPDATEs with a wrong next hop", session, table.WrongNextHopCount)
 		}
 		for _, family := range route.Families {
@@ -90,6 +91,7 @@ func (c *checker) checkRouteEvents() {
 	// The events of one prefix share its solution while that is in the model's cache.
 	events := slices.DeleteFunc(slices.Clone(c.record.RouteEvents), func(event record.RouteEvent) bool { return event.Time <= c.coldStartEnd })
 	slices.SortFunc(events, func(left, right record.RouteEvent) int { return cmp.Compare(left.PrefixIndex, right.PrefixIndex) })
+	c.addMeasurement(StableRouteEventCount, 0)
 	visitInParallel(events, c.checkRouteEvent)
 }
 
@@ -120,22 +122,26 @@ func (c *checker) checkRouteEvent(event record.RouteEvent) {
 	if expected == nil {
 		return
 	}
+	countViolation := func(measurement string) {
+		c.attributeRoute(expected, session.Router, event.Time, session.Session)
+		c.addMeasurement(measurement, 1)
+		if !c.churn.hasChange(destination.Index, interval{c.record.Start, event.Time}) {
+			c.addMeasurement(StableRouteEventCount, 1)
+		}
+	}
 	isAdvertised, isCertain := expected.isAdvertised(session.Neighbor)
 	switch {
 	case !isCertain:
 	case event.Action == emulator.RouteRepeated:
 		if !session.mayGetRepeatedRoutes(current) {
-			c.attributeRoute(expected, session.Router, event.Time, session.Session)
-			c.addMeasurement(DuplicateUpdateCount, 1)
+			countViolation(DuplicateUpdateCount)
 			c.advertisements.addViolation(event.Time, "%s received the route that it held for the unchanged prefix %s", session, destination.Prefix)
 		}
 	case isDeletion && isAdvertised:
-		c.attributeRoute(expected, session.Router, event.Time, session.Session)
-		c.addMeasurement(WithdrawnRouteCount, 1)
+		countViolation(WithdrawnRouteCount)
 		c.p2.addViolation(event.Time, "%s lost the unchanged route to %s by %s", session, destination.Prefix, deletionCauses[event.Action])
 	case !isDeletion && (!isAdvertised || expected.getAdvertisement(session.Neighbor) != nil):
-		c.attributeRoute(expected, session.Router, event.Time, session.Session)
-		c.addMeasurement(SpuriousUpdateCount, 1)
+		countViolation(SpuriousUpdateCount)
 		c.advertisements.addViolation(event.Time, "%s received a new route for the unchanged prefix %s", session, destination.Prefix)
 	}
 }

@@ -203,6 +203,19 @@ func TestOnlyExercisedPromisesHold(t *testing.T) {
 	}
 }
 
+func TestLateChangeIsNoEventOfAStableRoute(t *testing.T) {
+	for changeTime, expected := range map[float64]float64{50: 0, 150: 1} {
+		f := newFixture(t)
+		f.Changes = []record.Change{{Time: getTime(changeTime + 1), PrefixIndex: f.findPrefix()}}
+		f.addWithdrawal(changeTime)
+		slices.Reverse(f.Changes)
+		f.addRouteEvent(102, emulator.RouteChanged)
+		if result := f.getResult(); result.Measurements[SpuriousUpdateCount] != 1 || result.Measurements[StableRouteEventCount] != expected {
+			t.Errorf("change at %g s: measurements are %v, expected 1 spurious UPDATE and %s %g", changeTime, result.Measurements, StableRouteEventCount, expected)
+		}
+	}
+}
+
 func TestOutageOfAnotherRouterExplainsNoExpiry(t *testing.T) {
 	f := newFixtureFromText(t, "{grace_period: 20s, workload: {ipv4_prefixes: 500}, routers: [{name: edge, neighbors: [{count: 3}]}, {name: other}]}")
 	f.addTakeover(0)

@@ -46,6 +46,7 @@ const (
 	WrongRouteCount         = "wrong_route_count"
 	SpuriousUpdateCount     = "spurious_update_count"
 	DuplicateUpdateCount    = "duplicate_update_count"
+	StableRouteEventCount   = "stable_route_event_count"
 
 	UnattributedViolationCount = "unattributed_violation_count"
 	MaxLinkResetCount          = "max_link_reset_count"
