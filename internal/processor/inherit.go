@@ -19,6 +19,13 @@ type inheritance struct {
 	snapshot  fib.Snapshot
 	isLoaded  bool
 	continued map[netip.Addr]*replication.Continued
+	// config is the one that the continued connections ran with.
+	config compiledConfig
+}
+
+// keepsConnection reports whether the change from previous to c resets no session of address.
+func (c compiledConfig) keepsConnection(previous compiledConfig, address netip.Addr) bool {
+	return c.revision == previous.revision || c.FindNeighbor(address) != nil && config.GetResetReason(previous.Router, c.Router, address) == ""
 }
 
 // inherit sets a.tables: to the standby's if they can be brought up to date, and
@@ -32,11 +39,11 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 	}
 	if state := p.standby.TakeState(); state != nil {
 		held, _ := state.Tables.(*tables)
+		inherited.config = held.layout.config
 		tail, continued, err := state.TakeOver(a.ctx, replication.Successor{
 			Endpoint: a.endpoint, Epoch: a.epoch, Programmer: a.programmer, Logger: a.logger,
 			MayContinue: func(session *replication.HeldSession) bool {
-				return held.layout.config.revision == current.revision || current.FindNeighbor(session.Neighbor) != nil &&
-					config.GetResetReason(held.layout.config.Router, current.Router, session.Neighbor) == ""
+				return current.keepsConnection(inherited.config, session.Neighbor)
 			},
 		})
 		if err == nil {
@@ -58,14 +65,14 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 }
 
 // promoteTables makes the standby's RIB the active one. It removes from
-// inherited the connections whose neighbor the layout has replaced.
+// inherited the connections that current ends, which may be a commit since inherit began.
 func (a *active) promoteTables(current *layout, inherited inheritance) {
 	promotion := rib.Promotion{
 		FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Sequence: inherited.snapshot.Position.Sequence,
 		Resumed: map[*rib.Stream]replication.Watermarks{}, Awaited: map[*rib.Neighbor]route.FamilySet{},
 	}
 	for address, continued := range inherited.continued {
-		if continued.Routes == a.tables.routes[address] {
+		if continued.Routes == a.tables.routes[address] && current.config.keepsConnection(inherited.config, address) {
 			promotion.Resumed[continued.Stream] = continued.Watermarks
 		} else {
 			_ = continued.Relay.Close() // The card resets the connection.

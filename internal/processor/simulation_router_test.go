@@ -136,12 +136,16 @@ func (s *schedule) newLogger(endpoint *fabric.Endpoint) *slog.Logger {
 // formatConfig returns a config whose export policy sets MED to revision.
 func (s *schedule) formatConfig(revision uint64) configstore.Config {
 	var ports, neighbors strings.Builder
+	holdTime := 90 * time.Second
+	if s.shortensHoldTime.Load() {
+		holdTime = shortHoldTime
+	}
 	for index := range s.neighbors {
 		ipv4, ipv6, transport := getNeighborAddress(index, route.IPv4), getNeighborAddress(index, route.IPv6), s.neighbors[index].transport
 		fmt.Fprintf(&ports, "- {name: port-%d, card: %d, ipv4: {address: %s, peer: %s}, ipv6: {address: '%s', peer: '%s'}}\n",
 			index, index%cardCount, ipv4.Prev(), ipv4, ipv6.Prev(), ipv6)
-		fmt.Fprintf(&neighbors, "- {address: %s, as: %d, families: [ipv4, ipv6], import: accept, export: mark, passive: %t, transport: {local: '%s', remote: '%s'}}\n",
-			ipv4, firstNeighborAS+index, isDialer(index), transport.Local, transport.Remote)
+		fmt.Fprintf(&neighbors, "- {address: %s, as: %d, families: [ipv4, ipv6], import: accept, export: mark, hold_time: %s, passive: %t, transport: {local: '%s', remote: '%s'}}\n",
+			ipv4, firstNeighborAS+index, holdTime, isDialer(index), transport.Local, transport.Remote)
 	}
 	text := fmt.Appendf(nil, "as: 64500\nrouter_id: 192.0.2.1\nchassis: {card_count: %d}\nports:\n%sneighbors:\n%spolicies: {mark: [{set: {med: %d}, action: accept}]}\n",
 		cardCount, &ports, &neighbors, revision)

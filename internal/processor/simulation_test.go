@@ -31,6 +31,7 @@ import (
 const (
 	// convergenceTimeout is exceeded only by a hang or a wrong result.
 	convergenceTimeout = 40 * time.Second
+	shortHoldTime      = time.Minute
 	tickInterval       = 40 * time.Millisecond
 	// A channel pauses after up to maxByteBudget bytes, which it may not reach within blockTimeout.
 	maxByteBudget, blockTimeout     = 4000, 300 * time.Millisecond
@@ -53,8 +54,10 @@ type schedule struct {
 	processors [fabric.ProcessorCount]*simulatedProcessor
 	epoch      fabric.Epoch
 	revision   atomic.Uint64
-	tasks      sync.WaitGroup
-	log        synchronizedBuffer
+	// shortensHoldTime applies to the next revision.
+	shortensHoldTime atomic.Bool
+	tasks            sync.WaitGroup
+	log              synchronizedBuffer
 
 	mutex       sync.Mutex
 	neighbors   [neighborCount]scriptedNeighbor
@@ -523,7 +526,7 @@ func (s *schedule) runScript() {
 	s.settle(s.checkConvergence)
 }
 
-func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, node *redundancy.Node) {
+func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, node *redundancy.Node, runScript func(*schedule)) {
 	s := &schedule{random: random, startTime: time.Now(), lastTick: time.Now(), node: node, fabric: newFaultyFabric()}
 	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("schedule", fmt.Sprintf("%p", s))))
 	s.revision.Store(1)
@@ -548,7 +551,7 @@ func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, n
 	})
 	err := s.startRouter(ctx, credentials)
 	if err == nil {
-		s.runScript()
+		runScript(s)
 	}
 	s.update(func() {
 		err = cmp.Or(err, s.outcome)
@@ -563,22 +566,50 @@ func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, n
 	}
 }
 
-func TestSimulatedTakeovers(t *testing.T) {
-	// A takeover sets a low GOGC, at which a small heap would be collected continuously.
-	ballast := make([]byte, 512<<20)
-	defer runtime.KeepAlive(ballast)
-	defer debug.SetGCPercent(debug.SetGCPercent(garbagePercent))
+func newSimulator(t *testing.T, runScript func(*schedule)) func(*simulation.Scheduler) {
 	_, credentials := fabrictest.NewChassis(t, cardCount)
 	// The node never runs, and only receives the records of the takeovers.
 	node, err := redundancy.NewNode(redundancy.Options{Endpoint: fabrictest.ListenAll(t, cardCount)[0], StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return func(random *simulation.Scheduler) { runSchedule(random, credentials, node, runScript) }
+}
+
+func TestCommitDuringATakeoverResetsItsSessions(t *testing.T) {
+	simulation.RunSeed(t, newSimulator(t, func(s *schedule) {
+		s.settle(s.checkProtection)
+		s.killActive("kill", true)
+		for slot := range cardCount {
+			s.fabric.pauseAfter(channel{fabric.ServiceCardControl, fabric.CardMember(slot)}, 0)
+		}
+		s.electStandby()
+		s.churnUntilBlocked(channel{fabric.ServiceCardControl, fabric.CardMember(0)}, convergenceTimeout)
+		s.endEpoch("commit", false)
+		s.shortensHoldTime.Store(true)
+		s.revision.Add(1)
+		s.deliverConfig(s.processors[s.epoch.Slot])
+		s.settle(func(a *active) error {
+			for address, n := range a.getNeighbors() {
+				if holdTime := n.peer.GetStatus().Negotiated.HoldTime; holdTime != shortHoldTime {
+					return fmt.Errorf("neighbor %s has hold time %s, expected %s", address, holdTime, shortHoldTime)
+				}
+			}
+			return s.checkConvergence(a)
+		})
+	}), 1, nil)
+}
+
+func TestSimulatedTakeovers(t *testing.T) {
+	// A takeover sets a low GOGC, at which a small heap would be collected continuously.
+	ballast := make([]byte, 512<<20)
+	defer runtime.KeepAlive(ballast)
+	defer debug.SetGCPercent(debug.SetGCPercent(garbagePercent))
 	concurrency := schedulesPerCPU * runtime.GOMAXPROCS(0)
 	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		concurrency /= 5
 	}
-	simulation.RunConcurrentSchedules(t, min(concurrency, maxConcurrency), func(random *simulation.Scheduler) { runSchedule(random, credentials, node) },
+	simulation.RunConcurrentSchedules(t, min(concurrency, maxConcurrency), newSimulator(t, (*schedule).runScript),
 		"takeover of a protected session with cut input", "takeover with paused replication", "takeover with paused paths",
 		"takeover with paused card-control", "takeover with paused relay", "session ended during a copy", "kill after a flush")
 }

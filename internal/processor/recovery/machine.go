@@ -59,7 +59,7 @@ type Actions struct {
 	Expired, Idle []route.SourceID
 	// SelectAll is set in the one step at which full selection must run.
 	SelectAll bool
-	// HoldWithdrawals is set while an pending transfer may still bring a
+	// HoldWithdrawals is set while a pending transfer may still bring a
 	// replacement for a lost route.
 	HoldWithdrawals bool
 	// EndOfRIB lists the established neighbors that may be sent End-of-RIB.

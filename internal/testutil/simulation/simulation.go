@@ -114,7 +114,7 @@ func (s *Scheduler) ReportViolation(format string, arguments ...any) {
 // that does not replay identically, and if a required situation never occurred.
 func RunSchedules(t *testing.T, simulate func(*Scheduler), requiredSituations ...string) {
 	if *replaySeed == 0 {
-		first, second := runSeed(t, simulate, 1, nil), runSeed(t, simulate, 1, nil)
+		first, second := RunSeed(t, simulate, 1, nil), RunSeed(t, simulate, 1, nil)
 		if first.eventCount != second.eventCount || first.Uint64() != second.Uint64() {
 			t.Fatal("two runs of seed 1 differ")
 		}
@@ -122,7 +122,8 @@ func RunSchedules(t *testing.T, simulate func(*Scheduler), requiredSituations ..
 	RunConcurrentSchedules(t, runtime.GOMAXPROCS(0), simulate, requiredSituations...)
 }
 
-func runSeed(t *testing.T, simulate func(*Scheduler), seed uint64, log func(string, ...any)) *Scheduler {
+// RunSeed runs one schedule, and passes its trace to log unless that is nil.
+func RunSeed(t *testing.T, simulate func(*Scheduler), seed uint64, log func(string, ...any)) *Scheduler {
 	s := newScheduler(seed)
 	s.log = log
 	if simulate(s); s.Violation != nil {
@@ -135,7 +136,7 @@ func runSeed(t *testing.T, simulate func(*Scheduler), seed uint64, log func(stri
 // mostly waits and does not replay identically. It runs concurrency seeds at once.
 func RunConcurrentSchedules(t *testing.T, concurrency int, simulate func(*Scheduler), requiredSituations ...string) {
 	if *replaySeed != 0 {
-		runSeed(t, simulate, *replaySeed, t.Logf)
+		RunSeed(t, simulate, *replaySeed, t.Logf)
 		return
 	}
 	var group errgroup.Group
@@ -144,7 +145,7 @@ func RunConcurrentSchedules(t *testing.T, concurrency int, simulate func(*Schedu
 	totals := map[string]int{}
 	for seed := uint64(1); seed <= *scheduleCount && !t.Failed(); seed++ {
 		group.Go(func() error {
-			s := runSeed(t, simulate, seed, nil)
+			s := RunSeed(t, simulate, seed, nil)
 			mutex.Lock()
 			defer mutex.Unlock()
 			totals["event"] += s.eventCount
