@@ -40,6 +40,13 @@ const (
 
 var errStarved = errors.New("the schedule lacked CPU time")
 
+// lastTicks has the time at which the periodic goroutine of each running schedule last ran. A stalled
+// thread holds up only the goroutines and timers of its own P, which those of one schedule may not show.
+var lastTicks = struct {
+	sync.Mutex
+	times map[*schedule]time.Time
+}{times: map[*schedule]time.Time{}}
+
 // schedule is a router in one process, with real processors, card links and relays
 // on loopback sockets. The seed determines the script of inputs and faults. Time,
 // the order of goroutines and the timers are real, so a replay may take another course.
@@ -63,9 +70,8 @@ type schedule struct {
 	neighbors   [neighborCount]scriptedNeighbor
 	histories   [prefixCount]prefixHistory
 	lastVersion uint16
-	// lastTick is the last time at which a periodic goroutine ran, and longestDelay its longest interval.
-	lastTick     time.Time
-	longestDelay time.Duration
+	// longestDelay is the longest interval of this schedule's periodic goroutine, and longestStall that of any schedule's.
+	longestDelay, longestStall time.Duration
 	// outcome is the first violation, errStarved or context.Canceled.
 	outcome error
 }
@@ -107,10 +113,10 @@ func (s *schedule) reportLateness(format string, arguments ...any) {
 }
 
 // reportUnlessStarved ends the schedule. It has no verdict if its goroutines have
-// waited for so long that a few steps may have exceeded timeout.
+// waited for so long that a few steps may have exceeded timeout, or if a thread has stalled for most of it.
 func (s *schedule) reportUnlessStarved(timeout time.Duration, violation error) {
 	situation := "violation"
-	if s.measureDelay(); s.longestDelay > timeout/5 {
+	if s.measureDelay(); s.longestDelay > timeout/5 || s.longestStall > timeout*4/5 {
 		situation, violation = "no verdict for lack of CPU time", errStarved
 	}
 	if s.trace(situation); s.outcome == nil && !errors.Is(violation, errStarved) {
@@ -131,7 +137,27 @@ func (s *schedule) logGoroutines() {
 }
 
 func (s *schedule) measureDelay() {
-	s.longestDelay, s.lastTick = max(s.longestDelay, time.Since(s.lastTick)), time.Now()
+	lastTicks.Lock()
+	defer lastTicks.Unlock()
+	now := time.Now()
+	for other, tickTime := range lastTicks.times {
+		if s.longestStall = max(s.longestStall, now.Sub(tickTime)); other == s {
+			s.longestDelay = max(s.longestDelay, now.Sub(tickTime))
+		}
+	}
+}
+
+// runTicks maintains the schedule's element of lastTicks until ctx ends.
+func (s *schedule) runTicks(ctx context.Context) {
+	for err := ctx.Err(); err == nil; s.update(s.measureDelay) {
+		lastTicks.Lock()
+		lastTicks.times[s] = time.Now()
+		lastTicks.Unlock()
+		err = wait.Sleep(ctx, tickInterval)
+	}
+	lastTicks.Lock()
+	defer lastTicks.Unlock()
+	delete(lastTicks.times, s)
 }
 
 // waitUntil polls check, with mutex held, until it returns nil or timeout passes, and returns its last result.
@@ -527,7 +553,7 @@ func (s *schedule) runScript() {
 }
 
 func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, node *redundancy.Node, runScript func(*schedule)) {
-	s := &schedule{random: random, startTime: time.Now(), lastTick: time.Now(), node: node, fabric: newFaultyFabric()}
+	s := &schedule{random: random, startTime: time.Now(), node: node, fabric: newFaultyFabric()}
 	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("schedule", fmt.Sprintf("%p", s))))
 	s.revision.Store(1)
 	for index := range s.neighbors {
@@ -544,11 +570,7 @@ func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, n
 		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s.tasks.Go(func() {
-		for wait.Sleep(ctx, tickInterval) == nil {
-			s.update(s.measureDelay)
-		}
-	})
+	s.tasks.Go(func() { s.runTicks(ctx) })
 	err := s.startRouter(ctx, credentials)
 	if err == nil {
 		runScript(s)
