@@ -124,6 +124,8 @@ func (l *listener) setNeighbors(s socket, neighbors []Neighbor) (err error) {
 	l.neighbors = accepted
 	if errors.Is(firstErr, unix.ENOMEM) {
 		firstErr = fmt.Errorf("%w (raise net.core.optmem_max)", firstErr)
+	} else if errors.Is(firstErr, unix.EPERM) {
+		firstErr = fmt.Errorf("%w (grant CAP_NET_ADMIN)", firstErr)
 	}
 	if firstErr != nil {
 		return errors.Join(err, fmt.Errorf("%w: no connection is accepted from %v", firstErr, refused))

@@ -64,9 +64,9 @@ func (c *testCard) expectTTLSecurityBeforeAccept(level, ttlOption int) {
 	}
 }
 
+// The namespace provides CAP_NET_ADMIN, which recent kernels require for a filter on a TCP socket.
 func TestTTLSecurityOnASharedListener(t *testing.T) {
-	t.Parallel()
-	newTestCard(t).expectTTLSecurityBeforeAccept(unix.IPPROTO_IP, unix.IP_TTL)
+	testutil.RunInNetworkNamespace(t, func() { newTestCard(t).expectTTLSecurityBeforeAccept(unix.IPPROTO_IP, unix.IP_TTL) })
 }
 
 func TestLinkLocalNeighbors(t *testing.T) {
