@@ -68,9 +68,24 @@ A schedule takes about 90 ms of CPU time, so 100,000 would need about 40 minutes
 | About 8,750 | End-of-RIB swept a route after two takeovers without protection. The probable cause, not confirmed: the recovery had kept the receiver's own path installed, and End-of-RIB does not wait for the receiver's own marker. The check now allows that. |
 | 12,000, in 270 s on 4 CPUs | No violation and none without a verdict, in 27,893 takeovers that continued 52,699 protected sessions |
 | About 1,400, from here on with slow restarts | A fault of the test: its cards had sessions before they had a FIB. |
-| About 4,000 | **Unexplained.** In one role swap (seed 4002) the successor continued nothing for 1 s, and a card reset a protected connection. No stall was measured, and five replays passed. |
+| About 4,000 | In one role swap (seed 4002) the successor continued nothing for 1 s, and a card reset a protected connection. No stall was measured, and five replays passed. See [below](#a-stall-of-one-thread). |
 | About 4,200 | A fault of the test: it checked the FIB of a card that had no settings yet. |
 
 Two more wrong guesses in the test: a recovery may advertise the resent route of the installed source although another is better, and a standby stops following before the cards fence its predecessor. With the race detector and 25 schedules for each CPU on a saturated machine, sessions were reset and routes lost after long delays, so that build runs a fifth as many at once.
 
 Ten mutations of the real code each fail a test: a drain that imports nothing, a discarded partial message, no FIB tail in the mirror, no tables kept in a role swap, a copy of an unsteady session, no awaited neighbors, no held withdrawals, protection without the card's retention, no final selection, and no confirmation after a copy. Three survived at first. They led to the check of the cards' FIBs, the slow restart, and a unit test of the confirmation.
+
+### A stall of one thread
+
+A model that wrote neither the router nor the simulation ran 22,000 schedules on 4 CPUs, with the stacks of a failing schedule in its log. Two failed, within the same 21 ms:
+one like seed 4002, and one that still reported protection 2 s after its standby's death. In the second, the feed was in a sleep of at most 400 ms that had lasted 2 s.
+With the same four Ps on 2 CPUs, 21 of the next 8,000 failed in these two ways, and none in any other.
+
+The first guesses were a wait inside `SetGCPercent`, a retransmitted SYN, and a network poller that is slower than the timers. The last was measured, and is slower by at most a factor of 2.4.
+
+The long run's heap grows to 2.4 GB in its first two minutes, and a mark phase then takes 1.4 to 2.9 s on 2 CPUs. In that run, some schedules' timers were 1.9 s late while
+others' were on time. The likely mechanism is that the P of the dedicated mark worker runs no timers, and no other P is idle to take them. A schedule's one periodic goroutine
+was usually on another P, so it measured no stall. A run of 100 schedules, as in CI, ends before the heap grows, and a processor has spare Ps and keeps its tables outside the heap.
+
+A missed continuation now has no verdict if any schedule's timer was 800 ms late. The checks of routes are unchanged. With that rule, 13,000 schedules on the 2 CPUs had no failure.
+The failure under the race detector was not reproduced.

@@ -103,20 +103,24 @@ func (s *schedule) trace(situation string, details ...any) {
 	}
 }
 
+// reportViolation gives no verdict if the schedule's goroutines have waited for so
+// long that a few steps may have exceeded a timeout.
 func (s *schedule) reportViolation(format string, arguments ...any) {
-	s.reportUnlessStarved(cardlink.CutOffTimeout, fmt.Errorf(format, arguments...))
+	s.measureDelay()
+	s.endSchedule(fmt.Errorf(format, arguments...), s.longestDelay > cardlink.CutOffTimeout/5)
 }
 
-// reportLateness is reportViolation for an invariant that depends on a shorter timeout.
+// reportLateness is reportViolation for an invariant that depends on a shorter
+// timeout, which one stalled thread can use up.
 func (s *schedule) reportLateness(format string, arguments ...any) {
-	s.reportUnlessStarved(cardlink.ContinuationTimeout, fmt.Errorf(format, arguments...))
+	const timeout = cardlink.ContinuationTimeout
+	s.measureDelay()
+	s.endSchedule(fmt.Errorf(format, arguments...), s.longestDelay > timeout/5 || s.longestStall > timeout*4/5)
 }
 
-// reportUnlessStarved ends the schedule. It has no verdict if its goroutines have
-// waited for so long that a few steps may have exceeded timeout, or if a thread has stalled for most of it.
-func (s *schedule) reportUnlessStarved(timeout time.Duration, violation error) {
+func (s *schedule) endSchedule(violation error, isStarved bool) {
 	situation := "violation"
-	if s.measureDelay(); s.longestDelay > timeout/5 || s.longestStall > timeout*4/5 {
+	if isStarved {
 		situation, violation = "no verdict for lack of CPU time", errStarved
 	}
 	if s.trace(situation); s.outcome == nil && !errors.Is(violation, errStarved) {
