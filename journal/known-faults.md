@@ -16,23 +16,23 @@ because the existing ones that we ran passed without the fix. Go tests lack thei
 | A5, A6 No default limits | `EmptyAndTruncatedValuesAreRefused` | Either default is removed |
 | A5, A6 A healthy neighbor pays | `LeaksThatFillTheTableTogetherResetOnlyOffenders`, `LargestUserOfAttributeBytesIsReset` | Another neighbor is reset; the second also without the check |
 | A5 The offender's routes stay | `MaximumPrefixesHoldsSessionIdleUntilCleared`, **new** `SessionOverASharedLimitLosesItsRoutesAndStaysDown` | The reset is graceful |
-| A5 Memory is not returned | `MemoryReturnsAfterALeak`, `TrimReturnsOnlyFreeMemory` | **Not seen.** The first passes if the RIB never calls `Trim`. See below. |
+| A5 Memory is not returned | **New** `MemoryOfLargeBestPathsReturns` | The RIB never calls `Trim`. The cards' release was measured ([below](#memory-after-a-leak)), and has **no test**. |
 | A7 Empty values | `DoubtfulConditionsAreRefusedAndFailClosed`, `EmptyAndTruncatedValuesAreRefused` | They are ignored |
 | A8 Empty AS_PATH | `FirstASIsEnforcedByDefault`, `EnforceFirstAS` | The default is off; an empty path is exempt |
 | A9 Expensive patterns | `PatternsBeyondTheBudgetAreRefused` | No budget |
 | A10 Repeated restores | `NoRestoreInstallsAnExpiredRouteAgain` | A restore ignores the deadline |
-| A11 Busy host | `long/busy-host` | **Not repeated.** The fault was reported with this scenario on 0.3.0. |
+| A11 Busy host | `long/busy-host` | **Not repeated.** The fault was reported with this scenario on 0.3.0. It passed our one run. |
 | A12 SIGSTOP before a deadline | **New** audit scenario `pause-before-expiry` | Before the fix below |
 | A12 Old attributes after a helper's crash | **New** `expiry-crash-before-export` | Before the fix below |
 | A12 Refreshed routes dropped early | `expiry-spares-refreshed-routes` | No stale marks at the reconnection |
 | A12 Over 65,536 replacements | `LateSessionGetsEveryRepairBeforeTheTable` | Repairs are bulk |
-| A12 Slow core | `long/mass-link-failure` | **Not seen**, and not run on a slowed core |
+| A12 Slow core | `long/mass-link-failure` | **Not seen.** It passed our one run, on a core that was not slowed. |
 | A13, A14 Closed or full log pipe | `broken_log.txtar` | SIGPIPE is not ignored; the log is synchronous |
 | A15 Token sent to any listener | `ListenerWithoutTheTokenLearnsNothingAndIsRejected`, `ClientSendsNoTokenToAnUnverifiedListener` | The hello has the token; no proof is checked; plain HTTP |
 | A16 One disk stops all restarts | `EachProcessStartsWhateverTheLogFilesDo` | One lock covers the disk access; the log file is required |
 | A17 Canceled or delayed rollback | `OnlyAnIntendedRequestCancelsTheRollback` | Any commit confirms; only the wall clock counts |
 | A18 Two copies, orphaned card | `state_directory.txtar`, `supervisor.txtar` | No claim on the endpoints; adoption only by directory |
-| A19 Package | `OnlyAPurgeRemovesTheSecrets` | **Not seen.** The needrestart rule has no test. |
+| A19 Package | `OnlyAPurgeRemovesTheSecrets` | `postrm` is empty. The needrestart rule has **no test**. |
 | A20 Edited startup config | `state_directory.txtar`, `supervisor.txtar` | The variable is ignored; other chassis settings are an error |
 | A21 Idle neighbors wait 10 s | `ChurnDoesNotExtendIdleTimeout` | The timeout is 10 s |
 | B1 BFD failure forgotten | `BFDFailureWithoutCBitCountsWhenTheRestartEnds` | It stays tolerated |

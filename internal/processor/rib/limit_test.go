@@ -255,5 +255,7 @@ func TestMemoryOfLargeBestPathsReturns(t *testing.T) {
 		if growth := r.GetTableBytes() - initialBytes; growth > 1<<20 {
 			t.Errorf("the tables are %d bytes larger after the flush", growth)
 		}
+		time.Sleep(time.Minute)
+		assertEqual(t, "free memory is still resident", r.pool.CanTrim(), false)
 	})
 }
