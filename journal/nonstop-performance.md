@@ -51,3 +51,36 @@ Core-seconds in one profile of three crashes, for which the benchmark reported 8
 
 The target of 6 needs a copy that carries the sender's policy results. [That design](standby-copy.md) saved 1.9 and was
 rejected, because it trusts another software version. Encoding UPDATEs that a standby never sends takes under 0.2.
+
+## The roofline of a takeover
+
+The measured times are milliseconds from SIGKILL in the 20 kills of `90e662f`. The floors are estimates.
+
+| Step ends | Measured | Floor | Basis of the floor |
+| --- | --- | --- | --- |
+| The epoch is won | 2.6 to 5.3 | 1 | The exit notice, one round trip and one fsync |
+| The FIB's tail and the retained input are applied | 6.5 to 13 | 2 | Two round trips, and 500 changes |
+| The RIB is promoted and 60 sessions run | 14 to 28 | 3 | 60 advertised sets of about 1,000 changed prefixes, on 8 cores |
+| Cards and neighbors have every marker | 28 to 58 | 6 | Two passes, each with a round trip to the cards and 120 writes |
+
+A median takeover is five to seven times the floor. We changed nothing on this path after that measurement, and did not
+trace the kills above 50 ms. Six of the eight in the final 60 came in the run in which the host withheld most CPU time,
+but two came in a run in which it withheld almost none.
+
+## The two modes
+
+`5f3de8d`, with the method of [Performance](../docs/performance.md). The comparison with the baseline ran at `c7eee4a`.
+
+| | Nonstop routing | Graceful restart alone |
+| --- | --- | --- |
+| Recovery | 22 to 88 ms | 1.83 to 2.48 s |
+| With slow neighbors | 31 ms | 34 s |
+| Core-seconds until the next standby is ready | 8.2 to 18.6 | 11.5 to 15.8 |
+| BGP bytes | Up to 3.4 MB | 2.6 GB |
+| Peak memory | 1,745 MiB | 1,274 MiB |
+| Cold start | 5.4 to 7.9 s | 3.9 to 4.9 s |
+| Cold start on 2 cores | 27 s | 16 s |
+
+**Wrong guess.** One pair of runs had suggested that the larger heap removed the regression of graceful restart. Three
+alternating runs still show 12% in time and 13% in CPU. The profile attributes about 4% to the relay and the export, and
+does not explain the rest.
