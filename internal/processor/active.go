@@ -79,7 +79,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(func() { p.lowerPriorityAfterRecovery(a) })
 		tasks.Go(a.publishCheckpoints)
 	}
-	<-ctx.Done()
+	<-epochContext.Done()
 	return nil
 }
 

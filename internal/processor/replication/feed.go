@@ -84,6 +84,8 @@ func (f *feed) run(ctx context.Context, received request) error {
 		next, err := f.takeBatch()
 		if errors.Is(err, errDisabled) {
 			return cmp.Or(fabric.WriteFrame(f.writer, frameStop, nil), f.writer.Flush(), err)
+		} else if err != nil {
+			return err
 		}
 		size, err := f.sendBatch(next)
 		interval := min(max(roundTripsPerInterval*time.Since(startTime), minBatchInterval), maxBatchInterval)
@@ -174,6 +176,11 @@ func (f *feed) extendDeadline() error {
 func (f *feed) takeBatch() (next batch, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	// The sessions close with the epoch, possibly before the feed's own context has
+	// ended. The standby must keep them.
+	if err := f.ctx.Err(); err != nil {
+		return next, err
+	}
 	if !f.isEnabled {
 		return next, errDisabled
 	}
