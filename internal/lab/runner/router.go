@@ -19,6 +19,7 @@ import (
 	"nsfr/internal/lab/launcher"
 	"nsfr/internal/lab/topology"
 	"nsfr/internal/platform/atomicfile"
+	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
 )
 
@@ -128,14 +129,17 @@ func (r *Router) startSupervisor() error {
 	return err
 }
 
-// getRouterEnvironment limits the threads of each processor where many routers
-// share the machine. A router can still use several times its share of the CPUs.
-func (l *Lab) getRouterEnvironment() []string {
+// getRouterEnvironment tells routers that they share the machine, and limits the threads
+// of each processor if they are many. A router can still use several times its share of the CPUs.
+func (l *Lab) getRouterEnvironment() (environment []string) {
+	if len(l.Routers) > 1 {
+		environment = append(environment, scheduling.SharedMachineVariable+"=1")
+	}
 	if len(l.Routers) <= cpuOversubscription {
-		return nil
+		return environment
 	}
 	cpuCount := cmp.Or(len(l.options.RouterCPUs), runtime.NumCPU())
-	return []string{fmt.Sprintf("GOMAXPROCS=%d", max(1, cpuCount*cpuOversubscription/len(l.Routers)))}
+	return append(environment, fmt.Sprintf("GOMAXPROCS=%d", max(1, cpuCount*cpuOversubscription/len(l.Routers))))
 }
 
 func (r *Router) getLastActive() Process { return Process(r.lastRedundancy.Load().Slot) }

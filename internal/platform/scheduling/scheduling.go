@@ -23,8 +23,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// BulkNice is the nice value of feed generators, and of a route processor after its recovery.
+// BulkNice is the nice value of feed generators, and of steady routing on a shared machine.
 const BulkNice = 15
+
+// SharedMachineVariable is the environment variable that is set for routers that share their CPUs.
+const SharedMachineVariable = "NSFR_SHARED_MACHINE"
+
+// IsMachineShared reports whether SharedMachineVariable is set.
+func IsMachineShared() bool { return os.Getenv(SharedMachineVariable) != "" }
 
 // ShortTimeSlice lets a thread that a packet or timer wakes preempt bulk work
 // (journal/card-scheduling.md).
