@@ -1,0 +1,27 @@
+description: >-
+  Twelve of 25 full-table routers lose their active processor at once on 3 CPUs, during a burst. They may miss
+  deadlines, but cause no repeated restore and no further takeover, and converge when the burst ends.
+seed: 72
+router_cpu_count: 3
+carrier:
+  router_count: 25
+  full_edge_count: 2
+  workload: {seed: 72, ipv4_prefixes: 1000000}
+probes: {flows: 6}
+steps:
+  - {save: redundancy.epoch.counter, as: epoch}
+  - {save: card.fib_change_count, as: changes}
+  - {churn: 20000, target: role=full-edge, pick: 1}
+  - {sleep: 1s}
+  - {fault: kill, target: "*/active", pick: 12}
+  - {sleep: 120s}
+  - {churn: 0}
+  - {wait: recovered, timeout: 120s}
+  - {expect: redundancy.epoch.counter <= $epoch + 1}
+  - {expect: usage.start_count <= 12}
+  # One loss and restore of a table would add 2,000,000.
+  - {expect: card.fib_change_count <= $changes + 1900000}
+expect:
+  tolerated: [P1, P2, P3, P5, Forwarding, Advertisements]
+  held: [BFD]
+  measurements: {fib_mismatch_count: {max: 0}, wrong_route_count: {max: 0}, bfd_down_count: {max: 0}}
