@@ -372,3 +372,49 @@ Every test and scenario that removed or changed a line since `01f17d4` was read.
 | `f2-*`, `f1-checkpoint-lag`, `feature-*` | Under nonstop routing they no longer require 100 changes during the recovery, and eight `f1`, `f2`, `trap` and `overlap` scenarios run only without it. | With cause: there is no resend. Most require no reconnection instead, and CI runs both modes. |
 | `TestSendHoldTimerExpires` | The kernel now enforces that timer, and the new test checks the socket option. | No test sees a session end for that reason. |
 | Three RIB and recovery tests of held exports and paused imports | Deleted with those mechanisms | With cause |
+
+## Release 0.4.0
+
+Another model that wrote none of the router read the changed tests and the nonstop routing code, followed the README without root on two cores, and ran the audit.
+
+### The runs on c7eee4a
+
+As root at 60 x 1M, with both modes side by side on 16 CPUs each. The full runs began with an upgrade from 0.3.0. None was repeated.
+
+| Mode | Scenarios | Passed | Probes lost | Longest delay | Last withdrawal |
+| --- | --- | --- | --- | --- | --- |
+| Graceful restart | All | 32 of 32 | 0 of 39.9M | 47.4 ms | 1.23 s |
+| Nonstop routing | All | **45 of 46** | 0 of 45.4M | 27.4 ms | 1.62 s |
+| Graceful restart | `slow-neighbors`, grace period of 120 s | Yes | 0 of 2.0M | 14.6 ms | |
+| Nonstop routing | The same | **No** | **162,222** of 2.3M | 17.9 ms | |
+
+- In `quiet-switchover`, only 12 of 60 protected sessions continued, and the others restarted gracefully. The successor refused none, so it no longer held them.
+  That fits the cause that `080e70f` removes: a processor that stepped down told the standby to drop the sessions that closed with its epoch.
+- In `slow-neighbors`, 8 s after the second kill, the audit's own BFD senders were silent for over 150 ms, and the cards took 29 links down, as they must.
+  Steal time was 12% of all 32 CPUs then, and 1.5% on average. The failure stands.
+
+### Findings
+
+| Finding | Found by | State |
+| --- | --- | --- |
+| A commit that arrived during a takeover reset none of the continued sessions, so they kept, for example, their old hold time. | Reading, then `TestCommitDuringATakeoverResetsItsSessions` | Fixed by the reviewing model |
+| `go test ./...` failed without root, because the kernel requires `CAP_NET_ADMIN` for a filter on a TCP socket. | The README | The test has a namespace, and the card names the capability. |
+| Sessions were reported as protected while another card, which had just reconnected, retained no FIB batches. | [The simulation](nonstop-model.md#a-card-that-has-just-reconnected) | **Open** |
+
+A fleet once logged that a message "ends the connection" on the standby. By the code, that is no NOTIFICATION, which closes the connection before it is recorded. It is
+probably the OPEN that a copy replayed before `a54a8f6`, or an import error, which has the same text.
+
+A real OOM kill was not tested: the machine had no memory cgroup that was the test's to use.
+
+### Second review of the changed tests
+
+| Change | Verdict |
+| --- | --- |
+| The scenarios of 0.3.0 | No seed, limit or load changed with graceful restart alone. The changes for nonstop routing, and those listed under the first review, have a cause in the design. |
+| `5438326` and `7ef59d2`: two scenarios tolerate whole verdicts for late changes | Too wide: a withdrawal or a duplicate of a prefix that never changed would pass. Both now require `stable_route_event_count` to be 0, and a wrong next hop counts as a wrong route. |
+| `f32d034`: End-of-RIB may sweep a prefix for which the receiver has a path | Too wide. That path must now have been the best of those that the router knew. |
+| `af9d19a`: a recovery may advertise a route that is not the best | With cause: it is a documented limit of P3, and an older version still fails. |
+| `01c8983`: the simulated standby stops before the cards fence | Weaker than the router, where a card's timeout can come first. A processor that resumes in that window could make the standby drop sessions, which then restart gracefully. Not restored. |
+
+`stuck-selection` failed once without nonstop routing, on 2 CPUs that a compiler also used: the processor had not resigned after 30 s. Its watchdog excludes the time spent waiting for a CPU.
+It passed on 4 CPUs of its own.

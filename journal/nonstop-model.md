@@ -61,7 +61,7 @@ It found three faults:
 
 ### Results
 
-A schedule takes about 90 ms of CPU time, so 100,000 would need about 40 minutes on 4 CPUs. They have not been run. These runs were on shared CPUs, in this order, and each stops at its first failure:
+A schedule takes about 90 ms of CPU time, so 100,000 would need about 40 minutes on 4 CPUs. These first runs were on shared CPUs, in this order, and each stops at its first failure:
 
 | Schedules | Result |
 | --- | --- |
@@ -89,3 +89,11 @@ was usually on another P, so it measured no stall. A run of 100 schedules, as in
 
 A missed continuation now has no verdict if any schedule's timer was 800 ms late. The checks of routes are unchanged. With that rule, 13,000 schedules on the 2 CPUs had no failure.
 The failure under the race detector was not reproduced.
+
+### A card that has just reconnected
+
+Another 22,000 schedules on 4 CPUs made 65,000 in this review. Three had no verdict, and seed 6689 failed. A card's FIB stream broke 46 ms before the processor lost its lease.
+The successor found that "the cards have not retained the batches", and restarted every session, including two on the other card that were reported as protected.
+
+A card discards its journal when it joins the stream, and starts another only at the next retention frame. It was probably the furthest card by then, and a successor reads only
+that one. This is not fixed. It needs two faults in quick succession, and costs a graceful restart.
