@@ -193,3 +193,133 @@ that the source waits before it reconnects. The monitor sees no other change.
 | --- | --- |
 | BIRD 2.0.12 | 1.12, 1.20 and 1.47 s |
 | FRR 8.4.4 | 6.26, 6.50 and 8.53 s |
+
+## The scale page of release 0.3.0
+
+| Target | Result |
+| --- | --- |
+| 48 routers at 1M prefixes on one machine, every promise held | Met, also without root. 96 routers hold too, and 108 do not. |
+| 400 routers at 1M prefixes on 16 machines, every promise held | **Missed.** The whole schedule runs and the tables end up right, but stalls of the machines' network delay probes and fail BFD. |
+| Worst recovery in a fleet of 10 s | Met among 48 routers, at 5.4 s. **Missed** among 400: 21 s on 16 machines and 17 s on 24, with medians of 5 to 8 s. |
+| Cold start of 400 routers in 5 minutes | Met: 127 s on 16 machines |
+
+The large machine has 32 virtual cores and 128 GiB. The others have 8 virtual AMD EPYC cores and 32 GiB, differ in
+speed by up to a factor of three, and are joined by user-space tunnels that run on those same cores. All are shared
+virtual machines, from which the hypervisor at times takes over 20% of the CPU time. Each figure comes from one run, as
+root unless stated. BFD is 50 ms x 3 everywhere, and a burst is 20,000 changes a second. The checker compares a
+[sample](../docs/checker.md#limits) of each full table. All runs use graceful restart alone.
+
+### One machine, full tables
+
+`nsfr lab run examples/fleet-48.yaml` kills the active processor of four core routers, and of four edge routers
+with 58 full external feeds, each during a burst. It sends 200 probe flows. For the second column, change `router_count`.
+
+| | 48 routers, unprivileged | 96 routers, as root |
+| --- | --- | --- |
+| Verdicts | P1 to P4 and BFD held; P5 not exercised | The same |
+| Cold start | 49 s | 179 s |
+| Recovery, core | 4.2 to 4.5 s | 9.4 to 19.0 s |
+| Recovery, edge | 3.1 to 5.4 s | 5.9 to 30.3 s |
+| Last End-of-RIB to converged cards (limit 5 s) | 0.6 s | 3.6 s |
+| Longest probe gap (limit 50 ms) | 31 ms | 45 ms |
+| Probes lost | 0 of 3,525,458 | 0 of 9,366,092 |
+| Memory of all routers, summed peaks | 30 GiB | 52 GiB |
+
+| Router, of the 48 | Peak memory, median and maximum | CPU time in the 145 s run, median |
+| --- | --- | --- |
+| Typical edge: 4 full and 54 partial feeds, 2 uplinks | 567 and 614 MiB | 32 s |
+| Edge with 58 full feeds | 1,274 and 1,281 MiB | 73 s |
+| Core | 703 and 757 MiB | 106 s |
+
+CPU limits density, not memory. With 108 routers the probes, a burst and one recovery saturate the machine, and that
+recovery had not ended after 5 minutes. The lab [refuses](../docs/lab.md#resources) such a size.
+
+### One machine, small tables
+
+`nsfr lab run examples/fleet-400-small.yaml` has 400 routers with 8 cards, 2,000 prefixes, 6 sessions for each edge
+router, and two kills. That is 4,400 processes and 27,700 threads. They take about 16 cores while idle, and 52 MiB for
+each edge router.
+
+Two runs as root held P1 to P4 and BFD, with cold starts of 22 and 24 s, recoveries of up to 4.3 s, and longest gaps
+of 36 and 34 ms. With 60 sessions each, 400 routers saturate the 32 cores, and the lab [refuses them](../docs/lab.md#resources).
+
+### 400 routers on several machines
+
+```sh
+nsfr lab run examples/fleet-400.yaml --hosts HOST0,HOST1,... --machine INDEX --directory run    # on each machine
+nsfr lab check collected/ --scenario examples/fleet-400.yaml    # with every run/record-* copied there
+```
+
+The schedule has 50 kills during bursts, both reflectors of a pair at once, a missed deadline, and 400 switchovers in
+waves of 25. `--policy carrier` runs it with [customers, peers and transits](../docs/lab.md#generated-fleets). For more machines, change `machine_count`, and `probes.flows` so that there are 96 flows in all. BGP is paced
+to 60 Mbit/s on each link between machines, to 800 Mbit/s out of each router, and to 60 Mbit/s into each card.
+The machines were those with the least steal time in a pool of 24 or 31, and for the first column also the fastest.
+
+| | 16 machines | 24 machines |
+| --- | --- | --- |
+| Held | P3, P4, P5 | P3, P4, P5 |
+| **Violated** | P1, P2, BFD | P1, P2, BFD |
+| Cold start | 127 s | 105 s |
+| Recovery of a killed core router, median and worst | 8.2 and 19.7 s | 7.9 and 16.7 s |
+| The same for an edge router with 58 full feeds | 6.4 and 9.9 s | 6.5 and 10.2 s |
+| The same for a switchover in a wave | 7.1 and 21.1 s | 5.4 and 15.7 s |
+| Last End-of-RIB to converged cards (limit 5 s) | 3.2 s | 1.8 s |
+| Longest probe gap (limit 50 ms) | 111 ms | 245 ms |
+| Probes lost or sent on another path | 0 of 16.9M | 317 of 16.2M |
+| False BFD failures, counted at both ends, and sessions dropped | 56 and 56 | 234 and 228 |
+| Withdrawals of and UPDATEs for unchanged prefixes, in the sample | 77 and 104 | 198 and 188 |
+| FIB entries that differ from a cold start, and forwarding loops | 0 and 0 | 0 and 0 |
+| Peak memory, median: edge, full-feed edge, core | 596, 1,310 and 688 MiB | 594, 1,308 and 687 MiB |
+| CPU time in a run of 15 to 18 minutes, median: edge, full-feed edge, core | 95, 206 and 234 s | 106, 216 and 247 s |
+
+Another run on 16 machines was **far worse**, and was stopped after 49 kills. One host
+took up to 22% of its machine's CPU time. There were 2,022 false BFD failures, 218,824 lost probes, a gap of 40 s, and an
+overload that lasted 250 s. [The journal](fleet-of-400.md) has every run. None held P1, and the best had 16 false BFD failures.
+
+False BFD failures arise on links between machines. Their network stalls for 50 to over 200 ms when a host is busy, or when a
+guest returns freed memory to it. Freeing memory does that without `nsfr` too. At least 54 of the 56 failures, and 145 of the 234, followed a
+measured stall of 90 ms or more. Whether the promises hold among 400 routers on a better network is not measured.
+
+Recoveries in a wave are limited by CPU, when several share a machine. The slowest kills are those of the two reflectors that
+send most best paths to all others: about 1 GB, which takes 10 s at 800 Mbit/s before the burst is added.
+
+### Faults of machines and of the network
+
+`examples/sites.yaml` has 8 routers at 1M prefixes on three machines, here with round trips of 40 and 80 ms. It
+runs under `nsfr lab up`. Declare each outside fault with `nsfr lab fault external`, and dump with `nsfr lab save`.
+
+| Fault | Result |
+| --- | --- |
+| A reflector's processor killed during a burst | Recovery in 3.3 s, no probe lost, longest gap 17 ms |
+| One machine partitioned for 35 s | The other machines' tables match the model during the partition, and all tables 30 s after it. |
+| One machine paused for 20 s | All tables match 47 s later. |
+| Power loss during commits to two routers | After 472 and 470 acknowledged commits, each restarts with the last one. |
+| A second machine destroyed | 12 s later, the FIBs of the three remaining routers have no stale route and none through a lost machine. |
+
+After each of the first three, 0 of 2,040,000 FIB entries differ from a cold start and none is excused. BFD never failed falsely.
+
+### Without graceful restart
+
+`examples/fleet-no-graceful-restart.yaml` kills one processor in a fleet of 160 routers at 1M prefixes on 16
+machines, with no burst. Its router is the worst case: it has 58 full feeds and most of the fleet's best paths.
+
+| Graceful restart | Off | On |
+| --- | --- | --- |
+| Sessions dropped | 116, some by 56 false BFD failures | 0 |
+| Routes withdrawn at emulated neighbors | at least 57 million | 0 |
+| UPDATEs to emulated neighbors | 2,035 million, from all 160 routers | 12 million, all from the crashed router |
+| Probes lost or sent on another path | 104,970 of 353,903 | 0 of 122,058 |
+| Longest probe gap | 28 s | 33 ms |
+| From the kill until converged tables were dumped | 47 s | 14 s |
+
+### A fleet of 4,000
+
+All of this is extrapolated.
+
+- **The core mesh.** 400 core routers would have 417 sessions each. A reflector that holds most best paths would
+  resend about 8 GB after a crash, which takes 80 s at 800 Mbit/s. It needs a second level of reflectors.
+- **The lab's limits.** 209,000 emulated neighbors exceed the 65,536 feeds that a record can name.
+- **Machines.** At 10 routers each it takes 400. A burst reaches every router, so more machines do not reduce a
+  router's work, and a stall of 100 ms on any one of them can fail BFD.
+- **The checker.** It takes about 20 s on 8 cores for 400 routers. Ten times the routers send ten times the single probes,
+  and each needs a solution for all routers, so it could take half an hour.

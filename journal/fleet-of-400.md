@@ -121,3 +121,35 @@ the checker would remove 1,260 of the 1,488 gaps of run 8, but a probe that is l
   run 8. Now only the probes that leave by that machine end there, with a warning.
 - `heal` did not end an `external` fault, so the checker excused the router from then on. The results that 0.1.0 gave
   for a partition, a pause and a power loss were therefore much weaker than they read. They were measured again.
+
+## With nonstop routing
+
+A loaded standby repeats import, selection and the bookkeeping of export. Among 25 routers on 8 cores, a cold start took 762 core-seconds
+against 473 at `01f17d4`, and the processors took 3.4 cores in a burst against 1.9. Each is one run, on different machines of one type.
+
+| Code | Policy | Result on 16 machines as they came |
+| --- | --- | --- |
+| `4048acb` | Default | Saturated. Stopped after 18 kills and 1,335 s. |
+| `901f0db` | Default | Stopped after 49 kills. Saturated machines could not load their standbys while the burst continued. |
+| `fb42a99` | Carrier | No convergence in 1,190 s |
+| `6219119` twice, one of them on 32 machines, and `e569b33` | Default | Results lost |
+| `e99206e` with the ranking below | Default | Stopped after 22 kills. One machine had 56% steal time, recovered in 130 s, and later reset 1,229 sessions. |
+| `bee928b`, before a rebase | Default | Whole: the [first run](../docs/scale.md#400-routers-on-several-machines) |
+| The same | Carrier | Stopped in the cold start, with 63% steal time on one machine |
+| `19d7ade` | Default | Whole: the second run. One record was lost. |
+| `19d7ade` | Carrier | 48 kills after 1,358 s, with 40% steal time on one machine. Its records were lost. |
+
+Except for the first, these changes were not timed separately.
+
+- **The collector** took 10% of the machine in a burst: 15% of a heap without tables is less than one buffer. A headroom of 10 MiB left 1.4%, and the
+  processors fell to 2.9 cores. The machine stayed as busy, probably because pacing spent the gain.
+- **Ranking** steady routing below standbys lets them keep up. As a default it failed `long/busy-host`, where nice 15 cannot follow a burst, so only routers that share a machine use it.
+- **Reclamation** took 9% of an overloaded machine. Each second it looked up, in every column, the prefixes that a slow reader still awaited.
+- **The emulated neighbors fell silent together**, since one thread held all their BFD timers. With three threads that back each other up, the failures during a stall of the
+  probe process fell from 1,397 to 7. The total did not fall: the next hosts were worse.
+- **A BFD engine discounts its own stall**, in which its machine may have delivered nothing.
+- **About one planned switchover in a hundred continued few sessions or none.** By reading: sessions close with the epoch, and the feed could tell the standby to drop them before its own
+  context had ended. `080e70f` prevents that. No fleet has run since, so it is not confirmed as the only cause.
+
+Twelve takeovers on 3 CPUs continued all 717 sessions. But while the burst went on, its router could not load a standby in 240 s, since each copy was overrun.
+`long/takeover-wave` ends the burst after 120 s, and the fleet recovered 6 s later.
