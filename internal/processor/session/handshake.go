@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -97,11 +98,15 @@ func (m *machine) receiveOpen(id connectionID, open bgp.Open) {
 	if handshake == nil {
 		return
 	}
+	negotiated, err := negotiate(m.config, open)
 	if handshake.hasOpen() {
-		m.rejectUnexpectedMessage(handshake, bgp.TypeOpen)
+		// An OPEN in OpenConfirm is no error (RFC 4271 section 8.2.2), and a NOTIFICATION
+		// would end a graceful restart. Only one that changes nothing is accepted.
+		if err != nil || handshake.isEstablished || !reflect.DeepEqual(negotiated, handshake.negotiated) {
+			m.rejectUnexpectedMessage(handshake, bgp.TypeOpen)
+		}
 		return
 	}
-	negotiated, err := negotiate(m.config, open)
 	if err != nil {
 		m.failConnection(id, err)
 		return
