@@ -23,8 +23,7 @@ var errNotAdvertised = errors.New("urgent changes are unsent")
 // withdrawalTimeout: they overtake a takeover, and the cards log them for a successor.
 func (n *neighbor) runSweep(family route.Family, sweep func()) {
 	n.mutex.Lock()
-	deadline := n.replicated.Families[family].StaleDeadline
-	hasExpired := !deadline.IsZero() && !time.Now().Before(deadline.Time)
+	hasExpired := n.replicated.Families[family].StaleDeadline.HasExpired(time.Now())
 	if hasExpired && n.replicated.Address.IsValid() {
 		// Deadlines travel as durations, so a card's own may not have passed yet.
 		n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})

@@ -135,7 +135,7 @@ func (p *Programmer) ReadBack() (fib.Snapshot, error) {
 // swept. It waits only for the summaries of the cards.
 func (p *Programmer) HasExpiry() bool {
 	sources := p.collectSources()
-	return len(sources) > 0 && !sources[0].NextDeadline.IsZero() && !time.Now().Before(sources[0].NextDeadline.Time)
+	return len(sources) > 0 && sources[0].NextDeadline.HasExpired(time.Now())
 }
 
 // readBestSnapshot retries for as long as any card may have a FIB, because an

@@ -24,8 +24,8 @@ func (l *link) reconcile(ctx context.Context, connection io.Writer, card summary
 			var isInJournal bool
 			if snapshot, isInJournal = l.programmer.listMissingChanges(card.Status.Digest); !isInJournal {
 				// The card may have enforced a deadline, which is final.
-				deadline := l.programmer.replica.GetNextDeadline()
-				l.Synchronized, l.awaitsSweep = false, !deadline.IsZero() && !time.Now().Before(deadline)
+				deadline := fib.Deadline{Time: l.programmer.replica.GetNextDeadline()}
+				l.Synchronized, l.awaitsSweep = false, deadline.HasExpired(time.Now())
 				if l.awaitsSweep || !isRestoreDue {
 					return
 				}

@@ -87,7 +87,8 @@ func (d *Deadline) limitTo(limit Deadline) {
 	}
 }
 
-func (d Deadline) hasExpired(now time.Time) bool {
+// HasExpired reports whether d is set, and at or before now.
+func (d Deadline) HasExpired(now time.Time) bool {
 	return !d.IsZero() && !now.Before(d.Time)
 }
 

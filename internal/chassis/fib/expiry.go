@@ -42,7 +42,7 @@ func (r *Replica) hasExpired(family route.Family, entry route.Entry) bool {
 		return false
 	}
 	state := r.directory.Neighbors[entry.Source].Families[family]
-	return !state.StaleDeadline.IsZero() && (entry.Stale || !state.HasStaleMarks) && state.StaleDeadline.hasExpired(time.Now())
+	return !state.StaleDeadline.IsZero() && (entry.Stale || !state.HasStaleMarks) && state.StaleDeadline.HasExpired(time.Now())
 }
 
 // Expire removes the routes whose deadline is at or before now, clears those
@@ -62,9 +62,9 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) (count int) {
 	removeStale, removeAll := map[route.SourceID]bool{}, map[route.SourceID]bool{}
 	for source, neighbor := range r.directory.Neighbors {
 		switch state := &neighbor.Families[family]; {
-		case state.RecoveryDeadline.hasExpired(now):
+		case state.RecoveryDeadline.HasExpired(now):
 			removeAll[source], *state = true, NeighborFamily{}
-		case state.StaleDeadline.hasExpired(now):
+		case state.StaleDeadline.HasExpired(now):
 			removeStale[source], removeAll[source] = true, !state.HasStaleMarks
 			state.StaleDeadline, state.HasStaleMarks = Deadline{}, false
 		}
