@@ -152,4 +152,4 @@ Except for the first, these changes were not timed separately.
   context had ended. `080e70f` prevents that. No fleet has run since, so it is not confirmed as the only cause.
 
 Twelve takeovers on 3 CPUs continued all 717 sessions. But while the burst went on, its router could not load a standby in 240 s, since each copy was overrun.
-`long/takeover-wave` ends the burst after 120 s, and the fleet recovered 6 s later.
+`long/takeover-wave` therefore fails. When we ended its burst after 120 s, the fleet recovered 6 s later. That was an easier workload, so the scenario has its original one again.

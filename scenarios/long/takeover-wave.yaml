@@ -1,6 +1,6 @@
 description: >-
   Twelve of 25 full-table routers lose their active processor at once on 3 CPUs, during a burst. They may miss
-  deadlines, but cause no repeated restore and no further takeover, and converge when the burst ends.
+  deadlines, but cause no repeated restore and no further takeover, and converge.
 seed: 72
 router_cpu_count: 3
 carrier:
@@ -14,9 +14,7 @@ steps:
   - {churn: 20000, target: role=full-edge, pick: 1}
   - {sleep: 1s}
   - {fault: kill, target: "*/active", pick: 12}
-  - {sleep: 120s}
-  - {churn: 0}
-  - {wait: recovered, timeout: 120s}
+  - {wait: recovered, timeout: 240s}
   - {expect: redundancy.epoch.counter <= $epoch + 1}
   - {expect: usage.start_count <= 12}
   # One loss and restore of a table would add 2,000,000.
