@@ -66,8 +66,8 @@ func checkForwarding(r *record, v *verdict) string {
 			}
 		}
 	}
-	return fmt.Sprintf("%d of %d probes lost, longest delay %s (%s in the sender) at %s",
-		lostCount, probeCount, roundTime(slowest.Delay), roundTime(slowest.SendDuration), roundTime(slowest.Sent))
+	return fmt.Sprintf("%d of %d probes lost, longest delay %s at %s",
+		lostCount, probeCount, roundTime(slowest.Delay), roundTime(slowest.Sent))
 }
 
 func checkSessions(r *record, v *verdict) string {

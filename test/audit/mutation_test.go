@@ -17,8 +17,8 @@ func makeValidRecord() *record {
 	r.Allowances[2].RerouteTime, r.Allowances[2].ExpiryTime = 3*time.Second, 3*time.Second
 	r.Events = []event{{Time: time.Second, Kind: connectionLost}, {Time: 4 * time.Second, Kind: routeChanged, Owners: makeSet(2)}}
 	r.Flows = []flow{
-		{Owner: 1, Probes: []probe{{time.Second, time.Millisecond, 0, 1}}},
-		{Owner: 2, Probes: []probe{{2 * time.Second, time.Millisecond, 0, 2}, {6 * time.Second, 0, 0, noEgress}}},
+		{Owner: 1, Probes: []probe{{time.Second, time.Millisecond, 1}}},
+		{Owner: 2, Probes: []probe{{2 * time.Second, time.Millisecond, 2}, {6 * time.Second, 0, noEgress}}},
 	}
 	first, second := epoch{1, 0}, epoch{2, 1}
 	r.StoppedEpoch = second

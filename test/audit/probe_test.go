@@ -29,9 +29,8 @@ type flow struct {
 }
 
 type probe struct {
+	// Sent and Delay come from the kernel's timestamps.
 	Sent, Delay time.Duration
-	// SendDuration tells whether a late probe was delayed in the sender.
-	SendDuration time.Duration
 	// Egress is the neighbor that received the probe, noEgress or damaged.
 	Egress int
 }
@@ -89,11 +88,7 @@ func (p *prober) runFlows(ctx context.Context, flows []flow) []flow {
 					for _, field := range []uint32{p.runCount, uint32(index), uint32(len(f.Probes))} {
 						packet = binary.BigEndian.AppendUint32(packet, field)
 					}
-					f.Probes = append(f.Probes, probe{Egress: noEgress})
-					sent := &f.Probes[len(f.Probes)-1]
-					sent.Sent = getTime()
-					p.sockets[f.Ingress].sendPacket(packet)
-					sent.SendDuration = getTime() - sent.Sent
+					f.Probes = append(f.Probes, probe{Sent: p.sockets[f.Ingress].sendTimedPacket(packet), Egress: noEgress})
 				}
 			}
 		})

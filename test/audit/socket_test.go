@@ -9,9 +9,13 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // The port numbers match testdata/router.yaml.
@@ -56,7 +60,21 @@ type udpSocket struct {
 	*net.UDPConn
 	card          netip.AddrPort
 	data, control [128]byte
+	raw           syscall.RawConn
+	// sendMutex guards sendControl, and keeps at most one timestamp in the error queue.
+	sendMutex   sync.Mutex
+	sendControl [256]byte
 }
+
+// timestampRequest is the control message that requests a packet's transmit timestamp.
+var timestampRequest = func() []byte {
+	message := make([]byte, unix.CmsgSpace(4))
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&message[0]))
+	header.Level, header.Type = unix.SOL_SOCKET, unix.SO_TIMESTAMPING
+	header.SetLen(unix.CmsgLen(4))
+	binary.NativeEndian.PutUint32(message[unix.CmsgLen(0):], unix.SOF_TIMESTAMPING_TX_SOFTWARE)
+	return message
+}()
 
 func listenUDP(t *testing.T, neighbor, port int) *udpSocket {
 	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(getNeighborEndpoint(neighbor, port)))
@@ -69,11 +87,26 @@ func listenUDP(t *testing.T, neighbor, port int) *udpSocket {
 		err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
 	}))
 	requireNoError(t, err)
-	return &udpSocket{UDPConn: connection, card: getCardEndpoint(neighbor, port)}
+	return &udpSocket{UDPConn: connection, card: getCardEndpoint(neighbor, port), raw: raw}
 }
 
 // sendPacket ignores errors, which the record shows as loss.
 func (s *udpSocket) sendPacket(packet []byte) { _, _ = s.WriteToUDPAddrPort(packet, s.card) }
+
+// sendTimedPacket returns the time at which the kernel transmitted packet, which excludes
+// this process's scheduling delay. Without a timestamp it returns an earlier time.
+func (s *udpSocket) sendTimedPacket(packet []byte) time.Duration {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	sendTime := getTime()
+	_, _, _ = s.WriteMsgUDPAddrPort(packet, timestampRequest, s.card) // The record shows an error as loss.
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if _, _, _, _, err := unix.Recvmsg(int(descriptor), nil, s.sendControl[:], unix.MSG_ERRQUEUE); err == nil {
+			sendTime = max(sendTime, decodeTimestamp(s.sendControl[:]))
+		}
+	})
+	return sendTime
+}
 
 // receivePacket returns the kernel's timestamp, which excludes this process's scheduling delay.
 func (s *udpSocket) receivePacket() (packet []byte, arrival time.Duration, err error) {
@@ -81,7 +114,27 @@ func (s *udpSocket) receivePacket() (packet []byte, arrival time.Duration, err e
 	if err != nil {
 		return nil, 0, err
 	}
-	stamp := s.control[syscall.CmsgLen(0):]
+	return s.data[:size], decodeTimestamp(s.control[:]), nil
+}
+
+// decodeTimestamp decodes the SCM_TIMESTAMPNS message at the start of control.
+func decodeTimestamp(control []byte) time.Duration {
+	stamp := control[syscall.CmsgLen(0):]
 	seconds, nanoseconds := binary.NativeEndian.Uint64(stamp), binary.NativeEndian.Uint64(stamp[8:])
-	return s.data[:size], time.Unix(int64(seconds), int64(nanoseconds)).Sub(startTime), nil
+	return time.Unix(int64(seconds), int64(nanoseconds)).Sub(startTime)
+}
+
+func TestSendTimeLiesBetweenTheCallAndTheArrival(t *testing.T) {
+	socket := listenUDP(t, 0, 0)
+	socket.card = netip.MustParseAddrPort(socket.LocalAddr().String())
+	// The kernel enables receive timestamps asynchronously, which can only make an arrival later.
+	for range 100 {
+		callTime := getTime()
+		sendTime := socket.sendTimedPacket([]byte("probe"))
+		_, arrivalTime, err := socket.receivePacket()
+		requireNoError(t, err)
+		if kernelTime := decodeTimestamp(socket.sendControl[:]); kernelTime < callTime-time.Millisecond || sendTime > arrivalTime+time.Millisecond {
+			t.Fatalf("call at %s, transmit timestamp %s, send time %s, arrival at %s", callTime, kernelTime, sendTime, arrivalTime)
+		}
+	}
 }
