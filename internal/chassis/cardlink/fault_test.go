@@ -189,11 +189,7 @@ func TestSuccessorReadsOnlyWhatItsMirrorLacks(t *testing.T) {
 
 	second := c.startEpoch(t.Context())
 	tail, err := second.ReadTail(mirror)
-	var changes []route.Change
-	for _, batch := range tail.Batches {
-		changes, _ = batch.AppendChanges(changes)
-	}
-	if err != nil || !slices.Equal(changes, listRoutes(1, 2)) || tail.Snapshot.Position != first.GetStatus().Position {
+	if changes := listTailChanges(tail); err != nil || !slices.Equal(changes, listRoutes(1, 2)) || tail.Snapshot.Position != first.GetStatus().Position {
 		t.Fatalf("the tail has %v at %v, with error %v", changes, tail.Snapshot.Position, err)
 	}
 	c.waitUntilSynchronized(second)
@@ -222,4 +218,47 @@ func TestWrongMirrorIsRefusedAndTheFIBCanStillBeRead(t *testing.T) {
 			t.Errorf("after a mirror %s, the snapshot has %v routes, with error %v", name, snapshot.RouteCounts, err)
 		}
 	}
+}
+
+// The card that reconnects is the only one at the last batch, so the successor can read no other.
+func TestCardThatRejoinsTheStreamRetainsWhatTheMirrorLacks(t *testing.T) {
+	// This change leaves the digest as it is.
+	newAttributes := listRoutes(2, 1)
+	newAttributes[0].Fingerprint++
+	expected := slices.Concat(listRoutes(1, 2), newAttributes, listRoutes(3, 1))
+	for name, damage := range map[string]func(*fib.Replica){
+		"rebase":  func(*fib.Replica) {},
+		"restore": func(replica *fib.Replica) { _ = replica.ApplyRoutes(fib.EncodeChanges(listRoutes(9, 1))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChassis(t)
+			first, _ := c.takeOver(t.Context(), time.Hour)
+			mirror := c.retainJournal(first)
+			first.Program(expected[:2])
+			c.waitUntilSynchronized(first)
+			first.SetReachability(0, allMembers)
+			for slot, card := range c.cards {
+				testutil.WaitUntil(t, "the card is disconnected", func() bool { return !card.IsAttached() && !first.GetCards()[slot].Synchronized })
+			}
+			damage(c.cards[0].options.Replica)
+			first.Program(expected[2:3])
+			first.Program(expected[3:])
+			first.SetReachability(fabric.MemberSet(0).With(fabric.CardMember(0)), allMembers)
+			testutil.WaitUntil(t, "card 0 has rejoined", func() bool {
+				return c.cards[0].options.Replica.GetStatus().Position == first.GetStatus().Position
+			})
+
+			tail, err := c.startEpoch(t.Context()).ReadTail(mirror)
+			if changes := listTailChanges(tail); err != nil || !slices.Equal(changes, expected) {
+				t.Errorf("the tail has %v with error %v, expected %v", changes, err, expected)
+			}
+		})
+	}
+}
+
+func listTailChanges(tail Tail) (changes []route.Change) {
+	for _, batch := range tail.Batches {
+		changes, _ = batch.AppendChanges(changes)
+	}
+	return changes
 }

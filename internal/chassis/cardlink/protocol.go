@@ -8,6 +8,7 @@
 //	                                   <-   summary(FIB status, port states)
 //	read snapshot or journal (one card) ->
 //	                                   <-   snapshot, or the batches that a standby lacks
+//	the batches that a standby lacks   ->
 //	restore(snapshot) or rebase        ->
 //	settings, batch, retention, ...    ->
 //	                                   <-   acknowledgement(sequence), port states, retained
@@ -25,6 +26,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -56,6 +58,9 @@ const (
 	// route batches, an empty frameJournalEnd and a bare fib.Snapshot without routes.
 	frameReadJournal
 	frameJournalEnd
+	// frameJournalStart has a sequence as JSON. The later route batches follow, and
+	// become the card's journal together with the restore or rebase after them.
+	frameJournalStart
 )
 
 const sequenceSize = 8
@@ -90,6 +95,15 @@ type summary struct {
 
 func encodeDirectoryBatch(sequence uint64, batch fib.Batch) []byte {
 	return append(binary.BigEndian.AppendUint64(nil, sequence), encodeJSON(batch)...)
+}
+
+func writeRouteBatches(writer io.Writer, batches []RouteBatch) error {
+	for _, batch := range batches {
+		if err := fabric.WriteFrame(writer, frameRouteBatch, batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func decodeBatch(frameType fabric.FrameType, payload []byte) (sequence uint64, batch fib.Batch, err error) {

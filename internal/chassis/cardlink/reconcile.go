@@ -1,6 +1,8 @@
 package cardlink
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,6 +19,7 @@ import (
 // there. It returns the number of bytes that this took.
 func (l *link) reconcile(ctx context.Context, connection io.Writer, card summary) (int64, error) {
 	var snapshot fib.Snapshot
+	var retained *journal
 	frameType := frameRebase
 	for isRestoreDue := false; ; {
 		var isStreaming bool
@@ -32,7 +35,7 @@ func (l *link) reconcile(ctx context.Context, connection io.Writer, card summary
 				snapshot, frameType = l.programmer.replica.TakeSnapshot(), frameRestore
 			}
 			l.startStreaming()
-			isStreaming = true
+			retained, isStreaming = l.copyRetainedBatches(), true
 		})
 		if isStreaming {
 			break
@@ -49,10 +52,33 @@ func (l *link) reconcile(ctx context.Context, connection io.Writer, card summary
 		l.programmer.logger.Info("restoring the FIB of a card", "card", l.member, "position", card.Status.Position)
 		l.restoreTime = time.Now()
 	}
-	if err := fabric.WriteFrame(connection, frameType, nil); err != nil {
+	writer, journalSize := bufio.NewWriterSize(connection, streamBufferSize), 0
+	var err error
+	if retained != nil {
+		journalSize = retained.size
+		err = cmp.Or(fabric.WriteJSONFrame(writer, frameJournalStart, retained.start), writeRouteBatches(writer, retained.batches))
+	}
+	if err := cmp.Or(err, fabric.WriteFrame(writer, frameType, nil)); err != nil {
 		return 0, err
 	}
-	return snapshot.WriteTo(connection)
+	snapshotSize, err := snapshot.WriteTo(writer)
+	return int64(journalSize) + snapshotSize, cmp.Or(err, writer.Flush())
+}
+
+// copyRetainedBatches returns the journal that the card must hold, or nil. The
+// reconciliation may take it further than every other card, and a successor then
+// reads only this one. The caller holds the programmer's mutex.
+func (l *link) copyRetainedBatches() *journal {
+	if !l.keepsJournal {
+		return nil
+	}
+	p := l.programmer
+	retained := &journal{start: max(l.journalSequence, p.journal.start)}
+	batches, _ := p.journal.listBetween(retained.start, p.sequence)
+	for _, batch := range batches {
+		retained.append(batch, maxCardJournalSize)
+	}
+	return retained
 }
 
 // listMissingChanges returns a snapshot whose routes are the changes that a table

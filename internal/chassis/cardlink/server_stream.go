@@ -36,6 +36,8 @@ type serverStream struct {
 	// synchronized is set once a restore or a rebase has set sequence.
 	synchronized bool
 	sequence     uint64
+	// nextJournal is nil, or leads up to the position of the coming restore or rebase.
+	nextJournal *journal
 }
 
 func (s *serverStream) run(from fabric.Member) error {
@@ -88,6 +90,15 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 		return replica.WriteSnapshot(s.connection)
 	case frameType == frameReadJournal && !s.synchronized:
 		return s.writeJournal(payload)
+	case frameType == frameJournalStart && !s.synchronized:
+		s.nextJournal = new(journal)
+		return json.Unmarshal(payload, &s.nextJournal.start)
+	case frameType == frameRouteBatch && s.nextJournal != nil:
+		batch, err := ParseRouteBatch(bytes.Clone(payload))
+		if err == nil {
+			s.nextJournal.append(batch, maxCardJournalSize)
+		}
+		return err
 	case frameType == frameRetention && s.synchronized:
 		return s.applyRetention(payload)
 	case frameType == frameRestore || frameType == frameRebase:
@@ -127,6 +138,7 @@ func (s *serverStream) synchronize(position fib.Position, move func() error) err
 			return err
 		}
 		s.synchronized, s.sequence = true, position.Sequence
+		s.server.journal, s.nextJournal = s.nextJournal, nil
 		s.server.scheduleExpiry()
 		s.server.options.SetSynchronized(true)
 		return nil
@@ -224,13 +236,10 @@ func (s *serverStream) writeJournal(payload []byte) error {
 		snapshot = fib.Snapshot{Position: replica.GetStatus().Position, Directory: replica.GetDirectory(), Expired: replica.ListExpired()}
 		return nil
 	})
-	for _, batch := range batches {
-		err = cmp.Or(err, fabric.WriteFrame(s.writer, frameRouteBatch, batch))
-	}
 	if err != nil {
 		return err
 	}
-	err = fabric.WriteFrame(s.writer, frameJournalEnd, nil)
+	err = cmp.Or(writeRouteBatches(s.writer, batches), fabric.WriteFrame(s.writer, frameJournalEnd, nil))
 	_, snapshotErr := snapshot.WriteTo(s.writer)
 	return cmp.Or(err, snapshotErr, s.writer.Flush())
 }

@@ -23,6 +23,7 @@ import (
 
 var (
 	scheduleCount = flag.Uint64("schedules", 100, "number of schedules for each simulation")
+	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first schedule")
 	replaySeed    = flag.Uint64("seed", 0, "replay only this schedule, with a trace")
 )
 
@@ -143,7 +144,7 @@ func RunConcurrentSchedules(t *testing.T, concurrency int, simulate func(*Schedu
 	group.SetLimit(concurrency)
 	var mutex sync.Mutex
 	totals := map[string]int{}
-	for seed := uint64(1); seed <= *scheduleCount && !t.Failed(); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount && !t.Failed(); seed++ {
 		group.Go(func() error {
 			s := RunSeed(t, simulate, seed, nil)
 			mutex.Lock()
