@@ -21,6 +21,7 @@ import (
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/bfd"
+	"nsfr/internal/linecard/bfd/bfdtest"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/udpbatch"
 	"nsfr/internal/testutil"
@@ -62,8 +63,7 @@ func startTestCard(t *testing.T) *testCard {
 		t.Cleanup(func() { _ = c.processors[slot].Close() })
 	}
 	var group sync.WaitGroup
-	c.engine = bfd.NewEngine()
-	group.Go(func() { c.engine.Run(t.Context()) })
+	c.engine = bfdtest.StartEngine(t, bfd.NewEngine)
 	group.Go(func() { c.card.runControlLoop(t.Context()) })
 	var fastPathGroup errgroup.Group
 	c.card.startFastPath(t.Context(), &fastPathGroup, scheduling.SelectCPU(0), func(int) {})

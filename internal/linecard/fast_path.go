@@ -44,7 +44,7 @@ func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
 	if f.plane, err = dataplane.Open(options); err != nil {
 		return nil, errors.Join(err, f.changed.Close(), f.loop.Close())
 	}
-	f.engine = bfd.NewDrivenEngine(f.requestBFDCycle)
+	f.engine = bfd.NewEngine(f.requestBFDCycle)
 	f.heartbeats = heartbeat.NewSender(redundancy.HeartbeatTimers, f.loop.Wake)
 	return f, nil
 }

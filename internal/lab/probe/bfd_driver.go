@@ -61,7 +61,7 @@ func newBFDDriver() (_ *bfdDriver, err error) {
 // addEngine must precede run.
 func (d *bfdDriver) addEngine() *bfd.Engine {
 	added := &drivenEngine{}
-	added.Engine = bfd.NewDrivenEngine(func() {
+	added.Engine = bfd.NewEngine(func() {
 		added.isRequested.Store(true)
 		for _, thread := range d.threads {
 			thread.loop.Wake()

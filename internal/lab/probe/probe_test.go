@@ -15,6 +15,7 @@ import (
 	"nsfr/internal/lab/record"
 	"nsfr/internal/lab/record/recordtest"
 	"nsfr/internal/linecard/bfd"
+	"nsfr/internal/linecard/bfd/bfdtest"
 	"nsfr/internal/testutil"
 	"nsfr/internal/wire/packet"
 )
@@ -53,8 +54,7 @@ func newHarness(t *testing.T, filter func(payload) (isForwarded bool)) *harness 
 	empty := recordtest.New(t, "routers: [{name: edge, neighbors: [{count: 2}]}]")
 	h := &harness{t: t, recorder: recordtest.NewRecorder(empty, 0)}
 	relay, relayEndpoint := listenOnLoopback(t)
-	engine := bfd.NewEngine()
-	go engine.Run(t.Context())
+	engine := bfdtest.StartEngine(t, bfd.NewEngine)
 	for _, neighbor := range empty.Topology.Neighbors {
 		neighbor.Packets = config.Transport{Local: drawEndpoint(), Remote: relayEndpoint}
 		neighbor.BFD = config.Transport{Local: drawEndpoint(), Remote: drawEndpoint()}

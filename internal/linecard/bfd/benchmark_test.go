@@ -20,7 +20,7 @@ func BenchmarkIdleCycle(b *testing.B) {
 		"standard endpoints": func(netip.AddrPort) netip.AddrPort { return drawEndpoint(StandardPort) },
 	} {
 		b.Run(name, func(b *testing.B) {
-			card, neighbors, shared := NewDrivenEngine(func() {}), startEngine(b), drawEndpoint(13784)
+			card, neighbors, shared := newManualEngine(), startEngine(b), drawEndpoint(13784)
 			defer card.Close()
 			for range sessionCount {
 				local := selectLocal(shared)

@@ -2,8 +2,7 @@
 // asynchronous mode (RFC 5880, 5881 and 5882), without echo or authentication.
 //
 // Packet is the codec, Machine is the pure state machine of one session, and
-// Engine runs many sessions on UDP sockets, in one goroutine or in the fast path
-// of a line card.
+// Engine runs many sessions on UDP sockets, in the fast path of its owner.
 //
 // An Engine wakes on a timer only, about once per transmit interval whatever
 // the number of sessions. Each cycle reads all sockets, then checks the
@@ -15,26 +14,20 @@
 package bfd
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
-	"nsfr/internal/platform/monotonic"
 	"nsfr/internal/platform/rcu"
 	"nsfr/internal/platform/udpbatch"
-	"nsfr/internal/platform/wait"
 )
 
 // Engine runs BFD sessions. Its methods and those of its sessions are safe for
 // concurrent use.
 type Engine struct {
 	requestCycle func()
-	// wakeup is nil in a driven engine.
-	wakeup   wait.Signal
-	active   rcu.Pointer[sessionSet]
-	exchange exchangeLock
+	active       rcu.Pointer[sessionSet]
+	exchange     exchangeLock
 	cycleState
 
 	// mutex guards the fields below. A cycle never takes it.
@@ -48,17 +41,9 @@ type sessionSet struct {
 	timers   []*transmitTimer
 }
 
-// NewEngine returns an Engine without sessions, for Run.
-func NewEngine() *Engine {
-	signal := wait.NewSignal()
-	e := NewDrivenEngine(signal.Notify)
-	e.wakeup = signal
-	return e
-}
-
-// NewDrivenEngine returns an Engine whose owner calls RunCycle, ReportChanges and
-// Close in place of Run. The engine calls requestCycle when a cycle is due at once.
-func NewDrivenEngine(requestCycle func()) *Engine {
+// NewEngine returns an Engine without sessions. Its owner calls RunCycle,
+// ReportChanges and Close. The engine calls requestCycle when a cycle is due at once.
+func NewEngine(requestCycle func()) *Engine {
 	e := &Engine{requestCycle: requestCycle, cycleState: cycleState{
 		schedule:      transmitSchedule{random: *rand.NewPCG(rand.Uint64(), rand.Uint64())},
 		reader:        udpbatch.NewReader(udpbatch.AllocateBuffers(batchSize, maxDatagramSize)),
@@ -66,28 +51,6 @@ func NewDrivenEngine(requestCycle func()) *Engine {
 	}}
 	e.publishSessions()
 	return e
-}
-
-// Run drives the sessions until ctx is done, then closes the engine. Call it once.
-func (e *Engine) Run(ctx context.Context) {
-	defer e.Close()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		case <-e.wakeup:
-		}
-		next, hasChanges := e.RunCycle()
-		if hasChanges {
-			e.ReportChanges()
-		}
-		if next != 0 {
-			timer.Reset(next.Sub(monotonic.Now()))
-		}
-	}
 }
 
 // ReportChanges calls SessionConfig.OnChange for each session that has changed.

@@ -3,12 +3,12 @@ package bfd
 import (
 	"errors"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"nsfr/internal/linecard/bfd/bfdtest"
 	"nsfr/internal/platform/udpbatch"
 	"nsfr/internal/testutil"
 )
@@ -18,13 +18,10 @@ func drawEndpoint(port uint16) netip.AddrPort {
 	return netip.AddrPortFrom(testutil.DrawAddress(), port)
 }
 
-func startEngine(t testing.TB) *Engine {
-	engine := NewEngine()
-	var group sync.WaitGroup
-	group.Go(func() { engine.Run(t.Context()) })
-	t.Cleanup(group.Wait)
-	return engine
-}
+func startEngine(t testing.TB) *Engine { return bfdtest.StartEngine(t, NewEngine) }
+
+// newManualEngine returns an engine whose cycles the test runs.
+func newManualEngine() *Engine { return NewEngine(func() {}) }
 
 func addSession(t testing.TB, engine *Engine, local, remote netip.AddrPort, onChange func(Status)) *Session {
 	t.Helper()
@@ -74,30 +71,36 @@ func TestCutAffectsOneSessionOfASharedEndpoint(t *testing.T) {
 	}
 }
 
-func TestDelayedCycleReadsBeforeItChecksDeadlines(t *testing.T) {
-	engine, local := NewEngine(), drawEndpoint(13784)
-	defer engine.Close()
-	neighbor := listenAsNeighbor(t, drawEndpoint(0), requiredTTL)
-	session := addSession(t, engine, local, neighbor.LocalAddress(), nil)
-	sendState(neighbor, session, Init)
-	engine.RunCycle()
-	time.Sleep(200 * time.Millisecond)
-	sendState(neighbor, session, Up)
-	engine.RunCycle()
-	if status := session.GetStatus(); status.State != Up || status.FailureCount != 0 {
-		t.Errorf("status is %+v", status)
-	}
-}
-
-func TestDetectionTimeExcludesAStallOfTheEngine(t *testing.T) {
-	engine, neighbor := NewEngine(), listenAsNeighbor(t, drawEndpoint(0), requiredTTL)
-	defer engine.Close()
-	session := addSession(t, engine, drawEndpoint(13784), neighbor.LocalAddress(), nil)
+// openManualSession returns a session that is Up, with a detection time of 150 ms.
+func openManualSession(t *testing.T) (engine *Engine, session *Session, neighbor *udpbatch.Conn) {
+	engine, neighbor = newManualEngine(), listenAsNeighbor(t, drawEndpoint(0), requiredTTL)
+	t.Cleanup(engine.Close)
+	session = addSession(t, engine, drawEndpoint(13784), neighbor.LocalAddress(), nil)
 	testutil.WaitUntil(t, "the session is Up", func() bool {
 		sendState(neighbor, session, Init)
 		engine.RunCycle()
 		return session.GetStatus().State == Up
 	})
+	return engine, session, neighbor
+}
+
+func TestDelayedCycleReadsBeforeItChecksDeadlines(t *testing.T) {
+	engine, session, neighbor := openManualSession(t)
+	expectedFailureCount := session.GetStatus().FailureCount
+	time.Sleep(200 * time.Millisecond)
+	// This packet does not expire, however late the cycle runs.
+	packet := newStatePacket(session, Up)
+	packet.DesiredTransmitInterval = time.Minute
+	sendPacket(neighbor, session, packet)
+	engine.nextCycle = 0 // Without a scheduled cycle, no stall is discounted.
+	engine.RunCycle()
+	if status := session.GetStatus(); status.State != Up || status.FailureCount != expectedFailureCount {
+		t.Errorf("status is %+v, expected Up with %d failures", status, expectedFailureCount)
+	}
+}
+
+func TestDetectionTimeExcludesAStallOfTheEngine(t *testing.T) {
+	engine, session, _ := openManualSession(t)
 	time.Sleep(300 * time.Millisecond)
 	engine.RunCycle()
 	if status := session.GetStatus(); status.State != Up {
@@ -110,7 +113,7 @@ func TestDetectionTimeExcludesAStallOfTheEngine(t *testing.T) {
 }
 
 func TestStandardPortFollowsRFC5881(t *testing.T) {
-	engine, local, remote := NewEngine(), drawEndpoint(StandardPort), drawEndpoint(StandardPort)
+	engine, local, remote := newManualEngine(), drawEndpoint(StandardPort), drawEndpoint(StandardPort)
 	defer engine.Close()
 	receiver := listenAsNeighbor(t, remote, 0)
 	session := addSession(t, engine, local, remote, nil)
@@ -141,7 +144,7 @@ func TestCycleDetectsAFailureWhileTheExchangeLockIsHeld(t *testing.T) {
 	}
 	neighbor := addSession(t, neighbors, remote, local, nil)
 	waitUntilUp(t, session, neighbor)
-	time.Sleep(2 * maxCycleInterval) // Run has then reported the handshake, for which it takes the lock.
+	time.Sleep(2 * maxCycleInterval) // The engine has then reported the handshake, for which it takes the lock.
 
 	card.exchange.lock()
 	defer card.exchange.unlock()
@@ -155,7 +158,7 @@ func TestCycleDetectsAFailureWhileTheExchangeLockIsHeld(t *testing.T) {
 
 func TestCloseSendsARequestedAdminDown(t *testing.T) {
 	neighbor := listenAsNeighbor(t, drawEndpoint(0), 0)
-	session := addSession(t, NewEngine(), drawEndpoint(13784), neighbor.LocalAddress(), nil)
+	session := addSession(t, newManualEngine(), drawEndpoint(13784), neighbor.LocalAddress(), nil)
 	session.SetMode(Disabled)
 	session.Close()
 	messages, err := udpbatch.NewReader(udpbatch.AllocateBuffers(1, maxDatagramSize)).Read(neighbor)
@@ -223,9 +226,16 @@ func listenAsNeighbor(t *testing.T, local netip.AddrPort, ttl int) *udpbatch.Con
 }
 
 func sendState(conn *udpbatch.Conn, to *Session, state State) {
-	packet := Packet{
+	sendPacket(conn, to, newStatePacket(to, state))
+}
+
+func newStatePacket(to *Session, state State) Packet {
+	return Packet{
 		State: state, Multiplier: 3, MyDiscriminator: 1, YourDiscriminator: to.GetStatus().LocalDiscriminator,
 		DesiredTransmitInterval: defaultParameters.Interval, RequiredReceiveInterval: defaultParameters.Interval,
 	}
+}
+
+func sendPacket(conn *udpbatch.Conn, to *Session, packet Packet) {
 	udpbatch.NewWriter(1).Add(conn, new(packet.Encode())[:], to.config.Local)
 }

@@ -29,7 +29,7 @@ func TestFloodDoesNotDisplaceThePacketsOfASession(t *testing.T) {
 		"misdirected, with the neighbor's address":  {StandardPort, sameAddress, requiredTTL, misdirected.Encode()},
 	} {
 		t.Run(name, func(t *testing.T) {
-			engine, local := NewEngine(), drawEndpoint(test.port)
+			engine, local := newManualEngine(), drawEndpoint(test.port)
 			defer engine.Close()
 			neighbor, flooderAddress := listenAsNeighbor(t, drawEndpoint(0), requiredTTL), drawEndpoint(0)
 			if test.source == sameAddress {
