@@ -6,7 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"go.yaml.in/yaml/v4"
 )
 
 func TestOnlyAPurgeRemovesTheSecrets(t *testing.T) {
@@ -28,5 +31,34 @@ func TestOnlyAPurgeRemovesTheSecrets(t *testing.T) {
 				t.Errorf("after postrm %s, stat of %s returned %v", action, path, err)
 			}
 		}
+	}
+}
+
+// listExemptServices loads needrestart's Perl config files, and prints the services in SERVICES that they exempt.
+const listExemptServices = `
+	do "./$_" // die "$_: $@$!" for @ARGV;
+	for my $service (split " ", $ENV{SERVICES}) {
+		print "$service " if grep { $service =~ /$_/ && !$nrconf{override_rc}{$_} } keys %{$nrconf{override_rc}};
+	}`
+
+func TestNeedrestartLeavesOnlyTheRouterRunning(t *testing.T) {
+	if _, err := exec.LookPath("perl"); err != nil {
+		t.Skip("perl is not installed")
+	}
+	var manifest struct{ Contents []struct{ Src, Dst string } }
+	text, err := os.ReadFile("nfpm.yaml")
+	if err := errors.Join(err, yaml.Unmarshal(text, &manifest)); err != nil {
+		t.Fatal(err)
+	}
+	var sources []string
+	for _, file := range manifest.Contents {
+		if isLoaded, _ := filepath.Match("/etc/needrestart/conf.d/*.conf", file.Dst); isLoaded {
+			sources = append(sources, file.Src)
+		}
+	}
+	script := exec.CommandContext(t.Context(), "perl", slices.Concat([]string{"-e", listExemptServices}, sources)...)
+	script.Dir, script.Env = "..", []string{"SERVICES=nsfr.service nsfr nsfr-other.service ssh.service"}
+	if output, err := script.CombinedOutput(); err != nil || string(output) != "nsfr.service nsfr " {
+		t.Errorf("the files %v exempt %q with error %v, expected nsfr.service and nsfr", sources, output, err)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"net/netip"
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -146,5 +148,36 @@ func FuzzRestore(f *testing.F) {
 		if err := second.Restore(first.TakeSnapshot()); err != nil || first.GetStatus() != second.GetStatus() {
 			t.Fatalf("a snapshot of %+v restores to %+v with error %v", first.GetStatus(), second.GetStatus(), err)
 		}
+	})
+}
+
+func getResidentHeapSize() int {
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapSys - statistics.HeapReleased)
+}
+
+func TestIdleReplicaReleasesTheMemoryOfRemovedRoutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replica := NewReplica()
+		applyToLeakedRoutes := func(entry route.Entry) {
+			var changes Changes
+			for index := range uint32(1 << 16) {
+				if changes = changes.Append(route.Change{Prefix: route.PrefixFromIPv4(index<<16, 32), Entry: entry}); (index+1)%1024 == 0 {
+					applyBatch(t, replica, Batch{Routes: changes})
+					changes = changes[:0]
+				}
+			}
+		}
+		debug.FreeOSMemory()
+		initialSize := getResidentHeapSize()
+		applyToLeakedRoutes(neighborEntry)
+		peakGrowth := getResidentHeapSize() - initialSize
+		applyToLeakedRoutes(route.Entry{})
+		time.Sleep(2 * memoryReleaseDelay)
+		if growth := getResidentHeapSize() - initialSize; growth > peakGrowth/2 {
+			t.Errorf("the heap keeps %d of the %d bytes that the routes took, expected at most half", growth, peakGrowth)
+		}
+		runtime.KeepAlive(replica)
 	})
 }

@@ -77,7 +77,7 @@ func openManualSession(t *testing.T) (engine *Engine, session *Session, neighbor
 	t.Cleanup(engine.Close)
 	session = addSession(t, engine, drawEndpoint(13784), neighbor.LocalAddress(), nil)
 	testutil.WaitUntil(t, "the session is Up", func() bool {
-		sendState(neighbor, session, Init)
+		sendInit(neighbor, session)
 		engine.RunCycle()
 		return session.GetStatus().State == Up
 	})
@@ -122,7 +122,7 @@ func TestStandardPortFollowsRFC5881(t *testing.T) {
 		ttl      int
 		expected State
 	}{{remote.Addr(), 254, Down}, {local.Addr(), 255, Down}, {remote.Addr(), 255, Up}} {
-		sendState(listenAsNeighbor(t, netip.AddrPortFrom(test.source, 0), test.ttl), session, Init)
+		sendInit(listenAsNeighbor(t, netip.AddrPortFrom(test.source, 0), test.ttl), session)
 		engine.RunCycle()
 		if state := session.GetStatus().State; state != test.expected {
 			t.Errorf("%+v: state is %s", test, state)
@@ -175,7 +175,7 @@ func TestRetiredSessionRepeatsAdminDownAndReleasesItsEndpoint(t *testing.T) {
 	addSession(t, card, local, neighbor.LocalAddress(), nil).Retire()
 	session := addSession(t, card, local, neighbor.LocalAddress(), nil) // It replaces the retired one.
 	testutil.WaitUntil(t, "the session is Up", func() bool {
-		sendState(neighbor, session, Init)
+		sendInit(neighbor, session)
 		return session.GetStatus().State == Up
 	})
 	session.Retire()
@@ -225,8 +225,8 @@ func listenAsNeighbor(t *testing.T, local netip.AddrPort, ttl int) *udpbatch.Con
 	return conn
 }
 
-func sendState(conn *udpbatch.Conn, to *Session, state State) {
-	sendPacket(conn, to, newStatePacket(to, state))
+func sendInit(conn *udpbatch.Conn, to *Session) {
+	sendPacket(conn, to, newStatePacket(to, Init))
 }
 
 func newStatePacket(to *Session, state State) Packet {

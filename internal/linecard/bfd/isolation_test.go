@@ -44,7 +44,7 @@ func TestFloodDoesNotDisplaceThePacketsOfASession(t *testing.T) {
 			for range floodCount {
 				writer.Add(flooder, test.payload[:], local)
 			}
-			sendState(neighbor, session, Init)
+			sendInit(neighbor, session)
 			engine.RunCycle()
 			if status := session.GetStatus(); status.State != Up {
 				t.Errorf("status after the neighbor's Init is %+v", status)

@@ -100,8 +100,9 @@ func (m *machine) receiveOpen(id connectionID, open bgp.Open) {
 	}
 	negotiated, err := negotiate(m.config, open)
 	if handshake.hasOpen() {
-		// An OPEN in OpenConfirm is no error (RFC 4271 section 8.2.2), and a NOTIFICATION
-		// would end a graceful restart. Only one that changes nothing is accepted.
+		// An OPEN in OpenConfirm is no error in RFC 4271 section 8.2.2, but is one in RFC 6608.
+		// OpenBGPD repeats one that it had queued for a closed connection, and a NOTIFICATION
+		// would end the graceful restart. So one that changes nothing is ignored.
 		if err != nil || handshake.isEstablished || !reflect.DeepEqual(negotiated, handshake.negotiated) {
 			m.rejectUnexpectedMessage(handshake, bgp.TypeOpen)
 		}

@@ -43,6 +43,31 @@ func TestUnansweredDialDelaysInboundHandshakeBriefly(t *testing.T) {
 	})
 }
 
+func TestOnlyAnUnchangedOpenMayBeRepeatedInOpenConfirm(t *testing.T) {
+	runNamedFixture(t, "unchanged", func(f *fixture) {
+		f.establish().close()
+		f.expectCalls("close", retained)
+		neighbor := f.connectInbound()
+		neighbor.send(f.open.Append(nil), f.open.Append(nil), keepalive)
+		neighbor.expectMessages("OPEN", "KEEPALIVE")
+		f.expectCalls("establish")
+	})
+	for name, change := range map[string]func(*bgp.Open){
+		"other hold time": func(open *bgp.Open) { open.HoldTime += time.Minute },
+		"other AS":        func(open *bgp.Open) { open.AS++ },
+	} {
+		runNamedFixture(t, name, func(f *fixture) {
+			f.start()
+			neighbor := f.connectInbound()
+			neighbor.send(f.open.Append(nil))
+			change(&f.open)
+			neighbor.send(f.open.Append(nil), keepalive)
+			neighbor.expectMessages("OPEN", "KEEPALIVE", "5/2")
+			f.expectCalls()
+		})
+	}
+}
+
 // delayStream copies source to destination with a random delay for each read.
 func delayStream(destination, source net.Conn, seed uint64) {
 	chunks := make(chan []byte, queueCapacity)
