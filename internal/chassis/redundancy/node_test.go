@@ -21,7 +21,6 @@ import (
 )
 
 func TestAcknowledgedCommitSurvivesTakeover(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 8)
 	request := configstore.Request{RequestID: "first", Text: []byte("one")}
 	router.commit(0, request)
@@ -56,14 +55,12 @@ func TestAcknowledgedCommitSurvivesTakeover(t *testing.T) {
 }
 
 func TestDamagedStandbyResynchronizes(t *testing.T) {
-	t.Parallel()
 	for name, damage := range map[string]func(path string) error{
 		"empty":     os.Remove,
 		"corrupt":   func(path string) error { return os.WriteFile(path, []byte("corrupt"), 0o600) },
 		"truncated": func(path string) error { return os.Truncate(path, 2) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			router := startRouter(t, 2)
 			router.commit(0, configstore.Request{Text: []byte("one")})
 			router.stops[1]()
@@ -83,7 +80,6 @@ func TestDamagedStandbyResynchronizes(t *testing.T) {
 }
 
 func TestOldDiskCannotUndoCommitAfterReboot(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 8)
 	router.stops[1]()
 	oldDisk := t.TempDir()
@@ -105,7 +101,6 @@ func TestOldDiskCannotUndoCommitAfterReboot(t *testing.T) {
 }
 
 func TestLossOfBothProcessorDisksIsReported(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 8)
 	router.commit(0, configstore.Request{Text: []byte("one")})
 	router.stops[1]()
@@ -122,7 +117,6 @@ func TestLossOfBothProcessorDisksIsReported(t *testing.T) {
 }
 
 func TestNewerStateFormatIsAnError(t *testing.T) {
-	t.Parallel()
 	for _, pattern := range []string{"vote", "switchovers", "*.snapshot"} {
 		router := startRouter(t, 1)
 		router.stopAll()
@@ -139,7 +133,6 @@ func TestNewerStateFormatIsAnError(t *testing.T) {
 }
 
 func TestPlannedSwitchoverKeepsCheckpointAndHistory(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 8)
 	router.nodes[0].PublishCheckpoint(fabric.Epoch{Counter: 1}, 70, []byte("sessions"))
 	testutil.WaitUntil(t, "the checkpoint is replicated", func() bool {
@@ -168,7 +161,6 @@ func TestPlannedSwitchoverKeepsCheckpointAndHistory(t *testing.T) {
 }
 
 func TestRollbackDeadlineSurvivesTakeoverWithoutStandby(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 8)
 	router.commit(0, configstore.Request{Text: []byte("confirmed"), ConfirmTimeout: time.Hour})
 	router.commit(0, configstore.Request{ConfirmOnly: true})
@@ -183,7 +175,6 @@ func TestRollbackDeadlineSurvivesTakeoverWithoutStandby(t *testing.T) {
 }
 
 func TestLostMajorityNeedsNewEpoch(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 8)
 	for slot := range 5 {
 		router.stops[fabric.CardMember(slot)]()
@@ -218,7 +209,6 @@ func BenchmarkCommit(b *testing.B) {
 }
 
 func TestRollbackOvertakesACommitWhoseWriteHangs(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 2)
 	router.commit(0, configstore.Request{Text: []byte("unconfirmed"), ConfirmTimeout: time.Second})
 	// Opening a FIFO for writing blocks until it has a reader.

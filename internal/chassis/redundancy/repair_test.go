@@ -41,7 +41,6 @@ func (r *testRouter) waitForContent(path, expected string) {
 }
 
 func TestLostObsoleteTextCostsOnlyThatRevision(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 2)
 	router.commitTexts("one", "two", "three")
 	router.overwriteFile(router.getTextPath(0, "one"), "onf")
@@ -68,7 +67,6 @@ func TestLostObsoleteTextCostsOnlyThatRevision(t *testing.T) {
 }
 
 func TestDamagedFilesAreRepairedWhileRunning(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 2)
 	router.commitTexts("one", "two", "three")
 	snapshotPaths, _ := filepath.Glob(filepath.Join(router.directories[1], redundancy.DirectoryName, "4-*.snapshot"))
@@ -89,7 +87,6 @@ func TestDamagedFilesAreRepairedWhileRunning(t *testing.T) {
 }
 
 func TestStartDeletesNothingThatItCannotRead(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 2)
 	router.commitTexts("one", "two")
 	router.stopAll()

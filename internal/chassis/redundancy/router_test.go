@@ -22,6 +22,7 @@ const (
 )
 
 // testRouter runs the nodes of one router in this process, on real sockets.
+// The tests are serial: routers that boot together delay each other past the heartbeat timeout.
 type testRouter struct {
 	testing.TB
 	chassis     config.Chassis

@@ -21,7 +21,6 @@ import (
 )
 
 func TestSwitchoverToUnsynchronizedStandbyIsRefused(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 2)
 	router.commit(0, configstore.Request{Text: []byte("one")})
 	router.stops[1]()
@@ -44,7 +43,6 @@ func TestSwitchoverToUnsynchronizedStandbyIsRefused(t *testing.T) {
 }
 
 func TestUnprotectedSessionsRefuseSwitchoverUnlessForced(t *testing.T) {
-	t.Parallel()
 	var protection atomic.Pointer[redundancy.Protection]
 	protection.Store(&redundancy.Protection{Enabled: true})
 	router := startAdjustedRouter(t, 2, func(options *redundancy.Options) {
@@ -69,7 +67,6 @@ func TestUnprotectedSessionsRefuseSwitchoverUnlessForced(t *testing.T) {
 }
 
 func TestBothProcessorsRecordSessionsAndResignation(t *testing.T) {
-	t.Parallel()
 	router := startRouter(t, 2)
 	router.nodes[0].Resign(fabric.Epoch{Counter: 1}, errors.New("no card is reachable"))
 	term := router.waitForTerm()
@@ -88,7 +85,6 @@ func TestBothProcessorsRecordSessionsAndResignation(t *testing.T) {
 }
 
 func TestStandbyFollowsConfigAndActiveProcessor(t *testing.T) {
-	t.Parallel()
 	var revision atomic.Uint64
 	var followed atomic.Pointer[fabric.Epoch]
 	router := startAdjustedRouter(t, 2, func(options *redundancy.Options) {
@@ -130,7 +126,6 @@ func (r *testRouter) blockVoteFile(member fabric.Member) {
 }
 
 func TestSwitchoverThatWouldNotBeHitlessIsRefused(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		inject   func(*testRouter)
 		expected error
@@ -153,7 +148,6 @@ func TestSwitchoverThatWouldNotBeHitlessIsRefused(t *testing.T) {
 		}, consensus.ErrStandbyLacksCards},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			router := startRouter(t, 8)
 			test.inject(router)
 			testutil.WaitUntil(t, "the fault has settled", func() bool {
@@ -168,7 +162,6 @@ func TestSwitchoverThatWouldNotBeHitlessIsRefused(t *testing.T) {
 }
 
 func TestStuckProcessorResigns(t *testing.T) {
-	t.Parallel()
 	stalls := make(chan error, 1)
 	router := startAdjustedRouter(t, 2, func(options *redundancy.Options) { options.OnStall = func(err error) { stalls <- err } })
 	router.nodes[0].Watch("selection", time.Millisecond, func() (uint64, bool) { return 0, true })
