@@ -53,7 +53,7 @@ type simulatedProcessor struct {
 // listenOnFreeAddress opens the fabric, which reserves its address for this schedule.
 func (s *schedule) listenOnFreeAddress(credentials fabric.Credentials) (address netip.Addr, err error) {
 	for range 20 {
-		address, s.endpoints = testutil.DrawAddress(), nil
+		address, s.endpoints = testutil.AllocateAddress(), nil
 		for member := range fabric.CardMember(cardCount) {
 			var endpoint *fabric.Endpoint
 			if endpoint, err = fabric.Listen(config.Chassis{CardCount: cardCount, Fabric: netip.AddrPortFrom(address, 29000)}, member, credentials); err != nil {

@@ -17,7 +17,7 @@ import (
 )
 
 func newChassis() config.Chassis {
-	address := testutil.DrawAddress()
+	address := testutil.AllocateAddress()
 	return config.Chassis{CardCount: 2, Fabric: netip.AddrPortFrom(address, 17200)}
 }
 

@@ -15,7 +15,7 @@ import (
 func runMachines(t *testing.T, fingerprints [3]string, body func(machine int, group *Group) error) (failures [3]error) {
 	hosts := make([]netip.Addr, len(fingerprints))
 	for machine := range hosts {
-		hosts[machine] = testutil.DrawAddress()
+		hosts[machine] = testutil.AllocateAddress()
 	}
 	var machines sync.WaitGroup
 	for machine, fingerprint := range fingerprints {

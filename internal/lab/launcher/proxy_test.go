@@ -17,7 +17,7 @@ import (
 const silenceTimeout = 50 * time.Millisecond
 
 func startProxy(t *testing.T) (*Proxy, [2]topology.ProxyEnd) {
-	address := testutil.DrawAddress()
+	address := testutil.AllocateAddress()
 	ends := [2]topology.ProxyEnd{
 		{Name: "a", Endpoint: netip.AddrPortFrom(address, 16000), Alias: netip.AddrPortFrom(address, 16001)},
 		{Name: "b", Endpoint: netip.AddrPortFrom(address, 16002), Alias: netip.AddrPortFrom(address, 16003)},

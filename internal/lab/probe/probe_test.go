@@ -46,7 +46,7 @@ func listenOnLoopback(t *testing.T) (*net.UDPConn, netip.AddrPort) {
 }
 
 func drawEndpoint() netip.AddrPort {
-	return netip.AddrPortFrom(testutil.DrawAddress(), 29200)
+	return netip.AddrPortFrom(testutil.AllocateAddress(), 29200)
 }
 
 // newHarness calls filter before each probe is forwarded.

@@ -70,7 +70,7 @@ func TestLinkStallExcludesPausesOfTheSender(t *testing.T) {
 
 func TestEveryMachineMeasuresTheLinkFromEveryOther(t *testing.T) {
 	const machineCount, silence = 5, 10 * wakeupInterval
-	address, endpoints := testutil.DrawAddress(), make([]netip.AddrPort, machineCount)
+	address, endpoints := testutil.AllocateAddress(), make([]netip.AddrPort, machineCount)
 	for machine := range endpoints {
 		endpoints[machine] = netip.AddrPortFrom(address, 16000+uint16(machine))
 	}

@@ -15,7 +15,7 @@ import (
 
 // drawEndpoint returns a random loopback address, so that test runs can overlap.
 func drawEndpoint(port uint16) netip.AddrPort {
-	return netip.AddrPortFrom(testutil.DrawAddress(), port)
+	return netip.AddrPortFrom(testutil.AllocateAddress(), port)
 }
 
 func startEngine(t testing.TB) *Engine { return bfdtest.StartEngine(t, NewEngine) }

@@ -60,7 +60,7 @@ func TestTunnelHeaderCarriesDSCPAndECN(t *testing.T) {
 
 func TestSourcePortVariesByFlowTowardTheStandardPort(t *testing.T) {
 	r := newTestRouter(t)
-	neighbor, err := udpbatch.Listen(netip.AddrPortFrom(testutil.DrawAddress(), packet.GREPort), udpbatch.Options{})
+	neighbor, err := udpbatch.Listen(netip.AddrPortFrom(testutil.AllocateAddress(), packet.GREPort), udpbatch.Options{})
 	r.check(err)
 	defer neighbor.Close()
 	r.ports, r.neighbors[sameCardPort] = slices.Clone(r.ports), neighbor

@@ -10,15 +10,14 @@ import (
 	"nsfr/internal/testutil"
 )
 
-// NewChassis returns chassis settings with new credentials. The loopback address
-// is random, so that concurrent test processes do not collide.
+// NewChassis returns chassis settings with new credentials and a loopback address of their own.
 func NewChassis(t testing.TB, cardCount int) (config.Chassis, fabric.Credentials) {
 	t.Helper()
 	credentials, err := fabric.GenerateCredentials()
 	if err != nil {
 		t.Fatal(err)
 	}
-	address := testutil.DrawAddress()
+	address := testutil.AllocateAddress()
 	return config.Chassis{
 		CardCount: cardCount, Fabric: netip.AddrPortFrom(address, 29000), API: netip.AddrPortFrom(address, 29100),
 	}, credentials
