@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -30,6 +31,13 @@ import (
 const (
 	waitTimeout  = 40 * time.Second
 	pollInterval = 50 * time.Millisecond
+	// subnetCount covers 127.3 to 127.31. Labs use 127.2 and 127.32 upward.
+	subnetCount = 29 * 256
+)
+
+var (
+	firstSubnetIndex = rand.N(subnetCount)
+	scriptCount      atomic.Int64
 )
 
 func TestMain(m *testing.M) {
@@ -51,7 +59,8 @@ func TestScripts(t *testing.T) {
 
 func setUpScript(environment *testscript.Env) error {
 	environment.Defer(func() { killProcesses(environment.WorkDir) })
-	subnet := fmt.Sprintf("127.%d.%d.", 3+rand.N(29), rand.N(256)) // Labs use 127.2 and 127.32 upward.
+	subnetIndex := (firstSubnetIndex + int(scriptCount.Add(1))) % subnetCount
+	subnet := fmt.Sprintf("127.%d.%d.", 3+subnetIndex/256, subnetIndex%256)
 	for _, path := range []string{"../../examples/router.yaml", "../../examples/neighbor.yaml", "testdata/edge.yaml", "testdata/transit.yaml"} {
 		text, err := os.ReadFile(path)
 		if err != nil {
