@@ -149,7 +149,8 @@ Except for the first, these changes were not timed separately.
   probe process fell from 1,397 to 7. The total did not fall: the next hosts were worse.
 - **A BFD engine discounts its own stall**, in which its machine may have delivered nothing.
 - **About one planned switchover in a hundred continued few sessions or none.** By reading: sessions close with the epoch, and the feed could tell the standby to drop them before its own
-  context had ended. `080e70f` prevents that. No fleet has run since, so it is not confirmed as the only cause.
+  context had ended. `080e70f` prevents that. Waves of twelve small routers on 6 busy CPUs (`long/switchover-waves`) confirm it: with the commit reverted,
+  384 switchovers established 114 connections again, counted at the routers. With it, 2,912 switchovers in three runs established none. No fleet of 400 has run since.
 
 Twelve takeovers on 3 CPUs continued all 717 sessions. But while the burst went on, its router could not load a standby in 240 s, since each copy was overrun.
 `long/takeover-wave` therefore fails. When we ended its burst after 120 s, the fleet recovered 6 s later. That was an easier workload, so the scenario has its original one again.
