@@ -57,10 +57,6 @@ func (f NeighborFamily) GetNextDeadline() time.Time {
 	return wait.GetEarlierDeadline(f.StaleDeadline.Time, f.RecoveryDeadline.Time)
 }
 
-func (n Neighbor) isRestarting() bool {
-	return !n.Families[route.IPv4].StaleDeadline.IsZero() || !n.Families[route.IPv6].StaleDeadline.IsZero()
-}
-
 // keepEarlierDeadlines returns n with no deadline later than previous allows.
 func (n Neighbor) keepEarlierDeadlines(previous Neighbor) Neighbor {
 	if n.Address == previous.Address {

@@ -36,13 +36,27 @@ func (r *Replica) GetNextDeadline() time.Time {
 	return next
 }
 
-// hasExpired reports whether the stale deadline that bounds entry has passed.
-func (r *Replica) hasExpired(family route.Family, entry route.Entry) bool {
-	if !r.mayBeRestarting[entry.Source] {
-		return false
+// expiredEntries holds, by source and family, the entries whose stale deadline has passed.
+type expiredEntries [MaxSource + 1][route.FamilyCount]struct{ hasStale, hasUnmarked bool }
+
+func (e *expiredEntries) contains(family route.Family, entry route.Entry) bool {
+	expired := e[entry.Source][family]
+	return expired.hasUnmarked || expired.hasStale && entry.Stale
+}
+
+// findExpiredEntries reads the directory and the clock once for a whole batch of changes.
+func (r *Replica) findExpiredEntries() *expiredEntries {
+	now := time.Now()
+	r.expired = expiredEntries{}
+	for source, neighbor := range r.directory.Neighbors {
+		for family := range neighbor.Families {
+			if state := &neighbor.Families[family]; state.StaleDeadline.HasExpired(now) {
+				expired := &r.expired[source&MaxSource][family]
+				expired.hasStale, expired.hasUnmarked = true, !state.HasStaleMarks
+			}
+		}
 	}
-	state := r.directory.Neighbors[entry.Source].Families[family]
-	return !state.StaleDeadline.IsZero() && (entry.Stale || !state.HasStaleMarks) && state.StaleDeadline.HasExpired(time.Now())
+	return &r.expired
 }
 
 // Expire removes the routes whose deadline is at or before now, clears those

@@ -78,9 +78,9 @@ type Replica struct {
 	changeCount  uint64
 	expiredCount uint64
 	expiryLog    expiryLog
-	// mayBeRestarting, by source, spares the usual change a lookup in directory.
-	mayBeRestarting [MaxSource + 1]bool
-	releaseTimer    *time.Timer
+	releaseTimer *time.Timer
+	// expired is the working memory of findExpiredEntries.
+	expired expiredEntries
 }
 
 // NewReplica returns an empty replica at the zero position.
@@ -155,7 +155,6 @@ func (r *Replica) rebase(position Position, directory Directory) {
 	directory = directory.clone()
 	for source, neighbor := range directory.Neighbors {
 		directory.Neighbors[source] = neighbor.keepEarlierDeadlines(r.directory.Neighbors[source])
-		r.mayBeRestarting[source&MaxSource] = neighbor.isRestarting()
 	}
 	r.position, r.directory = position, directory
 	r.expiryLog.restartRetention()
@@ -179,7 +178,7 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	if batch.AdvertisedSequence != 0 {
 		r.expiryLog.dropReplacements(batch.AdvertisedSequence)
 	}
-	if err := r.applyChanges(batch.Routes, r.hasExpired); err != nil {
+	if err := r.applyChanges(batch.Routes, r.findExpiredEntries().contains); err != nil {
 		return err
 	}
 	r.position = position
@@ -190,7 +189,7 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 func (r *Replica) ApplyRoutes(changes Changes) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.applyChanges(changes, r.hasExpired)
+	return r.applyChanges(changes, r.findExpiredEntries().contains)
 }
 
 // ListExpired returns the value of Snapshot.Expired.
@@ -206,7 +205,6 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 		return
 	}
 	r.directory.Neighbors[update.Source] = update.State.keepEarlierDeadlines(r.directory.Neighbors[update.Source])
-	r.mayBeRestarting[update.Source&MaxSource] = update.State.isRestarting()
 }
 
 // applyChanges logs each entry that loses its source, if isExpired is true for it, and
