@@ -96,7 +96,11 @@ func parseOutput(output []byte) (parsed parsedOutput, err error) {
 				return parsed, fmt.Errorf("decode session parameters: %w", err)
 			}
 		default:
-			parsed.messages = append(parsed.messages, rest[:length]...) // A move onto itself costs nothing.
+			if len(parsed.messages) == parsed.size {
+				parsed.messages = output[:parsed.size+length] // append would copy the messages onto themselves.
+			} else {
+				parsed.messages = append(parsed.messages, rest[:length]...)
+			}
 		}
 		parsed.size += length
 	}
