@@ -55,6 +55,8 @@ type batch struct {
 	ports        *[]rib.Port
 	inputs       []batchInput
 	lacksSession bool
+	// candidates can be copied after this batch, which has the drops and the layout that they need.
+	candidates []*Session
 }
 
 type batchInput struct {
@@ -79,6 +81,7 @@ func (f *feed) run(ctx context.Context, received request) error {
 	} else if err := f.sendInstalled(ctx); err != nil {
 		return err
 	}
+	defer f.closeRound()
 	for {
 		startTime := time.Now()
 		next, err := f.takeBatch()
@@ -89,13 +92,13 @@ func (f *feed) run(ctx context.Context, received request) error {
 		}
 		size, err := f.sendBatch(next)
 		interval := min(max(roundTripsPerInterval*time.Since(startTime), minBatchInterval), maxBatchInterval)
-		if err == nil && next.lacksSession {
-			err = f.copySessions()
+		if err == nil {
+			err = f.advanceRound(next.candidates)
 		}
 		if err != nil {
 			return err
 		}
-		if size < largeBatchSize {
+		if size < largeBatchSize && f.round == nil {
 			if err := f.waitForWork(ctx, startTime.Add(interval), next.lacksSession); err != nil {
 				return err
 			}
@@ -191,6 +194,9 @@ func (f *feed) takeBatch() (next batch, err error) {
 			next.inputs = append(next.inputs, batchInput{session, session.backlog, session.Input})
 		}
 		next.lacksSession = next.lacksSession || session.state == stateAbsent
+		if session.isCandidate() {
+			next.candidates = append(next.candidates, session)
+		}
 	}
 	return next, nil
 }
@@ -232,7 +238,7 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 	if err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameBatchEnd, f.sent)); err != nil {
 		return 0, err
 	}
-	return size, f.waitForAcknowledgement(func() {
+	return size, f.waitForAcknowledgement(func(acknowledgement) {
 		if !f.hasMirror {
 			f.retentionChanged.Notify()
 		}
@@ -244,7 +250,7 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 }
 
 // waitForAcknowledgement calls record with the sender's mutex held.
-func (f *feed) waitForAcknowledgement(record func()) error {
+func (f *feed) waitForAcknowledgement(record func(acknowledgement)) error {
 	if err := f.writer.Flush(); err != nil {
 		return err
 	}
@@ -254,7 +260,7 @@ func (f *feed) waitForAcknowledgement(record func()) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	record()
+	record(answer)
 	for id, reason := range answer.Failures {
 		if failed := f.sessions[id]; failed != nil {
 			failed.drop("the standby failed to apply it: " + reason)

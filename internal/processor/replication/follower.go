@@ -23,8 +23,13 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// parallelInputSize is the size from which a session's input gets a goroutine of its own.
-const parallelInputSize = 32 << 10
+const (
+	// parallelInputSize is the size from which a session's input gets a goroutine of its own.
+	parallelInputSize = 32 << 10
+	// copyTimeSlice is how long the standby starts copies before it applies the next
+	// batch. A burst fills a small part of maxTotalBacklog in that time.
+	copyTimeSlice = 2 * time.Second
+)
 
 // follower applies one stream to a State.
 type follower struct {
@@ -34,6 +39,8 @@ type follower struct {
 	connection net.Conn
 	reader     *bufio.Reader
 	changes    []route.Change
+	// loader is nil between two rounds.
+	loader *rib.CopyLoader
 
 	// importers apply the large inputs of the current batch.
 	importers     sync.WaitGroup
@@ -56,6 +63,7 @@ func (f *follower) resumeSessions(ctx context.Context, resumed []Description) {
 }
 
 func (f *follower) run(ctx context.Context) error {
+	defer f.closeLoader()
 	defer f.finishImports()
 	var buffer []byte
 	for isFirstBatch := true; ; {
@@ -69,22 +77,30 @@ func (f *follower) run(ctx context.Context) error {
 		if buffer = payload; len(payload) >= parallelInputSize {
 			buffer = nil // An importer may keep it.
 		}
+		var answer acknowledgement
 		switch frameType {
 		case frameStop:
 			return errDisabled
-		case frameRound:
-			err = f.loadRound(ctx, payload)
+		case frameRoundStart:
+			f.closeLoader()
+			f.loader = f.Tables.GetRIB().NewCopyLoader()
+			err = f.loader.ReadPrefixes(f.reader)
+		case frameCopy:
+			answer.Postponed, err = f.loadSessions(ctx, payload)
+		case frameRoundEnd:
+			f.closeLoader()
 		default:
 			if err = f.applyFrame(frameType, payload); err != nil {
 				f.isUsable = false
 			}
 		}
-		if err == nil && (frameType == frameRound || frameType == frameBatchEnd && isFirstBatch) {
+		if err == nil && (frameType == frameRoundEnd || frameType == frameBatchEnd && isFirstBatch) {
 			// A takeover is quick only once the selection has caught up.
 			isFirstBatch, err = false, f.Tables.GetRIB().WaitSelected(ctx)
 		}
-		if err == nil && (frameType == frameRound || frameType == frameBatchEnd) {
-			err = fabric.WriteJSONFrame(f.connection, frameAcknowledgement, acknowledgement{Failures: f.finishImports()})
+		if err == nil && (frameType == frameCopy || frameType == frameRoundEnd || frameType == frameBatchEnd) {
+			answer.Failures = f.finishImports()
+			err = fabric.WriteJSONFrame(f.connection, frameAcknowledgement, answer)
 		}
 		if err != nil {
 			return err
@@ -206,21 +222,32 @@ func (s *State) dropSession(id cardlink.ConnectionID) {
 	}
 }
 
-// loadRound leaves each session whose paths are incomplete to finishImports.
-func (f *follower) loadRound(ctx context.Context, payload []byte) error {
+func (f *follower) closeLoader() {
+	if f.loader != nil {
+		f.loader.Close()
+		f.loader = nil
+	}
+}
+
+// loadSessions returns the sessions whose copy it has not started within copyTimeSlice.
+// It leaves each one whose paths are incomplete to finishImports.
+func (f *follower) loadSessions(ctx context.Context, payload []byte) (postponed []cardlink.ConnectionID, err error) {
 	var descriptions []Description
 	if err := json.Unmarshal(payload, &descriptions); err != nil {
-		return fmt.Errorf("decode round: %w", err)
+		return nil, fmt.Errorf("decode the sessions to copy: %w", err)
 	}
-	loader := f.Tables.GetRIB().NewCopyLoader()
-	defer loader.Close()
-	if err := loader.ReadPrefixes(f.reader); err != nil {
-		return err
+	if f.loader == nil {
+		return nil, errors.New("sessions to copy precede the start of a round")
 	}
 	var loads errgroup.Group
 	// The active processor needs cores to encode the paths, and to keep routing.
 	loads.SetLimit(max(runtime.NumCPU()*5/8, 1))
-	for _, description := range descriptions {
+	startTime := time.Now()
+	for index, description := range descriptions {
+		if index > 0 && time.Since(startTime) > copyTimeSlice {
+			postponed = append(postponed, description.ID)
+			continue
+		}
 		routes := f.Tables.FindRoutes(description.Neighbor)
 		if routes == nil || ctx.Err() != nil {
 			f.recordFailure(description.ID, errors.Join(ctx.Err(), errors.New("the neighbor is not loaded")))
@@ -230,16 +257,16 @@ func (f *follower) loadRound(ctx context.Context, payload []byte) error {
 		held.open(description)
 		f.sessions[held.ID] = held
 		loads.Go(func() error {
-			if err := f.loadPaths(ctx, loader, held); err != nil {
+			if err := f.loadPaths(ctx, held); err != nil {
 				f.recordFailure(held.ID, err)
 			}
 			return nil
 		})
 	}
-	return loads.Wait()
+	return postponed, loads.Wait()
 }
 
-func (f *follower) loadPaths(ctx context.Context, loader *rib.CopyLoader, held *HeldSession) error {
+func (f *follower) loadPaths(ctx context.Context, held *HeldSession) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connection, err := f.standby.dial(ctx, request{Epoch: f.epoch, Paths: held.ID})
@@ -247,7 +274,7 @@ func (f *follower) loadPaths(ctx context.Context, loader *rib.CopyLoader, held *
 		return err
 	}
 	reader := bufio.NewReaderSize(connection, streamBufferSize)
-	if err := loader.ReadPaths(held.Stream, reader); err != nil {
+	if err := f.loader.ReadPaths(held.Stream, reader); err != nil {
 		return err
 	}
 	if err := fabric.ReadJSONFrame(reader, frameAcknowledgement, &acknowledgement{}); err != nil {

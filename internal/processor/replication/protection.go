@@ -14,6 +14,8 @@ import (
 // session waits for their answer to be protected, the interval grows from pollInterval.
 const retentionInterval, pollInterval = 400 * time.Millisecond, 50 * time.Millisecond
 
+const loadingReason = "the standby is loading its routes"
+
 // RunRetention tells the cards what to retain until the epoch ends. Call it once
 // the sessions of the previous epoch have been continued.
 func (s *Sender) RunRetention() {
@@ -130,8 +132,8 @@ func (r *Session) explainCopy() string {
 	switch r.state {
 	case stateHeld:
 		return ""
-	case stateCopying:
-		return "the standby is loading its routes"
+	case stateCopying, stateLoaded:
+		return loadingReason
 	default:
 		return cmp.Or(r.dropReason, "its table transfer or graceful restart has not finished")
 	}

@@ -7,9 +7,15 @@
 //	drops, layout, input, route batches ->   applied in this order
 //	end of batch                        ->
 //	                                    <-   acknowledgement
-//	round of copies, prefixes           ->
+//	start of a round, prefixes          ->
+//	sessions to copy                    ->
 //	                                    <-   one further connection for each session's paths
 //	                                    <-   acknowledgement
+//	end of the round                    ->   selects the loaded paths
+//	                                    <-   acknowledgement
+//
+// The standby postpones the copies that it has not started after copyTimeSlice. A
+// batch then precedes them, so the backlog does not grow with the length of a round.
 //
 // One batch is in flight at a time, so a slow standby gets larger batches and
 // never delays the active processor. A session whose backlog grows too large is
@@ -52,10 +58,12 @@ const (
 	frameDrop      // connection ID
 	frameInput     // connection ID, whole BGP messages
 	frameBatchEnd  // position as JSON
-	// frameRound has []Description as JSON, and the prefixes of a rib.Copier follow it.
-	frameRound
+	// frameRoundStart is empty, and the prefixes of a rib.Copier follow it.
+	frameRoundStart
 	// frameAcknowledgement has an acknowledgement as JSON. It also confirms a session's paths.
 	frameAcknowledgement
+	frameCopy     // []Description as JSON
+	frameRoundEnd // empty
 )
 
 const (
@@ -96,6 +104,8 @@ type position struct {
 type acknowledgement struct {
 	// Failures has the reason for each session that the standby has dropped.
 	Failures map[cardlink.ConnectionID]string `json:",omitempty"`
+	// Postponed lists the sessions of a frameCopy that the standby has not started to load.
+	Postponed []cardlink.ConnectionID `json:",omitempty"`
 }
 
 // Layout is a config with the IDs that the active processor has given its parts.

@@ -16,8 +16,9 @@ import (
 
 // round copies the paths of several sessions, which share one list of prefixes.
 type round struct {
-	copier *rib.Copier
-	routes map[cardlink.ConnectionID]*rib.Neighbor
+	startTime time.Time
+	copier    *rib.Copier
+	routes    map[cardlink.ConnectionID]*rib.Neighbor
 	// reportProgress postpones the feed's timeout.
 	reportProgress func() error
 	isCopying      func(cardlink.ConnectionID) bool
@@ -28,69 +29,100 @@ type round struct {
 	writers     sync.WaitGroup
 }
 
-// copySessions gives the standby the steady sessions that it lacks.
-func (f *feed) copySessions() error {
-	sessions, descriptions := f.beginCopying(f.listCandidates())
-	if len(sessions) == 0 {
-		return nil
-	}
-	startTime := time.Now()
-	current := &round{routes: map[cardlink.ConnectionID]*rib.Neighbor{}, reportProgress: f.extendDeadline, isCopying: f.isCopying, connections: map[net.Conn]bool{}}
-	var neighbors []*rib.Neighbor
-	for _, session := range sessions {
-		current.routes[session.ID], neighbors = session.routes, append(neighbors, session.routes)
-	}
-	current.copier = f.rib.NewCopier(neighbors)
-	f.setRound(current)
-	defer current.close()
-	defer f.setRound(nil)
-
-	if err := cmp.Or(f.extendDeadline(), fabric.WriteJSONFrame(f.writer, frameRound, descriptions)); err != nil {
-		return err
-	}
-	if err := current.copier.WritePrefixes(f.writer); err != nil {
-		return err
-	}
-	return f.waitForAcknowledgement(func() {
-		for _, session := range sessions {
-			if session.state == stateCopying {
-				session.state = stateHeld
-			}
-		}
-		f.logger.Info("sessions copied to the standby", "session_count", len(sessions), "seconds", time.Since(startTime).Seconds())
-		f.retentionChanged.Notify()
-		f.changed.Notify()
+// advanceRound gives the standby the steady ones of candidates. It leaves the round
+// open if the standby postpones some of them.
+func (f *feed) advanceRound(candidates []*Session) error {
+	candidates = slices.DeleteFunc(candidates, func(session *Session) bool {
+		return f.round != nil && f.round.routes[session.ID] == nil || !session.isSteady()
 	})
-}
-
-func (f *feed) listCandidates() (candidates []*Session) {
-	f.mutex.Lock()
-	for _, session := range f.sessions {
-		// Only the first RecordInput tells the offset at which the handshake has ended.
-		if session.state == stateAbsent && session.Input.Offset > 0 && !session.isTransferring() && !time.Now().Before(session.retryTime) {
-			candidates = append(candidates, session)
+	sessions, descriptions := f.beginCopying(candidates)
+	if f.round == nil {
+		if len(sessions) == 0 {
+			return nil
+		}
+		if err := f.startRound(sessions); err != nil {
+			return err
 		}
 	}
-	f.mutex.Unlock()
-	return slices.DeleteFunc(candidates, func(session *Session) bool { return !session.isSteady() })
+	if isComplete, err := f.copySessions(sessions, descriptions); err != nil || !isComplete {
+		return err
+	}
+	return f.finishRound()
 }
 
-// beginCopying starts to record the input of the candidates that are still
-// established. It returns none while the standby must first get a drop or a layout.
+// beginCopying starts to record the input of the candidates that are still established.
 func (f *feed) beginCopying(candidates []*Session) (sessions []*Session, descriptions []Description) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if len(f.dropped) > 0 || f.layout != f.sentLayout {
-		return nil, nil
-	}
 	for _, session := range candidates {
-		if _, isConfigured := f.layout.Sources[session.Neighbor]; isConfigured && f.sessions[session.ID] == session {
+		if _, isConfigured := f.sentLayout.Sources[session.Neighbor]; isConfigured && f.sessions[session.ID] == session {
 			session.state, session.acknowledged = stateCopying, session.Input
 			sessions, descriptions = append(sessions, session), append(descriptions, session.Description)
 			f.retentionChanged.Notify()
 		}
 	}
 	return sessions, descriptions
+}
+
+func (f *feed) startRound(sessions []*Session) error {
+	started := &round{
+		startTime: time.Now(), routes: map[cardlink.ConnectionID]*rib.Neighbor{},
+		reportProgress: f.extendDeadline, isCopying: f.isCopying, connections: map[net.Conn]bool{},
+	}
+	var neighbors []*rib.Neighbor
+	for _, session := range sessions {
+		started.routes[session.ID], neighbors = session.routes, append(neighbors, session.routes)
+	}
+	started.copier = f.rib.NewCopier(neighbors)
+	f.setRound(started)
+	if err := cmp.Or(f.extendDeadline(), fabric.WriteFrame(f.writer, frameRoundStart, nil)); err != nil {
+		return err
+	}
+	return started.copier.WritePrefixes(f.writer)
+}
+
+// copySessions reports whether the standby has postponed none of sessions.
+func (f *feed) copySessions(sessions []*Session, descriptions []Description) (isComplete bool, err error) {
+	if err := cmp.Or(f.extendDeadline(), fabric.WriteJSONFrame(f.writer, frameCopy, descriptions)); err != nil {
+		return false, err
+	}
+	err = f.waitForAcknowledgement(func(answer acknowledgement) {
+		isComplete = len(answer.Postponed) == 0
+		for _, session := range sessions {
+			if session.state == stateCopying && slices.Contains(answer.Postponed, session.ID) {
+				session.forget()
+				session.dropReason = loadingReason
+			} else if session.state == stateCopying {
+				session.state = stateLoaded
+			}
+		}
+	})
+	return isComplete, err
+}
+
+func (f *feed) finishRound() error {
+	defer f.closeRound()
+	if err := cmp.Or(f.extendDeadline(), fabric.WriteFrame(f.writer, frameRoundEnd, nil)); err != nil {
+		return err
+	}
+	return f.waitForAcknowledgement(func(acknowledgement) {
+		sessionCount := 0
+		for _, session := range f.sessions {
+			if session.state == stateLoaded {
+				session.state, sessionCount = stateHeld, sessionCount+1
+			}
+		}
+		f.logger.Info("sessions copied to the standby", "session_count", sessionCount, "seconds", time.Since(f.round.startTime).Seconds())
+		f.retentionChanged.Notify()
+		f.changed.Notify()
+	})
+}
+
+func (f *feed) closeRound() {
+	if current := f.round; current != nil {
+		f.setRound(nil)
+		current.close()
+	}
 }
 
 func (s *Sender) isCopying(id cardlink.ConnectionID) bool {

@@ -64,7 +64,8 @@ type Sender struct {
 	lastRouteSequence uint64
 	dropped           []cardlink.ConnectionID
 	backlogSize       int
-	round             *round
+	// round is set only by the running feed, which reads it without the mutex.
+	round *round
 }
 
 // NewSender returns a disabled sender. The caller runs RunRetention, and calls
@@ -185,7 +186,8 @@ func (s *Sender) connectStandby(received request) (started start, isEnabled bool
 		_, _, started.KeepsTables = s.programmer.ReadJournal(received.Mirror.Sequence)
 	}
 	for id, session := range s.sessions {
-		if started.KeepsTables && session.state == stateHeld && slices.Contains(received.Sessions, id) {
+		if started.KeepsTables && session.state >= stateLoaded && slices.Contains(received.Sessions, id) {
+			session.state = stateHeld // The standby selects before it acknowledges the first batch.
 			description := session.Description
 			description.Input = session.acknowledged
 			started.Resumed = append(started.Resumed, description)

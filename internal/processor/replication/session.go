@@ -31,6 +31,9 @@ type sessionState uint8
 const (
 	stateAbsent sessionState = iota
 	stateCopying
+	// In stateLoaded the standby has the paths and gets the input. It has selected
+	// them in stateHeld, which the end of the round sets.
+	stateLoaded
 	stateHeld
 )
 
@@ -159,6 +162,11 @@ func (r *Session) drop(reason string) {
 	r.dropReason, r.retryTime = reason, time.Now().Add(r.retryDelay)
 	s.dropped = append(s.dropped, r.ID)
 	s.changed.Notify()
+}
+
+func (r *Session) isCandidate() bool {
+	// Only the first RecordInput tells the offset at which the handshake has ended.
+	return r.state == stateAbsent && r.Input.Offset > 0 && !r.isTransferring() && !time.Now().Before(r.retryTime)
 }
 
 func (r *Session) isTransferring() bool {

@@ -23,7 +23,11 @@ func TestCopyWaitsForTheOffsetOfTheFirstInput(t *testing.T) {
 	record.lastBulkTime = time.Time{}
 
 	for count := range uint64(2) {
-		f.beginCopying(f.listCandidates())
+		next, err := f.takeBatch()
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.beginCopying(next.candidates)
 		record.RecordInput(bgp.AppendKeepalive(nil), session.InputState{Offset: openSize + (count+1)*bgp.HeaderLength})
 	}
 	if size := record.Input.Offset - record.acknowledged.Offset; record.state != stateCopying || size != uint64(len(record.backlog)) {
