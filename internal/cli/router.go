@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/config"
+	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/supervisor"
 )
 
@@ -54,6 +55,9 @@ func runRouter(ctx context.Context, configPath string, options supervisor.Option
 	options.Logger, finishLogging = startLogging(os.Stderr, "supervisor", level)
 	defer func() { finishLogging(err) }()
 	options.ConfigError = configError
+	if err := scheduling.RaiseRouterPriority(); err != nil {
+		options.Logger.Info("other processes on the router's CPUs can delay routing", "reason", err)
+	}
 	return supervisor.Run(ctx, options)
 }
 

@@ -39,7 +39,7 @@ func lowerSlowPathPriority(fastPathThreadID int, logger *slog.Logger) {
 		return
 	}
 	logger.Info("fast path started", "thread", "detached", "priority", priority)
-	if err := scheduling.LowerProcessPriority(slowPathNice, fastPathThreadID); err != nil {
+	if err := scheduling.LowerProcessPriority(scheduling.GetRankedNice(slowPathNice), fastPathThreadID); err != nil {
 		logger.Warn("forwarding may be delayed on saturated CPUs", "error", err)
 	}
 }

@@ -20,7 +20,7 @@ func (p *processor) lowerPriorityAfterRecovery(a *active) {
 	}
 	awaitsCopy := a.topology.Load().config.BGP.HasNonstopRouting()
 	for ; !awaitsCopy || a.replication.WaitForCopyState(true) == nil; awaitsCopy = true {
-		restore, err := scheduling.LowerProcessPriorityTemporarily(scheduling.BulkNice, p.heartbeatThreadIDs...)
+		restore, err := scheduling.LowerProcessPriorityTemporarily(scheduling.GetRankedNice(scheduling.BulkNice), p.heartbeatThreadIDs...)
 		if err != nil {
 			a.logger.Warn("cannot lower the scheduling priority", "error", err)
 		}

@@ -111,7 +111,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, stopHeartbeats()) }()
-	if err := scheduling.LowerProcessPriority(recoveryNice, heartbeatThreadIDs...); err != nil {
+	if err := scheduling.LowerProcessPriority(scheduling.GetRankedNice(recoveryNice), heartbeatThreadIDs...); err != nil {
 		return err
 	}
 	failpoint.SetDirectory(options.StateDirectory)

@@ -117,6 +117,7 @@ func (r *router) startSupervisor(t *testing.T) {
 	result := make(chan error)
 	go func() {
 		r.supervisor = newPinnedCommand(context.Background(), syscall.SIGTERM, r.executable, "router", "--config", r.configPath, "--log-to-stderr")
+		r.supervisor.Env = append(os.Environ(), "NSFR_KEEP_PRIORITY=1") // The neighbors may share its CPUs.
 		r.supervisor.Stderr = r.logPipe
 		result <- r.supervisor.Start()
 		select {}

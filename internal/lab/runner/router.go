@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,9 +130,13 @@ func (r *Router) startSupervisor() error {
 	return err
 }
 
-// getRouterEnvironment tells routers that they share the machine, and limits the threads
+// getRouterEnvironment tells routers with what they share their CPUs, and limits the threads
 // of each processor if they are many. A router can still use several times its share of the CPUs.
 func (l *Lab) getRouterEnvironment() (environment []string) {
+	routerCPUs, emulatorCPUs := l.options.RouterCPUs, l.options.EmulatorCPUs
+	if len(routerCPUs) == 0 || len(emulatorCPUs) == 0 || slices.ContainsFunc(routerCPUs, func(cpu int) bool { return slices.Contains(emulatorCPUs, cpu) }) {
+		environment = append(environment, scheduling.KeepPriorityVariable+"=1")
+	}
 	if len(l.Routers) > 1 {
 		environment = append(environment, scheduling.SharedMachineVariable+"=1")
 	}

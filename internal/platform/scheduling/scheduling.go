@@ -32,6 +32,30 @@ const SharedMachineVariable = "NSFR_SHARED_MACHINE"
 // IsMachineShared reports whether SharedMachineVariable is set.
 func IsMachineShared() bool { return os.Getenv(SharedMachineVariable) != "" }
 
+// KeepPriorityVariable is the environment variable that keeps a router below the other
+// processes on its CPUs, such as the emulated neighbors of a test.
+const KeepPriorityVariable = "NSFR_KEEP_PRIORITY"
+
+// routerNice gives a router's processors, which rank 11 below it, the nice value 0.
+const routerNice = -11
+
+// initialNice is the nice value that this process has inherited. Reading it cannot fail.
+var initialNice, _ = readNice(callingThread)
+
+// RaiseRouterPriority gives routerNice to every thread of this process and to its future
+// children, so that ordinary processes cannot starve them (journal/recovery-priority.md).
+// It does nothing if the nice value is not 0, or either variable is set.
+func RaiseRouterPriority() error {
+	if initialNice != 0 || IsMachineShared() || os.Getenv(KeepPriorityVariable) != "" {
+		return nil
+	}
+	return setProcessPriority(routerNice)
+}
+
+// GetRankedNice returns the nice value for rank in this process's router. That is rank
+// itself, unless the process has inherited a raised priority.
+func GetRankedNice(rank int) int { return min(initialNice, 0) + rank }
+
 // ShortTimeSlice lets a thread that a packet or timer wakes preempt bulk work
 // (journal/card-scheduling.md).
 const ShortTimeSlice = 500 * time.Microsecond
@@ -47,11 +71,11 @@ func LowerProcessPriority(nice int, exemptThreadIDs ...int) error {
 // threads the caller's previous nice value, if the process may raise its priority.
 func LowerProcessPriorityTemporarily(nice int, exemptThreadIDs ...int) (restore func(), err error) {
 	previous, _ := readNice(callingThread) // It cannot fail for the caller.
-	return func() {
-		_ = forEachThread(func(threadID int) error {
-			return unix.Setpriority(unix.PRIO_PROCESS, threadID, previous)
-		}, exemptThreadIDs...)
-	}, LowerProcessPriority(nice, exemptThreadIDs...)
+	return func() { _ = setProcessPriority(previous, exemptThreadIDs...) }, LowerProcessPriority(nice, exemptThreadIDs...)
+}
+
+func setProcessPriority(nice int, exemptThreadIDs ...int) error {
+	return forEachThread(func(threadID int) error { return setPriority(threadID, nice) }, exemptThreadIDs...)
 }
 
 func readNice(threadID int) (int, error) {
@@ -61,11 +85,14 @@ func readNice(threadID int) (int, error) {
 }
 
 func lowerPriority(threadID, nice int) error {
-	current, err := readNice(threadID)
-	if err == nil && current < nice {
-		err = unix.Setpriority(unix.PRIO_PROCESS, threadID, nice)
+	if current, err := readNice(threadID); err == nil && current >= nice {
+		return nil
 	}
-	if err != nil {
+	return setPriority(threadID, nice)
+}
+
+func setPriority(threadID, nice int) error {
+	if err := unix.Setpriority(unix.PRIO_PROCESS, threadID, nice); err != nil {
 		return fmt.Errorf("set nice value %d on thread %d: %w", nice, threadID, err)
 	}
 	return nil

@@ -51,6 +51,32 @@ func TestTemporaryPriorityIsRestoredIfPermitted(t *testing.T) {
 	checkProcessNice(t, expected)
 }
 
+func TestRouterPriorityIsRaisedOnlyByDefault(t *testing.T) {
+	original, _ := readNice(callingThread)
+	isPermitted := setProcessPriority(routerNice) == nil
+	defer func(inherited int) { initialNice, _ = inherited, setProcessPriority(original) }(initialNice)
+	for _, test := range []struct {
+		initialNice int
+		variable    string
+	}{{0, ""}, {5, ""}, {0, SharedMachineVariable}, {0, KeepPriorityVariable}} {
+		for _, name := range []string{SharedMachineVariable, KeepPriorityVariable} {
+			t.Setenv(name, map[string]string{test.variable: "1"}[name])
+		}
+		if err := setProcessPriority(original); err != nil {
+			t.Fatal(err)
+		}
+		initialNice = test.initialNice
+		err, isDefault, expected := RaiseRouterPriority(), test.initialNice == 0 && test.variable == "", original
+		if isDefault && isPermitted {
+			expected = routerNice
+		}
+		if (err != nil) != (isDefault && !isPermitted) {
+			t.Errorf("%+v, isPermitted %t: RaiseRouterPriority returns %v", test, isPermitted, err)
+		}
+		checkProcessNice(t, expected)
+	}
+}
+
 func TestRunWithAffinityRestrictsOnlyTheChild(t *testing.T) {
 	original, err := GetAffinity()
 	if err != nil {
