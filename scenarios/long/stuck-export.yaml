@@ -14,8 +14,11 @@ steps:
   - {expect: neighbor.flap_count == 0, target: subject}
 expect:
   held: [P3, P4, BFD, Advertisements]
-  # The withdrawals arrive 2 minutes late, when the checker already takes their prefixes for unchanged.
+  # The withdrawals arrive 2 minutes late, when the checker already takes their prefixes for unchanged. Until
+  # then the helper forwards by its old routes. No other route or probe may be affected.
   tolerated: [P2, Forwarding]
   measurements:
     session_drop_count: {max: 0}
     expiry_count: {max: 0}
+    stable_route_event_count: {max: 0}
+    stable_probe_failure_count: {max: 0}

@@ -53,6 +53,7 @@ func (c *checker) checkProbes() {
 	for _, stall := range c.record.Stalls {
 		c.raiseMeasurement(MaxProberStall, getMilliseconds(stall.End.Sub(stall.Start)))
 	}
+	c.addMeasurement(StableProbeFailureCount, 0)
 	failures, periods := c.listFailures()
 	var checks []*flowCheck
 	for id, flow := range flows {
@@ -133,7 +134,7 @@ func (c *flowCheck) checkStrayArrivals(known segment) {
 		instant, hopCount := max(arrival.Start, known.start), record.InitialTTL-int(arrival.TTL)
 		addViolation := func(format string, arguments ...any) {
 			c.attributeSessions(min(arrival.End, known.end), known.links...)
-			c.forwarding.addViolation(instant, format, arguments...)
+			c.addFlowViolation(&c.forwarding, instant, format, arguments...)
 		}
 		switch {
 		case known.egress == "":
@@ -145,6 +146,17 @@ func (c *flowCheck) checkStrayArrivals(known segment) {
 			addViolation("probes %s left by %s after %d hops, expected %s after %d",
 				c, arrival.Egress, hopCount, known.egress, len(known.routers))
 		}
+	}
+}
+
+// addFlowViolation also counts the violation if no late change can explain it.
+func (c *flowCheck) addFlowViolation(violated *verdictCounter, instant record.Time, format string, arguments ...any) {
+	violated.addViolation(instant, format, arguments...)
+	hasChanged := func(destination model.Destination) bool {
+		return c.churn.hasChange(destination.Index, interval{c.record.Start, instant})
+	}
+	if !slices.ContainsFunc(c.covering, hasChanged) {
+		c.addMeasurement(StableProbeFailureCount, 1)
 	}
 }
 
@@ -224,7 +236,7 @@ func (c *flowCheck) addGap(known segment, period interval, gap Gap) {
 		// No promise limits the delay of probes between failures.
 		if min(gap.Duration, time.Duration(gap.LostCount)*c.flow.Interval) > probeGapLimit {
 			c.attributeGap(located)
-			c.forwarding.addViolation(gap.Start, "%s", located)
+			c.addFlowViolation(&c.forwarding, gap.Start, "%s", located)
 		}
 		return
 	}
@@ -234,7 +246,7 @@ func (c *flowCheck) addGap(known segment, period interval, gap Gap) {
 	if gap.Duration > probeGapLimit {
 		c.gaps.add(located)
 		c.attributeGap(located)
-		c.p1.addViolation(gap.Start, "%s", located)
+		c.addFlowViolation(&c.p1, gap.Start, "%s", located)
 	}
 }
 

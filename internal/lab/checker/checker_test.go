@@ -360,3 +360,14 @@ func TestMachineStallChangesNoVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestProbeFailureIsStableOnlyBeforeAChangeOfItsPrefix(t *testing.T) {
+	for changeTime, expected := range map[float64]float64{30: 0, 150: 1} {
+		f := newFixture(t)
+		f.addFlow(70, 20)
+		f.Changes = []record.Change{{Time: getTime(changeTime), PrefixIndex: f.findPrefix()}}
+		if actual := f.getResult().Measurements[StableProbeFailureCount]; actual != expected || !slices.Contains(f.listVerdicts(Violated), "Forwarding") {
+			t.Errorf("change at %g s: %s is %g with the violations %v, expected %g and Forwarding", changeTime, StableProbeFailureCount, actual, f.listVerdicts(Violated), expected)
+		}
+	}
+}

@@ -47,6 +47,7 @@ const (
 	SpuriousUpdateCount     = "spurious_update_count"
 	DuplicateUpdateCount    = "duplicate_update_count"
 	StableRouteEventCount   = "stable_route_event_count"
+	StableProbeFailureCount = "stable_probe_failure_count"
 
 	UnattributedViolationCount = "unattributed_violation_count"
 	MaxLinkResetCount          = "max_link_reset_count"
