@@ -11,7 +11,9 @@ import (
 
 // HeartbeatTimers configure Options.HeartbeatSender. A repeated message keeps a
 // connection open, but is as old as its original in every quorum.
-var HeartbeatTimers = heartbeat.Timers{Interval: 2*consensus.HeartbeatInterval + 100*time.Millisecond, MaxAge: 5 * time.Second}
+var HeartbeatTimers = heartbeat.Timers{
+	Interval: 2*consensus.HeartbeatInterval + 100*time.Millisecond, MaxAge: 5 * time.Second, MaxCPUTime: time.Second,
+}
 
 // startWriter writes to connection until ctx is done. send never blocks: a frame
 // may replace an unsent predecessor. It is called under the node's mutex only.

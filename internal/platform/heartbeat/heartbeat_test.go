@@ -6,20 +6,22 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/net/nettest"
 
 	"nsfr/internal/platform/monotonic"
+	"nsfr/internal/testutil"
 )
 
 var testTimers = Timers{Interval: time.Minute, MaxAge: time.Hour}
 
 // openStream returns a stream, which alone keeps its connection open, and the peer.
 func openStream(t *testing.T) (*Stream, net.Conn) {
-	t.Parallel()
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -67,6 +69,44 @@ func TestRepeatsTheLatestFrameUntilMaxAge(t *testing.T) {
 	stream.Send([]byte("new"))
 	if received, expected := string(closeAndRead(t, stream, peer)), "first latest latest new"; received != expected {
 		t.Errorf("received %q, expected %q", received, expected)
+	}
+}
+
+// startSpinning keeps another thread runnable until the test ends.
+func startSpinning(t *testing.T) {
+	previousCount := runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2))
+	var isStopped atomic.Bool
+	go func() {
+		for !isStopped.Load() {
+			continue
+		}
+	}()
+	t.Cleanup(func() {
+		isStopped.Store(true)
+		runtime.GOMAXPROCS(previousCount)
+	})
+}
+
+func TestRepeatsBeyondMaxAgeOnlyWhileTheProcessIsStarved(t *testing.T) {
+	runtime.LockOSThread() // As in a loop, getOtherCPUTime always excludes the same thread.
+	defer runtime.UnlockOSThread()
+	stream, peer := openStream(t)
+	defer closeAndRead(t, stream, peer)
+	stream.sender.timers.MaxCPUTime = time.Hour
+	// Threads of the runtime wake and sleep at any time, so each result may need several attempts.
+	isRepeatedAfter := func(cpuTime time.Duration) bool {
+		stream.repeatedAt = 0
+		stream.Send([]byte("frame"))
+		repeatAt := stream.advance(stream.advance(monotonic.Now()))
+		stream.startCPUTime -= cpuTime
+		stream.advance(repeatAt.Add(testTimers.MaxAge))
+		return stream.current.size > 0
+	}
+	testutil.WaitUntil(t, "a blocked process falls silent", func() bool { return !isRepeatedAfter(0) })
+	startSpinning(t)
+	testutil.WaitUntil(t, "a runnable process repeats its frame", func() bool { return isRepeatedAfter(0) })
+	if isRepeatedAfter(2 * time.Hour) {
+		t.Error("a process that has used MaxCPUTime repeats its frame")
 	}
 }
 

@@ -32,6 +32,9 @@ type Timers struct {
 	Interval time.Duration
 	// MaxAge ends the repetition, so that peers detect a process that hangs.
 	MaxAge time.Duration
+	// MaxCPUTime extends the repetition while a thread is runnable, until the process
+	// has used that much CPU time without a new frame.
+	MaxCPUTime time.Duration
 }
 
 // Sender is the fastpath.Handler that repeats the frames of all streams.

@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -28,6 +29,8 @@ type Stream struct {
 	// The fields below belong to the loop.
 	current    frame
 	repeatedAt monotonic.Time
+	// startCPUTime is getOtherCPUTime at the first repetition of current.
+	startCPUTime time.Duration
 }
 
 // Send writes data unless the socket is full, so a peer that does not read blocks
@@ -55,11 +58,22 @@ func (s *Stream) advance(now monotonic.Time) monotonic.Time {
 	if repeatAt := max(s.current.createdAt, s.repeatedAt).Add(timers.Interval); now < repeatAt {
 		return repeatAt
 	}
-	if s.current.size > 0 && now.Sub(s.current.createdAt) <= timers.MaxAge {
+	if s.repeatedAt <= s.current.createdAt {
+		s.startCPUTime = getOtherCPUTime()
+	}
+	if s.current.size > 0 && (now.Sub(s.current.createdAt) <= timers.MaxAge || s.isStarved()) {
 		s.write(&s.current)
+	} else {
+		s.current.size = 0
 	}
 	s.repeatedAt = now
 	return now.Add(timers.Interval)
+}
+
+// isStarved reports whether only a shortage of CPU time delays the next frame. A
+// process that hangs either has no runnable thread or uses its CPU time.
+func (s *Stream) isStarved() bool {
+	return getOtherCPUTime()-s.startCPUTime < s.sender.timers.MaxCPUTime && hasRunnableThread()
 }
 
 // write passes MSG_EOR, with which the kernel takes a frame whole or not at all,
