@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -116,6 +117,18 @@ func (n *namespace) start(logName string, arguments ...string) (kill func()) {
 	n.t.Cleanup(kill)
 	printLogOnFailure(n.t, log.Name())
 	return kill
+}
+
+// signalProcesses sends signal to every process in the namespace.
+func (n *namespace) signalProcesses(signal syscall.Signal) {
+	n.t.Helper()
+	pids, err := runCommand(exec.Command("ip", "netns", "pids", n.name))
+	requireNoError(n.t, err)
+	for field := range strings.FieldsSeq(pids) {
+		pid, err := strconv.Atoi(field)
+		requireNoError(n.t, err)
+		requireNoError(n.t, syscall.Kill(pid, signal))
+	}
 }
 
 // dial opens a socket inside the namespace.

@@ -3,6 +3,7 @@
 package interop
 
 import (
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -61,11 +62,31 @@ func TestLossOfBothProcessorsFallsBackToGracefulRestart(t *testing.T) {
 		c := startChain(t, d, chainSettings{NonstopRouting: true})
 		active := c.router.waitUntilProtected()
 		c.source.holdTransfer()
-		c.router.signalProcessor(1-active.Slot, syscall.SIGSTOP)
-		c.router.signalProcessor(active.Slot, syscall.SIGKILL)
-		c.router.signalProcessor(1-active.Slot, syscall.SIGKILL)
+		killBothProcessors(c.router, active)
 		c.checkGracefulTakeover(active.Epoch)
 	}, bird, frr, gobgp, openbgpd)
+}
+
+// OpenBGPD sends two OPENs if it learns of the old connection's reset and of the new connection together.
+func TestRepeatedOpenOfOpenBGPDDoesNotEndTheGracefulRestart(t *testing.T) {
+	t.Parallel()
+	c := startChain(t, openbgpd, chainSettings{NonstopRouting: true})
+	active := c.router.waitUntilProtected()
+	c.source.holdTransfer()
+	c.daemonNamespace.signalProcesses(syscall.SIGSTOP)
+	killBothProcessors(c.router, active)
+	hasPendingConnection := regexp.MustCompile(`(?m)^LISTEN +[1-9]`)
+	waitUntil(t, "the new connections wait to be accepted", func() bool {
+		return len(hasPendingConnection.FindAllString(c.daemonNamespace.run("ss", "--listening", "--tcp"), -1)) == len(c.ListDaemonSessions())
+	})
+	c.daemonNamespace.signalProcesses(syscall.SIGCONT)
+	c.checkGracefulTakeover(active.Epoch)
+}
+
+func killBothProcessors(r *router, active api.Redundancy) {
+	r.signalProcessor(1-active.Slot, syscall.SIGSTOP)
+	r.signalProcessor(active.Slot, syscall.SIGKILL)
+	r.signalProcessor(1-active.Slot, syscall.SIGKILL)
 }
 
 func killActive(r *router, active api.Redundancy) {
