@@ -262,3 +262,44 @@ func listTailChanges(tail Tail) (changes []route.Change) {
 	}
 	return changes
 }
+
+// breakFirstReadOfFurthestCard ends an epoch in which only card 0 got the second of two routes.
+func (c *chassis) breakFirstReadOfFurthestCard() Mirror {
+	first, _ := c.takeOver(c.t.Context(), time.Hour)
+	mirror := c.retainJournal(first)
+	first.Program(listRoutes(1, 1))
+	c.waitUntilSynchronized(first)
+	first.SetReachability(fabric.MemberSet(0).With(fabric.CardMember(0)), allMembers)
+	testutil.WaitUntil(c.t, "the other cards are disconnected", func() bool { return !c.cards[1].IsAttached() && !c.cards[2].IsAttached() })
+	first.Program(listRoutes(2, 1))
+	testutil.WaitUntil(c.t, "card 0 has both routes", func() bool { return c.getRouteCounts() == [cardCount]int{2, 1, 1} })
+	first.SetReachability(0, allMembers)
+	c.injectFault(0, faultyConn{beforeWrite: func(writeCount int, connection net.Conn) {
+		if writeCount == 2 {
+			connection.Close()
+		}
+	}})
+	return mirror
+}
+
+func TestBrokenReadOfTheFurthestCardIsRepeated(t *testing.T) {
+	for name, read := range map[string]func(*Programmer, Mirror) error{
+		"snapshot": func(p *Programmer, _ Mirror) error { _, err := p.ReadBack(); return err },
+		"tail":     func(p *Programmer, mirror Mirror) error { _, err := p.ReadTail(mirror); return err },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChassis(t)
+			mirror := c.breakFirstReadOfFurthestCard()
+			second, startTime := c.startEpoch(t.Context()), time.Now()
+			err := read(second, mirror)
+			if time.Since(startTime) >= slowCardTimeout*4/5 {
+				t.Skip("the machine is so busy that card 0 may count as slow")
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.waitUntilSynchronized(second)
+			c.assertRouteCounts([cardCount]int{2, 2, 2})
+		})
+	}
+}

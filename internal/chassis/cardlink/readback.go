@@ -14,6 +14,8 @@ import (
 	"nsfr/internal/platform/wait"
 )
 
+var errReadFailed = errors.New("cannot read the FIB")
+
 // source is a card's FIB, which can be read on connection.
 type source struct {
 	link       *link
@@ -40,12 +42,22 @@ type Tail struct {
 // ReadTail is ReadBack for a successor that holds most of the FIB, and takes
 // over mirror.Replica. After an error, mirror is unusable and ReadBack is required.
 func (p *Programmer) ReadTail(mirror Mirror) (Tail, error) {
+	for retryDeadline := time.Now().Add(slowCardTimeout); ; {
+		tail, err := p.readFurthestTail(mirror)
+		if !errors.Is(err, errReadFailed) || time.Now().After(retryDeadline) {
+			return tail, err
+		}
+	}
+}
+
+// readFurthestTail leaves mirror unchanged if its error is errReadFailed.
+func (p *Programmer) readFurthestTail(mirror Mirror) (Tail, error) {
 	var tail Tail
 	sources := p.collectSources()
 	for _, source := range sources {
 		tail.FencedCards = tail.FencedCards.With(source.link.member)
 	}
-	err := errors.New("no card has a FIB")
+	var errs []error
 	for _, source := range sources {
 		position := source.Status.Position
 		if position != sources[0].Status.Position {
@@ -55,15 +67,17 @@ func (p *Programmer) ReadTail(mirror Mirror) (Tail, error) {
 			return tail, fmt.Errorf("the cards are at %v, and the standby at %v", position, mirror.Position)
 		}
 		if !source.HasJournal || source.JournalStart > mirror.Position.Sequence {
-			err = fmt.Errorf("the cards have not retained the batches after %v", mirror.Position)
+			errs = append(errs, fmt.Errorf("%s has not retained the batches after %v", source.link.member, mirror.Position))
 			continue
 		}
-		if err = readTail(source.connection, mirror.Position.Sequence, &tail); err == nil {
+		err := readTail(source.connection, mirror.Position.Sequence, &tail)
+		if err == nil {
 			return tail, p.adoptMirror(mirror, tail, source.Status.Digest)
 		}
 		p.abandonSource(source, err)
+		errs = append(errs, fmt.Errorf("%w of %s: %w", errReadFailed, source.link.member, err))
 	}
-	return tail, err
+	return tail, cmp.Or(errors.Join(errs...), errors.New("no card has a FIB"))
 }
 
 func readTail(connection net.Conn, after uint64, tail *Tail) (err error) {
@@ -141,7 +155,7 @@ func (p *Programmer) HasExpiry() bool {
 // readBestSnapshot retries for as long as any card may have a FIB, because an
 // empty result erases them all.
 func (p *Programmer) readBestSnapshot() (fib.Snapshot, error) {
-	for {
+	for retryDeadline := time.Now().Add(slowCardTimeout); ; {
 		sources := p.collectSources()
 		if len(sources) == 0 {
 			return fib.Snapshot{}, p.ctx.Err()
@@ -149,7 +163,7 @@ func (p *Programmer) readBestSnapshot() (fib.Snapshot, error) {
 		// A card that was cut off may have expired most of its routes.
 		best := sources[0].Status
 		sources = slices.DeleteFunc(sources, func(s source) bool { return 2*countRoutes(s.Status) < countRoutes(best) })
-		if snapshot, isRead := p.readFirstSnapshot(sources); isRead {
+		if snapshot, isRead := p.readFirstSnapshot(sources, retryDeadline); isRead {
 			return snapshot, nil
 		}
 		if err := wait.Sleep(p.ctx, redialInterval); err != nil {
@@ -161,8 +175,10 @@ func (p *Programmer) readBestSnapshot() (fib.Snapshot, error) {
 func countRoutes(status fib.Status) int { return status.RouteCounts[0] + status.RouteCounts[1] }
 
 // readFirstSnapshot starts on a further source whenever one fails, and after
-// doubling intervals, so that one slow card does not delay the takeover.
-func (p *Programmer) readFirstSnapshot(sources []source) (fib.Snapshot, bool) {
+// doubling intervals, so that one slow card does not delay the takeover. Until
+// retryDeadline, a failure does not make it read an earlier position, which would
+// take routes away from the cards that are further.
+func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time) (fib.Snapshot, bool) {
 	type result struct {
 		index    int
 		snapshot fib.Snapshot
@@ -172,6 +188,9 @@ func (p *Programmer) readFirstSnapshot(sources []source) (fib.Snapshot, bool) {
 	for index, delay := 0, slowCardTimeout; index < len(sources) || len(running) > 0; index, delay = index+1, 2*delay {
 		var next <-chan time.Time
 		if index < len(sources) {
+			if sources[index].Status.Position != sources[0].Status.Position && time.Now().Before(retryDeadline) {
+				break // This early, every previous read has failed.
+			}
 			running[index], next = sources[index], time.After(delay)
 			go func() {
 				snapshot, err := readSnapshot(sources[index].connection)
