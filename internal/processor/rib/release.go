@@ -34,6 +34,7 @@ func (t *table) scheduleCompaction() {
 // operating system. The caller holds the selection lock and exclusive access.
 func (t *table) releaseFreeIDs() {
 	t.index.Shrink(func(start, end uint32) {
+		t.rib.selector.ids = nil // It has held these IDs.
 		t.filters.Discard(start, end)
 		t.minTieBreaks.Discard(start, end)
 		t.states.Discard(start, end)

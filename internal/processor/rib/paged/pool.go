@@ -43,7 +43,11 @@ type Pool struct {
 	sparePages [][]byte
 	// discardedPages holds the pages that were returned to the operating system.
 	discardedPages [][]byte
-	// scatteredCount is the number of free blocks among which Trim found no whole page.
+	// splitPages has the pages of which Discard has returned a part, and
+	// discardedBlocks the free blocks that Trim has returned from them.
+	splitPages      map[unsafe.Pointer]bool
+	discardedBlocks []unsafe.Pointer
+	// scatteredCount is the number of free blocks among which Trim found nothing to return.
 	scatteredCount int
 	// pageCount counts the pages taken from the slabs.
 	pageCount     int
@@ -65,6 +69,7 @@ func (p *Pool) Close() {
 		unmapSlab(slab)
 	}
 	p.slabs, p.unused, p.free, p.sparePages, p.discardedPages, p.usedCount = nil, nil, nil, nil, nil, 0
+	p.splitPages, p.discardedBlocks = nil, nil
 }
 
 // skipNormalPages makes the next blocks come from huge pages. The first large
@@ -118,7 +123,11 @@ func (p *Pool) allocateBlock() unsafe.Pointer {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.free) == 0 || len(p.free)+p.faultingCount < lowWaterBlockCount {
-		p.addHugePage()
+		if last := len(p.discardedBlocks) - 1; last >= 0 && len(p.sparePages) == 0 {
+			p.free, p.discardedBlocks = append(p.free, p.discardedBlocks[last]), p.discardedBlocks[:last]
+		} else {
+			p.addHugePage()
+		}
 	}
 	block := p.free[len(p.free)-1]
 	p.free = p.free[:len(p.free)-1]

@@ -31,10 +31,6 @@ func discardPage(page []byte) {
 	_ = unix.Madvise(page, unix.MADV_DONTNEED) // The page stays resident if this fails.
 }
 
-// discardBlock turns off huge pages around the block, or the kernel would merge
-// it with its neighbors again.
-func discardBlock(block unsafe.Pointer) {
-	page := unsafe.Slice((*byte)(unsafe.Add(block, -(uintptr(block)%hugePageSize))), hugePageSize)
-	_ = unix.Madvise(page, unix.MADV_NOHUGEPAGE) // A kernel without huge pages rejects the hint.
-	discardPage(getBytes(block))
+func disableHugePage(start unsafe.Pointer) {
+	_ = unix.Madvise(unsafe.Slice((*byte)(start), hugePageSize), unix.MADV_NOHUGEPAGE) // A kernel without huge pages rejects the hint.
 }

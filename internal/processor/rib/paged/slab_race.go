@@ -11,4 +11,4 @@ func unmapSlab([]byte) {}
 
 func discardPage([]byte) {}
 
-func discardBlock(unsafe.Pointer) {}
+func disableHugePage(unsafe.Pointer) {}

@@ -72,3 +72,31 @@ func TestDiscardReturnsOnlyZeroBlocksOfItsRange(t *testing.T) {
 		t.Errorf("Discard returned %d bytes and left the sum %d", size, sumElements(&array))
 	}
 }
+
+// Arrays that grow together share huge pages, and those indexed by prefix ID never shrink.
+func TestTrimReturnsFreeBlocksBesideDiscardedOnes(t *testing.T) {
+	const blockLength, length = BlockSize / 8, 12 << 20
+	var pool Pool
+	defer pool.Close()
+	released, discarded := NewArray[uint64](&pool, 0), NewArray[uint64](&pool, 0)
+	for index := uint32(0); index < length; index += blockLength {
+		released.Grow(int(index) + blockLength)
+		discarded.Grow(int(index) + blockLength)
+	}
+	trimPool := func() {
+		for pool.CanTrim() {
+			pool.Trim(hugePageSize)
+		}
+	}
+	released.Release()
+	trimPool()
+	discarded.Discard(0, length)
+	trimPool()
+	if size, limit := getResidentBytes(t, &pool), slabSize+8*hugePageSize; size > limit {
+		t.Errorf("%d bytes are resident, expected at most %d", size, limit)
+	}
+	slabCount, reused := len(pool.slabs), newFilledArray(&pool, length-length/16)
+	if sumElements(&discarded) != 0 || sumElements(&reused) != reused.Len() || len(pool.slabs) != slabCount {
+		t.Errorf("the sums are %d and %d with %d slabs, expected 0 and %d with %d", sumElements(&discarded), sumElements(&reused), len(pool.slabs), reused.Len(), slabCount)
+	}
+}
