@@ -14,8 +14,13 @@ import (
 const resignationPollInterval = 10 * time.Millisecond
 
 func init() {
-	registerFaults(FaultKind{Name: "limit-descriptors", Target: ProcessTarget, inject: limitDescriptors,
-		Summary: "let the process open no file or socket until healed"})
+	registerFaults(
+		// Only the standard streams lie below this limit, so no closed descriptor can be reused.
+		FaultKind{Name: "limit-descriptors", Target: ProcessTarget, inject: limitResource("descriptor limit", unix.RLIMIT_NOFILE, uint64(unix.Stderr)+1),
+			Summary: "let the process open no file or socket until healed"},
+		FaultKind{Name: "limit-memory", Target: ProcessTarget, inject: limitMemory,
+			Summary: "let the process map no further memory until healed or respawned"},
+	)
 }
 
 // recordImpairment records, until the fault heals, that process runs but may be unable to work.
@@ -60,28 +65,35 @@ func (i *injection) watchResignation() (stop func()) {
 	}
 }
 
-func limitDescriptors(ctx context.Context, i *injection) error {
-	processes, err := i.Target.SelectProcesses(ctx, i.router)
-	for _, process := range processes {
-		pid, err := i.router.waitForProcess(ctx, process)
-		if err != nil {
-			return err
-		}
-		var original unix.Rlimit
-		if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &original); err != nil {
-			return err
-		}
-		i.recordImpairment(process, "descriptor limit")
-		i.addRepair(func() error {
-			if current, running := i.router.FindProcess(process); !running || current != pid {
-				return nil
+func limitMemory(ctx context.Context, i *injection) error {
+	i.router.hadMemoryLimit.Store(true)
+	return limitResource("memory limit", unix.RLIMIT_DATA, 1)(ctx, i) // Linux ignores a data limit of 0.
+}
+
+// limitResource lowers the soft limit of resource in the selected processes until the fault heals.
+func limitResource(cause string, resource int, limit uint64) func(context.Context, *injection) error {
+	return func(ctx context.Context, i *injection) error {
+		processes, err := i.Target.SelectProcesses(ctx, i.router)
+		for _, process := range processes {
+			pid, err := i.router.waitForProcess(ctx, process)
+			if err != nil {
+				return err
 			}
-			return unix.Prlimit(pid, unix.RLIMIT_NOFILE, &original, nil)
-		})
-		// Only the standard streams lie below this limit, so no closed descriptor can be reused.
-		if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: uint64(unix.Stderr) + 1, Max: original.Max}, nil); err != nil {
-			return err
+			var original unix.Rlimit
+			if err := unix.Prlimit(pid, resource, nil, &original); err != nil {
+				return err
+			}
+			i.recordImpairment(process, cause)
+			i.addRepair(func() error {
+				if current, running := i.router.FindProcess(process); !running || current != pid {
+					return nil
+				}
+				return unix.Prlimit(pid, resource, &original, nil)
+			})
+			if err := unix.Prlimit(pid, resource, &unix.Rlimit{Cur: limit, Max: original.Max}, nil); err != nil {
+				return err
+			}
 		}
+		return err
 	}
-	return err
 }

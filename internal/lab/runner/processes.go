@@ -15,7 +15,10 @@ import (
 	"nsfr/internal/supervisor"
 )
 
-var panicPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+var (
+	panicPattern       = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+	outOfMemoryPattern = regexp.MustCompile(`out of memory|cannot allocate memory`)
+)
 
 // GetMembers returns the processors and the cards.
 func (r *Router) GetMembers() []Process {
@@ -79,15 +82,19 @@ func (r *Router) getLogDirectories() []string {
 }
 
 // FindPanics returns an error for each log of the router that shows a panic. A
-// respawn can hide one from every other observation.
+// respawn can hide one from every other observation. After a limit-memory fault,
+// a failed allocation is expected.
 func (r *Router) FindPanics() (err error) {
 	for _, directory := range r.getLogDirectories() {
 		rotatedNames, _ := fs.Glob(os.DirFS(directory), logName+"-*") // The pattern is valid.
 		for _, name := range append(rotatedNames, logName) {
 			path := filepath.Join(directory, name)
 			text, readErr := os.ReadFile(path)
-			if line := panicPattern.Find(text); line != nil {
-				readErr = fmt.Errorf("%s: %s", path, line)
+			for _, line := range panicPattern.FindAll(text, -1) {
+				if !r.hadMemoryLimit.Load() || !outOfMemoryPattern.Match(line) {
+					readErr = fmt.Errorf("%s: %s", path, line)
+					break
+				}
 			}
 			err = errors.Join(err, readErr)
 		}

@@ -54,6 +54,8 @@ type Router struct {
 	installedBinaries sync.Map
 	// logPipe is nil unless the topology sets PipedLog.
 	logPipe *logPipe
+	// hadMemoryLimit is set by the first limit-memory fault.
+	hadMemoryLimit atomic.Bool
 
 	// initialCounters is what the speakers had received by the end of the cold start.
 	initialCounters emulator.ReceiveCounters

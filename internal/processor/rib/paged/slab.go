@@ -9,11 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// mapSlab panics when memory is exhausted, like an allocation on the Go heap.
+// mapSlab ends the process when memory is exhausted, like an allocation on the Go heap.
 func mapSlab(size int, useHugePages bool) []byte {
 	slab, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
-		panic(fmt.Errorf("map a slab of %d bytes: %w", size, err))
+		// An import would recover from a panic of its own goroutine, and blame its neighbor.
+		go panic(fmt.Errorf("map a slab of %d bytes: %w", size, err))
+		select {}
 	}
 	advice := unix.MADV_NOHUGEPAGE
 	if useHugePages {
