@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/exitnotify"
 	"nsfr/internal/platform/fastpath"
@@ -17,7 +18,7 @@ func startHeartbeatThread(realTimeCPU int) (sender *heartbeat.Sender, threadIDs 
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	sender = heartbeat.NewSender(redundancy.HeartbeatTimers, loop.Wake)
+	sender = heartbeat.NewSender(heartbeat.Timers{Interval: consensus.ProcessorHeartbeatInterval, MaxAge: redundancy.HeartbeatTimers.MaxAge}, loop.Wake)
 	ctx, cancel := context.WithCancel(context.Background())
 	detached, result := make(chan int), make(chan error)
 	go func() {
