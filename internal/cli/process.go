@@ -13,6 +13,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/linecard"
 	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/exitnotify"
 	"nsfr/internal/processor"
 	"nsfr/internal/supervisor"
 )
@@ -84,6 +85,11 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 		var finishLogging func(error)
 		settings.logger, finishLogging = startLogging(supervisor.NewLogWriter(settings.stateDirectory, os.Stderr), member.String(), *level)
 		defer func() { finishLogging(err) }()
+		if member.IsProcessor() {
+			if err := exitnotify.Start(); err != nil {
+				settings.logger.Warn("a crash of this process will be noticed only after its memory is freed", "error", err)
+			}
+		}
 		unlock, err := supervisor.LockDirectory(settings.stateDirectory)
 		if err != nil {
 			return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/exitnotify"
 	"nsfr/internal/platform/fastpath"
@@ -18,7 +17,7 @@ func startHeartbeatThread(realTimeCPU int) (sender *heartbeat.Sender, threadIDs 
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	sender = heartbeat.NewSender(heartbeat.Timers{Interval: consensus.ProcessorHeartbeatInterval, MaxAge: redundancy.HeartbeatTimers.MaxAge}, loop.Wake)
+	sender = heartbeat.NewSender(redundancy.HeartbeatTimers, loop.Wake)
 	ctx, cancel := context.WithCancel(context.Background())
 	detached, result := make(chan int), make(chan error)
 	go func() {

@@ -27,9 +27,6 @@ const (
 	// HeartbeatTimeout is the silence after which a connection is closed. It is
 	// also the age after which a reported State counts toward no quorum.
 	HeartbeatTimeout = time.Second
-	// ProcessorHeartbeatInterval is the time after which a processor's real-time thread
-	// repeats its last message. ProcessorTimeout replaces HeartbeatTimeout for its silence.
-	ProcessorHeartbeatInterval, ProcessorTimeout = 5 * time.Millisecond, 20 * time.Millisecond
 	// recommitDelay is about the duration of a takeover: see isStoreDue.
 	recommitDelay = 50 * time.Millisecond
 )
@@ -168,20 +165,10 @@ func (m *Machine) Receive(from fabric.Member, message *Message) {
 	m.record = m.record.Merge(message.Record)
 }
 
-func (m *Machine) getSilenceTimeout(index int) time.Duration {
-	if m.peers[index].reachable && fabric.Member(index).IsProcessor() {
-		return ProcessorTimeout
-	}
-	return HeartbeatTimeout
-}
-
-// IsDue reports whether an Advance at now can time out a member.
-func (m *Machine) IsDue(now time.Duration) bool { return now >= m.deadline }
-
 // GetOverdue returns the connected members that the next Advance may time out.
 func (m *Machine) GetOverdue() (overdue fabric.MemberSet) {
 	for index := range m.peers {
-		if m.peers[index].silence >= m.getSilenceTimeout(index)-HeartbeatInterval {
+		if m.peers[index].silence >= HeartbeatTimeout-HeartbeatInterval {
 			overdue = overdue.With(fabric.Member(index))
 		}
 	}
@@ -276,7 +263,7 @@ func (m *Machine) advanceClock(now time.Duration) (timedOut fabric.MemberSet) {
 		if peer.heard {
 			peer.heard, peer.silence = false, 0
 		}
-		if peer.silence >= m.getSilenceTimeout(index) {
+		if peer.silence >= HeartbeatTimeout {
 			m.dropPeer(fabric.Member(index), CauseHeartbeatTimeout)
 			timedOut = timedOut.With(fabric.Member(index))
 		}
@@ -292,7 +279,7 @@ func (m *Machine) getSleepDuration() time.Duration {
 		duration = min(duration, remaining)
 	}
 	for index := range m.peers {
-		duration = min(duration, m.getSilenceTimeout(index)-m.peers[index].silence)
+		duration = min(duration, HeartbeatTimeout-m.peers[index].silence)
 	}
 	return duration
 }

@@ -35,11 +35,8 @@ func (l *link) send(message consensus.Message) {
 }
 
 // hasRecentInput asks the kernel, because the link's reader may be waiting for a CPU.
-func (l *link) hasRecentInput(member fabric.Member) bool {
+func (l *link) hasRecentInput() bool {
 	silence, err := fabric.GetReceiveSilence(l.connection)
-	if member.IsProcessor() {
-		return err == nil && silence < consensus.ProcessorTimeout*3/4
-	}
 	return err == nil && silence <= HeartbeatTimers.Interval
 }
 

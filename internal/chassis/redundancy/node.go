@@ -141,12 +141,12 @@ func (n *Node) update(event func()) {
 
 func (n *Node) advance() {
 	wasStaging := n.machine.GetProposal().Phase == consensus.PhaseStaging
-	now := time.Since(n.startTime)
 	for member := range n.machine.GetOverdue().All() {
-		if n.machine.IsDue(now) && n.links[member].hasRecentInput(member) {
+		if n.links[member].hasRecentInput() {
 			n.machine.NoteInput(member)
 		}
 	}
+	now := time.Since(n.startTime)
 	actions := n.machine.Advance(now)
 	if wasStaging && n.machine.GetProposal().Phase == consensus.PhasePublished {
 		failpoint.CrashIfEnabled("commit-after-standby")
