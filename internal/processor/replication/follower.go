@@ -46,6 +46,9 @@ type follower struct {
 	importers     sync.WaitGroup
 	failuresMutex sync.Mutex
 	failures      map[cardlink.ConnectionID]string
+	// failuresMutex also guards inputs.
+	inputs          map[cardlink.ConnectionID]session.InputState
+	inputReportTime time.Time
 }
 
 // resumeSessions drops every session but resumed.
@@ -65,6 +68,11 @@ func (f *follower) resumeSessions(ctx context.Context, resumed []Description) {
 func (f *follower) run(ctx context.Context) error {
 	defer f.closeLoader()
 	defer f.finishImports()
+	defer func() {
+		for _, held := range f.sessions {
+			held.closeCardInput()
+		}
+	}()
 	var buffer []byte
 	for isFirstBatch := true; ; {
 		frameType, payload, err := fabric.ReadFrame(f.reader, buffer)
@@ -89,6 +97,8 @@ func (f *follower) run(ctx context.Context) error {
 			answer.Postponed, err = f.loadSessions(ctx, payload)
 		case frameRoundEnd:
 			f.closeLoader()
+		case frameFollow:
+			err = f.followCard(ctx, payload)
 		default:
 			if err = f.applyFrame(frameType, payload); err != nil {
 				f.isUsable = false
@@ -99,7 +109,7 @@ func (f *follower) run(ctx context.Context) error {
 			isFirstBatch, err = false, f.Tables.GetRIB().WaitSelected(ctx)
 		}
 		if err == nil && (frameType == frameCopy || frameType == frameRoundEnd || frameType == frameBatchEnd) {
-			answer.Failures = f.finishImports()
+			answer.Failures, answer.Inputs = f.finishImports(), f.takeInputs()
 			err = fabric.WriteJSONFrame(f.connection, frameAcknowledgement, answer)
 		}
 		if err != nil {
@@ -208,7 +218,9 @@ func (f *follower) recordFailure(id cardlink.ConnectionID, err error) {
 // finishImports drops and returns the sessions that have failed since its last call.
 func (f *follower) finishImports() (failures map[cardlink.ConnectionID]string) {
 	f.importers.Wait()
+	f.failuresMutex.Lock()
 	failures, f.failures = f.failures, nil
+	f.failuresMutex.Unlock()
 	for id := range failures {
 		f.dropSession(id)
 	}
