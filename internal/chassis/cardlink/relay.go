@@ -33,8 +33,6 @@ const (
 	// RelayTerminate ends a connection after the message that is being written.
 	// It has a fabric connection of its own, so that it overtakes queued output.
 	RelayTerminate
-	// RelayFollow gives the standby a connection's retained input from InputOffset, and all later input.
-	RelayFollow
 )
 
 // ConnectionID names a BGP connection. A card draws it at random, so it is not

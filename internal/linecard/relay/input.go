@@ -32,7 +32,6 @@ func (c *connection) relayInput(pacing readPacing) {
 func (c *connection) forwardInput(input []byte) bool {
 	c.mutex.Lock()
 	c.input.append(input)
-	c.changed.Broadcast()
 	receiver, hasRoom := c.attached, c.isProtected() && len(c.input.retained) < maxUnattendedInput
 	c.mutex.Unlock()
 	if receiver != nil {

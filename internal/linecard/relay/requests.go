@@ -18,8 +18,6 @@ func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
 	request, err := cardlink.ReadRelayRequest(processorSide)
 	switch {
 	case err != nil:
-	case request.Action == cardlink.RelayFollow:
-		err = r.serveFollow(processorSide, request)
 	case request.Epoch.Holder() != from:
 		r.rejectedCount.Add(1)
 		err = fmt.Errorf("epoch %s does not belong to %s", request.Epoch, from)

@@ -42,12 +42,10 @@ type feed struct {
 	sentLayout *Layout
 	sentPorts  *[]rib.Port
 	sent       position
-	// following holds the sessions for which this stream has had a frameFollow.
-	following map[*Session]bool
 }
 
 func newFeed(sender *Sender, connection net.Conn) *feed {
-	return &feed{Sender: sender, connection: connection, writer: bufio.NewWriterSize(connection, streamBufferSize), acknowledgements: make(chan acknowledgement), following: map[*Session]bool{}}
+	return &feed{Sender: sender, connection: connection, writer: bufio.NewWriterSize(connection, streamBufferSize), acknowledgements: make(chan acknowledgement)}
 }
 
 // batch is what the sessions and the config have for the standby.
@@ -56,7 +54,6 @@ type batch struct {
 	layout       *Layout
 	ports        *[]rib.Port
 	inputs       []batchInput
-	followed     []cardlink.ConnectionID
 	lacksSession bool
 	// candidates can be copied after this batch, which has the drops and the layout that they need.
 	candidates []*Session
@@ -196,13 +193,6 @@ func (f *feed) takeBatch() (next batch, err error) {
 		if len(session.backlog) > 0 {
 			next.inputs = append(next.inputs, batchInput{session, session.backlog, session.Input})
 		}
-		if !session.isCardFed {
-			delete(f.following, session)
-		}
-		if session.isRetained && !f.following[session] {
-			session.isCardFed, f.following[session] = true, true
-			next.followed = append(next.followed, session.ID)
-		}
 		next.lacksSession = next.lacksSession || session.state == stateAbsent
 		if session.isCandidate() {
 			next.candidates = append(next.candidates, session)
@@ -233,9 +223,6 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 	}
 	for _, input := range next.inputs {
 		writeFrame(frameInput, append(appendConnectionID(nil, input.session.ID), input.messages...))
-	}
-	for _, id := range next.followed {
-		writeFrame(frameFollow, appendConnectionID(nil, id))
 	}
 	for _, routeBatch := range routes {
 		writeFrame(frameRoutes, routeBatch)
@@ -274,11 +261,6 @@ func (f *feed) waitForAcknowledgement(record func(acknowledgement)) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	record(answer)
-	for id, state := range answer.Inputs {
-		if fed := f.sessions[id]; fed != nil && fed.isCardFed {
-			fed.acknowledged = state
-		}
-	}
 	for id, reason := range answer.Failures {
 		if failed := f.sessions[id]; failed != nil {
 			failed.drop("the standby failed to apply it: " + reason)

@@ -46,9 +46,6 @@ type follower struct {
 	importers     sync.WaitGroup
 	failuresMutex sync.Mutex
 	failures      map[cardlink.ConnectionID]string
-	// failuresMutex also guards inputs.
-	inputs          map[cardlink.ConnectionID]session.InputState
-	inputReportTime time.Time
 }
 
 // resumeSessions drops every session but resumed.
@@ -68,11 +65,6 @@ func (f *follower) resumeSessions(ctx context.Context, resumed []Description) {
 func (f *follower) run(ctx context.Context) error {
 	defer f.closeLoader()
 	defer f.finishImports()
-	defer func() {
-		for _, held := range f.sessions {
-			held.closeCardInput()
-		}
-	}()
 	var buffer []byte
 	for isFirstBatch := true; ; {
 		frameType, payload, err := fabric.ReadFrame(f.reader, buffer)
@@ -97,8 +89,6 @@ func (f *follower) run(ctx context.Context) error {
 			answer.Postponed, err = f.loadSessions(ctx, payload)
 		case frameRoundEnd:
 			f.closeLoader()
-		case frameFollow:
-			err = f.followCard(ctx, payload)
 		default:
 			if err = f.applyFrame(frameType, payload); err != nil {
 				f.isUsable = false
@@ -109,7 +99,7 @@ func (f *follower) run(ctx context.Context) error {
 			isFirstBatch, err = false, f.Tables.GetRIB().WaitSelected(ctx)
 		}
 		if err == nil && (frameType == frameCopy || frameType == frameRoundEnd || frameType == frameBatchEnd) {
-			answer.Failures, answer.Inputs = f.finishImports(), f.takeInputs()
+			answer.Failures = f.finishImports()
 			err = fabric.WriteJSONFrame(f.connection, frameAcknowledgement, answer)
 		}
 		if err != nil {
@@ -218,9 +208,7 @@ func (f *follower) recordFailure(id cardlink.ConnectionID, err error) {
 // finishImports drops and returns the sessions that have failed since its last call.
 func (f *follower) finishImports() (failures map[cardlink.ConnectionID]string) {
 	f.importers.Wait()
-	f.failuresMutex.Lock()
 	failures, f.failures = f.failures, nil
-	f.failuresMutex.Unlock()
 	for id := range failures {
 		f.dropSession(id)
 	}

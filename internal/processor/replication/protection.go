@@ -58,10 +58,6 @@ func (s *Sender) retain() (interval time.Duration) {
 			slot := session.Card - fabric.ProcessorCount
 			retentions[slot].InputOffsets[id] = session.acknowledged.Offset
 			isWaiting := s.explainRetention(session, statuses) != ""
-			if !isWaiting && !session.isRetained && session.state == stateHeld {
-				session.isRetained = true
-				s.changed.Notify()
-			}
 			needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence || isWaiting
 			if isWaiting && s.isConnected && session.state == stateHeld {
 				interval = pollInterval
@@ -106,7 +102,7 @@ func (s *Sender) GetProtection() Protection {
 	for _, session := range s.sessions {
 		protection.Reasons[session.Neighbor] = cmp.Or(common, session.explainCopy(), s.explainRetention(session, statuses))
 		if session.state != stateAbsent {
-			protection.UpdateLag += session.Input.UpdateCount - min(session.Input.UpdateCount, session.acknowledged.UpdateCount)
+			protection.UpdateLag += session.Input.UpdateCount - session.acknowledged.UpdateCount
 		}
 	}
 	return protection

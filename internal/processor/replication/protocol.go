@@ -64,8 +64,6 @@ const (
 	frameAcknowledgement
 	frameCopy     // []Description as JSON
 	frameRoundEnd // empty
-	// frameFollow has the ID of a connection whose further input the standby reads from its card.
-	frameFollow
 )
 
 const (
@@ -104,8 +102,6 @@ type position struct {
 }
 
 type acknowledgement struct {
-	// Inputs has the state of the sessions that the standby reads from their cards.
-	Inputs map[cardlink.ConnectionID]session.InputState `json:",omitempty"`
 	// Failures has the reason for each session that the standby has dropped.
 	Failures map[cardlink.ConnectionID]string `json:",omitempty"`
 	// Postponed lists the sessions of a frameCopy that the standby has not started to load.

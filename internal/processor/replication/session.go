@@ -51,9 +51,6 @@ type Session struct {
 	// and backlog holds the rest. A feed may read its current bytes without the mutex.
 	acknowledged session.InputState
 	backlog      []byte
-	// isRetained is set once the card retains the input from acknowledged. The next batch
-	// then ends the backlog and sets isCardFed. The backlog only bridges the copy.
-	isRetained, isCardFed bool
 
 	dropReason string
 	retryTime  time.Time
@@ -100,7 +97,7 @@ func (r *Session) RecordInput(messages []byte, state session.InputState) {
 	if r.Input = state; len(messages) >= bulkInputSize {
 		r.lastBulkTime = time.Now()
 	}
-	if r.state == stateAbsent || r.isCardFed {
+	if r.state == stateAbsent {
 		return
 	}
 	r.backlog, s.backlogSize = append(r.backlog, messages...), s.backlogSize+len(messages)
@@ -147,7 +144,6 @@ func (r *Session) acknowledge(state session.InputState) {
 func (r *Session) forget() {
 	r.sender.backlogSize -= len(r.backlog)
 	r.state, r.backlog, r.dropReason = stateAbsent, nil, ""
-	r.isRetained, r.isCardFed = false, false
 }
 
 func (r *Session) drop(reason string) {

@@ -54,8 +54,6 @@ type HeldSession struct {
 	Stream *rib.Stream
 	// spare is nil, or an unused connection to the card, which saves a successor the handshake.
 	spare net.Conn
-	// stopFollowing is nil unless a goroutine reads the card's input and owns Input.
-	stopFollowing func()
 }
 
 // open starts the session's stream at description.
@@ -73,7 +71,6 @@ func (h *HeldSession) open(description Description) {
 
 // drop deletes the session's routes.
 func (h *HeldSession) drop() {
-	h.closeCardInput()
 	h.closeSpare()
 	if h.Stream != nil {
 		h.Stream.Close()
@@ -207,7 +204,6 @@ func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStar
 	}
 	s.state.isDemoted, s.state.Mirror.Position.Epoch = false, epoch
 	stream := follower{standby: s, State: s.state, epoch: epoch, connection: connection, reader: bufio.NewReaderSize(connection, streamBufferSize)}
-	stream.inputs = map[cardlink.ConnectionID]session.InputState{}
 	stream.resumeSessions(ctx, started.Resumed)
 	if err = stream.run(ctx); errors.Is(err, errDisabled) {
 		s.Discard()
