@@ -2,9 +2,7 @@ package rib
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 
-	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -26,9 +24,7 @@ type pathOrigin struct {
 	kind     pathKind
 }
 
-const fingerprintSize, pathOriginSize = 4, 7
-
-var fingerprintTable = crc32.MakeTable(crc32.Castagnoli)
+const pathOriginSize = 7
 
 func (v *adjRIBInView) getOrigin() pathOrigin {
 	switch {
@@ -41,28 +37,16 @@ func (v *adjRIBInView) getOrigin() pathOrigin {
 	}
 }
 
-// appendBestPath appends a Loc-RIB record: the fingerprint of the rest, the
+// appendBestPath appends a Loc-RIB record: the
 // origin, the next hop and the canonical attribute block after import policy.
 func appendBestPath(buffer []byte, origin pathOrigin, attributes *bgp.Attributes) []byte {
-	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, make([]byte, fingerprintSize)...), origin.routerID)
+	buffer = binary.LittleEndian.AppendUint32(buffer, origin.routerID)
 	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(origin.source)), byte(origin.kind))
-	buffer = attributes.Append(append(buffer, attributes.NextHop...), true)
-	binary.LittleEndian.PutUint32(buffer[start:], max(crc32.Checksum(buffer[start+fingerprintSize:], fingerprintTable), 1))
-	return buffer
-}
-
-// getFingerprint returns route.Change.Fingerprint for an attribute ID, which may be 0.
-func getFingerprint(records *intern.View, attributeID uint32) uint32 {
-	if attributeID == 0 {
-		return 0
-	}
-	return binary.LittleEndian.Uint32(records.Get(attributeID))
+	return attributes.Append(append(buffer, attributes.NextHop...), true)
 }
 
 // splitBestPath returns the parts of a record of appendBestPath.
 func splitBestPath(family route.Family, record []byte) (origin pathOrigin, nextHop, block []byte) {
-	record = record[fingerprintSize:]
 	origin = pathOrigin{
 		routerID: binary.LittleEndian.Uint32(record),
 		source:   route.SourceID(binary.LittleEndian.Uint16(record[4:])),
