@@ -105,7 +105,7 @@ func (c *chassis) assertRouteCounts(expected [cardCount]int) {
 func listRoutes(first, count uint32) (changes []route.Change) {
 	for index := first; index < first+count; index++ {
 		entry := route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort}
-		changes = append(changes, route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: entry})
+		changes = append(changes, route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: entry, Fingerprint: index})
 	}
 	return changes
 }

@@ -224,6 +224,7 @@ func TestWrongMirrorIsRefusedAndTheFIBCanStillBeRead(t *testing.T) {
 func TestCardThatRejoinsTheStreamRetainsWhatTheMirrorLacks(t *testing.T) {
 	// This change leaves the digest as it is.
 	newAttributes := listRoutes(2, 1)
+	newAttributes[0].Fingerprint++
 	expected := slices.Concat(listRoutes(1, 2), newAttributes, listRoutes(3, 1))
 	for name, damage := range map[string]func(*fib.Replica){
 		"rebase":  func(*fib.Replica) {},

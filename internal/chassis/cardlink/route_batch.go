@@ -10,20 +10,25 @@ import (
 
 const (
 	routeBatchHeaderSize = 8 + 8 + 4
+	fingerprintSize      = 4
 )
 
 // RouteBatch is one step of the FIB stream as the cards and the standby get it:
-// its sequence, the table's digest after it, the size of its fib.Changes, and those
-// changes, all big-endian. A batch is immutable.
+// its sequence, the table's digest after it, the size of its fib.Changes, those
+// changes, and the attribute fingerprint of each, all big-endian. Only the
+// standby reads the fingerprints. A batch is immutable.
 type RouteBatch []byte
 
 // NewRouteBatch encodes changes with sequence and digest 0.
 func NewRouteBatch(changes []route.Change) RouteBatch {
-	encoded := make(fib.Changes, routeBatchHeaderSize, routeBatchHeaderSize+len(changes)*fib.MinChangeSize)
+	encoded := make(fib.Changes, routeBatchHeaderSize, routeBatchHeaderSize+len(changes)*(fib.MinChangeSize+fingerprintSize))
 	for _, change := range changes {
 		encoded = encoded.Append(change)
 	}
 	binary.BigEndian.PutUint32(encoded[16:], uint32(len(encoded)-routeBatchHeaderSize))
+	for _, change := range changes {
+		encoded = binary.BigEndian.AppendUint32(encoded, change.Fingerprint)
+	}
 	return RouteBatch(encoded)
 }
 
@@ -50,15 +55,22 @@ func (b RouteBatch) getRoutesEnd() int {
 	return routeBatchHeaderSize + int(binary.BigEndian.Uint32(b[16:]))
 }
 
-// GetRoutes returns the changes.
+// GetRoutes returns the changes without their fingerprints.
 func (b RouteBatch) GetRoutes() fib.Changes {
 	return fib.Changes(b[routeBatchHeaderSize:b.getRoutesEnd()])
 }
 
-// AppendChanges appends the decoded changes to changes.
+// AppendChanges appends the decoded changes, with their fingerprints, to changes.
 func (b RouteBatch) AppendChanges(changes []route.Change) ([]route.Change, error) {
+	start, fingerprints := len(changes), b[b.getRoutesEnd():]
 	if err := b.GetRoutes().Walk(func(change route.Change) { changes = append(changes, change) }); err != nil {
 		return nil, err
+	}
+	if count := len(changes) - start; len(fingerprints) != count*fingerprintSize {
+		return nil, fmt.Errorf("route batch has %d bytes of fingerprints for %d changes", len(fingerprints), count)
+	}
+	for index := range changes[start:] {
+		changes[start+index].Fingerprint = binary.BigEndian.Uint32(fingerprints[index*fingerprintSize:])
 	}
 	return changes, nil
 }

@@ -23,8 +23,6 @@ const (
 	largeBatchSize                                            = 1 << 20
 	// candidateInterval is how often the sessions that the standby lacks are examined.
 	candidateInterval = 100 * time.Millisecond
-	// markerInterval bounds the prefixes that a successor sends although they may be unchanged.
-	markerInterval = 100 * time.Millisecond
 	// progressTimeout ends a feed whose standby answers nothing. A copy that it
 	// interrupts is repeated, so it outlasts a shortage of CPU time.
 	progressTimeout = time.Minute
@@ -44,9 +42,6 @@ type feed struct {
 	sentLayout *Layout
 	sentPorts  *[]rib.Port
 	sent       position
-	markerTime time.Time
-	// dueMarkerCount markers follow a copy at once, since that changes every prefix.
-	dueMarkerCount int
 }
 
 func newFeed(sender *Sender, connection net.Conn) *feed {
@@ -62,7 +57,6 @@ type batch struct {
 	lacksSession bool
 	// candidates can be copied after this batch, which has the drops and the layout that they need.
 	candidates []*Session
-	hasMarker  bool
 }
 
 type batchInput struct {
@@ -88,17 +82,9 @@ func (f *feed) run(ctx context.Context, received request) error {
 		return err
 	}
 	defer f.closeRound()
-	for f.dueMarkerCount = 2; ; {
-		hasMarker := f.dueMarkerCount > 0 || time.Since(f.markerTime) >= markerInterval
-		if hasMarker {
-			if err := f.rib.WaitSelected(ctx); err != nil {
-				return err
-			}
-			f.markerTime, f.dueMarkerCount = time.Now(), max(f.dueMarkerCount-1, 0)
-		}
+	for {
 		startTime := time.Now()
 		next, err := f.takeBatch()
-		next.hasMarker = hasMarker
 		if errors.Is(err, errDisabled) {
 			return cmp.Or(fabric.WriteFrame(f.writer, frameStop, nil), f.writer.Flush(), err)
 		} else if err != nil {
@@ -112,7 +98,7 @@ func (f *feed) run(ctx context.Context, received request) error {
 		if err != nil {
 			return err
 		}
-		if size < largeBatchSize && f.round == nil && f.dueMarkerCount == 0 {
+		if size < largeBatchSize && f.round == nil {
 			if err := f.waitForWork(ctx, startTime.Add(interval), next.lacksSession); err != nil {
 				return err
 			}
@@ -251,12 +237,6 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 	f.mutex.Unlock()
 	if err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameBatchEnd, f.sent)); err != nil {
 		return 0, err
-	}
-	if next.hasMarker {
-		// It follows the end of the batch, so that its wait does not count in the round trip.
-		if err := fabric.WriteFrame(f.writer, frameMarker, nil); err != nil {
-			return 0, err
-		}
 	}
 	return size, f.waitForAcknowledgement(func(acknowledgement) {
 		if !f.hasMirror {

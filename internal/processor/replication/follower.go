@@ -89,11 +89,6 @@ func (f *follower) run(ctx context.Context) error {
 			answer.Postponed, err = f.loadSessions(ctx, payload)
 		case frameRoundEnd:
 			f.closeLoader()
-		case frameMarker:
-			f.importers.Wait()
-			if err = f.Tables.GetRIB().WaitSelected(ctx); err == nil {
-				f.Tables.GetRIB().ApplyMarker()
-			}
 		default:
 			if err = f.applyFrame(frameType, payload); err != nil {
 				f.isUsable = false

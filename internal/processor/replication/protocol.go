@@ -64,8 +64,6 @@ const (
 	frameAcknowledgement
 	frameCopy     // []Description as JSON
 	frameRoundEnd // empty
-	// frameMarker is empty. The FIB batches before it reflect the input of all earlier batches.
-	frameMarker
 )
 
 const (

@@ -102,7 +102,6 @@ func (f *feed) copySessions(sessions []*Session, descriptions []Description) (is
 
 func (f *feed) finishRound() error {
 	defer f.closeRound()
-	f.dueMarkerCount = 2
 	if err := cmp.Or(f.extendDeadline(), fabric.WriteFrame(f.writer, frameRoundEnd, nil)); err != nil {
 		return err
 	}

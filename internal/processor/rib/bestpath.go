@@ -2,7 +2,9 @@ package rib
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 
+	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -24,7 +26,9 @@ type pathOrigin struct {
 	kind     pathKind
 }
 
-const pathOriginSize = 7
+const fingerprintSize, pathOriginSize = 4, 7
+
+var fingerprintTable = crc32.MakeTable(crc32.Castagnoli)
 
 func (v *adjRIBInView) getOrigin() pathOrigin {
 	switch {
@@ -37,16 +41,28 @@ func (v *adjRIBInView) getOrigin() pathOrigin {
 	}
 }
 
-// appendBestPath appends a Loc-RIB record: the
+// appendBestPath appends a Loc-RIB record: the fingerprint of the rest, the
 // origin, the next hop and the canonical attribute block after import policy.
 func appendBestPath(buffer []byte, origin pathOrigin, attributes *bgp.Attributes) []byte {
-	buffer = binary.LittleEndian.AppendUint32(buffer, origin.routerID)
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, make([]byte, fingerprintSize)...), origin.routerID)
 	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(origin.source)), byte(origin.kind))
-	return attributes.Append(append(buffer, attributes.NextHop...), true)
+	buffer = attributes.Append(append(buffer, attributes.NextHop...), true)
+	binary.LittleEndian.PutUint32(buffer[start:], max(crc32.Checksum(buffer[start+fingerprintSize:], fingerprintTable), 1))
+	return buffer
+}
+
+// getFingerprint returns route.Change.Fingerprint for an attribute ID, which may be 0.
+func getFingerprint(records *intern.View, attributeID uint32) uint32 {
+	if attributeID == 0 {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(records.Get(attributeID))
 }
 
 // splitBestPath returns the parts of a record of appendBestPath.
 func splitBestPath(family route.Family, record []byte) (origin pathOrigin, nextHop, block []byte) {
+	record = record[fingerprintSize:]
 	origin = pathOrigin{
 		routerID: binary.LittleEndian.Uint32(record),
 		source:   route.SourceID(binary.LittleEndian.Uint16(record[4:])),

@@ -2,7 +2,9 @@ package rib
 
 import (
 	"iter"
+	"slices"
 
+	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/wire/route"
 )
 
@@ -11,7 +13,8 @@ const installedBatchSize = 4096
 
 // installedCopy is the state of one table at CopyInstalled.
 type installedCopy struct {
-	table  *table
+	table *table
+	// The attribute ID of each of states becomes its fingerprint.
 	states []prefixState
 	unpin  func()
 }
@@ -34,12 +37,20 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 		clear(states)
 		copies = append(copies, installedCopy{table: t, states: states[:0], unpin: func() {}})
 	}
+	isOpen := false
 	r.runBetweenBatches(func() {
-		sequence = r.publisher.getLastSequence()
+		sequence, isOpen = r.publisher.getLastSequence(), true
 		for index := range copies {
 			copies[index].copyStates()
 		}
+		r.exporter.encoding.RLock() // It keeps the records until their fingerprints are read.
 	})
+	if isOpen {
+		for index := range copies {
+			copies[index].readFingerprints()
+		}
+		r.exporter.encoding.RUnlock()
+	}
 	return sequence, func(yield func([]route.Change) bool) {
 		isStopped := false
 		for _, copied := range copies {
@@ -59,6 +70,22 @@ func (c *installedCopy) copyStates() {
 	})
 }
 
+func (c *installedCopy) readFingerprints() {
+	records := c.table.getRecords()
+	for window := range slices.Chunk(c.states, 64) {
+		prefetchRecords(&records, window)
+		for index := range window {
+			window[index].attributeID = getFingerprint(&records, window[index].attributeID)
+		}
+	}
+}
+
+func prefetchRecords(records *intern.View, states []prefixState) {
+	for index := range states {
+		records.PrefetchDescriptor(states[index].attributeID)
+	}
+}
+
 func (c *installedCopy) yieldBatches(yield func([]route.Change) bool) bool {
 	var batch []route.Change
 	for start := 0; start < len(c.states); start += installedBatchSize {
@@ -66,7 +93,7 @@ func (c *installedCopy) yieldBatches(yield func([]route.Change) bool) bool {
 		c.table.rib.runShared(func() {
 			for offset, state := range c.states[start:min(start+installedBatchSize, len(c.states))] {
 				if state.entry.Source != route.NoSource {
-					batch = append(batch, route.Change{Prefix: c.table.index.GetPrefix(uint32(start + offset)), Entry: state.entry})
+					batch = append(batch, route.Change{Prefix: c.table.index.GetPrefix(uint32(start + offset)), Entry: state.entry, Fingerprint: state.attributeID})
 				}
 			}
 		})

@@ -23,35 +23,31 @@ type mirror struct {
 	// differing holds the prefixes whose selection differs from their entry, except
 	// that it may be wrong about those in uncompared.
 	differing, uncompared bitset.Set
-	// recent and previous hold the prefixes that either processor has changed since the
-	// last marker, and between the last two. Any other has the same attributes on both.
-	recent, previous bitset.Set
 }
 
 func newMirror(t *table) *mirror {
 	return &mirror{entries: paged.NewArray[mirroredEntry](&t.rib.pool, 0)}
 }
 
-// mirroredEntry is padded to 16 bytes for paged.Array.
+// mirroredEntry occupies 16 bytes.
 type mirroredEntry struct {
-	entry route.Entry
+	entry       route.Entry
+	fingerprint uint32
 	// sequence is the low half of the sequence number of the last exported change.
 	// The journal never spans 2^31 FIB batches.
 	sequence uint32
-	_        uint32
 }
 
-// ApplyMarker tells a standby that its mirror and its selection both reflect all
-// input from before the previous marker.
-func (r *RIB) ApplyMarker() {
-	r.runBetweenBatches(func() {
-		for _, t := range r.tables {
-			if m := t.mirror; m != nil {
-				m.previous.Clear()
-				m.recent, m.previous = m.previous, m.recent
-			}
-		}
-	})
+// hasAttributes reports whether the prefix is known to be advertised with
+// fingerprint. An entry without one may have been unresolved, with any attributes.
+func (e *mirroredEntry) hasAttributes(fingerprint uint32) bool {
+	return e.fingerprint == fingerprint && (fingerprint != 0 || e.entry.Source == route.NoSource)
+}
+
+// changesOnlyForwarding reports whether change replaces a port or the stale mark,
+// and nothing that a neighbor is sent.
+func (e *mirroredEntry) changesOnlyForwarding(change *route.Change) bool {
+	return e.entry != change.Entry && e.entry.Source == change.Entry.Source && e.hasAttributes(change.Fingerprint)
 }
 
 func (m *mirror) isChangedAfter(id uint32, sequence uint64) bool {
@@ -78,12 +74,11 @@ func (r *RIB) MirrorInstalled(sequence uint64, changes []route.Change) error {
 			m := t.mirror
 			m.entries.Grow(int(id) + 1)
 			mirrored := m.entries.At(id)
-			if sequence != 0 {
+			if sequence != 0 && !mirrored.changesOnlyForwarding(change) {
 				mirrored.sequence = uint32(sequence)
 				m.journaled.Add(id)
 			}
-			mirrored.entry = change.Entry
-			m.recent.Add(id)
+			mirrored.entry, mirrored.fingerprint = change.Entry, change.Fingerprint
 			m.uncompared.Add(id)
 			if change.Entry.Source == route.NoSource {
 				t.markDirty(id) // Only a selection finds that an ID is unused.
@@ -103,7 +98,7 @@ func (t *table) updateMirror() {
 	m.entries.Grow(int(t.index.GetIDLimit()))
 	for id := range m.uncompared.All() {
 		state, mirrored := t.states.At(id), m.entries.At(id)
-		if state.entry == mirrored.entry {
+		if state.entry == mirrored.entry && getFingerprint(&t.attributes.View, state.attributeID) == mirrored.fingerprint {
 			m.differing.Remove(id)
 		} else {
 			m.differing.Add(id)

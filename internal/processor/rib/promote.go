@@ -176,8 +176,8 @@ func (t *table) promote(promotion *Promotion) {
 		out := members[index]
 		out.assumeAdvertised(journal.getChangesAfter(out.progress.watermark.Sequence), &unknownList)
 	})
-	t.mirror.entries.Release()
-	t.mirror = nil
+	t.inheritedEntries.Release()
+	t.inheritedEntries, t.mirror = t.mirror.entries, nil
 }
 
 // adoptMirror gives each differing prefix its mirrored entry, and schedules its
@@ -185,12 +185,6 @@ func (t *table) promote(promotion *Promotion) {
 // them is published when it is selected or resolved, even if it has no route.
 func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
 	t.updateMirror()
-	t.mirror.recent.AddSet(&t.mirror.previous)
-	for id := range t.mirror.recent.All() {
-		if t.mirror.entries.At(id).entry.Source != route.NoSource {
-			t.mirror.differing.Add(id)
-		}
-	}
 	for id := uint32(0); awaitedSources.Len() > 0 && int(id) < t.mirror.entries.Len(); id++ {
 		if awaitedSources.Has(uint32(t.mirror.entries.At(id).entry.Source)) {
 			t.mirror.differing.Add(id)
@@ -207,8 +201,7 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
 			t.loadEntry(id, mirrored.entry)
 			continue
 		}
-		isUnknown := state.entry.Source != mirrored.entry.Source || t.mirror.recent.Has(id)
-		if state.entry = mirrored.entry; isUnknown {
+		if state.entry = mirrored.entry; !mirrored.hasAttributes(getFingerprint(&t.attributes.View, state.attributeID)) {
 			unknown.Add(id)
 			state.attributeID, state.flags = 0, state.flags|flagInherited
 		}
@@ -216,6 +209,12 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
 	}
 	t.publishCounts()
 	return unknown
+}
+
+// matchesMirror reports whether a prefix that was unresolved or inherited has the
+// attributes that it had in the mirror. The caller holds t.mutex.
+func (t *table) matchesMirror(id uint32) bool {
+	return int(id) < t.inheritedEntries.Len() && t.inheritedEntries.At(id).hasAttributes(getFingerprint(&t.attributes.View, t.states.At(id).attributeID))
 }
 
 // resume continues from the watermark of the previous processor. The caller holds

@@ -55,7 +55,7 @@ func BenchmarkPromote(b *testing.B) {
 		for index, position := range rand.Perm(len(installed))[:differenceCount+journaledCount] {
 			change := installed[position]
 			if index < differenceCount {
-				change.Entry.Stale = true
+				change.Fingerprint++
 			}
 			_ = r.MirrorInstalled(mirrorSequence-uint64(index%2), []route.Change{change})
 		}

@@ -232,7 +232,7 @@ func TestCopyInstalledIgnoresLaterChanges(t *testing.T) {
 		for batch := range batches {
 			actual = append(actual, batch...)
 		}
-		if !slices.Equal(actual, expected) {
+		if !slices.Equal(actual, expected) || actual[0].Fingerprint == 0 {
 			t.Errorf("the copy has %d entries from %v on, expected %d from %v on", len(actual), actual[0], len(expected), expected[0])
 		}
 	})

@@ -67,7 +67,7 @@ func TestNewAndWithdrawnPrefixesOvertakeALongPass(t *testing.T) {
 	session.announce(t, path, added)
 	session.withdraw(t, withdrawn)
 	close(resume)
-	if actual, expected := <-programmed, []route.Change{{Prefix: withdrawn}, {Prefix: added, Entry: first.Entry}}; !slices.Equal(actual, expected) {
+	if actual, expected := <-programmed, []route.Change{{Prefix: withdrawn}, {Prefix: added, Entry: first.Entry, Fingerprint: first.Fingerprint}}; !slices.Equal(actual, expected) {
 		t.Errorf("the second call of Program has %d changes from %v on, expected %v", len(actual), actual[0], expected)
 	}
 }

@@ -47,8 +47,10 @@ type table struct {
 	// maybeUnresolved includes every prefix with flagUnresolved.
 	maybeUnresolved bitset.Set
 	// mirror is nil unless the RIB is a standby.
-	mirror      *mirror
-	isPromoting bool
+	mirror *mirror
+	// inheritedEntries keeps its entries while isPromoting is set or any is unresolved.
+	inheritedEntries paged.Array[mirroredEntry]
+	isPromoting      bool
 
 	// Writers of this group hold the selection lock and mutex. Readers hold
 	// either, except that a selection worker reads only its own states unlocked.
@@ -236,7 +238,7 @@ func (t *table) setState(id uint32, next prefixState) {
 // getChange returns the installed state of a prefix. The caller holds t.mutex.
 func (t *table) getChange(id uint32) route.Change {
 	state := t.states.At(id)
-	return route.Change{Prefix: t.index.GetPrefix(id), Entry: state.entry}
+	return route.Change{Prefix: t.index.GetPrefix(id), Entry: state.entry, Fingerprint: getFingerprint(&t.attributes.View, state.attributeID)}
 }
 
 // getRecords returns a view that is valid while the encoding lock is held shared.

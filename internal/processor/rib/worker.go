@@ -344,12 +344,12 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	t, state := w.table, &item.state
 	t.setState(item.id, *state)
 	isInherited := previous.flags.has(flagInherited)
+	matchesMirror := previous.flags.has(flagInherited|flagUnresolved) && !item.isDisplaced && t.matchesMirror(item.id)
 	isPublished := item.isDisplaced || isInherited || previous.attributeID != state.attributeID
 	switch {
 	case t.mirror != nil:
 		t.mirror.uncompared.Add(item.id)
-		t.mirror.recent.Add(item.id)
-	case previous.entry != state.entry || isPublished && t.rib.selector.programsAttributes:
+	case previous.entry != state.entry || isPublished && t.rib.selector.programsAttributes && (!isInherited || !matchesMirror):
 		w.changes = append(w.changes, t.getChange(item.id))
 	}
 	if !isPublished {
@@ -357,6 +357,8 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	}
 	published := publishedRoute{id: item.id, attributeID: state.attributeID, previousSource: previous.entry.Source}
 	switch {
+	case matchesMirror:
+		published.flags = routeMatchesMirror
 	case item.isDisplaced || isInherited:
 		published.flags = routeIsUrgent | routeIsDisplaced
 	case item.hasLostPath || state.attributeID == 0:

@@ -39,4 +39,7 @@ type Entry struct {
 type Change struct {
 	Prefix Prefix
 	Entry  Entry
+	// Fingerprint is a hash of the attributes that the prefix is advertised with,
+	// and is the same in every process. It is 0 if there are none or they are unknown.
+	Fingerprint uint32
 }
