@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/bgp"
@@ -133,10 +135,26 @@ func (n *scriptedNeighbor) establish(connection net.Conn) {
 }
 
 func (n *scriptedNeighbor) loseConnection(reason error) {
-	if n.trace("router closed a connection", n.index, reason); n.isProtected {
+	if n.trace("router closed a connection", n.index, reason); n.isProtected && n.hasBlockedContinuation() {
+		n.trace("relay paused beyond the continuation timeout")
+		n.allowRestart()
+	} else if n.isProtected {
 		n.reportLateness("neighbor %d was reported as protected, and has lost its connection: %v", n.index, reason)
 	}
 	n.disconnect()
+}
+
+// hasBlockedContinuation reports whether the script keeps the successor from the
+// neighbor's relay although the card's ContinuationTimeout has passed.
+func (n *scriptedNeighbor) hasBlockedContinuation() bool {
+	return n.getActive() == nil && time.Since(n.epochEndTime) >= cardlink.ContinuationTimeout &&
+		n.fabric.isBlocked(channel{fabric.ServiceRelay, fabric.CardMember(n.index % cardCount)})
+}
+
+// allowRestart records that the router may restart the session gracefully.
+func (n *scriptedNeighbor) allowRestart() {
+	n.interruptHistories(path{isUnknown: true})
+	n.mayBeRestarting = true
 }
 
 // disconnect starts a graceful restart.

@@ -70,6 +70,8 @@ type schedule struct {
 	neighbors   [neighborCount]scriptedNeighbor
 	histories   [prefixCount]prefixHistory
 	lastVersion uint16
+	// epochEndTime precedes the start of the cards' continuation timers.
+	epochEndTime time.Time
 	// longestDelay is the longest interval of this schedule's periodic goroutine, and longestStall that of any schedule's.
 	longestDelay, longestStall time.Duration
 	// outcome is the first violation, errStarved or context.Canceled.
@@ -242,12 +244,12 @@ func (s *schedule) checkProtection(*active) error {
 func (s *schedule) endEpoch(situation string, hasStandby bool) {
 	s.update(func() {
 		isProtected, _ := s.listProtected()
+		s.epochEndTime = time.Now()
 		s.trace(situation, isProtected)
 		for index := range s.neighbors {
 			n := &s.neighbors[index]
 			if n.isProtected = isProtected[index] && hasStandby; !n.isProtected {
-				n.interruptHistories(path{isUnknown: true})
-				n.mayBeRestarting = true
+				n.allowRestart()
 			} else if s.trace("takeover of a protected session"); len(n.unsent) > 0 {
 				s.trace("takeover of a protected session with cut input")
 			}
@@ -623,6 +625,25 @@ func TestCommitDuringATakeoverResetsItsSessions(t *testing.T) {
 			}
 			return s.checkConvergence(a)
 		})
+	}), 1, nil)
+}
+
+func TestRelayThatIsPausedThroughATakeoverFallsBackToGracefulRestart(t *testing.T) {
+	simulation.RunSeed(t, newSimulator(t, func(s *schedule) {
+		s.settle(s.checkProtection)
+		s.killActive("kill", true)
+		s.fabric.pauseAfter(channel{fabric.ServiceRelay, fabric.CardMember(1)}, 0)
+		s.electStandby()
+		err := s.waitUntil(convergenceTimeout, func() error {
+			if s.neighbors[1].isProtected || s.neighbors[1+cardCount].isProtected {
+				return errors.New("card 1 keeps a connection that no processor can continue")
+			}
+			return nil
+		})
+		if err != nil {
+			s.update(func() { s.reportViolation("%v", err) })
+		}
+		s.settle(s.checkConvergence)
 	}), 1, nil)
 }
 
