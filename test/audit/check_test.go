@@ -45,16 +45,19 @@ var checks = map[string]func(*record, *verdict) string{
 	"F3 BFD":        checkBFD,
 }
 
-// checkForwarding is stricter than P1: it accepts no lost probe at all.
+// checkForwarding is stricter than P1: it accepts no lost probe at all. It also reports
+// the longest interval between two probes of a flow, in which an outage would go unseen.
 func checkForwarding(r *record, v *verdict) string {
 	var probeCount, lostCount int
 	var slowest probe
+	var longestInterval time.Duration
 	for _, f := range r.Flows {
 		end := min(r.Allowances[f.Ingress].LinkFailureTime, r.Allowances[f.Owner].RerouteTime) - maxOutage
-		for _, p := range f.Probes {
+		for index, p := range f.Probes {
 			if p.Sent >= end {
 				break
 			}
+			longestInterval = max(longestInterval, p.Sent-f.Probes[max(index-1, 0)].Sent)
 			if probeCount++; p.Delay > slowest.Delay {
 				slowest = p
 			}
@@ -66,8 +69,8 @@ func checkForwarding(r *record, v *verdict) string {
 			}
 		}
 	}
-	return fmt.Sprintf("%d of %d probes lost, longest delay %s at %s",
-		lostCount, probeCount, roundTime(slowest.Delay), roundTime(slowest.Sent))
+	return fmt.Sprintf("%d of %d probes lost, longest delay %s at %s, longest interval between probes %s",
+		lostCount, probeCount, roundTime(slowest.Delay), roundTime(slowest.Sent), roundTime(longestInterval))
 }
 
 func checkSessions(r *record, v *verdict) string {
