@@ -135,6 +135,10 @@ type feedWriter struct {
 	in *adjRIBIn
 	// sets has the attribute set of every cell that was read.
 	sets intern.View
+	// rules and classes belong to the cells that were read last, and to listedCells.
+	rules   *importRules
+	classes []pathClass
+	digests digestCache
 	// setNumbers holds, by set ID, the number of each set that was written.
 	setNumbers []uint32
 	setCount   uint32
@@ -142,12 +146,13 @@ type feedWriter struct {
 	// listedIDs and listedCells hold the paths that await a recordListedPaths.
 	listedIDs, listedCells []uint32
 	cells, runs, newSetIDs [maxRecordPathCount + 1]uint32
+	runClasses             [maxRecordPathCount]uint8
 }
 
 var feedWriterPool = sync.Pool{New: func() any { return new(feedWriter) }}
 
 func (w *feedWriter) release() {
-	w.in, w.output, w.sets = nil, nil, intern.View{}
+	w.in, w.output, w.sets, w.rules, w.digests = nil, nil, intern.View{}, nil, digestCache{}
 	feedWriterPool.Put(w)
 }
 
@@ -184,6 +189,7 @@ func (w *feedWriter) readColumn(read func()) error {
 	return w.in.table.rib.tryShared(func() error {
 		w.in.mutex.RLock()
 		defer w.in.mutex.RUnlock()
+		w.updateClasses(&w.in.view)
 		read()
 		w.sets = w.in.view.sets
 		return nil
@@ -264,6 +270,7 @@ func (w *feedWriter) writeRuns(kind recordKind, cells []uint32, appendPrefixes f
 		}
 	}
 	return r.writeStep(&w.recordWriter, func() {
+		w.appendClasses(len(runs))
 		w.begin(kind, w.in.table.family)
 		appendPrefixes()
 		for _, run := range runs {
@@ -289,7 +296,9 @@ func (w *feedWriter) findRuns(cells []uint32) (runs, newSetIDs []uint32) {
 	w.setNumbers = append(w.setNumbers, make([]uint32, w.sets.GetIDCapacity()-len(w.setNumbers))...)
 	newCount := uint32(0)
 	for index := range runCount {
-		setID := getSetID(cells[starts[index]])
+		cell := cells[starts[index]]
+		setID := getSetID(cell)
+		w.runClasses[index] = getClassIndex(cell)
 		isNew := uint32(countTrue(w.setNumbers[setID] == 0) & countTrue(setID != 0))
 		w.newSetIDs[newCount] = setID
 		newCount += isNew

@@ -20,11 +20,12 @@ func BenchmarkCopy(b *testing.B) {
 			load.generate(b)
 			active, neighbors := load.recoverTable(b, discardFIB{}, nil)
 			defer active.Close()
+			active.buildID = "benchmark"
 			var cpuTime, loadCPUTime, loadTime time.Duration
 			var tableBytes int
 			for b.Loop() {
 				start, startCPUTime := time.Now(), getCPUTime(b)
-				standby := New(Options{Settings: load.getSettings(), Standby: true})
+				standby := New(Options{Settings: load.getSettings(), Standby: true, BuildID: active.buildID})
 				standby.SetPorts(makePorts(len(load.configs)))
 				copyOverTCP(b, active, neighbors, standby, load.configs)
 				loadTime, loadCPUTime = loadTime+time.Since(start), loadCPUTime+getCPUTime(b)-startCPUTime

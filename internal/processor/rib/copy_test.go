@@ -33,7 +33,7 @@ func newImportRouter(configs ...NeighborConfig) *importRouter {
 
 func newImportRouterWith(settings Settings, configs []NeighborConfig) *importRouter {
 	r := &importRouter{fib: newMapFIB()}
-	r.RIB = New(Options{Settings: settings, FIB: r.fib})
+	r.RIB = New(Options{Settings: settings, FIB: r.fib, BuildID: "test"})
 	r.SetPorts(makePorts(len(configs)))
 	for _, config := range configs {
 		neighbor := r.AddNeighbor(config)
@@ -145,7 +145,7 @@ func withdrawRange(start, count int) (updates []byte) {
 // Both sides import, compact and reclaim between any two steps of the copy, and
 // the last neighbor imports in parallel throughout.
 func TestCopyAndReplayGiveEqualTables(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(4) {
 		synctest.Test(t, func(t *testing.T) { testCopyAndReplay(t, seed) })
 	}
 }
@@ -165,6 +165,9 @@ func testCopyAndReplay(t *testing.T, seed uint64) {
 	active, standby := newImportRouterWith(settings, configs), newImportRouter(configs...)
 	defer active.Close()
 	defer standby.Close()
+	if seed == 3 {
+		standby.buildID = "another build"
+	}
 	logs := make([][]byte, neighborCount)
 	churn := func(routeCount int) {
 		s.firstPrefixIndex += 100

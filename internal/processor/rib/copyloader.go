@@ -14,8 +14,8 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// CopyLoader loads one round of a Copier. It validates every attribute set and
-// applies this RIB's own import policy.
+// CopyLoader loads one round of a Copier. It validates every attribute set and applies
+// this RIB's own import policy, unless the sender has done so with the same code.
 type CopyLoader struct {
 	rib   *RIB
 	unpin func()
@@ -144,7 +144,9 @@ type feedReader struct {
 	in    *adjRIBIn
 	codec setcodec.Codec
 	// setIDs holds the ID of each set by its number.
-	setIDs []uint32
+	setIDs  []uint32
+	copied  copiedClasses
+	digests digestCache
 
 	evaluator     pathEvaluator
 	keys          prefixindex.Keys
@@ -152,7 +154,7 @@ type feedReader struct {
 	plainSets     []byte
 	convertedSets setList
 	listedIDs     []uint32
-	cells         [maxRecordPathCount]uint32
+	cells         [maxRecordPathCount + fillStep]uint32
 	listMasks     [maxRecordPathCount]uint64
 	scratch       [2 * maxRecordPathCount]uint32
 }
@@ -160,7 +162,7 @@ type feedReader struct {
 var feedReaderPool = sync.Pool{New: func() any { return new(feedReader) }}
 
 func (r *feedReader) release() {
-	r.in = nil
+	r.in, r.digests, r.copied.digest = nil, digestCache{}, rulesDigest{}
 	feedReaderPool.Put(r)
 }
 
@@ -176,6 +178,8 @@ func (r *feedReader) loadRecord(l *CopyLoader, s *Stream, in *adjRIBIn, record c
 		return newCopyError("a record of kind %d precedes the start of its feed", record.kind)
 	case record.kind == recordSets:
 		return r.loadSets(record.payload)
+	case record.kind == recordClasses:
+		return r.copied.decode(record, r.digests.getDigest(in.rules, l.rib.buildID))
 	}
 	ids, err := r.cutPrefixes(&record, prefixIDs)
 	if err != nil {
@@ -204,7 +208,7 @@ func (r *feedReader) startFeed(in *adjRIBIn, record copyRecord) error {
 	return nil
 }
 
-// loadSets stores attribute sets. Each is validated when a path first names it.
+// loadSets stores attribute sets. Each is validated when a path without a copied class first names it.
 func (r *feedReader) loadSets(payload []byte) error {
 	sets := r.sets[:0]
 	for len(payload) > 0 {
@@ -250,25 +254,63 @@ func (r *feedReader) cutPrefixes(record *copyRecord, prefixIDs []uint32) (ids []
 	}
 }
 
-// loadRuns stores the paths of runs for the first of ids.
-func (r *feedReader) loadRuns(ids []uint32, runs []byte, marksDirty bool) error {
-	in, count := r.in, 0
-	in.rules.policy.getListMasks(ids, r.listMasks[:], r.scratch[:])
-	for ; len(runs) >= 4; runs = runs[4:] {
-		run := binary.LittleEndian.Uint32(runs)
+// fillStep is the number of cells that fillRun writes at once. Most runs are shorter.
+const fillStep = 8
+
+// fillRun assigns cell to the first length of cells, and to up to fillStep-1 more.
+func fillRun(cells []uint32, length int, cell uint32) {
+	for start := 0; start < length; start += fillStep {
+		step := (*[fillStep]uint32)(cells[start:])
+		step[0], step[1], step[2], step[3], step[4], step[5], step[6], step[7] = cell, cell, cell, cell, cell, cell, cell, cell
+	}
+}
+
+// expandRuns fills r.cells for the first count of ids.
+func (r *feedReader) expandRuns(ids []uint32, runs []byte) (count int, err error) {
+	if len(runs)%4 != 0 {
+		return 0, newCopyError("a run is truncated")
+	}
+	in, runCount := r.in, len(runs)/4
+	var localIndexes [maxClassCount]uint8
+	// The rules may have changed since the record of classes.
+	hasClasses := r.copied.digest == r.digests.getDigest(in.rules, in.table.rib.buildID) && len(r.copied.runClasses) == runCount
+	if r.copied.digest = (rulesDigest{}); hasClasses {
+		in.adoptClasses(r.copied.classes, &localIndexes)
+	} else {
+		r.copied.runClasses = resize(r.copied.runClasses, runCount)
+	}
+	// maskEnd ends the positions that have a list mask.
+	maskEnd := 0
+	for index, copiedIndex := range r.copied.runClasses {
+		run := binary.LittleEndian.Uint32(runs[4*index:])
 		setNumber, end := int(run>>runLengthBits), count+int(run%maxRunLength)+1
 		if setNumber >= len(r.setIDs) || end > len(ids) {
-			return newCopyError("a run names set %d of %d and path %d of %d", setNumber, len(r.setIDs)-1, end, len(ids))
+			return 0, newCopyError("a run names set %d of %d and path %d of %d", setNumber, len(r.setIDs)-1, end, len(ids))
 		}
-		if setNumber == 0 {
-			clear(r.cells[count:end])
-		} else if err := in.classifyRun(&r.evaluator, r.setIDs[setNumber], nil, r.listMasks[count:end], r.cells[count:end]); err != nil {
-			return newCopyError("attribute set %d: %v", setNumber, err)
+		if setID, classIndex := r.setIDs[setNumber], localIndexes[copiedIndex]; classIndex != rejectedClassIndex && setID != 0 {
+			fillRun(r.cells[count:], end-count, makeCell(classIndex, setID))
+		} else if setID == 0 {
+			fillRun(r.cells[count:], end-count, 0)
+		} else {
+			if end > maskEnd {
+				maskEnd = min(count+maxRunLength, len(ids))
+				in.rules.policy.getListMasks(ids[count:maskEnd], r.listMasks[count:], r.scratch[:])
+			}
+			if err := in.classifyRun(&r.evaluator, setID, nil, r.listMasks[count:end], r.cells[count:end]); err != nil {
+				return 0, newCopyError("attribute set %d: %v", setNumber, err)
+			}
 		}
 		count = end
 	}
-	if len(runs) > 0 {
-		return newCopyError("a run is truncated")
+	return count, nil
+}
+
+// loadRuns stores the paths of runs for the first of ids.
+func (r *feedReader) loadRuns(ids []uint32, runs []byte, marksDirty bool) error {
+	in := r.in
+	count, err := r.expandRuns(ids, runs)
+	if err != nil {
+		return err
 	}
 	ids, cells := ids[:count], r.cells[:count]
 	in.rejectMartians(ids, cells)

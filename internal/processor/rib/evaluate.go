@@ -79,11 +79,23 @@ func (r *importRules) isInternal() bool {
 	return r.neighborAS == r.local.as
 }
 
+// rulesKey is the comparable part of the importRules of one Adj-RIB-In.
+type rulesKey struct {
+	local           identity
+	policy          policy.Fingerprint
+	enforcesFirstAS bool
+	port            route.PortID
+	peer            string
+}
+
+func (r *importRules) getKey() rulesKey {
+	return rulesKey{r.local, r.policy.GetFingerprint(), r.enforcesFirstAS, r.port, r.peer.String()}
+}
+
 // equals reports whether the rules give each path the same class. Other ports
 // matter only if a path has a third-party next hop.
 func (r *importRules) equals(other *importRules, hasThirdPartyNextHop bool) bool {
-	return r.local == other.local && r.enforcesFirstAS == other.enforcesFirstAS && r.port == other.port && r.peer == other.peer &&
-		r.policy.GetFingerprint() == other.policy.GetFingerprint() && (!hasThirdPartyNextHop || maps.Equal(r.portsByPeer, other.portsByPeer))
+	return r.getKey() == other.getKey() && (!hasThirdPartyNextHop || maps.Equal(r.portsByPeer, other.portsByPeer))
 }
 
 // findPort returns route.NoPort if no port leads to the next hop.

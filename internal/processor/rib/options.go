@@ -48,6 +48,9 @@ type Options struct {
 	// Standby starts the RIB in the standby role, which Promote ends. FIB is nil,
 	// selection programs nothing, and Export is not called.
 	Standby bool
+	// BuildID identifies the executable. A copy between RIBs with the same one, unless
+	// that is empty, also transfers the results of the import policy.
+	BuildID string
 }
 
 // Port is a next hop of the FIB.

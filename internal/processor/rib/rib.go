@@ -28,6 +28,7 @@ type RIB struct {
 	importer  *importer
 	// isStandby is set by Options.Standby or Demote, until Promote.
 	isStandby atomic.Bool
+	buildID   string
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.
@@ -54,6 +55,7 @@ func New(options Options) *RIB {
 		selector:  selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), isLoading: options.Recovering, setInputDelay: options.SetInputDelay},
 		publisher: publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
 		coreCount: coreCount,
+		buildID:   options.BuildID,
 		exporter:  exporter{limits: defaultExportLimits, encodeSlots: make(chan struct{}, coreCount)},
 		cancel:    cancel,
 		done:      ctx.Done(),
