@@ -178,6 +178,9 @@ func (o omissions) has(id uint32) bool          { return o.isSuperseded(id) || o
 // appendChunk encodes the neighbor's share of a chunk, and records it in out.
 func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
 	batch, omitted := task.batch, out.prepareChunk(task)
+	if x.writer == nil && out.recordWholeBatch(task, omitted) {
+		return
+	}
 	getIDs := func(index int) []uint32 { return batch.ids[batch.messages[index-1].idEnd:batch.messages[index].idEnd] }
 	isWhole := func(index int) bool {
 		return !out.isWithheld(&batch.messages[index]) && (omitted == omissions{} || !slices.ContainsFunc(getIDs(index), omitted.has))

@@ -41,22 +41,6 @@ func (r *RIB) WaitSelected(ctx context.Context) error {
 	}
 }
 
-// recordExports makes the streams of a standby record what they would send.
-func (r *RIB) recordExports(ctx context.Context) {
-	var streams []*Stream
-	for neighbor := range r.topology.Load().iterateNeighbors {
-		for family := range neighbor.sent {
-			if out := neighbor.sent[family].Load(); out != nil && !slices.Contains(streams, out.stream) {
-				streams = append(streams, out.stream)
-			}
-		}
-	}
-	r.runInParallel(len(streams), func(index int) {
-		x := streamExporter{stream: streams[index], writeSize: r.exporter.limits.maxWriteSize}
-		_ = x.sendPending(ctx) // It fails only for a stream or a RIB that has closed.
-	})
-}
-
 // Promote makes a standby RIB active, and closes the streams that are not resumed.
 // The mirror becomes the installed state, and only the prefixes whose selection
 // differs from it are programmed. It does not wait for that selection.
