@@ -33,6 +33,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/dataplane"
 	"nsfr/internal/linecard/relay"
+	"nsfr/internal/platform/collector"
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
@@ -148,6 +149,9 @@ func (c *card) setView(view redundancy.View) {
 	previous := c.view.Swap(&view)
 	c.wakeup.Notify()
 	if view.Epoch != previous.Epoch || view.ProcessorLive != previous.ProcessorLive {
+		if previous.ProcessorLive {
+			collector.Postpone(garbagePercent) // The successor waits for the slowest card.
+		}
 		c.relay.SetEpoch(view.Epoch, view.ProcessorLive)
 		c.server.SetEpoch(view.Epoch, view.ProcessorLive)
 	}

@@ -95,7 +95,7 @@ func (c *testCard) addPort(address netip.Addr, index uint16) {
 func (c *testCard) setSessionUp(isUp bool) {
 	neighbor := fib.Neighbor{Address: bgpNeighbor}
 	neighbor.Families[route.IPv4].Up = isUp
-	c.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: route.LocalSource + 1, State: neighbor})
+	c.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: route.LocalSource + 1, State: neighbor})
 }
 
 func (c *testCard) check(err error) {
@@ -113,7 +113,7 @@ func (c *testCard) takeOver() (crash func()) {
 	c.programmer = cardlink.NewProgrammer(ctx, c.processors[c.view.Epoch.Slot], c.view.Epoch, c.card.logger)
 	_, err := c.programmer.ReadBack()
 	c.check(err)
-	c.programmer.Configure(c.settings)
+	c.programmer.Configure(c.settings.Encode())
 	c.setSessionUp(true)
 	testutil.WaitUntil(c, "the card is synchronized", func() bool { return c.programmer.GetCards()[0].Synchronized })
 	return func() {
@@ -218,7 +218,7 @@ func TestLiveChangesDisturbNoOtherSession(t *testing.T) {
 	before := c.neighbors[0].GetStatus()
 	c.settings.Ports = c.settings.Ports[:1]
 	c.settings.Ports[0].BFD.Interval = 200 * time.Millisecond
-	c.programmer.Configure(c.settings)
+	c.programmer.Configure(c.settings.Encode())
 	testutil.WaitUntil(t, "the new interval applies", func() bool { return c.neighbors[0].GetStatus().DetectionTime == 600*time.Millisecond })
 	testutil.WaitUntil(t, "the removed session ends", func() bool { return c.neighbors[1].GetStatus().State == bfd.Down })
 	c.expectUndisturbed(before)

@@ -56,7 +56,6 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	epochContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	postponeGarbageCollection()
 	logger := p.logger.With("epoch", term.Epoch.String())
 	a := &active{
 		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, node: p.node, guard: p.guard, bandwidth: bandwidth.NewLimiter(),
@@ -98,7 +97,7 @@ func (p *processor) startActive(a *active) error {
 	if p.configError != nil {
 		return p.configError
 	}
-	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory)
+	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory, a.tables.layout)
 	a.mutex.Lock()
 	a.tables.reconfigureNeighbors(current, a.applyLayout(current, inherited.snapshot.Directory))
 	if inherited.isLoaded {

@@ -21,7 +21,7 @@ type topology struct {
 // config.GetResetReason gives a reason.
 func (a *active) applyConfig(compiled compiledConfig) {
 	previous := a.topology.Load()
-	next := assignLayout(compiled, a.programmer.GetDirectory())
+	next := assignLayout(compiled, a.programmer.GetDirectory(), previous.layout)
 	var calls sync.WaitGroup
 	for address, neighbor := range previous.neighbors {
 		if !next.keepsNeighbor(previous.layout, address) {
@@ -50,10 +50,10 @@ func (a *active) applyConfig(compiled compiledConfig) {
 // result of tables.setLayout. The caller holds a.mutex.
 func (a *active) applyLayout(next *layout, directory fib.Directory) (kept map[netip.Addr]*rib.Neighbor) {
 	a.bandwidth.SetMbps(next.config.BGP.TotalBandwidthMbps)
-	a.programmer.Configure(next.getCardSettings())
+	a.programmer.Configure(next.cardSettings)
 	for source, state := range directory.Neighbors {
 		if next.sources[state.Address] != source {
-			a.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: source})
+			a.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: source})
 		}
 	}
 	ports := listRIBPorts(next.ports, a.programmer.GetCards())
@@ -72,6 +72,8 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 	previous := a.topology.Load()
 	next := &topology{layout: current, neighbors: map[netip.Addr]*neighbor{}, pacedNeighbors: map[netip.Addr]bool{}}
 	cards := a.programmer.GetCards()
+	var added []*neighbor
+	var entries []fib.NeighborUpdate
 	for index := range current.config.Neighbors {
 		configured := &current.config.Neighbors[index]
 		address, port := configured.Address, current.ports[configured.Port]
@@ -79,8 +81,15 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 		if previous != nil && current.keepsNeighbor(previous.layout, address) {
 			next.neighbors[address] = previous.neighbors[address]
 		} else {
-			next.neighbors[address] = a.startNeighbor(current, configured, getLink(cards, port), inherited)
+			n := a.newNeighbor(current, configured, getLink(cards, port), inherited)
+			next.neighbors[address], added, entries = n, append(added, n), append(entries, fib.NeighborUpdate{Source: n.source, State: n.replicated})
 		}
+	}
+	if len(entries) > 0 {
+		a.programmer.UpdateNeighbors(entries...)
+	}
+	for _, n := range added {
+		n.startSession(current.config)
 	}
 	a.topology.Store(next)
 	a.updateLinks()

@@ -24,7 +24,7 @@ func (n *neighbor) publishEntry(change func(*fib.Neighbor)) (sequence uint64) {
 	if change(&n.replicated); n.replicated == previous || !n.replicated.Address.IsValid() {
 		return 0
 	}
-	return n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
+	return n.active.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: n.source, State: n.replicated})
 }
 
 func (n *neighbor) publishWhenInstalled(family route.Family, change directoryChange) {

@@ -26,7 +26,7 @@ func (n *neighbor) runSweep(family route.Family, sweep func()) {
 	hasExpired := n.replicated.Families[family].StaleDeadline.HasExpired(time.Now())
 	if hasExpired && n.replicated.Address.IsValid() {
 		// Deadlines travel as durations, so a card's own may not have passed yet.
-		n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
+		n.active.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: n.source, State: n.replicated})
 	}
 	n.mutex.Unlock()
 	if hasExpired {

@@ -20,6 +20,8 @@ type layout struct {
 	portIDs map[string]route.PortID
 	sources map[netip.Addr]route.SourceID
 	ports   map[string]cardlink.Port
+	// cardSettings is ready on a standby, so that its takeover need not encode them.
+	cardSettings cardlink.EncodedSettings
 }
 
 func newLayout(compiled compiledConfig, portIDs map[string]route.PortID, sources map[netip.Addr]route.SourceID) *layout {
@@ -27,18 +29,23 @@ func newLayout(compiled compiledConfig, portIDs map[string]route.PortID, sources
 	for _, port := range compiled.Ports {
 		l.ports[port.Name] = cardlink.Port{ID: portIDs[port.Name], Port: port}
 	}
+	l.cardSettings = l.getCardSettings().Encode()
 	return l
 }
 
-// assignLayout keeps the IDs that directory has for the parts of compiled.
-func assignLayout(compiled compiledConfig, directory fib.Directory) *layout {
+// assignLayout keeps the IDs that directory has for the parts of compiled. It returns
+// previous, which may be nil, if that is the result.
+func assignLayout(compiled compiledConfig, directory fib.Directory, previous *layout) *layout {
 	addresses := map[route.SourceID]netip.Addr{}
 	for source, state := range directory.Neighbors {
 		addresses[source] = state.Address
 	}
-	return newLayout(compiled,
-		assignIDs(directory.Ports, route.FirstPort, fib.MaxPort, compiled.Ports, func(port config.Port) string { return port.Name }),
-		assignIDs(addresses, route.FirstNeighborSource, fib.MaxSource, compiled.Neighbors, func(n config.Neighbor) netip.Addr { return n.Address }))
+	portIDs := assignIDs(directory.Ports, route.FirstPort, fib.MaxPort, compiled.Ports, func(port config.Port) string { return port.Name })
+	sources := assignIDs(addresses, route.FirstNeighborSource, fib.MaxSource, compiled.Neighbors, func(n config.Neighbor) netip.Addr { return n.Address })
+	if (&layout{config: compiled, portIDs: portIDs, sources: sources}).equals(previous) {
+		return previous
+	}
+	return newLayout(compiled, portIDs, sources)
 }
 
 // assignIDs returns an ID for each item's key: the one that it has in previous,

@@ -52,9 +52,9 @@ type neighbor struct {
 	restartCounts [route.FamilyCount]uint64
 }
 
-// startNeighbor adds a neighbor to the directory and starts its session. The
-// directory, not the checkpoint, tells which families were up.
-func (a *active) startNeighbor(current *layout, configured *config.Neighbor, link link, inherited inheritance) *neighbor {
+// newNeighbor returns a neighbor without a session. The directory, not the
+// checkpoint, tells which families were up.
+func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link link, inherited inheritance) *neighbor {
 	n := &neighbor{
 		active: a, address: configured.Address, source: current.sources[configured.Address], routes: a.tables.routes[configured.Address],
 		link: link.forNeighbor(configured.Address), continued: inherited.continued[configured.Address], replicated: inherited.getRestartingEntry(current, configured),
@@ -79,16 +79,20 @@ func (a *active) startNeighbor(current *layout, configured *config.Neighbor, lin
 			n.finished[family] = true
 		}
 	}
-	a.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source, State: n.replicated})
 	if n.continued != nil {
 		n.adopted.Continued = &session.Continuation{Socket: n.continued.Relay, Negotiated: n.continued.Negotiated, Input: n.continued.Input}
 		for family, watermark := range n.continued.Watermarks {
 			n.adopted.Continued.IsEndOfRIBSent[family] = watermark.IsEndOfRIBSent
 		}
 	}
+	return n
+}
 
+// startSession requires that the cards' directory has been sent n.replicated.
+func (n *neighbor) startSession(current compiledConfig) {
+	a := n.active
 	n.peer = session.Start(session.Options{
-		Config:   session.NewConfig(current.config.Router, configured),
+		Config:   session.NewConfig(current.Router, current.FindNeighbor(n.address)),
 		Handler:  n,
 		Dial:     n.dial,
 		Link:     n.link.getSessionState(),
@@ -96,7 +100,6 @@ func (a *active) startNeighbor(current *layout, configured *config.Neighbor, lin
 		IsFenced: func() bool { return a.ctx.Err() != nil },
 		Logger:   a.logger.With("neighbor", n.address),
 	})
-	return n
 }
 
 func (n *neighbor) dial(ctx context.Context) (net.Conn, error) {
@@ -128,5 +131,5 @@ func (n *neighbor) remove() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.replicated = fib.Neighbor{}
-	n.active.programmer.UpdateNeighbor(fib.NeighborUpdate{Source: n.source})
+	n.active.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: n.source})
 }

@@ -28,8 +28,9 @@ func TestOnlyTheNeighborsOwnCardMayRelayForIt(t *testing.T) {
 	const ownSlot = 1
 	address := netip.MustParseAddr("192.0.2.2")
 	router := &config.Router{Ports: []config.Port{{Name: "uplink", Card: ownSlot}}, Neighbors: []config.Neighbor{{Address: address, Port: "uplink"}}}
+	router.BGP.GracefulRestart = new(true)
 	a := &active{epoch: fabric.Epoch{Counter: 1}}
-	a.topology.Store(&topology{layout: assignLayout(compiledConfig{Router: router}, fib.Directory{})})
+	a.topology.Store(&topology{layout: assignLayout(compiledConfig{Router: router}, fib.Directory{}, nil)})
 	var p processor
 	p.active.Store(a)
 	for slot := range 3 {

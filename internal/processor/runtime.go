@@ -3,7 +3,6 @@ package processor
 import (
 	"runtime"
 	"runtime/debug"
-	"time"
 )
 
 const (
@@ -23,12 +22,4 @@ func tuneRuntime() (ballast []byte) {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
 	debug.SetGCPercent(garbagePercent)
 	return make([]byte, minGarbageSize*100/garbagePercent)
-}
-
-// postponeGarbageCollection keeps a collection, which takes a quarter of the
-// cores for several milliseconds, out of the first moments of a takeover.
-func postponeGarbageCollection() {
-	const percent, duration = 100, 200 * time.Millisecond
-	debug.SetGCPercent(percent)
-	time.AfterFunc(duration, func() { debug.SetGCPercent(garbagePercent) })
 }

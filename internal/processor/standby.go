@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/collector"
 	"nsfr/internal/processor/replication"
 )
 
@@ -16,9 +17,12 @@ import (
 // with which its copy would compete.
 const maxStandbyDelay = time.Second
 
-// runStandby follows the active processor of epoch.
+// runStandby follows the active processor of epoch, and then uses the time of the election.
 func (p *processor) runStandby(ctx context.Context, epoch fabric.Epoch) error {
+	go p.endpoint.DialSpares(ctx, fabric.ServiceCardControl)
 	p.standby.Follow(ctx, epoch)
+	collector.Postpone(garbagePercent)
+	p.standby.PrepareTakeover()
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -70,10 +71,10 @@ func (c *chassis) takeOver(ctx context.Context, gracePeriod time.Duration) (*Pro
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	programmer.Configure(Settings{GracePeriod: gracePeriod})
+	programmer.Configure(Settings{GracePeriod: gracePeriod}.Encode())
 	neighbor := fib.Neighbor{Address: netip.MustParseAddr("192.0.2.1")}
 	neighbor.Families[route.IPv4].Up = true
-	programmer.UpdateNeighbor(fib.NeighborUpdate{Source: route.FirstNeighborSource, State: neighbor})
+	programmer.UpdateNeighbors(fib.NeighborUpdate{Source: route.FirstNeighborSource, State: neighbor})
 	c.waitUntilSynchronized(programmer)
 	return programmer, snapshot
 }
@@ -112,6 +113,25 @@ func listRoutes(first, count uint32) (changes []route.Change) {
 
 func installRoute(programmer *Programmer, index uint32) {
 	_ = programmer.WaitInstalled(programmer.ctx, programmer.Program(listRoutes(index, 1)))
+}
+
+func TestTakeoverUsesSpareConnectionsAndReplacesFailedOnes(t *testing.T) {
+	c := newChassis(t)
+	first, _ := c.takeOver(t.Context(), time.Hour)
+	installRoute(first, 1)
+	closed := make(chan struct{})
+	c.endpoints[fabric.CardMember(0)].Handle(fabric.ServiceCardControl, func(connection net.Conn, _ fabric.Member) {
+		connection.Close()
+		close(closed)
+	})
+	c.endpoints[fabric.ProcessorMember(0)].DialSpares(t.Context(), fabric.ServiceCardControl)
+	<-closed
+	c.endpoints[fabric.CardMember(0)].Handle(fabric.ServiceCardControl, c.cards[0].Serve)
+	c.endpoints[fabric.CardMember(1)].Handle(fabric.ServiceCardControl, nil)
+
+	second, _ := c.takeOver(t.Context(), time.Hour)
+	installRoute(second, 2)
+	c.assertRouteCounts([cardCount]int{2, 2, 2})
 }
 
 func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
@@ -180,7 +200,7 @@ func (c *chassis) fenceAtStaleDeadline() (deadline time.Time) {
 	deadline = time.Now()
 	neighbor := fib.Neighbor{Address: netip.MustParseAddr("192.0.2.1")}
 	neighbor.Families[route.IPv4] = fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: deadline}}
-	programmer.UpdateNeighbor(fib.NeighborUpdate{Source: route.FirstNeighborSource, State: neighbor})
+	programmer.UpdateNeighbors(fib.NeighborUpdate{Source: route.FirstNeighborSource, State: neighbor})
 	c.waitUntilSynchronized(programmer)
 	for _, card := range c.cards {
 		card.SetEpoch(c.epoch, false)

@@ -150,7 +150,7 @@ func TestNoRestoreInstallsAnExpiredRouteAgain(t *testing.T) {
 	installRoute(programmer, 0)
 	neighbor := fib.Neighbor{Address: netip.MustParseAddr("192.0.2.1")}
 	neighbor.Families[route.IPv4] = fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: time.Now().Add(-sweepTimeout)}}
-	programmer.UpdateNeighbor(fib.NeighborUpdate{Source: route.FirstNeighborSource, State: neighbor})
+	programmer.UpdateNeighbors(fib.NeighborUpdate{Source: route.FirstNeighborSource, State: neighbor})
 	testutil.WaitUntil(t, "the cards enforce the deadline", func() bool { return c.getRouteCounts() == [cardCount]int{} })
 	time.Sleep(10 * redialInterval)
 	if count := restores.Load(); count != 0 {
@@ -162,7 +162,7 @@ func TestNoRestoreInstallsAnExpiredRouteAgain(t *testing.T) {
 		removals[index].Entry = route.Entry{}
 	}
 	_ = programmer.WaitInstalled(t.Context(), programmer.Program(removals))
-	programmer.UpdateNeighbor(fib.NeighborUpdate{Source: route.FirstNeighborSource})
+	programmer.UpdateNeighbors(fib.NeighborUpdate{Source: route.FirstNeighborSource})
 	c.waitUntilSynchronized(programmer)
 	c.assertRouteCounts([cardCount]int{})
 }

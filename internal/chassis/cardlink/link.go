@@ -108,18 +108,27 @@ func (l *link) run() {
 
 // open returns a connection that closes when ctx ends, and the card's summary.
 func (l *link) open(ctx context.Context) (net.Conn, summary, error) {
-	var result summary
+	if spare := l.programmer.endpoint.TakeSpare(l.member, fabric.ServiceCardControl); spare != nil {
+		if result, err := l.requestSummary(ctx, spare); err == nil {
+			return spare, result, nil
+		}
+	}
 	connection, err := l.programmer.endpoint.Dial(ctx, l.member, fabric.ServiceCardControl)
 	if err != nil {
-		return nil, result, err
+		return nil, summary{}, err
 	}
+	result, err := l.requestSummary(ctx, connection)
+	return connection, result, err
+}
+
+func (l *link) requestSummary(ctx context.Context, connection net.Conn) (result summary, err error) {
 	context.AfterFunc(ctx, func() { connection.Close() })
 	defer time.AfterFunc(stalledConnectionTimeout, func() { connection.Close() }).Stop()
 	if err := fabric.WriteJSONFrame(connection, frameOpen, l.programmer.epoch); err != nil {
-		return nil, result, err
+		return result, err
 	}
 	err = fabric.ReadJSONFrame(connection, frameSummary, &result)
-	return connection, result, err
+	return result, err
 }
 
 // stream reconciles the card and then sends it the queue until ctx ends.

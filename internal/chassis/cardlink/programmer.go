@@ -127,18 +127,14 @@ func (p *Programmer) GetStatus() fib.Status { return p.replica.GetStatus() }
 func (p *Programmer) GetDirectory() fib.Directory { return p.replica.GetDirectory() }
 
 // Configure sends settings to every card, behind the batches so far.
-func (p *Programmer) Configure(settings Settings) (sequence uint64) {
-	names := make(map[route.PortID]string, len(settings.Ports))
-	for _, port := range settings.Ports {
-		names[port.ID] = port.Name
-	}
+func (p *Programmer) Configure(settings EncodedSettings) (sequence uint64) {
 	p.mutex.Lock()
-	p.settings = encodeJSON(settings)
+	p.settings = settings.payload
 	for _, link := range p.links {
 		link.enqueue(frame{frameSettings, p.settings})
 	}
 	p.mutex.Unlock()
-	return p.appendDirectoryBatch(fib.Batch{Ports: names})
+	return p.appendDirectoryBatch(fib.Batch{Ports: settings.portNames})
 }
 
 // SetInputDelay tells the connected cards how long they may hold small BGP
@@ -154,9 +150,9 @@ func (p *Programmer) SetInputDelay(delay time.Duration) {
 	}
 }
 
-// UpdateNeighbor appends a directory change to the stream, without waiting.
-func (p *Programmer) UpdateNeighbor(update fib.NeighborUpdate) (sequence uint64) {
-	return p.appendDirectoryBatch(fib.Batch{Neighbor: &update})
+// UpdateNeighbors appends one batch of directory changes to the stream, without waiting.
+func (p *Programmer) UpdateNeighbors(updates ...fib.NeighborUpdate) (sequence uint64) {
+	return p.appendDirectoryBatch(fib.Batch{Neighbors: updates})
 }
 
 // ConfirmAdvertised appends fib.Batch.AdvertisedSequence to the stream, without waiting.
@@ -172,7 +168,7 @@ func (p *Programmer) Program(changes []route.Change) (sequence uint64) {
 		batches = append(batches, NewRouteBatch(chunk))
 	}
 	sequence = p.appendRouteBatches(batches)
-	if sequence > maxBatchesInFlight {
+	if sequence > p.startSequence+maxBatchesInFlight {
 		_ = p.WaitInstalled(p.ctx, sequence-maxBatchesInFlight) // The caller's own wait reports the error.
 	}
 	return sequence

@@ -185,7 +185,7 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 		if frameType == frameRouteBatch && s.server.journal != nil {
 			s.server.journal.append(bytes.Clone(payload), maxCardJournalSize)
 		}
-		if batch.Neighbor != nil {
+		if len(batch.Neighbors) > 0 {
 			s.server.scheduleExpiry()
 		}
 		return nil

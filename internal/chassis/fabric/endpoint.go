@@ -37,6 +37,7 @@ type Endpoint struct {
 
 	mutex    sync.Mutex
 	handlers map[Service]Handler
+	spares   map[spareKey]net.Conn
 }
 
 // GetListenAddress returns the TCP and UDP endpoint on which member listens.
@@ -55,7 +56,7 @@ func openEndpoint(chassis config.Chassis, self Member, credentials Credentials, 
 	if err != nil {
 		return nil, err
 	}
-	endpoint := &Endpoint{self: self, token: credentials.Token, addresses: addresses, handlers: map[Service]Handler{}}
+	endpoint := &Endpoint{self: self, token: credentials.Token, addresses: addresses, handlers: map[Service]Handler{}, spares: map[spareKey]net.Conn{}}
 	dialer, listenConfig := &net.Dialer{Control: tcp.SelectForLoopback}, net.ListenConfig{Control: tcp.SelectForLoopback}
 	endpoint.dial = dialer.DialContext
 	if endpoint.listener, err = listenConfig.Listen(context.Background(), "tcp", addresses[self].String()); err != nil {

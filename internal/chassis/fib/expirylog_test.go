@@ -65,7 +65,7 @@ func TestExpiryLogOmitsRecoveryDeadline(t *testing.T) {
 func newSweptReplica(t *testing.T, untilDeadline time.Duration) *Replica {
 	replica, _ := newFilledReplica(t)
 	update := newNeighborUpdate(time.Now().Add(untilDeadline))
-	update.Neighbor.State.Families[route.IPv4].HasStaleMarks = false
+	update.Neighbors[0].State.Families[route.IPv4].HasStaleMarks = false
 	applyBatch(t, replica, update)
 	applyChanges(t, replica, route.Change{Prefix: lostPrefix}, route.Change{Prefix: resentPrefix, Entry: localEntry}, route.Change{Prefix: ipv6Prefix})
 	return replica

@@ -37,8 +37,8 @@ func (p Position) GetNext() Position {
 // Batch is one step of the update stream. Its parts apply in field order.
 type Batch struct {
 	// Ports replaces the directory's port names, unless it is nil.
-	Ports    map[route.PortID]string `json:"ports,omitzero"`
-	Neighbor *NeighborUpdate         `json:"neighbor,omitempty"`
+	Ports     map[route.PortID]string `json:"ports,omitzero"`
+	Neighbors []NeighborUpdate        `json:"neighbors,omitempty"`
 	// AdvertisedSequence states that the neighbors have been sent the replacements of
 	// the routes that expired up to that batch.
 	AdvertisedSequence uint64  `json:"advertised_sequence,omitempty"`
@@ -171,8 +171,8 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	if batch.Ports != nil {
 		r.directory.Ports = batch.Ports
 	}
-	if batch.Neighbor != nil {
-		r.updateNeighbor(*batch.Neighbor)
+	for _, update := range batch.Neighbors {
+		r.updateNeighbor(update)
 	}
 	r.expiryLog.dropOldRecords()
 	if batch.AdvertisedSequence != 0 {

@@ -28,7 +28,7 @@ func newNeighborUpdate(staleDeadline time.Time) Batch {
 	state := Neighbor{Address: neighborAddress}
 	state.Families[route.IPv4] = NeighborFamily{Up: true, StaleDeadline: Deadline{staleDeadline}, HasStaleMarks: true}
 	state.Families[route.IPv6] = NeighborFamily{Up: true}
-	return Batch{Neighbor: &NeighborUpdate{Source: neighborEntry.Source, State: state}}
+	return Batch{Neighbors: []NeighborUpdate{{Source: neighborEntry.Source, State: state}}}
 }
 
 func newFilledReplica(t *testing.T) (*Replica, map[route.Prefix]route.Entry) {
@@ -76,7 +76,7 @@ func TestStaleDeadlineWithoutMarksBoundsTheWholeFamily(t *testing.T) {
 	replica, routes := newFilledReplica(t)
 	deadline := time.Now()
 	batch := newNeighborUpdate(deadline)
-	batch.Neighbor.State.Families[route.IPv4].HasStaleMarks = false
+	batch.Neighbors[0].State.Families[route.IPv4].HasStaleMarks = false
 	applyBatch(t, replica, batch)
 	replica.Expire(deadline)
 	delete(routes, resentPrefix)

@@ -138,7 +138,7 @@ func (b *benchmark) start(ctx context.Context, group *errgroup.Group, directory 
 	if b.programmer, err = startProcessors(ctx, group, b.layout); err != nil {
 		return err
 	}
-	b.programmer.Configure(b.layout.getSettings())
+	b.programmer.Configure(b.layout.getSettings().Encode())
 	return b.programmer.WaitInstalled(ctx, b.programmer.Program(b.table.routes))
 }
 

@@ -131,6 +131,13 @@ func (s *Standby) Follow(ctx context.Context, epoch fabric.Epoch) {
 	}
 }
 
+// PrepareTakeover calls PreparePromotion on the tables that a takeover would use.
+func (s *Standby) PrepareTakeover() {
+	if s.state != nil && s.state.isUsable {
+		s.state.Tables.GetRIB().PreparePromotion()
+	}
+}
+
 // TakeState passes what the standby holds to the caller, or returns nil.
 func (s *Standby) TakeState() (state *State) {
 	if s.state != nil && s.state.isUsable {

@@ -17,6 +17,8 @@ const (
 	maxPublishInterval = 500 * time.Millisecond
 	// standbyPassInterval bounds the selection that a promotion has to catch up on.
 	standbyPassInterval = 20 * time.Millisecond
+	// promotionTimeout is how long a standby's passes wait for an expected promotion.
+	promotionTimeout = 2 * standbyPassInterval
 
 	// maxQueuedPassCount is the number of passes that may end during one publication,
 	// and maxTimerDelay how late the interval after it may end. On a saturated machine
@@ -94,9 +96,6 @@ func (p *pacer) getPassInterval(now time.Time, minInterval time.Duration) time.D
 // sessions of a burst to share their wakeups. It has few distinct values, because
 // each change is a message to every card.
 func getInputDelay(passInterval time.Duration) time.Duration {
-	if passInterval < minPassInterval {
-		return 0
-	}
 	return max((passInterval / 2).Round(maxPassInterval/4), 2*minPassInterval)
 }
 

@@ -41,6 +41,16 @@ func (r *RIB) WaitSelected(ctx context.Context) error {
 	}
 }
 
+// PreparePromotion makes a standby select and publish what it has imported, so that
+// Promote finds it idle. For promotionTimeout it then leaves further input to
+// Promote, which would have to select it again.
+func (r *RIB) PreparePromotion() {
+	r.selector.addBarrier(func() {
+		r.selector.resumeTime = time.Now().Add(promotionTimeout)
+		r.publisher.expedite.Notify()
+	})
+}
+
 // Promote makes a standby RIB active, and closes the streams that are not resumed.
 // The mirror becomes the installed state, and only the prefixes whose selection
 // differs from it are programmed. It does not wait for that selection.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"nsfr/internal/wire/route"
 )
@@ -114,6 +115,30 @@ func TestPromotionSendsOnlyChangesInFlight(t *testing.T) {
 		r.promote(s)
 		r.assertSent(1, 1)
 		assertEqual(t, "FIB change count", r.fib.changeCount, 1)
+	})
+}
+
+func TestPreparedStandbyLeavesInputToItsPromotion(t *testing.T) {
+	prefixes := makePrefixes(0, 3)
+	runWithStandby(t, prefixes[:1], func(t *testing.T, r *testRouter, s *testStandby) {
+		importAfterPreparation := func(prefix route.Prefix) (passCount uint64) {
+			s.PreparePromotion()
+			synctest.Wait()
+			passCount = s.selector.passCount.Load()
+			s.sessions[0].announce(t, makePath(0, 1), prefix)
+			time.Sleep(promotionTimeout - time.Millisecond)
+			assertEqual(t, "pass count before promotionTimeout", s.selector.passCount.Load(), passCount)
+			return passCount
+		}
+		waitUntilIdle()
+		passCount := importAfterPreparation(prefixes[1])
+		time.Sleep(2 * time.Millisecond)
+		assertEqual(t, "pass count without a promotion", s.selector.passCount.Load(), passCount+1)
+
+		s.beforePromotion = func() { importAfterPreparation(prefixes[2]) }
+		r.promote(s)
+		synctest.Wait()
+		assertEqual(t, "FIB change count before promotionTimeout", r.fib.changeCount, 2)
 	})
 }
 

@@ -38,6 +38,9 @@ type selector struct {
 	programsAttributes bool
 	ids                []uint32
 
+	// resumeTime delays the passes that no barrier has requested. Only run's goroutine uses it.
+	resumeTime time.Time
+
 	mutex    sync.Mutex
 	barriers []func()
 }
@@ -58,6 +61,22 @@ func (s *selector) takeBarriers() (barriers []func()) {
 	return barriers
 }
 
+func (s *selector) hasBarrier() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.barriers) > 0
+}
+
+func (s *selector) waitForResumeTime() {
+	for time.Now().Before(s.resumeTime) && !s.hasBarrier() {
+		select {
+		case <-s.expedite:
+		case <-time.After(time.Until(s.resumeTime)):
+		}
+	}
+	s.resumeTime = time.Time{}
+}
+
 func (s *selector) run() {
 	r := s.rib
 	var bulkBatchCount uint64
@@ -67,6 +86,7 @@ func (s *selector) run() {
 			return
 		case <-s.wake:
 		}
+		s.waitForResumeTime()
 		start, minInterval := time.Now(), minPassInterval
 		if r.isStandby.Load() {
 			minInterval = standbyPassInterval
@@ -191,7 +211,8 @@ func (t *table) selectPending() {
 // destination first, and a changed path still delivers packets. Each list keeps
 // the ascending order that selectPrefixes requires.
 func (t *table) splitByPriority(ids []uint32) [3][]uint32 {
-	if len(ids) <= selectionBatchSize {
+	// Neighbors get the first pass of a promotion at once, so only its duration matters.
+	if len(ids) <= selectionBatchSize || t.isPromoting && len(ids) <= flushSize {
 		return [3][]uint32{ids}
 	}
 	var unprotected, added []uint32

@@ -245,8 +245,8 @@ func (p *simulatedPort) readCard() (routes, stale prefixSet) {
 }
 
 func (p *simulatedPort) programCard() {
-	batch := fib.Batch{Neighbor: &fib.NeighborUpdate{Source: p.source, State: fib.Neighbor{Address: p.remote.getAddress()}}}
-	batch.Neighbor.State.Families[route.IPv4] = p.replicated
+	batch := fib.Batch{Neighbors: []fib.NeighborUpdate{{Source: p.source, State: fib.Neighbor{Address: p.remote.getAddress()}}}}
+	batch.Neighbors[0].State.Families[route.IPv4] = p.replicated
 	routes, stale := p.readCard()
 	for changed := routes ^ p.routes | (stale ^ p.stale); changed != 0; changed &= changed - 1 {
 		bit := bits.TrailingZeros16(uint16(changed))
