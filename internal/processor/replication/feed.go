@@ -11,7 +11,6 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
-	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 )
@@ -140,18 +139,24 @@ func (f *feed) waitForWork(ctx context.Context, earliest time.Time, lacksSession
 	if lacksSession {
 		interval = candidateInterval
 	}
-	if err := wait.Sleep(ctx, time.Until(earliest)); err != nil {
+	if err := f.waitForSignals(ctx, time.Until(earliest), nil, nil); err != nil {
 		return err
 	}
+	return f.waitForSignals(ctx, interval, f.changed, f.programmer.Advanced())
+}
+
+// waitForSignals fails as soon as the stream ends. Until the feed does, the sessions
+// count as protected, even by a standby that has replaced a dead one.
+func (f *feed) waitForSignals(ctx context.Context, timeout time.Duration, changed, advanced <-chan struct{}) error {
 	select {
-	case <-f.changed:
+	case <-changed:
 	case _, isOpen := <-f.acknowledgements:
 		if isOpen {
 			return errors.New("the standby has acknowledged a batch that was not sent")
 		}
 		return f.readError
-	case <-f.programmer.Advanced():
-	case <-time.After(interval):
+	case <-advanced:
+	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
 	return ctx.Err()

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestSessionsThatCloseWithTheEpochAreNotDroppedOnTheStandby(t *testing.T) {
@@ -23,4 +26,18 @@ func TestSessionsThatCloseWithTheEpochAreNotDroppedOnTheStandby(t *testing.T) {
 	if next, err := closeHeldSession(); !errors.Is(err, context.Canceled) {
 		t.Errorf("after the epoch the batch drops %v with error %v, expected %v", next.dropped, err, context.Canceled)
 	}
+}
+
+func TestFeedEndsWithItsStreamBetweenTwoBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender := NewSender(t.Context(), nil, nil, slog.New(slog.DiscardHandler))
+		defer sender.Close()
+		connection, standbySide := net.Pipe()
+		f, startTime := newFeed(sender, connection), time.Now()
+		go f.readAcknowledgements(t.Context())
+		standbySide.Close()
+		if err := f.waitForWork(t.Context(), startTime.Add(maxBatchInterval), false); err == nil || time.Since(startTime) > 0 {
+			t.Errorf("waitForWork returns %v after %s, expected an error at once", err, time.Since(startTime))
+		}
+	})
 }
