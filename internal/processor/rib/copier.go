@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"nsfr/internal/processor/rib/intern"
+	"nsfr/internal/processor/rib/paged"
 	"nsfr/internal/wire/route"
 )
 
@@ -294,16 +295,19 @@ func (w *feedWriter) findRuns(cells []uint32) (runs, newSetIDs []uint32) {
 	}
 	starts[runCount] = uint32(len(cells))
 	w.setNumbers = append(w.setNumbers, make([]uint32, w.sets.GetIDCapacity()-len(w.setNumbers))...)
-	newCount := uint32(0)
-	for index := range runCount {
-		cell := cells[starts[index]]
-		setID := getSetID(cell)
-		w.runClasses[index] = getClassIndex(cell)
-		isNew := uint32(countTrue(w.setNumbers[setID] == 0) & countTrue(setID != 0))
-		w.newSetIDs[newCount] = setID
+	setIDs, setNumbers, newCount := w.newSetIDs[:runCount], w.setNumbers, uint32(0)
+	for index, start := range starts[:runCount] {
+		setIDs[index], w.runClasses[index] = getSetID(cells[start]), getClassIndex(cells[start])
+	}
+	paged.PrefetchSlice(setNumbers, setIDs)
+	for index, setID := range setIDs {
+		number := setNumbers[setID]
+		isNew := uint32(countTrue(number == 0) & countTrue(setID != 0))
+		setIDs[newCount] = setID
 		newCount += isNew
-		w.setNumbers[setID] |= (w.setCount + newCount) & -isNew
-		w.runs[index] = w.setNumbers[setID]<<runLengthBits | (starts[index+1] - starts[index] - 1)
+		number |= (w.setCount + newCount) & -isNew
+		setNumbers[setID] = number
+		w.runs[index] = number<<runLengthBits | (starts[index+1] - starts[index] - 1)
 	}
 	w.setCount += newCount
 	return w.runs[:runCount], w.newSetIDs[:newCount]

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/processor/rib/paged"
 	"nsfr/internal/processor/rib/prefixindex"
 	"nsfr/internal/processor/rib/setcodec"
 	"nsfr/internal/wire/route"
@@ -265,6 +266,14 @@ func fillRun(cells []uint32, length int, cell uint32) {
 	}
 }
 
+func (r *feedReader) prefetchSetIDs(runs []byte) {
+	setNumbers := r.scratch[:min(len(runs)/4, len(r.scratch))]
+	for index := range setNumbers {
+		setNumbers[index] = binary.LittleEndian.Uint32(runs[4*index:]) >> runLengthBits
+	}
+	paged.PrefetchSlice(r.setIDs, setNumbers)
+}
+
 // expandRuns fills r.cells for the first count of ids.
 func (r *feedReader) expandRuns(ids []uint32, runs []byte) (count int, err error) {
 	if len(runs)%4 != 0 {
@@ -279,6 +288,7 @@ func (r *feedReader) expandRuns(ids []uint32, runs []byte) (count int, err error
 	} else {
 		r.copied.runClasses = resize(r.copied.runClasses, runCount)
 	}
+	r.prefetchSetIDs(runs)
 	// maskEnd ends the positions that have a list mask.
 	maskEnd := 0
 	for index, copiedIndex := range r.copied.runClasses {
