@@ -137,6 +137,7 @@ func (c *dumpCheck) addCounts(counts dumpCounts) {
 	c.addMeasurement(ComparedEntryCount, counts.comparedEntryCount)
 	if !c.dump.AtDeadline { // Churn continues during such a dump.
 		c.addMeasurement(ExcludedEntryCount, counts.excludedEntryCount)
+		c.addMeasurement(FinalFIBMismatchCount, 0)
 	}
 	c.addMeasurement(ComparedPathCount, counts.comparedPathCount)
 	c.addMeasurement(RecoveredChangeCount, counts.recoveredChangeCount)
@@ -213,7 +214,7 @@ func (c *dumpCheck) checkEntry(card *record.CardTable, destination model.Destina
 	}
 	isCorrect = expected == nil || *entry == correct
 	if !isCorrect {
-		c.addMeasurement(FIBMismatchCount, 1)
+		c.countMismatch()
 		if c.dump.AtDeadline {
 			c.extendTakeover(c.dump)
 		}
@@ -226,6 +227,13 @@ func (c *dumpCheck) checkEntry(card *record.CardTable, destination model.Destina
 		c.p5.addViolation(c.dump.Start, "%s card %d has %s for %s after its retention ended", c.router.Name, card.Slot, entryText(*entry), destination.Prefix)
 	}
 	return isCorrect
+}
+
+func (c *dumpCheck) countMismatch() {
+	c.addMeasurement(FIBMismatchCount, 1)
+	if !c.dump.AtDeadline {
+		c.addMeasurement(FinalFIBMismatchCount, 1)
+	}
 }
 
 // isOverdue reports whether the retention of an entry's source has ended, although
@@ -258,7 +266,7 @@ func (c *dumpCheck) checkWholeTables() {
 	isQuiet := len(c.view.models) == 1 && !c.deferrals.intersects(c.view.window) && !c.churn.periods.intersects(c.view.window)
 	for _, card := range c.cards {
 		if first := c.cards[0]; card.Digest != first.Digest && (isQuiet || card.Position == first.Position && !mayBeStale) {
-			c.addMeasurement(FIBMismatchCount, 1)
+			c.countMismatch()
 			c.p3.addViolation(c.dump.Start, "%s card %d (%d routes) differs from card %d (%d routes)",
 				c.router.Name, card.Slot, card.RouteCount, first.Slot, first.RouteCount)
 		}

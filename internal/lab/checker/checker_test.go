@@ -236,6 +236,19 @@ func TestWrongTableAtTheDeadlineOverridesTheReportedRecoveryTime(t *testing.T) {
 	}
 }
 
+func TestMismatchIsFinalUnlessItsDumpIsAtTheDeadline(t *testing.T) {
+	for _, atDeadline := range []bool{true, false} {
+		f := newFixture(t)
+		f.addContinuation()
+		f.addWithdrawal(100.1)
+		f.addDump(110).AtDeadline = atDeadline
+		measurements := f.getResult().Measurements
+		if total, final := measurements[FIBMismatchCount], measurements[FinalFIBMismatchCount]; total == 0 || (final == 0) != atDeadline {
+			t.Errorf("with AtDeadline %t, %g of %g mismatches are final", atDeadline, final, total)
+		}
+	}
+}
+
 func TestHeldDownLinkNeedNotForward(t *testing.T) {
 	for failureCount, expected := range map[int]string{1: "Forwarding", 2: ""} {
 		f := newFixture(t)

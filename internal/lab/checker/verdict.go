@@ -31,6 +31,7 @@ const (
 	ExcludedEntryCount      = "excused_entry_count"
 	RecoveredChangeCount    = "recovered_change_count"
 	FIBMismatchCount        = "fib_mismatch_count"
+	FinalFIBMismatchCount   = "final_fib_mismatch_count"
 	ComparedPathCount       = "compared_path_count"
 	WrongPathCount          = "wrong_path_count"
 	EpochChangeCount        = "epoch_change_count"
