@@ -75,7 +75,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.watchPorts)
 		tasks.Go(a.takeover.run)
 		tasks.Go(a.replication.RunRetention)
-		tasks.Go(func() { p.lowerPriorityAfterRecovery(a) })
+		tasks.Go(func() { p.priority.followEpoch(a) })
 		tasks.Go(a.publishCheckpoints)
 	}
 	<-epochContext.Done()
@@ -87,6 +87,8 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 func (p *processor) startActive(a *active) error {
 	inherited, err := p.inherit(a, *p.compiled.Load())
 	a.replication = replication.NewSender(a.ctx, a.rib, a.programmer, a.logger)
+	a.replication.OnCopy = p.priority.setCopying
+	p.priority.startEpoch(p.compiled.Load().BGP.HasNonstopRouting())
 	if err != nil {
 		return err
 	}

@@ -1,30 +1,88 @@
 package processor
 
-import "nsfr/internal/platform/scheduling"
+import (
+	"log/slog"
+	"sync"
 
-// recoveryNice ranks a processor below the cards. Where routers share a machine, steady
-// routing ranks lower still, since it coalesces while it waits (journal/recovery-priority.md).
-const recoveryNice = 11
+	"nsfr/internal/platform/scheduling"
+)
 
-// lowerPriorityAfterRecovery returns when the epoch ends. The priority rises again for
-// each copy to a standby, which would otherwise outrank routing. Without a privilege
-// it cannot, not even for a later epoch of this process.
-func (p *processor) lowerPriorityAfterRecovery(a *active) {
-	if !scheduling.IsMachineShared() {
-		return
+const (
+	// recoveryNice ranks a processor below the cards. Where routers share a machine, steady
+	// routing ranks lower still, since it coalesces while it waits (journal/recovery-priority.md).
+	recoveryNice = 11
+	// copyNice ranks both ends of a copy to a standby above the other routers of a shared
+	// machine. A copy is finite, but the longer it takes, the more input it must follow.
+	copyNice = 5
+)
+
+// priority sets the nice value of a processor that shares its machine with other
+// routers, and otherwise does nothing. It is safe for concurrent use.
+type priority struct {
+	logger *slog.Logger
+	// exemptThreadIDs are the heartbeat threads.
+	exemptThreadIDs []int
+
+	mutex sync.Mutex
+	state priorityState
+}
+
+type priorityState struct {
+	// isConverged is set from the end of a recovery until the end of its epoch.
+	isConverged bool
+	// awaitsCopy postpones steady routing until the first copy of an epoch has ended,
+	// because a process without a privilege cannot raise its priority again.
+	awaitsCopy bool
+	isCopying  bool
+}
+
+func (s priorityState) getRank() int {
+	switch {
+	case s.isCopying:
+		return copyNice
+	case s.isConverged && !s.awaitsCopy:
+		return scheduling.BulkNice
+	default:
+		return recoveryNice
 	}
+}
+
+func (p *priority) update(change func(*priorityState)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previousRank := p.state.getRank()
+	change(&p.state)
+	if rank := p.state.getRank(); rank != previousRank && scheduling.IsMachineShared() {
+		err := scheduling.SetProcessRank(rank, p.exemptThreadIDs...)
+		if err != nil && rank < recoveryNice {
+			err = scheduling.SetProcessRank(recoveryNice, p.exemptThreadIDs...) // RLIMIT_NICE may permit that.
+		}
+		if err != nil {
+			p.logger.Debug("cannot change the scheduling priority", "error", err)
+		}
+	}
+}
+
+// setCopying is the replication.CopyObserver of both roles.
+func (p *priority) setCopying(isCopying bool) {
+	p.update(func(state *priorityState) {
+		state.awaitsCopy = state.awaitsCopy && !state.isCopying
+		state.isCopying = isCopying
+	})
+}
+
+// startEpoch precedes the first copy of an epoch.
+func (p *priority) startEpoch(hasNonstopRouting bool) {
+	p.update(func(state *priorityState) { state.awaitsCopy = hasNonstopRouting })
+}
+
+// followEpoch returns when the epoch of a ends.
+func (p *priority) followEpoch(a *active) {
+	defer p.update(func(state *priorityState) { state.isConverged = false })
 	select {
 	case <-a.takeover.converged:
+		p.update(func(state *priorityState) { state.isConverged = true })
+		<-a.ctx.Done()
 	case <-a.ctx.Done():
-		return
-	}
-	awaitsCopy := a.topology.Load().config.BGP.HasNonstopRouting()
-	for ; !awaitsCopy || a.replication.WaitForCopyState(true) == nil; awaitsCopy = true {
-		restore, err := scheduling.LowerProcessPriorityTemporarily(scheduling.GetRankedNice(scheduling.BulkNice), p.heartbeatThreadIDs...)
-		if err != nil {
-			a.logger.Warn("cannot lower the scheduling priority", "error", err)
-		}
-		_ = a.replication.WaitForCopyState(false) // The loop's condition fails too.
-		restore()
 	}
 }

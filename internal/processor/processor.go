@@ -83,8 +83,7 @@ type processor struct {
 	// latestRIB is the RIB that was created last, for the watchdog.
 	latestRIB       atomic.Pointer[rib.RIB]
 	checkSupervisor func() error
-	// heartbeatThreadIDs are exempt from changes of the process's priority.
-	heartbeatThreadIDs []int
+	priority        priority
 	// parsed spares a commit from parsing its text and the previous one again.
 	parsed config.Cache
 	// view is the node's latest, and viewChanged is signaled when it changes.
@@ -122,15 +121,16 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer endpoint.Close()
 
 	p := &processor{
-		slot: options.Slot, startTime: time.Now(), logger: options.Logger, endpoint: endpoint, heartbeatThreadIDs: heartbeatThreadIDs,
+		slot: options.Slot, startTime: time.Now(), logger: options.Logger, endpoint: endpoint,
+		priority:    priority{logger: options.Logger, exemptThreadIDs: heartbeatThreadIDs},
 		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(), checkSupervisor: options.CheckSupervisor,
 	}
 	if p.guard, err = importguard.Open(options.CrashRecord, options.Slot); err != nil {
 		return err
 	}
 	p.standby = replication.Standby{
-		GetFatalNeighbor: p.getFatalNeighbor,
-		Endpoint:         endpoint, Logger: options.Logger, NewTables: func() replication.Tables { return p.newTables(rib.Options{Standby: true}) },
+		GetFatalNeighbor: p.getFatalNeighbor, OnCopy: p.priority.setCopying,
+		Endpoint: endpoint, Logger: options.Logger, NewTables: func() replication.Tables { return p.newTables(rib.Options{Standby: true}) },
 	}
 	p.node, err = redundancy.NewNode(redundancy.Options{
 		Endpoint:        endpoint,

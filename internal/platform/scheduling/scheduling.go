@@ -67,11 +67,10 @@ func LowerProcessPriority(nice int, exemptThreadIDs ...int) error {
 	return forEachThread(func(threadID int) error { return lowerPriority(threadID, nice) }, exemptThreadIDs...)
 }
 
-// LowerProcessPriorityTemporarily is LowerProcessPriority. restore gives the same
-// threads the caller's previous nice value, if the process may raise its priority.
-func LowerProcessPriorityTemporarily(nice int, exemptThreadIDs ...int) (restore func(), err error) {
-	previous, _ := readNice(callingThread) // It cannot fail for the caller.
-	return func() { _ = setProcessPriority(previous, exemptThreadIDs...) }, LowerProcessPriority(nice, exemptThreadIDs...)
+// SetProcessRank gives every current and future thread but exemptThreadIDs the nice value
+// for rank, or the inherited one if that is higher. Raising a priority needs a privilege.
+func SetProcessRank(rank int, exemptThreadIDs ...int) error {
+	return setProcessPriority(max(GetRankedNice(rank), initialNice), exemptThreadIDs...)
 }
 
 func setProcessPriority(nice int, exemptThreadIDs ...int) error {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"golang.org/x/sys/unix"
 )
 
 func checkProcessNice(t *testing.T, expected int) {
@@ -35,20 +33,19 @@ func TestLowerProcessPriorityCoversEveryThreadAndNeverRaises(t *testing.T) {
 	checkProcessNice(t, expected)
 }
 
-func TestTemporaryPriorityIsRestoredIfPermitted(t *testing.T) {
+func TestRankFollowsARaisedPriorityAndNeverExceedsTheInheritedOne(t *testing.T) {
 	original, _ := readNice(callingThread)
-	lowered := min(original+1, 19)
-	restore, err := LowerProcessPriorityTemporarily(lowered)
-	if err != nil {
-		t.Fatal(err)
+	if err := setProcessPriority(routerNice); err != nil {
+		t.Skipf("this process may not raise its priority: %v", err)
 	}
-	checkProcessNice(t, lowered)
-	expected := lowered
-	if unix.Setpriority(unix.PRIO_PROCESS, callingThread, original) == nil {
-		expected = original
+	defer func(inherited int) { initialNice, _ = inherited, setProcessPriority(original) }(initialNice)
+	for _, test := range []struct{ initialNice, rank, expected int }{{0, 15, 15}, {0, 5, 5}, {routerNice, 5, routerNice + 5}, {8, 5, 8}} {
+		initialNice = test.initialNice
+		if err := SetProcessRank(test.rank); err != nil {
+			t.Fatal(err)
+		}
+		checkProcessNice(t, test.expected)
 	}
-	restore()
-	checkProcessNice(t, expected)
 }
 
 func TestRouterPriorityIsRaisedOnlyByDefault(t *testing.T) {

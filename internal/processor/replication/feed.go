@@ -69,6 +69,8 @@ func (f *feed) run(ctx context.Context, received request) error {
 	if err != nil {
 		return err
 	}
+	f.OnCopy.report(true)
+	defer f.OnCopy.report(false)
 	go f.readAcknowledgements(ctx)
 	f.retain() // The journal must not be trimmed past the mirror.
 	started.TableBytes = f.rib.GetTableBytes()
@@ -97,6 +99,7 @@ func (f *feed) run(ctx context.Context, received request) error {
 		if err != nil {
 			return err
 		}
+		f.OnCopy.report(f.round != nil)
 		if size < largeBatchSize && f.round == nil {
 			if err := f.waitForWork(ctx, startTime.Add(interval), next.lacksSession); err != nil {
 				return err

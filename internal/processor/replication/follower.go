@@ -29,6 +29,9 @@ const (
 	// copyTimeSlice is how long the standby starts copies before it applies the next
 	// batch. A burst fills a small part of maxTotalBacklog in that time.
 	copyTimeSlice = 2 * time.Second
+	// copyPipelineDepth is the number of copies that may wait for another process while the
+	// cores decode others. On a saturated machine those round trips outlast the decoding.
+	copyPipelineDepth = 3
 )
 
 // follower applies one stream to a State.
@@ -63,6 +66,8 @@ func (f *follower) resumeSessions(ctx context.Context, resumed []Description) {
 }
 
 func (f *follower) run(ctx context.Context) error {
+	f.standby.OnCopy.report(true)
+	defer f.standby.OnCopy.report(false)
 	defer f.closeLoader()
 	defer f.finishImports()
 	var buffer []byte
@@ -82,6 +87,7 @@ func (f *follower) run(ctx context.Context) error {
 		case frameStop:
 			return errDisabled
 		case frameRoundStart:
+			f.standby.OnCopy.report(true)
 			f.closeLoader()
 			f.loader = f.Tables.GetRIB().NewCopyLoader()
 			err = f.loader.ReadPrefixes(f.reader)
@@ -101,6 +107,7 @@ func (f *follower) run(ctx context.Context) error {
 		if err == nil && (frameType == frameCopy || frameType == frameRoundEnd || frameType == frameBatchEnd) {
 			answer.Failures = f.finishImports()
 			err = fabric.WriteJSONFrame(f.connection, frameAcknowledgement, answer)
+			f.standby.OnCopy.report(f.loader != nil)
 		}
 		if err != nil {
 			return err
@@ -239,9 +246,10 @@ func (f *follower) loadSessions(ctx context.Context, payload []byte) (postponed 
 	if f.loader == nil {
 		return nil, errors.New("sessions to copy precede the start of a round")
 	}
-	var loads errgroup.Group
 	// The active processor needs cores to encode the paths, and to keep routing.
-	loads.SetLimit(max(runtime.NumCPU()*5/8, 1))
+	cores := make(chan struct{}, max(runtime.NumCPU()*5/8, 1))
+	var loads errgroup.Group
+	loads.SetLimit(cap(cores) + copyPipelineDepth)
 	startTime := time.Now()
 	for index, description := range descriptions {
 		if index > 0 && time.Since(startTime) > copyTimeSlice {
@@ -257,7 +265,7 @@ func (f *follower) loadSessions(ctx context.Context, payload []byte) (postponed 
 		held.open(description)
 		f.sessions[held.ID] = held
 		loads.Go(func() error {
-			if err := f.loadPaths(ctx, held); err != nil {
+			if err := f.loadPaths(ctx, held, cores); err != nil {
 				f.recordFailure(held.ID, err)
 			}
 			return nil
@@ -266,7 +274,8 @@ func (f *follower) loadSessions(ctx context.Context, payload []byte) (postponed 
 	return postponed, loads.Wait()
 }
 
-func (f *follower) loadPaths(ctx context.Context, held *HeldSession) error {
+// loadPaths holds an element of the semaphore cores while it decodes.
+func (f *follower) loadPaths(ctx context.Context, held *HeldSession, cores chan struct{}) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connection, err := f.standby.dial(ctx, request{Epoch: f.epoch, Paths: held.ID})
@@ -274,7 +283,12 @@ func (f *follower) loadPaths(ctx context.Context, held *HeldSession) error {
 		return err
 	}
 	reader := bufio.NewReaderSize(connection, streamBufferSize)
-	if err := f.loader.ReadPaths(held.Stream, reader); err != nil {
+	if _, err := reader.Peek(1); err != nil {
+		return err
+	}
+	cores <- struct{}{}
+	err = f.loader.ReadPaths(held.Stream, reader)
+	if <-cores; err != nil {
 		return err
 	}
 	if err := fabric.ReadJSONFrame(reader, frameAcknowledgement, &acknowledgement{}); err != nil {

@@ -65,6 +65,7 @@ func (f *feed) beginCopying(candidates []*Session) (sessions []*Session, descrip
 }
 
 func (f *feed) startRound(sessions []*Session) error {
+	f.OnCopy.report(true)
 	started := &round{
 		startTime: time.Now(), routes: map[cardlink.ConnectionID]*rib.Neighbor{},
 		reportProgress: f.extendDeadline, isCopying: f.isCopying, connections: map[net.Conn]bool{},
@@ -135,20 +136,6 @@ func (s *Sender) setRound(current *round) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.round = current
-	s.isIdle.Store(current == nil)
-	s.idleChanged.Notify()
-}
-
-// WaitForCopyState returns once sessions are being copied to a standby or, for
-// isFinished, once they have been. It fails when the epoch ends. Calls must not overlap.
-func (s *Sender) WaitForCopyState(isFinished bool) error {
-	for s.isIdle.Load() != isFinished && s.ctx.Err() == nil {
-		select {
-		case <-s.idleChanged:
-		case <-s.ctx.Done():
-		}
-	}
-	return s.ctx.Err()
 }
 
 // writePaths serves one session of r, which may be nil.

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -22,18 +21,28 @@ import (
 // after its stream has ended. Its tables can take over or resume until then.
 const resumeTimeout = 5 * time.Second
 
+// CopyObserver is told whether the FIB or sessions are being copied to a standby. It
+// may be nil, and a call may repeat the previous value.
+type CopyObserver func(isCopying bool)
+
+func (o CopyObserver) report(isCopying bool) {
+	if o != nil {
+		o(isCopying)
+	}
+}
+
 // Sender is the active processor's end of replication, for one epoch. It is safe
 // for concurrent use, and no method waits for the standby.
 type Sender struct {
+	// OnCopy may be set before the first request.
+	OnCopy CopyObserver
+
 	ctx        context.Context
 	rib        *rib.RIB
 	programmer *cardlink.Programmer
 	logger     *slog.Logger
 	// changed wakes the feed, and retentionChanged the goroutine of RunRetention.
 	changed, retentionChanged wait.Signal
-	// isIdle is set after each round, until the next. idleChanged follows it.
-	isIdle      atomic.Bool
-	idleChanged wait.Signal
 	// feedMutex is held while a feed runs.
 	feedMutex sync.Mutex
 	// retentionMutex keeps the calls of Programmer.Retain in order.
@@ -73,7 +82,7 @@ type Sender struct {
 func NewSender(ctx context.Context, table *rib.RIB, programmer *cardlink.Programmer, logger *slog.Logger) *Sender {
 	s := &Sender{
 		ctx: ctx, rib: table, programmer: programmer, logger: logger, changed: wait.NewSignal(), retentionChanged: wait.NewSignal(),
-		sessions: map[cardlink.ConnectionID]*Session{}, ports: new([]rib.Port), cancelFeed: func() {}, idleChanged: wait.NewSignal(),
+		sessions: map[cardlink.ConnectionID]*Session{}, ports: new([]rib.Port), cancelFeed: func() {},
 	}
 	s.resumeTimer = time.AfterFunc(resumeTimeout, s.forgetAbsentStandby)
 	return s

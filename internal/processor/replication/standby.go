@@ -103,6 +103,7 @@ type Standby struct {
 	NewTables func() Tables
 	// GetFatalNeighbor, unless nil, returns what the active processor is told of a fatal UPDATE.
 	GetFatalNeighbor func() netip.Addr
+	OnCopy           CopyObserver
 
 	// state is nil before the first stream.
 	state *State
