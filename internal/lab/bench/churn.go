@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/lab/runner"
+	"nsfr/internal/lab/workload"
 	"nsfr/internal/platform/wait"
 )
 
@@ -32,7 +35,10 @@ func RunChurn(ctx context.Context, options Options, duration time.Duration) (*Re
 		return nil, fmt.Errorf("duration %s is not positive", duration)
 	}
 	return labBenchmark{name: "churn", measure: func(ctx context.Context, bed *testbed) error {
-		// The first marker reserves the others, and opens the connections to the cards.
+		if err := bed.findInstalledMarkers(ctx); err != nil {
+			return err
+		}
+		// The first marker opens the connections to the cards.
 		if _, err := bed.measureMarker(ctx); err != nil {
 			return err
 		}
@@ -197,6 +203,37 @@ func addOmittedLatencies(latencies []float64) []float64 {
 	return corrected
 }
 
+// findInstalledMarkers withdraws and restores every marker, and sets isToggledMarkerInstalled.
+// It fails unless the router installs at least one.
+func (t *testbed) findInstalledMarkers(ctx context.Context) error {
+	var restorations []workload.Change
+	var prefixes []netip.Prefix
+	for range 2 * workload.MaxMarkerCount {
+		if change, found := t.router.GetChurner().ToggleMarker(); found && change.Variant != workload.Withdrawn {
+			restorations, prefixes = append(restorations, change), append(prefixes, t.Universe.GetPrefix(change.Index).NetIP())
+		}
+	}
+	errTooFew := errors.New("the table has too few accepted single-homed prefixes to time changes")
+	if len(prefixes) == 0 {
+		return errTooFew
+	}
+	if err := t.WaitUntilQuiet(ctx, t.options.Timeout); err != nil {
+		return err
+	}
+	entries, err := t.router.Client.LookupFIBBatch(ctx, 0, prefixes)
+	if err != nil {
+		return err
+	}
+	t.isToggledMarkerInstalled = map[uint32]bool{}
+	for number, change := range restorations {
+		t.isToggledMarkerInstalled[change.Index] = t.newExpectedEntry(change).isReflectedBy(entries[number])
+	}
+	if !slices.Contains(slices.Collect(maps.Values(t.isToggledMarkerInstalled)), true) {
+		return errTooFew
+	}
+	return nil
+}
+
 // measureMarkers returns the latencies of one period in milliseconds, in ascending order.
 func (t *testbed) measureMarkers(ctx context.Context, period time.Duration) (latencies []float64, err error) {
 	for start := time.Now(); len(latencies) == 0 || time.Since(start) < period; {
@@ -216,9 +253,9 @@ func (t *testbed) measureMarker(ctx context.Context) (time.Duration, error) {
 	if err := wait.Sleep(ctx, markerInterval); err != nil {
 		return 0, err
 	}
-	marker, found := t.router.GetChurner().ToggleMarker()
-	if !found {
-		return 0, errors.New("the table has too few single-homed prefixes to time changes")
+	marker, _ := t.router.GetChurner().ToggleMarker()
+	for !t.isToggledMarkerInstalled[marker.Index] {
+		marker, _ = t.router.GetChurner().ToggleMarker()
 	}
 	err := t.waitForFIBs(ctx, marker, fibPollInterval)
 	return time.Since(time.Unix(0, marker.Time)), err

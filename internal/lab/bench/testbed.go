@@ -44,6 +44,8 @@ type testbed struct {
 	idleCores float64
 	// activeSlot is the processor that is active, or that is about to take over.
 	activeSlot atomic.Int32
+	// isToggledMarkerInstalled is keyed by prefix index, and false for a route that the import policy rejects.
+	isToggledMarkerInstalled map[uint32]bool
 }
 
 // labBenchmark is a benchmark of an nsfr router.

@@ -23,7 +23,8 @@ const (
 	bestPathPercent = 50
 	// maxDrawAttempts bounds the search for a route, since feeds may be empty.
 	maxDrawAttempts = 1000
-	maxMarkerCount  = 128
+	// MaxMarkerCount bounds the routes that ToggleMarker cycles through.
+	MaxMarkerCount = 128
 	// With Spec.StationaryChurn, one route in routesPerDeviation has changed attributes.
 	routesPerDeviation = 200
 )
@@ -149,7 +150,7 @@ func (c *Churn) ToggleMarker() (Change, bool) {
 	c.history.addCall(toggleMarkerMethod, 0)
 	if c.markers == nil {
 		c.markers = []feedRoute{}
-		for range min(len(c.ownedGroups), maxMarkerCount) {
+		for range min(len(c.ownedGroups), MaxMarkerCount) {
 			if marker, found := c.drawRoute(c.drawMember(c.ownedGroups), true); found {
 				c.markers = append(c.markers, marker)
 				c.isMarker.Add(marker.index)
