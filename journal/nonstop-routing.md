@@ -1,16 +1,12 @@
-# Nonstop routing: who feeds the standby, and how a successor knows what to send
+# Nonstop routing: what the standby holds, and how a successor knows what to send
 
 **Problem.** Graceful restart took 1.9 s with fast neighbors and 34 s with realistic ones, since they resend 60M paths.
 The design asked for a log on each card that both processors read, decisions appended to that log, a point-in-time copy,
-fingerprints in every FIB entry and a journal on every card. It left four trade-offs open. Only the chosen side of the first
-three was built, so the losing sides below are reasoned, not measured.
+fingerprints in every FIB entry and a journal on every card. It left four trade-offs open, which were built and measured later:
+[who feeds the standby](standby-feed.md), [fingerprints](attribute-fingerprints.md), [the detection of a death](failure-detection.md)
+and [the default mode](recovery-default.md).
 
-## Who feeds the standby
-
-| Option | For | Against |
-| --- | --- | --- |
-| Each card | The active processor copies nothing. | Two readers for each connection: twice the small reads, which were a third of a burst's CPU time. An overrun of the card's log forces a new copy. The standby applies an UPDATE that no processor has survived, so one fatal message kills both. |
-| **The active processor** | One stream, batched every 25 ms. A card only retains a window, and an overrun of it heals by itself. The standby gets only input that was imported. | The input is copied once more. |
+## What is replicated
 
 **Only steady sessions are protected.** The first sketch replicated five kinds of decision (stale, swept, flushed, established, closed).
 All but one end the connection, and a session with stale routes has graceful restart by definition. Leaving those
@@ -20,11 +16,7 @@ The price: a neighbor without graceful restart is reset by a crash during its fi
 
 ## Fingerprints
 
-A rule without them was tried on paper: send what the cards journaled since a marker, and what the standby itself changed since then.
-It fails when the active processor coalesces X, Y, X and the last change is lost with a restarted session: the standby has Y, the cards X,
-and nothing is journaled. It also trusts two software versions to select alike. Comparing state has neither weakness.
-
-Cards need not store them, though. The standby mirrors the FIB stream by prefix ID, with the fingerprint and the sequence of the last change.
+Cards need not store them. The standby mirrors the FIB stream by prefix ID, with the fingerprint and the sequence of the last change.
 A card keeps only the batches that the standby has not acknowledged, as raw bytes. That saves 8 tables of fingerprints and 8 coalescing
 journals, which a cold start would have filled with 1M prefixes each. The price: a session is protected only once its watermark has passed the start of the
 mirror, so a neighbor that stops reading before a standby starts stays unprotected.
