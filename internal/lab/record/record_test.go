@@ -261,3 +261,15 @@ func TestOnlyLargeFleetsAreSampled(t *testing.T) {
 		}
 	}
 }
+
+func TestAttributeSampleDiffersByNeighborAndSeed(t *testing.T) {
+	sampling := record.Sampling{Stride: 2, DigestStride: 8}
+	var byNeighbor, bySeed []int
+	for index := range 4 {
+		byNeighbor = append(byNeighbor, sampling.GetDigestOffset(&topology.Neighbor{Index: index}, 0))
+		bySeed = append(bySeed, sampling.GetDigestOffset(&topology.Neighbor{}, uint64(index)))
+	}
+	if expected := []int{0, 2, 4, 6}; !slices.Equal(byNeighbor, expected) || !slices.Equal(bySeed, expected) {
+		t.Errorf("the offsets are %v by neighbor and %v by seed, expected %v", byNeighbor, bySeed, expected)
+	}
+}
