@@ -399,7 +399,7 @@ As root at 60 x 1M, with both modes side by side on 16 CPUs each. The full runs 
 | --- | --- | --- |
 | A commit that arrived during a takeover reset none of the continued sessions, so they kept, for example, their old hold time. | Reading, then `TestCommitDuringATakeoverResetsItsSessions` | Fixed by the reviewing model |
 | `go test ./...` failed without root, because the kernel requires `CAP_NET_ADMIN` for a filter on a TCP socket. | The README | The test has a namespace, and the card names the capability. |
-| Sessions were reported as protected while another card, which had just reconnected, retained no FIB batches. | [The simulation](nonstop-model.md#a-card-that-has-just-reconnected) | **Open** |
+| Sessions were reported as protected while another card, which had just reconnected, retained no FIB batches. | [The simulation](nonstop-model.md#a-card-that-has-just-reconnected) | Fixed in `bd99511` |
 
 A fleet once logged that a message "ends the connection" on the standby. By the code, that is no NOTIFICATION, which closes the connection before it is recorded. It is
 probably the OPEN that a copy replayed before `a54a8f6`, or an import error, which has the same text.
@@ -418,3 +418,23 @@ A real OOM kill was not tested: the machine had no memory cgroup that was the te
 
 `stuck-selection` failed once without nonstop routing, on 2 CPUs that a compiler also used: the processor had not resigned after 30 s. Its watchdog excludes the time spent waiting for a CPU.
 It passed on 4 CPUs of its own.
+
+### Review of the probe's send time in b23e6ad
+
+After a failure, the audit began to measure a probe's delay from the kernel's transmit timestamp, instead of from a clock reading before the system call.
+A model that did not write the change read it, and ran `kill-active` at 16 x 50,000 with one added fault in each run.
+
+| Added fault | Longest delay | Result |
+| --- | --- | --- |
+| A card is stopped for 60 ms | 62.0 ms | Fails, with 43 late probes |
+| A card is stopped for 30 ms | 32.2 ms | Passes |
+| The sender sleeps for 70 ms between the clock reading and the system call | 4.5 ms | Passes. The old measurement would have charged this to the router. |
+
+It is as strict. Loopback takes the timestamp before the packet reaches the card's socket, so all of the router's time counts. A missing or outdated timestamp
+falls back to the earlier clock reading. The limit, the probe rate and the rule for lost probes are unchanged.
+
+One thing was lost: the report no longer showed that a sender had stalled, and no probe can see an outage meanwhile. It now gives the longest interval between two
+probes of a flow, 82.6 ms in the last run. Neither version fails on that interval.
+
+The same model read `1f26436`, which runs the tests of `redundancy` serially. It changes no assertion, timeout or input. The tests lose only the load that they
+put on each other, which none of them required. They passed with and without the race detector on two shared CPUs, in 15 and 12 s.

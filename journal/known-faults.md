@@ -4,24 +4,24 @@
 The packages have moved since, and few of the tests compile against 0.3.0.
 
 **Method.** We undid each fix with a small edit through `go test -overlay`, and ran its test once. An edit imitates the fault and is
-not the old code. The table gives the edit under which the test failed. **New** marks a test that was written or strengthened
+not the old code. The table gives the edit under which the test failed, or says that it ran **on 0.3.0** itself. **New** marks a test that was written or strengthened
 because the existing ones that we ran passed without the fix. Go tests lack their prefix `Test`, and `*.txtar` is in `test/commands`.
 
 | Fault | Test | Seen to fail when |
 | --- | --- | --- |
 | A1 Damaged config files | `LostObsoleteTextCostsOnlyThatRevision`, `DamagedFilesAreRepairedWhileRunning`, `StartDeletesNothingThatItCannotRead` | Every old text is required; nothing repairs; a start deletes an unreadable file |
 | A2 Withdrawal at the last End-of-RIB | `HeldWithdrawalWaitsForTheFullSelection`, `rib.SimulatedTakeovers` | The release does not wait for selection |
-| A3 Failed read-back | `FailedReadBackIsRetriedOnLateCards` | No retry |
+| A3 Failed read-back | `FailedReadBackIsRetriedOnLateCards`, **new** `BrokenReadOfTheFurthestCardIsRepeated` | No retry; before the fix [below](#a-broken-read-of-the-furthest-card) |
 | A4 Renewed hold | `NoNeighborRenewsTheHoldWithoutProgress` | One route, or a reconnection, is progress |
 | A5, A6 No default limits | `EmptyAndTruncatedValuesAreRefused` | Either default is removed |
 | A5, A6 A healthy neighbor pays | `LeaksThatFillTheTableTogetherResetOnlyOffenders`, `LargestUserOfAttributeBytesIsReset` | Another neighbor is reset; the second also without the check |
 | A5 The offender's routes stay | `MaximumPrefixesHoldsSessionIdleUntilCleared`, **new** `SessionOverASharedLimitLosesItsRoutesAndStaysDown` | The reset is graceful |
-| A5 Memory is not returned | **New** `MemoryOfLargeBestPathsReturns` | The RIB never calls `Trim`. The cards' release was measured ([below](#memory-after-a-leak)), and has **no test**. |
+| A5 Memory is not returned | **New** `MemoryOfLargeBestPathsReturns`, `TrimReturnsFreeBlocksBesideDiscardedOnes`, `IdleReplicaReleasesTheMemoryOfRemovedRoutes` | The RIB never calls `Trim`; only whole huge pages return; a card never releases its heap ([below](#memory-after-a-leak)) |
 | A7 Empty values | `DoubtfulConditionsAreRefusedAndFailClosed`, `EmptyAndTruncatedValuesAreRefused` | They are ignored |
 | A8 Empty AS_PATH | `FirstASIsEnforcedByDefault`, `EnforceFirstAS` | The default is off; an empty path is exempt |
 | A9 Expensive patterns | `PatternsBeyondTheBudgetAreRefused` | No budget |
 | A10 Repeated restores | `NoRestoreInstallsAnExpiredRouteAgain` | A restore ignores the deadline |
-| A11 Busy host | `long/busy-host` | **Not repeated.** The fault was reported with this scenario on 0.3.0. It passed our one run. |
+| A11 Busy host | `long/busy-host` | **On 0.3.0**, which withdrew 14.7M routes and lost 36 probes. The current build, run next on the same CPUs, withdrew and lost none. |
 | A12 SIGSTOP before a deadline | **New** audit scenario `pause-before-expiry` | Before the fix below |
 | A12 Old attributes after a helper's crash | **New** `expiry-crash-before-export` | Before the fix below |
 | A12 Refreshed routes dropped early | `expiry-spares-refreshed-routes` | No stale marks at the reconnection |
@@ -32,7 +32,7 @@ because the existing ones that we ran passed without the fix. Go tests lack thei
 | A16 One disk stops all restarts | `EachProcessStartsWhateverTheLogFilesDo` | One lock covers the disk access; the log file is required |
 | A17 Canceled or delayed rollback | `OnlyAnIntendedRequestCancelsTheRollback` | Any commit confirms; only the wall clock counts |
 | A18 Two copies, orphaned card | `state_directory.txtar`, `supervisor.txtar` | No claim on the endpoints; adoption only by directory |
-| A19 Package | `OnlyAPurgeRemovesTheSecrets` | `postrm` is empty. The needrestart rule has **no test**. |
+| A19 Package | `OnlyAPurgeRemovesTheSecrets`, **new** `NeedrestartLeavesOnlyTheRouterRunning` | `postrm` is empty; with the package manifest of 0.3.0 |
 | A20 Edited startup config | `state_directory.txtar`, `supervisor.txtar` | The variable is ignored; other chassis settings are an error |
 | A21 Idle neighbors wait 10 s | `ChurnDoesNotExtendIdleTimeout` | The timeout is 10 s |
 | B1 BFD failure forgotten | `BFDFailureWithoutCBitCountsWhenTheRestartEnds` | It stays tolerated |
@@ -48,7 +48,8 @@ because the existing ones that we ran passed without the fix. Go tests lack thei
 | B11 BFD flood | `FloodDoesNotDisplaceThePacketsOfASession` | The socket accepts every source |
 | B12 Martians | `MartianAddressesAreDroppedAndCounted`, `MartianRoutesAreRejected` | No check |
 | B13 AS_SET | `RouterTreatsASSetsAsWithdrawn` | No check |
-| B14 Link-local next hops | `LinkLocalNextHop`, `LinkLocalAddressIsSentInBothFields`, **new** `LinkLocalNextHopIsUsableOnAPortWithAGlobalPeer` | It is not read, sent or resolved. The zone's tests were **not seen** to fail. |
+| B14 Link-local next hops | `LinkLocalNextHop`, `LinkLocalAddressIsSentInBothFields`, **new** `LinkLocalNextHopIsUsableOnAPortWithAGlobalPeer` | It is not read, sent or resolved |
+| B14 Dropped zone | `ZonesMoveToTheTransports`, `LinkLocalSession`, `LinkLocalPortSurvivesTheReplacementOfItsInterface` | The config does not pass it on; a UDP socket ignores it, and `bind` fails |
 | B15 Hidden flap | `TakeoverIsOneFlapForANeighborWithoutGracefulRestart`, `forced_switchover.txtar` | It is not counted; not recorded |
 | B16 No synchronized card | `WaitInstalledWaitsWhileNoCardIsSynchronized` | No wait |
 | B17 Blocked close, late stale marks | `CloseEndsAWaitingImport`, **new** `StaleMarksAreNotPublishedAfterTheSweep` | The wait ignores the close; marks are unconditional |
@@ -60,10 +61,11 @@ because the existing ones that we ran passed without the fix. Go tests lack thei
 | B23 Absent peers | `AbsentNeighborsDoNotBlockTheSendsOfASession` | One sending socket |
 | B24 Link down without BFD | `PortWithoutBFDFollowsItsLink`, `HostPortFollowsItsDevice` | Link state is ignored |
 | B25 Too many MD5 keys | `OnlyTheKeysBeyondTheKernelsLimitFail` | One key fails the listener |
-| C Late FIB, repeated table, lost path or backup | `broken/p3-late-fib`, `advertisements-repeated-table`, `p3-lost-standby-path`, `p3-no-backup` | Each breaks the router and requires the violation. **Not run** with the old checker. |
+| C Late FIB, repeated table, lost path or backup, early withdrawal | `broken/p3-late-fib`, `advertisements-repeated-table`, `p3-lost-standby-path`, `p3-no-backup`, `p2-early-withdrawal` | **On 0.3.0**, whose checker found no violation ([below](#the-broken-routers-and-the-old-checker)) |
+| C Constant sample of attributes | **New** `AttributeSampleDiffersByNeighborAndSeed` | The offset is 0 |
 | C Missing record, prober's stall | `MissingMachineIsAViolation`, `ViolationsInATakeover` | Either is accepted |
-| C Unrelated outage | `OutageOfAnotherRouterExplainsNoExpiry`, `broken/p2-unrelated-outage` | Every router is a cause. Only the scenario fails. |
-| C Delayed respawn | None | **Not tested** |
+| C Unrelated outage | `OutageOfAnotherRouterExplainsNoExpiry`, `broken/p2-unrelated-outage` | Every router is a cause. Only the scenario fails, also **on 0.3.0**. |
+| C Delayed respawn | **New** `OnlyAKillWithADurationHoldsBackTheRespawn` | Every kill holds the process |
 | C Tests that cannot fail | `RouteIsAdvertisedAfterCardsHoldIt`, `SessionFollowsEachReportOfItsFamily`, `ElevatedThreadIsRealTimeAndPinned`, **new** `SweepDoesNotWaitForTheOtherFamily`, `processor.SimulatedTakeovers` | Sequence 0; no `SetLink`; empty `SetElevated`; no sweep; no `takeover.run` |
 | C DSCP, ECN, source port | `SegmentsAreNetworkControl`, `StandardPortFollowsRFC5881`, `TunnelHeaderCarriesDSCPAndECN`, `SourcePortVariesByFlowTowardTheStandardPort` | Class 0; one port |
 | C Log, AdminDown | `MalformedUpdatesAreLoggedAtALimitedRate`, `AdminDownSurvivesTheLossOfItsFirstPacket` | No line; no repetition |
@@ -78,8 +80,26 @@ because the existing ones that we ran passed without the fix. Go tests lack thei
 | D5 Hung fsync | `RollbackOvertakesACommitWhoseWriteHangs` | The commit ignores the deadline |
 | D6 UDP cut | `SilentPathIsFoundByItsTrafficAndHeals` | Traffic starts no probe |
 | D7 Policy change | `PolicyChangeCancelsTheRunningTransfer`, `PolicyChangeSendsOnlyDifferences`, `ChangeThatExportRemovesIsNotSent` | The queue stays; either comparison is removed |
-| D8 Urgent byte | `UrgentByteDoesNotStallTheConnection` | **Not seen.** The framed relay has no single edit to undo. |
+| D8 Urgent byte | `UrgentByteDoesNotStallTheConnection` | **On 0.3.0**: nothing after the urgent byte arrived in 10 s. Without that byte the test passed there. |
 | D9 Lost priority | `LoopHasRealTimePriorityInEveryBuild` with `-tags nodetach` | Only a detached thread has it |
+
+## The broken routers and the old checker
+
+We added the failpoints to the source of 0.3.0, and ran six scenarios without the steps, keys and measurements that it lacks. Its standby holds no paths, so
+the successor dropped one neighbor's UPDATEs instead. All six failed, because the checker reported every promise as held.
+
+| Scenario | Evidence that the old router was broken |
+| --- | --- |
+| `p3-late-fib` | A card was 16 batches behind 5 s after the kill. The checker reported convergence 0.07 s after End-of-RIB. |
+| `p2-early-withdrawal`, `p2-unrelated-outage` | The current checker finds P2 violated in the same records, in the first with 616 withdrawn routes. |
+| `advertisements-repeated-table`, `p3-lost-standby-path`, `p3-no-backup` | None but the edit. The current checker finds nothing in the old records, which lack that data. |
+
+The other broken routers need nonstop routing, or existed in 0.3.0.
+
+## A broken read of the furthest card
+
+If a successor lost its connection to the card that had got furthest, it read the next card. That took installed routes from the first. With a mirror, it
+gave up and restarted every session. It now tries the furthest position again for 1 s, the time after which a card counts as slow anyway.
 
 ## A helper that crashes after an expiry
 
@@ -114,6 +134,14 @@ One neighbor exceeds 4,000,000 prefixes beside two with 46,000 each. Anonymous R
 
 We had guessed that the FIB's arena never shrinks. It was compacted, but an idle card did not collect the old one. The active processor peaks
 at 410 to 530 MiB. It keeps scratch lists, 32 MiB in two of them, and had 235 MiB after a third leak with the earlier build.
+
+Arrays that grow together share huge pages, and those indexed by prefix ID never shrink, so `Trim` found few whole pages. It now also returns the free blocks of
+pages that are already split, and the selector drops its list of IDs. With a table of 4.6M prefixes, 45 s after the reset, in one run each on busy CPUs:
+
+| Build | Card | Active | Standby |
+| --- | --- | --- | --- |
+| Before | 21 | 184 | 112 |
+| Both changes, which we did not measure separately | 21 | 108 | 88 |
 
 ## Stuck import or export
 

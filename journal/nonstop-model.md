@@ -95,5 +95,11 @@ The failure under the race detector was not reproduced.
 Another 22,000 schedules on 4 CPUs made 65,000 in this review. Three had no verdict, and seed 6689 failed. A card's FIB stream broke 46 ms before the processor lost its lease.
 The successor found that "the cards have not retained the batches", and restarted every session, including two on the other card that were reported as protected.
 
-A card discards its journal when it joins the stream, and starts another only at the next retention frame. It was probably the furthest card by then, and a successor reads only
-that one. This is not fixed. It needs two faults in quick succession, and costs a graceful restart.
+A card discarded its journal when it joined the stream, and started another only at the next retention frame. It was probably the furthest card by then, and a successor reads only
+that one. Since `bd99511`, a card gets its journal together with a rebase or restore.
+
+### A relay that is paused through a takeover
+
+Seed 18679 paused a card's relay 3 ms after a lost lease, and left it paused for more than the 1 s that a card waits for a successor. The card reset the connection, as it must, but the
+test still required its continuation. The test now allows a graceful restart if that neighbor's own relay is blocked, the successor has not started, and the 1 s has passed.
+A directed schedule reproduces it. That schedule fails without the exception, and with it if the card waits only 0.5 s. No second model has reviewed this change.
