@@ -132,16 +132,14 @@ func (p *Programmer) ReadBack() (fib.Snapshot, error) {
 		return snapshot, err
 	}
 
-	// The caller loads the snapshot into its RIB while the replica is built.
+	// The sessions connect while the replica is built.
 	start := snapshot
 	start.Position.Epoch = p.epoch
 	p.mutex.Lock()
-	go func() {
-		defer p.mutex.Unlock()
-		_ = p.replica.Restore(start) // readSnapshot has validated the routes.
-		p.journal, p.sequence, p.startSequence = newJournal(p.replica.GetStatus()), start.Position.Sequence, start.Position.Sequence
-		close(p.ready)
-	}()
+	defer p.mutex.Unlock()
+	p.replica.RestoreInBackground(start)
+	p.journal, p.sequence, p.startSequence = newJournal(p.replica.GetStatus()), start.Position.Sequence, start.Position.Sequence
+	close(p.ready)
 	return snapshot, nil
 }
 

@@ -62,7 +62,7 @@ func (r *Replica) findExpiredEntries() *expiredEntries {
 // Expire removes the routes whose deadline is at or before now, clears those
 // deadlines and returns the number of removed routes.
 func (r *Replica) Expire(now time.Time) int {
-	r.mutex.Lock()
+	r.lockTable()
 	defer r.mutex.Unlock()
 	count := 0
 	for _, family := range route.Families {

@@ -72,7 +72,9 @@ type Replica struct {
 	// published holds table for forwarding.
 	published rcu.Pointer[Table]
 
+	// table has only its counts and digest while builtTable, which yields its successor, is not nil.
 	table        *Table
+	builtTable   chan *Table
 	directory    Directory
 	position     Position
 	changeCount  uint64
@@ -99,7 +101,7 @@ func (r *Replica) ReleaseTable() { r.published.Release() }
 
 // LookupPrefix returns the longest route that covers all of prefix.
 func (r *Replica) LookupPrefix(prefix netip.Prefix) (match route.Change, found bool) {
-	r.mutex.Lock()
+	r.lockTable()
 	defer r.mutex.Unlock()
 	for length := prefix.Bits(); length >= 0; length-- {
 		candidate := route.PrefixFrom(netip.PrefixFrom(prefix.Addr(), length))
@@ -137,11 +139,34 @@ func (r *Replica) Restore(snapshot Snapshot) error {
 	if err != nil {
 		return err
 	}
-	r.mutex.Lock()
+	r.lockTable()
 	defer r.mutex.Unlock()
 	r.replaceTable(table)
 	r.rebase(snapshot.Position, snapshot.Directory)
 	return nil
+}
+
+// RestoreInBackground is Restore for a replica that does not forward, and for a snapshot
+// that has passed CountRoutes. Only the methods that read or change routes wait for it.
+func (r *Replica) RestoreInBackground(snapshot Snapshot) {
+	builtTable := make(chan *Table, 1)
+	go func() {
+		table, _ := buildTable(snapshot.Routes) // CountRoutes has validated them.
+		builtTable <- table
+	}()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.table, r.builtTable = &Table{counts: snapshot.RouteCounts, digest: snapshot.digest}, builtTable
+	r.rebase(snapshot.Position, snapshot.Directory)
+}
+
+// lockTable acquires mutex for a caller that reads or changes routes.
+func (r *Replica) lockTable() {
+	r.mutex.Lock()
+	if r.builtTable != nil {
+		r.replaceTable(<-r.builtTable)
+		r.builtTable = nil
+	}
 }
 
 // Rebase is Restore for a replica that already holds the right routes.
@@ -163,7 +188,11 @@ func (r *Replica) rebase(position Position, directory Directory) {
 // Apply applies the batch at position, which must be the next one. After an
 // error the replica needs a Restore.
 func (r *Replica) Apply(position Position, batch Batch) error {
-	r.mutex.Lock()
+	if len(batch.Routes) > 0 {
+		r.lockTable()
+	} else {
+		r.mutex.Lock()
+	}
 	defer r.mutex.Unlock()
 	if expected := r.position.GetNext(); position != expected {
 		return fmt.Errorf("FIB batch has position %v, expected %v", position, expected)
@@ -187,14 +216,14 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 
 // ApplyRoutes changes routes outside the order of the stream. A Rebase follows.
 func (r *Replica) ApplyRoutes(changes Changes) error {
-	r.mutex.Lock()
+	r.lockTable()
 	defer r.mutex.Unlock()
 	return r.applyChanges(changes, r.findExpiredEntries().contains)
 }
 
 // ListExpired returns the value of Snapshot.Expired.
 func (r *Replica) ListExpired() Changes {
-	r.mutex.Lock()
+	r.lockTable()
 	defer r.mutex.Unlock()
 	return r.expiryLog.listPrefixes(r.table)
 }

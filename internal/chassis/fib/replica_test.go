@@ -116,6 +116,35 @@ func TestSnapshotRoundTrip(t *testing.T) {
 	}
 }
 
+func TestBackgroundRestoreHasItsStatusAtOnceAndItsRoutesOnUse(t *testing.T) {
+	replica, _ := newFilledReplica(t)
+	snapshot := replica.TakeSnapshot()
+	if err := snapshot.CountRoutes(); err != nil {
+		t.Fatal(err)
+	}
+	for name, use := range map[string]func(*Replica){
+		"directory batch": func(r *Replica) { applyBatch(t, r, newNeighborUpdate(time.Time{})) },
+		"route batch":     func(r *Replica) { applyChanges(t, r, route.Change{Prefix: lostPrefix}) },
+		"expiry": func(r *Replica) {
+			r.StartRecoveryDeadlines(time.Now())
+			r.Expire(time.Now())
+		},
+	} {
+		restored, expected := NewReplica(), NewReplica()
+		restored.RestoreInBackground(snapshot)
+		if err := expected.Restore(snapshot); err != nil {
+			t.Fatal(err)
+		}
+		use(restored)
+		if use(expected); restored.GetStatus() != expected.GetStatus() {
+			t.Errorf("%s: the status is %+v, expected %+v", name, restored.GetStatus(), expected.GetStatus())
+		}
+		if actual, expected := restored.TakeSnapshot().Routes, expected.TakeSnapshot().Routes; !bytes.Equal(actual, expected) {
+			t.Errorf("%s: the routes are %x, expected %x", name, actual, expected)
+		}
+	}
+}
+
 func TestSlowRouteTransferDoesNotPostponeDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replica, _ := newFilledReplica(t)

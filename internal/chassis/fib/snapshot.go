@@ -31,21 +31,22 @@ type Snapshot struct {
 	// Expired holds the removals of expired routes that neighbors may still hold.
 	// A prefix that has another source now is also in Routes.
 	Expired Changes `json:"expired,omitempty"`
-	// RouteCounts is set by CountRoutes.
+	// RouteCounts and digest are set by CountRoutes.
 	RouteCounts [route.FamilyCount]int `json:"-"`
+	digest      uint64
 }
 
 // CountRoutes validates Routes and Expired, and sets RouteCounts.
 func (s *Snapshot) CountRoutes() error {
-	clear(s.RouteCounts[:])
-	return errors.Join(
-		s.Routes.walkValues(func(prefix route.Prefix, _ uint32) { s.RouteCounts[prefix.Family]++ }),
-		s.Expired.walkValues(func(route.Prefix, uint32) {}))
+	var totals Table
+	err := s.Routes.walkValues(func(prefix route.Prefix, value uint32) { totals.recordChange(prefix, 0, value) })
+	s.RouteCounts, s.digest = totals.counts, totals.digest
+	return errors.Join(err, s.Expired.walkValues(func(route.Prefix, uint32) {}))
 }
 
 // TakeSnapshot copies the whole replica. It delays updates but not forwarding.
 func (r *Replica) TakeSnapshot() Snapshot {
-	r.mutex.Lock()
+	r.lockTable()
 	defer r.mutex.Unlock()
 	return r.encodeSnapshot(make([]byte, r.getRoutesSize()))
 }
@@ -62,7 +63,7 @@ func (r *Replica) WriteSnapshot(writer io.Writer) error {
 // valid until use returns. They are outside the Go heap, where they would start
 // a collection and then stay resident, nearly doubling the memory of a card.
 func (r *Replica) BorrowSnapshot(use func(Snapshot) error) error {
-	r.mutex.Lock()
+	r.lockTable()
 	buffer, err := unix.Mmap(-1, 0, max(r.getRoutesSize(), 1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		r.mutex.Unlock()
