@@ -17,6 +17,8 @@ const (
 	minWorkerShare = 256
 	// flushSize is the number of prefixes whose changes a worker programs together.
 	flushSize = 32 * selectionBatchSize
+	// coresPerBackgroundWorker limits the workers of a pass that runs in the background.
+	coresPerBackgroundWorker = 8
 )
 
 // selector is the state of the goroutine that runs selection passes.
@@ -36,7 +38,9 @@ type selector struct {
 	isLoading     bool
 	// programsAttributes is Settings.NonstopRouting as of the start of the pass.
 	programsAttributes bool
-	ids                []uint32
+	// endsWithBarrier is set if the running pass has taken a barrier.
+	endsWithBarrier bool
+	ids             []uint32
 
 	// resumeTime delays the passes that no barrier has requested. Only run's goroutine uses it.
 	resumeTime time.Time
@@ -75,6 +79,12 @@ func (s *selector) waitForResumeTime() {
 		}
 	}
 	s.resumeTime = time.Time{}
+}
+
+// mayRunInBackground reports whether nothing waits for the running pass. A standby then
+// leaves the cores to the active processor, which is programming the same change.
+func (s *selector) mayRunInBackground() bool {
+	return s.rib.isStandby.Load() && !s.endsWithBarrier && !s.hasBarrier()
 }
 
 func (s *selector) run() {
@@ -124,6 +134,7 @@ func (s *selector) runPass(interval time.Duration) {
 		return
 	}
 	barriers := s.takeBarriers()
+	s.endsWithBarrier = len(barriers) > 0
 	s.selectPending()
 	for _, barrier := range barriers {
 		barrier()
@@ -239,18 +250,22 @@ func (t *table) getRoundSize() int {
 // selectInterruptibly selects ids, and yields to the abandoned entries, to the
 // urgent prefixes and to each waiter for the selection lock.
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
-	scheduler := &t.rib.importer.scheduler
+	selector, scheduler := &t.rib.selector, &t.rib.importer.scheduler
 	defer scheduler.reportSelection(0, 0)
-	for len(ids) > 0 {
-		t.rib.selector.selectAbandonedEntries()
+	for isLong := len(ids) > t.getRoundSize(); len(ids) > 0; {
+		selector.selectAbandonedEntries()
 		t.selectUrgent()
-		round := ids[:min(len(ids), t.getRoundSize())]
-		remaining := t.selectPrefixes(round, isDirty, t.rib.selector.mustInterrupt)
+		round, maxWorkerCount, mustStop := ids[:min(len(ids), t.getRoundSize())], t.rib.coreCount, selector.mustInterrupt
+		if isLong && selector.mayRunInBackground() {
+			maxWorkerCount = max(maxWorkerCount/coresPerBackgroundWorker, 1)
+			mustStop = func() bool { return selector.mustInterrupt() || !selector.mayRunInBackground() }
+		}
+		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, mustStop)
 		selectedCount := len(round) - len(remaining)
 		if ids = ids[selectedCount:]; len(ids) > 0 && !t.isRecovering {
 			scheduler.reportSelection(selectedCount, len(ids))
 		}
-		t.rib.selector.lock.yield()
+		selector.lock.yield()
 	}
 }
 
@@ -261,16 +276,16 @@ func (t *table) selectAtOnce(ids []uint32) {
 		defer scheduler.reportUrgentBacklog(0)
 	}
 	if len(ids) > 0 {
-		t.selectPrefixes(ids, true, func() bool { return false })
+		t.selectPrefixes(ids, true, t.rib.coreCount, func() bool { return false })
 	}
 }
 
 // selectPrefixes selects ids, which must ascend strictly, in parallel if there are
 // many, until mustStop is true after a batch. isDirty states that the attributes
 // of their best paths may have changed.
-func (t *table) selectPrefixes(ids []uint32, isDirty bool, mustStop func() bool) (remaining []uint32) {
+func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
-	workerCount := min(t.rib.coreCount, max(len(ids)/minWorkerShare, 1))
+	workerCount := min(maxWorkerCount, max(len(ids)/minWorkerShare, 1))
 	batchSize := min(selectionBatchSize, len(ids)/workerCount+1)
 	t.rib.runInParallel(workerCount, func(int) {
 		w := workerPool.Get().(*worker)

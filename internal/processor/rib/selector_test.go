@@ -72,6 +72,36 @@ func TestNewAndWithdrawnPrefixesOvertakeALongPass(t *testing.T) {
 	}
 }
 
+func TestPromotionFinishesTheBackgroundPassOfAStandby(t *testing.T) {
+	r := New(Options{Settings: nonstopSettings, Standby: true})
+	defer r.Close()
+	r.SetPorts(makePorts(1))
+	session := openSession(r.AddNeighbor(makeNeighborConfig(0)), SessionParameters{Families: bothFamilies, FourByteAS: true})
+	defer session.close()
+	prefixes, table := makePrefixes(0, 3*flushSize), r.tables[route.IPv4]
+	r.runBetweenBatches(func() {
+		r.coreCount = 2
+		session.announce(t, testPath{port: route.FirstPort}, prefixes...)
+		table.mutex.Lock() // The pass stops in its first batch.
+	})
+	for !table.urgent.isOpen.Load() {
+		runtime.Gosched()
+	}
+	assertEqual(t, "mayRunInBackground without a barrier", r.selector.mayRunInBackground(), true)
+	r.selector.addBarrier(func() {})
+	assertEqual(t, "mayRunInBackground with a barrier", r.selector.mayRunInBackground(), false)
+	go func() {
+		for !r.selector.lock.hasWaiter.Load() {
+			runtime.Gosched()
+		}
+		table.mutex.Unlock()
+	}()
+	var programmedCount atomic.Int64
+	r.Promote(Promotion{FIB: callbackFIB{onProgram: func(changes []route.Change) { programmedCount.Add(int64(len(changes))) }}})
+	assertEqual(t, "error of Sync", r.Sync(t.Context()), nil)
+	assertEqual(t, "programmed count", programmedCount.Load(), int64(len(prefixes)))
+}
+
 func TestLargePassSelectsLostThenNewThenOtherPrefixes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const protectedCount = 2 * selectionBatchSize
