@@ -50,8 +50,9 @@ type adjRIBOut struct {
 	// may have a route, and held those of them whose withdrawal is held.
 	advertised bitset.Set
 	held       dirtySet
-	// superseded holds the prefixes to omit from the first bulk batch.
-	superseded bitset.Set
+	// superseded holds the prefixes to omit from the first bulk batch, and
+	// supersededMessages the indexes of its messages that contain them.
+	superseded, supersededMessages bitset.Set
 	// reportedTransferVersion is exportTask.transferVersion of the last chunk.
 	reportedTransferVersion uint64
 }
@@ -189,17 +190,17 @@ func (out *adjRIBOut) enqueue(priority priority, queued queuedBatch) {
 
 // supersede cancels the bulk changes of prefixes, which an urgent batch contains.
 // overlaps caches the intersections for the other members.
-func (out *adjRIBOut) supersede(prefixes *bitset.Sparse, overlaps map[*exportBatch]bitset.Sparse) {
+func (out *adjRIBOut) supersede(prefixes *bitset.Sparse, overlaps map[*exportBatch]*batchOverlap) {
 	out.backlogs[priorityBulk].RemoveSparse(prefixes)
 	out.unchecked.RemoveSparse(prefixes)
 	for index := range out.queues[priorityBulk] {
 		queued := &out.queues[priorityBulk][index]
 		overlap, isCached := overlaps[queued.batch]
 		if !isCached {
-			overlap = prefixes.Intersect(&queued.batch.prefixes)
+			overlap = queued.batch.findOverlap(prefixes)
 			overlaps[queued.batch] = overlap
 		}
-		if !overlap.IsEmpty() {
+		if overlap != nil {
 			queued.superseded = append(queued.superseded, overlap)
 		}
 	}

@@ -1,7 +1,9 @@
 package rib
 
 import (
+	"slices"
 	"sort"
+	"sync"
 	"unsafe"
 
 	"nsfr/internal/processor/rib/bitset"
@@ -79,9 +81,41 @@ type queuedBatch struct {
 	since exportPosition
 	// takenCount is the number of messages that Export has taken.
 	takenCount int
-	// superseded lists prefixes that are also in a newer batch that overtakes this
-	// one. Export takes the lists with the next messages.
-	superseded []bitset.Sparse
+	// superseded has one element for each newer batch that overtakes this one and
+	// shares prefixes with it. Export takes them with the next messages.
+	superseded []*batchOverlap
+}
+
+// batchOverlap is the part of a bulk batch that an urgent one supersedes. The members of a group share it.
+type batchOverlap struct {
+	prefixes bitset.Sparse
+	// getMessageIndexes lists the messages that contain prefixes. The bulk batch must be encoded.
+	getMessageIndexes func() []uint32
+}
+
+// findOverlap returns nil if the batch has none of prefixes.
+func (b *exportBatch) findOverlap(prefixes *bitset.Sparse) *batchOverlap {
+	common := prefixes.Intersect(&b.prefixes)
+	if common.IsEmpty() {
+		return nil
+	}
+	return &batchOverlap{common, sync.OnceValue(func() []uint32 { return b.findMessages(&common) })}
+}
+
+// findMessages returns the indexes of the messages that contain any of prefixes.
+func (b *exportBatch) findMessages(prefixes *bitset.Sparse) (indexes []uint32) {
+	var set bitset.Set
+	set.AddSparse(prefixes)
+	for index := 1; index < len(b.messages); index++ {
+		if slices.ContainsFunc(b.getMessageIDs(index), set.Has) {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes
+}
+
+func (b *exportBatch) getMessageIDs(index int) []uint32 {
+	return b.ids[b.messages[index-1].idEnd:b.messages[index].idEnd]
 }
 
 // newBatch reads the routes of the next prefixes of dirty into encoder. The caller
@@ -111,7 +145,7 @@ func (t *table) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
 // group's set, and otherwise for the members whose corresponding set has all of it.
 func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty *dirtySet) {
 	batch, isForGroup, memberCount := encoder.batch, dirty == &g.pending[priority], 0
-	overlaps := map[*exportBatch]bitset.Sparse{}
+	overlaps := map[*exportBatch]*batchOverlap{}
 	for _, member := range g.members {
 		source := dirty
 		if !isForGroup {

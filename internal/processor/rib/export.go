@@ -178,18 +178,15 @@ func (o omissions) has(id uint32) bool          { return o.isSuperseded(id) || o
 // appendChunk encodes the neighbor's share of a chunk, and records it in out.
 func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
 	batch, omitted := task.batch, out.prepareChunk(task)
-	if x.writer == nil && out.recordWholeBatch(task, omitted) {
-		return
-	}
-	getIDs := func(index int) []uint32 { return batch.ids[batch.messages[index-1].idEnd:batch.messages[index].idEnd] }
 	isWhole := func(index int) bool {
-		return !out.isWithheld(&batch.messages[index]) && (omitted == omissions{} || !slices.ContainsFunc(getIDs(index), omitted.has))
+		return !out.isWithheld(&batch.messages[index]) && (omitted.superseded == nil || !out.supersededMessages.Has(uint32(index))) &&
+			(omitted.inherited == nil || !slices.ContainsFunc(batch.getMessageIDs(index), omitted.inherited.Has))
 	}
 	x.withdrawnIDs = x.withdrawnIDs[:0]
 	for index := task.start + 1; index <= task.end; index++ {
 		switch {
 		case out.isWithheld(&batch.messages[index]):
-			x.withdrawPrefixes(out, task, getIDs(index), omitted)
+			x.withdrawPrefixes(out, task, batch.getMessageIDs(index), omitted)
 		case !isWhole(index):
 			x.appendPartialMessage(out, task, index, omitted)
 		default:
@@ -209,9 +206,11 @@ func (out *adjRIBOut) prepareChunk(task *exportTask) (omitted omissions) {
 	if task.priority == priorityBulk {
 		if task.start == 0 && out.superseded.Len() > 0 {
 			out.superseded.Clear()
+			out.supersededMessages.Clear()
 		}
-		for index := range task.superseded {
-			out.superseded.AddSparse(&task.superseded[index])
+		for _, overlap := range task.superseded {
+			out.superseded.AddSparse(&overlap.prefixes)
+			out.supersededMessages.AddAll(overlap.getMessageIndexes())
 		}
 		if out.superseded.Len() > 0 {
 			omitted.superseded = &out.superseded
