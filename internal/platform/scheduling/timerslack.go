@@ -15,6 +15,11 @@ import (
 // a timerfd nor a real-time thread.
 const BulkTimerSlack = time.Millisecond
 
+// ParallelTimerSlack is Linux's default, for a process that has idle cores to use. An
+// idle Go thread sleeps 3 µs before it takes a goroutine that another has just woken, and
+// no third thread starts meanwhile. Each handoff of a lock thus takes as long as the slack.
+const ParallelTimerSlack = 50 * time.Microsecond
+
 // RunWithTimerSlack calls function on a thread with the given timer slack. Every
 // thread of a process that function starts inherits it.
 func RunWithTimerSlack(slack time.Duration, function func() error) error {

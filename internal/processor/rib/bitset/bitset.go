@@ -5,6 +5,8 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"nsfr/internal/processor/rib/paged"
 )
 
 // Set holds one bit for each ID up to the largest one added. The zero value is
@@ -107,19 +109,24 @@ func (s *Set) All() iter.Seq[uint32] {
 	}
 }
 
-// AddAll inserts ids. Its branches are predictable, so that its cache misses overlap.
+// AddAll inserts ids, with one step for those in a row that share a word.
 func (s *Set) AddAll(ids []uint32) {
-	words, addedCount := s.words, uint64(0)
-	for _, id := range ids {
-		if index := id / 64; int(index) >= len(words) || words[index] == 0 {
-			s.Add(id)
-			words = s.words
-		} else {
-			addedCount += ^words[index] >> (id % 64) & 1
-			words[index] |= 1 << (id % 64)
+	const windowSize = 128
+	var indexes [windowSize]uint32
+	var masks [windowSize]uint64
+	for window := range slices.Chunk(ids, windowSize) {
+		// No branch of this loop depends on an ID.
+		last, previous, mask := uint64(0), window[0]/64, uint64(0)
+		for _, id := range window {
+			isNewWord := -uint64(id/64^previous) >> 63
+			last, previous, mask = (last+isNewWord)%windowSize, id/64, mask&(isNewWord-1)|1<<(id%64)
+			indexes[last], masks[last] = previous, mask
+		}
+		paged.PrefetchSlice(s.words, indexes[:last+1])
+		for position, index := range indexes[:last+1] {
+			s.addBits(index, masks[position])
 		}
 	}
-	s.count += int(addedCount)
 }
 
 // RemoveSet deletes every ID of other.
