@@ -47,8 +47,9 @@ type adjRIBOut struct {
 
 	// Export owns these sets, and modifies them with exportTable.mutex held or the
 	// access lock held shared. advertised holds the prefixes for which the neighbor
-	// may have a route, and held those of them whose withdrawal is held.
+	// may have a route, except for deferred, and held those of them whose withdrawal is held.
 	advertised bitset.Set
+	deferred   deferredRecord
 	held       dirtySet
 	// superseded holds the prefixes to omit from the first bulk batch, and
 	// supersededMessages the indexes of its messages that contain them.
@@ -65,6 +66,8 @@ type exportTask struct {
 	priority   priority
 	start, end int
 	nextHop    []byte
+	// overtaken is the bulk batch that an urgent chunk interrupts, if there is one.
+	overtaken queuedBatch
 	// These are copies from the adjRIBOut.
 	holdsStaleRoutes, holdsInheritedRoutes bool
 	transferVersion                        uint64
@@ -291,6 +294,9 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 		kind: taskSendChunk, queuedBatch: *queued, priority: priority, nextHop: out.nextHop,
 		start: queued.takenCount, end: queued.batch.findChunkEnd(queued.takenCount, size),
 		holdsStaleRoutes: out.holdsStaleRoutes, holdsInheritedRoutes: out.holdsInheritedRoutes, transferVersion: out.progress.transferVersion,
+	}
+	if bulk := out.queues[priorityBulk]; priority == priorityUrgent && len(bulk) > 0 && bulk[0].takenCount > 0 {
+		task.overtaken = bulk[0]
 	}
 	out.current, queued.takenCount, queued.superseded = *queued, task.end, nil
 	if task.end == len(queued.batch.messages)-1 {

@@ -177,6 +177,7 @@ func (o omissions) has(id uint32) bool          { return o.isSuperseded(id) || o
 
 // appendChunk encodes the neighbor's share of a chunk, and records it in out.
 func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
+	isDeferred := out.prepareRecord(task)
 	batch, omitted := task.batch, out.prepareChunk(task)
 	isWhole := func(index int) bool {
 		return !out.isWithheld(&batch.messages[index]) && (omitted.superseded == nil || !out.supersededMessages.Has(uint32(index))) &&
@@ -184,18 +185,26 @@ func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
 	}
 	x.withdrawnIDs = x.withdrawnIDs[:0]
 	for index := task.start + 1; index <= task.end; index++ {
-		switch {
-		case out.isWithheld(&batch.messages[index]):
-			x.withdrawPrefixes(out, task, batch.getMessageIDs(index), omitted)
-		case !isWhole(index):
-			x.appendPartialMessage(out, task, index, omitted)
-		default:
+		if isWhole(index) {
 			start := index - 1
 			for index < task.end && isWhole(index+1) {
 				index++
 			}
+			out.recordAnnouncements(batch.ids[batch.messages[start].idEnd:batch.messages[index].idEnd], isDeferred)
 			x.appendMessages(out, task, batch.messages[start:index+1])
+			continue
 		}
+		if isDeferred {
+			out.deferred.excluded.Add(uint32(index))
+		}
+		if out.isWithheld(&batch.messages[index]) {
+			x.withdrawPrefixes(out, task, batch.getMessageIDs(index), omitted)
+		} else {
+			x.appendPartialMessage(out, task, index, omitted)
+		}
+	}
+	if isDeferred {
+		out.finishRecord(task)
 	}
 	x.appendWithdrawals(out.table)
 	out.advertisedCount.Store(int64(out.advertised.Len()))
@@ -256,8 +265,10 @@ func (x *streamExporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids 
 	}
 }
 
-func (out *adjRIBOut) recordAnnouncements(ids []uint32) {
-	out.advertised.AddAll(ids)
+func (out *adjRIBOut) recordAnnouncements(ids []uint32, isDeferred bool) {
+	if !isDeferred {
+		out.advertised.AddAll(ids)
+	}
 	for index := 0; index < len(ids) && out.held.Len() > 0; index++ {
 		out.held.Remove(ids[index])
 	}
@@ -265,11 +276,10 @@ func (out *adjRIBOut) recordAnnouncements(ids []uint32) {
 
 // appendMessages copies messages, after the first, and patches their next hop.
 func (x *streamExporter) appendMessages(out *adjRIBOut, task *exportTask, messages []batchMessage) {
-	first, last := &messages[0], &messages[len(messages)-1]
-	out.recordAnnouncements(task.batch.ids[first.idEnd:last.idEnd])
 	if x.writer == nil {
 		return
 	}
+	first, last := &messages[0], &messages[len(messages)-1]
 	offset := len(x.data) - int(first.dataEnd) + bgp.GetNextHopOffset(out.table.family)
 	x.data = append(x.data, task.batch.data[first.dataEnd:last.dataEnd]...)
 	x.updateCount += uint64(len(messages) - 1)
@@ -296,7 +306,7 @@ func (x *streamExporter) appendPartialMessage(out *adjRIBOut, task *exportTask, 
 	for position := previous.idEnd; position < message.idEnd; position++ {
 		size := bgp.GetPrefixSize(nlri[0])
 		if !omitted.has(batch.ids[position]) {
-			out.recordAnnouncements(batch.ids[position : position+1])
+			out.recordAnnouncements(batch.ids[position:position+1], false)
 			x.nlri = append(x.nlri, nlri[:size]...)
 		}
 		nlri = nlri[size:]

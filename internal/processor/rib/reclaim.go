@@ -146,7 +146,7 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 		for _, queued := range slices.Concat(member.queues[:]...) {
 			batches[queued.batch] = true
 		}
-		batches[member.current.batch] = true
+		batches[member.current.batch], batches[member.deferred.batch] = true, true
 	}
 	delete(batches, nil)
 	for batch := range batches {

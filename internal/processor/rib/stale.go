@@ -53,7 +53,9 @@ func (n *Neighbor) Flush(family route.Family) {
 	in := n.received[family]
 	in.modify(in.deleteAllPaths)
 	in.stopAwaiting()
-	n.rib.callWhenPublished(func() {}) // The withdrawals must not wait for the end of an interval.
+	if !n.rib.isStandby.Load() {
+		n.rib.callWhenPublished(func() {}) // The withdrawals must not wait for the end of an interval.
+	}
 }
 
 // programStaleMarks does nothing unless in.publishesMarks is set. The caller
