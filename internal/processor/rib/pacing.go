@@ -15,6 +15,8 @@ const (
 	maxPassInterval    = 100 * time.Millisecond
 	minPublishInterval = 100 * time.Millisecond
 	maxPublishInterval = 500 * time.Millisecond
+	// Above middlePublishInterval the pass interval grows too.
+	middlePublishInterval = (minPublishInterval + maxPublishInterval) / 2
 	// standbyPassInterval bounds the selection that a promotion has to catch up on.
 	standbyPassInterval = 20 * time.Millisecond
 	// promotionTimeout is how long a standby's passes wait for an expected promotion.
@@ -44,18 +46,24 @@ type pacer struct {
 	peakInterval   time.Duration
 	peakTime       time.Time
 	suspendedUntil time.Time
+	// wasLate is set if the previous publication exceeded a limit.
+	wasLate bool
 }
 
 // recordPublication takes the number of passes that queued up behind a publication,
-// and the delay of the timer that ended its interval.
+// and the delay of the timer that ended its interval. Only two late ones in a row start
+// to delay the FIB, because isolated ones add up on a host with other tenants.
 func (p *pacer) recordPublication(passCount uint64, timerDelay time.Duration, now time.Time) {
-	if passCount <= maxQueuedPassCount && timerDelay <= maxTimerDelay || p.isSuspended(now) {
-		return
-	}
-	interval := min(time.Duration(float64(p.getPublishInterval(now))*backoffFactor), maxPublishInterval)
+	isLate := (passCount > maxQueuedPassCount || timerDelay > maxTimerDelay) && !p.isSuspended(now)
+	interval, maxInterval := p.getPublishInterval(now), maxPublishInterval
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.peakInterval, p.peakTime = interval, now
+	if !p.wasLate && interval <= middlePublishInterval {
+		maxInterval = middlePublishInterval
+	}
+	if p.wasLate = isLate; isLate {
+		p.peakInterval, p.peakTime = min(time.Duration(float64(interval)*backoffFactor), maxInterval), now
+	}
 }
 
 // suspend shortens the intervals for pacingSuspension, and forgets any backlog.
@@ -85,11 +93,10 @@ func (p *pacer) getPublishInterval(now time.Time) time.Duration {
 // only in the upper half of the publish interval's range, so that a short backlog
 // does not delay the FIB.
 func (p *pacer) getPassInterval(now time.Time, minInterval time.Duration) time.Duration {
-	const middle = (minPublishInterval + maxPublishInterval) / 2
 	if p.isSuspended(now) {
 		return suspendedPassInterval
 	}
-	return max((p.getPublishInterval(now)-middle)*maxPassInterval/(maxPublishInterval-middle), minInterval)
+	return max((p.getPublishInterval(now)-middlePublishInterval)*maxPassInterval/(maxPublishInterval-middlePublishInterval), minInterval)
 }
 
 // getInputDelay returns about half of passInterval, and at least enough for the

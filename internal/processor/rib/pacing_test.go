@@ -26,4 +26,9 @@ func TestIntervalsFollowTheBacklog(t *testing.T) {
 	assertIntervals(suspendedPublishInterval, suspendedPassInterval)
 	now = now.Add(pacingSuspension)
 	assertIntervals(minPublishInterval, minPassInterval)
+	for range 5 {
+		p.recordPublication(0, 0, now)
+		p.recordPublication(0, 2*maxTimerDelay, now)
+	}
+	assertIntervals(middlePublishInterval, minPassInterval)
 }
