@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 const checkpointInterval = time.Second
@@ -20,7 +21,8 @@ type checkpoint map[netip.Addr]checkpointEntry
 // checkpointEntry describes one session, or under routerKey the whole router.
 type checkpointEntry struct {
 	session.Checkpoint
-	TableBytes int `json:"table_bytes,omitempty"`
+	PathCounts [route.FamilyCount]int `json:"path_counts,omitzero"`
+	TableBytes int                    `json:"table_bytes,omitempty"`
 }
 
 // routerKey is the address of no neighbor.
@@ -37,7 +39,11 @@ func (a *active) publishCheckpoints() {
 	for {
 		current := checkpoint{routerKey: {TableBytes: a.rib.GetTableBytes()}}
 		for address, neighbor := range a.getNeighbors() {
-			current[address] = checkpointEntry{Checkpoint: neighbor.peer.GetStatus().Checkpoint}
+			entry := checkpointEntry{Checkpoint: neighbor.peer.GetStatus().Checkpoint}
+			for family, counters := range neighbor.routes.GetCounters().Families {
+				entry.PathCounts[family] = counters.Received
+			}
+			current[address] = entry
 			updateCount := current[address].Received.UpdateCount
 			sequence += updateCount - min(updateCount, previous[address].Received.UpdateCount)
 		}

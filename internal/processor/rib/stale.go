@@ -7,6 +7,13 @@ import (
 	"nsfr/internal/wire/route"
 )
 
+// ExpectPaths states that the neighbor will probably send count paths of family before
+// its next sweep or flush. It affects only the speed of their import.
+func (n *Neighbor) ExpectPaths(family route.Family, count int) {
+	in := n.received[family]
+	in.modify(func() { in.paths.Expect(count) })
+}
+
 // MarkStale marks every route of family as stale, in constant time. Stale routes
 // are selected and exported like any other. The FIB does not change unless
 // PublishStaleMarks is in effect.
@@ -33,7 +40,10 @@ func (n *Neighbor) PublishStaleMarks(family route.Family) {
 // also resolves the unresolved entries whose source is this neighbor.
 func (n *Neighbor) SweepStale(family route.Family) (sweptCount int) {
 	in := n.received[family]
-	in.modify(func() { sweptCount = in.deleteStalePaths() })
+	in.modify(func() {
+		sweptCount = in.deleteStalePaths()
+		in.paths.EndExpectation(in.table.index.GetIDLimit())
+	})
 	in.stopAwaiting()
 	return sweptCount
 }

@@ -36,6 +36,8 @@ type Column struct {
 	// present holds the IDs in slots. It answers most reads of a partial feed.
 	present bitset.Set
 	count   int
+	// expectedCount is the argument of Expect.
+	expectedCount int
 }
 
 type slot struct{ id, value uint32 }
@@ -77,12 +79,12 @@ func (c *Column) Prefetch(ids, scratch []uint32) {
 // Swap assigns values to ids in order, and stores the previous values in
 // previous. idLimit is above every ID in use.
 func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
-	if c.IsDense() && c.dense.Len() < int(idLimit) && !prefersArray(2*c.count, idLimit) {
+	if c.IsDense() && c.dense.Len() < int(idLimit) && !prefersArray(max(2*c.count, c.expectedCount), idLimit) {
 		c.Reserve(c.count, idLimit)
 	}
 	for len(ids) > 0 && !c.IsDense() {
 		if c.count*4 >= c.slots.Len()*3 {
-			c.Reserve(c.count, idLimit)
+			c.Reserve(max(c.count, c.expectedCount), idLimit)
 			continue
 		}
 		previous[0] = c.swapSparse(ids[0], values[0])
@@ -145,6 +147,20 @@ func (c *Column) ListSparse(ids, values []uint32) (allIDs, allValues []uint32) {
 	return ids, values
 }
 
+// Expect makes the column grow directly to the form and size for count values, until
+// EndExpectation or Release.
+func (c *Column) Expect(count int) {
+	c.expectedCount = count
+}
+
+// EndExpectation shrinks a column that has got far fewer values than were expected.
+func (c *Column) EndExpectation(idLimit uint32) {
+	isOversized := c.expectedCount > 2*c.count
+	if c.expectedCount = 0; isOversized {
+		c.Shrink(idLimit)
+	}
+}
+
 // Shrink returns the memory that the values no longer need.
 func (c *Column) Shrink(idLimit uint32) {
 	switch {
@@ -161,7 +177,7 @@ func (c *Column) Shrink(idLimit uint32) {
 func (c *Column) Release() {
 	c.dense.Release()
 	c.slots.Release()
-	c.present, c.count = bitset.Set{}, 0
+	c.present, c.count, c.expectedCount = bitset.Set{}, 0, 0
 }
 
 // IsDense reports whether the column is an array.
@@ -223,7 +239,7 @@ func getSlotCount(count int) int {
 func (c *Column) Reserve(count int, idLimit uint32) {
 	old := *c
 	defer old.Release()
-	*c = Column{pool: c.pool, count: c.count}
+	*c = Column{pool: c.pool, count: c.count, expectedCount: c.expectedCount}
 	if prefersArray(count, idLimit) {
 		c.dense = paged.NewArray[uint32](c.pool, 0)
 		c.dense.GrowWithHoles(int(idLimit))
