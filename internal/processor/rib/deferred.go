@@ -2,7 +2,7 @@ package rib
 
 import "nsfr/internal/processor/rib/bitset"
 
-// deferredRecord holds the announcements of a large batch that adjRIBOut.advertised
+// deferredRecord holds the announcements of a batch that adjRIBOut.advertised
 // does not have yet. The prefixes of one chunk are scattered over the whole set,
 // whereas those of a whole batch are added 64 at a time and in ascending order.
 type deferredRecord struct {
@@ -17,8 +17,10 @@ type deferredRecord struct {
 // whether the task's whole messages are deferred.
 func (out *adjRIBOut) prepareRecord(task *exportTask) (isDeferred bool) {
 	deferred, batch := &out.deferred, task.batch
+	// A small batch is not worth recording a large one early.
+	isWorthwhile := deferred.batch == nil || len(batch.ids) > out.table.rib.exporter.limits.smallBatchSize
 	switch {
-	case task.start == 0 && len(batch.ids) > out.table.rib.exporter.limits.smallBatchSize && batch.previousRules == nil:
+	case task.start == 0 && isWorthwhile && batch.previousRules == nil:
 		out.recordDeferredBatch()
 		deferred.batch, deferred.end = batch, 0
 	case deferred.batch == batch:

@@ -34,6 +34,22 @@ func TestConsecutiveIDsCrossBlocksAndTheEnd(t *testing.T) {
 	}
 }
 
+func TestExpectedCountSelectsTheFormUntilItEnds(t *testing.T) {
+	const idLimit = 1 << 20
+	var pool paged.Pool
+	defer pool.Close()
+	column := New(&pool)
+	column.Expect(idLimit)
+	for id := range uint32(2) {
+		if column.Swap([]uint32{id}, []uint32{7}, []uint32{0}, (id+1)*idLimit); !column.IsDense() {
+			t.Errorf("the column is sparse after ID %d, expected an array", id)
+		}
+	}
+	if column.EndExpectation(2 * idLimit); column.IsDense() || !maps.Equal(maps.Collect(column.All()), map[uint32]uint32{0: 7, 1: 7}) {
+		t.Errorf("IsDense is %t with %d values, expected a sparse column with 2", column.IsDense(), column.Len())
+	}
+}
+
 func TestColumnMatchesMap(t *testing.T) {
 	var pool paged.Pool
 	defer pool.Close()
