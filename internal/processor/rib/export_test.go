@@ -209,6 +209,22 @@ func TestPolicyChangeCancelsTheRunningTransfer(t *testing.T) {
 	})
 }
 
+func TestWithdrawalFollowsTheSentPartOfACancelledBatch(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const prefixCount = 20_000
+		r.announce(0, makePrefixes(0, prefixCount)...)
+		receiver := r.openBlocked(2)
+		r.setExportPolicy(compilePolicy(config.Term{Match: matchCommunity, Action: config.Reject}))
+		index := r.tables[route.IPv4].index
+		r.sessions[0].withdraw(t, index.GetPrefix(1), index.GetPrefix(prefixCount-2))
+		waitUntilIdle()
+		receiver.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "withdrawal count", receiver.withdrawalCount, 1)
+		assertEqualMaps(t, "the neighbor", receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+	})
+}
+
 func TestPolicyChangeSendsOnlyDifferences(t *testing.T) {
 	runWithRouter(t, func(_ *testing.T, r *testRouter) {
 		const prefixCount, listedCount = 1000, 100
