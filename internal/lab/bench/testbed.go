@@ -96,7 +96,7 @@ func (r *Result) finish(directory string, failure error) (*Result, error) {
 }
 
 func (t *testbed) measureAndCheck(ctx context.Context, measure func(context.Context, *testbed) error) (err error) {
-	flowCount := t.options.FlowCount
+	flowCount, lastUpdateAt := t.options.FlowCount, getSpeakerTotals(t.router.Speakers).lastUpdateAt
 	if err := t.StartProbes(ctx, runner.Probes{FlowCount: flowCount, Interval: probeInterval, SinglesPerSecond: singlesPerFlow * flowCount}); err != nil {
 		return err
 	}
@@ -130,6 +130,7 @@ func (t *testbed) measureAndCheck(ctx context.Context, measure func(context.Cont
 		figures.add(name, t.result.Check.Measurements[name])
 	}
 	figures.add("cold_start_seconds", t.ColdStart.Seconds())
+	figures.add("cold_start_export_seconds", getLatest(lastUpdateAt, t.LaunchedAt).Sub(t.LaunchedAt).Seconds())
 	figures.add("prefix_count", float64(t.Universe.Len()))
 	return nil
 }

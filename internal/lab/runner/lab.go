@@ -78,8 +78,10 @@ type Lab struct {
 	Directory string
 	// Routers are the routers of this machine.
 	Routers []*Router
-	// ColdStart is the time from the launch of the first router to convergence.
-	ColdStart time.Duration
+	// ColdStart is the time from LaunchedAt, the launch of the first router, until all
+	// have converged and have a ready standby.
+	ColdStart  time.Duration
+	LaunchedAt time.Time
 
 	options         Options
 	startedAt       time.Time

@@ -161,7 +161,7 @@ func (l *Lab) startRouters(ctx context.Context) (err error) {
 		l.routers[spec.Index] = newRouter(l, spec)
 		l.Routers = append(l.Routers, l.routers[spec.Index])
 	}
-	launchedAt := time.Now()
+	l.LaunchedAt = time.Now()
 	if err := l.runColdStart(ctx); err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func (l *Lab) startRouters(ctx context.Context) (err error) {
 	if err := l.WaitUntilQuiet(ctx, l.options.StartTimeout); err != nil {
 		return fmt.Errorf("cold start: %w\n%s", err, l.Diagnose(ctx))
 	}
-	l.ColdStart = time.Since(launchedAt)
+	l.ColdStart = time.Since(l.LaunchedAt)
 	l.Logf("converged %.1f s after launch", l.ColdStart.Seconds())
 	l.Recorder.AddMeasurement("cold_start_seconds", "", l.ColdStart.Seconds())
 	if err := l.forEachRouter(func(router *Router) error { return router.saveDisks(ctx) }); err != nil {
