@@ -1,0 +1,61 @@
+# Where release 0.4.0 was slower than 0.3.0
+
+**Problem.** Graceful restart took 12% longer than in release 0.3.0, a link failure 60% longer to rewrite the FIB, and the p99
+of churn was 14 to 59 ms instead of 8 to 15. [An earlier profile](nonstop-performance.md) explained a third of the first gap.
+
+We recorded the router's 8 CPUs with `perf record -C`, idle samples included, and compared both builds by function and in
+steps of 20 ms. The idle samples showed more than the functions did.
+
+## What each change gained
+
+*Quiet* figures are three alternating runs on a guest that ran nothing else. *Profile* figures are single runs on a busy guest,
+on which unchanged functions differed by 10%.
+
+| Change | Before | After | Basis |
+| --- | --- | --- | --- |
+| A processor with its own cores has a timer slack of 50 µs instead of 1 ms. | Recovery 1.95 to 2.09 s, of which 0.18 to 0.22 after End-of-RIB. FIB rewritten in 0.85 to 0.90 s. | 1.75 to 2.09 s (median 1.82), 0.13 to 0.18, and 0.71 to 0.83 s | Quiet |
+| Sessions connect while the processor builds its FIB replica. | Established after 0.24 to 0.28 s in 0.3.0, which has the same wait | 0.13 to 0.16 s | Quiet |
+| The superseded messages of a batch are found once for all sessions. | 0.39 core-seconds in the chunks themselves | 0.23 | Profile |
+| A batch's advertised prefixes are recorded at its end. | 0.6 core-seconds in a recovery, 0.5 in a link failure | Not timed alone | Profile |
+| The checkpoint's path counts size the columns. | About 0.4 core-seconds in hash tables that then became arrays | Not timed alone | Profile |
+| A standby runs a long pass on one core in eight, unless something waits for it. | The standby used 2.7 core-seconds beside the active processor's 3.3. | Not timed alone | Profile |
+| Stale deadlines are checked once for each FIB batch, and relayed output is not copied onto itself. | | Not timed alone | |
+| Only two late publications in a row start to delay the FIB. | One second of churn had a median of 55 ms, and the run a p99 of 59. | Not timed alone: a quiet guest had no late publication | Profile |
+
+**The timer slack** was [chosen for fleets](fleet-density.md), to silence the runtime's monitor thread. But an idle Go thread also
+sleeps 3 µs before it steals a goroutine that another has just woken, and no further thread starts meanwhile. With the slack,
+each handoff of a lock took up to 1 ms, and a full selection used 2.3 of 8 cores in both releases. The shorter slack costs about
+0.1 cores under churn, so routers that share a machine keep the long one.
+
+**The backoff** halved in 8 s and grew by half with each late publication. Lateness in 2% of them therefore drove it to its maximum.
+
+## The latency of churn is traded for CPU time
+
+Cards gather the input of a burst for 8 ms, which release 0.3.0 did only on a busy machine. Quiet, with 5 s of churn:
+
+| Input delay | Pass interval | Median | p99 | Cores |
+| --- | --- | --- | --- | --- |
+| 8 ms (kept) | 4 ms | 8.1 to 10 ms | 14.2 to 23.8 ms | 1.08 to 1.65 |
+| 8 ms, with the slack of 1 ms | 4 ms | 8.0 to 8.4 ms | 14.4 to 14.7 ms | 0.92 to 1.03 |
+| 4 ms | 4 ms | 5.9 to 6.1 ms | 11.1 to 12.6 ms | 1.26 to 1.49 |
+| 4 ms | 2 ms | 5.1 to 5.3 ms | 8.9 to 10.1 ms | 1.34 to 1.47 |
+| None | 4 ms | 5.2 to 5.3 ms | 8.1 to 8.4 ms | 1.68 to 1.93 |
+| Release 0.3.0, without a standby's tables | 4 ms | 4.7 to 5.1 ms | 7.9 to 8.5 ms | |
+
+The host withheld 16 CPU-seconds during the run with the first row's worst figures. Only no delay matches the old latency, and
+it uses more CPU time than the old release. The targets are a p99 of 20 ms and two thirds of the old CPU time, so the delay stays.
+
+## A cold start
+
+`cold_start_seconds` waits for a ready standby, which in release 0.3.0 held no tables. In one profile the active processor had
+finished after 4.2 s of 6.8, and the copy had begun only in its last 0.6 s. A later start of the copy would thus lengthen the figure.
+`cold_start_export_seconds` now shows the routing alone.
+
+## Wrong guesses and rejected options
+
+- **A plain loop for the advertised sets.** We blamed mispredicted branches. Without them the step took 0.75 core-seconds
+  instead of 0.6: each chunk misses the cache on a session's whole set, and the loop also dirtied every line.
+- **The standby's background pass at first changed nothing.** Dropping the failed session had queued a barrier, which counts as a waiter.
+- **Splicing unprotected input** could save about 0.4 core-seconds. It needs a second relay path, and was not built.
+- **Publishing less often during a long pass** would finish the FIB sooner only by telling the neighbors later. It was not built.
+- **A long slack for the monitor thread alone** needs `CAP_SYS_NICE` and a guess at that thread's ID. It was not built.
