@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
-	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/collector"
 	"nsfr/internal/platform/rcu"
 	"nsfr/internal/wire/route"
 )
@@ -16,7 +17,13 @@ import (
 // maxRetiredCount bounds the replaced nodes that a descheduled lookup keeps in memory.
 const maxRetiredCount = 1024
 
-const memoryReleaseDelay = 3 * time.Second
+// The process returns its garbage to the operating system memoryReleaseDelay after a
+// compaction, or after the last of bulkSize bytes of changes in large batches. An
+// idle one would otherwise keep the replaced tables and its buffers for minutes.
+const (
+	memoryReleaseDelay       = 500 * time.Millisecond
+	largeBatchSize, bulkSize = 512 * ipv4ChangeSize, 256 << 10 * ipv4ChangeSize
+)
 
 // Position identifies a batch. An epoch continues the sequence of the FIB that it took over.
 type Position struct {
@@ -81,6 +88,8 @@ type Replica struct {
 	expiredCount uint64
 	expiryLog    expiryLog
 	releaseTimer *time.Timer
+	// unreleasedSize is the size of the large batches since releaseTimer last fired.
+	unreleasedSize atomic.Int64
 	// expired is the working memory of findExpiredEntries.
 	expired expiredEntries
 }
@@ -260,16 +269,20 @@ func (r *Replica) applyChanges(changes Changes, isExpired func(route.Family, rou
 		r.replaceTable(r.table.compact())
 		r.scheduleMemoryRelease()
 	}
+	if len(changes) >= largeBatchSize && r.unreleasedSize.Add(int64(len(changes))) >= bulkSize {
+		r.scheduleMemoryRelease()
+	}
 	return err
 }
 
-// scheduleMemoryRelease returns the replaced tables to the operating system once the
-// compactions have ended. An idle process would otherwise keep them for minutes.
 func (r *Replica) scheduleMemoryRelease() {
 	if r.releaseTimer != nil {
 		r.releaseTimer.Stop()
 	}
-	r.releaseTimer = time.AfterFunc(memoryReleaseDelay, debug.FreeOSMemory)
+	r.releaseTimer = time.AfterFunc(memoryReleaseDelay, func() {
+		r.unreleasedSize.Store(0)
+		collector.ReleaseGarbage()
+	})
 }
 
 // reclaimNodes frees the replaced nodes unless a lookup is in progress. It waits

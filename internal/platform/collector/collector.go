@@ -2,6 +2,7 @@
 package collector
 
 import (
+	"runtime"
 	"runtime/debug"
 	"time"
 )
@@ -17,4 +18,10 @@ const (
 func Postpone(normalPercent int) {
 	debug.SetGCPercent(postponedPercent)
 	time.AfterFunc(postponement, func() { debug.SetGCPercent(normalPercent) })
+}
+
+// ReleaseGarbage returns all unused memory of the heap to the operating system.
+func ReleaseGarbage() {
+	runtime.GC() // A sync.Pool keeps its contents through one collection.
+	debug.FreeOSMemory()
 }
