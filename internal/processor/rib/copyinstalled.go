@@ -2,6 +2,7 @@ package rib
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 
 	"nsfr/internal/processor/rib/intern"
@@ -32,9 +33,13 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 	}
 	var copies []installedCopy
 	for _, t := range r.tables {
-		// The pages are touched before selection is stalled.
+		// The pages are touched before selection is stalled. One call of clear cannot be
+		// preempted, so a garbage collection would stop every goroutine until it returns.
 		states := make([]prefixState, t.index.GetIDLimit()+installedBatchSize)
-		clear(states)
+		for part := range slices.Chunk(states, installedBatchSize) {
+			clear(part)
+			runtime.Gosched()
+		}
 		copies = append(copies, installedCopy{table: t, states: states[:0], unpin: func() {}})
 	}
 	isOpen := false
