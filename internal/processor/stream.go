@@ -34,6 +34,7 @@ func (s *connectionStream) Import(updates []byte) error {
 			return rib.ErrClosed
 		}
 	}
+	s.record.AnnounceInput(len(updates))
 	return convertImportError(s.importer.Import(updates))
 }
 

@@ -18,7 +18,7 @@ const (
 	maxTransferBacklog = 16 << 20
 
 	// A session without End-of-RIB is copied once no read of bulkInputSize bytes
-	// has arrived for transferPause, because a table transfer would overrun it.
+	// has been in import for transferPause, because a table transfer would overrun it.
 	bulkInputSize = 16 << 10
 	transferPause = 500 * time.Millisecond
 
@@ -45,8 +45,9 @@ type Session struct {
 
 	// The sender's mutex guards the remaining fields.
 	Description
-	lastBulkTime time.Time
-	state        sessionState
+	lastBulkTime    time.Time
+	isImportingBulk bool
+	state           sessionState
 	// Unless state is stateAbsent, the standby has the input up to acknowledged,
 	// and backlog holds the rest. A feed may read its current bytes without the mutex.
 	acknowledged session.InputState
@@ -86,6 +87,16 @@ func (s *Sender) addSession(added *Session) *Session {
 	return added
 }
 
+// AnnounceInput precedes the import of size bytes. On a saturated router that can
+// wait for seconds, which is no pause of the neighbor's table transfer.
+func (r *Session) AnnounceInput(size int) {
+	if size >= bulkInputSize {
+		r.sender.mutex.Lock()
+		defer r.sender.mutex.Unlock()
+		r.isImportingBulk = true
+	}
+}
+
 // RecordInput queues messages, which the RIB has imported, for the standby.
 func (r *Session) RecordInput(messages []byte, state session.InputState) {
 	s := r.sender
@@ -94,7 +105,7 @@ func (r *Session) RecordInput(messages []byte, state session.InputState) {
 	if state.EndOfRIB != r.Input.EndOfRIB {
 		s.changed.Notify()
 	}
-	if r.Input = state; len(messages) >= bulkInputSize {
+	if r.Input, r.isImportingBulk = state, false; len(messages) >= bulkInputSize {
 		r.lastBulkTime = time.Now()
 	}
 	if r.state == stateAbsent {
@@ -172,7 +183,7 @@ func (r *Session) isCandidate() bool {
 func (r *Session) isTransferring() bool {
 	for family, isNegotiated := range r.Negotiated.Families {
 		if isNegotiated && !r.Input.EndOfRIB[family] {
-			return time.Since(r.lastBulkTime) < transferPause
+			return r.isImportingBulk || time.Since(r.lastBulkTime) < transferPause
 		}
 	}
 	return false

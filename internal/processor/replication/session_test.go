@@ -34,3 +34,21 @@ func TestCopyWaitsForTheOffsetOfTheFirstInput(t *testing.T) {
 		t.Errorf("state is %d with a backlog of %d bytes, expected %d with %d", record.state, len(record.backlog), stateCopying, size)
 	}
 }
+
+func TestTransferThatWaitsForImportIsNotCopied(t *testing.T) {
+	sender := NewSender(t.Context(), nil, nil, slog.New(slog.DiscardHandler))
+	defer sender.Close()
+	record := sender.AddSession(Description{ID: 1, Negotiated: session.Negotiated{Families: route.NewFamilySet(route.IPv4)}}, nil, nil)
+	checkAfterPause := func(situation string, expected bool) {
+		t.Helper()
+		if record.lastBulkTime = time.Now().Add(-transferPause); record.isCandidate() != expected {
+			t.Errorf("%s isCandidate is %t, expected %t", situation, !expected, expected)
+		}
+	}
+	record.RecordInput(nil, session.InputState{Offset: bgp.HeaderLength})
+	record.AnnounceInput(bulkInputSize)
+	checkAfterPause("during a bulk import", false)
+	record.RecordInput(make([]byte, bulkInputSize), session.InputState{Offset: bgp.HeaderLength + bulkInputSize})
+	record.AnnounceInput(bulkInputSize - 1)
+	checkAfterPause("during a small import", true)
+}
