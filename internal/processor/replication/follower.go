@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// parallelInputSize is the size from which a session's input gets a goroutine of its own.
+	// parallelInputSize is the size from which a session's input or a FIB batch gets a goroutine of its own.
 	parallelInputSize = 32 << 10
 	// copyTimeSlice is how long the standby starts copies before it applies the next
 	// batch. A burst fills a small part of maxTotalBacklog in that time.
@@ -158,7 +158,17 @@ func (f *follower) applyRoutes(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := f.Mirror.Replica.ApplyRoutes(batch.GetRoutes()); err != nil {
+	var mirroring errgroup.Group
+	mirror := func() (err error) {
+		f.changes, err = f.mirrorBatch(batch, f.changes)
+		return err
+	}
+	if len(payload) >= parallelInputSize {
+		mirroring.Go(mirror)
+	} else if err := mirror(); err != nil {
+		return err
+	}
+	if err := errors.Join(f.Mirror.Replica.ApplyRoutes(batch.GetRoutes()), mirroring.Wait()); err != nil {
 		return err
 	}
 	if sequence := batch.GetSequence(); sequence > 0 {
@@ -167,8 +177,7 @@ func (f *follower) applyRoutes(payload []byte) error {
 		}
 		f.Mirror.Position.Sequence = sequence
 	}
-	f.changes, err = f.mirrorBatch(batch, f.changes)
-	return err
+	return nil
 }
 
 // mirrorBatch gives batch to the RIB, and returns buffer for the next call.
