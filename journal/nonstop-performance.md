@@ -50,7 +50,7 @@ Core-seconds in one profile of three crashes, for which the benchmark reported 8
 | The burst itself, wakeups, garbage collection and the rest | 2.5 |
 
 The target of 6 needs a copy that carries the sender's policy results. [That design](standby-copy.md) saved 1.9 and was
-rejected, because it trusts another software version. Encoding UPDATEs that a standby never sends takes under 0.2.
+rejected at first, because it trusts another software version. Encoding UPDATEs that a standby never sends takes under 0.2.
 
 ## The roofline of a takeover
 
@@ -84,3 +84,51 @@ but two came in a run in which it withheld almost none.
 **Wrong guess.** One pair of runs had suggested that the larger heap removed the regression of graceful restart. Three
 alternating runs still show 12% in time and 13% in CPU. The profile attributes about 4% to the relay and the export, and
 does not explain the rest.
+
+## A second round
+
+**Problem.** Eight of 60 kills took over 50 ms, and nobody had traced one. A build with timestamps at each step ran under
+`perf record`, with `sched_switch` and 4,000 samples a second around each kill. Except under Result, figures are
+from single runs on a guest with other work, where the median of one build varied from 27 to 50 ms.
+
+A slow kill had no single cause: every step was slower. In eight kills of 26 to 75 ms, threads of the successor waited for a CPU as
+long as they ran, while a fifth to a third of the router's CPU time was idle. So we removed steps and wakeups from the critical path.
+
+| What the trace showed | Change | Effect |
+| --- | --- | --- |
+| A standby pass began during the takeover. Promote waited for its publication, and selected the same prefixes again. | The standby catches up during the election, and then pauses for up to 40 ms. | From the layout until the standby role ends: 0.7 to 6.3 ms before, and 0.1 to 0.9 ms in 12 later kills |
+| `Program` waited for batch *n* - 256, which lay in the previous epoch, and so for every card's first acknowledgement. The first pass also ran as three serial parts. | Backpressure starts with the epoch, and a promotion's small pass is not split. | First pass: 13 to 16 ms in the three calmest kills directly before, and a median of 5.7 ms after |
+| Eight handshakes followed the election. | The standby dials the control connections in advance. | Until all summaries: a median of 6.8 ms before and 3.4 ms after |
+| The successor encoded the cards' settings. | The standby does. | 0.8 core-milliseconds on the critical path |
+| Each card decoded and acknowledged 60 directory batches. | One batch | About 7 core-milliseconds on the cards before. Not timed by itself. |
+| Cards relayed each small message alone for 300 ms. | They keep coalescing. | 31 core-milliseconds in the relay and the readers before. Not timed by itself. |
+| Cards collected garbage, for up to 4 ms each. | They postpone it when they lose the processor. | Not timed by itself |
+
+| Change for a new standby | Before | After |
+| --- | --- | --- |
+| [Classes in the copy](standby-copy.md#classes-for-the-same-build), with advertised sets recorded a word at a time. Eight kills each. | Ready in 2.3 to 3.1 s, 10.9 to 16.1 core-seconds | 1.4 to 2.3 s, 5.6 to 10.2 |
+| Both sides prefetch the set numbers of a record. Core-seconds of their two loops in `BenchmarkCopy`. | 0.77 | About 0.45 |
+| The FIB replica and the mirror load in parallel. Eight alternating kills each. | 0.56 to 0.68 s | 0.50 to 0.62 s |
+| `CopyInstalled` clears its array in steps. The allocation started a collection, which stopped all goroutines until one `clear` had faulted in every page. | UPDATE to FIB at that moment: 33 to 117 ms in 12 restarts | At most 37 ms in the 4 restarts without a backoff |
+| A process returns its garbage 0.5 s after a bulk change of its FIB. Peak memory with `--partial-feeds 56`. | 827 and 840 MiB | 764 MiB |
+
+**A fault that the trace found.** `bench churn` once saw `nonstop_routing_ready` 82 ms after it had killed the standby. The feed
+noticed the end of its stream only after its batch interval, and the replacement had started by then.
+
+### What failed
+
+| Idea | Result |
+| --- | --- |
+| A `SCHED_IDLE` loop on each CPU, so that no wakeup meets a halted one | 43 to 76 ms in eight kills. No gain. |
+| Respawning the dead processor 60 ms later, so that its start does not compete | Medians of 50 against 52 ms, and 48 against 40 ms, in 24 and 16 alternating kills |
+| A time slice of 0.3 ms for the processors | 25.6 against 26.7 ms, in six alternating kills each |
+| A time slice of 20 ms, and nice 19, for a loading standby | No visible effect on the latency, which the backoff dominated |
+| The parallel mirror under a timer slack of 1 ms | No gain until [that slack](parity-with-release-0.3.0.md) was removed |
+
+### What remains
+
+- A takeover exports about 10 MB, because each of 60 neighbors gets the outage's withdrawals and up to 100 ms of unsent
+  changes. That last step takes 6 ms, and 20 to 40 ms when the host withholds more than one CPU.
+- A copy keeps all cores busy, so the publisher's timer is late and the [pacer](burst-pacing.md) lengthens the pass interval for
+  several seconds. That sets the p99 during a synchronization, at 60 to 90 ms. Without a backoff, the slowest changes took about 30 ms.
+  Exempting a copy from the backoff was not tried, because a standby on a saturated machine may depend on it.

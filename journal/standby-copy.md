@@ -9,7 +9,7 @@ importing. The RIB's share of that is 1.5 s on 8 cores and 5 core-seconds for bo
 | --- | --- | --- | --- | --- |
 | UPDATEs | 989 | 2.4 s | 9.3 | Too slow |
 | Prefixes once, then all sets and raw columns | 783 | 1.5 s | 5.3 | The starting point |
-| The same with the sender's policy results | 782 | 1.0 s | 3.4 | It trusts another version's classes. |
+| The same with the sender's policy results | 782 | 1.0 s | 3.4 | It trusts another version's classes. Later adopted for equal builds, see below. |
 | Prefixes once, then runs, and each compact set before its first use | 299 | 1.0 to 1.2 s | 4.9 to 5.3 | Kept |
 
 The first three rows are from a prototype of the whole router. The last is `go test ./internal/processor/rib -bench Copy`:
@@ -25,6 +25,14 @@ guest. A typical edge takes 33 MB and 1.3 core-seconds.
   with fewer than two paths for each prefix lists its prefixes and passes the usual filters, so one new session does not
   cause a full selection.
 - **Each record has a running CRC-32C.** Validation alone would accept a flipped bit in a prefix or a community.
+
+## Classes for the same build
+
+The objection to copying policy results applies only between two builds. Each record of paths now follows one with the
+sender's classes, a class index for each run, and a digest of the Go build ID and the import rules. A loader that computes
+another digest ignores it, so an upgrade still validates every set. So does every loader for rejected paths, third-party next
+hops and reflected routes, whose evaluation has side effects. The copy grew from 299 to 322 MB.
+[nonstop-performance.md](nonstop-performance.md#a-second-round) has the gain. The tables below precede this change.
 
 ## Roofline
 
