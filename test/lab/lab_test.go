@@ -144,6 +144,27 @@ expect: {held: [P2, P3], measurements: {epoch_change_count: {min: 3, max: 3}}}
 	expectOutput(t, "2 of 2 machines", "lab", "check", directory, "--scenario", scenario)
 }
 
+// Processors of different builds copy their tables in another format than those of one build.
+func TestUpgradeToAnotherBuildContinuesEverySession(t *testing.T) {
+	binary := filepath.Join(t.TempDir(), "nsfr")
+	if output, err := exec.Command("go", "build", "-o", binary, "nsfr/cmd/nsfr").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	scenario := writeFile(t, fmt.Sprintf(`
+topology:
+  workload: {ipv4_prefixes: 50000, ipv6_prefixes: 5000, single_homed_fraction: 0.2}
+  routers: [{name: edge, neighbors: [count: 8]}]
+steps:
+  - {churn: 5000, target: edge}
+  - {fault: upgrade, value: %q, target: edge}
+  - {wait: recovered}
+expect:
+  held: [P1, P2, P3, BFD, Advertisements]
+  measurements: {lost_probe_count: {max: 0}, reconnected_session_count: {max: 0}}
+`, binary))
+	expectOutput(t, "8 sessions continued", "lab", "run", scenario, "-d", t.TempDir())
+}
+
 func TestDemoComparesThreeModesOnOneScreen(t *testing.T) {
 	t.Chdir(t.TempDir())
 	output, err := exec.Command("nsfr", "demo").CombinedOutput()
