@@ -146,7 +146,8 @@ func (i *injection) recordProcessLoss(process Process, effect record.Fault) {
 	router.processorLossCounts[process]++
 	redundancy := router.lastRedundancy.Load()
 	isActive := process == Process(redundancy.Slot)
-	isOutage := router.processorLossCounts[1-process] > 0 || isActive && redundancy.PeerRole != api.RoleStandby
+	isSuccessor := !isActive && redundancy == router.outdatedRedundancy // It has not answered yet.
+	isOutage := router.processorLossCounts[1-process] > 0 || isSuccessor || isActive && redundancy.PeerRole != api.RoleStandby
 	if isOutage {
 		effect.Kind = record.ControlOutage
 	} else if isActive {
@@ -163,6 +164,9 @@ func (i *injection) recordProcessLoss(process Process, effect record.Fault) {
 		router.mutex.Lock()
 		defer router.mutex.Unlock()
 		router.processorLossCounts[process]--
+		if last := router.lastRedundancy.Load(); process == Process(last.Slot) {
+			router.outdatedRedundancy = last
+		}
 		// The return of either processor ends an outage of both.
 		for _, recordEnd := range append(router.controlOutageEnds, recordEnd) {
 			recordEnd()

@@ -67,7 +67,9 @@ type Router struct {
 	// processorLossCounts counts, by slot, the faults that disable a processor.
 	processorLossCounts [fabric.ProcessorCount]int
 	controlOutageEnds   []func()
-	stopChurn           func()
+	// outdatedRedundancy is the lastRedundancy of a processor that has failed since.
+	outdatedRedundancy *api.Redundancy
+	stopChurn          func()
 }
 
 func newRouter(lab *Lab, spec *topology.Router) *Router {
