@@ -13,6 +13,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/importguard"
 	"nsfr/internal/processor/replication"
@@ -111,6 +112,7 @@ func (p *processor) startActive(a *active) error {
 	}
 	a.startSessions(current, inherited)
 	a.mutex.Unlock()
+	failpoint.CrashIfEnabled("takeover-sessions-started")
 	a.takeover.begin(inherited)
 	a.holdDown(p.getFatalNeighbor())
 	p.active.Store(a)

@@ -3,6 +3,7 @@ package processor
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -228,6 +229,9 @@ func (t *takeover) recordEvent(name string) { t.recordEventAt(name, time.Now()) 
 
 // recordEventAt adds name to the timeline unless it is there already.
 func (t *takeover) recordEventAt(name string, eventTime time.Time) {
+	if failpoint.Available {
+		failpoint.CrashIfEnabled("takeover-" + strings.ReplaceAll(name, "_", "-"))
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if _, found := t.status.GetEventTime(name); !found {

@@ -116,6 +116,7 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 	if result.Relay, err = result.requestContinuation(ctx, successor); err != nil {
 		return err
 	}
+	failpoint.CrashIfEnabled("takeover-first-continuation")
 	var watermark uint64
 	if result.Watermarks, watermark, err = decodeWatermarks(result.Relay.Status.Watermark, result.Negotiated.Families); err != nil {
 		return err
