@@ -103,3 +103,14 @@ that one. Since `bd99511`, a card gets its journal together with a rebase or res
 Seed 18679 paused a card's relay 3 ms after a lost lease, and left it paused for more than the 1 s that a card waits for a successor. The card reset the connection, as it must, but the
 test still required its continuation. The test now allows a graceful restart if that neighbor's own relay is blocked, the successor has not started, and the 1 s has passed.
 A directed schedule reproduces it. That schedule fails without the exception, and with it if the card waits only 0.5 s. No second model has reviewed this change.
+
+### Toward 100,000 schedules
+
+Seeds 1 to 58,000 ran in blocks of 1,000 or 2,000, at a low priority on three shared CPUs, where a schedule took about 125 ms of CPU time. The build had the retry of a
+broken read-back (`6334c45`), and from seed 25,001 on the exception above.
+
+| Seeds | Result |
+| --- | --- |
+| 55,000 | No violation, and 36 without a verdict, in 128,203 takeovers of 258,039 protected sessions |
+| 18,001 to 19,000 | Ended at seed 18679, by the fault of the test above |
+| 2,001 to 4,000 | Ended by the 5-minute timeout of the test binary, on one CPU's worth of time, with no violation until then |
