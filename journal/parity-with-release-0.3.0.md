@@ -29,6 +29,31 @@ each handoff of a lock took up to 1 ms, and a full selection used 2.3 of 8 cores
 
 **The backoff** halved in 8 s and grew by half with each late publication. Lateness in 2% of them therefore drove it to its maximum.
 
+The quiet runs used builds that skip the table dumps and the checker. In them release 0.3.0 recovered in 1.91 to 2.03 s.
+
+## The result
+
+`819e435` and release 0.3.0 alternated three times, with the unchanged benchmarks. The host withheld 532, 11 and 1 CPU-seconds
+from the first and 159, 83 and 1 from the second, so only the third pair ran undisturbed.
+
+| Measure | `819e435` | Release 0.3.0 |
+| --- | --- | --- |
+| Graceful restart, median of 3 kills | 4.51, 2.18 and 2.18 s | 2.01, 2.43 and 1.72 s |
+| Its best kill | 3.61, 1.96 and 1.75 s | 1.86, 1.84 and 1.62 s |
+| Its core-seconds, median | 20.6, 14.7 and 14.9 | 12.5, 14.7 and 10.7 |
+| Its cold start | 6.8, 4.6 and 4.0 s | 4.5, 4.3 and 3.7 s |
+| Link failure: FIB rewritten | 1.27, 0.84 and 0.74 s | 0.65, 0.65 and 0.64 s |
+| The same without nonstop routing | 1.02, 0.73 and 0.70 s | |
+| Link failure: core-seconds, standby included | 8.9, 6.6 and 6.6 | 4.0, 4.3 and 4.3 |
+| Churn, p99 | 15.9, 14.3 and 13.7 ms | 8.5, 13.0 and 7.9 ms |
+| Churn, core-seconds with polling | 21.2, 20.3 and 18.0 | 23.8, 25.7 and 21.4 |
+| Cold start of `churn`, and its last UPDATE | 5.0, 6.2 and 4.5 s; 3.9, 4.9 and 3.4 s | 4.2, 4.4 and 4.2 s |
+| Slow neighbors: after the last End-of-RIB | 0.37, 0.34 and 0.34 s | 0.21, 0.24 and 0.19 s |
+| Slow neighbors: repair | 0.64, 0.63 and 0.58 s | 0.66, 0.68 and 0.64 s |
+
+The gaps are smaller, but parity is not shown. The gain of graceful restart without dumps did not repeat here, and we do not know why.
+The first `switchover` of `819e435`, on the stalled host, exited with status 1. Its verdicts were not kept, so the cause is unknown.
+
 ## The latency of churn is traded for CPU time
 
 Cards gather the input of a burst for 8 ms, which release 0.3.0 did only on a busy machine. Quiet, with 5 s of churn:
