@@ -73,14 +73,16 @@ func TestNewAndWithdrawnPrefixesOvertakeALongPass(t *testing.T) {
 }
 
 func TestPromotionFinishesTheBackgroundPassOfAStandby(t *testing.T) {
+	// A standby's publisher reads coreCount without the selection lock.
+	threadCount := runtime.GOMAXPROCS(2)
 	r := New(Options{Settings: nonstopSettings, Standby: true})
+	runtime.GOMAXPROCS(threadCount)
 	defer r.Close()
 	r.SetPorts(makePorts(1))
 	session := openSession(r.AddNeighbor(makeNeighborConfig(0)), SessionParameters{Families: bothFamilies, FourByteAS: true})
 	defer session.close()
 	prefixes, table := makePrefixes(0, 3*flushSize), r.tables[route.IPv4]
 	r.runBetweenBatches(func() {
-		r.coreCount = 2
 		session.announce(t, testPath{port: route.FirstPort}, prefixes...)
 		table.mutex.Lock() // The pass stops in its first batch.
 	})
