@@ -26,7 +26,7 @@ because the existing ones that we ran passed without the fix. Go tests lack thei
 | A12 Old attributes after a helper's crash | **New** `expiry-crash-before-export` | Before the fix below |
 | A12 Refreshed routes dropped early | `expiry-spares-refreshed-routes` | No stale marks at the reconnection |
 | A12 Over 65,536 replacements | `LateSessionGetsEveryRepairBeforeTheTable` | Repairs are bulk |
-| A12 Slow core | `long/mass-link-failure` | **Not seen.** It passed our one run, on a core that was not slowed. |
+| A12 Slow core | `long/mass-link-failure` | **On 0.3.0**, with the core slowed by 60%. **Not fixed:** the current build does worse ([below](#a-slow-core)). |
 | A13, A14 Closed or full log pipe | `broken_log.txtar` | SIGPIPE is not ignored; the log is synchronous |
 | A15 Token sent to any listener | `ListenerWithoutTheTokenLearnsNothingAndIsRejected`, `ClientSendsNoTokenToAnUnverifiedListener` | The hello has the token; no proof is checked; plain HTTP |
 | A16 One disk stops all restarts | `EachProcessStartsWhateverTheLogFilesDo` | One lock covers the disk access; the log file is required |
@@ -95,6 +95,24 @@ the successor dropped one neighbor's UPDATEs instead. All six failed, because th
 | `advertisements-repeated-table`, `p3-lost-standby-path`, `p3-no-backup` | None but the edit. The current checker finds nothing in the old records, which lack that data. |
 
 The other broken routers need nonstop routing, or existed in 0.3.0.
+
+## A slow core
+
+We had counted this fault as fixed because `long/mass-link-failure` passes. But nobody had slowed its core. A real-time thread on the router's CPU now ran for 2 of every
+6 ms, or 3 of every 5. Each row is one run, on CPUs that other work also used, and the old and new runs were up to 40 minutes apart.
+
+| Build | CPU time taken | Result |
+| --- | --- | --- |
+| 0.3.0 | 33% | Passed, and recovered in about 48 s |
+| 0.3.0 | 60% | **6 routes withdrawn**, 1,656 late UPDATEs, no probe lost. Recovered in about 120 s. |
+| Nonstop routing | None | Passed, and recovered in about 93 s |
+| Nonstop routing | 33%, 60% | **Failed the first `expect`.** The API did not show the flaps within 3 s, although the log shows them. |
+| Graceful restart | 60% | The same |
+| Graceful restart, with longer timeouts for the steps | 60% | **15,231 routes withdrawn**, 12,157 late UPDATEs, 476 probes lost. Recovered in about 610 s. Another run withdrew 11,768. |
+| Nonstop routing, with those timeouts | 60% | **21 routes withdrawn** before an API timeout ended the run |
+
+The final tables were right in each run that reached them. In the run that withdrew 15,231 routes, the cards used 20% of the core, and the active processor the 16% that was left.
+Our guess is that it then falls behind the 20,000 changes/s, and the checker sees changes that are over 5 s late. We did not trace that, or why 0.3.0 recovers five times sooner.
 
 ## A broken read of the furthest card
 
