@@ -54,6 +54,10 @@ from the first and 159, 83 and 1 from the second, so only the third pair ran und
 The gaps are smaller, but parity is not shown. The gain of graceful restart without dumps did not repeat here, and we do not know why.
 The first `switchover` of `819e435`, on the stalled host, exited with status 1. Its verdicts were not kept, so the cause is unknown.
 
+A later profile with slow neighbors showed a compaction of 0.1 s between the full selection and End-of-RIB. It now waits 0.3 s. In one
+run each on a busy guest, the cards converged 0.17 s after the last End-of-RIB instead of 0.38, and the neighbors 0.40 s instead of 0.50.
+The rest falls where each session releases its held withdrawals, and was not examined further.
+
 ## The latency of churn is traded for CPU time
 
 Cards gather the input of a burst for 8 ms, which release 0.3.0 did only on a busy machine. Quiet, with 5 s of churn:

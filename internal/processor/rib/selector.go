@@ -40,6 +40,8 @@ type selector struct {
 	programsAttributes bool
 	// endsWithBarrier is set if the running pass has taken a barrier.
 	endsWithBarrier bool
+	// reclamationTime keeps a compaction, which stops the encoders, behind End-of-RIB.
+	reclamationTime time.Time
 	ids             []uint32
 
 	// resumeTime delays the passes that no barrier has requested. Only run's goroutine uses it.
@@ -139,7 +141,7 @@ func (s *selector) runPass(interval time.Duration) {
 	for _, barrier := range barriers {
 		barrier()
 	}
-	if s.rib.pacer.isSuspended(time.Now()) {
+	if now := time.Now(); s.rib.pacer.isSuspended(now) || now.Before(s.reclamationTime) {
 		time.AfterFunc(pacingSuspension, s.wake.Notify) // Reclamation can wait.
 		return
 	}
@@ -213,6 +215,7 @@ func (t *table) selectPending() {
 			selector.ids[id] = uint32(id)
 		}
 		t.selectInterruptibly(selector.ids, false)
+		selector.reclamationTime = time.Now().Add(pacingSuspension)
 	}
 	t.export.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
 }
