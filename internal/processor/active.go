@@ -86,11 +86,10 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 // startActive takes the tables over and starts the sessions. Without loaded
 // tables, those import while the RIB loads the FIB.
 func (p *processor) startActive(a *active) error {
-	p.priority.startEpoch(p.compiled.Load().BGP.HasNonstopRouting())
-	defer p.priority.finishPromotion()
 	inherited, err := p.inherit(a, *p.compiled.Load())
 	a.replication = replication.NewSender(a.ctx, a.rib, a.programmer, a.logger)
 	a.replication.OnCopy = p.priority.setCopying
+	p.priority.startEpoch(p.compiled.Load().BGP.HasNonstopRouting())
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ const (
 	recoveryNice = 11
 	// copyNice ranks both ends of a copy to a standby above the other routers of a shared
 	// machine. A copy is finite, but the longer it takes, the more input it must follow.
-	// The promotion of a standby has the same rank, so that no copy outranks it.
 	copyNice = 5
 )
 
@@ -33,13 +32,13 @@ type priorityState struct {
 	isConverged bool
 	// awaitsCopy postpones steady routing until the first copy of an epoch has ended,
 	// because a process without a privilege cannot raise its priority again.
-	awaitsCopy             bool
-	isCopying, isPromoting bool
+	awaitsCopy bool
+	isCopying  bool
 }
 
 func (s priorityState) getRank() int {
 	switch {
-	case s.isCopying || s.isPromoting:
+	case s.isCopying:
 		return copyNice
 	case s.isConverged && !s.awaitsCopy:
 		return scheduling.BulkNice
@@ -72,14 +71,9 @@ func (p *priority) setCopying(isCopying bool) {
 	})
 }
 
-// startEpoch precedes the takeover, and finishPromotion follows the start of its sessions.
-// A graceful restart must stay below the cards, on which it depends (journal/takeover-wave.md).
+// startEpoch precedes the first copy of an epoch.
 func (p *priority) startEpoch(hasNonstopRouting bool) {
-	p.update(func(state *priorityState) { state.awaitsCopy, state.isPromoting = hasNonstopRouting, hasNonstopRouting })
-}
-
-func (p *priority) finishPromotion() {
-	p.update(func(state *priorityState) { state.isPromoting = false })
+	p.update(func(state *priorityState) { state.awaitsCopy = hasNonstopRouting })
 }
 
 // followEpoch returns when the epoch of a ends.

@@ -18,15 +18,3 @@ func TestRankIsHighestDuringACopyAndLowestAfterTheFirst(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAPromotionRanksWithACopy(t *testing.T) {
-	t.Setenv(scheduling.SharedMachineVariable, "")
-	for hasNonstopRouting, expected := range map[bool]int{true: copyNice, false: recoveryNice} {
-		var p priority
-		p.startEpoch(hasNonstopRouting)
-		rank := p.state.getRank()
-		if p.finishPromotion(); rank != expected || p.state.getRank() != recoveryNice {
-			t.Errorf("with hasNonstopRouting %t the ranks are %d and %d, expected %d and %d", hasNonstopRouting, rank, p.state.getRank(), expected, recoveryNice)
-		}
-	}
-}
