@@ -153,4 +153,4 @@ Except for the first, these changes were not timed separately.
   384 switchovers established 114 connections again, counted at the routers. With it, 2,912 switchovers in three runs established none. No fleet of 400 has run since.
 
 Twelve takeovers on 3 CPUs continued all 717 sessions. But while the burst went on, its router could not load a standby in 240 s, since each copy was overrun.
-`long/takeover-wave` therefore fails. When we ended its burst after 120 s, the fleet recovered 6 s later. That was an easier workload, so the scenario has its original one again.
+`long/takeover-wave` therefore failed. [takeover-wave.md](takeover-wave.md) continues from there. When we ended its burst after 120 s, the fleet recovered 6 s later. That was an easier workload, so the scenario has its original one again.

@@ -39,3 +39,16 @@ It was also meant to save CPU, by replacing nine writer goroutines. It does not:
 The simulation got a fault for it, a pause during which messages repeat. 100,000 schedules found no violation.
 
 Links with TLS keep the writer goroutine, since a record cannot be sent twice.
+
+## Beyond 5 s
+
+In `long/takeover-wave` on a busy host, six active processors sent nothing new for over 5 s and were replaced, four of them in routers without a kill.
+
+| Option | Result |
+| --- | --- |
+| A longer repetition | Not built. It delays the detection of every hang, and still ends somewhere. |
+| Leave hangs to the supervisor's watchdog | Not built. It takes over 20 s, and a router must not depend on it. |
+| Decide by CPU time alone | Wrong by reading: a deadlock uses as little as a starved process. |
+| Continue while another thread is runnable, for up to 1 s of CPU time (**chosen**) | No timeout in the next two runs. The first had a less busy host than the failure. |
+
+The fast path reads `/proc/self/task` with raw system calls, and only for a frame that is over 5 s old.

@@ -165,4 +165,6 @@ pages that are already split, and the selector drops its list of IDs. With a tab
 
 The watchdog saw only selection. It now also follows the oldest running step of import, publication or export. Its timeout is 2 minutes, since
 one batch may evaluate an expensive policy for 65,536 routes. The one run of `long/stuck-export` took over and converged, but failed on
-`Forwarding`: the other router used outdated routes meanwhile. No watchdog can prevent that, so the scenario now tolerates it, as `stuck-selection` does.
+`Forwarding`: the other router used outdated routes meanwhile. No watchdog can prevent that, so the scenario now tolerates it, as `stuck-selection` does,
+but only for prefixes that a neighbor has changed. It then passed in both modes on 7 CPUs. On 2 CPUs it failed four of four runs, with no takeover within 150 s.
+The watchdog subtracts the sum of all threads' waits for a CPU, which is the likely cause.

@@ -223,3 +223,10 @@ took 7.9 to 10.7 s and 6.9 to 8.8 s, and on 8 cores 2.04 to 2.52 s and 2.03 to 2
 **What remains.** On a loaded host, draining the buffers alone takes 4 to 6 s. The quota gives each session equal turns
 instead of equal routes, and the tables end up to 20 s apart instead of 8. Not tried: a quota by routes, a smaller read buffer
 in the session, and small buffers only outside recovery mode.
+
+## With a standby on the same core
+
+One run with nonstop routing failed with 1,655 late UPDATEs, after a recovery of 105 s. A session without End-of-RIB is copied to the standby
+once its transfer has paused for 500 ms. A session that waited for import credit looked paused, so it was copied, overran its backlog and was dropped,
+38 times in all. A bulk import that is waiting now counts as a running transfer. The next run dropped no session after the cut, recovered in 75 s and passed.
+The two did not alternate, and shared their host with other work.

@@ -33,3 +33,17 @@ Old and new code alternated three times on 6 cores of a quiet guest, with one ki
 [audit](independent-audit.md) with saturated CPUs had a delay of 55.6 ms, on a machine with much other work. It was not traced.
 `scenarios/random.yaml` also failed P1 once as root, with a delay of 62.5 ms and 50 ms of steal time. On 4 CPUs each, beside
 one another, it then failed 2 of 8 completed runs, with gaps of up to 90 ms. Release 0.2.0 failed 1 of 8, with 59 ms.
+
+## Beside ordinary processes
+
+At nice 11, three busy threads on each CPU left a recovery 3% of it, and `long/busy-host` failed with graceful restart.
+The supervisor now moves the whole router up by 11 levels if it may. That keeps the order of fast path, cards and processors,
+and puts the processors at nice 0. The recovery then took 7.7 s beside three threads and 11.2 s beside eight, in one run each.
+
+- A fleet keeps its priorities, since 64 busy threads at nice 0 delayed an eight-core host's network by up to 119 ms. We did not measure that effect for one raised router.
+- The lab keeps them too when its neighbors, at nice 15, share the router's CPUs.
+- `long/starved-takeover` now meets its grace period, so it no longer tests what follows an expiry. With `NSFR_KEEP_PRIORITY=1` it converged 10 s after the CPUs
+  returned, but failed: its limit on `fib_mismatch_count` includes the dump at the deadline, which had 84 late entries.
+  `long/starved-past-grace-period` restores that starvation with 96 threads on each CPU, and limits only the final tables.
+
+[takeover-wave.md](takeover-wave.md) has the rank of a copy to a standby, and a higher rank for recoveries that failed.
