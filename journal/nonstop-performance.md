@@ -125,6 +125,20 @@ noticed the end of its stream only after its batch interval, and the replacement
 | A time slice of 20 ms, and nice 19, for a loading standby | No visible effect on the latency, which the backoff dominated |
 | The parallel mirror under a timer slack of 1 ms | No gain until [that slack](parity-with-release-0.3.0.md) was removed |
 
+### Result
+
+`switchover --kills 6` on 16 CPUs of the same busy guest, in three alternating pairs. `5aad6d0` also has the
+[other changes of that time](parity-with-release-0.3.0.md), such as the shorter timer slack.
+
+| | `9ddc963` | `5aad6d0` |
+| --- | --- | --- |
+| Worst recovery of each run | 73, 79 and 49 ms | 57, 43 and 42 ms |
+| Median recovery | 53, 42 and 35 ms | 46, 35 and 34 ms |
+| Kills above 50 ms, of 18 | 6 | 1 |
+| Standby ready | 2.6 to 3.8 s | 1.8 to 2.4 s |
+| Core-seconds for a crash | 12.3 to 17.6 | 8.4 to 11.1 |
+| Steal time of the whole guest | 127, 54 and 3 s | 102, 10 and 7 s |
+
 ### What remains
 
 - A takeover exports about 10 MB, because each of 60 neighbors gets the outage's withdrawals and up to 100 ms of unsent
