@@ -102,7 +102,7 @@ that one. Since `bd99511`, a card gets its journal together with a rebase or res
 
 Seed 18679 paused a card's relay 3 ms after a lost lease, and left it paused for more than the 1 s that a card waits for a successor. The card reset the connection, as it must, but the
 test still required its continuation. The test now allows a graceful restart if that neighbor's own relay is blocked, the successor has not started, and the 1 s has passed.
-A directed schedule reproduces it. That schedule fails without the exception, and with it if the card waits only 0.5 s. No second model has reviewed this change.
+A directed schedule reproduces it. That schedule fails without the exception, and with it if the card waits only 0.5 s. A second model reviewed it: the exception needs all three conditions, and under them a card must close the connection.
 
 ### Toward 100,000 schedules
 
