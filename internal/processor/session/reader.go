@@ -30,7 +30,7 @@ func (c *connection) reportFailure(err error) {
 
 // readMessages processes input until it fails or the connection is closed.
 func (c *connection) readMessages() error {
-	buffer := tcp.NewReadBuffer()
+	buffer := tcp.NewReadBuffer(c.socket, nil)
 	defer buffer.Release()
 	c.restartHoldTimer()
 	for c.ctx.Err() == nil {
