@@ -98,9 +98,6 @@ func (c *RelayConn) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// NetConn serves tcp.Unwrap.
-func (c *RelayConn) NetConn() net.Conn { return c.Conn }
-
 // GetCard returns the card that owns the connection.
 func (c *RelayConn) GetCard() fabric.Member { return c.card }
 

@@ -11,7 +11,7 @@ const maxUnattendedInput = 256 << 10
 
 // relayInput passes the neighbor's bytes to each processor in turn, until the connection ends.
 func (c *connection) relayInput(pacing readPacing) {
-	buffer, reader := tcp.NewReadBuffer(c.neighborSide, nil), newCoalescer(c.neighborSide, pacing.delay)
+	buffer, reader := tcp.NewReadBuffer(), newCoalescer(c.neighborSide, pacing.delay)
 	defer buffer.Release()
 	for isRelaying := true; isRelaying; {
 		space := buffer.GetFreeSpace()
@@ -20,7 +20,7 @@ func (c *connection) relayInput(pacing readPacing) {
 			c.relayEndOfInput()
 			break
 		}
-		isRelaying = c.forwardInput(buffer.Extend(byteCount), buffer)
+		isRelaying = c.forwardInput(buffer.Extend(byteCount))
 		buffer.Discard(byteCount)
 		pacing.waitForBytes(byteCount)
 	}
@@ -29,14 +29,13 @@ func (c *connection) relayInput(pacing readPacing) {
 }
 
 // forwardInput blocks while no processor reads, and reports false once c is ending.
-func (c *connection) forwardInput(input []byte, buffer *tcp.ReadBuffer) bool {
+func (c *connection) forwardInput(input []byte) bool {
 	c.mutex.Lock()
 	c.input.append(input)
 	receiver, hasRoom := c.attached, c.isProtected() && len(c.input.retained) < maxUnattendedInput
 	c.mutex.Unlock()
 	if receiver != nil {
 		<-receiver.ready
-		buffer.SetDestination(receiver.socket)
 		if _, err := receiver.Write(input); err == nil {
 			return true
 		}

@@ -25,7 +25,7 @@ var errFenced = errors.New("the processor is no longer attached")
 
 // relayOutput writes the whole messages of one processor to the neighbor.
 func (c *connection) relayOutput(sender *attachment) {
-	buffer := tcp.NewReadBuffer(sender.socket, c.neighborSide)
+	buffer := tcp.NewReadBuffer()
 	defer buffer.Release()
 	for {
 		byteCount, err := sender.Read(buffer.GetFreeSpace())

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -9,11 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Unwrap returns the connection beneath TLS and other wrappers. Unlike a TLS
-// connection, it closes without waiting for the peer.
+// Unwrap returns the connection beneath TLS. Unlike a TLS connection, it closes
+// without waiting for the peer.
 func Unwrap(connection net.Conn) net.Conn {
-	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
-		return Unwrap(wrapper.NetConn())
+	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+		return encrypted.NetConn()
 	}
 	return connection
 }
@@ -21,10 +22,6 @@ func Unwrap(connection net.Conn) net.Conn {
 // SetDeliveryTimeout makes the kernel end connection once the peer has accepted
 // none of the pending data for timeout. It needs no CPU time in either process.
 func SetDeliveryTimeout(connection net.Conn, timeout time.Duration) error {
-	return setOption(connection, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-}
-
-func setOption(connection net.Conn, option, value int) error {
 	socket, isTCP := Unwrap(connection).(*net.TCPConn)
 	if !isTCP {
 		return fmt.Errorf("connection has type %T, expected TCP", connection)
@@ -34,7 +31,7 @@ func setOption(connection net.Conn, option, value int) error {
 		return err
 	}
 	controlErr := raw.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 	return errors.Join(controlErr, err)
 }

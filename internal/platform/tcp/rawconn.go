@@ -33,9 +33,6 @@ func WrapRaw(connection net.Conn) net.Conn {
 	return connection
 }
 
-// NetConn serves Unwrap.
-func (c *conn) NetConn() net.Conn { return c.Conn }
-
 func (c *conn) Read(buffer []byte) (int, error) {
 	count, err := transfer(c.raw.Read, syscall.SYS_READ, buffer)
 	if err == nil && count == 0 && len(buffer) > 0 {

@@ -1,10 +1,6 @@
 package tcp
 
-import (
-	"net"
-	"sync"
-	"time"
-)
+import "sync"
 
 const (
 	smallBufferSize = 2 << 10
@@ -17,59 +13,31 @@ var largeBuffers = sync.Pool{New: func() any { return new([largeBufferSize]byte)
 
 // ReadBuffer holds the unprocessed input of a connection. It borrows a large
 // buffer only while input arrives in bulk, so an idle connection costs 2 KiB.
-// The reads and the kernel's queues shrink while its user is slow.
 type ReadBuffer struct {
 	// data starts at the beginning of small or large.
 	data  []byte
 	small []byte
 	large *[largeBufferSize]byte
-
-	source, destination net.Conn
-	window              window
-	// readTime is that of the last read into large.
-	readTime time.Time
 }
 
-// NewReadBuffer returns an empty buffer for the input of source. destination, unless
-// nil, is where that input is written. Release returns its memory.
-func NewReadBuffer(source, destination net.Conn) *ReadBuffer {
+// NewReadBuffer returns an empty buffer. Release returns its memory.
+func NewReadBuffer() *ReadBuffer {
 	small := make([]byte, 0, smallBufferSize)
-	b := &ReadBuffer{data: small, small: small, source: source, destination: destination, window: window{size: minWindowSize}}
-	b.window.limitQueues(source, destination)
-	return b
-}
-
-// SetDestination replaces the destination.
-func (b *ReadBuffer) SetDestination(destination net.Conn) {
-	if destination != b.destination {
-		b.destination = destination
-		b.window.limitQueues(b.source, destination)
-	}
+	return &ReadBuffer{data: small, small: small}
 }
 
 // GetFreeSpace returns the memory for the next read.
-func (b *ReadBuffer) GetFreeSpace() []byte {
-	return b.data[len(b.data):min(len(b.data)+b.window.size, cap(b.data))]
-}
+func (b *ReadBuffer) GetFreeSpace() []byte { return b.data[len(b.data):cap(b.data)] }
 
 // Extend adds byteCount bytes of the free space to the input and returns the input.
 func (b *ReadBuffer) Extend(byteCount int) []byte {
 	b.data = b.data[:len(b.data)+byteCount]
-	if b.large != nil {
-		b.readTime = time.Now()
-	}
 	return b.data
 }
 
 // Discard drops byteCount bytes of input. A read that filled the buffer
 // suggests more input, and a small one that ended with a whole message suggests none.
 func (b *ReadBuffer) Discard(byteCount int) {
-	if previousSize := b.window.size; b.large != nil && b.window.addSample(byteCount, time.Since(b.readTime)) {
-		// The kernel's own tuning can replace a bound, so an unchanged one is set again.
-		if min(previousSize, b.window.size) < largeBufferSize {
-			b.window.limitQueues(b.source, b.destination)
-		}
-	}
 	rest, wasFull := b.data[byteCount:], len(b.data) == cap(b.data)
 	switch {
 	case wasFull && b.large == nil:

@@ -30,7 +30,7 @@ func (c *connection) reportFailure(err error) {
 
 // readMessages processes input until it fails or the connection is closed.
 func (c *connection) readMessages() error {
-	buffer := tcp.NewReadBuffer(c.socket, nil)
+	buffer := tcp.NewReadBuffer()
 	defer buffer.Release()
 	c.restartHoldTimer()
 	for c.ctx.Err() == nil {
