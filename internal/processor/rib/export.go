@@ -38,8 +38,10 @@ const maxWriteTime = 50 * time.Millisecond
 // table's exportTable has the rest.
 type exporter struct {
 	limits exportLimits
-	// encodeSlots has the capacity RIB.coreCount, and is never closed.
-	encodeSlots chan struct{}
+	// encodeSlots and chunkSlots have the capacity RIB.coreCount, and are never closed.
+	// Streams wait for the latter instead of in the Go scheduler's queue, where
+	// import, selection and the API would be behind all of them.
+	encodeSlots, chunkSlots chan struct{}
 	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
 	encoding sync.RWMutex
 }
@@ -147,6 +149,21 @@ func (x *streamExporter) sendChunk(out *adjRIBOut, task *exportTask) error {
 		}
 	}
 	failpoint.BlockWhileEnabled("stall-export")
+	err := x.bufferChunk(out, task)
+	if task.priority == priorityUrgent {
+		x.stream.hasUrgentOutput.Store(true)
+	}
+	if err == nil && len(x.data) >= x.writeSize/2 {
+		err = x.flush()
+	}
+	return err
+}
+
+func (x *streamExporter) bufferChunk(out *adjRIBOut, task *exportTask) error {
+	if exporter := &x.stream.rib.exporter; len(task.batch.ids) > exporter.limits.smallBatchSize {
+		exporter.chunkSlots <- struct{}{}
+		defer func() { <-exporter.chunkSlots }()
+	}
 	err := ErrClosed
 	x.stream.rib.runShared(func() {
 		// Reclamation does not protect the prefix IDs of a closed stream.
@@ -155,12 +172,6 @@ func (x *streamExporter) sendChunk(out *adjRIBOut, task *exportTask) error {
 			err = nil
 		}
 	})
-	if task.priority == priorityUrgent {
-		x.stream.hasUrgentOutput.Store(true)
-	}
-	if err == nil && len(x.data) >= x.writeSize/2 {
-		err = x.flush()
-	}
 	return err
 }
 

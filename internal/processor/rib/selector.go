@@ -255,7 +255,7 @@ func (t *table) getRoundSize() int {
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	selector, scheduler := &t.rib.selector, &t.rib.importer.scheduler
 	defer scheduler.reportSelection(0, 0)
-	for isLong := len(ids) > t.getRoundSize(); len(ids) > 0; {
+	for isLong, start := len(ids) > t.getRoundSize(), time.Now(); len(ids) > 0; {
 		selector.selectAbandonedEntries()
 		t.selectUrgent()
 		round, maxWorkerCount, mustStop := ids[:min(len(ids), t.getRoundSize())], t.rib.coreCount, selector.mustInterrupt
@@ -264,6 +264,9 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 			mustStop = func() bool { return selector.mustInterrupt() || !selector.mayRunInBackground() }
 		}
 		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, mustStop)
+		if selector.setInputDelay != nil && time.Since(start) > maxPassInterval {
+			selector.setInputDelay(getInputDelay(maxPassInterval))
+		}
 		selectedCount := len(round) - len(remaining)
 		if ids = ids[selectedCount:]; len(ids) > 0 && !t.isRecovering {
 			scheduler.reportSelection(selectedCount, len(ids))
