@@ -111,6 +111,9 @@ func (e *exportTable) endSuspension() {
 		if !member.holdsInheritedRoutes {
 			member.beginTransfer()
 		}
+		if failpoint.IsEnabled("lose-resumed-withdrawal") {
+			member.advertised.RetainSet(&e.present)
+		}
 	}
 }
 
@@ -255,9 +258,6 @@ func (g *updateGroup) inheritChanges(e *exportTable, journal *journalReader, unk
 
 // assumeAdvertised makes sure that the prefixes of lists are withdrawn if they have no route.
 func (out *adjRIBOut) assumeAdvertised(lists ...*bitset.Sparse) {
-	if failpoint.IsEnabled("lose-resumed-withdrawal") {
-		return
-	}
 	for _, list := range lists {
 		out.advertised.AddSparse(list)
 	}
