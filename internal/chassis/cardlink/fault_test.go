@@ -87,20 +87,20 @@ func TestFailedReadBackIsRetriedOnLateCards(t *testing.T) {
 	c.assertRouteCounts([cardCount]int{1, 1, 1})
 }
 
-func TestSlowCardDoesNotDelayTheReadBack(t *testing.T) {
+func TestSlowCardsDoNotDelayTheReadBack(t *testing.T) {
 	t.Parallel()
 	c := newChassis(t)
 	first, _ := c.takeOver(t.Context(), time.Hour)
 	installRoute(first, 1)
-	var isSlowed atomic.Bool
+	var readCount atomic.Int64
 	for slot := range cardCount {
 		c.injectFault(slot, faultyConn{beforeWrite: func(writeCount int, _ net.Conn) {
-			if writeCount == 2 && !isSlowed.Swap(true) {
+			if writeCount == 2 && readCount.Add(1) < cardCount {
 				<-t.Context().Done()
 			}
 		}})
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*slowCardTimeout)
 	defer cancel()
 	if _, snapshot := c.takeOver(ctx, time.Hour); snapshot.RouteCounts[route.IPv4] != 1 {
 		t.Errorf("the snapshot has %v routes, expected 1", snapshot.RouteCounts)

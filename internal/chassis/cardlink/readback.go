@@ -173,7 +173,7 @@ func (p *Programmer) readBestSnapshot() (fib.Snapshot, error) {
 func countRoutes(status fib.Status) int { return status.RouteCounts[0] + status.RouteCounts[1] }
 
 // readFirstSnapshot starts on a further source whenever one fails, and after
-// doubling intervals, so that one slow card does not delay the takeover. Until
+// halving intervals, so that slow cards delay the takeover by less than 2 s. Until
 // retryDeadline, a failure does not make it read an earlier position, which would
 // take routes away from the cards that are further.
 func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time) (fib.Snapshot, bool) {
@@ -183,7 +183,7 @@ func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time
 		err      error
 	}
 	results, running := make(chan result, len(sources)), map[int]source{}
-	for index, delay := 0, slowCardTimeout; index < len(sources) || len(running) > 0; index, delay = index+1, 2*delay {
+	for index, delay := 0, slowCardTimeout; index < len(sources) || len(running) > 0; index++ {
 		var next <-chan time.Time
 		if index < len(sources) {
 			if sources[index].Status.Position != sources[0].Status.Position && time.Now().Before(retryDeadline) {
@@ -197,6 +197,7 @@ func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time
 		}
 		select {
 		case <-next:
+			delay /= 2
 		case finished := <-results:
 			delete(running, finished.index)
 			if finished.err != nil {
