@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -186,6 +187,26 @@ func TestBFDFailureTakesAPortDownOnlyWithTheNeighborsCBit(t *testing.T) {
 		c.expectPaths(
 			cardlink.PathState{Down: isCut, BFDFailed: isCut, BFDFailureCount: 1, PeerIndependent: true},
 			cardlink.PathState{BFDFailed: isCut, BFDFailureCount: 1})
+	}
+}
+
+func TestNewConnectionCarriesTheBFDFailuresBeforeIt(t *testing.T) {
+	c := newTestCard(t)
+	transport := &c.settings.Neighbors[0].Transport
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(transport.Local.Addr(), 0)))
+	c.check(err)
+	defer listener.Close()
+	transport.Remote = netip.MustParseAddrPort(listener.Addr().String())
+	c.takeOver()
+	c.waitUntilUp()
+	c.neighbors[1].SetCut(true)
+	c.expectPaths(cardlink.PathState{PeerIndependent: true}, cardlink.PathState{BFDFailed: true, BFDFailureCount: 1})
+	request := cardlink.RelayRequest{Epoch: c.view.Epoch, Neighbor: bgpNeighbor}
+	relay, err := cardlink.DialRelay(t.Context(), c.processors[c.view.Epoch.Slot], fabric.CardMember(0), request)
+	c.check(err)
+	defer relay.Close()
+	if expected := c.programmer.GetCards()[0].Ports[1].CountBFDFailures(); relay.Status.BFDFailureCount != expected || expected == 0 {
+		t.Errorf("BFDFailureCount is %d, expected %d", relay.Status.BFDFailureCount, expected)
 	}
 }
 

@@ -162,6 +162,7 @@ func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
 	}
 	if !slices.Equal(states, c.portStates) {
 		c.portStates = states
+		c.relay.SetBFDFailureCounts(countBFDFailures(c.applied.settings, states))
 		c.server.ReportPorts(states)
 	}
 	// Logging comes last, so that a slow disk does not delay rerouting.

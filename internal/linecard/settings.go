@@ -2,6 +2,7 @@ package linecard
 
 import (
 	"math"
+	"net/netip"
 	"sync/atomic"
 
 	"nsfr/internal/chassis/cardlink"
@@ -51,4 +52,16 @@ func listRelayNeighbors(settings *cardlink.Settings, slot int) []relay.Neighbor 
 		}
 	}
 	return neighbors
+}
+
+// countBFDFailures returns the count of each neighbor's port.
+func countBFDFailures(settings *cardlink.Settings, states []cardlink.PortState) map[netip.Addr]uint64 {
+	countsByPort, counts := map[string]uint64{}, map[netip.Addr]uint64{}
+	for _, state := range states {
+		countsByPort[state.Name] = state.CountBFDFailures()
+	}
+	for _, neighbor := range settings.Neighbors {
+		counts[neighbor.Address] = countsByPort[neighbor.Port]
+	}
+	return counts
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -37,6 +38,8 @@ type neighbor struct {
 	adoptedAllStale route.FamilySet
 	// sweeps is nil, or is closed when the last goroutine of finishSweep ends.
 	sweeps [route.FamilyCount]chan struct{}
+	// bfdFailureCount counts the failures of the last link that peer was given.
+	bfdFailureCount atomic.Uint64
 
 	mutex sync.Mutex
 	link  link
@@ -111,6 +114,7 @@ func (n *neighbor) dial(ctx context.Context) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.waitForBFDFailures(ctx, relay.Status.BFDFailureCount)
 	return relay, nil
 }
 

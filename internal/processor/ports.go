@@ -1,9 +1,12 @@
 package processor
 
 import (
+	"context"
 	"net/netip"
+	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
@@ -64,6 +67,19 @@ func (n *neighbor) setLink(current link) {
 		n.peer.SetLink(current.withFailuresSince(previous).getSessionState())
 		n.peer.SetLink(current.getSessionState())
 	}
+	n.bfdFailureCount.Store(current.CountBFDFailures())
+}
+
+// waitForBFDFailures keeps a new connection behind the report of the failures that
+// preceded it, which takes another fabric connection and would reset it. The report
+// may never come if the card has restarted.
+func (n *neighbor) waitForBFDFailures(ctx context.Context, failureCount uint64) {
+	const timeout, pollInterval = 10 * time.Second, 20 * time.Millisecond
+	for deadline := time.Now().Add(timeout); n.bfdFailureCount.Load() < failureCount; {
+		if time.Now().After(deadline) || wait.Sleep(ctx, pollInterval) != nil {
+			return
+		}
+	}
 }
 
 // withFailuresSince returns l as it was during any failure after previous,
@@ -92,8 +108,7 @@ func getLink(cards []cardlink.CardState, port cardlink.Port) link {
 }
 
 // watchCards gives the cards' reports to the sessions until the epoch ends. It
-// never waits for the RIB, because a late failure would reset a session that
-// has reconnected meanwhile.
+// never waits for the RIB, because new connections wait for it.
 func (a *active) watchCards() {
 	for a.waitForSignal(a.programmer.CardsChanged()) {
 		a.updateLinks()

@@ -66,6 +66,8 @@ type flushCounter struct {
 
 func (h *flushCounter) Flush(route.Family, string) { h.count++ }
 
+func (*flushCounter) GetRestartFlags() session.RestartFlags { return session.RestartFlags{} }
+
 func TestSessionFollowsEachReportOfItsFamily(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, current := &flushCounter{}, link{}.forNeighbor(netip.IPv6Loopback())

@@ -30,6 +30,7 @@ func (p *processor) acceptRelay(connection net.Conn, from fabric.Member) {
 		connection.Close()
 		return
 	}
+	neighbor.waitForBFDFailures(neighbor.active.ctx, request.BFDFailureCount)
 	neighbor.peer.Accept(cardlink.NewRelayConn(connection, p.endpoint, from, request, cardlink.RelayStatus{ID: request.ID}))
 }
 

@@ -1,6 +1,7 @@
 package processor
 
 import (
+	"net"
 	"net/netip"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,9 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
 )
 
 func TestRelayWaitsOnlyForItsOwnEpoch(t *testing.T) {
@@ -38,4 +42,35 @@ func TestOnlyTheNeighborsOwnCardMayRelayForIt(t *testing.T) {
 			t.Errorf("the request of card %d for a neighbor of card %d has error %v", slot, ownSlot, err)
 		}
 	}
+}
+
+func TestReportOfAnEarlierBFDFailureSparesANewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		address := netip.MustParseAddr("192.0.2.2")
+		router := &config.Router{Ports: []config.Port{{Name: "uplink"}}, Neighbors: []config.Neighbor{{Address: address, Port: "uplink"}}}
+		router.BGP.GracefulRestart = new(true)
+		a := &active{ctx: t.Context(), epoch: fabric.Epoch{Counter: 1}}
+		n := &neighbor{active: a, peer: session.Start(session.Options{
+			Config: session.Config{Passive: true, RouterID: address.Next()}, Handler: &flushCounter{},
+		})}
+		defer n.peer.Stop()
+		a.topology.Store(&topology{layout: assignLayout(compiledConfig{Router: router}, fib.Directory{}, nil), neighbors: map[netip.Addr]*neighbor{address: n}})
+		var p processor
+		p.active.Store(a)
+
+		var repaired link
+		repaired.Paths[route.IPv4] = cardlink.PathState{BFDFailureCount: 1, PeerIndependent: true}
+		cardSide, processorSide := net.Pipe()
+		go p.acceptRelay(processorSide, fabric.CardMember(0))
+		request := cardlink.RelayRequest{Epoch: a.epoch, Neighbor: address, BFDFailureCount: repaired.CountBFDFailures()}
+		if _, err := cardlink.SendRelayRequestOn(t.Context(), cardSide, a.epoch.Holder(), request); err != nil {
+			t.Fatal(err)
+		}
+		reportTime := time.Now().Add(3 * time.Second)
+		time.AfterFunc(time.Until(reportTime), func() { n.setLink(repaired) })
+		message := make([]byte, bgp.MaxMessageLength)
+		if _, err := cardSide.Read(message); err != nil || bgp.GetMessageType(message) != bgp.TypeOpen || time.Now().Before(reportTime) {
+			t.Errorf("read type %d with error %v, %s after the report, expected an OPEN behind it", bgp.GetMessageType(message), err, time.Since(reportTime))
+		}
+	})
 }

@@ -25,3 +25,8 @@ type PathState struct {
 	// PeerIndependent is the C bit of the peer's BFD packets.
 	PeerIndependent bool `json:",omitzero"`
 }
+
+// CountBFDFailures returns the sum over both families.
+func (s PortState) CountBFDFailures() uint64 {
+	return s.Paths[route.IPv4].BFDFailureCount + s.Paths[route.IPv6].BFDFailureCount
+}

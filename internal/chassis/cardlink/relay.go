@@ -51,6 +51,8 @@ type RelayRequest struct {
 	InputOffset uint64 `json:",omitempty"`
 	// Notification is the last message of RelayTerminate, or empty.
 	Notification []byte `json:",omitempty"`
+	// BFDFailureCount is that of RelayStatus, for a connection that a card offers.
+	BFDFailureCount uint64 `json:",omitempty"`
 }
 
 // RelayAnswer accepts a RelayRequest unless Refusal is set.
@@ -66,6 +68,8 @@ type RelayStatus struct {
 	InputStart, InputEnd uint64 `json:",omitempty"`
 	// Watermark is the last one whose preceding messages the card has accepted.
 	Watermark []byte `json:",omitempty"`
+	// BFDFailureCount is PortState.CountBFDFailures before a new connection.
+	BFDFailureCount uint64 `json:",omitempty"`
 }
 
 // RelayConn is a processor's end of a relayed BGP connection.

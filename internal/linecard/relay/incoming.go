@@ -110,7 +110,7 @@ func (r *Relay) offerToProcessor(ctx context.Context, current *term, held *heldC
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
-	request := cardlink.RelayRequest{Epoch: current.epoch, Neighbor: held.neighbor.Address, ID: held.id}
+	request := cardlink.RelayRequest{Epoch: current.epoch, Neighbor: held.neighbor.Address, ID: held.id, BFDFailureCount: r.getBFDFailureCount(held.neighbor.Address)}
 	processorSide, _, err := cardlink.SendRelayRequest(ctx, r.endpoint, current.epoch.Holder(), request)
 	return processorSide, err
 }

@@ -36,7 +36,7 @@ func (r *Relay) serveOpen(processorSide net.Conn, request cardlink.RelayRequest)
 	}
 	c := newConnection(neighbor, neighborSide)
 	// If the answer cannot be written, the relayed connection ends at once.
-	_ = cardlink.AnswerRelayRequest(processorSide, cardlink.RelayStatus{ID: c.id}, nil)
+	_ = cardlink.AnswerRelayRequest(processorSide, cardlink.RelayStatus{ID: c.id, BFDFailureCount: r.getBFDFailureCount(neighbor.Address)}, nil)
 	r.startConnection(owner, c, processorSide)
 	return nil
 }

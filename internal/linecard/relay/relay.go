@@ -78,9 +78,10 @@ type Relay struct {
 	inputBandwidth bandwidth.Limiter
 
 	// mutex guards the fields below. It is never held while waiting for a peer.
-	mutex     sync.Mutex
-	term      *term
-	neighbors map[netip.Addr]Neighbor
+	mutex            sync.Mutex
+	term             *term
+	neighbors        map[netip.Addr]Neighbor
+	bfdFailureCounts map[netip.Addr]uint64
 	// changed is closed and replaced when term or neighbors changes, or a connection ends.
 	changed   chan struct{}
 	listeners map[netip.AddrPort]*listener
@@ -174,4 +175,17 @@ func (r *Relay) Close() error {
 	}
 	r.SetEpoch(fabric.Epoch{}, false)
 	return r.SetNeighbors(nil)
+}
+
+// SetBFDFailureCounts takes ownership of the cardlink.RelayStatus.BFDFailureCount of each neighbor.
+func (r *Relay) SetBFDFailureCounts(counts map[netip.Addr]uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.bfdFailureCounts = counts
+}
+
+func (r *Relay) getBFDFailureCount(neighbor netip.Addr) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.bfdFailureCounts[neighbor]
 }
