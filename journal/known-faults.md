@@ -98,21 +98,13 @@ The other broken routers need nonstop routing, or existed in 0.3.0.
 
 ## A slow core
 
-We had counted this fault as fixed because `long/mass-link-failure` passes. But nobody had slowed its core. A real-time thread on the router's CPU now ran for 2 of every
-6 ms, or 3 of every 5. Each row is one run, on CPUs that other work also used, and the old and new runs were up to 40 minutes apart.
+[slow-core.md](slow-core.md) has this fault.
 
-| Build | CPU time taken | Result |
-| --- | --- | --- |
-| 0.3.0 | 33% | Passed, and recovered in about 48 s |
-| 0.3.0 | 60% | **6 routes withdrawn**, 1,656 late UPDATEs, no probe lost. Recovered in about 120 s. |
-| Nonstop routing | None | Passed, and recovered in about 93 s |
-| Nonstop routing | 33%, 60% | **Failed the first `expect`.** The API did not show the flaps within 3 s, although the log shows them. |
-| Graceful restart | 60% | The same |
-| Graceful restart, with longer timeouts for the steps | 60% | **15,231 routes withdrawn**, 12,157 late UPDATEs, 476 probes lost. Recovered in about 610 s. Another run withdrew 11,768. |
-| Nonstop routing, with those timeouts | 60% | **21 routes withdrawn** before an API timeout ended the run |
+## Three slow cards
 
-The final tables were right in each run that reached them. In the run that withdrew 15,231 routes, the cards used 20% of the core, and the active processor the 16% that was left.
-Our guess is that it then falls behind the 20,000 changes/s, and the checker sees changes that are over 5 s late. We did not trace that, or why 0.3.0 recovers five times sooner.
+A successor started to read a further card after 1, 2 and 4 s. In `stuck-slow-card` the fast card is usually the furthest, and so the first. When all four had the same position,
+the read-back took 7 s and the scenario failed. The intervals now halve, so every card is tried within 2 s. The cost is a bounded number of wasted reads on a starved machine:
+64 in the twelve takeovers of `long/takeover-wave` with graceful restart, which passed.
 
 ## A broken read of the furthest card
 

@@ -104,7 +104,7 @@ Seed 18679 paused a card's relay 3 ms after a lost lease, and left it paused for
 test still required its continuation. The test now allows a graceful restart if that neighbor's own relay is blocked, the successor has not started, and the 1 s has passed.
 A directed schedule reproduces it. That schedule fails without the exception, and with it if the card waits only 0.5 s. A second model reviewed it: the exception needs all three conditions, and under them a card must close the connection.
 
-### Toward 100,000 schedules
+### 100,000 schedules
 
 Seeds 1 to 58,000 ran in blocks of 1,000 or 2,000, at a low priority on three shared CPUs, where a schedule took about 125 ms of CPU time. The build had the retry of a
 broken read-back (`6334c45`), and from seed 25,001 on the exception above.
@@ -114,3 +114,4 @@ broken read-back (`6334c45`), and from seed 25,001 on the exception above.
 | 55,000 | No violation, and 36 without a verdict, in 128,203 takeovers of 258,039 protected sessions |
 | 18,001 to 19,000 | Ended at seed 18679, by the fault of the test above |
 | 2,001 to 4,000 | Ended by the 5-minute timeout of the test binary, on one CPU's worth of time, with no violation until then |
+| Those 3,000 again, and 58,001 to 100,000, with the export's chunk slots on 16 idle CPUs | No violation and none without a verdict, in takeovers of 208,594 protected sessions |

@@ -3,8 +3,10 @@
 **Problem.** `scenarios/long/takeover-wave.yaml` kills 12 of 25 active processors during a burst that continues. The router at which the burst
 enters could not load a standby in 240 s, since each copy was overrun.
 
-**State.** It passed one of three runs with the copy's rank and nonstop routing, and **no run with graceful restart**. All ran on a 32-vCPU guest
-whose other cores had varying work. They are single runs and did not alternate, so they show causes rather than gains.
+**State.** On a less busy host it passed once in each mode. With nonstop routing all 717 sessions continued, every promise held and the fleet recovered in 55 s. With graceful
+restart and [chunk slots](slow-core.md) it recovered in 122 s, and one session missed its grace period. The fast paths then took 25% of the three CPUs.
+
+The runs below are earlier, on a 32-vCPU guest whose other cores had varying work. They are single runs and did not alternate, so they show causes rather than gains.
 
 ## Where the CPUs go
 

@@ -195,7 +195,11 @@ func (n *Node) publishView() {
 	case n.view.ProcessorLive && (!previous.ProcessorLive || previous.Epoch != n.view.Epoch):
 		n.logger.Info("processor is active", "processor", n.view.Epoch.Holder(), "epoch", n.view.Epoch.String())
 	case previous.ProcessorLive && !n.view.ProcessorLive:
-		n.logger.Warn("no processor is active", "epoch", previous.Epoch.String(), "cause", n.machine.GetState().Cause.String())
+		cause := n.machine.GetState().Cause.String()
+		if n.view.Epoch != previous.Epoch {
+			cause = "newer epoch" // A vote request can overtake the loss of the connection.
+		}
+		n.logger.Warn("no processor is active", "epoch", previous.Epoch.String(), "cause", cause)
 	}
 }
 
