@@ -160,9 +160,11 @@ func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
 		states[index] = port.getState()
 		c.plane.SetPortDown(port.ID, port.getDownFamilies())
 	}
+	if settings := c.applied.settings; settings != nil {
+		c.relay.SetBFDFailureCounts(countBFDFailures(settings, states))
+	}
 	if !slices.Equal(states, c.portStates) {
 		c.portStates = states
-		c.relay.SetBFDFailureCounts(countBFDFailures(c.applied.settings, states))
 		c.server.ReportPorts(states)
 	}
 	// Logging comes last, so that a slow disk does not delay rerouting.

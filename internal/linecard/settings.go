@@ -54,14 +54,16 @@ func listRelayNeighbors(settings *cardlink.Settings, slot int) []relay.Neighbor 
 	return neighbors
 }
 
-// countBFDFailures returns the count of each neighbor's port.
+// countBFDFailures returns the count of each neighbor's port, unless it is 0.
 func countBFDFailures(settings *cardlink.Settings, states []cardlink.PortState) map[netip.Addr]uint64 {
 	countsByPort, counts := map[string]uint64{}, map[netip.Addr]uint64{}
 	for _, state := range states {
 		countsByPort[state.Name] = state.CountBFDFailures()
 	}
 	for _, neighbor := range settings.Neighbors {
-		counts[neighbor.Address] = countsByPort[neighbor.Port]
+		if count := countsByPort[neighbor.Port]; count > 0 {
+			counts[neighbor.Address] = count
+		}
 	}
 	return counts
 }

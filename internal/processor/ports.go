@@ -72,7 +72,7 @@ func (n *neighbor) setLink(current link) {
 
 // waitForBFDFailures keeps a new connection behind the report of the failures that
 // preceded it, which takes another fabric connection and would reset it. The report
-// may never come if the card has restarted.
+// never comes if the card or the port is replaced meanwhile.
 func (n *neighbor) waitForBFDFailures(ctx context.Context, failureCount uint64) {
 	const timeout, pollInterval = 10 * time.Second, 20 * time.Millisecond
 	for deadline := time.Now().Add(timeout); n.bfdFailureCount.Load() < failureCount; {

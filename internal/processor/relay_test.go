@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fabric/fabrictest"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/processor/session"
@@ -73,4 +74,21 @@ func TestReportOfAnEarlierBFDFailureSparesANewConnection(t *testing.T) {
 			t.Errorf("read type %d with error %v, %s after the report, expected an OPEN behind it", bgp.GetMessageType(message), err, time.Since(reportTime))
 		}
 	})
+}
+
+func TestDialWaitsForTheReportOfAnEarlierBFDFailure(t *testing.T) {
+	endpoints := fabrictest.ListenAll(t, 1)
+	n := &neighbor{active: &active{endpoint: endpoints[fabric.ProcessorMember(0)]}}
+	endpoints[fabric.CardMember(0)].Handle(fabric.ServiceRelay, func(connection net.Conn, _ fabric.Member) {
+		defer connection.Close()
+		_, err := cardlink.ReadRelayRequest(connection)
+		_ = cardlink.AnswerRelayRequest(connection, cardlink.RelayStatus{BFDFailureCount: 1}, err) // dial reports a failure.
+		time.Sleep(100 * time.Millisecond)
+		n.bfdFailureCount.Store(1)
+	})
+	relay, err := n.dial(t.Context())
+	if count := n.bfdFailureCount.Load(); err != nil || count != 1 {
+		t.Fatalf("dial returned error %v with bfdFailureCount %d, expected 1", err, count)
+	}
+	relay.Close()
 }

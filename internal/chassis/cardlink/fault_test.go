@@ -303,3 +303,22 @@ func TestBrokenReadOfTheFurthestCardIsRepeated(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowFurthestCardsPrecedeAFastEarlierOne(t *testing.T) {
+	t.Parallel()
+	c := newChassis(t)
+	first, _ := c.takeOver(t.Context(), time.Hour)
+	installRoute(first, 1)
+	first.SetReachability(allButCard0, allButCard0)
+	testutil.WaitUntil(t, "card 0 has lost the processor", func() bool { return !c.cards[0].options.Replica.GetNextDeadline().IsZero() })
+	installRoute(first, 2)
+	for slot := 1; slot < cardCount; slot++ {
+		c.injectFault(slot, faultyConn{beforeWrite: func(writeCount int, _ net.Conn) {
+			if writeCount == 2 {
+				time.Sleep(2 * slowCardTimeout)
+			}
+		}})
+	}
+	c.takeOver(t.Context(), time.Hour)
+	c.assertRouteCounts([cardCount]int{2, 2, 2})
+}

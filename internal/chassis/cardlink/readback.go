@@ -14,6 +14,9 @@ import (
 	"nsfr/internal/platform/wait"
 )
 
+// furthestCardTimeout is how long a read-back waits for the cards that got furthest.
+const furthestCardTimeout = 3 * slowCardTimeout
+
 var errReadFailed = errors.New("cannot read the FIB")
 
 // source is a card's FIB, which can be read on connection.
@@ -173,9 +176,9 @@ func (p *Programmer) readBestSnapshot() (fib.Snapshot, error) {
 func countRoutes(status fib.Status) int { return status.RouteCounts[0] + status.RouteCounts[1] }
 
 // readFirstSnapshot starts on a further source whenever one fails, and after
-// halving intervals, so that slow cards delay the takeover by less than 2 s. Until
-// retryDeadline, a failure does not make it read an earlier position, which would
-// take routes away from the cards that are further.
+// halving intervals, so that slow cards cost a bounded time. An earlier position would
+// take routes away from the cards that are further. It is therefore read only after
+// furthestCardTimeout, or after retryDeadline if those have failed.
 func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time) (fib.Snapshot, bool) {
 	type result struct {
 		index    int
@@ -183,17 +186,24 @@ func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time
 		err      error
 	}
 	results, running := make(chan result, len(sources)), map[int]source{}
-	for index, delay := 0, slowCardTimeout; index < len(sources) || len(running) > 0; index++ {
+	isEarlier := func(index int) bool {
+		return index < len(sources) && sources[index].Status.Position != sources[0].Status.Position
+	}
+	furthestDeadline := time.Now().Add(furthestCardTimeout)
+	for index, delay := 0, slowCardTimeout; index < len(sources) || len(running) > 0; {
 		var next <-chan time.Time
-		if index < len(sources) {
-			if sources[index].Status.Position != sources[0].Status.Position && time.Now().Before(retryDeadline) {
-				break // This early, every previous read has failed.
-			}
+		switch now := time.Now(); {
+		case isEarlier(index) && len(running) > 0 && now.Before(furthestDeadline):
+			next = time.After(furthestDeadline.Sub(now))
+		case isEarlier(index) && now.Before(retryDeadline):
+			return fib.Snapshot{}, false
+		case index < len(sources):
 			running[index], next = sources[index], time.After(delay)
-			go func() {
+			go func(index int) {
 				snapshot, err := readSnapshot(sources[index].connection)
 				results <- result{index, snapshot, err}
-			}()
+			}(index)
+			index++
 		}
 		select {
 		case <-next:

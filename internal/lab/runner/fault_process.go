@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/lab/launcher"
 	"nsfr/internal/lab/record"
@@ -156,7 +158,7 @@ func (i *injection) recordProcessLoss(process Process, effect record.Fault) {
 	} else {
 		effect.Kind = record.StandbyOutage
 	}
-	recordEnd := i.recordEffect(effect)
+	recordEnd, startTime := i.recordEffect(effect), time.Now()
 	if isOutage {
 		router.controlOutageEnds = append(router.controlOutageEnds, recordEnd)
 	}
@@ -164,7 +166,8 @@ func (i *injection) recordProcessLoss(process Process, effect record.Fault) {
 		router.mutex.Lock()
 		defer router.mutex.Unlock()
 		router.processorLossCounts[process]--
-		if last := router.lastRedundancy.Load(); process == Process(last.Slot) {
+		isShortPause := i.Kind == "pause" && time.Since(startTime) < consensus.HeartbeatTimeout-consensus.HeartbeatInterval
+		if last := router.lastRedundancy.Load(); process == Process(last.Slot) && !isShortPause {
 			router.outdatedRedundancy = last
 		}
 		// The return of either processor ends an outage of both.

@@ -12,6 +12,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/lab/record"
 	"nsfr/internal/lab/record/recordtest"
 	"nsfr/internal/supervisor"
 )
@@ -64,5 +65,21 @@ func TestOnlyAKillWithADurationHoldsBackTheRespawn(t *testing.T) {
 		if err := killProcesses(t.Context(), &injection{Fault: fault, lab: lab, router: router}); err != nil || len(holds) != expectedHoldCount {
 			t.Errorf("a kill for %s has the holds %v and error %v, expected %d holds", duration, holds, err, expectedHoldCount)
 		}
+	}
+}
+
+func TestStandbyLossAfterAShortPauseIsNoControlOutage(t *testing.T) {
+	empty := recordtest.New(t, "routers: [{name: edge, neighbors: [{count: 1}]}]")
+	lab := &Lab{Recorder: recordtest.NewRecorder(empty, 0)}
+	router := &Router{Router: empty.Topology.Routers[0], StateDirectory: t.TempDir()}
+	router.lastRedundancy.Store(&api.Redundancy{PeerRole: api.RoleStandby})
+	pause := &injection{Fault: Fault{Kind: "pause"}, lab: lab, router: router}
+	pause.recordProcessLoss(0, record.Fault{})
+	if err := pause.heal(); err != nil {
+		t.Fatal(err)
+	}
+	(&injection{lab: lab, router: router}).recordProcessLoss(1, record.Fault{})
+	if router.hasEffect("", record.ControlOutage) {
+		t.Error("the loss is a control-outage, expected a standby-outage")
 	}
 }

@@ -175,3 +175,13 @@ func TestPacingAppliesToAnEstablishedConnection(t *testing.T) {
 		t.Errorf("3 MiB at 4 MiB/s took %s", elapsed)
 	}
 }
+
+func TestOfferCarriesTheBFDFailureCount(t *testing.T) {
+	c := newTestCard(t)
+	c.relay.SetBFDFailureCounts(map[netip.Addr]uint64{c.neighbors[0].Address: 3})
+	c.dialFromNeighbor(c.neighbors[0])
+	accepted := <-c.offers
+	if c.adopt(accepted.Conn, nil); accepted.request.BFDFailureCount != 3 {
+		t.Errorf("BFDFailureCount is %d, expected 3", accepted.request.BFDFailureCount)
+	}
+}

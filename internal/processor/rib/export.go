@@ -38,10 +38,11 @@ const maxWriteTime = 50 * time.Millisecond
 // table's exportTable has the rest.
 type exporter struct {
 	limits exportLimits
-	// encodeSlots and chunkSlots have the capacity RIB.coreCount, and are never closed.
+	// encodeSlots and each of chunkSlots have the capacity RIB.coreCount, and are never closed.
 	// Streams wait for the latter instead of in the Go scheduler's queue, where
 	// import, selection and the API would be behind all of them.
-	encodeSlots, chunkSlots chan struct{}
+	encodeSlots chan struct{}
+	chunkSlots  [priorityCount]chan struct{}
 	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
 	encoding sync.RWMutex
 }
@@ -161,8 +162,8 @@ func (x *streamExporter) sendChunk(out *adjRIBOut, task *exportTask) error {
 
 func (x *streamExporter) bufferChunk(out *adjRIBOut, task *exportTask) error {
 	if exporter := &x.stream.rib.exporter; len(task.batch.ids) > exporter.limits.smallBatchSize {
-		exporter.chunkSlots <- struct{}{}
-		defer func() { <-exporter.chunkSlots }()
+		exporter.chunkSlots[task.priority] <- struct{}{}
+		defer func() { <-exporter.chunkSlots[task.priority] }()
 	}
 	err := ErrClosed
 	x.stream.rib.runShared(func() {

@@ -56,9 +56,12 @@ func New(options Options) *RIB {
 		publisher: publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
 		coreCount: coreCount,
 		buildID:   options.BuildID,
-		exporter:  exporter{limits: defaultExportLimits, encodeSlots: make(chan struct{}, coreCount), chunkSlots: make(chan struct{}, coreCount)},
+		exporter:  exporter{limits: defaultExportLimits, encodeSlots: make(chan struct{}, coreCount)},
 		cancel:    cancel,
 		done:      ctx.Done(),
+	}
+	for priority := range priorityCount {
+		r.exporter.chunkSlots[priority] = make(chan struct{}, coreCount)
 	}
 	r.topology.Store(&topology{settings: options.Settings})
 	r.selector.rib, r.publisher.rib, r.importer = r, r, newImporter(r)
