@@ -146,8 +146,7 @@ func (c *card) close() {
 
 // setView fences every epoch but the view's before it returns.
 func (c *card) setView(view redundancy.View) {
-	previous := c.view.Swap(&view)
-	c.wakeup.Notify()
+	previous := c.view.Load()
 	if view.Epoch != previous.Epoch || view.ProcessorLive != previous.ProcessorLive {
 		if previous.ProcessorLive {
 			collector.Postpone(garbagePercent) // The successor waits for the slowest card.
@@ -155,6 +154,8 @@ func (c *card) setView(view redundancy.View) {
 		c.relay.SetEpoch(view.Epoch, view.ProcessorLive)
 		c.server.SetEpoch(view.Epoch, view.ProcessorLive)
 	}
+	c.view.Store(&view) // The status must not show an epoch before its fence.
+	c.wakeup.Notify()
 }
 
 func (c *card) setSettings(settings cardlink.Settings) {

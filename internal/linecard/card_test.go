@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -174,6 +175,28 @@ func TestBFDKeepsItsDiscriminatorsThroughSwitchoverAndProgramming(t *testing.T) 
 	}
 	c.waitUntilInstalled(c.programmer.Program(changes))
 	c.expectUndisturbed(before)
+}
+
+func TestStatusShowsAnEpochOnlyAfterItsFence(t *testing.T) {
+	c := newTestCard(t)
+	var epochAtFence atomic.Pointer[fabric.Epoch]
+	c.card.mutex.Lock()
+	c.card.server = cardlink.NewServer(cardlink.ServerOptions{
+		Replica: c.card.replica, Relay: c.card.relay, Logger: c.card.logger, Configure: func(cardlink.Settings) {},
+		SetSynchronized: func(isSynchronized bool) {
+			if !isSynchronized {
+				epochAtFence.Store(new(c.card.GetCardStatus().Epoch))
+			}
+		},
+	})
+	c.card.mutex.Unlock()
+	c.card.endpoint.Handle(fabric.ServiceCardControl, c.card.server.Serve)
+	c.takeOver()
+	previous := c.view.Epoch
+	c.takeOver()
+	if actual := *epochAtFence.Load(); actual != previous {
+		t.Errorf("the status had epoch %s while epoch %s was being fenced", actual, previous)
+	}
 }
 
 func TestBFDFailureTakesAPortDownOnlyWithTheNeighborsCBit(t *testing.T) {
