@@ -438,3 +438,10 @@ probes of a flow, 82.6 ms in the last run. Neither version fails on that interva
 
 The same model read `1f26436`, which runs the tests of `redundancy` serially. It changes no assertion, timeout or input. The tests lose only the load that they
 put on each other, which none of them required. They passed with and without the race detector on two shared CPUs, in 15 and 12 s.
+
+### Full scale at c7d9481
+
+Both modes ran side by side, on 16 CPUs each, with an upgrade from 0.3.0. Nonstop routing passed 46 of 46 scenarios, and graceful restart 31 of 32. No probe was lost.
+
+In `carrier-policy`, a card's status showed epoch 14, and its FIB then advanced by one batch of epoch 13. The card stored its view, which the API reports, before it fenced the old
+connection. Its vote and its answers to the successor already followed the fence, so no two processors programmed it. `cb6edbc` stores the view last, with a unit test that failed before.

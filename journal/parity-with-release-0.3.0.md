@@ -88,3 +88,10 @@ finished after 4.2 s of 6.8, and the copy had begun only in its last 0.6 s. A la
 - **Splicing unprotected input** could save about 0.4 core-seconds. It needs a second relay path, and was not built.
 - **Publishing less often during a long pass** would finish the FIB sooner only by telling the neighbors later. It was not built.
 - **A long slack for the monitor thread alone** needs `CAP_SYS_NICE` and a guess at that thread's ID. It was not built.
+
+## Later runs
+
+`e67a6c3` and release 0.3.0, three alternating runs: graceful restart took 1.83 to 2.41 s against 1.61 to 2.39, and 12.4 to 15.2 core-seconds against 9.8 to 14.5.
+The worst of its 20 kills with nonstop routing took 47, 32 and 31 ms, with medians of 24, 24 and 21. Those of `696d71c` took 29, 26 and 39 ms, with medians of 23, 24 and 28.
+A crash cost them 5.2 to 8.6 core-seconds. [The manual](../docs/performance.md) has the runs of `c7d9481`. On 2 cores of a stalled host, before the changes above, graceful
+restart took 10.6, 12.4, 8.1 and 7.6 s, against 11.6, 9.9 and 7.0.

@@ -15,6 +15,7 @@ The fleet of `examples/random-faults.yaml` has 132 processes. So that any path c
 | 2 | 1,000 | 2 | `1678027` | 40.6 ms | Passed |
 | 1 | 1,000 | | Three runs with the [fast path](fast-path.md) | 29.6, 34.0, 32.3 ms | Passed in 3 of 3 |
 | 1 | 1,000 | | `dbe2fd2` | 41.3 ms | Passed |
+| 12 cores of a larger one | 1,000 | | `bae0370`, with nonstop routing | 29.8 ms | Passed |
 
 The first two rows also had the lab fixes below, which were committed afterwards. No run lost a judged probe, withdrew an unchanged route, left a wrong FIB entry, lost a commit or had a false BFD failure.
 
