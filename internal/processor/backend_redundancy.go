@@ -1,6 +1,7 @@
 package processor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,9 +39,16 @@ func convertRole(role string) api.Role {
 }
 
 func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
-	status := p.node.GetStatus()
+	return p.describeRedundancy(p.node.GetStatus()), nil
+}
+
+func (p *processor) describeRedundancy(status redundancy.Status) api.Redundancy {
+	role := p.describeRole(status)
+	if role.Role == api.RoleStarting {
+		status.SwitchoverError, status.NonstopRoutingReady = cmp.Or(status.SwitchoverError, errors.New("this processor is still starting")), false
+	}
 	result := api.Redundancy{
-		ProcessorRole:       p.describeRole(status),
+		ProcessorRole:       role,
 		PeerRole:            convertRole(status.Members[fabric.ProcessorMember(1-p.slot)].Role),
 		ConfigRevision:      status.ConfigRevision,
 		StandbySynchronized: status.StandbyReady,
@@ -62,7 +70,7 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 	result.Switchovers = describeSwitchovers(status.Switchovers)
 	active := p.active.Load()
 	if active == nil {
-		return result, nil
+		return result
 	}
 	cards, sequence := active.programmer.GetCards(), active.programmer.GetStatus().Position.Sequence
 	for slot, card := range cards {
@@ -72,7 +80,7 @@ func (p *processor) GetRedundancy(context.Context) (api.Redundancy, error) {
 		result.CheckpointLag = active.replication.GetProtection().UpdateLag
 	}
 	result.Recovery = active.takeover.getStatus()
-	return result, nil
+	return result
 }
 
 func describeSwitchovers(records []redundancy.Switchover) (switchovers []api.Switchover) {
