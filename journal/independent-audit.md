@@ -445,3 +445,5 @@ Both modes ran side by side, on 16 CPUs each, with an upgrade from 0.3.0. Nonsto
 
 In `carrier-policy`, a card's status showed epoch 14, and its FIB then advanced by one batch of epoch 13. The card stored its view, which the API reports, before it fenced the old
 connection. Its vote and its answers to the successor already followed the fence, so no two processors programmed it. `cb6edbc` stores the view last, with a unit test that failed before.
+
+The same two runs at `07b9d88`, beside an hour of churn on the same CPUs, passed every scenario.
