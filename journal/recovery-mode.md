@@ -48,3 +48,9 @@ that it did not. Three runs each:
 Holding delays a true withdrawal until the slowest transfer ends, as deferral does (9.4 to 9.5 s), and neighbors send
 traffic into a black hole meanwhile. Sending at once turns a switchover into flaps across the network. The router holds,
 since preventing those flaps is its purpose, and a stalled transfer releases the withdrawals after 10 s.
+
+## A takeover shortly before the deadline
+
+Full selection ran one stall timeout before the deadline, and so at once in a takeover that began later than that. `expiry-spares-refreshed-routes` returns its processors 0.8 s before the deadline,
+and passed only because its small tables usually arrived first. In one run on busy CPUs, neighbors got 104 withdrawals and 176 other routes for unchanged prefixes. We derived the cause from the log's times and the code.
+Selection now also waits for half of the time that the takeover has. The other half is left for the pass and for End-of-RIB, which must precede the neighbors' timers.

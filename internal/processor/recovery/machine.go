@@ -70,6 +70,9 @@ type Actions struct {
 
 type transfer struct {
 	Pending
+	// selectionTime is when selection runs without this marker. A late takeover
+	// leaves half of its time to the tables, since neighbors see each premature choice.
+	selectionTime time.Time
 	// advancedAt is when the transfer last advanced, and receivedCount its size then.
 	advancedAt    time.Time
 	receivedCount int
@@ -89,7 +92,8 @@ type Machine struct {
 func NewMachine(now time.Time, gracePeriod time.Duration, pending []Pending) *Machine {
 	machine := &Machine{stallTimeout: min(maxStallTimeout, gracePeriod/4), pending: map[route.SourceID]*transfer{}}
 	for _, neighbor := range pending {
-		machine.pending[neighbor.Source] = &transfer{Pending: neighbor, advancedAt: now}
+		margin := min(machine.stallTimeout, neighbor.Deadline.Sub(now)/2)
+		machine.pending[neighbor.Source] = &transfer{Pending: neighbor, selectionTime: neighbor.Deadline.Add(-margin), advancedAt: now}
 	}
 	return machine
 }
@@ -117,7 +121,7 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 		}
 		stillPending[neighbor.Source] = transfer
 		unresolvedCount += neighbor.UnresolvedCount
-		nearDeadline = nearDeadline || transfer.Deadline.Sub(now) <= m.stallTimeout
+		nearDeadline = nearDeadline || !now.Before(transfer.selectionTime)
 
 		transfer.recordProgress(now, neighbor)
 		switch pause := now.Sub(transfer.advancedAt); {

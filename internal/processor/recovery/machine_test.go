@@ -68,6 +68,14 @@ func TestMissingMarkerEndsByDeadline(t *testing.T) {
 	f.assertStep(120, Actions{Complete: true, EndOfRIB: sources{0}})
 }
 
+func TestLateTakeoverLeavesHalfOfItsTimeToTheTables(t *testing.T) {
+	f := newFixture(t, 2)
+	f.machine = NewMachine(crashTime.Add(114*time.Second), gracePeriod, f.machine.GetPending())
+	f.assertStep(114, Actions{HoldWithdrawals: true})
+	f.assertStep(116, Actions{HoldWithdrawals: true})
+	f.assertStep(117, Actions{SelectAll: true})
+}
+
 func TestEndOfRIBFollowsEarlySelectionThatResolvesEverything(t *testing.T) {
 	f := newFixture(t, 2)
 	f.neighbors[0].Finished = true
