@@ -63,3 +63,8 @@ One run each, on two 8-vCPU guests. Neither lost a probe, dropped a session or e
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Default, MiB | 1,380 | 1,466 | 1,545 | 1,585 | 1,617 | 1,659 | 1,682 | 1,710 | 1,737 | 1,766 | 28.8 ms |
 | Stationary, MiB | 1,303 | 1,309 | 1,307 | 1,307 | 1,307 | 1,313 | 1,312 | 1,309 | 1,309 | 1,311 | 17.3 ms |
+
+## With a loaded standby, at commit cb6edbc
+
+One run of stationary churn without probes, beside the audit and the test suite. Memory was 1,628 MiB at the start, 1,819 at minute 6, at most 1,831 at the end of any later
+period, and 1,841 at its peak. The median latency was 8.9 ms, the p99 48.7 ms and the maximum 134 ms. The final tables were right.
