@@ -178,7 +178,7 @@ func (s *schedule) startProcessor(slot int) {
 	if s.deliverConfig(p); p.configError != nil {
 		panic(p.configError)
 	}
-	s.processors[slot] = p
+	s.update(func() { s.processors[slot] = p })
 	s.fabric.handle(endpoint, fabric.ServiceRelay, p.acceptRelay)
 	s.fabric.handle(endpoint, fabric.ServiceReplication, p.serveStandby)
 	s.fabric.setDead(endpoint.Self(), false)
@@ -208,7 +208,7 @@ func (s *schedule) announceEpoch(isLive bool) {
 
 // elect fences the previous epoch and gives the next one to the processor in slot.
 func (s *schedule) elect(slot int) {
-	s.epoch = fabric.Epoch{Counter: s.epoch.Counter + 1, Slot: uint8(slot)}
+	s.update(func() { s.epoch = fabric.Epoch{Counter: s.epoch.Counter + 1, Slot: uint8(slot)} })
 	s.announceEpoch(true)
 	p, term := s.processors[slot], redundancy.Term{Switchover: redundancy.Switchover{Epoch: s.epoch}}
 	s.setRole(p, func(ctx context.Context) error {

@@ -51,7 +51,8 @@ var lastTicks = struct {
 // on loopback sockets. The seed determines the script of inputs and faults. Time,
 // the order of goroutines and the timers are real, so a replay may take another course.
 type schedule struct {
-	// Only the script draws random numbers, and uses the fields before mutex.
+	// Only the script draws random numbers, and uses the fields before mutex. It writes
+	// processors and epoch with mutex held, because the neighbors read those too.
 	random     *simulation.Scheduler
 	startTime  time.Time
 	node       *redundancy.Node
