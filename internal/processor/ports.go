@@ -2,6 +2,7 @@ package processor
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -74,12 +75,13 @@ func (n *neighbor) setLink(current link) {
 // preceded it, which takes another fabric connection and would reset it. The report
 // never comes if the card or the port is replaced meanwhile.
 func (n *neighbor) waitForBFDFailures(ctx context.Context, failureCount uint64) {
-	const timeout, pollInterval = 10 * time.Second, 20 * time.Millisecond
-	for deadline := time.Now().Add(timeout); n.bfdFailureCount.Load() < failureCount; {
-		if time.Now().After(deadline) || wait.Sleep(ctx, pollInterval) != nil {
-			return
+	const timeout = 10 * time.Second
+	_ = wait.Retry(ctx, timeout, func(context.Context) error { // Either result ends the wait.
+		if count := n.bfdFailureCount.Load(); count < failureCount {
+			return fmt.Errorf("bfdFailureCount is %d, expected %d", count, failureCount)
 		}
-	}
+		return nil
+	})
 }
 
 // withFailuresSince returns l as it was during any failure after previous,

@@ -134,7 +134,9 @@ func TestTakeoverUsesSpareConnectionsAndReplacesFailedOnes(t *testing.T) {
 	c.assertRouteCounts([cardCount]int{2, 2, 2})
 }
 
-func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
+// newChassisWithLaggingCard returns a chassis whose card 0 has missed the last of two routes.
+func newChassisWithLaggingCard(t *testing.T) *chassis {
+	t.Helper()
 	c := newChassis(t)
 	first, _ := c.takeOver(t.Context(), time.Hour)
 	installRoute(first, 1)
@@ -142,7 +144,11 @@ func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
 	testutil.WaitUntil(t, "card 0 has lost the processor", func() bool { return !c.cards[0].options.Replica.GetNextDeadline().IsZero() })
 	installRoute(first, 2)
 	c.assertRouteCounts([cardCount]int{1, 2, 2})
+	return c
+}
 
+func TestTakeoverReconcilesCardThatMissedLastBatch(t *testing.T) {
+	c := newChassisWithLaggingCard(t)
 	second, snapshot := c.takeOver(t.Context(), time.Hour)
 	c.assertRouteCounts([cardCount]int{2, 2, 2})
 	if snapshot.Directory.Neighbors[route.FirstNeighborSource].Families[route.IPv4].RecoveryDeadline.IsZero() {

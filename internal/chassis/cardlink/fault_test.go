@@ -306,12 +306,7 @@ func TestBrokenReadOfTheFurthestCardIsRepeated(t *testing.T) {
 
 func TestSlowFurthestCardsPrecedeAFastEarlierOne(t *testing.T) {
 	t.Parallel()
-	c := newChassis(t)
-	first, _ := c.takeOver(t.Context(), time.Hour)
-	installRoute(first, 1)
-	first.SetReachability(allButCard0, allButCard0)
-	testutil.WaitUntil(t, "card 0 has lost the processor", func() bool { return !c.cards[0].options.Replica.GetNextDeadline().IsZero() })
-	installRoute(first, 2)
+	c := newChassisWithLaggingCard(t)
 	for slot := 1; slot < cardCount; slot++ {
 		c.injectFault(slot, faultyConn{beforeWrite: func(writeCount int, _ net.Conn) {
 			if writeCount == 2 {
