@@ -28,6 +28,9 @@ Release 0.3.0's checker does not count duplicates.
 | 60% | The same on a quieter one | 205 | 251 | 0, and 3 without a route left | 504, 1 |
 | 60% | Graceful restart, rate-sized queues | 239 | 368 | 14 | 5,305, 36 |
 
+Two worse runs are not in the table, because we started one on the CPU of the other by mistake. Nonstop routing with chunk slots at 50% reset six sessions before that overlap,
+withdrew 3,849 routes in all, lost 414 probes and never recovered; another run had also deleted its state. Rate-sized queues at 33% took 102 s and withdrew 8 routes.
+
 ## Causes
 
 **The withdrawals are late, not wrong.** Most go to a returning neighbor whose own new path became the best one. That path waits behind about 1.5 MB of its table, in six
