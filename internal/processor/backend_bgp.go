@@ -106,8 +106,10 @@ func (p *processor) ClearNeighbor(_ context.Context, address netip.Addr, mode ap
 	switch status := neighbor.peer.GetStatus(); {
 	case mode != api.ClearHard && string(status.State) != api.StateEstablished:
 		return api.Errorf(api.ErrRefused, "a %s clear needs an Established session, but this one is %s", mode, status.State)
-	case mode == api.ClearGraceful && !status.Negotiated.GracefulRestart:
-		return api.Errorf(api.ErrRefused, "graceful restart is not negotiated, so the session would go down")
+	case mode == api.ClearGraceful:
+		if err := status.CheckGracefulClear(); err != nil {
+			return api.Errorf(api.ErrRefused, "%v", err)
+		}
 	}
 	neighbor.peer.Clear(session.ClearMode(mode))
 	return nil

@@ -51,6 +51,8 @@ const (
 	trialDuration = 3 * time.Second
 )
 
+const bfdDownReason = "BFD is down"
+
 func (l LinkState) isDependent() bool { return l == LinkBFDDownDependent || l == LinkBFDRestarting }
 func (l LinkState) isBFDFailed() bool { return l == LinkBFDDown || l.isDependent() }
 
@@ -83,6 +85,9 @@ func (m *machine) setLink(link LinkState) {
 			timers.toleranceDeadline = m.now.Add(outageTimeout)
 		}
 	}
+	if link.isDependent() && !previous.isDependent() {
+		m.startFailureInspection()
+	}
 	if link == LinkBFDRestarting && (m.isNeighborRestarting() || m.now.Before(timers.restartEndTime.Add(bfdReportDelay))) {
 		timers.toleranceDeadline = m.now.Add(bfdStartTimeout)
 	}
@@ -90,6 +95,7 @@ func (m *machine) setLink(link LinkState) {
 
 // startLinkTolerance is called when a connection is established, before its families are up.
 func (m *machine) startLinkTolerance() {
+	m.failureOrder = failureOrder{}
 	switch timers := &m.linkTimers; {
 	case m.isNeighborRestarting():
 		timers.toleranceDeadline = m.now.Add(bfdStartTimeout)
@@ -124,7 +130,7 @@ func (m *machine) isLinkTolerated() bool {
 	case LinkBFDDown:
 		return (m.canOutlastFailure() || m.linkTimers.isOnTrial) && isInTime
 	default:
-		return m.isNeighborRestarting() || isInTime
+		return m.isNeighborRestarting() || isInTime || m.failureOrder.followsClose
 	}
 }
 
@@ -136,10 +142,14 @@ func (m *machine) enforceLink() {
 	case m.isUp() && m.isLinkTolerated(), !m.isUp() && (!hasSentOpen || !m.isBlockedByLink()):
 	case m.link == LinkDown:
 		m.resetSession(bgp.AdministrativeReset, "port is down")
+	case m.link.isDependent() && m.isUp() && m.failureOrder.pendingID != 0:
+		m.failureOrder.isResetDeferred = true
 	default:
-		m.resetSession(bgp.BFDDown, "BFD is down")
+		m.resetSession(bgp.BFDDown, bfdDownReason)
 	}
-	m.linkTimers.isOnTrial = m.linkTimers.isOnTrial && m.isUp()
+	if !m.isUp() {
+		m.linkTimers.isOnTrial, m.failureOrder = false, failureOrder{}
+	}
 }
 
 // listLinkDeadlines returns the timers of the link that have yet to expire.

@@ -13,13 +13,18 @@ import (
 // clock. Every event is a method that step runs.
 //
 // handshake.go selects one connection, reset.go ends connections, restart.go
-// decides what happens to routes, link.go applies the state of the link, and
-// retry.go schedules new connections.
+// decides what happens to routes, link.go applies the state of the link, inspection.go
+// orders that with the end of a connection, and retry.go schedules new connections.
 type machine struct {
 	config     Config
 	link       LinkState
 	linkTimers linkTimers
 	checkpoint Checkpoint
+
+	// canInspect is set if the Peer has an Inspector.
+	canInspect      bool
+	inspectionCount uint64
+	failureOrder    failureOrder
 
 	// handshakes lists the open connections, oldest first.
 	handshakes []*handshake
@@ -36,12 +41,16 @@ type machine struct {
 	// isFlapCounted is set from a takeover that the neighbor took for a reset until
 	// the session is established or down.
 	isFlapCounted bool
-	// isClearing is set from a graceful clear until the next connection.
-	isClearing bool
-	retry      retryState
+	// isLocalRestart is set from a graceful clear or a reset by the card until the next connection.
+	isLocalRestart bool
+	// restartBitDeadline is the time until which an R bit may be left from the neighbor's last start.
+	restartBitDeadline time.Time
+	retry              retryState
 
-	now     time.Time
-	effects []effect
+	// The caller of step sets lastImportTime, which is now while an import runs.
+	lastImportTime time.Time
+	now            time.Time
+	effects        []effect
 }
 
 func newMachine(config Config, adopted Adoption, now time.Time) *machine {
@@ -59,6 +68,7 @@ func newMachine(config Config, adopted Adoption, now time.Time) *machine {
 func (m *machine) step(now time.Time, event func(*machine)) []effect {
 	m.now, m.effects = now, nil
 	m.expireDeadlines()
+	m.expireIdleDeadline()
 	if event != nil {
 		event(m)
 	}
@@ -77,7 +87,7 @@ func (m *machine) hasExpired(deadline time.Time) bool {
 
 // getNextDeadline returns the zero time if no timer runs.
 func (m *machine) getNextDeadline() time.Time {
-	deadlines := append(m.listLinkDeadlines(), m.collisionDeadline, m.recoveryDeadline, m.getDialTime())
+	deadlines := append(m.listLinkDeadlines(), m.collisionDeadline, m.recoveryDeadline, m.getDialTime(), m.getIdleDeadline())
 	for _, family := range m.families {
 		deadlines = append(deadlines, family.StaleDeadline)
 	}

@@ -18,12 +18,13 @@ import (
 const eventQueueCapacity = 64
 
 // Peer runs the session with one neighbor. Its methods are safe for concurrent
-// use. Except for Stop and Shutdown they are asynchronous.
+// use. Except for Accept, Stop and Shutdown they are asynchronous.
 type Peer struct {
 	handler  Handler
 	dial     func(ctx context.Context) (net.Conn, error)
 	logger   *slog.Logger
 	isFenced func() bool
+	inspect  Inspector
 
 	// ctx ends the event loop and a dial in progress.
 	ctx    context.Context
@@ -41,6 +42,8 @@ type Peer struct {
 	link           LinkState
 	snapshot       atomic.Pointer[snapshot]
 	received, sent messageCounter
+	// lastImportTime is when the last Stream.Import returned. It is nil during one.
+	lastImportTime atomic.Pointer[time.Time]
 }
 
 type event struct {
@@ -84,6 +87,10 @@ func Start(options Options) *Peer {
 		link:        options.Link,
 	}
 	peer.ctx, peer.cancel = context.WithCancel(context.Background())
+	peer.lastImportTime.Store(new(time.Time))
+	if peer.inspect, peer.machine.canInspect = options.Inspect, options.Inspect != nil; options.Inspect == nil {
+		peer.inspect = func(context.Context, net.Conn) Inspection { return Inspection{} }
+	}
 	if continued := options.Adopted.Continued; continued != nil {
 		peer.continueConnection(continued)
 	}
@@ -108,8 +115,9 @@ func (p *Peer) continueConnection(continued *Continuation) {
 	c.start()
 }
 
-// Accept takes ownership of a connection that the neighbor opened.
+// Accept takes ownership of a connection that the neighbor opened. It may wait for Options.Inspect.
 func (p *Peer) Accept(socket net.Conn) {
+	p.reportLocalReset()
 	p.postConnection(socket, (*machine).acceptConnection)
 }
 
@@ -250,7 +258,9 @@ func (p *Peer) runEventLoop() {
 }
 
 func (p *Peer) handleEvent(next event) {
-	for _, effect := range p.machine.step(time.Now(), next.apply) {
+	now := time.Now()
+	p.machine.lastImportTime = *cmp.Or(p.lastImportTime.Load(), &now)
+	for _, effect := range p.machine.step(now, next.apply) {
 		effect.perform(p)
 	}
 	p.publishSnapshot()

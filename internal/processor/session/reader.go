@@ -16,11 +16,18 @@ import (
 // arrived meanwhile.
 const lastReadTimeout = 200 * time.Millisecond
 
-var errClosedByNeighbor = errors.New("connection closed by the neighbor")
+var (
+	errClosedByNeighbor = errors.New("connection closed by the neighbor")
+	errConnectionLost   = errors.New("connection lost")
+)
 
 func (c *connection) runReader() {
 	defer close(c.readerDone)
-	c.reportFailure(c.readMessages())
+	if err := c.readMessages(); c.hasStream() && (errors.Is(err, errClosedByNeighbor) || errors.Is(err, errConnectionLost)) {
+		c.reportLoss(err)
+	} else {
+		c.reportFailure(err)
+	}
 	_, _ = io.Copy(io.Discard, c.socket) // See deliverNotification. Any error ends the input.
 }
 
@@ -66,6 +73,7 @@ func (c *connection) setReadTimeout(timeout time.Duration) {
 func (c *connection) read(space []byte) (int, error) {
 	byteCount, err := c.socket.Read(space)
 	if byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		c.peer.inspect(c.ctx, c.relay) // The silence is the neighbor's only if the card answers.
 		c.setReadTimeout(lastReadTimeout)
 		byteCount, err = c.socket.Read(space)
 	}
@@ -77,7 +85,7 @@ func (c *connection) read(space []byte) (int, error) {
 	case errors.Is(err, io.EOF):
 		return 0, errClosedByNeighbor
 	default:
-		return 0, fmt.Errorf("connection lost: %w", err)
+		return 0, fmt.Errorf("%w: %w", errConnectionLost, err)
 	}
 }
 
@@ -138,6 +146,8 @@ func (c *connection) importUpdates(updates []byte, updateCount uint64) error {
 	if c.stream == nil || c.ctx.Err() != nil {
 		return os.ErrClosed
 	}
+	c.peer.lastImportTime.Store(nil)
+	defer func() { c.peer.lastImportTime.Store(new(time.Now())) }()
 	return c.stream.Import(updates)
 }
 

@@ -15,6 +15,9 @@ type termination struct {
 	sent, received *bgp.Notification
 	// isHard deletes the routes on both sides whatever was negotiated.
 	isHard bool
+	// isLocal retains the routes whatever was negotiated: this router has ended the
+	// connection for a reason of its own, and the neighbor still forwards.
+	isLocal bool
 }
 
 // failConnection handles a transport or protocol error, and sends the
@@ -66,8 +69,7 @@ func (m *machine) restartConnection(reason string) {
 	if !m.isEstablished() {
 		return
 	}
-	m.isClearing = !m.isNeighborRestarting()
-	end := termination{reason: reason}
+	end := termination{reason: reason, isLocal: m.selected.negotiated.GracefulRestart}
 	if negotiated := m.selected.negotiated; negotiated.GracefulNotification || !negotiated.GracefulRestart {
 		end.sent = bgp.NewNotification(bgp.AdministrativeReset)
 	}

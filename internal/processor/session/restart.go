@@ -70,10 +70,10 @@ func (m *machine) suspendFamilies(negotiated *Negotiated, end termination) {
 		if refusal := getRefusal(negotiated, end, family); refusal != "" {
 			m.flushFamily(family, end.reason+"; "+refusal)
 		} else {
-			m.retainFamily(negotiated, family)
+			m.retainFamily(negotiated, family, end.isLocal)
 		}
 	}
-	if m.isUp() {
+	if m.isLocalRestart = end.isLocal; m.isUp() {
 		m.checkpoint.RestartCount++
 	}
 }
@@ -84,6 +84,8 @@ func getRefusal(negotiated *Negotiated, end termination, family route.Family) st
 	switch {
 	case end.isHard:
 		return "a hard reset retains no routes"
+	case end.isLocal:
+		return ""
 	case !capability.Present:
 		return "neighbor lacks the graceful restart capability"
 	case !negotiated.GracefulRestart:
@@ -99,15 +101,18 @@ func getRefusal(negotiated *Negotiated, end termination, family route.Family) st
 	}
 }
 
-func (m *machine) retainFamily(negotiated *Negotiated, family route.Family) {
+func (m *machine) retainFamily(negotiated *Negotiated, family route.Family, isLocal bool) {
 	graceDeadline := m.now.Add(m.config.GracePeriod)
 	if !m.families[family].StaleDeadline.IsZero() {
 		graceDeadline = m.getGraceDeadline(family)
-		if !negotiated.GracefulNotification { // RFC 8538 section 4.1
+		if !negotiated.GracefulNotification && !isLocal { // RFC 8538 section 4.1
 			m.sweepFamily(family, "connection lost again before End-of-RIB")
 		}
 	}
-	extension := max(graceDeadline.Sub(m.now)-negotiated.Open.GracefulRestart.RestartTime, 0)
+	var extension time.Duration
+	if !isLocal {
+		extension = max(graceDeadline.Sub(m.now)-negotiated.Open.GracefulRestart.RestartTime, 0)
+	}
 	m.families[family], m.staleExtensions[family] = FamilyStatus{Up: true, StaleDeadline: graceDeadline.Add(-extension)}, extension
 	m.emit(retainStale{family, m.families[family].StaleDeadline, extension})
 }
@@ -117,21 +122,26 @@ func (m *machine) getGraceDeadline(family route.Family) time.Time {
 }
 
 // resumeFamilies applies the OPEN of a connection that has become established
-// to the retained routes (RFC 4724 section 4.2). In a graceful clear this router
-// is the restarter, and a helper such as BIRD need not set the F bit.
+// to the retained routes (RFC 4724 section 4.2). After a local restart the neighbor
+// needs neither the F bit nor the capability, unless it has restarted too. FRR sets the
+// R bit in every OPEN until its Restart Time has passed since its start.
 func (m *machine) resumeFamilies(negotiated *Negotiated) {
 	capability := negotiated.Open.GracefulRestart
-	isNeighborHelper := m.isClearing && !capability.Restarted
+	hasRestarted := capability.Restarted && !m.now.Before(m.restartBitDeadline)
+	if hasRestarted || capability.Restarted && !m.isLocalRestart {
+		m.restartBitDeadline = m.now.Add(capability.RestartTime)
+	}
+	isNeighborHelper := m.isLocalRestart && !hasRestarted
 	if !m.recoveryDeadline.IsZero() {
 		m.countTakeoverFlap(negotiated)
 	}
-	m.recoveryDeadline, m.isClearing = time.Time{}, false
+	m.recoveryDeadline, m.isLocalRestart = time.Time{}, false
 	for _, family := range route.Families {
 		switch {
 		case !negotiated.Families[family]:
 			m.flushFamily(family, "neighbor reconnected without the family")
 		case m.families[family].StaleDeadline.IsZero():
-		case !negotiated.GracefulRestart:
+		case !negotiated.GracefulRestart && !isNeighborHelper:
 			m.sweepFamily(family, "neighbor reconnected without the graceful restart capability")
 		case !capability.Forwarding[family] && !isNeighborHelper:
 			m.sweepFamily(family, "neighbor reconnected without the F bit")
@@ -158,6 +168,24 @@ func (m *machine) receiveEndOfRIB(id connectionID, family route.Family) {
 		}
 		m.families[family] = FamilyStatus{Up: true, EndOfRIBReceived: true}
 		m.emit(reportEndOfRIB{family})
+	}
+}
+
+// getIdleDeadline returns when the silence of a neighbor without graceful restart stands
+// in for its End-of-RIB, or the zero time. Only a local restart retains its routes.
+func (m *machine) getIdleDeadline() time.Time {
+	const idleTimeout = 3 * time.Second
+	if !m.isEstablished() || m.selected.negotiated.GracefulRestart || !m.isNeighborRestarting() {
+		return time.Time{}
+	}
+	return slices.MaxFunc([]time.Time{m.selected.selectionTime, m.lastImportTime}, time.Time.Compare).Add(idleTimeout)
+}
+
+func (m *machine) expireIdleDeadline() {
+	for _, family := range route.Families {
+		if m.hasExpired(m.getIdleDeadline()) && !m.families[family].StaleDeadline.IsZero() {
+			m.sweepFamily(family, "the neighbor lacks graceful restart and its transfer is idle")
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"nsfr/internal/wire/route"
@@ -26,6 +28,20 @@ type Status struct {
 	State State
 	Checkpoint
 	Families [route.FamilyCount]FamilyStatus
+}
+
+// CheckGracefulClear returns an error if the neighbor of an established session would
+// delete this router's routes in a graceful clear.
+func (s *Status) CheckGracefulClear() error {
+	owesEndOfRIB := slices.ContainsFunc(s.Families[:], func(f FamilyStatus) bool { return f.Up && !f.EndOfRIBSent })
+	switch {
+	case !s.Negotiated.GracefulRestart:
+		return errors.New("graceful restart is not negotiated, so the session would go down")
+	case owesEndOfRIB && s.RestartCount > 0 && !s.Negotiated.GracefulNotification: // RFC 4724 section 4.2
+		return errors.New("the neighbor lacks the N bit and has not been sent End-of-RIB, so a second restart would delete its stale routes")
+	default:
+		return nil
+	}
 }
 
 // Checkpoint is the part of Status that continues across a switchover.

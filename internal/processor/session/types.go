@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"nsfr/internal/config"
@@ -56,6 +57,8 @@ type Options struct {
 	// IsFenced, unless nil, reports that another processor may be continuing the
 	// connection. The peer then acts on no further event, and stops.
 	IsFenced func() bool
+	// Inspect may be nil if the sockets are the neighbor's own TCP connections.
+	Inspect Inspector
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -155,6 +158,13 @@ type Negotiated struct {
 	// GracefulNotification if both set its N bit.
 	GracefulRestart      bool `json:"graceful_restart"`
 	GracefulNotification bool `json:"graceful_notification"`
+}
+
+// MayRestart reports whether any routes are retained when the neighbor closes the connection.
+func (n *Negotiated) MayRestart() bool {
+	return slices.ContainsFunc(route.Families[:], func(family route.Family) bool {
+		return n.Families[family] && getRefusal(n, termination{}, family) == ""
+	})
 }
 
 // ListCapabilities names the capabilities that both sides announced.
