@@ -131,6 +131,7 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 func (c *card) openEndpoints(settings *cardlink.Settings) error {
 	c.replacePorts(settings)
 	c.relay.SetInputMbps(settings.InputMbps)
+	c.relay.SetSuccessorTimeout(settings.SuccessorTimeout)
 	return errors.Join(
 		c.plane.SetPorts(listForwardingPorts(settings, c.ports)),
 		c.configureSessions(),

@@ -105,7 +105,7 @@ func (l *layout) getCardSettings() cardlink.Settings {
 		settings.GracePeriod = l.config.BGP.GracePeriod
 	}
 	if l.config.BGP.HasNonstopRouting() {
-		settings.GracePeriod = max(settings.GracePeriod, cardlink.ContinuationTimeout)
+		settings.GracePeriod, settings.SuccessorTimeout = max(settings.GracePeriod, cardlink.ContinuationTimeout), l.config.BGP.GracePeriod
 	}
 	return settings
 }

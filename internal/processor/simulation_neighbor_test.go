@@ -147,7 +147,9 @@ func (n *scriptedNeighbor) loseConnection(reason error) {
 // hasBlockedContinuation reports whether the script keeps the successor from the
 // neighbor's relay although the card's ContinuationTimeout has passed.
 func (n *scriptedNeighbor) hasBlockedContinuation() bool {
-	return n.getActive() == nil && time.Since(n.epochEndTime) >= cardlink.ContinuationTimeout &&
+	a := n.getActive()
+	isContinued := a != nil && a.getNeighbors()[getNeighborAddress(n.index, route.IPv4)].continued != nil
+	return !isContinued && time.Since(n.epochEndTime) >= cardlink.ContinuationTimeout &&
 		n.fabric.isBlocked(channel{fabric.ServiceRelay, fabric.CardMember(n.index % cardCount)})
 }
 

@@ -99,7 +99,8 @@ func (s *schedule) startRouter(ctx context.Context, credentials fabric.Credentia
 		card.server = cardlink.NewServer(cardlink.ServerOptions{
 			Replica: card.replica, Relay: card.relay, Logger: s.newLogger(endpoint), SetSynchronized: func(bool) {},
 			// A card has no sessions before it has a FIB.
-			Configure: func(cardlink.Settings) {
+			Configure: func(settings cardlink.Settings) {
+				card.relay.SetSuccessorTimeout(settings.SuccessorTimeout)
 				card.isConfigured.Store(true)
 				if err := card.relay.SetNeighbors(cardNeighbors[slot]); err != nil {
 					s.update(func() { s.reportViolation("card %d: %v", slot, err) })

@@ -53,7 +53,7 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	if s.negotiated.GracefulNotification {
 		cease = cease.WrapInHardReset()
 	}
-	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, ShutdownNotification: cease.Append(nil)}
+	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, GracefulRestart: s.negotiated.GracefulRestart, ShutdownNotification: cease.Append(nil)}
 	if _, err := writer.Write(cardlink.AppendSessionParameters(nil, parameters)); err != nil {
 		return err
 	}

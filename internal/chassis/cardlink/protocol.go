@@ -71,8 +71,11 @@ type Settings struct {
 	// GracePeriod is how long a card keeps routes without a processor. It is
 	// zero if neither nonstop routing nor graceful restart is in use.
 	GracePeriod time.Duration
-	Ports       []Port
-	Neighbors   []config.Neighbor
+	// SuccessorTimeout is how long after the loss of a processor the card keeps its protected
+	// connections and their routes for a live successor. It is zero without nonstop routing.
+	SuccessorTimeout time.Duration
+	Ports            []Port
+	Neighbors        []config.Neighbor
 	// InputMbps is config.BGP.CardInputMbps.
 	InputMbps float64
 }

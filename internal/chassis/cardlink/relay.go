@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// ContinuationTimeout is how long a protected connection waits for a processor.
+	// ContinuationTimeout is how long a protected connection waits for the election of a successor.
 	// A neighbor's grace period starts this much later than the card's, and P2 allows 2 s.
 	ContinuationTimeout = time.Second
 	// terminateTimeout bounds the delivery of a RelayTerminate request to the card.

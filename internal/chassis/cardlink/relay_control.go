@@ -19,7 +19,9 @@ const (
 type SessionParameters struct {
 	// HoldTime is the negotiated one. The card sends the KEEPALIVEs that are late.
 	HoldTime time.Duration
-	// ShutdownNotification is sent if the card is stopped.
+	// GracefulRestart is set if the neighbor retains the routes after a reset of the connection.
+	GracefulRestart bool
+	// ShutdownNotification is sent if the card is stopped, or its grace period ends.
 	ShutdownNotification []byte
 }
 

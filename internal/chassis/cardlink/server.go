@@ -68,6 +68,8 @@ type Server struct {
 	changed chan struct{} // Closed and replaced when epoch or live changes.
 	// current is the only connection that may program the replica, or nil.
 	current net.Conn
+	// attachedEpoch is that of the latest current connection.
+	attachedEpoch fabric.Epoch
 	// settings is nil until a processor has sent them.
 	settings *Settings
 	// journal is nil unless the card retains route batches for a standby.
@@ -94,6 +96,7 @@ func (s *Server) SetEpoch(epoch fabric.Epoch, live bool) {
 	}
 	s.detach()
 	s.epoch, s.live = epoch, live
+	s.scheduleExpiry()
 	close(s.changed)
 	s.changed = make(chan struct{})
 }
@@ -137,7 +140,7 @@ func (s *Server) attach(connection net.Conn, epoch fabric.Epoch) error {
 		isGranted := granted == epoch && s.live
 		if isGranted {
 			s.detach()
-			s.current = connection
+			s.current, s.attachedEpoch = connection, epoch
 			s.isAttached.Store(true)
 			s.scheduleExpiry()
 		}
@@ -209,6 +212,15 @@ func (s *Server) runIfCurrent(connection net.Conn, apply func() error) error {
 	return apply()
 }
 
+// getSuccessorExtension returns how long after their deadline the routes of a router
+// without graceful restart wait for a live successor to connect.
+func (s *Server) getSuccessorExtension() time.Duration {
+	if !s.live || s.epoch == s.attachedEpoch || s.settings == nil {
+		return 0
+	}
+	return max(s.settings.SuccessorTimeout-s.settings.GracePeriod, 0)
+}
+
 func (s *Server) getSweepTimeout() time.Duration {
 	switch {
 	case s.current != nil:
@@ -216,7 +228,7 @@ func (s *Server) getSweepTimeout() time.Duration {
 	case time.Now().Before(s.takeoverDeadline):
 		return takeoverSweepTimeout
 	default:
-		return 0
+		return s.getSuccessorExtension()
 	}
 }
 
@@ -228,7 +240,7 @@ func (s *Server) scheduleExpiry() {
 	if deadline := s.options.Replica.GetNextDeadline(); !deadline.IsZero() {
 		delay := time.Until(deadline) + s.getSweepTimeout()
 		if s.current == nil {
-			delay = min(delay, max(time.Until(deadline), time.Until(s.takeoverDeadline)))
+			delay = min(delay, max(time.Until(deadline)+s.getSuccessorExtension(), time.Until(s.takeoverDeadline)))
 		}
 		s.expiryTimer = time.AfterFunc(delay, func() {
 			s.mutex.Lock()

@@ -61,8 +61,8 @@ type connection struct {
 	watermark  []byte
 	parameters *cardlink.SessionParameters
 	// lastAcceptTime is when a processor last sent a message.
-	lastAcceptTime    time.Time
-	continuationTimer *time.Timer
+	lastAcceptTime time.Time
+	handover       handover
 }
 
 // attachment is the fabric connection to one processor.
@@ -146,8 +146,9 @@ func (c *connection) continueWith(next *attachment, epoch fabric.Epoch, inputOff
 	if err != nil {
 		return cardlink.RelayStatus{}, nil, err
 	}
-	c.continuationTimer.Stop()
-	c.attached, c.epoch = next, epoch
+	if c.attached, c.epoch = next, epoch; !c.handover.hasSuccessor {
+		c.finishHandover() // Only the timer of the grace period outlasts a continuation.
+	}
 	c.changed.Broadcast()
 	return c.getStatus(), input, nil
 }
@@ -169,7 +170,7 @@ func (c *connection) detach() {
 		return
 	}
 	c.dropAttachment()
-	c.continuationTimer = time.AfterFunc(cardlink.ContinuationTimeout, c.abortIfDetached)
+	c.waitForElection()
 	setLowWaterMark(c.neighborSide, 1) // The successor must not wait for a coalescer.
 }
 

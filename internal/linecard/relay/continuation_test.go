@@ -19,9 +19,13 @@ import (
 // connectProtected returns an established connection whose input is retained from its current end.
 func (c *testCard) connectProtected(holdTime time.Duration) (neighborEnd net.Conn, processorEnd *cardlink.RelayConn, inputOffset uint64) {
 	c.Helper()
+	return c.connectWithParameters(cardlink.SessionParameters{HoldTime: holdTime, ShutdownNotification: []byte("Cease")})
+}
+
+func (c *testCard) connectWithParameters(parameters cardlink.SessionParameters) (neighborEnd net.Conn, processorEnd *cardlink.RelayConn, inputOffset uint64) {
+	c.Helper()
 	neighborEnd, relayed := c.connectIncoming(c.neighbors[0])
 	processorEnd, _ = relayed.(*cardlink.RelayConn)
-	parameters := cardlink.SessionParameters{HoldTime: holdTime, ShutdownNotification: []byte("Cease")}
 	c.write(processorEnd, string(cardlink.AppendWatermark(cardlink.AppendSessionParameters(nil, parameters), []byte("first"))))
 	testutil.WaitUntil(c, "the card has the watermark", func() bool {
 		status := c.relay.Retain(firstEpoch, map[cardlink.ConnectionID]uint64{processorEnd.Status.ID: 0})[0]

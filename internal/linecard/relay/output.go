@@ -166,5 +166,5 @@ func (c *connection) sendLateKeepalives(interval time.Duration) {
 func (c *connection) maySendKeepalive() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.isEnding && time.Since(c.lastAcceptTime) < maxProcessorSilence
+	return !c.isEnding && (c.attached == nil || time.Since(c.lastAcceptTime) < maxProcessorSilence)
 }

@@ -82,6 +82,7 @@ type Relay struct {
 	term             *term
 	neighbors        map[netip.Addr]Neighbor
 	bfdFailureCounts map[netip.Addr]uint64
+	successorTimeout time.Duration
 	// changed is closed and replaced when term or neighbors changes, or a connection ends.
 	changed   chan struct{}
 	listeners map[netip.AddrPort]*listener
@@ -117,6 +118,7 @@ func (r *Relay) SetEpoch(epoch fabric.Epoch, isLive bool) {
 	r.term = newTerm(epoch, isLive)
 	for _, connection := range r.connections {
 		connection.fence()
+		connection.setSuccessor(epoch, isLive, r.successorTimeout)
 	}
 	r.announceChange()
 }

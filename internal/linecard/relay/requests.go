@@ -129,6 +129,7 @@ func (r *Relay) Retain(epoch fabric.Epoch, inputOffsets map[cardlink.ConnectionI
 	for id, c := range r.connections {
 		c.abortIfLeftBehind(epoch)
 		c.mutex.Lock()
+		c.finishHandover()
 		if offset, isNamed := inputOffsets[id]; isNamed && !c.isEnding {
 			c.input.retainFrom(offset)
 			statuses = append(statuses, c.getStatus())
