@@ -60,6 +60,8 @@ type adjRIBIn struct {
 	// While staleCount is positive, a path is stale unless it is in refreshed.
 	staleCount int
 	refreshed  bitset.Set
+	// spared holds the paths that only a takeover has made stale. ExpireStale keeps them.
+	spared bitset.Set
 	// publishesMarks is set from PublishStaleMarks until the sweep.
 	publishesMarks bool
 	resendState

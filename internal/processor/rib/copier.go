@@ -114,7 +114,7 @@ func (n *prefixNumbering) appendPrefixes(w *recordWriter, t *table, start uint32
 	w.end()
 }
 
-// WritePaths writes the paths of a neighbor, without stale marks. The copy
+// WritePaths writes the paths of a neighbor, with their stale marks. The copy
 // reflects every Import that returned before the call. Calls for different
 // neighbors may run concurrently, and hold no lock during a Write.
 func (c *Copier) WritePaths(n *Neighbor, output io.Writer) error {
@@ -122,7 +122,11 @@ func (c *Copier) WritePaths(n *Neighbor, output io.Writer) error {
 	defer w.release()
 	w.startSection(output, recordStartPaths)
 	for family, in := range n.received {
+		marks := in.readMarks()
 		if err := w.writeFeed(in, &c.numberings[family]); err != nil {
+			return err
+		}
+		if err := w.writeMarks(in.table, marks); err != nil {
 			return err
 		}
 	}

@@ -19,7 +19,7 @@ import (
 // The checksum is the CRC-32C of all headers and payloads of the section so far.
 //
 //	prefixes  startPrefixes, for each family [prefixCount, prefixes...], end
-//	paths     startPaths, for each family [feed, (sets | classes | numberedPaths | listedPaths)...], end
+//	paths     startPaths, for each family [feed, (sets | classes | numberedPaths | listedPaths)..., staleMarks...], end
 //
 // The prefixes of a family are numbered from 0 in their order, and the sets of
 // a feed from 1. A run is 4 bytes: a set number (24 bits), which is 0 for no
@@ -49,6 +49,8 @@ const (
 	// recordClasses may directly precede a record of paths. It holds a rulesDigest (32),
 	// the number of classes (4), the classes (8 each) and a class index for each run (1).
 	recordClasses
+	// recordStaleMarks holds whether the marks are published (4), and the NLRI of stale paths.
+	recordStaleMarks
 )
 
 const (

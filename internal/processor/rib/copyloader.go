@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -87,16 +86,15 @@ func (t *table) resolveNLRI(nlri []byte, keys *prefixindex.Keys, buffer []uint32
 	return ids, t.index.Resolve(keys, ids)
 }
 
-// ReadPaths reads the output of WritePaths into the neighbor of s, which has no
-// paths. Calls for different neighbors may run concurrently.
+// ReadPaths reads the output of WritePaths into the neighbor of s, whose paths it
+// replaces. Calls for different neighbors may run concurrently.
 //
 // If s is closed meanwhile, it consumes the rest of the section and returns
-// ErrClosed. After any other error the neighbor has no paths of the copy.
+// ErrClosed. After any other error, a neighbor that had no paths has none. Any other
+// has the previous or the copied path of each prefix, and all of them are stale.
 func (l *CopyLoader) ReadPaths(s *Stream, input *bufio.Reader) error {
+	hadPaths := s.markPathsStale()
 	for _, in := range s.neighbor.received {
-		if count := in.publishedCounts.received.Load(); count > 0 && !s.isClosed() {
-			return fmt.Errorf("load a copy: neighbor %s has %d %s paths already", s.neighbor.address, count, in.table.family)
-		}
 		defer in.pinSets()()
 	}
 	r := feedReaderPool.Get().(*feedReader)
@@ -113,8 +111,15 @@ func (l *CopyLoader) ReadPaths(s *Stream, input *bufio.Reader) error {
 		return err
 	})
 	if err != nil {
-		s.deletePaths()
+		if s.markPathsStale(); !hadPaths {
+			s.deletePaths()
+		}
 		return err
+	}
+	for family, in := range s.neighbor.received {
+		if !s.isClosed() {
+			in.finishCopy(&r.marks[family])
+		}
 	}
 	if failpoint.IsEnabled("lose-standby-path") && s.neighbor.source == route.FirstNeighborSource {
 		s.deletePaths()
@@ -148,6 +153,7 @@ type feedReader struct {
 	setIDs  []uint32
 	copied  copiedClasses
 	digests digestCache
+	marks   [route.FamilyCount]copiedMarks
 
 	evaluator     pathEvaluator
 	keys          prefixindex.Keys
@@ -164,6 +170,7 @@ var feedReaderPool = sync.Pool{New: func() any { return new(feedReader) }}
 
 func (r *feedReader) release() {
 	r.in, r.digests, r.copied.digest = nil, digestCache{}, rulesDigest{}
+	clear(r.marks[:])
 	feedReaderPool.Put(r)
 }
 
@@ -175,6 +182,8 @@ func (r *feedReader) loadRecord(l *CopyLoader, s *Stream, in *adjRIBIn, record c
 	case record.kind == recordFeed:
 		l.fillMemberships(in.rules, r.listMasks[:])
 		return r.startFeed(in, record)
+	case record.kind == recordStaleMarks:
+		return r.loadMarks(in, record)
 	case in != r.in:
 		return newCopyError("a record of kind %d precedes the start of its feed", record.kind)
 	case record.kind == recordSets:
@@ -325,7 +334,7 @@ func (r *feedReader) loadRuns(ids []uint32, runs []byte, marksDirty bool) error 
 	ids, cells := ids[:count], r.cells[:count]
 	in.rejectMartians(ids, cells)
 	in.excludeReaders(func() {
-		if marksDirty {
+		if marksDirty || in.staleCount > 0 {
 			in.storePaths(ids, cells, r.scratch[:])
 		} else {
 			in.paths.Swap(ids, cells, r.scratch[:count], in.table.index.GetIDLimit())

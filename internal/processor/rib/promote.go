@@ -56,7 +56,7 @@ func (r *RIB) PreparePromotion() {
 // differs from it are programmed. It does not wait for that selection.
 //
 // A family with an awaited neighbor enters recovery mode with its withdrawals held,
-// as after FinishLoading. Only the entries of awaited sources are unresolved.
+// as after FinishLoading. Only the entries whose awaited source has no path are unresolved.
 //
 // A resumed stream is sent each prefix that changed after its watermark, or the
 // whole table if the watermark shows other rules or an unfinished transfer. Open
@@ -182,18 +182,15 @@ func (t *table) promote(promotion *Promotion) {
 // them is published when it is selected or resolved, even if it has no route.
 func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
 	t.updateMirror()
-	for id := uint32(0); awaitedSources.Len() > 0 && int(id) < t.mirror.entries.Len(); id++ {
-		if awaitedSources.Has(uint32(t.mirror.entries.At(id).entry.Source)) {
-			t.mirror.differing.Add(id)
-		}
-	}
+	unresolved := t.findEntriesWithoutPath(awaitedSources)
+	t.mirror.differing.AddSet(unresolved)
 	unknown = new(bitset.Set)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id := range t.mirror.differing.All() {
 		state, mirrored := *t.states.At(id), t.mirror.entries.At(id)
 		t.markDirty(id)
-		if awaitedSources.Has(uint32(mirrored.entry.Source)) {
+		if unresolved.Has(id) {
 			unknown.Add(id)
 			t.loadEntry(id, mirrored.entry)
 			continue

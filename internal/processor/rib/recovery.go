@@ -16,7 +16,8 @@ import (
 // its backup port until SelectAll, and is advertised. When its source withdraws
 // the prefix, sends a rejected route, is swept or loses its port, the prefix
 // moves to the best path known so far, even before FinishLoading. If there is
-// none, it becomes an unresolved entry of the neighbor on its backup port.
+// none, it becomes an unresolved entry of the neighbor on its backup port, until
+// any neighbor sends a path.
 func (r *RIB) LoadInstalled(installed []route.Change) error {
 	return r.loadTables(installed, func(t *table, changes []route.Change) error {
 		var abandonedIDs []uint32
@@ -65,13 +66,14 @@ func getChangePrefix(change *route.Change) route.Prefix { return change.Prefix }
 func (t *table) loadEntry(id uint32, entry route.Entry) {
 	state := *t.states.At(id)
 	state.setUnresolved(entry)
+	state.flags |= flagPinned
 	t.setState(id, state)
 	t.filters.At(id).Store(getPinnedFilter(entry.Source))
 }
 
 func (s *prefixState) setUnresolved(entry route.Entry) {
 	s.entry, s.attributeID = entry, 0
-	if s.flags |= flagUnresolved | flagPinned; entry.Stale {
+	if s.flags |= flagUnresolved; entry.Stale {
 		s.flags |= flagLoadedStale
 	}
 }

@@ -19,7 +19,10 @@ func (n *Neighbor) ExpectPaths(family route.Family, count int) {
 // PublishStaleMarks is in effect.
 func (n *Neighbor) MarkStale(family route.Family) {
 	in, publishesMarks := n.received[family], false
-	in.modify(func() { in.staleCount, in.refreshed, publishesMarks = in.paths.Len(), bitset.Set{}, in.publishesMarks })
+	in.modify(func() {
+		in.markAllStale()
+		publishesMarks = in.publishesMarks
+	})
 	if publishesMarks {
 		n.PublishStaleMarks(family)
 	}
@@ -48,11 +51,11 @@ func (n *Neighbor) SweepStale(family route.Family) (sweptCount int) {
 	return sweptCount
 }
 
-// ExpireStale is like SweepStale, but of the unresolved entries it resolves
-// only those that were already stale when LoadInstalled got them.
+// ExpireStale is like SweepStale, but keeps the routes and unresolved entries that
+// were not yet stale when AdoptPaths or LoadInstalled got them.
 func (n *Neighbor) ExpireStale(family route.Family) (sweptCount int) {
 	in := n.received[family]
-	in.modify(func() { sweptCount, in.hasExpiredMarks = in.deleteStalePaths(), true })
+	in.modify(func() { sweptCount, in.hasExpiredMarks = in.deleteExpiringPaths(), true })
 	in.table.reportAbandonedEntries()
 	return sweptCount
 }
@@ -80,6 +83,9 @@ func (in *adjRIBIn) programStaleMarks() {
 			t.states.At(id).entry.Stale = true
 			changes = append(changes, t.getChange(id))
 		}
+		if t.mirror != nil {
+			t.mirror.uncompared.AddAll(ids)
+		}
 		t.mutex.Unlock()
 		t.rib.publisher.program(t, changes, nil)
 	}
@@ -93,7 +99,7 @@ func (in *adjRIBIn) findUnmarkedEntries() (ids []uint32) {
 	}
 	for id := range in.table.index.GetIDLimit() {
 		state := in.table.states.At(id)
-		if state.entry.Source == in.neighbor.source && !state.entry.Stale && (in.isStale(id) || state.flags.has(flagUnresolved)) {
+		if state.entry.Source == in.neighbor.source && !state.entry.Stale && (in.isExpiring(id) || state.flags.has(flagUnresolved)) {
 			ids = append(ids, id)
 		}
 	}
@@ -102,7 +108,16 @@ func (in *adjRIBIn) findUnmarkedEntries() (ids []uint32) {
 
 // hasStaleMark reports whether the FIB entry of the path of id must be marked stale.
 func (in *adjRIBIn) hasStaleMark(id uint32) bool {
-	return in.publishesMarks && in.isStale(id)
+	return in.publishesMarks && in.isExpiring(id)
+}
+
+// isExpiring reports whether the path of id, which must exist, ends at the deadline of the neighbor's restart.
+func (in *adjRIBIn) isExpiring(id uint32) bool {
+	return in.isStale(id) && !in.spared.Has(id)
+}
+
+func (in *adjRIBIn) markAllStale() {
+	in.staleCount, in.refreshed, in.spared = in.paths.Len(), bitset.Set{}, bitset.Set{}
 }
 
 // isStale reports whether the path of id, which must exist, is stale.
@@ -124,23 +139,38 @@ func (in *adjRIBIn) refreshPaths(ids, previous []uint32) {
 }
 
 func (in *adjRIBIn) deleteStalePaths() int {
-	staleCount := in.staleCount
-	if staleCount == in.paths.Len() {
+	in.spared = bitset.Set{}
+	return in.deleteExpiringPaths()
+}
+
+func (in *adjRIBIn) deleteExpiringPaths() int {
+	pathCount := in.paths.Len()
+	if in.staleCount == pathCount && in.spared.Len() == 0 {
 		in.deleteAllPaths()
-	} else if staleCount > 0 {
-		staleIDs := make([]uint32, 0, staleCount)
-		for id := range in.paths.All() {
-			if in.isStale(id) {
-				staleIDs = append(staleIDs, id)
-			}
-		}
-		absent, scratch := make([]uint32, importBatchSize), make([]uint32, 2*importBatchSize)
-		for ids := range slices.Chunk(staleIDs, importBatchSize) {
-			in.storePaths(ids, absent, scratch)
+	} else if in.staleCount > 0 {
+		in.deletePaths(in.listExpiringPaths())
+	}
+	if in.publishesMarks = false; in.staleCount == 0 {
+		in.refreshed = bitset.Set{}
+	}
+	return pathCount - in.paths.Len()
+}
+
+func (in *adjRIBIn) listExpiringPaths() []uint32 {
+	ids := make([]uint32, 0, in.staleCount)
+	for id := range in.paths.All() {
+		if in.isExpiring(id) {
+			ids = append(ids, id)
 		}
 	}
-	in.refreshed, in.publishesMarks = bitset.Set{}, false
-	return staleCount
+	return ids
+}
+
+func (in *adjRIBIn) deletePaths(ids []uint32) {
+	absent, scratch := make([]uint32, importBatchSize), make([]uint32, 2*importBatchSize)
+	for batch := range slices.Chunk(ids, importBatchSize) {
+		in.storePaths(batch, absent, scratch)
+	}
 }
 
 func (in *adjRIBIn) deleteAllPaths() {

@@ -278,6 +278,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		return
 	case awaitedBackup != nil:
 		// Whether that path was stale is unknown, so any expiry of its neighbor removes it.
+		// The entry is not pinned, so the first path of any neighbor replaces it.
 		state.flags &= flagOriginated
 		state.setUnresolved(route.Entry{Source: awaitedBackup.source, Port: installed.Backup, Stale: true})
 		item.isDisplaced = true
