@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [audit, interop, browser, endtoend]
+  build-tags: [audit, blackbox, interop, browser, endtoend]
 linters:
   default: standard
   enable: [bodyclose, errorlint, gocognit, misspell, nilerr, revive, unconvert, unparam]
@@ -9,6 +9,11 @@ linters:
       min-complexity: 40
   exclusions:
     presets: [std-error-handling]
+    rules:
+      # These tests signal and write to processes that they kill, and judge only what the router's clients observe.
+      # A random schedule is one function with a case for each fault.
+      - path: ^test/blackbox/.*_test\.go$
+        linters: [errcheck, gocognit]
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

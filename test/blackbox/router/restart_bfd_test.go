@@ -1,0 +1,126 @@
+//go:build blackbox
+
+package router
+
+import (
+	"syscall"
+	"testing"
+	"time"
+)
+
+// runNeighborCrashScenario crashes a neighbor without the C bit, so that TCP closes 150 ms before BFD fails.
+// The active processor is paused for pauseDuration from 20 ms before the crash.
+func runNeighborCrashScenario(t *testing.T, pauseDuration time.Duration, stopsBFD bool) {
+	r := newRouter(t)
+	source, observer := r.addSpeaker(64501, speakerOptions{noBFDCBit: true}), r.addSpeaker(64502, speakerOptions{})
+	bfd := source.addBFDPeer(50 * time.Millisecond)
+	bfd.setMultiplier(3)
+	prefixes := generatePrefixes(0, 1000)
+	source.announcePrefixes(prefixes...)
+	r.startRouter()
+	waitForValue(t, "the observer's route count", observer.countRoutes, len(prefixes))
+	waitUntil(t, defaultTimeout, "BFD Up", bfd.isUp)
+	r.waitUntilReady()
+	activeName := r.getActiveProcessorName()
+	probes := r.startProber(observer, 10*time.Millisecond, prefixes[0])
+
+	if pauseDuration > 0 {
+		pid := r.signalProcess(activeName, syscall.SIGSTOP)
+		time.AfterFunc(pauseDuration, func() { syscall.Kill(pid, syscall.SIGCONT) })
+	}
+	time.Sleep(20 * time.Millisecond)
+	source.disconnectSession()
+	if stopsBFD {
+		bfd.setStopped(true)
+	}
+	time.Sleep(3 * time.Second)
+	if stopsBFD {
+		bfd.setStopped(false)
+	}
+	source.setOptions(func(options *speakerOptions) { options.hasRestartBit, options.isOffline = true, false })
+	time.Sleep(4 * time.Second)
+
+	probes.stopProbes()
+	assertEqual(t, "the number of routes withdrawn from the observer", observer.countDeletions(), 0)
+	if flow := probes.getStatistics(prefixes[0]); flow.receivedCount != flow.sentCount {
+		t.Errorf("%d of %d probes were lost, with a gap of %v; restart refusal: %q",
+			flow.sentCount-flow.receivedCount, flow.sentCount, flow.maxGap, r.getNeighbor(source).RestartRefusal)
+	}
+}
+
+func TestNeighborRestartDuringTakeover(t *testing.T) {
+	runNeighborCrashScenario(t, 2*time.Second, true)
+}
+
+func TestNeighborRestartDuringShortPause(t *testing.T) {
+	runNeighborCrashScenario(t, 300*time.Millisecond, true)
+}
+
+func TestNeighborRestartWithoutPauseControl(t *testing.T) { runNeighborCrashScenario(t, 0, true) }
+
+func TestNeighborRestartWithBFDUpControl(t *testing.T) {
+	runNeighborCrashScenario(t, 2*time.Second, false)
+}
+
+// runMultiplierScenario commits bfd.multiplier: 3 for 8 ports that have initialMultiplier, one port at a time.
+// A further port of the same card has the final timers from the start.
+func runMultiplierScenario(t *testing.T, initialMultiplier int) {
+	const portCount = 9
+	r := newRouter(t)
+	var peers []*bfdPeer
+	for index := range portCount {
+		s := r.addSpeaker(uint32(64501+index), speakerOptions{})
+		peers = append(peers, s.addBFDPeer(time.Second))
+		s.port["card"], s.port["bfd"].(fields)["multiplier"] = 0, initialMultiplier
+	}
+	r.speakers[0].port["bfd"].(fields)["multiplier"] = 3
+	r.startRouter()
+	time.Sleep(30 * time.Second)
+	countFailures := func() (count int) {
+		for _, peer := range peers {
+			count += peer.getState().failureCount
+		}
+		return count
+	}
+	assertEqual(t, "the number of BFD failures before the commits", countFailures(), 0)
+	for _, s := range r.speakers[1:] {
+		s.port["bfd"].(fields)["multiplier"] = 3
+		r.commitConfig()
+		time.Sleep(3300 * time.Millisecond)
+	}
+	assertEqual(t, "the number of BFD failures after the commits", countFailures(), 0)
+}
+
+func TestMultiplierCommitKeepsBFDUp(t *testing.T) { runMultiplierScenario(t, 1) }
+
+func TestMultiplierCommitKeepsBFDUpControl(t *testing.T) { runMultiplierScenario(t, 4) }
+
+// runTrialScenario fails BFD twice toward a neighbor that runs it only while BGP is established.
+// The switchover follows switchoverDelay after the second trial connection, whose port is held down for 8 s.
+func runTrialScenario(t *testing.T, switchoverDelay time.Duration) {
+	r := newRouter(t)
+	source := r.addSpeaker(64501, speakerOptions{})
+	bfd := source.addBFDPeer(100 * time.Millisecond)
+	source.options.onEstablished = func() { bfd.setStopped(false); source.sendTable() }
+	source.options.onDisconnect = func() { bfd.setStopped(true) }
+	bfd.setStopped(true)
+	r.startRouter()
+	for range 2 {
+		waitUntil(t, defaultTimeout, "BFD Up", bfd.isUp)
+		time.Sleep(time.Second)
+		bfd.setStopped(true)
+		failureTime := time.Now()
+		waitUntil(t, 15*time.Second, "BFD Up in a trial connection", bfd.isUp)
+		t.Logf("the trial connection began %v after BFD stopped", time.Since(failureTime))
+	}
+	time.Sleep(switchoverDelay)
+	r.waitUntilReady()
+	disconnectCount := source.countDisconnects()
+	r.runCommand("switchover")
+	time.Sleep(2 * time.Second)
+	assertEqual(t, "the number of sessions that the switchover ended", source.countDisconnects()-disconnectCount, 0)
+}
+
+func TestSwitchoverKeepsTrialSession(t *testing.T) { runTrialScenario(t, 4*time.Second) }
+
+func TestSwitchoverKeepsTrialSessionControl(t *testing.T) { runTrialScenario(t, 10*time.Second) }
