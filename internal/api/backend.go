@@ -53,10 +53,13 @@ type Backend interface {
 	GetConfig(ctx context.Context, revision uint64) (Config, error)
 	// GetConfigHistory returns the retained revisions, oldest first.
 	GetConfigHistory(ctx context.Context) ([]Revision, error)
+	// FindCommit returns the revision that an earlier attempt of request created. It
+	// returns ErrConflict if a different request has used request.RequestID.
+	FindCommit(ctx context.Context, request PlannedCommit) (revision Revision, found bool, err error)
 	// Commit replicates request.Text, which the server has validated. It returns
 	// ErrRefused or ErrConflict only if nothing was or will be applied. A
 	// repeated RequestID returns the revision of the first attempt.
-	Commit(ctx context.Context, request CommitRequest) (Revision, error)
+	Commit(ctx context.Context, request PlannedCommit) (Revision, error)
 	// ConfirmRevision cancels the rollback of revision, or returns ErrConflict if
 	// another revision awaits confirmation.
 	ConfirmRevision(ctx context.Context, requestID string, revision uint64) (Revision, error)

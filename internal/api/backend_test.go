@@ -115,7 +115,17 @@ func (b *memoryBackend) GetConfigHistory(context.Context) (history []Revision, e
 	return history, nil
 }
 
-func (b *memoryBackend) Commit(_ context.Context, request CommitRequest) (Revision, error) {
+func (b *memoryBackend) FindCommit(ctx context.Context, request PlannedCommit) (Revision, bool, error) {
+	history, err := b.GetConfigHistory(ctx)
+	for _, revision := range history {
+		if revision.RequestID == request.RequestID {
+			return revision, true, nil
+		}
+	}
+	return Revision{}, false, err
+}
+
+func (b *memoryBackend) Commit(_ context.Context, request PlannedCommit) (Revision, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	revision := Revision{Revision: uint64(len(b.configs) + 1), RequestID: request.RequestID}

@@ -113,6 +113,15 @@ func TestConfigOfAnEarlierReleaseIsShownWithWarningsAndCanBeRestored(t *testing.
 	}
 }
 
+func TestCorrectionOfAWarningCreatesARevision(t *testing.T) {
+	backend := newMemoryBackend(0)
+	backend.configs[0].Text = testConfig + "bgp: {grace_period: 0s}\n"
+	result, err := startActiveProcessor(t, backend).Commit(t.Context(), CommitRequest{Text: testConfig})
+	if err != nil || result.Revision.Revision != 2 {
+		t.Errorf("Commit = %+v, %v, expected revision 2", result, err)
+	}
+}
+
 func TestCommitRefusesInvalidRequests(t *testing.T) {
 	router := startActiveProcessor(t, newMemoryBackend(0))
 	for request, expected := range map[CommitRequest]error{

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -58,7 +61,7 @@ func (h *processorHandler) listWarnings(committedText string) []string {
 // commitPlan is a validated candidate and its effect on the committed config.
 type commitPlan struct {
 	committed Revision
-	// text has its secrets restored.
+	// text has its secrets restored. Without changes, it is the committed text.
 	text string
 	diff config.Diff
 }
@@ -88,7 +91,11 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, convertError(err, ErrInvalid)
 	}
-	return commitPlan{committed: committed.Revision, text: string(text), diff: h.compareConfigs(before, after)}, nil
+	plan := commitPlan{committed: committed.Revision, text: committed.Text, diff: h.compareConfigs(before, after)}
+	if len(plan.diff.Changes) > 0 {
+		plan.text = string(text)
+	}
+	return plan, nil
 }
 
 // parseCandidate restores the secrets of request.Text. The text of a rollback has
@@ -111,9 +118,13 @@ func (h *processorHandler) parseCandidate(request CommitRequest, committed *conf
 	return text, candidate, candidate.CheckNew()
 }
 
-// compareConfigs adds the resets that depend on the received routes to config.Compare.
+// compareConfigs adds to config.Compare the warnings that after corrects, which
+// need not change a setting, and the resets that depend on the received routes.
 func (h *processorHandler) compareConfigs(before, after *config.Router) config.Diff {
 	diff := config.Compare(before, after)
+	if warnings := before.CheckNew(); warnings != nil && after.CheckNew() == nil {
+		diff.Changes = append(diff.Changes, config.Change{Path: "warnings", Before: strconv.Itoa(1 + strings.Count(warnings.Error(), "\n")), After: "0"})
+	}
 	for _, reset := range h.backend.ListLimitResets(after) {
 		index := slices.IndexFunc(diff.Resets, func(other config.Reset) bool { return other.Neighbor == reset.Neighbor })
 		if index < 0 {
@@ -157,20 +168,44 @@ func (h *processorHandler) commitConfig(httpRequest *http.Request, request Commi
 	if request.RequestID == "" {
 		request.RequestID = rand.Text()
 	}
-	// A plan takes redacted passwords from the committed config, so no other
-	// commit may come between it and its own commit.
+	// Concurrent commits would invalidate each other's plans.
 	h.commitMutex.Lock()
 	defer h.commitMutex.Unlock()
-	ctx := httpRequest.Context()
-	plan, err := h.planCommit(ctx, request)
-	if err != nil {
+	for {
+		if result, err := h.attemptCommit(httpRequest.Context(), request); !errors.Is(err, errPlanOutdated) {
+			return result, err
+		}
+	}
+}
+
+// errPlanOutdated means that a commit had no effect, because another revision, such
+// as an automatic rollback, has replaced the one that it was planned against.
+var errPlanOutdated = errors.New("the committed revision changed after the commit was planned")
+
+func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequest) (CommitResult, error) {
+	plan, planError := h.planCommit(ctx, request)
+	planned := PlannedCommit{
+		CommitRequest: request, BaseRevision: plan.committed.Revision,
+		Hash: sha256.Sum256(fmt.Appendf(nil, "%d %s", request.RollbackTo, request.Text)),
+	}
+	planned.Text, planned.RollbackTo = plan.text, 0
+	// A retry needs no valid plan: later revisions may have removed its rollback target or its passwords.
+	switch earlier, isRetry, err := h.backend.FindCommit(ctx, planned); {
+	case isRetry:
+		return CommitResult{Revision: earlier, Duplicate: true}, nil
+	case planError != nil && (err == nil || errors.Is(err, ErrConflict)):
+		return CommitResult{}, planError
+	case err != nil:
 		return CommitResult{}, err
+	case len(plan.diff.Changes) == 0:
+		return commitUnchanged(request, plan.committed)
 	}
-	if len(plan.diff.Changes) == 0 {
-		return h.commitUnchanged(ctx, request, plan.committed)
+	revision, err := h.backend.Commit(ctx, planned)
+	if errors.Is(err, ErrConflict) {
+		if current, err := h.backend.GetConfig(ctx, 0); err != nil || current.Revision.Revision != planned.BaseRevision {
+			return CommitResult{}, cmp.Or(err, errPlanOutdated)
+		}
 	}
-	request.Text, request.RollbackTo = plan.text, 0
-	revision, err := h.backend.Commit(ctx, request)
 	if err != nil {
 		h.logger.Warn("commit failed", "request_id", request.RequestID, "error", err)
 		return CommitResult{}, convertError(err, ErrOutcomeUnknown)
@@ -184,17 +219,8 @@ func (h *processorHandler) commitConfig(httpRequest *http.Request, request Commi
 }
 
 // commitUnchanged answers a request for the settings that committed already has.
-// That is a retry or a request with no effect, and leaves a pending rollback in place.
-func (h *processorHandler) commitUnchanged(ctx context.Context, request CommitRequest, committed Revision) (CommitResult, error) {
-	history, err := h.backend.GetConfigHistory(ctx)
-	if err != nil {
-		return CommitResult{}, err
-	}
-	for _, revision := range history {
-		if revision.RequestID == request.RequestID {
-			return CommitResult{Revision: revision, Duplicate: true}, nil
-		}
-	}
+// It has no effect, and leaves a pending rollback in place.
+func commitUnchanged(request CommitRequest, committed Revision) (CommitResult, error) {
 	if request.ExpectedRevision != 0 && request.ExpectedRevision != committed.Revision {
 		return CommitResult{}, Errorf(ErrConflict, "the committed revision is %d, not the expected %d", committed.Revision, request.ExpectedRevision)
 	}
@@ -213,11 +239,15 @@ func (h *processorHandler) confirmCommit(httpRequest *http.Request, body confirm
 		return Revision{}, err
 	}
 	if body.Revision == 0 {
-		committed, err := h.backend.GetConfig(httpRequest.Context(), 0)
+		history, err := h.backend.GetConfigHistory(httpRequest.Context())
 		if err != nil {
 			return Revision{}, err
 		}
-		body.Revision = committed.Revision.Revision
+		body.Revision = history[len(history)-1].Revision
+		// A retry refers to the revision that was committed at its first attempt.
+		if index := slices.IndexFunc(history, func(revision Revision) bool { return revision.RequestID == request.RequestID }); index >= 0 {
+			body.Revision = history[index].Revision - 1
+		}
 	}
 	revision, err := h.backend.ConfirmRevision(httpRequest.Context(), request.RequestID, body.Revision)
 	if err != nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -44,6 +45,15 @@ type CommitRequest struct {
 // GetConfirmTimeout returns ConfirmSeconds as a duration.
 func (r *CommitRequest) GetConfirmTimeout() time.Duration {
 	return time.Duration(r.ConfirmSeconds * float64(time.Second))
+}
+
+// PlannedCommit is a CommitRequest whose Text the server has resolved.
+type PlannedCommit struct {
+	CommitRequest
+	// Hash identifies Text and RollbackTo as the client sent them.
+	Hash [sha256.Size]byte
+	// BaseRevision supplied the redacted passwords, and must still be the committed revision.
+	BaseRevision uint64
 }
 
 // CommitResult acknowledges a commit.

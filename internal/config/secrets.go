@@ -85,7 +85,8 @@ func setScalar(node *yaml.Node, value string) {
 // RestoreSecrets returns text with each Redacted password replaced by that of
 // the same neighbor or peer group in current. Errors call the file name.
 func RestoreSecrets(name string, text []byte, current *Router) ([]byte, error) {
-	if !bytes.Contains(text, []byte(Redacted)) {
+	// Only an escape can spell the value in another way.
+	if !bytes.Contains(text, []byte(Redacted)) && !bytes.ContainsRune(text, '\\') {
 		return text, nil
 	}
 	var candidate Router
@@ -94,6 +95,7 @@ func RestoreSecrets(name string, text []byte, current *Router) ([]byte, error) {
 		return nil, err
 	}
 	var failures []error
+	isChanged := false
 	restore := func(field path, candidatePassword, currentPassword string) {
 		if candidatePassword != Redacted {
 			return
@@ -105,6 +107,7 @@ func RestoreSecrets(name string, text []byte, current *Router) ([]byte, error) {
 			return
 		}
 		setScalar(node, currentPassword)
+		isChanged = true
 	}
 	for groupName, group := range candidate.PeerGroups {
 		restore(path{"peer_groups", groupName, passwordKey}, group.Password, current.PeerGroups[groupName].Password)
@@ -118,6 +121,9 @@ func RestoreSecrets(name string, text []byte, current *Router) ([]byte, error) {
 	}
 	if len(failures) > 0 {
 		return nil, document.Locate(errors.Join(failures...))
+	}
+	if !isChanged {
+		return text, nil
 	}
 	return yamlfile.Marshal(document.Root)
 }

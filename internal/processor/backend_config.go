@@ -57,14 +57,29 @@ func (p *processor) GetConfigHistory(ctx context.Context) ([]api.Revision, error
 	return history, convertError(err)
 }
 
-func (p *processor) Commit(ctx context.Context, request api.CommitRequest) (api.Revision, error) {
-	return p.commit(ctx, configstore.Request{
+func (p *processor) FindCommit(ctx context.Context, request api.PlannedCommit) (api.Revision, bool, error) {
+	history, err := p.node.GetHistory(ctx)
+	if err != nil {
+		return api.Revision{}, false, convertError(err)
+	}
+	entry, found, err := configstore.FindAttempt(history, convertCommit(request))
+	return describeRevision(entry, p.node.GetStatus()), found, convertError(err)
+}
+
+func (p *processor) Commit(ctx context.Context, request api.PlannedCommit) (api.Revision, error) {
+	return p.commit(ctx, convertCommit(request))
+}
+
+func convertCommit(request api.PlannedCommit) configstore.Request {
+	return configstore.Request{
 		RequestID:        request.RequestID,
+		Hash:             request.Hash,
 		Text:             []byte(request.Text),
+		BaseRevision:     request.BaseRevision,
 		ExpectedRevision: request.ExpectedRevision,
 		Comment:          request.Comment,
 		ConfirmTimeout:   request.GetConfirmTimeout(),
-	})
+	}
 }
 
 func (p *processor) ConfirmRevision(ctx context.Context, requestID string, revision uint64) (api.Revision, error) {

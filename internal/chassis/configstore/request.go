@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 	"unicode/utf8"
 )
@@ -27,7 +28,13 @@ var (
 type Request struct {
 	// RequestID, chosen by the client, makes a retry idempotent. It may be empty.
 	RequestID string
-	Text      []byte
+	// Hash, unless zero, identifies the change as the client sent it. Unlike Text, it
+	// is equal in every attempt, whichever revision is current.
+	Hash Hash
+	Text []byte
+	// BaseRevision, unless 0, is the revision from which Text was derived and against
+	// which it was validated. It must be the current revision.
+	BaseRevision uint64
 	// ConfirmOnly keeps the current text and ignores Text.
 	ConfirmOnly bool
 	// ExpectedRevision, unless 0, must be the current revision.
@@ -58,15 +65,15 @@ func (s Snapshot) Apply(request Request, now time.Time) (Snapshot, Result, error
 	latest := s.GetLatest()
 	entry := Entry{
 		RequestID: request.RequestID, Comment: request.Comment, Time: now.UTC(),
-		TextHash: sha256.Sum256(request.Text), TextSize: len(request.Text),
+		TextHash: sha256.Sum256(request.Text), TextSize: len(request.Text), RequestHash: request.Hash,
 	}
-	if earlier, found := s.findRequest(request.RequestID); found {
-		if !request.ConfirmOnly && earlier.TextHash != entry.TextHash {
-			return s, Result{}, fmt.Errorf("%w: request ID %q created revision %d with a different text", ErrConflict, request.RequestID, earlier.Revision)
-		}
+	switch earlier, found, err := FindAttempt(s.History, request); {
+	case err != nil:
+		return s, Result{}, err
+	case found:
 		return s, Result{Entry: earlier, Duplicate: true, Confirmation: s.Confirmation}, nil
-	}
-	switch {
+	case request.BaseRevision != 0 && request.BaseRevision != latest.Revision:
+		return s, Result{}, fmt.Errorf("%w: the current revision is %d, but the request was planned against %d", ErrConflict, latest.Revision, request.BaseRevision)
 	case request.ExpectedRevision != 0 && request.ExpectedRevision != latest.Revision:
 		return s, Result{}, fmt.Errorf("%w: the current revision is %d, expected %d", ErrConflict, latest.Revision, request.ExpectedRevision)
 	case request.ConfirmOnly && s.Confirmation == nil:
@@ -108,13 +115,33 @@ func (s Snapshot) GetTimeUntilRollback(now time.Time) time.Duration {
 	return min(s.Confirmation.Deadline.Sub(now), s.Confirmation.Deadline.Sub(s.GetLatest().Time))
 }
 
-func (s Snapshot) findRequest(requestID string) (Entry, bool) {
-	for _, entry := range s.History {
-		if requestID != "" && entry.RequestID == requestID {
-			return entry, true
-		}
+// FindAttempt returns the entry of history that an earlier attempt of request created.
+// It returns ErrConflict if a different request has used request.RequestID.
+func FindAttempt(history []Entry, request Request) (earlier Entry, found bool, err error) {
+	index := slices.IndexFunc(history, func(entry Entry) bool { return entry.RequestID == request.RequestID })
+	if request.RequestID == "" || index < 0 {
+		return Entry{}, false, nil
 	}
-	return Entry{}, false
+	earlier = history[index]
+	// A confirmation repeats the text of its predecessor, which the oldest entry lacks.
+	wasConfirmation := request.ConfirmOnly && earlier.RequestHash == Hash{}
+	if index > 0 {
+		wasConfirmation = earlier.TextHash == history[index-1].TextHash && earlier.RequestHash == Hash{}
+	}
+	var usage string
+	switch {
+	case wasConfirmation && (!request.ConfirmOnly || request.ExpectedRevision != 0 && request.ExpectedRevision != earlier.Revision-1):
+		usage = fmt.Sprintf("confirmed revision %d", earlier.Revision-1)
+	case wasConfirmation:
+		return earlier, true, nil
+	case request.ConfirmOnly:
+		usage = fmt.Sprintf("committed revision %d", earlier.Revision)
+	case request.Hash != Hash{} && request.Hash == earlier.RequestHash, earlier.TextHash == sha256.Sum256(request.Text):
+		return earlier, true, nil
+	default:
+		usage = fmt.Sprintf("created revision %d with a different text", earlier.Revision)
+	}
+	return Entry{}, false, fmt.Errorf("%w: request ID %q %s: this request needs another ID", ErrConflict, request.RequestID, usage)
 }
 
 func (r *Request) validate() error {

@@ -16,6 +16,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"nsfr/internal/platform/statefile"
 )
 
 const (
@@ -64,6 +66,8 @@ type Entry struct {
 	Time     time.Time `json:"time,omitzero"`
 	TextHash Hash      `json:"text_hash"`
 	TextSize int       `json:"text_size"`
+	// RequestHash is Request.Hash. It is zero in a confirmation, and in format version 1.
+	RequestHash Hash `json:"request_hash,omitzero"`
 }
 
 // Confirmation is the rollback that follows unless the revision is confirmed first.
@@ -134,6 +138,14 @@ func (s Snapshot) Encode() (SnapshotID, []byte, error) {
 		return SnapshotID{}, nil, fmt.Errorf("encode the snapshot of revision %d: %w", s.GetLatest().Revision, err)
 	}
 	return SnapshotID{Revision: s.GetLatest().Revision, Hash: sha256.Sum256(encoded)}, encoded, nil
+}
+
+// getFormatVersion returns the lowest format version that can represent s.
+func (s Snapshot) getFormatVersion() uint32 {
+	if slices.ContainsFunc(s.History, func(entry Entry) bool { return entry.RequestHash != Hash{} }) {
+		return statefile.FormatVersion
+	}
+	return statefile.FirstFormatVersion
 }
 
 func decodeSnapshot(id SnapshotID, encoded []byte) (Snapshot, error) {

@@ -211,7 +211,7 @@ func (s *Store) write(snapshot Snapshot, source TextSource) error {
 	if s.isSnapshotIntact(id) {
 		return nil
 	}
-	if err := statefile.Write(s.getSnapshotPath(id), statefile.Encode(statefile.FormatVersion, encoded)); err != nil {
+	if err := statefile.Write(s.getSnapshotPath(id), statefile.Encode(snapshot.getFormatVersion(), encoded)); err != nil {
 		return fmt.Errorf("store the snapshot of revision %d: %w", id.Revision, err)
 	}
 	return nil

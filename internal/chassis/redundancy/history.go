@@ -118,7 +118,7 @@ func (h *switchoverHistory) saveChanges(ctx context.Context) {
 func (h *switchoverHistory) save() {
 	payload, err := json.Marshal(h.list())
 	if err == nil {
-		err = statefile.Write(h.path, statefile.Encode(statefile.FormatVersion, payload))
+		err = statefile.Write(h.path, statefile.Encode(statefile.FirstFormatVersion, payload))
 	}
 	if err != nil {
 		h.logger.Warn("cannot save the switchover history", "error", err)

@@ -63,7 +63,7 @@ func decodeVoteSlot(slot []byte) (consensus.Record, error) {
 // write is not safe for concurrent use.
 func (f *voteFile) write(record consensus.Record) error {
 	slot := make([]byte, voteSlotSize)
-	copy(slot, statefile.Encode(statefile.FormatVersion, consensus.Encode(record)))
+	copy(slot, statefile.Encode(statefile.FirstFormatVersion, consensus.Encode(record)))
 	if f.allocated && statefile.Overwrite(f.path, int64(f.nextSlot*voteSlotSize), slot) == nil {
 		f.nextSlot = (f.nextSlot + 1) % voteSlotCount
 		return nil

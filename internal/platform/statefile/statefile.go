@@ -20,8 +20,13 @@ import (
 	"nsfr/internal/platform/failpoint"
 )
 
-// FormatVersion is the version of every payload that this build reads and writes.
-const FormatVersion = 1
+// This build reads every version from FirstFormatVersion to FormatVersion. It writes
+// each payload in the lowest version that can represent it.
+const (
+	FirstFormatVersion = 1
+	// FormatVersion adds the history ID to a vote, and request hashes to a snapshot.
+	FormatVersion = 2
+)
 
 const (
 	magic      = "NSFR"
@@ -33,14 +38,15 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // ErrCorrupt means that an envelope is truncated or fails its checksum.
 var ErrCorrupt = errors.New("state file is corrupt")
 
-// VersionError reports an intact envelope of another FormatVersion. The caller
+// VersionError reports an intact envelope of an unsupported version. The caller
 // must neither ignore nor overwrite it.
 type VersionError struct {
 	Version uint32
 }
 
 func (e *VersionError) Error() string {
-	return fmt.Sprintf("state format version mismatch: the file has version %d, this build supports version %d", e.Version, FormatVersion)
+	return fmt.Sprintf("state format version mismatch: the file has version %d, this build supports versions %d to %d",
+		e.Version, FirstFormatVersion, FormatVersion)
 }
 
 // Encode wraps payload in an envelope of the given format version.
@@ -61,7 +67,7 @@ func Decode(data []byte) ([]byte, error) {
 	if end+crc32.Size > int64(len(data)) || crc32.Checksum(data[:end], checksumTable) != binary.BigEndian.Uint32(data[end:]) {
 		return nil, ErrCorrupt
 	}
-	if version := binary.BigEndian.Uint32(data[4:]); version != FormatVersion {
+	if version := binary.BigEndian.Uint32(data[4:]); version < FirstFormatVersion || version > FormatVersion {
 		return nil, &VersionError{Version: version}
 	}
 	return data[headerSize:end], nil
