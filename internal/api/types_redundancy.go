@@ -37,6 +37,9 @@ type Process struct {
 	DroppedLogLines uint64 `json:"dropped_log_lines"`
 }
 
+// ReasonUnprotectable is the UnprotectedSession.Reason that lasts until a config changes.
+const ReasonUnprotectable = "neither nonstop routing nor graceful restart is in use"
+
 // Redundancy is the state of the chassis as the answering processor sees it.
 type Redundancy struct {
 	ProcessorRole
@@ -45,8 +48,8 @@ type Redundancy struct {
 	ConfigRevision uint64 `json:"config_revision"`
 	// StandbySynchronized reports whether the standby can take over after a crash.
 	StandbySynchronized bool `json:"standby_synchronized"`
-	// Ready reports whether the standby is ready for a planned switchover. Reason says
-	// why not. Without nonstop routing, UnprotectedSessions can still cause a refusal.
+	// Ready reports whether a switchover would be hitless, which only the active
+	// processor can tell. Reason says why not.
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason"`
 	// SupervisorLost reports that no supervisor would respawn a process.

@@ -52,11 +52,11 @@ func (p *processor) describeRedundancy(status redundancy.Status) api.Redundancy 
 		PeerRole:            convertRole(status.Members[fabric.ProcessorMember(1-p.slot)].Role),
 		ConfigRevision:      status.ConfigRevision,
 		StandbySynchronized: status.StandbyReady,
-		Ready:               status.IsRedundant(),
+		Ready:               status.SwitchoverError == nil,
 		SupervisorLost:      p.checkSupervisor() != nil,
 		CheckpointLag:       status.CheckpointLag,
 		NonstopRouting:      status.Protection.Enabled,
-		NonstopRoutingReady: status.NonstopRoutingReady && status.Role == "active",
+		NonstopRoutingReady: status.NonstopRoutingReady && status.Role == "active" && !errors.Is(status.SwitchoverError, errNotRouting),
 	}
 	if !result.Ready {
 		result.Reason = status.SwitchoverError.Error()

@@ -51,10 +51,17 @@ func areCardsCurrent(cards []cardlink.CardState, sequence uint64) (hasCard bool)
 	return hasCard
 }
 
+// errNotRouting is the objection of a standby, and of a successor before it has started the sessions.
+var errNotRouting = errors.New("this processor does not run the sessions, so it cannot tell whether they are protected")
+
 // checkSwitchover returns the reasons against a switchover that the node cannot know.
 func (p *processor) checkSwitchover() error {
+	active := p.active.Load()
+	if active == nil || active.ctx.Err() != nil {
+		return errNotRouting
+	}
 	// Helpers may drop the routes that a second restart finds still stale.
-	if active := p.active.Load(); active != nil && active.takeover.getStatus().InProgress {
+	if !active.takeover.hasEnded() {
 		return errors.New("recovery from the previous switchover is in progress")
 	}
 	return p.checkSupervisor()

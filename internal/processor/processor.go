@@ -94,6 +94,8 @@ type processor struct {
 	configMutex sync.Mutex
 	// compiled is the latest committed config. Readers need no lock.
 	compiled atomic.Pointer[compiledConfig]
+	// prepared is nil, or a config that this processor has compiled as the standby before its commit.
+	prepared atomic.Pointer[compiledConfig]
 	// configError is set, and configFailed signaled, if a revision is invalid for this version.
 	configError  error
 	configFailed wait.Signal
@@ -139,11 +141,13 @@ func Run(ctx context.Context, options Options) (err error) {
 		OnView:          p.setView,
 		HeartbeatSender: heartbeats,
 		StartupConfig:   options.StartupConfig,
+		PrepareConfig:   p.prepareRevision,
 		OnConfig:        p.applyRevision,
 		RunActive:       p.runActive,
 		RunStandby:      p.runStandby,
 		GetProtection:   p.getProtection,
 		CheckSwitchover: p.checkSwitchover,
+		PauseRouting:    p.pauseRouting,
 	})
 	if err != nil {
 		return err
@@ -187,6 +191,13 @@ func (p *processor) waitForExit(ctx context.Context, shutdown <-chan struct{}) e
 	}
 }
 
+// prepareRevision compiles a config before its commit, so that no takeover waits for that.
+func (p *processor) prepareRevision(revision configstore.Config) {
+	if compiled, err := p.compileConfig(revision); err == nil { // applyRevision reports an error.
+		p.prepared.Store(&compiled)
+	}
+}
+
 // applyRevision compiles a committed config, and applies it if this processor is active.
 func (p *processor) applyRevision(revision configstore.Config) {
 	p.configMutex.Lock()
@@ -207,10 +218,16 @@ func (p *processor) applyRevision(revision configstore.Config) {
 }
 
 func (p *processor) compileConfig(revision configstore.Config) (compiledConfig, error) {
+	latest := p.compiled.Load()
+	for _, known := range []*compiledConfig{latest, p.prepared.Load()} {
+		if known != nil && bytes.Equal(known.text, revision.Text) {
+			compiled := *known
+			compiled.revision = revision.Revision
+			return compiled, nil
+		}
+	}
 	var previous *policy.Library
-	if latest := p.compiled.Load(); latest != nil && latest.revision == revision.Revision && bytes.Equal(latest.text, revision.Text) {
-		return *latest, nil
-	} else if latest != nil {
+	if latest != nil {
 		previous = latest.policies
 	}
 	router, err := p.ParseConfig(fmt.Sprintf("revision %d", revision.Revision), revision.Text)

@@ -7,10 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/collector"
 	"nsfr/internal/processor/replication"
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // maxStandbyDelay bounds how long a new standby waits for the end of a takeover,
@@ -54,9 +57,7 @@ func (p *processor) getProtection() redundancy.Protection {
 	protection := redundancy.Protection{Enabled: a.topology.Load().config.BGP.HasNonstopRouting()}
 	for address, reason := range a.replication.GetProtection().Reasons {
 		if neighbor := a.getNeighbors()[address]; !protection.Enabled && neighbor != nil {
-			if reason = ""; !neighbor.peer.GetStatus().Negotiated.GracefulRestart {
-				reason = "neither nonstop routing nor graceful restart is in use"
-			}
+			reason = explainRestartLoss(neighbor.peer.GetStatus(), neighbor.adopted.Up)
 		}
 		if reason != "" {
 			protection.Unprotected = append(protection.Unprotected, redundancy.UnprotectedSession{Neighbor: address, Reason: reason})
@@ -64,4 +65,26 @@ func (p *processor) getProtection() redundancy.Protection {
 	}
 	slices.SortFunc(protection.Unprotected, func(a, b redundancy.UnprotectedSession) int { return netip.Addr.Compare(a.Neighbor, b.Neighbor) })
 	return protection
+}
+
+// explainRestartLoss returns why a neighbor would delete routes in a graceful restart of
+// this router, or "". It has retained those of retainedFamilies in the previous one.
+func explainRestartLoss(status session.Status, retainedFamilies route.FamilySet) string {
+	if !status.Negotiated.GracefulRestart {
+		return api.ReasonUnprotectable
+	}
+	for family, state := range status.Families {
+		if retainedFamilies[family] && state.Up && !state.EndOfRIBSent && !status.Negotiated.GracefulNotification {
+			return "it would delete the routes that are stale since the previous restart" // RFC 4724 section 4.2
+		}
+	}
+	return ""
+}
+
+// pauseRouting keeps the standby from falling further behind the cards until resume is called.
+func (p *processor) pauseRouting() (resume func()) {
+	if a := p.active.Load(); a != nil {
+		return a.programmer.PauseRoutes()
+	}
+	return func() {}
 }

@@ -225,6 +225,13 @@ func (t *takeover) isComplete(family route.Family) bool { return t.complete[fami
 
 func (t *takeover) isInProgress() bool { return !t.isComplete(route.IPv4) || !t.isComplete(route.IPv6) }
 
+// hasEnded reports whether the recovery has converged. It does not wait for the RIB.
+func (t *takeover) hasEnded() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !t.status.InProgress
+}
+
 func (t *takeover) recordEvent(name string) { t.recordEventAt(name, time.Now()) }
 
 // recordEventAt adds name to the timeline unless it is there already.

@@ -55,6 +55,8 @@ type Programmer struct {
 	// ready is closed when replica holds the FIB that was read back.
 	ready                  chan struct{}
 	cardsChanged, advanced wait.Signal
+	// routesMutex precedes mutex. PauseRoutes holds it.
+	routesMutex sync.Mutex
 
 	mutex sync.Mutex
 	// progress is signaled on every change to a link.
@@ -176,6 +178,8 @@ func (p *Programmer) Program(changes []route.Change) (sequence uint64) {
 
 // appendRouteBatches locks once, so that the links send the batches together.
 func (p *Programmer) appendRouteBatches(batches []RouteBatch) (sequence uint64) {
+	p.routesMutex.Lock()
+	defer p.routesMutex.Unlock()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, batch := range batches {
@@ -204,6 +208,9 @@ func (p *Programmer) applyBatch(batch fib.Batch) {
 }
 
 func (p *Programmer) broadcast(batch frame) {
+	if p.ctx.Err() != nil {
+		return // A link may not have closed yet.
+	}
 	links := p.links
 	if failpoint.IsEnabled("program-half-of-cards") {
 		links = links[len(links)/2:]

@@ -56,6 +56,26 @@ func (p *Programmer) ReadJournal(after uint64) (batches []RouteBatch, through ui
 	return batches, through, isComplete
 }
 
+// FitsCardJournal reports whether a card's journal has room for every route batch so far
+// after the sequence after. Unlike a card's Retained, the result is never outdated. It
+// leaves a reserve for the batches between the call and a crash.
+func (p *Programmer) FitsCardJournal(after uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	batches, isComplete := p.journal.listBetween(max(after, p.startSequence), p.sequence)
+	size := 0
+	for _, batch := range batches {
+		size += len(batch)
+	}
+	return isComplete && size <= maxCardJournalSize*3/4
+}
+
+// PauseRoutes makes Program block until resume is called.
+func (p *Programmer) PauseRoutes() (resume func()) {
+	p.routesMutex.Lock()
+	return p.routesMutex.Unlock
+}
+
 // trimJournal keeps what the standby and the cards in service lack, and
 // otherwise enough for a card that returns soon. The caller holds mutex.
 func (p *Programmer) trimJournal() {

@@ -45,6 +45,9 @@ type Options struct {
 
 	// StartupConfig becomes revision 1 if the router has no committed config.
 	StartupConfig []byte
+	// PrepareConfig, if set, receives a config that the standby has stored for a commit, which
+	// may still fail. The commit waits for it to return, for at most preparationTimeout.
+	PrepareConfig func(configstore.Config)
 	// OnConfig, if set, receives committed configs in order, from one goroutine.
 	// On the active processor it returns before Commit does, and before RunActive
 	// starts with that config. A standby receives the current config at its start
@@ -65,6 +68,9 @@ type Options struct {
 	// CheckSwitchover, if set, is called like GetProtection. It returns any further
 	// reason for which a switchover would not be hitless.
 	CheckSwitchover func() error
+	// PauseRouting, if set, precedes the checks of a planned switchover. Their result must
+	// stay true until resume is called, which follows the resignation or the refusal.
+	PauseRouting func() (resume func())
 }
 
 // Protection says which BGP sessions the standby would continue in a takeover.

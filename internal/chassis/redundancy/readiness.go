@@ -10,6 +10,8 @@ import (
 // ErrUnprotectedSessions means that a takeover would interrupt BGP sessions.
 var ErrUnprotectedSessions = errors.New("the standby does not protect every session")
 
+var errEpochChanged = errors.New("the epoch has just changed")
+
 // checkProcess returns what the callbacks of the process say against a switchover.
 // It is called without the mutex.
 func (n *Node) checkProcess() (protection Protection, err error) {
@@ -39,10 +41,4 @@ func (p Protection) check() error {
 		reasons[index] = fmt.Sprintf("%s (%s)", strings.Join(neighbors[reason], ", "), reason)
 	}
 	return fmt.Errorf("%w: %s", ErrUnprotectedSessions, strings.Join(reasons, "; "))
-}
-
-// IsRedundant reports whether the router has all the redundancy that its config
-// allows. Without nonstop routing, that includes sessions that nothing can protect.
-func (s *Status) IsRedundant() bool {
-	return s.SwitchoverError == nil || !s.Protection.Enabled && errors.Is(s.SwitchoverError, ErrUnprotectedSessions)
 }

@@ -9,9 +9,13 @@ import (
 
 // GetStatus returns the local status without waiting for a socket or a disk.
 func (n *Node) GetStatus() Status {
+	epoch := n.GetView().Epoch
 	protection, processError := n.checkProcess()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.view.Epoch != epoch {
+		processError = cmp.Or(processError, errEpochChanged)
+	}
 	status := Status{View: n.view, Self: n.endpoint.Self(), StandbyReady: true, Protection: protection}
 	for member := range fabric.Member(n.endpoint.MemberCount()) {
 		status.Members = append(status.Members, n.getMemberStatus(member))

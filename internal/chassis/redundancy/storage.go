@@ -18,6 +18,8 @@ const (
 	// transferTimeout bounds one attempt to store a snapshot, here or on the standby.
 	// The texts that it stored are kept.
 	transferTimeout = 30 * time.Second
+	// preparationTimeout keeps a slow Options.PrepareConfig from failing the commit.
+	preparationTimeout = transferTimeout / 3
 	// fetchLogInterval limits the reports of a fetch that keeps failing.
 	fetchLogInterval = 10 * time.Second
 	verifyInterval   = time.Second
@@ -55,11 +57,30 @@ func (n *Node) fetchSnapshot(id configstore.SnapshotID) {
 		n.fetchLog.Do(func() {
 			n.logger.Warn("cannot obtain and store the config", "revision", id.Revision, "error", err)
 		})
+	} else if id != n.initialID {
+		n.prepareConfig(id)
 	}
 	n.update(func() {
 		n.machine.SetSnapshots(n.store.List())
 		n.machine.FinishFetch(id)
 	})
+}
+
+// prepareConfig passes a stored snapshot to Options.PrepareConfig, unless it is committed already.
+func (n *Node) prepareConfig(id configstore.SnapshotID) {
+	n.mutex.Lock()
+	isCommitted := n.machine.GetState().Version.Snapshot == id
+	n.mutex.Unlock()
+	config, found := n.store.GetConfig(id)
+	if isCommitted || !found || n.options.PrepareConfig == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, preparationTimeout)
+	go func() {
+		defer cancel()
+		n.options.PrepareConfig(config)
+	}()
+	<-ctx.Done()
 }
 
 // changeStore returns when change has run or ctx ends, so that a disk that hangs

@@ -15,6 +15,9 @@ import (
 func (n *Node) Switchover(ctx context.Context, force bool) (fabric.Epoch, error) {
 	var resigned fabric.Epoch
 	err := n.runExclusive(ctx, func(point readPoint) (err error) {
+		if n.options.PauseRouting != nil {
+			defer n.options.PauseRouting()()
+		}
 		if force {
 			n.update(func() { err = n.machine.CheckSuccessor() })
 		} else {
@@ -24,8 +27,14 @@ func (n *Node) Switchover(ctx context.Context, force bool) (fabric.Epoch, error)
 			return refuse(err)
 		}
 		resigned = point.term.Epoch
-		n.update(func() { n.machine.Resign(consensus.CausePlanned) })
-		return nil
+		n.update(func() {
+			if n.term == point.term {
+				n.machine.Resign(consensus.CausePlanned)
+			} else {
+				err = ErrNotActive
+			}
+		})
+		return err
 	})
 	if err != nil {
 		return fabric.Epoch{}, err

@@ -172,3 +172,37 @@ func TestStuckProcessorResigns(t *testing.T) {
 		t.Errorf("the stall is %q", err)
 	}
 }
+
+func TestStandbyPreparesAConfigBeforeItIsCommitted(t *testing.T) {
+	var preparedRevision atomic.Uint64
+	router := startAdjustedRouter(t, 2, func(options *redundancy.Options) {
+		options.PrepareConfig = func(config configstore.Config) {
+			time.Sleep(200 * time.Millisecond)
+			preparedRevision.Store(config.Revision)
+		}
+	})
+	if result := router.commit(0, configstore.Request{Text: []byte("one")}); preparedRevision.Load() != result.Revision {
+		t.Errorf("the standby has prepared revision %d, expected %d", preparedRevision.Load(), result.Revision)
+	}
+}
+
+func TestRoutingIsPausedFromTheCheckUntilTheResignation(t *testing.T) {
+	var isPaused, isCheckedWhilePaused, hasResignedWhilePaused atomic.Bool
+	var router *testRouter
+	router = startAdjustedRouter(t, 2, func(options *redundancy.Options) {
+		options.CheckSwitchover = func() error {
+			isCheckedWhilePaused.Store(isPaused.Load())
+			return nil
+		}
+		options.PauseRouting = func() func() {
+			isPaused.Store(true)
+			return func() {
+				view := router.nodes[0].GetView()
+				hasResignedWhilePaused.Store(!view.ProcessorLive || view.Epoch.Counter > 1)
+			}
+		}
+	})
+	if _, err := router.nodes[0].Switchover(t.Context(), false); err != nil || !isCheckedWhilePaused.Load() || !hasResignedWhilePaused.Load() {
+		t.Errorf("switchover returned %v; in the pause it has checked: %t, and resigned: %t", err, isCheckedWhilePaused.Load(), hasResignedWhilePaused.Load())
+	}
+}

@@ -11,7 +11,7 @@ import (
 // Summary is one router's row in "nsfr lab status".
 type Summary struct {
 	Router string `json:"router"`
-	// State is "ready", "recovering", "no standby" or "no active processor".
+	// State is "ready", "not ready", "recovering", "no standby" or "no active processor".
 	State            string       `json:"state"`
 	Epoch            fabric.Epoch `json:"epoch"`
 	EstablishedCount int          `json:"established_count"`
@@ -44,8 +44,10 @@ func (r *Router) getSummary(ctx context.Context) Summary {
 		summary.State = "no active processor"
 	case recovery == nil || recovery.InProgress:
 		summary.State = "recovering"
-	case !status.Redundancy.Ready:
+	case !status.Redundancy.StandbySynchronized:
 		summary.State = "no standby"
+	case !status.Redundancy.Ready:
+		summary.State = "not ready"
 	default:
 		summary.State = "ready"
 	}

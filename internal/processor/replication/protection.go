@@ -121,7 +121,7 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 		return "no standby is connected"
 	case !s.hasMirror:
 		return "the standby is loading the FIB"
-	case slices.ContainsFunc(cards, lacksJournal):
+	case slices.ContainsFunc(cards, lacksJournal), !s.programmer.FitsCardJournal(s.mirrored.Sequence):
 		return "a card does not retain the FIB changes that the standby lacks"
 	default:
 		return ""
