@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,18 +46,19 @@ func formatConfig(name, password string) string {
 func startConfigAPI(t *testing.T) (*api.Client, *configBackend) {
 	t.Helper()
 	chassis, credentials := fabrictest.NewChassis(t, 1)
-	logger := slog.New(slog.DiscardHandler)
+	logger, directory := slog.New(slog.DiscardHandler), t.TempDir()
 	var tasks sync.WaitGroup
-	t.Cleanup(tasks.Wait)
+	t.Cleanup(tasks.Wait) // Before directory is removed.
 	var nodes []*redundancy.Node
 	for member := range fabric.CardMember(1) {
+		stateDirectory := filepath.Join(directory, member.String())
 		endpoint, err := fabric.Listen(chassis, member, credentials)
-		if err != nil {
+		if err = errors.Join(err, os.Mkdir(stateDirectory, 0o700)); err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { endpoint.Close() })
 		node, err := redundancy.NewNode(redundancy.Options{
-			Endpoint: endpoint, StateDirectory: t.TempDir(), Logger: logger, StartupConfig: []byte(formatConfig("first", "correct")),
+			Endpoint: endpoint, StateDirectory: stateDirectory, Logger: logger, StartupConfig: []byte(formatConfig("first", "correct")),
 			RunActive: func(ctx context.Context, _ redundancy.Term) error { <-ctx.Done(); return nil },
 		})
 		if err != nil {
