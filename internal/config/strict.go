@@ -156,7 +156,7 @@ func (v *validator) checkNewPattern(field path, source string, compiler *pathpat
 	if !compiler.IsExhausted() {
 		automaton, err := compiler.Compile(source)
 		if compileError = cmp.Or(err, compiler.CheckBudget()); compileError == nil {
-			breadthError = cmp.Or(breadthError, automaton.CheckEmptyMatch())
+			breadthError = cmp.Or(breadthError, automaton.CheckBreadth(source))
 		}
 	}
 	if err := cmp.Or(breadthError, pathpattern.CheckLiterals(source), compileError); err != nil {

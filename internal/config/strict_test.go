@@ -24,25 +24,36 @@ func checkOnlyCommittedOpens(t *testing.T, text, expectedError string) *Router {
 
 func TestDoubtfulConditionsAreRefusedAndFailClosed(t *testing.T) {
 	for match, expectedError := range map[string]string{
-		"{communities: []}":                "f:21: policies.in[0].match.communities: is empty",
-		"{communities: }":                  "match.communities: is empty",
-		"{large_communities: []}":          "match.large_communities: is empty",
-		`{as_path: ""}`:                    "match.as_path: is empty",
-		`{prefix_list: ""}`:                "match.prefix_list: is empty",
-		`{<<: {prefix_list: ""}}`:          "f:21: policies.in[0].match.prefix_list: is empty",
-		"null":                             "match: is empty",
-		"{as_path: ! _64999_}":             `match.as_path: a value that starts with "!"`,
-		"{as_path: !!1 _64999_}":           `starts with "!"`,
-		"{prefix_list: ! private}":         `starts with "!"`,
-		"{communities: ! [no-export]}":     `starts with "!"`,
-		"{communities: [! no-export]}":     `starts with "!"`,
-		"! {communities: [no-export]}":     `starts with "!"`,
-		`{as_path: "[= * 64999 * =]"}`:     `write "_64999_"`,
-		`{as_path: __}`:                    "matches every path",
-		`{as_path: "_$"}`:                  "matches every path",
-		`{as_path: "_(64501|)_"}`:          "matches every path",
-		`{as_path: "_[64512-65534]_"}`:     `"_6451[2-9]_" for a range`,
-		`{as_path: "^[64501 64502]( |$)"}`: "is a character class",
+		"{communities: []}":                 "f:21: policies.in[0].match.communities: is empty",
+		"{communities: }":                   "match.communities: is empty",
+		"{large_communities: []}":           "match.large_communities: is empty",
+		`{as_path: ""}`:                     "match.as_path: is empty",
+		`{prefix_list: ""}`:                 "match.prefix_list: is empty",
+		`{<<: {prefix_list: ""}}`:           "f:21: policies.in[0].match.prefix_list: is empty",
+		"null":                              "match: is empty",
+		"{as_path: ! _64999_}":              `match.as_path: a value that starts with "!"`,
+		"{as_path: !!1 _64999_}":            `starts with "!"`,
+		"{prefix_list: ! private}":          `starts with "!"`,
+		"{communities: ! [no-export]}":      `starts with "!"`,
+		"{communities: [! no-export]}":      `starts with "!"`,
+		"! {communities: [no-export]}":      `starts with "!"`,
+		`{as_path: "[= * 64999 * =]"}`:      `write "_64999_"`,
+		`{as_path: __}`:                     "matches every path",
+		`{as_path: ".*_(174|)_.*"}`:         "matches every path",
+		`{as_path: ".*__.*"}`:               "matches every path",
+		`{as_path: "^(64501|)(_[0-9]+)*$"}`: "matches every path",
+		`{as_path: "^(_[0-9]+)*$"}`:         "matches every path",
+		`{as_path: "^(174)?[0-9]+_"}`:       "matches every path",
+		`{as_path: "^_.*"}`:                 "matches every path",
+		`{as_path: "_174_|."}`:              "matches every path",
+		`{as_path: "[1-1023]"}`:             "is a character class",
+		`{as_path: "_[1-1023]+_"}`:          "is a character class",
+		`{as_path: "_[23-45]$"}`:            "is a character class",
+		`{as_path: "_(174|[1-49])_"}`:       "is a character class",
+		`{as_path: "_$"}`:                   "matches every path",
+		`{as_path: "_(64501|)_"}`:           "matches every path",
+		`{as_path: "_[64512-65534]_"}`:      `"_6451[2-9]_" for a range`,
+		`{as_path: "^[64501 64502]( |$)"}`:  "is a character class",
 	} {
 		t.Run(match, func(t *testing.T) {
 			accepting := checkOnlyCommittedOpens(t, editBase(t, firstTerm, "{match: "+match+", action: accept}"), expectedError)
@@ -55,6 +66,17 @@ func TestDoubtfulConditionsAreRefusedAndFailClosed(t *testing.T) {
 				t.Errorf("term = %+v, expected it to reject without the condition", term)
 			}
 		})
+	}
+}
+
+func TestWildcardsAndDigitClassesAreAccepted(t *testing.T) {
+	for _, pattern := range []string{
+		".*", "^.*$", ".+", "^$", "^[0-9]+_", "_[1-9][0-9]*$", "^(64501|)$", "^(64501_)*$", "^([0-9]+_){10,}",
+		"_6450[1-37]_", "_6450[02-9]_", "_6450(0|[2-46])_", "_[1-37][0-9]_", "_[1-35-9]_", "^[1-9][0-9]{0,4}_",
+	} {
+		if _, err := Parse("f", []byte(editBase(t, firstTerm, `{match: {as_path: "`+pattern+`"}, action: accept}`))); err != nil {
+			t.Errorf("as_path %q: %v", pattern, err)
+		}
 	}
 }
 

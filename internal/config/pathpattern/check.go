@@ -1,7 +1,6 @@
 package pathpattern
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"regexp/syntax"
@@ -14,17 +13,49 @@ var bracketExpression = regexp.MustCompile(`\[\^?((?:\\.|\[:\w+:\]|[^\]])*)\]`)
 // classMember matches an escape, a named class, a range or one character.
 var classMember = regexp.MustCompile(`\\.|\[:\w+:\]|.-.|.`)
 
+// numberRange matches members that read as a range of numbers, and not of digits.
+var numberRange = regexp.MustCompile(`^\d+-\d\d+$`)
+
+// numberEnd matches the rest of a pattern if that adds no digit to the current number.
+var numberEnd = regexp.MustCompile(`^[+*?]?(?:[_ $|).]|$)`)
+
 // CheckBrackets returns an error if source uses brackets as another router's
 // syntax does, for a path mask or for a set or range of AS numbers. As a
 // character class, those match nearly every path.
 func CheckBrackets(source string) error {
-	for _, class := range bracketExpression.FindAllStringSubmatch(source, -1) {
-		if strings.ContainsAny(class[1], "=*?") || repeatsCharacter(class[1]) {
+	startsNumber := findNumberStarts(source)
+	for _, offsets := range bracketExpression.FindAllStringSubmatchIndex(source, -1) {
+		class, members, rest := source[offsets[0]:offsets[1]], source[offsets[2]:offsets[3]], source[offsets[1]:]
+		isWholeNumber := startsNumber[offsets[0]] && numberEnd.MatchString(rest)
+		if strings.ContainsAny(members, "=*?") || repeatsCharacter(members) || isWholeNumber && numberRange.MatchString(members) {
 			return fmt.Errorf(`%.40q is a character class, which matches one character: write "_64999_" for a path through AS 64999, `+
-				`"_(64501|64502)_" for either of two, and "_6451[2-9]_" for a range`, class[0])
+				`"_(64501|64502)_" for either of two, and "_6451[2-9]_" for a range`, class)
 		}
 	}
 	return nil
+}
+
+// findNumberStarts reports for each offset of source whether no digit has to precede it.
+func findNumberStarts(source string) []bool {
+	startsNumber := make([]bool, len(source)+1)
+	startsNumber[0] = true
+	groupOffsets := []int{0}
+	for offset, character := range []byte(source) {
+		next := &startsNumber[offset+1]
+		switch character {
+		case '(':
+			*next, groupOffsets = startsNumber[offset], append(groupOffsets, offset)
+		case '|':
+			*next = startsNumber[groupOffsets[len(groupOffsets)-1]]
+		case ')':
+			*next, groupOffsets = startsNumber[offset], groupOffsets[:max(1, len(groupOffsets)-1)]
+		case '?', ':', '*', '+':
+			*next = startsNumber[offset]
+		case '^', '_', ' ', '.':
+			*next = true
+		}
+	}
+	return startsNumber
 }
 
 func repeatsCharacter(members string) bool {
@@ -41,19 +72,6 @@ func repeatsCharacter(members string) bool {
 		}
 	}
 	return false
-}
-
-// CheckEmptyMatch returns an error if the pattern matches at an end of every
-// path without reading a character, as "_${AS}_" does with an empty variable.
-func (a Automaton) CheckEmptyMatch() error {
-	expression, err := regexp.Compile(a.Expression)
-	if err != nil {
-		return err
-	}
-	if match := expression.FindStringIndex("x"); match != nil && match[0] == match[1] {
-		return errors.New(`matches every path, because it requires no AS number: add the missing number, or omit as_path`)
-	}
-	return nil
 }
 
 // CheckLiterals returns an error if the valid pattern source demands a
