@@ -1,0 +1,15 @@
+# A very low bandwidth outlasted its rollback
+
+**Found by** an independent tester, a model.
+
+**Symptom.** After a commit of `total_bandwidth_mbps: 0.01` had rolled back, a neighbor waited a minute for its routes.
+
+**Cause.** `rate.Limiter` computes the end of a wait when the wait starts, and `SetLimit` does not move it. A write of 128 KiB
+that began under the low limit waited 105 s. `card_input_mbps` used the same code.
+
+**Fix.** A changed limit replaces the token bucket and cancels the waits on the old one, which start again on the new one.
+The new bucket takes over the remaining tokens, but no debt. An unchanged limit keeps its bucket.
+
+**Cost.** A write that waits across a change is charged again, up to 128 KiB. The time was not measured.
+
+**Tests.** `TestWaitFollowsAChangedLimit` (105 s instead of 1 s before), and the black-box `TestRollbackOfTotalBandwidth`.
