@@ -89,6 +89,9 @@ type Machine struct {
 	// zero once the detection time has expired.
 	remote     Packet
 	receivedAt monotonic.Time
+	// remoteInterval is the transmit interval that the neighbor may still use. FRR keeps
+	// a longer one until its Poll is answered, which can take a whole cycle.
+	remoteInterval time.Duration
 }
 
 // NewMachine returns an Enabled session in state Down. discriminator must not be 0.
@@ -142,6 +145,9 @@ func (m *Machine) Receive(packet Packet, arrival monotonic.Time) {
 		return
 	}
 	m.remote, m.receivedAt = packet, arrival
+	if !packet.Poll && !packet.Final || packet.DesiredTransmitInterval > m.remoteInterval {
+		m.remoteInterval = packet.DesiredTransmitInterval
+	}
 	if packet.Final && m.isPolling {
 		m.isPolling, m.effective = false, m.advertised
 	} else if !packet.Final {
@@ -180,7 +186,7 @@ func (m *Machine) GetDetectionDeadline() monotonic.Time {
 }
 
 func (m *Machine) getDetectionTime() time.Duration {
-	return time.Duration(m.remote.Multiplier) * max(m.effective.receive, m.remote.DesiredTransmitInterval)
+	return time.Duration(m.remote.Multiplier) * max(m.effective.receive, m.remoteInterval)
 }
 
 // DiscountStall leaves the time from start to end, in which the owner could not run,

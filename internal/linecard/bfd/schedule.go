@@ -23,7 +23,8 @@ type transmitSchedule struct {
 
 // advance reports whether a session with these settings transmits in the cycle at
 // now, and then restarts its timer. An interval of 0 is never due. After a change
-// of the settings, the session joins their group, or transmits at once if there is none.
+// of the settings, the session joins their group. It also transmits at once, because the
+// group's next packet may be later than the neighbor expects.
 func (s *transmitSchedule) advance(
 	timer *transmitTimer, allTimers []*transmitTimer, interval time.Duration, multiplier uint8, now monotonic.Time,
 ) (isDue bool) {
@@ -37,8 +38,8 @@ func (s *transmitSchedule) advance(
 	}
 	for _, other := range allTimers {
 		if other.interval == interval && other.multiplier == multiplier && now < other.dueAt {
-			*timer = *other
-			return isUnchanged
+			isDue, *timer = timer.interval != 0, *other
+			return isDue
 		}
 	}
 	*timer = transmitTimer{interval, multiplier, now.Add(applyJitter(interval, multiplier, float64(s.random.Uint64())/math.MaxUint64))}
