@@ -76,7 +76,7 @@ func openListener(local netip.AddrPort, neighbors []Neighbor) (*listener, error)
 		}),
 	}
 	listenConfig.SetMultipathTCP(false) // Multipath TCP has no MD5 option.
-	generic, err := listenConfig.Listen(context.Background(), getNetwork(local), local.String())
+	generic, err := listenConfig.Listen(context.Background(), getNetwork(local), resolveZone(local).String())
 	if err != nil {
 		return nil, err
 	}

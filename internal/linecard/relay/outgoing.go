@@ -61,5 +61,5 @@ func dialNeighbor(ctx context.Context, neighbor Neighbor) (*net.TCPConn, error) 
 		KeepAlive: -1, // BGP has its own keepalives.
 		Control:   newControlFunction(func(s socket) error { return errors.Join(s.deferPortSelection(), s.protect(neighbor)) }),
 	}
-	return dialer.DialTCP(ctx, "tcp", netip.AddrPortFrom(neighbor.Transport.Local.Addr(), 0), neighbor.Transport.Remote)
+	return dialer.DialTCP(ctx, "tcp", resolveZone(netip.AddrPortFrom(neighbor.Transport.Local.Addr(), 0)), resolveZone(neighbor.Transport.Remote))
 }
