@@ -1,0 +1,18 @@
+# A change of BFD timers failed a healthy link
+
+**Found by** independent testers, which are models.
+
+**Symptom.** BFD failed after a commit of `multiplier` from 1 to 3, and, with `bfd.interval` at 15 ms, when FRR shortened
+its transmit interval from 50 ms.
+
+**Cause.** A session with new timers joined the transmit group of those timers, whose next packet could be almost two
+intervals after its own last one. And the neighbor's shorter interval counted from its Poll, while FRR keeps the longer one
+until it has the Final, which a card can send 50 ms later.
+
+**Fix.** A session whose timers change transmits at once. A shorter interval of the neighbor counts from its first packet
+outside a Poll sequence. Reading the sockets more often was rejected, because it only narrows the window.
+
+**Cost.** During a neighbor's Poll sequence, a failure is detected with its previous interval. Not measured.
+
+**Tests.** `bfd.TestJoiningAnotherGroupDoesNotDelayTheNextPacket`, `bfd.TestShorterIntervalOfTheNeighborCountsAfterItsPollSequence`,
+and the black-box tests `TestMultiplierCommitKeepsBFDUp` and `TestNeighborMayShortenBFDInterval`.
