@@ -147,6 +147,7 @@ func (c *card) close() {
 // setView fences every epoch but the view's before it returns.
 func (c *card) setView(view redundancy.View) {
 	previous := c.view.Load()
+	c.relay.SetLiveElsewhere(view.ProcessorLiveElsewhere)
 	if view.Epoch != previous.Epoch || view.ProcessorLive != previous.ProcessorLive {
 		if previous.ProcessorLive {
 			collector.Postpone(garbagePercent) // The successor waits for the slowest card.

@@ -1,7 +1,6 @@
 package linecard
 
 import (
-	"math"
 	"net/netip"
 	"sync/atomic"
 
@@ -47,7 +46,7 @@ func listRelayNeighbors(settings *cardlink.Settings, slot int) []relay.Neighbor 
 				Transport:      neighbor.Transport,
 				Password:       neighbor.Password,
 				TTLSecurity:    neighbor.TTLSecurity != nil && *neighbor.TTLSecurity,
-				BytesPerSecond: int(math.Ceil(port.BGPBandwidthMbps * config.BytesPerMegabit / float64(len(neighborsByPort[port.Name])))),
+				BytesPerSecond: port.GetSessionBytesPerSecond(len(neighborsByPort[port.Name])),
 			})
 		}
 	}

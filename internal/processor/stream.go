@@ -53,11 +53,12 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	if s.negotiated.GracefulNotification {
 		cease = cease.WrapInHardReset()
 	}
-	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, GracefulRestart: s.negotiated.GracefulRestart, ShutdownNotification: cease.Append(nil)}
+	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, GracefulRestart: s.negotiated.GracefulRestart, ShutdownNotification: cease.Append(nil), MayRestart: s.negotiated.MayRestart()}
 	if _, err := writer.Write(cardlink.AppendSessionParameters(nil, parameters)); err != nil {
 		return err
 	}
 	a := s.neighbor.active
+	writer = &portPacedWriter{ctx: ctx, writer: writer, getBytesPerSecond: s.neighbor.getBytesPerSecond}
 	return s.Stream.Export(ctx, exportWriter{
 		writer:      pacedWriter{ctx: ctx, writer: writer, bandwidth: a.bandwidth, isPaced: s.neighbor.hasPacedPort},
 		waitForCard: func() error { return a.programmer.WaitForCard(ctx, s.relay.GetCard()) },

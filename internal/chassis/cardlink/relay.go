@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// ContinuationTimeout is how long a protected connection waits for the election of a successor.
+	// ContinuationTimeout is how long a connection waits for the election of a successor.
 	// A neighbor's grace period starts this much later than the card's, and P2 allows 2 s.
 	ContinuationTimeout = time.Second
 	// terminateTimeout bounds the delivery of a RelayTerminate request to the card.
@@ -33,7 +33,30 @@ const (
 	// RelayTerminate ends a connection after the message that is being written.
 	// It has a fabric connection of its own, so that it overtakes queued output.
 	RelayTerminate
+	// RelayInspect asks for an Inspection. Its ID may be 0.
+	RelayInspect
 )
+
+// ConnectionState is the state of the TCP connection between a card and a neighbor.
+type ConnectionState uint8
+
+const (
+	// ConnectionClosed means that the neighbor or a processor has ended it, or that the card does not know it.
+	ConnectionClosed ConnectionState = iota
+	// ConnectionOpen means that neither side has closed it.
+	ConnectionOpen
+	// ConnectionReset means that the card has reset it for lack of a processor, while it was open.
+	ConnectionReset
+)
+
+// Inspection holds what a processor cannot tell from a relay and the port reports: who
+// has ended a connection, and whether that preceded a BFD failure.
+type Inspection struct {
+	State ConnectionState `json:",omitempty"`
+	// These two describe the neighbor's last established connection at its latest BFD
+	// failure. MayRestart is that of SessionParameters.
+	WasOpenAtBFDFailure, MayRestart bool `json:",omitempty"`
+}
 
 // ConnectionID names a BGP connection. A card draws it at random, so it is not
 // reused after a restart either.
@@ -68,8 +91,10 @@ type RelayStatus struct {
 	InputStart, InputEnd uint64 `json:",omitempty"`
 	// Watermark is the last one whose preceding messages the card has accepted.
 	Watermark []byte `json:",omitempty"`
-	// BFDFailureCount is PortState.CountBFDFailures before a new connection.
+	// BFDFailureCount is PortState.CountBFDFailures before a new connection or an Inspection.
 	BFDFailureCount uint64 `json:",omitempty"`
+	// Inspection is set in the answer to RelayInspect.
+	Inspection Inspection `json:",omitzero"`
 }
 
 // RelayConn is a processor's end of a relayed BGP connection.
@@ -112,11 +137,17 @@ func (c *RelayConn) Terminate(notification []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), terminateTimeout)
 	defer cancel()
 	request := RelayRequest{Epoch: c.request.Epoch, Neighbor: c.request.Neighbor, Action: RelayTerminate, ID: c.Status.ID, Notification: notification}
-	connection, _, err := SendRelayRequest(ctx, c.endpoint, c.card, request)
-	if err != nil {
-		return err
+	_, err := CallRelay(ctx, c.endpoint, c.card, request)
+	return err
+}
+
+// CallRelay sends card a request that starts no relay, and returns the answer.
+func CallRelay(ctx context.Context, endpoint *fabric.Endpoint, card fabric.Member, request RelayRequest) (RelayStatus, error) {
+	connection, status, err := SendRelayRequest(ctx, endpoint, card, request)
+	if err == nil {
+		_ = tcp.Unwrap(connection).Close() // The answer is complete.
 	}
-	return connection.Close()
+	return status, err
 }
 
 // DialRelay sends a processor's request to card and returns the relay.

@@ -23,6 +23,8 @@ type SessionParameters struct {
 	GracefulRestart bool
 	// ShutdownNotification is sent if the card is stopped, or its grace period ends.
 	ShutdownNotification []byte
+	// MayRestart is set if the neighbor's close starts a graceful restart.
+	MayRestart bool
 }
 
 // AppendSessionParameters appends a control message with parameters to buffer.

@@ -28,7 +28,7 @@ const (
 // connection is a neighbor's TCP connection. It can outlive its attachment to a
 // processor. Its methods ignore errors that only mean that a side is already closed.
 //
-// Locks are acquired in this order: writeMutex, Relay.mutex, mutex.
+// Locks are acquired in this order: writeMutex, Relay.mutex, mutex, neighborHistory.mutex.
 type connection struct {
 	id             cardlink.ConnectionID
 	neighbor       Neighbor
@@ -40,6 +40,10 @@ type connection struct {
 	isPaced atomic.Bool
 	// windowBytesPerSecond is the rate that sized the receive window, or 0. Relay.mutex guards it.
 	windowBytesPerSecond int
+	// startConnection sets these two, which belong to the Relay.
+	history         *neighborHistory
+	isLiveElsewhere *atomic.Bool
+	readAhead       readAhead
 
 	// writeMutex is held while messages are written to the neighbor.
 	writeMutex    sync.Mutex
@@ -56,13 +60,16 @@ type connection struct {
 	// changed is signaled when attached or isEnding changes.
 	changed  *sync.Cond
 	isEnding bool
-	input    inputLog
+	// isDeliveryRequired is requiresDelivery of the NOTIFICATION that ends the connection.
+	isDeliveryRequired bool
+	input              inputLog
 	// watermark is nil until a processor has sent one.
 	watermark  []byte
 	parameters *cardlink.SessionParameters
 	// lastAcceptTime is when a processor last sent a message.
 	lastAcceptTime time.Time
 	handover       handover
+	silence        silence
 }
 
 // attachment is the fabric connection to one processor.
@@ -90,6 +97,7 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	close(c.attached.ready)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	c.history, c.isLiveElsewhere = r.getHistory(c.neighbor.Address), &r.isLiveElsewhere
 	if owner != r.term || r.reconfigure(c) != nil {
 		c.abort()
 		return
@@ -99,6 +107,7 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	go func() {
 		c.relayInput(r.newInputPacing(c))
 		<-c.ctx.Done()
+		c.history.recordEnd(c)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		delete(r.connections, c.id)
@@ -153,32 +162,12 @@ func (c *connection) continueWith(next *attachment, epoch fabric.Epoch, inputOff
 	return c.getStatus(), input, nil
 }
 
-// fence accepts no further message from the attached processor. A protected
-// connection then waits for the next one, and any other is reset.
-func (c *connection) fence() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.attached != nil {
-		c.detach()
-	}
-}
-
-// detach requires mutex and an attachment.
-func (c *connection) detach() {
-	if !c.isProtected() {
-		c.abortLocked()
-		return
-	}
-	c.dropAttachment()
-	c.waitForElection()
-	setLowWaterMark(c.neighborSide, 1) // The successor must not wait for a coalescer.
-}
-
 func (c *connection) dropAttachment() {
 	if c.attached != nil {
 		_ = tcp.Unwrap(c.attached.socket).Close()
 	}
 	c.attached = nil
+	c.endSilence()
 	c.changed.Broadcast()
 }
 
@@ -209,6 +198,9 @@ func (c *connection) abort() {
 }
 
 func (c *connection) abortLocked() {
+	if !c.isEnding && isEstablished(c.neighborSide) {
+		c.history.recordReset(c.id)
+	}
 	_ = c.neighborSide.SetLinger(0)
 	c.isEnding = true
 	c.dropAttachment()
@@ -222,15 +214,15 @@ func (c *connection) close() {
 
 // terminate discards the output after the message that is being written, sends
 // notification, which may be empty, and closes the connection once the neighbor
-// has. It returns when the kernel has the notification, or after drainTimeout.
+// has. It returns when the kernel has the notification, or the connection is reset.
 func (c *connection) terminate(notification []byte) {
-	if c.beginTermination() {
+	if c.beginTermination(notification) {
 		c.finishTermination(notification)
 	}
 }
 
 // beginTermination reports false if c was already ending.
-func (c *connection) beginTermination() bool {
+func (c *connection) beginTermination(notification []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isEnding {
@@ -239,7 +231,11 @@ func (c *connection) beginTermination() bool {
 	c.isEnding = true
 	c.dropAttachment()
 	_ = c.neighborSide.SetWriteDeadline(time.Now())
-	time.AfterFunc(drainTimeout, c.abort)
+	if c.isDeliveryRequired = c.requiresDelivery(notification); c.isDeliveryRequired {
+		time.AfterFunc(drainTimeout, c.superviseDelivery)
+	} else {
+		time.AfterFunc(drainTimeout, c.abort)
+	}
 	return true
 }
 
@@ -247,6 +243,7 @@ func (c *connection) finishTermination(notification []byte) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	_ = c.neighborSide.SetWriteDeadline(time.Time{})
+	_ = configureConn(c.neighborSide, socket.releaseSendBuffer)
 	_, _ = c.neighborSide.Write(append(c.unfinishedMessage, notification...))
 	_ = c.neighborSide.CloseWrite()
 }

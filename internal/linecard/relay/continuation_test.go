@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"io"
+	"math"
 	"net"
 	"strings"
 	"testing"
@@ -28,7 +29,7 @@ func (c *testCard) connectWithParameters(parameters cardlink.SessionParameters) 
 	processorEnd, _ = relayed.(*cardlink.RelayConn)
 	c.write(processorEnd, string(cardlink.AppendWatermark(cardlink.AppendSessionParameters(nil, parameters), []byte("first"))))
 	testutil.WaitUntil(c, "the card has the watermark", func() bool {
-		status := c.relay.Retain(firstEpoch, map[cardlink.ConnectionID]uint64{processorEnd.Status.ID: 0})[0]
+		status := c.relay.Retain(firstEpoch, map[cardlink.ConnectionID]uint64{processorEnd.Status.ID: math.MaxUint64})[0]
 		inputOffset = status.InputStart
 		return status.Watermark != nil
 	})

@@ -15,7 +15,7 @@ func (c *connection) relayInput(pacing readPacing) {
 	defer buffer.Release()
 	for isRelaying := true; isRelaying; {
 		space := buffer.GetFreeSpace()
-		byteCount, err := reader.read(space[:min(len(space), pacing.getReadSize())])
+		byteCount, err := c.readAhead.read(reader, space[:min(len(space), pacing.getReadSize())])
 		if err != nil {
 			c.relayEndOfInput()
 			break

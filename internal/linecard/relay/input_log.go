@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/wire/bgp"
 )
 
 // inputLog counts a connection's input and, while isRetaining, keeps the part
@@ -14,7 +15,12 @@ type inputLog struct {
 	// retained ends at the offset end.
 	retained []byte
 	end      uint64
+	// tail takes the place of retained while isRetaining is clear. It covers the message that
+	// the processor may have received in part, with which a retention starts.
+	tail []byte
 }
+
+const minTailSize = bgp.MaxExtendedMessageLength
 
 func (l *inputLog) getStart() uint64 { return l.end - uint64(len(l.retained)) }
 
@@ -23,12 +29,25 @@ func (l *inputLog) append(input []byte) {
 	if l.isRetaining {
 		l.retained = append(l.retained, input...)
 		l.retainFrom(l.end - min(l.end, cardlink.MaxRetainedInput))
+	} else {
+		l.appendTail(input)
 	}
+}
+
+// appendTail keeps at least minTailSize bytes, and reuses its memory.
+func (l *inputLog) appendTail(input []byte) {
+	input = input[max(len(input)-minTailSize, 0):]
+	if len(l.tail)+len(input) >= 2*minTailSize {
+		l.tail = append(l.tail[:0], l.tail[len(l.tail)+len(input)-minTailSize:]...)
+	}
+	l.tail = append(l.tail, input...)
 }
 
 // retainFrom discards the input before offset.
 func (l *inputLog) retainFrom(offset uint64) {
-	l.isRetaining = true
+	if !l.isRetaining {
+		l.isRetaining, l.retained, l.tail = true, l.tail, nil
+	}
 	if offset >= l.end {
 		l.retained = nil
 	} else if offset > l.getStart() {
@@ -36,7 +55,10 @@ func (l *inputLog) retainFrom(offset uint64) {
 	}
 }
 
-func (l *inputLog) stopRetaining() { l.isRetaining, l.retained = false, nil }
+func (l *inputLog) stopRetaining() {
+	l.appendTail(l.retained)
+	l.isRetaining, l.retained = false, nil
+}
 
 // readFrom returns a copy of the input from offset.
 func (l *inputLog) readFrom(offset uint64) ([]byte, error) {

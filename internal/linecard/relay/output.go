@@ -119,6 +119,8 @@ func (c *connection) acceptOutput(sender *attachment, parsed parsedOutput) bool 
 	}
 	if parsed.parameters != nil && c.parameters == nil {
 		c.parameters = parsed.parameters
+		_ = configureConn(c.neighborSide, socket.reserveSendBuffer)
+		c.history.recordEstablishment(c, c.parameters.MayRestart)
 		_ = tcp.SetDeliveryTimeout(c.neighborSide, max(minSendHoldTime, 2*c.parameters.HoldTime)) // It fails only on a closed socket.
 		if holdTime := c.parameters.HoldTime; holdTime > 0 {
 			// The processor sends one every third of the hold time.

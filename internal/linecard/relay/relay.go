@@ -7,10 +7,10 @@
 // add a KEEPALIVE or a NOTIFICATION, and another processor can carry on.
 //
 // A connection is protected while the processor has the card retain its input
-// for a standby. When the card loses that processor, a protected connection waits
-// for a successor to continue it. Any other is reset, which the neighbor sees as
-// the start of a graceful restart. A connection that arrives while no processor
-// is active is held for the next.
+// for a standby. Every connection waits for a silent processor to return. Once that
+// is fenced or has closed the relay, a protected connection waits for a successor to
+// continue it. Any other is reset, which the neighbor sees as the start of a graceful
+// restart. A connection that arrives while no processor is active is held for the next.
 //
 // Each connection has one goroutine for its input, one for the output of each
 // processor, and one for late KEEPALIVEs.
@@ -71,17 +71,18 @@ func newTerm(epoch fabric.Epoch, isLive bool) *term {
 
 // Relay serves the BGP connections of a card. It is safe for concurrent use.
 type Relay struct {
-	endpoint       *fabric.Endpoint
-	logger         *slog.Logger
-	rejectedCount  atomic.Uint64
-	inputDelay     atomic.Int64
-	inputBandwidth bandwidth.Limiter
+	endpoint        *fabric.Endpoint
+	logger          *slog.Logger
+	rejectedCount   atomic.Uint64
+	inputDelay      atomic.Int64
+	isLiveElsewhere atomic.Bool
+	inputBandwidth  bandwidth.Limiter
 
 	// mutex guards the fields below. It is never held while waiting for a peer.
 	mutex            sync.Mutex
 	term             *term
 	neighbors        map[netip.Addr]Neighbor
-	bfdFailureCounts map[netip.Addr]uint64
+	histories        map[netip.Addr]*neighborHistory
 	successorTimeout time.Duration
 	// changed is closed and replaced when term or neighbors changes, or a connection ends.
 	changed   chan struct{}
@@ -101,13 +102,14 @@ func New(endpoint *fabric.Endpoint, logger *slog.Logger) *Relay {
 		term:           newTerm(fabric.Epoch{}, false),
 		changed:        make(chan struct{}),
 		listeners:      map[netip.AddrPort]*listener{},
+		histories:      map[netip.Addr]*neighborHistory{},
 		held:           map[netip.Addr]*heldConnection{},
 		connections:    map[cardlink.ConnectionID]*connection{},
 	}
 }
 
 // SetEpoch names the highest granted epoch and tells whether its processor is
-// live. When it returns, no further message of another processor is accepted.
+// live. When it returns, no further message of another epoch is accepted.
 func (r *Relay) SetEpoch(epoch fabric.Epoch, isLive bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -117,7 +119,7 @@ func (r *Relay) SetEpoch(epoch fabric.Epoch, isLive bool) {
 	r.term.cancel()
 	r.term = newTerm(epoch, isLive)
 	for _, connection := range r.connections {
-		connection.fence()
+		connection.applyTerm(epoch, isLive)
 		connection.setSuccessor(epoch, isLive, r.successorTimeout)
 	}
 	r.announceChange()
@@ -138,6 +140,7 @@ func (r *Relay) SetNeighbors(neighbors []Neighbor) error {
 	for _, neighbor := range neighbors {
 		r.neighbors[neighbor.Address] = neighbor
 	}
+	maps.DeleteFunc(r.histories, func(address netip.Addr, _ *neighborHistory) bool { return r.neighbors[address] == Neighbor{} })
 	r.announceChange()
 
 	for address, held := range r.held {
@@ -172,22 +175,9 @@ func (r *Relay) Close() error {
 		select {
 		case <-c.ctx.Done():
 		case <-ctx.Done():
-			c.abort()
+			c.abandon()
 		}
 	}
 	r.SetEpoch(fabric.Epoch{}, false)
 	return r.SetNeighbors(nil)
-}
-
-// SetBFDFailureCounts takes ownership of the cardlink.RelayStatus.BFDFailureCount of each neighbor.
-func (r *Relay) SetBFDFailureCounts(counts map[netip.Addr]uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.bfdFailureCounts = counts
-}
-
-func (r *Relay) getBFDFailureCount(neighbor netip.Addr) uint64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.bfdFailureCounts[neighbor]
 }

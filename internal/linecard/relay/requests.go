@@ -27,6 +27,8 @@ func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
 		err = r.serveContinue(processorSide, request)
 	case request.Action == cardlink.RelayTerminate:
 		err = r.serveTerminate(processorSide, request)
+	case request.Action == cardlink.RelayInspect:
+		err = r.serveInspect(processorSide, request)
 	default:
 		err = fmt.Errorf("unknown action %d", request.Action)
 	}
@@ -105,7 +107,7 @@ func (r *Relay) serveTerminate(processorSide net.Conn, request cardlink.RelayReq
 			return false, nil
 		}
 		c, err := r.findConnection(request)
-		if err == nil && c.beginTermination() {
+		if err == nil && c.beginTermination(request.Notification) {
 			go c.finishTermination(request.Notification)
 		}
 		return true, err

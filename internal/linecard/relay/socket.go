@@ -89,10 +89,23 @@ func setPacingRate(conn syscall.Conn, bytesPerSecond int) error {
 
 // isEstablished reports whether neither side has closed conn, without reading from it.
 func isEstablished(conn syscall.Conn) bool {
-	var info *unix.TCPInfo
-	err := configureConn(conn, func(s socket) (err error) {
+	info, err := readTCPInfo(conn)
+	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED
+}
+
+func readTCPInfo(conn syscall.Conn) (info *unix.TCPInfo, err error) {
+	err = configureConn(conn, func(s socket) (err error) {
 		info, err = unix.GetsockoptTCPInfo(int(s), unix.IPPROTO_TCP, unix.TCP_INFO)
 		return err
 	})
-	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED
+	return info, err
+}
+
+// getQueueSize returns the bytes in the queue that request names, or 0 for a closed socket.
+func getQueueSize(conn syscall.Conn, request uint) (size int) {
+	_ = configureConn(conn, func(s socket) (err error) {
+		size, err = unix.IoctlGetInt(int(s), request)
+		return err
+	})
+	return size
 }

@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+)
+
+// cutOffPollInterval is how often a connection checks that its processor is still live elsewhere.
+const cutOffPollInterval = 100 * time.Millisecond
+
+// silence is the state of a connection whose attached processor is not live. It is zero otherwise.
+type silence struct {
+	startTime time.Time
+	timer     *time.Timer
+}
+
+// SetLiveElsewhere tells whether another process has an active processor.
+func (r *Relay) SetLiveElsewhere(isLive bool) { r.isLiveElsewhere.Store(isLive) }
+
+// applyTerm fences the processor of an earlier epoch. One that is merely silent stays
+// attached, because it can become live again with no byte lost in either direction.
+func (c *connection) applyTerm(epoch fabric.Epoch, isLive bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.attached == nil:
+	case epoch != c.epoch:
+		c.detach()
+	case isLive:
+		c.endSilence()
+	case c.silence.timer == nil:
+		c.silence = silence{time.Now(), time.AfterFunc(cardlink.ContinuationTimeout, c.expireSilence)}
+	}
+}
+
+// detach accepts no further message from the attached processor. A protected connection
+// then waits for the next one, and any other is reset. It requires mutex and an attachment.
+func (c *connection) detach() {
+	if !c.isProtected() {
+		c.abortLocked()
+		return
+	}
+	lossTime, isFirstLoss := c.silence.startTime, c.handover.lossTime.IsZero()
+	c.dropAttachment()
+	if c.waitForElection(); isFirstLoss && !lossTime.IsZero() {
+		// The wait counts from the silence, unless the processor has been live elsewhere since.
+		if c.handover.lossTime = lossTime; time.Since(lossTime) < cardlink.ContinuationTimeout {
+			c.setHandoverTimer(lossTime.Add(cardlink.ContinuationTimeout), c.abortLocked)
+		}
+	}
+	setLowWaterMark(c.neighborSide, 1) // The successor must not wait for a coalescer.
+}
+
+// endSilence requires mutex.
+func (c *connection) endSilence() {
+	if c.silence.timer != nil {
+		c.silence.timer.Stop()
+		c.silence = silence{}
+	}
+}
+
+// expireSilence resets c, unless a handover has its own timer. If only this card has
+// lost the processor, c lasts for as long as the card stays in service.
+func (c *connection) expireSilence() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch elapsed := time.Since(c.silence.startTime); {
+	case c.silence.timer == nil || elapsed < cardlink.ContinuationTimeout:
+	case !c.handover.lossTime.IsZero(), c.isLiveElsewhere.Load() && elapsed < cardlink.CutOffTimeout:
+		c.silence.timer.Reset(cutOffPollInterval)
+	default:
+		c.abortLocked()
+	}
+}

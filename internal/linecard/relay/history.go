@@ -1,0 +1,120 @@
+package relay
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"nsfr/internal/chassis/cardlink"
+)
+
+// maxResetCount is above the number of connections that one session can have.
+const maxResetCount = 16
+
+// neighborHistory records how a neighbor's connections have ended, and in which order
+// with its BFD failures. Only the card sees that order: the two reach the processor on
+// different fabric connections, and a close waits behind unread input.
+type neighborHistory struct {
+	mutex sync.Mutex
+	// established is the latest established connection, or nil after its end. mayRestart outlasts it.
+	established *connection
+	mayRestart  bool
+	// resetIDs lists the latest connections that the card has reset while they were open.
+	resetIDs        []cardlink.ConnectionID
+	bfdFailureCount uint64
+	// inspectBFDFailure waits for the fields that describe the latest failure.
+	inspectBFDFailure func() cardlink.Inspection
+}
+
+// getHistory requires mutex.
+func (r *Relay) getHistory(neighbor netip.Addr) *neighborHistory {
+	if r.histories[neighbor] == nil {
+		r.histories[neighbor] = &neighborHistory{inspectBFDFailure: func() (none cardlink.Inspection) { return none }}
+	}
+	return r.histories[neighbor]
+}
+
+func (h *neighborHistory) recordEstablishment(c *connection, mayRestart bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.established, h.mayRestart = c, mayRestart
+}
+
+func (h *neighborHistory) recordEnd(c *connection) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.established == c {
+		h.established = nil
+	}
+}
+
+func (h *neighborHistory) recordReset(id cardlink.ConnectionID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.resetIDs = append(h.resetIDs[max(len(h.resetIDs)+1-maxResetCount, 0):], id)
+}
+
+// setBFDFailureCount examines the established connection if count shows a new failure.
+func (h *neighborHistory) setBFDFailureCount(count uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if c, mayRestart := h.established, h.mayRestart; count > h.bfdFailureCount {
+		isOpen := c != nil && isEstablished(c.neighborSide)
+		h.inspectBFDFailure = sync.OnceValue(func() cardlink.Inspection {
+			return cardlink.Inspection{WasOpenAtBFDFailure: isOpen && (!mayRestart || !c.findQueuedClose()), MayRestart: mayRestart}
+		})
+		go h.inspectBFDFailure()
+	}
+	h.bfdFailureCount = count
+}
+
+// inspect calls isOpen for the connection id once the latest BFD failure has been examined.
+func (h *neighborHistory) inspect(id cardlink.ConnectionID, isOpen func() bool) cardlink.RelayStatus {
+	h.mutex.Lock()
+	failureCount, inspectBFDFailure := h.bfdFailureCount, h.inspectBFDFailure
+	h.mutex.Unlock()
+	inspection := inspectBFDFailure()
+	if isOpen() {
+		inspection.State = cardlink.ConnectionOpen
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if slices.Contains(h.resetIDs, id) {
+		inspection.State = cardlink.ConnectionReset
+	}
+	return cardlink.RelayStatus{BFDFailureCount: failureCount, Inspection: inspection}
+}
+
+// SetBFDFailureCounts sets the cardlink.RelayStatus.BFDFailureCount of each neighbor.
+// Call it at each failure, before the processor is told.
+func (r *Relay) SetBFDFailureCounts(counts map[netip.Addr]uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for neighbor := range r.neighbors {
+		r.getHistory(neighbor).setBFDFailureCount(counts[neighbor])
+	}
+}
+
+func (r *Relay) getBFDFailureCount(neighbor netip.Addr) uint64 {
+	r.mutex.Lock() // SetBFDFailureCounts holds it too.
+	defer r.mutex.Unlock()
+	return r.getHistory(neighbor).bfdFailureCount
+}
+
+// serveInspect answers only a live epoch, so that a fenced processor acts on nothing.
+func (r *Relay) serveInspect(processorSide net.Conn, request cardlink.RelayRequest) error {
+	var history *neighborHistory
+	var c *connection
+	err := r.runWhenGranted(request, func(isGranted bool) (bool, error) {
+		history = r.getHistory(request.Neighbor)
+		c, _ = r.findConnection(request) // It may have ended.
+		return isGranted, nil
+	})
+	if err != nil {
+		return err
+	}
+	isOpen := func() bool { return c != nil && !c.isTerminating() && isEstablished(c.neighborSide) }
+	_ = cardlink.AnswerRelayRequest(processorSide, history.inspect(request.ID, isOpen), nil) // The processor asks again.
+	return processorSide.Close()
+}

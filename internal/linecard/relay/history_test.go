@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+)
+
+func (c *testCard) expectInspection(epoch fabric.Epoch, processorEnd net.Conn, expected cardlink.Inspection) {
+	c.Helper()
+	request := cardlink.RelayRequest{
+		Epoch: epoch, Neighbor: c.neighbors[0].Address, Action: cardlink.RelayInspect, ID: processorEnd.(*cardlink.RelayConn).Status.ID,
+	}
+	status, err := cardlink.CallRelay(c.Context(), c.endpoints[epoch.Holder()], fabric.CardMember(0), request)
+	if err != nil || status.Inspection != expected {
+		c.Errorf("the inspection is %+v with error %v, expected %+v", status.Inspection, err, expected)
+	}
+}
+
+func TestUnprotectedConnectionOutlastsAStallTowardOneCard(t *testing.T) {
+	t.Parallel()
+	c := newTestCard(t)
+	neighborEnd, processorEnd := c.connectIncoming(c.neighbors[0])
+	c.relay.SetLiveElsewhere(true)
+	c.relay.SetEpoch(firstEpoch, false)
+	time.Sleep(cardlink.ContinuationTimeout + 2*cutOffPollInterval)
+	c.relay.SetEpoch(firstEpoch, true)
+	c.expectRelayed(neighborEnd, processorEnd)
+
+	c.relay.SetEpoch(firstEpoch, false)
+	c.expectClosed(neighborEnd)
+	c.relay.SetEpoch(firstEpoch, true)
+	c.expectInspection(firstEpoch, processorEnd, cardlink.Inspection{State: cardlink.ConnectionReset})
+}
+
+func TestCardOrdersABFDFailureWithACloseBehindUnreadInput(t *testing.T) {
+	t.Parallel()
+	for _, closesFirst := range []bool{true, false} {
+		c := newTestCard(t)
+		neighborEnd, processorEnd, _ := c.connectWithParameters(cardlink.SessionParameters{MayRestart: true})
+		text := generateText(8 << 20)
+		c.check(neighborEnd.SetWriteDeadline(time.Now().Add(200 * time.Millisecond)))
+		size, _ := io.WriteString(neighborEnd, text) // The timeout leaves every buffer full.
+		if closesFirst {
+			c.check(neighborEnd.Close())
+		}
+		c.relay.SetBFDFailureCounts(map[netip.Addr]uint64{c.neighbors[0].Address: 1})
+		expected := cardlink.Inspection{MayRestart: true}
+		if !closesFirst {
+			expected.State, expected.WasOpenAtBFDFailure = cardlink.ConnectionOpen, true
+		}
+		c.expectInspection(firstEpoch, processorEnd, expected)
+
+		_, expected.State = neighborEnd.Close(), cardlink.ConnectionClosed
+		c.expectText(processorEnd, text[:size])
+		c.expectClosed(processorEnd)
+		c.expectInspection(firstEpoch, processorEnd, expected)
+	}
+}
