@@ -76,6 +76,10 @@ func (c *chassis) takeOver(ctx context.Context, gracePeriod time.Duration) (*Pro
 	neighbor.Families[route.IPv4].Up = true
 	programmer.UpdateNeighbors(fib.NeighborUpdate{Source: route.FirstNeighborSource, State: neighbor})
 	c.waitUntilSynchronized(programmer)
+	for _, card := range c.cards {
+		// The settings follow the rebase that synchronizes a new card.
+		testutil.WaitUntil(c.t, "the card has settings", func() bool { return card.getSummary().HasFIB })
+	}
 	return programmer, snapshot
 }
 
@@ -106,7 +110,7 @@ func (c *chassis) assertRouteCounts(expected [cardCount]int) {
 func listRoutes(first, count uint32) (changes []route.Change) {
 	for index := first; index < first+count; index++ {
 		entry := route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort}
-		changes = append(changes, route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: entry, Fingerprint: index})
+		changes = append(changes, route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: entry, Fingerprint: uint64(index)})
 	}
 	return changes
 }

@@ -10,10 +10,10 @@ import (
 const (
 	// maxJournalSize bounds the processor's journal in bytes. It holds a few changes
 	// of every prefix of a full table, beyond which a snapshot is cheaper.
-	maxJournalSize = 48 << 20
+	maxJournalSize = 64 << 20
 	// maxCardJournalSize is smaller, because every card has a journal. A standby
 	// that is further behind is not ready until it has caught up.
-	maxCardJournalSize = 8 << 20
+	maxCardJournalSize = 12 << 20
 )
 
 // journal holds every route batch after the sequence start, at which the table

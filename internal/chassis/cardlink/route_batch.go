@@ -10,7 +10,7 @@ import (
 
 const (
 	routeBatchHeaderSize = 8 + 8 + 4
-	fingerprintSize      = 4
+	fingerprintSize      = 8
 )
 
 // RouteBatch is one step of the FIB stream as the cards and the standby get it:
@@ -27,7 +27,7 @@ func NewRouteBatch(changes []route.Change) RouteBatch {
 	}
 	binary.BigEndian.PutUint32(encoded[16:], uint32(len(encoded)-routeBatchHeaderSize))
 	for _, change := range changes {
-		encoded = binary.BigEndian.AppendUint32(encoded, change.Fingerprint)
+		encoded = binary.BigEndian.AppendUint64(encoded, change.Fingerprint)
 	}
 	return RouteBatch(encoded)
 }
@@ -70,7 +70,7 @@ func (b RouteBatch) AppendChanges(changes []route.Change) ([]route.Change, error
 		return nil, fmt.Errorf("route batch has %d bytes of fingerprints for %d changes", len(fingerprints), count)
 	}
 	for index := range changes[start:] {
-		changes[start+index].Fingerprint = binary.BigEndian.Uint32(fingerprints[index*fingerprintSize:])
+		changes[start+index].Fingerprint = binary.BigEndian.Uint64(fingerprints[index*fingerprintSize:])
 	}
 	return changes, nil
 }

@@ -1,8 +1,8 @@
 package rib
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
-	"hash/crc32"
 
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/wire/bgp"
@@ -26,9 +26,7 @@ type pathOrigin struct {
 	kind     pathKind
 }
 
-const fingerprintSize, pathOriginSize = 4, 7
-
-var fingerprintTable = crc32.MakeTable(crc32.Castagnoli)
+const fingerprintSize, pathOriginSize = 8, 7
 
 func (v *adjRIBInView) getOrigin() pathOrigin {
 	switch {
@@ -48,16 +46,18 @@ func appendBestPath(buffer []byte, origin pathOrigin, attributes *bgp.Attributes
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, make([]byte, fingerprintSize)...), origin.routerID)
 	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(origin.source)), byte(origin.kind))
 	buffer = attributes.Append(append(buffer, attributes.NextHop...), true)
-	binary.LittleEndian.PutUint32(buffer[start:], max(crc32.Checksum(buffer[start+fingerprintSize:], fingerprintTable), 1))
+	// A successor takes equal fingerprints for equal attributes, so a linear checksum is too weak.
+	hash := sha256.Sum256(buffer[start+fingerprintSize:])
+	binary.LittleEndian.PutUint64(buffer[start:], max(binary.LittleEndian.Uint64(hash[:]), 1))
 	return buffer
 }
 
 // getFingerprint returns route.Change.Fingerprint for an attribute ID, which may be 0.
-func getFingerprint(records *intern.View, attributeID uint32) uint32 {
+func getFingerprint(records *intern.View, attributeID uint32) uint64 {
 	if attributeID == 0 {
 		return 0
 	}
-	return binary.LittleEndian.Uint32(records.Get(attributeID))
+	return binary.LittleEndian.Uint64(records.Get(attributeID))
 }
 
 // splitBestPath returns the parts of a record of appendBestPath.

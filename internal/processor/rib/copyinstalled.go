@@ -14,10 +14,11 @@ const installedBatchSize = 4096
 
 // installedCopy is the state of one table at CopyInstalled.
 type installedCopy struct {
-	table *table
-	// The attribute ID of each of states becomes its fingerprint.
+	table  *table
 	states []prefixState
-	unpin  func()
+	// fingerprints has one element for each of states.
+	fingerprints []uint64
+	unpin        func()
 }
 
 // CopyInstalled returns the installed entries as of sequence, the last one that
@@ -33,14 +34,11 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 	}
 	var copies []installedCopy
 	for _, t := range r.tables {
-		// The pages are touched before selection is stalled. One call of clear cannot be
-		// preempted, so a garbage collection would stop every goroutine until it returns.
-		states := make([]prefixState, t.index.GetIDLimit()+installedBatchSize)
-		for part := range slices.Chunk(states, installedBatchSize) {
-			clear(part)
-			runtime.Gosched()
-		}
-		copies = append(copies, installedCopy{table: t, states: states[:0], unpin: func() {}})
+		// The pages are touched before selection is stalled.
+		capacity := int(t.index.GetIDLimit()) + installedBatchSize
+		copies = append(copies, installedCopy{
+			table: t, states: allocatePrefaulted[prefixState](capacity), fingerprints: allocatePrefaulted[uint64](capacity), unpin: func() {},
+		})
 	}
 	isOpen := false
 	r.runBetweenBatches(func() {
@@ -65,6 +63,17 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 	}
 }
 
+// allocatePrefaulted returns an empty slice whose pages are resident. One call of clear
+// cannot be preempted, so a garbage collection would stop every goroutine until it returns.
+func allocatePrefaulted[Element any](capacity int) []Element {
+	elements := make([]Element, capacity)
+	for part := range slices.Chunk(elements, installedBatchSize) {
+		clear(part)
+		runtime.Gosched()
+	}
+	return elements[:0]
+}
+
 // copyStates needs the selection lock.
 func (c *installedCopy) copyStates() {
 	t := c.table
@@ -80,7 +89,7 @@ func (c *installedCopy) readFingerprints() {
 	for window := range slices.Chunk(c.states, 64) {
 		prefetchRecords(&records, window)
 		for index := range window {
-			window[index].attributeID = getFingerprint(&records, window[index].attributeID)
+			c.fingerprints = append(c.fingerprints, getFingerprint(&records, window[index].attributeID))
 		}
 	}
 }
@@ -98,7 +107,7 @@ func (c *installedCopy) yieldBatches(yield func([]route.Change) bool) bool {
 		c.table.rib.runShared(func() {
 			for offset, state := range c.states[start:min(start+installedBatchSize, len(c.states))] {
 				if state.entry.Source != route.NoSource {
-					batch = append(batch, route.Change{Prefix: c.table.index.GetPrefix(uint32(start + offset)), Entry: state.entry, Fingerprint: state.attributeID})
+					batch = append(batch, route.Change{Prefix: c.table.index.GetPrefix(uint32(start + offset)), Entry: state.entry, Fingerprint: c.fingerprints[start+offset]})
 				}
 			}
 		})

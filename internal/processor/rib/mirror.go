@@ -29,10 +29,10 @@ func newMirror(t *table) *mirror {
 	return &mirror{entries: paged.NewArray[mirroredEntry](&t.rib.pool, 0)}
 }
 
-// mirroredEntry occupies 16 bytes.
+// mirroredEntry occupies 24 bytes.
 type mirroredEntry struct {
 	entry       route.Entry
-	fingerprint uint32
+	fingerprint uint64
 	// sequence is the low half of the sequence number of the last exported change.
 	// The journal never spans 2^31 FIB batches.
 	sequence uint32
@@ -40,7 +40,7 @@ type mirroredEntry struct {
 
 // hasAttributes reports whether the prefix is known to be advertised with
 // fingerprint. An entry without one may have been unresolved, with any attributes.
-func (e *mirroredEntry) hasAttributes(fingerprint uint32) bool {
+func (e *mirroredEntry) hasAttributes(fingerprint uint64) bool {
 	return e.fingerprint == fingerprint && (fingerprint != 0 || e.entry.Source == route.NoSource)
 }
 

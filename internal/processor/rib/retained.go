@@ -160,5 +160,5 @@ func (c *mirrorCheck) hasInstalledPath(id uint32) bool {
 	}
 	c.evaluator.evaluateCell(&in.view, id, cell)
 	c.record = appendBestPath(c.record[:0], in.view.getOrigin(), &c.evaluator.attributes)
-	return mirrored.hasAttributes(binary.LittleEndian.Uint32(c.record))
+	return mirrored.hasAttributes(binary.LittleEndian.Uint64(c.record))
 }

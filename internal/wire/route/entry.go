@@ -41,5 +41,5 @@ type Change struct {
 	Entry  Entry
 	// Fingerprint is a hash of the attributes that the prefix is advertised with,
 	// and is the same in every process. It is 0 if there are none or they are unknown.
-	Fingerprint uint32
+	Fingerprint uint64
 }
