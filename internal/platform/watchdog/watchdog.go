@@ -77,10 +77,11 @@ func (w *Watchdog) Run(ctx context.Context) error {
 func (w *Watchdog) check() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	isIdle := isRuntimeIdle() // The polls below would count as work.
 	for watched := range w.watches {
 		if watched.isHealthy {
 			watched.stall.Reset()
-		} else if watched.stall.Measure() >= watched.Timeout {
+		} else if watched.stall.addSample(time.Now(), sampleThreads(watched.stall.PID), isIdle) >= watched.Timeout {
 			return &watched.StallError
 		}
 		if watched.isHealthy = false; !watched.isPolling {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"nsfr/internal/platform/scheduling"
+	"nsfr/internal/testutil"
 )
 
 func TestOnlyPendingWorkWithoutProgressStalls(t *testing.T) {
@@ -65,9 +66,40 @@ func TestOnlyTheCPUTimeOfOrdinaryThreadsCounts(t *testing.T) {
 	for busyPriority, expected := range map[int]time.Duration{realTime: 0, ordinary: PollInterval} {
 		var stall Stall
 		now, waiting := time.Now(), threadSample{isRunnable: true, priority: ordinary}
-		stall.addSample(now, map[int]threadSample{1: waiting, 2: {priority: busyPriority}})
-		if actual := stall.addSample(now.Add(PollInterval), map[int]threadSample{1: waiting, 2: {priority: busyPriority, cpuTime: PollInterval}}); actual != expected {
+		stall.addSample(now, map[int]threadSample{1: waiting, 2: {priority: busyPriority}}, false)
+		if actual := stall.addSample(now.Add(PollInterval), map[int]threadSample{1: waiting, 2: {priority: busyPriority, cpuTime: PollInterval}}, false); actual != expected {
 			t.Errorf("with a busy thread of priority %d the stall is %s, expected %s", busyPriority, actual, expected)
 		}
 	}
+}
+
+func TestWaitsOfAnIdleProcessDoNotPostponeAStall(t *testing.T) {
+	const intervalCount = 10
+	var stall Stall
+	var actual time.Duration
+	startTime := time.Now()
+	for index := range time.Duration(intervalCount + 1) {
+		// Each thread waits for half of every interval to do other work, and then sleeps.
+		thread := threadSample{cpuTime: index * time.Millisecond, waitTime: index * PollInterval / 2}
+		threads := map[int]threadSample{1: thread, 2: thread, 3: thread}
+		actual = stall.addSample(startTime.Add(index*PollInterval), threads, areThreadsIdle(threads))
+	}
+	if expected := intervalCount * PollInterval; actual != expected {
+		t.Errorf("the stall is %s, expected %s", actual, expected)
+	}
+}
+
+func TestRuntimeIsIdleOnlyWithoutARunnableGoroutine(t *testing.T) {
+	var isStopped atomic.Bool
+	started := make(chan struct{})
+	go func() {
+		for close(started); !isStopped.Load(); {
+			_ = time.Now()
+		}
+	}()
+	if <-started; isRuntimeIdle() {
+		t.Error("the runtime is idle with a busy goroutine")
+	}
+	isStopped.Store(true)
+	testutil.WaitUntil(t, "the runtime is idle", isRuntimeIdle)
 }
