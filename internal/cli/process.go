@@ -28,6 +28,7 @@ func newProcessorCommand() *cobra.Command {
 		return processor.Run(ctx, processor.Options{
 			Shutdown:        shutdown.Done(),
 			CrashRecord:     supervisor.OpenCrashRecord(),
+			FollowsKill:     supervisor.FollowsExternalKill(),
 			CheckSupervisor: settings.supervisorLink.Check,
 			Slot:            settings.slot,
 			StateDirectory:  settings.stateDirectory,

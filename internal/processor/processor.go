@@ -56,6 +56,8 @@ type Options struct {
 	Logger        *slog.Logger
 	// CrashRecord, if set, is a file in memory that the other processor and this one's replacement also get.
 	CrashRecord *os.File
+	// FollowsKill is set if the previous process of this slot was killed from outside the router.
+	FollowsKill bool
 	// Shutdown is closed when the whole router stops. The sessions then end with a
 	// Cease, whereas the end of the context lets the neighbors retain the routes.
 	Shutdown <-chan struct{}
@@ -129,6 +131,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	if p.guard, err = importguard.Open(options.CrashRecord, options.Slot); err != nil {
 		return err
+	}
+	// The SIGKILL of the failpoint stands for one of the OOM killer.
+	if options.FollowsKill && !failpoint.IsEnabled("die-on-marked-update") {
+		p.guard.ClearPreviousDeath()
 	}
 	p.standby = replication.Standby{
 		GetFatalNeighbor: p.getFatalNeighbor, OnCopy: p.priority.setCopying,

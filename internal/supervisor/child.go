@@ -46,6 +46,9 @@ type child struct {
 	// stuckTimeout is the constant of that name, except in tests.
 	stuckTimeout time.Duration
 
+	// exit belongs to the goroutine of supervise.
+	exit exitCause
+
 	// linkedPID is the process whose link is open, or 0.
 	linkedPID      atomic.Int32
 	heartbeatCount atomic.Uint64
@@ -98,6 +101,7 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 		return false
 	}
 	c.logger.Info("process adopted", "pid", pid)
+	c.exit = exitCause{}
 	c.monitor(processContext, process)
 	if ctx.Err() == nil {
 		c.logger.Warn("process exited", "pid", pid, "status", "unknown for an adopted process", "directory", c.directory)
@@ -113,6 +117,8 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 		return false
 	}
 	startTime := time.Now()
+	c.exit = exitCause{}
+	c.sampleOOMKills()
 	c.logger.Info("process started", "pid", command.Process.Pid)
 	if process, err := openProcess(command.Process.Pid); err != nil {
 		c.logger.Error("process cannot be supervised", "error", errors.Join(err, command.Process.Kill()))
@@ -126,6 +132,7 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 	}
 	exitError, hasFailed := errors.AsType[*exec.ExitError](err)
 	wasKilled := hasFailed && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
+	c.exit.isExternal = wasKilled && !c.exit.wasStuck && !c.sampleOOMKills()
 	return wasKilled || time.Since(startTime) >= stableUptime
 }
 
@@ -172,16 +179,17 @@ func (c *child) start() (*exec.Cmd, error) {
 // and kills it if it sends no heartbeat although it is not waiting for a CPU.
 func (c *child) monitor(ctx context.Context, process *process) {
 	defer context.AfterFunc(ctx, func() { c.terminate(process) })()
-	stall, count, isKilled := watchdog.Stall{PID: process.pid}, c.heartbeatCount.Load(), false
+	stall, count := watchdog.Stall{PID: process.pid}, c.heartbeatCount.Load()
 	for interval := watchdog.PollInterval; !process.waitForExit(interval); {
 		previousCount := count
 		if count, interval = c.heartbeatCount.Load(), watchdog.PollInterval; count != previousCount {
 			stall.Reset()
+			c.sampleOOMKills()
 			interval = replyTimeout
-		} else if !isKilled && stall.Measure() >= c.stuckTimeout && !isHeld(c.options.StateDirectory, c.member) {
+		} else if !c.exit.wasStuck && stall.Measure() >= c.stuckTimeout && !isHeld(c.options.StateDirectory, c.member) {
 			c.logger.Error("killing a process that is stuck or stopped", "pid", process.pid, "timeout", c.stuckTimeout.String())
 			process.signal(syscall.SIGKILL)
-			isKilled = true
+			c.exit.wasStuck = true
 		}
 	}
 }

@@ -96,3 +96,24 @@ func TestCrashRecordOutlivesAProcessor(t *testing.T) {
 		return len(content) >= 2
 	})
 }
+
+func TestProcessorLearnsWhetherItsPredecessorWasKilledFromOutside(t *testing.T) {
+	t.Parallel()
+	for exit, expected := range map[string]string{"kill -KILL $$": "true", "exit 2": "false", "exec sleep 60": "false"} {
+		t.Run(exit, func(t *testing.T) {
+			t.Parallel()
+			directory := t.TempDir()
+			path := filepath.Join(t.TempDir(), "values")
+			startScript(t, directory, fabric.ProcessorMember(0), "echo $"+externalKillVariable+" >> '"+path+"'; "+exit)
+			var values []string
+			testutil.WaitUntil(t, "the process has started twice", func() bool {
+				content, _ := os.ReadFile(path)
+				values = strings.Fields(string(content))
+				return len(values) >= 2
+			})
+			if values[0] != "false" || values[1] != expected {
+				t.Errorf("the values of %s are %v, expected false and %s", externalKillVariable, values[:2], expected)
+			}
+		})
+	}
+}

@@ -31,7 +31,8 @@ func (c *child) passCrashRecord(command *exec.Cmd) error {
 		return err
 	}
 	command.ExtraFiles = append(command.ExtraFiles, record)
-	command.Env = append(command.Environ(), crashRecordVariable+"="+strconv.Itoa(unix.Stderr+len(command.ExtraFiles)))
+	command.Env = append(command.Environ(), crashRecordVariable+"="+strconv.Itoa(unix.Stderr+len(command.ExtraFiles)),
+		externalKillVariable+"="+strconv.FormatBool(c.exit.isExternal))
 	return nil
 }
 

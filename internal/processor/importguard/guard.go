@@ -3,7 +3,8 @@
 // While messages are imported, their fingerprints stand in a record that both
 // processors share and that outlives them. A process can die at any time, so only
 // a message that was being applied at two deaths is a suspect. It is applied once
-// more, alone. A process that dies then has found the fatal one.
+// more, alone. A process that dies then has found the fatal one. A kill from
+// outside the router does not count as a death.
 package importguard
 
 import (
@@ -53,8 +54,8 @@ type header struct {
 
 // Guard is safe for concurrent use by different sources.
 type Guard struct {
-	record *record
-	own    *processRecord
+	record        *record
+	own, previous *processRecord
 	// FatalNeighbor is valid if the previous process died of that neighbor's suspect.
 	FatalNeighbor netip.Addr
 	// exclusion is held exclusively while a suspect is applied.
@@ -80,6 +81,7 @@ func Open(file *os.File, slot int) (*Guard, error) {
 	shared := (*record)(unsafe.Pointer(&memory[0]))
 	generations, startCount := shared.processes[slot*generationCount:], &shared.startCounts[slot]
 	g, previous := &Guard{record: shared, own: &generations[(*startCount+1)%generationCount]}, &generations[*startCount%generationCount]
+	g.previous = previous
 	clear(g.own.headers[:])
 	*startCount++
 	for source := range previous.headers {
@@ -88,6 +90,15 @@ func Open(file *os.File, slot int) (*Guard, error) {
 		}
 	}
 	return g, nil
+}
+
+// ClearPreviousDeath states that no UPDATE has caused the death of the previous process
+// in this slot. Call it before any other use of g.
+func (g *Guard) ClearPreviousDeath() {
+	g.FatalNeighbor = netip.Addr{}
+	for source := range g.previous.headers {
+		g.previous.headers[source].isApplying.Store(false)
+	}
 }
 
 // listSuspects returns the fingerprints that two other processes were applying for a neighbor.

@@ -121,3 +121,18 @@ func TestSurvivedMessagesAreNoLongerSuspects(t *testing.T) {
 		}
 	}
 }
+
+func TestKillFromOutsideIsNotBlamedOnASuspect(t *testing.T) {
+	r, updates := newTestRouter(t), encodeWithdrawals(0, 1)
+	for index := range 3 {
+		r.importAll(index%2, testNeighbor, updates, true)
+	}
+	guard := r.startProcess(0)
+	if guard.ClearPreviousDeath(); guard.FatalNeighbor.IsValid() {
+		t.Errorf("the fatal neighbor is %s, expected none", guard.FatalNeighbor)
+	}
+	r.startProcess(1).ClearPreviousDeath()
+	if suspects := r.importAll(1, testNeighbor, updates, false); suspects != nil {
+		t.Errorf("the suspects are %x, expected none", suspects)
+	}
+}
