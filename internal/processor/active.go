@@ -102,7 +102,7 @@ func (p *processor) startActive(a *active) error {
 	}
 	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory, a.tables.layout)
 	a.mutex.Lock()
-	a.tables.reconfigureNeighbors(current, a.applyLayout(current, inherited.snapshot.Directory))
+	a.applyLayout(current, inherited.snapshot.Directory)
 	if inherited.isLoaded {
 		a.promoteTables(current, inherited)
 	} else {

@@ -8,6 +8,7 @@ import (
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/bgp"
 )
 
 // topology is one applied layout with its sessions. It is immutable.
@@ -22,22 +23,17 @@ type topology struct {
 func (a *active) applyConfig(compiled compiledConfig) {
 	previous := a.topology.Load()
 	next := assignLayout(compiled, a.programmer.GetDirectory(), previous.layout)
-	var calls sync.WaitGroup
-	for address, neighbor := range previous.neighbors {
-		if !next.keepsNeighbor(previous.layout, address) {
-			calls.Go(neighbor.remove)
-		}
-	}
-	calls.Wait()
+	a.removeNeighbors(previous, next)
 
 	a.mutex.Lock()
-	kept := a.applyLayout(next, a.programmer.GetDirectory())
+	a.applyLayout(next, a.programmer.GetDirectory())
 	a.startSessions(next, inheritance{})
 	a.mutex.Unlock()
 
-	a.tables.reconfigureNeighbors(next, kept)
-	for address := range kept {
-		previous.neighbors[address].reconfigure(previous.layout, next)
+	for address, neighbor := range previous.neighbors {
+		if next.keepsNeighbor(previous.layout, address) {
+			neighbor.reconfigure(previous.layout, next)
+		}
 	}
 	if slices.ContainsFunc(previous.config.Ports, func(port config.Port) bool { return next.portIDs[port.Name] == 0 }) {
 		// The next commit may reuse the ID of a removed port.
@@ -46,9 +42,42 @@ func (a *active) applyConfig(compiled compiledConfig) {
 	a.logger.Info("config applied", "revision", compiled.revision)
 }
 
-// applyLayout configures the cards, the tables and the standby. It returns the
-// result of tables.setLayout. The caller holds a.mutex.
-func (a *active) applyLayout(next *layout, directory fib.Directory) (kept map[netip.Addr]*rib.Neighbor) {
+// removeNeighbors ends the sessions that next does not keep, and frees their sources once the
+// cards have no route of them. Those routes go in one step with all other changes of the tables.
+func (a *active) removeNeighbors(previous *topology, next *layout) {
+	var removed []*neighbor
+	var shutdowns sync.WaitGroup
+	for address, neighbor := range previous.neighbors {
+		if !next.keepsNeighbor(previous.layout, address) {
+			removed = append(removed, neighbor)
+			neighbor.routes.PrepareRemoval()
+			shutdowns.Go(func() { neighbor.peer.Shutdown(bgp.PeerDeconfigured) })
+		}
+	}
+	if shutdowns.Wait(); len(removed) == 0 {
+		return
+	}
+	a.mutex.Lock()
+	a.configureTables(next)
+	a.mutex.Unlock()
+	if a.rib.Sync(a.ctx) == nil {
+		for _, neighbor := range removed {
+			neighbor.releaseSource()
+		}
+	}
+}
+
+// configureTables applies next to the tables, and returns the ports that it gave them. The caller holds a.mutex.
+func (a *active) configureTables(next *layout) []rib.Port {
+	ports := listRIBPorts(next.ports, a.programmer.GetCards())
+	if err := a.tables.setLayout(next, ports); err != nil {
+		a.logger.Error("cannot apply the whole config", "error", err)
+	}
+	return ports
+}
+
+// applyLayout configures the cards, the tables and the standby. The caller holds a.mutex.
+func (a *active) applyLayout(next *layout, directory fib.Directory) {
 	a.bandwidth.SetMbps(next.config.BGP.TotalBandwidthMbps)
 	a.programmer.Configure(next.cardSettings)
 	for source, state := range directory.Neighbors {
@@ -56,14 +85,8 @@ func (a *active) applyLayout(next *layout, directory fib.Directory) (kept map[ne
 			a.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: source})
 		}
 	}
-	ports := listRIBPorts(next.ports, a.programmer.GetCards())
-	kept, err := a.tables.setLayout(next, ports)
-	if err != nil {
-		a.logger.Error("cannot apply the whole config", "error", err)
-	}
-	a.replication.SetPorts(ports)
+	a.replication.SetPorts(a.configureTables(next))
 	a.replication.SetLayout(next.describe(), next.config.BGP.HasNonstopRouting())
-	return kept
 }
 
 // startSessions publishes the topology of current, with a new session for each
@@ -99,7 +122,7 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 func (a *active) watchPorts() {
 	for a.waitForSignal(a.portsChanged) {
 		a.mutex.Lock()
-		ports := listRIBPorts(a.topology.Load().ports, a.programmer.GetCards())
+		ports := listRIBPorts(a.tables.layout.ports, a.programmer.GetCards())
 		a.rib.SetPorts(ports)
 		a.replication.SetPorts(ports)
 		a.mutex.Unlock()

@@ -15,7 +15,6 @@ import (
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
-	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
@@ -127,12 +126,8 @@ func (n *neighbor) reconfigure(previous, current *layout) {
 	}
 }
 
-// remove ends the session, which flushes its routes, and frees the source once the cards have no route of it.
-func (n *neighbor) remove() {
-	n.peer.Shutdown(bgp.PeerDeconfigured)
-	if n.active.rib.Sync(n.active.ctx) != nil {
-		return
-	}
+// releaseSource removes the neighbor from the cards' directory.
+func (n *neighbor) releaseSource() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.replicated = fib.Neighbor{}

@@ -3,7 +3,6 @@ package processor
 import (
 	"fmt"
 	"net/netip"
-	"sync"
 
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/config"
@@ -29,34 +28,35 @@ func (p *processor) newTables(options rib.Options) *tables {
 	return created
 }
 
-// setLayout applies next, except to the neighbors that it keeps, which it returns
-// for reconfigureNeighbors.
-func (t *tables) setLayout(next *layout, ports []rib.Port) (kept map[netip.Addr]*rib.Neighbor, err error) {
+// setLayout applies next as one step. The RIB evaluates its policies in the background.
+func (t *tables) setLayout(next *layout, ports []rib.Port) (err error) {
 	if next.equals(t.layout) {
 		t.rib.SetPorts(ports)
-		return nil, nil
+		return nil
 	}
-	kept = map[netip.Addr]*rib.Neighbor{}
-	for address, routes := range t.routes {
-		if next.keepsNeighbor(t.layout, address) {
-			kept[address] = routes
-		} else {
-			routes.Remove()
-			delete(t.routes, address)
+	localRoutes := listLocalRoutes(next.config.Routes, next.listPorts())
+	t.rib.Commit(func(tx *rib.Transaction) {
+		for address, routes := range t.routes {
+			if !next.keepsNeighbor(t.layout, address) {
+				tx.RemoveNeighbor(routes)
+				delete(t.routes, address)
+			}
 		}
-	}
-	t.layout = next
-	t.rib.SetSettings(next.getRIBSettings())
-	t.rib.SetPorts(ports)
-	for index := range next.config.Neighbors {
-		if configured := &next.config.Neighbors[index]; t.routes[configured.Address] == nil {
-			t.routes[configured.Address] = t.rib.AddNeighbor(t.getRIBConfig(next, configured))
+		tx.SetSettings(next.getRIBSettings())
+		tx.SetPorts(ports)
+		for index := range next.config.Neighbors {
+			if configured := t.getRIBConfig(next, &next.config.Neighbors[index]); t.routes[configured.Address] == nil {
+				t.routes[configured.Address] = tx.AddNeighbor(configured)
+			} else {
+				tx.Reconfigure(t.routes[configured.Address], configured)
+			}
 		}
+		err = tx.SetLocalRoutes(localRoutes)
+	})
+	if t.layout = next; err != nil {
+		return fmt.Errorf("install the local routes: %w", err)
 	}
-	if err := t.rib.SetLocalRoutes(listLocalRoutes(next.config.Routes, next.listPorts())); err != nil {
-		return kept, fmt.Errorf("install the local routes: %w", err)
-	}
-	return kept, nil
+	return nil
 }
 
 func (t *tables) getRIBConfig(current *layout, configured *config.Neighbor) rib.NeighborConfig {
@@ -72,15 +72,6 @@ func (t *tables) getRIBConfig(current *layout, configured *config.Neighbor) rib.
 	return result
 }
 
-// reconfigureNeighbors can take as long as evaluating a policy for every path.
-func (t *tables) reconfigureNeighbors(current *layout, neighbors map[netip.Addr]*rib.Neighbor) {
-	var changes sync.WaitGroup
-	for address, routes := range neighbors {
-		changes.Go(func() { routes.Reconfigure(t.getRIBConfig(current, current.config.FindNeighbor(address))) })
-	}
-	changes.Wait()
-}
-
 // The remaining methods implement replication.Tables.
 
 func (t *tables) GetRIB() *rib.RIB { return t.rib }
@@ -92,8 +83,5 @@ func (t *tables) ApplyLayout(described replication.Layout) error {
 	if err != nil {
 		return err
 	}
-	next := newLayout(compiled, described.PortIDs, described.Sources)
-	kept, err := t.setLayout(next, described.Ports)
-	t.reconfigureNeighbors(next, kept)
-	return err
+	return t.setLayout(newLayout(compiled, described.PortIDs, described.Sources), described.Ports)
 }

@@ -56,6 +56,8 @@ type adjRIBIn struct {
 	isClient bool
 
 	acceptedCount int
+	// unclassified holds the outdated prefixes whose cell may have a class index of earlier rules.
+	unclassified bitset.Set
 
 	// While staleCount is positive, a path is stale unless it is in refreshed.
 	staleCount int
@@ -83,7 +85,7 @@ type adjRIBInView struct {
 	// regularKey is the key of a path whose class has no flags, except for its rank.
 	regularKey decisionKey
 	isClient   bool
-	// generation changes when set IDs are freed.
+	// generation changes with the meaning of a cell: when set IDs are freed, and with the rules or the router ID.
 	generation uint16
 }
 
@@ -152,29 +154,20 @@ func (in *adjRIBIn) scheduleWork() {
 	}
 }
 
-func (in *adjRIBIn) configure(config *NeighborConfig) {
-	if in.isClient != config.ReflectorClient {
-		in.isClient = config.ReflectorClient
-		in.markAllDirty()
-	}
-	previous := in.rules
-	if in.rules = newImportRules(in.table, config, previous.codec); !in.rules.equals(previous, in.hasThirdPartyNextHop) {
-		in.markAllDirty()
-		in.reclassifyPaths()
-		in.publishState()
-		in.markAllDirty()
-	}
-}
-
 func (in *adjRIBIn) setRouterID(routerID netip.Addr) {
 	if in.routerID != routerID {
 		in.routerID = routerID
+		in.view.generation++
 		in.markAllDirty()
 	}
 }
 
 func (in *adjRIBIn) markCellDirty(id, cell uint32) {
-	in.table.markPathDirty(id, in.neighbor.source, in.view.classes[getClassIndex(cell)].preference)
+	if in.unclassified.Has(id) {
+		in.table.markDirty(id)
+	} else {
+		in.table.markPathDirty(id, in.neighbor.source, in.view.classes[getClassIndex(cell)].preference)
+	}
 }
 
 func (in *adjRIBIn) markAllDirty() {
@@ -187,7 +180,8 @@ func (in *adjRIBIn) markAllDirty() {
 func (in *adjRIBIn) markPortsDirty(matches func(route.PortID) bool) {
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
-	if in.view.hasOverflowClass() || slices.ContainsFunc(in.view.classes, func(class pathClass) bool { return matches(class.port) }) {
+	if in.view.hasOverflowClass() || in.unclassified.Len() > 0 && matches(in.rules.port) ||
+		slices.ContainsFunc(in.view.classes, func(class pathClass) bool { return matches(class.port) }) {
 		in.markAllDirty()
 	}
 }
@@ -279,24 +273,6 @@ func (in *adjRIBIn) storeOriginator(setID, originatorID uint32) {
 	if element := in.originators.At(setID); *element != originatorID {
 		*element = originatorID
 	}
-}
-
-// reclassifyPaths applies in.rules to every path.
-func (in *adjRIBIn) reclassifyPaths() {
-	ids, cells := make([]uint32, 0, in.paths.Len()), make([]uint32, 0, in.paths.Len())
-	for id, cell := range in.paths.All() {
-		ids, cells = append(ids, id), append(cells, cell)
-	}
-	in.classes, in.hasThirdPartyNextHop = newClassTable(), false
-	in.sets.ClearAnnotations()
-	var evaluator pathEvaluator
-	for position, id := range ids {
-		// The set was validated when it was stored.
-		cells[position], _ = in.classifySet(&evaluator, getSetID(cells[position]), nil, in.rules.policy.getListMask(id))
-	}
-	in.rejectMartians(ids, cells)
-	in.acceptedCount = sumAccepted(cells)
-	in.paths.Swap(ids, cells, make([]uint32, len(ids)), in.table.index.GetIDLimit())
 }
 
 // countAccepted returns 1 for the cell of an accepted path and otherwise 0.

@@ -27,9 +27,7 @@ type adjRIBOut struct {
 	current queuedBatch
 	// backlogs hold the prefixes that this member needs beyond those of its group.
 	backlogs [priorityCount]dirtySet
-	// unchecked holds the prefixes that it was sent under previousRules.
-	unchecked     dirtySet
-	previousRules *exportRules
+	commitState
 	// isWaiting is set if the last task was taskNone, and isUrgent if it was an urgent chunk.
 	isWaiting, isUrgent bool
 	// isLagging diverts the group's batches to backlogs.
@@ -117,8 +115,6 @@ func (out *adjRIBOut) abandonGroup() {
 		out.backlogs[priority].addDirtySet(pending)
 		out.spillQueue(priority, 0)
 	}
-	out.backlogs[priorityBulk].addDirtySet(&out.unchecked)
-	out.unchecked = dirtySet{}
 	out.leaveGroup()
 }
 
@@ -143,7 +139,11 @@ func (out *adjRIBOut) beginTransfer() exportPosition {
 
 func (out *adjRIBOut) scheduleTable() {
 	e, since := &out.table.export, out.beginTransfer()
-	out.backlogs[priorityBulk].extend(since).AddSet(&e.present)
+	var current bitset.Set
+	current.AddSet(&e.present)
+	current.RemoveSet(&e.outdated)
+	out.backlogs[priorityBulk].extend(since).AddSet(&current)
+	out.postponed.extend(since).AddSet(&e.outdated)
 	if out.holdsStaleRoutes {
 		out.backlogs[priorityUrgent].extend(since).AddSet(&e.displaced)
 	}
@@ -151,19 +151,6 @@ func (out *adjRIBOut) scheduleTable() {
 	for priority := range priorityCount {
 		out.backlogs[priorityBulk].RemoveSet(&out.group.pending[priority].Set)
 	}
-}
-
-// scheduleComparison schedules the routes that previousRules export in another form.
-func (out *adjRIBOut) scheduleComparison(previousRules *exportRules) {
-	out.previousRules = previousRules
-	out.unchecked.extend(out.beginTransfer()).AddSet(&out.table.export.present)
-	for priority := range priorityCount {
-		out.unchecked.RemoveSet(&out.backlogs[priority].Set)
-	}
-}
-
-func (out *adjRIBOut) isChangingRules() bool {
-	return out.unchecked.Len() > 0
 }
 
 // spillQueue moves the unsent prefixes of a queue, from the index start on, to its backlog.
@@ -195,7 +182,6 @@ func (out *adjRIBOut) enqueue(priority priority, queued queuedBatch) {
 // overlaps caches the intersections for the other members.
 func (out *adjRIBOut) supersede(prefixes *bitset.Sparse, overlaps map[*exportBatch]*batchOverlap) {
 	out.backlogs[priorityBulk].RemoveSparse(prefixes)
-	out.unchecked.RemoveSparse(prefixes)
 	for index := range out.queues[priorityBulk] {
 		queued := &out.queues[priorityBulk][index]
 		overlap, isCached := overlaps[queued.batch]
@@ -221,7 +207,7 @@ func (out *adjRIBOut) scheduleEndOfRIB() {
 // getSentPosition returns a position up to which every change has been in a
 // finished task. It ignores the held withdrawals.
 func (out *adjRIBOut) getSentPosition() exportPosition {
-	position := out.unchecked.limitPosition(out.table.export.position)
+	position := out.limitPosition(out.table.export.position)
 	for priority := range priorityCount {
 		position = out.backlogs[priority].limitPosition(out.group.pending[priority].limitPosition(position))
 		for index := range out.queues[priority] {
@@ -260,7 +246,7 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 			return exportTask{kind: taskEncode}
 		}
 	}
-	out.backlogs, out.unchecked, out.previousRules = [priorityCount]dirtySet{}, dirtySet{}, nil
+	out.backlogs = [priorityCount]dirtySet{}
 	return exportTask{}
 }
 
@@ -277,7 +263,7 @@ func (out *adjRIBOut) releaseWithdrawals() {
 	out.held.RemoveSet(&out.group.pending[priorityBulk].Set)
 	for _, queued := range out.queues[priorityBulk] {
 		isReadAfterRelease := !queued.batch.holdsWithdrawals && queued.batch.holdRequestCount == out.table.export.hold.requestCount
-		if isReadAfterRelease && queued.batch.previousRules == nil {
+		if isReadAfterRelease {
 			out.held.RemoveSparse(&queued.batch.prefixes)
 		}
 	}
@@ -308,9 +294,6 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 // chooseDirtySet returns nil if nothing of priority awaits a batch.
 func (out *adjRIBOut) chooseDirtySet(priority priority) *dirtySet {
 	own, shared := &out.backlogs[priority], &out.group.pending[priority]
-	if own.Len() == 0 && priority == priorityBulk {
-		own = &out.unchecked
-	}
 	switch {
 	case own.Len() > 0 && (shared.Len() == 0 || out.prefersBacklog):
 		return own
@@ -329,10 +312,7 @@ func (out *adjRIBOut) claimBatch(encoder *encoder) bool {
 		}
 		if dirty := out.chooseDirtySet(priority); dirty != nil {
 			out.isLagging, out.prefersBacklog = false, dirty == &out.group.pending[priority]
-			batch := out.table.newBatch(dirty, encoder)
-			if dirty == &out.unchecked {
-				batch.previousRules = out.previousRules
-			}
+			out.table.newBatch(dirty, encoder)
 			out.group.distributeBatch(encoder, priority, dirty)
 			return true
 		}
@@ -348,12 +328,7 @@ func (out *adjRIBOut) isIdle(priority priority) bool {
 // findSetWithAll returns the member's set from which it could have taken batch, or nil.
 func (out *adjRIBOut) findSetWithAll(batch *exportBatch, priority priority) *dirtySet {
 	dirty := &out.backlogs[priority]
-	if batch.previousRules != nil {
-		if dirty = &out.unchecked; !out.isChangingRules() || out.previousRules.key != batch.previousRules.key {
-			return nil
-		}
-	}
-	if out.isLagging || !dirty.HasAll(&batch.prefixes) {
+	if out.isLagging || !dirty.HasAll(&batch.prefixes) || !dirty.HasAll(&batch.outdated) {
 		return nil
 	}
 	return dirty

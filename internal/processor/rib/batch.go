@@ -23,8 +23,8 @@ type exportBatch struct {
 	// holdRequestCount is withdrawalHold.requestCount.
 	holdsWithdrawals bool
 	holdRequestCount uint64
-	// previousRules, unless nil, omits the prefixes that they export in the same form.
-	previousRules *exportRules
+	// outdated holds the prefixes that were due as well, but await their selection under the current config.
+	outdated bitset.Sparse
 	// startByteCount is exportTable.sharedByteCount at that time.
 	startByteCount int64
 	// encoded is closed by the member that took the batch, after it has filled
@@ -120,13 +120,14 @@ func (b *exportBatch) getMessageIDs(index int) []uint32 {
 
 // newBatch reads the routes of the next prefixes of dirty into encoder. The caller
 // holds exportTable.mutex.
-func (t *table) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
+func (t *table) newBatch(dirty *dirtySet, encoder *encoder) {
 	e, limits := &t.export, &t.rib.exporter.limits
 	batch := &exportBatch{
 		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
 		startByteCount: e.sharedByteCount.Load(), encoded: make(chan struct{}),
 	}
 	encoder.batch, encoder.ids = batch, dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position, limits.batchSize)
+	encoder.ids, batch.outdated = e.removeOutdatedRoutes(encoder.ids)
 	encoder.attributeIDs = resize(encoder.attributeIDs, len(encoder.ids))
 	e.attributeIDs.Prefetch(encoder.ids[:min(len(encoder.ids), limits.smallBatchSize)])
 	for position, id := range encoder.ids {
@@ -138,7 +139,6 @@ func (t *table) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
 		batch.inherited = new(bitset.Set)
 		batch.inherited.AddSparse(&inherited)
 	}
-	return batch
 }
 
 // distributeBatch queues the encoder's batch for the whole group if dirty is the
@@ -146,6 +146,9 @@ func (t *table) newBatch(dirty *dirtySet, encoder *encoder) *exportBatch {
 func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty *dirtySet) {
 	batch, isForGroup, memberCount := encoder.batch, dirty == &g.pending[priority], 0
 	overlaps := map[*exportBatch]*batchOverlap{}
+	if priority == priorityUrgent || dirty.Len() <= maxUrgentCount {
+		g.members[0].table.expediteSelection(&batch.outdated)
+	}
 	for _, member := range g.members {
 		source := dirty
 		if !isForGroup {
@@ -157,6 +160,7 @@ func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty
 		if priority == priorityUrgent {
 			member.supersede(&batch.prefixes, overlaps)
 		}
+		member.postponePrefixes(batch, source)
 		member.enqueue(priority, queuedBatch{batch: batch, since: source.since})
 		memberCount++
 	}

@@ -33,14 +33,17 @@ func (c *digestCache) getDigest(rules *importRules, buildID string) rulesDigest 
 }
 
 // updateClasses records the classes of the cells that are read next. If the earlier
-// indexes have changed their meaning, the listed cells lose theirs.
+// indexes have changed their meaning, the listed cells lose theirs. While any path is
+// unclassified, no index has a meaning.
 func (w *feedWriter) updateClasses(view *adjRIBInView) {
-	if view.rules != w.rules || !slices.Equal(w.classes, view.classes[:min(len(w.classes), len(view.classes))]) {
+	if view.rules != w.rules || w.classes == nil || !slices.Equal(w.classes, view.classes[:min(len(w.classes), len(view.classes))]) {
 		for position, cell := range w.listedCells {
 			w.listedCells[position] = makeCell(rejectedClassIndex, getSetID(cell))
 		}
 	}
-	w.rules, w.classes = view.rules, view.classes
+	if w.rules, w.classes = view.rules, view.classes; w.in.unclassified.Len() > 0 {
+		w.classes = nil
+	}
 }
 
 // appendClasses appends the recordClasses of runCount runs, unless the build has no ID.

@@ -20,7 +20,7 @@ func (out *adjRIBOut) prepareRecord(task *exportTask) (isDeferred bool) {
 	// A small batch is not worth recording a large one early.
 	isWorthwhile := deferred.batch == nil || len(batch.ids) > out.table.rib.exporter.limits.smallBatchSize
 	switch {
-	case task.start == 0 && isWorthwhile && batch.previousRules == nil:
+	case task.start == 0 && isWorthwhile:
 		out.recordDeferredBatch()
 		deferred.batch, deferred.end = batch, 0
 	case deferred.batch == batch:

@@ -27,6 +27,14 @@
 // otherwise bulk. Urgent changes overtake a long selection pass and a stream's
 // queued bulk batches, in which they cancel the older state of their prefixes.
 //
+// # Commits
+//
+// Commit replaces all rules at once and marks the affected prefixes as outdated. The
+// next selection of such a prefix applies the new import rules to all of its paths, and
+// its publication compares what each neighbor holds with what the new export rules give.
+// No route of an outdated prefix is encoded, so no UPDATE mixes two configs. The
+// reselector selects, in short steps, the outdated prefixes that no change makes dirty.
+//
 // # Nonstop routing
 //
 // A standby RIB imports and selects like an active one, but programs nothing, and

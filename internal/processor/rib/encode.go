@@ -71,9 +71,6 @@ func (t *table) encodeNextBatch(claim func(*encoder) bool) error {
 }
 
 func (e *encoder) encodeBatch(t *table) {
-	if e.batch.previousRules != nil {
-		e.omitUnchangedPrefixes(t)
-	}
 	records := t.getRecords()
 	e.family, e.data, e.messages = t.family, e.data[:0], e.messages[:0]
 	e.announcedIDs, e.rejectedIDs = e.announcedIDs[:0], e.rejectedIDs[:0]

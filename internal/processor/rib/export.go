@@ -246,7 +246,7 @@ func (out *adjRIBOut) prepareChunk(task *exportTask) (omitted omissions) {
 	if len(batch.ids) <= out.table.rib.exporter.limits.smallBatchSize {
 		out.advertised.Prefetch(&batch.prefixes)
 	}
-	if task.holdsStaleRoutes && batch.previousRules == nil {
+	if task.holdsStaleRoutes {
 		for id := range batch.displaced.All() {
 			if !omitted.isSuperseded(id) {
 				out.advertised.Add(id)

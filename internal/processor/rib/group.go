@@ -17,6 +17,8 @@ type exportTable struct {
 	isRestarting atomic.Bool
 	// sharedByteCount is the total size of the batches encoded for several members.
 	sharedByteCount atomic.Int64
+	// hasOutdated is set while outdated is not empty.
+	hasOutdated atomic.Bool
 
 	// mutex guards the following fields, every updateGroup, and the scheduling
 	// state of every adjRIBOut.
@@ -25,9 +27,13 @@ type exportTable struct {
 	attributeIDs paged.Array[uint32]
 	// present holds the prefixes whose attribute ID is not 0.
 	present bitset.Set
+	// outdated holds the prefixes whose selection under configVersion, which counts the commits,
+	// is unpublished and may differ. Writers of configVersion also hold the selection lock.
+	outdated      bitset.Set
+	configVersion uint32
 	// displaced holds the prefixes that lost the route they had at the crash.
 	displaced bitset.Set
-	// inherited holds the prefixes whose attributes were unknown at a promotion, and
+	// inherited holds the prefixes that were outdated or had unknown attributes at a promotion, and
 	// which every resumed stream had been sent, until their routes change.
 	inherited bitset.Set
 	groups    map[groupKey]*updateGroup
@@ -68,10 +74,14 @@ type updateGroup struct {
 // publish makes routes, which the cards hold as of sequence, available to the
 // streams. It locks once, because each turn can wait behind every encoder.
 func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64) {
-	unchanged := t.findUnchangedRoutes(routes)
-	e := &t.export
+	e, comparisons := &t.export, t.compareRoutes(routes)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	for comparisons != nil && comparisons.configVersion != e.configVersion {
+		e.mutex.Unlock()
+		comparisons = t.compareRoutes(routes)
+		e.mutex.Lock()
+	}
 	since := exportPosition{e.position.version, min(e.position.sequence, max(firstSequence, 1)-1)}
 	e.position = exportPosition{since.version + 1, sequence}
 	for _, published := range routes {
@@ -79,19 +89,18 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		if published.flags.has(routeIsDisplaced) {
 			e.displaced.Add(published.id)
 		}
-		if !published.flags.has(routeMatchesMirror) {
+		if !published.flags.has(routeMatchesMirror | routeIsUnchanged) {
 			e.inherited.Remove(published.id)
+		}
+		if published.configVersion == e.configVersion {
+			e.outdated.Remove(published.id)
 		}
 		e.hold.observeRoute(published)
 	}
 	for _, group := range e.groups {
-		skipped := unchanged[group]
-		// A member that is changing its rules may hold another form of the previous route.
-		if slices.ContainsFunc(group.members, (*adjRIBOut).isChangingRules) {
-			skipped = bitset.Set{}
-		}
-		group.addRoutes(routes, &skipped, since)
+		group.addRoutes(routes, comparisons, since)
 	}
+	e.hasOutdated.Store(e.outdated.Len() > 0)
 }
 
 func (e *exportTable) setRoute(id, attributeID uint32) {
@@ -102,16 +111,26 @@ func (e *exportTable) setRoute(id, attributeID uint32) {
 	}
 }
 
-// addRoutes schedules routes, except those whose index is in skipped.
-func (g *updateGroup) addRoutes(routes []publishedRoute, skipped *bitset.Set, since exportPosition) {
-	urgent, bulk := g.pending[priorityUrgent].extend(since), g.pending[priorityBulk].extend(since)
-	for index, published := range routes {
-		if published.flags.has(routeIsUrgent) {
-			urgent.Add(published.id)
-			bulk.Remove(published.id)
-		} else if !urgent.Has(published.id) && !skipped.Has(uint32(index)) {
-			bulk.Add(published.id)
+// addRoutes schedules those of routes that the members would notice.
+func (g *updateGroup) addRoutes(routes []publishedRoute, comparisons *routeComparisons, since exportPosition) {
+	if slices.ContainsFunc(g.members, (*adjRIBOut).isInCommit) {
+		g.addRoutesInCommit(routes, comparisons, since)
+		return
+	}
+	for index := range routes {
+		if published := &routes[index]; comparisons.isChanged(g.rules, g.rules, published, index) {
+			g.addRoute(published, since)
 		}
+	}
+}
+
+func (g *updateGroup) addRoute(published *publishedRoute, since exportPosition) {
+	urgent, bulk := &g.pending[priorityUrgent], &g.pending[priorityBulk]
+	if published.flags.has(routeIsUrgent) || urgent.Has(published.id) {
+		urgent.extend(since).Add(published.id)
+		bulk.Remove(published.id)
+	} else {
+		bulk.extend(since).Add(published.id)
 	}
 }
 

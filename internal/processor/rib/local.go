@@ -5,15 +5,14 @@ import (
 )
 
 // SetLocalRoutes replaces the set of local routes.
-func (r *RIB) SetLocalRoutes(routes []LocalRoute) (err error) {
-	r.runBetweenBatches(func() {
-		for _, table := range r.tables {
-			if err = table.setLocalRoutes(routes); err != nil {
-				return
-			}
+func (tx *Transaction) SetLocalRoutes(routes []LocalRoute) error {
+	tx.changesRules = true
+	for _, table := range tx.rib.tables {
+		if err := table.setLocalRoutes(routes); err != nil {
+			return err
 		}
-	})
-	return err
+	}
+	return nil
 }
 
 func (t *table) setLocalRoutes(routes []LocalRoute) error {
@@ -36,5 +35,6 @@ func (t *table) setLocalRoute(id uint32, local LocalRoute) {
 	if local.Originate {
 		state.flags |= flagOriginated
 	}
+	t.markOutdated(id)
 	t.markDirty(id)
 }

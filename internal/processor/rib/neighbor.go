@@ -28,6 +28,8 @@ type Neighbor struct {
 	maximumPrefixes, maximumAttributeBytes atomic.Int64
 	// hasLinkLocalPeer is set if the IPv6 peer address of the neighbor's port is link-local.
 	hasLinkLocalPeer atomic.Bool
+	// awaitsRemoval is set from PrepareRemoval until RemoveNeighbor.
+	awaitsRemoval atomic.Bool
 
 	receivedUpdateCount, sentUpdateCount atomic.Uint64
 	routeChangeCount                     atomic.Uint64
@@ -35,6 +37,7 @@ type Neighbor struct {
 	lastMalformedCause                   atomic.Pointer[string]
 
 	// mutex guards config and stream. It precedes RIB.access in the lock order.
+	// Only a Commit writes config.
 	mutex  sync.Mutex
 	config NeighborConfig
 	stream *Stream
@@ -44,34 +47,30 @@ type Neighbor struct {
 
 // AddNeighbor adds a neighbor whose Source is not in use. In a recovering RIB,
 // the unresolved entries of that source stay until SweepStale or Flush.
-func (r *RIB) AddNeighbor(config NeighborConfig) *Neighbor {
-	r.configuration.Lock()
-	defer r.configuration.Unlock()
-	n := &Neighbor{rib: r, source: config.Source, address: config.Address, as: config.AS, config: config, logger: config.Logger}
+func (tx *Transaction) AddNeighbor(config NeighborConfig) *Neighbor {
+	r := tx.rib
+	n := &Neighbor{rib: r, source: config.Source, address: config.Address, as: config.AS, logger: config.Logger}
 	n.malformedLogLimit.Interval = malformedLogInterval
+	n.setConfig(config)
 	for family, table := range r.tables {
 		n.received[family] = newAdjRIBIn(table, n)
+		n.received[family].isAwaited = r.selector.isLoading
 	}
-	n.updateRules()
-	r.runBetweenBatches(func() {
-		for _, in := range n.received {
-			in.isAwaited = r.selector.isLoading
-		}
-		r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, n) })
-	})
-	r.importer.limiter.updateLimits(r)
+	r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, n) })
+	tx.changesRules = true
 	return n
 }
 
-// Reconfigure applies config, including its policies, to the routes already
+// AddNeighbor commits Transaction.AddNeighbor alone.
+func (r *RIB) AddNeighbor(config NeighborConfig) (added *Neighbor) {
+	r.Commit(func(tx *Transaction) { added = tx.AddNeighbor(config) })
+	return added
+}
+
+// Reconfigure applies config, including its policies, to the routes that n has already
 // received and sent. Source, Address and AS must not change.
-func (n *Neighbor) Reconfigure(config NeighborConfig) {
-	n.mutex.Lock()
-	n.config = config
-	n.updateRules()
-	n.mutex.Unlock()
-	n.rib.importer.limiter.updateLimits(n.rib)
-	n.rib.importer.waitForLimitCheck(n, nil)
+func (tx *Transaction) Reconfigure(n *Neighbor, config NeighborConfig) {
+	tx.configs[n], tx.changesRules = config, true
 }
 
 // malformedLogInterval is the shortest time between two log lines about one neighbor's malformed UPDATEs.
@@ -86,35 +85,39 @@ func (n *Neighbor) reportMalformedUpdates(count uint64, lastCause error) {
 	}
 }
 
-// updateRules applies n.config and the topology. The caller holds n.mutex.
-func (n *Neighbor) updateRules() {
-	n.maximumPrefixes.Store(int64(n.config.MaximumPrefixes))
-	n.maximumAttributeBytes.Store(int64(n.config.MaximumAttributeBytes))
-	n.hasLinkLocalPeer.Store(isLinkScoped(n.rib.topology.Load().getPort(n.config.Port).Peers[route.IPv6]))
-	for _, in := range n.received {
-		in.modify(func() { in.configure(&n.config) })
-	}
+// setConfig applies config and the topology to everything but the Adj-RIBs-In.
+func (n *Neighbor) setConfig(config NeighborConfig) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.config = config
+	n.maximumPrefixes.Store(int64(config.MaximumPrefixes))
+	n.maximumAttributeBytes.Store(int64(config.MaximumAttributeBytes))
+	n.hasLinkLocalPeer.Store(isLinkScoped(n.rib.topology.Load().getPort(config.Port).Peers[route.IPv6]))
 	if n.stream != nil {
 		n.stream.joinGroups()
 	}
 }
 
-// Remove closes the neighbor's stream, deletes its routes and frees its Source.
-func (n *Neighbor) Remove() {
-	r := n.rib
-	r.configuration.Lock()
-	defer r.configuration.Unlock()
+// PrepareRemoval makes Flush leave the routes to RemoveNeighbor, which must follow. The
+// session can then end first, and the routes still go in one step with the other changes.
+func (n *Neighbor) PrepareRemoval() {
+	n.awaitsRemoval.Store(true)
+}
+
+// RemoveNeighbor closes the stream of n, deletes its routes and frees its Source.
+func (tx *Transaction) RemoveNeighbor(n *Neighbor) {
+	r := tx.rib
 	n.mutex.Lock()
 	n.closeStream()
 	n.mutex.Unlock()
-	for _, family := range route.Families {
-		n.Flush(family)
-		r.importer.compactor.request(n.received[family])
+	n.awaitsRemoval.Store(false)
+	for family, in := range n.received {
+		in.modify(in.markPathsOutdated)
+		n.Flush(route.Family(family))
+		r.importer.compactor.request(in)
 	}
-	r.runBetweenBatches(func() {
-		if r.topology.Load().neighbors[n.source] == n {
-			r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, nil) })
-		}
-	})
-	r.importer.limiter.updateLimits(r)
+	if r.topology.Load().neighbors[n.source] == n {
+		r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, nil) })
+	}
+	tx.changesRules = true
 }

@@ -6,16 +6,16 @@ import (
 	"nsfr/internal/platform/monotonic"
 )
 
-// GetProgress returns the number of finished selection passes, and whether another
+// GetProgress returns the number of finished selection passes and batches, and whether a pass
 // is running or requested. A pass takes every lock that import and export share with
 // selection, and waits for the FIB. GetProgress takes no lock.
-func (r *RIB) GetProgress() (passCount uint64, isPending bool) {
+func (r *RIB) GetProgress() (stepCount uint64, isPending bool) {
 	select {
 	case <-r.done:
 	default:
 		isPending = r.selector.isRunning.Load() || len(r.selector.wake) > 0
 	}
-	return r.selector.passCount.Load(), isPending
+	return r.selector.passCount.Load() + r.selector.batchCount.Load(), isPending
 }
 
 // workStep holds the start time of a bounded step that waits for no other process,

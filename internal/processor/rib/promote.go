@@ -145,22 +145,27 @@ func (t *table) promote(promotion *Promotion) {
 	t.isPromoting, t.isRecovering = true, awaitedSources.Len() > 0
 	t.export.isRestarting.Store(t.isRecovering)
 	t.rib.HoldWithdrawals(t.family, t.isRecovering)
-	unknown := t.adoptMirror(&awaitedSources)
+	minSequence := promotion.Sequence
+	for stream, watermarks := range promotion.Resumed {
+		if stream.parameters.Families[t.family] {
+			minSequence = min(minSequence, watermarks[t.family].Sequence)
+		}
+	}
+	unknown := t.adoptMirror(&awaitedSources, minSequence)
 
 	e := &t.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isSuspended, e.position.sequence = true, promotion.Sequence
-	minSequence := promotion.Sequence
-	for out := range e.iterateMembers {
-		minSequence = min(minSequence, promotion.Resumed[out.stream][t.family].Sequence)
-	}
 	for id := range unknown.All() {
-		if e.setRoute(id, 0); !t.mirror.isChangedAfter(id, minSequence) {
-			e.inherited.Add(id)
-		}
+		e.setRoute(id, 0)
 	}
 	journal := journalReader{mirror: t.mirror, ids: t.mirror.listChangesAfter(minSequence), lists: map[uint64]*bitset.Sparse{}}
+	e.inherited.AddSet(unknown)
+	e.inherited.AddSet(&e.outdated)
+	for _, id := range journal.ids {
+		e.inherited.Remove(id)
+	}
 	unknownList := unknown.ToSparse()
 	for _, group := range e.groups {
 		for _, out := range group.members {
@@ -180,16 +185,20 @@ func (t *table) promote(promotion *Promotion) {
 // adoptMirror gives each differing prefix its mirrored entry, and schedules its
 // selection. It returns those whose advertised attributes are unknown. Each of
 // them is published when it is selected or resolved, even if it has no route.
-func (t *table) adoptMirror(awaitedSources *bitset.Set) (unknown *bitset.Set) {
+func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64) (unknown *bitset.Set) {
 	t.updateMirror()
 	unresolved := t.findEntriesWithoutPath(awaitedSources)
 	t.mirror.differing.AddSet(unresolved)
+	for id := range t.mirror.differing.All() {
+		if !t.mayDeferSelection(id, minSequence, awaitedSources) {
+			t.markDirty(id)
+		}
+	}
 	unknown = new(bitset.Set)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id := range t.mirror.differing.All() {
 		state, mirrored := *t.states.At(id), t.mirror.entries.At(id)
-		t.markDirty(id)
 		if unresolved.Has(id) {
 			unknown.Add(id)
 			t.loadEntry(id, mirrored.entry)
@@ -217,6 +226,7 @@ func (out *adjRIBOut) resume(watermark Watermark) {
 	e, progress := &out.table.export, &out.progress
 	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
 	out.holdsInheritedRoutes, out.reportedTransferVersion = true, progress.transferVersion
+	out.inheritCommit()
 	if watermark.Export != progress.exportHash || watermark.Refresh < progress.refreshRequest {
 		out.advertised.AddSet(&e.present)
 		out.scheduleTable()

@@ -21,6 +21,9 @@ type publisher struct {
 	// number, which watermarks require.
 	tracksSequences atomic.Bool
 	work            workStep
+	// busyTime was spent on routeCount routes since takeRouteCost. Only run's goroutine uses them.
+	busyTime   time.Duration
+	routeCount int
 
 	// programMutex serializes FIB.Program and guards lastSequence.
 	programMutex sync.Mutex
@@ -47,7 +50,9 @@ type publication struct {
 type publishedRoute struct {
 	id, attributeID uint32
 	// previousID is the attribute ID that it replaces, if both are of one source.
-	previousID     uint32
+	previousID uint32
+	// configVersion is that of the selection, or 0 if the route has none.
+	configVersion  uint32
 	previousSource route.SourceID
 	flags          routeFlags
 }
@@ -64,6 +69,8 @@ const (
 	// routeMatchesMirror marks the first route of a prefix after a promotion, if it
 	// has the attributes that the previous processor installed.
 	routeMatchesMirror
+	// routeIsUnchanged marks an outdated prefix whose selection has kept its attribute ID.
+	routeIsUnchanged
 )
 
 func (f routeFlags) has(flag routeFlags) bool {
@@ -177,18 +184,20 @@ func (p *publisher) run(ctx context.Context) {
 }
 
 func (p *publisher) publishQueue(ctx context.Context) error {
-	queue := p.getQueue()
+	queue, start := p.getQueue(), time.Now()
 	if len(queue) > 0 {
 		if err := p.waitForCards(ctx, queue[len(queue)-1].sequence); err != nil {
 			return err
 		}
+		start = time.Now()
 		p.publishRoutes(queue)
 	}
 	if p.rib.isStandby.Load() {
 		p.rib.recordExports(ctx)
 	}
+	p.busyTime += time.Since(start)
 	for _, item := range queue {
-		if item.barrier != nil {
+		if p.routeCount += len(item.routes); item.barrier != nil {
 			item.barrier()
 		}
 	}
@@ -196,6 +205,13 @@ func (p *publisher) publishQueue(ctx context.Context) error {
 	defer p.queueMutex.Unlock()
 	p.queue = slices.Delete(p.queue, 0, len(queue))
 	return nil
+}
+
+// takeRouteCost returns the mean time that a route has taken since the last call. Only a barrier calls it.
+func (p *publisher) takeRouteCost() time.Duration {
+	cost := p.busyTime / time.Duration(max(p.routeCount, 1))
+	p.busyTime, p.routeCount = 0, 0
+	return cost
 }
 
 func (p *publisher) publishRoutes(queue []publication) {

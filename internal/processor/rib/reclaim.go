@@ -28,7 +28,7 @@ func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) 
 
 // reclaimMemory frees Loc-RIB attributes and prefix IDs. It runs between passes.
 func (t *table) reclaimMemory() {
-	if t.inheritedEntries.Len() > 0 && !t.isPromoting && t.unresolvedCount == 0 {
+	if t.inheritedEntries.Len() > 0 && !t.isPromoting && t.unresolvedCount == 0 && t.outdated.Len() == 0 {
 		t.inheritedEntries.Release()
 	}
 	hasAttributes, hasPrefixes := t.needsReclamation(1)

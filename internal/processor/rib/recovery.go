@@ -39,11 +39,16 @@ func (r *RIB) LoadInstalled(installed []route.Change) error {
 func (r *RIB) LoadExpired(expired []route.Change) error {
 	r.suspendPacing()
 	return r.loadTables(expired, func(t *table, changes []route.Change) error {
+		var expired bitset.Set
+		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, _ *route.Change) { expired.Add(id) })
+		if t.outdated.Len() > 0 && !r.selector.isLoading { // A promotion may have left the current routes unknown.
+			t.selectAtOnce(slices.Collect(expired.All()))
+		}
 		var routes []publishedRoute
-		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, _ *route.Change) {
+		for id := range expired.All() {
 			routes = append(routes, publishedRoute{id: id, attributeID: t.states.At(id).attributeID, flags: routeIsUrgent | routeIsDisplaced | routeIsExpired})
 			t.markDirty(id) // Only a selection finds that an ID is unused.
-		})
+		}
 		r.publisher.program(t, nil, routes)
 		return err
 	})

@@ -18,14 +18,15 @@ var ErrClosed = errors.New("the RIB or its stream is closed")
 // RIB is the set of routing tables of one router. All methods of RIB and
 // Neighbor are safe for concurrent use, and have no effect after Close.
 type RIB struct {
-	pool      paged.Pool
-	tables    [route.FamilyCount]*table
-	topology  atomic.Pointer[topology]
-	selector  selector
-	publisher publisher
-	exporter  exporter
-	pacer     pacer
-	importer  *importer
+	pool       paged.Pool
+	tables     [route.FamilyCount]*table
+	topology   atomic.Pointer[topology]
+	selector   selector
+	reselector reselector
+	publisher  publisher
+	exporter   exporter
+	pacer      pacer
+	importer   *importer
 	// isStandby is set by Options.Standby or Demote, until Promote.
 	isStandby atomic.Bool
 	buildID   string
@@ -65,6 +66,7 @@ func New(options Options) *RIB {
 	}
 	r.topology.Store(&topology{settings: options.Settings})
 	r.selector.rib, r.publisher.rib, r.importer = r, r, newImporter(r)
+	r.reselector = reselector{rib: r, wake: wait.NewSignal()}
 	r.selector.programsAttributes = options.NonstopRouting
 	r.publisher.tracksSequences.Store(options.NonstopRouting)
 	if r.isStandby.Store(options.Standby); options.Standby {
@@ -74,6 +76,7 @@ func New(options Options) *RIB {
 		r.tables[family] = newTable(r, family, options.Recovering)
 	}
 	r.goroutines.Go(r.selector.run)
+	r.goroutines.Go(r.reselector.run)
 	r.goroutines.Go(r.importer.run)
 	r.goroutines.Go(func() { r.publisher.run(ctx) })
 	return r
@@ -95,6 +98,7 @@ func (r *RIB) Close() {
 
 // Sync returns once everything that was imported or requested before the call
 // is selected and on the cards. In a recovering RIB that takes FinishLoading.
+// It does not wait for the prefixes that a Commit has only marked as outdated.
 func (r *RIB) Sync(ctx context.Context) error {
 	selected := make(chan uint64, 1)
 	r.selector.addBarrier(func() { selected <- r.publisher.getLastSequence() })

@@ -27,7 +27,8 @@ type selector struct {
 	// wake requests a pass, and expedite one that must not be delayed.
 	wake, expedite wait.Signal
 	isRunning      atomic.Bool
-	passCount      atomic.Uint64
+	// passCount and batchCount count what has finished.
+	passCount, batchCount atomic.Uint64
 	// trimmedSequence is the last argument of TrimJournal.
 	trimmedSequence atomic.Uint64
 
@@ -141,6 +142,9 @@ func (s *selector) runPass(interval time.Duration) {
 	for _, barrier := range barriers {
 		barrier()
 	}
+	if s.rib.hasOutdatedPrefixes() {
+		s.rib.reselector.wake.Notify()
+	}
 	if now := time.Now(); s.rib.pacer.isSuspended(now) || now.Before(s.reclamationTime) {
 		time.AfterFunc(pacingSuspension, s.wake.Notify) // Reclamation can wait.
 		return
@@ -247,7 +251,18 @@ func (t *table) splitByPriority(ids []uint32) [3][]uint32 {
 // getRoundSize returns the number of prefixes that a pass selects between two
 // turns of the urgent ones.
 func (t *table) getRoundSize() int {
+	if t.outdated.Len() > 0 {
+		return selectionBatchSize * t.rib.coreCount
+	}
 	return flushSize * t.rib.coreCount
+}
+
+// getBatchSize needs the selection lock.
+func (t *table) getBatchSize() int {
+	if t.outdated.Len() > 0 {
+		return outdatedBatchSize
+	}
+	return selectionBatchSize
 }
 
 // selectInterruptibly selects ids, and yields to the abandoned entries, to the
@@ -292,18 +307,23 @@ func (t *table) selectAtOnce(ids []uint32) {
 func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
 	workerCount := min(maxWorkerCount, max(len(ids)/minWorkerShare, 1))
-	batchSize := min(selectionBatchSize, len(ids)/workerCount+1)
+	batchSize, hasOutdated := min(t.getBatchSize(), len(ids)/workerCount+1), t.outdated.Len() > 0
 	t.rib.runInParallel(workerCount, func(int) {
 		w := workerPool.Get().(*worker)
 		defer workerPool.Put(w)
-		w.startPass(t, isDirty)
+		w.startPass(t, isDirty || hasOutdated)
 		defer w.finishPass()
 		for isStopped := false; !isStopped; isStopped = mustStop() {
 			start := int(takenCount.Add(int64(batchSize))) - batchSize
 			if start >= len(ids) {
 				return
 			}
-			w.selectBatch(ids[start:min(start+batchSize, len(ids))])
+			batch := ids[start:min(start+batchSize, len(ids))]
+			if hasOutdated {
+				w.reclassifier.reclassifyPrefixes(t, batch)
+			}
+			w.selectBatch(batch)
+			t.rib.selector.batchCount.Add(1)
 		}
 	})
 	t.publishCounts()

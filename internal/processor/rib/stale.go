@@ -63,6 +63,9 @@ func (n *Neighbor) ExpireStale(family route.Family) (sweptCount int) {
 // Flush deletes every route of family, and resolves the unresolved entries
 // whose source is this neighbor.
 func (n *Neighbor) Flush(family route.Family) {
+	if n.awaitsRemoval.Load() {
+		return
+	}
 	in := n.received[family]
 	in.modify(in.deleteAllPaths)
 	in.stopAwaiting()

@@ -67,6 +67,9 @@ type table struct {
 	unused         bitset.Set
 	newUnusedCount int
 	entryCounts
+	// outdated holds the prefixes whose state may be that of an earlier config. Their filters
+	// pass every path. Its readers need the selection lock.
+	outdated bitset.Set
 
 	// publishedCounts is a copy of entryCounts as of the last selection pass.
 	publishedCounts atomic.Pointer[entryCounts]

@@ -4,8 +4,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"nsfr/internal/wire/route"
 )
 
@@ -99,63 +97,48 @@ func (r *RIB) editTopology(edit func(*topology)) (previous *topology) {
 }
 
 // SetSettings applies new settings to every route.
-func (r *RIB) SetSettings(settings Settings) {
-	r.configuration.Lock()
-	defer r.configuration.Unlock()
-	if r.topology.Load().settings == settings {
-		return
+func (tx *Transaction) SetSettings(settings Settings) {
+	if tx.rib.topology.Load().settings != settings {
+		tx.rib.editTopology(func(edited *topology) { edited.settings = settings })
+		tx.markAllOutdated()
 	}
-	r.runBetweenBatches(func() {
-		r.editTopology(func(edited *topology) { edited.settings = settings })
-		for _, table := range r.tables {
-			table.markStatesDirty(func(state *prefixState) bool { return state.entry.Source != route.NoSource })
-		}
-	})
-	r.updateNeighborRules()
+}
+
+// SetPorts commits Transaction.SetPorts alone, unless that would change nothing.
+func (r *RIB) SetPorts(ports []Port) {
+	if !slices.Equal(r.topology.Load().ports, indexPorts(ports)) {
+		r.Commit(func(tx *Transaction) { tx.SetPorts(ports) })
+	}
+}
+
+func indexPorts(ports []Port) (portsByID []Port) {
+	for _, port := range ports {
+		portsByID = setElement(portsByID, int(port.ID), port)
+	}
+	return portsByID
 }
 
 // SetPorts replaces the set of ports. A next hop is reachable if it is the peer
 // address of a port that is up. A link-local one means the neighbor's own port.
-func (r *RIB) SetPorts(ports []Port) {
-	r.configuration.Lock()
-	defer r.configuration.Unlock()
-	var portsByID []Port
-	for _, port := range ports {
-		portsByID = setElement(portsByID, int(port.ID), port)
-	}
-	if slices.Equal(r.topology.Load().ports, portsByID) {
+func (tx *Transaction) SetPorts(ports []Port) {
+	r := tx.rib
+	previous := r.editTopology(func(edited *topology) { edited.setPorts(indexPorts(ports)) })
+	current := r.topology.Load()
+	if slices.Equal(previous.ports, current.ports) {
 		return
 	}
-	r.runBetweenBatches(func() {
-		previous := r.editTopology(func(edited *topology) { edited.setPorts(portsByID) })
-		current := r.topology.Load()
-		for _, table := range r.tables {
-			hasChanged := func(port route.PortID) bool {
-				return previous.isPortUp(port, table.family) != current.isPortUp(port, table.family)
-			}
-			table.markStatesDirty(func(state *prefixState) bool {
-				return state.localPort != route.NoPort && hasChanged(state.localPort) ||
-					state.flags.has(flagUnresolved) && hasChanged(state.entry.Port)
-			})
-			for neighbor := range current.iterateNeighbors {
-				neighbor.received[table.family].markPortsDirty(hasChanged)
-			}
+	tx.changesRules = tx.changesRules || !slices.EqualFunc(previous.ports, current.ports, func(a, b Port) bool { return a.Peers == b.Peers })
+	for _, table := range r.tables {
+		hasChanged := func(port route.PortID) bool {
+			return previous.isPortUp(port, table.family) != current.isPortUp(port, table.family)
 		}
-	})
-	r.updateNeighborRules()
-}
-
-// updateNeighborRules applies the current topology to every neighbor.
-func (r *RIB) updateNeighborRules() {
-	var group errgroup.Group
-	group.SetLimit(r.coreCount)
-	for neighbor := range r.topology.Load().iterateNeighbors {
-		group.Go(func() error {
-			neighbor.mutex.Lock()
-			defer neighbor.mutex.Unlock()
-			neighbor.updateRules()
-			return nil
+		hasOutdated := table.outdated.Len() > 0 // No class shows the port of an unclassified path.
+		table.markStatesDirty(func(state *prefixState) bool {
+			return state.localPort != route.NoPort && hasChanged(state.localPort) ||
+				(hasOutdated || state.flags.has(flagUnresolved)) && hasChanged(state.entry.Port)
 		})
+		for neighbor := range current.iterateNeighbors {
+			neighbor.received[table.family].markPortsDirty(hasChanged)
+		}
 	}
-	_ = group.Wait() // No function of the group fails.
 }

@@ -42,47 +42,86 @@ func (c *routeComparer) isUnchanged(id, previousID, currentID uint32) bool {
 	return c.lastResult
 }
 
-// findUnchangedRoutes returns, for each group, the indexes of the routes that it
-// exports in the same form as their predecessors. Only the publisher calls it.
-func (t *table) findUnchangedRoutes(routes []publishedRoute) map[*updateGroup]bitset.Set {
-	var indexes []uint32
-	for index := range routes {
-		if routes[index].previousID != 0 {
-			indexes = append(indexes, uint32(index))
+// routeComparisons tell which routes of one publication reach the neighbors in a form that they hold already.
+type routeComparisons struct {
+	// configVersion is that of the rules.
+	configVersion uint32
+	byRules       map[[2]groupKey]*rulesComparison
+	// last is the latest result of find, which the members of a group usually share.
+	last *rulesComparison
+}
+
+// rulesComparison compares the predecessors of routes under sentRules with the routes under rules.
+type rulesComparison struct {
+	sentRules, rules *exportRules
+	// unchanged holds indexes of routes: at first those to compare.
+	unchanged bitset.Set
+}
+
+func (c *routeComparisons) find(sentRules, rules *exportRules) *rulesComparison {
+	if c.last == nil || c.last.sentRules != sentRules || c.last.rules != rules {
+		key := [2]groupKey{sentRules.key, rules.key}
+		if c.byRules[key] == nil {
+			c.byRules[key] = &rulesComparison{sentRules: sentRules, rules: rules}
+		}
+		c.last = c.byRules[key]
+	}
+	return c.last
+}
+
+// isChanged reports whether a neighbor that was sent the predecessor under sentRules needs the route at index.
+func (c *routeComparisons) isChanged(sentRules, rules *exportRules, published *publishedRoute, index int) bool {
+	if published.needsComparison(sentRules, rules) {
+		return !c.find(sentRules, rules).unchanged.Has(uint32(index))
+	}
+	return !published.flags.has(routeIsUnchanged)
+}
+
+func (p *publishedRoute) needsComparison(sentRules, rules *exportRules) bool {
+	return p.previousID != 0 && (p.previousID != p.attributeID || sentRules != rules && sentRules.key != rules.key)
+}
+
+// listComparisons returns the comparisons that the publication of routes needs, without their results.
+func (e *exportTable) listComparisons(routes []publishedRoute) *routeComparisons {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	comparisons := &routeComparisons{configVersion: e.configVersion, byRules: map[[2]groupKey]*rulesComparison{}}
+	// prefixes is nil for all routes.
+	addRoutes := func(sentRules, rules *exportRules, prefixes *bitset.Set) {
+		for index := range routes {
+			if published := &routes[index]; (prefixes == nil || prefixes.Has(published.id)) && published.needsComparison(sentRules, rules) {
+				comparisons.find(sentRules, rules).unchanged.Add(uint32(index))
+			}
 		}
 	}
-	if len(indexes) == 0 {
+	for _, group := range e.groups {
+		addRoutes(group.rules, group.rules, nil)
+		for _, member := range group.members {
+			for index := range member.unchecked {
+				addRoutes(member.unchecked[index].rules, group.rules, &member.unchecked[index].Set)
+			}
+		}
+	}
+	return comparisons
+}
+
+// compareRoutes returns nil if no route has a predecessor of the same source. Only the publisher calls it.
+func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
+	if !slices.ContainsFunc(routes, func(published publishedRoute) bool { return published.previousID != 0 }) {
 		return nil
 	}
-	t.export.mutex.Lock()
-	groups := slices.Collect(maps.Values(t.export.groups))
-	t.export.mutex.Unlock()
+	comparisons := t.export.listComparisons(routes)
+	list := slices.Collect(maps.Values(comparisons.byRules))
 	t.rib.exporter.encoding.RLock()
 	defer t.rib.exporter.encoding.RUnlock()
-	sets := make([]bitset.Set, len(groups))
-	t.rib.runInParallel(len(groups), func(groupIndex int) {
-		comparer := newRouteComparer(t, groups[groupIndex].rules, groups[groupIndex].rules)
-		for _, index := range indexes {
-			if changed := &routes[index]; comparer.isUnchanged(changed.id, changed.previousID, changed.attributeID) {
-				sets[groupIndex].Add(index)
+	t.rib.runInParallel(len(list), func(listIndex int) {
+		comparison := list[listIndex]
+		comparer := newRouteComparer(t, comparison.sentRules, comparison.rules)
+		for index := range comparison.unchanged.All() {
+			if published := &routes[index]; !comparer.isUnchanged(published.id, published.previousID, published.attributeID) {
+				comparison.unchanged.Remove(index)
 			}
 		}
 	})
-	unchanged := make(map[*updateGroup]bitset.Set, len(groups))
-	for groupIndex, group := range groups {
-		unchanged[group] = sets[groupIndex]
-	}
-	return unchanged
-}
-
-// omitUnchangedPrefixes removes the prefixes that batch.previousRules export in the same form.
-func (e *encoder) omitUnchangedPrefixes(t *table) {
-	comparer, count := newRouteComparer(t, e.batch.previousRules, e.rules), 0
-	for position, id := range e.ids {
-		if attributeID := e.attributeIDs[position]; attributeID == 0 || !comparer.isUnchanged(id, attributeID, attributeID) {
-			e.ids[count], e.attributeIDs[count] = id, attributeID
-			count++
-		}
-	}
-	e.ids, e.attributeIDs = e.ids[:count], e.attributeIDs[:count]
+	return comparisons
 }

@@ -18,6 +18,7 @@ type worker struct {
 	// omitsBackupPorts is a failpoint.
 	omitsBackupPorts bool
 	loader           pathLoader
+	reclassifier     reclassifier
 	// views and sourceHeads are indexed by SourceID.
 	views       []adjRIBInView
 	sourceHeads []int32
@@ -334,8 +335,16 @@ func (w *worker) commitItems() {
 			t.unused.Add(item.id)
 			t.newUnusedCount++
 		}
+		routeCount := len(w.routes)
 		if previous := *t.states.At(item.id); previous != item.state {
 			w.commitItem(item, &previous)
+		}
+		if t.outdated.Has(item.id) {
+			t.outdated.Remove(item.id)
+			if attributeID := item.state.attributeID; len(w.routes) == routeCount {
+				w.routes = append(w.routes, publishedRoute{id: item.id, attributeID: attributeID, previousID: attributeID, flags: routeIsUnchanged})
+			}
+			w.routes[routeCount].configVersion = t.export.configVersion
 		}
 	}
 	t.mutex.Unlock()

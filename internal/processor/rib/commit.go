@@ -1,0 +1,126 @@
+package rib
+
+import (
+	"slices"
+
+	"nsfr/internal/wire/route"
+)
+
+// Transaction collects the changes of one Commit. It is valid only inside that call.
+type Transaction struct {
+	rib *RIB
+	// configs holds the arguments of Reconfigure until every change is known.
+	configs map[*Neighbor]NeighborConfig
+	// changesRules is false if only the state of ports changes.
+	changesRules bool
+}
+
+// Commit makes the changes that edit requests one step: the FIB entry of a prefix and
+// each UPDATE for it follow from all of them or from none. edit must call no other
+// method of the RIB.
+//
+// Commit evaluates no policy. It marks the affected prefixes as outdated, and each one
+// moves to the latest config at its next selection, for which the reselector provides.
+// Until then it keeps its FIB entry, and is not announced.
+func (r *RIB) Commit(edit func(*Transaction)) {
+	tx := &Transaction{rib: r, configs: map[*Neighbor]NeighborConfig{}}
+	r.configuration.Lock()
+	r.runBetweenBatches(func() {
+		if edit(tx); tx.changesRules {
+			tx.applyRules()
+		}
+	})
+	r.configuration.Unlock()
+	r.importer.limiter.updateLimits(r)
+	for neighbor := range tx.configs {
+		r.importer.waitForLimitCheck(neighbor, nil)
+	}
+}
+
+// applyRules changes the export rules last, when no outdated route can be announced under them.
+func (tx *Transaction) applyRules() {
+	r := tx.rib
+	neighbors := slices.Collect(r.topology.Load().iterateNeighbors)
+	configs := make([]NeighborConfig, len(neighbors))
+	for index, n := range neighbors {
+		config, isReconfigured := tx.configs[n]
+		if !isReconfigured {
+			config = n.config
+		}
+		if configs[index] = config; !config.hasSameExport(&n.config) {
+			tx.markAllOutdated()
+		}
+	}
+	r.runInParallel(len(neighbors), func(index int) {
+		for _, in := range neighbors[index].received {
+			in.modify(func() { in.configure(&configs[index]) })
+		}
+	})
+	for _, t := range r.tables {
+		t.startConfigVersion()
+	}
+	for index, n := range neighbors {
+		n.setConfig(configs[index])
+	}
+}
+
+func (c *NeighborConfig) hasSameExport(other *NeighborConfig) bool {
+	return c.Export.GetFingerprint() == other.Export.GetFingerprint() && c.LocalNextHops == other.LocalNextHops &&
+		c.ReflectorClient == other.ReflectorClient && c.NextHopSelf == other.NextHopSelf
+}
+
+func (tx *Transaction) markAllOutdated() {
+	tx.changesRules = true
+	for _, t := range tx.rib.tables {
+		t.markAllOutdated()
+	}
+}
+
+// markAllOutdated needs the selection lock.
+func (t *table) markAllOutdated() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if idLimit := t.index.GetIDLimit(); t.outdated.Len() < int(idLimit) {
+		for id := range idLimit {
+			t.markOutdated(id)
+		}
+	}
+}
+
+// markOutdated needs the selection lock and t.mutex.
+func (t *table) markOutdated(id uint32) {
+	if !t.outdated.Has(id) {
+		t.outdated.Add(id)
+		t.filters.At(id).Store(0) // It is a preference under the previous rules.
+	}
+}
+
+// markPathsOutdated covers at least the prefixes that have a path. The caller holds the selection lock.
+func (in *adjRIBIn) markPathsOutdated() {
+	t := in.table
+	if in.paths.IsDense() {
+		t.markAllOutdated()
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id := range in.paths.All() {
+		t.markOutdated(id)
+	}
+}
+
+// startConfigVersion stops the announcement of the outdated prefixes. The caller holds the selection lock.
+func (t *table) startConfigVersion() {
+	e := &t.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.configVersion++
+	e.outdated.AddSet(&t.outdated)
+	t.outdated.AddSet(&e.outdated) // A selection that is still unpublished has the previous version.
+	e.hasOutdated.Store(e.outdated.Len() > 0)
+}
+
+// hasOutdatedPrefixes reports whether a commit has yet to reach a prefix. It takes no lock.
+func (r *RIB) hasOutdatedPrefixes() bool {
+	return r.tables[route.IPv4].export.hasOutdated.Load() || r.tables[route.IPv6].export.hasOutdated.Load()
+}

@@ -1,0 +1,82 @@
+package rib
+
+import (
+	"nsfr/internal/processor/rib/bitset"
+)
+
+// configure replaces the rules, and leaves their evaluation to the selection of each
+// prefix. The caller holds the selection lock.
+func (in *adjRIBIn) configure(config *NeighborConfig) {
+	in.view.generation++
+	if in.isClient != config.ReflectorClient {
+		in.isClient = config.ReflectorClient
+		in.markPathsOutdated()
+	}
+	t, previous := in.table, in.rules
+	if in.rules = newImportRules(t, config, previous.codec); in.rules.equals(previous, in.hasThirdPartyNextHop) {
+		return
+	}
+	in.classes, in.hasThirdPartyNextHop = newClassTable(), false
+	in.sets.ClearAnnotations()
+	if in.paths.Len() > 0 {
+		in.markPathsOutdated()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		in.unclassified.AddSet(&t.outdated)
+	}
+}
+
+// reclassifier is the working memory with which a selection worker applies new import rules.
+type reclassifier struct {
+	evaluator           pathEvaluator
+	ids, cells, scratch []uint32
+	listMasks           []uint64
+}
+
+// reclassifyPrefixes gives every unclassified path of ids its class under the current
+// rules. The caller holds the selection lock.
+func (c *reclassifier) reclassifyPrefixes(t *table, ids []uint32) {
+	for neighbor := range t.rib.topology.Load().iterateNeighbors {
+		c.reclassifyPaths(neighbor.received[t.family], ids)
+	}
+}
+
+func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
+	if !in.hasUnclassifiedPaths() {
+		return
+	}
+	in.writerMutex.Lock()
+	defer in.writerMutex.Unlock()
+	c.ids, c.cells = c.ids[:0], c.cells[:0]
+	for _, id := range ids {
+		if cell := in.paths.Get(id); cell != 0 && in.unclassified.Has(id) {
+			c.ids, c.cells = append(c.ids, id), append(c.cells, cell)
+		}
+	}
+	c.listMasks, c.scratch = resize(c.listMasks, len(c.ids)), resize(c.scratch, len(c.ids))
+	in.rules.policy.getListMasks(c.ids, c.listMasks, c.scratch)
+	for start, end := 0, 0; start < len(c.cells); start = end {
+		setID := getSetID(c.cells[start])
+		for end < len(c.cells) && getSetID(c.cells[end]) == setID {
+			end++
+		}
+		_ = in.classifyRun(&c.evaluator, setID, nil, c.listMasks[start:end], c.cells[start:end]) // The set was validated when it was stored.
+	}
+	in.rejectMartians(c.ids, c.cells)
+	in.excludeReaders(func() {
+		in.paths.Swap(c.ids, c.cells, c.scratch, in.table.index.GetIDLimit())
+		in.acceptedCount += sumAccepted(c.cells) - sumAccepted(c.scratch)
+		for _, id := range ids {
+			in.unclassified.Remove(id)
+		}
+		if in.unclassified.Len() == 0 {
+			in.unclassified = bitset.Set{}
+		}
+	})
+}
+
+func (in *adjRIBIn) hasUnclassifiedPaths() bool {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	return in.unclassified.Len() > 0
+}

@@ -1,0 +1,111 @@
+package rib
+
+import (
+	"time"
+
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// reselectionStepTime is how long a step may occupy the selection lock, and then the publisher.
+	reselectionStepTime = 20 * time.Millisecond
+	// outdatedBatchSize replaces selectionBatchSize while a prefix may need the import
+	// policy of every neighbor. It is also the size of the smallest step.
+	outdatedBatchSize = 128
+)
+
+// reselector is the state of the goroutine that selects the outdated prefixes which no
+// route change has made dirty. One short step is in flight at a time, so another change
+// waits for one step at most, whatever the policies cost.
+type reselector struct {
+	rib  *RIB
+	wake wait.Signal
+	// rounds hold the prefixes that precede those of later commits, so that repeated commits starve none.
+	rounds [route.FamilyCount]bitset.Set
+	// stepSizes hold the number of prefixes that the publisher handles in reselectionStepTime.
+	stepSizes [route.FamilyCount]int
+	// beforeStep is nil except in tests.
+	beforeStep func()
+}
+
+func (s *reselector) run() {
+	r := s.rib
+	for {
+		select {
+		case <-r.done:
+			return
+		case <-s.wake:
+		}
+		for hasSelected := true; hasSelected; {
+			hasSelected = false
+			for _, t := range r.tables {
+				hasSelected = t.export.hasOutdated.Load() && s.runStep(t) || hasSelected
+			}
+		}
+		s.rounds, s.stepSizes = [route.FamilyCount]bitset.Set{}, [route.FamilyCount]int{}
+	}
+}
+
+// runStep reports whether it has selected and published any prefix.
+func (s *reselector) runStep(t *table) bool {
+	r := s.rib
+	if s.beforeStep != nil {
+		s.beforeStep()
+	}
+	var selectedCount int
+	var duration time.Duration
+	r.runBetweenBatches(func() {
+		start := time.Now()
+		if !r.selector.isLoading && !t.isPromoting { // The pass that ends either state wakes the reselector.
+			selectedCount = s.selectNextPrefixes(t, start.Add(reselectionStepTime))
+		}
+		duration = time.Since(start)
+	})
+	if selectedCount == 0 {
+		return false
+	}
+	routeCosts := make(chan time.Duration, 1)
+	r.publisher.addBarrier(func() { routeCosts <- r.publisher.takeRouteCost() })
+	r.selector.lock.waitWhileBusy(duration)
+	select {
+	case cost := <-routeCosts:
+		s.stepSizes[t.family] = min(int(reselectionStepTime/max(cost, 1)), 4*selectedCount, flushSize)
+		return true
+	case <-r.done:
+		return false
+	}
+}
+
+// selectNextPrefixes needs the selection lock. It starts no batch after deadline, except each worker's first.
+func (s *reselector) selectNextPrefixes(t *table, deadline time.Time) (selectedCount int) {
+	round := &s.rounds[t.family]
+	if round.RetainSet(&t.outdated); round.Len() == 0 {
+		round.AddSet(&t.outdated)
+	}
+	ids := make([]uint32, 0, max(s.stepSizes[t.family], outdatedBatchSize))
+	for id := range round.All() {
+		if ids = append(ids, id); len(ids) == cap(ids) {
+			break
+		}
+	}
+	return len(ids) - len(t.selectPrefixes(ids, true, s.rib.coreCount, func() bool { return time.Now().After(deadline) }))
+}
+
+// mayDeferSelection reports whether a promotion may leave a prefix that differs from the mirror
+// to the reselector: the previous processor was further in a commit, the resumed streams were
+// sent its result, and its entry still delivers packets. minSequence is the lowest watermark.
+func (t *table) mayDeferSelection(id uint32, minSequence uint64, awaitedSources *bitset.Set) bool {
+	if !t.outdated.Has(id) || t.mirror.isChangedAfter(id, minSequence) {
+		return false
+	}
+	entry, topology := t.mirror.entries.At(id).entry, t.rib.topology.Load()
+	in := topology.getAdjRIBIn(entry.Source, t.family)
+	if in == nil {
+		return entry.Source == route.NoSource
+	}
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	return (in.paths.Get(id) != 0 || awaitedSources.Has(uint32(entry.Source))) && topology.isPortUp(entry.Port, t.family)
+}
