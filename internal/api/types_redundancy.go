@@ -54,6 +54,9 @@ type Redundancy struct {
 	Reason string `json:"reason"`
 	// SupervisorLost reports that no supervisor would respawn a process.
 	SupervisorLost bool `json:"supervisor_lost"`
+	// Restore says what became of the last backup, or config of another history, with
+	// which a processor started.
+	Restore string `json:"restore,omitempty"`
 	// NonstopRouting is the setting bgp.nonstop_routing.
 	NonstopRouting bool `json:"nonstop_routing"`
 	// NonstopRoutingReady reports whether NonstopRouting is set and the standby

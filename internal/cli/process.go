@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/linecard"
 	"nsfr/internal/platform/buildinfo"
 	"nsfr/internal/platform/exitnotify"
@@ -33,6 +34,7 @@ func newProcessorCommand() *cobra.Command {
 			Slot:            settings.slot,
 			StateDirectory:  settings.stateDirectory,
 			Chassis:         settings.Chassis,
+			ConfigHistory:   settings.configHistory,
 			StartupConfig:   settings.StartupConfig,
 			Credentials:     settings.Credentials,
 			Logger:          settings.logger,
@@ -45,6 +47,7 @@ type processSettings struct {
 	supervisor.StartupFiles
 	slot           int
 	stateDirectory string
+	configHistory  redundancy.ConfigHistory
 	logger         *slog.Logger
 	supervisorLink *supervisor.Link
 }
@@ -59,6 +62,7 @@ func newLinecardCommand() *cobra.Command {
 		return linecard.Run(ctx, linecard.Options{
 			Slot:           settings.slot,
 			StateDirectory: settings.stateDirectory,
+			ConfigHistory:  settings.configHistory,
 			Chassis:        settings.Chassis,
 			Credentials:    settings.Credentials,
 			Logger:         settings.logger,
@@ -80,6 +84,9 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 	level := addLogLevelFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if settings.StartupFiles, err = supervisor.LoadStartupFiles(settings.stateDirectory); err != nil {
+			return err
+		}
+		if settings.configHistory, err = supervisor.GetConfigHistory(); err != nil {
 			return err
 		}
 		member := getMember(settings.slot)

@@ -43,6 +43,7 @@ import (
 type Options struct {
 	Slot           int
 	StateDirectory string
+	ConfigHistory  redundancy.ConfigHistory
 	Chassis        config.Chassis
 	Credentials    fabric.Credentials
 	Logger         *slog.Logger
@@ -84,7 +85,7 @@ func Run(ctx context.Context, options Options) error {
 	defer c.close()
 	node, err := redundancy.NewNode(redundancy.Options{
 		Endpoint: c.endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger, OnView: c.setView,
-		HeartbeatSender: c.heartbeats,
+		HeartbeatSender: c.heartbeats, ConfigHistory: options.ConfigHistory,
 	})
 	if err != nil {
 		return err

@@ -15,6 +15,19 @@ func (p *processor) ParseConfig(name string, text []byte) (*config.Router, error
 	return p.parsed.Parse(name, text)
 }
 
+// checkRestore applies the rules of a rollback to the text of a backup.
+func (p *processor) checkRestore(current, backup []byte) error {
+	before, err := p.ParseConfig("committed config", current)
+	if err != nil {
+		return err
+	}
+	after, err := p.ParseConfig("backup", backup)
+	if err != nil {
+		return err
+	}
+	return config.CheckCommit(before, after)
+}
+
 func (p *processor) ListLimitResets(candidate *config.Router) (resets []config.Reset) {
 	active, err := p.getActive()
 	if err != nil {

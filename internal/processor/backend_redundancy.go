@@ -54,6 +54,7 @@ func (p *processor) describeRedundancy(status redundancy.Status) api.Redundancy 
 		StandbySynchronized: status.StandbyReady,
 		Ready:               status.SwitchoverError == nil,
 		SupervisorLost:      p.checkSupervisor() != nil,
+		Restore:             status.Restore,
 		CheckpointLag:       status.CheckpointLag,
 		NonstopRouting:      status.Protection.Enabled,
 		NonstopRoutingReady: status.NonstopRoutingReady && status.Role == "active" && !errors.Is(status.SwitchoverError, errNotRouting),

@@ -49,6 +49,7 @@ import (
 type Options struct {
 	Slot           int
 	StateDirectory string
+	ConfigHistory  redundancy.ConfigHistory
 	Chassis        config.Chassis
 	// StartupConfig becomes revision 1 if the router has no committed config.
 	StartupConfig []byte
@@ -148,6 +149,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		HeartbeatSender: heartbeats,
 		StartupConfig:   options.StartupConfig,
 		PrepareConfig:   p.prepareRevision,
+		ConfigHistory:   options.ConfigHistory,
+		CheckRestore:    p.checkRestore,
 		OnConfig:        p.applyRevision,
 		RunActive:       p.runActive,
 		RunStandby:      p.runStandby,

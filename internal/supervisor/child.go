@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/platform/watchdog"
@@ -45,6 +46,9 @@ type child struct {
 	getCrashRecord func() (*os.File, error)
 	// stuckTimeout is the constant of that name, except in tests.
 	stuckTimeout time.Duration
+	history      *sharedHistory
+	// ownVote, unless nil, belongs to the history even if it does not name it.
+	ownVote *redundancy.Vote
 
 	// exit belongs to the goroutine of supervise.
 	exit exitCause
@@ -61,6 +65,7 @@ func newChild(options Options, files StartupFiles, member fabric.Member) *child 
 	return &child{
 		options: options, files: files, member: member, directory: GetProcessDirectory(options.StateDirectory, member),
 		logger: options.Logger.With("child", member.String()), stuckTimeout: stuckTimeout, getCrashRecord: sync.OnceValues(createCrashRecord),
+		history: new(sharedHistory),
 	}
 }
 
@@ -102,7 +107,12 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 	}
 	c.logger.Info("process adopted", "pid", pid)
 	c.exit = exitCause{}
+	c.history.addProcess(nil)
+	defer c.history.removeProcess()
 	c.monitor(processContext, process)
+	if vote, err := redundancy.ReadVote(c.directory); err == nil {
+		c.ownVote = &vote
+	}
 	if ctx.Err() == nil {
 		c.logger.Warn("process exited", "pid", pid, "status", "unknown for an adopted process", "directory", c.directory)
 	}
@@ -111,7 +121,9 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 
 // runOnce runs the process until it exits, and reports whether it may restart at once.
 func (c *child) runOnce(ctx, processContext context.Context) bool {
-	command, err := c.start()
+	history := c.joinHistory()
+	defer c.history.removeProcess()
+	command, err := c.start(history)
 	if err != nil {
 		c.logger.Error("process cannot start", "error", err)
 		return false
@@ -139,7 +151,7 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 // forkMutex serializes the forks, since each concurrent one would leave a thread behind.
 var forkMutex sync.Mutex
 
-func (c *child) start() (*exec.Cmd, error) {
+func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
 	if err := c.files.save(c.directory); err != nil {
 		return nil, err
 	}
@@ -163,6 +175,9 @@ func (c *child) start() (*exec.Cmd, error) {
 		// Otherwise the runtime allocates for every CPU before the card sets its own limit.
 		command.Env = append(command.Environ(), "GOMAXPROCS=1")
 	} else if err := c.passCrashRecord(command); err != nil {
+		return nil, err
+	}
+	if err := passConfigHistory(command, history); err != nil {
 		return nil, err
 	}
 	command.Stdout, command.Stderr = log, log

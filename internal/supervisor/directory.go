@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,11 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/redundancy"
 )
 
 // The files in the directory of a process that are not its own state.
@@ -86,28 +89,44 @@ type processDirectory struct {
 	path      string
 	isRunning bool
 	files     *StartupFiles // Nil if they are unreadable.
+	vote      redundancy.Vote
+	// readError is set if the vote is unknown, and may be intact.
+	readError error
 }
 
-// inspectProcessDirectories returns them in the order of their members, without those whose disks hang.
+func (d processDirectory) hasProcess() bool { return d.isRunning }
+
+func (d processDirectory) belongsToOtherRouter(files StartupFiles) bool {
+	return d.files != nil && !bytes.Equal(d.files.Credentials.CertificatePEM, files.Credentials.CertificatePEM)
+}
+
+func inspectProcessDirectory(member fabric.Member, path string) processDirectory {
+	directory := processDirectory{member: member, path: path}
+	_, directory.isRunning = FindProcess(path)
+	if files, err := LoadStartupFiles(path); err == nil {
+		directory.files = &files
+	}
+	directory.vote, directory.readError = redundancy.ReadVote(path)
+	return directory
+}
+
+// inspectProcessDirectories returns them in the order of their members. One whose disk hangs has only a readError.
 func inspectProcessDirectories(routerDirectory string) (directories []processDirectory) {
 	entries, _ := os.ReadDir(routerDirectory) // Reading the router's own files reports the error.
-	results := make(chan processDirectory, len(entries))
+	results := make([]atomic.Pointer[processDirectory], len(entries))
 	var readers sync.WaitGroup
-	for _, entry := range entries {
+	for index, entry := range entries {
 		if member, err := fabric.ParseMember(entry.Name()); err == nil {
-			readers.Go(func() {
-				directory := processDirectory{member: member, path: filepath.Join(routerDirectory, entry.Name())}
-				_, directory.isRunning = FindProcess(directory.path)
-				if files, err := LoadStartupFiles(directory.path); err == nil {
-					directory.files = &files
-				}
-				results <- directory
-			})
+			path := filepath.Join(routerDirectory, entry.Name())
+			results[index].Store(&processDirectory{member: member, path: path, readError: fmt.Errorf("%s was not read in %s", path, inspectionTimeout)})
+			readers.Go(func() { results[index].Store(new(inspectProcessDirectory(member, path))) })
 		}
 	}
 	waitWithTimeout(&readers, inspectionTimeout)
-	for len(results) > 0 {
-		directories = append(directories, <-results)
+	for index := range results {
+		if directory := results[index].Load(); directory != nil {
+			directories = append(directories, *directory)
+		}
 	}
 	slices.SortFunc(directories, func(a, b processDirectory) int { return cmp.Compare(a.member, b.member) })
 	return directories

@@ -10,12 +10,14 @@ import (
 	"reflect"
 	"slices"
 
+	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/atomicfile"
 )
 
-// StartupConfigFileName is the copy of the config with which the router first started.
+// StartupConfigFileName is the copy of the config with which the config history began.
 const StartupConfigFileName = "startup-config.yaml"
 
 // StartupFiles are the files that a process needs in its directory before it starts.
@@ -71,18 +73,40 @@ func HasRouter(directory string) bool {
 	return false
 }
 
-// selectStartupFiles returns the files of the router's first start, which are new if
-// this is that start. A mistake in the config file must not keep an existing router down.
-func selectStartupFiles(options Options, directories []processDirectory) (StartupFiles, error) {
-	files, err := findStartupFiles(options, directories)
+func getMajority(chassis config.Chassis) int {
+	return consensus.GetQuorums(fabric.ProcessorCount + chassis.CardCount).Majority
+}
+
+// selectStartupFiles returns the files of the router's first start, which are new if this
+// is that start, and its config history. A mistake in the config file must not keep an
+// existing history down, and no other text may begin a new one.
+func selectStartupFiles(options Options, directories []processDirectory) (files StartupFiles, history historySelection, err error) {
+	directories = excludeUsedDisks(options, directories)
+	files, isRestored, err := findStartupFiles(options, directories)
+	isNewRequested := err == nil && !isRestored && files.StartupConfig == nil
 	if errors.Is(err, fs.ErrNotExist) && options.ConfigError == nil {
 		files = StartupFiles{Chassis: options.Chassis}
 		files.Credentials, err = fabric.GenerateCredentials()
 	}
+	if err == nil {
+		history, err = selectHistory(options, files, directories, isNewRequested)
+	}
 	if err != nil {
-		return StartupFiles{}, errors.Join(options.ConfigError, err)
+		return files, history, errors.Join(options.ConfigError, err)
+	}
+	switch {
+	case isNewRequested && !history.isNew:
+		options.Logger.Warn("the startup config is missing, but no new config history starts: most processes still have their redundancy directory")
+	case history.isNew && files.StartupConfig != nil:
+		options.Logger.Warn("no disk holds the config history: a new one starts from the config file")
 	}
 	switch changes := config.CompareChassis(files.Chassis, options.Chassis); {
+	case history.isNew && options.ConfigError != nil:
+		err = fmt.Errorf("a new config history needs a valid config file: %w", options.ConfigError)
+	case history.isNew && len(changes) > 0:
+		err = fmt.Errorf("a new config history cannot change %s from %q to %q: that needs a new state directory", changes[0].Path, changes[0].Before, changes[0].After)
+	case history.isNew:
+		files.StartupConfig = options.StartupConfig
 	case options.ConfigError != nil:
 		options.Logger.Warn("the config file is invalid: the router runs its committed config", "error", options.ConfigError)
 	case len(changes) > 0:
@@ -93,13 +117,47 @@ func selectStartupFiles(options Options, directories []processDirectory) (Startu
 	case !bytes.Equal(files.StartupConfig, options.StartupConfig):
 		options.Logger.Warn("the config file has changed since the first start: the router runs its committed config, and `nsfr config commit` applies the file")
 	}
-	return files, nil
+	return files, history, err
+}
+
+// excludeUsedDisks keeps a minority of used disks in a new state directory from making it
+// their previous router. Of those, only a processor's disk counts, and only if it holds
+// the router of the config file or, without a valid file, agrees with the other processor's.
+func excludeUsedDisks(options Options, directories []processDirectory) []processDirectory {
+	used := slices.DeleteFunc(slices.Clone(directories), func(directory processDirectory) bool {
+		return directory.files == nil && directory.vote.IsZero() && directory.readError == nil
+	})
+	_, err := os.Stat(filepath.Join(options.StateDirectory, config.ChassisFileName))
+	if !errors.Is(err, fs.ErrNotExist) || len(used) == 0 || slices.ContainsFunc(directories, processDirectory.hasProcess) {
+		return directories
+	}
+	chassis, hasBothProcessors := options.Chassis, false
+	if first := used[0]; options.ConfigError != nil && first.files != nil {
+		chassis, hasBothProcessors = first.files.Chassis, len(used) > 1 && used[1].member.IsProcessor() && !used[1].belongsToOtherRouter(*first.files)
+	}
+	if hasBothProcessors || len(used) >= getMajority(chassis) {
+		return directories
+	}
+	return slices.DeleteFunc(used, func(directory processDirectory) bool {
+		isExcluded := !directory.member.IsProcessor() || directory.readError == nil && !directory.holdsRouter(options.StartupConfig)
+		if isExcluded {
+			options.Logger.Warn("a new state directory has a used disk, which does not determine the router", "directory", directory.path)
+		}
+		return isExcluded
+	})
+}
+
+// holdsRouter reports whether a commit could turn the config on a processor's disk into text.
+func (d processDirectory) holdsRouter(text []byte) bool {
+	stored, storedError := config.ParseCommitted(d.path, redundancy.ReadStoredConfig(d.path, d.vote))
+	expected, err := config.ParseCommitted(StartupConfigFileName, text)
+	return storedError == nil && err == nil && config.CheckCommit(stored, expected) == nil
 }
 
 // findStartupFiles compares the router's files with the processes' copies,
 // because other credentials would lock out the processes that are still running. It
 // uses the commonest copy if the files are unreadable, and fails if they are outnumbered.
-func findStartupFiles(options Options, directories []processDirectory) (StartupFiles, error) {
+func findStartupFiles(options Options, directories []processDirectory) (files StartupFiles, isRestored bool, err error) {
 	directories = slices.DeleteFunc(slices.Clone(directories), func(directory processDirectory) bool { return directory.files == nil })
 	countCopies := func(files StartupFiles) (count int) {
 		for _, directory := range directories {
@@ -109,22 +167,22 @@ func findStartupFiles(options Options, directories []processDirectory) (StartupF
 		}
 		return count
 	}
-	files, err := LoadStartupFiles(options.StateDirectory)
+	files, err = LoadStartupFiles(options.StateDirectory)
 	if len(directories) == 0 {
-		return files, err
+		return files, false, err
 	}
 	// The first of equal elements is a processor's, which has the startup config.
 	commonest := slices.MaxFunc(directories, func(a, b processDirectory) int { return countCopies(*a.files) - countCopies(*b.files) })
 	switch count := countCopies(*commonest.files); {
 	case err != nil:
 		options.Logger.Warn("restoring the files of the state directory", "source", commonest.path, "error", err)
-		files = *commonest.files
+		return *commonest.files, true, nil
 	case count > countCopies(files):
 		name := files.findDifference(*commonest.files)
-		return files, fmt.Errorf("%s differs from the copies of %d processes: restore it from %s",
+		return files, false, fmt.Errorf("%s differs from the copies of %d processes: restore it from %s",
 			filepath.Join(options.StateDirectory, name), count, filepath.Join(commonest.path, name))
 	}
-	return files, nil
+	return files, false, nil
 }
 
 // findDifference names a file that all processes must share and in which other differs, or returns "".

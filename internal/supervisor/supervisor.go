@@ -3,7 +3,8 @@
 //
 // The router's state directory holds its StartupFiles and one subdirectory for
 // each process. Before every start the supervisor copies those files into that
-// subdirectory, so processes share no files and a wiped disk heals itself.
+// subdirectory, so processes share no files and a wiped disk heals itself. It also
+// tells each process the router's config history, so that a used disk counts as wiped.
 //
 // The router does not depend on the supervisor. Each process holds a lock on its
 // pid file and sends heartbeats to the supervisor (link.go), and a new supervisor
@@ -60,7 +61,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer unlock()
 	directories := inspectProcessDirectories(options.StateDirectory)
-	files, err := selectStartupFiles(options, directories)
+	files, selection, err := selectStartupFiles(options, directories)
 	if err != nil {
 		return err
 	}
@@ -69,13 +70,19 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer listener.Close()
+	// The history comes first, because the startup config ends the request for a new one.
+	if err := selection.save(options); err != nil {
+		return err
+	}
 	if err := files.save(options.StateDirectory); err != nil {
 		return err
 	}
 	options.Logger.Info("router starting", "state_directory", options.StateDirectory, "api", files.Chassis.API)
 	var children []*child
+	history := &sharedHistory{selection: selection}
 	for member := range fabric.CardMember(files.Chassis.CardCount) {
 		children = append(children, newChild(options, files, member))
+		children[member].history = history
 	}
 	children[1].getCrashRecord = children[0].getCrashRecord
 	go serveLinks(listener, children)

@@ -167,7 +167,8 @@ func (s *Store) readText(hash Hash) ([]byte, error) {
 }
 
 // Put stores snapshot durably. The revision before it is committed, or it would
-// have no successor, so Put removes the snapshots that are older than that.
+// have no successor, so Put removes the snapshots that are older than that. A restored
+// snapshot follows revision 1 directly, which therefore stays if that revision is absent.
 func (s *Store) Put(snapshot Snapshot, source TextSource) (SnapshotID, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -177,7 +178,10 @@ func (s *Store) Put(snapshot Snapshot, source TextSource) (SnapshotID, error) {
 	}
 	id, err := s.add(snapshot)
 	if err == nil {
-		s.removeSnapshots(func(other SnapshotID) bool { return other.Revision+1 < id.Revision })
+		hasPredecessor := slices.ContainsFunc(slices.Collect(maps.Keys(s.snapshots)), func(other SnapshotID) bool { return other.Revision+1 == id.Revision })
+		s.removeSnapshots(func(other SnapshotID) bool {
+			return other.Revision+1 < id.Revision && (other.Revision > 1 || hasPredecessor)
+		})
 	}
 	return id, err
 }

@@ -1,7 +1,6 @@
 package consensus_test
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -75,11 +74,13 @@ func (p *process) propose() (id consensus.SnapshotID) {
 	// A pending revision is followed by its confirmation or by another pending one.
 	request := p.operation.request
 	request.ExpectedRevision, request.ConfirmOnly = committed.Revision, current.Confirmation != nil && request.ConfirmTimeout == 0
-	next, result, err := current.Apply(request, p.GetWallTime())
-	if errors.Is(err, configstore.ErrConflict) { // The first attempt was a confirmation.
-		request.ConfirmOnly = true
-		next, result, err = current.Apply(request, p.GetWallTime())
+	// A retry repeats the request of its first attempt. A confirmation keeps the previous text.
+	for index, entry := range current.History {
+		if entry.RequestID == request.RequestID {
+			request.ExpectedRevision, request.ConfirmOnly = entry.Revision-1, entry.TextHash == current.History[index-1].TextHash
+		}
 	}
+	next, result, err := current.Apply(request, p.GetWallTime())
 	switch {
 	case err != nil:
 	case current.Confirmation != nil && current.Confirmation.Deadline.Before(p.GetWallTime()):

@@ -30,6 +30,8 @@ const (
 	ServiceRedundancy Service = "redundancy"
 	// ServiceConfig carries config snapshots between the processors.
 	ServiceConfig Service = "config"
+	// ServiceRestore submits a config that the standby has found on its disk.
+	ServiceRestore Service = "restore"
 	// ServiceCheckpoint carries session checkpoints to the standby processor.
 	ServiceCheckpoint Service = "checkpoint"
 	// ServiceCardControl carries FIB batches and port states.

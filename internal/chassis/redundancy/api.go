@@ -28,9 +28,10 @@ var (
 // Options configure a Node.
 type Options struct {
 	// Endpoint identifies the process. The node handles ServiceRedundancy,
-	// ServiceConfig and ServiceCheckpoint on it, and does not close it.
+	// ServiceConfig, ServiceRestore and ServiceCheckpoint on it, and does not close it.
 	Endpoint       *fabric.Endpoint
 	StateDirectory string
+	ConfigHistory  ConfigHistory
 	Logger         *slog.Logger
 	// OnView, if set, receives every change of the View, in order. It returns
 	// before the node votes for a new epoch, so a card fences the previous epoch
@@ -45,6 +46,8 @@ type Options struct {
 
 	// StartupConfig becomes revision 1 if the router has no committed config.
 	StartupConfig []byte
+	// CheckRestore, if set, returns why the text of a backup cannot replace the current one.
+	CheckRestore func(current, backup []byte) error
 	// PrepareConfig, if set, receives a config that the standby has stored for a commit, which
 	// may still fail. The commit waits for it to return, for at most preparationTimeout.
 	PrepareConfig func(configstore.Config)
@@ -155,6 +158,9 @@ type Status struct {
 	ConfigRevision uint64
 	// Confirmation is not nil while that revision awaits confirmation.
 	Confirmation *configstore.Confirmation
+	// Restore, unless empty, says what became of the last backup or config of another
+	// history with which a processor started.
+	Restore string
 	// CheckpointSequence is the sequence of the latest checkpoint on this
 	// processor. CheckpointLag is how far the standby is behind the active
 	// processor, and is 0 on the standby.

@@ -10,7 +10,8 @@
 //	               (votefile.go); the watchdog and the disk probe (health.go)
 //	processors     delivery of configs and the current role (processor.go); at most
 //	               one snapshot fetch, and the repair of files (storage.go); the
-//	               receiver of checkpoints; the writer of the history (history.go)
+//	               receiver of checkpoints; the writer of the history (history.go);
+//	               the restore of a backup (restore.go)
 //	while active   the checkpoint sender (checkpoint.go); the rollback timer
 //	               and the callers of Commit, one at a time (commit.go)
 package redundancy
@@ -81,14 +82,14 @@ func NewNode(options Options) (*Node, error) {
 		node.logger = slog.Default()
 	}
 	directory := filepath.Join(options.StateDirectory, DirectoryName)
-	voteFile, record, err := openVoteFile(directory, node.logger)
+	voteFile, record, err := openVoteFile(directory, options.ConfigHistory, node.logger)
 	if err != nil {
 		return nil, err
 	}
 	node.voteFile = voteFile
 	node.machine = consensus.New(node.endpoint.Self(), node.endpoint.MemberCount(), rand.Uint64()|1, record)
 	if node.endpoint.Self().IsProcessor() {
-		if err := node.openProcessorState(directory); err != nil {
+		if err := node.openProcessorState(directory, record); err != nil {
 			return nil, err
 		}
 	}

@@ -28,6 +28,10 @@ type processorState struct {
 	// hadDamage is the last result of verifyStore, and belongs to its goroutine.
 	hadDamage bool
 	fetchLog  rate.Sometimes
+	// found belongs to the goroutine of resolveFoundConfig.
+	found foundConfig
+	// startSnapshot is the one that the vote file named at the start of the process.
+	startSnapshot configstore.SnapshotID
 
 	// Guarded by Node.mutex.
 	term        *activeTerm  // Nil unless this processor may route.
@@ -36,6 +40,8 @@ type processorState struct {
 	delivered   configstore.Config
 	checkpoint  Checkpoint
 	rollback    pendingRollback
+	// restoreStatus is Status.Restore.
+	restoreStatus string
 }
 
 // activeTerm is the runtime state of an epoch that this processor has won.
@@ -63,7 +69,7 @@ type standbyTerm struct {
 	cancel context.CancelCauseFunc
 }
 
-func (n *Node) openProcessorState(directory string) error {
+func (n *Node) openProcessorState(directory string, record consensus.Record) error {
 	store, err := configstore.Open(directory, n.logger)
 	if err != nil {
 		return err
@@ -71,6 +77,9 @@ func (n *Node) openProcessorState(directory string) error {
 	history, err := openSwitchoverHistory(directory, n.logger)
 	if err != nil {
 		return err
+	}
+	if !n.voteFile.foreignVote.IsZero() {
+		history.entries = nil // A read-only disk still has the file.
 	}
 	n.processorState = &processorState{
 		store: store, history: history, fetchLog: rate.Sometimes{Interval: fetchLogInterval},
@@ -81,12 +90,14 @@ func (n *Node) openProcessorState(directory string) error {
 	}
 	n.machine.SetInitialSnapshot(n.initialID)
 	n.fetchSnapshot(n.initialID)
-	return nil
+	return n.findOtherConfig(directory, record)
 }
 
 func (n *Node) startProcessor() {
 	n.handle(fabric.ServiceConfig, n.serveStore)
 	n.handle(fabric.ServiceCheckpoint, n.receiveCheckpoints)
+	n.handle(fabric.ServiceRestore, n.serveRestore)
+	n.tasks.Go(n.resolveFoundConfig)
 	n.tasks.Go(n.deliverConfigs)
 	n.tasks.Go(n.maintainStore)
 	n.tasks.Go(func() { n.history.saveChanges(n.ctx) })

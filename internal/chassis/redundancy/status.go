@@ -30,7 +30,7 @@ func (n *Node) GetStatus() Status {
 		return status
 	}
 	status.ConfigRevision = n.machine.GetCommitted().Snapshot.Revision
-	status.Confirmation = n.rollback.confirmation
+	status.Confirmation, status.Restore = n.rollback.confirmation, n.getRestoreStatus()
 	status.Switchovers = n.history.list()
 	status.CheckpointSequence = n.checkpoint.Sequence
 	if n.term != nil && n.term.Epoch == n.checkpoint.Epoch {

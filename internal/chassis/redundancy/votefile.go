@@ -1,6 +1,7 @@
 package redundancy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,57 +21,156 @@ const (
 	voteSlotCount = 2
 )
 
+// Vote is the content of a vote file.
+type Vote struct {
+	HistoryID HistoryID
+	consensus.Record
+}
+
+// IsZero reports whether the file is missing or has no intact slot.
+func (v Vote) IsZero() bool { return v == Vote{} }
+
+// ReadVote returns the vote in the state directory of a process, which may be running.
+// A missing or damaged file is no error.
+func ReadVote(stateDirectory string) (Vote, error) {
+	return readVote(filepath.Join(stateDirectory, DirectoryName, voteFileName))
+}
+
+func readVote(path string) (Vote, error) {
+	return (&voteFile{path: path, logger: slog.New(slog.DiscardHandler)}).read()
+}
+
 // voteFile stores a consensus.Record. The write is on the critical path of a
 // takeover, so it overwrites the older of two slots in place.
 type voteFile struct {
-	path string
-	// allocated is set while the file has both slots and one of them is intact.
+	path      string
+	logger    *slog.Logger
+	historyID HistoryID
+	// allocated is set while the file has both slots, one of them is intact, and
+	// none has another historyID.
 	allocated bool
 	nextSlot  int
+
+	// foreignVote is the vote of another history that the file had when it was opened.
+	foreignVote Vote
+	// isBackup is set if foreignVote was copied into a directory of historyID.
+	isBackup   bool
+	isArchived bool
 }
 
-// openVoteFile returns the highest intact record, or the zero record.
-func openVoteFile(directory string, logger *slog.Logger) (*voteFile, consensus.Record, error) {
-	file := &voteFile{path: filepath.Join(directory, voteFileName)}
-	var highest consensus.Record
-	content, err := os.ReadFile(file.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, highest, err
+// openVoteFile returns the stored record of history, or the zero record.
+func openVoteFile(directory string, history ConfigHistory, logger *slog.Logger) (*voteFile, consensus.Record, error) {
+	file := &voteFile{path: filepath.Join(directory, voteFileName), logger: logger, historyID: history.ID}
+	vote, err := file.read()
+	if err != nil {
+		return nil, consensus.Record{}, err
 	}
+	file.historyID = cmp.Or(history.ID, vote.HistoryID)
+	file.allocated = file.allocated && vote.HistoryID == file.historyID
+	if vote.IsZero() || history.Includes(vote) {
+		if file.allocated {
+			file.createMarker()
+		}
+		return file, vote.Record, nil
+	}
+	_, err = os.Stat(getMarkerPath(directory, history.ID))
+	file.foreignVote, file.isBackup = vote, err == nil
+	logger.Warn("the stored state belongs to another router or config history: this process relearns its state",
+		"revision", vote.Version.Snapshot.Revision, "archive", getArchivePath(directory, vote), "error", file.archiveForeignState())
+	return file, consensus.Record{}, nil
+}
+
+// read returns the highest intact vote. If a process has overwritten one slot of a
+// file that was copied over its own, the result is the other slot.
+func (f *voteFile) read() (highest Vote, err error) {
+	content, err := os.ReadFile(f.path)
+	if statefile.IsDamage(err) {
+		f.logger.Warn("ignoring the vote file", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Vote{}, err
+	}
+	isMixed := false
 	for index, slot := range slices.Collect(slices.Chunk(content, voteSlotSize)) {
-		record, err := decodeVoteSlot(slot)
+		vote, err := decodeVoteSlot(slot)
 		if _, mismatch := errors.AsType[*statefile.VersionError](err); mismatch {
-			return nil, highest, fmt.Errorf("%s: %w", file.path, err)
+			return Vote{}, fmt.Errorf("%s: %w", f.path, err)
 		}
-		if err != nil {
-			logger.Warn("ignoring a slot of the vote file", "path", file.path, "slot", index, "error", err)
-		} else if merged := highest.Merge(record); merged != highest {
-			highest = merged
-			file.allocated, file.nextSlot = len(content) == voteSlotCount*voteSlotSize, (index+1)%voteSlotCount
+		switch merged := (Vote{vote.HistoryID, highest.Merge(vote.Record)}); {
+		case err != nil:
+			f.logger.Warn("ignoring a slot of the vote file", "path", f.path, "slot", index, "error", err)
+		case !highest.IsZero() && vote.HistoryID != highest.HistoryID:
+			if isMixed = true; highest.HistoryID == f.historyID {
+				highest = vote
+			}
+		case merged != highest:
+			highest, f.nextSlot = merged, (index+1)%voteSlotCount
 		}
 	}
-	return file, highest, nil
+	f.allocated = !highest.IsZero() && !isMixed && len(content) == voteSlotCount*voteSlotSize
+	return highest, nil
 }
 
-func decodeVoteSlot(slot []byte) (consensus.Record, error) {
+// encodeVoteSlot returns the history ID, unless it is zero, and then the record.
+func encodeVoteSlot(vote Vote) []byte {
+	version, payload := uint32(statefile.FirstFormatVersion), consensus.Encode(vote.Record)
+	if !vote.HistoryID.IsZero() {
+		version, payload = statefile.FormatVersion, slices.Concat(vote.HistoryID[:], payload)
+	}
+	slot := make([]byte, voteSlotSize)
+	copy(slot, statefile.Encode(version, payload))
+	return slot
+}
+
+func decodeVoteSlot(slot []byte) (vote Vote, err error) {
 	payload, err := statefile.Decode(slot)
 	if err != nil {
-		return consensus.Record{}, err
+		return Vote{}, err
 	}
-	return consensus.Decode[consensus.Record](payload)
+	if statefile.GetVersion(slot) != statefile.FirstFormatVersion {
+		payload = payload[copy(vote.HistoryID[:], payload):]
+	}
+	vote.Record, err = consensus.Decode[consensus.Record](payload)
+	return vote, err
+}
+
+// archiveForeignState fails on a disk that is read-only or full, and each write retries it.
+func (f *voteFile) archiveForeignState() (err error) {
+	if !f.foreignVote.IsZero() && !f.isArchived {
+		if err = archiveState(filepath.Dir(f.path), f.historyID, f.foreignVote, f.isBackup); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		f.isArchived = err == nil
+	}
+	return err
 }
 
 // write is not safe for concurrent use.
 func (f *voteFile) write(record consensus.Record) error {
-	slot := make([]byte, voteSlotSize)
-	copy(slot, statefile.Encode(statefile.FirstFormatVersion, consensus.Encode(record)))
+	if err := f.archiveForeignState(); err != nil {
+		return err
+	}
+	slot := encodeVoteSlot(Vote{f.historyID, record})
 	if f.allocated && statefile.Overwrite(f.path, int64(f.nextSlot*voteSlotSize), slot) == nil {
 		f.nextSlot = (f.nextSlot + 1) % voteSlotCount
 		return nil
 	}
-	err := statefile.Write(f.path, slices.Repeat(slot, voteSlotCount))
-	f.allocated = f.allocated || err == nil
-	return err
+	if err := statefile.Write(f.path, slices.Repeat(slot, voteSlotCount)); err != nil {
+		return err
+	}
+	f.allocated = true
+	f.createMarker()
+	return nil
+}
+
+// createMarker needs no fsync, because each start repeats it.
+func (f *voteFile) createMarker() {
+	path := getMarkerPath(filepath.Dir(f.path), f.historyID)
+	if _, err := os.Stat(path); err == nil || f.historyID.IsZero() {
+		return
+	}
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		f.logger.Warn("cannot create the marker of the config history", "error", err)
+	}
 }
 
 // probe checks that the file could be written. It is safe for concurrent use. A

@@ -12,7 +12,7 @@ import (
 func TestTornWriteKeepsThePreviousVote(t *testing.T) {
 	directory := t.TempDir()
 	reopen := func(expectedCounter uint64) *voteFile {
-		file, record, err := openVoteFile(directory, slog.New(slog.DiscardHandler))
+		file, record, err := openVoteFile(directory, ConfigHistory{ID: HistoryID{1}}, slog.New(slog.DiscardHandler))
 		if err != nil || record.Epoch.Counter != expectedCounter {
 			t.Fatalf("the vote file has epoch %s with error %v, expected counter %d", record.Epoch, err, expectedCounter)
 		}

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"nsfr/internal/platform/atomicfile"
@@ -67,10 +68,20 @@ func Decode(data []byte) ([]byte, error) {
 	if end+crc32.Size > int64(len(data)) || crc32.Checksum(data[:end], checksumTable) != binary.BigEndian.Uint32(data[end:]) {
 		return nil, ErrCorrupt
 	}
-	if version := binary.BigEndian.Uint32(data[4:]); version < FirstFormatVersion || version > FormatVersion {
+	if version := GetVersion(data); version < FirstFormatVersion || version > FormatVersion {
 		return nil, &VersionError{Version: version}
 	}
 	return data[headerSize:end], nil
+}
+
+// GetVersion returns the format version of an envelope that Decode has found intact.
+func GetVersion(data []byte) uint32 { return binary.BigEndian.Uint32(data[len(magic):]) }
+
+// IsDamage reports whether err means that the device or the file system has lost a file.
+// After any other error, such as a denied permission, its content may still be intact.
+func IsDamage(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG, syscall.ESTALE, syscall.EISDIR, syscall.ENOTDIR, syscall.ELOOP}, errno)
 }
 
 // Write replaces the file at path durably, and creates its directory if needed.
