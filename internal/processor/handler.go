@@ -34,10 +34,10 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	relay, _ := socket.(*cardlink.RelayConn)
 	stream := &connectionStream{neighbor: n, relay: relay, negotiated: negotiated, closed: make(chan struct{})}
 	if n.continued != nil && n.continued.Relay == relay {
-		stream.Stream, stream.record = n.continued.Stream, n.active.replication.AddContinuedSession(n.continued, n.isSteady)
+		stream.Stream, stream.record = n.continued.Stream, n.active.replication.AddContinuedSession(n.continued, n.getRouteState)
 	} else {
 		description := replication.Description{ID: relay.Status.ID, Neighbor: n.address, Card: relay.GetCard(), Negotiated: negotiated}
-		stream.Stream, stream.record = replication.OpenStream(n.routes, negotiated), n.active.replication.AddSession(description, n.routes, n.isSteady)
+		stream.Stream, stream.record = replication.OpenStream(n.routes, negotiated), n.active.replication.AddSession(description, n.routes, n.getRouteState)
 	}
 	stream.importer = importguard.Importer{
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,
@@ -81,6 +81,7 @@ func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extensio
 		state.StaleDeadline.Time, state.StaleExtension, state.HasStaleMarks = deadline, extension, false
 		n.restartCounts[family]++
 	})
+	n.adoptedAllStale[family] = true
 	n.routes.MarkStale(family)
 }
 
@@ -111,6 +112,7 @@ func (n *neighbor) SweepStale(family route.Family, _ string) {
 func (n *neighbor) Flush(family route.Family, _ string) {
 	n.waitForSweep(family)
 	n.publish(family, func(state *fib.NeighborFamily) { state.Up = false })
+	n.reportFlush()
 	n.runSweep(family, func() {
 		if !failpoint.IsEnabled("keep-stale-routes") {
 			n.routes.Flush(family)

@@ -19,6 +19,7 @@ type inheritance struct {
 	snapshot  fib.Snapshot
 	isLoaded  bool
 	continued map[netip.Addr]*replication.Continued
+	retained  map[netip.Addr]*retainedNeighbor
 	// config is the one that the continued connections ran with.
 	config compiledConfig
 }
@@ -52,6 +53,7 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 			for index := range continued {
 				inherited.continued[continued[index].Neighbor] = &continued[index]
 			}
+			inherited.retained = indexRetained(state.ListRetained())
 			return inherited, nil
 		}
 		a.logger.Warn("cannot use the standby's tables, every session restarts", "reason", err)
@@ -77,13 +79,15 @@ func (a *active) promoteTables(current *layout, inherited inheritance) {
 		} else {
 			_ = continued.Relay.Close() // The card resets the connection.
 			delete(inherited.continued, address)
+			inherited.retained[address] = &retainedNeighbor{Retained: replication.Retained{Description: continued.Description, Routes: continued.Routes}}
 		}
 	}
+	a.adoptRetainedPaths(current, inherited)
 	for index := range current.config.Neighbors {
 		configured := &current.config.Neighbors[index]
 		var awaited route.FamilySet
 		for family, state := range inherited.getRestartingEntry(current, configured).Families {
-			awaited[family] = state.Up
+			awaited[family] = state.Up && !inherited.retained[configured.Address].hasPaths(route.Family(family))
 		}
 		if awaited != (route.FamilySet{}) {
 			promotion.Awaited[a.tables.routes[configured.Address]] = awaited

@@ -32,9 +32,11 @@ type neighbor struct {
 	continued *replication.Continued
 	// importTime is the inherited SuspectDeadline.
 	importTime time.Time
-	// adoptedAllStale lists the families in which the neighbor was restarting
-	// then and had no stale marks, so that all of its unresolved entries are stale.
+	// adoptedAllStale lists the families in which the neighbor was restarting then without
+	// stale marks, or has restarted since, so that all of its unresolved entries are stale.
 	adoptedAllStale route.FamilySet
+	// hasAdoptedPaths lists the families whose paths the takeover has kept as stale ones.
+	hasAdoptedPaths route.FamilySet
 	// sweeps is nil, or is closed when the last goroutine of finishSweep ends.
 	sweeps [route.FamilyCount]chan struct{}
 	// bfdFailureCount counts the failures of the last link that peer was given.
@@ -70,6 +72,7 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 			n.routes.ExpectPaths(family, inherited.checkpoint[n.address].PathCounts[family])
 			n.adopted.StaleDeadlines[family], n.adopted.StaleExtensions[family] = state.StaleDeadline.Time, state.StaleExtension
 			n.adoptedAllStale[family] = !state.StaleDeadline.IsZero() && !state.HasStaleMarks
+			n.adopted.HasStaleMarks[family] = state.HasStaleMarks
 			// The takeover enforces the earlier deadline of another family.
 			if state.RecoveryDeadline.After(n.adopted.RecoveryDeadline) {
 				n.adopted.RecoveryDeadline = state.RecoveryDeadline.Time
@@ -82,6 +85,7 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 			n.finished[family] = true
 		}
 	}
+	n.adoptRetained(inherited.retained[n.address])
 	if n.continued != nil {
 		n.adopted.Continued = &session.Continuation{Socket: n.continued.Relay, Negotiated: n.continued.Negotiated, Input: n.continued.Input}
 		for family, watermark := range n.continued.Watermarks {

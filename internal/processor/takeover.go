@@ -60,7 +60,7 @@ func (t *takeover) begin(inherited inheritance) {
 				continue
 			}
 			deadline := snapshot.Directory.Neighbors[neighbor.source].Families[family].RecoveryDeadline.Time
-			owed = append(owed, recovery.Pending{Source: neighbor.source, Deadline: deadline})
+			owed = append(owed, recovery.Pending{Source: neighbor.source, Deadline: deadline, HasPaths: neighbor.hasAdoptedPaths[family]})
 			t.owed[family] = append(t.owed[family], api.PendingEndOfRIB{Neighbor: neighbor.address, Family: family})
 			if !t.status.Graceful || deadline.Before(t.status.Deadline) {
 				t.status.Graceful, t.status.Deadline = true, deadline
@@ -267,7 +267,7 @@ func (n *neighbor) getObservation(family route.Family) recovery.Observation {
 		Established:     status.State == session.StateEstablished && n.negotiated.Families[family],
 		SendsEndOfRIB:   n.negotiated.GracefulRestart,
 		Restarting:      n.negotiated.Open.GracefulRestart.Restarted,
-		ReceivedCount:   counters.Received,
+		ReceivedCount:   counters.Received - counters.Stale,
 		UnresolvedCount: counters.Unresolved,
 	}
 }

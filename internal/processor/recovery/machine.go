@@ -35,6 +35,9 @@ type Pending struct {
 	Source route.SourceID
 	// Deadline is the end of the grace period for the neighbor's routes.
 	Deadline time.Time
+	// HasPaths is set if the RIB holds its paths as stale ones. Only the end of the
+	// recovery then waits for its marker.
+	HasPaths bool
 }
 
 // Observation is the current state of one neighbor in the machine's family.
@@ -113,15 +116,17 @@ func (m *Machine) GetPending() []Pending {
 func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	var actions Actions
 	stillPending := make(map[route.SourceID]*transfer, len(m.pending))
-	unresolvedCount, nearDeadline := 0, false
+	awaitedCount, unresolvedCount, nearDeadline := 0, 0, false
 	for _, neighbor := range neighbors {
 		transfer := m.pending[neighbor.Source]
 		if transfer == nil || neighbor.Finished {
 			continue
 		}
 		stillPending[neighbor.Source] = transfer
-		unresolvedCount += neighbor.UnresolvedCount
-		nearDeadline = nearDeadline || !now.Before(transfer.selectionTime)
+		if !transfer.HasPaths {
+			awaitedCount, unresolvedCount = awaitedCount+1, unresolvedCount+neighbor.UnresolvedCount
+			nearDeadline = nearDeadline || !now.Before(transfer.selectionTime)
+		}
 
 		transfer.recordProgress(now, neighbor)
 		switch pause := now.Sub(transfer.advancedAt); {
@@ -131,18 +136,18 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 			actions.Expired = append(actions.Expired, neighbor.Source)
 		case neighbor.Established && !neighbor.SendsEndOfRIB && pause >= min(maxIdleTimeout, m.stallTimeout):
 			actions.Idle = append(actions.Idle, neighbor.Source)
-		case pause < m.stallTimeout:
+		case pause < m.stallTimeout && !transfer.HasPaths:
 			actions.HoldWithdrawals = true
 		}
 	}
 	m.pending = stillPending
 
 	actions.Complete = len(m.pending) == 0
-	actions.SelectAll = !m.selected && (actions.Complete || nearDeadline)
+	actions.SelectAll = !m.selected && (awaitedCount == 0 || nearDeadline)
 	m.selected = m.selected || actions.SelectAll
 	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
 	for _, neighbor := range neighbors {
-		if neighbor.Established && m.maySendEndOfRIB(neighbor, unresolvedCount) {
+		if neighbor.Established && m.maySendEndOfRIB(neighbor, awaitedCount, unresolvedCount) {
 			actions.EndOfRIB = append(actions.EndOfRIB, neighbor.Source)
 		}
 	}
@@ -151,13 +156,12 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 
 // maySendEndOfRIB never waits for the neighbor's own marker, which in two
 // adjacent restarts would be a deadlock.
-func (m *Machine) maySendEndOfRIB(neighbor Observation, unresolvedCount int) bool {
-	pendingCount := len(m.pending)
-	if m.pending[neighbor.Source] != nil {
-		pendingCount--
+func (m *Machine) maySendEndOfRIB(neighbor Observation, awaitedCount, unresolvedCount int) bool {
+	if transfer := m.pending[neighbor.Source]; transfer != nil && !transfer.HasPaths {
+		awaitedCount--
 		unresolvedCount -= neighbor.UnresolvedCount
 	}
-	return pendingCount == 0 || unresolvedCount == 0 && (m.selected || neighbor.Restarting)
+	return awaitedCount == 0 || unresolvedCount == 0 && (m.selected || neighbor.Restarting)
 }
 
 func (t *transfer) recordProgress(now time.Time, current Observation) {

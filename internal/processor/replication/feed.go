@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -50,6 +51,7 @@ func newFeed(sender *Sender, connection net.Conn) *feed {
 // batch is what the sessions and the config have for the standby.
 type batch struct {
 	dropped      []cardlink.ConnectionID
+	flushed      []netip.Addr
 	layout       *Layout
 	ports        *[]rib.Port
 	inputs       []batchInput
@@ -195,13 +197,13 @@ func (f *feed) takeBatch() (next batch, err error) {
 	if !f.isEnabled {
 		return next, errDisabled
 	}
-	next = batch{dropped: f.dropped, layout: f.layout, ports: f.ports}
-	f.dropped = nil
+	next = batch{dropped: f.dropped, flushed: f.flushed, layout: f.layout, ports: f.ports}
+	f.dropped, f.flushed = nil, nil
 	for _, session := range f.sessions {
 		if len(session.backlog) > 0 {
 			next.inputs = append(next.inputs, batchInput{session, session.backlog, session.Input})
 		}
-		next.lacksSession = next.lacksSession || session.state == stateAbsent
+		next.lacksSession = next.lacksSession || session.mayNeedCopy()
 		if session.isCandidate() {
 			next.candidates = append(next.candidates, session)
 		}
@@ -221,6 +223,9 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 	}
 	for _, id := range next.dropped {
 		writeFrame(frameDrop, appendConnectionID(nil, id))
+	}
+	for _, neighbor := range next.flushed {
+		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameFlush, neighbor))
 	}
 	if next.layout != f.sentLayout {
 		layout := *next.layout

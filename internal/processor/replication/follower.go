@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -51,16 +52,25 @@ type follower struct {
 	failures      map[cardlink.ConnectionID]string
 }
 
-// resumeSessions drops every session but resumed.
-func (f *follower) resumeSessions(ctx context.Context, resumed []Description) {
+// resumeSessions drops every session and path that started does not list.
+func (f *follower) resumeSessions(ctx context.Context, started start) {
+	resumed := started.Resumed
+	for neighbor := range f.retained {
+		if !slices.Contains(started.Neighbors, neighbor) {
+			f.flushRetained(neighbor)
+		}
+	}
 	for id, held := range f.sessions {
 		index := slices.IndexFunc(resumed, func(description Description) bool { return description.ID == id })
-		if index < 0 {
+		switch {
+		case index >= 0:
+			if held.open(resumed[index]); held.spare == nil && held.Phase == PhaseSteady {
+				held.spare, _ = f.standby.Endpoint.Dial(ctx, held.Card, fabric.ServiceRelay) // A successor dials if it must.
+			}
+		case slices.Contains(started.Neighbors, held.Neighbor):
+			f.releaseSession(id)
+		default:
 			f.dropSession(id)
-			continue
-		}
-		if held.open(resumed[index]); held.spare == nil {
-			held.spare, _ = f.standby.Endpoint.Dial(ctx, held.Card, fabric.ServiceRelay) // A successor dials if it must.
 		}
 	}
 }
@@ -134,8 +144,14 @@ func (f *follower) applyFrame(frameType fabric.FrameType, payload []byte) error 
 		return f.applyRoutes(payload)
 	case frameDrop:
 		id, _, err := splitConnectionID(payload)
-		f.dropSession(id)
+		f.releaseSession(id)
 		return err
+	case frameFlush:
+		var neighbor netip.Addr
+		if err := json.Unmarshal(payload, &neighbor); err != nil {
+			return fmt.Errorf("decode the neighbor to flush: %w", err)
+		}
+		f.flushRetained(neighbor)
 	case frameInput:
 		return f.applyInput(payload)
 	case frameBatchEnd:
@@ -231,13 +247,6 @@ func (f *follower) finishImports() (failures map[cardlink.ConnectionID]string) {
 	return failures
 }
 
-func (s *State) dropSession(id cardlink.ConnectionID) {
-	if held := s.sessions[id]; held != nil {
-		delete(s.sessions, id)
-		held.drop()
-	}
-}
-
 func (f *follower) closeLoader() {
 	if f.loader != nil {
 		f.loader.Close()
@@ -259,7 +268,7 @@ func (f *follower) loadSessions(ctx context.Context, payload []byte) (postponed 
 	cores := make(chan struct{}, max(runtime.NumCPU()*5/8, 1))
 	var loads errgroup.Group
 	loads.SetLimit(cap(cores) + copyPipelineDepth)
-	startTime := time.Now()
+	startTime, isLoaded := time.Now(), make([]bool, len(descriptions))
 	for index, description := range descriptions {
 		if index > 0 && time.Since(startTime) > copyTimeSlice {
 			postponed = append(postponed, description.ID)
@@ -276,11 +285,19 @@ func (f *follower) loadSessions(ctx context.Context, payload []byte) (postponed 
 		loads.Go(func() error {
 			if err := f.loadPaths(ctx, held, cores); err != nil {
 				f.recordFailure(held.ID, err)
+			} else {
+				isLoaded[index] = true
 			}
 			return nil
 		})
 	}
-	return postponed, loads.Wait()
+	err = loads.Wait()
+	for index, description := range descriptions {
+		if isLoaded[index] {
+			delete(f.retained, description.Neighbor)
+		}
+	}
+	return postponed, err
 }
 
 // loadPaths holds an element of the semaphore cores while it decodes.
@@ -300,7 +317,7 @@ func (f *follower) loadPaths(ctx context.Context, held *HeldSession, cores chan 
 	if <-cores; err != nil {
 		return err
 	}
-	if err := fabric.ReadJSONFrame(reader, frameAcknowledgement, &acknowledgement{}); err != nil {
+	if err := fabric.ReadJSONFrame(reader, frameAcknowledgement, &acknowledgement{}); err != nil || held.Phase != PhaseSteady {
 		return err
 	}
 	held.spare, err = f.standby.Endpoint.Dial(ctx, held.Card, fabric.ServiceRelay)

@@ -52,7 +52,7 @@ func (s *Sender) retain() (interval time.Duration) {
 	statuses := indexStatuses(cards)
 	s.minWatermark = s.mirrored.Sequence
 	for id, session := range s.sessions {
-		if session.state != stateAbsent {
+		if session.state != stateAbsent && session.Phase == PhaseSteady {
 			// A missing report counts as 0.
 			_, watermark, _ := decodeWatermarks(statuses[id].Watermark, session.Negotiated.Families)
 			slot := session.Card - fabric.ProcessorCount
@@ -86,7 +86,8 @@ func indexStatuses(cards []cardlink.CardState) map[cardlink.ConnectionID]cardlin
 // Protection describes what a takeover would do now.
 type Protection struct {
 	// Reasons has an element for each established session: why the standby
-	// would not continue it, or "".
+	// would not continue it, or "". It also has one for each absent neighbor whose
+	// retained paths the standby lacks.
 	Reasons map[netip.Addr]string
 	// UpdateLag counts the UPDATEs of held sessions that the standby has not applied.
 	UpdateLag uint64
@@ -100,6 +101,9 @@ func (s *Sender) GetProtection() Protection {
 	defer s.mutex.Unlock()
 	common := s.explainMirror(cards)
 	for _, session := range s.sessions {
+		if session.Phase == PhaseClosed && (!s.isEnabled || session.state == stateHeld && common == "") {
+			continue
+		}
 		protection.Reasons[session.Neighbor] = cmp.Or(common, session.explainCopy(), s.explainRetention(session, statuses))
 		if session.state != stateAbsent {
 			protection.UpdateLag += session.Input.UpdateCount - session.acknowledged.UpdateCount
@@ -129,10 +133,10 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 }
 
 func (r *Session) explainCopy() string {
-	switch r.state {
-	case stateHeld:
+	switch {
+	case r.Phase == PhaseSteady && r.state == stateHeld:
 		return ""
-	case stateCopying, stateLoaded:
+	case r.Phase == PhaseSteady && r.state != stateAbsent || r.Phase == PhaseClosed:
 		return loadingReason
 	default:
 		return cmp.Or(r.dropReason, "its table transfer or graceful restart has not finished")

@@ -28,10 +28,14 @@
 // each connection's input, and the FIB batches. They also keep each connection's
 // export watermark. A successor reads all three (takeover.go).
 //
-// Only a steady session is replicated: one that has no stale routes and owes no
+// Only a steady session is continued: one that has no stale routes and owes no
 // End-of-RIB from a takeover. Its routes then depend on its input alone, and
 // applying part of that input twice changes nothing. A copy therefore need not be
 // exact, only newer than the offset from which the input follows.
+//
+// The standby also holds the paths of a restarting neighbor, which a successor keeps as
+// stale ones (retained.go). They are copied again in each Phase, and the previous
+// paths stay until that copy has replaced them.
 package replication
 
 import (
@@ -55,7 +59,7 @@ const (
 	framePorts     // []rib.Port as JSON
 	frameInstalled // cardlink.RouteBatch: part of the first copy of the FIB
 	frameRoutes    // cardlink.RouteBatch
-	frameDrop      // connection ID
+	frameDrop      // connection ID, whose paths stay
 	frameInput     // connection ID, whole BGP messages
 	frameBatchEnd  // position as JSON
 	// frameRoundStart is empty, and the prefixes of a rib.Copier follow it.
@@ -64,6 +68,7 @@ const (
 	frameAcknowledgement
 	frameCopy     // []Description as JSON
 	frameRoundEnd // empty
+	frameFlush    // neighbor address as JSON, whose dropped paths are deleted
 )
 
 const (
@@ -92,6 +97,8 @@ type start struct {
 	// but Resumed, whose input follows again from the state in their description.
 	KeepsTables bool
 	Resumed     []Description
+	// Neighbors lists those whose paths stay until their next copy.
+	Neighbors []netip.Addr
 }
 
 // position is the state of the mirror after a batch.
@@ -118,8 +125,21 @@ type Layout struct {
 	Ports []rib.Port
 }
 
-// Description identifies an established connection and the state of its input.
+// Phase is the state of a connection at its copy.
+type Phase uint8
+
+const (
+	// PhaseSteady is the only one in which a successor continues the connection.
+	PhaseSteady Phase = iota
+	// PhaseResending is a connection whose neighbor has stale paths.
+	PhaseResending
+	// PhaseClosed is the last connection of an absent neighbor whose paths are retained.
+	PhaseClosed
+)
+
+// Description identifies a connection that has been established, and the state of its input.
 type Description struct {
+	Phase      Phase
 	ID         cardlink.ConnectionID
 	Neighbor   netip.Addr
 	Card       fabric.Member

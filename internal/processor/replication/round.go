@@ -29,11 +29,11 @@ type round struct {
 	writers     sync.WaitGroup
 }
 
-// advanceRound gives the standby the steady ones of candidates. It leaves the round
+// advanceRound gives the standby those of candidates that are due. It leaves the round
 // open if the standby postpones some of them.
 func (f *feed) advanceRound(candidates []*Session) error {
 	candidates = slices.DeleteFunc(candidates, func(session *Session) bool {
-		return f.round != nil && f.round.routes[session.ID] == nil || !session.isSteady()
+		return f.round != nil && f.round.routes[session.ID] == nil
 	})
 	sessions, descriptions := f.beginCopying(candidates)
 	if f.round == nil {
@@ -50,13 +50,22 @@ func (f *feed) advanceRound(candidates []*Session) error {
 	return f.finishRound()
 }
 
-// beginCopying starts to record the input of the candidates that are still established.
+// beginCopying starts to record the input of the candidates that are due and still registered.
 func (f *feed) beginCopying(candidates []*Session) (sessions []*Session, descriptions []Description) {
+	routeStates := make([]RouteState, len(candidates))
+	for index, session := range candidates {
+		routeStates[index] = session.getRouteState()
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, session := range candidates {
-		if _, isConfigured := f.sentLayout.Sources[session.Neighbor]; isConfigured && f.sessions[session.ID] == session {
-			session.state, session.acknowledged = stateCopying, session.Input
+	for index, session := range candidates {
+		_, isConfigured := f.sentLayout.Sources[session.Neighbor]
+		switch phase, isDue := session.choosePhase(routeStates[index]); {
+		case !isDue || !isConfigured || f.sessions[session.ID] != session || slices.Contains(f.dropped, session.ID):
+		case session.state != stateAbsent:
+			session.release() // The copy follows the batch with this drop.
+		default:
+			session.state, session.Phase, session.acknowledged = stateCopying, phase, session.Input
 			sessions, descriptions = append(sessions, session), append(descriptions, session.Description)
 			f.retentionChanged.Notify()
 		}

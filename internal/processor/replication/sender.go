@@ -72,6 +72,7 @@ type Sender struct {
 	// lastRouteSequence is the highest sent one that a watermark is certain to reach.
 	lastRouteSequence uint64
 	dropped           []cardlink.ConnectionID
+	flushed           []netip.Addr
 	backlogSize       int
 	// round is set only by the running feed, which reads it without the mutex.
 	round *round
@@ -202,12 +203,13 @@ func (s *Sender) connectStandby(received request) (started start, isEnabled bool
 			started.Resumed = append(started.Resumed, description)
 		} else {
 			session.forget()
+			started.Neighbors = append(started.Neighbors, session.Neighbor)
 		}
 	}
 	if received.Mirror == nil || !started.KeepsTables {
 		s.mirrored, s.minWatermark, s.lastRouteSequence = position{}, 0, 0
 	}
-	s.hasStandby, s.isConnected, s.hasMirror, s.dropped = true, true, false, nil
+	s.hasStandby, s.isConnected, s.hasMirror, s.dropped, s.flushed = true, true, false, nil, nil
 	s.resumeTimer.Stop()
 	return started, true
 }

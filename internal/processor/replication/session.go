@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -37,11 +39,24 @@ const (
 	stateHeld
 )
 
-// Session is the active processor's record of one established connection.
+// RouteState describes a neighbor's paths in the active RIB.
+type RouteState uint8
+
+const (
+	// RoutesIncomplete means that a takeover awaits paths that the RIB lacks.
+	RoutesIncomplete RouteState = iota
+	// RoutesStale means that the RIB has every path, but some await a sweep.
+	RoutesStale
+	// RoutesSteady means that the paths depend only on the input of the established
+	// connection. It lasts as long as that connection.
+	RoutesSteady
+)
+
+// Session is the active processor's record of a neighbor's latest established connection.
 type Session struct {
-	sender   *Sender
-	routes   *rib.Neighbor
-	isSteady func() bool
+	sender        *Sender
+	routes        *rib.Neighbor
+	getRouteState func() RouteState
 
 	// The sender's mutex guards the remaining fields.
 	Description
@@ -58,10 +73,9 @@ type Session struct {
 	retryDelay time.Duration
 }
 
-// AddSession registers a connection until Close. isSteady reports whether it has
-// no stale routes and owes no End-of-RIB, which must then stay true.
-func (s *Sender) AddSession(description Description, routes *rib.Neighbor, isSteady func() bool) *Session {
-	added := &Session{sender: s, routes: routes, isSteady: isSteady, Description: description, lastBulkTime: time.Now()}
+// AddSession registers a connection until FlushNeighbor or the neighbor's next one.
+func (s *Sender) AddSession(description Description, routes *rib.Neighbor, getRouteState func() RouteState) *Session {
+	added := &Session{sender: s, routes: routes, getRouteState: getRouteState, Description: description, lastBulkTime: time.Now()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.addSession(added)
@@ -69,9 +83,9 @@ func (s *Sender) AddSession(description Description, routes *rib.Neighbor, isSte
 
 // AddContinuedSession is AddSession for a connection of the previous epoch, whose
 // processor may return as the standby with the routes that it had.
-func (s *Sender) AddContinuedSession(continued *Continued, isSteady func() bool) *Session {
+func (s *Sender) AddContinuedSession(continued *Continued, getRouteState func() RouteState) *Session {
 	added := &Session{
-		sender: s, routes: continued.Routes, isSteady: isSteady, Description: continued.Description,
+		sender: s, routes: continued.Routes, getRouteState: getRouteState, Description: continued.Description,
 		state: stateHeld, acknowledged: continued.start, backlog: continued.replayed,
 	}
 	continued.replayed = nil
@@ -81,7 +95,22 @@ func (s *Sender) AddContinuedSession(continued *Continued, isSteady func() bool)
 	return s.addSession(added)
 }
 
+// AddRetained is AddSession for the adopted paths of a neighbor without a connection.
+func (s *Sender) AddRetained(retained Retained, getRouteState func() RouteState) {
+	retained.Phase = PhaseClosed
+	s.AddSession(retained.Description, retained.Routes, getRouteState)
+}
+
+// FlushNeighbor makes the standby delete the paths of a neighbor whose session is down.
+func (s *Sender) FlushNeighbor(neighbor netip.Addr) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeSession(neighbor)
+	s.queueFlush(neighbor)
+}
+
 func (s *Sender) addSession(added *Session) *Session {
+	s.removeSession(added.Neighbor)
 	s.sessions[added.ID] = added
 	s.changed.Notify()
 	return added
@@ -120,15 +149,32 @@ func (r *Session) RecordInput(messages []byte, state session.InputState) {
 	}
 }
 
-// Close ends the record, and makes the standby drop the session's routes.
+// Close follows the end of the connection. The standby keeps its paths.
 func (r *Session) Close() {
 	r.sender.mutex.Lock()
 	defer r.sender.mutex.Unlock()
-	r.drop("")
-	delete(r.sender.sessions, r.ID)
+	closed := &Session{sender: r.sender, routes: r.routes, getRouteState: r.getRouteState, Description: r.Description}
+	closed.Phase = PhaseClosed
+	r.sender.addSession(closed)
 }
 
 // The remaining functions require the sender's mutex.
+
+func (s *Sender) removeSession(neighbor netip.Addr) {
+	for id, session := range s.sessions {
+		if session.Neighbor == neighbor {
+			session.release()
+			delete(s.sessions, id)
+		}
+	}
+}
+
+func (s *Sender) queueFlush(neighbor netip.Addr) {
+	if !slices.Contains(s.flushed, neighbor) {
+		s.flushed = append(s.flushed, neighbor)
+	}
+	s.changed.Notify()
+}
 
 func (s *Sender) findLargestBacklog() (largest *Session) {
 	for _, candidate := range s.sessions {
@@ -157,27 +203,51 @@ func (r *Session) forget() {
 	r.state, r.backlog, r.dropReason = stateAbsent, nil, ""
 }
 
+// release makes the standby stop following the session. It keeps the paths.
+func (r *Session) release() {
+	if s := r.sender; r.state != stateAbsent {
+		r.forget()
+		s.dropped = append(s.dropped, r.ID)
+		s.changed.Notify()
+	}
+}
+
+// drop is release after a failure. The standby keeps only a restarting neighbor's
+// paths, because any other would resend them to a successor at once.
 func (r *Session) drop(reason string) {
 	if r.state == stateAbsent {
 		return
 	}
-	s := r.sender
-	if reason != "" {
-		s.logger.Warn("session is no longer protected", "neighbor", r.Neighbor, "reason", reason)
+	if r.Phase == PhaseSteady {
+		r.sender.logger.Warn("session is no longer protected", "neighbor", r.Neighbor, "reason", reason)
+		r.sender.queueFlush(r.Neighbor)
 	}
 	if time.Since(r.retryTime) > 2*maxRetryDelay {
 		r.retryDelay = 0
 	}
-	r.forget()
+	r.release()
 	r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
 	r.dropReason, r.retryTime = reason, time.Now().Add(r.retryDelay)
-	s.dropped = append(s.dropped, r.ID)
-	s.changed.Notify()
 }
+
+// mayNeedCopy reports whether the standby lacks the session, or will need another copy once it is steady.
+func (r *Session) mayNeedCopy() bool { return r.state == stateAbsent || r.Phase == PhaseResending }
 
 func (r *Session) isCandidate() bool {
 	// Only the first RecordInput tells the offset at which the handshake has ended.
-	return r.state == stateAbsent && r.Input.Offset > 0 && !r.isTransferring() && !time.Now().Before(r.retryTime)
+	return r.mayNeedCopy() && (r.Input.Offset > 0 || r.Phase == PhaseClosed) && !time.Now().Before(r.retryTime)
+}
+
+// choosePhase returns the phase in which a candidate with routeState is copied, or reports false if it must wait.
+func (r *Session) choosePhase(routeState RouteState) (phase Phase, isDue bool) {
+	switch {
+	case r.Phase == PhaseClosed:
+		return PhaseClosed, routeState == RoutesStale
+	case routeState == RoutesStale:
+		return PhaseResending, r.state == stateAbsent
+	default:
+		return PhaseSteady, routeState == RoutesSteady && !r.isTransferring()
+	}
 }
 
 func (r *Session) isTransferring() bool {

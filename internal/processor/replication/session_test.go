@@ -19,7 +19,7 @@ func TestCopyWaitsForTheOffsetOfTheFirstInput(t *testing.T) {
 	sender.SetLayout(Layout{Sources: map[netip.Addr]route.SourceID{address: route.FirstNeighborSource}}, true)
 	f := newFeed(sender, nil)
 	f.sentLayout = sender.layout
-	record := sender.AddSession(Description{ID: 1, Neighbor: address}, nil, func() bool { return true })
+	record := sender.AddSession(Description{ID: 1, Neighbor: address}, nil, func() RouteState { return RoutesSteady })
 	record.lastBulkTime = time.Time{}
 
 	for count := range uint64(2) {
@@ -41,8 +41,9 @@ func TestTransferThatWaitsForImportIsNotCopied(t *testing.T) {
 	record := sender.AddSession(Description{ID: 1, Negotiated: session.Negotiated{Families: route.NewFamilySet(route.IPv4)}}, nil, nil)
 	checkAfterPause := func(situation string, expected bool) {
 		t.Helper()
-		if record.lastBulkTime = time.Now().Add(-transferPause); record.isCandidate() != expected {
-			t.Errorf("%s isCandidate is %t, expected %t", situation, !expected, expected)
+		record.lastBulkTime = time.Now().Add(-transferPause)
+		if _, isDue := record.choosePhase(RoutesSteady); (isDue && record.isCandidate()) != expected {
+			t.Errorf("%s isDue is %t, expected %t", situation, !expected, expected)
 		}
 	}
 	record.RecordInput(nil, session.InputState{Offset: bgp.HeaderLength})

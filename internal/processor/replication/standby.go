@@ -45,6 +45,8 @@ type State struct {
 	isDemoted    bool
 	journalStart uint64
 	sessions     map[cardlink.ConnectionID]*HeldSession
+	// retained has a neighbor of sessions only while a copy replaces its paths.
+	retained map[netip.Addr]Retained
 }
 
 // HeldSession is a standby's copy of an established connection.
@@ -66,17 +68,6 @@ func (h *HeldSession) open(description Description) {
 		if count > 0 {
 			h.Stream.RefreshFor(route.Family(family), count)
 		}
-	}
-}
-
-// drop deletes the session's routes.
-func (h *HeldSession) drop() {
-	h.closeSpare()
-	if h.Stream != nil {
-		h.Stream.Close()
-	}
-	for _, family := range route.Families {
-		h.Routes.Flush(family)
 	}
 }
 
@@ -160,7 +151,10 @@ func (s *Standby) Keep(tables Tables, routes map[cardlink.ConnectionID]*rib.Neig
 }
 
 func newState(tables Tables) *State {
-	return &State{Tables: tables, Mirror: cardlink.Mirror{Replica: fib.NewReplica()}, sessions: map[cardlink.ConnectionID]*HeldSession{}}
+	return &State{
+		Tables: tables, Mirror: cardlink.Mirror{Replica: fib.NewReplica()},
+		sessions: map[cardlink.ConnectionID]*HeldSession{}, retained: map[netip.Addr]Retained{},
+	}
 }
 
 // Discard frees what the standby holds.
@@ -212,7 +206,7 @@ func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStar
 	}
 	s.state.isDemoted, s.state.Mirror.Position.Epoch = false, epoch
 	stream := follower{standby: s, State: s.state, epoch: epoch, connection: connection, reader: bufio.NewReaderSize(connection, streamBufferSize)}
-	stream.resumeSessions(ctx, started.Resumed)
+	stream.resumeSessions(ctx, started)
 	if err = stream.run(ctx); errors.Is(err, errDisabled) {
 		s.Discard()
 	}

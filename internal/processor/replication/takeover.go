@@ -41,9 +41,14 @@ type Successor struct {
 }
 
 // TakeOver brings the state up to what the cards hold: the FIB, and the input of
-// each connection that can continue. It drops the other sessions. After an error
-// no connection continues, and the state is unusable.
+// each connection that can continue. The other sessions leave their paths to ListRetained.
+// After an error no connection continues, and the state is unusable.
 func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tail, []Continued, error) {
+	for id, held := range s.sessions {
+		if held.Phase != PhaseSteady {
+			s.releaseSession(id)
+		}
+	}
 	// The cards close the connections soon, so those do not wait for the FIB.
 	var attempts sync.WaitGroup
 	results := make([]struct {
@@ -88,7 +93,7 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 		}
 		if err == nil {
 			successor.Logger.Warn("cannot continue the BGP connection", "neighbor", result.Neighbor, "reason", result.err)
-			s.dropSession(result.ID)
+			s.releaseSession(result.ID)
 		}
 		if result.Relay != nil {
 			_ = result.Relay.Close() // The first Retain of the epoch resets the connection.

@@ -38,6 +38,8 @@ type machine struct {
 	// staleExtensions holds the time by which a reconnection moves each StaleDeadline.
 	staleExtensions  [route.FamilyCount]time.Duration
 	recoveryDeadline time.Time
+	// hasAdoptedMarks is Adoption.HasStaleMarks until the next connection.
+	hasAdoptedMarks route.FamilySet
 	// isFlapCounted is set from a takeover that the neighbor took for a reset until
 	// the session is established or down.
 	isFlapCounted bool

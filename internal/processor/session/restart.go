@@ -20,7 +20,7 @@ func (m *machine) adopt(adopted Adoption) {
 	if adopted.Continued != nil {
 		m.adoptConnection(adopted.Continued)
 	} else if m.isUp() {
-		m.recoveryDeadline, m.staleExtensions = adopted.RecoveryDeadline, adopted.StaleExtensions
+		m.recoveryDeadline, m.staleExtensions, m.hasAdoptedMarks = adopted.RecoveryDeadline, adopted.StaleExtensions, adopted.HasStaleMarks
 		m.checkpoint.RestartCount++
 		m.countTakeoverFlap(&m.checkpoint.Negotiated)
 	}
@@ -131,7 +131,8 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 	if hasRestarted || capability.Restarted && !m.isLocalRestart {
 		m.restartBitDeadline = m.now.Add(capability.RestartTime)
 	}
-	isNeighborHelper := m.isLocalRestart && !hasRestarted
+	// With adopted marks, it was a takeover that closed the last connection.
+	isNeighborHelper := (m.isLocalRestart || m.hasAdoptedMarks != route.FamilySet{}) && !hasRestarted
 	if !m.recoveryDeadline.IsZero() {
 		m.countTakeoverFlap(negotiated)
 	}
@@ -142,14 +143,15 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 			m.flushFamily(family, "neighbor reconnected without the family")
 		case m.families[family].StaleDeadline.IsZero():
 		case !negotiated.GracefulRestart && !isNeighborHelper:
-			m.sweepFamily(family, "neighbor reconnected without the graceful restart capability")
+			m.refuseRestart(family, "neighbor reconnected without the graceful restart capability")
 		case !capability.Forwarding[family] && !isNeighborHelper:
-			m.sweepFamily(family, "neighbor reconnected without the F bit")
+			m.refuseRestart(family, "neighbor reconnected without the F bit")
 		case m.staleExtensions[family] > 0:
 			m.families[family].StaleDeadline, m.staleExtensions[family] = m.getGraceDeadline(family), 0
 			m.emit(extendStale{family, m.families[family].StaleDeadline})
 		}
 	}
+	m.hasAdoptedMarks = route.FamilySet{}
 	if m.hasNeverBeenUp() || m.checkpoint.LastError == m.retry.transientError {
 		m.checkpoint.LastError = ""
 	}
@@ -159,6 +161,15 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 	for _, family := range route.Families {
 		m.families[family].Up = negotiated.Families[family]
 	}
+}
+
+// refuseRestart deletes every retained route of family, including those that
+// an adopted deadline would spare.
+func (m *machine) refuseRestart(family route.Family, reason string) {
+	if m.hasAdoptedMarks[family] {
+		m.emit(retainStale{family, m.families[family].StaleDeadline, 0})
+	}
+	m.sweepFamily(family, reason)
 }
 
 func (m *machine) receiveEndOfRIB(id connectionID, family route.Family) {
@@ -194,7 +205,7 @@ func (m *machine) expireDeadlines() {
 	for _, family := range route.Families {
 		switch {
 		case !isRecoveryOver && !m.hasExpired(m.families[family].StaleDeadline):
-		case m.isEstablished():
+		case m.isEstablished() || m.hasAdoptedMarks[family] && !isRecoveryOver:
 			m.sweepFamily(family, "grace period expired before End-of-RIB")
 		default:
 			m.flushFamily(family, "grace period expired before the neighbor reconnected")

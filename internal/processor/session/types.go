@@ -77,6 +77,9 @@ type Adoption struct {
 	StaleDeadlines [route.FamilyCount]time.Time
 	// StaleExtensions holds the extension of each of those deadlines.
 	StaleExtensions [route.FamilyCount]time.Duration
+	// HasStaleMarks lists those of these families in which the neighbor had reconnected.
+	// The deadline spares the routes that it has resent.
+	HasStaleMarks route.FamilySet
 	// HoldDownDeadline, unless zero, keeps the session down until then, or until a clear.
 	HoldDownDeadline time.Time
 	// Continued, unless nil, replaces Up and the deadlines.

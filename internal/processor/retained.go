@@ -1,0 +1,96 @@
+package processor
+
+import (
+	"net/netip"
+
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/processor/replication"
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/route"
+)
+
+// retainedNeighbor is a neighbor whose paths the standby held, but whose connection does not continue.
+type retainedNeighbor struct {
+	replication.Retained
+	// isComplete lists the families in which each of its FIB entries has a path.
+	isComplete route.FamilySet
+}
+
+func indexRetained(list []replication.Retained) map[netip.Addr]*retainedNeighbor {
+	neighbors := map[netip.Addr]*retainedNeighbor{}
+	for _, retained := range list {
+		neighbors[retained.Neighbor] = &retainedNeighbor{Retained: retained}
+	}
+	return neighbors
+}
+
+// hasPaths accepts a nil receiver.
+func (r *retainedNeighbor) hasPaths(family route.Family) bool {
+	return r != nil && r.isComplete[family]
+}
+
+// adoptRetainedPaths precedes the promotion. It keeps the retained paths as stale ones
+// where the config and the cards' directory allow that, and deletes the others.
+func (a *active) adoptRetainedPaths(current *layout, inherited inheritance) {
+	for _, family := range route.Families {
+		retentions := map[*rib.Neighbor]rib.Retention{}
+		for address, retained := range inherited.retained {
+			retention, isUsable := retained.PrepareAdoption(inherited.snapshot.Directory.Neighbors[current.sources[address]], family)
+			if isUsable && retained.Routes == a.tables.routes[address] && current.config.keepsConnection(inherited.config, address) &&
+				inherited.getRestartingEntry(current, current.config.FindNeighbor(address)).Families[family].Up {
+				retentions[retained.Routes] = retention
+			} else {
+				retained.Routes.Flush(family)
+			}
+		}
+		incomplete := a.rib.AdoptPaths(family, retentions)
+		for _, retained := range inherited.retained {
+			_, isAdopted := retentions[retained.Routes]
+			retained.isComplete[family] = isAdopted && !incomplete[retained.Routes]
+		}
+	}
+}
+
+// adoptRetained precedes the start of the session. retained may be nil.
+func (n *neighbor) adoptRetained(retained *retainedNeighbor) {
+	if retained == nil || retained.isComplete == (route.FamilySet{}) {
+		return
+	}
+	n.hasAdoptedPaths = retained.isComplete
+	for _, family := range route.Families {
+		// The deadline of the neighbor's own restart bounds every path, so the takeover awaits nothing.
+		if n.hasAdoptedPaths[family] && n.adoptedAllStale[family] {
+			n.finished[family], n.replicated.Families[family].RecoveryDeadline = true, fib.Deadline{}
+		}
+	}
+	n.active.replication.AddRetained(retained.Retained, n.getRouteState)
+}
+
+// getRouteState tells the replication what a copy of the neighbor's paths would be worth.
+func (n *neighbor) getRouteState() replication.RouteState {
+	if n.isSteady() {
+		return replication.RoutesSteady
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	result := replication.RoutesIncomplete
+	for family, state := range n.replicated.Families {
+		switch {
+		case !n.finished[family] && !n.hasAdoptedPaths[family]:
+			return replication.RoutesIncomplete
+		case !n.finished[family] || !state.StaleDeadline.IsZero():
+			result = replication.RoutesStale
+		}
+	}
+	return result
+}
+
+// reportFlush makes the standby delete the neighbor's paths once no family is up.
+func (n *neighbor) reportFlush() {
+	n.mutex.Lock()
+	isUp := n.replicated.Families[route.IPv4].Up || n.replicated.Families[route.IPv6].Up
+	n.mutex.Unlock()
+	if !isUp {
+		n.active.replication.FlushNeighbor(n.address)
+	}
+}
