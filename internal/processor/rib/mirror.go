@@ -29,13 +29,14 @@ func newMirror(t *table) *mirror {
 	return &mirror{entries: paged.NewArray[mirroredEntry](&t.rib.pool, 0)}
 }
 
-// mirroredEntry occupies 24 bytes.
+// mirroredEntry occupies 32 bytes, because paged.Array needs a power of two.
 type mirroredEntry struct {
 	entry       route.Entry
 	fingerprint uint64
 	// sequence is the low half of the sequence number of the last exported change.
 	// The journal never spans 2^31 FIB batches.
 	sequence uint32
+	_        [12]byte
 }
 
 // hasAttributes reports whether the prefix is known to be advertised with
