@@ -2,8 +2,10 @@ package rib
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib/bitset"
@@ -32,10 +34,11 @@ type adjRIBOut struct {
 	isWaiting, isUrgent bool
 	// isLagging diverts the group's batches to backlogs.
 	isLagging bool
-	// prefersBacklog alternates between the member's sets and those of its group.
-	prefersBacklog bool
+	fairness  exportFairness
 	// endOfRIBVersion, unless 0, is the version up to which the routes precede the marker.
 	endOfRIBVersion uint64
+	// endOfRIBUrgentVersion, unless 0, is the later version up to which urgent changes precede it.
+	endOfRIBUrgentVersion uint64
 	// holdsStaleRoutes is set while the neighbor may hold routes from before the
 	// crash. A displaced prefix is then withdrawn even if it was not advertised.
 	holdsStaleRoutes bool
@@ -58,10 +61,10 @@ type adjRIBOut struct {
 
 // exportTask is the next step of Export for one family.
 type exportTask struct {
-	kind taskKind
+	kind     taskKind
+	priority priority
 	// The remaining fields describe a chunk: the messages of batch after start, up to end.
 	queuedBatch
-	priority   priority
 	start, end int
 	nextHop    []byte
 	// overtaken is the bulk batch that an urgent chunk interrupts, if there is one.
@@ -209,15 +212,32 @@ func (out *adjRIBOut) scheduleEndOfRIB() {
 func (out *adjRIBOut) getSentPosition() exportPosition {
 	position := out.limitPosition(out.table.export.position)
 	for priority := range priorityCount {
-		position = out.backlogs[priority].limitPosition(out.group.pending[priority].limitPosition(position))
-		for index := range out.queues[priority] {
-			position = position.getEarlier(out.queues[priority][index].since)
-		}
+		position = out.limitPositionByPriority(position, priority)
 	}
 	if out.current.batch != nil {
 		position = position.getEarlier(out.current.since)
 	}
 	return position
+}
+
+// limitPositionByPriority returns position, or an earlier one that precedes every unsent change of priority.
+func (out *adjRIBOut) limitPositionByPriority(position exportPosition, priority priority) exportPosition {
+	position = out.backlogs[priority].limitPosition(out.group.pending[priority].limitPosition(position))
+	for index := range out.queues[priority] {
+		position = position.getEarlier(out.queues[priority][index].since)
+	}
+	return position
+}
+
+// isEndOfRIBDue waits for the routes up to endOfRIBVersion, and then for the urgent
+// changes so far, because those may have superseded some of them.
+func (out *adjRIBOut) isEndOfRIBDue() bool {
+	if out.endOfRIBVersion == 0 || out.getSentPosition().version < out.endOfRIBVersion {
+		return false
+	}
+	position := out.table.export.position
+	out.endOfRIBUrgentVersion = cmp.Or(out.endOfRIBUrgentVersion, position.version)
+	return !out.hasWork(priorityUrgent) || out.limitPositionByPriority(position, priorityUrgent).version > out.endOfRIBUrgentVersion
 }
 
 // takeTask finishes the previous task and returns the next. A chunk has about size bytes.
@@ -235,16 +255,17 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	if out.held.Len() > 0 && !e.hold.isActive {
 		out.releaseWithdrawals()
 	}
-	for priority := range priorityCount {
-		switch {
-		case priority == priorityBulk && out.endOfRIBVersion != 0 && out.getSentPosition().version >= out.endOfRIBVersion:
-			out.endOfRIBVersion, out.holdsStaleRoutes = 0, false
-			return exportTask{kind: taskSendEndOfRIB}
-		case len(out.queues[priority]) > 0:
-			return out.takeChunk(priority, size)
-		case out.chooseDirtySet(priority) != nil:
-			return exportTask{kind: taskEncode}
-		}
+	if out.isEndOfRIBDue() {
+		out.endOfRIBVersion, out.endOfRIBUrgentVersion, out.holdsStaleRoutes = 0, 0, false
+		return exportTask{kind: taskSendEndOfRIB}
+	}
+	now := time.Now()
+	priority := out.choosePriority(now)
+	switch out.limitBacklogWait(priority, now); {
+	case len(out.queues[priority]) > 0:
+		return out.takeChunk(priority, size)
+	case out.chooseDirtySet(priority) != nil:
+		return exportTask{kind: taskEncode, priority: priority}
 	}
 	out.backlogs = [priorityCount]dirtySet{}
 	return exportTask{}
@@ -254,7 +275,7 @@ func (out *adjRIBOut) hasUrgentTask() bool {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return out.group != nil && (out.isUrgent || len(out.queues[priorityUrgent]) > 0 || out.chooseDirtySet(priorityUrgent) != nil)
+	return out.group != nil && (out.isUrgent || out.hasWork(priorityUrgent))
 }
 
 // releaseWithdrawals makes the held prefixes dirty, because they may have a route
@@ -284,6 +305,7 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 	if bulk := out.queues[priorityBulk]; priority == priorityUrgent && len(bulk) > 0 && bulk[0].takenCount > 0 {
 		task.overtaken = bulk[0]
 	}
+	out.fairness.chargeChunk(&task)
 	out.current, queued.takenCount, queued.superseded = *queued, task.end, nil
 	if task.end == len(queued.batch.messages)-1 {
 		out.queues[priority] = slices.Delete(out.queues[priority], 0, 1)
@@ -295,7 +317,7 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 func (out *adjRIBOut) chooseDirtySet(priority priority) *dirtySet {
 	own, shared := &out.backlogs[priority], &out.group.pending[priority]
 	switch {
-	case own.Len() > 0 && (shared.Len() == 0 || out.prefersBacklog):
+	case own.Len() > 0 && (shared.Len() == 0 || out.fairness.prefersBacklog[priority]):
 		return own
 	case shared.Len() > 0:
 		return shared
@@ -305,19 +327,15 @@ func (out *adjRIBOut) chooseDirtySet(priority priority) *dirtySet {
 
 // claimBatch gives encoder the member's next batch, and queues it for every member
 // that needs it. It reports false if another member has done that meanwhile.
-func (out *adjRIBOut) claimBatch(encoder *encoder) bool {
-	for priority := range priorityCount {
-		if out.group == nil || len(out.queues[priority]) > 0 {
-			break
-		}
-		if dirty := out.chooseDirtySet(priority); dirty != nil {
-			out.isLagging, out.prefersBacklog = false, dirty == &out.group.pending[priority]
-			out.table.newBatch(dirty, encoder)
-			out.group.distributeBatch(encoder, priority, dirty)
-			return true
-		}
+func (out *adjRIBOut) claimBatch(encoder *encoder, priority priority) bool {
+	if out.group == nil || len(out.queues[priority]) > 0 || !out.hasWork(priority) {
+		return false
 	}
-	return false
+	dirty := out.chooseDirtySet(priority)
+	out.isLagging, out.fairness.prefersBacklog[priority] = false, dirty == &out.group.pending[priority]
+	out.table.newBatch(dirty, encoder)
+	out.group.distributeBatch(encoder, priority, dirty)
+	return true
 }
 
 // isIdle reports whether the member waits for its group's next batch of priority.

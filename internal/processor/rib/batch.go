@@ -27,12 +27,15 @@ type exportBatch struct {
 	outdated bitset.Sparse
 	// startByteCount is exportTable.sharedByteCount at that time.
 	startByteCount int64
+	// readIndex orders the batches by the time at which their routes were read.
+	readIndex uint64
 	// encoded is closed by the member that took the batch, after it has filled
 	// the following fields.
 	encoded chan struct{}
 
 	// messages starts with a zero element, so that each one has a predecessor.
-	// Each names the range of data and ids between their ends.
+	// Each names the range of data and ids between their ends. The ids after
+	// the last one exceeded maxBatchBytes.
 	messages []batchMessage
 	data     []byte
 	ids      []uint32
@@ -63,15 +66,16 @@ func (b *exportBatch) getSize() int64 {
 	return int64(overhead + len(b.data) + b.prefixes.GetSize() + len(b.ids)*idSize + len(b.messages)*messageSize)
 }
 
-// findChunkEnd returns the index of the first message after start with which the
-// output reaches size bytes, or else of the last message. Any prefix may need a
-// withdrawal.
-func (b *exportBatch) findChunkEnd(start, size int) int {
+// getOutputOffset returns the bytes of output up to the end of the message at index. Any prefix may need a withdrawal.
+func (b *exportBatch) getOutputOffset(index int) int {
 	const withdrawalSize = 4
-	getOffset := func(index int) int {
-		return int(b.messages[index].dataEnd) + withdrawalSize*int(b.messages[index].idEnd)
-	}
-	return start + sort.Search(len(b.messages)-1-start, func(count int) bool { return getOffset(start+count)-getOffset(start) >= size })
+	return int(b.messages[index].dataEnd) + withdrawalSize*int(b.messages[index].idEnd)
+}
+
+// findChunkEnd returns the index of the first message after start with which the
+// output reaches size bytes, or else of the last message.
+func (b *exportBatch) findChunkEnd(start, size int) int {
+	return start + sort.Search(len(b.messages)-1-start, func(count int) bool { return b.getOutputOffset(start+count)-b.getOutputOffset(start) >= size })
 }
 
 // queuedBatch is the progress of one member through a batch.
@@ -79,6 +83,8 @@ type queuedBatch struct {
 	batch *exportBatch
 	// since is that of the dirtySet from which the member's prefixes came.
 	since exportPosition
+	// isFromBacklog is set if that set is the member's own.
+	isFromBacklog bool
 	// takenCount is the number of messages that Export has taken.
 	takenCount int
 	// superseded has one element for each newer batch that overtakes this one and
@@ -124,7 +130,7 @@ func (t *table) newBatch(dirty *dirtySet, encoder *encoder) {
 	e, limits := &t.export, &t.rib.exporter.limits
 	batch := &exportBatch{
 		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
-		startByteCount: e.sharedByteCount.Load(), encoded: make(chan struct{}),
+		startByteCount: e.sharedByteCount.Load(), readIndex: t.rib.exporter.batchCount.Add(1), encoded: make(chan struct{}),
 	}
 	encoder.batch, encoder.ids = batch, dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position, limits.batchSize)
 	encoder.ids, batch.outdated = e.removeOutdatedRoutes(encoder.ids)
@@ -161,11 +167,30 @@ func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty
 			member.supersede(&batch.prefixes, overlaps)
 		}
 		member.postponePrefixes(batch, source)
-		member.enqueue(priority, queuedBatch{batch: batch, since: source.since})
+		member.enqueue(priority, queuedBatch{batch: batch, since: source.since, isFromBacklog: !isForGroup})
 		memberCount++
 	}
 	if isForGroup {
 		dirty.RemoveSparse(&batch.prefixes)
 	}
-	encoder.rules, encoder.isShared = g.rules, memberCount > 1
+	encoder.rules, encoder.source, encoder.isShared = g.rules, dirty, memberCount > 1
+}
+
+// returnExcessPrefixes adds the prefixes that exceeded the size of the encoder's batch
+// to the backlog of each member that has queued it.
+func (e *exportTable) returnExcessPrefixes(encoder *encoder) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for member := range e.iterateMembers {
+		for priority, queue := range member.queues {
+			index := slices.IndexFunc(queue, func(queued queuedBatch) bool { return queued.batch == encoder.batch })
+			switch backlog := &member.backlogs[priority]; {
+			case index < 0:
+			case backlog == encoder.source:
+				backlog.returnToRound(encoder.excessIDs, queue[index].since, e.position)
+			default:
+				backlog.extend(queue[index].since).AddAll(encoder.excessIDs)
+			}
+		}
+	}
 }

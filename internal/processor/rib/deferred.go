@@ -24,12 +24,12 @@ func (out *adjRIBOut) prepareRecord(task *exportTask) (isDeferred bool) {
 		out.recordDeferredBatch()
 		deferred.batch, deferred.end = batch, 0
 	case deferred.batch == batch:
+		// An urgent batch that has not begun no longer finds these in task.overtaken.
+		out.recordDeferredOverlaps(task.superseded)
 	case deferred.batch != task.overtaken.batch:
 		out.recordDeferredBatch()
 	case task.start == 0:
-		for _, overlap := range task.overtaken.superseded {
-			out.recordDeferredMessages(overlap.getMessageIndexes())
-		}
+		out.recordDeferredOverlaps(task.overtaken.superseded)
 	}
 	return deferred.batch == batch
 }
@@ -38,6 +38,12 @@ func (out *adjRIBOut) prepareRecord(task *exportTask) (isDeferred bool) {
 func (out *adjRIBOut) finishRecord(task *exportTask) {
 	if out.deferred.end = task.end; task.end == len(task.batch.messages)-1 {
 		out.recordDeferredBatch()
+	}
+}
+
+func (out *adjRIBOut) recordDeferredOverlaps(overlaps []*batchOverlap) {
+	for _, overlap := range overlaps {
+		out.recordDeferredMessages(overlap.getMessageIndexes())
 	}
 }
 

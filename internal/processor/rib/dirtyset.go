@@ -8,8 +8,8 @@ import (
 // A large dirtySet is divided into partCount parts, by runs of partStride attribute IDs.
 const partCount, partStride = 8, 64
 
-// priority orders the export of changes. A stream sends a bulk change only while
-// it has no urgent one.
+// priority orders the export of changes. Urgent ones go first, within the
+// bounds of exportFairness.
 type priority uint8
 
 const (
@@ -52,6 +52,14 @@ func (d *dirtySet) extend(since exportPosition) *bitset.Set {
 	return &d.Set
 }
 
+// returnToRound adds ids, which the last batch has not sent, so that they precede the
+// prefixes that have become dirty meanwhile. now is the table's position.
+func (d *dirtySet) returnToRound(ids []uint32, since, now exportPosition) {
+	d.extend(now).AddAll(ids)
+	d.round.AddAll(ids)
+	d.since = d.since.getEarlier(since)
+}
+
 func (d *dirtySet) addDirtySet(other *dirtySet) {
 	if other.Len() > 0 {
 		d.extend(other.since).AddSet(&other.Set)
@@ -70,11 +78,13 @@ func (d *dirtySet) limitPosition(position exportPosition) exportPosition {
 // leaves their removal to the caller. now is the table's position.
 func (d *dirtySet) appendNextBatch(ids []uint32, attributeIDs *paged.Array[uint32], now exportPosition, batchSize int) []uint32 {
 	candidates := &d.Set
-	if d.Len() > batchSize {
-		if d.round.RetainSet(&d.Set); d.round.Len() == 0 {
+	if d.round.RetainSet(&d.Set); d.round.Len() == 0 {
+		if d.since = d.laterSince; d.Len() > batchSize {
 			d.round.AddSet(&d.Set)
-			d.since, d.laterSince = d.laterSince, now
+			d.laterSince = now
 		}
+	}
+	if d.round.Len() > 0 {
 		candidates = &d.round
 	}
 	// The prefixes of one attribute set stay in one part, so that they share UPDATEs.

@@ -14,6 +14,8 @@ type encoder struct {
 	routeExporter
 	family route.Family
 	batch  *exportBatch
+	// source is the set from which the batch was taken.
+	source *dirtySet
 	// isShared is set if several members queued the batch.
 	isShared bool
 
@@ -29,8 +31,10 @@ type encoder struct {
 
 	nlri, data []byte
 	messages   []batchMessage
-	// announcedIDs holds the prefixes of messages, and rejectedIDs the others.
-	announcedIDs, rejectedIDs []uint32
+	// announcedIDs holds the prefixes of messages, rejectedIDs those without a route, and
+	// excessIDs those that remained when data had reached maxDataSize bytes.
+	maxDataSize                          int
+	announcedIDs, rejectedIDs, excessIDs []uint32
 }
 
 // prefixRun is a range of a batch whose prefixes have the same record and list mask.
@@ -61,11 +65,14 @@ func (t *table) encodeNextBatch(claim func(*encoder) bool) error {
 		return nil
 	}
 	e.encodeBatch(t)
+	if len(e.excessIDs) > 0 {
+		t.export.returnExcessPrefixes(e)
+	}
 	if e.isShared {
 		t.export.sharedByteCount.Add(e.batch.getSize())
 	}
 	close(e.batch.encoded)
-	e.batch = nil
+	e.batch, e.source = nil, nil
 	e.release()
 	return nil
 }
@@ -74,6 +81,7 @@ func (e *encoder) encodeBatch(t *table) {
 	records := t.getRecords()
 	e.family, e.data, e.messages = t.family, e.data[:0], e.messages[:0]
 	e.announcedIDs, e.rejectedIDs = e.announcedIDs[:0], e.rejectedIDs[:0]
+	e.excessIDs, e.maxDataSize = e.excessIDs[:0], t.rib.exporter.limits.maxBatchBytes
 	e.findRuns(t)
 	e.scratch = sortByKey(e.order, e.scratch)
 	getAttributeID := func(index int) uint32 { return uint32(e.order[min(index, len(e.order)-1)] >> 32) }
@@ -95,7 +103,7 @@ func (e *encoder) encodeBatch(t *table) {
 func (e *encoder) fillBatch() {
 	const groupSize = 1024
 	batch, rejectedCount := e.batch, uint32(len(e.rejectedIDs))
-	batch.data, batch.ids = slices.Clone(e.data), slices.Concat(e.rejectedIDs, e.announcedIDs)
+	batch.data, batch.ids = slices.Clone(e.data), slices.Concat(e.rejectedIDs, e.announcedIDs, e.excessIDs)
 	batch.messages = make([]batchMessage, 1, 2+len(e.rejectedIDs)/groupSize+len(e.messages))
 	for start := uint32(0); start < rejectedCount; start += groupSize {
 		batch.messages = append(batch.messages, batchMessage{idEnd: min(start+groupSize, rejectedCount)})
@@ -155,15 +163,22 @@ func (e *encoder) encodeRecord(record []byte, runs []prefixRun) {
 		for count < len(runs) && runs[count].listMask == listMask {
 			count++
 		}
-		if exported := e.exportRecord(e.family, record, listMask); exported.source != route.NoSource {
+		if len(e.data) >= e.maxDataSize {
+			e.excessIDs = e.appendRunIDs(e.excessIDs, runs[:count])
+		} else if exported := e.exportRecord(e.family, record, listMask); exported.source != route.NoSource {
 			e.appendAnnouncements(exported, runs[:count])
 		} else {
-			for _, run := range runs[:count] {
-				e.rejectedIDs = append(e.rejectedIDs, e.ids[run.start:run.end]...)
-			}
+			e.rejectedIDs = e.appendRunIDs(e.rejectedIDs, runs[:count])
 		}
 		runs = runs[count:]
 	}
+}
+
+func (e *encoder) appendRunIDs(ids []uint32, runs []prefixRun) []uint32 {
+	for _, run := range runs {
+		ids = append(ids, e.ids[run.start:run.end]...)
+	}
+	return ids
 }
 
 // nextHopPlaceholder fills the field that each member overwrites.
@@ -177,7 +192,7 @@ func (e *encoder) appendAnnouncements(exported exportedRoute, runs []prefixRun) 
 		exported.nextHop = nextHopPlaceholder[:e.rules.key.nextHopSize]
 	}
 	capacity := e.rules.key.maxMessageSize - bgp.GetAnnouncementOverheadFor(e.family, exported.nextHop) - len(exported.block)
-	for _, run := range runs {
+	for runIndex, run := range runs {
 		data, ids := e.prefixData[run.dataStart:run.dataEnd], e.ids[run.start:run.end]
 		for len(e.nlri)+len(data) > capacity && len(data) > 0 {
 			size := bgp.GetPrefixSize(data[0])
@@ -185,7 +200,10 @@ func (e *encoder) appendAnnouncements(exported exportedRoute, runs []prefixRun) 
 				e.rejectedIDs = append(e.rejectedIDs, ids[0])
 			} else {
 				if len(e.nlri)+size > capacity {
-					e.appendMessage(message, exported)
+					if e.appendMessage(message, exported); len(e.data) >= e.maxDataSize {
+						e.excessIDs = e.appendRunIDs(append(e.excessIDs, ids...), runs[runIndex+1:])
+						return
+					}
 				}
 				e.nlri, e.announcedIDs = append(e.nlri, data[:size]...), append(e.announcedIDs, ids[0])
 			}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/platform/failpoint"
@@ -18,6 +19,11 @@ type exportLimits struct {
 	// batchSize is the number of prefixes above which a dirtySet is split, and
 	// smallBatchSize the number up to which the publisher encodes it.
 	batchSize, smallBatchSize int
+	// maxBatchBytes limits the UPDATEs of a batch. Its other prefixes become dirty again.
+	maxBatchBytes int
+	// maxPrecedenceTime limits the strict precedence of one kind of change over another.
+	// It is the time within which an expired route must be withdrawn.
+	maxPrecedenceTime time.Duration
 	// A member may fall behind by about two encoded tables, in bytes. Its queue then
 	// becomes bits in its backlog, so a slow reader costs bounded memory and delays nobody.
 	minLagSize, lagSizePerPrefix int
@@ -28,6 +34,7 @@ type exportLimits struct {
 
 var defaultExportLimits = exportLimits{
 	batchSize: 1 << 16, smallBatchSize: 8192,
+	maxBatchBytes: 8 << 20, maxPrecedenceTime: 2 * time.Second,
 	minLagSize: 256 << 10, lagSizePerPrefix: 64,
 	minWriteSize: 8 << 10, maxWriteSize: 128 << 10,
 }
@@ -37,7 +44,8 @@ const maxWriteTime = 50 * time.Millisecond
 // exporter is the state that the exports of all streams and families share. Each
 // table's exportTable has the rest.
 type exporter struct {
-	limits exportLimits
+	limits     exportLimits
+	batchCount atomic.Uint64
 	// encodeSlots and each of chunkSlots have the capacity RIB.coreCount, and are never closed.
 	// Streams wait for the latter instead of in the Go scheduler's queue, where
 	// import, selection and the API would be behind all of them.
@@ -127,7 +135,7 @@ func (x *streamExporter) runTask(out *adjRIBOut, task *exportTask) error {
 	switch task.kind {
 	case taskNone:
 	case taskEncode:
-		return out.table.encodeNextBatch(out.claimBatch)
+		return out.table.encodeNextBatch(func(e *encoder) bool { return out.claimBatch(e, task.priority) })
 	case taskAwaitEncoder:
 		<-task.batch.encoded // Encoding does no I/O, so the wait is short.
 	case taskSendChunk:

@@ -203,7 +203,7 @@ func (s *simulation) newRIB(options Options) *RIB {
 	options.Settings = s.getSettings()
 	r := New(options)
 	if s.hasSmallLimits {
-		r.exporter.limits = exportLimits{batchSize: 4, smallBatchSize: 2, minLagSize: 2000, minWriteSize: 50, maxWriteSize: 200}
+		r.exporter.limits = exportLimits{batchSize: 4, smallBatchSize: 2, maxBatchBytes: 120, minLagSize: 2000, minWriteSize: 50, maxWriteSize: 200}
 	}
 	return r
 }

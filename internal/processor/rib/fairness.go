@@ -1,0 +1,82 @@
+package rib
+
+import "time"
+
+// exportFairness keeps any kind of change from starving another in the output to one
+// neighbor. The first kind of each pair has strict precedence for exportLimits.maxPrecedenceTime.
+type exportFairness struct {
+	// urgentTime rises while urgent changes are pending and falls otherwise, between 0 and
+	// maxPrecedenceTime. hadUrgentWork tells which it has done since lastTime.
+	urgentTime    time.Duration
+	lastTime      time.Time
+	hadUrgentWork bool
+	// bulkCredit is the number of bytes by which urgent output leads since urgentTime reached its limit.
+	bulkCredit int
+	// backlogWaitStarts holds the time since which the group's batches have displaced each backlog, or zero.
+	backlogWaitStarts [priorityCount]time.Time
+	// prefersBacklog alternates between the member's sets and those of its group.
+	prefersBacklog [priorityCount]bool
+}
+
+// The following methods need exportTable.mutex.
+
+func (out *adjRIBOut) hasWork(priority priority) bool {
+	return len(out.queues[priority]) > 0 || out.chooseDirtySet(priority) != nil
+}
+
+// choosePriority returns the priority of the next task. Once urgent changes alone
+// exceed the reader's rate, the two priorities get equal numbers of bytes.
+func (out *adjRIBOut) choosePriority(now time.Time) priority {
+	f, limit := &out.fairness, out.table.rib.exporter.limits.maxPrecedenceTime
+	if elapsed := min(now.Sub(f.lastTime), limit); f.hadUrgentWork {
+		f.urgentTime = min(f.urgentTime+elapsed, limit)
+	} else {
+		f.urgentTime = max(f.urgentTime-elapsed, 0)
+	}
+	f.lastTime, f.hadUrgentWork = now, out.hasWork(priorityUrgent)
+	if f.urgentTime < limit || !f.hadUrgentWork || !out.hasWork(priorityBulk) {
+		f.bulkCredit = 0
+	}
+	if f.hadUrgentWork && (f.bulkCredit <= 0 || !out.spillOlderUrgentBatches()) {
+		return priorityUrgent
+	}
+	return priorityBulk
+}
+
+// spillOlderUrgentBatches reports whether the next bulk chunk may be sent. It must not overtake
+// an urgent batch that was read before it, which would then restore older routes.
+func (out *adjRIBOut) spillOlderUrgentBatches() bool {
+	urgent, bulk := out.queues[priorityUrgent], out.queues[priorityBulk]
+	if len(urgent) == 0 || len(bulk) > 0 && bulk[0].batch.readIndex < urgent[0].batch.readIndex {
+		return true
+	}
+	if urgent[0].takenCount > 0 {
+		return false
+	}
+	out.spillQueue(priorityUrgent, 0)
+	return true
+}
+
+// limitBacklogWait merges the queue into the backlog if faster members have kept it
+// filled for too long. A backlog is encoded only when the queue is empty.
+func (out *adjRIBOut) limitBacklogWait(priority priority, now time.Time) {
+	start, queue := &out.fairness.backlogWaitStarts[priority], out.queues[priority]
+	switch {
+	case out.backlogs[priority].Len() == 0 || len(queue) > 0 && queue[0].isFromBacklog:
+		*start = time.Time{}
+	case start.IsZero():
+		*start = now
+	case len(queue) > 0 && queue[0].takenCount == 0 && now.Sub(*start) > out.table.rib.exporter.limits.maxPrecedenceTime:
+		out.spillQueue(priority, 0)
+		out.fairness.prefersBacklog[priority] = true
+	}
+}
+
+func (f *exportFairness) chargeChunk(task *exportTask) {
+	byteCount := task.batch.getOutputOffset(task.end) - task.batch.getOutputOffset(task.start)
+	if task.priority == priorityUrgent {
+		f.bulkCredit += byteCount
+	} else {
+		f.bulkCredit -= byteCount
+	}
+}
