@@ -156,8 +156,16 @@ func (c *card) setView(view redundancy.View) {
 		c.relay.SetEpoch(view.Epoch, view.ProcessorLive)
 		c.server.SetEpoch(view.Epoch, view.ProcessorLive)
 	}
+	if view.HasCandidate != previous.HasCandidate {
+		c.setCandidate(view.HasCandidate)
+	}
 	c.view.Store(&view) // The status must not show an epoch before its fence.
 	c.wakeup.Notify()
+}
+
+func (c *card) setCandidate(hasCandidate bool) {
+	c.relay.SetCandidate(hasCandidate)
+	c.server.SetCandidate(hasCandidate)
 }
 
 func (c *card) setSettings(settings cardlink.Settings) {

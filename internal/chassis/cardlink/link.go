@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -80,7 +81,10 @@ func newLink(programmer *Programmer, member fabric.Member) *link {
 // run keeps the card connected. A connection that merely breaks does not make
 // the card lost: the next attempt shows whether it still has its FIB.
 func (l *link) run() {
-	lastContact := time.Now()
+	// isCutOff is set after CutOffTimeout of attempts that fail.
+	var isCutOff atomic.Bool
+	cutOffTimer := wait.AfterRunning(CutOffTimeout, func() { isCutOff.Store(true) })
+	defer cutOffTimer.Stop()
 	for l.programmer.ctx.Err() == nil {
 		nextAttempt := time.Now().Add(redialInterval)
 		ctx, cancel := context.WithCancelCause(l.programmer.ctx)
@@ -90,15 +94,17 @@ func (l *link) run() {
 		})
 		connection, summary, err := l.open(ctx)
 		if err == nil {
+			cutOffTimer.Stop()
 			cancel(l.stream(ctx, connection, summary))
-			lastContact = time.Now()
+			isCutOff.Store(false)
+			cutOffTimer.Reset(CutOffTimeout)
 			l.programmer.logger.Info("card connection closed", "card", l.member, "reason", context.Cause(ctx))
 		}
 		cancel(err)
 		l.update(func() {
 			l.source, l.streaming, l.queue, l.queueSize = nil, false, nil, 0
 			l.Synchronized, l.Retained, l.awaitsSweep = false, Retained{}, false
-			if err != nil && time.Since(lastContact) >= CutOffTimeout {
+			if err != nil && isCutOff.Load() {
 				l.markLost(err)
 			}
 		})
@@ -123,7 +129,7 @@ func (l *link) open(ctx context.Context) (net.Conn, summary, error) {
 
 func (l *link) requestSummary(ctx context.Context, connection net.Conn) (result summary, err error) {
 	context.AfterFunc(ctx, func() { connection.Close() })
-	defer time.AfterFunc(stalledConnectionTimeout, func() { connection.Close() }).Stop()
+	defer wait.AfterRunning(stalledConnectionTimeout, func() { connection.Close() }).Stop()
 	if err := fabric.WriteJSONFrame(connection, frameOpen, l.programmer.epoch); err != nil {
 		return result, err
 	}
@@ -185,9 +191,12 @@ func (l *link) watchProgress(ctx context.Context, reconciliationSize int64) erro
 		var acknowledged uint64
 		var hadWork, isStalled bool
 		l.update(func() { acknowledged, hadWork = l.Sequence, l.Sequence < l.programmer.sequence })
-		interval := progressTimeout / 3
+		interval, sleep := progressTimeout/3, wait.Sleep
+		if hadWork {
+			sleep = wait.SleepRunning // It costs more wakeups.
+		}
 		for remaining := timeout; remaining > 0; remaining -= interval {
-			if err := wait.Sleep(ctx, interval); err != nil {
+			if err := sleep(ctx, interval); err != nil {
 				return err
 			}
 			if l.update(func() { isStalled = hadWork && l.Sequence == acknowledged }); !isStalled {

@@ -165,6 +165,9 @@ func (p *Programmer) ConfirmAdvertised(sequence uint64) {
 // Program appends changes to the stream. It blocks while the cards are
 // maxBatchesInFlight behind.
 func (p *Programmer) Program(changes []route.Change) (sequence uint64) {
+	if len(changes) == 0 {
+		return p.appendDirectoryBatch(fib.Batch{})
+	}
 	var batches []RouteBatch
 	for chunk := range slices.Chunk(changes, maxBatchSize) {
 		batches = append(batches, NewRouteBatch(chunk))
@@ -283,13 +286,15 @@ func (p *Programmer) isWithholding() bool {
 // waitForLinks waits until no link is pending, but at most slowCardTimeout
 // after the first one is done. The caller holds mutex.
 func (p *Programmer) waitForLinks(ctx context.Context, isPending, isDone func(*link) bool) error {
-	var deadline time.Time
+	var timeout context.Context
 	for p.hasLink(isPending) && ctx.Err() == nil && p.ctx.Err() == nil {
-		if deadline.IsZero() && p.hasLink(isDone) {
-			deadline = time.Now().Add(slowCardTimeout)
-			defer time.AfterFunc(slowCardTimeout, p.wakeWaiters).Stop()
+		if timeout == nil && p.hasLink(isDone) {
+			var cancel context.CancelFunc
+			timeout, cancel = wait.WithRunningTimeout(context.Background(), slowCardTimeout)
+			defer cancel()
+			defer context.AfterFunc(timeout, p.wakeWaiters)()
 		}
-		if !deadline.IsZero() && !time.Now().Before(deadline) {
+		if timeout != nil && timeout.Err() != nil {
 			break
 		}
 		p.progress.Wait()

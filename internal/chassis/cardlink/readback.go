@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -84,8 +85,13 @@ func (p *Programmer) readFurthestTail(mirror Mirror) (Tail, error) {
 }
 
 func readTail(connection net.Conn, after uint64, tail *Tail) (err error) {
-	defer func() { err = errors.Join(err, connection.SetDeadline(time.Time{})) }()
-	if err := cmp.Or(connection.SetDeadline(time.Now().Add(slowCardTimeout)), fabric.WriteJSONFrame(connection, frameReadJournal, after)); err != nil {
+	timer := wait.WatchConnection(connection, slowCardTimeout)
+	defer func() {
+		if !timer.Stop() {
+			err = cmp.Or(err, os.ErrDeadlineExceeded)
+		}
+	}()
+	if err := fabric.WriteJSONFrame(connection, frameReadJournal, after); err != nil {
 		return err
 	}
 	reader := bufio.NewReader(connection) // The card sends nothing after its answer.
@@ -99,9 +105,10 @@ func readTail(connection net.Conn, after uint64, tail *Tail) (err error) {
 			return cmp.Or(err, tail.Snapshot.CountRoutes())
 		}
 		batch, err := ParseRouteBatch(payload)
-		if err = cmp.Or(err, connection.SetDeadline(time.Now().Add(slowCardTimeout))); err != nil {
+		if err != nil {
 			return err
 		}
+		timer.Reset(slowCardTimeout)
 		tail.Batches = append(tail.Batches, batch)
 	}
 }

@@ -68,6 +68,8 @@ type Server struct {
 	changed chan struct{} // Closed and replaced when epoch or live changes.
 	// current is the only connection that may program the replica, or nil.
 	current net.Conn
+	// hasCandidate is the argument of SetCandidate.
+	hasCandidate bool
 	// attachedEpoch is that of the latest current connection.
 	attachedEpoch fabric.Epoch
 	// settings is nil until a processor has sent them.
@@ -99,6 +101,14 @@ func (s *Server) SetEpoch(epoch fabric.Epoch, live bool) {
 	s.scheduleExpiry()
 	close(s.changed)
 	s.changed = make(chan struct{})
+}
+
+// SetCandidate tells whether a live processor could win the next epoch.
+func (s *Server) SetCandidate(hasCandidate bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasCandidate = hasCandidate
+	s.scheduleExpiry()
 }
 
 // ReportPorts publishes the states of all of the card's own ports. It keeps
@@ -215,7 +225,7 @@ func (s *Server) runIfCurrent(connection net.Conn, apply func() error) error {
 // getSuccessorExtension returns how long after their deadline the routes of a router
 // without graceful restart wait for a live successor to connect.
 func (s *Server) getSuccessorExtension() time.Duration {
-	if !s.live || s.epoch == s.attachedEpoch || s.settings == nil {
+	if hasSuccessor := s.hasCandidate || s.live && s.epoch != s.attachedEpoch; !hasSuccessor || s.settings == nil {
 		return 0
 	}
 	return max(s.settings.SuccessorTimeout-s.settings.GracePeriod, 0)

@@ -16,6 +16,8 @@ type View struct {
 	// ProcessorLiveElsewhere reports whether another reachable process has an
 	// active processor, whether or not this process reaches that processor.
 	ProcessorLiveElsewhere bool
+	// HasCandidate is set while no processor is live, and a reachable one could be elected.
+	HasCandidate bool
 	// Reachable holds this process and every process that it exchanges
 	// heartbeats with.
 	Reachable fabric.MemberSet
@@ -38,8 +40,20 @@ func (m *Machine) GetView() View {
 	view.CutOff = !m.self.IsProcessor() && m.isCutOff(view.Reachable)
 	if m.role != RoleLearning {
 		view.Learned, view.Epoch, view.ProcessorLive = true, m.record.Epoch, m.hasIncumbent()
+		view.HasCandidate = !view.ProcessorLive && view.Reachable.Len() >= m.quorums.Majority && (m.isElectable(0) || m.isElectable(1))
 	}
 	return view
+}
+
+// isElectable reports whether processor is reachable and holds the config, and no card follows
+// the other one. Its own state may be outdated, since a process that lacks CPU time repeats it.
+func (m *Machine) isElectable(processor fabric.Member) bool {
+	for index := fabric.ProcessorCount; index < len(m.peers); index++ {
+		if card := &m.peers[index]; card.HasIncumbent && card.Epoch.Holder() != processor {
+			return false
+		}
+	}
+	return m.peers[processor].reachable && m.peers[processor].HoldsConfig
 }
 
 func (m *Machine) getReachable() fabric.MemberSet {

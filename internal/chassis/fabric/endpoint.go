@@ -13,6 +13,7 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/platform/tcp"
+	"nsfr/internal/platform/wait"
 )
 
 const (
@@ -133,14 +134,14 @@ func (e *Endpoint) Close() error { return e.listener.Close() }
 // Dial connects to service on member to, and returns once that member has
 // proved that it holds the token, or fails after 5 s. ctx has no effect on the returned connection.
 func (e *Endpoint) Dial(ctx context.Context, to Member, service Service) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := wait.WithRunningTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := e.dial(ctx, "tcp", e.GetAddress(to).String())
 	if err == nil {
 		stop := context.AfterFunc(ctx, func() { connection.Close() })
 		err = exchangeHello(connection, hello{Version: ProtocolVersion, From: e.self, To: to, Service: service}, e.token)
 		if !stop() {
-			err = ctx.Err()
+			err = context.Cause(ctx)
 		}
 		if err == nil {
 			return connection, nil
@@ -167,7 +168,7 @@ func (e *Endpoint) acceptConnections() {
 // serveConnection performs the listening side of the handshake. The dialing
 // side receives and reports the reason for a refusal.
 func (e *Endpoint) serveConnection(connection net.Conn) {
-	timeout := time.AfterFunc(handshakeTimeout, func() { connection.Close() })
+	timeout := wait.AfterRunning(handshakeTimeout, func() { connection.Close() })
 	handler, request, err := e.readHello(connection)
 	if err == nil {
 		err = answerHello(connection, request, e.token)

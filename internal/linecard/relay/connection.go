@@ -43,6 +43,7 @@ type connection struct {
 	// startConnection sets these two, which belong to the Relay.
 	history         *neighborHistory
 	isLiveElsewhere *atomic.Bool
+	succession      *atomic.Pointer[succession]
 	readAhead       readAhead
 
 	// writeMutex is held while messages are written to the neighbor.
@@ -97,7 +98,7 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	close(c.attached.ready)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.history, c.isLiveElsewhere = r.getHistory(c.neighbor.Address), &r.isLiveElsewhere
+	c.history, c.isLiveElsewhere, c.succession = r.getHistory(c.neighbor.Address), &r.isLiveElsewhere, &r.succession
 	if owner != r.term || r.reconfigure(c) != nil {
 		c.abort()
 		return
@@ -155,9 +156,7 @@ func (c *connection) continueWith(next *attachment, epoch fabric.Epoch, inputOff
 	if err != nil {
 		return cardlink.RelayStatus{}, nil, err
 	}
-	if c.attached, c.epoch = next, epoch; !c.handover.hasSuccessor {
-		c.finishHandover() // Only the timer of the grace period outlasts a continuation.
-	}
+	c.attached, c.epoch = next, epoch
 	c.changed.Broadcast()
 	return c.getStatus(), input, nil
 }

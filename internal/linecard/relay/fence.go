@@ -42,14 +42,8 @@ func (c *connection) detach() {
 		c.abortLocked()
 		return
 	}
-	lossTime, isFirstLoss := c.silence.startTime, c.handover.lossTime.IsZero()
+	c.startHandover(c.silence.startTime)
 	c.dropAttachment()
-	if c.waitForElection(); isFirstLoss && !lossTime.IsZero() {
-		// The wait counts from the silence, unless the processor has been live elsewhere since.
-		if c.handover.lossTime = lossTime; time.Since(lossTime) < cardlink.ContinuationTimeout {
-			c.setHandoverTimer(lossTime.Add(cardlink.ContinuationTimeout), c.abortLocked)
-		}
-	}
 	setLowWaterMark(c.neighborSide, 1) // The successor must not wait for a coalescer.
 }
 
@@ -70,6 +64,8 @@ func (c *connection) expireSilence() {
 	case c.silence.timer == nil || elapsed < cardlink.ContinuationTimeout:
 	case !c.handover.lossTime.IsZero(), c.isLiveElsewhere.Load() && elapsed < cardlink.CutOffTimeout:
 		c.silence.timer.Reset(cutOffPollInterval)
+	case c.hasSuccessor(c.succession.Load()):
+		c.detach()
 	default:
 		c.abortLocked()
 	}

@@ -76,14 +76,14 @@ type Relay struct {
 	rejectedCount   atomic.Uint64
 	inputDelay      atomic.Int64
 	isLiveElsewhere atomic.Bool
+	succession      atomic.Pointer[succession]
 	inputBandwidth  bandwidth.Limiter
 
 	// mutex guards the fields below. It is never held while waiting for a peer.
-	mutex            sync.Mutex
-	term             *term
-	neighbors        map[netip.Addr]Neighbor
-	histories        map[netip.Addr]*neighborHistory
-	successorTimeout time.Duration
+	mutex     sync.Mutex
+	term      *term
+	neighbors map[netip.Addr]Neighbor
+	histories map[netip.Addr]*neighborHistory
 	// changed is closed and replaced when term or neighbors changes, or a connection ends.
 	changed   chan struct{}
 	listeners map[netip.AddrPort]*listener
@@ -95,7 +95,7 @@ type Relay struct {
 // New returns a relay without neighbors or a processor. The caller registers
 // Serve as the handler of fabric.ServiceRelay on endpoint.
 func New(endpoint *fabric.Endpoint, logger *slog.Logger) *Relay {
-	return &Relay{
+	r := &Relay{
 		endpoint:       endpoint,
 		logger:         logger,
 		inputBandwidth: bandwidth.NewLimiter(),
@@ -106,6 +106,8 @@ func New(endpoint *fabric.Endpoint, logger *slog.Logger) *Relay {
 		held:           map[netip.Addr]*heldConnection{},
 		connections:    map[cardlink.ConnectionID]*connection{},
 	}
+	r.succession.Store(&succession{})
+	return r
 }
 
 // SetEpoch names the highest granted epoch and tells whether its processor is
@@ -118,9 +120,9 @@ func (r *Relay) SetEpoch(epoch fabric.Epoch, isLive bool) {
 	}
 	r.term.cancel()
 	r.term = newTerm(epoch, isLive)
+	r.editSuccession(func(edited *succession) { edited.epoch, edited.isLive = epoch, isLive })
 	for _, connection := range r.connections {
 		connection.applyTerm(epoch, isLive)
-		connection.setSuccessor(epoch, isLive, r.successorTimeout)
 	}
 	r.announceChange()
 }

@@ -7,89 +7,101 @@ import (
 	"nsfr/internal/chassis/fabric"
 )
 
-// maxRestartDelay is how much later than the card's a neighbor's grace period may
-// start. P2 allows 2 s, which include the neighbor's withdrawals.
-const maxRestartDelay = cardlink.ContinuationTimeout * 3 / 2
+const (
+	// maxRestartDelay is how much later than the card's a neighbor's grace period may
+	// start. P2 allows 2 s, which include the neighbor's withdrawals.
+	maxRestartDelay      = cardlink.ContinuationTimeout * 3 / 2
+	handoverPollInterval = 50 * time.Millisecond
+)
+
+// succession is what the connections of a relay know about the processors. It is immutable.
+type succession struct {
+	epoch                fabric.Epoch
+	isLive, hasCandidate bool
+	timeout              time.Duration
+}
 
 // handover is the state of a protected connection from the loss of its processor
-// until a successor's first Retain.
+// until a successor's first Retain. It is zero otherwise.
 type handover struct {
-	// lossTime is the first loss, at which the card's grace period started. It is
-	// zero outside a handover.
+	// lossTime is the first loss, at which the card's grace period started.
 	lossTime time.Time
-	// gracePeriod is the relay's successor timeout at the last change of the epoch.
-	gracePeriod  time.Duration
-	hasSuccessor bool
-	timer        *time.Timer
+	// vacancy is for how long no successor has been alive. It excludes pauses of the card.
+	vacancy time.Duration
+	timer   *time.Timer
 }
 
 // SetSuccessorTimeout applies cardlink.Settings.SuccessorTimeout.
 func (r *Relay) SetSuccessorTimeout(timeout time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.successorTimeout = timeout
+	r.editSuccession(func(edited *succession) { edited.timeout = timeout })
 }
 
-// setSuccessor keeps a connection in handover for up to gracePeriod while a later
-// epoch is live, however long that processor needs to continue it.
-func (c *connection) setSuccessor(epoch fabric.Epoch, isLive bool, gracePeriod time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.handover.lossTime.IsZero() || gracePeriod <= cardlink.ContinuationTimeout {
+// SetCandidate tells whether a live processor could win the next epoch.
+func (r *Relay) SetCandidate(hasCandidate bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.editSuccession(func(edited *succession) { edited.hasCandidate = hasCandidate })
+}
+
+// editSuccession requires mutex.
+func (r *Relay) editSuccession(edit func(*succession)) {
+	edited := *r.succession.Load()
+	edit(&edited)
+	r.succession.Store(&edited)
+}
+
+// startHandover requires mutex. The processor has been silent since silenceTime, unless that is zero.
+func (c *connection) startHandover(silenceTime time.Time) {
+	if c.handover.timer != nil {
 		return
 	}
-	c.handover.gracePeriod = gracePeriod
-	if isLive && epoch != c.epoch {
-		c.handover.hasSuccessor = true
-		c.waitForGraceDeadline()
-	} else if c.handover.hasSuccessor {
-		c.waitForElection()
+	c.handover = handover{lossTime: time.Now(), timer: time.AfterFunc(handoverPollInterval, c.checkHandover)}
+	if silenceTime.IsZero() {
+		return
+	}
+	// The wait counts from the silence, unless the processor has been live elsewhere since.
+	if c.handover.lossTime = silenceTime; time.Since(silenceTime) < cardlink.ContinuationTimeout {
+		c.handover.vacancy = time.Since(silenceTime)
 	}
 }
 
-// The remaining methods require mutex.
-
-// waitForElection resets the connection unless a successor is elected within
-// ContinuationTimeout. A neighbor that would then retain the routes for longer than
-// the card does keeps its connection until the card's deadline instead.
-func (c *connection) waitForElection() {
-	now := time.Now()
-	if c.handover.hasSuccessor = false; c.handover.lossTime.IsZero() {
-		c.handover.lossTime = now
+// hasSuccessor reports whether a live processor may still finish the handover. It requires mutex.
+func (c *connection) hasSuccessor(state *succession) bool {
+	if state.isLive && state.epoch == c.epoch {
+		return c.attached != nil
 	}
-	resetTime := now.Add(cardlink.ContinuationTimeout)
-	if c.parameters != nil && c.parameters.GracefulRestart && resetTime.Sub(c.handover.lossTime) > maxRestartDelay {
-		c.waitForGraceDeadline()
-	} else {
-		c.setHandoverTimer(resetTime, c.abortLocked)
-	}
+	return state.timeout > cardlink.ContinuationTimeout && (state.isLive || state.hasCandidate)
 }
 
-// waitForGraceDeadline makes the neighbor delete the routes when the card does.
-func (c *connection) waitForGraceDeadline() {
-	c.setHandoverTimer(c.handover.lossTime.Add(c.handover.gracePeriod), func() {
+// checkHandover resets the connection after ContinuationTimeout without a successor. A live
+// one may take until the card's deadline, at which the neighbor must delete the routes too.
+func (c *connection) checkHandover() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.handover.timer == nil || c.isEnding {
+		return
+	}
+	state, elapsed := c.succession.Load(), time.Since(c.handover.lossTime)
+	if c.handover.vacancy += handoverPollInterval; c.hasSuccessor(state) {
+		c.handover.vacancy = 0
+	}
+	hasDeadline := state.timeout > cardlink.ContinuationTimeout
+	// After a late reset the neighbor would retain the routes for longer than the card.
+	isTooLateForReset := hasDeadline && elapsed > maxRestartDelay && c.parameters != nil && c.parameters.GracefulRestart
+	switch {
+	case hasDeadline && elapsed >= state.timeout:
 		go func() { c.terminate(c.getShutdownNotification()) }()
-	})
-}
-
-// setHandoverTimer replaces the timer. expire runs with mutex held.
-func (c *connection) setHandoverTimer(deadline time.Time, expire func()) {
-	if c.handover.timer != nil {
-		c.handover.timer.Stop()
+	case c.handover.vacancy >= cardlink.ContinuationTimeout && !isTooLateForReset:
+		c.abortLocked()
+	default:
+		c.handover.timer.Reset(handoverPollInterval)
 	}
-	var timer *time.Timer
-	timer = time.AfterFunc(time.Until(deadline), func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if c.handover.timer == timer && !c.isEnding {
-			expire()
-		}
-	})
-	c.handover.timer = timer
 }
 
-// finishHandover follows a Retain, before which the attached processor has ended the
-// grace period of the neighbor's routes.
+// finishHandover requires mutex. It follows a Retain, before which the attached processor
+// has ended the grace period of the neighbor's routes.
 func (c *connection) finishHandover() {
 	if c.attached != nil && c.handover.timer != nil {
 		c.handover.timer.Stop()

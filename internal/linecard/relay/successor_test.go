@@ -10,14 +10,17 @@ import (
 
 func TestConnectionWaitsForALiveSuccessor(t *testing.T) {
 	t.Parallel()
-	const gracePeriod = 4 * time.Second
+	const gracePeriod = 5 * time.Second
 	c := newTestCard(t)
 	c.relay.SetSuccessorTimeout(gracePeriod)
 	neighborEnd, first, inputOffset := c.connectProtected(0)
 	c.relay.SetEpoch(firstEpoch, false)
 	deadline := time.Now().Add(gracePeriod)
+	c.relay.SetCandidate(true)
+	time.Sleep(cardlink.ContinuationTimeout * 5 / 4)
 	c.relay.SetEpoch(secondEpoch, true)
-	time.Sleep(cardlink.ContinuationTimeout * 3 / 2)
+	c.relay.SetCandidate(false)
+	time.Sleep(cardlink.ContinuationTimeout * 5 / 4)
 	second := c.adopt(c.requestContinuation(first.Status.ID, inputOffset))
 	c.relay.Retain(secondEpoch, nil)
 	time.Sleep(time.Until(deadline) + 100*time.Millisecond)
@@ -47,7 +50,7 @@ func TestConnectionEndsIfNoSuccessorContinuesIt(t *testing.T) {
 				c.relay.SetEpoch(secondEpoch, false)
 			}
 			output, _ := io.ReadAll(neighborEnd)
-			if delay := time.Since(lossTime); string(output) != test.expectedOutput || delay < test.expectedDelay || delay > test.expectedDelay+time.Second {
+			if delay := time.Since(lossTime); string(output) != test.expectedOutput || delay < test.expectedDelay-handoverPollInterval || delay > test.expectedDelay+time.Second {
 				t.Errorf("the connection ended with %q after %s, expected %q after %s", output, delay, test.expectedOutput, test.expectedDelay)
 			}
 		})
