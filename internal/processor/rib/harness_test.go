@@ -114,7 +114,7 @@ func (f *mapFIB) Program(changes []route.Change) uint64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.applyBatch(slices.Clone(changes))
-	if f.changeCount == 0 {
+	if f.changeCount == 0 && len(changes) > 0 {
 		f.firstChange = changes[0]
 	}
 	f.changeCount += len(changes)

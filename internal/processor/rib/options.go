@@ -14,7 +14,7 @@ import (
 // FIB programs the line cards. The RIB never calls Program concurrently, and
 // Program must not call back into the RIB.
 type FIB interface {
-	// Program queues changes and returns their sequence number. It does not
+	// Program queues changes, which may be empty, and returns their sequence number. It does not
 	// retain the slice, and may block briefly for backpressure.
 	Program(changes []route.Change) uint64
 	// WaitInstalled returns once the cards hold every change up to sequence.

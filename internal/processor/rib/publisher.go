@@ -25,9 +25,11 @@ type publisher struct {
 	busyTime   time.Duration
 	routeCount int
 
-	// programMutex serializes FIB.Program and guards lastSequence.
+	// programMutex serializes FIB.Program and guards this group.
 	programMutex sync.Mutex
 	lastSequence uint64
+	// sharesSequence is set if routes may have been published after lastSequence without a number of their own.
+	sharesSequence bool
 
 	// queueMutex guards this group. Writers of fib also hold programMutex.
 	queueMutex sync.Mutex
@@ -125,9 +127,20 @@ func (p *publisher) program(t *table, changes []route.Change, routes []published
 	if len(changes) > 0 {
 		p.lastSequence = p.fib.Program(changes)
 	}
+	p.sharesSequence = p.sharesSequence || len(routes) > 0 && !p.tracksSequences.Load()
 	// Watermarks also pass the changes that neighbors do not see.
 	if len(routes) > 0 || len(changes) > 0 && t.rib.topology.Load().settings.NonstopRouting {
 		p.enqueue(publication{sequence: p.lastSequence, table: t, routes: routes})
+	}
+}
+
+// closeSharedSequence takes a sequence number that follows every route published so far.
+// A watermark from before those routes is thus lower than the start of any later journal.
+func (p *publisher) closeSharedSequence() {
+	p.programMutex.Lock()
+	defer p.programMutex.Unlock()
+	if p.sharesSequence {
+		p.lastSequence, p.sharesSequence = p.fib.Program(nil), false
 	}
 }
 

@@ -164,7 +164,9 @@ func (s *selector) applyNonstopRouting() {
 	if s.programsAttributes == isEnabled {
 		return
 	}
-	s.programsAttributes = isEnabled
+	if s.programsAttributes = isEnabled; isEnabled {
+		r.publisher.closeSharedSequence()
+	}
 	r.publisher.addBarrier(func() {
 		r.publisher.tracksSequences.Store(isEnabled)
 		for _, table := range r.tables {
