@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
-	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/processor/replication"
@@ -102,6 +101,7 @@ func (n *neighbor) startSession(current compiledConfig) {
 		Config:   session.NewConfig(current.Router, current.FindNeighbor(n.address)),
 		Handler:  n,
 		Dial:     n.dial,
+		Inspect:  n.inspectConnection,
 		Link:     n.link.getSessionState(),
 		Adopted:  n.adopted,
 		IsFenced: func() bool { return a.ctx.Err() != nil },
@@ -110,10 +110,7 @@ func (n *neighbor) startSession(current compiledConfig) {
 }
 
 func (n *neighbor) dial(ctx context.Context) (net.Conn, error) {
-	n.mutex.Lock()
-	card := fabric.CardMember(n.link.card)
-	n.mutex.Unlock()
-	relay, err := cardlink.DialRelay(ctx, n.active.endpoint, card, cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address})
+	relay, err := cardlink.DialRelay(ctx, n.active.endpoint, n.getCard(), cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address})
 	if err != nil {
 		return nil, err
 	}

@@ -494,12 +494,11 @@ func (s *schedule) depose(situation string, isPlanned bool) {
 	s.endEpoch(situation, true)
 	if isPlanned {
 		s.processors[slot].cancelRole()
+		s.announceEpoch(false)
+	} else {
+		s.announceEpoch(false)
+		s.fabric.resumeAll()
 	}
-	// A standby stops following before it asks for the votes that fence its predecessor.
-	s.processors[1-slot].cancelRole()
-	<-s.processors[1-slot].roleEnded
-	s.announceEpoch(false)
-	s.fabric.resumeAll()
 	s.elect(1 - slot)
 	if s.churn(5); !isPlanned {
 		s.sleep(100 * time.Millisecond)

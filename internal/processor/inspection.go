@@ -1,0 +1,53 @@
+package processor
+
+import (
+	"context"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/session"
+)
+
+// A card that does not answer is lost after cardlink.CutOffTimeout, and one that has
+// fenced this epoch soon ends it. The attempts outlast both, also in a paused process.
+const (
+	inspectionInterval     = 50 * time.Millisecond
+	inspectionAttemptCount = int(2 * cardlink.CutOffTimeout / inspectionInterval)
+	inspectionTimeout      = 10 * time.Second
+)
+
+// inspectConnection is the session.Inspector.
+func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) session.Inspection {
+	card, request := n.getCard(), cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address, Action: cardlink.RelayInspect}
+	if relay, isRelay := socket.(*cardlink.RelayConn); isRelay {
+		card, request.ID = relay.GetCard(), relay.Status.ID
+	}
+	for range inspectionAttemptCount {
+		attemptContext, cancel := context.WithTimeout(ctx, inspectionTimeout)
+		status, err := cardlink.CallRelay(attemptContext, n.active.endpoint, card, request)
+		cancel()
+		if result := status.Inspection; err == nil {
+			n.waitForBFDFailures(ctx, status.BFDFailureCount)
+			return session.Inspection{
+				IsOpen: result.State == cardlink.ConnectionOpen, IsResetLocally: result.State == cardlink.ConnectionReset,
+				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, MayRestart: result.MayRestart,
+			}
+		}
+		// A lack of descriptors can last, and must not delay the reaction to a link failure.
+		if errors.Is(err, syscall.EMFILE) || wait.Sleep(ctx, inspectionInterval) != nil {
+			break
+		}
+	}
+	return session.Inspection{}
+}
+
+func (n *neighbor) getCard() fabric.Member {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return fabric.CardMember(n.link.card)
+}
