@@ -1,9 +1,13 @@
 package config
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/netip"
 	"reflect"
+	"slices"
 	"strings"
 
 	"nsfr/internal/platform/yamlfile"
@@ -45,34 +49,60 @@ func GetResetReason(before, after *Router, address netip.Addr) string {
 		return "port disabled"
 	}
 	var changed []string
-	compare := func(name string, previousValue, nextValue any) {
-		if previousValue != nextValue {
-			changed = append(changed, name)
+	nextSettings := after.listSessionSettings(next)
+	for _, setting := range before.listSessionSettings(previous) {
+		if slices.ContainsFunc(nextSettings, func(other sessionSetting) bool { return other.name == setting.name && other != setting }) {
+			changed = append(changed, setting.name)
 		}
 	}
-	compare("as", previous.AS, next.AS)
-	compare("transport", previous.Transport, next.Transport)
-	compare("families", route.NewFamilySet(previous.Families...), route.NewFamilySet(next.Families...))
-	compare("hold_time", *previous.HoldTime, *next.HoldTime)
-	compare("graceful_restart", *previous.GracefulRestart, *next.GracefulRestart)
-	compare("route_reflector_client", *previous.RouteReflectorClient, *next.RouteReflectorClient)
-	compare("ttl_security", *previous.TTLSecurity, *next.TTLSecurity)
-	compare("password", previous.Password, next.Password)
-	compare("port name", previous.Port, next.Port)
-	compare("port card", previousPort.Card, nextPort.Card)
-	for _, family := range previous.Families {
-		compare("port "+family.String(), previousPort.GetLinkAddress(family), nextPort.GetLinkAddress(family))
-	}
-	if !previousPort.BFD.Disabled && !nextPort.BFD.Disabled {
-		compare("BFD transport", previousPort.BFD.Transport, nextPort.BFD.Transport)
-	}
-	if previous.AS == before.AS {
-		compare("cluster_id", before.BGP.ClusterID, after.BGP.ClusterID)
+	if !previousPort.BFD.Disabled && !nextPort.BFD.Disabled && previousPort.BFD.Transport != nextPort.BFD.Transport {
+		changed = append(changed, "BFD transport")
 	}
 	if len(changed) == 0 {
 		return ""
 	}
 	return strings.Join(changed, ", ") + " changed"
+}
+
+// sessionSetting is a setting that a connection keeps until it ends.
+type sessionSetting struct {
+	name  string
+	value any
+}
+
+func (r *Router) listSessionSettings(neighbor *Neighbor) []sessionSetting {
+	port := r.FindPort(neighbor.Port)
+	settings := []sessionSetting{
+		{"as", neighbor.AS},
+		{"transport", neighbor.Transport},
+		{"families", route.NewFamilySet(neighbor.Families...)},
+		{"hold_time", *neighbor.HoldTime},
+		{"graceful_restart", *neighbor.GracefulRestart},
+		{"route_reflector_client", *neighbor.RouteReflectorClient},
+		{"ttl_security", *neighbor.TTLSecurity},
+		{"password", neighbor.Password},
+		{"port name", neighbor.Port},
+		{"port card", port.Card},
+	}
+	for _, family := range slices.Sorted(slices.Values(neighbor.Families)) {
+		settings = append(settings, sessionSetting{"port " + family.String(), port.GetLinkAddress(family)})
+	}
+	if neighbor.AS == r.AS {
+		settings = append(settings, sessionSetting{"cluster_id", r.BGP.ClusterID})
+	}
+	return settings
+}
+
+// HashSessionSettings identifies the settings with which a neighbor of the complete config
+// r connects. If two results differ, GetResetReason gives a reason. Both processors
+// compute it, so another formula needs another version of the fabric protocol.
+func (r *Router) HashSessionSettings(neighbor *Neighbor) uint64 {
+	var text []byte
+	for _, setting := range r.listSessionSettings(neighbor) {
+		text = fmt.Appendf(text, "%s %q\n", setting.name, fmt.Sprint(setting.value))
+	}
+	hash := sha256.Sum256(text)
+	return binary.BigEndian.Uint64(hash[:])
 }
 
 // CheckCommit returns an error for each difference between two complete configs

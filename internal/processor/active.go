@@ -78,6 +78,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.replication.RunRetention)
 		tasks.Go(func() { p.priority.followEpoch(a) })
 		tasks.Go(a.publishCheckpoints)
+		tasks.Go(func() { a.rib.EnforceLimits(a.ctx) })
 	}
 	<-epochContext.Done()
 	return nil
@@ -104,6 +105,7 @@ func (p *processor) startActive(a *active) error {
 	a.mutex.Lock()
 	a.applyLayout(current, inherited.snapshot.Directory)
 	if inherited.isLoaded {
+		a.checkContinued(current, &inherited)
 		a.promoteTables(current, inherited)
 	} else {
 		for _, family := range route.Families {
@@ -112,6 +114,9 @@ func (p *processor) startActive(a *active) error {
 	}
 	a.startSessions(current, inherited)
 	a.mutex.Unlock()
+	for address, failure := range inherited.failures {
+		a.getNeighbors()[address].peer.Fail(failure)
+	}
 	failpoint.CrashIfEnabled("takeover-sessions-started")
 	a.takeover.begin(inherited)
 	a.holdDown(p.getFatalNeighbor())

@@ -20,7 +20,9 @@ type inheritance struct {
 	isLoaded  bool
 	continued map[netip.Addr]*replication.Continued
 	retained  map[netip.Addr]*retainedNeighbor
-	// config is the one that the continued connections ran with.
+	// failures has the error with which a continued connection ends at once.
+	failures map[netip.Addr]error
+	// config is that of the standby's tables. A connection may be older.
 	config compiledConfig
 }
 
@@ -43,9 +45,6 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 		inherited.config = held.layout.config
 		tail, continued, err := state.TakeOver(a.ctx, replication.Successor{
 			Endpoint: a.endpoint, Epoch: a.epoch, Programmer: a.programmer, Logger: a.logger,
-			MayContinue: func(session *replication.HeldSession) bool {
-				return current.keepsConnection(inherited.config, session.Neighbor)
-			},
 		})
 		if err == nil {
 			a.tables, a.rib = held, held.rib
@@ -66,21 +65,14 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 	return inherited, err
 }
 
-// promoteTables makes the standby's RIB the active one. It removes from
-// inherited the connections that current ends, which may be a commit since inherit began.
+// promoteTables makes the standby's RIB the active one.
 func (a *active) promoteTables(current *layout, inherited inheritance) {
 	promotion := rib.Promotion{
 		FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Sequence: inherited.snapshot.Position.Sequence,
 		Resumed: map[*rib.Stream]replication.Watermarks{}, Awaited: map[*rib.Neighbor]route.FamilySet{},
 	}
-	for address, continued := range inherited.continued {
-		if continued.Routes == a.tables.routes[address] && current.config.keepsConnection(inherited.config, address) {
-			promotion.Resumed[continued.Stream] = continued.Watermarks
-		} else {
-			_ = continued.Relay.Close() // The card resets the connection.
-			delete(inherited.continued, address)
-			inherited.retained[address] = &retainedNeighbor{Retained: replication.Retained{Description: continued.Description, Routes: continued.Routes}}
-		}
+	for _, continued := range inherited.continued {
+		promotion.Resumed[continued.Stream] = continued.Watermarks
 	}
 	a.adoptRetainedPaths(current, inherited)
 	for index := range current.config.Neighbors {

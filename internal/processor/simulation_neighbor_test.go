@@ -58,6 +58,8 @@ type scriptedNeighbor struct {
 	holdsTransfer bool
 	// isProtected is set while a takeover must keep the connection.
 	isProtected bool
+	// expectedCease is the NOTIFICATION with which the router must end the connection, or nil.
+	expectedCease []byte
 	// mayBeRestarting is set from a takeover without protection until the next convergence.
 	mayBeRestarting bool
 	hasEndOfRIB     route.FamilySet
@@ -111,6 +113,9 @@ func (n *scriptedNeighbor) serve(connection net.Conn) {
 			n.establish(connection)
 		case messageType == bgp.TypeUpdate && isCurrent:
 			n.receiveUpdate(message)
+		case isCurrent && slices.Equal(message, n.expectedCease):
+			n.expectedCease, n.received, err = nil, [prefixCount]receivedRoute{}, net.ErrClosed
+			n.disconnect()
 		case messageType == bgp.TypeOpen && isEstablished, messageType == bgp.TypeNotification && isCurrent:
 			n.reportViolation("neighbor %d has received message %x while established", n.index, message)
 		}
@@ -177,6 +182,12 @@ func (n *scriptedNeighbor) resetHard() {
 	n.flush(1)
 	n.received = [prefixCount]receivedRoute{}
 	n.disconnect()
+}
+
+// expectHardReset requires that the router ends the connection with code.
+func (n *scriptedNeighbor) expectHardReset(code bgp.ErrorCode, data ...byte) {
+	n.interruptHistories(path{})
+	n.expectedCease = bgp.NewNotification(code, data...).WrapInHardReset().Append(nil)
 }
 
 // interruptHistories records that the router may see gap before it has each path again.
@@ -284,6 +295,9 @@ func (n *scriptedNeighbor) decodePrefixes(sections [2]bgp.Routes) (indexes []int
 
 // compareWithColdStart returns the first difference from what a new router would send.
 func (n *scriptedNeighbor) compareWithColdStart() error {
+	if n.expectedCease != nil {
+		return fmt.Errorf("neighbor %d has not received the NOTIFICATION %x", n.index, n.expectedCease)
+	}
 	if n.hasEndOfRIB != route.NewFamilySet(route.IPv4, route.IPv6) {
 		return fmt.Errorf("neighbor %d has End-of-RIB %v, expected both families", n.index, n.hasEndOfRIB)
 	}

@@ -613,7 +613,7 @@ func TestCommitDuringATakeoverResetsItsSessions(t *testing.T) {
 		}
 		s.electStandby()
 		s.churnUntilBlocked(channel{fabric.ServiceCardControl, fabric.CardMember(0)}, convergenceTimeout)
-		s.endEpoch("commit", false)
+		s.expectResetByCommit()
 		s.shortensHoldTime.Store(true)
 		s.revision.Add(1)
 		s.deliverConfig(s.processors[s.epoch.Slot])

@@ -49,11 +49,7 @@ func (s *connectionStream) Close() {
 }
 
 func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
-	cease := bgp.NewNotification(bgp.AdministrativeShutdown)
-	if s.negotiated.GracefulNotification {
-		cease = cease.WrapInHardReset()
-	}
-	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, GracefulRestart: s.negotiated.GracefulRestart, ShutdownNotification: cease.Append(nil), MayRestart: s.negotiated.MayRestart()}
+	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, GracefulRestart: s.negotiated.GracefulRestart, ShutdownNotification: encodeHardCease(bgp.AdministrativeShutdown, s.negotiated), MayRestart: s.negotiated.MayRestart()}
 	if _, err := writer.Write(cardlink.AppendSessionParameters(nil, parameters)); err != nil {
 		return err
 	}
@@ -63,6 +59,15 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 		writer:      pacedWriter{ctx: ctx, writer: writer, bandwidth: a.bandwidth, isPaced: s.neighbor.hasPacedPort},
 		waitForCard: func() error { return a.programmer.WaitForCard(ctx, s.relay.GetCard()) },
 	})
+}
+
+// encodeHardCease returns a NOTIFICATION with code after which the neighbor deletes the routes.
+func encodeHardCease(code bgp.ErrorCode, negotiated session.Negotiated) []byte {
+	cease := bgp.NewNotification(code)
+	if negotiated.GracefulNotification {
+		cease = cease.WrapInHardReset()
+	}
+	return cease.Append(nil)
 }
 
 // exportWriter writes nothing before the neighbor's own card holds it, so that

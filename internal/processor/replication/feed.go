@@ -194,7 +194,7 @@ func (f *feed) takeBatch() (next batch, err error) {
 	if err := f.ctx.Err(); err != nil {
 		return next, err
 	}
-	if !f.isEnabled {
+	if f.wasDisabled {
 		return next, errDisabled
 	}
 	next = batch{dropped: f.dropped, flushed: f.flushed, layout: f.layout, ports: f.ports}

@@ -123,7 +123,7 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 		return errDisabled.Error()
 	case !s.isConnected:
 		return "no standby is connected"
-	case !s.hasMirror:
+	case !s.hasMirror || s.wasDisabled:
 		return "the standby is loading the FIB"
 	case slices.ContainsFunc(cards, lacksJournal), !s.programmer.FitsCardJournal(s.mirrored.Sequence):
 		return "a card does not retain the FIB changes that the standby lacks"

@@ -56,6 +56,9 @@ type Sender struct {
 	layout    *Layout
 	ports     *[]rib.Port
 	sessions  map[cardlink.ConnectionID]*Session
+	// wasDisabled is set if the mirror may lack changes of attributes, since nonstop
+	// routing has been disabled after its stream started.
+	wasDisabled bool
 	// cancelFeed ends the latest feed.
 	cancelFeed context.CancelFunc
 	// resumeTimer runs while no feed does.
@@ -93,7 +96,7 @@ func NewSender(ctx context.Context, table *rib.RIB, programmer *cardlink.Program
 func (s *Sender) SetLayout(layout Layout, isEnabled bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.layout, s.isEnabled = &layout, isEnabled
+	s.layout, s.isEnabled, s.wasDisabled = &layout, isEnabled, s.wasDisabled || !isEnabled
 	s.changed.Notify()
 }
 
@@ -192,7 +195,7 @@ func (s *Sender) connectStandby(received request) (started start, isEnabled bool
 		return started, false
 	}
 	started.KeepsTables = received.Mirror == nil
-	if received.Mirror != nil && s.hasMirror {
+	if received.Mirror != nil && s.hasMirror && !s.wasDisabled {
 		_, _, started.KeepsTables = s.programmer.ReadJournal(received.Mirror.Sequence)
 	}
 	for id, session := range s.sessions {
@@ -210,6 +213,7 @@ func (s *Sender) connectStandby(received request) (started start, isEnabled bool
 		s.mirrored, s.minWatermark, s.lastRouteSequence = position{}, 0, 0
 	}
 	s.hasStandby, s.isConnected, s.hasMirror, s.dropped, s.flushed = true, true, false, nil, nil
+	s.wasDisabled = false
 	s.resumeTimer.Stop()
 	return started, true
 }

@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
@@ -36,8 +39,6 @@ type Successor struct {
 	Epoch      fabric.Epoch
 	Programmer *cardlink.Programmer
 	Logger     *slog.Logger
-	// MayContinue reports whether the current config allows the connection.
-	MayContinue func(*HeldSession) bool
 }
 
 // TakeOver brings the state up to what the cards hold: the FIB, and the input of
@@ -49,7 +50,6 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 			s.releaseSession(id)
 		}
 	}
-	// The cards close the connections soon, so those do not wait for the FIB.
 	var attempts sync.WaitGroup
 	results := make([]struct {
 		Continued
@@ -115,8 +115,8 @@ func (h *HeldSession) isCurrent(directory fib.Directory) bool {
 
 func (s *State) continueSession(ctx context.Context, successor Successor, result *Continued) (err error) {
 	defer result.closeSpare()
-	if !successor.MayContinue(result.HeldSession) || failpoint.IsEnabled("restart-protected-sessions") {
-		return fmt.Errorf("the config of %s has changed", result.Neighbor)
+	if failpoint.IsEnabled("restart-protected-sessions") {
+		return errors.New("failpoint restart-protected-sessions")
 	}
 	if result.Relay, err = result.requestContinuation(ctx, successor); err != nil {
 		return err
@@ -139,7 +139,7 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 
 // requestContinuation dials again if the spare connection has failed.
 func (h *HeldSession) requestContinuation(ctx context.Context, successor Successor) (*cardlink.RelayConn, error) {
-	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	ctx, cancel := wait.WithRunningTimeout(ctx, drainTimeout)
 	defer cancel()
 	request := cardlink.RelayRequest{Epoch: successor.Epoch, Neighbor: h.Neighbor, Action: cardlink.RelayContinue, ID: h.ID, InputOffset: h.Input.Offset}
 	if spare := h.spare; spare != nil {
@@ -159,12 +159,10 @@ func drainInput(result *Continued, importer session.Importer) error {
 	input := make([]byte, 0, min(relay.Status.InputEnd-result.Input.Offset, cardlink.MaxRetainedInput))
 	appliedSize := 0
 	for len(input) < cap(input) {
-		if err := relay.SetReadDeadline(time.Now().Add(drainTimeout)); err != nil {
-			return err
-		}
+		timer := wait.WatchConnection(relay, drainTimeout)
 		count, err := relay.Read(input[len(input):cap(input)])
-		if err != nil {
-			return fmt.Errorf("read the retained input: %w", err)
+		if !timer.Stop() || err != nil {
+			return fmt.Errorf("read the retained input: %w", cmp.Or(err, os.ErrDeadlineExceeded))
 		}
 		input = input[:len(input)+count]
 		appliedSize += result.Input.Replay(input[appliedSize:], importer)

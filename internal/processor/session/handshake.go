@@ -138,6 +138,7 @@ func negotiate(config Config, open bgp.Open) (*Negotiated, error) {
 		MaxMessageLength:     bgp.MaxMessageLength,
 		GracefulRestart:      config.GracefulRestart && open.GracefulRestart.Present,
 		GracefulNotification: config.GracefulRestart && open.GracefulRestart.Notification,
+		SettingsHash:         config.SettingsHash,
 	}
 	if open.ExtendedMessage {
 		negotiated.MaxMessageLength = bgp.MaxExtendedMessageLength

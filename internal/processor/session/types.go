@@ -30,6 +30,8 @@ type Config struct {
 	GracefulRestart bool
 	// GracePeriod is the Restart Time sent, and the limit for a neighbor's restart.
 	GracePeriod time.Duration
+	// SettingsHash also covers the settings that only the card and the RIB apply.
+	SettingsHash uint64
 }
 
 // NewConfig extracts the session settings of a neighbor of a complete router.
@@ -43,6 +45,7 @@ func NewConfig(router *config.Router, neighbor *config.Neighbor) Config {
 		Passive:         *neighbor.Passive,
 		GracefulRestart: *neighbor.GracefulRestart,
 		GracePeriod:     router.BGP.GracePeriod,
+		SettingsHash:    router.HashSessionSettings(neighbor),
 	}
 }
 
@@ -161,6 +164,8 @@ type Negotiated struct {
 	// GracefulNotification if both set its N bit.
 	GracefulRestart      bool `json:"graceful_restart"`
 	GracefulNotification bool `json:"graceful_notification"`
+	// SettingsHash is that of the Config with which the connection was opened.
+	SettingsHash uint64 `json:"settings_hash"`
 }
 
 // MayRestart reports whether any routes are retained when the neighbor closes the connection.
