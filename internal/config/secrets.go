@@ -21,18 +21,20 @@ const passwordKey = "password"
 // Redact returns text without its passwords. It keeps comments, except those
 // that could hold a password or its end.
 func Redact(text []byte) ([]byte, error) {
+	hasKey := bytes.Contains(bytes.ToLower(text), []byte(passwordKey))
 	// Only an escape can spell the key in another way.
-	if !bytes.Contains(bytes.ToLower(text), []byte(passwordKey)) && !bytes.ContainsRune(text, '\\') {
+	if !hasKey && !bytes.ContainsRune(text, '\\') {
 		return text, nil
 	}
 	document, err := yamlfile.Parse("config", text)
 	if err != nil {
 		return nil, err
 	}
-	if !redactNode(document.Root) {
+	// The tree lacks some comments, such as one after "{", so it cannot show that text is safe.
+	if !redactNode(document.Root) && !hasKey {
 		return text, nil
 	}
-	return yamlfile.Marshal(document.Root)
+	return document.Rewrite()
 }
 
 // visitPasswords calls visit for each password below root that is not empty.
@@ -64,12 +66,20 @@ func redactNode(root *yaml.Node) bool {
 	isChanged := len(passwordLines) > 0
 	yamlfile.VisitNodes(root, func(node *yaml.Node) {
 		for _, comment := range []*string{&node.HeadComment, &node.LineComment, &node.FootComment} {
-			if *comment != "" && (comment == &node.LineComment && passwordLines[node.Line] || mentionsPassword(*comment, passwords)) {
+			if *comment != "" && (comment == &node.LineComment && (passwordLines[node.Line] || passwordLines[getLastLine(node)]) || mentionsPassword(*comment, passwords)) {
 				*comment, isChanged = "# "+Redacted, true
 			}
 		}
 	})
 	return isChanged
+}
+
+// getLastLine returns the line of the last value in node.
+func getLastLine(node *yaml.Node) int {
+	for len(node.Content) > 0 {
+		node = node.Content[len(node.Content)-1]
+	}
+	return node.Line
 }
 
 func mentionsPassword(comment string, passwords []string) bool {
@@ -125,5 +135,5 @@ func RestoreSecrets(name string, text []byte, current *Router) ([]byte, error) {
 	if !isChanged {
 		return text, nil
 	}
-	return yamlfile.Marshal(document.Root)
+	return document.Rewrite()
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/scheduling"
@@ -191,13 +192,16 @@ func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
 }
 
 // monitor returns when process has exited. It terminates the process when ctx ends,
-// and kills it if it sends no heartbeat although it is not waiting for a CPU.
+// and kills it if it sends no heartbeat although it is not waiting for a CPU. A process
+// of release 0.3.0 never sends one, so until the first, an answer of its API counts instead.
 func (c *child) monitor(ctx context.Context, process *process) {
 	defer context.AfterFunc(ctx, func() { c.terminate(process) })()
 	stall, count := watchdog.Stall{PID: process.pid}, c.heartbeatCount.Load()
+	initialCount := count
 	for interval := watchdog.PollInterval; !process.waitForExit(interval); {
 		previousCount := count
-		if count, interval = c.heartbeatCount.Load(), watchdog.PollInterval; count != previousCount {
+		if count, interval = c.heartbeatCount.Load(), watchdog.PollInterval; count != previousCount ||
+			count == initialCount && isAPIResponding(api.GetAddress(c.files.Chassis, c.member)) {
 			stall.Reset()
 			c.sampleOOMKills()
 			interval = replyTimeout

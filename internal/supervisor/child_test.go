@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -115,5 +119,30 @@ func TestProcessorLearnsWhetherItsPredecessorWasKilledFromOutside(t *testing.T) 
 				t.Errorf("the values of %s are %v, expected false and %s", externalKillVariable, values[:2], expected)
 			}
 		})
+	}
+}
+
+func TestProcessWithoutHeartbeatsIsKeptWhileItsAPIAnswers(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	command := exec.Command("sleep", "4")
+	forkMutex.Lock()
+	err := command.Start()
+	if forkMutex.Unlock(); err != nil {
+		t.Fatal(err)
+	}
+	process, err := openProcess(command.Process.Pid)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer process.close()
+	var files StartupFiles
+	files.Chassis.API = netip.MustParseAddrPort(server.Listener.Addr().String())
+	child := newChild(Options{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}, files, fabric.ProcessorMember(0))
+	child.stuckTimeout = time.Second
+	child.monitor(t.Context(), process)
+	if err := command.Wait(); err != nil {
+		t.Errorf("the process ended with %v, expected no kill", err)
 	}
 }

@@ -58,7 +58,7 @@ func Open(directory string, logger *slog.Logger) (*Store, error) {
 		verified: map[string]verification{}, snapshots: map[SnapshotID]knownSnapshot{}, texts: map[Hash][]byte{},
 	}
 	files, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !statefile.IsDamage(err) {
 		return nil, err
 	}
 	for _, file := range files {
@@ -126,6 +126,13 @@ func (s *Store) Get(id SnapshotID) (Snapshot, error) {
 		return Snapshot{}, fmt.Errorf("%w: snapshot %s of revision %d is not stored", ErrUnknownRevision, id.Hash, id.Revision)
 	}
 	return known.Snapshot, nil
+}
+
+// GetRollbackID returns the ID of the rollback of snapshot id, or zero. It reads no file.
+func (s *Store) GetRollbackID(id SnapshotID) SnapshotID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.snapshots[id].rollbackID
 }
 
 // GetConfig returns the latest config of snapshot id, if it is or was held. It reads no file.

@@ -78,6 +78,13 @@ func (m *Machine) holdsConfig() bool { return m.holds(m.getCurrentSnapshot()) }
 // GetCommitted returns the latest version that this processor knows to be committed.
 func (m *Machine) GetCommitted() Version { return m.config.committed }
 
+// IsAccepted reports whether a majority holds id in memory, in the epoch that published
+// it. Only a restart of the whole router before their fsyncs can then discard it.
+func (m *Machine) IsAccepted(id SnapshotID) bool {
+	return m.record.Version == Version{Epoch: m.record.Epoch, Snapshot: id} && m.role != RoleLearning &&
+		m.hasMajority(firstRound, func(state State) bool { return state.Record == m.record })
+}
+
 // IsServing reports whether this processor is active and has committed the
 // config under its own epoch. Only then may it answer a read or propose a change.
 func (m *Machine) IsServing() bool {

@@ -25,6 +25,8 @@ type electionState struct {
 	vacantSince  time.Duration
 	preVoteRound Round
 	claim        fabric.Epoch
+	// claimRound is answered by the processes that have received claim.
+	claimRound Round
 
 	// interruptedIncarnations holds, for each member, the incarnation that lost
 	// its connection to this processor while it was active.
@@ -127,6 +129,7 @@ func (m *Machine) willBeAbleToVote(state State) bool {
 func (m *Machine) claimEpoch() {
 	m.role = RoleCandidate
 	m.election.claim = fabric.Epoch{Counter: m.record.Epoch.Counter + 1, Slot: uint8(m.self)}
+	m.election.claimRound = Round(m.lastStampTime + 1)
 }
 
 // isOtherProcessorPreferred reports whether the other processor gets the first
@@ -150,8 +153,8 @@ func (m *Machine) isOtherProcessorPreferred() bool {
 	return order > 0 || order == 0 && wasActive
 }
 
-// advanceCandidacy has no timeout, because a slow fsync must not restart it. It
-// ends when the candidate has won or can no longer win.
+// advanceCandidacy has no timeout, because a slow fsync or a wait for a CPU must not
+// restart it. It ends when the candidate has won or can no longer win.
 func (m *Machine) advanceCandidacy() {
 	claim := m.election.claim
 	hasVoted := func(state State) bool { return state.Epoch == claim && state.EpochDurable }
@@ -159,7 +162,7 @@ func (m *Machine) advanceCandidacy() {
 		return hasVoted(state) || m.willBeAbleToVote(state) || state.Epoch == claim && !state.DiskFailed
 	}
 	switch {
-	case m.record.Epoch.Compare(claim) > 0 || !m.holdsConfig() || !m.hasMajority(firstRound, mayVote):
+	case m.record.Epoch.Compare(claim) > 0 || !m.holdsConfig() || !m.mayReachMajority(m.election.claimRound, mayVote):
 		m.role, m.election = RoleVoter, electionState{}
 	case m.hasMajority(firstRound, hasVoted):
 		m.role, m.cause = RoleActive, m.getCommonCause()

@@ -189,6 +189,9 @@ func (m *Machine) FinishStore(record Record, succeeded bool) {
 // ReportDiskFailure reports that a write would fail. The next successful one ends the failure.
 func (m *Machine) ReportDiskFailure() { m.diskFailed = true }
 
+// ReportRecordLoss reports that the stored record has been deleted, so that it is stored again.
+func (m *Machine) ReportRecordLoss() { m.durable = Record{} }
+
 // SetHealth replaces the health of this process.
 func (m *Machine) SetHealth(health Health) { m.health = health }
 

@@ -36,6 +36,19 @@ func (m *Machine) hasMajority(round Round, condition func(State) bool) bool {
 	return m.countVoters(round, condition) >= m.quorums.Majority
 }
 
+// mayReachMajority reports whether a majority remains of the reachable voters that
+// satisfy condition or have not answered round. An old state is no refusal.
+func (m *Machine) mayReachMajority(round Round, condition func(State) bool) bool {
+	count := 0
+	for member := range m.getReachable().All() {
+		state, _ := m.GetMemberState(member)
+		if state.Role != RoleLearning && (condition(state) || member != m.self && !m.peers[member].hasAnswered(round)) {
+			count++
+		}
+	}
+	return count >= m.quorums.Majority
+}
+
 func (m *Machine) countVoters(round Round, condition func(State) bool) (count int) {
 	if condition(m.GetState()) {
 		count++

@@ -80,6 +80,14 @@ func (m *Machine) checkElectorate(electorate fabric.MemberSet) error {
 
 func hasWorkingDisk(state State) bool { return !state.DiskFailed && !state.DiskStalled }
 
+// CheckDisks returns nil if a majority could store a vote.
+func (m *Machine) CheckDisks() error {
+	if !m.hasMajority(firstRound, hasWorkingDisk) {
+		return fmt.Errorf("fewer than %d processes are reachable and able to vote", m.quorums.Majority)
+	}
+	return nil
+}
+
 // CheckStandby returns nil if the standby is synchronized, as far as this
 // process knows, and otherwise the reason.
 func (m *Machine) CheckStandby() error {
@@ -115,8 +123,8 @@ func (m *Machine) explainNoActiveProcessor() error {
 	case !first.HoldsConfig && !second.HoldsConfig:
 		return fmt.Errorf("%w: no reachable processor holds the committed config, revision %d",
 			ErrNoActiveProcessor, m.getCurrentSnapshot().Revision)
-	case !m.hasMajority(firstRound, hasWorkingDisk):
-		return fmt.Errorf("%w: fewer than %d processes are reachable and able to vote", ErrNoActiveProcessor, m.quorums.Majority)
+	case m.CheckDisks() != nil:
+		return fmt.Errorf("%w: %w", ErrNoActiveProcessor, m.CheckDisks())
 	}
 	return ErrNoActiveProcessor
 }

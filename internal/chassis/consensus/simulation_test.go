@@ -223,3 +223,30 @@ func TestSimulatedVacancyIsKnownToARestartedProcessor(t *testing.T) {
 		}
 	})
 }
+
+// TestSimulatedStallDuringElection stops all or most processes, with their connections
+// open, at a random point of an election. The candidate must still win the epoch that it claimed.
+func TestSimulatedStallDuringElection(t *testing.T) {
+	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
+		c := newChassis(s, 8)
+		candidate, expected := c.slots[0], fabric.Epoch{Counter: 1}
+		if s.DrawChance(0.5) {
+			c.Trace("takeover")
+			c.waitForCommit(convergenceTimeout)
+			c.RunFor(consensus.HeartbeatTimeout)
+			c.Schedule(100*time.Millisecond, c.crashProcess(c.slots[0]))
+			candidate, expected = c.slots[1], fabric.Epoch{Counter: 2, Slot: 1}
+		}
+		for c.Violation == nil && (candidate.process == nil || candidate.process.observed.role != consensus.RoleCandidate) {
+			c.RunFor(20 * time.Microsecond)
+		}
+		c.RunFor(c.DrawDuration(time.Microsecond, 4*c.maximumLatency))
+		duration, stalled := c.DrawDuration(consensus.HeartbeatTimeout, maximumFaultDuration), c.slots[2*s.IntN(2):]
+		for _, slot := range stalled {
+			c.Schedule(duration, c.starveProcess(slot))
+		}
+		if c.RunFor(duration + convergenceTimeout); c.decided.Epoch != expected {
+			c.ReportViolation("epoch %s was won, expected %s", c.decided.Epoch, expected)
+		}
+	}, "takeover")
+}

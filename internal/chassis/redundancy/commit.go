@@ -18,7 +18,7 @@ type readPoint struct {
 	term     *activeTerm
 	snapshot configstore.Snapshot
 	rollback pendingRollback
-	// standbyError is nil if the standby is ready.
+	// standbyError is nil if the standby is ready, and a new snapshot may be stored.
 	standbyError error
 }
 
@@ -37,7 +37,11 @@ func (n *Node) read(ctx context.Context, isSettled func(consensus.Round) bool) (
 			return false
 		}
 		point.term, point.rollback, point.standbyError = n.term, n.rollback, n.machine.CheckStandby()
-		point.snapshot, storeError = n.store.Get(n.machine.GetCommitted().Snapshot)
+		if n.isRollbackVolatile() {
+			// Storing a successor would delete the snapshot that the votes on the disks still name.
+			point.standbyError = errRollbackVolatile
+		}
+		point.snapshot, storeError = n.store.Get(n.getEffectiveSnapshot())
 		return true
 	})
 	if err = errors.Join(err, storeError); err != nil {
@@ -50,7 +54,7 @@ func (n *Node) read(ctx context.Context, isSettled func(consensus.Round) bool) (
 }
 
 func (n *Node) readSnapshot(ctx context.Context) (configstore.Snapshot, error) {
-	point, err := n.read(ctx, func(consensus.Round) bool { return true })
+	point, err := n.read(ctx, func(consensus.Round) bool { return !n.rollback.wasOverdue })
 	return point.snapshot, err
 }
 
@@ -64,7 +68,8 @@ func (n *Node) runExclusive(ctx context.Context, change func(readPoint) error) e
 		return refuse(fmt.Errorf("%w: %w", consensus.ErrCommitInProgress, context.Cause(ctx)))
 	}
 	point, err := n.read(ctx, func(round consensus.Round) bool {
-		return n.machine.GetProposal().Phase != consensus.PhasePublished && n.machine.IsOtherProcessorCurrent(round)
+		lacksDisks := n.isRollbackVolatile() && n.machine.CheckDisks() != nil
+		return (n.machine.GetProposal().Phase != consensus.PhasePublished || lacksDisks) && n.machine.IsOtherProcessorCurrent(round)
 	})
 	if err != nil {
 		return err
@@ -137,7 +142,7 @@ func (n *Node) commitSnapshot(ctx context.Context, point readPoint, snapshot con
 	stagingContext, cancel = context.WithTimeoutCause(stagingContext, transferTimeout, fmt.Errorf("the config was not stored in %s", transferTimeout))
 	defer cancel()
 	id, _, err := snapshot.Encode()
-	if err == nil {
+	if err = cmp.Or(err, context.Cause(stagingContext)); err == nil {
 		failpoint.CrashIfEnabled("commit-before-store")
 		err = n.changeStore(stagingContext, func() error {
 			_, err := n.store.Put(snapshot, configstore.NewLocalSource(text))
@@ -160,15 +165,20 @@ func (n *Node) commitSnapshot(ctx context.Context, point readPoint, snapshot con
 	return n.waitForDelivery(ctx, id.Revision)
 }
 
-// replicate proposes the stored snapshot id and waits for the outcome. The wait
-// for the standby also ends with stagingContext, which derives from ctx.
-func (n *Node) replicate(ctx, stagingContext context.Context, term *activeTerm, id configstore.SnapshotID, propose func(configstore.SnapshotID) error) error {
+func (n *Node) proposeInTerm(term *activeTerm, id configstore.SnapshotID, propose func(configstore.SnapshotID) error) error {
 	err := consensus.ErrEpochEnded
 	n.update(func() {
 		if n.term == term {
 			err = propose(id)
 		}
 	})
+	return err
+}
+
+// replicate proposes the stored snapshot id and waits for the outcome. The wait
+// for the standby also ends with stagingContext, which derives from ctx.
+func (n *Node) replicate(ctx, stagingContext context.Context, term *activeTerm, id configstore.SnapshotID, propose func(configstore.SnapshotID) error) error {
+	err := n.proposeInTerm(term, id, propose)
 	if err != nil {
 		return refuse(err)
 	}

@@ -81,6 +81,9 @@ func linkFiles(source, destination string) error {
 		return err
 	}
 	files, err := os.ReadDir(source)
+	if statefile.IsDamage(err) {
+		err = nil
+	}
 	for _, file := range files {
 		if !file.Type().IsRegular() {
 			continue

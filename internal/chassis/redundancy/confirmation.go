@@ -7,10 +7,14 @@ import (
 
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 )
 
-var errRollbackDue = errors.New("the deadline of the unconfirmed revision has passed")
+var (
+	errRollbackDue      = errors.New("the deadline of the unconfirmed revision has passed")
+	errRollbackVolatile = errors.New("too few processes can write to their disks to store the automatic rollback")
+)
 
 // pendingRollback is the confirmation deadline of a committed snapshot on the
 // monotonic clock. Each processor derives it when it learns of the commit, so that
@@ -20,11 +24,33 @@ type pendingRollback struct {
 	// confirmation is nil if the snapshot has none.
 	confirmation *configstore.Confirmation
 	deadline     time.Time
+	rollbackID   configstore.SnapshotID
+	// wasOverdue is set if the deadline had passed when this processor learned of it. The
+	// rollback may then have been visible before a restart, so reads wait for it.
+	wasOverdue bool
+}
+
+// isRollbackVolatile reports whether an automatic rollback is in effect that no majority
+// has fsynced. A restart that loses it derives it again from the passed deadline. It is
+// called under the mutex only, like getEffectiveSnapshot.
+func (n *Node) isRollbackVolatile() bool {
+	return n.acceptedRollback.Revision > n.machine.GetCommitted().Snapshot.Revision
+}
+
+// getEffectiveSnapshot returns the snapshot that the router runs and reads return.
+func (n *Node) getEffectiveSnapshot() configstore.SnapshotID {
+	if n.isRollbackVolatile() {
+		return n.acceptedRollback
+	}
+	return n.machine.GetCommitted().Snapshot
 }
 
 // updateRollbackTime is called under the mutex only.
 func (n *Node) updateRollbackTime() {
-	id := n.machine.GetCommitted().Snapshot
+	if id := n.rollback.rollbackID; !id.IsZero() && n.machine.IsAccepted(id) {
+		n.acceptedRollback = id
+	}
+	id := n.getEffectiveSnapshot()
 	if id == n.rollback.snapshotID {
 		return
 	}
@@ -33,6 +59,7 @@ func (n *Node) updateRollbackTime() {
 		n.rollback = pendingRollback{snapshotID: id, confirmation: snapshot.Confirmation}
 		if now := time.Now(); snapshot.Confirmation != nil {
 			n.rollback.deadline = now.Add(snapshot.GetTimeUntilRollback(now))
+			n.rollback.rollbackID, n.rollback.wasOverdue = n.store.GetRollbackID(id), !n.rollback.deadline.After(now)
 		}
 	}
 }
@@ -46,7 +73,7 @@ func (r pendingRollback) limitContext(ctx context.Context) (context.Context, con
 }
 
 // enforceConfirmations rolls back each revision whose confirmation deadline passes
-// during term. It needs neither this processor's disk nor its callbacks.
+// during term. It needs no disk, and none of the callbacks.
 func (n *Node) enforceConfirmations(term *activeTerm) {
 	for term.ctx.Err() == nil {
 		if !n.waitForExpiry(term) {
@@ -73,10 +100,11 @@ func (n *Node) rollBackExpired(point readPoint) error {
 	if confirmation == nil || time.Now().Before(point.rollback.deadline) {
 		return nil
 	}
-	id, _, err := point.snapshot.RollBack().Encode()
-	if err != nil {
+	id := point.rollback.rollbackID
+	n.logger.Warn("rolling back an unconfirmed config", "revision", id.Revision, "restored_revision", confirmation.Rollback.Revision)
+	if err := n.proposeInTerm(point.term, id, n.machine.ProposeRollback); err != nil {
 		return err
 	}
-	n.logger.Warn("rolling back an unconfirmed config", "revision", id.Revision, "restored_revision", confirmation.Rollback.Revision)
-	return n.replicate(point.term.ctx, point.term.ctx, point.term, id, n.machine.ProposeRollback)
+	failpoint.CrashIfEnabled("commit-after-publish")
+	return n.waitUntil(point.term.ctx, func() bool { return n.getEffectiveSnapshot() == id })
 }

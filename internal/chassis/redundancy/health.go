@@ -3,6 +3,7 @@ package redundancy
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"runtime/pprof"
 	"syscall"
@@ -89,6 +90,10 @@ func (n *Node) probeDisk() {
 			flushTime = probeTime
 		}
 		err := n.accessDisk(func() error { return n.voteFile.probe(flushes) })
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil // The next write creates the file.
+			n.update(n.machine.ReportRecordLoss)
+		}
 		if err != nil || lastError != nil {
 			n.update(func() { n.reportProbe(err) })
 		}

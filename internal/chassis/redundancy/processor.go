@@ -40,6 +40,8 @@ type processorState struct {
 	delivered   configstore.Config
 	checkpoint  Checkpoint
 	rollback    pendingRollback
+	// acceptedRollback is the latest automatic rollback that a majority has held in memory.
+	acceptedRollback configstore.SnapshotID
 	// restoreStatus is Status.Restore.
 	restoreStatus string
 }
@@ -141,7 +143,7 @@ func (n *Node) deliverConfigs() {
 		var id configstore.SnapshotID
 		var config configstore.Config
 		err := n.waitUntil(n.ctx, func() (found bool) {
-			if id = n.machine.GetCommitted().Snapshot; id != n.deliveredID {
+			if id = n.getEffectiveSnapshot(); id != n.deliveredID {
 				config, found = n.store.GetConfig(id)
 			}
 			return found
@@ -204,7 +206,7 @@ func (n *Node) runTerms() (err error) {
 		var config configstore.Config
 		err = n.waitUntil(n.ctx, func() bool {
 			term, followed, config = n.term, n.followed, n.delivered
-			return term != nil && n.deliveredID == n.machine.GetCommitted().Snapshot || followed != nil && !n.deliveredID.IsZero()
+			return term != nil && n.deliveredID == n.getEffectiveSnapshot() || followed != nil && !n.deliveredID.IsZero()
 		})
 		switch {
 		case err != nil:

@@ -104,3 +104,34 @@ func TestStartDeletesNothingThatItCannotRead(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedDirectoriesAreRebuiltWhileRunning(t *testing.T) {
+	router := startHistory(t, 1, "one")
+	for _, directory := range router.directories[:fabric.ProcessorCount] {
+		if err := os.Rename(directory, filepath.Join(t.TempDir(), "removed")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for processor := range fabric.Member(fabric.ProcessorCount) {
+		router.waitForContent(router.getTextPath(processor, "one"), "one")
+		testutil.WaitUntil(t, "the vote is rewritten", func() bool {
+			vote, _ := redundancy.ReadVote(router.directories[processor])
+			return vote.Version.Snapshot.Revision == 2
+		})
+	}
+}
+
+func TestUnreadableVoteFileIsReplaced(t *testing.T) {
+	router := startHistory(t, 1, "one")
+	router.stops[1]()
+	path := filepath.Join(router.directories[1], redundancy.DirectoryName, "vote")
+	if err := errors.Join(os.Remove(path), os.Mkdir(path, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	router.start(1)
+	router.waitForStandby(0)
+	testutil.WaitUntil(t, "the vote is rewritten", func() bool {
+		vote, _ := redundancy.ReadVote(router.directories[1])
+		return !vote.IsZero()
+	})
+}

@@ -29,7 +29,7 @@ func (n *Node) GetStatus() Status {
 	if n.processorState == nil {
 		return status
 	}
-	status.ConfigRevision = n.machine.GetCommitted().Snapshot.Revision
+	status.ConfigRevision = n.getEffectiveSnapshot().Revision
 	status.Confirmation, status.Restore = n.rollback.confirmation, n.getRestoreStatus()
 	status.Switchovers = n.history.list()
 	status.CheckpointSequence = n.checkpoint.Sequence

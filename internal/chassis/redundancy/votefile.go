@@ -10,7 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/platform/atomicfile"
 	"nsfr/internal/platform/statefile"
 )
 
@@ -50,6 +53,8 @@ type voteFile struct {
 	// none has another historyID.
 	allocated bool
 	nextSlot  int
+	// damage is the reason why the file was unreadable when it was opened.
+	damage error
 
 	// foreignVote is the vote of another history that the file had when it was opened.
 	foreignVote Vote
@@ -64,6 +69,9 @@ func openVoteFile(directory string, history ConfigHistory, logger *slog.Logger) 
 	vote, err := file.read()
 	if err != nil {
 		return nil, consensus.Record{}, err
+	}
+	if file.damage != nil {
+		logger.Warn("the vote file is unreadable: this process relearns its state", "error", errors.Join(file.damage, file.replaceDirectory()))
 	}
 	file.historyID = cmp.Or(history.ID, vote.HistoryID)
 	file.allocated = file.allocated && vote.HistoryID == file.historyID
@@ -85,7 +93,7 @@ func openVoteFile(directory string, history ConfigHistory, logger *slog.Logger) 
 func (f *voteFile) read() (highest Vote, err error) {
 	content, err := os.ReadFile(f.path)
 	if statefile.IsDamage(err) {
-		f.logger.Warn("ignoring the vote file", "error", err)
+		f.damage = err
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Vote{}, err
 	}
@@ -173,11 +181,25 @@ func (f *voteFile) createMarker() {
 	}
 }
 
-// probe checks that the file could be written. It is safe for concurrent use. A
-// missing file is no failure, since write creates it.
-func (f *voteFile) probe(flushes bool) error {
-	if err := statefile.Probe(f.path, flushes); !errors.Is(err, fs.ErrNotExist) {
+// replaceDirectory exchanges the directory for a copy without the damaged files, because
+// a damaged inode can be neither replaced nor removed.
+func (f *voteFile) replaceDirectory() error {
+	directory := filepath.Dir(f.path)
+	copyPath, err := os.MkdirTemp(filepath.Dir(directory), DirectoryName+"-damaged-")
+	if err != nil {
 		return err
 	}
-	return nil
+	if err = linkFiles(directory, copyPath); err == nil {
+		err = os.RemoveAll(filepath.Join(copyPath, voteFileName))
+	}
+	if err == nil {
+		err = unix.Renameat2(unix.AT_FDCWD, directory, unix.AT_FDCWD, copyPath, unix.RENAME_EXCHANGE)
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(copyPath))
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(directory))
 }
+
+// probe checks that the file could be written. It is safe for concurrent use.
+func (f *voteFile) probe(flushes bool) error { return statefile.Probe(f.path, flushes) }

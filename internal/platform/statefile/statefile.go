@@ -84,20 +84,30 @@ func IsDamage(err error) bool {
 	return slices.Contains([]syscall.Errno{syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG, syscall.ESTALE, syscall.EISDIR, syscall.ENOTDIR, syscall.ELOOP}, errno)
 }
 
-// Write replaces the file at path durably, and creates its directory if needed.
+// Write replaces the file at path durably, and creates its directories if needed.
 func Write(path string, content []byte) error {
 	if err := applyDiskFailpoints(path); err != nil {
 		return err
 	}
-	directory := filepath.Dir(path)
-	err := os.Mkdir(directory, 0o700)
-	if err == nil {
-		err = atomicfile.SyncDirectory(filepath.Dir(directory))
-	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := createDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return atomicfile.Write(path, content)
+}
+
+// createDirectory is a durable os.MkdirAll.
+func createDirectory(directory string) error {
+	parent := filepath.Dir(directory)
+	err := os.Mkdir(directory, 0o700)
+	if errors.Is(err, fs.ErrNotExist) && parent != directory && createDirectory(parent) == nil {
+		err = os.Mkdir(directory, 0o700)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(parent)
 }
 
 // Overwrite durably replaces bytes inside an existing file. It allocates no

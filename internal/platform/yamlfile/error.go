@@ -44,12 +44,12 @@ func Errorf(path Path, format string, arguments ...any) error {
 // Error returns "file:line: path: cause", without the parts that are unknown.
 func (e *Error) Error() string {
 	const keptLength = 500 // A cause may quote a value of any size.
-	text := e.Cause.Error()
+	text := hideQuotedPasswords(e.Cause.Error())
 	if len(text) > 2*keptLength {
 		text = strings.ToValidUTF8(text[:keptLength]+" [...] "+text[len(text)-keptLength:], "")
 	}
 	if len(e.Path) > 0 {
-		text = e.Path.String() + ": " + text
+		text = hidePassword(e.Path.String()) + ": " + text
 	}
 	if e.File != "" {
 		text = fmt.Sprintf("%s:%d: %s", e.File, e.Line, text)
@@ -81,6 +81,9 @@ func (d *Document) Locate(err error) error {
 	located.File = d.Name
 	if located.Line == 0 {
 		_, located.Line = d.Find(located.Path)
+	}
+	if d.includesPassword(located.Path) {
+		located.Cause = errJoinedPassword
 	}
 	return &located
 }
