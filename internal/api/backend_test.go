@@ -61,7 +61,7 @@ func newTestRoute() *Route {
 	block := attributes.Append(nil, true)
 	return &Route{testPrefix, []Path{
 		{Rejected: true, WireAttributes: block},
-		{Neighbor: testNeighbor, NextHop: testNeighbor, Best: true, WireAttributes: block},
+		{Neighbor: testNeighbor, NeighborAS: 64501, NextHop: testNeighbor, Best: true, WireAttributes: block},
 	}}
 }
 

@@ -86,7 +86,9 @@ func (h *processorHandler) dumpMRT(request *http.Request, writer io.Writer) erro
 		return err
 	}
 	peers := []mrt.Peer{{AS: summary.AS, RouterID: summary.RouterID}} // The source of local routes.
+	peerASes := map[netip.Addr]uint32{}
 	for _, neighbor := range summary.Neighbors {
+		peerASes[neighbor.Address] = neighbor.AS
 		peers = append(peers, mrt.Peer{Address: neighbor.Address, AS: neighbor.AS, RouterID: neighbor.RouterID})
 	}
 	dump, err := mrt.NewWriter(writer, time.Now(), summary.RouterID, peers)
@@ -98,6 +100,9 @@ func (h *processorHandler) dumpMRT(request *http.Request, writer io.Writer) erro
 		paths = paths[:0]
 		for index := range visited.Paths {
 			if path := &visited.Paths[index]; !path.Rejected && len(path.WireAttributes) > 0 {
+				if path.NeighborAS != peerASes[path.Neighbor] {
+					return Errorf(ErrRefused, "neighbor %s was added or changed after the dump's peer table was written: repeat the dump", path.Neighbor)
+				}
 				paths = append(paths, mrt.Path{Peer: path.Neighbor, NextHop: path.NextHop, Attributes: path.WireAttributes})
 			}
 		}

@@ -132,8 +132,9 @@ type Route struct {
 // Path is one candidate for a prefix.
 type Path struct {
 	// Neighbor is invalid for a static, discard or locally originated route.
-	Neighbor netip.Addr `json:"neighbor"`
-	NextHop  netip.Addr `json:"next_hop"`
+	Neighbor   netip.Addr `json:"neighbor"`
+	NeighborAS uint32     `json:"-"`
+	NextHop    netip.Addr `json:"next_hop"`
 	// Port is a port name, PortDiscard, or empty if the next hop is unreachable.
 	Port   string `json:"port"`
 	Best   bool   `json:"best"`

@@ -20,7 +20,7 @@ func (p *processor) LookupRoute(_ context.Context, prefix netip.Prefix) (api.Rou
 	if !isFound {
 		return api.Route{}, api.Errorf(api.ErrNotFound, "no route for %s", prefix)
 	}
-	result := newRouteFormatter(active.topology.Load(), api.RouteFilter{}).format(found)
+	result := new(routeFormatter).format(found)
 	if paths := result.Paths; len(paths) > 0 && paths[0].Best && paths[0].Reason == "" {
 		paths[0].Reason = explainBestPath(paths[1:])
 	}
@@ -60,7 +60,7 @@ func (p *processor) WalkRoutes(_ context.Context, filter api.RouteFilter, visit 
 	if err != nil {
 		return err
 	}
-	formatter := newRouteFormatter(active.topology.Load(), filter)
+	formatter := routeFormatter{filter: filter}
 	for _, family := range route.Families {
 		if filter.Family != nil && *filter.Family != family {
 			continue
@@ -104,25 +104,15 @@ func (a *active) chooseWalk(filter api.RouteFilter) (func(route.Family) iter.Seq
 
 // routeFormatter converts RIB routes to API routes.
 type routeFormatter struct {
-	filter    api.RouteFilter
-	portNames map[route.PortID]string
-	addresses map[route.SourceID]netip.Addr
-	result    api.Route
+	filter api.RouteFilter
+	result api.Route
 }
 
-func newRouteFormatter(current *topology, filter api.RouteFilter) *routeFormatter {
-	formatter := &routeFormatter{
-		filter:    filter,
-		portNames: map[route.PortID]string{route.DiscardPort: api.PortDiscard},
-		addresses: map[route.SourceID]netip.Addr{},
+func formatPort(port route.PortID, names rib.Names) string {
+	if port == route.DiscardPort {
+		return api.PortDiscard
 	}
-	for name, port := range current.ports {
-		formatter.portNames[port.ID] = name
-	}
-	for address, neighbor := range current.neighbors {
-		formatter.addresses[neighbor.source] = address
-	}
-	return formatter
+	return names.PortName
 }
 
 // format returns the paths that pass the filter. The next call overwrites the result.
@@ -130,15 +120,16 @@ func (f *routeFormatter) format(found rib.Route) *api.Route {
 	f.result = api.Route{Prefix: found.Prefix.NetIP(), Paths: f.result.Paths[:0]}
 	if found.Unresolved {
 		f.addPath(api.Path{
-			Neighbor: f.addresses[found.Entry.Source], Port: f.portNames[found.Entry.Port], Best: true, Stale: true,
+			Neighbor: found.EntryNames.Neighbor.Address, Port: formatPort(found.Entry.Port, found.EntryNames), Best: true, Stale: true,
 			Reason: "installed before the switchover and not yet resent",
 		})
 	}
 	for _, path := range found.Paths {
 		f.addPath(api.Path{
-			Neighbor:       f.addresses[path.Source],
+			Neighbor:       path.Neighbor.Address,
+			NeighborAS:     path.Neighbor.AS,
 			NextHop:        path.NextHop,
-			Port:           f.portNames[path.Port],
+			Port:           formatPort(path.Port, path.Names),
 			Best:           path.Best,
 			Backup:         path.Backup,
 			Stale:          path.Stale,

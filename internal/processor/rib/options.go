@@ -55,7 +55,8 @@ type Options struct {
 
 // Port is a next hop of the FIB.
 type Port struct {
-	ID route.PortID
+	ID   route.PortID
+	Name string
 	// Peers holds the address of the link's other end in each family.
 	Peers [route.FamilyCount]netip.Addr
 	Up    bool

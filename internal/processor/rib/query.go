@@ -16,12 +16,38 @@ type Route struct {
 	// Entry is the FIB entry, which is zero if no path can be selected.
 	Entry      route.Entry
 	Unresolved bool
+	// EntryNames describes Entry.
+	EntryNames Names
 	// Paths starts with the best path, if there is one.
 	Paths []Path
 }
 
+// NeighborName is zero for a local route.
+type NeighborName struct {
+	Address netip.Addr
+	AS      uint32
+}
+
+// Names is what a SourceID and a PortID meant when a route was read. A later commit can reuse both.
+type Names struct {
+	Neighbor NeighborName
+	// PortName is empty for route.NoPort and route.DiscardPort.
+	PortName string
+}
+
+func (t *topology) getNames(source route.SourceID, port route.PortID) (names Names) {
+	if int(source) < len(t.neighborNames) {
+		names.Neighbor = t.neighborNames[source]
+	}
+	if int(port) < len(t.portNames) {
+		names.PortName = t.portNames[port]
+	}
+	return names
+}
+
 // Path is a received or local route.
 type Path struct {
+	Names
 	Source route.SourceID
 	// NextHop is invalid for a local route.
 	NextHop             netip.Addr
@@ -50,8 +76,19 @@ type describeFunc func(t *table, id uint32) Route
 func (r *RIB) lookup(prefix route.Prefix, describe describeFunc) (result Route, isFound bool) {
 	r.runShared(func() {
 		t := r.tables[prefix.Family]
-		if id, hasID := t.index.Find(prefix); hasID {
+		id, hasID := t.index.Find(prefix)
+		if !hasID {
+			return
+		}
+		var current *topology
+		for current != r.topology.Load() {
+			current = r.topology.Load()
 			result = describe(t, id)
+		}
+		result.EntryNames = current.getNames(result.Entry.Source, result.Entry.Port)
+		for index := range result.Paths {
+			path := &result.Paths[index]
+			path.Names = current.getNames(path.Source, path.Port)
 		}
 	})
 	return result, len(result.Paths) > 0 || result.Unresolved
@@ -66,10 +103,16 @@ func (r *RIB) Walk(family route.Family) iter.Seq[Route] {
 }
 
 // WalkSource is like Walk, but decodes only the path from source, or with
-// route.NoSource only the installed path. Only a rejected path has a Reason.
+// route.NoSource only what it takes to find the best path. Reason may be empty unless a path is rejected.
 func (r *RIB) WalkSource(family route.Family, source route.SourceID) iter.Seq[Route] {
 	var describer routeDescriber
-	describe := func(t *table, id uint32) Route { return describer.describeSourcePath(t, id, source) }
+	describe := func(t *table, id uint32) Route {
+		found := describer.describeSourcePath(t, id, source)
+		if source == route.NoSource && !found.Unresolved && (len(found.Paths) == 0 || !found.Paths[0].Best) {
+			return describer.describeRoute(t, id) // The prefix may await its selection.
+		}
+		return found
+	}
 	return r.walk(family, func(prefix route.Prefix) (Route, bool) { return r.lookup(prefix, describe) })
 }
 

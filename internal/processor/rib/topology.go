@@ -18,6 +18,10 @@ type topology struct {
 	portsByPeer map[netip.Addr]route.PortID
 	// sharesAS tells, by SourceID, whether another neighbor has the same AS.
 	sharesAS []bool
+	// portNames and neighborNames are indexed likewise. They keep the last user of an ID,
+	// because a selected or exported route names it for a while after its removal.
+	portNames     []string
+	neighborNames []NeighborName
 }
 
 func (t *topology) isPortUp(id route.PortID, family route.Family) bool {
@@ -52,7 +56,11 @@ func (t *topology) iterateNeighbors(yield func(*Neighbor) bool) {
 
 func (t *topology) setPorts(portsByID []Port) {
 	t.ports, t.portsByPeer = portsByID, make(map[netip.Addr]route.PortID)
+	t.portNames = slices.Clone(t.portNames)
 	for _, port := range slices.Backward(portsByID) {
+		if port.Name != "" {
+			t.portNames = setElement(t.portNames, int(port.ID), port.Name)
+		}
 		for _, peer := range port.Peers {
 			if peer.IsValid() && !isLinkScoped(peer) {
 				t.portsByPeer[peer] = port.ID
@@ -69,6 +77,9 @@ func isLinkScoped(address netip.Addr) bool {
 // setNeighbor assigns neighbor, which may be nil, to source.
 func (t *topology) setNeighbor(source route.SourceID, neighbor *Neighbor) {
 	t.neighbors = setElement(slices.Clone(t.neighbors), int(source), neighbor)
+	if neighbor != nil {
+		t.neighborNames = setElement(slices.Clone(t.neighborNames), int(source), NeighborName{neighbor.address, neighbor.as})
+	}
 	neighborCounts := make(map[uint32]int)
 	for neighbor := range t.iterateNeighbors {
 		neighborCounts[neighbor.as]++
