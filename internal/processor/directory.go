@@ -27,6 +27,17 @@ func (n *neighbor) publishEntry(change func(*fib.Neighbor)) (sequence uint64) {
 	return n.active.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: n.source, State: n.replicated})
 }
 
+func (n *neighbor) publishSessionState(state fib.SessionState) {
+	n.publishEntry(func(entry *fib.Neighbor) { entry.Session = state })
+}
+
+// inheritSessionState adopts the state in the previous processor's entry of the neighbor's source.
+func (n *neighbor) inheritSessionState(previous fib.Neighbor) {
+	if previous.Address == n.address {
+		n.replicated.Session, n.adopted.State, n.inheritedFailureCount = previous.Session, previous.Session, &previous.Session.BFDFailureCount
+	}
+}
+
 func (n *neighbor) publishWhenInstalled(family route.Family, change directoryChange) {
 	if n.active.rib.Sync(n.active.ctx) == nil {
 		n.publish(family, change)

@@ -43,6 +43,8 @@ type neighbor struct {
 
 	mutex sync.Mutex
 	link  link
+	// inheritedFailureCount is the previous processor's BFDFailureCount, until the port's first report.
+	inheritedFailureCount *uint64
 	// replicated is the entry that the cards hold. It is zero after remove.
 	replicated fib.Neighbor
 	// These three belong to the latest established connection.
@@ -62,6 +64,7 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 		active: a, address: configured.Address, source: current.sources[configured.Address], routes: a.tables.routes[configured.Address],
 		link: link.forNeighbor(configured.Address), continued: inherited.continued[configured.Address], replicated: inherited.getRestartingEntry(current, configured),
 	}
+	n.inheritSessionState(inherited.snapshot.Directory.Neighbors[n.source])
 	n.importTime = n.replicated.SuspectDeadline.Time
 	n.adopted.Checkpoint, n.adopted.HoldDownDeadline = inherited.checkpoint[n.address].Checkpoint, n.replicated.HoldDownDeadline.Time
 	for _, family := range route.Families {
@@ -98,14 +101,15 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 func (n *neighbor) startSession(current compiledConfig) {
 	a := n.active
 	n.peer = session.Start(session.Options{
-		Config:   session.NewConfig(current.Router, current.FindNeighbor(n.address)),
-		Handler:  n,
-		Dial:     n.dial,
-		Inspect:  n.inspectConnection,
-		Link:     n.link.getSessionState(),
-		Adopted:  n.adopted,
-		IsFenced: func() bool { return a.ctx.Err() != nil },
-		Logger:   a.logger.With("neighbor", n.address),
+		Config:    session.NewConfig(current.Router, current.FindNeighbor(n.address)),
+		Handler:   n,
+		Dial:      n.dial,
+		Inspect:   n.inspectConnection,
+		Link:      n.link.getSessionState(),
+		Adopted:   n.adopted,
+		SaveState: n.publishSessionState,
+		IsFenced:  func() bool { return a.ctx.Err() != nil },
+		Logger:    a.logger.With("neighbor", n.address),
 	})
 }
 

@@ -63,10 +63,19 @@ func (n *neighbor) setLink(current link) {
 	n.mutex.Lock()
 	previous := n.link
 	n.link = current
+	isReported := current.Name != ""
+	if isReported && n.inheritedFailureCount != nil {
+		// A failure may have begun and ended while no processor was active.
+		previous.Name, previous.Paths[current.family].BFDFailureCount = current.Name, *n.inheritedFailureCount
+		n.inheritedFailureCount = nil
+	}
 	n.mutex.Unlock()
 	if current != previous {
 		n.peer.SetLink(current.withFailuresSince(previous).getSessionState())
 		n.peer.SetLink(current.getSessionState())
+	}
+	if isReported && (current != previous || current.CountBFDFailures() != n.bfdFailureCount.Load()) {
+		n.peer.SetBFDFailureCount(current.Paths[current.family].BFDFailureCount)
 	}
 	n.bfdFailureCount.Store(current.CountBFDFailures())
 }

@@ -10,6 +10,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fabric/fabrictest"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/session"
@@ -97,4 +98,21 @@ func TestSessionFollowsEachReportOfItsFamily(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFailureWithoutAProcessorEndsTheRestart(t *testing.T) {
+	for inheritedCount, expectedFlushCount := range map[uint64]int{1: 1, 2: 0, 3: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			handler, current := &flushCounter{}, link{PortState: cardlink.PortState{Name: "uplink"}}
+			current.Paths[route.IPv4] = cardlink.PathState{BFDFailureCount: 2, PeerIndependent: true}
+			n := &neighbor{link: current, adopted: session.Adoption{Up: route.NewFamilySet(route.IPv4)}}
+			n.inheritSessionState(fib.Neighbor{Session: fib.SessionState{BFDFailureCount: inheritedCount}})
+			n.peer = session.Start(session.Options{Config: session.Config{Passive: true}, Handler: handler, Adopted: n.adopted})
+			defer n.peer.Stop()
+			n.setLink(current)
+			if synctest.Wait(); handler.count != expectedFlushCount {
+				t.Errorf("an inherited count of %d causes %d flushes, expected %d", inheritedCount, handler.count, expectedFlushCount)
+			}
+		})
+	}
 }

@@ -33,6 +33,8 @@ type Neighbor struct {
 	// the session down until HoldDownDeadline. Both concern a fatal UPDATE.
 	SuspectDeadline  Deadline `json:"suspect_deadline,omitzero"`
 	HoldDownDeadline Deadline `json:"hold_down_deadline,omitzero"`
+
+	Session SessionState `json:"session,omitzero"`
 }
 
 // NeighborFamily is the replicated state of one address family of a session.

@@ -114,7 +114,8 @@ func (m *machine) canOutlastFailure() bool {
 // isBlockedByLink reports whether the link forbids a new handshake.
 func (m *machine) isBlockedByLink() bool {
 	isTrialDue := m.link.isBFDFailed() && m.hasExpired(m.linkTimers.trialTime)
-	return m.link != LinkUp && !isTrialDue && (!m.link.isDependent() || !m.isUp())
+	isTrialRestarting := m.link == LinkHeldDown && m.linkTimers.isOnTrial && m.isUp()
+	return m.link != LinkUp && !isTrialDue && !isTrialRestarting && (!m.link.isDependent() || !m.isUp())
 }
 
 // isLinkTolerated reports whether a session that is up may stay so.

@@ -59,6 +59,7 @@ func newMachine(config Config, adopted Adoption, now time.Time) *machine {
 	m := &machine{config: config, checkpoint: adopted.Checkpoint, now: now}
 	m.adopt(adopted)
 	m.retry.restart(now)
+	m.restoreState(adopted.State)
 	if now.Before(adopted.HoldDownDeadline) {
 		m.holdDown(adopted.HoldDownDeadline)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -24,6 +25,7 @@ type Peer struct {
 	dial     func(ctx context.Context) (net.Conn, error)
 	logger   *slog.Logger
 	isFenced func() bool
+	save     func(fib.SessionState)
 	inspect  Inspector
 
 	// ctx ends the event loop and a dial in progress.
@@ -37,6 +39,8 @@ type Peer struct {
 	machine          *machine
 	connections      map[connectionID]*connection
 	lastConnectionID connectionID
+	savedState       fib.SessionState
+	bfdFailureCount  uint64
 
 	linkMutex      sync.Mutex
 	link           LinkState
@@ -77,25 +81,28 @@ func (c *messageCounter) addTo(counts *MessageCounts) {
 // ends it with Stop or Shutdown.
 func Start(options Options) *Peer {
 	peer := &Peer{
-		handler:     options.Handler,
-		isFenced:    options.IsFenced,
-		dial:        options.Dial,
-		logger:      cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		events:      make(chan event, eventQueueCapacity),
-		machine:     newMachine(options.Config, options.Adopted, time.Now()),
-		connections: map[connectionID]*connection{},
-		link:        options.Link,
+		handler:         options.Handler,
+		isFenced:        options.IsFenced,
+		dial:            options.Dial,
+		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		events:          make(chan event, eventQueueCapacity),
+		machine:         newMachine(options.Config, options.Adopted, time.Now()),
+		connections:     map[connectionID]*connection{},
+		link:            options.Link,
+		save:            options.SaveState,
+		savedState:      options.Adopted.State,
+		bfdFailureCount: options.Adopted.State.BFDFailureCount,
 	}
 	peer.ctx, peer.cancel = context.WithCancel(context.Background())
 	peer.lastImportTime.Store(new(time.Time))
 	if peer.inspect, peer.machine.canInspect = options.Inspect, options.Inspect != nil; options.Inspect == nil {
 		peer.inspect = func(context.Context, net.Conn) Inspection { return Inspection{} }
 	}
+	peer.post(func(m *machine) { m.setLink(options.Link) })
 	if continued := options.Adopted.Continued; continued != nil {
 		peer.continueConnection(continued)
 	}
 	peer.publishSnapshot()
-	peer.post(func(m *machine) { m.setLink(options.Link) })
 	peer.goroutines.Go(peer.runEventLoop)
 	return peer
 }
@@ -260,8 +267,14 @@ func (p *Peer) runEventLoop() {
 func (p *Peer) handleEvent(next event) {
 	now := time.Now()
 	p.machine.lastImportTime = *cmp.Or(p.lastImportTime.Load(), &now)
-	for _, effect := range p.machine.step(now, next.apply) {
+	effects := p.machine.step(now, next.apply)
+	// A successor must find a timer no later than its cause, and a failure counted only after its effects.
+	p.saveState(p.savedState.BFDFailureCount)
+	for _, effect := range effects {
 		effect.perform(p)
+	}
+	if p.machine.failureOrder.pendingID == 0 {
+		p.saveState(p.bfdFailureCount)
 	}
 	p.publishSnapshot()
 	if next.done != nil {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -62,6 +63,8 @@ type Options struct {
 	IsFenced func() bool
 	// Inspect may be nil if the sockets are the neighbor's own TCP connections.
 	Inspect Inspector
+	// SaveState, unless nil, gets each new Adoption.State. It is called like a method of Handler.
+	SaveState func(fib.SessionState)
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -85,6 +88,8 @@ type Adoption struct {
 	HasStaleMarks route.FamilySet
 	// HoldDownDeadline, unless zero, keeps the session down until then, or until a clear.
 	HoldDownDeadline time.Time
+	// State is the last one that Options.SaveState was given.
+	State fib.SessionState
 	// Continued, unless nil, replaces Up and the deadlines.
 	Continued *Continuation
 }
