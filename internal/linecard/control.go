@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/linecard/dataplane"
 	"nsfr/internal/platform/monotonic"
-	"nsfr/internal/wire/route"
 )
 
 // retryInterval separates the attempts to open an endpoint, whose address the
@@ -154,15 +151,19 @@ func (c *card) listPortsOnReplacedInterfaces() map[string]bool {
 // updatePortStates passes each port's state to BFD, forwarding and the processor. It
 // returns the time at which it must be called again, or zero.
 func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
-	states, listUpNeighbors := make([]cardlink.PortState, len(c.ports)), sync.OnceValue(c.listUpNeighbors)
+	states, sessions := make([]cardlink.PortState, len(c.ports)), c.newSessionView()
 	for index, port := range c.ports {
 		port.fault = c.findFault(port)
-		next = monotonic.GetEarlierDeadline(next, port.updatePaths(c.availability.isInService(), listUpNeighbors, now))
+		port.readPaths()
 		states[index] = port.getState()
-		c.plane.SetPortDown(port.ID, port.getDownFamilies())
 	}
 	if settings := c.applied.settings; settings != nil {
 		c.relay.SetBFDFailureCounts(countBFDFailures(settings, states))
+	}
+	for index, port := range c.ports {
+		next = monotonic.GetEarlierDeadline(next, port.updatePaths(c.availability.isInService(), sessions, now))
+		states[index] = port.getState()
+		c.plane.SetPortDown(port.ID, port.getDownFamilies())
 	}
 	if !slices.Equal(states, c.portStates) {
 		c.portStates = states
@@ -173,13 +174,4 @@ func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
 		port.logChanges(c.logger)
 	}
 	return next
-}
-
-// listUpNeighbors returns the neighbors whose BGP session is established or restarting.
-func (c *card) listUpNeighbors() map[netip.Addr]bool {
-	isUp := map[netip.Addr]bool{}
-	for _, neighbor := range c.replica.GetDirectory().Neighbors {
-		isUp[neighbor.Address] = neighbor.Families[route.IPv4].Up || neighbor.Families[route.IPv6].Up
-	}
-	return isUp
 }

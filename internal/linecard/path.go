@@ -24,6 +24,8 @@ type path struct {
 	// failed passes a BFD failure to forwarding within the fast path.
 	failed atomic.Bool
 	damper pathDamper
+	// startDeadline is bfdStartTimeout after a neighbor was last seen to restart.
+	startDeadline monotonic.Time
 
 	// status is the session's at the latest readStatus, which found newFailureCount
 	// failures. failureCount includes those of earlier sessions.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -161,22 +160,24 @@ func (p *port) selectMode() bfd.Mode {
 	}
 }
 
-// updatePaths lets BFD signal the port's fault, and decides which paths are in use. It
-// returns the time at which it must be called again, or zero.
-func (p *port) updatePaths(isInService bool, listUpNeighbors func() map[netip.Addr]bool, now monotonic.Time) (next monotonic.Time) {
+// readPaths lets BFD signal the port's fault, and counts the new failures.
+func (p *port) readPaths() {
 	for family := range p.paths {
 		p.paths[family].readStatus(p.selectMode())
 	}
 	for _, family := range route.Families {
 		p.failureCounts[family] += p.selectPath(family).newFailureCount
+	}
+}
+
+// updatePaths follows readPaths, and decides which paths are in use. It returns the time
+// at which it must be called again, or zero.
+func (p *port) updatePaths(isInService bool, sessions sessionView, now monotonic.Time) (next monotonic.Time) {
+	for _, family := range route.Families {
 		current := &p.paths[family]
 		next = monotonic.GetEarlierDeadline(next, current.damper.update(pathEvent{
 			status: current.status, hasNewFailure: current.newFailureCount > 0, isLocalFault: !isInService,
-			hasBGPSession: func() bool {
-				return slices.ContainsFunc(p.neighbors, func(neighbor netip.Addr) bool {
-					return p.selectPath(route.FamilyOf(neighbor)) == current && listUpNeighbors()[neighbor]
-				})
-			},
+			hasBGPSession: func() bool { return p.hasBGPSession(current, sessions, now) },
 		}, now))
 	}
 	return next

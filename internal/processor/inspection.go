@@ -35,7 +35,7 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 			n.waitForBFDFailures(ctx, status.BFDFailureCount)
 			return session.Inspection{
 				IsOpen: result.State == cardlink.ConnectionOpen, IsResetLocally: result.State == cardlink.ConnectionReset,
-				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, MayRestart: result.MayRestart,
+				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, MayRestart: result.MayRestart, HasNeighborEndedSession: result.HasNeighborEndedSession,
 			}
 		}
 		// A lack of descriptors can last, and must not delay the reaction to a link failure.

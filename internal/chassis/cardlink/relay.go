@@ -56,6 +56,9 @@ type Inspection struct {
 	// These two describe the neighbor's last established connection at its latest BFD
 	// failure. MayRestart is that of SessionParameters.
 	WasOpenAtBFDFailure, MayRestart bool `json:",omitempty"`
+	// HasNeighborEndedSession is set if the card has discarded the last established connection
+	// after the neighbor had ended it in a way that retains no routes.
+	HasNeighborEndedSession bool `json:",omitempty"`
 }
 
 // ConnectionID names a BGP connection. A card draws it at random, so it is not

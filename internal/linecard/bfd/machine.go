@@ -6,8 +6,8 @@ import (
 	"nsfr/internal/platform/monotonic"
 )
 
-// slowInterval is the smallest transmit interval of a session that is not Up
-// (RFC 5880 section 6.8.3).
+// slowInterval is the transmit interval of a session that is not Up. RFC 5880 section
+// 6.8.3 allows no shorter one, and a BGP session does not wait for a slower handshake.
 const slowInterval = time.Second
 
 // Parameters are the local settings of a session.
@@ -160,6 +160,8 @@ func (m *Machine) Receive(packet Packet, arrival monotonic.Time) {
 	m.isFinalPending = m.isFinalPending || packet.Poll
 	if m.mode == Enabled {
 		m.followRemoteState(arrival)
+	} else if packet.State == AdminDown {
+		m.status.Failed = false
 	}
 }
 
@@ -271,7 +273,7 @@ func (m *Machine) advertiseIntervals() {
 	desired := intervals{transmit: m.parameters.Interval, receive: m.parameters.Interval}
 	switch {
 	case m.status.State != Up:
-		desired.transmit = max(desired.transmit, slowInterval)
+		desired = intervals{transmit: slowInterval, receive: min(desired.receive, slowInterval)}
 		m.advertised, m.effective, m.isPolling = desired, desired, false
 	case desired != m.advertised && !m.isPolling:
 		m.advertised, m.isPolling = desired, true

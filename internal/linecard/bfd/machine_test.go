@@ -226,3 +226,15 @@ func TestJitterRange(t *testing.T) {
 		}
 	}
 }
+
+func TestAdminDownEndsAFailureWhileTheSessionIsForcedDown(t *testing.T) {
+	m := NewMachine(defaultParameters, 1, 1)
+	m.Receive(Packet{State: Init, Multiplier: 3}, 2)
+	m.SetMode(ForcedDown, 3)
+	m.Receive(Packet{State: AdminDown, Multiplier: 3}, 4)
+	later := monotonic.Time(time.Minute)
+	m.Expire(later)
+	if m.SetMode(Enabled, later); m.GetStatus().Failed {
+		t.Error("the session counts as failed after the neighbor's AdminDown")
+	}
+}

@@ -34,3 +34,10 @@ func TestShorterIntervalOfTheNeighborCountsAfterItsPollSequence(t *testing.T) {
 		}
 	}
 }
+
+func TestHandshakeIsNotSlowedByALongInterval(t *testing.T) {
+	packet := NewMachine(Parameters{Interval: time.Minute, Multiplier: 3}, 1, 1).BuildPacket()
+	if packet.DesiredTransmitInterval != time.Second || packet.RequiredReceiveInterval != time.Second {
+		t.Errorf("a session that is Down sends %+v, expected intervals of 1 s", packet)
+	}
+}

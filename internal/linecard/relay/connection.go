@@ -197,9 +197,7 @@ func (c *connection) abort() {
 }
 
 func (c *connection) abortLocked() {
-	if !c.isEnding && isEstablished(c.neighborSide) {
-		c.history.recordReset(c.id)
-	}
+	c.recordAbort()
 	_ = c.neighborSide.SetLinger(0)
 	c.isEnding = true
 	c.dropAttachment()

@@ -30,8 +30,8 @@ func (s socket) releaseSendBuffer() error {
 	return errors.Join(err, unix.SetsockoptInt(int(s), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, math.MaxInt32))
 }
 
-// requiresDelivery reports whether the neighbor would retain routes after a reset that
-// it deletes after notification. The caller holds mutex.
+// requiresDelivery reports whether notification deletes routes that a mere reset
+// would retain. The caller holds mutex.
 func (c *connection) requiresDelivery(notification []byte) bool {
 	if c.parameters == nil || !c.parameters.GracefulRestart || len(notification) == 0 {
 		return false

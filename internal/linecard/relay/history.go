@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"nsfr/internal/chassis/cardlink"
 )
@@ -20,11 +21,15 @@ type neighborHistory struct {
 	// established is the latest established connection, or nil after its end. mayRestart outlasts it.
 	established *connection
 	mayRestart  bool
+	// hasNeighborEndedSession is that of cardlink.Inspection.
+	hasNeighborEndedSession bool
 	// resetIDs lists the latest connections that the card has reset while they were open.
 	resetIDs        []cardlink.ConnectionID
 	bfdFailureCount uint64
 	// inspectBFDFailure waits for the fields that describe the latest failure.
 	inspectBFDFailure func() cardlink.Inspection
+	// inspectionCount counts the failures that are being examined.
+	inspectionCount atomic.Int32
 }
 
 // getHistory requires mutex.
@@ -38,7 +43,13 @@ func (r *Relay) getHistory(neighbor netip.Addr) *neighborHistory {
 func (h *neighborHistory) recordEstablishment(c *connection, mayRestart bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.established, h.mayRestart = c, mayRestart
+	h.established, h.mayRestart, h.hasNeighborEndedSession = c, mayRestart, false
+}
+
+func (h *neighborHistory) recordSessionEnd(c *connection) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.hasNeighborEndedSession = h.hasNeighborEndedSession || h.established == c
 }
 
 func (h *neighborHistory) recordEnd(c *connection) {
@@ -61,7 +72,9 @@ func (h *neighborHistory) setBFDFailureCount(count uint64) {
 	defer h.mutex.Unlock()
 	if c, mayRestart := h.established, h.mayRestart; count > h.bfdFailureCount {
 		isOpen := c != nil && isEstablished(c.neighborSide)
+		h.inspectionCount.Add(1)
 		h.inspectBFDFailure = sync.OnceValue(func() cardlink.Inspection {
+			defer h.inspectionCount.Add(-1)
 			return cardlink.Inspection{WasOpenAtBFDFailure: isOpen && (!mayRestart || !c.findQueuedClose()), MayRestart: mayRestart}
 		})
 		go h.inspectBFDFailure()
@@ -80,6 +93,7 @@ func (h *neighborHistory) inspect(id cardlink.ConnectionID, isOpen func() bool) 
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	inspection.HasNeighborEndedSession = h.hasNeighborEndedSession
 	if slices.Contains(h.resetIDs, id) {
 		inspection.State = cardlink.ConnectionReset
 	}
@@ -94,6 +108,17 @@ func (r *Relay) SetBFDFailureCounts(counts map[netip.Addr]uint64) {
 	for neighbor := range r.neighbors {
 		r.getHistory(neighbor).setBFDFailureCount(counts[neighbor])
 	}
+}
+
+// MayBeRestarting reports whether a neighbor that can restart gracefully has no open
+// established connection, or its close is still being searched for.
+func (r *Relay) MayBeRestarting(neighbor netip.Addr) bool {
+	r.mutex.Lock()
+	h := r.getHistory(neighbor)
+	r.mutex.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.mayRestart && (h.inspectionCount.Load() > 0 || h.established == nil || !isEstablished(h.established.neighborSide))
 }
 
 func (r *Relay) getBFDFailureCount(neighbor netip.Addr) uint64 {

@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/wire/bgp"
 )
 
 func (c *testCard) expectInspection(epoch fabric.Epoch, processorEnd net.Conn, expected cardlink.Inspection) {
@@ -60,5 +61,26 @@ func TestCardOrdersABFDFailureWithACloseBehindUnreadInput(t *testing.T) {
 		c.expectText(processorEnd, text[:size])
 		c.expectClosed(processorEnd)
 		c.expectInspection(firstEpoch, processorEnd, expected)
+	}
+}
+
+func TestCardReportsAnEndOfTheSessionThatItDiscards(t *testing.T) {
+	for _, test := range []struct {
+		lastMessage          []byte
+		mayRestart, expected bool
+	}{
+		{hardReset, true, true}, {bgp.NewNotification(bgp.AdministrativeReset).Append(nil), true, false}, {nil, true, false}, {nil, false, true},
+	} {
+		c, parameters := newTestCard(t), restartParameters
+		parameters.MayRestart = test.mayRestart
+		neighborEnd, processorEnd, _ := c.connectWithParameters(parameters)
+		input := encodeMessages("routes") + string(test.lastMessage)
+		c.write(neighborEnd, input)
+		c.check(neighborEnd.Close())
+		c.expectText(processorEnd, input)
+		c.expectClosed(processorEnd)
+		c.relay.SetEpoch(secondEpoch, true)
+		c.relay.Retain(secondEpoch, nil)
+		c.expectInspection(secondEpoch, processorEnd, cardlink.Inspection{HasNeighborEndedSession: test.expected})
 	}
 }

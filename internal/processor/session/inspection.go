@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
 )
 
 // A socket is a relay through a line card, so its end need not be the neighbor's act, and
@@ -20,6 +21,9 @@ type Inspection struct {
 	WasClosedAtBFDFailure bool
 	// MayRestart is Negotiated.MayRestart of the last established connection before that failure.
 	MayRestart bool
+	// HasNeighborEndedSession is set after a Hard Reset, or another end that retains no
+	// routes, which no processor may have read.
+	HasNeighborEndedSession bool
 }
 
 // Inspector returns the Inspection of socket, which is nil for a session without a
@@ -104,6 +108,8 @@ func (c *connection) reportLoss(err error) {
 	end := termination{reason: err.Error()}
 	if result := c.peer.inspect(c.ctx, c.relay); result.IsOpen || result.IsResetLocally {
 		end = localReset
+	} else if result.HasNeighborEndedSession {
+		end.isHard = true
 	}
 	c.peer.post(func(m *machine) { m.loseConnection(c.id, end) })
 }
@@ -114,4 +120,19 @@ func (p *Peer) reportLocalReset() {
 	if c := p.snapshot.Load().established; c != nil && p.inspect(c.ctx, c.relay).IsResetLocally {
 		p.post(func(m *machine) { m.loseConnection(c.id, localReset) })
 	}
+}
+
+// reportMissedEnd ends an adopted session that the neighbor has ended while no processor read its connection.
+func (p *Peer) reportMissedEnd() {
+	if !p.inspect(p.ctx, nil).HasNeighborEndedSession {
+		return
+	}
+	p.post(func(m *machine) {
+		for _, family := range route.Families {
+			if !m.hasBeenEstablished {
+				m.checkpoint.LastError = "neighbor ended the session during a takeover"
+				m.flushFamily(family, m.checkpoint.LastError)
+			}
+		}
+	})
 }

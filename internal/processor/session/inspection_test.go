@@ -166,3 +166,12 @@ func TestSuccessorAppliesOnlyTheBFDFailureOfAnOpenConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorAppliesAnEndThatNoProcessorHasRead(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInspections(session.Inspection{HasNeighborEndedSession: true})
+		f.options.Adopted.Up = onlyIPv4
+		f.start()
+		f.expectCalls("flush ipv4")
+	})
+}

@@ -101,6 +101,8 @@ func Start(options Options) *Peer {
 	peer.post(func(m *machine) { m.setLink(options.Link) })
 	if continued := options.Adopted.Continued; continued != nil {
 		peer.continueConnection(continued)
+	} else if peer.machine.isUp() {
+		peer.goroutines.Go(peer.reportMissedEnd)
 	}
 	peer.publishSnapshot()
 	peer.goroutines.Go(peer.runEventLoop)

@@ -51,7 +51,9 @@ func TestTrialSessionSurvivesATakeover(t *testing.T) {
 				_, socket := f.newRemote()
 				f.options.Adopted.Continued = &session.Continuation{Socket: socket, Negotiated: f.peer.GetStatus().Negotiated}
 			}
-			if f.replacePeer(); !isContinued {
+			if f.replacePeer(); isContinued {
+				f.expectCalls("establish")
+			} else {
 				f.establish()
 			}
 			f.expectCallsAt(time.Minute)

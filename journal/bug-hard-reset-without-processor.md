@@ -1,0 +1,16 @@
+# A Hard Reset that no processor read was lost
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A neighbor sent a Hard Reset and closed while the processor was stopped, or both were dead. The next
+processor kept its routes for the grace period.
+
+**Cause.** The card discarded the input with the connection, and the directory still listed the session as up.
+
+**Fix.** When the card discards a connection that the neighbor has closed, it looks at the last message. It records the end
+of the session after a NOTIFICATION that deletes routes, or if the neighbor cannot restart gracefully. A successor asks for
+that record for each session that it does not continue. A close that is still in the neighbor's send queue is not seen.
+
+**Cost.** One fabric request for each restarted session, beside its reconnection; not measured.
+
+**Tests.** `relay.TestCardReportsAnEndOfTheSessionThatItDiscards`, `session.TestSuccessorAppliesAnEndThatNoProcessorHasRead`.
