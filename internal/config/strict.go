@@ -133,6 +133,7 @@ func (v *validator) checkNewPolicies() {
 	var compiler pathpattern.Compiler
 	isTooBroad := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(v.router.Policies)) {
+		v.checkAddedSize(name)
 		for index, term := range v.router.Policies[name] {
 			field, source := path{"policies", name, index, "match"}, term.Match.ASPath
 			if listName := term.Match.PrefixList; term.Action == Reject && listName != "" && len(v.router.PrefixLists[listName]) == 0 {
@@ -146,6 +147,43 @@ func (v *validator) checkNewPolicies() {
 			}
 		}
 	}
+}
+
+// MaximumAddedSize is the number of bytes that a policy can add to the smallest route
+// within an UPDATE of the largest size, 65,535 bytes (RFC 8654).
+const MaximumAddedSize = 65_280
+
+// checkAddedSize refuses the first term whose routes get more than MaximumAddedSize bytes of
+// communities, with those of the earlier terms that match every route.
+func (v *validator) checkAddedSize(policyName string) {
+	standard, large := map[Community]bool{}, map[LargeCommunity]bool{}
+	for index, term := range v.router.Policies[policyName] {
+		set, matchesAll := &term.Set, reflect.ValueOf(term.Match).IsZero()
+		size := 4*countEdited(standard, set.RemoveCommunities, set.AddCommunities, matchesAll) +
+			12*countEdited(large, set.RemoveLargeCommunities, set.AddLargeCommunities, matchesAll)
+		if size > MaximumAddedSize && term.Action != Reject {
+			v.refuse(path{"policies", policyName, index, "set"}, "a route would get %d bytes of communities, but an UPDATE has room for %d", size, MaximumAddedSize)
+			return
+		}
+	}
+}
+
+// countEdited returns the size of common after an edit. It stores the additions only if isCommon is set.
+func countEdited[T comparable](common map[T]bool, removals, additions []T, isCommon bool) int {
+	for _, community := range removals {
+		delete(common, community)
+	}
+	added := map[T]bool{}
+	for _, community := range additions {
+		if !common[community] {
+			added[community] = true
+		}
+	}
+	count := len(common) + len(added)
+	if isCommon {
+		maps.Copy(common, added)
+	}
+	return count
 }
 
 // checkNewPattern reports whether source matches far more paths than it seems

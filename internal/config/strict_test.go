@@ -226,3 +226,20 @@ func TestRedactFindsEverySpellingOfAPassword(t *testing.T) {
 		}
 	}
 }
+
+func TestCommunitiesThatFitNoUpdateAreRefused(t *testing.T) {
+	formatTerm := func(match string, group, count int) string {
+		communities := make([]string, count)
+		for index := range communities {
+			communities[index] = fmt.Sprintf(`"1:%d:%d"`, group, index)
+		}
+		return fmt.Sprintf("{%sset: {add_large_communities: [%s]}}", match, strings.Join(communities, ","))
+	}
+	formatConfig := func(terms ...string) string {
+		return "as: 1\nrouter_id: 192.0.2.1\npolicies: {tag: [" + strings.Join(terms, ",") + "]}"
+	}
+	checkOnlyCommittedOpens(t, formatConfig(formatTerm("", 1, 6000)), "f:3: policies.tag[0].set: a route would get 72000 bytes")
+	checkOnlyCommittedOpens(t, formatConfig(formatTerm("", 1, 3000), formatTerm("", 2, 3000)), "policies.tag[1].set: a route would get 72000 bytes")
+	mustParse(t, formatConfig(formatTerm("", 1, 3000), formatTerm("", 1, 3000)))
+	mustParse(t, formatConfig(formatTerm("match: {as_path: _1_}, ", 1, 3000), formatTerm("", 2, 3000)))
+}

@@ -3,6 +3,7 @@ package policy
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"nsfr/internal/config"
 	"nsfr/internal/wire/bgp"
@@ -27,30 +28,47 @@ func IsExportAllowed(attributes *bgp.Attributes, isExternal bool) bool {
 const (
 	communitySize      = 4
 	largeCommunitySize = 12
+	// maxScannedCount is the size up to which a communitySet needs no index.
+	maxScannedCount = 16
 )
 
-// communitySet holds standard or large communities in wire form.
+// communitySet holds distinct standard or large communities in wire form.
 type communitySet struct {
 	elementSize int
 	elements    []byte
+	// positions, which is nil for a small set, keeps the cost of a route from being the product of two lengths.
+	positions map[string]int
+}
+
+func indexCommunities(elementSize int, list []byte) communitySet {
+	set, positions := communitySet{elementSize: elementSize}, map[string]int{}
+	for element := range slices.Chunk(list, elementSize) {
+		if _, isRepeated := positions[string(element)]; !isRepeated {
+			positions[string(element)], set.elements = len(positions), append(set.elements, element...)
+		}
+	}
+	if len(positions) > maxScannedCount {
+		set.positions = positions
+	}
+	return set
 }
 
 func newCommunitySet(communities []config.Community) communitySet {
-	set := communitySet{elementSize: communitySize}
+	var list []byte
 	for _, community := range communities {
-		set.elements = binary.BigEndian.AppendUint32(set.elements, uint32(community))
+		list = binary.BigEndian.AppendUint32(list, uint32(community))
 	}
-	return set
+	return indexCommunities(communitySize, list)
 }
 
 func newLargeCommunitySet(communities []config.LargeCommunity) communitySet {
-	set := communitySet{elementSize: largeCommunitySize}
+	var list []byte
 	for _, community := range communities {
 		for _, part := range community {
-			set.elements = binary.BigEndian.AppendUint32(set.elements, part)
+			list = binary.BigEndian.AppendUint32(list, part)
 		}
 	}
-	return set
+	return indexCommunities(largeCommunitySize, list)
 }
 
 func (s *communitySet) isEmpty() bool { return len(s.elements) == 0 }
@@ -58,6 +76,14 @@ func (s *communitySet) isEmpty() bool { return len(s.elements) == 0 }
 // intersects reports whether the set contains any community of list.
 func (s *communitySet) intersects(list []byte) bool {
 	size := s.elementSize
+	if s.positions != nil {
+		for ; len(list) > 0; list = list[size:] {
+			if _, isFound := s.positions[string(list[:size])]; isFound {
+				return true
+			}
+		}
+		return false
+	}
 	for start := 0; start < len(s.elements); start += size {
 		element := s.elements[start : start+size]
 		firstWord := binary.NativeEndian.Uint32(element)
@@ -77,7 +103,8 @@ type communityEdit struct {
 
 func (e *communityEdit) isEmpty() bool { return e.removals.isEmpty() && e.additions.isEmpty() }
 
-func (e *communityEdit) appendEdited(buffer, list []byte) []byte {
+// appendEdited uses isPresent as working memory.
+func (e *communityEdit) appendEdited(buffer, list []byte, isPresent *[]bool) []byte {
 	start, size := len(buffer), e.removals.elementSize
 	if e.removals.isEmpty() {
 		buffer, list = append(buffer, list...), nil
@@ -87,8 +114,15 @@ func (e *communityEdit) appendEdited(buffer, list []byte) []byte {
 			buffer = append(buffer, list[:size]...)
 		}
 	}
-	for rest := e.additions.elements; len(rest) > 0; rest = rest[size:] {
-		if edited := (communitySet{size, buffer[start:]}); !edited.intersects(rest[:size]) {
+	additions, kept := &e.additions, communitySet{elementSize: size, elements: buffer[start:]}
+	*isPresent = append((*isPresent)[:0], make([]bool, len(additions.positions))...)
+	for rest := kept.elements; additions.positions != nil && len(rest) > 0; rest = rest[size:] {
+		if position, isFound := additions.positions[string(rest[:size])]; isFound {
+			(*isPresent)[position] = true
+		}
+	}
+	for position, rest := 0, additions.elements; len(rest) > 0; position, rest = position+1, rest[size:] {
+		if additions.positions != nil && !(*isPresent)[position] || additions.positions == nil && !kept.intersects(rest[:size]) {
 			buffer = append(buffer, rest[:size]...)
 		}
 	}

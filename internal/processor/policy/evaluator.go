@@ -9,7 +9,7 @@ import (
 type changes struct {
 	hasLocalPreference, hasMED bool
 	localPreference, med       uint32
-	prependCount               int
+	prependCount, addedSize    int
 	standard, large            communityEdit
 }
 
@@ -18,6 +18,11 @@ func compileChanges(set config.Set) changes {
 		prependCount: set.Prepend,
 		standard:     communityEdit{newCommunitySet(set.RemoveCommunities), newCommunitySet(set.AddCommunities)},
 		large:        communityEdit{newLargeCommunitySet(set.RemoveLargeCommunities), newLargeCommunitySet(set.AddLargeCommunities)},
+	}
+	compiled.addedSize = len(compiled.standard.additions.elements) + len(compiled.large.additions.elements)
+	if set.Prepend > 0 {
+		const segmentHeaderSize, asSize = 2, 4
+		compiled.addedSize += segmentHeaderSize + asSize*set.Prepend
 	}
 	if set.LocalPreference != nil {
 		compiled.hasLocalPreference, compiled.localPreference = true, *set.LocalPreference
@@ -31,7 +36,8 @@ func compileChanges(set config.Set) changes {
 // Evaluator holds the scratch memory for applying policies. The zero value is
 // ready for use by one goroutine at a time.
 type Evaluator struct {
-	scratch []byte
+	scratch   []byte
+	isPresent []bool
 	// matchedChanges belong to the terms that the last route matched.
 	matchedChanges []*changes
 }
@@ -40,9 +46,9 @@ type Evaluator struct {
 // list mask, and if so applies the policy's changes to attributes. prependAS is
 // the AS number that a prepend action adds. The slices that Apply stores in
 // attributes are valid until the evaluator's next call, so a route that passes
-// two policies needs two evaluators.
+// two policies needs two evaluators. Additions that fit no UPDATE reject the route.
 func (e *Evaluator) Apply(policy *Policy, attributes *bgp.Attributes, listMask uint64, prependAS uint32) bool {
-	if !e.ApplyForSelection(policy, attributes, listMask, prependAS) {
+	if !e.ApplyForSelection(policy, attributes, listMask, prependAS) || e.GetAddedSize() > config.MaximumAddedSize {
 		return false
 	}
 	e.EditCommunities(attributes)
@@ -69,6 +75,15 @@ func (e *Evaluator) ApplyForSelection(policy *Policy, attributes *bgp.Attributes
 		}
 	}
 	return true
+}
+
+// GetAddedSize returns an upper bound of the bytes that the communities and AS numbers
+// of the last call of ApplyForSelection add to the route.
+func (e *Evaluator) GetAddedSize() (size int) {
+	for _, changes := range e.matchedChanges {
+		size += changes.addedSize
+	}
+	return size
 }
 
 // EditCommunities completes the last call of ApplyForSelection.
@@ -105,6 +120,6 @@ func (e *Evaluator) matchTerms(policy *Policy, attributes *bgp.Attributes, listM
 
 func (e *Evaluator) editList(edit *communityEdit, list []byte) []byte {
 	start := len(e.scratch)
-	e.scratch = edit.appendEdited(e.scratch, list)
+	e.scratch = edit.appendEdited(e.scratch, list, &e.isPresent)
 	return e.scratch[start:]
 }

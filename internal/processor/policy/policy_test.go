@@ -188,3 +188,25 @@ func TestApplyDoesNotAllocate(t *testing.T) {
 		t.Errorf("got %v allocations, expected 0", allocationCount)
 	}
 }
+
+func TestSmallAndLargeCommunitySetsEditAlike(t *testing.T) {
+	listRange := func(start, end int) (communities []config.Community) {
+		for value := start; value < end; value++ {
+			communities = append(communities, config.Community(value))
+		}
+		return communities
+	}
+	for count, isAccepted := range map[int]bool{2: true, 1000: true, 20_000: false} {
+		library := mustCompile(t, &config.Router{Policies: map[string]config.Policy{"tag": {{
+			Match:  config.Match{Communities: listRange(3*count-1, 4*count)},
+			Set:    config.Set{RemoveCommunities: listRange(0, count), AddCommunities: append(listRange(2*count, 4*count), listRange(3*count, 4*count)...)},
+			Action: config.Accept,
+		}}}}, nil)
+		attributes := bgp.Attributes{Communities: newCommunitySet(listRange(0, 3*count)).elements}
+		if actual := new(Evaluator).Apply(library.GetPolicy("tag"), &attributes, 0, 0); actual != isAccepted {
+			t.Errorf("count %d: Apply returned %t, expected %t", count, actual, isAccepted)
+		} else if expected := newCommunitySet(listRange(count, 4*count)).elements; actual && string(attributes.Communities) != string(expected) {
+			t.Errorf("count %d: communities are %x, expected %x", count, attributes.Communities, expected)
+		}
+	}
+}

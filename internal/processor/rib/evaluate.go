@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/processor/rib/setcodec"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -15,6 +16,8 @@ const (
 	defaultLocalPreference = 100
 	// maxAcceptedSetSize leaves policy 4 KiB below the limit of an attribute's length field.
 	maxAcceptedSetSize = 60 << 10
+	// maxEditedSetSize leaves room for the header of a Loc-RIB record and the attributes that policy may create.
+	maxEditedSetSize = intern.MaxLength - 128
 )
 
 // errMixedEncoding reports an attribute block of IPv4 routes that also carries
@@ -169,6 +172,9 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 		e.rejection = ReasonAttributeSize
 	case !e.policy.ApplyForSelection(rules.policy.Policy, attributes, listMask, rules.neighborAS):
 		e.rejection = ReasonImportPolicy
+	case len(set)+e.policy.GetAddedSize() > maxEditedSetSize:
+		e.rejection = ReasonAttributeSize
+		_ = e.parse(rules, set) // It has succeeded before. The edited attributes may have no encoding.
 	case port == route.NoPort:
 		e.rejection = ReasonNextHop
 	default:

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"nsfr/internal/config"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -257,5 +258,23 @@ func TestMemoryOfLargeBestPathsReturns(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		assertEqual(t, "free memory is still resident", r.pool.CanTrim(), false)
+	})
+}
+
+func TestPathThatPolicyTakesBeyondRecordSizeIsRejected(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		tags := make([]config.Community, 1200)
+		for index := range tags {
+			tags[index] = config.Community(1 + index)
+		}
+		r.neighbors[0].Reconfigure(withImport(makeNeighborConfig(0), &testPolicy{compiled: compilePolicy(config.Term{Set: config.Set{AddCommunities: tags}})}))
+		path, prefixes := makePath(0, 1), makePrefixes(0, 2)
+		r.announce(1, prefixes...)
+		r.announce(0, prefixes[1])
+		path.communities = make([]uint32, 15250)
+		r.sessions[0].importUpdates(t, bgp.AppendAnnouncements(nil, r.neighbors[0].address, path.getAttributes().Append(nil, true), prefixes[:1], bgp.MaxExtendedMessageLength))
+		assertEqual(t, "source index of the large route", r.getSourceIndex(prefixes[0]), 1)
+		assertEqual(t, "source index of the small route", r.getSourceIndex(prefixes[1]), 0)
+		assertEqual(t, "HasPendingChanges", r.HasPendingChanges(), false)
 	})
 }
