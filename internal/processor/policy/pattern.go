@@ -38,12 +38,17 @@ type groupTransitions struct {
 	leading, padded [groupBase]stateID
 }
 
-func compilePathPattern(compiler *pathpattern.Compiler, source string) (*pathPattern, error) {
+// compilePathPattern charges source to the compiler's budget. It returns previous, which is nil or an
+// earlier result for source, unless the budget now gives it another engine.
+func compilePathPattern(compiler *pathpattern.Compiler, source string, previous *pathPattern) (*pathPattern, error) {
 	automaton, err := compiler.Compile(source)
 	if err != nil {
 		return nil, err
 	}
 	states := automaton.States
+	if previous != nil && len(previous.states) == len(states) {
+		return previous, nil
+	}
 	pattern := &pathPattern{fingerprint: sha256.Sum256([]byte(source)), states: states}
 	if states == nil {
 		pattern.expression, err = regexp.Compile(automaton.Expression)

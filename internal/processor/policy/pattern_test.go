@@ -15,7 +15,7 @@ import (
 
 // mustCompilePattern also sets the expression of a pattern with a DFA, as a reference.
 func mustCompilePattern(t testing.TB, expression string) *pathPattern {
-	pattern, err := compilePathPattern(new(pathpattern.Compiler), expression)
+	pattern, err := compilePathPattern(new(pathpattern.Compiler), expression, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

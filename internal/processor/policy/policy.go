@@ -74,8 +74,8 @@ type Library struct {
 	compiler    pathpattern.Compiler
 }
 
-// Compile compiles every policy of router. It reuses the unchanged prefix lists
-// of previous, which may be nil.
+// Compile compiles every policy of router. It reuses the unchanged prefix lists and patterns
+// of previous, which may be nil. An unchanged Policy of an earlier Library thus retains no second copy.
 func Compile(router *config.Router, previous *Library) (*Library, error) {
 	library := &Library{
 		localAS:     router.AS,
@@ -83,15 +83,18 @@ func Compile(router *config.Router, previous *Library) (*Library, error) {
 		prefixLists: map[string]*PrefixList{},
 		patterns:    map[string]*pathPattern{},
 	}
+	if previous == nil {
+		previous = new(Library)
+	}
 	for name, ranges := range router.PrefixLists {
-		if previous != nil && previous.prefixLists[name].hasRanges(ranges) {
+		if previous.prefixLists[name].hasRanges(ranges) {
 			library.prefixLists[name] = previous.prefixLists[name]
 		} else {
 			library.prefixLists[name] = NewPrefixList(ranges)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(router.Policies)) { // The order decides which patterns fit the budget.
-		compiled, err := library.compilePolicy(router.Policies[name])
+		compiled, err := library.compilePolicy(router.Policies[name], previous)
 		if err != nil {
 			return nil, fmt.Errorf("policy %q: %w", name, err)
 		}
@@ -100,11 +103,11 @@ func Compile(router *config.Router, previous *Library) (*Library, error) {
 	return library, nil
 }
 
-func (l *Library) compilePolicy(source config.Policy) (*Policy, error) {
+func (l *Library) compilePolicy(source config.Policy, previous *Library) (*Policy, error) {
 	terms := make([]term, len(source))
 	var prefixLists []*PrefixList
 	for index, sourceTerm := range source {
-		pattern, err := l.getPattern(sourceTerm.Match.ASPath)
+		pattern, err := l.getPattern(sourceTerm.Match.ASPath, previous)
 		if err != nil {
 			return nil, err
 		}
@@ -133,9 +136,9 @@ func (l *Library) compilePolicy(source config.Policy) (*Policy, error) {
 }
 
 // getPattern returns nil for an empty expression.
-func (l *Library) getPattern(expression string) (*pathPattern, error) {
+func (l *Library) getPattern(expression string, previous *Library) (*pathPattern, error) {
 	if expression != "" && l.patterns[expression] == nil {
-		pattern, err := compilePathPattern(&l.compiler, expression)
+		pattern, err := compilePathPattern(&l.compiler, expression, previous.patterns[expression])
 		if err != nil {
 			return nil, fmt.Errorf("as_path %q: %w", expression, err)
 		}

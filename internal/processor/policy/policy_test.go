@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
@@ -208,5 +209,13 @@ func TestSmallAndLargeCommunitySetsEditAlike(t *testing.T) {
 		} else if expected := newCommunitySet(listRange(count, 4*count)).elements; actual && string(attributes.Communities) != string(expected) {
 			t.Errorf("count %d: communities are %x, expected %x", count, attributes.Communities, expected)
 		}
+	}
+}
+
+func TestConsecutiveLibrariesShareTheirPatterns(t *testing.T) {
+	first := mustCompile(t, loadExample(t), nil)
+	second := mustCompile(t, loadExample(t), first)
+	if len(first.patterns) == 0 || !maps.Equal(first.patterns, second.patterns) {
+		t.Errorf("patterns are %v, expected the pointers %v", second.patterns, first.patterns)
 	}
 }

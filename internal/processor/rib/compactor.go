@@ -59,7 +59,10 @@ func (in *adjRIBIn) compact() {
 			isLive[getSetID(cell)] = true
 		}
 		previousSets = in.sets.Compact(isLive)
-		previousOriginators, in.originators = in.originators, in.originators.Clone()
+		previousOriginators, in.originators = in.originators, paged.NewArray[uint32](&in.table.rib.pool, 0)
+		if in.sets.Len() > 0 {
+			in.originators = previousOriginators.Clone()
+		}
 		in.replacedCount, in.receivedSetCount, in.hasRepeatedSets = 0, 0, in.sets.Len() > 0
 		in.excludeReaders(func() {
 			in.view.generation++

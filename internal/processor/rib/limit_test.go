@@ -278,3 +278,21 @@ func TestPathThatPolicyTakesBeyondRecordSizeIsRejected(t *testing.T) {
 		assertEqual(t, "HasPendingChanges", r.HasPendingChanges(), false)
 	})
 }
+
+func TestRemovedNeighborFreesItsOriginators(t *testing.T) {
+	runWithLimits(t, 1, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
+		internal := makeNeighborConfig(1)
+		internal.AS, internal.Port = localAS, route.FirstPort
+		var sizes [3]int
+		for cycle := range sizes {
+			neighbor := r.AddNeighbor(internal)
+			session := testSession{Stream: neighbor.Open(SessionParameters{Families: bothFamilies, FourByteAS: true})}
+			session.announce(t, testPath{port: internal.Port, originator: 9}, makePrefix(route.IPv4, 0))
+			waitUntilIdle()
+			neighbor.Remove()
+			waitUntilIdle()
+			sizes[cycle] = r.GetTableBytes()
+		}
+		assertEqual(t, "table bytes after the last cycle", sizes[2], sizes[0])
+	})
+}
