@@ -45,6 +45,8 @@ type adjRIBIn struct {
 	urgentIDs []uint32
 	// While setPinCount is positive, no set ID is freed.
 	setPinCount int
+	// pinGeneration counts the revocations of all pins. Its writer also has exclusive access.
+	pinGeneration int
 
 	// Writers of the remaining fields hold both mutexes, and readers either.
 	mutex sync.RWMutex

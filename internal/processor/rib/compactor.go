@@ -1,12 +1,14 @@
 package rib
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/wire/bgp"
 )
 
 // compactor is the queue of the Adj-RIBs-In that have unreferenced attribute
@@ -39,19 +41,84 @@ func (c *compactor) takeRequest() *adjRIBIn {
 	return in
 }
 
-// pinSets keeps every set ID and every view valid until unpin is called.
-func (in *adjRIBIn) pinSets() (unpin func()) {
-	in.modify(func() { in.setPinCount++ })
-	return func() { in.modify(func() { in.setPinCount-- }) }
+var errPinRevoked = errors.New("a limit of attribute bytes has freed the replaced sets that the copy needs")
+
+// setPin keeps every set ID and every view of an Adj-RIB-In valid, until it is released or revoked.
+type setPin struct {
+	in         *adjRIBIn
+	generation int
 }
 
-func (in *adjRIBIn) compact() {
+func (in *adjRIBIn) pinSets() setPin {
+	pin := setPin{in: in}
+	in.modify(func() { in.setPinCount, pin.generation = in.setPinCount+1, in.pinGeneration })
+	return pin
+}
+
+// isRevoked is called inside runShared. Its result holds until that returns.
+func (p setPin) isRevoked() bool {
+	return p.generation != p.in.pinGeneration
+}
+
+func (p setPin) release() {
+	p.in.modify(func() { p.in.setPinCount -= countTrue(!p.isRevoked()) })
+}
+
+// revokePins ends the running copies, so that a standby that does not read retains no garbage.
+func (in *adjRIBIn) revokePins() {
+	var isPinned bool
+	if in.modify(func() { isPinned = in.setPinCount > 0 }); !isPinned {
+		return
+	}
+	r := in.table.rib
+	r.access.Lock()
+	defer r.access.Unlock()
+	in.writerMutex.Lock()
+	defer in.writerMutex.Unlock()
+	if !r.isStandby.Load() { // A CopyLoader does not test its pin.
+		in.setPinCount, in.pinGeneration = 0, in.pinGeneration+1
+	}
+}
+
+// mergeDuplicateSets makes the paths with equal attribute sets share one, and reports whether
+// there may have been any. The caller holds in.writerMutex.
+func (in *adjRIBIn) mergeDuplicateSets() bool {
+	canonicalIDs := in.sets.FindCanonicalIDs()
+	if canonicalIDs == nil {
+		return false
+	}
+	var ids, cells []uint32
+	for id, cell := range in.paths.All() {
+		if setID := canonicalIDs[getSetID(cell)]; setID != getSetID(cell) {
+			ids, cells = append(ids, id), append(cells, makeCell(getClassIndex(cell), setID))
+		}
+	}
+	in.storeOriginators(cells)
+	in.excludeReaders(func() { in.paths.Swap(ids, cells, make([]uint32, len(ids)), in.table.index.GetIDLimit()) })
+	return true
+}
+
+// storeOriginators provides for the sets of cells, which no accepted path may have had so far.
+func (in *adjRIBIn) storeOriginators(cells []uint32) {
+	var evaluator pathEvaluator
+	for index := 0; index < len(cells) && in.originators.Len() > 0; index++ {
+		setID := getSetID(cells[index])
+		_ = evaluator.parse(in.rules, evaluator.expandSet(in.rules, in.sets.Get(setID))) // The set was validated when it was stored.
+		if evaluator.attributes.Present.Has(bgp.AttributeOriginatorID) {
+			in.storeOriginator(setID, evaluator.attributes.OriginatorID)
+		}
+	}
+}
+
+// compact frees the unreferenced attribute sets, unless they are pinned. With isForLimit
+// it also frees the duplicates, and does nothing if there is neither.
+func (in *adjRIBIn) compact(isForLimit bool) (isPinned bool) {
 	var previousSets intern.View
 	var previousOriginators paged.Array[uint32]
 	in.table.rib.runShared(func() {
 		in.writerMutex.Lock()
 		defer in.writerMutex.Unlock()
-		if in.setPinCount > 0 {
+		if isPinned = in.setPinCount > 0; isPinned || isForLimit && !in.mergeDuplicateSets() && in.replacedCount == 0 {
 			return
 		}
 		isLive := make([]bool, in.sets.GetIDLimit())
@@ -74,4 +141,5 @@ func (in *adjRIBIn) compact() {
 		previousSets.Release()
 		previousOriginators.Release()
 	})
+	return isPinned
 }

@@ -137,7 +137,8 @@ func (c *Copier) WritePaths(n *Neighbor, output io.Writer) error {
 // of one Adj-RIB-In.
 type feedWriter struct {
 	recordWriter
-	in *adjRIBIn
+	in  *adjRIBIn
+	pin setPin
 	// sets has the attribute set of every cell that was read.
 	sets intern.View
 	// rules and classes belong to the cells that were read last, and to listedCells.
@@ -158,6 +159,7 @@ var feedWriterPool = sync.Pool{New: func() any { return new(feedWriter) }}
 
 func (w *feedWriter) release() {
 	w.in, w.output, w.sets, w.rules, w.digests = nil, nil, intern.View{}, nil, digestCache{}
+	w.pin = setPin{}
 	feedWriterPool.Put(w)
 }
 
@@ -165,7 +167,8 @@ func (w *feedWriter) writeFeed(in *adjRIBIn, numbering *prefixNumbering) error {
 	if in.publishedCounts.received.Load() == 0 {
 		return nil
 	}
-	defer in.pinSets()()
+	w.pin = in.pinSets()
+	defer w.pin.release()
 	w.in, w.setNumbers, w.setCount, w.listedIDs, w.listedCells = in, w.setNumbers[:0], 0, w.listedIDs[:0], w.listedCells[:0]
 	var idLimit uint32
 	err := w.readColumn(func() {
@@ -189,15 +192,25 @@ func (w *feedWriter) writeFeed(in *adjRIBIn, numbering *prefixNumbering) error {
 	return w.writeListedPaths()
 }
 
+// runPinned calls action inside runShared, unless w.sets has become invalid.
+func (w *feedWriter) runPinned(action func()) error {
+	return w.in.table.rib.tryShared(func() error {
+		if w.pin.isRevoked() {
+			return errPinRevoked
+		}
+		action()
+		return nil
+	})
+}
+
 // readColumn calls read with in.mutex held, and refreshes w.sets.
 func (w *feedWriter) readColumn(read func()) error {
-	return w.in.table.rib.tryShared(func() error {
+	return w.runPinned(func() {
 		w.in.mutex.RLock()
 		defer w.in.mutex.RUnlock()
 		w.updateClasses(&w.in.view)
 		read()
 		w.sets = w.in.view.sets
-		return nil
 	})
 }
 
@@ -270,7 +283,10 @@ func (w *feedWriter) writeRuns(kind recordKind, cells []uint32, appendPrefixes f
 	r := w.in.table.rib
 	runs, newSetIDs := w.findRuns(cells)
 	for len(newSetIDs) > 0 {
-		if err := r.writeStep(&w.recordWriter, func() { newSetIDs = w.appendSets(newSetIDs) }); err != nil {
+		if err := w.runPinned(func() { newSetIDs = w.appendSets(newSetIDs) }); err != nil {
+			return err
+		}
+		if err := w.flush(copyWriteSize); err != nil {
 			return err
 		}
 	}

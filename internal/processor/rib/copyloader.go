@@ -95,7 +95,7 @@ func (t *table) resolveNLRI(nlri []byte, keys *prefixindex.Keys, buffer []uint32
 func (l *CopyLoader) ReadPaths(s *Stream, input *bufio.Reader) error {
 	hadPaths := s.markPathsStale()
 	for _, in := range s.neighbor.received {
-		defer in.pinSets()()
+		defer in.pinSets().release()
 	}
 	r := feedReaderPool.Get().(*feedReader)
 	defer r.release()

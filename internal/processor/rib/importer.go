@@ -42,7 +42,7 @@ func (i *importer) run() {
 			close(checked)
 		case <-i.compactor.wake:
 			if in := i.compactor.takeRequest(); in != nil {
-				in.compact()
+				in.compact(false)
 			}
 		case <-i.memoryChanged:
 		case <-trim:

@@ -160,12 +160,12 @@ func (i *importer) updateTableBacklog() {
 	})
 }
 
-// measureAttributeSets frees the neighbor's unreferenced attribute sets and returns
-// the size of the others. Those that a copy has pinned count as well.
+// measureAttributeSets frees the neighbor's unreferenced and duplicate attribute sets, and
+// returns the size of the others.
 func (n *Neighbor) measureAttributeSets() int64 {
 	for _, in := range n.received {
-		if in.publishedCounts.hasGarbage.Load() {
-			in.compact()
+		for in.compact(true) && !n.rib.isStandby.Load() {
+			in.revokePins()
 		}
 	}
 	size, _ := n.getAttributeSize()

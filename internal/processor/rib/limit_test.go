@@ -2,6 +2,7 @@ package rib
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -294,5 +295,41 @@ func TestRemovedNeighborFreesItsOriginators(t *testing.T) {
 			sizes[cycle] = r.GetTableBytes()
 		}
 		assertEqual(t, "table bytes after the last cycle", sizes[2], sizes[0])
+	})
+}
+
+func TestMaximumAttributeBytesCountsEqualSetsOnce(t *testing.T) {
+	const setCount, updateCount, routesPerUpdate = 5000, 25_000, 4
+	runWithLimits(t, 1, NeighborConfig{MaximumAttributeBytes: 200 * setCount}, func(t *testing.T, r *limitedRouter) {
+		path := makePath(0, 1)
+		path.communities = make([]uint32, 25)
+		for index := range updateCount {
+			path.med = uint32(1 + index%setCount)
+			r.importUpdates(t, 0, path.appendUpdates(nil, true, makePrefixes(index*routesPerUpdate, routesPerUpdate)))
+		}
+		r.assertEvicted(t)
+		routes := r.describeRoutes()
+		for index := range updateCount * routesPerUpdate {
+			assertEqual(t, "route", routes[makePrefix(route.IPv4, index)], routes[makePrefix(route.IPv4, index%(setCount*routesPerUpdate))])
+		}
+	})
+}
+
+func TestStalledCopyYieldsToMaximumAttributeBytes(t *testing.T) {
+	runWithLimits(t, 1, NeighborConfig{MaximumAttributeBytes: 2 << 20}, func(t *testing.T, r *limitedRouter) {
+		r.importUpdates(t, 0, makeLargeUpdates(0, 255, 1))
+		copier, result := r.NewCopier(r.neighbors), make(chan error, 1)
+		defer copier.Close()
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		go func() { result <- errors.Join(copier.WritePaths(r.neighbors[0], writer), writer.Close()) }()
+		waitUntilIdle()
+		for round := range uint32(5) {
+			r.importUpdates(t, 0, makeLargeUpdates(0, 255, 1000+1000*round))
+		}
+		r.assertEvicted(t)
+		_, _ = io.Copy(io.Discard, reader)
+		assertEqual(t, "the stalled copy fails", errors.Is(<-result, errPinRevoked), true)
+		assertEqual(t, "error of the next copy", copier.WritePaths(r.neighbors[0], io.Discard), nil)
 	})
 }

@@ -116,6 +116,8 @@ type Store struct {
 	largeSize, compactedLargeSize int
 	// replacedLargeSize sums up the calls of RecordReplacement since then.
 	replacedLargeSize int
+	// mayHaveDuplicates is set from AppendAll until FindCanonicalIDs.
+	mayHaveDuplicates bool
 }
 
 // NewStore returns an empty store, which occupies no block.
@@ -245,12 +247,30 @@ func (s *Store) intern(value []byte, hash uint32) uint32 {
 // table, which the next InternAll builds again.
 func (s *Store) AppendAll(values [][]byte, ids []uint32) (err error) {
 	s.buckets.Release()
+	s.mayHaveDuplicates = true
 	for position, value := range values {
 		if ids[position] = s.storeString(value); ids[position] == 0 && len(value) > 0 {
 			err = ErrFull
 		}
 	}
 	return err
+}
+
+// FindCanonicalIDs maps each ID to one that is the same for all equal strings, or returns nil if
+// all strings are distinct. The caller must replace its IDs, and free the others with Compact.
+func (s *Store) FindCanonicalIDs() []uint32 {
+	if !s.mayHaveDuplicates {
+		return nil
+	}
+	s.mayHaveDuplicates = false
+	s.reserveBuckets(1)
+	canonicalIDs := make([]uint32, s.idLimit)
+	for id := uint32(1); id < s.idLimit; id++ {
+		if s.descriptors.At(id).length > 0 {
+			canonicalIDs[id], _ = s.find(s.Get(id), getHash(s.Get(id)))
+		}
+	}
+	return canonicalIDs
 }
 
 // storeString returns 0 if value is empty or does not fit.
@@ -267,9 +287,10 @@ func (s *Store) storeString(value []byte) uint32 {
 // and annotations, and frees the other IDs. Earlier views stay valid until the
 // caller releases the returned one.
 func (s *Store) Compact(isLive []bool) (previous View) {
-	previous = s.View
+	previous, mayHaveDuplicates := s.View, s.mayHaveDuplicates
 	s.buckets.Release()
 	*s = NewStore(s.pool)
+	s.mayHaveDuplicates = mayHaveDuplicates
 	var freeIDs []uint32
 	for id := uint32(1); int(id) < len(isLive); id++ {
 		if !isLive[id] {
