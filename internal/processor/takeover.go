@@ -171,6 +171,7 @@ func (t *takeover) stepFamilies() bool {
 		}
 		actions := t.machines[family].Step(time.Now(), observations)
 		t.applyActions(family, actions, neighbors)
+		exchangeQueries(family, actions, observations, neighbors)
 	}
 	if isConnected {
 		t.recordEventAt(api.EventSessionsEstablished, *t.lastEstablishedAt.Load())
@@ -186,6 +187,9 @@ func (t *takeover) applyActions(family route.Family, actions recovery.Actions, n
 		neighbors[source].abandonMarker(family, "the neighbor lacks graceful restart and its transfer is idle")
 	}
 	if actions.SelectAll {
+		t.active.rib.SelectResolved(family)
+	}
+	if actions.ReplaceUnresolved {
 		t.active.rib.SelectAll(family)
 	}
 	t.active.rib.HoldWithdrawals(family, actions.HoldWithdrawals && !failpoint.IsEnabled("release-withdrawals-early"))
@@ -207,6 +211,20 @@ func (t *takeover) applyActions(family route.Family, actions recovery.Actions, n
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.owed[family] = slices.DeleteFunc(t.owed[family], func(owed api.PendingEndOfRIB) bool { return !stillOwed[owed.Neighbor] })
+}
+
+// exchangeQueries answers each restarting neighbor that still waits for End-of-RIB.
+func exchangeQueries(family route.Family, actions recovery.Actions, observations []recovery.Observation, neighbors map[route.SourceID]*neighbor) {
+	for _, observation := range observations {
+		if routes := neighbors[observation.Source].routes; actions.BlocksRestart(observation) {
+			routes.AnswerQueries(family)
+		} else {
+			routes.IgnoreQueries(family)
+		}
+	}
+	for _, source := range actions.Query {
+		neighbors[source].routes.QueryUnresolved(family)
+	}
 }
 
 func (t *takeover) hasSentEveryEndOfRIB() bool {
@@ -258,17 +276,22 @@ func (t *takeover) getStatus() *api.Recovery {
 }
 
 func (n *neighbor) getObservation(family route.Family) recovery.Observation {
-	status, counters := n.peer.GetStatus(), n.routes.GetCounters().Families[family]
+	isImporting := n.peer.IsImporting() // The counters then include every import that has finished.
+	status, families := n.peer.GetStatus(), n.routes.GetCounters().Families
+	counters, other := families[family], families[route.FamilyCount-1-family]
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return recovery.Observation{
-		Source:          n.source,
-		Finished:        n.finished[family],
-		Established:     status.State == session.StateEstablished && n.negotiated.Families[family],
-		SendsEndOfRIB:   n.negotiated.GracefulRestart,
-		Restarting:      n.negotiated.Open.GracefulRestart.Restarted,
-		ReceivedCount:   counters.Received - counters.Stale,
-		UnresolvedCount: counters.Unresolved,
+		Source:           n.source,
+		Finished:         n.finished[family],
+		Established:      status.State == session.StateEstablished && n.negotiated.Families[family],
+		SendsEndOfRIB:    n.negotiated.GracefulRestart,
+		Restarting:       n.negotiated.Open.GracefulRestart.Restarted,
+		ReceivedCount:    counters.Received - counters.Stale,
+		UnresolvedCount:  counters.Unresolved,
+		OtherFamilyCount: other.Received - other.Stale,
+		IsImporting:      isImporting,
+		Speaker:          recovery.Speaker{AS: n.negotiated.Open.AS, RouterID: n.negotiated.Open.RouterID},
 	}
 }
 

@@ -56,7 +56,7 @@ func (l *expiryLog) restartRetention() {
 	}
 }
 
-// listPrefixes omits the removed prefixes that have returned to table.
+// listPrefixes returns each prefix with its entry in table. It omits the removed ones that have returned.
 func (l *expiryLog) listPrefixes(table *Table) (prefixes Changes) {
 	for _, record := range *l {
 		_ = record.removals.walkValues(func(prefix route.Prefix, _ uint32) { // They were validated when they were applied.
@@ -64,7 +64,9 @@ func (l *expiryLog) listPrefixes(table *Table) (prefixes Changes) {
 				prefixes = prefixes.appendValue(prefix, 0)
 			}
 		})
-		prefixes = append(prefixes, record.replacements...)
+		_ = record.replacements.walkValues(func(prefix route.Prefix, _ uint32) {
+			prefixes = prefixes.appendValue(prefix, packEntry(table.Get(prefix)))
+		})
 	}
 	return prefixes
 }

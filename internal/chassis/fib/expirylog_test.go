@@ -13,10 +13,10 @@ func assertExpired(t *testing.T, replica *Replica, prefixes ...route.Prefix) {
 	t.Helper()
 	var expected Changes
 	for _, prefix := range prefixes {
-		expected = expected.Append(route.Change{Prefix: prefix})
+		expected = expected.Append(route.Change{Prefix: prefix, Entry: replica.table.Get(prefix)})
 	}
 	if actual := replica.TakeSnapshot().Expired; !bytes.Equal(actual, expected) {
-		t.Fatalf("Snapshot.Expired is %x, expected the removals of %v", actual, prefixes)
+		t.Fatalf("Snapshot.Expired is %x, expected the removals or replacements of %v", actual, prefixes)
 	}
 }
 

@@ -29,7 +29,7 @@ type Snapshot struct {
 	Directory Directory `json:"directory"`
 	Routes    Changes   `json:"-"`
 	// Expired holds the removals of expired routes that neighbors may still hold.
-	// A prefix that has another source now is also in Routes.
+	// A prefix that has another source now has that entry instead, and is also in Routes.
 	Expired Changes `json:"expired,omitempty"`
 	// RouteCounts and digest are set by CountRoutes.
 	RouteCounts [route.FamilyCount]int `json:"-"`

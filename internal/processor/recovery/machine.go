@@ -10,6 +10,7 @@ package recovery
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -28,6 +29,11 @@ const (
 	// A neighbor that has ended its transfer without End-of-RIB is given up endOfRIBMargin
 	// before its deadline, so that the others get ours before their own timers expire.
 	endOfRIBMargin = 500 * time.Millisecond
+	// Unresolved entries move to other paths as late as the other neighbors can still be sent those
+	// before their timers expire: minReplacementMargin plus replacementTime for each entry.
+	minReplacementMargin, replacementTime = time.Second, 10 * time.Microsecond
+	// queryDelay is how long no transfer must have advanced before the restarting sources are queried.
+	queryDelay = time.Second
 )
 
 // Pending is a neighbor that owes an End-of-RIB marker.
@@ -38,6 +44,12 @@ type Pending struct {
 	// HasPaths is set if the RIB holds its paths as stale ones. Only the end of the
 	// recovery then waits for its marker.
 	HasPaths bool
+}
+
+// Speaker identifies the router at the other end of a session.
+type Speaker struct {
+	AS       uint32
+	RouterID netip.Addr
 }
 
 // Observation is the current state of one neighbor in the machine's family.
@@ -52,6 +64,12 @@ type Observation struct {
 	Restarting      bool
 	ReceivedCount   int
 	UnresolvedCount int
+	// OtherFamilyCount is the ReceivedCount of the other family, which the neighbor may send first.
+	OtherFamilyCount int
+	// IsImporting is set while some of its UPDATEs are in neither count yet.
+	IsImporting bool
+	// Speaker is zero before the first connection.
+	Speaker Speaker
 }
 
 // Actions is the result of a step, to be performed in field order.
@@ -60,8 +78,9 @@ type Actions struct {
 	// without the capability whose transfer has ended. The caller sweeps both
 	// kinds and steps again.
 	Expired, Idle []route.SourceID
-	// SelectAll is set in the one step at which full selection must run.
-	SelectAll bool
+	// SelectAll is set in the one step at which full selection must run. The
+	// unresolved entries stay until the one step with ReplaceUnresolved.
+	SelectAll, ReplaceUnresolved bool
 	// HoldWithdrawals is set while a pending transfer may still bring a
 	// replacement for a lost route.
 	HoldWithdrawals bool
@@ -69,6 +88,13 @@ type Actions struct {
 	EndOfRIB []route.SourceID
 	// Complete is set once no marker is pending.
 	Complete bool
+	// Query lists the restarting neighbors that must be asked about their unresolved entries.
+	Query []route.SourceID
+}
+
+// BlocksRestart reports whether neighbor is restarting and must wait for End-of-RIB.
+func (a *Actions) BlocksRestart(neighbor Observation) bool {
+	return neighbor.Established && neighbor.Restarting && !slices.Contains(a.EndOfRIB, neighbor.Source)
 }
 
 type transfer struct {
@@ -76,10 +102,15 @@ type transfer struct {
 	// selectionTime is when selection runs without this marker. A late takeover
 	// leaves half of its time to the tables, since neighbors see each premature choice.
 	selectionTime time.Time
-	// advancedAt is when the transfer last advanced, and receivedCount its size then.
-	advancedAt    time.Time
-	receivedCount int
-	hasConnected  bool
+	// advancedAt is when the transfer last advanced in either family. receivedCounts
+	// has its sizes in this and the other family at their last advances.
+	advancedAt     time.Time
+	receivedCounts [2]int
+	// connectedAt is zero before the first connection, and initialUnresolvedCount is of that time.
+	connectedAt            time.Time
+	initialUnresolvedCount int
+	// isQueried is set if the current connection has been in Actions.Query.
+	isQueried bool
 }
 
 // Machine is the recovery state of one address family.
@@ -89,6 +120,7 @@ type Machine struct {
 	stallTimeout time.Duration
 	pending      map[route.SourceID]*transfer
 	selected     bool
+	hasReplaced  bool
 }
 
 // NewMachine starts a recovery at now.
@@ -116,7 +148,9 @@ func (m *Machine) GetPending() []Pending {
 func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	var actions Actions
 	stillPending := make(map[route.SourceID]*transfer, len(m.pending))
-	awaitedCount, unresolvedCount, nearDeadline := 0, 0, false
+	// awaited has the pending neighbors whose paths the RIB lacks.
+	var awaited []Observation
+	nearDeadline := false
 	for _, neighbor := range neighbors {
 		transfer := m.pending[neighbor.Source]
 		if transfer == nil || neighbor.Finished {
@@ -124,7 +158,7 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 		}
 		stillPending[neighbor.Source] = transfer
 		if !transfer.HasPaths {
-			awaitedCount, unresolvedCount = awaitedCount+1, unresolvedCount+neighbor.UnresolvedCount
+			awaited = append(awaited, neighbor)
 			nearDeadline = nearDeadline || !now.Before(transfer.selectionTime)
 		}
 
@@ -134,7 +168,7 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 			actions.Expired = append(actions.Expired, neighbor.Source)
 		case neighbor.Established && !neighbor.Restarting && pause >= m.stallTimeout && transfer.Deadline.Sub(now) <= endOfRIBMargin:
 			actions.Expired = append(actions.Expired, neighbor.Source)
-		case neighbor.Established && !neighbor.SendsEndOfRIB && pause >= min(maxIdleTimeout, m.stallTimeout):
+		case neighbor.Established && !neighbor.SendsEndOfRIB && !neighbor.IsImporting && pause >= min(maxIdleTimeout, m.stallTimeout):
 			actions.Idle = append(actions.Idle, neighbor.Source)
 		case pause < m.stallTimeout && !transfer.HasPaths:
 			actions.HoldWithdrawals = true
@@ -143,29 +177,73 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	m.pending = stillPending
 
 	actions.Complete = len(m.pending) == 0
-	actions.SelectAll = !m.selected && (awaitedCount == 0 || nearDeadline)
+	actions.SelectAll = !m.selected && (len(awaited) == 0 || nearDeadline)
 	m.selected = m.selected || actions.SelectAll
+	actions.ReplaceUnresolved = !m.hasReplaced && m.mustReplaceUnresolved(now, awaited)
+	m.hasReplaced = m.hasReplaced || actions.ReplaceUnresolved
 	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
 	for _, neighbor := range neighbors {
-		if neighbor.Established && m.maySendEndOfRIB(neighbor, awaitedCount, unresolvedCount) {
+		if neighbor.Established && m.maySendEndOfRIB(neighbor, awaited) {
 			actions.EndOfRIB = append(actions.EndOfRIB, neighbor.Source)
 		}
+	}
+	if slices.ContainsFunc(neighbors, actions.BlocksRestart) {
+		actions.Query = m.takeQueries(now, awaited)
 	}
 	return actions
 }
 
-// maySendEndOfRIB never waits for the neighbor's own marker, which in two
-// adjacent restarts would be a deadlock.
-func (m *Machine) maySendEndOfRIB(neighbor Observation, awaitedCount, unresolvedCount int) bool {
-	if transfer := m.pending[neighbor.Source]; transfer != nil && !transfer.HasPaths {
-		awaitedCount--
-		unresolvedCount -= neighbor.UnresolvedCount
+// mustReplaceUnresolved reports whether some unresolved entries will not be resent in
+// time, and their alternatives can wait no longer.
+func (m *Machine) mustReplaceUnresolved(now time.Time, awaited []Observation) bool {
+	margin := minReplacementMargin
+	for _, neighbor := range awaited {
+		margin += time.Duration(neighbor.UnresolvedCount) * replacementTime
 	}
-	return awaitedCount == 0 || unresolvedCount == 0 && (m.selected || neighbor.Restarting)
+	return slices.ContainsFunc(awaited, func(neighbor Observation) bool {
+		t := m.pending[neighbor.Source]
+		return neighbor.UnresolvedCount > 0 && !now.Before(t.selectionTime) && t.Deadline.Sub(now) <= margin && !t.isOnSchedule(now, neighbor)
+	})
+}
+
+// takeQueries returns no neighbor while a transfer advances, because a query is as large as a transfer.
+func (m *Machine) takeQueries(now time.Time, awaited []Observation) (sources []route.SourceID) {
+	if slices.ContainsFunc(awaited, func(neighbor Observation) bool { return now.Sub(m.pending[neighbor.Source].advancedAt) <= queryDelay }) {
+		return nil
+	}
+	for _, neighbor := range awaited {
+		if t := m.pending[neighbor.Source]; neighbor.Established && neighbor.Restarting && neighbor.UnresolvedCount > 0 && !t.isQueried {
+			t.isQueried, sources = true, append(sources, neighbor.Source)
+		}
+	}
+	return sources
+}
+
+// maySendEndOfRIB never waits for a marker of the neighbor's own router, on any session.
+// It would reject those routes, and two adjacent restarts would be a deadlock.
+func (m *Machine) maySendEndOfRIB(neighbor Observation, awaited []Observation) bool {
+	return !slices.ContainsFunc(awaited, func(other Observation) bool {
+		isSameRouter := other.Source == neighbor.Source || other.Speaker == neighbor.Speaker && other.Speaker != Speaker{}
+		return !isSameRouter && (other.UnresolvedCount > 0 || !m.selected && !neighbor.Restarting)
+	})
 }
 
 func (t *transfer) recordProgress(now time.Time, current Observation) {
-	if current.Established && !t.hasConnected || current.ReceivedCount >= t.receivedCount+max(minProgress, t.receivedCount/progressDivisor) {
-		t.advancedAt, t.receivedCount, t.hasConnected = now, current.ReceivedCount, true
+	isFirst := current.Established && t.connectedAt.IsZero()
+	if isFirst {
+		t.connectedAt, t.initialUnresolvedCount = now, current.UnresolvedCount
 	}
+	t.isQueried = t.isQueried && current.Established
+	for index, count := range [...]int{current.ReceivedCount, current.OtherFamilyCount} {
+		if previous := t.receivedCounts[index]; isFirst || count >= previous+max(minProgress, previous/progressDivisor) {
+			t.advancedAt, t.receivedCounts[index] = now, count
+		}
+	}
+}
+
+// isOnSchedule reports whether the transfer, at its mean rate, resolves its last entry endOfRIBMargin before the deadline.
+func (t *transfer) isOnSchedule(now time.Time, current Observation) bool {
+	resolvedCount, remaining := t.initialUnresolvedCount-current.UnresolvedCount, t.Deadline.Sub(now)-endOfRIBMargin
+	return current.Established && remaining > 0 &&
+		float64(resolvedCount)*remaining.Seconds() > float64(current.UnresolvedCount)*now.Sub(t.connectedAt).Seconds()
 }

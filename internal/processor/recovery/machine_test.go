@@ -62,7 +62,8 @@ func TestMissingMarkerEndsByDeadline(t *testing.T) {
 	f.assertStep(9, Actions{HoldWithdrawals: true})
 	f.assertStep(10, Actions{})
 	f.assertStep(110, Actions{SelectAll: true})
-	f.assertStep(119, Actions{})
+	f.assertStep(118, Actions{})
+	f.assertStep(119, Actions{ReplaceUnresolved: true})
 	f.assertStep(120, Actions{Expired: sources{1}})
 	f.neighbors[1].Finished = true
 	f.assertStep(120, Actions{Complete: true, EndOfRIB: sources{0}})
@@ -127,6 +128,55 @@ func TestEndOfRIBPrecedesTheTimersOfTheOtherNeighbors(t *testing.T) {
 	if actions := f.machine.Step(crashTime.Add(gracePeriod-400*time.Millisecond), f.neighbors); len(actions.Expired) != 1 {
 		t.Errorf("actions just before the deadline are %+v, expected an expiry", actions)
 	}
+}
+
+func TestUnresolvedEntriesStayWhileTheirTransferIsOnSchedule(t *testing.T) {
+	f := newFixture(t, 1)
+	f.machine = NewMachine(crashTime.Add(114*time.Second), gracePeriod, f.machine.GetPending())
+	f.neighbors[0].UnresolvedCount = 1_000_000
+	f.assertStep(114, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
+	f.neighbors[0].UnresolvedCount = 300_000
+	f.assertStep(117, Actions{SelectAll: true, EndOfRIB: sources{0}})
+	f.assertStep(118, Actions{ReplaceUnresolved: true, EndOfRIB: sources{0}})
+}
+
+func TestTransferIsNotIdleDuringTheOtherFamilyOrAnImport(t *testing.T) {
+	f := newFixture(t, 1)
+	f.neighbors[0].SendsEndOfRIB = false
+	for second := range 20 {
+		f.neighbors[0].OtherFamilyCount += 4000
+		f.assertStep(second, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
+	}
+	f.neighbors[0].IsImporting = true
+	f.assertStep(23, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
+	f.neighbors[0].IsImporting = false
+	f.assertStep(24, Actions{Idle: sources{0}, EndOfRIB: sources{0}})
+}
+
+func TestAdoptedPathsDelayOnlyTheEndOfTheRecovery(t *testing.T) {
+	f := newFixture(t, 2)
+	f.machine = NewMachine(crashTime, gracePeriod, []Pending{{Source: 1, Deadline: crashTime.Add(gracePeriod), HasPaths: true}})
+	f.neighbors[1] = Observation{Source: 1}
+	f.assertStep(0, Actions{SelectAll: true, EndOfRIB: sources{0}})
+	f.assertStep(120, Actions{Expired: sources{1}, EndOfRIB: sources{0}})
+}
+
+func TestParallelSessionsDoNotWaitForEachOther(t *testing.T) {
+	f := newFixture(t, 2)
+	f.neighbors[0].Speaker.AS, f.neighbors[1].Speaker.AS = 64501, 64502
+	f.assertStep(0, Actions{HoldWithdrawals: true})
+	f.neighbors[1].Speaker.AS = 64501
+	f.assertStep(0, Actions{HoldWithdrawals: true, EndOfRIB: sources{0, 1}})
+}
+
+func TestStalledRestartingSourcesAreQueriedOnce(t *testing.T) {
+	f := newFixture(t, 3)
+	f.neighbors[0].Restarting, f.neighbors[1].Restarting = true, true
+	f.assertStep(0, Actions{HoldWithdrawals: true})
+	f.neighbors[2].ReceivedCount = 1000
+	f.assertStep(2, Actions{HoldWithdrawals: true})
+	f.assertStep(4, Actions{HoldWithdrawals: true, Query: sources{0, 1}})
+	f.assertStep(5, Actions{HoldWithdrawals: true})
 }
 
 func TestRemovedNeighborOwesNothing(t *testing.T) {

@@ -48,6 +48,8 @@ type adjRIBIn struct {
 	// pinGeneration counts the revocations of all pins. Its writer also has exclusive access.
 	pinGeneration int
 
+	queries queryLog
+
 	// Writers of the remaining fields hold both mutexes, and readers either.
 	mutex sync.RWMutex
 	paths column.Column
@@ -304,6 +306,7 @@ func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 			}
 		}
 	}
+	in.queries.recordWithdrawals(ids, cells)
 	in.countChanges(cells, previous)
 	passing, urgent := in.filterChanges(ids, cells, previous, scratch[len(ids):])
 	in.table.markEachDirty(passing, previous)

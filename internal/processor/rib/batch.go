@@ -140,7 +140,7 @@ func (t *table) newBatch(dirty *dirtySet, encoder *encoder) {
 		batch.prefixes.Append(id)
 		encoder.attributeIDs[position] = *e.attributeIDs.At(id)
 	}
-	batch.displaced, batch.expired = e.displaced.IntersectSparse(&batch.prefixes), e.hold.expired.IntersectSparse(&batch.prefixes)
+	batch.displaced, batch.expired = e.displaced.IntersectSparse(&batch.prefixes), e.hold.exempt.IntersectSparse(&batch.prefixes)
 	if inherited := e.inherited.IntersectSparse(&batch.prefixes); !inherited.IsEmpty() {
 		batch.inherited = new(bitset.Set)
 		batch.inherited.AddSparse(&inherited)

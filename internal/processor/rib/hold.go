@@ -12,20 +12,40 @@ type withdrawalHold struct {
 	// a new hold cancels a release that is on its way.
 	isRequested  bool
 	requestCount uint64
-	// expired holds the prefixes that are exempt, because they lost a route of one
-	// of expiredSources or because the cards removed them.
+	// expired holds the prefixes that lost a route of one of expiredSources, or
+	// whose route the cards removed.
 	expired, expiredSources bitset.Set
+	// exempt holds the prefixes whose current withdrawal is not held.
+	exempt bitset.Set
 }
 
 func (h *withdrawalHold) observeRoute(published publishedRoute) {
+	if !h.isActive || published.flags.has(routeIsUnchanged) {
+		return
+	}
 	hasExpiredSource := published.flags.has(routeIsUrgent) && h.expiredSources.Has(uint32(published.previousSource))
-	if h.isActive && (hasExpiredSource || published.flags.has(routeIsExpired)) {
+	if hasExpiredSource || published.flags.has(routeIsExpired) {
 		h.expired.Add(published.id)
+	}
+	// An installed prefix without attributes is forwarded over a path that its neighbor has yet to resend.
+	isRemoved := published.flags.has(routeIsRemoved)
+	if isRemoved && !published.flags.has(routeHadBackup) || h.expired.Has(published.id) && (isRemoved || published.attributeID != 0) {
+		h.exempt.Add(published.id)
+	} else {
+		h.exempt.Remove(published.id)
 	}
 }
 
-// HoldWithdrawals delays or releases the withdrawals of family to every neighbor,
-// except those of expired routes. A held withdrawal is dropped if its prefix is
+// exemptPrefix applies until the next publication of id.
+func (h *withdrawalHold) exemptPrefix(id uint32) {
+	if h.isActive {
+		h.exempt.Add(id)
+	}
+}
+
+// HoldWithdrawals delays or releases the withdrawals of family to every neighbor.
+// It never delays that of a prefix which has lost its only path, or of an expired route
+// unless the replacement is unresolved. A held withdrawal is dropped if its prefix is
 // advertised again. A release does not block, and takes effect behind everything
 // that was imported or requested before it.
 func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {

@@ -114,8 +114,9 @@ func (t *table) reclaimPrefixes() {
 	t.newUnusedCount = 0
 	for neighbor := range t.rib.topology.Load().iterateNeighbors {
 		// The exclusive access lock excludes every writer of the column.
-		paths := &neighbor.received[t.family].paths
-		freeIDs = slices.DeleteFunc(freeIDs, func(id uint32) bool { return paths.Get(id) != 0 })
+		in := neighbor.received[t.family]
+		unanswered := in.queries.getUnanswered()
+		freeIDs = slices.DeleteFunc(freeIDs, func(id uint32) bool { return in.paths.Get(id) != 0 || unanswered.Has(id) })
 	}
 	for _, id := range freeIDs {
 		t.index.Remove(id)
@@ -125,6 +126,7 @@ func (t *table) reclaimPrefixes() {
 	defer t.export.mutex.Unlock()
 	for _, id := range freeIDs {
 		t.export.displaced.Remove(id)
+		t.export.hold.exempt.Remove(id)
 		t.export.hold.expired.Remove(id)
 	}
 }

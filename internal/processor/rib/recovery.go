@@ -35,18 +35,26 @@ func (r *RIB) LoadInstalled(installed []route.Change) error {
 
 // LoadExpired adds prefixes whose routes the cards have removed or replaced at a
 // deadline, and which neighbors may still hold. Each is advertised with its current
-// route or else withdrawn, and HoldWithdrawals does not apply to it.
+// route or else withdrawn. HoldWithdrawals applies only while its replacement is unresolved.
 func (r *RIB) LoadExpired(expired []route.Change) error {
 	r.suspendPacing()
 	return r.loadTables(expired, func(t *table, changes []route.Change) error {
-		var expired bitset.Set
-		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, _ *route.Change) { expired.Add(id) })
+		var expired, removed bitset.Set
+		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, change *route.Change) {
+			if expired.Add(id); change.Entry.Source == route.NoSource {
+				removed.Add(id)
+			}
+		})
 		if t.outdated.Len() > 0 && !r.selector.isLoading { // A promotion may have left the current routes unknown.
 			t.selectAtOnce(slices.Collect(expired.All()))
 		}
 		var routes []publishedRoute
 		for id := range expired.All() {
-			routes = append(routes, publishedRoute{id: id, attributeID: t.states.At(id).attributeID, flags: routeIsUrgent | routeIsDisplaced | routeIsExpired})
+			flags := routeIsUrgent | routeIsDisplaced | routeIsExpired
+			if removed.Has(id) {
+				flags |= routeIsRemoved
+			}
+			routes = append(routes, publishedRoute{id: id, attributeID: t.states.At(id).attributeID, flags: flags})
 			t.markDirty(id) // Only a selection finds that an ID is unused.
 		}
 		r.publisher.program(t, nil, routes)
@@ -99,12 +107,25 @@ func (r *RIB) FinishLoading() {
 // SelectAll ends recovery mode for family: every prefix moves to its best path.
 // An unresolved entry with no alternative stays until its source is swept. The
 // selection is asynchronous, and Sync and AllowEndOfRIB wait for it.
-func (r *RIB) SelectAll(family route.Family) {
+func (r *RIB) SelectAll(family route.Family) { r.endRecoveryMode(family, false) }
+
+// SelectResolved is SelectAll, except that each entry which its source may still
+// resend stays until SelectAll.
+func (r *RIB) SelectResolved(family route.Family) { r.endRecoveryMode(family, true) }
+
+func (r *RIB) endRecoveryMode(family route.Family, keepsUnresolved bool) {
 	r.runBetweenBatches(func() {
-		if table := r.tables[family]; table.isRecovering {
-			table.isRecovering, table.needsSelectAll = false, true
-			r.selector.expedite.Notify()
+		switch t := r.tables[family]; {
+		case t.isRecovering:
+			t.isRecovering, t.needsSelectAll, t.keepsUnresolved = false, true, keepsUnresolved
+			t.hadBackup = bitset.Set{}
+		case t.keepsUnresolved && !keepsUnresolved:
+			t.keepsUnresolved = false
+			t.markStatesDirty(func(state *prefixState) bool { return state.flags.has(flagUnresolved) })
+		default:
+			return
 		}
+		r.selector.expedite.Notify()
 	})
 }
 

@@ -21,6 +21,8 @@ func TestLivePathReplacesAwaitedBackup(t *testing.T) {
 				assertEqual(t, "source without a live path", r.getSourceIndex(prefix), 1)
 				r.announce(liveIndex, prefix)
 				assertEqual(t, "source with a live path", r.getSourceIndex(prefix), liveIndex)
+				r.sessions[liveIndex].withdraw(t, prefix)
+				assertEqual(t, "source after a second withdrawal", r.getSourceIndex(prefix), 1)
 			})
 		})
 	}

@@ -44,6 +44,8 @@ type table struct {
 	isReclamationScheduled bool
 	visitedKeys            prefixindex.Keys
 	localIDs               []uint32
+	// keepsUnresolved is set from SelectResolved until SelectAll.
+	keepsUnresolved bool
 	// maybeUnresolved includes every prefix with flagUnresolved.
 	maybeUnresolved bitset.Set
 	// mirror is nil unless the RIB is a standby.
@@ -60,6 +62,8 @@ type table struct {
 	attributes intern.Store
 	// replacedCount bounds the number of unreferenced records in attributes.
 	replacedCount int
+	// hadBackup holds the prefixes that have changed in recovery mode while they had a backup port.
+	hadBackup bitset.Set
 	// isStoreFull is set from a record that did not fit until the next compaction.
 	isStoreFull bool
 	// unused holds prefixes that had no path at their last selection, of which

@@ -30,6 +30,8 @@ type takeoverSimulation struct {
 	mayLose [simulatedNeighborCount]map[route.Prefix]bool
 	// takeoverSequence is the last one of the previous processor.
 	takeoverSequence, refreshCount uint64
+	// takeoverEntries is the FIB at the start of the current recovery, or nil.
+	takeoverEntries map[route.Prefix]route.Entry
 	// refreshRequests holds the last request of each connection for IPv4.
 	refreshRequests [simulatedNeighborCount]uint64
 }
@@ -134,7 +136,26 @@ func (s *takeoverSimulation) observePrefixes(prefixes iter.Seq[route.Prefix]) {
 	}
 }
 
+// observeRemovals allows the loss of a prefix that had no backup port at the takeover, and
+// has since left the FIB. The successor cannot know of a path that is newer than the FIB.
+func (s *takeoverSimulation) observeRemovals() {
+	if s.takeoverEntries == nil {
+		return
+	}
+	for _, change := range slices.Concat(s.fib.getBatches()[s.takeoverSequence:]...) {
+		for index := range s.mayLose {
+			if change.Entry.Source == route.NoSource && s.takeoverEntries[change.Prefix].Backup == route.NoPort {
+				s.mayLose[index][change.Prefix] = true
+			}
+		}
+	}
+	if !s.isRecovering {
+		s.takeoverEntries = nil
+	}
+}
+
 func (s *takeoverSimulation) checkLostRoutes() {
+	s.observeRemovals()
 	for index, session := range s.sessions {
 		for _, prefix := range session.receiver.takeLostPrefixes() {
 			if !s.mayLose[index][prefix] {
@@ -381,6 +402,7 @@ func (s *takeoverSimulation) takeOver(int) {
 		s.standby = nil
 	}
 	s.loseUnacknowledgedBatches()
+	s.takeoverEntries = s.fib.getEntries()
 	clear(s.hasRestarted[:])
 	if s.isRecovering = true; s.standby != nil {
 		s.promoteStandby()

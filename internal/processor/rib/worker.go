@@ -179,8 +179,10 @@ func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
 // keepInstalledSource applies recovery mode, and reports whether that decides the item.
 func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	switch {
-	case !w.isPinned(item) || w.topology.isPortUp(item.state.localPort, w.table.family):
+	case w.topology.isPortUp(item.state.localPort, w.table.family):
 		return false
+	case !w.isPinned(item):
+		return item.isAwaited && w.table.keepsUnresolved && item.state.flags.has(flagPinned)
 	case item.resent.view == nil:
 		return item.isAwaited
 	}
@@ -267,6 +269,7 @@ func (w *worker) decideRow(result *rowDecision, rowIndex int, id uint32) {
 func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath bool, awaitedBackup *Neighbor) {
 	state := &item.state
 	installed, wasLoaded := state.entry, w.isPinned(item) || state.flags.has(flagUnresolved)
+	wasAwaitedBackup := w.table.isRecovering && item.isAwaited && !w.isPinned(item)
 	switch {
 	case w.topology.isPortUp(state.localPort, w.table.family):
 		state.entry, state.attributeID = route.Entry{Source: route.LocalSource, Port: state.localPort}, 0
@@ -298,6 +301,8 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	case state.entry.Source == route.NoSource || state.entry.Port == route.DiscardPort:
 	case awaitedBackup != nil && installed.Backup != state.entry.Port:
 		state.entry.Backup = installed.Backup
+	case wasAwaitedBackup && installed.Port != state.entry.Port:
+		state.entry.Backup = installed.Port
 	case result.backup != nil && !w.omitsBackupPorts:
 		state.entry.Backup = result.backup.port
 	}
@@ -353,6 +358,9 @@ func (w *worker) commitItems() {
 func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	t, state := w.table, &item.state
 	t.setState(item.id, *state)
+	if t.isRecovering && previous.entry.Backup != route.NoPort {
+		t.hadBackup.Add(item.id)
+	}
 	isInherited := previous.flags.has(flagInherited)
 	matchesMirror := previous.flags.has(flagInherited|flagUnresolved) && !item.isDisplaced && t.matchesMirror(item.id)
 	isPublished := item.isDisplaced || isInherited || previous.attributeID != state.attributeID
@@ -375,6 +383,11 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 		published.flags = routeIsUrgent
 	case previous.entry.Source == state.entry.Source:
 		published.previousID = previous.attributeID
+	}
+	if state.entry.Source == route.NoSource {
+		if published.flags |= routeIsRemoved; t.hadBackup.Has(item.id) {
+			published.flags |= routeHadBackup
+		}
 	}
 	w.routes = append(w.routes, published)
 }

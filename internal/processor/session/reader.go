@@ -151,6 +151,9 @@ func (c *connection) importUpdates(updates []byte, updateCount uint64) error {
 	return c.stream.Import(updates)
 }
 
+// IsImporting reports whether UPDATEs have been read whose import has not finished.
+func (p *Peer) IsImporting() bool { return p.lastImportTime.Load() == nil }
+
 func (c *connection) recordInput(messages []byte) {
 	c.importMutex.Lock()
 	defer c.importMutex.Unlock()
