@@ -124,7 +124,7 @@ func RestoreSecrets(name string, text []byte, current *Router) ([]byte, error) {
 	}
 	for index, neighbor := range candidate.Neighbors {
 		var currentPassword string
-		if existing := current.FindNeighbor(neighbor.Address); existing != nil {
+		if existing := current.FindNeighbor(neighbor.Address.WithZone("")); existing != nil {
 			currentPassword = existing.Password
 		}
 		restore(path{"neighbors", index, passwordKey}, neighbor.Password, currentPassword)

@@ -86,3 +86,12 @@ func TestErrorsHideAPasswordThatIsJoinedToOtherText(t *testing.T) {
 		}
 	}
 }
+
+func TestRedactedPasswordOfANeighborWithAZone(t *testing.T) {
+	const text = `{as: 1, router_id: 192.0.2.1, ports: [{name: a, ipv6: {address: "fe80::1%lo", peer: "fe80::2"}}],
+  neighbors: [{address: "fe80::2%lo", as: 2, password: S3cret}]}`
+	restored, err := RestoreSecrets("f", []byte(strings.Replace(text, "S3cret", Redacted, 1)), mustParse(t, text))
+	if err != nil || !strings.Contains(string(restored), "S3cret") {
+		t.Errorf("RestoreSecrets = %s, %v", restored, err)
+	}
+}

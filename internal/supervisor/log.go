@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -26,27 +27,52 @@ func NewLogWriter(directory string, standardError *os.File) io.Writer {
 	if !isFileAt(standardError, path) {
 		return standardError
 	}
-	return rotatingLog{&timberjack.Logger{Filename: path, MaxSize: maximumLogMebibytes, MaxBackups: retainedLogCount, FileMode: fileMode}, standardError}
+	return rotatingLog{path, standardError}
 }
 
+// rotatingLog writes to standardError, which it keeps at path, so that the trace of a
+// crash ends the current file.
 type rotatingLog struct {
-	rotator       *timberjack.Logger
+	path          string
 	standardError *os.File
 }
 
-// Write makes standardError follow a rotation, so that the trace of a crash ends
-// the current file.
+// Write appends all of line or none of it.
 func (l rotatingLog) Write(line []byte) (int, error) {
-	count, err := l.rotator.Write(line)
-	if err != nil || isFileAt(l.standardError, l.rotator.Filename) {
-		return count, err
+	size, err := l.followPath()
+	if err == nil && size+int64(len(line)) > maximumLogMebibytes<<20 {
+		rotator := timberjack.Logger{Filename: l.path, MaxBackups: retainedLogCount, FileMode: fileMode}
+		if err = errors.Join(rotator.Rotate(), rotator.Close()); err == nil {
+			size, err = l.followPath()
+		}
 	}
-	current, err := openLogFile(filepath.Dir(l.rotator.Filename))
 	if err != nil {
-		return count, err
+		return 0, err
 	}
-	defer current.Close()
-	return count, unix.Dup3(int(current.Fd()), int(l.standardError.Fd()), 0)
+	count, err := l.standardError.Write(line)
+	if err != nil && count > 0 && l.standardError.Truncate(size) == nil {
+		count = 0
+	}
+	return count, err
+}
+
+// followPath reopens standardError if its file was renamed or removed, and returns its size.
+func (l rotatingLog) followPath() (size int64, err error) {
+	if !isFileAt(l.standardError, l.path) {
+		current, err := openLogFile(filepath.Dir(l.path))
+		if err != nil {
+			return 0, err
+		}
+		defer current.Close()
+		if err := unix.Dup3(int(current.Fd()), int(l.standardError.Fd()), 0); err != nil {
+			return 0, err
+		}
+	}
+	info, err := l.standardError.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
 }
 
 func isFileAt(file *os.File, path string) bool {

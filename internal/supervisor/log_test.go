@@ -33,3 +33,25 @@ func TestLogIsBoundedAndEndsWithTheCrash(t *testing.T) {
 		return len(files) == retainedLogCount+1
 	})
 }
+
+func TestLogContinuesAfterItsFileIsRemovedOrTruncated(t *testing.T) {
+	path := filepath.Join(t.TempDir(), LogFileName)
+	standardError, err := openLogFile(filepath.Dir(path))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer standardError.Close()
+	writer := NewLogWriter(filepath.Dir(path), standardError)
+	for _, clearLog := range []func(string) error{func(path string) error { return os.Truncate(path, 0) }, os.Remove} {
+		for range maximumLogMebibytes + 1 {
+			_, _ = writer.Write(make([]byte, 1<<20)) // A failure shows in the last write too.
+		}
+		if err := clearLog(path); err != nil {
+			t.Fatal(err)
+		}
+		_, err := writer.Write([]byte("line"))
+		if content, _ := os.ReadFile(path); err != nil || string(content) != "line" {
+			t.Errorf("the log has %d bytes (error %v), expected only the last line", len(content), err)
+		}
+	}
+}

@@ -22,6 +22,8 @@ func GetDroppedLineCount() uint64 { return droppedLineCount.Load() }
 type Writer struct {
 	destination io.Writer
 	onRecovery  func(droppedCount uint64)
+	// remainder is the end of a partly written line. It belongs to the goroutine that writes.
+	remainder []byte
 
 	mutex       sync.Mutex
 	lines       [][]byte
@@ -65,7 +67,7 @@ func (w *Writer) drain() {
 		line := w.lines[0]
 		w.lines, w.queuedBytes = w.lines[1:], w.queuedBytes-len(line)
 		w.mutex.Unlock()
-		_, err := w.destination.Write(line)
+		err := w.writeLine(line)
 		w.mutex.Lock()
 		if count := w.unreportedCount; err != nil {
 			w.countDroppedLine()
@@ -78,6 +80,22 @@ func (w *Writer) drain() {
 	}
 	close(w.drained)
 	w.lines, w.drained = nil, nil
+}
+
+// writeLine first completes the previous line, which would otherwise corrupt this one.
+func (w *Writer) writeLine(line []byte) error {
+	if len(w.remainder) > 0 {
+		count, err := w.destination.Write(w.remainder)
+		if w.remainder = w.remainder[count:]; err != nil {
+			return err
+		}
+	}
+	count, err := w.destination.Write(line)
+	if count == 0 {
+		return err
+	}
+	w.remainder = line[count:]
+	return nil
 }
 
 // Flush waits until the queue is empty, for at most timeout.

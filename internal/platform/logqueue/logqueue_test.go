@@ -33,3 +33,30 @@ func TestBlockedDestinationLosesCountedLinesOnly(t *testing.T) {
 		t.Error("a line whose write failed was not counted")
 	}
 }
+
+// limitedBuffer fails like a full disk once it holds capacity bytes.
+type limitedBuffer struct {
+	content  []byte
+	capacity int
+}
+
+func (b *limitedBuffer) Write(data []byte) (count int, err error) {
+	if count = min(len(data), b.capacity-len(b.content)); count < len(data) {
+		err = io.ErrShortWrite
+	}
+	b.content = append(b.content, data[:count]...)
+	return count, err
+}
+
+func TestPartlyWrittenLineIsCompleted(t *testing.T) {
+	destination := new(limitedBuffer)
+	writer := NewWriter(destination, func(uint64) {})
+	for index, capacity := range []int{3, 4, 100} {
+		destination.capacity = capacity
+		fmt.Fprintln(writer, "line", index)
+		writer.Flush(time.Minute)
+	}
+	if expected := "line 0\nline 2\n"; string(destination.content) != expected {
+		t.Errorf("the log is %q, expected %q", destination.content, expected)
+	}
+}

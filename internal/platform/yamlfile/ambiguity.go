@@ -20,17 +20,25 @@ var ErrLeadingTag = errors.New(`a value that starts with "!" needs quotes, becau
 
 var errLeadingAnchor = errors.New(`a value that starts with "&" needs quotes, because YAML drops its first word as an anchor`)
 
+var errRepeatedMergeKey = errors.New(`key "<<" is repeated: write "<<: [*first, *second]", in which the first has precedence`)
+
 // CheckEntryCount bounds the size of the syntax tree of text without building
 // it. It counts the characters that can start an entry, also those in comments.
 func CheckEntryCount(name string, text []byte) error {
-	entryCount := 0
+	entryCount, isKeyCounted := 0, false
 	for index, character := range text {
 		switch character {
 		case ',', '[', '{', '?':
 			entryCount++
+			isKeyCounted = character == ',' || character == '{'
+		case ']', '}':
+			isKeyCounted = false
 		case '-', ':':
 			if index+1 == len(text) || text[index+1] <= ' ' || text[index+1] >= 0x80 {
-				entryCount++
+				if character == '-' || !isKeyCounted {
+					entryCount++
+				}
+				isKeyCounted = false
 			}
 		}
 		if entryCount > MaximumEntryCount {
@@ -95,8 +103,18 @@ func isEmptyField(node *yaml.Node, field reflect.Value) bool {
 	case IsScalarType(field.Type()):
 		return field.IsZero()
 	case field.Kind() == reflect.Struct:
-		return len(resolve(node).Content) == 0
+		return !hasEntries(node)
 	default: // A list or a map.
 		return field.Len() == 0
 	}
+}
+
+// hasEntries reports whether a decoded mapping, or one that it merges, sets a field.
+func hasEntries(node *yaml.Node) bool {
+	for key := range IterateEntries(resolve(node)) {
+		if !isMergeKey(key) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(listMergeSources(resolve(node)), hasEntries)
 }

@@ -108,6 +108,7 @@ func (d *decoder) decodeMapping(node *yaml.Node, target reflect.Value, setNames 
 	if node.Kind != yaml.MappingNode {
 		return d.errorf(node, `expected a mapping of "key: value" pairs`)
 	}
+	hasMergeKey := false
 	lineByName := make(map[string]int, len(node.Content)/2)
 	for key, value := range IterateEntries(node) {
 		name, decodeEntry := key.Value, d.decodeMapEntry
@@ -115,6 +116,10 @@ func (d *decoder) decodeMapping(node *yaml.Node, target reflect.Value, setNames 
 			name, decodeEntry = normalizeFieldName(name), d.decodeField
 		}
 		if isMergeKey(key) {
+			if hasMergeKey {
+				d.document.Ambiguities = append(d.document.Ambiguities, &Error{Line: key.Line, Path: slices.Clone(d.path), Cause: errRepeatedMergeKey})
+			}
+			hasMergeKey = true
 			continue
 		} else if line, repeated := lineByName[name]; repeated {
 			return d.errorf(key, "key %q is already set on line %d", key.Value, line)

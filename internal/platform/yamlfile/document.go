@@ -31,7 +31,7 @@ const MaximumSize = 32 << 20
 type Document struct {
 	Name string
 	Root *yaml.Node
-	// Ambiguities lists the values whose start YAML has dropped. Only
+	// Ambiguities lists the values whose start YAML has dropped, and repeated merge keys. Only
 	// DecodeLeniently returns a document that has any.
 	Ambiguities []*Error
 	// EmptyFields lists the fields that are present, but equal to omitted ones.
