@@ -3,7 +3,8 @@
 **Found by** independent testers, which are models.
 
 **Symptom.** BFD failed after a commit of `multiplier` from 1 to 3, and, with `bfd.interval` at 15 ms, when FRR shortened
-its transmit interval from 50 ms.
+its transmit interval from 50 ms. Over a round trip above 100 ms, the same happened with default timers whenever FRR
+entered Up first.
 
 **Cause.** A session with new timers joined the transmit group of those timers, whose next packet could be almost two
 intervals after its own last one. And the neighbor's shorter interval counted from its Poll, while FRR keeps the longer one

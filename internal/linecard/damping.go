@@ -49,7 +49,7 @@ func (d *pathDamper) update(event pathEvent, now monotonic.Time) (next monotonic
 		d.attributionDeadline = now.Add(attributionTimeout)
 	}
 	if !d.isDown && (event.status.Failed || now < d.attributionDeadline) {
-		if !event.status.RemoteControlPlaneIndependent && event.hasBGPSession() {
+		if !event.status.ExcludesRestart() && event.hasBGPSession() {
 			return now.Add(attributionPollInterval)
 		}
 		d.takeDown(!event.isLocalFault, now)

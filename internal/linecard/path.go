@@ -73,7 +73,7 @@ func (p *path) getState(failureCount uint64) cardlink.PathState {
 		BFDFailed:       p.status.Failed,
 		PeerHeard:       p.status.Failed && p.status.IsNeighborHeard,
 		BFDFailureCount: failureCount,
-		PeerIndependent: p.status.RemoteControlPlaneIndependent,
+		PeerIndependent: p.status.ExcludesRestart(),
 	}
 }
 

@@ -110,9 +110,14 @@ func (p *port) selectPath(family route.Family) *path {
 // configureSessions starts the BFD sessions or updates their timers. It follows
 // replacePorts, which retires the sessions whose endpoints a new one may take over.
 func (c *card) configureSessions() (err error) {
+	// A link that had failed before the card restarted must not pass for one without BFD.
+	failedSessions := map[string]route.FamilySet{}
+	for _, earlier := range c.server.TakeEarlierPorts() {
+		failedSessions[earlier.Name] = earlier.FailedSessions
+	}
 	for _, current := range c.ports {
 		for family := range current.paths {
-			if sessionErr := c.configureSession(current, &current.paths[family]); sessionErr != nil {
+			if sessionErr := c.configureSession(current, &current.paths[family], failedSessions[current.Name][family]); sessionErr != nil {
 				err = errors.Join(err, fmt.Errorf("port %s: %w", current.Name, sessionErr))
 			}
 		}
@@ -120,7 +125,7 @@ func (c *card) configureSessions() (err error) {
 	return err
 }
 
-func (c *card) configureSession(owner *port, p *path) (err error) {
+func (c *card) configureSession(owner *port, p *path, hasFailed bool) (err error) {
 	parameters := bfd.Parameters{Interval: owner.BFD.Interval, Multiplier: owner.BFD.Multiplier, ControlPlaneIndependent: true}
 	if p.session != nil {
 		p.session.SetParameters(parameters)
@@ -129,7 +134,7 @@ func (c *card) configureSession(owner *port, p *path) (err error) {
 		p.mode, p.loggedState = owner.selectMode(), bfd.Down
 		p.session, err = c.engine.AddSession(bfd.SessionConfig{
 			Local: p.transport.Local, Remote: p.transport.Remote, Parameters: parameters, Mode: p.mode,
-			PathFailed: &p.failed,
+			Failed: hasFailed, PathFailed: &p.failed,
 		})
 	}
 	return err
@@ -187,6 +192,7 @@ func (p *port) getState() cardlink.PortState {
 	state := cardlink.PortState{Name: p.Name, Down: p.fault != ""}
 	for _, family := range route.Families {
 		state.Paths[family] = p.selectPath(family).getState(p.failureCounts[family])
+		state.FailedSessions[family] = p.paths[family].status.Failed
 	}
 	return state
 }

@@ -55,6 +55,8 @@ type link struct {
 
 	CardState
 	unreachable bool
+	// lastPorts is the last Ports that was not empty. A card that has restarted gets it back.
+	lastPorts []PortState
 	// disconnect ends the current connection attempt.
 	disconnect context.CancelCauseFunc
 	source     *source
@@ -299,7 +301,9 @@ func (l *link) beginCatchUp() {
 }
 
 func (l *link) setPorts(ports []PortState) {
-	l.Ports = ports
+	if l.Ports = ports; len(ports) > 0 {
+		l.lastPorts = ports
+	}
 	l.programmer.cardsChanged.Notify()
 }
 

@@ -9,6 +9,8 @@ type PortState struct {
 	Down bool
 	// Paths holds what BFD knows about each family.
 	Paths [route.FamilyCount]PathState
+	// FailedSessions lists the families whose own BFD session has failed.
+	FailedSessions route.FamilySet `json:",omitzero"`
 }
 
 // PathState is the state of the BFD session that protects one family of a port.
@@ -22,7 +24,8 @@ type PathState struct {
 	PeerHeard bool `json:",omitzero"`
 	// BFDFailureCount counts path failures, so that none is missed between reports.
 	BFDFailureCount uint64 `json:",omitzero"`
-	// PeerIndependent is the C bit of the peer's BFD packets.
+	// PeerIndependent is the C bit of the peer's BFD packets. It is also set during a
+	// failure that the peer has detected itself.
 	PeerIndependent bool `json:",omitzero"`
 }
 

@@ -48,7 +48,7 @@ const (
 	frameRouteBatch      // RouteBatch
 	frameDirectoryBatch  // sequence, fib.Batch as JSON
 	frameAcknowledgement // sequence
-	framePortStates      // []PortState as JSON
+	framePortStates      // []PortState as JSON. A card that was lost is sent its last report.
 	frameRelayRequest    // RelayRequest as JSON
 	frameRelayAnswer     // RelayAnswer as JSON
 	frameInputDelay      // time.Duration as JSON

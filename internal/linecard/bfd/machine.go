@@ -10,6 +10,9 @@ import (
 // 6.8.3 allows no shorter one, and a BGP session does not wait for a slower handshake.
 const slowInterval = time.Second
 
+// maxRoundTripTime bounds the wait between two Poll sequences.
+const maxRoundTripTime = 2 * time.Second
+
 // Parameters are the local settings of a session.
 type Parameters struct {
 	// Interval is both the desired transmit and the required receive interval.
@@ -40,6 +43,9 @@ type Status struct {
 	// side is AdminDown. A session that has never been Up has not failed
 	// (RFC 5882 sections 3.2 and 4.1).
 	Failed bool
+	// IsFailureConfirmed is set while Failed is, if the neighbor's own timeout began the failure.
+	// Its BFD was running then, so no restart explains that.
+	IsFailureConfirmed bool
 	// IsNeighborHeard is set while the neighbor's packets arrive, in any state.
 	IsNeighborHeard bool
 	// FailureCount counts the path failures.
@@ -57,7 +63,12 @@ type Status struct {
 // Without the neighbor's C bit, a failure may be a mere restart of its control
 // plane (RFC 5882 section 4.3.2).
 func (s Status) HasPathFailed() bool {
-	return s.Failed && s.RemoteControlPlaneIndependent
+	return s.Failed && s.ExcludesRestart()
+}
+
+// ExcludesRestart reports whether a failure cannot be a restart of the neighbor's control plane.
+func (s Status) ExcludesRestart() bool {
+	return s.RemoteControlPlaneIndependent || s.IsFailureConfirmed
 }
 
 // intervals is a pair of local timer values.
@@ -80,6 +91,9 @@ type Machine struct {
 	isPolling             bool
 	isFinalPending        bool
 	isChangeUnsent        bool
+	// The latest Poll sequence began after pollTime. Answers to its repeated Polls arrive for
+	// another round trip, so the next one waits for a packet from nextPollTime on.
+	pollTime, nextPollTime monotonic.Time
 	// The next repeatCount packets in state AdminDown keep repeatInterval, the one
 	// of state Up. The neighbor would otherwise time out if the first is lost.
 	repeatCount    int
@@ -108,6 +122,7 @@ func NewMachine(parameters Parameters, discriminator uint32, now monotonic.Time)
 // GetStatus returns a snapshot of the session.
 func (m *Machine) GetStatus() Status {
 	status := m.status
+	status.IsFailureConfirmed = status.IsFailureConfirmed && status.Failed
 	status.RemoteState, status.RemoteDiagnostic = m.remote.State, m.remote.Diagnostic
 	status.RemoteDiscriminator, status.IsNeighborHeard = m.remote.MyDiscriminator, m.receivedAt != 0
 	status.RemoteControlPlaneIndependent = m.remote.ControlPlaneIndependent
@@ -150,6 +165,7 @@ func (m *Machine) Receive(packet Packet, arrival monotonic.Time) {
 	}
 	if packet.Final && m.isPolling {
 		m.isPolling, m.effective = false, m.advertised
+		m.nextPollTime = arrival.Add(min(arrival.Sub(m.pollTime), maxRoundTripTime) + maxCycleInterval)
 	} else if !packet.Final {
 		// A packet without Final separates two Poll sequences (section 6.8.3).
 		m.advertiseIntervals()
@@ -171,6 +187,7 @@ func (m *Machine) followRemoteState(now monotonic.Time) {
 		m.status.Failed = false
 	case remote == AdminDown, remote == Down && local == Up:
 		m.enterState(Down, NeighborSignaledDown, now)
+		m.status.IsFailureConfirmed = m.status.Failed && m.remote.Diagnostic == DetectionTimeExpired
 	case remote == Down && local == Down:
 		m.enterState(Init, m.status.Diagnostic, now)
 	case remote == Init && local != Up, remote == Up && local == Init:
@@ -255,7 +272,7 @@ func (m *Machine) enterState(state State, diagnostic Diagnostic, now monotonic.T
 	case state == Up, state == AdminDown, m.remote.State == AdminDown:
 		m.status.Failed = false
 	case m.status.State == Up:
-		m.status.Failed = true
+		m.status.Failed, m.status.IsFailureConfirmed = true, false
 		m.status.FailureCount++
 	}
 	if state != m.status.State {
@@ -274,9 +291,9 @@ func (m *Machine) advertiseIntervals() {
 	switch {
 	case m.status.State != Up:
 		desired = intervals{transmit: slowInterval, receive: min(desired.receive, slowInterval)}
-		m.advertised, m.effective, m.isPolling = desired, desired, false
-	case desired != m.advertised && !m.isPolling:
-		m.advertised, m.isPolling = desired, true
+		m.advertised, m.effective, m.isPolling, m.nextPollTime = desired, desired, false, 0
+	case desired != m.advertised && !m.isPolling && m.receivedAt >= m.nextPollTime:
+		m.advertised, m.isPolling, m.pollTime = desired, true, m.receivedAt
 		m.effective = intervals{min(m.effective.transmit, desired.transmit), max(m.effective.receive, desired.receive)}
 	}
 }

@@ -238,3 +238,13 @@ func TestAdminDownEndsAFailureWhileTheSessionIsForcedDown(t *testing.T) {
 		t.Error("the session counts as failed after the neighbor's AdminDown")
 	}
 }
+
+func TestTimeoutThatTheNeighborSignalsIsAPathFailureWithoutTheCBit(t *testing.T) {
+	for diagnostic, expected := range map[Diagnostic]bool{DetectionTimeExpired: true, NoDiagnostic: false} {
+		m := NewMachine(defaultParameters, 1, 1)
+		m.Receive(Packet{State: Init, Multiplier: 3}, 2)
+		if m.Receive(Packet{State: Down, Diagnostic: diagnostic, Multiplier: 3}, 3); m.GetStatus().HasPathFailed() != expected {
+			t.Errorf("diagnostic %s: the status is %+v, expected a path failure: %t", diagnostic, m.GetStatus(), expected)
+		}
+	}
+}

@@ -20,6 +20,8 @@ type SessionConfig struct {
 	Parameters    Parameters
 	// Mode is the initial mode.
 	Mode Mode
+	// Failed is the initial Status.Failed.
+	Failed bool
 	// OnChange, if not nil, is called by Engine.ReportChanges with the latest status
 	// after State, RemoteState, Failed, IsNeighborHeard or FailureCount has changed.
 	// It may call methods of the engine and its sessions, and must not block.
@@ -88,6 +90,7 @@ func (e *Engine) AddSession(config SessionConfig) (_ *Session, err error) {
 	if session.sessionSockets, err = e.openSockets(config, discriminator); err != nil {
 		return nil, fmt.Errorf("add BFD session from %s to %s: %w", config.Local, config.Remote, err)
 	}
+	session.machine.status.Failed = config.Failed
 	session.exchangeState(now)
 	session.reported = session.published.getReportedState()
 	e.sessions = append(e.sessions, session)

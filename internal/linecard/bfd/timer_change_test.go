@@ -41,3 +41,23 @@ func TestHandshakeIsNotSlowedByALongInterval(t *testing.T) {
 		t.Errorf("a session that is Down sends %+v, expected intervals of 1 s", packet)
 	}
 }
+
+func TestLateFinalDoesNotEndTheNextPollSequence(t *testing.T) {
+	fast, slow := Parameters{Interval: 50 * time.Millisecond, Multiplier: 3}, Parameters{Interval: time.Second, Multiplier: 3}
+	m := NewMachine(fast, 1, 1)
+	receive := func(milliseconds time.Duration, isFinal bool) {
+		m.Receive(Packet{State: Init, Multiplier: 3, Final: isFinal}, monotonic.Time(milliseconds*time.Millisecond))
+	}
+	receive(1, false)
+	receive(2, true)
+	receive(1000, false)
+	m.SetParameters(slow)
+	m.SetParameters(fast)
+	// With a round trip of 300 ms, answers to the first sequence arrive until 1600 ms.
+	receive(1300, true)
+	receive(1310, false)
+	receive(1600, true)
+	if actual := m.GetStatus().DetectionTime; actual != 3*slow.Interval {
+		t.Errorf("the detection time is %s before the neighbor knows the shorter interval", actual)
+	}
+}

@@ -1,0 +1,16 @@
+# A card restart put a failed link back into use
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A static route had left a link whose BFD failed. When that link's card restarted, the route returned and
+dropped its traffic.
+
+**Cause.** Only the card's memory held the failure. To the new process the session had never been Up, which is no failure.
+
+**Fix.** The processor sends a card that was lost its last port report, before the settings. A session that had failed
+starts as failed. The report is lost if the processor is replaced while the card is down, and the hold time of an unstable
+link still starts anew.
+
+**Cost.** Not measured.
+
+**Test.** The black-box test `TestFailedLinkStaysDownAfterCardRestart`.
