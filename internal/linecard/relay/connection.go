@@ -120,7 +120,7 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 func (r *Relay) reconfigure(c *connection) error {
 	neighbor := r.neighbors[c.neighbor.Address]
 	if !c.neighbor.isCompatible(neighbor) {
-		time.AfterFunc(reconfigureTimeout, func() { c.terminate(nil) })
+		time.AfterFunc(reconfigureTimeout, func() { c.terminate(c.getReconfigureNotification()) })
 		return nil
 	}
 	c.isPaced.Store(neighbor.BytesPerSecond > 0)

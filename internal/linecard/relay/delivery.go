@@ -40,6 +40,18 @@ func (c *connection) requiresDelivery(notification []byte) bool {
 	return !hasNBit || isHardReset(notification)
 }
 
+// getReconfigureNotification returns the Cease for a change of the neighbor's settings, or nil during the handshake.
+func (c *connection) getReconfigureNotification() []byte {
+	switch cease, shutdown := bgp.NewNotification(bgp.ConfigurationChange), c.getShutdownNotification(); {
+	case shutdown == nil:
+		return nil
+	case isHardReset(shutdown):
+		return cease.WrapInHardReset().Append(nil)
+	default:
+		return cease.Append(nil)
+	}
+}
+
 func isHardReset(notification []byte) bool {
 	return len(notification) >= bgp.HeaderLength+2 && bgp.ParseNotification(notification).Code == bgp.HardReset
 }

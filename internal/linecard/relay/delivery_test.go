@@ -63,3 +63,11 @@ func TestHardResetDoesNotWaitForAnUnreachableNeighbor(t *testing.T) {
 		return len(c.relay.connections) == 0
 	})
 }
+
+func TestCardSendsTheHardResetOfAConfigChangeIfTheProcessorIsLate(t *testing.T) {
+	t.Parallel()
+	c := newTestCard(t)
+	neighborEnd, _, _ := c.connectWithParameters(restartParameters)
+	c.check(c.relay.SetNeighbors(nil))
+	c.expectText(neighborEnd, string(bgp.NewNotification(bgp.ConfigurationChange).WrapInHardReset().Append(nil)))
+}
