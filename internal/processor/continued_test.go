@@ -44,7 +44,6 @@ func (s *schedule) killDuringCommit(t *testing.T, revision configstore.Config) {
 	})
 	s.revision.Store(revision.Revision)
 	s.killActive("kill", true)
-	s.electStandby()
 }
 
 func TestSuccessorResetsTheConnectionsThatPrecedeTheConfigOfItsTables(t *testing.T) {
@@ -52,8 +51,9 @@ func TestSuccessorResetsTheConnectionsThatPrecedeTheConfigOfItsTables(t *testing
 		s.settle(s.checkConvergence)
 		s.settle(s.checkProtection)
 		s.shortensHoldTime.Store(true)
-		s.expectResetByCommit()
 		s.killDuringCommit(t, s.formatConfig(2))
+		s.expectResetByCommit()
+		s.electStandby()
 		s.settle(s.checkConvergence)
 	}), 1, nil)
 }
@@ -79,8 +79,9 @@ func TestSuccessorEndsTheSessionThatACommitWouldHaveEnded(t *testing.T) {
 				s.settle(s.checkProtection)
 				revision, first := s.formatConfig(2), &s.neighbors[0]
 				revision.Text = test.editConfig(revision.Text)
-				s.update(func() { first.expectHardReset(test.expectedCode, test.expectedData...) })
 				s.killDuringCommit(t, revision)
+				s.update(func() { first.expectHardReset(test.expectedCode, test.expectedData...) })
+				s.electStandby()
 				s.settle(func(*active) error {
 					if first.expectedCease != nil {
 						return fmt.Errorf("neighbor 0 has not received %s", test.expectedCode)
