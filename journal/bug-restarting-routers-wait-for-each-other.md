@@ -11,6 +11,9 @@ while it had unresolved entries from the other.
 asks: it withdraws its unresolved prefixes from their restarting source, and that source answers with its route or a withdrawal once its own
 entry is resolved. For one prefix these dependencies follow the forwarding path, so they end. Every message is a true, standard UPDATE.
 
+**Failed attempt.** At first no answer was held (`357ff92`). `trap-restarter` then lost a route, whose prefix had moved to the querier's own path while a better one was
+awaited. Answers now follow the same hold as other withdrawals (`rib.TestAnswerDoesNotOverrideTheHold`).
+
 **Rejected without building.**
 
 - A timeout cannot tell a cycle from a chain behind a slow source, in which an early marker withdraws unchanged routes.

@@ -115,11 +115,14 @@ func (in *adjRIBIn) restatePrefixes(ids *bitset.Set, matches func(*prefixState) 
 		if state := t.states.At(id); !matches(state) || state.attributeID != *e.attributeIDs.At(id) || e.outdated.Has(id) {
 			continue
 		}
-		if finished.Add(id); !out.advertised.Has(id) && !in.queries.sent.Has(id) {
-			in.queries.sent.Add(id)
-			out.advertised.Add(id)
+		// The stream sends an advertised or displaced prefix anyway.
+		if finished.Add(id); out.advertised.Has(id) || e.displaced.Has(id) || in.queries.sent.Has(id) {
+			continue
+		}
+		in.queries.sent.Add(id)
+		out.advertised.Add(id)
+		if out.backlogs[priorityUrgent].extend(e.position).Add(id); !t.hadBackup.Has(id) {
 			e.hold.exemptPrefix(id)
-			out.backlogs[priorityUrgent].extend(e.position).Add(id)
 		}
 	}
 	out.wake.Notify()
