@@ -2,6 +2,10 @@ package rib
 
 import "time"
 
+// restartTransferWeight is the number of bulk bytes for each urgent one while the neighbor
+// holds stale routes. Delayed urgent changes coalesce, whereas a late transfer loses routes.
+const restartTransferWeight = 3
+
 // exportFairness keeps any kind of change from starving another in the output to one
 // neighbor. The first kind of each pair has strict precedence for exportLimits.maxPrecedenceTime.
 type exportFairness struct {
@@ -10,7 +14,9 @@ type exportFairness struct {
 	urgentTime    time.Duration
 	lastTime      time.Time
 	hadUrgentWork bool
-	// bulkCredit is the number of bytes by which urgent output leads since urgentTime reached its limit.
+	// isOverloaded is set from when urgentTime reaches its limit until it is 0 again.
+	isOverloaded bool
+	// bulkCredit is the number of bytes that bulk output may send before the next urgent chunk.
 	bulkCredit int
 	// backlogWaitStarts holds the time since which the group's batches have displaced each backlog, or zero.
 	backlogWaitStarts [priorityCount]time.Time
@@ -25,7 +31,7 @@ func (out *adjRIBOut) hasWork(priority priority) bool {
 }
 
 // choosePriority returns the priority of the next task. Once urgent changes alone
-// exceed the reader's rate, the two priorities get equal numbers of bytes.
+// exceed the reader's rate, the two priorities share the output.
 func (out *adjRIBOut) choosePriority(now time.Time) priority {
 	f, limit := &out.fairness, out.table.rib.exporter.limits.maxPrecedenceTime
 	if elapsed := min(now.Sub(f.lastTime), limit); f.hadUrgentWork {
@@ -34,8 +40,11 @@ func (out *adjRIBOut) choosePriority(now time.Time) priority {
 		f.urgentTime = max(f.urgentTime-elapsed, 0)
 	}
 	f.lastTime, f.hadUrgentWork = now, out.hasWork(priorityUrgent)
-	if f.urgentTime < limit || !f.hadUrgentWork || !out.hasWork(priorityBulk) {
+	f.isOverloaded = f.urgentTime == limit || f.isOverloaded && f.urgentTime > 0
+	if !f.isOverloaded || !out.hasWork(priorityBulk) {
 		f.bulkCredit = 0
+	} else if !f.hadUrgentWork {
+		f.bulkCredit = max(f.bulkCredit, 0)
 	}
 	if f.hadUrgentWork && (f.bulkCredit <= 0 || !out.spillOlderUrgentBatches()) {
 		return priorityUrgent
@@ -74,9 +83,12 @@ func (out *adjRIBOut) limitBacklogWait(priority priority, now time.Time) {
 
 func (f *exportFairness) chargeChunk(task *exportTask) {
 	byteCount := task.batch.getOutputOffset(task.end) - task.batch.getOutputOffset(task.start)
-	if task.priority == priorityUrgent {
-		f.bulkCredit += byteCount
-	} else {
+	switch {
+	case task.priority == priorityBulk:
 		f.bulkCredit -= byteCount
+	case task.holdsStaleRoutes:
+		f.bulkCredit += restartTransferWeight * byteCount
+	default:
+		f.bulkCredit += byteCount
 	}
 }
