@@ -22,6 +22,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,6 +59,8 @@ type card struct {
 	replica  *fib.Replica
 	server   *cardlink.Server
 	relay    *relay.Relay
+	// setStandbyTimeout is the node's method, which only the control loop may call.
+	setStandbyTimeout func(time.Duration)
 
 	// The inputs of the control loop.
 	view           atomic.Pointer[redundancy.View]
@@ -90,6 +93,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	c.setStandbyTimeout = node.SetStandbyTimeout
 	serverOptions := api.ServerOptions{
 		Chassis: options.Chassis, Member: c.endpoint.Self(), Credentials: options.Credentials, Logger: options.Logger,
 	}
@@ -111,7 +115,7 @@ func openCard(options Options) (*card, error) {
 	c := &card{
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
 		relay: relay.New(endpoint, options.Logger), wakeup: wait.NewSignal(),
-		availability: availability{reason: reasonStarting},
+		availability: availability{reason: reasonStarting}, setStandbyTimeout: func(time.Duration) {},
 	}
 	c.view.Store(&redundancy.View{})
 	c.fastPath, err = openFastPath(dataplane.Options{

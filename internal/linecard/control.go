@@ -17,6 +17,10 @@ import (
 // host may not have yet.
 const retryInterval = time.Second
 
+// maxStandbyTimeout bounds how long routing stands still for a standby that lacks the CPU
+// time to be elected, when another processor could restart the sessions.
+const maxStandbyTimeout = 10 * time.Second
+
 // appliedSettings records the latest attempt to apply settings.
 type appliedSettings struct {
 	settings *cardlink.Settings
@@ -129,6 +133,7 @@ func (c *card) openEndpoints(settings *cardlink.Settings) error {
 	c.replacePorts(settings)
 	c.relay.SetInputMbps(settings.InputMbps)
 	c.relay.SetSuccessorTimeout(settings.SuccessorTimeout)
+	c.setStandbyTimeout(min(settings.SuccessorTimeout/4, maxStandbyTimeout)) // A restart needs most of the grace period.
 	return errors.Join(
 		c.plane.SetPorts(listForwardingPorts(settings, c.ports)),
 		c.configureSessions(),

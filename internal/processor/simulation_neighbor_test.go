@@ -152,8 +152,8 @@ func (n *scriptedNeighbor) loseConnection(reason error) {
 // hasBlockedContinuation reports whether the script keeps the successor from the
 // neighbor's relay although the card's ContinuationTimeout has passed.
 func (n *scriptedNeighbor) hasBlockedContinuation() bool {
-	a := n.getActive()
-	isContinued := a != nil && a.getNeighbors()[getNeighborAddress(n.index, route.IPv4)].continued != nil
+	a, address := n.getActive(), getNeighborAddress(n.index, route.IPv4)
+	isContinued := a != nil && a.getNeighbors()[address] != nil && a.getNeighbors()[address].continued != nil
 	return !isContinued && time.Since(n.epochEndTime) >= cardlink.ContinuationTimeout &&
 		n.fabric.isBlocked(channel{fabric.ServiceRelay, fabric.CardMember(n.index % cardCount)})
 }

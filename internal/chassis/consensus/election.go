@@ -103,7 +103,7 @@ func (m *Machine) advancePreVote() {
 	}
 	waitsForOther := m.runningTime-election.vacantSince < HeartbeatTimeout
 	switch {
-	case waitsForOther && m.isOtherProcessorPreferred():
+	case waitsForOther && m.isOtherProcessorPreferred(), m.waitsForStandby():
 	case m.hasIncumbentExited() && m.record.Epoch == m.vacancy.exitedEpoch:
 		m.claimEpoch()
 	case election.preVoteRound == 0:
@@ -113,6 +113,21 @@ func (m *Machine) advancePreVote() {
 	case m.hasMajority(election.preVoteRound, canVote):
 		m.claimEpoch()
 	}
+}
+
+// SetStandbyTimeout sets for how long a processor in the slot of the last epoch leaves
+// the election to a live standby, which may lack CPU time but has the sessions.
+// The cards report it, because a new processor has no config before its election.
+func (m *Machine) SetStandbyTimeout(timeout time.Duration) { m.standbyTimeout = timeout }
+
+// waitsForStandby goes by the reports of the cards, since a standby that lacks CPU time
+// does not answer the handshake of a new process.
+func (m *Machine) waitsForStandby() bool {
+	isWaiting := func(card peer) bool { return m.runningTime-m.election.vacantSince < card.StandbyTimeout }
+	if m.record.Epoch.IsZero() || m.record.Epoch.Holder() != m.self || !slices.ContainsFunc(m.peers, isWaiting) {
+		return false
+	}
+	return m.isOtherProcessorCapable() && (!m.getOtherProcessor().reachable || m.isOtherProcessorPreferred())
 }
 
 // hasIncumbentExited reports whether the holder of exitedEpoch has just exited, and

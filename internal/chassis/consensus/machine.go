@@ -99,6 +99,8 @@ type Machine struct {
 	health     Health
 	announced  State
 	outbox     []Envelope
+	// standbyTimeout is the argument of SetStandbyTimeout.
+	standbyTimeout time.Duration
 
 	learning learningState
 	election electionState
@@ -320,7 +322,7 @@ func (m *Machine) GetState() State {
 	state := State{
 		Record: m.record, Health: m.health, Role: m.role, Cause: m.cause, DiskFailed: m.diskFailed, Unbound: m.isUnbound(),
 		EpochDurable: m.durable.Epoch == m.record.Epoch, VersionDurable: m.durable.Version == m.record.Version,
-		HasIncumbent: m.hasIncumbent(), Reachable: m.getReachable(), Claim: m.election.claim,
+		HasIncumbent: m.hasIncumbent(), Reachable: m.getReachable(), Claim: m.election.claim, StandbyTimeout: m.standbyTimeout,
 	}
 	if m.self.IsProcessor() {
 		m.describeConfig(&state)

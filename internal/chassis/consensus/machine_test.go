@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"nsfr/internal/chassis/fabric"
 )
@@ -50,6 +51,47 @@ func TestCutOff(t *testing.T) {
 		}
 		if actual := machine.GetView().CutOff; actual != test.expected {
 			t.Errorf("%s: CutOff is %t, expected %t", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestStandbyIsACandidateUnlessACardFollowsTheOtherProcessor(t *testing.T) {
+	const memberCount = 5
+	for _, isFollowed := range []bool{false, true} {
+		machine := New(fabric.CardMember(0), memberCount, 1, Record{})
+		machine.role = RoleVoter
+		for _, member := range []fabric.Member{1, fabric.CardMember(1), fabric.CardMember(2)} {
+			machine.Connect(member)
+			// The standby has not noticed the loss of processor 0.
+			machine.Receive(member, &Message{State: State{Role: RoleVoter, Record: Record{Epoch: fabric.Epoch{Counter: 1}}, HoldsConfig: member == 1, HasIncumbent: member == 1 || isFollowed}})
+		}
+		if actual := machine.GetView().HasCandidate; actual == isFollowed {
+			t.Errorf("HasCandidate is %t, and the cards follow processor 0: %t", actual, isFollowed)
+		}
+	}
+}
+
+func TestReplacementOfTheActiveProcessorWaitsForALiveStandby(t *testing.T) {
+	const memberCount, standbyTimeout = 5, 5 * HeartbeatTimeout
+	for capable, expected := range map[fabric.MemberSet]time.Duration{0b01: 0, 0b11: standbyTimeout} {
+		record := Record{Epoch: fabric.Epoch{Counter: 1}}
+		record.Version.Snapshot.Revision = 1
+		machine := New(0, memberCount, 1, record)
+		machine.role = RoleVoter
+		machine.SetSnapshots([]SnapshotID{record.Version.Snapshot})
+		var now time.Duration
+		for ; machine.role == RoleVoter && now < 2*standbyTimeout; now += HeartbeatInterval / 2 {
+			for slot := range memberCount - fabric.ProcessorCount {
+				if now == 0 {
+					machine.Connect(fabric.CardMember(slot))
+				}
+				state := State{Role: RoleVoter, Record: record, Unbound: true, Capable: capable, StandbyTimeout: standbyTimeout}
+				machine.Receive(fabric.CardMember(slot), &Message{State: state, Echo: Stamp{Incarnation: 1, Time: now}})
+			}
+			machine.Advance(now)
+		}
+		if now < expected || now > expected+HeartbeatTimeout {
+			t.Errorf("with the capable processors %b the claim came after %s, expected %s", capable, now, expected)
 		}
 	}
 }

@@ -105,6 +105,8 @@ type State struct {
 	// Capable holds those processors in Reachable that hold the config and could
 	// serve most of the cards.
 	Capable fabric.MemberSet
+	// StandbyTimeout is a card's argument of SetStandbyTimeout.
+	StandbyTimeout time.Duration
 
 	// The remaining fields are set by processors only.
 

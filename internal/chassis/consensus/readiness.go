@@ -169,9 +169,10 @@ func (m *Machine) getCapableProcessors(own *State) (capable fabric.MemberSet) {
 // the cards, and a majority could elect the other one, which can. It goes by the
 // reports of the cards, since the two processors may not reach each other.
 func (m *Machine) isOnlyOtherProcessorCapable() bool {
-	if m.CheckCapability() == nil {
-		return false
-	}
+	return m.CheckCapability() != nil && m.isOtherProcessorCapable()
+}
+
+func (m *Machine) isOtherProcessorCapable() bool {
 	count := m.countVoters(firstRound, func(state State) bool { return state.Capable.Contains(1-m.self) && hasWorkingDisk(state) })
 	if !m.getOtherProcessor().reachable {
 		count++

@@ -53,6 +53,11 @@ func (n *Node) Switchover(ctx context.Context, force bool) (fabric.Epoch, error)
 	return next, nil
 }
 
+// SetStandbyTimeout calls consensus.Machine.SetStandbyTimeout.
+func (n *Node) SetStandbyTimeout(timeout time.Duration) {
+	n.update(func() { n.machine.SetStandbyTimeout(timeout) })
+}
+
 // Resign ends epoch, if this processor is still active in it, because it cannot
 // do its work. The other processor gets the first attempt at the next epoch.
 // Resign does not block, and may be called from RunActive.
