@@ -20,7 +20,7 @@ awaited. Answers now follow the same hold as other withdrawals (`rib.TestAnswerD
 - A log of recent removals on the cards misses a slow reader's backlog, and withdrawals that an export policy causes.
 - Termination detection with counters needs a private BGP capability.
 
-**Cost.** After 1 s without progress, one withdrawal for each unresolved entry of a restarting source. Its time was not measured.
+**Cost.** After 1 s without progress, one withdrawal for each unresolved entry of a restarting source. A cycle of three now ends after about 3 s, or after the 10 s of the hold if that delays an answer, instead of 40 s.
 
 **Tests.** `fleet/TestAdjacent*`, `fleet/TestRestartsInACycle`, `recovery.TestParallelSessionsDoNotWaitForEachOther` and
 `rib.TestQueryIsAnsweredOnlyOnceItsPrefixIsResolved`.

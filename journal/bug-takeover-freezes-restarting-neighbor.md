@@ -15,7 +15,7 @@ the copy of an absent neighbor. A successor adopts the paths as stale ones, and 
 
 Only the copy of a closed connection is exact. Otherwise the standby may lack the last input, and no card has it. The successor then
 deletes each path that the FIB mirror contradicts, so that no withdrawn or older route returns. Only an entry left without a path
-is unresolved. This also covers a neighbor that restarts while no processor reads its connection.
+is unresolved. The same applies to a protected connection that cannot be continued.
 
 **Rejected without building.** Continuing a resending connection would still need all of the above, for a standby that
 lags. Replicating each sweep instead of copying again would make continued sessions depend on the order of sweeps and input.

@@ -109,8 +109,7 @@ type transfer struct {
 	// connectedAt is zero before the first connection, and initialUnresolvedCount is of that time.
 	connectedAt            time.Time
 	initialUnresolvedCount int
-	// isQueried is set if the current connection has been in Actions.Query.
-	isQueried bool
+	queriedAt              time.Time
 }
 
 // Machine is the recovery state of one address family.
@@ -182,14 +181,15 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	actions.ReplaceUnresolved = !m.hasReplaced && m.mustReplaceUnresolved(now, awaited)
 	m.hasReplaced = m.hasReplaced || actions.ReplaceUnresolved
 	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
+	var blocked []route.SourceID
 	for _, neighbor := range neighbors {
 		if neighbor.Established && m.maySendEndOfRIB(neighbor, awaited) {
 			actions.EndOfRIB = append(actions.EndOfRIB, neighbor.Source)
+		} else if actions.BlocksRestart(neighbor) {
+			blocked = append(blocked, neighbor.Source)
 		}
 	}
-	if slices.ContainsFunc(neighbors, actions.BlocksRestart) {
-		actions.Query = m.takeQueries(now, awaited)
-	}
+	actions.Query = m.takeQueries(now, awaited, blocked)
 	return actions
 }
 
@@ -206,14 +206,17 @@ func (m *Machine) mustReplaceUnresolved(now time.Time, awaited []Observation) bo
 	})
 }
 
-// takeQueries returns no neighbor while a transfer advances, because a query is as large as a transfer.
-func (m *Machine) takeQueries(now time.Time, awaited []Observation) (sources []route.SourceID) {
+// takeQueries returns the restarting sources for which another restarting neighbor, one of blocked,
+// waits. It returns none while a transfer advances, because a query is as large as a transfer.
+func (m *Machine) takeQueries(now time.Time, awaited []Observation, blocked []route.SourceID) (sources []route.SourceID) {
 	if slices.ContainsFunc(awaited, func(neighbor Observation) bool { return now.Sub(m.pending[neighbor.Source].advancedAt) <= queryDelay }) {
 		return nil
 	}
 	for _, neighbor := range awaited {
-		if t := m.pending[neighbor.Source]; neighbor.Established && neighbor.Restarting && neighbor.UnresolvedCount > 0 && !t.isQueried {
-			t.isQueried, sources = true, append(sources, neighbor.Source)
+		isBlocking := neighbor.UnresolvedCount > 0 && slices.ContainsFunc(blocked, func(source route.SourceID) bool { return source != neighbor.Source })
+		// An answer can move an entry to its backup port, whose neighbor needs another query.
+		if t := m.pending[neighbor.Source]; isBlocking && neighbor.Established && neighbor.Restarting && now.Sub(t.queriedAt) > queryDelay {
+			t.queriedAt, sources = now, append(sources, neighbor.Source)
 		}
 	}
 	return sources
@@ -233,7 +236,6 @@ func (t *transfer) recordProgress(now time.Time, current Observation) {
 	if isFirst {
 		t.connectedAt, t.initialUnresolvedCount = now, current.UnresolvedCount
 	}
-	t.isQueried = t.isQueried && current.Established
 	for index, count := range [...]int{current.ReceivedCount, current.OtherFamilyCount} {
 		if previous := t.receivedCounts[index]; isFirst || count >= previous+max(minProgress, previous/progressDivisor) {
 			t.advancedAt, t.receivedCounts[index] = now, count

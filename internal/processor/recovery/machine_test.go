@@ -169,7 +169,7 @@ func TestParallelSessionsDoNotWaitForEachOther(t *testing.T) {
 	f.assertStep(0, Actions{HoldWithdrawals: true, EndOfRIB: sources{0, 1}})
 }
 
-func TestStalledRestartingSourcesAreQueriedOnce(t *testing.T) {
+func TestStalledRestartingSourcesAreQueriedPeriodically(t *testing.T) {
 	f := newFixture(t, 3)
 	f.neighbors[0].Restarting, f.neighbors[1].Restarting = true, true
 	f.assertStep(0, Actions{HoldWithdrawals: true})
@@ -177,6 +177,9 @@ func TestStalledRestartingSourcesAreQueriedOnce(t *testing.T) {
 	f.assertStep(2, Actions{HoldWithdrawals: true})
 	f.assertStep(4, Actions{HoldWithdrawals: true, Query: sources{0, 1}})
 	f.assertStep(5, Actions{HoldWithdrawals: true})
+	f.assertStep(6, Actions{HoldWithdrawals: true, Query: sources{0, 1}})
+	f.neighbors[1].Restarting = false
+	f.assertStep(8, Actions{HoldWithdrawals: true})
 }
 
 func TestRemovedNeighborOwesNothing(t *testing.T) {

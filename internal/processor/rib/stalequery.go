@@ -54,7 +54,7 @@ func (q *queryLog) removeUnanswered(ids *bitset.Set) {
 	q.unanswered.RemoveSet(ids)
 }
 
-// QueryUnresolved withdraws from the neighbor the unresolved entries whose source it is.
+// QueryUnresolved withdraws from the neighbor the unresolved entries whose source it is, each once.
 func (n *Neighbor) QueryUnresolved(family route.Family) {
 	n.rib.runBetweenBatches(func() {
 		in := n.received[family]
@@ -115,13 +115,14 @@ func (in *adjRIBIn) restatePrefixes(ids *bitset.Set, matches func(*prefixState) 
 		if state := t.states.At(id); !matches(state) || state.attributeID != *e.attributeIDs.At(id) || e.outdated.Has(id) {
 			continue
 		}
-		// The stream sends an advertised or displaced prefix anyway.
-		if finished.Add(id); out.advertised.Has(id) || e.displaced.Has(id) || in.queries.sent.Has(id) {
+		// An advertised or displaced prefix needs no answer, because the stream sends it anyway.
+		isQuery := t.states.At(id).flags.has(flagUnresolved)
+		if finished.Add(id); in.queries.sent.Has(id) || !isQuery && (out.advertised.Has(id) || e.displaced.Has(id)) {
 			continue
 		}
 		in.queries.sent.Add(id)
 		out.advertised.Add(id)
-		if out.backlogs[priorityUrgent].extend(e.position).Add(id); !t.hadBackup.Has(id) {
+		if out.backlogs[priorityUrgent].extend(e.position).Add(id); isQuery || !t.hadBackup.Has(id) {
 			e.hold.exemptPrefix(id)
 		}
 	}

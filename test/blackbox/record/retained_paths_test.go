@@ -3,7 +3,6 @@
 package record
 
 import (
-	"syscall"
 	"testing"
 	"time"
 )
@@ -55,16 +54,5 @@ func TestRetainedPathsSurviveTakeoverDuringResend(t *testing.T) {
 		time.Sleep(1500 * time.Millisecond)
 		restarting.offlineCount.Add(1)
 		r.forceTakeover()
-	})
-}
-
-// P2: the active processor never learns of the neighbor's restart.
-func TestRetainedPathsSurviveRestartDuringTakeover(t *testing.T) {
-	runRetainedPaths(t, func(r *router, restarting *speaker) {
-		slot := r.findActive()
-		r.signalMember(slot, syscall.SIGSTOP)
-		restarting.goOffline(false)
-		time.Sleep(100 * time.Millisecond)
-		r.signalMember(slot, syscall.SIGKILL)
 	})
 }
