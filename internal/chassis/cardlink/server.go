@@ -24,8 +24,9 @@ const (
 	// them. Only a hung processor exceeds it.
 	sweepTimeout = 30 * time.Second
 	// For takeoverTimeout after it loses a processor, the card leaves the sweep to
-	// the successor, which would have to restore a card that differs. It does so
-	// until takeoverSweepTimeout after a deadline, which outlasts a stopped processor's lease.
+	// the successor, which would have to restore a card that differs. If it knows of
+	// none after candidateTimeout, it waits only until takeoverSweepTimeout after a deadline.
+	candidateTimeout     = 100 * time.Millisecond
 	takeoverTimeout      = 500 * time.Millisecond
 	takeoverSweepTimeout = 1200 * time.Millisecond
 )
@@ -80,6 +81,8 @@ type Server struct {
 	expiryTimer *time.Timer
 	// takeoverDeadline ends the wait for a successor while current is nil.
 	takeoverDeadline time.Time
+	// candidateDeadline is when the card knows whether the lost processor has a successor.
+	candidateDeadline time.Time
 }
 
 // NewServer returns a server that accepts no processor until SetEpoch names one.
@@ -196,6 +199,7 @@ func (s *Server) detach() {
 	}
 	s.options.Replica.StartRecoveryDeadlines(time.Now().Add(gracePeriod))
 	s.takeoverDeadline = time.Now().Add(min(takeoverTimeout, gracePeriod))
+	s.candidateDeadline = time.Now().Add(min(candidateTimeout, gracePeriod))
 	s.expireRoutes()
 	s.options.SetSynchronized(false)
 	s.options.Relay.SetInputDelay(0)
@@ -232,20 +236,22 @@ func (s *Server) runIfCurrent(connection net.Conn, apply func() error) error {
 	return apply()
 }
 
+func (s *Server) hasSuccessor() bool { return s.hasCandidate || s.live && s.epoch != s.attachedEpoch }
+
 // getSuccessorExtension returns how long after their deadline the routes of a router
 // without graceful restart wait for a live successor to connect.
 func (s *Server) getSuccessorExtension() time.Duration {
-	if hasSuccessor := s.hasCandidate || s.live && s.epoch != s.attachedEpoch; !hasSuccessor || s.settings == nil {
+	if !s.hasSuccessor() || s.settings == nil {
 		return 0
 	}
 	return max(s.settings.SuccessorTimeout-s.settings.GracePeriod, 0)
 }
 
 func (s *Server) getSweepTimeout() time.Duration {
-	switch {
-	case s.current != nil:
+	switch now := time.Now(); {
+	case s.current != nil || now.Before(s.candidateDeadline) || now.Before(s.takeoverDeadline) && s.hasSuccessor():
 		return sweepTimeout
-	case time.Now().Before(s.takeoverDeadline):
+	case now.Before(s.takeoverDeadline):
 		return takeoverSweepTimeout
 	default:
 		return s.getSuccessorExtension()
@@ -258,7 +264,11 @@ func (s *Server) scheduleExpiry() {
 		s.expiryTimer.Stop()
 	}
 	if deadline := s.options.Replica.GetNextDeadline(); !deadline.IsZero() {
+		candidateDelay := time.Until(s.candidateDeadline)
 		delay := time.Until(deadline) + s.getSweepTimeout()
+		if candidateDelay > 0 {
+			delay = min(delay, candidateDelay)
+		}
 		if s.current == nil {
 			delay = min(delay, max(time.Until(deadline)+s.getSuccessorExtension(), time.Until(s.takeoverDeadline)))
 		}

@@ -78,9 +78,12 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) (count int) {
 		switch state := &neighbor.Families[family]; {
 		case state.RecoveryDeadline.HasExpired(now):
 			removeAll[source], *state = true, NeighborFamily{}
-		case state.StaleDeadline.HasExpired(now):
-			removeStale[source], removeAll[source] = true, !state.HasStaleMarks
-			state.StaleDeadline, state.HasStaleMarks = Deadline{}, false
+		case !state.StaleDeadline.HasExpired(now):
+		case state.HasStaleMarks:
+			removeStale[source], state.StaleDeadline, state.HasStaleMarks = true, Deadline{}, false
+		default:
+			// The neighbor has not returned, so it owes the next processor nothing.
+			removeStale[source], removeAll[source], *state = true, true, NeighborFamily{}
 		}
 		r.directory.Neighbors[source] = neighbor
 	}
