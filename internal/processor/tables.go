@@ -7,6 +7,7 @@ import (
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/memory"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 )
@@ -22,7 +23,7 @@ type tables struct {
 }
 
 func (p *processor) newTables(options rib.Options) *tables {
-	options.BuildID = buildinfo.GetBuildID()
+	options.BuildID, options.MemoryBytes = buildinfo.GetBuildID(), memory.GetLimit()
 	created := &tables{rib: rib.New(options), routes: map[netip.Addr]*rib.Neighbor{}, processor: p}
 	p.latestRIB.Store(created.rib)
 	return created

@@ -20,8 +20,10 @@ const (
 	// A table holds a quarter more prefixes than the largest MaximumPrefixes.
 	minSharedPrefixCount = 5_000_000
 	maxSharedPrefixCount = prefixindex.Capacity * 7 / 8
-	// All attribute sets occupy at most the largest MaximumAttributeBytes, and this much
-	// for each neighbor, which is twice a full feed. The Loc-RIB can hold that.
+	// All attribute sets may occupy 1/memoryPerAttributeByte of Options.MemoryBytes: both processors hold
+	// them, with their best paths and garbage. On a small machine they may still occupy the largest
+	// MaximumAttributeBytes and twice a full feed for each neighbor, up to maxSharedAttributeBytes.
+	memoryPerAttributeByte          = 8
 	sharedAttributeBytesPerNeighbor = 16 << 20
 	maxSharedAttributeBytes         = 1536 << 20
 )
@@ -45,11 +47,15 @@ type limiter struct {
 	attributeSize atomic.Int64
 	// checkedIDCounts holds each table's number of IDs at the last check, if it is overfull.
 	checkedIDCounts [route.FamilyCount]atomic.Int64
+	// maxRecordBytes is defaultMaxRecordBytes except in tests.
+	memoryBytes, maxRecordBytes int64
+	tables                      [route.FamilyCount]tableLimiter
 }
 
 func (l *limiter) initialize() {
 	l.requests, l.minPrefixCount = make(chan chan struct{}), minSharedPrefixCount
 	l.maxPrefixCount.Store(minSharedPrefixCount)
+	l.maxRecordBytes = defaultMaxRecordBytes
 }
 
 // updateLimits derives the shared limits from those of the neighbors.
@@ -63,7 +69,8 @@ func (l *limiter) updateLimits(r *RIB) {
 		neighborCount++
 	}
 	l.maxPrefixCount.Store(min(max(min(prefixCount, maxSharedPrefixCount)*5/4, int64(l.minPrefixCount)), maxSharedPrefixCount))
-	l.maxAttributeSize.Store(min(min(attributeSize, maxSharedAttributeBytes)+neighborCount*sharedAttributeBytesPerNeighbor, maxSharedAttributeBytes))
+	attributeSize = min(min(attributeSize, maxSharedAttributeBytes)+neighborCount*sharedAttributeBytesPerNeighbor, maxSharedAttributeBytes)
+	l.maxAttributeSize.Store(max(attributeSize, l.memoryBytes/memoryPerAttributeByte))
 }
 
 // addGarbageAllowance returns the usage above which a limit is checked. A check
@@ -72,8 +79,9 @@ func addGarbageAllowance(limit int64) int64 {
 	return limit + limit/16
 }
 
+// isOverfull leaves the IDs that wait for a slow reader to limitRetainedPrefixes.
 func (l *limiter) isOverfull(t *table) bool {
-	return int64(t.index.Len()) > addGarbageAllowance(l.maxPrefixCount.Load())
+	return int64(t.index.Len())-min(l.tables[t.family].retainedCount.Load(), l.getRetentionLimit()) > addGarbageAllowance(l.maxPrefixCount.Load())
 }
 
 func (l *limiter) needsPrefixCheck(t *table) bool {
@@ -133,13 +141,14 @@ func (i *importer) enforceLimits() {
 		for index, n := range neighbors {
 			sizes[index] = float64(n.measureAttributeSets())
 		}
-		for evictLargestUser(neighbors, sizes, limit, "attribute bytes") {
-		}
+		evictLargestUsers(neighbors, sizes, limit, "attribute bytes")
 	}
 	for family, t := range i.rib.tables {
 		if i.limiter.needsPrefixCheck(t) {
 			i.updateTableBacklog()
-			for evictLargestUser(neighbors, t.measurePrefixShares(neighbors), i.limiter.maxPrefixCount.Load(), t.family.String()+" prefixes") {
+			for hasEvicted := true; hasEvicted; {
+				shares := t.measurePrefixShares(neighbors)
+				hasEvicted = evictFirstUser(neighbors, shares, t.rankByGrowth(neighbors, shares), i.limiter.maxPrefixCount.Load(), t.family.String()+" prefixes")
 			}
 			i.limiter.checkedIDCounts[family].Store(int64(t.index.Len()))
 		}
@@ -195,21 +204,48 @@ func (t *table) measurePrefixShares(neighbors []*Neighbor) []float64 {
 	return shares
 }
 
-// evictLargestUser reports whether usages, which has one element for each
-// neighbor, exceeds limit. If so it evicts one neighbor and zeroes its usage.
-func evictLargestUser(neighbors []*Neighbor, usages []float64, limit int64, unit string) bool {
-	total, largest := 0.0, 0
-	for index, usage := range usages {
-		if total += usage; usage > usages[largest] {
-			largest = index
-		}
+// recordPathCounts sets the baseline of rankByGrowth while a table is at most half full.
+func (t *table) recordPathCounts() {
+	if int64(t.index.Len()) > t.rib.importer.limiter.maxPrefixCount.Load()/2 {
+		return
+	}
+	for n := range t.rib.topology.Load().iterateNeighbors {
+		n.baselinePathCounts[t.family].Store(n.received[t.family].publishedCounts.received.Load())
+	}
+}
+
+// rankByGrowth weights each share by what the neighbor has added since the baseline. The
+// only transit has the largest share, but not the leaks that have filled the table.
+func (t *table) rankByGrowth(neighbors []*Neighbor, shares []float64) []float64 {
+	const growthWeight = 32
+	ranks := make([]float64, len(neighbors))
+	for index, n := range neighbors {
+		growth := n.received[t.family].publishedCounts.received.Load() - n.baselinePathCounts[t.family].Load()
+		ranks[index] = shares[index] + growthWeight*min(shares[index], float64(max(growth, 0)))
+	}
+	return ranks
+}
+
+// evictLargestUsers evicts neighbors until the sum of usages, which has one element for each, is within limit.
+func evictLargestUsers(neighbors []*Neighbor, usages []float64, limit int64, unit string) {
+	for evictFirstUser(neighbors, usages, usages, limit, unit) {
+	}
+}
+
+// evictFirstUser reports whether the sum of usages exceeds limit. If so it evicts
+// the neighbor with the highest of ranks, and zeroes its usage.
+func evictFirstUser(neighbors []*Neighbor, usages, ranks []float64, limit int64, unit string) bool {
+	total := 0.0
+	for _, usage := range usages {
+		total += usage
 	}
 	if total <= float64(limit) {
 		return false
 	}
-	neighbors[largest].evict(newLimitError(bgp.NewNotification(bgp.OutOfResources),
-		"all neighbors together have %.0f %s, the limit is %d, and this one has the largest share, %.0f", total, unit, limit, usages[largest]))
-	usages[largest] = 0
+	first := slices.Index(ranks, slices.Max(ranks))
+	neighbors[first].evict(newLimitError(bgp.NewNotification(bgp.OutOfResources),
+		"all neighbors together have %.0f %s, the limit is %d, and this one has a share of %.0f", total, unit, limit, usages[first]))
+	usages[first] = 0
 	return true
 }
 

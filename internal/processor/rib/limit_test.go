@@ -333,3 +333,67 @@ func TestStalledCopyYieldsToMaximumAttributeBytes(t *testing.T) {
 		assertEqual(t, "error of the next copy", copier.WritePaths(r.neighbors[0], io.Discard), nil)
 	})
 }
+
+func TestSharedAttributeLimitFollowsMemory(t *testing.T) {
+	const limit = 30 << 20
+	runWithLimits(t, 5, NeighborConfig{MaximumAttributeBytes: limit}, func(t *testing.T, r *limitedRouter) {
+		r.importer.limiter.memoryBytes = 2 << 30
+		r.importer.limiter.updateLimits(r.RIB)
+		for index := range r.neighbors {
+			r.importUpdates(t, index, makeLargeUpdates(index, limit/4096, 1))
+		}
+		r.assertEvicted(t)
+	})
+}
+
+func TestLargestSourceOfBestPathBytesIsReset(t *testing.T) {
+	runWithLimits(t, 3, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
+		r.runBetweenBatches(func() { r.importer.limiter.maxRecordBytes = 4 << 20 })
+		for index, count := range []int{400, 600, 200} {
+			r.importUpdates(t, index, makeLargeUpdates(index, count, 1))
+			waitUntilIdle()
+		}
+		r.assertEvicted(t, 1)
+	})
+}
+
+func TestSmallLeaksDoNotResetTheOnlyTransit(t *testing.T) {
+	runWithLimits(t, 6, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
+		r.importer.limiter.minPrefixCount = 50_000
+		r.importer.limiter.updateLimits(r.RIB)
+		for index, count := range []int{10_000, 8900, 9500, 8900, 8900, 8900} {
+			r.importUpdates(t, index, makePath(index, 1).appendUpdates(nil, true, makePrefixes(index*10_000, count)))
+			waitUntilIdle()
+		}
+		r.assertEvicted(t, 2)
+	})
+}
+
+func TestStalledReaderDelaysNoImportAndRetainsBoundedPrefixes(t *testing.T) {
+	const leakSize = 35_000
+	runWithLimits(t, 3, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
+		r.importer.limiter.minPrefixCount = 50_000
+		r.importer.limiter.updateLimits(r.RIB)
+		for index, neighbor := range r.neighbors { // Each gets an update group of its own.
+			changed := neighbor.config
+			changed.Export = compileTagPolicy(config.Community(1 + index))
+			neighbor.Reconfigure(changed)
+		}
+		readers := []*testSession{startSession(r.streams[1], newReceiver(r.streams[1].parameters)), startSession(r.streams[2], newReceiver(r.streams[2].parameters))}
+		for index, reader := range readers {
+			defer reader.close()
+			go func() {
+				for chunk := range slices.Chunk(makePrefixes(index*leakSize, leakSize+index*10_000), 1000) {
+					_ = r.streams[0].Import(makePath(0, 1).appendUpdates(nil, true, chunk))
+				}
+			}()
+			r.assertEvicted(t)
+			assertEqual(t, "FIB entries", len(r.fib.getEntries()), leakSize+index*10_000)
+			reader.cancel()
+			waitUntilIdle()
+			r.neighbors[0].Flush(route.IPv4)
+			waitUntilIdle()
+		}
+		r.assertEvicted(t, 2)
+	})
+}

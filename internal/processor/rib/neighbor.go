@@ -26,6 +26,8 @@ type Neighbor struct {
 	malformedLogLimit rate.Sometimes
 	// maximumPrefixes and maximumAttributeBytes are copies from config.
 	maximumPrefixes, maximumAttributeBytes atomic.Int64
+	// baselinePathCounts is the state of recordPathCounts.
+	baselinePathCounts [route.FamilyCount]atomic.Int64
 	// hasLinkLocalPeer is set if the IPv6 peer address of the neighbor's port is link-local.
 	hasLinkLocalPeer atomic.Bool
 	// awaitsRemoval is set from PrepareRemoval until RemoveNeighbor.

@@ -51,6 +51,8 @@ type Options struct {
 	// BuildID identifies the executable. A copy between RIBs with the same one, unless
 	// that is empty, also transfers the results of the import policy.
 	BuildID string
+	// MemoryBytes is the memory that the router may use, or 0 if that is unknown.
+	MemoryBytes int64
 }
 
 // Port is a next hop of the FIB.

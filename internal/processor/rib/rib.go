@@ -66,6 +66,7 @@ func New(options Options) *RIB {
 	}
 	r.topology.Store(&topology{settings: options.Settings})
 	r.selector.rib, r.publisher.rib, r.importer = r, r, newImporter(r)
+	r.importer.limiter.memoryBytes = options.MemoryBytes
 	r.reselector = reselector{rib: r, wake: wait.NewSignal()}
 	r.selector.programsAttributes = options.NonstopRouting
 	r.publisher.tracksSequences.Store(options.NonstopRouting)

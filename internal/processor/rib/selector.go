@@ -150,8 +150,11 @@ func (s *selector) runPass(interval time.Duration) {
 		return
 	}
 	for _, table := range s.rib.tables {
+		table.limitRecords()
 		table.scheduleCompaction()
 		table.reclaimMemory()
+		table.limitRetainedPrefixes()
+		table.recordPathCounts()
 		table.scheduleReclamation()
 	}
 }
