@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
+
+// maxEncodeTime ends a batch under an expensive policy. Other batches wait for its slot, and
+// selection may wait for its lock.
+const maxEncodeTime = 50 * time.Millisecond
 
 // encoder is the reusable working memory for encoding one exportBatch.
 type encoder struct {
@@ -32,8 +37,9 @@ type encoder struct {
 	nlri, data []byte
 	messages   []batchMessage
 	// announcedIDs holds the prefixes of messages, rejectedIDs those without a route, and
-	// excessIDs those that remained when data had reached maxDataSize bytes.
+	// excessIDs those that remained when data had reached maxDataSize bytes, or the deadline had passed.
 	maxDataSize                          int
+	deadline                             workDeadline
 	announcedIDs, rejectedIDs, excessIDs []uint32
 }
 
@@ -84,6 +90,7 @@ func (e *encoder) encodeBatch(t *table) {
 	e.excessIDs, e.maxDataSize = e.excessIDs[:0], t.rib.exporter.limits.maxBatchBytes
 	e.findRuns(t)
 	e.scratch = sortByKey(e.order, e.scratch)
+	e.deadline = workDeadline{timeout: maxEncodeTime}
 	getAttributeID := func(index int) uint32 { return uint32(e.order[min(index, len(e.order)-1)] >> 32) }
 	for index, element := range e.order {
 		// Later records load while this one is encoded.
@@ -163,7 +170,7 @@ func (e *encoder) encodeRecord(record []byte, runs []prefixRun) {
 		for count < len(runs) && runs[count].listMask == listMask {
 			count++
 		}
-		if len(e.data) >= e.maxDataSize {
+		if len(e.data) >= e.maxDataSize || e.deadline.hasPassed() {
 			e.excessIDs = e.appendRunIDs(e.excessIDs, runs[:count])
 		} else if exported := e.exportRecord(e.family, record, listMask); exported.source != route.NoSource {
 			e.appendAnnouncements(exported, runs[:count])

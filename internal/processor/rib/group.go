@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/rib/bitset"
@@ -135,7 +136,7 @@ func (g *updateGroup) addRoute(published *publishedRoute, since exportPosition) 
 }
 
 // encodeSmallBatches serves the groups that have an idle member. A stream then
-// wakes once, and does not wait for an encoder.
+// wakes once, and does not wait for an encoder. After maxEncodeTime it leaves the rest to the streams.
 func (t *table) encodeSmallBatches() {
 	e := &t.export
 	var claims []func(*encoder) bool
@@ -160,8 +161,11 @@ func (t *table) encodeSmallBatches() {
 		}
 	}
 	e.mutex.Unlock()
+	start := time.Now()
 	t.rib.runInParallel(len(claims), func(index int) {
-		_ = t.encodeNextBatch(claims[index]) // The RIB does not close while the publisher runs.
+		if time.Since(start) <= maxEncodeTime {
+			_ = t.encodeNextBatch(claims[index]) // The RIB does not close while the publisher runs.
+		}
 	})
 }
 

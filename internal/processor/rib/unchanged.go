@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/intern"
@@ -105,20 +106,25 @@ func (e *exportTable) listComparisons(routes []publishedRoute) *routeComparisons
 	return comparisons
 }
 
+// maxComparisonTime bounds how long a publication delays the next one. The remaining route changes
+// are then sent without a comparison. Those of a commit are exempt, because the reselector paces them.
+const maxComparisonTime = 500 * time.Millisecond
+
 // compareRoutes returns nil if no route has a predecessor of the same source. Only the publisher calls it.
 func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
 	if !slices.ContainsFunc(routes, func(published publishedRoute) bool { return published.previousID != 0 }) {
 		return nil
 	}
 	comparisons := t.export.listComparisons(routes)
-	list := slices.Collect(maps.Values(comparisons.byRules))
+	list, start := slices.Collect(maps.Values(comparisons.byRules)), time.Now()
 	t.rib.exporter.encoding.RLock()
 	defer t.rib.exporter.encoding.RUnlock()
 	t.rib.runInParallel(len(list), func(listIndex int) {
 		comparison := list[listIndex]
 		comparer := newRouteComparer(t, comparison.sentRules, comparison.rules)
+		deadline := workDeadline{timeout: maxComparisonTime - time.Since(start)}
 		for index := range comparison.unchanged.All() {
-			if published := &routes[index]; !comparer.isUnchanged(published.id, published.previousID, published.attributeID) {
+			if published := &routes[index]; published.configVersion == 0 && deadline.hasPassed() || !comparer.isUnchanged(published.id, published.previousID, published.attributeID) {
 				comparison.unchanged.Remove(index)
 			}
 		}
