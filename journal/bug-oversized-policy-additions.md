@@ -1,0 +1,19 @@
+# A policy that added too many communities stopped all routing
+
+**Found by** an independent tester, a model.
+
+**Symptom.** After an accepted commit that added 100,000 large communities, the processors exited in turn. Another tester found that 400
+of them on a route of 61,000 bytes kept selection busy for ever.
+
+**Cause.** Each addition searched the list built so far, which is quadratic. The resulting best path exceeded 65,535 bytes, which looked like
+a full store, so selection and compaction repeated.
+
+**Fix** (`6d5fd2f`). A new config is refused if a term's routes would get more communities than an UPDATE holds. Terms that only add up for
+some routes, and committed configs, are judged for each route: one that would reach 64 KiB is rejected. Large sets have an index.
+
+A limit of 4,096 bytes was rejected, because sessions with extended messages can carry more.
+
+**Cost.** Not measured.
+
+**Tests.** `config.TestCommunitiesThatFitNoUpdateAreRefused`, `policy.TestSmallAndLargeCommunitySetsEditAlike`,
+`rib.TestPathThatPolicyTakesBeyondRecordSizeIsRejected`. Black box: `TestOversizedCommunitySet`.

@@ -1,0 +1,21 @@
+# Shared limits reset neighbors that were far below their own
+
+**Found by** an independent tester, a model.
+
+**Symptom.** Of 60 neighbors with 24 MB of attribute sets each, a tenth of their limit, some were reset. The project's
+[own record](import-limits.md) adds that several small leaks could cost the only transit its session.
+
+**Cause.** The sum of all received sets was limited so that the best paths would fit their store even if every path were best. A full
+table reset its largest user, whoever had filled it.
+
+**Fix.** The store of best paths is limited by what it actually holds, which also covers what import policies add. Received sets may take an
+eighth of the machine's or the cgroup's memory, and no less than before. A full table resets the neighbor that has grown most since it
+was half full. The manual lists each limit.
+
+No shared limit at all was the alternative. 60 default limits add up to 15 GiB in each processor, and the OOM killer would end every session.
+On a machine with less than 11 GiB, the neighbors of the symptom can therefore still be reset.
+
+**Cost.** Not measured.
+
+**Tests.** `rib.TestSharedAttributeLimitFollowsMemory`, `rib.TestLargestSourceOfBestPathBytesIsReset`,
+`rib.TestSmallLeaksDoNotResetTheOnlyTransit`. Black box: `TestSharedAttributeLimit`.
