@@ -200,7 +200,10 @@ func (b *importBatch) applyFamily(s *Stream, in *adjRIBIn, routes *routeBatch) e
 	}()
 	return s.writeAdjRIBIn(in, func() error {
 		err := b.classifyRoutes(in, routes)
-		if err == nil {
+		if err == nil && s.rib.isStandby.Load() {
+			// Old input over a newer copy can exceed MaximumPrefixes. A successor checks the result.
+			in.excludeReaders(func() { in.storePaths(b.ids, b.cells, b.scratch) })
+		} else if err == nil {
 			in.excludeReaders(func() { err = in.storeWithinLimit(b.ids, b.cells, b.scratch) })
 		}
 		if isStored = err == nil; !isStored {
