@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"slices"
@@ -23,6 +24,9 @@ type neighborHistory struct {
 	mayRestart  bool
 	// hasNeighborEndedSession is that of cardlink.Inspection.
 	hasNeighborEndedSession bool
+	// dialContext ends, and is replaced, when a connection is established.
+	dialContext context.Context
+	cancelDials context.CancelFunc
 	// resetIDs lists the latest connections that the card has reset while they were open.
 	resetIDs        []cardlink.ConnectionID
 	bfdFailureCount uint64
@@ -35,7 +39,9 @@ type neighborHistory struct {
 // getHistory requires mutex.
 func (r *Relay) getHistory(neighbor netip.Addr) *neighborHistory {
 	if r.histories[neighbor] == nil {
-		r.histories[neighbor] = &neighborHistory{inspectBFDFailure: func() (none cardlink.Inspection) { return none }}
+		h := &neighborHistory{inspectBFDFailure: func() (none cardlink.Inspection) { return none }}
+		h.dialContext, h.cancelDials = context.WithCancel(context.Background())
+		r.histories[neighbor] = h
 	}
 	return r.histories[neighbor]
 }
@@ -44,7 +50,20 @@ func (h *neighborHistory) recordEstablishment(c *connection, mayRestart bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.established, h.mayRestart, h.hasNeighborEndedSession = c, mayRestart, false
+	h.cancelDials()
+	h.dialContext, h.cancelDials = context.WithCancel(context.Background())
 }
+
+// getDialContext returns a context that ends with the next establishment. It reports
+// false while the processor has an open established connection.
+func (h *neighborHistory) getDialContext() (ctx context.Context, mayDial bool) {
+	h.mutex.Lock()
+	ctx, c := h.dialContext, h.established
+	h.mutex.Unlock()
+	return ctx, c == nil || !c.isOpen()
+}
+
+func (c *connection) isOpen() bool { return !c.isTerminating() && isEstablished(c.neighborSide) }
 
 func (h *neighborHistory) recordSessionEnd(c *connection) {
 	h.mutex.Lock()
@@ -139,7 +158,7 @@ func (r *Relay) serveInspect(processorSide net.Conn, request cardlink.RelayReque
 	if err != nil {
 		return err
 	}
-	isOpen := func() bool { return c != nil && !c.isTerminating() && isEstablished(c.neighborSide) }
+	isOpen := func() bool { return c != nil && c.isOpen() }
 	_ = cardlink.AnswerRelayRequest(processorSide, history.inspect(request.ID, isOpen), nil) // The processor asks again.
 	return processorSide.Close()
 }

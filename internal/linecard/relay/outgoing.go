@@ -19,18 +19,27 @@ var errIncomingHeld = errors.New("the neighbor's own connection is being handed 
 func (r *Relay) serveOpen(processorSide net.Conn, request cardlink.RelayRequest) error {
 	var owner *term
 	var neighbor Neighbor
+	var history *neighborHistory
 	err := r.runWhenGranted(request, func(isGranted bool) (isDone bool, err error) {
 		if held := r.held[request.Neighbor]; held != nil && isEstablished(held.neighborSide) {
 			return true, errIncomingHeld // A second handshake could make one restart look like two.
 		}
-		owner = r.term
+		owner, history = r.term, r.getHistory(request.Neighbor)
 		neighbor, isDone = r.neighbors[request.Neighbor]
 		return isGranted && isDone && r.endEarlierConnections(request.Neighbor), nil
 	})
 	if err != nil {
 		return err
 	}
-	neighborSide, err := dialNeighbor(owner.ctx, neighbor)
+	// The neighbor would take a late SYN for a restart, and close the established connection.
+	ctx, mayDial := history.getDialContext()
+	if !mayDial {
+		return errors.New("the neighbor has an established connection")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(owner.ctx, cancel)()
+	neighborSide, err := dialNeighbor(ctx, neighbor)
 	if err != nil {
 		return err
 	}

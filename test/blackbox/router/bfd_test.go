@@ -143,6 +143,7 @@ func (p *bfdPeer) handlePacket(packet []byte) {
 	p.remoteTransmit = time.Duration(networkOrder.Uint32(packet[12:])) * time.Microsecond
 	p.remoteReceive = time.Duration(networkOrder.Uint32(packet[16:])) * time.Microsecond
 	switch {
+	case p.state == bfdAdminDown:
 	case p.remoteState == bfdAdminDown:
 		p.state = bfdDown
 	case p.state == bfdDown && p.remoteState == bfdDown:
@@ -159,4 +160,13 @@ func (p *bfdPeer) handlePacket(packet []byte) {
 	if packet[1]&bfdFlagPoll != 0 {
 		p.sendPacket(bfdFlagFinal)
 	}
+}
+
+// signalAdminDown sends AdminDown for duration, and then stops the endpoint (RFC 5880 section 6.8.16).
+func (p *bfdPeer) signalAdminDown(duration time.Duration) {
+	p.mutex.Lock()
+	p.state = bfdAdminDown
+	p.mutex.Unlock()
+	time.Sleep(duration)
+	p.setStopped(true)
 }
