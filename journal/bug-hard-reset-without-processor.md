@@ -11,6 +11,10 @@ processor kept its routes for the grace period.
 of the session after a NOTIFICATION that deletes routes, or if the neighbor cannot restart gracefully. A successor asks for
 that record for each session that it does not continue. A close that is still in the neighbor's send queue is not seen.
 
+The first version passed the tester's case once and then failed it: the successor could ask before the card had discarded
+the connection. The request now discards it.
+
 **Cost.** One fabric request for each restarted session, beside its reconnection; not measured.
 
-**Tests.** `relay.TestCardReportsAnEndOfTheSessionThatItDiscards`, `session.TestSuccessorAppliesAnEndThatNoProcessorHasRead`.
+**Tests.** `relay.TestCardReportsAnEndOfTheSessionThatItDiscards`, `session.TestSuccessorAppliesAnEndThatNoProcessorHasRead`,
+and the black-box tests `TestHardResetWithoutProcessor` and `TestHardResetDuringPause`.

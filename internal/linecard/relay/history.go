@@ -153,6 +153,9 @@ func (r *Relay) serveInspect(processorSide net.Conn, request cardlink.RelayReque
 	err := r.runWhenGranted(request, func(isGranted bool) (bool, error) {
 		history = r.getHistory(request.Neighbor)
 		c, _ = r.findConnection(request) // It may have ended.
+		if isGranted && request.ID == 0 {
+			r.endEarlierConnections(request.Neighbor) // The session continues none, and their last input counts.
+		}
 		return isGranted, nil
 	})
 	if err != nil {

@@ -80,7 +80,6 @@ func TestCardReportsAnEndOfTheSessionThatItDiscards(t *testing.T) {
 		c.expectText(processorEnd, input)
 		c.expectClosed(processorEnd)
 		c.relay.SetEpoch(secondEpoch, true)
-		c.relay.Retain(secondEpoch, nil)
-		c.expectInspection(secondEpoch, processorEnd, cardlink.Inspection{HasNeighborEndedSession: test.expected})
+		c.expectInspection(secondEpoch, &cardlink.RelayConn{}, cardlink.Inspection{HasNeighborEndedSession: test.expected})
 	}
 }
