@@ -50,6 +50,11 @@ func TestDoubtfulConditionsAreRefusedAndFailClosed(t *testing.T) {
 		`{as_path: "_[1-1023]+_"}`:          "is a character class",
 		`{as_path: "_[23-45]$"}`:            "is a character class",
 		`{as_path: "_(174|[1-49])_"}`:       "is a character class",
+		`{as_path: "[1-1023](_[0-9]+)*$"}`:  "is a character class",
+		`{as_path: "[1-1023,4567]"}`:        "is a character class",
+		`{as_path: "[174 3209]"}`:           "is a character class",
+		`{as_path: ".*[1-1023].*"}`:         "is a character class",
+		`{as_path: ".*_$"}`:                 "matches every path",
 		`{as_path: "_$"}`:                   "matches every path",
 		`{as_path: "_(64501|)_"}`:           "matches every path",
 		`{as_path: "_[64512-65534]_"}`:      `"_6451[2-9]_" for a range`,
@@ -72,6 +77,7 @@ func TestDoubtfulConditionsAreRefusedAndFailClosed(t *testing.T) {
 func TestWildcardsAndDigitClassesAreAccepted(t *testing.T) {
 	for _, pattern := range []string{
 		".*", "^.*$", ".+", "^$", "^[0-9]+_", "_[1-9][0-9]*$", "^(64501|)$", "^(64501_)*$", "^([0-9]+_){10,}",
+		"_.*_", "_.*", "^([0-9]+_)*$", "^[0-9]*(_[0-9]+)*$", "^645.[1-37]_", "_[1-37].._", "_([1-37])[0-9]_", "_[1-35-79]_",
 		"_6450[1-37]_", "_6450[02-9]_", "_6450(0|[2-46])_", "_[1-37][0-9]_", "_[1-35-9]_", "^[1-9][0-9]{0,4}_",
 	} {
 		if _, err := Parse("f", []byte(editBase(t, firstTerm, `{match: {as_path: "`+pattern+`"}, action: accept}`))); err != nil {

@@ -12,6 +12,9 @@ import (
 // separators, or an empty group or alternative.
 var emptyOperand = regexp.MustCompile(`__|[(:|][|)]|^\||\|$`)
 
+// separatorAtAnchor finds the same for a variable at the start or the end of the path.
+var separatorAtAnchor = regexp.MustCompile(`\^\(*_|_\$`)
+
 // CheckBreadth returns an error if the pattern source, which a is compiled from,
 // matches every path although it seems to select some, as ".*_${AS}_.*" does with
 // an empty variable. A plain wildcard such as ".*" or "^[0-9]+_" passes.
@@ -26,8 +29,7 @@ func (a Automaton) CheckBreadth(source string) error {
 	}
 	match := expression.FindStringIndex("x")
 	readsNoCharacter := match != nil && match[0] == match[1]
-	hasSeparator := a.Expression != source
-	seemsSelective := namesDigit(tree) || emptyOperand.MatchString(source) || hasSeparator && expression.MatchString("")
+	seemsSelective := namesDigit(tree) || emptyOperand.MatchString(source) || separatorAtAnchor.MatchString(source) && expression.MatchString("")
 	if readsNoCharacter || seemsSelective && a.matchesEveryPath() {
 		return errors.New(`matches every path, because it requires no AS number: add the missing number, or omit as_path`)
 	}

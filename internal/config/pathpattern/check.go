@@ -13,11 +13,11 @@ var bracketExpression = regexp.MustCompile(`\[\^?((?:\\.|\[:\w+:\]|[^\]])*)\]`)
 // classMember matches an escape, a named class, a range or one character.
 var classMember = regexp.MustCompile(`\\.|\[:\w+:\]|.-.|.`)
 
-// numberRange matches members that read as a range of numbers, and not of digits.
-var numberRange = regexp.MustCompile(`^\d+-\d\d+$`)
+// numberRange matches members that read as a range or list of numbers, and not of digits.
+var numberRange = regexp.MustCompile(`^\d+-\d\d+$|^\d+(?:-\d+)?(?:[, ]+\d\d+(?:-\d+)?)+$`)
 
 // numberEnd matches the rest of a pattern if that adds no digit to the current number.
-var numberEnd = regexp.MustCompile(`^[+*?]?(?:[_ $|).]|$)`)
+var numberEnd = regexp.MustCompile(`^(?:[+*?():]|\{1,\})*(?:[_ $|]|\.[*+]|\\[bs]|$)`)
 
 // CheckBrackets returns an error if source uses brackets as another router's
 // syntax does, for a path mask or for a set or range of AS numbers. As a
@@ -49,9 +49,11 @@ func findNumberStarts(source string) []bool {
 			*next = startsNumber[groupOffsets[len(groupOffsets)-1]]
 		case ')':
 			*next, groupOffsets = startsNumber[offset], groupOffsets[:max(1, len(groupOffsets)-1)]
-		case '?', ':', '*', '+':
+		case '?', ':':
 			*next = startsNumber[offset]
-		case '^', '_', ' ', '.':
+		case '*', '+':
+			*next = startsNumber[offset] || strings.HasSuffix(source[:offset], ".")
+		case '^', '_', ' ', 'b', 's': // A letter is valid only in an escape.
 			*next = true
 		}
 	}
