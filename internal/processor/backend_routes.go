@@ -56,6 +56,10 @@ func (p *processor) WalkRoutes(_ context.Context, filter api.RouteFilter, visit 
 	if err != nil {
 		return err
 	}
+	hasSessionChanged := func() bool { return false }
+	if receiver, err := active.findNeighbor(filter.AdvertisedTo); err == nil {
+		hasSessionChanged = receiver.routes.WatchExport()
+	}
 	walk, err := active.chooseWalk(filter)
 	if err != nil {
 		return err
@@ -75,6 +79,9 @@ func (p *processor) WalkRoutes(_ context.Context, filter api.RouteFilter, visit 
 	}
 	if active.ctx.Err() != nil {
 		return api.Errorf(api.ErrNotActive, "epoch %s ended during the dump", active.epoch)
+	}
+	if hasSessionChanged() {
+		return api.Errorf(api.ErrRefused, "the session with %s ended or began during the dump", filter.AdvertisedTo)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ func TestChurnStarvesNoTransfer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithRouter(t, func(t *testing.T, r *testRouter) {
 				const stableCount, flappingCount, roundCount = 2000, 400, 150
+				waitUntilIdle()
 				r.exporter.limits.minLagSize = 1 << 30
 				prefixes := makePrefixes(0, stableCount+flappingCount)
 				announceVersion := func(prefixes []route.Prefix, version int) {
@@ -80,6 +81,7 @@ func TestBatchIsBoundedInBytes(t *testing.T) {
 
 // interleaveOutput makes urgent and bulk chunks of one UPDATE each alternate from the start.
 func (r *testRouter) interleaveOutput() {
+	waitUntilIdle()
 	limits := &r.exporter.limits
 	limits.maxPrecedenceTime, limits.minWriteSize, limits.maxWriteSize = 0, 1, 1
 }

@@ -54,3 +54,16 @@ func (out *adjRIBOut) encodePath(e *encoder, id uint32, receiver route.SourceID)
 	}
 	return []Path{{Source: message.source, NextHop: nextHop, Port: t.copyState(id).entry.Port, Best: true, Attributes: e.attributes.Append(nil, true)}}
 }
+
+// WatchExport returns a function that reports whether a stream has opened or closed since.
+// WalkAdvertised yields nothing while there is none, so it may then have skipped routes.
+func (n *Neighbor) WatchExport() (hasChanged func() bool) {
+	loadSent := func() (sent [route.FamilyCount]*adjRIBOut) {
+		for family := range sent {
+			sent[family] = n.sent[family].Load()
+		}
+		return sent
+	}
+	initial := loadSent()
+	return func() bool { return loadSent() != initial }
+}
