@@ -74,6 +74,7 @@ func (c *card) readAvailabilityInput(hasSettings bool) availabilityInput {
 
 func (c *card) updateAvailability(hasSettings bool, now monotonic.Time) (next monotonic.Time) {
 	input, wasInService := c.readAvailabilityInput(hasSettings), c.availability.isInService()
+	c.plane.SetDead(input.silentCards &^ input.view.ReachableByCards)
 	c.plane.SetReachable(input.getForwardingCards())
 	c.plane.ConfigureProbes(input.getProbeSettings())
 	next = c.availability.update(input, now)

@@ -1,6 +1,7 @@
 package linecard
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -21,8 +22,9 @@ type path struct {
 	// session is nil if transport is zero or could not be opened.
 	session *bfd.Session
 	mode    bfd.Mode
-	// failed passes a BFD failure to forwarding within the fast path.
-	failed atomic.Bool
+	// failed passes a BFD failure to forwarding within the fast path. It stays with
+	// the session if that moves to the other family.
+	failed *atomic.Bool
 	damper pathDamper
 	// startDeadline is bfdStartTimeout after a neighbor was last seen to restart.
 	startDeadline monotonic.Time
@@ -44,7 +46,7 @@ func (p *path) setTransport(transport config.Transport) {
 		p.session.Retire()
 		p.session, p.status, p.damper = nil, bfd.Status{}, pathDamper{}
 	}
-	p.transport = transport
+	p.transport, p.failed = transport, cmp.Or(p.failed, new(atomic.Bool))
 }
 
 // readStatus passes mode to the session and reads its status.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -69,6 +70,10 @@ func (p *port) configure(configured cardlink.Port, allNeighbors []config.Neighbo
 			transports[route.IPv6] = candidate
 		}
 	}
+	// Adding or removing IPv4 changes the primary family, but not the endpoints of its session.
+	if primary := p.getPrimaryFamily(); p.BFD.Transport.Local.IsValid() && p.BFD.Transport == p.paths[route.FamilyCount-1-primary].transport {
+		slices.Reverse(p.paths[:])
+	}
 	for family, transport := range transports {
 		if p.Host || p.BFD.Disabled {
 			transport = config.Transport{}
@@ -92,8 +97,8 @@ func (p *port) getPrimaryFamily() route.Family {
 // getFailureFlags returns the flag that the fast path reads for each family.
 func (p *port) getFailureFlags() (flags [route.FamilyCount]*atomic.Bool) {
 	for family := range flags {
-		if flags[family] = &p.paths[family].failed; !p.paths[family].transport.Local.IsValid() {
-			flags[family] = &p.paths[p.getPrimaryFamily()].failed
+		if flags[family] = p.paths[family].failed; !p.paths[family].transport.Local.IsValid() {
+			flags[family] = p.paths[p.getPrimaryFamily()].failed
 		}
 	}
 	return flags
@@ -134,7 +139,7 @@ func (c *card) configureSession(owner *port, p *path, hasFailed bool) (err error
 		p.mode, p.loggedState = owner.selectMode(), bfd.Down
 		p.session, err = c.engine.AddSession(bfd.SessionConfig{
 			Local: p.transport.Local, Remote: p.transport.Remote, Parameters: parameters, Mode: p.mode,
-			Failed: hasFailed, PathFailed: &p.failed,
+			Failed: hasFailed, PathFailed: p.failed,
 		})
 	}
 	return err

@@ -17,6 +17,8 @@ type nextHop struct {
 	pathFailed [route.FamilyCount]*atomic.Bool
 	slot       int
 	isDetour   bool
+	// isDead is set on a detour toward a card that no card hears.
+	isDead bool
 }
 
 var unusableNextHop = nextHop{slot: noCard}
@@ -24,13 +26,18 @@ var unusableNextHop = nextHop{slot: noCard}
 // egressTable maps port IDs to next hops. It never changes once published.
 type egressTable struct {
 	nextHops []nextHop
-	// anyCard is where a card that has no ports yet passes packets on.
-	anyCard nextHop
+	// anyCard is the next reachable card, which gets the packets that this one cannot deliver.
+	anyCard   nextHop
+	cardCount uint8
 }
+
+// getMaxHopCount allows a detour through every card toward both the port and the backup
+// port. It ends a loop between cards that briefly disagree about who owns a port.
+func (t *egressTable) getMaxHopCount() uint8 { return 2 * t.cardCount }
 
 // buildEgressTable returns the table for the current ports. The caller holds mutex.
 func (p *Plane) buildEgressTable() egressTable {
-	table := egressTable{anyCard: p.findDetour(p.options.Slot)}
+	table := egressTable{anyCard: p.findDetour(p.options.Slot), cardCount: uint8(len(p.options.Cards))}
 	for _, port := range p.ports {
 		for len(table.nextHops) <= int(port.ID) {
 			table.nextHops = append(table.nextHops, unusableNextHop)
@@ -54,7 +61,7 @@ func (p *Plane) findDetour(slot int) nextHop {
 	for offset := 1; offset < len(p.options.Cards); offset++ {
 		candidate := (slot + offset) % len(p.options.Cards)
 		if candidate != p.options.Slot && p.reachable.Contains(fabric.CardMember(candidate)) {
-			return nextHop{slot: candidate, isDetour: true}
+			return nextHop{slot: candidate, isDetour: true, isDead: p.dead.Contains(fabric.CardMember(slot))}
 		}
 	}
 	return unusableNextHop
@@ -63,13 +70,19 @@ func (p *Plane) findDetour(slot int) nextHop {
 // selectNextHop returns the next hop toward decision's port or, if that is not
 // usable, moves the backup port into its position and returns that one's, or nil.
 func (t *egressTable) selectNextHop(decision *header, family route.Family) *nextHop {
-	if len(t.nextHops) == 0 && !decision.isDetour && t.anyCard.isUsable(family) {
-		// This card has restarted, and the port was one of its own.
-		decision.port, decision.backup = decision.backup, route.NoPort
+	if len(t.nextHops) == 0 && t.anyCard.isUsable(family) {
+		// This card has restarted. Unless it is a detour, the port was one of its own.
+		if !decision.isDetour {
+			decision.port, decision.backup = decision.backup, route.NoPort
+		}
 		return &t.anyCard
 	}
-	if hop := t.findUsableNextHop(decision.port, family); hop != nil && (!hop.isDetour || !decision.isDetour) {
+	switch hop := t.findUsableNextHop(decision.port, family); {
+	case hop == nil:
+	case !hop.isDetour || !decision.isDetour:
 		return hop
+	case !hop.isDead && (decision.hopCount < t.cardCount-2 || decision.backup == route.NoPort):
+		return &t.anyCard // Each card in turn tries to reach the port's card.
 	}
 	decision.port, decision.backup = decision.backup, route.NoPort
 	return t.findUsableNextHop(decision.port, family)

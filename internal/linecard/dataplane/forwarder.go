@@ -115,7 +115,7 @@ func (f *forwarder) routeAdmitted(table *egressTable) {
 func (f *forwarder) dispatch(table *egressTable, span frameSpan, decision header) {
 	outgoing := frame(f.memory[span.start:span.end])
 	switch hop := table.selectNextHop(&decision, outgoing.getPacket().Family()); {
-	case hop == nil || hop.local == nil && decision.hopCount >= maxHopCount:
+	case hop == nil || hop.local == nil && decision.hopCount >= table.getMaxHopCount():
 		f.countDrop(dropPortDown)
 	case hop.local != nil:
 		f.transmit(outgoing, hop.local)

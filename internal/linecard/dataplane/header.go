@@ -17,9 +17,6 @@ import (
 const (
 	headerSize = 24
 	flagDetour = 0x80
-	// maxHopCount allows a detour toward both the port and the backup port. It
-	// ends a loop between cards that briefly disagree about who owns a port.
-	maxHopCount = 4
 )
 
 // authenticator shows that the sender of a datagram knows the router's token,

@@ -67,12 +67,12 @@ type Plane struct {
 	monitor       fabricMonitor
 
 	// mutex guards the fields below. Forwarding never takes it.
-	mutex      sync.Mutex
-	ports      []Port
-	localPorts map[route.PortID]*localPort
-	sockets    map[netip.AddrPort]*portSocket
-	watched    map[int]bool
-	reachable  fabric.MemberSet
+	mutex           sync.Mutex
+	ports           []Port
+	localPorts      map[route.PortID]*localPort
+	sockets         map[netip.AddrPort]*portSocket
+	watched         map[int]bool
+	reachable, dead fabric.MemberSet
 	// deletedDevices names the TUN devices that were deleted while open. Whoever
 	// did so is to create them again, with their addresses.
 	deletedDevices map[string]bool
@@ -138,14 +138,19 @@ func (p *Plane) SetPortDown(id route.PortID, families route.FamilySet) {
 }
 
 // SetReachable names the cards to which this card can send.
-func (p *Plane) SetReachable(members fabric.MemberSet) {
+func (p *Plane) SetReachable(members fabric.MemberSet) { p.setMembers(&p.reachable, members) }
+
+func (p *Plane) setMembers(field *fabric.MemberSet, members fabric.MemberSet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if members != p.reachable {
-		p.reachable = members
+	if members != *field {
+		*field = members
 		_ = p.publishTable() // It adds no input, so SetPorts has reported any error.
 	}
 }
+
+// SetDead names the cards that no detour can reach.
+func (p *Plane) SetDead(members fabric.MemberSet) { p.setMembers(&p.dead, members) }
 
 // Close closes all sockets and devices. Forward has no effect afterwards.
 func (p *Plane) Close() error {

@@ -24,7 +24,7 @@ type localPort struct {
 	tun       string
 	socket    *portSocket
 	// senders is empty unless the neighbor has the standard port number, on which it
-	// ignores the source port. Otherwise socket sends.
+	// ignores the source port. Otherwise socket sends. The ports of one local address share them.
 	senders []*udpbatch.Conn
 	device  device
 
@@ -40,25 +40,48 @@ func (p *localPort) selectSender(inner packet.Packet) *udpbatch.Conn {
 	return p.senders[inner.HashFlow()%sourcePortCount]
 }
 
-func (p *localPort) openSenders() error {
-	for p.transport.Remote.Port() == packet.GREPort && len(p.senders) < sourcePortCount {
-		sender, err := udpbatch.ListenOnDynamicPort(p.transport.Local.Addr(),
+// openSenders requires the plane's mutex, as do findSenders and listUnshared.
+func (p *Plane) openSenders(port *localPort) error {
+	if port.transport.Remote.Port() != packet.GREPort {
+		return nil
+	}
+	for port.senders = p.findSenders(port.transport.Local.Addr()); len(port.senders) < sourcePortCount; {
+		sender, err := udpbatch.ListenOnDynamicPort(port.transport.Local.Addr(),
 			udpbatch.Options{BufferSize: SocketBufferSize, Polled: true, Filter: socketfilter.DropAll})
 		if err != nil {
 			return err
 		}
-		p.senders = append(p.senders, sender)
+		port.senders = append(port.senders, sender)
 	}
 	return nil
 }
 
-// Close closes what the port shares with no other.
-func (p *localPort) Close() (err error) {
-	if p.tun != "" {
-		return p.device.Close()
+// findSenders returns the senders of the open ports at address, or nil.
+func (p *Plane) findSenders(address netip.Addr) []*udpbatch.Conn {
+	for _, port := range p.localPorts {
+		if len(port.senders) > 0 && port.transport.Local.Addr() == address {
+			return port.senders
+		}
 	}
-	for _, sender := range p.senders {
-		err = errors.Join(err, sender.Close())
+	return nil
+}
+
+// listUnshared returns the device or the senders of a port that is not in localPorts, unless others use them.
+func (p *Plane) listUnshared(port *localPort) (closers []io.Closer) {
+	if port.tun != "" {
+		return []io.Closer{&port.device}
+	}
+	if p.findSenders(port.transport.Local.Addr()) == nil {
+		for _, sender := range port.senders {
+			closers = append(closers, sender)
+		}
+	}
+	return closers
+}
+
+func closeAll(closers []io.Closer) (err error) {
+	for _, closer := range closers {
+		err = errors.Join(err, closer.Close())
 	}
 	return err
 }
@@ -91,7 +114,7 @@ func (p *Plane) openPort(settings Port) (err error) {
 	if port.tun != "" {
 		port.device, err = openDevice(port.tun, !p.deletedDevices[port.tun])
 	} else if err = p.attachSocket(port); err != nil {
-		err = errors.Join(err, port.Close())
+		err = errors.Join(err, closeAll(p.listUnshared(port)))
 	}
 	if err == nil {
 		p.localPorts[settings.ID] = port
@@ -101,7 +124,7 @@ func (p *Plane) openPort(settings Port) (err error) {
 }
 
 func (p *Plane) attachSocket(port *localPort) (err error) {
-	if err = port.openSenders(); err != nil {
+	if err = p.openSenders(port); err != nil {
 		return err
 	}
 	if port.socket, err = p.openSocket(port.transport.Local); err != nil {
@@ -138,7 +161,7 @@ func (p *Plane) closePorts(retained map[route.PortID]Port) (err error) {
 			continue
 		}
 		delete(p.localPorts, id)
-		if unused = append(unused, port); port.socket == nil {
+		if unused = append(unused, p.listUnshared(port)...); port.socket == nil {
 			continue
 		}
 		if delete(port.socket.ports, port.socket.getPortKey(port.getSource())); len(port.socket.ports) == 0 {
@@ -149,8 +172,5 @@ func (p *Plane) closePorts(retained map[route.PortID]Port) (err error) {
 	if len(unused) > 0 {
 		err = p.publishTable()
 	}
-	for _, closer := range unused {
-		err = errors.Join(err, closer.Close())
-	}
-	return err
+	return errors.Join(err, closeAll(unused))
 }
