@@ -89,7 +89,7 @@ func (c *card) LookupFIB(prefix netip.Prefix) (api.FIBEntry, bool) {
 
 // WalkFIB implements api.CardBackend.
 func (c *card) WalkFIB(visit func(api.FIBEntry) error) error {
-	return c.replica.BorrowSnapshot(func(snapshot fib.Snapshot) error {
+	return c.replica.BorrowForwardingSnapshot(func(snapshot fib.Snapshot) error {
 		var visitErr error
 		count := 0
 		err := snapshot.Routes.Walk(func(change route.Change) {
@@ -107,7 +107,10 @@ func (c *card) WalkFIB(visit func(api.FIBEntry) error) error {
 
 // WriteFIBDump implements api.CardBackend.
 func (c *card) WriteFIBDump(writer io.Writer) error {
-	return c.replica.WriteSnapshot(writer)
+	return c.replica.BorrowForwardingSnapshot(func(snapshot fib.Snapshot) error {
+		_, err := snapshot.WriteTo(writer)
+		return err
+	})
 }
 
 func describeRoute(change route.Change, directory fib.Directory) api.FIBEntry {

@@ -42,7 +42,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	stream.importer = importguard.Importer{
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,
 	}
-	n.publishEntry(func(entry *fib.Neighbor) { entry.ConnectionID = uint64(relay.Status.ID) })
+	n.publishEntry(func(entry *fib.Neighbor) { entry.ConnectionID, entry.HasReturned = uint64(relay.Status.ID), true })
 	n.publishHoldDown(time.Time{})
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
@@ -80,6 +80,7 @@ func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extensio
 	n.publish(family, func(state *fib.NeighborFamily) {
 		state.StaleDeadline.Time, state.StaleExtension, state.HasStaleMarks = deadline, extension, false
 		n.restartCounts[family]++
+		n.replicated.HasReturned = false
 	})
 	n.adoptedAllStale[family] = true
 	n.routes.MarkStale(family)

@@ -2,6 +2,7 @@ package cardlink
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -252,6 +253,8 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 			return fmt.Errorf("decode port states: %w", err)
 		}
 		l.setPorts(ports)
+	case framePauses:
+		l.enqueue(frame{framePauses, bytes.Clone(payload)})
 	case frameRetained:
 		var retained Retained
 		if err := json.Unmarshal(payload, &retained); err != nil {

@@ -27,6 +27,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/netip"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -61,6 +62,8 @@ const (
 	// frameJournalStart has a sequence as JSON. The later route batches follow, and
 	// become the card's journal together with the restore or rebase after them.
 	frameJournalStart
+	// framePauses has the total duration of the card's pauses as JSON. The processor echoes it.
+	framePauses
 )
 
 const sequenceSize = 8
@@ -78,6 +81,17 @@ type Settings struct {
 	Neighbors        []config.Neighbor
 	// InputMbps is config.BGP.CardInputMbps.
 	InputMbps float64
+}
+
+func (s Settings) mapNeighborPorts() map[netip.Addr]route.PortID {
+	ids, ports := map[string]route.PortID{}, map[netip.Addr]route.PortID{}
+	for _, port := range s.Ports {
+		ids[port.Name] = port.ID
+	}
+	for _, neighbor := range s.Neighbors {
+		ports[neighbor.Address] = ids[neighbor.Port]
+	}
+	return ports
 }
 
 // EncodedSettings is the immutable form of Settings that a Programmer sends.
@@ -105,6 +119,7 @@ type summary struct {
 	// HasFIB is set once the card has received both a FIB and settings. Before
 	// that it does not know the grace period, so its table is worthless.
 	HasFIB       bool
+	GracePeriod  time.Duration
 	Status       fib.Status
 	NextDeadline fib.Deadline `json:",omitzero"`
 	Ports        []PortState

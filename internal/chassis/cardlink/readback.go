@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -15,7 +16,7 @@ import (
 	"nsfr/internal/platform/wait"
 )
 
-// furthestCardTimeout is how long a read-back waits for the cards that got furthest.
+// furthestCardTimeout is how long a read-back waits for more data from the cards that got furthest.
 const furthestCardTimeout = 3 * slowCardTimeout
 
 var errReadFailed = errors.New("cannot read the FIB")
@@ -124,6 +125,7 @@ func (p *Programmer) adoptMirror(mirror Mirror, tail Tail, expectedDigest uint64
 	if digest := mirror.Replica.GetStatus().Digest; digest != expectedDigest {
 		return fmt.Errorf("the standby's FIB has digest %x, and the cards' %x", digest, expectedDigest)
 	}
+	mirror.Replica.AdoptExpired(tail.Snapshot)
 	sequence := tail.Snapshot.Position.Sequence
 	mirror.Replica.Rebase(fib.Position{Epoch: p.epoch, Sequence: sequence}, tail.Snapshot.Directory)
 	p.mutex.Lock()
@@ -184,8 +186,8 @@ func countRoutes(status fib.Status) int { return status.RouteCounts[0] + status.
 
 // readFirstSnapshot starts on a further source whenever one fails, and after
 // halving intervals, so that slow cards cost a bounded time. An earlier position would
-// take routes away from the cards that are further. It is therefore read only after
-// furthestCardTimeout, or after retryDeadline if those have failed.
+// take routes away from the cards that are further. It is therefore read only when those have
+// stalled for furthestCardTimeout or used half of the grace period, or after retryDeadline if they have failed.
 func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time) (fib.Snapshot, bool) {
 	type result struct {
 		index    int
@@ -196,9 +198,12 @@ func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time
 	isEarlier := func(index int) bool {
 		return index < len(sources) && sources[index].Status.Position != sources[0].Status.Position
 	}
-	furthestDeadline := time.Now().Add(furthestCardTimeout)
+	var progressTime atomic.Pointer[time.Time]
+	progressTime.Store(new(time.Now()))
+	finalDeadline := time.Now().Add(max(sources[0].GracePeriod/2, furthestCardTimeout))
 	for index, delay := 0, slowCardTimeout; index < len(sources) || len(running) > 0; {
 		var next <-chan time.Time
+		furthestDeadline := wait.GetEarlierDeadline(progressTime.Load().Add(furthestCardTimeout), finalDeadline)
 		switch now := time.Now(); {
 		case isEarlier(index) && len(running) > 0 && now.Before(furthestDeadline):
 			next = time.After(furthestDeadline.Sub(now))
@@ -207,7 +212,11 @@ func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time
 		case index < len(sources):
 			running[index], next = sources[index], time.After(delay)
 			go func(index int) {
-				snapshot, err := readSnapshot(sources[index].connection)
+				snapshot, err := readSnapshot(sources[index].connection, func() {
+					if !isEarlier(index) {
+						progressTime.Store(new(time.Now()))
+					}
+				})
 				results <- result{index, snapshot, err}
 			}(index)
 			index++
@@ -265,11 +274,25 @@ func (p *Programmer) collectSources() (sources []source) {
 	return sources
 }
 
-func readSnapshot(connection net.Conn) (fib.Snapshot, error) {
+// progressReader calls onProgress after each read that returns data.
+type progressReader struct {
+	connection net.Conn
+	onProgress func()
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.connection.Read(buffer)
+	if count > 0 {
+		r.onProgress()
+	}
+	return count, err
+}
+
+func readSnapshot(connection net.Conn, onProgress func()) (fib.Snapshot, error) {
 	if err := fabric.WriteFrame(connection, frameReadSnapshot, nil); err != nil {
 		return fib.Snapshot{}, err
 	}
-	snapshot, err := fib.ReadSnapshot(connection)
+	snapshot, err := fib.ReadSnapshot(progressReader{connection, onProgress})
 	if err != nil {
 		return fib.Snapshot{}, err
 	}

@@ -33,6 +33,8 @@ func (l *link) reconcile(ctx context.Context, connection io.Writer, card summary
 					return
 				}
 				snapshot, frameType = l.programmer.replica.TakeSnapshot(), frameRestore
+			} else if l.Lost {
+				snapshot.Expired = l.programmer.replica.ListExpired() // The card may have missed the deadline.
 			}
 			l.startStreaming()
 			retained, isStreaming = l.copyRetainedBatches(), true

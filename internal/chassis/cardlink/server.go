@@ -2,6 +2,7 @@ package cardlink
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net"
@@ -19,9 +20,8 @@ import (
 const (
 	// grantTimeout bounds the wait for the grant of a connection's epoch.
 	grantTimeout = 5 * time.Second
-	// sweepTimeout is how long after a deadline the card leaves the sweep to a
-	// connected processor, which replaces routes where the card can only remove
-	// them. Only a hung processor exceeds it.
+	// sweepTimeout is how long after a deadline the card only hides the expired paths,
+	// and leaves the sweep to a connected processor. Its own sweep ends the stream.
 	sweepTimeout = 30 * time.Second
 	// For takeoverTimeout after it loses a processor, the card leaves the sweep to
 	// the successor, which would have to restore a card that differs. If it knows of
@@ -77,8 +77,10 @@ type Server struct {
 	// settings is nil until a processor has sent them.
 	settings *Settings
 	// journal is nil unless the card retains route batches for a standby.
-	journal     *journal
-	expiryTimer *time.Timer
+	journal                  *journal
+	expiryTimer, filterTimer *time.Timer
+	// pauses belongs to current.
+	pauses *pauseTracker
 	// takeoverDeadline ends the wait for a successor while current is nil.
 	takeoverDeadline time.Time
 	// candidateDeadline is when the card knows whether the lost processor has a successor.
@@ -155,7 +157,7 @@ func (s *Server) Serve(connection net.Conn, from fabric.Member) {
 }
 
 // attach waits until epoch is granted and makes connection the current one.
-func (s *Server) attach(connection net.Conn, epoch fabric.Epoch) error {
+func (s *Server) attach(connection net.Conn, epoch fabric.Epoch, pauses *pauseTracker) error {
 	timeout := time.After(grantTimeout)
 	for {
 		s.mutex.Lock()
@@ -163,7 +165,7 @@ func (s *Server) attach(connection net.Conn, epoch fabric.Epoch) error {
 		isGranted := granted == epoch && s.live
 		if isGranted {
 			s.detach()
-			s.current, s.attachedEpoch = connection, epoch
+			s.current, s.attachedEpoch, s.pauses = connection, epoch, pauses
 			s.isAttached.Store(true)
 			s.scheduleExpiry()
 		}
@@ -197,7 +199,12 @@ func (s *Server) detach() {
 	if s.settings != nil && !failpoint.IsEnabled("flush-fib-on-processor-loss") {
 		gracePeriod = s.settings.GracePeriod
 	}
-	s.options.Replica.StartRecoveryDeadlines(time.Now().Add(gracePeriod))
+	// The neighbors' restart timers may have run since the start of a pause. Without graceful restart there are none.
+	var pauseDuration time.Duration
+	if gracePeriod > ContinuationTimeout {
+		_, pauseDuration = s.pauses.update(time.Now())
+	}
+	s.options.Replica.StartRecoveryDeadlines(time.Now().Add(gracePeriod - pauseDuration))
 	s.takeoverDeadline = time.Now().Add(min(takeoverTimeout, gracePeriod))
 	s.candidateDeadline = time.Now().Add(min(candidateTimeout, gracePeriod))
 	s.expireRoutes()
@@ -210,6 +217,7 @@ func (s *Server) getSummary() summary {
 	defer s.mutex.Unlock()
 	return summary{
 		Retained:     s.describeJournal(),
+		GracePeriod:  cmp.Or(s.settings, &Settings{}).GracePeriod,
 		HasFIB:       s.settings != nil,
 		Status:       s.options.Replica.GetStatus(),
 		NextDeadline: fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
@@ -239,9 +247,9 @@ func (s *Server) runIfCurrent(connection net.Conn, apply func() error) error {
 func (s *Server) hasSuccessor() bool { return s.hasCandidate || s.live && s.epoch != s.attachedEpoch }
 
 // getSuccessorExtension returns how long after their deadline the routes of a router
-// without graceful restart wait for a live successor to connect.
+// without graceful restart wait for a live successor to continue their connections.
 func (s *Server) getSuccessorExtension() time.Duration {
-	if !s.hasSuccessor() || s.settings == nil {
+	if s.current == nil && !s.hasSuccessor() || s.settings == nil {
 		return 0
 	}
 	return max(s.settings.SuccessorTimeout-s.settings.GracePeriod, 0)
@@ -258,8 +266,31 @@ func (s *Server) getSweepTimeout() time.Duration {
 	}
 }
 
-// scheduleExpiry arms the timer for the earliest deadline. The caller holds mutex.
+// runAfter calls callback after delay, with mutex held.
+func (s *Server) runAfter(delay time.Duration, callback func()) *time.Timer {
+	return time.AfterFunc(delay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		callback()
+	})
+}
+
+// hideExpired takes each path out of forwarding at its deadline. The caller holds mutex.
+func (s *Server) hideExpired() {
+	if s.filterTimer != nil {
+		s.filterTimer.Stop()
+	}
+	if failpoint.IsEnabled("keep-stale-routes") {
+		return
+	}
+	if next := s.options.Replica.HideExpired(time.Now(), s.getSuccessorExtension()); !next.IsZero() {
+		s.filterTimer = s.runAfter(time.Until(next), s.hideExpired)
+	}
+}
+
+// scheduleExpiry arms the timers for the earliest deadline. The caller holds mutex.
 func (s *Server) scheduleExpiry() {
+	s.hideExpired()
 	if s.expiryTimer != nil {
 		s.expiryTimer.Stop()
 	}
@@ -272,11 +303,7 @@ func (s *Server) scheduleExpiry() {
 		if s.current == nil {
 			delay = min(delay, max(time.Until(deadline)+s.getSuccessorExtension(), time.Until(s.takeoverDeadline)))
 		}
-		s.expiryTimer = time.AfterFunc(delay, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.expireRoutes()
-		})
+		s.expiryTimer = s.runAfter(delay, s.expireRoutes)
 	}
 }
 

@@ -38,6 +38,7 @@ type serverStream struct {
 	sequence     uint64
 	// nextJournal is nil, or leads up to the position of the coming restore or rebase.
 	nextJournal *journal
+	pauses      pauseTracker
 }
 
 func (s *serverStream) run(from fabric.Member) error {
@@ -47,7 +48,7 @@ func (s *serverStream) run(from fabric.Member) error {
 	if s.epoch.Holder() != from {
 		return fmt.Errorf("epoch %s does not belong to %s", s.epoch, from)
 	}
-	if err := s.server.attach(s.connection, s.epoch); err != nil {
+	if err := s.server.attach(s.connection, s.epoch, &s.pauses); err != nil {
 		return err
 	}
 	if err := s.write(frameSummary, encodeJSON(s.server.getSummary())); err != nil {
@@ -60,6 +61,7 @@ func (s *serverStream) run(from fabric.Member) error {
 		// The card must notice a half-open connection, because its FIB then ages.
 		_ = tcp.SetSilenceTimeout(s.socket, CutOffTimeout) // It fails only on a closed socket.
 		go s.sendPortStates(done)
+		go s.reportPauses(done)
 	})
 
 	s.reader = bufio.NewReaderSize(s.connection, streamBufferSize)
@@ -114,12 +116,20 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 				return err
 			}
 			replica.Rebase(snapshot.Position, snapshot.Directory)
+			if len(snapshot.Expired) > 0 {
+				replica.AdoptExpired(snapshot)
+			}
 			return nil
 		})
 	case frameType == frameSettings && s.synchronized:
 		return s.applySettings(payload)
 	case frameType == framePortStates:
 		return s.applyEarlierPorts(payload)
+	case frameType == framePauses:
+		var total time.Duration
+		err := json.Unmarshal(payload, &total)
+		s.pauses.confirm(total)
+		return err
 	case frameType == frameInputDelay:
 		return s.applyInputDelay(payload)
 	case (frameType == frameRouteBatch || frameType == frameDirectoryBatch) && s.synchronized:
@@ -157,6 +167,7 @@ func (s *serverStream) applySettings(payload []byte) error {
 	}
 	return s.server.runIfCurrent(s.connection, func() error {
 		s.server.settings = &settings
+		s.server.options.Replica.SetNeighborPorts(settings.mapNeighborPorts())
 		s.server.encodedSettings.Store(new(bytes.Clone(payload)))
 		s.server.options.Configure(settings)
 		return nil
@@ -263,6 +274,19 @@ func (s *serverStream) sendPortStates(done <-chan struct{}) {
 	for s.write(framePortStates, encodeJSON(*s.server.ports.Load())) == nil {
 		select {
 		case <-s.server.portsChanged:
+		case <-done:
+			return
+		}
+	}
+}
+
+func (s *serverStream) reportPauses(done <-chan struct{}) {
+	for {
+		if total, unconfirmed := s.pauses.update(time.Now()); unconfirmed > 0 {
+			_ = s.write(framePauses, encodeJSON(total)) // Only the next read ends the stream.
+		}
+		select {
+		case <-time.After(pauseCheckInterval):
 		case <-done:
 			return
 		}

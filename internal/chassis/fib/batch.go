@@ -22,14 +22,18 @@ const (
 // the processor overlaps their misses.
 func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
 	var values [lookupGroupSize]*uint32
+	filter := t.filter.Load()
 	for len(keys) > 0 {
 		group := keys[:min(len(keys), lookupGroupSize)]
 		t.preloadPaths(group, false)
 		for index, key := range group {
-			values[index] = t.match(key)
+			values[index] = t.match(key, filter)
 		}
 		for index := range group {
 			entries[index] = unpackEntry(atomic.LoadUint32(values[index]))
+		}
+		for index := 0; filter != nil && index < len(group); index++ {
+			entries[index] = filter.apply(group[index].Family, entries[index])
 		}
 		keys, entries = keys[len(group):], entries[len(group):]
 	}

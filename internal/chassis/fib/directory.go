@@ -29,6 +29,9 @@ type Neighbor struct {
 	Families [route.FamilyCount]NeighborFamily `json:"families"`
 	// ConnectionID names the latest established connection. A successor continues no other.
 	ConnectionID uint64 `json:"connection_id,omitempty"`
+	// HasReturned is set from the establishment of a connection until the neighbor restarts or
+	// the processor is lost. Entries without a mark may then have been resent.
+	HasReturned bool `json:"has_returned,omitempty"`
 	// A successor imports nothing from the neighbor before SuspectDeadline, and keeps
 	// the session down until HoldDownDeadline. Both concern a fatal UPDATE.
 	SuspectDeadline  Deadline `json:"suspect_deadline,omitzero"`
@@ -69,6 +72,22 @@ func (n Neighbor) keepEarlierDeadlines(previous Neighbor) Neighbor {
 			}
 			n.Families[family].StaleDeadline.limitTo(limit)
 			n.Families[family].RecoveryDeadline.limitTo(previous.Families[family].RecoveryDeadline)
+		}
+	}
+	return n
+}
+
+// dropUnrelatedDeadlines returns n without the deadlines that precede those of current by more
+// than maxTransitTime. Outside the stream, a replica starts deadlines alone and misses the end of others.
+func (n Neighbor) dropUnrelatedDeadlines(current Neighbor) Neighbor {
+	const maxTransitTime = time.Second
+	for family, adopted := range current.Families {
+		state := &n.Families[family]
+		if adopted.RecoveryDeadline.Sub(state.RecoveryDeadline.Time) > maxTransitTime {
+			state.RecoveryDeadline = Deadline{}
+		}
+		if adopted.StaleDeadline.Sub(state.StaleDeadline.Time) > maxTransitTime {
+			state.StaleDeadline = Deadline{}
 		}
 	}
 	return n

@@ -19,6 +19,7 @@ func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 				neighbor.Families[family].RecoveryDeadline = Deadline{deadline}
 			}
 		}
+		neighbor.HasReturned = false
 		r.directory.Neighbors[source] = neighbor
 	}
 }
@@ -27,7 +28,10 @@ func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 func (r *Replica) GetNextDeadline() time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var next time.Time
+	return r.findNextDeadline()
+}
+
+func (r *Replica) findNextDeadline() (next time.Time) {
 	for _, neighbor := range r.directory.Neighbors {
 		for _, state := range neighbor.Families {
 			next = wait.GetEarlierDeadline(next, state.GetNextDeadline())
@@ -36,8 +40,10 @@ func (r *Replica) GetNextDeadline() time.Time {
 	return next
 }
 
-// expiredEntries holds, by source and family, the entries whose stale deadline has passed.
-type expiredEntries [MaxSource + 1][route.FamilyCount]struct{ hasStale, hasUnmarked bool }
+// expiredEntries holds, by source and family, the entries whose deadline has passed.
+type expiredEntries [MaxSource + 1][route.FamilyCount]expiredRoutes
+
+type expiredRoutes struct{ hasStale, hasUnmarked bool }
 
 func (e *expiredEntries) contains(family route.Family, entry route.Entry) bool {
 	expired := e[entry.Source][family]
@@ -59,46 +65,52 @@ func (r *Replica) findExpiredEntries() *expiredEntries {
 	return &r.expired
 }
 
-// Expire removes the routes whose deadline is at or before now, clears those
-// deadlines and returns the number of removed routes.
-func (r *Replica) Expire(now time.Time) int {
+// Expire removes the paths whose deadline is at or before now, and clears those deadlines.
+// A valid backup path replaces an expired one. It returns the number of changed entries.
+func (r *Replica) Expire(now time.Time) (changeCount int) {
 	r.lockTable()
 	defer r.mutex.Unlock()
-	count := 0
-	for _, family := range route.Families {
-		count += r.expireFamily(family, now)
+	if (Deadline{r.findNextDeadline()}).HasExpired(now) {
+		for _, family := range route.Families {
+			changeCount += r.expireFamily(family, now)
+		}
 	}
-	r.expiredCount += uint64(count)
-	return count
+	return changeCount
 }
 
-func (r *Replica) expireFamily(family route.Family, now time.Time) (count int) {
-	removeStale, removeAll := map[route.SourceID]bool{}, map[route.SourceID]bool{}
+func (r *Replica) expireFamily(family route.Family, now time.Time) (changeCount int) {
+	// At a recovery deadline, the neighbors' own timers remove the routes.
+	filter, needsWithdrawal := new(expiryFilter), map[route.SourceID]bool{}
 	for source, neighbor := range r.directory.Neighbors {
-		switch state := &neighbor.Families[family]; {
+		switch state, port := &neighbor.Families[family], r.neighborPorts[neighbor.Address]; {
 		case state.RecoveryDeadline.HasExpired(now):
-			removeAll[source], *state = true, NeighborFamily{}
-		case !state.StaleDeadline.HasExpired(now):
-		case state.HasStaleMarks:
-			removeStale[source], state.StaleDeadline, state.HasStaleMarks = true, Deadline{}, false
-		default:
-			// The neighbor has not returned, so it owes the next processor nothing.
-			removeStale[source], removeAll[source], *state = true, true, NeighborFamily{}
+			filter.addExpiredNeighbor(source, port, family, expiredRoutes{hasUnmarked: true})
+			*state = NeighborFamily{}
+		case state.StaleDeadline.HasExpired(now):
+			filter.addExpiredNeighbor(source, port, family, expiredRoutes{hasStale: true, hasUnmarked: !state.HasStaleMarks})
+			if !state.HasStaleMarks {
+				*state = NeighborFamily{} // The neighbor has not returned, so it owes the next processor nothing.
+			}
+			needsWithdrawal[source], state.StaleDeadline, state.HasStaleMarks = true, Deadline{}, false
+		case state.Up:
+			filter.addLiveNeighbor(source, port, family)
 		}
 		r.directory.Neighbors[source] = neighbor
 	}
-	if len(removeStale)+len(removeAll) == 0 {
+	if !filter.hasExpiry[family] {
 		return 0
 	}
-	var removals Changes
+	var changes Changes
 	r.table.walkValues(family, func(prefix route.Prefix, value uint32) {
-		if entry := unpackEntry(value); removeAll[entry.Source] || entry.Stale && removeStale[entry.Source] {
-			removals = removals.appendValue(prefix, 0)
-			count++
+		entry := unpackEntry(value)
+		if remaining := filter.apply(family, entry); remaining != entry {
+			changes = changes.appendValue(prefix, packEntry(remaining))
+			if changeCount++; remaining.Source != entry.Source {
+				r.expiredCount++
+			}
 		}
 	})
-	// At a recovery deadline, the neighbors' own timers remove the routes.
-	needsWithdrawal := func(_ route.Family, removed route.Entry) bool { return removeStale[removed.Source] }
-	_ = r.applyChanges(removals, needsWithdrawal) // Prefixes that come from the table are well formed.
-	return count
+	isLogged := func(_ route.Family, removed route.Entry) bool { return needsWithdrawal[removed.Source] }
+	_ = r.applyChanges(changes, isLogged) // Prefixes that come from the table are well formed.
+	return changeCount
 }

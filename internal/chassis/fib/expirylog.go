@@ -32,6 +32,27 @@ func (l *expiryLog) addRecord(record expiryRecord) {
 	}
 }
 
+// newExpiryLog returns the log of a snapshot whose Expired is well formed.
+func newExpiryLog(snapshot Snapshot) (log expiryLog) {
+	record := expiryRecord{sequence: max(snapshot.Position.Sequence, 1) - 1}
+	_ = snapshot.Expired.walkValues(func(prefix route.Prefix, value uint32) {
+		if value == 0 {
+			record.removals = record.removals.appendValue(prefix, 0)
+		} else {
+			record.replacements = record.replacements.appendValue(prefix, 0)
+		}
+	})
+	log.addRecord(record)
+	return log
+}
+
+// AdoptExpired replaces the list of expired prefixes with that of snapshot.
+func (r *Replica) AdoptExpired(snapshot Snapshot) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.expiryLog = newExpiryLog(snapshot)
+}
+
 // dropReplacements applies Batch.AdvertisedSequence.
 func (l *expiryLog) dropReplacements(advertisedSequence uint64) {
 	for index := range *l {

@@ -67,7 +67,7 @@ type Status struct {
 	// ChangeCount counts the prefixes that were added, removed or moved to
 	// another port or source.
 	ChangeCount uint64 `json:"change_count"`
-	// ExpiredCount counts the routes that Expire removed.
+	// ExpiredCount counts the routes that Expire removed or replaced.
 	ExpiredCount uint64 `json:"expired_count"`
 }
 
@@ -90,6 +90,7 @@ type Replica struct {
 	releaseTimer *time.Timer
 	// unreleasedSize is the size of the large batches since releaseTimer last fired.
 	unreleasedSize atomic.Int64
+	neighborPorts  map[netip.Addr]route.PortID
 	// expired is the working memory of findExpiredEntries.
 	expired expiredEntries
 }
@@ -108,13 +109,13 @@ func (r *Replica) AcquireTable() *Table { return r.published.Acquire() }
 // ReleaseTable ends the access that AcquireTable began.
 func (r *Replica) ReleaseTable() { r.published.Release() }
 
-// LookupPrefix returns the longest route that covers all of prefix.
+// LookupPrefix returns the longest route that covers all of prefix and has not expired.
 func (r *Replica) LookupPrefix(prefix netip.Prefix) (match route.Change, found bool) {
 	r.lockTable()
 	defer r.mutex.Unlock()
 	for length := prefix.Bits(); length >= 0; length-- {
 		candidate := route.PrefixFrom(netip.PrefixFrom(prefix.Addr(), length))
-		if entry := r.table.Get(candidate); entry != (route.Entry{}) {
+		if entry := r.table.filter.Load().apply(candidate.Family, r.table.Get(candidate)); entry != (route.Entry{}) {
 			return route.Change{Prefix: candidate, Entry: entry}, true
 		}
 	}
@@ -151,6 +152,7 @@ func (r *Replica) Restore(snapshot Snapshot) error {
 	r.lockTable()
 	defer r.mutex.Unlock()
 	r.replaceTable(table)
+	r.expiryLog = newExpiryLog(snapshot)
 	r.rebase(snapshot.Position, snapshot.Directory)
 	return nil
 }
@@ -166,6 +168,7 @@ func (r *Replica) RestoreInBackground(snapshot Snapshot) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.table, r.builtTable = &Table{counts: snapshot.RouteCounts, digest: snapshot.digest}, builtTable
+	r.expiryLog = newExpiryLog(snapshot)
 	r.rebase(snapshot.Position, snapshot.Directory)
 }
 
@@ -188,7 +191,7 @@ func (r *Replica) Rebase(position Position, directory Directory) {
 func (r *Replica) rebase(position Position, directory Directory) {
 	directory = directory.clone()
 	for source, neighbor := range directory.Neighbors {
-		directory.Neighbors[source] = neighbor.keepEarlierDeadlines(r.directory.Neighbors[source])
+		directory.Neighbors[source] = neighbor.keepEarlierDeadlines(r.directory.Neighbors[source].dropUnrelatedDeadlines(neighbor))
 	}
 	r.position, r.directory = position, directory
 	r.expiryLog.restartRetention()
@@ -297,6 +300,9 @@ func (r *Replica) reclaimNodes() {
 }
 
 func (r *Replica) replaceTable(table *Table) {
+	if r.table != nil {
+		table.filter.Store(r.table.filter.Load())
+	}
 	r.table = table
 	r.published.Replace(table)
 }

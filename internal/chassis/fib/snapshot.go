@@ -34,6 +34,8 @@ type Snapshot struct {
 	// RouteCounts and digest are set by CountRoutes.
 	RouteCounts [route.FamilyCount]int `json:"-"`
 	digest      uint64
+	// filter is that of the replica's lookups. It is not encoded.
+	filter *expiryFilter
 }
 
 // CountRoutes validates Routes and Expired, and sets RouteCounts.
@@ -85,7 +87,9 @@ func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
 	for _, family := range route.Families {
 		r.table.walkValues(family, func(prefix route.Prefix, value uint32) { routes = routes.appendValue(prefix, value) })
 	}
-	return Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes, Expired: r.expiryLog.listPrefixes(r.table)}
+	return Snapshot{
+		Position: r.position, Directory: r.directory.clone(), Routes: routes, Expired: r.expiryLog.listPrefixes(r.table), filter: r.table.filter.Load(),
+	}
 }
 
 // WriteTo implements io.WriterTo.

@@ -30,6 +30,8 @@ type Table struct {
 	roots  [route.FamilyCount]atomic.Uint32
 	counts [route.FamilyCount]int
 	digest uint64
+	// filter is nil unless a deadline has passed. It applies to lookups by address only.
+	filter atomic.Pointer[expiryFilter]
 }
 
 func newTable() *Table {
@@ -41,9 +43,9 @@ func newTable() *Table {
 // noValue is the value that match finds for an address without a route.
 var noValue uint32
 
-// match returns the value of the longest prefix that contains the address of key.
-// It leaves loading the value to the caller, who may overlap several such loads.
-func (t *Table) match(key route.Prefix) *uint32 {
+// match returns the value of the longest prefix that contains the address of key and passes filter.
+// Without one it leaves loading the value to the caller, who may overlap several such loads.
+func (t *Table) match(key route.Prefix, filter *expiryFilter) *uint32 {
 	var path nodePath
 	depth := 0
 	for offset := t.roots[key.Family].Load(); offset != emptyNode; depth++ {
@@ -53,7 +55,8 @@ func (t *Table) match(key route.Prefix) *uint32 {
 	for depth--; depth >= 0; depth-- {
 		current := t.arena.getNode(path[depth])
 		for slot := 1<<strideBits | getOctet(key, depth); slot > 0; slot >>= 1 {
-			if index, isOccupied := current.findSlot(slot); isOccupied {
+			index, isOccupied := current.findSlot(slot)
+			if isOccupied && (filter == nil || filter.apply(key.Family, unpackEntry(atomic.LoadUint32(&current[index]))).Source != route.NoSource) {
 				return &current[index]
 			}
 		}

@@ -1,0 +1,133 @@
+package fib
+
+import (
+	"net/netip"
+	"runtime"
+	"time"
+
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/route"
+)
+
+// replacementTimeout is how long an expired entry waits for a processor if it may have
+// a replacement that no backup port shows, such as another neighbor's path on its own port.
+const replacementTimeout = time.Second
+
+// expiryFilter maps the entries of a table to what remains of them after the deadlines
+// that have passed. It never changes once published.
+type expiryFilter struct {
+	entries expiredEntries
+	// isRecent is set for the sources that are within replacementTimeout of their deadline.
+	isRecent [MaxSource + 1]route.FamilySet
+	ports    [MaxPort + 1][route.FamilyCount]struct {
+		// liveSource is a neighbor on the port whose routes are all valid.
+		liveSource route.SourceID
+		hasExpiry  bool
+	}
+	hasLiveSource, hasExpiry route.FamilySet
+}
+
+// apply returns entry, the entry of its backup path, or the zero Entry. A nil filter changes nothing.
+//
+// An entry names neither the source of its backup path nor whether that is stale. It
+// therefore ends with any route of the port's neighbors, or with the last neighbor.
+func (f *expiryFilter) apply(family route.Family, entry route.Entry) route.Entry {
+	if f == nil || !f.hasExpiry[family] {
+		return entry
+	}
+	if f.ports[entry.Backup][family].hasExpiry || !f.hasLiveSource[family] {
+		entry.Backup = route.NoPort
+	}
+	if !f.entries.contains(family, entry) {
+		return entry
+	}
+	if source := f.ports[entry.Backup][family].liveSource; source != route.NoSource {
+		return route.Entry{Source: source, Port: entry.Backup, Stale: true}
+	}
+	if f.isRecent[entry.Source][family] && (entry.Backup != route.NoPort || f.ports[entry.Port][family].liveSource != route.NoSource) {
+		return entry
+	}
+	return route.Entry{}
+}
+
+// addExpiredNeighbor records which routes of source have expired.
+func (f *expiryFilter) addExpiredNeighbor(source route.SourceID, port route.PortID, family route.Family, expired expiredRoutes) {
+	f.entries[source&MaxSource][family] = expired
+	f.hasExpiry[family], f.ports[port&MaxPort][family].hasExpiry = true, true
+}
+
+func (f *expiryFilter) addLiveNeighbor(source route.SourceID, port route.PortID, family route.Family) {
+	f.hasLiveSource[family] = true
+	if state := &f.ports[port&MaxPort][family]; port != route.NoPort {
+		state.liveSource = max(state.liveSource, source) // Every card selects the same one.
+	}
+}
+
+// SetNeighborPorts names the port of each neighbor, which ties backup ports to its deadlines.
+func (r *Replica) SetNeighborPorts(ports map[netip.Addr]route.PortID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.neighborPorts = ports
+}
+
+// HideExpired makes lookups skip the paths whose deadline is at or before now. The table
+// itself stays in the stream, so a processor can still sweep it. Recovery deadlines count
+// recoveryExtension later. The call is due again at next, and after each change of the directory.
+//
+// It hides nothing of a neighbor that has returned in time and has no stale marks, because
+// only the processor knows which routes that one has resent.
+func (r *Replica) HideExpired(now time.Time, recoveryExtension time.Duration) (next time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if next = r.findNextDeadline(); !(Deadline{next}).HasExpired(now) {
+		r.publishFilter(nil)
+		return next
+	}
+	next = time.Time{}
+	hasPassed := func(deadline Deadline, extension time.Duration) bool {
+		if !deadline.IsZero() && deadline.Add(extension).After(now) {
+			next = wait.GetEarlierDeadline(next, deadline.Add(extension))
+		}
+		return deadline.HasExpired(now.Add(-extension))
+	}
+	filter, previous := new(expiryFilter), r.table.filter.Load()
+	for source, neighbor := range r.directory.Neighbors {
+		for _, family := range route.Families {
+			state, port := neighbor.Families[family], r.neighborPorts[neighbor.Address]
+			isAbsent := !neighbor.HasReturned || previous != nil && previous.entries[source&MaxSource][family].hasUnmarked
+			isStale, isUnrecovered := hasPassed(state.StaleDeadline, 0), hasPassed(state.RecoveryDeadline, recoveryExtension)
+			expired := expiredRoutes{hasStale: isStale && state.HasStaleMarks, hasUnmarked: isAbsent && (isUnrecovered || isStale && !state.HasStaleMarks)}
+			if expired != (expiredRoutes{}) {
+				filter.addExpiredNeighbor(source, port, family, expired)
+				filter.isRecent[source&MaxSource][family] = !hasPassed(Deadline{state.GetNextDeadline()}, replacementTimeout)
+			} else if state.Up {
+				filter.addLiveNeighbor(source, port, family)
+			}
+		}
+	}
+	r.publishFilter(filter)
+	return next
+}
+
+func (r *Replica) publishFilter(filter *expiryFilter) {
+	if previous := r.table.filter.Swap(filter); previous != nil {
+		r.published.Synchronize() // The garbage collector does not see a lookup's reference.
+		runtime.KeepAlive(previous)
+	}
+}
+
+// BorrowForwardingSnapshot is BorrowSnapshot with the routes as lookups see them.
+func (r *Replica) BorrowForwardingSnapshot(use func(Snapshot) error) error {
+	return r.BorrowSnapshot(func(snapshot Snapshot) error {
+		if snapshot.filter != nil {
+			visible := snapshot.Routes[:0]
+			_ = snapshot.Routes.Walk(func(change route.Change) { // Prefixes that come from the table are well formed.
+				if change.Entry = snapshot.filter.apply(change.Prefix.Family, change.Entry); change.Entry != (route.Entry{}) {
+					visible = visible.Append(change)
+				}
+			})
+			snapshot.Routes = visible
+		}
+		return use(snapshot)
+	})
+}
