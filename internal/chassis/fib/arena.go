@@ -5,7 +5,7 @@ import "sync/atomic"
 const (
 	// An arena grows by chunks, so growth copies nothing and a small table stays small.
 	wordsPerChunk = 8192
-	// wordsPerSizeClass is the granularity of allocation, and so the alignment of nodes.
+	// wordsPerSizeClass is the granularity of allocation, and so the alignment of all but small nodes.
 	wordsPerSizeClass = wordsPerCacheLine
 	sizeClassCount    = (headerWordCount+slotCount)/wordsPerSizeClass + 1
 	// emptyNode is the offset of the only node without occupied slots. An absent
@@ -57,6 +57,8 @@ func (a *arena) setSlot(offset uint32, slot uint, word uint32) (result, previous
 	case offset != emptyNode:
 		a.retired = append(a.retired, offset)
 	}
+	current = current.expand(new(nodeBuffer))
+	index, _ = current.findSlot(slot)
 	if current = current[:current.getWordCount()]; word != 0 {
 		return a.joinNode(slot, current[:index], []uint32{word}, current[index:]), previous
 	}
@@ -69,25 +71,34 @@ func (a *arena) joinNode(toggledSlot uint, head, middle, tail []uint32) uint32 {
 	if wordCount == headerWordCount {
 		return emptyNode
 	}
+	join := func(joined node) node {
+		copy(joined, head)
+		copy(joined[len(head):], middle)
+		copy(joined[len(head)+len(middle):], tail)
+		joined.toggleBit(toggledSlot)
+		joined.updateRanks(toggledSlot)
+		return joined
+	}
+	if wordCount <= headerWordCount+maxSmallSlotCount {
+		return a.storeNode(join(new(nodeBuffer)[:]))
+	}
 	offset := a.allocate(wordCount)
-	joined := a.getNode(offset)
-	copy(joined, head)
-	copy(joined[len(head):], middle)
-	copy(joined[len(head)+len(middle):], tail)
-	joined.toggleBit(toggledSlot)
-	joined.updateRanks(toggledSlot)
+	join(a.getNode(offset))
 	return offset
 }
 
 // storeNode stores a copy of source.
 func (a *arena) storeNode(source node) uint32 {
-	source = source[:source.getWordCount()]
+	source = source.shrink(new(nodeBuffer))
 	offset := a.allocate(len(source))
 	copy(a.getNode(offset), source)
 	return offset
 }
 
 func (a *arena) allocate(wordCount int) uint32 {
+	if wordCount < wordsPerSizeClass {
+		return a.allocateSmall(wordCount)
+	}
 	sizeClass := getSizeClass(wordCount)
 	size := sizeClass * wordsPerSizeClass
 	if offset, isFound := a.free.take(sizeClass); isFound {
@@ -115,7 +126,11 @@ func (a *arena) addChunk(chunk int) {
 // began before they were unlinked must have ended.
 func (a *arena) freeRetired() {
 	for _, offset := range a.retired {
-		a.free.add(offset, getSizeClass(a.getNode(offset).getWordCount()))
+		if retired := a.getNode(offset); retired.isSmall() {
+			a.free.addSmall(offset, retired.getWordCount())
+		} else {
+			a.free.add(offset, getSizeClass(retired.getWordCount()))
+		}
 	}
 	a.retired = a.retired[:0]
 	if a.free.isMergeDue(a.end) {

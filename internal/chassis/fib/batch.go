@@ -76,7 +76,8 @@ func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (values 
 		count = linkCount
 		for position, link := range links[:count] {
 			offsets[position] = atomic.LoadUint32(link)
-			ranges[position] = t.arena.getNode(offsets[position])[:headerWordCount]
+			child := t.arena.getNode(offsets[position])
+			ranges[position] = child[:min(len(child), headerWordCount)]
 		}
 		prefetchRanges(ranges[:count])
 	}

@@ -11,8 +11,10 @@ const mergeShareDivisor = 128
 // While a table loads, all nodes grow and leave blocks that are too small for any
 // other. Merging those keeps the arena dense without a second copy of the table.
 type freeLists struct {
-	offsets   [sizeClassCount][]uint32
-	wordCount int
+	offsets [sizeClassCount][]uint32
+	// smallOffsets has the blocks of two and of four words.
+	smallOffsets [2][]uint32
+	wordCount    int
 	// mergedWordCount is the arena's size at the latest merge.
 	mergedWordCount int
 }
@@ -71,7 +73,7 @@ func (l *freeLists) removeAll(arenaWordCount int) []uint64 {
 			}
 		}
 		l.offsets[sizeClass] = list[:0]
+		l.wordCount -= len(list) * sizeClass * wordsPerSizeClass
 	}
-	l.wordCount = 0
 	return isFree
 }

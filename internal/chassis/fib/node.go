@@ -24,7 +24,8 @@ const (
 // offset of a child. The slice may extend beyond the node.
 //
 // The header has 64 bits for each group of 48 slots: their bitmap, and the number
-// of occupied slots in earlier groups. Finding a slot thus takes one load.
+// of occupied slots in earlier groups. Finding a slot thus takes one load. A small
+// node has another header, which smallFlag marks.
 //
 // Once lookups can reach a node, its header never changes, and its other words
 // change only atomically.
@@ -36,6 +37,9 @@ func (n node) getGroup(index uint) uint64 {
 
 // findSlot returns the index of the word that slot has, or would have if it were occupied.
 func (n node) findSlot(slot uint) (index int, isOccupied bool) {
+	if n.isSmall() {
+		return n.findSmallSlot(slot)
+	}
 	group, bit := n.getGroup(slot/slotsPerGroup), uint64(1)<<(slot%slotsPerGroup)
 	return headerWordCount + int(group>>slotsPerGroup) + bits.OnesCount64(group&(bit-1)), group&bit != 0
 }
@@ -50,6 +54,9 @@ func (n node) loadSlot(slot uint) uint32 {
 
 // getWordCount returns the size of the node, with its header.
 func (n node) getWordCount() int {
+	if n.isSmall() {
+		return n.getSmallWordCount()
+	}
 	group := n.getGroup(groupCount - 1)
 	return headerWordCount + int(group>>slotsPerGroup) + bits.OnesCount64(group&groupBitmapMask)
 }
@@ -75,6 +82,12 @@ func (n node) updateRanks(slot uint) {
 // iterateSlots yields each occupied slot and its word, in ascending order.
 func (n node) iterateSlots() iter.Seq2[uint, uint32] {
 	return func(yield func(uint, uint32) bool) {
+		if n.isSmall() {
+			for index, slots := 1, uint(n[0]>>1); slots != 0 && yield(slots&slotMask, n[index]); index++ {
+				slots >>= slotBitCount
+			}
+			return
+		}
 		index := headerWordCount
 		for group := range uint(groupCount) {
 			for bitmap := n.getGroup(group) & groupBitmapMask; bitmap != 0; bitmap &= bitmap - 1 {
