@@ -13,5 +13,7 @@ steps:
   - {expect: card.ipv4_prefix_count > 5000, target: middle/cards}
   - {fault: heal, target: middle}
   - {wait: recovered}
+  # P3 and P5 judge only a dump that is 5 s after the deadline.
+  - {sleep: 5s}
 expect:
   held: [P1, P2, P3, P5, BFD]
