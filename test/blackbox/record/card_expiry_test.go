@@ -178,3 +178,25 @@ func runReplacedByReceiver(t *testing.T, pathLength uint8) {
 		t.Errorf("the receiver kept expired routes for %v after the deadline, expected at most 2 s", delay)
 	}
 }
+
+// P5: the routes that a reconnected neighbor has not resent end at the deadline of the router's own restart, even if the processor is starved.
+func TestUnmarkedExpiryUnderStarvedProcessor(t *testing.T) {
+	if !runInNamespace(t) {
+		return
+	}
+	r := newRouter(t, false, 8*time.Second, 1000)
+	source := r.addSpeaker(speakerOptions{})
+	source.addStableRoutes(0, 1000, 1)
+	proxies := []*controlProxy{r.addControlProxy(0, 1), r.addControlProxy(1, 1)}
+	r.startConverged()
+	source.sendPauseCount.Add(1)
+	deadline := time.Now().Add(r.gracePeriod)
+	r.forceTakeover()
+	// To card 1, a stalled stream is a processor that only sends heartbeats.
+	time.Sleep(time.Until(deadline) - 700*time.Millisecond)
+	proxies[r.findActive()].isInputStalled.Store(true)
+	time.Sleep(time.Until(deadline) + 1500*time.Millisecond)
+	if entryCount := r.countFIBEntries(1, source); entryCount > 0 {
+		t.Errorf("card 1 has %d stale routes 1.5 s after the deadline, expected 0", entryCount)
+	}
+}
