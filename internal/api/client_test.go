@@ -122,6 +122,17 @@ func TestCorrectionOfAWarningCreatesARevision(t *testing.T) {
 	}
 }
 
+func TestRollbackOfACorrectedWarningCreatesARevision(t *testing.T) {
+	backend := newMemoryBackend(0)
+	backend.configs[0].Text = testConfig + "bgp: {grace_period: 0s}\n"
+	router := startActiveProcessor(t, backend)
+	for index, request := range []CommitRequest{{Text: testConfig}, {RollbackTo: 1}} {
+		if result, err := router.Commit(t.Context(), request); err != nil || result.Revision.Revision != uint64(index+2) {
+			t.Errorf("Commit = %+v, %v, expected revision %d", result, err, index+2)
+		}
+	}
+}
+
 func TestCommitRefusesInvalidRequests(t *testing.T) {
 	router := startActiveProcessor(t, newMemoryBackend(0))
 	for request, expected := range map[CommitRequest]error{

@@ -118,12 +118,19 @@ func (h *processorHandler) parseCandidate(request CommitRequest, committed *conf
 	return text, candidate, candidate.CheckNew()
 }
 
-// compareConfigs adds to config.Compare the warnings that after corrects, which
+func countWarnings(router *config.Router) int {
+	if warnings := router.CheckNew(); warnings != nil {
+		return 1 + strings.Count(warnings.Error(), "\n")
+	}
+	return 0
+}
+
+// compareConfigs adds to config.Compare the warnings that after corrects or restores, which
 // need not change a setting, and the resets that depend on the received routes.
 func (h *processorHandler) compareConfigs(before, after *config.Router) config.Diff {
 	diff := config.Compare(before, after)
-	if warnings := before.CheckNew(); warnings != nil && after.CheckNew() == nil {
-		diff.Changes = append(diff.Changes, config.Change{Path: "warnings", Before: strconv.Itoa(1 + strings.Count(warnings.Error(), "\n")), After: "0"})
+	if beforeCount, afterCount := countWarnings(before), countWarnings(after); beforeCount != afterCount {
+		diff.Changes = append(diff.Changes, config.Change{Path: "warnings", Before: strconv.Itoa(beforeCount), After: strconv.Itoa(afterCount)})
 	}
 	for _, reset := range h.backend.ListLimitResets(after) {
 		index := slices.IndexFunc(diff.Resets, func(other config.Reset) bool { return other.Neighbor == reset.Neighbor })
@@ -186,7 +193,7 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 	plan, planError := h.planCommit(ctx, request)
 	planned := PlannedCommit{
 		CommitRequest: request, BaseRevision: plan.committed.Revision,
-		Hash: sha256.Sum256(fmt.Appendf(nil, "%d %s", request.RollbackTo, request.Text)),
+		Hash: sha256.Sum256(fmt.Appendf(nil, "%d %d %g %s", request.RollbackTo, request.ExpectedRevision, request.ConfirmSeconds, request.Text)),
 	}
 	planned.Text, planned.RollbackTo = plan.text, 0
 	// A retry needs no valid plan: later revisions may have removed its rollback target or its passwords.

@@ -50,6 +50,8 @@ type child struct {
 	history      *sharedHistory
 	// ownVote, unless nil, belongs to the history even if it does not name it.
 	ownVote *redundancy.Vote
+	// voteAtExit, unless nil, was on the disk when the previous process exited.
+	voteAtExit *redundancy.Vote
 
 	// exit belongs to the goroutine of supervise.
 	exit exitCause
@@ -112,7 +114,7 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 	defer c.history.removeProcess()
 	c.monitor(processContext, process)
 	if vote, err := redundancy.ReadVote(c.directory); err == nil {
-		c.ownVote = &vote
+		c.ownVote, c.voteAtExit = &vote, &vote
 	}
 	if ctx.Err() == nil {
 		c.logger.Warn("process exited", "pid", pid, "status", "unknown for an adopted process", "directory", c.directory)
@@ -142,6 +144,10 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 	err = command.Wait()
 	if ctx.Err() == nil {
 		c.logger.Warn("process exited", "pid", command.Process.Pid, "status", command.ProcessState.String(), "directory", c.directory)
+		c.voteAtExit = nil
+		if vote, err := redundancy.ReadVote(c.directory); err == nil {
+			c.voteAtExit = &vote
+		}
 	}
 	exitError, hasFailed := errors.AsType[*exec.ExitError](err)
 	wasKilled := hasFailed && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
@@ -156,6 +162,7 @@ func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
 	if err := c.files.save(c.directory); err != nil {
 		return nil, err
 	}
+	redundancy.MarkEmptyDisk(c.directory, history.ID, c.logger)
 	log := c.options.SharedLog
 	if log == nil {
 		file, err := openLogFile(c.directory)

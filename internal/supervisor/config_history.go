@@ -151,7 +151,9 @@ func (c *child) joinHistory() redundancy.ConfigHistory {
 		}
 		return c.reselectHistory(current)
 	})
-	return c.getConfigHistory(selection, directory)
+	history := c.getConfigHistory(selection, directory)
+	history.ExcludesStoredVote = !directory.vote.Version.Snapshot.IsZero() && history.Includes(directory.vote) && c.hasDiverged(directory.vote, selection)
+	return history
 }
 
 // reselectHistory handles disks that were all wiped or replaced while the supervisor ran.
@@ -170,14 +172,18 @@ func (c *child) reselectHistory(current historySelection) historySelection {
 	return selection
 }
 
-// getConfigHistory attributes a vote of format version 1, which names no history, to a
-// migrating one only if it is the first that c finds. A later one came with another disk.
-func (c *child) getConfigHistory(selection historySelection, directory processDirectory) redundancy.ConfigHistory {
+// recordOwnVote attributes a vote of format version 1, which names no history, to a migrating
+// one only if it is the first that the supervisor finds. A later one came with another disk.
+func (c *child) recordOwnVote(selection historySelection, directory processDirectory) {
 	if c.ownVote == nil && selection.isMigrating && directory.readError == nil {
 		if c.ownVote = &directory.vote; directory.belongsToOtherRouter(c.files) {
 			c.ownVote = new(redundancy.Vote)
 		}
 	}
+}
+
+func (c *child) getConfigHistory(selection historySelection, directory processDirectory) redundancy.ConfigHistory {
+	c.recordOwnVote(selection, directory)
 	isOwn := c.ownVote != nil && *c.ownVote == directory.vote && !directory.vote.IsZero()
 	return redundancy.ConfigHistory{ID: selection.id, IncludesUnnamedVote: isOwn}
 }

@@ -83,6 +83,11 @@ func Run(ctx context.Context, options Options) error {
 	for member := range fabric.CardMember(files.Chassis.CardCount) {
 		children = append(children, newChild(options, files, member))
 		children[member].history = history
+		var directory processDirectory
+		if index := slices.IndexFunc(directories, func(other processDirectory) bool { return other.member == member }); index >= 0 {
+			directory = directories[index]
+		}
+		children[member].recordOwnVote(selection, directory)
 	}
 	children[1].getCrashRecord = children[0].getCrashRecord
 	go serveLinks(listener, children)

@@ -136,10 +136,14 @@ func FindAttempt(history []Entry, request Request) (earlier Entry, found bool, e
 		return earlier, true, nil
 	case request.ConfirmOnly:
 		usage = fmt.Sprintf("committed revision %d", earlier.Revision)
-	case request.Hash != Hash{} && request.Hash == earlier.RequestHash, earlier.TextHash == sha256.Sum256(request.Text):
+	case request.Hash != Hash{} && request.Hash == earlier.RequestHash:
 		return earlier, true, nil
-	default:
+	case earlier.TextHash != sha256.Sum256(request.Text):
 		usage = fmt.Sprintf("created revision %d with a different text", earlier.Revision)
+	case request.Hash != Hash{} && earlier.RequestHash != Hash{}:
+		usage = fmt.Sprintf("created revision %d with different parameters", earlier.Revision)
+	default:
+		return earlier, true, nil
 	}
 	return Entry{}, false, fmt.Errorf("%w: request ID %q %s: this request needs another ID", ErrConflict, request.RequestID, usage)
 }

@@ -288,7 +288,12 @@ func (s *Store) getTextPath(hash Hash) string {
 }
 
 func (s *Store) getSnapshotPath(id SnapshotID) string {
-	return filepath.Join(s.directory, fmt.Sprintf("%d-%s%s", id.Revision, id.Hash, snapshotSuffix))
+	return filepath.Join(s.directory, id.GetFileName())
+}
+
+// GetFileName returns the name of the snapshot's file in the directory of a Store.
+func (id SnapshotID) GetFileName() string {
+	return fmt.Sprintf("%d-%s%s", id.Revision, id.Hash, snapshotSuffix)
 }
 
 func parseSnapshotName(name string) (SnapshotID, bool) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -182,7 +183,8 @@ func (m *Machine) advanceCommit() {
 
 func (m *Machine) advanceStaging() {
 	standby, id := m.getOtherProcessor(), m.config.proposal.Snapshot
-	switch err := m.CheckStandby(); {
+	// A version that is published but cannot be stored would block a pending rollback.
+	switch err := cmp.Or(m.CheckStandby(), m.CheckDisks()); {
 	case err != nil:
 		m.RejectProposal(err)
 	case standby.Staged == id && standby.StageFailed:

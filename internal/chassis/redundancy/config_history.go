@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/platform/atomicfile"
 	"nsfr/internal/platform/statefile"
 )
@@ -33,11 +35,27 @@ type ConfigHistory struct {
 	ID HistoryID `json:"id"`
 	// IncludesUnnamedVote is set if a stored vote with the zero ID belongs to ID.
 	IncludesUnnamedVote bool `json:"includes_unnamed_vote"`
+	// ExcludesStoredVote is set if the stored vote has diverged from the history whose ID it has.
+	ExcludesStoredVote bool `json:"excludes_stored_vote"`
 }
 
 // Includes reports whether vote belongs to the history.
 func (h ConfigHistory) Includes(vote Vote) bool {
-	return h.ID.IsZero() || vote.HistoryID == h.ID || vote.HistoryID.IsZero() && h.IncludesUnnamedVote
+	return !h.ExcludesStoredVote && (h.ID.IsZero() || vote.HistoryID == h.ID || vote.HistoryID.IsZero() && h.IncludesUnnamedVote)
+}
+
+// MarkEmptyDisk creates the marker of id in the state directory of a process that has no
+// vote, so that a backup is recognized however early the process is stopped.
+func MarkEmptyDisk(stateDirectory string, id HistoryID, logger *slog.Logger) {
+	if vote, err := ReadVote(stateDirectory); err == nil && vote.IsZero() {
+		(&voteFile{path: filepath.Join(stateDirectory, DirectoryName, voteFileName), logger: logger, historyID: id}).createMarker()
+	}
+}
+
+// HasSnapshot reports whether the state directory of a process has the file of snapshot id.
+func HasSnapshot(stateDirectory string, id configstore.SnapshotID) bool {
+	_, err := os.Stat(filepath.Join(stateDirectory, DirectoryName, id.GetFileName()))
+	return err == nil
 }
 
 func getMarkerPath(directory string, id HistoryID) string {

@@ -82,7 +82,7 @@ func openVoteFile(directory string, history ConfigHistory, logger *slog.Logger) 
 		return file, vote.Record, nil
 	}
 	_, err = os.Stat(getMarkerPath(directory, history.ID))
-	file.foreignVote, file.isBackup = vote, err == nil
+	file.foreignVote, file.isBackup, file.allocated = vote, err == nil, false
 	logger.Warn("the stored state belongs to another router or config history: this process relearns its state",
 		"revision", vote.Version.Snapshot.Revision, "archive", getArchivePath(directory, vote), "error", file.archiveForeignState())
 	return file, consensus.Record{}, nil
@@ -176,7 +176,7 @@ func (f *voteFile) createMarker() {
 	if _, err := os.Stat(path); err == nil || f.historyID.IsZero() {
 		return
 	}
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
+	if err := cmp.Or(statefile.CreateDirectory(filepath.Dir(path)), os.WriteFile(path, nil, 0o600)); err != nil {
 		f.logger.Warn("cannot create the marker of the config history", "error", err)
 	}
 }

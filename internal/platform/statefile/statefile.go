@@ -89,17 +89,17 @@ func Write(path string, content []byte) error {
 	if err := applyDiskFailpoints(path); err != nil {
 		return err
 	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return atomicfile.Write(path, content)
 }
 
-// createDirectory is a durable os.MkdirAll.
-func createDirectory(directory string) error {
+// CreateDirectory is a durable os.MkdirAll.
+func CreateDirectory(directory string) error {
 	parent := filepath.Dir(directory)
 	err := os.Mkdir(directory, 0o700)
-	if errors.Is(err, fs.ErrNotExist) && parent != directory && createDirectory(parent) == nil {
+	if errors.Is(err, fs.ErrNotExist) && parent != directory && CreateDirectory(parent) == nil {
 		err = os.Mkdir(directory, 0o700)
 	}
 	if errors.Is(err, fs.ErrExist) {

@@ -1,0 +1,75 @@
+package supervisor
+
+import (
+	"time"
+
+	"nsfr/internal/chassis/consensus"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/redundancy"
+)
+
+// voteComparison relates the disk of another process to a vote. It is zero for a
+// disk that has no readable vote of the same history.
+type voteComparison struct {
+	// lacksVersion is set if the disk has neither the vote's version nor a higher one.
+	lacksVersion            bool
+	lacksEpoch, hasSnapshot bool
+}
+
+func (c *child) compareVote(vote redundancy.Vote, selection historySelection, member fabric.Member) voteComparison {
+	directory := GetProcessDirectory(c.options.StateDirectory, member)
+	other, err := redundancy.ReadVote(directory)
+	history := redundancy.ConfigHistory{ID: selection.id, IncludesUnnamedVote: selection.isMigrating}
+	if err != nil || other.IsZero() || !history.Includes(other) {
+		return voteComparison{}
+	}
+	snapshot := vote.Version.Snapshot
+	return voteComparison{
+		lacksVersion: other.Version != vote.Version && other.Version.Compare(vote.Version) <= 0,
+		lacksEpoch:   other.Epoch.Compare(vote.Version.Epoch) < 0,
+		// Revision 1 is published without the standby.
+		hasSnapshot: snapshot.Revision == 1 || other.Version.Snapshot == snapshot || redundancy.HasSnapshot(directory, snapshot),
+	}
+}
+
+// hasDiverged reports whether vote has the history's ID and would supersede the other
+// disks' version, although their router never published it. That happens after a router
+// has continued from older copies of its disks, and among votes of format version 1.
+//
+// A version is published only after a majority has stored its epoch, and both processors
+// its snapshot. An acknowledged one is on a disk of every boot quorum, despite the
+// tolerated bad disks, so excluding a vote that a boot quorum lacks loses none.
+func (c *child) hasDiverged(vote redundancy.Vote, selection historySelection) bool {
+	memberCount := fabric.ProcessorCount + c.files.Chassis.CardCount
+	requiredCount := consensus.GetQuorums(memberCount).Boot
+	if c.voteAtExit != nil && *c.voteAtExit != vote {
+		requiredCount-- // This disk was replaced, so it is one of the tolerated ones.
+	}
+	comparisons := make(chan voteComparison, memberCount)
+	for member := range fabric.CardMember(c.files.Chassis.CardCount) {
+		if member != c.member {
+			go func() { comparisons <- c.compareVote(vote, selection, member) }()
+		}
+	}
+	lacksEpochCount, lacksVersionCount, hasSnapshot := 0, 0, false
+	mayHaveDiverged := func(pendingCount int) bool {
+		return lacksEpochCount+pendingCount >= requiredCount || !hasSnapshot && lacksVersionCount+pendingCount >= requiredCount
+	}
+	// The loop ends as soon as the result is false, so a hung disk delays no ordinary start.
+	timeout := time.After(inspectionTimeout)
+	for pendingCount := memberCount - 1; pendingCount > 0 && mayHaveDiverged(pendingCount); pendingCount-- {
+		select {
+		case comparison := <-comparisons:
+			hasSnapshot = hasSnapshot || comparison.hasSnapshot
+			if comparison.lacksEpoch {
+				lacksEpochCount++
+			}
+			if comparison.lacksVersion {
+				lacksVersionCount++
+			}
+		case <-timeout:
+			return mayHaveDiverged(0)
+		}
+	}
+	return mayHaveDiverged(0)
+}

@@ -1,0 +1,53 @@
+//go:build blackbox
+
+package router
+
+import (
+	"syscall"
+	"testing"
+)
+
+// runForkedHistory starts a new state directory with one older disk of a processor, and commits.
+// The standby then gets a disk that the router had used later, before it lost the directory.
+func runForkedHistory(t *testing.T, startsWithOlderDisk bool) {
+	r := newRouter(t)
+	s := startEightCardRouter(r, 0)
+	olderDiskPath := r.copyDisk("processor-0")
+	for range 3 {
+		r.waitUntilReady()
+		r.runCommand("switchover", "--wait")
+	}
+	laterDiskPath := r.copyDisk("processor-1")
+	r.stopSupervisor(syscall.SIGTERM)
+	r.runShell("", "rm -r *")
+	if startsWithOlderDisk {
+		r.runShell(olderDiskPath, `cp -a "$BACKUP" processor-0`)
+	}
+	r.startSupervisor()
+	r.waitUntilReady()
+	checkDiskReplacement(r, s, processorNames[1-r.getRedundancy().Slot], laterDiskPath)
+}
+
+func TestDiskOfForkedHistory(t *testing.T)        { runForkedHistory(t, true) }
+func TestDiskOfForkedHistoryControl(t *testing.T) { runForkedHistory(t, false) }
+
+// All disks return to an older copy. After a commit, the router boots with one later disk of each kind.
+func TestBootWithDiskOfForkedHistory(t *testing.T) {
+	r := newRouter(t)
+	s := startEightCardRouter(r, 0)
+	olderPath := r.copyDisk(".")
+	for range 3 {
+		r.waitUntilReady()
+		r.runCommand("switchover", "--wait")
+	}
+	laterPath := r.copyDisk(".")
+	r.stopSupervisor(syscall.SIGTERM)
+	r.runShell(olderPath, `rm -r *; cp -a "$BACKUP"/. .`)
+	r.startSupervisor()
+	r.waitUntilReady()
+	r.commitOriginatedPrefix(thirdPrefix)
+	r.stopSupervisor(syscall.SIGTERM)
+	r.runShell(laterPath, `rm -r processor-1 card-7; cp -a "$BACKUP"/processor-1 "$BACKUP"/card-7 .`)
+	r.startSupervisor()
+	assertRunningConfig(r, s, thirdPrefix)
+}
