@@ -29,6 +29,8 @@ type Client struct {
 	chassis   config.Chassis
 	token     string
 	transport *http.Transport
+	// readTimeout is 0 unless SetReadTimeout was called.
+	readTimeout time.Duration
 }
 
 // NewClient returns a client of the router with the given chassis settings.
@@ -99,7 +101,7 @@ func (c *Client) send(ctx context.Context, member fabric.Member, path string, bo
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", contentTypeJSON)
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.roundTrip(request)
 	if _, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain {
 		return nil, fmt.Errorf("%s answers without TLS, so it is another program or release 0.3.0, which needs its own nsfr command: %w", member, err)
 	} else if err != nil {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -42,12 +43,16 @@ func handleCommand[Body, Result any](s *server, pattern string, handle func(*htt
 		} else if size < 0 {
 			size = maximumBodySize
 		}
-		if err := s.bodyMemory.Acquire(request.Context(), size); err != nil {
-			return result, ErrBusy
+		reader := http.MaxBytesReader(nil, request.Body, maximumBodySize)
+		start, _ := io.ReadAll(io.LimitReader(reader, smallBodySize)) // reader repeats its error in decodeBody.
+		if len(start) == smallBodySize {
+			if err := s.bodyMemory.Acquire(request.Context(), size); err != nil {
+				return result, ErrBusy
+			}
+			defer s.bodyMemory.Release(size)
 		}
-		defer s.bodyMemory.Release(size)
 		var body Body
-		if err := decodeBody(request, &body); err != nil {
+		if err := decodeBody(io.MultiReader(bytes.NewReader(start), reader), &body); err != nil {
 			return result, err
 		}
 		return handle(request, body)
@@ -55,8 +60,8 @@ func handleCommand[Body, Result any](s *server, pattern string, handle func(*htt
 }
 
 // decodeBody treats an empty body as an empty object.
-func decodeBody(request *http.Request, body any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maximumBodySize))
+func decodeBody(reader io.Reader, body any) error {
+	decoder := json.NewDecoder(reader)
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(body)
 	_, isTooLarge := errors.AsType[*http.MaxBytesError](err)

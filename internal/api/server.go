@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -29,7 +30,9 @@ const (
 	maximumHeaderSize = 16 << 10
 	// maximumBodySize leaves room for the JSON escapes of the largest config.
 	maximumBodySize = 2 * yamlfile.MaximumSize
-	// bodyMemoryLimit bounds the summed size of the bodies being handled.
+	// A body below smallBodySize, such as a confirmation, never waits for memory.
+	smallBodySize = 64 << 10
+	// bodyMemoryLimit bounds the summed size of the larger bodies being handled.
 	bodyMemoryLimit  = 2 * maximumBodySize
 	maximumDumpCount = 4
 
@@ -151,6 +154,11 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	defer connection.endRequest()
+	// URL.Query omits a malformed parameter, which would widen the request.
+	if _, err := url.ParseQuery(request.URL.RawQuery); err != nil {
+		writeError(writer, Errorf(ErrInvalid, "query %q: %v", request.URL.RawQuery, err))
+		return
+	}
 	s.mux.ServeHTTP(writer, request)
 }
 

@@ -81,6 +81,24 @@ func TestServerRefusesAndDisconnects(t *testing.T) {
 	}
 }
 
+func TestStalledUploadsDelayNoSmallRequest(t *testing.T) {
+	options := newTestRouter(t).options
+	header := "POST /v1/config/diff HTTP/1.1\r\nHost: router\r\nConnection: close\r\nAuthorization: Bearer " + options.Credentials.Token + "\r\n"
+	synctest.Test(t, func(t *testing.T) {
+		listener, startTime := startPipeServer(t, options, newMemoryBackend(0)), time.Now()
+		for range bodyMemoryLimit / maximumBodySize {
+			defer listener.sendText(fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", header, maximumBodySize, strings.Repeat(" ", 1<<20))).Close()
+		}
+		synctest.Wait()
+		for _, body := range []string{"Content-Length: 17\r\n\r\n%s", "Transfer-Encoding: chunked\r\n\r\n11\r\n%s\r\n0\r\n\r\n"} {
+			response, err := io.ReadAll(listener.sendText(header + fmt.Sprintf(body, `{"rollback_to":1}`)))
+			if elapsed := time.Since(startTime); !strings.Contains(string(response), "200 OK") || elapsed > time.Second {
+				t.Errorf("the response after %s is %q, %v, expected status 200 at once", elapsed, response, err)
+			}
+		}
+	})
+}
+
 func TestStalledDumpsAreLimitedAndExpire(t *testing.T) {
 	options := newTestRouter(t).options
 	request := "GET /v1/routes HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer " + options.Credentials.Token + "\r\n\r\n"

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
-	"nsfr/internal/config"
 )
 
 const (
 	systemConfigPath       = "/etc/nsfr/router.yaml"
+	systemStateDirectory   = "/var/lib/nsfr"
 	configVariable         = "NSFR_CONFIG"
 	stateDirectoryVariable = "NSFR_STATE_DIRECTORY"
 	defaultRequestTimeout  = 30 * time.Second
@@ -34,12 +34,13 @@ type invocation struct {
 }
 
 // newClientCommand completes command with the flags that select a router. run
-// gets a context that ends after --timeout; a dump uses the command's own.
+// gets a context that ends after --timeout; a dump uses the command's own, and
+// --timeout then bounds each read.
 func newClientCommand(command *cobra.Command, run func(context.Context, invocation) error) *cobra.Command {
 	flags := command.Flags()
 	configPath := flags.StringP("config", "c", "", "config `FILE` of the router (default $"+configVariable+", then "+systemConfigPath+")")
 	stateDirectory := flags.String("state-directory", "", "state `DIRECTORY` of the router, instead of --config (default $"+stateDirectoryVariable+")")
-	timeout := flags.Duration("timeout", defaultRequestTimeout, "time limit of the request")
+	timeout := flags.Duration("timeout", defaultRequestTimeout, "time limit of the request, or of each wait for data in a table dump")
 	command.MarkFlagsMutuallyExclusive("config", "state-directory")
 	addJSONFlag(command)
 	if command.Args == nil {
@@ -54,6 +55,7 @@ func newClientCommand(command *cobra.Command, run func(context.Context, invocati
 			return err
 		}
 		defer client.Close()
+		client.SetReadTimeout(*timeout)
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		return run(ctx, invocation{command, arguments, client})
@@ -68,7 +70,7 @@ func openClient(configPath, stateDirectory string) (*api.Client, error) {
 	if stateDirectory != "" {
 		return api.OpenClient(stateDirectory)
 	}
-	stateDirectory, err := config.LoadStateDirectory(cmp.Or(configPath, getDefaultConfigPath()))
+	stateDirectory, err := findStateDirectory(cmp.Or(configPath, getDefaultConfigPath()))
 	if errors.Is(err, fs.ErrNotExist) && configPath == "" {
 		return nil, fmt.Errorf("no router is selected: pass --config FILE or --state-directory DIRECTORY, or set %s (%w)", configVariable, err)
 	} else if err != nil {

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -77,7 +79,14 @@ func loadStartupConfig(configPath string, options *supervisor.Options) (routerNa
 // default directory holds a router.
 func findStateDirectory(configPath string) (string, error) {
 	directory, err := config.LoadStateDirectory(configPath)
-	switch variable := os.Getenv(stateDirectoryVariable); {
+	variable := os.Getenv(stateDirectoryVariable)
+	if path, _ := filepath.Abs(configPath); variable == "" && path == systemConfigPath {
+		// An operator's shell lacks the environment of the systemd unit.
+		if _, err := os.Stat(filepath.Join(systemStateDirectory, config.ChassisFileName)); !errors.Is(err, fs.ErrNotExist) {
+			variable = systemStateDirectory
+		}
+	}
+	switch {
 	case variable == "":
 	case err != nil, directory == config.GetDefaultStateDirectory(configPath) && (supervisor.HasRouter(variable) || !supervisor.HasRouter(directory)):
 		directory, err = variable, nil

@@ -147,6 +147,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		Logger:          options.Logger,
 		OnView:          p.setView,
 		HeartbeatSender: heartbeats,
+		AnnouncesExit:   true,
 		StartupConfig:   options.StartupConfig,
 		PrepareConfig:   p.prepareRevision,
 		ConfigHistory:   options.ConfigHistory,

@@ -47,6 +47,8 @@ const (
 	ConnectionOpen
 	// ConnectionReset means that the card has reset it for lack of a processor, while it was open.
 	ConnectionReset
+	// ConnectionTimedOut means that the neighbor has accepted no output for the send hold time.
+	ConnectionTimedOut
 )
 
 // Inspection holds what a processor cannot tell from a relay and the port reports: who

@@ -39,6 +39,9 @@ type Options struct {
 	OnView func(View)
 	// HeartbeatSender, if set, writes to the links that have no TLS.
 	HeartbeatSender *heartbeat.Sender
+	// AnnouncesExit is set if the process exits after Run. Its links close before the
+	// others can see that exit, so an active processor tells them first.
+	AnnouncesExit bool
 	// OnStall, if set, replaces the exit of a process with stalled work: see Node.Watch.
 	OnStall func(error)
 

@@ -15,29 +15,42 @@ var HeartbeatTimers = heartbeat.Timers{
 	Interval: 2*consensus.HeartbeatInterval + 100*time.Millisecond, MaxAge: 5 * time.Second, MaxCPUTime: time.Second,
 }
 
+const flushTimeout = 10 * time.Millisecond
+
 // startWriter writes to connection until ctx is done. send never blocks: a frame
-// may replace an unsent predecessor. It is called under the node's mutex only.
-func (n *Node) startWriter(ctx context.Context, connection net.Conn) (send func(frame []byte), err error) {
+// may replace an unsent predecessor. flush waits up to flushTimeout for the last write.
+// Both are called under the node's mutex only.
+func (n *Node) startWriter(ctx context.Context, connection net.Conn) (send func(frame []byte), flush func(), err error) {
 	if tcp, isPlaintext := connection.(*net.TCPConn); isPlaintext && n.options.HeartbeatSender != nil {
 		stream, err := n.options.HeartbeatSender.Open(tcp)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		n.tasks.Go(func() {
 			<-ctx.Done()
 			n.update(func() { stream.Close() }) // No send is in progress, and none follows.
 		})
-		return stream.Send, nil
+		return stream.Send, func() {}, nil
 	}
 	mailbox := make(chan []byte, 1)
 	n.tasks.Go(func() { writeFrames(ctx, connection, mailbox) })
+	flush = func() {
+		timeout := time.After(flushTimeout)
+		for range 2 { // The second fits once the writer has taken the first.
+			select {
+			case mailbox <- nil:
+			case <-timeout:
+				return
+			}
+		}
+	}
 	return func(frame []byte) {
 		select {
 		case <-mailbox:
 		default:
 		}
 		mailbox <- frame
-	}, nil
+	}, flush, nil
 }
 
 // writeFrames leaves the report of a broken connection to the reader.

@@ -25,6 +25,7 @@ type link struct {
 	connection net.Conn
 	close      context.CancelFunc
 	sendFrame  func(frame []byte)
+	flush      func()
 	// notifierID names the exit notifier of the peer, and is 0 if it has none.
 	notifierID exitnotify.ID
 }
@@ -71,12 +72,12 @@ func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	defer closeWithContext(ctx, connection)()
-	sendFrame, err := n.startWriter(ctx, connection)
+	sendFrame, flush, err := n.startWriter(ctx, connection)
 	if err != nil {
 		n.logger.Debug("fabric connection closed", "peer", member, "error", err)
 		return
 	}
-	current := &link{connection: connection, close: cancel, sendFrame: sendFrame}
+	current := &link{connection: connection, close: cancel, sendFrame: sendFrame, flush: flush}
 	n.update(func() {
 		n.closeLink(member)
 		n.links[member] = current

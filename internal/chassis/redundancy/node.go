@@ -116,6 +116,15 @@ func (n *Node) Run(ctx context.Context) error {
 		err = context.Cause(n.ctx)
 	}
 	n.update(func() {
+		if n.options.AnnouncesExit && n.ctx.Err() == nil && n.machine.GetState().Role == consensus.RoleActive {
+			n.machine.Resign(consensus.CauseProcessExited)
+			n.advance()
+			for _, link := range n.links {
+				if link != nil {
+					link.flush()
+				}
+			}
+		}
 		n.stop(nil)
 		n.timer.Stop()
 	})

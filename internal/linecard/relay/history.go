@@ -2,11 +2,13 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"nsfr/internal/chassis/cardlink"
 )
@@ -28,7 +30,9 @@ type neighborHistory struct {
 	dialContext context.Context
 	cancelDials context.CancelFunc
 	// resetIDs lists the latest connections that the card has reset while they were open.
-	resetIDs        []cardlink.ConnectionID
+	resetIDs []cardlink.ConnectionID
+	// timedOutID is the latest connection that the send hold timer has ended, or 0.
+	timedOutID      cardlink.ConnectionID
 	bfdFailureCount uint64
 	// inspectBFDFailure waits for the fields that describe the latest failure.
 	inspectBFDFailure func() cardlink.Inspection
@@ -85,6 +89,15 @@ func (h *neighborHistory) recordReset(id cardlink.ConnectionID) {
 	h.resetIDs = append(h.resetIDs[max(len(h.resetIDs)+1-maxResetCount, 0):], id)
 }
 
+// recordSocketError takes the result of a read or write, since the kernel reports a timeout to only one.
+func (h *neighborHistory) recordSocketError(id cardlink.ConnectionID, err error) {
+	if errors.Is(err, syscall.ETIMEDOUT) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.timedOutID = id
+	}
+}
+
 // setBFDFailureCount examines the established connection if count shows a new failure.
 func (h *neighborHistory) setBFDFailureCount(count uint64) {
 	h.mutex.Lock()
@@ -115,6 +128,8 @@ func (h *neighborHistory) inspect(id cardlink.ConnectionID, isOpen func() bool) 
 	inspection.HasNeighborEndedSession = h.hasNeighborEndedSession
 	if slices.Contains(h.resetIDs, id) {
 		inspection.State = cardlink.ConnectionReset
+	} else if id != 0 && id == h.timedOutID {
+		inspection.State = cardlink.ConnectionTimedOut
 	}
 	return cardlink.RelayStatus{BFDFailureCount: failureCount, Inspection: inspection}
 }

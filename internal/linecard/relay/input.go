@@ -17,6 +17,7 @@ func (c *connection) relayInput(pacing readPacing) {
 		space := buffer.GetFreeSpace()
 		byteCount, err := c.readAhead.read(reader, space[:min(len(space), pacing.getReadSize())])
 		if err != nil {
+			c.history.recordSocketError(c.id, err)
 			c.relayEndOfInput()
 			break
 		}

@@ -137,6 +137,7 @@ func (c *connection) writeMessages(messages []byte) {
 		return
 	}
 	byteCount, err := c.neighborWriter.Write(messages)
+	c.history.recordSocketError(c.id, err)
 	c.lastWriteTime = time.Now()
 	if errors.Is(err, os.ErrDeadlineExceeded) && byteCount > 0 {
 		end := 0

@@ -17,6 +17,8 @@ type Inspection struct {
 	// IsOpen is set while the neighbor's TCP connection is open, and IsResetLocally if
 	// the card has ended it. Neither is set if the neighbor has.
 	IsOpen, IsResetLocally bool
+	// HasTimedOut is set instead if the send hold timer has ended it.
+	HasTimedOut bool
 	// WasClosedAtBFDFailure is set if no established connection was open when BFD failed.
 	WasClosedAtBFDFailure bool
 	// MayRestart is Negotiated.MayRestart of the last established connection before that failure.
@@ -108,6 +110,8 @@ func (c *connection) reportLoss(err error) {
 	end := termination{reason: err.Error()}
 	if result := c.peer.inspect(c.ctx, c.relay); result.IsOpen || result.IsResetLocally {
 		end = localReset
+	} else if result.HasTimedOut {
+		end = termination{reason: "send hold timer expired", isHard: result.HasNeighborEndedSession}
 	} else if result.HasNeighborEndedSession {
 		end.isHard = true
 	}

@@ -175,3 +175,11 @@ func TestSuccessorAppliesAnEndThatNoProcessorHasRead(t *testing.T) {
 		f.expectCalls("flush ipv4")
 	})
 }
+
+func TestSendHoldTimerIsNoCloseByTheNeighbor(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInspections(session.Inspection{HasTimedOut: true})
+		f.startNeighborRestart()
+		f.expectStatus("the reason", func(s session.Status) bool { return s.LastError == "send hold timer expired" })
+	})
+}
