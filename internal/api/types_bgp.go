@@ -99,6 +99,8 @@ type NeighborFamily struct {
 	StaleSecondsLeft float64 `json:"stale_seconds_left"`
 	EndOfRIBReceived bool    `json:"end_of_rib_received"`
 	EndOfRIBSent     bool    `json:"end_of_rib_sent"`
+	// NotNegotiated is set if the neighbor of an established session has not offered the family.
+	NotNegotiated bool `json:"not_negotiated,omitempty"`
 }
 
 // ClearMode selects how a session is reset.

@@ -129,7 +129,7 @@ func newLabCheckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return errors.Join(printVerdicts(command, result, directories[0]), expected.Expect.Check(result, saved.Topology.File.HasNonstopRouting()))
+		return errors.Join(printVerdicts(command, result, directories[0]), saved.Failure, expected.Expect.Check(result, saved.Topology.File.HasNonstopRouting()))
 	}
 	return command
 }

@@ -124,8 +124,9 @@ func printNeighbor(output *textOutput, neighbor api.Neighbor) {
 	output.printLine("")
 	output.printRow("  Family", "Received", "Accepted", "Advertised", "End-of-RIB in", "End-of-RIB out", "Stale", "Time left")
 	for _, family := range neighbor.Families {
+		missingText := chooseText(family.NotNegotiated, "not negotiated", "pending")
 		output.printRow("  "+family.Family.String(), family.ReceivedCount, family.AcceptedCount, family.AdvertisedCount,
-			chooseText(family.EndOfRIBReceived, "received", "pending"), chooseText(family.EndOfRIBSent, "sent", "pending"),
+			chooseText(family.EndOfRIBReceived, "received", missingText), chooseText(family.EndOfRIBSent, "sent", missingText),
 			family.StaleCount, chooseText(family.StaleDeadline.IsZero(), absentValue, fmt.Sprintf("%.0fs", family.StaleSecondsLeft)))
 	}
 }

@@ -83,6 +83,7 @@ func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
 			StaleDeadline:    n.getNextDeadline(family),
 			EndOfRIBReceived: state.EndOfRIBReceived,
 			EndOfRIBSent:     state.EndOfRIBSent,
+			NotNegotiated:    neighbor.State == api.StateEstablished && !status.Negotiated.Families[family],
 		})
 	}
 	return neighbor

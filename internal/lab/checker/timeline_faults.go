@@ -26,7 +26,25 @@ func (t *timeline) addReconfigurations() error {
 		current[router.Index] = after
 		t.reconfigurations = append(t.reconfigurations, reconfiguration{interval{change.Start, change.End}, router, after})
 	}
+	for index, change := range t.reconfigurations {
+		t.addLimitFaults(change, t.reconfigurations[index+1:])
+	}
 	return nil
+}
+
+// addLimitFaults lets each session be down whose limits in change the workload can
+// exceed, until the router's next reconfiguration in later.
+func (t *timeline) addLimitFaults(change reconfiguration, later []reconfiguration) {
+	period := interval{change.start, maxTime}
+	if index := slices.IndexFunc(later, func(next reconfiguration) bool { return next.router == change.router }); index >= 0 {
+		period.end = later[index].end
+	}
+	for _, neighbor := range change.config.Neighbors {
+		mayExceed := neighbor.MaximumPrefixes < t.record.Universe.Len() || neighbor.MaximumAttributeBytes < config.DefaultMaximumAttributeBytes
+		if session := t.network.FindSession(change.router.Router, neighbor.Port); session != nil && mayExceed {
+			t.addLinkFault(t.sessions[session.ID], period, maxTime)
+		}
+	}
 }
 
 // resetsSession reports whether a commit starts, stops or resets the session on port.

@@ -31,6 +31,9 @@ func Serve(ctx context.Context) error {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return fmt.Errorf("become a subreaper: %w", err)
 	}
+	if err := killGroupAtExit(); err != nil {
+		return err
+	}
 	connection, err := net.FileConn(os.Stdin)
 	if err != nil {
 		return fmt.Errorf("standard input is not a lab's socket: %w", err)

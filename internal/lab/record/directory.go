@@ -39,6 +39,7 @@ type manifest struct {
 	// ChurnHistories predict the changes of the named routers' neighbors.
 	ChurnHistories map[string]workload.History `json:"churn_histories,omitempty"`
 	AbortedAt      Time                        `json:"aborted_at,omitempty"`
+	Failure        string                      `json:"failure,omitempty"`
 }
 
 // Save writes the record to the subdirectory "record-MACHINE" of directory. A
@@ -50,7 +51,7 @@ func (r *Recorder) Save(directory string) error {
 	r.mutex.Lock()
 	description := manifest{
 		Version, saved.Name, r.machine, saved.Start, saved.End, r.clock, encoded, crc32.ChecksumIEEE(file), r.universe.Len(),
-		maps.Clone(r.churnHistories), r.abortedAt,
+		maps.Clone(r.churnHistories), r.abortedAt, r.failure,
 	}
 	r.mutex.Unlock()
 	if err := saved.xorPredictedChanges(description.ChurnHistories); err != nil {

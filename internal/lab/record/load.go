@@ -1,7 +1,9 @@
 package record
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -90,6 +92,9 @@ func (m *merger) loadEvents() error {
 	for _, machine := range m.machines {
 		if end := machine.AbortedAt.Add(machine.clockOffset); machine.AbortedAt != 0 && end < m.End {
 			m.truncate(end)
+		}
+		if machine.AbortedAt != 0 || machine.Failure != "" {
+			m.Failure = errors.Join(m.Failure, fmt.Errorf("machine %d aborted the run: %s", machine.Machine, cmp.Or(machine.Failure, "no reason is recorded")))
 		}
 		if len(m.machines) > 1 {
 			m.ArrivalEnds[machine.Machine] = machine.End.Add(machine.clockOffset - transitTime)

@@ -40,6 +40,8 @@ type Record struct {
 	// ClockUncertainty bounds the error of the difference of two times that
 	// different machines recorded.
 	ClockUncertainty time.Duration
+	// Failure is set by Load if the run did not complete.
+	Failure error
 
 	Faults           []Fault
 	Changes          []Change

@@ -25,6 +25,7 @@ type Recorder struct {
 	churnHistories   map[string]workload.History
 	clock            []ClockSample
 	abortedAt        Time
+	failure          string
 	dumpCounts       map[dumpSeries]uint64
 	lastConvergences map[string]Time
 	// lastStatuses indexes Record.Statuses by router name.

@@ -126,7 +126,7 @@ func (s *Status) addNeighbor(neighbor *api.Neighbor, isRouter bool) {
 	isPending := neighbor.State != api.StateEstablished || neighbor.StateReason != ""
 	for _, family := range neighbor.Families {
 		s.StaleCount += family.StaleCount
-		isPending = isPending || !family.EndOfRIBReceived
+		isPending = isPending || !family.EndOfRIBReceived && !family.NotNegotiated
 	}
 	if neighbor.RestartRefusal != "" {
 		s.Refusals[neighbor.Port] = neighbor.RestartRefusal

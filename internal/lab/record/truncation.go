@@ -2,6 +2,7 @@ package record
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -13,6 +14,15 @@ func (r *Recorder) Abort() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.abortedAt = Now()
+}
+
+// SetFailure records the first line of failure as the reason why the run did not complete.
+func (r *Recorder) SetFailure(failure error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if failure != nil {
+		r.failure, _, _ = strings.Cut(failure.Error(), "\n")
+	}
 }
 
 // truncate deletes the faults and observations after end.

@@ -38,6 +38,7 @@ type condition uint8
 const (
 	recovered condition = 1 << iota
 	quiet
+	noHealDue
 )
 
 // WaitUntilRecovered is collective. It waits until no router is recovering,
@@ -146,6 +147,9 @@ func findConvergenceErrors(ctx context.Context, routers []*Router, observations 
 }
 
 func (r *Router) checkConverged(ctx context.Context, required condition, lastActivity *uint64) error {
+	if required&noHealDue != 0 && r.isAboutToHeal() {
+		return errors.New("a timed fault is about to heal")
+	}
 	if r.IsOutOfService() {
 		return nil
 	}
@@ -224,9 +228,9 @@ func (r *Router) isPortEnabled(name string) bool {
 	hasPort := slices.ContainsFunc(committed.Ports, func(port config.Port) bool {
 		return port.Name == name && !port.Disabled && !r.isCardDisabled(port.Card)
 	})
-	// A session with a lowered prefix limit may rightly be down.
+	// A session with a lowered limit may rightly be down.
 	hasSession := slices.ContainsFunc(committed.Neighbors, func(neighbor config.Neighbor) bool {
-		return neighbor.Port == name && neighbor.HasDefaultPrefixLimit()
+		return neighbor.Port == name && neighbor.HasDefaultPrefixLimit() && neighbor.MaximumAttributeBytes >= config.DefaultMaximumAttributeBytes
 	})
 	return hasPort && hasSession && !r.hasEffect(name, record.LinkCut)
 }
@@ -255,6 +259,9 @@ func (r *Router) checkSession(port Port, session api.Neighbor) error {
 		sendsEndOfRIB = !speaker.GetBehavior().NoGracefulRestart
 	}
 	for _, family := range session.Families {
+		if family.NotNegotiated {
+			continue
+		}
 		if !family.EndOfRIBSent || sendsEndOfRIB && !family.EndOfRIBReceived || family.StaleCount > 0 {
 			return fmt.Errorf("%s End-of-RIB sent %t, received %t, %d stale routes",
 				family.Family, family.EndOfRIBSent, family.EndOfRIBReceived, family.StaleCount)

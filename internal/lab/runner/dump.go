@@ -23,6 +23,8 @@ const (
 	// then holds to every change that is older.
 	quietSettleTime = time.Second
 	dumpTimeout     = time.Minute
+	// A dump waits for a timed fault that ends within healLookahead. A later one waits for the dump.
+	healLookahead = quietSettleTime + 2*time.Second
 )
 
 // cardDumpSlots leaves most CPUs to forwarding, because a card encodes its dump
@@ -36,7 +38,9 @@ func (l *Lab) DumpTables(ctx context.Context) error {
 	for _, router := range l.Routers {
 		router.SetChurn(0)
 	}
-	err := l.WaitUntilQuiet(ctx, 0)
+	err := l.waitForRouters(ctx, l.Routers, 0, recovered|quiet|noHealDue, l.agreeWithMachines)
+	l.dumpMutex.Lock()
+	defer l.dumpMutex.Unlock()
 	if err := wait.Sleep(ctx, quietSettleTime); err != nil {
 		return err
 	}

@@ -187,6 +187,8 @@ type injection struct {
 	lab    *Lab
 	router *Router
 	start  time.Time
+	// healTime is zero unless the fault heals by itself.
+	healTime time.Time
 	// respawnsAtOnce leaves a killed process to its supervisor, with no hold to wait for.
 	respawnsAtOnce bool
 	// When the fault heals, effectEnds run, and then repairs, last first.
@@ -207,6 +209,9 @@ func (i *injection) apply(ctx context.Context, kind FaultKind) error {
 	if len(i.repairs) == 0 && len(i.effectEnds) == 0 {
 		return nil
 	}
+	if i.Duration > 0 {
+		i.healTime = time.Now().Add(i.Duration)
+	}
 	i.router.mutex.Lock()
 	i.router.injections = append(i.router.injections, i)
 	i.router.mutex.Unlock()
@@ -215,6 +220,8 @@ func (i *injection) apply(ctx context.Context, kind FaultKind) error {
 			if err := wait.Sleep(ctx, i.Duration); err != nil {
 				return err
 			}
+			i.lab.dumpMutex.RLock()
+			defer i.lab.dumpMutex.RUnlock()
 			return i.heal()
 		})
 	}
@@ -276,6 +283,13 @@ func init() {
 		},
 		inject: func(_ context.Context, i *injection) error { return i.router.healFaults(strings.ToLower(i.Value)) },
 	})
+}
+
+// isAboutToHeal reports whether a timed fault ends within healLookahead.
+func (r *Router) isAboutToHeal() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.injections, func(i *injection) bool { return !i.healTime.IsZero() && time.Until(i.healTime) < healLookahead })
 }
 
 // healFaults heals the faults of one kind, or all if kind is empty.

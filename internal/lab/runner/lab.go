@@ -78,6 +78,8 @@ type Lab struct {
 	Directory string
 	// Routers are the routers of this machine.
 	Routers []*Router
+	// dumpMutex keeps timed faults, which read-lock it, from healing during DumpTables.
+	dumpMutex sync.RWMutex
 	// ColdStart is the time from LaunchedAt, the launch of the first router, until all
 	// have converged and have a ready standby.
 	ColdStart  time.Duration

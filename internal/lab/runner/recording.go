@@ -64,6 +64,7 @@ func (r *Router) sumNeighborCounters() (sum emulator.ReceiveCounters) {
 // from their next collective call. Only Close may follow.
 func (l *Lab) Abort(failure error) error {
 	l.Recorder.Abort()
+	l.Recorder.SetFailure(failure)
 	l.cancelBackground(nil)
 	l.machines.Close(failure)
 	return errors.Join(l.stopRoutersOnce(), l.SaveRecord())

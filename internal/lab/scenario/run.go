@@ -50,6 +50,7 @@ func (s *Scenario) Run(ctx context.Context, options runner.Options) (outcome Out
 	if isAborted {
 		return outcome, stepErr
 	}
+	running.Recorder.SetFailure(stepErr)
 	if s.Topology.GetMachineCount() > 1 {
 		// No machine may stop its routers while another is still recording.
 		return outcome, errors.Join(stepErr, running.SampleClock(ctx), running.SaveRecord(), running.WaitForMachines(ctx, "end"))
