@@ -54,7 +54,7 @@ func Compare(before, after *Router) Diff {
 
 	diff := Diff{Changes: d.changes}
 	for _, neighbor := range before.Neighbors {
-		if reason := GetResetReason(before, after, neighbor.Address); reason != "" {
+		if reason := predictReset(before, after, neighbor.Address); reason != "" {
 			diff.Resets = append(diff.Resets, Reset{Neighbor: neighbor.Address, Reason: reason})
 		}
 	}

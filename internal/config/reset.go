@@ -64,6 +64,16 @@ func GetResetReason(before, after *Router, address netip.Addr) string {
 	return strings.Join(changed, ", ") + " changed"
 }
 
+// predictReset adds to GetResetReason the resets that the neighbor may cause. BIRD and FRR
+// end a session on AdminDown, although RFC 5882 section 3.2 advises against it.
+func predictReset(before, after *Router, address netip.Addr) string {
+	reason, port := GetResetReason(before, after, address), before.FindNeighbor(address).Port
+	if reason == "" && after.FindPort(port).BFD.Disabled && !before.FindPort(port).BFD.Disabled {
+		return "BFD disabled, if the neighbor treats AdminDown as a failure"
+	}
+	return reason
+}
+
 // sessionSetting is a setting that a connection keeps until it ends.
 type sessionSetting struct {
 	name  string

@@ -66,6 +66,10 @@ func (t *topology) setPorts(portsByID []Port) {
 				t.portsByPeer[peer] = port.ID
 			}
 		}
+		// GoBGP sends its IPv4-mapped address as the IPv6 next hop of an IPv4 session.
+		if peer := port.Peers[route.IPv4]; peer.IsValid() && port.Peers[route.IPv6].IsValid() {
+			t.portsByPeer[netip.AddrFrom16(peer.As16())] = port.ID
+		}
 	}
 }
 
