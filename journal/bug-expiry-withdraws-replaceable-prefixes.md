@@ -13,5 +13,7 @@ over an awaited path stays advertised until that path arrives or the hold on wit
 **Cost.** For that time, neighbors hold the expired route's attributes for a prefix that the router delivers over another path. A successor without
 the standby's tables has only these two choices. Invented attributes could leak the prefix or hide a loop. With nonstop routing the replacement is known at once.
 
+**Remaining.** That breaks the 2 s of P2 for those attributes. `record/TestExpiredPathIsNotAdvertised` shows it, and is expected to fail.
+
 **Tests.** `record/TestCrashAtDeadline`. `rib.TestExpiredRouteIsWithdrawnOnlyIfItsReplacementIsNotResent` and
 `scenarios/expiry-crash-before-export.yaml` replace versions that required the withdrawals.

@@ -13,9 +13,12 @@ A prefix whose backup neighbor is awaited keeps forwarding there, so holding its
 throughout. If the best and the backup neighbor both withdraw a prefix, a successor cannot know whether a slow third one has it: the
 32 bits of an entry are full, and selection does not track third paths. P2 has priority, so that withdrawal is still held.
 
+**Wrong guess.** Two route reflectors can give two paths on one port, and so no backup (`record/TestSecondPathOnSamePort`, by an independent tester).
+The source must therefore be an eBGP neighbor with a port to itself.
+
 **Cost.** A prefix that moves from its only source to another during the recovery is withdrawn until the new source has sent it.
 
 **Tests.** `record/TestWithdrawalDuringRecovery` and `rib.TestWithdrawalIsHeldOnlyIfAThirdPathMayExist`. `record/TestWithdrawalByTwoSourcesDuringRecovery`
 shows the rest, and is expected to fail. Three tests of `rib` required the hold of a prefix without a backup port. `TestRecoveryRepairsLostSource` now
 requires its withdrawal. `TestHeldWithdrawalIsDroppedWhenPathArrives` and `TestExpiryReleasesOnlyItsOwnWithdrawals` give it a backup port.
-`TestSimulatedTakeovers` now accepts the loss of a prefix that had no backup port at the takeover and left the FIB in that recovery.
+`TestSimulatedTakeovers` now accepts the loss of a prefix that had no backup port at the takeover and whose source has since lost its path.

@@ -22,8 +22,11 @@ lags. Replicating each sweep instead of copying again would make continued sessi
 
 **Cost.** Up to three copies of a neighbor's paths for each restart instead of one. Their time was not measured.
 
-**Remaining.** A change that the standby lacks of a path that is neither best nor backup is invisible in the FIB. That path stays until the
-neighbor's End-of-RIB or deadline, like any change that is in flight when a connection breaks.
+**Wrong guess.** We first accepted that a missed change of a third path is invisible in the FIB. An independent tester showed withdrawn paths returning
+(`record/TestWithdrawnPathIsNotRetained`). The cards now hold the offset of a restarting neighbor's last change, at one directory update for each read
+that changes a path. A successor that is behind it keeps only best and backup paths, and lacks the others until the neighbor resends them.
+
+**Remaining.** Without nonstop routing the standby has no paths. A planned switchover is then refused, but a crash still freezes the prefixes.
 
 **Tests.** `record/Test*AfterCrash`, `record/Test*AfterSwitchover`, `router/Test*WhileNeighborRestarts`,
 `record/TestRetainedPathsSurvive*`, `rib.TestAdoptedPathsDoNotUndoInputThatTheStandbyLacks` and `rib.TestCopyReplacesPathsAndCarriesStaleMarks`.

@@ -1,6 +1,7 @@
 package processor
 
 import (
+	"math"
 	"net"
 	"time"
 
@@ -33,7 +34,9 @@ func (n *neighbor) GetRestartFlags() session.RestartFlags {
 func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) session.Stream {
 	relay, _ := socket.(*cardlink.RelayConn)
 	stream := &connectionStream{neighbor: n, relay: relay, negotiated: negotiated, closed: make(chan struct{})}
+	var startOffset uint64
 	if n.continued != nil && n.continued.Relay == relay {
+		startOffset = n.continued.Input.Offset
 		stream.Stream, stream.record = n.continued.Stream, n.active.replication.AddContinuedSession(n.continued, n.getRouteState)
 	} else {
 		description := replication.Description{ID: relay.Status.ID, Neighbor: n.address, Card: relay.GetCard(), Negotiated: negotiated}
@@ -42,7 +45,10 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	stream.importer = importguard.Importer{
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,
 	}
-	n.publishEntry(func(entry *fib.Neighbor) { entry.ConnectionID, entry.HasReturned = uint64(relay.Status.ID), true })
+	n.publishEntry(func(entry *fib.Neighbor) {
+		entry.ConnectionID, entry.HasReturned, entry.ChangeOffset = uint64(relay.Status.ID), true, 0
+		n.changeOffset, n.changeCount = startOffset, n.routes.GetChangeCount()
+	})
 	n.publishHoldDown(time.Time{})
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
@@ -77,10 +83,11 @@ func (n *neighbor) isSteady() bool {
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extension time.Duration) {
 	n.waitForSweep(family)
+	n.recordChanges(math.MaxUint64) // The standby gets no part of a read that has ended the connection.
 	n.publish(family, func(state *fib.NeighborFamily) {
 		state.StaleDeadline.Time, state.StaleExtension, state.HasStaleMarks = deadline, extension, false
 		n.restartCounts[family]++
-		n.replicated.HasReturned = false
+		n.replicated.HasReturned, n.replicated.ChangeOffset = false, n.changeOffset
 	})
 	n.adoptedAllStale[family] = true
 	n.routes.MarkStale(family)

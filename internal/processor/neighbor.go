@@ -51,6 +51,8 @@ type neighbor struct {
 	connectionID cardlink.ConnectionID
 	stream       *rib.Stream
 	negotiated   session.Negotiated
+	// changeOffset is the current value of fib.Neighbor.ChangeOffset, as of changeCount route changes.
+	changeOffset, changeCount uint64
 	// finished lists the families that have no unresolved entries left.
 	finished route.FamilySet
 	// restartCounts tells a pending publication of stale marks that it is outdated.

@@ -85,6 +85,26 @@ func (n *neighbor) getRouteState() replication.RouteState {
 	return result
 }
 
+func (n *neighbor) hasStalePaths() bool {
+	families := n.routes.GetCounters().Families
+	return families[route.IPv4].Stale+families[route.IPv6].Stale > 0
+}
+
+// recordChanges follows the import of the input up to offset. While the neighbor restarts, it
+// tells the cards how much of that input a standby needs for its paths to be current.
+func (n *neighbor) recordChanges(offset uint64) {
+	n.publishEntry(func(entry *fib.Neighbor) {
+		count := n.routes.GetChangeCount()
+		if count == n.changeCount {
+			return
+		}
+		n.changeOffset, n.changeCount = offset, count
+		if !entry.Families[route.IPv4].StaleDeadline.IsZero() || !entry.Families[route.IPv6].StaleDeadline.IsZero() {
+			entry.ChangeOffset = offset
+		}
+	})
+}
+
 // reportFlush makes the standby delete the neighbor's paths once no family is up.
 func (n *neighbor) reportFlush() {
 	n.mutex.Lock()

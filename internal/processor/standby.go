@@ -57,7 +57,14 @@ func (p *processor) getProtection() redundancy.Protection {
 	protection := redundancy.Protection{Enabled: a.topology.Load().config.BGP.HasNonstopRouting()}
 	for address, reason := range a.replication.GetProtection().Reasons {
 		if neighbor := a.getNeighbors()[address]; !protection.Enabled && neighbor != nil {
-			reason = explainRestartLoss(neighbor.peer.GetStatus(), neighbor.adopted.Up)
+			switch status := neighbor.peer.GetStatus(); {
+			case status.State == session.StateEstablished:
+				reason = explainRestartLoss(status, neighbor.adopted.Up)
+			case neighbor.hasStalePaths():
+				reason = "it is restarting, and only nonstop routing keeps its stale paths"
+			default:
+				reason = ""
+			}
 		}
 		if reason != "" {
 			protection.Unprotected = append(protection.Unprotected, redundancy.UnprotectedSession{Neighbor: address, Reason: reason})

@@ -39,6 +39,7 @@ func (s *connectionStream) Import(updates []byte) error {
 }
 
 func (s *connectionStream) RecordInput(messages []byte, state session.InputState) {
+	s.neighbor.recordChanges(state.Offset)
 	s.record.RecordInput(messages, state)
 }
 

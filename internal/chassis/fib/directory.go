@@ -29,6 +29,9 @@ type Neighbor struct {
 	Families [route.FamilyCount]NeighborFamily `json:"families"`
 	// ConnectionID names the latest established connection. A successor continues no other.
 	ConnectionID uint64 `json:"connection_id,omitempty"`
+	// ChangeOffset follows the last input of that connection that changed a path. It is
+	// current only while a StaleDeadline runs.
+	ChangeOffset uint64 `json:"change_offset,omitempty"`
 	// HasReturned is set from the establishment of a connection until the neighbor restarts or
 	// the processor is lost. Entries without a mark may then have been resent.
 	HasReturned bool `json:"has_returned,omitempty"`

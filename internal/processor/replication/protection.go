@@ -101,7 +101,7 @@ func (s *Sender) GetProtection() Protection {
 	defer s.mutex.Unlock()
 	common := s.explainMirror(cards)
 	for _, session := range s.sessions {
-		if session.Phase == PhaseClosed && (!s.isEnabled || session.state == stateHeld && common == "") {
+		if session.Phase == PhaseClosed && session.state == stateHeld && common == "" {
 			continue
 		}
 		protection.Reasons[session.Neighbor] = cmp.Or(common, session.explainCopy(), s.explainRetention(session, statuses))

@@ -69,6 +69,7 @@ func (r Retained) PrepareAdoption(entry fib.Neighbor, family route.Family) (rete
 	// A successor publishes no connection until the neighbor returns.
 	isLatest := entry.ConnectionID == uint64(r.ID) || entry.ConnectionID == 0
 	retention = rib.Retention{IsRestarting: !state.StaleDeadline.IsZero(), HasStaleMarks: state.HasStaleMarks, MayLackInput: !isLatest || r.Phase != PhaseClosed}
+	retention.MayLackChanges = retention.MayLackInput && (!isLatest || !retention.IsRestarting || r.Input.Offset < entry.ChangeOffset)
 	switch {
 	case !retention.IsRestarting && (!isLatest || !r.Negotiated.MayRestart()):
 		// The neighbor may have closed the connection, and only graceful restart lets its paths outlive that.

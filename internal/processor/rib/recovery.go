@@ -184,6 +184,24 @@ func (in *adjRIBIn) mayResend(id uint32) bool {
 	return in.isAwaited && !in.hasExpiredMarks && !in.withdrawn.Has(id)
 }
 
+// listExclusivePorts returns, by source, the port of each external neighbor that has one to itself.
+// The next hop of an internal one may also arrive from a route reflector.
+func (t *table) listExclusivePorts(topology *topology) []route.PortID {
+	ports, neighborCounts := make([]route.PortID, len(topology.neighbors)), map[route.PortID]int{}
+	for neighbor := range topology.iterateNeighbors {
+		port := neighbor.received[t.family].getPort()
+		if neighborCounts[port]++; neighbor.as != topology.settings.AS {
+			ports[neighbor.source] = port
+		}
+	}
+	for source, port := range ports {
+		if neighborCounts[port] > 1 {
+			ports[source] = route.NoPort
+		}
+	}
+	return ports
+}
+
 // getPort returns the neighbor's own port.
 func (in *adjRIBIn) getPort() route.PortID {
 	in.mutex.RLock()

@@ -14,13 +14,20 @@ type Retention struct {
 	IsRestarting, HasStaleMarks bool
 	// MayLackInput is set unless the paths reflect all that the active processor has imported.
 	MayLackInput bool
+	// MayLackChanges is set unless that input is known to have changed no path. Only the
+	// paths that the mirror confirms, as a source or a backup port, are then kept.
+	MayLackChanges bool
 }
+
+// GetChangeCount returns the RouteChanges of GetCounters.
+func (n *Neighbor) GetChangeCount() uint64 { return n.routeChangeCount.Load() }
 
 // AdoptPaths precedes Promote. It makes the paths of the neighbors in retentions stale,
 // and deletes those that the mirror shows to be outdated. ExpireStale spares the ones
 // that the neighbor's own deadline does not bound.
 //
-// It returns the neighbors that lack the path of a mirrored entry. The others need not be awaited.
+// It returns the neighbors that lack the path of a mirrored entry, or have lost unconfirmed
+// paths and were connected. The others need not be awaited.
 func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention) (incomplete map[*Neighbor]bool) {
 	if len(retentions) == 0 {
 		return nil
@@ -40,6 +47,9 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 		for neighbor, retention := range retentions {
 			if retention.MayLackInput {
 				check.correctPaths(neighbor.received[family], retention.HasStaleMarks)
+			}
+			if retention.MayLackChanges && neighbor.received[family].deleteUnconfirmedPaths() > 0 {
+				incomplete[neighbor] = !retention.IsRestarting || retention.HasStaleMarks
 			}
 		}
 		for id := range t.findEntriesWithoutPath(&sources).All() {
@@ -64,6 +74,20 @@ func (in *adjRIBIn) adoptPaths(retention Retention) {
 		in.spared, in.publishesMarks = spared, in.publishesMarks || retention.HasStaleMarks
 	})
 	in.programStaleMarks()
+}
+
+// deleteUnconfirmedPaths returns the number of deleted paths. It needs the selection lock.
+func (in *adjRIBIn) deleteUnconfirmedPaths() int {
+	var ids []uint32
+	in.modify(func() {
+		for id := range in.paths.All() {
+			if installed := in.table.mirror.entries.At(id).entry; installed.Source != in.neighbor.source && installed.Backup != in.rules.port {
+				ids = append(ids, id)
+			}
+		}
+		in.deletePaths(ids)
+	})
+	return len(ids)
 }
 
 // findEntriesWithoutPath returns the mirrored entries of sources for which that source
@@ -138,7 +162,7 @@ func (c *mirrorCheck) isOutdated(id uint32, source route.SourceID, port route.Po
 		return selected.Source == source && c.hasInstalledPath(id)
 	default:
 		// An outdated best path can hide further ones.
-		return selected.Backup == port || selected.Source != installed.Source && c.laggingSources.Has(uint32(selected.Source))
+		return selected.Source != installed.Source && c.laggingSources.Has(uint32(selected.Source))
 	}
 }
 

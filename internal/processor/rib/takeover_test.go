@@ -32,6 +32,8 @@ type takeoverSimulation struct {
 	takeoverSequence, refreshCount uint64
 	// takeoverEntries is the FIB at the start of the current recovery, or nil.
 	takeoverEntries map[route.Prefix]route.Entry
+	// hasLostSource holds the prefixes for which the model has lacked a path of that source since.
+	hasLostSource map[route.Prefix]bool
 	// refreshRequests holds the last request of each connection for IPv4.
 	refreshRequests [simulatedNeighborCount]uint64
 }
@@ -127,6 +129,10 @@ func (s *takeoverSimulation) observeModel() {
 
 func (s *takeoverSimulation) observePrefixes(prefixes iter.Seq[route.Prefix]) {
 	for prefix := range prefixes {
+		isInstalled := func(path modelPath) bool { return path.from.config.Source == s.takeoverEntries[prefix].Source }
+		if s.takeoverEntries != nil && !slices.ContainsFunc(s.getSelectablePaths(prefix, route.NoPort), isInstalled) {
+			s.hasLostSource[prefix] = true
+		}
 		_, best := s.selectRoute(prefix)
 		for index, neighbor := range s.neighbors {
 			if !s.mayLose[index][prefix] && exportPath(prefix, best, neighbor) == "" {
@@ -136,15 +142,15 @@ func (s *takeoverSimulation) observePrefixes(prefixes iter.Seq[route.Prefix]) {
 	}
 }
 
-// observeRemovals allows the loss of a prefix that had no backup port at the takeover, and
-// has since left the FIB. The successor cannot know of a path that is newer than the FIB.
+// observeRemovals allows the loss of a prefix that had no backup port at the takeover, once its source
+// has lost the path and it has left the FIB. The successor cannot know of a path that is newer than the FIB.
 func (s *takeoverSimulation) observeRemovals() {
 	if s.takeoverEntries == nil {
 		return
 	}
 	for _, change := range slices.Concat(s.fib.getBatches()[s.takeoverSequence:]...) {
 		for index := range s.mayLose {
-			if change.Entry.Source == route.NoSource && s.takeoverEntries[change.Prefix].Backup == route.NoPort {
+			if change.Entry.Source == route.NoSource && s.hasLostSource[change.Prefix] && s.takeoverEntries[change.Prefix].Backup == route.NoPort {
 				s.mayLose[index][change.Prefix] = true
 			}
 		}
@@ -402,7 +408,7 @@ func (s *takeoverSimulation) takeOver(int) {
 		s.standby = nil
 	}
 	s.loseUnacknowledgedBatches()
-	s.takeoverEntries = s.fib.getEntries()
+	s.takeoverEntries, s.hasLostSource = s.fib.getEntries(), map[route.Prefix]bool{}
 	clear(s.hasRestarted[:])
 	if s.isRecovering = true; s.standby != nil {
 		s.promoteStandby()
