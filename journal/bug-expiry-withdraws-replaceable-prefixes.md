@@ -7,13 +7,10 @@ it forwarded them to another neighbor, which was still resending its table.
 
 **Cause.** No withdrawal of an expired route was held, not even if the FIB had a replacement whose attributes were still unknown.
 
-**Fix.** The expired path leaves every FIB within 2 s, and a prefix without a replacement is withdrawn within 2 s, as before. One that is forwarded
-over an awaited path stays advertised until that path arrives or the hold on withdrawals ends.
+**Not fixed.** `357ff92` held the withdrawal of a prefix that was forwarded over an awaited path, and passed the test of this bug. An independent tester then found 3,132 of
+4,000 expired paths still advertised 2 s after the deadline, and the last after 12.6 s (`record/TestExpiredPathIsNotAdvertised`). That breaks P2, so it was undone.
 
-**Cost.** For that time, neighbors hold the expired route's attributes for a prefix that the router delivers over another path. A successor without
-the standby's tables has only these two choices. Invented attributes could leak the prefix or hide a loop. With nonstop routing the replacement is known at once.
+Within those 2 s, a successor that lacks the replacement's attributes can only withdraw the prefix or leave the expired route. Invented attributes could leak the
+prefix or hide a loop. A fix needs the paths on the standby, which is what nonstop routing does.
 
-**Remaining.** That breaks the 2 s of P2 for those attributes. `record/TestExpiredPathIsNotAdvertised` shows it, and is expected to fail.
-
-**Tests.** `record/TestCrashAtDeadline`. `rib.TestExpiredRouteIsWithdrawnOnlyIfItsReplacementIsNotResent` and
-`scenarios/expiry-crash-before-export.yaml` replace versions that required the withdrawals.
+**Test.** `record/TestCrashAtDeadline` is expected to fail.

@@ -6,19 +6,14 @@
 
 **Cause.** Every withdrawal was held, because a pending transfer might bring a replacement.
 
-**Fix, in part.** An entry without a backup port shows that no other neighbor had the prefix at the crash. Its withdrawal is now sent at once.
-A prefix whose backup neighbor is awaited keeps forwarding there, so holding its withdrawal causes no black hole.
+**Not fixed.** Each attempt withdrew prefixes that had a route throughout, which breaks P2.
 
-**Failed attempt.** We first withdrew every prefix that left the FIB. `rib.TestSimulatedTakeovers` then failed, because a neighbor lost a prefix that had a route
-throughout. If the best and the backup neighbor both withdraw a prefix, a successor cannot know whether a slow third one has it: the
-32 bits of an entry are full, and selection does not track third paths. P2 has priority, so that withdrawal is still held.
+1. Withdrawing every prefix that leaves the FIB fails `rib.TestSimulatedTakeovers`. A slow third neighbor may have it.
+2. Doing so only without a backup port (`357ff92`) passed the test of this bug. An independent tester then showed two route reflectors
+   with two paths on one port (`record/TestSecondPathOnSamePort`).
+3. Limiting that to eBGP neighbors with a port to themselves still needed an exception in the simulation, for a prefix that moves to
+   the slow neighbor during the outage. It was undone, and the tests were restored.
 
-**Wrong guess.** Two route reflectors can give two paths on one port, and so no backup (`record/TestSecondPathOnSamePort`, by an independent tester).
-The source must therefore be an eBGP neighbor with a port to itself.
+Until its transfer ends, a successor cannot tell whether the slow neighbor has the prefix. The two cases give it the same input and demand opposite output.
 
-**Cost.** A prefix that moves from its only source to another during the recovery is withdrawn until the new source has sent it.
-
-**Tests.** `record/TestWithdrawalDuringRecovery` and `rib.TestWithdrawalIsHeldOnlyIfAThirdPathMayExist`. `record/TestWithdrawalByTwoSourcesDuringRecovery`
-shows the rest, and is expected to fail. Three tests of `rib` required the hold of a prefix without a backup port. `TestRecoveryRepairsLostSource` now
-requires its withdrawal. `TestHeldWithdrawalIsDroppedWhenPathArrives` and `TestExpiryReleasesOnlyItsOwnWithdrawals` give it a backup port.
-`TestSimulatedTakeovers` now accepts the loss of a prefix that had no backup port at the takeover and whose source has since lost its path.
+**Test.** `record/TestWithdrawalDuringRecovery` is expected to fail.

@@ -1,7 +1,6 @@
 description: >-
   A helper removes or replaces a restarter's routes on its cards at the deadline, and crashes before it
-  has told its neighbors. Its successor withdraws the removed ones within 2 s, although the other source
-  resends late, and none of the replaced ones.
+  has told its neighbors. Its successor withdraws them within 2 s, although the other source resends late.
 seed: 49
 nonstop_routing: false
 topology_file: topologies/helper-with-backup.yaml
@@ -14,9 +13,8 @@ steps:
   - {sleep: 200ms}
   - {expect: card.ipv4_prefix_count > 9000, target: observer/cards}
   - {fault: kill, target: helper/active}
-  - {expect: card.ipv4_prefix_count < 7000, target: observer/cards, within: 1500ms}
-  - {sleep: 500ms}
-  - {expect: card.ipv4_prefix_count > 3000, target: observer/cards}
+  - {expect: card.ipv4_prefix_count < 1000, target: observer/cards, within: 1500ms}
+  - {expect: card.ipv4_prefix_count > 3000, target: observer/cards, within: 6s}
   - {fault: heal, target: helper}
   - {wait: recovered}
 expect:

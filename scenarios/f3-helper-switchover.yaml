@@ -12,7 +12,8 @@ steps:
   - {save: bfd.local_discriminator, as: local}
   - {fault: stop, target: restarter/processors}
   - {expect: session.state == Restarting, target: helper/restarter, within: 5s}
-  - {fault: switchover, target: helper}
+  # An unforced one is refused until the standby has the stale paths.
+  - {fault: switchover, target: helper, value: force}
   - {expect: bfd.state == Up, throughout: 1s}
   - {fault: heal, target: restarter}
   - {wait: recovered}

@@ -55,28 +55,17 @@ func TestPrefixThatCardsRemovedIsWithdrawn(t *testing.T) {
 	})
 }
 
-func TestExpiredRouteIsWithdrawnOnlyIfItsReplacementIsNotResent(t *testing.T) {
-	for _, expiresBeforeCrash := range []bool{true, false} {
-		runWithRouter(t, func(_ *testing.T, r *testRouter) {
-			prefixes := makePrefixes(0, 2)
-			r.announce(0, prefixes...)
-			r.announce(1, prefixes...)
-			if expiresBeforeCrash {
-				r.expireFirstNeighbor()
-			}
-			r.switchOver()
-			r.HoldWithdrawals(route.IPv4, true)
-			if expiresBeforeCrash {
-				r.load(r.LoadExpired, r.fib.readBack())
-			}
-			r.expireFirstNeighbor()
-			r.assertSent(0, 0)
-			r.announce(1, prefixes[0])
-			r.assertSent(1, 0)
-			r.HoldWithdrawals(route.IPv4, false)
-			r.assertSent(1, 1)
-		})
-	}
+func TestReplacedExpiredRouteIsWithdrawnUntilItsSourceResends(t *testing.T) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
+		prefix := makePrefix(route.IPv4, 0)
+		r.announce(1, prefix)
+		r.switchOver()
+		r.HoldWithdrawals(route.IPv4, true)
+		r.load(r.LoadExpired, []route.Change{{Prefix: prefix}})
+		r.assertSent(0, 1)
+		r.announce(1, prefix)
+		r.assertSent(1, 1)
+	})
 }
 
 func TestExpiryReleasesOnlyItsOwnWithdrawals(t *testing.T) {
@@ -84,7 +73,6 @@ func TestExpiryReleasesOnlyItsOwnWithdrawals(t *testing.T) {
 		prefixes := makePrefixes(0, 2)
 		r.announce(0, prefixes[0])
 		r.announce(1, prefixes[1])
-		r.announce(2, prefixes[1])
 		r.switchOver()
 		r.HoldWithdrawals(route.IPv4, true)
 		r.sessions[1].withdraw(t, prefixes[1])

@@ -27,9 +27,7 @@ func (h *withdrawalHold) observeRoute(published publishedRoute) {
 	if hasExpiredSource || published.flags.has(routeIsExpired) {
 		h.expired.Add(published.id)
 	}
-	// An installed prefix without attributes is forwarded over a path that its neighbor has yet to resend.
-	isRemoved := published.flags.has(routeIsRemoved)
-	if isRemoved && !published.flags.has(routeHadBackup) || h.expired.Has(published.id) && (isRemoved || published.attributeID != 0) {
+	if h.expired.Has(published.id) {
 		h.exempt.Add(published.id)
 	} else {
 		h.exempt.Remove(published.id)
@@ -43,9 +41,8 @@ func (h *withdrawalHold) exemptPrefix(id uint32) {
 	}
 }
 
-// HoldWithdrawals delays or releases the withdrawals of family to every neighbor.
-// It never delays that of a prefix which has lost its only path, or of an expired route
-// unless the replacement is unresolved. A held withdrawal is dropped if its prefix is
+// HoldWithdrawals delays or releases the withdrawals of family to every neighbor,
+// except those of expired routes and of queries. A held withdrawal is dropped if its prefix is
 // advertised again. A release does not block, and takes effect behind everything
 // that was imported or requested before it.
 func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {

@@ -68,10 +68,6 @@ const (
 	routeIsDisplaced
 	// routeIsExpired marks a prefix that the cards removed at a deadline.
 	routeIsExpired
-	// routeIsRemoved marks a prefix that has no FIB entry.
-	routeIsRemoved
-	// routeHadBackup marks a removed prefix for which an awaited neighbor may have a third path.
-	routeHadBackup
 	// routeMatchesMirror marks the first route of a prefix after a promotion, if it
 	// has the attributes that the previous processor installed.
 	routeMatchesMirror

@@ -35,26 +35,18 @@ func (r *RIB) LoadInstalled(installed []route.Change) error {
 
 // LoadExpired adds prefixes whose routes the cards have removed or replaced at a
 // deadline, and which neighbors may still hold. Each is advertised with its current
-// route or else withdrawn. HoldWithdrawals applies only while its replacement is unresolved.
+// route or else withdrawn, and HoldWithdrawals does not apply to it.
 func (r *RIB) LoadExpired(expired []route.Change) error {
 	r.suspendPacing()
 	return r.loadTables(expired, func(t *table, changes []route.Change) error {
-		var expired, removed bitset.Set
-		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, change *route.Change) {
-			if expired.Add(id); change.Entry.Source == route.NoSource {
-				removed.Add(id)
-			}
-		})
+		var expired bitset.Set
+		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, _ *route.Change) { expired.Add(id) })
 		if t.outdated.Len() > 0 && !r.selector.isLoading { // A promotion may have left the current routes unknown.
 			t.selectAtOnce(slices.Collect(expired.All()))
 		}
 		var routes []publishedRoute
 		for id := range expired.All() {
-			flags := routeIsUrgent | routeIsDisplaced | routeIsExpired
-			if removed.Has(id) {
-				flags |= routeIsRemoved
-			}
-			routes = append(routes, publishedRoute{id: id, attributeID: t.states.At(id).attributeID, flags: flags})
+			routes = append(routes, publishedRoute{id: id, attributeID: t.states.At(id).attributeID, flags: routeIsUrgent | routeIsDisplaced | routeIsExpired})
 			t.markDirty(id) // Only a selection finds that an ID is unused.
 		}
 		r.publisher.program(t, nil, routes)
@@ -118,7 +110,6 @@ func (r *RIB) endRecoveryMode(family route.Family, keepsUnresolved bool) {
 		switch t := r.tables[family]; {
 		case t.isRecovering:
 			t.isRecovering, t.needsSelectAll, t.keepsUnresolved = false, true, keepsUnresolved
-			t.hadBackup = bitset.Set{}
 		case t.keepsUnresolved && !keepsUnresolved:
 			t.keepsUnresolved = false
 			t.markStatesDirty(func(state *prefixState) bool { return state.flags.has(flagUnresolved) })
@@ -182,24 +173,6 @@ func (in *adjRIBIn) mayResend(id uint32) bool {
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
 	return in.isAwaited && !in.hasExpiredMarks && !in.withdrawn.Has(id)
-}
-
-// listExclusivePorts returns, by source, the port of each external neighbor that has one to itself.
-// The next hop of an internal one may also arrive from a route reflector.
-func (t *table) listExclusivePorts(topology *topology) []route.PortID {
-	ports, neighborCounts := make([]route.PortID, len(topology.neighbors)), map[route.PortID]int{}
-	for neighbor := range topology.iterateNeighbors {
-		port := neighbor.received[t.family].getPort()
-		if neighborCounts[port]++; neighbor.as != topology.settings.AS {
-			ports[neighbor.source] = port
-		}
-	}
-	for source, port := range ports {
-		if neighborCounts[port] > 1 {
-			ports[source] = route.NoPort
-		}
-	}
-	return ports
 }
 
 // getPort returns the neighbor's own port.

@@ -164,7 +164,7 @@ func TestRecoveryRepairsLostSource(t *testing.T) {
 				loseSource(r)
 				assertEqual(t, "source of the shared prefix", r.getSourceIndex(shared), 1)
 				assertEqual(t, "source of the exclusive prefix", r.getSourceIndex(exclusive), -1)
-				r.assertSent(1, 1)
+				r.assertSent(1, 0)
 				r.HoldWithdrawals(route.IPv4, false)
 				r.assertSent(1, 1)
 				r.open(2) // A neighbor that reconnects late also holds the lost prefix.
@@ -178,31 +178,13 @@ func TestHeldWithdrawalIsDroppedWhenPathArrives(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefix := makePrefix(route.IPv4, 0)
 		r.announce(0, prefix)
-		r.announce(1, prefix)
 		r.switchOver()
 		r.HoldWithdrawals(route.IPv4, true)
 		r.sessions[0].withdraw(t, prefix)
-		assertEqual(t, "source", r.getSourceIndex(prefix), 1)
-		r.assertSent(0, 0)
+		assertEqual(t, "source", r.getSourceIndex(prefix), -1)
 		r.announce(1, prefix)
 		r.HoldWithdrawals(route.IPv4, false)
 		r.assertSent(1, 0)
-	})
-}
-
-func TestWithdrawalIsHeldOnlyIfAThirdPathMayExist(t *testing.T) {
-	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		shared, exclusive := makePrefix(route.IPv4, 0), makePrefix(route.IPv4, 1)
-		r.announce(0, shared, exclusive)
-		r.announce(1, shared)
-		r.switchOver()
-		r.HoldWithdrawals(route.IPv4, true)
-		r.sessions[0].withdraw(t, shared, exclusive)
-		r.assertSent(0, 1)
-		r.neighbors[1].SweepStale(route.IPv4)
-		r.assertSent(0, 1)
-		r.HoldWithdrawals(route.IPv4, false)
-		r.assertSent(0, 2)
 	})
 }
 

@@ -122,7 +122,7 @@ func (in *adjRIBIn) restatePrefixes(ids *bitset.Set, matches func(*prefixState) 
 		}
 		in.queries.sent.Add(id)
 		out.advertised.Add(id)
-		if out.backlogs[priorityUrgent].extend(e.position).Add(id); isQuery || !t.hadBackup.Has(id) {
+		if out.backlogs[priorityUrgent].extend(e.position).Add(id); isQuery || t.states.At(id).entry.Source == route.NoSource {
 			e.hold.exemptPrefix(id)
 		}
 	}

@@ -62,9 +62,6 @@ type table struct {
 	attributes intern.Store
 	// replacedCount bounds the number of unreferenced records in attributes.
 	replacedCount int
-	// hadBackup holds the prefixes that have changed in recovery mode while they had a backup
-	// port, or a port that a second path may share.
-	hadBackup bitset.Set
 	// isStoreFull is set from a record that did not fit until the next compaction.
 	isStoreFull bool
 	// unused holds prefixes that had no path at their last selection, of which

@@ -30,10 +30,6 @@ type takeoverSimulation struct {
 	mayLose [simulatedNeighborCount]map[route.Prefix]bool
 	// takeoverSequence is the last one of the previous processor.
 	takeoverSequence, refreshCount uint64
-	// takeoverEntries is the FIB at the start of the current recovery, or nil.
-	takeoverEntries map[route.Prefix]route.Entry
-	// hasLostSource holds the prefixes for which the model has lacked a path of that source since.
-	hasLostSource map[route.Prefix]bool
 	// refreshRequests holds the last request of each connection for IPv4.
 	refreshRequests [simulatedNeighborCount]uint64
 }
@@ -129,10 +125,6 @@ func (s *takeoverSimulation) observeModel() {
 
 func (s *takeoverSimulation) observePrefixes(prefixes iter.Seq[route.Prefix]) {
 	for prefix := range prefixes {
-		isInstalled := func(path modelPath) bool { return path.from.config.Source == s.takeoverEntries[prefix].Source }
-		if s.takeoverEntries != nil && !slices.ContainsFunc(s.getSelectablePaths(prefix, route.NoPort), isInstalled) {
-			s.hasLostSource[prefix] = true
-		}
 		_, best := s.selectRoute(prefix)
 		for index, neighbor := range s.neighbors {
 			if !s.mayLose[index][prefix] && exportPath(prefix, best, neighbor) == "" {
@@ -142,26 +134,7 @@ func (s *takeoverSimulation) observePrefixes(prefixes iter.Seq[route.Prefix]) {
 	}
 }
 
-// observeRemovals allows the loss of a prefix that had no backup port at the takeover, once its source
-// has lost the path and it has left the FIB. The successor cannot know of a path that is newer than the FIB.
-func (s *takeoverSimulation) observeRemovals() {
-	if s.takeoverEntries == nil {
-		return
-	}
-	for _, change := range slices.Concat(s.fib.getBatches()[s.takeoverSequence:]...) {
-		for index := range s.mayLose {
-			if change.Entry.Source == route.NoSource && s.hasLostSource[change.Prefix] && s.takeoverEntries[change.Prefix].Backup == route.NoPort {
-				s.mayLose[index][change.Prefix] = true
-			}
-		}
-	}
-	if !s.isRecovering {
-		s.takeoverEntries = nil
-	}
-}
-
 func (s *takeoverSimulation) checkLostRoutes() {
-	s.observeRemovals()
 	for index, session := range s.sessions {
 		for _, prefix := range session.receiver.takeLostPrefixes() {
 			if !s.mayLose[index][prefix] {
@@ -408,7 +381,6 @@ func (s *takeoverSimulation) takeOver(int) {
 		s.standby = nil
 	}
 	s.loseUnacknowledgedBatches()
-	s.takeoverEntries, s.hasLostSource = s.fib.getEntries(), map[route.Prefix]bool{}
 	clear(s.hasRestarted[:])
 	if s.isRecovering = true; s.standby != nil {
 		s.promoteStandby()

@@ -24,8 +24,6 @@ type worker struct {
 	sourceHeads []int32
 	// awaitedByPort holds, in recovery mode, an awaited neighbor of each port that has one.
 	awaitedByPort []*adjRIBIn
-	// exclusivePorts holds, in recovery mode, the result of listExclusivePorts.
-	exclusivePorts []route.PortID
 	// sourceColumns holds, by SourceID, the index plus 1 of a column of matrix.
 	sourceColumns []int
 	// sourceIDs is the working memory of prefetchPaths.
@@ -81,9 +79,6 @@ func (w *worker) startPass(t *table, isDirty bool) {
 	w.candidates = resize(w.candidates, len(w.topology.neighbors))
 	w.sourceColumns = resize(w.sourceColumns, len(w.topology.neighbors))
 	w.loader.startPass(t)
-	if t.isRecovering {
-		w.exclusivePorts = t.listExclusivePorts(w.topology)
-	}
 	w.awaitedByPort, w.omitsBackupPorts = nil, failpoint.IsEnabled("omit-backup-port")
 	for neighbor := range w.topology.iterateNeighbors {
 		if in := neighbor.received[t.family]; t.isRecovering && in.getResendState().isAwaited {
@@ -326,11 +321,6 @@ func (w *worker) findAwaitedBackup(item *selectionItem, rowIndex int) *Neighbor 
 	return nil
 }
 
-// maySharePort reports whether another neighbor's path may use the port of entry, and so be no backup.
-func (w *worker) maySharePort(entry route.Entry) bool {
-	return w.topology.getAdjRIBIn(entry.Source, w.table.family) != nil && w.exclusivePorts[entry.Source] != entry.Port
-}
-
 // installPath makes path the item's best path, without a backup.
 func (w *worker) installPath(item *selectionItem, path *candidate) {
 	state, source := &item.state, path.view.neighbor.source
@@ -368,9 +358,6 @@ func (w *worker) commitItems() {
 func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	t, state := w.table, &item.state
 	t.setState(item.id, *state)
-	if t.isRecovering && (previous.entry.Backup != route.NoPort || w.maySharePort(previous.entry)) {
-		t.hadBackup.Add(item.id)
-	}
 	isInherited := previous.flags.has(flagInherited)
 	matchesMirror := previous.flags.has(flagInherited|flagUnresolved) && !item.isDisplaced && t.matchesMirror(item.id)
 	isPublished := item.isDisplaced || isInherited || previous.attributeID != state.attributeID
@@ -393,11 +380,6 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 		published.flags = routeIsUrgent
 	case previous.entry.Source == state.entry.Source:
 		published.previousID = previous.attributeID
-	}
-	if state.entry.Source == route.NoSource {
-		if published.flags |= routeIsRemoved; t.hadBackup.Has(item.id) {
-			published.flags |= routeHadBackup
-		}
 	}
 	w.routes = append(w.routes, published)
 }

@@ -8,10 +8,18 @@ import (
 )
 
 // NSR-2, P2: without nonstop routing, an unforced switchover is refused or keeps a restarting neighbor's paths.
-func TestRetainedPathsWithoutNonstopRouting(t *testing.T)        { runUnforcedSwitchover(t, false) }
-func TestRetainedPathsWithoutNonstopRoutingControl(t *testing.T) { runUnforcedSwitchover(t, true) }
+func TestRetainedPathsWithoutNonstopRouting(t *testing.T) {
+	runTakeoverInRestart(t, false, (*router).requestSwitchover)
+}
+func TestRetainedPathsWithoutNonstopRoutingControl(t *testing.T) {
+	runTakeoverInRestart(t, true, (*router).requestSwitchover)
+}
 
-func runUnforcedSwitchover(t *testing.T, isNonstop bool) {
+func TestNewSessionAfterCrashWithoutNonstopRouting(t *testing.T) {
+	runTakeoverInRestart(t, false, (*router).forceTakeover)
+}
+
+func runTakeoverInRestart(t *testing.T, isNonstop bool, replaceActive func(*router)) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -21,7 +29,7 @@ func runUnforcedSwitchover(t *testing.T, isNonstop bool) {
 	r.startConverged()
 	restarting.goOffline(false)
 	time.Sleep(500 * time.Millisecond)
-	t.Log(r.runCommand("switchover"))
+	replaceActive(r)
 	time.Sleep(time.Second)
 	resume := receiver.goOffline(true)
 	r.waitUntil(5*time.Second, "the reset", func() bool { return !receiver.hasRoute(0) })
