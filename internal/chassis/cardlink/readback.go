@@ -3,6 +3,7 @@ package cardlink
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -198,19 +199,27 @@ func (p *Programmer) readFirstSnapshot(sources []source, retryDeadline time.Time
 	isEarlier := func(index int) bool {
 		return index < len(sources) && sources[index].Status.Position != sources[0].Status.Position
 	}
+	// A processor that is slow itself must not start on further cards, since it disconnects all but one.
+	timers, stopTimers := context.WithCancel(context.Background())
+	defer stopTimers()
+	startTimer := func(delay time.Duration) <-chan struct{} {
+		timer, stop := wait.WithRunningTimeout(timers, delay)
+		context.AfterFunc(timer, stop)
+		return timer.Done()
+	}
 	var progressTime atomic.Pointer[time.Time]
 	progressTime.Store(new(time.Now()))
 	finalDeadline := time.Now().Add(max(sources[0].GracePeriod/2, furthestCardTimeout))
 	for index, delay := 0, slowCardTimeout; index < len(sources) || len(running) > 0; {
-		var next <-chan time.Time
+		var next <-chan struct{}
 		furthestDeadline := wait.GetEarlierDeadline(progressTime.Load().Add(furthestCardTimeout), finalDeadline)
 		switch now := time.Now(); {
 		case isEarlier(index) && len(running) > 0 && now.Before(furthestDeadline):
-			next = time.After(furthestDeadline.Sub(now))
+			next = startTimer(furthestDeadline.Sub(now))
 		case isEarlier(index) && now.Before(retryDeadline):
 			return fib.Snapshot{}, false
 		case index < len(sources):
-			running[index], next = sources[index], time.After(delay)
+			running[index], next = sources[index], startTimer(delay)
 			go func(index int) {
 				snapshot, err := readSnapshot(sources[index].connection, func() {
 					if !isEarlier(index) {
