@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,14 +42,6 @@ func newSwitchoverCommand() *cobra.Command {
 	})
 }
 
-// hasUnprotectableSession reports whether the standby is synchronized, and the router
-// has a session without graceful restart that no wait would protect.
-func hasUnprotectableSession(status api.Redundancy) bool {
-	return status.StandbySynchronized && slices.ContainsFunc(status.UnprotectedSessions, func(session api.UnprotectedSession) bool {
-		return session.Reason == api.ReasonUnprotectable
-	})
-}
-
 func waitForTakeover(ctx context.Context, client *api.Client, previous fabric.Epoch, waitsUntilReady bool) (api.Redundancy, error) {
 	state := "no new epoch has started"
 	for ; ctx.Err() == nil; time.Sleep(requestRetryInterval) {
@@ -59,7 +50,7 @@ func waitForTakeover(ctx context.Context, client *api.Client, previous fabric.Ep
 		case err != nil || status.Role != api.RoleActive || status.Epoch.Compare(previous) <= 0:
 		case waitsUntilReady && (status.Recovery == nil || status.Recovery.InProgress):
 			state = "recovery is still in progress"
-		case waitsUntilReady && !status.Ready && !hasUnprotectableSession(status):
+		case waitsUntilReady && !status.Ready && !status.HasUnprotectableSession():
 			state = status.Reason
 		default:
 			return status, nil

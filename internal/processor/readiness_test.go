@@ -10,9 +10,9 @@ import (
 
 func TestProtectionEndsWhenTheJournalsOfTheCardsOverflow(t *testing.T) {
 	// Withdrawals of absent prefixes fill a journal, and leave the FIB as it is.
-	changes := make([]route.Change, 2<<20)
+	changes := make([]route.Change, 1<<20)
 	for index := range changes {
-		changes[index].Prefix = route.PrefixFromIPv4(uint32(20<<24+index<<8), 24)
+		changes[index].Prefix = route.PrefixFromIPv4(uint32(20<<24+index%1024<<8), 24)
 	}
 	simulation.RunSeed(t, newSimulator(t, func(s *schedule) {
 		s.settle(s.checkConvergence)

@@ -89,7 +89,7 @@ func queryRouter[Result any](r *router, arguments ...string) Result {
 func (r *router) waitUntilReady() api.Redundancy {
 	r.t.Helper()
 	return waitForResult(r, "the router is ready for a switchover", func(status api.Redundancy) bool {
-		return status.Ready && isRecovered(status)
+		return (status.Ready || status.HasUnprotectableSession()) && isRecovered(status)
 	}, "show", "redundancy")
 }
 
