@@ -1,9 +1,11 @@
 package processor
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
@@ -23,6 +25,12 @@ type topology struct {
 func (a *active) applyConfig(compiled compiledConfig) {
 	previous := a.topology.Load()
 	next := assignLayout(compiled, a.programmer.GetDirectory(), previous.layout)
+	var reconfigurations []func()
+	for address, neighbor := range previous.neighbors {
+		if next.keepsNeighbor(previous.layout, address) {
+			reconfigurations = append(reconfigurations, neighbor.prepareCommit(previous.layout, next))
+		}
+	}
 	a.removeNeighbors(previous, next)
 
 	a.mutex.Lock()
@@ -30,16 +38,24 @@ func (a *active) applyConfig(compiled compiledConfig) {
 	a.startSessions(next, inheritance{})
 	a.mutex.Unlock()
 
-	for address, neighbor := range previous.neighbors {
-		if next.keepsNeighbor(previous.layout, address) {
-			neighbor.reconfigure(previous.layout, next)
-		}
+	for _, reconfigure := range reconfigurations {
+		reconfigure()
 	}
 	if slices.ContainsFunc(previous.config.Ports, func(port config.Port) bool { return next.portIDs[port.Name] == 0 }) {
 		// The next commit may reuse the ID of a removed port.
-		_ = a.rib.Sync(a.ctx) // It fails only when the epoch ends.
+		a.waitForRemovedRoutes()
 	}
 	a.logger.Info("config applied", "revision", compiled.revision)
+}
+
+// removalTimeout bounds the wait for the replacement of removed routes, which may need the evaluation of
+// new policies. The rest of the commit and its rollback must not wait for that. Selection replaces them anyway.
+const removalTimeout = 2 * time.Second
+
+func (a *active) waitForRemovedRoutes() {
+	ctx, cancel := context.WithTimeout(a.ctx, removalTimeout)
+	defer cancel()
+	_ = a.rib.Sync(ctx) // It fails only at the timeout or the end of the epoch.
 }
 
 // removeNeighbors ends the sessions that next does not keep, and frees their sources once the
@@ -60,7 +76,7 @@ func (a *active) removeNeighbors(previous *topology, next *layout) {
 	a.mutex.Lock()
 	a.configureTables(next)
 	a.mutex.Unlock()
-	if a.rib.Sync(a.ctx) == nil {
+	if a.waitForRemovedRoutes(); a.ctx.Err() == nil {
 		for _, neighbor := range removed {
 			neighbor.releaseSource()
 		}

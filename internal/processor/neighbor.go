@@ -1,6 +1,7 @@
 package processor
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -124,12 +125,20 @@ func (n *neighbor) dial(ctx context.Context) (net.Conn, error) {
 	return relay, nil
 }
 
-func (n *neighbor) reconfigure(previous, current *layout) {
+// prepareCommit makes the routes of a session that the commit ends go in the same step as its other
+// changes. It returns the function that applies the commit to the session, after the tables and the cards.
+func (n *neighbor) prepareCommit(previous, current *layout) (reconfigure func()) {
 	configured := current.config.FindNeighbor(n.address)
 	resetReason := config.GetResetReason(previous.config.Router, current.config.Router, n.address)
-	n.peer.Reconfigure(session.NewConfig(current.config.Router, configured), resetReason)
-	if err := n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes); err != nil {
-		n.peer.Fail(err)
+	limitError := n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes)
+	if resetReason != "" || limitError != nil {
+		n.routes.PrepareReset()
+	}
+	return func() {
+		n.peer.Reconfigure(session.NewConfig(current.config.Router, configured), resetReason)
+		if err := cmp.Or(limitError, n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes)); err != nil {
+			n.peer.Fail(err)
+		}
 	}
 }
 

@@ -144,9 +144,11 @@ func (out *adjRIBOut) scheduleTable() {
 	e, since := &out.table.export, out.beginTransfer()
 	var current bitset.Set
 	current.AddSet(&e.present)
-	current.RemoveSet(&e.outdated)
+	if !out.acceptsOutdatedRoutes() {
+		current.RemoveSet(&e.outdated)
+		out.postponed.extend(since).AddSet(&e.outdated)
+	}
 	out.backlogs[priorityBulk].extend(since).AddSet(&current)
-	out.postponed.extend(since).AddSet(&e.outdated)
 	if out.holdsStaleRoutes {
 		out.backlogs[priorityUrgent].extend(since).AddSet(&e.displaced)
 	}
@@ -333,7 +335,7 @@ func (out *adjRIBOut) claimBatch(encoder *encoder, priority priority) bool {
 	}
 	dirty := out.chooseDirtySet(priority)
 	out.isLagging, out.fairness.prefersBacklog[priority] = false, dirty == &out.group.pending[priority]
-	out.table.newBatch(dirty, encoder)
+	out.table.newBatch(dirty, encoder, dirty == &out.backlogs[priority] && out.acceptsOutdatedRoutes())
 	out.group.distributeBatch(encoder, priority, dirty)
 	return true
 }
@@ -346,7 +348,7 @@ func (out *adjRIBOut) isIdle(priority priority) bool {
 // findSetWithAll returns the member's set from which it could have taken batch, or nil.
 func (out *adjRIBOut) findSetWithAll(batch *exportBatch, priority priority) *dirtySet {
 	dirty := &out.backlogs[priority]
-	if out.isLagging || !dirty.HasAll(&batch.prefixes) || !dirty.HasAll(&batch.outdated) {
+	if out.isLagging || !dirty.HasAll(&batch.prefixes) || !dirty.HasAll(&batch.outdated) || batch.includesOutdated && !out.acceptsOutdatedRoutes() {
 		return nil
 	}
 	return dirty

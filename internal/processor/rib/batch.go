@@ -24,7 +24,9 @@ type exportBatch struct {
 	holdsWithdrawals bool
 	holdRequestCount uint64
 	// outdated holds the prefixes that were due as well, but await their selection under the current config.
-	outdated bitset.Sparse
+	// With includesOutdated they are in prefixes instead.
+	outdated         bitset.Sparse
+	includesOutdated bool
 	// startByteCount is exportTable.sharedByteCount at that time.
 	startByteCount int64
 	// readIndex orders the batches by the time at which their routes were read.
@@ -126,14 +128,16 @@ func (b *exportBatch) getMessageIDs(index int) []uint32 {
 
 // newBatch reads the routes of the next prefixes of dirty into encoder. The caller
 // holds exportTable.mutex.
-func (t *table) newBatch(dirty *dirtySet, encoder *encoder) {
+func (t *table) newBatch(dirty *dirtySet, encoder *encoder, includesOutdated bool) {
 	e, limits := &t.export, &t.rib.exporter.limits
 	batch := &exportBatch{
 		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
 		startByteCount: e.sharedByteCount.Load(), readIndex: t.rib.exporter.batchCount.Add(1), encoded: make(chan struct{}),
 	}
 	encoder.batch, encoder.ids = batch, dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position, limits.batchSize)
-	encoder.ids, batch.outdated = e.removeOutdatedRoutes(encoder.ids)
+	if batch.includesOutdated = includesOutdated && e.outdated.Len() > 0; !includesOutdated {
+		encoder.ids, batch.outdated = e.removeOutdatedRoutes(encoder.ids)
+	}
 	encoder.attributeIDs = resize(encoder.attributeIDs, len(encoder.ids))
 	e.attributeIDs.Prefetch(encoder.ids[:min(len(encoder.ids), limits.smallBatchSize)])
 	for position, id := range encoder.ids {

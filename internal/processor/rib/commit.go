@@ -21,7 +21,7 @@ type Transaction struct {
 //
 // Commit evaluates no policy. It marks the affected prefixes as outdated, and each one
 // moves to the latest config at its next selection, for which the reselector provides.
-// Until then it keeps its FIB entry, and is not announced.
+// Until then it keeps its FIB entry, and is announced only to the neighbors that the commit leaves as they were.
 func (r *RIB) Commit(edit func(*Transaction)) {
 	tx := &Transaction{rib: r, configs: map[*Neighbor]NeighborConfig{}}
 	r.configuration.Lock()
@@ -114,6 +114,9 @@ func (t *table) startConfigVersion() {
 	e := &t.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.outdated.Len() == 0 {
+		e.baseVersion, e.isBehindPredecessor = e.configVersion, false
+	}
 	e.configVersion++
 	e.outdated.AddSet(&t.outdated)
 	t.outdated.AddSet(&e.outdated) // A selection that is still unpublished has the previous version.

@@ -292,3 +292,33 @@ func TestPathCacheDistinguishesRulesAndRouterIDs(t *testing.T) {
 		assertEqual(t, "router ID", loadKey().routerID, 7)
 	})
 }
+
+func TestTransferUnderUnchangedExportDoesNotWaitForEvaluation(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.announce(0, customerPrefixes...)
+		blockReselector(t.Context(), r.RIB)
+		commitPolicies(r.neighbors, compileTagPolicy(1), policy.AcceptAll, policy.AcceptAll)
+		r.sessions[2].close()
+		r.open(2)
+		r.sessions[2].AllowEndOfRIB(route.IPv4)
+		r.assertSent(len(customerPrefixes), 0)
+		assertEqual(t, "End-of-RIB count", len(r.sessions[2].receiver.countAtEndOfRIB), 1)
+	})
+}
+
+func TestRoutesOfResetSessionGoWithItsCommit(t *testing.T) {
+	runWithTags(t, func(t *testing.T, r *testRouter, _ *testStandby) {
+		r.neighbors[1].PrepareReset()
+		commitPolicies(r.neighbors, policy.AcceptAll, policy.AcceptAll, policy.AcceptAll)
+		r.announce(1, transitPrefixes...)
+		assertEqual(t, "route count", len(r.sessions[2].receiver.getRoutes()), len(customerPrefixes))
+	})
+}
+
+func TestWalkAdvertisedMixesNoConfigs(t *testing.T) {
+	runWithTags(t, func(t *testing.T, r *testRouter, _ *testStandby) {
+		blockReselector(t.Context(), r.RIB)
+		commitTags(r.neighbors, 1, 2)
+		assertEqualMaps(t, "WalkAdvertised", listAdvertised(r.neighbors[2]), r.sessions[2].receiver.getRoutes())
+	})
+}

@@ -175,9 +175,11 @@ func (x *streamExporter) bufferChunk(out *adjRIBOut, task *exportTask) error {
 	}
 	err := ErrClosed
 	x.stream.rib.runShared(func() {
-		// Reclamation does not protect the prefix IDs of a closed stream.
+		// Reclamation does not protect the prefix IDs of a detached stream.
 		if !x.stream.isClosed() {
-			x.appendChunk(out, task)
+			if !x.stream.isDetached.Load() {
+				x.appendChunk(out, task)
+			}
 			err = nil
 		}
 	})

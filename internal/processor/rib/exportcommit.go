@@ -57,6 +57,27 @@ func (out *adjRIBOut) scheduleComparison(previousRules *exportRules) {
 	}
 }
 
+// predatesCommits reports whether the neighbor's rules and session settings are those of every outdated route's config.
+func (out *adjRIBOut) predatesCommits() bool {
+	return out.stream.neighbor.exportVersion.Load() <= out.table.export.baseVersion && len(out.unchecked) == 0
+}
+
+// acceptsOutdatedRoutes reports whether a transfer need not wait for the evaluation of a commit.
+func (out *adjRIBOut) acceptsOutdatedRoutes() bool {
+	return out.predatesCommits() && !out.table.export.isBehindPredecessor
+}
+
+// findSentRules returns the rules that apply to the published route of id, or nil if its config has none for the neighbor.
+func (out *adjRIBOut) findSentRules(id uint32) *exportRules {
+	if unchecked := out.findUnchecked(id); unchecked != nil {
+		return unchecked.rules
+	}
+	if out.table.export.outdated.Has(id) && !out.predatesCommits() {
+		return nil
+	}
+	return out.group.rules
+}
+
 // inheritCommit drops what a standby has assumed about the neighbor's outdated routes, because the
 // previous processor may have been further. They count as advertised until their export shows otherwise.
 func (out *adjRIBOut) inheritCommit() {

@@ -32,6 +32,10 @@ type exportTable struct {
 	// is unpublished and may differ. Writers of configVersion also hold the selection lock.
 	outdated      bitset.Set
 	configVersion uint32
+	// baseVersion is the oldest version that an outdated route may follow. isBehindPredecessor is
+	// set if neighbors may hold newer routes than the outdated ones, from the previous processor.
+	baseVersion         uint32
+	isBehindPredecessor bool
 	// displaced holds the prefixes that lost the route they had at the crash.
 	displaced bitset.Set
 	// inherited holds the prefixes that were outdated or had unknown attributes at a promotion, and
@@ -153,7 +157,7 @@ func (t *table) encodeSmallBatches() {
 					if !isDue() {
 						return false
 					}
-					t.newBatch(dirty, encoder)
+					t.newBatch(dirty, encoder, false)
 					group.distributeBatch(encoder, priority, dirty)
 					return true
 				})

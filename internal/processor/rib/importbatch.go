@@ -199,6 +199,9 @@ func (b *importBatch) applyFamily(s *Stream, in *adjRIBIn, routes *routeBatch) e
 		}
 	}()
 	return s.writeAdjRIBIn(in, func() error {
+		if s.isDetached.Load() {
+			return nil
+		}
 		err := b.classifyRoutes(in, routes)
 		if err == nil && s.rib.isStandby.Load() {
 			// Old input over a newer copy can exceed MaximumPrefixes. A successor checks the result.

@@ -361,11 +361,11 @@ func TestSmallLeaksDoNotResetTheOnlyTransit(t *testing.T) {
 	runWithLimits(t, 6, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
 		r.importer.limiter.minPrefixCount = 50_000
 		r.importer.limiter.updateLimits(r.RIB)
-		for index, count := range []int{10_000, 8900, 9500, 8900, 8900, 8900} {
+		for index, count := range []int{10_000, 8900, 8900, 9500, 8900, 8900} {
 			r.importUpdates(t, index, makePath(index, 1).appendUpdates(nil, true, makePrefixes(index*10_000, count)))
 			waitUntilIdle()
 		}
-		r.assertEvicted(t, 2)
+		r.assertEvicted(t, 3)
 	})
 }
 

@@ -32,6 +32,10 @@ type Neighbor struct {
 	hasLinkLocalPeer atomic.Bool
 	// awaitsRemoval is set from PrepareRemoval until RemoveNeighbor.
 	awaitsRemoval atomic.Bool
+	// awaitsReset is set from PrepareReset until Reconfigure.
+	awaitsReset atomic.Bool
+	// exportVersion is the configVersion from which the neighbor has had its export rules and session settings.
+	exportVersion atomic.Uint32
 
 	receivedUpdateCount, sentUpdateCount atomic.Uint64
 	routeChangeCount                     atomic.Uint64
@@ -59,7 +63,7 @@ func (tx *Transaction) AddNeighbor(config NeighborConfig) *Neighbor {
 		n.received[family].isAwaited = r.selector.isLoading
 	}
 	r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, n) })
-	tx.changesRules = true
+	tx.ChangeSession(n)
 	return n
 }
 
@@ -73,6 +77,39 @@ func (r *RIB) AddNeighbor(config NeighborConfig) (added *Neighbor) {
 // received and sent. Source, Address and AS must not change.
 func (tx *Transaction) Reconfigure(n *Neighbor, config NeighborConfig) {
 	tx.configs[n], tx.changesRules = config, true
+	if !config.hasSameExport(&n.config) {
+		tx.ChangeSession(n)
+	}
+	if n.awaitsReset.Swap(false) {
+		n.mutex.Lock()
+		if n.stream != nil {
+			n.stream.detach()
+		}
+		n.mutex.Unlock()
+		tx.flushNeighbor(n)
+	}
+}
+
+// ChangeSession states that the earlier configs did not allow the session that n has from now on,
+// so that it must be sent none of their routes.
+func (tx *Transaction) ChangeSession(n *Neighbor) {
+	tx.changesRules = true
+	n.exportVersion.Store(tx.rib.tables[route.IPv4].export.configVersion + 1)
+}
+
+// PrepareReset makes the next Reconfigure delete the neighbor's routes, and end the import and export
+// of its stream without an error. The caller must then reset the session.
+func (n *Neighbor) PrepareReset() {
+	n.awaitsReset.Store(true)
+}
+
+func (tx *Transaction) flushNeighbor(n *Neighbor) {
+	tx.changesRules = true
+	for family, in := range n.received {
+		in.modify(in.markPathsOutdated)
+		n.Flush(route.Family(family))
+		tx.rib.importer.compactor.request(in)
+	}
 }
 
 // malformedLogInterval is the shortest time between two log lines about one neighbor's malformed UPDATEs.
@@ -95,7 +132,7 @@ func (n *Neighbor) setConfig(config NeighborConfig) {
 	n.maximumPrefixes.Store(int64(config.MaximumPrefixes))
 	n.maximumAttributeBytes.Store(int64(config.MaximumAttributeBytes))
 	n.hasLinkLocalPeer.Store(isLinkScoped(n.rib.topology.Load().getPort(config.Port).Peers[route.IPv6]))
-	if n.stream != nil {
+	if n.stream != nil && !n.stream.isDetached.Load() {
 		n.stream.joinGroups()
 	}
 }
@@ -113,13 +150,8 @@ func (tx *Transaction) RemoveNeighbor(n *Neighbor) {
 	n.closeStream()
 	n.mutex.Unlock()
 	n.awaitsRemoval.Store(false)
-	for family, in := range n.received {
-		in.modify(in.markPathsOutdated)
-		n.Flush(route.Family(family))
-		r.importer.compactor.request(in)
-	}
+	tx.flushNeighbor(n)
 	if r.topology.Load().neighbors[n.source] == n {
 		r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, nil) })
 	}
-	tx.changesRules = true
 }

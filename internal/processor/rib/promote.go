@@ -163,6 +163,7 @@ func (t *table) promote(promotion *Promotion) {
 	journal := journalReader{mirror: t.mirror, ids: t.mirror.listChangesAfter(minSequence), lists: map[uint64]*bitset.Sparse{}}
 	e.inherited.AddSet(unknown)
 	e.inherited.AddSet(&e.outdated)
+	e.isBehindPredecessor = true
 	for _, id := range journal.ids {
 		e.inherited.Remove(id)
 	}

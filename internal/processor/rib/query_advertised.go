@@ -30,12 +30,12 @@ func (n *Neighbor) WalkAdvertised(family route.Family) iter.Seq[Route] {
 func (out *adjRIBOut) encodePath(e *encoder, id uint32, receiver route.SourceID) []Path {
 	t := out.table
 	t.export.mutex.Lock()
-	if out.group == nil || !t.export.present.Has(id) {
+	if out.group == nil || !t.export.present.Has(id) || out.findSentRules(id) == nil {
 		t.export.mutex.Unlock()
 		return nil
 	}
 	field, attributeID := out.nextHop, *t.export.attributeIDs.At(id)
-	e.rules = out.group.rules
+	e.rules = out.findSentRules(id)
 	t.export.mutex.Unlock()
 	e.batch, e.ids, e.attributeIDs = new(exportBatch), append(e.ids[:0], id), append(e.attributeIDs[:0], attributeID)
 	e.encodeBatch(t)

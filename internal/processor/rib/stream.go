@@ -21,6 +21,8 @@ type Stream struct {
 	firstWriteSize int
 	// hasUrgentOutput is set while Export has encoded an urgent change but not written it.
 	hasUrgentOutput atomic.Bool
+	// isDetached makes Import discard its routes.
+	isDetached atomic.Bool
 	// closed is closed by closeStream.
 	closed chan struct{}
 	input  *streamInput
@@ -137,11 +139,19 @@ func (n *Neighbor) closeStream() {
 		return
 	}
 	close(n.stream.closed)
-	for _, out := range n.stream.sent {
-		n.sent[out.table.family].Store(nil)
+	n.stream.detach()
+	n.stream = nil
+}
+
+// detach separates the stream from the tables. The caller holds the neighbor's mutex.
+func (s *Stream) detach() {
+	if s.isDetached.Swap(true) {
+		return
+	}
+	for _, out := range s.sent {
+		s.neighbor.sent[out.table.family].Store(nil)
 		out.table.export.mutex.Lock()
 		out.leaveGroup()
 		out.table.export.mutex.Unlock()
 	}
-	n.stream = nil
 }

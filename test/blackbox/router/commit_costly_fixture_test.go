@@ -1,0 +1,44 @@
+//go:build blackbox
+
+package router
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+var costlyTableSize = getIntegerSetting("COSTLY_TABLE_SIZE", 100_000)
+
+// startCostlyPolicyRouter loads 20 feeds of the same prefixes, of which the first is the best. It then edits
+// r.config so that they import through a policy of termCount as_path terms, which changes no route.
+func startCostlyPolicyRouter(t *testing.T, termCount int) (r *router, observer *speaker, feeds []*speaker) {
+	r = newSerialRouter(t)
+	r.setGracePeriod(5 * time.Second)
+	observer = r.addSpeaker(64502, speakerOptions{})
+	prefixes := generatePrefixes(0, costlyTableSize)
+	for index := range 20 {
+		feed := r.addSpeaker(uint32(64600+index), speakerOptions{restartTime: time.Second})
+		feed.neighbor["export"], feed.sendRoutes = "reject", func() { feed.sendFullFeed(prefixes) }
+		feeds = append(feeds, feed)
+	}
+	r.startRouter()
+	waitForValue(t, "the path count", r.countPaths, costlyTableSize*len(feeds))
+	waitForValue(t, "the observer's route count", observer.countRoutes, costlyTableSize)
+	r.waitUntilReady()
+	var terms []fields
+	for index := range termCount {
+		terms = append(terms, fields{"match": fields{"as_path": fmt.Sprintf("_%d_", 200_001+index)}, "action": "reject"})
+	}
+	r.config["policies"] = fields{"from-transit": append(terms, fields{"action": "accept"})}
+	for _, feed := range feeds {
+		feed.neighbor["import"] = "from-transit"
+	}
+	return r, observer, feeds
+}
+
+// startCommit commits r.config without waiting for the command, and returns after 2 s.
+func (r *router) startCommit(options ...string) {
+	go r.tryCommand(append([]string{"config", "commit", r.writeConfig()}, options...)...)
+	time.Sleep(2 * time.Second)
+}
