@@ -5,4 +5,4 @@
 - **Cause:** Both timelines have one history ID, and the highest version wins.
 - **Fix:** Before each start, the supervisor compares the process's vote with the other disks (`supervisor/diverged_vote.go`). A version that this router cannot have published is archived, and then restored or refused like any backup. A new ID for a new state directory was rejected, because it misses a copy of the whole directory. The first attempt accepted an epoch that any other disk had, so two later disks vouched for each other. It now counts the disks that lack the epoch. A boot of a router with one card cannot tell such a disk from an acknowledged version with one bad disk, and keeps it.
 - **Cost:** Up to nine small reads before each start of a process. Not measured.
-- **Tests:** `router/TestDiskOfForkedHistory`, `router/TestBootWithDiskOfForkedHistory`
+- **Tests:** `router/TestDiskOfForkedHistory`, `router/TestBootWithDiskOfForkedHistory`. `router/TestOneCardBootWithForkedDisk` is the expected failure.

@@ -31,10 +31,10 @@ func runForkedHistory(t *testing.T, startsWithOlderDisk bool) {
 func TestDiskOfForkedHistory(t *testing.T)        { runForkedHistory(t, true) }
 func TestDiskOfForkedHistoryControl(t *testing.T) { runForkedHistory(t, false) }
 
-// All disks return to an older copy. After a commit, the router boots with one later disk of each kind.
-func TestBootWithDiskOfForkedHistory(t *testing.T) {
+// runBootWithLaterDisks returns all disks to an older copy, commits, and boots with the later disks of processNames.
+func runBootWithLaterDisks(t *testing.T, cardCount int, processNames string) {
 	r := newRouter(t)
-	s := startEightCardRouter(r, 0)
+	s := startRouterWithHistory(r, cardCount, 0)
 	olderPath := r.copyDisk(".")
 	for range 3 {
 		r.waitUntilReady()
@@ -47,7 +47,12 @@ func TestBootWithDiskOfForkedHistory(t *testing.T) {
 	r.waitUntilReady()
 	r.commitOriginatedPrefix(thirdPrefix)
 	r.stopSupervisor(syscall.SIGTERM)
-	r.runShell(laterPath, `rm -r processor-1 card-7; cp -a "$BACKUP"/processor-1 "$BACKUP"/card-7 .`)
+	r.runShell(laterPath, `for name in `+processNames+`; do rm -r $name; cp -a "$BACKUP/$name" .; done`)
 	r.startSupervisor()
 	assertRunningConfig(r, s, thirdPrefix)
 }
+
+func TestBootWithDiskOfForkedHistory(t *testing.T) { runBootWithLaterDisks(t, 8, "processor-1 card-7") }
+
+func TestOneCardBootWithForkedDisk(t *testing.T)        { runBootWithLaterDisks(t, 1, "processor-1") }
+func TestOneCardBootWithForkedDiskControl(t *testing.T) { runBootWithLaterDisks(t, 2, "processor-1") }

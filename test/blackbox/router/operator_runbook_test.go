@@ -44,7 +44,11 @@ func (r *router) commitOriginatedPrefix(prefix netip.Prefix) {
 
 // startEightCardRouter starts r with firstPrefix, commits secondPrefix, and switches over switchoverCount times.
 func startEightCardRouter(r *router, switchoverCount int) *speaker {
-	r.config["chassis"].(fields)["card_count"] = 8
+	return startRouterWithHistory(r, 8, switchoverCount)
+}
+
+func startRouterWithHistory(r *router, cardCount, switchoverCount int) *speaker {
+	r.config["chassis"].(fields)["card_count"] = cardCount
 	s := r.addSpeaker(64501, speakerOptions{})
 	r.setOriginatedPrefix(firstPrefix)
 	r.startRouter()
