@@ -28,7 +28,9 @@ type handover struct {
 	lossTime time.Time
 	// vacancy is for how long no successor has been alive. It excludes pauses of the card.
 	vacancy time.Duration
-	timer   *time.Timer
+	// lastCheckTime is the time up to which vacancy has been counted.
+	lastCheckTime time.Time
+	timer         *time.Timer
 }
 
 // SetSuccessorTimeout applies cardlink.Settings.SuccessorTimeout.
@@ -57,7 +59,7 @@ func (c *connection) startHandover(silenceTime time.Time) {
 	if c.handover.timer != nil {
 		return
 	}
-	c.handover = handover{lossTime: time.Now(), timer: time.AfterFunc(handoverPollInterval, c.checkHandover)}
+	c.handover = handover{lossTime: time.Now(), lastCheckTime: time.Now(), timer: time.AfterFunc(handoverPollInterval, c.checkHandover)}
 	if silenceTime.IsZero() {
 		return
 	}
@@ -84,7 +86,8 @@ func (c *connection) checkHandover() {
 		return
 	}
 	state, elapsed := c.succession.Load(), time.Since(c.handover.lossTime)
-	if c.handover.vacancy += handoverPollInterval; c.hasSuccessor(state) {
+	c.handover.vacancy += min(time.Since(c.handover.lastCheckTime), 2*handoverPollInterval)
+	if c.handover.lastCheckTime = time.Now(); c.hasSuccessor(state) {
 		c.handover.vacancy = 0
 	}
 	hasDeadline := state.timeout > cardlink.ContinuationTimeout
@@ -95,6 +98,8 @@ func (c *connection) checkHandover() {
 		go func() { c.terminate(c.getShutdownNotification()) }()
 	case c.handover.vacancy >= cardlink.ContinuationTimeout && !isTooLateForReset:
 		c.abortLocked()
+	case c.handover.vacancy < cardlink.ContinuationTimeout:
+		c.handover.timer.Reset(min(handoverPollInterval, cardlink.ContinuationTimeout-c.handover.vacancy))
 	default:
 		c.handover.timer.Reset(handoverPollInterval)
 	}
