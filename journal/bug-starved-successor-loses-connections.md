@@ -15,3 +15,8 @@ A late close would start a neighbor's restart timer late, against P2. A card the
 **Cost.** Routing can stand still for up to 10 s where a replacement would have restarted the sessions after 1 s. A standby that needs longer still loses them. `scenarios/long/takeover-wave.yaml` was not run again.
 
 **Tests.** `TestConnectionWaitsForALiveSuccessor` and `TestConnectionEndsIfNoSuccessorContinuesIt` in `relay`, `cardlink.TestRoutesWithoutGracefulRestartWaitForALiveSuccessor`, `consensus.TestReplacementOfTheActiveProcessorWaitsForALiveStandby`, and the black-box test `TestSlowSuccessor`.
+
+**Found in the fix** by an independent tester, a model.
+
+- The replacement outbid the standby in 4 of about 190 crashes, because the standby's own failed claim ended its wait. A new process now waits whichever slot the last epoch names. The machine's test covers that; the black-box test is `TestReplacementWaitsForAStarvedCandidate`.
+- **Open, and caused by the fix.** A late replacement without tables closes the kept connections, which starts the neighbors' timers that late. If it dies too, they keep the routes past the cards' deadline. A Cease would instead withdraw routes within the grace period. `TestLateCloseByReplacement` shows it.

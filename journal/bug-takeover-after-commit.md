@@ -14,6 +14,6 @@
 
 **Rejected.** Taking over with the old config and applying the new one afterwards would resend routes that an acknowledged commit forbids. Clearing `ready` during the compilation does nothing for a crash.
 
-**Cost.** A commit also waits for the standby to parse it. Not measured.
+**Cost.** A commit also waits for the standby to parse it: 11.9 s instead of 6.1 s for 1M list entries, in one run by a tester, a model. That used up 5 s of a confirmation's timeout, so a confirmed commit does not wait, and relies on the cards.
 
 **Tests.** `processor.TestSuccessorThatStillCompilesTheConfigContinuesTheConnections` and `redundancy.TestStandbyPreparesAConfigBeforeItIsCommitted`; the black-box tests `TestCrashAfterCommitOfLargeConfig`, `TestSwitchoverAfterLargeCommit` and `TestCrashAfterPolicyCommit`.

@@ -13,3 +13,8 @@
 **Cost.** Time was not measured. A session that a commit resets during a takeover used to restart gracefully in some orders, and now always loses its routes, as in any commit.
 
 **Tests.** `TestSuccessorResetsTheConnectionsThatPrecedeTheConfigOfItsTables` and `TestSuccessorEndsTheSessionThatACommitWouldHaveEnded` in `processor`; the black-box tests `TestCrashDuringApply`, `TestSwitchoverDuringRollback` and `TestCrashDuringFamilyRemoval`. The second test at first failed in 4 of 10 runs, because it recorded the expected gap in a neighbor's routes before later churn.
+
+**Found in the fix** by an independent tester, a model.
+
+- **Open, after one attempt.** A session's end can reach the cards' directory before its Cease reaches the relay, so 11 to 27 of 30 removed neighbors got a bare close. The successor now sends a Cease on each such connection that it holds. `TestCrashDuringRemovalLosesNoCease` still fails in all four rounds, two of them with 5 and 8 such neighbors. Our guess is that the standby had already dropped those sessions. The card could send the Cease itself whenever it resets a connection whose directory entry is down.
+- **Open, not attempted.** A session that is not continued keeps its routes until its deadline, because the cards' directory has no hash of its settings (`TestCrashDuringCommitResetsUnprotectedSession`).

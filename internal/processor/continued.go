@@ -46,6 +46,6 @@ func (a *active) checkContinued(current *layout, inherited *inheritance) {
 
 func (a *active) resetContinued(continued *replication.Continued, code bgp.ErrorCode) {
 	err := continued.Relay.Terminate(encodeHardCease(code, continued.Negotiated))
-	a.logger.Info("the committed config resets the session", "neighbor", continued.Neighbor, "cease", code.String(), "error", err)
+	a.logger.Info("the takeover resets the session", "neighbor", continued.Neighbor, "cease", code.String(), "error", err)
 	_ = continued.Relay.Close() // After an error the card resets the connection.
 }

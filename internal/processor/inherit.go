@@ -9,6 +9,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
@@ -45,6 +46,7 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 		inherited.config = held.layout.config
 		tail, continued, err := state.TakeOver(a.ctx, replication.Successor{
 			Endpoint: a.endpoint, Epoch: a.epoch, Programmer: a.programmer, Logger: a.logger,
+			SendCease: func(ended *replication.Continued) { a.resetContinued(ended, bgp.AdministrativeReset) },
 		})
 		if err == nil {
 			a.tables, a.rib = held, held.rib

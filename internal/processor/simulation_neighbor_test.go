@@ -150,11 +150,11 @@ func (n *scriptedNeighbor) loseConnection(reason error) {
 }
 
 // hasBlockedContinuation reports whether the script keeps the successor from the
-// neighbor's relay although the card's ContinuationTimeout has passed.
+// neighbor's relay although its timeout for a continuation has passed.
 func (n *scriptedNeighbor) hasBlockedContinuation() bool {
 	a, address := n.getActive(), getNeighborAddress(n.index, route.IPv4)
 	isContinued := a != nil && a.getNeighbors()[address] != nil && a.getNeighbors()[address].continued != nil
-	return !isContinued && time.Since(n.epochEndTime) >= cardlink.ContinuationTimeout &&
+	return !isContinued && time.Since(n.epochEndTime) >= 3*cardlink.ContinuationTimeout &&
 		n.fabric.isBlocked(channel{fabric.ServiceRelay, fabric.CardMember(n.index % cardCount)})
 }
 

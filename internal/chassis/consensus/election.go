@@ -124,10 +124,15 @@ func (m *Machine) SetStandbyTimeout(timeout time.Duration) { m.standbyTimeout = 
 // does not answer the handshake of a new process.
 func (m *Machine) waitsForStandby() bool {
 	isWaiting := func(card peer) bool { return m.runningTime-m.election.vacantSince < card.StandbyTimeout }
-	if m.record.Epoch.IsZero() || m.record.Epoch.Holder() != m.self || !slices.ContainsFunc(m.peers, isWaiting) {
+	if m.record.Epoch.IsZero() || !slices.ContainsFunc(m.peers, isWaiting) {
 		return false
 	}
-	return m.isOtherProcessorCapable() && (!m.getOtherProcessor().reachable || m.isOtherProcessorPreferred())
+	other := m.getOtherProcessor()
+	if m.record.Epoch.Holder() != m.self {
+		// A new process has followed no epoch, so this one may be a failed claim of the standby.
+		return m.cause == CauseStart && (!other.reachable || other.Cause != CauseStart) && m.isOtherProcessorCapable()
+	}
+	return m.isOtherProcessorCapable() && (!other.reachable || m.isOtherProcessorPreferred())
 }
 
 // hasIncumbentExited reports whether the holder of exitedEpoch has just exited, and

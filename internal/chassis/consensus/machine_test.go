@@ -73,8 +73,14 @@ func TestStandbyIsACandidateUnlessACardFollowsTheOtherProcessor(t *testing.T) {
 
 func TestReplacementOfTheActiveProcessorWaitsForALiveStandby(t *testing.T) {
 	const memberCount, standbyTimeout = 5, 5 * HeartbeatTimeout
-	for capable, expected := range map[fabric.MemberSet]time.Duration{0b01: 0, 0b11: standbyTimeout} {
-		record := Record{Epoch: fabric.Epoch{Counter: 1}}
+	for _, test := range []struct {
+		capable fabric.MemberSet
+		// lastSlot is 1 after a claim of the standby that has not won.
+		lastSlot uint8
+		expected time.Duration
+	}{{0b01, 0, 0}, {0b11, 0, standbyTimeout}, {0b11, 1, standbyTimeout}} {
+		capable, expected := test.capable, test.expected
+		record := Record{Epoch: fabric.Epoch{Counter: 1, Slot: test.lastSlot}}
 		record.Version.Snapshot.Revision = 1
 		machine := New(0, memberCount, 1, record)
 		machine.role = RoleVoter

@@ -72,7 +72,9 @@ func (n *Node) prepareConfig(id configstore.SnapshotID) {
 	isCommitted := n.machine.GetState().Version.Snapshot == id
 	n.mutex.Unlock()
 	config, found := n.store.GetConfig(id)
-	if isCommitted || !found || n.options.PrepareConfig == nil {
+	// The wait would use up a confirmation's timeout, which runs already.
+	snapshot, err := n.store.Get(id)
+	if err != nil || snapshot.Confirmation != nil || isCommitted || !found || n.options.PrepareConfig == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, preparationTimeout)

@@ -39,6 +39,9 @@ type Successor struct {
 	Epoch      fabric.Epoch
 	Programmer *cardlink.Programmer
 	Logger     *slog.Logger
+	// SendCease ends a connection whose routes the previous processor has deleted. Its own
+	// Cease may not have reached the card.
+	SendCease func(*Continued)
 }
 
 // TakeOver brings the state up to what the cards hold: the FIB, and the input of
@@ -85,7 +88,9 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 			result.err = fmt.Errorf("%s has not reported its FIB", result.Card)
 		}
 		if result.err == nil && !result.isCurrent(tail.Snapshot.Directory) {
-			result.err = errors.New("the previous processor has ended it")
+			if result.err = errors.New("the previous processor has ended it"); !result.hasRoutes(tail.Snapshot.Directory) && err == nil {
+				attempts.Go(func() { successor.SendCease(&result.Continued) })
+			}
 		}
 		if result.err == nil && err == nil {
 			continued = append(continued, result.Continued)
@@ -99,6 +104,7 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 			_ = result.Relay.Close() // The first Retain of the epoch resets the connection.
 		}
 	}
+	attempts.Wait()
 	return tail, continued, err
 }
 
@@ -108,6 +114,15 @@ func (h *HeldSession) isCurrent(directory fib.Directory) bool {
 	for _, entry := range directory.Neighbors {
 		if entry.ConnectionID == uint64(h.ID) {
 			return h.Negotiated.Families == route.FamilySet{entry.Families[route.IPv4].Up, entry.Families[route.IPv6].Up}
+		}
+	}
+	return false
+}
+
+func (h *HeldSession) hasRoutes(directory fib.Directory) bool {
+	for _, entry := range directory.Neighbors {
+		if entry.Address == h.Neighbor && (entry.Families[route.IPv4].Up || entry.Families[route.IPv6].Up) {
+			return true
 		}
 	}
 	return false
