@@ -7,10 +7,11 @@ import (
 
 // changes is a compiled config.Set.
 type changes struct {
-	hasLocalPreference, hasMED bool
-	localPreference, med       uint32
-	prependCount, addedSize    int
-	standard, large            communityEdit
+	hasLocalPreference, hasMED  bool
+	localPreference, med        uint32
+	prependCount, prependedSize int
+	addedSize                   int
+	standard, large             communityEdit
 }
 
 func compileChanges(set config.Set) changes {
@@ -22,7 +23,7 @@ func compileChanges(set config.Set) changes {
 	compiled.addedSize = len(compiled.standard.additions.elements) + len(compiled.large.additions.elements)
 	if set.Prepend > 0 {
 		const segmentHeaderSize, asSize = 2, 4
-		compiled.addedSize += segmentHeaderSize + asSize*set.Prepend
+		compiled.prependedSize = segmentHeaderSize + asSize*set.Prepend
 	}
 	if set.LocalPreference != nil {
 		compiled.hasLocalPreference, compiled.localPreference = true, *set.LocalPreference
@@ -48,7 +49,7 @@ type Evaluator struct {
 // attributes are valid until the evaluator's next call, so a route that passes
 // two policies needs two evaluators. Additions that fit no UPDATE reject the route.
 func (e *Evaluator) Apply(policy *Policy, attributes *bgp.Attributes, listMask uint64, prependAS uint32) bool {
-	if !e.ApplyForSelection(policy, attributes, listMask, prependAS) || e.GetAddedSize() > config.MaximumAddedSize {
+	if !e.ApplyForSelection(policy, attributes, listMask, prependAS) || e.ExceedsAddedSize(attributes, config.MaximumAddedSize) {
 		return false
 	}
 	e.EditCommunities(attributes)
@@ -77,24 +78,44 @@ func (e *Evaluator) ApplyForSelection(policy *Policy, attributes *bgp.Attributes
 	return true
 }
 
-// GetAddedSize returns an upper bound of the bytes that the communities and AS numbers
-// of the last call of ApplyForSelection add to the route.
-func (e *Evaluator) GetAddedSize() (size int) {
+// ExceedsAddedSize reports whether the communities and AS numbers of the last call of ApplyForSelection
+// add more than limit bytes to attributes, or more than config.MaximumAddedSize after any term.
+// Call it before EditCommunities.
+func (e *Evaluator) ExceedsAddedSize(attributes *bgp.Attributes, limit int) bool {
+	addedSize := 0
 	for _, changes := range e.matchedChanges {
-		size += changes.addedSize
+		addedSize, limit = addedSize+changes.addedSize, limit-changes.prependedSize
 	}
-	return size
+	if addedSize <= limit {
+		return false // The sum is an upper bound: it ignores duplicates and removals.
+	}
+	edited := bgp.Attributes{Communities: attributes.Communities, LargeCommunities: attributes.LargeCommunities}
+	for _, changes := range e.matchedChanges {
+		if changes.addedSize > config.MaximumAddedSize {
+			return true
+		}
+		e.applyCommunityEdits(changes, &edited)
+		addedSize = len(edited.Communities) + len(edited.LargeCommunities) - len(attributes.Communities) - len(attributes.LargeCommunities)
+		if addedSize > config.MaximumAddedSize {
+			return true
+		}
+	}
+	return addedSize > limit
 }
 
 // EditCommunities completes the last call of ApplyForSelection.
 func (e *Evaluator) EditCommunities(attributes *bgp.Attributes) {
 	for _, changes := range e.matchedChanges {
-		if !changes.standard.isEmpty() {
-			attributes.Communities = e.editList(&changes.standard, attributes.Communities)
-		}
-		if !changes.large.isEmpty() {
-			attributes.LargeCommunities = e.editList(&changes.large, attributes.LargeCommunities)
-		}
+		e.applyCommunityEdits(changes, attributes)
+	}
+}
+
+func (e *Evaluator) applyCommunityEdits(changes *changes, attributes *bgp.Attributes) {
+	if !changes.standard.isEmpty() {
+		attributes.Communities = e.editList(&changes.standard, attributes.Communities)
+	}
+	if !changes.large.isEmpty() {
+		attributes.LargeCommunities = e.editList(&changes.large, attributes.LargeCommunities)
 	}
 }
 

@@ -172,7 +172,7 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 		e.rejection = ReasonAttributeSize
 	case !e.policy.ApplyForSelection(rules.policy.Policy, attributes, listMask, rules.neighborAS):
 		e.rejection = ReasonImportPolicy
-	case len(set)+e.policy.GetAddedSize() > maxEditedSetSize:
+	case e.policy.ExceedsAddedSize(attributes, maxEditedSetSize-len(set)):
 		e.rejection = ReasonAttributeSize
 		_ = e.parse(rules, set) // It has succeeded before. The edited attributes may have no encoding.
 	case port == route.NoPort:
