@@ -17,3 +17,15 @@ A limit of 4,096 bytes was rejected, because sessions with extended messages can
 
 **Tests.** `config.TestCommunitiesThatFitNoUpdateAreRefused`, `policy.TestSmallAndLargeCommunitySetsEditAlike`,
 `rib.TestPathThatPolicyTakesBeyondRecordSizeIsRejected`. Black box: `TestOversizedCommunitySet`.
+
+## What the first fix got wrong
+
+An independent tester, a model, found two faults in it.
+
+**A regression.** 55 terms that added the same 100 large communities rejected every route, because the check of a route summed the additions of
+its terms. The sum is now only a filter: above the limit, the edits are applied and the result is measured. Such routes are edited twice
+(cost not measured). Tests: `policy.TestAddedSizeExcludesDuplicatesAndRemovals`, black box `TestRepeatedAdditionsKeepRoutes`.
+
+**A late limit.** Adding 5,000 large communities to 100,000 attribute sets delayed other neighbors by up to 55 s and took 9 GiB, because the limit of
+best paths was checked only after a selection pass. Crossing it now interrupts the pass and resets the source. Other neighbors still wait
+while the first 1.5 GiB are built (not measured). Tests: `rib.TestRecordLimitIsEnforcedDuringPass`, black box `TestLargeBestPathsSpareOtherNeighbor`.

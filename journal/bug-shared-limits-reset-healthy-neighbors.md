@@ -19,3 +19,12 @@ On a machine with less than 11 GiB, the neighbors of the symptom can therefore s
 
 **Tests.** `rib.TestSharedAttributeLimitFollowsMemory`, `rib.TestLargestSourceOfBestPathBytesIsReset`,
 `rib.TestSmallLeaksDoNotResetTheOnlyTransit`. Black box: `TestSharedAttributeLimit`.
+
+## What the first fix missed
+
+An independent tester, a model, restarted the standby and switched over while the table was 80% full. Growing leaks then reset the transit again.
+The standby had taken its baselines from the progress of its copy, so the transit's table counted as growth.
+
+A copy now carries the baselines (28 bytes for each neighbor), and a standby records none while it loads.
+A processor that starts without a copy still has no history, and ranks by the order in which the tables arrive.
+Tests: `rib.TestCopyCarriesBaselinePathCounts`, black box `TestLeaksAfterTakeoverSpareTransit`.

@@ -13,3 +13,12 @@ only beyond that, and after 5 s the reader that is furthest behind loses its ses
 **Cost.** A table can hold twice as many prefix IDs. The memory was not measured.
 
 **Tests.** `rib.TestStalledReaderDelaysNoImportAndRetainsBoundedPrefixes`. Black box: `TestStalledReaderBlocksImport`.
+
+## What the first fix missed
+
+An independent tester, a model, paused a standby during its copy instead of a neighbor, and import waited for 24 s. A copy pins all prefix IDs,
+and only its pins of attribute sets could be revoked.
+
+An overfull table with unused IDs now revokes the pins of all copies. The cost is that the standby needs a new copy, even if it was only slow.
+The pin of `CopyInstalled`, for a card, is still not revocable.
+Tests: `rib.TestStalledCopyDelaysNoImport`, black box `TestPausedStandbyBlocksImport`.

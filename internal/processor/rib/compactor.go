@@ -41,7 +41,7 @@ func (c *compactor) takeRequest() *adjRIBIn {
 	return in
 }
 
-var errPinRevoked = errors.New("a limit of attribute bytes has freed the replaced sets that the copy needs")
+var errPinRevoked = errors.New("a limit has freed the attribute sets or prefix IDs that the copy needs")
 
 // setPin keeps every set ID and every view of an Adj-RIB-In valid, until it is released or revoked.
 type setPin struct {

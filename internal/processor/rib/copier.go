@@ -17,7 +17,7 @@ import (
 // instant of WritePaths. Replaying the input from before that call makes it exact.
 type Copier struct {
 	rib        *RIB
-	unpin      func()
+	prefixPin  *prefixPin
 	numberings [route.FamilyCount]prefixNumbering
 }
 
@@ -28,11 +28,12 @@ type prefixNumbering struct {
 	skippedIDs []uint32
 }
 
-// NewCopier starts a round for neighbors. No prefix ID is freed until Close.
+// NewCopier starts a round for neighbors. No prefix ID is freed until Close,
+// unless import needs the unused ones. The round then fails.
 func (r *RIB) NewCopier(neighbors []*Neighbor) *Copier {
 	// With fewer paths, a full selection on the standby costs more than the numbers save.
 	const minPathsPerPrefix = 2
-	c := &Copier{rib: r, unpin: r.pinPrefixes()}
+	c := &Copier{rib: r, prefixPin: r.importer.limiter.copierPins.addPin(r)}
 	for family, t := range r.tables {
 		pathCount := 0
 		for _, neighbor := range neighbors {
@@ -70,13 +71,13 @@ func (r *RIB) tryShared(action func() error) error {
 
 // Close ends the round.
 func (c *Copier) Close() {
-	c.unpin()
+	c.rib.importer.limiter.copierPins.releasePin(c.prefixPin)
 }
 
 // WritePrefixes writes the prefixes that the neighbors share. Call it once,
 // before WritePaths. It writes almost nothing if the neighbors have few paths.
 func (c *Copier) WritePrefixes(output io.Writer) error {
-	var w recordWriter
+	w := recordWriter{prefixPin: c.prefixPin}
 	w.startSection(output, recordStartPrefixes)
 	for family, t := range c.rib.tables {
 		numbering := &c.numberings[family]
@@ -96,7 +97,7 @@ func (c *Copier) WritePrefixes(output io.Writer) error {
 
 // writeStep calls appendRecords inside runShared, and writes a full buffer outside it.
 func (r *RIB) writeStep(w *recordWriter, appendRecords func()) error {
-	if err := r.tryShared(func() error { appendRecords(); return nil }); err != nil {
+	if err := r.tryShared(func() error { return w.prefixPin.runIfHeld(appendRecords) }); err != nil {
 		return err
 	}
 	return w.flush(copyWriteSize)
@@ -120,6 +121,7 @@ func (n *prefixNumbering) appendPrefixes(w *recordWriter, t *table, start uint32
 func (c *Copier) WritePaths(n *Neighbor, output io.Writer) error {
 	w := feedWriterPool.Get().(*feedWriter)
 	defer w.release()
+	w.prefixPin = c.prefixPin
 	w.startSection(output, recordStartPaths)
 	for family, in := range n.received {
 		marks := in.readMarks()
@@ -129,6 +131,9 @@ func (c *Copier) WritePaths(n *Neighbor, output io.Writer) error {
 		if err := w.writeMarks(in.table, marks); err != nil {
 			return err
 		}
+		w.begin(recordBaselinePathCount, in.table.family)
+		w.appendNumber(uint32(n.baselinePathCounts[family].Load()))
+		w.end()
 	}
 	return w.finishSection()
 }
@@ -159,7 +164,7 @@ var feedWriterPool = sync.Pool{New: func() any { return new(feedWriter) }}
 
 func (w *feedWriter) release() {
 	w.in, w.output, w.sets, w.rules, w.digests = nil, nil, intern.View{}, nil, digestCache{}
-	w.pin = setPin{}
+	w.pin, w.prefixPin = setPin{}, nil
 	feedWriterPool.Put(w)
 }
 
@@ -198,8 +203,7 @@ func (w *feedWriter) runPinned(action func()) error {
 		if w.pin.isRevoked() {
 			return errPinRevoked
 		}
-		action()
-		return nil
+		return w.prefixPin.runIfHeld(action)
 	})
 }
 

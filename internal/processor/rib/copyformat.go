@@ -19,7 +19,7 @@ import (
 // The checksum is the CRC-32C of all headers and payloads of the section so far.
 //
 //	prefixes  startPrefixes, for each family [prefixCount, prefixes...], end
-//	paths     startPaths, for each family [feed, (sets | classes | numberedPaths | listedPaths)..., staleMarks...], end
+//	paths     startPaths, for each family [feed, (sets | classes | numberedPaths | listedPaths)..., staleMarks...] and baselinePathCount, end
 //
 // The prefixes of a family are numbered from 0 in their order, and the sets of
 // a feed from 1. A run is 4 bytes: a set number (24 bits), which is 0 for no
@@ -51,6 +51,8 @@ const (
 	recordClasses
 	// recordStaleMarks holds whether the marks are published (4), and the NLRI of stale paths.
 	recordStaleMarks
+	// recordBaselinePathCount holds the neighbor's baseline for rankByGrowth (4).
+	recordBaselinePathCount
 )
 
 const (
@@ -76,6 +78,7 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // recordWriter buffers the records of one section. The caller appends a payload
 // to data between begin and end.
 type recordWriter struct {
+	prefixPin   *prefixPin
 	output      io.Writer
 	data        []byte
 	recordStart int

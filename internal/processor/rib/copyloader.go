@@ -177,6 +177,10 @@ func (r *feedReader) release() {
 func (r *feedReader) loadRecord(l *CopyLoader, s *Stream, in *adjRIBIn, record copyRecord) error {
 	prefixIDs := l.prefixIDs[record.family]
 	switch {
+	case record.kind == recordBaselinePathCount:
+		count, err := record.cutNumber()
+		in.neighbor.baselinePathCounts[record.family].Store(int64(count))
+		return err
 	case !s.parameters.Families[record.family]:
 		return newCopyError("family %s is not negotiated", record.family)
 	case record.kind == recordFeed:

@@ -50,6 +50,7 @@ type limiter struct {
 	// maxRecordBytes is defaultMaxRecordBytes except in tests.
 	memoryBytes, maxRecordBytes int64
 	tables                      [route.FamilyCount]tableLimiter
+	copierPins                  prefixPinSet
 }
 
 func (l *limiter) initialize() {
@@ -205,8 +206,9 @@ func (t *table) measurePrefixShares(neighbors []*Neighbor) []float64 {
 }
 
 // recordPathCounts sets the baseline of rankByGrowth while a table is at most half full.
+// A standby that loads a copy has only a part of the table, and keeps the copied baselines.
 func (t *table) recordPathCounts() {
-	if int64(t.index.Len()) > t.rib.importer.limiter.maxPrefixCount.Load()/2 {
+	if int64(t.index.Len()) > t.rib.importer.limiter.maxPrefixCount.Load()/2 || t.rib.isStandby.Load() && t.index.IsPinned() {
 		return
 	}
 	for n := range t.rib.topology.Load().iterateNeighbors {

@@ -283,7 +283,11 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 			maxWorkerCount = max(maxWorkerCount/coresPerBackgroundWorker, 1)
 			mustStop = func() bool { return selector.mustInterrupt() || !selector.mayRunInBackground() }
 		}
-		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, mustStop)
+		needsRecordCheck := &t.rib.importer.limiter.tables[t.family].needsRecordCheck
+		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, func() bool { return mustStop() || needsRecordCheck.Load() })
+		if needsRecordCheck.Load() {
+			t.limitRecords()
+		}
 		if selector.setInputDelay != nil && time.Since(start) > maxPassInterval {
 			selector.setInputDelay(getInputDelay(maxPassInterval))
 		}

@@ -19,7 +19,7 @@ const (
 )
 
 // tableLimiter is the state of the limits on what selection and export hold in one table.
-// The selection lock guards it, except for retainedCount.
+// The selection lock guards it, except for the atomic fields.
 type tableLimiter struct {
 	// retainedCount counts the prefixes without a path that a stream has yet to withdraw.
 	retainedCount atomic.Int64
@@ -27,6 +27,8 @@ type tableLimiter struct {
 	measurementTime, excessTime time.Time
 	// checkedRecordBytes is the size of the store of records at its last check.
 	checkedRecordBytes int64
+	// needsRecordCheck interrupts a selection pass for limitRecords.
+	needsRecordCheck atomic.Bool
 }
 
 // getRetentionLimit returns the number of prefix IDs that streams may retain beyond the shared limit.
@@ -36,7 +38,8 @@ func (l *limiter) getRetentionLimit() int64 {
 }
 
 // limitRetainedPrefixes keeps a neighbor that does not read from delaying the import of the
-// others, and resets it if that would take too many prefix IDs. It needs the selection lock.
+// others, and resets it if that would take too many prefix IDs. It also ends the copies for which
+// import would wait. It needs the selection lock.
 func (t *table) limitRetainedPrefixes() {
 	r, l := t.rib, &t.rib.importer.limiter
 	state := &l.tables[t.family]
@@ -44,6 +47,9 @@ func (t *table) limitRetainedPrefixes() {
 	if r.isStandby.Load() || int64(t.index.Len()) <= addGarbageAllowance(l.maxPrefixCount.Load()) {
 		state.excessTime = time.Time{}
 		return
+	}
+	if t.unused.Len() > 0 && l.isOverfull(t) {
+		l.copierPins.revokePins()
 	}
 	now := time.Now()
 	if now.Sub(state.measurementTime) < reclamationRetryInterval/2 {
@@ -94,6 +100,7 @@ func (t *table) measureRetainedPrefixes() (neighbors []*Neighbor, shares []float
 func (t *table) limitRecords() {
 	l := &t.rib.importer.limiter
 	state, size := &l.tables[t.family], int64(t.attributes.GetSize())
+	state.needsRecordCheck.Store(false)
 	state.checkedRecordBytes = min(state.checkedRecordBytes, size)
 	if t.rib.isStandby.Load() || size <= l.maxRecordBytes || size <= addGarbageAllowance(state.checkedRecordBytes) && !t.isStoreFull {
 		return
@@ -112,9 +119,15 @@ func (t *table) limitRecords() {
 }
 
 // omitLargeRecords replaces them with nil while the store is nearly full, so that the routes
-// of the other neighbors still fit. It reports whether there was one. The caller holds t.mutex.
+// of the other neighbors still fit. It reports whether there was one, and requests limitRecords
+// if that is due. The caller holds t.mutex.
 func (t *table) omitLargeRecords(records [][]byte) (hasOmitted bool) {
-	if int64(t.attributes.GetSize()) <= t.rib.importer.limiter.maxRecordBytes*7/6 {
+	l := &t.rib.importer.limiter
+	state, size := &l.tables[t.family], int64(t.attributes.GetSize())
+	if size > max(l.maxRecordBytes, addGarbageAllowance(state.checkedRecordBytes)) && !t.rib.isStandby.Load() {
+		state.needsRecordCheck.Store(true)
+	}
+	if size <= l.maxRecordBytes*7/6 {
 		return false
 	}
 	for index, record := range records {
