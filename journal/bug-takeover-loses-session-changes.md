@@ -16,5 +16,5 @@
 
 **Found in the fix** by an independent tester, a model.
 
-- **Open, after one attempt.** A session's end can reach the cards' directory before its Cease reaches the relay, so 11 to 27 of 30 removed neighbors got a bare close. The successor now sends a Cease on each such connection that it holds. `TestCrashDuringRemovalLosesNoCease` still fails in all four rounds, two of them with 5 and 8 such neighbors. Our guess is that the standby had already dropped those sessions. The card could send the Cease itself whenever it resets a connection whose directory entry is down.
+- **Open, after one attempt.** A session's end can reach the cards' directory before its Cease reaches the relay, so 11 to 27 of 30 removed neighbors got a bare close. The successor now sends a Cease on each such connection that it holds. `TestCrashDuringRemovalLosesNoCease` still fails in all four rounds, with 5, 8, 17 and 23 such neighbors, so the attempt shows no clear gain. Our guess is that the standby had already dropped those sessions. The card could send the Cease itself whenever it resets a connection whose directory entry is down.
 - **Open, not attempted.** A session that is not continued keeps its routes until its deadline, because the cards' directory has no hash of its settings (`TestCrashDuringCommitResetsUnprotectedSession`).
