@@ -12,6 +12,10 @@ no ports yet, it dropped the packet.
 that no card hears is still replaced by the backup port at the first detour, so a dead card does not multiply the fabric's load.
 Exchanging each card's set of cuts was considered and not built: paths without traffic are not probed, so the set would be incomplete.
 
+**Failed attempt.** That fix alone (a65bc0a) assumed that the next cards form one ring. Another tester, a model, made two of four cards each other's
+next card with three cuts, and every probe was lost. A card now passes a detour back to its sender only if it reaches no other card.
+By reading, four or more cuts can still close a loop of three cards. Excluding that needs the visited cards in the header, which was not tried.
+
 **Cost.** Each further cut is discovered only by traffic, which takes up to 1 s more. A packet may take twice as many hops as there are cards. Not measured.
 
-**Tests.** `dataplane.TestPacketSurvivesAnyTwoFaults`, `router/TestDetourAroundTwoCuts`, `router/TestBackupPortAfterTwoCardRestarts`.
+**Tests.** `dataplane.TestPacketSurvivesAnyTwoFaults`, `router/TestDetourAroundTwoCuts`, `router/TestDetourAroundThreeCuts`, `router/TestBackupPortAfterTwoCardRestarts`.

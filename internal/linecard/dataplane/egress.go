@@ -27,8 +27,10 @@ var unusableNextHop = nextHop{slot: noCard}
 type egressTable struct {
 	nextHops []nextHop
 	// anyCard is the next reachable card, which gets the packets that this one cannot deliver.
-	anyCard   nextHop
-	cardCount uint8
+	anyCard nextHop
+	// alternateCard is the reachable card after anyCard. It gets the detours that came from anyCard.
+	alternateCard nextHop
+	cardCount     uint8
 }
 
 // getMaxHopCount allows a detour through every card toward both the port and the backup
@@ -38,6 +40,7 @@ func (t *egressTable) getMaxHopCount() uint8 { return 2 * t.cardCount }
 // buildEgressTable returns the table for the current ports. The caller holds mutex.
 func (p *Plane) buildEgressTable() egressTable {
 	table := egressTable{anyCard: p.findDetour(p.options.Slot), cardCount: uint8(len(p.options.Cards))}
+	table.alternateCard = p.findDetour(table.anyCard.slot)
 	for _, port := range p.ports {
 		for len(table.nextHops) <= int(port.ID) {
 			table.nextHops = append(table.nextHops, unusableNextHop)
@@ -82,6 +85,9 @@ func (t *egressTable) selectNextHop(decision *header, family route.Family) *next
 	case !hop.isDetour || !decision.isDetour:
 		return hop
 	case !hop.isDead && (decision.hopCount < t.cardCount-2 || decision.backup == route.NoPort):
+		if int(decision.sender) == t.anyCard.slot && t.alternateCard.isUsable(family) {
+			return &t.alternateCard
+		}
 		return &t.anyCard // Each card in turn tries to reach the port's card.
 	}
 	decision.port, decision.backup = decision.backup, route.NoPort

@@ -60,6 +60,7 @@ func tracePacket(planes []Plane) route.PortID {
 		case hop == nil || decision.hopCount >= table.getMaxHopCount():
 			return route.NoPort
 		default:
+			decision.sender = uint8(slot)
 			slot, decision.isDetour = hop.slot, hop.isDetour
 		}
 	}
