@@ -10,6 +10,11 @@ that began under the low limit waited 105 s. `card_input_mbps` used the same cod
 **Fix.** A changed limit replaces the token bucket and cancels the waits on the old one, which start again on the new one.
 The new bucket takes over the remaining tokens, but no debt. An unchanged limit keeps its bucket.
 
+**Failed attempt.** That fix alone missed two cases, which another tester, a model, found. A rollback that took a port out of an unchanged total
+did not end its wait. A change of the paced ports now restarts the waits (`TestRollbackOfPortUnderTotalBandwidth`).
+Still open: a port's own `bgp_bandwidth_mbps: 0.01` outlasts its rollback by over 20 s (`TestRollbackOfPortBandwidth`). The likely cause is that
+the kernel keeps the departure time that it computed from the old `SO_MAX_PACING_RATE`. No fix was tried.
+
 **Cost.** A write that waits across a change is charged again, up to 128 KiB. The time was not measured.
 
 **Tests.** `TestWaitFollowsAChangedLimit` (105 s instead of 1 s before), and the black-box `TestRollbackOfTotalBandwidth`.

@@ -18,10 +18,8 @@ type pacedWriter struct {
 }
 
 func (w pacedWriter) Write(data []byte) (int, error) {
-	if w.isPaced() {
-		if err := w.bandwidth.WaitForBytes(w.ctx, len(data)); err != nil {
-			return 0, err
-		}
+	if err := w.bandwidth.WaitWhileLimited(w.ctx, len(data), w.isPaced); err != nil {
+		return 0, err
 	}
 	return w.writer.Write(data)
 }

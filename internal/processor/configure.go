@@ -2,6 +2,7 @@ package processor
 
 import (
 	"context"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -130,7 +131,9 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 	for _, n := range added {
 		n.startSession(current.config)
 	}
-	a.topology.Store(next)
+	if replaced := a.topology.Swap(next); replaced != nil && !maps.Equal(replaced.pacedNeighbors, next.pacedNeighbors) {
+		a.bandwidth.RestartWaits()
+	}
 	a.updateLinks()
 }
 

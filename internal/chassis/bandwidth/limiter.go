@@ -55,13 +55,21 @@ func (l Limiter) SetMbps(mbps float64) {
 	if mbps > 0 {
 		limit = rate.Limit(mbps * config.BytesPerMegabit)
 	}
-	if previous := l.current.Load(); previous.Limit() != limit {
-		next := newTokenBucket(limit)
-		if previous.Limit() != rate.Inf { // A change grants no further burst.
-			next.AllowN(time.Now(), burstBytes-max(0, int(previous.Tokens())))
-		}
-		l.current.Swap(next).cancel()
+	if l.current.Load().Limit() != limit {
+		l.replaceBucket(limit)
 	}
+}
+
+// RestartWaits makes the callers of WaitWhileLimited test their condition again.
+// It must not run concurrently with SetMbps.
+func (l Limiter) RestartWaits() { l.replaceBucket(l.current.Load().Limit()) }
+
+func (l Limiter) replaceBucket(limit rate.Limit) {
+	next := newTokenBucket(limit)
+	if previous := l.current.Load(); previous.Limit() != rate.Inf { // A change grants no further burst.
+		next.AllowN(time.Now(), burstBytes-max(0, int(previous.Tokens())))
+	}
+	l.current.Swap(next).cancel()
 }
 
 // HasLimit reports whether a limit is set.
@@ -74,8 +82,16 @@ func (l Limiter) GetTurnSize(maxSize int) int {
 
 // WaitForBytes serves its callers in turn, a burst at a time.
 func (l Limiter) WaitForBytes(ctx context.Context, byteCount int) error {
+	return l.WaitWhileLimited(ctx, byteCount, func() bool { return true })
+}
+
+// WaitWhileLimited is WaitForBytes for a caller to which the limit applies only while isLimited returns true.
+func (l Limiter) WaitWhileLimited(ctx context.Context, byteCount int, isLimited func() bool) error {
 	for byteCount > 0 {
 		bucket := l.current.Load()
+		if !isLimited() {
+			return nil
+		}
 		if err := bucket.waitForTokens(ctx, min(byteCount, burstBytes)); err == nil {
 			byteCount -= burstBytes
 		} else if bucket.lifetime.Err() == nil {
