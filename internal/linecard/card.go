@@ -127,9 +127,10 @@ func openCard(options Options) (*card, error) {
 	}
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
-		Relay: c.relay,
+		Relay: c.relay, Endpoint: endpoint,
 	})
 	endpoint.Handle(fabric.ServiceCardControl, c.server.Serve)
+	endpoint.Handle(fabric.ServiceProcessorLoss, c.server.ServeLossInterval)
 	endpoint.Handle(fabric.ServiceRelay, c.relay.Serve)
 	return c, nil
 }

@@ -3,13 +3,15 @@ package cardlink
 import (
 	"sync"
 	"time"
+
+	"nsfr/internal/chassis/fib"
 )
 
 // pauseCheckInterval is the period of pauseTracker.update. Twice that between two calls is a pause.
 const pauseCheckInterval = 250 * time.Millisecond
 
 // pauseTracker dates the loss of a processor. A card that did not run notices it late, so
-// a pause counts toward the grace period until the processor has answered after it.
+// the loss may lie in any pause after which the processor has not answered.
 // It is safe for concurrent use.
 type pauseTracker struct {
 	mutex sync.Mutex
@@ -34,4 +36,38 @@ func (p *pauseTracker) confirm(total time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.confirmed = min(total, p.total)
+}
+
+// lossInterval bounds the time at which a card lost its processor.
+type lossInterval struct {
+	// End is when the card noticed the loss and started the grace period.
+	End fib.Deadline `json:",omitzero"`
+	// PauseDuration is the length of the interval.
+	PauseDuration time.Duration
+}
+
+// getLossInterval dates a loss that is noticed at now. isTracked is false before the first update.
+func (p *pauseTracker) getLossInterval(now time.Time) (loss lossInterval, isTracked bool) {
+	p.mutex.Lock()
+	isTracked = !p.updateTime.IsZero()
+	p.mutex.Unlock()
+	_, unconfirmed := p.update(now)
+	return lossInterval{fib.Deadline{Time: now}, unconfirmed}, isTracked
+}
+
+// getDetectionDelay returns by how much a pause has delayed the grace period of s: the time since the
+// first other card noticed the loss during that pause. It is 0 if all cards resumed together.
+func (s source) getDetectionDelay(sources []source) (delay time.Duration) {
+	for _, other := range sources {
+		delay = max(delay, s.Loss.getDelayAfter(other.Loss))
+	}
+	return delay
+}
+
+// getDelayAfter returns the time from other.End to l.End if other.End lies in the pause of l, and otherwise 0.
+func (l lossInterval) getDelayAfter(other lossInterval) time.Duration {
+	if gap := l.End.Sub(other.End.Time); gap > 2*pauseCheckInterval && gap <= l.PauseDuration {
+		return gap
+	}
+	return 0
 }

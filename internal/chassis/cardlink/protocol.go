@@ -122,6 +122,7 @@ type summary struct {
 	GracePeriod  time.Duration
 	Status       fib.Status
 	NextDeadline fib.Deadline `json:",omitzero"`
+	Loss         lossInterval
 	Ports        []PortState
 	Retained
 }

@@ -273,14 +273,20 @@ func (p *Programmer) collectSources() (sources []source) {
 			sources = append(sources, *link.source)
 		}
 	}
+	return sortSources(sources)
+}
+
+// sortSources returns a copy of sources, best first.
+func sortSources(sources []source) []source {
 	// A card that was cut off in a quiet network has the same position as the
-	// others, but earlier deadlines, and may already have expired routes.
-	slices.SortFunc(sources, func(a, b source) int {
+	// others, but earlier deadlines, and may already have expired routes. One that
+	// was paused has later deadlines, and may still have expired routes.
+	return slices.SortedStableFunc(slices.Values(sources), func(a, b source) int {
 		return cmp.Or(b.Status.Position.Compare(a.Status.Position),
+			cmp.Compare(a.getDetectionDelay(sources), b.getDetectionDelay(sources)),
 			slices.Compare(b.Status.RouteCounts[:], a.Status.RouteCounts[:]),
 			b.NextDeadline.Compare(a.NextDeadline.Time))
 	})
-	return sources
 }
 
 // progressReader calls onProgress after each read that returns data.

@@ -42,6 +42,8 @@ type ServerOptions struct {
 	// SetSynchronized reports whether the replica follows a processor's stream.
 	SetSynchronized func(bool)
 	Relay           Relay
+	// Endpoint reaches the other cards. With nil, the server queries none.
+	Endpoint *fabric.Endpoint
 }
 
 // Relay is the part of a card that owns its BGP connections.
@@ -81,6 +83,8 @@ type Server struct {
 	expiryTimer, filterTimer *time.Timer
 	// pauses belongs to current.
 	pauses *pauseTracker
+	// loss belongs to the latest stream that has ended.
+	loss lossInterval
 	// takeoverDeadline ends the wait for a successor while current is nil.
 	takeoverDeadline time.Time
 	// candidateDeadline is when the card knows whether the lost processor has a successor.
@@ -199,12 +203,15 @@ func (s *Server) detach() {
 	if s.settings != nil && !failpoint.IsEnabled("flush-fib-on-processor-loss") {
 		gracePeriod = s.settings.GracePeriod
 	}
-	// The neighbors' restart timers may have run since the start of a pause. Without graceful restart there are none.
-	var pauseDuration time.Duration
-	if gracePeriod > ContinuationTimeout {
-		_, pauseDuration = s.pauses.update(time.Now())
+	now := time.Now()
+	if loss, isTracked := s.pauses.getLossInterval(now); isTracked {
+		s.loss = loss
+		// Without graceful restart, the neighbors of other cards run no timers.
+		if loss.PauseDuration > 0 && gracePeriod > ContinuationTimeout {
+			s.queryOtherCards(gracePeriod)
+		}
 	}
-	s.options.Replica.StartRecoveryDeadlines(time.Now().Add(gracePeriod - pauseDuration))
+	s.options.Replica.StartRecoveryDeadlines(now.Add(gracePeriod))
 	s.takeoverDeadline = time.Now().Add(min(takeoverTimeout, gracePeriod))
 	s.candidateDeadline = time.Now().Add(min(candidateTimeout, gracePeriod))
 	s.expireRoutes()
@@ -216,6 +223,7 @@ func (s *Server) getSummary() summary {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return summary{
+		Loss:         s.loss,
 		Retained:     s.describeJournal(),
 		GracePeriod:  cmp.Or(s.settings, &Settings{}).GracePeriod,
 		HasFIB:       s.settings != nil,

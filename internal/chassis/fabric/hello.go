@@ -36,6 +36,8 @@ const (
 	ServiceCheckpoint Service = "checkpoint"
 	// ServiceCardControl carries FIB batches and port states.
 	ServiceCardControl Service = "card-control"
+	// ServiceProcessorLoss tells a card when another card lost its processor.
+	ServiceProcessorLoss Service = "processor-loss"
 	// ServiceRelay carries the bytes of one BGP connection.
 	ServiceRelay Service = "relay"
 	// ServiceReplication carries copies of the Adj-RIBs-In to the standby processor.

@@ -24,6 +24,20 @@ func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 	}
 }
 
+// BackdateRecoveryDeadlines subtracts delay from the recovery deadlines that equal deadline.
+func (r *Replica) BackdateRecoveryDeadlines(deadline time.Time, delay time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for source, neighbor := range r.directory.Neighbors {
+		for family := range neighbor.Families {
+			if current := &neighbor.Families[family].RecoveryDeadline; current.Equal(deadline) {
+				current.Time = deadline.Add(-delay)
+			}
+		}
+		r.directory.Neighbors[source] = neighbor
+	}
+}
+
 // GetNextDeadline returns the earliest deadline, or the zero time if none runs.
 func (r *Replica) GetNextDeadline() time.Time {
 	r.mutex.Lock()

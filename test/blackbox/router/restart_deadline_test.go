@@ -75,6 +75,15 @@ func TestDeadlineSparesResentRoutesControl(t *testing.T) {
 // runPausedCardScenario kills both processors for outageDuration, while the unused card 2 is paused for
 // pauseDuration. The source of the routes never reconnects.
 func runPausedCardScenario(t *testing.T, pauseDuration, outageDuration time.Duration) {
+	runOutageWithPausedCard(t, "card-2", pauseDuration, outageDuration)
+}
+
+// The probes enter on card 1, and no processor returns before its own deadline.
+func TestPausedIngressCardWithoutProcessor(t *testing.T) {
+	runOutageWithPausedCard(t, "card-1", 5*time.Second, 16*time.Second)
+}
+
+func runOutageWithPausedCard(t *testing.T, cardName string, pauseDuration, outageDuration time.Duration) {
 	const gracePeriod = 10 * time.Second
 	r := newRouter(t)
 	r.setGracePeriod(gracePeriod)
@@ -90,7 +99,7 @@ func runPausedCardScenario(t *testing.T, pauseDuration, outageDuration time.Dura
 	r.setHeld(true, processorNames[:]...)
 	source.setOffline(true)
 	if pauseDuration > 0 {
-		pid := r.signalProcess("card-2", syscall.SIGSTOP)
+		pid := r.signalProcess(cardName, syscall.SIGSTOP)
 		defer time.AfterFunc(pauseDuration, func() { syscall.Kill(pid, syscall.SIGCONT) }).Stop()
 		time.Sleep(50 * time.Millisecond)
 	}
