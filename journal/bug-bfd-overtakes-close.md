@@ -23,3 +23,10 @@ such a link really fails between the card's reset and the reconnection, its rout
 **Tests.** `relay.TestCardOrdersABFDFailureWithACloseBehindUnreadInput`, `session.TestBFDFailureDoesNotOvertakeTheClose`,
 `session.TestSuccessorAppliesOnlyTheBFDFailureOfAnOpenConnection`, and the black-box tests `TestNeighborCrashInBurst`,
 `TestNeighborRestartDuringTakeover` and `TestNeighborRestartDuringShortPause`.
+
+**A failed attempt.** The cost above was a regression, as a second tester, a model, showed: a link that died during a
+takeover stayed in use for the grace period. Ending the session at once would again delete the routes of a neighbor that
+crashes just after the reset. So the card now reports who closed, and after its own reset the neighbor's host must
+answer. Such a dead link is removed after 3 s (6 s with `passive`), where `bc31373` did so at once. A crashed neighbor
+that is not dialed, or whose RST is filtered, loses its routes then. Tests: `TestLinkFailureInTakeover`,
+`session.TestSilentLinkEndsALocalRestart`.

@@ -14,3 +14,7 @@ link still starts anew.
 **Cost.** Not measured.
 
 **Test.** The black-box test `TestFailedLinkStaysDownAfterCardRestart`.
+
+**A failed attempt.** `b50ce70` keeps the state only in the active processor's memory. A second tester, a model, showed
+that a takeover while the card is down still revives the link. That is open, since the state must be replicated. Expected
+failure: `TestFailedLinkStaysDownAfterTakeoverWithoutCard`.

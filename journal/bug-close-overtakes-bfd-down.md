@@ -14,3 +14,7 @@ the C bit, since the neighbor's BFD was running. Comparing timestamps was reject
 **Cost.** Not measured.
 
 **Test.** `bfd.TestTimeoutThatTheNeighborSignalsIsAPathFailureWithoutTheCBit`.
+
+**A failed attempt.** `b50ce70` counted only a Down that arrived in state Up, so one lost packet defeated it, as a second
+tester, a model, showed. Any Down with diagnostic 1 and the failed session's discriminator now counts. Test:
+`TestLostBFDDownBeforeTCPClose`.

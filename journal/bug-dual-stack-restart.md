@@ -13,3 +13,7 @@ the restart in its own socket, without waiting for the processor. Outside a rest
 **Cost.** Not measured.
 
 **Test.** `linecard.TestDualStackSessionKeepsTheOtherPathOnlyDuringARestart`.
+
+**A failed attempt.** `e5c37c9` took the search for a close as a restart, and started the 4 s for every failure. A second
+tester, a model, measured 4.2 s instead of 150 ms for a cut of IPv4 alone. A pending search now only defers the
+decision. Test: `TestIPv4FailureOfDualStackSession`.

@@ -21,3 +21,9 @@ configurations, although such a neighbor does retain this router's routes.
 
 **Tests.** `session.TestRepeatedGracefulClearKeepsTheRoutesOfAnyHelper`, and the black-box tests
 `TestGracefulClearKeepsRoutes`, `TestGracefulClearOfDefaultBIRD` and `TestGracefulClearOfHelperOnlyNeighbor`.
+
+**A failed attempt.** `7dc06f4` treated every local restart as the neighbor's, with the grace period as its deadline.
+A second tester, a model, showed that a dead link then stayed in use, and that Restart Time was ignored. Restart Time
+now applies to each family that the capability lists. A link with failed BFD must carry an answer within 3 s (6 s with
+`passive`), since a neighbor may stop BFD when the connection closes. Tests: `TestLinkFailureAfterGracefulClear`,
+`TestRestartTimeAfterGracefulClear`.

@@ -18,3 +18,10 @@ kernels need `CAP_NET_ADMIN` for that filter, and the kernel's limits for orphan
 
 **Tests.** `relay.TestHardResetReachesANeighborThatReadsLate`, and the black-box tests `TestHardResetReachesSlowReader`
 and `TestHardResetReachesPacedNeighbor`.
+
+**A failed attempt.** A second tester, a model, found two faults in `a5d69b4`. Its code for a stop never ran, because a card
+had no handler for SIGTERM and the unit test called `Close` itself. Cards now handle it, at the cost of a few threads.
+And the wait for delivery blocked dials to a rebooted neighbor for over 60 s, because zero-window probes back off. Dials
+now resume 10 s after the last ACK, while the delivery goes on. A neighbor that hangs for longer can therefore see the new
+connection before the Hard Reset. Tests: `TestHardResetAtStop`, `TestStoppedCardSendsCease`,
+`TestReconnectionBehindUndeliveredHardReset`.

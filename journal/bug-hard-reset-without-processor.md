@@ -18,3 +18,7 @@ the connection. The request now discards it.
 
 **Tests.** `relay.TestCardReportsAnEndOfTheSessionThatItDiscards`, `session.TestSuccessorAppliesAnEndThatNoProcessorHasRead`,
 and the black-box tests `TestHardResetWithoutProcessor` and `TestHardResetDuringPause`.
+
+**A failed attempt.** `e5c37c9` searched only closed connections for the Hard Reset, and omitted the input that the card
+had read ahead. A second tester, a model, showed the first and suspected the second. Both are now searched. Test, of the
+first only: `TestUnreadHardResetOnOpenConnection`.

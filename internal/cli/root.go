@@ -20,11 +20,7 @@ import (
 
 // Execute runs the command that os.Args names, and returns the exit status.
 func Execute() int {
-	ctx, stop := context.Background(), func() {}
-	// A card has nothing to do at exit, and handling signals takes three threads.
-	if len(os.Args) < 2 || os.Args[1] != linecardCommandName {
-		ctx, stop = signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
-	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	cobra.EnablePrefixMatching = true // As on other routers: "nsfr sh bgp sum".
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {

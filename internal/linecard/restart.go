@@ -19,7 +19,7 @@ const bfdStartTimeout = 4 * time.Second
 type sessionView struct {
 	// getEntries can wait for the FIB's lock.
 	getEntries      func() map[netip.Addr]fib.Neighbor
-	mayBeRestarting func(neighbor netip.Addr) bool
+	mayBeRestarting func(neighbor netip.Addr) (isClosed, isInspecting bool)
 }
 
 func (c *card) newSessionView() sessionView {
@@ -35,17 +35,22 @@ func (c *card) newSessionView() sessionView {
 // hasBGPSession is that of pathEvent. A session does not end with the path of another family
 // that it carries, so it keeps that path in use only while the neighbor restarts.
 func (p *port) hasBGPSession(current *path, sessions sessionView, now monotonic.Time) bool {
+	isUndecided := false
 	hasOwnSession := slices.ContainsFunc(p.neighbors, func(neighbor netip.Addr) bool {
 		for family, state := range sessions.getEntries()[neighbor].Families {
 			switch {
 			case !state.Up:
 			case p.selectPath(route.FamilyOf(neighbor)) == current:
 				return true
-			case p.selectPath(route.Family(family)) == current && (!state.StaleDeadline.IsZero() || sessions.mayBeRestarting(neighbor)):
-				current.startDeadline = now.Add(bfdStartTimeout)
+			case p.selectPath(route.Family(family)) == current:
+				isClosed, isInspecting := sessions.mayBeRestarting(neighbor)
+				if isClosed || !state.StaleDeadline.IsZero() {
+					current.startDeadline = now.Add(bfdStartTimeout)
+				}
+				isUndecided = isUndecided || isInspecting
 			}
 		}
 		return false
 	})
-	return hasOwnSession || now < current.startDeadline
+	return hasOwnSession || isUndecided || now < current.startDeadline
 }

@@ -36,7 +36,7 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 			return session.Inspection{
 				IsOpen: result.State == cardlink.ConnectionOpen, IsResetLocally: result.State == cardlink.ConnectionReset,
 				HasTimedOut:           result.State == cardlink.ConnectionTimedOut,
-				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, MayRestart: result.MayRestart, HasNeighborEndedSession: result.HasNeighborEndedSession,
+				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, WasResetAtBFDFailure: result.WasResetAtBFDFailure, MayRestart: result.MayRestart, HasNeighborEndedSession: result.HasNeighborEndedSession,
 			}
 		}
 		// A lack of descriptors can last, and must not delay the reaction to a link failure.

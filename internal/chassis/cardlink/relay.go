@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strings"
+	"syscall"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -58,6 +60,8 @@ type Inspection struct {
 	// These two describe the neighbor's last established connection at its latest BFD
 	// failure. MayRestart is that of SessionParameters.
 	WasOpenAtBFDFailure, MayRestart bool `json:",omitempty"`
+	// WasResetAtBFDFailure is set if the card had reset the last established connection by then.
+	WasResetAtBFDFailure bool `json:",omitempty"`
 	// HasNeighborEndedSession is set if the card has discarded the last established connection
 	// after the neighbor had ended it in a way that retains no routes.
 	HasNeighborEndedSession bool `json:",omitempty"`
@@ -200,7 +204,7 @@ func exchangeRelayRequest(connection net.Conn, request RelayRequest) (RelayStatu
 		err = fabric.ReadJSONFrame(connection, frameRelayAnswer, &answer)
 	}
 	if err == nil && answer.Refusal != "" {
-		err = errors.New(answer.Refusal)
+		err = parseRefusal(answer.Refusal)
 	}
 	return answer.RelayStatus, err
 }
@@ -220,4 +224,12 @@ func AnswerRelayRequest(connection io.Writer, status RelayStatus, refusal error)
 		answer.Refusal = refusal.Error()
 	}
 	return fabric.WriteJSONFrame(connection, frameRelayAnswer, answer)
+}
+
+// parseRefusal restores the ECONNREFUSED of a dial, which shows that the neighbor's host is reachable.
+func parseRefusal(refusal string) error {
+	if prefix, isRefused := strings.CutSuffix(refusal, syscall.ECONNREFUSED.Error()); isRefused {
+		return fmt.Errorf("%s%w", prefix, syscall.ECONNREFUSED)
+	}
+	return errors.New(refusal)
 }

@@ -43,7 +43,7 @@ type Status struct {
 	// side is AdminDown. A session that has never been Up has not failed
 	// (RFC 5882 sections 3.2 and 4.1).
 	Failed bool
-	// IsFailureConfirmed is set while Failed is, if the neighbor's own timeout began the failure.
+	// IsFailureConfirmed is set while Failed is, if the neighbor's end of the failed session has timed out.
 	// Its BFD was running then, so no restart explains that.
 	IsFailureConfirmed bool
 	// IsNeighborHeard is set while the neighbor's packets arrive, in any state.
@@ -106,6 +106,8 @@ type Machine struct {
 	// remoteInterval is the transmit interval that the neighbor may still use. FRR keeps
 	// a longer one until its Poll is answered, which can take a whole cycle.
 	remoteInterval time.Duration
+	// upDiscriminator is the neighbor's discriminator when the session last came Up.
+	upDiscriminator uint32
 }
 
 // NewMachine returns an Enabled session in state Down. discriminator must not be 0.
@@ -187,11 +189,15 @@ func (m *Machine) followRemoteState(now monotonic.Time) {
 		m.status.Failed = false
 	case remote == AdminDown, remote == Down && local == Up:
 		m.enterState(Down, NeighborSignaledDown, now)
-		m.status.IsFailureConfirmed = m.status.Failed && m.remote.Diagnostic == DetectionTimeExpired
 	case remote == Down && local == Down:
 		m.enterState(Init, m.status.Diagnostic, now)
 	case remote == Init && local != Up, remote == Up && local == Init:
 		m.enterState(Up, NoDiagnostic, now)
+		m.upDiscriminator = m.remote.MyDiscriminator
+	}
+	// Any Down of the failed session counts, since the first one can be lost.
+	if m.status.Failed && m.remote.State == Down && m.remote.Diagnostic == DetectionTimeExpired && m.remote.MyDiscriminator == m.upDiscriminator {
+		m.status.IsFailureConfirmed = true
 	}
 }
 

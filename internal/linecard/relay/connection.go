@@ -45,6 +45,9 @@ type connection struct {
 	isLiveElsewhere *atomic.Bool
 	succession      *atomic.Pointer[succession]
 	readAhead       readAhead
+	// isDeliveryStalled is set while a required NOTIFICATION no longer delays a dial. wakeDials follows each change.
+	isDeliveryStalled atomic.Bool
+	wakeDials         func()
 
 	// writeMutex is held while messages are written to the neighbor.
 	writeMutex    sync.Mutex
@@ -99,6 +102,11 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	c.history, c.isLiveElsewhere, c.succession = r.getHistory(c.neighbor.Address), &r.isLiveElsewhere, &r.succession
+	c.wakeDials = func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.announceChange()
+	}
 	if owner != r.term || r.reconfigure(c) != nil {
 		c.abort()
 		return

@@ -14,6 +14,10 @@ import (
 // deliveryPollInterval is how often a connection checks on a NOTIFICATION that the neighbor has yet to read.
 const deliveryPollInterval = 500 * time.Millisecond
 
+// maxAcknowledgmentAge is how long after the neighbor's last ACK a NOTIFICATION delays a dial. Zero-window
+// probes back off to 2 minutes, so a longer silence can hide a reboot of the neighbor.
+const maxAcknowledgmentAge = 10 * time.Second
+
 // reserveSendBuffer keeps queued output from filling a send buffer that the kernel has enlarged.
 func (s socket) reserveSendBuffer() error {
 	const maxUnsentSize = 256 << 10
@@ -63,6 +67,11 @@ func (c *connection) superviseDelivery() {
 	for queueSize, progressTime := -1, time.Now(); c.isNeighborReachable() && time.Since(progressTime) < minSendHoldTime; {
 		if size := getQueueSize(c.neighborSide, unix.SIOCOUTQ); size != queueSize {
 			queueSize, progressTime = size, time.Now()
+		}
+		info, err := readTCPInfo(c.neighborSide)
+		isStalled := err != nil || time.Duration(info.Last_ack_recv)*time.Millisecond > maxAcknowledgmentAge
+		if c.isDeliveryStalled.Swap(isStalled) != isStalled {
+			c.wakeDials()
 		}
 		time.Sleep(deliveryPollInterval)
 	}

@@ -24,6 +24,8 @@ type neighborHistory struct {
 	// established is the latest established connection, or nil after its end. mayRestart outlasts it.
 	established *connection
 	mayRestart  bool
+	// isResetLocally is set if the card has reset the latest established connection.
+	isResetLocally bool
 	// hasNeighborEndedSession is that of cardlink.Inspection.
 	hasNeighborEndedSession bool
 	// dialContext ends, and is replaced, when a connection is established.
@@ -53,7 +55,7 @@ func (r *Relay) getHistory(neighbor netip.Addr) *neighborHistory {
 func (h *neighborHistory) recordEstablishment(c *connection, mayRestart bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.established, h.mayRestart, h.hasNeighborEndedSession = c, mayRestart, false
+	h.established, h.mayRestart, h.hasNeighborEndedSession, h.isResetLocally = c, mayRestart, false, false
 	h.cancelDials()
 	h.dialContext, h.cancelDials = context.WithCancel(context.Background())
 }
@@ -86,6 +88,7 @@ func (h *neighborHistory) recordEnd(c *connection) {
 func (h *neighborHistory) recordReset(id cardlink.ConnectionID) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.isResetLocally = h.isResetLocally || h.established != nil && h.established.id == id
 	h.resetIDs = append(h.resetIDs[max(len(h.resetIDs)+1-maxResetCount, 0):], id)
 }
 
@@ -102,12 +105,14 @@ func (h *neighborHistory) recordSocketError(id cardlink.ConnectionID, err error)
 func (h *neighborHistory) setBFDFailureCount(count uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if c, mayRestart := h.established, h.mayRestart; count > h.bfdFailureCount {
+	if c, mayRestart, wasReset := h.established, h.mayRestart, h.isResetLocally; count > h.bfdFailureCount {
 		isOpen := c != nil && isEstablished(c.neighborSide)
 		h.inspectionCount.Add(1)
 		h.inspectBFDFailure = sync.OnceValue(func() cardlink.Inspection {
 			defer h.inspectionCount.Add(-1)
-			return cardlink.Inspection{WasOpenAtBFDFailure: isOpen && (!mayRestart || !c.findQueuedClose()), MayRestart: mayRestart}
+			return cardlink.Inspection{
+				WasOpenAtBFDFailure: isOpen && (!mayRestart || !c.findQueuedClose()), WasResetAtBFDFailure: wasReset, MayRestart: mayRestart,
+			}
 		})
 		go h.inspectBFDFailure()
 	}
@@ -145,14 +150,15 @@ func (r *Relay) SetBFDFailureCounts(counts map[netip.Addr]uint64) {
 }
 
 // MayBeRestarting reports whether a neighbor that can restart gracefully has no open
-// established connection, or its close is still being searched for.
-func (r *Relay) MayBeRestarting(neighbor netip.Addr) bool {
+// established connection, and whether its close is still being searched for.
+func (r *Relay) MayBeRestarting(neighbor netip.Addr) (isClosed, isInspecting bool) {
 	r.mutex.Lock()
 	h := r.getHistory(neighbor)
 	r.mutex.Unlock()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.mayRestart && (h.inspectionCount.Load() > 0 || h.established == nil || !isEstablished(h.established.neighborSide))
+	isInspecting = h.mayRestart && h.inspectionCount.Load() > 0 // A search that ends later may still find the close.
+	return h.mayRestart && (h.established == nil || !isEstablished(h.established.neighborSide)), isInspecting
 }
 
 func (r *Relay) getBFDFailureCount(neighbor netip.Addr) uint64 {

@@ -65,6 +65,11 @@ func TestCardOrdersABFDFailureWithACloseBehindUnreadInput(t *testing.T) {
 }
 
 func TestCardReportsAnEndOfTheSessionThatItDiscards(t *testing.T) {
+	t.Run("at Retain", func(t *testing.T) { checkDiscardedSessionEnd(t, true) })
+	t.Run("at the inspection", func(t *testing.T) { checkDiscardedSessionEnd(t, false) })
+}
+
+func checkDiscardedSessionEnd(t *testing.T, callsRetain bool) {
 	for _, test := range []struct {
 		lastMessage          []byte
 		mayRestart, expected bool
@@ -80,6 +85,11 @@ func TestCardReportsAnEndOfTheSessionThatItDiscards(t *testing.T) {
 		c.expectText(processorEnd, input)
 		c.expectClosed(processorEnd)
 		c.relay.SetEpoch(secondEpoch, true)
-		c.expectInspection(secondEpoch, &cardlink.RelayConn{}, cardlink.Inspection{HasNeighborEndedSession: test.expected})
+		var inspected net.Conn = &cardlink.RelayConn{}
+		if callsRetain {
+			c.relay.Retain(secondEpoch, nil)
+			inspected = processorEnd
+		}
+		c.expectInspection(secondEpoch, inspected, cardlink.Inspection{HasNeighborEndedSession: test.expected})
 	}
 }

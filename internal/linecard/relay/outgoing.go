@@ -58,7 +58,7 @@ func (r *Relay) endEarlierConnections(address netip.Addr) (haveEnded bool) {
 	for _, c := range r.connections {
 		if c.neighbor.Address == address {
 			c.abortIfDetached()
-			haveEnded = haveEnded && !c.isTerminating()
+			haveEnded = haveEnded && (!c.isTerminating() || c.isDeliveryStalled.Load())
 		}
 	}
 	return haveEnded

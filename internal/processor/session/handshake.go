@@ -61,6 +61,7 @@ func (m *machine) acceptConnection(id connectionID) {
 		oldest := slices.IndexFunc(m.handshakes, func(h *handshake) bool { return h != m.selected })
 		m.closeCollided(m.handshakes[oldest])
 	}
+	m.linkTimers.answerTime = m.now
 	m.handshakes = append(m.handshakes, &handshake{id: id})
 }
 
@@ -70,6 +71,7 @@ func (m *machine) finishDial(id connectionID) {
 		m.emit(closeConnection{id: id, reason: "another connection is already selected"})
 		return
 	}
+	m.linkTimers.answerTime = m.now
 	m.handshakes = append(m.handshakes, &handshake{id: id, isOutbound: true})
 }
 

@@ -31,7 +31,7 @@ func (f *fixture) answerInspections(result session.Inspection, delays ...time.Du
 
 // helperCapabilities are those of neighbors that retain routes, but whose own restart deletes theirs.
 var helperCapabilities = map[string]bgp.GracefulRestart{
-	"no F bit":            {Present: true, Notification: true, RestartTime: time.Second, Families: bothFamilies},
+	"no F bit":            {Present: true, Notification: true, RestartTime: gracePeriod, Families: bothFamilies},
 	"no family, no N bit": {Present: true},
 	"R bit of its start":  {Present: true, Restarted: true, RestartTime: gracePeriod},
 }
@@ -181,5 +181,14 @@ func TestSendHoldTimerIsNoCloseByTheNeighbor(t *testing.T) {
 		f.answerInspections(session.Inspection{HasTimedOut: true})
 		f.startNeighborRestart()
 		f.expectStatus("the reason", func(s session.Status) bool { return s.LastError == "send hold timer expired" })
+	})
+}
+
+func TestSilentLinkEndsALocalRestart(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.answerInspections(session.Inspection{WasClosedAtBFDFailure: true, WasResetAtBFDFailure: true, MayRestart: true})
+		f.options.Link, f.options.Adopted = session.LinkBFDDownDependent, session.Adoption{Up: onlyIPv4}
+		f.start()
+		f.expectCallsAt(6*time.Second, "flush ipv4")
 	})
 }

@@ -39,6 +39,11 @@ const (
 	// bfdReportDelay is how long after End-of-RIB a Down that the neighbor signals still
 	// belongs to its restart. The two reach the processor on different paths.
 	bfdReportDelay = time.Second
+	// answerTimeout is how long a link with failed BFD may carry neither a BFD packet nor an
+	// answer to a dial after this router has closed the connection. It covers one lost SYN.
+	answerTimeout = 3 * time.Second
+	// passiveAnswerTimeout applies if only the neighbor dials, which BIRD does after 5 s.
+	passiveAnswerTimeout = 6 * time.Second
 
 	// outageTimeout is how long an iBGP session outlasts a BFD failure. The port is down
 	// meanwhile, so traffic leaves the link, but its return costs no table transfer.
@@ -65,6 +70,10 @@ type linkTimers struct {
 	trialTime  time.Time
 	trialDelay time.Duration
 	isOnTrial  bool
+	// answerTime is that of the latest link change, new connection or refused dial.
+	answerTime time.Time
+	// isNeighborHelper is set if the latest connection followed a restart of this router alone.
+	isNeighborHelper bool
 }
 
 func (m *machine) setLink(link LinkState) {
@@ -72,6 +81,7 @@ func (m *machine) setLink(link LinkState) {
 	if m.link = link; link == previous {
 		return
 	}
+	timers.answerTime = m.now
 	switch {
 	case link == LinkUp:
 		timers.trialDelay, timers.isOnTrial = 0, false
@@ -131,7 +141,22 @@ func (m *machine) isLinkTolerated() bool {
 	case LinkBFDDown:
 		return (m.canOutlastFailure() || m.linkTimers.isOnTrial) && isInTime
 	default:
-		return m.isNeighborRestarting() || isInTime || m.failureOrder.followsClose
+		return isInTime || (m.isNeighborRestarting() || m.failureOrder.followsClose) && !m.hasExpired(m.getAnswerDeadline())
+	}
+}
+
+// getAnswerDeadline returns when a silent link counts as dead, or the zero time. A close by
+// this router is no evidence that the neighbor restarts. The neighbor may stop BFD or crash
+// after it, but its host then still answers.
+func (m *machine) getAnswerDeadline() time.Time {
+	isHelping := m.isEstablished() && m.linkTimers.isNeighborHelper && !m.failureOrder.followsClose
+	switch {
+	case m.link != LinkBFDDownDependent, !m.isLocalRestart && !m.failureOrder.followsReset && !isHelping:
+		return time.Time{}
+	case m.config.Passive:
+		return m.linkTimers.answerTime.Add(passiveAnswerTimeout)
+	default:
+		return m.linkTimers.answerTime.Add(answerTimeout)
 	}
 }
 
@@ -158,5 +183,5 @@ func (m *machine) listLinkDeadlines() []time.Time {
 	if !m.link.isBFDFailed() {
 		return nil
 	}
-	return slices.DeleteFunc([]time.Time{m.linkTimers.toleranceDeadline, m.linkTimers.trialTime}, m.hasExpired)
+	return slices.DeleteFunc([]time.Time{m.linkTimers.toleranceDeadline, m.linkTimers.trialTime, m.getAnswerDeadline()}, m.hasExpired)
 }

@@ -110,7 +110,7 @@ func (m *machine) retainFamily(negotiated *Negotiated, family route.Family, isLo
 		}
 	}
 	var extension time.Duration
-	if !isLocal {
+	if getRefusal(negotiated, termination{}, family) == "" { // Otherwise no Restart Time applies to family.
 		extension = max(graceDeadline.Sub(m.now)-negotiated.Open.GracefulRestart.RestartTime, 0)
 	}
 	m.families[family], m.staleExtensions[family] = FamilyStatus{Up: true, StaleDeadline: graceDeadline.Add(-extension)}, extension
@@ -136,7 +136,7 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 	if !m.recoveryDeadline.IsZero() {
 		m.countTakeoverFlap(negotiated)
 	}
-	m.recoveryDeadline, m.isLocalRestart = time.Time{}, false
+	m.recoveryDeadline, m.isLocalRestart, m.linkTimers.isNeighborHelper = time.Time{}, false, isNeighborHelper
 	for _, family := range route.Families {
 		switch {
 		case !negotiated.Families[family]:

@@ -2,6 +2,8 @@ package session
 
 import (
 	"cmp"
+	"errors"
+	"syscall"
 	"time"
 
 	"nsfr/internal/wire/bgp"
@@ -88,6 +90,9 @@ func (m *machine) dialIfDue() {
 }
 
 func (m *machine) failDial(err error) {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		m.linkTimers.answerTime = m.now
+	}
 	m.retry.isDialing = false
 	if len(m.handshakes) == 0 {
 		m.recordFailedAttempt(termination{reason: err.Error()})
