@@ -46,8 +46,9 @@ type active struct {
 	mutex    sync.Mutex
 	topology atomic.Pointer[topology]
 	// linkMutex keeps the link states that the sessions get in order.
-	linkMutex    sync.Mutex
-	portsChanged wait.Signal
+	linkMutex     sync.Mutex
+	portsChanged  wait.Signal
+	configApplied wait.Signal
 }
 
 // runActive is the life of one epoch.
@@ -61,6 +62,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	a := &active{
 		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, node: p.node, guard: p.guard, bandwidth: bandwidth.NewLimiter(),
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wait.NewSignal(),
+		configApplied: wait.NewSignal(),
 	}
 	a.takeover = newTakeover(a)
 	tasks.Go(func() { p.forwardReachability(a) })
@@ -75,6 +77,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.watchCards)
 		tasks.Go(a.watchPorts)
 		tasks.Go(a.takeover.run)
+		tasks.Go(a.publishSelectedRevisions)
 		tasks.Go(a.replication.RunRetention)
 		tasks.Go(func() { p.priority.followEpoch(a) })
 		tasks.Go(a.publishCheckpoints)
@@ -102,6 +105,9 @@ func (p *processor) startActive(a *active) error {
 		return p.configError
 	}
 	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory, a.tables.layout)
+	if inherited.snapshot.Directory.SelectedRevision != current.config.revision {
+		a.takeover.deferAdvertisement()
+	}
 	a.mutex.Lock()
 	a.applyLayout(current, inherited.snapshot.Directory)
 	if inherited.isLoaded {

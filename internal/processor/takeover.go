@@ -32,6 +32,8 @@ type takeover struct {
 	converged chan struct{}
 	// lastEstablishedAt is kept by the sessions, which connect before run starts.
 	lastEstablishedAt atomic.Pointer[time.Time]
+	// defersAdvertisement is set by deferAdvertisement.
+	defersAdvertisement atomic.Bool
 	// machines are set by begin and then belong to run.
 	machines [route.FamilyCount]*recovery.Machine
 
@@ -168,6 +170,9 @@ func (t *takeover) stepFamilies() bool {
 			observation := neighbor.getObservation(family)
 			neighbors[neighbor.source], observations = neighbor, append(observations, observation)
 			isConnected = isConnected && (observation.Established || observation.Finished)
+		}
+		if t.defersAdvertisement.Load() {
+			t.machines[family].DeferAdvertisement()
 		}
 		actions := t.machines[family].Step(time.Now(), observations)
 		t.applyActions(family, actions, neighbors)

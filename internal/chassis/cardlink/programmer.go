@@ -162,6 +162,11 @@ func (p *Programmer) ConfirmAdvertised(sequence uint64) {
 	p.appendDirectoryBatch(fib.Batch{AdvertisedSequence: sequence})
 }
 
+// ConfirmSelected appends fib.Batch.SelectedRevision to the stream, without waiting.
+func (p *Programmer) ConfirmSelected(revision uint64) {
+	p.appendDirectoryBatch(fib.Batch{SelectedRevision: revision})
+}
+
 // Program appends changes to the stream. It blocks while the cards are
 // maxBatchesInFlight behind.
 func (p *Programmer) Program(changes []route.Change) (sequence uint64) {

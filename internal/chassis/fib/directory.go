@@ -15,12 +15,14 @@ import (
 type Directory struct {
 	Ports     map[route.PortID]string     `json:"ports"`
 	Neighbors map[route.SourceID]Neighbor `json:"neighbors"`
+	// SelectedRevision is the latest config revision under which every entry has been selected.
+	SelectedRevision uint64 `json:"selected_revision,omitempty"`
 }
 
 func (d Directory) clone() Directory {
 	neighbors := make(map[route.SourceID]Neighbor, len(d.Neighbors))
 	maps.Copy(neighbors, d.Neighbors)
-	return Directory{Ports: maps.Clone(d.Ports), Neighbors: neighbors}
+	return Directory{Ports: maps.Clone(d.Ports), Neighbors: neighbors, SelectedRevision: d.SelectedRevision}
 }
 
 // Neighbor is the replicated state of one BGP neighbor.

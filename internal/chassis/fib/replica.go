@@ -48,8 +48,10 @@ type Batch struct {
 	Neighbors []NeighborUpdate        `json:"neighbors,omitempty"`
 	// AdvertisedSequence states that the neighbors have been sent the replacements of
 	// the routes that expired up to that batch.
-	AdvertisedSequence uint64  `json:"advertised_sequence,omitempty"`
-	Routes             Changes `json:"-"`
+	AdvertisedSequence uint64 `json:"advertised_sequence,omitempty"`
+	// SelectedRevision replaces that of the directory, unless it is 0.
+	SelectedRevision uint64  `json:"selected_revision,omitempty"`
+	Routes           Changes `json:"-"`
 }
 
 // NeighborUpdate replaces the directory entry of Source. A State without an
@@ -218,6 +220,9 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	r.expiryLog.dropOldRecords()
 	if batch.AdvertisedSequence != 0 {
 		r.expiryLog.dropReplacements(batch.AdvertisedSequence)
+	}
+	if batch.SelectedRevision != 0 {
+		r.directory.SelectedRevision = batch.SelectedRevision
 	}
 	if err := r.applyChanges(batch.Routes, r.findExpiredEntries().contains); err != nil {
 		return err

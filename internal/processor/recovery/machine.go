@@ -116,10 +116,11 @@ type transfer struct {
 type Machine struct {
 	// stallTimeout is how long a transfer may stand still, and also how long
 	// before a deadline selection runs without the missing markers.
-	stallTimeout time.Duration
-	pending      map[route.SourceID]*transfer
-	selected     bool
-	hasReplaced  bool
+	stallTimeout        time.Duration
+	pending             map[route.SourceID]*transfer
+	selected            bool
+	hasReplaced         bool
+	defersAdvertisement bool
 }
 
 // NewMachine starts a recovery at now.
@@ -131,6 +132,10 @@ func NewMachine(now time.Time, gracePeriod time.Duration, pending []Pending) *Ma
 	}
 	return machine
 }
+
+// DeferAdvertisement states that no installed route is advertised before the full selection, as in
+// RFC 4724 section 4.1. End-of-RIB then follows that selection, which awaits no restarting neighbor.
+func (m *Machine) DeferAdvertisement() { m.defersAdvertisement = true }
 
 // GetPending returns the neighbors that still owe a marker, ordered by source.
 func (m *Machine) GetPending() []Pending {
@@ -176,7 +181,7 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	m.pending = stillPending
 
 	actions.Complete = len(m.pending) == 0
-	actions.SelectAll = !m.selected && (len(awaited) == 0 || nearDeadline)
+	actions.SelectAll = !m.selected && (!slices.ContainsFunc(awaited, m.blocksSelection) || nearDeadline)
 	m.selected = m.selected || actions.SelectAll
 	actions.ReplaceUnresolved = !m.hasReplaced && m.mustReplaceUnresolved(now, awaited)
 	m.hasReplaced = m.hasReplaced || actions.ReplaceUnresolved
@@ -191,6 +196,11 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	}
 	actions.Query = m.takeQueries(now, awaited, blocked)
 	return actions
+}
+
+// blocksSelection excludes an awaited neighbor that may itself be waiting for the deferred routes.
+func (m *Machine) blocksSelection(neighbor Observation) bool {
+	return !m.defersAdvertisement || !neighbor.Established || !neighbor.Restarting
 }
 
 // mustReplaceUnresolved reports whether some unresolved entries will not be resent in
@@ -225,6 +235,9 @@ func (m *Machine) takeQueries(now time.Time, awaited []Observation, blocked []ro
 // maySendEndOfRIB never waits for a marker of the neighbor's own router, on any session.
 // It would reject those routes, and two adjacent restarts would be a deadlock.
 func (m *Machine) maySendEndOfRIB(neighbor Observation, awaited []Observation) bool {
+	if m.defersAdvertisement && !m.selected {
+		return false
+	}
 	return !slices.ContainsFunc(awaited, func(other Observation) bool {
 		isSameRouter := other.Source == neighbor.Source || other.Speaker == neighbor.Speaker && other.Speaker != Speaker{}
 		return !isSameRouter && (other.UnresolvedCount > 0 || !m.selected && !neighbor.Restarting)

@@ -83,6 +83,15 @@ func (s *prefixState) setUnresolved(entry route.Entry) {
 	}
 }
 
+// DeferAdvertisement states that an earlier config may have chosen the installed sources, so that the
+// current export rules must not see their paths. In recovery mode, a resent entry then stays
+// unresolved, and one that is resolved already loses its pin at its next selection.
+func (r *RIB) DeferAdvertisement() {
+	for _, t := range r.tables {
+		t.defersAdvertisement.Store(true)
+	}
+}
+
 // FinishLoading starts selection in a recovering RIB.
 func (r *RIB) FinishLoading() {
 	r.runBetweenBatches(func() {
@@ -181,3 +190,6 @@ func (in *adjRIBIn) getPort() route.PortID {
 	defer in.mutex.RUnlock()
 	return in.rules.port
 }
+
+// IsEvaluatingCommit reports whether an installed source may be the choice of an earlier config.
+func (r *RIB) IsEvaluatingCommit() bool { return r.hasOutdatedPrefixes() }

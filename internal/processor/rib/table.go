@@ -37,6 +37,8 @@ type table struct {
 	isCompactionScheduled, isCompactionDue atomic.Bool
 	// hasAbandonedEntries requests selectAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
+	// defersAdvertisement is set by RIB.DeferAdvertisement.
+	defersAdvertisement atomic.Bool
 
 	// The selection lock guards this group.
 	isRecovering           bool

@@ -185,6 +185,8 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 		return item.isAwaited && w.table.keepsUnresolved && item.state.flags.has(flagPinned)
 	case item.resent.view == nil:
 		return item.isAwaited
+	case w.table.defersAdvertisement.Load():
+		return item.refreshUnresolvedEntry()
 	}
 	backup := item.state.entry.Backup
 	w.installPath(item, &item.resent)
@@ -192,6 +194,20 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 		item.state.entry.Backup = backup
 	}
 	item.state.flags &^= flagUnresolved | flagLoadedStale
+	return true
+}
+
+// refreshUnresolvedEntry gives an unresolved entry the port and the stale mark of the
+// resent path, but no route to advertise. It reports false for a resolved entry.
+func (item *selectionItem) refreshUnresolvedEntry() bool {
+	state := &item.state
+	if !state.flags.has(flagUnresolved) {
+		return false
+	}
+	if state.entry.Port, state.entry.Stale = item.resent.port, item.resent.isStale; state.entry.Backup == state.entry.Port {
+		state.entry.Backup = route.NoPort
+	}
+	state.flags &^= flagLoadedStale
 	return true
 }
 

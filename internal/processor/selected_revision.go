@@ -1,0 +1,35 @@
+package processor
+
+import "nsfr/internal/platform/wait"
+
+// publishSelectedRevisions maintains fib.Directory.SelectedRevision until the epoch ends.
+func (a *active) publishSelectedRevisions() {
+	select {
+	case <-a.takeover.converged:
+	case <-a.ctx.Done():
+		return
+	}
+	for isActive := true; isActive; isActive = a.waitForSignal(a.configApplied) {
+		revision := a.topology.Load().config.revision
+		if revision != a.programmer.GetDirectory().SelectedRevision && a.waitForEvaluation() == nil {
+			a.programmer.ConfirmSelected(revision)
+		}
+	}
+}
+
+// waitForEvaluation returns once the cards hold the result of every commit so far.
+func (a *active) waitForEvaluation() error {
+	for a.rib.IsEvaluatingCommit() {
+		if err := wait.Sleep(a.ctx, observationInterval); err != nil {
+			return err
+		}
+	}
+	return a.rib.Sync(a.ctx)
+}
+
+// deferAdvertisement keeps the sources that an earlier config chose from the export rules of
+// the current one. It has no effect after the recovery's full selection.
+func (t *takeover) deferAdvertisement() {
+	t.defersAdvertisement.Store(true)
+	t.active.rib.DeferAdvertisement()
+}
