@@ -114,7 +114,7 @@ func startChain(t *testing.T, d daemon, settings chainSettings) *chain {
 // newChain creates the links and the speakers.
 func newChain(t *testing.T, d daemon, settings chainSettings) *chain {
 	c := &chain{t: t, daemon: d, chainSettings: settings}
-	c.router, c.daemonNamespace = &router{newNamespace(t, "router")}, newNamespace(t, d.name)
+	c.router, c.daemonNamespace = &router{namespace: newNamespace(t, "router")}, newNamespace(t, d.name)
 	sourceNamespace, monitorNamespace := newNamespace(t, "source"), newNamespace(t, "monitor")
 	c.DaemonRestartSeconds = cmp.Or(c.DaemonRestartSeconds, 120)
 	c.DaemonLink = newLink(0, c.router.namespace, c.daemonNamespace, c.selectAS(daemonAS))

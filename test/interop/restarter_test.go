@@ -37,6 +37,7 @@ func TestRecoveryEndsWithoutEndOfRIBIfGracefulRestartIsDisabled(t *testing.T) {
 	c.configureDaemon(c.chainSettings)
 	c.startProcesses()
 	c.source.waitForRoutes(c.monitor)
+	c.router.allowsUnprotectableSession = true
 	recovery := c.router.waitForTakeover(c.router.signalActive(syscall.SIGKILL)).Recovery
 	if !recovery.EndedAt.Before(recovery.Deadline) {
 		t.Errorf("recovery ended at %v, expected before the deadline %v", recovery.EndedAt, recovery.Deadline)

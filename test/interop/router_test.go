@@ -33,11 +33,13 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 // router is a running `nsfr router`, which the tests operate through its CLI.
 type router struct {
 	*namespace
+	// allowsUnprotectableSession makes waitUntilReady accept a router that such a session keeps unready.
+	allowsUnprotectableSession bool
 }
 
 // startRouter takes a config without a chassis section.
 func startRouter(n *namespace, configText string) *router {
-	r := &router{n}
+	r := &router{namespace: n}
 	path := n.writeFile("router.yaml", configText+"\nchassis: {state_directory: state}\n")
 	n.start("supervisor.log", nsfrPath, "router", "--config", path)
 	for slot := range fabric.ProcessorCount {
@@ -89,7 +91,7 @@ func queryRouter[Result any](r *router, arguments ...string) Result {
 func (r *router) waitUntilReady() api.Redundancy {
 	r.t.Helper()
 	return waitForResult(r, "the router is ready for a switchover", func(status api.Redundancy) bool {
-		return (status.Ready || status.HasUnprotectableSession()) && isRecovered(status)
+		return (status.Ready || r.allowsUnprotectableSession && status.HasUnprotectableSession()) && isRecovered(status)
 	}, "show", "redundancy")
 }
 
