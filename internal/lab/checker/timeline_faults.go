@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"nsfr/internal/config"
+	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/record"
+	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
@@ -32,7 +34,7 @@ func (t *timeline) addReconfigurations() error {
 	return nil
 }
 
-// addLimitFaults lets each session be down whose limits in change the workload can
+// addLimitFaults calls addLimitFault for each session whose limits in change the workload can
 // exceed, until the router's next reconfiguration in later.
 func (t *timeline) addLimitFaults(change reconfiguration, later []reconfiguration) {
 	period := interval{change.start, maxTime}
@@ -42,9 +44,35 @@ func (t *timeline) addLimitFaults(change reconfiguration, later []reconfiguratio
 	for _, neighbor := range change.config.Neighbors {
 		mayExceed := neighbor.MaximumPrefixes < t.record.Universe.Len() || neighbor.MaximumAttributeBytes < config.DefaultMaximumAttributeBytes
 		if session := t.network.FindSession(change.router.Router, neighbor.Port); session != nil && mayExceed {
-			t.addLinkFault(t.sessions[session.ID], period, maxTime)
+			t.addLimitFault(t.sessions[session.ID], period)
 		}
 	}
+}
+
+// addLimitFault lets the session of an emulated neighbor be down only if it received a Cease
+// that a limit can cause during period. A link between routers has no recorded NOTIFICATIONs.
+func (t *timeline) addLimitFault(session *sessionHistory, period interval) {
+	if session.Neighbor != nil {
+		index := slices.IndexFunc(session.events, func(event record.SessionEvent) bool {
+			return period.start <= event.Time && event.Time <= period.end && isLimitCease(event)
+		})
+		if index < 0 {
+			return
+		}
+		// The router can delete the routes before the neighbor reads the Cease.
+		period.start = max(period.start, session.events[index].Time.Add(-convergenceLimit))
+	}
+	t.addLinkFault(session, period, maxTime)
+}
+
+// isLimitCease includes every Hard Reset, because the record omits the code that one carries.
+func isLimitCease(event record.SessionEvent) bool {
+	code := getErrorCode(event)
+	return event.Kind == emulator.NotificationReceived && (code == bgp.MaximumPrefixesReached || code == bgp.OutOfResources || code == bgp.HardReset)
+}
+
+func getErrorCode(event record.SessionEvent) bgp.ErrorCode {
+	return bgp.ErrorCode(event.Code)<<8 | bgp.ErrorCode(event.Subcode)
 }
 
 // resetsSession reports whether a commit starts, stops or resets the session on port.

@@ -142,7 +142,7 @@ func (m *retentionMachine) handleEvent(event record.SessionEvent) {
 	case emulator.SessionEstablished:
 		m.establish(event)
 	case emulator.NotificationSent, emulator.NotificationReceived:
-		m.isHardReset = bgp.ErrorCode(event.Code)<<8|bgp.ErrorCode(event.Subcode) == bgp.HardReset
+		m.isHardReset = getErrorCode(event) == bgp.HardReset
 	case emulator.ConnectionLost:
 		m.loseConnection(event)
 	case emulator.TableSent:
