@@ -30,6 +30,8 @@ type foundConfig struct {
 	Snapshot configstore.SnapshotID `json:"snapshot"`
 	// Latest is zero if the snapshot is unreadable.
 	Latest configstore.Entry `json:"latest"`
+	// Ancestor is the snapshot's entry with the number of the router's current revision, or zero.
+	Ancestor configstore.Entry `json:"ancestor"`
 	// IsBackup is set if an operator has copied it there.
 	IsBackup bool `json:"is_backup"`
 	// Objection, unless empty, is why that processor does not offer it for a restore.
@@ -121,6 +123,11 @@ func (n *Node) submitFoundConfig(found *foundConfig) (outcome string, err error)
 			found.Objection = err.Error()
 		}
 	}
+	if snapshot, err := n.store.Get(found.Snapshot); err == nil {
+		if index := slices.IndexFunc(snapshot.History, func(entry configstore.Entry) bool { return entry.Revision == current.Revision }); index >= 0 {
+			found.Ancestor = snapshot.History[index]
+		}
+	}
 	if isActive {
 		return n.restoreConfig(*found)
 	}
@@ -153,14 +160,18 @@ func (n *Node) serveRestore(connection net.Conn, from fabric.Member) {
 	_ = fabric.WriteJSONFrame(connection, frameRestore, reply) // The sender repeats an unanswered request.
 }
 
-// restoreConfig commits found, with its history, if that replaces no revision but the
-// startup config. An error means that there is no outcome yet.
+func isSameCommit(a, b configstore.Entry) bool {
+	return a.Revision == b.Revision && a.TextHash == b.TextHash && a.Time.Equal(b.Time)
+}
+
+// restoreConfig commits found, with its history, if the current revision is the startup
+// config or is in that history. An error means that there is no outcome yet.
 func (n *Node) restoreConfig(found foundConfig) (outcome string, err error) {
 	const restored, refused = "is restored", "is not restored: "
 	err = n.runExclusive(n.ctx, func(point readPoint) error {
 		latest := point.snapshot.GetLatest()
 		isInHistory := slices.ContainsFunc(point.snapshot.History, func(entry configstore.Entry) bool {
-			return entry.Revision == found.Latest.Revision && entry.TextHash == found.Latest.TextHash && entry.Time.Equal(found.Latest.Time)
+			return isSameCommit(entry, found.Latest)
 		})
 		isCurrent := latest.TextHash == found.Latest.TextHash && (isInHistory || found.Snapshot.Revision == 1)
 		switch {
@@ -169,7 +180,7 @@ func (n *Node) restoreConfig(found foundConfig) (outcome string, err error) {
 			outcome = refused + found.Objection
 		case isCurrent:
 			outcome = restored
-		case latest.Revision > 1:
+		case latest.Revision > 1 && !isSameCommit(latest, found.Ancestor):
 			outcome = refused + fmt.Sprintf("it would replace the committed revision %d: start a new config history, and repeat the restore", latest.Revision)
 		case point.standbyError != nil:
 			return point.standbyError
@@ -182,7 +193,7 @@ func (n *Node) restoreConfig(found foundConfig) (outcome string, err error) {
 	return outcome, err
 }
 
-// commitBackup makes snapshot id, which one of the processors holds, the successor of revision 1.
+// commitBackup makes snapshot id, which one of the processors holds, the successor of the current revision.
 func (n *Node) commitBackup(point readPoint, id configstore.SnapshotID) error {
 	ctx := point.term.ctx
 	stagingContext, cancel := context.WithTimeout(ctx, transferTimeout)
