@@ -44,6 +44,7 @@ func listRelayNeighbors(settings *cardlink.Settings, slot int) []relay.Neighbor 
 			neighbors = append(neighbors, relay.Neighbor{
 				Address:        neighbor.Address,
 				Transport:      neighbor.Transport,
+				SettingsHash:   settings.SettingsHashes[neighbor.Address],
 				Password:       neighbor.Password,
 				TTLSecurity:    neighbor.TTLSecurity != nil && *neighbor.TTLSecurity,
 				BytesPerSecond: port.GetSessionBytesPerSecond(len(neighborsByPort[port.Name])),

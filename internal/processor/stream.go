@@ -51,6 +51,7 @@ func (s *connectionStream) Close() {
 
 func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, GracefulRestart: s.negotiated.GracefulRestart, ShutdownNotification: encodeHardCease(bgp.AdministrativeShutdown, s.negotiated), MayRestart: s.negotiated.MayRestart()}
+	parameters.SettingsHash = s.negotiated.SettingsHash
 	if _, err := writer.Write(cardlink.AppendSessionParameters(nil, parameters)); err != nil {
 		return err
 	}

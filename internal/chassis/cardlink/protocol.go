@@ -79,6 +79,8 @@ type Settings struct {
 	SuccessorTimeout time.Duration
 	Ports            []Port
 	Neighbors        []config.Neighbor
+	// SettingsHashes has config.Router.HashSessionSettings of each neighbor.
+	SettingsHashes map[netip.Addr]uint64
 	// InputMbps is config.BGP.CardInputMbps.
 	InputMbps float64
 }

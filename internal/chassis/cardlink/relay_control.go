@@ -25,6 +25,8 @@ type SessionParameters struct {
 	ShutdownNotification []byte
 	// MayRestart is set if the neighbor's close starts a graceful restart.
 	MayRestart bool
+	// SettingsHash is the entry of Settings.SettingsHashes with which the connection was opened.
+	SettingsHash uint64
 }
 
 // AppendSessionParameters appends a control message with parameters to buffer.

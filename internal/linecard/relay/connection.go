@@ -38,6 +38,8 @@ type connection struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	isPaced atomic.Bool
+	// configured holds the neighbor's current settings, which are zero if it was removed.
+	configured atomic.Pointer[Neighbor]
 	// windowBytesPerSecond is the rate that sized the receive window, or 0. Relay.mutex guards it.
 	windowBytesPerSecond int
 	// startConnection sets these two, which belong to the Relay.
@@ -127,8 +129,9 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 // reconfigure applies the neighbor's current settings, which are zero if it was removed.
 func (r *Relay) reconfigure(c *connection) error {
 	neighbor := r.neighbors[c.neighbor.Address]
+	c.configured.Store(&neighbor)
 	if !c.neighbor.isCompatible(neighbor) {
-		time.AfterFunc(reconfigureTimeout, func() { c.terminate(c.getReconfigureNotification()) })
+		time.AfterFunc(reconfigureTimeout, func() { c.terminate(encodeReconfigureNotification(c.getShutdownNotification())) })
 		return nil
 	}
 	c.isPaced.Store(neighbor.BytesPerSecond > 0)
@@ -183,7 +186,7 @@ func (c *connection) abortIfDetached() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.attached == nil && !c.isEnding {
-		c.abortLocked()
+		c.endWithoutProcessor()
 	}
 }
 
@@ -193,8 +196,21 @@ func (c *connection) abortIfLeftBehind(epoch fabric.Epoch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.epoch != epoch && !c.isEnding {
-		c.abortLocked()
+		c.endWithoutProcessor()
 	}
+}
+
+// endWithoutProcessor resets c, which starts a graceful restart. If a commit has removed the neighbor or
+// changed its session settings, it sends the Cease that the lost processor owed instead. It requires mutex.
+func (c *connection) endWithoutProcessor() {
+	configured := c.configured.Load()
+	if c.isEnding || c.parameters == nil || c.neighbor.isCompatible(*configured) && c.parameters.SettingsHash == configured.SettingsHash {
+		c.abortLocked()
+		return
+	}
+	notification := encodeReconfigureNotification(c.parameters.ShutdownNotification)
+	c.beginTerminationLocked(notification)
+	go c.finishTermination(notification)
 }
 
 // abort resets the neighbor's connection and discards what has not been sent.
@@ -230,6 +246,10 @@ func (c *connection) terminate(notification []byte) {
 func (c *connection) beginTermination(notification []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.beginTerminationLocked(notification)
+}
+
+func (c *connection) beginTerminationLocked(notification []byte) bool {
 	if c.isEnding {
 		return false
 	}

@@ -44,9 +44,10 @@ func (c *connection) requiresDelivery(notification []byte) bool {
 	return !hasNBit || isHardReset(notification)
 }
 
-// getReconfigureNotification returns the Cease for a change of the neighbor's settings, or nil during the handshake.
-func (c *connection) getReconfigureNotification() []byte {
-	switch cease, shutdown := bgp.NewNotification(bgp.ConfigurationChange), c.getShutdownNotification(); {
+// encodeReconfigureNotification returns the Cease for a change of the neighbor's settings, in the
+// form of the connection's shutdown notification. Both are nil during the handshake.
+func encodeReconfigureNotification(shutdown []byte) []byte {
+	switch cease := bgp.NewNotification(bgp.ConfigurationChange); {
 	case shutdown == nil:
 		return nil
 	case isHardReset(shutdown):

@@ -39,7 +39,7 @@ func (c *connection) applyTerm(epoch fabric.Epoch, isLive bool) {
 // then waits for the next one, and any other is reset. It requires mutex and an attachment.
 func (c *connection) detach() {
 	if !c.isProtected() {
-		c.abortLocked()
+		c.endWithoutProcessor()
 		return
 	}
 	c.startHandover(c.silence.startTime)
@@ -67,6 +67,6 @@ func (c *connection) expireSilence() {
 	case c.hasSuccessor(c.succession.Load()):
 		c.detach()
 	default:
-		c.abortLocked()
+		c.endWithoutProcessor()
 	}
 }

@@ -46,12 +46,14 @@ type Neighbor struct {
 	TTLSecurity bool
 	// BytesPerSecond paces what is sent to the neighbor. 0 is unlimited.
 	BytesPerSecond int
+	// SettingsHash is config.Router.HashSessionSettings. A live processor applies a change itself.
+	SettingsHash uint64
 }
 
 // isCompatible reports whether a connection that was opened with n's settings
 // may continue under other's.
 func (n Neighbor) isCompatible(other Neighbor) bool {
-	n.BytesPerSecond = other.BytesPerSecond
+	n.BytesPerSecond, n.SettingsHash = other.BytesPerSecond, other.SettingsHash
 	return n == other
 }
 
