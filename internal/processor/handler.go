@@ -47,6 +47,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	}
 	n.publishEntry(func(entry *fib.Neighbor) {
 		entry.ConnectionID, entry.HasReturned, entry.ChangeOffset = uint64(relay.Status.ID), true, 0
+		entry.SettingsHash = negotiated.SettingsHash
 		n.changeOffset, n.changeCount = startOffset, n.routes.GetChangeCount()
 	})
 	n.publishHoldDown(time.Time{})

@@ -104,6 +104,10 @@ func (i inheritance) getRestartingEntry(current *layout, configured *config.Neig
 	if time.Now().Before(previous.SuspectDeadline.Time) {
 		entry.SuspectDeadline = previous.SuspectDeadline
 	}
+	if previous.SettingsHash != 0 && previous.SettingsHash != current.config.HashSessionSettings(configured) {
+		return entry // The previous processor was lost before a commit's reset had deleted the routes.
+	}
+	entry.SettingsHash = previous.SettingsHash
 	for _, family := range configured.Families {
 		if previous.Families[family].Up {
 			entry.Families[family] = previous.Families[family]

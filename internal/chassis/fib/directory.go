@@ -31,6 +31,8 @@ type Neighbor struct {
 	Families [route.FamilyCount]NeighborFamily `json:"families"`
 	// ConnectionID names the latest established connection. A successor continues no other.
 	ConnectionID uint64 `json:"connection_id,omitempty"`
+	// SettingsHash identifies the session settings under which the routes were received, or is 0.
+	SettingsHash uint64 `json:"settings_hash,omitempty"`
 	// ChangeOffset follows the last input of that connection that changed a path. It is
 	// current only while a StaleDeadline runs.
 	ChangeOffset uint64 `json:"change_offset,omitempty"`

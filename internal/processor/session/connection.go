@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -117,14 +118,26 @@ func (c *connection) terminate(notification *bgp.Notification) {
 		message = notification.Append(nil)
 		c.peer.sent.add(1, 0)
 	}
+	terminated := make(chan struct{})
 	c.peer.goroutines.Go(func() {
+		defer close(terminated)
 		if err := terminator.Terminate(message); err != nil {
 			c.peer.logger.Debug("cannot terminate the BGP connection", "error", err)
 		}
 		c.socket.Close()
 	})
 	c.cancel()
+	if isRemovalNotification(message) {
+		// closeStream ends the protection, and the card learns of the removal only later.
+		// After a crash in between it would close the connection without the Cease.
+		<-terminated
+	}
 	c.closeStream()
+}
+
+func isRemovalNotification(message []byte) bool {
+	cease := bgp.NewNotification(bgp.PeerDeconfigured)
+	return bytes.Equal(message, cease.Append(nil)) || bytes.Equal(message, cease.WrapInHardReset().Append(nil))
 }
 
 // close returns once no Stream.Import runs or can start. The writer delivers
