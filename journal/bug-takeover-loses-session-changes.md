@@ -16,5 +16,6 @@
 
 **Found in the fix** by an independent tester, a model.
 
-- **Open, after one attempt.** A session's end can reach the cards' directory before its Cease reaches the relay, so 11 to 27 of 30 removed neighbors got a bare close. The successor now sends a Cease on each such connection that it holds. `TestCrashDuringRemovalLosesNoCease` still fails in all four rounds, with 5, 8, 17 and 23 such neighbors, so the attempt shows no clear gain. Our guess is that the standby had already dropped those sessions. The card could send the Cease itself whenever it resets a connection whose directory entry is down.
-- **Open, not attempted.** A session that is not continued keeps its routes until its deadline, because the cards' directory has no hash of its settings (`TestCrashDuringCommitResetsUnprotectedSession`).
+- **Lost Ceases.** A session ended in the processor before its Cease reached the card, so 11 to 27 of 30 removed neighbors got a bare close. Two steps were not enough: the successor sends a Cease on each such connection that it holds (5, 8, 17 and 23 still got none), and a card sends one instead of resetting a connection with outdated settings. By reading, the session's end also ended its protection, so the card closed it at the crash, before it had the new settings. A removal now waits for the card to take the Cease. It costs up to 5 s before the routes go if that card does not answer; otherwise not measured. Tests: `relay.TestConnectionWithOutdatedSettingsGetsACeaseInATakeover` and the black-box `TestCrashDuringRemovalLosesNoCease`.
+- **A session that is not continued** kept its routes until its deadline. The cards' directory now has the hash of its settings, and a successor adopts no routes with another hash (`TestCrashDuringCommitResetsUnprotectedSession`).
+- **Open, by reading.** An unprotected connection still gets no Cease if the processor dies before its card has either the Cease or the new settings.

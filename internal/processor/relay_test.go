@@ -29,10 +29,17 @@ func TestRelayWaitsOnlyForItsOwnEpoch(t *testing.T) {
 	}
 }
 
+func newUplinkNeighbor(address netip.Addr) config.Neighbor {
+	configured := config.Neighbor{Address: address, Port: "uplink"}
+	configured.HoldTime, configured.GracefulRestart = new(90*time.Second), new(true)
+	configured.RouteReflectorClient, configured.TTLSecurity = new(false), new(false)
+	return configured
+}
+
 func TestOnlyTheNeighborsOwnCardMayRelayForIt(t *testing.T) {
 	const ownSlot = 1
 	address := netip.MustParseAddr("192.0.2.2")
-	router := &config.Router{Ports: []config.Port{{Name: "uplink", Card: ownSlot}}, Neighbors: []config.Neighbor{{Address: address, Port: "uplink"}}}
+	router := &config.Router{Ports: []config.Port{{Name: "uplink", Card: ownSlot}}, Neighbors: []config.Neighbor{newUplinkNeighbor(address)}}
 	router.BGP.GracefulRestart = new(true)
 	a := &active{epoch: fabric.Epoch{Counter: 1}}
 	a.topology.Store(&topology{layout: assignLayout(compiledConfig{Router: router}, fib.Directory{}, nil)})
@@ -48,7 +55,7 @@ func TestOnlyTheNeighborsOwnCardMayRelayForIt(t *testing.T) {
 func TestReportOfAnEarlierBFDFailureSparesANewConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		address := netip.MustParseAddr("192.0.2.2")
-		router := &config.Router{Ports: []config.Port{{Name: "uplink"}}, Neighbors: []config.Neighbor{{Address: address, Port: "uplink"}}}
+		router := &config.Router{Ports: []config.Port{{Name: "uplink"}}, Neighbors: []config.Neighbor{newUplinkNeighbor(address)}}
 		router.BGP.GracefulRestart = new(true)
 		a := &active{ctx: t.Context(), epoch: fabric.Epoch{Counter: 1}}
 		n := &neighbor{active: a, peer: session.Start(session.Options{
