@@ -13,6 +13,10 @@ func TestConnectionWithOutdatedSettingsGetsACeaseInATakeover(t *testing.T) {
 	for name, isProtected := range map[string]bool{"protected": true, "unprotected": false} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCard(t)
+			c.neighbors[0].SettingsHash = 1
+			if err := c.relay.SetNeighbors(c.neighbors); err != nil {
+				t.Fatal(err)
+			}
 			neighborEnd, _, _ := c.connectWithParameters(cardlink.SessionParameters{
 				GracefulRestart: true, ShutdownNotification: []byte("Cease"), SettingsHash: c.neighbors[0].SettingsHash + 1,
 			})

@@ -204,7 +204,8 @@ func (c *connection) abortIfLeftBehind(epoch fabric.Epoch) {
 // changed its session settings, it sends the Cease that the lost processor owed instead. It requires mutex.
 func (c *connection) endWithoutProcessor() {
 	configured := c.configured.Load()
-	if c.isEnding || c.parameters == nil || c.neighbor.isCompatible(*configured) && c.parameters.SettingsHash == configured.SettingsHash {
+	if c.isEnding || c.parameters == nil || c.neighbor.isCompatible(*configured) &&
+		(configured.SettingsHash == 0 || configured.SettingsHash == c.parameters.SettingsHash) {
 		c.abortLocked()
 		return
 	}

@@ -46,7 +46,7 @@ type Neighbor struct {
 	TTLSecurity bool
 	// BytesPerSecond paces what is sent to the neighbor. 0 is unlimited.
 	BytesPerSecond int
-	// SettingsHash is config.Router.HashSessionSettings. A live processor applies a change itself.
+	// SettingsHash is config.Router.HashSessionSettings, or 0 if unknown. A live processor applies a change itself.
 	SettingsHash uint64
 }
 
