@@ -191,8 +191,9 @@ func TestIdleReplicaReleasesTheMemoryOfRemovedRoutes(t *testing.T) {
 		replica := NewReplica()
 		applyToLeakedRoutes := func(entry route.Entry) {
 			var changes Changes
-			for index := range uint32(1 << 16) {
-				if changes = changes.Append(route.Change{Prefix: route.PrefixFromIPv4(index<<16, 32), Entry: entry}); (index+1)%1024 == 0 {
+			// The routes must take much more than the 1 MB by which the runtime's own heap varies.
+			for index := range uint32(1 << 19) {
+				if changes = changes.Append(route.Change{Prefix: route.PrefixFromIPv4(index<<13, 32), Entry: entry}); (index+1)%1024 == 0 {
 					applyBatch(t, replica, Batch{Routes: changes})
 					changes = changes[:0]
 				}
