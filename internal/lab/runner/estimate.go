@@ -25,8 +25,8 @@ const (
 	// maxLinkTableCount bounds the tables that a router receives from others, which send only best paths.
 	maxLinkTableCount = 18
 	// threadsPerRouter are those of the supervisor and the processors.
-	threadsPerRouter = 31
-	threadsPerCard   = 5
+	threadsPerRouter = 38
+	threadsPerCard   = 8
 	// idleCoresPerProcess is mostly heartbeats, and idleCoresPerNeighbor is BFD at both ends.
 	idleCoresPerProcess  = 0.004
 	idleCoresPerNeighbor = 0.0007
