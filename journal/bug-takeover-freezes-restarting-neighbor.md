@@ -24,9 +24,13 @@ lags. Replicating each sweep instead of copying again would make continued sessi
 
 **Wrong guess.** We first accepted that a missed change of a third path is invisible in the FIB. An independent tester showed withdrawn paths returning
 (`record/TestWithdrawnPathIsNotRetained`). The cards now hold the offset of a restarting neighbor's last change, at one directory update for each read
-that changes a path. A successor that is behind it keeps only best and backup paths, and lacks the others until the neighbor resends them.
+that changes a path. A successor that is behind it keeps only best paths, and lacks the others until the neighbor resends them.
 
-**Remaining.** Without nonstop routing the standby has no paths. A planned switchover is then refused, but a crash still freezes the prefixes.
+**Failed attempt** (`cd76424`). It first kept backup paths too, but the FIB confirms only their port. An independent tester (a model)
+showed replaced attributes being advertised (`record/TestReplacedBackupIsNotRetained`).
+
+**Remaining.** One missed change also deletes the unchanged paths that are not best (`record/TestUnchangedThirdPathIsRetained`). No fix has been tried.
+Without nonstop routing the standby has no paths. A planned switchover is then refused, but a crash still freezes the prefixes.
 
 **Tests.** `record/Test*AfterCrash`, `record/Test*AfterSwitchover`, `router/Test*WhileNeighborRestarts`,
 `record/TestRetainedPathsSurvive*`, `rib.TestAdoptedPathsDoNotUndoInputThatTheStandbyLacks` and `rib.TestCopyReplacesPathsAndCarriesStaleMarks`.

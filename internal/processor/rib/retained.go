@@ -15,7 +15,7 @@ type Retention struct {
 	// MayLackInput is set unless the paths reflect all that the active processor has imported.
 	MayLackInput bool
 	// MayLackChanges is set unless that input is known to have changed no path. Only the
-	// paths that the mirror confirms, as a source or a backup port, are then kept.
+	// installed best paths are then kept, because the mirror has no fingerprint of any other.
 	MayLackChanges bool
 }
 
@@ -81,7 +81,7 @@ func (in *adjRIBIn) deleteUnconfirmedPaths() int {
 	var ids []uint32
 	in.modify(func() {
 		for id := range in.paths.All() {
-			if installed := in.table.mirror.entries.At(id).entry; installed.Source != in.neighbor.source && installed.Backup != in.rules.port {
+			if in.table.mirror.entries.At(id).entry.Source != in.neighbor.source {
 				ids = append(ids, id)
 			}
 		}
