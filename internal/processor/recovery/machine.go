@@ -29,7 +29,7 @@ const (
 	// A neighbor that has ended its transfer without End-of-RIB is given up endOfRIBMargin
 	// before its deadline, so that the others get ours before their own timers expire.
 	endOfRIBMargin = 500 * time.Millisecond
-	// Unresolved entries move to other paths as late as the other neighbors can still be sent those
+	// Unresolved entries of an advancing transfer move to other paths as late as the other neighbors can still be sent those
 	// before their timers expire: minReplacementMargin plus replacementTime for each entry.
 	minReplacementMargin, replacementTime = time.Second, 10 * time.Microsecond
 	// queryDelay is how long no transfer must have advanced before the restarting sources are queried.
@@ -204,7 +204,7 @@ func (m *Machine) blocksSelection(neighbor Observation) bool {
 }
 
 // mustReplaceUnresolved reports whether some unresolved entries will not be resent in
-// time, and their alternatives can wait no longer.
+// time, and their alternatives can wait no longer. Only an advancing transfer is awaited after selectionTime.
 func (m *Machine) mustReplaceUnresolved(now time.Time, awaited []Observation) bool {
 	margin := minReplacementMargin
 	for _, neighbor := range awaited {
@@ -212,7 +212,9 @@ func (m *Machine) mustReplaceUnresolved(now time.Time, awaited []Observation) bo
 	}
 	return slices.ContainsFunc(awaited, func(neighbor Observation) bool {
 		t := m.pending[neighbor.Source]
-		return neighbor.UnresolvedCount > 0 && !now.Before(t.selectionTime) && t.Deadline.Sub(now) <= margin && !t.isOnSchedule(now, neighbor)
+		isAdvancing := neighbor.Established && now.Sub(t.advancedAt) < minReplacementMargin
+		return neighbor.UnresolvedCount > 0 && !now.Before(t.selectionTime) &&
+			(!isAdvancing || t.Deadline.Sub(now) <= margin) && !t.isOnSchedule(now, neighbor)
 	})
 }
 

@@ -61,9 +61,8 @@ func TestMissingMarkerEndsByDeadline(t *testing.T) {
 	f.neighbors[1].Established = false
 	f.assertStep(9, Actions{HoldWithdrawals: true})
 	f.assertStep(10, Actions{})
-	f.assertStep(110, Actions{SelectAll: true})
-	f.assertStep(118, Actions{})
-	f.assertStep(119, Actions{ReplaceUnresolved: true})
+	f.assertStep(110, Actions{SelectAll: true, ReplaceUnresolved: true})
+	f.assertStep(119, Actions{})
 	f.assertStep(120, Actions{Expired: sources{1}})
 	f.neighbors[1].Finished = true
 	f.assertStep(120, Actions{Complete: true, EndOfRIB: sources{0}})
@@ -74,14 +73,14 @@ func TestLateTakeoverLeavesHalfOfItsTimeToTheTables(t *testing.T) {
 	f.machine = NewMachine(crashTime.Add(114*time.Second), gracePeriod, f.machine.GetPending())
 	f.assertStep(114, Actions{HoldWithdrawals: true})
 	f.assertStep(116, Actions{HoldWithdrawals: true})
-	f.assertStep(117, Actions{SelectAll: true})
+	f.assertStep(117, Actions{SelectAll: true, ReplaceUnresolved: true})
 }
 
 func TestEndOfRIBFollowsEarlySelectionThatResolvesEverything(t *testing.T) {
 	f := newFixture(t, 2)
 	f.neighbors[0].Finished = true
 	f.neighbors[1].Established = false
-	f.assertStep(110, Actions{SelectAll: true})
+	f.assertStep(110, Actions{SelectAll: true, ReplaceUnresolved: true})
 	f.neighbors[1].UnresolvedCount = 0
 	f.assertStep(111, Actions{EndOfRIB: sources{0}})
 }
