@@ -7,3 +7,6 @@
 - **Failed attempt:** b20be22 excused a session for any such limit, even one that its feed never reached, so runs that violated P1 and P2 passed. Another independent tester, a model, found that. An emulated neighbor's session is now excused only if it received a Cease that a limit can cause (`fleet/TestLabJudgesSessionBelowItsLimit`). A link between routers is still excused by the limit alone, since its NOTIFICATIONs are not recorded.
 - **Cost:** A dump can start 3 s later, and a long one can prolong a timed fault. Not measured.
 - **Tests:** `fleet/TestLabFaultHealsBeforeDump`, `fleet/TestLabLoweredPrefixLimit`, `fleet/TestLabOneFamilyAtOneEnd`
+
+Another tester, a model, showed by reading that a link between two routers was still excused by a low limit alone. It is now never
+excused, so a scenario that exceeds a limit on such a link fails, as it did on `bc31373`.

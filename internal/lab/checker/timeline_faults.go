@@ -49,19 +49,18 @@ func (t *timeline) addLimitFaults(change reconfiguration, later []reconfiguratio
 	}
 }
 
-// addLimitFault lets the session of an emulated neighbor be down only if it received a Cease
-// that a limit can cause during period. A link between routers has no recorded NOTIFICATIONs.
+// addLimitFault lets a session be down only if it received a Cease
+// that a limit can cause during period. A link between routers has no recorded NOTIFICATIONs,
+// so it must stay up.
 func (t *timeline) addLimitFault(session *sessionHistory, period interval) {
-	if session.Neighbor != nil {
-		index := slices.IndexFunc(session.events, func(event record.SessionEvent) bool {
-			return period.start <= event.Time && event.Time <= period.end && isLimitCease(event)
-		})
-		if index < 0 {
-			return
-		}
-		// The router can delete the routes before the neighbor reads the Cease.
-		period.start = max(period.start, session.events[index].Time.Add(-convergenceLimit))
+	index := slices.IndexFunc(session.events, func(event record.SessionEvent) bool {
+		return period.start <= event.Time && event.Time <= period.end && isLimitCease(event)
+	})
+	if index < 0 {
+		return
 	}
+	// The router can delete the routes before the neighbor reads the Cease.
+	period.start = max(period.start, session.events[index].Time.Add(-convergenceLimit))
 	t.addLinkFault(session, period, maxTime)
 }
 
