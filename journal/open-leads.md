@@ -1,0 +1,43 @@
+# Verdicts on leads, and open bugs
+
+The testers named here are models. A lead was seen once or found by reading. The README lists the open bugs with their effects.
+
+## Leads with a verdict
+
+| Lead | Verdict |
+| --- | --- |
+| A removed neighbor gets no Cease in a takeover. A replay causes a false maximum-prefix reset. | Real, and fixed |
+| An oversized best path loops the selection. A costly export policy, a new port or a new router ID stalls or misleads it. | Fixed. The new port has no test of its own. |
+| Cards delete an expired route that has a valid backup. A returning card keeps an earlier deadline, or lacks the expiry log. | Real, and fixed |
+| A pause of the whole router during a takeover closes protected connections. | Real, and fixed |
+| A Hard Reset without a processor, or an AdminDown while the card forces Down, is lost. | Real, and fixed |
+| A foreign disk enters through the renumbering runbook or a read-only card disk. | Real, and fixed |
+| A full disk tears a log line. 1,000 ports on one address exhaust the UDP ports. | Real, and fixed |
+| A trial session uses a held-down link. | Real, and open. It needs a way to suspend one neighbor's routes in the RIB. |
+| There is no retry without capabilities. Wrong MP_REACH flags reset no session. | Real, and open. No fix was tried. |
+| One card kill counts two flaps. | Not reproduced in 44 kills and 12 pauses |
+| Links with a long round trip | Two bugs in BFD, both fixed |
+| `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
+
+## An attempt that was not kept
+
+A tester showed that an expiry waits for the evaluation of a costly import policy: 78% of a feed was still installed 7 s after its
+deadline. The attempt selected each prefix that loses its path wholly under the old import rules, and passed
+`TestExpiryDuringEvaluation`. But a concurrent import could have its new class index read against the old class table, and a commit
+that also changes neighbors or local routes would mix the two configs.
+
+## Leads without a verdict
+
+- A `--confirmed` commit does not wait for the standby to compile it, so a takeover just after a large one relies on the cards' wait.
+- On a fabric outside loopback, large socket buffers could let a card's input log overflow while `ready` is true.
+- A promotion can wait for the standby's first pass over a costly export policy.
+- The limit of best-path bytes does not interrupt the reselection after a commit. A card that stalls in its copy could block import.
+- A transfer that advances but does not finish leaves a slow reader about 1 s for the alternatives. One absent neighbor also moves the
+  entries of neighbors that are on schedule.
+- A deadline that waits in a paused card's socket is late on that card. In a recovery, an expired backup port can stay until the full selection.
+- A port whose BFD socket cannot be bound stays up. A card restart forgets a hold-down.
+- A reboot of a neighbor that no processor saw is swept only at its End-of-RIB.
+- One overloaded run reported a connection still open 3.5 s after the loss of both processors.
+- `TestRollbackOfPortBandwidthControl` failed 2 of 4 runs on loaded CPUs, and 0 of 3 with `bc31373`.
+- `config check` refuses the valid pattern `^64.*[1-37]$`, and accepts `[174|3209]` and `[1-1023]{1,3}`.
+- Not tested: real systemd, networks of routers with 1M prefixes, and the fast path of builds other than amd64.
