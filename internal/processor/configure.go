@@ -43,7 +43,7 @@ func (a *active) applyConfig(compiled compiledConfig) {
 		reconfigure()
 	}
 	if slices.ContainsFunc(previous.config.Ports, func(port config.Port) bool { return next.portIDs[port.Name] == 0 }) {
-		// The next commit may reuse the ID of a removed port.
+		// The next commit reuses the ID of a removed port if no other is left.
 		a.waitForRemovedRoutes()
 	}
 	a.logger.Info("config applied", "revision", compiled.revision)
@@ -59,8 +59,8 @@ func (a *active) waitForRemovedRoutes() {
 	_ = a.rib.Sync(ctx) // It fails only at the timeout or the end of the epoch.
 }
 
-// removeNeighbors ends the sessions that next does not keep, and frees their sources once the
-// cards have no route of them. Those routes go in one step with all other changes of the tables.
+// removeNeighbors ends the sessions that next does not keep, and takes them out of the cards'
+// directory, which reserves their sources. Their routes go in one step with all other changes of the tables.
 func (a *active) removeNeighbors(previous *topology, next *layout) {
 	var removed []*neighbor
 	var shutdowns sync.WaitGroup

@@ -36,11 +36,14 @@ func newLayout(compiled compiledConfig, portIDs map[string]route.PortID, sources
 // assignLayout keeps the IDs that directory has for the parts of compiled. It returns
 // previous, which may be nil, if that is the result.
 func assignLayout(compiled compiledConfig, directory fib.Directory, previous *layout) *layout {
-	addresses := map[route.SourceID]netip.Addr{}
+	names, addresses := map[route.PortID]string{}, map[route.SourceID]netip.Addr{}
+	maps.Copy(names, directory.RemovedPorts)
+	maps.Copy(names, directory.Ports)
+	maps.Copy(addresses, directory.RemovedSources)
 	for source, state := range directory.Neighbors {
 		addresses[source] = state.Address
 	}
-	portIDs := assignIDs(directory.Ports, route.FirstPort, fib.MaxPort, compiled.Ports, func(port config.Port) string { return port.Name })
+	portIDs := assignIDs(names, route.FirstPort, fib.MaxPort, compiled.Ports, func(port config.Port) string { return port.Name })
 	sources := assignIDs(addresses, route.FirstNeighborSource, fib.MaxSource, compiled.Neighbors, func(n config.Neighbor) netip.Addr { return n.Address })
 	if (&layout{config: compiled, portIDs: portIDs, sources: sources}).equals(previous) {
 		return previous

@@ -12,8 +12,17 @@ func (a *active) publishSelectedRevisions() {
 	for isActive := true; isActive; isActive = a.waitForSignal(a.configApplied) {
 		revision := a.topology.Load().config.revision
 		if revision != a.programmer.GetDirectory().SelectedRevision && a.waitForEvaluation() == nil {
-			a.programmer.ConfirmSelected(revision)
+			a.confirmSelected(revision)
 		}
+	}
+}
+
+// confirmSelected does nothing once a later commit has begun, whose removed IDs must stay reserved.
+func (a *active) confirmSelected(revision uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.tables.layout.config.revision == revision {
+		a.programmer.ConfirmSelected(revision)
 	}
 }
 

@@ -17,12 +17,37 @@ type Directory struct {
 	Neighbors map[route.SourceID]Neighbor `json:"neighbors"`
 	// SelectedRevision is the latest config revision under which every entry has been selected.
 	SelectedRevision uint64 `json:"selected_revision,omitempty"`
+	// RemovedPorts and RemovedSources hold the IDs that have left Ports and Neighbors
+	// since SelectedRevision was set. Entries may still name them.
+	RemovedPorts   map[route.PortID]string       `json:"removed_ports,omitempty"`
+	RemovedSources map[route.SourceID]netip.Addr `json:"removed_sources,omitempty"`
 }
 
 func (d Directory) clone() Directory {
 	neighbors := make(map[route.SourceID]Neighbor, len(d.Neighbors))
 	maps.Copy(neighbors, d.Neighbors)
-	return Directory{Ports: maps.Clone(d.Ports), Neighbors: neighbors, SelectedRevision: d.SelectedRevision}
+	d.Ports, d.Neighbors = maps.Clone(d.Ports), neighbors
+	d.RemovedPorts, d.RemovedSources = maps.Clone(d.RemovedPorts), maps.Clone(d.RemovedSources)
+	return d
+}
+
+func (d *Directory) setPorts(ports map[route.PortID]string) {
+	for id, name := range d.Ports {
+		if _, isKept := ports[id]; !isKept {
+			recordRemoval(&d.RemovedPorts, id, name)
+		}
+	}
+	for id := range ports {
+		delete(d.RemovedPorts, id)
+	}
+	d.Ports = ports
+}
+
+func recordRemoval[ID comparable, Key any](removed *map[ID]Key, id ID, key Key) {
+	if *removed == nil {
+		*removed = map[ID]Key{}
+	}
+	(*removed)[id] = key
 }
 
 // Neighbor is the replicated state of one BGP neighbor.

@@ -49,7 +49,7 @@ type Batch struct {
 	// AdvertisedSequence states that the neighbors have been sent the replacements of
 	// the routes that expired up to that batch.
 	AdvertisedSequence uint64 `json:"advertised_sequence,omitempty"`
-	// SelectedRevision replaces that of the directory, unless it is 0.
+	// SelectedRevision replaces that of the directory and frees its removed IDs, unless it is 0.
 	SelectedRevision uint64  `json:"selected_revision,omitempty"`
 	Routes           Changes `json:"-"`
 }
@@ -212,7 +212,7 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 		return fmt.Errorf("FIB batch has position %v, expected %v", position, expected)
 	}
 	if batch.Ports != nil {
-		r.directory.Ports = batch.Ports
+		r.directory.setPorts(batch.Ports)
 	}
 	for _, update := range batch.Neighbors {
 		r.updateNeighbor(update)
@@ -223,6 +223,7 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	}
 	if batch.SelectedRevision != 0 {
 		r.directory.SelectedRevision = batch.SelectedRevision
+		r.directory.RemovedPorts, r.directory.RemovedSources = nil, nil
 	}
 	if err := r.applyChanges(batch.Routes, r.findExpiredEntries().contains); err != nil {
 		return err
@@ -247,9 +248,13 @@ func (r *Replica) ListExpired() Changes {
 
 func (r *Replica) updateNeighbor(update NeighborUpdate) {
 	if !update.State.Address.IsValid() {
+		if previous, isListed := r.directory.Neighbors[update.Source]; isListed {
+			recordRemoval(&r.directory.RemovedSources, update.Source, previous.Address)
+		}
 		delete(r.directory.Neighbors, update.Source)
 		return
 	}
+	delete(r.directory.RemovedSources, update.Source)
 	r.directory.Neighbors[update.Source] = update.State.keepEarlierDeadlines(r.directory.Neighbors[update.Source])
 }
 

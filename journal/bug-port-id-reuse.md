@@ -1,0 +1,17 @@
+# A new port inherited the FIB entries of a removed port
+
+**Found by** an independent tester, a model, as a regression of 65e3f95.
+
+**Symptom.** One commit removed a feed with its port and added a costly import policy. Another, 3 s later, added a port whose
+neighbor never connected. About half of 100,000 FIB entries then named the new port.
+
+**Cause.** 65e3f95 bounded a commit's wait for the replacement of removed routes to 2 s. That wait was all that made the
+removed port and source IDs safe to reuse.
+
+**Fix.** The cards' directory records each removed ID with its name or address until every entry has been selected under the
+latest config, so the reservation survives a takeover. A rollback gets the same IDs back. Any other port or neighbor takes a
+reserved ID only if no other is left; that case remains unsafe, and has no test.
+
+**Cost.** Two more fields in the directory. Not measured.
+
+**Tests.** `TestPortIDReuseDuringEvaluation` (black box) and `TestRemovedIDsAreReservedUntilSelection`, which covers sources too.
