@@ -26,6 +26,9 @@ type topology struct {
 func (a *active) applyConfig(compiled compiledConfig) {
 	previous := a.topology.Load()
 	next := assignLayout(compiled, a.programmer.GetDirectory(), previous.layout)
+	if !next.hasSameBGPRules(previous.layout) {
+		a.takeover.deferAdvertisement()
+	}
 	var reconfigurations []func()
 	for address, neighbor := range previous.neighbors {
 		if next.keepsNeighbor(previous.layout, address) {

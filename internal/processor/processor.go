@@ -223,7 +223,6 @@ func (p *processor) applyRevision(revision configstore.Config) {
 	}
 	p.compiled.Store(&compiled)
 	if active := p.active.Load(); active != nil {
-		active.takeover.deferAdvertisement()
 		active.applyConfig(compiled)
 		active.configApplied.Notify()
 	}

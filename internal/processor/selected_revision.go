@@ -1,6 +1,10 @@
 package processor
 
-import "nsfr/internal/platform/wait"
+import (
+	"maps"
+
+	"nsfr/internal/platform/wait"
+)
 
 // publishSelectedRevisions maintains fib.Directory.SelectedRevision until the epoch ends.
 func (a *active) publishSelectedRevisions() {
@@ -34,6 +38,21 @@ func (a *active) waitForEvaluation() error {
 		}
 	}
 	return a.rib.Sync(a.ctx)
+}
+
+// hasSameBGPRules reports whether l imports, compares and exports BGP paths as previous does.
+// The advertisement of a source that previous chose then follows wholly from previous.
+func (l *layout) hasSameBGPRules(previous *layout) bool {
+	if l.getRIBSettings() != previous.getRIBSettings() || !maps.Equal(l.sources, previous.sources) {
+		return false
+	}
+	for address := range l.sources {
+		before, after := previous.getRIBConfig(previous.config.FindNeighbor(address)), l.getRIBConfig(l.config.FindNeighbor(address))
+		if !after.HasSameRules(&before) {
+			return false
+		}
+	}
+	return true
 }
 
 // deferAdvertisement keeps the sources that an earlier config chose from the export rules of

@@ -64,6 +64,12 @@ func (tx *Transaction) applyRules() {
 	}
 }
 
+// HasSameRules reports whether c and other import and export each path alike. It ignores the limits.
+func (c *NeighborConfig) HasSameRules(other *NeighborConfig) bool {
+	return c.AS == other.AS && c.Port == other.Port && c.EnforceFirstAS == other.EnforceFirstAS &&
+		c.Import.GetFingerprint() == other.Import.GetFingerprint() && c.hasSameExport(other)
+}
+
 func (c *NeighborConfig) hasSameExport(other *NeighborConfig) bool {
 	return c.Export.GetFingerprint() == other.Export.GetFingerprint() && c.LocalNextHops == other.LocalNextHops &&
 		c.ReflectorClient == other.ReflectorClient && c.NextHopSelf == other.NextHopSelf
