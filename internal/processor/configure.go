@@ -26,7 +26,8 @@ type topology struct {
 func (a *active) applyConfig(compiled compiledConfig) {
 	previous := a.topology.Load()
 	next := assignLayout(compiled, a.programmer.GetDirectory(), previous.layout)
-	if !next.hasSameBGPRules(previous.layout) {
+	hasSameRules := next.hasSameBGPRules(previous.layout)
+	if !hasSameRules {
 		a.takeover.deferAdvertisement()
 	}
 	var reconfigurations []func()
@@ -48,6 +49,9 @@ func (a *active) applyConfig(compiled compiledConfig) {
 	if slices.ContainsFunc(previous.config.Ports, func(port config.Port) bool { return next.portIDs[port.Name] == 0 }) {
 		// The next commit reuses the ID of a removed port if no other is left.
 		a.waitForRemovedRoutes()
+	}
+	if hasSameRules && maps.Equal(next.portIDs, previous.portIDs) && a.programmer.GetDirectory().SelectedRevision == previous.config.revision {
+		a.confirmSelected(compiled.revision) // A successor need not defer advertisement either.
 	}
 	a.logger.Info("config applied", "revision", compiled.revision)
 }

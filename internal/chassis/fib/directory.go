@@ -15,7 +15,7 @@ import (
 type Directory struct {
 	Ports     map[route.PortID]string     `json:"ports"`
 	Neighbors map[route.SourceID]Neighbor `json:"neighbors"`
-	// SelectedRevision is the latest config revision under which every entry has been selected.
+	// SelectedRevision is the latest config revision under whose BGP rules every entry has been selected.
 	SelectedRevision uint64 `json:"selected_revision,omitempty"`
 	// RemovedPorts and RemovedSources hold the IDs that have left Ports and Neighbors
 	// since SelectedRevision was set. Entries may still name them.

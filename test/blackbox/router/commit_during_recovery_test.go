@@ -8,8 +8,9 @@ import (
 )
 
 // checkCommitDuringRecovery crashes the active processor while one neighbor stays offline, and with
-// hasCommit adds an unrelated static route. The source then resends its routes with a longer AS path.
-func checkCommitDuringRecovery(t *testing.T, hasCommit, isSourceRestarting bool) {
+// hasCommit adds an unrelated static route. With hasSecondCrash, the successor crashes too.
+// The source then resends its routes.
+func checkCommitDuringRecovery(t *testing.T, hasCommit, isSourceRestarting, hasSecondCrash bool) {
 	r := newRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	r.setNonstopRouting(false)
@@ -33,6 +34,11 @@ func checkCommitDuringRecovery(t *testing.T, hasCommit, isSourceRestarting bool)
 		r.commitConfig()
 	}
 	time.Sleep(2 * time.Second)
+	if hasSecondCrash {
+		r.killProcesses(r.getActiveProcessorName())
+		waitForValue(t, "the source's OPEN count", source.countOpens, 3)
+		time.Sleep(time.Second)
+	}
 	t.Log(previous.Epoch, r.getFIB()[prefixes[0]], observer.countDeletions())
 	if port := r.getFIB()[prefixes[0]]; port != source.port["name"] {
 		t.Errorf("the FIB port is %q before the source has resent, expected %q", port, source.port["name"])
@@ -42,11 +48,19 @@ func checkCommitDuringRecovery(t *testing.T, hasCommit, isSourceRestarting bool)
 	assertEqual(t, "the number of routes that the observer deleted", observer.countDeletions(), 0)
 }
 
-func TestCommitDuringRecoveryDelaysExport(t *testing.T) { checkCommitDuringRecovery(t, true, false) }
-func TestCommitDuringRecoveryDelaysExportControl(t *testing.T) {
-	checkCommitDuringRecovery(t, false, false)
+func TestCommitDuringRecoveryDelaysExport(t *testing.T) {
+	checkCommitDuringRecovery(t, true, false, false)
 }
-func TestCommitDuringRecoveryKeepsSource(t *testing.T) { checkCommitDuringRecovery(t, true, true) }
+func TestCommitDuringRecoveryDelaysExportControl(t *testing.T) {
+	checkCommitDuringRecovery(t, false, false, false)
+}
+func TestCommitDuringRecoveryKeepsSource(t *testing.T) {
+	checkCommitDuringRecovery(t, true, true, false)
+}
 func TestCommitDuringRecoveryKeepsSourceControl(t *testing.T) {
-	checkCommitDuringRecovery(t, false, true)
+	checkCommitDuringRecovery(t, false, true, false)
+}
+func TestSecondRecoveryAfterCommit(t *testing.T) { checkCommitDuringRecovery(t, true, false, true) }
+func TestSecondRecoveryAfterCommitControl(t *testing.T) {
+	checkCommitDuringRecovery(t, false, false, true)
 }
