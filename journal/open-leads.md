@@ -30,6 +30,7 @@ that also changes neighbors or local routes would mix the two configs.
 
 - A `--confirmed` commit does not wait for the standby to compile it, so a takeover just after a large one relies on the cards' wait.
 - On a fabric outside loopback, large socket buffers could let a card's input log overflow while `ready` is true.
+- A successor defers its advertisements after an unrelated commit that its predecessor never applied.
 - A promotion can wait for the standby's first pass over a costly export policy.
 - The limit of best-path bytes does not interrupt the reselection after a commit. A card that stalls in its copy could block import.
 - A transfer that advances but does not finish leaves a slow reader about 1 s for the alternatives. One absent neighbor also moves the

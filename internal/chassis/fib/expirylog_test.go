@@ -9,14 +9,14 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-func assertExpired(t *testing.T, replica *Replica, prefixes ...route.Prefix) {
+func assertExpired(t *testing.T, replica *Replica, changes ...route.Change) {
 	t.Helper()
 	var expected Changes
-	for _, prefix := range prefixes {
-		expected = expected.Append(route.Change{Prefix: prefix, Entry: replica.table.Get(prefix)})
+	for _, change := range changes {
+		expected = expected.Append(change)
 	}
 	if actual := replica.TakeSnapshot().Expired; !bytes.Equal(actual, expected) {
-		t.Fatalf("Snapshot.Expired is %x, expected the removals or replacements of %v", actual, prefixes)
+		t.Fatalf("Snapshot.Expired is %x, expected %v", actual, changes)
 	}
 }
 
@@ -28,7 +28,7 @@ func runAfterSweep(t *testing.T, test func(*testing.T, *Replica)) {
 		staleEntry.Stale = true
 		applyChanges(t, replica, route.Change{Prefix: lostPrefix, Entry: staleEntry})
 		applyChanges(t, replica, route.Change{Prefix: lostPrefix}, route.Change{Prefix: resentPrefix})
-		assertExpired(t, replica, lostPrefix)
+		assertExpired(t, replica, route.Change{Prefix: lostPrefix})
 		test(t, replica)
 	})
 }
@@ -45,7 +45,7 @@ func TestExpiryLogAgesOnlyWithProcessor(t *testing.T) {
 		for range 2 {
 			replica.StartRecoveryDeadlines(time.Now().Add(time.Hour))
 			time.Sleep(2 * expiryLogRetention)
-			assertExpired(t, replica, lostPrefix)
+			assertExpired(t, replica, route.Change{Prefix: lostPrefix})
 			replica.Rebase(Position{}, replica.GetDirectory())
 		}
 		time.Sleep(2 * expiryLogRetention)
@@ -75,9 +75,9 @@ func TestExpiryLogHoldsAReplacementUntilItIsAdvertised(t *testing.T) {
 	replica := newSweptReplica(t, 0)
 	sequence := replica.GetStatus().Position.Sequence
 	applyBatch(t, replica, Batch{AdvertisedSequence: sequence - 1})
-	assertExpired(t, replica, lostPrefix, resentPrefix)
+	assertExpired(t, replica, route.Change{Prefix: lostPrefix}, route.Change{Prefix: resentPrefix, Entry: localEntry})
 	applyBatch(t, replica, Batch{AdvertisedSequence: sequence})
-	assertExpired(t, replica, lostPrefix)
+	assertExpired(t, replica, route.Change{Prefix: lostPrefix})
 }
 
 func TestExpiryLogOmitsChangesBeforeTheDeadline(t *testing.T) {
