@@ -19,4 +19,4 @@ A late close would start a neighbor's restart timer late, against P2. A card the
 **Found in the fix** by an independent tester, a model.
 
 - The replacement outbid the standby in 4 of about 190 crashes, because the standby's own failed claim ended its wait. A new process now waits whichever slot the last epoch names. The machine's test covers that; the black-box test is `TestReplacementWaitsForAStarvedCandidate`.
-- **Open, and caused by the fix.** A late replacement without tables closes the kept connections, which starts the neighbors' timers that late. If it dies too, they keep the routes past the cards' deadline. We considered three changes and built none. A Cease would withdraw routes within the grace period although the replacement is healthy. Keeping the connection until the deadline would stop a neighbor that we do not dial from reconnecting. Closing at 1.5 s would undo the fix, since a card cannot tell whether a stopped standby will return, and the old bug needs fewer faults. `TestLateCloseByReplacement` shows it.
+- **Caused by the fix, and [since fixed](bug-late-close-by-replacement.md).** A late replacement without tables closes the kept connections, which starts the neighbors' timers that late. If it dies too, they keep the routes past the cards' deadline. We considered three changes and built none. A Cease would withdraw routes within the grace period although the replacement is healthy. Keeping the connection until the deadline would stop a neighbor that we do not dial from reconnecting. Closing at 1.5 s would undo the fix, since a card cannot tell whether a stopped standby will return, and the old bug needs fewer faults. `TestLateCloseByReplacement` shows it.

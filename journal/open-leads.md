@@ -13,8 +13,8 @@ The testers named here are models. A lead was seen once or found by reading. The
 | A Hard Reset without a processor, or an AdminDown while the card forces Down, is lost. | Real, and fixed |
 | A foreign disk enters through the renumbering runbook or a read-only card disk. | Real, and fixed |
 | A full disk tears a log line. 1,000 ports on one address exhaust the UDP ports. | Real, and fixed |
-| A trial session uses a held-down link. | Real, and open. It needs a way to suspend one neighbor's routes in the RIB. |
-| There is no retry without capabilities. Wrong MP_REACH flags reset no session. | Real, and open. No fix was tried. |
+| A trial session uses a held-down link. | Real, and fixed |
+| There is no retry without capabilities. Wrong MP_REACH flags reset no session. | Real, and fixed |
 | One card kill counts two flaps. | Not reproduced in 44 kills and 12 pauses |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |

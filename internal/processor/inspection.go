@@ -47,6 +47,15 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 	return session.Inspection{}
 }
 
+// probeHost is the session.Prober.
+func (n *neighbor) probeHost(ctx context.Context) session.ProbeResult {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	request := cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address, Action: cardlink.RelayProbe}
+	status, _ := cardlink.CallRelay(ctx, n.active.endpoint, n.getCard(), request) // After an error the probe shows nothing.
+	return session.ProbeResult{IsAnswered: status.IsProbeAnswered, IsLinkDead: status.IsLinkDead}
+}
+
 func (n *neighbor) getCard() fabric.Member {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

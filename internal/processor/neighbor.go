@@ -15,6 +15,7 @@ import (
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
@@ -39,6 +40,8 @@ type neighbor struct {
 	hasAdoptedPaths route.FamilySet
 	// sweeps is nil, or is closed when the last goroutine of finishSweep ends.
 	sweeps [route.FamilyCount]chan struct{}
+	// open is the OPEN of the current settings, without the R and F bits.
+	open atomic.Pointer[bgp.Open]
 	// bfdFailureCount counts the failures of the last link that peer was given.
 	bfdFailureCount atomic.Uint64
 
@@ -104,16 +107,24 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 func (n *neighbor) startSession(current compiledConfig) {
 	a := n.active
 	n.peer = session.Start(session.Options{
-		Config:    session.NewConfig(current.Router, current.FindNeighbor(n.address)),
+		Config:    n.adoptConfig(current),
 		Handler:   n,
 		Dial:      n.dial,
 		Inspect:   n.inspectConnection,
+		Probe:     n.probeHost,
 		Link:      n.link.getSessionState(),
 		Adopted:   n.adopted,
 		SaveState: n.publishSessionState,
 		IsFenced:  func() bool { return a.ctx.Err() != nil },
 		Logger:    a.logger.With("neighbor", n.address),
 	})
+}
+
+// adoptConfig returns the session's settings in current, and updates n.open.
+func (n *neighbor) adoptConfig(current compiledConfig) session.Config {
+	settings := session.NewConfig(current.Router, current.FindNeighbor(n.address))
+	n.open.Store(new(settings.BuildOpen()))
+	return settings
 }
 
 func (n *neighbor) dial(ctx context.Context) (net.Conn, error) {
@@ -135,7 +146,7 @@ func (n *neighbor) prepareCommit(previous, current *layout) (reconfigure func())
 		n.routes.PrepareReset()
 	}
 	return func() {
-		n.peer.Reconfigure(session.NewConfig(current.config.Router, configured), resetReason)
+		n.peer.Reconfigure(n.adoptConfig(current.config), resetReason)
 		if err := cmp.Or(limitError, n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes)); err != nil {
 			n.peer.Fail(err)
 		}

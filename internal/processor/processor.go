@@ -155,7 +155,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		OnConfig:        p.applyRevision,
 		RunActive:       p.runActive,
 		RunStandby:      p.runStandby,
-		GetProtection:   p.getProtection,
+		GetProtection:   func() redundancy.Protection { return p.addTrialConnections(p.getProtection()) },
 		CheckSwitchover: p.checkSwitchover,
 		PauseRouting:    p.pauseRouting,
 	})

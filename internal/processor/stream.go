@@ -52,6 +52,9 @@ func (s *connectionStream) Close() {
 func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, GracefulRestart: s.negotiated.GracefulRestart, ShutdownNotification: encodeHardCease(bgp.AdministrativeShutdown, s.negotiated), MayRestart: s.negotiated.MayRestart()}
 	parameters.SettingsHash = s.negotiated.SettingsHash
+	if s.negotiated.GracefulRestart {
+		parameters.RevocationOpen = s.neighbor.open.Load().Append(nil)
+	}
 	if _, err := writer.Write(cardlink.AppendSessionParameters(nil, parameters)); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ const (
 	RelayTerminate
 	// RelayInspect asks for an Inspection. Its ID may be 0.
 	RelayInspect
+	// RelayProbe tests whether the neighbor's host is reachable.
+	RelayProbe
 )
 
 // ConnectionState is the state of the TCP connection between a card and a neighbor.
@@ -102,6 +104,8 @@ type RelayStatus struct {
 	Watermark []byte `json:",omitempty"`
 	// BFDFailureCount is PortState.CountBFDFailures before a new connection or an Inspection.
 	BFDFailureCount uint64 `json:",omitempty"`
+	// These two answer RelayProbe. IsLinkDead is set for a silent host that has answered while BFD was Up.
+	IsProbeAnswered, IsLinkDead bool `json:",omitempty"`
 	// Inspection is set in the answer to RelayInspect.
 	Inspection Inspection `json:",omitzero"`
 }

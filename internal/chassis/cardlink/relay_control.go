@@ -23,6 +23,8 @@ type SessionParameters struct {
 	GracefulRestart bool
 	// ShutdownNotification is sent if the card is stopped, or its grace period ends.
 	ShutdownNotification []byte
+	// RevocationOpen is an OPEN without the F bit, or nil without GracefulRestart.
+	RevocationOpen []byte `json:",omitempty"`
 	// MayRestart is set if the neighbor's close starts a graceful restart.
 	MayRestart bool
 	// SettingsHash is the entry of Settings.SettingsHashes with which the connection was opened.

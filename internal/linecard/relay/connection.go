@@ -50,6 +50,8 @@ type connection struct {
 	// isDeliveryStalled is set while a required NOTIFICATION no longer delays a dial. wakeDials follows each change.
 	isDeliveryStalled atomic.Bool
 	wakeDials         func()
+	// tryRevocation is Relay.revokeRoutes for the neighbor.
+	tryRevocation func(context.Context, *cardlink.SessionParameters) (isDone bool)
 
 	// writeMutex is held while messages are written to the neighbor.
 	writeMutex    sync.Mutex
@@ -108,6 +110,10 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.announceChange()
+	}
+	neighbor := c.neighbor
+	c.tryRevocation = func(ctx context.Context, parameters *cardlink.SessionParameters) bool {
+		return r.revokeRoutes(ctx, neighbor, parameters)
 	}
 	if owner != r.term || r.reconfigure(c) != nil {
 		c.abort()
@@ -222,6 +228,9 @@ func (c *connection) abort() {
 }
 
 func (c *connection) abortLocked() {
+	if !c.isEnding && isEstablished(c.neighborSide) {
+		c.scheduleRevocation()
+	}
 	c.recordAbort()
 	_ = c.neighborSide.SetLinger(0)
 	c.isEnding = true

@@ -20,6 +20,9 @@ const maxResetCount = 16
 // with its BFD failures. Only the card sees that order: the two reach the processor on
 // different fabric connections, and a close waits behind unread input.
 type neighborHistory struct {
+	// calibration may be nil. Relay.mutex guards it.
+	calibration *probeCalibration
+
 	mutex sync.Mutex
 	// established is the latest established connection, or nil after its end. mayRestart outlasts it.
 	established *connection

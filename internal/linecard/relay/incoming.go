@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -25,6 +26,8 @@ type heldConnection struct {
 	*connection
 	// cancel ends the handover.
 	cancel context.CancelFunc
+	// isClaimed is set by whichever of serveHeld and a revocation takes the connection.
+	isClaimed atomic.Bool
 }
 
 // acceptConnection starts the handover of a connection that arrived at source.
@@ -46,7 +49,7 @@ func (r *Relay) acceptConnection(source *listener, neighborSide *net.TCPConn) er
 		earlier.cancel()
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	held := &heldConnection{newConnection(neighbor, neighborSide), cancel}
+	held := &heldConnection{connection: newConnection(neighbor, neighborSide), cancel: cancel}
 	r.held[neighbor.Address] = held
 	go r.serveHeld(ctx, held)
 	return nil
@@ -67,6 +70,12 @@ func (r *Relay) serveHeld(ctx context.Context, held *heldConnection) {
 	}
 	r.mutex.Unlock()
 
+	if held.isClaimed.Swap(true) {
+		if err == nil {
+			_ = processorSide.Close() // The processor sees a failed attempt.
+		}
+		return
+	}
 	if err != nil {
 		r.logger.Debug("incoming BGP connection closed", "neighbor", held.neighbor.Address, "reason", err)
 		held.close() // Nothing was written to it.

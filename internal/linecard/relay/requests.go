@@ -29,6 +29,8 @@ func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
 		err = r.serveTerminate(processorSide, request)
 	case request.Action == cardlink.RelayInspect:
 		err = r.serveInspect(processorSide, request)
+	case request.Action == cardlink.RelayProbe:
+		err = r.serveProbe(processorSide, request)
 	default:
 		err = fmt.Errorf("unknown action %d", request.Action)
 	}

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -94,4 +95,12 @@ func (p Program) Attach(socket int) error {
 	// The kernel refuses more than 4,096 instructions.
 	program := unix.SockFprog{Len: uint16(min(len(filters), math.MaxUint16)), Filter: &filters[0]}
 	return os.NewSyscallError("attach socket filter", unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
+}
+
+// ReadMemoryInfo returns SO_MEMINFO, which is zero for a closed socket. Its count of drops includes those of a filter.
+func ReadMemoryInfo(socket int) (values [unix.SK_MEMINFO_VARS]uint32) {
+	size := uint32(unsafe.Sizeof(values))
+	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(socket), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
+	return values
 }

@@ -24,6 +24,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/socketfilter"
 )
 
 const (
@@ -154,11 +156,7 @@ type Statistics struct {
 
 // GetStatistics returns the zero value after Close.
 func (c *Conn) GetStatistics() Statistics {
-	var values [unix.SK_MEMINFO_VARS]uint32
-	size := uint32(unsafe.Sizeof(values))
-	// It fails only for a closed socket.
-	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(c.GetDescriptor()), unix.SOL_SOCKET, unix.SO_MEMINFO,
-		uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
+	values := socketfilter.ReadMemoryInfo(c.GetDescriptor())
 	// Linux doubles a requested size to cover its overhead.
 	return Statistics{int(min(values[unix.SK_MEMINFO_RCVBUF], values[unix.SK_MEMINFO_SNDBUF])) / 2, values[unix.SK_MEMINFO_DROPS]}
 }

@@ -43,6 +43,9 @@ type connection struct {
 	// importMutex is held during Stream.Import, and guards writes of stream.
 	importMutex sync.Mutex
 	stream      Stream
+	// streamStarted is closed once stream is set.
+	streamStarted chan struct{}
+	isOnTrial     atomic.Bool
 	// The reader closes readerDone when it has read the end of the input.
 	readerDone chan struct{}
 
@@ -59,9 +62,10 @@ type connection struct {
 func newConnection(peer *Peer, id connectionID, socket net.Conn) *connection {
 	c := &connection{
 		peer: peer, id: id, socket: tcp.WrapRaw(socket), relay: socket,
-		readerDone:  make(chan struct{}),
-		writerTasks: make(chan func(), writerQueueCapacity),
-		writeLock:   make(chan struct{}, 1),
+		streamStarted: make(chan struct{}),
+		readerDone:    make(chan struct{}),
+		writerTasks:   make(chan func(), writerQueueCapacity),
+		writeLock:     make(chan struct{}, 1),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.holdTime.Store(int64(openHoldTime))
@@ -102,6 +106,7 @@ func (c *connection) startStream(stream Stream) {
 	c.importMutex.Lock()
 	c.stream = stream
 	c.importMutex.Unlock()
+	close(c.streamStarted)
 	c.queueTask(func() { c.peer.goroutines.Go(c.runExporter) })
 }
 

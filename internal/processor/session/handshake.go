@@ -32,10 +32,13 @@ type handshake struct {
 	id         connectionID
 	isOutbound bool
 	isOpenSent bool
+	// omitsCapabilities describes the OPEN that was sent.
+	omitsCapabilities bool
 	// negotiated is nil until a valid OPEN has arrived.
 	negotiated          *Negotiated
 	isKeepaliveReceived bool
 	selectionTime       time.Time
+	isOnTrial           bool
 	isEstablished       bool
 }
 
@@ -61,7 +64,7 @@ func (m *machine) acceptConnection(id connectionID) {
 		oldest := slices.IndexFunc(m.handshakes, func(h *handshake) bool { return h != m.selected })
 		m.closeCollided(m.handshakes[oldest])
 	}
-	m.linkTimers.answerTime = m.now
+	m.recordAnswer()
 	m.handshakes = append(m.handshakes, &handshake{id: id})
 }
 
@@ -71,27 +74,34 @@ func (m *machine) finishDial(id connectionID) {
 		m.emit(closeConnection{id: id, reason: "another connection is already selected"})
 		return
 	}
-	m.linkTimers.answerTime = m.now
+	m.recordAnswer()
 	m.handshakes = append(m.handshakes, &handshake{id: id, isOutbound: true})
+}
+
+// BuildOpen returns this router's OPEN, without the R and F bits.
+func (c Config) BuildOpen() bgp.Open {
+	open := bgp.Open{
+		AS: c.LocalAS, HoldTime: c.HoldTime, RouterID: c.RouterID, Families: c.Families,
+		FourByteAS: true, RouteRefresh: true, ExtendedMessage: true,
+	}
+	if c.GracefulRestart {
+		open.GracefulRestart = bgp.GracefulRestart{Present: true, Notification: true, RestartTime: c.GracePeriod, Families: c.Families}
+	}
+	return open
 }
 
 func (m *machine) sendOpenOnce(handshake *handshake) {
 	if handshake.isOpenSent || m.isBlockedByLink() {
 		return
 	}
-	open := bgp.Open{
-		AS: m.config.LocalAS, HoldTime: m.config.HoldTime, RouterID: m.config.RouterID, Families: m.config.Families,
-		FourByteAS: true, RouteRefresh: true, ExtendedMessage: true,
-	}
-	if m.config.GracefulRestart {
-		open.GracefulRestart = bgp.GracefulRestart{
-			Present: true, Notification: true, RestartTime: m.config.GracePeriod, Families: m.config.Families,
-		}
-	}
+	open := m.config.BuildOpen()
 	if m.hasBeenEstablished {
 		open.GracefulRestart.Forwarding = open.GracefulRestart.Families
 	}
-	handshake.isOpenSent = true
+	if m.omitsCapabilities {
+		open = bgp.Open{AS: open.AS, HoldTime: open.HoldTime, RouterID: open.RouterID}
+	}
+	handshake.isOpenSent, handshake.omitsCapabilities = true, m.omitsCapabilities
 	m.emit(sendOpen{handshake.id, open})
 }
 
@@ -105,13 +115,17 @@ func (m *machine) receiveOpen(id connectionID, open bgp.Open) {
 		// An OPEN in OpenConfirm is no error in RFC 4271 section 8.2.2, but is one in RFC 6608.
 		// OpenBGPD repeats one that it had queued for a closed connection, and a NOTIFICATION
 		// would end the graceful restart. So one that changes nothing is ignored.
-		if err != nil || handshake.isEstablished || !reflect.DeepEqual(negotiated, handshake.negotiated) {
+		if err != nil || handshake.isEstablished || handshake.isOnTrial || !reflect.DeepEqual(negotiated, handshake.negotiated) {
 			m.rejectUnexpectedMessage(handshake, bgp.TypeOpen)
 		}
 		return
 	}
 	if err != nil {
 		m.failConnection(id, err)
+		return
+	}
+	if m.omitsCapabilities = m.omitsCapabilities && !open.HasExtensions(); handshake.omitsCapabilities && open.HasExtensions() {
+		m.failConnection(id, fmt.Errorf("%w: the neighbor has capabilities, so the next OPEN offers them again", bgp.NewNotification(bgp.ConfigurationChange)))
 		return
 	}
 	handshake.negotiated = negotiated
@@ -167,7 +181,7 @@ func (m *machine) receiveKeepalive(id connectionID) {
 	case handshake.lacksOpen():
 		m.rejectUnexpectedMessage(handshake, bgp.TypeKeepalive)
 	case handshake == m.selected:
-		m.enterEstablished()
+		m.completeHandshake()
 	default:
 		handshake.isKeepaliveReceived = true
 		if m.selected != nil {
@@ -204,7 +218,7 @@ func (m *machine) selectConnection() {
 	m.closeUnselected((*handshake).hasOpen)
 	m.emit(startKeepalives{winner.id, winner.negotiated.HoldTime})
 	if winner.isKeepaliveReceived {
-		m.enterEstablished()
+		m.completeHandshake()
 	}
 }
 
@@ -230,6 +244,7 @@ func (m *machine) findWinner() *handshake {
 func (m *machine) enterEstablished() {
 	m.closeUnselected(func(h *handshake) bool { return h.isOpenSent })
 	m.selected.isEstablished, m.hasBeenEstablished = true, true
+	m.selected.isOnTrial, m.omitsCapabilities = false, false
 	m.checkpoint.Negotiated = *m.selected.negotiated
 	m.startLinkTolerance()
 	m.resumeFamilies(m.selected.negotiated)

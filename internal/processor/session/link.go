@@ -39,21 +39,10 @@ const (
 	// bfdReportDelay is how long after End-of-RIB a Down that the neighbor signals still
 	// belongs to its restart. The two reach the processor on different paths.
 	bfdReportDelay = time.Second
-	// answerTimeout is how long a link with failed BFD may carry neither a BFD packet nor an
-	// answer to a dial after this router has closed the connection. It covers one lost SYN.
-	answerTimeout = 3 * time.Second
-	// passiveAnswerTimeout applies if only the neighbor dials, which BIRD does after 5 s.
-	passiveAnswerTimeout = 6 * time.Second
 
 	// outageTimeout is how long an iBGP session outlasts a BFD failure. The port is down
 	// meanwhile, so traffic leaves the link, but its return costs no table transfer.
 	outageTimeout = 2 * time.Second
-
-	// Some routers run BFD only while BGP is established. So once BFD has been down for
-	// the trial delay, which doubles, one connection gets trialDuration for BFD to come Up.
-	minTrialDelay = 10 * time.Second
-	maxTrialDelay = time.Minute
-	trialDuration = 3 * time.Second
 )
 
 const bfdDownReason = "BFD is down"
@@ -70,7 +59,9 @@ type linkTimers struct {
 	trialTime  time.Time
 	trialDelay time.Duration
 	isOnTrial  bool
-	// answerTime is that of the latest link change, new connection or refused dial.
+	// isTrialInterrupted makes the next trial due at once, since a takeover has closed the last.
+	isTrialInterrupted bool
+	// answerTime is that of the latest recordAnswer.
 	answerTime time.Time
 	// isNeighborHelper is set if the latest connection followed a restart of this router alone.
 	isNeighborHelper bool
@@ -81,10 +72,10 @@ func (m *machine) setLink(link LinkState) {
 	if m.link = link; link == previous {
 		return
 	}
-	timers.answerTime = m.now
+	m.recordAnswer()
 	switch {
 	case link == LinkUp:
-		timers.trialDelay, timers.isOnTrial = 0, false
+		timers.trialDelay, timers.isOnTrial, timers.isTrialInterrupted = 0, false, false
 		m.retry.resetBackoff(m.now)
 	case link == LinkDown:
 		m.hasBeenEstablished = false // The card may have lost its FIB.
@@ -106,13 +97,11 @@ func (m *machine) setLink(link LinkState) {
 // startLinkTolerance is called when a connection is established, before its families are up.
 func (m *machine) startLinkTolerance() {
 	m.failureOrder = failureOrder{}
-	switch timers := &m.linkTimers; {
+	switch {
 	case m.isNeighborRestarting():
-		timers.toleranceDeadline = m.now.Add(bfdStartTimeout)
-	case m.link != LinkUp:
-		timers.toleranceDeadline, timers.isOnTrial = m.now.Add(trialDuration), true
-		timers.trialDelay = min(2*timers.trialDelay, maxTrialDelay)
-		timers.trialTime = timers.toleranceDeadline.Add(timers.trialDelay)
+		m.linkTimers.toleranceDeadline = m.now.Add(bfdStartTimeout)
+	case m.link != LinkUp: // The routes of a takeover's restart are still in use.
+		m.startTrialTimers()
 	}
 }
 
@@ -123,9 +112,7 @@ func (m *machine) canOutlastFailure() bool {
 
 // isBlockedByLink reports whether the link forbids a new handshake.
 func (m *machine) isBlockedByLink() bool {
-	isTrialDue := m.link.isBFDFailed() && m.hasExpired(m.linkTimers.trialTime)
-	isTrialRestarting := m.link == LinkHeldDown && m.linkTimers.isOnTrial && m.isUp()
-	return m.link != LinkUp && !isTrialDue && !isTrialRestarting && (!m.link.isDependent() || !m.isUp())
+	return m.link != LinkUp && !m.isTrialDue() && (!m.link.isDependent() || !m.isUp())
 }
 
 // isLinkTolerated reports whether a session that is up may stay so.
@@ -134,29 +121,12 @@ func (m *machine) isLinkTolerated() bool {
 	switch m.link {
 	case LinkUp:
 		return true
-	case LinkDown:
+	case LinkDown, LinkHeldDown:
 		return false
-	case LinkHeldDown:
-		return m.linkTimers.isOnTrial // A reset would end the neighbor's BFD session too.
 	case LinkBFDDown:
 		return (m.canOutlastFailure() || m.linkTimers.isOnTrial) && isInTime
 	default:
-		return isInTime || (m.isNeighborRestarting() || m.failureOrder.followsClose) && !m.hasExpired(m.getAnswerDeadline())
-	}
-}
-
-// getAnswerDeadline returns when a silent link counts as dead, or the zero time. A close by
-// this router is no evidence that the neighbor restarts. The neighbor may stop BFD or crash
-// after it, but its host then still answers.
-func (m *machine) getAnswerDeadline() time.Time {
-	isHelping := m.isEstablished() && m.linkTimers.isNeighborHelper && !m.failureOrder.followsClose
-	switch {
-	case m.link != LinkBFDDownDependent, !m.isLocalRestart && !m.failureOrder.followsReset && !isHelping:
-		return time.Time{}
-	case m.config.Passive:
-		return m.linkTimers.answerTime.Add(passiveAnswerTimeout)
-	default:
-		return m.linkTimers.answerTime.Add(answerTimeout)
+		return isInTime || (m.isNeighborRestarting() || m.failureOrder.followsClose) && !m.isLinkSilent()
 	}
 }
 
@@ -165,6 +135,9 @@ func (m *machine) getAnswerDeadline() time.Time {
 func (m *machine) enforceLink() {
 	hasSentOpen := slices.ContainsFunc(m.handshakes, func(h *handshake) bool { return h.isOpenSent })
 	switch {
+	case m.hasTrialConnection() && m.link == LinkUp:
+		m.enterEstablished()
+	case m.hasTrialConnection() && m.isTrialTolerated():
 	case m.isUp() && m.isLinkTolerated(), !m.isUp() && (!hasSentOpen || !m.isBlockedByLink()):
 	case m.link == LinkDown:
 		m.resetSession(bgp.AdministrativeReset, "port is down")
@@ -174,7 +147,7 @@ func (m *machine) enforceLink() {
 		m.resetSession(bgp.BFDDown, bfdDownReason)
 	}
 	if !m.isUp() {
-		m.linkTimers.isOnTrial, m.failureOrder = false, failureOrder{}
+		m.linkTimers.isOnTrial, m.failureOrder = m.hasTrialConnection() || m.linkTimers.isTrialInterrupted, failureOrder{}
 	}
 }
 
@@ -183,5 +156,5 @@ func (m *machine) listLinkDeadlines() []time.Time {
 	if !m.link.isBFDFailed() {
 		return nil
 	}
-	return slices.DeleteFunc([]time.Time{m.linkTimers.toleranceDeadline, m.linkTimers.trialTime, m.getAnswerDeadline()}, m.hasExpired)
+	return slices.DeleteFunc([]time.Time{m.linkTimers.toleranceDeadline, m.linkTimers.trialTime}, m.hasExpired)
 }

@@ -94,16 +94,29 @@ func TestTrialConnectionsLetANeighborStartBFD(t *testing.T) {
 		f.establish()
 		f.peer.SetLink(session.LinkBFDDown)
 		f.expectCalls("close", "flush ipv4")
-		for _, trialTime := range []time.Duration{10 * time.Second, 33 * time.Second, 76 * time.Second, 139 * time.Second} {
-			f.connectInbound().send(f.open.Append(nil), keepalive)
-			f.expectCallsAt(trialTime, "establish")
-			f.expectCallsAt(trialTime+3*time.Second, "close", "flush ipv4")
+		startTrial := func(trialTime time.Duration) *remote {
+			neighbor := f.connectInbound()
+			neighbor.send(f.open.Append(nil), keepalive)
+			f.sleepUntil(trialTime - time.Millisecond)
+			neighbor.expectMessages()
+			f.sleepUntil(trialTime)
+			neighbor.expectMessages("OPEN", "KEEPALIVE")
+			neighbor.send(keepalive, update, endOfRIB)
+			return neighbor
 		}
-		f.connectInbound().send(f.open.Append(nil), keepalive)
-		f.expectCallsAt(202*time.Second, "establish")
+		for _, trialTime := range []time.Duration{10 * time.Second, 33 * time.Second, 76 * time.Second, 139 * time.Second} {
+			neighbor := startTrial(trialTime)
+			f.sleepUntil(trialTime + 3*time.Second - time.Millisecond)
+			neighbor.expectMessages()
+			f.sleepUntil(trialTime + 3*time.Second)
+			neighbor.expectMessages("6/9")
+		}
+		neighbor := startTrial(202 * time.Second)
 		f.peer.SetLink(session.LinkHeldDown)
 		f.expectCallsAt(time.Hour)
+		neighbor.expectMessages()
 		f.peer.SetLink(session.LinkUp)
+		f.expectCalls("establish", "import 1", "end-of-rib ipv4")
 		f.peer.SetLink(session.LinkBFDDown)
 		f.expectCalls("close", "flush ipv4")
 	})

@@ -19,6 +19,7 @@ type machine struct {
 	config     Config
 	link       LinkState
 	linkTimers linkTimers
+	probe      probeState
 	checkpoint Checkpoint
 
 	// canInspect is set if the Peer has an Inspector.
@@ -33,6 +34,9 @@ type machine struct {
 	// collisionDeadline ends the wait for concurrent handshakes.
 	collisionDeadline  time.Time
 	hasBeenEstablished bool
+	// omitsCapabilities is set from the refusal of an OPEN for its capabilities until the next
+	// established connection, or an OPEN with capabilities (RFC 5492 section 3).
+	omitsCapabilities bool
 
 	families [route.FamilyCount]FamilyStatus
 	// staleExtensions holds the time by which a reconnection moves each StaleDeadline.
@@ -59,6 +63,7 @@ func newMachine(config Config, adopted Adoption, now time.Time) *machine {
 	m := &machine{config: config, checkpoint: adopted.Checkpoint, now: now}
 	m.adopt(adopted)
 	m.retry.restart(now)
+	m.probe.nextTime = now
 	m.restoreState(adopted.State)
 	if now.Before(adopted.HoldDownDeadline) {
 		m.holdDown(adopted.HoldDownDeadline)
@@ -78,6 +83,7 @@ func (m *machine) step(now time.Time, event func(*machine)) []effect {
 	m.enforceLink()
 	m.selectConnection()
 	m.dialIfDue()
+	m.probeIfDue()
 	return m.effects
 }
 
@@ -90,7 +96,7 @@ func (m *machine) hasExpired(deadline time.Time) bool {
 
 // getNextDeadline returns the zero time if no timer runs.
 func (m *machine) getNextDeadline() time.Time {
-	deadlines := append(m.listLinkDeadlines(), m.collisionDeadline, m.recoveryDeadline, m.getDialTime(), m.getIdleDeadline())
+	deadlines := append(m.listLinkDeadlines(), m.collisionDeadline, m.recoveryDeadline, m.getDialTime(), m.getProbeTime(), m.getIdleDeadline())
 	for _, family := range m.families {
 		deadlines = append(deadlines, family.StaleDeadline)
 	}
@@ -103,7 +109,7 @@ func (m *machine) getNextDeadline() time.Time {
 func (m *machine) isEstablished() bool { return m.selected != nil && m.selected.isEstablished }
 
 func (m *machine) getStatus() Status {
-	return Status{State: m.getState(), Checkpoint: m.checkpoint, Families: m.families}
+	return Status{State: m.getState(), Checkpoint: m.checkpoint, Families: m.families, IsOnTrial: m.hasTrialConnection()}
 }
 
 func (m *machine) getState() State {

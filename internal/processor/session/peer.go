@@ -27,6 +27,7 @@ type Peer struct {
 	isFenced func() bool
 	save     func(fib.SessionState)
 	inspect  Inspector
+	probe    Prober
 
 	// ctx ends the event loop and a dial in progress.
 	ctx    context.Context
@@ -83,6 +84,7 @@ func Start(options Options) *Peer {
 	peer := &Peer{
 		handler:         options.Handler,
 		isFenced:        options.IsFenced,
+		probe:           options.Probe,
 		dial:            options.Dial,
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		events:          make(chan event, eventQueueCapacity),

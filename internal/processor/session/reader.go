@@ -138,7 +138,7 @@ func (c *connection) importUpdates(updates []byte, updateCount uint64) error {
 		return nil
 	}
 	c.peer.received.add(updateCount, updateCount)
-	if !c.hasStream() {
+	if c.waitForTrial(); !c.hasStream() {
 		c.peer.postAndWait(func(m *machine) { m.requireEstablished(c.id, bgp.TypeUpdate) })
 	}
 	c.importMutex.Lock()
@@ -172,6 +172,9 @@ func (c *connection) hasStream() bool {
 // thus precede the import of any later UPDATE.
 func (c *connection) handleMessage(message []byte) error {
 	c.peer.received.add(1, 0)
+	if messageType := bgp.GetMessageType(message); messageType == bgp.TypeUpdate || messageType == bgp.TypeRouteRefresh {
+		c.waitForTrial()
+	}
 	if !c.input.addMessage(message) {
 		c.input.Offset += uint64(len(message))
 	}

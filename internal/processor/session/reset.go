@@ -47,6 +47,10 @@ func (m *machine) receiveNotification(id connectionID, notification *bgp.Notific
 	if handshake == nil {
 		return
 	}
+	if notification.Code == bgp.UnsupportedParameter && !handshake.isEstablished {
+		// An OPEN without capabilities offers only IPv4.
+		m.omitsCapabilities = !handshake.omitsCapabilities && m.config.Families[route.IPv4] && (handshake.lacksOpen() || !handshake.negotiated.Open.HasExtensions())
+	}
 	end := termination{reason: "received " + notification.Error(), received: notification, isHard: notification.Code == bgp.HardReset}
 	m.endConnection(handshake, end)
 	if handshake.isEstablished && isLikelyToRecur(notification.Code) {

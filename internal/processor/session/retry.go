@@ -91,7 +91,7 @@ func (m *machine) dialIfDue() {
 
 func (m *machine) failDial(err error) {
 	if errors.Is(err, syscall.ECONNREFUSED) {
-		m.linkTimers.answerTime = m.now
+		m.recordAnswer()
 	}
 	m.retry.isDialing = false
 	if len(m.handshakes) == 0 {

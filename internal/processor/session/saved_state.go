@@ -15,6 +15,7 @@ func (m *machine) restoreState(saved fib.SessionState) {
 		toleranceDeadline: saved.ToleranceDeadline.Time, restartEndTime: saved.RestartEndTime.Time,
 		trialTime: saved.TrialTime.Time, trialDelay: saved.TrialDelay, isOnTrial: saved.IsOnTrial,
 	}
+	m.linkTimers.isTrialInterrupted = saved.IsOnTrial && !m.isUp()
 	m.retry.idleUntil, m.retry.errorDelay = saved.IdleDeadline.Time, saved.ErrorDelay
 	m.isLocalRestart, m.restartBitDeadline = saved.IsLocalRestart, saved.RestartBitDeadline.Time
 	if m.isEstablished() {

@@ -38,27 +38,23 @@ func TestIdleTimeSurvivesATakeover(t *testing.T) {
 	})
 }
 
-func TestTrialSessionSurvivesATakeover(t *testing.T) {
-	for _, isContinued := range []bool{true, false} {
-		runWithSavedState(t, func(f *fixture) {
-			f.options.Link = session.LinkBFDDown
-			f.start()
-			time.Sleep(10 * time.Second)
-			f.establish()
+func TestTrialResumesAtOnceAfterATakeover(t *testing.T) {
+	runWithSavedState(t, func(f *fixture) {
+		f.options.Link = session.LinkBFDDown
+		f.start()
+		time.Sleep(10 * time.Second)
+		for range 3 {
+			neighbor := f.connectInbound()
+			neighbor.send(f.open.Append(nil), keepalive)
+			neighbor.expectMessages("OPEN", "KEEPALIVE")
 			f.peer.SetLink(session.LinkHeldDown)
-			f.options.Link, f.options.Adopted.Up = session.LinkHeldDown, onlyIPv4
-			if isContinued {
-				_, socket := f.newRemote()
-				f.options.Adopted.Continued = &session.Continuation{Socket: socket, Negotiated: f.peer.GetStatus().Negotiated}
-			}
-			if f.replacePeer(); isContinued {
-				f.expectCalls("establish")
-			} else {
-				f.establish()
-			}
-			f.expectCallsAt(time.Minute)
-		})
-	}
+			time.Sleep(time.Minute)
+			neighbor.expectMessages()
+			f.expectCalls()
+			f.options.Link = session.LinkHeldDown
+			f.replacePeer()
+		}
+	})
 }
 
 func TestGracefulClearSurvivesATakeover(t *testing.T) {

@@ -28,6 +28,8 @@ type Status struct {
 	State State
 	Checkpoint
 	Families [route.FamilyCount]FamilyStatus
+	// IsOnTrial is set while a trial connection waits for its link. No other processor can continue it.
+	IsOnTrial bool
 }
 
 // CheckGracefulClear returns an error if the neighbor of an established session would

@@ -63,6 +63,8 @@ type Options struct {
 	IsFenced func() bool
 	// Inspect may be nil if the sockets are the neighbor's own TCP connections.
 	Inspect Inspector
+	// Probe may be nil, which shows nothing.
+	Probe Prober
 	// SaveState, unless nil, gets each new Adoption.State. It is called like a method of Handler.
 	SaveState func(fib.SessionState)
 	// Logger may be nil.

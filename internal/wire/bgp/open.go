@@ -66,6 +66,11 @@ type GracefulRestart struct {
 	Forwarding route.FamilySet `json:"forwarding"`
 }
 
+// HasExtensions reports whether a capability offers anything beyond RFC 4271.
+func (o *Open) HasExtensions() bool {
+	return o.Families[route.IPv6] || o.FourByteAS || o.RouteRefresh || o.EnhancedRefresh || o.ExtendedMessage || o.GracefulRestart.Present
+}
+
 // Append appends the message. RouterID must be an IPv4 address.
 func (o *Open) Append(buffer []byte) []byte {
 	var parameters []byte

@@ -149,7 +149,7 @@ func (p *Parser) handleIrregular(attribute, value []byte, seen AttributeSet, att
 	}
 	isValid := p.decodeValue(attributeType, value, attributes)
 	switch {
-	case !isValid && isMultiprotocol(attributeType):
+	case isMultiprotocol(attributeType) && (!isValid || flags&optionalTransitive != descriptor.flags): // RFC 7606 section 5.3
 		return NewNotification(OptionalAttributeError, attribute...)
 	case !isValid && descriptor.isDiscardable:
 		p.DiscardedCount++

@@ -64,6 +64,8 @@ func TestSessionReset(t *testing.T) {
 		"attribute length":       {buildMessage(TypeUpdate, "0000 0001"), MalformedAttributeList},
 		"duplicate MP_REACH":     {buildUpdate(reachHex + mandatoryHex + reachHex), MalformedAttributeList},
 		"next hop length":        {buildUpdate("800e09 000201 04 c0000202 00" + mandatoryHex), OptionalAttributeError},
+		"MP_REACH flags":         {buildUpdate("c0" + reachHex[2:] + mandatoryHex), OptionalAttributeError},
+		"MP_UNREACH flags":       {buildUpdate(mandatoryHex + "400f03 000201"), OptionalAttributeError},
 		"truncated MP_UNREACH":   {buildUpdate(mandatoryHex + "800f08 000201"), OptionalAttributeError},
 		"hidden MP_REACH":        {AppendUpdate(nil, nil, decodeHex("c008ff"+reachHex), nil), MalformedAttributeList},
 		"unknown and well-known": {buildUpdate("400101 03 406300"), UnrecognizedAttribute},

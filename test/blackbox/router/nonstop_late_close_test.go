@@ -3,15 +3,20 @@
 package router
 
 import (
+	"net"
+	"net/netip"
 	"syscall"
 	"testing"
 	"time"
 )
 
-// runLateReplacement sends standbySignal to the standby and kills the active processor. A replacement starts
-// after 6 s and dies. The neighbor's restart timer must expire within 2 s of the cards' deadline.
-func runLateReplacement(t *testing.T, standbySignal syscall.Signal) {
+// runLateReplacement sends standbySignal to the standby and kills the active processor. A replacement starts after
+// 4 s and dies. The neighbor then dials again, or only listens. It must keep the routes for the grace period,
+// and lose them within 2 s more, by its restart timer or otherwise.
+func runLateReplacement(t *testing.T, standbySignal syscall.Signal, isDialing bool) {
+	const gracePeriod = 12 * time.Second
 	r := newRouter(t)
+	r.setGracePeriod(gracePeriod)
 	neighbor := r.addSpeaker(64501, speakerOptions{})
 	r.addSpeaker(64502, speakerOptions{}).announcePrefixes(generatePrefixes(0, 10)...)
 	r.startRouter()
@@ -22,14 +27,37 @@ func runLateReplacement(t *testing.T, standbySignal syscall.Signal) {
 	r.signalProcess(processorNames[1-slot], standbySignal)
 	r.killProcesses(processorNames[slot])
 	lossTime := time.Now()
-	defer time.AfterFunc(6*time.Second, func() { r.setHeld(false, processorNames[slot]) }).Stop()
-	waitUntil(t, 22*time.Second, "the end of the connection", func() bool { return neighbor.countDisconnects() > 0 })
-	if delay := time.Since(lossTime); delay > 2*time.Second && neighbor.countRoutes() > 0 {
-		t.Errorf("the neighbor's restart timer for %d routes started %v after that of the cards, expected at most 2s", neighbor.countRoutes(), delay)
+	defer r.killAllProcesses()
+	defer time.AfterFunc(4*time.Second, func() { r.setHeld(false, processorNames[slot]) }).Stop()
+	waitUntil(t, gracePeriod+2*time.Second, "the end of the connection", func() bool { return neighbor.countDisconnects() > 0 })
+	delay := time.Since(lossTime)
+	if delay > 2*time.Second {
+		r.setHeld(true, processorNames[slot])
+		r.killProcesses(processorNames[slot])
+		if neighbor.setOffline(!isDialing); !isDialing {
+			neighbor.acceptOneSession()
+		}
+		time.Sleep(time.Until(lossTime.Add(gracePeriod - time.Second)))
 	}
-	r.killAllProcesses()
+	assertEqual(t, "the neighbor's route count within the grace period", neighbor.countRoutes(), 10)
+	if delay > 2*time.Second && !pollCondition(3*time.Second, func() bool { return neighbor.countRoutes() == 0 }) {
+		t.Errorf("the neighbor has %d routes 2 s after the deadline, and its restart timer started %v late", neighbor.countRoutes(), delay)
+	}
 }
 
-func TestLateCloseByReplacement(t *testing.T) { runLateReplacement(t, syscall.SIGSTOP) }
+func (s *speaker) acceptOneSession() {
+	listener, err := net.Listen("tcp4", netip.AddrPortFrom(s.link.speakerHost, bgpPort).String())
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(func() { listener.Close() })
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			s.runSession(s.t.Context(), connection, s.getOptions())
+		}
+	}()
+}
 
-func TestLateCloseByReplacementControl(t *testing.T) { runLateReplacement(t, syscall.SIGKILL) }
+func TestLateCloseByReplacement(t *testing.T)        { runLateReplacement(t, syscall.SIGSTOP, true) }
+func TestLateCloseByReplacementControl(t *testing.T) { runLateReplacement(t, syscall.SIGKILL, true) }
+func TestLateCloseOfListeningNeighbor(t *testing.T)  { runLateReplacement(t, syscall.SIGSTOP, false) }

@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/bgp"
+)
+
+// A successor without tables resets the connections that the card has kept for it, so their
+// neighbors' restart timers start late. Unless a session replaces the connection by the card's
+// deadline, the card then revokes the routes itself: it establishes a connection without the
+// F bit, and ends it with a Cease.
+const (
+	revocationRetryInterval = 200 * time.Millisecond
+	revocationDialTimeout   = time.Second
+	revocationTimeout       = 5 * time.Second
+)
+
+// scheduleRevocation precedes a reset of c by the card. The caller holds mutex.
+func (c *connection) scheduleRevocation() {
+	lossTime, timeout := c.handover.lossTime, c.succession.Load().timeout
+	if lossTime.IsZero() || time.Since(lossTime) <= maxRestartDelay || c.parameters == nil || c.parameters.RevocationOpen == nil {
+		return
+	}
+	c.history.mutex.Lock()
+	untilEstablishment := c.history.dialContext
+	c.history.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(untilEstablishment, timeout) // The neighbor's own timer expires then.
+	go func(parameters *cardlink.SessionParameters) {
+		defer cancel()
+		for delay := time.Until(lossTime.Add(timeout)); wait.Sleep(ctx, delay) == nil && !c.tryRevocation(ctx, parameters); {
+			delay = revocationRetryInterval
+		}
+	}(c.parameters)
+}
+
+// revokeRoutes makes one attempt, and reports whether no further one is needed.
+func (r *Relay) revokeRoutes(ctx context.Context, neighbor Neighbor, parameters *cardlink.SessionParameters) (isDone bool) {
+	r.mutex.Lock()
+	isRemoved, isConnecting := !neighbor.isCompatible(r.neighbors[neighbor.Address]), false
+	for _, c := range r.connections {
+		isConnecting = isConnecting || c.neighbor.Address == neighbor.Address
+	}
+	held := r.held[neighbor.Address]
+	r.mutex.Unlock()
+	if isRemoved || isConnecting {
+		return isRemoved
+	}
+	neighborSide := held.claim()
+	if neighborSide == nil {
+		dialContext, cancel := context.WithTimeout(ctx, revocationDialTimeout)
+		defer cancel()
+		var err error
+		if neighborSide, err = dialNeighbor(dialContext, neighbor); err != nil {
+			return false
+		}
+	}
+	defer neighborSide.Close()
+	err := exchangeRevocation(neighborSide, parameters)
+	if err == nil {
+		r.logger.Warn("grace period expired, the neighbor was told to delete the routes", "neighbor", neighbor.Address)
+	}
+	return err == nil
+}
+
+// claim takes the connection out of its handover. It returns nil if h is nil or a processor has it.
+func (h *heldConnection) claim() *net.TCPConn {
+	if h == nil || !h.isClaimed.CompareAndSwap(false, true) {
+		return nil
+	}
+	h.cancel()
+	return h.neighborSide
+}
+
+func exchangeRevocation(neighborSide *net.TCPConn, parameters *cardlink.SessionParameters) error {
+	_ = neighborSide.SetDeadline(time.Now().Add(revocationTimeout)) // A failure shows in the first write.
+	for _, step := range []struct {
+		message []byte
+		answer  bgp.MessageType
+	}{{parameters.RevocationOpen, bgp.TypeOpen}, {bgp.AppendKeepalive(nil), bgp.TypeKeepalive}} {
+		if _, err := neighborSide.Write(step.message); err != nil {
+			return err
+		}
+		if messageType, _, err := bgp.ReadMessage(neighborSide, nil, bgp.MaxExtendedMessageLength); err != nil {
+			return err
+		} else if messageType != step.answer {
+			return fmt.Errorf("message has type %d, expected %d", messageType, step.answer)
+		}
+	}
+	if _, err := neighborSide.Write(parameters.ShutdownNotification); err != nil {
+		return err
+	}
+	_ = neighborSide.CloseWrite()
+	_, _ = io.Copy(io.Discard, neighborSide) // A close with unread input could discard the NOTIFICATION.
+	return nil
+}

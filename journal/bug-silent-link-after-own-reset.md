@@ -1,0 +1,20 @@
+# After the router's own reset, a timer guessed whether the link worked
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A `passive` neighbor that stopped BFD with the session and dialed after over 6 s lost its routes within the grace period.
+A dead link stayed in use for 3 s, or 6 s with `passive`.
+
+**Cause.** [The earlier fix](bug-graceful-clear-withdraws-routes.md) waited for a sign of life. Any timeout is too short for the first case or too long for the second.
+
+**Fix.** The card asks. It sends a SYN to the neighbor's BGP endpoint from a socket whose filter drops and counts the answer, so the neighbor's
+speaker never accepts a connection. An answer keeps the routes. Silence over four SYNs in 0.4 s ends the session, if the host has answered one while BFD was Up.
+
+**Rejected.** A complete dial breaks `passive`, and GoBGP deletes its retained routes after a connection without an OPEN. Firewalls drop
+probes to other ports more often. Trusting silence without the calibration would reset each neighbor that filters incoming connections.
+
+**What remains.** A host that never answers a SYN gives no evidence, and keeps the two timeouts.
+
+**Cost.** One SYN each time that BFD without the C bit comes Up, and five a second while such a failure is tolerated.
+
+**Tests.** `router/TestPassiveSessionReconnectsLate`, `router/TestDeadLinkAfterOwnReset`, `router/TestLateDeadLinkAfterOwnReset`, `session.TestProbesDecideWhetherALocalRestartOutlastsBFD`.
