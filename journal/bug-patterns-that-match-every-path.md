@@ -20,6 +20,9 @@ Refusing patterns that match most of a random sample would refuse `^[1-9][0-9]{0
 `[174 3209]`. It refused the deliberate wildcard `_.*_`, and took the `.` of `^645.[1-37]_` for the start of a number, so that
 term's routes vanished at the upgrade. `TestNumberRangeBeforeGroupIsRefused` and `TestDigitClassBesideDotAfterUpgrade` show both.
 
+A third tester showed `^64.*[1-37]$` being refused, and `[174|3209]` and `[1-1023]{1,3}` being accepted. Brackets that list their digits in the
+shortest ascending form now count as digits at the end of a number or before a count, and `|` beside two digits is refused everywhere.
+
 **Remaining.** A pattern that is too large for an automaton gets only the check for an empty match.
 
 **Cost.** Not measured.

@@ -52,6 +52,11 @@ func TestDoubtfulConditionsAreRefusedAndFailClosed(t *testing.T) {
 		`{as_path: "_(174|[1-49])_"}`:       "is a character class",
 		`{as_path: "[1-1023](_[0-9]+)*$"}`:  "is a character class",
 		`{as_path: "[1-1023,4567]"}`:        "is a character class",
+		`{as_path: "[174|3209]"}`:           "is a character class",
+		`{as_path: "_645[01|23]_"}`:         "is a character class",
+		`{as_path: "[1-1023]{1,3}"}`:        "is a character class",
+		`{as_path: "^64.*[1-1023]$"}`:       "is a character class",
+		`{as_path: ".*[1-37].*"}`:           "is a character class",
 		`{as_path: "[174 3209]"}`:           "is a character class",
 		`{as_path: ".*[1-1023].*"}`:         "is a character class",
 		`{as_path: ".*_$"}`:                 "matches every path",
@@ -79,6 +84,7 @@ func TestWildcardsAndDigitClassesAreAccepted(t *testing.T) {
 		".*", "^.*$", ".+", "^$", "^[0-9]+_", "_[1-9][0-9]*$", "^(64501|)$", "^(64501_)*$", "^([0-9]+_){10,}",
 		"_.*_", "_.*", "^([0-9]+_)*$", "^[0-9]*(_[0-9]+)*$", "^645.[1-37]_", "_[1-37].._", "_([1-37])[0-9]_", "_[1-35-79]_",
 		"_6450[1-37]_", "_6450[02-9]_", "_6450(0|[2-46])_", "_[1-37][0-9]_", "_[1-35-9]_", "^[1-9][0-9]{0,4}_",
+		"^64.*[1-37]$", "[0-479]$", "_[1-37]{2}_", "_6450[1|2]_",
 	} {
 		if _, err := Parse("f", []byte(editBase(t, firstTerm, `{match: {as_path: "`+pattern+`"}, action: accept}`))); err != nil {
 			t.Errorf("as_path %q: %v", pattern, err)

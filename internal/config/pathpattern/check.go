@@ -17,7 +17,14 @@ var classMember = regexp.MustCompile(`\\.|\[:\w+:\]|.-.|.`)
 var numberRange = regexp.MustCompile(`^\d+-\d\d+$|^\d+(?:-\d+)?(?:[, ]+\d\d+(?:-\d+)?)+$`)
 
 // numberEnd matches the rest of a pattern if that adds no digit to the current number.
-var numberEnd = regexp.MustCompile(`^(?:[+*?():]|\{1,\})*(?:[_ $|]|\.[*+]|\\[bs]|$)`)
+var numberEnd = regexp.MustCompile(`^(?:[+*?():]|\{[\d,]+\})*(?:[_ $|]|\.[*+]|\\[bs]|$)`)
+
+// numberAlternatives matches members that read as a choice between numbers.
+var numberAlternatives = regexp.MustCompile(`\d\d\||\|\d\d`)
+
+// digitPosition matches, with the class as "[]", where an ordered class plausibly stands for
+// digits: at the end of a number that may have started earlier, or with a count.
+var digitPosition = regexp.MustCompile(`(?:^|\.[*+])\[\][_$]|\[\]\{\d+(?:,\d+)?\}`)
 
 // CheckBrackets returns an error if source uses brackets as another router's
 // syntax does, for a path mask or for a set or range of AS numbers. As a
@@ -27,7 +34,9 @@ func CheckBrackets(source string) error {
 	for _, offsets := range bracketExpression.FindAllStringSubmatchIndex(source, -1) {
 		class, members, rest := source[offsets[0]:offsets[1]], source[offsets[2]:offsets[3]], source[offsets[1]:]
 		isWholeNumber := startsNumber[offsets[0]] && numberEnd.MatchString(rest)
-		if strings.ContainsAny(members, "=*?") || repeatsCharacter(members) || isWholeNumber && numberRange.MatchString(members) {
+		isDigitClass := listsOrderedDigits(members) && digitPosition.MatchString(source[:offsets[0]]+"[]"+rest)
+		if strings.ContainsAny(members, "=*?") || repeatsCharacter(members) || numberAlternatives.MatchString(members) ||
+			isWholeNumber && numberRange.MatchString(members) && !isDigitClass {
 			return fmt.Errorf(`%.40q is a character class, which matches one character: write "_64999_" for a path through AS 64999, `+
 				`"_(64501|64502)_" for either of two, and "_6451[2-9]_" for a range`, class)
 		}
@@ -58,6 +67,19 @@ func findNumberStarts(source string) []bool {
 		}
 	}
 	return startsNumber
+}
+
+// listsOrderedDigits reports whether members is the shortest way to write its digits, as "1-37" is and "1-1023" is not.
+func listsOrderedDigits(members string) bool {
+	minimum := byte('0')
+	for _, member := range classMember.FindAllString(members, -1) {
+		first, last := member[0], member[len(member)-1]
+		if first < minimum || last > '9' || len(member) > 1 && first >= last {
+			return false
+		}
+		minimum = last + 2
+	}
+	return true
 }
 
 func repeatsCharacter(members string) bool {
