@@ -12,8 +12,9 @@ The new bucket takes over the remaining tokens, but no debt. An unchanged limit 
 
 **Failed attempt.** That fix alone missed two cases, which another tester, a model, found. A rollback that took a port out of an unchanged total
 did not end its wait. A change of the paced ports now restarts the waits (`TestRollbackOfPortUnderTotalBandwidth`).
-Still open: a port's own `bgp_bandwidth_mbps: 0.01` outlasts its rollback by over 20 s (`TestRollbackOfPortBandwidth`). The likely cause is that
-the kernel keeps the departure time that it computed from the old `SO_MAX_PACING_RATE`. No fix was tried.
+A port's own `bgp_bandwidth_mbps: 0.01` outlasted its rollback by over 20 s (`TestRollbackOfPortBandwidth`), because the kernel keeps the
+departure time that it computed from the old `SO_MAX_PACING_RATE`. The kernel's rate is now at least one segment a second, which is 0.012 Mbit/s
+on Ethernet and 0.5 Mbit/s on loopback. Below that, the processor keeps the average, and single writes leave faster.
 
 **Cost.** A write that waits across a change is charged again, up to 128 KiB. The time was not measured.
 

@@ -76,11 +76,16 @@ func (s socket) deferPortSelection() error {
 	return unix.SetsockoptInt(int(s), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
 
-// setPacingRate makes the kernel space the segments of conn. 0 is unlimited.
+// setPacingRate makes the kernel space the segments of conn. 0 is unlimited. The kernel keeps a departure
+// time when the rate changes, so it gets at least one segment a second. The processor enforces a lower rate.
 func setPacingRate(conn syscall.Conn, bytesPerSecond int) error {
 	rate := unlimitedPacingRate
 	if bytesPerSecond > 0 {
-		rate = uint64(bytesPerSecond)
+		info, err := readTCPInfo(conn)
+		if err != nil {
+			return err
+		}
+		rate = max(uint64(bytesPerSecond), uint64(info.Advmss))
 	}
 	return configureConn(conn, func(s socket) error {
 		return unix.SetsockoptUint64(int(s), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, rate)
