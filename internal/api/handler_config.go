@@ -115,7 +115,10 @@ func (h *processorHandler) parseCandidate(request CommitRequest, committed *conf
 	if candidate, err = h.backend.ParseConfig(candidateName, text); err != nil {
 		return nil, nil, err
 	}
-	return text, candidate, candidate.CheckNew()
+	if err := candidate.CheckNew(); err != nil {
+		return nil, nil, err
+	}
+	return text, candidate, config.CheckRedactedSize(candidateName, text)
 }
 
 func countWarnings(router *config.Router) int {

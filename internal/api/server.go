@@ -22,14 +22,13 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/platform/buildinfo"
 	"nsfr/internal/platform/logqueue"
-	"nsfr/internal/platform/yamlfile"
 )
 
 // Limits that keep clients from exhausting a process.
 const (
 	maximumHeaderSize = 16 << 10
 	// maximumBodySize leaves room for the JSON escapes of the largest config.
-	maximumBodySize = 2 * yamlfile.MaximumSize
+	maximumBodySize = 64 << 20
 	// A body below smallBodySize, such as a confirmation, never waits for memory.
 	smallBodySize = 64 << 10
 	// bodyMemoryLimit bounds the summed size of the larger bodies being handled.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -35,6 +36,25 @@ func Redact(text []byte) ([]byte, error) {
 		return text, nil
 	}
 	return document.Rewrite()
+}
+
+// CheckRedactedSize returns an error if the result of Redact, whose layout can be longer than
+// that of text, would be too large to commit. Errors call the file name.
+func CheckRedactedSize(name string, text []byte) error {
+	const (
+		// maxSize leaves room for the passwords that RestoreSecrets inserts.
+		maxSize = yamlfile.MaximumSize - 1<<20
+		// safeSize stays below maxSize with every byte escaped and every entry indented.
+		safeSize = 4 << 20
+	)
+	if len(text) <= safeSize {
+		return nil
+	}
+	redacted, err := Redact(text)
+	if err == nil && len(redacted) > maxSize {
+		return fmt.Errorf("%s: the config has %d bytes as `config show` prints it, the limit is %d MiB", name, len(redacted), maxSize>>20)
+	}
+	return err
 }
 
 // visitPasswords calls visit for each password below root that is not empty.

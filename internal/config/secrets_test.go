@@ -95,3 +95,12 @@ func TestRedactedPasswordOfANeighborWithAZone(t *testing.T) {
 		t.Errorf("RestoreSecrets = %s, %v", restored, err)
 	}
 }
+
+func TestConfigWhoseRedactedTextExceedsTheLimitIsRefused(t *testing.T) {
+	for size, isAccepted := range map[int]bool{46 << 20: true, 47 << 20: false} {
+		text := "&" + strings.Repeat("x", size-len("& {password: a}")) + " {password: a}"
+		if err := CheckRedactedSize("f", []byte(text)); (err == nil) != isAccepted {
+			t.Errorf("a text of %d bytes: error %v, expected acceptance: %v", size, err, isAccepted)
+		}
+	}
+}

@@ -25,7 +25,7 @@ import (
 )
 
 // MaximumSize is the size limit of a file in bytes.
-const MaximumSize = 32 << 20
+const MaximumSize = 48 << 20
 
 // Document is the syntax tree of a file.
 type Document struct {
