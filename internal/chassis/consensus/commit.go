@@ -122,10 +122,12 @@ func (m *Machine) Propose(id SnapshotID) error {
 	return nil
 }
 
-// ProposeRollback is Propose for the rollback of the committed snapshot. Every
-// processor stores the two together, so it needs no standby.
+// ProposeRollback is Propose for the rollback of the latest published snapshot, which need
+// not be committed yet. Every processor stores the two together, so it needs no standby.
 func (m *Machine) ProposeRollback(id SnapshotID) error {
-	if err := m.checkIdle(); err != nil {
+	pending := m.config.proposal
+	followsPending := m.IsServing() && pending.Phase == PhasePublished && id.Revision == pending.Snapshot.Revision+1
+	if err := m.checkIdle(); err != nil && !followsPending {
 		return err
 	}
 	m.publish(id)

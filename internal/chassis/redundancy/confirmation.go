@@ -50,6 +50,7 @@ func (n *Node) updateRollbackTime() {
 	if id := n.rollback.rollbackID; !id.IsZero() && n.machine.IsAccepted(id) {
 		n.acceptedRollback = id
 	}
+	n.rollBackPastPublishedRequest()
 	id := n.getEffectiveSnapshot()
 	if id == n.rollback.snapshotID {
 		return
@@ -61,6 +62,25 @@ func (n *Node) updateRollbackTime() {
 			n.rollback.deadline = now.Add(snapshot.GetTimeUntilRollback(now))
 			n.rollback.rollbackID, n.rollback.wasOverdue = n.store.GetRollbackID(id), !n.rollback.deadline.After(now)
 		}
+	}
+}
+
+// rollBackPastPublishedRequest handles a request that was published before the deadline, but that no
+// majority has fsynced. It may yet be committed or be lost, so the router rolls back as soon as both
+// outcomes lead to the rollback's text. A confirmation never does. It is called under the mutex only.
+func (n *Node) rollBackPastPublishedRequest() {
+	id, now := n.machine.GetState().Version.Snapshot, time.Now()
+	if n.rollback.confirmation == nil || now.Before(n.rollback.deadline) || id.Revision <= n.getEffectiveSnapshot().Revision {
+		return
+	}
+	switch published, err := n.store.Get(id); {
+	case err != nil:
+	case published.GetLatest().TextHash == n.rollback.confirmation.Rollback.TextHash:
+		if n.machine.IsAccepted(id) {
+			n.acceptedRollback = id
+		}
+	case published.Confirmation != nil && published.GetTimeUntilRollback(now) <= 0:
+		_ = n.machine.ProposeRollback(n.store.GetRollbackID(id)) // It fails on the standby, which follows the active processor.
 	}
 }
 

@@ -42,3 +42,5 @@ func TestManualRollbackWithoutCardDisksControl(t *testing.T) { runRequestWithout
 func TestRequestPublishedToFailedCardDisks(t *testing.T) {
 	runRequestWithoutCardDisks(t, false, "config", "rollback", "1")
 }
+
+func TestRequestPublishedToFailedCardDisksControl(t *testing.T) { runRequestWithoutCardDisks(t, false) }
