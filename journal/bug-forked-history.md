@@ -3,7 +3,8 @@
 - **Found by:** an independent tester, a model.
 - **Symptom:** The router continued from an older disk and acknowledged a revision. A later disk of the same router, with a higher epoch, then replaced that revision silently.
 - **Cause:** Both timelines have one history ID, and the highest version wins.
-- **Fix:** Before each start, the supervisor compares the process's vote with the other disks (`supervisor/diverged_vote.go`). A version that this router cannot have published is archived, and then restored or refused like any backup. A new ID for a new state directory was rejected, because it misses a copy of the whole directory. The first attempt accepted an epoch that any other disk had, so two later disks vouched for each other. It now counts the disks that lack the epoch. A boot of a router with one card cannot tell such a disk from an acknowledged version with one bad disk, and keeps it.
+- **Fix:** Before each start, the supervisor compares the process's vote with the other disks (`supervisor/diverged_vote.go`). A version that this router cannot have published is archived, and then restored or refused like any backup. A new ID for a new state directory was rejected, because it misses a copy of the whole directory. The first attempt accepted an epoch that any other disk had, so two later disks vouched for each other. It now counts the disks that lack the epoch. That count never sufficed at the boot of a router with one card, and we wrongly concluded that the disk could not be told from an acknowledged version beside one bad disk. But a version on a majority of the disks is committed, so a later one that does not descend from it is a fork.
+- **No fix is possible** for a one-card router whose card has a forked vote with a higher revision. That is exactly what the disks hold after both processors have returned to old copies, so no processor is elected until the operator restores a backup or wipes the card's disk.
 - **Failed attempt:** 7f5b855 restored an archived version only over revision 1, so a router that had started from an older image refused a current backup. Another independent tester, a model, found that. A backup is now also restored if its history contains the current revision (`router/TestRestoreOverOlderImage`).
 - **Cost:** Up to nine small reads before each start of a process. Not measured.
-- **Tests:** `router/TestDiskOfForkedHistory`, `router/TestBootWithDiskOfForkedHistory`. `router/TestOneCardBootWithForkedDisk` is the expected failure.
+- **Tests:** `router/TestDiskOfForkedHistory`, `router/TestBootWithDiskOfForkedHistory`. `router/TestOneCardBootWith*` cover one card.

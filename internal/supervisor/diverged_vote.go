@@ -14,6 +14,9 @@ type voteComparison struct {
 	// lacksVersion is set if the disk has neither the vote's version nor a higher one.
 	lacksVersion            bool
 	lacksEpoch, hasSnapshot bool
+	version                 consensus.Version
+	// isForked is set if the vote's snapshot is known not to descend from that of version.
+	isForked bool
 }
 
 func (c *child) compareVote(vote redundancy.Vote, selection historySelection, member fabric.Member) voteComparison {
@@ -24,8 +27,11 @@ func (c *child) compareVote(vote redundancy.Vote, selection historySelection, me
 		return voteComparison{}
 	}
 	snapshot := vote.Version.Snapshot
+	lacksVersion := other.Version != vote.Version && other.Version.Compare(vote.Version) <= 0
 	return voteComparison{
-		lacksVersion: other.Version != vote.Version && other.Version.Compare(vote.Version) <= 0,
+		lacksVersion: lacksVersion,
+		version:      other.Version,
+		isForked:     lacksVersion && redundancy.IsForked(c.directory, snapshot, directory, other.Version.Snapshot),
 		lacksEpoch:   other.Epoch.Compare(vote.Version.Epoch) < 0,
 		// Revision 1 is published without the standby.
 		hasSnapshot: snapshot.Revision == 1 || other.Version.Snapshot == snapshot || redundancy.HasSnapshot(directory, snapshot),
@@ -38,7 +44,8 @@ func (c *child) compareVote(vote redundancy.Vote, selection historySelection, me
 //
 // A version is published only after a majority has stored its epoch, and both processors
 // its snapshot. An acknowledged one is on a disk of every boot quorum, despite the
-// tolerated bad disks, so excluding a vote that a boot quorum lacks loses none.
+// tolerated bad disks, so excluding a vote that a boot quorum lacks loses none. A version
+// on a majority of the disks is committed, so every later one descends from it.
 func (c *child) hasDiverged(vote redundancy.Vote, selection historySelection) bool {
 	memberCount := fabric.ProcessorCount + c.files.Chassis.CardCount
 	requiredCount := consensus.GetQuorums(memberCount).Boot
@@ -52,8 +59,15 @@ func (c *child) hasDiverged(vote redundancy.Vote, selection historySelection) bo
 		}
 	}
 	lacksEpochCount, lacksVersionCount, hasSnapshot := 0, 0, false
+	majority := consensus.GetQuorums(memberCount).Majority
+	diskCounts, isForked := map[consensus.Version]int{}, map[consensus.Version]bool{}
 	mayHaveDiverged := func(pendingCount int) bool {
-		return lacksEpochCount+pendingCount >= requiredCount || !hasSnapshot && lacksVersionCount+pendingCount >= requiredCount
+		for version, diskCount := range diskCounts {
+			if diskCount+pendingCount >= majority && (isForked[version] || pendingCount > 0) {
+				return true
+			}
+		}
+		return pendingCount >= majority || lacksEpochCount+pendingCount >= requiredCount || !hasSnapshot && lacksVersionCount+pendingCount >= requiredCount
 	}
 	// The loop ends as soon as the result is false, so a hung disk delays no ordinary start.
 	timeout := time.After(inspectionTimeout)
@@ -66,6 +80,8 @@ func (c *child) hasDiverged(vote redundancy.Vote, selection historySelection) bo
 			}
 			if comparison.lacksVersion {
 				lacksVersionCount++
+				diskCounts[comparison.version]++
+				isForked[comparison.version] = isForked[comparison.version] || comparison.isForked
 			}
 		case <-timeout:
 			return mayHaveDiverged(0)

@@ -81,6 +81,11 @@ func Open(directory string, logger *slog.Logger) (*Store, error) {
 	return store, nil
 }
 
+// ReadSnapshot reads snapshot id from the directory of a Store, which another process may have open.
+func ReadSnapshot(directory string, id SnapshotID) (Snapshot, error) {
+	return (&Store{directory: directory}).readSnapshot(id)
+}
+
 func (s *Store) readSnapshot(id SnapshotID) (Snapshot, error) {
 	content, err := os.ReadFile(s.getSnapshotPath(id))
 	if err != nil {

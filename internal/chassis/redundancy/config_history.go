@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"nsfr/internal/chassis/configstore"
@@ -56,6 +57,22 @@ func MarkEmptyDisk(stateDirectory string, id HistoryID, logger *slog.Logger) {
 func HasSnapshot(stateDirectory string, id configstore.SnapshotID) bool {
 	_, err := os.Stat(filepath.Join(stateDirectory, DirectoryName, id.GetFileName()))
 	return err == nil
+}
+
+// IsForked reports whether snapshot id is known not to descend from snapshot ancestorID. Each
+// is read from the state directory of a process. A restore can replace revision 1 with any history.
+func IsForked(stateDirectory string, id configstore.SnapshotID, ancestorDirectory string, ancestorID configstore.SnapshotID) bool {
+	if id == ancestorID || ancestorID.Revision <= 1 {
+		return false
+	}
+	if id.Revision <= ancestorID.Revision {
+		return true
+	}
+	ancestor, ancestorError := configstore.ReadSnapshot(filepath.Join(ancestorDirectory, DirectoryName), ancestorID)
+	snapshot, err := configstore.ReadSnapshot(filepath.Join(stateDirectory, DirectoryName), id)
+	return ancestorError == nil && err == nil && slices.ContainsFunc(snapshot.History, func(entry configstore.Entry) bool {
+		return entry.Revision == ancestorID.Revision && !isSameCommit(entry, ancestor.GetLatest())
+	})
 }
 
 func getMarkerPath(directory string, id HistoryID) string {

@@ -3,6 +3,7 @@
 package router
 
 import (
+	"net/netip"
 	"syscall"
 	"testing"
 )
@@ -31,11 +32,15 @@ func runForkedHistory(t *testing.T, startsWithOlderDisk bool) {
 func TestDiskOfForkedHistory(t *testing.T)        { runForkedHistory(t, true) }
 func TestDiskOfForkedHistoryControl(t *testing.T) { runForkedHistory(t, false) }
 
-// runBootWithLaterDisks returns all disks to an older copy, commits, and boots with the later disks of processNames.
-func runBootWithLaterDisks(t *testing.T, cardCount int, processNames string) {
+// runBootWithLaterDisks returns all disks to an older copy, commits, and boots with the later disks of
+// processNames. Those also hold a commit for each of laterPrefixes.
+func runBootWithLaterDisks(t *testing.T, cardCount int, processNames string, laterPrefixes ...netip.Prefix) {
 	r := newRouter(t)
 	s := startRouterWithHistory(r, cardCount, 0)
 	olderPath := r.copyDisk(".")
+	for _, prefix := range laterPrefixes {
+		r.commitOriginatedPrefix(prefix)
+	}
 	for range 3 {
 		r.waitUntilReady()
 		r.runCommand("switchover", "--wait")
@@ -56,3 +61,9 @@ func TestBootWithDiskOfForkedHistory(t *testing.T) { runBootWithLaterDisks(t, 8,
 
 func TestOneCardBootWithForkedDisk(t *testing.T)        { runBootWithLaterDisks(t, 1, "processor-1") }
 func TestOneCardBootWithForkedDiskControl(t *testing.T) { runBootWithLaterDisks(t, 2, "processor-1") }
+
+func TestOneCardBootWithForkedCardDisk(t *testing.T) { runBootWithLaterDisks(t, 1, "card-0") }
+
+func TestOneCardBootWithLongerFork(t *testing.T) {
+	runBootWithLaterDisks(t, 1, "processor-1", generatePrefixes(0, 3)...)
+}
