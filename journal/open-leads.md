@@ -39,6 +39,4 @@ that also changes neighbors or local routes would mix the two configs.
 - A port whose BFD socket cannot be bound stays up. A card restart forgets a hold-down.
 - A reboot of a neighbor that no processor saw is swept only at its End-of-RIB.
 - One overloaded run reported a connection still open 3.5 s after the loss of both processors.
-- `TestRollbackOfPortBandwidthControl` failed 2 of 4 runs on loaded CPUs, and 0 of 3 with `bc31373`.
-- `config check` refuses the valid pattern `^64.*[1-37]$`, and accepts `[174|3209]` and `[1-1023]{1,3}`.
 - Not tested: real systemd, networks of routers with 1M prefixes, and the fast path of builds other than amd64.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/atomicfile"
+	"nsfr/internal/platform/statefile"
 	"nsfr/internal/platform/wait"
 )
 
@@ -25,7 +27,7 @@ const restoreFileName = "restore"
 // The processor with a foundConfig sends it, and the active one answers with a restoreReply.
 const frameRestore fabric.FrameType = 1
 
-// foundConfig is a config on a processor's disk that no vote of the router's history names.
+// foundConfig is a config on a processor's disk that a backup brought, or that no vote of the router's history names.
 type foundConfig struct {
 	Snapshot configstore.SnapshotID `json:"snapshot"`
 	// Latest is zero if the snapshot is unreadable.
@@ -65,7 +67,14 @@ func (n *Node) findOtherConfig(directory string, record consensus.Record) (err e
 		if found.vote, err = readVote(filepath.Join(directory, restoreFileName)); err != nil {
 			return err
 		}
+		if record.Version != (consensus.Version{}) && len(listGenerationMarkers(directory)) > 1 {
+			found.vote = Vote{n.voteFile.historyID, record}
+			err = statefile.Write(filepath.Join(directory, restoreFileName), encodeVoteSlot(found.vote))
+		}
 		found.IsBackup = !found.vote.IsZero()
+	}
+	if err = errors.Join(err, renewGenerationMarker(directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.logger.Warn("cannot record whether a backup was copied into the directory", "error", err)
 	}
 	held := n.store.List()
 	switch others := slices.DeleteFunc(n.store.List(), func(id configstore.SnapshotID) bool { return id == n.initialID }); {
@@ -224,7 +233,7 @@ func describeRestore(holder fabric.Member, found foundConfig, outcome string) st
 func (n *Node) reportRestore(holder fabric.Member, found foundConfig, outcome string) {
 	status := describeRestore(holder, found, outcome)
 	if status != "" {
-		n.logger.Warn("a processor has started with a config of another history", "outcome", status)
+		n.logger.Warn("a processor has started with a backup, or a config of another history", "outcome", status)
 	}
 	n.update(func() { n.restoreStatus = status })
 }

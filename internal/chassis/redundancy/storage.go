@@ -113,11 +113,18 @@ func (n *Node) changeStore(ctx context.Context, change func() error) error {
 }
 
 // maintainStore notices damaged files, so that the machine stops counting on them,
-// and repairs them.
+// and repairs them. It also renews the generation marker.
 func (n *Node) maintainStore() {
 	var remaining []string
 	var lastAttempt time.Time
+	var markedID configstore.SnapshotID
 	for wait.Sleep(n.ctx, verifyInterval) == nil {
+		n.mutex.Lock()
+		id := n.deliveredID
+		n.mutex.Unlock()
+		if (id != markedID || len(listGenerationMarkers(n.found.directory)) != 1) && renewGenerationMarker(n.found.directory) == nil {
+			markedID = id
+		}
 		damaged := n.verifyStore()
 		isKnown := slices.Equal(damaged, remaining)
 		if len(damaged) == 0 || isKnown && time.Since(lastAttempt) < repairInterval {

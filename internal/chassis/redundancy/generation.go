@@ -1,0 +1,36 @@
+package redundancy
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// generationPrefix and a random text name an empty file, which a processor renames at each start and
+// after each commit. A backup that is copied into the directory adds a second one. That tells it from
+// the processor's own vote, which can name a version that was never committed.
+const generationPrefix = "generation-"
+
+func listGenerationMarkers(directory string) (paths []string) {
+	files, _ := os.ReadDir(directory) // The vote file's checks report an unreadable directory.
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), generationPrefix) {
+			paths = append(paths, filepath.Join(directory, file.Name()))
+		}
+	}
+	return paths
+}
+
+// renewGenerationMarker leaves one marker with a new name, and never adds a second.
+func renewGenerationMarker(directory string) (err error) {
+	paths, newPath := listGenerationMarkers(directory), filepath.Join(directory, generationPrefix+rand.Text())
+	if len(paths) == 0 {
+		return os.WriteFile(newPath, nil, 0o600)
+	}
+	for _, path := range paths {
+		err = errors.Join(err, os.Rename(path, newPath))
+	}
+	return err
+}
