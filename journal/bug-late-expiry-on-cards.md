@@ -11,11 +11,16 @@ successor needs, and lost the prefixes that had another path (`fib-stream.md`). 
 valid, and otherwise yields to a shorter prefix. `show fib` shows the filtered table. The processor's sweep then applies as before.
 An entry whose replacement may use the same port, or a port without a neighbor, waits 1 s for the processor.
 
-**Still open.** A neighbor that has reconnected may have resent routes that no mark shows: always after the router's own restart, and otherwise until the
-marks are installed. Hiding its entries would drop live routes, so the card still leaves them to a connected processor for 30 s.
-Marking them in every recovery would rewrite the whole FIB twice, and was not tried. `record/TestUnmarkedExpiryUnderStarvedProcessor` is expected to fail.
+**Second fix.** A neighbor that had reconnected after the router's own restart could have resent routes that no mark showed, so the card left all of them
+to the processor for 30 s. Marking in every recovery would rewrite the FIB twice. The processor therefore marks the unresent entries only of a neighbor
+whose End-of-RIB is late by a stall timeout, or by a quarter of the time to the deadline, and the card hides the marked ones at the deadline.
+If even the marks do not arrive, it hides all of that neighbor's entries 1 s later. That can drop resent routes under a processor that is starved
+throughout. Without that second, a healthy one would drop those of a neighbor that returns at the last moment.
+
+**Remaining.** An entry has no room for the source of its backup, so the card cannot know a replacement on the same port, and still waits 1 s for it.
 The grace period also still starts at the detection of a failure: the neighbors' timers start then, and an earlier deadline would drop traffic that they rightly send.
 
 **Cost.** Measured only together with the smaller nodes, in `bug-sparse-prefixes-exhaust-cards.md`.
 
-**Tests.** `fib.TestExpiryEndsExactlyTheExpiredPaths`, `record/TestExpiryUnderStarvedProcessor`.
+**Tests.** `fib.TestExpiryEndsExactlyTheExpiredPaths`, `record/TestExpiryUnderStarvedProcessor`,
+`record/TestUnmarkedExpiryUnderStarvedProcessor`, `record/TestCardSparesResentRoutes*`, `fib.TestUnmarkedRoutesOfAReturnedNeighborEndAfterTheReplacementTimeout`.

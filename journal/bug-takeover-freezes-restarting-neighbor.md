@@ -29,8 +29,13 @@ that changes a path. A successor that is behind it keeps only best paths, and la
 **Failed attempt** (`cd76424`). It first kept backup paths too, but the FIB confirms only their port. An independent tester (a model)
 showed replaced attributes being advertised (`record/TestReplacedBackupIsNotRetained`).
 
-**Remaining.** One missed change also deletes the unchanged paths that are not best (`record/TestUnchangedThirdPathIsRetained`). No fix has been tried.
-Without nonstop routing the standby has no paths. A planned switchover is then refused, but a crash still freezes the prefixes.
+**Second fix.** One missed change still deleted the unchanged paths that were not best, and without nonstop routing the standby had no paths.
+The cards now retain that input, and the standby holds the paths in both modes (`standby-paths-in-both-modes.md`). The comparison with the
+FIB remains for a card that lacks the input.
+
+**Remaining.** A successor without tables has no attributes to advertise, so an absent neighbor's prefixes stay frozen there. A standby that has
+missed a whole reconnection of the neighbor keeps only its best paths.
 
 **Tests.** `record/Test*AfterCrash`, `record/Test*AfterSwitchover`, `router/Test*WhileNeighborRestarts`,
-`record/TestRetainedPathsSurvive*`, `rib.TestAdoptedPathsDoNotUndoInputThatTheStandbyLacks` and `rib.TestCopyReplacesPathsAndCarriesStaleMarks`.
+`record/TestRetainedPathsSurvive*`, `record/TestUnchangedThirdPathIsRetained`, `record/TestNewSessionAfterCrashWithoutNonstopRouting`,
+`record/TestMissedInput*`, `rib.TestAdoptedPathsDoNotUndoInputThatTheStandbyLacks` and `rib.TestCopyReplacesPathsAndCarriesStaleMarks`.

@@ -1,10 +1,11 @@
 description: >-
   A helper removes or replaces a restarter's routes on its cards at the deadline, and crashes before it
-  has told its neighbors. Its successor withdraws them within 2 s, although the other source resends late.
+  has told its neighbors. A successor without tables withdraws them within 2 s, although the other source resends late.
 seed: 49
 nonstop_routing: false
 topology_file: topologies/helper-with-backup.yaml
 steps:
+  - {fault: failpoint, target: helper/processors, value: discard-standby-tables}
   - {fault: behavior, target: helper/backup-0, behavior: {reconnect_delay: 4s}}
   - {fault: restart-neighbor, target: helper/restarter-0, for: 13s}
   - {sleep: 7s}

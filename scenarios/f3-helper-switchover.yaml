@@ -12,10 +12,9 @@ steps:
   - {save: bfd.local_discriminator, as: local}
   - {fault: stop, target: restarter/processors}
   - {expect: session.state == Restarting, target: helper/restarter, within: 5s}
-  # An unforced one is refused until the standby has the stale paths, which needs nonstop routing.
-  - {expect: redundancy.ready == true, target: helper, within: 1s, mode: nonstop-routing}
-  - {fault: switchover, target: helper, mode: nonstop-routing}
-  - {fault: switchover, target: helper, value: force, mode: graceful-restart}
+  # An unforced one is refused until the standby has the stale paths.
+  - {expect: redundancy.ready == true, target: helper, within: 1s}
+  - {fault: switchover, target: helper}
   - {expect: bfd.state == Up, throughout: 1s}
   - {fault: heal, target: restarter}
   - {wait: recovered}

@@ -14,6 +14,7 @@ topology:
     - between: [west, middle]
     - between: [middle, east]
 steps:
+  - {fault: failpoint, target: middle/processors, value: discard-standby-tables}
   - {fault: behavior, target: middle/peer, behavior: {routes_per_second: 600}}
   - {churn: 500}
   - {fault: kill, target: middle/active}

@@ -5,6 +5,7 @@ seed: 44
 nonstop_routing: false
 topology_file: topologies/partial-chain.yaml
 steps:
+  - {fault: failpoint, target: middle/processors, value: discard-standby-tables}
   - {fault: behavior, target: middle/peer, behavior: {no_notification_bit: true, routes_per_second: 2000}}
   - {fault: kill, target: middle/active}
   - {sleep: 500ms}

@@ -36,7 +36,8 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 	for _, configured := range current.config.Neighbors {
 		neighbor := current.neighbors[configured.Address].describe(configured)
 		reason, isEstablished := reasons[configured.Address]
-		neighbor.Protected, neighbor.PortDisabled = isEstablished && reason == "", current.ports[configured.Port].Disabled
+		neighbor.Protected = isEstablished && reason == "" && current.config.BGP.HasNonstopRouting()
+		neighbor.PortDisabled = current.ports[configured.Port].Disabled
 		summary.Neighbors = append(summary.Neighbors, neighbor)
 		for _, family := range neighbor.Families {
 			summary.Tables[family.Family].PathCount += family.ReceivedCount

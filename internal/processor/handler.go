@@ -47,7 +47,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	}
 	n.publishEntry(func(entry *fib.Neighbor) {
 		entry.ConnectionID, entry.HasReturned, entry.ChangeOffset = uint64(relay.Status.ID), true, 0
-		entry.SettingsHash = negotiated.SettingsHash
+		entry.SettingsHash, entry.Swept = negotiated.SettingsHash, route.FamilySet{}
 		n.changeOffset, n.changeCount = startOffset, n.routes.GetChangeCount()
 	})
 	n.publishHoldDown(time.Time{})
@@ -87,6 +87,7 @@ func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extensio
 	n.recordChanges(math.MaxUint64) // The standby gets no part of a read that has ended the connection.
 	n.publish(family, func(state *fib.NeighborFamily) {
 		state.StaleDeadline.Time, state.StaleExtension, state.HasStaleMarks = deadline, extension, false
+		state.HasRecoveryMarks = false
 		n.restartCounts[family]++
 		n.replicated.HasReturned, n.replicated.ChangeOffset = false, n.changeOffset
 	})
@@ -106,6 +107,7 @@ func (n *neighbor) ReceiveEndOfRIB(family route.Family) {
 
 func (n *neighbor) SweepStale(family route.Family, _ string) {
 	n.waitForSweep(family)
+	n.announceSweep(family)
 	n.runSweep(family, func() {
 		switch {
 		case failpoint.IsEnabled("keep-stale-routes"):

@@ -7,6 +7,7 @@ import (
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/wire/bgp"
@@ -38,14 +39,14 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 	getCheckpoint := sync.OnceValue(func() checkpoint { return readCheckpoint(p.node, a.logger) })
 	go getCheckpoint()
 	defer func() { inherited.checkpoint = getCheckpoint() }()
-	if !current.BGP.HasNonstopRouting() {
+	if failpoint.IsEnabled("discard-standby-tables") {
 		p.standby.Discard()
 	}
 	if state := p.standby.TakeState(); state != nil {
 		held, _ := state.Tables.(*tables)
 		inherited.config = held.layout.config
 		tail, continued, err := state.TakeOver(a.ctx, replication.Successor{
-			Endpoint: a.endpoint, Epoch: a.epoch, Programmer: a.programmer, Logger: a.logger,
+			Endpoint: a.endpoint, Epoch: a.epoch, Programmer: a.programmer, Logger: a.logger, IsNonstop: current.BGP.HasNonstopRouting(),
 			SendCease: func(ended *replication.Continued) { a.resetContinued(ended, bgp.AdministrativeReset) },
 		})
 		if err == nil {
@@ -54,7 +55,9 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 			for index := range continued {
 				inherited.continued[continued[index].Neighbor] = &continued[index]
 			}
-			inherited.retained = indexRetained(state.ListRetained())
+			if inherited.retained = indexRetained(state.ListRetained()); len(continued) == 0 {
+				a.runAfterExpiry(func() {})
+			}
 			return inherited, nil
 		}
 		a.logger.Warn("cannot use the standby's tables, every session restarts", "reason", err)
@@ -71,7 +74,7 @@ func (p *processor) inherit(a *active, current compiledConfig) (inherited inheri
 func (a *active) promoteTables(current *layout, inherited inheritance) {
 	promotion := rib.Promotion{
 		FIB: a.programmer, SetInputDelay: a.programmer.SetInputDelay, Sequence: inherited.snapshot.Position.Sequence,
-		Resumed: map[*rib.Stream]replication.Watermarks{}, Awaited: map[*rib.Neighbor]route.FamilySet{},
+		Resumed: map[*rib.Stream]replication.Watermarks{}, Restarted: map[*rib.Neighbor]route.FamilySet{}, Awaited: map[*rib.Neighbor]route.FamilySet{},
 	}
 	for _, continued := range inherited.continued {
 		promotion.Resumed[continued.Stream] = continued.Watermarks
@@ -79,10 +82,12 @@ func (a *active) promoteTables(current *layout, inherited inheritance) {
 	a.adoptRetainedPaths(current, inherited)
 	for index := range current.config.Neighbors {
 		configured := &current.config.Neighbors[index]
-		var awaited route.FamilySet
+		var restarted, awaited route.FamilySet
 		for family, state := range inherited.getRestartingEntry(current, configured).Families {
+			restarted[family] = state.Up
 			awaited[family] = state.Up && !inherited.retained[configured.Address].hasPaths(route.Family(family))
 		}
+		promotion.Restarted[a.tables.routes[configured.Address]] = restarted
 		if awaited != (route.FamilySet{}) {
 			promotion.Awaited[a.tables.routes[configured.Address]] = awaited
 		}

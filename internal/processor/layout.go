@@ -120,7 +120,7 @@ func (l *layout) getCardSettings() cardlink.Settings {
 func (l *layout) getRIBSettings() rib.Settings {
 	return rib.Settings{
 		AS: l.config.AS, RouterID: l.config.RouterID, ClusterID: l.config.BGP.ClusterID,
-		AlwaysCompareMED: l.config.BGP.AlwaysCompareMED, NonstopRouting: l.config.BGP.HasNonstopRouting(),
+		AlwaysCompareMED: l.config.BGP.AlwaysCompareMED, NonstopRouting: true,
 	}
 }
 

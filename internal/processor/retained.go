@@ -37,7 +37,8 @@ func (a *active) adoptRetainedPaths(current *layout, inherited inheritance) {
 		for address, retained := range inherited.retained {
 			retention, isUsable := retained.PrepareAdoption(inherited.snapshot.Directory.Neighbors[current.sources[address]], family)
 			if isUsable && retained.Routes == a.tables.routes[address] && current.config.keepsConnection(inherited.config, address) &&
-				inherited.getRestartingEntry(current, current.config.FindNeighbor(address)).Families[family].Up {
+				inherited.getRestartingEntry(current, current.config.FindNeighbor(address)).Families[family].Up &&
+				retained.Routes.CheckMaximumPrefixes(current.config.FindNeighbor(address).MaximumPrefixes) == nil {
 				retentions[retained.Routes] = retention
 			} else {
 				retained.Routes.Flush(family)
@@ -78,16 +79,18 @@ func (n *neighbor) getRouteState() replication.RouteState {
 		switch {
 		case !n.finished[family] && !n.hasAdoptedPaths[family]:
 			return replication.RoutesIncomplete
-		case !n.finished[family] || !state.StaleDeadline.IsZero():
-			result = replication.RoutesStale
+		case !n.finished[family]:
+			result = replication.RoutesAdopted
+		case !state.StaleDeadline.IsZero():
+			result = max(result, replication.RoutesStale)
 		}
 	}
 	return result
 }
 
-func (n *neighbor) hasStalePaths() bool {
-	families := n.routes.GetCounters().Families
-	return families[route.IPv4].Stale+families[route.IPv6].Stale > 0
+// announceSweep precedes a sweep that the neighbor's input does not show.
+func (n *neighbor) announceSweep(family route.Family) {
+	n.publishEntry(func(entry *fib.Neighbor) { entry.Swept[family] = true })
 }
 
 // recordChanges follows the import of the input up to offset. While the neighbor restarts, it

@@ -1,6 +1,7 @@
 package processor
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -57,13 +58,8 @@ func (p *processor) getProtection() redundancy.Protection {
 	protection := redundancy.Protection{Enabled: a.topology.Load().config.BGP.HasNonstopRouting()}
 	for address, reason := range a.replication.GetProtection().Reasons {
 		if neighbor := a.getNeighbors()[address]; !protection.Enabled && neighbor != nil {
-			switch status := neighbor.peer.GetStatus(); {
-			case status.State == session.StateEstablished:
-				reason = explainRestartLoss(status, neighbor.adopted.Up)
-			case neighbor.hasStalePaths():
-				reason = "it is restarting, and only nonstop routing keeps its stale paths"
-			default:
-				reason = ""
+			if status := neighbor.peer.GetStatus(); status.State == session.StateEstablished {
+				reason = cmp.Or(explainRestartLoss(status, neighbor.adopted.Up), reason)
 			}
 		}
 		if reason != "" {

@@ -36,6 +36,8 @@ type takeover struct {
 	defersAdvertisement atomic.Bool
 	// machines are set by begin and then belong to run.
 	machines [route.FamilyCount]*recovery.Machine
+	// markedRestarts belongs to run.
+	markedRestarts map[neighborRestart]bool
 
 	mutex  sync.Mutex
 	status api.Recovery
@@ -44,6 +46,7 @@ type takeover struct {
 
 func newTakeover(a *active) *takeover {
 	t := &takeover{active: a, startTime: time.Now(), changed: wait.NewSignal(), converged: make(chan struct{}), status: api.Recovery{InProgress: true, StartedAt: time.Now()}}
+	t.markedRestarts = map[neighborRestart]bool{}
 	t.recordEvent(api.EventEpochWon)
 	return t
 }
@@ -176,6 +179,7 @@ func (t *takeover) stepFamilies() bool {
 		}
 		actions := t.machines[family].Step(time.Now(), observations)
 		t.applyActions(family, actions, neighbors)
+		t.markUnresentRoutes(family, neighbors)
 		exchangeQueries(family, actions, observations, neighbors)
 	}
 	if isConnected {
@@ -303,6 +307,9 @@ func (n *neighbor) getObservation(family route.Family) recovery.Observation {
 // abandonMarker stops waiting for the neighbor's End-of-RIB.
 func (n *neighbor) abandonMarker(family route.Family, reason string) {
 	n.active.logger.Warn("End-of-RIB is missing", "neighbor", n.address, "family", family, "reason", reason)
+	n.announceSweep(family)
 	n.sweepUnresolved(family)
-	go n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { state.RecoveryDeadline = fib.Deadline{} })
+	go n.publishWhenInstalled(family, func(state *fib.NeighborFamily) {
+		state.RecoveryDeadline, state.HasRecoveryMarks = fib.Deadline{}, false
+	})
 }

@@ -19,6 +19,7 @@ topology:
         - {name: transit, export: customer-routes}
         - {name: peer, export: customer-routes, feed: {empty: true}}
 steps:
+  - {fault: failpoint, target: edge/processors, value: discard-standby-tables}
   - {fault: failpoint, target: edge/processors, value: release-withdrawals-early}
   - {fault: behavior, target: edge/second, behavior: {reconnect_delay: 1s}}
   - {fault: kill, target: edge/active}

@@ -11,6 +11,7 @@ topology:
       neighbors:
         - {name: transit, count: 8}
 steps:
+  - {fault: failpoint, target: edge/processors, value: discard-standby-tables}
   - {fault: failpoint, target: edge/processors, value: open-without-forwarding-state}
   - {fault: kill, target: edge/active}
   - {wait: recovered}

@@ -10,6 +10,7 @@ topology:
     - {name: edge, as: 64500, neighbors: [{name: transit, count: 4}]}
     - {name: other, as: 64501, card_count: 3}
 steps:
+  - {fault: failpoint, target: edge/processors, value: discard-standby-tables}
   - {fault: failpoint, target: edge/processors, value: omit-end-of-rib}
   - {fault: stop, target: other/processors}
   - {fault: kill, target: edge/active}

@@ -12,6 +12,7 @@ topology:
       neighbors:
         - {name: transit, count: 8}
 steps:
+  - {fault: failpoint, target: edge/processors, value: discard-standby-tables}
   - {fault: failpoint, target: edge/processors, value: skip-recovery-sweep}
   - {fault: behavior, target: edge/transit, behavior: {reconnect_delay: 500ms}}
   - {fault: kill, target: edge/active}

@@ -35,8 +35,10 @@ type chassis struct {
 
 type absentRelay struct{}
 
-func (absentRelay) SetInputDelay(time.Duration)                                {}
-func (absentRelay) Retain(fabric.Epoch, map[ConnectionID]uint64) []RelayStatus { return nil }
+func (absentRelay) SetInputDelay(time.Duration) {}
+func (absentRelay) Retain(fabric.Epoch, map[ConnectionID]uint64, ...ConnectionID) []RelayStatus {
+	return nil
+}
 
 func newChassis(t *testing.T) *chassis {
 	c := &chassis{t: t, logger: discardLogger, endpoints: fabrictest.ListenAll(t, cardCount)}

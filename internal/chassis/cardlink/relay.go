@@ -39,6 +39,9 @@ const (
 	RelayInspect
 	// RelayProbe tests whether the neighbor's host is reachable.
 	RelayProbe
+	// RelayReadInput asks for the retained input of a connection, which may have ended.
+	// That follows the answer, whose Inspection has only a State.
+	RelayReadInput
 )
 
 // ConnectionState is the state of the TCP connection between a card and a neighbor.
@@ -81,7 +84,7 @@ type RelayRequest struct {
 	Neighbor netip.Addr
 	Action   RelayAction  `json:",omitempty"`
 	ID       ConnectionID `json:",omitempty"`
-	// InputOffset is where the input of RelayContinue starts.
+	// InputOffset is where the input of RelayContinue or RelayReadInput starts.
 	InputOffset uint64 `json:",omitempty"`
 	// Notification is the last message of RelayTerminate, or empty.
 	Notification []byte `json:",omitempty"`

@@ -15,8 +15,10 @@ type Retention struct {
 	// KeepsJournal retains the route batches after Sequence.
 	KeepsJournal bool   `json:",omitempty"`
 	Sequence     uint64 `json:",omitempty"`
-	// InputOffsets has the first byte to retain for each protected connection.
+	// InputOffsets has the first byte to retain for each connection, even after its end.
 	InputOffsets map[ConnectionID]uint64 `json:",omitempty"`
+	// Unprotected lists those of InputOffsets that no successor will continue.
+	Unprotected []ConnectionID `json:",omitempty"`
 }
 
 // Retained is a card's answer to a Retention.

@@ -50,8 +50,8 @@ type ServerOptions struct {
 type Relay interface {
 	// SetInputDelay receives the value of Programmer.SetInputDelay, and 0 when the stream ends.
 	SetInputDelay(time.Duration)
-	// Retain applies Retention.InputOffsets and returns the states of those connections.
-	Retain(epoch fabric.Epoch, inputOffsets map[ConnectionID]uint64) []RelayStatus
+	// Retain applies Retention.InputOffsets and Unprotected, and returns the states of those connections.
+	Retain(epoch fabric.Epoch, inputOffsets map[ConnectionID]uint64, unprotected ...ConnectionID) []RelayStatus
 }
 
 // Server is a card's end of the control connection. It fences by epoch and

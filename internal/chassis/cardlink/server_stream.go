@@ -232,7 +232,7 @@ func (s *serverStream) applyRetention(payload []byte) error {
 			s.server.journal.trim(retention.Sequence, 0)
 		}
 		retained = s.server.describeJournal()
-		retained.Connections = s.server.options.Relay.Retain(s.epoch, retention.InputOffsets)
+		retained.Connections = s.server.options.Relay.Retain(s.epoch, retention.InputOffsets, retention.Unprotected...)
 		return nil
 	})
 	if err == nil {

@@ -61,6 +61,8 @@ type Neighbor struct {
 	// ChangeOffset follows the last input of that connection that changed a path. It is
 	// current only while a StaleDeadline runs.
 	ChangeOffset uint64 `json:"change_offset,omitempty"`
+	// Swept lists the families whose stale routes have been deleted during that connection.
+	Swept route.FamilySet `json:"swept,omitzero"`
 	// HasReturned is set from the establishment of a connection until the neighbor restarts or
 	// the processor is lost. Entries without a mark may then have been resent.
 	HasReturned bool `json:"has_returned,omitempty"`
@@ -85,8 +87,10 @@ type NeighborFamily struct {
 	// StaleDeadline, from its Restart Time to the grace period.
 	StaleExtension time.Duration `json:"stale_extension,omitempty"`
 	// RecoveryDeadline is set from the loss of a processor until a later one
-	// has swept this neighbor. It bounds all of the neighbor's routes.
+	// has swept this neighbor. It bounds all of the neighbor's routes or, once
+	// HasRecoveryMarks is set, those with Entry.Stale. The next loss clears that.
 	RecoveryDeadline Deadline `json:"recovery_deadline,omitzero"`
+	HasRecoveryMarks bool     `json:"has_recovery_marks,omitempty"`
 }
 
 // GetNextDeadline returns the earlier deadline, or the zero time if none runs.

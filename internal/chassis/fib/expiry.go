@@ -18,6 +18,7 @@ func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 			if state.RecoveryDeadline.IsZero() {
 				neighbor.Families[family].RecoveryDeadline = Deadline{deadline}
 			}
+			neighbor.Families[family].HasRecoveryMarks = false
 		}
 		neighbor.HasReturned = false
 		r.directory.Neighbors[source] = neighbor
@@ -97,6 +98,9 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) (changeCount 
 	filter, needsWithdrawal := new(expiryFilter), map[route.SourceID]bool{}
 	for source, neighbor := range r.directory.Neighbors {
 		switch state, port := &neighbor.Families[family], r.neighborPorts[neighbor.Address]; {
+		case state.RecoveryDeadline.HasExpired(now) && state.HasRecoveryMarks:
+			filter.addExpiredNeighbor(source, port, family, expiredRoutes{hasStale: true})
+			*state = NeighborFamily{Up: true}
 		case state.RecoveryDeadline.HasExpired(now):
 			filter.addExpiredNeighbor(source, port, family, expiredRoutes{hasUnmarked: true})
 			*state = NeighborFamily{}

@@ -74,8 +74,8 @@ func (r *Replica) SetNeighborPorts(ports map[netip.Addr]route.PortID) {
 // itself stays in the stream, so a processor can still sweep it. Recovery deadlines count
 // recoveryExtension later. The call is due again at next, and after each change of the directory.
 //
-// It hides nothing of a neighbor that has returned in time and has no stale marks, because
-// only the processor knows which routes that one has resent.
+// A neighbor that has returned in time may have resent routes. Without stale marks, the
+// processor has replacementTimeout to install those or to sweep, before all of them are hidden.
 func (r *Replica) HideExpired(now time.Time, recoveryExtension time.Duration) (next time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -94,9 +94,20 @@ func (r *Replica) HideExpired(now time.Time, recoveryExtension time.Duration) (n
 	for source, neighbor := range r.directory.Neighbors {
 		for _, family := range route.Families {
 			state, port := neighbor.Families[family], r.neighborPorts[neighbor.Address]
-			isAbsent := !neighbor.HasReturned || previous != nil && previous.entries[source&MaxSource][family].hasUnmarked
-			isStale, isUnrecovered := hasPassed(state.StaleDeadline, 0), hasPassed(state.RecoveryDeadline, recoveryExtension)
-			expired := expiredRoutes{hasStale: isStale && state.HasStaleMarks, hasUnmarked: isAbsent && (isUnrecovered || isStale && !state.HasStaleMarks)}
+			var markTimeout time.Duration
+			if neighbor.HasReturned && (previous == nil || !previous.entries[source&MaxSource][family].hasUnmarked) {
+				markTimeout = replacementTimeout
+			}
+			var expired expiredRoutes
+			addDeadline := func(deadline Deadline, extension time.Duration, hasMarks bool) {
+				if hasMarks {
+					expired.hasStale = hasPassed(deadline, extension) || expired.hasStale
+				} else {
+					expired.hasUnmarked = hasPassed(deadline, extension+markTimeout) || expired.hasUnmarked
+				}
+			}
+			addDeadline(state.StaleDeadline, 0, state.HasStaleMarks)
+			addDeadline(state.RecoveryDeadline, recoveryExtension, state.HasRecoveryMarks)
 			if expired != (expiredRoutes{}) {
 				filter.addExpiredNeighbor(source, port, family, expired)
 				filter.isRecent[source&MaxSource][family] = !hasPassed(Deadline{state.GetNextDeadline()}, replacementTimeout)

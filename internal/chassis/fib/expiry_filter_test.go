@@ -41,17 +41,20 @@ func TestExpiryEndsExactlyTheExpiredPaths(t *testing.T) {
 	deadline := Deadline{time.Now().Add(time.Hour)}
 	source, port := neighborEntry.Source, neighborEntry.Port
 	absent, marked := NeighborFamily{Up: true, StaleDeadline: deadline}, NeighborFamily{Up: true, StaleDeadline: deadline, HasStaleMarks: true}
+	recovering := NeighborFamily{Up: true, RecoveryDeadline: deadline, HasRecoveryMarks: true}
 	promoted := route.Entry{Source: liveSource, Port: livePort, Stale: true}
 	for name, test := range map[string]struct {
 		state           NeighborFamily
 		entry, expected route.Entry
 	}{
-		"only path":   {absent, neighborEntry, localEntry},
-		"best path":   {absent, route.Entry{Source: source, Port: port, Backup: livePort}, promoted},
-		"backup path": {absent, route.Entry{Source: liveSource, Port: livePort, Backup: port}, route.Entry{Source: liveSource, Port: livePort}},
-		"resent":      {marked, neighborEntry, neighborEntry},
-		"not resent":  {marked, route.Entry{Source: source, Port: port, Stale: true}, localEntry},
-		"unrecovered": {NeighborFamily{Up: true, RecoveryDeadline: deadline}, neighborEntry, localEntry},
+		"only path":                {absent, neighborEntry, localEntry},
+		"best path":                {absent, route.Entry{Source: source, Port: port, Backup: livePort}, promoted},
+		"backup path":              {absent, route.Entry{Source: liveSource, Port: livePort, Backup: port}, route.Entry{Source: liveSource, Port: livePort}},
+		"resent":                   {marked, neighborEntry, neighborEntry},
+		"not resent":               {marked, route.Entry{Source: source, Port: port, Stale: true}, localEntry},
+		"resent in a recovery":     {recovering, neighborEntry, neighborEntry},
+		"not resent in a recovery": {recovering, route.Entry{Source: source, Port: port, Stale: true}, localEntry},
+		"unrecovered":              {NeighborFamily{Up: true, RecoveryDeadline: deadline}, neighborEntry, localEntry},
 	} {
 		t.Run(name, func(t *testing.T) {
 			replica := newReplicaWithTwoNeighbors(t, test.entry, test.state, false)
@@ -80,6 +83,19 @@ func TestOnlyAReturnBeforeTheDeadlineKeepsUnmarkedRoutes(t *testing.T) {
 		applyBatch(t, replica, Batch{Neighbors: []NeighborUpdate{{neighborEntry.Source, returned}}})
 		replica.HideExpired(time.Now(), 0)
 		assertForwarding(t, replica, expected)
+	}
+}
+
+func TestUnmarkedRoutesOfAReturnedNeighborEndAfterTheReplacementTimeout(t *testing.T) {
+	deadline := Deadline{time.Now()}
+	for _, state := range []NeighborFamily{{Up: true, RecoveryDeadline: deadline}, {Up: true, StaleDeadline: deadline}} {
+		replica := newReplicaWithTwoNeighbors(t, neighborEntry, state, true)
+		next := replica.HideExpired(deadline.Time, 0)
+		if assertForwarding(t, replica, neighborEntry); next.Sub(deadline.Time) != replacementTimeout {
+			t.Fatalf("the next call is due %v after the deadline, expected %v", next.Sub(deadline.Time), replacementTimeout)
+		}
+		replica.HideExpired(next, 0)
+		assertForwarding(t, replica, localEntry)
 	}
 }
 

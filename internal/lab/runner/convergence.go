@@ -199,8 +199,8 @@ func (r *Router) isAsReadyAsPossible(redundancy api.Redundancy) bool {
 	if redundancy.Ready || !redundancy.StandbySynchronized || len(redundancy.UnprotectedSessions) == 0 {
 		return redundancy.Ready
 	}
-	return !redundancy.NonstopRouting || !slices.ContainsFunc(listPorts(r.Router), func(port Port) bool {
-		return r.expectsSession(port) && slices.ContainsFunc(redundancy.UnprotectedSessions, func(session api.UnprotectedSession) bool {
+	return !slices.ContainsFunc(listPorts(r.Router), func(port Port) bool {
+		return r.expectsSession(port) && slices.ContainsFunc(listProtectableSessions(redundancy), func(session api.UnprotectedSession) bool {
 			return session.Neighbor == r.GetPeerAddress(port)
 		})
 	})

@@ -74,13 +74,10 @@ func EstimateResources(network *topology.Topology, machine, prefixCount int) Est
 		estimate.ProcessCount += 1 + fabric.ProcessorCount + cardCount
 		estimate.ThreadCount += threadsPerRouter + cardCount*threadsPerCard
 		estimate.BurstCores += float64(cardCount)*burstCoresPerCard + float64(len(router.Neighbors))*burstCoresPerNeighbor
-		pathCount, loadedProcessorCount := int64(tableCount*float64(prefixCount)), int64(1)
-		if router.Config.BGP.HasNonstopRouting() {
-			loadedProcessorCount = fabric.ProcessorCount
-		}
+		pathCount := int64(tableCount * float64(prefixCount))
 		estimate.PathCount += pathCount
 		estimate.MemoryBytes += int64(prefixCount*cardCount)*bytesPerCardPrefix +
-			loadedProcessorCount*(int64(prefixCount)*bytesPerRouterPrefix+pathCount*bytesPerPath)
+			fabric.ProcessorCount*(int64(prefixCount)*bytesPerRouterPrefix+pathCount*bytesPerPath)
 	}
 	estimate.MemoryBytes += int64(estimate.ProcessCount)*bytesPerProcess +
 		int64(estimate.NeighborCount)*int64(bytesPerNeighbor+prefixCount/2)

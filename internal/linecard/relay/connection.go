@@ -71,6 +71,8 @@ type connection struct {
 	// isDeliveryRequired is requiresDelivery of the NOTIFICATION that ends the connection.
 	isDeliveryRequired bool
 	input              inputLog
+	// isUnprotected is set if no successor will continue the connection, although input is retained.
+	isUnprotected bool
 	// watermark is nil until a processor has sent one.
 	watermark  []byte
 	parameters *cardlink.SessionParameters
@@ -128,6 +130,7 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		delete(r.connections, c.id)
+		r.keepEndedInput(c)
 		r.announceChange()
 	}()
 }
@@ -153,12 +156,16 @@ func (r *Relay) reconfigure(c *connection) error {
 }
 
 func (c *connection) getStatus() cardlink.RelayStatus {
-	return cardlink.RelayStatus{ID: c.id, InputStart: c.input.getStart(), InputEnd: c.input.end, Watermark: c.watermark}
+	status := cardlink.RelayStatus{ID: c.id, InputStart: c.input.getStart(), InputEnd: c.input.end}
+	if c.isProtected() {
+		status.Watermark = c.watermark
+	}
+	return status
 }
 
 // isProtected reports whether another processor could continue c. The caller holds mutex.
 func (c *connection) isProtected() bool {
-	return c.input.isRetaining && c.watermark != nil && !c.isEnding
+	return c.input.isRetaining && !c.isUnprotected && c.watermark != nil && !c.isEnding
 }
 
 // continueWith attaches a detached connection to a processor. It returns the

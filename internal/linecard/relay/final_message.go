@@ -25,8 +25,7 @@ func (c *connection) recordAbort() {
 // readFinalNotification returns the NOTIFICATION with which the input of an aborted
 // connection ends, or nil. The caller holds mutex.
 func (c *connection) readFinalNotification(isOpen bool) []byte {
-	c.input.stopRetaining()
-	input := slices.Concat(c.input.tail, c.readPendingInput(isOpen))
+	input := slices.Concat(c.input.getTail(), c.readPendingInput(isOpen))
 	for length := bgp.HeaderLength + 2; length <= min(len(input), bgp.MaxMessageLength); length++ {
 		if message := input[len(input)-length:]; bytes.HasPrefix(message, bgp.AppendHeader(nil, bgp.TypeNotification, length)) {
 			return message

@@ -6,8 +6,8 @@
 // Input passes as bytes. Output is accepted in whole messages, so the card can
 // add a KEEPALIVE or a NOTIFICATION, and another processor can carry on.
 //
-// A connection is protected while the processor has the card retain its input
-// for a standby. Every connection waits for a silent processor to return. Once that
+// The card retains the input that the standby lacks, even after the end of a connection. Such a
+// connection is protected unless the processor says otherwise. Every connection waits for a silent processor to return. Once that
 // is fenced or has closed the relay, a protected connection waits for a successor to
 // continue it. Any other is reset, which the neighbor sees as the start of a graceful
 // restart. A connection that arrives while no processor is active is held for the next.
@@ -92,6 +92,8 @@ type Relay struct {
 	// held has each neighbor's latest connection that no processor has taken yet.
 	held        map[netip.Addr]*heldConnection
 	connections map[cardlink.ConnectionID]*connection
+	// ended has the former connections whose input the standby still lacks.
+	ended map[cardlink.ConnectionID]*connection
 }
 
 // New returns a relay without neighbors or a processor. The caller registers
@@ -107,6 +109,7 @@ func New(endpoint *fabric.Endpoint, logger *slog.Logger) *Relay {
 		histories:      map[netip.Addr]*neighborHistory{},
 		held:           map[netip.Addr]*heldConnection{},
 		connections:    map[cardlink.ConnectionID]*connection{},
+		ended:          map[cardlink.ConnectionID]*connection{},
 	}
 	r.succession.Store(&succession{})
 	return r

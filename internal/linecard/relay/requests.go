@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -31,6 +32,8 @@ func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
 		err = r.serveInspect(processorSide, request)
 	case request.Action == cardlink.RelayProbe:
 		err = r.serveProbe(processorSide, request)
+	case request.Action == cardlink.RelayReadInput:
+		err = r.serveReadInput(processorSide, request)
 	default:
 		err = fmt.Errorf("unknown action %d", request.Action)
 	}
@@ -124,7 +127,7 @@ func (r *Relay) serveTerminate(processorSide net.Conn, request cardlink.RelayReq
 // Retain keeps the input of the named connections from their offsets, and that
 // of no other. It returns their states. A processor calls it only after it has
 // continued the connections that it can, so the remaining ones are reset.
-func (r *Relay) Retain(epoch fabric.Epoch, inputOffsets map[cardlink.ConnectionID]uint64) (statuses []cardlink.RelayStatus) {
+func (r *Relay) Retain(epoch fabric.Epoch, inputOffsets map[cardlink.ConnectionID]uint64, unprotected ...cardlink.ConnectionID) (statuses []cardlink.RelayStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if epoch != r.term.epoch {
@@ -134,13 +137,14 @@ func (r *Relay) Retain(epoch fabric.Epoch, inputOffsets map[cardlink.ConnectionI
 		c.abortIfLeftBehind(epoch)
 		c.mutex.Lock()
 		c.finishHandover()
-		if offset, isNamed := inputOffsets[id]; isNamed && !c.isEnding {
-			c.input.retainFrom(offset)
-			statuses = append(statuses, c.getStatus())
-		} else {
+		c.isUnprotected = slices.Contains(unprotected, id)
+		if offset, isNamed := inputOffsets[id]; !isNamed {
 			c.input.stopRetaining()
+		} else if c.input.retainFrom(offset); !c.isEnding {
+			statuses = append(statuses, c.getStatus())
 		}
 		c.mutex.Unlock()
 	}
+	r.releaseEndedInput(inputOffsets)
 	return statuses
 }

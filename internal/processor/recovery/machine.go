@@ -102,6 +102,8 @@ type transfer struct {
 	// selectionTime is when selection runs without this marker. A late takeover
 	// leaves half of its time to the tables, since neighbors see each premature choice.
 	selectionTime time.Time
+	// markingTime is when the cards must learn which routes the neighbor has yet to resend.
+	markingTime time.Time
 	// advancedAt is when the transfer last advanced in either family. receivedCounts
 	// has its sizes in this and the other family at their last advances.
 	advancedAt     time.Time
@@ -128,7 +130,10 @@ func NewMachine(now time.Time, gracePeriod time.Duration, pending []Pending) *Ma
 	machine := &Machine{stallTimeout: min(maxStallTimeout, gracePeriod/4), pending: map[route.SourceID]*transfer{}}
 	for _, neighbor := range pending {
 		margin := min(machine.stallTimeout, neighbor.Deadline.Sub(now)/2)
-		machine.pending[neighbor.Source] = &transfer{Pending: neighbor, selectionTime: neighbor.Deadline.Add(-margin), advancedAt: now}
+		machine.pending[neighbor.Source] = &transfer{
+			Pending: neighbor, selectionTime: neighbor.Deadline.Add(-margin), advancedAt: now,
+			markingTime: now.Add(min(machine.stallTimeout, neighbor.Deadline.Sub(now)/4)),
+		}
 	}
 	return machine
 }
@@ -145,6 +150,12 @@ func (m *Machine) GetPending() []Pending {
 	}
 	slices.SortFunc(pending, func(a, b Pending) int { return cmp.Compare(a.Source, b.Source) })
 	return pending
+}
+
+// NeedsMarks reports whether the marker of source is so late that its unresent routes need marks
+// in the FIB. Earlier marks would rewrite the FIB twice in every recovery.
+func (m *Machine) NeedsMarks(now time.Time, source route.SourceID) bool {
+	return m.pending[source] != nil && !now.Before(m.pending[source].markingTime)
 }
 
 // Step advances the machine to now. neighbors must describe every configured

@@ -28,8 +28,6 @@ const (
 	progressTimeout = time.Minute
 )
 
-var errDisabled = errors.New("nonstop routing is disabled")
-
 // feed is the stream to one standby.
 type feed struct {
 	*Sender
@@ -67,10 +65,7 @@ type batchInput struct {
 }
 
 func (f *feed) run(ctx context.Context, received request) error {
-	started, err := f.waitUntilEnabled(ctx, received)
-	if err != nil {
-		return err
-	}
+	started := f.connectStandby(received)
 	f.OnCopy.report(true)
 	defer f.OnCopy.report(false)
 	go f.readAcknowledgements(ctx)
@@ -88,9 +83,7 @@ func (f *feed) run(ctx context.Context, received request) error {
 	for {
 		startTime := time.Now()
 		next, err := f.takeBatch()
-		if errors.Is(err, errDisabled) {
-			return cmp.Or(fabric.WriteFrame(f.writer, frameStop, nil), f.writer.Flush(), err)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		size, err := f.sendBatch(next)
@@ -121,19 +114,6 @@ func (f *feed) readAcknowledgements(ctx context.Context) {
 			case <-ctx.Done():
 				f.readError = ctx.Err()
 			}
-		}
-	}
-}
-
-func (f *feed) waitUntilEnabled(ctx context.Context, received request) (start, error) {
-	for {
-		if started, isEnabled := f.connectStandby(received); isEnabled {
-			return started, nil
-		}
-		select {
-		case <-f.changed:
-		case <-ctx.Done():
-			return start{}, ctx.Err()
 		}
 	}
 }
@@ -193,9 +173,6 @@ func (f *feed) takeBatch() (next batch, err error) {
 	// ended. The standby must keep them.
 	if err := f.ctx.Err(); err != nil {
 		return next, err
-	}
-	if f.wasDisabled {
-		return next, errDisabled
 	}
 	next = batch{dropped: f.dropped, flushed: f.flushed, layout: f.layout, ports: f.ports}
 	f.dropped, f.flushed = nil, nil

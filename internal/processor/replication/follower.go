@@ -94,8 +94,6 @@ func (f *follower) run(ctx context.Context) error {
 		}
 		var answer acknowledgement
 		switch frameType {
-		case frameStop:
-			return errDisabled
 		case frameRoundStart:
 			f.standby.OnCopy.report(true)
 			f.closeLoader()

@@ -52,22 +52,29 @@ func (s *Sender) retain() (interval time.Duration) {
 	statuses := indexStatuses(cards)
 	s.minWatermark = s.mirrored.Sequence
 	for id, session := range s.sessions {
-		if session.state != stateAbsent && session.Phase == PhaseSteady {
-			// A missing report counts as 0.
-			_, watermark, _ := decodeWatermarks(statuses[id].Watermark, session.Negotiated.Families)
-			slot := session.Card - fabric.ProcessorCount
-			retentions[slot].InputOffsets[id] = session.acknowledged.Offset
-			isWaiting := s.explainRetention(session, statuses) != ""
-			needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence || isWaiting
-			if isWaiting && s.isConnected && session.state == stateHeld {
+		offset, slot := session.getRetainedOffset(), session.Card-fabric.ProcessorCount
+		if offset == 0 {
+			continue
+		}
+		retentions[slot].InputOffsets[id] = offset
+		if session.state != stateAbsent && s.explainRetention(session, statuses) != "" {
+			if needsPoll[slot] = true; s.isConnected && session.state == stateHeld {
 				interval = pollInterval
 			}
-			s.minWatermark = min(s.minWatermark, watermark)
 		}
+		if session.state == stateAbsent || !s.mayContinue(session) {
+			retentions[slot].Unprotected = append(retentions[slot].Unprotected, id)
+			continue
+		}
+		// A missing report counts as 0.
+		_, watermark, _ := decodeWatermarks(statuses[id].Watermark, session.Negotiated.Families)
+		needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence
+		s.minWatermark = min(s.minWatermark, watermark)
 	}
 	s.mutex.Unlock()
 
 	for slot, retention := range retentions {
+		slices.Sort(retention.Unprotected) // A repetition is not sent.
 		s.programmer.Retain(fabric.CardMember(slot), retention, needsPoll[slot])
 	}
 	return interval
@@ -86,7 +93,7 @@ func indexStatuses(cards []cardlink.CardState) map[cardlink.ConnectionID]cardlin
 // Protection describes what a takeover would do now.
 type Protection struct {
 	// Reasons has an element for each established session: why the standby
-	// would not continue it, or "". It also has one for each absent neighbor whose
+	// would not continue it or, without nonstop routing, lacks its paths, or "". It also has one for each absent neighbor whose
 	// retained paths the standby lacks.
 	Reasons map[netip.Addr]string
 	// UpdateLag counts the UPDATEs of held sessions that the standby has not applied.
@@ -119,11 +126,9 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 		return card.Synchronized && (!card.Retained.HasJournal || card.Retained.JournalStart > s.mirrored.Sequence)
 	}
 	switch {
-	case !s.isEnabled:
-		return errDisabled.Error()
 	case !s.isConnected:
 		return "no standby is connected"
-	case !s.hasMirror || s.wasDisabled:
+	case !s.hasMirror:
 		return "the standby is loading the FIB"
 	case slices.ContainsFunc(cards, lacksJournal), !s.programmer.FitsCardJournal(s.mirrored.Sequence):
 		return "a card does not retain the FIB changes that the standby lacks"
@@ -134,7 +139,7 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 
 func (r *Session) explainCopy() string {
 	switch {
-	case r.Phase == PhaseSteady && r.state == stateHeld:
+	case r.state == stateHeld && (r.Phase == PhaseSteady || r.Phase == PhaseResending && !r.sender.isNonstop):
 		return ""
 	case r.Phase == PhaseSteady && r.state != stateAbsent || r.Phase == PhaseClosed:
 		return loadingReason
@@ -143,13 +148,19 @@ func (r *Session) explainCopy() string {
 	}
 }
 
+func (s *Sender) mayContinue(session *Session) bool {
+	return s.isNonstop && session.Phase == PhaseSteady
+}
+
 func (s *Sender) explainRetention(session *Session, statuses map[cardlink.ConnectionID]cardlink.RelayStatus) string {
 	status, isReported := statuses[session.ID]
 	_, watermark, err := decodeWatermarks(status.Watermark, session.Negotiated.Families)
 	switch {
+	case session.Phase == PhaseClosed:
+		return ""
 	case !isReported || status.InputStart > session.acknowledged.Offset:
 		return "its card does not retain the input that the standby lacks"
-	case err != nil || watermark < s.mirrored.JournalStart:
+	case s.mayContinue(session) && (err != nil || watermark < s.mirrored.JournalStart):
 		return "the neighbor has not read the changes from before the standby started"
 	default:
 		return ""

@@ -1,5 +1,5 @@
-// Package replication keeps a standby processor able to continue the active
-// processor's BGP connections (nonstop routing).
+// Package replication keeps a standby processor able to adopt the active processor's
+// paths and, with nonstop routing, to continue its BGP connections.
 //
 //	active (Sender)                          standby (Standby)
 //	                                    <-   request
@@ -33,9 +33,9 @@
 // applying part of that input twice changes nothing. A copy therefore need not be
 // exact, only newer than the offset from which the input follows.
 //
-// The standby also holds the paths of a restarting neighbor, which a successor keeps as
-// stale ones (retained.go). They are copied again in each Phase, and the previous
-// paths stay until that copy has replaced them.
+// A successor keeps the paths of every other session as stale ones (retained.go), after
+// it has applied their retained input too. They are copied again in each Phase. The
+// previous paths, and the input that they lack, stay until that copy has replaced them.
 package replication
 
 import (
@@ -51,17 +51,15 @@ import (
 )
 
 const (
-	frameRequest fabric.FrameType = iota + 1 // request as JSON
-	frameStart                               // start as JSON
-	// frameStop is empty. Nonstop routing is disabled, and the standby frees its tables.
-	frameStop
-	frameLayout    // Layout as JSON
-	framePorts     // []rib.Port as JSON
-	frameInstalled // cardlink.RouteBatch: part of the first copy of the FIB
-	frameRoutes    // cardlink.RouteBatch
-	frameDrop      // connection ID, whose paths stay
-	frameInput     // connection ID, whole BGP messages
-	frameBatchEnd  // position as JSON
+	frameRequest   fabric.FrameType = iota + 1 // request as JSON
+	frameStart                                 // start as JSON
+	frameLayout                                // Layout as JSON
+	framePorts                                 // []rib.Port as JSON
+	frameInstalled                             // cardlink.RouteBatch: part of the first copy of the FIB
+	frameRoutes                                // cardlink.RouteBatch
+	frameDrop                                  // connection ID, whose paths stay
+	frameInput                                 // connection ID, whole BGP messages
+	frameBatchEnd                              // position as JSON
 	// frameRoundStart is empty, and the prefixes of a rib.Copier follow it.
 	frameRoundStart
 	// frameAcknowledgement has an acknowledgement as JSON. It also confirms a session's paths.
@@ -139,7 +137,11 @@ const (
 
 // Description identifies a connection that has been established, and the state of its input.
 type Description struct {
-	Phase      Phase
+	Phase Phase
+	// HasUnmarkedStalePaths is set if a takeover awaited the neighbor's End-of-RIB at the
+	// copy, which may have no marks for the paths that only that takeover has made stale.
+	HasUnmarkedStalePaths bool `json:",omitempty"`
+
 	ID         cardlink.ConnectionID
 	Neighbor   netip.Addr
 	Card       fabric.Member

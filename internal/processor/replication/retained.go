@@ -15,18 +15,29 @@ import (
 type Retained struct {
 	Description
 	Routes *rib.Neighbor
+
+	drained drainResult
+	// hasLostMarks is set if a copy has failed to replace the paths, which makes all of them stale.
+	hasLostMarks bool
 }
 
 // releaseSession stops following a connection, and keeps its paths.
 func (s *State) releaseSession(id cardlink.ConnectionID) {
 	if held := s.takeSession(id); held != nil {
-		s.retained[held.Neighbor] = Retained{held.Description, held.Routes}
+		s.retained[held.Neighbor] = Retained{Description: held.Description, Routes: held.Routes, drained: held.drained}
 	}
 }
 
 // dropSession deletes the paths of a connection, unless its copy has failed to replace retained ones.
 func (s *State) dropSession(id cardlink.ConnectionID) {
-	if held := s.takeSession(id); held != nil && s.retained[held.Neighbor].Routes != held.Routes {
+	held := s.takeSession(id)
+	if held == nil {
+		return
+	}
+	if retained := s.retained[held.Neighbor]; retained.Routes == held.Routes {
+		retained.hasLostMarks = true
+		s.retained[held.Neighbor] = retained
+	} else {
 		flushFamilies(held.Routes)
 	}
 }
@@ -68,15 +79,21 @@ func (r Retained) PrepareAdoption(entry fib.Neighbor, family route.Family) (rete
 	state := entry.Families[family]
 	// A successor publishes no connection until the neighbor returns.
 	isLatest := entry.ConnectionID == uint64(r.ID) || entry.ConnectionID == 0
-	retention = rib.Retention{IsRestarting: !state.StaleDeadline.IsZero(), HasStaleMarks: state.HasStaleMarks, MayLackInput: !isLatest || r.Phase != PhaseClosed}
-	retention.MayLackChanges = retention.MayLackInput && (!isLatest || !retention.IsRestarting || r.Input.Offset < entry.ChangeOffset)
+	isSwept := r.Phase == PhaseResending && (r.Input.EndOfRIB[family] || entry.Swept[family])
+	lacksSweep := isSwept && r.HasUnmarkedStalePaths || r.Phase == PhaseResending && r.hasLostMarks
+	retention = rib.Retention{
+		IsRestarting: !state.StaleDeadline.IsZero(), HasStaleMarks: state.HasStaleMarks,
+		KeepsStalePaths: r.hasLostMarks || r.Phase == PhaseResending && r.HasUnmarkedStalePaths,
+		MayLackInput:    !isLatest || lacksSweep || r.Phase != PhaseClosed && !r.drained.isComplete,
+	}
+	retention.MayLackChanges = retention.MayLackInput && (!isLatest || lacksSweep || !retention.IsRestarting || r.Input.Offset < entry.ChangeOffset)
 	switch {
-	case !retention.IsRestarting && (!isLatest || !r.Negotiated.MayRestart()):
+	case !retention.IsRestarting && (!isLatest || !r.Negotiated.MayRestart() && !r.drained.wasOpen):
 		// The neighbor may have closed the connection, and only graceful restart lets its paths outlive that.
 		return retention, false
 	case !isLatest:
 		r.Routes.MarkStale(family)
-	case r.Phase == PhaseResending && r.Input.EndOfRIB[family]:
+	case isSwept && !r.hasLostMarks:
 		r.Routes.SweepStale(family)
 	}
 	return retention, true

@@ -66,6 +66,7 @@ func (f *feed) beginCopying(candidates []*Session) (sessions []*Session, descrip
 			session.release() // The copy follows the batch with this drop.
 		default:
 			session.state, session.Phase, session.acknowledged = stateCopying, phase, session.Input
+			session.HasUnmarkedStalePaths = routeStates[index] == RoutesAdopted
 			sessions, descriptions = append(sessions, session), append(descriptions, session.Description)
 			f.retentionChanged.Notify()
 		}
@@ -103,7 +104,7 @@ func (f *feed) copySessions(sessions []*Session, descriptions []Description) (is
 				session.forget()
 				session.dropReason = loadingReason
 			} else if session.state == stateCopying {
-				session.state = stateLoaded
+				session.state, session.earlierOffset = stateLoaded, 0
 			}
 		}
 	})

@@ -50,15 +50,13 @@ type Sender struct {
 	// users counts the calls of serve, which use rib.
 	users sync.WaitGroup
 
-	mutex     sync.Mutex
-	isClosed  bool
-	isEnabled bool
+	mutex    sync.Mutex
+	isClosed bool
+	// isNonstop is set if a successor continues the steady sessions.
+	isNonstop bool
 	layout    *Layout
 	ports     *[]rib.Port
 	sessions  map[cardlink.ConnectionID]*Session
-	// wasDisabled is set if the mirror may lack changes of attributes, since nonstop
-	// routing has been disabled after its stream started.
-	wasDisabled bool
 	// cancelFeed ends the latest feed.
 	cancelFeed context.CancelFunc
 	// resumeTimer runs while no feed does.
@@ -81,8 +79,8 @@ type Sender struct {
 	round *round
 }
 
-// NewSender returns a disabled sender. The caller runs RunRetention, and calls
-// Close before it closes table.
+// NewSender returns a sender. The caller calls SetLayout before the first request,
+// runs RunRetention, and calls Close before it closes table.
 func NewSender(ctx context.Context, table *rib.RIB, programmer *cardlink.Programmer, logger *slog.Logger) *Sender {
 	s := &Sender{
 		ctx: ctx, rib: table, programmer: programmer, logger: logger, changed: wait.NewSignal(), retentionChanged: wait.NewSignal(),
@@ -93,10 +91,13 @@ func NewSender(ctx context.Context, table *rib.RIB, programmer *cardlink.Program
 }
 
 // SetLayout passes on the config that the RIB runs, and whether that enables nonstop routing.
-func (s *Sender) SetLayout(layout Layout, isEnabled bool) {
+func (s *Sender) SetLayout(layout Layout, isNonstop bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.layout, s.isEnabled, s.wasDisabled = &layout, isEnabled, s.wasDisabled || !isEnabled
+	if isNonstop != s.isNonstop {
+		s.retentionChanged.Notify()
+	}
+	s.layout, s.isNonstop = &layout, isNonstop
 	s.changed.Notify()
 }
 
@@ -181,21 +182,18 @@ func (s *Sender) forgetAbsentStandby() {
 	}
 	for _, session := range s.sessions {
 		session.forget()
+		session.earlierOffset = 0
 	}
 	s.hasStandby, s.hasMirror, s.mirrored, s.minWatermark = false, false, position{}, 0
 	s.retentionChanged.Notify()
 }
 
-// connectStandby decides what the standby of received keeps. It reports false while
-// nonstop routing is disabled.
-func (s *Sender) connectStandby(received request) (started start, isEnabled bool) {
+// connectStandby decides what the standby of received keeps.
+func (s *Sender) connectStandby(received request) (started start) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isEnabled {
-		return started, false
-	}
 	started.KeepsTables = received.Mirror == nil
-	if received.Mirror != nil && s.hasMirror && !s.wasDisabled {
+	if received.Mirror != nil && s.hasMirror {
 		_, _, started.KeepsTables = s.programmer.ReadJournal(received.Mirror.Sequence)
 	}
 	for id, session := range s.sessions {
@@ -205,7 +203,9 @@ func (s *Sender) connectStandby(received request) (started start, isEnabled bool
 			description.Input = session.acknowledged
 			started.Resumed = append(started.Resumed, description)
 		} else {
-			session.forget()
+			if session.forget(); !started.KeepsTables || received.Mirror == nil {
+				session.earlierOffset = 0
+			}
 			started.Neighbors = append(started.Neighbors, session.Neighbor)
 		}
 	}
@@ -213,7 +213,6 @@ func (s *Sender) connectStandby(received request) (started start, isEnabled bool
 		s.mirrored, s.minWatermark, s.lastRouteSequence = position{}, 0, 0
 	}
 	s.hasStandby, s.isConnected, s.hasMirror, s.dropped, s.flushed = true, true, false, nil, nil
-	s.wasDisabled = false
 	s.resumeTimer.Stop()
-	return started, true
+	return started
 }

@@ -47,6 +47,8 @@ const (
 	RoutesIncomplete RouteState = iota
 	// RoutesStale means that the RIB has every path, but some await a sweep.
 	RoutesStale
+	// RoutesAdopted is RoutesStale while a takeover awaits the neighbor's End-of-RIB.
+	RoutesAdopted
 	// RoutesSteady means that the paths depend only on the input of the established
 	// connection. It lasts as long as that connection.
 	RoutesSteady
@@ -67,6 +69,9 @@ type Session struct {
 	// and backlog holds the rest. A feed may read its current bytes without the mutex.
 	acknowledged session.InputState
 	backlog      []byte
+	// earlierOffset, unless 0, is the input that an earlier copy of this connection has. The
+	// standby keeps that copy, and the card the later input, until another is loaded.
+	earlierOffset uint64
 
 	dropReason string
 	retryTime  time.Time
@@ -156,6 +161,7 @@ func (r *Session) Close() {
 	closed := &Session{sender: r.sender, routes: r.routes, getRouteState: r.getRouteState, Description: r.Description}
 	closed.Phase = PhaseClosed
 	r.sender.addSession(closed)
+	closed.earlierOffset = r.earlierOffset
 }
 
 // The remaining functions require the sender's mutex.
@@ -199,6 +205,9 @@ func (r *Session) acknowledge(state session.InputState) {
 
 // forget stops recording the input.
 func (r *Session) forget() {
+	if r.state >= stateLoaded && r.Phase != PhaseClosed {
+		r.earlierOffset = r.acknowledged.Offset
+	}
 	r.sender.backlogSize -= len(r.backlog)
 	r.state, r.backlog, r.dropReason = stateAbsent, nil, ""
 }
@@ -226,12 +235,21 @@ func (r *Session) drop(reason string) {
 		r.retryDelay = 0
 	}
 	r.release()
+	r.earlierOffset = 0 // The input would only fill the card's log.
 	r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
 	r.dropReason, r.retryTime = reason, time.Now().Add(r.retryDelay)
 }
 
 // mayNeedCopy reports whether the standby lacks the session, or will need another copy once it is steady.
 func (r *Session) mayNeedCopy() bool { return r.state == stateAbsent || r.Phase == PhaseResending }
+
+// getRetainedOffset returns the offset from which a successor needs the card's input, or 0 if it needs none.
+func (r *Session) getRetainedOffset() uint64 {
+	if r.earlierOffset == 0 && r.state != stateAbsent && r.Phase != PhaseClosed {
+		return r.acknowledged.Offset
+	}
+	return r.earlierOffset
+}
 
 func (r *Session) isCandidate() bool {
 	// Only the first RecordInput tells the offset at which the handshake has ended.
@@ -242,9 +260,11 @@ func (r *Session) isCandidate() bool {
 func (r *Session) choosePhase(routeState RouteState) (phase Phase, isDue bool) {
 	switch {
 	case r.Phase == PhaseClosed:
-		return PhaseClosed, routeState == RoutesStale
+		return PhaseClosed, routeState == RoutesStale || routeState == RoutesAdopted
 	case routeState == RoutesStale:
 		return PhaseResending, r.state == stateAbsent
+	case routeState == RoutesAdopted: // Every neighbor may be resending its table.
+		return PhaseResending, r.state == stateAbsent && !r.isTransferring()
 	default:
 		return PhaseSteady, routeState == RoutesSteady && !r.isTransferring()
 	}

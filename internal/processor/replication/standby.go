@@ -3,7 +3,6 @@ package replication
 import (
 	"bufio"
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"net"
@@ -56,6 +55,8 @@ type HeldSession struct {
 	Stream *rib.Stream
 	// spare is nil, or an unused connection to the card, which saves a successor the handshake.
 	spare net.Conn
+	// drained is the result of a takeover's replay of the input that the card retains.
+	drained drainResult
 }
 
 // open starts the session's stream at description.
@@ -207,8 +208,5 @@ func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStar
 	s.state.isDemoted, s.state.Mirror.Position.Epoch = false, epoch
 	stream := follower{standby: s, State: s.state, epoch: epoch, connection: connection, reader: bufio.NewReaderSize(connection, streamBufferSize)}
 	stream.resumeSessions(ctx, started)
-	if err = stream.run(ctx); errors.Is(err, errDisabled) {
-		s.Discard()
-	}
-	return true, err
+	return true, stream.run(ctx)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
@@ -33,27 +35,44 @@ type Continued struct {
 	replayed []byte
 }
 
+// drainResult describes the replay of the input that a card has retained.
+type drainResult struct {
+	// isComplete is set if the paths reflect all input that the previous processor may have read.
+	isComplete bool
+	// wasOpen is set if the neighbor had not closed the connection when that processor was lost.
+	wasOpen bool
+}
+
 // Successor holds what a standby needs to take over.
 type Successor struct {
 	Endpoint   *fabric.Endpoint
 	Epoch      fabric.Epoch
 	Programmer *cardlink.Programmer
 	Logger     *slog.Logger
+	// IsNonstop allows connections to continue.
+	IsNonstop bool
 	// SendCease ends a connection whose routes the previous processor has deleted. Its own
 	// Cease may not have reached the card.
 	SendCease func(*Continued)
 }
 
 // TakeOver brings the state up to what the cards hold: the FIB, and the input of
-// each connection that can continue. The other sessions leave their paths to ListRetained.
+// each connection. Those that do not continue leave their paths to ListRetained.
 // After an error no connection continues, and the state is unusable.
 func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tail, []Continued, error) {
 	for id, held := range s.sessions {
-		if held.Phase != PhaseSteady {
+		if held.Phase != PhaseSteady || !successor.IsNonstop {
 			s.releaseSession(id)
 		}
 	}
 	var attempts sync.WaitGroup
+	retained, cancelReads := s.ListRetained(), map[netip.Addr]context.CancelFunc{}
+	for index := range retained {
+		readContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		cancelReads[retained[index].Neighbor] = cancel
+		attempts.Go(func() { s.drainRetained(readContext, successor, &retained[index]) })
+	}
 	results := make([]struct {
 		Continued
 		cancel context.CancelFunc
@@ -65,7 +84,11 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 		attemptContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		result.HeldSession, result.cancel, index = held, cancel, index+1
-		attempts.Go(func() { result.err = s.continueSession(attemptContext, successor, &result.Continued) })
+		attempts.Go(func() {
+			if result.err = s.continueSession(attemptContext, successor, &result.Continued); result.err != nil {
+				result.drained = s.replayEndedInput(attemptContext, successor, &result.Description, result.Stream)
+			}
+		})
 	}
 
 	tail, err := successor.Programmer.ReadTail(s.Mirror)
@@ -80,7 +103,15 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 			result.cancel()
 		}
 	}
+	for index := range retained {
+		if err != nil || !tail.FencedCards.Contains(retained[index].Card) {
+			cancelReads[retained[index].Neighbor]()
+		}
+	}
 	attempts.Wait()
+	for _, drained := range retained {
+		s.retained[drained.Neighbor] = drained
+	}
 
 	var continued []Continued
 	for _, result := range results {
@@ -146,10 +177,41 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 	}
 	defer context.AfterFunc(ctx, func() { _ = result.Relay.Close() })()
 	importer := s.Tables.GuardImport(result.Neighbor, result.Stream)
-	if err = drainInput(result, replacedImport{result.Stream, importer.Import}); err == nil {
+	result.start = result.Input
+	if result.replayed, result.drained.isComplete, err = drainInput(result.Relay, &result.Input, replacedImport{result.Stream, importer.Import}); err == nil {
 		importer.ClearEarlierDeaths()
 	}
 	return err
+}
+
+func (s *State) drainRetained(ctx context.Context, successor Successor, retained *Retained) {
+	if retained.Phase != PhaseClosed && retained.Routes == s.Tables.FindRoutes(retained.Neighbor) {
+		stream := OpenStream(retained.Routes, retained.Negotiated)
+		defer stream.Close()
+		retained.drained = s.replayEndedInput(ctx, successor, &retained.Description, stream)
+	}
+}
+
+// replayEndedInput applies the retained input of a connection that does not continue.
+func (s *State) replayEndedInput(ctx context.Context, successor Successor, description *Description, stream *rib.Stream) (result drainResult) {
+	dialContext, cancel := wait.WithRunningTimeout(ctx, drainTimeout)
+	defer cancel()
+	relay, err := cardlink.DialRelay(dialContext, successor.Endpoint, description.Card, cardlink.RelayRequest{
+		Epoch: successor.Epoch, Neighbor: description.Neighbor, Action: cardlink.RelayReadInput, ID: description.ID, InputOffset: description.Input.Offset,
+	})
+	if err == nil {
+		defer relay.Close()
+		defer context.AfterFunc(ctx, func() { _ = relay.Close() })()
+		importer, state := s.Tables.GuardImport(description.Neighbor, stream), relay.Status.Inspection.State
+		if _, result.isComplete, err = drainInput(relay, &description.Input, replacedImport{stream, importer.Import}); result.isComplete {
+			importer.ClearEarlierDeaths()
+		}
+		result.wasOpen = state == cardlink.ConnectionOpen || state == cardlink.ConnectionReset
+	}
+	if err != nil {
+		successor.Logger.Warn("cannot read the input that the standby lacks", "neighbor", description.Neighbor, "reason", err)
+	}
+	return result
 }
 
 // requestContinuation dials again if the spare connection has failed.
@@ -166,23 +228,25 @@ func (h *HeldSession) requestContinuation(ctx context.Context, successor Success
 	return cardlink.DialRelay(ctx, successor.Endpoint, h.Card, request)
 }
 
-// drainInput replays the input that the card had read when the connection was
-// continued. What it cannot apply is left for the session to read.
-func drainInput(result *Continued, importer session.Importer) error {
-	relay := result.Relay
-	result.start = result.Input
-	input := make([]byte, 0, min(relay.Status.InputEnd-result.Input.Offset, cardlink.MaxRetainedInput))
-	appliedSize := 0
+// drainInput replays, from state, the input that the card had read when it answered. What it
+// cannot apply is left for a session to read. isComplete is false if importer has refused an UPDATE.
+func drainInput(relay *cardlink.RelayConn, state *session.InputState, importer session.Importer) (replayed []byte, isComplete bool, err error) {
+	input := make([]byte, 0, min(relay.Status.InputEnd-state.Offset, cardlink.MaxRetainedInput))
+	appliedSize, isComplete := 0, true
+	checked := replacedImport{importer, func(updates []byte) error {
+		err := importer.Import(updates)
+		isComplete = isComplete && err == nil
+		return err
+	}}
 	for len(input) < cap(input) {
 		timer := wait.WatchConnection(relay, drainTimeout)
 		count, err := relay.Read(input[len(input):cap(input)])
 		if !timer.Stop() || err != nil {
-			return fmt.Errorf("read the retained input: %w", cmp.Or(err, os.ErrDeadlineExceeded))
+			return nil, false, fmt.Errorf("read the retained input: %w", cmp.Or(err, os.ErrDeadlineExceeded))
 		}
 		input = input[:len(input)+count]
-		appliedSize += result.Input.Replay(input[appliedSize:], importer)
+		appliedSize += state.Replay(input[appliedSize:], checked)
 	}
-	result.replayed = input[:appliedSize:appliedSize]
 	relay.Unread(input[appliedSize:])
-	return nil
+	return input[:appliedSize:appliedSize], isComplete, nil
 }

@@ -259,6 +259,7 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	}
 	if out.isEndOfRIBDue() {
 		out.endOfRIBVersion, out.endOfRIBUrgentVersion, out.holdsStaleRoutes = 0, 0, false
+		e.staleHolders.Remove(uint32(out.stream.neighbor.source))
 		return exportTask{kind: taskSendEndOfRIB}
 	}
 	now := time.Now()

@@ -9,6 +9,7 @@ import (
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/wire/route"
 )
 
 // exportTable is the part of a Loc-RIB that the cards hold, with the update
@@ -38,6 +39,9 @@ type exportTable struct {
 	isBehindPredecessor bool
 	// displaced holds the prefixes that lost the route they had at the crash.
 	displaced bitset.Set
+	// staleHolders holds the sources of Promotion.Restarted until their End-of-RIB or flush.
+	// Each urgent change displaces a route that they may hold.
+	staleHolders bitset.Set
 	// inherited holds the prefixes that were outdated or had unknown attributes at a promotion, and
 	// which every resumed stream had been sent, until their routes change.
 	inherited bitset.Set
@@ -91,7 +95,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 	e.position = exportPosition{since.version + 1, sequence}
 	for _, published := range routes {
 		e.setRoute(published.id, published.attributeID)
-		if published.flags.has(routeIsDisplaced) {
+		if published.flags.has(routeIsDisplaced) || published.flags.has(routeIsUrgent) && e.staleHolders.Len() > 0 {
 			e.displaced.Add(published.id)
 		}
 		if !published.flags.has(routeMatchesMirror | routeIsUnchanged) {
@@ -106,6 +110,19 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		group.addRoutes(routes, comparisons, since)
 	}
 	e.hasOutdated.Store(e.outdated.Len() > 0)
+}
+
+// mayHoldStaleRoutes reports whether the neighbor source may hold routes from before the crash.
+func (e *exportTable) mayHoldStaleRoutes(source route.SourceID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.isRestarting.Load() || e.staleHolders.Has(uint32(source))
+}
+
+func (e *exportTable) removeStaleHolder(source route.SourceID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.staleHolders.Remove(uint32(source))
 }
 
 func (e *exportTable) setRoute(id, attributeID uint32) {

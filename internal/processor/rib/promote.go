@@ -22,8 +22,9 @@ type Promotion struct {
 	// Resumed holds the continued connections with their cards' watermarks. The
 	// journal must cover every change after each of them.
 	Resumed map[*Stream][route.FamilyCount]Watermark
-	// Awaited holds the restarted sessions, which will resend their paths.
-	Awaited map[*Neighbor]route.FamilySet
+	// Restarted holds the sessions that do not continue, whose neighbors keep the routes of the previous
+	// processor. Awaited holds those of them whose paths are missing until they are resent.
+	Restarted, Awaited map[*Neighbor]route.FamilySet
 }
 
 // WaitSelected returns once everything that was imported before the call is
@@ -157,6 +158,11 @@ func (t *table) promote(promotion *Promotion) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isSuspended, e.position.sequence = true, promotion.Sequence
+	for neighbor, families := range promotion.Restarted {
+		if families[t.family] {
+			e.staleHolders.Add(uint32(neighbor.source))
+		}
+	}
 	for id := range unknown.All() {
 		e.setRoute(id, 0)
 	}

@@ -140,7 +140,7 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 	e := &t.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	keepsDisplaced := e.isRestarting.Load()
+	keepsDisplaced := e.isRestarting.Load() || e.staleHolders.Len() > 0
 	batches := make(map[*exportBatch]bool)
 	for member := range e.iterateMembers {
 		keepsDisplaced = keepsDisplaced || member.holdsStaleRoutes

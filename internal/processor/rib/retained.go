@@ -12,6 +12,8 @@ type Retention struct {
 	// IsRestarting is set if the deadline of the neighbor's own restart runs. It bounds
 	// every path or, with HasStaleMarks, those that the neighbor has not resent.
 	IsRestarting, HasStaleMarks bool
+	// KeepsStalePaths is set if the end of the neighbor's restart does not imply a sweep of the stale paths.
+	KeepsStalePaths bool
 	// MayLackInput is set unless the paths reflect all that the active processor has imported.
 	MayLackInput bool
 	// MayLackChanges is set unless that input is known to have changed no path. Only the
@@ -26,8 +28,8 @@ func (n *Neighbor) GetChangeCount() uint64 { return n.routeChangeCount.Load() }
 // and deletes those that the mirror shows to be outdated. ExpireStale spares the ones
 // that the neighbor's own deadline does not bound.
 //
-// It returns the neighbors that lack the path of a mirrored entry, or have lost unconfirmed
-// paths and were connected. The others need not be awaited.
+// It returns the neighbors that may lack input and the path of a mirrored entry, or that may
+// lack changes and were connected. The others need not be awaited.
 func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention) (incomplete map[*Neighbor]bool) {
 	if len(retentions) == 0 {
 		return nil
@@ -35,11 +37,10 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 	incomplete = map[*Neighbor]bool{}
 	r.runBetweenBatches(func() {
 		t := r.tables[family]
-		var sources bitset.Set
 		check := mirrorCheck{table: t, topology: r.topology.Load()}
 		for neighbor, retention := range retentions {
 			neighbor.received[family].adoptPaths(retention)
-			if sources.Add(uint32(neighbor.source)); retention.MayLackInput {
+			if retention.MayLackInput {
 				check.laggingSources.Add(uint32(neighbor.source))
 			}
 		}
@@ -48,11 +49,12 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 			if retention.MayLackInput {
 				check.correctPaths(neighbor.received[family], retention.HasStaleMarks)
 			}
-			if retention.MayLackChanges && neighbor.received[family].deleteUnconfirmedPaths() > 0 {
+			if retention.MayLackChanges {
+				neighbor.received[family].deleteUnconfirmedPaths()
 				incomplete[neighbor] = !retention.IsRestarting || retention.HasStaleMarks
 			}
 		}
-		for id := range t.findEntriesWithoutPath(&sources).All() {
+		for id := range t.findEntriesWithoutPath(&check.laggingSources).All() {
 			incomplete[check.topology.neighbors[t.mirror.entries.At(id).entry.Source]] = true
 		}
 	})
@@ -65,7 +67,9 @@ func (in *adjRIBIn) adoptPaths(retention Retention) {
 		var spared bitset.Set
 		switch {
 		case !retention.IsRestarting || retention.HasStaleMarks && in.staleCount == 0:
-			in.deleteStalePaths()
+			if !retention.KeepsStalePaths {
+				in.deleteStalePaths()
+			}
 			spared.AddAllBelow(in.table.index.GetIDLimit())
 		case retention.HasStaleMarks:
 			spared = in.refreshed
@@ -76,8 +80,8 @@ func (in *adjRIBIn) adoptPaths(retention Retention) {
 	in.programStaleMarks()
 }
 
-// deleteUnconfirmedPaths returns the number of deleted paths. It needs the selection lock.
-func (in *adjRIBIn) deleteUnconfirmedPaths() int {
+// deleteUnconfirmedPaths needs the selection lock.
+func (in *adjRIBIn) deleteUnconfirmedPaths() {
 	var ids []uint32
 	in.modify(func() {
 		for id := range in.paths.All() {
@@ -87,7 +91,6 @@ func (in *adjRIBIn) deleteUnconfirmedPaths() int {
 		}
 		in.deletePaths(ids)
 	})
-	return len(ids)
 }
 
 // findEntriesWithoutPath returns the mirrored entries of sources for which that source

@@ -39,6 +39,20 @@ func (n *Neighbor) PublishStaleMarks(family route.Family) {
 	})
 }
 
+// PublishRecoveryMarks is PublishStaleMarks for every route that a takeover awaits from the
+// neighbor. ExpireStale no longer spares any of them.
+func (n *Neighbor) PublishRecoveryMarks(family route.Family) {
+	in := n.received[family]
+	n.rib.runBetweenBatches(func() {
+		in.modify(func() {
+			if in.staleCount > 0 || in.isAwaited {
+				in.spared, in.publishesMarks = bitset.Set{}, true
+			}
+		})
+		in.programStaleMarks()
+	})
+}
+
 // SweepStale deletes the stale routes of family and returns their number. It
 // also resolves the unresolved entries whose source is this neighbor.
 func (n *Neighbor) SweepStale(family route.Family) (sweptCount int) {
@@ -63,10 +77,10 @@ func (n *Neighbor) ExpireStale(family route.Family) (sweptCount int) {
 // Flush deletes every route of family, and resolves the unresolved entries
 // whose source is this neighbor.
 func (n *Neighbor) Flush(family route.Family) {
-	if n.awaitsRemoval.Load() {
+	in := n.received[family]
+	if in.table.export.removeStaleHolder(n.source); n.awaitsRemoval.Load() {
 		return
 	}
-	in := n.received[family]
 	in.modify(in.deleteAllPaths)
 	in.stopAwaiting()
 	if !n.rib.isStandby.Load() {

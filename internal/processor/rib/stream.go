@@ -47,7 +47,7 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 	for family, in := range n.received {
 		in.modify(func() { in.setRouterID(parameters.RouterID) })
 		if parameters.Families[family] {
-			out := &adjRIBOut{table: in.table, stream: n.stream, wake: n.stream.wake, holdsStaleRoutes: in.table.export.isRestarting.Load()}
+			out := &adjRIBOut{table: in.table, stream: n.stream, wake: n.stream.wake, holdsStaleRoutes: in.table.export.mayHoldStaleRoutes(n.source)}
 			n.stream.sent = append(n.stream.sent, out)
 		}
 	}

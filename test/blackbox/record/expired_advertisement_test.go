@@ -8,10 +8,15 @@ import (
 )
 
 // P2, GR-4: 2 s after its deadline, an expired path is withdrawn or replaced at every neighbor.
-func TestExpiredPathIsNotAdvertised(t *testing.T)        { runExpiredAdvertisement(t, true) }
-func TestExpiredPathIsNotAdvertisedControl(t *testing.T) { runExpiredAdvertisement(t, false) }
+func TestExpiredPathIsNotAdvertised(t *testing.T) { runExpiredAdvertisement(t, (*router).killActive) }
+func TestExpiredPathIsNotAdvertisedWithoutTables(t *testing.T) {
+	runExpiredAdvertisement(t, (*router).forceTakeoverWithoutTables)
+}
+func TestExpiredPathIsNotAdvertisedControl(t *testing.T) {
+	runExpiredAdvertisement(t, func(*router) {})
+}
 
-func runExpiredAdvertisement(t *testing.T, crashes bool) {
+func runExpiredAdvertisement(t *testing.T, injectFault func(*router)) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -23,9 +28,8 @@ func runExpiredAdvertisement(t *testing.T, crashes bool) {
 	alternative.prefixesPerSecond.Store(300)
 	expiring.goOffline(false)
 	deadline := time.Now().Add(3 * time.Second)
-	if time.Sleep(2 * time.Second); crashes {
-		r.killActive()
-	}
+	time.Sleep(2 * time.Second)
+	injectFault(r)
 	time.Sleep(time.Until(deadline) + 2*time.Second)
 	if routeCount := receiver.countRoutesFrom(expiring.index); routeCount > 0 {
 		pollCondition(20*time.Second, func() bool { return receiver.countRoutesFrom(expiring.index) == 0 })

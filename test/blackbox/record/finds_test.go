@@ -80,6 +80,12 @@ func (r *router) forceTakeover() {
 	r.waitUntil(10*time.Second, "the takeover", func() bool { return r.findActive() == 1-slot })
 }
 
+// forceTakeoverWithoutTables kills both processors, and waits until a replacement, which has no paths, is active.
+func (r *router) forceTakeoverWithoutTables() {
+	r.killBothProcessors()()
+	r.waitUntil(10*time.Second, "the takeover", func() bool { return r.findActive() >= 0 })
+}
+
 // POL-4: a committed policy applies to the stale routes of a restarting neighbor.
 func TestImportPolicyAfterSwitchover(t *testing.T)        { runPolicyChange(t, true, switchoverDuringRestart) }
 func TestImportPolicyAfterSwitchoverControl(t *testing.T) { runPolicyChange(t, true, restartOnly) }

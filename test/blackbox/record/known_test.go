@@ -122,10 +122,17 @@ func runLateTakeover(t *testing.T, vacancy time.Duration) {
 
 // A helper that crashes at a neighbor's deadline withdraws no prefix that has a replacement.
 // The expired routes leave each FIB within 2 s (P5), although the replacements' table transfer takes 4 s.
-func TestCrashAtDeadline(t *testing.T)        { runCrashAtDeadline(t, 300*time.Millisecond) }
-func TestCrashAtDeadlineControl(t *testing.T) { runCrashAtDeadline(t, 5*time.Second) }
+func TestCrashAtDeadline(t *testing.T) {
+	runCrashAtDeadline(t, 300*time.Millisecond, (*router).killActive)
+}
+func TestCrashAtDeadlineWithoutTables(t *testing.T) {
+	runCrashAtDeadline(t, 300*time.Millisecond, (*router).forceTakeoverWithoutTables)
+}
+func TestCrashAtDeadlineControl(t *testing.T) {
+	runCrashAtDeadline(t, 5*time.Second, (*router).killActive)
+}
 
-func runCrashAtDeadline(t *testing.T, timeBeforeDeadline time.Duration) {
+func runCrashAtDeadline(t *testing.T, timeBeforeDeadline time.Duration, crash func(*router)) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -138,7 +145,7 @@ func runCrashAtDeadline(t *testing.T, timeBeforeDeadline time.Duration) {
 	expiring.goOffline(false)
 	deadline := time.Now().Add(6 * time.Second)
 	time.Sleep(time.Until(deadline) - timeBeforeDeadline)
-	r.killActive()
+	crash(r)
 	time.Sleep(time.Until(deadline) + 2*time.Second)
 	for card := range cardCount {
 		if routeCount := r.countFIBEntries(card, expiring); routeCount > 0 {
@@ -159,10 +166,15 @@ func runCrashAtDeadline(t *testing.T, timeBeforeDeadline time.Duration) {
 }
 
 // A withdrawal during a recovery does not wait for another neighbor's transfer of 10 s.
-func TestWithdrawalDuringRecovery(t *testing.T)        { runHeldWithdrawal(t, true) }
-func TestWithdrawalDuringRecoveryControl(t *testing.T) { runHeldWithdrawal(t, false) }
+func TestWithdrawalDuringRecovery(t *testing.T) { runHeldWithdrawal(t, true, (*router).killActive) }
+func TestWithdrawalDuringRecoveryWithoutTables(t *testing.T) {
+	runHeldWithdrawal(t, true, (*router).forceTakeoverWithoutTables)
+}
+func TestWithdrawalDuringRecoveryControl(t *testing.T) {
+	runHeldWithdrawal(t, false, (*router).killActive)
+}
 
-func runHeldWithdrawal(t *testing.T, isTransferSlow bool) {
+func runHeldWithdrawal(t *testing.T, isTransferSlow bool, crash func(*router)) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -173,7 +185,7 @@ func runHeldWithdrawal(t *testing.T, isTransferSlow bool) {
 	if r.startConverged(); isTransferSlow {
 		slow.prefixesPerSecond.Store(500)
 	}
-	r.killActive()
+	crash(r)
 	time.Sleep(time.Second)
 	source.setRoute(0, route{})
 	fibDelay := measureDelay(20*time.Second, func() bool { return r.countFIBEntries(2, source) == 0 })
@@ -248,6 +260,9 @@ func runSlowReadBack(t *testing.T, readBackBytesPerSecond int64) {
 	r.startProbes([]*flow{{ingress: receiver, prefixIndex: newPrefixIndex}})
 	proxies[1-slot][0].outputBytesPerSecond.Store(readBackBytesPerSecond)
 	source.prefixesPerSecond.Store(8000)
+	// The standby's replacement has no tables, and so reads the whole FIB.
+	r.holdMember(slot)
+	r.signalMember(1-slot, syscall.SIGKILL)
 	r.signalMember(slot, syscall.SIGKILL)
 	time.Sleep(time.Second)
 	r.requireConvergence("the takeover")

@@ -23,7 +23,7 @@ func runAbsentSourceWithReader(t *testing.T, readBytesPerSecond int64) {
 	r.startConverged()
 	receiver.readBytesPerSecond.Store(readBytesPerSecond)
 	absent.offlineCount.Add(1)
-	r.killActive()
+	r.killBothProcessors()()
 	time.Sleep(23 * time.Second)
 	events, _ := receiver.takeEvents()
 	deletionCount := 0

@@ -357,7 +357,10 @@ func (status redundancyStatus) hasSynchronizedStandby() bool {
 // isReadyForTakeover reports `ready`, with one exception: without nonstop routing, a session that a
 // takeover would reset may keep `ready` false indefinitely, so a synchronized standby is sufficient.
 func (status redundancyStatus) isReadyForTakeover() bool {
-	return status.Ready || !status.NonstopRouting && len(status.UnprotectedSessions) > 0 && status.hasSynchronizedStandby()
+	awaitsStandby := slices.ContainsFunc(status.UnprotectedSessions, func(session struct{ Reason string }) bool {
+		return !strings.Contains(session.Reason, "neither nonstop routing nor graceful restart")
+	})
+	return status.Ready || !status.NonstopRouting && len(status.UnprotectedSessions) > 0 && !awaitsStandby && status.hasSynchronizedStandby()
 }
 
 // findActive returns the slot of the active processor, or -1.

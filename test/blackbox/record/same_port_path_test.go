@@ -9,10 +9,13 @@ import (
 
 // P2: two route reflectors send a prefix with the same next hop, so its FIB entry has no backup port.
 // One withdraws it during a recovery, before the other has resent it.
-func TestSecondPathOnSamePort(t *testing.T)        { runSecondPathOnSamePort(t, true) }
-func TestSecondPathOnSamePortControl(t *testing.T) { runSecondPathOnSamePort(t, false) }
+func TestSecondPathOnSamePort(t *testing.T) { runSecondPathOnSamePort(t, (*router).forceTakeover) }
+func TestSecondPathOnSamePortWithoutTables(t *testing.T) {
+	runSecondPathOnSamePort(t, (*router).forceTakeoverWithoutTables)
+}
+func TestSecondPathOnSamePortControl(t *testing.T) { runSecondPathOnSamePort(t, nil) }
 
-func runSecondPathOnSamePort(t *testing.T, crashes bool) {
+func runSecondPathOnSamePort(t *testing.T, replaceActive func(*router)) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -23,9 +26,9 @@ func runSecondPathOnSamePort(t *testing.T, crashes bool) {
 	r.startConverged()
 	announcement := first.encodeAnnouncement(route{version: 1, pathLength: 1}, []int{0, 1, 2, 3})
 	second.sendMessage(announcement)
-	if time.Sleep(500 * time.Millisecond); crashes {
+	if time.Sleep(500 * time.Millisecond); replaceActive != nil {
 		second.markerPauseCount.Add(1)
-		r.forceTakeover()
+		replaceActive(r)
 	}
 	time.Sleep(time.Second)
 	for prefixIndex := range 4 {

@@ -26,7 +26,7 @@ func checkCommitDuringRecovery(t *testing.T, hasCommit, isSourceRestarting, hasS
 	source.setOptions(func(options *speakerOptions) {
 		options.isTableDeferred, options.hasRestartBit = true, isSourceRestarting
 	})
-	r.killProcesses(r.getActiveProcessorName())
+	r.killBothProcessors()
 	waitForValue(t, "the source's OPEN count", source.countOpens, 2)
 	time.Sleep(3 * time.Second)
 	if hasCommit {

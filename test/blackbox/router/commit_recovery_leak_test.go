@@ -17,7 +17,6 @@ func checkRecoveryAfterCommit(t *testing.T, isEvaluationAwaited bool) {
 	observer.neighbor["export"] = "reject"
 	r.commitConfig()
 	waitForValue(t, "the observer's route count", observer.countRoutes, 0)
-	activeName := r.getActiveProcessorName()
 
 	var leakCount atomic.Int64
 	observer.setOptions(func(options *speakerOptions) {
@@ -34,7 +33,7 @@ func checkRecoveryAfterCommit(t *testing.T, isEvaluationAwaited bool) {
 	if r.commitConfig(); isEvaluationAwaited {
 		waitForValue(t, "the observer's route count", observer.countRoutes, costlyTableSize)
 	}
-	r.killProcesses(activeName)
+	r.killBothProcessors()
 	waitUntil(t, 20*time.Second, "the second End-of-RIB", func() bool { return observer.countEndOfRIBs() > 1 })
 	assertEqual(t, "the number of the first feed's paths announced to the observer", leakCount.Load(), 0)
 }

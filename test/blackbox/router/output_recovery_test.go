@@ -35,7 +35,7 @@ func checkThirdPath(t *testing.T, isBackupLate bool) {
 	for _, s := range []*speaker{alternative, late} {
 		s.setOptions(func(options *speakerOptions) { options.isTableDeferred = true })
 	}
-	r.killProcesses(processorNames[r.getRedundancy().Slot])
+	r.killBothProcessors()
 	for _, s := range r.speakers {
 		waitForValue(t, "OPEN count", s.countOpens, 2)
 	}

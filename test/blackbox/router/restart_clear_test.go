@@ -55,7 +55,7 @@ func runForwardingBitScenario(t *testing.T, hasTakeover bool) {
 	waitForValue(t, "the alternative's route count", alternative.countRoutes, len(prefixes))
 	source.setOptions(func(options *speakerOptions) { options.isTableDeferred = true })
 	if hasTakeover {
-		r.killProcesses(r.getActiveProcessorName())
+		r.killBothProcessors()
 		time.Sleep(2 * time.Second)
 		source.sendMessage(encodeAnnouncement(source.buildAttributes(afiIPv4), prefixes[:100]))
 		time.Sleep(500 * time.Millisecond)

@@ -130,7 +130,7 @@ func TestPausedCardReinstallsNoExpiredRoutesControl(t *testing.T) {
 
 func TestPausedCardMovesNoDeadlineControl(t *testing.T) { runPausedCardScenario(t, 0, 6*time.Second) }
 
-// runSequentialFamiliesScenario kills the active processor. The neighbor then sends IPv4 for 5 s, and IPv6 after it.
+// runSequentialFamiliesScenario kills both processors. The neighbor then sends IPv4 for 5 s, and IPv6 after it.
 func runSequentialFamiliesScenario(t *testing.T, options speakerOptions) {
 	r := newRouter(t)
 	r.setGracePeriod(120 * time.Second)
@@ -154,7 +154,7 @@ func runSequentialFamiliesScenario(t *testing.T, options speakerOptions) {
 			source.sendMessage(encodeWithdrawal(afiIPv6, nil))
 		}
 	})
-	r.killProcesses(processorNames[previous.Slot])
+	r.killBothProcessors()
 	time.Sleep(8 * time.Second)
 	r.waitForStandby(previous)
 	probes.stopProbes()

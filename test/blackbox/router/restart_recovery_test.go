@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// runReannouncementScenario kills the active processor. The neighbor slow does not reconnect, and the
+// runReannouncementScenario kills the active processor, or both. The neighbor slow does not reconnect, and the
 // neighbor primary withdraws 1,000 prefixes and announces them again 200 ms later.
 func runReannouncementScenario(t *testing.T, hasNonstopRouting, isSlowNeighborBackup bool) {
 	r := newRouter(t)
@@ -31,8 +31,10 @@ func runReannouncementScenario(t *testing.T, hasNonstopRouting, isSlowNeighborBa
 	if slow.setOffline(true); hasNonstopRouting {
 		slow.disconnectSession() // A neighbor that is restarting is not protected.
 		time.Sleep(time.Second)
+		r.killProcesses(r.getActiveProcessorName())
+	} else {
+		r.killBothProcessors()
 	}
-	r.killProcesses(r.getActiveProcessorName())
 	time.Sleep(3 * time.Second)
 	primary.withdrawPrefixes(prefixes...)
 	time.Sleep(200 * time.Millisecond)
