@@ -52,19 +52,21 @@ func (f *forwarder) forwardBundle(table *egressTable, bundle []byte) (packetCoun
 			f.countDrop(dropUnauthenticated)
 			break
 		}
-		if decision.kind != kindPacket {
+		if bundle = bundle[headerSize:]; decision.kind != kindPacket && decision.kind != kindSearch {
 			f.receiveProbe(decision)
-			bundle = bundle[headerSize:]
 			continue
 		}
+		if decision.kind == kindSearch && len(bundle) >= searchSize { // Anything shorter is no packet either.
+			decision.search, bundle = decodeSearch(bundle), bundle[searchSize:]
+		}
 		f.paths[decision.sender].isReplyDue = true
-		inner, err := packet.Parse(bundle[headerSize:])
+		inner, err := packet.Parse(bundle)
 		if err != nil {
 			f.countDrop(dropMalformed)
 			break
 		}
 		f.dispatch(table, f.locateFrame(inner), decision)
-		bundle = bundle[headerSize+len(inner):]
+		bundle = bundle[len(inner):]
 	}
 	return packetCount
 }

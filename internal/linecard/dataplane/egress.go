@@ -26,21 +26,25 @@ var unusableNextHop = nextHop{slot: noCard}
 // egressTable maps port IDs to next hops. It never changes once published.
 type egressTable struct {
 	nextHops []nextHop
-	// anyCard is the next reachable card, which gets the packets that this one cannot deliver.
+	// anyCard is the next reachable card, which gets the packets of a card without ports.
 	anyCard nextHop
-	// alternateCard is the reachable card after anyCard. It gets the detours that came from anyCard.
-	alternateCard nextHop
-	cardCount     uint8
+	// detours has the hop to each card by slot, which is unusable for this card and unreachable ones.
+	detours []nextHop
+	slot    int
 }
 
-// getMaxHopCount allows a detour through every card toward both the port and the backup
+// getMaxHopCount allows a search through every card toward both the port and the backup
 // port. It ends a loop between cards that briefly disagree about who owns a port.
-func (t *egressTable) getMaxHopCount() uint8 { return 2 * t.cardCount }
+func (t *egressTable) getMaxHopCount() uint8 { return uint8(4 * len(t.detours)) }
 
 // buildEgressTable returns the table for the current ports. The caller holds mutex.
 func (p *Plane) buildEgressTable() egressTable {
-	table := egressTable{anyCard: p.findDetour(p.options.Slot), cardCount: uint8(len(p.options.Cards))}
-	table.alternateCard = p.findDetour(table.anyCard.slot)
+	table := egressTable{anyCard: p.findDetour(p.options.Slot), slot: p.options.Slot}
+	for slot := range p.options.Cards {
+		if table.detours = append(table.detours, unusableNextHop); slot != table.slot && p.reachable.Contains(fabric.CardMember(slot)) {
+			table.detours[slot] = nextHop{slot: slot, isDetour: true}
+		}
+	}
 	for _, port := range p.ports {
 		for len(table.nextHops) <= int(port.ID) {
 			table.nextHops = append(table.nextHops, unusableNextHop)
@@ -73,25 +77,44 @@ func (p *Plane) findDetour(slot int) nextHop {
 // selectNextHop returns the next hop toward decision's port or, if that is not
 // usable, moves the backup port into its position and returns that one's, or nil.
 func (t *egressTable) selectNextHop(decision *header, family route.Family) *nextHop {
-	if len(t.nextHops) == 0 && t.anyCard.isUsable(family) {
-		// This card has restarted. Unless it is a detour, the port was one of its own.
-		if !decision.isDetour {
-			decision.port, decision.backup = decision.backup, route.NoPort
+	// A card without ports has restarted. Unless the packet is on a detour, the port was one of its own.
+	hop, hasRestarted := t.findUsableNextHop(decision.port, family), len(t.nextHops) == 0
+	if decision.isDetour && (hasRestarted || hop != nil && hop.isDetour) {
+		if hop != nil && hop.isDead {
+			hop = nil
+		} else if hop = t.continueSearch(decision); hop != nil {
+			return hop
 		}
-		return &t.anyCard
 	}
-	switch hop := t.findUsableNextHop(decision.port, family); {
-	case hop == nil:
-	case !hop.isDetour || !decision.isDetour:
+	if decision.search = (search{}); hop != nil {
 		return hop
-	case !hop.isDead && (decision.hopCount < t.cardCount-2 || decision.backup == route.NoPort):
-		if int(decision.sender) == t.anyCard.slot && t.alternateCard.isUsable(family) {
-			return &t.alternateCard
-		}
-		return &t.anyCard // Each card in turn tries to reach the port's card.
 	}
 	decision.port, decision.backup = decision.backup, route.NoPort
+	if hasRestarted && t.anyCard.isUsable(family) {
+		return &t.anyCard
+	}
 	return t.findUsableNextHop(decision.port, family)
+}
+
+// continueSearch passes on a detour that this card cannot deliver, depth first: to the next card
+// that has not had it, or else back. It returns nil when every connected card has tried.
+func (t *egressTable) continueSearch(decision *header) *nextHop {
+	state := &decision.search
+	if state.visited == 0 {
+		state.visited = 1 << decision.sender
+		state.pushCard(int(decision.sender))
+	}
+	state.visited |= 1 << t.slot
+	for offset := 1; offset < len(t.detours); offset++ {
+		if hop := &t.detours[(t.slot+offset)%len(t.detours)]; hop.slot != noCard && state.visited&(1<<hop.slot) == 0 {
+			state.pushCard(t.slot)
+			return hop
+		}
+	}
+	if slot := state.popCard(); slot != noCard && slot < len(t.detours) && t.detours[slot].slot != noCard {
+		return &t.detours[slot]
+	}
+	return nil
 }
 
 func (t *egressTable) findUsableNextHop(id route.PortID, family route.Family) *nextHop {

@@ -65,3 +65,36 @@ func tracePacket(planes []Plane) route.PortID {
 		}
 	}
 }
+
+func TestPacketReachesAnyConnectedCard(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 5000 {
+		planes := make([]Plane, 3+random.IntN(9))
+		primary, backup := 1+random.IntN(len(planes)-1), random.IntN(len(planes))
+		for slot := range planes {
+			planes[slot].options, planes[slot].ports = Options{Slot: slot, Cards: make([]netip.AddrPort, len(planes))}, []Port{{ID: card1Port, Card: primary}, {ID: card2Port, Card: backup}}
+			planes[slot].localPorts = map[route.PortID]*localPort{card1Port: {}, card2Port: {}}
+		}
+		var paths [][2]int
+		for range random.IntN(2 * len(planes)) {
+			first, second := random.IntN(len(planes)), random.IntN(len(planes))
+			planes[first].reachable |= newCardSet(second)
+			planes[second].reachable |= newCardSet(first)
+			paths = append(paths, [2]int{first, second})
+		}
+		connected, expected := newCardSet(0), route.NoPort
+		for range planes {
+			for member := range connected.All() {
+				connected |= planes[member.Slot()].reachable
+			}
+		}
+		if connected&newCardSet(primary) != 0 {
+			expected = card1Port
+		} else if connected&newCardSet(backup) != 0 {
+			expected = card2Port
+		}
+		if actual := tracePacket(planes); actual != expected {
+			t.Fatalf("with ports on cards %d and %d and the paths %v, the packet leaves on port %d, expected %d", primary, backup, paths, actual, expected)
+		}
+	}
+}

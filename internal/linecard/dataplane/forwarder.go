@@ -16,7 +16,7 @@ const (
 	// headroom precedes each received packet, so that any header can be put in
 	// front of it without a copy.
 	headroom   = headerSize
-	bufferSize = headerSize + MaxPacketSize
+	bufferSize = headerSize + searchSize + MaxPacketSize
 )
 
 // frame is headroom followed by a validated IP packet.
@@ -122,6 +122,11 @@ func (f *forwarder) dispatch(table *egressTable, span frameSpan, decision header
 	default:
 		decision.hopCount, decision.isDetour = decision.hopCount+1, hop.isDetour
 		decision.sender = uint8(f.plane.options.Slot)
+		if decision.kind = kindPacket; decision.search.visited != 0 {
+			// Only a packet from the fabric has a search, so its old header adds to the headroom.
+			outgoing, decision.kind = f.memory[span.start-searchSize:span.end], kindSearch
+			decision.search.encode(outgoing[headerSize:])
+		}
 		decision.encode((*[headerSize]byte)(outgoing), f.plane.authenticator)
 		f.paths[hop.slot].sentCount++
 		f.sendToCard(outgoing, hop.slot)

@@ -14,8 +14,12 @@ import (
 //	authenticator (16) | version (1) | hop count (1) | sender (1) | kind (1) | port (2) | backup port (2)
 //
 // A probe and its reply are a header alone. The top bit of sender is the detour flag.
+// From the second hop of a detour on, a search follows the header:
+//
+//	visited (8) | stack (8)
 const (
 	headerSize = 24
+	searchSize = 16
 	flagDetour = 0x80
 )
 
@@ -40,7 +44,36 @@ const (
 	kindReply
 	// kindProgrammedReply comes from a card that follows a processor's FIB stream.
 	kindProgrammedReply
+	// kindSearch is kindPacket with a search.
+	kindSearch
 )
+
+// search is the state of a detour that more than one card has failed to deliver. It is zero otherwise.
+type search struct {
+	// visited has a bit for each slot. stack has the last ten slots of the way back, each plus 1.
+	visited, stack uint64
+}
+
+const stackEntryBits, stackBits = 6, 60
+
+func (s *search) pushCard(slot int) {
+	s.stack = (s.stack<<stackEntryBits | uint64(slot+1)) % (1 << stackBits)
+}
+
+// popCard returns noCard for an empty stack.
+func (s *search) popCard() (slot int) {
+	slot, s.stack = int(s.stack%(1<<stackEntryBits))-1, s.stack>>stackEntryBits
+	return slot
+}
+
+func (s search) encode(buffer []byte) {
+	binary.BigEndian.PutUint64(buffer, s.visited)
+	binary.BigEndian.PutUint64(buffer[8:], s.stack)
+}
+
+func decodeSearch(buffer []byte) search {
+	return search{binary.BigEndian.Uint64(buffer), binary.BigEndian.Uint64(buffer[8:])}
+}
 
 // header is the forwarding decision that travels with a packet.
 type header struct {
@@ -51,6 +84,7 @@ type header struct {
 	kind   headerKind
 	// isDetour is set if the receiving card was chosen only to pass the packet on.
 	isDetour bool
+	search   search
 }
 
 func (h header) encode(buffer *[headerSize]byte, key authenticator) {

@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// runDetourWithCuts sends probes from card 0 to card 1 of four cards. Card 3 reaches both.
-func runDetourWithCuts(t *testing.T, cuts ...[2]int) {
+// runDetourWithCuts sends probes from card 0 to card 1 of cardCount cards. The last card reaches both.
+func runDetourWithCuts(t *testing.T, cardCount int, cuts ...[2]int) {
 	r := newRouter(t)
-	r.setCardCount(4)
+	r.setCardCount(cardCount)
 	ingress, egress := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
 	prefix := generatePrefixes(0, 1)[0]
 	egress.announcePrefixes(prefix)
@@ -27,7 +27,14 @@ func runDetourWithCuts(t *testing.T, cuts ...[2]int) {
 }
 
 func TestDetourAroundThreeCuts(t *testing.T) {
-	runDetourWithCuts(t, [2]int{0, 1}, [2]int{1, 2}, [2]int{2, 3})
+	runDetourWithCuts(t, 4, [2]int{0, 1}, [2]int{1, 2}, [2]int{2, 3})
 }
 
-func TestDetourAroundThreeCutsControl(t *testing.T) { runDetourWithCuts(t, [2]int{0, 1}, [2]int{1, 2}) }
+func TestDetourAroundThreeCutsControl(t *testing.T) {
+	runDetourWithCuts(t, 4, [2]int{0, 1}, [2]int{1, 2})
+}
+
+// In ring order, cards 0, 2 and 3 would pass each packet to each other.
+func TestDetourAroundFourCuts(t *testing.T) {
+	runDetourWithCuts(t, 5, [2]int{0, 1}, [2]int{1, 2}, [2]int{1, 3}, [2]int{3, 4})
+}
