@@ -14,8 +14,11 @@ Exchanging each card's set of cuts was considered and not built: paths without t
 
 **Failed attempt.** That fix alone (a65bc0a) assumed that the next cards form one ring. Another tester, a model, made two of four cards each other's
 next card with three cuts, and every probe was lost. A card now passes a detour back to its sender only if it reaches no other card.
-By reading, four or more cuts can still close a loop of three cards. Excluding that needs the visited cards in the header, which was not tried.
+Four cuts still closed a loop of three cards, and all 243 probes of a test were lost.
 
-**Cost.** Each further cut is discovered only by traffic, which takes up to 1 s more. A packet may take twice as many hops as there are cards. Not measured.
+**Final fix.** A detour is a depth-first search. From its second hop on, 16 more bytes hold the cards that have tried and the last ten of the way back.
+It cannot loop, and reaches any connected card of up to eleven. On a larger chassis it can give up after backtracking ten cards. The first hop has the plain header, so the MTU is unchanged for one cut.
 
-**Tests.** `dataplane.TestPacketSurvivesAnyTwoFaults`, `router/TestDetourAroundTwoCuts`, `router/TestDetourAroundThreeCuts`, `router/TestBackupPortAfterTwoCardRestarts`.
+**Cost.** Each further cut is discovered only by traffic, which takes up to 1 s more. A packet may take four times as many hops as there are cards. Not measured.
+
+**Tests.** `dataplane.TestPacketReachesAnyConnectedCard`, `router/TestDetourAroundFourCuts`, `dataplane.TestPacketSurvivesAnyTwoFaults`, `router/TestDetourAroundTwoCuts`, `router/TestDetourAroundThreeCuts`, `router/TestBackupPortAfterTwoCardRestarts`.

@@ -10,8 +10,10 @@
 
 **Rejected.** Clearing each message once it has been survived only makes the error rarer, as two earlier changes did.
 
-**What remains.** The exit status of an adopted process is unknown, and one that is stopped from outside looks hung. Those deaths still count.
+**The remainder.** A processor that was stopped from outside looked hung, and a black-box test showed its neighbor held down. The supervisor now reads the
+process's state before it kills it, and a stopped one counts as killed from outside. We had also listed adopted processes, whose exit status is unknown. That was a wrong
+guess: an adopted process writes to the previous supervisor's record, which its replacement never sees. Its test passes without any change.
 
 **Cost.** The supervisor reads `/proc/vmstat` at each check of a processor's heartbeats. Not measured.
 
-**Tests.** `supervisor.TestProcessorLearnsWhetherItsPredecessorWasKilledFromOutside` and `importguard.TestKillFromOutsideIsNotBlamedOnASuspect`. No black-box test aims at the instant. `scenarios/nonstop-fatal-update.yaml` shows that a fatal UPDATE is still found.
+**Tests.** `supervisor.TestProcessorLearnsWhetherItsPredecessorWasKilledFromOutside` and `importguard.TestKillFromOutsideIsNotBlamedOnASuspect`. `router/TestStoppedProcessorBlamesNoUpdate` and `router/TestAdoptedProcessorBlamesNoUpdate` hit the instant with an UPDATE that is slow to import. `scenarios/nonstop-fatal-update.yaml` shows that a fatal UPDATE is still found.

@@ -15,6 +15,8 @@ The testers named here are models. A lead was seen once or found by reading. The
 | A full disk tears a log line. 1,000 ports on one address exhaust the UDP ports. | Real, and fixed |
 | A trial session uses a held-down link. | Real, and fixed |
 | There is no retry without capabilities. Wrong MP_REACH flags reset no session. | Real, and fixed |
+| The death of an adopted or stopped processor is blamed on an UPDATE. | Real for a stopped one, and fixed. Not reproduced for an adopted one, whose replacement gets another crash record. |
+| Four cuts between cards make a detour loop. | Real, and fixed |
 | One card kill counts two flaps. | Not reproduced in 44 kills and 12 pauses |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |

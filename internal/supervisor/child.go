@@ -151,7 +151,7 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 	}
 	exitError, hasFailed := errors.AsType[*exec.ExitError](err)
 	wasKilled := hasFailed && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
-	c.exit.isExternal = wasKilled && !c.exit.wasStuck && !c.sampleOOMKills()
+	c.exit.isExternal = wasKilled && (!c.exit.wasStuck || c.exit.wasStopped) && !c.sampleOOMKills()
 	return wasKilled || time.Since(startTime) >= stableUptime
 }
 
@@ -214,8 +214,8 @@ func (c *child) monitor(ctx context.Context, process *process) {
 			interval = replyTimeout
 		} else if !c.exit.wasStuck && stall.Measure() >= c.stuckTimeout && !isHeld(c.options.StateDirectory, c.member) {
 			c.logger.Error("killing a process that is stuck or stopped", "pid", process.pid, "timeout", c.stuckTimeout.String())
+			c.exit.wasStuck, c.exit.wasStopped = true, isStopped(process.pid)
 			process.signal(syscall.SIGKILL)
-			c.exit.wasStuck = true
 		}
 	}
 }

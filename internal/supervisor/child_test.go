@@ -103,7 +103,7 @@ func TestCrashRecordOutlivesAProcessor(t *testing.T) {
 
 func TestProcessorLearnsWhetherItsPredecessorWasKilledFromOutside(t *testing.T) {
 	t.Parallel()
-	for exit, expected := range map[string]string{"kill -KILL $$": "true", "exit 2": "false", "exec sleep 60": "false"} {
+	for exit, expected := range map[string]string{"kill -KILL $$": "true", "kill -STOP $$": "true", "exit 2": "false", "exec sleep 60": "false"} {
 		t.Run(exit, func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()

@@ -3,6 +3,8 @@ package supervisor
 import (
 	"os"
 	"strings"
+
+	"github.com/prometheus/procfs"
 )
 
 // externalKillVariable holds exitCause.isExternal for the previous process of a processor.
@@ -11,8 +13,9 @@ const externalKillVariable = "NSFR_FOLLOWS_EXTERNAL_KILL"
 // exitCause tells a SIGKILL from outside the router from one that the process has
 // caused, by a hang or by its use of memory.
 type exitCause struct {
-	// wasStuck is set if the supervisor has killed the process.
-	wasStuck bool
+	// wasStuck is set if the supervisor has killed the process, and wasStopped too if a signal
+	// or a debugger had stopped it, which the process cannot have caused.
+	wasStuck, wasStopped bool
 	// oomKillCounts has the last two samples of the kernel's counter, the older one first.
 	// The newer one may follow the kill, since a process takes time to exit.
 	oomKillCounts [2]string
@@ -33,6 +36,15 @@ func (c *child) sampleOOMKills() (mayHaveKilled bool) {
 		c.exit.oomKillCounts[0] = count
 	}
 	return count == "" || count != counts[0]
+}
+
+func isStopped(pid int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	status, err := process.Stat()
+	return err == nil && strings.EqualFold(status.State, "T")
 }
 
 // FollowsExternalKill reports whether this processor replaces a process that was killed
