@@ -32,7 +32,10 @@ func (n *neighbor) runSweep(family route.Family, sweep func()) {
 	if hasExpired {
 		n.routes.MarkExpired(family)
 	}
-	if sweep(); hasExpired {
+	if sweep(); !n.active.takeover.isComplete(family) {
+		n.routes.RemoveLoadedBackups(family)
+	}
+	if hasExpired {
 		go n.active.confirmExpiry()
 	}
 }

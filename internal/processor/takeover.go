@@ -195,11 +195,13 @@ func (t *takeover) applyActions(family route.Family, actions recovery.Actions, n
 	for _, source := range actions.Idle {
 		neighbors[source].abandonMarker(family, "the neighbor lacks graceful restart and its transfer is idle")
 	}
-	if actions.SelectAll {
+	if actions.Complete {
+		t.active.rib.SelectAll(family)
+	} else if actions.SelectAll {
 		t.active.rib.SelectResolved(family)
 	}
-	if actions.ReplaceUnresolved {
-		t.active.rib.SelectAll(family)
+	for _, source := range actions.ReplaceUnresolved {
+		neighbors[source].routes.ReplaceUnresolved(family)
 	}
 	t.active.rib.HoldWithdrawals(family, actions.HoldWithdrawals && !failpoint.IsEnabled("release-withdrawals-early"))
 	if actions.Complete {

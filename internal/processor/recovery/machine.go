@@ -78,9 +78,10 @@ type Actions struct {
 	// without the capability whose transfer has ended. The caller sweeps both
 	// kinds and steps again.
 	Expired, Idle []route.SourceID
-	// SelectAll is set in the one step at which full selection must run. The
-	// unresolved entries stay until the one step with ReplaceUnresolved.
-	SelectAll, ReplaceUnresolved bool
+	// SelectAll is set in the one step at which full selection must run. The unresolved
+	// entries of a neighbor stay until the one step at which ReplaceUnresolved lists it.
+	SelectAll         bool
+	ReplaceUnresolved []route.SourceID
 	// HoldWithdrawals is set while a pending transfer may still bring a
 	// replacement for a lost route.
 	HoldWithdrawals bool
@@ -112,6 +113,7 @@ type transfer struct {
 	connectedAt            time.Time
 	initialUnresolvedCount int
 	queriedAt              time.Time
+	isReplaced             bool
 }
 
 // Machine is the recovery state of one address family.
@@ -121,7 +123,6 @@ type Machine struct {
 	stallTimeout        time.Duration
 	pending             map[route.SourceID]*transfer
 	selected            bool
-	hasReplaced         bool
 	defersAdvertisement bool
 }
 
@@ -194,8 +195,7 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	actions.Complete = len(m.pending) == 0
 	actions.SelectAll = !m.selected && (!slices.ContainsFunc(awaited, m.blocksSelection) || nearDeadline)
 	m.selected = m.selected || actions.SelectAll
-	actions.ReplaceUnresolved = !m.hasReplaced && m.mustReplaceUnresolved(now, awaited)
-	m.hasReplaced = m.hasReplaced || actions.ReplaceUnresolved
+	actions.ReplaceUnresolved = m.takeReplacements(now, awaited)
 	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
 	var blocked []route.SourceID
 	for _, neighbor := range neighbors {
@@ -214,19 +214,22 @@ func (m *Machine) blocksSelection(neighbor Observation) bool {
 	return !m.defersAdvertisement || !neighbor.Established || !neighbor.Restarting
 }
 
-// mustReplaceUnresolved reports whether some unresolved entries will not be resent in
-// time, and their alternatives can wait no longer. Only an advancing transfer is awaited after selectionTime.
-func (m *Machine) mustReplaceUnresolved(now time.Time, awaited []Observation) bool {
+// takeReplacements returns the neighbors whose unresolved entries will not be resent in time,
+// and whose alternatives can wait no longer. Only an advancing transfer is awaited after selectionTime.
+func (m *Machine) takeReplacements(now time.Time, awaited []Observation) (sources []route.SourceID) {
 	margin := minReplacementMargin
 	for _, neighbor := range awaited {
 		margin += time.Duration(neighbor.UnresolvedCount) * replacementTime
 	}
-	return slices.ContainsFunc(awaited, func(neighbor Observation) bool {
+	for _, neighbor := range awaited {
 		t := m.pending[neighbor.Source]
 		isAdvancing := neighbor.Established && now.Sub(t.advancedAt) < minReplacementMargin
-		return neighbor.UnresolvedCount > 0 && !now.Before(t.selectionTime) &&
-			(!isAdvancing || t.Deadline.Sub(now) <= margin) && !t.isOnSchedule(now, neighbor)
-	})
+		if !t.isReplaced && neighbor.UnresolvedCount > 0 && !now.Before(t.selectionTime) &&
+			(!isAdvancing || t.Deadline.Sub(now) <= margin) && !t.isOnSchedule(now, neighbor) {
+			t.isReplaced, sources = true, append(sources, neighbor.Source)
+		}
+	}
+	return sources
 }
 
 // takeQueries returns the restarting sources for which another restarting neighbor, one of blocked,

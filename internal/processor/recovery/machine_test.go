@@ -61,7 +61,7 @@ func TestMissingMarkerEndsByDeadline(t *testing.T) {
 	f.neighbors[1].Established = false
 	f.assertStep(9, Actions{HoldWithdrawals: true})
 	f.assertStep(10, Actions{})
-	f.assertStep(110, Actions{SelectAll: true, ReplaceUnresolved: true})
+	f.assertStep(110, Actions{SelectAll: true, ReplaceUnresolved: sources{1}})
 	f.assertStep(119, Actions{})
 	f.assertStep(120, Actions{Expired: sources{1}})
 	f.neighbors[1].Finished = true
@@ -73,14 +73,14 @@ func TestLateTakeoverLeavesHalfOfItsTimeToTheTables(t *testing.T) {
 	f.machine = NewMachine(crashTime.Add(114*time.Second), gracePeriod, f.machine.GetPending())
 	f.assertStep(114, Actions{HoldWithdrawals: true})
 	f.assertStep(116, Actions{HoldWithdrawals: true})
-	f.assertStep(117, Actions{SelectAll: true, ReplaceUnresolved: true})
+	f.assertStep(117, Actions{SelectAll: true, ReplaceUnresolved: sources{0, 1}})
 }
 
 func TestEndOfRIBFollowsEarlySelectionThatResolvesEverything(t *testing.T) {
 	f := newFixture(t, 2)
 	f.neighbors[0].Finished = true
 	f.neighbors[1].Established = false
-	f.assertStep(110, Actions{SelectAll: true, ReplaceUnresolved: true})
+	f.assertStep(110, Actions{SelectAll: true, ReplaceUnresolved: sources{1}})
 	f.neighbors[1].UnresolvedCount = 0
 	f.assertStep(111, Actions{EndOfRIB: sources{0}})
 }
@@ -136,7 +136,15 @@ func TestUnresolvedEntriesStayWhileTheirTransferIsOnSchedule(t *testing.T) {
 	f.assertStep(114, Actions{HoldWithdrawals: true, EndOfRIB: sources{0}})
 	f.neighbors[0].UnresolvedCount = 300_000
 	f.assertStep(117, Actions{SelectAll: true, EndOfRIB: sources{0}})
-	f.assertStep(118, Actions{ReplaceUnresolved: true, EndOfRIB: sources{0}})
+	f.assertStep(118, Actions{ReplaceUnresolved: sources{0}, EndOfRIB: sources{0}})
+}
+
+func TestAbsentNeighborMovesNoEntryOfATransferOnSchedule(t *testing.T) {
+	f := newFixture(t, 2)
+	f.neighbors[0].UnresolvedCount, f.neighbors[1].Established = 1000, false
+	f.machine.Step(crashTime, f.neighbors)
+	f.neighbors[0].UnresolvedCount = 10
+	f.assertStep(110, Actions{SelectAll: true, ReplaceUnresolved: sources{1}})
 }
 
 func TestTransferIsNotIdleDuringTheOtherFamilyOrAnImport(t *testing.T) {

@@ -91,21 +91,7 @@ func (n *Neighbor) Flush(family route.Family) {
 // programStaleMarks does nothing unless in.publishesMarks is set. The caller
 // holds the selection lock.
 func (in *adjRIBIn) programStaleMarks() {
-	t := in.table
-	var changes []route.Change
-	for ids := range slices.Chunk(in.findUnmarkedEntries(), selectionBatchSize) {
-		changes = changes[:0]
-		t.mutex.Lock()
-		for _, id := range ids {
-			t.states.At(id).entry.Stale = true
-			changes = append(changes, t.getChange(id))
-		}
-		if t.mirror != nil {
-			t.mirror.uncompared.AddAll(ids)
-		}
-		t.mutex.Unlock()
-		t.rib.publisher.program(t, changes, nil)
-	}
+	in.table.programEntries(in.findUnmarkedEntries(), func(entry *route.Entry) { entry.Stale = true })
 }
 
 func (in *adjRIBIn) findUnmarkedEntries() (ids []uint32) {
