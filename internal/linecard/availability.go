@@ -21,6 +21,7 @@ const (
 
 // A card may lack the FIB stream that others have for detachedTimeout while the processor
 // has no connection to it. With one, a slow transfer may last for unprogrammedTimeout.
+// Neither counts the time in which the card or the processor lacks a CPU.
 const (
 	detachedTimeout     = 5 * time.Second
 	unprogrammedTimeout = 30 * time.Second
@@ -36,6 +37,8 @@ type availabilityInput struct {
 	isReconciled bool
 	// isAttached tells whether a processor is connected, perhaps to send those.
 	isAttached bool
+	// starvedTime is redundancy.Node.GetStarvedTime of the processor of view.Epoch.
+	starvedTime time.Duration
 	// liveCards holds the other cards with which it exchanges heartbeats, and silentCards the rest.
 	liveCards, silentCards fabric.MemberSet
 	probes                 dataplane.FabricStatus
@@ -73,7 +76,10 @@ type availability struct {
 	// reason is empty while the card is in service.
 	reason string
 	// Each deadline is set while its condition holds.
-	cutOff, behind, detached, unprogrammed, noPacketPath conditionDeadline
+	cutOff, behind, noPacketPath conditionDeadline
+	// These two are on a clock that is behind by the starvedTime of epoch.
+	detached, unprogrammed conditionDeadline
+	epoch                  fabric.Epoch
 }
 
 // conditionDeadline is the time from which a lasting condition counts, or zero.
@@ -101,8 +107,12 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 	isBehind = isBehind && (input.probes.Programmed != 0 || input.getForwardingCards() == 0)
 	isCutOff := a.cutOff.update(input.isCutOff(), cutOffDelay, now) || input.isCutOff() && !a.isInService()
 	lacksStream := !input.isReconciled && input.probes.Programmed != 0
-	isDetached := a.detached.update(lacksStream && !input.isAttached, detachedTimeout, now)
-	isUnprogrammed := a.unprogrammed.update(lacksStream, unprogrammedTimeout, now)
+	if view.Epoch != a.epoch {
+		a.epoch, a.detached, a.unprogrammed = view.Epoch, 0, 0
+	}
+	runningTime := now.Add(-input.starvedTime)
+	isDetached := a.detached.update(lacksStream && !input.isAttached, detachedTimeout, runningTime)
+	isUnprogrammed := a.unprogrammed.update(lacksStream, unprogrammedTimeout, runningTime)
 	// Of only two cards, neither can tell that the fault is its own.
 	hasNoPacketPath := a.noPacketPath.update(input.liveCards.Len() > 1 && input.getForwardingCards() == 0, cardlink.CutOffTimeout, now)
 	switch {
@@ -119,9 +129,14 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 	case !a.isInService():
 		a.reason = reasonStarting
 	}
-	for _, deadline := range [...]conditionDeadline{a.cutOff, a.behind, a.detached, a.unprogrammed, a.noPacketPath} {
+	for _, deadline := range [...]conditionDeadline{a.cutOff, a.behind, a.noPacketPath} {
 		if monotonic.Time(deadline) > now {
 			next = monotonic.GetEarlierDeadline(next, monotonic.Time(deadline))
+		}
+	}
+	for _, deadline := range [...]conditionDeadline{a.detached, a.unprogrammed} {
+		if monotonic.Time(deadline) > runningTime {
+			next = monotonic.GetEarlierDeadline(next, monotonic.Time(deadline).Add(input.starvedTime))
 		}
 	}
 	return next

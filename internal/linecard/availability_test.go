@@ -26,6 +26,8 @@ func TestAvailability(t *testing.T) {
 	newCut := func(liveCards, cut fabric.MemberSet) availabilityInput {
 		return availabilityInput{view: live.view, isReconciled: true, liveCards: liveCards, probes: dataplane.FabricStatus{Cut: cut}}
 	}
+	starved, nextEpoch := unprogrammed, unprogrammed
+	starved.starvedTime, nextEpoch.view.Epoch.Counter = time.Hour, 2
 	machine, now := availability{reason: reasonStarting}, monotonic.Time(1)
 	for _, step := range []struct {
 		name           string
@@ -49,6 +51,13 @@ func TestAvailability(t *testing.T) {
 		{"reconciled", 0, reconciled, "", false},
 		{"only this card loses the FIB stream", 0, unprogrammed, "", true},
 		{"the stream stays lost", detachedTimeout, unprogrammed, reasonUnprogrammed, true},
+		{"the stream returns", 0, reconciled, "", false},
+		{"it is lost again", 0, unprogrammed, "", true},
+		{"the processor lacks CPU time", time.Hour + detachedTimeout - 1, starved, "", true},
+		{"it has had enough", 1, starved, reasonUnprogrammed, true},
+		{"the stream returns", 0, reconciled, "", false},
+		{"it is lost under a starved processor", 0, starved, "", true},
+		{"a successor has another clock", 0, nextEpoch, "", true},
 		{"the stream returns", 0, reconciled, "", false},
 		{"a slow restore begins", 0, restoring, "", true},
 		{"it lasts", unprogrammedTimeout - 1, restoring, "", true},

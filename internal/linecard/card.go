@@ -61,6 +61,8 @@ type card struct {
 	relay    *relay.Relay
 	// setStandbyTimeout is the node's method, which only the control loop may call.
 	setStandbyTimeout func(time.Duration)
+	// getStarvedTime is the node's method.
+	getStarvedTime func(fabric.Member) time.Duration
 
 	// The inputs of the control loop.
 	view           atomic.Pointer[redundancy.View]
@@ -93,7 +95,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	c.setStandbyTimeout = node.SetStandbyTimeout
+	c.setStandbyTimeout, c.getStarvedTime = node.SetStandbyTimeout, node.GetStarvedTime
 	serverOptions := api.ServerOptions{
 		Chassis: options.Chassis, Member: c.endpoint.Self(), Credentials: options.Credentials, Logger: options.Logger,
 	}
@@ -116,6 +118,7 @@ func openCard(options Options) (*card, error) {
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
 		relay: relay.New(endpoint, options.Logger), wakeup: wait.NewSignal(),
 		availability: availability{reason: reasonStarting}, setStandbyTimeout: func(time.Duration) {},
+		getStarvedTime: func(fabric.Member) time.Duration { return 0 },
 	}
 	c.view.Store(&redundancy.View{})
 	c.fastPath, err = openFastPath(dataplane.Options{

@@ -56,6 +56,8 @@ type link struct {
 
 	CardState
 	unreachable bool
+	// disconnectTime is getRunningTime at the end of the last connection.
+	disconnectTime time.Duration
 	// lastPorts is the last Ports that was not empty. A card that has restarted gets it back.
 	lastPorts []PortState
 	// disconnect ends the current connection attempt.
@@ -107,7 +109,9 @@ func (l *link) run() {
 		l.update(func() {
 			l.source, l.streaming, l.queue, l.queueSize = nil, false, nil, 0
 			l.Synchronized, l.Retained, l.awaitsSweep = false, Retained{}, false
-			if err != nil && isCutOff.Load() {
+			if err == nil {
+				l.disconnectTime = l.getRunningTime()
+			} else if isCutOff.Load() && l.getRunningTime()-l.disconnectTime >= CutOffTimeout {
 				l.markLost(err)
 			}
 		})
@@ -294,6 +298,11 @@ func (l *link) enqueue(frame frame) {
 	if l.queueSize > maxJournalSize && !l.Synchronized {
 		l.disconnect(errBacklog)
 	}
+}
+
+// getRunningTime returns the time in this epoch in which neither end has lacked a CPU, plus a constant.
+func (l *link) getRunningTime() time.Duration {
+	return time.Since(l.programmer.startTime) - l.programmer.getStarvedTime(l.member)
 }
 
 // canBeProgrammed reports whether waiting for the card can succeed.

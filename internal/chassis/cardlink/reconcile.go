@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"slices"
@@ -127,12 +126,14 @@ func (l *link) startStreaming() {
 type progressWriter struct{ connection net.Conn }
 
 func (w progressWriter) Write(data []byte) (total int, err error) {
+	timer := wait.WatchConnection(w.connection, stalledConnectionTimeout)
+	defer timer.Stop()
 	for chunk := range slices.Chunk(data, streamBufferSize) {
-		deadlineErr := w.connection.SetWriteDeadline(time.Now().Add(stalledConnectionTimeout))
 		count, err := w.connection.Write(chunk)
-		if total += count; err != nil || deadlineErr != nil {
-			return total, errors.Join(err, deadlineErr)
+		if total += count; err != nil {
+			return total, err
 		}
+		timer.Reset(stalledConnectionTimeout)
 	}
-	return total, w.connection.SetWriteDeadline(time.Time{})
+	return total, nil
 }

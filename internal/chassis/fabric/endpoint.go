@@ -81,8 +81,14 @@ func (e *Endpoint) enableTLS(credentials Credentials, dialer *net.Dialer) error 
 	if err != nil {
 		return err
 	}
-	e.dial = (&tls.Dialer{NetDialer: dialer, Config: clientConfig}).DialContext
-	e.listener = tls.NewListener(e.listener, serverConfig)
+	e.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := dialer.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return tls.Client(&keepaliveFilter{Conn: socket}, clientConfig), nil // The hello starts the handshake.
+	}
+	e.listener = tls.NewListener(keepaliveListener{e.listener}, serverConfig)
 	return nil
 }
 

@@ -1,26 +1,24 @@
 package fabric
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/tcp"
 )
 
 // GetReceiveSilence returns the time since the kernel last received data on a
 // connection of an Endpoint, whether or not that data has been read.
 func GetReceiveSilence(connection net.Conn) (time.Duration, error) {
-	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
-		connection = encrypted.NetConn()
-	}
-	tcp, isTCP := connection.(*net.TCPConn)
+	socket, isTCP := tcp.Unwrap(connection).(*net.TCPConn)
 	if !isTCP {
 		return 0, fmt.Errorf("connection has type %T, expected TCP", connection)
 	}
-	raw, err := tcp.SyscallConn()
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return 0, err
 	}

@@ -37,7 +37,7 @@ type Options struct {
 	// before the node votes for a new epoch, so a card fences the previous epoch
 	// in it. It runs under the node's lock: it must not block or call the node.
 	OnView func(View)
-	// HeartbeatSender, if set, writes to the links that have no TLS.
+	// HeartbeatSender, if set, keeps the links open while this process waits for a CPU.
 	HeartbeatSender *heartbeat.Sender
 	// AnnouncesExit is set if the process exits after Run. Its links close before the
 	// others can see that exit, so an active processor tells them first.

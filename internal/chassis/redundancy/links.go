@@ -83,6 +83,13 @@ func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
 		n.links[member] = current
 		n.machine.Connect(member)
 	})
+	fabric.HandleKeepalives(connection, func() {
+		n.update(func() {
+			if n.links[member] == current {
+				n.machine.NoteInput(member)
+			}
+		})
+	})
 
 	reader, buffer := bufio.NewReaderSize(tcp.WrapRaw(connection), linkBufferSize), make([]byte, frameSize)
 	for ctx.Err() == nil {
@@ -96,6 +103,7 @@ func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
 				n.machine.Disconnect(member)
 			default:
 				current.notifierID = notifierID
+				n.starvation[member].recordMessage(message.Stamp.Time, time.Now())
 				n.watchExit(member, notifierID)
 				n.machine.Receive(member, &message)
 			}
@@ -108,6 +116,7 @@ func (n *Node) closeLink(member fabric.Member) {
 	if n.links[member] != nil {
 		n.links[member].close()
 		n.links[member] = nil
+		n.starvation[member].recordClose(time.Now())
 	}
 }
 

@@ -44,6 +44,8 @@ type Node struct {
 	logger   *slog.Logger
 	voteFile *voteFile
 	watchdog watchdog.Watchdog
+	// starvation is indexed by member.
+	starvation []starvationClock
 	// ctx ends when Run stops, and tasks counts the goroutines that Run awaits.
 	ctx   context.Context
 	stop  context.CancelCauseFunc
@@ -77,6 +79,7 @@ func NewNode(options Options) (*Node, error) {
 	node := &Node{
 		options: options, endpoint: options.Endpoint, logger: options.Logger,
 		links: make([]*link, options.Endpoint.MemberCount()), waiters: map[*waiter]struct{}{},
+		starvation: make([]starvationClock, options.Endpoint.MemberCount()),
 	}
 	if node.logger == nil {
 		node.logger = slog.Default()

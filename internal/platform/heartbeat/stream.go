@@ -36,10 +36,19 @@ type Stream struct {
 // Send writes data unless the socket is full, so a peer that does not read blocks
 // nobody. The caller serializes its calls of Send and Close.
 func (s *Stream) Send(data []byte) {
-	next := &frame{createdAt: monotonic.Now(), size: len(data)}
-	copy(next.data[:len(data)], data)
+	next := newFrame(data)
 	s.write(next)
 	s.latest.Replace(next)
+}
+
+// SetRepetition is Send for a caller that writes to the connection itself: data is
+// written only as a repetition.
+func (s *Stream) SetRepetition(data []byte) { s.latest.Replace(newFrame(data)) }
+
+func newFrame(data []byte) *frame {
+	next := &frame{createdAt: monotonic.Now(), size: len(data)}
+	copy(next.data[:len(data)], data)
+	return next
 }
 
 // Close ends all writes. Call it once.

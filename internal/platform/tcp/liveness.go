@@ -1,7 +1,6 @@
 package tcp
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -13,8 +12,8 @@ import (
 // Unwrap returns the connection beneath TLS. Unlike a TLS connection, it closes
 // without waiting for the peer.
 func Unwrap(connection net.Conn) net.Conn {
-	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
-		return encrypted.NetConn()
+	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
+		return Unwrap(wrapper.NetConn())
 	}
 	return connection
 }

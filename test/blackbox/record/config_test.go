@@ -35,6 +35,7 @@ type neighborSettings struct {
 
 // settings is the variable part of the router's config.
 type settings struct {
+	FabricAddress   string
 	Marker          string
 	IsNonstop       bool
 	HasStaticRoutes bool
@@ -113,10 +114,14 @@ func (r *router) renderConfig(current settings) string {
 			}
 		}
 	}
+	chassis := fields{"card_count": cardCount, "fabric_paths": paths}
+	if current.FabricAddress != "" {
+		chassis = fields{"card_count": cardCount, "fabric": fmt.Sprintf("%s:%d", current.FabricAddress, fabricPort)}
+	}
 	neighbors[0]["description"] = "marker " + current.Marker
 	config := fields{
 		"as": routerAS, "router_id": "192.0.2.1", "ports": ports, "neighbors": neighbors,
-		"chassis":      fields{"card_count": cardCount, "fabric_paths": paths},
+		"chassis":      chassis,
 		"bgp":          fields{"grace_period": r.gracePeriod.String(), "nonstop_routing": current.IsNonstop},
 		"prefix_lists": fields{"filtered": []string{"10.0.0.0/16 le 32", "2001:db8:4000::/52 le 128"}},
 		"policies": fields{
