@@ -17,6 +17,7 @@ The testers named here are models. A lead was seen once or found by reading. The
 | There is no retry without capabilities. Wrong MP_REACH flags reset no session. | Real, and fixed |
 | The death of an adopted or stopped processor is blamed on an UPDATE. | Real for a stopped one, and fixed. Not reproduced for an adopted one, whose replacement gets another crash record. |
 | Four cuts between cards make a detour loop. | Real, and fixed |
+| A broken relay ends a session. Large socket buffers overflow a card's input log. | Real, and fixed |
 | One card kill counts two flaps. | Not reproduced in 44 kills and 12 pauses |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
@@ -31,7 +32,6 @@ that also changes neighbors or local routes would mix the two configs.
 ## Leads without a verdict
 
 - A `--confirmed` commit does not wait for the standby to compile it, so a takeover just after a large one relies on the cards' wait.
-- On a fabric outside loopback, large socket buffers could let a card's input log overflow while `ready` is true.
 - A successor defers its advertisements after an unrelated commit that its predecessor never applied.
 - A promotion can wait for the standby's first pass over a costly export policy.
 - The limit of best-path bytes does not interrupt the reselection after a commit. A card that stalls in its copy could block import.

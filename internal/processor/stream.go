@@ -54,6 +54,8 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	parameters.SettingsHash = s.negotiated.SettingsHash
 	if s.negotiated.GracefulRestart {
 		parameters.RevocationOpen = s.neighbor.open.Load().Append(nil)
+	} else {
+		s.relay.KeepFullOutput()
 	}
 	if _, err := writer.Write(cardlink.AppendSessionParameters(nil, parameters)); err != nil {
 		return err

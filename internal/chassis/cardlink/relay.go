@@ -39,6 +39,8 @@ const (
 	RelayInspect
 	// RelayProbe tests whether the neighbor's host is reachable.
 	RelayProbe
+	// RelayResume replaces the broken fabric connection of an established relay within its epoch.
+	RelayResume
 	// RelayReadInput asks for the retained input of a connection, which may have ended.
 	// That follows the answer, whose Inspection has only a State.
 	RelayReadInput
@@ -84,7 +86,7 @@ type RelayRequest struct {
 	Neighbor netip.Addr
 	Action   RelayAction  `json:",omitempty"`
 	ID       ConnectionID `json:",omitempty"`
-	// InputOffset is where the input of RelayContinue or RelayReadInput starts.
+	// InputOffset is where the input of RelayContinue, RelayResume or RelayReadInput starts.
 	InputOffset uint64 `json:",omitempty"`
 	// Notification is the last message of RelayTerminate, or empty.
 	Notification []byte `json:",omitempty"`
@@ -107,6 +109,8 @@ type RelayStatus struct {
 	Watermark []byte `json:",omitempty"`
 	// BFDFailureCount is PortState.CountBFDFailures before a new connection or an Inspection.
 	BFDFailureCount uint64 `json:",omitempty"`
+	// OutputOffset answers RelayResume. It counts the bytes that the card has accepted in this epoch.
+	OutputOffset uint64 `json:",omitempty"`
 	// These two answer RelayProbe. IsLinkDead is set for a silent host that has answered while BFD was Up.
 	IsProbeAnswered, IsLinkDead bool `json:",omitempty"`
 	// Inspection is set in the answer to RelayInspect.
@@ -119,15 +123,28 @@ type RelayConn struct {
 	// Status is the card's state at the start of the relay.
 	Status RelayStatus
 
-	endpoint *fabric.Endpoint
-	card     fabric.Member
-	request  RelayRequest
-	unread   []byte
+	endpoint  *fabric.Endpoint
+	card      fabric.Member
+	request   RelayRequest
+	unread    []byte
+	resumable *resumableConn
+}
+
+// WrapRelaySocket prepares either end of a relay. The bytes in its buffers count against
+// MaxRetainedInput and FullResendSize, so the kernel must not enlarge them.
+func WrapRelaySocket(connection net.Conn) net.Conn {
+	tcp.LimitBuffers(connection)
+	return tcp.WrapRaw(connection)
 }
 
 // NewRelayConn returns the relay that request and its answer have started on connection.
 func NewRelayConn(connection net.Conn, endpoint *fabric.Endpoint, card fabric.Member, request RelayRequest, status RelayStatus) *RelayConn {
-	return &RelayConn{Conn: tcp.WrapRaw(connection), Status: status, endpoint: endpoint, card: card, request: request}
+	resumable := &resumableConn{Conn: connection, current: WrapRelaySocket(connection), replaced: make(chan struct{}), inputOffset: request.InputOffset, resendSize: minResendSize}
+	resumable.ctx, resumable.cancel = context.WithCancel(context.Background())
+	resumable.resume = func(ctx context.Context, inputOffset uint64) (net.Conn, RelayStatus, error) {
+		return SendRelayRequest(ctx, endpoint, card, RelayRequest{Epoch: request.Epoch, Neighbor: request.Neighbor, Action: RelayResume, ID: status.ID, InputOffset: inputOffset})
+	}
+	return &RelayConn{Conn: resumable, resumable: resumable, Status: status, endpoint: endpoint, card: card, request: request}
 }
 
 // Unread puts input, which it keeps, before the bytes that have not been read yet.

@@ -88,10 +88,13 @@ type attachment struct {
 	socket net.Conn
 	// ready is closed once the answer and the retained input have been written.
 	ready chan struct{}
+	// connection.mutex guards these two. outputOffset is that of cardlink.RelayStatus.
+	outputOffset uint64
+	isBroken     bool
 }
 
 func newAttachment(processorSide net.Conn) *attachment {
-	return &attachment{Conn: tcp.WrapRaw(processorSide), socket: processorSide, ready: make(chan struct{})}
+	return &attachment{Conn: cardlink.WrapRelaySocket(processorSide), socket: processorSide, ready: make(chan struct{})}
 }
 
 func newConnection(neighbor Neighbor, neighborSide *net.TCPConn) *connection {
@@ -198,7 +201,7 @@ func (c *connection) dropAttachment() {
 func (c *connection) abortIfDetached() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.attached == nil && !c.isEnding {
+	if (c.attached == nil || c.attached.isBroken) && !c.isEnding {
 		c.endWithoutProcessor()
 	}
 }

@@ -26,7 +26,7 @@ func (c *connection) applyTerm(epoch fabric.Epoch, isLive bool) {
 	defer c.mutex.Unlock()
 	switch {
 	case c.attached == nil:
-	case epoch != c.epoch:
+	case epoch != c.epoch, !isLive && c.attached.isBroken:
 		c.detach()
 	case isLive:
 		c.endSilence()

@@ -18,6 +18,8 @@ type inputLog struct {
 	// tail takes the place of retained while isRetaining is clear. It covers the message that
 	// the processor may have received in part, with which a retention starts.
 	tail []byte
+	// tailSize may raise minTailSize.
+	tailSize int
 }
 
 const minTailSize = bgp.MaxExtendedMessageLength
@@ -36,9 +38,10 @@ func (l *inputLog) append(input []byte) {
 
 // appendTail keeps at least minTailSize bytes, and reuses its memory.
 func (l *inputLog) appendTail(input []byte) {
-	input = input[max(len(input)-minTailSize, 0):]
-	if len(l.tail)+len(input) >= 2*minTailSize {
-		l.tail = append(l.tail[:0], l.tail[len(l.tail)+len(input)-minTailSize:]...)
+	size := max(l.tailSize, minTailSize)
+	input = input[max(len(input)-size, 0):]
+	if len(l.tail)+len(input) >= 2*size {
+		l.tail = append(l.tail[:0], l.tail[len(l.tail)+len(input)-size:]...)
 	}
 	l.tail = append(l.tail, input...)
 }

@@ -41,7 +41,7 @@ func (c *connection) relayOutput(sender *attachment) {
 	c.mutex.Lock()
 	isAttached, isEstablished := c.attached == sender, c.parameters != nil
 	if isAttached && isEstablished {
-		c.detach()
+		c.awaitResumption()
 	}
 	c.mutex.Unlock()
 	if isAttached && !isEstablished {
@@ -113,12 +113,14 @@ func (c *connection) acceptOutput(sender *attachment, parsed parsedOutput) bool 
 	if c.attached != sender {
 		return false
 	}
-	c.lastAcceptTime = time.Now()
+	c.lastAcceptTime, sender.outputOffset = time.Now(), sender.outputOffset+uint64(parsed.size)
 	if parsed.watermark != nil {
 		c.watermark = parsed.watermark
 	}
 	if parsed.parameters != nil && c.parameters == nil {
-		c.parameters = parsed.parameters
+		if c.parameters = parsed.parameters; !c.parameters.GracefulRestart {
+			c.input.tailSize = cardlink.FullResendSize
+		}
 		_ = configureConn(c.neighborSide, socket.reserveSendBuffer)
 		c.history.recordEstablishment(c, c.parameters.MayRestart)
 		_ = tcp.SetDeliveryTimeout(c.neighborSide, max(minSendHoldTime, 2*c.parameters.HoldTime)) // It fails only on a closed socket.

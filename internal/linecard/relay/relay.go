@@ -12,6 +12,8 @@
 // continue it. Any other is reset, which the neighbor sees as the start of a graceful
 // restart. A connection that arrives while no processor is active is held for the next.
 //
+// A live processor whose fabric connection has merely broken resumes the relay on a new one.
+//
 // Each connection has one goroutine for its input, one for the output of each
 // processor, and one for late KEEPALIVEs.
 package relay

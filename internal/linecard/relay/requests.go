@@ -30,6 +30,8 @@ func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
 		err = r.serveTerminate(processorSide, request)
 	case request.Action == cardlink.RelayInspect:
 		err = r.serveInspect(processorSide, request)
+	case request.Action == cardlink.RelayResume:
+		err = r.serveResume(processorSide, request)
 	case request.Action == cardlink.RelayProbe:
 		err = r.serveProbe(processorSide, request)
 	case request.Action == cardlink.RelayReadInput:
@@ -82,16 +84,23 @@ func (r *Relay) findConnection(request cardlink.RelayRequest) (*connection, erro
 }
 
 func (r *Relay) serveContinue(processorSide net.Conn, request cardlink.RelayRequest) error {
+	next := newAttachment(processorSide)
+	return r.serveAttachment(next, request, func(c *connection) (cardlink.RelayStatus, []byte, error) {
+		return c.continueWith(next, request.Epoch, request.InputOffset)
+	})
+}
+
+// serveAttachment relays a connection over next. attach returns the answer and the input that follows it.
+func (r *Relay) serveAttachment(next *attachment, request cardlink.RelayRequest, attach func(*connection) (cardlink.RelayStatus, []byte, error)) error {
 	var c *connection
 	var status cardlink.RelayStatus
 	var input []byte
-	next := newAttachment(processorSide)
 	err := r.runWhenGranted(request, func(isGranted bool) (isDone bool, err error) {
 		if !isGranted {
 			return false, nil
 		}
 		if c, err = r.findConnection(request); err == nil {
-			status, input, err = c.continueWith(next, request.Epoch, request.InputOffset)
+			status, input, err = attach(c)
 		}
 		return true, err
 	})
@@ -99,7 +108,7 @@ func (r *Relay) serveContinue(processorSide net.Conn, request cardlink.RelayRequ
 		return err
 	}
 	// A failed write also fails the next read of relayOutput, which detaches c.
-	_ = cardlink.AnswerRelayRequest(processorSide, status, nil)
+	_ = cardlink.AnswerRelayRequest(next.socket, status, nil)
 	go c.relayOutput(next)
 	_, _ = next.Write(input)
 	close(next.ready)

@@ -11,6 +11,7 @@
 package tcp
 
 import (
+	"net"
 	"net/netip"
 	"syscall"
 
@@ -34,4 +35,11 @@ func SelectForLoopback(_, address string, raw syscall.RawConn) error {
 		_ = unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes)
 		_ = unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes)
 	})
+}
+
+// LimitBuffers gives connection, which may be TLS, the fixed buffers of loopback on any network.
+func LimitBuffers(connection net.Conn) {
+	if socket, isTCP := Unwrap(connection).(*net.TCPConn); isTCP {
+		_, _ = socket.SetReadBuffer(bufferBytes), socket.SetWriteBuffer(bufferBytes) // They fail only on a closed socket.
+	}
 }

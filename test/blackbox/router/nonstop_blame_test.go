@@ -9,13 +9,8 @@ import (
 	"time"
 )
 
-// checkBlameAfterThirdDeath crashes two processors while they import one slow, harmless UPDATE, which makes it
-// a suspect. The third, which applies it alone, gets signal. Its neighbor must not be held down for that.
-func checkBlameAfterThirdDeath(t *testing.T, signal syscall.Signal, isAdopted bool) {
-	r := newRouter(t)
-	r.setNonstopRouting(false)
-	r.setGracePeriod(120 * time.Second)
-	source := r.addSpeaker(64501, speakerOptions{hasExtendedMessage: true, isOffline: true})
+// configureSlowImport gives source an import policy, and returns attributes for which that takes a large part of a second.
+func (r *router) configureSlowImport(source *speaker) attributeSet {
 	var terms []fields
 	for index := range 3500 {
 		terms = append(terms, fields{"match": fields{"as_path": fmt.Sprintf("_%d_", 200_001+index)}, "action": "reject"})
@@ -25,7 +20,17 @@ func checkBlameAfterThirdDeath(t *testing.T, signal syscall.Signal, isAdopted bo
 	for index := range 15000 {
 		path = append(path, uint32(300_000+index))
 	}
-	source.announceRoutes(source.buildAttributes(afiIPv4, path...), generatePrefixes(0, 1)...)
+	return source.buildAttributes(afiIPv4, path...)
+}
+
+// checkBlameAfterThirdDeath crashes two processors while they import one slow, harmless UPDATE, which makes it
+// a suspect. The third, which applies it alone, gets signal. Its neighbor must not be held down for that.
+func checkBlameAfterThirdDeath(t *testing.T, signal syscall.Signal, isAdopted bool) {
+	r := newRouter(t)
+	r.setNonstopRouting(false)
+	r.setGracePeriod(120 * time.Second)
+	source := r.addSpeaker(64501, speakerOptions{hasExtendedMessage: true, isOffline: true})
+	source.announceRoutes(r.configureSlowImport(source), generatePrefixes(0, 1)...)
 	r.startRouter()
 	if isAdopted {
 		r.stopSupervisor(syscall.SIGKILL)

@@ -3,6 +3,7 @@
 package router
 
 import (
+	"bytes"
 	"net"
 	"net/netip"
 	"sync"
@@ -14,10 +15,12 @@ const firstProxyPort = 20000
 
 // fabricProxy carries the TCP connections between two processes, in both directions.
 type fabricProxy struct {
-	stallCount  atomic.Int32 // no byte passes while it is positive
-	isCut       atomic.Bool  // no byte passes while it is set
-	mutex       sync.Mutex
-	connections map[net.Conn]bool
+	stallCount      atomic.Int32 // no byte passes while it is positive
+	isCut           atomic.Bool  // no byte passes while it is set
+	hasSmallBuffers atomic.Bool  // new connections hold little data in the proxy, as in a network
+	mutex           sync.Mutex
+	connections     map[net.Conn]bool
+	marked          net.Conn // the latest source of a BGP marker
 }
 
 func (p *fabricProxy) acceptConnections(listener net.Listener, target netip.AddrPort) {
@@ -42,8 +45,17 @@ func (p *fabricProxy) copyBytes(destination, source net.Conn) {
 	p.mutex.Lock()
 	p.connections[source] = true
 	p.mutex.Unlock()
+	if p.hasSmallBuffers.Load() {
+		source.(*net.TCPConn).SetReadBuffer(128 << 10)
+		destination.(*net.TCPConn).SetWriteBuffer(128 << 10)
+	}
 	for buffer := make([]byte, 64<<10); ; {
 		byteCount, err := source.Read(buffer)
+		if bytes.HasPrefix(buffer[:byteCount], bytes.Repeat([]byte{0xff}, 16)) {
+			p.mutex.Lock()
+			p.marked = source
+			p.mutex.Unlock()
+		}
 		for p.stallCount.Load() > 0 || p.isCut.Load() {
 			time.Sleep(2 * time.Millisecond)
 		}

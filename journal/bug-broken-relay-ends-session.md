@@ -1,0 +1,19 @@
+# A broken fabric connection ended a session
+
+**Found by** a model that read the code. A proxy that resets only the relay of one session reproduced it.
+
+**Symptom.** Five resets closed the session five times, in both recovery modes. The neighbor lacked graceful restart, and deleted the routes each time.
+
+**Cause.** The card took the end of a relay for the exit of its processor, and only a successor could continue a connection.
+
+**Fix.** A processor that is still live has 3 s to resume the relay on a new connection. Each end names the offset that it has reached, and the other repeats
+the rest. For a neighbor without graceful restart both keep 2 MiB, which exceeds [the socket buffers](bug-buffered-input-overflows-log.md). Any other
+has 128 KiB of output and at least 64 KiB of input, and restarts gracefully if more was lost.
+
+**First attempt.** 128 KiB for every neighbor failed when the neighbor did not read. 2 MiB for each would cost 120 MiB for 60 neighbors, and copy all output out of the cache.
+
+**What remains.** The card still resets the connection if it loses the processor's heartbeats at the same time, or if the session's import is blocked for those 3 s.
+
+**Cost.** One more copy of all output, and one more request to the card when a connection ends. Not measured.
+
+**Tests.** `router/TestBrokenRelayResumes`, `router/TestBrokenRelayResumesWithoutNonstopRouting` and `router/TestBrokenRelayWithBacklog`.
