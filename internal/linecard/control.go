@@ -1,7 +1,6 @@
 package linecard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -117,7 +116,9 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 	}
 	c.applied.err = c.openEndpoints(settings)
 	for _, port := range c.ports {
-		port.deviceIndex = cmp.Or((*links)[port.Name].deviceIndex, port.deviceIndex)
+		if link := (*links)[port.Name]; link.deviceIndex != 0 {
+			port.device = link
+		}
 	}
 	if c.applied.err != nil {
 		c.applied.retryAt = now.Add(retryInterval)
@@ -148,7 +149,7 @@ func (c *card) openEndpoints(settings *cardlink.Settings) error {
 func (c *card) listPortsOnReplacedInterfaces() map[string]bool {
 	names := map[string]bool{}
 	for _, port := range c.ports {
-		if index := (*c.applied.links)[port.Name].deviceIndex; port.TUN == "" && index != 0 && port.deviceIndex != 0 && index != port.deviceIndex {
+		if link := (*c.applied.links)[port.Name]; port.TUN == "" && link.deviceIndex != 0 && link.zone == port.device.zone && link.deviceIndex != port.device.deviceIndex {
 			names[port.Name] = true
 		}
 	}

@@ -23,6 +23,8 @@ type linkState struct {
 	// deviceIndex tells a TUN device, or the interface of a link-local endpoint, from an
 	// earlier one of the same name. It is 0 if there is none.
 	deviceIndex int
+	// zone is the name of the link-local endpoints' interface when deviceIndex was read.
+	zone string
 }
 
 // watchedPort is a port with the zone of its link-local endpoints, if it has any.
@@ -105,6 +107,7 @@ func checkLinks(ports []watchedPort) (map[string]linkState, error) {
 		if port.TUN != "" {
 			state.deviceIndex, state.reason = snapshot.CheckDevice(port.TUN)
 		} else {
+			state.zone = port.zone
 			state.deviceIndex, _ = snapshot.CheckDevice(port.zone)
 			state.reason = snapshot.CheckPath(port.Transport.Local.Addr(), port.Transport.Remote.Addr())
 		}

@@ -27,8 +27,8 @@ type port struct {
 	failureCounts [route.FamilyCount]uint64
 	// neighbors holds the addresses of the port's BGP neighbors.
 	neighbors []netip.Addr
-	// deviceIndex is the latest linkState.deviceIndex other than 0.
-	deviceIndex int
+	// device is the latest linkState whose deviceIndex was not 0.
+	device linkState
 	// fault says why the port cannot forward, BFD aside. It is empty if it can.
 	fault        string
 	loggedReason string

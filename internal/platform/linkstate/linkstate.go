@@ -95,6 +95,10 @@ func (s Snapshot) CheckPath(local, remote netip.Addr) (reason string) {
 	if !local.IsUnspecified() && !local.IsLoopback() {
 		options.SrcAddr = local.AsSlice()
 		owners := s.owners[local.WithZone("")]
+		// Several links can have the same link-local address.
+		if options.OifIndex != 0 && !slices.Contains(owners, options.OifIndex) {
+			owners = nil
+		}
 		if len(owners) == 0 {
 			return fmt.Sprintf("no interface has the address %s", local)
 		}
