@@ -91,8 +91,9 @@ func newConfigShowCommand() *cobra.Command {
 			return result, err
 		}
 		return call.client.GetConfig(ctx, revision)
-	}, func(_ *textOutput, result api.Config) {
-		fmt.Fprint(command.OutOrStdout(), result.Text) // textOutput would expand its tabs.
+	}, func(output *textOutput, result api.Config) {
+		fmt.Fprint(output.unaligned, result.Text) // Alignment would expand its tabs.
+		_ = output.unaligned.Flush()              // The warnings come last. printResult reports the error.
 		for _, warning := range result.Warnings {
 			fmt.Fprintln(command.ErrOrStderr(), "Warning:", warning)
 		}

@@ -33,7 +33,7 @@ func printResult[Result any](command *cobra.Command, result Result, printText fu
 		return encoder.Encode(result)
 	}
 	buffer := bufio.NewWriter(command.OutOrStdout())
-	output := &textOutput{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)}
+	output := &textOutput{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0), buffer}
 	printText(output, result)
 	return cmp.Or(output.writer.Flush(), buffer.Flush())
 }
@@ -41,6 +41,8 @@ func printResult[Result any](command *cobra.Command, result Result, printText fu
 // textOutput aligns the columns of consecutive rows and fields.
 type textOutput struct {
 	writer *tabwriter.Writer
+	// unaligned is the destination of writer. It keeps the first error.
+	unaligned *bufio.Writer
 }
 
 func (o *textOutput) printLine(format string, arguments ...any) {
