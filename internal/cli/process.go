@@ -83,7 +83,7 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 	command.MarkFlagsOneRequired("slot")
 	level := addLogLevelFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if settings.StartupFiles, err = supervisor.LoadStartupFiles(settings.stateDirectory); err != nil {
+		if settings.StartupFiles, err = supervisor.ReceiveStartupFiles(settings.stateDirectory); err != nil {
 			return err
 		}
 		if settings.configHistory, err = supervisor.GetConfigHistory(); err != nil {

@@ -57,6 +57,7 @@ func runRouter(ctx context.Context, configPath string, options supervisor.Option
 	options.Logger, finishLogging = startLogging(os.Stderr, "supervisor", level)
 	defer func() { finishLogging(err) }()
 	options.ConfigError = configError
+	options.ReloadConfig = func(reloaded *supervisor.Options) { _, reloaded.ConfigError = loadStartupConfig(configPath, reloaded) }
 	if err := scheduling.RaiseRouterPriority(); err != nil {
 		options.Logger.Info("other processes on the router's CPUs can delay routing", "reason", err)
 	}

@@ -110,7 +110,7 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 	}
 	c.logger.Info("process adopted", "pid", pid)
 	c.exit = exitCause{}
-	c.history.addProcess(nil)
+	_, _ = c.history.addProcess(nil) // Only a reselection can fail.
 	defer c.history.removeProcess()
 	c.monitor(processContext, process)
 	if vote, err := redundancy.ReadVote(c.directory); err == nil {
@@ -124,9 +124,12 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 
 // runOnce runs the process until it exits, and reports whether it may restart at once.
 func (c *child) runOnce(ctx, processContext context.Context) bool {
-	history := c.joinHistory()
-	defer c.history.removeProcess()
-	command, err := c.start(history)
+	history, err := c.joinHistory()
+	var command *exec.Cmd
+	if err == nil {
+		defer c.history.removeProcess()
+		command, err = c.start(history)
+	}
 	if err != nil {
 		c.logger.Error("process cannot start", "error", err)
 		return false
@@ -159,7 +162,12 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 var forkMutex sync.Mutex
 
 func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
-	if err := c.files.save(c.directory); err != nil {
+	subcommand := "linecard"
+	if c.member.IsProcessor() {
+		subcommand = "processor"
+	}
+	command := exec.Command(c.options.Executable, subcommand, "--state-directory", c.directory, "--slot", strconv.Itoa(c.member.Slot()))
+	if err := c.files.pass(command, c.directory, c.logger); err != nil {
 		return nil, err
 	}
 	redundancy.MarkEmptyDisk(c.directory, history.ID, c.logger)
@@ -173,11 +181,6 @@ func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
 			defer file.Close()
 		}
 	}
-	subcommand := "linecard"
-	if c.member.IsProcessor() {
-		subcommand = "processor"
-	}
-	command := exec.Command(c.options.Executable, subcommand, "--state-directory", c.directory, "--slot", strconv.Itoa(c.member.Slot()))
 	command.Args = append(command.Args, c.options.ExtraArguments...)
 	if !c.member.IsProcessor() {
 		// Otherwise the runtime allocates for every CPU before the card sets its own limit.

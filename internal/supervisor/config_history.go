@@ -30,6 +30,8 @@ type historySelection struct {
 	isNew bool
 	// isMigrating is set if it began in format version 1, and no majority has stored id yet.
 	isMigrating bool
+	// startupConfig is the text of its revision 1. selectHistory does not set it.
+	startupConfig []byte
 }
 
 // getMigratedHistoryID names the history that began in format version 1. It is derived,
@@ -123,14 +125,25 @@ type sharedHistory struct {
 
 // addProcess counts a process until removeProcess, and returns its history. If all
 // processes have exited, it first passes the history to reselect, unless that is nil.
-func (h *sharedHistory) addProcess(reselect func(historySelection) historySelection) historySelection {
+// It counts no process if reselect fails.
+func (h *sharedHistory) addProcess(reselect func(historySelection) (historySelection, error)) (historySelection, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.hasStopped && reselect != nil {
-		h.selection = reselect(h.selection)
+		selection, err := reselect(h.selection)
+		if err != nil {
+			return selection, err
+		}
+		h.selection = selection
 	}
 	h.processCount++
 	h.hasStopped = false
+	return h.selection, nil
+}
+
+func (h *sharedHistory) getSelection() historySelection {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	return h.selection
 }
 
@@ -143,33 +156,44 @@ func (h *sharedHistory) removeProcess() {
 
 // joinHistory calls addProcess for the process that c starts next. It must precede the
 // save of the startup files, which reveal a disk of another router.
-func (c *child) joinHistory() redundancy.ConfigHistory {
+func (c *child) joinHistory() (redundancy.ConfigHistory, error) {
 	directory := inspectProcessDirectory(c.member, c.directory)
-	selection := c.history.addProcess(func(current historySelection) historySelection {
+	selection, err := c.history.addProcess(func(current historySelection) (historySelection, error) {
 		if c.getConfigHistory(current, directory).Includes(directory.vote) {
-			return current
+			return current, nil
 		}
 		return c.reselectHistory(current)
 	})
+	if err != nil {
+		return redundancy.ConfigHistory{}, err
+	}
+	if c.member.IsProcessor() {
+		c.files.StartupConfig = selection.startupConfig
+	}
 	history := c.getConfigHistory(selection, directory)
 	history.ExcludesStoredVote = !directory.vote.Version.Snapshot.IsZero() && history.Includes(directory.vote) && c.hasDiverged(directory.vote, selection)
-	return history
+	return history, nil
 }
 
 // reselectHistory handles disks that were all wiped or replaced while the supervisor ran.
-func (c *child) reselectHistory(current historySelection) historySelection {
-	selection, err := selectHistory(c.options, c.files, inspectProcessDirectories(c.options.StateDirectory), false)
-	if err == nil {
-		err = selection.save(c.options)
-	}
+// A new history begins with the config file as it is now, and no process starts while that is invalid.
+func (c *child) reselectHistory(current historySelection) (historySelection, error) {
+	options, files := c.options, c.files
+	selection, err := selectHistory(options, files, inspectProcessDirectories(options.StateDirectory), false)
 	if err != nil {
 		c.logger.Error("cannot check the config history of the disks", "error", err)
-		return current
+		return current, nil
 	}
-	if selection.isNew {
-		c.logger.Warn("no disk holds the config history: a new one starts from the startup config")
+	if selection.startupConfig = current.startupConfig; !selection.isNew {
+		return selection, selection.save(options)
 	}
-	return selection
+	options.ReloadConfig(&options)
+	if err := checkNewHistory(options, files.Chassis); err != nil {
+		return current, err
+	}
+	c.logger.Warn("no disk holds the config history: a new one starts from the config file")
+	selection.startupConfig, files.StartupConfig = options.StartupConfig, options.StartupConfig
+	return selection, errors.Join(files.save(options.StateDirectory), selection.save(options))
 }
 
 // recordOwnVote attributes a vote of format version 1, which names no history, to a migrating

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,7 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/wait"
 )
 
 // The files in the directory of a process that are not its own state.
@@ -31,18 +33,53 @@ const (
 	fileMode      = 0o600
 )
 
+// restoreInterval is how often a running process looks for deleted files that it can write again.
+const restoreInterval = 2 * time.Second
+
 // GetProcessDirectory returns the state directory of one process of a router.
 func GetProcessDirectory(routerDirectory string, member fabric.Member) string {
 	return filepath.Join(routerDirectory, member.String())
 }
 
 // LockDirectory makes this process the only user of directory until it exits or
-// calls unlock. It also works on a read-only or full disk that has the pid file.
+// calls unlock. It creates the pid file as soon as that is possible, and again after its deletion.
+// Meanwhile the process's endpoints exclude a second one.
 func LockDirectory(directory string) (unlock func(), err error) {
+	file, err := lockPIDFile(directory)
+	if err != nil && !errors.Is(err, errNoPIDFile) {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var current atomic.Pointer[os.File]
+	current.Store(file)
+	go func() {
+		for wait.Sleep(ctx, restoreInterval) == nil {
+			if _, err := os.Stat(filepath.Join(directory, PIDFileName)); !errors.Is(err, fs.ErrNotExist) {
+				continue
+			}
+			if file, err := lockPIDFile(directory); err == nil {
+				current.Swap(file).Close()
+			}
+		}
+		current.Load().Close() // unlock may have preceded a replacement.
+	}()
+	return func() {
+		cancel()
+		current.Load().Close()
+	}, nil
+}
+
+var errNoPIDFile = errors.New("the pid file cannot be created")
+
+// lockPIDFile also works on a read-only or full disk that has the file.
+func lockPIDFile(directory string) (file *os.File, err error) {
 	path := filepath.Join(directory, PIDFileName)
 	file, writeError := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
 	if writeError != nil {
 		if file, err = os.Open(path); err != nil {
+			if errors.Is(writeError, unix.EROFS) || errors.Is(writeError, unix.ENOSPC) {
+				return nil, fmt.Errorf("%w: %w", errNoPIDFile, writeError)
+			}
 			return nil, writeError
 		}
 	}
@@ -61,7 +98,7 @@ func LockDirectory(directory string) (unlock func(), err error) {
 	if file.Truncate(0) == nil {
 		fmt.Fprintln(file, os.Getpid())
 	}
-	return func() { file.Close() }, nil
+	return file, nil
 }
 
 // FindProcess returns the process that has locked directory. That process itself

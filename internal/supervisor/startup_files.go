@@ -2,10 +2,14 @@ package supervisor
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -15,10 +19,14 @@ import (
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/atomicfile"
+	"nsfr/internal/platform/wait"
 )
 
 // StartupConfigFileName is the copy of the config with which the config history began.
 const StartupConfigFileName = "startup-config.yaml"
+
+// startupInputVariable is set if a process reads its StartupFiles from standard input.
+const startupInputVariable = "NSFR_STARTUP_FILES_ON_STDIN"
 
 // StartupFiles are the files that a process needs in its directory before it starts.
 type StartupFiles struct {
@@ -42,6 +50,43 @@ func LoadStartupFiles(directory string) (files StartupFiles, err error) {
 		err = nil
 	}
 	return files, err
+}
+
+// pass gives f to the process of command: through directory or, if that cannot be written, its standard input.
+func (f StartupFiles) pass(command *exec.Cmd, directory string, logger *slog.Logger) error {
+	err := f.save(directory)
+	if err == nil {
+		return nil
+	}
+	logger.Warn("cannot write the startup files of the process", "error", err)
+	encoded, err := json.Marshal(f)
+	command.Stdin, command.Env = bytes.NewReader(encoded), append(command.Environ(), startupInputVariable+"=1")
+	return err
+}
+
+// ReceiveStartupFiles returns the files that the supervisor has given to this process, whose directory is directory.
+func ReceiveStartupFiles(directory string) (files StartupFiles, err error) {
+	if os.Getenv(startupInputVariable) == "" {
+		return LoadStartupFiles(directory)
+	}
+	err = json.NewDecoder(os.Stdin).Decode(&files)
+	return files, err
+}
+
+// restoreLostFiles writes the router's files again whenever they have been deleted, until ctx
+// ends. Without them no command finds the router, and no later supervisor could adopt it.
+func restoreLostFiles(ctx context.Context, options Options, files StartupFiles, history *sharedHistory) {
+	for wait.Sleep(ctx, restoreInterval) == nil {
+		_, chassisError := config.LoadChassis(options.StateDirectory)
+		if _, err := fabric.LoadCredentials(options.StateDirectory); !errors.Is(errors.Join(chassisError, err), fs.ErrNotExist) {
+			continue
+		}
+		selection := history.getSelection()
+		files.StartupConfig = selection.startupConfig
+		if err := errors.Join(files.save(options.StateDirectory), selection.save(options)); err == nil {
+			options.Logger.Warn("restored the deleted files of the state directory")
+		}
+	}
 }
 
 // save writes nothing if directory is up to date, so it succeeds on a full disk.
@@ -101,12 +146,8 @@ func selectStartupFiles(options Options, directories []processDirectory) (files 
 		options.Logger.Warn("no disk holds the config history: a new one starts from the config file")
 	}
 	switch changes := config.CompareChassis(files.Chassis, options.Chassis); {
-	case history.isNew && options.ConfigError != nil:
-		err = fmt.Errorf("a new config history needs a valid config file: %w", options.ConfigError)
-	case history.isNew && len(changes) > 0:
-		err = fmt.Errorf("a new config history cannot change %s from %q to %q: that needs a new state directory", changes[0].Path, changes[0].Before, changes[0].After)
 	case history.isNew:
-		files.StartupConfig = options.StartupConfig
+		files.StartupConfig, err = options.StartupConfig, checkNewHistory(options, files.Chassis)
 	case options.ConfigError != nil:
 		options.Logger.Warn("the config file is invalid: the router runs its committed config", "error", options.ConfigError)
 	case len(changes) > 0:
@@ -118,6 +159,17 @@ func selectStartupFiles(options Options, directories []processDirectory) (files 
 		options.Logger.Warn("the config file has changed since the first start: the router runs its committed config, and `nsfr config commit` applies the file")
 	}
 	return files, history, err
+}
+
+// checkNewHistory returns an error unless the config file can begin a history of a router with chassis.
+func checkNewHistory(options Options, chassis config.Chassis) error {
+	if options.ConfigError != nil {
+		return fmt.Errorf("a new config history needs a valid config file: %w", options.ConfigError)
+	}
+	if changes := config.CompareChassis(chassis, options.Chassis); len(changes) > 0 {
+		return fmt.Errorf("a new config history cannot change %s from %q to %q: that needs a new state directory", changes[0].Path, changes[0].Before, changes[0].After)
+	}
+	return nil
 }
 
 // excludeUsedDisks keeps a minority of used disks in a new state directory from making it

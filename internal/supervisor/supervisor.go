@@ -42,7 +42,9 @@ type Options struct {
 	Chassis       config.Chassis
 	StartupConfig []byte
 	ConfigError   error
-	Logger        *slog.Logger
+	// ReloadConfig reads those three fields of its argument from the config file again.
+	ReloadConfig func(*Options)
+	Logger       *slog.Logger
 	// SharedLog, unless nil, replaces the log file of each process.
 	SharedLog *os.File
 }
@@ -79,6 +81,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.Logger.Info("router starting", "state_directory", options.StateDirectory, "api", files.Chassis.API)
 	var children []*child
+	selection.startupConfig = files.StartupConfig
 	history := &sharedHistory{selection: selection}
 	for member := range fabric.CardMember(files.Chassis.CardCount) {
 		children = append(children, newChild(options, files, member))
@@ -91,6 +94,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	children[1].getCrashRecord = children[0].getCrashRecord
 	go serveLinks(listener, children)
+	go restoreLostFiles(ctx, options, files, history)
 	superviseChildren(ctx, children)
 	options.Logger.Info("router stopped")
 	return nil

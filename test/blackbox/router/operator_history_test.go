@@ -108,8 +108,10 @@ func TestRestoreUnderTheSameSupervisor(t *testing.T) {
 	r := newRouter(t)
 	startEightCardRouter(r, 0)
 	history, backupPath := r.describeCommand("config", "history"), r.copyDisk("processor-1")
+	r.setOriginatedPrefix(thirdPrefix)
+	r.writeConfig()
 	r.runShell("", `for name in processor-* card-*; do touch hold-$name; done; kill -KILL $(cat */pid); sleep 1; rm -r processor-* card-* hold-*`)
-	assertFirstRevision(r, firstPrefix)
+	assertFirstRevision(r, thirdPrefix)
 	r.restoreBackup(backupPath)
 	assertHistory(r, history, secondPrefix)
 }
