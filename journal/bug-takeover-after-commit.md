@@ -14,6 +14,6 @@
 
 **Rejected.** Taking over with the old config and applying the new one afterwards would resend routes that an acknowledged commit forbids. Clearing `ready` during the compilation does nothing for a crash.
 
-**Cost.** A commit also waits for the standby to parse it: 11.9 s instead of 6.1 s for 1M list entries, in one run by a tester, a model. That used up 5 s of a confirmation's timeout, so a confirmed commit does not wait, and relies on the cards.
+**Cost.** A commit also waits for the standby to parse it: 11.9 s instead of 6.1 s for 1M list entries, in one run by a tester, a model. That used up 5 s of a confirmation's timeout. A confirmed commit therefore waits for at most a tenth of its remaining timeout. At first it did not wait at all: after a crash just behind such a commit of 900,000 entries no connection closed, but a withdrawal took 4,152 ms. It now takes 50 ms (one run each; `redundancy.TestConfirmedCommitWaitsForThePreparationIfItsTimeoutAllows`).
 
 **Tests.** `processor.TestSuccessorThatStillCompilesTheConfigContinuesTheConnections` and `redundancy.TestStandbyPreparesAConfigBeforeItIsCommitted`; the black-box tests `TestCrashAfterCommitOfLargeConfig`, `TestSwitchoverAfterLargeCommit` and `TestCrashAfterPolicyCommit`.

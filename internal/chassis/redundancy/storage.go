@@ -18,6 +18,8 @@ const (
 	// transferTimeout bounds one attempt to store a snapshot, here or on the standby.
 	// The texts that it stored are kept.
 	transferTimeout = 30 * time.Second
+	// Options.PrepareConfig may take 1/confirmationTimeDivisor of the time that is left for a confirmation.
+	confirmationTimeDivisor = 10
 	// preparationTimeout keeps a slow Options.PrepareConfig from failing the commit.
 	preparationTimeout = transferTimeout / 3
 	// fetchLogInterval limits the reports of a fetch that keeps failing.
@@ -72,12 +74,15 @@ func (n *Node) prepareConfig(id configstore.SnapshotID) {
 	isCommitted := n.machine.GetState().Version.Snapshot == id
 	n.mutex.Unlock()
 	config, found := n.store.GetConfig(id)
-	// The wait would use up a confirmation's timeout, which runs already.
 	snapshot, err := n.store.Get(id)
-	if err != nil || snapshot.Confirmation != nil || isCommitted || !found || n.options.PrepareConfig == nil {
+	if err != nil || isCommitted || !found || n.options.PrepareConfig == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, preparationTimeout)
+	timeout := preparationTimeout
+	if snapshot.Confirmation != nil { // Its timeout runs already.
+		timeout = min(timeout, time.Until(snapshot.Confirmation.Deadline)/confirmationTimeDivisor)
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, timeout)
 	go func() {
 		defer cancel()
 		n.options.PrepareConfig(config)
