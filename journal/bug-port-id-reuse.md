@@ -10,8 +10,20 @@ removed port and source IDs safe to reuse.
 
 **Fix.** The cards' directory records each removed ID with its name or address until every entry has been selected under the
 latest config, so the reservation survives a takeover. A rollback gets the same IDs back. Any other port or neighbor takes a
-reserved ID only if no other is left; that case remains unsafe, and has no test.
+reserved ID only if no other is left.
 
 **Cost.** Two more fields in the directory. Not measured.
 
 **Tests.** `TestPortIDReuseDuringEvaluation` (black box) and `TestRemovedIDsAreReservedUntilSelection`, which covers sources too.
+
+## With no other ID left
+
+Found by reading. With 1,000 ports, one commit replaced 31 of them and added a costly policy. 79,520 entries then named a new port.
+
+The active processor now refuses a commit unless its ports and neighbors, the current ones, the reserved ones and those of a pending
+rollback all have IDs of their own. It waits up to 2 s for reserved IDs. Waiting in the application of the commit was rejected on paper:
+a successor would have to wait too, for an evaluation without a bound.
+
+**Cost.** Such a replacement, or a rename of more than half of the ports, takes two commits.
+
+**Tests.** `TestCommitIsRefusedIfItWouldReuseANeighborID`. Black box: `TestPortReplacementWithFewFreeIDs`.
