@@ -22,8 +22,7 @@ export rules with the new route under the new ones. The routes of a removed neig
 standby's set of advertised prefixes was then that of the old policy, which can lose a later withdrawal. The takeover simulation found
 it at seed 22, and a first correction, of the postponed prefixes alone, did not help.
 
-**Cost.** A commit that changes an export policy selects the whole table again. A [table transfer](bug-transfer-waits-for-evaluation.md)
-under a changed export advances no faster than the evaluation. Neither was measured.
+**Cost.** A commit that changes an export policy selects the whole table again. That was not measured.
 
 **Open.** A recovery by graceful restart keeps each prefix's installed source, which the old config may have selected
 (`TestRecoveryAfterCommitDoesNotLeak`). The cards would have to record that a commit is unfinished. That was not tried.

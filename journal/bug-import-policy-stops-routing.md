@@ -18,8 +18,7 @@ Export policies had the same fault. A batch now ends after 50 ms, and the publis
 **Cost.** An event that changes many prefixes during an evaluation, such as the loss of the best feed, must evaluate them first. That
 was not measured. A single change took at most 201 ms with 300 terms at 60 x 1M on 4 CPUs, in one run.
 
-**Open.** For that reason the routes of a lost feed can outlive their deadline (`TestExpiryDuringEvaluation`). Selecting such prefixes
-under the old config would need the old classes and rules to be kept. That was not tried.
+For that reason the routes of a lost feed [outlived their deadline](bug-expiry-waits-for-evaluation.md).
 
 **Tests.** `rib.TestChangesAndPromotionDoNotWaitForEvaluation`, `rib.TestPortFailureDoesNotWaitForEvaluation`,
 `rib.TestExpensiveExportPolicyEndsBatchEarly`. Black box: `TestImportPolicyCommitKeepsRouting`, `TestImportPolicyCommitStallsSelection`,

@@ -28,3 +28,12 @@ The standby had taken its baselines from the progress of its copy, so the transi
 A copy now carries the baselines (28 bytes for each neighbor), and a standby records none while it loads.
 A processor that starts without a copy still has no history, and ranks by the order in which the tables arrive.
 Tests: `rib.TestCopyCarriesBaselinePathCounts`, black box `TestLeaksAfterTakeoverSpareTransit`.
+
+## Small machines
+
+This follows from the code and from counting, and was not run on such a machine. A router that never resets a neighbor below its own limit
+needs memory for the sum of those limits, so with less, bounded memory and that promise exclude each other. What can hold does: the reset
+hits the neighbor with the most bytes, which has more than 16 MiB as long as there are at most 80 neighbors with default limits.
+
+The FIB needs no limit in bytes of its own. An entry takes [under 144 bytes](bug-sparse-prefixes-exhaust-cards.md), and both the neighbor's and
+the shared limit of prefixes reset the session that adds them.

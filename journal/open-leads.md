@@ -19,22 +19,16 @@ The testers named here are models. A lead was seen once or found by reading. The
 | Four cuts between cards make a detour loop. | Real, and fixed |
 | A broken relay ends a session. Large socket buffers overflow a card's input log. | Real, and fixed |
 | One card kill counts two flaps. | Not reproduced in 44 kills and 12 pauses |
+| A takeover just after a large `--confirmed` commit closes protected connections. | Not reproduced: the cards hold them. It did stop routing for 4 s, which is [fixed](bug-takeover-after-commit.md). |
+| A promotion waits for the standby's pass over a costly export policy. | Real, and [fixed](bug-promotion-waits-for-export.md) |
+| The limit of best-path bytes does not interrupt the reselection. A stalled copy of the FIB blocks import. | Real, and [fixed](bug-stalled-fib-copy-blocks-import.md). The reader of that copy is the standby, not a card. |
+| On a small machine, a shared limit resets a neighbor below its own. The FIB has no limit in bytes. | [No fix is possible](bug-shared-limits-reset-healthy-neighbors.md#small-machines) for the first. The limits of prefixes bound the FIB. |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
 
-## An attempt that was not kept
-
-A tester showed that an expiry waits for the evaluation of a costly import policy: 78% of a feed was still installed 7 s after its
-deadline. The attempt selected each prefix that loses its path wholly under the old import rules, and passed
-`TestExpiryDuringEvaluation`. But a concurrent import could have its new class index read against the old class table, and a commit
-that also changes neighbors or local routes would mix the two configs.
-
 ## Leads without a verdict
 
-- A `--confirmed` commit does not wait for the standby to compile it, so a takeover just after a large one relies on the cards' wait.
 - A successor defers its advertisements after an unrelated commit that its predecessor never applied.
-- A promotion can wait for the standby's first pass over a costly export policy.
-- The limit of best-path bytes does not interrupt the reselection after a commit. A card that stalls in its copy could block import.
 - A transfer that advances but does not finish leaves a slow reader about 1 s for the alternatives. One absent neighbor also moves the
   entries of neighbors that are on schedule.
 - A deadline that waits in a paused card's socket is late on that card. In a recovery, an expired backup port can stay until the full selection.

@@ -26,7 +26,7 @@ type topology struct {
 func (a *active) applyConfig(compiled compiledConfig) {
 	previous := a.topology.Load()
 	next := assignLayout(compiled, a.programmer.GetDirectory(), previous.layout)
-	hasSameRules := next.hasSameBGPRules(previous.layout)
+	hasSameRules := compiled.selectsLike(previous.config.revision)
 	if !hasSameRules {
 		a.takeover.deferAdvertisement()
 	}
@@ -46,11 +46,8 @@ func (a *active) applyConfig(compiled compiledConfig) {
 	for _, reconfigure := range reconfigurations {
 		reconfigure()
 	}
-	if slices.ContainsFunc(previous.config.Ports, func(port config.Port) bool { return next.portIDs[port.Name] == 0 }) {
-		// The next commit reuses the ID of a removed port if no other is left.
-		a.waitForRemovedRoutes()
-	}
-	if hasSameRules && maps.Equal(next.portIDs, previous.portIDs) && a.programmer.GetDirectory().SelectedRevision == previous.config.revision {
+	if hasSameRules && maps.Equal(next.portIDs, previous.portIDs) && maps.Equal(next.sources, previous.sources) &&
+		a.programmer.GetDirectory().SelectedRevision == previous.config.revision {
 		a.confirmSelected(compiled.revision) // A successor need not defer advertisement either.
 	}
 	a.logger.Info("config applied", "revision", compiled.revision)
@@ -66,6 +63,9 @@ func (a *active) waitForRemovedRoutes() {
 	_ = a.rib.Sync(ctx) // It fails only at the timeout or the end of the epoch.
 }
 
+// maxCeaseWaitTime bounds how long the tables wait for a card to take the Cease of a removed neighbor.
+const maxCeaseWaitTime = 500 * time.Millisecond
+
 // removeNeighbors ends the sessions that next does not keep, and takes them out of the cards'
 // directory, which reserves their sources. Their routes go in one step with all other changes of the tables.
 func (a *active) removeNeighbors(previous *topology, next *layout) {
@@ -78,12 +78,19 @@ func (a *active) removeNeighbors(previous *topology, next *layout) {
 			shutdowns.Go(func() { neighbor.peer.Shutdown(bgp.PeerDeconfigured) })
 		}
 	}
-	if shutdowns.Wait(); len(removed) == 0 {
+	if len(removed) == 0 {
 		return
+	}
+	ended := make(chan struct{})
+	go func() { shutdowns.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(maxCeaseWaitTime):
 	}
 	a.mutex.Lock()
 	a.configureTables(next)
 	a.mutex.Unlock()
+	<-ended
 	if a.waitForRemovedRoutes(); a.ctx.Err() == nil {
 		for _, neighbor := range removed {
 			neighbor.releaseSource()

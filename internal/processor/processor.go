@@ -72,6 +72,8 @@ type compiledConfig struct {
 	revision uint64
 	text     []byte
 	policies *policy.Library
+	// importRevision is the first of the consecutive revisions that are known to have this one's import rules.
+	importRevision uint64
 }
 
 type processor struct {
@@ -221,6 +223,7 @@ func (p *processor) applyRevision(revision configstore.Config) {
 	if err := compiled.CheckNew(); err != nil {
 		p.logger.Warn("a commit of this config would be refused, it runs with the safe meaning", "revision", revision.Revision, "error", err)
 	}
+	compiled.inheritImportRevision(p.compiled.Load())
 	p.compiled.Store(&compiled)
 	if active := p.active.Load(); active != nil {
 		active.applyConfig(compiled)

@@ -1,8 +1,6 @@
 package processor
 
 import (
-	"maps"
-
 	"nsfr/internal/platform/wait"
 )
 
@@ -40,19 +38,34 @@ func (a *active) waitForEvaluation() error {
 	return a.rib.Sync(a.ctx)
 }
 
-// hasSameBGPRules reports whether l imports, compares and exports BGP paths as previous does.
-// The advertisement of a source that previous chose then follows wholly from previous.
-func (l *layout) hasSameBGPRules(previous *layout) bool {
-	if l.getRIBSettings() != previous.getRIBSettings() || !maps.Equal(l.sources, previous.sources) {
+// inheritImportRevision sets c.importRevision. previous may be nil.
+func (c *compiledConfig) inheritImportRevision(previous *compiledConfig) {
+	c.importRevision = c.revision
+	if previous != nil && c.revision-previous.revision <= 1 && c.hasSameImportRules(previous) {
+		c.importRevision = previous.importRevision
+	}
+}
+
+// hasSameImportRules reports whether c imports and compares the paths of the neighbors that both have as previous does.
+func (c *compiledConfig) hasSameImportRules(previous *compiledConfig) bool {
+	if c.AS != previous.AS || c.RouterID != previous.RouterID || c.BGP.ClusterID != previous.BGP.ClusterID || c.BGP.AlwaysCompareMED != previous.BGP.AlwaysCompareMED {
 		return false
 	}
-	for address := range l.sources {
-		before, after := previous.getRIBConfig(previous.config.FindNeighbor(address)), l.getRIBConfig(l.config.FindNeighbor(address))
-		if !after.HasSameRules(&before) {
+	for index := range c.Neighbors {
+		after := &c.Neighbors[index]
+		before := previous.FindNeighbor(after.Address)
+		if before != nil && (after.AS != before.AS || after.Port != before.Port || *after.EnforceFirstAS != *before.EnforceFirstAS ||
+			c.policies.GetImportPolicy(after).GetFingerprint() != previous.policies.GetImportPolicy(before).GetFingerprint()) {
 			return false
 		}
 	}
 	return true
+}
+
+// selectsLike reports whether c would have chosen each source that revision has chosen, and that c still
+// has. The advertisement of such a source follows wholly from c, whatever else has changed.
+func (c *compiledConfig) selectsLike(revision uint64) bool {
+	return c.importRevision <= revision && revision <= c.revision
 }
 
 // deferAdvertisement keeps the sources that an earlier config chose from the export rules of

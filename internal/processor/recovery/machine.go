@@ -124,11 +124,12 @@ type Machine struct {
 	pending             map[route.SourceID]*transfer
 	selected            bool
 	defersAdvertisement bool
+	startTime           time.Time
 }
 
 // NewMachine starts a recovery at now.
 func NewMachine(now time.Time, gracePeriod time.Duration, pending []Pending) *Machine {
-	machine := &Machine{stallTimeout: min(maxStallTimeout, gracePeriod/4), pending: map[route.SourceID]*transfer{}}
+	machine := &Machine{startTime: now, stallTimeout: min(maxStallTimeout, gracePeriod/4), pending: map[route.SourceID]*transfer{}}
 	for _, neighbor := range pending {
 		margin := min(machine.stallTimeout, neighbor.Deadline.Sub(now)/2)
 		machine.pending[neighbor.Source] = &transfer{
@@ -193,7 +194,7 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	m.pending = stillPending
 
 	actions.Complete = len(m.pending) == 0
-	actions.SelectAll = !m.selected && (!slices.ContainsFunc(awaited, m.blocksSelection) || nearDeadline)
+	actions.SelectAll = !m.selected && (!slices.ContainsFunc(awaited, func(neighbor Observation) bool { return m.blocksSelection(now, neighbor) }) || nearDeadline)
 	m.selected = m.selected || actions.SelectAll
 	actions.ReplaceUnresolved = m.takeReplacements(now, awaited)
 	actions.HoldWithdrawals = actions.HoldWithdrawals && !m.selected
@@ -209,9 +210,12 @@ func (m *Machine) Step(now time.Time, neighbors []Observation) Actions {
 	return actions
 }
 
-// blocksSelection excludes an awaited neighbor that may itself be waiting for the deferred routes.
-func (m *Machine) blocksSelection(neighbor Observation) bool {
-	return !m.defersAdvertisement || !neighbor.Established || !neighbor.Restarting
+// blocksSelection excludes an awaited neighbor that may itself be waiting for the deferred routes. The others
+// delay those only while their transfers advance, and leave half of the time for sending them.
+func (m *Machine) blocksSelection(now time.Time, neighbor Observation) bool {
+	t := m.pending[neighbor.Source]
+	return !m.defersAdvertisement || (!neighbor.Established || !neighbor.Restarting) &&
+		now.Sub(t.advancedAt) < m.stallTimeout && now.Sub(m.startTime) < t.Deadline.Sub(now)
 }
 
 // takeReplacements returns the neighbors whose unresolved entries will not be resent in time,

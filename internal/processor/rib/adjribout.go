@@ -44,7 +44,9 @@ type adjRIBOut struct {
 	holdsStaleRoutes bool
 	// holdsInheritedRoutes is set from a promotion until the next transfer.
 	holdsInheritedRoutes bool
-	progress             transferProgress
+	// resumedVersion is the configVersion at the promotion that has resumed the stream, or 0.
+	resumedVersion uint32
+	progress       transferProgress
 
 	// Export owns these sets, and modifies them with exportTable.mutex held or the
 	// access lock held shared. advertised holds the prefixes for which the neighbor
@@ -144,9 +146,14 @@ func (out *adjRIBOut) scheduleTable() {
 	e, since := &out.table.export, out.beginTransfer()
 	var current bitset.Set
 	current.AddSet(&e.present)
-	if !out.acceptsOutdatedRoutes() {
-		current.RemoveSet(&e.outdated)
-		out.postponed.extend(since).AddSet(&e.outdated)
+	if e.outdated.Len() > 0 {
+		var outdated bitset.Set
+		outdated.AddSet(&e.outdated)
+		current.RemoveSet(&outdated)
+		if out.scheduleOutdated(&outdated, priorityBulk, since); out.resumedVersion == 0 {
+			outdated.RetainSet(&e.unknown)
+			out.table.expediteSelection(&outdated)
+		}
 	}
 	out.backlogs[priorityBulk].extend(since).AddSet(&current)
 	if out.holdsStaleRoutes {
@@ -210,9 +217,9 @@ func (out *adjRIBOut) scheduleEndOfRIB() {
 }
 
 // getSentPosition returns a position up to which every change has been in a
-// finished task. It ignores the held withdrawals.
+// finished task. It ignores the held withdrawals and the unchecked routes.
 func (out *adjRIBOut) getSentPosition() exportPosition {
-	position := out.limitPosition(out.table.export.position)
+	position := out.postponed.limitPosition(out.table.export.position)
 	for priority := range priorityCount {
 		position = out.limitPositionByPriority(position, priority)
 	}
@@ -225,6 +232,7 @@ func (out *adjRIBOut) getSentPosition() exportPosition {
 // limitPositionByPriority returns position, or an earlier one that precedes every unsent change of priority.
 func (out *adjRIBOut) limitPositionByPriority(position exportPosition, priority priority) exportPosition {
 	position = out.backlogs[priority].limitPosition(out.group.pending[priority].limitPosition(position))
+	position = limitPositionBySets(position, out.unsent[priority])
 	for index := range out.queues[priority] {
 		position = position.getEarlier(out.queues[priority][index].since)
 	}
@@ -319,6 +327,9 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 // chooseDirtySet returns nil if nothing of priority awaits a batch.
 func (out *adjRIBOut) chooseDirtySet(priority priority) *dirtySet {
 	own, shared := &out.backlogs[priority], &out.group.pending[priority]
+	if unsent := out.chooseUnsentSet(priority); unsent != nil {
+		own = &unsent.dirtySet
+	}
 	switch {
 	case own.Len() > 0 && (shared.Len() == 0 || out.fairness.prefersBacklog[priority]):
 		return own
@@ -336,7 +347,11 @@ func (out *adjRIBOut) claimBatch(encoder *encoder, priority priority) bool {
 	}
 	dirty := out.chooseDirtySet(priority)
 	out.isLagging, out.fairness.prefersBacklog[priority] = false, dirty == &out.group.pending[priority]
-	out.table.newBatch(dirty, encoder, dirty == &out.backlogs[priority] && out.acceptsOutdatedRoutes())
+	var earlierRules *exportRules
+	if unsent := out.chooseUnsentSet(priority); unsent != nil && dirty == &unsent.dirtySet {
+		earlierRules = unsent.rules
+	}
+	out.table.newBatch(dirty, encoder, earlierRules)
 	out.group.distributeBatch(encoder, priority, dirty)
 	return true
 }
@@ -347,9 +362,16 @@ func (out *adjRIBOut) isIdle(priority priority) bool {
 }
 
 // findSetWithAll returns the member's set from which it could have taken batch, or nil.
-func (out *adjRIBOut) findSetWithAll(batch *exportBatch, priority priority) *dirtySet {
+func (out *adjRIBOut) findSetWithAll(batch *exportBatch, priority priority, earlierRules *exportRules) *dirtySet {
 	dirty := &out.backlogs[priority]
-	if out.isLagging || !dirty.HasAll(&batch.prefixes) || !dirty.HasAll(&batch.outdated) || batch.includesOutdated && !out.acceptsOutdatedRoutes() {
+	if earlierRules != nil {
+		unsent := findRuleSet(out.unsent[priority], earlierRules)
+		if unsent == nil {
+			return nil
+		}
+		dirty = &unsent.dirtySet
+	}
+	if out.isLagging || !dirty.HasAll(&batch.prefixes) || !dirty.HasAll(&batch.outdated) {
 		return nil
 	}
 	return dirty

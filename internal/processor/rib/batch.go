@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"sync"
@@ -24,9 +25,7 @@ type exportBatch struct {
 	holdsWithdrawals bool
 	holdRequestCount uint64
 	// outdated holds the prefixes that were due as well, but await their selection under the current config.
-	// With includesOutdated they are in prefixes instead.
-	outdated         bitset.Sparse
-	includesOutdated bool
+	outdated bitset.Sparse
 	// startByteCount is exportTable.sharedByteCount at that time.
 	startByteCount int64
 	// readIndex orders the batches by the time at which their routes were read.
@@ -126,16 +125,16 @@ func (b *exportBatch) getMessageIDs(index int) []uint32 {
 	return b.ids[b.messages[index-1].idEnd:b.messages[index].idEnd]
 }
 
-// newBatch reads the routes of the next prefixes of dirty into encoder. The caller
-// holds exportTable.mutex.
-func (t *table) newBatch(dirty *dirtySet, encoder *encoder, includesOutdated bool) {
+// newBatch reads the routes of the next prefixes of dirty into encoder. earlierRules is nil
+// unless dirty is a set of commitState.unsent. The caller holds exportTable.mutex.
+func (t *table) newBatch(dirty *dirtySet, encoder *encoder, earlierRules *exportRules) {
 	e, limits := &t.export, &t.rib.exporter.limits
 	batch := &exportBatch{
 		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
 		startByteCount: e.sharedByteCount.Load(), readIndex: t.rib.exporter.batchCount.Add(1), encoded: make(chan struct{}),
 	}
 	encoder.batch, encoder.ids = batch, dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position, limits.batchSize)
-	if batch.includesOutdated = includesOutdated && e.outdated.Len() > 0; !includesOutdated {
+	if encoder.rules = earlierRules; earlierRules == nil {
 		encoder.ids, batch.outdated = e.removeOutdatedRoutes(encoder.ids)
 	}
 	encoder.attributeIDs = resize(encoder.attributeIDs, len(encoder.ids))
@@ -156,13 +155,11 @@ func (t *table) newBatch(dirty *dirtySet, encoder *encoder, includesOutdated boo
 func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty *dirtySet) {
 	batch, isForGroup, memberCount := encoder.batch, dirty == &g.pending[priority], 0
 	overlaps := map[*exportBatch]*batchOverlap{}
-	if priority == priorityUrgent || dirty.Len() <= maxUrgentCount {
-		g.members[0].table.expediteSelection(&batch.outdated)
-	}
+	isExpedited := priority == priorityUrgent || dirty.Len() <= maxUrgentCount
 	for _, member := range g.members {
 		source := dirty
 		if !isForGroup {
-			if source = member.findSetWithAll(batch, priority); source == nil {
+			if source = member.findSetWithAll(batch, priority, encoder.rules); source == nil {
 				continue
 			}
 			source.RemoveSparse(&batch.prefixes)
@@ -170,14 +167,14 @@ func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty
 		if priority == priorityUrgent {
 			member.supersede(&batch.prefixes, overlaps)
 		}
-		member.postponePrefixes(batch, source)
+		member.takeOutdatedPrefixes(batch, source, priority, isExpedited)
 		member.enqueue(priority, queuedBatch{batch: batch, since: source.since, isFromBacklog: !isForGroup})
 		memberCount++
 	}
 	if isForGroup {
 		dirty.RemoveSparse(&batch.prefixes)
 	}
-	encoder.rules, encoder.source, encoder.isShared = g.rules, dirty, memberCount > 1
+	encoder.rules, encoder.source, encoder.isShared = cmp.Or(encoder.rules, g.rules), dirty, memberCount > 1
 }
 
 // returnExcessPrefixes adds the prefixes that exceeded the size of the encoder's batch

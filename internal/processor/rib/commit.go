@@ -9,6 +9,9 @@ import (
 // Transaction collects the changes of one Commit. It is valid only inside that call.
 type Transaction struct {
 	rib *RIB
+	// previous is the topology before the commit, and flushed lists the neighbors whose paths it deletes.
+	previous *topology
+	flushed  []*Neighbor
 	// configs holds the arguments of Reconfigure until every change is known.
 	configs map[*Neighbor]NeighborConfig
 	// changesRules is false if only the state of ports changes.
@@ -21,11 +24,12 @@ type Transaction struct {
 //
 // Commit evaluates no policy. It marks the affected prefixes as outdated, and each one
 // moves to the latest config at its next selection, for which the reselector provides.
-// Until then it keeps its FIB entry, and is announced only to the neighbors that the commit leaves as they were.
+// Until then it follows its earlier config, and is not announced to a session that this did not allow.
 func (r *RIB) Commit(edit func(*Transaction)) {
 	tx := &Transaction{rib: r, configs: map[*Neighbor]NeighborConfig{}}
 	r.configuration.Lock()
 	r.runBetweenBatches(func() {
+		tx.previous = r.topology.Load()
 		if edit(tx); tx.changesRules {
 			tx.applyRules()
 		}
@@ -51,23 +55,21 @@ func (tx *Transaction) applyRules() {
 			tx.markAllOutdated()
 		}
 	}
+	for _, t := range r.tables {
+		t.recordEarlierConfig(tx)
+	}
 	r.runInParallel(len(neighbors), func(index int) {
 		for _, in := range neighbors[index].received {
 			in.modify(func() { in.configure(&configs[index]) })
 		}
 	})
 	for _, t := range r.tables {
-		t.startConfigVersion()
+		t.startConfigVersion(tx.previous)
+		t.assignEarlierConfig()
 	}
 	for index, n := range neighbors {
 		n.setConfig(configs[index])
 	}
-}
-
-// HasSameRules reports whether c and other import and export each path alike. It ignores the limits.
-func (c *NeighborConfig) HasSameRules(other *NeighborConfig) bool {
-	return c.AS == other.AS && c.Port == other.Port && c.EnforceFirstAS == other.EnforceFirstAS &&
-		c.Import.GetFingerprint() == other.Import.GetFingerprint() && c.hasSameExport(other)
 }
 
 func (c *NeighborConfig) hasSameExport(other *NeighborConfig) bool {
@@ -115,14 +117,12 @@ func (in *adjRIBIn) markPathsOutdated() {
 	}
 }
 
-// startConfigVersion stops the announcement of the outdated prefixes. The caller holds the selection lock.
-func (t *table) startConfigVersion() {
+// startConfigVersion keeps the outdated prefixes from the new export rules. The caller holds the selection lock.
+func (t *table) startConfigVersion(previous *topology) {
 	e := &t.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.outdated.Len() == 0 {
-		e.baseVersion, e.isBehindPredecessor = e.configVersion, false
-	}
+	t.recordEarlierExport(previous)
 	e.configVersion++
 	e.outdated.AddSet(&t.outdated)
 	t.outdated.AddSet(&e.outdated) // A selection that is still unpublished has the previous version.

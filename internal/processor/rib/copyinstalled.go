@@ -16,14 +16,15 @@ const installedBatchSize = 4096
 type installedCopy struct {
 	table  *table
 	states []prefixState
-	// fingerprints has one element for each of states.
+	// fingerprints and prefixes have one element for each of states.
 	fingerprints []uint64
+	prefixes     []route.Prefix
 	unpin        func()
 }
 
 // CopyInstalled returns the installed entries as of sequence, the last one that
-// FIB.Program returned. It waits for FinishLoading and for one selection pass. The caller must consume or stop batches once, and no prefix
-// ID is freed until then. Each batch overwrites the previous one.
+// FIB.Program returned. It waits for FinishLoading and for one selection pass.
+// Each of batches overwrites the previous one. They refer to no prefix ID, so a caller that stalls delays no import.
 func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]) {
 	// The state is incomplete while entries load, and until a promotion's first pass.
 	selected := make(chan struct{})
@@ -54,11 +55,14 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 		}
 		r.exporter.encoding.RUnlock()
 	}
+	for index := range copies {
+		copies[index].readPrefixes()
+	}
 	return sequence, func(yield func([]route.Change) bool) {
-		isStopped := false
 		for _, copied := range copies {
-			isStopped = isStopped || !copied.yieldBatches(yield)
-			copied.unpin()
+			if !copied.yieldBatches(yield) {
+				return
+			}
 		}
 	}
 }
@@ -100,17 +104,32 @@ func prefetchRecords(records *intern.View, states []prefixState) {
 	}
 }
 
-func (c *installedCopy) yieldBatches(yield func([]route.Change) bool) bool {
-	var batch []route.Change
-	for start := 0; start < len(c.states); start += installedBatchSize {
-		batch = batch[:0]
+// readPrefixes also releases the prefix IDs. It reads none after the RIB has closed.
+func (c *installedCopy) readPrefixes() {
+	defer c.unpin()
+	c.prefixes = allocatePrefaulted[route.Prefix](len(c.states))
+	for window := range slices.Chunk(c.states, installedBatchSize) {
 		c.table.rib.runShared(func() {
-			for offset, state := range c.states[start:min(start+installedBatchSize, len(c.states))] {
-				if state.entry.Source != route.NoSource {
-					batch = append(batch, route.Change{Prefix: c.table.index.GetPrefix(uint32(start + offset)), Entry: state.entry, Fingerprint: c.fingerprints[start+offset]})
+			for index := range window {
+				var prefix route.Prefix
+				if window[index].entry.Source != route.NoSource {
+					prefix = c.table.index.GetPrefix(uint32(len(c.prefixes)))
 				}
+				c.prefixes = append(c.prefixes, prefix)
 			}
 		})
+	}
+}
+
+func (c *installedCopy) yieldBatches(yield func([]route.Change) bool) bool {
+	var batch []route.Change
+	for start := 0; start < len(c.prefixes); start += installedBatchSize {
+		batch = batch[:0]
+		for id := start; id < min(start+installedBatchSize, len(c.prefixes)); id++ {
+			if entry := c.states[id].entry; entry.Source != route.NoSource {
+				batch = append(batch, route.Change{Prefix: c.prefixes[id], Entry: entry, Fingerprint: c.fingerprints[id]})
+			}
+		}
 		if len(batch) > 0 && !yield(batch) {
 			return false
 		}

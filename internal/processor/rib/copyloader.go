@@ -341,7 +341,7 @@ func (r *feedReader) loadRuns(ids []uint32, runs []byte, marksDirty bool) error 
 		if marksDirty || in.staleCount > 0 {
 			in.storePaths(ids, cells, r.scratch[:])
 		} else {
-			in.paths.Swap(ids, cells, r.scratch[:count], in.table.index.GetIDLimit())
+			in.swapCells(ids, cells, r.scratch[:count])
 			in.countChanges(cells, r.scratch[:count])
 		}
 	})

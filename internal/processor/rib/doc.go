@@ -33,8 +33,9 @@
 // Commit replaces all rules at once and marks the affected prefixes as outdated. The
 // next selection of such a prefix applies the new import rules to all of its paths, and
 // its publication compares what each neighbor holds with what the new export rules give.
-// No route of an outdated prefix is encoded, so no UPDATE mixes two configs. The
-// reselector selects, in short steps, the outdated prefixes that no change makes dirty.
+// The reselector selects, in short steps, the outdated prefixes that no change makes dirty.
+// A pass that has no time for the new policies selects under the prefix's earlierConfig, and
+// an outdated route is encoded only under its earlierExport, so no UPDATE mixes two configs.
 //
 // # Nonstop routing
 //

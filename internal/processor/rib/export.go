@@ -46,6 +46,8 @@ const maxWriteTime = 50 * time.Millisecond
 type exporter struct {
 	limits     exportLimits
 	batchCount atomic.Uint64
+	// recordingDeadline is nil unless a promotion waits for recordExports.
+	recordingDeadline atomic.Pointer[time.Time]
 	// encodeSlots and each of chunkSlots have the capacity RIB.coreCount, and are never closed.
 	// Streams wait for the latter instead of in the Go scheduler's queue, where
 	// import, selection and the API would be behind all of them.
@@ -126,6 +128,9 @@ func (x *streamExporter) sendPending(ctx context.Context) error {
 		}
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if x.writer == nil && x.stream.rib.exporter.isRecordingOverdue() {
+			break
 		}
 	}
 	return x.flush()

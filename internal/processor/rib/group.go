@@ -33,10 +33,11 @@ type exportTable struct {
 	// is unpublished and may differ. Writers of configVersion also hold the selection lock.
 	outdated      bitset.Set
 	configVersion uint32
-	// baseVersion is the oldest version that an outdated route may follow. isBehindPredecessor is
-	// set if neighbors may hold newer routes than the outdated ones, from the previous processor.
-	baseVersion         uint32
-	isBehindPredecessor bool
+	// earlierExports hold the configs of the outdated routes.
+	earlierExports []*earlierExport
+	// repaired holds the outdated prefixes that have lost a route since their commit, and unknown those
+	// whose route the previous processor has installed and this one has yet to select.
+	repaired, unknown bitset.Set
 	// displaced holds the prefixes that lost the route they had at the crash.
 	displaced bitset.Set
 	// staleHolders holds the sources of Promotion.Restarted until their End-of-RIB or flush.
@@ -101,8 +102,8 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		if !published.flags.has(routeMatchesMirror | routeIsUnchanged) {
 			e.inherited.Remove(published.id)
 		}
-		if published.configVersion == e.configVersion {
-			e.outdated.Remove(published.id)
+		if e.outdated.Has(published.id) {
+			e.recordRouteVersion(&published)
 		}
 		e.hold.observeRoute(published)
 	}
@@ -174,7 +175,7 @@ func (t *table) encodeSmallBatches() {
 					if !isDue() {
 						return false
 					}
-					t.newBatch(dirty, encoder, false)
+					t.newBatch(dirty, encoder, nil)
 					group.distributeBatch(encoder, priority, dirty)
 					return true
 				})

@@ -34,8 +34,8 @@ type Neighbor struct {
 	awaitsRemoval atomic.Bool
 	// awaitsReset is set from PrepareReset until Reconfigure.
 	awaitsReset atomic.Bool
-	// exportVersion is the configVersion from which the neighbor has had its export rules and session settings.
-	exportVersion atomic.Uint32
+	// sessionVersion is the configVersion from which the neighbor has had its session settings and next hops.
+	sessionVersion atomic.Uint32
 
 	receivedUpdateCount, sentUpdateCount atomic.Uint64
 	routeChangeCount                     atomic.Uint64
@@ -77,7 +77,7 @@ func (r *RIB) AddNeighbor(config NeighborConfig) (added *Neighbor) {
 // received and sent. Source, Address and AS must not change.
 func (tx *Transaction) Reconfigure(n *Neighbor, config NeighborConfig) {
 	tx.configs[n], tx.changesRules = config, true
-	if !config.hasSameExport(&n.config) {
+	if config.LocalNextHops != n.config.LocalNextHops {
 		tx.ChangeSession(n)
 	}
 	if n.awaitsReset.Swap(false) {
@@ -94,7 +94,7 @@ func (tx *Transaction) Reconfigure(n *Neighbor, config NeighborConfig) {
 // so that it must be sent none of their routes.
 func (tx *Transaction) ChangeSession(n *Neighbor) {
 	tx.changesRules = true
-	n.exportVersion.Store(tx.rib.tables[route.IPv4].export.configVersion + 1)
+	n.sessionVersion.Store(tx.rib.tables[route.IPv4].export.configVersion + 1)
 }
 
 // PrepareReset makes the next Reconfigure delete the neighbor's routes, and end the import and export
@@ -104,7 +104,7 @@ func (n *Neighbor) PrepareReset() {
 }
 
 func (tx *Transaction) flushNeighbor(n *Neighbor) {
-	tx.changesRules = true
+	tx.changesRules, tx.flushed = true, append(tx.flushed, n)
 	for family, in := range n.received {
 		in.modify(in.markPathsOutdated)
 		n.Flush(route.Family(family))

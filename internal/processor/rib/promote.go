@@ -122,6 +122,8 @@ func (e *exportTable) endSuspension() {
 // it from recording more. It reports false if the RIB has closed.
 func (r *RIB) endStandbyRole() bool {
 	ended := make(chan struct{})
+	r.exporter.recordingDeadline.Store(new(time.Now().Add(maxFinalRecordingTime)))
+	defer r.exporter.recordingDeadline.Store(nil)
 	r.publisher.addBarrier(func() {
 		r.isStandby.Store(false)
 		close(ended)
@@ -169,7 +171,9 @@ func (t *table) promote(promotion *Promotion) {
 	journal := journalReader{mirror: t.mirror, ids: t.mirror.listChangesAfter(minSequence), lists: map[uint64]*bitset.Sparse{}}
 	e.inherited.AddSet(unknown)
 	e.inherited.AddSet(&e.outdated)
-	e.isBehindPredecessor = true
+	e.unknown.AddSet(unknown)
+	e.unknown.RetainSet(&e.outdated)
+	e.repaired = bitset.Set{}
 	for _, id := range journal.ids {
 		e.inherited.Remove(id)
 	}

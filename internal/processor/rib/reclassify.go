@@ -16,13 +16,26 @@ func (in *adjRIBIn) configure(config *NeighborConfig) {
 	if in.rules = newImportRules(t, config, previous.codec); in.rules.equals(previous, in.hasThirdPartyNextHop) {
 		return
 	}
-	in.classes, in.hasThirdPartyNextHop = newClassTable(), false
+	replaced := in.replaced
+	*replaced = replacedRules{rules: previous, classes: in.classes.classes, classFlags: in.classes.flags}
+	in.replaced, in.classes, in.hasThirdPartyNextHop = new(replacedRules), newClassTable(), false
 	in.sets.ClearAnnotations()
 	if in.paths.Len() > 0 {
 		in.markPathsOutdated()
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		in.unclassified.AddSet(&t.outdated)
+		replaced.prefixes.AddSet(&in.unclassified)
+	}
+}
+
+// swapCells stores cells, which have classes of the current rules, and fills previous.
+func (in *adjRIBIn) swapCells(ids, cells, previous []uint32) {
+	in.paths.Swap(ids, cells, previous, in.table.index.GetIDLimit())
+	for index := 0; index < len(ids) && in.unclassified.Len() > 0; index++ {
+		if in.unclassified.Has(ids[index]) {
+			in.rewritten.Add(ids[index])
+		}
 	}
 }
 
@@ -68,9 +81,10 @@ func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
 		in.acceptedCount += sumAccepted(c.cells) - sumAccepted(c.scratch)
 		for _, id := range ids {
 			in.unclassified.Remove(id)
+			in.rewritten.Remove(id)
 		}
 		if in.unclassified.Len() == 0 {
-			in.unclassified = bitset.Set{}
+			in.unclassified, in.rewritten = bitset.Set{}, bitset.Set{}
 		}
 	})
 }

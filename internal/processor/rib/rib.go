@@ -68,7 +68,7 @@ func New(options Options) *RIB {
 	r.selector.rib, r.publisher.rib, r.importer = r, r, newImporter(r)
 	r.importer.limiter.memoryBytes = options.MemoryBytes
 	r.reselector = reselector{rib: r, wake: wait.NewSignal()}
-	r.selector.programsAttributes = options.NonstopRouting
+	r.selector.programsAttributes, r.selector.evaluationTimeout = options.NonstopRouting, defaultEvaluationTimeout
 	r.publisher.tracksSequences.Store(options.NonstopRouting)
 	if r.isStandby.Store(options.Standby); options.Standby {
 		r.publisher.fib = standbyFIB{}

@@ -44,6 +44,9 @@ type selector struct {
 	// reclamationTime keeps a compaction, which stops the encoders, behind End-of-RIB.
 	reclamationTime time.Time
 	ids             []uint32
+	// evaluationDeadline is evaluationTimeout, which only tests change, after the start of the last pass.
+	evaluationDeadline time.Time
+	evaluationTimeout  time.Duration
 
 	// resumeTime delays the passes that no barrier has requested. Only run's goroutine uses it.
 	resumeTime time.Time
@@ -129,6 +132,7 @@ func (s *selector) runPass(interval time.Duration) {
 		s.setInputDelay(getInputDelay(interval))
 	}
 	failpoint.BlockWhileEnabled("stall-selection")
+	s.evaluationDeadline = time.Now().Add(s.evaluationTimeout)
 	s.rib.importer.scheduler.startPass()
 	defer s.rib.importer.finishPass()
 	if s.isLoading {
@@ -214,9 +218,11 @@ func (t *table) selectPending() {
 		t.urgent.setOpen(true)
 		defer t.urgent.setOpen(false)
 	}
-	for _, ids := range t.splitByPriority(selector.ids) {
+	others, unevaluated := t.splitByEvaluation(selector.ids)
+	for _, ids := range t.splitByPriority(others) {
 		t.selectInterruptibly(ids, true)
 	}
+	t.selectInterruptibly(unevaluated, true)
 	if t.needsSelectAll {
 		t.needsSelectAll = false
 		selector.ids = resize(selector.ids, int(t.index.GetIDLimit()))
@@ -278,16 +284,20 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	for isLong, start := len(ids) > t.getRoundSize(), time.Now(); len(ids) > 0; {
 		selector.selectAbandonedEntries()
 		t.selectUrgent()
+		roundStart, hasOutdated := time.Now(), t.outdated.Len() > 0
+		if hasOutdated && roundStart.After(selector.evaluationDeadline) {
+			for _, table := range t.rib.tables {
+				table.selectOvertakingChanges()
+			}
+		}
 		round, maxWorkerCount, mustStop := ids[:min(len(ids), t.getRoundSize())], t.rib.coreCount, selector.mustInterrupt
 		if isLong && selector.mayRunInBackground() {
 			maxWorkerCount = max(maxWorkerCount/coresPerBackgroundWorker, 1)
 			mustStop = func() bool { return selector.mustInterrupt() || !selector.mayRunInBackground() }
 		}
-		needsRecordCheck := &t.rib.importer.limiter.tables[t.family].needsRecordCheck
-		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, func() bool { return mustStop() || needsRecordCheck.Load() })
-		if needsRecordCheck.Load() {
-			t.limitRecords()
-		}
+		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, selector.evaluationDeadline, func() bool {
+			return mustStop() || hasOutdated && time.Since(roundStart) > defaultEvaluationTimeout
+		})
 		if selector.setInputDelay != nil && time.Since(start) > maxPassInterval {
 			selector.setInputDelay(getInputDelay(maxPassInterval))
 		}
@@ -305,16 +315,18 @@ func (t *table) selectAtOnce(ids []uint32) {
 		scheduler.reportUrgentBacklog(len(ids))
 		defer scheduler.reportUrgentBacklog(0)
 	}
-	if len(ids) > 0 {
-		t.selectPrefixes(ids, true, t.rib.coreCount, func() bool { return false })
+	for len(ids) > 0 {
+		ids = t.selectPrefixes(ids, true, t.rib.coreCount, t.rib.selector.evaluationDeadline, func() bool { return false })
 	}
 }
 
 // selectPrefixes selects ids, which must ascend strictly, in parallel if there are
-// many, until mustStop is true after a batch. isDirty states that the attributes
-// of their best paths may have changed.
-func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, mustStop func() bool) (remaining []uint32) {
+// many, until mustStop is true or limitRecords is due after a batch. isDirty states that the attributes
+// of their best paths may have changed. From evaluationDeadline on, unless that is
+// zero, it selects outdated prefixes under their earlier configs.
+func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, evaluationDeadline time.Time, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
+	needsRecordCheck := &t.rib.importer.limiter.tables[t.family].needsRecordCheck
 	workerCount := min(maxWorkerCount, max(len(ids)/minWorkerShare, 1))
 	batchSize, hasOutdated := min(t.getBatchSize(), len(ids)/workerCount+1), t.outdated.Len() > 0
 	t.rib.runInParallel(workerCount, func(int) {
@@ -322,19 +334,26 @@ func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, m
 		defer workerPool.Put(w)
 		w.startPass(t, isDirty || hasOutdated)
 		defer w.finishPass()
-		for isStopped := false; !isStopped; isStopped = mustStop() {
+		for isStopped := false; !isStopped; isStopped = mustStop() || needsRecordCheck.Load() {
 			start := int(takenCount.Add(int64(batchSize))) - batchSize
 			if start >= len(ids) {
 				return
 			}
 			batch := ids[start:min(start+batchSize, len(ids))]
+			if hasOutdated && !evaluationDeadline.IsZero() && !time.Now().Before(evaluationDeadline) {
+				batch = w.selectUnderEarlierConfigs(batch)
+			}
 			if hasOutdated {
 				w.reclassifier.reclassifyPrefixes(t, batch)
 			}
-			w.selectBatch(batch)
+			if len(batch) > 0 {
+				w.selectBatch(batch)
+			}
 			t.rib.selector.batchCount.Add(1)
 		}
 	})
-	t.publishCounts()
+	if t.publishCounts(); needsRecordCheck.Load() {
+		t.limitRecords()
+	}
 	return ids[min(int(takenCount.Load()), len(ids)):]
 }

@@ -114,23 +114,26 @@ func (s *Stream) isClosed() bool {
 // config. The caller holds the neighbor's mutex.
 func (s *Stream) joinGroups() {
 	config, local := &s.neighbor.config, s.rib.topology.Load().settings.getIdentity()
-	isInternal := config.AS == local.as
 	for _, out := range s.sent {
-		nextHop := bgp.EncodeNextHop(config.LocalNextHops[out.table.family])
-		out.joinGroup(nextHop, &exportRules{policy: out.table.bindPolicy(config.Export), key: groupKey{
-			local:          local,
-			policy:         config.Export.GetFingerprint(),
-			maxMessageSize: s.parameters.MaxMessageSize,
-			hasFourByteAS:  s.parameters.FourByteAS,
-			isInternal:     isInternal,
-			isClient:       isInternal && config.ReflectorClient,
-			keepsNextHop:   isInternal && !config.NextHopSelf,
-			nextHopSize:    len(nextHop),
-		}})
+		out.joinGroup(bgp.EncodeNextHop(config.LocalNextHops[out.table.family]), out.newExportRules(config, local))
 	}
 	if s.rib.isStandby.Load() {
 		s.rib.publisher.wake.Notify()
 	}
+}
+
+func (out *adjRIBOut) newExportRules(config *NeighborConfig, local identity) *exportRules {
+	isInternal, parameters := config.AS == local.as, &out.stream.parameters
+	return &exportRules{policy: out.table.bindPolicy(config.Export), key: groupKey{
+		local:          local,
+		policy:         config.Export.GetFingerprint(),
+		maxMessageSize: parameters.MaxMessageSize,
+		hasFourByteAS:  parameters.FourByteAS,
+		isInternal:     isInternal,
+		isClient:       isInternal && config.ReflectorClient,
+		keepsNextHop:   isInternal && !config.NextHopSelf,
+		nextHopSize:    len(bgp.EncodeNextHop(config.LocalNextHops[out.table.family])),
+	}}
 }
 
 // closeStream closes the current stream, if any. The caller holds n.mutex.

@@ -74,6 +74,8 @@ type table struct {
 	// outdated holds the prefixes whose state may be that of an earlier config. Their filters
 	// pass every path. Its readers need the selection lock.
 	outdated bitset.Set
+	// earlierConfigs divide outdated among them.
+	earlierConfigs []*earlierConfig
 
 	// publishedCounts is a copy of entryCounts as of the last selection pass.
 	publishedCounts atomic.Pointer[entryCounts]

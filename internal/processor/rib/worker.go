@@ -13,6 +13,8 @@ import (
 type worker struct {
 	table    *table
 	topology *topology
+	// earlier is nil unless the batch is selected under that config.
+	earlier *earlierConfig
 	// isDirty states that the attributes of a best path may have changed.
 	isDirty bool
 	// omitsBackupPorts is a failpoint.
@@ -220,14 +222,7 @@ func (w *worker) selectOpenItems() {
 	}
 	clear(w.sourceColumns)
 	for neighbor := range w.topology.iterateNeighbors {
-		in := neighbor.received[w.table.family]
-		in.mutex.RLock()
-		if in.paths.Len() > 0 {
-			w.views[neighbor.source] = in.view
-			w.matrix.addColumn(in, &w.views[neighbor.source])
-			w.sourceColumns[neighbor.source] = len(w.matrix.columns)
-		}
-		in.mutex.RUnlock()
+		w.readColumn(neighbor.received[w.table.family])
 	}
 	w.matrix.findContenders(w.topology, &w.loader.evaluator)
 	var result rowDecision
@@ -243,8 +238,28 @@ func (w *worker) selectOpenItems() {
 		previous := item.state.entry
 		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath, w.findAwaitedBackup(item, rowIndex))
 		item.hasLostPath = item.state.entry.Source != previous.Source && w.hasLostPath(previous, rowIndex)
-		w.table.setFilter(item.id, w.matrix.getFilterThreshold(distinctIndex))
+		if w.earlier == nil {
+			w.table.setFilter(item.id, w.matrix.getFilterThreshold(distinctIndex))
+		}
 	}
+}
+
+// readColumn adds the paths of one neighbor to the matrix.
+func (w *worker) readColumn(in *adjRIBIn) {
+	source := in.neighbor.source
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	if in.paths.Len() == 0 || w.earlier != nil && w.earlier.getSource(source).in != in {
+		return
+	}
+	var replaced *replacedRules
+	if w.views[source] = in.view; w.earlier != nil {
+		replaced = w.earlier.getSource(source).restoreView(&w.views[source])
+	}
+	if w.matrix.addColumn(in, &w.views[source]); replaced != nil {
+		w.matrix.restoreCells(in, replaced)
+	}
+	w.sourceColumns[source] = len(w.matrix.columns)
 }
 
 // hasLostPath reports whether entry, which a row had installed, has no selectable path.
@@ -360,8 +375,8 @@ func (w *worker) commitItems() {
 		if previous := *t.states.At(item.id); previous != item.state {
 			w.commitItem(item, &previous)
 		}
-		if t.outdated.Has(item.id) {
-			t.outdated.Remove(item.id)
+		if w.earlier == nil && t.outdated.Has(item.id) {
+			t.markCurrent(item.id)
 			if attributeID := item.state.attributeID; len(w.routes) == routeCount {
 				w.routes = append(w.routes, publishedRoute{id: item.id, attributeID: attributeID, previousID: attributeID, flags: routeIsUnchanged})
 			}

@@ -1,0 +1,194 @@
+package rib
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"nsfr/internal/config"
+	"nsfr/internal/wire/route"
+)
+
+// exceedEvaluationTimeout makes each selection pass of r act as if new policies were too costly for it.
+func exceedEvaluationTimeout(r *RIB) {
+	r.runBetweenBatches(func() { r.selector.evaluationTimeout = 0 })
+}
+
+// commitPreferences makes the feed version%2 the best. Import tags each path with version, and the
+// last neighbor's export rejects other tags and sets the MED 100+version, so a mix withdraws routes.
+func commitPreferences(neighbors [3]*Neighbor, version int) {
+	tags, med := []config.Community{config.Community(100 + version)}, uint32(100+version)
+	newTerm := func(index int) config.Term {
+		return config.Term{Set: config.Set{AddCommunities: tags, LocalPreference: new(uint32(200 - (index+version)%2))}}
+	}
+	commitPolicies(neighbors, compilePolicy(newTerm(0)), compilePolicy(newTerm(1)), compilePolicy(
+		config.Term{Match: config.Match{Communities: tags}, Set: config.Set{MED: &med}, Action: config.Accept},
+		config.Term{Action: config.Reject},
+	))
+}
+
+// formatFeedAndMED returns the end of the AS_PATH and the MED, as in formatAttributes.
+func formatFeedAndMED(index, version int) string {
+	return fmt.Sprintf("%08x800404%08x", index+1, 100+version)
+}
+
+// countVersionRoutes counts the routes of receiver that came from the second feed under version of commitPreferences.
+func countVersionRoutes(receiver *receiver, version int) (count int) {
+	for _, description := range receiver.getRoutes() {
+		count += countTrue(strings.Contains(description, formatFeedAndMED(1, version)))
+	}
+	return count
+}
+
+// runWithPreferences starts from version 0 of commitPreferences, and blocks every later evaluation.
+func runWithPreferences(t *testing.T, test func(t *testing.T, r *testRouter, s *testStandby, activeSteps, standbySteps *blocker)) {
+	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		for _, neighbors := range [][3]*Neighbor{r.neighbors, s.neighbors} {
+			commitPreferences(neighbors, 0)
+			waitUntilIdle()
+			exceedEvaluationTimeout(neighbors[0].rib)
+		}
+		test(t, r, s, blockReselector(t.Context(), r.RIB), blockReselector(t.Context(), s.RIB))
+	})
+}
+
+func TestLostFeedIsReplacedUnderEarlierConfig(t *testing.T) {
+	for name, loseFeed := range map[string]func(*testRouter){
+		"flush":        func(r *testRouter) { r.neighbors[0].Flush(route.IPv4) },
+		"expiry":       func(r *testRouter) { r.neighbors[0].MarkStale(route.IPv4); r.neighbors[0].ExpireStale(route.IPv4) },
+		"port failure": func(r *testRouter) { r.ports[0].Up = false; r.SetPorts(r.ports) },
+		"withdrawal":   func(r *testRouter) { r.sessions[0].withdraw(r.t, customerPrefixes...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, steps, _ *blocker) {
+				commitPreferences(r.neighbors, 1)
+				commitPreferences(r.neighbors, 2)
+				r.announceWithDistinctAttributes(1, customerPrefixes[:500], 5) // These paths have no class of version 0.
+				loseFeed(r)
+				receiver := r.sessions[2].receiver
+				assertEqual(t, "source index", r.getSourceIndex(customerPrefixes[1000]), 1)
+				assertEqual(t, "outdated prefix count", r.tables[route.IPv4].outdated.Len(), len(customerPrefixes))
+				assertEqual(t, "route count of version 0", countVersionRoutes(receiver, 0), len(customerPrefixes))
+				steps.setBlocked(false)
+				waitUntilIdle()
+				assertEqual(t, "route count of version 2", countVersionRoutes(receiver, 2), len(customerPrefixes))
+				assertEqual(t, "lost route count", len(receiver.takeLostPrefixes()), 0)
+				assertEqual(t, "earlier config count", len(r.tables[route.IPv4].earlierConfigs)+len(r.tables[route.IPv4].export.earlierExports), 0)
+			})
+		})
+	}
+}
+
+func TestSuccessorReplacesLostFeedUnderEarlierConfig(t *testing.T) {
+	runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, _, _ *blocker) {
+		commitPreferences(r.neighbors, 2)
+		commitPreferences(s.neighbors, 2)
+		r.promote(s) // The reselector of r runs one step while it closes.
+		r.assertSent(outdatedBatchSize, 0)
+		r.neighbors[0].Flush(route.IPv4)
+		waitUntilIdle()
+		receiver := r.sessions[2].receiver
+		assertEqual(t, "route count of version 0", countVersionRoutes(receiver, 0), len(customerPrefixes)-outdatedBatchSize)
+		assertEqual(t, "route count of version 2", countVersionRoutes(receiver, 2), outdatedBatchSize)
+	})
+}
+
+func TestTransferUnderChangedExportDoesNotWaitForEvaluation(t *testing.T) {
+	for _, isAfterTakeover := range []bool{false, true} {
+		runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, activeSteps, standbySteps *blocker) {
+			commitPreferences(r.neighbors, 1)
+			commitPreferences(s.neighbors, 1)
+			if isAfterTakeover {
+				runSteps(activeSteps, 1)
+				r.promote(s)
+			}
+			r.sessions[2].close()
+			r.open(2)
+			r.sessions[2].AllowEndOfRIB(route.IPv4)
+			waitUntilIdle()
+			receiver := r.sessions[2].receiver
+			assertEqual(t, "route counts at End-of-RIB", fmt.Sprint(receiver.countAtEndOfRIB), fmt.Sprint([]int{len(customerPrefixes)}))
+			assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, false)
+			activeSteps.setBlocked(false)
+			standbySteps.setBlocked(false)
+			waitUntilIdle()
+			assertEqual(t, "route count of version 1", countVersionRoutes(receiver, 1), len(customerPrefixes))
+		})
+	}
+}
+
+func TestRouteChangesFollowOneConfigAndConverge(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, activeSteps, standbySteps *blocker) {
+				checkRandomPreferences(t, r, s, activeSteps, standbySteps, rand.New(rand.NewPCG(seed, 0)))
+			})
+		})
+	}
+}
+
+// checkRandomPreferences never withdraws the second feed, so no config withdraws a route.
+func checkRandomPreferences(t *testing.T, r *testRouter, s *testStandby, activeSteps, standbySteps *blocker, random *rand.Rand) {
+	version, hasFirstPath := 0, slices.Repeat([]bool{true}, len(customerPrefixes))
+	receiver := r.sessions[2].receiver
+	actions := []func(){
+		func() {
+			version = random.IntN(4)
+			commitPreferences(r.neighbors, version)
+			commitPreferences(s.neighbors, version)
+		},
+		func() {
+			index, start := random.IntN(2), random.IntN(1000)
+			path := makePath(index, 1+random.IntN(3))
+			r.sessions[index].announce(t, path, customerPrefixes[start:][:500]...)
+			s.sessions[index].announce(t, path, customerPrefixes[start:][:500]...)
+			if index == 0 {
+				copy(hasFirstPath[start:], slices.Repeat([]bool{true}, 500))
+			}
+		},
+		func() {
+			start := random.IntN(1000)
+			r.sessions[0].withdraw(t, customerPrefixes[start:][:500]...)
+			s.sessions[0].withdraw(t, customerPrefixes[start:][:500]...)
+			clear(hasFirstPath[start:][:500])
+		},
+		func() { runSteps(activeSteps, 1) },
+		func() { runSteps(standbySteps, 1) },
+		func() { r.fib.setBlocked(random.IntN(3) == 0) },
+		func() { receiver.setBlocked(random.IntN(3) == 0) },
+		func() { r.sessions[2].Refresh(route.IPv4) },
+	}
+	checkRoutes := func(versions ...int) {
+		routes, entries := receiver.getRoutes(), r.fib.getEntries()
+		for position, prefix := range customerPrefixes {
+			if !slices.ContainsFunc(versions, func(version int) bool {
+				index := countTrue(version%2 == 1 || !hasFirstPath[position])
+				return strings.Contains(routes[prefix], formatFeedAndMED(index, version)) && entries[prefix].Port == r.ports[index].ID
+			}) {
+				t.Fatalf("%s has the route %q and the entry %v, which follow from none of the versions %v", prefix, routes[prefix], entries[prefix], versions)
+			}
+		}
+	}
+	for range 25 {
+		choose(random, actions...)()
+		waitUntilIdle()
+	}
+	isPromoted := random.IntN(2) == 0
+	if isPromoted {
+		r.promote(s)
+	}
+	r.fib.setBlocked(false)
+	receiver.setBlocked(false)
+	if waitUntilIdle(); !isPromoted {
+		checkRoutes(0, 1, 2, 3)
+	}
+	activeSteps.setBlocked(false)
+	standbySteps.setBlocked(false)
+	waitUntilIdle()
+	checkRoutes(version)
+	assertEqual(t, "lost route count", len(receiver.takeLostPrefixes()), 0)
+	assertEqual(t, "HasPendingChanges", r.HasPendingChanges(), false)
+	assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, true)
+}
