@@ -94,7 +94,7 @@ func (p *processor) startActive(a *active) error {
 	inherited, err := p.inherit(a, *p.compiled.Load())
 	a.replication = replication.NewSender(a.ctx, a.rib, a.programmer, a.logger)
 	a.replication.OnCopy = p.priority.setCopying
-	p.priority.startEpoch(p.compiled.Load().BGP.HasNonstopRouting())
+	p.priority.startEpoch()
 	if err != nil {
 		return err
 	}

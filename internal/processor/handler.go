@@ -46,6 +46,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,
 	}
 	n.publishEntry(func(entry *fib.Neighbor) {
+		n.recordEarlierConnection(entry)
 		entry.ConnectionID, entry.HasReturned, entry.ChangeOffset = uint64(relay.Status.ID), true, 0
 		entry.SettingsHash, entry.Swept = negotiated.SettingsHash, route.FamilySet{}
 		n.changeOffset, n.changeCount = startOffset, n.routes.GetChangeCount()

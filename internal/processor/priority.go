@@ -72,8 +72,8 @@ func (p *priority) setCopying(isCopying bool) {
 }
 
 // startEpoch precedes the first copy of an epoch.
-func (p *priority) startEpoch(hasNonstopRouting bool) {
-	p.update(func(state *priorityState) { state.awaitsCopy = hasNonstopRouting })
+func (p *priority) startEpoch() {
+	p.update(func(state *priorityState) { state.awaitsCopy = true })
 }
 
 // followEpoch returns when the epoch of a ends.

@@ -108,6 +108,17 @@ func (n *neighbor) recordChanges(offset uint64) {
 	})
 }
 
+// recordEarlierConnection precedes the publication of a new connection in entry. It lets a standby that
+// misses that one keep its paths for as long as none changes. The caller holds n.mutex.
+func (n *neighbor) recordEarlierConnection(entry *fib.Neighbor) {
+	switch {
+	case n.routes.GetChangeCount() != n.changeCount:
+		entry.EarlierConnectionID = 0
+	case n.changeOffset != 0 || entry.EarlierConnectionID == 0:
+		entry.EarlierConnectionID, entry.EarlierChangeOffset = entry.ConnectionID, n.changeOffset
+	}
+}
+
 // reportFlush makes the standby delete the neighbor's paths once no family is up.
 func (n *neighbor) reportFlush() {
 	n.mutex.Lock()

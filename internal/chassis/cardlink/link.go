@@ -259,6 +259,7 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 		l.setPorts(ports)
 	case framePauses:
 		l.enqueue(frame{framePauses, bytes.Clone(payload)})
+		l.programmer.repeatDeadlines()
 	case frameRetained:
 		var retained Retained
 		if err := json.Unmarshal(payload, &retained); err != nil {

@@ -1,6 +1,7 @@
 package cardlink
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +37,20 @@ func (p *pauseTracker) confirm(total time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.confirmed = min(total, p.total)
+}
+
+// repeatDeadlines follows the report of a pause. Deadlines travel as durations, so one that has waited
+// in the paused card's socket is late there, and a replica keeps the earlier of two. The caller holds mutex.
+func (p *Programmer) repeatDeadlines() {
+	var batch fib.Batch
+	for source, neighbor := range p.replica.GetDirectory().Neighbors {
+		if slices.ContainsFunc(neighbor.Families[:], func(state fib.NeighborFamily) bool { return !state.GetNextDeadline().IsZero() }) {
+			batch.Neighbors = append(batch.Neighbors, fib.NeighborUpdate{Source: source, State: neighbor})
+		}
+	}
+	if len(batch.Neighbors) > 0 {
+		p.sendDirectoryBatch(batch)
+	}
 }
 
 // lossInterval bounds the time at which a card lost its processor.

@@ -215,6 +215,11 @@ func (p *Programmer) appendRouteBatches(batches []RouteBatch) (sequence uint64) 
 func (p *Programmer) appendDirectoryBatch(batch fib.Batch) (sequence uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.sendDirectoryBatch(batch)
+}
+
+// sendDirectoryBatch requires mutex.
+func (p *Programmer) sendDirectoryBatch(batch fib.Batch) (sequence uint64) {
 	p.applyBatch(batch)
 	p.broadcast(frame{frameDirectoryBatch, encodeDirectoryBatch(p.sequence, batch)})
 	return p.sequence

@@ -61,6 +61,10 @@ type Neighbor struct {
 	// ChangeOffset follows the last input of that connection that changed a path. It is
 	// current only while a StaleDeadline runs.
 	ChangeOffset uint64 `json:"change_offset,omitempty"`
+	// EarlierConnectionID is 0, or the last earlier connection that may have changed a path.
+	// EarlierChangeOffset is its final ChangeOffset.
+	EarlierConnectionID uint64 `json:"earlier_connection_id,omitempty"`
+	EarlierChangeOffset uint64 `json:"earlier_change_offset,omitempty"`
 	// Swept lists the families whose stale routes have been deleted during that connection.
 	Swept route.FamilySet `json:"swept,omitzero"`
 	// HasReturned is set from the establishment of a connection until the neighbor restarts or

@@ -39,6 +39,28 @@ func (r *Replica) BackdateRecoveryDeadlines(deadline time.Time, delay time.Durat
 	}
 }
 
+// AdoptStaleDeadlines takes from others, the directory of a replica at position, the deadlines
+// of absent neighbors that have reached this one late or not at all.
+func (r *Replica) AdoptStaleDeadlines(position Position, others map[route.SourceID]Neighbor) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if position.Epoch != r.position.Epoch || position.Sequence < r.position.Sequence {
+		return
+	}
+	for source, neighbor := range r.directory.Neighbors {
+		other := others[source].keepEarlierDeadlines(neighbor)
+		if other.Address != neighbor.Address || other.ConnectionID != neighbor.ConnectionID {
+			continue // The neighbor has returned, and this table lacks the marks.
+		}
+		for family, adopted := range other.Families {
+			if state := &neighbor.Families[family]; !adopted.StaleDeadline.IsZero() && (!adopted.HasStaleMarks || state.HasStaleMarks) {
+				state.StaleDeadline, state.StaleExtension, state.HasStaleMarks = adopted.StaleDeadline, adopted.StaleExtension, adopted.HasStaleMarks
+			}
+		}
+		r.directory.Neighbors[source] = neighbor
+	}
+}
+
 // GetNextDeadline returns the earliest deadline, or the zero time if none runs.
 func (r *Replica) GetNextDeadline() time.Time {
 	r.mutex.Lock()

@@ -73,6 +73,15 @@ func (s *State) ListRetained() []Retained {
 	return slices.Collect(maps.Values(s.retained))
 }
 
+// hasLastChange reports whether the paths reflect the last change that entry names.
+func (r Retained) hasLastChange(entry fib.Neighbor, isLatest bool) bool {
+	if isLatest {
+		return r.Input.Offset >= entry.ChangeOffset
+	}
+	return entry.EarlierConnectionID == uint64(r.ID) && entry.ChangeOffset == 0 && entry.Swept == route.FamilySet{} &&
+		(r.Phase == PhaseClosed || r.Phase == PhaseSteady && r.Input.Offset >= entry.EarlierChangeOffset)
+}
+
 // PrepareAdoption decides what a successor does with the paths of family, given the
 // neighbor's entry in the cards' directory. It reports false if they are unusable.
 func (r Retained) PrepareAdoption(entry fib.Neighbor, family route.Family) (retention rib.Retention, isUsable bool) {
@@ -86,7 +95,7 @@ func (r Retained) PrepareAdoption(entry fib.Neighbor, family route.Family) (rete
 		KeepsStalePaths: r.hasLostMarks || r.Phase == PhaseResending && r.HasUnmarkedStalePaths,
 		MayLackInput:    !isLatest || lacksSweep || r.Phase != PhaseClosed && !r.drained.isComplete,
 	}
-	retention.MayLackChanges = retention.MayLackInput && (!isLatest || lacksSweep || !retention.IsRestarting || r.Input.Offset < entry.ChangeOffset)
+	retention.MayLackChanges = retention.MayLackInput && (lacksSweep || !retention.IsRestarting || !r.hasLastChange(entry, isLatest))
 	switch {
 	case !retention.IsRestarting && (!isLatest || !r.Negotiated.MayRestart() && !r.drained.wasOpen):
 		// The neighbor may have closed the connection, and only graceful restart lets its paths outlive that.

@@ -44,6 +44,9 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 				check.laggingSources.Add(uint32(neighbor.source))
 			}
 		}
+		if check.laggingSources.Len() > 0 {
+			t.selectAtOnce(t.takeDirty(nil)) // The check needs the selection of all replayed input.
+		}
 		t.updateMirror()
 		for neighbor, retention := range retentions {
 			if retention.MayLackInput {
@@ -130,7 +133,7 @@ type mirrorCheck struct {
 // correctPaths deletes the outdated paths of in. With hasStaleMarks, the mirror's marks override its own.
 func (c *mirrorCheck) correctPaths(in *adjRIBIn, hasStaleMarks bool) {
 	m, source, port := c.table.mirror, in.neighbor.source, in.getPort()
-	// A recent change may concern a path that the standby has not selected yet.
+	// A recent change may concern a path that is not the standby's best.
 	var suspects bitset.Set
 	suspects.AddSet(&m.differing)
 	suspects.AddSet(&m.journaled)
@@ -164,8 +167,8 @@ func (c *mirrorCheck) isOutdated(id uint32, source route.SourceID, port route.Po
 	case installed.Backup == port:
 		return selected.Source == source && c.hasInstalledPath(id)
 	default:
-		// An outdated best path can hide further ones.
-		return selected.Source != installed.Source && c.laggingSources.Has(uint32(selected.Source))
+		// An outdated best path can hide further ones. Replayed input that the FIB lacks proves nothing.
+		return selected.Source != installed.Source && c.laggingSources.Has(uint32(selected.Source)) && c.hasInstalledPath(id)
 	}
 }
 
