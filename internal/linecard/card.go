@@ -157,6 +157,9 @@ func (c *card) close() {
 func (c *card) setView(view redundancy.View) {
 	previous := c.view.Load()
 	c.relay.SetLiveElsewhere(view.ProcessorLiveElsewhere)
+	if view.ConfigRevision != previous.ConfigRevision {
+		c.relay.SetConfigRevision(view.ConfigRevision)
+	}
 	if view.Epoch != previous.Epoch || view.ProcessorLive != previous.ProcessorLive {
 		if previous.ProcessorLive {
 			collector.Postpone(garbagePercent) // The successor waits for the slowest card.
@@ -177,6 +180,7 @@ func (c *card) setCandidate(hasCandidate bool) {
 }
 
 func (c *card) setSettings(settings cardlink.Settings) {
+	c.relay.SetSettingsHashes(settings.Revision, settings.SettingsHashes)
 	c.settings.Store(&settings)
 	c.wakeup.Notify()
 }

@@ -103,7 +103,7 @@ func (l *layout) listPorts() (ports []cardlink.Port) {
 }
 
 func (l *layout) getCardSettings() cardlink.Settings {
-	settings := cardlink.Settings{Ports: l.listPorts(), Neighbors: l.config.Neighbors, InputMbps: l.config.BGP.CardInputMbps}
+	settings := cardlink.Settings{Revision: l.config.revision, Ports: l.listPorts(), Neighbors: l.config.Neighbors, InputMbps: l.config.BGP.CardInputMbps}
 	settings.SettingsHashes = map[netip.Addr]uint64{}
 	for _, neighbor := range l.config.Neighbors {
 		settings.SettingsHashes[neighbor.Address] = l.config.HashSessionSettings(&neighbor)

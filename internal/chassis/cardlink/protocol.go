@@ -71,6 +71,8 @@ const sequenceSize = 8
 // Settings is the part of the committed config that cards need. Every card
 // receives all ports and neighbors, and serves those of its own slot.
 type Settings struct {
+	// Revision is that of the config.
+	Revision uint64
 	// GracePeriod is how long a card keeps routes without a processor. It is
 	// zero if neither nonstop routing nor graceful restart is in use.
 	GracePeriod time.Duration

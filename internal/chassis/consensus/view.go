@@ -26,11 +26,13 @@ type View struct {
 	ReachableByCards fabric.MemberSet
 	// CutOff is set on a card that reaches only a minority of the cards.
 	CutOff bool
+	// ConfigRevision is the latest revision that this process has accepted. It may not be committed yet.
+	ConfigRevision uint64
 }
 
 // GetView returns the current view.
 func (m *Machine) GetView() View {
-	view := View{Reachable: m.getReachable()}
+	view := View{Reachable: m.getReachable(), ConfigRevision: m.record.Version.Snapshot.Revision}
 	for index := range m.peers {
 		view.ProcessorLiveElsewhere = view.ProcessorLiveElsewhere || m.peers[index].HasIncumbent
 		if !fabric.Member(index).IsProcessor() {

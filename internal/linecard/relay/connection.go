@@ -80,6 +80,8 @@ type connection struct {
 	lastAcceptTime time.Time
 	handover       handover
 	silence        silence
+	// settingsDeadline is zero until endWithoutProcessor, and bounds its wait for the settings of a commit.
+	settingsDeadline time.Time
 }
 
 // attachment is the fabric connection to one processor.
@@ -168,7 +170,7 @@ func (c *connection) getStatus() cardlink.RelayStatus {
 
 // isProtected reports whether another processor could continue c. The caller holds mutex.
 func (c *connection) isProtected() bool {
-	return c.input.isRetaining && !c.isUnprotected && c.watermark != nil && !c.isEnding
+	return c.input.isRetaining && !c.isUnprotected && c.watermark != nil && !c.isEnding && c.settingsDeadline.IsZero()
 }
 
 // continueWith attaches a detached connection to a processor. It returns the
@@ -202,7 +204,7 @@ func (c *connection) abortIfDetached() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if (c.attached == nil || c.attached.isBroken) && !c.isEnding {
-		c.endWithoutProcessor()
+		c.endUnderCurrentSettings()
 	}
 }
 
@@ -216,11 +218,11 @@ func (c *connection) abortIfLeftBehind(epoch fabric.Epoch) {
 	}
 }
 
-// endWithoutProcessor resets c, which starts a graceful restart. If a commit has removed the neighbor or
+// endUnderCurrentSettings resets c, which starts a graceful restart. If a commit has removed the neighbor or
 // changed its session settings, it sends the Cease that the lost processor owed instead. It requires mutex.
-func (c *connection) endWithoutProcessor() {
+func (c *connection) endUnderCurrentSettings() {
 	configured := c.configured.Load()
-	if c.isEnding || c.parameters == nil || c.neighbor.isCompatible(*configured) &&
+	if c.isEnding || c.parameters == nil || c.neighbor.isCompatible(*configured) && !c.hasOutdatedHash() &&
 		(configured.SettingsHash == 0 || configured.SettingsHash == c.parameters.SettingsHash) {
 		c.abortLocked()
 		return

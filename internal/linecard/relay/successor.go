@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"net/netip"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -19,6 +20,9 @@ type succession struct {
 	epoch                fabric.Epoch
 	isLive, hasCandidate bool
 	timeout              time.Duration
+	// configRevision is ahead of settingsRevision while a commit has yet to reach the card's settings.
+	configRevision, settingsRevision uint64
+	settingsHashes                   map[netip.Addr]uint64
 }
 
 // handover is the state of a protected connection from the loss of its processor
