@@ -26,12 +26,12 @@ The testers named here are models. A lead was seen once or found by reading. The
 | A promotion waits for the standby's pass over a costly export policy. | Real, and [fixed](bug-promotion-waits-for-export.md) |
 | The limit of best-path bytes does not interrupt the reselection. A stalled copy of the FIB blocks import. | Real, and [fixed](bug-stalled-fib-copy-blocks-import.md). The reader of that copy is the standby, not a card. |
 | On a small machine, a shared limit resets a neighbor below its own. The FIB has no limit in bytes. | [No fix is possible](bug-shared-limits-reset-healthy-neighbors.md#small-machines) for the first. The limits of prefixes bound the FIB. |
+| A successor defers its advertisements after an unrelated commit that its predecessor never applied. | Real by reading, and [fixed](bug-commit-during-recovery.md). It has a unit test only. |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
 
 ## Leads without a verdict
 
-- A successor defers its advertisements after an unrelated commit that its predecessor never applied.
 - A port whose BFD socket cannot be bound stays up. A card restart forgets a hold-down.
 - One overloaded run reported a connection still open 3.5 s after the loss of both processors.
 - Not tested: real systemd, networks of routers with 1M prefixes, and the fast path of builds other than amd64.

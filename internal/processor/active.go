@@ -106,7 +106,7 @@ func (p *processor) startActive(a *active) error {
 		return p.configError
 	}
 	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory, a.tables.layout)
-	if inherited.snapshot.Directory.SelectedRevision != current.config.revision {
+	if !p.compiled.Load().selectsLike(inherited.snapshot.Directory.SelectedRevision) {
 		a.takeover.deferAdvertisement()
 	}
 	a.mutex.Lock()
