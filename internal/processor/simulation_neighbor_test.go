@@ -117,7 +117,7 @@ func (n *scriptedNeighbor) serve(connection net.Conn) {
 			n.expectedCease, n.received, err = nil, [prefixCount]receivedRoute{}, net.ErrClosed
 			n.disconnect()
 		case messageType == bgp.TypeOpen && isEstablished, messageType == bgp.TypeNotification && isCurrent:
-			n.reportViolation("neighbor %d has received message %x while established", n.index, message)
+			n.reportRouteLoss("neighbor %d has received message %x while established", n.index, message)
 		}
 		n.mutex.Unlock()
 	}
@@ -145,6 +145,7 @@ func (n *scriptedNeighbor) loseConnection(reason error) {
 		n.allowRestart()
 	} else if n.isProtected {
 		n.reportLateness("neighbor %d was reported as protected, and has lost its connection: %v", n.index, reason)
+		n.allowRestart()
 	}
 	n.disconnect()
 }
@@ -237,6 +238,7 @@ func (n *scriptedNeighbor) flush(fraction float64) {
 }
 
 func (n *scriptedNeighbor) receiveUpdate(message []byte) {
+	n.allowRestartsAfterStall()
 	if family, isMarker := bgp.ParseEndOfRIB(message); isMarker {
 		n.receiveEndOfRIB(family)
 		return
@@ -253,7 +255,7 @@ func (n *scriptedNeighbor) receiveUpdate(message []byte) {
 		communities := update.Attributes.Communities
 		announced := receivedRoute{source: int(communities[1]) - 1, version: binary.BigEndian.Uint16(communities[2:]), revision: uint64(update.Attributes.MED)}
 		if history := &n.histories[prefix]; !history.explainAnnouncement(&n.cursors[prefix], announced.source, announced.version, n.neighbors[announced.source].mayBeRestarting) {
-			n.reportViolation("neighbor %d is sent the older route %+v for prefix %d after %+v, history %v", n.index, announced, prefix, n.received[prefix], *history)
+			n.reportRouteLoss("neighbor %d is sent the older route %+v for prefix %d after %+v, history %v", n.index, announced, prefix, n.received[prefix], *history)
 		}
 		n.received[prefix] = announced
 	}
@@ -274,7 +276,7 @@ func (n *scriptedNeighbor) receiveEndOfRIB(family route.Family) {
 
 func (n *scriptedNeighbor) withdraw(prefix int, ignoresUnknown bool) {
 	if history := &n.histories[prefix]; n.received[prefix].version != 0 && !history.explainWithdrawal(&n.cursors[prefix], n.index, ignoresUnknown) {
-		n.reportViolation("neighbor %d is sent a false withdrawal of prefix %d after %+v, history %v", n.index, prefix, n.received[prefix], *history)
+		n.reportRouteLoss("neighbor %d is sent a false withdrawal of prefix %d after %+v, history %v", n.index, prefix, n.received[prefix], *history)
 	}
 	n.received[prefix] = receivedRoute{}
 }

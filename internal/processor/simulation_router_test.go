@@ -251,7 +251,7 @@ func (s *schedule) sampleFIBs() {
 			if card.sources[index] = installed.Entry.Source; isInstalled {
 				history.advance(cursor, int(installed.Entry.Source-route.FirstNeighborSource), path.exists)
 			} else if previous != route.NoSource && !history.advance(cursor, int(previous-route.FirstNeighborSource), path.isWithdrawal) {
-				s.reportViolation("card %d has lost prefix %d of source %d, history %v", slot, index, previous, *history)
+				s.reportRouteLoss("card %d has lost prefix %d of source %d, history %v", slot, index, previous, *history)
 			}
 		}
 	}

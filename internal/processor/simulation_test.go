@@ -38,8 +38,6 @@ const (
 	schedulesPerCPU, maxConcurrency = 20, 80
 )
 
-var errStarved = errors.New("the schedule lacked CPU time")
-
 // lastTicks has the time at which the periodic goroutine of each running schedule last ran. A stalled
 // thread holds up only the goroutines and timers of its own P, which those of one schedule may not show.
 var lastTicks = struct {
@@ -75,7 +73,7 @@ type schedule struct {
 	epochEndTime time.Time
 	// longestDelay is the longest interval of this schedule's periodic goroutine, and longestStall that of any schedule's.
 	longestDelay, longestStall time.Duration
-	// outcome is the first violation, errStarved or context.Canceled.
+	// outcome is the first violation or context.Canceled.
 	outcome error
 }
 
@@ -88,6 +86,12 @@ func (b *synchronizedBuffer) Write(data []byte) (int, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.buffer.Write(data)
+}
+
+func (b *synchronizedBuffer) contains(text string) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return bytes.Contains(b.buffer.Bytes(), []byte(text))
 }
 
 func (s *schedule) update(change func()) {
@@ -106,30 +110,46 @@ func (s *schedule) trace(situation string, details ...any) {
 	}
 }
 
-// reportViolation gives no verdict if the schedule's goroutines have waited for so
-// long that a few steps may have exceeded a timeout.
+// reportViolation ends the schedule. No lack of CPU time excuses the violation.
 func (s *schedule) reportViolation(format string, arguments ...any) {
-	s.measureDelay()
-	s.endSchedule(fmt.Errorf(format, arguments...), s.longestDelay > cardlink.CutOffTimeout/5)
+	if s.trace("violation"); s.outcome == nil {
+		s.logGoroutines()
+		s.outcome = fmt.Errorf(format, arguments...)
+	}
 }
 
-// reportLateness is reportViolation for an invariant that depends on a shorter
-// timeout, which one stalled thread can use up.
+// reportLateness is reportViolation for an invariant that depends on a timeout, which one
+// stalled thread can use up. After such a stall, the schedule continues with its other checks.
 func (s *schedule) reportLateness(format string, arguments ...any) {
 	const timeout = cardlink.ContinuationTimeout
-	s.measureDelay()
-	s.endSchedule(fmt.Errorf(format, arguments...), s.longestDelay > timeout/5 || s.longestStall > timeout*4/5)
+	if s.measureDelay(); s.longestDelay > timeout/5 || s.longestStall > timeout*4/5 {
+		s.trace("lateness excused by a stall")
+		return
+	}
+	s.reportViolation(format, arguments...)
 }
 
-func (s *schedule) endSchedule(violation error, isStarved bool) {
-	situation := "violation"
-	if isStarved {
-		situation, violation = "no verdict for lack of CPU time", errStarved
+// reportRouteLoss is reportViolation for something that the loss of a card causes. It is
+// excused only if the schedule has stalled, and a processor has declared a card down.
+func (s *schedule) reportRouteLoss(format string, arguments ...any) {
+	if s.measureDelay(); s.longestDelay > cardlink.CutOffTimeout/5 && s.log.contains(`level=WARN msg="card is down"`) {
+		s.trace("route loss excused by a card's timeout")
+		return
 	}
-	if s.trace(situation); s.outcome == nil && !errors.Is(violation, errStarved) {
-		s.logGoroutines()
+	s.reportViolation(format, arguments...)
+}
+
+// allowRestartsAfterStall ends the protection of every connection once a stall may have used up
+// the continuation timeout. The effects of a closed connection can reach other neighbors before its own.
+func (s *schedule) allowRestartsAfterStall() {
+	s.measureDelay()
+	for index := range s.neighbors {
+		if n := &s.neighbors[index]; n.isProtected && s.longestDelay > cardlink.CutOffTimeout/5 {
+			s.trace("protection ended by a stall", index)
+			n.isProtected = false
+			n.allowRestart()
+		}
 	}
-	s.outcome = cmp.Or(s.outcome, violation)
 }
 
 // logGoroutines logs the stacks of the goroutines that have the schedule's profile label.
@@ -587,7 +607,7 @@ func runSchedule(random *simulation.Scheduler, credentials fabric.Credentials, n
 	})
 	cancel()
 	s.stopRouter()
-	if err != nil && !errors.Is(err, errStarved) {
+	if err != nil {
 		s.log.mutex.Lock()
 		defer s.log.mutex.Unlock()
 		random.ReportViolation("%v\n%s", err, &s.log.buffer)
@@ -645,6 +665,32 @@ func TestRelayThatIsPausedThroughATakeoverFallsBackToGracefulRestart(t *testing.
 		}
 		s.settle(s.checkConvergence)
 	}), 1, nil)
+}
+
+func TestStallExcusesNoWrongRouteOfASimulation(t *testing.T) {
+	for name, corrupt := range map[string]func(*schedule){
+		"false withdrawal": func(s *schedule) {
+			for prefix := range prefixCount {
+				s.neighbors[0].withdraw(prefix, false)
+			}
+		},
+		"second End-of-RIB": func(s *schedule) { s.neighbors[0].receiveEndOfRIB(route.IPv4) },
+	} {
+		simulation.RunSeed(t, newSimulator(t, func(s *schedule) {
+			s.settle(s.checkConvergence)
+			s.update(func() {
+				if s.outcome != nil {
+					return
+				}
+				s.longestDelay = cardlink.CutOffTimeout
+				if corrupt(s); !strings.Contains(fmt.Sprint(s.outcome), name) {
+					t.Errorf("the outcome is %v, expected a %s", s.outcome, name)
+				}
+				s.outcome = nil
+				s.neighbors[0].disconnect()
+			})
+		}), 1, nil)
+	}
 }
 
 func TestSimulatedTakeovers(t *testing.T) {
