@@ -8,5 +8,5 @@
 - **Cost:** A dump can start 3 s later, and a long one can prolong a timed fault. Not measured.
 - **Tests:** `fleet/TestLabFaultHealsBeforeDump`, `fleet/TestLabLoweredPrefixLimit`, `fleet/TestLabOneFamilyAtOneEnd`
 
-Another tester, a model, showed by reading that a link between two routers was still excused by a low limit alone. It is now never
-excused, so a scenario that exceeds a limit on such a link fails, as it did on `bc31373`.
+Another tester, a model, showed by reading that a link between two routers was still excused by a low limit alone. Never excusing
+it failed a correct router, and any Hard Reset was still excused. [Both are fixed](bug-lab-misjudges-limits.md).

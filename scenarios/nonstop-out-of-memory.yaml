@@ -22,7 +22,7 @@ steps:
   - {wait: recovered}
   - {churn: 2000, target: subject}
   - {save: redundancy.epoch.counter, as: epoch, target: subject}
-  # The default effect, a degradation, would excuse the loss of any session.
+  # The default effect, a degradation, would excuse late changes and outdated cards.
   - {fault: limit-memory, target: subject/active, effect: redundant}
   - {fault: heal, target: subject, value: behavior}
   - {expect: redundancy.epoch.counter == $epoch + 1, target: subject, within: 20s}

@@ -9,7 +9,7 @@ steps:
   - {save: redundancy.epoch.counter, as: epoch, target: subject}
   - {fault: failpoint, target: subject/processors, value: panic-on-marked-update}
   - {fault: behavior, target: subject/dialed-0, behavior: {malformed_update: true}}
-  - {fault: external, target: subject, value: degradation}
+  - {fault: external, target: subject/dialed-0, value: degradation}
   - {fault: reset-neighbor, target: subject/dialed-0, value: hard}
   - {expect: neighbor.session_count >= 2, target: subject/dialed-0, within: 10s}
   - {sleep: 5s}

@@ -29,3 +29,5 @@ expect:
     excused_entry_count: {max: 0}
     wrong_route_count: {max: 0}
     stable_route_event_count: {max: 0}
+    stable_lost_probe_count: {max: 0}
+    unexplained_reset_count: {max: 0}

@@ -20,5 +20,7 @@ expect:
     bfd_down_count: {max: 0}
     session_drop_count: {max: 0}
     stable_route_event_count: {max: 0}
+    stable_lost_probe_count: {max: 0}
+    unexplained_reset_count: {max: 0}
     expiry_count: {max: 0}
     reconnected_session_count: {max: 0, mode: nonstop-routing}

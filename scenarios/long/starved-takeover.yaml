@@ -22,6 +22,17 @@ steps:
   # The churn of 121 s, one expiry of the table and one restore. Each repetition would add 2,000,000.
   - {expect: card.fib_change_count <= $changes + 4500000}
 expect:
+  # A late recovery may cost each session one expiry. Nothing else may reset one, withdraw an unchanged route or lose its probes.
   tolerated: [P1, P2, P3, P5, Forwarding, Advertisements]
   held: [BFD]
-  measurements: {fib_mismatch_count: {max: 0}, wrong_route_count: {max: 0}, bfd_down_count: {max: 0}}
+  measurements:
+    fib_mismatch_count: {max: 0}
+    wrong_route_count: {max: 0}
+    bfd_down_count: {max: 0}
+    stable_route_event_count: {max: 0}
+    stable_lost_probe_count: {max: 0}
+    unexplained_reset_count: {max: 0}
+    max_link_reset_count: {max: 1}
+    wrong_path_count: {max: 0}
+    session_drop_count: {max: 0, mode: nonstop-routing}
+    expiry_count: {max: 0, mode: nonstop-routing}

@@ -21,4 +21,6 @@ expect:
     session_drop_count: {max: 0}
     expiry_count: {max: 0}
     stable_route_event_count: {max: 0}
+    stable_lost_probe_count: {max: 0}
+    unexplained_reset_count: {max: 0}
     stable_probe_failure_count: {max: 0}

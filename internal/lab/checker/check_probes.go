@@ -54,6 +54,7 @@ func (c *checker) checkProbes() {
 		c.raiseMeasurement(MaxProberStall, getMilliseconds(stall.End.Sub(stall.Start)))
 	}
 	c.addMeasurement(StableProbeFailureCount, 0)
+	c.addMeasurement(StableLostProbeCount, 0)
 	failures, periods := c.listFailures()
 	var checks []*flowCheck
 	for id, flow := range flows {
@@ -152,12 +153,16 @@ func (c *flowCheck) checkStrayArrivals(known segment) {
 // addFlowViolation also counts the violation if no late change can explain it.
 func (c *flowCheck) addFlowViolation(violated *verdictCounter, instant record.Time, format string, arguments ...any) {
 	violated.addViolation(instant, format, arguments...)
-	hasChanged := func(destination model.Destination) bool {
-		return c.churn.hasChange(destination.Index, interval{c.record.Start, instant})
-	}
-	if !slices.ContainsFunc(c.covering, hasChanged) {
+	if c.isStableUntil(instant) {
 		c.addMeasurement(StableProbeFailureCount, 1)
 	}
+}
+
+// isStableUntil reports whether no neighbor has changed a covering prefix until instant.
+func (c *flowCheck) isStableUntil(instant record.Time) bool {
+	return !slices.ContainsFunc(c.covering, func(destination model.Destination) bool {
+		return c.churn.hasChange(destination.Index, interval{c.record.Start, instant})
+	})
 }
 
 func (c *flowCheck) String() string {
@@ -232,6 +237,9 @@ func (c *flowCheck) hasOverflow(known segment, period interval) bool {
 func (c *flowCheck) addGap(known segment, period interval, gap Gap) {
 	located := locatedGap{gap, c, known.trace, c.newDelayQuery(interval{gap.Start, gap.Start.Add(gap.Duration)}, known.routers...)}
 	c.addMeasurement(TotalLostProbeCount, gap.LostCount)
+	if gap.LostCount > 0 && c.isStableUntil(gap.Start) {
+		c.addMeasurement(StableLostProbeCount, gap.LostCount)
+	}
 	if !c.failurePeriods.intersects(period) {
 		// No promise limits the delay of probes between failures.
 		if min(gap.Duration, time.Duration(gap.LostCount)*c.flow.Interval) > probeGapLimit {

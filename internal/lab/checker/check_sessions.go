@@ -6,17 +6,16 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"time"
 
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/record"
-	"nsfr/internal/lab/workload"
 	"nsfr/internal/wire/route"
 )
 
 // checkSessions requires a cause other than a takeover behind every dropped
 // session and every expired grace period.
 func (c *checker) checkSessions() {
+	c.addMeasurement(UnexplainedResetCount, 0)
 	for _, session := range c.sessions {
 		if count := max(len(session.retentions[route.IPv4]), len(session.retentions[route.IPv6])); count > 0 {
 			c.addMeasurement(RetainedSessionCount, count)
@@ -54,11 +53,11 @@ func (c *checker) checkNeighborEvents(session *sessionHistory) {
 			switch {
 			case isExcluded:
 			case c.hadToContinue(session, session.findConnectionStart(event.Time), newInstant(event.Time)):
-				c.addSessionViolation(session, event.Time, "lost its connection (%s), although the router was ready for nonstop routing", event.Reason)
+				c.addUnexplainedReset(session, event.Time, "lost its connection (%s), although the router was ready for nonstop routing", event.Reason)
 			case isTakeover && !isCapable:
 				isExcluded = true
 			case !isTakeover || !isSilent:
-				c.addSessionViolation(session, event.Time, "lost its connection (%s) without a fault that explains it", event.Reason)
+				c.addUnexplainedReset(session, event.Time, "lost its connection (%s) without a fault that explains it", event.Reason)
 			}
 		case emulator.SessionDown, emulator.RoutesSwept:
 			if !isExcluded && !isDisrupted {
@@ -72,6 +71,12 @@ func (c *checker) checkNeighborEvents(session *sessionHistory) {
 func (c *checker) addSessionViolation(session *sessionHistory, instant record.Time, format string, arguments ...any) {
 	c.attributeSessions(instant, session.Session)
 	c.p2.addViolation(instant, "%s "+format, append([]any{session}, arguments...)...)
+}
+
+// addUnexplainedReset is addSessionViolation for a violation that no missed deadline explains.
+func (c *checker) addUnexplainedReset(session *sessionHistory, instant record.Time, format string, arguments ...any) {
+	c.addMeasurement(UnexplainedResetCount, 1)
+	c.addSessionViolation(session, instant, format, arguments...)
 }
 
 // checkContinuedConnections requires a processor behind every connection that stays
@@ -93,6 +98,10 @@ func (c *checker) checkContinuedConnections(session *sessionHistory) {
 
 // checkDeletion judges the end of a session, or of all its stale routes, at an emulated neighbor.
 func (c *checker) checkDeletion(session *sessionHistory, event record.SessionEvent) {
+	addViolation := c.addUnexplainedReset
+	if event.Reason == emulator.ReasonDeadline {
+		addViolation = c.addSessionViolation
+	}
 	switch {
 	case event.Reason == emulator.ReasonEndOfRIB: // checkRouteEvents judges each route.
 	case event.Reason == emulator.ReasonDeadline && c.mayExpire(session, event.Time, true):
@@ -100,77 +109,13 @@ func (c *checker) checkDeletion(session *sessionHistory, event record.SessionEve
 	case event.Reason == emulator.ReasonNoForwarding && session.routes[event.Family].possiblyDown.includes(event.Time):
 	case event.Kind == emulator.SessionDown:
 		c.addMeasurement(SessionDropCount, 1)
-		c.addSessionViolation(session, event.Time, "dropped the session (%s)", event.Reason)
+		addViolation(session, event.Time, "dropped the session (%s)", event.Reason)
 	case event.Count > 0:
 		c.addMeasurement(WithdrawnRouteCount, event.Count)
-		c.addSessionViolation(session, event.Time, "deleted %d %s routes (%s)", event.Count, event.Family, event.Reason)
+		addViolation(session, event.Time, "deleted %d %s routes (%s)", event.Count, event.Family, event.Reason)
 	case event.Reason == emulator.ReasonDeadline:
 		c.addSessionViolation(session, event.Time, "was not sent its %s End-of-RIB within the grace period", event.Family)
 	}
-}
-
-// mayExpire reports whether the lab kept a restart that concerns session from finishing
-// before deadline. With isRouterMarker, the missing End-of-RIB is a router's. A restarting
-// router waits for the tables of its neighbors, so the cause may then lie at the end of a
-// chain of restarting routers.
-func (c *checker) mayExpire(session *sessionHistory, deadline record.Time, isRouterMarker bool) bool {
-	period := interval{deadline.Add(-c.getGracePeriod() - convergenceLimit), deadline}
-	var chain []*routerHistory
-	for _, end := range c.getEnds(session) {
-		chain = append(chain, end.router)
-	}
-	restartCount := 0
-	for index := 0; index < len(chain); index++ {
-		router, isRestarting := chain[index], false
-		for _, restart := range router.restarts {
-			if !period.intersects(interval{restart.Start, max(restart.settledAt, restart.End)}) {
-				continue
-			}
-			// A processor that is back within the first half of the grace period has time to recover.
-			if restart.Kind == record.ControlOutage && cmp.Or(restart.End, maxTime) >= deadline.Add(-c.getGracePeriod()/2) {
-				return true
-			}
-			if isRestarting = true; restart.settledAt >= deadline.Add(-detectionTime) {
-				restartCount++
-			}
-		}
-		if !isRestarting || !isRouterMarker {
-			continue
-		}
-		for _, other := range router.sessions {
-			// A router stops waiting for a mere marker just before its own deadline, but not before that of an earlier restart.
-			if c.withholdsTable(other, period) || session.Reverse != nil && other.withholdsMarker(period) {
-				return true
-			}
-			if far := c.getEnds(other); len(far) > 1 && !slices.Contains(chain, far[1].router) {
-				chain = append(chain, far[1].router)
-			}
-		}
-	}
-	return restartCount > maxHitlessRestartCount || c.withholdsTable(session, period) || session.withholdsMarker(period)
-}
-
-// maxHitlessRestartCount is the number of overlapping takeovers that must finish
-// in time. P5 lets a cycle of restarting routers or a crash loop end by the deadline.
-const maxHitlessRestartCount = 2
-
-func (s *sessionHistory) withholdsMarker(period interval) bool {
-	return s.Neighbor != nil && s.findBehaviorPeriods(func(behavior workload.Behavior) bool { return behavior.OmitEndOfRIB }).intersects(period)
-}
-
-// withholdsTable reports whether, within period, an emulated neighbor withheld its
-// table for half of the grace period or more.
-func (t *timeline) withholdsTable(session *sessionHistory, period interval) bool {
-	if session.Neighbor == nil {
-		return false
-	}
-	return session.disruptions.intersects(period) || session.findBehaviorPeriods(func(behavior workload.Behavior) bool {
-		delay := max(behavior.ReconnectDelay, behavior.AcceptAndClose)
-		if behavior.RoutesPerSecond > 0 {
-			delay += time.Duration(t.record.Universe.Len()) * time.Second / time.Duration(behavior.RoutesPerSecond)
-		}
-		return behavior.NeverReconnect || behavior.StopReading || behavior.ReadBytesPerSecond > 0 || delay >= t.getGracePeriod()/2
-	}).intersects(period)
 }
 
 // checkLinkCounters uses the counters of a session between routers, which no emulated neighbor sees.
@@ -195,9 +140,9 @@ func (c *checker) checkLinkLoss(session *sessionHistory, previous, current *reco
 	case session.routes[route.IPv4].possiblyDown.intersects(period.widen(detectionTime)):
 	case current.FlapCounts[session.Port] > previous.FlapCounts[session.Port]:
 		c.addMeasurement(SessionDropCount, 1)
-		c.addSessionViolation(session, current.Time, "dropped the session")
+		c.addUnexplainedReset(session, current.Time, "dropped the session")
 	case !slices.Contains(previous.PendingPorts, session.Port) && c.hadToContinue(session, minTime, period.widen(timerTolerance)):
-		c.addSessionViolation(session, current.Time, "lost its connection, although the failed router was ready for nonstop routing")
+		c.addUnexplainedReset(session, current.Time, "lost its connection, although the failed router was ready for nonstop routing")
 	}
 }
 

@@ -39,6 +39,17 @@ func addNeighborExpiry(f *fixture) {
 	f.addEvent(1, 120, record.SessionEvent{Kind: emulator.RoutesSwept, Reason: emulator.ReasonDeadline})
 }
 
+func endBehavior(f *fixture, second float64) {
+	f.Faults = append(f.Faults, record.Fault{Kind: record.BehaviorChange, Router: "edge", Port: "peer-0", Start: getTime(second)})
+}
+
+func replaceBehaviorByRestarts(f *fixture, seconds ...float64) {
+	f.Faults = f.Faults[1:]
+	for _, second := range seconds {
+		f.Faults = append(f.Faults, record.Fault{Kind: record.NeighborFault, Router: "edge", Port: "peer-0", Start: getTime(second), Downtime: new(time.Second)})
+	}
+}
+
 func addCardStatus(f *fixture, second float64, granted, applied, sequence uint64) {
 	f.CardStatuses = append(f.CardStatuses, record.CardStatus{
 		Router: "edge", Start: getTime(second), End: getTime(second), Granted: fabric.Epoch{Counter: granted},
@@ -156,6 +167,33 @@ var expiryCases = []violationCase{
 		addNeighborExpiry(f)
 	}},
 	{"expiry of a neighbor while another's table is missing", "P2", func(f *fixture) { f.Faults[0].Port = "peer-1" }},
+	{"expiry of a neighbor that was absent for 9 s", "P2", func(f *fixture) { endBehavior(f, 109) }},
+	{"expiry of a neighbor that was absent for 11 s", "", func(f *fixture) { endBehavior(f, 111) }},
+	{"expiry of a neighbor that omitted End-of-RIB only before the restart", "P2", func(f *fixture) {
+		f.Faults[0].Behavior = workload.Behavior{OmitEndOfRIB: true}
+		endBehavior(f, 99)
+	}},
+	{"expiry of a neighbor that restarted once", "P2", func(f *fixture) { replaceBehaviorByRestarts(f, 105) }},
+	{"expiry of a neighbor that stayed down for 11 s", "", func(f *fixture) {
+		replaceBehaviorByRestarts(f, 105)
+		f.Faults[1].Downtime = new(11 * time.Second)
+	}},
+	{"expiry of a neighbor whose downtime an old record omits", "", func(f *fixture) {
+		replaceBehaviorByRestarts(f, 105)
+		f.Faults[1].Downtime = nil
+	}},
+	{"expiry of a neighbor that restarted twice in a takeover", "", func(f *fixture) { replaceBehaviorByRestarts(f, 105, 115) }},
+	{"expiry of a neighbor that only reads slowly", "P2", func(f *fixture) { f.Faults[0].Behavior = workload.Behavior{ReadBytesPerSecond: 1e6} }},
+	{"expiry at a neighbor while another, whose table has arrived, does not read", "P2", func(f *fixture) {
+		f.addSession(0, 102)
+		f.Faults[0].Start, f.Faults[0].Behavior = getTime(103), workload.Behavior{StopReading: true}
+		addNeighborExpiry(f)
+	}},
+	{"expiry at a neighbor that does not read", "", func(f *fixture) {
+		f.addSession(0, 102)
+		f.Faults[0].Port, f.Faults[0].Behavior = "peer-1", workload.Behavior{StopReading: true}
+		addNeighborExpiry(f)
+	}},
 	{"expiry after a short outage", "P2", func(f *fixture) {
 		f.Faults = f.Faults[1:]
 		f.Faults[0].Kind, f.Faults[0].End = record.ControlOutage, getTime(101)

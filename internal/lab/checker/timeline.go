@@ -137,6 +137,9 @@ func newTimeline(saved *record.Record) (*timeline, error) {
 			return nil, err
 		}
 	}
+	for index, change := range t.reconfigurations {
+		t.addLimitFaults(change, t.reconfigurations[index+1:])
+	}
 	for _, session := range t.sessions {
 		if session.Neighbor != nil {
 			t.addNeighborHistory(session)
@@ -261,7 +264,7 @@ func (t *timeline) addRouterDeferrals(router *routerHistory) {
 		t.deferrals.add(restart.Start, restart.settledAt)
 	}
 	for _, fault := range router.faults {
-		if fault.Kind != record.Degradation || fault.End == 0 {
+		if fault.Kind != record.Degradation || fault.End == 0 || fault.Port != "" {
 			continue
 		}
 		for _, session := range router.sessions {
@@ -309,14 +312,21 @@ func (s *sessionHistory) findEventTime(kind emulator.EventKind, start record.Tim
 	return maxTime
 }
 
-// findBehaviorPeriods returns the periods in which the emulated neighbor's behavior satisfies condition.
-func (s *sessionHistory) findBehaviorPeriods(condition func(workload.Behavior) bool) (periods intervalSet) {
+// visitBehaviors calls visit for each behavior of the emulated neighbor, with the period in which it had it.
+func (s *sessionHistory) visitBehaviors(visit func(workload.Behavior, interval)) {
 	current := record.Fault{Start: minTime, Behavior: s.Neighbor.Behavior}
 	for _, next := range append(slices.Clip(s.behaviorChanges), record.Fault{Start: maxTime}) {
-		if condition(current.Behavior) {
-			periods.add(current.Start, next.Start)
-		}
+		visit(current.Behavior, interval{current.Start, next.Start})
 		current = next
 	}
+}
+
+// findBehaviorPeriods returns the periods in which the emulated neighbor's behavior satisfies condition.
+func (s *sessionHistory) findBehaviorPeriods(condition func(workload.Behavior) bool) (periods intervalSet) {
+	s.visitBehaviors(func(behavior workload.Behavior, period interval) {
+		if condition(behavior) {
+			periods.add(period.start, period.end)
+		}
+	})
 	return periods
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
-	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/record"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -28,46 +28,7 @@ func (t *timeline) addReconfigurations() error {
 		current[router.Index] = after
 		t.reconfigurations = append(t.reconfigurations, reconfiguration{interval{change.Start, change.End}, router, after})
 	}
-	for index, change := range t.reconfigurations {
-		t.addLimitFaults(change, t.reconfigurations[index+1:])
-	}
 	return nil
-}
-
-// addLimitFaults calls addLimitFault for each session whose limits in change the workload can
-// exceed, until the router's next reconfiguration in later.
-func (t *timeline) addLimitFaults(change reconfiguration, later []reconfiguration) {
-	period := interval{change.start, maxTime}
-	if index := slices.IndexFunc(later, func(next reconfiguration) bool { return next.router == change.router }); index >= 0 {
-		period.end = later[index].end
-	}
-	for _, neighbor := range change.config.Neighbors {
-		mayExceed := neighbor.MaximumPrefixes < t.record.Universe.Len() || neighbor.MaximumAttributeBytes < config.DefaultMaximumAttributeBytes
-		if session := t.network.FindSession(change.router.Router, neighbor.Port); session != nil && mayExceed {
-			t.addLimitFault(t.sessions[session.ID], period)
-		}
-	}
-}
-
-// addLimitFault lets a session be down only if it received a Cease
-// that a limit can cause during period. A link between routers has no recorded NOTIFICATIONs,
-// so it must stay up.
-func (t *timeline) addLimitFault(session *sessionHistory, period interval) {
-	index := slices.IndexFunc(session.events, func(event record.SessionEvent) bool {
-		return period.start <= event.Time && event.Time <= period.end && isLimitCease(event)
-	})
-	if index < 0 {
-		return
-	}
-	// The router can delete the routes before the neighbor reads the Cease.
-	period.start = max(period.start, session.events[index].Time.Add(-convergenceLimit))
-	t.addLinkFault(session, period, maxTime)
-}
-
-// isLimitCease includes every Hard Reset, because the record omits the code that one carries.
-func isLimitCease(event record.SessionEvent) bool {
-	code := getErrorCode(event)
-	return event.Kind == emulator.NotificationReceived && (code == bgp.MaximumPrefixesReached || code == bgp.OutOfResources || code == bgp.HardReset)
 }
 
 func getErrorCode(event record.SessionEvent) bgp.ErrorCode {
@@ -98,8 +59,10 @@ func (t *timeline) addFault(fault record.Fault) error {
 			break
 		}
 		router.restarts = append(router.restarts, router.newRestart(fault))
-	case record.CardOutage, record.RouterOutage, record.Degradation:
+	case record.CardOutage, record.RouterOutage:
 		t.addCardOutages(router, fault, period)
+	case record.Degradation:
+		t.addDegradation(router, fault, period)
 	case record.LinkCut, record.NeighborFault, record.BehaviorChange:
 		found := t.network.FindSession(router.Router, fault.Port)
 		if found == nil {
@@ -133,10 +96,6 @@ func (t *timeline) addInterruption(router *routerHistory, period interval) {
 
 func (t *timeline) addCardOutages(router *routerHistory, fault record.Fault, period interval) {
 	isAffected := func(slot int) bool { return fault.Kind != record.CardOutage || slot == fault.Card }
-	detectedAt := fault.Start.Add(detectionTime)
-	if fault.Kind == record.Degradation {
-		detectedAt = maxTime
-	}
 	for slot := range router.cardOutages {
 		if isAffected(slot) {
 			router.cardOutages[slot].add(period.start, period.end)
@@ -144,9 +103,68 @@ func (t *timeline) addCardOutages(router *routerHistory, fault record.Fault, per
 	}
 	for _, session := range router.sessions {
 		if isAffected(session.Card) {
-			t.addLinkFault(session, period, detectedAt)
+			t.addLinkFault(session, period, fault.Start.Add(detectionTime))
 		}
 	}
+}
+
+// addDegradation lets the sessions that fault concerns be down during period.
+func (t *timeline) addDegradation(router *routerHistory, fault record.Fault, period interval) {
+	if fault.Port == "" {
+		for slot := range router.cardOutages {
+			router.cardOutages[slot].add(period.start, period.end)
+		}
+	}
+	if fault.IsConfined { // An impaired process may delay the changes of any session.
+		t.deferrals.add(period.start, t.findRestoration(period.end))
+	}
+	concurrent := t.listConcurrentFaults(fault)
+	for _, session := range router.sessions {
+		if mayTakeDown(fault, concurrent, session) {
+			t.addLinkFault(session, period, maxTime)
+		}
+	}
+}
+
+// listConcurrentFaults returns the other faults of the router of fault that overlap it.
+func (t *timeline) listConcurrentFaults(fault record.Fault) (concurrent []record.Fault) {
+	for _, other := range t.record.Faults {
+		if other.Router == fault.Router && other != fault && getFaultPeriod(other).intersects(getFaultPeriod(fault)) {
+			concurrent = append(concurrent, other)
+		}
+	}
+	return concurrent
+}
+
+// getFaultPeriod includes the time in which the router has yet to notice the repair.
+func getFaultPeriod(fault record.Fault) interval {
+	end := cmp.Or(fault.End, maxTime)
+	if fault.Kind == record.Takeover || fault.Kind == record.NeighborFault {
+		end = max(fault.Start, fault.End)
+	}
+	return interval{fault.Start, end.Add(detectionTime)}
+}
+
+// mayTakeDown reports whether degradation, together with the concurrent faults, can keep session down.
+func mayTakeDown(degradation record.Fault, concurrent []record.Fault, session *sessionHistory) bool {
+	if degradation.Port != "" {
+		return degradation.Port == session.Port
+	}
+	// The processes that remain must be a majority, even without the standby.
+	cardCount, impaired := session.Router.Config.Chassis.CardCount, degradation.ImpairedCards
+	hasMajority := 2*(1+cardCount-impaired.Len()) > fabric.ProcessorCount+cardCount
+	if !degradation.IsConfined || impaired != 0 && !hasMajority || impaired.Contains(fabric.CardMember(session.Card)) {
+		return true
+	}
+	return slices.ContainsFunc(concurrent, func(other record.Fault) bool {
+		switch {
+		case other.Port != "": // An impaired processor may be unable to restore the session.
+			return other.Port == session.Port
+		case other.Kind == record.Redundant || other.Kind == record.StandbyOutage: // It may also have no successor.
+			return impaired == 0
+		}
+		return !other.IsResignation
+	})
 }
 
 func (t *timeline) addSessionFault(session *sessionHistory, fault record.Fault, period interval) {

@@ -49,6 +49,8 @@ const (
 	DuplicateUpdateCount    = "duplicate_update_count"
 	StableRouteEventCount   = "stable_route_event_count"
 	StableProbeFailureCount = "stable_probe_failure_count"
+	StableLostProbeCount    = "stable_lost_probe_count"
+	UnexplainedResetCount   = "unexplained_reset_count"
 
 	UnattributedViolationCount = "unattributed_violation_count"
 	MaxLinkResetCount          = "max_link_reset_count"

@@ -76,11 +76,7 @@ func newOracle(saved *record.Record) (*oracle, error) {
 		}
 	}
 	created.dumpWindows = sortByTime(created.dumpWindows, func(window interval) record.Time { return window.end })
-	configs := history.network.GetInitialState().Configs
-	for _, change := range history.reconfigurations {
-		configs = append(configs, change.config)
-	}
-	created.localPrefixes = listLocalPrefixes(configs)
+	created.localPrefixes = listLocalPrefixes(history.listConfigs())
 	if len(saved.Flows) > 0 { // Otherwise all workers would compute the same views at once.
 		first := getStep(max(saved.Start, created.coldStartEnd))
 		runInParallel(int(getStep(saved.End)-first), func(step int) { created.getStepView(first + int64(step)) })

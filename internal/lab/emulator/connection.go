@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,11 +78,15 @@ func (c *connection) hasNotificationBit() bool {
 
 // peerNotification is the error for a NOTIFICATION that the router sent.
 type peerNotification struct {
-	code bgp.ErrorCode
+	received *bgp.Notification
+}
+
+func parsePeerNotification(message []byte) peerNotification {
+	return peerNotification{bgp.ParseNotification(slices.Clone(message))} // The reader reuses message.
 }
 
 func (p peerNotification) Error() string {
-	return "received NOTIFICATION " + p.code.String()
+	return "received NOTIFICATION " + p.received.Code.String()
 }
 
 func (s *Speaker) acceptConnections() {
@@ -207,7 +212,7 @@ func (s *Speaker) handleError(failed *connection, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if notification, isReceived := errors.AsType[peerNotification](err); isReceived {
-		s.endByNotification(failed, NotificationReceived, notification.code, ReasonNotification)
+		s.endByNotification(failed, NotificationReceived, notification.received, ReasonNotification)
 	} else {
 		s.endSession(failed, ReasonClosed, true)
 	}
@@ -222,5 +227,5 @@ func (s *Speaker) sendNotification(failed *connection, notification *bgp.Notific
 		message := notification.Append(nil)
 		_ = failed.write(message, len(message)) // The session ends in any case.
 	}
-	s.endByNotification(failed, NotificationSent, notification.Code, reason)
+	s.endByNotification(failed, NotificationSent, notification, reason)
 }

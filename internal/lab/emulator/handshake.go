@@ -69,7 +69,7 @@ func (c *connection) exchange(sent []byte, unexpectedCode bgp.ErrorCode) ([]byte
 	case err != nil:
 		return nil, err
 	case messageType == bgp.TypeNotification:
-		return nil, peerNotification{bgp.ParseNotification(received).Code}
+		return nil, parsePeerNotification(received)
 	case messageType != bgp.GetMessageType(sent):
 		return nil, bgp.NewNotification(unexpectedCode)
 	}

@@ -36,8 +36,13 @@ func (s *Speaker) establish(current *connection) error {
 	return nil
 }
 
-func (s *Speaker) endByNotification(ended *connection, kind EventKind, code bgp.ErrorCode, reason Reason) {
-	s.logEvent(Event{Kind: kind, Code: uint8(code >> 8), Subcode: uint8(code)})
+func (s *Speaker) endByNotification(ended *connection, kind EventKind, notification *bgp.Notification, reason Reason) {
+	code := notification.Code
+	event := Event{Kind: kind, Code: uint8(code >> 8), Subcode: uint8(code)}
+	if code == bgp.HardReset {
+		event.ResetCause = new(notification.GetResetCause())
+	}
+	s.logEvent(event)
 	s.endSession(ended, reason, ended.hasNotificationBit() && code != bgp.HardReset)
 }
 

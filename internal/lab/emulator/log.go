@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"nsfr/internal/lab/workload"
+	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
@@ -71,6 +72,8 @@ type Event struct {
 	Code     uint8        `json:"code,omitempty"`
 	Subcode  uint8        `json:"subcode,omitempty"`
 	Open     *OpenFlags   `json:"open,omitempty"`
+	// ResetCause is the code that a Hard Reset carries, or 0 if it carries none. It is nil for other events.
+	ResetCause *bgp.ErrorCode `json:"reset_cause,omitempty"`
 }
 
 // OpenFlags is the graceful-restart content of an OPEN.

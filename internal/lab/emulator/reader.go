@@ -180,7 +180,7 @@ func (s *Speaker) processControlMessage(messageType bgp.MessageType, message []b
 	case bgp.TypeKeepalive:
 		return nil
 	case bgp.TypeNotification:
-		return peerNotification{bgp.ParseNotification(message).Code}
+		return parsePeerNotification(message)
 	case bgp.TypeRouteRefresh:
 		refresh, isSupported, err := bgp.ParseRouteRefresh(message)
 		if isSupported && refresh.Subtype == bgp.RefreshRequest && s.session.families[refresh.Family] {

@@ -1,6 +1,11 @@
 package record
 
-import "nsfr/internal/lab/workload"
+import (
+	"time"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/lab/workload"
+)
 
 // FaultKind classifies a fault by its effect, which decides what the checker
 // requires of the network.
@@ -30,8 +35,8 @@ const (
 	BehaviorChange FaultKind = "behavior"
 	// RouterOutage stops or isolates the whole router until End.
 	RouterOutage FaultKind = "router-outage"
-	// Degradation may take any of the router's ports or processes out of service
-	// until End, as an arbitrary fabric cut does.
+	// Degradation may take processes or ports out of service until End, as an arbitrary
+	// fabric cut does. It concerns the whole router, unless it has a Port or IsConfined.
 	Degradation FaultKind = "degradation"
 )
 
@@ -49,6 +54,13 @@ type Fault struct {
 	Behavior    workload.Behavior `json:"behavior,omitzero"`
 	// NonstopRoutingReady is what the router reported directly before a Takeover.
 	NonstopRoutingReady bool `json:"nonstop_routing_ready,omitempty"`
+	// Downtime is how long the neighbor of a NeighborFault stays away. It is nil in the records of release 0.4.0 and earlier.
+	Downtime *time.Duration `json:"downtime,omitempty"`
+	// IsResignation marks a Takeover that the active processor began because of a Degradation.
+	IsResignation bool `json:"is_resignation,omitempty"`
+	// IsConfined marks a Degradation that by itself takes no card out of service but ImpairedCards.
+	IsConfined    bool             `json:"is_confined,omitempty"`
+	ImpairedCards fabric.MemberSet `json:"impaired_cards,omitempty"`
 	// ResendsTable marks a soft reset of the session on Port.
 	ResendsTable bool `json:"resends_table,omitempty"`
 	// StarvesCPU marks a fault that takes CPU time from the routers of its machine until End.

@@ -2,12 +2,14 @@ package record
 
 import (
 	"reflect"
+	"strings"
 	"time"
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/lab/topology"
+	"nsfr/internal/wire/bgp"
 )
 
 // Status is what the active processor of a router reported about itself. It is
@@ -31,6 +33,8 @@ type Status struct {
 	// PendingPorts lists the links to other routers whose session is not
 	// Established on a working link, with End-of-RIB received in every family.
 	PendingPorts []string `json:"pending_ports,omitempty"`
+	// LimitCeases holds, for those of PendingPorts whose neighbor has exceeded a limit, the code of the Cease.
+	LimitCeases map[string]bgp.ErrorCode `json:"limit_ceases,omitempty"`
 	// FlapCounts and RestartCounts hold the nonzero counts of flaps and of
 	// graceful restarts of the links to other routers, by port.
 	FlapCounts    map[string]uint64 `json:"flap_counts,omitempty"`
@@ -76,6 +80,7 @@ func (r *Recorder) AddStatus(router *topology.Router, requestStart time.Time, re
 	status := Status{Router: router.Name, Unreachable: redundancy == nil || summary == nil}
 	if !status.Unreachable {
 		status.FlapCounts, status.RestartCounts, status.Refusals = map[string]uint64{}, map[string]uint64{}, map[string]string{}
+		status.LimitCeases = map[string]bgp.ErrorCode{}
 		status.addRedundancy(redundancy)
 		for index := range summary.Neighbors {
 			neighbor := &summary.Neighbors[index]
@@ -122,6 +127,12 @@ func (s *Status) addRedundancy(redundancy *api.Redundancy) {
 	}
 }
 
+// limitCeases maps a part of api.Neighbor.LastError to the Cease that the router has sent.
+var limitCeases = map[string]bgp.ErrorCode{
+	"exceed maximum_prefixes":        bgp.MaximumPrefixesReached,
+	"exceed maximum_attribute_bytes": bgp.OutOfResources,
+}
+
 func (s *Status) addNeighbor(neighbor *api.Neighbor, isRouter bool) {
 	isPending := neighbor.State != api.StateEstablished || neighbor.StateReason != ""
 	for _, family := range neighbor.Families {
@@ -133,6 +144,11 @@ func (s *Status) addNeighbor(neighbor *api.Neighbor, isRouter bool) {
 	}
 	if isRouter && isPending {
 		s.PendingPorts = append(s.PendingPorts, neighbor.Port)
+		for text, code := range limitCeases {
+			if strings.Contains(neighbor.LastError, text) {
+				s.LimitCeases[neighbor.Port] = code
+			}
+		}
 	}
 	if isRouter && neighbor.FlapCount > 0 {
 		s.FlapCounts[neighbor.Port] = neighbor.FlapCount

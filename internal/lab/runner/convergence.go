@@ -232,7 +232,7 @@ func (r *Router) isPortEnabled(name string) bool {
 	hasSession := slices.ContainsFunc(committed.Neighbors, func(neighbor config.Neighbor) bool {
 		return neighbor.Port == name && neighbor.HasDefaultPrefixLimit() && neighbor.MaximumAttributeBytes >= config.DefaultMaximumAttributeBytes
 	})
-	return hasPort && hasSession && !r.hasEffect(name, record.LinkCut)
+	return hasPort && hasSession && !r.hasEffect(name, record.LinkCut, record.Degradation)
 }
 
 // IsOutOfService reports whether a lasting fault may keep the router from routing.

@@ -15,13 +15,14 @@ func init() {
 }
 
 func recordExternalFault(_ context.Context, i *injection) error {
-	if record.FaultKind(i.Value) == record.Degradation {
+	kind := record.FaultKind(i.Value)
+	if _, ports := i.Target.Split(); kind == record.Degradation && ports == "" {
 		i.recordLastingEffect(record.Fault{Kind: record.Degradation, Description: "external fault"})
 		return nil
 	}
 	ports, err := i.Target.SelectPorts(i.router.Router)
 	for _, port := range ports {
-		i.recordLastingEffect(record.Fault{Kind: record.LinkCut, Port: port.Name, Description: "external cut of link " + port.Name})
+		i.recordLastingEffect(record.Fault{Kind: kind, Port: port.Name, Description: "external " + i.Value + " on port " + port.Name})
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/lab/record"
 	"nsfr/internal/lab/topology"
 	"nsfr/internal/lab/workload"
@@ -237,6 +238,14 @@ func (i *injection) recordEffect(effect record.Fault) (recordEnd func()) {
 	}
 	if i.start.IsZero() {
 		i.start = now
+	}
+	if i.Effect == record.Degradation && effect.Kind == record.CardOutage {
+		effect.IsConfined, effect.ImpairedCards = true, effect.ImpairedCards.With(fabric.CardMember(effect.Card))
+	} else if i.Effect != "" {
+		effect.IsConfined, effect.ImpairedCards = false, 0
+	}
+	if i.Effect == record.Degradation {
+		effect.Port = ""
 	}
 	effect.Start, effect.Kind = record.TimeOf(now), cmp.Or(i.Effect, effect.Kind)
 	effect.NonstopRoutingReady = effect.NonstopRoutingReady && effect.Kind == record.Takeover

@@ -91,9 +91,10 @@ func (i *injection) impairFabric(ctx context.Context, impairment launcher.Impair
 			}
 		}
 	}
-	effect := classifyFabricCut(pairs, router.getLastActive(), router.Config.Chassis.CardCount)
+	active := router.getLastActive()
+	effect := classifyFabricCut(pairs, active, router.Config.Chassis.CardCount)
 	if isCut := impairment.DropsDatagrams && impairment.WithholdsStreams; !isCut && effect.Kind != record.Redundant {
-		effect = record.Fault{Kind: record.Degradation} // The router may or may not overcome a partial fault.
+		effect = newFabricDegradation(findLostPeers(pairs, active), active) // The router may or may not overcome a partial fault.
 	}
 	_, parts := i.Target.Split()
 	effect.Description = strings.TrimSpace(fmt.Sprintf("%s %s %s %s %s",
@@ -103,9 +104,9 @@ func (i *injection) impairFabric(ctx context.Context, impairment launcher.Impair
 	return i.impairPaths(paths, impairment)
 }
 
-// classifyFabricCut returns the effect of cutting the given pairs of processes.
-func classifyFabricCut(pairs [][2]Process, active Process, cardCount int) record.Fault {
-	// Only the active processor and the cards take part in routing and forwarding.
+// findLostPeers returns the other ends of each process in pairs. It omits the pairs of the
+// standby, since only the active processor and the cards take part in routing and forwarding.
+func findLostPeers(pairs [][2]Process, active Process) map[Process]map[Process]bool {
 	lostPeers := map[Process]map[Process]bool{}
 	for _, pair := range pairs {
 		if slices.Contains(pair[:], 1-active) {
@@ -118,6 +119,26 @@ func classifyFabricCut(pairs [][2]Process, active Process, cardCount int) record
 			lostPeers[process][pair[1-side]] = true
 		}
 	}
+	return lostPeers
+}
+
+// newFabricDegradation confines a fault to the cards that lose the active processor and,
+// of two cards that lose each other, to the one that loses more peers, or to both.
+func newFabricDegradation(lostPeers map[Process]map[Process]bool, active Process) record.Fault {
+	effect := record.Fault{Kind: record.Degradation, IsConfined: true}
+	for process, peers := range lostPeers {
+		for peer := range peers {
+			if process != active && (peer == active || len(peers) >= len(lostPeers[peer])) {
+				effect.ImpairedCards = effect.ImpairedCards.With(process.GetMember())
+			}
+		}
+	}
+	return effect
+}
+
+// classifyFabricCut returns the effect of cutting the given pairs of processes.
+func classifyFabricCut(pairs [][2]Process, active Process, cardCount int) record.Fault {
+	lostPeers := findLostPeers(pairs, active)
 	if len(lostPeers) == 0 {
 		if slices.ContainsFunc(pairs, func(pair [2]Process) bool { return slices.Contains(pair[:], active) }) {
 			return record.Fault{Kind: record.StandbyOutage}
@@ -133,7 +154,7 @@ func classifyFabricCut(pairs [][2]Process, active Process, cardCount int) record
 	}
 	switch {
 	case len(lostPeers[isolated]) < cardCount || endCount > 2*cardCount:
-		return record.Fault{Kind: record.Degradation}
+		return newFabricDegradation(lostPeers, active)
 	case isolated == active:
 		return record.Fault{Kind: record.Takeover}
 	default:

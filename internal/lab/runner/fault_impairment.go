@@ -25,9 +25,11 @@ func init() {
 
 // recordImpairment records, until the fault heals, that process runs but may be unable to work.
 func (i *injection) recordImpairment(process Process, cause string) {
-	effect := record.Fault{Kind: record.Degradation, Description: cause + " on " + i.router.describeProcess(process)}
+	effect := record.Fault{Kind: record.Degradation, IsConfined: true, Description: cause + " on " + i.router.describeProcess(process)}
 	if process == Supervisor || process == 1-i.router.getLastActive() {
-		effect.Kind = record.Redundant
+		effect.Kind, effect.IsConfined = record.Redundant, false
+	} else if process.IsCard() {
+		effect.ImpairedCards = effect.ImpairedCards.With(process.GetMember())
 	}
 	i.recordLastingEffect(effect)
 	if process == i.router.getLastActive() {
@@ -39,7 +41,7 @@ func (i *injection) recordImpairment(process Process, cause string) {
 // The takeover starts at that processor's last answer, which may be long after the fault.
 func (i *injection) watchResignation() (stop func()) {
 	router, epoch := i.router, i.router.lastRedundancy.Load().Epoch
-	takeover := record.Fault{Kind: record.Takeover, Start: record.Now(), Description: "resignation after " + i.Kind}
+	takeover := record.Fault{Kind: record.Takeover, IsResignation: true, Start: record.Now(), Description: "resignation after " + i.Kind}
 	poll := func(ctx context.Context) (hasResigned bool) {
 		now := record.Now()
 		redundancy, err := router.getRedundancy(ctx)

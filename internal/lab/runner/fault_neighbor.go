@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"nsfr/internal/api"
 	"nsfr/internal/lab/emulator"
@@ -59,14 +60,14 @@ func (r *Router) SetBehavior(neighbor *topology.Neighbor, behavior workload.Beha
 
 func restartNeighbors(_ context.Context, i *injection) error {
 	return i.forEachSpeaker(func(neighbor *topology.Neighbor, speaker *emulator.Speaker) {
-		i.recordSessionFault(neighbor.Port, fmt.Sprintf("neighbor %s restarts for %v", neighbor.Port, i.Duration))
+		i.recordSessionFault(neighbor.Port, fmt.Sprintf("neighbor %s restarts for %v", neighbor.Port, i.Duration), i.Duration)
 		speaker.Restart(i.Duration)
 	})
 }
 
 func resetNeighbors(_ context.Context, i *injection) error {
 	return i.forEachSpeaker(func(neighbor *topology.Neighbor, speaker *emulator.Speaker) {
-		i.recordSessionFault(neighbor.Port, fmt.Sprintf("%s reset by neighbor %s", i.Value, neighbor.Port))
+		i.recordSessionFault(neighbor.Port, fmt.Sprintf("%s reset by neighbor %s", i.Value, neighbor.Port), 0)
 		speaker.Reset(i.Value == "hard")
 	})
 }
@@ -88,7 +89,7 @@ func clearSessions(ctx context.Context, i *injection) error {
 		if mode == api.ClearSoft {
 			i.recordInstantEffect(record.Fault{Kind: record.Redundant, Description: description, Port: port.Name, ResendsTable: true})
 		} else {
-			i.recordSessionFault(port.Name, description)
+			i.recordSessionFault(port.Name, description, 0)
 		}
 		// The router refuses while a concurrent fault has the session restarting.
 		err := wait.Retry(ctx, processTimeout, func(ctx context.Context) error {
@@ -121,8 +122,8 @@ func withdrawRoutes(_ context.Context, i *injection) error {
 	return err
 }
 
-func (i *injection) recordSessionFault(port, description string) {
-	i.recordInstantEffect(record.Fault{Kind: record.NeighborFault, Port: port, Description: description})
+func (i *injection) recordSessionFault(port, description string, downtime time.Duration) {
+	i.recordInstantEffect(record.Fault{Kind: record.NeighborFault, Port: port, Description: description, Downtime: &downtime})
 }
 
 func (i *injection) forEachSpeaker(apply func(*topology.Neighbor, *emulator.Speaker)) error {

@@ -58,6 +58,13 @@ func TestGroupsPutTheActiveProcessorAfterTheStandby(t *testing.T) {
 
 func TestClassifyFabricCut(t *testing.T) {
 	const active, standby, card0, card1, card2 = 1, 0, 2, 3, 4
+	newDegradation := func(cards ...Process) record.Fault {
+		fault := record.Fault{Kind: record.Degradation, IsConfined: true}
+		for _, card := range cards {
+			fault.ImpairedCards = fault.ImpairedCards.With(card.GetMember())
+		}
+		return fault
+	}
 	for _, test := range []struct {
 		pairs    [][2]Process
 		expected record.Fault
@@ -66,8 +73,10 @@ func TestClassifyFabricCut(t *testing.T) {
 		{[][2]Process{{active, standby}}, record.Fault{Kind: record.StandbyOutage}},
 		{[][2]Process{{active, standby}, {active, card0}, {active, card1}, {active, card2}}, record.Fault{Kind: record.Takeover}},
 		{[][2]Process{{card1, active}, {card1, card0}, {card1, card2}}, record.Fault{Kind: record.CardOutage, Card: 1}},
-		{[][2]Process{{card0, card2}}, record.Fault{Kind: record.Degradation}},
-		{[][2]Process{{card1, active}, {card1, card0}, {card1, card2}, {card0, card2}}, record.Fault{Kind: record.Degradation}},
+		{[][2]Process{{card0, card2}}, newDegradation(card0, card2)},
+		{[][2]Process{{card0, card1}, {card0, card2}}, newDegradation(card0)},
+		{[][2]Process{{active, card1}, {standby, card2}}, newDegradation(card1)},
+		{[][2]Process{{card1, active}, {card1, card0}, {card1, card2}, {card0, card2}}, newDegradation(card0, card1, card2)},
 	} {
 		if actual := classifyFabricCut(test.pairs, active, 3); actual != test.expected {
 			t.Errorf("cut of %v is %+v, expected %+v", test.pairs, actual, test.expected)

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"go.yaml.in/yaml/v4"
 
 	"nsfr/internal/api"
 	"nsfr/internal/lab/checker"
@@ -86,6 +89,36 @@ func TestScenarioFilesLoad(t *testing.T) {
 		if _, err := Load(path); err != nil && !strings.Contains(err.Error(), runner.ErrNoFailpoints.Error()) {
 			t.Error(err)
 		}
+	}
+}
+
+func TestScenariosThatTolerateLatenessBoundTheirLosses(t *testing.T) {
+	topLevel, _ := filepath.Glob("../../../scenarios/*.yaml")
+	long, _ := filepath.Glob("../../../scenarios/long/*.yaml")
+	toleratingCount := 0
+	for _, path := range append(topLevel, long...) {
+		var parsed Scenario // Load refuses a failpoint in this build.
+		text, err := os.ReadFile(path)
+		if err = errors.Join(err, yaml.Unmarshal(text, &parsed)); err != nil {
+			t.Fatal(err)
+		}
+		if len(parsed.Expect.Tolerated) == 0 {
+			continue
+		}
+		toleratingCount++
+		for _, name := range []string{checker.StableRouteEventCount, checker.StableLostProbeCount, checker.UnexplainedResetCount, checker.WrongRouteCount} {
+			for _, hasNonstopRouting := range []bool{true, false} {
+				result := &checker.Result{Measurements: map[string]float64{name: 1}}
+				message := fmt.Sprint(parsed.Expect.Check(result, hasNonstopRouting))
+				isJudged := name == checker.WrongRouteCount && !containsName(parsed.Expect.Tolerated, "Advertisements")
+				if !isJudged && !strings.Contains(message, name+" is 1, expected at most 0") {
+					t.Errorf("%s accepts a %s of 1 with nonstop routing %t", path, name, hasNonstopRouting)
+				}
+			}
+		}
+	}
+	if toleratingCount == 0 {
+		t.Error("no scenario tolerates a verdict")
 	}
 }
 

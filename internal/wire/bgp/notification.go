@@ -128,10 +128,18 @@ func (n *Notification) WrapInHardReset() *Notification {
 	return &Notification{Code: HardReset, Data: n.appendBody(nil)}
 }
 
+// GetResetCause returns the code that a Hard Reset carries, or 0.
+func (n *Notification) GetResetCause() ErrorCode {
+	if n.Code != HardReset || len(n.Data) < 2 {
+		return 0
+	}
+	return ErrorCode(binary.BigEndian.Uint16(n.Data))
+}
+
 // Error implements error.
 func (n *Notification) Error() string {
 	if n.Code == HardReset && len(n.Data) >= 2 {
-		return fmt.Sprintf("NOTIFICATION %s (%s)", n.Code, describeCause(ErrorCode(binary.BigEndian.Uint16(n.Data)), n.Data[2:]))
+		return fmt.Sprintf("NOTIFICATION %s (%s)", n.Code, describeCause(n.GetResetCause(), n.Data[2:]))
 	}
 	return "NOTIFICATION " + describeCause(n.Code, n.Data)
 }
