@@ -6,11 +6,13 @@ package lab_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,6 +26,7 @@ import (
 	"nsfr/internal/cli"
 	"nsfr/internal/lab/control"
 	"nsfr/internal/lab/record"
+	"nsfr/internal/lab/runner"
 	"nsfr/internal/testutil"
 )
 
@@ -95,6 +98,27 @@ func TestHealEndsAnExternalFault(t *testing.T) {
 	}
 	if len(saved.Faults) != 1 || saved.Faults[0].End == 0 {
 		t.Errorf("faults are %+v, expected one that has ended", saved.Faults)
+	}
+}
+
+func TestThreadEstimateCoversARunningLab(t *testing.T) {
+	const text = "{workload: {ipv4_prefixes: 5000}, routers: [{name: a, neighbors: [count: 8]}, {name: b, neighbors: [count: 8]}], links: [between: [a, b]]}"
+	directory := t.TempDir()
+	expectOutput(t, "the lab is up", "lab", "up", writeFile(t, text), "-d", directory)
+	expectOutput(t, "Done", "lab", "fault", "switchover", "a", "-d", directory)
+	threadCount, processes := 0, findProcesses(t, directory)
+	for _, pid := range slices.Concat(slices.Collect(maps.Values(processes))...) {
+		threads, _ := procfs.AllThreads(pid) // A process that has exited has none.
+		threadCount += len(threads)
+	}
+	expectOutput(t, "The lab is down", "lab", "down", "-d", directory)
+	saved, err := record.Load(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	estimate := runner.EstimateResources(saved.Topology, 0, saved.Universe.Len())
+	if cardCount := len(processes["linecard"]); cardCount != 16 || threadCount > estimate.ThreadCount {
+		t.Errorf("the lab has %d cards and %d threads, expected 16 and at most the estimate of %d", cardCount, threadCount, estimate.ThreadCount)
 	}
 }
 

@@ -24,9 +24,12 @@ const (
 	bytesPerNeighbor     = 128 << 10
 	// maxLinkTableCount bounds the tables that a router receives from others, which send only best paths.
 	maxLinkTableCount = 18
-	// threadsPerRouter are those of the supervisor and the processors.
-	threadsPerRouter = 38
-	threadsPerCard   = 8
+	// A processor has threadsPerProcessor beside its GOMAXPROCS. The lab's own processes have threadsPerLab and threadsPerLabCPU.
+	threadsPerSupervisor = 14
+	threadsPerProcessor  = 12
+	threadsPerCard       = 8
+	threadsPerLab        = 64
+	threadsPerLabCPU     = 3
 	// idleCoresPerProcess is mostly heartbeats, and idleCoresPerNeighbor is BFD at both ends.
 	idleCoresPerProcess  = 0.004
 	idleCoresPerNeighbor = 0.0007
@@ -62,7 +65,9 @@ type Estimate struct {
 // EstimateResources returns the needs of one machine, for a table of prefixCount prefixes.
 func EstimateResources(network *topology.Topology, machine, prefixCount int) Estimate {
 	estimate := Estimate{PrefixCount: prefixCount, HostPortCount: network.HostPortCounts[machine]}
-	for _, router := range network.GetRoutersOn(machine) {
+	routers := network.GetRoutersOn(machine)
+	estimate.ThreadCount = threadsPerLab + threadsPerLabCPU*runtime.NumCPU()
+	for _, router := range routers {
 		cardCount, tableCount := router.Config.Chassis.CardCount, float64(min(len(router.Links), maxLinkTableCount))
 		for _, neighbor := range router.Neighbors {
 			if !neighbor.Feed.Empty {
@@ -72,7 +77,8 @@ func EstimateResources(network *topology.Topology, machine, prefixCount int) Est
 		estimate.RouterCount++
 		estimate.NeighborCount += len(router.Neighbors)
 		estimate.ProcessCount += 1 + fabric.ProcessorCount + cardCount
-		estimate.ThreadCount += threadsPerRouter + cardCount*threadsPerCard
+		estimate.ThreadCount += threadsPerSupervisor + cardCount*threadsPerCard +
+			fabric.ProcessorCount*(threadsPerProcessor+getProcessorParallelism(runtime.NumCPU(), len(routers)))
 		estimate.BurstCores += float64(cardCount)*burstCoresPerCard + float64(len(router.Neighbors))*burstCoresPerNeighbor
 		pathCount := int64(tableCount * float64(prefixCount))
 		estimate.PathCount += pathCount

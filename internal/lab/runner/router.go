@@ -148,7 +148,12 @@ func (l *Lab) getRouterEnvironment() (environment []string) {
 		return environment
 	}
 	cpuCount := cmp.Or(len(l.options.RouterCPUs), runtime.NumCPU())
-	return append(environment, fmt.Sprintf("GOMAXPROCS=%d", max(1, cpuCount*cpuOversubscription/len(l.Routers))))
+	return append(environment, fmt.Sprintf("GOMAXPROCS=%d", getProcessorParallelism(cpuCount, len(l.Routers))))
+}
+
+// getProcessorParallelism returns the GOMAXPROCS with which a processor starts, if routerCount routers share cpuCount CPUs.
+func getProcessorParallelism(cpuCount, routerCount int) int {
+	return min(cpuCount, max(1, cpuCount*cpuOversubscription/routerCount))
 }
 
 func (r *Router) getLastActive() Process { return Process(r.lastRedundancy.Load().Slot) }
