@@ -3,6 +3,7 @@ package cardlink
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -288,18 +289,24 @@ func TestBrokenReadOfTheFurthestCardIsRepeated(t *testing.T) {
 		"tail":     func(p *Programmer, mirror Mirror) error { _, err := p.ReadTail(mirror); return err },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newChassis(t)
-			mirror := c.breakFirstReadOfFurthestCard()
-			second, startTime := c.startEpoch(t.Context()), time.Now()
-			err := read(second, mirror)
-			if time.Since(startTime) >= slowCardTimeout*4/5 {
-				t.Skip("the machine is so busy that card 0 may count as slow")
+			// On a busy machine card 0 may count as slow, so only a fast read must select its FIB.
+			const maxAttemptCount = 5
+			for range maxAttemptCount {
+				c := newChassis(t)
+				mirror := c.breakFirstReadOfFurthestCard()
+				second, startTime := c.startEpoch(t.Context()), time.Now()
+				err := read(second, mirror)
+				elapsed := time.Since(startTime)
+				if err != nil && (elapsed < slowCardTimeout || !errors.Is(err, errReadFailed)) {
+					t.Fatal(err)
+				}
+				if elapsed < slowCardTimeout*4/5 {
+					c.waitUntilSynchronized(second)
+					c.assertRouteCounts([cardCount]int{2, 2, 2})
+					return
+				}
 			}
-			if err != nil {
-				t.Fatal(err)
-			}
-			c.waitUntilSynchronized(second)
-			c.assertRouteCounts([cardCount]int{2, 2, 2})
+			t.Errorf("each of %d reads took %s or more", maxAttemptCount, slowCardTimeout*4/5)
 		})
 	}
 }
