@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 type neighborStatus struct {
@@ -119,7 +121,7 @@ func (n *network) checkSessions(allowsHoldDown bool) (statuses map[netip.Addr]ne
 	}
 	for address, status := range statuses {
 		p := ports[address]
-		peerStatus := statuses[p.peer.getSessionAddress(getFamily(netip.PrefixFrom(address, 0)))]
+		peerStatus := statuses[p.peer.getSessionAddress(wire.GetFamily(netip.PrefixFrom(address, 0)))]
 		isSteady := status.State == "Established" && status.StateReason == ""
 		if !isSteady && allowsHoldDown && strings.Contains(status.StateReason+peerStatus.StateReason, "held down") && peerStatus.State != "Established" {
 			continue
@@ -144,7 +146,7 @@ func (r *router) comparePaths(a, b ribPath) int {
 		if p.isInternal() {
 			internalRank = 1
 		}
-		return []int{-path.LocalPreference, strings.Count(path.ASPath, " "), internalRank, int(networkOrder.Uint32(id.AsSlice())), len(path.ClusterList)}
+		return []int{-path.LocalPreference, strings.Count(path.ASPath, " "), internalRank, int(wire.NetworkOrder.Uint32(id.AsSlice())), len(path.ClusterList)}
 	}
 	return cmp.Or(slices.Compare(getKey(a), getKey(b)), a.Neighbor.Compare(b.Neighbor))
 }
@@ -229,7 +231,7 @@ func (n *network) checkTables(statuses map[netip.Addr]neighborStatus) (problems 
 				}
 				expectedFIB[route.Prefix] = fmt.Sprint(paths[0].Port, " ", append(paths, ribPath{})[1].Port, " ", paths[0].Neighbor, " false")
 				for _, p := range r.ports {
-					if path, isAccepted := exportPath(paths[0], p); isAccepted && statuses[p.getSessionAddress(getFamily(route.Prefix))].State == "Established" {
+					if path, isAccepted := exportPath(paths[0], p); isAccepted && statuses[p.getSessionAddress(wire.GetFamily(route.Prefix))].State == "Established" {
 						if exported[p][route.Prefix] = path.String(); p.peer.edge != nil {
 							exported[p][route.Prefix] = path.ASPath + "|" + strings.Join(path.Communities, ",")
 						}

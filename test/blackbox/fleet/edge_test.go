@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // edgeRoute is an announcement of an edge. Its AS path has pathLength copies of the edge's AS, and its community is 1:version.
@@ -85,24 +87,24 @@ func formatPath(path []uint32) string { return strings.Trim(fmt.Sprint(path), "[
 
 // encodeRoutes encodes withdrawals if route is zero.
 func (e *edge) encodeRoutes(route edgeRoute, prefixes []netip.Prefix) (messages []byte) {
-	for _, family := range []uint16{afiIPv4, afiIPv6} {
-		selected := slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool { return getFamily(prefix) != family })
+	for _, family := range []uint16{wire.AFIIPv4, wire.AFIIPv6} {
+		selected := slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool { return wire.GetFamily(prefix) != family })
 		for chunk := range slices.Chunk(selected, 300) {
 			if route.pathLength == 0 {
-				messages = append(messages, encodeWithdrawal(family, chunk)...)
+				messages = append(messages, wire.EncodeWithdrawal(family, chunk)...)
 				continue
 			}
-			attributes := attributeSet{
-				attributeOrigin:      {flagTransitive, []byte{0}},
-				attributeASPath:      {flagTransitive, encodeASPath(4, slices.Repeat([]uint32{e.as}, route.pathLength)...)},
-				attributeCommunities: {flagOptional | flagTransitive, []byte{0, 1, byte(route.version >> 8), byte(route.version)}},
+			attributes := wire.AttributeSet{
+				wire.AttributeOrigin:      {Flags: wire.FlagTransitive, Value: []byte{0}},
+				wire.AttributeASPath:      {Flags: wire.FlagTransitive, Value: wire.EncodeASPath(4, slices.Repeat([]uint32{e.as}, route.pathLength)...)},
+				wire.AttributeCommunities: {Flags: wire.FlagOptional | wire.FlagTransitive, Value: []byte{0, 1, byte(route.version >> 8), byte(route.version)}},
 			}
-			if family == afiIPv4 {
-				attributes[attributeNextHop] = attribute{flagTransitive, e.port.ipv4.AsSlice()}
+			if family == wire.AFIIPv4 {
+				attributes[wire.AttributeNextHop] = wire.Attribute{Flags: wire.FlagTransitive, Value: e.port.ipv4.AsSlice()}
 			} else {
-				attributes[attributeMPReach] = attribute{flagOptional, e.port.ipv6.AsSlice()}
+				attributes[wire.AttributeMPReach] = wire.Attribute{Flags: wire.FlagOptional, Value: e.port.ipv6.AsSlice()}
 			}
-			messages = append(messages, encodeAnnouncement(attributes, chunk)...)
+			messages = append(messages, wire.EncodeAnnouncement(attributes, chunk)...)
 		}
 	}
 	return messages
@@ -136,7 +138,7 @@ func (e *edge) sendTable(connection net.Conn, delay time.Duration) {
 	for route, prefixes := range groups {
 		writer.Write(e.encodeRoutes(route, prefixes))
 	}
-	writer.Write(slices.Concat(encodeWithdrawal(afiIPv4, nil), encodeWithdrawal(afiIPv6, nil)))
+	writer.Write(slices.Concat(wire.EncodeWithdrawal(wire.AFIIPv4, nil), wire.EncodeWithdrawal(wire.AFIIPv6, nil)))
 	if writer.Flush() == nil {
 		e.output = connection
 	}
@@ -164,13 +166,13 @@ func (e *edge) runConnectLoop(ctx context.Context) {
 }
 
 func (e *edge) encodeOpen() []byte {
-	capabilities := []byte{capabilityMultiprotocol, 4, 0, afiIPv4, 0, safiUnicast, capabilityMultiprotocol, 4, 0, afiIPv6, 0, safiUnicast, capabilityRouteRefresh, 0}
-	capabilities = networkOrder.AppendUint32(append(capabilities, capabilityFourByteAS, 4), e.as)
-	capabilities = networkOrder.AppendUint16(append(capabilities, capabilityGracefulRestart, 10), 0x4000|300)
-	capabilities = append(capabilities, 0, afiIPv4, safiUnicast, 0x80, 0, afiIPv6, safiUnicast, 0x80)
-	body := networkOrder.AppendUint16(networkOrder.AppendUint16([]byte{4}, uint16(e.as)), 90)
+	capabilities := []byte{wire.CapabilityMultiprotocol, 4, 0, wire.AFIIPv4, 0, wire.SAFIUnicast, wire.CapabilityMultiprotocol, 4, 0, wire.AFIIPv6, 0, wire.SAFIUnicast, wire.CapabilityRouteRefresh, 0}
+	capabilities = wire.NetworkOrder.AppendUint32(append(capabilities, wire.CapabilityFourByteAS, 4), e.as)
+	capabilities = wire.NetworkOrder.AppendUint16(append(capabilities, wire.CapabilityGracefulRestart, 10), 0x4000|300)
+	capabilities = append(capabilities, 0, wire.AFIIPv4, wire.SAFIUnicast, 0x80, 0, wire.AFIIPv6, wire.SAFIUnicast, 0x80)
+	body := wire.NetworkOrder.AppendUint16(wire.NetworkOrder.AppendUint16([]byte{4}, uint16(e.as)), 90)
 	body = append(append(body, e.port.ipv4.AsSlice()...), byte(len(capabilities)+2), 2, byte(len(capabilities)))
-	return encodeMessage(messageOpen, append(body, capabilities...))
+	return wire.EncodeMessage(wire.MessageOpen, append(body, capabilities...))
 }
 
 // isNewerVersion reports whether current has the AS path of previous and a higher version.
@@ -194,7 +196,7 @@ func (e *edge) storeRoute(prefix netip.Prefix, route string) {
 
 func (e *edge) sweepFamilies(families ...uint16) {
 	for prefix := range e.stalePrefixes {
-		if slices.Contains(families, getFamily(prefix)) {
+		if slices.Contains(families, wire.GetFamily(prefix)) {
 			e.storeRoute(prefix, "")
 		}
 	}
@@ -218,53 +220,53 @@ func (e *edge) runSession(ctx context.Context, connection net.Conn) {
 	connection.Write(e.encodeOpen())
 	isEstablished, isHardReset, hasForwardingBit := false, false, false
 	for reader := bufio.NewReaderSize(connection, 1<<16); ; {
-		messageType, body, err := readMessage(reader)
+		messageType, body, err := wire.ReadMessage(reader)
 		if err != nil {
 			break
 		}
 		e.mutex.Lock()
 		switch messageType {
-		case messageOpen:
-			hasForwardingBit = parseOpen(body).hasForwardingBit
+		case wire.MessageOpen:
+			hasForwardingBit = wire.ParseOpen(body).HasForwardingBit
 			go func() {
 				for ; ctx.Err() == nil; time.Sleep(10 * time.Second) {
 					e.sendMutex.Lock()
-					connection.Write(encodeMessage(messageKeepalive, nil))
+					connection.Write(wire.EncodeMessage(wire.MessageKeepalive, nil))
 					e.sendMutex.Unlock()
 					if !e.markConfirmed(connection) {
 						go e.sendTable(connection, time.Duration(e.tableDelay.Load()))
 					}
 				}
 			}()
-		case messageKeepalive:
+		case wire.MessageKeepalive:
 			if !isEstablished {
 				if e.sessionCount++; !hasForwardingBit {
-					e.sweepFamilies(afiIPv4, afiIPv6)
+					e.sweepFamilies(wire.AFIIPv4, wire.AFIIPv6)
 				}
 			}
 			isEstablished = true
-		case messageUpdate:
-			update := parseUpdate(body)
-			if update.endOfRIBFamily != 0 {
+		case wire.MessageUpdate:
+			update := wire.ParseUpdate(body)
+			if update.EndOfRIBFamily != 0 {
 				e.endOfRIBTime = time.Now()
-				e.sweepFamilies(update.endOfRIBFamily)
+				e.sweepFamilies(update.EndOfRIBFamily)
 			}
-			for _, prefix := range update.withdrawn {
+			for _, prefix := range update.Withdrawn {
 				e.storeRoute(prefix, "")
 			}
-			if len(update.announced) > 0 {
-				path, _ := parseASPath(4, update.attributes[attributeASPath].value)
+			if len(update.Announced) > 0 {
+				path, _ := wire.ParseASPath(4, update.Attributes[wire.AttributeASPath].Value)
 				route := formatPath(path) + "|"
-				if value := update.attributes[attributeCommunities].value; len(value) >= 4 {
-					route += fmt.Sprint("1:", networkOrder.Uint16(value[2:]))
+				if value := update.Attributes[wire.AttributeCommunities].Value; len(value) >= 4 {
+					route += fmt.Sprint("1:", wire.NetworkOrder.Uint16(value[2:]))
 				}
-				for _, prefix := range update.announced {
+				for _, prefix := range update.Announced {
 					e.storeRoute(prefix, route)
 				}
 			}
-		case messageNotification:
+		case wire.MessageNotification:
 			isHardReset = body[0] == 6 && body[1] == 9
-		case messageRouteRefresh:
+		case wire.MessageRouteRefresh:
 			go e.sendTable(connection, 0)
 		}
 		e.mutex.Unlock()
@@ -278,7 +280,7 @@ func (e *edge) runSession(ctx context.Context, connection net.Conn) {
 		}
 	}
 	if isHardReset {
-		e.sweepFamilies(afiIPv4, afiIPv6)
+		e.sweepFamilies(wire.AFIIPv4, wire.AFIIPv6)
 	}
 }
 

@@ -1,5 +1,6 @@
 //go:build blackbox
 
+// Package fleet tests networks of several nsfr routers through their CLI, HTTP API and sockets.
 package fleet
 
 import (
@@ -21,6 +22,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 const (
@@ -195,7 +198,7 @@ func (p *port) enableInterface() {
 
 // getSessionAddress returns the address of the neighbor whose session carries the family.
 func (p *port) getSessionAddress(family uint16) netip.Addr {
-	if family == afiIPv6 && p.interfaceName != "" {
+	if family == wire.AFIIPv6 && p.interfaceName != "" {
 		return p.peer.ipv6
 	}
 	return p.peer.ipv4
@@ -216,7 +219,7 @@ func (r *router) writeConfig() string {
 			ports = append(ports, p.config)
 		}
 		if p.interfaceName != "" {
-			for _, family := range []uint16{afiIPv4, afiIPv6} {
+			for _, family := range []uint16{wire.AFIIPv4, wire.AFIIPv6} {
 				neighbor := maps.Clone(p.neighbor)
 				delete(neighbor, "families")
 				neighbor["address"] = p.getSessionAddress(family)
@@ -383,7 +386,7 @@ func (n *network) runFilterCommand(text string) {
 
 // dropPackets drops the packets of the protocols ("tcp", "udp") that the ports send. It needs a private network namespace.
 func (n *network) dropPackets(protocols []string, senders ...*port) (restore func()) {
-	return n.dropFamilies([]uint16{afiIPv4, afiIPv6}, protocols, senders...)
+	return n.dropFamilies([]uint16{wire.AFIIPv4, wire.AFIIPv6}, protocols, senders...)
 }
 
 func (n *network) dropFamilies(families []uint16, protocols []string, senders ...*port) (restore func()) {
@@ -397,7 +400,7 @@ func (n *network) dropFamilies(families []uint16, protocols []string, senders ..
 	for _, sender := range senders {
 		for _, protocol := range protocols {
 			for _, family := range families {
-				if family == afiIPv4 {
+				if family == wire.AFIIPv4 {
 					additions += fmt.Sprintf("add element %s cuts { %v . %s }\n", table, sender.host, protocol)
 				} else {
 					additions += fmt.Sprintf("add element %s cuts6 { %v . %s }\n", table, sender.ipv6, protocol)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 const probeInterval = 10 * time.Millisecond
@@ -28,17 +30,17 @@ type prober struct {
 
 // encodeProbe returns a GRE packet whose last 8 bytes are flowIndex and sequence.
 func encodeProbe(f *flow, flowIndex, sequence uint32) []byte {
-	payload := networkOrder.AppendUint32(networkOrder.AppendUint32(nil, flowIndex), sequence)
+	payload := wire.NetworkOrder.AppendUint32(wire.NetworkOrder.AppendUint32(nil, flowIndex), sequence)
 	if f.destination.Is6() {
 		return slices.Concat([]byte{0, 0, 0x86, 0xdd, 0x60, 0, 0, 0, 0, 8, 253, 64}, f.ingress.port.ipv6.AsSlice(), f.destination.AsSlice(), payload)
 	}
 	header := slices.Concat([]byte{0x45, 0, 0, 28, 0, 0, 0, 0, 64, 253, 0, 0}, f.ingress.port.ipv4.AsSlice(), f.destination.AsSlice())
 	var sum uint32
 	for word := range slices.Chunk(header, 2) {
-		sum += uint32(networkOrder.Uint16(word))
+		sum += uint32(wire.NetworkOrder.Uint16(word))
 	}
 	sum = sum&0xffff + sum>>16
-	networkOrder.PutUint16(header[10:], ^uint16(sum+sum>>16))
+	wire.NetworkOrder.PutUint16(header[10:], ^uint16(sum+sum>>16))
 	return slices.Concat([]byte{0, 0, 8, 0}, header, payload)
 }
 
@@ -63,8 +65,8 @@ func (n *network) startProbes(flows ...*flow) *prober {
 					return
 				}
 				p.mutex.Lock()
-				if f := flows[networkOrder.Uint32(buffer[size-8:])]; f.egress == e || f.egress == nil {
-					delete(f.pending, networkOrder.Uint32(buffer[size-4:]))
+				if f := flows[wire.NetworkOrder.Uint32(buffer[size-8:])]; f.egress == e || f.egress == nil {
+					delete(f.pending, wire.NetworkOrder.Uint32(buffer[size-4:]))
 				}
 				p.mutex.Unlock()
 			}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // pollCondition reports whether condition became true within timeout.
@@ -65,7 +67,7 @@ func generateIPv6Prefixes(startIndex, count int) []netip.Prefix {
 	prefixes := make([]netip.Prefix, count)
 	for index := range prefixes {
 		address := [16]byte{0x20, 0x01, 0x0d, 0xb8}
-		networkOrder.PutUint32(address[4:], uint32(0x4000_0000+startIndex+index))
+		wire.NetworkOrder.PutUint32(address[4:], uint32(0x4000_0000+startIndex+index))
 		prefixes[index] = netip.PrefixFrom(netip.AddrFrom16(address), 64)
 	}
 	return prefixes
@@ -75,7 +77,7 @@ func generateIPv6Prefixes(startIndex, count int) []netip.Prefix {
 func generatePrefixes(startIndex, count int) []netip.Prefix {
 	prefixes := make([]netip.Prefix, count)
 	for index := range prefixes {
-		address := networkOrder.AppendUint32(nil, uint32(10<<24+(startIndex+index)<<4))
+		address := wire.NetworkOrder.AppendUint32(nil, uint32(10<<24+(startIndex+index)<<4))
 		prefixes[index] = netip.PrefixFrom(netip.AddrFrom4([4]byte(address)), 28)
 	}
 	return prefixes

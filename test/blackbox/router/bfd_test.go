@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 const (
@@ -116,7 +118,7 @@ func (p *bfdPeer) sendPacket(flags byte) {
 	packet := []byte{version << 5, p.state<<6 | flags | p.constantFlags, p.multiplier, bfdPacketSize}
 	microseconds := uint32(p.interval.Microseconds())
 	for _, field := range []uint32{localDiscriminator, p.remoteDiscriminator, microseconds, microseconds, 0} {
-		packet = networkOrder.AppendUint32(packet, field)
+		packet = wire.NetworkOrder.AppendUint32(packet, field)
 	}
 	p.socket.WriteToUDPAddrPort(packet, p.router)
 	p.lastTransmitTime = time.Now()
@@ -139,9 +141,9 @@ func (p *bfdPeer) receivePackets() {
 func (p *bfdPeer) handlePacket(packet []byte) {
 	p.receivedCount++
 	p.lastReceiveTime = time.Now()
-	p.remoteState, p.remoteMultiplier, p.remoteDiscriminator = packet[1]>>6, packet[2], networkOrder.Uint32(packet[4:])
-	p.remoteTransmit = time.Duration(networkOrder.Uint32(packet[12:])) * time.Microsecond
-	p.remoteReceive = time.Duration(networkOrder.Uint32(packet[16:])) * time.Microsecond
+	p.remoteState, p.remoteMultiplier, p.remoteDiscriminator = packet[1]>>6, packet[2], wire.NetworkOrder.Uint32(packet[4:])
+	p.remoteTransmit = time.Duration(wire.NetworkOrder.Uint32(packet[12:])) * time.Microsecond
+	p.remoteReceive = time.Duration(wire.NetworkOrder.Uint32(packet[16:])) * time.Microsecond
 	switch {
 	case p.state == bfdAdminDown:
 	case p.remoteState == bfdAdminDown:

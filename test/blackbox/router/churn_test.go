@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // churnCommunityCount makes the UPDATEs large enough to fill the socket buffers of a slow reader.
@@ -44,19 +46,19 @@ func (c *churnSource) announcePrefix(prefix netip.Prefix) {
 	}
 	firstValue := c.random.Uint32N(60000)
 	for index := range uint32(churnCommunityCount) {
-		route.communities = networkOrder.AppendUint32(route.communities, c.speaker.as<<16|(firstValue+index))
+		route.communities = wire.NetworkOrder.AppendUint32(route.communities, c.speaker.as<<16|(firstValue+index))
 	}
-	attributes := c.speaker.buildAttributes(getFamily(prefix), route.path[1:]...)
-	attributes[attributeCommunities] = attribute{flagOptional | flagTransitive, route.communities}
+	attributes := c.speaker.buildAttributes(wire.GetFamily(prefix), route.path[1:]...)
+	attributes[wire.AttributeCommunities] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: route.communities}
 	c.routes[prefix] = route
-	c.speaker.sendMessage(encodeAnnouncement(attributes, []netip.Prefix{prefix}))
+	c.speaker.sendMessage(wire.EncodeAnnouncement(attributes, []netip.Prefix{prefix}))
 }
 
 func (c *churnSource) withdrawPrefix(prefix netip.Prefix) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.routes, prefix)
-	c.speaker.sendMessage(encodeWithdrawal(getFamily(prefix), []netip.Prefix{prefix}))
+	c.speaker.sendMessage(wire.EncodeWithdrawal(wire.GetFamily(prefix), []netip.Prefix{prefix}))
 }
 
 // changeRandomPrefix announces or withdraws one of prefixes.

@@ -5,6 +5,8 @@ package router
 import (
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkCommitDuringRecovery crashes the active processor while one neighbor stays offline, and with
@@ -17,7 +19,7 @@ func checkCommitDuringRecovery(t *testing.T, hasCommit, isSourceRestarting, hasS
 	source, observer, absent := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{}), r.addSpeaker(64503, speakerOptions{})
 	prefixes := generatePrefixes(0, 10)
 	source.announcePrefixes(prefixes...)
-	absent.announceRoutes(absent.buildAttributes(afiIPv4, 1, 2, 3), prefixes...)
+	absent.announceRoutes(absent.buildAttributes(wire.AFIIPv4, 1, 2, 3), prefixes...)
 	r.startRouter()
 	waitForValue(t, "the observer's route count", observer.countRoutes, 10)
 	time.Sleep(2 * time.Second)

@@ -5,6 +5,8 @@ package router
 import (
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkExpiryDuringEvaluation lets the best feed miss its Restart Time of 1 s while a commit is evaluated.
@@ -20,7 +22,7 @@ func checkExpiryDuringEvaluation(t *testing.T, termCount int) {
 
 func (r *router) countFeedRoutes(feed, observer *speaker) (advertisedCount, installedCount int) {
 	for _, prefix := range generatePrefixes(0, costlyTableSize) {
-		if path, _ := parseASPath(4, observer.getRoute(prefix)[attributeASPath].value); len(path) > 1 && path[1] == feed.as {
+		if path, _ := wire.ParseASPath(4, observer.getRoute(prefix)[wire.AttributeASPath].Value); len(path) > 1 && path[1] == feed.as {
 			advertisedCount++
 		}
 	}

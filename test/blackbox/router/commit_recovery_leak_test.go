@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkRecoveryAfterCommit lowers the first feed's preference and opens the export to the observer in
@@ -20,9 +22,9 @@ func checkRecoveryAfterCommit(t *testing.T, isEvaluationAwaited bool) {
 
 	var leakCount atomic.Int64
 	observer.setOptions(func(options *speakerOptions) {
-		options.onUpdate = func(update updateMessage) {
-			if path, _ := parseASPath(4, update.attributes[attributeASPath].value); len(path) > 1 && path[1] == feeds[0].as {
-				leakCount.Add(int64(len(update.announced)))
+		options.onUpdate = func(update wire.UpdateMessage) {
+			if path, _ := wire.ParseASPath(4, update.Attributes[wire.AttributeASPath].Value); len(path) > 1 && path[1] == feeds[0].as {
+				leakCount.Add(int64(len(update.Announced)))
 			}
 		}
 	})

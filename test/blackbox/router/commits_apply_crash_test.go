@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // runCrashDuringApply commits a new import policy for the feeds together with IPv6 and a
@@ -31,7 +33,7 @@ func runCrashDuringApply(t *testing.T, killDelay time.Duration) {
 		originAS := uint32(100_000)
 		for chunk := range slices.Chunk(prefixes, 8) {
 			originAS++
-			feed.announceRoutes(feed.buildAttributes(afiIPv4, 3356, originAS), chunk...)
+			feed.announceRoutes(feed.buildAttributes(wire.AFIIPv4, 3356, originAS), chunk...)
 		}
 	}
 	r.startRouter()
@@ -60,10 +62,10 @@ func runCrashDuringApply(t *testing.T, killDelay time.Duration) {
 	}
 	r.waitForTakeover(before)
 
-	pollCondition(20*time.Second, func() bool { return customer.getLastOpen().holdSeconds == 30 })
+	pollCondition(20*time.Second, func() bool { return customer.getLastOpen().HoldSeconds == 30 })
 	time.Sleep(time.Second)
-	assertEqual(t, "the hold time of the session in seconds", customer.getLastOpen().holdSeconds, 30)
-	assertEqual(t, "the number of families of the session", len(customer.getLastOpen().families), 2)
+	assertEqual(t, "the hold time of the session in seconds", customer.getLastOpen().HoldSeconds, 30)
+	assertEqual(t, "the number of families of the session", len(customer.getLastOpen().Families), 2)
 	if _, err := r.tryCommand("show", "route", customerPrefix.String()); err != nil {
 		t.Errorf("the neighbor's IPv6 route is missing: %v", err)
 	}
@@ -113,8 +115,8 @@ func runSwitchoverDuringRollback(t *testing.T, switchoverDelay time.Duration) {
 	} else {
 		t.Logf("the switchover has status %d: %s %v", status, result.Message, err)
 	}
-	pollCondition(20*time.Second, func() bool { return len(customer.getLastOpen().families) == 2 })
-	assertEqual(t, "the number of families of the session after the rollback", len(customer.getLastOpen().families), 2)
+	pollCondition(20*time.Second, func() bool { return len(customer.getLastOpen().Families) == 2 })
+	assertEqual(t, "the number of families of the session after the rollback", len(customer.getLastOpen().Families), 2)
 }
 
 func TestSwitchoverDuringRollback(t *testing.T) { runSwitchoverDuringRollback(t, 30*time.Millisecond) }

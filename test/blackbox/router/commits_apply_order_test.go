@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 func (s *speaker) countAnnouncements() int {
@@ -18,7 +20,7 @@ func (s *speaker) announceGeneratedTable(startIndex, prefixCount int) {
 	originAS := uint32(100_000)
 	for chunk := range slices.Chunk(generatePrefixes(startIndex, prefixCount), 8) {
 		originAS++
-		s.announceRoutes(s.buildAttributes(afiIPv4, 3356, originAS), chunk...)
+		s.announceRoutes(s.buildAttributes(wire.AFIIPv4, 3356, originAS), chunk...)
 	}
 }
 

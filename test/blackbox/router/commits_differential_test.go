@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 var speakerASNumbers = [...]uint32{64501, 64502, 64502, 64503, routerAS, routerAS, routerAS}
@@ -201,18 +203,18 @@ func startModelRouter(t *testing.T, m configModel, seed uint64) *modelRouter {
 			if random.IntN(3) != 0 {
 				continue
 			}
-			attributes := s.buildAttributes(getFamily(prefix), uint32(100+random.IntN(3)))
-			attributes[attributeMED] = attribute{flagOptional, []byte{0, 0, 0, byte(random.IntN(3))}}
-			attributes[attributeCommunities] = attribute{flagOptional | flagTransitive, []byte{0, 1, 0, byte(random.IntN(3))}}
+			attributes := s.buildAttributes(wire.GetFamily(prefix), uint32(100+random.IntN(3)))
+			attributes[wire.AttributeMED] = wire.Attribute{Flags: wire.FlagOptional, Value: []byte{0, 0, 0, byte(random.IntN(3))}}
+			attributes[wire.AttributeCommunities] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: []byte{0, 1, 0, byte(random.IntN(3))}}
 			if as == routerAS || random.IntN(8) == 0 {
-				attributes[attributeASPath] = attribute{flagTransitive, encodeASPath(4, 64510, uint32(100+random.IntN(3)))}
+				attributes[wire.AttributeASPath] = wire.Attribute{Flags: wire.FlagTransitive, Value: wire.EncodeASPath(4, 64510, uint32(100+random.IntN(3)))}
 			}
 			if as == routerAS && random.IntN(4) == 0 {
-				attributes[attributeOriginatorID] = attribute{flagOptional, []byte{192, 0, 2, 77}}
-				attributes[attributeClusterList] = attribute{flagOptional, []byte{192, 0, 2, byte(1 + random.IntN(3))}}
+				attributes[wire.AttributeOriginatorID] = wire.Attribute{Flags: wire.FlagOptional, Value: []byte{192, 0, 2, 77}}
+				attributes[wire.AttributeClusterList] = wire.Attribute{Flags: wire.FlagOptional, Value: []byte{192, 0, 2, byte(1 + random.IntN(3))}}
 			}
 			if prefix.Addr().Is4() && random.IntN(5) == 0 {
-				attributes[attributeNextHop] = attribute{flagTransitive, []byte{192, 168, byte(1 + random.IntN(len(speakerASNumbers))), 2}}
+				attributes[wire.AttributeNextHop] = wire.Attribute{Flags: wire.FlagTransitive, Value: []byte{192, 168, byte(1 + random.IntN(len(speakerASNumbers))), 2}}
 			}
 			s.announceRoutes(attributes, prefix)
 		}
@@ -250,9 +252,9 @@ func (r *modelRouter) observeState() map[string]string {
 				return false
 			}
 			open := received.opens[len(received.opens)-1]
-			state[fmt.Sprint("OPEN at ", index+1)] = fmt.Sprint(open.holdSeconds, open.families, open.capabilities[capabilityGracefulRestart] != nil)
+			state[fmt.Sprint("OPEN at ", index+1)] = fmt.Sprint(open.HoldSeconds, open.Families, open.Capabilities[wire.CapabilityGracefulRestart] != nil)
 			for prefix, attributes := range received.routes {
-				if slices.Contains(open.families, getFamily(prefix)) {
+				if slices.Contains(open.Families, wire.GetFamily(prefix)) {
 					state[fmt.Sprint("advertisement to ", index+1, " ", prefix)] = fmt.Sprint(attributes, received.stalePrefixes[prefix])
 				}
 			}

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 const daemonAS = 64510
@@ -223,7 +225,7 @@ graceful-restart.config = { enabled = true, notification-enabled = true, restart
 	d.killBGPProcess = d.startProcess("gobgpd", "-f", "gobgp.toml", "--pprof-disable")
 	waitUntil(d.t, defaultTimeout, "the API of GoBGP", func() bool { return strings.Contains(d.runInNamespace("gobgp", "neighbor"), "64500") })
 	for _, prefix := range prefixes {
-		d.runInNamespace("gobgp", "global", "rib", "add", prefix.String(), "-a", map[uint16]string{afiIPv4: "ipv4", afiIPv6: "ipv6"}[getFamily(prefix)])
+		d.runInNamespace("gobgp", "global", "rib", "add", prefix.String(), "-a", map[uint16]string{wire.AFIIPv4: "ipv4", wire.AFIIPv6: "ipv6"}[wire.GetFamily(prefix)])
 	}
 }
 

@@ -7,10 +7,12 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // configureSlowImport gives source an import policy, and returns attributes for which that takes a large part of a second.
-func (r *router) configureSlowImport(source *speaker) attributeSet {
+func (r *router) configureSlowImport(source *speaker) wire.AttributeSet {
 	var terms []fields
 	for index := range 3500 {
 		terms = append(terms, fields{"match": fields{"as_path": fmt.Sprintf("_%d_", 200_001+index)}, "action": "reject"})
@@ -20,7 +22,7 @@ func (r *router) configureSlowImport(source *speaker) attributeSet {
 	for index := range 15000 {
 		path = append(path, uint32(300_000+index))
 	}
-	return source.buildAttributes(afiIPv4, path...)
+	return source.buildAttributes(wire.AFIIPv4, path...)
 }
 
 // checkBlameAfterThirdDeath crashes two processors while they import one slow, harmless UPDATE, which makes it

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // sendFeed sends prefixes with one attribute set for each 6 of them, as in a full table.
@@ -19,9 +21,9 @@ func (s *speaker) sendFeed(prefixes []netip.Prefix) {
 	setIndex := uint32(0)
 	for chunk := range slices.Chunk(prefixes, 6) {
 		setIndex++
-		attributes := s.buildAttributes(getFamily(chunk[0]), 1000+setIndex%977, 3000+setIndex%7919, 100000+setIndex)
-		attributes[attributeCommunities] = attribute{flagOptional | flagTransitive, networkOrder.AppendUint32(nil, 65000<<16|setIndex%4)}
-		output = append(output, encodeAnnouncement(attributes, chunk)...)
+		attributes := s.buildAttributes(wire.GetFamily(chunk[0]), 1000+setIndex%977, 3000+setIndex%7919, 100000+setIndex)
+		attributes[wire.AttributeCommunities] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: wire.NetworkOrder.AppendUint32(nil, 65000<<16|setIndex%4)}
+		output = append(output, wire.EncodeAnnouncement(attributes, chunk)...)
 	}
 	s.sendMessage(output)
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkReadyBehindSlowImport lets the standby fall 11 MB behind with one slow UPDATE, and stalls the active processor
@@ -19,10 +21,10 @@ func checkReadyBehindSlowImport(t *testing.T, host string) {
 	}
 	source := r.addSpeaker(64501, speakerOptions{hasExtendedMessage: true, noGracefulRestart: true})
 	attributes := r.configureSlowImport(source)
-	first := encodeAnnouncement(attributes, generatePrefixes(0, 1))
-	attributes[attributeASPath].value[len(attributes[attributeASPath].value)-1]++
-	second := encodeAnnouncement(attributes, generatePrefixes(1, 1))
-	filler := bytes.Repeat(encodeUpdate(nil, appendAttribute(nil, 250, flagOptional, make([]byte, 60_000)), nil), 500)
+	first := wire.EncodeAnnouncement(attributes, generatePrefixes(0, 1))
+	attributes[wire.AttributeASPath].Value[len(attributes[wire.AttributeASPath].Value)-1]++
+	second := wire.EncodeAnnouncement(attributes, generatePrefixes(1, 1))
+	filler := bytes.Repeat(wire.EncodeUpdate(nil, wire.AppendAttribute(nil, 250, wire.FlagOptional, make([]byte, 60_000)), nil), 500)
 	r.startRouter()
 	for range 20 { // The kernel enlarges the buffers of a fast connection.
 		source.sendMessage(filler)

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // modelRoute is an announcement. The zero value is a withdrawal.
@@ -118,12 +120,12 @@ func (p *modelPeer) encodeRoutes(route modelRoute, indexes []int) (messages [][]
 	byFamily := map[uint16][]netip.Prefix{}
 	for _, index := range indexes {
 		prefix := p.model.prefixes[index]
-		byFamily[getFamily(prefix)] = append(byFamily[getFamily(prefix)], prefix)
+		byFamily[wire.GetFamily(prefix)] = append(byFamily[wire.GetFamily(prefix)], prefix)
 	}
 	for family, prefixes := range byFamily {
 		for chunk := range slices.Chunk(prefixes, 300) {
 			if route.version == 0 {
-				messages = append(messages, encodeWithdrawal(family, chunk))
+				messages = append(messages, wire.EncodeWithdrawal(family, chunk))
 				continue
 			}
 			path := slices.Repeat([]uint32{65100}, int(route.pathLength))
@@ -131,14 +133,14 @@ func (p *modelPeer) encodeRoutes(route modelRoute, indexes []int) (messages [][]
 				path = path[1:]
 			}
 			attributes := p.buildAttributes(family, path...)
-			communities := networkOrder.AppendUint32(nil, 65000<<16|uint32(route.class))
+			communities := wire.NetworkOrder.AppendUint32(nil, 65000<<16|uint32(route.class))
 			for index := range uint32(p.model.paddingCount) {
-				communities = networkOrder.AppendUint32(communities, 65001<<16|index)
+				communities = wire.NetworkOrder.AppendUint32(communities, 65001<<16|index)
 			}
-			identity := networkOrder.AppendUint32(networkOrder.AppendUint32([]byte{0, 0, 0, 1}, uint32(p.index)), route.version)
-			attributes[attributeCommunities] = attribute{flagOptional | flagTransitive, communities}
-			attributes[attributeLargeCommunities] = attribute{flagOptional | flagTransitive, identity}
-			messages = append(messages, encodeAnnouncement(attributes, chunk))
+			identity := wire.NetworkOrder.AppendUint32(wire.NetworkOrder.AppendUint32([]byte{0, 0, 0, 1}, uint32(p.index)), route.version)
+			attributes[wire.AttributeCommunities] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: communities}
+			attributes[wire.AttributeLargeCommunities] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: identity}
+			messages = append(messages, wire.EncodeAnnouncement(attributes, chunk))
 		}
 	}
 	return messages
@@ -174,7 +176,7 @@ func (p *modelPeer) requestRefresh() {
 	defer p.stateMutex.Unlock()
 	if p.isUp {
 		clear(p.received)
-		p.queueMessages(encodeMessage(messageRouteRefresh, []byte{0, afiIPv4, 0, 1}), encodeMessage(messageRouteRefresh, []byte{0, afiIPv6, 0, 1}))
+		p.queueMessages(wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, wire.AFIIPv4, 0, 1}), wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, wire.AFIIPv6, 0, 1}))
 	}
 }
 
@@ -217,7 +219,7 @@ func (p *modelPeer) writeOutput(ctx context.Context, socket net.Conn, wake chan 
 		select {
 		case <-wake:
 		case <-time.After(time.Second):
-			output = append(output, encodeMessage(messageKeepalive, nil))
+			output = append(output, wire.EncodeMessage(wire.MessageKeepalive, nil))
 		}
 		for p.writeStallCount.Load() > 0 && ctx.Err() == nil {
 			time.Sleep(5 * time.Millisecond)
@@ -241,51 +243,51 @@ func (p *modelPeer) serveConnection(ctx context.Context, socket net.Conn, option
 	socket.Write(p.encodeOpen(options))
 	reader, retainsRoutes := bufio.NewReaderSize(socket, 16<<10), !options.noGracefulRestart
 	var err error
-	for message := make([]byte, standardMessageSize); ; {
+	for message := make([]byte, wire.StandardMessageSize); ; {
 		for p.stallCount.Load() > 0 && ctx.Err() == nil {
 			time.Sleep(5 * time.Millisecond)
 		}
-		if _, err = io.ReadFull(reader, message[:headerSize]); err != nil {
+		if _, err = io.ReadFull(reader, message[:wire.HeaderSize]); err != nil {
 			break
 		}
-		length := int(networkOrder.Uint16(message[16:]))
-		if bytes.Count(message[:16], []byte{0xff}) != 16 || length < headerSize || length > standardMessageSize || message[18] == 0 || message[18] > messageRouteRefresh {
-			p.model.reportViolation("peer %d received the invalid header %x", p.index, message[:headerSize])
+		length := int(wire.NetworkOrder.Uint16(message[16:]))
+		if bytes.Count(message[:16], []byte{0xff}) != 16 || length < wire.HeaderSize || length > wire.StandardMessageSize || message[18] == 0 || message[18] > wire.MessageRouteRefresh {
+			p.model.reportViolation("peer %d received the invalid header %x", p.index, message[:wire.HeaderSize])
 			break
 		}
-		body := message[headerSize:length]
+		body := message[wire.HeaderSize:length]
 		if _, err = io.ReadFull(reader, body); err != nil {
 			break
 		}
 		p.stateMutex.Lock()
 		switch message[18] {
-		case messageOpen:
+		case wire.MessageOpen:
 			if p.isUp {
 				p.model.reportViolation("peer %d received an OPEN on an established session", p.index)
 			}
-			if !parseOpen(body).hasForwardingBit {
-				p.sweepStaleRoutes(afiIPv4, afiIPv6)
+			if !wire.ParseOpen(body).HasForwardingBit {
+				p.sweepStaleRoutes(wire.AFIIPv4, wire.AFIIPv6)
 			}
-			socket.Write(encodeMessage(messageKeepalive, nil))
+			socket.Write(wire.EncodeMessage(wire.MessageKeepalive, nil))
 			go p.writeOutput(ctx, socket, p.wake)
-		case messageKeepalive:
+		case wire.MessageKeepalive:
 			if !p.isUp {
 				p.isUp, p.events = true, append(p.events, formatTime()+" established")
 				p.queueTable()
-				p.queueMessages(encodeWithdrawal(afiIPv4, nil), encodeWithdrawal(afiIPv6, nil))
+				p.queueMessages(wire.EncodeWithdrawal(wire.AFIIPv4, nil), wire.EncodeWithdrawal(wire.AFIIPv6, nil))
 			}
-		case messageRouteRefresh:
-			if body[1] == afiIPv4 {
+		case wire.MessageRouteRefresh:
+			if body[1] == wire.AFIIPv4 {
 				p.queueTable()
 			}
-		case messageNotification:
+		case wire.MessageNotification:
 			p.events = append(p.events, fmt.Sprintf("%s NOTIFICATION %v", formatTime(), body))
 			retainsRoutes = retainsRoutes && (body[0] != 6 || body[1] != 9)
 			if body[0] != 6 {
 				p.model.reportViolation("peer %d received NOTIFICATION %v", p.index, body)
 			}
-		case messageUpdate:
-			p.applyUpdate(parseUpdate(body))
+		case wire.MessageUpdate:
+			p.applyUpdate(wire.ParseUpdate(body))
 		}
 		p.stateMutex.Unlock()
 	}
@@ -299,13 +301,13 @@ func (p *modelPeer) serveConnection(ctx context.Context, socket net.Conn, option
 		p.isStale[index] = true
 	}
 	if !retainsRoutes {
-		p.sweepStaleRoutes(afiIPv4, afiIPv6)
+		p.sweepStaleRoutes(wire.AFIIPv4, wire.AFIIPv6)
 	}
 }
 
 func (p *modelPeer) sweepStaleRoutes(families ...uint16) {
 	for index, isStale := range p.isStale {
-		if isStale && slices.Contains(families, getFamily(p.model.prefixes[index])) {
+		if isStale && slices.Contains(families, wire.GetFamily(p.model.prefixes[index])) {
 			p.deleteRoute(index)
 		}
 	}
@@ -318,27 +320,27 @@ func (p *modelPeer) deleteRoute(index int) {
 	p.received[index], p.isStale[index] = receivedRoute{}, false
 }
 
-func (p *modelPeer) applyUpdate(update updateMessage) {
+func (p *modelPeer) applyUpdate(update wire.UpdateMessage) {
 	p.receivedUpdateCount++
-	if update.endOfRIBFamily != 0 {
-		p.sweepStaleRoutes(update.endOfRIBFamily)
-		p.hasEndOfRIB = p.hasEndOfRIB || update.endOfRIBFamily == afiIPv4
+	if update.EndOfRIBFamily != 0 {
+		p.sweepStaleRoutes(update.EndOfRIBFamily)
+		p.hasEndOfRIB = p.hasEndOfRIB || update.EndOfRIBFamily == wire.AFIIPv4
 	}
-	for _, prefix := range update.withdrawn {
+	for _, prefix := range update.Withdrawn {
 		p.deleteRoute(p.model.indexes[prefix])
 	}
-	if len(update.announced) == 0 {
+	if len(update.Announced) == 0 {
 		return
 	}
-	path, _ := parseASPath(p.getASSize(), update.attributes[attributeASPath].value)
+	path, _ := wire.ParseASPath(p.getASSize(), update.Attributes[wire.AttributeASPath].Value)
 	route := receivedRoute{isPresent: true, source: -1, pathLength: uint8(len(path))}
-	if identity := update.attributes[attributeLargeCommunities].value; len(identity) == 12 {
-		route.source, route.version = int8(identity[7]), networkOrder.Uint32(identity[8:])
+	if identity := update.Attributes[wire.AttributeLargeCommunities].Value; len(identity) == 12 {
+		route.source, route.version = int8(identity[7]), wire.NetworkOrder.Uint32(identity[8:])
 	}
-	for community := range slices.Chunk(update.attributes[attributeCommunities].value, 4) {
-		route.isTagged = route.isTagged || networkOrder.Uint32(community) == routerAS<<16|1
+	for community := range slices.Chunk(update.Attributes[wire.AttributeCommunities].Value, 4) {
+		route.isTagged = route.isTagged || wire.NetworkOrder.Uint32(community) == routerAS<<16|1
 	}
-	for _, prefix := range update.announced {
+	for _, prefix := range update.Announced {
 		index, isKnown := p.model.indexes[prefix]
 		if !isKnown || int(route.source) == p.index {
 			p.model.reportViolation("peer %d received the unknown or own route %v %+v", p.index, prefix, route)

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // startSmallRouter returns a ready router with one neighbor without graceful restart on each card.
@@ -164,7 +166,7 @@ func runWithdrawalWhileNeighborRestarts(t *testing.T, restartsNeighbor bool, rep
 	prefixes := generatePrefixes(0, 101)
 	source.announcePrefixes(prefixes[0])
 	source.announcePrefixes(prefixes[1])
-	restarter.announceRoutes(restarter.buildAttributes(afiIPv4, 65100), prefixes[1:]...)
+	restarter.announceRoutes(restarter.buildAttributes(wire.AFIIPv4, 65100), prefixes[1:]...)
 	r.startRouter()
 	waitForValue(t, "the receiver's route count", receiver.countRoutes, len(prefixes))
 	r.waitUntilReady()

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 type shownPath struct {
@@ -108,9 +110,9 @@ func listStatusDifferences(r *router, announced []map[netip.Prefix]bool) (differ
 			compare(name+" --advertised-to size", len(advertised), s.countRoutes())
 			for _, route := range advertised {
 				attributes := s.getRoute(route.Prefix)
-				path, _ := parseASPath(s.getASSize(), attributes[attributeASPath].value)
+				path, _ := wire.ParseASPath(s.getASSize(), attributes[wire.AttributeASPath].Value)
 				compare(fmt.Sprint(name, " advertised path of ", route.Prefix), route.Paths[0].ASPath, strings.Trim(fmt.Sprint(path), "[]"))
-				compare(fmt.Sprint(name, " advertised communities of ", route.Prefix), len(route.Paths[0].Communities), len(attributes[attributeCommunities].value)/4)
+				compare(fmt.Sprint(name, " advertised communities of ", route.Prefix), len(route.Paths[0].Communities), len(attributes[wire.AttributeCommunities].Value)/4)
 			}
 		} else if neighbor.State != "Restarting" {
 			compare(name+" --advertised-to size while down", len(advertised), 0)
@@ -212,7 +214,7 @@ func runRandomOperations(t *testing.T, random *rand.Rand) {
 					continue
 				}
 				announced[index][prefix] = true
-				s.announceRoutes(s.buildAttributes(getFamily(prefix), []uint32{65000, 65001, 65002, routerAS}[random.Intn(4)]), prefix)
+				s.announceRoutes(s.buildAttributes(wire.GetFamily(prefix), []uint32{65000, 65001, 65002, routerAS}[random.Intn(4)]), prefix)
 			}
 		case "import", "export":
 			s.neighbor[operation] = []string{"accept", "reject", "low", "path", "tagged"}[random.Intn(5)]

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 func TestOversizedCommunitySet(t *testing.T)        { checkCommunitySet(t, 100_000) }
@@ -17,7 +19,7 @@ func checkCommunitySet(t *testing.T, communityCount int) {
 	source, other := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
 	receiver := r.addSpeaker(64503, speakerOptions{})
 	for index, prefix := range generatePrefixes(0, 200) {
-		source.announceRoutes(source.buildAttributes(afiIPv4, uint32(4200000000+index)), prefix)
+		source.announceRoutes(source.buildAttributes(wire.AFIIPv4, uint32(4200000000+index)), prefix)
 	}
 	r.startRouter()
 	waitForValue(t, "route count", receiver.countRoutes, 200)

@@ -5,6 +5,8 @@ package router
 import (
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 func TestThirdPathDuringRecovery(t *testing.T)        { checkThirdPath(t, true) }
@@ -20,7 +22,7 @@ func checkThirdPath(t *testing.T, isBackupLate bool) {
 	path := []uint32{64540, 64541, 64542}
 	for index := range path {
 		source := r.addSpeaker(uint32(64501+index), speakerOptions{})
-		source.announceRoutes(source.buildAttributes(afiIPv4, path[:index+1]...), prefixes...)
+		source.announceRoutes(source.buildAttributes(wire.AFIIPv4, path[:index+1]...), prefixes...)
 	}
 	best, alternative, late := r.speakers[0], r.speakers[1], r.speakers[2]
 	if isBackupLate {

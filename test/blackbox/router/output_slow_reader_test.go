@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 func TestHardResetReachesSlowReader(t *testing.T)        { checkHardReset(t, 20_000, 0) }
@@ -18,7 +20,7 @@ func checkHardReset(t *testing.T, readBytesPerSecond int, bandwidthMbps float64)
 	r := newRouter(t)
 	source := r.addSpeaker(64501, speakerOptions{})
 	for index, prefix := range generatePrefixes(0, routeCount) {
-		source.announceRoutes(source.buildAttributes(afiIPv4, uint32(4200000000+index)), prefix)
+		source.announceRoutes(source.buildAttributes(wire.AFIIPv4, uint32(4200000000+index)), prefix)
 	}
 	reader := r.addSpeaker(64510, speakerOptions{isOffline: true, readBytesPerSecond: readBytesPerSecond})
 	if bandwidthMbps > 0 {
@@ -94,7 +96,7 @@ func checkProtection(t *testing.T, sentByteCount int) {
 	source.neighbor["hold_time"] = options.holdTime.String()
 	r.startRouter()
 	r.waitUntilReady()
-	source.sendMessage(encodeAnnouncement(source.buildAttributes(afiIPv4, 64540), generatePrefixes(0, 50))[:sentByteCount])
+	source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv4, 64540), generatePrefixes(0, 50))[:sentByteCount])
 	time.Sleep(300 * time.Millisecond)
 	r.forceTakeover()
 }

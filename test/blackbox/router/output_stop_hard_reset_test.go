@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkHardResetAtStop stops the router during a table transfer to a neighbor that reads 40 kB/s.
@@ -14,7 +16,7 @@ func checkHardResetAtStop(t *testing.T, holdTime time.Duration, password string)
 	r := newRouter(t)
 	source := r.addSpeaker(64501, speakerOptions{})
 	for index, prefix := range generatePrefixes(0, routeCount) {
-		source.announceRoutes(source.buildAttributes(afiIPv4, uint32(4200000000+index)), prefix)
+		source.announceRoutes(source.buildAttributes(wire.AFIIPv4, uint32(4200000000+index)), prefix)
 	}
 	reader := r.addSpeaker(64510, speakerOptions{isOffline: true, readBytesPerSecond: 40_000, holdTime: holdTime, password: password})
 	if password != "" {

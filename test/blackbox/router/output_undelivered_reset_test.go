@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkReconnectionAfterHang stops BIRD for hangDuration while the router sends it a table. It then reboots
@@ -28,7 +30,7 @@ func checkReconnectionAfterHang(t *testing.T, hangDuration time.Duration, hasTTL
 	}
 	syscall.Kill(pid, syscall.SIGSTOP)
 	for index, prefix := range generatePrefixes(0, 20_000) {
-		source.announceRoutes(source.buildAttributes(afiIPv4, uint32(4200000000+index)), prefix)
+		source.announceRoutes(source.buildAttributes(wire.AFIIPv4, uint32(4200000000+index)), prefix)
 	}
 	time.Sleep(hangDuration)
 	r.runCommand("clear", "bgp", d.peerIPv4.String(), "hard")

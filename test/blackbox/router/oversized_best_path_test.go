@@ -5,6 +5,8 @@ package router
 import (
 	"fmt"
 	"testing"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // The import policy adds 4,800 bytes, so the best path would exceed 65,535.
@@ -22,9 +24,9 @@ func checkOversizedBestPath(t *testing.T, attributeSize, expectedCount int) {
 	source.neighbor["import"] = "tag"
 	r.startRouter()
 	const unknownType = 200
-	prefixes, attributes := generatePrefixes(0, 2), source.buildAttributes(afiIPv4)
-	attributes[unknownType] = attribute{flagOptional | flagTransitive, make([]byte, attributeSize)}
-	source.sendMessage(encodeAnnouncement(attributes, prefixes[:1]))
+	prefixes, attributes := generatePrefixes(0, 2), source.buildAttributes(wire.AFIIPv4)
+	attributes[unknownType] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: make([]byte, attributeSize)}
+	source.sendMessage(wire.EncodeAnnouncement(attributes, prefixes[:1]))
 	source.announcePrefixes(prefixes[1])
 	receiver.waitForRoute(prefixes[1])
 	waitForValue(t, "has_pending_changes", func() bool { return r.getSummary().HasPendingChanges }, false)

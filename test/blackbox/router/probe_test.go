@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 func (s *speaker) listenUDP(portNumber uint16) *net.UDPConn {
@@ -28,10 +30,10 @@ func encodeProbe(source, destination netip.Addr) []byte {
 	header := slices.Concat([]byte{0x45, 0, 0, 20, 0, 0, 0, 0, ttl, experimentalProtocol, 0, 0}, source.AsSlice(), destination.AsSlice())
 	var sum uint32
 	for word := range slices.Chunk(header, 2) {
-		sum += uint32(networkOrder.Uint16(word))
+		sum += uint32(wire.NetworkOrder.Uint16(word))
 	}
 	sum = sum&0xffff + sum>>16
-	networkOrder.PutUint16(header[10:], ^uint16(sum+sum>>16))
+	wire.NetworkOrder.PutUint16(header[10:], ^uint16(sum+sum>>16))
 	return append([]byte{0, 0, 0x08, 0x00}, header...)
 }
 

@@ -8,14 +8,16 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // announceTable announces the prefixes in groups of 5, each group with its own AS path.
 func (s *speaker) announceTable(prefixes []netip.Prefix) {
 	var messages []byte
 	for index := 0; index < len(prefixes); index += 5 {
-		attributes := s.buildAttributes(afiIPv4, 1000+uint32(index%97), 100_000+uint32(index))
-		messages = append(messages, encodeAnnouncement(attributes, prefixes[index:min(index+5, len(prefixes))])...)
+		attributes := s.buildAttributes(wire.AFIIPv4, 1000+uint32(index%97), 100_000+uint32(index))
+		messages = append(messages, wire.EncodeAnnouncement(attributes, prefixes[index:min(index+5, len(prefixes))])...)
 	}
 	s.sendMessage(messages)
 }
@@ -24,8 +26,8 @@ func (s *speaker) announceTable(prefixes []netip.Prefix) {
 func (s *speaker) startAnnouncementCounter(isCounted func(netip.Prefix) bool) *atomic.Int64 {
 	var count atomic.Int64
 	s.setOptions(func(options *speakerOptions) {
-		options.onUpdate = func(update updateMessage) {
-			for _, prefix := range update.announced {
+		options.onUpdate = func(update wire.UpdateMessage) {
+			for _, prefix := range update.Announced {
 				if isCounted(prefix) {
 					count.Add(1)
 				}

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkOptionalParameters plays a passive neighbor without capabilities. RFC 5492 section 3 asks for a
@@ -25,12 +27,12 @@ func checkOptionalParameters(t *testing.T, rejectsParameters bool) {
 			if err != nil {
 				return
 			}
-			if _, open, err := readMessage(connection); err != nil || rejectsParameters && open[9] > 0 {
-				connection.Write(encodeMessage(messageNotification, []byte{2, 4}))
+			if _, open, err := wire.ReadMessage(connection); err != nil || rejectsParameters && open[9] > 0 {
+				connection.Write(wire.EncodeMessage(wire.MessageNotification, []byte{2, 4}))
 			} else {
-				connection.Write(encodeMessage(messageOpen, []byte{4, 64501 >> 8, 64501 & 0xff, 0, 90, 192, 168, 1, 2, 0}))
-				for connection.Write(encodeMessage(messageKeepalive, nil)); err == nil; {
-					_, _, err = readMessage(connection)
+				connection.Write(wire.EncodeMessage(wire.MessageOpen, []byte{4, 64501 >> 8, 64501 & 0xff, 0, 90, 192, 168, 1, 2, 0}))
+				for connection.Write(wire.EncodeMessage(wire.MessageKeepalive, nil)); err == nil; {
+					_, _, err = wire.ReadMessage(connection)
 				}
 			}
 			connection.Close()
@@ -48,11 +50,13 @@ func checkIncorrectMPReach(t *testing.T, flags byte, nextHopSize int) {
 	r := newRouter(t)
 	s := r.addSpeaker(64501, speakerOptions{})
 	r.startRouter()
-	attributes := s.buildAttributes(afiIPv6)
-	attributes[attributeMPReach] = attribute{flags, s.link.peerIPv6.AsSlice()[:nextHopSize]}
-	s.sendMessage(encodeAnnouncement(attributes, generateIPv6Prefixes(0, 1)))
+	attributes := s.buildAttributes(wire.AFIIPv6)
+	attributes[wire.AttributeMPReach] = wire.Attribute{Flags: flags, Value: s.link.peerIPv6.AsSlice()[:nextHopSize]}
+	s.sendMessage(wire.EncodeAnnouncement(attributes, generateIPv6Prefixes(0, 1)))
 	waitForValue(t, "the number of NOTIFICATIONs", s.countNotifications, 1)
 }
 
-func TestWrongMPReachFlags(t *testing.T)        { checkIncorrectMPReach(t, flagOptional|flagTransitive, 16) }
-func TestWrongMPReachFlagsControl(t *testing.T) { checkIncorrectMPReach(t, flagOptional, 15) }
+func TestWrongMPReachFlags(t *testing.T) {
+	checkIncorrectMPReach(t, wire.FlagOptional|wire.FlagTransitive, 16)
+}
+func TestWrongMPReachFlagsControl(t *testing.T) { checkIncorrectMPReach(t, wire.FlagOptional, 15) }

@@ -8,58 +8,60 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // validateUpdate returns the first violation of RFC 4271, 6793, 7606 or 7607 in an announcement.
-func validateUpdate(update updateMessage, asSize int, isInternal bool) error {
-	const optionalTransitive = flagOptional | flagTransitive
-	if len(update.announced) == 0 {
+func validateUpdate(update wire.UpdateMessage, asSize int, isInternal bool) error {
+	const optionalTransitive = wire.FlagOptional | wire.FlagTransitive
+	if len(update.Announced) == 0 {
 		return nil
 	}
-	path, err := parseASPath(asSize, update.attributes[attributeASPath].value)
+	path, err := wire.ParseASPath(asSize, update.Attributes[wire.AttributeASPath].Value)
 	if err != nil || slices.Contains(path, 0) || !isInternal && (len(path) == 0 || path[0] != routerAS) {
 		return fmt.Errorf("AS_PATH %v: %w", path, err)
 	}
-	if _, hasPreference := update.attributes[attributeLocalPreference]; hasPreference != isInternal {
+	if _, hasPreference := update.Attributes[wire.AttributeLocalPreference]; hasPreference != isInternal {
 		return fmt.Errorf("the presence of LOCAL_PREF is %v", hasPreference)
 	}
-	for typeCode, entry := range update.attributes {
-		size, flags := len(entry.value), entry.flags
+	for typeCode, entry := range update.Attributes {
+		size, flags := len(entry.Value), entry.Flags
 		isList := func(elementSize int) bool {
-			return flags&^flagPartial == optionalTransitive && size > 0 && size%elementSize == 0
+			return flags&^wire.FlagPartial == optionalTransitive && size > 0 && size%elementSize == 0
 		}
-		isValid := flags == optionalTransitive|flagPartial
+		isValid := flags == optionalTransitive|wire.FlagPartial
 		switch typeCode {
-		case attributeOrigin:
-			isValid = flags == flagTransitive && size == 1 && entry.value[0] < 3
-		case attributeASPath:
-			isValid = flags == flagTransitive
-		case attributeNextHop, attributeLocalPreference:
-			isValid = flags == flagTransitive && size == 4
-		case attributeMED, attributeOriginatorID:
-			isValid = flags == flagOptional && size == 4 && isInternal
-		case attributeClusterList:
-			isValid = flags == flagOptional && size > 0 && size%4 == 0 && isInternal
+		case wire.AttributeOrigin:
+			isValid = flags == wire.FlagTransitive && size == 1 && entry.Value[0] < 3
+		case wire.AttributeASPath:
+			isValid = flags == wire.FlagTransitive
+		case wire.AttributeNextHop, wire.AttributeLocalPreference:
+			isValid = flags == wire.FlagTransitive && size == 4
+		case wire.AttributeMED, wire.AttributeOriginatorID:
+			isValid = flags == wire.FlagOptional && size == 4 && isInternal
+		case wire.AttributeClusterList:
+			isValid = flags == wire.FlagOptional && size > 0 && size%4 == 0 && isInternal
 		case 6:
-			isValid = flags == flagTransitive && size == 0
-		case attributeAggregator:
+			isValid = flags == wire.FlagTransitive && size == 0
+		case wire.AttributeAggregator:
 			isValid = isList(size) && size == asSize+4
-		case attributeCommunities:
+		case wire.AttributeCommunities:
 			isValid = isList(4)
-		case attributeExtendedCommunities:
+		case wire.AttributeExtendedCommunities:
 			isValid = isList(8)
-		case attributeLargeCommunities:
+		case wire.AttributeLargeCommunities:
 			isValid = isList(12)
-		case attributeAS4Aggregator:
+		case wire.AttributeAS4Aggregator:
 			isValid = isList(size) && size == 8 && asSize == 2
-		case attributeAS4Path:
-			widePath, err := parseASPath(4, entry.value)
+		case wire.AttributeAS4Path:
+			widePath, err := wire.ParseASPath(4, entry.Value)
 			isValid = isList(1) && asSize == 2 && err == nil && len(widePath) == len(path)
-		case attributeMPReach:
-			isValid = flags == flagOptional && size == 16
+		case wire.AttributeMPReach:
+			isValid = flags == wire.FlagOptional && size == 16
 		}
 		if !isValid {
-			return fmt.Errorf("attribute %d has flags %#x and value %.64x", typeCode, flags, entry.value)
+			return fmt.Errorf("attribute %d has flags %#x and value %.64x", typeCode, flags, entry.Value)
 		}
 	}
 	return nil
@@ -68,11 +70,11 @@ func validateUpdate(update updateMessage, asSize int, isInternal bool) error {
 // generateIrregularUpdate returns an UPDATE whose errors, if any, do not reset the session.
 func generateIrregularUpdate(random *rand.Rand, s *speaker, unknownTypes []byte) []byte {
 	prefixes := generatePrefixes(random.IntN(2000), 1+random.IntN(3))
-	base := s.buildAttributes(afiIPv4, slices.Repeat([]uint32{174}, []int{0, 1, 2, 7, 8, 62, 63, 253, 254, 255, 600}[random.IntN(11)])...)
+	base := s.buildAttributes(wire.AFIIPv4, slices.Repeat([]uint32{174}, []int{0, 1, 2, 7, 8, 62, 63, 253, 254, 255, 600}[random.IntN(11)])...)
 	var list [][]byte
 	for typeCode := range byte(6) {
 		if entry, isPresent := base[typeCode]; isPresent {
-			list = append(list, appendAttribute(nil, typeCode, entry.flags, entry.value))
+			list = append(list, wire.AppendAttribute(nil, typeCode, entry.Flags, entry.Value))
 		}
 	}
 	totalSize := 0
@@ -97,40 +99,40 @@ func generateIrregularUpdate(random *rand.Rand, s *speaker, unknownTypes []byte)
 		for index := range value {
 			value[index] = []byte{0, 1, 2, 0xff, byte(random.Uint32()), byte(random.Uint32())}[random.IntN(6)]
 		}
-		if (typeCode == attributeASPath || typeCode == attributeAS4Path) && size > 2 {
+		if (typeCode == wire.AttributeASPath || typeCode == wire.AttributeAS4Path) && size > 2 {
 			value[0], value[1] = []byte{2, 2, 2, 2, 1, 3, 4}[random.IntN(7)], byte(count)
 		}
-		if typeCode == attributeAggregator && size == 6 && random.IntN(2) == 0 {
-			networkOrder.PutUint16(value, asTrans)
+		if typeCode == wire.AttributeAggregator && size == 6 && random.IntN(2) == 0 {
+			wire.NetworkOrder.PutUint16(value, wire.ASTrans)
 		}
 		if random.IntN(6) == 0 {
 			flags ^= 1 << random.IntN(8)
 		}
 		if typeCode == 0 {
-			typeCode, flags = unknownTypes[random.IntN(len(unknownTypes))], flags|flagOptional
+			typeCode, flags = unknownTypes[random.IntN(len(unknownTypes))], flags|wire.FlagOptional
 		}
-		if flags&flagExtendedLength != 0 {
+		if flags&wire.FlagExtendedLength != 0 {
 			list = append(list, append([]byte{flags, typeCode, byte(size >> 8), byte(size)}, value...))
 		} else {
-			list = append(list, appendAttribute(nil, typeCode, flags, value))
+			list = append(list, wire.AppendAttribute(nil, typeCode, flags, value))
 		}
 	}
 	if random.IntN(3) == 0 {
-		if list = append(list, encodeReach(afiIPv6, s.link.peerIPv6, generateIPv6Prefixes(random.IntN(2000), 1)...)); random.IntN(50) > 0 {
+		if list = append(list, encodeReach(wire.AFIIPv6, s.link.peerIPv6, generateIPv6Prefixes(random.IntN(2000), 1)...)); random.IntN(50) > 0 {
 			prefixes = nil
 		}
 	}
 	if random.IntN(2) == 0 {
 		random.Shuffle(len(list), func(a, b int) { list[a], list[b] = list[b], list[a] })
 	}
-	return encodeUpdate(nil, slices.Concat(list...), encodePrefixes(prefixes))
+	return wire.EncodeUpdate(nil, slices.Concat(list...), wire.EncodePrefixes(prefixes))
 }
 
 func TestIrregularUpdatesResetNoSession(t *testing.T) {
 	r := newSerialRouter(t)
 	for index, as := range []uint32{64501, 64502, 64503, routerAS, routerAS, routerAS} {
 		options := speakerOptions{noFourByteAS: index%3 == 0, hasExtendedMessage: index%2 == 0}
-		options.onUpdate = func(update updateMessage) {
+		options.onUpdate = func(update wire.UpdateMessage) {
 			if err := validateUpdate(update, map[bool]int{true: 2, false: 4}[index%3 == 0], as == routerAS); err != nil && !t.Failed() {
 				t.Errorf("speaker %d received an invalid UPDATE: %v", index, err)
 			}
@@ -162,7 +164,7 @@ func TestIrregularUpdatesResetNoSession(t *testing.T) {
 		s.requireFirstSession()
 		size := readState(s, func(state *speakerState) int { return state.maxMessageSize })
 		t.Logf("%s received %d UPDATEs of at most %d bytes", s.port["name"], s.countUpdates(), size)
-		assertEqual(t, "whether the message size is valid", size <= standardMessageSize || s.getOptions().hasExtendedMessage, true)
+		assertEqual(t, "whether the message size is valid", size <= wire.StandardMessageSize || s.getOptions().hasExtendedMessage, true)
 	}
 	for _, d := range r.daemons {
 		if status := d.getNeighborStatus(); status.FlapCount+status.RestartCount > 0 {

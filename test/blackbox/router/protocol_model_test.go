@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 var (
@@ -128,75 +130,75 @@ func (m *routingModel) generateRoute(s *speaker, prefix netip.Prefix) routingMod
 
 func narrowAS(as uint32) uint32 {
 	if as > 0xffff {
-		return asTrans
+		return wire.ASTrans
 	}
 	return as
 }
 
-func (route routingModelRoute) encode(asSize int) attributeSet {
-	const optionalTransitive = flagOptional | flagTransitive
-	attributes := attributeSet{attributeOrigin: {flagTransitive, []byte{route.origin}}, attributeASPath: {flagTransitive, encodeASPath(4, route.path...)}}
+func (route routingModelRoute) encode(asSize int) wire.AttributeSet {
+	const optionalTransitive = wire.FlagOptional | wire.FlagTransitive
+	attributes := wire.AttributeSet{wire.AttributeOrigin: {Flags: wire.FlagTransitive, Value: []byte{route.origin}}, wire.AttributeASPath: {Flags: wire.FlagTransitive, Value: wire.EncodeASPath(4, route.path...)}}
 	if route.aggregatorAS != 0 {
-		attributes[attributeAggregator] = attribute{optionalTransitive, encodeWords(route.aggregatorAS, 9)}
+		attributes[wire.AttributeAggregator] = wire.Attribute{Flags: optionalTransitive, Value: encodeWords(route.aggregatorAS, 9)}
 	}
 	if asSize == 2 {
 		var narrowed []uint32
 		for _, as := range route.path {
 			narrowed = append(narrowed, narrowAS(as))
 		}
-		if attributes[attributeASPath] = (attribute{flagTransitive, encodeASPath(2, narrowed...)}); !slices.Equal(narrowed, route.path) {
-			attributes[attributeAS4Path] = attribute{optionalTransitive, encodeASPath(4, route.path...)}
+		if attributes[wire.AttributeASPath] = (wire.Attribute{Flags: wire.FlagTransitive, Value: wire.EncodeASPath(2, narrowed...)}); !slices.Equal(narrowed, route.path) {
+			attributes[wire.AttributeAS4Path] = wire.Attribute{Flags: optionalTransitive, Value: wire.EncodeASPath(4, route.path...)}
 		}
 		if route.aggregatorAS > 0xffff {
-			attributes[attributeAS4Aggregator] = attributes[attributeAggregator]
+			attributes[wire.AttributeAS4Aggregator] = attributes[wire.AttributeAggregator]
 		}
 		if route.aggregatorAS != 0 {
-			attributes[attributeAggregator] = attribute{optionalTransitive, encodeWords(narrowAS(route.aggregatorAS), 9)[2:]}
+			attributes[wire.AttributeAggregator] = wire.Attribute{Flags: optionalTransitive, Value: encodeWords(narrowAS(route.aggregatorAS), 9)[2:]}
 		}
 	}
 	if route.nextHop.Is4() {
-		attributes[attributeNextHop] = attribute{flagTransitive, route.nextHop.AsSlice()}
+		attributes[wire.AttributeNextHop] = wire.Attribute{Flags: wire.FlagTransitive, Value: route.nextHop.AsSlice()}
 	} else {
-		attributes[attributeMPReach] = attribute{flagOptional, route.nextHop.AsSlice()}
+		attributes[wire.AttributeMPReach] = wire.Attribute{Flags: wire.FlagOptional, Value: route.nextHop.AsSlice()}
 	}
 	addInteger := func(typeCode, flags byte, value int64) {
 		if value >= 0 {
-			attributes[typeCode] = attribute{flags, encodeWords(uint32(value))}
+			attributes[typeCode] = wire.Attribute{Flags: flags, Value: encodeWords(uint32(value))}
 		}
 	}
-	addInteger(attributeMED, flagOptional, route.med)
-	addInteger(attributeLocalPreference, flagTransitive, route.localPreference)
-	addInteger(attributeOriginatorID, flagOptional, route.originator)
+	addInteger(wire.AttributeMED, wire.FlagOptional, route.med)
+	addInteger(wire.AttributeLocalPreference, wire.FlagTransitive, route.localPreference)
+	addInteger(wire.AttributeOriginatorID, wire.FlagOptional, route.originator)
 	if len(route.communities) > 0 {
-		attributes[attributeCommunities] = attribute{optionalTransitive, encodeWords(route.communities...)}
+		attributes[wire.AttributeCommunities] = wire.Attribute{Flags: optionalTransitive, Value: encodeWords(route.communities...)}
 	}
 	if len(route.clusters) > 0 {
-		attributes[attributeClusterList] = attribute{flagOptional, encodeWords(route.clusters...)}
+		attributes[wire.AttributeClusterList] = wire.Attribute{Flags: wire.FlagOptional, Value: encodeWords(route.clusters...)}
 	}
 	for _, value := range route.large {
-		attributes[attributeLargeCommunities] = attribute{optionalTransitive, append(attributes[attributeLargeCommunities].value, encodeWords(routerAS, 1, value)...)}
+		attributes[wire.AttributeLargeCommunities] = wire.Attribute{Flags: optionalTransitive, Value: append(attributes[wire.AttributeLargeCommunities].Value, encodeWords(routerAS, 1, value)...)}
 	}
 	if route.hasUnknown {
-		attributes[200] = attribute{optionalTransitive | flagPartial, []byte{1, 2, 3}}
+		attributes[200] = wire.Attribute{Flags: optionalTransitive | wire.FlagPartial, Value: []byte{1, 2, 3}}
 	}
 	return attributes
 }
 
 // formatAttributes ignores the segmentation of AS paths and the order of large communities.
-func formatAttributes(attributes attributeSet, asSize int) string {
+func formatAttributes(attributes wire.AttributeSet, asSize int) string {
 	var text strings.Builder
 	for _, typeCode := range slices.Sorted(maps.Keys(attributes)) {
 		entry := attributes[typeCode]
-		value := fmt.Sprintf("%x", entry.value)
+		value := fmt.Sprintf("%x", entry.Value)
 		switch typeCode {
-		case attributeASPath:
-			value = fmt.Sprint(parseASPath(asSize, entry.value))
-		case attributeAS4Path:
-			value = fmt.Sprint(parseASPath(4, entry.value))
-		case attributeLargeCommunities:
-			value = fmt.Sprintf("%x", slices.SortedFunc(slices.Chunk(entry.value, 12), slices.Compare))
+		case wire.AttributeASPath:
+			value = fmt.Sprint(wire.ParseASPath(asSize, entry.Value))
+		case wire.AttributeAS4Path:
+			value = fmt.Sprint(wire.ParseASPath(4, entry.Value))
+		case wire.AttributeLargeCommunities:
+			value = fmt.Sprintf("%x", slices.SortedFunc(slices.Chunk(entry.Value, 12), slices.Compare))
 		}
-		fmt.Fprintf(&text, "%d/%x=%s ", typeCode, entry.flags, value)
+		fmt.Fprintf(&text, "%d/%x=%s ", typeCode, entry.Flags, value)
 	}
 	return text.String()
 }
@@ -415,10 +417,10 @@ func (c modelCandidate) getOriginator() int64 {
 	if c.originator >= 0 {
 		return c.originator
 	}
-	return int64(networkOrder.Uint32(c.source.getOptions().routerID.AsSlice()))
+	return int64(wire.NetworkOrder.Uint32(c.source.getOptions().routerID.AsSlice()))
 }
 
-func (m *routingModel) exportPath(prefix netip.Prefix, best modelCandidate, target *speaker) attributeSet {
+func (m *routingModel) exportPath(prefix netip.Prefix, best modelCandidate, target *speaker) wire.AttributeSet {
 	isClient := func(s *speaker) bool { return s.neighbor["route_reflector_client"] == true }
 	isExternal, route := target.as != routerAS, best.routingModelRoute
 	isReflected := !isExternal && best.source != nil && best.source.as == routerAS
@@ -490,7 +492,7 @@ func (m *routingModel) sendRandomUpdates(count int) {
 	for range count {
 		s, start := pickOne(m, m.speakers...), m.random.IntN(len(m.prefixes))
 		prefixes := slices.DeleteFunc(slices.Clone(m.prefixes[start:min(start+pickOne(m, 1, 1, 3, 20), len(m.prefixes))]),
-			func(prefix netip.Prefix) bool { return getFamily(prefix) != getFamily(m.prefixes[start]) })
+			func(prefix netip.Prefix) bool { return wire.GetFamily(prefix) != wire.GetFamily(m.prefixes[start]) })
 		if !isPortUp(s) {
 			continue
 		}
@@ -498,23 +500,23 @@ func (m *routingModel) sendRandomUpdates(count int) {
 		attributes, isWithdrawn := route.encode(s.getASSize()), m.isOneIn(3)
 		switch {
 		case !isWithdrawn:
-			s.sendMessage(encodeAnnouncement(attributes, prefixes))
+			s.sendMessage(wire.EncodeAnnouncement(attributes, prefixes))
 		case m.isOneIn(3): // RFC 7606 treats each of these as a withdrawal.
-			asSet := encodeASPath(s.getASSize(), 5, 6)
+			asSet := wire.EncodeASPath(s.getASSize(), 5, 6)
 			asSet[0] = pickOne[byte](m, 1, 3, 4, 9)
 			maps.Copy(attributes, pickOne(m,
-				attributeSet{attributeOrigin: {flagTransitive, []byte{3}}},
-				attributeSet{attributeOrigin: {flagOptional | flagTransitive, []byte{0}}},
-				attributeSet{attributeMED: {flagOptional, []byte{1, 2, 3}}},
-				attributeSet{attributeCommunities: {flagOptional | flagTransitive, make([]byte, pickOne(m, 0, 5))}},
-				attributeSet{attributeLargeCommunities: {flagOptional | flagTransitive, make([]byte, pickOne(m, 0, 21))}},
-				attributeSet{attributeExtendedCommunities: {flagOptional | flagTransitive, make([]byte, 12)}},
-				attributeSet{attributeASPath: {flagTransitive, encodeASPath(s.getASSize(), slices.Insert(slices.Repeat([]uint32{narrowAS(s.as)}, 8), m.random.IntN(9), 0)...)}},
-				attributeSet{attributeASPath: {flagTransitive, append(encodeASPath(s.getASSize(), narrowAS(s.as)), asSet...)}},
+				wire.AttributeSet{wire.AttributeOrigin: {Flags: wire.FlagTransitive, Value: []byte{3}}},
+				wire.AttributeSet{wire.AttributeOrigin: {Flags: wire.FlagOptional | wire.FlagTransitive, Value: []byte{0}}},
+				wire.AttributeSet{wire.AttributeMED: {Flags: wire.FlagOptional, Value: []byte{1, 2, 3}}},
+				wire.AttributeSet{wire.AttributeCommunities: {Flags: wire.FlagOptional | wire.FlagTransitive, Value: make([]byte, pickOne(m, 0, 5))}},
+				wire.AttributeSet{wire.AttributeLargeCommunities: {Flags: wire.FlagOptional | wire.FlagTransitive, Value: make([]byte, pickOne(m, 0, 21))}},
+				wire.AttributeSet{wire.AttributeExtendedCommunities: {Flags: wire.FlagOptional | wire.FlagTransitive, Value: make([]byte, 12)}},
+				wire.AttributeSet{wire.AttributeASPath: {Flags: wire.FlagTransitive, Value: wire.EncodeASPath(s.getASSize(), slices.Insert(slices.Repeat([]uint32{narrowAS(s.as)}, 8), m.random.IntN(9), 0)...)}},
+				wire.AttributeSet{wire.AttributeASPath: {Flags: wire.FlagTransitive, Value: append(wire.EncodeASPath(s.getASSize(), narrowAS(s.as)), asSet...)}},
 			))
-			s.sendMessage(encodeAnnouncement(attributes, prefixes))
+			s.sendMessage(wire.EncodeAnnouncement(attributes, prefixes))
 		default:
-			s.sendMessage(encodeWithdrawal(getFamily(prefixes[0]), prefixes))
+			s.sendMessage(wire.EncodeWithdrawal(wire.GetFamily(prefixes[0]), prefixes))
 		}
 		for _, prefix := range prefixes {
 			if m.received[s][prefix] = route; isWithdrawn {
@@ -531,7 +533,7 @@ func (m *routingModel) resendRoutes(s *speaker, previousOpenCount int) {
 		if route, isReceived := m.received[s][prefix]; isReceived && m.isOneIn(10) {
 			delete(m.received[s], prefix)
 		} else if isReceived {
-			s.sendMessage(encodeAnnouncement(route.encode(s.getASSize()), []netip.Prefix{prefix}))
+			s.sendMessage(wire.EncodeAnnouncement(route.encode(s.getASSize()), []netip.Prefix{prefix}))
 		}
 	}
 	s.sendTable()
@@ -634,8 +636,8 @@ func (m *routingModel) runRandomStep() (description string) {
 		s.mutex.Lock()
 		clear(s.state.routes)
 		s.mutex.Unlock()
-		s.sendMessage(encodeMessage(messageRouteRefresh, []byte{0, afiIPv4, 0, safiUnicast}))
-		s.sendMessage(encodeMessage(messageRouteRefresh, []byte{0, afiIPv6, 0, safiUnicast}))
+		s.sendMessage(wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, wire.AFIIPv4, 0, wire.SAFIUnicast}))
+		s.sendMessage(wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, wire.AFIIPv6, 0, wire.SAFIUnicast}))
 		return "a route refresh"
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 var (
@@ -23,10 +25,10 @@ var (
 // sendFullFeed announces the prefixes in groups of 5, each group with its own AS path of 5 numbers.
 func (s *speaker) sendFullFeed(prefixes []netip.Prefix) {
 	var messages []byte
-	attributes := encodeAttributes(s.buildAttributes(afiIPv4, 174, 3356, 1299, 0))
+	attributes := encodeAttributes(s.buildAttributes(wire.AFIIPv4, 174, 3356, 1299, 0))
 	for index := 0; index < len(prefixes); index += 5 {
-		networkOrder.PutUint32(attributes[len(attributes)-11:], 300_000+uint32(index/5))
-		messages = append(messages, encodeUpdate(nil, attributes, encodePrefixes(prefixes[index:index+5]))...)
+		wire.NetworkOrder.PutUint32(attributes[len(attributes)-11:], 300_000+uint32(index/5))
+		messages = append(messages, wire.EncodeUpdate(nil, attributes, wire.EncodePrefixes(prefixes[index:index+5]))...)
 	}
 	s.sendMessage(messages)
 }

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 func (r *router) signalProcesses(signal syscall.Signal, processNames ...string) {
@@ -78,9 +80,9 @@ func TestHeldDownPortAdvertisesNoRouteControl(t *testing.T) { checkHeldDownPort(
 func checkTrialRoutes(t *testing.T, hasThirdPartyNextHop bool) {
 	r := newRouter(t)
 	source, observer, thirdParty := r.addSpeaker(routerAS, speakerOptions{}), r.addSpeaker(64502, speakerOptions{}), r.addSpeaker(routerAS, speakerOptions{})
-	peer, attributes := source.addBFDPeer(100*time.Millisecond), source.buildAttributes(afiIPv4)
+	peer, attributes := source.addBFDPeer(100*time.Millisecond), source.buildAttributes(wire.AFIIPv4)
 	if hasThirdPartyNextHop {
-		attributes = thirdParty.buildAttributes(afiIPv4)
+		attributes = thirdParty.buildAttributes(wire.AFIIPv4)
 	}
 	source.announceRoutes(attributes, generatePrefixes(0, 10)...)
 	r.startRouter()

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkIdleTime measures how long a session stays down after it has exceeded maximum_prefixes.
@@ -42,9 +44,9 @@ func checkAttributeLimit(t *testing.T, getSetIndex func(updateIndex int) int) {
 	r.startRouter()
 	var messages []byte
 	for index := range updateCount {
-		attributes := source.buildAttributes(afiIPv4, 174, 3356, 200_000, 100_000+uint32(getSetIndex(index)))
-		attributes[attributeCommunities] = attribute{flagOptional | flagTransitive, encodeWords(174<<16|1, 174<<16|2, 3356<<16|1, 3356<<16|2)}
-		messages = append(messages, encodeAnnouncement(attributes, generatePrefixes(5*index, 5))...)
+		attributes := source.buildAttributes(wire.AFIIPv4, 174, 3356, 200_000, 100_000+uint32(getSetIndex(index)))
+		attributes[wire.AttributeCommunities] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: encodeWords(174<<16|1, 174<<16|2, 3356<<16|1, 3356<<16|2)}
+		messages = append(messages, wire.EncodeAnnouncement(attributes, generatePrefixes(5*index, 5))...)
 	}
 	source.sendMessage(messages)
 	if !pollCondition(5*time.Second, func() bool { return observer.countRoutes() == 5*updateCount }) || source.countDisconnects() > 0 {
@@ -89,17 +91,17 @@ func TestStoppedRouterSendsCease(t *testing.T) {
 	}
 }
 
-func encodeAttributes(attributes attributeSet) []byte {
-	return encodeAnnouncement(attributes, nil)[headerSize+4:]
+func encodeAttributes(attributes wire.AttributeSet) []byte {
+	return wire.EncodeAnnouncement(attributes, nil)[wire.HeaderSize+4:]
 }
 
 func encodeReach(family byte, nextHop netip.Addr, prefixes ...netip.Prefix) []byte {
-	return appendAttribute(nil, attributeMPReach, flagOptional,
-		slices.Concat([]byte{0, family, safiUnicast, byte(nextHop.BitLen() / 8)}, nextHop.AsSlice(), []byte{0}, encodePrefixes(prefixes)))
+	return wire.AppendAttribute(nil, wire.AttributeMPReach, wire.FlagOptional,
+		slices.Concat([]byte{0, family, wire.SAFIUnicast, byte(nextHop.BitLen() / 8)}, nextHop.AsSlice(), []byte{0}, wire.EncodePrefixes(prefixes)))
 }
 
 func encodeUnreach(family byte, prefixes ...netip.Prefix) []byte {
-	return appendAttribute(nil, attributeMPUnreach, flagOptional, append([]byte{0, family, safiUnicast}, encodePrefixes(prefixes)...))
+	return wire.AppendAttribute(nil, wire.AttributeMPUnreach, wire.FlagOptional, append([]byte{0, family, wire.SAFIUnicast}, wire.EncodePrefixes(prefixes)...))
 }
 
 func TestMixedUpdateEncodings(t *testing.T) {
@@ -112,17 +114,17 @@ func TestMixedUpdateEncodings(t *testing.T) {
 	waitForValue(t, "the route count", observer.countRoutes, 2)
 
 	// A malformed attribute does not hide the MP_UNREACH_NLRI of the same UPDATE.
-	malformed := source.buildAttributes(afiIPv4)
-	malformed[attributeOrigin] = attribute{flagTransitive, []byte{7}}
-	source.sendMessage(encodeUpdate(nil, append(encodeAttributes(malformed), encodeUnreach(afiIPv6, ipv6[0])...), encodePrefixes(ipv4[:1])))
+	malformed := source.buildAttributes(wire.AFIIPv4)
+	malformed[wire.AttributeOrigin] = wire.Attribute{Flags: wire.FlagTransitive, Value: []byte{7}}
+	source.sendMessage(wire.EncodeUpdate(nil, append(encodeAttributes(malformed), encodeUnreach(wire.AFIIPv6, ipv6[0])...), wire.EncodePrefixes(ipv4[:1])))
 	waitForValue(t, "the route count", observer.countRoutes, 0)
 
 	// A prefix that one UPDATE withdraws and announces is announced, in each combination of encodings.
-	valid := encodeAttributes(source.buildAttributes(afiIPv4))
-	source.sendMessage(encodeUpdate(encodePrefixes(ipv4[:1]), valid, encodePrefixes(ipv4[:1])))
-	source.sendMessage(encodeUpdate(nil, slices.Concat(valid, encodeUnreach(afiIPv4, ipv4[1])), encodePrefixes(ipv4[1:2])))
-	source.sendMessage(encodeUpdate(encodePrefixes(ipv4[2:3]), slices.Concat(valid, encodeReach(afiIPv4, source.link.peerIPv4, ipv4[2])), nil))
-	source.sendMessage(encodeUpdate(nil, slices.Concat(encodeReach(afiIPv6, source.link.peerIPv6, ipv6[1]), encodeUnreach(afiIPv6, ipv6[1]), valid), encodePrefixes(ipv4[3:])))
+	valid := encodeAttributes(source.buildAttributes(wire.AFIIPv4))
+	source.sendMessage(wire.EncodeUpdate(wire.EncodePrefixes(ipv4[:1]), valid, wire.EncodePrefixes(ipv4[:1])))
+	source.sendMessage(wire.EncodeUpdate(nil, slices.Concat(valid, encodeUnreach(wire.AFIIPv4, ipv4[1])), wire.EncodePrefixes(ipv4[1:2])))
+	source.sendMessage(wire.EncodeUpdate(wire.EncodePrefixes(ipv4[2:3]), slices.Concat(valid, encodeReach(wire.AFIIPv4, source.link.peerIPv4, ipv4[2])), nil))
+	source.sendMessage(wire.EncodeUpdate(nil, slices.Concat(encodeReach(wire.AFIIPv6, source.link.peerIPv6, ipv6[1]), encodeUnreach(wire.AFIIPv6, ipv6[1]), valid), wire.EncodePrefixes(ipv4[3:])))
 	waitForValue(t, "the route count", observer.countRoutes, 5)
 	r.waitUntilReady()
 	r.forceTakeover()
@@ -130,7 +132,7 @@ func TestMixedUpdateEncodings(t *testing.T) {
 	source.requireFirstSession()
 
 	// An attribute error without any announced prefix resets the session (RFC 7606 section 5.2).
-	source.sendMessage(encodeUpdate(nil, []byte{flagTransitive, attributeOrigin, 32, 0}, nil))
+	source.sendMessage(wire.EncodeUpdate(nil, []byte{wire.FlagTransitive, wire.AttributeOrigin, 32, 0}, nil))
 	waitForValue(t, "the NOTIFICATION count", source.countNotifications, 1)
 	observer.requireFirstSession()
 }
@@ -140,7 +142,7 @@ func checkPatternIsRefused(t *testing.T, patterns ...string) {
 	r := newRouter(t)
 	source, observer := r.addSpeaker(64503, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
 	observer.neighbor["export"] = "reject"
-	source.announceRoutes(source.buildAttributes(afiIPv4, 3356, 2914), generatePrefixes(0, 1)...)
+	source.announceRoutes(source.buildAttributes(wire.AFIIPv4, 3356, 2914), generatePrefixes(0, 1)...)
 	r.startRouter()
 	observer.neighbor["export"] = "to-peer"
 	for _, pattern := range patterns {
@@ -171,7 +173,7 @@ func TestBlockedOutputEndsSession(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	connection.Write(append(blocked.encodeOpen(blocked.getOptions()), encodeMessage(messageKeepalive, nil)...))
+	connection.Write(append(blocked.encodeOpen(blocked.getOptions()), wire.EncodeMessage(wire.MessageKeepalive, nil)...))
 	go sendKeepalives(t.Context(), connection, 10*time.Second)
 	waitForValue(t, "the state", func() string { return r.getNeighbor(blocked).State }, "Established")
 	startTime := time.Now()

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkUnchangedBackupPath crashes the active processor just after the connection of backup has closed. That neighbor
@@ -17,7 +19,7 @@ func checkUnchangedBackupPath(t *testing.T, announcesDuringPause, hasReconnected
 	r.setGracePeriod(120 * time.Second)
 	primary, backup, observer := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{}), r.addSpeaker(64503, speakerOptions{})
 	prefixes := generatePrefixes(0, 1000)
-	backup.announceRoutes(backup.buildAttributes(afiIPv4, 1, 2), prefixes...)
+	backup.announceRoutes(backup.buildAttributes(wire.AFIIPv4, 1, 2), prefixes...)
 	if !announcesDuringPause {
 		primary.announcePrefixes(prefixes...)
 	}

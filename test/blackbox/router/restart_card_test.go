@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // runExpiredBackupScenario kills both processors, and fails the port of a static route three grace periods later.
@@ -48,7 +50,7 @@ func runDetourScenario(t *testing.T, unusedCardName string) {
 	backup.port["card"] = 0
 	prefix := generatePrefixes(0, 1)[0]
 	primary.announcePrefixes(prefix)
-	backup.announceRoutes(backup.buildAttributes(afiIPv4, 1), prefix)
+	backup.announceRoutes(backup.buildAttributes(wire.AFIIPv4, 1), prefix)
 	r.startRouter()
 	r.waitUntilReady()
 	time.Sleep(time.Second)
@@ -80,8 +82,8 @@ func runBurstCrashScenario(t *testing.T, crashDelay time.Duration) {
 	prefixes := generatePrefixes(0, routeCount)
 	encodeTable := func(transitAS uint32) (messages []byte) {
 		for index := 0; index < routeCount; index += 4 {
-			attributes := source.buildAttributes(afiIPv4, transitAS, 100+uint32(index%997), 100000+uint32(index/8))
-			messages = append(messages, encodeAnnouncement(attributes, prefixes[index:][:4])...)
+			attributes := source.buildAttributes(wire.AFIIPv4, transitAS, 100+uint32(index%997), 100000+uint32(index/8))
+			messages = append(messages, wire.EncodeAnnouncement(attributes, prefixes[index:][:4])...)
 		}
 		return messages
 	}

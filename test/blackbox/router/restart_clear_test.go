@@ -5,6 +5,8 @@ package router
 import (
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // runGracefulClearScenario passes if `clear bgp ADDRESS graceful` keeps the neighbor's routes.
@@ -50,14 +52,14 @@ func runForwardingBitScenario(t *testing.T, hasTakeover bool) {
 	source, alternative := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
 	prefixes := generatePrefixes(0, 1000)
 	source.announcePrefixes(prefixes...)
-	alternative.announceRoutes(alternative.buildAttributes(afiIPv4, 1), prefixes...)
+	alternative.announceRoutes(alternative.buildAttributes(wire.AFIIPv4, 1), prefixes...)
 	r.startRouter()
 	waitForValue(t, "the alternative's route count", alternative.countRoutes, len(prefixes))
 	source.setOptions(func(options *speakerOptions) { options.isTableDeferred = true })
 	if hasTakeover {
 		r.killBothProcessors()
 		time.Sleep(2 * time.Second)
-		source.sendMessage(encodeAnnouncement(source.buildAttributes(afiIPv4), prefixes[:100]))
+		source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv4), prefixes[:100]))
 		time.Sleep(500 * time.Millisecond)
 	}
 	source.disconnectSession()

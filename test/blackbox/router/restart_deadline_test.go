@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // runResentRoutesScenario restarts a neighbor that resends 1,000 of its 1,100 routes and defers End-of-RIB.
@@ -31,7 +33,7 @@ func runResentRoutesScenario(t *testing.T, faultLeadTime time.Duration, injectFa
 		options.onEstablished = func() {
 			for index := 0; index < len(resent); index += 100 {
 				time.Sleep(200 * time.Millisecond)
-				source.sendMessage(encodeAnnouncement(source.buildAttributes(afiIPv4), resent[len(resent)-100-index:][:100]))
+				source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv4), resent[len(resent)-100-index:][:100]))
 			}
 		}
 	})
@@ -146,12 +148,12 @@ func runSequentialFamiliesScenario(t *testing.T, options speakerOptions) {
 	source.setOptions(func(options *speakerOptions) {
 		options.onEstablished = func() {
 			for index := 0; index < len(ipv4Prefixes); index += 400 {
-				source.sendMessage(encodeAnnouncement(source.buildAttributes(afiIPv4), ipv4Prefixes[index:][:400]))
+				source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv4), ipv4Prefixes[index:][:400]))
 				time.Sleep(100 * time.Millisecond)
 			}
-			source.sendMessage(encodeAnnouncement(source.buildAttributes(afiIPv6), ipv6Prefixes))
-			source.sendMessage(encodeWithdrawal(afiIPv4, nil))
-			source.sendMessage(encodeWithdrawal(afiIPv6, nil))
+			source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv6), ipv6Prefixes))
+			source.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv4, nil))
+			source.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv6, nil))
 		}
 	})
 	r.killBothProcessors()

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 func (s *speaker) getDeletionTime(prefix netip.Prefix) time.Time {
@@ -35,7 +37,7 @@ func TestRandomFaultNearDeadline(t *testing.T) {
 			for _, prefix := range slices.Concat(expiring, replaced) {
 				source.announcePrefixes(prefix)
 			}
-			alternative.announceRoutes(alternative.buildAttributes(afiIPv4, 1), slices.Concat(replaced, stable)...)
+			alternative.announceRoutes(alternative.buildAttributes(wire.AFIIPv4, 1), slices.Concat(replaced, stable)...)
 			r.startRouter()
 			waitForValue(t, "the observer's route count", observer.countRoutes, 4)
 			r.waitUntilReady()
@@ -68,7 +70,7 @@ func TestRandomFaultNearDeadline(t *testing.T) {
 					t.Errorf("%v is not withdrawn from 0 to 2s after the deadline (delay %v)", prefix, delay)
 				}
 			}
-			if path, _ := parseASPath(4, observer.getRoute(replaced[0])[attributeASPath].value); slices.Contains(path, source.as) {
+			if path, _ := wire.ParseASPath(4, observer.getRoute(replaced[0])[wire.AttributeASPath].Value); slices.Contains(path, source.as) {
 				t.Errorf("the observer still has the expired AS_PATH %v 2s after the deadline", path)
 			}
 			time.Sleep(time.Second)

@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 var (
@@ -70,9 +72,9 @@ func (run *randomRun) recordEvent(format string, arguments ...any) {
 
 func (m *modelSpeaker) sendPath(prefix netip.Prefix) {
 	if path := m.paths[prefix]; path != nil {
-		m.sendMessage(encodeAnnouncement(m.buildAttributes(getFamily(prefix), path...), []netip.Prefix{prefix}))
+		m.sendMessage(wire.EncodeAnnouncement(m.buildAttributes(wire.GetFamily(prefix), path...), []netip.Prefix{prefix}))
 	} else {
-		m.sendMessage(encodeWithdrawal(getFamily(prefix), []netip.Prefix{prefix}))
+		m.sendMessage(wire.EncodeWithdrawal(wire.GetFamily(prefix), []netip.Prefix{prefix}))
 	}
 }
 
@@ -108,8 +110,8 @@ func (run *randomRun) transferTable(m *modelSpeaker) {
 			m.sendPath(prefixes[index])
 		}
 	}
-	m.sendMessage(encodeWithdrawal(afiIPv4, nil))
-	m.isTransferred = m.sendMessage(encodeWithdrawal(afiIPv6, nil))
+	m.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv4, nil))
+	m.isTransferred = m.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv6, nil))
 	run.recordEvent("%s sent End-of-RIB", m.name)
 }
 
@@ -259,7 +261,7 @@ func (run *randomRun) injectFault(repairs *sync.WaitGroup) {
 	default:
 		receiver := run.models[run.random.IntN(len(run.models))]
 		run.recordEvent("ROUTE-REFRESH from %s", receiver.name)
-		receiver.sendMessage(encodeMessage(messageRouteRefresh, []byte{0, afiIPv4, 0, safiUnicast}))
+		receiver.sendMessage(wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, wire.AFIIPv4, 0, wire.SAFIUnicast}))
 	}
 }
 
@@ -337,13 +339,13 @@ func (run *randomRun) listModelDifferences() (differences []string) {
 		}
 	}
 	for _, m := range run.models {
-		routes := readState(m.speaker, func(state *speakerState) map[netip.Prefix]attributeSet { return maps.Clone(state.routes) })
+		routes := readState(m.speaker, func(state *speakerState) map[netip.Prefix]wire.AttributeSet { return maps.Clone(state.routes) })
 		if staleCount := m.countRoutes() - m.countNonStaleRoutes(); staleCount > 0 {
 			differences = append(differences, fmt.Sprintf("%s has %d stale routes", m.name, staleCount))
 		}
 		for prefix, candidates := range sources {
 			if best := candidates[0]; best != m {
-				actual, _ := parseASPath(4, routes[prefix][attributeASPath].value)
+				actual, _ := wire.ParseASPath(4, routes[prefix][wire.AttributeASPath].Value)
 				if path := append([]uint32{routerAS, best.as}, paths[best][prefix]...); !slices.Equal(actual, path) {
 					differences = append(differences, fmt.Sprintf("%s has %v with AS_PATH %v, expected %v", m.name, prefix, actual, path))
 				}
@@ -351,7 +353,7 @@ func (run *randomRun) listModelDifferences() (differences []string) {
 			}
 		}
 		for prefix, attributes := range routes {
-			actual, _ := parseASPath(4, attributes[attributeASPath].value)
+			actual, _ := wire.ParseASPath(4, attributes[wire.AttributeASPath].Value)
 			differences = append(differences, fmt.Sprintf("%s has %v with AS_PATH %v, expected no route (FIB: %+v)", m.name, prefix, actual, expected[prefix]))
 		}
 	}

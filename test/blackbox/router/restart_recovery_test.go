@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // runReannouncementScenario kills the active processor, or both. The neighbor slow does not reconnect, and the
@@ -21,7 +23,7 @@ func runReannouncementScenario(t *testing.T, hasNonstopRouting, isSlowNeighborBa
 	primary.announcePrefixes(prefixes...)
 	slow.announcePrefixes(generatePrefixes(2000, 1)...)
 	if isSlowNeighborBackup {
-		slow.announceRoutes(slow.buildAttributes(afiIPv4, 1, 2), prefixes...)
+		slow.announceRoutes(slow.buildAttributes(wire.AFIIPv4, 1, 2), prefixes...)
 	}
 	r.startRouter()
 	waitForValue(t, "the observer's route count", observer.countRoutes, len(prefixes)+1)

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // checkUnreadHardReset pauses and then kills both processors. In between, a neighbor sends updateCount
@@ -21,9 +23,9 @@ func checkUnreadHardReset(t *testing.T, updateCount int, isClosed bool) {
 	source.setOffline(true)
 	r.signalProcesses(syscall.SIGSTOP, processorNames[:]...)
 	for range updateCount {
-		source.sendMessage(encodeAnnouncement(source.buildAttributes(afiIPv4), prefixes))
+		source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv4), prefixes))
 	}
-	if source.sendMessage(encodeMessage(messageNotification, []byte{6, 9, 6, 2})); isClosed {
+	if source.sendMessage(wire.EncodeMessage(wire.MessageNotification, []byte{6, 9, 6, 2})); isClosed {
 		source.disconnectSession()
 	}
 	time.Sleep(100 * time.Millisecond)

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 const (
@@ -152,7 +154,7 @@ func (r *router) addSpeaker(as uint32, options speakerOptions) *speaker {
 		options.restartTime = 300 * time.Second
 	}
 	s := &speaker{t: r.t, link: addresses, as: as, options: options}
-	s.state = speakerState{routes: map[netip.Prefix]attributeSet{}, stalePrefixes: map[netip.Prefix]bool{}, deletionTimes: map[netip.Prefix]time.Time{}}
+	s.state = speakerState{routes: map[netip.Prefix]wire.AttributeSet{}, stalePrefixes: map[netip.Prefix]bool{}, deletionTimes: map[netip.Prefix]time.Time{}}
 	s.port = fields{
 		"name":      fmt.Sprintf("port-%d", index),
 		"card":      len(r.speakers) % r.cardCount,

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/test/blackbox/wire"
 )
 
 const prefixesPerUpdate = 400
@@ -39,7 +41,7 @@ type speakerOptions struct {
 	noForwardingBit    bool
 	isHelperOnly       bool // lists no family in the graceful restart capability
 	// onUpdate runs for each received UPDATE, with the speaker's mutex held.
-	onUpdate           func(updateMessage)
+	onUpdate           func(wire.UpdateMessage)
 	isTableDeferred    bool // sends neither routes nor End-of-RIB until sendTable is called
 	readBytesPerSecond int  // 0 is unlimited
 	isReadPaused       bool // reads no further message while it is set
@@ -54,9 +56,9 @@ type speakerOptions struct {
 // speakerState is what a speaker has received from the router.
 type speakerState struct {
 	isEstablished   bool
-	opens           []openMessage
+	opens           []wire.OpenMessage
 	notifications   [][]byte
-	routes          map[netip.Prefix]attributeSet
+	routes          map[netip.Prefix]wire.AttributeSet
 	stalePrefixes   map[netip.Prefix]bool
 	deletionTimes   map[netip.Prefix]time.Time
 	disconnectCount int // established sessions that have ended
@@ -89,7 +91,7 @@ type speaker struct {
 }
 
 type announcement struct {
-	attributes attributeSet
+	attributes wire.AttributeSet
 	prefixes   []netip.Prefix
 }
 
@@ -153,13 +155,13 @@ func (s *speaker) countNotifications() int {
 	return readState(s, func(state *speakerState) int { return len(state.notifications) })
 }
 
-func (s *speaker) getLastOpen() openMessage {
-	return readState(s, func(state *speakerState) openMessage { return state.opens[len(state.opens)-1] })
+func (s *speaker) getLastOpen() wire.OpenMessage {
+	return readState(s, func(state *speakerState) wire.OpenMessage { return state.opens[len(state.opens)-1] })
 }
 
 // getRoute returns the attributes that the router advertises for prefix, or nil.
-func (s *speaker) getRoute(prefix netip.Prefix) attributeSet {
-	return readState(s, func(state *speakerState) attributeSet { return state.routes[prefix] })
+func (s *speaker) getRoute(prefix netip.Prefix) wire.AttributeSet {
+	return readState(s, func(state *speakerState) wire.AttributeSet { return state.routes[prefix] })
 }
 
 func (s *speaker) getASSize() int {
@@ -170,33 +172,33 @@ func (s *speaker) getASSize() int {
 }
 
 // buildAttributes returns the mandatory attributes of family. On eBGP, the speaker's AS precedes path.
-func (s *speaker) buildAttributes(family uint16, path ...uint32) attributeSet {
-	attributes := attributeSet{attributeOrigin: {flagTransitive, []byte{0}}}
+func (s *speaker) buildAttributes(family uint16, path ...uint32) wire.AttributeSet {
+	attributes := wire.AttributeSet{wire.AttributeOrigin: {Flags: wire.FlagTransitive, Value: []byte{0}}}
 	if s.as == routerAS {
-		attributes[attributeLocalPreference] = attribute{flagTransitive, networkOrder.AppendUint32(nil, 100)}
+		attributes[wire.AttributeLocalPreference] = wire.Attribute{Flags: wire.FlagTransitive, Value: wire.NetworkOrder.AppendUint32(nil, 100)}
 	} else {
 		path = append([]uint32{s.as}, path...)
 	}
-	attributes[attributeASPath] = attribute{flagTransitive, encodeASPath(s.getASSize(), path...)}
-	if family == afiIPv4 {
-		attributes[attributeNextHop] = attribute{flagTransitive, s.link.peerIPv4.AsSlice()}
+	attributes[wire.AttributeASPath] = wire.Attribute{Flags: wire.FlagTransitive, Value: wire.EncodeASPath(s.getASSize(), path...)}
+	if family == wire.AFIIPv4 {
+		attributes[wire.AttributeNextHop] = wire.Attribute{Flags: wire.FlagTransitive, Value: s.link.peerIPv4.AsSlice()}
 	} else {
-		attributes[attributeMPReach] = attribute{flagOptional, s.link.peerIPv6.AsSlice()}
+		attributes[wire.AttributeMPReach] = wire.Attribute{Flags: wire.FlagOptional, Value: s.link.peerIPv6.AsSlice()}
 	}
 	return attributes
 }
 
 func (s *speaker) announcePrefixes(prefixes ...netip.Prefix) {
-	s.announceRoutes(s.buildAttributes(getFamily(prefixes[0])), prefixes...)
+	s.announceRoutes(s.buildAttributes(wire.GetFamily(prefixes[0])), prefixes...)
 }
 
 // announceRoutes sends the routes if the session is established, and in each later table transfer.
-func (s *speaker) announceRoutes(attributes attributeSet, prefixes ...netip.Prefix) {
+func (s *speaker) announceRoutes(attributes wire.AttributeSet, prefixes ...netip.Prefix) {
 	for chunk := range slices.Chunk(prefixes, prefixesPerUpdate) {
 		s.mutex.Lock()
 		s.table = append(s.table, announcement{maps.Clone(attributes), slices.Clone(chunk)})
 		s.mutex.Unlock()
-		s.sendMessage(encodeAnnouncement(attributes, chunk))
+		s.sendMessage(wire.EncodeAnnouncement(attributes, chunk))
 	}
 }
 
@@ -208,7 +210,7 @@ func (s *speaker) withdrawPrefixes(prefixes ...netip.Prefix) {
 	}
 	s.mutex.Unlock()
 	for chunk := range slices.Chunk(prefixes, prefixesPerUpdate) {
-		s.sendMessage(encodeWithdrawal(getFamily(chunk[0]), chunk))
+		s.sendMessage(wire.EncodeWithdrawal(wire.GetFamily(chunk[0]), chunk))
 	}
 }
 
@@ -231,14 +233,14 @@ func (s *speaker) sendTable() {
 	s.mutex.Unlock()
 	for _, entry := range table {
 		if len(entry.prefixes) > 0 {
-			s.sendMessage(encodeAnnouncement(entry.attributes, entry.prefixes))
+			s.sendMessage(wire.EncodeAnnouncement(entry.attributes, entry.prefixes))
 		}
 	}
 	if s.sendRoutes != nil {
 		s.sendRoutes()
 	}
-	s.sendMessage(encodeWithdrawal(afiIPv4, nil))
-	s.sendMessage(encodeWithdrawal(afiIPv6, nil))
+	s.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv4, nil))
+	s.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv6, nil))
 }
 
 // disconnectSession closes the connection without a NOTIFICATION, and sets isOffline.
@@ -293,15 +295,15 @@ func (s *speaker) dialRouter(ctx context.Context, options speakerOptions) (net.C
 
 func (s *speaker) encodeOpen(options speakerOptions) []byte {
 	capabilities := []byte{
-		capabilityMultiprotocol, 4, 0, afiIPv4, 0, safiUnicast,
-		capabilityMultiprotocol, 4, 0, afiIPv6, 0, safiUnicast,
-		capabilityRouteRefresh, 0,
+		wire.CapabilityMultiprotocol, 4, 0, wire.AFIIPv4, 0, wire.SAFIUnicast,
+		wire.CapabilityMultiprotocol, 4, 0, wire.AFIIPv6, 0, wire.SAFIUnicast,
+		wire.CapabilityRouteRefresh, 0,
 	}
 	if !options.noFourByteAS {
-		capabilities = networkOrder.AppendUint32(append(capabilities, capabilityFourByteAS, 4), s.as)
+		capabilities = wire.NetworkOrder.AppendUint32(append(capabilities, wire.CapabilityFourByteAS, 4), s.as)
 	}
 	if options.hasEnhancedRefresh {
-		capabilities = append(capabilities, capabilityEnhancedRefresh, 0)
+		capabilities = append(capabilities, wire.CapabilityEnhancedRefresh, 0)
 	}
 	if !options.noGracefulRestart {
 		flagsAndRestartTime := 0x4000 | uint16(options.restartTime.Seconds())
@@ -315,24 +317,24 @@ func (s *speaker) encodeOpen(options speakerOptions) []byte {
 		if options.noForwardingBit {
 			familyFlags = 0
 		}
-		families := []byte{0, afiIPv4, safiUnicast, familyFlags, 0, afiIPv6, safiUnicast, familyFlags}
+		families := []byte{0, wire.AFIIPv4, wire.SAFIUnicast, familyFlags, 0, wire.AFIIPv6, wire.SAFIUnicast, familyFlags}
 		if options.isHelperOnly {
 			families = nil
 		}
-		capabilities = networkOrder.AppendUint16(append(capabilities, capabilityGracefulRestart, byte(2+len(families))), flagsAndRestartTime)
+		capabilities = wire.NetworkOrder.AppendUint16(append(capabilities, wire.CapabilityGracefulRestart, byte(2+len(families))), flagsAndRestartTime)
 		capabilities = append(capabilities, families...)
 	}
 	if options.hasExtendedMessage {
-		capabilities = append(capabilities, capabilityExtendedMessage, 0)
+		capabilities = append(capabilities, wire.CapabilityExtendedMessage, 0)
 	}
 	twoByteAS := uint16(s.as)
 	if s.as > 0xffff {
-		twoByteAS = asTrans
+		twoByteAS = wire.ASTrans
 	}
-	body := networkOrder.AppendUint16(networkOrder.AppendUint16([]byte{4}, twoByteAS), uint16(options.holdTime.Seconds()))
+	body := wire.NetworkOrder.AppendUint16(wire.NetworkOrder.AppendUint16([]byte{4}, twoByteAS), uint16(options.holdTime.Seconds()))
 	body = append(body, options.routerID.AsSlice()...)
 	body = append(body, byte(len(capabilities)+2), 2, byte(len(capabilities)))
-	return encodeMessage(messageOpen, append(body, capabilities...))
+	return wire.EncodeMessage(wire.MessageOpen, append(body, capabilities...))
 }
 
 // throttledReader delays each read, so that it returns the speaker's current readBytesPerSecond on average.
@@ -372,33 +374,33 @@ func (s *speaker) runSession(ctx context.Context, connection net.Conn, options s
 		for s.getOptions().isReadPaused && ctx.Err() == nil {
 			time.Sleep(10 * time.Millisecond)
 		}
-		messageType, body, err := readMessage(reader)
+		messageType, body, err := wire.ReadMessage(reader)
 		if err != nil {
 			break
 		}
 		s.mutex.Lock()
-		s.state.maxMessageSize = max(s.state.maxMessageSize, headerSize+len(body))
+		s.state.maxMessageSize = max(s.state.maxMessageSize, wire.HeaderSize+len(body))
 		s.state.maxMessageGap = max(s.state.maxMessageGap, time.Since(previousTime))
 		switch messageType {
-		case messageOpen:
-			open := parseOpen(body)
+		case wire.MessageOpen:
+			open := wire.ParseOpen(body)
 			s.state.opens = append(s.state.opens, open)
-			if !open.hasForwardingBit {
-				s.state.sweepFamilies(afiIPv4, afiIPv6)
+			if !open.HasForwardingBit {
+				s.state.sweepFamilies(wire.AFIIPv4, wire.AFIIPv6)
 			}
-			connection.Write(encodeMessage(messageKeepalive, nil))
+			connection.Write(wire.EncodeMessage(wire.MessageKeepalive, nil))
 			go sendKeepalives(ctx, connection, options.holdTime/3)
-		case messageUpdate:
-			update := parseUpdate(body)
+		case wire.MessageUpdate:
+			update := wire.ParseUpdate(body)
 			if s.options.onUpdate != nil {
 				s.options.onUpdate(update)
 			}
 			s.state.applyUpdate(update)
-		case messageNotification:
+		case wire.MessageNotification:
 			s.state.notifications = append(s.state.notifications, body)
 			isHardReset := body[0] == 6 && body[1] == 9
 			retainsRoutes = retainsRoutes && !options.noNotificationBit && !isHardReset
-		case messageKeepalive:
+		case wire.MessageKeepalive:
 			s.state.keepaliveCount++
 			if !s.state.isEstablished {
 				s.state.isEstablished = true
@@ -408,7 +410,7 @@ func (s *speaker) runSession(ctx context.Context, connection net.Conn, options s
 					go s.sendTable()
 				}
 			}
-		case messageRouteRefresh:
+		case wire.MessageRouteRefresh:
 			go s.sendTable()
 		}
 		s.mutex.Unlock()
@@ -428,25 +430,25 @@ func sendKeepalives(ctx context.Context, connection net.Conn, interval time.Dura
 		case <-ctx.Done():
 			return
 		case <-time.After(interval):
-			connection.Write(encodeMessage(messageKeepalive, nil))
+			connection.Write(wire.EncodeMessage(wire.MessageKeepalive, nil))
 		}
 	}
 }
 
-func (state *speakerState) applyUpdate(update updateMessage) {
+func (state *speakerState) applyUpdate(update wire.UpdateMessage) {
 	state.updateCount++
-	state.announcedCount += len(update.announced)
-	if update.endOfRIBFamily == afiIPv4 {
+	state.announcedCount += len(update.Announced)
+	if update.EndOfRIBFamily == wire.AFIIPv4 {
 		state.endOfRIBSizes = append(state.endOfRIBSizes, len(state.routes)-len(state.stalePrefixes))
 	}
-	if update.endOfRIBFamily != 0 {
-		state.sweepFamilies(update.endOfRIBFamily)
+	if update.EndOfRIBFamily != 0 {
+		state.sweepFamilies(update.EndOfRIBFamily)
 	}
-	for _, prefix := range update.withdrawn {
+	for _, prefix := range update.Withdrawn {
 		state.deleteRoute(prefix)
 	}
-	for _, prefix := range update.announced {
-		state.routes[prefix] = update.attributes
+	for _, prefix := range update.Announced {
+		state.routes[prefix] = update.Attributes
 		delete(state.stalePrefixes, prefix)
 	}
 }
@@ -462,7 +464,7 @@ func (state *speakerState) deleteRoute(prefix netip.Prefix) {
 
 func (state *speakerState) sweepFamilies(families ...uint16) {
 	for prefix := range state.stalePrefixes {
-		if slices.Contains(families, getFamily(prefix)) {
+		if slices.Contains(families, wire.GetFamily(prefix)) {
 			state.deleteRoute(prefix)
 		}
 	}
@@ -477,12 +479,12 @@ func (state *speakerState) endSession(retainsRoutes, deletesStaleRoutes bool) {
 	state.isEstablished = false
 	state.disconnectCount++
 	if deletesStaleRoutes {
-		state.sweepFamilies(afiIPv4, afiIPv6)
+		state.sweepFamilies(wire.AFIIPv4, wire.AFIIPv6)
 	}
 	for prefix := range state.routes {
 		state.stalePrefixes[prefix] = true
 	}
 	if !retainsRoutes {
-		state.sweepFamilies(afiIPv4, afiIPv6)
+		state.sweepFamilies(wire.AFIIPv4, wire.AFIIPv6)
 	}
 }

@@ -6,15 +6,17 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // encodeCommunities returns count distinct communities, of which the first identifies setIndex.
-func encodeCommunities(setIndex, count int) attribute {
-	value := networkOrder.AppendUint32(nil, uint32(1<<16+setIndex))
+func encodeCommunities(setIndex, count int) wire.Attribute {
+	value := wire.NetworkOrder.AppendUint32(nil, uint32(1<<16+setIndex))
 	for index := 1; index < count; index++ {
-		value = networkOrder.AppendUint32(value, uint32(30000+index)<<16|7)
+		value = wire.NetworkOrder.AppendUint32(value, uint32(30000+index)<<16|7)
 	}
-	return attribute{flagOptional | flagTransitive, value}
+	return wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: value}
 }
 
 // TestAttributeLimitCountsDuplicates sends 1,000,000 routes with 5,000 distinct attribute
@@ -36,9 +38,9 @@ func runRepeatedSets(t *testing.T, isRotated bool) {
 		if !isRotated {
 			groupIndex = position%updatesPerSet*setCount + position/updatesPerSet
 		}
-		attributes := feed.buildAttributes(afiIPv4)
-		attributes[attributeCommunities] = encodeCommunities(groupIndex%setCount, communityCount)
-		feed.sendMessage(encodeAnnouncement(attributes, groups[groupIndex]))
+		attributes := feed.buildAttributes(wire.AFIIPv4)
+		attributes[wire.AttributeCommunities] = encodeCommunities(groupIndex%setCount, communityCount)
+		feed.sendMessage(wire.EncodeAnnouncement(attributes, groups[groupIndex]))
 	}
 	pollCondition(30*time.Second, func() bool { return feed.countDisconnects() > 0 || r.countPaths() == len(groups)*routesPerUpdate })
 	status := r.getSummary().Neighbors[0]
@@ -63,9 +65,9 @@ func runLargeFeeds(t *testing.T, feedCount int) {
 	r.startRouter()
 	prefixes := generatePrefixes(0, setCount)
 	for _, feed := range r.speakers {
-		attributes := feed.buildAttributes(afiIPv4)
-		feed.sendGroups(prefixes, 1, func(index int) attributeSet {
-			attributes[attributeCommunities] = encodeCommunities(index, communityCount)
+		attributes := feed.buildAttributes(wire.AFIIPv4)
+		feed.sendGroups(prefixes, 1, func(index int) wire.AttributeSet {
+			attributes[wire.AttributeCommunities] = encodeCommunities(index, communityCount)
 			return attributes
 		})
 	}

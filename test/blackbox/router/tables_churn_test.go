@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // TestStableRoutesDuringChurn forwards packets for unchanged prefixes while the prefixes in the
@@ -56,8 +58,8 @@ func TestStableRoutesDuringChurn(t *testing.T) {
 		tasks.Go(func() {
 			for random := rand.New(rand.NewPCG(*seed, uint64(family))); time.Now().Before(deadline); changeCount.Add(int64(2 * len(prefixes))) {
 				random.Shuffle(len(prefixes), func(a, b int) { prefixes[a], prefixes[b] = prefixes[b], prefixes[a] })
-				churning.sendGroups(prefixes, 20, func(int) attributeSet {
-					return churning.buildAttributes(getFamily(prefixes[0]), 100_000+random.Uint32N(1<<30))
+				churning.sendGroups(prefixes, 20, func(int) wire.AttributeSet {
+					return churning.buildAttributes(wire.GetFamily(prefixes[0]), 100_000+random.Uint32N(1<<30))
 				})
 				time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
 				churning.sendWithdrawals(prefixes)

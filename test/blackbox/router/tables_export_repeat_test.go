@@ -5,6 +5,8 @@ package router
 import (
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // TestTwoExportCommitsResendTable commits two export policies, each of which changes one
@@ -27,7 +29,7 @@ func runExportCommits(t *testing.T, commitCount int) {
 	previousCount := countAnnouncements()
 
 	receiver.setOptions(func(options *speakerOptions) { options.readBytesPerSecond = 500_000 })
-	feed.sendGroups(prefixes[:changedCount], 1, func(index int) attributeSet { return feed.buildAttributes(afiIPv4, uint32(100_000+index)) })
+	feed.sendGroups(prefixes[:changedCount], 1, func(index int) wire.AttributeSet { return feed.buildAttributes(wire.AFIIPv4, uint32(100_000+index)) })
 	time.Sleep(time.Second)
 	for index := range commitCount {
 		r.config["prefix_lists"] = fields{"one": []string{prefixes[index].String()}}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 var (
@@ -24,7 +26,7 @@ func TestExportOfLargeAttributeSetControl(t *testing.T) { runLargeExport(t, true
 
 func runLargeExport(t *testing.T, receiverHasExtendedMessage bool) {
 	// The header, ORIGIN, AS_PATH, NEXT_HOP and the header of COMMUNITIES take 51 bytes, and a prefix 5.
-	const communityCount = (standardMessageSize - 51 - 5) / 4
+	const communityCount = (wire.StandardMessageSize - 51 - 5) / 4
 	r := newSerialRouter(t)
 	r.config["bgp"].(fields)["nonstop_routing"] = *hasNonstopRouting
 	feed := r.addSpeaker(64501, speakerOptions{hasExtendedMessage: true})
@@ -32,11 +34,11 @@ func runLargeExport(t *testing.T, receiverHasExtendedMessage bool) {
 	r.startRouter()
 	r.enforceMemoryLimit(*memoryLimitMiB)
 	epoch := r.getRedundancy().Epoch
-	attributes := feed.buildAttributes(afiIPv4)
-	attributes[attributeCommunities] = encodeCommunities(0, communityCount)
+	attributes := feed.buildAttributes(wire.AFIIPv4)
+	attributes[wire.AttributeCommunities] = encodeCommunities(0, communityCount)
 	inputSize := 0
 	for prefixes := range slices.Chunk(generatePrefixes(0, *exportPrefixCount), 10_000) {
-		message := encodeAnnouncement(attributes, prefixes)
+		message := wire.EncodeAnnouncement(attributes, prefixes)
 		inputSize += len(message)
 		feed.sendMessage(message)
 	}

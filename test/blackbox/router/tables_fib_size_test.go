@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // TestFIBSizeOfIPv6HostRoutes announces 500,000 IPv6 host routes, an eighth of the default
@@ -47,12 +49,12 @@ func runHostRoutes(t *testing.T, allowsReset bool, getIdentifier func(hostIndex 
 	prefixes := make([]netip.Prefix, routeCount)
 	for index := range prefixes {
 		address := [16]byte{0x20, 0x01, 0x0d, 0xb8}
-		networkOrder.PutUint32(address[4:], uint32(index/hostsPerSubnet))
-		networkOrder.PutUint64(address[8:], getIdentifier(index%hostsPerSubnet))
+		wire.NetworkOrder.PutUint32(address[4:], uint32(index/hostsPerSubnet))
+		wire.NetworkOrder.PutUint64(address[8:], getIdentifier(index%hostsPerSubnet))
 		prefixes[index] = netip.PrefixFrom(netip.AddrFrom16(address), 128)
 	}
 	for chunk := range slices.Chunk(prefixes, 200) {
-		feed.sendMessage(encodeAnnouncement(feed.buildAttributes(afiIPv6), chunk))
+		feed.sendMessage(wire.EncodeAnnouncement(feed.buildAttributes(wire.AFIIPv6), chunk))
 	}
 	isFeedInstalled := func() bool {
 		for slot := range defaultCardCount {

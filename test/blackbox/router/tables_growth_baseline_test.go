@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // TestLeaksAfterTakeoverSpareTransit restarts the standby and switches over while six leaks
@@ -23,7 +25,7 @@ func runLeaksAroundTakeover(t *testing.T, hasTakeover bool) {
 	transit, leakers, nextIndex := r.speakers[0], r.speakers[1:], 0
 	sendNewPrefixes := func(count int, speakers ...*speaker) {
 		for _, s := range speakers {
-			s.sendGroups(generatePrefixes(nextIndex, count), prefixesPerUpdate, func(int) attributeSet { return s.buildAttributes(afiIPv4) })
+			s.sendGroups(generatePrefixes(nextIndex, count), prefixesPerUpdate, func(int) wire.AttributeSet { return s.buildAttributes(wire.AFIIPv4) })
 			nextIndex += count
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // This file is a reference model of import policy, selection and export.
@@ -51,40 +53,40 @@ func (p *peer) getPeerAddress(prefix netip.Prefix) netip.Addr {
 
 func encodeWords(words ...uint32) (value []byte) {
 	for _, word := range words {
-		value = networkOrder.AppendUint32(value, word)
+		value = wire.NetworkOrder.AppendUint32(value, word)
 	}
 	return value
 }
 
-func (a *pathAttributes) encode(prefix netip.Prefix) attributeSet {
-	set := attributeSet{attributeOrigin: {flagTransitive, []byte{a.origin}}, attributeASPath: {flagTransitive, encodeASPath(4, a.path...)}}
+func (a *pathAttributes) encode(prefix netip.Prefix) wire.AttributeSet {
+	set := wire.AttributeSet{wire.AttributeOrigin: {Flags: wire.FlagTransitive, Value: []byte{a.origin}}, wire.AttributeASPath: {Flags: wire.FlagTransitive, Value: wire.EncodeASPath(4, a.path...)}}
 	if nextHop := a.nextHop.getPeerAddress(prefix); nextHop.Is4() {
-		set[attributeNextHop] = attribute{flagTransitive, nextHop.AsSlice()}
+		set[wire.AttributeNextHop] = wire.Attribute{Flags: wire.FlagTransitive, Value: nextHop.AsSlice()}
 	} else {
-		set[attributeMPReach] = attribute{flagOptional, nextHop.AsSlice()}
+		set[wire.AttributeMPReach] = wire.Attribute{Flags: wire.FlagOptional, Value: nextHop.AsSlice()}
 	}
 	if a.med >= 0 {
-		set[attributeMED] = attribute{flagOptional, encodeWords(uint32(a.med))}
+		set[wire.AttributeMED] = wire.Attribute{Flags: wire.FlagOptional, Value: encodeWords(uint32(a.med))}
 	}
 	if a.localPreference >= 0 {
-		set[attributeLocalPreference] = attribute{flagTransitive, encodeWords(uint32(a.localPreference))}
+		set[wire.AttributeLocalPreference] = wire.Attribute{Flags: wire.FlagTransitive, Value: encodeWords(uint32(a.localPreference))}
 	}
 	if a.originator >= 0 {
-		set[attributeOriginatorID] = attribute{flagOptional, encodeWords(uint32(a.originator))}
+		set[wire.AttributeOriginatorID] = wire.Attribute{Flags: wire.FlagOptional, Value: encodeWords(uint32(a.originator))}
 	}
 	if len(a.clusterList) > 0 {
-		set[attributeClusterList] = attribute{flagOptional, encodeWords(a.clusterList...)}
+		set[wire.AttributeClusterList] = wire.Attribute{Flags: wire.FlagOptional, Value: encodeWords(a.clusterList...)}
 	}
 	if len(a.communities) > 0 {
-		set[attributeCommunities] = attribute{flagOptional | flagTransitive, encodeWords(a.communities...)}
+		set[wire.AttributeCommunities] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: encodeWords(a.communities...)}
 	}
 	return set
 }
 
-func formatReceived(set attributeSet) string {
+func formatReceived(set wire.AttributeSet) string {
 	getWords := func(typeCode byte) (words []uint32) {
-		for word := range slices.Chunk(set[typeCode].value, 4) {
-			words = append(words, networkOrder.Uint32(word))
+		for word := range slices.Chunk(set[typeCode].Value, 4) {
+			words = append(words, wire.NetworkOrder.Uint32(word))
 		}
 		return words
 	}
@@ -94,14 +96,14 @@ func formatReceived(set attributeSet) string {
 		}
 		return -1
 	}
-	path, _ := parseASPath(4, set[attributeASPath].value)
-	nextHop, isIPv4 := netip.AddrFromSlice(set[attributeNextHop].value)
+	path, _ := wire.ParseASPath(4, set[wire.AttributeASPath].Value)
+	nextHop, isIPv4 := netip.AddrFromSlice(set[wire.AttributeNextHop].Value)
 	if !isIPv4 {
-		nextHop, _ = netip.AddrFromSlice(set[attributeMPReach].value)
+		nextHop, _ = netip.AddrFromSlice(set[wire.AttributeMPReach].Value)
 	}
 	return (&pathAttributes{
-		origin: set[attributeOrigin].value[0], path: path, communities: getWords(attributeCommunities), clusterList: getWords(attributeClusterList),
-		med: getInteger(attributeMED), localPreference: getInteger(attributeLocalPreference), originator: getInteger(attributeOriginatorID),
+		origin: set[wire.AttributeOrigin].Value[0], path: path, communities: getWords(wire.AttributeCommunities), clusterList: getWords(wire.AttributeClusterList),
+		med: getInteger(wire.AttributeMED), localPreference: getInteger(wire.AttributeLocalPreference), originator: getInteger(wire.AttributeOriginatorID),
 	}).format(nextHop)
 }
 
@@ -135,7 +137,7 @@ func generatePrefix(index int, isIPv6 bool) netip.Prefix {
 		return netip.PrefixFrom(netip.AddrFrom4([4]byte(address)), []int{22, 23, 24, 24, 25, 27, 30, 32}[detail%8]).Masked()
 	}
 	var address [16]byte
-	networkOrder.PutUint64(address[:], 0x240<<52|group>>60<<48|group>>24&0xfffff<<20|detail>>8&0xf<<16)
+	wire.NetworkOrder.PutUint64(address[:], 0x240<<52|group>>60<<48|group>>24&0xfffff<<20|detail>>8&0xf<<16)
 	return netip.PrefixFrom(netip.AddrFrom16(address), []int{44, 45, 47, 48, 48, 49, 64, 65}[detail%8]).Masked()
 }
 
@@ -243,7 +245,7 @@ func (p modelPath) getRouterID() int64 {
 		return p.originator
 	}
 	address := p.source.options.routerID.As4()
-	return int64(networkOrder.Uint32(address[:]))
+	return int64(wire.NetworkOrder.Uint32(address[:]))
 }
 
 func (p modelPath) getFirstAS() uint32 {

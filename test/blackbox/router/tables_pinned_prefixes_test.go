@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // runLeakWithPin calls injectFault while the RIB has 3,500,000 leaked prefixes. The leak is then
@@ -29,7 +31,7 @@ func runLeakWithPin(t *testing.T, injectFault func(r *router, activeSlot int)) {
 	r.waitForPathCount(time.Minute, 1)
 
 	startTime := time.Now()
-	transit.sendGroups(generatePrefixes(0, tableCount), prefixesPerUpdate, func(int) attributeSet { return transit.buildAttributes(afiIPv4) })
+	transit.sendGroups(generatePrefixes(0, tableCount), prefixesPerUpdate, func(int) wire.AttributeSet { return transit.buildAttributes(wire.AFIIPv4) })
 	transit.withdrawPrefixes(probePrefix)
 	pollCondition(time.Minute, func() bool { return observer.getRoute(probePrefix) == nil })
 	t.Logf("the withdrawal took %v", time.Since(startTime))

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 var (
@@ -59,7 +61,7 @@ func runImportPolicyChange(t *testing.T, isOneCommit bool) {
 	for block := range slices.Chunk(prefixes, 1<<14) {
 		random.Shuffle(len(block), func(a, b int) { block[a], block[b] = block[b], block[a] })
 	}
-	third.sendGroups(prefixes, *prefixesPerSet, func(index int) attributeSet { return third.buildAttributes(afiIPv4, uint32(100_000+index)) })
+	third.sendGroups(prefixes, *prefixesPerSet, func(index int) wire.AttributeSet { return third.buildAttributes(wire.AFIIPv4, uint32(100_000+index)) })
 
 	for round := 1; round <= *raceRoundCount; round++ {
 		r.waitForPathCount(time.Minute, 3*prefixCount)
@@ -75,12 +77,12 @@ func runImportPolicyChange(t *testing.T, isOneCommit bool) {
 		var outdated []netip.Prefix
 		if !pollCondition(5*time.Second, func() bool {
 			outdated = slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool {
-				return bytes.Equal(observer.getRoute(prefix)[attributeCommunities].value, expected)
+				return bytes.Equal(observer.getRoute(prefix)[wire.AttributeCommunities].Value, expected)
 			})
 			return len(outdated) == 0
 		}) {
 			t.Fatalf("round %d: %d of %d routes at the observer are outdated. %v has COMMUNITIES %x, expected %x\n%s", round,
-				len(outdated), prefixCount, outdated[0], observer.getRoute(outdated[0])[attributeCommunities].value, expected, r.describeRoute(outdated[0]))
+				len(outdated), prefixCount, outdated[0], observer.getRoute(outdated[0])[wire.AttributeCommunities].Value, expected, r.describeRoute(outdated[0]))
 		}
 		setDrained(false)
 		r.commitConfig()

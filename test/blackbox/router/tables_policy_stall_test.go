@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 var (
@@ -66,7 +68,7 @@ func runFilterCommit(t *testing.T, termCount int) {
 	for index := range *filterFeedCount {
 		feed := r.addSpeaker(uint32(64510+index), speakerOptions{})
 		feed.neighbor["export"], feed.sendRoutes = "reject", func() { feed.sendFullTable(prefixes) }
-		feed.announceRoutes(feed.buildAttributes(afiIPv4, uint32(200_000+termCount)), rejectedPrefix) // matches the last AS-path term
+		feed.announceRoutes(feed.buildAttributes(wire.AFIIPv4, uint32(200_000+termCount)), rejectedPrefix) // matches the last AS-path term
 		feeds = append(feeds, feed)
 	}
 	sender, observer := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})

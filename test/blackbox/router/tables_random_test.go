@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 var (
@@ -110,7 +112,7 @@ func TestRandomChanges(t *testing.T) {
 func (p *peer) sendAnnouncements(attributes *pathAttributes, prefixes []netip.Prefix) {
 	set := attributes.encode(prefixes[0])
 	for chunk := range slices.Chunk(prefixes, 150) {
-		p.sendMessage(encodeAnnouncement(set, chunk))
+		p.sendMessage(wire.EncodeAnnouncement(set, chunk))
 	}
 }
 
@@ -130,11 +132,11 @@ func (p *peer) withdrawRoutes(prefixes []netip.Prefix) {
 	byFamily := map[uint16][]netip.Prefix{}
 	for _, prefix := range prefixes {
 		delete(p.routes, prefix)
-		byFamily[getFamily(prefix)] = append(byFamily[getFamily(prefix)], prefix)
+		byFamily[wire.GetFamily(prefix)] = append(byFamily[wire.GetFamily(prefix)], prefix)
 	}
 	for family, prefixes := range byFamily {
 		for chunk := range slices.Chunk(prefixes, 300) {
-			p.sendMessage(encodeWithdrawal(family, chunk))
+			p.sendMessage(wire.EncodeWithdrawal(family, chunk))
 		}
 	}
 }
@@ -230,7 +232,7 @@ func (r *randomChangeRun) changeRoutes(p *peer, random *rand.Rand) {
 		})
 	case choice < 34:
 		r.recordEvent("refreshes", 1, address)
-		p.sendMessage(encodeMessage(messageRouteRefresh, []byte{0, byte(getFamily(prefixes[0])), 0, safiUnicast}))
+		p.sendMessage(wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, byte(wire.GetFamily(prefixes[0])), 0, wire.SAFIUnicast}))
 	default:
 		r.recordEvent("slow reads", 1, address, choice)
 		p.setOptions(func(options *speakerOptions) { options.isReadPaused, options.readBytesPerSecond = choice < 37, 500_000 })

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // runLargeBestPaths has an import policy that adds communityCount large communities to each of 100,000
@@ -22,11 +24,11 @@ func runLargeBestPaths(t *testing.T, communityCount int) {
 	source.neighbor["import"], source.neighbor["export"], other.neighbor["export"] = "tag", "reject", "reject"
 	r.startRouter()
 	r.enforceMemoryLimit(16 << 10)
-	source.sendGroups(generatePrefixes(0, setCount), 1, func(index int) attributeSet { return source.buildAttributes(afiIPv4, uint32(100_000+index)) })
+	source.sendGroups(generatePrefixes(0, setCount), 1, func(index int) wire.AttributeSet { return source.buildAttributes(wire.AFIIPv4, uint32(100_000+index)) })
 	otherPrefixes := generatePrefixes(setCount, otherCount)
 	for index, prefix := range otherPrefixes {
-		attributes := other.buildAttributes(afiIPv4)
-		attributes[attributeCommunities] = encodeCommunities(index, 1+index%2*150)
+		attributes := other.buildAttributes(wire.AFIIPv4)
+		attributes[wire.AttributeCommunities] = encodeCommunities(index, 1+index%2*150)
 		other.announceRoutes(attributes, prefix)
 		time.Sleep(500 * time.Millisecond)
 	}

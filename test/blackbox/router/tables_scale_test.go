@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 var (
@@ -101,10 +103,10 @@ func runNeighborCycles(t *testing.T, hasOriginator bool) {
 		prefixes := generatePrefixes(cycle*prefixCount, prefixCount)
 		for _, s := range cycled {
 			waitUntil(t, time.Minute, "a session", s.isEstablished)
-			s.sendGroups(prefixes, 1, func(index int) attributeSet {
-				attributes := s.buildAttributes(afiIPv4, uint32(100_000+cycle*prefixCount+index))
+			s.sendGroups(prefixes, 1, func(index int) wire.AttributeSet {
+				attributes := s.buildAttributes(wire.AFIIPv4, uint32(100_000+cycle*prefixCount+index))
 				if hasOriginator && s.as == routerAS {
-					attributes[attributeOriginatorID] = attribute{flagOptional, []byte{9, 9, 9, 9}}
+					attributes[wire.AttributeOriginatorID] = wire.Attribute{Flags: wire.FlagOptional, Value: []byte{9, 9, 9, 9}}
 				}
 				return attributes
 			})

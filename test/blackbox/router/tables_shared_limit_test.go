@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // TestStalledReaderBlocksImport has a neighbor that stops reading while it holds 3,500,000 leaked
@@ -26,7 +28,7 @@ func runLeakWithReader(t *testing.T, isStalled bool) {
 	r.exportOnlyProbePrefix(observer)
 	r.startRouter()
 	leaked := generatePrefixes(tableCount, leakedCount)
-	leaker.sendGroups(leaked, prefixesPerUpdate, func(int) attributeSet { return leaker.buildAttributes(afiIPv4) })
+	leaker.sendGroups(leaked, prefixesPerUpdate, func(int) wire.AttributeSet { return leaker.buildAttributes(wire.AFIIPv4) })
 	waitUntil(t, time.Minute, "the leak at the reader", func() bool { return reader.countRoutes() == leakedCount })
 	reader.setOptions(func(options *speakerOptions) { options.isReadPaused = isStalled })
 	// This change fills the reader's socket buffers.
@@ -40,7 +42,7 @@ func runLeakWithReader(t *testing.T, isStalled bool) {
 	transit.announcePrefixes(probePrefix)
 	observer.waitForRoute(probePrefix)
 	start := time.Now()
-	transit.sendGroups(generatePrefixes(0, tableCount), prefixesPerUpdate, func(int) attributeSet { return transit.buildAttributes(afiIPv4) })
+	transit.sendGroups(generatePrefixes(0, tableCount), prefixesPerUpdate, func(int) wire.AttributeSet { return transit.buildAttributes(wire.AFIIPv4) })
 	transit.withdrawPrefixes(probePrefix)
 	if !pollCondition(30*time.Second, func() bool { return r.countPaths() == tableCount && observer.getRoute(probePrefix) == nil }) {
 		assertEqual(t, "the presence of the withdrawn route at the observer", observer.getRoute(probePrefix) != nil, false)
@@ -66,10 +68,10 @@ func runChurnWithPausedStandby(t *testing.T, pausesDuringCopy bool) {
 	feed.neighbor["maximum_attribute_bytes"] = 24 * mebibyte
 	r.startRouter()
 	prefixes, setCount := generatePrefixes(0, prefixCount), 0
-	buildNewSet := func(int) attributeSet {
-		attributes := feed.buildAttributes(afiIPv4, 65000)
+	buildNewSet := func(int) wire.AttributeSet {
+		attributes := feed.buildAttributes(wire.AFIIPv4, 65000)
 		setCount++
-		attributes[attributeCommunities] = encodeCommunities(setCount, 11)
+		attributes[wire.AttributeCommunities] = encodeCommunities(setCount, 11)
 		return attributes
 	}
 	feed.sendGroups(prefixes, groupSize, buildNewSet)
