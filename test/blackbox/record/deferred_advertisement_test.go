@@ -26,7 +26,7 @@ func runCommitDuringRecovery(t *testing.T, commits bool) {
 	absent.offlineCount.Add(1)
 	source.sendPauseCount.Add(1)
 	deadline := time.Now().Add(r.gracePeriod)
-	r.forceTakeover()
+	r.forceTakeoverWithoutTables()
 	if commits {
 		r.commitUntilAcknowledged(func(next *settings) { next.Neighbors[absent.index].Export = exportTagged })
 	}
