@@ -27,7 +27,8 @@ Withdrawing the routes until their evaluation was rejected on paper, because it 
 such routes, which 6 of 400 seeds of the random test showed.
 
 **Cost.** The old policies stay in memory during the evaluation. A neighbor can be sent a route twice, and the first can be one that the
-new config rejects. Time was not measured.
+new config rejects. With 20 feeds of 100,000 routes on 4 CPUs, the last sampled route was replaced 0.6 to 0.8 s after the deadline, and 0.8 to 0.9 s
+after a takeover in the evaluation (three runs each). Pausing the reselector during such a pass saved about 0.2 s, and was not kept.
 
 **Open.** Routes that the commit itself removes are replaced at the pace of the evaluation, as are prefixes that a recovery pins.
 
