@@ -16,5 +16,17 @@ link still starts anew.
 **Test.** The black-box test `TestFailedLinkStaysDownAfterCardRestart`.
 
 **A failed attempt.** `b50ce70` keeps the state only in the active processor's memory. A second tester, a model, showed
-that a takeover while the card is down still revives the link. That is open, since the state must be replicated. Expected
-failure: `TestFailedLinkStaysDownAfterTakeoverWithoutCard`.
+that a takeover while the card is down still revives the link.
+
+**Final fix.** Each port report has the history of its BFD sessions: the failure, the hold time and the last return. The processor puts changes
+into the FIB's directory, so every card and any successor has them, and a new card process reads them from its replica. A running hold starts again when BFD is Up.
+A port whose BFD socket cannot be bound is now down, since nothing would detect its failure.
+
+**Wrong guess.** A restarted card acknowledges the FIB before it reports its ports. Treating all of them as down meanwhile stalled the processor's simulation, whose cards
+report none. Only those with a failure in the directory count as down.
+
+**What remains.** A failure that no processor has heard of is lost if the card restarts too.
+
+**Cost.** One directory batch for each change of a link. Not measured.
+
+**Tests.** `TestFailedLinkStaysDownAfterTakeoverWithoutCard`, `TestHoldDownSurvivesCardRestart` and `TestPortWithoutBFDSocketIsDown`.

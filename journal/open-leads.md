@@ -21,6 +21,8 @@ The testers named here are models. A lead was seen once or found by reading. The
 | One absent neighbor moves the entries of others. An expired backup port stays in a recovery. A deadline is late on a paused card. | Real, and fixed |
 | A transfer that advances but does not finish leaves a slow reader about 1 s for the alternatives. | Real by reading, but only for a successor without paths. Not changed: an earlier replacement moves the prefixes that are still resent in time (`bug-late-takeover-moves-prefixes.md`). |
 | A reboot of a neighbor that no processor saw is swept only at its End-of-RIB. | Real by reading. Once the card has reset the connection, only BFD can show the reboot, since helpers send the same OPEN (`bug-open-without-f-bit-in-recovery.md`). |
+| A port whose BFD socket cannot be bound stays up. A card restart forgets a hold-down. | Real, and fixed |
+| A connection is still open 3.5 s after the loss of both processors. | A pause of the card reproduces it, and breaks no promise: a card that has missed the time for a close sends a Cease at the deadline (`TestCardPausedAfterProcessorLoss`). |
 | One card kill counts two flaps. | Not reproduced in 44 kills and 12 pauses |
 | A takeover just after a large `--confirmed` commit closes protected connections. | Not reproduced: the cards hold them. It did stop routing for 4 s, which is [fixed](bug-takeover-after-commit.md). |
 | A promotion waits for the standby's pass over a costly export policy. | Real, and [fixed](bug-promotion-waits-for-export.md) |
@@ -32,6 +34,5 @@ The testers named here are models. A lead was seen once or found by reading. The
 
 ## Leads without a verdict
 
-- A port whose BFD socket cannot be bound stays up. A card restart forgets a hold-down.
-- One overloaded run reported a connection still open 3.5 s after the loss of both processors.
 - Not tested: real systemd, networks of routers with 1M prefixes, and the fast path of builds other than amd64.
+- While an iBGP session outlasts a BFD failure, for up to 2 s, its routes with a next hop on another port stay usable.

@@ -1,6 +1,7 @@
 package linecard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -109,6 +110,10 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 	if c.applied = (appliedSettings{settings: settings, links: links}); settings != previous.settings {
 		c.links.setPorts(settings, c.slot)
 	}
+	if previous.settings == nil {
+		c.replacePorts(settings)
+		c.restoreHistories()
+	}
 	if replaced := c.listPortsOnReplacedInterfaces(); len(replaced) > 0 {
 		reduced := *settings
 		reduced.Ports = slices.DeleteFunc(slices.Clone(settings.Ports), func(port cardlink.Port) bool { return replaced[port.Name] })
@@ -161,7 +166,7 @@ func (c *card) listPortsOnReplacedInterfaces() map[string]bool {
 func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
 	states, sessions := make([]cardlink.PortState, len(c.ports)), c.newSessionView()
 	for index, port := range c.ports {
-		port.fault = c.findFault(port)
+		port.fault = cmp.Or(c.findFault(port), port.findBFDFault())
 		port.readPaths()
 		states[index] = port.getState()
 	}

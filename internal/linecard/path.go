@@ -10,6 +10,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/bfd"
 	"nsfr/internal/platform/monotonic"
@@ -42,8 +43,10 @@ type path struct {
 
 // setTransport retires a session with other endpoints.
 func (p *path) setTransport(transport config.Transport) {
-	if transport != p.transport && p.session != nil {
-		p.session.Retire()
+	if transport != p.transport {
+		if p.session != nil {
+			p.session.Retire()
+		}
 		p.session, p.status, p.damper = nil, bfd.Status{}, pathDamper{}
 	}
 	p.transport, p.failed = transport, cmp.Or(p.failed, new(atomic.Bool))
@@ -76,6 +79,30 @@ func (p *path) getState(failureCount uint64) cardlink.PathState {
 		PeerHeard:       p.status.Failed && p.status.IsNeighborHeard,
 		BFDFailureCount: failureCount,
 		PeerIndependent: p.status.ExcludesRestart(),
+	}
+}
+
+func (p *path) getHistory() (history fib.PathHistory) {
+	history.HasFailed, history.IsLinkDown, history.HoldTime = p.status.Failed, p.damper.isDown && p.damper.isLinkFault, p.damper.holdTime
+	if p.damper.returnTime != 0 {
+		history.ReturnTime.Time = p.damper.returnTime.ToTime()
+	}
+	if history != (fib.PathHistory{}) {
+		history.Remote = p.transport.Remote
+	}
+	return history
+}
+
+// restoreHistory precedes the start of the session, and ignores the history of another.
+// A hold that was running starts again when BFD is Up.
+func (p *path) restoreHistory(history fib.PathHistory) {
+	if !history.Remote.IsValid() || history.Remote != p.transport.Remote {
+		return
+	}
+	p.status.Failed = history.HasFailed || history.IsLinkDown
+	p.damper = pathDamper{isDown: history.IsLinkDown, isLinkFault: history.IsLinkDown, holdTime: history.HoldTime}
+	if !history.ReturnTime.IsZero() {
+		p.damper.returnTime = monotonic.FromTime(history.ReturnTime.Time)
 	}
 }
 

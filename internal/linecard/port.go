@@ -55,6 +55,19 @@ func (c *card) replacePorts(settings *cardlink.Settings) {
 	}
 }
 
+// restoreHistories continues where the card's previous process has ended. A link that had
+// failed then must not pass for one without BFD.
+func (c *card) restoreHistories() {
+	histories := c.replica.GetDirectory().Histories
+	for _, current := range c.ports {
+		for family := range current.paths {
+			for _, history := range histories[current.ID] {
+				current.paths[family].restoreHistory(history)
+			}
+		}
+	}
+}
+
 func (p *port) configure(configured cardlink.Port, allNeighbors []config.Neighbor) {
 	p.Port, p.neighbors = configured, nil
 	var transports [route.FamilyCount]config.Transport
@@ -115,14 +128,9 @@ func (p *port) selectPath(family route.Family) *path {
 // configureSessions starts the BFD sessions or updates their timers. It follows
 // replacePorts, which retires the sessions whose endpoints a new one may take over.
 func (c *card) configureSessions() (err error) {
-	// A link that had failed before the card restarted must not pass for one without BFD.
-	failedSessions := map[string]route.FamilySet{}
-	for _, earlier := range c.server.TakeEarlierPorts() {
-		failedSessions[earlier.Name] = earlier.FailedSessions
-	}
 	for _, current := range c.ports {
 		for family := range current.paths {
-			if sessionErr := c.configureSession(current, &current.paths[family], failedSessions[current.Name][family]); sessionErr != nil {
+			if sessionErr := c.configureSession(current, &current.paths[family]); sessionErr != nil {
 				err = errors.Join(err, fmt.Errorf("port %s: %w", current.Name, sessionErr))
 			}
 		}
@@ -130,7 +138,7 @@ func (c *card) configureSessions() (err error) {
 	return err
 }
 
-func (c *card) configureSession(owner *port, p *path, hasFailed bool) (err error) {
+func (c *card) configureSession(owner *port, p *path) (err error) {
 	parameters := bfd.Parameters{Interval: owner.BFD.Interval, Multiplier: owner.BFD.Multiplier, ControlPlaneIndependent: true}
 	if p.session != nil {
 		p.session.SetParameters(parameters)
@@ -139,7 +147,7 @@ func (c *card) configureSession(owner *port, p *path, hasFailed bool) (err error
 		p.mode, p.loggedState = owner.selectMode(), bfd.Down
 		p.session, err = c.engine.AddSession(bfd.SessionConfig{
 			Local: p.transport.Local, Remote: p.transport.Remote, Parameters: parameters, Mode: p.mode,
-			Failed: hasFailed, PathFailed: p.failed,
+			Failed: p.status.Failed, PathFailed: p.failed,
 		})
 	}
 	return err
@@ -157,6 +165,14 @@ func (c *card) findFault(p *port) string {
 	default:
 		return cmp.Or((*c.applied.links)[p.Name].reason, "cannot open the endpoint")
 	}
+}
+
+// findBFDFault returns a reason if the configured BFD session cannot run, since no failure would then be detected.
+func (p *port) findBFDFault() string {
+	if primary := &p.paths[p.getPrimaryFamily()]; primary.session == nil && primary.transport.Local.IsValid() {
+		return "cannot open the BFD endpoint"
+	}
+	return ""
 }
 
 func (p *port) selectMode() bfd.Mode {
@@ -203,7 +219,7 @@ func (p *port) getState() cardlink.PortState {
 	state := cardlink.PortState{Name: p.Name, Down: p.fault != ""}
 	for _, family := range route.Families {
 		state.Paths[family] = p.selectPath(family).getState(p.failureCounts[family])
-		state.FailedSessions[family] = p.paths[family].status.Failed
+		state.History[family] = p.paths[family].getHistory()
 	}
 	return state
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/bfd"
 	"nsfr/internal/testutil"
@@ -85,7 +86,7 @@ func TestEachFamilyHasItsOwnBFDSession(t *testing.T) {
 		c.neighbors[route.IPv4].SetCut(true)
 		failed := cardlink.PathState{Down: true, BFDFailed: true, BFDFailureCount: 1, PeerIndependent: true}
 		expected := cardlink.PortState{Name: port.Name, Paths: [route.FamilyCount]cardlink.PathState{failed, {PeerIndependent: true}}}
-		expected.FailedSessions[route.IPv4] = true
+		expected.History[route.IPv4] = fib.PathHistory{Remote: port.BFD.Transport.Remote, HasFailed: true, IsLinkDown: true}
 		isReported := func() bool { return c.programmer.GetCards()[0].Ports[0] == expected }
 		testutil.WaitUntil(t, "only IPv4 has failed", isReported)
 		if status := c.card.GetCardStatus().Ports[0]; !status.Up || status.Reason != "ipv4: BFD is down" {

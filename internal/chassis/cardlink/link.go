@@ -58,8 +58,6 @@ type link struct {
 	unreachable bool
 	// disconnectTime is getRunningTime at the end of the last connection.
 	disconnectTime time.Duration
-	// lastPorts is the last Ports that was not empty. A card that has restarted gets it back.
-	lastPorts []PortState
 	// disconnect ends the current connection attempt.
 	disconnect context.CancelCauseFunc
 	source     *source
@@ -248,7 +246,7 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 		defer l.programmer.updateInstalledSequence()
 		l.programmer.trimJournal()
 		if l.Lost {
-			l.programmer.cardsChanged.Notify()
+			l.setPorts(l.programmer.assumePorts(l.Ports))
 		}
 		l.Synchronized, l.Lost = true, false
 	case framePortStates:
@@ -256,7 +254,8 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 		if err := json.Unmarshal(payload, &ports); err != nil {
 			return fmt.Errorf("decode port states: %w", err)
 		}
-		l.setPorts(ports)
+		l.setPorts(l.programmer.assumePorts(ports))
+		l.programmer.publishHistories(ports)
 	case framePauses:
 		l.enqueue(frame{framePauses, bytes.Clone(payload)})
 		l.programmer.repeatDeadlines()
@@ -314,9 +313,7 @@ func (l *link) beginCatchUp() {
 }
 
 func (l *link) setPorts(ports []PortState) {
-	if l.Ports = ports; len(ports) > 0 {
-		l.lastPorts = ports
-	}
+	l.Ports = ports
 	l.programmer.cardsChanged.Notify()
 }
 

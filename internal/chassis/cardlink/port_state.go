@@ -1,6 +1,11 @@
 package cardlink
 
-import "nsfr/internal/wire/route"
+import (
+	"slices"
+
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/wire/route"
+)
 
 // PortState is a card's report on one of its own ports.
 type PortState struct {
@@ -9,8 +14,8 @@ type PortState struct {
 	Down bool
 	// Paths holds what BFD knows about each family.
 	Paths [route.FamilyCount]PathState
-	// FailedSessions lists the families whose own BFD session has failed.
-	FailedSessions route.FamilySet `json:",omitzero"`
+	// History goes into the directory.
+	History fib.PortHistory `json:",omitzero"`
 }
 
 // PathState is the state of the BFD session that protects one family of a port.
@@ -32,4 +37,36 @@ type PathState struct {
 // CountBFDFailures returns the sum over both families.
 func (s PortState) CountBFDFailures() uint64 {
 	return s.Paths[route.IPv4].BFDFailureCount + s.Paths[route.IPv6].BFDFailureCount
+}
+
+// publishHistories appends the changed histories of ports to the stream. The caller holds mutex.
+func (p *Programmer) publishHistories(ports []PortState) {
+	reported := make(map[string]fib.PortHistory, len(ports))
+	for _, port := range ports {
+		reported[port.Name] = port.History
+	}
+	directory, changes := p.replica.GetDirectory(), map[route.PortID]fib.PortHistory{}
+	for id, name := range directory.Ports {
+		if history, isReported := reported[name]; isReported && !history.IsEquivalent(directory.Histories[id]) {
+			changes[id] = history
+		}
+	}
+	if len(changes) > 0 {
+		p.sendDirectoryBatch(fib.Batch{Histories: changes})
+	}
+}
+
+// assumePorts returns reported, unless that is empty, as it is until a restarted card has applied
+// its settings. The ports whose links have failed are down meanwhile. The caller holds mutex.
+func (p *Programmer) assumePorts(reported []PortState) (assumed []PortState) {
+	if len(reported) > 0 {
+		return reported
+	}
+	directory := p.replica.GetDirectory()
+	for id, history := range directory.Histories {
+		if slices.ContainsFunc(history[:], func(path fib.PathHistory) bool { return path.HasFailed || path.IsLinkDown }) {
+			assumed = append(assumed, PortState{Name: directory.Ports[id], Down: true})
+		}
+	}
+	return assumed
 }

@@ -49,7 +49,7 @@ const (
 	frameRouteBatch      // RouteBatch
 	frameDirectoryBatch  // sequence, fib.Batch as JSON
 	frameAcknowledgement // sequence
-	framePortStates      // []PortState as JSON. A card that was lost is sent its last report.
+	framePortStates      // []PortState as JSON
 	frameRelayRequest    // RelayRequest as JSON
 	frameRelayAnswer     // RelayAnswer as JSON
 	frameInputDelay      // time.Duration as JSON

@@ -111,9 +111,6 @@ func (l *link) getRestoreDelay() time.Duration {
 // startStreaming requires the programmer's mutex.
 func (l *link) startStreaming() {
 	l.streaming, l.awaitsSweep, l.catchUpSequence, l.inputDelay = true, false, l.programmer.sequence, 0
-	if l.Lost && l.lastPorts != nil {
-		l.enqueue(frame{framePortStates, encodeJSON(l.lastPorts)})
-	}
 	if settings := l.programmer.settings; settings != nil {
 		l.enqueue(frame{frameSettings, settings})
 	}

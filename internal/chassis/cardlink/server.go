@@ -59,7 +59,6 @@ type Relay interface {
 type Server struct {
 	options         ServerOptions
 	ports           atomic.Pointer[[]PortState]
-	earlierPorts    atomic.Pointer[[]PortState]
 	portsChanged    wait.Signal
 	rejectedCount   atomic.Uint64
 	encodedSettings atomic.Pointer[[]byte]
@@ -126,15 +125,6 @@ func (s *Server) SetCandidate(hasCandidate bool) {
 func (s *Server) ReportPorts(ports []PortState) {
 	s.ports.Store(&ports)
 	s.portsChanged.Notify()
-}
-
-// TakeEarlierPorts returns, once, the last report of the card's previous process. That
-// arrives before the first settings, if the processor has it.
-func (s *Server) TakeEarlierPorts() []PortState {
-	if ports := s.earlierPorts.Swap(nil); ports != nil {
-		return *ports
-	}
-	return nil
 }
 
 // GetRejectedCount returns the number of messages refused for their epoch.

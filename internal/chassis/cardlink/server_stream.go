@@ -123,8 +123,6 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 		})
 	case frameType == frameSettings && s.synchronized:
 		return s.applySettings(payload)
-	case frameType == framePortStates:
-		return s.applyEarlierPorts(payload)
 	case frameType == framePauses:
 		var total time.Duration
 		err := json.Unmarshal(payload, &total)
@@ -172,17 +170,6 @@ func (s *serverStream) applySettings(payload []byte) error {
 		s.server.options.Configure(settings)
 		return nil
 	})
-}
-
-func (s *serverStream) applyEarlierPorts(payload []byte) error {
-	var ports []PortState
-	if err := json.Unmarshal(payload, &ports); err != nil {
-		return fmt.Errorf("decode earlier port states: %w", err)
-	}
-	if s.server.encodedSettings.Load() == nil {
-		s.server.earlierPorts.Store(&ports)
-	}
-	return nil
 }
 
 func (s *serverStream) applyInputDelay(payload []byte) error {

@@ -15,6 +15,8 @@ import (
 type Directory struct {
 	Ports     map[route.PortID]string     `json:"ports"`
 	Neighbors map[route.SourceID]Neighbor `json:"neighbors"`
+	// Histories has an element for each of Ports on which BFD has failed.
+	Histories map[route.PortID]PortHistory `json:"histories,omitempty"`
 	// SelectedRevision is the latest config revision under whose BGP rules every entry has been selected.
 	SelectedRevision uint64 `json:"selected_revision,omitempty"`
 	// RemovedPorts and RemovedSources hold the IDs that have left Ports and Neighbors
@@ -26,7 +28,7 @@ type Directory struct {
 func (d Directory) clone() Directory {
 	neighbors := make(map[route.SourceID]Neighbor, len(d.Neighbors))
 	maps.Copy(neighbors, d.Neighbors)
-	d.Ports, d.Neighbors = maps.Clone(d.Ports), neighbors
+	d.Ports, d.Neighbors, d.Histories = maps.Clone(d.Ports), neighbors, maps.Clone(d.Histories)
 	d.RemovedPorts, d.RemovedSources = maps.Clone(d.RemovedPorts), maps.Clone(d.RemovedSources)
 	return d
 }

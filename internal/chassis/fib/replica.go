@@ -46,6 +46,8 @@ type Batch struct {
 	// Ports replaces the directory's port names, unless it is nil.
 	Ports     map[route.PortID]string `json:"ports,omitzero"`
 	Neighbors []NeighborUpdate        `json:"neighbors,omitempty"`
+	// Histories replaces those of the ports that it names.
+	Histories map[route.PortID]PortHistory `json:"histories,omitempty"`
 	// AdvertisedSequence states that the neighbors have been sent the replacements of
 	// the routes that expired up to that batch.
 	AdvertisedSequence uint64 `json:"advertised_sequence,omitempty"`
@@ -216,6 +218,9 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	}
 	for _, update := range batch.Neighbors {
 		r.updateNeighbor(update)
+	}
+	if batch.Ports != nil || batch.Histories != nil {
+		r.directory.setHistories(batch.Histories)
 	}
 	r.expiryLog.dropOldRecords()
 	if batch.AdvertisedSequence != 0 {

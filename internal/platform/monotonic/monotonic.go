@@ -16,6 +16,9 @@ func Now() Time { return Time(time.Since(origin)) }
 // FromTime converts a result of time.Now.
 func FromTime(reading time.Time) Time { return Time(reading.Sub(origin)) }
 
+// ToTime is the inverse of FromTime.
+func (t Time) ToTime() time.Time { return origin.Add(time.Duration(t)) }
+
 // Add returns the time that is duration after t.
 func (t Time) Add(duration time.Duration) Time { return t + Time(duration) }
 
