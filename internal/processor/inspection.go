@@ -35,6 +35,7 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 			n.waitForBFDFailures(ctx, status.BFDFailureCount)
 			return session.Inspection{
 				IsOpen: result.State == cardlink.ConnectionOpen, IsResetLocally: result.State == cardlink.ConnectionReset,
+				HasUnreadInput:        status.HasUnreadInput,
 				HasTimedOut:           result.State == cardlink.ConnectionTimedOut,
 				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, WasResetAtBFDFailure: result.WasResetAtBFDFailure, MayRestart: result.MayRestart, HasNeighborEndedSession: result.HasNeighborEndedSession,
 			}

@@ -113,6 +113,8 @@ type RelayStatus struct {
 	OutputOffset uint64 `json:",omitempty"`
 	// These two answer RelayProbe. IsLinkDead is set for a silent host that has answered while BFD was Up.
 	IsProbeAnswered, IsLinkDead bool `json:",omitempty"`
+	// HasUnreadInput answers RelayInspect. It is set if the card has yet to read bytes that the neighbor has sent.
+	HasUnreadInput bool `json:",omitempty"`
 	// Inspection is set in the answer to RelayInspect.
 	Inspection Inspection `json:",omitzero"`
 }

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"nsfr/internal/chassis/cardlink"
 )
 
@@ -186,6 +188,8 @@ func (r *Relay) serveInspect(processorSide net.Conn, request cardlink.RelayReque
 		return err
 	}
 	isOpen := func() bool { return c != nil && c.isOpen() }
-	_ = cardlink.AnswerRelayRequest(processorSide, history.inspect(request.ID, isOpen), nil) // The processor asks again.
+	status := history.inspect(request.ID, isOpen)
+	status.HasUnreadInput = c != nil && getQueueSize(c.neighborSide, unix.SIOCINQ) > 0
+	_ = cardlink.AnswerRelayRequest(processorSide, status, nil) // The processor asks again.
 	return processorSide.Close()
 }

@@ -19,6 +19,8 @@ type Inspection struct {
 	IsOpen, IsResetLocally bool
 	// HasTimedOut is set instead if the send hold timer has ended it.
 	HasTimedOut bool
+	// HasUnreadInput is set while input waits on the card, as it does behind pacing.
+	HasUnreadInput bool
 	// WasClosedAtBFDFailure is set if no established connection was open when BFD failed.
 	WasClosedAtBFDFailure bool
 	// WasResetAtBFDFailure is set too if the card, and not the neighbor, had ended the last one.

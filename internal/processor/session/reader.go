@@ -72,8 +72,9 @@ func (c *connection) setReadTimeout(timeout time.Duration) {
 
 func (c *connection) read(space []byte) (int, error) {
 	byteCount, err := c.socket.Read(space)
-	if byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
-		c.peer.inspect(c.ctx, c.relay) // The silence is the neighbor's only if the card answers.
+	for isLast := false; byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) && !isLast; {
+		// The silence is the neighbor's only if the card answers, and delays none of its input.
+		isLast = !c.peer.inspect(c.ctx, c.relay).HasUnreadInput
 		c.setReadTimeout(lastReadTimeout)
 		byteCount, err = c.socket.Read(space)
 	}
