@@ -79,7 +79,7 @@ func loadStartupConfig(configPath string, options *supervisor.Options) (routerNa
 // is unreadable or names none, the environment variable applies, unless only the
 // default directory holds a router.
 func findStateDirectory(configPath string) (string, error) {
-	directory, err := config.LoadStateDirectory(configPath)
+	directory, isNamed, err := config.LoadStateDirectory(configPath)
 	variable := os.Getenv(stateDirectoryVariable)
 	if path, _ := filepath.Abs(configPath); variable == "" && path == systemConfigPath {
 		// An operator's shell lacks the environment of the systemd unit.
@@ -89,7 +89,7 @@ func findStateDirectory(configPath string) (string, error) {
 	}
 	switch {
 	case variable == "":
-	case err != nil, directory == config.GetDefaultStateDirectory(configPath) && (supervisor.HasRouter(variable) || !supervisor.HasRouter(directory)):
+	case err != nil, !isNamed && (supervisor.HasRouter(variable) || !supervisor.HasRouter(directory)):
 		directory, err = variable, nil
 	}
 	if err != nil {

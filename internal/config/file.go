@@ -62,22 +62,22 @@ func (c *Chassis) GetStateDirectory(configPath string) string {
 }
 
 // LoadStateDirectory returns the state directory that the config file at
-// configPath names. It validates nothing else, so that clients still find the
+// configPath names, or else the default. It validates nothing else, so that clients still find the
 // router while its file is being edited.
-func LoadStateDirectory(configPath string) (string, error) {
+func LoadStateDirectory(configPath string) (directory string, isNamed bool, err error) {
 	text, err := yamlfile.ReadFile(configPath)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	document, err := yamlfile.Parse(configPath, text)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	chassis := Chassis{StateDirectory: defaultStateDirectory}
-	if node, _ := document.Find(path{"chassis", "state_directory"}); node != nil && node.Value != "" {
-		chassis.StateDirectory = node.Value
+	if node, _ := document.Find(path{"chassis", "state_directory"}); node != nil && node.Value != "" && node.ShortTag() != "!!null" {
+		chassis.StateDirectory, isNamed = node.Value, true
 	}
-	return chassis.GetStateDirectory(configPath), nil
+	return chassis.GetStateDirectory(configPath), isNamed, nil
 }
 
 // ChassisFileName is the file in a state directory from which processes and
