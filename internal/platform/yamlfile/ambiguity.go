@@ -23,11 +23,18 @@ var errLeadingAnchor = errors.New(`a value that starts with "&" needs quotes, be
 var errRepeatedMergeKey = errors.New(`key "<<" is repeated: write "<<: [*first, *second]", in which the first has precedence`)
 
 // CheckEntryCount bounds the size of the syntax tree of text without building
-// it. It counts the characters that can start an entry, also those in comments.
+// it. It counts the characters that can start an entry, except in comments. A "#" may be
+// inside a string, so a comment ends at the first quote.
 func CheckEntryCount(name string, text []byte) error {
-	entryCount, isKeyCounted := 0, false
+	entryCount, isKeyCounted, isComment := 0, false, false
 	for index, character := range text {
+		if isComment { // The last three are the final bytes of YAML's other line breaks.
+			isComment = strings.IndexByte("\n\r\"'\x85\xa8\xa9", character) < 0
+			continue
+		}
 		switch character {
+		case '#':
+			isComment = index == 0 || text[index-1] <= ' '
 		case ',', '[', '{', '?':
 			entryCount++
 			isKeyCounted = character == ',' || character == '{'
