@@ -6,5 +6,6 @@
 - **Fix:** Before each start, the supervisor compares the process's vote with the other disks (`supervisor/diverged_vote.go`). A version that this router cannot have published is archived, and then restored or refused like any backup. A new ID for a new state directory was rejected, because it misses a copy of the whole directory. The first attempt accepted an epoch that any other disk had, so two later disks vouched for each other. It now counts the disks that lack the epoch. That count never sufficed at the boot of a router with one card, and we wrongly concluded that the disk could not be told from an acknowledged version beside one bad disk. But a version on a majority of the disks is committed, so a later one that does not descend from it is a fork.
 - **No fix is possible** for a one-card router whose card has a forked vote with a higher revision. That is exactly what the disks hold after both processors have returned to old copies, so no processor is elected until the operator restores a backup or wipes the card's disk.
 - **Failed attempt:** 7f5b855 restored an archived version only over revision 1, so a router that had started from an older image refused a current backup. Another independent tester, a model, found that. A backup is now also restored if its history contains the current revision (`router/TestRestoreOverOlderImage`).
+- **Forks of the same epoch:** A third tester, a model, showed two such disks replacing an acknowledged revision when both timelines had reached one epoch. An equal vote on the second disk, or a refused snapshot that a processor had kept, vouched for the first. An equal vote no longer does, and the ancestry is read from either processor (`router/TestSuccessiveForkedDisks`, `router/TestBootWithTwoForked*`).
 - **Cost:** Up to nine small reads before each start of a process. Not measured.
 - **Tests:** `router/TestDiskOfForkedHistory`, `router/TestBootWithDiskOfForkedHistory`. `router/TestOneCardBootWith*` cover one card.

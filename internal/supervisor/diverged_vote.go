@@ -20,7 +20,8 @@ type voteComparison struct {
 }
 
 func (c *child) compareVote(vote redundancy.Vote, selection historySelection, member fabric.Member) voteComparison {
-	directory := GetProcessDirectory(c.options.StateDirectory, member)
+	getDirectory := func(member fabric.Member) string { return GetProcessDirectory(c.options.StateDirectory, member) }
+	directory := getDirectory(member)
 	other, err := redundancy.ReadVote(directory)
 	history := redundancy.ConfigHistory{ID: selection.id, IncludesUnnamedVote: selection.isMigrating}
 	if err != nil || other.IsZero() || !history.Includes(other) {
@@ -31,10 +32,10 @@ func (c *child) compareVote(vote redundancy.Vote, selection historySelection, me
 	return voteComparison{
 		lacksVersion: lacksVersion,
 		version:      other.Version,
-		isForked:     lacksVersion && redundancy.IsForked(c.directory, snapshot, directory, other.Version.Snapshot),
+		isForked:     lacksVersion && redundancy.IsForked(snapshot, other.Version.Snapshot, getDirectory(fabric.ProcessorMember(0)), getDirectory(fabric.ProcessorMember(1))),
 		lacksEpoch:   other.Epoch.Compare(vote.Version.Epoch) < 0,
-		// Revision 1 is published without the standby.
-		hasSnapshot: snapshot.Revision == 1 || other.Version.Snapshot == snapshot || redundancy.HasSnapshot(directory, snapshot),
+		// Revision 1 is published without the standby. An equal vote may be from the same fork.
+		hasSnapshot: snapshot.Revision == 1 || lacksVersion && other.Version.Snapshot == snapshot || redundancy.HasSnapshot(directory, snapshot),
 	}
 }
 

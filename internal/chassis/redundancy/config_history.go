@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"nsfr/internal/chassis/configstore"
@@ -59,20 +58,29 @@ func HasSnapshot(stateDirectory string, id configstore.SnapshotID) bool {
 	return err == nil
 }
 
-// IsForked reports whether snapshot id is known not to descend from snapshot ancestorID. Each
-// is read from the state directory of a process. A restore can replace revision 1 with any history.
-func IsForked(stateDirectory string, id configstore.SnapshotID, ancestorDirectory string, ancestorID configstore.SnapshotID) bool {
+// IsForked reports whether snapshot id is known not to descend from snapshot ancestorID. It reads
+// each from the first of stateDirectories that has it. A restore can replace revision 1 with any history.
+func IsForked(id, ancestorID configstore.SnapshotID, stateDirectories ...string) bool {
 	if id == ancestorID || ancestorID.Revision <= 1 {
 		return false
 	}
 	if id.Revision <= ancestorID.Revision {
 		return true
 	}
-	ancestor, ancestorError := configstore.ReadSnapshot(filepath.Join(ancestorDirectory, DirectoryName), ancestorID)
-	snapshot, err := configstore.ReadSnapshot(filepath.Join(stateDirectory, DirectoryName), id)
-	return ancestorError == nil && err == nil && slices.ContainsFunc(snapshot.History, func(entry configstore.Entry) bool {
-		return entry.Revision == ancestorID.Revision && !isSameCommit(entry, ancestor.GetLatest())
-	})
+	findEntry := func(id configstore.SnapshotID) (configstore.Entry, bool) {
+		for _, directory := range stateDirectories {
+			snapshot, _ := configstore.ReadSnapshot(filepath.Join(directory, DirectoryName), id) // An unreadable one has no entries.
+			for _, entry := range snapshot.History {
+				if entry.Revision == ancestorID.Revision {
+					return entry, true
+				}
+			}
+		}
+		return configstore.Entry{}, false
+	}
+	expected, isExpectedKnown := findEntry(ancestorID)
+	actual, isActualKnown := findEntry(id)
+	return isExpectedKnown && isActualKnown && !isSameCommit(expected, actual)
 }
 
 func getMarkerPath(directory string, id HistoryID) string {
