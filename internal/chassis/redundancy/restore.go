@@ -101,9 +101,7 @@ func (n *Node) resolveFoundConfig() {
 	}
 	outcome, err := n.submitFoundConfig(&n.found)
 	for ; err != nil; outcome, err = n.submitFoundConfig(&n.found) {
-		n.mutex.Lock()
-		n.restoreStatus = describeRestore(n.endpoint.Self(), n.found, "is not in use: "+cmp.Or(n.found.Objection, err.Error()))
-		n.mutex.Unlock()
+		n.reportPendingRestore(n.endpoint.Self(), n.found, err)
 		if wait.Sleep(n.ctx, consensus.HeartbeatInterval) != nil {
 			return
 		}
@@ -163,6 +161,7 @@ func (n *Node) serveRestore(connection net.Conn, from fabric.Member) {
 	}
 	if err != nil {
 		reply.Error = err.Error()
+		n.reportPendingRestore(from, found, err)
 	} else {
 		n.reportRestore(from, found, reply.Outcome)
 	}
@@ -228,6 +227,15 @@ func describeRestore(holder fabric.Member, found foundConfig, outcome string) st
 		return ""
 	}
 	return fmt.Sprintf("revision %d, found on %s, %s", found.Snapshot.Revision, holder, outcome)
+}
+
+// reportPendingRestore shows err, which has prevented an outcome so far, in the status.
+func (n *Node) reportPendingRestore(holder fabric.Member, found foundConfig, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !found.Snapshot.IsZero() {
+		n.restoreStatus = describeRestore(holder, found, "is not in use: "+cmp.Or(found.Objection, err.Error()))
+	}
 }
 
 func (n *Node) reportRestore(holder fabric.Member, found foundConfig, outcome string) {

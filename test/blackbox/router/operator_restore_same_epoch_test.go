@@ -49,3 +49,24 @@ func runRestoreOfOutdatedBackup(t *testing.T, startsNewHistory bool) {
 
 func TestOutdatedBackupIsReported(t *testing.T)        { runRestoreOfOutdatedBackup(t, false) }
 func TestOutdatedBackupIsReportedControl(t *testing.T) { runRestoreOfOutdatedBackup(t, true) }
+
+// runRestoreWithActiveDisk restores a backup after a new history. The runbook makes processor 1 active.
+func runRestoreWithActiveDisk(t *testing.T, isFull bool) {
+	r := newRouter(t)
+	mountSmallDisk(t, r.getStatePath("processor-1"))
+	startRouterWithHistory(r, 4, 0)
+	backupPath := r.copyDisk("processor-0")
+	r.setOriginatedPrefix(firstPrefix)
+	r.startNewHistory()
+	r.waitUntilReady()
+	if isFull {
+		fillSmallDisk(r.getStatePath("processor-1"))
+	}
+	r.restoreBackup(backupPath)
+	if !pollCondition(5*time.Second, func() bool { return strings.Contains(r.describeCommand("show", "redundancy"), "Restore") }) {
+		t.Errorf("the status does not mention the backup\n%s", r.describeCommand("show", "redundancy"))
+	}
+}
+
+func TestBlockedRestoreIsReported(t *testing.T)        { runRestoreWithActiveDisk(t, true) }
+func TestBlockedRestoreIsReportedControl(t *testing.T) { runRestoreWithActiveDisk(t, false) }
