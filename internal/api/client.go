@@ -12,10 +12,12 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"path/filepath"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
+	"nsfr/internal/platform/statefile"
 )
 
 // responseTimeout bounds a request whose context has no earlier deadline. For
@@ -46,8 +48,19 @@ func NewClient(chassis config.Chassis, credentials fabric.Credentials) (*Client,
 	return &Client{chassis: chassis, token: credentials.Token, transport: transport}, nil
 }
 
-// OpenClient returns a client of the router that owns stateDirectory.
+// OpenClient returns a client of the router that owns stateDirectory. If a file there
+// is damaged, which not even the supervisor can replace, it reads a processor's copy.
 func OpenClient(stateDirectory string) (*Client, error) {
+	client, err := readClientFiles(stateDirectory)
+	for slot := 0; slot < fabric.ProcessorCount && statefile.IsDamage(err); slot++ {
+		if client, err := readClientFiles(filepath.Join(stateDirectory, fabric.ProcessorMember(slot).String())); err == nil {
+			return client, nil
+		}
+	}
+	return client, err
+}
+
+func readClientFiles(stateDirectory string) (*Client, error) {
 	chassis, err := config.LoadChassis(stateDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no router has started with the state directory %s (%w)", stateDirectory, err)

@@ -18,6 +18,7 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/statefile"
 	"nsfr/internal/platform/wait"
 )
 
@@ -77,7 +78,7 @@ func lockPIDFile(directory string) (file *os.File, err error) {
 	file, writeError := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
 	if writeError != nil {
 		if file, err = os.Open(path); err != nil {
-			if errors.Is(writeError, unix.EROFS) || errors.Is(writeError, unix.ENOSPC) {
+			if errors.Is(writeError, unix.EROFS) || errors.Is(writeError, unix.ENOSPC) || statefile.IsDamage(writeError) {
 				return nil, fmt.Errorf("%w: %w", errNoPIDFile, writeError)
 			}
 			return nil, writeError

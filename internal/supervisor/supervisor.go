@@ -76,8 +76,10 @@ func Run(ctx context.Context, options Options) error {
 	if err := selection.save(options); err != nil {
 		return err
 	}
-	if err := files.save(options.StateDirectory); err != nil {
+	if err := files.save(options.StateDirectory); err != nil && selection.isNew {
 		return err
+	} else if err != nil {
+		options.Logger.Warn("cannot restore the files of the state directory: the router uses the processes' copies", "error", err)
 	}
 	options.Logger.Info("router starting", "state_directory", options.StateDirectory, "api", files.Chassis.API)
 	var children []*child

@@ -72,6 +72,8 @@ func openVoteFile(directory string, history ConfigHistory, logger *slog.Logger) 
 	}
 	if file.damage != nil {
 		logger.Warn("the vote file is unreadable: this process relearns its state", "error", errors.Join(file.damage, file.replaceDirectory()))
+	} else if damage := findDamagedInode(directory); damage != nil {
+		logger.Warn("a file is unreadable: this process continues without it", "error", errors.Join(damage, file.replaceDirectory()))
 	}
 	file.historyID = cmp.Or(history.ID, vote.HistoryID)
 	file.allocated = file.allocated && vote.HistoryID == file.historyID
@@ -181,6 +183,17 @@ func (f *voteFile) createMarker() {
 	}
 }
 
+// findDamagedInode returns the error of the first file in directory that has one.
+func findDamagedInode(directory string) error {
+	files, _ := os.ReadDir(directory) // Reading the vote has reported any error.
+	for _, file := range files {
+		if _, err := file.Info(); statefile.IsDamage(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // replaceDirectory exchanges the directory for a copy without the damaged files, because
 // a damaged inode can be neither replaced nor removed.
 func (f *voteFile) replaceDirectory() error {
@@ -189,7 +202,7 @@ func (f *voteFile) replaceDirectory() error {
 	if err != nil {
 		return err
 	}
-	if err = linkFiles(directory, copyPath); err == nil {
+	if err = linkFiles(directory, copyPath); err == nil && f.damage != nil {
 		err = os.RemoveAll(filepath.Join(copyPath, voteFileName))
 	}
 	if err == nil {
