@@ -86,35 +86,47 @@ func TestBootWithTwoForkedCardDisksControl(t *testing.T) {
 	runBootWithForkedDisksOfSameEpoch(t, "card-6")
 }
 
-// runBootWithOneForkedCardDisk returns to an older image, commits revision 3, stops the router, and boots with one
-// abandoned card disk that has revision 2 in the next epoch. About one stop in ten leaves a claim of that epoch
-// on the other disks, so the steps are repeated.
+// runBootWithOneForkedCardDisk returns to an older image, commits revision 3, stops the router in the middle of an
+// election, and boots with one abandoned card disk that has revision 2 in the claimed epoch. An ordinary stop
+// sometimes leaves such a claim on the disks. Here four briefly read-only disks keep the election from finishing.
 func runBootWithOneForkedCardDisk(t *testing.T, isWiped bool) {
 	r := newRouter(t)
-	startEightCardRouter(r, 0)
+	s := startEightCardRouter(r, 0)
 	imagePath, diskPathByEpoch := r.copyDisk("."), map[int]string{}
 	for range 4 {
 		r.waitUntilReady()
 		r.runCommand("switchover", "--wait")
 		diskPathByEpoch[r.getRedundancy().Epoch.Counter] = r.copyDisk("card-7")
 	}
-	for attemptIndex := range 40 {
+	for range 10 { // The slot of the next epoch must be that of the abandoned disk: 1 for an even counter.
 		r.stopSupervisor(syscall.SIGTERM)
 		r.runShell(imagePath, `rm -r *; cp -a "$BACKUP"/. .`)
 		r.startSupervisor()
-		r.commitOriginatedPrefix(thirdPrefix)
-		diskPath := diskPathByEpoch[r.getRedundancy().Epoch.Counter+1]
-		r.stopSupervisor(syscall.SIGTERM)
-		if isWiped {
-			diskPath = ""
-		}
-		r.runShell(diskPath, `rm -r card-7; if [ -n "$BACKUP" ]; then cp -a "$BACKUP" card-7; fi`)
-		r.startSupervisor()
-		r.waitUntilReady()
-		if revision := r.getRedundancy().ConfigRevision; revision != 3 {
-			t.Fatalf("attempt %d: the router runs revision %d, expected the acknowledged revision 3", attemptIndex+1, revision)
+		if r.waitUntilReady(); (r.getRedundancy().Epoch.Counter+r.getRedundancy().Slot)%2 == 1 {
+			break
 		}
 	}
+	r.commitOriginatedPrefix(thirdPrefix)
+	time.Sleep(500 * time.Millisecond) // Every process stores its vote.
+	diskPath, activeName := diskPathByEpoch[r.getRedundancy().Epoch.Counter+1], r.getActiveProcessorName()
+	var unmounts []func()
+	for _, name := range []string{"card-4", "card-5", "card-6", "card-7"} {
+		unmounts = append(unmounts, makeReadOnly(t, r.getStatePath(name)))
+	}
+	r.setHeld(true, activeName)
+	r.killProcesses(activeName)
+	time.Sleep(500 * time.Millisecond)
+	r.stopSupervisor(syscall.SIGTERM)
+	r.setHeld(false, activeName)
+	for _, unmount := range unmounts {
+		unmount()
+	}
+	if isWiped {
+		diskPath = ""
+	}
+	r.runShell(diskPath, `rm -r card-7; if [ -n "$BACKUP" ]; then cp -a "$BACKUP" card-7; fi`)
+	r.startSupervisor()
+	assertRunningConfig(r, s, thirdPrefix)
 }
 
 func TestBootWithOneForkedCardDisk(t *testing.T)        { runBootWithOneForkedCardDisk(t, false) }
