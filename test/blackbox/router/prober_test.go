@@ -18,13 +18,16 @@ type flowStatistics struct {
 	receivedCounts  map[string]int
 	lastReceiveTime time.Time
 	maxGap          time.Duration
+	// generation is the last byte of the source address. It excludes the probes that were in flight at a reset.
+	generation byte
 }
 
 // prober sends GRE-in-UDP packets into one port, and receives them on every port.
 type prober struct {
-	mutex     sync.Mutex
-	flows     map[netip.Addr]*flowStatistics
-	isStopped atomic.Bool
+	mutex      sync.Mutex
+	flows      map[netip.Addr]*flowStatistics
+	generation byte
+	isStopped  atomic.Bool
 }
 
 // startProber sends one probe for each flow to the port of ingress every interval.
@@ -47,6 +50,9 @@ func (r *router) startProber(ingress *speaker, interval time.Duration, prefixes 
 				if destination.Is6() {
 					source = ingress.link.peerIPv6
 				}
+				address := source.AsSlice()
+				address[len(address)-1] = flow.generation
+				source, _ = netip.AddrFromSlice(address)
 				sender.WriteToUDPAddrPort(encodeProbe(source, destination), netip.AddrPortFrom(ingress.link.routerHost, packetPort))
 				flow.sentCount++
 			}
@@ -61,9 +67,9 @@ func (p *prober) receiveProbes(socket *net.UDPConn, portName string) {
 		if _, err := socket.Read(buffer); err != nil {
 			return
 		}
-		_, destination := parseProbe(buffer)
+		source, destination := parseProbe(buffer)
 		p.mutex.Lock()
-		if flow := p.flows[destination]; flow != nil {
+		if flow := p.flows[destination]; flow != nil && source.As16()[15] == flow.generation {
 			if flow.receivedCount > 0 {
 				flow.maxGap = max(flow.maxGap, time.Since(flow.lastReceiveTime))
 			}
@@ -79,8 +85,9 @@ func (p *prober) receiveProbes(socket *net.UDPConn, portName string) {
 func (p *prober) resetFlows(prefixes ...netip.Prefix) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.generation++
 	for _, prefix := range prefixes {
-		p.flows[prefix.Addr().Next()] = &flowStatistics{receivedCounts: map[string]int{}}
+		p.flows[prefix.Addr().Next()] = &flowStatistics{receivedCounts: map[string]int{}, generation: p.generation}
 	}
 }
 
