@@ -16,5 +16,10 @@
 
 **The simulation under stalls.** With the test process stopped for 0.7 to 3.3 s every 3 s, 860 schedules had no false violation.
 
+**The starved scenarios**, one run each on 4 CPUs. `starved-past-grace-period` passed with graceful restart, and `starved-takeover` with nonstop
+routing. With graceful restart the latter failed: 8 FIB entries were wrong at the deadline, which its earlier bound also refuses, and neighbors
+got 2,399 UPDATEs for unchanged prefixes. All grace periods had expired, so these were probably routes that returned late. The bound was kept.
+`takeover-wave` was not run.
+
 **What remains.** `external` with a whole router still excuses all its sessions, which `nonstop-fatal-update` needs for the deaths
 that the lab does not cause. `stable_lost_probe_count` cannot see a prefix that has changed at any earlier time of the run.
