@@ -203,10 +203,12 @@ func (s *State) replayEndedInput(ctx context.Context, successor Successor, descr
 		defer relay.Close()
 		defer context.AfterFunc(ctx, func() { _ = relay.Close() })()
 		importer, state := s.Tables.GuardImport(description.Neighbor, stream), relay.Status.Inspection.State
-		if _, result.isComplete, err = drainInput(relay, &description.Input, replacedImport{stream, importer.Import}); result.isComplete {
+		result.wasOpen = state == cardlink.ConnectionOpen || state == cardlink.ConnectionReset
+		_, result.isComplete, err = drainInput(relay, &description.Input, replacedImport{stream, importer.Import})
+		// After a connection that had ended, the fatal UPDATE may have come on the next one.
+		if result.isComplete && result.wasOpen {
 			importer.ClearEarlierDeaths()
 		}
-		result.wasOpen = state == cardlink.ConnectionOpen || state == cardlink.ConnectionReset
 	}
 	if err != nil {
 		successor.Logger.Warn("cannot read the input that the standby lacks", "neighbor", description.Neighbor, "reason", err)
