@@ -70,6 +70,10 @@ func (m *machine) acceptConnection(id connectionID) {
 
 func (m *machine) finishDial(id connectionID) {
 	m.retry.isDialing = false
+	if m.now.Before(m.retry.idleUntil) { // The idle time began during the dial.
+		m.emit(closeConnection{id, bgp.NewNotification(bgp.ConnectionRejected), "session is idle after an error"})
+		return
+	}
 	if m.selected != nil {
 		m.emit(closeConnection{id: id, reason: "another connection is already selected"})
 		return
