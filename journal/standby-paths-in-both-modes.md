@@ -16,6 +16,8 @@ expired prefixes that had a replacement, and held withdrawals for unrelated tran
 **Rejected without building.** Replicating only while a neighbor restarts leaves the held withdrawals. Paths on the cards would cost their memory eight times,
 and would survive the loss of both processors, which this design does not.
 
+**Mistake.** At first any complete replay cleared the suspicion of a fatal UPDATE, even that of an earlier connection than the one that had carried it. It was found by reading.
+
 **What stays.** A successor falls back to the best paths that the FIB confirms if the card's log lacks the input, if the neighbor has changed a path on a
 connection that the standby does not know, or if the copy lacks the marks for a later sweep. Without tables it uses recovery mode. The failpoint `discard-standby-tables` keeps the scenarios
 of that mode on it, and the black-box tests kill both processors.

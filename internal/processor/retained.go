@@ -36,6 +36,7 @@ func (a *active) adoptRetainedPaths(current *layout, inherited inheritance) {
 		retentions := map[*rib.Neighbor]rib.Retention{}
 		for address, retained := range inherited.retained {
 			retention, isUsable := retained.PrepareAdoption(inherited.snapshot.Directory.Neighbors[current.sources[address]], family)
+			retention.FollowsCommit = !current.config.selectsLike(inherited.snapshot.Directory.SelectedRevision)
 			if isUsable && retained.Routes == a.tables.routes[address] && current.config.keepsConnection(inherited.config, address) &&
 				inherited.getRestartingEntry(current, current.config.FindNeighbor(address)).Families[family].Up &&
 				retained.Routes.CheckMaximumPrefixes(current.config.FindNeighbor(address).MaximumPrefixes) == nil {

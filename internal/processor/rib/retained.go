@@ -19,6 +19,9 @@ type Retention struct {
 	// MayLackChanges is set unless that input is known to have changed no path. Only the
 	// installed best paths are then kept, because the mirror has no fingerprint of any other.
 	MayLackChanges bool
+	// FollowsCommit is set if earlier rules may have chosen the mirror's entries. A difference
+	// from them then shows no missed change.
+	FollowsCommit bool
 }
 
 // GetChangeCount returns the RouteChanges of GetCounters.
@@ -50,7 +53,7 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 		t.updateMirror()
 		for neighbor, retention := range retentions {
 			if retention.MayLackInput {
-				check.correctPaths(neighbor.received[family], retention.HasStaleMarks)
+				check.correctPaths(neighbor.received[family], retention)
 			}
 			if retention.MayLackChanges {
 				neighbor.received[family].deleteUnconfirmedPaths()
@@ -130,8 +133,8 @@ type mirrorCheck struct {
 	record         []byte
 }
 
-// correctPaths deletes the outdated paths of in. With hasStaleMarks, the mirror's marks override its own.
-func (c *mirrorCheck) correctPaths(in *adjRIBIn, hasStaleMarks bool) {
+// correctPaths deletes the outdated paths of in. With HasStaleMarks, the mirror's marks override its own.
+func (c *mirrorCheck) correctPaths(in *adjRIBIn, retention Retention) {
 	m, source, port := c.table.mirror, in.neighbor.source, in.getPort()
 	// A recent change may concern a path that is not the standby's best.
 	var suspects bitset.Set
@@ -139,7 +142,7 @@ func (c *mirrorCheck) correctPaths(in *adjRIBIn, hasStaleMarks bool) {
 	suspects.AddSet(&m.journaled)
 	var outdatedIDs []uint32
 	for id := range suspects.All() {
-		if c.isOutdated(id, source, port) {
+		if (retention.MayLackChanges || !retention.FollowsCommit) && c.isOutdated(id, source, port) {
 			outdatedIDs = append(outdatedIDs, id)
 		}
 	}
@@ -147,7 +150,7 @@ func (c *mirrorCheck) correctPaths(in *adjRIBIn, hasStaleMarks bool) {
 		in.deletePaths(outdatedIDs)
 		for id := range m.differing.All() {
 			switch installed := m.entries.At(id).entry; {
-			case !hasStaleMarks || installed.Source != source:
+			case !retention.HasStaleMarks || installed.Source != source:
 			case installed.Stale:
 				in.spared.Remove(id)
 			default:

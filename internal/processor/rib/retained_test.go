@@ -82,6 +82,17 @@ func TestAdoptedPathWithOutdatedAttributesIsAwaited(t *testing.T) {
 	})
 }
 
+func TestAdoptedPathIsNotComparedWithTheEntryOfEarlierRules(t *testing.T) {
+	prefixes := makePrefixes(0, 2)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		// The standby's attributes differ from the installed ones, as under another import policy.
+		s.sessions[0].announce(t, testPath{port: route.FirstPort, asPath: []uint32{1}, communities: []uint32{7}}, prefixes[0])
+		retention := Retention{IsRestarting: true, MayLackInput: true, FollowsCommit: true}
+		assertEqual(t, "isIncomplete", r.promoteWithRetention(s, retention), false)
+		assertEqual(t, "stale count", r.neighbors[0].GetCounters().Families[route.IPv4].Stale, len(prefixes))
+	})
+}
+
 func TestCopyReplacesPathsAndCarriesStaleMarks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		active, standby := newImportRouter(makeNeighborConfigs(2)...), newImportRouter(makeNeighborConfigs(2)...)
