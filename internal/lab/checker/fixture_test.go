@@ -196,6 +196,11 @@ func (f *fixture) getResult() *Result {
 	if err != nil {
 		f.t.Fatal(err)
 	}
+	for name := range result.Measurements {
+		if !slices.Contains(MeasurementNames, name) {
+			f.t.Errorf("MeasurementNames lacks %s", name)
+		}
+	}
 	return result
 }
 

@@ -70,6 +70,21 @@ const (
 	RejectedMessageCount = "rejected_message_count"
 )
 
+// MeasurementNames lists the constants above, and the measurements of package record.
+var MeasurementNames = []string{
+	MaxProbeGap, LostProbeCount, JudgedProbeCount, CrossingFlowCount, TotalJudgedProbeCount, TotalLostProbeCount, LoopCount,
+	RetainedSessionCount, ContinuedSessionCount, ReconnectedSessionCount, SessionDropCount, WithdrawnRouteCount, ComparedEntryCount,
+	ExcludedEntryCount, RecoveredChangeCount, FIBMismatchCount, FinalFIBMismatchCount, ComparedPathCount, WrongPathCount,
+	EpochChangeCount, AcknowledgedCommitCount, RefusedCommitCount, UnknownCommitCount, ExpiryCount, OverdueRouteCount, RefusalCount,
+	BFDDownCount, LabBFDDownCount, ComparedRouteCount, WrongRouteCount, SpuriousUpdateCount, DuplicateUpdateCount, StableRouteEventCount,
+	StableProbeFailureCount, StableLostProbeCount, UnexplainedResetCount, UnattributedViolationCount, MaxLinkResetCount, QuietTime,
+	RecoveryTime, ConvergenceTime, ExpiryWithdrawalTime, LinkCutDetectionTime, RerouteTime, MaxProberStall, MaxMachineStall, MaxLinkStall,
+	RejectedMessageCount, record.DroppedRouteEventCount,
+}
+
+// VerdictNames lists the names that a Verdict can have.
+var VerdictNames = []string{"P1", "P2", "P3", "P4", "P5", "BFD", "Forwarding", "Advertisements", "Record"}
+
 const maxEvidenceCount = 8
 
 // verdictCounter accumulates one verdict. It is safe for concurrent use.

@@ -113,3 +113,9 @@ func CheckRecord(saved *record.Record, reportPath string) (*checker.Result, erro
 	}
 	return result, report.Write(reportPath, saved, result)
 }
+
+// MeasurementNames lists the measurements that a lab adds to its record.
+var MeasurementNames = []string{
+	"cold_start_seconds", "checkpoint_lag", "pss_bytes", "peak_pss_bytes", "cpu_seconds",
+	"neighbor_update_count", "neighbor_withdrawal_count", "neighbor_duplicate_count", "neighbor_byte_count",
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"nsfr/internal/lab/checker"
+	"nsfr/internal/lab/runner"
 )
 
 // Expectation is what a scenario requires of the checker's result. No verdict
@@ -31,6 +32,17 @@ type Range struct {
 }
 
 func (e Expectation) validate() error {
+	for _, name := range slices.Concat(e.Held, e.Violated, e.Tolerated) {
+		if !containsName(checker.VerdictNames, name) {
+			return fmt.Errorf("verdict %q is not one of %s", name, strings.Join(checker.VerdictNames, ", "))
+		}
+	}
+	measurementNames := slices.Sorted(slices.Values(slices.Concat(checker.MeasurementNames, runner.MeasurementNames)))
+	for _, name := range slices.Sorted(maps.Keys(e.Measurements)) {
+		if !slices.Contains(measurementNames, name) {
+			return fmt.Errorf("measurement %q is not one of %s", name, strings.Join(measurementNames, ", "))
+		}
+	}
 	for _, name := range e.Held {
 		if containsName(slices.Concat(e.Violated, e.Tolerated), name) {
 			return fmt.Errorf("%s is in held, and also in violated or tolerated", name)

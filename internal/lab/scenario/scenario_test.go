@@ -61,6 +61,20 @@ func TestLoadNamesTheLineAndCauseOfABadStep(t *testing.T) {
 	}
 }
 
+func TestLoadRefusesAnUnknownNameUnderExpect(t *testing.T) {
+	for expectation, expected := range map[string]string{
+		"{held: [P6]}":                            `verdict "P6" is not one of P1`,
+		"{violated: [BDF]}":                       `verdict "BDF" is not one of P1`,
+		"{tolerated: [P0]}":                       `verdict "P0" is not one of P1`,
+		"{measurements: {lost_probes: {max: 0}}}": `measurement "lost_probes" is not one of`,
+		"{held: [p1], measurements: {reroute_ms: {max: 1}, pss_bytes: {max: 1}}}": "<nil>",
+	} {
+		if _, err := loadStep(t, "{sleep: 1s}\nexpect: "+expectation); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("error for %s is %v, expected %q", expectation, err, expected)
+		}
+	}
+}
+
 func TestLoadEnablesOnlyTheProxiesThatStepsNeed(t *testing.T) {
 	loaded, err := loadStep(t, "{target: b, steps: [{fault: cut-fabric, target: $/active}, {fault: cut-link, target: a/peer}]}")
 	if err != nil {
