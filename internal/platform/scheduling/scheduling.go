@@ -46,15 +46,28 @@ var initialNice, _ = readNice(callingThread)
 // children, so that ordinary processes cannot starve them (journal/recovery-priority.md).
 // It does nothing if the nice value is not 0, or either variable is set.
 func RaiseRouterPriority() error {
-	if initialNice != 0 || IsMachineShared() || os.Getenv(KeepPriorityVariable) != "" {
+	if initialNice != 0 || ranksBelowOtherProcesses() {
 		return nil
 	}
 	return setProcessPriority(routerNice)
 }
 
-// GetRankedNice returns the nice value for rank in this process's router. That is rank
-// itself, unless the process has inherited a raised priority.
-func GetRankedNice(rank int) int { return min(initialNice, 0) + rank }
+func ranksBelowOtherProcesses() bool {
+	return IsMachineShared() || os.Getenv(KeepPriorityVariable) != ""
+}
+
+// GetRankedNice returns the nice value for rank, 10 or more, in this process's router. A
+// router that has not inherited routerNice narrows the distance to its fast paths, to as
+// little as 1, because ordinary processes would otherwise starve it.
+func GetRankedNice(rank int) int {
+	const maxRankReduction = 9
+	if ranksBelowOtherProcesses() {
+		return getUnreducedNice(rank)
+	}
+	return max(min(initialNice, routerNice), initialNice-maxRankReduction) + rank
+}
+
+func getUnreducedNice(rank int) int { return min(initialNice, 0) + rank }
 
 // ShortTimeSlice lets a thread that a packet or timer wakes preempt bulk work
 // (journal/card-scheduling.md).
@@ -70,7 +83,7 @@ func LowerProcessPriority(nice int, exemptThreadIDs ...int) error {
 // SetProcessRank gives every current and future thread but exemptThreadIDs the nice value
 // for rank, or the inherited one if that is higher. Raising a priority needs a privilege.
 func SetProcessRank(rank int, exemptThreadIDs ...int) error {
-	return setProcessPriority(max(GetRankedNice(rank), initialNice), exemptThreadIDs...)
+	return setProcessPriority(max(getUnreducedNice(rank), initialNice), exemptThreadIDs...)
 }
 
 func setProcessPriority(nice int, exemptThreadIDs ...int) error {

@@ -92,3 +92,23 @@ func TestRunWithAffinityRestrictsOnlyTheChild(t *testing.T) {
 		t.Errorf("own affinity is %v, expected %v", current, original)
 	}
 }
+
+func TestRouterWithoutPrivilegeStaysNearItsInheritedPriority(t *testing.T) {
+	defer func(inherited int) { initialNice = inherited }(initialNice)
+	for _, test := range []struct {
+		initialNice int
+		variable    string
+		expected    [2]int
+	}{
+		{0, "", [2]int{1, 2}}, {5, "", [2]int{6, 7}}, {-5, "", [2]int{-1, 0}}, {routerNice, "", [2]int{-1, 0}}, {-20, "", [2]int{-10, -9}},
+		{0, SharedMachineVariable, [2]int{10, 11}}, {0, KeepPriorityVariable, [2]int{10, 11}},
+	} {
+		for _, name := range []string{SharedMachineVariable, KeepPriorityVariable} {
+			t.Setenv(name, map[string]string{test.variable: "1"}[name])
+		}
+		initialNice = test.initialNice
+		if actual := [2]int{GetRankedNice(10), GetRankedNice(11)}; actual != test.expected {
+			t.Errorf("%+v: ranks 10 and 11 have the nice values %v", test, actual)
+		}
+	}
+}

@@ -4,6 +4,7 @@ package record
 
 import (
 	"os/exec"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -61,4 +62,32 @@ func runStarvedCard(t *testing.T, isStarved bool) {
 	stop()
 	r.requireConvergence("the starvation")
 	r.assertHitless()
+}
+
+// Without a privilege to raise its priority, a router still recovers within the grace period beside busy processes.
+func TestBusyHostWithoutPrivilege(t *testing.T)        { runBusyHostWithoutPrivilege(t, 12) }
+func TestBusyHostWithoutPrivilegeControl(t *testing.T) { runBusyHostWithoutPrivilege(t, 0) }
+
+func runBusyHostWithoutPrivilege(t *testing.T, loopCount int) {
+	if !runInNamespace(t) {
+		return
+	}
+	const gracePeriod, prefixCount = 12 * time.Second, 600000
+	r := newRouter(t, false, gracePeriod, prefixCount)
+	r.commandPrefix = []string{"taskset", "-c", strconv.Itoa(getLastCPU()), "setpriv", "--bounding-set", "-sys_nice"}
+	r.minRequestTimeout = 20 * time.Second
+	r.addSpeaker(speakerOptions{card: 0}).addStableRoutes(0, prefixCount, 1)
+	r.addSpeaker(speakerOptions{card: 1})
+	r.startConverged()
+	var stops []func()
+	for range loopCount {
+		stops = append(stops, r.startBusyLoop(0, 2*gracePeriod))
+	}
+	r.killActive()
+	time.Sleep(gracePeriod + time.Second)
+	for _, stop := range stops {
+		stop()
+	}
+	r.requireConvergence("the takeover")
+	r.assertNoRouteEvents(r.speakers...)
 }
