@@ -318,7 +318,7 @@ func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 	passing, urgent := in.filterChanges(ids, cells, previous, scratch[len(ids):])
 	in.table.markEachDirty(passing, previous)
 	if len(urgent) > 0 {
-		in.table.urgent.add(urgent)
+		in.table.urgent.add(in.neighbor.source, urgent)
 	}
 }
 
@@ -344,7 +344,6 @@ func (in *adjRIBIn) countChanges(cells, previous []uint32) {
 // previous to cells can affect selection, and those of them for the urgentQueue.
 func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passing, urgent []uint32) {
 	cells, previous, passing, urgent = cells[:len(ids)], previous[:len(ids)], buffer[:len(ids)], in.urgentIDs[:0]
-	isPassLong := in.table.urgent.isOpen.Load()
 	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.preferences, 0
 	_, tieBreak := in.view.getTieBreakBounds()
 	if in.table.rib.topology.Load().sharesAS[source] || in.classes.flags.has(classHasForeignAS) {
@@ -358,7 +357,7 @@ func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passin
 		if passesFilter(filter, source, preference) && (cell != oldCell || cell == 0) && !in.table.losesTie(id, filter, preference, tieBreak) {
 			passing[count] = id
 			count++
-			if isPassLong && isUrgentChange(filter, oldCell, cell) {
+			if isUrgentChange(filter, oldCell, cell, len(ids)) {
 				urgent = append(urgent, id)
 			}
 		}

@@ -2,6 +2,7 @@ package rib
 
 import (
 	"testing"
+	"time"
 
 	"nsfr/internal/config"
 	"nsfr/internal/testutil"
@@ -28,4 +29,22 @@ func TestExpensiveExportPolicyEndsBatchEarly(t *testing.T) {
 	session := startSession(r.streams[1], newReceiver(r.streams[1].parameters))
 	defer session.close()
 	testutil.WaitUntil(t, "a second batch has begun", func() bool { return r.exporter.batchCount.Load() > 1 })
+}
+
+func TestWorkDeadlineCountsOnlyCPUTime(t *testing.T) {
+	deadline := workDeadline{timeout: 20 * time.Millisecond}
+	defer deadline.stop()
+	for step := range 4 * stepsPerReading {
+		if step%stepsPerReading == 0 {
+			time.Sleep(deadline.timeout)
+		}
+		if deadline.hasPassed() {
+			t.Fatalf("the deadline has passed at step %d, without any work", step)
+		}
+	}
+	for start := getThreadCPUTime(); !deadline.hasPassed(); {
+		if used := getThreadCPUTime() - start; used > time.Minute {
+			t.Fatalf("the deadline has not passed after %v of CPU time, expected %v", used, deadline.timeout)
+		}
+	}
 }

@@ -1,6 +1,8 @@
 package rib
 
 import (
+	"slices"
+
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/paged"
 )
@@ -41,12 +43,16 @@ type dirtySet struct {
 	// laterSince is since for the other prefixes.
 	round      bitset.Set
 	laterSince exportPosition
+	// background holds the prefixes whose last change came from a round of a long selection
+	// pass. The others get every second batch, and hasOvertaken tells whether they had the last.
+	background   bitset.Set
+	hasOvertaken bool
 }
 
 // extend must precede the addition of prefixes that became dirty after since.
 func (d *dirtySet) extend(since exportPosition) *bitset.Set {
 	if d.Len() == 0 {
-		d.since, d.laterSince, d.round = since, since, bitset.Set{}
+		d.since, d.laterSince, d.round, d.background = since, since, bitset.Set{}, bitset.Set{}
 	}
 	d.since, d.laterSince = d.since.getEarlier(since), d.laterSince.getEarlier(since)
 	return &d.Set
@@ -77,6 +83,9 @@ func (d *dirtySet) limitPosition(position exportPosition) exportPosition {
 // appendNextBatch appends the prefixes to send next, in ascending order, and
 // leaves their removal to the caller. now is the table's position.
 func (d *dirtySet) appendNextBatch(ids []uint32, attributeIDs *paged.Array[uint32], now exportPosition, batchSize int) []uint32 {
+	if overtaking := d.takeOvertakingTurn(batchSize); overtaking != nil {
+		return slices.AppendSeq(ids, overtaking.All())
+	}
 	candidates := &d.Set
 	if d.round.RetainSet(&d.Set); d.round.Len() == 0 {
 		if d.since = d.laterSince; d.Len() > batchSize {
@@ -103,4 +112,34 @@ func (d *dirtySet) appendNextBatch(ids []uint32, attributeIDs *paged.Array[uint3
 		ids = append(ids, id)
 	}
 	return ids
+}
+
+// classifyRoutes updates background after routes have been published.
+func (d *dirtySet) classifyRoutes(routes []publishedRoute, isBackground bool) {
+	if !isBackground && d.background.Len() == 0 {
+		return
+	}
+	for index := range routes {
+		if id := routes[index].id; !isBackground {
+			d.background.Remove(id)
+		} else if d.Has(id) && !routes[index].flags.has(routeIsUnchanged) {
+			d.background.Add(id)
+		}
+	}
+}
+
+// takeOvertakingTurn returns the prefixes outside background if they are the next batch, and otherwise nil.
+func (d *dirtySet) takeOvertakingTurn(batchSize int) *bitset.Set {
+	if d.hasOvertaken || d.Len() <= batchSize || d.background.Len() == 0 {
+		d.hasOvertaken = false
+		return nil
+	}
+	var overtaking bitset.Set
+	overtaking.AddSet(&d.Set)
+	if overtaking.RemoveSet(&d.background); overtaking.Len() == 0 || overtaking.Len() > batchSize {
+		return nil
+	}
+	d.hasOvertaken = true
+	d.round.RemoveSet(&overtaking)
+	return &overtaking
 }

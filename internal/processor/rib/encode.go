@@ -91,6 +91,7 @@ func (e *encoder) encodeBatch(t *table) {
 	e.findRuns(t)
 	e.scratch = sortByKey(e.order, e.scratch)
 	e.deadline = workDeadline{timeout: maxEncodeTime}
+	defer e.deadline.stop()
 	getAttributeID := func(index int) uint32 { return uint32(e.order[min(index, len(e.order)-1)] >> 32) }
 	for index, element := range e.order {
 		// Later records load while this one is encoded.

@@ -47,6 +47,8 @@ type publication struct {
 	table    *table
 	routes   []publishedRoute
 	barrier  func()
+	// isBackground is set for the routes of a round of a long pass.
+	isBackground bool
 }
 
 type publishedRoute struct {
@@ -130,7 +132,7 @@ func (p *publisher) program(t *table, changes []route.Change, routes []published
 	p.sharesSequence = p.sharesSequence || len(routes) > 0 && !p.tracksSequences.Load()
 	// Watermarks also pass the changes that neighbors do not see.
 	if len(routes) > 0 || len(changes) > 0 && t.rib.topology.Load().settings.NonstopRouting {
-		p.enqueue(publication{sequence: p.lastSequence, table: t, routes: routes})
+		p.enqueue(publication{sequence: p.lastSequence, table: t, routes: routes, isBackground: t.urgent.isInRound()})
 	}
 }
 
@@ -238,9 +240,26 @@ func (p *publisher) publishRoutes(queue []publication) {
 			}
 		}
 		table.publish(slices.Concat(parts...), queue[0].sequence, queue[len(queue)-1].sequence)
+		table.classifyPendingRoutes(queue)
 	}
 	if slices.ContainsFunc(queue, func(item publication) bool { return item.table != nil }) {
 		p.wakeStreams()
+	}
+}
+
+// classifyPendingRoutes lets the changes that have overtaken a long pass overtake its export too.
+func (t *table) classifyPendingRoutes(queue []publication) {
+	t.export.mutex.Lock()
+	defer t.export.mutex.Unlock()
+	for _, item := range queue {
+		if item.table != t {
+			continue
+		}
+		for _, group := range t.export.groups {
+			for priority := range priorityCount {
+				group.pending[priority].classifyRoutes(item.routes, item.isBackground)
+			}
+		}
 	}
 }
 

@@ -213,10 +213,12 @@ func (s *selector) mustInterrupt() bool {
 
 func (t *table) selectPending() {
 	selector := &t.rib.selector
+	t.pruneUrgent()
+	defer t.pruneUrgent()
 	selector.ids = t.takeDirty(selector.ids[:0])
 	if len(selector.ids) > t.getRoundSize() || t.needsSelectAll {
-		t.urgent.setOpen(true)
-		defer t.urgent.setOpen(false)
+		t.urgent.open()
+		defer t.urgent.isOpen.Store(false)
 	}
 	others, unevaluated := t.splitByEvaluation(selector.ids)
 	for _, ids := range t.splitByPriority(others) {

@@ -123,6 +123,7 @@ func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
 		comparison := list[listIndex]
 		comparer := newRouteComparer(t, comparison.sentRules, comparison.rules)
 		deadline := workDeadline{timeout: maxComparisonTime - time.Since(start)}
+		defer deadline.stop()
 		for index := range comparison.unchanged.All() {
 			if published := &routes[index]; published.configVersion == 0 && deadline.hasPassed() || !comparer.isUnchanged(published.id, published.previousID, published.attributeID) {
 				comparison.unchanged.Remove(index)

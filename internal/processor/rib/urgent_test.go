@@ -1,6 +1,8 @@
 package rib
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,8 +65,107 @@ func (s *simulation) importDuringFlushes(tableSize int, paused <-chan int, resum
 			for _, s.firstPrefixIndex = range []int{s.random.IntN(tableSize), tableSize - s.random.IntN(selectionBatchSize), tableSize} {
 				s.importConcurrently()
 			}
-			peakLength = max(peakLength, len(queue.ids))
+			peakLength = max(peakLength, len(slices.Concat(queue.ids...)))
 		}
 		resume <- struct{}{}
 	}
+}
+
+// The withdrawal comes from a neighbor with no other change. Its prefix has a backup path and the highest ID.
+func TestChangeDoesNotWaitForTheWorkOfOtherNeighbors(t *testing.T) {
+	const tableSize = 4 * flushSize
+	for name, test := range map[string]struct {
+		marker          route.Prefix
+		precedesThePass bool
+	}{
+		"during the pass": {marker: makePrefixes(0, tableSize+1)[tableSize]},
+		"before the pass": {marker: makePrefixes(0, tableSize+1)[tableSize], precedesThePass: true},
+		"other family":    {marker: route.MustParsePrefix("2a00:1::/32")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				prefixes := makePrefixes(0, tableSize)
+				var onProgram func(changes []route.Change)
+				r := New(Options{Settings: testSettings, FIB: callbackFIB{onProgram: func(changes []route.Change) { onProgram(changes) }}})
+				defer r.Close()
+				r.runBetweenBatches(func() { r.coreCount, onProgram = 1, func([]route.Change) {} })
+				r.SetPorts(makePorts(3))
+				var sessions [3]*testSession
+				for index := range sessions {
+					sessions[index] = openSession(r.AddNeighbor(makeNeighborConfig(index)), SessionParameters{Families: bothFamilies, FourByteAS: true})
+					defer sessions[index].close()
+					sessions[index].receiver.setBlocked(true)
+				}
+				busy, quiet, backup := sessions[0], sessions[1], sessions[2]
+				busy.announce(t, makePath(0, 1), prefixes...)
+				quiet.announce(t, makePath(1, 1), test.marker)
+				backup.announce(t, makePath(2, 3), test.marker)
+				waitUntilIdle()
+
+				programmedCount, countAtMarker := 0, -1
+				importDuringPass := sync.OnceFunc(func() {
+					for chunk := range slices.Chunk(prefixes[:2*flushSize], importBatchSize) { // Bulk input would wait for the pass.
+						busy.withdraw(t, chunk...)
+					}
+					if !test.precedesThePass {
+						quiet.withdraw(t, test.marker)
+					}
+				})
+				r.runBetweenBatches(func() {
+					onProgram = func(changes []route.Change) {
+						importDuringPass()
+						if slices.ContainsFunc(changes, func(change route.Change) bool { return change.Prefix == test.marker }) {
+							countAtMarker = programmedCount
+						}
+						programmedCount += len(changes)
+					}
+					if busy.withdraw(t, prefixes[:tableSize-flushSize/2]...); test.precedesThePass {
+						quiet.withdraw(t, test.marker)
+					}
+				})
+				waitUntilIdle()
+				if countAtMarker < 0 || countAtMarker > 2*flushSize {
+					t.Errorf("%d changes preceded the marker, expected 0 to %d", countAtMarker, 2*flushSize)
+				}
+			})
+		})
+	}
+}
+
+func TestChangeOvertakesTheExportOfALongPass(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const tableSize = 2 * flushSize
+		prefixes := makePrefixes(0, tableSize+1)
+		r.sessions[1].close()
+		r.sessions[0].close()
+		r.openBlocked(0)
+		r.openBlocked(1)
+		r.runBetweenBatches(func() { r.coreCount = 1 })
+		r.sessions[0].announce(t, makePath(0, 1), prefixes[:tableSize]...)
+		for index, chunk := range slices.Collect(slices.Chunk(prefixes, 16)) { // A batch never splits the prefixes of one path.
+			path := makePath(1, 3)
+			path.communities = []uint32{uint32(index + 1)}
+			r.sessions[1].announce(t, path, chunk...)
+		}
+		waitUntilIdle()
+		r.exporter.limits.batchSize, r.exporter.limits.smallBatchSize = 1024, 128
+		reader := r.sessions[2].receiver
+		reader.setBlocked(true)
+		r.announce(0, makePrefixes(tableSize+1, 1)...) // The reader takes no batch before the pass has ended.
+		waitUntilIdle()
+		initialCount := reader.announcementCount + 1
+		r.runBetweenBatches(func() { r.sessions[0].withdraw(t, prefixes[:tableSize]...) })
+		waitUntilIdle()
+		reader.releaseWaiters()
+		waitUntilIdle()
+		r.sessions[1].withdraw(t, prefixes[tableSize])
+		waitUntilIdle()
+		reader.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "withdrawal count", reader.withdrawalCount, 1)
+		assertEqual(t, "replacement count", reader.announcementCount-initialCount, tableSize)
+		if count := reader.countAtWithdrawal - initialCount; count > tableSize/3 {
+			t.Errorf("%d replacements preceded the withdrawal, expected at most %d", count, tableSize/3)
+		}
+	})
 }
