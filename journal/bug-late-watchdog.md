@@ -12,4 +12,4 @@
 
 **Cost.** One read of two runtime metrics each second. Not measured. A process that is never idle is still judged by its CPU time.
 
-**Tests.** `watchdog.TestWaitsOfAnIdleProcessDoNotPostponeAStall`. The scenario passed its one run on 2 CPUs.
+**Tests.** `watchdog.TestWaitsOfAnIdleProcessDoNotPostponeAStall`. The scenario passed both of its runs on 2 CPUs. In the second, which shared them with builds and a busy loop, the processor resigned after 144 s, of the 150 s that the scenario allows.

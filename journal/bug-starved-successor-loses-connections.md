@@ -12,7 +12,7 @@
 
 A late close would start a neighbor's restart timer late, against P2. A card therefore holds such a connection until its own deadline, and then sends a Cease. On a router without graceful restart, the routes wait for the successor as the connections do.
 
-**Cost.** Routing can stand still for up to 10 s where a replacement would have restarted the sessions after 1 s. A standby that needs longer still loses them. `scenarios/long/takeover-wave.yaml` was not run again.
+**Cost.** Routing can stand still for up to 10 s where a replacement would have restarted the sessions after 1 s. A standby that needs longer still loses them. `scenarios/long/takeover-wave.yaml` was not run again: the lab refused it on the 4 CPUs that we had, since it estimates 6.9 cores for the burst. A version with 10 routers on one CPU had not finished its cold start after 8 minutes.
 
 **Tests.** `TestConnectionWaitsForALiveSuccessor` and `TestConnectionEndsIfNoSuccessorContinuesIt` in `relay`, `cardlink.TestRoutesWithoutGracefulRestartWaitForALiveSuccessor`, `consensus.TestReplacementOfTheActiveProcessorWaitsForALiveStandby`, and the black-box test `TestSlowSuccessor`.
 
