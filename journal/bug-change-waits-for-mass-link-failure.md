@@ -13,7 +13,7 @@
 
 An export that falls behind a pass had no such queue at all.
 
-**Fix.** Each neighbor has a queue of its own, which always collects, and they share each turn max-min fairly. A turn serves both families. A new path counts unless it is in a large batch. In an update group's pending set, the changes that overtook the pass get every second batch. The FIB stream needed no change, since at most 256 batches are in flight. The longest delay was then 2.2 s.
+**Fix.** Each neighbor has a queue of its own, which always collects, and they share each turn max-min fairly. A turn serves both families. A new path counts unless it is in a large batch. In an update group's pending set, the changes that overtook the pass get every second batch. The FIB stream needed no change, since at most 256 batches are in flight. The longest delay was then 2.2 and 3.5 s in two runs. Two more, with only 2 or 3 shared CPUs for test and router, lost BFD sessions at the test's speakers during the cold start and gave no result.
 
 **A wall-clock limit in export.** A batch ended after 50 ms, which is meant for expensive policies. Waiting for a CPU used that time up too, and the rest of the batch was then gathered and sorted again. A profile on half a core showed that preparation near the top. The limit now counts the thread's CPU time, as does that of the search for unchanged routes. We measured no shorter recovery from it.
 
