@@ -13,7 +13,8 @@ speaker never accepts a connection. An answer keeps the routes. Silence over fou
 **Rejected.** A complete dial breaks `passive`, and GoBGP deletes its retained routes after a connection without an OPEN. Firewalls drop
 probes to other ports more often. Trusting silence without the calibration would reset each neighbor that filters incoming connections.
 
-**What remains.** A host that never answers a SYN gives no evidence, and keeps the two timeouts.
+**What remains.** A host that never answers a SYN gives no evidence, and keeps the two timeouts. A link that drops BFD but carries TCP looks like a
+neighbor that has stopped BFD, and stays in use until the restart ends. `router/TestLinkFailureInTakeover` had imitated a cut in that way, and now drops every packet.
 
 **Cost.** One SYN each time that BFD without the C bit comes Up, and five a second while such a failure is tolerated.
 
