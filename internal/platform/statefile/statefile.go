@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"nsfr/internal/platform/atomicfile"
 	"nsfr/internal/platform/failpoint"
@@ -126,7 +127,7 @@ func Overwrite(path string, offset int64, content []byte) error {
 }
 
 // Probe opens the file at path for writing, and writes nothing. With flushes it also
-// waits for the device.
+// waits for the device, and sets the file's time, because only a change blocks on a frozen file system.
 func Probe(path string, flushes bool) error {
 	if err := applyDiskFailpoints(path); err != nil {
 		return err
@@ -136,7 +137,7 @@ func Probe(path string, flushes bool) error {
 		return err
 	}
 	if flushes {
-		err = file.Sync()
+		err = errors.Join(file.Sync(), os.Chtimes(path, time.Time{}, time.Now()))
 	}
 	return errors.Join(err, file.Close())
 }

@@ -141,3 +141,16 @@ func TestUnreadableVoteFile(t *testing.T) { runCorruptVoteFile(t, "clri redundan
 func TestUnreadableVoteFileControl(t *testing.T) {
 	runCorruptVoteFile(t, "zap_block -f redundancy/vote 0")
 }
+
+// No process writes, so only the probes can notice that no vote could be stored.
+func TestIdleRouterOnHungDiskIsNotReady(t *testing.T) {
+	r := newRouter(t)
+	freezeDisk := mountFreezableDisk(t, r.getStatePath())
+	r.startRouter()
+	time.Sleep(3 * time.Second) // The writes of the start end.
+	thawDisk := freezeDisk()
+	waitUntil(t, 20*time.Second, "the end of readiness", func() bool { return r.getRedundancy().Reason != "" })
+	thawDisk()
+	r.waitUntilReady()
+	assertEqual(t, "the active slot", r.getRedundancy().Slot, 0)
+}
