@@ -16,6 +16,8 @@ contents:
   - {src: packaging/router.yaml, dst: /etc/nsfr/router.yaml, type: config|noreplace}
   - {src: packaging/needrestart.conf, dst: /etc/needrestart/conf.d/nsfr.conf, type: config|noreplace}
   - {src: dist/changelog.gz, dst: /usr/share/doc/nsfr/changelog.gz}
+  - {src: README.md, dst: /usr/share/doc/nsfr/README.md}
+  - {src: journal, dst: /usr/share/doc/nsfr/journal, type: tree}
   - {src: CHANGELOG.md, dst: /usr/share/doc/nsfr/CHANGELOG.md}
   - {src: dist/completion/nsfr.bash, dst: /usr/share/bash-completion/completions/nsfr}
   - {src: dist/completion/nsfr.zsh, dst: /usr/share/zsh/vendor-completions/_nsfr}
