@@ -64,9 +64,14 @@ func decodeBody(reader io.Reader, body any) error {
 	decoder := json.NewDecoder(reader)
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(body)
+	if err == nil {
+		if _, err = decoder.Token(); err == nil {
+			err = errors.New("data follows the JSON value")
+		}
+	}
 	_, isTooLarge := errors.AsType[*http.MaxBytesError](err)
 	switch {
-	case err == nil || errors.Is(err, io.EOF):
+	case errors.Is(err, io.EOF):
 		return nil
 	case isTooLarge:
 		return Errorf(ErrTooLarge, "the request body exceeds the limit of %d bytes", maximumBodySize)

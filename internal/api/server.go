@@ -87,11 +87,13 @@ func serveListener(ctx context.Context, listener net.Listener, options ServerOpt
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, connection.(interface{ NetConn() net.Conn }).NetConn())
 		},
-		MaxHeaderBytes:    maximumHeaderSize,
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       bodyTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+		// ServeHTTP must authenticate "OPTIONS *" too.
+		DisableGeneralOptionsHandler: true,
+		MaxHeaderBytes:               maximumHeaderSize,
+		ReadHeaderTimeout:            headerTimeout,
+		ReadTimeout:                  bodyTimeout,
+		IdleTimeout:                  idleTimeout,
+		ErrorLog:                     slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { httpServer.Close() })()
 	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -139,6 +141,11 @@ func newServer(options ServerOptions, handler Handler) *server {
 
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer = deadlineWriter{writer}
+	if getHeaderSize(request) > maximumHeaderSize {
+		writer.Header().Set("Connection", "close")
+		http.Error(writer, http.StatusText(http.StatusRequestHeaderFieldsTooLarge), http.StatusRequestHeaderFieldsTooLarge)
+		return
+	}
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || token == "" || subtle.ConstantTimeCompare([]byte(token), s.token) != 1 {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
@@ -159,6 +166,18 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	s.mux.ServeHTTP(writer, request)
+}
+
+// getHeaderSize returns the bytes of the request line and the fields, without optional whitespace.
+// http.Server.MaxHeaderBytes admits up to two read buffers more than its value.
+func getHeaderSize(request *http.Request) int {
+	size := len(request.Method) + len(request.RequestURI) + len(request.Proto) + len(request.Host) + len("  \r\nHost: \r\n\r\n")
+	for name, values := range request.Header {
+		for _, value := range values {
+			size += len(name) + len(value) + len(": \r\n")
+		}
+	}
+	return size
 }
 
 // deadlineWriter fails a write that a client does not read within writeTimeout.

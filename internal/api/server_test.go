@@ -60,7 +60,18 @@ func TestServerRefusesAndDisconnects(t *testing.T) {
 	options := newTestRouter(t).options
 	const start = "POST /v1/config/commit HTTP/1.1\r\nHost: router\r\n"
 	authorized := start + "Authorization: Bearer " + options.Credentials.Token + "\r\n"
+	buildDiff := func(body string, headerSize int) string {
+		header := strings.Replace(authorized, "commit", "diff", 1) + fmt.Sprintf("Content-Length: %d\r\nConnection: close\r\nPadding: ", len(body))
+		return header + strings.Repeat("x", headerSize-len(header)-len("\r\n\r\n")) + "\r\n\r\n" + body
+	}
+	const body = `{"rollback_to":1}`
 	for name, test := range map[string]struct{ request, expectedStatus string }{
+		"largest header":   {buildDiff(body+" \r\n", maximumHeaderSize), "200"},
+		"one byte more":    {buildDiff(body, maximumHeaderSize+1), "431"},
+		"second value":     {buildDiff(body+body, 500), "400"},
+		"trailing brace":   {buildDiff(body+"}", 500), "400"},
+		"trailing quote":   {buildDiff(body+`"`, 500), "400"},
+		"OPTIONS *":        {"OPTIONS * HTTP/1.1\r\nHost: router\r\n\r\n", "401"},
 		"no token":         {start + "\r\n", "401"},
 		"wrong token":      {"GET /debug/pprof/ HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer wrong\r\n\r\n", "401"},
 		"oversized header": {authorized + "Padding: " + strings.Repeat("x", 2*maximumHeaderSize) + "\r\n\r\n", "431"},
