@@ -93,3 +93,26 @@ func checkDiscardedSessionEnd(t *testing.T, callsRetain bool) {
 		c.expectInspection(secondEpoch, inspected, cardlink.Inspection{HasNeighborEndedSession: test.expected})
 	}
 }
+
+func TestCardReportsANotificationOnAnOpenConnection(t *testing.T) {
+	cease := bgp.NewNotification(bgp.AdministrativeReset).Append(nil)
+	for _, test := range []struct {
+		parameters   cardlink.SessionParameters
+		notification []byte
+		expected     bool
+	}{{restartParameters, hardReset, true}, {restartParameters, cease, false}, {cardlink.SessionParameters{}, cease, true}, {cardlink.SessionParameters{}, nil, false}} {
+		c := newTestCard(t)
+		neighborEnd, processorEnd, _ := c.connectWithParameters(test.parameters)
+		c.relay.mutex.Lock()
+		aborted := c.relay.connections[processorEnd.Status.ID]
+		c.relay.mutex.Unlock()
+		aborted.mutex.Lock() // It keeps the input that relayInput reads out of the log.
+		c.write(neighborEnd, encodeMessages("routes")+string(test.notification))
+		time.Sleep(20 * time.Millisecond)
+		aborted.abortLocked()
+		aborted.mutex.Unlock()
+		if actual := aborted.history.inspect(0, aborted.isOpen).Inspection.HasNeighborEndedSession; actual != test.expected {
+			t.Errorf("HasNeighborEndedSession is %t for %+v", actual, test)
+		}
+	}
+}

@@ -46,14 +46,6 @@ func (l *inputLog) appendTail(input []byte) {
 	l.tail = append(l.tail, input...)
 }
 
-// getTail returns the last bytes that the log has, without copying them.
-func (l *inputLog) getTail() []byte {
-	if l.isRetaining {
-		return l.retained[max(len(l.retained)-minTailSize, 0):]
-	}
-	return l.tail
-}
-
 // retainFrom discards the input before offset.
 func (l *inputLog) retainFrom(offset uint64) {
 	if !l.isRetaining {
