@@ -262,10 +262,13 @@ func (d *routeDescriber) explainDecision(state *prefixState) {
 	backup := process.selectBest()
 	process.excludedPort = route.NoPort
 	best := process.selectBest()
+	// A pin whose path is gone ends at the next selection.
+	isPinned := state.flags.has(flagPinned) &&
+		(state.flags.has(flagUnresolved) || slices.ContainsFunc(d.pathIndexes, func(index int) bool { return d.paths[index].Source == state.entry.Source }))
 	for index, pathIndex := range d.pathIndexes {
 		path, current := &d.paths[pathIndex], &d.candidates[index]
 		path.Backup = current == backup && current.port == state.entry.Backup
-		switch isPinned := state.flags.has(flagPinned); {
+		switch {
 		case d.topology.isPortUp(state.localPort, d.family):
 			path.Reason = ReasonLocalRoute
 		case isPinned && path.Source != state.entry.Source:

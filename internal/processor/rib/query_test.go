@@ -8,8 +8,21 @@ import (
 )
 
 func TestBestWalkHasPrefixesThatAwaitSelection(t *testing.T) {
+	checkBestWalk(t, func(*testRouter, []route.Prefix) {})
+}
+
+func TestBestWalkHasPinnedPrefixesThatAwaitSelection(t *testing.T) {
+	checkBestWalk(t, func(r *testRouter, prefixes []route.Prefix) {
+		r.announce(0, prefixes...)
+		r.switchOver()
+	})
+}
+
+// checkBestWalk calls prepare, and walks the best paths between a withdrawal of prefixes and their selection.
+func checkBestWalk(t *testing.T, prepare func(r *testRouter, prefixes []route.Prefix)) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefixes := makePrefixes(0, 10)
+		prepare(r, prefixes)
 		r.sessions[0].announce(t, makePath(0, 1), prefixes...)
 		r.sessions[1].announce(t, makePath(1, 2), prefixes...)
 		waitUntilIdle()
