@@ -3,6 +3,7 @@ package processor
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/configstore"
@@ -35,7 +36,7 @@ func (p *processor) ListLimitResets(candidate *config.Router) (resets []config.R
 	}
 	for _, configured := range candidate.Neighbors {
 		neighbor := active.getNeighbors()[configured.Address]
-		if neighbor == nil || neighbor.peer.GetStatus().State != session.StateEstablished {
+		if neighbor == nil || !slices.Contains([]session.State{session.StateEstablished, session.StateRestarting}, neighbor.peer.GetStatus().State) {
 			continue
 		}
 		if neighbor.routes.CheckMaximumPrefixes(configured.MaximumPrefixes) != nil {

@@ -269,10 +269,10 @@ func (n *Neighbor) evict(cause error) {
 }
 
 // CheckMaximumPrefixes returns the error of Import if the routes that are not
-// stale exceed limit, a value for MaximumPrefixes.
+// stale exceed limit, a value for MaximumPrefixes, or all routes exceed twice that.
 func (n *Neighbor) CheckMaximumPrefixes(limit int) error {
 	for family, counters := range n.GetCounters().Families {
-		if limit > 0 && counters.Received-counters.Stale > limit {
+		if limit > 0 && (counters.Received-counters.Stale > limit || counters.Received-limit > limit) {
 			return newMaximumPrefixesError(route.Family(family), limit)
 		}
 	}

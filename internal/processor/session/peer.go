@@ -160,13 +160,10 @@ func (p *Peer) HoldDown(deadline time.Time) {
 	p.post(func(m *machine) { m.holdDown(deadline) })
 }
 
-// Fail ends the established connection, if any, as if Stream.Import had returned err.
+// Fail ends the established connection as if Stream.Import had returned err, which
+// reports an exceeded limit. Without one, it ends a restart and deletes the retained routes.
 func (p *Peer) Fail(err error) {
-	p.post(func(m *machine) {
-		if m.isEstablished() {
-			m.failConnection(m.selected.id, err)
-		}
-	})
+	p.post(func(m *machine) { m.failSession(err) })
 }
 
 // Stop closes every connection without a NOTIFICATION and without a Handler

@@ -42,6 +42,14 @@ func (m *machine) failConnection(id connectionID, err error) {
 	}
 }
 
+func (m *machine) failSession(err error) {
+	if m.isEstablished() {
+		m.failConnection(m.selected.id, err)
+	} else {
+		m.flushSession(err.Error())
+	}
+}
+
 func (m *machine) receiveNotification(id connectionID, notification *bgp.Notification) {
 	handshake := m.findHandshake(id)
 	if handshake == nil {
@@ -85,6 +93,11 @@ func (m *machine) resetSession(code bgp.ErrorCode, reason string) {
 	for len(m.handshakes) > 0 {
 		m.endConnection(m.handshakes[0], termination{reason: reason, sent: bgp.NewNotification(code), isHard: true})
 	}
+	m.flushSession(reason)
+}
+
+// flushSession deletes the routes of a session without an established connection.
+func (m *machine) flushSession(reason string) {
 	if m.isUp() {
 		m.checkpoint.LastError = reason
 	}
