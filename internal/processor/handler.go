@@ -39,6 +39,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 		startOffset = n.continued.Input.Offset
 		stream.Stream, stream.record = n.continued.Stream, n.active.replication.AddContinuedSession(n.continued, n.getRouteState)
 	} else {
+		n.markHelperRoutes(negotiated)
 		description := replication.Description{ID: relay.Status.ID, Neighbor: n.address, Card: relay.GetCard(), Negotiated: negotiated}
 		stream.Stream, stream.record = replication.OpenStream(n.routes, negotiated), n.active.replication.AddSession(description, n.routes, n.getRouteState)
 	}
@@ -70,6 +71,19 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	return wrapped
 }
 
+// markHelperRoutes covers a neighbor that has retained this router's routes while its own were
+// flushed, because it lists no family in its graceful restart capability.
+func (n *neighbor) markHelperRoutes(next session.Negotiated) {
+	n.mutex.Lock()
+	previous := n.negotiated
+	n.mutex.Unlock()
+	for _, family := range route.Families {
+		if next.Families[family] && previous.Families[family] && previous.GracefulRestart && !previous.Open.GracefulRestart.Families[family] {
+			n.routes.MarkAdvertisedStale(family)
+		}
+	}
+}
+
 // isSteady reports whether the neighbor's routes depend only on the input of its
 // established connection.
 func (n *neighbor) isSteady() bool {
@@ -84,6 +98,7 @@ func (n *neighbor) isSteady() bool {
 }
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extension time.Duration) {
+	n.routes.MarkAdvertisedStale(family)
 	n.waitForSweep(family)
 	n.recordChanges(math.MaxUint64) // The standby gets no part of a read that has ended the connection.
 	n.publish(family, func(state *fib.NeighborFamily) {

@@ -77,6 +77,7 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 		switch state := &n.replicated.Families[family]; {
 		case state.Up:
 			n.adopted.Up[family] = true
+			n.routes.MarkAdvertisedStale(family)
 			n.routes.ExpectPaths(family, inherited.checkpoint[n.address].PathCounts[family])
 			n.adopted.StaleDeadlines[family], n.adopted.StaleExtensions[family] = state.StaleDeadline.Time, state.StaleExtension
 			n.adoptedAllStale[family] = !state.StaleDeadline.IsZero() && !state.HasStaleMarks

@@ -39,8 +39,8 @@ type adjRIBOut struct {
 	endOfRIBVersion uint64
 	// endOfRIBUrgentVersion, unless 0, is the later version up to which urgent changes precede it.
 	endOfRIBUrgentVersion uint64
-	// holdsStaleRoutes is set while the neighbor may hold routes from before the
-	// crash. A displaced prefix is then withdrawn even if it was not advertised.
+	// holdsStaleRoutes is set while the neighbor may hold routes from an earlier
+	// connection. A displaced prefix is then withdrawn even if it was not advertised.
 	holdsStaleRoutes bool
 	// holdsInheritedRoutes is set from a promotion until the next transfer.
 	holdsInheritedRoutes bool

@@ -38,9 +38,9 @@ type exportTable struct {
 	// repaired holds the outdated prefixes that have lost a route since their commit, and unknown those
 	// whose route the previous processor has installed and this one has yet to select.
 	repaired, unknown bitset.Set
-	// displaced holds the prefixes that lost the route they had at the crash.
+	// displaced holds the prefixes that lost the route they had at the crash, or a route that one of staleHolders may hold.
 	displaced bitset.Set
-	// staleHolders holds the sources of Promotion.Restarted until their End-of-RIB or flush.
+	// staleHolders holds the sources of Promotion.Restarted and MarkAdvertisedStale until their End-of-RIB or flush.
 	// Each urgent change displaces a route that they may hold.
 	staleHolders bitset.Set
 	// inherited holds the prefixes that were outdated or had unknown attributes at a promotion, and
@@ -113,11 +113,41 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 	e.hasOutdated.Store(e.outdated.Len() > 0)
 }
 
-// mayHoldStaleRoutes reports whether the neighbor source may hold routes from before the crash.
+// mayHoldStaleRoutes reports whether the neighbor source may hold routes from an earlier connection.
 func (e *exportTable) mayHoldStaleRoutes(source route.SourceID) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.isRestarting.Load() || e.staleHolders.Has(uint32(source))
+}
+
+// MarkAdvertisedStale states that the neighbor may retain the routes of family from a connection that
+// has ended. Until its End-of-RIB or Flush, a stream opened later withdraws each prefix that loses
+// its route from now on, even if it has not advertised that prefix.
+func (n *Neighbor) MarkAdvertisedStale(family route.Family) {
+	e := &n.rib.tables[family].export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.needsDisplaced() {
+		e.displaced = bitset.Set{}
+	}
+	e.staleHolders.Add(uint32(n.source))
+}
+
+// needsDisplaced reports whether any neighbor may hold stale routes. It needs mutex.
+func (e *exportTable) needsDisplaced() bool {
+	for member := range e.iterateMembers {
+		if member.holdsStaleRoutes {
+			return true
+		}
+	}
+	return e.isRestarting.Load() || e.staleHolders.Len() > 0
+}
+
+// forgetDisplaced lets the IDs of prefixes be freed. A stale holder then deletes their routes at End-of-RIB.
+func (e *exportTable) forgetDisplaced(prefixes *bitset.Set) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.displaced.RemoveSet(prefixes)
 }
 
 func (e *exportTable) removeStaleHolder(source route.SourceID) {

@@ -397,3 +397,25 @@ func TestStalledReaderDelaysNoImportAndRetainsBoundedPrefixes(t *testing.T) {
 		r.assertEvicted(t, 2)
 	})
 }
+
+func TestStaleHolderRetainsBoundedPrefixes(t *testing.T) {
+	const sharedLimit, runLength = 40_000, 10_000
+	runWithLimits(t, 2, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
+		r.importer.limiter.minPrefixCount = sharedLimit
+		r.importer.limiter.updateLimits(r.RIB)
+		r.neighbors[1].MarkAdvertisedStale(route.IPv4)
+		var isFinished atomic.Bool
+		go func() {
+			for run := range 20 {
+				prefixes := makePrefixes(run*runLength, runLength)
+				r.importUpdates(t, 0, makePath(0, 1).appendUpdates(nil, true, prefixes))
+				time.Sleep(time.Second)
+				r.importUpdates(t, 0, bgp.AppendWithdrawals(nil, prefixes, bgp.MaxMessageLength))
+			}
+			isFinished.Store(true)
+		}()
+		time.Sleep(time.Minute)
+		r.assertEvicted(t)
+		assertEqual(t, "the import has finished", isFinished.Load(), true)
+	})
+}

@@ -140,10 +140,8 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 	e := &t.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	keepsDisplaced := e.isRestarting.Load() || e.staleHolders.Len() > 0
 	batches := make(map[*exportBatch]bool)
 	for member := range e.iterateMembers {
-		keepsDisplaced = keepsDisplaced || member.holdsStaleRoutes
 		exported.AddSet(&member.advertised)
 		for _, queued := range slices.Concat(member.queues[:]...) {
 			batches[queued.batch] = true
@@ -154,7 +152,7 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 	for batch := range batches {
 		exported.AddSparse(&batch.prefixes)
 	}
-	if keepsDisplaced {
+	if e.needsDisplaced() {
 		exported.AddSet(&e.displaced)
 	}
 	return &exported

@@ -340,3 +340,25 @@ func TestInstalledBackupForwardsUntilItsNeighborResends(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleHolderIsSentWithdrawalsUntilEndOfRIB(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 4)
+		r.announce(0, prefixes...)
+		for round := range 2 { // The second round must not repeat the withdrawal of the first.
+			r.sessions[2].close()
+			r.neighbors[2].MarkAdvertisedStale(route.IPv4)
+			r.sessions[0].withdraw(t, prefixes[round])
+			waitUntilIdle()
+			r.open(2)
+			r.assertSent(len(prefixes)-round-1, 1)
+			r.sessions[2].AllowEndOfRIB(route.IPv4)
+			waitUntilIdle()
+		}
+		r.sessions[2].close()
+		r.sessions[0].withdraw(t, prefixes[2])
+		waitUntilIdle()
+		r.open(2)
+		r.assertSent(1, 0)
+	})
+}

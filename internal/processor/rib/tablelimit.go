@@ -50,6 +50,7 @@ func (t *table) limitRetainedPrefixes() {
 	}
 	if t.unused.Len() > 0 && l.isOverfull(t) {
 		l.copierPins.revokePins()
+		t.export.forgetDisplaced(&t.unused)
 	}
 	now := time.Now()
 	if now.Sub(state.measurementTime) < reclamationRetryInterval/2 {
