@@ -29,6 +29,9 @@ The testers named here are models. A lead was seen once or found by reading. The
 | The limit of best-path bytes does not interrupt the reselection. A stalled copy of the FIB blocks import. | Real, and [fixed](bug-stalled-fib-copy-blocks-import.md). The reader of that copy is the standby, not a card. |
 | On a small machine, a shared limit resets a neighbor below its own. The FIB has no limit in bytes. | [No fix is possible](bug-shared-limits-reset-healthy-neighbors.md#small-machines) for the first. The limits of prefixes bound the FIB. |
 | A successor defers its advertisements after an unrelated commit that its predecessor never applied. | Real by reading, and [fixed](bug-commit-during-recovery.md). It has a unit test only. |
+| A Hard Reset on a paused card, or a NOTIFICATION without graceful restart on an open socket, is lost in a takeover. | Real, and [fixed](bug-final-notification-missed.md) |
+| A lower `maximum_prefixes` spares a restarting neighbor. | Real, and [fixed](bug-prefix-limit-during-restart.md) |
+| A dump of best paths omits prefixes during a recovery. | Real, and [fixed](bug-best-dump-omits-pinned-prefix.md). It has a unit test only. |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
 
