@@ -77,7 +77,8 @@ func loadStartupConfig(configPath string, options *supervisor.Options) (routerNa
 
 // findStateDirectory returns the directory that the config file names. If the file
 // is unreadable or names none, the environment variable applies, unless only the
-// default directory holds a router.
+// default directory holds a router. It also applies if the file names the default
+// directory and its router has run in the other one, as release 0.4.0 arranged.
 func findStateDirectory(configPath string) (string, error) {
 	directory, isNamed, err := config.LoadStateDirectory(configPath)
 	variable := os.Getenv(stateDirectoryVariable)
@@ -91,9 +92,21 @@ func findStateDirectory(configPath string) (string, error) {
 	case variable == "":
 	case err != nil, !isNamed && (supervisor.HasRouter(variable) || !supervisor.HasRouter(directory)):
 		directory, err = variable, nil
+	case directory == config.GetDefaultStateDirectory(configPath) && !supervisor.HasRouter(directory) && holdsRouterOf(variable, configPath):
+		directory = variable
 	}
 	if err != nil {
 		return "", err
 	}
 	return filepath.Abs(directory)
+}
+
+// holdsRouterOf reports whether stateDirectory holds a router that the config file may describe.
+func holdsRouterOf(stateDirectory, configPath string) bool {
+	chassis, err := config.LoadChassis(stateDirectory)
+	if err != nil {
+		return supervisor.HasRouter(stateDirectory)
+	}
+	router, _, err := config.Load(configPath)
+	return err != nil || router.Chassis.Fabric == chassis.Fabric
 }

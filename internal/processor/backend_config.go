@@ -72,11 +72,7 @@ func (p *processor) GetConfigHistory(ctx context.Context) ([]api.Revision, error
 }
 
 func (p *processor) FindCommit(ctx context.Context, request api.PlannedCommit) (api.Revision, bool, error) {
-	history, err := p.node.GetHistory(ctx)
-	if err != nil {
-		return api.Revision{}, false, convertError(err)
-	}
-	entry, found, err := configstore.FindAttempt(history, convertCommit(request))
+	entry, found, err := p.node.FindAttempt(ctx, convertCommit(request))
 	return describeRevision(entry, p.node.GetStatus()), found, convertError(err)
 }
 

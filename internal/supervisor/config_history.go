@@ -11,7 +11,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/statefile"
 )
@@ -158,6 +160,9 @@ func (h *sharedHistory) removeProcess() {
 // save of the startup files, which reveal a disk of another router.
 func (c *child) joinHistory() (redundancy.ConfigHistory, error) {
 	directory := inspectProcessDirectory(c.member, c.directory)
+	if c.voteAtExit != nil && directory.vote.IsZero() {
+		c.waitForSimultaneousExits()
+	}
 	selection, err := c.history.addProcess(func(current historySelection) (historySelection, error) {
 		if c.getConfigHistory(current, directory).Includes(directory.vote) {
 			return current, nil
@@ -173,6 +178,24 @@ func (c *child) joinHistory() (redundancy.ConfigHistory, error) {
 	history := c.getConfigHistory(selection, directory)
 	history.ExcludesStoredVote = !directory.vote.Version.Snapshot.IsZero() && history.Includes(directory.vote) && c.hasDiverged(directory.vote, selection)
 	return history, nil
+}
+
+// waitForSimultaneousExits delays a restart while no disk has a vote. If all processes have died with
+// their disks, the first restart would otherwise precede the last exit, and the history would seem alive.
+func (c *child) waitForSimultaneousExits() {
+	const exitTimeout = time.Second // A killed processor first frees its memory.
+	hasVote := make(chan bool, fabric.ProcessorCount+c.files.Chassis.CardCount)
+	for member := range fabric.CardMember(c.files.Chassis.CardCount) {
+		go func() {
+			if vote, _ := redundancy.ReadVote(GetProcessDirectory(c.options.StateDirectory, member)); !vote.IsZero() {
+				hasVote <- true
+			}
+		}()
+	}
+	select {
+	case <-hasVote:
+	case <-time.After(exitTimeout):
+	}
 }
 
 // reselectHistory handles disks that were all wiped or replaced while the supervisor ran.

@@ -107,6 +107,21 @@ func (n *Node) GetHistory(ctx context.Context) ([]configstore.Entry, error) {
 	return slices.Clone(snapshot.History), err
 }
 
+// FindAttempt is configstore.FindAttempt on the history. It returns ErrOutcomeUnknown for
+// an attempt that is in effect as part of a rollback, but that no majority has fsynced.
+func (n *Node) FindAttempt(ctx context.Context, request configstore.Request) (earlier configstore.Entry, found bool, err error) {
+	history, err := n.GetHistory(ctx)
+	if err == nil {
+		earlier, found, err = configstore.FindAttempt(history, request)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if found && earlier.Revision > n.machine.GetCommitted().Snapshot.Revision {
+		return configstore.Entry{}, false, fmt.Errorf("%w: revision %d: %w", ErrOutcomeUnknown, earlier.Revision, errRollbackVolatile)
+	}
+	return earlier, found, err
+}
+
 // Commit returns nil once both processors have fsynced the config, a majority
 // has fsynced its version, and OnConfig has returned. The caller validates the text.
 func (n *Node) Commit(ctx context.Context, request configstore.Request) (configstore.Result, error) {
@@ -145,6 +160,7 @@ func (n *Node) commitSnapshot(ctx context.Context, point readPoint, snapshot con
 	if err = cmp.Or(err, context.Cause(stagingContext)); err == nil {
 		failpoint.CrashIfEnabled("commit-before-store")
 		err = n.changeStore(stagingContext, func() error {
+			defer n.renewGeneration()
 			_, err := n.store.Put(snapshot, configstore.NewLocalSource(text))
 			return err
 		})

@@ -9,7 +9,7 @@ import (
 )
 
 // generationPrefix and a random text name an empty file, which a processor renames at each start and
-// after each commit. A backup that is copied into the directory adds a second one. That tells it from
+// whenever it stores a snapshot. A backup that is copied into the directory adds a second one. That tells it from
 // the processor's own vote, which can name a version that was never committed.
 const generationPrefix = "generation-"
 
@@ -33,4 +33,12 @@ func renewGenerationMarker(directory string) (err error) {
 		err = errors.Join(err, os.Rename(path, newPath))
 	}
 	return err
+}
+
+// renewGeneration ignores errors, because the probe of the vote reports a failing disk. A commit calls
+// it before its acknowledgment, so that no file changes during a backup that follows.
+func (n *Node) renewGeneration() {
+	n.generationMutex.Lock()
+	defer n.generationMutex.Unlock()
+	_ = renewGenerationMarker(n.found.directory)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,6 +26,8 @@ type processorState struct {
 	commitSemaphore chan struct{}
 	// storeSemaphore has capacity 1 and is never closed. See changeStore.
 	storeSemaphore chan struct{}
+	// generationMutex serializes the renewals of the generation marker.
+	generationMutex sync.Mutex
 	// hadDamage is the last result of verifyStore, and belongs to its goroutine.
 	hadDamage bool
 	fetchLog  rate.Sometimes

@@ -32,6 +32,8 @@ type foundConfig struct {
 	Snapshot configstore.SnapshotID `json:"snapshot"`
 	// Latest is zero if the snapshot is unreadable.
 	Latest configstore.Entry `json:"latest"`
+	// Rollback is the automatic rollback that follows Latest, or zero.
+	Rollback configstore.Entry `json:"rollback"`
 	// Ancestor is the snapshot's entry with the number of the router's current revision, or zero.
 	Ancestor configstore.Entry `json:"ancestor"`
 	// IsBackup is set if an operator has copied it there.
@@ -88,7 +90,9 @@ func (n *Node) findOtherConfig(directory string, record consensus.Record) (err e
 	}
 	found.Snapshot = found.vote.Version.Snapshot
 	if snapshot, err := n.store.Get(found.Snapshot); err == nil {
-		found.Latest = snapshot.GetLatest()
+		if found.Latest = snapshot.GetLatest(); snapshot.Confirmation != nil {
+			found.Rollback = snapshot.RollBack().GetLatest()
+		}
 	}
 	n.found, n.startSnapshot = found, record.Version.Snapshot
 	return nil
@@ -181,7 +185,7 @@ func (n *Node) restoreConfig(found foundConfig) (outcome string, err error) {
 		isInHistory := slices.ContainsFunc(point.snapshot.History, func(entry configstore.Entry) bool {
 			return isSameCommit(entry, found.Latest)
 		})
-		isCurrent := latest.TextHash == found.Latest.TextHash && (isInHistory || found.Snapshot.Revision == 1)
+		isCurrent := latest.TextHash == found.Latest.TextHash && (isInHistory || found.Snapshot.Revision == 1) || isSameCommit(latest, found.Rollback)
 		switch {
 		case isInHistory && !found.IsBackup:
 		case found.Objection != "":

@@ -43,6 +43,7 @@ func (n *Node) callOtherStore(exchange func(net.Conn) error) error {
 }
 
 func (n *Node) copySnapshot(id configstore.SnapshotID) error {
+	defer n.renewGeneration()
 	if text := n.options.StartupConfig; id == n.initialID {
 		_, err := n.store.Put(configstore.NewInitialSnapshot(text), configstore.NewLocalSource(text))
 		return err
@@ -118,17 +119,13 @@ func (n *Node) changeStore(ctx context.Context, change func() error) error {
 }
 
 // maintainStore notices damaged files, so that the machine stops counting on them,
-// and repairs them. It also renews the generation marker.
+// and repairs them. It also keeps exactly one generation marker.
 func (n *Node) maintainStore() {
 	var remaining []string
 	var lastAttempt time.Time
-	var markedID configstore.SnapshotID
 	for wait.Sleep(n.ctx, verifyInterval) == nil {
-		n.mutex.Lock()
-		id := n.deliveredID
-		n.mutex.Unlock()
-		if (id != markedID || len(listGenerationMarkers(n.found.directory)) != 1) && renewGenerationMarker(n.found.directory) == nil {
-			markedID = id
+		if len(listGenerationMarkers(n.found.directory)) != 1 {
+			n.renewGeneration()
 		}
 		damaged := n.verifyStore()
 		isKnown := slices.Equal(damaged, remaining)

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -23,13 +25,12 @@ var errLeadingAnchor = errors.New(`a value that starts with "&" needs quotes, be
 var errRepeatedMergeKey = errors.New(`key "<<" is repeated: write "<<: [*first, *second]", in which the first has precedence`)
 
 // CheckEntryCount bounds the size of the syntax tree of text without building
-// it. It counts the characters that can start an entry, except in comments. A "#" may be
-// inside a string, so a comment ends at the first quote.
+// it. It counts the characters that can start an entry, except in comments.
 func CheckEntryCount(name string, text []byte) error {
 	entryCount, isKeyCounted, isComment := 0, false, false
 	for index, character := range text {
-		if isComment { // The last three are the final bytes of YAML's other line breaks.
-			isComment = strings.IndexByte("\n\r\"'\x85\xa8\xa9", character) < 0
+		if isComment {
+			isComment = !mayEndComment(text[index:])
 			continue
 		}
 		switch character {
@@ -54,6 +55,18 @@ func CheckEntryCount(name string, text []byte) error {
 		}
 	}
 	return nil
+}
+
+// mayEndComment reports whether rest starts with a line break, or with a quote that would end
+// a string which the "#" was part of. A letter after such a quote would be a syntax error.
+func mayEndComment(rest []byte) bool {
+	switch character, size := utf8.DecodeRune(rest); character {
+	case '"', '\'':
+		next, _ := utf8.DecodeRune(rest[size:])
+		return !unicode.IsLetter(next)
+	default:
+		return strings.ContainsRune("\n\r\u0085\u2028\u2029", character)
+	}
 }
 
 // checkProperties records a tag or an anchor that is more likely the start of an

@@ -6,7 +6,7 @@ import (
 )
 
 func TestEntryLimitIsEqualInEveryStyle(t *testing.T) {
-	for _, threeEntries := range []string{"- a: 1\n  b: 2\n", "- {a: 1, b: 2}\n", "- {\"a\":1,\"b\":2}\n", "- [1, 2]\n", "- a: [1]\n", "- a: [1] # b, c: [d]\n", "- [\" #\", 2]\n"} {
+	for _, threeEntries := range []string{"- a: 1\n  b: 2\n", "- {a: 1, b: 2}\n", "- {\"a\":1,\"b\":2}\n", "- [1, 2]\n", "- a: [1]\n", "- a: [1] # O'Neil, é, c: [d]\n", "- [\" #\", 2]\n"} {
 		text := strings.Repeat(threeEntries, MaximumEntryCount/3)
 		if err := CheckEntryCount("f", []byte(text)); err != nil || CheckEntryCount("f", []byte(text+"c: 1")) == nil {
 			t.Errorf("the limit of %q is not %d entries (error at the limit: %v)", threeEntries, MaximumEntryCount, err)
