@@ -24,7 +24,7 @@ var numberAlternatives = regexp.MustCompile(`\d\d\||\|\d\d`)
 
 // digitPosition matches, with the class as "[]", where an ordered class plausibly stands for
 // digits: at the end of a number that may have started earlier, or with a count.
-var digitPosition = regexp.MustCompile(`(?:^|\.[*+])\[\][_$]|\[\]\{\d+(?:,\d+)?\}`)
+var digitPosition = regexp.MustCompile(`(?:^|\.[*+])\[\][_$]|\[\]\{(?:\d+(?:,\d+)?|[2-9],)\}`)
 
 // CheckBrackets returns an error if source uses brackets as another router's
 // syntax does, for a path mask or for a set or range of AS numbers. As a
