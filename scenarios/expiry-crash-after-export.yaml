@@ -5,7 +5,6 @@ seed: 50
 nonstop_routing: false
 topology_file: topologies/helper-with-backup.yaml
 steps:
-  - {fault: failpoint, target: helper/processors, value: discard-standby-tables}
   - {fault: behavior, target: helper/backup-0, behavior: {reconnect_delay: 4s}}
   - {fault: restart-neighbor, target: helper/restarter-0, for: 13s}
   - {expect: card.ipv4_prefix_count < 7000, target: observer/cards, within: 10s}

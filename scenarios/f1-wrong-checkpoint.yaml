@@ -15,7 +15,6 @@ topology:
         - {name: gone, behavior: {never_reconnect: true}}
         - {name: late}
 steps:
-  - {fault: failpoint, target: edge/processors, value: discard-standby-tables}
   - {fault: cut-link, target: edge/late}
   - {expect: session.state != Established, target: edge/late, within: 2s}
   - {sleep: 1s}

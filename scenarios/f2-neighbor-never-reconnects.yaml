@@ -13,7 +13,6 @@ topology:
         - {name: transit, count: 6}
         - {name: absent, behavior: {never_reconnect: true}}
 steps:
-  - {fault: failpoint, target: edge/processors, value: discard-standby-tables}
   - {churn: 2000, target: edge}
   - {fault: kill, target: edge/active}
   - {expect: redundancy.recovery.owed.length == 1, within: 3s, throughout: 2s}

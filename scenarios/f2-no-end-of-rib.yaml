@@ -13,7 +13,6 @@ topology:
         - {name: unfinished}
         - {name: transit, count: 6}
 steps:
-  - {fault: failpoint, target: edge/processors, value: discard-standby-tables}
   - {fault: behavior, target: edge/unfinished, behavior: {omit_end_of_rib: true, reconnect_delay: 500ms}}
   - {churn: 2000, target: edge}
   - {fault: kill, target: edge/active}

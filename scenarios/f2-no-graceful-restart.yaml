@@ -13,7 +13,6 @@ topology:
         - {name: empty, feed: {empty: true}}
         - {name: transit, count: 6}
 steps:
-  - {fault: failpoint, target: '*/processors', value: discard-standby-tables, mode: graceful-restart}
   - {churn: 2000, target: edge}
   - {fault: kill, target: edge/active}
   - {fault: withdraw, target: edge, value: 1000}

@@ -11,7 +11,6 @@ topology:
       neighbors:
         - {name: transit, count: 60, feed: {style: unpacked}, hold_time: 3s}
 steps:
-  - {fault: failpoint, target: '*/processors', value: discard-standby-tables, mode: graceful-restart}
   - {churn: 5000, target: edge}
   - {sleep: 2s}
   - {fault: kill, target: edge/active}

@@ -13,7 +13,6 @@ topology:
         - {name: transit, count: 6}
         - {name: slow, count: 2}
 steps:
-  - {fault: failpoint, target: edge/processors, value: discard-standby-tables}
   - {fault: behavior, target: edge/slow, behavior: {routes_per_second: 2500}}
   - {fault: kill, target: edge/active}
   - {expect: redundancy.recovery.owed.length == 2, within: 3s}

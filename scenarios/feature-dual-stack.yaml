@@ -18,7 +18,6 @@ topology:
     - between: [middle, east]
 probes: {flows: 32, singles_per_second: 200}
 steps:
-  - {fault: failpoint, target: '*/processors', value: discard-standby-tables, mode: graceful-restart}
   - {churn: 1000}
   - {fault: kill, target: middle/active}
   - {fault: withdraw, target: middle, value: 500}

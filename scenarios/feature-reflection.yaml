@@ -23,7 +23,6 @@ topology:
     - {between: [core-1, edge-0], reflector: core-1}
     - {between: [core-1, edge-1], reflector: core-1}
 steps:
-  - {fault: failpoint, target: '*/processors', value: discard-standby-tables, mode: graceful-restart}
   - {churn: 1000, target: edge-*}
   - {fault: kill, target: core-0/active}
   - {wait: recovered}

@@ -15,7 +15,6 @@ topology:
     - between: [left, right]
     - between: [right, east]
 steps:
-  - {fault: failpoint, target: '*/processors', value: discard-standby-tables, mode: graceful-restart}
   - {fault: behavior, target: '*/peer', behavior: {routes_per_second: 2000}}
   - {churn: 500}
   - {fault: kill, target: 'left,right/active'}

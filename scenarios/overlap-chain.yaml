@@ -16,7 +16,6 @@ topology:
     - between: [middle, right]
     - between: [right, east]
 steps:
-  - {fault: failpoint, target: '*/processors', value: discard-standby-tables, mode: graceful-restart}
   - {fault: behavior, target: '*/peer', behavior: {routes_per_second: 2000}}
   - {churn: 500}
   - {fault: kill, target: 'left,middle,right/active'}

@@ -5,7 +5,6 @@ seed: 17
 nonstop_routing: false
 topology_file: topologies/partial-chain.yaml
 steps:
-  - {fault: failpoint, target: middle/processors, value: discard-standby-tables}
   - {fault: behavior, target: middle/peer, behavior: {routes_per_second: 100}}
   - {save: card.ipv4_prefix_count, target: '*/cards', as: before}
   - parallel:

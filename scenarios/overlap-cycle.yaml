@@ -14,7 +14,6 @@ topology:
     - between: [east, west]
     - between: [west, north]
 steps:
-  - {fault: failpoint, target: '*/processors', value: discard-standby-tables, mode: graceful-restart}
   - {fault: behavior, target: '*/peer', behavior: {routes_per_second: 2000}}
   - {churn: 500}
   - {fault: kill, target: '*/active'}

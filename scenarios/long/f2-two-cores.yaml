@@ -12,7 +12,6 @@ topology:
 router_cpu_count: 2
 probes: {flows: 64, singles_per_second: 1000}
 steps:
-  - {fault: failpoint, target: '*/processors', value: discard-standby-tables, mode: graceful-restart}
   - {churn: 20000, target: edge}
   - {sleep: 2s}
   - {fault: kill, target: edge/active}

@@ -17,10 +17,10 @@ var directory string
 // any goroutine checks a failpoint.
 func SetDirectory(stateDirectory string) { directory = stateDirectory }
 
-// IsEnabled reports whether the failpoint's file exists. It costs a system call.
+// IsEnabled reports whether the failpoint's file exists, or NSFR_FAILPOINT names it. It costs a system call.
 func IsEnabled(name string) bool {
 	_, err := os.Stat(GetPath(directory, name))
-	return err == nil
+	return err == nil || os.Getenv("NSFR_FAILPOINT") == name
 }
 
 // CrashIfEnabled removes the failpoint's file, so that it fires once, and ends

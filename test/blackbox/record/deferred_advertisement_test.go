@@ -28,7 +28,9 @@ func runCommitDuringRecovery(t *testing.T, commits bool) {
 	deadline := time.Now().Add(r.gracePeriod)
 	r.forceTakeoverWithoutTables()
 	if commits {
-		r.commitUntilAcknowledged(func(next *settings) { next.Neighbors[absent.index].Import, next.Neighbors[absent.index].Export = importPreferred, exportTagged })
+		r.commitUntilAcknowledged(func(next *settings) {
+			next.Neighbors[absent.index].Import, next.Neighbors[absent.index].Export = importPreferred, exportTagged
+		})
 	}
 	time.Sleep(500 * time.Millisecond)
 	source.sendPauseCount.Add(-1)

@@ -199,10 +199,15 @@ func runHeldWithdrawal(t *testing.T, isTransferSlow bool, crash func(*router)) {
 
 // Urgent changes above a neighbor's read rate do not starve its table transfer after a takeover.
 // The control has changes of the same size and rate that are not urgent.
-func TestUrgentChangesStarveTransfer(t *testing.T)        { runStarvedTransfer(t, true) }
-func TestUrgentChangesStarveTransferControl(t *testing.T) { runStarvedTransfer(t, false) }
+func TestUrgentChangesStarveTransfer(t *testing.T) { runStarvedTransfer(t, true, (*router).killActive) }
+func TestUrgentChangesStarveTransferWithoutTables(t *testing.T) {
+	runStarvedTransfer(t, true, (*router).forceTakeoverWithoutTables)
+}
+func TestUrgentChangesStarveTransferControl(t *testing.T) {
+	runStarvedTransfer(t, false, (*router).killActive)
+}
 
-func runStarvedTransfer(t *testing.T, isUrgent bool) {
+func runStarvedTransfer(t *testing.T, isUrgent bool, crash func(*router)) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -216,7 +221,7 @@ func runStarvedTransfer(t *testing.T, isUrgent bool) {
 	}
 	r.startConverged()
 	receiver.readBytesPerSecond.Store(500_000)
-	r.killActive()
+	crash(r)
 	for round := range 66 {
 		for prefixIndex := round % 2; prefixIndex < flappingCount; prefixIndex += 2 {
 			next := route{version: r.lastVersion.Add(1), pathLength: 2}

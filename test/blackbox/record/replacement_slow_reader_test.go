@@ -8,10 +8,19 @@ import (
 )
 
 // P2, GR-7: the alternatives to an absent neighbor's paths reach a slow reader before its stale timer expires.
-func TestAlternativesReachSlowReader(t *testing.T)        { runAbsentSourceWithReader(t, 300_000) }
-func TestAlternativesReachSlowReaderControl(t *testing.T) { runAbsentSourceWithReader(t, 0) }
+func TestAlternativesReachSlowReader(t *testing.T) {
+	runAbsentSourceWithReader(t, 300_000, (*router).killActive)
+}
 
-func runAbsentSourceWithReader(t *testing.T, readBytesPerSecond int64) {
+func TestAlternativesReachSlowReaderWithoutTables(t *testing.T) {
+	runAbsentSourceWithReader(t, 300_000, (*router).forceTakeoverWithoutTables)
+}
+
+func TestAlternativesReachSlowReaderControl(t *testing.T) {
+	runAbsentSourceWithReader(t, 0, (*router).killActive)
+}
+
+func runAbsentSourceWithReader(t *testing.T, readBytesPerSecond int64, crash func(*router)) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -23,7 +32,7 @@ func runAbsentSourceWithReader(t *testing.T, readBytesPerSecond int64) {
 	r.startConverged()
 	receiver.readBytesPerSecond.Store(readBytesPerSecond)
 	absent.offlineCount.Add(1)
-	r.killBothProcessors()()
+	crash(r)
 	time.Sleep(23 * time.Second)
 	events, _ := receiver.takeEvents()
 	deletionCount := 0

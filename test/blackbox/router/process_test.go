@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"testing"
 
 	"golang.org/x/sys/unix"
 )
@@ -110,6 +111,12 @@ func (r *router) killProcesses(processNames ...string) {
 func (r *router) killBothProcessors() {
 	r.t.Helper()
 	r.killProcesses(processorNames[:]...)
+}
+
+// runForEachCrash runs test with a successor that has the standby's tables, and with one that has none.
+func runForEachCrash(t *testing.T, test func(t *testing.T, crash func(*router))) {
+	t.Run("active", func(t *testing.T) { test(t, func(r *router) { r.killProcesses(r.getActiveProcessorName()) }) })
+	t.Run("both", func(t *testing.T) { test(t, (*router).killBothProcessors) })
 }
 
 // forceTakeover kills the active processor, and waits until the router is ready for a switchover again.

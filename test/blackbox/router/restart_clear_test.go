@@ -46,38 +46,40 @@ func TestGracefulClearOfHelperOnlyNeighborControl(t *testing.T) {
 // runForwardingBitScenario reboots the preferred neighbor, which reconnects with R=1 and F=0 and defers its table.
 // With hasTakeover, that happens while it has resent a tenth of its routes to a new processor.
 func runForwardingBitScenario(t *testing.T, hasTakeover bool) {
-	r := newRouter(t)
-	r.setGracePeriod(120 * time.Second)
-	r.setNonstopRouting(false)
-	source, alternative := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
-	prefixes := generatePrefixes(0, 1000)
-	source.announcePrefixes(prefixes...)
-	alternative.announceRoutes(alternative.buildAttributes(wire.AFIIPv4, 1), prefixes...)
-	r.startRouter()
-	waitForValue(t, "the alternative's route count", alternative.countRoutes, len(prefixes))
-	source.setOptions(func(options *speakerOptions) { options.isTableDeferred = true })
-	if hasTakeover {
-		r.killBothProcessors()
-		time.Sleep(2 * time.Second)
-		source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv4), prefixes[:100]))
-		time.Sleep(500 * time.Millisecond)
-	}
-	source.disconnectSession()
-	time.Sleep(time.Second)
-	source.setOptions(func(options *speakerOptions) {
-		options.hasRestartBit, options.noForwardingBit, options.isOffline = true, true, false
-	})
-	waitUntil(t, defaultTimeout, "the reconnection", source.isEstablished)
-	time.Sleep(10 * time.Second)
-	staleCount := 0
-	for _, portName := range r.getFIB() {
-		if portName == source.port["name"] {
-			staleCount++
+	runForEachCrash(t, func(t *testing.T, crash func(*router)) {
+		r := newRouter(t)
+		r.setGracePeriod(120 * time.Second)
+		r.setNonstopRouting(false)
+		source, alternative := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
+		prefixes := generatePrefixes(0, 1000)
+		source.announcePrefixes(prefixes...)
+		alternative.announceRoutes(alternative.buildAttributes(wire.AFIIPv4, 1), prefixes...)
+		r.startRouter()
+		waitForValue(t, "the alternative's route count", alternative.countRoutes, len(prefixes))
+		source.setOptions(func(options *speakerOptions) { options.isTableDeferred = true })
+		if hasTakeover {
+			crash(r)
+			time.Sleep(2 * time.Second)
+			source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv4), prefixes[:100]))
+			time.Sleep(500 * time.Millisecond)
 		}
-	}
-	if staleCount > 0 {
-		t.Errorf("%d stale routes still forward to the neighbor 10s after its OPEN without the F bit (restart refusal: %q)", staleCount, r.getNeighbor(source).RestartRefusal)
-	}
+		source.disconnectSession()
+		time.Sleep(time.Second)
+		source.setOptions(func(options *speakerOptions) {
+			options.hasRestartBit, options.noForwardingBit, options.isOffline = true, true, false
+		})
+		waitUntil(t, defaultTimeout, "the reconnection", source.isEstablished)
+		time.Sleep(10 * time.Second)
+		staleCount := 0
+		for _, portName := range r.getFIB() {
+			if portName == source.port["name"] {
+				staleCount++
+			}
+		}
+		if staleCount > 0 {
+			t.Errorf("%d stale routes still forward to the neighbor 10s after its OPEN without the F bit (restart refusal: %q)", staleCount, r.getNeighbor(source).RestartRefusal)
+		}
+	})
 }
 
 func TestOpenWithoutForwardingBitDuringRecovery(t *testing.T) { runForwardingBitScenario(t, true) }

@@ -132,40 +132,42 @@ func TestPausedCardReinstallsNoExpiredRoutesControl(t *testing.T) {
 
 func TestPausedCardMovesNoDeadlineControl(t *testing.T) { runPausedCardScenario(t, 0, 6*time.Second) }
 
-// runSequentialFamiliesScenario kills both processors. The neighbor then sends IPv4 for 5 s, and IPv6 after it.
+// runSequentialFamiliesScenario crashes the router. The neighbor then sends IPv4 for 5 s, and IPv6 after it.
 func runSequentialFamiliesScenario(t *testing.T, options speakerOptions) {
-	r := newRouter(t)
-	r.setGracePeriod(120 * time.Second)
-	r.setNonstopRouting(false)
-	source, observer := r.addSpeaker(64501, options), r.addSpeaker(64502, speakerOptions{})
-	ipv4Prefixes, ipv6Prefixes := generatePrefixes(0, 20000), generateIPv6Prefixes(0, 300)
-	source.announcePrefixes(ipv4Prefixes...)
-	source.announcePrefixes(ipv6Prefixes...)
-	r.startRouter()
-	waitForValue(t, "the observer's route count", observer.countRoutes, 20300)
-	previous := r.waitForStandby(redundancyStatus{})
-	probes := r.startProber(observer, 10*time.Millisecond, ipv4Prefixes[19999], ipv6Prefixes[0])
-	source.setOptions(func(options *speakerOptions) {
-		options.onEstablished = func() {
-			for index := 0; index < len(ipv4Prefixes); index += 400 {
-				source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv4), ipv4Prefixes[index:][:400]))
-				time.Sleep(100 * time.Millisecond)
+	runForEachCrash(t, func(t *testing.T, crash func(*router)) {
+		r := newRouter(t)
+		r.setGracePeriod(120 * time.Second)
+		r.setNonstopRouting(false)
+		source, observer := r.addSpeaker(64501, options), r.addSpeaker(64502, speakerOptions{})
+		ipv4Prefixes, ipv6Prefixes := generatePrefixes(0, 20000), generateIPv6Prefixes(0, 300)
+		source.announcePrefixes(ipv4Prefixes...)
+		source.announcePrefixes(ipv6Prefixes...)
+		r.startRouter()
+		waitForValue(t, "the observer's route count", observer.countRoutes, 20300)
+		previous := r.waitForStandby(redundancyStatus{})
+		probes := r.startProber(observer, 10*time.Millisecond, ipv4Prefixes[19999], ipv6Prefixes[0])
+		source.setOptions(func(options *speakerOptions) {
+			options.onEstablished = func() {
+				for index := 0; index < len(ipv4Prefixes); index += 400 {
+					source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv4), ipv4Prefixes[index:][:400]))
+					time.Sleep(100 * time.Millisecond)
+				}
+				source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv6), ipv6Prefixes))
+				source.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv4, nil))
+				source.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv6, nil))
 			}
-			source.sendMessage(wire.EncodeAnnouncement(source.buildAttributes(wire.AFIIPv6), ipv6Prefixes))
-			source.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv4, nil))
-			source.sendMessage(wire.EncodeWithdrawal(wire.AFIIPv6, nil))
+		})
+		crash(r)
+		time.Sleep(8 * time.Second)
+		r.waitForStandby(previous)
+		probes.stopProbes()
+		assertEqual(t, "the number of routes withdrawn from the observer", observer.countDeletions(), 0)
+		for _, flow := range []flowStatistics{probes.getStatistics(ipv4Prefixes[19999]), probes.getStatistics(ipv6Prefixes[0])} {
+			if flow.receivedCount != flow.sentCount {
+				t.Errorf("%d of %d probes were lost, with a gap of %v", flow.sentCount-flow.receivedCount, flow.sentCount, flow.maxGap)
+			}
 		}
 	})
-	r.killBothProcessors()
-	time.Sleep(8 * time.Second)
-	r.waitForStandby(previous)
-	probes.stopProbes()
-	assertEqual(t, "the number of routes withdrawn from the observer", observer.countDeletions(), 0)
-	for _, flow := range []flowStatistics{probes.getStatistics(ipv4Prefixes[19999]), probes.getStatistics(ipv6Prefixes[0])} {
-		if flow.receivedCount != flow.sentCount {
-			t.Errorf("%d of %d probes were lost, with a gap of %v", flow.sentCount-flow.receivedCount, flow.sentCount, flow.maxGap)
-		}
-	}
 }
 
 func TestIPv6RoutesOutlastIPv4Transfer(t *testing.T) {

@@ -15,46 +15,46 @@ import (
 // runReannouncementScenario kills the active processor, or both. The neighbor slow does not reconnect, and the
 // neighbor primary withdraws 1,000 prefixes and announces them again 200 ms later.
 func runReannouncementScenario(t *testing.T, hasNonstopRouting, isSlowNeighborBackup bool) {
-	r := newRouter(t)
-	r.setGracePeriod(120 * time.Second)
-	r.setNonstopRouting(hasNonstopRouting)
-	primary, observer, slow := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{}), r.addSpeaker(64503, speakerOptions{})
-	prefixes := generatePrefixes(0, 1000)
-	primary.announcePrefixes(prefixes...)
-	slow.announcePrefixes(generatePrefixes(2000, 1)...)
-	if isSlowNeighborBackup {
-		slow.announceRoutes(slow.buildAttributes(wire.AFIIPv4, 1, 2), prefixes...)
-	}
-	r.startRouter()
-	waitForValue(t, "the observer's route count", observer.countRoutes, len(prefixes)+1)
-	r.waitUntilReady()
-	probes := r.startProber(observer, 20*time.Millisecond)
+	runForEachCrash(t, func(t *testing.T, crash func(*router)) {
+		r := newRouter(t)
+		r.setGracePeriod(120 * time.Second)
+		r.setNonstopRouting(hasNonstopRouting)
+		primary, observer, slow := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{}), r.addSpeaker(64503, speakerOptions{})
+		prefixes := generatePrefixes(0, 1000)
+		primary.announcePrefixes(prefixes...)
+		slow.announcePrefixes(generatePrefixes(2000, 1)...)
+		if isSlowNeighborBackup {
+			slow.announceRoutes(slow.buildAttributes(wire.AFIIPv4, 1, 2), prefixes...)
+		}
+		r.startRouter()
+		waitForValue(t, "the observer's route count", observer.countRoutes, len(prefixes)+1)
+		r.waitUntilReady()
+		probes := r.startProber(observer, 20*time.Millisecond)
 
-	if slow.setOffline(true); hasNonstopRouting {
-		slow.disconnectSession() // A neighbor that is restarting is not protected.
+		if slow.setOffline(true); hasNonstopRouting {
+			slow.disconnectSession() // A neighbor that is restarting is not protected.
+			time.Sleep(time.Second)
+		}
+		crash(r)
+		time.Sleep(3 * time.Second)
+		primary.withdrawPrefixes(prefixes...)
+		time.Sleep(200 * time.Millisecond)
+		primary.announcePrefixes(prefixes...)
+		announcementTime := time.Now()
 		time.Sleep(time.Second)
-		r.killProcesses(r.getActiveProcessorName())
-	} else {
-		r.killBothProcessors()
-	}
-	time.Sleep(3 * time.Second)
-	primary.withdrawPrefixes(prefixes...)
-	time.Sleep(200 * time.Millisecond)
-	primary.announcePrefixes(prefixes...)
-	announcementTime := time.Now()
-	time.Sleep(time.Second)
-	probes.resetFlows(prefixes[0])
-	time.Sleep(14 * time.Second)
+		probes.resetFlows(prefixes[0])
+		time.Sleep(14 * time.Second)
 
-	probes.stopProbes()
-	if flow := probes.getStatistics(prefixes[0]); flow.receivedCounts["port-1"] != flow.sentCount {
-		t.Errorf("%d probes left by the ports %v, expected only port-1\n%s", flow.sentCount, flow.receivedCounts, r.describeRoute(prefixes[0]))
-	}
-	assertEqual(t, "the observer's route count 15s after the announcement", observer.countRoutes(), len(prefixes)+1)
-	if t.Failed() && !testing.Short() {
-		pollCondition(120*time.Second, func() bool { return observer.getRoute(prefixes[0]) != nil })
-		t.Logf("the observer has the route again %v after the announcement", time.Since(announcementTime))
-	}
+		probes.stopProbes()
+		if flow := probes.getStatistics(prefixes[0]); flow.receivedCounts["port-1"] != flow.sentCount {
+			t.Errorf("%d probes left by the ports %v, expected only port-1\n%s", flow.sentCount, flow.receivedCounts, r.describeRoute(prefixes[0]))
+		}
+		assertEqual(t, "the observer's route count 15s after the announcement", observer.countRoutes(), len(prefixes)+1)
+		if t.Failed() && !testing.Short() {
+			pollCondition(120*time.Second, func() bool { return observer.getRoute(prefixes[0]) != nil })
+			t.Logf("the observer has the route again %v after the announcement", time.Since(announcementTime))
+		}
+	})
 }
 
 func TestReannouncedPrefixDuringRecovery(t *testing.T) { runReannouncementScenario(t, false, true) }
