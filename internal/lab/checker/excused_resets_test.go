@@ -93,6 +93,8 @@ func TestDegradationExplainsOnlyTheResetsThatItConcerns(t *testing.T) {
 		{"too many cards for a majority", "", newEdit([]int{0, 2, 3, 4})},
 		{"another card and the standby", "P2", newEdit([]int{0}, record.Fault{Kind: record.StandbyOutage})},
 		{"another card and a second fault", "", newEdit([]int{0}, record.Fault{Kind: record.CardOutage, Card: 2})},
+		{"another card with two faults", "P2", newEdit([]int{0}, record.Fault{Kind: record.Degradation, IsConfined: true, ImpairedCards: fabric.MemberSet(0).With(fabric.CardMember(0))})},
+		{"another card and a soft clear", "P2", newEdit([]int{0}, record.Fault{Kind: record.Redundant, Port: "peer-1"})},
 		{"the active processor", "P2", newEdit(nil)},
 		{"the active processor, which resigns", "P2", newEdit(nil, record.Fault{Kind: record.Takeover, IsResignation: true})},
 		{"both processors", "", newEdit(nil, record.Fault{Kind: record.StandbyOutage})},

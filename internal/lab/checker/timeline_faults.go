@@ -159,7 +159,9 @@ func mayTakeDown(degradation record.Fault, concurrent []record.Fault, session *s
 	return slices.ContainsFunc(concurrent, func(other record.Fault) bool {
 		switch {
 		case other.Port != "": // An impaired processor may be unable to restore the session.
-			return other.Port == session.Port
+			return impaired == 0 && other.Port == session.Port
+		case other.IsConfined && other.ImpairedCards != 0 && other.ImpairedCards&^impaired == 0:
+			return false
 		case other.Kind == record.Redundant || other.Kind == record.StandbyOutage: // It may also have no successor.
 			return impaired == 0
 		}

@@ -138,8 +138,10 @@ type Status struct {
 	// Synchronized means that the session is established, the table is sent
 	// and End-of-RIB has arrived for every negotiated family.
 	Synchronized bool `json:"synchronized"`
-	SessionCount int  `json:"session_count"`
-	FlapCount    int  `json:"flap_count"`
+	// HasGracefulRestart means that the speaker's OPEN of the current session had the capability.
+	HasGracefulRestart bool `json:"has_graceful_restart"`
+	SessionCount       int  `json:"session_count"`
+	FlapCount          int  `json:"flap_count"`
 	// These times belong to the current session, cover all its families, and
 	// are zero until then.
 	EstablishedAt      time.Time `json:"established_at,omitzero"`

@@ -231,6 +231,7 @@ func (s *Speaker) GetStatus() Status {
 	if session := s.session; session != nil {
 		status.Established, status.EstablishedAt = true, session.establishedAt
 		status.TableSentAt, status.EndOfRIBReceivedAt = session.tableSentAt, session.endOfRIBReceivedAt
+		status.HasGracefulRestart = session.localOpen.GracefulRestart.Present
 		status.UnacknowledgedBytes = session.getUnacknowledgedBytes()
 		status.Synchronized = !session.tableSentAt.IsZero() && !session.endOfRIBReceivedAt.IsZero()
 	}

@@ -249,14 +249,14 @@ func (r *Router) checkSession(port Port, session api.Neighbor) error {
 	}
 	sendsEndOfRIB := true
 	if port.Neighbor != nil {
-		speaker := r.lab.GetSpeaker(port.Neighbor)
-		if !speaker.GetStatus().Synchronized {
+		speaker := r.lab.GetSpeaker(port.Neighbor).GetStatus()
+		if !speaker.Synchronized {
 			return errors.New("the neighbor has not exchanged tables")
 		}
 		if !port.Neighbor.BFDDisabled && !r.lab.probes.IsBFDUp(port.Neighbor.Index) {
 			return errors.New("BFD is not up")
 		}
-		sendsEndOfRIB = !speaker.GetBehavior().NoGracefulRestart
+		sendsEndOfRIB = speaker.HasGracefulRestart
 	}
 	for _, family := range session.Families {
 		if family.NotNegotiated {
