@@ -29,7 +29,9 @@ type connection struct {
 	id   connectionID
 	// socket wraps relay.
 	socket, relay net.Conn
-	// input belongs to the reader, which copies its counts to refreshCounts.
+	// inputMutex guards deferred and input, whose counts are copied to refreshCounts.
+	inputMutex    sync.Mutex
+	deferred      deferredInput
 	input         InputState
 	refreshCounts [route.FamilyCount]atomic.Uint64
 

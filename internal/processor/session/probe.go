@@ -54,7 +54,7 @@ func (m *machine) recordAnswer() { m.linkTimers.answerTime, m.probe.isLinkDead =
 
 func (m *machine) needsAnswer() bool {
 	isHelping := m.isEstablished() && m.linkTimers.isNeighborHelper && !m.failureOrder.followsClose
-	return m.link == LinkBFDDownDependent && m.isUp() && (m.isLocalRestart || m.failureOrder.followsReset || isHelping)
+	return m.link.isDependent() && m.isUp() && (m.isLocalRestart || m.failureOrder.followsReset || isHelping)
 }
 
 func (m *machine) isLinkSilent() bool { return m.needsAnswer() && m.probe.isLinkDead }
@@ -79,7 +79,8 @@ func (m *machine) finishProbe(startTime time.Time, result ProbeResult) {
 	if m.config.Passive {
 		deadline = m.linkTimers.answerTime.Add(passiveAnswerTimeout)
 	}
-	if result.IsAnswered {
+	// BFD packets show only the inbound direction, so they count only for a host that ignores probes.
+	if result.IsAnswered || m.link == LinkBFDRestarting && !result.IsLinkDead {
 		m.recordAnswer()
 	} else if !m.linkTimers.answerTime.After(startTime) {
 		m.probe.isLinkDead = result.IsLinkDead || m.hasExpired(deadline)

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -43,20 +44,42 @@ func (c *connection) readMessages() error {
 	for c.ctx.Err() == nil {
 		byteCount, err := c.read(buffer.GetFreeSpace())
 		if err != nil {
-			return err
+			_, replayError := c.consumeInput(nil) // Deferred input precedes the end of an established connection.
+			return cmp.Or(replayError, err)
 		}
-		input := buffer.Extend(byteCount)
-		consumedCount, err := c.dispatchMessages(input)
+		consumedCount, err := c.consumeInput(buffer.Extend(byteCount))
 		if err != nil {
 			return err
 		}
 		if consumedCount > 0 {
 			c.restartHoldTimer()
-			c.recordInput(input[:consumedCount])
 		}
 		buffer.Discard(consumedCount)
 	}
 	return c.ctx.Err()
+}
+
+// consumeInput dispatches or defers the whole messages at the start of input, and returns their length.
+func (c *connection) consumeInput(input []byte) (int, error) {
+	c.inputMutex.Lock()
+	defer c.inputMutex.Unlock()
+	if err := c.replayDeferredInput(); err != nil {
+		return 0, err
+	}
+	dispatchedCount, err := c.dispatchAndRecord(input)
+	if err != nil || !c.isOnTrial.Load() {
+		return dispatchedCount, err
+	}
+	deferredCount, err := c.deferMessages(input[dispatchedCount:])
+	return dispatchedCount + deferredCount, err
+}
+
+func (c *connection) dispatchAndRecord(input []byte) (int, error) {
+	dispatchedCount, err := c.dispatchMessages(input)
+	if err == nil && dispatchedCount > 0 {
+		c.recordInput(input[:dispatchedCount])
+	}
+	return dispatchedCount, err
 }
 
 func (c *connection) restartHoldTimer() { c.setReadTimeout(c.getHoldTime()) }
@@ -91,10 +114,10 @@ func (c *connection) read(space []byte) (int, error) {
 }
 
 // dispatchMessages processes the whole messages at the start of input and
-// returns their length.
+// returns their length. It stops when a trial begins.
 func (c *connection) dispatchMessages(input []byte) (int, error) {
 	offset := 0
-	for {
+	for !c.isOnTrial.Load() {
 		runLength, updateCount, next, headerError := scanUpdates(input[offset:])
 		if err := c.importUpdates(input[offset:offset+runLength], updateCount); err != nil {
 			return 0, err
@@ -108,6 +131,7 @@ func (c *connection) dispatchMessages(input []byte) (int, error) {
 			return 0, err
 		}
 	}
+	return offset, nil
 }
 
 // scanUpdates measures the run of UPDATEs at the start of input. next is the
@@ -139,7 +163,7 @@ func (c *connection) importUpdates(updates []byte, updateCount uint64) error {
 		return nil
 	}
 	c.peer.received.add(updateCount, updateCount)
-	if c.waitForTrial(); !c.hasStream() {
+	if !c.hasStream() {
 		c.peer.postAndWait(func(m *machine) { m.requireEstablished(c.id, bgp.TypeUpdate) })
 	}
 	c.importMutex.Lock()
@@ -173,9 +197,6 @@ func (c *connection) hasStream() bool {
 // thus precede the import of any later UPDATE.
 func (c *connection) handleMessage(message []byte) error {
 	c.peer.received.add(1, 0)
-	if messageType := bgp.GetMessageType(message); messageType == bgp.TypeUpdate || messageType == bgp.TypeRouteRefresh {
-		c.waitForTrial()
-	}
 	if !c.input.addMessage(message) {
 		c.input.Offset += uint64(len(message))
 	}

@@ -1,33 +1,98 @@
 package session
 
-import "time"
+import (
+	"bytes"
+	"time"
+
+	"nsfr/internal/wire/bgp"
+)
 
 // Some routers run BFD only while BGP is established. So once BFD has been down for the
 // trial delay, which doubles, one connection gets trialDuration for BFD to come Up, and then
 // stays through any hold of the port. Only the neighbor regards it as established. No Handler
-// learns of it and its UPDATEs stay unread until the link is up, so it carries no route.
+// learns of it and its UPDATEs are deferred until the link is up, so it carries no route.
 const (
 	minTrialDelay = 10 * time.Second
 	maxTrialDelay = time.Minute
 	trialDuration = 3 * time.Second
+	// maxDeferredSize bounds the memory for the input of one trial connection. It holds several full tables.
+	maxDeferredSize = 256 << 20
 )
 
-// suspendInput makes the reader of a trial connection wait at its first UPDATE or ROUTE-REFRESH.
+// deferredInput holds the whole messages that a trial connection has received.
+type deferredInput struct {
+	chunks [][]byte
+	size   int
+	// replayError ends the input.
+	replayError error
+}
+
+// suspendInput makes a trial connection defer its messages until it is established. The reader
+// continues, so that the neighbor's output advances, and a close or a hold timeout is detected.
 type suspendInput struct{ id connectionID }
 
 func (e suspendInput) perform(peer *Peer) {
 	peer.logger.Info("BGP trial connection opened")
-	peer.connections[e.id].isOnTrial.Store(true)
+	c := peer.connections[e.id]
+	c.isOnTrial.Store(true)
+	peer.goroutines.Go(func() {
+		if c.waitForTrial() {
+			if _, err := c.consumeInput(nil); err != nil {
+				c.reportFailure(err)
+			}
+		}
+	})
 }
 
-// waitForTrial returns when a trial connection is established or closed.
-func (c *connection) waitForTrial() {
-	if c.isOnTrial.Load() {
-		select {
-		case <-c.streamStarted:
-		case <-c.ctx.Done():
+// waitForTrial returns true when a trial connection is established, and false when it is closed.
+func (c *connection) waitForTrial() bool {
+	select {
+	case <-c.streamStarted:
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}
+
+// deferMessages stores the whole messages at the start of input and returns their length.
+// It handles those that end the connection at once. The caller holds inputMutex.
+func (c *connection) deferMessages(input []byte) (int, error) {
+	offset := 0
+	for {
+		runLength, _, next, err := scanUpdates(input[offset:])
+		if offset += runLength + len(next); err != nil {
+			return 0, err
+		}
+		if next == nil {
+			break
+		}
+		if messageType := bgp.GetMessageType(next); messageType == bgp.TypeNotification || messageType == bgp.TypeOpen {
+			return offset, c.handleMessage(next)
 		}
 	}
+	if offset > 0 {
+		c.deferred.chunks = append(c.deferred.chunks, bytes.Clone(input[:offset]))
+		c.deferred.size += offset
+	}
+	if c.deferred.size > maxDeferredSize {
+		c.waitForTrial()
+	}
+	return offset, nil
+}
+
+// replayDeferredInput dispatches the deferred messages if the trial connection has been
+// established. The caller holds inputMutex.
+func (c *connection) replayDeferredInput() error {
+	if c.isOnTrial.Load() && c.hasStream() {
+		c.isOnTrial.Store(false)
+		chunks := c.deferred.chunks
+		c.deferred = deferredInput{}
+		for index := 0; index < len(chunks) && c.deferred.replayError == nil; index++ {
+			_, c.deferred.replayError = c.dispatchAndRecord(chunks[index])
+			chunks[index] = nil
+		}
+	}
+	return c.deferred.replayError
 }
 
 func (m *machine) hasTrialConnection() bool { return m.selected != nil && m.selected.isOnTrial }
