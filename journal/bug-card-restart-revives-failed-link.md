@@ -25,8 +25,13 @@ A port whose BFD socket cannot be bound is now down, since nothing would detect 
 **Wrong guess.** A restarted card acknowledges the FIB before it reports its ports. Treating all of them as down meanwhile stalled the processor's simulation, whose cards
 report none. Only those with a failure in the directory count as down.
 
-**What remains.** A failure that no processor has heard of is lost if the card restarts too.
-
 **Cost.** One directory batch for each change of a link. Not measured.
 
 **Tests.** `TestFailedLinkStaysDownAfterTakeoverWithoutCard`, `TestHoldDownSurvivesCardRestart` and `TestPortWithoutBFDSocketIsDown`.
+
+**Three gaps.** A third tester, a model, revived the link after `36c18fa`: by a failure while the card was down, by one without a processor before the card's restart, and by renaming the port.
+The history now also records that a session is Up. Such a session counts as failed unless it is Up again within 5 s of the card's return to service, and a renamed port inherits the history.
+The tests are `TestLinkFailsWhileCardRestarts`, `TestLinkFailsWithoutProcessorBeforeCardRestart` and `TestFailedLinkStaysDownAfterRename`.
+
+**What remains.** The link is in use for those 5 s. The tester also saw it return, without a test, when all cards restarted together and when a commit moved the port to another card.
+Neither case was examined.

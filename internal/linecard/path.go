@@ -16,6 +16,10 @@ import (
 	"nsfr/internal/platform/monotonic"
 )
 
+// bfdResumeTimeout is how long a session that was Up in the card's previous process may take to
+// come Up again. A neighbor may first need its BGP session, and then sends once a second.
+const bfdResumeTimeout = 5 * time.Second
+
 // path is one BFD session of a port, with what the card concludes from it.
 type path struct {
 	// transport is zero if the port runs no such session.
@@ -29,6 +33,10 @@ type path struct {
 	damper pathDamper
 	// startDeadline is bfdStartTimeout after a neighbor was last seen to restart.
 	startDeadline monotonic.Time
+	// isUpExpected is set from a restored history until the session is Up or AdminDown. It counts as failed
+	// from resumeDeadline, which is zero while the port has a fault of its own.
+	isUpExpected   bool
+	resumeDeadline monotonic.Time
 
 	// status is the session's at the latest readStatus, which found newFailureCount
 	// failures. failureCount includes those of earlier sessions.
@@ -47,7 +55,7 @@ func (p *path) setTransport(transport config.Transport) {
 		if p.session != nil {
 			p.session.Retire()
 		}
-		p.session, p.status, p.damper = nil, bfd.Status{}, pathDamper{}
+		p.session, p.status, p.damper, p.isUpExpected = nil, bfd.Status{}, pathDamper{}, false
 	}
 	p.transport, p.failed = transport, cmp.Or(p.failed, new(atomic.Bool))
 }
@@ -67,6 +75,27 @@ func (p *path) readStatus(mode bfd.Mode) {
 	p.failureCount += p.newFailureCount
 }
 
+// applyResumeDeadline follows readStatus. It returns the time at which it must be called again, or zero.
+func (p *path) applyResumeDeadline(now monotonic.Time) monotonic.Time {
+	if p.status.State == bfd.Up || p.status.FailureCount > 0 || p.mode == bfd.Disabled || p.status.IsNeighborHeard && p.status.RemoteState == bfd.AdminDown {
+		p.isUpExpected = false
+	}
+	if !p.isUpExpected || p.session == nil || p.mode != bfd.Enabled && !p.hasMissedResumeDeadline(now) {
+		p.resumeDeadline = 0
+		return 0
+	}
+	if p.hasMissedResumeDeadline(now) {
+		p.status.Failed = true
+		return 0
+	}
+	p.resumeDeadline = cmp.Or(p.resumeDeadline, now.Add(bfdResumeTimeout))
+	return p.resumeDeadline
+}
+
+func (p *path) hasMissedResumeDeadline(now monotonic.Time) bool {
+	return p.resumeDeadline != 0 && now >= p.resumeDeadline
+}
+
 // isInformative reports whether the neighbor runs the session, or did until a failure.
 func (p *path) isInformative() bool {
 	return p.status.State == bfd.Up || p.status.Failed
@@ -84,6 +113,7 @@ func (p *path) getState(failureCount uint64) cardlink.PathState {
 
 func (p *path) getHistory() (history fib.PathHistory) {
 	history.HasFailed, history.IsLinkDown, history.HoldTime = p.status.Failed, p.damper.isDown && p.damper.isLinkFault, p.damper.holdTime
+	history.IsUp = p.status.State == bfd.Up || p.isUpExpected && !p.status.Failed
 	if p.damper.returnTime != 0 {
 		history.ReturnTime.Time = p.damper.returnTime.ToTime()
 	}
@@ -100,6 +130,7 @@ func (p *path) restoreHistory(history fib.PathHistory) {
 		return
 	}
 	p.status.Failed = history.HasFailed || history.IsLinkDown
+	p.isUpExpected = history.IsUp && !p.status.Failed
 	p.damper = pathDamper{isDown: history.IsLinkDown, isLinkFault: history.IsLinkDown, holdTime: history.HoldTime}
 	if !history.ReturnTime.IsZero() {
 		p.damper.returnTime = monotonic.FromTime(history.ReturnTime.Time)

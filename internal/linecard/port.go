@@ -37,21 +37,38 @@ type port struct {
 // replacePorts makes c.ports match settings. A BFD session continues, with its
 // discriminators, unless its endpoints change.
 func (c *card) replacePorts(settings *cardlink.Settings) {
-	previous := make(map[string]*port, len(c.ports))
-	for _, existing := range c.ports {
-		previous[existing.Name] = existing
+	previous, names := c.ports, map[string]bool{}
+	for _, configured := range settings.Ports {
+		names[configured.Name] = configured.Card == c.slot
 	}
 	c.ports = nil
 	for _, configured := range settings.Ports {
-		if configured.Card == c.slot {
-			current := cmp.Or(previous[configured.Name], &port{})
-			delete(previous, configured.Name)
-			current.configure(configured, settings.Neighbors)
-			c.ports = append(c.ports, current)
+		if configured.Card != c.slot {
+			continue
 		}
+		current := &port{}
+		if index := slices.IndexFunc(previous, func(existing *port) bool { return existing.Name == configured.Name }); index >= 0 {
+			current = previous[index]
+		}
+		current.configure(configured, settings.Neighbors)
+		c.ports = append(c.ports, current)
 	}
 	for _, removed := range previous {
-		removed.configure(cardlink.Port{}, nil)
+		if !names[removed.Name] {
+			c.transferHistories(removed)
+			removed.configure(cardlink.Port{}, nil)
+		}
+	}
+}
+
+// transferHistories keeps a failed link of removed out of use, if a renamed port has the same BFD endpoints.
+func (c *card) transferHistories(removed *port) {
+	for _, current := range c.ports {
+		for family := range current.paths {
+			if next, old := &current.paths[family], &removed.paths[family]; next.session == nil && next.transport == old.transport {
+				next.restoreHistory(old.getHistory())
+			}
+		}
 	}
 }
 
@@ -201,6 +218,7 @@ func (p *port) readPaths() {
 func (p *port) updatePaths(isInService bool, sessions sessionView, now monotonic.Time) (next monotonic.Time) {
 	for _, family := range route.Families {
 		current := &p.paths[family]
+		next = monotonic.GetEarlierDeadline(next, current.applyResumeDeadline(now))
 		next = monotonic.GetEarlierDeadline(next, current.damper.update(pathEvent{
 			status: current.status, hasNewFailure: current.newFailureCount > 0, isLocalFault: !isInService,
 			hasBGPSession: func() bool { return p.hasBGPSession(current, sessions, now) },

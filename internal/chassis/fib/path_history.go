@@ -8,11 +8,13 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// PathHistory is what a card has concluded from the failures of one BFD session. The directory
+// PathHistory is what a card has concluded from one BFD session. The directory
 // keeps it for the card's next process, to which the session would look as if it had never been Up.
 type PathHistory struct {
 	// Remote is the neighbor's endpoint. The history applies to no session with another.
 	Remote netip.AddrPort `json:"remote,omitzero"`
+	// IsUp is set while the neighbor is expected to run the session, and it has not failed.
+	IsUp bool `json:"up,omitempty"`
 	// HasFailed is set until BFD is Up again, and IsLinkDown while a fault of the link keeps the path out of use.
 	HasFailed  bool `json:"has_failed,omitempty"`
 	IsLinkDown bool `json:"link_down,omitempty"`
