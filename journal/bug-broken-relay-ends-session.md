@@ -12,8 +12,12 @@ has 128 KiB of output and at least 64 KiB of input, and restarts gracefully if m
 
 **First attempt.** 128 KiB for every neighbor failed when the neighbor did not read. 2 MiB for each would cost 120 MiB for 60 neighbors, and copy all output out of the cache.
 
-**What remains.** The card still resets the connection if it loses the processor's heartbeats at the same time, or if the session's import is blocked for those 3 s.
+**What remains.** The card still resets the connection if it loses the processor's heartbeats at the same time.
 
 **Cost.** One more copy of all output, and one more request to the card when a connection ends. Not measured.
 
 **Tests.** `router/TestBrokenRelayResumes`, `router/TestBrokenRelayResumesWithoutNonstopRouting` and `router/TestBrokenRelayWithBacklog`.
+
+**Two gaps.** An independent tester, a model, showed that `cbf85b4` did not resume during a long import, or after one failed attempt. Only `Read` detected a break, and it
+took a failed dial for a refusal. A timer now checks the socket every 500 ms between reads, drains a broken one and resumes. Attempts repeat for 3 s until the card answers.
+The relay of a dead card therefore ends up to 3 s later. The tests are `router/TestBrokenRelayResumesDuringImport` and `router/TestBrokenRelayRetriesResumption`.

@@ -11,3 +11,6 @@
 **Cost.** One request to the card every 200 ms for each session in that state.
 
 **Test.** `router/TestPacedInputKeepsSessions`.
+
+**A regression.** A second tester, a model, dropped the packets of one relay connection. Input then waited on the card without a limit, so after `2a91d3e` the hold timer never expired and withdrawn
+routes stayed. Waiting input now counts only if the processor has received all that the card has read. The test is `router/TestStalledRelayKeepsHoldTimer`.

@@ -19,3 +19,14 @@ neighbor that has stopped BFD, and stays in use until the restart ends. `router/
 **Cost.** One SYN each time that BFD without the C bit comes Up, and five a second while such a failure is tolerated.
 
 **Tests.** `router/TestPassiveSessionReconnectsLate`, `router/TestDeadLinkAfterOwnReset`, `router/TestLateDeadLinkAfterOwnReset`, `session.TestProbesDecideWhetherALocalRestartOutlastsBFD`.
+
+## Two faults of the probe
+
+A second tester, a model, found both.
+
+**A failure in one direction.** No probe was sent while the neighbor's BFD packets arrived, so a link that had failed toward the neighbor stayed in use for
+the grace period. Probes now continue in that state. BFD packets count as an answer only for a host that ignores probes. The test is `router/TestOneWayCutAfterOwnReset`.
+
+**A rate limit, a regression of `c76a1c2`.** The probes exhausted a neighbor's SYN rate limit, and its working link counted as dead. The calibration now sends 8 consecutive
+probes instead of one, and silence is evidence only if the host has answered them all. A limit below 5 SYNs a second with a burst of 8 or more still passes the calibration.
+Slower probes would delay the detection of every dead link. The test is `router/TestRateLimitedProbeKeepsRoutes`.

@@ -24,7 +24,8 @@ const (
 // inspectConnection is the session.Inspector.
 func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) session.Inspection {
 	card, request := n.getCard(), cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address, Action: cardlink.RelayInspect}
-	if relay, isRelay := socket.(*cardlink.RelayConn); isRelay {
+	relay, isRelay := socket.(*cardlink.RelayConn)
+	if isRelay {
 		card, request.ID = relay.GetCard(), relay.Status.ID
 	}
 	for range inspectionAttemptCount {
@@ -33,9 +34,11 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 		cancel()
 		if result := status.Inspection; err == nil {
 			n.waitForBFDFailures(ctx, status.BFDFailureCount)
+			// Input that waits behind a stalled relay must not suspend the hold timer.
+			isRelayDrained := isRelay && status.InputEnd <= relay.GetInputOffset()
 			return session.Inspection{
 				IsOpen: result.State == cardlink.ConnectionOpen, IsResetLocally: result.State == cardlink.ConnectionReset,
-				HasUnreadInput:        status.HasUnreadInput,
+				HasUnreadInput:        status.HasUnreadInput && isRelayDrained,
 				HasTimedOut:           result.State == cardlink.ConnectionTimedOut,
 				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, WasResetAtBFDFailure: result.WasResetAtBFDFailure, MayRestart: result.MayRestart, HasNeighborEndedSession: result.HasNeighborEndedSession,
 			}

@@ -113,7 +113,7 @@ type RelayStatus struct {
 	OutputOffset uint64 `json:",omitempty"`
 	// These two answer RelayProbe. IsLinkDead is set for a silent host that has answered while BFD was Up.
 	IsProbeAnswered, IsLinkDead bool `json:",omitempty"`
-	// HasUnreadInput answers RelayInspect. It is set if the card has yet to read bytes that the neighbor has sent.
+	// HasUnreadInput answers RelayInspect, with InputEnd. It is set if the card has yet to read bytes that the neighbor has sent.
 	HasUnreadInput bool `json:",omitempty"`
 	// Inspection is set in the answer to RelayInspect.
 	Inspection Inspection `json:",omitzero"`
@@ -141,7 +141,8 @@ func WrapRelaySocket(connection net.Conn) net.Conn {
 
 // NewRelayConn returns the relay that request and its answer have started on connection.
 func NewRelayConn(connection net.Conn, endpoint *fabric.Endpoint, card fabric.Member, request RelayRequest, status RelayStatus) *RelayConn {
-	resumable := &resumableConn{Conn: connection, current: WrapRelaySocket(connection), replaced: make(chan struct{}), inputOffset: request.InputOffset, resendSize: minResendSize}
+	resumable := &resumableConn{Conn: connection, socket: connection, current: WrapRelaySocket(connection), replaced: make(chan struct{}), resendSize: minResendSize}
+	resumable.inputOffset.Store(request.InputOffset)
 	resumable.ctx, resumable.cancel = context.WithCancel(context.Background())
 	resumable.resume = func(ctx context.Context, inputOffset uint64) (net.Conn, RelayStatus, error) {
 		return SendRelayRequest(ctx, endpoint, card, RelayRequest{Epoch: request.Epoch, Neighbor: request.Neighbor, Action: RelayResume, ID: status.ID, InputOffset: inputOffset})
@@ -161,6 +162,9 @@ func (c *RelayConn) Read(buffer []byte) (int, error) {
 	c.unread = c.unread[count:]
 	return count, nil
 }
+
+// GetInputOffset returns the offset up to which the input has arrived from the card.
+func (c *RelayConn) GetInputOffset() uint64 { return c.resumable.inputOffset.Load() }
 
 // GetCard returns the card that owns the connection.
 func (c *RelayConn) GetCard() fabric.Member { return c.card }
@@ -230,7 +234,7 @@ func exchangeRelayRequest(connection net.Conn, request RelayRequest) (RelayStatu
 		err = fabric.ReadJSONFrame(connection, frameRelayAnswer, &answer)
 	}
 	if err == nil && answer.Refusal != "" {
-		err = parseRefusal(answer.Refusal)
+		err = refusalError{parseRefusal(answer.Refusal)}
 	}
 	return answer.RelayStatus, err
 }
@@ -259,3 +263,8 @@ func parseRefusal(refusal string) error {
 	}
 	return errors.New(refusal)
 }
+
+// refusalError is the answer to a RelayRequest, as opposed to a failure of the fabric connection.
+type refusalError struct{ error }
+
+func (e refusalError) Unwrap() error { return e.error }

@@ -1,12 +1,18 @@
 package cardlink
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"nsfr/internal/platform/tcp"
 )
 
 // A relay resumes if its ends still have the bytes that were lost. minResendSize covers all but a backlog,
@@ -16,8 +22,15 @@ const (
 	FullResendSize = 2 << 20
 )
 
+const (
+	// breakCheckInterval is how often the connection is checked while no Read is in progress.
+	breakCheckInterval = 500 * time.Millisecond
+	// resumeRetryDelay separates the attempts that do not reach the card.
+	resumeRetryDelay = 100 * time.Millisecond
+)
+
 // resumableConn replaces a relay's fabric connection if that breaks, and repeats the bytes that
-// were lost with it. Only Read does that, so it must be called for a failed Write to return.
+// were lost with it. Only Read reports that this has failed, so it must be called for a failed Write to return.
 type resumableConn struct {
 	// Conn is the first connection, and only provides the addresses.
 	net.Conn
@@ -26,8 +39,15 @@ type resumableConn struct {
 	// ctx ends with Close, or when a resumption fails.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// inputOffset belongs to Read.
-	inputOffset uint64
+
+	// readMutex precedes writeMutex. socket is current without its wrapper.
+	readMutex sync.Mutex
+	socket    net.Conn
+	// inputOffset includes drained, the unread input of broken connections. readError follows that input.
+	inputOffset      atomic.Uint64
+	drained          bytes.Buffer
+	readError        error
+	isCheckScheduled atomic.Bool
 
 	// writeMutex precedes mutex. The byte at each recent output offset is at that index of output, modulo resendSize.
 	writeMutex sync.Mutex
@@ -49,27 +69,75 @@ func (c *resumableConn) getCurrent() (net.Conn, <-chan struct{}) {
 }
 
 func (c *resumableConn) Read(buffer []byte) (int, error) {
-	for {
+	defer c.scheduleBreakCheck()
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	if c.drained.Len() > 0 {
+		return c.drained.Read(buffer)
+	}
+	c.drained = bytes.Buffer{}
+	for c.readError == nil {
 		current, _ := c.getCurrent()
 		count, err := current.Read(buffer)
-		if c.inputOffset += uint64(count); count > 0 || err == nil {
+		if c.inputOffset.Add(uint64(count)); count > 0 || err == nil {
 			return count, nil
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) || c.ctx.Err() != nil {
 			return 0, err
 		}
 		if !c.replaceConnection(current) {
-			c.cancel()
-			return 0, err
+			c.readError = err
+		}
+	}
+	c.cancel()
+	return 0, c.readError
+}
+
+func (c *resumableConn) scheduleBreakCheck() {
+	if c.ctx.Err() == nil && c.isCheckScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(breakCheckInterval, c.checkForBreak)
+	}
+}
+
+// checkForBreak resumes the relay while the caller of Read is busy, since the card's timeout runs from the break.
+func (c *resumableConn) checkForBreak() {
+	if c.isCheckScheduled.Store(false); !c.readMutex.TryLock() {
+		return // That Read detects a break, and schedules the next check.
+	}
+	defer c.scheduleBreakCheck()
+	defer c.readMutex.Unlock()
+	if c.readError != nil || !tcp.HasEnded(c.socket) {
+		return
+	}
+	broken, _ := c.getCurrent()
+	_ = broken.SetReadDeadline(time.Time{}) // A failure shows in ReadFrom.
+	count, err := c.drained.ReadFrom(broken)
+	if c.inputOffset.Add(uint64(count)); !c.replaceConnection(broken) {
+		c.readError = cmp.Or(err, io.EOF)
+	}
+}
+
+// requestResumption repeats RelayResume until the card answers, for at most CutOffTimeout.
+func (c *resumableConn) requestResumption() (net.Conn, RelayStatus, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, CutOffTimeout)
+	defer cancel()
+	for {
+		next, status, err := c.resume(ctx, c.inputOffset.Load())
+		if err == nil || errors.As(err, new(refusalError)) {
+			return next, status, err
+		}
+		select {
+		case <-time.After(resumeRetryDelay):
+		case <-ctx.Done():
+			return nil, status, err
 		}
 	}
 }
 
 // replaceConnection reports false if the card refuses, as it does after any regular end of the input.
+// The caller holds readMutex.
 func (c *resumableConn) replaceConnection(broken net.Conn) bool {
-	ctx, cancel := context.WithTimeout(c.ctx, CutOffTimeout)
-	defer cancel()
-	next, status, err := c.resume(ctx, c.inputOffset)
+	next, status, err := c.requestResumption()
 	if err != nil {
 		return false
 	}
@@ -85,7 +153,7 @@ func (c *resumableConn) replaceConnection(broken net.Conn) bool {
 	resumed := WrapRelaySocket(next)
 	_ = resumed.SetReadDeadline(c.readDeadline) // A failure shows in the next Read, as do those of the writes.
 	close(c.replaced)
-	c.current, c.replaced = resumed, make(chan struct{})
+	c.socket, c.current, c.replaced = next, resumed, make(chan struct{})
 	go func() {
 		defer c.writeMutex.Unlock()
 		for offset := status.OutputOffset; offset < c.outputEnd; {

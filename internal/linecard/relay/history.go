@@ -189,7 +189,12 @@ func (r *Relay) serveInspect(processorSide net.Conn, request cardlink.RelayReque
 	}
 	isOpen := func() bool { return c != nil && c.isOpen() }
 	status := history.inspect(request.ID, isOpen)
-	status.HasUnreadInput = c != nil && getQueueSize(c.neighborSide, unix.SIOCINQ) > 0
+	if c != nil {
+		status.HasUnreadInput = getQueueSize(c.neighborSide, unix.SIOCINQ) > 0
+		c.mutex.Lock()
+		status.InputEnd = c.input.end
+		c.mutex.Unlock()
+	}
 	_ = cardlink.AnswerRelayRequest(processorSide, status, nil) // The processor asks again.
 	return processorSide.Close()
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
@@ -24,13 +25,15 @@ const (
 	probePollInterval   = 10 * time.Millisecond
 	// calibrationTimeout stands in for the round trip until one has been measured.
 	calibrationTimeout = time.Second
+	// calibrationProbeCount exceeds the burst of 5 that a rate limit of nftables or iptables has by default.
+	calibrationProbeCount = 8
 )
 
 // probeCalibration is what a probe has shown while BFD was Up.
 type probeCalibration struct {
 	neighbor Neighbor
 	upTime   monotonic.Time
-	// roundTrip is 0 unless the host has answered.
+	// roundTrip is 0 unless the host has answered every probe.
 	roundTrip time.Duration
 }
 
@@ -47,11 +50,23 @@ func (r *Relay) CalibrateProbe(address netip.Addr, upTime monotonic.Time) {
 	calibration := &probeCalibration{neighbor: neighbor, upTime: upTime}
 	history.calibration = calibration
 	go func() {
-		roundTrip, _ := probeHost(neighbor, calibrationTimeout) // An error leaves the host uncalibrated.
+		roundTrip := measureRoundTrip(neighbor)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		calibration.roundTrip = roundTrip
 	}()
+}
+
+// measureRoundTrip returns 0 unless the host answers calibrationProbeCount consecutive probes without a
+// further attempt. The silence of a host that limits the rate of SYNs is no evidence of a dead link.
+func measureRoundTrip(neighbor Neighbor) (firstRoundTrip time.Duration) {
+	for range calibrationProbeCount {
+		roundTrip, _ := probeHost(neighbor, calibrationTimeout) // An error leaves the host uncalibrated.
+		if firstRoundTrip = cmp.Or(firstRoundTrip, roundTrip); roundTrip == 0 || roundTrip-firstRoundTrip >= probeAttemptTimeout {
+			return 0
+		}
+	}
+	return firstRoundTrip
 }
 
 func (r *Relay) serveProbe(processorSide net.Conn, request cardlink.RelayRequest) error {

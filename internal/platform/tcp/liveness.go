@@ -18,6 +18,30 @@ func Unwrap(connection net.Conn) net.Conn {
 	return connection
 }
 
+// ReadInfo returns the TCP_INFO of connection.
+func ReadInfo(connection net.Conn) (*unix.TCPInfo, error) {
+	socket, isTCP := Unwrap(connection).(*net.TCPConn)
+	if !isTCP {
+		return nil, fmt.Errorf("connection has type %T, expected TCP", connection)
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var info *unix.TCPInfo
+	controlErr := raw.Control(func(socket uintptr) { info, err = unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	if err = errors.Join(controlErr, err); err != nil {
+		return nil, fmt.Errorf("read TCP_INFO: %w", err)
+	}
+	return info, nil
+}
+
+// HasEnded reports whether connection is known to be closed or reset, even if it has unread input.
+func HasEnded(connection net.Conn) bool {
+	info, err := ReadInfo(connection)
+	return err == nil && info.State != unix.BPF_TCP_ESTABLISHED
+}
+
 // SetDeliveryTimeout makes the kernel end connection once the peer has accepted
 // none of the pending data for timeout. It needs no CPU time in either process.
 func SetDeliveryTimeout(connection net.Conn, timeout time.Duration) error {
