@@ -87,6 +87,7 @@ func TestEachFamilyHasItsOwnBFDSession(t *testing.T) {
 		failed := cardlink.PathState{Down: true, BFDFailed: true, BFDFailureCount: 1, PeerIndependent: true}
 		expected := cardlink.PortState{Name: port.Name, Paths: [route.FamilyCount]cardlink.PathState{failed, {PeerIndependent: true}}}
 		expected.History[route.IPv4] = fib.PathHistory{Remote: port.BFD.Transport.Remote, HasFailed: true, IsLinkDown: true}
+		expected.History[route.IPv6] = fib.PathHistory{Remote: netip.AddrPortFrom(port.IPv6.Peer, bfd.StandardPort), IsUp: true}
 		isReported := func() bool { return c.programmer.GetCards()[0].Ports[0] == expected }
 		testutil.WaitUntil(t, "only IPv4 has failed", isReported)
 		if status := c.card.GetCardStatus().Ports[0]; !status.Up || status.Reason != "ipv4: BFD is down" {
@@ -94,6 +95,7 @@ func TestEachFamilyHasItsOwnBFDSession(t *testing.T) {
 		}
 
 		c.neighbors[route.IPv6].SetMode(bfd.Disabled)
+		expected.History[route.IPv6] = fib.PathHistory{}
 		expected.Paths[route.IPv6], expected.Paths[route.IPv6].BFDFailureCount = failed, 0
 		testutil.WaitUntil(t, "IPv6 depends on the session of IPv4", isReported)
 	})
