@@ -69,24 +69,23 @@ func (n *neighbor) adoptRetained(retained *retainedNeighbor) {
 }
 
 // getRouteState tells the replication what a copy of the neighbor's paths would be worth.
-func (n *neighbor) getRouteState() replication.RouteState {
+func (n *neighbor) getRouteState() (result replication.RouteState, awaited route.FamilySet) {
 	if n.isSteady() {
-		return replication.RoutesSteady
+		return replication.RoutesSteady, awaited
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	result := replication.RoutesIncomplete
 	for family, state := range n.replicated.Families {
 		switch {
 		case !n.finished[family] && !n.hasAdoptedPaths[family]:
-			return replication.RoutesIncomplete
+			return replication.RoutesIncomplete, awaited
 		case !n.finished[family]:
-			result = replication.RoutesAdopted
+			result, awaited[family] = replication.RoutesAdopted, true
 		case !state.StaleDeadline.IsZero():
 			result = max(result, replication.RoutesStale)
 		}
 	}
-	return result
+	return result, awaited
 }
 
 // announceSweep precedes a sweep that the neighbor's input does not show.

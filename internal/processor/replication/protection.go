@@ -139,7 +139,7 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 
 func (r *Session) explainCopy() string {
 	switch {
-	case r.state == stateHeld && (r.Phase == PhaseSteady || r.Phase == PhaseResending && !r.sender.isNonstop):
+	case r.state == stateHeld && (r.Phase == PhaseSteady || r.Phase == PhaseResending && !r.sender.isNonstop && !r.lacksSweep()):
 		return ""
 	case r.Phase == PhaseSteady && r.state != stateAbsent || r.Phase == PhaseClosed:
 		return loadingReason

@@ -138,9 +138,9 @@ const (
 // Description identifies a connection that has been established, and the state of its input.
 type Description struct {
 	Phase Phase
-	// HasUnmarkedStalePaths is set if a takeover awaited the neighbor's End-of-RIB at the
+	// HasUnmarkedStalePaths lists the families whose End-of-RIB a takeover awaited at the
 	// copy, which may have no marks for the paths that only that takeover has made stale.
-	HasUnmarkedStalePaths bool `json:",omitempty"`
+	HasUnmarkedStalePaths route.FamilySet `json:",omitzero"`
 
 	ID         cardlink.ConnectionID
 	Neighbor   netip.Addr

@@ -89,10 +89,10 @@ func (r Retained) PrepareAdoption(entry fib.Neighbor, family route.Family) (rete
 	// A successor publishes no connection until the neighbor returns.
 	isLatest := entry.ConnectionID == uint64(r.ID) || entry.ConnectionID == 0
 	isSwept := r.Phase == PhaseResending && (r.Input.EndOfRIB[family] || entry.Swept[family])
-	lacksSweep := isSwept && r.HasUnmarkedStalePaths || r.Phase == PhaseResending && r.hasLostMarks
+	lacksSweep := isSwept && r.HasUnmarkedStalePaths[family] || r.Phase == PhaseResending && r.hasLostMarks
 	retention = rib.Retention{
 		IsRestarting: !state.StaleDeadline.IsZero(), HasStaleMarks: state.HasStaleMarks,
-		KeepsStalePaths: r.hasLostMarks || r.Phase == PhaseResending && r.HasUnmarkedStalePaths,
+		KeepsStalePaths: r.hasLostMarks || r.Phase == PhaseResending && r.HasUnmarkedStalePaths[family],
 		MayLackInput:    !isLatest || lacksSweep || r.Phase != PhaseClosed && !r.drained.isComplete,
 	}
 	retention.MayLackChanges = retention.MayLackInput && (lacksSweep || !retention.IsRestarting || !r.hasLastChange(entry, isLatest))

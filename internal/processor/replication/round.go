@@ -12,6 +12,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/route"
 )
 
 // round copies the paths of several sessions, which share one list of prefixes.
@@ -52,21 +53,21 @@ func (f *feed) advanceRound(candidates []*Session) error {
 
 // beginCopying starts to record the input of the candidates that are due and still registered.
 func (f *feed) beginCopying(candidates []*Session) (sessions []*Session, descriptions []Description) {
-	routeStates := make([]RouteState, len(candidates))
+	routeStates, awaited := make([]RouteState, len(candidates)), make([]route.FamilySet, len(candidates))
 	for index, session := range candidates {
-		routeStates[index] = session.getRouteState()
+		routeStates[index], awaited[index] = session.getRouteState()
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for index, session := range candidates {
 		_, isConfigured := f.sentLayout.Sources[session.Neighbor]
-		switch phase, isDue := session.choosePhase(routeStates[index]); {
+		switch phase, isDue := session.choosePhase(routeStates[index], awaited[index]); {
 		case !isDue || !isConfigured || f.sessions[session.ID] != session || slices.Contains(f.dropped, session.ID):
 		case session.state != stateAbsent:
 			session.release() // The copy follows the batch with this drop.
 		default:
 			session.state, session.Phase, session.acknowledged = stateCopying, phase, session.Input
-			session.HasUnmarkedStalePaths = routeStates[index] == RoutesAdopted
+			session.HasUnmarkedStalePaths = awaited[index]
 			sessions, descriptions = append(sessions, session), append(descriptions, session.Description)
 			f.retentionChanged.Notify()
 		}

@@ -61,7 +61,7 @@ func TestLoadedSessionGetsItsInputWhileAnotherIsPostponed(t *testing.T) {
 		address, source := netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), route.FirstNeighborSource+route.SourceID(index)
 		layout.Sources[address] = source
 		routes := table.AddNeighbor(rib.NeighborConfig{Source: source, Import: policy.AcceptAll, Export: policy.AcceptAll})
-		sessions[index] = sender.AddSession(Description{ID: cardlink.ConnectionID(index + 1), Neighbor: address}, routes, func() RouteState { return RoutesSteady })
+		sessions[index] = sender.AddSession(Description{ID: cardlink.ConnectionID(index + 1), Neighbor: address}, routes, getSteadyState)
 	}
 	sender.SetLayout(layout, true)
 	f := newFeed(sender, discardingConn{})

@@ -8,6 +8,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -54,11 +55,14 @@ const (
 	RoutesSteady
 )
 
+// RouteStateFunc returns the state of a neighbor's paths and, with RoutesAdopted, the families that the takeover awaits.
+type RouteStateFunc func() (state RouteState, awaited route.FamilySet)
+
 // Session is the active processor's record of a neighbor's latest established connection.
 type Session struct {
 	sender        *Sender
 	routes        *rib.Neighbor
-	getRouteState func() RouteState
+	getRouteState RouteStateFunc
 
 	// The sender's mutex guards the remaining fields.
 	Description
@@ -79,7 +83,7 @@ type Session struct {
 }
 
 // AddSession registers a connection until FlushNeighbor or the neighbor's next one.
-func (s *Sender) AddSession(description Description, routes *rib.Neighbor, getRouteState func() RouteState) *Session {
+func (s *Sender) AddSession(description Description, routes *rib.Neighbor, getRouteState RouteStateFunc) *Session {
 	added := &Session{sender: s, routes: routes, getRouteState: getRouteState, Description: description, lastBulkTime: time.Now()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -88,7 +92,7 @@ func (s *Sender) AddSession(description Description, routes *rib.Neighbor, getRo
 
 // AddContinuedSession is AddSession for a connection of the previous epoch, whose
 // processor may return as the standby with the routes that it had.
-func (s *Sender) AddContinuedSession(continued *Continued, getRouteState func() RouteState) *Session {
+func (s *Sender) AddContinuedSession(continued *Continued, getRouteState RouteStateFunc) *Session {
 	added := &Session{
 		sender: s, routes: continued.Routes, getRouteState: getRouteState, Description: continued.Description,
 		state: stateHeld, acknowledged: continued.start, backlog: continued.replayed,
@@ -101,7 +105,7 @@ func (s *Sender) AddContinuedSession(continued *Continued, getRouteState func() 
 }
 
 // AddRetained is AddSession for the adopted paths of a neighbor without a connection.
-func (s *Sender) AddRetained(retained Retained, getRouteState func() RouteState) {
+func (s *Sender) AddRetained(retained Retained, getRouteState RouteStateFunc) {
 	retained.Phase = PhaseClosed
 	s.AddSession(retained.Description, retained.Routes, getRouteState)
 }
@@ -257,17 +261,24 @@ func (r *Session) isCandidate() bool {
 }
 
 // choosePhase returns the phase in which a candidate with routeState is copied, or reports false if it must wait.
-func (r *Session) choosePhase(routeState RouteState) (phase Phase, isDue bool) {
+func (r *Session) choosePhase(routeState RouteState, awaited route.FamilySet) (phase Phase, isDue bool) {
+	// The standby cannot repeat the sweep of paths that its copy has not marked.
+	needsCopy := r.state == stateAbsent || r.HasUnmarkedStalePaths != awaited
 	switch {
 	case r.Phase == PhaseClosed:
 		return PhaseClosed, routeState == RoutesStale || routeState == RoutesAdopted
 	case routeState == RoutesStale:
-		return PhaseResending, r.state == stateAbsent
+		return PhaseResending, needsCopy
 	case routeState == RoutesAdopted: // Every neighbor may be resending its table.
-		return PhaseResending, r.state == stateAbsent && !r.isTransferring()
+		return PhaseResending, needsCopy && !r.isTransferring()
 	default:
 		return PhaseSteady, routeState == RoutesSteady && !r.isTransferring()
 	}
+}
+
+// lacksSweep reports whether the neighbor has finished a family in which the copy has unmarked stale paths.
+func (r *Session) lacksSweep() bool {
+	return slices.ContainsFunc(route.Families[:], func(family route.Family) bool { return r.HasUnmarkedStalePaths[family] && r.Input.EndOfRIB[family] })
 }
 
 func (r *Session) isTransferring() bool {

@@ -19,7 +19,7 @@ func TestCopyWaitsForTheOffsetOfTheFirstInput(t *testing.T) {
 	sender.SetLayout(Layout{Sources: map[netip.Addr]route.SourceID{address: route.FirstNeighborSource}}, true)
 	f := newFeed(sender, nil)
 	f.sentLayout = sender.layout
-	record := sender.AddSession(Description{ID: 1, Neighbor: address}, nil, func() RouteState { return RoutesSteady })
+	record := sender.AddSession(Description{ID: 1, Neighbor: address}, nil, getSteadyState)
 	record.lastBulkTime = time.Time{}
 
 	for count := range uint64(2) {
@@ -42,7 +42,7 @@ func TestTransferThatWaitsForImportIsNotCopied(t *testing.T) {
 	checkAfterPause := func(situation string, expected bool) {
 		t.Helper()
 		record.lastBulkTime = time.Now().Add(-transferPause)
-		if _, isDue := record.choosePhase(RoutesSteady); (isDue && record.isCandidate()) != expected {
+		if _, isDue := record.choosePhase(getSteadyState()); (isDue && record.isCandidate()) != expected {
 			t.Errorf("%s isDue is %t, expected %t", situation, !expected, expected)
 		}
 	}
@@ -52,4 +52,20 @@ func TestTransferThatWaitsForImportIsNotCopied(t *testing.T) {
 	record.RecordInput(make([]byte, bulkInputSize), session.InputState{Offset: bgp.HeaderLength + bulkInputSize})
 	record.AnnounceInput(bulkInputSize - 1)
 	checkAfterPause("during a small import", true)
+}
+
+func getSteadyState() (RouteState, route.FamilySet) { return RoutesSteady, route.FamilySet{} }
+
+func TestFinishedFamilyIsCopiedAgain(t *testing.T) {
+	sender, bothFamilies := NewSender(t.Context(), nil, nil, slog.New(slog.DiscardHandler)), route.NewFamilySet(route.Families[:]...)
+	defer sender.Close()
+	record := sender.AddSession(Description{ID: 1, Phase: PhaseResending, HasUnmarkedStalePaths: bothFamilies}, nil, nil)
+	record.state = stateHeld
+	if _, isDue := record.choosePhase(RoutesAdopted, bothFamilies); isDue || record.explainCopy() != "" {
+		t.Errorf("before End-of-RIB isDue is %t and the reason is %q, expected neither", isDue, record.explainCopy())
+	}
+	record.RecordInput(nil, session.InputState{EndOfRIB: route.NewFamilySet(route.IPv4)})
+	if _, isDue := record.choosePhase(RoutesAdopted, route.NewFamilySet(route.IPv6)); !isDue || record.explainCopy() == "" {
+		t.Errorf("after End-of-RIB isDue is %t and the reason is %q, expected both", isDue, record.explainCopy())
+	}
 }
