@@ -60,9 +60,10 @@ func (n *neighbor) adoptRetained(retained *retainedNeighbor) {
 	}
 	n.hasAdoptedPaths = retained.isComplete
 	for _, family := range route.Families {
-		// The deadline of the neighbor's own restart bounds every path, so the takeover awaits nothing.
-		if n.hasAdoptedPaths[family] && n.adoptedAllStale[family] {
-			n.finished[family], n.replicated.Families[family].RecoveryDeadline = true, fib.Deadline{}
+		// If the deadline of the neighbor's own restart bounds every path and comes first, the takeover awaits nothing.
+		state := &n.replicated.Families[family]
+		if n.hasAdoptedPaths[family] && n.adoptedAllStale[family] && !state.RecoveryDeadline.Before(state.StaleDeadline.Add(state.StaleExtension)) {
+			n.finished[family], state.RecoveryDeadline = true, fib.Deadline{}
 		}
 	}
 	n.active.replication.AddRetained(retained.Retained, n.getRouteState)

@@ -90,6 +90,8 @@ func (r Retained) PrepareAdoption(entry fib.Neighbor, family route.Family) (rete
 	isLatest := entry.ConnectionID == uint64(r.ID) || entry.ConnectionID == 0
 	isSwept := r.Phase == PhaseResending && (r.Input.EndOfRIB[family] || entry.Swept[family])
 	lacksSweep := isSwept && r.HasUnmarkedStalePaths[family] || r.Phase == PhaseResending && r.hasLostMarks
+	// A recovery deadline also sweeps an absent neighbor, whose copy may precede it.
+	lacksSweep = lacksSweep || r.Phase == PhaseClosed && r.HasUnmarkedStalePaths[family] && entry.Swept[family]
 	retention = rib.Retention{
 		IsRestarting: !state.StaleDeadline.IsZero(), HasStaleMarks: state.HasStaleMarks,
 		KeepsStalePaths: r.hasLostMarks || r.Phase == PhaseResending && r.HasUnmarkedStalePaths[family],

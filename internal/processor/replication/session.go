@@ -244,8 +244,10 @@ func (r *Session) drop(reason string) {
 	r.dropReason, r.retryTime = reason, time.Now().Add(r.retryDelay)
 }
 
-// mayNeedCopy reports whether the standby lacks the session, or will need another copy once it is steady.
-func (r *Session) mayNeedCopy() bool { return r.state == stateAbsent || r.Phase == PhaseResending }
+// mayNeedCopy reports whether the standby lacks the session, or will need another copy after a sweep.
+func (r *Session) mayNeedCopy() bool {
+	return r.state == stateAbsent || r.Phase == PhaseResending || r.HasUnmarkedStalePaths != route.FamilySet{}
+}
 
 // getRetainedOffset returns the offset from which a successor needs the card's input, or 0 if it needs none.
 func (r *Session) getRetainedOffset() uint64 {
@@ -266,7 +268,7 @@ func (r *Session) choosePhase(routeState RouteState, awaited route.FamilySet) (p
 	needsCopy := r.state == stateAbsent || r.HasUnmarkedStalePaths != awaited
 	switch {
 	case r.Phase == PhaseClosed:
-		return PhaseClosed, routeState == RoutesStale || routeState == RoutesAdopted
+		return PhaseClosed, needsCopy && (routeState == RoutesStale || routeState == RoutesAdopted)
 	case routeState == RoutesStale:
 		return PhaseResending, needsCopy
 	case routeState == RoutesAdopted: // Every neighbor may be resending its table.
