@@ -3,7 +3,8 @@
 **Found by** an independent tester, a model. It is a regression of `c76a1c2`.
 
 **Symptom.** A connection that the neighbor closed during a hold was established afterwards, and its routes were advertised past the grace period.
-FRR ended a trial connection whose table exceeded the socket buffers, because its output made no progress.
+FRR ended a trial connection whose table exceeded the socket buffers, because its output made no progress. A neighbor with such a timer that also
+runs BFD only while established never got the link back.
 
 **Cause.** The reader waited at the first UPDATE, so it saw no close, NOTIFICATION or hold timeout.
 
@@ -14,4 +15,4 @@ so a crash during the import of the stored messages resets that connection.
 
 **Cost.** The memory for those messages, for up to 60 s.
 
-**Tests.** `router/TestTrialClosedDuringHold` and `router/TestTrialReadsLargeTableDuringHold`.
+**Tests.** `router/TestTrialClosedDuringHold`, `router/TestTrialWithSendHoldTimerRecovers` and `router/TestTrialReadsLargeTableDuringHold`.

@@ -54,6 +54,13 @@ func TestTrialResumesAtOnceAfterATakeover(t *testing.T) {
 			f.options.Link = session.LinkHeldDown
 			f.replacePeer()
 		}
+		neighbor := f.connectInbound()
+		neighbor.send(f.open.Append(nil), keepalive)
+		neighbor.expectMessages("OPEN", "KEEPALIVE")
+		neighbor.send(update, endOfRIB)
+		f.expectCalls()
+		f.peer.SetLink(session.LinkUp)
+		f.expectCalls("establish", "import 1", "end-of-rib ipv4")
 	})
 }
 

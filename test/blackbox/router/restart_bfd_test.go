@@ -3,6 +3,7 @@
 package router
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -95,11 +96,12 @@ func TestMultiplierCommitKeepsBFDUp(t *testing.T) { runMultiplierScenario(t, 1) 
 
 func TestMultiplierCommitKeepsBFDUpControl(t *testing.T) { runMultiplierScenario(t, 4) }
 
-// runTrialScenario fails BFD twice toward a neighbor that runs it only while BGP is established.
-// The switchover follows switchoverDelay after the second trial connection, whose port is held down for 8 s.
-func runTrialScenario(t *testing.T, switchoverDelay time.Duration) {
-	r := newRouter(t)
-	source := r.addSpeaker(64501, speakerOptions{})
+// startSecondTrial fails BFD twice toward a neighbor that runs it only while BGP is established.
+// It returns in the second trial connection, whose port is held down for 8 s.
+func startSecondTrial(t *testing.T) (r *router, source *speaker) {
+	r = newRouter(t)
+	source = r.addSpeaker(64501, speakerOptions{})
+	source.announcePrefixes(generatePrefixes(0, 10)...)
 	bfd := source.addBFDPeer(100 * time.Millisecond)
 	source.options.onEstablished = func() { bfd.setStopped(false); source.sendTable() }
 	source.options.onDisconnect = func() { bfd.setStopped(true) }
@@ -113,6 +115,26 @@ func runTrialScenario(t *testing.T, switchoverDelay time.Duration) {
 		waitUntil(t, 15*time.Second, "BFD Up in a trial connection", bfd.isUp)
 		t.Logf("the trial connection began %v after BFD stopped", time.Since(failureTime))
 	}
+	return r, source
+}
+
+func TestForcedSwitchoverDuringTrialRecovers(t *testing.T) {
+	r, source := startSecondTrial(t)
+	time.Sleep(time.Second)
+	activeName, disconnectCount := r.getActiveProcessorName(), source.countDisconnects()
+	if _, err := r.tryCommand("switchover"); err == nil || !strings.Contains(err.Error(), "trial connection") {
+		t.Fatalf("the switchover during the hold returned %v, expected a refusal for the trial connection", err)
+	}
+	assertEqual(t, "the active processor after the refusal", r.getActiveProcessorName(), activeName)
+	assertEqual(t, "the number of sessions that the refusal ended", source.countDisconnects()-disconnectCount, 0)
+	assertEqual(t, "the FIB size during the hold", r.countFIBEntries(), 0)
+	r.runCommand("switchover", "--force", "--wait")
+	waitUntil(t, 30*time.Second, "the return of the routes", func() bool { return r.countFIBEntries() == 10 })
+}
+
+// runTrialScenario requests a switchover once the router is ready, at least switchoverDelay into the hold.
+func runTrialScenario(t *testing.T, switchoverDelay time.Duration) {
+	r, source := startSecondTrial(t)
 	time.Sleep(switchoverDelay)
 	r.waitUntilReady()
 	disconnectCount := source.countDisconnects()
