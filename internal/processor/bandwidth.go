@@ -5,7 +5,11 @@ import (
 	"io"
 
 	"nsfr/internal/chassis/bandwidth"
+	"nsfr/internal/config"
 )
+
+// minPacedWriteSize bounds the share of a paced session's bytes that watermarks take.
+const minPacedWriteSize = 2 << 10
 
 // pacedWriter charges the UPDATEs of a session to bandwidth whenever isPaced
 // returns true. Keepalives do not pass through it. Each card paces its own ports,
@@ -28,4 +32,23 @@ func (w pacedWriter) Write(data []byte) (int, error) {
 func (n *neighbor) hasPacedPort() bool {
 	current := n.active.topology.Load()
 	return current != nil && current.pacedNeighbors[n.address]
+}
+
+// getMaxWriteSize returns what the neighbor is sent in maxPortQueueTime while all paced neighbors
+// are busy, or 0 if it is not paced. A withdrawal waits for one write of each of them.
+func (n *neighbor) getMaxWriteSize() int {
+	bytesPerSecond := float64(n.getBytesPerSecond())
+	if bytesPerSecond == 0 {
+		return 0
+	}
+	if current := n.active.topology.Load(); current.config.BGP.TotalBandwidthMbps > 0 {
+		pacedCount := 0
+		for _, isPaced := range current.pacedNeighbors {
+			if isPaced {
+				pacedCount++
+			}
+		}
+		bytesPerSecond = min(bytesPerSecond, current.config.BGP.TotalBandwidthMbps*config.BytesPerMegabit/float64(max(pacedCount, 1)))
+	}
+	return max(int(bytesPerSecond*maxPortQueueTime.Seconds()), minPacedWriteSize)
 }

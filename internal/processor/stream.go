@@ -63,8 +63,9 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	a := s.neighbor.active
 	writer = &portPacedWriter{ctx: ctx, writer: writer, getBytesPerSecond: s.neighbor.getBytesPerSecond}
 	return s.Stream.Export(ctx, exportWriter{
-		writer:      pacedWriter{ctx: ctx, writer: writer, bandwidth: a.bandwidth, isPaced: s.neighbor.hasPacedPort},
-		waitForCard: func() error { return a.programmer.WaitForCard(ctx, s.relay.GetCard()) },
+		writer:          pacedWriter{ctx: ctx, writer: writer, bandwidth: a.bandwidth, isPaced: s.neighbor.hasPacedPort},
+		waitForCard:     func() error { return a.programmer.WaitForCard(ctx, s.relay.GetCard()) },
+		getMaxWriteSize: s.neighbor.getMaxWriteSize,
 	})
 }
 
@@ -80,9 +81,13 @@ func encodeHardCease(code bgp.ErrorCode, negotiated session.Negotiated) []byte {
 // exportWriter writes nothing before the neighbor's own card holds it, so that
 // this card can tell a successor what the neighbor may have been sent.
 type exportWriter struct {
-	writer      io.Writer
-	waitForCard func() error
+	writer          io.Writer
+	waitForCard     func() error
+	getMaxWriteSize func() int
 }
+
+// GetMaxWriteSize implements rib.WriteSizeLimiter.
+func (w exportWriter) GetMaxWriteSize() int { return w.getMaxWriteSize() }
 
 func (w exportWriter) Write(messages []byte) (int, error) {
 	if err := w.waitForCard(); err != nil {

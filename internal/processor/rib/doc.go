@@ -23,10 +23,10 @@
 //
 // # Priority
 //
-// A change is urgent if the route that neighbors hold no longer exists, and
-// otherwise bulk. Urgent changes overtake a long selection pass and a stream's
-// queued bulk batches, in which they cancel the older state of their prefixes.
-// The urgentQueue shares a long pass among the neighbors, and
+// A change is urgent if the route that neighbors hold no longer exists, or for a
+// neighbor that gets it as a withdrawal, and otherwise bulk. Urgent changes overtake a long
+// selection pass and a stream's queued bulk batches, in which they cancel the older state of
+// their prefixes. The urgentQueue shares a long pass among the neighbors, and
 // exportFairness bounds the time for which they can displace bulk output.
 //
 // # Commits

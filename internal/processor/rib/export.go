@@ -28,7 +28,7 @@ type exportLimits struct {
 	// becomes bits in its backlog, so a slow reader costs bounded memory and delays nobody.
 	minLagSize, lagSizePerPrefix int
 	// Nothing overtakes or cancels the bytes of a Write, so their number follows the
-	// reader: it doubles after a Write that took less than maxWriteTime, and else halves.
+	// reader: it halves after a Write that took maxWriteTime, and doubles after a faster one that was full.
 	minWriteSize, maxWriteSize int
 }
 
@@ -75,6 +75,8 @@ type streamExporter struct {
 	// writer is nil on a standby, which only records what would be sent.
 	writer    io.Writer
 	writeSize int
+	// writeSizeLimiter may be nil.
+	writeSizeLimiter WriteSizeLimiter
 	// updateCount is the number of messages in data.
 	updateCount uint64
 
@@ -84,13 +86,21 @@ type streamExporter struct {
 	hasWatermarks   bool
 }
 
+// WriteSizeLimiter is an optional interface of the writer of Stream.Export. A paced writer needs it,
+// because the duration of one Write does not show its rate.
+type WriteSizeLimiter interface {
+	// GetMaxWriteSize returns the approximate byte count for the next Write, or 0 for no limit.
+	GetMaxWriteSize() int
+}
+
 // Export writes UPDATEs to writer until ctx ends, the stream or the RIB closes,
 // or a Write fails, and returns the cause. Each Write holds whole messages. A
 // route is never sent to the neighbor that it came from. writer may implement
-// WatermarkWriter.
+// WatermarkWriter and WriteSizeLimiter.
 func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
 	x := streamExporter{stream: s, writer: writer, writeSize: s.firstWriteSize}
 	x.watermarkWriter, _ = writer.(WatermarkWriter)
+	x.writeSizeLimiter, _ = writer.(WriteSizeLimiter)
 	for {
 		if err := x.sendPending(ctx); err != nil {
 			return err
@@ -119,6 +129,7 @@ func (x *streamExporter) sendPending(ctx context.Context) error {
 	for isIdle := false; !isIdle; {
 		isIdle = true
 		x.stream.neighbor.exportWork.begin()
+		x.limitWriteSize()
 		for _, out := range x.stream.sent {
 			task := out.takeTask(x.writeSize)
 			isIdle = isIdle && task.kind == taskNone
@@ -134,6 +145,15 @@ func (x *streamExporter) sendPending(ctx context.Context) error {
 		}
 	}
 	return x.flush()
+}
+
+func (x *streamExporter) limitWriteSize() {
+	if x.writeSizeLimiter == nil {
+		return
+	}
+	if limit := x.writeSizeLimiter.GetMaxWriteSize(); limit > 0 {
+		x.writeSize = min(x.writeSize, limit)
+	}
 }
 
 func (x *streamExporter) runTask(out *adjRIBOut, task *exportTask) error {
@@ -385,9 +405,10 @@ func (x *streamExporter) flush() (err error) {
 	x.stream.hasUrgentOutput.Store(false)
 	if limits := &x.stream.rib.exporter.limits; time.Since(start) >= maxWriteTime {
 		x.writeSize = max(x.writeSize/2, limits.minWriteSize)
-	} else if len(data) > 0 {
+	} else if len(data) > 0 && len(data) >= x.writeSize/2 {
 		x.writeSize = min(x.writeSize*2, limits.maxWriteSize)
 	}
+	x.limitWriteSize()
 	return err
 }
 

@@ -109,6 +109,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 	}
 	for _, group := range e.groups {
 		group.addRoutes(routes, comparisons, since)
+		group.expediteWithdrawals(comparisons, since)
 	}
 	e.hasOutdated.Store(e.outdated.Len() > 0)
 }

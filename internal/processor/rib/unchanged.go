@@ -19,8 +19,17 @@ type routeComparer struct {
 	previous, current routeExporter
 	// lastInputs and lastResult cache a comparison, which adjacent prefixes often share.
 	lastInputs comparisonInputs
-	lastResult bool
+	lastResult exportChange
 }
+
+// exportChange is the message that a new Loc-RIB route causes under a group's rules.
+type exportChange uint8
+
+const (
+	changeNone exportChange = iota
+	changeAnnouncement
+	changeWithdrawal
+)
 
 type comparisonInputs struct {
 	previousID, currentID     uint32
@@ -31,23 +40,34 @@ func newRouteComparer(t *table, previousRules, rules *exportRules) *routeCompare
 	return &routeComparer{family: t.family, records: t.getRecords(), previous: routeExporter{rules: previousRules}, current: routeExporter{rules: rules}}
 }
 
-// isUnchanged compares two records of the prefix id. Neither attribute ID is 0.
-func (c *routeComparer) isUnchanged(id, previousID, currentID uint32) bool {
+// compareRecords compares two records of the prefix id. previousID is 0 for a record of another source.
+func (c *routeComparer) compareRecords(id, previousID, currentID uint32) exportChange {
 	inputs := comparisonInputs{previousID, currentID, c.previous.rules.policy.getListMask(id), c.current.rules.policy.getListMask(id)}
-	if inputs != c.lastInputs {
+	if inputs == c.lastInputs {
+		return c.lastResult
+	}
+	current := c.current.exportRecord(c.family, c.records.Get(currentID), inputs.currentMask)
+	c.lastInputs, c.lastResult = inputs, changeAnnouncement
+	if current.source == route.NoSource || c.current.rules.mayExceedMessageSize(c.family, current) {
+		c.lastResult = changeWithdrawal
+	}
+	if previousID != 0 {
 		previous := c.previous.exportRecord(c.family, c.records.Get(previousID), inputs.previousMask)
-		current := c.current.exportRecord(c.family, c.records.Get(currentID), inputs.currentMask)
-		c.lastInputs = inputs
-		c.lastResult = previous.source == current.source && bytes.Equal(previous.nextHop, current.nextHop) && bytes.Equal(previous.block, current.block)
+		if previous.source == current.source && bytes.Equal(previous.nextHop, current.nextHop) && bytes.Equal(previous.block, current.block) {
+			c.lastResult = changeNone
+		}
 	}
 	return c.lastResult
 }
 
-// routeComparisons tell which routes of one publication reach the neighbors in a form that they hold already.
+// routeComparisons tell which routes of one publication reach the neighbors in a form that they hold already,
+// and which as a withdrawal.
 type routeComparisons struct {
 	// configVersion is that of the rules.
 	configVersion uint32
 	byRules       map[[2]groupKey]*rulesComparison
+	// idsByNewSource holds the prefixes whose route has replaced that of another source.
+	idsByNewSource map[route.SourceID][]uint32
 	// last is the latest result of find, which the members of a group usually share.
 	last *rulesComparison
 }
@@ -57,6 +77,8 @@ type rulesComparison struct {
 	sentRules, rules *exportRules
 	// unchanged holds indexes of routes: at first those to compare.
 	unchanged bitset.Set
+	// withdrawnIDs holds the changed prefixes for which rules give no route.
+	withdrawnIDs []uint32
 }
 
 func (c *routeComparisons) find(sentRules, rules *exportRules) *rulesComparison {
@@ -79,7 +101,12 @@ func (c *routeComparisons) isChanged(sentRules, rules *exportRules, published *p
 }
 
 func (p *publishedRoute) needsComparison(sentRules, rules *exportRules) bool {
-	return p.previousID != 0 && (p.previousID != p.attributeID || sentRules != rules && sentRules.key != rules.key)
+	return p.hasNewSource() || p.previousID != 0 && (p.previousID != p.attributeID || sentRules != rules && sentRules.key != rules.key)
+}
+
+// hasNewSource reports whether the route is a bulk change that replaces a route of another source.
+func (p *publishedRoute) hasNewSource() bool {
+	return p.previousID == 0 && p.previousSource != route.NoSource && !p.flags.has(routeIsUrgent|routeMatchesMirror)
 }
 
 // listComparisons returns the comparisons that the publication of routes needs, without their results.
@@ -110,23 +137,31 @@ func (e *exportTable) listComparisons(routes []publishedRoute) *routeComparisons
 // are then sent without a comparison. Those of a commit are exempt, because the reselector paces them.
 const maxComparisonTime = 500 * time.Millisecond
 
-// compareRoutes returns nil if no route has a predecessor of the same source. Only the publisher calls it.
+// compareRoutes returns nil if no bulk change has a predecessor. Only the publisher calls it.
 func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
-	if !slices.ContainsFunc(routes, func(published publishedRoute) bool { return published.previousID != 0 }) {
+	if !slices.ContainsFunc(routes, func(published publishedRoute) bool { return published.previousID != 0 || published.hasNewSource() }) {
 		return nil
 	}
 	comparisons := t.export.listComparisons(routes)
 	list, start := slices.Collect(maps.Values(comparisons.byRules)), time.Now()
 	t.rib.exporter.encoding.RLock()
 	defer t.rib.exporter.encoding.RUnlock()
+	comparisons.idsByNewSource = t.groupByNewSource(routes)
 	t.rib.runInParallel(len(list), func(listIndex int) {
 		comparison := list[listIndex]
 		comparer := newRouteComparer(t, comparison.sentRules, comparison.rules)
 		deadline := workDeadline{timeout: maxComparisonTime - time.Since(start)}
 		defer deadline.stop()
 		for index := range comparison.unchanged.All() {
-			if published := &routes[index]; published.configVersion == 0 && deadline.hasPassed() || !comparer.isUnchanged(published.id, published.previousID, published.attributeID) {
+			published, change := &routes[index], changeAnnouncement
+			if published.configVersion != 0 || !deadline.hasPassed() {
+				change = comparer.compareRecords(published.id, published.previousID, published.attributeID)
+			}
+			if change != changeNone {
 				comparison.unchanged.Remove(index)
+			}
+			if change == changeWithdrawal {
+				comparison.withdrawnIDs = append(comparison.withdrawnIDs, published.id)
 			}
 		}
 	})

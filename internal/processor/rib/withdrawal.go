@@ -1,0 +1,67 @@
+package rib
+
+import (
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// maxImmediateCount is the size of a bulk batch that an idle member sends within a few writes.
+const maxImmediateCount = 256
+
+// mayExceedMessageSize reports whether the longest prefix of family fits no UPDATE with exported.
+func (r *exportRules) mayExceedMessageSize(family route.Family, exported exportedRoute) bool {
+	if exported.nextHop == nil {
+		exported.nextHop = nextHopPlaceholder[:r.key.nextHopSize]
+	}
+	return bgp.GetAnnouncementOverheadFor(family, exported.nextHop)+len(exported.block)+bgp.GetPrefixSize(family.MaxLength()) > r.key.maxMessageSize
+}
+
+// groupByNewSource returns routeComparisons.idsByNewSource. It needs exporter.encoding.
+func (t *table) groupByNewSource(routes []publishedRoute) map[route.SourceID][]uint32 {
+	idsBySource, records := map[route.SourceID][]uint32{}, t.getRecords()
+	for index := range routes {
+		if published := &routes[index]; published.hasNewSource() {
+			origin, _, _ := splitBestPath(t.family, records.Get(published.attributeID))
+			idsBySource[origin.source] = append(idsBySource[origin.source], published.id)
+		}
+	}
+	return idsBySource
+}
+
+// expediteWithdrawals follows addRoutes, and makes urgent the bulk changes that reach a member as a
+// withdrawal: the routes that the group's rules reject, and those of which the member has become the source.
+func (g *updateGroup) expediteWithdrawals(comparisons *routeComparisons, since exportPosition) {
+	if comparisons == nil {
+		return
+	}
+	for _, comparison := range comparisons.byRules {
+		if comparison.rules.key == g.rules.key {
+			moveToUrgent(&g.pending, comparison.withdrawnIDs)
+			for _, member := range g.members {
+				moveToUrgent(&member.backlogs, comparison.withdrawnIDs)
+			}
+		}
+	}
+	for _, member := range g.members {
+		// The other members need an announcement, so the prefix also stays in the group's bulk set.
+		if ids := comparisons.idsByNewSource[member.stream.neighbor.source]; len(ids) > 0 && member.hasBulkDelay() {
+			member.backlogs[priorityUrgent].extend(since).AddAll(ids)
+		}
+	}
+}
+
+// moveToUrgent changes the priority of those of ids that are in the bulk set of sets.
+func moveToUrgent(sets *[priorityCount]dirtySet, ids []uint32) {
+	bulk := &sets[priorityBulk]
+	for index := 0; index < len(ids) && bulk.Len() > 0; index++ {
+		if id := ids[index]; bulk.Has(id) {
+			sets[priorityUrgent].extend(bulk.since).Add(id)
+			bulk.Remove(id)
+		}
+	}
+}
+
+// hasBulkDelay reports whether a pending bulk change may wait for more than maxImmediateCount others.
+func (out *adjRIBOut) hasBulkDelay() bool {
+	return !out.isIdle(priorityBulk) || out.isInCommit() || out.backlogs[priorityBulk].Len()+out.group.pending[priorityBulk].Len() > maxImmediateCount
+}
