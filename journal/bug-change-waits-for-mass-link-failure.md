@@ -21,6 +21,43 @@ An export that falls behind a pass had no such queue at all.
 
 **What stays open.** That scenario still fails on half a core, before and after: 1,427 and 1,677 routes counted as withdrawn in those runs, and the final tables were right. With 1M prefixes and up to 16% steal time, it had imported 95% of the returning tables after 365 s. With nonstop routing we stopped it at 29%, after 230 s.
 
-All of the listed withdrawals went to returning neighbors, and mostly for the same prefixes in both builds. That fits the [earlier explanation](slow-core.md#causes): the neighbor's own new path becomes the best one after it has waited behind its table in the same TCP stream, for longer than the checker's 10 s. No scheduling can reorder a stream. Smaller buffers and other import quotas were built earlier, and did not remove it.
-
 **Tests.** `TestChangeDoesNotWaitForTheWorkOfOtherNeighbors`, `TestChangeOvertakesTheExportOfALongPass`, `TestWorkDeadlineCountsOnlyCPUTime`, and the black-box test `TestMassLinkFailure`. `TestReturningNeighborOnSlowCore` is an expected failure.
+
+## The trace of the remaining withdrawals
+
+A patched build of `cb8869a` logged five events for one IPv4 prefix in 8, or in 16 with 1M prefixes: the neighbor's change, its write to the socket,
+the import, the selection and the export. We joined them with each withdrawal that the checker counted. All runs used graceful restart, and busy
+threads took the router's core, so its share was not fixed. The test's neighbors shared their CPUs with builds and other tests.
+
+| Run | Counted | Traced | Recovery after the cut, s |
+| --- | --- | --- | --- |
+| The scenario of `TestReturningNeighborOnSlowCore`, 12 busy threads for 60 s | 56 | 8 | 72 |
+| The same with 18 threads | 92 | 12 | 75 |
+| `long/mass-link-failure` with 3 threads throughout, and longer timeouts for its steps | 515 | 26 | 251 |
+
+Every run recovered, kept its other sessions and ended with the right tables. **Each of the 46 traced withdrawals follows from an UPDATE that a neighbor
+really sent, and was right for the input that the router had read.** Our earlier guess explains 38 of them:
+
+| Count | The UPDATE | Where it was late |
+| --- | --- | --- |
+| 38 | The recipient announced the prefix, and its path became the best. A route is never sent to its source. | In the recipient's stream, for up to 39 s from the write to the import. Where that took only seconds, the neighbor had been unable to write. The withdrawal arrived 0.2 to 4.2 s after the import. |
+| 5 | The best neighbor withdrew the prefix and announced it again. The recipient's path was the best in between. | In the best neighbor's stream. The withdrawal arrived within 0.9 s of the selection. |
+| 3 | The only neighbor with the prefix withdrew it, and it was announced again shortly afterwards. | After the export, for 9.5 to 15 s. The trace does not tell the card's relay from the test's reader. |
+
+One example, in seconds before the withdrawal arrived: the neighbor announces 30.38.204.0/24 at 23.7, can write that at 17.1, and withdraws it at 16.2.
+The router imports and selects the announcement at 0.2. The checker excuses only the 10 s after a change, and so calls the route unchanged.
+
+**Prefixes without churn.** An earlier run, without the trace, counted 587 withdrawals, of which 234 were for prefixes that churn never touched. Its record shows for each
+that the recipient's table had the prefix, and that the final best path was another returning neighbor's. They all arrived in the last 4 s of the transfers.
+That fits the recipient's path being the best until the better one had been read, more than the checker's 5 s after its write. The last run above had 14 for
+prefixes without churn. None of either run is traced.
+
+## Whether a fix is possible
+
+- **Omitting the withdrawal is wrong.** The recipient would keep a route that the router no longer uses, while the router forwards to that recipient.
+- **Waiting for the neighbor's next message does not help.** In the example it was not written until 8 s later, and a path that stays needs its withdrawal anyway, only later still.
+- **No scheduling reorders a TCP stream.** The change is known only after the table in front of it has been parsed. For any limit in seconds there is a share of a core at which that takes longer.
+- **Reading faster takes the time from selection and export.** We built it, by removing the quota of table transfers during a long pass. One run of the first scenario counted 2,021 withdrawals
+  and 21,449 late UPDATEs, beside race tests. [Smaller buffers](slow-core.md#options) had failed before: they move the queue into the neighbor.
+
+Less work for each route would lower the share of a core at which this starts, but cannot remove it. The checker is unchanged.
