@@ -43,11 +43,11 @@ func (n *Node) callOtherStore(exchange func(net.Conn) error) error {
 }
 
 func (n *Node) copySnapshot(id configstore.SnapshotID) error {
-	defer n.renewGeneration()
 	if text := n.options.StartupConfig; id == n.initialID {
 		_, err := n.store.Put(configstore.NewInitialSnapshot(text), configstore.NewLocalSource(text))
 		return err
 	}
+	defer n.renewGeneration()
 	return n.callOtherStore(func(connection net.Conn) error {
 		failpoint.CrashIfEnabled("standby-before-store")
 		defer failpoint.CrashIfEnabled("standby-after-store")
