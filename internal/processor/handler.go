@@ -39,7 +39,6 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 		startOffset = n.continued.Input.Offset
 		stream.Stream, stream.record = n.continued.Stream, n.active.replication.AddContinuedSession(n.continued, n.getRouteState)
 	} else {
-		n.markHelperRoutes(negotiated)
 		description := replication.Description{ID: relay.Status.ID, Neighbor: n.address, Card: relay.GetCard(), Negotiated: negotiated}
 		stream.Stream, stream.record = replication.OpenStream(n.routes, negotiated), n.active.replication.AddSession(description, n.routes, n.getRouteState)
 	}
@@ -73,15 +72,23 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 
 // markHelperRoutes covers a neighbor that has retained this router's routes while its own were
 // flushed, because it lists no family in its graceful restart capability.
-func (n *neighbor) markHelperRoutes(next session.Negotiated) {
+// It follows that flush, and lasts for the grace period unless the neighbor reconnects.
+func (n *neighbor) markHelperRoutes(family route.Family) {
 	n.mutex.Lock()
-	previous := n.negotiated
+	ended, negotiated := n.stream, n.negotiated
 	n.mutex.Unlock()
-	for _, family := range route.Families {
-		if next.Families[family] && previous.Families[family] && previous.GracefulRestart && !previous.Open.GracefulRestart.Families[family] {
-			n.routes.MarkAdvertisedStale(family)
-		}
+	if !negotiated.Families[family] || !negotiated.GracefulRestart || negotiated.Open.GracefulRestart.Families[family] {
+		return
 	}
+	n.routes.MarkConnectionStale(family)
+	time.AfterFunc(n.active.topology.Load().config.BGP.GracePeriod, func() {
+		n.mutex.Lock()
+		isAbsent := n.stream == ended
+		n.mutex.Unlock()
+		if isAbsent && n.active.ctx.Err() == nil {
+			n.routes.ClearAdvertisedStale(family)
+		}
+	})
 }
 
 // isSteady reports whether the neighbor's routes depend only on the input of its
@@ -98,7 +105,7 @@ func (n *neighbor) isSteady() bool {
 }
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extension time.Duration) {
-	n.routes.MarkAdvertisedStale(family)
+	n.routes.MarkConnectionStale(family)
 	n.waitForSweep(family)
 	n.recordChanges(math.MaxUint64) // The standby gets no part of a read that has ended the connection.
 	n.publish(family, func(state *fib.NeighborFamily) {
@@ -145,6 +152,7 @@ func (n *neighbor) Flush(family route.Family, _ string) {
 			n.routes.Flush(family)
 		}
 	})
+	n.markHelperRoutes(family)
 	n.markFinished(family)
 	n.finishSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: state.Up} })
 }

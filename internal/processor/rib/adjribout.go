@@ -157,7 +157,7 @@ func (out *adjRIBOut) scheduleTable() {
 	}
 	out.backlogs[priorityBulk].extend(since).AddSet(&current)
 	if out.holdsStaleRoutes {
-		out.backlogs[priorityUrgent].extend(since).AddSet(&e.displaced)
+		out.scheduleDisplaced(since)
 	}
 	// The group's pending prefixes are dirty from before the transfer, and are part of it.
 	for priority := range priorityCount {
@@ -312,6 +312,9 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 		kind: taskSendChunk, queuedBatch: *queued, priority: priority, nextHop: out.nextHop,
 		start: queued.takenCount, end: queued.batch.findChunkEnd(queued.takenCount, size),
 		holdsStaleRoutes: out.holdsStaleRoutes, holdsInheritedRoutes: out.holdsInheritedRoutes, transferVersion: out.progress.transferVersion,
+	}
+	if priority == priorityBulk && out.getRetainedPrefixes() != nil {
+		task.holdsStaleRoutes = false // Its displaced prefixes may have been displaced for another neighbor.
 	}
 	if bulk := out.queues[priorityBulk]; priority == priorityUrgent && len(bulk) > 0 && bulk[0].takenCount > 0 {
 		task.overtaken = bulk[0]

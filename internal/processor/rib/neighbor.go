@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
 
@@ -24,6 +25,8 @@ type Neighbor struct {
 	logger *slog.Logger
 	// malformedLogLimit limits the log lines about malformed UPDATEs.
 	malformedLogLimit rate.Sometimes
+	// retainedPrefixes are those of MarkConnectionStale, or nil. exportTable.mutex guards each.
+	retainedPrefixes [route.FamilyCount]*bitset.Set
 	// maximumPrefixes and maximumAttributeBytes are copies from config.
 	maximumPrefixes, maximumAttributeBytes atomic.Int64
 	// baselinePathCounts is the state of recordPathCounts.
