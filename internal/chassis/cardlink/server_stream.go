@@ -196,7 +196,7 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 		if frameType == frameRouteBatch && s.server.journal != nil {
 			s.server.journal.append(bytes.Clone(payload), maxCardJournalSize)
 		}
-		if len(batch.Neighbors) > 0 {
+		if len(batch.Neighbors) > 0 || batch.SelectedRevision != 0 {
 			s.server.scheduleExpiry()
 		}
 		return nil

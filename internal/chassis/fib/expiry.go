@@ -140,6 +140,7 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) (changeCount 
 	if !filter.hasExpiry[family] {
 		return 0
 	}
+	filter.addRemovedSources(&r.directory, family, false)
 	var changes Changes
 	r.table.walkValues(family, func(prefix route.Prefix, value uint32) {
 		entry := unpackEntry(value)

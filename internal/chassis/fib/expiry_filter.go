@@ -17,7 +17,7 @@ const replacementTimeout = time.Second
 // that have passed. It never changes once published.
 type expiryFilter struct {
 	entries expiredEntries
-	// isRecent is set for the sources that are within replacementTimeout of their deadline.
+	// isRecent is set for the sources that are within replacementTimeout of their deadline, or removed.
 	isRecent [MaxSource + 1]route.FamilySet
 	ports    [MaxPort + 1][route.FamilyCount]struct {
 		// liveSource is a neighbor on the port whose routes are all valid.
@@ -56,6 +56,15 @@ func (f *expiryFilter) addExpiredNeighbor(source route.SourceID, port route.Port
 	f.hasExpiry[family], f.ports[port&MaxPort][family].hasExpiry = true, true
 }
 
+// addRemovedSources expires the entries that still name a removed neighbor. Its session has ended, so they
+// need no deadline. awaitsReplacement is the value of isRecent for them.
+func (f *expiryFilter) addRemovedSources(directory *Directory, family route.Family, awaitsReplacement bool) {
+	for source := range directory.RemovedSources {
+		f.addExpiredNeighbor(source, route.NoPort, family, expiredRoutes{hasUnmarked: true})
+		f.isRecent[source&MaxSource][family] = awaitsReplacement
+	}
+}
+
 func (f *expiryFilter) addLiveNeighbor(source route.SourceID, port route.PortID, family route.Family) {
 	f.hasLiveSource[family] = true
 	if state := &f.ports[port&MaxPort][family]; port != route.NoPort {
@@ -70,8 +79,8 @@ func (r *Replica) SetNeighborPorts(ports map[netip.Addr]route.PortID) {
 	r.neighborPorts = ports
 }
 
-// HideExpired makes lookups skip the paths whose deadline is at or before now. The table
-// itself stays in the stream, so a processor can still sweep it. Recovery deadlines count
+// HideExpired makes lookups skip the paths of removed sources, and those whose deadline is at or before now.
+// The table itself stays in the stream, so a processor can still sweep it. Recovery deadlines count
 // recoveryExtension later. The call is due again at next, and after each change of the directory.
 //
 // A neighbor that has returned in time may have resent routes. Without stale marks, the
@@ -79,7 +88,7 @@ func (r *Replica) SetNeighborPorts(ports map[netip.Addr]route.PortID) {
 func (r *Replica) HideExpired(now time.Time, recoveryExtension time.Duration) (next time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if next = r.findNextDeadline(); !(Deadline{next}).HasExpired(now) {
+	if next = r.findNextDeadline(); !(Deadline{next}).HasExpired(now) && len(r.directory.RemovedSources) == 0 {
 		r.publishFilter(nil)
 		return next
 	}
@@ -115,6 +124,9 @@ func (r *Replica) HideExpired(now time.Time, recoveryExtension time.Duration) (n
 				filter.addLiveNeighbor(source, port, family)
 			}
 		}
+	}
+	for _, family := range route.Families {
+		filter.addRemovedSources(&r.directory, family, true)
 	}
 	r.publishFilter(filter)
 	return next

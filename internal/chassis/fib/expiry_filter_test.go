@@ -129,3 +129,26 @@ func TestRestoreKeepsTheListOfExpiredPrefixes(t *testing.T) {
 		t.Errorf("the list is %x with error %v, expected %x", restored.ListExpired(), err, expected)
 	}
 }
+
+func TestEntriesOfARemovedSourceEnd(t *testing.T) {
+	source, deadline := neighborEntry.Source, time.Now().Add(time.Hour)
+	onSharedPort := route.Entry{Source: source, Port: livePort}
+	for name, test := range map[string]struct{ entry, expected route.Entry }{
+		"only path":   {neighborEntry, localEntry},
+		"best path":   {route.Entry{Source: source, Port: neighborEntry.Port, Backup: livePort}, route.Entry{Source: liveSource, Port: livePort, Stale: true}},
+		"shared port": {onSharedPort, onSharedPort},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replica := newReplicaWithTwoNeighbors(t, test.entry, NeighborFamily{Up: true}, false)
+			applyBatch(t, replica, Batch{Neighbors: []NeighborUpdate{{Source: source}}})
+			replica.HideExpired(time.Now(), 0)
+			assertForwarding(t, replica, test.expected)
+			replica.StartRecoveryDeadlines(deadline)
+			replica.HideExpired(deadline, 0)
+			assertForwarding(t, replica, localEntry)
+			if replica.Expire(deadline); replica.table.Get(lostPrefix) != (route.Entry{}) {
+				t.Errorf("the table has %+v after the deadline, expected no entry", replica.table.Get(lostPrefix))
+			}
+		})
+	}
+}
