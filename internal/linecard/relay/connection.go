@@ -218,6 +218,13 @@ func (c *connection) abortIfLeftBehind(epoch fabric.Epoch) {
 	}
 }
 
+// endIfOrphaned resets a detached connection that no processor can continue any more. It requires mutex.
+func (c *connection) endIfOrphaned() {
+	if c.attached == nil && !c.isEnding && !c.isProtected() && c.settingsDeadline.IsZero() {
+		c.endWithoutProcessor()
+	}
+}
+
 // endUnderCurrentSettings resets c, which starts a graceful restart. If a commit has removed the neighbor or
 // changed its session settings, it sends the Cease that the lost processor owed instead. It requires mutex.
 func (c *connection) endUnderCurrentSettings() {

@@ -152,6 +152,7 @@ func (r *Relay) Retain(epoch fabric.Epoch, inputOffsets map[cardlink.ConnectionI
 		} else if c.input.retainFrom(offset); !c.isEnding {
 			statuses = append(statuses, c.getStatus())
 		}
+		c.endIfOrphaned()
 		c.mutex.Unlock()
 	}
 	r.releaseEndedInput(inputOffsets)

@@ -56,3 +56,20 @@ func TestConnectionEndsIfNoSuccessorContinuesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestRetainEndsAConnectionThatItsProcessorHasLostDuringTheHandover(t *testing.T) {
+	t.Parallel()
+	c := newTestCard(t)
+	c.relay.SetSuccessorTimeout(time.Minute)
+	neighborEnd, first, inputOffset := c.connectWithParameters(cardlink.SessionParameters{GracefulRestart: true})
+	c.relay.SetEpoch(secondEpoch, true)
+	second := c.adopt(c.requestContinuation(first.Status.ID, inputOffset))
+	c.expectRelayed(neighborEnd, second)
+	time.Sleep(maxRestartDelay)
+	c.relay.SetEpoch(secondEpoch, false)
+	c.check(second.Close())
+	time.Sleep(2 * handoverPollInterval)
+	c.relay.SetEpoch(secondEpoch, true)
+	c.relay.Retain(secondEpoch, nil)
+	c.expectClosed(neighborEnd)
+}
