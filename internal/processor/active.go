@@ -106,9 +106,7 @@ func (p *processor) startActive(a *active) error {
 		return p.configError
 	}
 	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory, a.tables.layout)
-	if !p.compiled.Load().selectsLike(inherited.snapshot.Directory.SelectedRevision) {
-		a.takeover.deferAdvertisement()
-	}
+	a.takeover.deferAdvertisement(p.compiled.Load(), inherited.snapshot.Directory.SelectedRevision)
 	a.mutex.Lock()
 	a.applyLayout(current, inherited.snapshot.Directory)
 	if inherited.isLoaded {

@@ -101,6 +101,9 @@ func (a *active) chooseWalk(filter api.RouteFilter) (func(route.Family) iter.Seq
 		if err != nil {
 			return nil, err
 		}
+		if receiver.routes.HasUnknownAdvertisements() {
+			return nil, api.Errorf(api.ErrRefused, "the routes that the previous processor sent to %s are unknown until the policies are evaluated", filter.AdvertisedTo)
+		}
 		return receiver.routes.WalkAdvertised, nil
 	}
 	if filter.BestOnly || source != route.NoSource {
@@ -125,7 +128,8 @@ func formatPort(port route.PortID, names rib.Names) string {
 // format returns the paths that pass the filter. The next call overwrites the result.
 func (f *routeFormatter) format(found rib.Route) *api.Route {
 	f.result = api.Route{Prefix: found.Prefix.NetIP(), Paths: f.result.Paths[:0]}
-	if found.Unresolved {
+	// A resent entry stays unresolved while its advertisement is deferred.
+	if found.Unresolved && (len(found.Paths) == 0 || !found.Paths[0].Best) {
 		f.addPath(api.Path{
 			Neighbor: found.EntryNames.Neighbor.Address, Port: formatPort(found.Entry.Port, found.EntryNames), Best: true, Stale: true,
 			Reason: "installed before the switchover and not yet resent",

@@ -26,10 +26,7 @@ type topology struct {
 func (a *active) applyConfig(compiled compiledConfig) {
 	previous := a.topology.Load()
 	next := assignLayout(compiled, a.programmer.GetDirectory(), previous.layout)
-	hasSameRules := compiled.selectsLike(previous.config.revision)
-	if !hasSameRules {
-		a.takeover.deferAdvertisement()
-	}
+	a.takeover.deferAdvertisement(&compiled, a.programmer.GetDirectory().SelectedRevision)
 	var reconfigurations []func()
 	for address, neighbor := range previous.neighbors {
 		if next.keepsNeighbor(previous.layout, address) {
@@ -46,7 +43,7 @@ func (a *active) applyConfig(compiled compiledConfig) {
 	for _, reconfigure := range reconfigurations {
 		reconfigure()
 	}
-	if hasSameRules && maps.Equal(next.portIDs, previous.portIDs) && maps.Equal(next.sources, previous.sources) &&
+	if compiled.selectsLike(previous.config.revision) && maps.Equal(next.portIDs, previous.portIDs) && maps.Equal(next.sources, previous.sources) &&
 		a.programmer.GetDirectory().SelectedRevision == previous.config.revision {
 		a.confirmSelected(compiled.revision) // A successor need not defer advertisement either.
 	}

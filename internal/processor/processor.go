@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"runtime"
 	"sync"
@@ -74,6 +75,10 @@ type compiledConfig struct {
 	policies *policy.Library
 	// importRevision is the first of the consecutive revisions that are known to have this one's import rules.
 	importRevision uint64
+	// sourceRevisions and receiverRevisions hold the same for the import and export rules of each neighbor.
+	sourceRevisions, receiverRevisions map[netip.Addr]uint64
+	// exportRevision is at least the highest of receiverRevisions.
+	exportRevision uint64
 }
 
 type processor struct {

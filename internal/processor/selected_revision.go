@@ -1,6 +1,9 @@
 package processor
 
 import (
+	"net/netip"
+
+	"nsfr/internal/config"
 	"nsfr/internal/platform/wait"
 )
 
@@ -38,28 +41,51 @@ func (a *active) waitForEvaluation() error {
 	return a.rib.Sync(a.ctx)
 }
 
-// inheritImportRevision sets c.importRevision. previous may be nil.
+// inheritImportRevision sets the revisions since which c has had its import and export rules. previous may be nil.
 func (c *compiledConfig) inheritImportRevision(previous *compiledConfig) {
-	c.importRevision = c.revision
-	if previous != nil && c.revision-previous.revision <= 1 && c.hasSameImportRules(previous) {
+	c.importRevision, c.exportRevision = c.revision, c.revision
+	c.sourceRevisions, c.receiverRevisions = map[netip.Addr]uint64{}, map[netip.Addr]uint64{}
+	for _, neighbor := range c.Neighbors {
+		c.sourceRevisions[neighbor.Address], c.receiverRevisions[neighbor.Address] = c.revision, c.revision
+	}
+	if previous == nil || c.revision-previous.revision > 1 ||
+		c.AS != previous.AS || c.RouterID != previous.RouterID || c.BGP.ClusterID != previous.BGP.ClusterID {
+		return
+	}
+	hasSameImport := c.BGP.AlwaysCompareMED == previous.BGP.AlwaysCompareMED
+	c.exportRevision = previous.exportRevision
+	for index := range c.Neighbors {
+		after := &c.Neighbors[index]
+		before := previous.FindNeighbor(after.Address)
+		if before != nil && c.hasSameExportRules(after, previous, before) {
+			c.receiverRevisions[after.Address] = previous.receiverRevisions[after.Address]
+		} else {
+			c.exportRevision = c.revision
+		}
+		switch {
+		case before == nil:
+		case c.hasSameImportRules(after, previous, before):
+			c.sourceRevisions[after.Address] = previous.sourceRevisions[after.Address]
+		default:
+			hasSameImport = false
+		}
+	}
+	if hasSameImport {
 		c.importRevision = previous.importRevision
 	}
 }
 
-// hasSameImportRules reports whether c imports and compares the paths of the neighbors that both have as previous does.
-func (c *compiledConfig) hasSameImportRules(previous *compiledConfig) bool {
-	if c.AS != previous.AS || c.RouterID != previous.RouterID || c.BGP.ClusterID != previous.BGP.ClusterID || c.BGP.AlwaysCompareMED != previous.BGP.AlwaysCompareMED {
-		return false
-	}
-	for index := range c.Neighbors {
-		after := &c.Neighbors[index]
-		before := previous.FindNeighbor(after.Address)
-		if before != nil && (after.AS != before.AS || after.Port != before.Port || *after.EnforceFirstAS != *before.EnforceFirstAS ||
-			c.policies.GetImportPolicy(after).GetFingerprint() != previous.policies.GetImportPolicy(before).GetFingerprint()) {
-			return false
-		}
-	}
-	return true
+// hasSameImportRules compares a neighbor of c, after, with the same one of previous, before.
+func (c *compiledConfig) hasSameImportRules(after *config.Neighbor, previous *compiledConfig, before *config.Neighbor) bool {
+	return after.AS == before.AS && after.Port == before.Port && *after.EnforceFirstAS == *before.EnforceFirstAS &&
+		c.policies.GetImportPolicy(after).GetFingerprint() == previous.policies.GetImportPolicy(before).GetFingerprint()
+}
+
+// hasSameExportRules is like hasSameImportRules. A session that previous did not allow counts as a change.
+func (c *compiledConfig) hasSameExportRules(after *config.Neighbor, previous *compiledConfig, before *config.Neighbor) bool {
+	return after.AS == before.AS && *after.RouteReflectorClient == *before.RouteReflectorClient && *after.NextHopSelf == *before.NextHopSelf &&
+		c.policies.GetExportPolicy(after).GetFingerprint() == previous.policies.GetExportPolicy(before).GetFingerprint() &&
+		!changesSession(previous.Router, c.Router, after.Address)
 }
 
 // selectsLike reports whether c would have chosen each source that revision has chosen, and that c still
@@ -68,9 +94,22 @@ func (c *compiledConfig) selectsLike(revision uint64) bool {
 	return c.importRevision <= revision && revision <= c.revision
 }
 
-// deferAdvertisement keeps the sources that an earlier config chose from the export rules of
-// the current one. It has no effect after the recovery's full selection.
-func (t *takeover) deferAdvertisement() {
-	t.defersAdvertisement.Store(true)
-	t.active.rib.DeferAdvertisement()
+// exportsLike reports whether revision and all later ones have the export rules that c has for receiver.
+func (c *compiledConfig) exportsLike(revision uint64, receiver netip.Addr) bool {
+	return c.receiverRevisions[receiver] <= revision && revision <= c.revision
+}
+
+// advertisesLike reports whether c sends a path of source to each neighbor as revision and all later ones
+// would. If one of those has chosen the path, its advertisement thus follows wholly from that one.
+func (c *compiledConfig) advertisesLike(revision uint64, source netip.Addr) bool {
+	return max(c.exportRevision, c.sourceRevisions[source]) <= revision && revision <= c.revision
+}
+
+// deferAdvertisement keeps the sources that a config from selectedRevision on has chosen from the rules
+// of current, if the two may mix. It has no effect after the recovery's full selection.
+func (t *takeover) deferAdvertisement(current *compiledConfig, selectedRevision uint64) {
+	if !current.selectsLike(selectedRevision) {
+		t.defersAdvertisement.Store(true)
+		t.active.rib.DeferAdvertisement(func(source netip.Addr) bool { return !current.advertisesLike(selectedRevision, source) })
+	}
 }

@@ -37,7 +37,7 @@ func (r *RIB) Demote() {
 
 // demote needs the selection lock.
 func (t *table) demote() {
-	t.defersAdvertisement.Store(false)
+	t.isSourceDeferred.Store(nil)
 	t.mirror = newMirror(t)
 	t.mirror.uncompared.AddAllBelow(t.index.GetIDLimit())
 	t.isRecovering, t.needsSelectAll = false, t.needsSelectAll || t.isRecovering

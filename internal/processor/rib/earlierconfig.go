@@ -28,6 +28,8 @@ type earlierConfig struct {
 	changedPorts bitset.Set
 	// sources is indexed by SourceID. It omits the neighbors whose paths a later commit has deleted.
 	sources []earlierSource
+	// isUnknown is set if a previous processor may have moved the prefixes to any later config.
+	isUnknown bool
 }
 
 type earlierSource struct {
@@ -86,6 +88,17 @@ func (t *table) assignEarlierConfig() {
 	}
 }
 
+// discardEarlierConfigs makes each outdated prefix wait for its evaluation. The caller holds the selection lock.
+func (t *table) discardEarlierConfigs() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.earlierConfigs = nil; t.outdated.Len() > 0 {
+		unknown := &earlierConfig{isUnknown: true}
+		unknown.prefixes.AddSet(&t.outdated)
+		t.earlierConfigs = []*earlierConfig{unknown}
+	}
+}
+
 // markCurrent states that id has been selected under the current config. The caller holds t.mutex.
 func (t *table) markCurrent(id uint32) {
 	t.outdated.Remove(id)
@@ -109,18 +122,10 @@ func (c *earlierConfig) getSource(source route.SourceID) earlierSource {
 // entry a previous processor may have selected under another config.
 func (c *earlierConfig) canSelect(t *table, id uint32) bool {
 	state := t.states.At(id)
-	in := c.getSource(state.entry.Source).in
-	switch {
-	case state.localPort != route.NoPort || state.flags.has(flagPinned|flagUnresolved) || c.changedPorts.Has(uint32(state.entry.Port)):
+	if c.isUnknown || state.localPort != route.NoPort || state.flags.has(flagPinned|flagUnresolved|flagInherited) || c.changedPorts.Has(uint32(state.entry.Port)) {
 		return false
-	case in == nil:
-		return state.entry.Source == route.NoSource && !state.flags.has(flagInherited)
-	case state.flags.has(flagInherited):
-		in.mutex.RLock()
-		defer in.mutex.RUnlock()
-		return in.paths.Get(id) == 0 || !t.rib.topology.Load().isPortUp(state.entry.Port, t.family)
 	}
-	return true
+	return state.entry.Source == route.NoSource || c.getSource(state.entry.Source).in != nil
 }
 
 // findEarlierConfig returns the config under which id can be selected without an evaluation, which

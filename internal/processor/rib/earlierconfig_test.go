@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"nsfr/internal/config"
+	"nsfr/internal/processor/policy"
 	"nsfr/internal/wire/route"
 )
 
@@ -81,7 +83,7 @@ func TestLostFeedIsReplacedUnderEarlierConfig(t *testing.T) {
 	}
 }
 
-func TestSuccessorReplacesLostFeedUnderEarlierConfig(t *testing.T) {
+func TestSuccessorReplacesLostFeedUnderCurrentConfig(t *testing.T) {
 	runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, _, _ *blocker) {
 		commitPreferences(r.neighbors, 2)
 		commitPreferences(s.neighbors, 2)
@@ -89,34 +91,60 @@ func TestSuccessorReplacesLostFeedUnderEarlierConfig(t *testing.T) {
 		r.assertSent(outdatedBatchSize, 0)
 		r.neighbors[0].Flush(route.IPv4)
 		waitUntilIdle()
-		receiver := r.sessions[2].receiver
-		assertEqual(t, "route count of version 0", countVersionRoutes(receiver, 0), len(customerPrefixes)-outdatedBatchSize)
-		assertEqual(t, "route count of version 2", countVersionRoutes(receiver, 2), outdatedBatchSize)
+		assertEqual(t, "route count of version 2", countVersionRoutes(r.sessions[2].receiver, 2), len(customerPrefixes))
 	})
 }
 
+// reopenReceiver replaces the last neighbor's session.
+func (r *testRouter) reopenReceiver() *receiver {
+	r.sessions[2].close()
+	r.open(2)
+	r.sessions[2].AllowEndOfRIB(route.IPv4)
+	waitUntilIdle()
+	return r.sessions[2].receiver
+}
+
 func TestTransferUnderChangedExportDoesNotWaitForEvaluation(t *testing.T) {
-	for _, isAfterTakeover := range []bool{false, true} {
-		runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, activeSteps, standbySteps *blocker) {
-			commitPreferences(r.neighbors, 1)
-			commitPreferences(s.neighbors, 1)
-			if isAfterTakeover {
-				runSteps(activeSteps, 1)
-				r.promote(s)
-			}
-			r.sessions[2].close()
-			r.open(2)
-			r.sessions[2].AllowEndOfRIB(route.IPv4)
-			waitUntilIdle()
-			receiver := r.sessions[2].receiver
-			assertEqual(t, "route counts at End-of-RIB", fmt.Sprint(receiver.countAtEndOfRIB), fmt.Sprint([]int{len(customerPrefixes)}))
-			assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, false)
-			activeSteps.setBlocked(false)
-			standbySteps.setBlocked(false)
-			waitUntilIdle()
-			assertEqual(t, "route count of version 1", countVersionRoutes(receiver, 1), len(customerPrefixes))
-		})
-	}
+	runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, steps, _ *blocker) {
+		commitPreferences(r.neighbors, 1)
+		receiver := r.reopenReceiver()
+		assertEqual(t, "route counts at End-of-RIB", fmt.Sprint(receiver.countAtEndOfRIB), fmt.Sprint([]int{len(customerPrefixes)}))
+		assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, false)
+		steps.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "route count of version 1", countVersionRoutes(receiver, 1), len(customerPrefixes))
+	})
+}
+
+func TestSuccessorSendsNothingUnderAnEarlierConfig(t *testing.T) {
+	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		steps := blockReselector(t.Context(), s.RIB)
+		exceedEvaluationTimeout(s.RIB)
+		commitPolicies(r.neighbors, policy.AcceptAll, policy.AcceptAll, policy.RejectAll)
+		commitPolicies(s.neighbors, policy.AcceptAll, policy.AcceptAll, policy.RejectAll)
+		r.promote(s)
+		assertEqual(t, "HasUnknownAdvertisements", r.neighbors[2].HasUnknownAdvertisements(), true)
+		receiver := r.reopenReceiver()
+		r.sessions[0].withdraw(t, customerPrefixes[:500]...)
+		time.Sleep(2 * maxPostponementTime)
+		steps.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "announcement count", receiver.announcementCount, 0)
+		assertEqual(t, "End-of-RIB count", len(receiver.countAtEndOfRIB), 1)
+	})
+}
+
+func TestSuccessorSendsMirroredRoutesUnderUnchangedExport(t *testing.T) {
+	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		blockReselector(t.Context(), s.RIB)
+		commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(1), policy.AcceptAll)
+		commitPolicies(s.neighbors, policy.AcceptAll, compileTagPolicy(1), policy.AcceptAll)
+		s.unchangedExports = s.neighbors[:]
+		r.promote(s)
+		assertEqual(t, "HasUnknownAdvertisements", r.neighbors[2].HasUnknownAdvertisements(), false)
+		assertEqual(t, "route counts at End-of-RIB", fmt.Sprint(r.reopenReceiver().countAtEndOfRIB), fmt.Sprint([]int{len(customerPrefixes)}))
+		assertEqual(t, "outdated prefix count", r.tables[route.IPv4].outdated.Len(), len(customerPrefixes))
+	})
 }
 
 func TestRouteChangesFollowOneConfigAndConverge(t *testing.T) {
@@ -191,4 +219,41 @@ func checkRandomPreferences(t *testing.T, r *testRouter, s *testStandby, activeS
 	assertEqual(t, "lost route count", len(receiver.takeLostPrefixes()), 0)
 	assertEqual(t, "HasPendingChanges", r.HasPendingChanges(), false)
 	assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, true)
+}
+
+func TestWalkAdvertisedOmitsNoRouteDuringCommits(t *testing.T) {
+	for seed := range uint64(20) {
+		runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, steps, _ *blocker) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			actions := []func(){
+				func() { commitPreferences(r.neighbors, random.IntN(4)) },
+				func() {
+					index := random.IntN(2)
+					r.sessions[index].announce(t, makePath(index, 1+random.IntN(3)), customerPrefixes...)
+				},
+				func() { runSteps(steps, 1+random.IntN(4)) },
+				func() { r.fib.setBlocked(random.IntN(2) == 0) },
+			}
+			for step := range 25 {
+				choose(random, actions...)()
+				waitUntilIdle()
+				if count := len(listAdvertised(r.neighbors[2])); count != len(customerPrefixes) {
+					t.Fatalf("seed %d, step %d: the walk has %d routes, expected %d", seed, step, count, len(customerPrefixes))
+				}
+			}
+		})
+	}
+}
+
+func TestRemovalExposesNoPathThatItsCommitRejects(t *testing.T) {
+	runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, _, _ *blocker) {
+		rejecting := makeNeighborConfig(1)
+		rejecting.Import = policy.RejectAll
+		r.sessions[2].receiver.announcementCount = 0
+		r.Commit(func(tx *Transaction) {
+			tx.RemoveNeighbor(r.neighbors[0])
+			tx.Reconfigure(r.neighbors[1], rejecting)
+		})
+		r.assertSent(0, len(customerPrefixes))
+	})
 }

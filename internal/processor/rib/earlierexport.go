@@ -20,6 +20,8 @@ type earlierExport struct {
 	neighbors map[*Neighbor]NeighborConfig
 	// isOverdue is set maxPostponementTime after the commit.
 	isOverdue bool
+	// isMirrored is set if prefixes have the routes of a previous processor, whose configs are unknown.
+	isMirrored bool
 }
 
 // The following methods need exportTable.mutex, unless they lock it.
@@ -43,6 +45,19 @@ func (t *table) recordEarlierExport(previous *topology) {
 	}
 	e.earlierExports = append(e.earlierExports, added)
 	time.AfterFunc(maxPostponementTime, func() { e.endPostponement(added) })
+}
+
+// discardEarlierExports leaves the outdated routes only the current export rules of receivers.
+func (e *exportTable) discardEarlierExports(current *topology, receivers []*Neighbor) {
+	if e.earlierExports = nil; e.outdated.Len() == 0 {
+		return
+	}
+	mirrored := &earlierExport{version: e.configVersion, local: current.settings.getIdentity(), neighbors: map[*Neighbor]NeighborConfig{}, isOverdue: true, isMirrored: true}
+	mirrored.prefixes.AddSet(&e.outdated)
+	for _, neighbor := range receivers {
+		mirrored.neighbors[neighbor] = neighbor.config
+	}
+	e.earlierExports = []*earlierExport{mirrored}
 }
 
 func (e *exportTable) endPostponement(earlier *earlierExport) {
@@ -73,9 +88,9 @@ func (e *exportTable) recordRouteVersion(published *publishedRoute) {
 		e.repaired.Add(published.id)
 	}
 	for _, earlier := range e.earlierExports {
-		switch published.configVersion {
-		case 0:
-		case earlier.version:
+		switch {
+		case published.configVersion == 0:
+		case published.configVersion == earlier.version && !earlier.isMirrored:
 			earlier.prefixes.Add(published.id)
 		default:
 			earlier.prefixes.Remove(published.id)
@@ -110,9 +125,6 @@ func (out *adjRIBOut) scheduleOutdated(ids *bitset.Set, priority priority, since
 		scheduled.AddSet(ids)
 		scheduled.RetainSet(&earlier.prefixes)
 		scheduled.RemoveSet(&e.unknown)
-		if hasChangedRules && earlier.version < out.resumedVersion {
-			scheduled.RetainSet(&e.repaired) // The previous processor may have sent the others under the current rules.
-		}
 		ids.RemoveSet(&scheduled)
 		if scheduled.RetainSet(&e.present); scheduled.Len() == 0 {
 			continue

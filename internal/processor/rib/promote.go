@@ -25,6 +25,8 @@ type Promotion struct {
 	// Restarted holds the sessions that do not continue, whose neighbors keep the routes of the previous
 	// processor. Awaited holds those of them whose paths are missing until they are resent.
 	Restarted, Awaited map[*Neighbor]route.FamilySet
+	// UnchangedExports holds the neighbors whose export rules are those of every config that a mirrored entry may follow.
+	UnchangedExports []*Neighbor
 }
 
 // WaitSelected returns once everything that was imported before the call is
@@ -58,6 +60,9 @@ func (r *RIB) PreparePromotion() {
 //
 // A family with an awaited neighbor enters recovery mode with its withdrawals held,
 // as after FinishLoading. Only the entries whose awaited source has no path are unresolved.
+//
+// The previous processor may have moved any outdated prefix to a later config, so none follows an earlier
+// one any more. Until its evaluation, only its mirrored route is sent, and only to UnchangedExports.
 //
 // A resumed stream is sent each prefix that changed after its watermark, or the
 // whole table if the watermark shows other rules or an unfinished transfer. Open
@@ -155,6 +160,7 @@ func (t *table) promote(promotion *Promotion) {
 		}
 	}
 	unknown := t.adoptMirror(&awaitedSources, minSequence)
+	t.discardEarlierConfigs()
 
 	e := &t.export
 	e.mutex.Lock()
@@ -174,6 +180,7 @@ func (t *table) promote(promotion *Promotion) {
 	e.unknown.AddSet(unknown)
 	e.unknown.RetainSet(&e.outdated)
 	e.repaired = bitset.Set{}
+	e.discardEarlierExports(t.rib.topology.Load(), promotion.UnchangedExports)
 	for _, id := range journal.ids {
 		e.inherited.Remove(id)
 	}

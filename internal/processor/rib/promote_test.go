@@ -19,7 +19,8 @@ type testStandby struct {
 	sessions  [3]testSession
 	sequence  uint64
 	// beforePromotion, unless nil, runs directly before Promote.
-	beforePromotion func()
+	beforePromotion  func()
+	unchangedExports []*Neighbor
 }
 
 // runWithStandby starts a standby of a router that has prefixes from its first two neighbors.
@@ -62,7 +63,7 @@ func (r *testRouter) promote(s *testStandby, restartedIndexes ...int) {
 	for index, session := range r.sessions {
 		promotion.Resumed[s.sessions[index].Stream] = session.receiver.watermarks
 	}
-	promotion.Awaited = map[*Neighbor]route.FamilySet{}
+	promotion.Awaited, promotion.UnchangedExports = map[*Neighbor]route.FamilySet{}, s.unchangedExports
 	for _, index := range restartedIndexes {
 		delete(promotion.Resumed, s.sessions[index].Stream)
 		promotion.Awaited[s.neighbors[index]] = bothFamilies

@@ -3,6 +3,7 @@ package rib
 import (
 	"iter"
 	"net/netip"
+	"slices"
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -53,6 +54,26 @@ func (out *adjRIBOut) encodePath(e *encoder, id uint32, receiver route.SourceID)
 		return nil
 	}
 	return []Path{{Source: message.source, NextHop: nextHop, Port: t.copyState(id).entry.Port, Best: true, Attributes: e.attributes.Append(nil, true)}}
+}
+
+// HasUnknownAdvertisements reports whether the neighbor may hold routes of the previous processor that
+// WalkAdvertised omits until their evaluation.
+func (n *Neighbor) HasUnknownAdvertisements() bool {
+	for family := range n.sent {
+		if out := n.sent[family].Load(); out != nil && out.hasUnknownAdvertisements() {
+			return true
+		}
+	}
+	return false
+}
+
+func (out *adjRIBOut) hasUnknownAdvertisements() bool {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return out.resumedVersion != 0 && (e.unknown.Len() > 0 || slices.ContainsFunc(e.earlierExports, func(earlier *earlierExport) bool {
+		return earlier.isMirrored && earlier.prefixes.Len() > 0 && out.findEarlierRules(earlier) == nil
+	}))
 }
 
 // WatchExport returns a function that reports whether a stream has opened or closed since.

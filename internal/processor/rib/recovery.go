@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"net/netip"
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
@@ -83,13 +84,18 @@ func (s *prefixState) setUnresolved(entry route.Entry) {
 	}
 }
 
-// DeferAdvertisement states that an earlier config may have chosen the installed sources, so that the
-// current export rules must not see their paths. In recovery mode, a resent entry then stays
-// unresolved, and one that is resolved already loses its pin at its next selection.
-func (r *RIB) DeferAdvertisement() {
+// DeferAdvertisement names the neighbors whose installed paths may be the choice of a config that would have
+// advertised them differently. In recovery mode, a resent entry of such a neighbor stays unresolved, and one
+// that is resolved already loses its pin at its next selection. isDeferred replaces that of an earlier call.
+func (r *RIB) DeferAdvertisement(isDeferred func(neighbor netip.Addr) bool) {
 	for _, t := range r.tables {
-		t.defersAdvertisement.Store(true)
+		t.isSourceDeferred.Store(&isDeferred)
 	}
+}
+
+func (t *table) defersAdvertisement(source *Neighbor) bool {
+	isDeferred := t.isSourceDeferred.Load()
+	return isDeferred != nil && (*isDeferred)(source.address)
 }
 
 // FinishLoading starts selection in a recovering RIB.

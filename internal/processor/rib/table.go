@@ -2,6 +2,7 @@ package rib
 
 import (
 	"math/bits"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,8 +38,8 @@ type table struct {
 	isCompactionScheduled, isCompactionDue atomic.Bool
 	// hasAbandonedEntries requests selectAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
-	// defersAdvertisement is set by RIB.DeferAdvertisement.
-	defersAdvertisement atomic.Bool
+	// isSourceDeferred is nil, or the argument of RIB.DeferAdvertisement.
+	isSourceDeferred atomic.Pointer[func(netip.Addr) bool]
 
 	// The selection lock guards this group.
 	isRecovering           bool

@@ -187,7 +187,7 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 		return item.isAwaited && w.table.keepsUnresolved && item.state.flags.has(flagPinned)
 	case item.resent.view == nil:
 		return item.isAwaited
-	case w.table.defersAdvertisement.Load():
+	case w.table.defersAdvertisement(item.resent.view.neighbor):
 		return item.refreshUnresolvedEntry()
 	}
 	backup := item.state.entry.Backup

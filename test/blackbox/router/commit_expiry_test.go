@@ -63,3 +63,38 @@ func checkEventsAfterChangedExport(t *testing.T, termCount int) {
 
 func TestChangedExportDuringEvaluation(t *testing.T)        { checkEventsAfterChangedExport(t, 3000) }
 func TestChangedExportDuringEvaluationControl(t *testing.T) { checkEventsAfterChangedExport(t, 1) }
+
+// checkRoutesOfEndedFeed expects that none is forwarded or, with checksAdvertisement, advertised 4 s after endFeed.
+func checkRoutesOfEndedFeed(t *testing.T, checksAdvertisement bool, endFeed func(*router, *speaker)) {
+	r, observer, feeds := startCostlyPolicyRouter(t, 3000)
+	endFeed(r, feeds[0])
+	time.Sleep(4 * time.Second)
+	if advertisedCount, installedCount := r.countFeedRoutes(feeds[0], observer); checksAdvertisement {
+		assertEqual(t, "the number of its routes that are advertised", advertisedCount, 0)
+	} else {
+		assertEqual(t, "the number of its routes in the FIB", installedCount, 0)
+	}
+}
+
+func removeFeed(r *router, feed *speaker) {
+	feed.neighbor = nil
+	r.commitConfig()
+}
+
+func TestRemovedFeedLeavesFIBDuringEvaluation(t *testing.T) {
+	checkRoutesOfEndedFeed(t, false, removeFeed)
+}
+func TestRemovedFeedIsReplacedDuringEvaluation(t *testing.T) {
+	checkRoutesOfEndedFeed(t, true, removeFeed)
+}
+
+func TestLostFeedIsReplacedDuringInheritedEvaluation(t *testing.T) {
+	checkRoutesOfEndedFeed(t, true, func(r *router, feed *speaker) {
+		activeName := r.getActiveProcessorName()
+		r.commitConfig()
+		r.killProcesses(activeName)
+		waitUntil(t, defaultTimeout, "a successor", func() bool { return r.getActiveProcessorName() != activeName })
+		feed.setOffline(true)
+		r.runCommand("clear", "bgp", feed.link.peerIPv4.String(), "hard")
+	})
+}

@@ -1,0 +1,60 @@
+//go:build blackbox
+
+package record
+
+import (
+	"testing"
+	"time"
+)
+
+// P2, GR-5: the import policy of a neighbor whose transfer is slow costs a slow reader no route of another source.
+func TestImportCommitDuringSlowTransfer(t *testing.T) {
+	runImportCommitDuringTransfer(t, preferSlowNeighbor)
+}
+func TestImportCommitDuringSlowTransferControl(t *testing.T) { runImportCommitDuringTransfer(t, nil) }
+
+func TestImportAndExportCommitDuringSlowTransfer(t *testing.T) {
+	runImportCommitDuringTransfer(t, func(next *settings, slowIndex int) {
+		preferSlowNeighbor(next, slowIndex)
+		next.Neighbors[slowIndex].Export = exportTagged
+	})
+}
+
+func preferSlowNeighbor(next *settings, slowIndex int) {
+	next.Neighbors[slowIndex].Import = importPreferred
+}
+
+func runImportCommitDuringTransfer(t *testing.T, edit func(next *settings, slowIndex int)) {
+	if !runInNamespace(t) {
+		return
+	}
+	const prefixCount, unrelatedCount = 40_000, 4000
+	r := newRouter(t, false, 20*time.Second, prefixCount+unrelatedCount)
+	source, receiver, slow := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
+	source.addStableRoutes(0, prefixCount, 1)
+	slow.addStableRoutes(prefixCount, unrelatedCount, 1)
+	r.startConverged()
+
+	receiver.readBytesPerSecond.Store(80_000) // The table takes about 13 s.
+	slow.prefixesPerSecond.Store(300)         // The transfer takes about 13 s.
+	source.sendPauseCount.Add(1)
+	deadline := time.Now().Add(r.gracePeriod)
+	r.killBothProcessors()()
+	if edit != nil {
+		r.commitUntilAcknowledged(func(next *settings) { edit(next, slow.index) })
+	}
+	time.Sleep(500 * time.Millisecond)
+	source.sendPauseCount.Add(-1)
+	time.Sleep(time.Until(deadline) + time.Second)
+
+	events, _ := receiver.takeEvents()
+	deletionCount := 0
+	for _, event := range events {
+		if event.prefixIndex < prefixCount {
+			deletionCount++
+		}
+	}
+	if deletionCount > 0 {
+		t.Errorf("the receiver lost %d unchanged routes that their source had resent, expected 0", deletionCount)
+	}
+}
