@@ -19,7 +19,7 @@ and then selects under each prefix's own config. The prefix stays outdated.
 | Several commits | Each prefix belongs to one of up to 16 configs, in selection and again in export |
 | The commit adds, removes or resets a neighbor, or changes a port | The old config omits it. A prefix that was installed through it, or has a local route, is selected only under the new one, behind all other changes. |
 | The commit changes a neighbor's export | The route is encoded under its old export rules, and compared with the new ones when the prefix moves |
-| A takeover | A route that the predecessor had moved returns to the old config only if its path is lost |
+| A takeover | A route that the predecessor had moved returned to the old config if its path was lost. That [leaked routes](bug-successor-returns-to-earlier-config.md), so a successor now discards the old configs. |
 
 Withdrawing the routes until their evaluation was rejected on paper, because it drops traffic for which both configs have a path.
 

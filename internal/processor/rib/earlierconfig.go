@@ -28,6 +28,8 @@ type earlierConfig struct {
 	changedPorts bitset.Set
 	// sources is indexed by SourceID. It omits the neighbors whose paths a later commit has deleted.
 	sources []earlierSource
+	// omitted holds the current neighbors that sources omits, and those on changedPorts.
+	omitted []*adjRIBIn
 	// isUnknown is set if a previous processor may have moved the prefixes to any later config.
 	isUnknown bool
 }
@@ -69,6 +71,12 @@ func (t *table) recordEarlierConfig(tx *Transaction) {
 		for _, neighbor := range tx.flushed {
 			if int(neighbor.source) < len(earlier.sources) {
 				earlier.sources[neighbor.source] = earlierSource{}
+			}
+		}
+		earlier.omitted = nil
+		for neighbor := range current.iterateNeighbors {
+			if in := neighbor.received[t.family]; earlier.getSource(neighbor.source).in != in || earlier.changedPorts.Has(uint32(neighbor.config.Port)) {
+				earlier.omitted = append(earlier.omitted, in)
 			}
 		}
 	}
@@ -118,14 +126,19 @@ func (c *earlierConfig) getSource(source route.SourceID) earlierSource {
 	return c.sources[source]
 }
 
-// canSelect excludes the prefixes whose route a commit has removed, and those whose
-// entry a previous processor may have selected under another config.
+// canSelect excludes each prefix whose route a commit has removed, that has a path which the config omits, or
+// whose entry a previous processor may have selected under another config. It also excludes one without an
+// entry, because its ID may have been free at the commit, or have belonged to another prefix.
 func (c *earlierConfig) canSelect(t *table, id uint32) bool {
 	state := t.states.At(id)
 	if c.isUnknown || state.localPort != route.NoPort || state.flags.has(flagPinned|flagUnresolved|flagInherited) || c.changedPorts.Has(uint32(state.entry.Port)) {
 		return false
 	}
-	return state.entry.Source == route.NoSource || c.getSource(state.entry.Source).in != nil
+	return c.getSource(state.entry.Source).in != nil && !slices.ContainsFunc(c.omitted, func(in *adjRIBIn) bool {
+		in.mutex.RLock()
+		defer in.mutex.RUnlock()
+		return in.paths.Get(id) != 0
+	})
 }
 
 // findEarlierConfig returns the config under which id can be selected without an evaluation, which

@@ -257,3 +257,28 @@ func TestRemovalExposesNoPathThatItsCommitRejects(t *testing.T) {
 		r.assertSent(0, len(customerPrefixes))
 	})
 }
+
+func TestNewPrefixWithReusedIDFollowsTheCurrentConfig(t *testing.T) {
+	runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, _, _ *blocker) {
+		commitPreferences(r.neighbors, 1)
+		r.sessions[0].withdraw(t, customerPrefixes...)
+		r.sessions[1].withdraw(t, customerPrefixes...)
+		time.Sleep(time.Minute) // The IDs are reclaimed.
+		r.announce(1, transitPrefixes...)
+		assertEqual(t, "route count of version 1", countVersionRoutes(r.sessions[2].receiver, 1), len(transitPrefixes))
+	})
+}
+
+func TestPathOfResetNeighborReplacesLostRouteDuringCommit(t *testing.T) {
+	runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, _, _ *blocker) {
+		r.neighbors[1].PrepareReset()
+		commitPreferences(r.neighbors, 2)
+		r.sessions[1].close()
+		r.open(1)
+		r.announce(1, customerPrefixes...)
+		r.sessions[0].withdraw(t, customerPrefixes...)
+		waitUntilIdle()
+		assertEqual(t, "lost route count", len(r.sessions[2].receiver.takeLostPrefixes()), 0)
+		assertEqual(t, "route count of version 2", countVersionRoutes(r.sessions[2].receiver, 2), len(customerPrefixes))
+	})
+}
