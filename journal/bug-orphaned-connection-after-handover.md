@@ -1,6 +1,6 @@
 # A card kept a connection that its processor had given up
 
-**Found by** an independent tester, a model, once in a random schedule.
+**Found by** an independent tester, a model, once in a random schedule. Another then repeated it by cutting three cards a few milliseconds apart.
 
 **Symptom.** A card was cut off about 10 ms after a successor had continued its connections. The processor closed both sessions, but the card kept the connections open for
 33 s after its return, until the deadline. The neighbors kept outdated routes.
@@ -9,5 +9,4 @@
 
 **Fix.** A retention also resets each detached connection that it leaves unprotected, which no processor can continue.
 
-**Test.** `relay.TestRetainEndsAConnectionThatItsProcessorHasLostDuringTheHandover`, in which the connection stayed open without the fix. Thirteen runs on real processes did not hit
-the window, so it is an inference that the tester's run had this cause.
+**Tests.** `relay.TestRetainEndsAConnectionThatItsProcessorHasLostDuringTheHandover`. Black box: `TestCardCutDuringSwitchover`.

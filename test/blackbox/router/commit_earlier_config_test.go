@@ -78,10 +78,10 @@ func checkFlapAfterFilterCommit(t *testing.T, hasFreeIDs bool) {
 func TestFlapAfterFilterCommit(t *testing.T)        { checkFlapAfterFilterCommit(t, true) }
 func TestFlapAfterFilterCommitControl(t *testing.T) { checkFlapAfterFilterCommit(t, false) }
 
-// checkFeedLossAfterTakeover commits a costly import policy and an export policy that adds a community and filters
+// checkEventAfterTakeover commits a costly import policy and an export policy that adds a community and filters
 // a tenth of the prefixes. The standby
-// falls behind in the evaluation. After the optional takeover the best feed withdraws its table.
-func checkFeedLossAfterTakeover(t *testing.T, hasTakeover bool) {
+// falls behind in the evaluation. runEvent follows the optional takeover.
+func checkEventAfterTakeover(t *testing.T, hasTakeover bool, runEvent func(observer, bestFeed *speaker)) {
 	r, observer, feeds := startCostlyPolicyRouter(t, 3000)
 	r.config["policies"].(fields)["to-observer"] = []fields{
 		{"match": fields{"prefix_list": "filtered"}, "action": "reject"},
@@ -126,15 +126,34 @@ func checkFeedLossAfterTakeover(t *testing.T, hasTakeover bool) {
 	if hasTakeover {
 		r.killActive()
 	}
-	feeds[0].withdrawPrefixes(generatePrefixes(0, costlyTableSize)...)
+	runEvent(observer, feeds[0])
 	time.Sleep(4 * time.Second)
 	assertEqual(t, "the number of prefixes announced under the old config after the new one", olderCount.Load(), 0)
 	assertEqual(t, "the number of filtered prefixes announced after their withdrawal by the filter", leakCount.Load(), 0)
-	assertEqual(t, "the number of closed sessions", r.countDisconnects(), 0)
 }
 
-func TestFeedLossAfterTakeoverInCommit(t *testing.T)        { checkFeedLossAfterTakeover(t, true) }
-func TestFeedLossAfterTakeoverInCommitControl(t *testing.T) { checkFeedLossAfterTakeover(t, false) }
+func withdrawBestFeed(_, bestFeed *speaker) {
+	bestFeed.withdrawPrefixes(generatePrefixes(0, costlyTableSize)...)
+}
+
+func restartObserver(observer, _ *speaker) {
+	time.Sleep(500 * time.Millisecond)
+	observer.disconnectSession()
+	observer.setOffline(false)
+}
+
+func TestFeedLossAfterTakeoverInCommit(t *testing.T) {
+	checkEventAfterTakeover(t, true, withdrawBestFeed)
+}
+func TestFeedLossAfterTakeoverInCommitControl(t *testing.T) {
+	checkEventAfterTakeover(t, false, withdrawBestFeed)
+}
+func TestTransferAfterTakeoverInCommit(t *testing.T) {
+	checkEventAfterTakeover(t, true, restartObserver)
+}
+func TestTransferAfterTakeoverInCommitControl(t *testing.T) {
+	checkEventAfterTakeover(t, false, restartObserver)
+}
 
 // checkFailoverToResetNeighbor commits a costly policy for a feed whose routes both configs reject. commit may also
 // end the session of the backup feed. After that has resent its table, the best feed withdraws.
@@ -182,6 +201,18 @@ func TestFailoverToReenabledPortInCommit(t *testing.T) {
 			backup.port["disabled"] = isDisabled
 			r.commitConfig()
 		}
+		waitForValue(t, "the backup's OPEN count", backup.countOpens, 2)
+	})
+}
+
+func TestFailoverToRestoredNeighborInCommit(t *testing.T) {
+	checkFailoverToResetNeighbor(t, func(r *router, backup *speaker) {
+		r.commitConfig()
+		neighbor := backup.neighbor
+		backup.neighbor = nil
+		r.commitConfig()
+		backup.neighbor = neighbor
+		r.commitConfig()
 		waitForValue(t, "the backup's OPEN count", backup.countOpens, 2)
 	})
 }

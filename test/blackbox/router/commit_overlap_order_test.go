@@ -89,7 +89,7 @@ func (c *orderChecker) getImportGeneration(generation uint32) uint32 {
 func (c *orderChecker) reportViolation(kind, format string, arguments ...any) {
 	c.logMutex.Lock()
 	defer c.logMutex.Unlock()
-	if c.counts[kind]++; c.counts[kind] <= 4 {
+	if c.counts[kind]++; c.counts[kind] <= 1 {
 		c.t.Errorf("%.2f %s: %s", time.Since(c.startTime).Seconds(), kind, fmt.Sprintf(format, arguments...))
 	}
 }
@@ -191,7 +191,7 @@ func (c *orderChecker) watchReceiver(s *speaker) {
 			case block < 3 && int(generations[2]%3) == block:
 				c.reportViolation("leak", "%s", description())
 			case block <= 4 && !c.advanceHistory(previous, generations[2]):
-				c.reportViolation(fmt.Sprint("older config, volatile: ", index%kindCount == kindVolatile), "%s", description())
+				c.reportViolation(fmt.Sprint("older config, volatile: ", index%kindCount == kindVolatile, " at ", name), "%s", description())
 			case version < previous.versions[source] && !c.isCyclic:
 				c.reportViolation("older version", "%s", description())
 			case version == previous.versions[source] && previous.isGone[source] && block >= 3 && block != 4 && !c.isCyclic && (source == 0 || index%kindCount == kindVolatile):
@@ -373,14 +373,14 @@ func (c *orderChecker) runAction(action string, random *rand.Rand) (detail strin
 		return detail
 	case "confirmed":
 		waitUntil(c.t, time.Minute, "readiness", func() bool { return c.findActive().Ready })
-		previous, text := c.generation.Load(), c.getConfigText()
+		previous, revision := c.generation.Load(), c.getRedundancy().ConfigRevision
 		c.setGeneration(slices.Max(c.history) + 1)
 		c.runCommand("config", "commit", c.writeConfig(), "--confirmed", "3s")
 		startTime := time.Now()
 		c.setGeneration(previous)
 		time.Sleep(time.Duration(random.IntN(2500)) * time.Millisecond)
 		detail = c.runAction([]string{"kill", "switchover", "none"}[random.IntN(3)], random)
-		waitUntil(c.t, time.Minute, "the rollback", func() bool { return c.getConfigText() == text })
+		waitUntil(c.t, time.Minute, "the rollback", func() bool { return c.getRedundancy().ConfigRevision >= revision+2 })
 		return fmt.Sprint(detail, " rollback after ", time.Since(startTime))
 	case "kill":
 		c.signalProcessIfRunning(processorNames[status.Slot], syscall.SIGKILL)
@@ -435,7 +435,7 @@ func (c *orderChecker) runAction(action string, random *rand.Rand) (detail strin
 	return ""
 }
 
-// TestUpdateOrderUnderOverlappingCommits reads SEED, DURATION_SECONDS, PREFIX_COUNT, NONSTOP, CYCLIC, EXPORT_ONLY, QUIET_BACKUP, DUMPS and the comma-separated ACTIONS.
+// TestUpdateOrderUnderOverlappingCommits reads SEED, TERM_COUNT, EXPORT_TERM_COUNT, DURATION_SECONDS, PREFIX_COUNT, NONSTOP, CYCLIC, EXPORT_ONLY, QUIET_BACKUP, DUMPS and the comma-separated ACTIONS.
 func TestUpdateOrderUnderOverlappingCommits(t *testing.T) {
 	seed, halfCount := uint64(getIntegerSetting("SEED", 1)), getIntegerSetting("PREFIX_COUNT", 16384)/2
 	actions := strings.Split("commit,commit,commit,kill,switchover,pause,pauseCard,killStandby,soft,graceful,refresh,restartSource,restartReceiver", ",")
