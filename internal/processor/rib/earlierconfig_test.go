@@ -246,7 +246,7 @@ func TestWalkAdvertisedOmitsNoRouteDuringCommits(t *testing.T) {
 }
 
 func TestRemovalExposesNoPathThatItsCommitRejects(t *testing.T) {
-	runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, _, _ *blocker) {
+	runWithPreferences(t, func(_ *testing.T, r *testRouter, _ *testStandby, _, _ *blocker) {
 		rejecting := makeNeighborConfig(1)
 		rejecting.Import = policy.RejectAll
 		r.sessions[2].receiver.announcementCount = 0

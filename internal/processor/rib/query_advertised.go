@@ -71,9 +71,9 @@ func (out *adjRIBOut) hasUnknownAdvertisements() bool {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return out.resumedVersion != 0 && (e.unknown.Len() > 0 || slices.ContainsFunc(e.earlierExports, func(earlier *earlierExport) bool {
+	return e.unknown.Len() > 0 || slices.ContainsFunc(e.earlierExports, func(earlier *earlierExport) bool {
 		return earlier.isMirrored && earlier.prefixes.Len() > 0 && out.findEarlierRules(earlier) == nil
-	}))
+	})
 }
 
 // WatchExport returns a function that reports whether a stream has opened or closed since.

@@ -26,7 +26,7 @@ func TestDeferredRecoveryAdvertisesOnlyTheFullSelection(t *testing.T) {
 }
 
 func TestDeferralSparesTheOtherSources(t *testing.T) {
-	runWithRouter(t, func(t *testing.T, r *testRouter) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
 		deferredPrefixes, otherPrefixes := makePrefixes(0, 30), makePrefixes(30, 70)
 		r.announce(0, deferredPrefixes...)
 		r.announce(1, otherPrefixes...)
