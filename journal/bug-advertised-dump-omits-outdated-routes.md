@@ -8,4 +8,10 @@
 
 **Fix** (`25e7b9e`). A commit keeps the earlier export rules, and the query uses them. The tester's case fails on `ca1e037`, and already passed when it was taken up.
 
+**After a takeover** in an evaluation, another tester (a model) got incomplete dumps in a random test. A successor cannot tell what a neighbor holds of those
+prefixes, and now refuses the dump. A first version refused it only for continued connections, and a restarted neighbor's dump lacked 6,747 prefixes.
+
+**Open.** After the loss of both processors, a dump omits the unresolved routes, which the neighbor retains (`TestAdvertisedDumpListsUnresolvedRoute`). A refusal for the
+whole recovery was not built. The random test with `DUMPS=1` still fails after such a loss.
+
 **Tests.** `rib.TestWalkAdvertisedOmitsNoRouteDuringCommits`. Black box: `TestAdvertisedDumpDuringCommits`.

@@ -12,7 +12,7 @@ connections whose first and last export rules differed. `a98958e` had also chang
 **Fix.** A promotion discards every earlier config, in selection and in export. An outdated prefix is then selected only under the current one.
 Until then its route is sent only if it is the installed one, and only to a neighbor whose export rules are the same in every revision since the directory's
 selected one. That UPDATE is the same under any config that the predecessor can have had. The processors compare consecutive revisions for this, because a
-standby's tables can skip one. A dump of what a continued connection holds is refused while that is unknown.
+standby's tables can skip one. A dump of what a neighbor holds is refused while that is unknown.
 
 **Rejected, by reasoning.** Telling the standby of each move would put the whole table into the FIB stream at each commit.
 
