@@ -35,7 +35,8 @@ threads took the router's core, so its share was not fixed. The test's neighbors
 | The same with 18 threads | 92 | 12 | 75 |
 | `long/mass-link-failure` with 3 threads throughout, and longer timeouts for its steps | 515 | 26 | 251 |
 
-Every run recovered, kept its other sessions and ended with the right tables. **Each of the 46 traced withdrawals follows from an UPDATE that a neighbor
+Every run recovered, kept its other sessions and ended with the right tables. The last also lost 22 probes, which we did not trace.
+**Each of the 46 traced withdrawals follows from an UPDATE that a neighbor
 really sent, and was right for the input that the router had read.** Our earlier guess explains 38 of them:
 
 | Count | The UPDATE | Where it was late |
