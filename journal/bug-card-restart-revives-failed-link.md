@@ -33,5 +33,6 @@ report none. Only those with a failure in the directory count as down.
 The history now also records that a session is Up. Such a session counts as failed unless it is Up again within 5 s of the card's return to service, and a renamed port inherits the history.
 The tests are `TestLinkFailsWhileCardRestarts`, `TestLinkFailsWithoutProcessorBeforeCardRestart` and `TestFailedLinkStaysDownAfterRename`.
 
-**What remains.** The link is in use for those 5 s. The tester also saw it return, without a test, when all cards restarted together and when a commit moved the port to another card.
-Neither case was examined.
+**What remains.** The link is in use for those 5 s. Two cases are expected failures, and no fix was attempted. A restart of all cards is a cold start without a directory, so the history would
+have to be on disk (`TestFailedLinkStaysDownAfterRestartOfAllCards`). A card reads the histories only with its first settings, so a port that moves to it has none. The tester saw that in 2 of 3 runs,
+but `TestFailedLinkStaysDownOnAnotherCard` passed 3 of 3, for a reason that was not found.

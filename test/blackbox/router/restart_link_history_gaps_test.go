@@ -48,3 +48,18 @@ func TestFailedLinkStaysDownAfterRename(t *testing.T) {
 		r.commitConfig()
 	})
 }
+
+func TestFailedLinkStaysDownAfterRestartOfAllCards(t *testing.T) {
+	checkFailedLinkStaysUnused(t, func(r *router, _ *speaker, failLink func()) {
+		failLink()
+		r.killProcesses("card-0", "card-1", "card-2")
+	})
+}
+
+func TestFailedLinkStaysDownOnAnotherCard(t *testing.T) {
+	checkFailedLinkStaysUnused(t, func(r *router, failed *speaker, failLink func()) {
+		failLink()
+		failed.port["card"] = 2
+		r.commitConfig()
+	})
+}
