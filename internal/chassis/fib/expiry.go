@@ -53,7 +53,11 @@ func (r *Replica) AdoptStaleDeadlines(position Position, others map[route.Source
 			continue // The neighbor has returned, and this table lacks the marks.
 		}
 		for family, adopted := range other.Families {
-			if state := &neighbor.Families[family]; !adopted.StaleDeadline.IsZero() && (!adopted.HasStaleMarks || state.HasStaleMarks) {
+			switch state := &neighbor.Families[family]; {
+			case state.Up && !adopted.Up && position.Sequence > r.position.Sequence:
+				// The routes have ended there. At an equal position, that replica may have been cut off alone.
+				state.StaleDeadline, state.StaleExtension, state.HasStaleMarks = Deadline{time.Now()}, 0, false
+			case !adopted.StaleDeadline.IsZero() && (!adopted.HasStaleMarks || state.HasStaleMarks):
 				state.StaleDeadline, state.StaleExtension, state.HasStaleMarks = adopted.StaleDeadline, adopted.StaleExtension, adopted.HasStaleMarks
 			}
 		}
