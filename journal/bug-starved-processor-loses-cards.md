@@ -17,3 +17,8 @@
 **Cost.** A card that is both starved and unable to follow the FIB stream forwards with its old table for longer. Its routes still end at their deadlines. A stopped, hung or cut-off card is noticed as before, since its heartbeats end.
 
 **Tests.** `TestAvailability`, `TestOnlyLongGapsOfAnOpenLinkCountAsStarvation`, and the black-box tests `TestStarvedSuccessor` and `TestStarvedCard`.
+
+**Still open,** found in `fa39f45` by an independent tester, a model. Release 0.4.0 has both, and no fix has been tried.
+
+- A successor leaves out a card that is 1 s slower than the first, by the wall clock, and so resets a starved card's protected sessions (`record/TestTakeoverWithStarvedCard`).
+- Starvation is known only while a link is open. After a cut, the time to reconnect counts in full (`record/TestShortCutOfStarvedCard`, `record/TestShortCutOfStarvedProcessor`).

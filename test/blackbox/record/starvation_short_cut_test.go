@@ -1,0 +1,42 @@
+//go:build blackbox
+
+package record
+
+import (
+	"testing"
+	"time"
+)
+
+// NSR-11, CARD-2: a cut of 1.5 s between the active processor and a card costs no route, even if either lacks CPU time.
+func TestShortCutOfStarvedCard(t *testing.T)             { runShortCut(t, false, true, true) }
+func TestShortCutOfStarvedCardControl(t *testing.T)      { runShortCut(t, false, true, false) }
+func TestShortCutOfStarvedProcessor(t *testing.T)        { runShortCut(t, true, true, true) }
+func TestShortCutOfStarvedProcessorControl(t *testing.T) { runShortCut(t, true, false, true) }
+
+func runShortCut(t *testing.T, starvesProcessor, isStarved, isCut bool) {
+	if !runInNamespace(t) {
+		return
+	}
+	r := newRouter(t, true, 120*time.Second, 1000)
+	source := r.addSpeaker(speakerOptions{card: 0, hasBFD: true})
+	source.addStableRoutes(0, 1000, 1)
+	r.addSpeaker(speakerOptions{card: 1})
+	r.startConverged()
+	slot, starvedMember, stop := r.findActive(), 2, func() {}
+	if starvesProcessor {
+		starvedMember = slot
+	}
+	if isStarved {
+		stop = r.starveMember(starvedMember, getIntegerVariable("RECORD_BUSY_NICE", -20), 20*time.Second)
+	}
+	if time.Sleep(time.Second); isCut {
+		time.AfterFunc(1500*time.Millisecond, r.cutFabric(2, slot))
+	}
+	time.Sleep(9 * time.Second)
+	stop()
+	r.requireConvergence("the starvation")
+	for _, failure := range source.bfd.takeFailures() {
+		t.Errorf("BFD failed: %s", failure.cause)
+	}
+	r.assertNoRouteEvents(r.speakers...)
+}
