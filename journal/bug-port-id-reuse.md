@@ -29,4 +29,4 @@ a successor would have to wait too, for an evaluation without a bound.
 **Tests.** `TestCommitIsRefusedIfItWouldReuseANeighborID`. Black box: `TestPortReplacementWithFewFreeIDs`.
 
 **Open, and caused by the refusal** (`571cf85`). A renamed port counts as removed and added, so renaming 1,000 ports in one commit is refused
-(`router/TestMaximumNeighborCount`). The refusal stays, because a reused ID forwards to the wrong port. Letting a renamed port keep its ID has not been tried.
+(`router/TestRenamingOfEveryPort`). The refusal stays, because a reused ID forwards to the wrong port. Letting a renamed port keep its ID has not been tried.

@@ -1,4 +1,4 @@
-description: BFD stays Up while a helper, which holds a restarter's stale routes, loses its own processor in three ways.
+description: BFD stays Up while a helper, which holds a restarter's stale routes, loses its own processor in four ways.
 seed: 32
 topology:
   grace_period: 60s
@@ -15,6 +15,13 @@ steps:
   # An unforced one is refused until the standby has the stale paths.
   - {expect: redundancy.ready == true, target: helper, within: 1s}
   - {fault: switchover, target: helper}
+  - {expect: bfd.state == Up, throughout: 1s}
+  - {fault: heal, target: restarter}
+  - {wait: recovered}
+
+  - {fault: stop, target: restarter/processors}
+  - {expect: session.state == Restarting, target: helper/restarter, within: 5s}
+  - {fault: switchover, target: helper, value: force}
   - {expect: bfd.state == Up, throughout: 1s}
   - {fault: heal, target: restarter}
   - {wait: recovered}

@@ -238,10 +238,11 @@ func runStarvedTransfer(t *testing.T, isUrgent bool, crash func(*router)) {
 }
 
 // A slow read-back from the furthest card takes no advertised route out of its FIB.
-func TestSlowReadBack(t *testing.T)        { runSlowReadBack(t, 20000) }
-func TestSlowReadBackControl(t *testing.T) { runSlowReadBack(t, 0) }
+func TestSlowReadBack(t *testing.T)              { runSlowReadBack(t, 20000, true) }
+func TestSlowReadBackWithoutTables(t *testing.T) { runSlowReadBack(t, 20000, false) }
+func TestSlowReadBackControl(t *testing.T)       { runSlowReadBack(t, 0, false) }
 
-func runSlowReadBack(t *testing.T, readBackBytesPerSecond int64) {
+func runSlowReadBack(t *testing.T, readBackBytesPerSecond int64, keepsStandby bool) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -265,9 +266,10 @@ func runSlowReadBack(t *testing.T, readBackBytesPerSecond int64) {
 	r.startProbes([]*flow{{ingress: receiver, prefixIndex: newPrefixIndex}})
 	proxies[1-slot][0].outputBytesPerSecond.Store(readBackBytesPerSecond)
 	source.prefixesPerSecond.Store(8000)
-	// The standby's replacement has no tables, and so reads the whole FIB.
-	r.holdMember(slot)
-	r.signalMember(1-slot, syscall.SIGKILL)
+	if !keepsStandby { // Its replacement has no tables, and so reads the whole FIB.
+		r.holdMember(slot)
+		r.signalMember(1-slot, syscall.SIGKILL)
+	}
 	r.signalMember(slot, syscall.SIGKILL)
 	time.Sleep(time.Second)
 	r.requireConvergence("the takeover")

@@ -87,7 +87,10 @@ func TestStableRoutesDuringChurn(t *testing.T) {
 }
 
 // TestMaximumNeighborCount has 1,000 ports and 2,000 neighbors, and renames all ports in one commit.
-func TestMaximumNeighborCount(t *testing.T) {
+func TestMaximumNeighborCount(t *testing.T) { runMaximumNeighborCount(t, false) }
+func TestRenamingOfEveryPort(t *testing.T)  { runMaximumNeighborCount(t, true) }
+
+func runMaximumNeighborCount(t *testing.T, renamesPorts bool) {
 	const portCount = 1000
 	r := newSerialRouter(t)
 	r.setGracePeriod(120 * time.Second)
@@ -126,11 +129,13 @@ func TestMaximumNeighborCount(t *testing.T) {
 	runStep("load", func() {})
 	runStep("kill the active processor", r.forceTakeover)
 	runStep("kill both processors", func() { r.killBothProcessors(); time.Sleep(2 * time.Second) })
-	runStep("rename the ports", func() {
-		for index, s := range r.speakers[:portCount] {
-			s.port["name"] = fmt.Sprintf("renamed-%d", portCount-index)
-		}
-		r.commitConfig()
-	})
+	if renamesPorts {
+		runStep("rename the ports", func() {
+			for index, s := range r.speakers[:portCount] {
+				s.port["name"] = fmt.Sprintf("renamed-%d", portCount-index)
+			}
+			r.commitConfig()
+		})
+	}
 	r.reportPanics()
 }
