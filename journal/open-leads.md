@@ -39,3 +39,11 @@ The testers named here are models. A lead was seen once or found by reading. The
 
 - Not tested: real systemd, networks of routers with 1M prefixes, and the fast path of builds other than amd64.
 - While an iBGP session outlasts a BFD failure, for up to 2 s, its routes with a next hop on another port stay usable.
+- `scenarios/long/group-faults.yaml` ran once, on 3 shared CPUs. Its tables were right after the partition, the pause and the power loss, but it failed P2, Forwarding and Advertisements, starting 5.3 s after the partition. Lateness is the likely cause. It was not traced.
+- A commit just after the loss of both processors once advertised the old config's source with the new config's communities.
+- A crash within about 30 ms of a neighbor's second reconnection once lost its unchanged backup paths.
+- A damaged inode of `startup-config.yaml`, `token` or `history-id` at the top of the state directory stops the runbook for a new history.
+- A processor that started on a read-only disk keeps its predecessor's `pid` after the disk is writable again.
+- The commit of a config near 48 MiB can exceed the API's 64 MiB or the command's 30 s.
+- A detour among more than 11 cards could exceed the ten slots of its search.
+- `interop.TestReflectedRoutesAndBFDContinue` failed once on 3 shared CPUs, with a BFD timeout at FRR.
