@@ -124,6 +124,11 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 
 // runOnce runs the process until it exits, and reports whether it may restart at once.
 func (c *child) runOnce(ctx, processContext context.Context) bool {
+	if c.voteAtExit != nil {
+		if c.waitForSimultaneousExits(ctx); ctx.Err() != nil {
+			return false
+		}
+	}
 	history, err := c.joinHistory()
 	var command *exec.Cmd
 	if err == nil {

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -160,9 +161,6 @@ func (h *sharedHistory) removeProcess() {
 // save of the startup files, which reveal a disk of another router.
 func (c *child) joinHistory() (redundancy.ConfigHistory, error) {
 	directory := inspectProcessDirectory(c.member, c.directory)
-	if c.voteAtExit != nil && directory.vote.IsZero() {
-		c.waitForSimultaneousExits()
-	}
 	selection, err := c.history.addProcess(func(current historySelection) (historySelection, error) {
 		if c.getConfigHistory(current, directory).Includes(directory.vote) {
 			return current, nil
@@ -182,7 +180,7 @@ func (c *child) joinHistory() (redundancy.ConfigHistory, error) {
 
 // waitForSimultaneousExits delays a restart while no disk has a vote. If all processes have died with
 // their disks, the first restart would otherwise precede the last exit, and the history would seem alive.
-func (c *child) waitForSimultaneousExits() {
+func (c *child) waitForSimultaneousExits(ctx context.Context) {
 	const exitTimeout = time.Second // A killed processor first frees its memory.
 	hasVote := make(chan bool, fabric.ProcessorCount+c.files.Chassis.CardCount)
 	for member := range fabric.CardMember(c.files.Chassis.CardCount) {
@@ -194,6 +192,7 @@ func (c *child) waitForSimultaneousExits() {
 	}
 	select {
 	case <-hasVote:
+	case <-ctx.Done():
 	case <-time.After(exitTimeout):
 	}
 }
