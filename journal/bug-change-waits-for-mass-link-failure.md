@@ -21,6 +21,8 @@ An export that falls behind a pass had no such queue at all.
 
 **What stays open.** That scenario still fails on half a core, before and after: 1,427 and 1,677 routes counted as withdrawn in those runs, and the final tables were right. With 1M prefixes and up to 16% steal time, it had imported 95% of the returning tables after 365 s. With nonstop routing we stopped it at 29%, after 230 s.
 
+**The fix is incomplete.** In a full CI run at `bc58da1`, `TestMassLinkFailure` measured 11.4 s. That delay was not traced, and the test is an expected failure again.
+
 **Tests.** `TestChangeDoesNotWaitForTheWorkOfOtherNeighbors`, `TestChangeOvertakesTheExportOfALongPass`, `TestWorkDeadlineCountsOnlyCPUTime`, and the black-box test `TestMassLinkFailure`. `TestReturningNeighborOnSlowCore` is an expected failure.
 
 ## The trace of the remaining withdrawals

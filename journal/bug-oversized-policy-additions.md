@@ -29,3 +29,6 @@ its terms. The sum is now only a filter: above the limit, the edits are applied 
 **A late limit.** Adding 5,000 large communities to 100,000 attribute sets delayed other neighbors by up to 55 s and took 9 GiB, because the limit of
 best paths was checked only after a selection pass. Crossing it now interrupts the pass and resets the source. Other neighbors still wait
 while the first 1.5 GiB are built (not measured). Tests: `rib.TestRecordLimitIsEnforcedDuringPass`, black box `TestLargeBestPathsSpareOtherNeighbor`.
+
+**Still open.** On a slower host that wait exceeded the 20 s of `TestLargeBestPathsSpareOtherNeighbor`: in a full CI run at `bc58da1`, and with six runs side by side in
+three of three each at `bc58da1` and `ca1e037`. The test is an expected failure. Selecting other neighbors' changes between those records has not been tried.

@@ -26,7 +26,10 @@ func startForkOfSameEpoch(r *router) (s *speaker, laterPath string) {
 	for range 10 { // Either processor can win the election of a start.
 		r.stopSupervisor(syscall.SIGTERM)
 		r.runShell(imagePath, `rm -r *; cp -a "$BACKUP"/. .`)
+		markerCount := s.countEndOfRIBs()
 		r.startSupervisor()
+		// The router is also ready before the neighbor has connected, but not while it connects.
+		waitUntil(r.t, defaultTimeout, "the new session's End-of-RIB", func() bool { return s.countEndOfRIBs() > markerCount })
 		for r.waitUntilReady(); r.getRedundancy().Epoch.Counter < later.Epoch.Counter; r.waitUntilReady() {
 			r.runCommand("switchover", "--wait")
 		}

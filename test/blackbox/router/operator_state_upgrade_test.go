@@ -104,6 +104,7 @@ func TestCommaAfterAccentInCommentIsNoItem(t *testing.T) {
 func runBackupAfterCommit(t *testing.T, delay time.Duration) {
 	r := newRouter(t)
 	r.startRouter()
+	time.Sleep(2 * time.Second) // The standby writes the record of the first election.
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	for _, prefix := range generatePrefixes(0, 15) {
 		r.commitOriginatedPrefix(prefix)
