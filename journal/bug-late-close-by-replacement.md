@@ -18,6 +18,6 @@ both restart its session and reach it at the deadline. The new test checks both 
 
 **Cost.** The neighbor sees one short session at the deadline.
 
-**Open.** At `bc58da1`, the listening neighbor had lost its routes before the deadline in 2 of 4 runs. The cause was not traced, and that test is an expected failure.
+**Open.** At `bc58da1`, the listening neighbor had lost its routes before the deadline in 2 of 4 runs. The cause was not traced, no fix has been tried, and that test is an expected failure.
 
 **Tests.** `router/TestLateCloseByReplacement` and `router/TestLateCloseOfListeningNeighbor`.
