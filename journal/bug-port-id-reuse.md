@@ -20,13 +20,16 @@ reserved ID only if no other is left.
 
 Found by reading. With 1,000 ports, one commit replaced 31 of them and added a costly policy. 79,520 entries then named a new port.
 
-The active processor now refuses a commit unless its ports and neighbors, the current ones, the reserved ones and those of a pending
-rollback all have IDs of their own. It waits up to 2 s for reserved IDs. Waiting in the application of the commit was rejected on paper:
+**A failed attempt.** `571cf85` refused a commit unless its ports and neighbors, the current ones and the reserved ones all had IDs of their own.
+A tester, a model, showed that this refused the renaming of 1,000 ports, which release 0.4.0 accepted. Making the whole commit wait was rejected on paper:
 a successor would have to wait too, for an evaluation without a bound.
 
-**Cost.** Such a replacement, or a rename of more than half of the ports, takes two commits.
+**Fix.** A renamed port keeps its ID, since the entries still lead to the same next hop. No other reserved ID is reused. The layout omits the ports and neighbors for
+which none is left, and the static routes through them. The rest of the commit applies at once, and the processor applies it again when the IDs are
+released. A successor derives the same omissions from the directory.
 
-**Tests.** `TestCommitIsRefusedIfItWouldReuseANeighborID`. Black box: `TestPortReplacementWithFewFreeIDs`.
+**Cost.** An omitted port is missing from the status until then: 13 and 17 s in two runs with a policy of 1,500 terms over 2M paths, on 3 CPUs.
+A successor that takes over before the cards have a renaming may treat those ports as replaced.
 
-**Open, and caused by the refusal** (`571cf85`). A renamed port counts as removed and added, so renaming 1,000 ports in one commit is refused
-(`router/TestRenamingOfEveryPort`). The refusal stays, because a reused ID forwards to the wrong port. Letting a renamed port keep its ID has not been tried.
+**Tests.** `TestNewPortsWaitForIDsAndRenamedPortsKeepTheirs`. Black box: `TestPortReplacementWithFewFreeIDs`, `TestRenamingOfEveryPort`,
+`TestReplacementOfEveryPort` and `TestReplacementOfEveryPortWithCrash`.

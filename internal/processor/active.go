@@ -78,7 +78,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.watchCards)
 		tasks.Go(a.watchPorts)
 		tasks.Go(a.takeover.run)
-		tasks.Go(a.publishSelectedRevisions)
+		tasks.Go(func() { p.publishSelectedRevisions(a) })
 		tasks.Go(a.replication.RunRetention)
 		tasks.Go(func() { p.priority.followEpoch(a) })
 		tasks.Go(a.publishCheckpoints)

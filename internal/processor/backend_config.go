@@ -77,9 +77,6 @@ func (p *processor) FindCommit(ctx context.Context, request api.PlannedCommit) (
 }
 
 func (p *processor) Commit(ctx context.Context, request api.PlannedCommit) (api.Revision, error) {
-	if err := p.checkFreeIDs(ctx, []byte(request.Text)); err != nil {
-		return api.Revision{}, err
-	}
 	return p.commit(ctx, convertCommit(request))
 }
 

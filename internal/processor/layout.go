@@ -16,21 +16,38 @@ import (
 // layout is a config with the IDs by which the FIB names its ports and
 // neighbors. It is immutable.
 type layout struct {
-	config  compiledConfig
-	portIDs map[string]route.PortID
-	sources map[netip.Addr]route.SourceID
-	ports   map[string]cardlink.Port
+	// config omits the ports and neighbors that wait for an ID, and what depends on them. isPartial is then set.
+	config    compiledConfig
+	isPartial bool
+	portIDs   map[string]route.PortID
+	sources   map[netip.Addr]route.SourceID
+	ports     map[string]cardlink.Port
 	// cardSettings is ready on a standby, so that its takeover need not encode them.
 	cardSettings cardlink.EncodedSettings
 }
 
 func newLayout(compiled compiledConfig, portIDs map[string]route.PortID, sources map[netip.Addr]route.SourceID) *layout {
 	l := &layout{config: compiled, portIDs: portIDs, sources: sources, ports: map[string]cardlink.Port{}}
-	for _, port := range compiled.Ports {
+	if l.isPartial = len(portIDs) < len(compiled.Ports) || len(sources) < len(compiled.Neighbors); l.isPartial {
+		l.config.Router = omitUnassigned(*compiled.Router, portIDs, sources)
+	}
+	for _, port := range l.config.Ports {
 		l.ports[port.Name] = cardlink.Port{ID: portIDs[port.Name], Port: port}
 	}
 	l.cardSettings = l.getCardSettings().Encode()
 	return l
+}
+
+// omitUnassigned returns router without the ports and neighbors that have no ID, and the routes through those ports.
+func omitUnassigned(router config.Router, portIDs map[string]route.PortID, sources map[netip.Addr]route.SourceID) *config.Router {
+	router.Ports = slices.DeleteFunc(slices.Clone(router.Ports), func(port config.Port) bool { return portIDs[port.Name] == 0 })
+	router.Neighbors = slices.DeleteFunc(slices.Clone(router.Neighbors), func(n config.Neighbor) bool { return sources[n.Address] == 0 })
+	peers := map[netip.Addr]bool{}
+	for _, port := range router.Ports {
+		peers[port.IPv4.Peer], peers[port.IPv6.Peer] = true, true
+	}
+	router.Routes = slices.DeleteFunc(slices.Clone(router.Routes), func(r config.Route) bool { return r.NextHop.IsValid() && !peers[r.NextHop] })
+	return &router
 }
 
 // assignLayout keeps the IDs that directory has for the parts of compiled. It returns
@@ -39,42 +56,63 @@ func assignLayout(compiled compiledConfig, directory fib.Directory, previous *la
 	names, addresses := map[route.PortID]string{}, map[route.SourceID]netip.Addr{}
 	maps.Copy(names, directory.RemovedPorts)
 	maps.Copy(names, directory.Ports)
+	if previous != nil {
+		previous.applyRenames(names, compiled.Ports)
+	}
 	maps.Copy(addresses, directory.RemovedSources)
 	for source, state := range directory.Neighbors {
 		addresses[source] = state.Address
 	}
 	portIDs := assignIDs(names, route.FirstPort, fib.MaxPort, compiled.Ports, func(port config.Port) string { return port.Name })
-	sources := assignIDs(addresses, route.FirstNeighborSource, fib.MaxSource, compiled.Neighbors, func(n config.Neighbor) netip.Addr { return n.Address })
+	neighbors := slices.DeleteFunc(slices.Clone(compiled.Neighbors), func(n config.Neighbor) bool { return portIDs[n.Port] == 0 })
+	sources := assignIDs(addresses, route.FirstNeighborSource, fib.MaxSource, neighbors, func(n config.Neighbor) netip.Addr { return n.Address })
 	if (&layout{config: compiled, portIDs: portIDs, sources: sources}).equals(previous) {
 		return previous
 	}
 	return newLayout(compiled, portIDs, sources)
 }
 
-// assignIDs returns an ID for each item's key: the one that it has in previous,
-// or else the lowest free one from first to last. FIB entries may still name the ID
-// of a removed key, so that is reused only if no other is left.
-func assignIDs[ID ~uint16, Key comparable, Item any](previous map[ID]Key, first, last ID, items []Item, getKey func(Item) Key) map[Key]ID {
-	ids := make(map[Key]ID, len(items))
-	for _, item := range items {
-		ids[getKey(item)] = 0
+// applyRenames passes the ID in names of each port of l that ports lacks to a new port with the same link.
+// The FIB entries with that ID then still lead to their next hop.
+func (l *layout) applyRenames(names map[route.PortID]string, ports []config.Port) {
+	getLinkKey := func(port config.Port) config.Port {
+		return config.Port{IPv4: port.IPv4, IPv6: port.IPv6, Host: port.Host, Transport: config.Transport{Remote: port.Transport.Remote}}
 	}
-	var unused, released []ID
-	for id := first; id <= last; id++ {
-		key, isPrevious := previous[id]
-		switch _, isKept := ids[key]; {
-		case !isPrevious:
-			unused = append(unused, id)
-		case isKept:
-			ids[key] = id
-		default:
-			released = append(released, id)
+	hasID, isConfigured, newNames := map[string]bool{}, map[string]bool{}, map[config.Port]string{}
+	for _, name := range names {
+		hasID[name] = true
+	}
+	for _, port := range ports {
+		if isConfigured[port.Name] = true; !hasID[port.Name] {
+			newNames[getLinkKey(port)] = port.Name
 		}
 	}
-	free := slices.Concat(unused, released)
+	for _, port := range l.listPorts() {
+		if key := getLinkKey(port.Port); newNames[key] != "" && !isConfigured[port.Name] && names[port.ID] == port.Name {
+			names[port.ID] = newNames[key]
+			delete(newNames, key)
+		}
+	}
+}
+
+// assignIDs returns an ID for each item's key: the one that it has in previous, or else the lowest free one from
+// first to last. FIB entries may still name every ID in previous, so the keys for which no other is left get none.
+func assignIDs[ID ~uint16, Key comparable, Item any](previous map[ID]Key, first, last ID, items []Item, getKey func(Item) Key) map[Key]ID {
+	previousIDs := make(map[Key]ID, len(previous))
+	var free []ID
+	for id := first; id <= last; id++ {
+		if key, isUsed := previous[id]; isUsed {
+			previousIDs[key] = id
+		} else {
+			free = append(free, id)
+		}
+	}
+	ids := make(map[Key]ID, len(items))
 	for _, item := range items {
-		if key := getKey(item); ids[key] == 0 {
-			ids[key], free = free[0], free[1:] // The config's limits leave enough IDs.
+		if key := getKey(item); previousIDs[key] != 0 {
+			ids[key] = previousIDs[key]
+		} else if len(free) > 0 {
+			ids[key], free = free[0], free[1:]
 		}
 	}
 	return ids

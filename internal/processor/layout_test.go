@@ -1,8 +1,10 @@
 package processor
 
 import (
+	"fmt"
 	"maps"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"nsfr/internal/chassis/cardlink"
@@ -11,10 +13,10 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-func TestAssignIDsKeepsKnownIDsAndReusesARemovedOneLast(t *testing.T) {
+func TestAssignIDsKeepsKnownIDsAndReusesNoRemovedOne(t *testing.T) {
 	previous := map[route.PortID]string{2: "removed", 3: "b", 5: "a"}
 	actual := assignIDs(previous, route.FirstPort, 6, []string{"new-1", "a", "new-2", "new-3", "b"}, func(name string) string { return name })
-	if expected := (map[string]route.PortID{"new-1": 4, "a": 5, "new-2": 6, "new-3": 2, "b": 3}); !maps.Equal(actual, expected) {
+	if expected := (map[string]route.PortID{"new-1": 4, "a": 5, "new-2": 6, "b": 3}); !maps.Equal(actual, expected) {
 		t.Errorf("the IDs are %v, expected %v", actual, expected)
 	}
 }
@@ -49,6 +51,46 @@ neighbors: [{address: 192.0.2.4, as: 64500}]
 		port, source := next.portIDs["added"], next.sources[added]
 		if (port != route.FirstPort) != step.isReserved || (source != route.FirstNeighborSource) != step.isReserved {
 			t.Errorf("after batch %d, the new port has ID %d and the new source %d, expected the first IDs to be reserved: %t", index, port, source, step.isReserved)
+		}
+	}
+}
+
+// compileLinks returns a config with a port, a neighbor and a static route for each of count links.
+func compileLinks(t *testing.T, portName string, startIndex, count int) compiledConfig {
+	var ports, neighbors, routes strings.Builder
+	for index := startIndex; index < startIndex+count; index++ {
+		subnet := fmt.Sprintf("10.%d.%d", index>>8, index&0xff)
+		fmt.Fprintf(&ports, "- {name: %s%d, ipv4: {address: %s.1, peer: %[3]s.2}}\n", portName, index, subnet)
+		fmt.Fprintf(&neighbors, "- {address: %s.2, as: 64500}\n", subnet)
+		fmt.Fprintf(&routes, "- {prefix: %s.128/25, next_hop: %[1]s.2}\n", subnet)
+	}
+	router, err := config.Parse("test", fmt.Appendf(nil, "as: 64500\nrouter_id: 192.0.2.1\nports:\n%sneighbors:\n%sroutes:\n%s", &ports, &neighbors, &routes))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return compiledConfig{Router: router}
+}
+
+func TestNewPortsWaitForIDsAndRenamedPortsKeepTheirs(t *testing.T) {
+	const portCount, freeCount = 1000, int(fib.MaxPort-route.FirstPort) + 1 - 1000
+	previous := assignLayout(compileLinks(t, "old", 0, portCount), fib.Directory{}, nil)
+	directory := fib.Directory{Ports: map[route.PortID]string{}}
+	for name, id := range previous.portIDs {
+		directory.Ports[id] = name
+	}
+	renamed := assignLayout(compileLinks(t, "new", 0, portCount), directory, previous)
+	for name, id := range previous.portIDs {
+		if actual := renamed.portIDs[strings.Replace(name, "old", "new", 1)]; actual != id {
+			t.Fatalf("renamed port %s has ID %d, expected %d", name, actual, id)
+		}
+	}
+	replaced := assignLayout(compileLinks(t, "new", portCount, portCount), directory, previous)
+	if c := replaced.config; !replaced.isPartial || len(c.Ports) != freeCount || len(c.Neighbors) != freeCount || len(c.Routes) != freeCount {
+		t.Errorf("the layout has %d ports, %d neighbors and %d routes, expected a partial one with %d each", len(c.Ports), len(c.Neighbors), len(c.Routes), freeCount)
+	}
+	for name, id := range replaced.portIDs {
+		if directory.Ports[id] != "" {
+			t.Errorf("port %s has the ID of %s", name, directory.Ports[id])
 		}
 	}
 }

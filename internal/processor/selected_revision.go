@@ -8,7 +8,7 @@ import (
 )
 
 // publishSelectedRevisions maintains fib.Directory.SelectedRevision until the epoch ends.
-func (a *active) publishSelectedRevisions() {
+func (p *processor) publishSelectedRevisions(a *active) {
 	select {
 	case <-a.takeover.converged:
 	case <-a.ctx.Done():
@@ -19,6 +19,17 @@ func (a *active) publishSelectedRevisions() {
 		if revision != a.programmer.GetDirectory().SelectedRevision && a.waitForEvaluation() == nil {
 			a.confirmSelected(revision)
 		}
+		p.completeLayout(a)
+	}
+}
+
+// completeLayout adds the ports and neighbors that have waited for the IDs which confirmSelected releases.
+func (p *processor) completeLayout(a *active) {
+	p.configMutex.Lock()
+	defer p.configMutex.Unlock()
+	compiled := p.compiled.Load()
+	if p.active.Load() == a && a.topology.Load().isPartial && a.programmer.GetDirectory().SelectedRevision == compiled.revision {
+		a.applyConfig(*compiled)
 	}
 }
 
