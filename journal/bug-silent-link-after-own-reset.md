@@ -30,3 +30,19 @@ the grace period. Probes now continue in that state. BFD packets count as an ans
 **A rate limit, a regression of `c76a1c2`.** The probes exhausted a neighbor's SYN rate limit, and its working link counted as dead. The calibration now sends 8 consecutive
 probes instead of one, and silence is evidence only if the host has answered them all. A limit below 5 SYNs a second with a burst of 8 or more still passes the calibration.
 Slower probes would delay the detection of every dead link. The test is `router/TestRateLimitedProbeKeepsRoutes`.
+
+## A larger burst, and a link that carries only TCP
+
+A model found both by reading, and both reproduced.
+
+**A larger burst.** With 1 SYN a second and a burst of 12, the calibration passed and the probes then met 0.4 s of silence. Silence now ends the session only
+if it lasts for 11 SYNs in 1.1 s, in which any limit of at least one a second admits another. The test is `router/TestRateLimitedProbeWithLargeBurst`.
+The cost is that a dead link is removed about 0.7 s later.
+
+**Open: a slower limit** (`router/TestRateLimitedProbeWithSlowRefill`). Whatever number of SYNs the calibration sends, a host with a larger burst passes it. Once that burst is
+used up, the host is as silent as a cut link until its limit admits another, and `router/TestLateDeadLinkAfterOwnReset` requires a verdict within 2 s. A calibration at the probes' rate for a whole grace
+period would separate the two, but sends 600 SYNs each time that BFD comes Up, and exhausts the limit that the router's own dials need. It was not built.
+
+**Open: only TCP** (`router/TestLinkWithOnlyTCPAfterTakeover`). If the neighbor reconnects, the session ends 2 s later, as the control shows. Until then the card sees no BFD packet and an
+answer to each SYN, exactly as in `router/TestPassiveSessionReconnectsLate`, where the routes must stay. No rule on those observations satisfies both. It would take a probe that the neighbor
+forwards back, as in BFD's echo mode, which was not built.

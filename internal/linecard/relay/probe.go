@@ -20,6 +20,9 @@ import (
 // A filter drops and counts the SYN-ACK or RST, so the neighbor's BGP speaker accepts no connection.
 const (
 	probeAttemptCount = 4
+	// decisiveAttemptCount applies if silence shows a dead link. Its SYNs span the second in which a
+	// rate limit admits another, since calibration cannot exhaust a burst of every size.
+	decisiveAttemptCount = 11
 	// probeAttemptTimeout separates the SYNs. The last one gets two round trips more.
 	probeAttemptTimeout = 100 * time.Millisecond
 	probePollInterval   = 10 * time.Millisecond
@@ -61,7 +64,7 @@ func (r *Relay) CalibrateProbe(address netip.Addr, upTime monotonic.Time) {
 // further attempt. The silence of a host that limits the rate of SYNs is no evidence of a dead link.
 func measureRoundTrip(neighbor Neighbor) (firstRoundTrip time.Duration) {
 	for range calibrationProbeCount {
-		roundTrip, _ := probeHost(neighbor, calibrationTimeout) // An error leaves the host uncalibrated.
+		roundTrip, _ := probeHost(neighbor, probeAttemptCount, calibrationTimeout) // An error leaves the host uncalibrated.
 		if firstRoundTrip = cmp.Or(firstRoundTrip, roundTrip); roundTrip == 0 || roundTrip-firstRoundTrip >= probeAttemptTimeout {
 			return 0
 		}
@@ -82,7 +85,11 @@ func (r *Relay) serveProbe(processorSide net.Conn, request cardlink.RelayRequest
 	if err != nil {
 		return err
 	}
-	roundTrip, err := probeHost(neighbor, expectedRoundTrip)
+	attemptCount := probeAttemptCount
+	if expectedRoundTrip > 0 {
+		attemptCount = decisiveAttemptCount
+	}
+	roundTrip, err := probeHost(neighbor, attemptCount, expectedRoundTrip)
 	if err != nil {
 		return err
 	}
@@ -92,7 +99,7 @@ func (r *Relay) serveProbe(processorSide net.Conn, request cardlink.RelayRequest
 }
 
 // probeHost returns the time from its first SYN to the first answer, or 0 if there is none.
-func probeHost(neighbor Neighbor, expectedRoundTrip time.Duration) (time.Duration, error) {
+func probeHost(neighbor Neighbor, attemptCount int, expectedRoundTrip time.Duration) (time.Duration, error) {
 	var sockets []socket
 	// Counting polls excludes the time in which the card did not run.
 	pollsPerAttempt, elapsed := int(probeAttemptTimeout/probePollInterval), time.Duration(0)
@@ -101,8 +108,8 @@ func probeHost(neighbor Neighbor, expectedRoundTrip time.Duration) (time.Duratio
 			_ = unix.Close(int(s))
 		}
 	}()
-	for index := 0; elapsed < probeAttemptCount*probeAttemptTimeout+2*expectedRoundTrip; index++ {
-		if index%pollsPerAttempt == 0 && len(sockets) < probeAttemptCount {
+	for index := 0; elapsed < time.Duration(attemptCount)*probeAttemptTimeout+2*expectedRoundTrip; index++ {
+		if index%pollsPerAttempt == 0 && len(sockets) < attemptCount {
 			target := neighbor
 			if len(sockets)%2 == 1 {
 				target.Password = "" // A host without a listener ignores a signed SYN.

@@ -41,3 +41,12 @@ func TestRateLimitedProbeKeepsRoutes(t *testing.T) {
 }
 
 func TestRateLimitedProbeKeepsRoutesControl(t *testing.T) { checkProbeWithFirewall(t, "drop") }
+
+// The next two limits have a burst that the card's calibration does not exhaust.
+func TestRateLimitedProbeWithLargeBurst(t *testing.T) {
+	checkProbeWithFirewall(t, "limit rate over 1/second burst 12 packets drop")
+}
+
+func TestRateLimitedProbeWithSlowRefill(t *testing.T) {
+	checkProbeWithFirewall(t, "limit rate over 24/minute burst 12 packets drop")
+}
