@@ -20,6 +20,7 @@ func (r *Relay) SetSettingsHashes(revision uint64, hashes map[netip.Addr]uint64)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.editSuccession(func(edited *succession) { edited.settingsRevision, edited.settingsHashes = revision, hashes })
+	r.revokeRemovedNeighbors()
 }
 
 // hasOutdatedHash requires mutex and parameters.

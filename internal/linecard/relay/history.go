@@ -31,6 +31,8 @@ type neighborHistory struct {
 	mayRestart  bool
 	// isResetLocally is set if the card has reset the latest established connection.
 	isResetLocally bool
+	// retainingNeighbor is set from a reset by the card that makes the neighbor retain routes, until the next establishment.
+	retainingNeighbor *retainingNeighbor
 	// hasNeighborEndedSession is that of cardlink.Inspection.
 	hasNeighborEndedSession bool
 	// dialContext ends, and is replaced, when a connection is established.
@@ -61,6 +63,7 @@ func (h *neighborHistory) recordEstablishment(c *connection, mayRestart bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.established, h.mayRestart, h.hasNeighborEndedSession, h.isResetLocally = c, mayRestart, false, false
+	h.retainingNeighbor = nil
 	h.cancelDials()
 	h.dialContext, h.cancelDials = context.WithCancel(context.Background())
 }

@@ -20,17 +20,32 @@ const (
 	revocationRetryInterval = 200 * time.Millisecond
 	revocationDialTimeout   = time.Second
 	revocationTimeout       = 5 * time.Second
+	// A neighbor that a commit removes after a reset is dialed every removalRetryInterval, for removalRetryTimeout.
+	removalRetryInterval = time.Second
+	removalRetryTimeout  = 30 * time.Second
 )
+
+// retainingNeighbor is what the card needs to revoke the routes of a connection that it has reset.
+type retainingNeighbor struct {
+	Neighbor
+	parameters *cardlink.SessionParameters
+}
 
 // scheduleRevocation precedes a reset of c by the card. The caller holds mutex.
 func (c *connection) scheduleRevocation() {
-	lossTime, timeout := c.handover.lossTime, c.succession.Load().timeout
-	if lossTime.IsZero() || time.Since(lossTime) <= maxRestartDelay || c.parameters == nil || c.parameters.RevocationOpen == nil {
+	if c.parameters == nil || c.parameters.RevocationOpen == nil {
 		return
 	}
 	c.history.mutex.Lock()
 	untilEstablishment := c.history.dialContext
+	if c.history.established == c {
+		c.history.retainingNeighbor = &retainingNeighbor{c.neighbor, c.parameters}
+	}
 	c.history.mutex.Unlock()
+	lossTime, timeout := c.handover.lossTime, c.succession.Load().timeout
+	if lossTime.IsZero() || time.Since(lossTime) <= maxRestartDelay {
+		return
+	}
 	ctx, cancel := context.WithTimeout(untilEstablishment, timeout) // The neighbor's own timer expires then.
 	go func(parameters *cardlink.SessionParameters) {
 		defer cancel()
@@ -52,19 +67,43 @@ func (r *Relay) revokeRoutes(ctx context.Context, neighbor Neighbor, parameters 
 	if isRemoved || isConnecting {
 		return isRemoved
 	}
-	neighborSide := held.claim()
+	return r.sendRevocation(ctx, held.claim(), retainingNeighbor{neighbor, parameters}, "grace period expired")
+}
+
+// revokeRemovedNeighbors sends the Cease of a commit whose settings have reached
+// the card only after it reset the neighbor's connection. It requires mutex.
+func (r *Relay) revokeRemovedNeighbors() {
+	for address, history := range r.histories {
+		isRemoved := func() bool { return r.succession.Load().settingsHashes[address] == 0 }
+		history.mutex.Lock()
+		if neighbor := history.retainingNeighbor; neighbor != nil && isRemoved() {
+			history.retainingNeighbor = nil
+			go func(neighborSide *net.TCPConn) {
+				ctx, cancel := context.WithTimeout(context.Background(), removalRetryTimeout)
+				defer cancel()
+				for !r.sendRevocation(ctx, neighborSide, *neighbor, "neighbor removed") && wait.Sleep(ctx, removalRetryInterval) == nil && isRemoved() {
+					neighborSide = nil
+				}
+			}(r.held[address].claim())
+		}
+		history.mutex.Unlock()
+	}
+}
+
+// sendRevocation dials unless it is given neighborSide, and reports whether the neighbor was sent the Cease.
+func (r *Relay) sendRevocation(ctx context.Context, neighborSide *net.TCPConn, neighbor retainingNeighbor, reason string) bool {
 	if neighborSide == nil {
 		dialContext, cancel := context.WithTimeout(ctx, revocationDialTimeout)
 		defer cancel()
 		var err error
-		if neighborSide, err = dialNeighbor(dialContext, neighbor); err != nil {
+		if neighborSide, err = dialNeighbor(dialContext, neighbor.Neighbor); err != nil {
 			return false
 		}
 	}
 	defer neighborSide.Close()
-	err := exchangeRevocation(neighborSide, parameters)
+	err := exchangeRevocation(neighborSide, neighbor.parameters)
 	if err == nil {
-		r.logger.Warn("grace period expired, the neighbor was told to delete the routes", "neighbor", neighbor.Address)
+		r.logger.Warn(reason+", the neighbor was told to delete the routes", "neighbor", neighbor.Address)
 	}
 	return err == nil
 }
