@@ -160,6 +160,7 @@ func (n *Node) commitSnapshot(ctx context.Context, point readPoint, snapshot con
 	if err = cmp.Or(err, context.Cause(stagingContext)); err == nil {
 		failpoint.CrashIfEnabled("commit-before-store")
 		err = n.changeStore(stagingContext, func() error {
+			defer n.excludeBackups()()
 			defer n.renewGeneration()
 			_, err := n.store.Put(snapshot, configstore.NewLocalSource(text))
 			return err
@@ -172,7 +173,11 @@ func (n *Node) commitSnapshot(ctx context.Context, point readPoint, snapshot con
 	if err := n.replicate(ctx, stagingContext, point.term, id, n.machine.Propose); err != nil {
 		if errors.Is(err, ErrRefused) {
 			// A snapshot that stays has no effect, and a later commit removes it.
-			_ = n.changeStore(stagingContext, func() error { n.store.Remove(id); return nil })
+			_ = n.changeStore(stagingContext, func() error {
+				defer n.excludeBackups()()
+				n.store.Remove(id)
+				return nil
+			})
 		}
 		return err
 	}

@@ -103,7 +103,7 @@ func archiveState(directory string, current HistoryID, vote Vote, isBackup bool)
 	files, err := os.ReadDir(directory)
 	for _, file := range files {
 		name, path := file.Name(), filepath.Join(directory, file.Name())
-		if name == historyFileName || name == restoreFileName || strings.HasPrefix(name, markerPrefix) && path != getMarkerPath(directory, current) {
+		if strings.TrimSuffix(name, historyCopySuffix) == historyFileName || name == restoreFileName || strings.HasPrefix(name, markerPrefix) && path != getMarkerPath(directory, current) {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}

@@ -21,7 +21,9 @@ import (
 
 const (
 	historyFileName = "switchovers"
-	historyLength   = 64
+	// historyCopySuffix names the file that is written first, and read if a crash has torn the other.
+	historyCopySuffix = ".copy"
+	historyLength     = 64
 	// historySaveDelay keeps the fsyncs of a save out of the takeover that it records.
 	historySaveDelay = 100 * time.Millisecond
 )
@@ -41,19 +43,22 @@ type switchoverHistory struct {
 
 func openSwitchoverHistory(directory string, logger *slog.Logger) (*switchoverHistory, error) {
 	history := &switchoverHistory{path: filepath.Join(directory, historyFileName), logger: logger, changed: wait.NewSignal()}
-	err := history.load()
+	err := history.load(history.path)
 	if _, mismatch := errors.AsType[*statefile.VersionError](err); mismatch {
 		return nil, fmt.Errorf("%s: %w", history.path, err)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		damagedPath := history.path + ".damaged"
 		logger.Warn("ignoring the switchover history", "path", damagedPath, "error", errors.Join(err, os.Rename(history.path, damagedPath)))
+		if history.load(history.path+historyCopySuffix) == nil {
+			history.changed.Notify()
+		}
 	}
 	return history, nil
 }
 
-func (h *switchoverHistory) load() error {
-	content, err := os.ReadFile(h.path)
+func (h *switchoverHistory) load(path string) error {
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
@@ -115,10 +120,13 @@ func (h *switchoverHistory) saveChanges(ctx context.Context) {
 	}
 }
 
+// save renames no file, because an election can occur during any backup.
 func (h *switchoverHistory) save() {
 	payload, err := json.Marshal(h.list())
-	if err == nil {
-		err = statefile.Write(h.path, statefile.Encode(statefile.FirstFormatVersion, payload))
+	for _, path := range []string{h.path + historyCopySuffix, h.path} {
+		if err == nil {
+			err = statefile.WriteInPlace(path, statefile.Encode(statefile.FirstFormatVersion, payload))
+		}
 	}
 	if err != nil {
 		h.logger.Warn("cannot save the switchover history", "error", err)

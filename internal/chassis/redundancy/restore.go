@@ -112,7 +112,9 @@ func (n *Node) resolveFoundConfig() {
 	}
 	switch directory := n.found.directory; {
 	case n.found.IsBackup:
+		unlock := n.excludeBackups()
 		err = errors.Join(os.Remove(filepath.Join(directory, restoreFileName)), atomicfile.SyncDirectory(directory))
+		unlock()
 	case outcome != "" && n.voteFile.foreignVote.IsZero():
 		err = linkFiles(directory, getArchivePath(directory, n.found.vote))
 	}

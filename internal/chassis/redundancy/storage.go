@@ -43,6 +43,7 @@ func (n *Node) callOtherStore(exchange func(net.Conn) error) error {
 }
 
 func (n *Node) copySnapshot(id configstore.SnapshotID) error {
+	defer n.excludeBackups()()
 	if text := n.options.StartupConfig; id == n.initialID {
 		_, err := n.store.Put(configstore.NewInitialSnapshot(text), configstore.NewLocalSource(text))
 		return err
@@ -125,7 +126,9 @@ func (n *Node) maintainStore() {
 	var lastAttempt time.Time
 	for wait.Sleep(n.ctx, verifyInterval) == nil {
 		if len(listGenerationMarkers(n.found.directory)) != 1 {
+			unlock := n.excludeBackups()
 			n.renewGeneration()
+			unlock()
 		}
 		damaged := n.verifyStore()
 		isKnown := slices.Equal(damaged, remaining)
@@ -133,11 +136,13 @@ func (n *Node) maintainStore() {
 			remaining = damaged
 			continue
 		}
+		unlock := n.excludeBackups()
 		err := n.store.Repair(configstore.NewLocalSource(n.options.StartupConfig))
 		if remaining = n.verifyStore(); len(remaining) > 0 {
 			err = errors.Join(err, n.callOtherStore(func(connection net.Conn) error { return n.store.Repair(configstore.NewRemoteSource(connection)) }))
 			remaining = n.verifyStore()
 		}
+		unlock()
 		switch lastAttempt = time.Now(); {
 		case len(remaining) == 0:
 			n.logger.Warn("repaired damaged config files", "paths", damaged)

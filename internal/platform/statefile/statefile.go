@@ -111,7 +111,25 @@ func CreateDirectory(directory string) error {
 	return atomicfile.SyncDirectory(parent)
 }
 
-// Overwrite durably replaces bytes inside an existing file. It allocates no
+// WriteInPlace is Write for a file that holds one envelope, except that it is not atomic and keeps the
+// inode and any bytes after content. It removes no name, so a concurrent `cp -a` of the directory succeeds.
+// A file that cannot be written is replaced.
+func WriteInPlace(path string, content []byte) error {
+	if err := applyDiskFailpoints(path); err != nil {
+		return err
+	}
+	if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		if err := errors.Join(file.Close(), atomicfile.SyncDirectory(filepath.Dir(path))); err != nil {
+			return err
+		}
+	}
+	if Overwrite(path, 0, content) == nil {
+		return nil
+	}
+	return Write(path, content)
+}
+
+// Overwrite durably replaces bytes inside an existing file. Within the file's size it allocates no
 // block and changes no directory, so it succeeds on a full disk and does not
 // wait for the file system's journal. It is not atomic.
 func Overwrite(path string, offset int64, content []byte) error {

@@ -101,11 +101,9 @@ func TestCommaAfterAccentInCommentIsNoItem(t *testing.T) {
 }
 
 // runBackupAfterCommit copies the standby's redundancy directory repeatedly, from delay after each acknowledged commit.
-// The first commit comes electionAge after the router has started.
-func runBackupAfterCommit(t *testing.T, electionAge, delay time.Duration) {
+func runBackupAfterCommit(t *testing.T, delay time.Duration) {
 	r := newRouter(t)
 	r.startRouter()
-	time.Sleep(electionAge)
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	for _, prefix := range generatePrefixes(0, 15) {
 		r.commitOriginatedPrefix(prefix)
@@ -118,9 +116,8 @@ func runBackupAfterCommit(t *testing.T, electionAge, delay time.Duration) {
 	}
 }
 
-func TestBackupAfterCommit(t *testing.T)        { runBackupAfterCommit(t, 2*time.Second, 50*time.Millisecond) }
-func TestBackupAfterElection(t *testing.T)      { runBackupAfterCommit(t, 0, 50*time.Millisecond) }
-func TestBackupAfterCommitControl(t *testing.T) { runBackupAfterCommit(t, 0, 1500*time.Millisecond) }
+func TestBackupAfterCommit(t *testing.T)        { runBackupAfterCommit(t, 50*time.Millisecond) }
+func TestBackupAfterCommitControl(t *testing.T) { runBackupAfterCommit(t, 1500*time.Millisecond) }
 
 // runRestoreOfUnconfirmedBackup loses both processors' disks after an automatic rollback. The backup is from after the last commit.
 func runRestoreOfUnconfirmedBackup(t *testing.T, backupDelay time.Duration) {
