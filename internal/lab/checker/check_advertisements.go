@@ -187,7 +187,8 @@ func (c *checker) checkExpiryWithdrawal(session *sessionHistory, destination mod
 			continue
 		}
 		// A neighbor whose own table is still arriving gets a withdrawal for each route that it wins.
-		elapsed := interval{min(expired.deadline, instant), instant}
+		deadline := c.findRouteDeadline(expired, destination)
+		elapsed := interval{min(deadline, instant), instant}
 		if c.hasInjection(elapsed) || session.routes[destination.Prefix.Family].possiblyDown.intersects(elapsed) {
 			return
 		}
@@ -197,13 +198,26 @@ func (c *checker) checkExpiryWithdrawal(session *sessionHistory, destination mod
 			slices.ContainsFunc(egresses, func(egress *model.Session) bool { return expected[0].GetRoute(egress.Router).Egress != egress }) {
 			continue
 		}
-		delay := max(instant.Sub(expired.deadline), record.ColumnResolution)
+		delay := max(instant.Sub(deadline), record.ColumnResolution)
 		c.raiseMeasurement(ExpiryWithdrawalTime, delay.Seconds())
 		if delay > withdrawalLimit+c.record.ClockUncertainty {
 			c.p2.addViolation(instant, "%s was sent the withdrawal of %s %s after the grace period of %s ended", session, destination.Prefix, delay, expired.session)
 		}
 		return
 	}
+}
+
+// findRouteDeadline returns expired.deadline, or a later one if the route to destination
+// was resent in that grace period and then became stale again in a takeover.
+func (c *checker) findRouteDeadline(expired expiry, destination model.Destination) record.Time {
+	retention := interval{expired.deadline.Add(-c.getGracePeriod()), expired.deadline}
+	for _, resend := range slices.Backward(expired.session.interruptedResends[destination.Prefix.Family]) {
+		if retention.contains(newInstant(resend.connection.end)) &&
+			(resend.getIndexes == nil || resend.getIndexes().Has(destination.Index) || c.churn.hasChange(destination.Index, resend.connection)) {
+			return resend.connection.end.Add(c.getGracePeriod())
+		}
+	}
+	return expired.deadline
 }
 
 // listEgresses returns the sessions by which router reaches that of expired, itself

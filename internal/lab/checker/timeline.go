@@ -86,6 +86,8 @@ type sessionHistory struct {
 	disruptions, linkFaults intervalSet
 	// retentions are the periods in which the router may hold stale routes of the session.
 	retentions [route.FamilyCount]intervalSet
+	// interruptedResends is in time order.
+	interruptedResends [route.FamilyCount][]interruptedResend
 
 	// The remaining fields describe an emulated neighbor.
 	events          []record.SessionEvent

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"nsfr/internal/lab/emulator"
@@ -35,7 +36,7 @@ func (t *timeline) addNeighborHistory(session *sessionHistory) {
 		if !session.Neighbor.Families[family] {
 			continue
 		}
-		machine := retentionMachine{timeline: t, session: session, family: family, lostAt: maxTime}
+		machine := retentionMachine{timeline: t, session: session, family: family, lostAt: maxTime, tableSentAt: minTime}
 		for _, event := range session.events {
 			machine.handleEvent(event)
 		}
@@ -118,7 +119,7 @@ func (s *sessionHistory) findUnreadPeriods() intervalSet {
 
 // retentionMachine applies the rules of graceful restart to the routes that a
 // router has from an emulated neighbor, in one family. A time field that does
-// not apply is maxTime.
+// not apply is maxTime, except for tableSentAt.
 type retentionMachine struct {
 	timeline *timeline
 	session  *sessionHistory
@@ -127,6 +128,8 @@ type retentionMachine struct {
 	// sentOpen is the neighbor's latest OPEN. ownOpen and routerOpen belong to the latest session.
 	sentOpen, ownOpen, routerOpen emulator.OpenFlags
 	isHardReset                   bool
+	// establishedAt belongs to the latest session, and tableSentAt to the latest complete table.
+	establishedAt, tableSentAt record.Time
 	// lostAt is the start of the retention in progress. The two flags cover the time since then.
 	lostAt                       record.Time
 	hasReconnected, hasSentTable bool
@@ -157,6 +160,7 @@ func (m *retentionMachine) handleEvent(event record.SessionEvent) {
 }
 
 func (m *retentionMachine) establish(event record.SessionEvent) {
+	m.establishedAt = event.Time
 	wasCapable := m.ownOpen.Families[m.family]
 	m.ownOpen, m.routerOpen, m.isHardReset, m.hasReconnected = m.sentOpen, *event.Open, false, true
 	m.session.routes[m.family].certainlyDown.add(m.certainlyDownSince, event.Time)
@@ -177,7 +181,9 @@ func (m *retentionMachine) loseConnection(event record.SessionEvent) {
 		m.endRetention(event.Time)
 	case isSilent && m.session.router.hasLostProcessorAt(event.Time) && !m.session.disruptions.includes(event.Time):
 		// The cards keep forwarding on the routes of any neighbor.
-		m.startRetention(m.session.router.findClosingTime(event.Time))
+		closedAt := m.session.router.findClosingTime(event.Time)
+		m.addInterruptedResend(event, closedAt)
+		m.startRetention(closedAt)
 	case isCapable && (isSilent || hasNotificationBit && !m.isHardReset):
 		if m.lostAt != maxTime && !hasNotificationBit { // RFC 8538 section 4.1
 			m.possiblyDownSince = min(m.possiblyDownSince, earliest)
@@ -196,6 +202,29 @@ func (m *retentionMachine) startRetention(instant record.Time) {
 	m.lostAt, m.hasReconnected, m.hasSentTable = instant, false, false
 }
 
+// interruptedResend is a connection that a takeover closed during a retention. The routes that
+// the neighbor had resent on it are stale only from then on, and so have a deadline of their own.
+type interruptedResend struct {
+	connection interval
+	// getIndexes returns the resent prefixes. It is nil if the neighbor had sent its whole table.
+	getIndexes func() workload.Bitset
+}
+
+func (m *retentionMachine) addInterruptedResend(loss record.SessionEvent, closedAt record.Time) {
+	if m.lostAt == maxTime {
+		return
+	}
+	resend := interruptedResend{connection: interval{m.establishedAt, closedAt}}
+	for _, progress := range loss.Transfers {
+		if feed := m.timeline.record.Universe.NewFeed(m.session.Neighbor.Feed); progress.Family == m.family {
+			resend.getIndexes = sync.OnceValue(func() workload.Bitset { return feed.FindTransferredIndexes(progress) })
+		}
+	}
+	if resend.getIndexes != nil || m.tableSentAt >= m.establishedAt {
+		m.session.interruptedResends[m.family] = append(m.session.interruptedResends[m.family], resend)
+	}
+}
+
 // findClosingTime returns when the router closed a connection whose loss a
 // neighbor logged at instant. A busy neighbor logs it late.
 func (r *routerHistory) findClosingTime(instant record.Time) record.Time {
@@ -209,7 +238,7 @@ func (r *routerHistory) findClosingTime(instant record.Time) record.Time {
 
 func (m *retentionMachine) completeTable(instant record.Time) {
 	m.session.routes[m.family].possiblyDown.add(m.possiblyDownSince, instant)
-	m.possiblyDownSince, m.hasSentTable = maxTime, true
+	m.possiblyDownSince, m.hasSentTable, m.tableSentAt = maxTime, true, instant
 	if !m.ownOpen.GracefulRestart { // The end of the table stands in for the marker.
 		m.endRetention(instant)
 	}

@@ -96,10 +96,17 @@ func (a *adjRIBOut) attach(attached *writer) {
 	}
 }
 
-func (a *adjRIBOut) detach() {
+// detach returns the progress of the writer's unfinished transfers. It requires an attached writer.
+func (a *adjRIBOut) detach() (unfinished []workload.TransferProgress) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	for _, transfer := range a.writer.transfers {
+		if transfer != nil {
+			unfinished = append(unfinished, transfer.GetProgress())
+		}
+	}
 	a.writer = nil
+	return unfinished
 }
 
 // sendMessages puts messages ahead of all queued changes. It requires an attached writer.

@@ -75,9 +75,9 @@ func (s *Speaker) endSession(ended *connection, reason Reason, isGraceful bool) 
 func (s *Speaker) detachSession(reason Reason) {
 	s.session.cancel()
 	s.session, s.lostAt = nil, time.Now()
-	s.announced.detach()
+	unfinished := s.announced.detach()
 	s.updateWatch()
-	s.logEvent(Event{Kind: ConnectionLost, Reason: reason})
+	s.logEvent(Event{Kind: ConnectionLost, Reason: reason, Transfers: unfinished})
 }
 
 // retain marks the routes of family stale. A running deadline is not extended.

@@ -18,7 +18,7 @@ const (
 	OpenReceived EventKind = "open_received"
 	// SessionEstablished carries the router's Open.
 	SessionEstablished EventKind = "established"
-	// ConnectionLost ends every established connection and carries Reason.
+	// ConnectionLost ends every established connection and carries Reason and Transfers.
 	// RoutesRetained or SessionDown follows, except in the speaker's own restart.
 	ConnectionLost EventKind = "connection_lost"
 	// RoutesRetained carries Family, Deadline and the Count of stale routes.
@@ -74,6 +74,8 @@ type Event struct {
 	Open     *OpenFlags   `json:"open,omitempty"`
 	// ResetCause is the code that a Hard Reset carries, or 0 if it carries none. It is nil for other events.
 	ResetCause *bgp.ErrorCode `json:"reset_cause,omitempty"`
+	// Transfers are the table transfers that a lost connection has left unfinished.
+	Transfers []workload.TransferProgress `json:"transfers,omitempty"`
 }
 
 // OpenFlags is the graceful-restart content of an OPEN.

@@ -33,8 +33,9 @@ type SessionEvent struct {
 	Code     uint8               `json:"code,omitempty"`
 	Subcode  uint8               `json:"subcode,omitempty"`
 	Open     *emulator.OpenFlags `json:"open,omitempty"`
-	// ResetCause is nil in the records of release 0.4.0 and earlier.
-	ResetCause *bgp.ErrorCode `json:"reset_cause,omitempty"`
+	// ResetCause and Transfers are nil in the records of release 0.4.0 and earlier.
+	ResetCause *bgp.ErrorCode              `json:"reset_cause,omitempty"`
+	Transfers  []workload.TransferProgress `json:"transfers,omitempty"`
 }
 
 // RouteEvent is an emulator.RouteEvent for a sampled prefix. Of equal events
@@ -92,6 +93,7 @@ func (r *Recorder) AddSpeakerLogs(router *topology.Router, logs []emulator.Log) 
 			added.SessionEvents = append(added.SessionEvents, SessionEvent{
 				Kind: event.Kind, Neighbor: neighbor, Time: convertNanoseconds(event.Time), Family: event.Family,
 				Reason: event.Reason, Count: event.Count, Code: event.Code, Subcode: event.Subcode, Open: event.Open, ResetCause: event.ResetCause,
+				Transfers: event.Transfers,
 			})
 		}
 		for _, change := range log.Changes {

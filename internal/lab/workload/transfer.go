@@ -23,9 +23,10 @@ const (
 // It visits units in an order drawn from its seed. A unit is a group, a range
 // of indexes or a single index, depending on the Style.
 type Transfer struct {
-	table  *Table
-	family route.Family
-	style  Style
+	table         *Table
+	family        route.Family
+	style         Style
+	sessionNumber int
 	// firstUnit and unitCount give the range of unit numbers.
 	firstUnit, unitCount    uint32
 	order                   permutation
@@ -48,7 +49,7 @@ type preparedUnit struct {
 
 // NewTransfer returns a transfer whose order depends on the feed and on sessionNumber.
 func (t *Table) NewTransfer(family route.Family, sessionNumber int) *Transfer {
-	transfer := &Transfer{table: t, family: family, style: t.feed.Spec.resolveStyle()}
+	transfer := &Transfer{table: t, family: family, style: t.feed.Spec.resolveStyle(), sessionNumber: sessionNumber}
 	universe := t.feed.Universe
 	first, end := universe.GetRange(family)
 	switch transfer.style {
@@ -60,6 +61,33 @@ func (t *Table) NewTransfer(family route.Family, sessionNumber int) *Transfer {
 	transfer.firstUnit, transfer.unitCount = first, end-first
 	transfer.order = newPermutation(transfer.unitCount, derive(t.feed.seed, ^uint64(sessionNumber)))
 	return transfer
+}
+
+// TransferProgress identifies the routes that an unfinished Transfer has appended.
+type TransferProgress struct {
+	Family        route.Family `json:"family,omitzero"`
+	SessionNumber int          `json:"session_number"`
+	UnitCount     uint32       `json:"unit_count"`
+}
+
+// GetProgress returns the argument of Feed.FindTransferredIndexes.
+func (t *Transfer) GetProgress() TransferProgress {
+	return TransferProgress{Family: t.family, SessionNumber: t.sessionNumber, UnitCount: t.position}
+}
+
+// FindTransferredIndexes returns the prefix indexes that a transfer of f has passed, with or without a route.
+func (f *Feed) FindTransferredIndexes(progress TransferProgress) Bitset {
+	transfer := (&Table{feed: f}).NewTransfer(progress.Family, progress.SessionNumber)
+	units, indexes := NewBitset(int(transfer.firstUnit+transfer.unitCount)), NewBitset(f.Universe.Len())
+	for position := range min(progress.UnitCount, transfer.unitCount) {
+		units.Add(transfer.getUnit(position))
+	}
+	for index, end := f.Universe.GetRange(progress.Family); index < end; index++ {
+		if units.Has(transfer.findUnit(index)) {
+			indexes.Add(index)
+		}
+	}
+	return indexes
 }
 
 // Prepare encodes the whole transfer in advance, so that Append only copies.
@@ -81,16 +109,20 @@ func (t *Transfer) Prepare() {
 
 // Invalidate discards the prepared encoding of a route of the transfer's family.
 func (t *Transfer) Invalidate(index uint32) {
-	if t.prepared == nil {
-		return
+	if t.prepared != nil {
+		t.outdated.Add(t.findUnit(index))
 	}
+}
+
+// findUnit returns the unit that contains the prefix index.
+func (t *Transfer) findUnit(index uint32) uint32 {
 	switch t.style {
 	case Packed:
-		t.outdated.Add(t.table.feed.Universe.groupOf[index])
+		return t.table.feed.Universe.groupOf[index]
 	case AddressOrdered:
-		t.outdated.Add(index / addressUnitSize)
+		return index / addressUnitSize
 	default:
-		t.outdated.Add(index)
+		return index
 	}
 }
 
