@@ -116,6 +116,26 @@ func TestTransferUnderChangedExportDoesNotWaitForEvaluation(t *testing.T) {
 	})
 }
 
+// The successor cannot tell which export rules its predecessor had applied, so End-of-RIB and the watermark wait for its evaluation.
+func TestTransferUnderChangedExportAfterTakeoverIsComplete(t *testing.T) {
+	runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, activeSteps, standbySteps *blocker) {
+		commitPreferences(r.neighbors, 1)
+		commitPreferences(s.neighbors, 1)
+		runSteps(activeSteps, 1)
+		r.promote(s)
+		receiver := r.reopenReceiver()
+		assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, false)
+		assertEqual(t, "route count of version 1 before the evaluation", countVersionRoutes(receiver, 1), len(receiver.getRoutes()))
+		activeSteps.setBlocked(false)
+		standbySteps.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "route counts at End-of-RIB", fmt.Sprint(receiver.countAtEndOfRIB), fmt.Sprint([]int{len(customerPrefixes)}))
+		assertEqual(t, "route count of version 1", countVersionRoutes(receiver, 1), len(customerPrefixes))
+		assertEqual(t, "lost route count", len(receiver.takeLostPrefixes()), 0)
+		assertEqual(t, "the final watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, true)
+	})
+}
+
 func TestSuccessorSendsNothingUnderAnEarlierConfig(t *testing.T) {
 	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
 		steps := blockReselector(t.Context(), s.RIB)
@@ -136,14 +156,20 @@ func TestSuccessorSendsNothingUnderAnEarlierConfig(t *testing.T) {
 
 func TestSuccessorSendsMirroredRoutesUnderUnchangedExport(t *testing.T) {
 	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
-		blockReselector(t.Context(), s.RIB)
+		steps := blockReselector(t.Context(), s.RIB)
 		commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(1), policy.AcceptAll)
 		commitPolicies(s.neighbors, policy.AcceptAll, compileTagPolicy(1), policy.AcceptAll)
 		s.unchangedExports = s.neighbors[:]
 		r.promote(s)
 		assertEqual(t, "HasUnknownAdvertisements", r.neighbors[2].HasUnknownAdvertisements(), false)
-		assertEqual(t, "route counts at End-of-RIB", fmt.Sprint(r.reopenReceiver().countAtEndOfRIB), fmt.Sprint([]int{len(customerPrefixes)}))
+		receiver := r.reopenReceiver()
+		assertEqual(t, "route counts at End-of-RIB", fmt.Sprint(receiver.countAtEndOfRIB), fmt.Sprint([]int{len(customerPrefixes)}))
 		assertEqual(t, "outdated prefix count", r.tables[route.IPv4].outdated.Len(), len(customerPrefixes))
+		assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, true)
+		steps.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "route count", len(receiver.getRoutes()), len(customerPrefixes))
+		assertEqual(t, "the final watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, true)
 	})
 }
 

@@ -132,17 +132,31 @@ func TestForcedSwitchoverDuringTrialRecovers(t *testing.T) {
 	waitUntil(t, 30*time.Second, "the return of the routes", func() bool { return r.countFIBEntries() == 10 })
 }
 
-// runTrialScenario requests a switchover once the router is ready, at least switchoverDelay into the hold.
-func runTrialScenario(t *testing.T, switchoverDelay time.Duration) {
+// runTrialScenario repeats a switchover from firstRequestDelay into the hold until the router accepts it.
+// It returns the number of refusals.
+func runTrialScenario(t *testing.T, firstRequestDelay time.Duration) (refusalCount int) {
 	r, source := startSecondTrial(t)
-	time.Sleep(switchoverDelay)
-	r.waitUntilReady()
-	disconnectCount := source.countDisconnects()
-	r.runCommand("switchover")
+	activeName, disconnectCount := r.getActiveProcessorName(), source.countDisconnects()
+	time.Sleep(firstRequestDelay)
+	waitUntil(t, defaultTimeout, "an accepted switchover", func() bool {
+		_, err := r.tryCommand("switchover")
+		if err != nil {
+			refusalCount++
+		}
+		return err == nil
+	})
 	time.Sleep(2 * time.Second)
+	assertEqual(t, "the active processor has changed", r.getActiveProcessorName() != activeName, true)
 	assertEqual(t, "the number of sessions that the switchover ended", source.countDisconnects()-disconnectCount, 0)
+	waitForValue(t, "the FIB size", r.countFIBEntries, 10)
+	return refusalCount
 }
 
-func TestSwitchoverKeepsTrialSession(t *testing.T) { runTrialScenario(t, 4*time.Second) }
+// The first switchover that the router accepts, at the end of the hold, must already keep the session.
+func TestSwitchoverKeepsTrialSession(t *testing.T) {
+	t.Logf("%d requests were refused", runTrialScenario(t, 4*time.Second))
+}
 
-func TestSwitchoverKeepsTrialSessionControl(t *testing.T) { runTrialScenario(t, 10*time.Second) }
+func TestSwitchoverKeepsTrialSessionControl(t *testing.T) {
+	assertEqual(t, "the number of refused requests", runTrialScenario(t, 12*time.Second), 0)
+}
