@@ -7,7 +7,7 @@
 - **A restore that waits** for a full disk was shown only by the standby. The active processor now shows it too (`router/TestBlockedRestoreIsReported`).
 - **Faults of the first fix** (`4838276`), found by another tester, a model: The rename came up to 1 s after the acknowledgment, so `commit && cp -a` could fail (`router/TestBackupAfterCommit`). And a backup from before an automatic rollback restored the router but was reported as refused (`router/TestRestoreOfUnconfirmedBackup`).
 - **A fault of the second** (`c0873be`): Each start left a marker in the working directory, since the startup config is stored before the marker's directory is known (`redundancy.TestCommitRenamesTheOnlyGenerationMarker`).
-- **Open:** `cp -a` also fails if it meets `switchovers.tmp`, which exists for a moment after an election. No fix has been tried. `router/TestBackupAfterElection` is the expected failure.
+- **Later:** `cp -a` also [met other changes](bug-backup-meets-changing-files.md) of the directory.
 - **Rejected:** Restoring every stored vote with a higher revision. A processor that crashed after publishing a version has such a vote too, and reads may since have shown that the commit had no effect.
 - **Cost:** One directory listing a second, and one rename for each commit. Not measured.
 - **Tests:** `router/TestRestoreOverImageOfSameEpoch`, `router/TestOutdatedBackupIsReported`.

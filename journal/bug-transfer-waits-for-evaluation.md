@@ -20,5 +20,6 @@ waits for the comparison with the new rules.
 
 **Still waiting.** A session that the commit adds or resets has no routes in the old config, so its table needs the evaluation.
 After a takeover, so do the prefixes that only the predecessor had moved. They are selected first.
+No fix has been tried. `router/TestAddedSessionDuringEvaluation` is the expected failure.
 
 **Tests.** `rib.TestTransferUnderChangedExportDoesNotWaitForEvaluation`. Black box: `TestChangedExportDuringEvaluation`.
