@@ -56,6 +56,7 @@ func (tx *Transaction) applyRules() {
 		}
 	}
 	for _, t := range r.tables {
+		t.markUnpublishedProvisionalOutdated()
 		t.recordEarlierConfig(tx)
 	}
 	r.runInParallel(len(neighbors), func(index int) {

@@ -38,6 +38,7 @@ func (r *RIB) Demote() {
 // demote needs the selection lock.
 func (t *table) demote() {
 	t.isSourceDeferred.Store(nil)
+	t.unchangedReceivers.Store(nil)
 	t.mirror = newMirror(t)
 	t.mirror.uncompared.AddAllBelow(t.index.GetIDLimit())
 	t.isRecovering, t.needsSelectAll = false, t.needsSelectAll || t.isRecovering

@@ -22,6 +22,8 @@ type earlierExport struct {
 	isOverdue bool
 	// isMirrored is set if prefixes have the routes of a previous processor, whose configs are unknown.
 	isMirrored bool
+	// isProvisional is set if prefixes have provisional routes. No other field is then in use.
+	isProvisional bool
 }
 
 // The following methods need exportTable.mutex, unless they lock it.
@@ -34,7 +36,7 @@ func (t *table) recordEarlierExport(previous *topology) {
 		// The publisher may still have routes of an earlierConfig.
 		return earlier.prefixes.Len() == 0 && !slices.ContainsFunc(t.earlierConfigs, func(c *earlierConfig) bool { return c.version == earlier.version })
 	})
-	if outdated.Len()+e.outdated.Len() == 0 || len(e.earlierExports) == maxEarlierConfigCount {
+	if outdated.Len()+e.outdated.Len() == 0 || len(e.earlierExports) >= maxEarlierConfigCount {
 		return
 	}
 	added := &earlierExport{version: e.configVersion, local: previous.settings.getIdentity(), neighbors: map[*Neighbor]NeighborConfig{}}
@@ -103,6 +105,9 @@ func (e *exportTable) recordRouteVersion(published *publishedRoute) {
 
 // findEarlierRules returns nil if earlier did not allow the session that the neighbor has now.
 func (out *adjRIBOut) findEarlierRules(earlier *earlierExport) *exportRules {
+	if earlier.isProvisional {
+		return out.getProvisionalRules()
+	}
 	neighbor := out.stream.neighbor
 	config, isConfigured := earlier.neighbors[neighbor]
 	if !isConfigured || neighbor.sessionVersion.Load() > earlier.version {

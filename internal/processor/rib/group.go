@@ -30,7 +30,7 @@ type exportTable struct {
 	// present holds the prefixes whose attribute ID is not 0.
 	present bitset.Set
 	// outdated holds the prefixes whose selection under configVersion, which counts the commits,
-	// is unpublished and may differ. Writers of configVersion also hold the selection lock.
+	// is unpublished and may differ, or is provisional. Writers of configVersion also hold the selection lock.
 	outdated      bitset.Set
 	configVersion uint32
 	// earlierExports hold the configs of the outdated routes.
@@ -102,7 +102,9 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		if !published.flags.has(routeMatchesMirror | routeIsUnchanged) {
 			e.inherited.Remove(published.id)
 		}
-		if e.outdated.Has(published.id) {
+		if published.flags.has(routeIsProvisional) {
+			e.recordProvisionalRoute(&published)
+		} else if e.outdated.Has(published.id) {
 			e.recordRouteVersion(&published)
 		}
 		e.hold.observeRoute(published)

@@ -75,6 +75,9 @@ const (
 	routeMatchesMirror
 	// routeIsUnchanged marks an outdated prefix whose selection has kept its attribute ID.
 	routeIsUnchanged
+	// routeIsProvisional and routeIsWithheld are copies of flagProvisional and flagWithheld.
+	routeIsProvisional
+	routeIsWithheld
 )
 
 func (f routeFlags) has(flag routeFlags) bool {

@@ -3,7 +3,9 @@ package rib
 import (
 	"net/netip"
 	"testing"
+	"time"
 
+	"nsfr/internal/processor/policy"
 	"nsfr/internal/wire/route"
 )
 
@@ -36,4 +38,70 @@ func TestDeferralSparesTheOtherSources(t *testing.T) {
 		r.announce(1, otherPrefixes...)
 		r.assertSent(len(otherPrefixes), 0)
 	})
+}
+
+// runWithDeferredReceiver loads prefixes of the second feed, and commits a changed export of the last neighbor.
+// The first feed's import counts as changed. The second feed then resends its routes.
+func runWithDeferredReceiver(t *testing.T, test func(*testing.T, *testRouter, []route.Prefix)) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 100)
+		r.announce(1, prefixes...)
+		r.switchOver()
+		r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true})
+		r.DeferAdvertisement(func(neighbor netip.Addr) bool { return neighbor == r.neighbors[0].address })
+		r.setExportPolicy(compileTagPolicy(1))
+		r.announce(1, prefixes...)
+		test(t, r, prefixes)
+		assertEqual(t, "IsEvaluatingCommit", r.IsEvaluatingCommit(), false)
+	})
+}
+
+func TestDeferralSparesTheOtherReceivers(t *testing.T) {
+	runWithDeferredReceiver(t, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
+		time.Sleep(2 * maxPostponementTime)
+		assertEqual(t, "route count under an unchanged export", len(r.sessions[0].receiver.getRoutes()), len(prefixes))
+		r.sessions[2].Refresh(route.IPv4)
+		r.assertSent(0, 0)
+
+		r.announce(0, prefixes[:50]...)
+		r.SelectAll(route.IPv4)
+		r.assertSent(len(prefixes), 0)
+		assertEqual(t, "announcement count under an unchanged export", r.sessions[0].receiver.announcementCount, len(prefixes))
+		assertEqualMaps(t, "routes under the changed export", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+	})
+}
+
+func TestSecondCommitWithholdsProvisionalRoutes(t *testing.T) {
+	runWithDeferredReceiver(t, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
+		r.DeferAdvertisement(func(netip.Addr) bool { return true })
+		commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(2), compileTagPolicy(1))
+		time.Sleep(2 * maxPostponementTime)
+		r.assertSent(0, 0)
+		assertEqual(t, "announcement count before the selection", r.sessions[0].receiver.announcementCount, len(prefixes))
+
+		r.SelectAll(route.IPv4)
+		r.assertSent(len(prefixes), 0)
+		assertEqual(t, "announcement count after the selection", r.sessions[0].receiver.announcementCount, 2*len(prefixes))
+	})
+}
+
+func TestCommitOvertakesPublicationOfProvisionalRoutes(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 100)
+		r.announce(1, prefixes...)
+		r.switchOver()
+		r.DeferReceivers(map[netip.Addr]bool{})
+		r.fib.setBlocked(true)
+		r.announce(0, makePrefixes(100, 1)...)
+		r.announce(1, prefixes...)
+		r.SelectAll(route.IPv4)
+		waitUntilIdle()
+		r.neighbors[2].Reconfigure(makeNeighborConfig(2))
+		r.fib.setBlocked(false)
+		r.assertSent(len(prefixes)+1, 0)
+	})
+}
+
+func TestDemotionEndsProvisionalRoutes(t *testing.T) {
+	runWithDeferredReceiver(t, func(_ *testing.T, r *testRouter, _ []route.Prefix) { r.Demote() })
 }

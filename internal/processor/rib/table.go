@@ -40,6 +40,8 @@ type table struct {
 	hasAbandonedEntries atomic.Bool
 	// isSourceDeferred is nil, or the argument of RIB.DeferAdvertisement.
 	isSourceDeferred atomic.Pointer[func(netip.Addr) bool]
+	// unchangedReceivers is nil, or the argument of RIB.DeferReceivers.
+	unchangedReceivers atomic.Pointer[map[netip.Addr]bool]
 
 	// The selection lock guards this group.
 	isRecovering           bool
@@ -111,6 +113,10 @@ const (
 	// flagInherited marks an entry from the mirror whose attributes are unknown. Its
 	// next selection is published even if it changes nothing.
 	flagInherited
+	// flagProvisional marks a pinned route that only table.unchangedReceivers may be sent, and
+	// flagWithheld one of those that no neighbor may be sent, because a later commit has changed its import.
+	flagProvisional
+	flagWithheld
 )
 
 func (f stateFlags) has(flag stateFlags) bool {

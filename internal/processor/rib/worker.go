@@ -187,30 +187,33 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 		return item.isAwaited && w.table.keepsUnresolved && item.state.flags.has(flagPinned)
 	case item.resent.view == nil:
 		return item.isAwaited
-	case w.table.defersAdvertisement(item.resent.view.neighbor):
-		return item.refreshUnresolvedEntry()
+	}
+	deferral := w.table.getDeferralFlags(item.resent.view.neighbor)
+	switch {
+	case deferral == 0 || item.state.flags.has(flagProvisional):
+	case !item.state.flags.has(flagUnresolved):
+		return false
+	case deferral.has(flagWithheld):
+		item.refreshUnresolvedEntry()
+		return true
 	}
 	backup := item.state.entry.Backup
 	w.installPath(item, &item.resent)
 	if backup != item.resent.port {
 		item.state.entry.Backup = backup
 	}
-	item.state.flags &^= flagUnresolved | flagLoadedStale
+	item.state.flags = item.state.flags&^(flagUnresolved|flagLoadedStale) | deferral
 	return true
 }
 
 // refreshUnresolvedEntry gives an unresolved entry the port and the stale mark of the
-// resent path, but no route to advertise. It reports false for a resolved entry.
-func (item *selectionItem) refreshUnresolvedEntry() bool {
+// resent path, but no route to advertise.
+func (item *selectionItem) refreshUnresolvedEntry() {
 	state := &item.state
-	if !state.flags.has(flagUnresolved) {
-		return false
-	}
 	if state.entry.Port, state.entry.Stale = item.resent.port, item.resent.isStale; state.entry.Backup == state.entry.Port {
 		state.entry.Backup = route.NoPort
 	}
 	state.flags &^= flagLoadedStale
-	return true
 }
 
 func (w *worker) selectOpenItems() {
@@ -371,19 +374,34 @@ func (w *worker) commitItems() {
 			t.unused.Add(item.id)
 			t.newUnusedCount++
 		}
-		routeCount := len(w.routes)
-		if previous := *t.states.At(item.id); previous != item.state {
+		routeCount, previous := len(w.routes), *t.states.At(item.id)
+		if previous != item.state {
 			w.commitItem(item, &previous)
 		}
 		if w.earlier == nil && t.outdated.Has(item.id) {
 			t.markCurrent(item.id)
-			if attributeID := item.state.attributeID; len(w.routes) == routeCount {
-				w.routes = append(w.routes, publishedRoute{id: item.id, attributeID: attributeID, previousID: attributeID, flags: routeIsUnchanged})
-			}
-			w.routes[routeCount].configVersion = t.export.configVersion
+			w.publishConfigVersion(item, routeCount)
+		} else if (previous.flags | item.state.flags).has(flagProvisional) && previous != item.state {
+			w.publishConfigVersion(item, routeCount)
 		}
 	}
 	t.mutex.Unlock()
+}
+
+// publishConfigVersion marks the item's route, at routeIndex of w.routes, as selected under the
+// current config. It appends the route if it is unchanged.
+func (w *worker) publishConfigVersion(item *selectionItem, routeIndex int) {
+	if attributeID := item.state.attributeID; len(w.routes) == routeIndex {
+		w.routes = append(w.routes, publishedRoute{id: item.id, attributeID: attributeID, previousID: attributeID, flags: routeIsUnchanged})
+	}
+	published := &w.routes[routeIndex]
+	published.configVersion = w.table.export.configVersion
+	if item.state.flags.has(flagProvisional) {
+		published.flags |= routeIsProvisional
+	}
+	if item.state.flags.has(flagWithheld) {
+		published.flags |= routeIsWithheld
+	}
 }
 
 func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
