@@ -102,7 +102,7 @@ func (a *active) chooseWalk(filter api.RouteFilter) (func(route.Family) iter.Seq
 			return nil, err
 		}
 		if receiver.routes.HasUnknownAdvertisements() {
-			return nil, api.Errorf(api.ErrRefused, "the routes that the previous processor sent to %s are unknown until the policies are evaluated", filter.AdvertisedTo)
+			return nil, api.Errorf(api.ErrRefused, "the routes that the previous processor sent to %s are unknown until they are resent and the policies are evaluated", filter.AdvertisedTo)
 		}
 		return receiver.routes.WalkAdvertised, nil
 	}

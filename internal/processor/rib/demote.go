@@ -22,7 +22,8 @@ func (r *RIB) Demote() {
 		if r.isStandby.Swap(true) {
 			return
 		}
-		r.selector.setInputDelay, r.selector.isLoading = nil, false
+		r.selector.setInputDelay = nil
+		r.selector.isLoading.Store(false)
 		r.selector.trimmedSequence.Store(0)
 		r.publisher.setFIB(standbyFIB{}, 0)
 		for _, table := range r.tables {

@@ -63,7 +63,7 @@ func (tx *Transaction) AddNeighbor(config NeighborConfig) *Neighbor {
 	n.setConfig(config)
 	for family, table := range r.tables {
 		n.received[family] = newAdjRIBIn(table, n)
-		n.received[family].isAwaited = r.selector.isLoading
+		n.received[family].isAwaited = r.selector.isLoading.Load()
 	}
 	r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, n) })
 	tx.ChangeSession(n)

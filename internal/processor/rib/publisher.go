@@ -78,6 +78,8 @@ const (
 	// routeIsProvisional and routeIsWithheld are copies of flagProvisional and flagWithheld.
 	routeIsProvisional
 	routeIsWithheld
+	// routeIsResolved marks the first route of an entry that was unresolved.
+	routeIsResolved
 )
 
 func (f routeFlags) has(flag routeFlags) bool {

@@ -57,7 +57,7 @@ func (out *adjRIBOut) encodePath(e *encoder, id uint32, receiver route.SourceID)
 }
 
 // HasUnknownAdvertisements reports whether the neighbor may hold routes of the previous processor that
-// WalkAdvertised omits until their evaluation.
+// WalkAdvertised omits until their evaluation, or until their sources have resent them.
 func (n *Neighbor) HasUnknownAdvertisements() bool {
 	for family := range n.sent {
 		if out := n.sent[family].Load(); out != nil && out.hasUnknownAdvertisements() {
@@ -68,12 +68,33 @@ func (n *Neighbor) HasUnknownAdvertisements() bool {
 }
 
 func (out *adjRIBOut) hasUnknownAdvertisements() bool {
-	e := &out.table.export
+	e, source := &out.table.export, out.stream.neighbor.source
+	hasUnresolvedRoutes := out.table.hasUnresolvedRoutes(source)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if hasUnresolvedRoutes && (e.staleHolders.Has(uint32(source)) || out.resumedVersion != 0) {
+		return true
+	}
 	return e.unknown.Len() > 0 || slices.ContainsFunc(e.earlierExports, func(earlier *earlierExport) bool {
-		return earlier.isMirrored && earlier.prefixes.Len() > 0 && out.findEarlierRules(earlier) == nil
+		return (earlier.isMirrored || earlier.isProvisional) && earlier.prefixes.Len() > 0 && out.findEarlierRules(earlier) == nil
 	})
+}
+
+// hasUnresolvedRoutes reports whether the cards may hold an entry, of another source than
+// receiver, whose attributes the exportTable lacks.
+func (t *table) hasUnresolvedRoutes(receiver route.SourceID) bool {
+	if t.rib.selector.isLoading.Load() {
+		return true
+	}
+	if counts := t.publishedCounts.Load(); counts.unresolvedCount > counts.getUnresolvedCount(receiver) {
+		return true
+	}
+	for published := range t.iterateUnpublished {
+		if published.flags.has(routeIsResolved) && published.previousSource != receiver {
+			return true
+		}
+	}
+	return false
 }
 
 // WatchExport returns a function that reports whether a stream has opened or closed since.

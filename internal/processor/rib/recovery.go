@@ -42,7 +42,7 @@ func (r *RIB) LoadExpired(expired []route.Change) error {
 	return r.loadTables(expired, func(t *table, changes []route.Change) error {
 		var expired bitset.Set
 		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, _ *route.Change) { expired.Add(id) })
-		if t.outdated.Len() > 0 && !r.selector.isLoading { // A promotion may have left the current routes unknown.
+		if t.outdated.Len() > 0 && !r.selector.isLoading.Load() { // A promotion may have left the current routes unknown.
 			t.selectAtOnce(slices.Collect(expired.All()))
 		}
 		var routes []publishedRoute
@@ -101,7 +101,7 @@ func (t *table) defersAdvertisement(source *Neighbor) bool {
 // FinishLoading starts selection in a recovering RIB.
 func (r *RIB) FinishLoading() {
 	r.runBetweenBatches(func() {
-		r.selector.isLoading = false
+		r.selector.isLoading.Store(false)
 		for _, table := range r.tables {
 			table.hasAbandonedEntries.Store(true)
 			for neighbor := range r.topology.Load().iterateNeighbors {

@@ -105,3 +105,26 @@ func TestCommitOvertakesPublicationOfProvisionalRoutes(t *testing.T) {
 func TestDemotionEndsProvisionalRoutes(t *testing.T) {
 	runWithDeferredReceiver(t, func(_ *testing.T, r *testRouter, _ []route.Prefix) { r.Demote() })
 }
+
+func TestAdvertisementsAreUnknownWhileRetainedRoutesAreUnresolved(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 10)
+		r.announce(0, prefixes...)
+		installed := r.beginSwitchover()
+		r.neighbors[0].MarkAdvertisedStale(route.IPv4)
+		r.neighbors[2].MarkAdvertisedStale(route.IPv4)
+		assertEqual(t, "the result before loading", r.neighbors[2].HasUnknownAdvertisements(), true)
+		r.load(r.LoadInstalled, installed)
+		r.FinishLoading()
+		for index, expected := range []bool{false, false, true} { // The source, a neighbor that retains nothing, and a helper.
+			assertEqual(t, "the result after loading", r.neighbors[index].HasUnknownAdvertisements(), expected)
+		}
+		r.fib.setBlocked(true)
+		r.announce(1, makePrefixes(10, 1)...)
+		r.announce(0, prefixes...)
+		assertEqual(t, "the result before the publication", r.neighbors[2].HasUnknownAdvertisements(), true)
+		r.fib.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "the result after the publication", r.neighbors[2].HasUnknownAdvertisements(), false)
+	})
+}

@@ -58,7 +58,7 @@ func (s *reselector) runStep(t *table) bool {
 	var duration time.Duration
 	r.runBetweenBatches(func() {
 		start := time.Now()
-		if !r.selector.isLoading && !t.isPromoting { // The pass that ends either state wakes the reselector.
+		if !r.selector.isLoading.Load() && !t.isPromoting { // The pass that ends either state wakes the reselector.
 			selectedCount = s.selectNextPrefixes(t, start.Add(reselectionStepTime))
 		}
 		duration = time.Since(start)

@@ -53,7 +53,7 @@ func New(options Options) *RIB {
 	ctx, cancel := context.WithCancel(context.Background())
 	coreCount := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	r := &RIB{
-		selector:  selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), isLoading: options.Recovering, setInputDelay: options.SetInputDelay},
+		selector:  selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), setInputDelay: options.SetInputDelay},
 		publisher: publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
 		coreCount: coreCount,
 		buildID:   options.BuildID,
@@ -69,6 +69,7 @@ func New(options Options) *RIB {
 	r.importer.limiter.memoryBytes = options.MemoryBytes
 	r.reselector = reselector{rib: r, wake: wait.NewSignal()}
 	r.selector.programsAttributes, r.selector.evaluationTimeout = options.NonstopRouting, defaultEvaluationTimeout
+	r.selector.isLoading.Store(options.Recovering)
 	r.publisher.tracksSequences.Store(options.NonstopRouting)
 	if r.isStandby.Store(options.Standby); options.Standby {
 		r.publisher.fib = standbyFIB{}

@@ -36,7 +36,7 @@ type selector struct {
 	// guards this group.
 	lock          yieldingMutex
 	setInputDelay func(time.Duration)
-	isLoading     bool
+	isLoading     atomic.Bool // A query reads it without the lock.
 	// programsAttributes is Settings.NonstopRouting as of the start of the pass.
 	programsAttributes bool
 	// endsWithBarrier is set if the running pass has taken a barrier.
@@ -135,7 +135,7 @@ func (s *selector) runPass(interval time.Duration) {
 	s.evaluationDeadline = time.Now().Add(s.evaluationTimeout)
 	s.rib.importer.scheduler.startPass()
 	defer s.rib.importer.finishPass()
-	if s.isLoading {
+	if s.isLoading.Load() {
 		s.applyNonstopRouting()
 		s.selectAbandonedEntries()
 		return

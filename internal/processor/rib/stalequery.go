@@ -72,7 +72,7 @@ func (n *Neighbor) AnswerQueries(family route.Family) {
 		return
 	}
 	n.rib.runBetweenBatches(func() {
-		if !n.rib.selector.isLoading {
+		if !n.rib.selector.isLoading.Load() {
 			isResolved := func(state *prefixState) bool { return !state.flags.has(flagUnresolved | flagInherited) }
 			in.releaseQueries(in.restatePrefixes(in.queries.getUnanswered(), isResolved))
 		}

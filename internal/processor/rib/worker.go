@@ -430,5 +430,8 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	case previous.entry.Source == state.entry.Source:
 		published.previousID = previous.attributeID
 	}
+	if previous.flags.has(flagUnresolved) {
+		published.flags |= routeIsResolved
+	}
 	w.routes = append(w.routes, published)
 }
