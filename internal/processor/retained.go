@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/config"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/wire/route"
@@ -37,18 +38,44 @@ func (a *active) adoptRetainedPaths(current *layout, inherited inheritance) {
 		for address, retained := range inherited.retained {
 			retention, isUsable := retained.PrepareAdoption(inherited.snapshot.Directory.Neighbors[current.sources[address]], family)
 			retention.FollowsCommit = !current.config.selectsLike(inherited.snapshot.Directory.SelectedRevision)
-			if isUsable && retained.Routes == a.tables.routes[address] && current.config.keepsConnection(inherited.config, address) &&
-				inherited.getRestartingEntry(current, current.config.FindNeighbor(address)).Families[family].Up &&
-				retained.Routes.CheckMaximumPrefixes(current.config.FindNeighbor(address).MaximumPrefixes) == nil {
+			configured := current.config.FindNeighbor(address)
+			isUsable = isUsable && retained.Routes == a.tables.routes[address] && current.config.keepsConnection(inherited.config, address) &&
+				inherited.getRestartingEntry(current, configured).Families[family].Up
+			if isUsable && retained.Routes.CheckMaximumPrefixes(configured.MaximumPrefixes) == nil {
 				retentions[retained.Routes] = retention
-			} else {
-				retained.Routes.Flush(family)
+				continue
 			}
+			if isUsable && !retention.MayLackChanges {
+				inherited.checkRetainedLimit(retained.Routes, configured, family)
+			}
+			retained.Routes.Flush(family)
 		}
 		incomplete := a.rib.AdoptPaths(family, retentions)
 		for _, retained := range inherited.retained {
 			_, isAdopted := retentions[retained.Routes]
 			retained.isComplete[family] = isAdopted && !incomplete[retained.Routes]
+		}
+	}
+}
+
+// checkRetainedLimit ends the restart of a neighbor whose routes exceed its limit, as the commit of that limit does.
+// The previous processor may not have applied the commit.
+func (i inheritance) checkRetainedLimit(routes *rib.Neighbor, configured *config.Neighbor, family route.Family) {
+	if err := routes.CheckRetainedPrefixes(family, configured.MaximumPrefixes); err != nil {
+		i.failures[configured.Address] = err
+	}
+}
+
+// enforceUnresolvedLimits is checkRetainedLimit for the neighbors of which only the FIB entries are known. It follows their loading.
+func (a *active) enforceUnresolvedLimits() {
+	current := a.topology.Load()
+	for _, configured := range current.config.Neighbors {
+		n := current.neighbors[configured.Address]
+		for _, family := range route.Families {
+			if err := n.routes.CheckRetainedPrefixes(family, configured.MaximumPrefixes); err != nil {
+				n.peer.Fail(err)
+				break
+			}
 		}
 	}
 }

@@ -102,6 +102,7 @@ func (t *takeover) run() {
 		return true
 	}
 	t.recordSessions()
+	t.active.enforceUnresolvedLimits()
 	if !waitUntil(t.stepFamilies) {
 		return
 	}

@@ -269,12 +269,23 @@ func (n *Neighbor) evict(cause error) {
 }
 
 // CheckMaximumPrefixes returns the error of Import if the routes that are not
-// stale exceed limit, a value for MaximumPrefixes, or all routes exceed twice that.
+// stale exceed limit, a value for MaximumPrefixes, or CheckRetainedPrefixes fails.
 func (n *Neighbor) CheckMaximumPrefixes(limit int) error {
 	for family, counters := range n.GetCounters().Families {
-		if limit > 0 && (counters.Received-counters.Stale > limit || counters.Received-limit > limit) {
+		if limit > 0 && counters.Received-counters.Stale > limit {
 			return newMaximumPrefixesError(route.Family(family), limit)
 		}
+		if err := n.CheckRetainedPrefixes(route.Family(family), limit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckRetainedPrefixes returns that error if all routes of family, or its unresolved entries, exceed twice limit.
+func (n *Neighbor) CheckRetainedPrefixes(family route.Family, limit int) error {
+	if counters := n.GetCounters().Families[family]; limit > 0 && max(counters.Received, counters.Unresolved)-limit > limit {
+		return newMaximumPrefixesError(family, limit)
 	}
 	return nil
 }
