@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,8 @@ type adjRIBOut struct {
 	// holdsStaleRoutes is set while the neighbor may hold routes from an earlier
 	// connection. A displaced prefix is then withdrawn even if it was not advertised.
 	holdsStaleRoutes bool
+	// repeatsWithdrawals is set until the task that repeats those of the previous stream.
+	repeatsWithdrawals bool
 	// holdsInheritedRoutes is set from a promotion until the next transfer.
 	holdsInheritedRoutes bool
 	// resumedVersion is the configVersion at the promotion that has resumed the stream, or 0.
@@ -59,6 +62,11 @@ type adjRIBOut struct {
 	superseded, supersededMessages bitset.Set
 	// reportedTransferVersion is exportTask.transferVersion of the last chunk.
 	reportedTransferVersion uint64
+
+	// chunkMutex is held while a chunk changes advertised, deferred or sentRecord, so that other goroutines
+	// can use them. It follows the access lock and precedes exportTable.mutex. End-of-RIB clears sentRecord.
+	chunkMutex sync.Mutex
+	sentRecord
 }
 
 // exportTask is the next step of Export for one family.
@@ -83,6 +91,7 @@ const (
 	taskEncode
 	taskAwaitEncoder
 	taskSendChunk
+	taskRepeatWithdrawals
 	taskSendEndOfRIB
 )
 
@@ -97,6 +106,8 @@ func (out *adjRIBOut) joinGroup(nextHop []byte, rules *exportRules) {
 			return
 		}
 		out.abandonGroup()
+	} else {
+		out.takeSentRecord()
 	}
 	if e.groups[rules.key] == nil {
 		e.groups[rules.key] = &updateGroup{rules: rules}
@@ -262,11 +273,16 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	if out.group == nil || e.isSuspended {
 		return exportTask{}
 	}
+	if out.repeatsWithdrawals {
+		out.repeatsWithdrawals = false
+		return exportTask{kind: taskRepeatWithdrawals}
+	}
 	if out.held.Len() > 0 && !e.hold.isActive {
 		out.releaseWithdrawals()
 	}
 	if out.isEndOfRIBDue() {
 		out.endOfRIBVersion, out.endOfRIBUrgentVersion, out.holdsStaleRoutes = 0, 0, false
+		out.sentRecord = sentRecord{}
 		e.staleHolders.Remove(uint32(out.stream.neighbor.source))
 		return exportTask{kind: taskSendEndOfRIB}
 	}

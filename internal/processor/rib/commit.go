@@ -53,6 +53,9 @@ func (tx *Transaction) applyRules() {
 		}
 		if configs[index] = config; !config.hasSameExport(&n.config) {
 			tx.markAllOutdated()
+			for _, t := range r.tables {
+				n.assumeInstalledRetained(t)
+			}
 		}
 	}
 	for _, t := range r.tables {

@@ -165,6 +165,8 @@ func (x *streamExporter) runTask(out *adjRIBOut, task *exportTask) error {
 		<-task.batch.encoded // Encoding does no I/O, so the wait is short.
 	case taskSendChunk:
 		return x.sendChunk(out, task)
+	case taskRepeatWithdrawals:
+		x.repeatWithdrawals(out)
 	case taskSendEndOfRIB:
 		x.data = bgp.AppendEndOfRIB(x.data, out.table.family)
 		x.updateCount++
@@ -202,6 +204,8 @@ func (x *streamExporter) bufferChunk(out *adjRIBOut, task *exportTask) error {
 	x.stream.rib.runShared(func() {
 		// Reclamation does not protect the prefix IDs of a detached stream.
 		if !x.stream.isClosed() {
+			out.chunkMutex.Lock()
+			defer out.chunkMutex.Unlock()
 			if !x.stream.isDetached.Load() {
 				x.appendChunk(out, task)
 			}
@@ -253,7 +257,12 @@ func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
 	if isDeferred {
 		out.finishRecord(task)
 	}
-	x.appendWithdrawals(out.table)
+	if x.writer != nil {
+		out.recordWithdrawals(x.withdrawnIDs)
+		x.appendWithdrawals(out.table.family, len(x.withdrawnIDs), func(nlri []byte, index int) []byte {
+			return out.table.index.AppendNLRI(nlri, x.withdrawnIDs[index])
+		})
+	}
 	out.advertisedCount.Store(int64(out.advertised.Len()))
 }
 
@@ -299,7 +308,7 @@ func (out *adjRIBOut) isWithheld(message *batchMessage) bool {
 func (x *streamExporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids []uint32, omitted omissions) {
 	for _, id := range ids {
 		switch {
-		case !out.advertised.Has(id) || omitted.isSuperseded(id):
+		case !out.advertised.Has(id) && !out.retained.Has(id) || omitted.isSuperseded(id):
 		case omitted.isInherited(id): // The promotion had counted it as advertised.
 			out.advertised.Remove(id)
 		case task.batch.holdsWithdrawals && !task.batch.expired.Has(id):
@@ -307,6 +316,7 @@ func (x *streamExporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids 
 		default:
 			out.advertised.Remove(id)
 			out.held.Remove(id)
+			out.retained.Remove(id)
 			x.withdrawnIDs = append(x.withdrawnIDs, id)
 		}
 	}
@@ -375,16 +385,13 @@ func splitAnnouncement(family route.Family, message []byte, nlriSize int) (nextH
 	return nextHop, rest[nlriSize:], rest[:nlriSize]
 }
 
-// appendWithdrawals encodes x.withdrawnIDs.
-func (x *streamExporter) appendWithdrawals(t *table) {
-	if x.writer == nil {
-		return
-	}
-	capacity := x.stream.parameters.MaxMessageSize - bgp.GetWithdrawalOverhead(t.family) - bgp.GetPrefixSize(t.family.MaxLength())
+// appendWithdrawals encodes count prefixes, of which appendPrefix appends the one at index.
+func (x *streamExporter) appendWithdrawals(family route.Family, count int, appendPrefix func(nlri []byte, index int) []byte) {
+	capacity := x.stream.parameters.MaxMessageSize - bgp.GetWithdrawalOverhead(family) - bgp.GetPrefixSize(family.MaxLength())
 	x.nlri = x.nlri[:0]
-	for position, id := range x.withdrawnIDs {
-		if x.nlri = t.index.AppendNLRI(x.nlri, id); len(x.nlri) > capacity || position+1 == len(x.withdrawnIDs) {
-			x.data, x.nlri = bgp.AppendWithdrawal(x.data, t.family, x.nlri), x.nlri[:0]
+	for index := range count {
+		if x.nlri = appendPrefix(x.nlri, index); len(x.nlri) > capacity || index+1 == count {
+			x.data, x.nlri = bgp.AppendWithdrawal(x.data, family, x.nlri), x.nlri[:0]
 			x.updateCount++
 		}
 	}

@@ -124,6 +124,7 @@ func (t *table) reclaimPrefixes() {
 	t.memberships.invalidate(freeIDs)
 	t.export.mutex.Lock()
 	defer t.export.mutex.Unlock()
+	t.forgetRetained(freeIDs)
 	for _, id := range freeIDs {
 		t.export.displaced.Remove(id)
 		t.export.hold.exempt.Remove(id)

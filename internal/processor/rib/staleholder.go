@@ -18,6 +18,7 @@ func (n *Neighbor) MarkConnectionStale(family route.Family) {
 	}
 	e.mutex.Unlock()
 	n.MarkAdvertisedStale(family)
+	n.displaceUnsentWithdrawals(n.rib.tables[family])
 }
 
 // ClearAdvertisedStale ends the effect of MarkAdvertisedStale for a neighbor without a stream.
@@ -26,12 +27,12 @@ func (n *Neighbor) ClearAdvertisedStale(family route.Family) {
 	n.ForgetConnections(family)
 }
 
-// ForgetConnections discards what MarkConnectionStale has recorded.
+// ForgetConnections discards what MarkConnectionStale and the last stream have recorded.
 func (n *Neighbor) ForgetConnections(family route.Family) {
 	e := &n.rib.tables[family].export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	n.retainedPrefixes[family] = nil
+	n.retainedPrefixes[family], n.lastSent[family] = nil, sentRecord{}
 }
 
 // getRetainedPrefixes returns nil if the neighbor may hold any displaced prefix. It needs exportTable.mutex.

@@ -153,8 +153,12 @@ func (s *Stream) detach() {
 	}
 	for _, out := range s.sent {
 		s.neighbor.sent[out.table.family].Store(nil)
+		out.chunkMutex.Lock()
 		out.table.export.mutex.Lock()
-		out.leaveGroup()
+		if out.leaveGroup(); !s.rib.isStandby.Load() {
+			out.saveSentRecord()
+		}
 		out.table.export.mutex.Unlock()
+		out.chunkMutex.Unlock()
 	}
 }

@@ -349,8 +349,9 @@ type neighborStatus struct {
 	FlapCount      int    `json:"flap_count"`
 	RestartCount   int    `json:"restart_count"`
 	Families       []struct {
-		StaleCount    int `json:"stale_count"`
-		ReceivedCount int `json:"received_count"`
+		StaleCount      int `json:"stale_count"`
+		ReceivedCount   int `json:"received_count"`
+		AdvertisedCount int `json:"advertised_count"`
 	}
 }
 

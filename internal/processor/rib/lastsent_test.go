@@ -1,0 +1,71 @@
+package rib
+
+import (
+	"testing"
+
+	"nsfr/internal/processor/policy"
+	"nsfr/internal/wire/route"
+)
+
+// endLastConnection ends the session of the last neighbor, which retains its routes.
+func (r *testRouter) endLastConnection() {
+	r.sessions[2].close()
+	r.neighbors[2].MarkConnectionStale(route.IPv4)
+}
+
+func TestNextConnectionSendsLostWithdrawals(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const unsentCount = 2 * maxRepeatedWithdrawalCount
+		prefixes := makePrefixes(0, 101+unsentCount)
+		r.announce(0, prefixes...)
+		r.sessions[0].withdraw(t, prefixes[:100]...) // Their IDs are freed.
+		waitUntilIdle()
+		r.announce(0, prefixes[:10]...)
+		r.sessions[2].receiver.setBlocked(true)
+		r.sessions[0].withdraw(t, prefixes[100])
+		waitUntilIdle()
+		r.sessions[0].withdraw(t, prefixes[101:]...)
+		waitUntilIdle()
+		for range 2 { // The first connection ends before its End-of-RIB.
+			r.endLastConnection()
+			r.openBlocked(2)
+		}
+		r.sessions[2].receiver.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "announcement count", r.sessions[2].receiver.announcementCount, 10)
+		assertEqual(t, "withdrawal count", r.sessions[2].receiver.withdrawalCount, 91+unsentCount)
+
+		r.sessions[2].AllowEndOfRIB(route.IPv4)
+		waitUntilIdle()
+		r.endLastConnection()
+		r.open(2)
+		r.assertSent(10, 0)
+	})
+}
+
+func TestNextConnectionWithdrawsRejectedRoutesOnce(t *testing.T) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
+		r.announce(0, makePrefixes(0, 100)...)
+		r.announce(2, makePrefixes(100, 50)...) // The neighbor holds none of these.
+		r.endLastConnection()
+		r.setExportPolicy(policy.RejectAll)
+		waitUntilIdle()
+		r.open(2)
+		r.assertSent(0, 100)
+		r.sessions[2].Refresh(route.IPv4)
+		r.assertSent(0, 100)
+	})
+}
+
+func TestExportCommitAfterTakeoverWithdrawsRejectedRoutes(t *testing.T) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 100)
+		r.announce(0, prefixes...)
+		r.switchOver()
+		r.neighbors[2].MarkAdvertisedStale(route.IPv4)
+		r.setExportPolicy(policy.RejectAll)
+		r.assertSent(0, 0)
+		r.announce(0, prefixes...)
+		r.assertSent(0, len(prefixes))
+	})
+}
