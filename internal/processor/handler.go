@@ -46,9 +46,10 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,
 	}
 	n.publishEntry(func(entry *fib.Neighbor) {
+		n.routes.ResetChangedPrefixes()
 		n.recordEarlierConnection(entry)
 		entry.ConnectionID, entry.HasReturned, entry.ChangeOffset = uint64(relay.Status.ID), true, 0
-		entry.SettingsHash, entry.Swept = negotiated.SettingsHash, route.FamilySet{}
+		entry.SettingsHash, entry.Swept, entry.ChangedPrefixes = negotiated.SettingsHash, route.FamilySet{}, route.PrefixFilter{}
 		n.changeOffset, n.changeCount = startOffset, n.routes.GetChangeCount()
 	})
 	n.publishHoldDown(time.Time{})
@@ -112,7 +113,7 @@ func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extensio
 		state.StaleDeadline.Time, state.StaleExtension, state.HasStaleMarks = deadline, extension, false
 		state.HasRecoveryMarks = false
 		n.restartCounts[family]++
-		n.replicated.HasReturned, n.replicated.ChangeOffset = false, n.changeOffset
+		n.replicated.HasReturned, n.replicated.ChangeOffset, n.replicated.ChangedPrefixes = false, n.changeOffset, n.routes.GetChangedPrefixes()
 	})
 	n.adoptedAllStale[family] = true
 	n.routes.MarkStale(family)

@@ -131,7 +131,7 @@ func (n *neighbor) recordChanges(offset uint64) {
 		}
 		n.changeOffset, n.changeCount = offset, count
 		if !entry.Families[route.IPv4].StaleDeadline.IsZero() || !entry.Families[route.IPv6].StaleDeadline.IsZero() {
-			entry.ChangeOffset = offset
+			entry.ChangeOffset, entry.ChangedPrefixes = offset, n.routes.GetChangedPrefixes()
 		}
 	})
 }

@@ -63,6 +63,9 @@ type Neighbor struct {
 	// ChangeOffset follows the last input of that connection that changed a path. It is
 	// current only while a StaleDeadline runs.
 	ChangeOffset uint64 `json:"change_offset,omitempty"`
+	// ChangedPrefixes covers the paths that have changed during that connection, or is zero if they are unknown.
+	// It is current whenever ChangeOffset is.
+	ChangedPrefixes route.PrefixFilter `json:"changed_prefixes,omitzero"`
 	// EarlierConnectionID is 0, or the last earlier connection that may have changed a path.
 	// EarlierChangeOffset is its final ChangeOffset.
 	EarlierConnectionID uint64 `json:"earlier_connection_id,omitempty"`

@@ -78,7 +78,12 @@ func (r Retained) hasLastChange(entry fib.Neighbor, isLatest bool) bool {
 	if isLatest {
 		return r.Input.Offset >= entry.ChangeOffset
 	}
-	return entry.EarlierConnectionID == uint64(r.ID) && entry.ChangeOffset == 0 && entry.Swept == route.FamilySet{} &&
+	return entry.ChangeOffset == 0 && r.lacksOnlyLatestInput(entry)
+}
+
+// lacksOnlyLatestInput reports whether the paths reflect every change from before the latest connection of entry, and no sweep has followed.
+func (r Retained) lacksOnlyLatestInput(entry fib.Neighbor) bool {
+	return entry.EarlierConnectionID == uint64(r.ID) && entry.Swept == route.FamilySet{} &&
 		(r.Phase == PhaseClosed || r.Phase == PhaseSteady && r.Input.Offset >= entry.EarlierChangeOffset)
 }
 
@@ -98,6 +103,9 @@ func (r Retained) PrepareAdoption(entry fib.Neighbor, family route.Family) (rete
 		MayLackInput:    !isLatest || lacksSweep || r.Phase != PhaseClosed && !r.drained.isComplete,
 	}
 	retention.MayLackChanges = retention.MayLackInput && (lacksSweep || !retention.IsRestarting || !r.hasLastChange(entry, isLatest))
+	if !isLatest && !lacksSweep && retention.IsRestarting && r.lacksOnlyLatestInput(entry) && entry.ChangedPrefixes != (route.PrefixFilter{}) {
+		retention.ChangedPrefixes = &entry.ChangedPrefixes
+	}
 	switch {
 	case !retention.IsRestarting && (!isLatest || !r.Negotiated.MayRestart() && !r.drained.wasOpen):
 		// The neighbor may have closed the connection, and only graceful restart lets its paths outlive that.

@@ -19,6 +19,8 @@ type Retention struct {
 	// MayLackChanges is set unless that input is known to have changed no path. Only the
 	// installed best paths are then kept, because the mirror has no fingerprint of any other.
 	MayLackChanges bool
+	// ChangedPrefixes, unless nil, limits MayLackChanges to the prefixes that it may contain.
+	ChangedPrefixes *route.PrefixFilter
 	// FollowsCommit is set if earlier rules may have chosen the mirror's entries. A difference
 	// from them then shows no missed change.
 	FollowsCommit bool
@@ -56,7 +58,7 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 				check.correctPaths(neighbor.received[family], retention)
 			}
 			if retention.MayLackChanges {
-				neighbor.received[family].deleteUnconfirmedPaths()
+				neighbor.received[family].deleteUnconfirmedPaths(retention.ChangedPrefixes)
 				incomplete[neighbor] = !retention.IsRestarting || retention.HasStaleMarks
 			}
 		}
@@ -86,12 +88,12 @@ func (in *adjRIBIn) adoptPaths(retention Retention) {
 	in.programStaleMarks()
 }
 
-// deleteUnconfirmedPaths needs the selection lock.
-func (in *adjRIBIn) deleteUnconfirmedPaths() {
+// deleteUnconfirmedPaths needs the selection lock. changed is Retention.ChangedPrefixes.
+func (in *adjRIBIn) deleteUnconfirmedPaths(changed *route.PrefixFilter) {
 	var ids []uint32
 	in.modify(func() {
 		for id := range in.paths.All() {
-			if in.table.mirror.entries.At(id).entry.Source != in.neighbor.source {
+			if in.table.mirror.entries.At(id).entry.Source != in.neighbor.source && (changed == nil || changed.MayContain(in.table.index.GetPrefix(id))) {
 				ids = append(ids, id)
 			}
 		}

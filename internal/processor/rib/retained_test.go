@@ -115,3 +115,36 @@ func TestCopyReplacesPathsAndCarriesStaleMarks(t *testing.T) {
 		}
 	})
 }
+
+func TestAdoptionDeletesOnlyTheChangedUnconfirmedPaths(t *testing.T) {
+	prefixes := makePrefixes(0, 4)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		r.neighbors[1].ResetChangedPrefixes()
+		r.sessions[1].withdraw(t, prefixes[0])
+		r.sessions[1].announce(t, makePath(1, 5), prefixes[1])
+		r.announce(1, prefixes[2])
+		retention := Retention{IsRestarting: true, MayLackInput: true, MayLackChanges: true, ChangedPrefixes: new(r.neighbors[1].GetChangedPrefixes())}
+		s.beforePromotion = func() { s.AdoptPaths(route.IPv4, map[*Neighbor]Retention{s.neighbors[1]: retention}) }
+		r.promote(s)
+		r.sessions[0].withdraw(t, prefixes...)
+		for index, expected := range []int{-1, -1, 1, 1} {
+			assertEqual(t, "source of "+prefixes[index].String(), r.getSourceIndex(prefixes[index]), expected)
+		}
+	})
+}
+
+func TestChangedPrefixesAreUnknownAfterAnOverflowOrAFlush(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		isKnown := func() bool { return r.neighbors[0].GetChangedPrefixes() != route.PrefixFilter{} }
+		prefixes := makePrefixes(0, maxLoggedChangeCount+1)
+		r.announce(0, prefixes[1:]...)
+		assertEqual(t, "isKnown at the limit", isKnown(), true)
+		r.announce(0, prefixes[0])
+		assertEqual(t, "isKnown above the limit", isKnown(), false)
+		r.neighbors[0].ResetChangedPrefixes()
+		r.sessions[0].withdraw(t, prefixes[0])
+		assertEqual(t, "isKnown after a reset", isKnown(), true)
+		r.neighbors[0].Flush(route.IPv4)
+		assertEqual(t, "isKnown after a flush", isKnown(), false)
+	})
+}

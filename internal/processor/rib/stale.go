@@ -177,7 +177,9 @@ func (in *adjRIBIn) deletePaths(ids []uint32) {
 }
 
 func (in *adjRIBIn) deleteAllPaths() {
-	in.markAllDirty()
+	if in.markAllDirty(); in.paths.Len() > 0 {
+		in.neighbor.changes.markOverflow()
+	}
 	in.neighbor.routeChangeCount.Add(uint64(in.paths.Len()))
 	in.replacedCount += max(in.paths.Len(), in.sets.Len())
 	in.paths.Release()

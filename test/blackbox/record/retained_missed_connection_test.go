@@ -13,11 +13,20 @@ func TestMissedReconnection(t *testing.T)           { runMissedReconnection(t, t
 func TestMissedReconnectionWithChange(t *testing.T) { runMissedReconnection(t, true, true) }
 func TestMissedReconnectionControl(t *testing.T)    { runMissedReconnection(t, false, true) }
 
+// TestMissedReconnectionWithManyChanges also changes more prefixes than the cards' directory can name.
+func TestMissedReconnectionWithManyChanges(t *testing.T) {
+	runMissedReconnectionWithAdditions(t, true, true, 3000)
+}
+
 func runMissedReconnection(t *testing.T, isLagging, changesOnePrefix bool) {
+	runMissedReconnectionWithAdditions(t, isLagging, changesOnePrefix, 0)
+}
+
+func runMissedReconnectionWithAdditions(t *testing.T, isLagging, changesOnePrefix bool, addedCount int) {
 	if !runInNamespace(t) {
 		return
 	}
-	r := newRouter(t, true, 120*time.Second, 1000)
+	r := newRouter(t, true, 120*time.Second, 1000+addedCount)
 	best, restarting, receiver := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
 	best.addStableRoutes(0, 500, 1)
 	restarting.addStableRoutes(0, 1000, 3)
@@ -31,6 +40,7 @@ func runMissedReconnection(t *testing.T, isLagging, changesOnePrefix bool) {
 	if time.Sleep(500 * time.Millisecond); changesOnePrefix {
 		restarting.setRoute(0, route{})
 	}
+	restarting.addStableRoutes(1000, addedCount, 3)
 	time.Sleep(200 * time.Millisecond)
 	restarting.goOffline(false)
 	time.Sleep(200 * time.Millisecond)
@@ -40,7 +50,7 @@ func runMissedReconnection(t *testing.T, isLagging, changesOnePrefix bool) {
 	for prefixIndex := range 1000 {
 		best.setRoute(prefixIndex, route{})
 	}
-	r.waitUntil(2*time.Second, "the retained paths", func() bool { return receiver.countRoutesFrom(restarting.index) >= 999 })
+	r.waitUntil(2*time.Second, "the retained paths", func() bool { return receiver.countRoutesFrom(restarting.index) >= 999+addedCount })
 	if changesOnePrefix && receiver.hasRoute(0) {
 		t.Error("the withdrawn prefix is advertised")
 	}
