@@ -22,7 +22,7 @@ type earlierExport struct {
 	isOverdue bool
 	// isMirrored is set if prefixes have the routes of a previous processor, whose configs are unknown.
 	isMirrored bool
-	// isProvisional is set if prefixes have provisional routes. No other field is then in use.
+	// isProvisional is set if prefixes have provisional routes. RIB.receiverDeferral then has the rules.
 	isProvisional bool
 }
 

@@ -1,28 +1,53 @@
 package rib
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
+
+	"nsfr/internal/wire/route"
 )
 
 // A route is provisional if recovery mode has kept a source that an earlier config chose, and the export
-// rules of some neighbor have changed since. For the other neighbors its UPDATE is that of the earlier
-// config. It therefore stays in exportTable.outdated until the full selection, and only they are sent it.
+// rules of some neighbor have changed since. It stays in exportTable.outdated until the full selection,
+// and is sent only under the export rules of that config.
 
-// DeferReceivers makes each pinned route provisional, for every neighbor that is not in
-// unchangedReceivers. Call it before the Commit that changes the export rules.
-func (r *RIB) DeferReceivers(unchangedReceivers map[netip.Addr]bool) {
-	for _, t := range r.tables {
-		t.unchangedReceivers.Store(&unchangedReceivers)
-	}
+// receiverDeferral holds those rules. It is immutable.
+type receiverDeferral struct {
+	// unchanged holds the neighbors that still have them, and earlier the rules of the others, where they are known.
+	unchanged map[netip.Addr]bool
+	earlier   map[netip.Addr]*earlierExport
 }
 
-// getDeferralFlags returns the flags of a pinned route of source, which are 0 if every neighbor may be sent it.
+// DeferReceivers makes each pinned route provisional. It precedes a Commit after which only the neighbors in unchanged
+// have the export rules of every config that may have chosen a source. Those in previouslyUnchanged have them now.
+func (r *RIB) DeferReceivers(unchanged, previouslyUnchanged map[netip.Addr]bool) {
+	r.configuration.Lock()
+	defer r.configuration.Unlock()
+	current, deferral := r.topology.Load(), &receiverDeferral{unchanged, map[netip.Addr]*earlierExport{}}
+	if previous := r.receiverDeferral.Load(); previous != nil {
+		maps.Copy(deferral.earlier, previous.earlier)
+	}
+	for neighbor := range current.iterateNeighbors {
+		if previouslyUnchanged[neighbor.address] && !unchanged[neighbor.address] {
+			deferral.earlier[neighbor.address] = &earlierExport{
+				version: r.tables[route.IPv4].export.configVersion, local: current.settings.getIdentity(),
+				neighbors: map[*Neighbor]NeighborConfig{neighbor: neighbor.config},
+			}
+		}
+	}
+	r.receiverDeferral.Store(deferral)
+}
+
+// EndReceiverDeferral frees the earlier rules. It follows the publication of the full selection.
+func (r *RIB) EndReceiverDeferral() { r.receiverDeferral.Store(nil) }
+
+// getDeferralFlags returns the flags of a pinned route of source, which are 0 if the current export rules apply to it.
 func (t *table) getDeferralFlags(source *Neighbor) stateFlags {
 	switch {
 	case t.defersAdvertisement(source):
 		return flagProvisional | flagWithheld
-	case t.unchangedReceivers.Load() != nil:
+	case t.rib.receiverDeferral.Load() != nil:
 		return flagProvisional
 	}
 	return 0
@@ -30,10 +55,14 @@ func (t *table) getDeferralFlags(source *Neighbor) stateFlags {
 
 // getProvisionalRules returns nil if the neighbor must be sent no provisional route. It needs exportTable.mutex.
 func (out *adjRIBOut) getProvisionalRules() *exportRules {
-	if unchanged := out.table.unchangedReceivers.Load(); unchanged == nil || !(*unchanged)[out.stream.neighbor.address] {
-		return nil
+	switch deferral, address := out.table.rib.receiverDeferral.Load(), out.stream.neighbor.address; {
+	case deferral == nil:
+	case deferral.unchanged[address]:
+		return out.group.rules
+	case deferral.earlier[address] != nil:
+		return out.findEarlierRules(deferral.earlier[address])
 	}
-	return out.group.rules
+	return nil
 }
 
 // recordProvisionalRoute follows the publication of a route with routeIsProvisional. It needs mutex.
@@ -41,7 +70,7 @@ func (e *exportTable) recordProvisionalRoute(published *publishedRoute) {
 	e.outdated.Add(published.id)
 	e.unknown.Remove(published.id)
 	if !slices.ContainsFunc(e.earlierExports, func(earlier *earlierExport) bool { return earlier.isProvisional }) {
-		e.earlierExports = append(e.earlierExports, &earlierExport{isProvisional: true})
+		e.earlierExports = append(e.earlierExports, &earlierExport{isProvisional: true, isOverdue: true})
 	}
 	for _, earlier := range e.earlierExports {
 		if earlier.isProvisional && !published.flags.has(routeIsWithheld) {

@@ -42,12 +42,12 @@ func TestDeferralSparesTheOtherSources(t *testing.T) {
 
 // runWithDeferredReceiver loads prefixes of the second feed, and commits a changed export of the last neighbor.
 // The first feed's import counts as changed. The second feed then resends its routes.
-func runWithDeferredReceiver(t *testing.T, test func(*testing.T, *testRouter, []route.Prefix)) {
+func runWithDeferredReceiver(t *testing.T, hasEarlierRules bool, test func(*testing.T, *testRouter, []route.Prefix)) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefixes := makePrefixes(0, 100)
 		r.announce(1, prefixes...)
 		r.switchOver()
-		r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true})
+		r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true}, map[netip.Addr]bool{r.neighbors[2].address: hasEarlierRules})
 		r.DeferAdvertisement(func(neighbor netip.Addr) bool { return neighbor == r.neighbors[0].address })
 		r.setExportPolicy(compileTagPolicy(1))
 		r.announce(1, prefixes...)
@@ -57,7 +57,7 @@ func runWithDeferredReceiver(t *testing.T, test func(*testing.T, *testRouter, []
 }
 
 func TestDeferralSparesTheOtherReceivers(t *testing.T) {
-	runWithDeferredReceiver(t, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
+	runWithDeferredReceiver(t, false, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
 		time.Sleep(2 * maxPostponementTime)
 		assertEqual(t, "route count under an unchanged export", len(r.sessions[0].receiver.getRoutes()), len(prefixes))
 		r.sessions[2].Refresh(route.IPv4)
@@ -71,8 +71,20 @@ func TestDeferralSparesTheOtherReceivers(t *testing.T) {
 	})
 }
 
+func TestProvisionalRoutesFollowTheEarlierExport(t *testing.T) {
+	runWithDeferredReceiver(t, true, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
+		receiver := r.sessions[2].receiver
+		r.assertSent(len(prefixes), 0)
+		earlierRoutes := receiver.getRoutes()
+		r.SelectAll(route.IPv4)
+		r.assertSent(2*len(prefixes), 0)
+		assertEqualMaps(t, "routes after the selection", receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+		assertEqual(t, "whether the earlier route had the new tag", earlierRoutes[prefixes[0]] == receiver.getRoutes()[prefixes[0]], false)
+	})
+}
+
 func TestSecondCommitWithholdsProvisionalRoutes(t *testing.T) {
-	runWithDeferredReceiver(t, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
+	runWithDeferredReceiver(t, false, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
 		r.DeferAdvertisement(func(netip.Addr) bool { return true })
 		commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(2), compileTagPolicy(1))
 		time.Sleep(2 * maxPostponementTime)
@@ -90,7 +102,7 @@ func TestCommitOvertakesPublicationOfProvisionalRoutes(t *testing.T) {
 		prefixes := makePrefixes(0, 100)
 		r.announce(1, prefixes...)
 		r.switchOver()
-		r.DeferReceivers(map[netip.Addr]bool{})
+		r.DeferReceivers(nil, nil)
 		r.fib.setBlocked(true)
 		r.announce(0, makePrefixes(100, 1)...)
 		r.announce(1, prefixes...)
@@ -103,7 +115,7 @@ func TestCommitOvertakesPublicationOfProvisionalRoutes(t *testing.T) {
 }
 
 func TestDemotionEndsProvisionalRoutes(t *testing.T) {
-	runWithDeferredReceiver(t, func(_ *testing.T, r *testRouter, _ []route.Prefix) { r.Demote() })
+	runWithDeferredReceiver(t, false, func(_ *testing.T, r *testRouter, _ []route.Prefix) { r.Demote() })
 }
 
 func TestAdvertisementsAreUnknownWhileRetainedRoutesAreUnresolved(t *testing.T) {

@@ -30,6 +30,8 @@ type RIB struct {
 	// isStandby is set by Options.Standby or Demote, until Promote.
 	isStandby atomic.Bool
 	buildID   string
+	// receiverDeferral is set from DeferReceivers until EndReceiverDeferral or Demote.
+	receiverDeferral atomic.Pointer[receiverDeferral]
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.

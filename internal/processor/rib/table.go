@@ -40,8 +40,6 @@ type table struct {
 	hasAbandonedEntries atomic.Bool
 	// isSourceDeferred is nil, or the argument of RIB.DeferAdvertisement.
 	isSourceDeferred atomic.Pointer[func(netip.Addr) bool]
-	// unchangedReceivers is nil, or the argument of RIB.DeferReceivers.
-	unchangedReceivers atomic.Pointer[map[netip.Addr]bool]
 
 	// The selection lock guards this group.
 	isRecovering           bool
@@ -113,7 +111,7 @@ const (
 	// flagInherited marks an entry from the mirror whose attributes are unknown. Its
 	// next selection is published even if it changes nothing.
 	flagInherited
-	// flagProvisional marks a pinned route that only table.unchangedReceivers may be sent, and
+	// flagProvisional marks a pinned route that is sent only under the rules of RIB.receiverDeferral, and
 	// flagWithheld one of those that no neighbor may be sent, because a later commit has changed its import.
 	flagProvisional
 	flagWithheld

@@ -20,6 +20,14 @@ func TestImportAndExportCommitDuringSlowTransfer(t *testing.T) {
 	})
 }
 
+// TestImportAndReceiverCommitDuringSlowTransfer changes the export of the slow reader itself, which then rejects a few routes.
+func TestImportAndReceiverCommitDuringSlowTransfer(t *testing.T) {
+	runImportCommitDuringTransfer(t, func(next *settings, slowIndex int) {
+		preferSlowNeighbor(next, slowIndex)
+		next.Neighbors[slowIndex-1].Export = exportFiltered
+	})
+}
+
 func preferSlowNeighbor(next *settings, slowIndex int) {
 	next.Neighbors[slowIndex].Import = importPreferred
 }
@@ -40,8 +48,13 @@ func runImportCommitDuringTransfer(t *testing.T, edit func(next *settings, slowI
 	source.sendPauseCount.Add(1)
 	deadline := time.Now().Add(r.gracePeriod)
 	r.killBothProcessors()()
+	rejectedCount := 0
 	if edit != nil {
-		r.commitUntilAcknowledged(func(next *settings) { edit(next, slow.index) })
+		r.commitUntilAcknowledged(func(next *settings) {
+			if edit(next, slow.index); next.Neighbors[receiver.index].Export == exportFiltered {
+				rejectedCount = filteredPrefixCount
+			}
+		})
 	}
 	time.Sleep(500 * time.Millisecond)
 	source.sendPauseCount.Add(-1)
@@ -50,7 +63,7 @@ func runImportCommitDuringTransfer(t *testing.T, edit func(next *settings, slowI
 	events, _ := receiver.takeEvents()
 	deletionCount := 0
 	for _, event := range events {
-		if event.prefixIndex < prefixCount {
+		if rejectedCount <= event.prefixIndex && event.prefixIndex < prefixCount {
 			deletionCount++
 		}
 	}
