@@ -77,8 +77,6 @@ type compiledConfig struct {
 	importRevision uint64
 	// sourceRevisions and receiverRevisions hold the same for the import and export rules of each neighbor.
 	sourceRevisions, receiverRevisions map[netip.Addr]uint64
-	// exportRevision is at least the highest of receiverRevisions.
-	exportRevision uint64
 }
 
 type processor struct {

@@ -54,7 +54,7 @@ func (a *active) waitForEvaluation() error {
 
 // inheritImportRevision sets the revisions since which c has had its import and export rules. previous may be nil.
 func (c *compiledConfig) inheritImportRevision(previous *compiledConfig) {
-	c.importRevision, c.exportRevision = c.revision, c.revision
+	c.importRevision = c.revision
 	c.sourceRevisions, c.receiverRevisions = map[netip.Addr]uint64{}, map[netip.Addr]uint64{}
 	for _, neighbor := range c.Neighbors {
 		c.sourceRevisions[neighbor.Address], c.receiverRevisions[neighbor.Address] = c.revision, c.revision
@@ -64,14 +64,11 @@ func (c *compiledConfig) inheritImportRevision(previous *compiledConfig) {
 		return
 	}
 	hasSameImport := c.BGP.AlwaysCompareMED == previous.BGP.AlwaysCompareMED
-	c.exportRevision = previous.exportRevision
 	for index := range c.Neighbors {
 		after := &c.Neighbors[index]
 		before := previous.FindNeighbor(after.Address)
 		if before != nil && c.hasSameExportRules(after, previous, before) {
 			c.receiverRevisions[after.Address] = previous.receiverRevisions[after.Address]
-		} else {
-			c.exportRevision = c.revision
 		}
 		switch {
 		case before == nil:
@@ -110,17 +107,36 @@ func (c *compiledConfig) exportsLike(revision uint64, receiver netip.Addr) bool 
 	return c.receiverRevisions[receiver] <= revision && revision <= c.revision
 }
 
-// advertisesLike reports whether c sends a path of source to each neighbor as revision and all later ones
-// would. If one of those has chosen the path, its advertisement thus follows wholly from that one.
-func (c *compiledConfig) advertisesLike(revision uint64, source netip.Addr) bool {
-	return max(c.exportRevision, c.sourceRevisions[source]) <= revision && revision <= c.revision
+// findUnchangedReceivers returns the neighbors for which exportsLike is true.
+func (c *compiledConfig) findUnchangedReceivers(revision uint64) map[netip.Addr]bool {
+	receivers := map[netip.Addr]bool{}
+	for _, neighbor := range c.Neighbors {
+		if c.exportsLike(revision, neighbor.Address) {
+			receivers[neighbor.Address] = true
+		}
+	}
+	return receivers
+}
+
+// importsLike is exportsLike for the import rules of source. If one of those revisions has chosen
+// a path of source, its advertisement to a receiver with exportsLike follows wholly from that one.
+func (c *compiledConfig) importsLike(revision uint64, source netip.Addr) bool {
+	return c.sourceRevisions[source] <= revision && revision <= c.revision
 }
 
 // deferAdvertisement keeps the sources that a config from selectedRevision on has chosen from the rules
 // of current, if the two may mix. It has no effect after the recovery's full selection.
 func (t *takeover) deferAdvertisement(current *compiledConfig, selectedRevision uint64) {
-	if !current.selectsLike(selectedRevision) {
-		t.defersAdvertisement.Store(true)
-		t.active.rib.DeferAdvertisement(func(source netip.Addr) bool { return !current.advertisesLike(selectedRevision, source) })
+	if current.selectsLike(selectedRevision) {
+		return
 	}
+	t.defersAdvertisement.Store(true)
+	if unchanged := current.findUnchangedReceivers(selectedRevision); len(unchanged) < len(current.Neighbors) && !t.hasEnded() {
+		var previouslyUnchanged map[netip.Addr]bool // At a takeover, the predecessor may have been further than the tables.
+		if applied := t.active.topology.Load(); applied != nil {
+			previouslyUnchanged = applied.config.findUnchangedReceivers(selectedRevision)
+		}
+		t.active.rib.DeferReceivers(unchanged, previouslyUnchanged)
+	}
+	t.active.rib.DeferAdvertisement(func(source netip.Addr) bool { return !current.importsLike(selectedRevision, source) })
 }

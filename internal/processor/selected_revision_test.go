@@ -33,8 +33,8 @@ func TestOnlyImportRulesChangeTheSelectedSources(t *testing.T) {
 	}
 }
 
-func TestAdvertisementDependsOnTheSourceAndOnEveryExport(t *testing.T) {
-	p, source := new(processor), netip.MustParseAddr("127.0.1.2")
+func TestAdvertisementDependsOnTheSourceAndOnTheReceiver(t *testing.T) {
+	p, source, receiver := new(processor), netip.MustParseAddr("127.0.1.2"), netip.MustParseAddr("127.0.2.2")
 	for _, step := range []struct {
 		revision, expected uint64
 		source, other      string
@@ -55,8 +55,11 @@ func TestAdvertisementDependsOnTheSourceAndOnEveryExport(t *testing.T) {
 			t.Fatal(err)
 		}
 		compiled.inheritImportRevision(p.compiled.Swap(&compiled))
-		if !compiled.advertisesLike(step.expected, source) || compiled.advertisesLike(step.expected-1, source) {
-			t.Errorf("revision %d has exportRevision %d and sourceRevisions %v, expected a maximum of %d", step.revision, compiled.exportRevision, compiled.sourceRevisions, step.expected)
+		advertisesLike := func(revision uint64) bool {
+			return compiled.importsLike(revision, source) && compiled.exportsLike(revision, receiver)
+		}
+		if !advertisesLike(step.expected) || advertisesLike(step.expected-1) {
+			t.Errorf("revision %d has receiverRevisions %v and sourceRevisions %v, expected a maximum of %d", step.revision, compiled.receiverRevisions, compiled.sourceRevisions, step.expected)
 		}
 	}
 }
