@@ -11,7 +11,8 @@
 **After a takeover** in an evaluation, another tester (a model) got incomplete dumps in a random test. A successor cannot tell what a neighbor holds of those
 prefixes, and now refuses the dump. A first version refused it only for continued connections, and a restarted neighbor's dump lacked 6,747 prefixes.
 
-**Open.** After the loss of both processors, a dump omits the unresolved routes, which the neighbor retains (`TestAdvertisedDumpListsUnresolvedRoute`). A refusal for the
-whole recovery was not built. The random test with `DUMPS=1` still fails after such a loss.
+**After the loss of both processors,** a dump omitted the unresolved routes, which the neighbor retains. No process has their attributes, so the dump of such a neighbor is refused
+while an entry of another source is unresolved or unpublished. The cost is that it is unavailable for that time. The random test with `DUMPS=1` was not run again.
 
-**Tests.** `rib.TestWalkAdvertisedOmitsNoRouteDuringCommits`. Black box: `TestAdvertisedDumpDuringCommits`.
+**Tests.** `rib.TestWalkAdvertisedOmitsNoRouteDuringCommits` and `rib.TestAdvertisementsAreUnknownWhileRetainedRoutesAreUnresolved`. Black box: `TestAdvertisedDumpDuringCommits`
+and `TestAdvertisedDumpListsUnresolvedRoute`.

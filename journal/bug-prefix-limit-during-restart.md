@@ -9,6 +9,7 @@
 **Fix.** The check also compares all routes with twice the limit. Without a connection, the failure ends the restart and deletes the routes. `config diff` lists that reset.
 The neighbor may reconnect at once, and gets the Cease if it still exceeds the limit.
 
-**Remainder,** by reading. If the processor dies before it applies that commit, the successor drops the paths, but their FIB entries stay until End-of-RIB or the deadline.
+**A crash before the commit applied** left the FIB entries until End-of-RIB or the deadline, because the successor dropped the paths but awaited the neighbor. It was found by reading, and reproduced
+with one and with both processors killed. A successor now ends that restart as the commit would. Without exact paths it counts the neighbor's FIB entries, which is a lower bound. So does a commit during such a recovery.
 
-**Test.** `router/TestLowerPrefixLimitDuringRestart`.
+**Tests.** `router/TestLowerPrefixLimitDuringRestart` and `router/TestCrashBeforeLowerPrefixLimit`.

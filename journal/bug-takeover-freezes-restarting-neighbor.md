@@ -34,8 +34,8 @@ The cards now retain that input, and the standby holds the paths in both modes (
 FIB remains for a card that lacks the input.
 
 **Remaining.** A successor without tables has no attributes to advertise, so an absent neighbor's prefixes stay frozen there. A standby that has
-missed a whole reconnection of the neighbor keeps its paths if the directory shows that none has changed since (`record/TestMissedReconnection`), and otherwise only
-the best ones (`record/TestMissedReconnectionWithChange`). A replay of that connection was not built: the card would have to retain a whole table transfer, which exceeds its log.
+missed a whole reconnection of the neighbor keeps its paths if the directory shows that none has changed since (`record/TestMissedReconnection`), and otherwise
+[those that the directory shows to be unchanged](bug-missed-connection-deletes-paths.md). A replay of that connection was not built: the card would have to retain a whole table transfer, which exceeds its log.
 
 **Tests.** `record/Test*AfterCrash`, `record/Test*AfterSwitchover`, `router/Test*WhileNeighborRestarts`,
 `record/TestRetainedPathsSurvive*`, `record/TestUnchangedThirdPathIsRetained`, `record/TestNewSessionAfterCrashWithoutNonstopRouting`,

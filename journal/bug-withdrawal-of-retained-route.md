@@ -18,6 +18,6 @@ withdrawals again, and a real one waited 15.7 s. A holder now keeps the prefixes
 
 **Cost.** A stale holder can get the withdrawal of a prefix that it never had. The IDs of withdrawn prefixes stay allocated while there is a holder.
 
-**Remainder,** by reading. End-of-RIB still removes a route whose withdrawal was lost with the old connection, and one that a new export policy rejects before it is resent.
+**Remainder.** Lost withdrawals and rejected routes were [fixed later](bug-next-connection-forgets-sent-routes.md).
 
 **Tests.** `router/TestWithdrawalOfRetainedRouteOvertakesTransfer`, `rib.TestStaleHolderIsSentWithdrawalsUntilEndOfRIB` and `rib.TestStaleHolderRetainsBoundedPrefixes`.

@@ -98,7 +98,7 @@ func TestSecondCommitWithholdsProvisionalRoutes(t *testing.T) {
 }
 
 func TestCommitOvertakesPublicationOfProvisionalRoutes(t *testing.T) {
-	runWithRouter(t, func(t *testing.T, r *testRouter) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
 		prefixes := makePrefixes(0, 100)
 		r.announce(1, prefixes...)
 		r.switchOver()

@@ -1,0 +1,17 @@
+# One change on a connection that the standby missed deleted every backup path
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A neighbor reconnected, withdrew one prefix and left again while the standby was cut off. After a crash, its 999 unchanged paths were gone, because none was the best.
+
+**Cause.** The cards' directory told the successor that some path had changed, but not which, and the FIB confirms only best paths.
+
+**Fix.** While a neighbor restarts, its directory entry has a Bloom filter of the prefixes that its latest connection has changed. A successor that holds the state from before that
+connection deletes only the unconfirmed paths that the filter may contain. An absent filter means that they are unknown, so a process without the field behaves as before.
+
+**Cost.** Up to 700 bytes in each directory update of a restarting neighbor, and a hash of the first 2,048 changes of each connection. By calculation, 100 changes also delete 0.3% of the unchanged paths, and 1,000 delete 45%.
+
+**Open.** With more than 2,048 changes, or changes on two missed connections, only the best paths stay (`record/TestMissedReconnectionWithManyChanges`). No summary of bounded size can name
+an arbitrary subset of a table. An exact list would have to be streamed to the cards like the FIB, and was not built. The changed paths themselves exist nowhere until the neighbor resends them.
+
+**Tests.** `record/TestMissedReconnectionWithChange`, `rib.TestAdoptionDeletesOnlyTheChangedUnconfirmedPaths` and `rib.TestChangedPrefixesAreUnknownAfterAnOverflowOrAFlush`.
