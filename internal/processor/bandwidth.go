@@ -30,8 +30,7 @@ func (w pacedWriter) Write(data []byte) (int, error) {
 
 // hasPacedPort reports whether the neighbor's port has a BGP bandwidth.
 func (n *neighbor) hasPacedPort() bool {
-	current := n.active.topology.Load()
-	return current != nil && current.pacedNeighbors[n.address]
+	return n.active.topology.Load().pacedNeighbors[n.address]
 }
 
 // getMaxWriteSize returns what the neighbor is sent in maxPortQueueTime while all paced neighbors

@@ -133,16 +133,18 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 			next.neighbors[address] = previous.neighbors[address]
 		} else {
 			n := a.newNeighbor(current, configured, getLink(cards, port), inherited)
+			n.createSession(current.config)
 			next.neighbors[address], added, entries = n, append(added, n), append(entries, fib.NeighborUpdate{Source: n.source, State: n.replicated})
 		}
 	}
 	if len(entries) > 0 {
 		a.programmer.UpdateNeighbors(entries...)
 	}
+	replaced := a.topology.Swap(next) // A session uses it from its first event on.
 	for _, n := range added {
-		n.startSession(current.config)
+		n.peer.Start()
 	}
-	if replaced := a.topology.Swap(next); replaced != nil && !maps.Equal(replaced.pacedNeighbors, next.pacedNeighbors) {
+	if replaced != nil && !maps.Equal(replaced.pacedNeighbors, next.pacedNeighbors) {
 		a.bandwidth.RestartWaits()
 	}
 	a.updateLinks()

@@ -105,10 +105,10 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 	return n
 }
 
-// startSession requires that the cards' directory has been sent n.replicated.
-func (n *neighbor) startSession(current compiledConfig) {
+// createSession sets n.peer. Its start requires that the cards' directory has been sent n.replicated.
+func (n *neighbor) createSession(current compiledConfig) {
 	a := n.active
-	n.peer = session.Start(session.Options{
+	n.peer = session.NewPeer(session.Options{
 		Config:    n.adoptConfig(current),
 		Handler:   n,
 		Dial:      n.dial,

@@ -53,7 +53,7 @@ func (w *portPacedWriter) drainQueue() time.Duration {
 // getBytesPerSecond returns the rate at which the card sends to the neighbor, or 0.
 func (n *neighbor) getBytesPerSecond() int {
 	current := n.active.topology.Load()
-	if current == nil || !current.pacedNeighbors[n.address] {
+	if !current.pacedNeighbors[n.address] {
 		return 0
 	}
 	port, neighborCount := current.config.FindNeighbor(n.address).Port, 0

@@ -46,7 +46,7 @@ func TestSessionLearnsOfFailureWhileRIBIsBusy(t *testing.T) {
 		ctx: t.Context(), portsChanged: wait.NewSignal(),
 		programmer: cardlink.NewProgrammer(t.Context(), endpoint, fabric.Epoch{Counter: 1}, slog.New(slog.DiscardHandler)),
 	}
-	n := &neighbor{peer: session.Start(session.Options{Config: session.Config{Passive: true}})}
+	n := &neighbor{peer: session.NewPeer(session.Options{Config: session.Config{Passive: true}}).Start()}
 	defer n.peer.Stop()
 	a.topology.Store(&topology{
 		layout:    &layout{config: compiledConfig{Router: &config.Router{Neighbors: []config.Neighbor{{Address: n.address}}}}},
@@ -72,9 +72,9 @@ func (*flushCounter) GetRestartFlags() session.RestartFlags { return session.Res
 func TestSessionFollowsEachReportOfItsFamily(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, current := &flushCounter{}, link{}.forNeighbor(netip.IPv6Loopback())
-		n := &neighbor{link: current, peer: session.Start(session.Options{
+		n := &neighbor{link: current, peer: session.NewPeer(session.Options{
 			Config: session.Config{Passive: true}, Handler: handler, Adopted: session.Adoption{Up: route.NewFamilySet(route.IPv6)},
-		})}
+		}).Start()}
 		defer n.peer.Stop()
 		for _, step := range []struct {
 			name       string
@@ -107,7 +107,7 @@ func TestFailureWithoutAProcessorEndsTheRestart(t *testing.T) {
 			current.Paths[route.IPv4] = cardlink.PathState{BFDFailureCount: 2, PeerIndependent: true}
 			n := &neighbor{link: current, adopted: session.Adoption{Up: route.NewFamilySet(route.IPv4)}}
 			n.inheritSessionState(fib.Neighbor{Session: fib.SessionState{BFDFailureCount: inheritedCount}})
-			n.peer = session.Start(session.Options{Config: session.Config{Passive: true}, Handler: handler, Adopted: n.adopted})
+			n.peer = session.NewPeer(session.Options{Config: session.Config{Passive: true}, Handler: handler, Adopted: n.adopted}).Start()
 			defer n.peer.Stop()
 			n.setLink(current)
 			if synctest.Wait(); handler.count != expectedFlushCount {

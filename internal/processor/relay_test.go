@@ -58,9 +58,9 @@ func TestReportOfAnEarlierBFDFailureSparesANewConnection(t *testing.T) {
 		router := &config.Router{Ports: []config.Port{{Name: "uplink"}}, Neighbors: []config.Neighbor{newUplinkNeighbor(address)}}
 		router.BGP.GracefulRestart = new(true)
 		a := &active{ctx: t.Context(), epoch: fabric.Epoch{Counter: 1}}
-		n := &neighbor{active: a, peer: session.Start(session.Options{
+		n := &neighbor{active: a, peer: session.NewPeer(session.Options{
 			Config: session.Config{Passive: true, RouterID: address.Next()}, Handler: &flushCounter{},
-		})}
+		}).Start()}
 		defer n.peer.Stop()
 		a.topology.Store(&topology{layout: assignLayout(compiledConfig{Router: router}, fib.Directory{}, nil), neighbors: map[netip.Addr]*neighbor{address: n}})
 		var p processor

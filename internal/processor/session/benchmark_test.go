@@ -50,7 +50,7 @@ func transferTable(listener net.Listener, table []byte) error {
 	}
 	f := newFixture(nil)
 	f.onImport = func([]byte) error { return nil }
-	peer := session.Start(f.options)
+	peer := session.NewPeer(f.options).Start()
 	defer peer.Stop()
 	peer.Accept(receiver)
 	input := net.Buffers{slices.Concat(f.open.Append(nil), keepalive), table}

@@ -78,7 +78,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) start() {
-	f.peer = session.Start(f.options)
+	f.peer = session.NewPeer(f.options).Start()
 	f.t.Cleanup(f.peer.Stop)
 }
 

@@ -28,6 +28,8 @@ type Peer struct {
 	save     func(fib.SessionState)
 	inspect  Inspector
 	probe    Prober
+	// continued is the connection that Start continues.
+	continued *Continuation
 
 	// ctx ends the event loop and a dial in progress.
 	ctx    context.Context
@@ -78,10 +80,10 @@ func (c *messageCounter) addTo(counts *MessageCounts) {
 	counts.UpdateCount += c.updateCount.Load()
 }
 
-// Start starts a session, which dials at once unless it is passive. The caller
-// ends it with Stop or Shutdown.
-func Start(options Options) *Peer {
+// NewPeer returns a session that queues its events, and calls no function of options, until Start.
+func NewPeer(options Options) *Peer {
 	peer := &Peer{
+		continued:       options.Adopted.Continued,
 		handler:         options.Handler,
 		isFenced:        options.IsFenced,
 		probe:           options.Probe,
@@ -101,14 +103,22 @@ func Start(options Options) *Peer {
 		peer.inspect = func(context.Context, net.Conn) Inspection { return Inspection{} }
 	}
 	peer.post(func(m *machine) { m.setLink(options.Link) })
-	if continued := options.Adopted.Continued; continued != nil {
-		peer.continueConnection(continued)
-	} else if peer.machine.isUp() {
-		peer.goroutines.Go(peer.reportMissedEnd)
-	}
 	peer.publishSnapshot()
-	peer.goroutines.Go(peer.runEventLoop)
 	return peer
+}
+
+// Start starts the session, which dials at once unless it is passive, and returns p.
+// The caller ends it with Stop or Shutdown.
+func (p *Peer) Start() *Peer {
+	if continued := p.continued; continued != nil {
+		p.continued = nil
+		p.continueConnection(continued)
+	} else if p.machine.isUp() {
+		p.goroutines.Go(p.reportMissedEnd)
+	}
+	p.publishSnapshot()
+	p.goroutines.Go(p.runEventLoop)
+	return p
 }
 
 // continueConnection has its stream before the reader starts.
