@@ -154,7 +154,7 @@ func listRIBPorts(ports map[string]cardlink.Port, cards []cardlink.CardState) []
 		peers := [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Peer, route.IPv6: port.IPv6.Peer}
 		current := getLink(cards, port)
 		failed := route.FamilySet{route.IPv4: current.Paths[route.IPv4].Down, route.IPv6: current.Paths[route.IPv6].Down}
-		states = append(states, rib.Port{ID: port.ID, Name: port.Name, Peers: peers, Up: !current.Down, FailedFamilies: failed})
+		states = append(states, rib.Port{ID: port.ID, Name: port.Name, Peers: peers, Up: !current.Down, IsDisabled: port.Disabled, FailedFamilies: failed})
 	}
 	return states
 }

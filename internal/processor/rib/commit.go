@@ -3,6 +3,7 @@ package rib
 import (
 	"slices"
 
+	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
 
@@ -12,6 +13,8 @@ type Transaction struct {
 	// previous is the topology before the commit, and flushed lists the neighbors whose paths it deletes.
 	previous *topology
 	flushed  []*Neighbor
+	// lostPaths holds, by family, the prefixes that have a path before the commit which they may lack after it.
+	lostPaths [route.FamilyCount]bitset.Set
 	// configs holds the arguments of Reconfigure until every change is known.
 	configs map[*Neighbor]NeighborConfig
 	// changesRules is false if only the state of ports changes.

@@ -24,9 +24,12 @@ type earlierConfig struct {
 	// prefixes holds the outdated prefixes that follow this config. table.mutex guards it.
 	prefixes bitset.Set
 	settings Settings
-	// changedPorts holds the ports whose peer or state a later commit has changed.
+	// changedPorts holds the ports whose config or state a later commit has changed.
 	changedPorts bitset.Set
-	// sources is indexed by SourceID. It omits the neighbors whose paths a later commit has deleted.
+	// incomplete holds the prefixes from which a later commit has taken a path.
+	incomplete bitset.Set
+	// sources is indexed by SourceID. It omits the neighbors whose paths a later commit has deleted,
+	// or whose session it has changed.
 	sources []earlierSource
 	// omitted holds the current neighbors that sources omits, and those on changedPorts.
 	omitted []*adjRIBIn
@@ -61,14 +64,11 @@ func (t *table) recordEarlierConfig(tx *Transaction) {
 	}
 	t.earlierConfigs = append(t.earlierConfigs, added)
 	current := t.rib.topology.Load()
+	changedPorts, dropped := t.findLostPaths(tx)
 	for _, earlier := range t.earlierConfigs {
-		for index := range max(len(tx.previous.ports), len(current.ports)) {
-			port := route.PortID(index)
-			if tx.previous.getPort(port).Peers[t.family] != current.getPort(port).Peers[t.family] || tx.previous.isPortUp(port, t.family) != current.isPortUp(port, t.family) {
-				earlier.changedPorts.Add(uint32(port))
-			}
-		}
-		for _, neighbor := range tx.flushed {
+		earlier.changedPorts.AddSet(&changedPorts)
+		earlier.incomplete.AddSet(&tx.lostPaths[t.family])
+		for _, neighbor := range dropped {
 			if int(neighbor.source) < len(earlier.sources) {
 				earlier.sources[neighbor.source] = earlierSource{}
 			}
@@ -79,6 +79,41 @@ func (t *table) recordEarlierConfig(tx *Transaction) {
 				earlier.omitted = append(earlier.omitted, in)
 			}
 		}
+	}
+}
+
+// findLostPaths completes tx.lostPaths. It returns the ports that tx changes, and the neighbors
+// whose paths no earlier config may select from now on.
+func (t *table) findLostPaths(tx *Transaction) (changedPorts bitset.Set, dropped []*Neighbor) {
+	current, hasLostPort := t.rib.topology.Load(), false
+	for index := range max(len(tx.previous.ports), len(current.ports)) {
+		port := route.PortID(index)
+		before, after := tx.previous.getPort(port), current.getPort(port)
+		if !before.hasSameConfig(*after) || tx.previous.isPortUp(port, t.family) != current.isPortUp(port, t.family) {
+			changedPorts.Add(uint32(port))
+			hasLostPort = hasLostPort || before.Peers[t.family].IsValid() && !before.IsDisabled
+		}
+	}
+	dropped = slices.Clone(tx.flushed)
+	for neighbor := range current.iterateNeighbors {
+		in, isDropped := neighbor.received[t.family], neighbor.sessionVersion.Load() > t.export.configVersion
+		if isDropped {
+			dropped = append(dropped, neighbor)
+		}
+		in.modify(func() {
+			mayUseOtherPorts := in.hasThirdPartyNextHop || in.unclassified.Len() > 0
+			if isDropped || changedPorts.Has(uint32(neighbor.config.Port)) || hasLostPort && mayUseOtherPorts {
+				tx.addLostPaths(in)
+			}
+		})
+	}
+	return changedPorts, dropped
+}
+
+// addLostPaths keeps each prefix that has a path of in from its earlier config. The caller holds in.mutex.
+func (tx *Transaction) addLostPaths(in *adjRIBIn) {
+	for id := range in.paths.All() {
+		tx.lostPaths[in.table.family].Add(id)
 	}
 }
 
@@ -126,12 +161,12 @@ func (c *earlierConfig) getSource(source route.SourceID) earlierSource {
 	return c.sources[source]
 }
 
-// canSelect excludes each prefix whose route a commit has removed, that has a path which the config omits, or
+// canSelect excludes each prefix from which a commit has taken a path, that has a path which the config omits, or
 // whose entry a previous processor may have selected under another config. It also excludes one without an
 // entry, because its ID may have been free at the commit, or have belonged to another prefix.
 func (c *earlierConfig) canSelect(t *table, id uint32) bool {
 	state := t.states.At(id)
-	if c.isUnknown || state.localPort != route.NoPort || state.flags.has(flagPinned|flagUnresolved|flagInherited) || c.changedPorts.Has(uint32(state.entry.Port)) {
+	if c.isUnknown || c.incomplete.Has(id) || state.localPort != route.NoPort || state.flags.has(flagPinned|flagUnresolved|flagInherited) || c.changedPorts.Has(uint32(state.entry.Port)) {
 		return false
 	}
 	return c.getSource(state.entry.Source).in != nil && !slices.ContainsFunc(c.omitted, func(in *adjRIBIn) bool {

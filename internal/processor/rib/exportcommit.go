@@ -179,7 +179,9 @@ func (g *updateGroup) addRoutesInCommit(routes []publishedRoute, comparisons *ro
 				unchecked.Remove(published.id)
 			}
 			isUnsent, priority := member.removeUnsent(published.id, &memberSince)
-			if isUnsent && published.attributeID != 0 || comparisons.isChanged(sentRules, g.rules, &published, index) {
+			// The group's rules do not apply to a route that is still outdated, so no comparison under them counts.
+			isIncomparable := sentRules.key != g.rules.key && !published.flags.has(routeIsUnchanged) && member.table.export.outdated.Has(published.id)
+			if isUnsent && published.attributeID != 0 || isIncomparable || comparisons.isChanged(sentRules, g.rules, &published, index) {
 				if priority == priorityUrgent || published.flags.has(routeIsUrgent) {
 					priority, published.flags = priorityUrgent, published.flags|routeIsUrgent
 				}

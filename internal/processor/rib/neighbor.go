@@ -112,7 +112,10 @@ func (n *Neighbor) PrepareReset() {
 func (tx *Transaction) flushNeighbor(n *Neighbor) {
 	tx.changesRules, tx.flushed = true, append(tx.flushed, n)
 	for family, in := range n.received {
-		in.modify(in.markPathsOutdated)
+		in.modify(func() {
+			in.markPathsOutdated()
+			tx.addLostPaths(in)
+		})
 		n.Flush(route.Family(family))
 		tx.rib.importer.compactor.request(in)
 	}

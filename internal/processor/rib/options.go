@@ -62,6 +62,8 @@ type Port struct {
 	// Peers holds the address of the link's other end in each family.
 	Peers [route.FamilyCount]netip.Addr
 	Up    bool
+	// IsDisabled is set if the config keeps the port down.
+	IsDisabled bool
 	// FailedFamilies lists the families whose BFD session has failed while the port is Up.
 	FailedFamilies route.FamilySet
 }

@@ -133,6 +133,11 @@ func indexPorts(ports []Port) (portsByID []Port) {
 	return portsByID
 }
 
+// hasSameConfig compares what selection needs of a port, apart from its state.
+func (p Port) hasSameConfig(other Port) bool {
+	return p.Peers == other.Peers && p.IsDisabled == other.IsDisabled
+}
+
 // SetPorts replaces the set of ports. A next hop is reachable if it is the peer
 // address of a port that is up. A link-local one means the neighbor's own port.
 func (tx *Transaction) SetPorts(ports []Port) {
@@ -142,7 +147,7 @@ func (tx *Transaction) SetPorts(ports []Port) {
 	if slices.Equal(previous.ports, current.ports) {
 		return
 	}
-	tx.changesRules = tx.changesRules || !slices.EqualFunc(previous.ports, current.ports, func(a, b Port) bool { return a.Peers == b.Peers })
+	tx.changesRules = tx.changesRules || !slices.EqualFunc(previous.ports, current.ports, Port.hasSameConfig)
 	for _, table := range r.tables {
 		hasChanged := func(port route.PortID) bool {
 			return previous.isPortUp(port, table.family) != current.isPortUp(port, table.family)
