@@ -18,6 +18,8 @@ both restart its session and reach it at the deadline. The new test checks both 
 
 **Cost.** The neighbor sees one short session at the deadline.
 
-**Open.** At `bc58da1`, the listening neighbor had lost its routes before the deadline in 2 of 4 runs. The cause was not traced, no fix has been tried, and that test is an expected failure.
+**A race in the test.** At `bc58da1`, the listening neighbor had no routes before the deadline in 2 of 4 runs. We first suspected the revocation and a dial of the dying
+replacement. One of 59 further runs failed, and its neighbor had no routes at the crash either. That came 92 ms after the sessions had opened, within the publication interval of 100 ms.
+The test now waits for the routes before the crash, and checks the same as before.
 
 **Tests.** `router/TestLateCloseByReplacement` and `router/TestLateCloseOfListeningNeighbor`.

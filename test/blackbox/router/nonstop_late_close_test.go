@@ -20,6 +20,7 @@ func runLateReplacement(t *testing.T, standbySignal syscall.Signal, isDialing bo
 	neighbor := r.addSpeaker(64501, speakerOptions{})
 	r.addSpeaker(64502, speakerOptions{}).announcePrefixes(generatePrefixes(0, 10)...)
 	r.startRouter()
+	waitForValue(t, "the neighbor's route count before the crash", neighbor.countRoutes, 10) // They can follow its End-of-RIB.
 	r.waitUntilReady()
 	slot := r.getRedundancy().Slot
 	neighbor.setOffline(true)
