@@ -20,6 +20,9 @@ throughout. Without that second, a healthy one would drop those of a neighbor th
 **Remaining.** An entry has no room for the source of its backup, so the card cannot know a replacement on the same port, and still waits 1 s for it.
 The grace period also still starts at the detection of a failure: the neighbors' timers start then, and an earlier deadline would drop traffic that they rightly send.
 
+`record/TestStarvedProcessorDelaysNoExpiry` shows the second for unmarked entries, and is an expected failure. No fix was built. A card cannot tell a resent route from a stale one
+without the processor. Skipping that second when the starvation clock runs would drop the resent routes of a processor that recovers within it, and would still miss a shortage that starts in the last 0.5 s.
+
 **Cost.** Measured only together with the smaller nodes, in `bug-sparse-prefixes-exhaust-cards.md`.
 
 **Tests.** `fib.TestExpiryEndsExactlyTheExpiredPaths`, `record/TestExpiryUnderStarvedProcessor`,

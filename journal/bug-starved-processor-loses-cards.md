@@ -18,7 +18,4 @@
 
 **Tests.** `TestAvailability`, `TestOnlyLongGapsOfAnOpenLinkCountAsStarvation`, and the black-box tests `TestStarvedSuccessor` and `TestStarvedCard`.
 
-**Still open,** found in `fa39f45` by an independent tester, a model. Release 0.4.0 has both, and no fix has been tried.
-
-- A successor leaves out a card that is 1 s slower than the first, by the wall clock, and so resets a starved card's protected sessions (`record/TestTakeoverWithStarvedCard`).
-- Starvation is known only while a link is open. After a cut, the time to reconnect counts in full (`record/TestShortCutOfStarvedCard`, `record/TestShortCutOfStarvedProcessor`).
+**Found in the fix** by an independent tester, a model: [a takeover left out a starved card](bug-starved-card-misses-takeover.md), and [a short cut hid the starvation](bug-short-cut-of-starved-process.md).

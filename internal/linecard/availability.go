@@ -76,10 +76,11 @@ type availability struct {
 	// reason is empty while the card is in service.
 	reason string
 	// Each deadline is set while its condition holds.
-	cutOff, behind, noPacketPath conditionDeadline
-	// These two are on a clock that is behind by the starvedTime of epoch.
-	detached, unprogrammed conditionDeadline
-	epoch                  fabric.Epoch
+	cutOff, noPacketPath conditionDeadline
+	// These three are on a clock that is behind by the starvedTime of epoch.
+	behind, detached, unprogrammed conditionDeadline
+	starvedTime                    time.Duration
+	epoch                          fabric.Epoch
 }
 
 // conditionDeadline is the time from which a lasting condition counts, or zero.
@@ -102,15 +103,19 @@ func (a *availability) isInService() bool {
 // update returns the time at which it must be called again, or zero.
 func (a *availability) update(input availabilityInput, now monotonic.Time) (next monotonic.Time) {
 	view := input.view
-	isBehind := a.behind.update(!view.ProcessorLive && view.ProcessorLiveElsewhere, cardlink.CutOffTimeout, now)
+	if view.Epoch != a.epoch {
+		a.epoch, a.detached, a.unprogrammed = view.Epoch, 0, 0
+		if a.behind != 0 { // A cut can outlast an epoch.
+			a.behind += conditionDeadline(a.starvedTime - input.starvedTime)
+		}
+	}
+	a.starvedTime = input.starvedTime
+	runningTime := now.Add(-input.starvedTime)
+	isBehind := a.behind.update(!view.ProcessorLive && view.ProcessorLiveElsewhere, cardlink.CutOffTimeout, runningTime)
 	// The heartbeats of a process that lacks CPU time repeat an outdated view.
 	isBehind = isBehind && (input.probes.Programmed != 0 || input.getForwardingCards() == 0)
 	isCutOff := a.cutOff.update(input.isCutOff(), cutOffDelay, now) || input.isCutOff() && !a.isInService()
 	lacksStream := !input.isReconciled && input.probes.Programmed != 0
-	if view.Epoch != a.epoch {
-		a.epoch, a.detached, a.unprogrammed = view.Epoch, 0, 0
-	}
-	runningTime := now.Add(-input.starvedTime)
 	isDetached := a.detached.update(lacksStream && !input.isAttached, detachedTimeout, runningTime)
 	isUnprogrammed := a.unprogrammed.update(lacksStream, unprogrammedTimeout, runningTime)
 	// Of only two cards, neither can tell that the fault is its own.
@@ -129,12 +134,12 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 	case !a.isInService():
 		a.reason = reasonStarting
 	}
-	for _, deadline := range [...]conditionDeadline{a.cutOff, a.behind, a.noPacketPath} {
+	for _, deadline := range [...]conditionDeadline{a.cutOff, a.noPacketPath} {
 		if monotonic.Time(deadline) > now {
 			next = monotonic.GetEarlierDeadline(next, monotonic.Time(deadline))
 		}
 	}
-	for _, deadline := range [...]conditionDeadline{a.detached, a.unprogrammed} {
+	for _, deadline := range [...]conditionDeadline{a.behind, a.detached, a.unprogrammed} {
 		if monotonic.Time(deadline) > runningTime {
 			next = monotonic.GetEarlierDeadline(next, monotonic.Time(deadline).Add(input.starvedTime))
 		}

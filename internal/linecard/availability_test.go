@@ -28,6 +28,8 @@ func TestAvailability(t *testing.T) {
 	}
 	starved, nextEpoch := unprogrammed, unprogrammed
 	starved.starvedTime, nextEpoch.view.Epoch.Counter = time.Hour, 2
+	starvedBehind, behindInNextEpoch := behind, behind
+	starvedBehind.starvedTime, behindInNextEpoch.view.Epoch.Counter = time.Hour, 2
 	machine, now := availability{reason: reasonStarting}, monotonic.Time(1)
 	for _, step := range []struct {
 		name           string
@@ -49,6 +51,11 @@ func TestAvailability(t *testing.T) {
 		{"timeout", 1, behind, reasonBehind, true},
 		{"cut heals", 0, live, reasonStarting, false},
 		{"reconciled", 0, reconciled, "", false},
+		{"cut again", 0, behind, "", true},
+		{"either end lacks CPU time", time.Hour + cardlink.CutOffTimeout - 1, starvedBehind, "", true},
+		{"the cut outlasts the epoch", 0, behindInNextEpoch, "", true},
+		{"its timeout is unchanged", 1, behindInNextEpoch, reasonBehind, true},
+		{"the cut heals", 0, reconciled, "", false},
 		{"only this card loses the FIB stream", 0, unprogrammed, "", true},
 		{"the stream stays lost", detachedTimeout, unprogrammed, reasonUnprogrammed, true},
 		{"the stream returns", 0, reconciled, "", false},

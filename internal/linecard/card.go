@@ -61,8 +61,6 @@ type card struct {
 	relay    *relay.Relay
 	// setStandbyTimeout is the node's method, which only the control loop may call.
 	setStandbyTimeout func(time.Duration)
-	// getStarvedTime is the node's method.
-	getStarvedTime func(fabric.Member) time.Duration
 
 	// The inputs of the control loop.
 	view           atomic.Pointer[redundancy.View]
@@ -95,7 +93,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	c.setStandbyTimeout, c.getStarvedTime = node.SetStandbyTimeout, node.GetStarvedTime
+	c.setStandbyTimeout = node.SetStandbyTimeout
 	serverOptions := api.ServerOptions{
 		Chassis: options.Chassis, Member: c.endpoint.Self(), Credentials: options.Credentials, Logger: options.Logger,
 	}
@@ -118,7 +116,6 @@ func openCard(options Options) (*card, error) {
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
 		relay: relay.New(endpoint, options.Logger), wakeup: wait.NewSignal(),
 		availability: availability{reason: reasonStarting}, setStandbyTimeout: func(time.Duration) {},
-		getStarvedTime: func(fabric.Member) time.Duration { return 0 },
 	}
 	c.view.Store(&redundancy.View{})
 	c.fastPath, err = openFastPath(dataplane.Options{

@@ -60,7 +60,7 @@ func (c *card) readAvailabilityInput(hasSettings bool) availabilityInput {
 	input := availabilityInput{
 		view: *c.view.Load(), isReconciled: hasSettings && c.isSynchronized.Load(), isAttached: c.server.IsAttached(), probes: c.plane.GetFabricStatus(),
 	}
-	input.starvedTime = c.getStarvedTime(input.view.Epoch.Holder())
+	input.starvedTime = c.endpoint.GetStarvationClock(input.view.Epoch.Holder())()
 	for slot := range c.endpoint.MemberCount() - fabric.ProcessorCount {
 		switch member := fabric.CardMember(slot); {
 		case slot == c.slot:

@@ -56,8 +56,8 @@ type link struct {
 
 	CardState
 	unreachable bool
-	// disconnectTime is getRunningTime at the end of the last connection.
-	disconnectTime time.Duration
+	// These two are getRunningTime at the start of the epoch, and at the end of the last connection.
+	startTime, disconnectTime time.Duration
 	// disconnect ends the current connection attempt.
 	disconnect context.CancelCauseFunc
 	source     *source
@@ -153,6 +153,7 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 		}
 		l.source, l.Synchronized = &source{l, connection, summary}, !l.Lost
 		l.setPorts(summary.Ports)
+		l.programmer.limitStarvationDeadline(summary)
 	})
 	select {
 	case <-l.programmer.ready:

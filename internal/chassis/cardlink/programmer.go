@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -57,6 +58,8 @@ type Programmer struct {
 	cardsChanged, advanced wait.Signal
 	// routesMutex precedes mutex. PauseRoutes holds it.
 	routesMutex sync.Mutex
+	// starvationDeadline is set by limitStarvationDeadline.
+	starvationDeadline atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// progress is signaled on every change to a link.
@@ -113,7 +116,8 @@ func (p *Programmer) SetStarvationClock(getStarvedTime func(fabric.Member) time.
 	defer p.mutex.Unlock()
 	p.getStarvedTime = getStarvedTime
 	for _, link := range p.links {
-		link.disconnectTime = link.getRunningTime()
+		link.startTime = link.getRunningTime()
+		link.disconnectTime = link.startTime
 	}
 }
 

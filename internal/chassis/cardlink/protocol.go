@@ -126,8 +126,10 @@ type summary struct {
 	GracePeriod  time.Duration
 	Status       fib.Status
 	NextDeadline fib.Deadline `json:",omitzero"`
-	Loss         lossInterval
-	Ports        []PortState
+	// SuccessorExtension is how long after NextDeadline the routes wait for a live successor.
+	SuccessorExtension time.Duration `json:",omitempty"`
+	Loss               lossInterval
+	Ports              []PortState
 	Retained
 }
 

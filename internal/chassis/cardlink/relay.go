@@ -142,6 +142,7 @@ func WrapRelaySocket(connection net.Conn) net.Conn {
 // NewRelayConn returns the relay that request and its answer have started on connection.
 func NewRelayConn(connection net.Conn, endpoint *fabric.Endpoint, card fabric.Member, request RelayRequest, status RelayStatus) *RelayConn {
 	resumable := &resumableConn{Conn: connection, socket: connection, current: WrapRelaySocket(connection), replaced: make(chan struct{}), resendSize: minResendSize}
+	resumable.clock = endpoint.GetStarvationClock(card)
 	resumable.inputOffset.Store(request.InputOffset)
 	resumable.ctx, resumable.cancel = context.WithCancel(context.Background())
 	resumable.resume = func(ctx context.Context, inputOffset uint64) (net.Conn, RelayStatus, error) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"nsfr/internal/platform/tcp"
+	"nsfr/internal/platform/wait"
 )
 
 // A relay resumes if its ends still have the bytes that were lost. minResendSize covers all but a backlog,
@@ -36,6 +37,7 @@ type resumableConn struct {
 	net.Conn
 	// resume sends RelayResume.
 	resume func(ctx context.Context, inputOffset uint64) (net.Conn, RelayStatus, error)
+	clock  wait.StarvationClock
 	// ctx ends with Close, or when a resumption fails.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -117,9 +119,9 @@ func (c *resumableConn) checkForBreak() {
 	}
 }
 
-// requestResumption repeats RelayResume until the card answers, for at most CutOffTimeout.
+// requestResumption repeats RelayResume until the card answers, for at most CutOffTimeout of running time.
 func (c *resumableConn) requestResumption() (net.Conn, RelayStatus, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, CutOffTimeout)
+	ctx, cancel := c.clock.WithRunningTimeout(c.ctx, CutOffTimeout)
 	defer cancel()
 	for {
 		next, status, err := c.resume(ctx, c.inputOffset.Load())

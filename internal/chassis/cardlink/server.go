@@ -3,6 +3,7 @@ package cardlink
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -152,7 +153,8 @@ func (s *Server) Serve(connection net.Conn, from fabric.Member) {
 
 // attach waits until epoch is granted and makes connection the current one.
 func (s *Server) attach(connection net.Conn, epoch fabric.Epoch, pauses *pauseTracker) error {
-	timeout := time.After(grantTimeout)
+	timeout, cancel := wait.WithRunningTimeout(context.Background(), grantTimeout)
+	defer cancel()
 	for {
 		s.mutex.Lock()
 		granted, changed := s.epoch, s.changed
@@ -172,7 +174,7 @@ func (s *Server) attach(connection net.Conn, epoch fabric.Epoch, pauses *pauseTr
 			select {
 			case <-changed:
 				continue
-			case <-timeout:
+			case <-timeout.Done():
 			}
 		}
 		s.rejectedCount.Add(1)
@@ -213,13 +215,14 @@ func (s *Server) getSummary() summary {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return summary{
-		Loss:         s.loss,
-		Retained:     s.describeJournal(),
-		GracePeriod:  cmp.Or(s.settings, &Settings{}).GracePeriod,
-		HasFIB:       s.settings != nil,
-		Status:       s.options.Replica.GetStatus(),
-		NextDeadline: fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
-		Ports:        *s.ports.Load(),
+		Loss:               s.loss,
+		Retained:           s.describeJournal(),
+		GracePeriod:        cmp.Or(s.settings, &Settings{}).GracePeriod,
+		HasFIB:             s.settings != nil,
+		Status:             s.options.Replica.GetStatus(),
+		NextDeadline:       fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
+		SuccessorExtension: s.getSuccessorExtension(),
+		Ports:              *s.ports.Load(),
 	}
 }
 

@@ -141,6 +141,8 @@ type Message struct {
 	ReplyRequested bool
 	// Vacancy is the time since the sender lost the active processor, or 0.
 	Vacancy time.Duration
+	// Starved holds the members of Reachable that lack CPU time. Only the transport sets and reads it.
+	Starved fabric.MemberSet
 }
 
 // Encode returns the fields of value in order, as big-endian integers.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/config"
@@ -35,6 +36,8 @@ type Endpoint struct {
 	addresses []netip.AddrPort // Indexed by Member.
 	listener  net.Listener
 	dial      func(ctx context.Context, network, address string) (net.Conn, error)
+	// getStarvedTime is nil before SetStarvationClock.
+	getStarvedTime atomic.Pointer[func(Member) time.Duration]
 
 	mutex    sync.Mutex
 	handlers map[Service]Handler

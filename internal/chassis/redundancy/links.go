@@ -28,6 +28,8 @@ type link struct {
 	flush      func()
 	// notifierID names the exit notifier of the peer, and is 0 if it has none.
 	notifierID exitnotify.ID
+	// starvedMembers and runningMembers divide the Reachable set of the peer's latest message.
+	starvedMembers, runningMembers fabric.MemberSet
 }
 
 // send is called under the node's mutex only.
@@ -103,6 +105,7 @@ func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
 				n.machine.Disconnect(member)
 			default:
 				current.notifierID = notifierID
+				current.starvedMembers, current.runningMembers = message.Starved, message.Reachable&^message.Starved
 				n.starvation[member].recordMessage(message.Stamp.Time, time.Now())
 				n.watchExit(member, notifierID)
 				n.machine.Receive(member, &message)

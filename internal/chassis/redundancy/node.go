@@ -96,6 +96,7 @@ func NewNode(options Options) (*Node, error) {
 			return nil, err
 		}
 	}
+	node.endpoint.SetStarvationClock(node.GetStarvedTime)
 	node.ctx, node.stop = context.WithCancelCause(context.Background())
 	return node, nil
 }
@@ -179,7 +180,9 @@ func (n *Node) advance() {
 		n.logger.Warn("heartbeat timeout", "peer", member)
 		n.closeLink(member)
 	}
+	starvedPeers := n.updateStarvation(time.Now())
 	for _, envelope := range actions.Messages {
+		envelope.Message.Starved = starvedPeers
 		n.links[envelope.To].send(envelope.Message)
 	}
 	if record := actions.Store; record != nil {

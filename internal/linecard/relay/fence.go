@@ -5,6 +5,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/wait"
 )
 
 // cutOffPollInterval is how often a connection checks that its processor is still live elsewhere.
@@ -13,7 +14,9 @@ const cutOffPollInterval = 100 * time.Millisecond
 // silence is the state of a connection whose attached processor is not live. It is zero otherwise.
 type silence struct {
 	startTime time.Time
-	timer     *time.Timer
+	// starvedTime is the reading of getStarvationClock at startTime.
+	starvedTime time.Duration
+	timer       *time.Timer
 }
 
 // SetLiveElsewhere tells whether another process has an active processor.
@@ -31,7 +34,7 @@ func (c *connection) applyTerm(epoch fabric.Epoch, isLive bool) {
 	case isLive:
 		c.endSilence()
 	case c.silence.timer == nil:
-		c.silence = silence{time.Now(), time.AfterFunc(cardlink.ContinuationTimeout, c.expireSilence)}
+		c.silence = silence{time.Now(), c.getStarvationClock()(), time.AfterFunc(cardlink.ContinuationTimeout, c.expireSilence)}
 	}
 }
 
@@ -47,6 +50,11 @@ func (c *connection) detach() {
 	setLowWaterMark(c.neighborSide, 1) // The successor must not wait for a coalescer.
 }
 
+// getStarvationClock returns the clock for the processor of the latest attachment. It requires mutex.
+func (c *connection) getStarvationClock() wait.StarvationClock {
+	return c.endpoint.GetStarvationClock(c.epoch.Holder())
+}
+
 // endSilence requires mutex.
 func (c *connection) endSilence() {
 	if c.silence.timer != nil {
@@ -60,9 +68,10 @@ func (c *connection) endSilence() {
 func (c *connection) expireSilence() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	starvedTime := c.getStarvationClock()() - c.silence.starvedTime
 	switch elapsed := time.Since(c.silence.startTime); {
 	case c.silence.timer == nil || elapsed < cardlink.ContinuationTimeout:
-	case !c.handover.lossTime.IsZero(), c.isLiveElsewhere.Load() && elapsed < cardlink.CutOffTimeout:
+	case !c.handover.lossTime.IsZero(), c.isLiveElsewhere.Load() && elapsed-starvedTime < cardlink.CutOffTimeout:
 		c.silence.timer.Reset(cutOffPollInterval)
 	case c.hasSuccessor(c.succession.Load()):
 		c.detach()

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/wait"
 )
 
 // grantTimeout bounds the wait for a request's epoch and neighbor, which
@@ -49,7 +51,8 @@ func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
 // runWhenGranted calls attempt, with mutex held, after each change of the relay
 // until it is done or fails. isGranted tells it whether the request's epoch is live.
 func (r *Relay) runWhenGranted(request cardlink.RelayRequest, attempt func(isGranted bool) (isDone bool, err error)) error {
-	timeout := time.After(grantTimeout)
+	timeout, cancel := wait.WithRunningTimeout(context.Background(), grantTimeout)
+	defer cancel()
 	for {
 		var isDone bool
 		var err error
@@ -69,7 +72,7 @@ func (r *Relay) runWhenGranted(request cardlink.RelayRequest, attempt func(isGra
 		}
 		select {
 		case <-changed:
-		case <-timeout:
+		case <-timeout.Done():
 			return fmt.Errorf("card cannot serve neighbor %s in epoch %s after %s", request.Neighbor, request.Epoch, grantTimeout)
 		}
 	}

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/platform/tcp"
 )
 
 // awaitResumption follows the end of the attached fabric connection. A processor that is
-// still live gets CutOffTimeout to replace it. The caller holds mutex.
+// still live gets CutOffTimeout of running time to replace it. The caller holds mutex.
 func (c *connection) awaitResumption() {
 	if c.silence.timer != nil {
 		c.detach()
@@ -21,7 +20,7 @@ func (c *connection) awaitResumption() {
 	broken := c.attached
 	broken.isBroken = true
 	_ = tcp.Unwrap(broken.socket).Close()
-	time.AfterFunc(cardlink.CutOffTimeout, func() {
+	c.getStarvationClock().AfterRunning(cardlink.CutOffTimeout, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.attached == broken {

@@ -15,17 +15,36 @@ const runningTickInterval = 100 * time.Millisecond
 // that answer is merely unread. It is safe for concurrent use.
 type RunningTimer struct {
 	expire func()
+	clock  StarvationClock
 
 	mutex sync.Mutex
 	timer *time.Timer
 	// remaining counts from tickTime, which is zero once the timer has expired or been stopped.
 	remaining time.Duration
 	tickTime  time.Time
+	// starvedTime is the reading of clock at tickTime.
+	starvedTime time.Duration
+}
+
+// StarvationClock returns the total time for which another process has lacked a CPU. Its
+// methods are the functions of the same names, and leave that time out too. It may be nil.
+type StarvationClock func() time.Duration
+
+func (c StarvationClock) readTotal() time.Duration {
+	if c == nil {
+		return 0
+	}
+	return c()
 }
 
 // AfterRunning calls expire in its own goroutine after timeout of running time.
 func AfterRunning(timeout time.Duration, expire func()) *RunningTimer {
-	t := &RunningTimer{expire: expire, remaining: timeout, tickTime: time.Now()}
+	return StarvationClock(nil).AfterRunning(timeout, expire)
+}
+
+// AfterRunning counts the running time of both processes.
+func (c StarvationClock) AfterRunning(timeout time.Duration, expire func()) *RunningTimer {
+	t := &RunningTimer{expire: expire, clock: c, remaining: timeout, tickTime: time.Now(), starvedTime: c.readTotal()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.timer = time.AfterFunc(t.getInterval(), t.countTick)
@@ -35,8 +54,13 @@ func AfterRunning(timeout time.Duration, expire func()) *RunningTimer {
 // WithRunningTimeout is context.WithTimeout for running time. After timeout, the
 // cause of the result is context.DeadlineExceeded.
 func WithRunningTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return StarvationClock(nil).WithRunningTimeout(parent, timeout)
+}
+
+// WithRunningTimeout counts the running time of both processes.
+func (c StarvationClock) WithRunningTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
-	timer := AfterRunning(timeout, func() { cancel(context.DeadlineExceeded) })
+	timer := c.AfterRunning(timeout, func() { cancel(context.DeadlineExceeded) })
 	return ctx, func() {
 		timer.Stop()
 		cancel(nil)
@@ -54,14 +78,19 @@ func SleepRunning(ctx context.Context, duration time.Duration) error {
 // WatchConnection fails the I/O on connection after timeout of running time, unless the
 // timer is stopped or reset.
 func WatchConnection(connection net.Conn, timeout time.Duration) *RunningTimer {
-	return AfterRunning(timeout, func() { _ = connection.SetDeadline(time.Now()) }) // It fails only on a closed socket.
+	return StarvationClock(nil).WatchConnection(connection, timeout)
+}
+
+// WatchConnection counts the running time of both processes.
+func (c StarvationClock) WatchConnection(connection net.Conn, timeout time.Duration) *RunningTimer {
+	return c.AfterRunning(timeout, func() { _ = connection.SetDeadline(time.Now()) }) // It fails only on a closed socket.
 }
 
 // Reset starts the timer again with timeout.
 func (t *RunningTimer) Reset(timeout time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.remaining, t.tickTime = timeout, time.Now()
+	t.remaining, t.tickTime, t.starvedTime = timeout, time.Now(), t.clock.readTotal()
 	t.timer.Reset(t.getInterval())
 }
 
@@ -94,6 +123,9 @@ func (t *RunningTimer) advance(now time.Time) (hasExpired bool) {
 	if elapsed > 2*runningTickInterval {
 		elapsed = runningTickInterval / 10 // A process that is always late still times out.
 	}
+	// The clock reports a gap only once it is long, so this can return time that earlier ticks have counted.
+	starvedTime := t.clock.readTotal()
+	elapsed, t.starvedTime = min(elapsed, max(now.Sub(t.tickTime), 0)-(starvedTime-t.starvedTime)), starvedTime
 	if t.remaining, t.tickTime = t.remaining-elapsed, now; t.remaining > 0 {
 		t.timer.Reset(t.getInterval())
 		return false

@@ -28,3 +28,16 @@ func TestRunningTimerOutlastsAPauseOfItsProcess(t *testing.T) {
 		}
 	})
 }
+
+func TestRunningTimeoutLeavesOutTheStarvedTimeOfAPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, starvedTime = time.Second, 7 * time.Second
+		startTime := time.Now()
+		clock := StarvationClock(func() time.Duration { return time.Hour + min(time.Since(startTime), starvedTime) })
+		ctx, cancel := clock.WithRunningTimeout(t.Context(), timeout)
+		defer cancel()
+		if <-ctx.Done(); time.Since(startTime) != timeout+starvedTime {
+			t.Errorf("the context ended after %s, expected %s", time.Since(startTime), timeout+starvedTime)
+		}
+	})
+}

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"syscall"
 	"testing"
 	"time"
 )
@@ -39,4 +40,27 @@ func runShortCut(t *testing.T, starvesProcessor, isStarved, isCut bool) {
 		t.Errorf("BFD failed: %s", failure.cause)
 	}
 	r.assertNoRouteEvents(r.speakers...)
+}
+
+// CARD-2: a card whose cut outlasts a shortage of CPU time leaves service. Only the other cards report the shortage.
+func TestLongCutOutlastsStarvation(t *testing.T) {
+	if !runInNamespace(t) {
+		return
+	}
+	r := newRouter(t, true, 120*time.Second, 1000)
+	source, receiver := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1})
+	source.addStableRoutes(0, 1000, 1)
+	r.startConverged()
+	slot := r.findActive()
+	r.holdMember(1 - slot)
+	r.signalMember(1-slot, syscall.SIGKILL)
+	stop := r.starveMember(2, getIntegerVariable("RECORD_BUSY_NICE", -20), 20*time.Second)
+	r.cutFabric(2, slot)
+	time.Sleep(6 * time.Second)
+	r.assertNoRouteEvents(receiver)
+	stop()
+	r.waitUntil(8*time.Second, "the loss of the card", func() bool {
+		status, err := getValue[cardStatus](r, 2, "/v1/card")
+		return err == nil && !status.Ready && !receiver.hasRoute(0)
+	})
 }

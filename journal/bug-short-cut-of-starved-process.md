@@ -1,0 +1,17 @@
+# A short cut took a card out of service while either end was starved
+
+**Found by** an independent tester, a model, in [an earlier fix](bug-starved-processor-loses-cards.md). Release 0.4.0 has it too.
+
+**Symptom.** After a cut of 1.5 s between a card and the active processor, one of which lacked CPU time, the card signalled BFD Down and its routes were withdrawn.
+
+**Cause.** Starvation was measured by the heartbeats of an open link. The cut closed the link, and the time that the starved end needed for a new handshake counted
+in full. The card's 3 s for its service and for its BGP connections were wall time, as were the 3 s of both ends for the resumption of a relay.
+
+**Fix.** Each heartbeat names the peers whose messages are late. Without a link, a process takes a peer as starved if all running processes that
+reach it say so, and measures its own shortage by the gaps of its heartbeat timer. All of those timeouts use that clock. A twentieth of the reported time still counts, so a real cut ends the service.
+
+**Rejected without being built.** Keeping the last state of the link misses a shortage that starts or ends during the cut. A completed TCP handshake does not show that the cut has healed if the path has a proxy.
+
+**Cost.** While either end is starved, a card that stays cut off forwards with its old table for about 60 s instead of 3 s, and longer if it hardly runs itself. Its routes still end at their deadlines. A heartbeat has 8 more bytes.
+
+**Tests.** `record/TestShortCutOfStarvedCard`, `record/TestShortCutOfStarvedProcessor`, `record/TestLongCutOutlastsStarvation`, `TestAvailability` and `TestStarvationWithoutALinkFollowsTheReportsOfRunningPeers`.
