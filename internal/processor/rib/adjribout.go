@@ -43,8 +43,8 @@ type adjRIBOut struct {
 	// holdsStaleRoutes is set while the neighbor may hold routes from an earlier
 	// connection. A displaced prefix is then withdrawn even if it was not advertised.
 	holdsStaleRoutes bool
-	// repeatsWithdrawals is set until the task that repeats those of the previous stream.
-	repeatsWithdrawals bool
+	// continuesLastStream is set until the task that schedules what the previous stream has left.
+	continuesLastStream bool
 	// holdsInheritedRoutes is set from a promotion until the next transfer.
 	holdsInheritedRoutes bool
 	// resumedVersion is the configVersion at the promotion that has resumed the stream, or 0.
@@ -91,7 +91,7 @@ const (
 	taskEncode
 	taskAwaitEncoder
 	taskSendChunk
-	taskRepeatWithdrawals
+	taskContinueLastStream
 	taskSendEndOfRIB
 )
 
@@ -273,9 +273,9 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	if out.group == nil || e.isSuspended {
 		return exportTask{}
 	}
-	if out.repeatsWithdrawals {
-		out.repeatsWithdrawals = false
-		return exportTask{kind: taskRepeatWithdrawals}
+	if out.continuesLastStream {
+		out.continuesLastStream = false
+		return exportTask{kind: taskContinueLastStream}
 	}
 	if out.held.Len() > 0 && !e.hold.isActive {
 		out.releaseWithdrawals()

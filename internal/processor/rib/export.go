@@ -165,8 +165,9 @@ func (x *streamExporter) runTask(out *adjRIBOut, task *exportTask) error {
 		<-task.batch.encoded // Encoding does no I/O, so the wait is short.
 	case taskSendChunk:
 		return x.sendChunk(out, task)
-	case taskRepeatWithdrawals:
+	case taskContinueLastStream:
 		x.repeatWithdrawals(out)
+		out.expediteMissedChanges()
 	case taskSendEndOfRIB:
 		x.data = bgp.AppendEndOfRIB(x.data, out.table.family)
 		x.updateCount++

@@ -109,6 +109,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		}
 		e.hold.observeRoute(published)
 	}
+	t.recordMissedChanges(routes, comparisons)
 	for _, group := range e.groups {
 		group.addRoutes(routes, comparisons, since)
 		group.expediteWithdrawals(comparisons, since)

@@ -18,6 +18,7 @@ type sentRecord struct {
 	retained bitset.Set
 	// withdrawn holds the latest withdrawals, which the neighbor may not have received.
 	withdrawn []route.Prefix
+	missedChanges
 }
 
 // recordWithdrawals needs out.chunkMutex.
@@ -42,7 +43,7 @@ func (out *adjRIBOut) saveSentRecord() {
 func (out *adjRIBOut) takeSentRecord() {
 	n, family := out.stream.neighbor, out.table.family
 	if out.table.export.staleHolders.Has(uint32(n.source)) {
-		out.sentRecord, out.repeatsWithdrawals = n.lastSent[family], len(n.lastSent[family].withdrawn) > 0
+		out.sentRecord, out.continuesLastStream = n.lastSent[family], true
 	}
 	n.lastSent[family] = sentRecord{}
 }

@@ -69,3 +69,45 @@ func TestExportCommitAfterTakeoverWithdrawsRejectedRoutes(t *testing.T) {
 		r.assertSent(0, len(prefixes))
 	})
 }
+
+func TestMissedRejectionsAndRepairsOvertakeTheTransfer(t *testing.T) {
+	for name, isTakeover := range map[string]bool{"restart of the neighbor": false, "takeover": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithRouter(t, func(t *testing.T, r *testRouter) {
+				prefixes := makePrefixes(0, defaultExportLimits.batchSize+100)
+				last := prefixes[len(prefixes)-3:]
+				r.announce(1, prefixes...)
+				r.announce(0, last[0])
+				if isTakeover {
+					r.sessions[2].close()
+					r.neighbors[2].ForgetConnections(route.IPv4)
+					r.neighbors[2].MarkAdvertisedStale(route.IPv4)
+				} else {
+					r.endLastConnection()
+				}
+				r.sessions[0].withdraw(t, last[0])
+				r.sessions[1].announce(t, makeNoExportPath(1), last[1])
+				waitUntilIdle()
+				receiver, repairPosition := r.openBlocked(2), -1
+				receiver.onAnnouncement = func(prefix route.Prefix) {
+					if prefix == last[0] {
+						repairPosition = receiver.announcementCount
+					}
+				}
+				r.sessions[1].announce(t, makeNoExportPath(1), last[2])
+				waitUntilIdle()
+				receiver.setBlocked(false)
+				r.assertSent(len(prefixes)-2, 2)
+				assertEqual(t, "whether the repair is among the first announcements", 0 <= repairPosition && repairPosition <= 1, true)
+				assertEqual(t, "whether the withdrawals precede most announcements", receiver.countAtWithdrawal < len(prefixes)/4, true)
+			})
+		})
+	}
+}
+
+func makeNoExportPath(index int) testPath {
+	const noExport = 0xffffff01
+	path := makePath(index, index+1)
+	path.communities = []uint32{noExport}
+	return path
+}

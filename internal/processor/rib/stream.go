@@ -155,9 +155,11 @@ func (s *Stream) detach() {
 		s.neighbor.sent[out.table.family].Store(nil)
 		out.chunkMutex.Lock()
 		out.table.export.mutex.Lock()
-		if out.leaveGroup(); !s.rib.isStandby.Load() {
+		if !s.rib.isStandby.Load() {
+			out.saveUnsentRepairs()
 			out.saveSentRecord()
 		}
+		out.leaveGroup()
 		out.table.export.mutex.Unlock()
 		out.chunkMutex.Unlock()
 	}
