@@ -166,13 +166,14 @@ func (out *adjRIBOut) scheduleTable() {
 			out.table.expediteSelection(&outdated)
 		}
 	}
+	// The group's pending prefixes are dirty from before the transfer, and are part of it. Those
+	// that an earlier transfer has left in the backlog stay there, because End-of-RIB follows them.
+	for priority := range priorityCount {
+		current.RemoveSet(&out.group.pending[priority].Set)
+	}
 	out.backlogs[priorityBulk].extend(since).AddSet(&current)
 	if out.holdsStaleRoutes {
 		out.scheduleDisplaced(since)
-	}
-	// The group's pending prefixes are dirty from before the transfer, and are part of it.
-	for priority := range priorityCount {
-		out.backlogs[priorityBulk].RemoveSet(&out.group.pending[priority].Set)
 	}
 }
 
@@ -254,6 +255,7 @@ func (out *adjRIBOut) limitPositionByPriority(position exportPosition, priority 
 // changes so far, because those may have superseded some of them.
 func (out *adjRIBOut) isEndOfRIBDue() bool {
 	if out.endOfRIBVersion == 0 || out.getSentPosition().version < out.endOfRIBVersion {
+		out.endOfRIBUrgentVersion = 0 // A postponed prefix can rejoin those routes.
 		return false
 	}
 	position := out.table.export.position

@@ -143,6 +143,10 @@ func (out *adjRIBOut) scheduleOutdated(ids *bitset.Set, priority priority, since
 		}
 	}
 	if ids.Len() > 0 {
+		// An urgent change may have superseded the prefix's part of the transfer, and loses its priority here.
+		if priority == priorityUrgent && !out.progress.watermark.IsEndOfRIBSent {
+			since.version = 0
+		}
 		out.postponed.extend(since).AddSet(ids)
 	}
 }
