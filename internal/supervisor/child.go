@@ -27,6 +27,8 @@ const (
 	stableUptime        = 2 * time.Second
 	minimumRespawnDelay = 100 * time.Millisecond
 	maximumRespawnDelay = 2 * time.Second
+	// linkTimeout is the time that a running process has to connect to a new supervisor.
+	linkTimeout = 3 * redialDelay
 	// stopTimeout is the time from the first signal to SIGKILL.
 	stopTimeout = 3 * time.Second
 	// stuckTimeout runs from the first missed heartbeat until the process is replaced.
@@ -53,6 +55,9 @@ type child struct {
 	// voteAtExit, unless nil, was on the disk when the previous process exited.
 	voteAtExit *redundancy.Vote
 
+	// hadUnreadableDisk is set if the supervisor's start could not tell from the disk whether the process runs.
+	hadUnreadableDisk bool
+
 	// exit belongs to the goroutine of supervise.
 	exit exitCause
 
@@ -75,6 +80,9 @@ func newChild(options Options, files StartupFiles, member fabric.Member) *child 
 // supervise respawns the process until ctx ends, and returns once it has exited.
 // It terminates the process when processContext ends, which is no earlier than ctx.
 func (c *child) supervise(ctx, processContext context.Context) {
+	if c.hadUnreadableDisk && c.waitForLink() {
+		c.adopt(ctx, processContext) // A shutdown that has begun must stop the process too.
+	}
 	var delay time.Duration
 	for ctx.Err() == nil {
 		switch {
@@ -88,6 +96,14 @@ func (c *child) supervise(ctx, processContext context.Context) {
 			_ = wait.Sleep(ctx, delay)
 		}
 	}
+}
+
+// waitForLink reports whether a process that is already running connects within linkTimeout.
+func (c *child) waitForLink() bool {
+	for deadline := time.Now().Add(linkTimeout); c.linkedPID.Load() == 0 && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+	}
+	return c.linkedPID.Load() != 0
 }
 
 // adopt waits for the exit of a process that an earlier supervisor started, and
@@ -113,10 +129,10 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 	_, _ = c.history.addProcess(nil) // Only a reselection can fail.
 	defer c.history.removeProcess()
 	c.monitor(processContext, process)
-	if vote, err := redundancy.ReadVote(c.directory); err == nil {
-		c.ownVote, c.voteAtExit = &vote, &vote
-	}
 	if ctx.Err() == nil {
+		if vote, err := redundancy.ReadVote(c.directory); err == nil {
+			c.ownVote, c.voteAtExit = &vote, &vote
+		}
 		c.logger.Warn("process exited", "pid", pid, "status", "unknown for an adopted process", "directory", c.directory)
 	}
 	return true

@@ -182,19 +182,17 @@ func (c *child) joinHistory() (redundancy.ConfigHistory, error) {
 // their disks, the first restart would otherwise precede the last exit, and the history would seem alive.
 func (c *child) waitForSimultaneousExits(ctx context.Context) {
 	const exitTimeout = time.Second // A killed processor first frees its memory.
-	hasVote := make(chan bool, fabric.ProcessorCount+c.files.Chassis.CardCount)
-	for member := range fabric.CardMember(c.files.Chassis.CardCount) {
-		go func() {
-			if vote, _ := redundancy.ReadVote(GetProcessDirectory(c.options.StateDirectory, member)); !vote.IsZero() {
-				hasVote <- true
-			}
-		}()
+	if vote, _ := redundancy.ReadVote(c.directory); !vote.IsZero() {
+		return
 	}
-	select {
-	case <-hasVote:
-	case <-ctx.Done():
-	case <-time.After(exitTimeout):
-	}
+	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
+	defer cancel()
+	readRespondingDisks(ctx, c.options.StateDirectory, c.listOtherMembers(), func(member fabric.Member) {
+		if vote, _ := redundancy.ReadVote(GetProcessDirectory(c.options.StateDirectory, member)); !vote.IsZero() {
+			cancel()
+		}
+	})
+	<-ctx.Done()
 }
 
 // reselectHistory handles disks that were all wiped or replaced while the supervisor ran.

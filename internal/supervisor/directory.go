@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -151,19 +150,25 @@ func inspectProcessDirectory(member fabric.Member, path string) processDirectory
 // inspectProcessDirectories returns them in the order of their members. One whose disk hangs has only a readError.
 func inspectProcessDirectories(routerDirectory string) (directories []processDirectory) {
 	entries, _ := os.ReadDir(routerDirectory) // Reading the router's own files reports the error.
-	results := make([]atomic.Pointer[processDirectory], len(entries))
-	var readers sync.WaitGroup
-	for index, entry := range entries {
+	var members []fabric.Member
+	for _, entry := range entries {
 		if member, err := fabric.ParseMember(entry.Name()); err == nil {
 			path := filepath.Join(routerDirectory, entry.Name())
-			results[index].Store(&processDirectory{member: member, path: path, readError: fmt.Errorf("%s was not read in %s", path, inspectionTimeout)})
-			readers.Go(func() { results[index].Store(new(inspectProcessDirectory(member, path))) })
+			members = append(members, member)
+			directories = append(directories, processDirectory{member: member, path: path, readError: fmt.Errorf("%s was not read in %s", path, inspectionTimeout)})
 		}
 	}
-	waitWithTimeout(&readers, inspectionTimeout)
-	for index := range results {
-		if directory := results[index].Load(); directory != nil {
-			directories = append(directories, *directory)
+	ctx, cancel := context.WithTimeout(context.Background(), inspectionTimeout)
+	defer cancel()
+	results := make(chan processDirectory, len(members))
+	readRespondingDisks(ctx, routerDirectory, members, func(member fabric.Member) {
+		results <- inspectProcessDirectory(member, GetProcessDirectory(routerDirectory, member))
+	})
+	for range members {
+		select {
+		case directory := <-results:
+			directories[slices.Index(members, directory.member)] = directory
+		case <-ctx.Done():
 		}
 	}
 	slices.SortFunc(directories, func(a, b processDirectory) int { return cmp.Compare(a.member, b.member) })

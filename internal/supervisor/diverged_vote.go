@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"time"
 
 	"nsfr/internal/chassis/consensus"
@@ -19,7 +20,7 @@ type voteComparison struct {
 	isForked bool
 }
 
-func (c *child) compareVote(vote redundancy.Vote, selection historySelection, member fabric.Member) voteComparison {
+func (c *child) compareVote(vote redundancy.Vote, writeTime time.Time, selection historySelection, member fabric.Member) voteComparison {
 	getDirectory := func(member fabric.Member) string { return GetProcessDirectory(c.options.StateDirectory, member) }
 	directory := getDirectory(member)
 	other, err := redundancy.ReadVote(directory)
@@ -32,7 +33,7 @@ func (c *child) compareVote(vote redundancy.Vote, selection historySelection, me
 	return voteComparison{
 		lacksVersion: lacksVersion,
 		version:      other.Version,
-		isForked:     lacksVersion && redundancy.IsForked(snapshot, other.Version.Snapshot, getDirectory(fabric.ProcessorMember(0)), getDirectory(fabric.ProcessorMember(1))),
+		isForked:     lacksVersion && redundancy.IsForked(snapshot, other.Version.Snapshot, writeTime, getDirectory(fabric.ProcessorMember(0)), getDirectory(fabric.ProcessorMember(1))),
 		lacksEpoch:   other.Epoch.Compare(vote.Version.Epoch) < 0,
 		// Revision 1 is published without the standby. An equal vote may be from the same fork.
 		hasSnapshot: snapshot.Revision == 1 || lacksVersion && other.Version.Snapshot == snapshot || redundancy.HasSnapshot(directory, snapshot),
@@ -54,11 +55,12 @@ func (c *child) hasDiverged(vote redundancy.Vote, selection historySelection) bo
 		requiredCount-- // This disk was replaced, so it is one of the tolerated ones.
 	}
 	comparisons := make(chan voteComparison, memberCount)
-	for member := range fabric.CardMember(c.files.Chassis.CardCount) {
-		if member != c.member {
-			go func() { comparisons <- c.compareVote(vote, selection, member) }()
-		}
-	}
+	ctx, cancel := context.WithTimeout(context.Background(), inspectionTimeout)
+	defer cancel()
+	writeTime := redundancy.GetVoteWriteTime(c.directory)
+	readRespondingDisks(ctx, c.options.StateDirectory, c.listOtherMembers(), func(member fabric.Member) {
+		comparisons <- c.compareVote(vote, writeTime, selection, member)
+	})
 	lacksEpochCount, lacksVersionCount, hasSnapshot := 0, 0, false
 	majority := consensus.GetQuorums(memberCount).Majority
 	diskCounts, isForked := map[consensus.Version]int{}, map[consensus.Version]bool{}
@@ -71,7 +73,6 @@ func (c *child) hasDiverged(vote redundancy.Vote, selection historySelection) bo
 		return pendingCount >= majority || lacksEpochCount+pendingCount >= requiredCount || !hasSnapshot && lacksVersionCount+pendingCount >= requiredCount
 	}
 	// The loop ends as soon as the result is false, so a hung disk delays no ordinary start.
-	timeout := time.After(inspectionTimeout)
 	for pendingCount := memberCount - 1; pendingCount > 0 && mayHaveDiverged(pendingCount); pendingCount-- {
 		select {
 		case comparison := <-comparisons:
@@ -84,7 +85,7 @@ func (c *child) hasDiverged(vote redundancy.Vote, selection historySelection) bo
 				diskCounts[comparison.version]++
 				isForked[comparison.version] = isForked[comparison.version] || comparison.isForked
 			}
-		case <-timeout:
+		case <-ctx.Done():
 			return mayHaveDiverged(0)
 		}
 	}

@@ -107,7 +107,7 @@ func serveLink(connection *net.UnixConn, children []*child) {
 	child := children[heartbeat[0]]
 	defer child.linkedPID.CompareAndSwap(peer.Pid, 0)
 	for err == nil {
-		child.linkedPID.Store(peer.Pid)
+		child.linkedPID.CompareAndSwap(0, peer.Pid) // A duplicate that fails to start must not displace the running process.
 		child.heartbeatCount.Add(1)
 		if _, err = connection.Write(heartbeat); err == nil {
 			_, err = io.ReadFull(connection, heartbeat)

@@ -9,7 +9,7 @@
 // The router does not depend on the supervisor. Each process holds a lock on its
 // pid file and sends heartbeats to the supervisor (link.go), and a new supervisor
 // adopts the processes that it finds either way. One goroutine owns each process,
-// and only that goroutine waits for its disk.
+// and only that goroutine waits for its disk (disk_probe.go).
 package supervisor
 
 import (
@@ -92,6 +92,7 @@ func Run(ctx context.Context, options Options) error {
 		if index := slices.IndexFunc(directories, func(other processDirectory) bool { return other.member == member }); index >= 0 {
 			directory = directories[index]
 		}
+		children[member].hadUnreadableDisk = directory.readError != nil || directory.path != "" && directory.files == nil
 		children[member].recordOwnVote(selection, directory)
 	}
 	children[1].getCrashRecord = children[0].getCrashRecord

@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/platform/atomicfile"
@@ -58,9 +60,19 @@ func HasSnapshot(stateDirectory string, id configstore.SnapshotID) bool {
 	return err == nil
 }
 
+// GetVoteWriteTime returns the modification time of the vote in the state directory of a process, or the zero time.
+func GetVoteWriteTime(stateDirectory string) time.Time {
+	info, err := os.Stat(filepath.Join(stateDirectory, DirectoryName, voteFileName))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
 // IsForked reports whether snapshot id is known not to descend from snapshot ancestorID. It reads
 // each from the first of stateDirectories that has it. A restore can replace revision 1 with any history.
-func IsForked(id, ancestorID configstore.SnapshotID, stateDirectories ...string) bool {
+// If none has id, it is forked if voteTime, at which a vote named it, precedes the commit of ancestorID.
+func IsForked(id, ancestorID configstore.SnapshotID, voteTime time.Time, stateDirectories ...string) bool {
 	if id == ancestorID || ancestorID.Revision <= 1 {
 		return false
 	}
@@ -80,6 +92,10 @@ func IsForked(id, ancestorID configstore.SnapshotID, stateDirectories ...string)
 	}
 	expected, isExpectedKnown := findEntry(ancestorID)
 	actual, isActualKnown := findEntry(id)
+	if !slices.ContainsFunc(stateDirectories, func(directory string) bool { return HasSnapshot(directory, id) }) {
+		const fileTimeResolution = 100 * time.Millisecond
+		return isExpectedKnown && !voteTime.IsZero() && expected.Time.Sub(voteTime) > fileTimeResolution
+	}
 	return isExpectedKnown && isActualKnown && !isSameCommit(expected, actual)
 }
 
