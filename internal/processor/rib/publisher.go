@@ -61,7 +61,7 @@ type publishedRoute struct {
 	flags          routeFlags
 }
 
-type routeFlags uint8
+type routeFlags uint16
 
 const (
 	// routeIsUrgent selects priorityUrgent.
@@ -75,6 +75,8 @@ const (
 	routeMatchesMirror
 	// routeIsUnchanged marks an outdated prefix whose selection has kept its attribute ID.
 	routeIsUnchanged
+	// routeIsPaced marks a route of a step of the reselector.
+	routeIsPaced
 	// routeIsProvisional and routeIsWithheld are copies of flagProvisional and flagWithheld.
 	routeIsProvisional
 	routeIsWithheld

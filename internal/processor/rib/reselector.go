@@ -26,6 +26,8 @@ type reselector struct {
 	rounds [route.FamilyCount]bitset.Set
 	// stepSizes hold the number of prefixes that the publisher handles in reselectionStepTime.
 	stepSizes [route.FamilyCount]int
+	// isSelecting is set during a step. The selection lock guards it.
+	isSelecting bool
 	// beforeStep is nil except in tests.
 	beforeStep func()
 }
@@ -90,6 +92,8 @@ func (s *reselector) selectNextPrefixes(t *table, deadline time.Time) (selectedC
 			break
 		}
 	}
+	s.isSelecting = true
+	defer func() { s.isSelecting = false }()
 	return len(ids) - len(t.selectPrefixes(ids, true, s.rib.coreCount, time.Time{}, func() bool { return time.Now().After(deadline) }))
 }
 

@@ -134,7 +134,7 @@ func (e *exportTable) listComparisons(routes []publishedRoute) *routeComparisons
 }
 
 // maxComparisonTime bounds how long a publication delays the next one. The remaining route changes
-// are then sent without a comparison. Those of a commit are exempt, because the reselector paces them.
+// are then sent without a comparison. Those of the reselector are exempt, because it paces them.
 const maxComparisonTime = 500 * time.Millisecond
 
 // compareRoutes returns nil if no bulk change has a predecessor. Only the publisher calls it.
@@ -154,7 +154,7 @@ func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
 		defer deadline.stop()
 		for index := range comparison.unchanged.All() {
 			published, change := &routes[index], changeAnnouncement
-			if published.configVersion != 0 || !deadline.hasPassed() {
+			if published.flags.has(routeIsPaced) || !deadline.hasPassed() {
 				change = comparer.compareRecords(published.id, published.previousID, published.attributeID)
 			}
 			if change != changeNone {

@@ -396,6 +396,9 @@ func (w *worker) publishConfigVersion(item *selectionItem, routeIndex int) {
 	}
 	published := &w.routes[routeIndex]
 	published.configVersion = w.table.export.configVersion
+	if w.table.rib.reselector.isSelecting {
+		published.flags |= routeIsPaced
+	}
 	if item.state.flags.has(flagProvisional) {
 		published.flags |= routeIsProvisional
 	}

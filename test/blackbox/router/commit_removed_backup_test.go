@@ -3,7 +3,9 @@
 package router
 
 import (
+	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,3 +51,39 @@ func TestFailoverAfterBackupPortIsDisabled(t *testing.T) {
 func TestFailoverAfterBackupRemovalControl(t *testing.T) {
 	checkFailoverAfterBackupChange(t, func(*speaker) {})
 }
+
+// checkFailoverToFilteredFeed commits a costly policy that rejects the routes of the third best feed, and optionally
+// removes the second best. The best feed then withdraws. Neither config selects a route of the third feed.
+func checkFailoverToFilteredFeed(t *testing.T, removesBackup bool) {
+	const tableSize = 20_000
+	r := newSerialRouter(t)
+	observer, prefixes := r.addSpeaker(64502, speakerOptions{}), generatePrefixes(0, tableSize)
+	best, backup, filtered := r.addSpeaker(64600, speakerOptions{}), r.addSpeaker(64601, speakerOptions{}), r.addSpeaker(64602, speakerOptions{})
+	best.announcePrefixes(prefixes...)
+	backup.announceRoutes(backup.buildAttributes(wire.AFIIPv4, 70000), prefixes...)
+	filtered.sendRoutes = func() { filtered.sendFullFeed(prefixes) }
+	r.startRouter()
+	waitForValue(t, "the path count", r.countPaths, 3*tableSize)
+	waitForValue(t, "the observer's route count", observer.countRoutes, tableSize)
+	r.waitUntilReady()
+
+	var leakCount atomic.Int64
+	observer.setOptions(func(options *speakerOptions) {
+		options.onUpdate = func(update wire.UpdateMessage) {
+			if bytes.Contains(update.Attributes[wire.AttributeASPath].Value, encodeWords(routerAS, filtered.as)) {
+				leakCount.Add(int64(len(update.Announced)))
+			}
+		}
+	})
+	r.config["policies"], filtered.neighbor["import"] = fields{"costly": buildCostlyTerms(2000)}, "costly"
+	if removesBackup {
+		backup.neighbor = nil
+	}
+	r.commitConfig()
+	best.sendWithdrawals(prefixes)
+	time.Sleep(3 * time.Second)
+	assertEqual(t, "the number of the filtered feed's routes announced to the observer", leakCount.Load(), 0)
+}
+
+func TestFailoverToFilteredFeed(t *testing.T)        { checkFailoverToFilteredFeed(t, true) }
+func TestFailoverToFilteredFeedControl(t *testing.T) { checkFailoverToFilteredFeed(t, false) }
