@@ -12,8 +12,6 @@ has 128 KiB of output and at least 64 KiB of input, and restarts gracefully if m
 
 **First attempt.** 128 KiB for every neighbor failed when the neighbor did not read. 2 MiB for each would cost 120 MiB for 60 neighbors, and copy all output out of the cache.
 
-**What remains.** The card still resets the connection if it loses the processor's heartbeats at the same time.
-
 **Cost.** One more copy of all output, and one more request to the card when a connection ends. Not measured.
 
 **Tests.** `router/TestBrokenRelayResumes`, `router/TestBrokenRelayResumesWithoutNonstopRouting` and `router/TestBrokenRelayWithBacklog`.
@@ -21,3 +19,8 @@ has 128 KiB of output and at least 64 KiB of input, and restarts gracefully if m
 **Two gaps.** An independent tester, a model, showed that `cbf85b4` did not resume during a long import, or after one failed attempt. Only `Read` detected a break, and it
 took a failed dial for a refusal. A timer now checks the socket every 500 ms between reads, drains a broken one and resumes. Attempts repeat for 3 s until the card answers.
 The relay of a dead card therefore ends up to 3 s later. The tests are `router/TestBrokenRelayResumesDuringImport` and `router/TestBrokenRelayRetriesResumption`.
+
+**With the heartbeats.** Found by a model that read the code, and reproduced in both modes by resetting all connections between a card and the processors for 1.5 s. The card took a
+broken relay of a silent processor for its exit. It now does so only once no other process has that processor, or a new epoch begins. The cost is that after a real exit without a
+successor, the close waits for the other processes' next report; not measured. The tests are `router/TestRelayBreaksWithHeartbeats` and `router/TestRelayBreaksWithHeartbeatsWithoutNonstopRouting`.
+They failed now and then while the reset came 0.1 s after the router's start, probably before the cards had connected to each other, and passed 64 of 64 runs with 1 s more.

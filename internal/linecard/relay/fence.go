@@ -20,16 +20,26 @@ type silence struct {
 }
 
 // SetLiveElsewhere tells whether another process has an active processor.
-func (r *Relay) SetLiveElsewhere(isLive bool) { r.isLiveElsewhere.Store(isLive) }
+func (r *Relay) SetLiveElsewhere(isLive bool) {
+	if wasLive := r.isLiveElsewhere.Swap(isLive); isLive || !wasLive {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, connection := range r.connections {
+		connection.applyTerm(r.term.epoch, r.term.isLive)
+	}
+}
 
 // applyTerm fences the processor of an earlier epoch. One that is merely silent stays
 // attached, because it can become live again with no byte lost in either direction.
+// A broken relay shows the exit of a silent processor only if no other process has one.
 func (c *connection) applyTerm(epoch fabric.Epoch, isLive bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case c.attached == nil:
-	case epoch != c.epoch, !isLive && c.attached.isBroken:
+	case epoch != c.epoch, !isLive && c.attached.isBroken && !c.isLiveElsewhere.Load():
 		c.detach()
 	case isLive:
 		c.endSilence()

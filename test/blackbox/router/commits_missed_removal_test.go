@@ -3,25 +3,9 @@
 package router
 
 import (
-	"net"
-	"net/netip"
 	"testing"
 	"time"
 )
-
-// acceptSessions runs a session on each connection that the router opens.
-func (s *speaker) acceptSessions() {
-	listener, err := net.Listen("tcp4", netip.AddrPortFrom(s.link.speakerHost, bgpPort).String())
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	s.t.Cleanup(func() { listener.Close() })
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			s.runSession(s.t.Context(), connection, s.getOptions())
-		}
-	}()
-}
 
 // checkRemovalMissedByCard removes an unprotected neighbor, and kills the active processor once the standby has the
 // commit. With cutsCard, the neighbor's card reaches no processor from before the commit until it has closed the connection.
@@ -38,7 +22,7 @@ func checkRemovalMissedByCard(t *testing.T, cutsCard bool) {
 	previous := r.getRedundancy()
 	removed.neighbor = nil
 	removed.setOffline(true)
-	removed.acceptSessions()
+	removed.acceptOneSession()
 	proxy.isCut.Store(cutsCard)
 	path := r.writeConfig()
 	go r.tryCommand("config", "commit", path)
