@@ -110,10 +110,6 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 	if c.applied = (appliedSettings{settings: settings, links: links}); settings != previous.settings {
 		c.links.setPorts(settings, c.slot)
 	}
-	if previous.settings == nil {
-		c.replacePorts(settings)
-		c.restoreHistories()
-	}
 	if replaced := c.listPortsOnReplacedInterfaces(); len(replaced) > 0 {
 		reduced := *settings
 		reduced.Ports = slices.DeleteFunc(slices.Clone(settings.Ports), func(port cardlink.Port) bool { return replaced[port.Name] })

@@ -18,6 +18,7 @@ import (
 
 // bfdResumeTimeout is how long a session that was Up in the card's previous process may take to
 // come Up again. A neighbor may first need its BGP session, and then sends once a second.
+// Long timers add bfd.Status.RestartDelay.
 const bfdResumeTimeout = 5 * time.Second
 
 // path is one BFD session of a port, with what the card concludes from it.
@@ -37,6 +38,8 @@ type path struct {
 	// from resumeDeadline, which is zero while the port has a fault of its own.
 	isUpExpected   bool
 	resumeDeadline monotonic.Time
+	// restartDelay is the RestartDelay of that history.
+	restartDelay time.Duration
 
 	// status is the session's at the latest readStatus, which found newFailureCount
 	// failures. failureCount includes those of earlier sessions.
@@ -88,7 +91,7 @@ func (p *path) applyResumeDeadline(now monotonic.Time) monotonic.Time {
 		p.status.Failed = true
 		return 0
 	}
-	p.resumeDeadline = cmp.Or(p.resumeDeadline, now.Add(bfdResumeTimeout))
+	p.resumeDeadline = cmp.Or(p.resumeDeadline, now.Add(bfdResumeTimeout+p.restartDelay))
 	return p.resumeDeadline
 }
 
@@ -113,7 +116,11 @@ func (p *path) getState(failureCount uint64) cardlink.PathState {
 
 func (p *path) getHistory() (history fib.PathHistory) {
 	history.HasFailed, history.IsLinkDown, history.HoldTime = p.status.Failed, p.damper.isDown && p.damper.isLinkFault, p.damper.holdTime
-	history.IsUp = p.status.State == bfd.Up || p.isUpExpected && !p.status.Failed
+	if p.status.State == bfd.Up {
+		history.IsUp, history.RestartDelay = true, p.status.RestartDelay
+	} else if p.isUpExpected && !p.status.Failed {
+		history.IsUp, history.RestartDelay = true, p.restartDelay
+	}
 	if p.damper.returnTime != 0 {
 		history.ReturnTime.Time = p.damper.returnTime.ToTime()
 	}
@@ -130,7 +137,7 @@ func (p *path) restoreHistory(history fib.PathHistory) {
 		return
 	}
 	p.status.Failed = history.HasFailed || history.IsLinkDown
-	p.isUpExpected = history.IsUp && !p.status.Failed
+	p.isUpExpected, p.restartDelay = history.IsUp && !p.status.Failed, history.RestartDelay
 	p.damper = pathDamper{isDown: history.IsLinkDown, isLinkFault: history.IsLinkDown, holdTime: history.HoldTime}
 	if !history.ReturnTime.IsZero() {
 		p.damper.returnTime = monotonic.FromTime(history.ReturnTime.Time)

@@ -8,9 +8,11 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/bfd"
 	"nsfr/internal/platform/monotonic"
@@ -35,52 +37,48 @@ type port struct {
 }
 
 // replacePorts makes c.ports match settings. A BFD session continues, with its
-// discriminators, unless its endpoints change.
+// discriminators, unless its endpoints or its port's name change.
 func (c *card) replacePorts(settings *cardlink.Settings) {
-	previous, names := c.ports, map[string]bool{}
-	for _, configured := range settings.Ports {
-		names[configured.Name] = configured.Card == c.slot
+	previous, histories := make(map[string]*port, len(c.ports)), map[config.Transport]fib.PathHistory{}
+	for _, existing := range c.ports {
+		previous[existing.Name] = existing
+		for family := range existing.paths {
+			histories[existing.paths[family].transport] = existing.paths[family].getHistory()
+		}
 	}
 	c.ports = nil
+	getDirectory := sync.OnceValue(c.replica.GetDirectory)
 	for _, configured := range settings.Ports {
 		if configured.Card != c.slot {
 			continue
 		}
-		current := &port{}
-		if index := slices.IndexFunc(previous, func(existing *port) bool { return existing.Name == configured.Name }); index >= 0 {
-			current = previous[index]
+		current, inherited := previous[configured.Name], fib.PortHistory{}
+		if delete(previous, configured.Name); current == nil {
+			current, inherited = &port{}, getDirectory().Histories[configured.ID]
 		}
 		current.configure(configured, settings.Neighbors)
+		current.restoreHistories(histories, inherited)
 		c.ports = append(c.ports, current)
 	}
 	for _, removed := range previous {
-		if !names[removed.Name] {
-			c.transferHistories(removed)
-			removed.configure(cardlink.Port{}, nil)
-		}
+		removed.configure(cardlink.Port{}, nil)
 	}
 }
 
-// transferHistories keeps a failed link of removed out of use, if a renamed port has the same BFD endpoints.
-func (c *card) transferHistories(removed *port) {
-	for _, current := range c.ports {
-		for family := range current.paths {
-			if next, old := &current.paths[family], &removed.paths[family]; next.session == nil && next.transport == old.transport {
-				next.restoreHistory(old.getHistory())
-			}
+// restoreHistories keeps a link that has failed from passing for one without BFD. A session that has yet to start continues
+// the card's own history of its endpoints, under any port name, or else that of the card's previous process or the port's previous card.
+func (p *port) restoreHistories(own map[config.Transport]fib.PathHistory, inherited fib.PortHistory) {
+	for family := range p.paths {
+		current := &p.paths[family]
+		if current.session != nil {
+			continue
 		}
-	}
-}
-
-// restoreHistories continues where the card's previous process has ended. A link that had
-// failed then must not pass for one without BFD.
-func (c *card) restoreHistories() {
-	histories := c.replica.GetDirectory().Histories
-	for _, current := range c.ports {
-		for family := range current.paths {
-			for _, history := range histories[current.ID] {
-				current.paths[family].restoreHistory(history)
-			}
+		candidates := inherited[:]
+		if history, isOwn := own[current.transport]; isOwn {
+			candidates = []fib.PathHistory{history}
+		}
+		for _, history := range candidates {
+			current.restoreHistory(history)
 		}
 	}
 }

@@ -99,6 +99,7 @@ func (p *processor) startActive(a *active) error {
 		return err
 	}
 	a.takeover.recordEvent(api.EventFIBReadBack)
+	lostHistories := a.findLostHistories(inherited)
 
 	p.configMutex.Lock()
 	defer p.configMutex.Unlock()
@@ -107,6 +108,9 @@ func (p *processor) startActive(a *active) error {
 	}
 	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory, a.tables.layout)
 	a.takeover.deferAdvertisement(p.compiled.Load(), inherited.snapshot.Directory.SelectedRevision)
+	if len(lostHistories) > 0 {
+		a.programmer.RestoreHistories(current.cardSettings, lostHistories)
+	}
 	a.mutex.Lock()
 	a.applyLayout(current, inherited.snapshot.Directory)
 	if inherited.isLoaded {

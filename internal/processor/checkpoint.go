@@ -2,20 +2,25 @@ package processor
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"log/slog"
 	"net/netip"
 	"time"
 
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
 
-const checkpointInterval = time.Second
+const (
+	checkpointInterval     = time.Second
+	checkpointFetchTimeout = time.Second
+)
 
 // checkpoint carries the identity and counters of the sessions to the standby.
-// It may be arbitrarily old, so no routing decision depends on it.
+// It may be arbitrarily old, so no route is taken from it.
 type checkpoint map[netip.Addr]checkpointEntry
 
 // checkpointEntry describes one session, or under routerKey the whole router.
@@ -23,6 +28,9 @@ type checkpointEntry struct {
 	session.Checkpoint
 	PathCounts [route.FamilyCount]int `json:"path_counts,omitzero"`
 	TableBytes int                    `json:"table_bytes,omitempty"`
+	// PortHistories replaces fib.Directory.Histories if no card has kept a FIB. An outdated
+	// one keeps a port down only until its BFD is Up.
+	PortHistories map[string]fib.PortHistory `json:"port_histories,omitempty"`
 }
 
 // routerKey is the address of no neighbor.
@@ -37,7 +45,7 @@ func (a *active) publishCheckpoints() {
 	var previous checkpoint
 	var sequence uint64
 	for {
-		current := checkpoint{routerKey: {TableBytes: a.rib.GetTableBytes()}}
+		current := checkpoint{routerKey: {TableBytes: a.rib.GetTableBytes(), PortHistories: getPortHistories(a.programmer.GetDirectory())}}
 		for address, neighbor := range a.getNeighbors() {
 			entry := checkpointEntry{Checkpoint: neighbor.peer.GetStatus().Checkpoint}
 			for family, counters := range neighbor.routes.GetCounters().Families {
@@ -60,6 +68,34 @@ func (a *active) publishCheckpoints() {
 			return
 		}
 	}
+}
+
+// getPortHistories omits ReturnTime, whose encoding is relative to a time that a checkpoint lacks.
+func getPortHistories(directory fib.Directory) map[string]fib.PortHistory {
+	histories := make(map[string]fib.PortHistory, len(directory.Histories))
+	for id, history := range directory.Histories {
+		for family := range history {
+			history[family].ReturnTime = fib.Deadline{}
+		}
+		histories[directory.Ports[id]] = history
+	}
+	return histories
+}
+
+// findLostHistories returns the checkpoint's PortHistories if no card has kept a directory.
+// A processor that has restarted with the cards asks the other one.
+func (a *active) findLostHistories(inherited inheritance) map[string]fib.PortHistory {
+	if len(inherited.snapshot.Directory.Ports) > 0 {
+		return nil
+	}
+	if inherited.checkpoint == nil && a.epoch.Counter > 1 {
+		ctx, cancel := context.WithTimeout(a.ctx, checkpointFetchTimeout)
+		defer cancel()
+		if err := a.node.FetchCheckpoint(ctx); err != nil {
+			a.logger.Debug("cannot fetch the other processor's checkpoint", "error", err)
+		}
+	}
+	return readCheckpoint(a.node, a.logger)[routerKey].PortHistories
 }
 
 // readCheckpoint returns the last checkpoint that this processor has, or nil.

@@ -56,6 +56,16 @@ func (p *Programmer) publishHistories(ports []PortState) {
 	}
 }
 
+// RestoreHistories starts the directory of a FIB that no card has kept. It precedes
+// Configure with the same settings, because a card reads a port's history when it gets the port.
+func (p *Programmer) RestoreHistories(settings EncodedSettings, histories map[string]fib.PortHistory) {
+	batch := fib.Batch{Ports: settings.portNames, Histories: map[route.PortID]fib.PortHistory{}}
+	for id, name := range settings.portNames {
+		batch.Histories[id] = histories[name]
+	}
+	p.appendDirectoryBatch(batch)
+}
+
 // assumePorts returns reported, unless that is empty, as it is until a restarted card has applied
 // its settings. The ports whose links have failed are down meanwhile. The caller holds mutex.
 func (p *Programmer) assumePorts(reported []PortState) (assumed []PortState) {

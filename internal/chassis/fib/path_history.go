@@ -15,6 +15,8 @@ type PathHistory struct {
 	Remote netip.AddrPort `json:"remote,omitzero"`
 	// IsUp is set while the neighbor is expected to run the session, and it has not failed.
 	IsUp bool `json:"up,omitempty"`
+	// RestartDelay is set with IsUp if the session's timers are long. A new session gets that much more time to come Up.
+	RestartDelay time.Duration `json:"restart_delay,omitempty"`
 	// HasFailed is set until BFD is Up again, and IsLinkDown while a fault of the link keeps the path out of use.
 	HasFailed  bool `json:"has_failed,omitempty"`
 	IsLinkDown bool `json:"link_down,omitempty"`

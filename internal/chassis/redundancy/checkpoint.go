@@ -17,6 +17,8 @@ const frameUpdate fabric.FrameType = 1
 type replicaUpdate struct {
 	History    []Switchover `json:"history,omitempty"`
 	Checkpoint *Checkpoint  `json:"checkpoint,omitempty"`
+	// RequestsCheckpoint asks for the standby's checkpoint in the answer.
+	RequestsCheckpoint bool `json:"requests_checkpoint,omitempty"`
 }
 
 // PublishCheckpoint replaces the checkpoint of epoch, unless that epoch has
@@ -36,6 +38,25 @@ func (n *Node) GetCheckpoint() (Checkpoint, bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.checkpoint, !n.checkpoint.Epoch.IsZero()
+}
+
+// FetchCheckpoint adopts the other processor's checkpoint, unless this one has a later epoch's.
+// It waits for that processor until ctx ends.
+func (n *Node) FetchCheckpoint(ctx context.Context) error {
+	if err := n.waitUntil(ctx, func() bool { return n.view.Reachable.Contains(n.getOtherProcessor()) }); err != nil {
+		return err
+	}
+	return n.callOtherProcessor(ctx, fabric.ServiceCheckpoint, func(_ context.Context, connection net.Conn) error {
+		if err := fabric.WriteJSONFrame(connection, frameUpdate, replicaUpdate{RequestsCheckpoint: true}); err != nil {
+			return err
+		}
+		var reply replicaUpdate
+		if err := fabric.ReadJSONFrame(connection, frameUpdate, &reply); err != nil {
+			return err
+		}
+		n.applyReplicaUpdate(reply)
+		return nil
+	})
 }
 
 func (n *Node) replicateCheckpoints(term *activeTerm) {
@@ -106,6 +127,9 @@ func (n *Node) applyReplicaUpdate(update replicaUpdate) (reply replicaUpdate) {
 	n.update(func() {
 		if update.Checkpoint != nil && update.Checkpoint.Epoch.Compare(n.checkpoint.Epoch) >= 0 {
 			n.checkpoint = *update.Checkpoint
+		}
+		if update.RequestsCheckpoint && !n.checkpoint.Epoch.IsZero() {
+			reply.Checkpoint = new(n.checkpoint)
 		}
 	})
 	return reply

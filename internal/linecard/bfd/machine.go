@@ -57,6 +57,8 @@ type Status struct {
 	RemoteControlPlaneIndependent bool
 	// TransmitInterval and DetectionTime are the negotiated values.
 	TransmitInterval, DetectionTime time.Duration
+	// RestartDelay is how much longer than with short timers a new session may take to replace this one. It is 0 unless State is Up.
+	RestartDelay time.Duration
 }
 
 // HasPathFailed reports whether forwarding to the neighbor is known to be broken.
@@ -129,7 +131,23 @@ func (m *Machine) GetStatus() Status {
 	status.RemoteDiscriminator, status.IsNeighborHeard = m.remote.MyDiscriminator, m.receivedAt != 0
 	status.RemoteControlPlaneIndependent = m.remote.ControlPlaneIndependent
 	status.TransmitInterval, status.DetectionTime = m.GetTransmitInterval(), m.getDetectionTime()
+	if status.State == Up {
+		status.RestartDelay = m.getRestartDelay()
+	}
 	return status
+}
+
+// getRestartDelay covers BIRD and FRR, which ignore a new session until their detection
+// time has passed, and a neighbor that keeps a long interval for the handshake.
+func (m *Machine) getRestartDelay() (delay time.Duration) {
+	const handshakePacketCount, shortDetectionTime = 3, 3 * slowInterval
+	if detectionTime := time.Duration(m.parameters.Multiplier) * m.GetTransmitInterval(); detectionTime > shortDetectionTime {
+		delay = detectionTime
+	}
+	if interval := max(m.GetTransmitInterval(), m.effective.receive, m.remoteInterval); interval > slowInterval {
+		delay += handshakePacketCount * interval
+	}
+	return delay
 }
 
 // SetParameters changes the timers without changing the state.

@@ -67,10 +67,11 @@ type reportedState struct {
 	state, remoteState      State
 	failed, isNeighborHeard bool
 	failureCount            uint64
+	restartDelay            time.Duration
 }
 
 func (s Status) getReportedState() reportedState {
-	return reportedState{s.State, s.RemoteState, s.Failed, s.IsNeighborHeard, s.FailureCount}
+	return reportedState{s.State, s.RemoteState, s.Failed, s.IsNeighborHeard, s.FailureCount, s.RestartDelay}
 }
 
 // AddSession starts a session. It replaces a retired one with the same endpoints.

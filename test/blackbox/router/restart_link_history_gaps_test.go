@@ -63,3 +63,21 @@ func TestFailedLinkStaysDownOnAnotherCard(t *testing.T) {
 		r.commitConfig()
 	})
 }
+
+// TestFailedLinkStaysDownLongAfterMove outlasts the time for which the previous card keeps the BFD endpoint bound.
+func TestFailedLinkStaysDownLongAfterMove(t *testing.T) {
+	checkFailedLinkStaysUnused(t, func(r *router, failed *speaker, failLink func()) {
+		failLink()
+		failed.port["card"], failed.port["name"] = 2, "renamed"
+		r.commitConfig()
+		time.Sleep(4 * time.Second)
+	})
+}
+
+func TestFailedLinkStaysDownAfterRestartOfAllButStandby(t *testing.T) {
+	checkFailedLinkStaysUnused(t, func(r *router, _ *speaker, failLink func()) {
+		failLink()
+		time.Sleep(time.Second)
+		r.killProcesses("card-0", "card-1", "card-2", r.getActiveProcessorName())
+	})
+}
