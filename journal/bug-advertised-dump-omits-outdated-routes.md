@@ -12,7 +12,7 @@
 prefixes, and now refuses the dump. A first version refused it only for continued connections, and a restarted neighbor's dump lacked 6,747 prefixes.
 
 **After the loss of both processors,** a dump omitted the unresolved routes, which the neighbor retains. No process has their attributes, so the dump of such a neighbor is refused
-while an entry of another source is unresolved or unpublished. The cost is that it is unavailable for that time. The random test with `DUMPS=1` was not run again.
+while an entry of another source is unresolved or unpublished. The cost is that it is unavailable for that time. One run of the random test with `DUMPS=1` had no incomplete dump of advertised routes. It failed for [other reasons](open-leads.md).
 
 **Tests.** `rib.TestWalkAdvertisedOmitsNoRouteDuringCommits` and `rib.TestAdvertisementsAreUnknownWhileRetainedRoutesAreUnresolved`. Black box: `TestAdvertisedDumpDuringCommits`
 and `TestAdvertisedDumpListsUnresolvedRoute`.

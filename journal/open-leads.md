@@ -47,3 +47,5 @@ The testers named here are models. A lead was seen once or found by reading. The
 - The commit of a config near 48 MiB can exceed the API's 64 MiB or the command's 30 s.
 - A detour among more than 11 cards could exceed the ten slots of its search.
 - `interop.TestReflectedRoutesAndBFDContinue` failed once on 3 shared CPUs, with a BFD timeout at FRR.
+- `TestUpdateOrderUnderOverlappingCommits` (`SEED=903`, `DUMPS=1`, with kills) once saw a third path advertised, and then the backup again, just after the kill of a processor that was not `ready`.
+  The successor probably lacked the backup's paths. It was not traced. A dump of received routes also lacked 42 prefixes 1 s after the loss of both processors.

@@ -38,7 +38,7 @@ func assertWithdrawnBeforeEndOfRIB(t *testing.T, target *speaker, extra []netip.
 }
 
 // checkLostWithdrawals ends the target's connection after the router has sent it withdrawalCount withdrawals, which it has not read.
-func checkLostWithdrawals(t *testing.T, withdrawalCount int, isLost bool) {
+func checkLostWithdrawals(t *testing.T, withdrawalCount int, isLost, killsProcessors bool) {
 	r, source, target, extra := startPacedTarget(t, withdrawalCount)
 	target.setOptions(func(options *speakerOptions) { options.isReadPaused = isLost })
 	source.announcePrefixes(generatePrefixes(2*pacedTableSize, 1)...) // It ends a read that has begun.
@@ -49,13 +49,17 @@ func checkLostWithdrawals(t *testing.T, withdrawalCount int, isLost bool) {
 	waitForAdvertisedCount(pacedTableSize + withdrawalCount + 1)
 	source.withdrawPrefixes(extra...)
 	waitForAdvertisedCount(pacedTableSize + 1)
-	target.disconnectSession()
+	if target.disconnectSession(); killsProcessors {
+		r.killBothProcessors()
+	}
 	target.setOptions(func(options *speakerOptions) { options.isReadPaused, options.isOffline = false, false })
 	assertWithdrawnBeforeEndOfRIB(t, target, extra)
 }
 
-func TestLostWithdrawalIsRepeated(t *testing.T)        { checkLostWithdrawals(t, 10, true) }
-func TestLostWithdrawalIsRepeatedControl(t *testing.T) { checkLostWithdrawals(t, 10, false) }
+func TestLostWithdrawalIsRepeated(t *testing.T)           { checkLostWithdrawals(t, 10, true, false) }
+func TestLostWithdrawalIsRepeatedControl(t *testing.T)    { checkLostWithdrawals(t, 10, false, false) }
+func TestManyLostWithdrawalsAreRepeated(t *testing.T)     { checkLostWithdrawals(t, 6000, true, false) }
+func TestLostWithdrawalIsRepeatedAfterCrash(t *testing.T) { checkLostWithdrawals(t, 10, true, true) }
 
 // checkRejectionOfRetainedRoutes commits an export policy that rejects routes which the target retains, after endConnection.
 func checkRejectionOfRetainedRoutes(t *testing.T, endConnection func(*router, *speaker)) {
