@@ -104,6 +104,8 @@ type processor struct {
 	compiled atomic.Pointer[compiledConfig]
 	// prepared is nil, or a config that this processor has compiled as the standby before its commit.
 	prepared atomic.Pointer[compiledConfig]
+	// rollback is nil, or the config of the pending automatic rollback.
+	rollback atomic.Pointer[compiledConfig]
 	// configError is set, and configFailed signaled, if a revision is invalid for this version.
 	configError  error
 	configFailed wait.Signal
@@ -155,6 +157,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		AnnouncesExit:   true,
 		StartupConfig:   options.StartupConfig,
 		PrepareConfig:   p.prepareRevision,
+		PrepareRollback: p.prepareRollback,
 		ConfigHistory:   options.ConfigHistory,
 		CheckRestore:    p.checkRestore,
 		OnConfig:        p.applyRevision,
@@ -213,6 +216,15 @@ func (p *processor) prepareRevision(revision configstore.Config) {
 	}
 }
 
+// prepareRollback keeps the config of an automatic rollback compiled, so that neither the rollback nor a takeover waits for that.
+func (p *processor) prepareRollback(revision *configstore.Config) {
+	if revision == nil {
+		p.rollback.Store(nil)
+	} else if compiled, err := p.compileConfig(*revision); err == nil {
+		p.rollback.Store(&compiled)
+	}
+}
+
 // applyRevision compiles a committed config, and applies it if this processor is active.
 func (p *processor) applyRevision(revision configstore.Config) {
 	p.configMutex.Lock()
@@ -236,7 +248,7 @@ func (p *processor) applyRevision(revision configstore.Config) {
 
 func (p *processor) compileConfig(revision configstore.Config) (compiledConfig, error) {
 	latest := p.compiled.Load()
-	for _, known := range []*compiledConfig{latest, p.prepared.Load()} {
+	for _, known := range []*compiledConfig{latest, p.prepared.Load(), p.rollback.Load()} {
 		if known != nil && bytes.Equal(known.text, revision.Text) {
 			compiled := *known
 			compiled.revision = revision.Revision

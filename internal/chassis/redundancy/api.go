@@ -54,6 +54,9 @@ type Options struct {
 	// PrepareConfig, if set, receives a config that the standby has stored for a commit, which
 	// may still fail. The commit waits for it to return, for at most preparationTimeout.
 	PrepareConfig func(configstore.Config)
+	// PrepareRollback, if set, receives the config of an automatic rollback before OnConfig receives the
+	// unconfirmed one. It receives nil after OnConfig has received a config without a rollback.
+	PrepareRollback func(*configstore.Config)
 	// OnConfig, if set, receives committed configs in order, from one goroutine.
 	// On the active processor it returns before Commit does, and before RunActive
 	// starts with that config. A standby receives the current config at its start

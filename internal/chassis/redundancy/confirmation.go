@@ -45,6 +45,14 @@ func (n *Node) getEffectiveSnapshot() configstore.SnapshotID {
 	return n.machine.GetCommitted().Snapshot
 }
 
+// findRollbackConfig returns nil unless an automatic rollback may follow the snapshot id.
+func (n *Node) findRollbackConfig(id configstore.SnapshotID) *configstore.Config {
+	if config, found := n.store.GetConfig(n.store.GetRollbackID(id)); found {
+		return &config
+	}
+	return nil
+}
+
 // updateRollbackTime is called under the mutex only.
 func (n *Node) updateRollbackTime() {
 	if id := n.rollback.rollbackID; !id.IsZero() && n.machine.IsAccepted(id) {

@@ -154,11 +154,18 @@ func (n *Node) deliverConfigs() {
 		if err != nil {
 			return
 		}
-		if n.options.OnConfig != nil {
-			stopWatch := n.Watch("applying the config", configTimeout, func() (uint64, bool) { return 0, true })
-			n.options.OnConfig(config)
-			stopWatch()
+		stopWatch := n.Watch("applying the config", configTimeout, func() (uint64, bool) { return 0, true })
+		rollback := n.findRollbackConfig(id)
+		if rollback != nil && n.options.PrepareRollback != nil {
+			n.options.PrepareRollback(rollback)
 		}
+		if n.options.OnConfig != nil {
+			n.options.OnConfig(config)
+		}
+		if rollback == nil && n.options.PrepareRollback != nil {
+			n.options.PrepareRollback(nil)
+		}
+		stopWatch()
 		n.update(func() { n.deliveredID, n.delivered = id, config })
 	}
 }

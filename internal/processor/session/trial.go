@@ -87,6 +87,9 @@ func (c *connection) replayDeferredInput() error {
 		c.isOnTrial.Store(false)
 		chunks := c.deferred.chunks
 		c.deferred = deferredInput{}
+		if len(chunks) == 0 {
+			c.recordInput(nil) // The stream has yet to learn where the handshake has ended.
+		}
 		for index := 0; index < len(chunks) && c.deferred.replayError == nil; index++ {
 			_, c.deferred.replayError = c.dispatchAndRecord(chunks[index])
 			chunks[index] = nil
