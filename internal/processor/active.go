@@ -64,7 +64,6 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wait.NewSignal(),
 		configApplied: wait.NewSignal(),
 	}
-	a.programmer.SetStarvationClock(p.node.GetStarvedTime)
 	a.takeover = newTakeover(a)
 	tasks.Go(func() { p.forwardReachability(a) })
 

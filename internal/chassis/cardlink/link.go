@@ -78,7 +78,10 @@ type link struct {
 }
 
 func newLink(programmer *Programmer, member fabric.Member) *link {
-	return &link{programmer: programmer, member: member, queued: wait.NewSignal(), disconnect: func(error) {}}
+	l := &link{programmer: programmer, member: member, queued: wait.NewSignal(), disconnect: func(error) {}}
+	l.startTime = l.getRunningTime()
+	l.disconnectTime = l.startTime
+	return l
 }
 
 // run keeps the card connected. A connection that merely breaks does not make
@@ -302,8 +305,9 @@ func (l *link) enqueue(frame frame) {
 }
 
 // getRunningTime returns the time in this epoch in which neither end has lacked a CPU, plus a constant.
+// CutOffTimeout counts only that time, since a card whose slow path lacks a CPU still forwards.
 func (l *link) getRunningTime() time.Duration {
-	return time.Since(l.programmer.startTime) - l.programmer.getStarvedTime(l.member)
+	return time.Since(l.programmer.startTime) - l.programmer.endpoint.GetStarvationClock(l.member)()
 }
 
 // canBeProgrammed reports whether waiting for the card can succeed.

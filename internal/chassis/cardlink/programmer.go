@@ -74,7 +74,6 @@ type Programmer struct {
 	// awaitedSequence is the last batch for which WaitInstalled has returned.
 	awaitedSequence uint64
 	settings        []byte
-	getStarvedTime  func(fabric.Member) time.Duration
 }
 
 // NewProgrammer starts connecting to every card, and reconnects until ctx ends.
@@ -82,7 +81,7 @@ func NewProgrammer(ctx context.Context, endpoint *fabric.Endpoint, epoch fabric.
 	programmer := &Programmer{
 		ctx: ctx, endpoint: endpoint, epoch: epoch, logger: logger, startTime: time.Now(),
 		ready: make(chan struct{}), cardsChanged: wait.NewSignal(), advanced: wait.NewSignal(), replica: fib.NewReplica(),
-		journal: newJournal(fib.Status{}), getStarvedTime: func(fabric.Member) time.Duration { return 0 },
+		journal: newJournal(fib.Status{}),
 	}
 	programmer.progress = sync.NewCond(&programmer.mutex)
 	context.AfterFunc(ctx, programmer.wakeWaiters)
@@ -106,18 +105,6 @@ func (p *Programmer) SetReachability(reachable, alive fabric.MemberSet) {
 		if !alive.Contains(link.member) {
 			link.markLost(errUnreachable)
 		}
-	}
-}
-
-// SetStarvationClock takes redundancy.Node.GetStarvedTime. That time does not count
-// toward CutOffTimeout, since a card whose slow path lacks a CPU still forwards.
-func (p *Programmer) SetStarvationClock(getStarvedTime func(fabric.Member) time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.getStarvedTime = getStarvedTime
-	for _, link := range p.links {
-		link.startTime = link.getRunningTime()
-		link.disconnectTime = link.startTime
 	}
 }
 

@@ -43,7 +43,6 @@ func TestTakeoverWaitsForAStarvedCardUntilTheStarvationDeadline(t *testing.T) {
 				}
 				return 0
 			}
-			second.SetStarvationClock(getStarvedTime)
 			second.endpoint.SetStarvationClock(getStarvedTime)
 			tail, err := second.ReadTail(mirror, starvedCard)
 			routeCount, elapsed := len(listTailChanges(tail)), time.Since(startTime)
