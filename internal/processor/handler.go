@@ -56,6 +56,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
 	n.connectionID, n.stream, n.negotiated = relay.Status.ID, stream.Stream, negotiated
+	n.awaitsRetention = negotiated.Families
 	n.mutex.Unlock()
 	var wrapped session.Stream = stream
 	for _, family := range route.Families {
@@ -117,6 +118,9 @@ func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extensio
 	})
 	n.adoptedAllStale[family] = true
 	n.routes.MarkStale(family)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.awaitsRetention[family] = false
 }
 
 func (n *neighbor) ExtendStale(family route.Family, deadline time.Time) {

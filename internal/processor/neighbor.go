@@ -55,6 +55,8 @@ type neighbor struct {
 	connectionID cardlink.ConnectionID
 	stream       *rib.Stream
 	negotiated   session.Negotiated
+	// awaitsRetention lists the families of that connection until RetainStale has followed its end.
+	awaitsRetention route.FamilySet
 	// changeOffset is the current value of fib.Neighbor.ChangeOffset, as of changeCount route changes.
 	changeOffset, changeCount uint64
 	// finished lists the families that have no unresolved entries left.

@@ -2,6 +2,7 @@ package processor
 
 import (
 	"net/netip"
+	"slices"
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
@@ -114,6 +115,20 @@ func (n *neighbor) getRouteState() (result replication.RouteState, awaited route
 		}
 	}
 	return result, awaited
+}
+
+// getClosedRouteState is getRouteState after the end of a connection. That end can sweep
+// each family in turn, and a copy from before the last would keep the deleted paths.
+func (n *neighbor) getClosedRouteState() (replication.RouteState, route.FamilySet) {
+	n.mutex.Lock()
+	isPending := slices.ContainsFunc(route.Families[:], func(family route.Family) bool {
+		return n.awaitsRetention[family] && n.replicated.Families[family].Up
+	})
+	n.mutex.Unlock()
+	if isPending {
+		return replication.RoutesIncomplete, route.FamilySet{}
+	}
+	return n.getRouteState()
 }
 
 // announceSweep precedes a sweep that the neighbor's input does not show.

@@ -45,7 +45,7 @@ func (s *connectionStream) RecordInput(messages []byte, state session.InputState
 
 func (s *connectionStream) Close() {
 	close(s.closed)
-	s.record.Close()
+	s.record.Close(s.neighbor.getClosedRouteState)
 	s.Stream.Close()
 }
 

@@ -16,7 +16,7 @@ func TestSessionsThatCloseWithTheEpochAreNotDroppedOnTheStandby(t *testing.T) {
 	defer sender.Close()
 	sender.SetLayout(Layout{}, true)
 	closeHeldSession := func() (batch, error) {
-		sender.AddContinuedSession(&Continued{HeldSession: &HeldSession{}}, nil).Close()
+		sender.AddContinuedSession(&Continued{HeldSession: &HeldSession{}}, nil).Close(nil)
 		return newFeed(sender, nil).takeBatch()
 	}
 	if next, err := closeHeldSession(); err != nil || len(next.dropped) != 1 {

@@ -44,7 +44,7 @@ const (
 type RouteState uint8
 
 const (
-	// RoutesIncomplete means that a takeover awaits paths that the RIB lacks.
+	// RoutesIncomplete means that a takeover awaits paths that the RIB lacks, or that the end of a connection has yet to take effect.
 	RoutesIncomplete RouteState = iota
 	// RoutesStale means that the RIB has every path, but some await a sweep.
 	RoutesStale
@@ -158,11 +158,11 @@ func (r *Session) RecordInput(messages []byte, state session.InputState) {
 	}
 }
 
-// Close follows the end of the connection. The standby keeps its paths.
-func (r *Session) Close() {
+// Close follows the end of the connection. The standby keeps its paths, and getRouteState describes them from now on.
+func (r *Session) Close(getRouteState RouteStateFunc) {
 	r.sender.mutex.Lock()
 	defer r.sender.mutex.Unlock()
-	closed := &Session{sender: r.sender, routes: r.routes, getRouteState: r.getRouteState, Description: r.Description}
+	closed := &Session{sender: r.sender, routes: r.routes, getRouteState: getRouteState, Description: r.Description}
 	closed.Phase = PhaseClosed
 	r.sender.addSession(closed)
 	closed.earlierOffset = r.earlierOffset
