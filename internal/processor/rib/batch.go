@@ -128,12 +128,18 @@ func (b *exportBatch) getMessageIDs(index int) []uint32 {
 // newBatch reads the routes of the next prefixes of dirty into encoder. earlierRules is nil
 // unless dirty is a set of commitState.unsent. The caller holds exportTable.mutex.
 func (t *table) newBatch(dirty *dirtySet, encoder *encoder, earlierRules *exportRules) {
+	encoder.ids = dirty.appendNextBatch(encoder.ids[:0], &t.export.attributeIDs, t.export.position, t.rib.exporter.limits.batchSize)
+	t.readBatch(encoder, earlierRules)
+}
+
+// readBatch is newBatch for the prefixes in encoder.ids.
+func (t *table) readBatch(encoder *encoder, earlierRules *exportRules) {
 	e, limits := &t.export, &t.rib.exporter.limits
 	batch := &exportBatch{
 		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
 		startByteCount: e.sharedByteCount.Load(), readIndex: t.rib.exporter.batchCount.Add(1), encoded: make(chan struct{}),
 	}
-	encoder.batch, encoder.ids = batch, dirty.appendNextBatch(encoder.ids[:0], &e.attributeIDs, e.position, limits.batchSize)
+	encoder.batch = batch
 	if encoder.rules = earlierRules; earlierRules == nil {
 		encoder.ids, batch.outdated = e.removeOutdatedRoutes(encoder.ids)
 	}

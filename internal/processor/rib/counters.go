@@ -77,5 +77,5 @@ func (n *Neighbor) GetCounters() NeighborCounters {
 // next publication, or is being encoded. It tests the stages in that order.
 func (r *RIB) HasPendingChanges() bool {
 	return r.hasOutdatedPrefixes() || r.tables[route.IPv4].hasDirty.Load() || r.tables[route.IPv6].hasDirty.Load() ||
-		r.selector.isRunning.Load() || len(r.publisher.getQueue()) > 0 || len(r.exporter.encodeSlots) > 0
+		r.selector.isRunning.Load() || len(r.publisher.getQueue()) > 0 || r.exporter.encodingCount.Load() > 0
 }

@@ -47,6 +47,8 @@ type dirtySet struct {
 	// pass. The others get every second batch, and hasOvertaken tells whether they had the last.
 	background   bitset.Set
 	hasOvertaken bool
+	// hasNoWithdrawals is set from when claimWithdrawals has searched the set until its next addition.
+	hasNoWithdrawals bool
 }
 
 // extend must precede the addition of prefixes that became dirty after since.
@@ -55,6 +57,7 @@ func (d *dirtySet) extend(since exportPosition) *bitset.Set {
 		d.since, d.laterSince, d.round, d.background = since, since, bitset.Set{}, bitset.Set{}
 	}
 	d.since, d.laterSince = d.since.getEarlier(since), d.laterSince.getEarlier(since)
+	d.hasNoWithdrawals = false
 	return &d.Set
 }
 

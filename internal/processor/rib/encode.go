@@ -50,13 +50,19 @@ type prefixRun struct {
 	start, end, dataStart, dataEnd uint32
 }
 
+// orderRange is the range of encoder.order that has record.
+type orderRange struct {
+	record     []byte
+	start, end int
+}
+
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 
 // encodeNextBatch encodes the batch that claim, which runs with exportTable.mutex
 // held, gives to the encoder, if any.
 func (t *table) encodeNextBatch(claim func(*encoder) bool) error {
-	t.rib.exporter.encodeSlots <- struct{}{}
-	defer func() { <-t.rib.exporter.encodeSlots }()
+	t.rib.exporter.encodingCount.Add(1)
+	defer t.rib.exporter.encodingCount.Add(-1)
 	t.rib.exporter.encoding.RLock()
 	defer t.rib.exporter.encoding.RUnlock()
 	if t.rib.isClosed {
@@ -93,16 +99,34 @@ func (e *encoder) encodeBatch(t *table) {
 	e.deadline = workDeadline{timeout: maxEncodeTime}
 	defer e.deadline.stop()
 	getAttributeID := func(index int) uint32 { return uint32(e.order[min(index, len(e.order)-1)] >> 32) }
-	for index, element := range e.order {
+	encodeRange := func(part orderRange) {
+		e.recordRuns = e.recordRuns[:0]
+		for _, element := range e.order[part.start:part.end] {
+			e.recordRuns = append(e.recordRuns, e.runs[uint32(element)])
+		}
+		e.encodeRecord(part.record, e.recordRuns)
+	}
+	var large []orderRange
+	start := 0
+	for index := range e.order {
 		// Later records load while this one is encoded.
 		const distance = 4
 		records.PrefetchDescriptor(getAttributeID(index + 2*distance))
 		records.PrefetchString(getAttributeID(index + distance))
-		e.recordRuns = append(e.recordRuns, e.runs[uint32(element)])
-		if index+1 == len(e.order) || getAttributeID(index+1) != getAttributeID(index) {
-			e.encodeRecord(records.Get(getAttributeID(index)), e.recordRuns)
-			e.recordRuns = e.recordRuns[:0]
+		if index+1 < len(e.order) && getAttributeID(index+1) == getAttributeID(index) {
+			continue
 		}
+		part := orderRange{record: records.Get(getAttributeID(index)), start: start, end: index + 1}
+		if start = part.end; len(part.record) > maxOrdinaryRecordSize {
+			large = append(large, part)
+		} else {
+			encodeRange(part)
+		}
+	}
+	// The largest records come last, so that the limits of the batch defer them and not the routes of other neighbors.
+	slices.SortStableFunc(large, func(a, b orderRange) int { return cmp.Compare(len(a.record), len(b.record)) })
+	for _, part := range large {
+		encodeRange(part)
 	}
 	e.fillBatch()
 }

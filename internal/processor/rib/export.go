@@ -46,12 +46,14 @@ const maxWriteTime = 50 * time.Millisecond
 type exporter struct {
 	limits     exportLimits
 	batchCount atomic.Uint64
+	// encodingCount is the number of running calls of encodeNextBatch.
+	encodingCount atomic.Int64
 	// recordingDeadline is nil unless a promotion waits for recordExports.
 	recordingDeadline atomic.Pointer[time.Time]
-	// encodeSlots and each of chunkSlots have the capacity RIB.coreCount, and are never closed.
+	// encodeSlots and each of chunkSlots, which are never closed, have the capacity RIB.coreCount.
 	// Streams wait for the latter instead of in the Go scheduler's queue, where
 	// import, selection and the API would be behind all of them.
-	encodeSlots chan struct{}
+	encodeSlots encodeSlots
 	chunkSlots  [priorityCount]chan struct{}
 	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
 	encoding sync.RWMutex
@@ -77,8 +79,11 @@ type streamExporter struct {
 	writeSize int
 	// writeSizeLimiter may be nil.
 	writeSizeLimiter WriteSizeLimiter
+	// flushTime is when data was last empty after a flush or an idle period.
+	flushTime time.Time
 	// updateCount is the number of messages in data.
-	updateCount uint64
+	updateCount    uint64
+	encodeRequests [route.FamilyCount]encodeRequest
 
 	// watermarkWriter may be nil. watermarks is valid once hasWatermarks is set.
 	watermarkWriter WatermarkWriter
@@ -120,7 +125,7 @@ func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
 // sendPending alternates between the families until both are idle.
 func (x *streamExporter) sendPending(ctx context.Context) error {
 	x.exportBuffer = exportBufferPool.Get().(*exportBuffer)
-	x.data = x.data[:0]
+	x.data, x.flushTime = x.data[:0], time.Now()
 	defer func() {
 		exportBufferPool.Put(x.exportBuffer)
 		x.exportBuffer = nil
@@ -130,10 +135,28 @@ func (x *streamExporter) sendPending(ctx context.Context) error {
 		isIdle = true
 		x.stream.neighbor.exportWork.begin()
 		x.limitWriteSize()
+		var blocked []*adjRIBOut
 		for _, out := range x.stream.sent {
 			task := out.takeTask(x.writeSize)
-			isIdle = isIdle && task.kind == taskNone
-			if err := x.runTask(out, &task); err != nil {
+			hasProgressed, err := task.kind != taskNone, x.runTask(out, &task)
+			if task.kind == taskEncode {
+				if hasProgressed, err = x.runEncodeTask(out, task.priority); x.encodeRequests[out.table.family].ticket != 0 {
+					blocked = append(blocked, out)
+				}
+			}
+			if isIdle = isIdle && !hasProgressed; err != nil {
+				return err
+			}
+		}
+		if len(blocked) > 0 {
+			if err := x.waitForEncodeSlot(ctx, blocked, !isIdle); err != nil {
+				return err
+			}
+			isIdle = false
+		}
+		// Batches that yield few UPDATEs could otherwise keep those in the buffer for as long as they last.
+		if !isIdle && len(x.data) > 0 && time.Since(x.flushTime) > maxWriteTime {
+			if err := x.flush(); err != nil {
 				return err
 			}
 		}
@@ -158,9 +181,7 @@ func (x *streamExporter) limitWriteSize() {
 
 func (x *streamExporter) runTask(out *adjRIBOut, task *exportTask) error {
 	switch task.kind {
-	case taskNone:
-	case taskEncode:
-		return out.table.encodeNextBatch(func(e *encoder) bool { return out.claimBatch(e, task.priority) })
+	case taskNone, taskEncode: // See runEncodeTask.
 	case taskAwaitEncoder:
 		<-task.batch.encoded // Encoding does no I/O, so the wait is short.
 	case taskSendChunk:
@@ -411,7 +432,8 @@ func (x *streamExporter) flush() (err error) {
 	}
 	x.stream.neighbor.exportWork.begin()
 	x.stream.hasUrgentOutput.Store(false)
-	if limits := &x.stream.rib.exporter.limits; time.Since(start) >= maxWriteTime {
+	x.flushTime = time.Now()
+	if limits := &x.stream.rib.exporter.limits; x.flushTime.Sub(start) >= maxWriteTime {
 		x.writeSize = max(x.writeSize/2, limits.minWriteSize)
 	} else if len(data) > 0 && len(data) >= x.writeSize/2 {
 		x.writeSize = min(x.writeSize*2, limits.maxWriteSize)

@@ -59,7 +59,7 @@ func New(options Options) *RIB {
 		publisher: publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
 		coreCount: coreCount,
 		buildID:   options.BuildID,
-		exporter:  exporter{limits: defaultExportLimits, encodeSlots: make(chan struct{}, coreCount)},
+		exporter:  exporter{limits: defaultExportLimits, encodeSlots: encodeSlots{freeCount: coreCount}},
 		cancel:    cancel,
 		done:      ctx.Done(),
 	}

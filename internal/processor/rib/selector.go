@@ -17,6 +17,10 @@ const (
 	minWorkerShare = 256
 	// flushSize is the number of prefixes whose changes a worker programs together.
 	flushSize = 32 * selectionBatchSize
+	// maxRoundTime ends a round of a pass, and a turn of the urgent prefixes, whatever their paths cost.
+	maxRoundTime = 200 * time.Millisecond
+	// Batches shrink, down to minCostlyBatchSize prefixes, while one takes longer than maxRoundTime.
+	minCostlyBatchSize = 32
 	// coresPerBackgroundWorker limits the workers of a pass that runs in the background.
 	coresPerBackgroundWorker = 8
 )
@@ -29,6 +33,8 @@ type selector struct {
 	isRunning      atomic.Bool
 	// passCount and batchCount count what has finished.
 	passCount, batchCount atomic.Uint64
+	// prefixCost is the time in nanoseconds that each prefix of the last batch took, if it had minCostlyBatchSize.
+	prefixCost atomic.Int64
 	// trimmedSequence is the last argument of TrimJournal.
 	trimmedSequence atomic.Uint64
 
@@ -216,9 +222,9 @@ func (t *table) selectPending() {
 	t.pruneUrgent()
 	defer t.pruneUrgent()
 	selector.ids = t.takeDirty(selector.ids[:0])
+	defer t.urgent.isOpen.Store(false)
 	if len(selector.ids) > t.getRoundSize() || t.needsSelectAll {
 		t.urgent.open()
-		defer t.urgent.isOpen.Store(false)
 	}
 	others, unevaluated := t.splitByEvaluation(selector.ids)
 	for _, ids := range t.splitByPriority(others) {
@@ -272,10 +278,16 @@ func (t *table) getRoundSize() int {
 
 // getBatchSize needs the selection lock.
 func (t *table) getBatchSize() int {
+	size := selectionBatchSize
 	if t.outdated.Len() > 0 {
-		return outdatedBatchSize
+		size = outdatedBatchSize
 	}
-	return selectionBatchSize
+	return min(size, t.getCostlyBatchSize())
+}
+
+// getCostlyBatchSize returns the number of prefixes that take maxRoundTime at the cost of the last batch.
+func (t *table) getCostlyBatchSize() int {
+	return max(int(int64(maxRoundTime)/max(t.rib.selector.prefixCost.Load(), 1)), minCostlyBatchSize)
 }
 
 // selectInterruptibly selects ids, and yields to the abandoned entries, to the
@@ -298,8 +310,12 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 			mustStop = func() bool { return selector.mustInterrupt() || !selector.mayRunInBackground() }
 		}
 		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, selector.evaluationDeadline, func() bool {
-			return mustStop() || hasOutdated && time.Since(roundStart) > defaultEvaluationTimeout
+			elapsed := time.Since(roundStart)
+			return mustStop() || elapsed > maxRoundTime || hasOutdated && elapsed > defaultEvaluationTimeout
 		})
+		if !hasOutdated && !t.urgent.isOpen.Load() && time.Since(start) > maxRoundTime && len(round)-len(remaining) < len(ids) {
+			t.urgent.open() // Costly paths make a pass long too.
+		}
 		if selector.setInputDelay != nil && time.Since(start) > maxPassInterval {
 			selector.setInputDelay(getInputDelay(maxPassInterval))
 		}
@@ -329,7 +345,7 @@ func (t *table) selectAtOnce(ids []uint32) {
 func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, evaluationDeadline time.Time, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
 	needsRecordCheck := &t.rib.importer.limiter.tables[t.family].needsRecordCheck
-	workerCount := min(maxWorkerCount, max(len(ids)/minWorkerShare, 1))
+	workerCount := min(maxWorkerCount, max(len(ids)/min(minWorkerShare, t.getCostlyBatchSize()), 1))
 	batchSize, hasOutdated := min(t.getBatchSize(), len(ids)/workerCount+1), t.outdated.Len() > 0
 	t.rib.runInParallel(workerCount, func(int) {
 		w := workerPool.Get().(*worker)
@@ -348,8 +364,10 @@ func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, e
 			if hasOutdated {
 				w.reclassifier.reclassifyPrefixes(t, batch)
 			}
-			if len(batch) > 0 {
-				w.selectBatch(batch)
+			if batchStart := time.Now(); len(batch) > 0 {
+				if w.selectBatch(batch); len(batch) >= minCostlyBatchSize {
+					t.rib.selector.prefixCost.Store(int64(time.Since(batchStart)) / int64(len(batch)))
+				}
 			}
 			t.rib.selector.batchCount.Add(1)
 		}

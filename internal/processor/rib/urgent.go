@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"nsfr/internal/wire/route"
 )
@@ -63,8 +64,9 @@ func (q *urgentQueue) retain(isKept func(id uint32) bool) {
 	}
 }
 
-// take removes one turn from the queue, and returns its distinct IDs in ascending order.
-func (q *urgentQueue) take() (ids []uint32) {
+// take removes up to maxCount IDs from the queue, and returns the distinct ones in ascending order.
+// isFull reports whether it has reached maxCount.
+func (q *urgentQueue) take(maxCount int) (ids []uint32, isFull bool) {
 	q.mutex.Lock()
 	var waiting []*[]uint32
 	for source := range q.ids {
@@ -74,12 +76,12 @@ func (q *urgentQueue) take() (ids []uint32) {
 	}
 	slices.SortFunc(waiting, func(a, b *[]uint32) int { return cmp.Compare(len(*a), len(*b)) })
 	for index, queued := range waiting {
-		share := min(len(*queued), (maxUrgentCount-len(ids))/(len(waiting)-index))
+		share := min(len(*queued), (maxCount-len(ids)+len(waiting)-index-1)/(len(waiting)-index))
 		ids, *queued = append(ids, (*queued)[:share]...), (*queued)[share:]
 	}
 	q.mutex.Unlock()
 	slices.Sort(ids)
-	return slices.Compact(ids)
+	return slices.Compact(ids), len(ids) == maxCount
 }
 
 // isUrgentChange excludes what table transfers consist of: large batches with an
@@ -105,10 +107,22 @@ func (t *table) selectUrgent() {
 		if served != t {
 			served.pruneUrgent()
 		}
-		ids := served.urgent.take()
+		served.selectUrgentTurn()
+	}
+}
+
+// selectUrgentTurn ends after maxUrgentCount prefixes or maxRoundTime. Its steps double in size,
+// and the sources share each of them, so the costly paths of one delay another by one step.
+func (t *table) selectUrgentTurn() {
+	start, remainingCount := time.Now(), maxUrgentCount
+	for stepSize := t.getBatchSize() * t.rib.coreCount; remainingCount > 0; stepSize *= 2 {
+		ids, isFull := t.urgent.take(min(stepSize, remainingCount))
 		for _, id := range ids {
-			served.dirty.At(id / 64).And(^(1 << (id % 64)))
+			t.dirty.At(id / 64).And(^(1 << (id % 64)))
 		}
-		served.selectAtOnce(ids)
+		if t.selectAtOnce(ids); !isFull || time.Since(start) > maxRoundTime {
+			return
+		}
+		remainingCount -= stepSize
 	}
 }

@@ -139,6 +139,16 @@ func (s *Set) RemoveSet(other *Set) {
 	}
 }
 
+// AppendDifference appends the IDs that other lacks, in ascending order.
+func (s *Set) AppendDifference(ids []uint32, other *Set) []uint32 {
+	for index := 0; index < len(s.words) && s.count > 0; index++ {
+		for word := s.words[index] &^ other.getWord(uint32(index)); word != 0; word &= word - 1 {
+			ids = append(ids, uint32(index*64+bits.TrailingZeros64(word)))
+		}
+	}
+	return ids
+}
+
 // RetainSet deletes every ID that other lacks.
 func (s *Set) RetainSet(other *Set) {
 	for index := range uint32(len(s.words)) {
