@@ -21,7 +21,14 @@ An export that falls behind a pass had no such queue at all.
 
 **What stays open.** That scenario still fails on half a core, before and after: 1,427 and 1,677 routes counted as withdrawn in those runs, and the final tables were right. With 1M prefixes and up to 16% steal time, it had imported 95% of the returning tables after 365 s. With nonstop routing we stopped it at 29%, after 230 s.
 
-**The fix is incomplete.** In a full CI run at `bc58da1`, `TestMassLinkFailure` measured 11.4 s. That delay was not traced, and the test is an expected failure again.
+**The first fix was incomplete.** In a full CI run at `bc58da1`, `TestMassLinkFailure` measured 11.4 s. A traced run on 3 CPUs exceeded 40 s: 0.1 s for selection, 4.8 s for
+publication and 13 to 37 s for export. Forty streams and the publisher waited in one queue for the single encode slot, at about 0.6 s for each batch. A waiting stream sent nothing, not even
+what was encoded for its other family or already in its buffer. The overtaking turn did not help, because it too needs the slot.
+
+Now the publisher's small batches need no slot. A stream without one sends its encoded urgent batches, takes the prefixes without a route as a batch of their own,
+and waits only until it is woken, keeping its turn (`rib/encodeslots.go`). The first attempt measured 7.4 s: it copied the pending set under the table's mutex at every step. With one search
+for each addition, and the buffer [written after 50 ms](bug-oversized-policy-additions.md), it measured 2.6 s. A replacement route still waits for its share of the encoding.
+Under contention, a neighbor in its table transfer can get one withdrawal twice. Tests: `TestWithdrawalWaitsForNoEncodeSlot`, `TestSmallBatchWaitsForNoEncodeSlot`, `TestInterruptedWaiterKeepsItsTurn`.
 
 **Tests.** `TestChangeDoesNotWaitForTheWorkOfOtherNeighbors`, `TestChangeOvertakesTheExportOfALongPass`, `TestWorkDeadlineCountsOnlyCPUTime`, and the black-box test `TestMassLinkFailure`. `TestReturningNeighborOnSlowCore` is an expected failure.
 

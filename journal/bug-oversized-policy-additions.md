@@ -30,5 +30,15 @@ its terms. The sum is now only a filter: above the limit, the edits are applied 
 best paths was checked only after a selection pass. Crossing it now interrupts the pass and resets the source. Other neighbors still wait
 while the first 1.5 GiB are built (not measured). Tests: `rib.TestRecordLimitIsEnforcedDuringPass`, black box `TestLargeBestPathsSpareOtherNeighbor`.
 
-**Still open.** On a slower host that wait exceeded the 20 s of `TestLargeBestPathsSpareOtherNeighbor`: in a full CI run at `bc58da1`, and with six runs side by side in
-three of three each at `bc58da1` and `ca1e037`. The test is an expected failure. Selecting other neighbors' changes between those records has not been tried.
+## Other neighbors waited until the limit
+
+On a slower host that wait exceeded the 20 s of `TestLargeBestPathsSpareOtherNeighbor`, in a full CI run at `bc58da1`. A patched build traced the other neighbor's routes, and showed three waits in turn:
+
+| Stage | Cause | Fix |
+| --- | --- | --- |
+| Selection | Rounds and turns were bounded only by a count of prefixes. One turn of 31,511 took 18.7 s. | Both end after 0.2 s, batches shrink with the measured cost, and a pass that exceeds that time counts as long. The wait was then 0.1 to 0.3 s. |
+| Encoding | A batch was encoded in the order of its records, so its time limit deferred the newest. | Records over 512 bytes come last, by size. |
+| Output | The stream wrote its buffer only when that was half full or the stream idle. The large routes fit no UPDATE, so neither happened. | It is also written after 50 ms. |
+
+The test still failed in most runs after each of the first two fixes. With all three it passed 7 of 7 runs on 3 CPUs.
+**Cost:** two clock readings for each batch of selection, and one for each step of export. Not measured.
