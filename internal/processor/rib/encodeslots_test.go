@@ -36,7 +36,7 @@ func TestWithdrawalWaitsForNoEncodeSlot(t *testing.T) {
 }
 
 func TestSmallBatchWaitsForNoEncodeSlot(t *testing.T) {
-	runWithRouter(t, func(t *testing.T, r *testRouter) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
 		defer r.occupyEncodeSlots()()
 		r.announce(0, customerPrefixes[0])
 		r.assertSent(1, 0)
@@ -49,7 +49,8 @@ func TestInterruptedWaiterKeepsItsTurn(t *testing.T) {
 		wake, served := make(chan struct{}), make(chan uint64, 2)
 		for ticket, wake := range []chan struct{}{wake, nil} {
 			go func() {
-				for !slots.acquire(uint64(ticket), wake, nil) {
+				for isGranted := false; !isGranted; {
+					isGranted = slots.acquire(uint64(ticket), wake, nil)
 				}
 				served <- uint64(ticket)
 				slots.release()
