@@ -31,7 +31,7 @@ Tests: `rib.TestCopyCarriesBaselinePathCounts`, black box `TestLeaksAfterTakeove
 
 ## Small machines
 
-This follows from the code and from counting, and was not run on such a machine. A router that never resets a neighbor below its own limit
+`TestSharedAttributeLimitOnSmallMachine`, an expected failure, shows it with a mock cgroup limit of 8 GiB. A router that never resets a neighbor below its own limit
 needs memory for the sum of those limits, so with less, bounded memory and that promise exclude each other. What can hold does: the reset
 hits the neighbor with the most bytes, which has more than 16 MiB as long as there are at most 80 neighbors with default limits.
 

@@ -47,12 +47,16 @@ func runProgram(t *testing.T, arguments ...string) {
 	}
 }
 
+func requireNamespace(t *testing.T) {
+	if os.Getenv("NSFR_TEST_NAMESPACE") == "" {
+		t.Fatal("this test creates network devices or mounts, so it must be started by `go run ./test/blackbox`")
+	}
+}
+
 // addDaemon adds a port on the standard port numbers without BFD, and an IPv4 neighbor that passes every route.
 func (r *router) addDaemon() *daemon {
 	t := r.t
-	if os.Getenv("NSFR_TEST_NAMESPACE") == "" {
-		t.Fatal("this test creates network devices, so it must be started by `go run ./test/blackbox`")
-	}
+	requireNamespace(t)
 	index := byte(len(r.daemons))
 	directory, err := os.MkdirTemp("", "daemon")
 	if err != nil {

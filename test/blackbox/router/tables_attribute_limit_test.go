@@ -3,7 +3,10 @@
 package router
 
 import (
+	"os"
 	"slices"
+	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,6 +58,19 @@ func TestSharedAttributeLimit(t *testing.T) { runLargeFeeds(t, 60) }
 
 // TestSharedAttributeLimitControl has 30 such neighbors.
 func TestSharedAttributeLimitControl(t *testing.T) { runLargeFeeds(t, 30) }
+
+// TestSharedAttributeLimitOnSmallMachine shows the router a cgroup limit of 8 GiB, in the test's own mount namespace.
+func TestSharedAttributeLimitOnSmallMachine(t *testing.T) {
+	const cgroupDirectory = "/sys/fs/cgroup"
+	requireNamespace(t)
+	if err := syscall.Mount("tmpfs", cgroupDirectory, "tmpfs", 0, ""); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(cgroupDirectory+"/memory.max", []byte(strconv.Itoa(8<<30)), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	runLargeFeeds(t, 60)
+}
 
 func runLargeFeeds(t *testing.T, feedCount int) {
 	const setCount, communityCount = 100_000, 58
