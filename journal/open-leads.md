@@ -48,4 +48,6 @@ The testers named here are models. A lead was seen once or found by reading. The
 - A detour among more than 11 cards could exceed the ten slots of its search.
 - `interop.TestReflectedRoutesAndBFDContinue` failed once on 3 shared CPUs, with a BFD timeout at FRR.
 - `TestUpdateOrderUnderOverlappingCommits` (`SEED=903`, `DUMPS=1`, with kills) once saw a third path advertised, and then the backup again, just after the kill of a processor that was not `ready`.
-  The successor probably lacked the backup's paths. It was not traced. A dump of received routes also lacked 42 prefixes 1 s after the loss of both processors.
+  The successor probably lacked the backup's paths. It was not traced. A dump of received routes also lacked 42 prefixes 1 s after the loss of both processors. One run of `cbe57c1` had a returned backup and such a dump too.
+- `rib.Settings.NonstopRouting` is always true in the router, but false in most unit tests. Without the setting, `rib.TestQuietSwitchoverProgramsNothing` fails: a recovery without tables
+  programs each resent entry again, for its fingerprint. The setting stays until that is avoided or accepted.
