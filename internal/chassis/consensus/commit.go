@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"nsfr/internal/chassis/configstore"
+
+	"nsfr/internal/chassis/fabric"
 )
 
 // SnapshotID names the config state that a Version publishes.
@@ -110,6 +112,19 @@ func (m *Machine) IsConfirmed(round Round) bool {
 func (m *Machine) IsOtherProcessorCurrent(round Round) bool {
 	other := m.getOtherProcessor()
 	return !other.reachable || other.hasAnswered(round)
+}
+
+// IsStoredByProcessors reports whether the vote file of each processor names revision or a later one.
+// It disregards a processor that is unreachable or cannot write.
+func (m *Machine) IsStoredByProcessors(revision uint64) bool {
+	for _, member := range []fabric.Member{m.self, 1 - m.self} {
+		state, isReachable := m.GetMemberState(member)
+		canWrite := isReachable && state.Role != RoleLearning && hasWorkingDisk(state) && !state.OutOfDescriptors
+		if canWrite && (!state.VersionDurable || state.Version.Snapshot.Revision < revision) {
+			return false
+		}
+	}
+	return true
 }
 
 // Propose starts to commit id, a stored successor of the committed snapshot. It

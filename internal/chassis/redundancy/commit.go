@@ -114,16 +114,32 @@ func (n *Node) FindAttempt(ctx context.Context, request configstore.Request) (ea
 	if err == nil {
 		earlier, found, err = configstore.FindAttempt(history, request)
 	}
+	if !found || err != nil {
+		return earlier, found, err
+	}
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if found && earlier.Revision > n.machine.GetCommitted().Snapshot.Revision {
+	isVolatile := earlier.Revision > n.machine.GetCommitted().Snapshot.Revision
+	n.mutex.Unlock()
+	if isVolatile {
 		return configstore.Entry{}, false, fmt.Errorf("%w: revision %d: %w", ErrOutcomeUnknown, earlier.Revision, errRollbackVolatile)
 	}
-	return earlier, found, err
+	if err := n.waitForProcessorVotes(ctx, earlier.Revision); err != nil {
+		return configstore.Entry{}, false, err
+	}
+	return earlier, true, nil
 }
 
-// Commit returns nil once both processors have fsynced the config, a majority
-// has fsynced its version, and OnConfig has returned. The caller validates the text.
+// waitForProcessorVotes precedes an acknowledgment. A majority need not include the
+// processors, and a backup of either one restores the revision that its vote names.
+func (n *Node) waitForProcessorVotes(ctx context.Context, revision uint64) error {
+	if err := n.waitUntil(ctx, func() bool { return n.machine.IsStoredByProcessors(revision) }); err != nil {
+		return fmt.Errorf("%w: a processor has not stored the version of revision %d: %w", ErrOutcomeUnknown, revision, err)
+	}
+	return nil
+}
+
+// Commit returns nil once both processors have fsynced the config, they and a majority
+// have fsynced its version, and OnConfig has returned. The caller validates the text.
 func (n *Node) Commit(ctx context.Context, request configstore.Request) (configstore.Result, error) {
 	var result configstore.Result
 	err := n.runExclusive(ctx, func(point readPoint) (err error) {
@@ -144,6 +160,9 @@ func (n *Node) Commit(ctx context.Context, request configstore.Request) (configs
 		}
 		return n.commitSnapshot(ctx, point, next, request.Text)
 	})
+	if err == nil && !failpoint.IsEnabled("acknowledge-before-standby") {
+		err = n.waitForProcessorVotes(ctx, result.Revision) // No rollback waits for this.
+	}
 	if err != nil {
 		return configstore.Result{}, err
 	}

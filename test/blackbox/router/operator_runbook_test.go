@@ -62,7 +62,7 @@ func startRouterWithHistory(r *router, cardCount, switchoverCount int) *speaker 
 
 // copyDisk returns the path of a copy of the directory of a process such as "card-7".
 func (r *router) copyDisk(processName string) string {
-	time.Sleep(500 * time.Millisecond) // A process outside the majority stores its vote after the acknowledgment.
+	time.Sleep(500 * time.Millisecond) // A card outside the majority stores its vote after the acknowledgment.
 	path := filepath.Join(r.t.TempDir(), "backup")
 	r.runShell(path, "cp -a "+processName+` "$BACKUP"`)
 	return path
