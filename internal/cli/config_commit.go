@@ -99,6 +99,6 @@ func newConfigConfirmCommand() *cobra.Command {
 		}
 		return call.client.ConfirmRevision(ctx, rand.Text(), revision)
 	}, func(output *textOutput, revision api.Revision) {
-		output.printLine("Confirmed revision %d", revision.Revision)
+		output.printLine("Confirmed revision %d as revision %d", revision.Revision-1, revision.Revision)
 	})
 }

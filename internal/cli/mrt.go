@@ -88,6 +88,9 @@ func saveDump(path string, dump io.Reader) (byteCount int64, err error) {
 	if existing, err := os.Lstat(path); err == nil && !existing.Mode().IsRegular() {
 		return 0, fmt.Errorf(`%s is not a regular file ("-" writes to standard output)`, path)
 	}
+	if filepath.Ext(path) == ".bz2" {
+		return 0, fmt.Errorf(`%s would not be bzip2: use ".gz", or pipe "-" through bzip2`, path)
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
 	if err != nil {
 		return 0, err

@@ -14,6 +14,7 @@ func (d *Document) Rewrite() ([]byte, error) {
 	hasComments := false
 	VisitNodes(d.Root, func(node *yaml.Node) {
 		hasComments = hasComments || node.HeadComment != "" || node.LineComment != "" || node.FootComment != ""
+		spellOutNulls(node)
 	})
 	for _, simplify := range []func(*yaml.Node){moveKeyComments, removeComments} {
 		if text, err := Marshal(d.Root); err == nil && (!hasComments || d.matchesText(text)) {
@@ -31,6 +32,15 @@ func (d *Document) matchesText(text []byte) bool {
 
 func hasEqualContent(a, b *yaml.Node) bool {
 	return a.Kind == b.Kind && a.Value == b.Value && slices.EqualFunc(a.Content, b.Content, hasEqualContent)
+}
+
+// spellOutNulls keeps the library from writing a missing value inside braces as an empty string.
+func spellOutNulls(node *yaml.Node) {
+	for _, child := range node.Content {
+		if node.Style&yaml.FlowStyle != 0 && child.Value == "" && isNull(child) {
+			child.Value = "null"
+		}
+	}
 }
 
 func moveKeyComments(node *yaml.Node) {
