@@ -1,21 +1,21 @@
-# A takeover reset the protected sessions of a starved card
+# A takeover resets the protected sessions of a starved card
 
-**Found by** an independent tester, a model, in `fa39f45`. Release 0.4.0 has it too.
+**Found by** an independent tester, a model, in `fa39f45`. Release 0.4.0 has it too. This bug is open.
 
-**Symptom.** The active processor crashed while a card's slow path lacked CPU time. A neighbor on that card without graceful restart lost all routes.
+**Symptom.** The active processor crashes while a card's slow path lacks CPU time. A neighbor on that card without graceful restart loses all routes.
+A withdrawal between the neighbors of two healthy cards takes 10.5 s.
 
-**Cause.** The successor left out any card that reported 1 s later than the first, and cancelled its continuations. Three more timeouts counted
-only the successor's own running time: 1 s for the FIB tail, 3 s for a continuation and 3 s for the retained input. The card's 5 s for the grant of an epoch were wall time.
+**Cause.** The successor leaves out any card that reports 1 s later than the first, and cancels its continuations. It then lacks that card's
+retained input, which may hold a replacement for a withdrawn route. So the recovery holds withdrawals for one stall timeout.
 
-**Fix.** The successor waits for each reachable card with a protected session, for 3 s in which both run. The other timeouts use that clock too. The wait ends
-after a quarter of the time to the earliest grace deadline, so that unprotected sessions can still restart and no expiry is late. A stopped or cut-off card delays the takeover by about 1 s, as before.
+**A failed attempt.** With `c51d6d7`, the successor waited for each starved card with a protected session, for up to a quarter of the time to the earliest grace deadline.
+The sessions survived, but [the neighbors of all other cards missed their deadlines](bug-starved-card-stops-takeover.md), so we removed the wait.
 
-**Cost.** Routing stands still during the wait, for up to 30 s with the default grace period, and so a starved card can delay other cards' neighbors
-in a takeover. With a grace period of 24 s, a new route waited 6.1 s. The card's summary has a new field.
+**Not built.**
 
-**Not built.** Taking over without the card and continuing its sessions later would remove both the cost and the bound. That card may hold the last FIB batches
-and input that the standby lacks, so the successor would have to freeze every prefix that this input may have changed, without knowing which. A wait without a bound would let every other neighbor expire.
+- Taking over without the card and continuing its sessions later is the complete fix. That card may hold the last FIB batches and input that the
+  standby lacks, so the successor would have to freeze every prefix that this input may have changed, without knowing which.
+- Sending the withdrawals at once would remove routes whose replacement is in that input.
 
-**Still open.** A shortage that outlasts the bound restarts or resets those sessions (`record/TestTakeoverWithLongStarvedCard`).
-
-**Tests.** `record/TestTakeoverWithStarvedCard`, `cardlink.TestTakeoverWaitsForAStarvedCardUntilTheStarvationDeadline` and `wait.TestRunningTimeoutLeavesOutTheStarvedTimeOfAPeer`.
+**Tests.** `record/TestTakeoverWithStarvedCard` and `record/TestStarvedCardDelaysNoOtherWithdrawal` are expected failures.
+`record/TestTakeoverWithoutStarvedCardKeepsRoutes` shows that a neighbor with graceful restart loses no route.

@@ -51,3 +51,4 @@ The testers named here are models. A lead was seen once or found by reading. The
   The successor probably lacked the backup's paths. It was not traced. A dump of received routes also lacked 42 prefixes 1 s after the loss of both processors. One run of `cbe57c1` had a returned backup and such a dump too.
 - `rib.Settings.NonstopRouting` is always true in the router, but false in most unit tests. Without the setting, `rib.TestQuietSwitchoverProgramsNothing` fails: a recovery without tables
   programs each resent entry again, for its fingerprint. The setting stays until that is avoided or accepted.
+- A card that is starved just after its summary may [delay a takeover](bug-starved-card-stops-takeover.md) by the timeouts for its retained input.

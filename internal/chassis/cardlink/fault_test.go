@@ -264,9 +264,9 @@ func listTailChanges(tail Tail) (changes []route.Change) {
 	return changes
 }
 
-// advanceOnlyFirstCard ends an epoch in which only card 0 got the second of two routes.
-func (c *chassis) advanceOnlyFirstCard(gracePeriod time.Duration) Mirror {
-	first, _ := c.takeOver(c.t.Context(), gracePeriod)
+// breakFirstReadOfFurthestCard ends an epoch in which only card 0 got the second of two routes.
+func (c *chassis) breakFirstReadOfFurthestCard() Mirror {
+	first, _ := c.takeOver(c.t.Context(), time.Hour)
 	mirror := c.retainJournal(first)
 	first.Program(listRoutes(1, 1))
 	c.waitUntilSynchronized(first)
@@ -275,11 +275,6 @@ func (c *chassis) advanceOnlyFirstCard(gracePeriod time.Duration) Mirror {
 	first.Program(listRoutes(2, 1))
 	testutil.WaitUntil(c.t, "card 0 has both routes", func() bool { return c.getRouteCounts() == [cardCount]int{2, 1, 1} })
 	first.SetReachability(0, allMembers)
-	return mirror
-}
-
-func (c *chassis) breakFirstReadOfFurthestCard() Mirror {
-	mirror := c.advanceOnlyFirstCard(time.Hour)
 	c.injectFault(0, faultyConn{beforeWrite: func(writeCount int, connection net.Conn) {
 		if writeCount == 2 {
 			connection.Close()

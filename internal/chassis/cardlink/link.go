@@ -56,8 +56,8 @@ type link struct {
 
 	CardState
 	unreachable bool
-	// These two are getRunningTime at the start of the epoch, and at the end of the last connection.
-	startTime, disconnectTime time.Duration
+	// disconnectTime is getRunningTime at the end of the last connection.
+	disconnectTime time.Duration
 	// disconnect ends the current connection attempt.
 	disconnect context.CancelCauseFunc
 	source     *source
@@ -79,8 +79,7 @@ type link struct {
 
 func newLink(programmer *Programmer, member fabric.Member) *link {
 	l := &link{programmer: programmer, member: member, queued: wait.NewSignal(), disconnect: func(error) {}}
-	l.startTime = l.getRunningTime()
-	l.disconnectTime = l.startTime
+	l.disconnectTime = l.getRunningTime()
 	return l
 }
 
@@ -156,7 +155,6 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 		}
 		l.source, l.Synchronized = &source{l, connection, summary}, !l.Lost
 		l.setPorts(summary.Ports)
-		l.programmer.limitStarvationDeadline(summary)
 	})
 	select {
 	case <-l.programmer.ready:

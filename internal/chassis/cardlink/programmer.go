@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -58,8 +57,6 @@ type Programmer struct {
 	cardsChanged, advanced wait.Signal
 	// routesMutex precedes mutex. PauseRoutes holds it.
 	routesMutex sync.Mutex
-	// starvationDeadline is set by limitStarvationDeadline.
-	starvationDeadline atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// progress is signaled on every change to a link.

@@ -126,10 +126,8 @@ type summary struct {
 	GracePeriod  time.Duration
 	Status       fib.Status
 	NextDeadline fib.Deadline `json:",omitzero"`
-	// SuccessorExtension is how long after NextDeadline the routes wait for a live successor.
-	SuccessorExtension time.Duration `json:",omitempty"`
-	Loss               lossInterval
-	Ports              []PortState
+	Loss         lossInterval
+	Ports        []PortState
 	Retained
 }
 

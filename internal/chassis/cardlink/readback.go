@@ -47,31 +47,24 @@ type Tail struct {
 
 // ReadTail is ReadBack for a successor that holds most of the FIB, and takes
 // over mirror.Replica. After an error, mirror is unusable and ReadBack is required.
-// It waits for each of awaitedCards while that lacks CPU time, until the starvation deadline.
-func (p *Programmer) ReadTail(mirror Mirror, awaitedCards ...fabric.Member) (Tail, error) {
+func (p *Programmer) ReadTail(mirror Mirror) (Tail, error) {
 	for retryDeadline := time.Now().Add(slowCardTimeout); ; {
-		tail, err := p.readFurthestTail(mirror, awaitedCards)
-		switch {
-		case !errors.Is(err, errReadFailed):
-			return tail, err
-		case time.Now().Before(retryDeadline):
-		case len(awaitedCards) > 0 && !p.mayAwaitStarvedCard():
-			awaitedCards = nil // The connections of the other cards can still continue.
-		default:
+		tail, err := p.readFurthestTail(mirror)
+		if !errors.Is(err, errReadFailed) || time.Now().After(retryDeadline) {
 			return tail, err
 		}
 	}
 }
 
 // readFurthestTail leaves mirror unchanged if its error is errReadFailed.
-func (p *Programmer) readFurthestTail(mirror Mirror, awaitedCards []fabric.Member) (Tail, error) {
+func (p *Programmer) readFurthestTail(mirror Mirror) (Tail, error) {
 	var tail Tail
-	sources := p.collectSources(awaitedCards...)
+	sources := p.collectSources()
 	for _, source := range sources {
 		tail.FencedCards = tail.FencedCards.With(source.link.member)
 	}
 	var errs []error
-	for index, source := range sources {
+	for _, source := range sources {
 		position := source.Status.Position
 		if position != sources[0].Status.Position {
 			break
@@ -83,11 +76,7 @@ func (p *Programmer) readFurthestTail(mirror Mirror, awaitedCards []fabric.Membe
 			errs = append(errs, fmt.Errorf("%s has not retained the batches after %v", source.link.member, mirror.Position))
 			continue
 		}
-		var clock wait.StarvationClock
-		if len(awaitedCards) > 0 && (index+1 == len(sources) || sources[index+1].Status.Position != position) {
-			clock = p.NewTakeoverClock(source.link.member) // No other card has this tail.
-		}
-		err := readTail(source.connection, clock, mirror.Position.Sequence, &tail)
+		err := readTail(source.connection, mirror.Position.Sequence, &tail)
 		if err == nil {
 			return tail, p.adoptMirror(mirror, tail, source.Status.Digest)
 		}
@@ -97,8 +86,8 @@ func (p *Programmer) readFurthestTail(mirror Mirror, awaitedCards []fabric.Membe
 	return tail, cmp.Or(errors.Join(errs...), errors.New("no card has a FIB"))
 }
 
-func readTail(connection net.Conn, clock wait.StarvationClock, after uint64, tail *Tail) (err error) {
-	timer := clock.WatchConnection(connection, slowCardTimeout)
+func readTail(connection net.Conn, after uint64, tail *Tail) (err error) {
+	timer := wait.WatchConnection(connection, slowCardTimeout)
 	defer func() {
 		if !timer.Stop() {
 			err = cmp.Or(err, os.ErrDeadlineExceeded)
@@ -272,14 +261,13 @@ func (p *Programmer) abandonSource(abandoned source, reason error) {
 
 // collectSources waits for the cards' summaries and returns their FIBs, best
 // first. It returns none only if every card is lost or the epoch has ended.
-func (p *Programmer) collectSources(awaitedCards ...fabric.Member) (sources []source) {
+func (p *Programmer) collectSources() (sources []source) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hasSource := func(link *link) bool { return link.source != nil }
 	if p.waitForLinks(p.ctx, func(link *link) bool { return !hasSource(link) && !link.Lost }, hasSource) != nil {
 		return nil
 	}
-	p.awaitStarvedCards(awaitedCards)
 	for _, link := range p.links {
 		if hasSource(link) {
 			sources = append(sources, *link.source)

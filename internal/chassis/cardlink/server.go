@@ -215,14 +215,13 @@ func (s *Server) getSummary() summary {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return summary{
-		Loss:               s.loss,
-		Retained:           s.describeJournal(),
-		GracePeriod:        cmp.Or(s.settings, &Settings{}).GracePeriod,
-		HasFIB:             s.settings != nil,
-		Status:             s.options.Replica.GetStatus(),
-		NextDeadline:       fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
-		SuccessorExtension: s.getSuccessorExtension(),
-		Ports:              *s.ports.Load(),
+		Loss:         s.loss,
+		Retained:     s.describeJournal(),
+		GracePeriod:  cmp.Or(s.settings, &Settings{}).GracePeriod,
+		HasFIB:       s.settings != nil,
+		Status:       s.options.Replica.GetStatus(),
+		NextDeadline: fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
+		Ports:        *s.ports.Load(),
 	}
 }
 

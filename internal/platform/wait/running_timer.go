@@ -78,12 +78,7 @@ func SleepRunning(ctx context.Context, duration time.Duration) error {
 // WatchConnection fails the I/O on connection after timeout of running time, unless the
 // timer is stopped or reset.
 func WatchConnection(connection net.Conn, timeout time.Duration) *RunningTimer {
-	return StarvationClock(nil).WatchConnection(connection, timeout)
-}
-
-// WatchConnection counts the running time of both processes.
-func (c StarvationClock) WatchConnection(connection net.Conn, timeout time.Duration) *RunningTimer {
-	return c.AfterRunning(timeout, func() { _ = connection.SetDeadline(time.Now()) }) // It fails only on a closed socket.
+	return AfterRunning(timeout, func() { _ = connection.SetDeadline(time.Now()) }) // It fails only on a closed socket.
 }
 
 // Reset starts the timer again with timeout.

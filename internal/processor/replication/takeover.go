@@ -79,9 +79,7 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 		err    error
 	}, len(s.sessions))
 	index := 0
-	var awaitedCards []fabric.Member
 	for _, held := range s.sessions {
-		awaitedCards = append(awaitedCards, held.Card)
 		result := &results[index]
 		attemptContext, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -93,7 +91,7 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 		})
 	}
 
-	tail, err := successor.Programmer.ReadTail(s.Mirror, awaitedCards...)
+	tail, err := successor.Programmer.ReadTail(s.Mirror)
 	var changes []route.Change
 	for _, batch := range tail.Batches {
 		if err == nil {
@@ -166,8 +164,7 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 	if failpoint.IsEnabled("restart-protected-sessions") {
 		return errors.New("failpoint restart-protected-sessions")
 	}
-	clock := successor.Programmer.NewTakeoverClock(result.Card)
-	if result.Relay, err = result.requestContinuation(ctx, successor, clock); err != nil {
+	if result.Relay, err = result.requestContinuation(ctx, successor); err != nil {
 		return err
 	}
 	failpoint.CrashIfEnabled("takeover-first-continuation")
@@ -181,7 +178,7 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 	defer context.AfterFunc(ctx, func() { _ = result.Relay.Close() })()
 	importer := s.Tables.GuardImport(result.Neighbor, result.Stream)
 	result.start = result.Input
-	if result.replayed, result.drained.isComplete, err = drainInput(result.Relay, clock, &result.Input, replacedImport{result.Stream, importer.Import}); err == nil {
+	if result.replayed, result.drained.isComplete, err = drainInput(result.Relay, &result.Input, replacedImport{result.Stream, importer.Import}); err == nil {
 		importer.ClearEarlierDeaths()
 	}
 	return err
@@ -207,7 +204,7 @@ func (s *State) replayEndedInput(ctx context.Context, successor Successor, descr
 		defer context.AfterFunc(ctx, func() { _ = relay.Close() })()
 		importer, state := s.Tables.GuardImport(description.Neighbor, stream), relay.Status.Inspection.State
 		result.wasOpen = state == cardlink.ConnectionOpen || state == cardlink.ConnectionReset
-		_, result.isComplete, err = drainInput(relay, nil, &description.Input, replacedImport{stream, importer.Import})
+		_, result.isComplete, err = drainInput(relay, &description.Input, replacedImport{stream, importer.Import})
 		// After a connection that had ended, the fatal UPDATE may have come on the next one.
 		if result.isComplete && result.wasOpen {
 			importer.ClearEarlierDeaths()
@@ -219,9 +216,9 @@ func (s *State) replayEndedInput(ctx context.Context, successor Successor, descr
 	return result
 }
 
-// requestContinuation dials again if the spare connection has failed, or a starved card has missed the handshake.
-func (h *HeldSession) requestContinuation(ctx context.Context, successor Successor, clock wait.StarvationClock) (*cardlink.RelayConn, error) {
-	ctx, cancel := clock.WithRunningTimeout(ctx, drainTimeout)
+// requestContinuation dials again if the spare connection has failed.
+func (h *HeldSession) requestContinuation(ctx context.Context, successor Successor) (*cardlink.RelayConn, error) {
+	ctx, cancel := wait.WithRunningTimeout(ctx, drainTimeout)
 	defer cancel()
 	request := cardlink.RelayRequest{Epoch: successor.Epoch, Neighbor: h.Neighbor, Action: cardlink.RelayContinue, ID: h.ID, InputOffset: h.Input.Offset}
 	if spare := h.spare; spare != nil {
@@ -230,17 +227,12 @@ func (h *HeldSession) requestContinuation(ctx context.Context, successor Success
 			return cardlink.NewRelayConn(spare, successor.Endpoint, h.Card, request, status), nil
 		}
 	}
-	for {
-		relay, err := cardlink.DialRelay(ctx, successor.Endpoint, h.Card, request)
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			return relay, err
-		}
-	}
+	return cardlink.DialRelay(ctx, successor.Endpoint, h.Card, request)
 }
 
 // drainInput replays, from state, the input that the card had read when it answered. What it
 // cannot apply is left for a session to read. isComplete is false if importer has refused an UPDATE.
-func drainInput(relay *cardlink.RelayConn, clock wait.StarvationClock, state *session.InputState, importer session.Importer) (replayed []byte, isComplete bool, err error) {
+func drainInput(relay *cardlink.RelayConn, state *session.InputState, importer session.Importer) (replayed []byte, isComplete bool, err error) {
 	input := make([]byte, 0, min(relay.Status.InputEnd-state.Offset, cardlink.MaxRetainedInput))
 	appliedSize, isComplete := 0, true
 	checked := replacedImport{importer, func(updates []byte) error {
@@ -249,7 +241,7 @@ func drainInput(relay *cardlink.RelayConn, clock wait.StarvationClock, state *se
 		return err
 	}}
 	for len(input) < cap(input) {
-		timer := clock.WatchConnection(relay, drainTimeout)
+		timer := wait.WatchConnection(relay, drainTimeout)
 		count, err := relay.Read(input[len(input):cap(input)])
 		if !timer.Stop() || err != nil {
 			return nil, false, fmt.Errorf("read the retained input: %w", cmp.Or(err, os.ErrDeadlineExceeded))

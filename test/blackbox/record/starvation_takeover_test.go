@@ -8,21 +8,14 @@ import (
 )
 
 // NSR-1: a protected session without graceful restart survives a crash while its card lacks CPU time.
-func TestTakeoverWithStarvedCard(t *testing.T) { runTakeoverWithStarvedCard(t, true, 120*time.Second) }
-func TestTakeoverWithStarvedCardControl(t *testing.T) {
-	runTakeoverWithStarvedCard(t, false, 120*time.Second)
-}
+func TestTakeoverWithStarvedCard(t *testing.T)        { runTakeoverWithStarvedCard(t, true) }
+func TestTakeoverWithStarvedCardControl(t *testing.T) { runTakeoverWithStarvedCard(t, false) }
 
-// The shortage lasts for over a quarter of the grace period.
-func TestTakeoverWithLongStarvedCard(t *testing.T) {
-	runTakeoverWithStarvedCard(t, true, 16*time.Second)
-}
-
-func runTakeoverWithStarvedCard(t *testing.T, isStarved bool, gracePeriod time.Duration) {
+func runTakeoverWithStarvedCard(t *testing.T, isStarved bool) {
 	if !runInNamespace(t) {
 		return
 	}
-	r := newRouter(t, true, gracePeriod, 1000)
+	r := newRouter(t, true, 120*time.Second, 1000)
 	r.addSpeaker(speakerOptions{card: 0, noGracefulRestart: true})
 	r.addSpeaker(speakerOptions{card: 1}).addStableRoutes(0, 1000, 1)
 	r.startConverged()
