@@ -8,10 +8,9 @@ or if it gained `no-export`, a path that the export rejects, or the neighbor as 
 **Cause.** A connection withdrew only what it had advertised itself, and the prefixes that had [lost their route](bug-withdrawal-of-retained-route.md) since the end of the previous one.
 
 **Fix.** A stream passes to the next one the set of prefixes that it has advertised, and its last 4,096 withdrawals. The next one begins with those and with the unsent withdrawals, and withdraws each
-prefix of the set for which it has no route. After a takeover that set is unknown, so a commit that changes the neighbor's export takes every installed prefix for it.
+prefix of the set for which it has no route. After a takeover that set is unknown, and is [derived from the export rules](bug-withdrawal-of-filtered-table.md).
 
 A withdrawal must also overtake a transfer of many batches. So the changes between two connections are recorded for each absent neighbor, and the repairs and those that its export rejects go first.
-A holder of a previous processor's routes is assumed to hold each route that has been replaced since the takeover, so it can get the withdrawal of one that it never had.
 
 **Open.** End-of-RIB still removes the routes of earlier lost withdrawals (`TestManyLostWithdrawalsAreRepeated`). BGP does not tell which arrived, and the more are repeated, the longer real ones wait.
 So it does after a crash, which loses the log (`TestLostWithdrawalIsRepeatedAfterCrash`). By reading, the same holds for a route that became unexportable before a successor first selected it.

@@ -275,7 +275,7 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	if out.group == nil || e.isSuspended {
 		return exportTask{}
 	}
-	if out.continuesLastStream {
+	if out.takeRetention(); out.continuesLastStream {
 		out.continuesLastStream = false
 		return exportTask{kind: taskContinueLastStream}
 	}
@@ -285,7 +285,7 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	if out.isEndOfRIBDue() {
 		out.endOfRIBVersion, out.endOfRIBUrgentVersion, out.holdsStaleRoutes = 0, 0, false
 		out.sentRecord = sentRecord{}
-		e.staleHolders.Remove(uint32(out.stream.neighbor.source))
+		e.deleteStaleHolder(out.stream.neighbor.source)
 		return exportTask{kind: taskSendEndOfRIB}
 	}
 	now := time.Now()

@@ -57,7 +57,7 @@ func (tx *Transaction) applyRules() {
 		if configs[index] = config; !config.hasSameExport(&n.config) {
 			tx.markAllOutdated()
 			for _, t := range r.tables {
-				n.assumeInstalledRetained(t)
+				t.export.markExportReplaced(n.source)
 			}
 		}
 	}

@@ -53,6 +53,6 @@ func (t *table) demote() {
 func (e *exportTable) forgetTakeover() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.staleHolders = bitset.Set{}
+	e.staleHolders, e.takeoverExports = bitset.Set{}, nil
 	e.displaced, e.inherited, e.hold = bitset.Set{}, bitset.Set{}, withdrawalHold{requestCount: e.hold.requestCount + 1}
 }

@@ -43,6 +43,8 @@ type exportTable struct {
 	// staleHolders holds the sources of Promotion.Restarted and MarkAdvertisedStale until their End-of-RIB or flush.
 	// Each urgent change displaces a route that they may hold.
 	staleHolders bitset.Set
+	// takeoverExports has an element for each of staleHolders. It applies if Neighbor.retainedPrefixes is nil.
+	takeoverExports map[route.SourceID]takeoverExport
 	// inherited holds the prefixes that were outdated or had unknown attributes at a promotion, and
 	// which every resumed stream had been sent, until their routes change.
 	inherited bitset.Set
@@ -84,7 +86,7 @@ type updateGroup struct {
 // publish makes routes, which the cards hold as of sequence, available to the
 // streams. It locks once, because each turn can wait behind every encoder.
 func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64) {
-	e, comparisons := &t.export, t.compareRoutes(routes)
+	e, comparisons, checks := &t.export, t.compareRoutes(routes), t.checkRetention(routes)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for comparisons != nil && comparisons.configVersion != e.configVersion {
@@ -109,7 +111,8 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		}
 		e.hold.observeRoute(published)
 	}
-	t.recordMissedChanges(routes, comparisons)
+	t.recordRetention(checks)
+	t.recordMissedChanges(routes)
 	for _, group := range e.groups {
 		group.addRoutes(routes, comparisons, since)
 		group.expediteWithdrawals(comparisons, since)
@@ -128,13 +131,15 @@ func (e *exportTable) mayHoldStaleRoutes(source route.SourceID) bool {
 // has ended. Until its End-of-RIB or Flush, a stream opened later withdraws each prefix that loses
 // its route from now on, even if it has not advertised that prefix.
 func (n *Neighbor) MarkAdvertisedStale(family route.Family) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	e := &n.rib.tables[family].export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if !e.needsDisplaced() {
 		e.displaced = bitset.Set{}
 	}
-	e.staleHolders.Add(uint32(n.source))
+	n.rib.tables[family].addStaleHolder(n)
 }
 
 // needsDisplaced reports whether any neighbor may hold stale routes. It needs mutex.
@@ -157,7 +162,13 @@ func (e *exportTable) forgetDisplaced(prefixes *bitset.Set) {
 func (e *exportTable) removeStaleHolder(source route.SourceID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.deleteStaleHolder(source)
+}
+
+// deleteStaleHolder is removeStaleHolder for a caller that holds mutex.
+func (e *exportTable) deleteStaleHolder(source route.SourceID) {
 	e.staleHolders.Remove(uint32(source))
+	delete(e.takeoverExports, source)
 }
 
 func (e *exportTable) setRoute(id, attributeID uint32) {

@@ -34,6 +34,7 @@ func (out *adjRIBOut) recordWithdrawals(ids []uint32) {
 // saveSentRecord follows the last chunk of out. It needs out.chunkMutex and exportTable.mutex.
 func (out *adjRIBOut) saveSentRecord() {
 	out.recordDeferredBatch()
+	out.takeRetention()
 	out.retained.AddSet(&out.advertised)
 	out.withdrawn = out.withdrawn[max(len(out.withdrawn)-maxRepeatedWithdrawalCount, 0):]
 	out.stream.neighbor.lastSent[out.table.family], out.sentRecord = out.sentRecord, sentRecord{}
@@ -90,29 +91,6 @@ func (n *Neighbor) displaceUnsentWithdrawals(t *table) {
 			retained.AddSet(&lost)
 		}
 	})
-}
-
-// assumeInstalledRetained precedes a change of the neighbor's export rules. If it retains the routes of a previous
-// processor, it is then sent the withdrawal of each route that the new rules reject. The caller holds the selection lock.
-func (n *Neighbor) assumeInstalledRetained(t *table) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	record, e := &n.lastSent[t.family], &t.export
-	if out := n.sent[t.family].Load(); out != nil {
-		out.chunkMutex.Lock()
-		defer out.chunkMutex.Unlock()
-		record = &out.sentRecord
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if !e.staleHolders.Has(uint32(n.source)) || n.retainedPrefixes[t.family] != nil {
-		return
-	}
-	for id := range t.index.GetIDLimit() {
-		if source := t.states.At(id).entry.Source; source != route.NoSource && source != n.source {
-			record.retained.Add(id)
-		}
-	}
 }
 
 // forgetRetained removes freeIDs from every sentRecord. It needs exclusive access and exportTable.mutex.

@@ -111,3 +111,31 @@ func makeNoExportPath(index int) testPath {
 	path.communities = []uint32{noExport}
 	return path
 }
+
+func TestTakeoverWithdrawsNoRouteThatWasRejected(t *testing.T) {
+	for name, isConnected := range map[string]bool{"connected": true, "disconnected": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithRouter(t, func(t *testing.T, r *testRouter) {
+				prefixes := makePrefixes(0, 100)
+				r.announce(1, prefixes[:10]...)
+				r.sessions[1].announce(t, makeNoExportPath(1), prefixes[10:90]...)
+				r.announce(2, prefixes[90:]...)
+				r.sessions[2].close()
+				r.neighbors[2].ForgetConnections(route.IPv4)
+				r.neighbors[2].MarkAdvertisedStale(route.IPv4)
+				if isConnected {
+					r.open(2)
+				}
+				r.sessions[0].announce(t, makeNoExportPath(0), prefixes...)
+				waitUntilIdle()
+				r.setExportPolicy(policy.RejectAll)
+				waitUntilIdle()
+				if !isConnected {
+					r.open(2)
+				}
+				waitUntilIdle()
+				assertEqual(t, "withdrawal count", r.sessions[2].receiver.withdrawalCount, 10)
+			})
+		})
+	}
+}

@@ -14,33 +14,21 @@ type missedChanges struct {
 }
 
 // recordMissedChanges follows the publication of routes. It needs exportTable.mutex.
-func (t *table) recordMissedChanges(routes []publishedRoute, comparisons *routeComparisons) {
+func (t *table) recordMissedChanges(routes []publishedRoute) {
 	e := &t.export
 	if e.staleHolders.Len() == 0 {
 		return
 	}
 	for n := range t.rib.topology.Load().iterateNeighbors {
-		// A holder of a previous processor's routes may hold any route that is replaced.
-		holdsAnyRoute := n.retainedPrefixes[t.family] == nil
-		switch out := n.sent[t.family].Load(); {
-		case !e.staleHolders.Has(uint32(n.source)):
-		case out == nil || out.group == nil:
-			n.lastSent[t.family].recordRoutes(routes, holdsAnyRoute)
-		case holdsAnyRoute && comparisons != nil:
-			e.displaced.AddAll(comparisons.idsByNewSource[n.source])
-			if comparison := comparisons.byRules[[2]groupKey{out.group.rules.key, out.group.rules.key}]; comparison != nil {
-				e.displaced.AddAll(comparison.withdrawnIDs)
-			}
+		if out := n.sent[t.family].Load(); e.staleHolders.Has(uint32(n.source)) && (out == nil || out.group == nil) {
+			n.lastSent[t.family].recordRoutes(routes)
 		}
 	}
 }
 
-func (r *sentRecord) recordRoutes(routes []publishedRoute, holdsAnyRoute bool) {
+func (r *sentRecord) recordRoutes(routes []publishedRoute) {
 	for index := range routes {
 		published := &routes[index]
-		if holdsAnyRoute && (published.hasNewSource() || published.previousID != 0 && published.previousID != published.attributeID) {
-			r.retained.Add(published.id)
-		}
 		if !r.retained.Has(published.id) {
 			continue
 		}

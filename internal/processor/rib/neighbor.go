@@ -27,7 +27,7 @@ type Neighbor struct {
 	malformedLogLimit rate.Sometimes
 	// retainedPrefixes are those of MarkConnectionStale, or nil. exportTable.mutex guards each.
 	retainedPrefixes [route.FamilyCount]*bitset.Set
-	// lastSent is that of the last stream, until the next one opens. exportTable.mutex guards each.
+	// lastSent is that of the last stream, until the next one opens, and then the input of takeRetention. exportTable.mutex guards each.
 	lastSent [route.FamilyCount]sentRecord
 	// maximumPrefixes and maximumAttributeBytes are copies from config.
 	maximumPrefixes, maximumAttributeBytes atomic.Int64

@@ -168,7 +168,7 @@ func (t *table) promote(promotion *Promotion) {
 	e.isSuspended, e.position.sequence = true, promotion.Sequence
 	for neighbor, families := range promotion.Restarted {
 		if families[t.family] {
-			e.staleHolders.Add(uint32(neighbor.source))
+			t.addStaleHolder(neighbor)
 		}
 	}
 	for id := range unknown.All() {

@@ -123,8 +123,12 @@ func (s *Stream) joinGroups() {
 }
 
 func (out *adjRIBOut) newExportRules(config *NeighborConfig, local identity) *exportRules {
-	isInternal, parameters := config.AS == local.as, &out.stream.parameters
-	return &exportRules{policy: out.table.bindPolicy(config.Export), key: groupKey{
+	return out.table.newExportRules(config, local, &out.stream.parameters)
+}
+
+func (t *table) newExportRules(config *NeighborConfig, local identity, parameters *SessionParameters) *exportRules {
+	isInternal := config.AS == local.as
+	return &exportRules{policy: t.bindPolicy(config.Export), key: groupKey{
 		local:          local,
 		policy:         config.Export.GetFingerprint(),
 		maxMessageSize: parameters.MaxMessageSize,
@@ -132,7 +136,7 @@ func (out *adjRIBOut) newExportRules(config *NeighborConfig, local identity) *ex
 		isInternal:     isInternal,
 		isClient:       isInternal && config.ReflectorClient,
 		keepsNextHop:   isInternal && !config.NextHopSelf,
-		nextHopSize:    len(bgp.EncodeNextHop(config.LocalNextHops[out.table.family])),
+		nextHopSize:    len(bgp.EncodeNextHop(config.LocalNextHops[t.family])),
 	}}
 }
 

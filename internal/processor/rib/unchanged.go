@@ -20,6 +20,9 @@ type routeComparer struct {
 	// lastInputs and lastResult cache a comparison, which adjacent prefixes often share.
 	lastInputs comparisonInputs
 	lastResult exportChange
+	// lastExportInputs and wasExported are the cache of isExported.
+	lastExportInputs comparisonInputs
+	wasExported      bool
 }
 
 // exportChange is the message that a new Loc-RIB route causes under a group's rules.
@@ -58,6 +61,16 @@ func (c *routeComparer) compareRecords(id, previousID, currentID uint32) exportC
 		}
 	}
 	return c.lastResult
+}
+
+// isExported reports whether the current rules pass a record of the prefix id, whatever its encoded size.
+func (c *routeComparer) isExported(id, attributeID uint32) bool {
+	inputs := comparisonInputs{currentID: attributeID, currentMask: c.current.rules.policy.getListMask(id)}
+	if inputs != c.lastExportInputs {
+		c.lastExportInputs = inputs
+		c.wasExported = c.current.exportRecord(c.family, c.records.Get(attributeID), inputs.currentMask).source != route.NoSource
+	}
+	return c.wasExported
 }
 
 // routeComparisons tell which routes of one publication reach the neighbors in a form that they hold already,
