@@ -29,6 +29,8 @@ Now the publisher's small batches need no slot. A stream without one sends its e
 and waits only until it is woken, keeping its turn (`rib/encodeslots.go`). The first attempt measured 7.4 s: it copied the pending set under the table's mutex at every step. With one search
 for each addition, and the buffer [written after 50 ms](bug-oversized-policy-additions.md), it measured 2.6 s. A replacement route still waits for its share of the encoding.
 Under contention, a neighbor in its table transfer can get one withdrawal twice. Tests: `TestWithdrawalWaitsForNoEncodeSlot`, `TestSmallBatchWaitsForNoEncodeSlot`, `TestInterruptedWaiterKeepsItsTurn`.
+Five more runs measured 1.9 to 3.7 s. Another tester, a model, met the same queue behind 20 costly export policies, at 5.0 to 5.7 s
+(`router/TestWithdrawalOvertakesExportPolicies`). That now takes 0.7 to 1.0 s in three runs.
 
 **Tests.** `TestChangeDoesNotWaitForTheWorkOfOtherNeighbors`, `TestChangeOvertakesTheExportOfALongPass`, `TestWorkDeadlineCountsOnlyCPUTime`, and the black-box test `TestMassLinkFailure`. `TestReturningNeighborOnSlowCore` is an expected failure.
 
