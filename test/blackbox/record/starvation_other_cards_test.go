@@ -9,6 +9,20 @@ import (
 	"time"
 )
 
+// starveFirstCard makes card 0 share a CPU with RECORD_BUSY_COUNT busy processes for at most duration.
+func (r *router) starveFirstCard(duration time.Duration) (stop func()) {
+	niceValue := getIntegerVariable("RECORD_BUSY_NICE", -20)
+	stops := []func(){r.starveMember(2, niceValue, duration)}
+	for range getIntegerVariable("RECORD_BUSY_COUNT", 6) - 1 {
+		stops = append(stops, r.startBusyLoop(niceValue, duration))
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+}
+
 // startTakeoverBesideStarvedCard kills the active processor while card 0 lacks CPU time for duration.
 // Card 0 has only an idle protected session. The caller has added the speakers of the other cards.
 func startTakeoverBesideStarvedCard(r *router, isStarved bool, duration time.Duration) (stop func()) {
@@ -16,7 +30,7 @@ func startTakeoverBesideStarvedCard(r *router, isStarved bool, duration time.Dur
 	r.startConverged()
 	stop = func() {}
 	if isStarved {
-		stop = r.starveMember(2, getIntegerVariable("RECORD_BUSY_NICE", -20), duration)
+		stop = r.starveFirstCard(duration)
 	}
 	time.Sleep(time.Second)
 	r.killActive()
@@ -141,7 +155,7 @@ func runRollbackBesideStarvedCard(t *testing.T, isStarved bool) {
 	}
 	r.waitUntil(2*time.Second, "the static route", func() bool { return receiver.hasRoute(staticIndex) && r.isReady() })
 	if isStarved {
-		defer r.starveMember(2, getIntegerVariable("RECORD_BUSY_NICE", -20), 40*time.Second)()
+		defer r.starveFirstCard(40 * time.Second)()
 	}
 	time.Sleep(time.Second)
 	r.killActive()
