@@ -20,6 +20,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -177,9 +178,19 @@ func (c *card) setCandidate(hasCandidate bool) {
 }
 
 func (c *card) setSettings(settings cardlink.Settings) {
+	c.relay.SetRouterNeighbors(listEnabledNeighbors(&settings))
 	c.relay.SetSettingsHashes(settings.Revision, settings.SettingsHashes)
 	c.settings.Store(&settings)
 	c.wakeup.Notify()
+}
+
+// listEnabledNeighbors returns the neighbors on the enabled ports of all cards.
+func listEnabledNeighbors(settings *cardlink.Settings) []config.Neighbor {
+	isDisabled := map[string]bool{}
+	for _, port := range settings.Ports {
+		isDisabled[port.Name] = port.Disabled
+	}
+	return slices.DeleteFunc(slices.Clone(settings.Neighbors), func(n config.Neighbor) bool { return isDisabled[n.Port] })
 }
 
 func (c *card) setSynchronized(isSynchronized bool) {

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/config"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/bgp"
 )
@@ -74,20 +76,35 @@ func (r *Relay) revokeRoutes(ctx context.Context, neighbor Neighbor, parameters 
 // the card only after it reset the neighbor's connection. It requires mutex.
 func (r *Relay) revokeRemovedNeighbors() {
 	for address, history := range r.histories {
-		isRemoved := func() bool { return r.succession.Load().settingsHashes[address] == 0 }
 		history.mutex.Lock()
-		if neighbor := history.retainingNeighbor; neighbor != nil && isRemoved() {
+		if neighbor := history.retainingNeighbor; neighbor != nil && r.isRemoved(neighbor.Neighbor) {
 			history.retainingNeighbor = nil
 			go func(neighborSide *net.TCPConn) {
 				ctx, cancel := context.WithTimeout(context.Background(), removalRetryTimeout)
 				defer cancel()
-				for !r.sendRevocation(ctx, neighborSide, *neighbor, "neighbor removed") && wait.Sleep(ctx, removalRetryInterval) == nil && isRemoved() {
+				for !r.sendRevocation(ctx, neighborSide, *neighbor, "neighbor removed") && wait.Sleep(ctx, removalRetryInterval) == nil && r.isRemoved(neighbor.Neighbor) {
 					neighborSide = nil
 				}
 			}(r.held[address].claim())
 		}
 		history.mutex.Unlock()
 	}
+}
+
+// SetRouterNeighbors names the neighbors on the enabled ports of all cards. It precedes SetSettingsHashes.
+func (r *Relay) SetRouterNeighbors(neighbors []config.Neighbor) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.editSuccession(func(edited *succession) { edited.routerNeighbors = neighbors })
+}
+
+// isRemoved reports whether the settings have neither neighbor's address nor its endpoints. A
+// speaker would take a connection between those as the replacement of the renumbered session.
+func (r *Relay) isRemoved(neighbor Neighbor) bool {
+	state := r.succession.Load()
+	return state.settingsHashes[neighbor.Address] == 0 && !slices.ContainsFunc(state.routerNeighbors, func(other config.Neighbor) bool {
+		return other.Transport.Remote == neighbor.Transport.Remote && other.Transport.Local.Addr() == neighbor.Transport.Local.Addr()
+	})
 }
 
 // sendRevocation dials unless it is given neighborSide, and reports whether the neighbor was sent the Cease.

@@ -6,6 +6,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/config"
 )
 
 const (
@@ -23,6 +24,7 @@ type succession struct {
 	// configRevision is ahead of settingsRevision while a commit has yet to reach the card's settings.
 	configRevision, settingsRevision uint64
 	settingsHashes                   map[netip.Addr]uint64
+	routerNeighbors                  []config.Neighbor
 }
 
 // handover is the state of a protected connection from the loss of its processor
