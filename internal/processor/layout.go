@@ -59,6 +59,7 @@ func assignLayout(compiled compiledConfig, directory fib.Directory, previous *la
 	if previous != nil {
 		previous.applyRenames(names, compiled.Ports)
 	}
+	applyBFDRenames(names, directory.Histories, compiled.Router)
 	maps.Copy(addresses, directory.RemovedSources)
 	for source, state := range directory.Neighbors {
 		addresses[source] = state.Address
@@ -91,6 +92,32 @@ func (l *layout) applyRenames(names map[route.PortID]string, ports []config.Port
 		if key := getLinkKey(port.Port); newNames[key] != "" && !isConfigured[port.Name] && names[port.ID] == port.Name {
 			names[port.ID] = newNames[key]
 			delete(newNames, key)
+		}
+	}
+}
+
+// applyBFDRenames passes the ID in names of each port that router lacks to a new port with the same remote BFD
+// endpoint. That port has the same neighbor, and must continue the history, which the directory keeps by ID.
+func applyBFDRenames(names map[route.PortID]string, histories map[route.PortID]fib.PortHistory, router *config.Router) {
+	hasID, isConfigured, newPorts, newNames := map[string]bool{}, map[string]bool{}, map[string]*config.Port{}, map[netip.AddrPort]string{}
+	for _, name := range names {
+		hasID[name] = true
+	}
+	for index, port := range router.Ports {
+		if isConfigured[port.Name] = true; !hasID[port.Name] && !port.Host && !port.BFD.Disabled {
+			newPorts[port.Name], newNames[port.BFD.Transport.Remote] = &router.Ports[index], port.Name
+		}
+	}
+	for _, neighbor := range router.Neighbors { // An IPv6 neighbor may add a second session.
+		if port, remote := newPorts[neighbor.Port], neighbor.Transport.Remote.Addr(); port != nil && remote.WithZone("") == port.IPv6.Peer {
+			newNames[netip.AddrPortFrom(remote, port.BFD.Transport.Remote.Port())] = port.Name
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(histories)) {
+		for _, history := range histories[id] {
+			if name := newNames[history.Remote]; history.Remote.IsValid() && name != "" && !hasID[name] && !isConfigured[names[id]] {
+				names[id], hasID[name] = name, true
+			}
 		}
 	}
 }
