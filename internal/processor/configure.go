@@ -24,8 +24,12 @@ type topology struct {
 // applyConfig applies a committed config. It resets only the sessions for which
 // config.GetResetReason gives a reason.
 func (a *active) applyConfig(compiled compiledConfig) {
+	a.changeLayout(compiled, assignLayout(compiled, a.programmer.GetDirectory(), a.topology.Load().layout))
+}
+
+// changeLayout applies next, which is a layout of compiled. The caller holds configMutex.
+func (a *active) changeLayout(compiled compiledConfig, next *layout) {
 	previous := a.topology.Load()
-	next := assignLayout(compiled, a.programmer.GetDirectory(), previous.layout)
 	a.takeover.deferAdvertisement(&compiled, a.programmer.GetDirectory().SelectedRevision)
 	var reconfigurations []func()
 	for address, neighbor := range previous.neighbors {
@@ -97,7 +101,7 @@ func (a *active) removeNeighbors(previous *topology, next *layout) {
 
 // configureTables applies next to the tables, and returns the ports that it gave them. The caller holds a.mutex.
 func (a *active) configureTables(next *layout) []rib.Port {
-	ports := listRIBPorts(next.ports, a.programmer.GetCards())
+	ports := a.listRIBPorts(next.ports)
 	if err := a.tables.setLayout(next, ports); err != nil {
 		a.logger.Error("cannot apply the whole config", "error", err)
 	}
@@ -154,7 +158,7 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 func (a *active) watchPorts() {
 	for a.waitForSignal(a.portsChanged) {
 		a.mutex.Lock()
-		ports := listRIBPorts(a.tables.layout.ports, a.programmer.GetCards())
+		ports := a.listRIBPorts(a.tables.layout.ports)
 		a.rib.SetPorts(ports)
 		a.replication.SetPorts(ports)
 		a.mutex.Unlock()

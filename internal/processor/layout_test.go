@@ -95,6 +95,41 @@ func TestNewPortsWaitForIDsAndRenamedPortsKeepTheirs(t *testing.T) {
 	}
 }
 
+func TestRemovedIDsAreReservedWhileAnEntryNamesThem(t *testing.T) {
+	const source, port = route.FirstNeighborSource, route.FirstPort
+	replica := fib.NewReplica()
+	entry := route.Change{Prefix: route.PrefixFrom(netip.MustParsePrefix("2001:db8::/32")), Entry: route.Entry{Source: source, Port: port, Backup: port + 1}}
+	state := fib.Neighbor{Address: netip.MustParseAddr("192.0.2.2")}
+	for _, batch := range []fib.Batch{
+		{
+			Ports:     map[route.PortID]string{port: "primary", port + 1: "backup", port + 2: "unused"},
+			Neighbors: []fib.NeighborUpdate{{Source: source, State: state}, {Source: source + 1, State: state}}, Routes: fib.Changes{}.Append(entry),
+		},
+		{Ports: map[route.PortID]string{}, Neighbors: []fib.NeighborUpdate{{Source: source}, {Source: source + 1}}},
+	} {
+		if err := replica.Apply(replica.GetStatus().Position.GetNext(), batch); err != nil {
+			t.Fatal(err)
+		}
+	}
+	compiled := compileLinks(t, "new", 0, 1)
+	next := assignLayout(compiled, replica.GetPrunedDirectory(), nil)
+	if actualPort, actualSource := next.portIDs["new0"], next.sources[compiled.Neighbors[0].Address]; actualPort != port+2 || actualSource != source+1 {
+		t.Errorf("the new port has ID %d and the new source %d, expected %d and %d", actualPort, actualSource, port+2, source+1)
+	}
+}
+
+func TestPortWithSameBFDEndpointKeepsItsIDWithoutPreviousLayout(t *testing.T) {
+	const id = route.FirstPort + 5
+	compiled := compileLinks(t, "new", 0, 2)
+	directory := fib.Directory{
+		Ports:     map[route.PortID]string{id: "old"},
+		Histories: map[route.PortID]fib.PortHistory{id: {{Remote: compiled.Ports[1].BFD.Transport.Remote, HasFailed: true}}},
+	}
+	if actual := assignLayout(compiled, directory, nil).portIDs; actual["new0"] != route.FirstPort || actual["new1"] != id {
+		t.Errorf("the ports have the IDs %v, expected %d and %d", actual, route.FirstPort, id)
+	}
+}
+
 func TestLocalRoutesResolveToPorts(t *testing.T) {
 	prefix, peer := netip.MustParsePrefix("198.51.100.0/24"), netip.MustParseAddr("192.0.2.2")
 	routes := []config.Route{{Prefix: prefix, NextHop: peer}, {Prefix: prefix, Discard: true}, {Prefix: prefix}}

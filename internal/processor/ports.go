@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
@@ -147,13 +148,18 @@ func (a *active) updateLinks() {
 	}
 }
 
-// listRIBPorts returns the current state of each port in the RIB's form.
-func listRIBPorts(ports map[string]cardlink.Port, cards []cardlink.CardState) []rib.Port {
+// listRIBPorts returns the current state of each port in the RIB's form. The directory's
+// history stands in for a report that a card has yet to send, as for a renamed or moved port.
+func (a *active) listRIBPorts(ports map[string]cardlink.Port) []rib.Port {
+	cards, getDirectory := a.programmer.GetCards(), sync.OnceValue(a.programmer.GetDirectory)
 	states := make([]rib.Port, 0, len(ports))
 	for _, port := range ports {
 		peers := [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Peer, route.IPv6: port.IPv6.Peer}
 		current := getLink(cards, port)
 		failed := route.FamilySet{route.IPv4: current.Paths[route.IPv4].Down, route.IPv6: current.Paths[route.IPv6].Down}
+		if current.Name == "" && !current.Down {
+			failed = getDirectory().Histories[port.ID].GetDownFamilies()
+		}
 		states = append(states, rib.Port{ID: port.ID, Name: port.Name, Peers: peers, Up: !current.Down, IsDisabled: port.Disabled, FailedFamilies: failed})
 	}
 	return states

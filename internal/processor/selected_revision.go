@@ -2,17 +2,26 @@ package processor
 
 import (
 	"net/netip"
+	"time"
 
 	"nsfr/internal/config"
 	"nsfr/internal/platform/wait"
 )
 
+// unusedIDPollInterval separates the calls of assignUnusedIDs.
+const unusedIDPollInterval = time.Second
+
 // publishSelectedRevisions maintains fib.Directory.SelectedRevision until the epoch ends.
 func (p *processor) publishSelectedRevisions(a *active) {
-	select {
-	case <-a.takeover.converged:
-	case <-a.ctx.Done():
-		return
+	for isRecovering := true; isRecovering; {
+		select {
+		case <-a.takeover.converged:
+			isRecovering = false
+		case <-time.After(unusedIDPollInterval):
+			p.assignUnusedIDs(a)
+		case <-a.ctx.Done():
+			return
+		}
 	}
 	for isActive := true; isActive; isActive = a.waitForSignal(a.configApplied) {
 		revision := a.topology.Load().config.revision
@@ -20,6 +29,24 @@ func (p *processor) publishSelectedRevisions(a *active) {
 			a.confirmSelected(revision)
 		}
 		p.completeLayout(a)
+	}
+}
+
+// assignUnusedIDs stands in for completeLayout during a recovery, which may last a whole grace period.
+// Once the tables have evaluated a layout, a removed ID that no FIB entry names cannot return to the FIB.
+func (p *processor) assignUnusedIDs(a *active) {
+	evaluated := a.topology.Load()
+	if !evaluated.isPartial || a.waitForEvaluation() != nil {
+		return
+	}
+	p.configMutex.Lock()
+	defer p.configMutex.Unlock()
+	compiled := p.compiled.Load()
+	if p.active.Load() != a || a.topology.Load() != evaluated || compiled.revision != evaluated.config.revision {
+		return
+	}
+	if next := assignLayout(*compiled, a.programmer.GetPrunedDirectory(), evaluated.layout); next != evaluated.layout {
+		a.changeLayout(*compiled, next)
 	}
 }
 

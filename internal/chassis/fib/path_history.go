@@ -38,6 +38,15 @@ func (h PortHistory) IsEquivalent(other PortHistory) bool {
 	return h == other
 }
 
+// GetDownFamilies returns the families that a fault of the link keeps out of use.
+// A family whose own session is neither Up nor failed depends on the other's.
+func (h PortHistory) GetDownFamilies() (families route.FamilySet) {
+	for family, history := range h {
+		families[family] = history.IsLinkDown || !history.IsUp && !history.HasFailed && h[len(h)-1-family].IsLinkDown
+	}
+	return families
+}
+
 // setHistories applies Batch.Histories, and drops the histories of removed ports.
 func (d *Directory) setHistories(changes map[route.PortID]PortHistory) {
 	if d.Histories == nil && len(changes) > 0 {
