@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -64,7 +65,7 @@ func (r *Relay) CalibrateProbe(address netip.Addr, upTime monotonic.Time) {
 // further attempt. The silence of a host that limits the rate of SYNs is no evidence of a dead link.
 func measureRoundTrip(neighbor Neighbor) (firstRoundTrip time.Duration) {
 	for range calibrationProbeCount {
-		roundTrip, _ := probeHost(neighbor, probeAttemptCount, calibrationTimeout) // An error leaves the host uncalibrated.
+		roundTrip, _ := probeHost(neighbor, listProbePasswords(neighbor.Password, false), calibrationTimeout) // An error leaves the host uncalibrated.
 		if firstRoundTrip = cmp.Or(firstRoundTrip, roundTrip); roundTrip == 0 || roundTrip-firstRoundTrip >= probeAttemptTimeout {
 			return 0
 		}
@@ -85,11 +86,7 @@ func (r *Relay) serveProbe(processorSide net.Conn, request cardlink.RelayRequest
 	if err != nil {
 		return err
 	}
-	attemptCount := probeAttemptCount
-	if expectedRoundTrip > 0 {
-		attemptCount = decisiveAttemptCount
-	}
-	roundTrip, err := probeHost(neighbor, attemptCount, expectedRoundTrip)
+	roundTrip, err := probeHost(neighbor, listProbePasswords(neighbor.Password, expectedRoundTrip > 0), expectedRoundTrip)
 	if err != nil {
 		return err
 	}
@@ -98,8 +95,21 @@ func (r *Relay) serveProbe(processorSide net.Conn, request cardlink.RelayRequest
 	return processorSide.Close()
 }
 
-// probeHost returns the time from its first SYN to the first answer, or 0 if there is none.
-func probeHost(neighbor Neighbor, attemptCount int, expectedRoundTrip time.Duration) (time.Duration, error) {
+// listProbePasswords returns the TCP MD5 key of each SYN of a probe. A listener ignores an unsigned SYN, and a host without
+// one ignores a signed SYN. An ignored SYN still counts against a rate limit, so a decisive probe has a whole series of each kind.
+func listProbePasswords(password string, isDecisive bool) []string {
+	switch {
+	case !isDecisive:
+		return slices.Repeat([]string{password, ""}, probeAttemptCount/2)
+	case password == "":
+		return make([]string, decisiveAttemptCount)
+	default:
+		return slices.Concat([]string{password}, make([]string, decisiveAttemptCount), slices.Repeat([]string{password}, decisiveAttemptCount))
+	}
+}
+
+// probeHost sends a SYN for each of passwords. It returns the time from the first SYN to the first answer, or 0 if there is none.
+func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Duration) (time.Duration, error) {
 	var sockets []socket
 	// Counting polls excludes the time in which the card did not run.
 	pollsPerAttempt, elapsed := int(probeAttemptTimeout/probePollInterval), time.Duration(0)
@@ -108,12 +118,10 @@ func probeHost(neighbor Neighbor, attemptCount int, expectedRoundTrip time.Durat
 			_ = unix.Close(int(s))
 		}
 	}()
-	for index := 0; elapsed < time.Duration(attemptCount)*probeAttemptTimeout+2*expectedRoundTrip; index++ {
-		if index%pollsPerAttempt == 0 && len(sockets) < attemptCount {
+	for index := 0; elapsed < time.Duration(len(passwords))*probeAttemptTimeout+2*expectedRoundTrip; index++ {
+		if index%pollsPerAttempt == 0 && len(sockets) < len(passwords) {
 			target := neighbor
-			if len(sockets)%2 == 1 {
-				target.Password = "" // A host without a listener ignores a signed SYN.
-			}
+			target.Password = passwords[len(sockets)]
 			s, err := sendSYN(target)
 			if err != nil {
 				return 0, err
