@@ -13,5 +13,6 @@ reach it say so, and measures its own shortage by the gaps of its heartbeat time
 **Rejected without being built.** Keeping the last state of the link misses a shortage that starts or ends during the cut. A completed TCP handshake does not show that the cut has healed if the path has a proxy.
 
 **Cost.** While either end is starved, a card that stays cut off forwards with its old table for about 60 s instead of 3 s, and longer if it hardly runs itself. Its routes still end at their deadlines. A heartbeat has 8 more bytes.
+With a starved processor, that [now ends](bug-cut-off-card-keeps-outdated-fib.md) 3 s after a change of the other cards.
 
 **Tests.** `record/TestShortCutOfStarvedCard`, `record/TestShortCutOfStarvedProcessor`, `record/TestLongCutOutlastsStarvation`, `TestAvailability` and `TestStarvationWithoutALinkFollowsTheReportsOfRunningPeers`.

@@ -37,8 +37,10 @@ type availabilityInput struct {
 	isReconciled bool
 	// isAttached tells whether a processor is connected, perhaps to send those.
 	isAttached bool
-	// starvedTime is redundancy.Node.GetStarvedTime of the processor of view.Epoch.
-	starvedTime time.Duration
+	// starvedTime is redundancy.Node.GetStarvedTime of the processor of view.Epoch, and ownStarvedTime that of the card.
+	starvedTime, ownStarvedTime time.Duration
+	// sequence is that of the last batch in the card's FIB.
+	sequence uint64
 	// liveCards holds the other cards with which it exchanges heartbeats, and silentCards the rest.
 	liveCards, silentCards fabric.MemberSet
 	probes                 dataplane.FabricStatus
@@ -62,7 +64,7 @@ func (i availabilityInput) isCutOff() bool {
 
 // getProbeSettings polls every card while a reason to leave service may arise.
 func (i availabilityInput) getProbeSettings() dataplane.ProbeSettings {
-	settings := dataplane.ProbeSettings{IsProgrammed: i.isReconciled, Silent: i.silentCards}
+	settings := dataplane.ProbeSettings{IsProgrammed: i.isReconciled, Sequence: i.sequence, Silent: i.silentCards}
 	if !i.isReconciled && (i.view.ProcessorLive || i.view.ProcessorLiveElsewhere) || i.getCutCards() != 0 {
 		settings.Polled = i.liveCards
 	}
@@ -81,6 +83,8 @@ type availability struct {
 	behind, detached, unprogrammed conditionDeadline
 	starvedTime                    time.Duration
 	epoch                          fabric.Epoch
+	// outdated is on a clock that is behind by ownStarvedTime.
+	outdated conditionDeadline
 }
 
 // conditionDeadline is the time from which a lasting condition counts, or zero.
@@ -111,9 +115,12 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 	}
 	a.starvedTime = input.starvedTime
 	runningTime := now.Add(-input.starvedTime)
-	isBehind := a.behind.update(!view.ProcessorLive && view.ProcessorLiveElsewhere, cardlink.CutOffTimeout, runningTime)
+	lacksProcessor := !view.ProcessorLive && view.ProcessorLiveElsewhere
+	isBehind := a.behind.update(lacksProcessor, cardlink.CutOffTimeout, runningTime)
 	// The heartbeats of a process that lacks CPU time repeat an outdated view.
 	isBehind = isBehind && (input.probes.Programmed != 0 || input.getForwardingCards() == 0)
+	// The processor's starvation extends the timeout only until it changes the FIB of another card.
+	isOutdated := a.outdated.update(lacksProcessor && input.probes.Ahead != 0, cardlink.CutOffTimeout, now.Add(-input.ownStarvedTime))
 	isCutOff := a.cutOff.update(input.isCutOff(), cutOffDelay, now) || input.isCutOff() && !a.isInService()
 	lacksStream := !input.isReconciled && input.probes.Programmed != 0
 	isDetached := a.detached.update(lacksStream && !input.isAttached, detachedTimeout, runningTime)
@@ -127,7 +134,7 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 		a.reason = reasonNoPacketPath
 	case input.isReconciled:
 		a.reason = ""
-	case isBehind:
+	case isBehind, isOutdated:
 		a.reason = reasonBehind
 	case isDetached, isUnprogrammed:
 		a.reason = reasonUnprogrammed
@@ -138,6 +145,9 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 		if monotonic.Time(deadline) > now {
 			next = monotonic.GetEarlierDeadline(next, monotonic.Time(deadline))
 		}
+	}
+	if deadline := monotonic.Time(a.outdated).Add(input.ownStarvedTime); a.outdated != 0 && deadline > now {
+		next = monotonic.GetEarlierDeadline(next, deadline)
 	}
 	for _, deadline := range [...]conditionDeadline{a.behind, a.detached, a.unprogrammed} {
 		if monotonic.Time(deadline) > runningTime {

@@ -30,6 +30,10 @@ func TestAvailability(t *testing.T) {
 	starved.starvedTime, nextEpoch.view.Epoch.Counter = time.Hour, 2
 	starvedBehind, behindInNextEpoch := behind, behind
 	starvedBehind.starvedTime, behindInNextEpoch.view.Epoch.Counter = time.Hour, 2
+	outdated := starvedBehind
+	outdated.probes.Ahead = oneCard
+	starvedOutdated := outdated
+	starvedOutdated.starvedTime, starvedOutdated.ownStarvedTime = 2*time.Hour, time.Minute
 	machine, now := availability{reason: reasonStarting}, monotonic.Time(1)
 	for _, step := range []struct {
 		name           string
@@ -56,6 +60,10 @@ func TestAvailability(t *testing.T) {
 		{"the cut outlasts the epoch", 0, behindInNextEpoch, "", true},
 		{"its timeout is unchanged", 1, behindInNextEpoch, reasonBehind, true},
 		{"the cut heals", 0, reconciled, "", false},
+		{"a cut from a starved processor that has changed another card's FIB", 0, outdated, "", true},
+		{"the card's own starvation does not count", time.Minute + cardlink.CutOffTimeout - 1, starvedOutdated, "", true},
+		{"the processor's starvation counts", 1, starvedOutdated, reasonBehind, true},
+		{"the card has the FIB again", 0, reconciled, "", false},
 		{"only this card loses the FIB stream", 0, unprogrammed, "", true},
 		{"the stream stays lost", detachedTimeout, unprogrammed, reasonUnprogrammed, true},
 		{"the stream returns", 0, reconciled, "", false},

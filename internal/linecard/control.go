@@ -61,6 +61,7 @@ func (c *card) readAvailabilityInput(hasSettings bool) availabilityInput {
 		view: *c.view.Load(), isReconciled: hasSettings && c.isSynchronized.Load(), isAttached: c.server.IsAttached(), probes: c.plane.GetFabricStatus(),
 	}
 	input.starvedTime = c.endpoint.GetStarvationClock(input.view.Epoch.Holder())()
+	input.ownStarvedTime, input.sequence = c.endpoint.GetStarvationClock(c.endpoint.Self())(), c.server.GetSequence()
 	for slot := range c.endpoint.MemberCount() - fabric.ProcessorCount {
 		switch member := fabric.CardMember(slot); {
 		case slot == c.slot:

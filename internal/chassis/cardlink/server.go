@@ -64,6 +64,7 @@ type Server struct {
 	rejectedCount   atomic.Uint64
 	encodedSettings atomic.Pointer[[]byte]
 	isAttached      atomic.Bool
+	sequence        atomic.Uint64
 
 	// mutex is held while a frame is applied, so no frame applies after its fence.
 	mutex   sync.Mutex
@@ -134,6 +135,9 @@ func (s *Server) GetRejectedCount() uint64 { return s.rejectedCount.Load() }
 // IsAttached reports whether a processor is connected, even if the replica does not
 // follow its stream yet. SetSynchronized is called when that ends.
 func (s *Server) IsAttached() bool { return s.isAttached.Load() }
+
+// GetSequence returns the sequence of the replica's last batch, without waiting for a change in progress.
+func (s *Server) GetSequence() uint64 { return s.sequence.Load() }
 
 // Serve is the fabric.Handler of fabric.ServiceCardControl.
 func (s *Server) Serve(connection net.Conn, from fabric.Member) {

@@ -148,6 +148,7 @@ func (s *serverStream) synchronize(position fib.Position, move func() error) err
 			return err
 		}
 		s.synchronized, s.sequence = true, position.Sequence
+		s.server.sequence.Store(s.sequence)
 		s.server.journal, s.nextJournal = s.nextJournal, nil
 		s.server.scheduleExpiry()
 		s.server.options.SetSynchronized(true)
@@ -193,6 +194,7 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 			return err
 		}
 		s.sequence = sequence
+		s.server.sequence.Store(sequence)
 		if frameType == frameRouteBatch && s.server.journal != nil {
 			s.server.journal.append(bytes.Clone(payload), maxCardJournalSize)
 		}

@@ -13,7 +13,8 @@ import (
 //
 //	authenticator (16) | version (1) | hop count (1) | sender (1) | kind (1) | port (2) | backup port (2)
 //
-// A probe and its reply are a header alone. The top bit of sender is the detour flag.
+// A probe and its reply are a header alone, whose ports hold the low 32 bits of the sender's FIB sequence.
+// The top bit of sender is the detour flag.
 // From the second hop of a detour on, a search follows the header:
 //
 //	visited (8) | stack (8)
@@ -86,6 +87,13 @@ type header struct {
 	isDetour bool
 	search   search
 }
+
+func (h header) withSequence(sequence uint32) header {
+	h.port, h.backup = route.PortID(sequence>>16), route.PortID(sequence)
+	return h
+}
+
+func (h header) getSequence() uint32 { return uint32(h.port)<<16 | uint32(h.backup) }
 
 func (h header) encode(buffer *[headerSize]byte, key authenticator) {
 	sender := h.sender

@@ -33,12 +33,16 @@ type FabricStatus struct {
 	Answering fabric.MemberSet
 	// Programmed holds the polled cards that keep confirming that they follow a processor.
 	Programmed fabric.MemberSet
+	// Ahead holds the cards of Programmed whose FIB has a later sequence than this card's.
+	Ahead fabric.MemberSet
 }
 
 // ProbeSettings are the slow path's input to the probes.
 type ProbeSettings struct {
 	// IsProgrammed tells whether this card follows a processor's FIB stream.
 	IsProgrammed bool
+	// Sequence is that of the last batch in this card's FIB.
+	Sequence uint64
 	// Silent holds the cards whose heartbeats have stopped, and Polled further ones to
 	// probe even if no packet goes to them.
 	Silent, Polled fabric.MemberSet
@@ -54,8 +58,9 @@ type fabricMonitor struct {
 	// These hold the ProbeSettings. programmedUntil is a monotonic.Time.
 	silent, polled  atomic.Uint64
 	programmedUntil atomic.Int64
+	sequence        atomic.Uint32
 	// These hold the FabricStatus of the latest round.
-	cut, answering, programmed atomic.Uint64
+	cut, answering, programmed, ahead atomic.Uint64
 
 	// The fields below belong to the fast path.
 	roundTime  monotonic.Time
@@ -70,6 +75,8 @@ type fabricPath struct {
 	// unansweredCount counts the rounds since the first packet or probe after that reply.
 	unansweredCount int
 	programmedCount int
+	// sequence is that of the latest reply.
+	sequence uint32
 	// hasAnswered is set by a reply, and cleared in each round in which the card is not silent.
 	hasAnswered, wasSilent bool
 	isReplyDue             bool
@@ -81,6 +88,7 @@ func (p *Plane) ConfigureProbes(settings ProbeSettings) {
 	if settings.IsProgrammed {
 		programmedUntil = monotonic.Now().Add(confirmationLifetime)
 	}
+	p.monitor.sequence.Store(uint32(settings.Sequence))
 	p.monitor.programmedUntil.Store(int64(programmedUntil))
 	p.monitor.silent.Store(uint64(settings.Silent))
 	p.monitor.polled.Store(uint64(settings.Silent | settings.Polled))
@@ -89,7 +97,7 @@ func (p *Plane) ConfigureProbes(settings ProbeSettings) {
 // GetFabricStatus returns the result of the latest round of probes.
 func (p *Plane) GetFabricStatus() FabricStatus {
 	m := &p.monitor
-	return FabricStatus{fabric.MemberSet(m.cut.Load()), fabric.MemberSet(m.answering.Load()), fabric.MemberSet(m.programmed.Load())}
+	return FabricStatus{fabric.MemberSet(m.cut.Load()), fabric.MemberSet(m.answering.Load()), fabric.MemberSet(m.programmed.Load()), fabric.MemberSet(m.ahead.Load())}
 }
 
 // RunProbes sends the probes that are due, in the thread that calls Forward. It returns
@@ -114,6 +122,7 @@ func (p *Plane) RunProbes(now monotonic.Time) (next monotonic.Time, needsSlowPat
 	m.cut.Store(uint64(status.Cut))
 	m.answering.Store(uint64(status.Answering))
 	m.programmed.Store(uint64(status.Programmed))
+	m.ahead.Store(uint64(status.Ahead))
 	return now.Add(maxRoundInterval), needsSlowPath
 }
 
@@ -134,6 +143,9 @@ func (f *forwarder) advancePath(slot int, status *FabricStatus) {
 		path.programmedCount = 0
 	} else if path.programmedCount >= minProgrammedCount {
 		status.Programmed = status.Programmed.With(card)
+		if int32(path.sequence-m.sequence.Load()) > 0 {
+			status.Ahead = status.Ahead.With(card)
+		}
 	}
 	if path.sentCount > 0 || path.unansweredCount > 0 || isPolled {
 		path.unansweredCount = min(path.unansweredCount+1, maxUnansweredCount)
@@ -148,7 +160,7 @@ func (f *forwarder) advancePath(slot int, status *FabricStatus) {
 
 func (f *forwarder) sendProbe(kind headerKind, slot int) {
 	var encoded [headerSize]byte
-	header{kind: kind, sender: uint8(f.plane.options.Slot)}.encode(&encoded, f.plane.authenticator)
+	header{kind: kind, sender: uint8(f.plane.options.Slot)}.withSequence(f.plane.monitor.sequence.Load()).encode(&encoded, f.plane.authenticator)
 	f.sendToCard(encoded[:], slot)
 }
 
@@ -168,7 +180,7 @@ func (f *forwarder) receiveProbe(received header) {
 		return
 	}
 	path := &f.paths[received.sender]
-	path.sentCount, path.unansweredCount, path.hasAnswered = 0, 0, true
+	path.sentCount, path.unansweredCount, path.hasAnswered, path.sequence = 0, 0, true, received.getSequence()
 	if path.programmedCount++; received.kind != kindProgrammedReply {
 		path.programmedCount = 0
 	}

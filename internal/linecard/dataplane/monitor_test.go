@@ -54,6 +54,17 @@ func TestOnlyACardThatKeepsConfirmingCountsAsProgrammed(t *testing.T) {
 	r.expectFabricStatus(FabricStatus{})
 }
 
+func TestOnlyACardWithALaterSequenceIsAhead(t *testing.T) {
+	r := newTestRouter(t)
+	const sequence = 1<<32 - 1 // The next one wraps around in the header.
+	r.planes[0].ConfigureProbes(ProbeSettings{Polled: newCardSet(1, 2), Sequence: sequence})
+	testutil.WaitUntil(t, "only card 2 is ahead", func() bool {
+		r.planes[1].ConfigureProbes(ProbeSettings{IsProgrammed: true, Sequence: sequence})
+		r.planes[2].ConfigureProbes(ProbeSettings{IsProgrammed: true, Sequence: sequence + 1})
+		return r.planes[0].GetFabricStatus() == FabricStatus{Programmed: newCardSet(1, 2), Ahead: newCardSet(2)}
+	})
+}
+
 func TestCardWithoutHeartbeatsAnswersUntilItDies(t *testing.T) {
 	r := newTestRouter(t)
 	r.planes[0].ConfigureProbes(ProbeSettings{Silent: newCardSet(1)})

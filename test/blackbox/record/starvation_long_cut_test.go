@@ -1,0 +1,43 @@
+//go:build blackbox
+
+package record
+
+import (
+	"testing"
+	"time"
+)
+
+// CARD-2: a card that stays cut off leaves service, if the processor has enough CPU time to change the routes of the other cards.
+func TestLongCutOfSlowProcessor(t *testing.T)        { runLongCutOfSlowProcessor(t, true) }
+func TestLongCutOfSlowProcessorControl(t *testing.T) { runLongCutOfSlowProcessor(t, false) }
+
+func runLongCutOfSlowProcessor(t *testing.T, isStarved bool) {
+	if !runInNamespace(t) {
+		return
+	}
+	r := newRouter(t, true, 120*time.Second, 1000)
+	isolated := r.addSpeaker(speakerOptions{card: 0, hasBFD: true})
+	source := r.addSpeaker(speakerOptions{card: 1})
+	source.addStableRoutes(0, 1000, 1)
+	r.startConverged()
+	slot := r.findActive()
+	if isStarved {
+		defer r.starveMember(slot, getIntegerVariable("RECORD_BUSY_NICE", -20), 70*time.Second)()
+	}
+	time.Sleep(time.Second)
+	getChangeCount := func() int {
+		status, err := getValue[cardStatus](r, 3, "/v1/card")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return status.FIBChangeCount
+	}
+	changeCount := getChangeCount()
+	r.cutFabric(2, slot)
+	source.setRoute(0, route{})
+	r.waitUntil(80*time.Second, "the change of card 1's FIB", func() bool { return getChangeCount() != changeCount })
+	delay := measureDelay(30*time.Second, isolated.bfd.hasFailed)
+	if t.Logf("card 0 signalled Down %v after the change", delay); delay > 6*time.Second {
+		t.Errorf("card 0 stayed in service with an outdated FIB for %v, expected about 3 s", delay)
+	}
+}
