@@ -94,14 +94,19 @@ func (x *streamExporter) runEncodeTask(out *adjRIBOut, priority priority) (hasPr
 	if x.writer == nil {
 		return false, nil
 	}
-	if task := out.takeUrgentChunk(x.writeSize); task.kind != taskNone {
-		return true, x.runTask(out, &task)
+	task := out.takeUrgentChunk(x.writeSize)
+	if task.kind == taskNone {
+		err = out.table.encodeNextBatch(func(e *encoder) bool {
+			hasProgressed = out.claimWithdrawals(e)
+			return hasProgressed
+		})
+		if err != nil || !hasProgressed {
+			return hasProgressed, err
+		}
+		// While bulk output has credit, the next task would spill a batch that has not begun.
+		task = out.takeUrgentChunk(x.writeSize)
 	}
-	err = out.table.encodeNextBatch(func(e *encoder) bool {
-		hasProgressed = out.claimWithdrawals(e)
-		return hasProgressed
-	})
-	return hasProgressed, err
+	return true, x.runTask(out, &task)
 }
 
 // encodeInSlot releases the caller's slot. The request keeps its ticket if the stream got another batch meanwhile.
