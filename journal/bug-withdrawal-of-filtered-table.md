@@ -12,9 +12,10 @@ also counted as a replacement. Neither rule asked whether the neighbor's policy 
 is published again. Only a route that passes counts as held, and only for that neighbor.
 
 **Limits, by reading.** The first route of an unresolved entry stands for the one before the crash, so if those rules reject it, End-of-RIB removes the old one. After 0.5 s of policy
-evaluation in one publication, the remaining routes count as held. A prefix that loses its path is still withdrawn from every such neighbor.
+evaluation in one publication, the remaining routes are left to End-of-RIB too. The first fix counted them as held, and the tester showed 12,765 spurious withdrawals under a costly policy.
+A prefix that loses its path is still withdrawn from every such neighbor.
 
 **Cost.** Until End-of-RIB, one more evaluation of each distinct export policy for each changed route. It was not measured.
 
-**Tests.** `TestTakeoverWithdrawsNoRouteThatWasRejected` in `rib`. Black box: `TestQuietRecoverySendsNoWithdrawal`, `TestExportCommitBeforeReconnectionSendsNoWithdrawal`
-and `Test*InRecoveryWithdrawsFilteredTable`.
+**Tests.** `TestTakeoverWithdrawsNoRouteThatWasRejected` in `rib`. Black box: `TestQuietRecoverySendsNoWithdrawal`, `TestExportCommitBeforeReconnectionSendsNoWithdrawal`,
+`TestChangeUnderCostlyFilterSendsNoWithdrawal` and `Test*InRecoveryWithdrawsFilteredTable`.

@@ -85,8 +85,8 @@ func (t *table) listRetentionChecks(routes []publishedRoute) (checks []*retentio
 	return slices.Collect(maps.Values(checksByKey)), replacedIDs
 }
 
-// checkRetention precedes the publication of routes. After maxComparisonTime, each remaining route counts
-// as held. An urgent change needs no check, because it displaces its prefix. Only the publisher calls it.
+// checkRetention precedes the publication of routes. After maxComparisonTime, it leaves the remaining routes to
+// End-of-RIB. An urgent change needs no check, because it displaces its prefix. Only the publisher calls it.
 func (t *table) checkRetention(routes []publishedRoute) []*retentionCheck {
 	checks, replacedIDs := t.listRetentionChecks(routes)
 	if len(checks) == 0 {
@@ -105,7 +105,7 @@ func (t *table) checkRetention(routes []publishedRoute) []*retentionCheck {
 			if replacedID == 0 || published.flags.has(routeIsUrgent) || replacedID == published.attributeID && !check.isReplaced {
 				continue
 			}
-			if !published.flags.has(routeIsPaced) && deadline.hasPassed() || comparer.isExported(published.id, replacedID) {
+			if (published.flags.has(routeIsPaced) || !deadline.hasPassed()) && comparer.isExported(published.id, replacedID) {
 				origin, _, _ := splitBestPath(t.family, comparer.records.Get(replacedID))
 				check.idsBySource[origin.source] = append(check.idsBySource[origin.source], published.id)
 			}
