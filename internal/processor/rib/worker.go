@@ -192,7 +192,10 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	switch {
 	case deferral == 0 || item.state.flags.has(flagProvisional):
 	case !item.state.flags.has(flagUnresolved):
-		return false
+		// The best path known so far may be one that no config sends under a changed export.
+		if w.table.rib.receiverDeferral.Load() == nil {
+			return false
+		}
 	case deferral.has(flagWithheld):
 		item.refreshUnresolvedEntry()
 		return true
