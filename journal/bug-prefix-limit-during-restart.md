@@ -10,6 +10,6 @@
 The neighbor may reconnect at once, and gets the Cease if it still exceeds the limit.
 
 **A crash before the commit applied** left the FIB entries until End-of-RIB or the deadline, because the successor dropped the paths but awaited the neighbor. It was found by reading, and reproduced
-with one and with both processors killed. A successor now ends that restart as the commit would. Without exact paths it counts the neighbor's FIB entries, which is a lower bound. So does a commit during such a recovery.
+with one and with both processors killed. A successor now ends that restart as the commit would. Without exact paths it counts the neighbor's FIB entries, [if the limit has been lowered](bug-backup-entries-exceed-prefix-limit.md). So does a commit during such a recovery.
 
 **Tests.** `router/TestLowerPrefixLimitDuringRestart` and `router/TestCrashBeforeLowerPrefixLimit`.

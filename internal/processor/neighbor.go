@@ -31,6 +31,8 @@ type neighbor struct {
 	adopted session.Adoption
 	// continued is nil unless its connection was continued.
 	continued *replication.Continued
+	// inheritedLimit is the previous processor's fib.Neighbor.MaximumPrefixes.
+	inheritedLimit int
 	// importTime is the inherited SuspectDeadline.
 	importTime time.Time
 	// adoptedAllStale lists the families in which the neighbor was restarting then without
@@ -73,6 +75,7 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 		link: link.forNeighbor(configured.Address), continued: inherited.continued[configured.Address], replicated: inherited.getRestartingEntry(current, configured),
 	}
 	n.inheritSessionState(inherited.snapshot.Directory.Neighbors[n.source])
+	n.inheritedLimit, n.replicated.MaximumPrefixes = inherited.snapshot.Directory.Neighbors[n.source].MaximumPrefixes, configured.MaximumPrefixes
 	n.importTime = n.replicated.SuspectDeadline.Time
 	n.adopted.Checkpoint, n.adopted.HoldDownDeadline = inherited.checkpoint[n.address].Checkpoint, n.replicated.HoldDownDeadline.Time
 	for _, family := range route.Families {
@@ -154,6 +157,7 @@ func (n *neighbor) prepareCommit(previous, current *layout) (reconfigure func())
 		if err := cmp.Or(limitError, n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes)); err != nil {
 			n.peer.Fail(err)
 		}
+		n.publishEntry(func(entry *fib.Neighbor) { entry.MaximumPrefixes = configured.MaximumPrefixes })
 	}
 }
 

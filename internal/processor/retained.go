@@ -72,11 +72,8 @@ func (a *active) enforceUnresolvedLimits() {
 	current := a.topology.Load()
 	for _, configured := range current.config.Neighbors {
 		n := current.neighbors[configured.Address]
-		for _, family := range route.Families {
-			if err := n.routes.CheckRetainedPrefixes(family, configured.MaximumPrefixes); err != nil {
-				n.peer.Fail(err)
-				break
-			}
+		if err := n.routes.CheckUnresolvedPrefixes(n.inheritedLimit, configured.MaximumPrefixes); err != nil {
+			n.peer.Fail(err)
 		}
 	}
 }

@@ -60,6 +60,8 @@ type Neighbor struct {
 	ConnectionID uint64 `json:"connection_id,omitempty"`
 	// SettingsHash identifies the session settings under which the routes were received, or is 0.
 	SettingsHash uint64 `json:"settings_hash,omitempty"`
+	// MaximumPrefixes is the limit that has been applied to the routes, or 0 for none.
+	MaximumPrefixes int `json:"maximum_prefixes,omitempty"`
 	// ChangeOffset follows the last input of that connection that changed a path. It is
 	// current only while a StaleDeadline runs.
 	ChangeOffset uint64 `json:"change_offset,omitempty"`

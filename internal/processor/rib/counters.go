@@ -65,7 +65,7 @@ func (n *Neighbor) GetCounters() NeighborCounters {
 		routes := &counters.Families[family]
 		counts := &in.publishedCounts
 		routes.Received, routes.Accepted, routes.Stale = int(counts.received.Load()), int(counts.accepted.Load()), int(counts.stale.Load())
-		routes.Unresolved = in.table.publishedCounts.Load().getUnresolvedCount(n.source)
+		routes.Unresolved = in.table.publishedCounts.Load().getUnresolvedCounts(n.source).total
 		if out := n.sent[family].Load(); out != nil {
 			routes.Advertised = int(out.advertisedCount.Load())
 		}

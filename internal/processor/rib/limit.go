@@ -269,7 +269,7 @@ func (n *Neighbor) evict(cause error) {
 }
 
 // CheckMaximumPrefixes returns the error of Import if the routes that are not
-// stale exceed limit, a value for MaximumPrefixes, or CheckRetainedPrefixes fails.
+// stale exceed limit, a value for MaximumPrefixes, or CheckRetainedPrefixes or CheckUnresolvedPrefixes fails.
 func (n *Neighbor) CheckMaximumPrefixes(limit int) error {
 	for family, counters := range n.GetCounters().Families {
 		if limit > 0 && counters.Received-counters.Stale > limit {
@@ -279,12 +279,26 @@ func (n *Neighbor) CheckMaximumPrefixes(limit int) error {
 			return err
 		}
 	}
+	return n.CheckUnresolvedPrefixes(int(n.maximumPrefixes.Load()), limit)
+}
+
+// CheckUnresolvedPrefixes returns that error if limit is lower than appliedLimit, and the neighbor's pinned unresolved
+// entries exceed twice limit. A FIB may also attribute other neighbors' backup paths to the neighbor on their port.
+func (n *Neighbor) CheckUnresolvedPrefixes(appliedLimit, limit int) error {
+	if limit == 0 || appliedLimit != 0 && appliedLimit <= limit {
+		return nil
+	}
+	for _, t := range n.rib.tables {
+		if t.publishedCounts.Load().getUnresolvedCounts(n.source).pinned-limit > limit {
+			return newMaximumPrefixesError(t.family, limit)
+		}
+	}
 	return nil
 }
 
-// CheckRetainedPrefixes returns that error if all routes of family, or its unresolved entries, exceed twice limit.
+// CheckRetainedPrefixes returns that error if all routes of family exceed twice limit.
 func (n *Neighbor) CheckRetainedPrefixes(family route.Family, limit int) error {
-	if counters := n.GetCounters().Families[family]; limit > 0 && max(counters.Received, counters.Unresolved)-limit > limit {
+	if counters := n.GetCounters().Families[family]; limit > 0 && counters.Received-limit > limit {
 		return newMaximumPrefixesError(family, limit)
 	}
 	return nil

@@ -86,7 +86,7 @@ func (t *table) hasUnresolvedRoutes(receiver route.SourceID) bool {
 	if t.rib.selector.isLoading.Load() {
 		return true
 	}
-	if counts := t.publishedCounts.Load(); counts.unresolvedCount > counts.getUnresolvedCount(receiver) {
+	if counts := t.publishedCounts.Load(); counts.unresolvedCount > counts.getUnresolvedCounts(receiver).total {
 		return true
 	}
 	for published := range t.iterateUnpublished {

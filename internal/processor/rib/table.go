@@ -85,8 +85,10 @@ type table struct {
 type entryCounts struct {
 	installedCount     int
 	unresolvedCount    int
-	unresolvedBySource []int
+	unresolvedBySource []unresolvedCounts
 }
+
+type unresolvedCounts struct{ total, pinned int }
 
 // prefixState is the result of selection for one prefix. It occupies 16 bytes.
 type prefixState struct {
@@ -269,13 +271,16 @@ func (c *entryCounts) countState(state *prefixState, delta int) {
 	if state.flags.has(flagUnresolved) {
 		source := state.entry.Source
 		c.unresolvedCount += delta
-		c.unresolvedBySource = setElement(c.unresolvedBySource, int(source), c.getUnresolvedCount(source)+delta)
+		counts := c.getUnresolvedCounts(source)
+		counts.total += delta
+		counts.pinned += delta * countTrue(state.flags.has(flagPinned))
+		c.unresolvedBySource = setElement(c.unresolvedBySource, int(source), counts)
 	}
 }
 
-func (c *entryCounts) getUnresolvedCount(source route.SourceID) int {
+func (c *entryCounts) getUnresolvedCounts(source route.SourceID) unresolvedCounts {
 	if int(source) >= len(c.unresolvedBySource) {
-		return 0
+		return unresolvedCounts{}
 	}
 	return c.unresolvedBySource[source]
 }
