@@ -4,6 +4,7 @@ package router
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -130,7 +131,7 @@ func (c *orderChecker) setGeneration(generation uint32) {
 		policies["in-0"] = append([]fields{{"match": match, "action": "reject"}}, policies["in"].([]fields)...)
 	}
 	policies["out"] = append(buildCostlyTerms(getIntegerSetting("EXPORT_TERM_COUNT", 0)), policies["out"].([]fields)...)
-	policies["costly"] = append(buildCostlyTerms(c.termCount), fields{"set": fields{"med": len(c.history)}, "action": "accept"})
+	policies["costly"] = append(buildCostlyTerms(c.termCount), buildTerm(1, importGeneration), fields{"set": fields{"med": len(c.history)}, "action": "accept"})
 }
 
 // buildCostlyTerms returns terms that match no route, and run in the general regular-expression engine.
@@ -192,7 +193,7 @@ func (c *orderChecker) watchReceiver(s *speaker) {
 				c.reportViolation("leak", "%s", description())
 			case block <= 4 && !c.advanceHistory(previous, generations[2]):
 				c.reportViolation(fmt.Sprint("older config, volatile: ", index%kindCount == kindVolatile, " at ", name), "%s", description())
-			case version < previous.versions[source] && !c.isCyclic:
+			case version != 0 && version < previous.versions[source] && !c.isCyclic: // A feed's route has version 0.
 				c.reportViolation("older version", "%s", description())
 			case version == previous.versions[source] && previous.isGone[source] && block >= 3 && block != 4 && !c.isCyclic && (source == 0 || index%kindCount == kindVolatile):
 				c.reportViolation("returned route", "%s", description())
@@ -205,7 +206,7 @@ func (c *orderChecker) watchReceiver(s *speaker) {
 				previous.isGone[better] = true
 			}
 			previous.isGone[source] = false
-			previous.generation, previous.versions[source] = generations[2], version
+			previous.generation, previous.versions[source] = generations[2], cmp.Or(version, previous.versions[source])
 		}
 	}
 }
