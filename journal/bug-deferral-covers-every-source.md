@@ -16,7 +16,7 @@ a copy from before the commit for a changed one. The full selection then compare
 
 **Rejected, by reasoning.** Suspending the changed neighbors' export would delay their withdrawals. Deferring them alone, which was built first, leaves the bug to a slow reader whose own export changes.
 
-**Remainder,** by reading. If the commit preceded the takeover, the changed neighbors still wait for the full selection, and all do under a successor that never ran the earlier config. The predecessor may have sent them
+**Remainder,** shown by `TestTakeoverInImportAndReceiverCommit` and `TestLossOfBothProcessorsInImportCommit`, in which the reader lost 4,358 and 3,568 routes. If the commit preceded the takeover, the changed neighbors still wait for the full selection, and all do under a successor that never ran the earlier config. The predecessor may have sent them
 the new rules' routes already, and a return to the earlier ones [leaked routes](bug-successor-returns-to-earlier-config.md). A neighbor whose every route changes is sent up to two tables before its End-of-RIB.
 
 **Cost.** One map lookup for each resent prefix in such a recovery.

@@ -47,8 +47,9 @@ The testers named here are models. A lead was seen once or found by reading. The
 - The commit of a config near 48 MiB can exceed the API's 64 MiB or the command's 30 s.
 - A detour among more than 11 cards could exceed the ten slots of its search.
 - `interop.TestReflectedRoutesAndBFDContinue` failed once on 3 shared CPUs, with a BFD timeout at FRR.
-- `TestUpdateOrderUnderOverlappingCommits` (`SEED=903`, `DUMPS=1`, with kills) once saw a third path advertised, and then the backup again, just after the kill of a processor that was not `ready`.
-  The successor probably lacked the backup's paths. It was not traced. A dump of received routes also lacked 42 prefixes 1 s after the loss of both processors. One run of `cbe57c1` had a returned backup and such a dump too.
+- With the loss of both processors among its actions, `TestUpdateOrderUnderOverlappingCommits` reports two things that a tester traced to its checker: a "returned route" whose source had yet to resend,
+  and an "incomplete dump" of a neighbor that is still resending. The checker does not know of pending resends.
+- By reading, a route that a neighbor retains after a takeover, and that its export then rejects, stays until End-of-RIB if [its check times out](bug-withdrawal-of-filtered-table.md).
 - `rib.Settings.NonstopRouting` is always true in the router, but false in most unit tests. Without the setting, `rib.TestQuietSwitchoverProgramsNothing` fails: a recovery without tables
   programs each resent entry again, for its fingerprint. The setting stays until that is avoided or accepted.
 - A card that is starved just after its summary may [delay a takeover](bug-starved-card-stops-takeover.md) by the timeouts for its retained input.

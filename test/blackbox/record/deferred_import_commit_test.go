@@ -3,6 +3,7 @@
 package record
 
 import (
+	"syscall"
 	"testing"
 	"time"
 )
@@ -22,10 +23,33 @@ func TestImportAndExportCommitDuringSlowTransfer(t *testing.T) {
 
 // TestImportAndReceiverCommitDuringSlowTransfer changes the export of the slow reader itself, which then rejects a few routes.
 func TestImportAndReceiverCommitDuringSlowTransfer(t *testing.T) {
-	runImportCommitDuringTransfer(t, func(next *settings, slowIndex int) {
-		preferSlowNeighbor(next, slowIndex)
-		next.Neighbors[slowIndex-1].Export = exportFiltered
-	})
+	runImportCommitDuringTransfer(t, preferSlowNeighborAndFilterReceiver)
+}
+
+// TestTakeoverInImportAndReceiverCommit kills the active processor before the commit's selection is complete.
+func TestTakeoverInImportAndReceiverCommit(t *testing.T) {
+	runCommitDuringTransfer(t, preferSlowNeighborAndFilterReceiver, killActiveProcessor)
+}
+
+func TestTakeoverInImportAndReceiverCommitControl(t *testing.T) {
+	runCommitDuringTransfer(t, preferSlowNeighbor, killActiveProcessor)
+}
+
+// TestLossOfBothProcessorsInImportCommit has a successor that never ran the earlier config.
+func TestLossOfBothProcessorsInImportCommit(t *testing.T) {
+	runCommitDuringTransfer(t, preferSlowNeighbor, restartBothProcessors)
+}
+
+func TestLossOfBothProcessorsInImportCommitControl(t *testing.T) {
+	runCommitDuringTransfer(t, nil, restartBothProcessors)
+}
+
+func killActiveProcessor(r *router)   { r.signalMember(r.findActive(), syscall.SIGKILL) }
+func restartBothProcessors(r *router) { r.killBothProcessors()() }
+
+func preferSlowNeighborAndFilterReceiver(next *settings, slowIndex int) {
+	preferSlowNeighbor(next, slowIndex)
+	next.Neighbors[slowIndex-1].Export = exportFiltered
 }
 
 func preferSlowNeighbor(next *settings, slowIndex int) {
@@ -33,6 +57,11 @@ func preferSlowNeighbor(next *settings, slowIndex int) {
 }
 
 func runImportCommitDuringTransfer(t *testing.T, edit func(next *settings, slowIndex int)) {
+	runCommitDuringTransfer(t, edit, nil)
+}
+
+// runCommitDuringTransfer commits edit during a recovery, and then calls crash. Either may be nil.
+func runCommitDuringTransfer(t *testing.T, edit func(next *settings, slowIndex int), crash func(*router)) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -48,6 +77,9 @@ func runImportCommitDuringTransfer(t *testing.T, edit func(next *settings, slowI
 	source.sendPauseCount.Add(1)
 	deadline := time.Now().Add(r.gracePeriod)
 	r.killBothProcessors()()
+	if crash != nil {
+		r.waitUntil(10*time.Second, "a standby", func() bool { return r.getRedundancy().StandbySynchronized })
+	}
 	rejectedCount := 0
 	if edit != nil {
 		r.commitUntilAcknowledged(func(next *settings) {
@@ -55,6 +87,10 @@ func runImportCommitDuringTransfer(t *testing.T, edit func(next *settings, slowI
 				rejectedCount = filteredPrefixCount
 			}
 		})
+	}
+	if crash != nil {
+		deadline = time.Now().Add(r.gracePeriod)
+		crash(r)
 	}
 	time.Sleep(500 * time.Millisecond)
 	source.sendPauseCount.Add(-1)

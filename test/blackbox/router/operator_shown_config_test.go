@@ -34,7 +34,9 @@ func runCommitOfRedactedConfig(t *testing.T, prefixLists string) {
 	r.runCommand("config", "commit", path)
 }
 
-func TestShownConfigWithMissingValueInBraces(t *testing.T) { runCommitOfRedactedConfig(t, "{unused: }") }
+func TestShownConfigWithMissingValueInBraces(t *testing.T) {
+	runCommitOfRedactedConfig(t, "{unused: }")
+}
 func TestShownConfigWithMissingValueInBracesControl(t *testing.T) {
 	runCommitOfRedactedConfig(t, "{unused: []}")
 }

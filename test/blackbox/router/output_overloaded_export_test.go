@@ -39,7 +39,9 @@ func runOverloadedExport(t *testing.T, addedCount int, disturb func(*router)) {
 	r.config["policies"] = policies
 	table, added, probes := generatePrefixes(0, tableSize), generatePrefixes(tableSize, addedCount), generatePrefixes(tableSize+addedCount, probeCount)
 	sendPaths := func(s *speaker, prefixes []netip.Prefix, path ...uint32) {
-		s.sendGroups(prefixes, 1, func(index int) wire.AttributeSet { return s.buildAttributes(wire.AFIIPv4, append(path, uint32(300_000+index))...) })
+		s.sendGroups(prefixes, 1, func(index int) wire.AttributeSet {
+			return s.buildAttributes(wire.AFIIPv4, append(path, uint32(300_000+index))...)
+		})
 	}
 	best.announcePrefixes(table...)
 	probing.announcePrefixes(probes...)
