@@ -58,6 +58,8 @@ type adjRIBIn struct {
 	rules    *importRules
 	routerID netip.Addr
 	isClient bool
+	// isHidden keeps the paths out of selection.
+	isHidden bool
 
 	acceptedCount int
 	// unclassified holds the outdated prefixes whose cell may have a class index of earlier rules.

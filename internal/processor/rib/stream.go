@@ -92,6 +92,18 @@ func (n *Neighbor) HasUrgentChanges() bool {
 	return false
 }
 
+// HidePaths keeps the neighbor's paths out of selection until it is called with false.
+// None of them may be installed when it is called with true.
+func (s *Stream) HidePaths(isHidden bool) {
+	for _, in := range s.neighbor.received {
+		in.modify(func() {
+			if in.isHidden = isHidden; !isHidden {
+				in.markAllDirty()
+			}
+		})
+	}
+}
+
 func (s *Stream) findAdjRIBOut(family route.Family) *adjRIBOut {
 	for _, out := range s.sent {
 		if out.table.family == family {

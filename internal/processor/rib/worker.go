@@ -255,7 +255,7 @@ func (w *worker) readColumn(in *adjRIBIn) {
 	source := in.neighbor.source
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
-	if in.paths.Len() == 0 || w.earlier != nil && w.earlier.getSource(source).in != in {
+	if in.paths.Len() == 0 || in.isHidden || w.earlier != nil && w.earlier.getSource(source).in != in {
 		return
 	}
 	var replaced *replacedRules

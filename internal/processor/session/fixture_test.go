@@ -108,6 +108,7 @@ func (f *fixture) Establish(session.Negotiated, net.Conn) session.Stream {
 func (f *fixture) ReceiveEndOfRIB(family route.Family)      { f.record("end-of-rib %s", family) }
 func (f *fixture) SweepStale(family route.Family, _ string) { f.record("sweep %s", family) }
 func (f *fixture) Flush(family route.Family, _ string)      { f.record("flush %s", family) }
+func (f *fixture) HidePaths(bool)                           {}
 func (f *fixture) RecordInput([]byte, session.InputState)   {}
 func (f *fixture) RefreshFor(family route.Family, _ uint64) { f.record("refresh %s", family) }
 func (f *fixture) Close()                                   { f.record("close") }

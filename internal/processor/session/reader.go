@@ -187,10 +187,12 @@ func (c *connection) recordInput(messages []byte) {
 	}
 }
 
-func (c *connection) hasStream() bool {
+func (c *connection) hasStream() bool { return c.getStream() != nil }
+
+func (c *connection) getStream() Stream {
 	c.importMutex.Lock()
 	defer c.importMutex.Unlock()
-	return c.stream != nil
+	return c.stream
 }
 
 // handleMessage passes a message to the machine and waits for its effects, which

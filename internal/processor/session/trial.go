@@ -89,6 +89,10 @@ func (c *connection) replayDeferredInput() error {
 		c.deferred = deferredInput{}
 		if len(chunks) == 0 {
 			c.recordInput(nil) // The stream has yet to learn where the handshake has ended.
+		} else if stream := c.getStream(); stream != nil {
+			// The neighbor may long since have withdrawn a route that the input announces.
+			stream.HidePaths(true)
+			defer stream.HidePaths(false)
 		}
 		for index := 0; index < len(chunks) && c.deferred.replayError == nil; index++ {
 			_, c.deferred.replayError = c.dispatchAndRecord(chunks[index])

@@ -151,6 +151,8 @@ type Stream interface {
 	// RecordInput follows the effects of whole messages, which it must not retain.
 	// state includes them.
 	RecordInput(messages []byte, state InputState)
+	// HidePaths keeps the neighbor's paths out of selection until it is called with false.
+	HidePaths(isHidden bool)
 	// Export writes UPDATEs and End-of-RIB markers until ctx ends or a Write
 	// fails. Each Write holds whole messages, which may include the socket's own
 	// control messages.
