@@ -17,5 +17,7 @@ The sessions survived, but [the neighbors of all other cards missed their deadli
   standby lacks, so the successor would have to freeze every prefix that this input may have changed, without knowing which.
 - Sending the withdrawals at once would remove routes whose replacement is in that input.
 
-**Tests.** `record/TestTakeoverWithStarvedCard` and `record/TestStarvedCardDelaysNoOtherWithdrawal` are expected failures.
+**A switchover** has the same effect, and `ready` does not warn of it. A later tester, a model, found that. No fix was tried.
+
+**Tests.** `record/TestTakeoverWithStarvedCard`, `record/TestSwitchoverBesideStarvedCard` and `record/TestStarvedCardDelaysNoOtherWithdrawal` are expected failures.
 `record/TestTakeoverWithoutStarvedCardKeepsRoutes` shows that a neighbor with graceful restart loses no route.

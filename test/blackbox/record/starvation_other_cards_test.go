@@ -203,3 +203,31 @@ func TestTakeoverWithoutStarvedCardKeepsRoutes(t *testing.T) {
 	r.assertNoRouteEvents(own)
 	r.assertNoRouteEvents(other)
 }
+
+// NSR-2, NSR-12: an unforced switchover is refused, or delays no neighbor of a healthy card.
+func TestSwitchoverBesideStarvedCard(t *testing.T)        { runSwitchoverBesideStarvedCard(t, true) }
+func TestSwitchoverBesideStarvedCardControl(t *testing.T) { runSwitchoverBesideStarvedCard(t, false) }
+
+func runSwitchoverBesideStarvedCard(t *testing.T, isStarved bool) {
+	if !runInNamespace(t) {
+		return
+	}
+	r := newRouter(t, true, 120*time.Second, 1000)
+	r.addSpeaker(speakerOptions{card: 0})
+	source, receiver := r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
+	source.addStableRoutes(0, 1000, 1)
+	r.startConverged()
+	if isStarved {
+		defer r.starveFirstCard(50 * time.Second)()
+	}
+	time.Sleep(8 * time.Second)
+	isReady := r.isReady()
+	time.AfterFunc(time.Second, func() { source.setRoute(0, route{}) })
+	startTime := time.Now()
+	output, err := r.runCommand("switchover")
+	t.Logf("ready was %t, and the switchover printed %q with error %v", isReady, output, err)
+	pollCondition(38*time.Second-time.Since(startTime), func() bool { return !receiver.hasRoute(0) })
+	if delay := time.Since(startTime) - time.Second; delay > 5*time.Second {
+		t.Errorf("the withdrawal from card 1 to card 2 took %v, expected at most 5 s", delay)
+	}
+}
