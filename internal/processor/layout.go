@@ -53,17 +53,15 @@ func omitUnassigned(router config.Router, portIDs map[string]route.PortID, sourc
 // assignLayout keeps the IDs that directory has for the parts of compiled. It returns
 // previous, which may be nil, if that is the result.
 func assignLayout(compiled compiledConfig, directory fib.Directory, previous *layout) *layout {
-	names, addresses := map[route.PortID]string{}, map[route.SourceID]netip.Addr{}
-	maps.Copy(names, directory.RemovedPorts)
-	maps.Copy(names, directory.Ports)
+	names, addresses := mergeIDs(directory.RemovedPorts, directory.Ports), map[route.SourceID]netip.Addr{}
 	if previous != nil {
 		previous.applyRenames(names, compiled.Ports)
 	}
 	applyBFDRenames(names, directory.Histories, compiled.Router)
-	maps.Copy(addresses, directory.RemovedSources)
 	for source, state := range directory.Neighbors {
 		addresses[source] = state.Address
 	}
+	addresses = mergeIDs(directory.RemovedSources, addresses)
 	portIDs := assignIDs(names, route.FirstPort, fib.MaxPort, compiled.Ports, func(port config.Port) string { return port.Name })
 	neighbors := slices.DeleteFunc(slices.Clone(compiled.Neighbors), func(n config.Neighbor) bool { return portIDs[n.Port] == 0 })
 	sources := assignIDs(addresses, route.FirstNeighborSource, fib.MaxSource, neighbors, func(n config.Neighbor) netip.Addr { return n.Address })
@@ -71,6 +69,22 @@ func assignLayout(compiled compiledConfig, directory fib.Directory, previous *la
 		return previous
 	}
 	return newLayout(compiled, portIDs, sources)
+}
+
+// mergeIDs returns the keys of both maps by ID. A removed ID whose key has a current one stays in use, with the zero key.
+func mergeIDs[ID, Key comparable](removed, current map[ID]Key) map[ID]Key {
+	merged, isCurrent := map[ID]Key{}, map[Key]bool{}
+	for _, key := range current {
+		isCurrent[key] = true
+	}
+	for id, key := range removed {
+		if isCurrent[key] {
+			key = *new(Key)
+		}
+		merged[id] = key
+	}
+	maps.Copy(merged, current)
+	return merged
 }
 
 // applyRenames passes the ID in names of each port of l that ports lacks to a new port with the same link.

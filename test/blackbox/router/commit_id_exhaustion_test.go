@@ -10,7 +10,7 @@ import (
 )
 
 // checkPortReplacement replaces the best feed's port and 30 of idleCount others, in a commit of a costly
-// import policy. If that is refused, it removes them first. No FIB entry may name an added port.
+// import policy. No FIB entry may name an added port.
 func checkPortReplacement(t *testing.T, idleCount int) {
 	const replacedCount = 30
 	r, _, feeds := startCostlyPolicyRouter(t, 3000)
@@ -25,13 +25,6 @@ func checkPortReplacement(t *testing.T, idleCount int) {
 			r.extraPorts = append(r.extraPorts, fields{"name": fmt.Sprint(name, index), "ipv4": addresses, "disabled": true})
 		}
 	}
-	tryCommit := func() (isCommitted bool) {
-		output, err := r.tryCommand("config", "commit", r.writeConfig())
-		if err != nil && !strings.Contains(fmt.Sprint(string(output), err), "port IDs") {
-			t.Fatalf("the commit failed with %v, expected success or a refusal for lack of port IDs", err)
-		}
-		return err == nil
-	}
 	setImport("accept")
 	addPorts("idle-", 0, idleCount)
 	r.commitConfig()
@@ -39,13 +32,8 @@ func checkPortReplacement(t *testing.T, idleCount int) {
 	setImport("from-transit")
 	r.speakers, r.extraPorts = append(r.speakers[:1], feeds[1:]...), r.extraPorts[replacedCount:]
 	keptCount := len(r.extraPorts)
-	if addPorts("added-", idleCount, replacedCount+1); !tryCommit() {
-		allPorts := r.extraPorts
-		r.extraPorts = allPorts[:keptCount]
-		r.commitConfig()
-		r.extraPorts = allPorts
-		tryCommit()
-	}
+	addPorts("added-", idleCount, replacedCount+1)
+	r.commitConfig()
 	time.Sleep(time.Second)
 	wrongCount := 0
 	for _, port := range r.getFIB() {
@@ -60,7 +48,7 @@ func checkPortReplacement(t *testing.T, idleCount int) {
 	r.extraPorts = allPorts[:keptCount]
 	r.commitConfig()
 	r.extraPorts = allPorts
-	waitUntil(t, defaultTimeout, "the commit of the added ports", tryCommit)
+	r.commitConfig()
 }
 
 func TestPortReplacementWithFewFreeIDs(t *testing.T)        { checkPortReplacement(t, 979) }

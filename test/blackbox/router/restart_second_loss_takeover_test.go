@@ -37,6 +37,34 @@ func checkRoutesAfterSecondLoss(t *testing.T, replaceActive func(*router)) {
 	}
 }
 
+// checkCrashInSecondLoss kills the active processor killDelay after such a loss, which sweeps IPv4 first.
+func checkCrashInSecondLoss(t *testing.T, killDelay time.Duration) {
+	const ipv4Count, ipv6Count = 200_000, 10
+	r := newSerialRouter(t)
+	r.setGracePeriod(120 * time.Second)
+	observer, source := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{noNotificationBit: true})
+	source.announcePrefixes(generatePrefixes(0, ipv4Count)...)
+	source.announcePrefixes(generateIPv6Prefixes(0, ipv6Count)...)
+	r.startRouter()
+	waitForValue(t, "the observer's route count", observer.countRoutes, ipv4Count+ipv6Count)
+	r.waitUntilReady()
+	source.setOptions(func(options *speakerOptions) { options.isTableDeferred = true })
+	source.disconnectSession()
+	time.Sleep(300 * time.Millisecond)
+	source.setOffline(false)
+	waitUntil(t, defaultTimeout, "the second connection", source.isEstablished)
+	time.Sleep(time.Second)
+	activeName := r.getActiveProcessorName()
+	source.disconnectSession()
+	time.Sleep(killDelay)
+	r.killProcesses(activeName)
+	pollCondition(5*time.Second, func() bool { return observer.countRoutes() == 0 })
+	assertEqual(t, "the observer's route count", observer.countRoutes(), 0)
+}
+
+func TestCrashInSecondLoss(t *testing.T)        { checkCrashInSecondLoss(t, 16*time.Millisecond) }
+func TestCrashInSecondLossControl(t *testing.T) { checkCrashInSecondLoss(t, 2*time.Second) }
+
 func TestSecondLossSurvivesSwitchover(t *testing.T) {
 	checkRoutesAfterSecondLoss(t, func(r *router) { r.runCommand("switchover") })
 }
