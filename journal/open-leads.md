@@ -34,12 +34,12 @@ The testers named here are models. A lead was seen once or found by reading. The
 | A dump of best paths omits prefixes during a recovery. | Real, and [fixed](bug-best-dump-omits-pinned-prefix.md). It has a unit test only. |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
+| `scenarios/long/group-faults.yaml` fails. | On 8 CPUs it failed only P2, for [a real bug](bug-trial-replays-withdrawn-routes.md). Its earlier failures of Forwarding and Advertisements, on 3 shared CPUs, did not recur. |
 
 ## Leads without a verdict
 
 - Not tested: real systemd, networks of routers with 1M prefixes, and the fast path of builds other than amd64.
 - While an iBGP session outlasts a BFD failure, for up to 2 s, its routes with a next hop on another port stay usable.
-- `scenarios/long/group-faults.yaml` ran once, on 3 shared CPUs. Its tables were right after the partition, the pause and the power loss, but it failed P2, Forwarding and Advertisements, starting 5.3 s after the partition. Lateness is the likely cause. It was not traced.
 - A commit just after the loss of both processors once advertised the old config's source with the new config's communities.
 - A crash within about 30 ms of a neighbor's second reconnection once lost its unchanged backup paths.
 - A damaged inode of `startup-config.yaml`, `token` or `history-id` at the top of the state directory stops the runbook for a new history.
@@ -53,3 +53,12 @@ The testers named here are models. A lead was seen once or found by reading. The
 - `rib.Settings.NonstopRouting` is always true in the router, but false in most unit tests. Without the setting, `rib.TestQuietSwitchoverProgramsNothing` fails: a recovery without tables
   programs each resent entry again, for its fingerprint. The setting stays until that is avoided or accepted.
 - A card that is starved just after its summary may [delay a takeover](bug-starved-card-stops-takeover.md) by the timeouts for its retained input.
+- A supervisor that restarts the process whose disk blocks reads may [not exit](bug-hung-disk-pins-supervisor.md).
+- An import commit during a recovery without tables once ended the hold on withdrawals while a restarting neighbor was resending, for 0.4 s.
+- Three switchovers shortly after a costly commit once sent about 2,000 UPDATEs without a change.
+- A second takeover while `ready` is false loses paths that are not best, once in a family whose End-of-RIB had arrived.
+- Disabling and enabling a port, recreating a link-local interface, or changing the local BFD endpoint may return a failed link to use.
+- A restore bypasses the wait for free IDs. A neighbor that is removed and added again with other import rules keeps its import revision.
+- A prefix limit that is exceeded before a successor has published itself as active resets no session.
+- The recognition of a card's longer fork trusts the modification time of its vote file.
+- After an expiry in `starved-takeover` without nonstop routing, 9,410 UPDATEs went out for unchanged prefixes.
