@@ -24,3 +24,6 @@ The relay of a dead card therefore ends up to 3 s later. The tests are `router/T
 broken relay of a silent processor for its exit. It now does so only once no other process has that processor, or a new epoch begins. The cost is that after a real exit without a
 successor, the close waits for the other processes' next report; not measured. The tests are `router/TestRelayBreaksWithHeartbeats` and `router/TestRelayBreaksWithHeartbeatsWithoutNonstopRouting`.
 They failed now and then while the reset came 0.1 s after the router's start, probably before the cards had connected to each other, and passed 64 of 64 runs with 1 s more.
+
+`d4731a2` applied that wait to every neighbor, and CI failed P1 in six expiry scenarios without nonstop routing. The close came about 0.2 s late, so the neighbors still sent packets when the cards
+had passed their own deadline. Only a neighbor without graceful restart, which has no such timer, now waits.

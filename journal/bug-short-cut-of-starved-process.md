@@ -16,3 +16,6 @@ reach it say so, and measures its own shortage by the gaps of its heartbeat time
 With a starved processor, that [now ends](bug-cut-off-card-keeps-outdated-fib.md) 3 s after a change of the other cards.
 
 **Tests.** `record/TestShortCutOfStarvedCard`, `record/TestShortCutOfStarvedProcessor`, `record/TestLongCutOutlastsStarvation`, `TestAvailability` and `TestStarvationWithoutALinkFollowsTheReportsOfRunningPeers`.
+
+**Still open.** An independent tester, a model, added ten withdrawals a second to the short cut of a starved processor. Since `3a7f121` the card then left service in at least 6 of 12 runs, and at `cbe57c1` in 3 of 3.
+The time for which its FIB is behind includes the processor's reconnection. `TestShortCutOfStarvedProcessorWithChurn` is an expected failure.

@@ -9,6 +9,9 @@ buffered input in order. The router with the real path preferred the announced o
 
 **Fix.** The neighbor's paths take no part in selection until the buffered input is imported. Keeping the port down that long was rejected, because its static routes and other neighbors would wait too.
 
+**What the first fix missed.** An independent tester, a model, cleared the session gracefully during the replay, and the half-imported table was retained and advertised.
+A connection that ends in its replay now deletes those paths, none of which was installed.
+
 **Cost.** The first routes of such a session are used only at the end of the replay, which took about 3 s for 200,000 prefixes in that run.
 
-**Test.** Black box: `TestTrialReplaysNoWithdrawnRoute`.
+**Tests.** Black box: `TestTrialReplaysNoWithdrawnRoute` and `TestGracefulClearDuringReplay`.

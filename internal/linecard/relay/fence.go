@@ -33,19 +33,25 @@ func (r *Relay) SetLiveElsewhere(isLive bool) {
 
 // applyTerm fences the processor of an earlier epoch. One that is merely silent stays
 // attached, because it can become live again with no byte lost in either direction.
-// A broken relay shows the exit of a silent processor only if no other process has one.
+// A broken relay shows the exit of a silent processor, unless mayResumeInSilence.
 func (c *connection) applyTerm(epoch fabric.Epoch, isLive bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case c.attached == nil:
-	case epoch != c.epoch, !isLive && c.attached.isBroken && !c.isLiveElsewhere.Load():
+	case epoch != c.epoch, !isLive && c.attached.isBroken && !c.mayResumeInSilence():
 		c.detach()
 	case isLive:
 		c.endSilence()
 	case c.silence.timer == nil:
 		c.silence = silence{time.Now(), c.getStarvationClock()(), time.AfterFunc(cardlink.ContinuationTimeout, c.expireSilence)}
 	}
+}
+
+// mayResumeInSilence reports whether a broken relay waits for a processor that only other processes have. A neighbor that
+// retains routes needs no such wait, which would start its restart timer later than the card's own. It requires mutex.
+func (c *connection) mayResumeInSilence() bool {
+	return c.isLiveElsewhere.Load() && c.parameters != nil && !c.parameters.GracefulRestart
 }
 
 // detach accepts no further message from the attached processor. A protected connection

@@ -11,9 +11,9 @@ import (
 )
 
 // awaitResumption follows the end of the attached fabric connection. A processor that is
-// still live, here or elsewhere, gets CutOffTimeout of running time to replace it. The caller holds mutex.
+// still live, or mayResumeInSilence, gets CutOffTimeout of running time to replace it. The caller holds mutex.
 func (c *connection) awaitResumption() {
-	if c.silence.timer != nil && !c.isLiveElsewhere.Load() {
+	if c.silence.timer != nil && !c.mayResumeInSilence() {
 		c.detach()
 		return
 	}

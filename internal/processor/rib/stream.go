@@ -26,6 +26,8 @@ type Stream struct {
 	// closed is closed by closeStream.
 	closed chan struct{}
 	input  *streamInput
+	// hidesPaths is the last argument of HidePaths. The neighbor's mutex guards it.
+	hidesPaths bool
 }
 
 // Open starts a stream, which is sent the whole table, and closes the previous
@@ -59,12 +61,14 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 }
 
 // Close ends Export and makes Import fail. It leaves the received routes to
-// MarkStale or Flush.
+// MarkStale or Flush, but deletes hidden ones, which the rest of their input may withdraw.
 func (s *Stream) Close() {
 	s.neighbor.mutex.Lock()
 	defer s.neighbor.mutex.Unlock()
 	if s.neighbor.stream == s {
-		s.neighbor.closeStream()
+		if s.neighbor.closeStream(); s.hidesPaths {
+			s.setHidden(false, (*adjRIBIn).deleteAllPaths)
+		}
 	}
 }
 
@@ -93,12 +97,22 @@ func (n *Neighbor) HasUrgentChanges() bool {
 }
 
 // HidePaths keeps the neighbor's paths out of selection until it is called with false.
-// None of them may be installed when it is called with true.
+// None of them may be installed when it is called with true. It has no effect after Close.
 func (s *Stream) HidePaths(isHidden bool) {
+	s.neighbor.mutex.Lock()
+	defer s.neighbor.mutex.Unlock()
+	if s.neighbor.stream == s {
+		s.setHidden(isHidden, (*adjRIBIn).markAllDirty)
+	}
+}
+
+// setHidden calls reveal for each family if isHidden is false. The caller holds the neighbor's mutex.
+func (s *Stream) setHidden(isHidden bool, reveal func(*adjRIBIn)) {
+	s.hidesPaths = isHidden
 	for _, in := range s.neighbor.received {
 		in.modify(func() {
 			if in.isHidden = isHidden; !isHidden {
-				in.markAllDirty()
+				reveal(in)
 			}
 		})
 	}
