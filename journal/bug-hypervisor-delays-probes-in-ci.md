@@ -19,7 +19,8 @@ No limit, workload or seed has changed, and no job is repeated.
 **Rejected.** Excusing a gap that a measured stall explains, or repeating such a run, would weaken the test. A hypervisor that stops a running CPU for 50 ms therefore still fails CI.
 
 **Result.** In the first whole run, at `865e883`, the audits passed and the scenarios without a fault of the router had gaps of up to 46 ms, except one.
-`nonstop-second-kill` failed with a delay of 71 ms and no lost probe, during a measured stall of 52 ms and 140 ms of steal time. **The fix thus lowers the risk, and does not remove it.**
+`nonstop-second-kill` failed with a delay of 71 ms and no lost probe, during a measured stall of 52 ms and 140 ms of steal time. Most of the other long gaps came within the same few minutes, so a job now also waits to start while
+steal time is high. What that gains is not measured. **These changes lower the risk, and do not remove it.**
 
 **Cost.** The loops use the idle CPU time of those stages. The race detector's tests take their own turn, divided into four jobs.
 
