@@ -73,3 +73,5 @@ prefixes without churn. None of either run is traced.
   and 21,449 late UPDATEs, beside race tests. [Smaller buffers](slow-core.md#options) had failed before: they move the queue into the neighbor.
 
 Less work for each route would lower the share of a core at which this starts, but cannot remove it. The checker is unchanged.
+
+**Still open.** `TestMassLinkFailure` gated CI from `a98eb11` on, and then took 8.9 s in a run of the whole suite. That was not traced, and it is an expected failure again.

@@ -1,13 +1,14 @@
-# After a commit in a recovery, a resent feed's changes wait for the full selection
+# After a commit in a recovery, a resent feed was withheld until the full selection
 
-**Found by** an independent tester, a model, as a regression of `17a0750`. **It is open, and no fix has been built.**
+**Found by** an independent tester, a model, as a regression of `17a0750`.
 
-**Symptom.** Both processors die, and a feed resends. One commit changes its import and a third neighbor's export. Its later changes of AS paths reached a receiver with an unchanged export after 58 s.
+**Symptom.** Both processors die, and a feed resends. One commit changes its import and a third neighbor's export. Its later changes reached a receiver with an unchanged export after 58 s,
+and a slow reader that reconnected then deleted 11,200 of 40,000 unchanged routes.
 
-**Cause.** A resolved entry keeps its pin in such a commit, and is withheld from all receivers if its source's import has changed.
+**Cause.** A resolved entry kept its pin in such a commit, and was withheld from all receivers if its source's import had changed.
 
-**Why the commit stays.** Without it, that feed's paths are sent to a neighbor that neither config sends them to.
+**Fix.** It keeps the pin only if that withholds nothing.
 
-**What is left to try.** Withhold a resolved entry only from the receivers whose export has changed.
+**Cost.** If the installed source's own import changes, the [best path known so far](bug-recovery-in-commits-advertises-backup.md) is exported under the new config again, as before that commit.
 
-**Test**, as an expected failure: `TestChangeAfterRecoveryCommitIsExported`.
+**Tests.** Black box: `TestChangeAfterRecoveryCommitIsExported`, `TestTableAfterRecoveryCommitMeetsDeadline` and `TestCommitAfterResendKeepsSlowReaderRoutes`.

@@ -62,3 +62,4 @@ The testers named here are models. A lead was seen once or found by reading. The
 - A prefix limit that is exceeded before a successor has published itself as active resets no session.
 - The recognition of a card's longer fork trusts the modification time of its vote file.
 - After an expiry in `starved-takeover` without nonstop routing, 9,410 UPDATEs went out for unchanged prefixes.
+- A route that is first resent with `no-export` in a recovery stays at the neighbors until End-of-RIB.

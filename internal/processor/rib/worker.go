@@ -193,7 +193,8 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	case deferral == 0 || item.state.flags.has(flagProvisional):
 	case !item.state.flags.has(flagUnresolved):
 		// The best path known so far may be one that no config sends under a changed export.
-		if w.table.rib.receiverDeferral.Load() == nil {
+		// A withheld route, however, would be missing from the table of every neighbor.
+		if w.table.rib.receiverDeferral.Load() == nil || deferral.has(flagWithheld) {
 			return false
 		}
 	case deferral.has(flagWithheld):

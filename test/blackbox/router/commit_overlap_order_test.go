@@ -197,6 +197,8 @@ func (c *orderChecker) watchReceiver(s *speaker) {
 				c.reportViolation("older version", "%s", description())
 			case version == previous.versions[source] && previous.isGone[source] && block >= 3 && block != 4 && !c.isCyclic && (source == 0 || index%kindCount == kindVolatile):
 				c.reportViolation("returned route", "%s", description())
+			case version == 0 && index%kindCount <= kindModified:
+				c.reportViolation("a feed's route replaces a stable source", "%s", description())
 			case index%kindCount <= kindModified && (source == 1) != (block == 4 && generations[1]%2 == 1), block == 4 && generations[1]%4 == 3 && source == 0:
 				c.reportViolation("wrong source", "%s", description())
 			case !slices.Equal(nextHop, s.link.localIPv4.AsSlice()) && !slices.Equal(nextHop, s.link.localIPv6.AsSlice()):
