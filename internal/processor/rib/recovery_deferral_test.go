@@ -98,28 +98,24 @@ func TestSecondCommitWithholdsProvisionalRoutes(t *testing.T) {
 }
 
 func TestCommitMakesResentRoutesProvisional(t *testing.T) {
-	for name, isSourceDeferred := range map[string]bool{"unchanged import": false, "changed import": true} {
-		t.Run(name, func(t *testing.T) {
-			runWithRouter(t, func(t *testing.T, r *testRouter) {
-				prefixes := makePrefixes(0, 100)
-				r.announce(1, prefixes...)
-				r.switchOver()
-				r.setExportPolicy(policy.RejectAll)
-				r.announce(1, prefixes...)
-				r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true}, map[netip.Addr]bool{r.neighbors[2].address: true})
-				r.DeferAdvertisement(func(netip.Addr) bool { return isSourceDeferred })
-				r.setExportPolicy(policy.AcceptAll)
-				time.Sleep(2 * maxPostponementTime)
-				assertEqual(t, "announcement count before the selection", r.sessions[2].receiver.announcementCount, 0)
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 100)
+		r.announce(1, prefixes...)
+		r.switchOver()
+		r.setExportPolicy(policy.RejectAll)
+		r.announce(1, prefixes...)
+		r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true}, map[netip.Addr]bool{r.neighbors[2].address: true})
+		r.DeferAdvertisement(func(netip.Addr) bool { return false })
+		r.setExportPolicy(policy.AcceptAll)
+		time.Sleep(2 * maxPostponementTime)
+		assertEqual(t, "announcement count before the selection", r.sessions[2].receiver.announcementCount, 0)
 
-				r.SelectAll(route.IPv4)
-				waitUntilIdle()
-				assertEqual(t, "route count after the selection", len(r.sessions[2].receiver.getRoutes()), len(prefixes))
-				assertEqual(t, "announcement count under an unchanged export", r.sessions[0].receiver.announcementCount, len(prefixes))
-				assertEqual(t, "IsEvaluatingCommit", r.IsEvaluatingCommit(), false)
-			})
-		})
-	}
+		r.SelectAll(route.IPv4)
+		waitUntilIdle()
+		assertEqual(t, "route count after the selection", len(r.sessions[2].receiver.getRoutes()), len(prefixes))
+		assertEqual(t, "announcement count under an unchanged export", r.sessions[0].receiver.announcementCount, len(prefixes))
+		assertEqual(t, "IsEvaluatingCommit", r.IsEvaluatingCommit(), false)
+	})
 }
 
 func TestCommitOvertakesPublicationOfProvisionalRoutes(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 // checkCommitAroundResend prefers a late feed and opens the export to an observer in one commit during a recovery.
 // Neither config sends the observer a path of the installed feed, which resends before or after the commit.
-func checkCommitAroundResend(t *testing.T, resendsBeforeCommit bool) {
+func checkCommitAroundResend(t *testing.T, resendsBeforeCommit, changesInstalledImport bool) {
 	r := newRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	installed, late := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
@@ -37,6 +37,9 @@ func checkCommitAroundResend(t *testing.T, resendsBeforeCommit bool) {
 		waitForValue(t, "the number of resent routes", unchanged.countNonStaleRoutes, len(prefixes))
 	}
 	late.neighbor["import"], observer.neighbor["export"] = "high", "accept"
+	if changesInstalledImport {
+		installed.neighbor["import"] = "low"
+	}
 	r.commitConfig()
 	if !resendsBeforeCommit {
 		installed.sendTable()
@@ -45,7 +48,14 @@ func checkCommitAroundResend(t *testing.T, resendsBeforeCommit bool) {
 	assertEqual(t, "the observer's route count before the late feed", observer.countRoutes(), 0)
 }
 
-func TestCommitAfterResendLeaksNoInstalledPath(t *testing.T) { checkCommitAroundResend(t, true) }
+func TestCommitAfterResendLeaksNoInstalledPath(t *testing.T) { checkCommitAroundResend(t, true, false) }
 func TestCommitAfterResendLeaksNoInstalledPathControl(t *testing.T) {
-	checkCommitAroundResend(t, false)
+	checkCommitAroundResend(t, false, false)
+}
+
+func TestImportCommitAfterResendLeaksNoInstalledPath(t *testing.T) {
+	checkCommitAroundResend(t, true, true)
+}
+func TestImportCommitAfterResendLeaksNoInstalledPathControl(t *testing.T) {
+	checkCommitAroundResend(t, false, true)
 }

@@ -46,6 +46,7 @@ func checkDisturbedReplay(t *testing.T, action string) {
 	}
 	neighbor.withdrawPrefixes(withdrawn)
 	for r.getNeighbor(neighbor).State != "Established" {
+		time.Sleep(time.Millisecond)
 	}
 	routeCount, expectedCount := observer.countRoutes(), tableSize
 	switch action {
