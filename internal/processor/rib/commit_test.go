@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -111,6 +113,43 @@ func TestConsecutiveCommitsThatChangeNoExportSendNothing(t *testing.T) {
 		steps.setBlocked(false)
 		r.assertSent(0, 0)
 		assertEqual(t, "HasPendingChanges", r.HasPendingChanges(), false)
+	})
+}
+
+// waitUntilLocking returns once a goroutine in function waits for a mutex, which synctest.Wait does not detect.
+func waitUntilLocking(function string) {
+	isLocking := func(stack string) bool {
+		return strings.Contains(stack, function) && strings.Contains(stack, "Mutex.") && strings.Contains(stack, " [sync.")
+	}
+	for buffer := make([]byte, 1<<20); !slices.ContainsFunc(strings.Split(string(buffer[:runtime.Stack(buffer, true)]), "\n\n"), isLocking); {
+		runtime.Gosched()
+	}
+}
+
+func TestComparisonThatStartsInsideCommitSendsNothing(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.announce(0, customerPrefixes...)
+		r.sessions[2].receiver.announcementCount = 0
+		commitExport := func(unusedTag config.Community) {
+			commitPolicies(r.neighbors, policy.AcceptAll, policy.AcceptAll, compilePolicy(
+				config.Term{Match: config.Match{Communities: []config.Community{unusedTag}}, Action: config.Reject}, config.Term{Action: config.Accept}))
+		}
+		r.fib.setBlocked(true)
+		r.announce(1, customerPrefixes[0]) // Its backup port makes the publisher wait for the FIB.
+		commitExport(1)
+		waitUntilIdle()
+
+		r.neighbors[2].mutex.Lock()
+		committed := make(chan struct{})
+		go func() { commitExport(2); close(committed) }()
+		waitUntilLocking("setConfig")
+		r.exporter.encoding.Lock()
+		r.fib.setBlocked(false)
+		waitUntilLocking("compareRoutes")
+		r.neighbors[2].mutex.Unlock()
+		<-committed
+		r.exporter.encoding.Unlock()
+		r.assertSent(0, 0)
 	})
 }
 

@@ -78,6 +78,7 @@ func (s *commitState) releaseEmptySets() {
 // scheduleComparison records that the neighbor's routes were sent under previousRules,
 // except for those from even earlier ones. Every prefix must be outdated.
 func (out *adjRIBOut) scheduleComparison(previousRules *exportRules) {
+	out.table.export.rulesVersion++
 	added := &ruleSet{rules: previousRules}
 	added.extend(out.beginTransfer()).AddSet(&out.table.export.present)
 	for _, unchecked := range out.unchecked {

@@ -33,6 +33,8 @@ type exportTable struct {
 	// is unpublished and may differ, or is provisional. Writers of configVersion also hold the selection lock.
 	outdated      bitset.Set
 	configVersion uint32
+	// rulesVersion counts the changes of a member's export rules. A commit makes them after it has changed configVersion.
+	rulesVersion uint64
 	// earlierExports hold the configs of the outdated routes.
 	earlierExports []*earlierExport
 	// repaired holds the outdated prefixes that have lost a route since their commit, and unknown those
@@ -89,7 +91,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 	e, comparisons, checks := &t.export, t.compareRoutes(routes), t.checkRetention(routes)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for comparisons != nil && comparisons.configVersion != e.configVersion {
+	for comparisons != nil && comparisons.rulesVersion != e.rulesVersion {
 		e.mutex.Unlock()
 		comparisons = t.compareRoutes(routes)
 		e.mutex.Lock()

@@ -76,9 +76,9 @@ func (c *routeComparer) isExported(id, attributeID uint32) bool {
 // routeComparisons tell which routes of one publication reach the neighbors in a form that they hold already,
 // and which as a withdrawal.
 type routeComparisons struct {
-	// configVersion is that of the rules.
-	configVersion uint32
-	byRules       map[[2]groupKey]*rulesComparison
+	// rulesVersion is that of the exportTable when the comparisons were listed.
+	rulesVersion uint64
+	byRules      map[[2]groupKey]*rulesComparison
 	// idsByNewSource holds the prefixes whose route has replaced that of another source.
 	idsByNewSource map[route.SourceID][]uint32
 	// last is the latest result of find, which the members of a group usually share.
@@ -126,7 +126,7 @@ func (p *publishedRoute) hasNewSource() bool {
 func (e *exportTable) listComparisons(routes []publishedRoute) *routeComparisons {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	comparisons := &routeComparisons{configVersion: e.configVersion, byRules: map[[2]groupKey]*rulesComparison{}}
+	comparisons := &routeComparisons{rulesVersion: e.rulesVersion, byRules: map[[2]groupKey]*rulesComparison{}}
 	// prefixes is nil for all routes.
 	addRoutes := func(sentRules, rules *exportRules, prefixes *bitset.Set) {
 		for index := range routes {
