@@ -166,7 +166,7 @@ func (c *earlierConfig) getSource(source route.SourceID) earlierSource {
 // entry, because its ID may have been free at the commit, or have belonged to another prefix.
 func (c *earlierConfig) canSelect(t *table, id uint32) bool {
 	state := t.states.At(id)
-	if c.isUnknown || c.incomplete.Has(id) || state.localPort != route.NoPort || state.flags.has(flagPinned|flagUnresolved|flagInherited) || c.changedPorts.Has(uint32(state.entry.Port)) {
+	if c.isUnknown || c.incomplete.Has(id) || state.localPort != route.NoPort || state.flags.has(flagPinned|flagUnpinned|flagUnresolved|flagInherited) || c.changedPorts.Has(uint32(state.entry.Port)) {
 		return false
 	}
 	return c.getSource(state.entry.Source).in != nil && !slices.ContainsFunc(c.omitted, func(in *adjRIBIn) bool {

@@ -23,7 +23,8 @@ type earlierExport struct {
 	// isMirrored is set if prefixes have the routes of a previous processor, whose configs are unknown.
 	isMirrored bool
 	// isProvisional is set if prefixes have provisional routes. RIB.receiverDeferral then has the rules.
-	isProvisional bool
+	// isWithheld excludes the neighbors whose rules have changed.
+	isProvisional, isWithheld bool
 }
 
 // The following methods need exportTable.mutex, unless they lock it.
@@ -106,7 +107,7 @@ func (e *exportTable) recordRouteVersion(published *publishedRoute) {
 // findEarlierRules returns nil if earlier did not allow the session that the neighbor has now.
 func (out *adjRIBOut) findEarlierRules(earlier *earlierExport) *exportRules {
 	if earlier.isProvisional {
-		return out.getProvisionalRules()
+		return out.getProvisionalRules(earlier.isWithheld)
 	}
 	neighbor := out.stream.neighbor
 	config, isConfigured := earlier.neighbors[neighbor]

@@ -53,13 +53,27 @@ func (t *table) getDeferralFlags(source *Neighbor) stateFlags {
 	return 0
 }
 
-// getProvisionalRules returns nil if the neighbor must be sent no provisional route. It needs exportTable.mutex.
-func (out *adjRIBOut) getProvisionalRules() *exportRules {
+// getUnpinnedFlags returns the flags of an item that has lost its pin to a change of its import. They last until
+// the full selection or the loss of its path. A changed route may be one that no config sends under a changed export.
+func (t *table) getUnpinnedFlags(item *selectionItem, previous *prefixState) stateFlags {
+	switch {
+	case !t.isRecovering || item.hasLostPath || item.state.attributeID == 0 || item.state.entry.Source == route.LocalSource:
+		return 0
+	case t.rib.receiverDeferral.Load() == nil:
+		return flagUnpinned
+	case previous.flags.has(flagWithheld) || previous.attributeID != item.state.attributeID:
+		return flagUnpinned | flagProvisional | flagWithheld
+	}
+	return flagUnpinned | flagProvisional
+}
+
+// getProvisionalRules returns nil if the neighbor must be sent no such provisional route. It needs exportTable.mutex.
+func (out *adjRIBOut) getProvisionalRules(isWithheld bool) *exportRules {
 	switch deferral, address := out.table.rib.receiverDeferral.Load(), out.stream.neighbor.address; {
 	case deferral == nil:
 	case deferral.unchanged[address]:
 		return out.group.rules
-	case deferral.earlier[address] != nil:
+	case deferral.earlier[address] != nil && !isWithheld:
 		return out.findEarlierRules(deferral.earlier[address])
 	}
 	return nil
@@ -69,11 +83,13 @@ func (out *adjRIBOut) getProvisionalRules() *exportRules {
 func (e *exportTable) recordProvisionalRoute(published *publishedRoute) {
 	e.outdated.Add(published.id)
 	e.unknown.Remove(published.id)
-	if !slices.ContainsFunc(e.earlierExports, func(earlier *earlierExport) bool { return earlier.isProvisional }) {
-		e.earlierExports = append(e.earlierExports, &earlierExport{isProvisional: true, isOverdue: true})
+	isWithheld := published.flags.has(routeIsWithheld)
+	isMatching := func(earlier *earlierExport) bool { return earlier.isProvisional && earlier.isWithheld == isWithheld }
+	if !slices.ContainsFunc(e.earlierExports, isMatching) {
+		e.earlierExports = append(e.earlierExports, &earlierExport{isProvisional: true, isWithheld: isWithheld, isOverdue: true})
 	}
 	for _, earlier := range e.earlierExports {
-		if earlier.isProvisional && !published.flags.has(routeIsWithheld) {
+		if isMatching(earlier) && (!isWithheld || published.flags.has(routeIsUnpinned)) {
 			earlier.prefixes.Add(published.id)
 		} else {
 			earlier.prefixes.Remove(published.id)

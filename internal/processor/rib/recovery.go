@@ -86,7 +86,7 @@ func (s *prefixState) setUnresolved(entry route.Entry) {
 
 // DeferAdvertisement names the neighbors whose installed paths may be the choice of a config that would have
 // imported them differently. In recovery mode, a resent entry of such a neighbor stays unresolved, and one that
-// every neighbor may have been sent loses its pin at its next selection, unless DeferReceivers applies.
+// every neighbor may have been sent loses its pin at its next selection. DeferReceivers still applies to that.
 // isDeferred replaces that of an earlier call.
 func (r *RIB) DeferAdvertisement(isDeferred func(neighbor netip.Addr) bool) {
 	for _, t := range r.tables {

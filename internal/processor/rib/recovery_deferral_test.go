@@ -2,9 +2,11 @@ package rib
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
+	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/wire/route"
 )
@@ -115,6 +117,62 @@ func TestCommitMakesResentRoutesProvisional(t *testing.T) {
 		assertEqual(t, "route count after the selection", len(r.sessions[2].receiver.getRoutes()), len(prefixes))
 		assertEqual(t, "announcement count under an unchanged export", r.sessions[0].receiver.announcementCount, len(prefixes))
 		assertEqual(t, "IsEvaluatingCommit", r.IsEvaluatingCommit(), false)
+	})
+}
+
+func TestChangedImportOfResentFeedIsWithheldFromChangedReceiver(t *testing.T) {
+	for name, importCommitCount := range map[string]int{"one commit": 0, "import commit first": 1} {
+		t.Run(name, func(t *testing.T) {
+			runWithRouter(t, func(t *testing.T, r *testRouter) {
+				prefixes := makePrefixes(0, 100)
+				r.announce(1, prefixes...)
+				r.switchOver()
+				exceedEvaluationTimeout(r.RIB)
+				r.setExportPolicy(policy.RejectAll)
+				r.announce(1, prefixes...)
+				r.DeferAdvertisement(func(neighbor netip.Addr) bool { return neighbor == r.neighbors[1].address })
+				for range importCommitCount {
+					commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(1), policy.RejectAll)
+					waitUntilIdle()
+				}
+				r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true}, map[netip.Addr]bool{r.neighbors[2].address: true})
+				commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(1), policy.AcceptAll)
+				r.assertSent(0, 0)
+				assertEqual(t, "announcement count under an unchanged export", r.sessions[0].receiver.announcementCount, 2*len(prefixes))
+
+				r.sessions[1].announce(t, makePath(1, 3), prefixes...)
+				r.assertSent(0, 0)
+				assertEqual(t, "that count after a change", r.sessions[0].receiver.announcementCount, 3*len(prefixes))
+
+				r.SelectAll(route.IPv4)
+				r.assertSent(len(prefixes), 0)
+				assertEqual(t, "that count after the selection", r.sessions[0].receiver.announcementCount, 3*len(prefixes))
+				assertEqual(t, "IsEvaluatingCommit", r.IsEvaluatingCommit(), false)
+			})
+		})
+	}
+}
+
+// Only a route that the new import changes is withheld, because it may pass the earlier export with another meaning.
+func TestUnpinnedRouteFollowsTheEarlierExportWhileUnchanged(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := slices.Concat(listedPrefixes[:1], makePrefixes(100_000, 99))
+		r.announce(1, prefixes...)
+		r.switchOver()
+		r.announce(1, prefixes...)
+		r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true}, map[netip.Addr]bool{r.neighbors[2].address: true})
+		r.DeferAdvertisement(func(netip.Addr) bool { return true })
+		tagListed := compilePolicy(config.Term{Match: matchListed, Set: config.Set{AddCommunities: []config.Community{1}}})
+		commitPolicies(r.neighbors, policy.AcceptAll, tagListed, compileTagPolicy(2))
+		r.assertSent(len(prefixes), 0)
+		earlierRoutes := r.sessions[2].receiver.getRoutes()
+		delete(earlierRoutes, prefixes[0])
+		assertEqualMaps(t, "a new session", r.reopenReceiver().getRoutes(), earlierRoutes)
+
+		r.sessions[1].withdraw(t, prefixes[1])
+		r.assertSent(len(prefixes)-1, 1)
+		r.SelectAll(route.IPv4)
+		r.assertSent(2*(len(prefixes)-1), 1)
 	})
 }
 

@@ -113,10 +113,12 @@ const (
 	// flagInherited marks an entry from the mirror whose attributes are unknown. Its
 	// next selection is published even if it changes nothing.
 	flagInherited
-	// flagProvisional marks a pinned route that is sent only under the rules of RIB.receiverDeferral, and
-	// flagWithheld one of those that no neighbor may be sent, because a later commit has changed its import.
+	// flagProvisional marks a route that is sent only under the rules of RIB.receiverDeferral, and flagWithheld one
+	// of those that follows a later import. No neighbor is sent that, or with flagUnpinned none whose export has changed.
 	flagProvisional
 	flagWithheld
+	// flagUnpinned marks a resent entry that has lost its pin to a change of its import, and has the best path known so far.
+	flagUnpinned
 )
 
 func (f stateFlags) has(flag stateFlags) bool {

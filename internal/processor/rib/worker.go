@@ -62,7 +62,9 @@ type selectionItem struct {
 	isDisplaced bool
 	// hasLostPath is set if the path of the previous entry can no longer be selected.
 	hasLostPath bool
-	isUnused    bool
+	// losesPin is set if a commit has changed the import of the resent source.
+	losesPin bool
+	isUnused bool
 }
 
 // rowDecision is the result of the decision process for one row.
@@ -194,7 +196,7 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	case !item.state.flags.has(flagUnresolved):
 		// The best path known so far may be one that no config sends under a changed export.
 		// A withheld route, however, would be missing from the table of every neighbor.
-		if w.table.rib.receiverDeferral.Load() == nil || deferral.has(flagWithheld) {
+		if item.losesPin = deferral.has(flagWithheld); item.losesPin {
 			return false
 		}
 	case deferral.has(flagWithheld):
@@ -379,6 +381,9 @@ func (w *worker) commitItems() {
 			t.newUnusedCount++
 		}
 		routeCount, previous := len(w.routes), *t.states.At(item.id)
+		if item.losesPin || previous.flags.has(flagUnpinned) {
+			item.state.flags |= t.getUnpinnedFlags(item, &previous)
+		}
 		if previous != item.state {
 			w.commitItem(item, &previous)
 		}
@@ -408,6 +413,9 @@ func (w *worker) publishConfigVersion(item *selectionItem, routeIndex int) {
 	}
 	if item.state.flags.has(flagWithheld) {
 		published.flags |= routeIsWithheld
+	}
+	if item.state.flags.has(flagUnpinned) {
+		published.flags |= routeIsUnpinned
 	}
 }
 
