@@ -37,6 +37,8 @@ type active struct {
 	replication *replication.Sender
 	node        *redundancy.Node
 	takeover    *takeover
+	// deferralConfig is the config of the tables, with all that is known of earlier revisions. processor.configMutex guards it.
+	deferralConfig *compiledConfig
 	// endExpiry is set by runAfterExpiry, and may be called repeatedly.
 	endExpiry func()
 	bandwidth bandwidth.Limiter
@@ -78,6 +80,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.watchPorts)
 		tasks.Go(a.takeover.run)
 		tasks.Go(func() { p.publishSelectedRevisions(a) })
+		tasks.Go(func() { p.relaxDeferral(a) })
 		tasks.Go(a.replication.RunRetention)
 		tasks.Go(func() { p.priority.followEpoch(a) })
 		tasks.Go(a.publishCheckpoints)

@@ -118,8 +118,13 @@ func (c *compiledConfig) hasSameImportRules(after *config.Neighbor, previous *co
 
 // hasSameExportRules is like hasSameImportRules. A session that previous did not allow counts as a change.
 func (c *compiledConfig) hasSameExportRules(after *config.Neighbor, previous *compiledConfig, before *config.Neighbor) bool {
+	return c.hasSameExportSettings(after, previous, before) &&
+		c.policies.GetExportPolicy(after).GetFingerprint() == previous.policies.GetExportPolicy(before).GetFingerprint()
+}
+
+// hasSameExportSettings is hasSameExportRules without the policy.
+func (c *compiledConfig) hasSameExportSettings(after *config.Neighbor, previous *compiledConfig, before *config.Neighbor) bool {
 	return after.AS == before.AS && *after.RouteReflectorClient == *before.RouteReflectorClient && *after.NextHopSelf == *before.NextHopSelf &&
-		c.policies.GetExportPolicy(after).GetFingerprint() == previous.policies.GetExportPolicy(before).GetFingerprint() &&
 		!changesSession(previous.Router, c.Router, after.Address)
 }
 
@@ -154,16 +159,27 @@ func (c *compiledConfig) importsLike(revision uint64, source netip.Addr) bool {
 // deferAdvertisement keeps the sources that a config from selectedRevision on has chosen from the rules
 // of current, if the two may mix. It has no effect after the recovery's full selection.
 func (t *takeover) deferAdvertisement(current *compiledConfig, selectedRevision uint64) {
+	a := t.active
+	defer func() { a.deferralConfig = current }()
 	if current.selectsLike(selectedRevision) {
 		return
 	}
 	t.defersAdvertisement.Store(true)
-	if unchanged := current.findUnchangedReceivers(selectedRevision); len(unchanged) < len(current.Neighbors) && !t.hasEnded() {
-		var previouslyUnchanged map[netip.Addr]bool // At a takeover, the predecessor may have been further than the tables.
-		if applied := t.active.topology.Load(); applied != nil {
-			previouslyUnchanged = applied.config.findUnchangedReceivers(selectedRevision)
-		}
-		t.active.rib.DeferReceivers(unchanged, previouslyUnchanged)
+	if len(current.findUnchangedReceivers(selectedRevision)) < len(current.Neighbors) && !t.hasEnded() {
+		a.deferReceivers(current, selectedRevision)
 	}
-	t.active.rib.DeferAdvertisement(func(source netip.Addr) bool { return !current.importsLike(selectedRevision, source) })
+	a.deferSources(current, selectedRevision)
+}
+
+// deferReceivers needs configMutex.
+func (a *active) deferReceivers(current *compiledConfig, selectedRevision uint64) {
+	var previouslyUnchanged map[netip.Addr]bool // At a takeover, the predecessor may have been further than the tables.
+	if a.deferralConfig != nil {
+		previouslyUnchanged = a.deferralConfig.findUnchangedReceivers(selectedRevision)
+	}
+	a.rib.DeferReceivers(current.findUnchangedReceivers(selectedRevision), previouslyUnchanged)
+}
+
+func (a *active) deferSources(current *compiledConfig, selectedRevision uint64) {
+	a.rib.DeferAdvertisement(func(source netip.Addr) bool { return !current.importsLike(selectedRevision, source) })
 }

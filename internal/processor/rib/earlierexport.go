@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type earlierExport struct {
 	// isProvisional is set if prefixes have provisional routes. RIB.receiverDeferral then has the rules.
 	// isWithheld excludes the neighbors whose rules have changed.
 	isProvisional, isWithheld bool
+	// common holds, for the neighbors without known rules, the provisional routes that they are sent anyway.
+	common map[netip.Addr]*commonRoutes
 }
 
 // The following methods need exportTable.mutex, unless they lock it.
@@ -122,7 +125,10 @@ func (out *adjRIBOut) findEarlierRules(earlier *earlierExport) *exportRules {
 func (out *adjRIBOut) scheduleOutdated(ids *bitset.Set, priority priority, since exportPosition) {
 	e := &out.table.export
 	for _, earlier := range e.earlierExports {
-		rules := out.findEarlierRules(earlier)
+		rules, prefixes := out.findEarlierRules(earlier), &earlier.prefixes
+		if common := earlier.common[out.stream.neighbor.address]; rules == nil && common != nil {
+			rules, prefixes = out.findEarlierRules(common.export.earlier), &common.Set
+		}
 		if rules == nil || rules.key != out.group.rules.key && !earlier.isOverdue {
 			continue
 		}
@@ -130,6 +136,7 @@ func (out *adjRIBOut) scheduleOutdated(ids *bitset.Set, priority priority, since
 		var scheduled bitset.Set
 		scheduled.AddSet(ids)
 		scheduled.RetainSet(&earlier.prefixes)
+		scheduled.RetainSet(prefixes)
 		scheduled.RemoveSet(&e.unknown)
 		ids.RemoveSet(&scheduled)
 		if scheduled.RetainSet(&e.present); scheduled.Len() == 0 {

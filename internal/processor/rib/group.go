@@ -88,7 +88,7 @@ type updateGroup struct {
 // publish makes routes, which the cards hold as of sequence, available to the
 // streams. It locks once, because each turn can wait behind every encoder.
 func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64) {
-	e, comparisons, checks := &t.export, t.compareRoutes(routes), t.checkRetention(routes)
+	e, comparisons, checks, common := &t.export, t.compareRoutes(routes), t.checkRetention(routes), t.findCommonRoutes(routes)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for comparisons != nil && comparisons.rulesVersion != e.rulesVersion {
@@ -113,6 +113,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		}
 		e.hold.observeRoute(published)
 	}
+	e.recordCommonRoutes(routes, common)
 	t.recordRetention(checks)
 	t.recordMissedChanges(routes)
 	for _, group := range e.groups {

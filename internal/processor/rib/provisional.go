@@ -17,6 +17,8 @@ type receiverDeferral struct {
 	// unchanged holds the neighbors that still have them, and earlier the rules of the others, where they are known.
 	unchanged map[netip.Addr]bool
 	earlier   map[netip.Addr]*earlierExport
+	// common has an element for each of the remaining neighbors whose possible rules are known.
+	common map[netip.Addr]*commonExport
 }
 
 // DeferReceivers makes each pinned route provisional. It precedes a Commit after which only the neighbors in unchanged
@@ -24,19 +26,25 @@ type receiverDeferral struct {
 func (r *RIB) DeferReceivers(unchanged, previouslyUnchanged map[netip.Addr]bool) {
 	r.configuration.Lock()
 	defer r.configuration.Unlock()
-	current, deferral := r.topology.Load(), &receiverDeferral{unchanged, map[netip.Addr]*earlierExport{}}
+	deferral := &receiverDeferral{unchanged: unchanged, earlier: map[netip.Addr]*earlierExport{}}
 	if previous := r.receiverDeferral.Load(); previous != nil {
 		maps.Copy(deferral.earlier, previous.earlier)
+		deferral.common = previous.common
 	}
-	for neighbor := range current.iterateNeighbors {
+	for neighbor := range r.topology.Load().iterateNeighbors {
 		if previouslyUnchanged[neighbor.address] && !unchanged[neighbor.address] {
-			deferral.earlier[neighbor.address] = &earlierExport{
-				version: r.tables[route.IPv4].export.configVersion, local: current.settings.getIdentity(),
-				neighbors: map[*Neighbor]NeighborConfig{neighbor: neighbor.config},
-			}
+			deferral.earlier[neighbor.address] = r.newEarlierExport(neighbor)
 		}
 	}
 	r.receiverDeferral.Store(deferral)
+}
+
+// newEarlierExport returns the current export rules of neighbor. It needs RIB.configuration.
+func (r *RIB) newEarlierExport(neighbor *Neighbor) *earlierExport {
+	return &earlierExport{
+		version: r.tables[route.IPv4].export.configVersion, local: r.topology.Load().settings.getIdentity(),
+		neighbors: map[*Neighbor]NeighborConfig{neighbor: neighbor.config},
+	}
 }
 
 // EndReceiverDeferral frees the earlier rules. It follows the publication of the full selection.
@@ -86,7 +94,7 @@ func (e *exportTable) recordProvisionalRoute(published *publishedRoute) {
 	isWithheld := published.flags.has(routeIsWithheld)
 	isMatching := func(earlier *earlierExport) bool { return earlier.isProvisional && earlier.isWithheld == isWithheld }
 	if !slices.ContainsFunc(e.earlierExports, isMatching) {
-		e.earlierExports = append(e.earlierExports, &earlierExport{isProvisional: true, isWithheld: isWithheld, isOverdue: true})
+		e.earlierExports = append(e.earlierExports, &earlierExport{isProvisional: true, isWithheld: isWithheld, isOverdue: true, common: map[netip.Addr]*commonRoutes{}})
 	}
 	for _, earlier := range e.earlierExports {
 		if isMatching(earlier) && (!isWithheld || published.flags.has(routeIsUnpinned)) {

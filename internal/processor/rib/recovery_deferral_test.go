@@ -85,6 +85,44 @@ func TestProvisionalRoutesFollowTheEarlierExport(t *testing.T) {
 	})
 }
 
+func TestCommonRoutesAreSentUnderUnknownExport(t *testing.T) {
+	const tag = 7
+	filterTagged := compilePolicy(config.Term{Match: config.Match{Communities: []config.Community{tag}}, Action: config.Reject}, config.Term{Action: config.Accept})
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes, tagged := makePrefixes(0, 100), makePath(1, 2)
+		tagged.communities = []uint32{tag}
+		r.announce(1, prefixes...)
+		r.switchOver()
+		r.DeferReceivers(nil, nil)
+		r.DeferAdvertisement(func(netip.Addr) bool { return true })
+		r.announce(1, prefixes[:40]...)
+		r.sessions[1].announce(t, tagged, prefixes[90:]...)
+		r.assertSent(0, 0)
+
+		r.DeferReceivers(map[netip.Addr]bool{r.neighbors[1].address: true}, nil)
+		r.DeferAdvertisement(func(netip.Addr) bool { return false })
+		r.RelaxDeferral(map[netip.Addr][]*policy.Policy{
+			r.neighbors[0].address: {filterTagged, compileTagPolicy(1)},
+			r.neighbors[2].address: {filterTagged},
+		})
+		r.assertSent(40, 0)
+		r.announce(1, prefixes[40:90]...)
+		r.assertSent(90, 0)
+
+		r.sessions[1].announce(t, tagged, prefixes[0])
+		r.assertSent(90, 0)
+		r.setExportPolicy(compileTagPolicy(2))
+		assertEqual(t, "route count of a new session after a commit", len(r.reopenReceiver().getRoutes()), 89)
+		assertEqual(t, "announcement count without common routes", r.sessions[0].receiver.announcementCount, 0)
+
+		r.SelectAll(route.IPv4)
+		r.assertSent(89+len(prefixes), 0)
+		assertEqualMaps(t, "routes after the selection", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+		assertEqual(t, "route count without common routes", len(r.sessions[0].receiver.getRoutes()), len(prefixes))
+		assertEqual(t, "IsEvaluatingCommit", r.IsEvaluatingCommit(), false)
+	})
+}
+
 func TestSecondCommitWithholdsProvisionalRoutes(t *testing.T) {
 	runWithDeferredReceiver(t, false, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
 		r.DeferAdvertisement(func(netip.Addr) bool { return true })

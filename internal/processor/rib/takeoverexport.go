@@ -25,6 +25,9 @@ type retentionCheck struct {
 	idsBySource map[route.SourceID][]uint32
 }
 
+// comparisonParameters stand in for those of a future session. They affect only the encoding of a route.
+var comparisonParameters = SessionParameters{FourByteAS: true, MaxMessageSize: bgp.MaxMessageLength}
+
 // addStaleHolder needs exportTable.mutex, and n.mutex or the exclusion of commits.
 func (t *table) addStaleHolder(n *Neighbor) {
 	e := &t.export
@@ -35,9 +38,7 @@ func (t *table) addStaleHolder(n *Neighbor) {
 	if e.takeoverExports == nil {
 		e.takeoverExports = map[route.SourceID]takeoverExport{}
 	}
-	// The parameters affect only the encoding of a route.
-	parameters := SessionParameters{FourByteAS: true, MaxMessageSize: bgp.MaxMessageLength}
-	e.takeoverExports[n.source] = takeoverExport{rules: t.newExportRules(&n.config, t.rib.topology.Load().settings.getIdentity(), &parameters)}
+	e.takeoverExports[n.source] = takeoverExport{rules: t.newExportRules(&n.config, t.rib.topology.Load().settings.getIdentity(), &comparisonParameters)}
 }
 
 // markExportReplaced precedes a change of the export rules of source.
