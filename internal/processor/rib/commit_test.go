@@ -116,6 +116,23 @@ func TestConsecutiveCommitsThatChangeNoExportSendNothing(t *testing.T) {
 	})
 }
 
+func TestCommitsThatOvertakePublicationsSendNothing(t *testing.T) {
+	runWithTags(t, func(t *testing.T, r *testRouter, _ *testStandby) {
+		steps := blockReselector(t.Context(), r.RIB)
+		commitTags(r.neighbors, 1, 1)
+		for _, version := range []int{2, 0, 2, 1, 2} {
+			r.fib.setBlocked(true)
+			runSteps(steps, 1)
+			commitTags(r.neighbors, version, 1)
+			r.fib.setBlocked(false)
+			waitUntilIdle()
+		}
+		steps.setBlocked(false)
+		r.assertSent(0, 0)
+		assertEqual(t, "HasPendingChanges", r.HasPendingChanges(), false)
+	})
+}
+
 // waitUntilLocking returns once a goroutine in function waits for a mutex, which synctest.Wait does not detect.
 func waitUntilLocking(function string) {
 	isLocking := func(stack string) bool {

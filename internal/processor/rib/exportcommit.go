@@ -180,6 +180,10 @@ func (g *updateGroup) addRoutesInCommit(routes []publishedRoute, comparisons *ro
 				unchecked.Remove(published.id)
 			}
 			isUnsent, priority := member.removeUnsent(published.id, &memberSince)
+			if rules := comparisons.findSelectedRules(member, &published); rules != nil && !isUnsent && !comparisons.isChanged(sentRules, rules, &published, index) {
+				ensureRuleSet(&member.unchecked, rules).extend(memberSince).Add(published.id) // The neighbor holds this route under rules.
+				continue
+			}
 			// The group's rules do not apply to a route that is still outdated, so no comparison under them counts.
 			isIncomparable := sentRules.key != g.rules.key && !published.flags.has(routeIsUnchanged) && member.table.export.outdated.Has(published.id)
 			if isUnsent && published.attributeID != 0 || isIncomparable || comparisons.isChanged(sentRules, g.rules, &published, index) {

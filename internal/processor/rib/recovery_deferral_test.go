@@ -201,9 +201,10 @@ func TestUnpinnedRouteFollowsTheEarlierExportWhileUnchanged(t *testing.T) {
 		r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true}, map[netip.Addr]bool{r.neighbors[2].address: true})
 		r.DeferAdvertisement(func(netip.Addr) bool { return true })
 		tagListed := compilePolicy(config.Term{Match: matchListed, Set: config.Set{AddCommunities: []config.Community{1}}})
-		commitPolicies(r.neighbors, policy.AcceptAll, tagListed, compileTagPolicy(2))
-		r.assertSent(len(prefixes), 0)
 		earlierRoutes := r.sessions[2].receiver.getRoutes()
+		commitPolicies(r.neighbors, policy.AcceptAll, tagListed, compileTagPolicy(2))
+		waitUntilIdle()
+		assertEqualMaps(t, "the open session", r.sessions[2].receiver.getRoutes(), earlierRoutes)
 		delete(earlierRoutes, prefixes[0])
 		assertEqualMaps(t, "a new session", r.reopenReceiver().getRoutes(), earlierRoutes)
 

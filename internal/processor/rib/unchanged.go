@@ -79,10 +79,25 @@ type routeComparisons struct {
 	// rulesVersion is that of the exportTable when the comparisons were listed.
 	rulesVersion uint64
 	byRules      map[[2]groupKey]*rulesComparison
+	// selectedRules holds the export rules of the configs that a commit has replaced between a selection and this publication.
+	selectedRules map[memberVersion]*exportRules
 	// idsByNewSource holds the prefixes whose route has replaced that of another source.
 	idsByNewSource map[route.SourceID][]uint32
 	// last is the latest result of find, which the members of a group usually share.
 	last *rulesComparison
+}
+
+type memberVersion struct {
+	member        *adjRIBOut
+	configVersion uint32
+}
+
+// findSelectedRules returns nil unless a commit has overtaken the route, and the member has rules in its config.
+func (c *routeComparisons) findSelectedRules(member *adjRIBOut, published *publishedRoute) *exportRules {
+	if c == nil || len(c.selectedRules) == 0 || published.flags.has(routeIsProvisional) || !member.table.export.outdated.Has(published.id) {
+		return nil
+	}
+	return c.selectedRules[memberVersion{member, published.configVersion}]
 }
 
 // rulesComparison compares the predecessors of routes under sentRules with the routes under rules.
@@ -126,7 +141,7 @@ func (p *publishedRoute) hasNewSource() bool {
 func (e *exportTable) listComparisons(routes []publishedRoute) *routeComparisons {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	comparisons := &routeComparisons{rulesVersion: e.rulesVersion, byRules: map[[2]groupKey]*rulesComparison{}}
+	comparisons := &routeComparisons{rulesVersion: e.rulesVersion, byRules: map[[2]groupKey]*rulesComparison{}, selectedRules: map[memberVersion]*exportRules{}}
 	// prefixes is nil for all routes.
 	addRoutes := func(sentRules, rules *exportRules, prefixes *bitset.Set) {
 		for index := range routes {
@@ -143,7 +158,30 @@ func (e *exportTable) listComparisons(routes []publishedRoute) *routeComparisons
 			}
 		}
 	}
+	for _, earlier := range e.earlierExports {
+		comparisons.addOvertakenRoutes(e, earlier, routes)
+	}
 	return comparisons
+}
+
+// addOvertakenRoutes lists a comparison under the rules of earlier for each of routes that was selected under it.
+func (c *routeComparisons) addOvertakenRoutes(e *exportTable, earlier *earlierExport, routes []publishedRoute) {
+	isOvertaken := func(published publishedRoute) bool { return published.configVersion == earlier.version }
+	if earlier.version == 0 || earlier.isMirrored || !slices.ContainsFunc(routes, isOvertaken) {
+		return
+	}
+	for member := range e.iterateMembers {
+		rules := member.findEarlierRules(earlier)
+		if rules == nil || !member.isInCommit() {
+			continue
+		}
+		c.selectedRules[memberVersion{member, earlier.version}] = rules
+		for index, published := range routes {
+			if unchecked := member.findUnchecked(published.id); unchecked != nil && isOvertaken(published) && published.needsComparison(unchecked.rules, rules) {
+				c.find(unchecked.rules, rules).unchanged.Add(uint32(index))
+			}
+		}
+	}
 }
 
 // maxComparisonTime bounds how long a publication delays the next one. The remaining route changes
