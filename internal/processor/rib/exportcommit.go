@@ -180,7 +180,11 @@ func (g *updateGroup) addRoutesInCommit(routes []publishedRoute, comparisons *ro
 				unchecked.Remove(published.id)
 			}
 			isUnsent, priority := member.removeUnsent(published.id, &memberSince)
-			if rules := comparisons.findSelectedRules(member, &published); rules != nil && !isUnsent && !comparisons.isChanged(sentRules, rules, &published, index) {
+			rules := comparisons.findSelectedRules(member, &published)
+			if published.flags.has(routeIsProvisional) && published.flags.has(routeIsUnchanged) && sentRules.key != g.rules.key {
+				rules = sentRules // The full selection compares it with the group's rules.
+			}
+			if rules != nil && !isUnsent && !comparisons.isChanged(sentRules, rules, &published, index) {
 				ensureRuleSet(&member.unchecked, rules).extend(memberSince).Add(published.id) // The neighbor holds this route under rules.
 				continue
 			}

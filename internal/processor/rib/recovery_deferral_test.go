@@ -203,8 +203,7 @@ func TestUnpinnedRouteFollowsTheEarlierExportWhileUnchanged(t *testing.T) {
 		tagListed := compilePolicy(config.Term{Match: matchListed, Set: config.Set{AddCommunities: []config.Community{1}}})
 		earlierRoutes := r.sessions[2].receiver.getRoutes()
 		commitPolicies(r.neighbors, policy.AcceptAll, tagListed, compileTagPolicy(2))
-		waitUntilIdle()
-		assertEqualMaps(t, "the open session", r.sessions[2].receiver.getRoutes(), earlierRoutes)
+		r.assertSent(len(prefixes), 0)
 		delete(earlierRoutes, prefixes[0])
 		assertEqualMaps(t, "a new session", r.reopenReceiver().getRoutes(), earlierRoutes)
 
