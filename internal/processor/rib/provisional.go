@@ -62,12 +62,13 @@ func (t *table) getDeferralFlags(source *Neighbor) stateFlags {
 }
 
 // getUnpinnedFlags returns the flags of an item that has lost its pin to a change of its import. They last until
-// the full selection or the loss of its path. A changed route may be one that no config sends under a changed export.
+// the full selection or the withdrawal of its path. A changed route may be one that no config sends under a changed export.
 func (t *table) getUnpinnedFlags(item *selectionItem, previous *prefixState) stateFlags {
 	switch {
-	case !t.isRecovering || item.hasLostPath || item.state.attributeID == 0 || item.state.entry.Source == route.LocalSource:
+	case !t.isRecovering || item.isUnused || item.state.entry.Source == route.LocalSource,
+		item.hasLostPath && !item.isRejected && previous.attributeID != 0:
 		return 0
-	case t.rib.receiverDeferral.Load() == nil:
+	case t.rib.receiverDeferral.Load() == nil || item.state.attributeID == 0:
 		return flagUnpinned
 	case previous.flags.has(flagWithheld) || previous.attributeID != item.state.attributeID:
 		return flagUnpinned | flagProvisional | flagWithheld

@@ -191,6 +191,33 @@ func TestChangedImportOfResentFeedIsWithheldFromChangedReceiver(t *testing.T) {
 	}
 }
 
+func TestReplacementOfRejectedRouteIsWithheldFromChangedReceiver(t *testing.T) {
+	for name, order := range map[string][]int{"known replacement": {0, 1}, "later replacement": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			runWithRouter(t, func(t *testing.T, r *testRouter) {
+				prefixes := makePrefixes(0, 100)
+				r.announce(1, prefixes...)
+				r.sessions[0].announce(t, makePath(0, 5), prefixes[:50]...) // These have a backup port.
+				waitUntilIdle()
+				r.switchOver()
+				r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true}, map[netip.Addr]bool{r.neighbors[2].address: true})
+				r.DeferAdvertisement(func(neighbor netip.Addr) bool { return neighbor == r.neighbors[1].address })
+				commitPolicies(r.neighbors, policy.AcceptAll, policy.RejectAll, compileTagPolicy(1))
+				for _, index := range order {
+					r.announce(index, prefixes...)
+				}
+				r.assertSent(0, 0)
+				assertEqual(t, "source index", r.getSourceIndex(prefixes[0]), 0)
+				assertEqual(t, "route count under an unchanged export", len(r.sessions[1].receiver.getRoutes()), len(prefixes))
+
+				r.SelectAll(route.IPv4)
+				r.assertSent(len(prefixes), 0)
+				assertEqual(t, "IsEvaluatingCommit", r.IsEvaluatingCommit(), false)
+			})
+		})
+	}
+}
+
 // Only a route that the new import changes is withheld, because it may pass the earlier export with another meaning.
 func TestUnpinnedRouteFollowsTheEarlierExportWhileUnchanged(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {

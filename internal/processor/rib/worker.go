@@ -61,7 +61,8 @@ type selectionItem struct {
 	// isDisplaced is set if the prefix lost the source that it had at the crash.
 	isDisplaced bool
 	// hasLostPath is set if the path of the previous entry can no longer be selected.
-	hasLostPath bool
+	// isRejected is set if that path and its port still exist.
+	hasLostPath, isRejected bool
 	// losesPin is set if a commit has changed the import of the resent source.
 	losesPin bool
 	isUnused bool
@@ -244,9 +245,13 @@ func (w *worker) selectOpenItems() {
 		if distinctIndex == rowIndex || result.dependsOnPrefix {
 			w.decideRow(&result, distinctIndex, item.id)
 		}
-		previous := item.state.entry
+		previous, wasPinned := item.state.entry, w.isPinned(item)
 		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath, w.findAwaitedBackup(item, rowIndex))
 		item.hasLostPath = item.state.entry.Source != previous.Source && w.hasLostPath(previous, rowIndex)
+		item.isRejected = item.hasLostPath && w.table.isRecovering && w.hasRejectedPath(previous, item.id)
+		if item.isRejected && wasPinned {
+			item.losesPin = w.table.defersAdvertisement(w.topology.neighbors[previous.Source])
+		}
 		if w.earlier == nil {
 			w.table.setFilter(item.id, w.matrix.getFilterThreshold(distinctIndex))
 		}
@@ -274,6 +279,17 @@ func (w *worker) readColumn(in *adjRIBIn) {
 // hasLostPath reports whether entry, which a row had installed, has no selectable path.
 func (w *worker) hasLostPath(entry route.Entry, rowIndex int) bool {
 	return entry.Source != route.NoSource && (countAccepted(w.getCell(entry.Source, rowIndex)) == 0 || !w.topology.isPortUp(entry.Port, w.table.family))
+}
+
+// hasRejectedPath follows hasLostPath, and reports whether the source of entry still has a path for id on a port that is up.
+func (w *worker) hasRejectedPath(entry route.Entry, id uint32) bool {
+	in := w.topology.getAdjRIBIn(entry.Source, w.table.family)
+	if in == nil || !w.topology.isPortUp(entry.Port, w.table.family) {
+		return false
+	}
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	return in.paths.Get(id) != 0
 }
 
 func (w *worker) getCell(source route.SourceID, rowIndex int) uint32 {
