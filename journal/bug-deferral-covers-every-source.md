@@ -16,10 +16,15 @@ a copy from before the commit for a changed one. The full selection then compare
 
 **Rejected, by reasoning.** Suspending the changed neighbors' export would delay their withdrawals. Deferring them alone, which was built first, leaves the bug to a slow reader whose own export changes.
 
-**Remainder,** shown by `TestTakeoverInImportAndReceiverCommit` and `TestLossOfBothProcessorsInImportCommit`, in which the reader lost 4,358 and 3,568 routes. If the commit preceded the takeover, the changed neighbors still wait for the full selection, and all do under a successor that never ran the earlier config. The predecessor may have sent them
-the new rules' routes already, and a return to the earlier ones [leaked routes](bug-successor-returns-to-earlier-config.md). A neighbor whose every route changes is sent up to two tables before its End-of-RIB.
+**Third fix.** If the commit preceded the takeover, the changed neighbors still waited for the full selection, and all did under a successor that never ran the earlier config.
+The reader lost 4,358 and 3,568 routes. The predecessor may have sent the new rules' routes already, and a return to the earlier ones [leaked routes](bug-successor-returns-to-earlier-config.md).
+The successor now compiles the stored revisions since the selected one, beside the recovery, and then knows which sources and receivers are unchanged. A receiver whose
+export policy differs is sent each *common* route: one for which all of those policies give the same UPDATE, so that it does not matter which config chose it.
 
-**Cost.** One map lookup for each resent prefix in such a recovery.
+**Remainder.** A route for which they differ still waits for the full selection, because either form may be a leak. So does every route if a revision's text is no longer stored, or for a neighbor with over 16 policies
+in those revisions. A neighbor whose every route changes in a commit during the recovery is sent up to two tables before its End-of-RIB.
 
-**Tests.** `rib/recovery_deferral_test.go` and `TestAdvertisementDependsOnTheSourceAndOnTheReceiver`. Black box: `TestImport*CommitDuringSlowTransfer` and
-`TestCommitDuringRecoveryDefersOnlyChangedReceiver`.
+**Cost.** One map lookup for each resent prefix in such a recovery. After a takeover in a commit, one compilation for each revision, and two export evaluations for each route and pair of policies. None was measured.
+
+**Tests.** `rib/recovery_deferral_test.go`, `TestAdvertisementDependsOnTheSourceAndOnTheReceiver` and `TestHistoryKeepsEarlierPoliciesOfAnUnchangedSession`. Black box: `TestImport*CommitDuringSlowTransfer`,
+`TestCommitDuringRecoveryDefersOnlyChangedReceiver`, `TestTakeoverInImportAndReceiverCommit` and `TestLossOfBothProcessorsInImportCommit`.

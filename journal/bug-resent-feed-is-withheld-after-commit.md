@@ -10,7 +10,7 @@ and a slow reader that reconnected then deleted 11,200 of 40,000 unchanged route
 **Fix.** It keeps the pin only if that withholds nothing.
 
 **Cost.** If the installed source's own import changes, the [best path known so far](bug-recovery-in-commits-advertises-backup.md) is exported under the new config again, as before that commit.
-That is the expected failure `TestImportCommitAfterResendLeaksNoInstalledPath`, which replaces the case of a changed import in `rib.TestCommitMakesResentRoutesProvisional`.
-Withholding such an entry only from the receivers whose export has changed is left to try.
+`TestImportCommitAfterResendLeaksNoInstalledPath` replaced the case of a changed import in `rib.TestCommitMakesResentRoutesProvisional`.
+That leak is [fixed](bug-resent-feed-leaks-under-new-export.md).
 
 **Tests.** Black box: `TestChangeAfterRecoveryCommitIsExported`, `TestTableAfterRecoveryCommitMeetsDeadline` and `TestCommitAfterResendKeepsSlowReaderRoutes`.

@@ -202,6 +202,7 @@ func TestReplacementOfRejectedRouteIsWithheldFromChangedReceiver(t *testing.T) {
 				r.switchOver()
 				r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true}, map[netip.Addr]bool{r.neighbors[2].address: true})
 				r.DeferAdvertisement(func(neighbor netip.Addr) bool { return neighbor == r.neighbors[1].address })
+				r.HoldWithdrawals(route.IPv4, true)
 				commitPolicies(r.neighbors, policy.AcceptAll, policy.RejectAll, compileTagPolicy(1))
 				for _, index := range order {
 					r.announce(index, prefixes...)
@@ -211,6 +212,7 @@ func TestReplacementOfRejectedRouteIsWithheldFromChangedReceiver(t *testing.T) {
 				assertEqual(t, "route count under an unchanged export", len(r.sessions[1].receiver.getRoutes()), len(prefixes))
 
 				r.SelectAll(route.IPv4)
+				r.HoldWithdrawals(route.IPv4, false)
 				r.assertSent(len(prefixes), 0)
 				assertEqual(t, "IsEvaluatingCommit", r.IsEvaluatingCommit(), false)
 			})
