@@ -29,7 +29,7 @@ type commonRoutes struct {
 	export *commonExport
 }
 
-// RelaxDeferral selects and publishes each pinned prefix again, after calls of DeferReceivers and DeferAdvertisement
+// RelaxDeferral selects and publishes each deferred prefix again, after calls of DeferReceivers and DeferAdvertisement
 // that defer less. earlierPolicies has, for the neighbors whose export rules differ in nothing else, the
 // policies of the earlier configs that may have chosen a source. Call it at most once in a recovery.
 func (r *RIB) RelaxDeferral(earlierPolicies map[netip.Addr][]*policy.Policy) {
@@ -45,7 +45,7 @@ func (r *RIB) RelaxDeferral(earlierPolicies map[netip.Addr][]*policy.Policy) {
 			r.receiverDeferral.CompareAndSwap(previous, &deferral) // The deferral may have ended.
 		}
 		for _, t := range r.tables {
-			tx.changesRules = t.markPinnedOutdated() || tx.changesRules
+			tx.changesRules = t.markDeferredOutdated() || tx.changesRules
 		}
 	})
 }
@@ -63,20 +63,20 @@ func (r *RIB) newCommonExport(neighbor *Neighbor, policies []*policy.Policy) *co
 	return export
 }
 
-// markPinnedOutdated reports whether a prefix is pinned. It needs the selection lock.
-func (t *table) markPinnedOutdated() (hasPinned bool) {
+// markDeferredOutdated reports whether a prefix is pinned or unpinned. It needs the selection lock.
+func (t *table) markDeferredOutdated() (hasDeferred bool) {
 	if !t.isRecovering {
 		return false
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id := range t.index.GetIDLimit() {
-		if t.states.At(id).flags.has(flagPinned) {
+		if t.states.At(id).flags.has(flagPinned | flagUnpinned) {
 			t.markOutdated(id)
-			hasPinned = true
+			hasDeferred = true
 		}
 	}
-	return hasPinned
+	return hasDeferred
 }
 
 // findCommonRoutes returns, for each commonExport, the indexes of the common ones of routes.

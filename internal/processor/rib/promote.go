@@ -160,6 +160,7 @@ func (t *table) promote(promotion *Promotion) {
 		}
 	}
 	unknown := t.adoptMirror(&awaitedSources, minSequence)
+	t.markUncertainOutdated()
 	t.discardEarlierConfigs()
 
 	e := &t.export

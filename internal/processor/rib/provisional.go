@@ -61,19 +61,42 @@ func (t *table) getDeferralFlags(source *Neighbor) stateFlags {
 	return 0
 }
 
-// getUnpinnedFlags returns the flags of an item that has lost its pin to a change of its import. They last until
-// the full selection or the withdrawal of its path. A changed route may be one that no config sends under a changed export.
-func (t *table) getUnpinnedFlags(item *selectionItem, previous *prefixState) stateFlags {
+// isMovedWithoutPin reports whether the selection moves an installed route to a new config while paths are missing.
+func (w *worker) isMovedWithoutPin(id uint32, previous *prefixState) bool {
+	return w.table.isRecovering && w.earlier == nil && w.table.outdated.Has(id) &&
+		previous.entry.Source != route.NoSource && !previous.flags.has(flagPinned|flagUnresolved)
+}
+
+// getUnpinnedFlags returns the flags of an item that a commit has moved to the best path known so far. They last until the full
+// selection or the withdrawal of its path. A route that a pin would not have given may be one that no config sends under a changed export.
+func (w *worker) getUnpinnedFlags(item *selectionItem, previous *prefixState) stateFlags {
+	t, state := w.table, &item.state
 	switch {
-	case !t.isRecovering || item.isUnused || item.state.entry.Source == route.LocalSource,
-		item.hasLostPath && !item.isRejected && previous.attributeID != 0:
+	case !t.isRecovering || item.isUnused || state.entry.Source == route.LocalSource,
+		item.hasLostPath && !item.isRejected && !previous.flags.has(flagUnresolved):
 		return 0
-	case t.rib.receiverDeferral.Load() == nil || item.state.attributeID == 0:
+	case state.attributeID == 0:
 		return flagUnpinned
-	case previous.flags.has(flagWithheld) || previous.attributeID != item.state.attributeID:
+	case t.rib.receiverDeferral.Load() == nil:
+		return 0
+	case previous.flags.has(flagWithheld|flagUnresolved) || previous.entry.Source != state.entry.Source,
+		previous.attributeID != state.attributeID && t.defersAdvertisement(w.topology.neighbors[state.entry.Source]):
 		return flagUnpinned | flagProvisional | flagWithheld
 	}
 	return flagUnpinned | flagProvisional
+}
+
+// markUncertainOutdated precedes a promotion into recovery mode. What the standby has selected under the
+// current config lacks the awaited paths, and the mirror may follow an earlier one. It needs the selection lock.
+func (t *table) markUncertainOutdated() {
+	if !t.isRecovering || t.rib.receiverDeferral.Load() == nil {
+		return
+	}
+	t.markAllOutdated()
+	t.export.mutex.Lock()
+	defer t.export.mutex.Unlock()
+	t.export.outdated.AddSet(&t.outdated)
+	t.export.hasOutdated.Store(t.export.outdated.Len() > 0)
 }
 
 // getProvisionalRules returns nil if the neighbor must be sent no such provisional route. It needs exportTable.mutex.

@@ -220,6 +220,42 @@ func TestReplacementOfRejectedRouteIsWithheldFromChangedReceiver(t *testing.T) {
 	}
 }
 
+// Both configs keep the second feed from the last neighbor: the first by its export, and the second by a path that the standby lacks.
+func TestPromotionWithMissingPathsLeaksNoKnownPath(t *testing.T) {
+	for _, step := range []string{"evaluated by the standby", "unevaluated", "after the promotion"} {
+		t.Run(step, func(t *testing.T) {
+			runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+				commitPolicies(r.neighbors, policy.RejectAll, policy.AcceptAll, policy.RejectAll)
+				commitPolicies(s.neighbors, policy.RejectAll, policy.AcceptAll, policy.RejectAll)
+				steps := blockReselector(t.Context(), s.RIB)
+				deferAdvertisement := func() {
+					s.DeferReceivers(map[netip.Addr]bool{s.neighbors[0].address: true, s.neighbors[1].address: true}, nil)
+					s.DeferAdvertisement(func(neighbor netip.Addr) bool { return neighbor == s.neighbors[0].address })
+				}
+				if steps.setBlocked(step == "unevaluated"); step != "after the promotion" {
+					commitPolicies(s.neighbors, policy.AcceptAll, policy.AcceptAll, policy.AcceptAll)
+					s.beforePromotion, s.unchangedExports = deferAdvertisement, s.neighbors[:2]
+				}
+				r.promote(s, 0)
+				if steps.setBlocked(false); step == "after the promotion" {
+					deferAdvertisement()
+					commitPolicies(s.neighbors, policy.AcceptAll, policy.AcceptAll, policy.AcceptAll)
+				}
+				r.assertSent(0, 0)
+				assertEqual(t, "route count under an unchanged export", len(r.sessions[0].receiver.getRoutes()), len(customerPrefixes))
+
+				r.announce(0, customerPrefixes[:500]...)
+				r.SelectAll(route.IPv4)
+				r.HoldWithdrawals(route.IPv4, false)
+				r.assertSent(len(customerPrefixes), 0)
+				assertEqualMaps(t, "routes after the selection", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+				assertEqual(t, "HasPendingChanges", r.HasPendingChanges(), false)
+				assertEqual(t, "the watermark shows a whole table", r.sessions[2].receiver.getWatermarks()[route.IPv4].Export != 0, true)
+			})
+		})
+	}
+}
+
 // Only a route that the new import changes is withheld, because it may pass the earlier export with another meaning.
 func TestUnpinnedRouteFollowsTheEarlierExportWhileUnchanged(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {

@@ -117,7 +117,7 @@ const (
 	// of those that follows a later import. No neighbor is sent that, or with flagUnpinned none whose export has changed.
 	flagProvisional
 	flagWithheld
-	// flagUnpinned marks a resent entry that has lost its pin to a change of its import, and has the best path known so far.
+	// flagUnpinned marks an entry that a commit in recovery mode has moved to the best path known so far.
 	flagUnpinned
 )
 

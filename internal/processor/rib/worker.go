@@ -397,8 +397,8 @@ func (w *worker) commitItems() {
 			t.newUnusedCount++
 		}
 		routeCount, previous := len(w.routes), *t.states.At(item.id)
-		if item.losesPin || previous.flags.has(flagUnpinned) {
-			item.state.flags |= t.getUnpinnedFlags(item, &previous)
+		if item.losesPin || previous.flags.has(flagUnpinned) || w.isMovedWithoutPin(item.id, &previous) {
+			item.state.flags |= w.getUnpinnedFlags(item, &previous)
 		}
 		if previous != item.state {
 			w.commitItem(item, &previous)
