@@ -1,8 +1,11 @@
 package rib
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -321,4 +324,55 @@ func TestAdvertisementsAreUnknownWhileRetainedRoutesAreUnresolved(t *testing.T) 
 		waitUntilIdle()
 		assertEqual(t, "the result after the publication", r.neighbors[2].HasUnknownAdvertisements(), false)
 	})
+}
+
+func TestRandomDeferralsConverge(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, activeSteps, steps *blocker) {
+				random, version := rand.New(rand.NewPCG(seed, 0)), 1
+				deferAdvertisement := func() {
+					s.DeferReceivers(map[netip.Addr]bool{s.neighbors[0].address: true, s.neighbors[1].address: true}, nil)
+					s.DeferAdvertisement(func(netip.Addr) bool { return true })
+				}
+				commitPreferences(s.neighbors, version)
+				runSteps(steps, random.IntN(8))
+				activeSteps.setBlocked(false)
+				s.beforePromotion, s.unchangedExports = deferAdvertisement, s.neighbors[:2]
+				r.promote(s, random.IntN(2))
+				relaxDeferral := sync.OnceFunc(func() {
+					r.RelaxDeferral(map[netip.Addr][]*policy.Policy{r.neighbors[2].address: {policy.RejectAll}})
+				})
+				choosePrefixes := func() []route.Prefix { return customerPrefixes[random.IntN(1000):][:500] }
+				for range 15 {
+					index := random.IntN(2)
+					choose(random,
+						func() { version = random.IntN(4); deferAdvertisement(); commitPreferences(r.neighbors, version) },
+						func() { r.sessions[index].announce(t, makePath(index, 1+random.IntN(3)), choosePrefixes()...) },
+						func() { r.sessions[0].withdraw(t, choosePrefixes()...) },
+						func() { runSteps(steps, 1+random.IntN(4)) },
+						func() { r.fib.setBlocked(random.IntN(3) == 0) },
+						func() { r.sessions[2].Refresh(route.IPv4) },
+						relaxDeferral,
+					)()
+					waitUntilIdle()
+				}
+				r.fib.setBlocked(false)
+				steps.setBlocked(false)
+				r.announce(0, customerPrefixes...)
+				r.announce(1, customerPrefixes...)
+				r.SelectAll(route.IPv4)
+				r.HoldWithdrawals(route.IPv4, false)
+				waitUntilIdle()
+				receiver := r.sessions[2].receiver
+				assertEqual(t, "route count of the last version from the second feed", countVersionRoutes(receiver, version), version%2*len(customerPrefixes))
+				assertEqual(t, "lost route count", len(receiver.takeLostPrefixes()), 0)
+				for index, session := range r.sessions {
+					assertEqualMaps(t, fmt.Sprint("receiver ", index), session.receiver.getRoutes(), listAdvertised(r.neighbors[index]))
+				}
+				assertEqual(t, "HasPendingChanges", r.HasPendingChanges(), false)
+				assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, true)
+			})
+		})
+	}
 }
