@@ -144,7 +144,7 @@ func waitUntilLocking(function string) {
 }
 
 func TestComparisonThatStartsInsideCommitSendsNothing(t *testing.T) {
-	runWithRouter(t, func(t *testing.T, r *testRouter) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
 		r.announce(0, customerPrefixes...)
 		r.sessions[2].receiver.announcementCount = 0
 		commitExport := func(unusedTag config.Community) {

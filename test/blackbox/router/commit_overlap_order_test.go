@@ -78,6 +78,9 @@ type orderChecker struct {
 	isBackupQuiet bool
 	// isChurning is cleared before each comparison of the tables.
 	isChurning atomic.Bool
+	// mayLackPaths is set from a takeover without a ready standby until the tables match. A prefix that loses
+	// source 0 then takes the best path known so far, and later that of a better source which has yet to resend.
+	mayLackPaths atomic.Bool
 }
 
 func (c *orderChecker) getImportGeneration(generation uint32) uint32 {
@@ -162,12 +165,21 @@ func parseOrderRoute(attributes wire.AttributeSet) (source int, version uint32, 
 	return int(wire.NetworkOrder.Uint32(large)), wire.NetworkOrder.Uint32(large[4:]), generations
 }
 
+// markGone records that the first sourceCount sources have no route.
+func (c *orderChecker) markGone(observation *orderObservation, sourceCount int) {
+	for source := range sourceCount {
+		if source == 0 || !c.mayLackPaths.Load() {
+			observation.isGone[source] = true
+		}
+	}
+}
+
 func (c *orderChecker) watchReceiver(s *speaker) {
 	observed := make([]orderObservation, len(c.prefixes))
 	s.options.onUpdate = func(update wire.UpdateMessage) {
 		name := s.port["name"]
 		for _, prefix := range update.Withdrawn {
-			observed[c.indexes[prefix]].isGone = [3]bool{true, true, true}
+			c.markGone(&observed[c.indexes[prefix]], len(c.sources))
 			if c.isStable(c.indexes[prefix]) {
 				c.reportViolation("withdrawal of a stable prefix", "%v kind %d at %s", prefix, c.indexes[prefix]%kindCount, name)
 			}
@@ -204,9 +216,7 @@ func (c *orderChecker) watchReceiver(s *speaker) {
 			case !slices.Equal(nextHop, s.link.localIPv4.AsSlice()) && !slices.Equal(nextHop, s.link.localIPv6.AsSlice()):
 				c.reportViolation("wrong next hop", "%s", description())
 			}
-			for better := range source {
-				previous.isGone[better] = true
-			}
+			c.markGone(previous, source)
 			previous.isGone[source] = false
 			previous.generation, previous.versions[source] = generations[2], cmp.Or(version, previous.versions[source])
 		}
@@ -331,6 +341,9 @@ func (c *orderChecker) runAction(action string, random *rand.Rand) (detail strin
 		time.Sleep(duration)
 		c.signalProcessIfRunning(name, syscall.SIGCONT)
 		return fmt.Sprint(name, " ", duration)
+	}
+	if action == "killBoth" || (action == "kill" || action == "pause") && !status.Ready {
+		c.mayLackPaths.Store(true)
 	}
 	switch action {
 	case "commit":
@@ -555,6 +568,7 @@ func TestUpdateOrderUnderOverlappingCommits(t *testing.T) {
 			t.Errorf("%d final differences, such as\n%s\n%s", len(differences), strings.Join(differences[:min(len(differences), 5)], "\n"), c.describeCommand("show", "bgp", "summary"))
 			break
 		}
+		c.mayLackPaths.Store(false)
 		t.Logf("%.2f the tables match", time.Since(c.startTime).Seconds())
 	}
 	cancel()
