@@ -50,17 +50,6 @@ func (r *RIB) newEarlierExport(neighbor *Neighbor) *earlierExport {
 // EndReceiverDeferral frees the earlier rules. It follows the publication of the full selection.
 func (r *RIB) EndReceiverDeferral() { r.receiverDeferral.Store(nil) }
 
-// getDeferralFlags returns the flags of a pinned route of source, which are 0 if the current export rules apply to it.
-func (t *table) getDeferralFlags(source *Neighbor) stateFlags {
-	switch {
-	case t.defersAdvertisement(source):
-		return flagProvisional | flagWithheld
-	case t.rib.receiverDeferral.Load() != nil:
-		return flagProvisional
-	}
-	return 0
-}
-
 // isMovedWithoutPin reports whether the selection moves an installed route to a new config while paths are missing.
 func (w *worker) isMovedWithoutPin(id uint32, previous *prefixState) bool {
 	return w.table.isRecovering && w.earlier == nil && w.table.outdated.Has(id) &&
@@ -121,7 +110,7 @@ func (e *exportTable) recordProvisionalRoute(published *publishedRoute) {
 		e.earlierExports = append(e.earlierExports, &earlierExport{isProvisional: true, isWithheld: isWithheld, isOverdue: true, common: map[netip.Addr]*commonRoutes{}})
 	}
 	for _, earlier := range e.earlierExports {
-		if isMatching(earlier) && (!isWithheld || published.flags.has(routeIsUnpinned)) {
+		if isMatching(earlier) {
 			earlier.prefixes.Add(published.id)
 		} else {
 			earlier.prefixes.Remove(published.id)

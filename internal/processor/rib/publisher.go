@@ -77,10 +77,9 @@ const (
 	routeIsUnchanged
 	// routeIsPaced marks a route of a step of the reselector.
 	routeIsPaced
-	// routeIsProvisional, routeIsWithheld and routeIsUnpinned are copies of the stateFlags of these names.
+	// routeIsProvisional and routeIsWithheld are copies of flagProvisional and flagWithheld.
 	routeIsProvisional
 	routeIsWithheld
-	routeIsUnpinned
 	// routeIsResolved marks the first route of an entry that was unresolved.
 	routeIsResolved
 )

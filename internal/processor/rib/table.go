@@ -114,7 +114,7 @@ const (
 	// next selection is published even if it changes nothing.
 	flagInherited
 	// flagProvisional marks a route that is sent only under the rules of RIB.receiverDeferral, and flagWithheld one
-	// of those that follows a later import. No neighbor is sent that, or with flagUnpinned none whose export has changed.
+	// of those that follows a later import, and is sent to no neighbor whose export has changed.
 	flagProvisional
 	flagWithheld
 	// flagUnpinned marks an entry that a commit in recovery mode has moved to the best path known so far.

@@ -191,25 +191,21 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	case item.resent.view == nil:
 		return item.isAwaited
 	}
-	deferral := w.table.getDeferralFlags(item.resent.view.neighbor)
-	switch {
-	case deferral == 0 || item.state.flags.has(flagProvisional):
-	case !item.state.flags.has(flagUnresolved):
-		// The best path known so far may be one that no config sends under a changed export.
-		// A withheld route, however, would be missing from the table of every neighbor.
-		if item.losesPin = deferral.has(flagWithheld); item.losesPin {
-			return false
+	if w.table.defersAdvertisement(item.resent.view.neighbor) {
+		// A resolved route that kept its pin would be missing from the table of every neighbor.
+		if item.losesPin = !item.state.flags.has(flagUnresolved); !item.losesPin {
+			item.refreshUnresolvedEntry()
 		}
-	case deferral.has(flagWithheld):
-		item.refreshUnresolvedEntry()
-		return true
+		return !item.losesPin
 	}
 	backup := item.state.entry.Backup
 	w.installPath(item, &item.resent)
 	if backup != item.resent.port {
 		item.state.entry.Backup = backup
 	}
-	item.state.flags = item.state.flags&^(flagUnresolved|flagLoadedStale) | deferral
+	if item.state.flags &^= flagUnresolved | flagLoadedStale; w.table.rib.receiverDeferral.Load() != nil {
+		item.state.flags |= flagProvisional
+	}
 	return true
 }
 
@@ -429,9 +425,6 @@ func (w *worker) publishConfigVersion(item *selectionItem, routeIndex int) {
 	}
 	if item.state.flags.has(flagWithheld) {
 		published.flags |= routeIsWithheld
-	}
-	if item.state.flags.has(flagUnpinned) {
-		published.flags |= routeIsUnpinned
 	}
 }
 
