@@ -12,7 +12,7 @@ after an import commit defers them all.
 
 **Second fix.** A commit of both an import and an export still deferred every source for every neighbor. A resent route of an unchanged source is now *provisional*: it stays
 outdated in the export table until the full selection, and is sent only under the export rules of the config that chose it. Those are the current ones of an unchanged neighbor, and
-a copy from before the commit for a changed one. The full selection then compares them with the new rules. If a second commit changes that source's import, its new route is sent to nobody until then.
+a copy from before the commit for a changed one. The full selection then compares them with the new rules. If a second commit changes that source's import, the route [loses its pin](bug-resent-feed-leaks-under-new-export.md).
 
 **Rejected, by reasoning.** Suspending the changed neighbors' export would delay their withdrawals. Deferring them alone, which was built first, leaves the bug to a slow reader whose own export changes.
 
