@@ -35,6 +35,14 @@ func TestTakeoverInImportAndReceiverCommitControl(t *testing.T) {
 	runCommitDuringTransfer(t, preferSlowNeighbor, killActiveProcessor)
 }
 
+// TestTakeoverInImportAndTaggingCommit changes every route of the slow reader, which both configs send it.
+func TestTakeoverInImportAndTaggingCommit(t *testing.T) {
+	runCommitDuringTransfer(t, func(next *settings, slowIndex int) {
+		preferSlowNeighbor(next, slowIndex)
+		next.Neighbors[slowIndex-1].Export = exportTagged
+	}, killActiveProcessor)
+}
+
 // TestLossOfBothProcessorsInImportCommit has a successor that never ran the earlier config.
 func TestLossOfBothProcessorsInImportCommit(t *testing.T) {
 	runCommitDuringTransfer(t, preferSlowNeighbor, restartBothProcessors)
