@@ -88,12 +88,13 @@ func runCommitDuringTransfer(t *testing.T, edit func(next *settings, slowIndex i
 	if crash != nil {
 		r.waitUntil(10*time.Second, "a standby", func() bool { return r.getRedundancy().StandbySynchronized })
 	}
-	rejectedCount := 0
+	rejectedCount, isTagged := 0, false
 	if edit != nil {
 		r.commitUntilAcknowledged(func(next *settings) {
 			if edit(next, slow.index); next.Neighbors[receiver.index].Export == exportFiltered {
 				rejectedCount = filteredPrefixCount
 			}
+			isTagged = next.Neighbors[receiver.index].Export == exportTagged
 		})
 	}
 	if crash != nil {
@@ -107,7 +108,7 @@ func runCommitDuringTransfer(t *testing.T, edit func(next *settings, slowIndex i
 	events, _ := receiver.takeEvents()
 	deletionCount := 0
 	for _, event := range events {
-		if rejectedCount <= event.prefixIndex && event.prefixIndex < prefixCount {
+		if rejectedCount <= event.prefixIndex && event.prefixIndex < prefixCount && (!isTagged || event.cause != "change") {
 			deletionCount++
 		}
 	}
