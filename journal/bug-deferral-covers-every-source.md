@@ -21,7 +21,8 @@ The reader lost 4,358 and 3,568 routes. The predecessor may have sent the new ru
 The successor now compiles the stored revisions since the selected one, beside the recovery, and then knows which sources and receivers are unchanged. A receiver whose
 export policy differs is sent each *common* route: one for which all of those policies give the same UPDATE, so that it does not matter which config chose it.
 
-**Remainder.** A route for which they differ still waits for the full selection, because either form may be a leak. So does every route if a revision's text is no longer stored, or for a neighbor with over 16 policies
+**Remainder.** A route for which they differ still waits for the full selection, because either form may be a leak. A slow reader whose every route gained a tag lost 11,093 of 40,000
+(`TestTakeoverInImportAndTaggingCommit`, an expected failure). So does every route if a revision's text is no longer stored, or for a neighbor with over 16 policies
 in those revisions. A neighbor whose every route changes in a commit during the recovery is sent up to two tables before its End-of-RIB.
 
 **Cost.** One map lookup for each resent prefix in such a recovery. After a takeover in a commit, one compilation for each revision, and two export evaluations for each route and pair of policies. None was measured.
