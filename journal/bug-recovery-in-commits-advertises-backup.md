@@ -21,3 +21,4 @@ the routes that a pin would have given it.
 resent one of the second source. From a takeover without a ready standby until the tables match, it now draws no conclusion about the second and third source from a worse route. Its other checks are unchanged.
 
 **Tests.** `rib.TestPromotionWithMissingPathsLeaksNoKnownPath` and `rib.TestRandomDeferralsConverge`. Black box: that one, most often with `ACTIONS=commit,kill`.
+At `84adbb8` it passed 5 of 5 runs with its defaults and 3 of 3 with those actions. At `f7a2331`, both runs with more kills had a wrong source.
