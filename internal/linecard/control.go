@@ -9,6 +9,8 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/config"
 	"nsfr/internal/linecard/dataplane"
 	"nsfr/internal/platform/monotonic"
 )
@@ -111,12 +113,13 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 	if c.applied = (appliedSettings{settings: settings, links: links}); settings != previous.settings {
 		c.links.setPorts(settings, c.slot)
 	}
+	histories := c.collectHistories()
 	if replaced := c.listPortsOnReplacedInterfaces(); len(replaced) > 0 {
 		reduced := *settings
 		reduced.Ports = slices.DeleteFunc(slices.Clone(settings.Ports), func(port cardlink.Port) bool { return replaced[port.Name] })
-		_ = c.openEndpoints(&reduced) // The next call reports any error again.
+		_ = c.openEndpoints(&reduced, histories) // The next call reports any error again.
 	}
-	c.applied.err = c.openEndpoints(settings)
+	c.applied.err = c.openEndpoints(settings, histories)
 	for _, port := range c.ports {
 		if link := (*links)[port.Name]; link.deviceIndex != 0 {
 			port.device = link
@@ -133,9 +136,9 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 	return c.applied.retryAt
 }
 
-// openEndpoints makes the card's sockets and devices match settings.
-func (c *card) openEndpoints(settings *cardlink.Settings) error {
-	c.replacePorts(settings)
+// openEndpoints makes the card's sockets and devices match settings. New BFD sessions continue histories.
+func (c *card) openEndpoints(settings *cardlink.Settings, histories map[config.Transport]fib.PathHistory) error {
+	c.replacePorts(settings, histories)
 	c.relay.SetInputMbps(settings.InputMbps)
 	c.relay.SetSuccessorTimeout(settings.SuccessorTimeout)
 	c.setStandbyTimeout(min(settings.SuccessorTimeout/4, maxStandbyTimeout)) // A restart needs most of the grace period.

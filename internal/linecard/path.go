@@ -80,7 +80,8 @@ func (p *path) readStatus(mode bfd.Mode) {
 
 // applyResumeDeadline follows readStatus. It returns the time at which it must be called again, or zero.
 func (p *path) applyResumeDeadline(now monotonic.Time) monotonic.Time {
-	if p.status.State == bfd.Up || p.status.FailureCount > 0 || p.mode == bfd.Disabled || p.status.IsNeighborHeard && p.status.RemoteState == bfd.AdminDown {
+	isDisabledInTime := p.mode == bfd.Disabled && !p.hasMissedResumeDeadline(now)
+	if p.status.State == bfd.Up || p.status.FailureCount > 0 || isDisabledInTime || p.status.IsNeighborHeard && p.status.RemoteState == bfd.AdminDown {
 		p.isUpExpected = false
 	}
 	if !p.isUpExpected || p.session == nil || p.mode != bfd.Enabled && !p.hasMissedResumeDeadline(now) {

@@ -38,13 +38,10 @@ type port struct {
 
 // replacePorts makes c.ports match settings. A BFD session continues, with its
 // discriminators, unless its endpoints or its port's name change.
-func (c *card) replacePorts(settings *cardlink.Settings) {
-	previous, histories := make(map[string]*port, len(c.ports)), map[config.Transport]fib.PathHistory{}
+func (c *card) replacePorts(settings *cardlink.Settings, histories map[config.Transport]fib.PathHistory) {
+	previous := make(map[string]*port, len(c.ports))
 	for _, existing := range c.ports {
 		previous[existing.Name] = existing
-		for family := range existing.paths {
-			histories[existing.paths[family].transport] = existing.paths[family].getHistory()
-		}
 	}
 	c.ports = nil
 	getDirectory := sync.OnceValue(c.replica.GetDirectory)
@@ -55,6 +52,8 @@ func (c *card) replacePorts(settings *cardlink.Settings) {
 		current, inherited := previous[configured.Name], fib.PortHistory{}
 		if delete(previous, configured.Name); current == nil {
 			current, inherited = &port{}, getDirectory().Histories[configured.ID]
+		} else {
+			inherited = current.getFailureHistory()
 		}
 		current.configure(configured, settings.Neighbors)
 		current.restoreHistories(histories, inherited)
@@ -65,8 +64,30 @@ func (c *card) replacePorts(settings *cardlink.Settings) {
 	}
 }
 
+// collectHistories returns the history of each BFD session of c.ports.
+func (c *card) collectHistories() map[config.Transport]fib.PathHistory {
+	histories := map[config.Transport]fib.PathHistory{}
+	for _, existing := range c.ports {
+		for family := range existing.paths {
+			histories[existing.paths[family].transport] = existing.paths[family].getHistory()
+		}
+	}
+	return histories
+}
+
+// getFailureHistory returns what a session with another local endpoint inherits. It
+// need not come Up, since the neighbor may not know that endpoint yet.
+func (p *port) getFailureHistory() (history fib.PortHistory) {
+	for family := range p.paths {
+		history[family] = p.paths[family].getHistory()
+		history[family].IsUp = false
+	}
+	return history
+}
+
 // restoreHistories keeps a link that has failed from passing for one without BFD. A session that has yet to start continues
-// the card's own history of its endpoints, under any port name, or else that of the card's previous process or the port's previous card.
+// the card's own history of its endpoints, under any port name, or else that of the card's previous process or the port's
+// previous card or local endpoint.
 func (p *port) restoreHistories(own map[config.Transport]fib.PathHistory, inherited fib.PortHistory) {
 	for family := range p.paths {
 		current := &p.paths[family]

@@ -31,7 +31,7 @@ const (
 	Enabled Mode = iota
 	// ForcedDown signals Down, which the neighbor takes as a forwarding failure.
 	ForcedDown
-	// Disabled signals AdminDown, which is no failure (RFC 5882 section 3.2).
+	// Disabled signals AdminDown, which is no failure (RFC 5882 section 3.2), and ends no earlier one.
 	Disabled
 )
 
@@ -39,8 +39,8 @@ const (
 type Status struct {
 	State, RemoteState           State
 	Diagnostic, RemoteDiagnostic Diagnostic
-	// Failed is set from a path failure until the session is Up again or either
-	// side is AdminDown. A session that has never been Up has not failed
+	// Failed is set from a path failure until the session is Up again or the
+	// neighbor is AdminDown. A session that has never been Up has not failed
 	// (RFC 5882 sections 3.2 and 4.1).
 	Failed bool
 	// IsFailureConfirmed is set while Failed is, if the neighbor's end of the failed session has timed out.
@@ -63,9 +63,9 @@ type Status struct {
 
 // HasPathFailed reports whether forwarding to the neighbor is known to be broken.
 // Without the neighbor's C bit, a failure may be a mere restart of its control
-// plane (RFC 5882 section 4.3.2).
+// plane (RFC 5882 section 4.3.2). A retired session is AdminDown, and says nothing about its successor's path.
 func (s Status) HasPathFailed() bool {
-	return s.Failed && s.ExcludesRestart()
+	return s.Failed && s.State != AdminDown && s.ExcludesRestart()
 }
 
 // ExcludesRestart reports whether a failure cannot be a restart of the neighbor's control plane.
@@ -293,9 +293,9 @@ func (m *Machine) BuildPacket() Packet {
 
 func (m *Machine) enterState(state State, diagnostic Diagnostic, now monotonic.Time) {
 	switch {
-	case state == Up, state == AdminDown, m.remote.State == AdminDown:
+	case state == Up, m.remote.State == AdminDown:
 		m.status.Failed = false
-	case m.status.State == Up:
+	case m.status.State == Up && state != AdminDown:
 		m.status.Failed, m.status.IsFailureConfirmed = true, false
 		m.status.FailureCount++
 	}
