@@ -65,7 +65,7 @@ func (r *Relay) CalibrateProbe(address netip.Addr, upTime monotonic.Time) {
 // further attempt. The silence of a host that limits the rate of SYNs is no evidence of a dead link.
 func measureRoundTrip(neighbor Neighbor) (firstRoundTrip time.Duration) {
 	for range calibrationProbeCount {
-		roundTrip, _ := probeHost(neighbor, listProbePasswords(neighbor.Password, false), calibrationTimeout) // An error leaves the host uncalibrated.
+		roundTrip, _ := probeHost(neighbor, listProbePasswords(neighbor.Password, false), calibrationTimeout, nil) // An error leaves the host uncalibrated.
 		if firstRoundTrip = cmp.Or(firstRoundTrip, roundTrip); roundTrip == 0 || roundTrip-firstRoundTrip >= probeAttemptTimeout {
 			return 0
 		}
@@ -86,7 +86,9 @@ func (r *Relay) serveProbe(processorSide net.Conn, request cardlink.RelayRequest
 	if err != nil {
 		return err
 	}
-	roundTrip, err := probeHost(neighbor, listProbePasswords(neighbor.Password, expectedRoundTrip > 0), expectedRoundTrip)
+	datagrams := datagramProbe{neighbor: neighbor}
+	defer datagrams.close()
+	roundTrip, err := probeHost(neighbor, listProbePasswords(neighbor.Password, expectedRoundTrip > 0), expectedRoundTrip, &datagrams)
 	if err != nil {
 		return err
 	}
@@ -109,7 +111,8 @@ func listProbePasswords(password string, isDecisive bool) []string {
 }
 
 // probeHost sends a SYN for each of passwords. It returns the time from the first SYN to the first answer, or 0 if there is none.
-func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Duration) (time.Duration, error) {
+// Unless datagrams is nil, one of them accompanies each SYN after the first.
+func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Duration, datagrams *datagramProbe) (time.Duration, error) {
 	var sockets []socket
 	// Counting polls excludes the time in which the card did not run.
 	pollsPerAttempt, elapsed := int(probeAttemptTimeout/probePollInterval), time.Duration(0)
@@ -126,10 +129,14 @@ func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Dur
 			if err != nil {
 				return 0, err
 			}
-			sockets = append(sockets, s)
+			if sockets = append(sockets, s); datagrams != nil && len(sockets) > 1 {
+				datagrams.send()
+			}
 		}
 		time.Sleep(probePollInterval)
-		elapsed += probePollInterval
+		if elapsed += probePollInterval; datagrams != nil && datagrams.isAnswered() {
+			return elapsed, nil
+		}
 		for _, s := range sockets {
 			if socketfilter.ReadMemoryInfo(int(s))[unix.SK_MEMINFO_DROPS] > 0 {
 				return elapsed, nil
