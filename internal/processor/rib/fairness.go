@@ -6,6 +6,10 @@ import "time"
 // holds stale routes. Delayed urgent changes coalesce, whereas a late transfer loses routes.
 const restartTransferWeight = 3
 
+// bulkCreditTimeout ends the credit of bulk output that is too slow to use it, as on a
+// contended CPU. That output first gets as many chunks as its weight.
+const bulkCreditTimeout = 500 * time.Millisecond
+
 // exportFairness keeps any kind of change from starving another in the output to one
 // neighbor. The first kind of each pair has strict precedence for exportLimits.maxPrecedenceTime.
 type exportFairness struct {
@@ -18,6 +22,10 @@ type exportFairness struct {
 	isOverloaded bool
 	// bulkCredit is the number of bytes that bulk output may send before the next urgent chunk.
 	bulkCredit int
+	// urgentWaitStart is when that credit first delayed the next urgent chunk, or zero.
+	urgentWaitStart time.Time
+	// owedChunkCount is the number of bulk chunks that precede the timeout of the credit.
+	owedChunkCount int
 	// backlogWaitStarts holds the time since which the group's batches have displaced each backlog, or zero.
 	backlogWaitStarts [priorityCount]time.Time
 	// prefersBacklog alternates between the member's sets and those of its group.
@@ -46,10 +54,21 @@ func (out *adjRIBOut) choosePriority(now time.Time) priority {
 	} else if !f.hadUrgentWork {
 		f.bulkCredit = max(f.bulkCredit, 0)
 	}
-	if f.hadUrgentWork && (f.bulkCredit <= 0 || !out.spillOlderUrgentBatches()) {
+	if f.expireBulkCredit(now); f.hadUrgentWork && (f.bulkCredit <= 0 || !out.spillOlderUrgentBatches()) {
 		return priorityUrgent
 	}
 	return priorityBulk
+}
+
+func (f *exportFairness) expireBulkCredit(now time.Time) {
+	switch {
+	case !f.hadUrgentWork || f.bulkCredit <= 0:
+		f.urgentWaitStart = time.Time{}
+	case f.urgentWaitStart.IsZero():
+		f.urgentWaitStart = now
+	case f.owedChunkCount == 0 && now.Sub(f.urgentWaitStart) >= bulkCreditTimeout:
+		f.bulkCredit, f.urgentWaitStart = 0, time.Time{}
+	}
 }
 
 // spillOlderUrgentBatches reports whether the next bulk chunk may be sent. It must not overtake
@@ -85,10 +104,10 @@ func (f *exportFairness) chargeChunk(task *exportTask) {
 	byteCount := task.batch.getOutputOffset(task.end) - task.batch.getOutputOffset(task.start)
 	switch {
 	case task.priority == priorityBulk:
-		f.bulkCredit -= byteCount
+		f.bulkCredit, f.owedChunkCount = f.bulkCredit-byteCount, max(f.owedChunkCount-1, 0)
 	case task.holdsStaleRoutes:
-		f.bulkCredit += restartTransferWeight * byteCount
+		f.bulkCredit, f.owedChunkCount = f.bulkCredit+restartTransferWeight*byteCount, restartTransferWeight
 	default:
-		f.bulkCredit += byteCount
+		f.bulkCredit, f.owedChunkCount = f.bulkCredit+byteCount, 1
 	}
 }

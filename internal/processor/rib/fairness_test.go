@@ -131,3 +131,40 @@ func TestInterleavedWithdrawalFollowsTheSentPartOfATransfer(t *testing.T) {
 		assertEqualMaps(t, "routes of the slow reader", slow.getRoutes(), listAdvertised(r.neighbors[1]))
 	})
 }
+
+// Withdrawals that pass while bulk output waits for an encode slot earn it a credit of many chunks.
+func TestBulkCreditDelaysAWithdrawalBriefly(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const withdrawnCount, bulkCount, writeTime = 4000, 300, 100 * time.Millisecond
+		r.interleaveOutput()
+		prefixes, slow := makePrefixes(0, 1+withdrawnCount+bulkCount), r.sessions[1].receiver
+		r.announce(0, prefixes[:1+withdrawnCount]...)
+		waitUntilIdle()
+		r.exporter.limits.smallBatchSize = 0
+		release := r.occupyEncodeSlots()
+		for index, prefix := range prefixes[1+withdrawnCount:] {
+			path := makePath(0, 1)
+			path.communities = []uint32{uint32(index)}
+			r.sessions[0].announce(t, path, prefix)
+		}
+		waitUntilIdle()
+		r.sessions[0].withdraw(t, prefixes[1:1+withdrawnCount]...)
+		waitUntilIdle()
+		slow.setBlocked(true)
+		release()
+		waitUntilIdle()
+		r.sessions[0].withdraw(t, prefixes[0])
+		waitUntilIdle()
+		for range 2 * bulkCreditTimeout / writeTime {
+			slow.releaseWaiters()
+			time.Sleep(writeTime)
+			synctest.Wait()
+		}
+		if _, hasRoute := slow.getRoutes()[prefixes[0]]; hasRoute {
+			t.Errorf("the withdrawal is unsent after %v", 2*bulkCreditTimeout)
+		}
+		slow.setBlocked(false)
+		waitUntilIdle()
+		assertEqual(t, "route count", len(slow.getRoutes()), bulkCount)
+	})
+}
