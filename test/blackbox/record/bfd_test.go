@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -55,7 +57,7 @@ func (s *speaker) startBFD() {
 	go func() {
 		for ; s.router.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			p.mutex.Lock()
-			if p.silentTickCount++; p.state >= bfdInit && p.silentTickCount > 7 && (p.state == bfdUp || time.Since(p.lastReceiveTime) > 3*time.Second) {
+			if p.silentTickCount++; p.state >= bfdInit && p.silentTickCount > 7 && (p.state == bfdUp || time.Since(p.lastReceiveTime) > 3*time.Second) && !p.hasUnreadPacket() {
 				p.failSession("timeout")
 			}
 			if time.Since(p.lastTransmitTime) >= 38*time.Millisecond {
@@ -64,6 +66,15 @@ func (s *speaker) startBFD() {
 			p.mutex.Unlock()
 		}
 	}()
+}
+
+// hasUnreadPacket reports whether the router's packet waits for the reading goroutine, which lacks CPU time.
+func (p *bfdPeer) hasUnreadPacket() bool {
+	size := 0
+	if raw, err := p.socket.SyscallConn(); err == nil {
+		raw.Control(func(descriptor uintptr) { size, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	}
+	return size > 0
 }
 
 func (p *bfdPeer) hasFailed() bool {
