@@ -22,6 +22,7 @@ The grace period also still starts at the detection of a failure: the neighbors'
 
 `record/TestStarvedProcessorDelaysNoExpiry` shows the second for unmarked entries, and is an expected failure. No fix was built. A card cannot tell a resent route from a stale one
 without the processor. Skipping that second when the starvation clock runs would drop the resent routes of a processor that recovers within it, and would still miss a shortage that starts in the last 0.5 s.
+Counting the second from the neighbor's return has the same fault, since it hides the resent routes earlier too. Marking at every return would remove the doubt, but reprograms the FIB in a quiet switchover. Neither was built.
 
 **Cost.** Measured only together with the smaller nodes, in `bug-sparse-prefixes-exhaust-cards.md`.
 

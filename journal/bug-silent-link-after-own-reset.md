@@ -39,10 +39,15 @@ A model found both by reading, and both reproduced.
 if it lasts for 11 SYNs in 1.1 s, in which any limit of at least one a second admits another. The test is `router/TestRateLimitedProbeWithLargeBurst`.
 The cost is that a dead link is removed about 0.7 s later.
 
-**Open: a slower limit** (`router/TestRateLimitedProbeWithSlowRefill`). Whatever number of SYNs the calibration sends, a host with a larger burst passes it. Once that burst is
+**A slower limit** (`router/TestRateLimitedProbeWithSlowRefill`). Whatever number of SYNs the calibration sends, a host with a larger burst passes it. Once that burst is
 used up, the host is as silent as a cut link until its limit admits another, and `router/TestLateDeadLinkAfterOwnReset` requires a verdict within 2 s. A calibration at the probes' rate for a whole grace
 period would separate the two, but sends 600 SYNs each time that BFD comes Up, and exhausts the limit that the router's own dials need. It was not built.
+
+Instead, a UDP datagram to the unused port 33434 now accompanies each SYN after the first, and ICMP Port Unreachable counts as an answer. That only adds evidence of life, so it
+delays no verdict on a cut link. The cost is up to ten datagrams a second while SYNs are unanswered. A host that has such a limit and also sends no ICMP error is still as silent as a cut link.
+The unit test is `relay.TestPortUnreachableAnswersAProbe`.
 
 **Open: only TCP** (`router/TestLinkWithOnlyTCPAfterTakeover`). If the neighbor reconnects, the session ends 2 s later, as the control shows. Until then the card sees no BFD packet and an
 answer to each SYN, exactly as in `router/TestPassiveSessionReconnectsLate`, where the routes must stay. No rule on those observations satisfies both. It would take a probe that the neighbor
 forwards back, as in BFD's echo mode, which was not built.
+Missing ICMP errors cannot stand in for that. Hosts limit their rate by default, often across all senders, so a working link would then lose its routes within the grace period.

@@ -8,10 +8,13 @@ import (
 )
 
 // CARD-2: a card that stays cut off leaves service, if the processor has enough CPU time to change the routes of the other cards.
-func TestLongCutOfSlowProcessor(t *testing.T)        { runLongCutOfSlowProcessor(t, true) }
-func TestLongCutOfSlowProcessorControl(t *testing.T) { runLongCutOfSlowProcessor(t, false) }
+func TestLongCutOfSlowProcessor(t *testing.T)        { runLongCutOfSlowProcessor(t, true, true) }
+func TestLongCutOfSlowProcessorControl(t *testing.T) { runLongCutOfSlowProcessor(t, false, true) }
 
-func runLongCutOfSlowProcessor(t *testing.T, isStarved bool) {
+// The cut spares the connections that the card opens.
+func TestBlockedDialsOfSlowProcessor(t *testing.T) { runLongCutOfSlowProcessor(t, true, false) }
+
+func runLongCutOfSlowProcessor(t *testing.T, isStarved, cutsBothPaths bool) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -33,7 +36,11 @@ func runLongCutOfSlowProcessor(t *testing.T, isStarved bool) {
 		return status.FIBChangeCount
 	}
 	changeCount := getChangeCount()
-	r.cutFabric(2, slot)
+	if cutsBothPaths {
+		r.cutFabric(2, slot)
+	} else {
+		r.cutAddresses(getPathAddress(slot, 2))
+	}
 	source.setRoute(0, route{})
 	r.waitUntil(80*time.Second, "the change of card 1's FIB", func() bool { return getChangeCount() != changeCount })
 	delay := measureDelay(30*time.Second, isolated.bfd.hasFailed)

@@ -10,7 +10,8 @@ import (
 
 // checkProbeWithFirewall crashes the active processor. The neighbor of a passive, unprotected session runs BFD only
 // while BGP is established, and dials again after 4 s. Its host applies the nftables statement to the router's SYNs.
-func checkProbeWithFirewall(t *testing.T, statement string) {
+// It also drops the packets that match any of droppedMatches.
+func checkProbeWithFirewall(t *testing.T, statement string, droppedMatches ...string) {
 	r := newRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	r.setNonstopRouting(false)
@@ -20,6 +21,9 @@ func checkProbeWithFirewall(t *testing.T, statement string) {
 	table := fmt.Sprintf("syn_limit_%d", r.subnetIndex)
 	runProgram(t, "nft", fmt.Sprintf("add table ip %[1]s; add chain ip %[1]s input { type filter hook input priority 0; };"+
 		"add rule ip %[1]s input ip daddr %[2]v tcp flags == syn %[3]s", table, source.link.speakerHost, statement))
+	for _, match := range droppedMatches {
+		runProgram(t, "nft", fmt.Sprintf("add rule ip %s input ip daddr %v %s drop", table, source.link.speakerHost, match))
+	}
 	t.Cleanup(func() { runProgram(t, "nft", "delete", "table", "ip", table) })
 	r.startRouter()
 	waitForValue(t, "the observer's route count", observer.countRoutes, 10)
@@ -49,4 +53,15 @@ func TestRateLimitedProbeWithLargeBurst(t *testing.T) {
 
 func TestRateLimitedProbeWithSlowRefill(t *testing.T) {
 	checkProbeWithFirewall(t, "limit rate over 24/minute burst 12 packets drop")
+}
+
+// datagramProbeMatch selects the datagrams that a host answers with ICMP Port Unreachable.
+const datagramProbeMatch = "udp dport 33434"
+
+func TestRateLimitedProbeWithLargeBurstWithoutICMP(t *testing.T) {
+	checkProbeWithFirewall(t, "limit rate over 1/second burst 12 packets drop", datagramProbeMatch)
+}
+
+func TestRateLimitedProbeWithSlowRefillWithoutICMP(t *testing.T) {
+	checkProbeWithFirewall(t, "limit rate over 24/minute burst 12 packets drop", datagramProbeMatch)
 }
