@@ -49,7 +49,8 @@ func (c *card) replacePorts(settings *cardlink.Settings, histories map[config.Tr
 		if configured.Card != c.slot {
 			continue
 		}
-		current, inherited := previous[configured.Name], fib.PortHistory{}
+		var inherited fib.PortHistory
+		current := previous[configured.Name]
 		if delete(previous, configured.Name); current == nil {
 			current, inherited = &port{}, getDirectory().Histories[configured.ID]
 		} else {

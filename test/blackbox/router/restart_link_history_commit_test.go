@@ -24,7 +24,7 @@ func TestFailedLinkStaysDownAfterDisableAndEnable(t *testing.T) {
 }
 
 func TestFailedLinkStaysDownAfterDisableAndEnableControl(t *testing.T) {
-	checkFailedLinkStaysUnused(t, func(r *router, _ *speaker, failLink func()) { failLink() })
+	checkFailedLinkStaysUnused(t, func(_ *router, _ *speaker, failLink func()) { failLink() })
 }
 
 func TestFailedLinkStaysDownWithNewLocalEndpoint(t *testing.T) {
