@@ -75,3 +75,22 @@ prefixes without churn. None of either run is traced.
 Less work for each route would lower the share of a core at which this starts, but cannot remove it. The checker is unchanged.
 
 **Still open.** `TestMassLinkFailure` gated CI from `a98eb11` on, and then took 8.9 s in a run of the whole suite. That was not traced, and it is an expected failure again.
+
+## The credit of bulk output
+
+A patched build logged the stages of each of the test's withdrawals, on 3 CPUs. In the slowest, of 4.1 s, import, selection, the cards and publication took 0.55 s together, and export 3.6 s.
+
+**Cause.** Once urgent changes have occupied a reader for 2 s, each of their bytes earns bulk output one. Withdrawals that pass while bulk output waits for an encode slot earn it too, without a bound.
+The next withdrawal then waited until all of that was spent. On the shared core a chunk took up to 0.4 s, and the trace has 12 bulk chunks before it. We infer that the runs of 9 s had a larger credit, and did not reproduce one.
+
+**Fix.** The credit ends once it has delayed an urgent change for 0.5 s, and bulk output has had one chunk, or three while the neighbor holds stale routes. The test is `TestBulkCreditDelaysAWithdrawalBriefly`.
+
+**Cost.** Bulk output that needs over 0.5 s for the bytes of one urgent chunk gets less than its share. We did not measure that.
+
+**What remains.** A withdrawal still follows the urgent batch that its stream has begun. In the same trace, one waited 1.1 s behind a batch of 180,342 withdrawals, whose size has no bound.
+Each write there took about 0.1 s of waiting for the CPU, which the export takes for a slow reader, so its chunks shrank from 32,768 prefixes to 2,048. `TestMassLinkFailure` stays an expected failure.
+
+## A hold-down in the test's cold start
+
+The test also failed with a port that was held down after repeated BFD failures. Those were the test's own: at each of 8 timeouts that we examined, the router's packet lay unread in the speaker's socket,
+whose goroutine waited behind those that sent 30 tables. The speaker now counts no timeout while a packet is unread.

@@ -9,7 +9,7 @@
 **Fix.** A reply to a probe carries the sender's FIB sequence, in four bytes that were unused. A card without the processor leaves service 3 s after
 a programmed card is ahead of it. Only its own starved time is left out of that. It took 3.2 to 3.8 s from the change in four runs.
 
-**Cost.** A short cut took the card out of service again if the starved processor sent the others a batch, and then needed over 3 s to reconnect. That is [fixed](bug-short-cut-of-starved-process.md).
+**Cost.** A short cut takes the card out of service again if the starved processor sends the others a batch, and then needs over 3 s to reconnect.
 A card that is itself starved still lags for longer, as it does without a cut.
 
 **Tests.** `record/TestLongCutOfSlowProcessor`, `TestAvailability` and `dataplane.TestOnlyACardWithALaterSequenceIsAhead`. The tester's version of the first

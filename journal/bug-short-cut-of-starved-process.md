@@ -17,13 +17,10 @@ With a starved processor, that [now ends](bug-cut-off-card-keeps-outdated-fib.md
 
 **Tests.** `record/TestShortCutOfStarvedCard`, `record/TestShortCutOfStarvedProcessor`, `record/TestLongCutOutlastsStarvation`, `TestAvailability` and `TestStarvationWithoutALinkFollowsTheReportsOfRunningPeers`.
 
-**With changing routes.** An independent tester, a model, added ten withdrawals a second to the short cut of a starved processor. Since `3a7f121` the card then left service in at least 6 of 12 runs, and at `cbe57c1` in 3 of 3.
-The time for which its FIB is behind includes the processor's reconnection.
+**Still open.** An independent tester, a model, added ten withdrawals a second to the short cut of a starved processor. Since `3a7f121` the card then left service in at least 6 of 12 runs, and at `cbe57c1` in 3 of 3.
+The time for which its FIB is behind includes the processor's reconnection. `TestShortCutOfStarvedProcessorWithChurn` is an expected failure.
 
-A card that is behind the others now sends a SYN to the processor's fabric endpoint every 0.2 s, and drops the answer. The kernel answers without the process, so a SYN-ACK shows that the cut has healed.
-Meanwhile only the timeout that leaves out the processor's starvation runs. A RST does not count. Keeping the old link open was rejected on paper: the processor closes it if it runs during the cut.
-
-**Cost.** The card forwards with its old table until the processor has reconnected, for up to about 60 s. The objection above still holds: a proxy in `fabric_paths` that accepts
-connections during a cut makes that cut look healed, and so does a firewall that blocks only the processor's own dials. Under a starved processor, the card then stays in service for that long.
-
-**Tests.** `record/TestShortCutOfStarvedProcessorWithChurn`, `record/TestLongCutOfSlowProcessor`, `TestAvailability` and `relay.TestOnlyASYNACKShowsAReachableListener`.
+**A failed attempt.** A card that was behind the others sent a SYN to the processor's fabric endpoint every 0.2 s. The kernel answers without the process, so a SYN-ACK counted as a healed cut, and suspended the 3 s.
+That test then passed 5 of 5 runs, and `TestLongCutOfSlowProcessor` passed too. But a cut that blocked only the processor's own dials looked healed: the card forwarded with an outdated FIB for 28 s after the change.
+By reading, so would any cut in a proxy that still accepts connections. A needless Down is the smaller fault, so the commit was reverted. `TestBlockedDialsOfSlowProcessor` shows that case.
+The evidence would have to come from the processor, without its slow path: for example a connection that its heartbeat thread keeps through the cut. That was not built.

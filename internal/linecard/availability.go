@@ -39,8 +39,6 @@ type availabilityInput struct {
 	isAttached bool
 	// starvedTime is redundancy.Node.GetStarvedTime of the processor of view.Epoch, and ownStarvedTime that of the card.
 	starvedTime, ownStarvedTime time.Duration
-	// isProcessorReachable tells whether its listener answers a SYN. It is false unless isBehindOtherCards.
-	isProcessorReachable bool
 	// sequence is that of the last batch in the card's FIB.
 	sequence uint64
 	// liveCards holds the other cards with which it exchanges heartbeats, and silentCards the rest.
@@ -62,16 +60,6 @@ func (i availabilityInput) getForwardingCards() fabric.MemberSet {
 func (i availabilityInput) isCutOff() bool {
 	hasMajority := 2*(i.getForwardingCards().Len()+1) > (i.liveCards|i.silentCards).Len()+1
 	return i.view.CutOff && (!hasMajority || i.silentCards&i.probes.Answering == 0)
-}
-
-// lacksProcessor reports whether only other processes have the processor.
-func (i availabilityInput) lacksProcessor() bool {
-	return !i.view.ProcessorLive && i.view.ProcessorLiveElsewhere
-}
-
-// isBehindOtherCards reports whether that processor has changed the FIB of another card.
-func (i availabilityInput) isBehindOtherCards() bool {
-	return i.lacksProcessor() && i.probes.Ahead != 0
 }
 
 // getProbeSettings polls every card while a reason to leave service may arise.
@@ -127,11 +115,12 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 	}
 	a.starvedTime = input.starvedTime
 	runningTime := now.Add(-input.starvedTime)
-	isBehind := a.behind.update(input.lacksProcessor(), cardlink.CutOffTimeout, runningTime)
+	lacksProcessor := !view.ProcessorLive && view.ProcessorLiveElsewhere
+	isBehind := a.behind.update(lacksProcessor, cardlink.CutOffTimeout, runningTime)
 	// The heartbeats of a process that lacks CPU time repeat an outdated view.
 	isBehind = isBehind && (input.probes.Programmed != 0 || input.getForwardingCards() == 0)
-	// The processor's starvation extends the timeout only until it changes the FIB of another card, unless the cut has healed.
-	isOutdated := a.outdated.update(input.isBehindOtherCards() && !input.isProcessorReachable, cardlink.CutOffTimeout, now.Add(-input.ownStarvedTime))
+	// The processor's starvation extends the timeout only until it changes the FIB of another card.
+	isOutdated := a.outdated.update(lacksProcessor && input.probes.Ahead != 0, cardlink.CutOffTimeout, now.Add(-input.ownStarvedTime))
 	isCutOff := a.cutOff.update(input.isCutOff(), cutOffDelay, now) || input.isCutOff() && !a.isInService()
 	lacksStream := !input.isReconciled && input.probes.Programmed != 0
 	isDetached := a.detached.update(lacksStream && !input.isAttached, detachedTimeout, runningTime)

@@ -34,8 +34,6 @@ func TestAvailability(t *testing.T) {
 	outdated.probes.Ahead = oneCard
 	starvedOutdated := outdated
 	starvedOutdated.starvedTime, starvedOutdated.ownStarvedTime = 2*time.Hour, time.Minute
-	healed := starvedOutdated
-	healed.isProcessorReachable, healed.starvedTime = true, 3*time.Hour
 	machine, now := availability{reason: reasonStarting}, monotonic.Time(1)
 	for _, step := range []struct {
 		name           string
@@ -66,10 +64,6 @@ func TestAvailability(t *testing.T) {
 		{"the card's own starvation does not count", time.Minute + cardlink.CutOffTimeout - 1, starvedOutdated, "", true},
 		{"the processor's starvation counts", 1, starvedOutdated, reasonBehind, true},
 		{"the card has the FIB again", 0, reconciled, "", false},
-		{"another such cut", 0, starvedOutdated, "", true},
-		{"it heals, but the processor lacks the CPU time to reconnect", time.Hour + cardlink.CutOffTimeout - 1, healed, "", true},
-		{"it has had enough", 1, healed, reasonBehind, true},
-		{"it reconnects", 0, reconciled, "", false},
 		{"only this card loses the FIB stream", 0, unprogrammed, "", true},
 		{"the stream stays lost", detachedTimeout, unprogrammed, reasonUnprogrammed, true},
 		{"the stream returns", 0, reconciled, "", false},

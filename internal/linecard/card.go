@@ -67,7 +67,6 @@ type card struct {
 	view           atomic.Pointer[redundancy.View]
 	settings       atomic.Pointer[cardlink.Settings]
 	isSynchronized atomic.Bool
-	processorProbe processorProbe
 	wakeup         wait.Signal
 
 	// mutex guards the control loop's state, which the API reads.

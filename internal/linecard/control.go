@@ -64,7 +64,6 @@ func (c *card) readAvailabilityInput(hasSettings bool) availabilityInput {
 	}
 	input.starvedTime = c.endpoint.GetStarvationClock(input.view.Epoch.Holder())()
 	input.ownStarvedTime, input.sequence = c.endpoint.GetStarvationClock(c.endpoint.Self())(), c.server.GetSequence()
-	input.isProcessorReachable = c.processorProbe.isAnswered.Load()
 	for slot := range c.endpoint.MemberCount() - fabric.ProcessorCount {
 		switch member := fabric.CardMember(slot); {
 		case slot == c.slot:
@@ -82,7 +81,6 @@ func (c *card) updateAvailability(hasSettings bool, now monotonic.Time) (next mo
 	c.plane.SetDead(input.silentCards &^ input.view.ReachableByCards)
 	c.plane.SetReachable(input.getForwardingCards())
 	c.plane.ConfigureProbes(input.getProbeSettings())
-	c.probeProcessor(input)
 	next = c.availability.update(input, now)
 	switch isInService := c.availability.isInService(); {
 	case isInService && !wasInService:

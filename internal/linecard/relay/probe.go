@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/chassis/cardlink"
-	"nsfr/internal/config"
 	"nsfr/internal/platform/monotonic"
 	"nsfr/internal/platform/socketfilter"
 )
@@ -126,7 +125,7 @@ func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Dur
 		if index%pollsPerAttempt == 0 && len(sockets) < len(passwords) {
 			target := neighbor
 			target.Password = passwords[len(sockets)]
-			s, err := sendSYN(target, socketfilter.DropAll)
+			s, err := sendSYN(target)
 			if err != nil {
 				return 0, err
 			}
@@ -139,7 +138,7 @@ func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Dur
 			return elapsed, nil
 		}
 		for _, s := range sockets {
-			if s.hasDroppedSegment() {
+			if socketfilter.ReadMemoryInfo(int(s))[unix.SK_MEMINFO_DROPS] > 0 {
 				return elapsed, nil
 			}
 		}
@@ -147,23 +146,8 @@ func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Dur
 	return 0, nil
 }
 
-// IsListenerReachable reports whether a SYN over transport gets a SYN-ACK within
-// timeout, which it always waits for. The listener's process need not run, and accepts no connection.
-func IsListenerReachable(transport config.Transport, timeout time.Duration) bool {
-	s, err := sendSYN(Neighbor{Transport: transport}, socketfilter.Program{{socketfilter.MatchSYN()}})
-	if time.Sleep(timeout); err != nil {
-		return false
-	}
-	defer unix.Close(int(s))
-	return s.hasDroppedSegment()
-}
-
-func (s socket) hasDroppedSegment() bool {
-	return socketfilter.ReadMemoryInfo(int(s))[unix.SK_MEMINFO_DROPS] > 0
-}
-
-// sendSYN returns a socket whose handshake never completes. filter must drop the SYN-ACK.
-func sendSYN(neighbor Neighbor, filter socketfilter.Program) (socket, error) {
+// sendSYN returns a socket whose handshake never completes.
+func sendSYN(neighbor Neighbor) (socket, error) {
 	domain := unix.AF_INET6
 	if neighbor.Transport.Local.Addr().Is4() {
 		domain = unix.AF_INET
@@ -173,7 +157,7 @@ func sendSYN(neighbor Neighbor, filter socketfilter.Program) (socket, error) {
 		return 0, err
 	}
 	s := socket(descriptor)
-	err = errors.Join(s.deferPortSelection(), s.protect(neighbor), filter.Attach(descriptor),
+	err = errors.Join(s.deferPortSelection(), s.protect(neighbor), socketfilter.DropAll.Attach(descriptor),
 		unix.Bind(descriptor, convertEndpoint(netip.AddrPortFrom(neighbor.Transport.Local.Addr(), 0))))
 	if err == nil {
 		err = unix.Connect(descriptor, convertEndpoint(neighbor.Transport.Remote))

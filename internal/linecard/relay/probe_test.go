@@ -4,7 +4,6 @@ import (
 	"net"
 	"net/netip"
 	"testing"
-	"time"
 
 	"nsfr/internal/config"
 	"nsfr/internal/platform/socketfilter"
@@ -25,20 +24,6 @@ func listenOnLoopback(t *testing.T, address string) (*net.TCPListener, config.Tr
 func dropAllSYNs(t *testing.T, listener *net.TCPListener) {
 	if err := configureConn(listener, func(s socket) error { return socketfilter.DropAll.Attach(int(s)) }); err != nil {
 		t.Fatal(err)
-	}
-}
-
-func TestOnlyASYNACKShowsAReachableListener(t *testing.T) {
-	const timeout = 100 * time.Millisecond
-	listener, transport := listenOnLoopback(t, "127.0.0.1")
-	if !IsListenerReachable(transport, timeout) {
-		t.Error("an open listener is unreachable")
-	}
-	if dropAllSYNs(t, listener); IsListenerReachable(transport, timeout) {
-		t.Error("a silent listener is reachable")
-	}
-	if _ = listener.Close(); IsListenerReachable(transport, timeout) {
-		t.Error("a closed listener is reachable")
 	}
 }
 

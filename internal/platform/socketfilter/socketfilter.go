@@ -64,12 +64,6 @@ func MatchUDPPayload(offset uint32, size int, test bpf.JumpTest, value uint32) C
 	return Condition{udpHeaderSize + offset, size, test, value}
 }
 
-// MatchSYN holds for a TCP segment with the SYN flag.
-func MatchSYN() Condition {
-	const flagsOffset, synFlag = 13, 2
-	return Condition{flagsOffset, 1, bpf.JumpBitsSet, synFlag}
-}
-
 // Rule drops a packet for which all of its conditions hold.
 type Rule []Condition
 
