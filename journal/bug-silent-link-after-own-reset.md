@@ -44,8 +44,8 @@ used up, the host is as silent as a cut link until its limit admits another, and
 period would separate the two, but sends 600 SYNs each time that BFD comes Up, and exhausts the limit that the router's own dials need. It was not built.
 
 Instead, a UDP datagram to the unused port 33434 now accompanies each SYN after the first, and ICMP Port Unreachable counts as an answer. That only adds evidence of life, so it
-delays no verdict on a cut link. The cost is up to ten datagrams a second while SYNs are unanswered. A host that has such a limit and also sends no ICMP error is still as silent as a cut link.
-The unit test is `relay.TestPortUnreachableAnswersAProbe`.
+delays no verdict on a cut link. The cost is up to ten datagrams a second while SYNs are unanswered. A host that has such a limit and also sends no ICMP error is still as silent as a cut link
+(`router/TestRateLimitedProbeWithSlowRefillWithoutICMP`, an expected failure). The unit test is `relay.TestPortUnreachableAnswersAProbe`.
 
 **Open: only TCP** (`router/TestLinkWithOnlyTCPAfterTakeover`). If the neighbor reconnects, the session ends 2 s later, as the control shows. Until then the card sees no BFD packet and an
 answer to each SYN, exactly as in `router/TestPassiveSessionReconnectsLate`, where the routes must stay. No rule on those observations satisfies both. It would take a probe that the neighbor

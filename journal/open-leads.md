@@ -32,6 +32,7 @@ The testers named here are models. A lead was seen once or found by reading. The
 | A Hard Reset on a paused card, or a NOTIFICATION without graceful restart on an open socket, is lost in a takeover. | Real, and [fixed](bug-final-notification-missed.md) |
 | A lower `maximum_prefixes` spares a restarting neighbor. | Real, and [fixed](bug-prefix-limit-during-restart.md) |
 | A dump of best paths omits prefixes during a recovery. | Real, and [fixed](bug-best-dump-omits-pinned-prefix.md). It has a unit test only. |
+| Disabling a port, a new link-local interface or a new local BFD endpoint returns a failed link to use. | Real, and [fixed](bug-disabled-port-revives-failed-link.md) |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
 | `scenarios/long/group-faults.yaml` fails. | On 8 CPUs it failed only P2, for [a real bug](bug-trial-replays-withdrawn-routes.md). Its earlier failures of Forwarding and Advertisements, on 3 shared CPUs, did not recur. |
@@ -57,7 +58,6 @@ The testers named here are models. A lead was seen once or found by reading. The
 - An import commit during a recovery without tables once ended the hold on withdrawals while a restarting neighbor was resending, for 0.4 s.
 - Three switchovers shortly after a costly commit once sent about 2,000 UPDATEs without a change.
 - A second takeover while `ready` is false loses paths that are not best, once in a family whose End-of-RIB had arrived.
-- Disabling and enabling a port, recreating a link-local interface, or changing the local BFD endpoint may return a failed link to use.
 - A restore bypasses the wait for free IDs. A neighbor that is removed and added again with other import rules keeps its import revision.
 - A prefix limit that is exceeded before a successor has published itself as active resets no session.
 - The recognition of a card's longer fork trusts the modification time of its vote file.
