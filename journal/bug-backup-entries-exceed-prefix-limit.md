@@ -11,7 +11,7 @@ although the path may be a reflector's with a third-party next hop.
 
 **Wrong guess.** Counting only pinned entries looked sufficient, because the tester's test passed with a second crash. A successor pins every entry, and the test had read the FIB too late.
 
-**Remainder,** by reading. After such a second crash, a commit that lowers the limit still counts those entries.
+**Remainder,** by reading. After such a second crash, a commit that lowers the limit still counted those entries. That is [fixed too](bug-backup-entries-count-against-limit.md).
 
 **Cost.** One more field in each neighbor's directory entry.
 

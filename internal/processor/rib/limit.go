@@ -282,18 +282,33 @@ func (n *Neighbor) CheckMaximumPrefixes(limit int) error {
 	return n.CheckUnresolvedPrefixes(int(n.maximumPrefixes.Load()), limit)
 }
 
-// CheckUnresolvedPrefixes returns that error if limit is lower than appliedLimit, and the neighbor's pinned unresolved
-// entries exceed twice limit. A FIB may also attribute other neighbors' backup paths to the neighbor on their port.
+// CheckUnresolvedPrefixes returns that error if limit is lower than appliedLimit, and the unresolved
+// entries that are known to be the neighbor's own exceed twice limit.
 func (n *Neighbor) CheckUnresolvedPrefixes(appliedLimit, limit int) error {
 	if limit == 0 || appliedLimit != 0 && appliedLimit <= limit {
 		return nil
 	}
 	for _, t := range n.rib.tables {
-		if t.publishedCounts.Load().getUnresolvedCounts(n.source).pinned-limit > limit {
+		if t.publishedCounts.Load().getUnresolvedCounts(n.source).pinned-limit > limit && t.countOwnUnresolved(n.source)-limit > limit {
 			return newMaximumPrefixesError(t.family, limit)
 		}
 	}
 	return nil
+}
+
+// countOwnUnresolved omits the entries with a stale mark and no backup port. A recovery or a card gives
+// that form to an entry that moves to its backup port, and guesses that the neighbor there is its source.
+func (t *table) countOwnUnresolved(source route.SourceID) (entryCount int) {
+	t.rib.runShared(func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		for id := range t.index.GetIDLimit() {
+			state := t.states.At(id)
+			isGuess := state.flags.has(flagLoadedStale) && state.entry.Backup == route.NoPort
+			entryCount += countTrue(state.flags.has(flagUnresolved) && state.entry.Source == source && !isGuess)
+		}
+	})
+	return entryCount
 }
 
 // CheckRetainedPrefixes returns that error if all routes of family exceed twice limit.
