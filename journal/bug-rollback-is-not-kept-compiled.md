@@ -10,8 +10,4 @@
 
 **Cost.** The memory of one more config meanwhile, and one more compilation for a process that starts then. Neither was measured.
 
-**Open.** The standby gets only a tenth of the confirmation's time to [compile the commit itself](bug-takeover-after-commit.md), because that time already runs.
-With `--confirmed 10s` and such a config, a crash just after the acknowledgment delays routing by 4 s, and closes no session. A whole fix would have to
-transfer the text before the deadline is chosen. It was not built.
-
-**Tests.** Black box: `TestLargeRollbackAfterDiff` and `TestCrashAtLargeRollback`. `TestCrashAfterShortConfirmedCommit` is an expected failure.
+**Tests.** Black box: `TestLargeRollbackAfterDiff` and `TestCrashAtLargeRollback`. The commit's own compilation was [another bug](bug-short-confirmed-commit-is-not-compiled.md).

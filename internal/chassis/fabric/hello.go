@@ -30,6 +30,8 @@ const (
 	ServiceRedundancy Service = "redundancy"
 	// ServiceConfig carries config snapshots between the processors.
 	ServiceConfig Service = "config"
+	// ServicePreparation carries the text of a confirmed commit to the standby before its deadline is chosen.
+	ServicePreparation Service = "preparation"
 	// ServiceRestore submits a config that the standby has found on its disk.
 	ServiceRestore Service = "restore"
 	// ServiceCheckpoint carries session checkpoints to the standby processor.

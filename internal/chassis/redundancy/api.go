@@ -53,6 +53,7 @@ type Options struct {
 	CheckRestore func(current, backup []byte) error
 	// PrepareConfig, if set, receives a config that the standby has stored for a commit, which
 	// may still fail. The commit waits for it to return, for at most preparationTimeout.
+	// For a confirmed commit, a call with only the text may precede that one.
 	PrepareConfig func(configstore.Config)
 	// PrepareRollback, if set, receives the config of an automatic rollback before OnConfig receives the
 	// unconfirmed one. It receives nil after OnConfig has received a config without a rollback.

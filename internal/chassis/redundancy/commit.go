@@ -157,6 +157,11 @@ func (n *Node) Commit(ctx context.Context, request configstore.Request) (configs
 			return refuse(point.standbyError)
 		case result.Duplicate || result.Unchanged:
 			return n.waitForDelivery(ctx, result.Revision)
+		case request.ConfirmTimeout > 0:
+			n.prepareStandby(ctx, point.rollback, request)
+			if next, result, err = point.snapshot.Apply(request, time.Now()); err != nil {
+				return refuse(err)
+			}
 		}
 		return n.commitSnapshot(ctx, point, next, request.Text)
 	})

@@ -24,3 +24,20 @@ func TestConfirmedCommitWaitsForThePreparationIfItsTimeoutAllows(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyPreparesAConfirmedCommitBeforeItsTimeoutRuns(t *testing.T) {
+	const confirmTimeout = 3 * time.Second
+	var preparationEndTime atomic.Pointer[time.Time]
+	router := startAdjustedRouter(t, 2, func(options *redundancy.Options) {
+		options.PrepareConfig = func(config configstore.Config) {
+			if string(config.Text) == "one" && preparationEndTime.Load() == nil {
+				time.Sleep(time.Second)
+				preparationEndTime.Store(new(time.Now()))
+			}
+		}
+	})
+	result := router.commit(0, configstore.Request{Text: []byte("one"), ConfirmTimeout: confirmTimeout})
+	if endTime := preparationEndTime.Load(); endTime == nil || result.Time.Before(endTime.Add(-time.Millisecond)) {
+		t.Errorf("the revision has time %v, expected one after the end of the preparation at %v", result.Time, endTime)
+	}
+}

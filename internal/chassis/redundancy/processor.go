@@ -102,6 +102,7 @@ func (n *Node) startProcessor() {
 	n.handle(fabric.ServiceConfig, n.serveStore)
 	n.handle(fabric.ServiceCheckpoint, n.receiveCheckpoints)
 	n.handle(fabric.ServiceRestore, n.serveRestore)
+	n.handle(fabric.ServicePreparation, n.servePreparation)
 	n.tasks.Go(n.resolveFoundConfig)
 	n.tasks.Go(n.deliverConfigs)
 	n.tasks.Go(n.maintainStore)

@@ -77,19 +77,14 @@ func (n *Node) prepareConfig(id configstore.SnapshotID) {
 	n.mutex.Unlock()
 	config, found := n.store.GetConfig(id)
 	snapshot, err := n.store.Get(id)
-	if err != nil || isCommitted || !found || n.options.PrepareConfig == nil {
+	if err != nil || isCommitted || !found {
 		return
 	}
 	timeout := preparationTimeout
 	if snapshot.Confirmation != nil { // Its timeout runs already.
 		timeout = min(timeout, time.Until(snapshot.Confirmation.Deadline)/confirmationTimeDivisor)
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, timeout)
-	go func() {
-		defer cancel()
-		n.options.PrepareConfig(config)
-	}()
-	<-ctx.Done()
+	n.runPreparation(config, timeout)
 }
 
 // changeStore returns when change has run or ctx ends, so that a disk that hangs
