@@ -11,7 +11,10 @@ connection deletes only the unconfirmed paths that the filter may contain. An ab
 
 **Cost.** Up to 700 bytes in each directory update of a restarting neighbor, and a hash of the first 2,048 changes of each connection. By calculation, 100 changes also delete 0.3% of the unchanged paths, and 1,000 delete 45%.
 
-**Open.** With more than 2,048 changes, or changes on two missed connections, only the best paths stay (`record/TestMissedReconnectionWithManyChanges`). No summary of bounded size can name
-an arbitrary subset of a table. An exact list would have to be streamed to the cards like the FIB, and was not built. The changed paths themselves exist nowhere until the neighbor resends them.
+**Additions** filled the filter too, although the standby has no path that they could outdate. They are no longer logged, so 3,000 of them cost no path (`record/TestMissedReconnectionWithManyAdditions`).
+`record/TestMissedReconnectionWithManyChanges` now keeps its paths, and fails at its next check: the successor lacks the added paths, so it awaits the absent neighbor and holds a withdrawal for the stall timeout of 10 s.
+
+**Open.** With more than 2,048 replacements and withdrawals, or changes on two missed connections, only the best paths stay (`record/TestMissedReconnectionWithManyReplacements`). No summary of bounded size can name
+an arbitrary subset of a table. An exact list would have to be streamed to the cards like the FIB, whose journals hold only route batches, and was not built. The changed paths themselves exist nowhere until the neighbor resends them.
 
 **Tests.** `record/TestMissedReconnectionWithChange`, `rib.TestAdoptionDeletesOnlyTheChangedUnconfirmedPaths` and `rib.TestChangedPrefixesAreUnknownAfterAnOverflowOrAFlush`.

@@ -9,7 +9,7 @@ import (
 // maxLoggedChangeCount is the number of changes from which a route.PrefixFilter excludes hardly any prefix.
 const maxLoggedChangeCount = 2048
 
-// changeLog holds the prefixes whose paths from one neighbor have changed since ResetChangedPrefixes.
+// changeLog holds the prefixes whose paths from one neighbor have been replaced or deleted since ResetChangedPrefixes.
 type changeLog struct {
 	// mutex is a leaf lock.
 	mutex    sync.Mutex
@@ -24,8 +24,8 @@ func (n *Neighbor) ResetChangedPrefixes() {
 	n.changes.count, n.changes.prefixes = 0, route.PrefixFilter{}
 }
 
-// GetChangedPrefixes returns the prefixes whose paths were added, replaced or deleted. It returns the
-// zero value if there are none, if there are too many, or if all paths were deleted at once.
+// GetChangedPrefixes returns the prefixes whose paths were replaced or deleted. It returns the zero
+// value if no path has changed, if there are too many, or if all paths were deleted at once.
 func (n *Neighbor) GetChangedPrefixes() route.PrefixFilter {
 	n.changes.mutex.Lock()
 	defer n.changes.mutex.Unlock()
@@ -35,13 +35,18 @@ func (n *Neighbor) GetChangedPrefixes() route.PrefixFilter {
 	return n.changes.prefixes
 }
 
-// logChanges records those of ids whose cells differ from previous.
+// logChanges records those of ids whose cells differ from previous. An added path outdates none
+// from the start of the period, unless a logged deletion has preceded it.
 func (in *adjRIBIn) logChanges(ids, cells, previous []uint32) {
 	log := &in.neighbor.changes
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	for position := 0; position < len(ids) && log.count <= maxLoggedChangeCount; position++ {
-		if cells[position] != previous[position] {
+		switch {
+		case cells[position] == previous[position]:
+		case previous[position] == 0:
+			log.prefixes.MarkKnown()
+		default:
 			log.count++
 			log.prefixes.Add(in.table.index.GetPrefix(ids[position]))
 		}

@@ -137,9 +137,12 @@ func TestChangedPrefixesAreUnknownAfterAnOverflowOrAFlush(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		isKnown := func() bool { return r.neighbors[0].GetChangedPrefixes() != route.PrefixFilter{} }
 		prefixes := makePrefixes(0, maxLoggedChangeCount+1)
-		r.announce(0, prefixes[1:]...)
+		r.announce(0, prefixes...)
+		assertEqual(t, "isKnown after additions", isKnown(), true)
+		assertEqual(t, "MayContain of an added prefix", new(r.neighbors[0].GetChangedPrefixes()).MayContain(prefixes[0]), false)
+		r.sessions[0].announce(t, makePath(0, 5), prefixes[1:]...)
 		assertEqual(t, "isKnown at the limit", isKnown(), true)
-		r.announce(0, prefixes[0])
+		r.sessions[0].announce(t, makePath(0, 5), prefixes[0])
 		assertEqual(t, "isKnown above the limit", isKnown(), false)
 		r.neighbors[0].ResetChangedPrefixes()
 		r.sessions[0].withdraw(t, prefixes[0])

@@ -11,6 +11,9 @@ func (f *PrefixFilter) Add(prefix Prefix) {
 	}
 }
 
+// MarkKnown distinguishes a filter without prefixes from the zero value.
+func (f *PrefixFilter) MarkKnown() { f[0] |= 1 }
+
 // MayContain reports false only for a prefix that has not been added.
 func (f *PrefixFilter) MayContain(prefix Prefix) bool {
 	for _, position := range getFilterPositions(prefix) {

@@ -13,16 +13,25 @@ func TestMissedReconnection(t *testing.T)           { runMissedReconnection(t, t
 func TestMissedReconnectionWithChange(t *testing.T) { runMissedReconnection(t, true, true) }
 func TestMissedReconnectionControl(t *testing.T)    { runMissedReconnection(t, false, true) }
 
-// TestMissedReconnectionWithManyChanges also changes more prefixes than the cards' directory can name.
+// TestMissedReconnectionWithManyChanges also adds more prefixes than the cards' directory can name.
 func TestMissedReconnectionWithManyChanges(t *testing.T) {
-	runMissedReconnectionWithAdditions(t, true, true, 3000)
+	runMissedReconnectionWithAdditions(t, true, true, 3000, false)
+}
+
+func TestMissedReconnectionWithManyAdditions(t *testing.T) {
+	runMissedReconnectionWithAdditions(t, true, false, 3000, false)
+}
+
+// TestMissedReconnectionWithManyReplacements changes the attributes of as many.
+func TestMissedReconnectionWithManyReplacements(t *testing.T) {
+	runMissedReconnectionWithAdditions(t, true, true, 3000, true)
 }
 
 func runMissedReconnection(t *testing.T, isLagging, changesOnePrefix bool) {
-	runMissedReconnectionWithAdditions(t, isLagging, changesOnePrefix, 0)
+	runMissedReconnectionWithAdditions(t, isLagging, changesOnePrefix, 0, false)
 }
 
-func runMissedReconnectionWithAdditions(t *testing.T, isLagging, changesOnePrefix bool, addedCount int) {
+func runMissedReconnectionWithAdditions(t *testing.T, isLagging, changesOnePrefix bool, addedCount int, replacesPaths bool) {
 	if !runInNamespace(t) {
 		return
 	}
@@ -30,6 +39,9 @@ func runMissedReconnectionWithAdditions(t *testing.T, isLagging, changesOnePrefi
 	best, restarting, receiver := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
 	best.addStableRoutes(0, 500, 1)
 	restarting.addStableRoutes(0, 1000, 3)
+	if replacesPaths {
+		restarting.addStableRoutes(1000, addedCount, 4)
+	}
 	r.startConverged()
 	slot, heal := r.findActive(), func() {}
 	if isLagging {
@@ -40,7 +52,13 @@ func runMissedReconnectionWithAdditions(t *testing.T, isLagging, changesOnePrefi
 	if time.Sleep(500 * time.Millisecond); changesOnePrefix {
 		restarting.setRoute(0, route{})
 	}
-	restarting.addStableRoutes(1000, addedCount, 3)
+	if replacesPaths {
+		for index := range addedCount {
+			restarting.setRoute(1000+index, route{version: 1, pathLength: 3})
+		}
+	} else {
+		restarting.addStableRoutes(1000, addedCount, 3)
+	}
 	time.Sleep(200 * time.Millisecond)
 	restarting.goOffline(false)
 	time.Sleep(200 * time.Millisecond)
