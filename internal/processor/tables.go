@@ -72,13 +72,23 @@ func (t *tables) getRIBConfig(current *layout, configured *config.Neighbor) rib.
 	result := current.getRIBConfig(configured)
 	result.Logger = t.processor.logger.With("neighbor", configured.Address)
 	result.OnLimitExceeded = func(cause error) {
-		if a := t.processor.active.Load(); a != nil {
+		if a := t.processor.waitForTakeover(); a != nil {
 			if neighbor := a.getNeighbors()[configured.Address]; neighbor != nil {
 				neighbor.peer.Fail(convertImportError(cause))
 			}
 		}
 	}
 	return result
+}
+
+// waitForTakeover returns p.active. The sessions of a successor import before startActive has set it.
+func (p *processor) waitForTakeover() *active {
+	if a := p.active.Load(); a != nil {
+		return a
+	}
+	p.configMutex.Lock()
+	defer p.configMutex.Unlock()
+	return p.active.Load()
 }
 
 // The remaining methods implement replication.Tables.
