@@ -1,11 +1,14 @@
-# A crash between the two sweeps of a second loss keeps the IPv6 routes
+# A crash between the two sweeps of a second loss kept the IPv6 routes
 
-**Found by** an independent tester, a model. **It is open, and no fix has been built.**
+**Found by** an independent tester, a model. The variant with both processors was found during the fix.
 
-**Symptom.** A dual-stack neighbor without the N bit loses its connection again before End-of-RIB, and the processor dies 4 to 40 ms later. The successor deletes the IPv4 routes, and keeps the IPv6 ones until their deadline.
+**Symptom.** A dual-stack neighbor without the N bit lost its connection again before End-of-RIB, and the processor died 4 to 40 ms later. The successor deleted the IPv4 routes, and kept the IPv6 ones until their deadline.
+After the loss of both processors, 196,938 of 200,010 routes stayed.
 
-**Likely cause.** The cards learn of each family's sweep only when it begins.
+**Cause.** The cards learned of each family's sweep only when it began. Only a successor with the neighbor's paths acted on that.
 
-**What is left to try.** Announce the sweeps of both families before the first.
+**Fix.** A session announces all sweeps of one event in one directory change, before it closes the connection. A successor without paths removes the marked entries of each announced family.
 
-**Test**, as an expected failure: `TestCrashInSecondLoss`.
+**Cost.** None. There is one directory change less.
+
+**Tests.** `session.TestSweepsOfBothFamiliesAreAnnouncedBeforeTheFirst`, `router/TestCrashInSecondLoss` and `router/TestLossOfBothProcessorsInSecondLoss`.

@@ -135,7 +135,6 @@ func (n *neighbor) ReceiveEndOfRIB(family route.Family) {
 
 func (n *neighbor) SweepStale(family route.Family, _ string) {
 	n.waitForSweep(family)
-	n.announceSweep(family)
 	n.runSweep(family, func() {
 		switch {
 		case failpoint.IsEnabled("keep-stale-routes"):

@@ -101,6 +101,7 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 		}
 	}
 	n.adoptRetained(inherited.retained[n.address])
+	n.resumeSweeps(inherited.snapshot.Directory.Neighbors[n.source].Swept)
 	if n.continued != nil {
 		n.adopted.Continued = &session.Continuation{Socket: n.continued.Relay, Negotiated: n.continued.Negotiated, Input: n.continued.Input}
 		for family, watermark := range n.continued.Watermarks {
@@ -114,16 +115,17 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 func (n *neighbor) createSession(current compiledConfig) {
 	a := n.active
 	n.peer = session.NewPeer(session.Options{
-		Config:    n.adoptConfig(current),
-		Handler:   n,
-		Dial:      n.dial,
-		Inspect:   n.inspectConnection,
-		Probe:     n.probeHost,
-		Link:      n.link.getSessionState(),
-		Adopted:   n.adopted,
-		SaveState: n.publishSessionState,
-		IsFenced:  func() bool { return a.ctx.Err() != nil },
-		Logger:    a.logger.With("neighbor", n.address),
+		Config:         n.adoptConfig(current),
+		Handler:        n,
+		Dial:           n.dial,
+		Inspect:        n.inspectConnection,
+		Probe:          n.probeHost,
+		Link:           n.link.getSessionState(),
+		Adopted:        n.adopted,
+		SaveState:      n.publishSessionState,
+		AnnounceSweeps: n.announceSweeps,
+		IsFenced:       func() bool { return a.ctx.Err() != nil },
+		Logger:         a.logger.With("neighbor", n.address),
 	})
 }
 

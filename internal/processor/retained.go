@@ -128,9 +128,23 @@ func (n *neighbor) getClosedRouteState() (replication.RouteState, route.FamilySe
 	return n.getRouteState()
 }
 
-// announceSweep precedes a sweep that the neighbor's input does not show.
-func (n *neighbor) announceSweep(family route.Family) {
-	n.publishEntry(func(entry *fib.Neighbor) { entry.Swept[family] = true })
+// announceSweeps precedes the sweeps of families that the neighbor's input does not show.
+func (n *neighbor) announceSweeps(families route.FamilySet) {
+	n.publishEntry(func(entry *fib.Neighbor) {
+		for family, isSwept := range families {
+			entry.Swept[family] = entry.Swept[family] || isSwept
+		}
+	})
+}
+
+// resumeSweeps removes the marked entries of the families whose sweep the previous processor has announced
+// but not finished. PrepareAdoption does that for adopted paths. It precedes the start of the session.
+func (n *neighbor) resumeSweeps(announced route.FamilySet) {
+	for _, family := range route.Families {
+		if announced[family] && n.adopted.HasStaleMarks[family] && !n.hasAdoptedPaths[family] {
+			n.routes.ExpireStale(family)
+		}
+	}
 }
 
 // recordChanges follows the import of the input up to offset. While the neighbor restarts, it

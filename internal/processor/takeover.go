@@ -311,7 +311,7 @@ func (n *neighbor) getObservation(family route.Family) recovery.Observation {
 // abandonMarker stops waiting for the neighbor's End-of-RIB.
 func (n *neighbor) abandonMarker(family route.Family, reason string) {
 	n.active.logger.Warn("End-of-RIB is missing", "neighbor", n.address, "family", family, "reason", reason)
-	n.announceSweep(family)
+	n.announceSweeps(route.NewFamilySet(family))
 	n.sweepUnresolved(family)
 	go n.publishWhenInstalled(family, func(state *fib.NeighborFamily) {
 		state.RecoveryDeadline, state.HasRecoveryMarks = fib.Deadline{}, false

@@ -74,6 +74,33 @@ type (
 	}
 )
 
+// performEffects announces the sweeps of each connection first, because the processor may die between two of them.
+func (p *Peer) performEffects(effects []effect) {
+	p.announceSweeps(effects)
+	for index, current := range effects {
+		current.perform(p)
+		if _, isEstablishment := current.(establish); isEstablishment {
+			p.announceSweeps(effects[index+1:])
+		}
+	}
+}
+
+// announceSweeps covers effects up to the first establish.
+func (p *Peer) announceSweeps(effects []effect) {
+	var families route.FamilySet
+	for _, current := range effects {
+		if _, isEstablishment := current.(establish); isEstablishment {
+			break
+		}
+		if sweep, isSweep := current.(sweepStale); isSweep {
+			families[sweep.family] = true
+		}
+	}
+	if families != (route.FamilySet{}) && p.onSweeps != nil {
+		p.onSweeps(families)
+	}
+}
+
 func (e dial) perform(peer *Peer) {
 	peer.goroutines.Go(func() { peer.runDialer(e.timeout) })
 }

@@ -28,6 +28,8 @@ type Peer struct {
 	save     func(fib.SessionState)
 	inspect  Inspector
 	probe    Prober
+	// onSweeps is Options.AnnounceSweeps.
+	onSweeps func(route.FamilySet)
 	// continued is the connection that Start continues.
 	continued *Continuation
 
@@ -94,6 +96,7 @@ func NewPeer(options Options) *Peer {
 		connections:     map[connectionID]*connection{},
 		link:            options.Link,
 		save:            options.SaveState,
+		onSweeps:        options.AnnounceSweeps,
 		savedState:      options.Adopted.State,
 		bfdFailureCount: options.Adopted.State.BFDFailureCount,
 	}
@@ -281,9 +284,7 @@ func (p *Peer) handleEvent(next event) {
 	effects := p.machine.step(now, next.apply)
 	// A successor must find a timer no later than its cause, and a failure counted only after its effects.
 	p.saveState(p.savedState.BFDFailureCount)
-	for _, effect := range effects {
-		effect.perform(p)
-	}
+	p.performEffects(effects)
 	if p.machine.failureOrder.pendingID == 0 {
 		p.saveState(p.bfdFailureCount)
 	}

@@ -67,6 +67,9 @@ type Options struct {
 	Probe Prober
 	// SaveState, unless nil, gets each new Adoption.State. It is called like a method of Handler.
 	SaveState func(fib.SessionState)
+	// AnnounceSweeps, unless nil, gets the families of all calls of Handler.SweepStale that
+	// one event causes, before the first. It is called like a method of Handler.
+	AnnounceSweeps func(route.FamilySet)
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -37,12 +37,12 @@ func checkRoutesAfterSecondLoss(t *testing.T, replaceActive func(*router)) {
 	}
 }
 
-// checkCrashInSecondLoss kills the active processor killDelay after such a loss, which sweeps IPv4 first.
-func checkCrashInSecondLoss(t *testing.T, killDelay time.Duration) {
+// startSecondConnection returns a router whose source is about to have such a loss, which sweeps IPv4 first.
+func startSecondConnection(t *testing.T) (r *router, observer, source *speaker) {
 	const ipv4Count, ipv6Count = 200_000, 10
-	r := newSerialRouter(t)
+	r = newSerialRouter(t)
 	r.setGracePeriod(120 * time.Second)
-	observer, source := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{noNotificationBit: true})
+	observer, source = r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{noNotificationBit: true})
 	source.announcePrefixes(generatePrefixes(0, ipv4Count)...)
 	source.announcePrefixes(generateIPv6Prefixes(0, ipv6Count)...)
 	r.startRouter()
@@ -54,6 +54,12 @@ func checkCrashInSecondLoss(t *testing.T, killDelay time.Duration) {
 	source.setOffline(false)
 	waitUntil(t, defaultTimeout, "the second connection", source.isEstablished)
 	time.Sleep(time.Second)
+	return r, observer, source
+}
+
+// checkCrashInSecondLoss kills the active processor killDelay after that loss.
+func checkCrashInSecondLoss(t *testing.T, killDelay time.Duration) {
+	r, observer, source := startSecondConnection(t)
 	activeName := r.getActiveProcessorName()
 	source.disconnectSession()
 	time.Sleep(killDelay)
@@ -64,6 +70,16 @@ func checkCrashInSecondLoss(t *testing.T, killDelay time.Duration) {
 
 func TestCrashInSecondLoss(t *testing.T)        { checkCrashInSecondLoss(t, 16*time.Millisecond) }
 func TestCrashInSecondLossControl(t *testing.T) { checkCrashInSecondLoss(t, 2*time.Second) }
+
+func TestLossOfBothProcessorsInSecondLoss(t *testing.T) {
+	r, observer, source := startSecondConnection(t)
+	source.disconnectSession()
+	for deadline := time.Now().Add(defaultTimeout); observer.countDeletions() == 0 && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Microsecond)
+	}
+	r.killBothProcessors()
+	waitForValue(t, "the FIB size", r.countFIBEntries, 0)
+}
 
 func TestSecondLossSurvivesSwitchover(t *testing.T) {
 	checkRoutesAfterSecondLoss(t, func(r *router) { r.runCommand("switchover") })
