@@ -13,7 +13,7 @@ prefix of the set for which it has no route. After a takeover that set is unknow
 A withdrawal must also overtake a transfer of many batches. So the changes between two connections are recorded for each absent neighbor, and the repairs and those that its export rejects go first.
 
 **Open.** End-of-RIB still removes the routes of earlier lost withdrawals (`TestManyLostWithdrawalsAreRepeated`). BGP does not tell which arrived, and the more are repeated, the longer real ones wait.
-So it does after a crash, which loses the log (`TestLostWithdrawalIsRepeatedAfterCrash`). By reading, the same holds for a route that became unexportable before a successor first selected it.
+The same holds for [a route that became unexportable](bug-route-first-resent-with-no-export.md) before a successor first selected it. A crash [no longer loses](bug-crash-loses-last-withdrawals.md) the last withdrawals.
 
 **Rejected, by reasoning.** Keeping the IDs of the last withdrawals allocated would make the reclamation poll forever, so the log holds prefixes. Repeating every earlier withdrawal had delayed a real one by 15.7 s.
 

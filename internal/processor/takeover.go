@@ -102,7 +102,9 @@ func (t *takeover) run() {
 		return true
 	}
 	t.recordSessions()
+	t.active.rib.AbandonUnreachableEntries()
 	t.active.enforceUnresolvedLimits()
+	t.active.repeatRemovals()
 	if !waitUntil(t.stepFamilies) {
 		return
 	}

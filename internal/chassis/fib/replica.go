@@ -91,6 +91,7 @@ type Replica struct {
 	changeCount  uint64
 	expiredCount uint64
 	expiryLog    expiryLog
+	removalLog   removalLog
 	releaseTimer *time.Timer
 	// unreleasedSize is the size of the large batches since releaseTimer last fired.
 	unreleasedSize atomic.Int64
@@ -157,6 +158,7 @@ func (r *Replica) Restore(snapshot Snapshot) error {
 	defer r.mutex.Unlock()
 	r.replaceTable(table)
 	r.expiryLog = newExpiryLog(snapshot)
+	r.removalLog.adoptSnapshot(snapshot)
 	r.rebase(snapshot.Position, snapshot.Directory)
 	return nil
 }
@@ -173,6 +175,7 @@ func (r *Replica) RestoreInBackground(snapshot Snapshot) {
 	defer r.mutex.Unlock()
 	r.table, r.builtTable = &Table{counts: snapshot.RouteCounts, digest: snapshot.digest}, builtTable
 	r.expiryLog = newExpiryLog(snapshot)
+	r.removalLog.adoptSnapshot(snapshot)
 	r.rebase(snapshot.Position, snapshot.Directory)
 }
 
@@ -274,6 +277,9 @@ func (r *Replica) applyChanges(changes Changes, isExpired func(route.Family, rou
 			expired.removals = expired.removals.appendValue(prefix, 0)
 		case value != 0 && isExpired(prefix.Family, entry):
 			expired.replacements = expired.replacements.appendValue(prefix, 0)
+		}
+		if previous != 0 && value == 0 {
+			r.removalLog.addPrefix(prefix)
 		}
 		if (previous^value)&sourceAndPortMask != 0 {
 			r.changeCount++

@@ -31,6 +31,8 @@ type Snapshot struct {
 	// Expired holds the removals of expired routes that neighbors may still hold.
 	// A prefix that has another source now has that entry instead, and is also in Routes.
 	Expired Changes `json:"expired,omitempty"`
+	// Removed is the result of ListRemoved. Only WriteSnapshot sets it.
+	Removed Changes `json:"removed,omitempty"`
 	// RouteCounts and digest are set by CountRoutes.
 	RouteCounts [route.FamilyCount]int `json:"-"`
 	digest      uint64
@@ -38,12 +40,13 @@ type Snapshot struct {
 	filter *expiryFilter
 }
 
-// CountRoutes validates Routes and Expired, and sets RouteCounts.
+// CountRoutes validates Routes, Expired and Removed, and sets RouteCounts.
 func (s *Snapshot) CountRoutes() error {
 	var totals Table
 	err := s.Routes.walkValues(func(prefix route.Prefix, value uint32) { totals.recordChange(prefix, 0, value) })
 	s.RouteCounts, s.digest = totals.counts, totals.digest
-	return errors.Join(err, s.Expired.walkValues(func(route.Prefix, uint32) {}))
+	skipValue := func(route.Prefix, uint32) {}
+	return errors.Join(err, s.Expired.walkValues(skipValue), s.Removed.walkValues(skipValue))
 }
 
 // TakeSnapshot copies the whole replica. It delays updates but not forwarding.
@@ -56,6 +59,7 @@ func (r *Replica) TakeSnapshot() Snapshot {
 // WriteSnapshot writes a snapshot to writer, which may block.
 func (r *Replica) WriteSnapshot(writer io.Writer) error {
 	return r.BorrowSnapshot(func(snapshot Snapshot) error {
+		snapshot.Removed = r.ListRemoved()
 		_, err := snapshot.WriteTo(writer)
 		return err
 	})

@@ -3,6 +3,7 @@ package rib
 import (
 	"slices"
 
+	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
 
@@ -48,6 +49,82 @@ func (in *adjRIBIn) findOrphanedBackups() (ids []uint32) {
 		}
 	}
 	return ids
+}
+
+// HasStaleHolders reports whether any neighbor retains routes of an earlier connection.
+func (r *RIB) HasStaleHolders() bool {
+	return slices.ContainsFunc(r.tables[:], func(t *table) bool {
+		t.export.mutex.Lock()
+		defer t.export.mutex.Unlock()
+		return t.export.staleHolders.Len() > 0
+	})
+}
+
+// LoadRemoved follows FinishLoading or Promote. It withdraws the prefixes of removed that still have
+// no route from the neighbors that retain the previous processor's routes. HoldWithdrawals applies.
+func (r *RIB) LoadRemoved(removed []route.Change) error {
+	return r.loadTables(removed, func(t *table, changes []route.Change) error {
+		var absent bitset.Set
+		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, _ *route.Change) {
+			if *t.states.At(id) == (prefixState{}) {
+				absent.Add(id)
+			}
+		})
+		var routes []publishedRoute
+		for id := range absent.All() {
+			routes = append(routes, publishedRoute{id: id, flags: routeIsUrgent | routeIsDisplaced})
+			t.markDirty(id) // Only a selection finds that an ID is unused.
+		}
+		r.publisher.program(t, nil, routes)
+		return err
+	})
+}
+
+// AbandonUnreachableEntries follows FinishLoading or Promote. It removes from the inherited entries
+// the ports that have no peer in their family, because a commit has preceded the takeover.
+func (r *RIB) AbandonUnreachableEntries() {
+	r.runBetweenBatches(func() {
+		for _, t := range r.tables {
+			t.abandonPorts(func(port route.PortID) bool { return !r.topology.Load().getPort(port).Peers[t.family].IsValid() })
+		}
+	})
+}
+
+// abandonPorts follows a change of the next hop that some ports lead to. An entry from the cards names no next
+// hop, so its source counts as having withdrawn it, and a backup port is removed. It needs the selection lock.
+func (t *table) abandonPorts(hasLostNextHop func(route.PortID) bool) {
+	if !t.isRecovering && t.unresolvedCount == 0 {
+		return
+	}
+	topology := t.rib.topology.Load()
+	var lostPorts bitset.Set
+	for _, port := range topology.ports {
+		if port.ID >= route.FirstPort && hasLostNextHop(port.ID) {
+			lostPorts.Add(uint32(port.ID))
+		}
+	}
+	if lostPorts.Len() == 0 {
+		return
+	}
+	var backupIDs []uint32
+	idsBySource := map[route.SourceID][]uint32{}
+	for id := range t.index.GetIDLimit() {
+		state := t.states.At(id)
+		if lostPorts.Has(uint32(state.entry.Backup)) {
+			backupIDs = append(backupIDs, id)
+			t.markDirty(id)
+		}
+		if state.flags.has(flagUnresolved) && lostPorts.Has(uint32(state.entry.Port)) {
+			idsBySource[state.entry.Source] = append(idsBySource[state.entry.Source], id)
+			t.markDirty(id)
+		}
+	}
+	for source, ids := range idsBySource {
+		if in := topology.getAdjRIBIn(source, t.family); in != nil && in.getResendState().isAwaited {
+			in.modify(func() { in.withdrawn.AddAll(ids) })
+		}
+	}
+	t.programEntries(backupIDs, func(entry *route.Entry) { entry.Backup = route.NoPort })
 }
 
 // programEntries applies edit, which must change nothing that a neighbor is sent, to the

@@ -152,6 +152,10 @@ func (tx *Transaction) SetPorts(ports []Port) {
 		hasChanged := func(port route.PortID) bool {
 			return previous.isPortUp(port, table.family) != current.isPortUp(port, table.family)
 		}
+		table.abandonPorts(func(port route.PortID) bool {
+			peer := previous.getPort(port).Peers[table.family]
+			return peer.IsValid() && peer != current.getPort(port).Peers[table.family]
+		})
 		hasOutdated := table.outdated.Len() > 0 // No class shows the port of an unclassified path.
 		table.markStatesDirty(func(state *prefixState) bool {
 			return state.localPort != route.NoPort && hasChanged(state.localPort) ||

@@ -38,7 +38,7 @@ func assertWithdrawnBeforeEndOfRIB(t *testing.T, target *speaker, extra []netip.
 }
 
 // checkLostWithdrawals ends the target's connection after the router has sent it withdrawalCount withdrawals, which it has not read.
-func checkLostWithdrawals(t *testing.T, withdrawalCount int, isLost, killsProcessors bool) {
+func checkLostWithdrawals(t *testing.T, withdrawalCount int, isLost bool, crash func(*router)) {
 	r, source, target, extra := startPacedTarget(t, withdrawalCount)
 	target.setOptions(func(options *speakerOptions) { options.isReadPaused = isLost })
 	source.announcePrefixes(generatePrefixes(2*pacedTableSize, 1)...) // It ends a read that has begun.
@@ -49,17 +49,20 @@ func checkLostWithdrawals(t *testing.T, withdrawalCount int, isLost, killsProces
 	waitForAdvertisedCount(pacedTableSize + withdrawalCount + 1)
 	source.withdrawPrefixes(extra...)
 	waitForAdvertisedCount(pacedTableSize + 1)
-	if target.disconnectSession(); killsProcessors {
-		r.killBothProcessors()
+	if target.disconnectSession(); crash != nil {
+		crash(r)
 	}
 	target.setOptions(func(options *speakerOptions) { options.isReadPaused, options.isOffline = false, false })
 	assertWithdrawnBeforeEndOfRIB(t, target, extra)
 }
 
-func TestLostWithdrawalIsRepeated(t *testing.T)           { checkLostWithdrawals(t, 10, true, false) }
-func TestLostWithdrawalIsRepeatedControl(t *testing.T)    { checkLostWithdrawals(t, 10, false, false) }
-func TestManyLostWithdrawalsAreRepeated(t *testing.T)     { checkLostWithdrawals(t, 6000, true, false) }
-func TestLostWithdrawalIsRepeatedAfterCrash(t *testing.T) { checkLostWithdrawals(t, 10, true, true) }
+func TestLostWithdrawalIsRepeated(t *testing.T)        { checkLostWithdrawals(t, 10, true, nil) }
+func TestLostWithdrawalIsRepeatedControl(t *testing.T) { checkLostWithdrawals(t, 10, false, nil) }
+func TestManyLostWithdrawalsAreRepeated(t *testing.T)  { checkLostWithdrawals(t, 6000, true, nil) }
+
+func TestLostWithdrawalIsRepeatedAfterCrash(t *testing.T) {
+	runForEachCrash(t, func(t *testing.T, crash func(*router)) { checkLostWithdrawals(t, 10, true, crash) })
+}
 
 // checkRejectionOfRetainedRoutes commits an export policy that rejects routes which the target retains, after endConnection.
 func checkRejectionOfRetainedRoutes(t *testing.T, endConnection func(*router, *speaker)) {
