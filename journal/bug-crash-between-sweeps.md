@@ -9,6 +9,9 @@ After the loss of both processors, 196,938 of 200,010 routes stayed.
 
 **Fix.** A session announces all sweeps of one event in one directory change, before it closes the connection. A successor without paths removes the marked entries of each announced family.
 
+**Remainder,** by reading. A crash before the announcement keeps both families until their deadline, because a card does not tell who has closed a connection.
+`TestCrashInSecondLoss` kills after a fixed 16 ms, which a stalled CPU can turn into that case, so it is a long test.
+
 **Cost.** None. There is one directory change less.
 
 **Tests.** `session.TestSweepsOfBothFamiliesAreAnnouncedBeforeTheFirst`, `router/TestCrashInSecondLoss` and `router/TestLossOfBothProcessorsInSecondLoss`.

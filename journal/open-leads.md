@@ -33,6 +33,8 @@ The testers named here are models. A lead was seen once or found by reading. The
 | A lower `maximum_prefixes` spares a restarting neighbor. | Real, and [fixed](bug-prefix-limit-during-restart.md) |
 | A dump of best paths omits prefixes during a recovery. | Real, and [fixed](bug-best-dump-omits-pinned-prefix.md). It has a unit test only. |
 | Disabling a port, a new link-local interface or a new local BFD endpoint returns a failed link to use. | Real, and [fixed](bug-disabled-port-revives-failed-link.md) |
+| A limit that is exceeded before a successor has published itself as active resets no session. | Real by reading, and [fixed](bug-eviction-during-takeover-resets-no-session.md). It has a unit test only. |
+| A route that is first resent with `no-export` in a recovery stays at the neighbors until End-of-RIB. | Real, and [open](bug-route-first-resent-with-no-export.md) |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
 | `scenarios/long/group-faults.yaml` fails. | On 8 CPUs it failed only P2, for [a real bug](bug-trial-replays-withdrawn-routes.md). Its earlier failures of Forwarding and Advertisements, on 3 shared CPUs, did not recur. |
@@ -59,7 +61,8 @@ The testers named here are models. A lead was seen once or found by reading. The
 - Three switchovers shortly after a costly commit once sent about 2,000 UPDATEs without a change.
 - A second takeover while `ready` is false loses paths that are not best, once in a family whose End-of-RIB had arrived.
 - A restore bypasses the wait for free IDs. A neighbor that is removed and added again with other import rules keeps its import revision.
-- A prefix limit that is exceeded before a successor has published itself as active resets no session.
 - The recognition of a card's longer fork trusts the modification time of its vote file.
 - After an expiry in `starved-takeover` without nonstop routing, 9,410 UPDATEs went out for unchanged prefixes.
-- A route that is first resent with `no-export` in a recovery stays at the neighbors until End-of-RIB.
+- If both processors die between the storing and the application of a commit that replaces a port's peer, [unresolved entries](bug-unresolved-entry-keeps-port-without-next-hop.md) stay on that port.
+- A crash before the processor has noticed the second loss of a neighbor without the N bit [keeps its routes](bug-crash-between-sweeps.md) until their deadline, by reading.
+- `TestFailoverAfterBackupPortIsDisabled` failed once while three tests shared 3 CPUs: the observer deleted 19,616 of 20,000 routes. It passed three times alone.
