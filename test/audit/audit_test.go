@@ -153,6 +153,7 @@ func (s *step) run(inject func(*step), isQuiet bool) {
 	defer stopLoad()
 	flows := makeFlows()
 	observers.Go(func() { s.record.Flows = s.prober.runFlows(observing, flows) })
+	observers.Go(func() { s.record.Stalls = pollStalls(observing, s.T) })
 	for slot := range cardCount {
 		observers.Go(func() { s.record.CardSamples[slot] = s.pollCard(observing, firstCard+process(slot)) })
 	}
@@ -231,6 +232,9 @@ func (s *step) compareTables() []string {
 }
 
 func (s *step) finishRecord() {
+	for slot := range cardCount {
+		s.record.ForwardingCPUs[slot] = s.getForwardingCPU(s.T, firstCard+process(slot))
+	}
 	s.record.PreviousHistory = s.history
 	// Without a processor there is no history, and the next step checks the operations.
 	if !s.hasNoProcessor {

@@ -64,13 +64,24 @@ func checkForwarding(r *record, v *verdict) string {
 			if p.Egress != f.Owner {
 				lostCount++
 			}
-			if p.Egress != f.Owner || p.Delay > maxOutage {
+			if p.Egress != f.Owner || r.isLate(f, p) {
 				v.addViolation("probe from neighbor %d to %d: %+v", f.Ingress, f.Owner, p)
 			}
 		}
 	}
-	return fmt.Sprintf("%d of %d probes lost, longest delay %s at %s, longest interval between probes %s",
-		lostCount, probeCount, roundTime(slowest.Delay), roundTime(slowest.Sent), roundTime(longestInterval))
+	return fmt.Sprintf("%d of %d probes lost, longest delay %s at %s, longest interval between probes %s, hypervisor stalls of %s",
+		lostCount, probeCount, roundTime(slowest.Delay), roundTime(slowest.Sent), roundTime(longestInterval),
+		roundTime(getStalledTime(r.Stalls, 0, never, r.ForwardingCPUs[:]...)))
+}
+
+// isLate reports whether the router delayed p by more than maxOutage. The time in which the hypervisor had
+// stopped the CPU of its ingress or egress card is subtracted, but only if that is at least half of the delay.
+func (r *record) isLate(f flow, p probe) bool {
+	if p.Delay <= maxOutage {
+		return false
+	}
+	stalledTime := getStalledTime(r.Stalls, p.Sent, p.Sent+p.Delay, r.ForwardingCPUs[getCard(f.Ingress)], r.ForwardingCPUs[getCard(f.Owner)])
+	return p.Delay-stalledTime > min(maxOutage, stalledTime)
 }
 
 func checkSessions(r *record, v *verdict) string {

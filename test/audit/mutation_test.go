@@ -39,6 +39,17 @@ func makeValidRecord() *record {
 	return r
 }
 
+// delayProbe delays the probe from card 0 to card 1, whose CPUs are 0 and 1. All times are in milliseconds since it was sent.
+func delayProbe(delay time.Duration, stalls ...stall) func(*record) {
+	return func(r *record) {
+		p := &r.Flows[0].Probes[0]
+		p.Delay, r.ForwardingCPUs = delay*time.Millisecond, [cardCount]int{0, 1, 2, 3, 4, 5, 6, 7}
+		for _, s := range stalls {
+			r.Stalls = append(r.Stalls, stall{s.CPU, p.Sent + s.Start*time.Millisecond, p.Sent + s.End*time.Millisecond})
+		}
+	}
+}
+
 func TestEachViolationFailsItsCheck(t *testing.T) {
 	for _, test := range []struct {
 		name, failingCheck string
@@ -48,6 +59,16 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 		{"lost probe", "P1 forwarding", func(r *record) { r.Flows[0].Probes[0].Egress = noEgress }},
 		{"wrong egress", "P1 forwarding", func(r *record) { r.Flows[0].Probes[0].Egress = 2 }},
 		{"late probe", "P1 forwarding", func(r *record) { r.Flows[0].Probes[0].Delay = maxOutage + 1 }},
+		{"probe late by a stall of its ingress", "", delayProbe(100, stall{0, 5, 95})},
+		{"probe late by stalls of both cards", "", delayProbe(100, stall{0, 0, 40}, stall{1, 50, 90})},
+		{"probe late beside a stall of another CPU", "P1 forwarding", delayProbe(60, stall{2, 0, 60})},
+		{"probe late before a stall", "P1 forwarding", delayProbe(60, stall{0, 60, 200})},
+		{"probe late after a stall", "P1 forwarding", delayProbe(60, stall{0, -200, 0})},
+		{"probe late beside a short stall", "P1 forwarding", delayProbe(60, stall{0, 10, 30})},
+		{"probe late beyond a stall", "P1 forwarding", delayProbe(151, stall{0, 0, 100})},
+		{"probe late beside simultaneous stalls", "P1 forwarding", delayProbe(60, stall{0, 0, 20}, stall{1, 0, 20})},
+		{"probe late on a card that is not pinned", "P1 forwarding", func(r *record) { delayProbe(60, stall{0, 0, 60})(r); r.ForwardingCPUs[0] = noCPU }},
+		{"probe lost in a stall", "P1 forwarding", func(r *record) { delayProbe(60, stall{0, 0, 60})(r); r.Flows[0].Probes[0].Egress = noEgress }},
 		{"loss before the deadline", "P1 forwarding", func(r *record) { r.Flows[1].Probes[0].Egress = noEgress }},
 		{"dropped session", "P2 sessions", func(r *record) { r.Events[0].Kind = sessionDropped }},
 		{"extra reconnection", "P2 sessions", func(r *record) { r.Events = append(r.Events, r.Events[0]) }},

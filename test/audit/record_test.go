@@ -108,6 +108,10 @@ type record struct {
 	// StandbyAbsences are the intervals in which a processor was dead.
 	StandbyAbsences [][2]time.Duration
 
+	// ForwardingCPUs has the CPU to which each card's fast path is pinned, or noCPU.
+	ForwardingCPUs [cardCount]int
+	Stalls         []stall
+
 	Events      []event
 	Flows       []flow `json:"-"`
 	Receptions  []reception
