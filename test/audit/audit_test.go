@@ -156,6 +156,11 @@ func (s *step) run(inject func(*step), isQuiet bool) {
 	observers.Go(func() { s.record.Stalls = pollStalls(observing, s.T) })
 	for slot := range cardCount {
 		observers.Go(func() { s.record.CardSamples[slot] = s.pollCard(observing, firstCard+process(slot)) })
+		s.record.ForwardingCPUs[slot] = noCPU
+		if s.history != nil { // Before the first step, the cards may not have started.
+			pollCPU := s.newCPUPoller(observing, s.T, firstCard+process(slot))
+			observers.Go(func() { s.record.ForwardingCPUs[slot] = pollCPU() })
+		}
 	}
 	changeCount, start := 0, getTime()
 	if !isQuiet {
@@ -232,9 +237,6 @@ func (s *step) compareTables() []string {
 }
 
 func (s *step) finishRecord() {
-	for slot := range cardCount {
-		s.record.ForwardingCPUs[slot] = s.getForwardingCPU(s.T, firstCard+process(slot))
-	}
 	s.record.PreviousHistory = s.history
 	// Without a processor there is no history, and the next step checks the operations.
 	if !s.hasNoProcessor {

@@ -3,12 +3,14 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -37,15 +39,22 @@ type stealSample struct {
 	ticks      map[int]int
 }
 
-// parseStealTicks returns the steal ticks of each CPU in the text of /proc/stat.
-func parseStealTicks(text string) map[int]int {
-	ticksByCPU := map[int]int{}
-	for line := range strings.Lines(text) {
-		var cpu, other, ticks int
-		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &cpu, &other, &other, &other, &other, &other, &other, &other, &ticks)
-		if err == nil && !strings.HasPrefix(line, "cpu ") {
-			ticksByCPU[cpu] = ticks
+// parseStealTicks stores the steal ticks of each CPU in the text of /proc/stat.
+// It does not allocate, because no garbage is collected during a step.
+func parseStealTicks(text []byte, ticksByCPU map[int]int) map[int]int {
+	const stealColumn = 8
+	for line := range bytes.Lines(text) {
+		rest, isCPU := bytes.CutPrefix(line, []byte("cpu"))
+		if !isCPU || bytes.HasPrefix(rest, []byte(" ")) {
+			continue
 		}
+		var values [stealColumn + 1]int
+		for column := range values {
+			var field []byte
+			field, rest, _ = bytes.Cut(rest, []byte(" "))
+			values[column], _ = strconv.Atoi(string(field)) // The kernel prints only integers.
+		}
+		ticksByCPU[values[0]] = values[stealColumn]
 	}
 	return ticksByCPU
 }
@@ -64,15 +73,25 @@ func findStalls(previous, current stealSample) (stalls []stall) {
 // pollStalls returns the stalls of all CPUs until ctx ends.
 func pollStalls(ctx context.Context, t *testing.T) (stalls []stall) {
 	var mutex sync.Mutex
-	var previous stealSample
+	file, err := os.Open("/proc/stat")
+	if err != nil {
+		t.Error(err)
+		return nil
+	}
+	defer file.Close()
+	buffer, spareTicks := make([]byte, 1<<20), map[int]int{}
+	previous := stealSample{ticks: map[int]int{}}
 	takeSample := func() error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		start := getTime()
-		text, err := os.ReadFile("/proc/stat")
-		current := stealSample{start, getTime(), parseStealTicks(string(text))}
-		stalls, previous = append(stalls, findStalls(previous, current)...), current
-		return err
+		size, err := unix.Pread(int(file.Fd()), buffer, 0)
+		if err != nil {
+			return err
+		}
+		current := stealSample{start, getTime(), parseStealTicks(buffer[:size], spareTicks)}
+		stalls, previous, spareTicks = append(stalls, findStalls(previous, current)...), current, previous.ticks
+		return nil
 	}
 	var samplers sync.WaitGroup
 	for index := range stealSamplerCount {
@@ -115,14 +134,21 @@ func pinThread(index int) error {
 	return unix.SchedSetaffinity(0, &set)
 }
 
-// getForwardingCPU returns the CPU to which the real-time thread of card is pinned, or noCPU.
-func (r *router) getForwardingCPU(t *testing.T, card process) int {
+// newCPUPoller returns a function that returns the CPU to which the real-time thread of card stays pinned until ctx ends, or noCPU.
+func (r *router) newCPUPoller(ctx context.Context, t *testing.T, card process) func() int {
 	for threadID, attributes := range r.listThreads(t, card) {
 		if cpus, err := getThreadCPUs(threadID); err == nil && len(cpus) == 1 && attributes.Policy == unix.SCHED_FIFO {
-			return cpus[0]
+			return func() int {
+				for set := new(unix.CPUSet); ctx.Err() == nil; time.Sleep(pollInterval) {
+					if unix.SchedGetaffinity(threadID, set) != nil || set.Count() != 1 || !set.IsSet(cpus[0]) {
+						return noCPU
+					}
+				}
+				return cpus[0]
+			}
 		}
 	}
-	return noCPU
+	return func() int { return noCPU }
 }
 
 // getStalledTime returns for how much of the time from start to end any of cpus was stalled.
@@ -140,7 +166,7 @@ func TestStallCoversOnlyProvenTime(t *testing.T) {
 	makeSample := func(start time.Duration, ticks int) stealSample {
 		const line = "cpu%s 1 2 3 4 5 6 7 %d 0 0\n"
 		text := fmt.Sprintf(strings.Repeat(line, 3)+"intr 9 9\n", " ", 100+ticks, "0", 100, "1", ticks)
-		return stealSample{start * time.Millisecond, (start + 1) * time.Millisecond, parseStealTicks(text)}
+		return stealSample{start * time.Millisecond, (start + 1) * time.Millisecond, parseStealTicks([]byte(text), map[int]int{})}
 	}
 	for _, test := range []struct {
 		name     string
