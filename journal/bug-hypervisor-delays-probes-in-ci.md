@@ -16,7 +16,7 @@ Ten alternating pairs of the failed scenario, beside other work, had 112 s of st
 **Fix.** The stages that bound the delay of probes share the machine with no other stage, and a loop at idle priority keeps each CPU from halting meanwhile.
 No limit, workload or seed has changed, and no job is repeated.
 
-**Rejected.** Excusing a gap that a measured stall explains, or repeating such a run, would weaken the test. A hypervisor that stops a running CPU for 50 ms therefore still fails CI.
+**Rejected for the scenarios.** `lab check` promises that a stall changes no verdict, and repeating such a run would weaken the test. A hypervisor that stops a running CPU for 50 ms therefore still fails a scenario. [The audit](bug-audit-charges-stalls-to-router.md) subtracts proven stalls.
 
 **Result.** In the first whole run, at `865e883`, the audits passed and the scenarios without a fault of the router had gaps of up to 46 ms, except one.
 `nonstop-second-kill` failed with a delay of 71 ms and no lost probe, during a measured stall of 52 ms and 140 ms of steal time. Most of the other long gaps came within the same few minutes, so a job now also waits to start while

@@ -42,7 +42,8 @@ func GetProcessDirectory(routerDirectory string, member fabric.Member) string {
 }
 
 // LockDirectory makes this process the only user of directory until it exits or
-// calls unlock. It creates the pid file as soon as that is possible, and again after its deletion.
+// calls unlock. It creates the pid file as soon as that is possible, and again after its deletion,
+// and repeats a write of it that has failed.
 // Meanwhile the process's endpoints exclude a second one.
 func LockDirectory(directory string) (unlock func(), err error) {
 	file, err := lockPIDFile(directory)
@@ -52,14 +53,16 @@ func LockDirectory(directory string) (unlock func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var current atomic.Pointer[os.File]
 	current.Store(file)
+	isWritten := file != nil && writePID(file) == nil
 	go func() {
 		for wait.Sleep(ctx, restoreInterval) == nil {
-			if _, err := os.Stat(filepath.Join(directory, PIDFileName)); !errors.Is(err, fs.ErrNotExist) {
-				continue
+			if _, err := os.Stat(filepath.Join(directory, PIDFileName)); errors.Is(err, fs.ErrNotExist) {
+				if file, err := lockPIDFile(directory); err == nil {
+					current.Swap(file).Close()
+					isWritten = false
+				}
 			}
-			if file, err := lockPIDFile(directory); err == nil {
-				current.Swap(file).Close()
-			}
+			isWritten = isWritten || writePID(current.Load()) == nil
 		}
 		current.Load().Close() // unlock may have preceded a replacement.
 	}()
@@ -94,11 +97,16 @@ func lockPIDFile(directory string) (file *os.File, err error) {
 		}
 		return nil, fmt.Errorf("state directory %s is in use or cannot be locked: %w", directory, err)
 	}
-	// The content only informs operators.
-	if file.Truncate(0) == nil {
-		fmt.Fprintln(file, os.Getpid())
-	}
 	return file, nil
+}
+
+// writePID informs operators. It overwrites the file in place, because a full disk may not return a freed block.
+func writePID(file *os.File) error {
+	size, err := file.WriteAt(fmt.Appendln(nil, os.Getpid()), 0)
+	if err != nil {
+		return err
+	}
+	return file.Truncate(int64(size))
 }
 
 // FindProcess returns the process that has locked directory. That process itself

@@ -52,7 +52,9 @@ type voteFile struct {
 	// allocated is set while the file has both slots, one of them is intact, and
 	// none has another historyID.
 	allocated bool
-	nextSlot  int
+	// hasBothSlots is set if the file had its full size when it was opened.
+	hasBothSlots bool
+	nextSlot     int
 	// damage is the reason why the file was unreadable when it was opened.
 	damage error
 
@@ -116,7 +118,8 @@ func (f *voteFile) read() (highest Vote, err error) {
 			highest, f.nextSlot = merged, (index+1)%voteSlotCount
 		}
 	}
-	f.allocated = !highest.IsZero() && !isMixed && len(content) == voteSlotCount*voteSlotSize
+	f.hasBothSlots = len(content) == voteSlotCount*voteSlotSize
+	f.allocated = !highest.IsZero() && !isMixed && f.hasBothSlots
 	return highest, nil
 }
 
@@ -160,15 +163,30 @@ func (f *voteFile) write(record consensus.Record) error {
 		return err
 	}
 	slot := encodeVoteSlot(Vote{f.historyID, record})
-	if f.allocated && statefile.Overwrite(f.path, int64(f.nextSlot*voteSlotSize), slot) == nil {
-		f.nextSlot = (f.nextSlot + 1) % voteSlotCount
+	if f.allocated && f.overwriteNextSlot(slot) == nil {
 		return nil
 	}
-	if err := statefile.Write(f.path, slices.Repeat(slot, voteSlotCount)); err != nil {
+	err := statefile.Write(f.path, slices.Repeat(slot, voteSlotCount))
+	if errors.Is(err, unix.ENOSPC) && !f.allocated && f.hasBothSlots && f.foreignVote.IsZero() {
+		// A full disk has no room for the new file that gives a vote its history ID.
+		// After a crash between the two slots, read returns the previous vote.
+		if err = f.overwriteNextSlot(slot); err == nil {
+			err = f.overwriteNextSlot(slot)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	f.allocated = true
 	f.createMarker()
+	return nil
+}
+
+func (f *voteFile) overwriteNextSlot(slot []byte) error {
+	if err := statefile.Overwrite(f.path, int64(f.nextSlot*voteSlotSize), slot); err != nil {
+		return err
+	}
+	f.nextSlot = (f.nextSlot + 1) % voteSlotCount
 	return nil
 }
 
