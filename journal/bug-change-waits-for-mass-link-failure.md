@@ -87,7 +87,7 @@ The next withdrawal then waited until all of that was spent. On the shared core 
 
 **Cost.** Bulk output that needs over 0.5 s for the bytes of one urgent chunk gets less than its share. We did not measure that.
 
-**What remains.** A withdrawal still follows the urgent batch that its stream has begun. In the same trace, one waited 1.1 s behind a batch of 180,342 withdrawals, whose size has no bound.
+**What remains.** Three runs with the fix measured 2.0, 2.4 and 4.996 s, which shows no gain. A withdrawal still follows the urgent batch that its stream has begun. In the same trace, one waited 1.1 s behind a batch of 180,342 withdrawals, whose size has no bound.
 Each write there took about 0.1 s of waiting for the CPU, which the export takes for a slow reader, so its chunks shrank from 32,768 prefixes to 2,048. `TestMassLinkFailure` stays an expected failure.
 
 ## A hold-down in the test's cold start

@@ -22,5 +22,5 @@ The time for which its FIB is behind includes the processor's reconnection. `Tes
 
 **A failed attempt.** A card that was behind the others sent a SYN to the processor's fabric endpoint every 0.2 s. The kernel answers without the process, so a SYN-ACK counted as a healed cut, and suspended the 3 s.
 That test then passed 5 of 5 runs, and `TestLongCutOfSlowProcessor` passed too. But a cut that blocked only the processor's own dials looked healed: the card forwarded with an outdated FIB for 28 s after the change.
-By reading, so would any cut in a proxy that still accepts connections. A needless Down is the smaller fault, so the commit was reverted. `TestBlockedDialsOfSlowProcessor` shows that case.
+By reading, so would any cut in a proxy that still accepts connections. A needless Down is the smaller fault, so `c190527` reverted `eb52414`. `TestBlockedDialsOfSlowProcessor` shows that case.
 The evidence would have to come from the processor, without its slow path: for example a connection that its heartbeat thread keeps through the cut. That was not built.
