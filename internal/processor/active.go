@@ -156,7 +156,8 @@ func (p *processor) stopActive(a *active) {
 	established := map[cardlink.ConnectionID]*rib.Neighbor{}
 	if hasStarted && a.topology.Load().config.BGP.HasNonstopRouting() {
 		for _, neighbor := range a.getNeighbors() {
-			if neighbor.peer.GetStatus().State == session.StateEstablished && neighbor.isSteady() {
+			// A fenced session ignores a reset, and the successor may continue its connection.
+			if neighbor.peer.GetStatus().State == session.StateEstablished && neighbor.isSteady() && !neighbor.routes.NeedsReset() {
 				established[neighbor.connectionID] = neighbor.routes
 			}
 		}

@@ -217,6 +217,9 @@ func (n *Node) commitBackup(point readPoint, id configstore.SnapshotID) error {
 			return err
 		}
 	}
+	if snapshot, err := n.store.Get(id); err == nil && snapshot.Confirmation != nil && snapshot.GetTimeUntilRollback(time.Now()) <= 0 {
+		id = n.store.GetRollbackID(id) // The expired revision must not take effect again, even briefly.
+	}
 	if id.Revision > 1 {
 		return n.replicate(ctx, stagingContext, point.term, id, n.machine.Propose)
 	}

@@ -255,6 +255,7 @@ func evictFirstUser(neighbors []*Neighbor, usages, ranks []float64, limit int64,
 // reports that to NeighborConfig.OnLimitExceeded.
 func (n *Neighbor) evict(cause error) {
 	n.mutex.Lock()
+	n.needsReset.Store(true)
 	if n.stream != nil {
 		n.stream.input.failure.Store(&cause)
 	}

@@ -39,6 +39,8 @@ type Neighbor struct {
 	awaitsRemoval atomic.Bool
 	// awaitsReset is set from PrepareReset until Reconfigure.
 	awaitsReset atomic.Bool
+	// needsReset is set from when a commit or a limit deletes the routes until Open.
+	needsReset atomic.Bool
 	// sessionVersion is the configVersion from which the neighbor has had its session settings and next hops.
 	sessionVersion atomic.Uint32
 
@@ -109,7 +111,12 @@ func (n *Neighbor) PrepareReset() {
 	n.awaitsReset.Store(true)
 }
 
+// NeedsReset reports whether a commit or a limit has deleted routes of the latest session,
+// which must therefore end. Its paths are incomplete, whatever state the session reports.
+func (n *Neighbor) NeedsReset() bool { return n.needsReset.Load() }
+
 func (tx *Transaction) flushNeighbor(n *Neighbor) {
+	n.needsReset.Store(true)
 	tx.changesRules, tx.flushed = true, append(tx.flushed, n)
 	for family, in := range n.received {
 		in.modify(func() {

@@ -162,15 +162,23 @@ func (d *routeDescriber) reset(t *table) {
 func (d *routeDescriber) describeSourcePath(t *table, id uint32, source route.SourceID) Route {
 	state := t.copyState(id)
 	source = cmp.Or(source, state.entry.Source)
-	d.reset(t)
-	if source == route.LocalSource && state.localPort != route.NoPort {
-		d.addLocalPath(state.localPort)
-	} else if in := d.topology.getAdjRIBIn(source, t.family); in != nil {
-		d.addReceivedPath(in, id)
+	loadSourcePath := func() (isCandidate bool) {
+		d.reset(t)
+		if source == route.LocalSource && state.localPort != route.NoPort {
+			d.addLocalPath(state.localPort)
+		} else if in := d.topology.getAdjRIBIn(source, t.family); in != nil {
+			d.addReceivedPath(in, id)
+		}
+		return len(d.candidates) > 0
 	}
-	isInstalled := source == state.entry.Source
-	if len(d.candidates) > 0 {
-		d.paths[0].Best, d.paths[0].Backup = isInstalled, d.paths[0].Port == state.entry.Backup
+	isInstalled, isCandidate, isBackup := source == state.entry.Source, loadSourcePath(), false
+	if isCandidate && d.paths[0].Port == state.entry.Backup {
+		// Another neighbor's path may use the same port, and be the backup.
+		isBackup = slices.ContainsFunc(d.describeRoute(t, id).Paths, func(path Path) bool { return path.Backup && path.Source == source })
+		isCandidate = loadSourcePath()
+	}
+	if isCandidate {
+		d.paths[0].Best, d.paths[0].Backup = isInstalled, isBackup
 	}
 	return Route{Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: isInstalled && state.flags.has(flagUnresolved), Paths: d.paths}
 }

@@ -36,6 +36,7 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.closeStream()
+	n.needsReset.Store(false)
 	parameters.MaxMessageSize = max(parameters.MaxMessageSize, bgp.MaxMessageLength)
 	n.stream = &Stream{
 		rib:            n.rib,
