@@ -29,11 +29,13 @@ type connection struct {
 	id   connectionID
 	// socket wraps relay.
 	socket, relay net.Conn
-	// inputMutex guards deferred and input, whose counts are copied to refreshCounts.
+	// inputMutex guards deferred, isHandshakeUnrecorded and input, whose counts are copied to refreshCounts.
 	inputMutex    sync.Mutex
 	deferred      deferredInput
 	input         InputState
 	refreshCounts [route.FamilyCount]atomic.Uint64
+	// isHandshakeUnrecorded means that all input was dispatched before stream was set, so stream lacks its offset.
+	isHandshakeUnrecorded bool
 
 	// ctx ends when the machine closes the connection.
 	ctx    context.Context
@@ -103,12 +105,18 @@ func (c *connection) startKeepalives(holdTime time.Duration) {
 	})
 }
 
-// startStream starts the export behind the queued OPEN and KEEPALIVE.
+// startStream starts the export behind the queued OPEN and KEEPALIVE. It also passes
+// the earlier input to stream, because the reader may block until the neighbor's next message.
 func (c *connection) startStream(stream Stream) {
 	c.importMutex.Lock()
 	c.stream = stream
 	c.importMutex.Unlock()
 	close(c.streamStarted)
+	c.peer.goroutines.Go(func() {
+		if _, err := c.consumeInput(nil); err != nil {
+			c.reportFailure(err)
+		}
+	})
 	c.queueTask(func() { c.peer.goroutines.Go(c.runExporter) })
 }
 

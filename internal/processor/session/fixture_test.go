@@ -48,6 +48,9 @@ type fixture struct {
 	open     bgp.Open
 	onImport func(updates []byte) error
 	onExport func(writer io.Writer) error
+	// onHide and onRecord may be nil.
+	onHide   func(isHidden bool)
+	onRecord func(state session.InputState)
 }
 
 // runFixture starts from a passive IPv4 session with graceful restart, the N bit
@@ -108,11 +111,21 @@ func (f *fixture) Establish(session.Negotiated, net.Conn) session.Stream {
 func (f *fixture) ReceiveEndOfRIB(family route.Family)      { f.record("end-of-rib %s", family) }
 func (f *fixture) SweepStale(family route.Family, _ string) { f.record("sweep %s", family) }
 func (f *fixture) Flush(family route.Family, _ string)      { f.record("flush %s", family) }
-func (f *fixture) HidePaths(bool)                           {}
-func (f *fixture) RecordInput([]byte, session.InputState)   {}
 func (f *fixture) RefreshFor(family route.Family, _ uint64) { f.record("refresh %s", family) }
 func (f *fixture) Close()                                   { f.record("close") }
 func (f *fixture) Import(updates []byte) error              { return f.onImport(updates) }
+
+func (f *fixture) HidePaths(isHidden bool) {
+	if f.onHide != nil {
+		f.onHide(isHidden)
+	}
+}
+
+func (f *fixture) RecordInput(_ []byte, state session.InputState) {
+	if f.onRecord != nil {
+		f.onRecord(state)
+	}
+}
 
 func (f *fixture) Export(_ context.Context, writer io.Writer) error { return f.onExport(writer) }
 

@@ -76,7 +76,9 @@ func (c *connection) consumeInput(input []byte) (int, error) {
 
 func (c *connection) dispatchAndRecord(input []byte) (int, error) {
 	dispatchedCount, err := c.dispatchMessages(input)
-	if err == nil && dispatchedCount > 0 {
+	if err != nil {
+		c.isHandshakeUnrecorded = false // c.input may count messages whose import has failed.
+	} else if dispatchedCount > 0 || c.isHandshakeUnrecorded && !c.isOnTrial.Load() {
 		c.recordInput(input[:dispatchedCount])
 	}
 	return dispatchedCount, err
@@ -182,6 +184,7 @@ func (p *Peer) IsImporting() bool { return p.lastImportTime.Load() == nil }
 func (c *connection) recordInput(messages []byte) {
 	c.importMutex.Lock()
 	defer c.importMutex.Unlock()
+	c.isHandshakeUnrecorded = c.stream == nil
 	if c.stream != nil && c.ctx.Err() == nil {
 		c.stream.RecordInput(messages, c.input)
 	}

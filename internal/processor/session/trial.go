@@ -33,24 +33,14 @@ type suspendInput struct{ id connectionID }
 
 func (e suspendInput) perform(peer *Peer) {
 	peer.logger.Info("BGP trial connection opened")
-	c := peer.connections[e.id]
-	c.isOnTrial.Store(true)
-	peer.goroutines.Go(func() {
-		if c.waitForTrial() {
-			if _, err := c.consumeInput(nil); err != nil {
-				c.reportFailure(err)
-			}
-		}
-	})
+	peer.connections[e.id].isOnTrial.Store(true)
 }
 
-// waitForTrial returns true when a trial connection is established, and false when it is closed.
-func (c *connection) waitForTrial() bool {
+// waitForTrial returns when a trial connection is established or closed.
+func (c *connection) waitForTrial() {
 	select {
 	case <-c.streamStarted:
-		return true
 	case <-c.ctx.Done():
-		return false
 	}
 }
 
@@ -88,15 +78,17 @@ func (c *connection) replayDeferredInput() error {
 		chunks := c.deferred.chunks
 		c.deferred = deferredInput{}
 		if len(chunks) == 0 {
-			c.recordInput(nil) // The stream has yet to learn where the handshake has ended.
-		} else if stream := c.getStream(); stream != nil {
-			// The neighbor may long since have withdrawn a route that the input announces.
-			stream.HidePaths(true)
-			defer stream.HidePaths(false)
+			return nil
 		}
+		// The neighbor may long since have withdrawn a route that the input announces.
+		stream := c.getStream()
+		stream.HidePaths(true)
 		for index := 0; index < len(chunks) && c.deferred.replayError == nil; index++ {
 			_, c.deferred.replayError = c.dispatchAndRecord(chunks[index])
 			chunks[index] = nil
+		}
+		if c.deferred.replayError == nil { // Otherwise Stream.Close deletes the hidden paths.
+			stream.HidePaths(false)
 		}
 	}
 	return c.deferred.replayError

@@ -1,0 +1,54 @@
+package session_test
+
+import (
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/bgp"
+)
+
+func TestOnlyACompleteReplayRevealsPaths(t *testing.T) {
+	importErrors := map[string]error{
+		"complete":         nil,
+		"closed":           os.ErrClosed,
+		"malformed UPDATE": bgp.NewNotification(bgp.MalformedAttributeList),
+		"exceeded limit":   bgp.NewNotification(bgp.MaximumPrefixesReached),
+	}
+	for name, importError := range importErrors {
+		runNamedFixture(t, name, func(f *fixture) {
+			f.onHide = func(isHidden bool) { f.record("hide %t", isHidden) }
+			f.onImport = func([]byte) error { return importError }
+			f.options.Link, f.open.GracefulRestart = session.LinkBFDDown, bgp.GracefulRestart{}
+			f.start()
+			time.Sleep(10 * time.Second)
+			neighbor := f.connectInbound()
+			neighbor.send(f.open.Append(nil), keepalive)
+			neighbor.send(update)
+			f.peer.SetLink(session.LinkUp)
+			if importError == nil {
+				f.expectCalls("establish", "hide true", "hide false")
+			} else {
+				f.expectCalls("establish", "hide true", "close", "flush ipv4")
+			}
+		})
+	}
+}
+
+func TestDelayedHandshakeRecordsItsOffset(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		open := f.open.Append(nil)
+		f.onRecord = func(state session.InputState) {
+			f.record("offset after OPEN %d", state.Offset-uint64(len(open)))
+		}
+		f.options.Config.Passive = false
+		f.start()
+		synctest.Wait() // The dial stays pending.
+		f.connectInbound().send(open, keepalive)
+		f.expectCalls()
+		time.Sleep(time.Second)
+		f.expectCalls("establish", "offset after OPEN 19")
+	})
+}
