@@ -43,6 +43,11 @@ func (s *connectionStream) RecordInput(messages []byte, state session.InputState
 	s.record.RecordInput(messages, state)
 }
 
+func (s *connectionStream) HidePaths(isHidden bool) {
+	s.record.SetPathsHidden(isHidden)
+	s.Stream.HidePaths(isHidden)
+}
+
 func (s *connectionStream) Close() {
 	close(s.closed)
 	s.record.Close(s.neighbor.getClosedRouteState)

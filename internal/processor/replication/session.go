@@ -20,8 +20,8 @@ const (
 	// cards hold the backlog too, and a copy after the transfer is cheaper.
 	maxTransferBacklog = 16 << 20
 
-	// A session without End-of-RIB is copied once no read of bulkInputSize bytes
-	// has been in import for transferPause, because a table transfer would overrun it.
+	// A session without End-of-RIB is copied once no read of bulkInputSize bytes that extends
+	// its table has been in import for transferPause, because a table transfer would overrun it.
 	bulkInputSize = 16 << 10
 	transferPause = 500 * time.Millisecond
 
@@ -68,7 +68,14 @@ type Session struct {
 	Description
 	lastBulkTime    time.Time
 	isImportingBulk bool
-	state           sessionState
+	// isChurning means that the last bulk read did not raise peakPathCount, so it was no table transfer.
+	isChurning    bool
+	peakPathCount int
+	// hasHiddenPaths is the last argument of SetPathsHidden.
+	hasHiddenPaths bool
+	// wasProtected means that a standby has loaded the session in PhaseSteady, and no drop has followed.
+	wasProtected bool
+	state        sessionState
 	// Unless state is stateAbsent, the standby has the input up to acknowledged,
 	// and backlog holds the rest. A feed may read its current bytes without the mutex.
 	acknowledged session.InputState
@@ -131,8 +138,15 @@ func (r *Session) AnnounceInput(size int) {
 	if size >= bulkInputSize {
 		r.sender.mutex.Lock()
 		defer r.sender.mutex.Unlock()
-		r.isImportingBulk = true
+		r.isImportingBulk = !r.isChurning
 	}
+}
+
+// SetPathsHidden defers the copy while isHidden is true, because a successor would select the hidden paths.
+func (r *Session) SetPathsHidden(isHidden bool) {
+	r.sender.mutex.Lock()
+	defer r.sender.mutex.Unlock()
+	r.hasHiddenPaths = isHidden
 }
 
 // RecordInput queues messages, which the RIB has imported, for the standby.
@@ -144,7 +158,7 @@ func (r *Session) RecordInput(messages []byte, state session.InputState) {
 		s.changed.Notify()
 	}
 	if r.Input, r.isImportingBulk = state, false; len(messages) >= bulkInputSize {
-		r.lastBulkTime = time.Now()
+		r.classifyBulkInput()
 	}
 	if r.state == stateAbsent {
 		return
@@ -169,6 +183,20 @@ func (r *Session) Close(getRouteState RouteStateFunc) {
 }
 
 // The remaining functions require the sender's mutex.
+
+// classifyBulkInput follows the import of a bulk read. A table transfer adds paths, or replaces stale or unresolved ones.
+func (r *Session) classifyBulkInput() {
+	pathCount, awaitedCount := 0, 0
+	if r.routes != nil {
+		for _, counters := range r.routes.GetCounters().Families {
+			pathCount, awaitedCount = pathCount+counters.Received, awaitedCount+counters.Stale+counters.Unresolved
+		}
+	}
+	r.isChurning, r.peakPathCount = pathCount <= r.peakPathCount && awaitedCount == 0, max(r.peakPathCount, pathCount)
+	if !r.isChurning {
+		r.lastBulkTime = time.Now()
+	}
+}
 
 func (s *Sender) removeSession(neighbor netip.Addr) {
 	for id, session := range s.sessions {
@@ -210,7 +238,7 @@ func (r *Session) acknowledge(state session.InputState) {
 // forget stops recording the input.
 func (r *Session) forget() {
 	if r.state >= stateLoaded && r.Phase != PhaseClosed {
-		r.earlierOffset = r.acknowledged.Offset
+		r.earlierOffset, r.wasProtected = r.acknowledged.Offset, r.Phase == PhaseSteady
 	}
 	r.sender.backlogSize -= len(r.backlog)
 	r.state, r.backlog, r.dropReason = stateAbsent, nil, ""
@@ -240,6 +268,7 @@ func (r *Session) drop(reason string) {
 	}
 	r.release()
 	r.earlierOffset = 0 // The input would only fill the card's log.
+	r.wasProtected = false
 	r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
 	r.dropReason, r.retryTime = reason, time.Now().Add(r.retryDelay)
 }
@@ -259,7 +288,7 @@ func (r *Session) getRetainedOffset() uint64 {
 
 func (r *Session) isCandidate() bool {
 	// Only the first RecordInput tells the offset at which the handshake has ended.
-	return r.mayNeedCopy() && (r.Input.Offset > 0 || r.Phase == PhaseClosed) && !time.Now().Before(r.retryTime)
+	return r.mayNeedCopy() && !r.hasHiddenPaths && (r.Input.Offset > 0 || r.Phase == PhaseClosed) && !time.Now().Before(r.retryTime)
 }
 
 // choosePhase returns the phase in which a candidate with routeState is copied, or reports false if it must wait.
@@ -274,7 +303,7 @@ func (r *Session) choosePhase(routeState RouteState, awaited route.FamilySet) (p
 	case routeState == RoutesAdopted: // Every neighbor may be resending its table.
 		return PhaseResending, needsCopy && !r.isTransferring()
 	default:
-		return PhaseSteady, routeState == RoutesSteady && !r.isTransferring()
+		return PhaseSteady, routeState == RoutesSteady && (r.wasProtected || !r.isTransferring())
 	}
 }
 

@@ -69,3 +69,37 @@ func TestFinishedFamilyIsCopiedAgain(t *testing.T) {
 		t.Errorf("after End-of-RIB isDue is %t and the reason is %q, expected both", isDue, record.explainCopy())
 	}
 }
+
+func TestBurstWithoutEndOfRIBIsCopied(t *testing.T) {
+	sender := NewSender(t.Context(), nil, nil, slog.New(slog.DiscardHandler))
+	defer sender.Close()
+	record := sender.AddSession(Description{ID: 1, Phase: PhaseSteady, Negotiated: session.Negotiated{Families: route.NewFamilySet(route.IPv4)}}, nil, nil)
+	checkDuringBulkImport := func(situation string, expected bool) {
+		t.Helper()
+		record.AnnounceInput(bulkInputSize)
+		if _, isDue := record.choosePhase(getSteadyState()); isDue != expected {
+			t.Errorf("%s isDue is %t, expected %t", situation, isDue, expected)
+		}
+	}
+	record.state = stateHeld
+	record.forget()
+	checkDuringBulkImport("after the loss of a standby", true)
+	record.state = stateHeld
+	record.drop("overrun")
+	checkDuringBulkImport("after an overrun", false)
+	record.lastBulkTime = time.Now().Add(-transferPause)
+	record.RecordInput(make([]byte, bulkInputSize), session.InputState{Offset: bulkInputSize})
+	checkDuringBulkImport("after a bulk read without a new path", true)
+}
+
+func TestHiddenPathsAreNotCopied(t *testing.T) {
+	sender := NewSender(t.Context(), nil, nil, slog.New(slog.DiscardHandler))
+	defer sender.Close()
+	record := sender.AddSession(Description{ID: 1}, nil, nil)
+	record.RecordInput(nil, session.InputState{Offset: bgp.HeaderLength})
+	for _, isHidden := range []bool{true, false} {
+		if record.SetPathsHidden(isHidden); record.isCandidate() == isHidden {
+			t.Errorf("with isHidden %t isCandidate is %t, expected %t", isHidden, isHidden, !isHidden)
+		}
+	}
+}
