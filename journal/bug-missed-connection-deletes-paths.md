@@ -18,3 +18,9 @@ connection deletes only the unconfirmed paths that the filter may contain. An ab
 an arbitrary subset of a table. An exact list would have to be streamed to the cards like the FIB, whose journals hold only route batches, and was not built. The changed paths themselves exist nowhere until the neighbor resends them.
 
 **Tests.** `record/TestMissedReconnectionWithChange`, `rib.TestAdoptionDeletesOnlyTheChangedUnconfirmedPaths` and `rib.TestChangedPrefixesAreUnknownAfterAnOverflowOrAFlush`.
+
+## Two missed connections, or one without the N bit
+
+A model that tested `99ca00d` found that one or two changes then cost the neighbor all paths that are not best. The log of changed prefixes covers only the latest connection, and a second loss without the N bit
+counts as a sweep even if it deletes nothing. **Both are open, and no attempt was built.** A fix would keep one log since the last connection that the standby has seen, and would trust it after a sweep, whose prefixes it already lists.
+`router/TestTwoMissedConnections` and `router/TestMissedConnectionWithoutNotificationBit` are expected failures.

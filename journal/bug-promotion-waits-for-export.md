@@ -9,5 +9,7 @@
 **Fix.** The promotion waits for 100 ms. The remaining routes count as advertised.
 
 **Cost.** Such a route, if the policy rejects it, is counted as advertised until it changes, and then gets one needless withdrawal.
+A model that tested the API found that at `f7a2331` as a wrong `advertised_count`: 39,000 instead of 1. It is open, and `TestAdvertisedCountAfterCrash` is an expected failure.
+No attempt was built. Exporting those prefixes again would send the needless withdrawals at once, so a fix needs a background pass that evaluates them without sending. The fix above stays, because the stalled routing was worse.
 
 **Tests.** `rib.TestSuccessorWithdrawsRoutesThatItsStandbyHadNoTimeToRecord`. Black box: `TestCrashDuringCostlyExport`.

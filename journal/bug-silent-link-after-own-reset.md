@@ -51,3 +51,9 @@ delays no verdict on a cut link. The cost is up to ten datagrams a second while 
 answer to each SYN, exactly as in `router/TestPassiveSessionReconnectsLate`, where the routes must stay. No rule on those observations satisfies both. It would take a probe that the neighbor
 forwards back, as in BFD's echo mode, which was not built.
 Missing ICMP errors cannot stand in for that. Hosts limit their rate by default, often across all senders, so a working link would then lose its routes within the grace period.
+
+## A listener with a password
+
+A model that tested `ee0436c` found that a working link still counted as dead if the neighbor listens with a password and admits one SYN a second.
+The kernel repeated the unsigned SYNs after 1 s, between the signed ones, and the copies took the limit's token. A probe now shuts each socket down after six further SYNs, unless the round trip is too long for that.
+`router/TestSignedListenerWithRateLimit` failed 3 of 3 runs before, and passes 4 of 4.

@@ -27,6 +27,9 @@ const (
 	// probeAttemptTimeout separates the SYNs. The last one gets two round trips more.
 	probeAttemptTimeout = 100 * time.Millisecond
 	probePollInterval   = 10 * time.Millisecond
+	// openSYNCount is how many of the latest SYNs await an answer. The kernel would repeat an older one
+	// after 1 s, and that copy would take the token of a rate limit from a SYN that the host answers.
+	openSYNCount = 6
 	// calibrationTimeout stands in for the round trip until one has been measured.
 	calibrationTimeout = time.Second
 	// calibrationProbeCount exceeds the burst of 5 that a rate limit of nftables or iptables has by default.
@@ -131,6 +134,9 @@ func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Dur
 			}
 			if sockets = append(sockets, s); datagrams != nil && len(sockets) > 1 {
 				datagrams.send()
+			}
+			if len(sockets) > openSYNCount && 2*expectedRoundTrip < openSYNCount*probeAttemptTimeout {
+				_ = unix.Shutdown(int(sockets[len(sockets)-1-openSYNCount]), unix.SHUT_RDWR) // A failure only allows the repetition.
 			}
 		}
 		time.Sleep(probePollInterval)
