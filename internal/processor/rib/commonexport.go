@@ -92,20 +92,9 @@ func (t *table) findCommonRoutes(routes []publishedRoute) map[netip.Addr]*common
 			comparisons.find(alternative, export.rules[t.family])
 		}
 	}
-	list, start := slices.Collect(maps.Values(comparisons.byRules)), time.Now()
-	t.rib.exporter.encoding.RLock()
-	defer t.rib.exporter.encoding.RUnlock()
-	t.rib.runInParallel(len(list), func(listIndex int) {
-		comparison := list[listIndex]
-		comparer := newRouteComparer(t, comparison.sentRules, comparison.rules)
-		deadline := workDeadline{timeout: maxComparisonTime - time.Since(start)}
-		defer deadline.stop()
-		for index, published := range routes {
-			if published.flags.has(routeIsProvisional) && !published.flags.has(routeIsWithheld) && (published.flags.has(routeIsPaced) || !deadline.hasPassed()) &&
-				comparer.compareRecords(published.id, published.attributeID, published.attributeID) == changeNone {
-				comparison.unchanged.Add(uint32(index))
-			}
-		}
+	t.runComparisons(comparisons, routes, func(comparer *routeComparer, published publishedRoute) bool {
+		return published.flags.has(routeIsProvisional) && !published.flags.has(routeIsWithheld) &&
+			comparer.compareRecords(published.id, published.attributeID, published.attributeID) == changeNone
 	})
 	results := map[netip.Addr]*commonRoutes{}
 	for address, export := range deferral.common {
@@ -117,6 +106,25 @@ func (t *table) findCommonRoutes(routes []publishedRoute) map[netip.Addr]*common
 		results[address] = indexes
 	}
 	return results
+}
+
+// runComparisons adds to each of comparisons the indexes of the routes for which isUnchanged is true.
+// After maxComparisonTime it skips those without routeIsPaced.
+func (t *table) runComparisons(comparisons *routeComparisons, routes []publishedRoute, isUnchanged func(*routeComparer, publishedRoute) bool) {
+	list, start := slices.Collect(maps.Values(comparisons.byRules)), time.Now()
+	t.rib.exporter.encoding.RLock()
+	defer t.rib.exporter.encoding.RUnlock()
+	t.rib.runInParallel(len(list), func(listIndex int) {
+		comparison := list[listIndex]
+		comparer := newRouteComparer(t, comparison.sentRules, comparison.rules)
+		deadline := workDeadline{timeout: maxComparisonTime - time.Since(start)}
+		defer deadline.stop()
+		for index, published := range routes {
+			if (published.flags.has(routeIsPaced) || !deadline.hasPassed()) && isUnchanged(comparer, published) {
+				comparison.unchanged.Add(uint32(index))
+			}
+		}
+	})
 }
 
 // recordCommonRoutes applies the results of findCommonRoutes after the publication of routes. It needs mutex.

@@ -24,9 +24,9 @@ type earlierExport struct {
 	// isMirrored is set if prefixes have the routes of a previous processor, whose configs are unknown.
 	isMirrored bool
 	// isProvisional is set if prefixes have provisional routes. RIB.receiverDeferral then has the rules.
-	// isWithheld excludes the neighbors whose rules have changed.
+	// isWithheld excludes the neighbors whose rules have changed, except for the routes in common.
 	isProvisional, isWithheld bool
-	// common holds, for the neighbors without known rules, the provisional routes that they are sent anyway.
+	// common holds, for the neighbors to which getProvisionalRules gives no rules, the provisional routes that they are sent anyway.
 	common map[netip.Addr]*commonRoutes
 }
 

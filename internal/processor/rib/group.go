@@ -89,6 +89,7 @@ type updateGroup struct {
 // streams. It locks once, because each turn can wait behind every encoder.
 func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64) {
 	e, comparisons, checks, common := &t.export, t.compareRoutes(routes), t.checkRetention(routes), t.findCommonRoutes(routes)
+	equivalents := t.findEquivalentRoutes(routes)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for comparisons != nil && comparisons.rulesVersion != e.rulesVersion {
@@ -98,7 +99,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 	}
 	since := exportPosition{e.position.version, min(e.position.sequence, max(firstSequence, 1)-1)}
 	e.position = exportPosition{since.version + 1, sequence}
-	for _, published := range routes {
+	for index, published := range routes {
 		e.setRoute(published.id, published.attributeID)
 		if published.flags.has(routeIsDisplaced) || published.flags.has(routeIsUrgent) && e.staleHolders.Len() > 0 {
 			e.displaced.Add(published.id)
@@ -107,7 +108,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 			e.inherited.Remove(published.id)
 		}
 		if published.flags.has(routeIsProvisional) {
-			e.recordProvisionalRoute(&published)
+			e.recordProvisionalRoute(&published, index, equivalents)
 		} else if e.outdated.Has(published.id) {
 			e.recordRouteVersion(&published)
 		}

@@ -16,7 +16,7 @@ import (
 type receiverDeferral struct {
 	// unchanged holds the neighbors that still have them, and earlier the rules of the others, where they are known.
 	unchanged map[netip.Addr]bool
-	earlier   map[netip.Addr]*earlierExport
+	earlier   map[netip.Addr]*commonExport
 	// common has an element for each of the remaining neighbors whose possible rules are known.
 	common map[netip.Addr]*commonExport
 }
@@ -26,14 +26,14 @@ type receiverDeferral struct {
 func (r *RIB) DeferReceivers(unchanged, previouslyUnchanged map[netip.Addr]bool) {
 	r.configuration.Lock()
 	defer r.configuration.Unlock()
-	deferral := &receiverDeferral{unchanged: unchanged, earlier: map[netip.Addr]*earlierExport{}}
+	deferral := &receiverDeferral{unchanged: unchanged, earlier: map[netip.Addr]*commonExport{}}
 	if previous := r.receiverDeferral.Load(); previous != nil {
 		maps.Copy(deferral.earlier, previous.earlier)
 		deferral.common = previous.common
 	}
 	for neighbor := range r.topology.Load().iterateNeighbors {
 		if previouslyUnchanged[neighbor.address] && !unchanged[neighbor.address] {
-			deferral.earlier[neighbor.address] = r.newEarlierExport(neighbor)
+			deferral.earlier[neighbor.address] = r.newCommonExport(neighbor, nil)
 		}
 	}
 	r.receiverDeferral.Store(deferral)
@@ -95,19 +95,23 @@ func (out *adjRIBOut) getProvisionalRules(isWithheld bool) *exportRules {
 	case deferral.unchanged[address]:
 		return out.group.rules
 	case deferral.earlier[address] != nil && !isWithheld:
-		return out.findEarlierRules(deferral.earlier[address])
+		return out.findEarlierRules(deferral.earlier[address].earlier)
 	}
 	return nil
 }
 
-// recordProvisionalRoute follows the publication of a route with routeIsProvisional. It needs mutex.
-func (e *exportTable) recordProvisionalRoute(published *publishedRoute) {
+// recordProvisionalRoute follows the publication of a route with routeIsProvisional. equivalents is the
+// result of findEquivalentRoutes, in which the route has index. It needs mutex.
+func (e *exportTable) recordProvisionalRoute(published *publishedRoute, index int, equivalents map[netip.Addr]*commonRoutes) {
 	e.outdated.Add(published.id)
 	e.unknown.Remove(published.id)
 	isWithheld := published.flags.has(routeIsWithheld)
 	isMatching := func(earlier *earlierExport) bool { return earlier.isProvisional && earlier.isWithheld == isWithheld }
 	if !slices.ContainsFunc(e.earlierExports, isMatching) {
 		e.earlierExports = append(e.earlierExports, &earlierExport{isProvisional: true, isWithheld: isWithheld, isOverdue: true, common: map[netip.Addr]*commonRoutes{}})
+	}
+	if isWithheld {
+		e.recordEquivalentRoute(e.earlierExports[slices.IndexFunc(e.earlierExports, isMatching)], published.id, index, equivalents)
 	}
 	for _, earlier := range e.earlierExports {
 		if isMatching(earlier) {

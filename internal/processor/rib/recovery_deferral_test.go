@@ -282,6 +282,39 @@ func TestUnpinnedRouteFollowsTheEarlierExportWhileUnchanged(t *testing.T) {
 	})
 }
 
+// The import of listedPrefixes[0] adds a community. That of the others sets LOCAL_PREF, which no UPDATE to the receiver has.
+func TestWithheldRouteWithUnchangedUpdateFollowsTheEarlierExport(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := slices.Concat(listedPrefixes[:1], makePrefixes(100_000, 99))
+		r.announce(1, prefixes...)
+		r.switchOver()
+		r.announce(1, prefixes...)
+		expectedRoutes := r.sessions[2].receiver.getRoutes()
+		delete(expectedRoutes, prefixes[0])
+		r.DeferReceivers(map[netip.Addr]bool{r.neighbors[0].address: true, r.neighbors[1].address: true}, map[netip.Addr]bool{r.neighbors[2].address: true})
+		r.DeferAdvertisement(func(netip.Addr) bool { return true })
+		for _, preference := range []uint32{200, 300} {
+			importPolicy := compilePolicy(
+				config.Term{Match: matchListed, Set: config.Set{AddCommunities: []config.Community{1}}, Action: config.Accept},
+				config.Term{Set: config.Set{LocalPreference: &preference}, Action: config.Accept})
+			commitPolicies(r.neighbors, policy.AcceptAll, importPolicy, compileTagPolicy(2))
+			waitUntilIdle()
+			assertEqualMaps(t, "a new session after a commit", r.reopenReceiver().getRoutes(), expectedRoutes)
+		}
+
+		r.sessions[1].announce(t, makePath(1, 3), prefixes[1])
+		waitUntilIdle()
+		delete(expectedRoutes, prefixes[1])
+		assertEqualMaps(t, "a new session after a path change", r.reopenReceiver().getRoutes(), expectedRoutes)
+
+		r.SelectAll(route.IPv4)
+		waitUntilIdle()
+		assertEqualMaps(t, "routes after the selection", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+		assertEqual(t, "route count after the selection", len(r.sessions[2].receiver.getRoutes()), len(prefixes))
+		assertEqual(t, "IsEvaluatingCommit", r.IsEvaluatingCommit(), false)
+	})
+}
+
 func TestCommitOvertakesPublicationOfProvisionalRoutes(t *testing.T) {
 	runWithRouter(t, func(_ *testing.T, r *testRouter) {
 		prefixes := makePrefixes(0, 100)
