@@ -14,7 +14,7 @@ get the best path known so far, as before. A neighbor whose export has changed i
 **Rejected, by reasoning.** Keeping the pin would send the other neighbors a worse path although the better one is known.
 
 **Cost.** A neighbor whose export has changed keeps its earlier route for such a prefix until the full selection. If it reconnects meanwhile, it gets
-those prefixes only then.
+those prefixes only then, unless [their UPDATE is unchanged](bug-withheld-route-has-unchanged-update.md).
 
 **Tests.** `rib.TestChangedImportOfResentFeedIsWithheldFromChangedReceiver`, `rib.TestReplacementOfRejectedRouteIsWithheldFromChangedReceiver` and
 `rib.TestUnpinnedRouteFollowsTheEarlierExportWhileUnchanged`. Black box: `TestImportCommitAfterResendLeaksNoInstalledPath` and `TestRejectedFeedLeaksNoWorsePath`.
