@@ -16,3 +16,8 @@ no route from each neighbor that restarts. Continued sessions are sent nothing.
 **Cost.** Up to 384 KiB in each process, and up to 4,096 repeated withdrawals in each family for a neighbor that restarts. The time for the log was not measured.
 
 **Tests.** `fib.TestReadBackHasTheLastRemovalsOfAbsentPrefixes`, `rib.TestLoadRemovedWithdrawsOnlyAbsentPrefixesAfterTheHold` and `router/TestLostWithdrawalIsRepeatedAfterCrash`.
+
+**Open regression.** A model that tested `5f4c60a` found that the log has no age limit, so every takeover by graceful restart repeats it whole. The repeats precede new withdrawals, by 4.5 s at 0.1 Mbit/s,
+and also go to a neighbor whose export rejects those prefixes. No repair was built. An age limit would clear only a quiet router, and a full one needs a priority below real withdrawals and the attributes for the export check.
+The fix stays, because a dead route that a neighbor keeps until End-of-RIB loses packets, and a repeated withdrawal does not.
+`router/TestQuietRecoveryAfterOldRemovals` and `router/TestWithdrawalBehindOldRemovals` are expected failures.

@@ -20,3 +20,6 @@ the packets of a port whose BFD had just been disabled, until it closed. The fla
 
 **Tests.** `router/TestFailedLinkStaysDownAfterDisableAndEnable`, `router/TestFailedLinkStaysDownWithNewLocalEndpoint`, and those of `linecard/link_history_test.go`.
 The third trigger has a unit test only.
+
+**Regression.** A model that tested `b137cc5` found that a neighbor's AdminDown no longer ended the failure while the port was disabled, so a working link stayed down. A disabled session now applies that one transition.
+`router/TestAdminDownOnDisabledPortEndsFailure` failed before. By reading, it remains for a card that restarts while the port is disabled.

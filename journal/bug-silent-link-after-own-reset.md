@@ -57,3 +57,8 @@ Missing ICMP errors cannot stand in for that. Hosts limit their rate by default,
 A model that tested `ee0436c` found that a working link still counted as dead if the neighbor listens with a password and admits one SYN a second.
 The kernel repeated the unsigned SYNs after 1 s, between the signed ones, and the copies took the limit's token. A probe now shuts each socket down after six further SYNs, unless the round trip is too long for that.
 `router/TestSignedListenerWithRateLimit` failed 3 of 3 runs before, and passes 4 of 4.
+
+## A firewall that rejects
+
+A model that tested `8474071` found that a link stayed in use if a firewall rejected everything on it, because the firewall's ICMP error counted as the answer to the datagram.
+A rate limit drops a SYN silently, so a probe now ignores its datagrams once ICMP has rejected a SYN. `router/TestRejectingLinkInTakeover` failed before.

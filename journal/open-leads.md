@@ -65,4 +65,11 @@ The testers named here are models. A lead was seen once or found by reading. The
 - After an expiry in `starved-takeover` without nonstop routing, 9,410 UPDATEs went out for unchanged prefixes.
 - If both processors die between the storing and the application of a commit that replaces a port's peer, [unresolved entries](bug-unresolved-entry-keeps-port-without-next-hop.md) stay on that port.
 - A crash before the processor has noticed the second loss of a neighbor without the N bit [keeps its routes](bug-crash-between-sweeps.md) until their deadline, by reading.
-- `TestFailoverAfterBackupPortIsDisabled` failed once while three tests shared 3 CPUs: the observer deleted 19,616 of 20,000 routes. It passed three times alone.
+- `scenarios/overlap-crash-loop.yaml` failed twice on crowded CPUs. Its check of 7.5 s reads 24 cards in turn, and probably overran into the rightful expiry at 8 s.
+- `scenarios/nonstop-both-processors.yaml` once failed Advertisements on crowded CPUs, 0.18 s after the recovery.
+- The audit once had probe delays of [50 and 101 ms](bug-audit-charges-stalls-to-router.md) without a fault, and recorded no steal time then.
+- Before its first copy, or after the standby has dropped it, a neighbor without End-of-RIB that keeps adding prefixes looks like a table transfer, and stays unprotected.
+- In about 1,000 random episodes with overlapping faults, a tester's checker flagged brief advertisements of paths that were not best, a few withdrawals, and two resends after one commit. The three that were traced fit GR-5 or the known issues.
+- After a card resets a connection within one epoch, a trickle of UPDATEs may keep a neighbor without graceful restart stale until its deadline.
+- Renumbering and then removing an absent neighbor may send it no Cease. A restore from a read-only backup copies its modes.
+- A commit that replaces a pending `--confirmed` one gives the standby only a tenth of the remaining time to compile.

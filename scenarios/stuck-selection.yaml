@@ -15,12 +15,14 @@ steps:
 expect:
   held: [P4, Advertisements]
   # Changes take effect up to 25 s late, when the checker already takes their prefixes for unchanged.
-  tolerated: [P2, Forwarding]
+  # Their probes count against P1 instead of Forwarding once the takeover has begun. No other probe may be lost or late.
+  tolerated: [P1, P2, Forwarding]
   measurements:
     bfd_down_count: {max: 0}
     session_drop_count: {max: 0}
     stable_route_event_count: {max: 0}
     stable_lost_probe_count: {max: 0}
+    stable_probe_failure_count: {max: 0}
     unexplained_reset_count: {max: 0}
     expiry_count: {max: 0}
     reconnected_session_count: {max: 0, mode: nonstop-routing}

@@ -115,6 +115,9 @@ func (i inheritance) getRestartingEntry(current *layout, configured *config.Neig
 	if previous.SettingsHash != 0 && previous.SettingsHash != current.config.HashSessionSettings(configured) {
 		return entry // The previous processor was lost before a commit's reset had deleted the routes.
 	}
+	if previous.Session.IsOverLimit && time.Now().Before(previous.Session.IdleDeadline.Time) {
+		return entry // The same holds for the reset by a limit, which deletes one family after the other.
+	}
 	entry.SettingsHash = previous.SettingsHash
 	for _, family := range configured.Families {
 		if previous.Families[family].Up {

@@ -151,7 +151,7 @@ func (n *neighbor) prepareCommit(previous, current *layout) (reconfigure func())
 	configured := current.config.FindNeighbor(n.address)
 	resetReason := config.GetResetReason(previous.config.Router, current.config.Router, n.address)
 	limitError := n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes)
-	if resetReason != "" || limitError != nil {
+	if (resetReason != "" || limitError != nil) && !current.equals(previous) { // The tables skip an equal layout.
 		n.routes.PrepareReset()
 	}
 	return func() {

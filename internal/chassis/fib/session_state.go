@@ -20,6 +20,8 @@ type SessionState struct {
 	IdleDeadline   Deadline      `json:"idle_deadline,omitzero"`
 	ErrorDelay     time.Duration `json:"error_delay,omitempty"`
 	ConnectionTime Deadline      `json:"connection_time,omitzero"`
+	// IsOverLimit is set if that error deleted the routes. It is published before their deletion.
+	IsOverLimit bool `json:"over_limit,omitempty"`
 
 	// These fields decide whether the neighbor's next OPEN needs the F bit.
 	IsLocalRestart     bool     `json:"local_restart,omitempty"`

@@ -190,10 +190,7 @@ func (m *Machine) Receive(packet Packet, arrival monotonic.Time) {
 		// A packet without Final separates two Poll sequences (section 6.8.3).
 		m.advertiseIntervals()
 	}
-	if m.mode == Disabled {
-		return
-	}
-	m.isFinalPending = m.isFinalPending || packet.Poll
+	m.isFinalPending = m.isFinalPending || packet.Poll && m.mode != Disabled
 	if m.mode == Enabled {
 		m.followRemoteState(arrival)
 	} else if packet.State == AdminDown {

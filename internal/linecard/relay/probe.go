@@ -140,7 +140,12 @@ func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Dur
 			}
 		}
 		time.Sleep(probePollInterval)
-		if elapsed += probePollInterval; datagrams != nil && datagrams.isAnswered() {
+		elapsed += probePollInterval
+		// A rate limit drops a SYN silently. A firewall that rejects it gives the same answer to a datagram.
+		if datagrams != nil && slices.ContainsFunc(sockets, socket.takeRejection) {
+			datagrams = nil
+		}
+		if datagrams != nil && datagrams.isAnswered() {
 			return elapsed, nil
 		}
 		for _, s := range sockets {
@@ -150,6 +155,12 @@ func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Dur
 		}
 	}
 	return 0, nil
+}
+
+// takeRejection reports, once, that an ICMP error has answered the SYN of s. A shutdown leaves ECONNRESET.
+func (s socket) takeRejection() bool {
+	errno, err := unix.GetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_ERROR)
+	return err == nil && errno != 0 && errno != int(unix.ECONNRESET)
 }
 
 // sendSYN returns a socket whose handshake never completes.

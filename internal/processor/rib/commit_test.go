@@ -267,6 +267,21 @@ func TestRoutesOfRemovedNeighborLastUntilItsCommit(t *testing.T) {
 	})
 }
 
+func TestRoutesOfResetSessionLastUntilItsCommit(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.announce(0, customerPrefixes[0])
+		r.neighbors[0].PrepareReset()
+		r.neighbors[0].Flush(route.IPv4)
+		waitUntilIdle()
+		r.Commit(func(tx *Transaction) {
+			tx.Reconfigure(r.neighbors[0], r.neighbors[0].config)
+			assertEqual(t, "error of SetLocalRoutes", tx.SetLocalRoutes([]LocalRoute{{customerPrefixes[0], route.DiscardPort, true}}), nil)
+		})
+		r.assertSent(2, 0)
+		assertEqual(t, "received count", r.neighbors[0].GetCounters().Families[route.IPv4].Received, 0)
+	})
+}
+
 func TestChangesAndPromotionDoNotWaitForEvaluation(t *testing.T) {
 	runWithTags(t, func(t *testing.T, r *testRouter, s *testStandby) {
 		activeSteps, standbySteps := blockReselector(t.Context(), r.RIB), blockReselector(t.Context(), s.RIB)

@@ -106,7 +106,7 @@ func (tx *Transaction) ChangeSession(n *Neighbor) {
 }
 
 // PrepareReset makes the next Reconfigure delete the neighbor's routes, and end the import and export
-// of its stream without an error. The caller must then reset the session.
+// of its stream without an error. Flush leaves the routes to it, so it must follow. The caller must then reset the session.
 func (n *Neighbor) PrepareReset() {
 	n.awaitsReset.Store(true)
 }

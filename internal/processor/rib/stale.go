@@ -78,7 +78,7 @@ func (n *Neighbor) ExpireStale(family route.Family) (sweptCount int) {
 // whose source is this neighbor.
 func (n *Neighbor) Flush(family route.Family) {
 	in := n.received[family]
-	if in.table.export.removeStaleHolder(n.source); n.awaitsRemoval.Load() {
+	if in.table.export.removeStaleHolder(n.source); n.awaitsRemoval.Load() || n.awaitsReset.Load() {
 		return
 	}
 	in.modify(in.deleteAllPaths)

@@ -36,9 +36,9 @@ func (m *machine) failConnection(id connectionID, err error) {
 	m.endConnection(handshake, termination{reason: "sent " + err.Error(), sent: notification, isHard: isOverLimit})
 	switch {
 	case isOverLimit:
-		m.retry.idleUntil = m.now.Add(maxErrorDelay)
+		m.retry.idleUntil, m.retry.isOverLimit = m.now.Add(maxErrorDelay), true
 	case handshake.isEstablished && isLikelyToRecur(notification.Code):
-		m.retry.idleUntil = m.now.Add(m.retry.countError())
+		m.retry.idleUntil, m.retry.isOverLimit = m.now.Add(m.retry.countError()), false
 	}
 }
 

@@ -36,15 +36,17 @@ type retryState struct {
 	firstAttemptTime time.Time
 	dialTime         time.Time
 	// idleUntil also refuses inbound connections.
-	idleUntil  time.Time
-	errorDelay time.Duration
+	idleUntil time.Time
+	// isOverLimit is set if a limit has started the latest idle time.
+	isOverLimit bool
+	errorDelay  time.Duration
 	// transientError is a value of LastError that an established connection clears.
 	transientError string
 }
 
 // restart discards the history of errors and schedules a dial.
 func (r *retryState) restart(dialTime time.Time) {
-	r.idleUntil, r.errorDelay = time.Time{}, 0
+	r.idleUntil, r.errorDelay, r.isOverLimit = time.Time{}, 0, false
 	r.resetBackoff(dialTime)
 }
 

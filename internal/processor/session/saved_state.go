@@ -16,7 +16,7 @@ func (m *machine) restoreState(saved fib.SessionState) {
 		trialTime: saved.TrialTime.Time, trialDelay: saved.TrialDelay, isOnTrial: saved.IsOnTrial,
 	}
 	m.linkTimers.isTrialInterrupted = saved.IsOnTrial && !m.isUp()
-	m.retry.idleUntil, m.retry.errorDelay = saved.IdleDeadline.Time, saved.ErrorDelay
+	m.retry.idleUntil, m.retry.errorDelay, m.retry.isOverLimit = saved.IdleDeadline.Time, saved.ErrorDelay, saved.IsOverLimit
 	m.isLocalRestart, m.restartBitDeadline = saved.IsLocalRestart, saved.RestartBitDeadline.Time
 	if m.isEstablished() {
 		m.selected.selectionTime = cmp.Or(saved.ConnectionTime.Time, m.now)
@@ -27,7 +27,7 @@ func (m *machine) getSavedState() (saved fib.SessionState) {
 	timers := &m.linkTimers
 	saved.Link, saved.TrialDelay, saved.IsOnTrial = uint8(m.link), timers.trialDelay, timers.isOnTrial
 	saved.ToleranceDeadline.Time, saved.RestartEndTime.Time, saved.TrialTime.Time = timers.toleranceDeadline, timers.restartEndTime, timers.trialTime
-	saved.IdleDeadline.Time, saved.ErrorDelay = m.retry.idleUntil, m.retry.errorDelay
+	saved.IdleDeadline.Time, saved.ErrorDelay, saved.IsOverLimit = m.retry.idleUntil, m.retry.errorDelay, m.retry.isOverLimit
 	saved.IsLocalRestart, saved.RestartBitDeadline.Time = m.isLocalRestart, m.restartBitDeadline
 	if m.isEstablished() && m.retry.errorDelay > 0 {
 		saved.ConnectionTime.Time = m.selected.selectionTime
