@@ -525,7 +525,11 @@ func TestUpdateOrderUnderOverlappingCommits(t *testing.T) {
 		}
 		c.feeds = append(c.feeds, feed)
 	}
+	// Generation 1 prefers source 1 in block 4, so its paths must precede those of source 0.
+	c.sources[0].setOffline(true)
 	c.startRouter()
+	waitForValue(t, "the path count of source 1", c.countPaths, len(c.sources[1].versions))
+	c.sources[0].setOffline(false)
 	waitUntil(t, time.Minute, "the first tables", func() bool { return c.listDifferences() == nil })
 	c.waitUntilReady()
 
