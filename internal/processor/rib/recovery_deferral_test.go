@@ -127,15 +127,16 @@ func TestCommonRoutesAreSentUnderUnknownExport(t *testing.T) {
 }
 
 func TestSecondCommitWithholdsProvisionalRoutesOnlyFromChangedReceiver(t *testing.T) {
-	runWithDeferredReceiver(t, false, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
+	runWithDeferredReceiver(t, true, func(t *testing.T, r *testRouter, prefixes []route.Prefix) {
+		r.assertSent(len(prefixes), 0)
 		r.DeferAdvertisement(func(netip.Addr) bool { return true })
 		commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(2), compileTagPolicy(1))
 		time.Sleep(2 * maxPostponementTime)
-		r.assertSent(0, 0)
+		r.assertSent(len(prefixes), 0)
 		assertEqual(t, "announcement count before the selection", r.sessions[0].receiver.announcementCount, 2*len(prefixes))
 
 		r.SelectAll(route.IPv4)
-		r.assertSent(len(prefixes), 0)
+		r.assertSent(2*len(prefixes), 0)
 		assertEqual(t, "announcement count after the selection", r.sessions[0].receiver.announcementCount, 2*len(prefixes))
 	})
 }
