@@ -55,10 +55,14 @@ Missing ICMP errors cannot stand in for that. Hosts limit their rate by default,
 ## A listener with a password
 
 A model that tested `ee0436c` found that a working link still counted as dead if the neighbor listens with a password and admits one SYN a second.
-The kernel repeated the unsigned SYNs after 1 s, between the signed ones, and the copies took the limit's token. A probe now shuts each socket down after six further SYNs, unless the round trip is too long for that.
+The kernel repeated the unsigned SYNs after 1 s, between the signed ones, and the copies took the limit's token. A probe now shuts the sockets of the other kind down after six further SYNs, unless the round trip is too long for that.
+The first version (`9af1ae6`) shut every socket down, and another tester showed that a link with a queue of 800 ms then counted as dead.
 `router/TestSignedListenerWithRateLimit` failed 3 of 3 runs before, and passes 4 of 4.
 
 ## A firewall that rejects
 
 A model that tested `8474071` found that a link stayed in use if a firewall rejected everything on it, because the firewall's ICMP error counted as the answer to the datagram.
 A rate limit drops a SYN silently, so a probe now ignores its datagrams once ICMP has rejected a SYN. `router/TestRejectingLinkInTakeover` failed before.
+
+**Open.** The same tester found an older form: a rejected dial gives `ECONNREFUSED` as a reset does, and counts as an answer. No fix was built. A calibrated probe's verdict would have to outrank a refused dial.
+`router/TestRejectingLinkAfterOwnReset` is an expected failure.

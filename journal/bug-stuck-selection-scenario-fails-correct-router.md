@@ -6,5 +6,8 @@
 the checker counts the same loss against P1, which covers only destinations whose path did not change.
 
 **Fix.** The scenario tolerates P1, and requires `stable_probe_failure_count` to be 0. That counts every violation of P1 or Forwarding by a probe to an unchanged prefix.
+It also requires `gap_after_takeover_count` to be 0, so a changed prefix is excused only until the takeover ends.
+
+**Failed attempt** (`4161792`). Without the second bound, a model that had not written the change rejected it as weaker: a record in which the successor lost the probes of changed prefixes for 2 s passed. It wrote that bound.
 
 **Test.** `scenarios/stuck-selection.yaml`.

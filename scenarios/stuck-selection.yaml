@@ -23,6 +23,7 @@ expect:
     stable_route_event_count: {max: 0}
     stable_lost_probe_count: {max: 0}
     stable_probe_failure_count: {max: 0}
+    gap_after_takeover_count: {max: 0}
     unexplained_reset_count: {max: 0}
     expiry_count: {max: 0}
     reconnected_session_count: {max: 0, mode: nonstop-routing}

@@ -55,6 +55,7 @@ func (c *checker) checkProbes() {
 	}
 	c.addMeasurement(StableProbeFailureCount, 0)
 	c.addMeasurement(StableLostProbeCount, 0)
+	c.addMeasurement(GapAfterTakeoverCount, 0)
 	failures, periods := c.listFailures()
 	var checks []*flowCheck
 	for id, flow := range flows {
@@ -255,6 +256,9 @@ func (c *flowCheck) addGap(known segment, period interval, gap Gap) {
 		c.gaps.add(located)
 		c.attributeGap(located)
 		c.addFlowViolation(&c.p1, gap.Start, "%s", located)
+		if len(c.takeovers) > 0 && gap.Start > c.takeovers[0].End {
+			c.addMeasurement(GapAfterTakeoverCount, 1)
+		}
 	}
 }
 

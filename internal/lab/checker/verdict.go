@@ -50,6 +50,7 @@ const (
 	StableRouteEventCount   = "stable_route_event_count"
 	StableProbeFailureCount = "stable_probe_failure_count"
 	StableLostProbeCount    = "stable_lost_probe_count"
+	GapAfterTakeoverCount   = "gap_after_takeover_count"
 	UnexplainedResetCount   = "unexplained_reset_count"
 
 	UnattributedViolationCount = "unattributed_violation_count"
@@ -79,7 +80,7 @@ var MeasurementNames = []string{
 	BFDDownCount, LabBFDDownCount, ComparedRouteCount, WrongRouteCount, SpuriousUpdateCount, DuplicateUpdateCount, StableRouteEventCount,
 	StableProbeFailureCount, StableLostProbeCount, UnexplainedResetCount, UnattributedViolationCount, MaxLinkResetCount, QuietTime,
 	RecoveryTime, ConvergenceTime, ExpiryWithdrawalTime, LinkCutDetectionTime, RerouteTime, MaxProberStall, MaxMachineStall, MaxLinkStall,
-	RejectedMessageCount, record.DroppedRouteEventCount,
+	RejectedMessageCount, GapAfterTakeoverCount, record.DroppedRouteEventCount,
 }
 
 // VerdictNames lists the names that a Verdict can have.

@@ -27,8 +27,8 @@ const (
 	// probeAttemptTimeout separates the SYNs. The last one gets two round trips more.
 	probeAttemptTimeout = 100 * time.Millisecond
 	probePollInterval   = 10 * time.Millisecond
-	// openSYNCount is how many of the latest SYNs await an answer. The kernel would repeat an older one
-	// after 1 s, and that copy would take the token of a rate limit from a SYN that the host answers.
+	// openSYNCount is for how many further SYNs one with another password awaits an answer. The kernel would repeat
+	// it after 1 s, and that copy would take the token of a rate limit from a SYN that the host answers.
 	openSYNCount = 6
 	// calibrationTimeout stands in for the round trip until one has been measured.
 	calibrationTimeout = time.Second
@@ -135,8 +135,10 @@ func probeHost(neighbor Neighbor, passwords []string, expectedRoundTrip time.Dur
 			if sockets = append(sockets, s); datagrams != nil && len(sockets) > 1 {
 				datagrams.send()
 			}
-			if len(sockets) > openSYNCount && 2*expectedRoundTrip < openSYNCount*probeAttemptTimeout {
-				_ = unix.Shutdown(int(sockets[len(sockets)-1-openSYNCount]), unix.SHUT_RDWR) // A failure only allows the repetition.
+			for olderIndex, older := range sockets[:max(len(sockets)-openSYNCount, 0)] {
+				if passwords[olderIndex] != target.Password && 2*expectedRoundTrip < openSYNCount*probeAttemptTimeout {
+					_ = unix.Shutdown(int(older), unix.SHUT_RDWR) // A failure only allows the repetition.
+				}
 			}
 		}
 		time.Sleep(probePollInterval)

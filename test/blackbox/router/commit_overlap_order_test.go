@@ -179,7 +179,7 @@ func (c *orderChecker) watchReceiver(s *speaker) {
 	s.options.onUpdate = func(update wire.UpdateMessage) {
 		name := s.port["name"]
 		for _, prefix := range update.Withdrawn {
-			c.markGone(&observed[c.indexes[prefix]], len(c.sources))
+			observed[c.indexes[prefix]].isGone = [3]bool{true, true, true}
 			if c.isStable(c.indexes[prefix]) {
 				c.reportViolation("withdrawal of a stable prefix", "%v kind %d at %s", prefix, c.indexes[prefix]%kindCount, name)
 			}
@@ -209,6 +209,8 @@ func (c *orderChecker) watchReceiver(s *speaker) {
 				c.reportViolation("older version", "%s", description())
 			case version == previous.versions[source] && previous.isGone[source] && block >= 3 && block != 4 && !c.isCyclic && (source == 0 || index%kindCount == kindVolatile):
 				c.reportViolation("returned route", "%s", description())
+			case version == 0 && index%kindCount == kindBackedUp && !c.mayLackPaths.Load():
+				c.reportViolation("a feed's route replaces a stable backup", "%s", description())
 			case version == 0 && index%kindCount <= kindModified:
 				c.reportViolation("a feed's route replaces a stable source", "%s", description())
 			case index%kindCount <= kindModified && (source == 1) != (block == 4 && generations[1]%2 == 1), block == 4 && generations[1]%4 == 3 && source == 0:

@@ -9,11 +9,12 @@ import (
 
 // checkFilteredLinkAfterOwnReset clears the session of a BIRD whose host then applies verdict to every
 // packet from the router, and sends nothing but ICMP. The link carries no BGP, BFD or forwarded packet.
-func checkFilteredLinkAfterOwnReset(t *testing.T, verdict string) {
+func checkFilteredLinkAfterOwnReset(t *testing.T, verdict string, isPassive bool) {
 	r := newRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	s := bfdSetup{observer: r.addSpeaker(64501, speakerOptions{}), daemon: r.addDaemon(), isBIRD: true}
 	delete(s.port, "bfd")
+	s.neighbors[0]["passive"] = isPassive
 	s.startBIRD(generatePrefixes(0, daemonRouteCount), "bfd on;", "")
 	r.startRouter()
 	s.waitUntilConverged(30 * time.Second)
@@ -29,8 +30,17 @@ func checkFilteredLinkAfterOwnReset(t *testing.T, verdict string) {
 	t.Logf("the routes were withdrawn %v after the cut", time.Since(cutTime))
 }
 
-func TestRejectingLinkAfterOwnReset(t *testing.T)        { checkFilteredLinkAfterOwnReset(t, "reject") }
-func TestRejectingLinkAfterOwnResetControl(t *testing.T) { checkFilteredLinkAfterOwnReset(t, "drop") }
+func TestRejectingLinkAfterOwnReset(t *testing.T) { checkFilteredLinkAfterOwnReset(t, "reject", false) }
+func TestRejectingLinkAfterOwnResetControl(t *testing.T) {
+	checkFilteredLinkAfterOwnReset(t, "drop", false)
+}
+
+func TestRejectingPassiveLinkAfterOwnReset(t *testing.T) {
+	checkFilteredLinkAfterOwnReset(t, "reject", true)
+}
+func TestRejectingPassiveLinkAfterOwnResetControl(t *testing.T) {
+	checkFilteredLinkAfterOwnReset(t, "drop", true)
+}
 
 // checkFilteredLinkInTakeover applies verdict at hook to all TCP and UDP of an unprotected session's link when the active processor crashes.
 func checkFilteredLinkInTakeover(t *testing.T, hook, verdict string) {
