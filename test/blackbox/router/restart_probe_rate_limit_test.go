@@ -41,10 +41,12 @@ func checkProbeWithFirewall(t *testing.T, statement string, droppedMatches ...st
 }
 
 func TestRateLimitedProbeKeepsRoutes(t *testing.T) {
-	checkProbeWithFirewall(t, "limit rate over 1/second burst 5 packets drop")
+	checkProbeWithFirewall(t, "limit rate over 1/second burst 5 packets drop", datagramProbeMatch)
 }
 
-func TestRateLimitedProbeKeepsRoutesControl(t *testing.T) { checkProbeWithFirewall(t, "drop") }
+func TestRateLimitedProbeKeepsRoutesControl(t *testing.T) {
+	checkProbeWithFirewall(t, "drop", datagramProbeMatch)
+}
 
 // The next two limits have a burst that the card's calibration does not exhaust.
 func TestRateLimitedProbeWithLargeBurst(t *testing.T) {
