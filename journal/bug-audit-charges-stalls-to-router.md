@@ -17,5 +17,6 @@ Without steal time every verdict is as before, and no stall excuses a lost probe
 
 **What remains.** A delay of the router passes if a proven stall of the same card covers half of it and leaves at most 50 ms. A stall of the prober's CPU or of a detour card still fails the audit.
 No real stall occurred during the checks, so only the unit tests cover the subtraction.
+A later run of CI did have a stall of that size: a real-time thread on one CPU woke 99 ms late, and that CPU's steal time grew by 110 ms at once.
 
 **Tests.** `TestEachViolationFailsItsCheck` and `TestStallCoversOnlyProvenTime`. In the second check, all of 500 stops of a real card for 60 to 80 ms were violations.

@@ -64,5 +64,8 @@ The first version (`9af1ae6`) shut every socket down, and another tester showed 
 A model that tested `8474071` found that a link stayed in use if a firewall rejected everything on it, because the firewall's ICMP error counted as the answer to the datagram.
 A rate limit drops a SYN silently, so a probe now ignores its datagrams once ICMP has rejected a SYN. `router/TestRejectingLinkInTakeover` failed before.
 
-**Open.** The same tester found an older form: a rejected dial gives `ECONNREFUSED` as a reset does, and counts as an answer. No fix was built. A calibrated probe's verdict would have to outrank a refused dial.
+**Open.** That premise is false for a limit that rejects its excess SYNs: another tester showed that such a working link counts as dead again, as in release 0.4.0 (`router/TestRejectingRateLimitKeepsRoutes`, an expected failure).
+Its repair, a probe of 4.4 s after a rejection, passed that test but not a slower refill or a password, and delays the detection of every rejecting link. It was not taken.
+
+**Open.** The tester of `8474071` found an older form: a rejected dial gives `ECONNREFUSED` as a reset does, and counts as an answer. No fix was built. A calibrated probe's verdict would have to outrank a refused dial.
 `router/TestRejectingLinkAfterOwnReset` is an expected failure.

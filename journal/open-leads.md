@@ -50,8 +50,6 @@ The testers named here are models. A lead was seen once or found by reading. The
 - The commit of a config near 48 MiB can exceed the API's 64 MiB or the command's 30 s.
 - A detour among more than 11 cards could exceed the ten slots of its search.
 - `interop.TestReflectedRoutesAndBFDContinue` failed once on 3 shared CPUs, with a BFD timeout at FRR.
-- With the loss of both processors among its actions, `TestUpdateOrderUnderOverlappingCommits` reports two things that a tester traced to its checker: a "returned route" whose source had yet to resend,
-  and an "incomplete dump" of a neighbor that is still resending. The checker does not know of pending resends.
 - By reading, a route that a neighbor retains after a takeover, and that its export then rejects, stays until End-of-RIB if [its check times out](bug-withdrawal-of-filtered-table.md).
 - `rib.Settings.NonstopRouting` is always true in the router, but false in most unit tests. Without the setting, `rib.TestQuietSwitchoverProgramsNothing` fails: a recovery without tables
   programs each resent entry again, for its fingerprint. The setting stays until that is avoided or accepted.
@@ -67,6 +65,9 @@ The testers named here are models. A lead was seen once or found by reading. The
 - A crash before the processor has noticed the second loss of a neighbor without the N bit [keeps its routes](bug-crash-between-sweeps.md) until their deadline, by reading.
 - `scenarios/overlap-crash-loop.yaml` failed twice on crowded CPUs. Its check of 7.5 s reads 24 cards in turn, and probably overran into the rightful expiry at 8 s.
 - `scenarios/nonstop-both-processors.yaml` once failed Advertisements on crowded CPUs, 0.18 s after the recovery.
+- `scenarios/stuck-selection.yaml` without nonstop routing once had 332 duplicate UPDATEs on crowded CPUs, all of prefixes that had changed during the stall.
+- A crash between the publication of a limit's reset and the close may leave that mark on a continued session, so that a second takeover deletes its routes.
+- A standby may copy the hidden paths of an aborted replay just before their deletion. A second crash while a successor resumes a sweep may keep those routes until their deadline.
 - The audit once had probe delays of [50 and 101 ms](bug-audit-charges-stalls-to-router.md) without a fault, and recorded no steal time then.
 - Before its first copy, or after the standby has dropped it, a neighbor without End-of-RIB that keeps adding prefixes looks like a table transfer, and stays unprotected.
 - In about 1,000 random episodes with overlapping faults, a tester's checker flagged brief advertisements of paths that were not best, a few withdrawals, and two resends after one commit. The three that were traced fit GR-5 or the known issues.
