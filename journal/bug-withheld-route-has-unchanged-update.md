@@ -20,3 +20,9 @@ A connected neighbor may be sent such a route again.
 or if the route was already withheld when a later commit changed that export.
 
 **Tests.** `rib.TestWithheldRouteWithUnchangedUpdateFollowsTheEarlierExport`. Black box: `TestChangedReceiverAfterResendMeetsDeadline`.
+
+**The first version leaked** (`e0b9bff`). A model that tested it moved a community filter from the feed's import to the receiver's export, and let the feed add that community afterwards. The route counted as equivalent, although both configs filter it.
+A route is now equivalent only if its two records differ in nothing but LOCAL_PREF, so other changes of the import wait for the full selection. That tester wrote the repair, and nobody else has attacked it. `router/TestFilteredPathAfterCommitInRecovery` failed 3 of 3 runs before.
+By reading, a leak remains if the new import itself removes the filtered attribute.
+
+**Measured cost** (before that repair). With 100,000 routes and 200 changed neighbors, such a commit takes 3.7 to 3.8 s to evaluate, instead of 0.4 to 0.9 s.

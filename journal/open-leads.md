@@ -68,6 +68,7 @@ The testers named here are models. A lead was seen once or found by reading. The
 - `scenarios/stuck-selection.yaml` without nonstop routing once had 332 duplicate UPDATEs on crowded CPUs, all of prefixes that had changed during the stall.
 - A crash between the publication of a limit's reset and the close may leave that mark on a continued session, so that a second takeover deletes its routes.
 - A standby may copy the hidden paths of an aborted replay just before their deletion. A second crash while a successor resumes a sweep may keep those routes until their deadline.
+- `record/TestStarvedSuccessor` once failed, because two cards signalled BFD Down, while another model's routers overloaded three of the machine's CPUs. Whether the test's speakers were silent for their 400 ms is unknown.
 - The audit once had probe delays of [50 and 101 ms](bug-audit-charges-stalls-to-router.md) without a fault, and recorded no steal time then.
 - Before its first copy, or after the standby has dropped it, a neighbor without End-of-RIB that keeps adding prefixes looks like a table transfer, and stays unprotected.
 - In about 1,000 random episodes with overlapping faults, a tester's checker flagged brief advertisements of paths that were not best, a few withdrawals, and two resends after one commit. The three that were traced fit GR-5 or the known issues.

@@ -1,8 +1,11 @@
 package rib
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
+
+	"nsfr/internal/wire/bgp"
 )
 
 // A withheld route is equivalent for a neighbor if that neighbor's earlier export rules give it the same UPDATE
@@ -23,13 +26,29 @@ func (t *table) findEquivalentRoutes(routes []publishedRoute) map[netip.Addr]*co
 		comparisons.find(export.rules[t.family], export.rules[t.family])
 	}
 	t.runComparisons(comparisons, routes, func(comparer *routeComparer, published publishedRoute) bool {
-		return isComparable(published) && comparer.compareRecords(published.id, published.previousID, published.attributeID) == changeNone
+		return isComparable(published) && comparer.differsOnlyInPreference(published.previousID, published.attributeID) &&
+			comparer.compareRecords(published.id, published.previousID, published.attributeID) == changeNone
 	})
 	results := map[netip.Addr]*commonRoutes{}
 	for address, export := range deferral.earlier {
 		results[address] = &commonRoutes{Set: comparisons.find(export.rules[t.family], export.rules[t.family]).unchanged, export: export}
 	}
 	return results
+}
+
+// differsOnlyInPreference reports whether the records previousID and currentID are equal except for LOCAL_PREF.
+// Any other difference may come from a new path, which the earlier import may reject.
+func (c *routeComparer) differsOnlyInPreference(previousID, currentID uint32) bool {
+	encodeRecord := func(e *routeExporter, id uint32) []byte {
+		_, _, block := splitBestPath(c.family, c.records.Get(id))
+		if e.parser.FourByteAS = true; e.parser.ParseAttributes(block, false, &e.attributes) != nil {
+			return block
+		}
+		e.attributes.Present.Remove(bgp.AttributeLocalPreference)
+		e.block = e.attributes.Append(e.block[:0], true)
+		return e.block
+	}
+	return previousID == currentID || bytes.Equal(encodeRecord(&c.previous, previousID), encodeRecord(&c.current, currentID))
 }
 
 // recordEquivalentRoute updates withheld.common for the prefix id, whose route has index in equivalents.
