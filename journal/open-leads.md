@@ -65,7 +65,6 @@ The testers named here are models. A lead was seen once or found by reading. The
 - A crash before the processor has noticed the second loss of a neighbor without the N bit [keeps its routes](bug-crash-between-sweeps.md) until their deadline, by reading.
 - `scenarios/overlap-crash-loop.yaml` failed twice on crowded CPUs. Its check of 7.5 s reads 24 cards in turn, and probably overran into the rightful expiry at 8 s.
 - `scenarios/nonstop-both-processors.yaml` once failed Advertisements on crowded CPUs, 0.18 s after the recovery.
-- `scenarios/stuck-selection.yaml` without nonstop routing once had 332 duplicate UPDATEs on crowded CPUs, all of prefixes that had changed during the stall.
 - A crash between the publication of a limit's reset and the close may leave that mark on a continued session, so that a second takeover deletes its routes.
 - A standby may copy the hidden paths of an aborted replay just before their deletion. A second crash while a successor resumes a sweep may keep those routes until their deadline.
 - `record/TestStarvedSuccessor` once failed, because two cards signalled BFD Down, while another model's routers overloaded three of the machine's CPUs. Whether the test's speakers were silent for their 400 ms is unknown.
