@@ -55,6 +55,9 @@ func newRunner(tests []testCase) (*runner, error) {
 		}
 	}
 	provideBinary("NSFR_BINARY", func(path string) error { return runCommand("go", "build", "-o", path, "./cmd/nsfr") })
+	provideBinary("NSFR_FAILPOINTS_BINARY", func(path string) error {
+		return runCommand("go", "build", "-tags", "failpoints", "-o", path, "./cmd/nsfr")
+	})
 	for variable, commit := range releaseCommits {
 		if os.Getenv(variable) == "" && runCommand("git", "cat-file", "-e", commit) != nil {
 			r.unsetVariables = append(r.unsetVariables, variable)

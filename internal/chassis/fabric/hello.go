@@ -11,7 +11,7 @@ import (
 
 // ProtocolVersion is the version of every service on the fabric. Processes
 // with different versions refuse each other's connections.
-const ProtocolVersion = 3
+const ProtocolVersion = 4
 
 const (
 	frameProof      FrameType = 0xFD
