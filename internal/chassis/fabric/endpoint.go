@@ -35,7 +35,7 @@ type Endpoint struct {
 	token     string
 	addresses []netip.AddrPort // Indexed by Member.
 	listener  net.Listener
-	dial      func(ctx context.Context, network, address string) (net.Conn, error)
+	dial      func(ctx context.Context, address netip.AddrPort) (net.Conn, error)
 	// getStarvedTime is nil before SetStarvationClock.
 	getStarvedTime atomic.Pointer[func(Member) time.Duration]
 
@@ -62,12 +62,14 @@ func openEndpoint(chassis config.Chassis, self Member, credentials Credentials, 
 	}
 	endpoint := &Endpoint{self: self, token: credentials.Token, addresses: addresses, handlers: map[Service]Handler{}, spares: map[spareKey]net.Conn{}}
 	dialer, listenConfig := &net.Dialer{Control: tcp.SelectForLoopback}, net.ListenConfig{Control: tcp.SelectForLoopback}
-	endpoint.dial = dialer.DialContext
-	if endpoint.listener, err = listenConfig.Listen(context.Background(), "tcp", addresses[self].String()); err != nil {
+	endpoint.dial = func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+		return tcp.Dial(ctx, dialer, netip.AddrPort{}, address)
+	}
+	if endpoint.listener, err = tcp.Listen(&listenConfig, "tcp", addresses[self]); err != nil {
 		return nil, fmt.Errorf("open the fabric endpoint of %s: %w", self, err)
 	}
 	if usesTLS {
-		if err := endpoint.enableTLS(credentials, dialer); err != nil {
+		if err := endpoint.enableTLS(credentials); err != nil {
 			return nil, errors.Join(err, endpoint.Close())
 		}
 	}
@@ -75,7 +77,7 @@ func openEndpoint(chassis config.Chassis, self Member, credentials Credentials, 
 	return endpoint, nil
 }
 
-func (e *Endpoint) enableTLS(credentials Credentials, dialer *net.Dialer) error {
+func (e *Endpoint) enableTLS(credentials Credentials) error {
 	serverConfig, err := credentials.NewServerTLSConfig()
 	if err != nil {
 		return err
@@ -84,8 +86,9 @@ func (e *Endpoint) enableTLS(credentials Credentials, dialer *net.Dialer) error 
 	if err != nil {
 		return err
 	}
-	e.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		socket, err := dialer.DialContext(ctx, network, address)
+	dialSocket := e.dial
+	e.dial = func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+		socket, err := dialSocket(ctx, address)
 		if err != nil {
 			return nil, err
 		}
@@ -145,7 +148,7 @@ func (e *Endpoint) Close() error { return e.listener.Close() }
 func (e *Endpoint) Dial(ctx context.Context, to Member, service Service) (net.Conn, error) {
 	ctx, cancel := wait.WithRunningTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	connection, err := e.dial(ctx, "tcp", e.GetAddress(to).String())
+	connection, err := e.dial(ctx, e.GetAddress(to))
 	if err == nil {
 		stop := context.AfterFunc(ctx, func() { connection.Close() })
 		err = exchangeHello(connection, hello{Version: ProtocolVersion, From: e.self, To: to, Service: service}, e.token)

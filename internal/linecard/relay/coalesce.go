@@ -31,7 +31,7 @@ func (r *Relay) SetInputDelay(delay time.Duration) {
 // calls and a wakeup of the card and of the processor. It raises the socket's
 // low-water mark, so bulk input and the end of the stream do not wait.
 type coalescer struct {
-	source *net.TCPConn
+	source tcp.Conn
 	reader net.Conn
 	// delay holds a time.Duration.
 	delay *atomic.Int64
@@ -43,7 +43,7 @@ type coalescer struct {
 	hasMoreInput bool
 }
 
-func newCoalescer(source *net.TCPConn, delay *atomic.Int64) *coalescer {
+func newCoalescer(source tcp.Conn, delay *atomic.Int64) *coalescer {
 	return &coalescer{source: source, reader: tcp.WrapRaw(source), delay: delay}
 }
 
@@ -113,7 +113,7 @@ func (c *coalescer) stopDelaying() {
 }
 
 // setLowWaterMark fails only on a closed socket, which the next read reports.
-func setLowWaterMark(source *net.TCPConn, byteCount int) {
+func setLowWaterMark(source tcp.Conn, byteCount int) {
 	_ = configureConn(source, func(s socket) error {
 		return unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
 	})

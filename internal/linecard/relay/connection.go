@@ -32,7 +32,7 @@ const (
 type connection struct {
 	id             cardlink.ConnectionID
 	neighbor       Neighbor
-	neighborSide   *net.TCPConn
+	neighborSide   tcp.Conn
 	neighborWriter io.Writer
 	// ctx ends when the neighbor's side is closed.
 	ctx     context.Context
@@ -100,7 +100,7 @@ func newAttachment(processorSide net.Conn) *attachment {
 	return &attachment{Conn: cardlink.WrapRelaySocket(processorSide), socket: processorSide, ready: make(chan struct{})}
 }
 
-func newConnection(neighbor Neighbor, neighborSide *net.TCPConn) *connection {
+func newConnection(neighbor Neighbor, neighborSide tcp.Conn) *connection {
 	c := &connection{id: cardlink.ConnectionID(rand.Uint64() | 1), neighbor: neighbor, neighborSide: neighborSide, neighborWriter: tcp.WrapRaw(neighborSide)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.changed = sync.NewCond(&c.mutex)

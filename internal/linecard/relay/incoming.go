@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/platform/tcp"
 )
 
 // refusalTimeout is how long a held connection waits for the end of a term in
@@ -32,7 +33,7 @@ type heldConnection struct {
 
 // acceptConnection starts the handover of a connection that arrived at source.
 // It replaces the neighbor's earlier held connection, which bounds their number.
-func (r *Relay) acceptConnection(source *listener, neighborSide *net.TCPConn) error {
+func (r *Relay) acceptConnection(source *listener, neighborSide tcp.Conn) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	neighbor, found := source.findNeighbor(getRemoteEndpoint(neighborSide))
@@ -55,7 +56,7 @@ func (r *Relay) acceptConnection(source *listener, neighborSide *net.TCPConn) er
 	return nil
 }
 
-func getRemoteEndpoint(conn *net.TCPConn) netip.AddrPort {
+func getRemoteEndpoint(conn tcp.Conn) netip.AddrPort {
 	address, _ := conn.RemoteAddr().(*net.TCPAddr)
 	return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port())
 }

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/platform/socketfilter"
+	"nsfr/internal/platform/tcp"
 )
 
 // acceptRetryInterval keeps a listener from spinning when descriptors run out.
@@ -22,7 +22,7 @@ const acceptRetryInterval = 100 * time.Millisecond
 // listener is a local BGP endpoint that one or more neighbors share. The
 // relay's mutex guards its other fields.
 type listener struct {
-	*net.TCPListener
+	tcp.Listener
 	neighbors []Neighbor
 	// keyed holds the addresses that have an MD5 key on the socket.
 	keyed  map[netip.Addr]bool
@@ -76,11 +76,11 @@ func openListener(local netip.AddrPort, neighbors []Neighbor) (*listener, error)
 		}),
 	}
 	listenConfig.SetMultipathTCP(false) // Multipath TCP has no MD5 option.
-	generic, err := listenConfig.Listen(context.Background(), getNetwork(local), resolveZone(local).String())
+	var err error
+	opened.Listener, err = tcp.Listen(&listenConfig, getNetwork(local), resolveZone(local))
 	if err != nil {
 		return nil, err
 	}
-	opened.TCPListener, _ = generic.(*net.TCPListener)
 	return opened, neighborErr
 }
 
@@ -177,7 +177,8 @@ func (l *listener) findNeighbor(source netip.AddrPort) (match Neighbor, found bo
 
 func (r *Relay) acceptConnections(source *listener) {
 	for {
-		neighborSide, err := source.AcceptTCP()
+		accepted, err := source.Accept()
+		neighborSide, _ := accepted.(tcp.Conn)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/platform/tcp"
 )
 
 // dialTimeout ends an attempt before the kernel's SYN backoff grows long.
@@ -64,11 +65,12 @@ func (r *Relay) endEarlierConnections(address netip.Addr) (haveEnded bool) {
 	return haveEnded
 }
 
-func dialNeighbor(ctx context.Context, neighbor Neighbor) (*net.TCPConn, error) {
+func dialNeighbor(ctx context.Context, neighbor Neighbor) (tcp.Conn, error) {
 	dialer := net.Dialer{
 		Timeout:   dialTimeout,
 		KeepAlive: -1, // BGP has its own keepalives.
 		Control:   newControlFunction(func(s socket) error { return errors.Join(s.deferPortSelection(), s.protect(neighbor)) }),
 	}
-	return dialer.DialTCP(ctx, "tcp", resolveZone(netip.AddrPortFrom(neighbor.Transport.Local.Addr(), 0)), resolveZone(neighbor.Transport.Remote))
+	local := netip.AddrPortFrom(neighbor.Transport.Local.Addr(), 0)
+	return tcp.Dial(ctx, &dialer, resolveZone(local), resolveZone(neighbor.Transport.Remote))
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/config"
+	"nsfr/internal/platform/tcp"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/bgp"
 )
@@ -79,7 +79,7 @@ func (r *Relay) revokeRemovedNeighbors() {
 		history.mutex.Lock()
 		if neighbor := history.retainingNeighbor; neighbor != nil && r.isRemoved(neighbor.Neighbor) {
 			history.retainingNeighbor = nil
-			go func(neighborSide *net.TCPConn) {
+			go func(neighborSide tcp.Conn) {
 				ctx, cancel := context.WithTimeout(context.Background(), removalRetryTimeout)
 				defer cancel()
 				for !r.sendRevocation(ctx, neighborSide, *neighbor, "neighbor removed") && wait.Sleep(ctx, removalRetryInterval) == nil && r.isRemoved(neighbor.Neighbor) {
@@ -108,7 +108,7 @@ func (r *Relay) isRemoved(neighbor Neighbor) bool {
 }
 
 // sendRevocation dials unless it is given neighborSide, and reports whether the neighbor was sent the Cease.
-func (r *Relay) sendRevocation(ctx context.Context, neighborSide *net.TCPConn, neighbor retainingNeighbor, reason string) bool {
+func (r *Relay) sendRevocation(ctx context.Context, neighborSide tcp.Conn, neighbor retainingNeighbor, reason string) bool {
 	if neighborSide == nil {
 		dialContext, cancel := context.WithTimeout(ctx, revocationDialTimeout)
 		defer cancel()
@@ -126,7 +126,7 @@ func (r *Relay) sendRevocation(ctx context.Context, neighborSide *net.TCPConn, n
 }
 
 // claim takes the connection out of its handover. It returns nil if h is nil or a processor has it.
-func (h *heldConnection) claim() *net.TCPConn {
+func (h *heldConnection) claim() tcp.Conn {
 	if h == nil || !h.isClaimed.CompareAndSwap(false, true) {
 		return nil
 	}
@@ -134,7 +134,7 @@ func (h *heldConnection) claim() *net.TCPConn {
 	return h.neighborSide
 }
 
-func exchangeRevocation(neighborSide *net.TCPConn, parameters *cardlink.SessionParameters) error {
+func exchangeRevocation(neighborSide tcp.Conn, parameters *cardlink.SessionParameters) error {
 	_ = neighborSide.SetDeadline(time.Now().Add(revocationTimeout)) // A failure shows in the first write.
 	for _, step := range []struct {
 		message []byte

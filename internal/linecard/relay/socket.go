@@ -78,7 +78,7 @@ func (s socket) deferPortSelection() error {
 
 // setPacingRate makes the kernel space the segments of conn. 0 is unlimited. The kernel keeps a departure
 // time when the rate changes, so it gets at least one segment a second. The processor enforces a lower rate.
-func setPacingRate(conn syscall.Conn, bytesPerSecond int) error {
+func setPacingRate(conn tcp.Conn, bytesPerSecond int) error {
 	rate := unlimitedPacingRate
 	if bytesPerSecond > 0 {
 		info, err := readTCPInfo(conn)
@@ -93,24 +93,11 @@ func setPacingRate(conn syscall.Conn, bytesPerSecond int) error {
 }
 
 // isEstablished reports whether neither side has closed conn, without reading from it.
-func isEstablished(conn syscall.Conn) bool {
+func isEstablished(conn tcp.Conn) bool {
 	info, err := readTCPInfo(conn)
 	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED
 }
 
-func readTCPInfo(conn syscall.Conn) (info *unix.TCPInfo, err error) {
-	err = configureConn(conn, func(s socket) (err error) {
-		info, err = unix.GetsockoptTCPInfo(int(s), unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	})
-	return info, err
-}
+func readTCPInfo(conn tcp.Conn) (*unix.TCPInfo, error) { return tcp.ReadInfo(conn) }
 
-// getQueueSize returns the bytes in the queue that request names, or 0 for a closed socket.
-func getQueueSize(conn syscall.Conn, request uint) (size int) {
-	_ = configureConn(conn, func(s socket) (err error) {
-		size, err = unix.IoctlGetInt(int(s), request)
-		return err
-	})
-	return size
-}
+func getQueueSize(conn tcp.Conn, request uint) int { return tcp.GetQueueSize(conn, request) }

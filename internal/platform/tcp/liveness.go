@@ -1,7 +1,6 @@
 package tcp
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -19,18 +18,19 @@ func Unwrap(connection net.Conn) net.Conn {
 }
 
 // ReadInfo returns the TCP_INFO of connection.
-func ReadInfo(connection net.Conn) (*unix.TCPInfo, error) {
-	socket, isTCP := Unwrap(connection).(*net.TCPConn)
-	if !isTCP {
+func ReadInfo(connection net.Conn) (info *unix.TCPInfo, err error) {
+	switch socket := Unwrap(connection).(type) {
+	case VirtualConn:
+		return socket.ReadInfo()
+	case Conn:
+		err = control(socket, func(descriptor int) (err error) {
+			info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+			return err
+		})
+	default:
 		return nil, fmt.Errorf("connection has type %T, expected TCP", connection)
 	}
-	raw, err := socket.SyscallConn()
 	if err != nil {
-		return nil, err
-	}
-	var info *unix.TCPInfo
-	controlErr := raw.Control(func(socket uintptr) { info, err = unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO) })
-	if err = errors.Join(controlErr, err); err != nil {
 		return nil, fmt.Errorf("read TCP_INFO: %w", err)
 	}
 	return info, nil
@@ -45,18 +45,17 @@ func HasEnded(connection net.Conn) bool {
 // SetDeliveryTimeout makes the kernel end connection once the peer has accepted
 // none of the pending data for timeout. It needs no CPU time in either process.
 func SetDeliveryTimeout(connection net.Conn, timeout time.Duration) error {
-	socket, isTCP := Unwrap(connection).(*net.TCPConn)
-	if !isTCP {
+	switch socket := Unwrap(connection).(type) {
+	case VirtualConn:
+		socket.SetDeliveryTimeout(int(timeout.Milliseconds()))
+		return nil
+	case Conn:
+		return control(socket, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		})
+	default:
 		return fmt.Errorf("connection has type %T, expected TCP", connection)
 	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	controlErr := raw.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-	})
-	return errors.Join(controlErr, err)
 }
 
 // SetSilenceTimeout is SetDeliveryTimeout that also probes an idle connection.
@@ -64,6 +63,6 @@ func SetSilenceTimeout(connection net.Conn, timeout time.Duration) error {
 	if err := SetDeliveryTimeout(connection, timeout); err != nil {
 		return err
 	}
-	socket, _ := Unwrap(connection).(*net.TCPConn)
+	socket, _ := Unwrap(connection).(Conn)
 	return socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: timeout / 2, Interval: time.Second})
 }

@@ -50,6 +50,9 @@ func (c *conn) Write(data []byte) (total int, err error) {
 
 // ReadAvailable reads what connection has received, and returns 0 instead of waiting.
 func ReadAvailable(connection syscall.Conn, buffer []byte) (int, error) {
+	if virtual, isVirtual := connection.(VirtualConn); isVirtual {
+		return virtual.ReadAvailable(buffer)
+	}
 	raw, err := connection.SyscallConn()
 	if err != nil {
 		return 0, err

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"nsfr/internal/platform/workload"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
@@ -128,7 +129,8 @@ func (b *exportBatch) getMessageIDs(index int) []uint32 {
 // newBatch reads the routes of the next prefixes of dirty into encoder. earlierRules is nil
 // unless dirty is a set of commitState.unsent. The caller holds exportTable.mutex.
 func (t *table) newBatch(dirty *dirtySet, encoder *encoder, earlierRules *exportRules) {
-	encoder.ids = dirty.appendNextBatch(encoder.ids[:0], &t.export.attributeIDs, t.export.position, t.rib.exporter.limits.batchSize)
+	batchSize := workload.LimitBatchSize(workload.Export, t.rib.exporter.limits.batchSize)
+	encoder.ids = dirty.appendNextBatch(encoder.ids[:0], &t.export.attributeIDs, t.export.position, batchSize)
 	t.readBatch(encoder, earlierRules)
 }
 

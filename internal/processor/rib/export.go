@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/workload"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -207,6 +208,7 @@ func (x *streamExporter) sendChunk(out *adjRIBOut, task *exportTask) error {
 		}
 	}
 	failpoint.BlockWhileEnabled("stall-export")
+	workload.Spend(workload.Export, task.end-task.start)
 	err := x.bufferChunk(out, task)
 	if task.priority == priorityUrgent {
 		x.stream.hasUrgentOutput.Store(true)

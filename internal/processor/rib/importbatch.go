@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/workload"
 	"nsfr/internal/processor/rib/paged"
 	"nsfr/internal/processor/rib/prefixindex"
 	"nsfr/internal/processor/rib/setcodec"
@@ -58,7 +59,9 @@ var importBatchPool = sync.Pool{New: func() any { return new(importBatch) }}
 // updates. After an error it returns updates.
 func (b *importBatch) importMessages(s *Stream, updates []byte, maxUpdateCount uint64) (remaining []byte, err error) {
 	defer b.reset()
+	maxUpdateCount = min(maxUpdateCount, uint64(workload.LimitBatchSize(workload.Import, maxBatchUpdateCount)))
 	remaining, updateCount, err := b.decodeUpdates(s, updates, maxUpdateCount)
+	workload.Spend(workload.Import, int(updateCount))
 	if err == nil {
 		err = s.rib.tryShared(func() error { return b.applyRoutes(s) })
 	}

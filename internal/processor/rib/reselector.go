@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/platform/workload"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
@@ -56,6 +57,7 @@ func (s *reselector) runStep(t *table) bool {
 	if s.beforeStep != nil {
 		s.beforeStep()
 	}
+	workload.Spend(workload.Reevaluation, 1)
 	var selectedCount int
 	var duration time.Duration
 	r.runBetweenBatches(func() {
@@ -86,7 +88,7 @@ func (s *reselector) selectNextPrefixes(t *table, deadline time.Time) (selectedC
 	if round.RetainSet(&t.outdated); round.Len() == 0 {
 		round.AddSet(&t.outdated)
 	}
-	ids := make([]uint32, 0, max(s.stepSizes[t.family], outdatedBatchSize))
+	ids := make([]uint32, 0, workload.LimitBatchSize(workload.Reevaluation, max(s.stepSizes[t.family], outdatedBatchSize)))
 	for id := range round.All() {
 		if ids = append(ids, id); len(ids) == cap(ids) {
 			break

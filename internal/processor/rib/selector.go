@@ -7,6 +7,7 @@ import (
 
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/platform/workload"
 	"nsfr/internal/wire/route"
 )
 
@@ -346,7 +347,8 @@ func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, e
 	var takenCount atomic.Int64
 	needsRecordCheck := &t.rib.importer.limiter.tables[t.family].needsRecordCheck
 	workerCount := min(maxWorkerCount, max(len(ids)/min(minWorkerShare, t.getCostlyBatchSize()), 1))
-	batchSize, hasOutdated := min(t.getBatchSize(), len(ids)/workerCount+1), t.outdated.Len() > 0
+	batchSize := workload.LimitBatchSize(workload.Selection, min(t.getBatchSize(), len(ids)/workerCount+1))
+	hasOutdated := t.outdated.Len() > 0
 	t.rib.runInParallel(workerCount, func(int) {
 		w := workerPool.Get().(*worker)
 		defer workerPool.Put(w)
@@ -358,6 +360,7 @@ func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, e
 				return
 			}
 			batch := ids[start:min(start+batchSize, len(ids))]
+			workload.Spend(workload.Selection, len(batch))
 			if hasOutdated && !evaluationDeadline.IsZero() && !time.Now().Before(evaluationDeadline) {
 				batch = w.selectUnderEarlierConfigs(batch)
 			}

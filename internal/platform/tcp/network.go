@@ -1,0 +1,98 @@
+package tcp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Conn is a *net.TCPConn or a VirtualConn.
+type Conn interface {
+	net.Conn
+	syscall.Conn
+	CloseRead() error
+	CloseWrite() error
+	SetLinger(seconds int) error
+	SetReadBuffer(byteCount int) error
+	SetKeepAliveConfig(config net.KeepAliveConfig) error
+}
+
+// Listener is a listening socket whose connections implement Conn.
+type Listener interface {
+	net.Listener
+	syscall.Conn
+}
+
+// VirtualConn is a connection of the simulator. Its descriptor carries no data. It ignores
+// socket options, and answers the queries of this package itself.
+type VirtualConn interface {
+	Conn
+	ReadAvailable(buffer []byte) (int, error)
+	ReadInfo() (*unix.TCPInfo, error)
+	GetQueueSize(request uint) int
+	SetDeliveryTimeout(timeoutMs int)
+}
+
+// VirtualNetwork replaces the kernel's TCP in the simulator (docs/simulator.md).
+type VirtualNetwork interface {
+	Dial(ctx context.Context, local netip.Addr, remote netip.AddrPort) (Conn, error)
+	Listen(local netip.AddrPort) (Listener, error)
+}
+
+var virtualNetwork VirtualNetwork
+
+// SetVirtualNetwork must precede any Dial or Listen. Only the simulator calls it.
+func SetVirtualNetwork(network VirtualNetwork) { virtualNetwork = network }
+
+// Dial connects to remote. The kernel chooses local if it is the zero value.
+func Dial(ctx context.Context, dialer *net.Dialer, local, remote netip.AddrPort) (Conn, error) {
+	if virtualNetwork != nil {
+		return virtualNetwork.Dial(ctx, local.Addr(), remote)
+	}
+	connection, err := dialer.DialTCP(ctx, "tcp", local, remote)
+	if err != nil {
+		return nil, err
+	}
+	return connection, nil
+}
+
+// Listen opens local. network is "tcp", "tcp4" or "tcp6".
+func Listen(config *net.ListenConfig, network string, local netip.AddrPort) (Listener, error) {
+	if virtualNetwork != nil {
+		listener, err := virtualNetwork.Listen(local)
+		if err != nil || config.Control == nil {
+			return listener, err
+		}
+		raw, _ := listener.SyscallConn() // It does not fail on a new listener.
+		return listener, config.Control(network, local.String(), raw)
+	}
+	generic, err := config.Listen(context.Background(), network, local.String())
+	listener, _ := generic.(Listener)
+	return listener, err
+}
+
+// control calls action with the descriptor of connection.
+func control(connection syscall.Conn, action func(descriptor int) error) error {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { err = action(int(descriptor)) })
+	return errors.Join(controlErr, err)
+}
+
+// GetQueueSize returns the bytes in the queue that request names, SIOCINQ or SIOCOUTQ, or 0 for a closed socket.
+func GetQueueSize(connection Conn, request uint) (size int) {
+	if virtual, isVirtual := connection.(VirtualConn); isVirtual {
+		return virtual.GetQueueSize(request)
+	}
+	_ = control(connection, func(descriptor int) (err error) {
+		size, err = unix.IoctlGetInt(descriptor, request)
+		return err
+	})
+	return size
+}
