@@ -137,6 +137,7 @@ func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
 		NextHopSelf:           new(true), // Without an IGP, no other next hop is reachable.
 		TTLSecurity:           new(false),
 		EnforceFirstAS:        new(true),
+		EnforceLinkNextHop:    new(true),
 		MaximumPrefixes:       DefaultMaximumPrefixes,
 		MaximumAttributeBytes: DefaultMaximumAttributeBytes,
 	})
@@ -162,6 +163,7 @@ func (p *Peering) inherit(parent Peering) {
 	p.NextHopSelf = cmp.Or(p.NextHopSelf, parent.NextHopSelf)
 	p.TTLSecurity = cmp.Or(p.TTLSecurity, parent.TTLSecurity)
 	p.EnforceFirstAS = cmp.Or(p.EnforceFirstAS, parent.EnforceFirstAS)
+	p.EnforceLinkNextHop = cmp.Or(p.EnforceLinkNextHop, parent.EnforceLinkNextHop)
 	p.MaximumPrefixes = cmp.Or(p.MaximumPrefixes, parent.MaximumPrefixes)
 	p.MaximumAttributeBytes = cmp.Or(p.MaximumAttributeBytes, parent.MaximumAttributeBytes)
 	p.Password = cmp.Or(p.Password, parent.Password)

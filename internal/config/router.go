@@ -153,6 +153,9 @@ type Peering struct {
 	// EnforceFirstAS rejects an eBGP route whose AS_PATH does not start with AS.
 	// It suits every neighbor but a route server.
 	EnforceFirstAS *bool `yaml:"enforce_first_as,omitempty"`
+	// EnforceLinkNextHop rejects an eBGP route whose next hop is not on the neighbor's
+	// own link. A route server whose clients are behind other ports needs false.
+	EnforceLinkNextHop *bool `yaml:"enforce_link_next_hop,omitempty"`
 	// MaximumPrefixes limits the received prefixes of each family.
 	MaximumPrefixes int `yaml:"maximum_prefixes,omitempty"`
 	// MaximumAttributeBytes limits the summed size of the distinct attribute sets

@@ -214,6 +214,7 @@ func (l *layout) getRIBConfig(configured *config.Neighbor) rib.NeighborConfig {
 		ReflectorClient:       *configured.RouteReflectorClient,
 		NextHopSelf:           *configured.NextHopSelf,
 		EnforceFirstAS:        *configured.EnforceFirstAS,
+		EnforceLinkNextHop:    *configured.EnforceLinkNextHop,
 		Import:                l.config.policies.GetImportPolicy(configured),
 		Export:                l.config.policies.GetExportPolicy(configured),
 		MaximumPrefixes:       configured.MaximumPrefixes,

@@ -16,6 +16,7 @@ const (
 	ReasonFirstAS       Reason = "AS path does not start with the neighbor's AS"
 	ReasonAttributeSize Reason = "attributes exceed 60 KiB"
 	ReasonImportPolicy  Reason = "rejected by import policy"
+	ReasonOffLink       Reason = "next hop is not on the neighbor's link"
 	ReasonNextHop       Reason = "next hop unreachable"
 
 	ReasonRecovery        Reason = "installed source kept during recovery"

@@ -2,6 +2,7 @@ package rib
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"net/netip"
 
@@ -36,11 +37,13 @@ type importRules struct {
 	policy     boundPolicy
 	// codec is the same in all rules of one Adj-RIB-In.
 	codec setcodec.Codec
-	// enforcesFirstAS is false for an internal neighbor.
-	enforcesFirstAS bool
+	// enforcesFirstAS and enforcesLink are false for an internal neighbor.
+	enforcesFirstAS, enforcesLink bool
 	// port is the neighbor's own port, and peer that port's peer address, if it has one.
 	port route.PortID
 	peer netip.Addr
+	// subnets holds the Subnets of port.
+	subnets [route.FamilyCount]netip.Prefix
 	// portsByPeer resolves third-party next hops (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1).
 	portsByPeer map[netip.Addr]route.PortID
 }
@@ -55,9 +58,11 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 		policy:      t.bindPolicy(config.Import),
 		port:        config.Port,
 		peer:        topology.getPort(config.Port).Peers[t.family],
+		subnets:     topology.getPort(config.Port).Subnets,
 		portsByPeer: topology.portsByPeer,
 	}
 	rules.enforcesFirstAS = config.EnforceFirstAS && !rules.isInternal()
+	rules.enforcesLink = config.EnforceLinkNextHop && !rules.isInternal()
 	return rules
 }
 
@@ -87,12 +92,14 @@ type rulesKey struct {
 	local           identity
 	policy          policy.Fingerprint
 	enforcesFirstAS bool
+	enforcesLink    bool
 	port            route.PortID
-	peer            string
+	// addresses is text, because a digest formats the key and a netip.Addr contains a pointer.
+	addresses string
 }
 
 func (r *importRules) getKey() rulesKey {
-	return rulesKey{r.local, r.policy.GetFingerprint(), r.enforcesFirstAS, r.port, r.peer.String()}
+	return rulesKey{r.local, r.policy.GetFingerprint(), r.enforcesFirstAS, r.enforcesLink, r.port, fmt.Sprint(r.peer, r.subnets)}
 }
 
 // equals reports whether the rules give each path the same class. Other ports
@@ -108,6 +115,12 @@ func (r *importRules) findPort(nextHop []byte) (port route.PortID, isThirdParty 
 		return r.port, false
 	}
 	return r.portsByPeer[address], true
+}
+
+// isInSubnet reports whether the next hop belongs to a subnet of the neighbor's port.
+func (r *importRules) isInSubnet(nextHop []byte) bool {
+	address, _ := netip.AddrFromSlice(nextHop)
+	return r.subnets[route.IPv4].Contains(address.Unmap()) || r.subnets[route.IPv6].Contains(address)
 }
 
 // hasLoop applies RFC 4271 section 9.1.2 and RFC 4456 section 8.
@@ -177,6 +190,8 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 		_ = e.parse(rules, set) // It has succeeded before. The edited attributes may have no encoding.
 	case port == route.NoPort:
 		e.rejection = ReasonNextHop
+	case port != rules.port && rules.enforcesLink && !rules.isInSubnet(attributes.NextHop):
+		e.rejection = ReasonOffLink
 	default:
 		return newPathClass(attributes, port, rules.neighborAS), nil
 	}

@@ -28,6 +28,25 @@ func TestThirdPartyNextHopFollowsThePorts(t *testing.T) {
 	})
 }
 
+func TestExternalNextHopMustBeOnTheLink(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		path, prefix, config := makePath(0, 1), makePrefix(route.IPv4, 0), makeNeighborConfig(0)
+		path.port = r.ports[2].ID
+		r.sessions[0].announce(t, path, prefix)
+		assertEqual(t, "port without EnforceLinkNextHop", r.getPort(prefix), path.port)
+
+		config.EnforceLinkNextHop = true
+		r.neighbors[0].Reconfigure(config)
+		assertEqual(t, "port with EnforceLinkNextHop", r.getPort(prefix), route.NoPort)
+		found, _ := r.LookupExact(prefix)
+		assertEqual(t, "reason", found.Paths[0].Reason, ReasonOffLink)
+
+		r.ports[0].Subnets[route.IPv4] = netip.PrefixFrom(r.ports[2].Peers[route.IPv4], 31).Masked()
+		r.SetPorts(r.ports)
+		assertEqual(t, "port of a next hop in the subnet", r.getPort(prefix), path.port)
+	})
+}
+
 func TestLinkLocalNextHopMeansTheNeighborsPort(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		linkLocal := netip.MustParseAddr("fe80::2")

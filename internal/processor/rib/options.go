@@ -61,7 +61,9 @@ type Port struct {
 	Name string
 	// Peers holds the address of the link's other end in each family.
 	Peers [route.FamilyCount]netip.Addr
-	Up    bool
+	// Subnets is set if other hosts share the link. It lists their addresses in each family.
+	Subnets [route.FamilyCount]netip.Prefix
+	Up      bool
 	// IsDisabled is set if the config keeps the port down.
 	IsDisabled bool
 	// FailedFamilies lists the families whose BFD session has failed while the port is Up.
@@ -90,6 +92,9 @@ type NeighborConfig struct {
 	// EnforceFirstAS rejects an external path that does not start with AS
 	// (RFC 4271 section 6.3, RFC 7606 section 7.2).
 	EnforceFirstAS bool
+	// EnforceLinkNextHop rejects an external path whose next hop is neither the
+	// peer of Port nor in its Subnets (RFC 4271 section 6.3).
+	EnforceLinkNextHop bool
 	// Import and Export must not be nil.
 	Import, Export *policy.Policy
 	// MaximumPrefixes limits the received routes of each family, not counting

@@ -62,7 +62,8 @@ type Path struct {
 
 // IsRejected reports whether the path takes no part in selection.
 func (p *Path) IsRejected() bool {
-	return slices.Contains([]Reason{ReasonMartian, ReasonLoop, ReasonFirstAS, ReasonAttributeSize, ReasonImportPolicy, ReasonNextHop}, p.Reason)
+	rejections := []Reason{ReasonMartian, ReasonLoop, ReasonFirstAS, ReasonAttributeSize, ReasonImportPolicy, ReasonOffLink, ReasonNextHop}
+	return slices.Contains(rejections, p.Reason)
 }
 
 // LookupExact returns the route of prefix, if it has a path or a FIB entry.

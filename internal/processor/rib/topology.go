@@ -135,7 +135,7 @@ func indexPorts(ports []Port) (portsByID []Port) {
 
 // hasSameConfig compares what selection needs of a port, apart from its state.
 func (p Port) hasSameConfig(other Port) bool {
-	return p.Peers == other.Peers && p.IsDisabled == other.IsDisabled
+	return p.Peers == other.Peers && p.Subnets == other.Subnets && p.IsDisabled == other.IsDisabled
 }
 
 // SetPorts replaces the set of ports. A next hop is reachable if it is the peer

@@ -118,6 +118,7 @@ func (m *configModel) applyTo(r *router) {
 			"import":   policyNames[l.Import], "export": policyNames[l.Export], "hold_time": []string{"90s", "60s", "0s"}[l.HoldIndex],
 			"graceful_restart": !l.NoGracefulRestart, "route_reflector_client": l.IsClient && s.as == routerAS && !l.HasWrongAS,
 			"next_hop_self": !l.KeepsNextHop, "enforce_first_as": !l.IgnoresFirstAS, "ttl_security": l.HasTTLSecurity,
+			"enforce_link_next_hop": false,
 		}
 		password := []string{"", "first", "second"}[l.Password]
 		if s.setOptions(func(options *speakerOptions) { options.password = password }); password != "" {

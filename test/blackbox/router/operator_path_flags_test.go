@@ -22,6 +22,7 @@ func startThirdPartyNextHop(t *testing.T, sharesNextHop bool) (r *router, backup
 	r, prefix = newRouter(t), generatePrefixes(0, 1)[0]
 	best := r.addSpeaker(64501, speakerOptions{})
 	backup, routeServer = r.addSpeaker(64502, speakerOptions{}), r.addSpeaker(64503, speakerOptions{})
+	routeServer.neighbor["enforce_link_next_hop"] = false
 	best.announcePrefixes(prefix)
 	backup.announceRoutes(backup.buildAttributes(wire.AFIIPv4, 1), prefix)
 	attributes := routeServer.buildAttributes(wire.AFIIPv4, 1, 2)

@@ -382,6 +382,9 @@ func (m *routingModel) selectPath(prefix netip.Prefix) (best modelCandidate, isE
 			s.as != routerAS && s.neighbor["enforce_first_as"] != false && route.getFirstAS() != s.as {
 			continue
 		}
+		if s.as != routerAS && s.neighbor["enforce_link_next_hop"] == true && route.nextHop != getPeer(s, prefix) {
+			continue
+		}
 		if route.localPreference < 0 {
 			route.localPreference = 100
 		}
@@ -667,6 +670,7 @@ func runModel(t *testing.T, seed uint64) {
 		s := m.addSpeaker(as, speakerOptions{noFourByteAS: as <= 0xffff && m.isOneIn(4), isTableDeferred: true, routerID: netip.AddrFrom4([4]byte{0, 0, 0, byte(1 + m.random.IntN(6))})})
 		s.neighbor["import"], s.neighbor["export"], m.received[s] = m.pickPolicyName(), m.pickPolicyName(), map[netip.Prefix]routingModelRoute{}
 		s.neighbor["route_reflector_client"] = as == routerAS && m.isOneIn(2)
+		s.neighbor["enforce_link_next_hop"] = len(m.speakers)%3 == 0
 	}
 	m.updateConfig()
 	m.startRouter()

@@ -261,7 +261,7 @@ func (r *randomChangeRun) updateConfig() {
 		if p.isInternal() {
 			p.entry["route_reflector_client"], p.entry["next_hop_self"] = p.isClient, p.hasNextHopSelf
 		} else {
-			p.entry["enforce_first_as"] = !p.isRouteServer
+			p.entry["enforce_first_as"], p.entry["enforce_link_next_hop"] = !p.isRouteServer, false
 		}
 	}
 }
