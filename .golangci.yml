@@ -7,6 +7,9 @@ linters:
   settings:
     gocognit:
       min-complexity: 40
+    lll: # CI enables it for new lines.
+      line-length: 140
+      tab-width: 4
   exclusions:
     presets: [std-error-handling]
     rules:

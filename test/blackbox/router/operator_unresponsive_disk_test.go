@@ -15,7 +15,9 @@ import (
 // Reads block as well as writes, as on a hung device or network file system.
 func (r *router) hangDisk(processName string) {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
+	if os.IsNotExist(err) {
+		r.t.Skip(err)
+	} else if err != nil {
 		r.t.Fatal(err)
 	}
 	path, options := r.getStatePath(processName), fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device.Fd())

@@ -1,13 +1,15 @@
-package main
+// Package suite lists the black-box tests, and builds the jobs that run them.
+package suite
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+
+	"nsfr/test/jobs"
 )
 
 // The paths are relative to the project's root, which is the working directory.
@@ -15,72 +17,76 @@ const (
 	rootDirectory        = "test/blackbox"
 	expectedFailuresPath = rootDirectory + "/expected_failures.txt"
 	longTestsPath        = rootDirectory + "/long_tests.txt"
-	slowTestsPath        = rootDirectory + "/slow_tests.txt"
 )
 
-type testKind int
+// Kind decides which stage runs a test.
+type Kind int
 
 const (
-	kindRegression testKind = iota
-	kindControl
-	kindLong
+	// Regression is a test of a bug.
+	Regression Kind = iota
+	// Control omits the trigger of such a test.
+	Control
+	// Long is a load or random fault test.
+	Long
 )
-
-const maxCPUsPerTest = 4
 
 // Some bugs show only if work outlasts a timeout, so the tests of these files get the 3 CPUs on which they first failed.
 var threeCPUFilePattern = regexp.MustCompile(`/(commits|operator|protocol)_[^/]*$`)
 
+// The tests of a file with one of these names bound the delay of probes or starve a CPU, so they share no CPUs.
+var exclusiveSourcePattern = regexp.MustCompile(`\.maxGap|starveMember|startBusyLoop|"taskset"`)
+
 var testFunctionPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(\w+ \*testing\.T\)`)
 
-type testCase struct {
+// Test is one test function.
+type Test struct {
+	Kind              Kind
 	packageName, name string
-	kind              testKind
 	cpuCount          int
+	isExclusive       bool
 	isExpectedToFail  bool
-	startOrder        int
 }
 
-func (test testCase) String() string { return test.packageName + "/" + test.name }
+func (test Test) String() string { return test.packageName + "/" + test.name }
 
-// listTests returns all tests, in the order in which they should start.
-func listTests() ([]testCase, error) {
+// ListTests returns the tests for which isSelected reports true.
+func ListTests(isSelected func(Test) bool) ([]Test, error) {
 	paths, err := filepath.Glob(rootDirectory + "/*/*_test.go")
 	if err != nil {
 		return nil, err
 	}
-	var tests []testCase
+	var tests []Test
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
 		for _, match := range testFunctionPattern.FindAllStringSubmatch(string(source), -1) {
-			test := testCase{packageName: filepath.Base(filepath.Dir(path)), name: match[1], cpuCount: maxCPUsPerTest}
+			test := Test{packageName: filepath.Base(filepath.Dir(path)), name: match[1], cpuCount: jobs.GroupSize}
+			test.isExclusive = exclusiveSourcePattern.Match(source)
 			if threeCPUFilePattern.MatchString(path) {
 				test.cpuCount = 3
 			}
 			if strings.HasSuffix(test.name, "Control") {
-				test.kind = kindControl
+				test.Kind = Control
 			}
 			tests = append(tests, test)
 		}
 	}
-	for path, markTest := range map[string]func(*testCase){
-		expectedFailuresPath: func(test *testCase) { test.isExpectedToFail = true },
-		longTestsPath:        func(test *testCase) { test.kind = kindLong },
-		slowTestsPath:        func(test *testCase) { test.startOrder = -1 },
+	for path, markTest := range map[string]func(*Test){
+		expectedFailuresPath: func(test *Test) { test.isExpectedToFail = true },
+		longTestsPath:        func(test *Test) { test.Kind = Long },
 	} {
 		if err := markListedTests(tests, path, markTest); err != nil {
 			return nil, err
 		}
 	}
-	slices.SortStableFunc(tests, func(a, b testCase) int { return cmp.Compare(a.startOrder, b.startOrder) })
-	return tests, nil
+	return slices.DeleteFunc(tests, func(test Test) bool { return !isSelected(test) }), nil
 }
 
 // markListedTests calls markTest for the test that each line of the file at path names. A # starts a comment.
-func markListedTests(tests []testCase, path string, markTest func(*testCase)) error {
+func markListedTests(tests []Test, path string, markTest func(*Test)) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -90,7 +96,7 @@ func markListedTests(tests []testCase, path string, markTest func(*testCase)) er
 		if name = strings.TrimSpace(name); name == "" {
 			continue
 		}
-		index := slices.IndexFunc(tests, func(test testCase) bool { return test.String() == name })
+		index := slices.IndexFunc(tests, func(test Test) bool { return test.String() == name })
 		if index < 0 {
 			return fmt.Errorf("%s:%d: there is no test %q", path, lineIndex+1, name)
 		}
