@@ -32,7 +32,7 @@ func checkWithdrawalDuringExportCommit(t *testing.T, hasBetterFeed bool) {
 	startTime := time.Now()
 	customer.withdrawPrefixes(withdrawn)
 	pollCondition(time.Minute, func() bool { return observer.getRoute(withdrawn) == nil })
-	if delay := time.Since(startTime); delay > 2 {
+	if delay := time.Since(startTime); delay > 2*time.Second {
 		t.Errorf("the withdrawal took %v, expected less than 2 s", delay.Round(100*time.Millisecond))
 	}
 }
