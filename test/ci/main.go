@@ -37,7 +37,9 @@ func main() {
 	printHeading("all stages passed")
 }
 
-func printHeading(text string) { fmt.Printf("== %s, at %.0f s\n", text, time.Since(startTime).Seconds()) }
+func printHeading(text string) {
+	fmt.Printf("== %s, at %.0f s\n", text, time.Since(startTime).Seconds())
+}
 
 // runStages builds every stage before it starts any job, so that no compiler competes with a test.
 func runStages(stageNames []string, pattern string, recordsCosts bool) error {

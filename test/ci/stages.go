@@ -99,7 +99,9 @@ func planEndToEnd(p *plan) {
 	}
 }
 
-func planScenarios(p *plan) { p.addScenarios(wideCPUCount, "scenarios/*.yaml", "scenarios/broken/*.yaml") }
+func planScenarios(p *plan) {
+	p.addScenarios(wideCPUCount, "scenarios/*.yaml", "scenarios/broken/*.yaml")
+}
 
 // planQuick adds the checks to run before each merge.
 func planQuick(p *plan) {

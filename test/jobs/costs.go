@@ -34,7 +34,9 @@ func readCosts(path string) (map[string]Cost, error) {
 	return costs, nil
 }
 
-func convertSeconds(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
 
 func writeCosts(path string, costs map[string]Cost) error {
 	text := []byte(costsHeader)

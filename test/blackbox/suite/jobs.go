@@ -40,7 +40,9 @@ func BuildJobs(tests []Test, outputDirectory string) ([]jobs.Job, error) {
 		}
 	}
 	for variable, tags := range buildTags {
-		provideBinary(variable, func(path string) error { return jobs.RunCommand("go", "build", "-tags="+tags, "-o", path, "./cmd/nsfr") })
+		provideBinary(variable, func(path string) error {
+			return jobs.RunCommand("go", "build", "-tags="+tags, "-o", path, "./cmd/nsfr")
+		})
 	}
 	var missingRequirements []string
 	if _, err := os.Stat(fuseDevicePath); err != nil {
@@ -67,7 +69,9 @@ func BuildJobs(tests []Test, outputDirectory string) ([]jobs.Job, error) {
 			Name:      test.String(),
 			Arguments: []string{"sh", "-c", namespaceSetup, "sh", path, "-test.v", "-test.timeout=15m", "-test.run=^" + test.name + "$"},
 			Directory: outputDirectory, Environment: environment, CPUCount: test.cpuCount, IsExclusive: test.isExclusive,
-			Judge: func(output []byte, exitError error) jobs.Verdict { return test.judge(output, exitError, missingRequirements) },
+			Judge: func(output []byte, exitError error) jobs.Verdict {
+				return test.judge(output, exitError, missingRequirements)
+			},
 		})
 	}
 	return testJobs, builds.Wait()
