@@ -95,6 +95,7 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 		case n.continued != nil:
 			state.Up, n.finished[family] = n.continued.Negotiated.Families[family], true
 			n.replicated.ConnectionID, n.replicated.SettingsHash = uint64(n.continued.ID), n.continued.Negotiated.SettingsHash
+			n.replicated.HasReturned = true // Establish then needs no directory batch of its own.
 		default:
 			n.routes.Flush(family)
 			n.finished[family] = true

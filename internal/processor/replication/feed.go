@@ -147,8 +147,28 @@ func (f *feed) waitForSignals(ctx context.Context, timeout time.Duration, change
 	return ctx.Err()
 }
 
-// sendInstalled starts the standby's mirror of the FIB.
+// writeLayout writes those of layout and ports that have changed.
+func (f *feed) writeLayout(layout *Layout, ports *[]rib.Port) (err error) {
+	if layout != f.sentLayout {
+		withPorts := *layout
+		withPorts.Ports = *ports
+		err = fabric.WriteJSONFrame(f.writer, frameLayout, withPorts)
+	} else if ports != f.sentPorts {
+		err = fabric.WriteJSONFrame(f.writer, framePorts, ports)
+	}
+	f.sentLayout, f.sentPorts = layout, ports
+	return err
+}
+
+// sendInstalled starts the standby's mirror of the FIB. The layout precedes it, because
+// tables that already have prefixes would treat their first config as a commit.
 func (f *feed) sendInstalled(ctx context.Context) (err error) {
+	f.mutex.Lock()
+	layout, ports := f.layout, f.ports
+	f.mutex.Unlock()
+	if err := cmp.Or(f.writeLayout(layout, ports), f.writer.Flush()); err != nil {
+		return err
+	}
 	sequence, batches := f.rib.CopyInstalled()
 	for changes := range batches {
 		if err = fabric.WriteFrame(f.writer, frameInstalled, cardlink.NewRouteBatch(changes)); err != nil {
@@ -204,20 +224,13 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 	for _, neighbor := range next.flushed {
 		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameFlush, neighbor))
 	}
-	if next.layout != f.sentLayout {
-		layout := *next.layout
-		layout.Ports = *next.ports
-		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameLayout, layout))
-	} else if next.ports != f.sentPorts {
-		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, framePorts, next.ports))
-	}
+	err = cmp.Or(err, f.writeLayout(next.layout, next.ports))
 	for _, input := range next.inputs {
 		writeFrame(frameInput, append(appendConnectionID(nil, input.session.ID), input.messages...))
 	}
 	for _, routeBatch := range routes {
 		writeFrame(frameRoutes, routeBatch)
 	}
-	f.sentLayout, f.sentPorts = next.layout, next.ports
 	f.mutex.Lock()
 	if f.lastRouteSequence = max(f.lastRouteSequence, f.sent.JournalStart); len(routes) > 0 {
 		f.lastRouteSequence = routes[len(routes)-1].GetSequence()

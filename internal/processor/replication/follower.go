@@ -43,6 +43,8 @@ type follower struct {
 	connection net.Conn
 	reader     *bufio.Reader
 	changes    []route.Change
+	// replicaWriter builds the first copy of the FIB while the paths are copied.
+	replicaWriter replicaWriter
 	// loader is nil between two rounds.
 	loader *rib.CopyLoader
 
@@ -75,7 +77,9 @@ func (f *follower) resumeSessions(ctx context.Context, started start) {
 	}
 }
 
-func (f *follower) run(ctx context.Context) error {
+func (f *follower) run(ctx context.Context) (err error) {
+	f.replicaWriter.replica = f.Mirror.Replica
+	defer func() { err = errors.Join(err, f.waitForReplica()) }()
 	f.standby.OnCopy.report(true)
 	defer f.standby.OnCopy.report(false)
 	defer f.closeLoader()
@@ -107,6 +111,9 @@ func (f *follower) run(ctx context.Context) error {
 			if err = f.applyFrame(frameType, payload); err != nil {
 				f.isUsable = false
 			}
+		}
+		if err == nil && (frameType == frameRoundEnd || frameType == frameBatchEnd && !isFirstBatch && f.loader == nil) {
+			err = f.waitForReplica()
 		}
 		if err == nil && (frameType == frameRoundEnd || frameType == frameBatchEnd && isFirstBatch) {
 			// A takeover is quick only once the selection has caught up.
@@ -172,26 +179,21 @@ func (f *follower) applyRoutes(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	var mirroring errgroup.Group
-	mirror := func() (err error) {
-		f.changes, err = f.mirrorBatch(batch, f.changes)
-		return err
-	}
 	if len(payload) >= parallelInputSize {
-		mirroring.Go(mirror)
-	} else if err := mirror(); err != nil {
+		f.replicaWriter.applyInBackground(batch)
+	} else if err := f.replicaWriter.apply(batch); err != nil {
 		return err
 	}
-	if err := errors.Join(f.Mirror.Replica.ApplyRoutes(batch.GetRoutes()), mirroring.Wait()); err != nil {
-		return err
-	}
-	if sequence := batch.GetSequence(); sequence > 0 {
-		if digest := f.Mirror.Replica.GetStatus().Digest; digest != batch.GetDigest() {
-			return fmt.Errorf("the FIB has digest %x after batch %d, expected %x", digest, sequence, batch.GetDigest())
-		}
-		f.Mirror.Position.Sequence = sequence
-	}
-	return nil
+	f.Mirror.Position.Sequence = max(f.Mirror.Position.Sequence, batch.GetSequence())
+	f.changes, err = f.mirrorBatch(batch, f.changes)
+	return err
+}
+
+// waitForReplica makes the state unusable if the replica differs from the cards' FIB.
+func (f *follower) waitForReplica() error {
+	err := f.replicaWriter.wait()
+	f.isUsable = f.isUsable && err == nil
+	return err
 }
 
 // mirrorBatch gives batch to the RIB, and returns buffer for the next call.
