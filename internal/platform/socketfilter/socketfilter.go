@@ -1,13 +1,11 @@
-// Package socketfilter drops packets in the kernel, before they reach a TCP or UDP
+// Package socketfilter drops packets in the kernel, before they reach a TCP, UDP or packet
 // socket. A Program is a list of rules, which it compiles to classic BPF.
 package socketfilter
 
 import (
-	"encoding/binary"
 	"math"
 	"net/netip"
 	"os"
-	"slices"
 	"unsafe"
 
 	"golang.org/x/net/bpf"
@@ -44,14 +42,7 @@ func MatchTTLBelow(address netip.Addr, ttl uint8) Condition {
 // MatchSource returns the conditions that hold together for a packet from source.
 // Port 0 matches any port.
 func MatchSource(source netip.AddrPort) (conditions []Condition) {
-	offset := uint32(networkHeader + ipv6SourceOffset)
-	if source.Addr().Is4() {
-		offset = networkHeader + ipv4SourceOffset
-	}
-	for word := range slices.Chunk(source.Addr().AsSlice(), wordSize) {
-		conditions = append(conditions, Condition{offset, wordSize, bpf.JumpEqual, binary.BigEndian.Uint32(word)})
-		offset += wordSize
-	}
+	conditions = matchAddress(source.Addr(), ipv4SourceOffset, ipv6SourceOffset)
 	if source.Port() != 0 {
 		conditions = append(conditions, Condition{0, 2, bpf.JumpEqual, uint32(source.Port())})
 	}

@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/mmsg"
 )
 
 // controlSize holds the three control messages that Options can request.
@@ -65,8 +67,8 @@ func NewReader(buffers [][]byte) *Reader {
 		messages: make([]Message, len(buffers)),
 	}
 	for index, buffer := range buffers {
-		r.vector.buffers[index] = newIOVector(buffer)
-		r.vector.headers[index].control = newIOVector(r.controls[index][:])
+		r.vector.buffers[index] = mmsg.NewVector(buffer)
+		r.vector.headers[index].Control = mmsg.NewVector(r.controls[index][:])
 	}
 	r.receiveCallback, r.watchCallback = r.receive, r.receiveAndWatch
 	r.waitCallback = func(uintptr) (isDone bool) {
@@ -79,11 +81,11 @@ func NewReader(buffers [][]byte) *Reader {
 func (r *Reader) receive(socket uintptr) {
 	for index := range r.count {
 		// The kernel has replaced both capacities with the sizes that it used.
-		r.vector.headers[index].addressSize, r.vector.headers[index].control.length = socketAddressSize, controlSize
+		r.vector.headers[index].AddressSize, r.vector.headers[index].Control.Length = socketAddressSize, controlSize
 	}
-	r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, int(socket), r.vector.headers)
+	r.count, r.errno = mmsg.Transfer(unix.SYS_RECVMMSG, int(socket), r.vector.headers)
 	if r.errno != 0 && r.errno != unix.EAGAIN { // The call has returned a pending ICMP error.
-		r.count, r.errno = transferMessages(unix.SYS_RECVMMSG, int(socket), r.vector.headers)
+		r.count, r.errno = mmsg.Transfer(unix.SYS_RECVMMSG, int(socket), r.vector.headers)
 	}
 }
 
@@ -98,10 +100,10 @@ func (r *Reader) Receive(conn *Conn) int {
 func (r *Reader) GetMessage(index int) Message {
 	header := &r.vector.headers[index]
 	message := Message{Payload: r.buffers[index][:0], Source: r.vector.addresses[index].decode()}
-	if header.flags&unix.MSG_TRUNC == 0 {
-		message.Payload = message.Payload[:header.length]
+	if header.Flags&unix.MSG_TRUNC == 0 {
+		message.Payload = message.Payload[:header.Length]
 	}
-	message.TTL, message.ReceivedAt, message.TrafficClass = parseMetadata(r.controls[index][:header.control.length])
+	message.TTL, message.ReceivedAt, message.TrafficClass = parseMetadata(r.controls[index][:header.Control.Length])
 	return message
 }
 

@@ -7,50 +7,9 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/mmsg"
 )
-
-// ioVector is the kernel's struct iovec: an address and a number of elements.
-//
-// The address is an integer, so that storing it needs no write barrier (package
-// fastpath). It refers to heap memory, which does not move, and which the Reader
-// or Writer keeps alive through an ordinary reference.
-type ioVector struct {
-	base, length uintptr
-}
-
-func newIOVector[T any](elements []T) ioVector {
-	return ioVector{uintptr(unsafe.Pointer(unsafe.SliceData(elements))), uintptr(len(elements))}
-}
-
-// messageHeader is the kernel's struct mmsghdr.
-type messageHeader struct {
-	socketMessage
-	length uint32
-}
-
-// socketMessage is the kernel's struct msghdr.
-type socketMessage struct {
-	address          *socketAddress
-	addressSize      uint32
-	buffers, control ioVector
-	flags            int32
-}
-
-// transferMessages calls recvmmsg or sendmmsg. The call cannot block, so it
-// bypasses the scheduler, which would otherwise wake its monitor thread for
-// each batch and start another thread whenever the kernel preempts this one.
-func transferMessages(trap uintptr, descriptor int, headers []messageHeader) (int, unix.Errno) {
-	for {
-		count, _, errno := unix.RawSyscall6(trap, uintptr(descriptor),
-			uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
-		if errno == 0 {
-			return int(count), 0
-		}
-		if errno != unix.EINTR {
-			return 0, errno
-		}
-	}
-}
 
 // socketAddress holds a struct sockaddr_in or a struct sockaddr_in6. Their
 // family and port fields coincide.
@@ -108,16 +67,17 @@ func connect(descriptor int, remote netip.AddrPort) error {
 // messageVector is the argument of recvmmsg or sendmmsg. Header i points to
 // buffer i and address i.
 type messageVector struct {
-	headers   []messageHeader
-	buffers   []ioVector
+	headers   []mmsg.Header
+	buffers   []mmsg.Vector
 	addresses []socketAddress
 }
 
 func newMessageVector(count int) messageVector {
-	vector := messageVector{make([]messageHeader, count), make([]ioVector, count), make([]socketAddress, count)}
+	vector := messageVector{make([]mmsg.Header, count), make([]mmsg.Vector, count), make([]socketAddress, count)}
 	for index := range vector.headers {
-		vector.headers[index].socketMessage = socketMessage{
-			address: &vector.addresses[index], addressSize: socketAddressSize, buffers: newIOVector(vector.buffers[index:][:1]),
+		vector.headers[index].Message = mmsg.Message{
+			Address: unsafe.Pointer(&vector.addresses[index]), AddressSize: socketAddressSize,
+			Buffers: mmsg.NewVector(vector.buffers[index:][:1]),
 		}
 	}
 	return vector

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/mmsg"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 type queuedDatagram struct {
 	socket       int
 	destination  socketAddress
-	payload      ioVector
+	payload      mmsg.Vector
 	trafficClass uint8
 }
 
@@ -60,7 +62,7 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer that queues up to capacity datagrams. Inlined, it
-// could allocate on the caller's stack, to which an ioVector must not refer.
+// could allocate on the caller's stack, to which an mmsg.Vector must not refer.
 //
 //go:noinline
 func NewWriter(capacity int) *Writer {
@@ -88,7 +90,7 @@ func (w *Writer) AddWithTrafficClass(conn *Conn, payload []byte, destination net
 	}
 	copied := w.payloads[w.queuedSize:][:len(payload)]
 	w.queuedSize += copy(copied, payload)
-	w.queue[w.queuedCount] = queuedDatagram{socket: socket, payload: newIOVector(copied), trafficClass: trafficClass}
+	w.queue[w.queuedCount] = queuedDatagram{socket: socket, payload: mmsg.NewVector(copied), trafficClass: trafficClass}
 	w.queue[w.queuedCount].destination.encode(destination)
 	if w.queuedCount++; w.queuedCount == len(w.queue) {
 		w.sendQueue()
@@ -114,7 +116,7 @@ func (w *Writer) sendQueue() {
 }
 
 // buildMessages turns the datagrams of socket into messages.
-func (w *Writer) buildMessages(socket int, queue []queuedDatagram) []messageHeader {
+func (w *Writer) buildMessages(socket int, queue []queuedDatagram) []mmsg.Header {
 	messageCount, datagramCount := 0, 0
 	for index := range queue {
 		if queue[index].socket == socket {
@@ -129,13 +131,13 @@ func (w *Writer) buildMessages(socket int, queue []queuedDatagram) []messageHead
 // further segments. They take the vector's buffers from firstBuffer on.
 func (w *Writer) buildMessage(messageIndex, firstBuffer int, queue []queuedDatagram) (segmentCount int) {
 	first := queue[0]
-	size := first.payload.length
+	size := first.payload.Length
 	for index := range queue {
 		datagram := &queue[index]
 		if datagram.socket != first.socket || datagram.destination != first.destination {
 			continue
 		}
-		if segmentCount > 0 && (datagram.payload.length != size || datagram.trafficClass != first.trafficClass ||
+		if segmentCount > 0 && (datagram.payload.Length != size || datagram.trafficClass != first.trafficClass ||
 			size == 0 || size > maxSegmentSize || segmentCount == maxSegmentCount) {
 			break
 		}
@@ -145,13 +147,13 @@ func (w *Writer) buildMessage(messageIndex, firstBuffer int, queue []queuedDatag
 	}
 	w.vector.addresses[messageIndex] = first.destination
 	header := &w.vector.headers[messageIndex]
-	header.buffers = newIOVector(w.vector.buffers[firstBuffer:][:segmentCount])
-	header.control = w.controls[messageIndex].encode(&first, segmentCount)
+	header.Buffers = mmsg.NewVector(w.vector.buffers[firstBuffer:][:segmentCount])
+	header.Control = w.controls[messageIndex].encode(&first, segmentCount)
 	return segmentCount
 }
 
 // encode returns the control messages of segmentCount datagrams like first.
-func (c *messageControls) encode(first *queuedDatagram, segmentCount int) ioVector {
+func (c *messageControls) encode(first *queuedDatagram, segmentCount int) mmsg.Vector {
 	var count uintptr
 	if first.trafficClass != 0 {
 		level, kind := int32(unix.IPPROTO_IPV6), int32(unix.IPV6_TCLASS)
@@ -162,15 +164,15 @@ func (c *messageControls) encode(first *queuedDatagram, segmentCount int) ioVect
 		count++
 	}
 	if segmentCount > 1 {
-		binary.NativeEndian.PutUint16(c[count].setHeader(unix.SOL_UDP, unix.UDP_SEGMENT, 2), uint16(first.payload.length))
+		binary.NativeEndian.PutUint16(c[count].setHeader(unix.SOL_UDP, unix.UDP_SEGMENT, 2), uint16(first.payload.Length))
 		count++
 	}
-	return ioVector{uintptr(unsafe.Pointer(c)), count * controlMessageSize}
+	return mmsg.Vector{Base: uintptr(unsafe.Pointer(c)), Length: count * controlMessageSize}
 }
 
-func (w *Writer) sendMessages(socket int, messages []messageHeader) {
+func (w *Writer) sendMessages(socket int, messages []mmsg.Header) {
 	for len(messages) > 0 {
-		count, errno := transferMessages(unix.SYS_SENDMMSG, socket, messages)
+		count, errno := mmsg.Transfer(unix.SYS_SENDMMSG, socket, messages)
 		if errno != 0 {
 			w.retryUnsegmented(socket, messages[:1]) // The error concerns the first message only.
 		}
@@ -180,16 +182,16 @@ func (w *Writer) sendMessages(socket int, messages []messageHeader) {
 
 // retryUnsegmented sends the segments of a refused message one by one, since its
 // route may have a smaller MTU or no offload. A single datagram is dropped.
-func (w *Writer) retryUnsegmented(socket int, refused []messageHeader) {
-	segments := refused[0].buffers
-	if segments.length == 1 {
+func (w *Writer) retryUnsegmented(socket int, refused []mmsg.Header) {
+	segments := refused[0].Buffers
+	if segments.Length == 1 {
 		w.droppedCount++
 		return
 	}
-	refused[0].control.length -= controlMessageSize // UDP_SEGMENT is the last control message.
-	for index := range segments.length {
-		refused[0].buffers = ioVector{segments.base + index*unsafe.Sizeof(segments), 1}
-		if _, errno := transferMessages(unix.SYS_SENDMMSG, socket, refused); errno != 0 {
+	refused[0].Control.Length -= controlMessageSize // UDP_SEGMENT is the last control message.
+	for index := range segments.Length {
+		refused[0].Buffers = mmsg.Vector{Base: segments.Base + index*unsafe.Sizeof(segments), Length: 1}
+		if _, errno := mmsg.Transfer(unix.SYS_SENDMMSG, socket, refused); errno != 0 {
 			w.droppedCount++
 		}
 	}
