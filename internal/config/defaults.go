@@ -43,6 +43,7 @@ func (r *Router) Complete() error {
 
 // complete takes the document from which r was decoded, or an empty one.
 func (r *Router) complete(document *yamlfile.Document) error {
+	r.Ports = r.listConfiguredPorts()
 	if err := checkCounts(r); err != nil {
 		return err
 	}
@@ -57,6 +58,7 @@ func (r *Router) complete(document *yamlfile.Document) error {
 	for index := range r.Ports {
 		r.Ports[index].setDefaults()
 	}
+	r.expandInterfaces()
 	portByPeer := r.indexPortsByPeer()
 	for index := range r.Neighbors {
 		neighbor := &r.Neighbors[index]

@@ -43,7 +43,9 @@ func Compare(before, after *Router) Diff {
 	var d differ
 	d.compareValues(nil, getGlobalSettings(before), getGlobalSettings(after))
 	getPortName := func(port Port) string { return port.Name }
-	compareMaps(&d, path{"ports"}, indexBy(before.Ports, getPortName), indexBy(after.Ports, getPortName))
+	compareMaps(&d, path{"ports"}, indexBy(before.listConfiguredPorts(), getPortName), indexBy(after.listConfiguredPorts(), getPortName))
+	getInterfaceName := func(configured Interface) string { return configured.Name }
+	compareMaps(&d, path{"interfaces"}, indexBy(before.Interfaces, getInterfaceName), indexBy(after.Interfaces, getInterfaceName))
 	compareMaps(&d, path{"peer_groups"}, before.PeerGroups, after.PeerGroups)
 	getAddress := func(neighbor Neighbor) string { return neighbor.Address.String() }
 	compareMaps(&d, path{"neighbors"}, indexBy(before.Neighbors, getAddress), indexBy(after.Neighbors, getAddress))
@@ -70,7 +72,7 @@ func CompareChassis(before, after Chassis) []Change {
 
 func getGlobalSettings(router *Router) reflect.Value {
 	global := *router
-	global.Ports, global.PeerGroups, global.Neighbors = nil, nil, nil
+	global.Ports, global.Interfaces, global.PeerGroups, global.Neighbors = nil, nil, nil, nil
 	global.Routes, global.PrefixLists, global.Policies = nil, nil, nil
 	return reflect.ValueOf(global)
 }

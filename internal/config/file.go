@@ -50,7 +50,9 @@ func Load(path string) (*Router, []byte, error) {
 
 // Marshal returns the YAML text of a complete or incomplete config.
 func Marshal(router *Router) ([]byte, error) {
-	return yamlfile.Marshal(router)
+	configured := *router
+	configured.Ports = router.listConfiguredPorts()
+	return yamlfile.Marshal(&configured)
 }
 
 // GetStateDirectory resolves StateDirectory for the config file at configPath.

@@ -94,6 +94,9 @@ func (r *Router) listSessionSettings(neighbor *Neighbor) []sessionSetting {
 		{"port name", neighbor.Port},
 		{"port card", port.Card},
 	}
+	if port.IsEthernet() {
+		settings = append(settings, sessionSetting{"interface device", port.Ethernet.Device})
+	}
 	for _, family := range slices.Sorted(slices.Values(neighbor.Families)) {
 		settings = append(settings, sessionSetting{"port " + family.String(), port.GetLinkAddress(family)})
 	}

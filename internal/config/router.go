@@ -1,7 +1,7 @@
 // Package config defines, parses and validates the configuration of a router.
 //
-// A Router that this package returns is complete: defaults are filled in and
-// peer groups are merged into their neighbors.
+// A Router that this package returns is complete: defaults are filled in, peer groups
+// are merged into their neighbors, and Ports ends with the ports of the interfaces.
 package config
 
 import (
@@ -22,6 +22,7 @@ type Router struct {
 	Chassis     Chassis               `yaml:"chassis,omitempty"`
 	BGP         BGP                   `yaml:"bgp,omitempty"`
 	Ports       []Port                `yaml:"ports,omitempty"`
+	Interfaces  []Interface           `yaml:"interfaces,omitempty"`
 	PeerGroups  map[string]Peering    `yaml:"peer_groups,omitempty"`
 	Neighbors   []Neighbor            `yaml:"neighbors,omitempty"`
 	Routes      []Route               `yaml:"routes,omitempty"`
@@ -74,7 +75,7 @@ func (b BGP) HasNonstopRouting() bool {
 	return b.NonstopRouting == nil || *b.NonstopRouting
 }
 
-// Port is a point-to-point link on a line card.
+// Port is a point-to-point link on a line card, or a part of an Interface.
 type Port struct {
 	Name     string      `yaml:"name"`
 	Card     int         `yaml:"card"`
@@ -91,6 +92,8 @@ type Port struct {
 	BFD       BFD       `yaml:"bfd,omitempty"`
 	// BGPBandwidthMbps paces the BGP bytes that the port sends. 0 is unlimited.
 	BGPBandwidthMbps float64 `yaml:"bgp_bandwidth_mbps,omitempty"`
+	// Ethernet is set on a port that is derived from an interface. It replaces Transport.
+	Ethernet Ethernet `json:",omitzero" yaml:"-"`
 }
 
 // GetLinkAddress returns the port's addresses in family. They are invalid if
@@ -165,8 +168,8 @@ type Peering struct {
 	Password string `yaml:"password,omitempty"`
 }
 
-// Route is a static route (NextHop), a discard route (Discard) or a prefix
-// behind the host port (neither).
+// Route is a static route (NextHop) or a discard route (Discard). With neither, it
+// is the subnet of an interface, or else a prefix behind the host port.
 type Route struct {
 	Prefix  netip.Prefix `yaml:"prefix"`
 	NextHop netip.Addr   `yaml:"next_hop,omitempty"`

@@ -24,6 +24,8 @@ const (
 	maximumReportedErrors = 20
 )
 
+const notAPeerFormat = "%s is not the peer address of any port, or another host in the subnet of an interface"
+
 type path = yamlfile.Path
 
 // validator collects the errors of a config whose defaults are filled in.
@@ -61,6 +63,8 @@ func (l *errorList) join() error {
 func checkCounts(router *Router) error {
 	var v validator
 	v.require(len(router.Ports) <= MaximumPortCount, path{"ports"}, "has %d ports, but the limit is %d", len(router.Ports), MaximumPortCount)
+	v.require(len(router.Interfaces) <= MaximumPortCount, path{"interfaces"},
+		"has %d interfaces, but the limit is %d", len(router.Interfaces), MaximumPortCount)
 	v.require(len(router.Neighbors) <= MaximumNeighborCount, path{"neighbors"},
 		"has %d neighbors, but the limit is %d", len(router.Neighbors), MaximumNeighborCount)
 	return v.errors.join()
@@ -168,7 +172,7 @@ func (v *validator) checkEndpointRange(field path, first netip.AddrPort, count i
 }
 
 func (v *validator) checkRoutes() {
-	seen := make(map[netip.Prefix]bool, len(v.router.Routes))
+	seen, subnetOwners := make(map[netip.Prefix]bool, len(v.router.Routes)), v.router.indexSubnets()
 	for index, static := range v.router.Routes {
 		field, prefix := path{"routes", index}, static.Prefix
 		if !v.require(prefix.IsValid(), field.With("prefix"), "is required") {
@@ -177,10 +181,14 @@ func (v *validator) checkRoutes() {
 		v.require(prefix == prefix.Masked(), field.With("prefix"), "%s has host bits set: its network is %s", prefix, prefix.Masked())
 		v.require(!seen[prefix], field.With("prefix"), "%s already has a route", prefix)
 		seen[prefix] = true
-		if static.NextHop.IsValid() {
+		switch owner, isSubnet := subnetOwners[prefix]; {
+		case isSubnet:
+			v.require(!static.NextHop.IsValid() && !static.Discard, field,
+				"%s is the subnet of interface %q, so it takes neither next_hop nor discard", prefix, owner)
+		case static.NextHop.IsValid():
 			v.require(!static.Discard, field.With("discard"), "a discard route cannot have next_hop %s", static.NextHop)
-			v.require(v.portByPeer[static.NextHop] != nil, field.With("next_hop"), "%s is not the peer address of any port", static.NextHop)
-		} else {
+			v.require(v.portByPeer[static.NextHop] != nil, field.With("next_hop"), notAPeerFormat, static.NextHop)
+		default:
 			v.require(static.Discard || v.hostPort != nil, field, "%s needs next_hop or discard, because no port has host: true", prefix)
 		}
 	}

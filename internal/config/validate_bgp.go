@@ -32,7 +32,7 @@ func (v *validator) checkNeighbors() {
 		address, port := neighbor.Address.String(), v.portByPeer[neighbor.Address]
 		if v.require(neighbor.Address.IsValid(), field.With("address"), "is required") &&
 			v.require(!addresses[address], field.With("address"), "%s is already a neighbor", address) &&
-			v.require(port != nil, field.With("address"), "%s is not the peer address of any port", address) &&
+			v.require(port != nil, field.With("address"), notAPeerFormat, address) &&
 			v.require(!port.Host, field.With("address"), "%s is on the host port, which carries no BGP session", address) {
 			v.checkTransport(field.With("transport"), neighbor.Transport, socketOwner{"BGP", port.Card}, sockets)
 			v.checkFamilies(field.With("families"), neighbor, port)

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	minimumBFDInterval   = 10 * time.Millisecond
-	maximumBFDInterval   = time.Minute
-	maximumTUNNameLength = 15
+	minimumBFDInterval      = 10 * time.Millisecond
+	maximumBFDInterval      = time.Minute
+	maximumDeviceNameLength = 15
 )
 
 func (v *validator) checkPorts() {
@@ -19,20 +19,37 @@ func (v *validator) checkPorts() {
 	sockets := newSocketTable()
 	for index := range ports {
 		field, port := path{"ports", index}, &ports[index]
-		if v.require(port.Name != "", field.With("name"), "is required") {
-			v.require(!names[port.Name], field.With("name"), "%q is already the name of a port", port.Name)
-			v.require(port.Name != "discard", field.With("name"), "%q is reserved for discard routes", port.Name)
-			v.checkText(field.With("name"), port.Name)
+		if port.IsEthernet() {
+			continue
 		}
-		names[port.Name] = true
-		v.require(port.Card >= 0 && port.Card < v.router.Chassis.CardCount, field.With("card"),
-			"%d is not from 0 to %d", port.Card, v.router.Chassis.CardCount-1)
+		v.checkPortName(field.With("name"), port.Name, names)
+		v.checkCard(field.With("card"), port.Card)
 		v.require(port.BGPBandwidthMbps >= 0, field.With("bgp_bandwidth_mbps"), "%g is negative", port.BGPBandwidthMbps)
 		v.checkHostSettings(field, port)
 		if v.checkLinkAddresses(field, port) {
 			v.checkPortProtocols(field, port, sockets)
 		}
 	}
+	v.checkInterfaces(names, sockets)
+}
+
+// checkPortName adds name to names.
+func (v *validator) checkPortName(field path, name string, names map[string]bool) {
+	if v.require(name != "", field, "is required") {
+		v.require(!names[name], field, "%q is already the name of a port", name)
+		v.require(name != "discard", field, "%q is reserved for discard routes", name)
+		v.checkText(field, name)
+	}
+	names[name] = true
+}
+
+func (v *validator) checkCard(field path, slot int) {
+	v.require(slot >= 0 && slot < v.router.Chassis.CardCount, field, "%d is not from 0 to %d", slot, v.router.Chassis.CardCount-1)
+}
+
+func (v *validator) checkBFDInterval(ownerField path, bfd BFD) {
+	v.require(bfd.Disabled || bfd.Interval >= minimumBFDInterval && bfd.Interval <= maximumBFDInterval, ownerField.With("bfd", "interval"),
+		"%s is not from %s to %s", bfd.Interval, minimumBFDInterval, maximumBFDInterval)
 }
 
 func (v *validator) checkHostSettings(field path, port *Port) {
@@ -42,7 +59,8 @@ func (v *validator) checkHostSettings(field path, port *Port) {
 	if port.TUN != "" {
 		v.require(port.Host, field.With("tun"), "needs host: true")
 		v.require(port.Transport == Transport{}, field.With("transport"), "cannot be combined with tun")
-		v.require(len(port.TUN) <= maximumTUNNameLength, field.With("tun"), "%q is longer than %d bytes", port.TUN, maximumTUNNameLength)
+		v.require(len(port.TUN) <= maximumDeviceNameLength, field.With("tun"),
+			"%q is longer than %d bytes", port.TUN, maximumDeviceNameLength)
 	}
 }
 
@@ -72,8 +90,7 @@ func (v *validator) checkPortProtocols(field path, port *Port, sockets socketTab
 		v.checkTransport(field.With("transport"), port.Transport, socketOwner{"packets", port.Card}, sockets)
 	}
 	if bfd := port.BFD; !bfd.Disabled {
-		v.require(bfd.Interval >= minimumBFDInterval && bfd.Interval <= maximumBFDInterval, field.With("bfd", "interval"),
-			"%s is not from %s to %s", bfd.Interval, minimumBFDInterval, maximumBFDInterval)
+		v.checkBFDInterval(field, bfd)
 		v.checkTransport(field.With("bfd", "transport"), bfd.Transport, socketOwner{"BFD", port.Card}, sockets)
 	}
 }

@@ -222,11 +222,15 @@ func (l *layout) getRIBConfig(configured *config.Neighbor) rib.NeighborConfig {
 	}
 }
 
-// listLocalRoutes resolves the configured routes to ports. Without a host port,
-// packets for the router's own prefixes are discarded.
+// listLocalRoutes resolves the configured routes to ports, and adds the subnets of the interfaces.
+// Without a host port, packets for the router's own prefixes are discarded.
 func listLocalRoutes(routes []config.Route, ports []cardlink.Port) []rib.LocalRoute {
 	hostPort, portsByPeer := route.DiscardPort, map[netip.Addr]route.PortID{}
+	portsBySubnet := map[netip.Prefix]route.PortID{}
 	for _, port := range ports {
+		for _, subnet := range port.ListSubnets() {
+			portsBySubnet[subnet] = port.ID
+		}
 		portsByPeer[port.IPv4.Peer], portsByPeer[port.IPv6.Peer] = port.ID, port.ID
 		if port.Host {
 			hostPort = port.ID
@@ -235,13 +239,19 @@ func listLocalRoutes(routes []config.Route, ports []cardlink.Port) []rib.LocalRo
 	local := make([]rib.LocalRoute, len(routes))
 	for index, configured := range routes {
 		port := hostPort
-		switch {
+		switch basePort, isSubnet := portsBySubnet[configured.Prefix]; {
+		case isSubnet:
+			port = basePort
+			delete(portsBySubnet, configured.Prefix)
 		case configured.Discard:
 			port = route.DiscardPort
 		case configured.NextHop.IsValid():
 			port = portsByPeer[configured.NextHop]
 		}
 		local[index] = rib.LocalRoute{Prefix: route.PrefixFrom(configured.Prefix), Port: port, Originate: configured.Originate}
+	}
+	for _, subnet := range slices.SortedFunc(maps.Keys(portsBySubnet), netip.Prefix.Compare) {
+		local = append(local, rib.LocalRoute{Prefix: route.PrefixFrom(subnet), Port: portsBySubnet[subnet]})
 	}
 	return local
 }

@@ -160,7 +160,10 @@ func (a *active) listRIBPorts(ports map[string]cardlink.Port) []rib.Port {
 		if current.Name == "" && !current.Down {
 			failed = getDirectory().Histories[port.ID].GetDownFamilies()
 		}
-		states = append(states, rib.Port{ID: port.ID, Name: port.Name, Peers: peers, Up: !current.Down, IsDisabled: port.Disabled, FailedFamilies: failed})
+		states = append(states, rib.Port{
+			ID: port.ID, Name: port.Name, Peers: peers, Subnets: port.Ethernet.Prefixes,
+			Up: !current.Down, IsDisabled: port.Disabled, FailedFamilies: failed,
+		})
 	}
 	return states
 }

@@ -81,7 +81,8 @@ func openConn(deviceIndex int, etherType uint16, configure func(*Conn) error) (*
 		err = unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: protocol, Ifindex: deviceIndex})
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open a packet socket for EtherType %#04x on device %d: %w", etherType, deviceIndex, errors.Join(err, c.Close()))
+		err = errors.Join(err, c.Close())
+		return nil, fmt.Errorf("open a packet socket for EtherType %#04x on device %d: %w", etherType, deviceIndex, err)
 	}
 	return c, nil
 }

@@ -44,13 +44,13 @@ func ListenLLC(deviceIndex int, sap uint8, groups ...MAC) (*LLCConn, error) {
 		{socketfilter.MatchFrame(HeaderSize+2, 1, bpf.JumpNotEqual, unnumberedInformation)},
 	}
 	configure := func(conn *Conn) error {
-		err := errors.Join(filter.Attach(conn.descriptor), unix.SetsockoptInt(conn.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, llcBufferSize))
+		err := unix.SetsockoptInt(conn.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, llcBufferSize)
 		for _, group := range groups {
 			membership := unix.PacketMreq{Ifindex: int32(deviceIndex), Type: unix.PACKET_MR_MULTICAST, Alen: uint16(len(group))}
 			copy(membership.Address[:], group[:])
 			err = errors.Join(err, unix.SetsockoptPacketMreq(conn.descriptor, unix.SOL_PACKET, unix.PACKET_ADD_MEMBERSHIP, &membership))
 		}
-		return err
+		return errors.Join(err, filter.Attach(conn.descriptor))
 	}
 	c := &LLCConn{sap: sap}
 	for _, etherType := range []uint16{unix.ETH_P_802_2, etherTypeJumboLLC} {

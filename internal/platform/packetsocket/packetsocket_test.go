@@ -22,7 +22,8 @@ var (
 // createLink returns the indexes of the two ends of a veth pair. The right one has a subinterface.
 func createLink(t *testing.T) (left, right int) {
 	testutil.RunIP(t,
-		"link add left index 10 address "+leftMAC.String()+" mtu 9000 type veth peer name right index 11 address "+rightMAC.String()+" mtu 9000",
+		"link add left index 10 address "+leftMAC.String()+" mtu 9000 "+
+			"type veth peer name right index 11 address "+rightMAC.String()+" mtu 9000",
 		"link add sub link right address "+subinterfaceMAC.String()+" type macvlan",
 		"link set left up", "link set right up", "link set sub up")
 	testutil.WaitUntil(t, "the link is running", func() bool {
