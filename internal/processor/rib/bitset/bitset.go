@@ -9,12 +9,18 @@ import (
 	"nsfr/internal/processor/rib/paged"
 )
 
-// Set holds one bit for each ID up to the largest one added. The zero value is
-// the empty set.
+// maxListLength is the number of words up to which a Set may be a list. An insertion then moves at most 24 KiB.
+const maxListLength = 2048
+
+// Set starts as a list of its words, so a few scattered IDs cost memory in proportion to their number.
+// From maxListLength words, or an eighth of all words up to the last, it holds one bit for each ID up to the
+// largest one added. The zero value is the empty set.
 type Set struct {
+	// words is nil while the set is list, which may have zero words.
 	words []uint64
-	// summary has one bit for each nonzero word, so a nearly empty set is cheap to search.
+	// summary has one bit for each nonzero element of words, so a nearly empty set is cheap to search.
 	summary []uint64
+	list    Sparse
 	count   int
 }
 
@@ -25,7 +31,7 @@ func (s *Set) Len() int {
 
 // Has reports whether the set contains id.
 func (s *Set) Has(id uint32) bool {
-	return s.hasWord(id/64) && s.words[id/64]>>(id%64)&1 != 0
+	return s.count > 0 && s.getWord(id/64)>>(id%64)&1 != 0
 }
 
 func (s *Set) hasWord(index uint32) bool {
@@ -48,6 +54,9 @@ func (s *Set) AddAllBelow(idLimit uint32) {
 // addBits does not store to a word that stays the same, so its cache line stays clean.
 func (s *Set) addBits(index uint32, mask uint64) {
 	if int(index) >= len(s.words) {
+		if mask == 0 || s.words == nil && s.addToList(index, mask) {
+			return
+		}
 		s.grow(int(index) + 1)
 	}
 	if added := mask &^ s.words[index]; added != 0 {
@@ -57,8 +66,35 @@ func (s *Set) addBits(index uint32, mask uint64) {
 	}
 }
 
+// UseArray makes the set hold one bit for each ID from now on, so that a search takes constant time.
+func (s *Set) UseArray() {
+	if s.words == nil {
+		s.grow(1)
+	}
+}
+
+// addToList reports false if the list is full.
+func (s *Set) addToList(index uint32, mask uint64) bool {
+	list := &s.list
+	position, isFound := list.findWord(index)
+	if !isFound {
+		if length := len(list.words); length > 0 && length >= min(maxListLength, int(max(index, list.wordIndexes[length-1])/8)) {
+			return false
+		}
+		list.wordIndexes, list.words = slices.Insert(list.wordIndexes, position, index), slices.Insert(list.words, position, 0)
+	}
+	s.count += bits.OnesCount64(mask &^ list.words[position])
+	list.words[position] |= mask
+	return true
+}
+
 // grow doubles the capacity. The smaller steps of append leave four times the garbage.
 func (s *Set) grow(wordCount int) {
+	list := s.list
+	if len(list.words) > 0 {
+		wordCount = max(wordCount, int(list.wordIndexes[len(list.words)-1])+1)
+		s.count = 0
+	}
 	if wordCount > cap(s.words) {
 		s.words = append(make([]uint64, 0, 1<<bits.Len(uint(wordCount-1))), s.words...)
 	}
@@ -66,6 +102,8 @@ func (s *Set) grow(wordCount int) {
 	clear(s.words[len(s.words):wordCount])
 	s.words = s.words[:wordCount]
 	s.summary = append(s.summary, make([]uint64, (wordCount+63)/64-len(s.summary))...)
+	s.list = Sparse{}
+	s.AddSparse(&list)
 }
 
 // Remove deletes id.
@@ -75,6 +113,9 @@ func (s *Set) Remove(id uint32) {
 
 func (s *Set) removeBits(index uint32, mask uint64) {
 	if !s.hasWord(index) {
+		if s.words == nil && s.count > 0 {
+			s.removeFromList(index, mask)
+		}
 		return
 	}
 	s.count -= bits.OnesCount64(s.words[index] & mask)
@@ -83,26 +124,53 @@ func (s *Set) removeBits(index uint32, mask uint64) {
 	}
 }
 
-// AddSet inserts every ID of other.
-func (s *Set) AddSet(other *Set) {
-	if other.count == 0 {
+func (s *Set) removeFromList(index uint32, mask uint64) {
+	position, isFound := s.list.findWord(index)
+	if !isFound {
 		return
 	}
-	for index, word := range slices.Backward(other.words) { // The first step does all the growth.
-		s.addBits(uint32(index), word)
+	s.count -= bits.OnesCount64(s.list.words[position] & mask)
+	s.list.words[position] &^= mask
+	if s.count == 0 {
+		s.list.Reset()
+	}
+}
+
+// iterateWords yields the nonzero words in ascending order. The loop may remove IDs of the current word.
+func (s *Set) iterateWords(yield func(index uint32, word uint64) bool) {
+	list := s.list
+	for position, word := range list.words {
+		if word != 0 && !yield(list.wordIndexes[position], word) {
+			return
+		}
+	}
+	for summaryIndex, summary := range s.summary {
+		for ; summary != 0; summary &= summary - 1 {
+			index := summaryIndex*64 + bits.TrailingZeros64(summary)
+			if !yield(uint32(index), s.words[index]) {
+				return
+			}
+		}
+	}
+}
+
+// AddSet inserts every ID of other.
+func (s *Set) AddSet(other *Set) {
+	if other.count > 64*maxListLength && len(s.words) < len(other.words) {
+		s.grow(len(other.words))
+	}
+	for index, word := range other.iterateWords {
+		s.addBits(index, word)
 	}
 }
 
 // All yields the IDs in ascending order. The loop may remove the current ID.
 func (s *Set) All() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for summaryIndex, summary := range s.summary {
-			for ; summary != 0; summary &= summary - 1 {
-				index := summaryIndex*64 + bits.TrailingZeros64(summary)
-				for word := s.words[index]; word != 0; word &= word - 1 {
-					if !yield(uint32(index*64 + bits.TrailingZeros64(word))) {
-						return
-					}
+		for index, word := range s.iterateWords {
+			for ; word != 0; word &= word - 1 {
+				if !yield(index*64 + uint32(bits.TrailingZeros64(word))) {
+					return
 				}
 			}
 		}
@@ -131,19 +199,20 @@ func (s *Set) AddAll(ids []uint32) {
 
 // RemoveSet deletes every ID of other.
 func (s *Set) RemoveSet(other *Set) {
-	if s.count == 0 || other.count == 0 {
-		return
+	smaller := s
+	if other.count < s.count {
+		smaller = other
 	}
-	for index, word := range other.words {
-		s.removeBits(uint32(index), word)
+	for index := range smaller.iterateWords {
+		s.removeBits(index, other.getWord(index))
 	}
 }
 
 // AppendDifference appends the IDs that other lacks, in ascending order.
 func (s *Set) AppendDifference(ids []uint32, other *Set) []uint32 {
-	for index := 0; index < len(s.words) && s.count > 0; index++ {
-		for word := s.words[index] &^ other.getWord(uint32(index)); word != 0; word &= word - 1 {
-			ids = append(ids, uint32(index*64+bits.TrailingZeros64(word)))
+	for index, word := range s.iterateWords {
+		for word &^= other.getWord(index); word != 0; word &= word - 1 {
+			ids = append(ids, index*64+uint32(bits.TrailingZeros64(word)))
 		}
 	}
 	return ids
@@ -151,16 +220,24 @@ func (s *Set) AppendDifference(ids []uint32, other *Set) []uint32 {
 
 // RetainSet deletes every ID that other lacks.
 func (s *Set) RetainSet(other *Set) {
-	for index := range uint32(len(s.words)) {
+	for index := range s.iterateWords {
 		s.removeBits(index, ^other.getWord(index))
 	}
 }
 
 func (s *Set) getWord(index uint32) uint64 {
-	if !s.hasWord(index) {
+	if s.hasWord(index) {
+		return s.words[index]
+	}
+	if s.words != nil {
 		return 0
 	}
-	return s.words[index]
+	return s.list.getWord(index)
+}
+
+// GetSize returns the size of the set's storage in bytes.
+func (s *Set) GetSize() int {
+	return 8*(cap(s.words)+cap(s.summary)) + s.list.GetSize()
 }
 
 // Clear empties the set and keeps its storage.
@@ -171,5 +248,6 @@ func (s *Set) Clear() {
 		}
 	}
 	clear(s.summary)
+	s.list.Reset()
 	s.count = 0
 }

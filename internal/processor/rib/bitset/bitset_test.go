@@ -78,3 +78,64 @@ func TestIntersectionsMatchFilteredIDs(t *testing.T) {
 		}
 	}
 }
+
+// Sets over 4 million IDs stay lists for many steps, and those over 4,000 for few.
+func TestListsAndArraysMatchMaps(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 60 {
+		var sets [2]Set
+		expected, idLimit := [2]map[uint32]bool{{}, {}}, uint32(4000)<<random.IntN(11)
+		for range 30 {
+			target := random.IntN(2)
+			set, other, model, otherModel := &sets[target], &sets[1-target], expected[target], expected[1-target]
+			switch random.IntN(8) {
+			case 0:
+				set.AddSet(other)
+				maps.Copy(model, otherModel)
+			case 1:
+				set.RemoveSet(other)
+				maps.DeleteFunc(model, func(id uint32, _ bool) bool { return otherModel[id] })
+			case 2:
+				set.RetainSet(other)
+				maps.DeleteFunc(model, func(id uint32, _ bool) bool { return !otherModel[id] })
+			case 3:
+				divisor := 1 + random.Uint32N(3)
+				for id := range set.All() {
+					if id%divisor == 0 {
+						set.Remove(id)
+					}
+				}
+				maps.DeleteFunc(model, func(id uint32, _ bool) bool { return id%divisor == 0 })
+			default:
+				for range 1 << random.IntN(12) {
+					id := random.Uint32N(idLimit)
+					set.Add(id)
+					model[id] = true
+				}
+			}
+			ids, otherList := slices.Sorted(maps.Keys(model)), other.ToSparse()
+			if set.Len() != len(ids) || !slices.Equal(slices.Collect(set.All()), ids) {
+				t.Fatalf("the set with %d IDs differs from the map with %d", set.Len(), len(ids))
+			}
+			list := set.ToSparse()
+			common, commonCount := list.Intersect(&otherList), len(other.AppendCommonPositions(nil, &list))
+			ids = slices.DeleteFunc(ids, func(id uint32) bool { return !otherModel[id] || !other.Has(id) })
+			isSubset := len(ids) == set.Len()
+			if !slices.Equal(slices.Collect(common.All()), ids) || commonCount != len(ids) || other.HasAll(&list) != isSubset {
+				t.Fatalf("the sets have %d common positions, expected %d", commonCount, len(ids))
+			}
+		}
+	}
+}
+
+func TestSizeOfScatteredIDsFollowsTheirNumber(t *testing.T) {
+	const idCount, idLimit = 1000, 1 << 20
+	var set Set
+	random := rand.New(rand.NewPCG(7, 8))
+	for range idCount {
+		set.Add(random.Uint32N(idLimit))
+	}
+	if size := set.GetSize(); size > 12*idCount {
+		t.Errorf("%d IDs below %d take %d bytes, expected at most %d", idCount, idLimit, size, 12*idCount)
+	}
+}

@@ -58,12 +58,15 @@ func (s *Set) RemoveSparse(list *Sparse) {
 func (s *Set) AppendCommonPositions(positions []uint32, list *Sparse) []uint32 {
 	paged.PrefetchSlice(s.words, list.wordIndexes)
 	precedingCount := 0
+	dense := s.words
 	for position, index := range list.wordIndexes {
-		if int(index) >= len(s.words) {
-			break
+		word, common := list.words[position], uint64(0)
+		if int(index) < len(dense) {
+			common = dense[index]
+		} else if dense == nil {
+			common = s.list.getWord(index)
 		}
-		word := list.words[position]
-		for common := word & s.words[index]; common != 0; common &= common - 1 {
+		for common &= word; common != 0; common &= common - 1 {
 			positions = append(positions, uint32(precedingCount+bits.OnesCount64(word&(common&-common-1))))
 		}
 		precedingCount += bits.OnesCount64(word)
@@ -74,7 +77,7 @@ func (s *Set) AppendCommonPositions(positions []uint32, list *Sparse) []uint32 {
 // HasAll reports whether the set contains every ID of list.
 func (s *Set) HasAll(list *Sparse) bool {
 	for position, index := range list.wordIndexes {
-		if !s.hasWord(index) || list.words[position]&^s.words[index] != 0 {
+		if list.words[position]&^s.getWord(index) != 0 {
 			return false
 		}
 	}
@@ -88,8 +91,22 @@ func (l *Sparse) IsEmpty() bool {
 
 // Has reports whether the list contains id. It takes logarithmic time.
 func (l *Sparse) Has(id uint32) bool {
-	position, isFound := slices.BinarySearch(l.wordIndexes, id/64)
-	return isFound && l.words[position]>>(id%64)&1 != 0
+	return l.getWord(id/64)>>(id%64)&1 != 0
+}
+
+// findWord returns the position of the word index, or that at which it belongs.
+func (l *Sparse) findWord(index uint32) (position int, isFound bool) {
+	if length := len(l.wordIndexes); length == 0 || l.wordIndexes[length-1] < index {
+		return length, false
+	}
+	return slices.BinarySearch(l.wordIndexes, index)
+}
+
+func (l *Sparse) getWord(index uint32) uint64 {
+	if position, isFound := l.findWord(index); isFound {
+		return l.words[position]
+	}
+	return 0
 }
 
 // All yields the IDs in ascending order.
@@ -107,6 +124,13 @@ func (l *Sparse) All() iter.Seq[uint32] {
 
 // Intersect returns the IDs that both lists contain.
 func (l *Sparse) Intersect(other *Sparse) (common Sparse) {
+	const minSearchedRatio = 16
+	if len(l.words)*minSearchedRatio < len(other.words) {
+		for position, index := range l.wordIndexes {
+			common.appendWord(index, l.words[position]&other.getWord(index))
+		}
+		return common
+	}
 	otherPosition := 0
 	for position, index := range l.wordIndexes {
 		for otherPosition < len(other.words) && other.wordIndexes[otherPosition] < index {
@@ -136,8 +160,8 @@ func (l *Sparse) appendWord(index uint32, word uint64) {
 
 // ToSparse returns the IDs of the set as a list.
 func (s *Set) ToSparse() (list Sparse) {
-	for index, word := range s.words {
-		list.appendWord(uint32(index), word)
+	for index, word := range s.iterateWords {
+		list.appendWord(index, word)
 	}
 	return list
 }

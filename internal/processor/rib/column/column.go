@@ -249,6 +249,7 @@ func (c *Column) Reserve(count int, idLimit uint32) {
 		return
 	}
 	c.slots, c.present = paged.NewArray[slot](c.pool, getSlotCount(count)), old.present
+	c.present.UseArray() // A selection searches it for every prefix.
 	for id, value := range old.All() {
 		*c.slots.At(c.findSlot(id)) = slot{id, value}
 		if old.IsDense() {
