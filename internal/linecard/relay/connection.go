@@ -323,6 +323,7 @@ func (c *connection) isTerminating() bool {
 // discardInput reads until the neighbor closes. Closing a socket with unread
 // input would discard its unsent output.
 func (c *connection) discardInput() {
-	_, _ = io.Copy(io.Discard, c.neighborSide)
+	_, err := io.Copy(io.Discard, c.neighborSide)
+	c.recordEndOfInput(err)
 	c.close()
 }

@@ -24,6 +24,7 @@ const maxResetCount = 16
 type neighborHistory struct {
 	// calibration may be nil. Relay.mutex guards it.
 	calibration *probeCalibration
+	withdrawals withdrawalHistory
 
 	mutex sync.Mutex
 	// established is the latest established connection, or nil after its end. mayRestart outlasts it.

@@ -18,6 +18,7 @@ func (c *connection) relayInput(pacing readPacing) {
 		byteCount, err := c.readAhead.read(reader, space[:min(len(space), pacing.getReadSize())])
 		if err != nil {
 			c.history.recordSocketError(c.id, err)
+			c.recordEndOfInput(err)
 			c.relayEndOfInput()
 			break
 		}

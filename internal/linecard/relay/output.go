@@ -62,7 +62,7 @@ func (c *connection) forwardOutput(sender *attachment, output []byte) (int, erro
 	if !c.acceptOutput(sender, parsed) {
 		return 0, errFenced
 	}
-	c.writeMessages(parsed.messages)
+	c.writeAndLog(parsed.messages)
 	return parsed.size, nil
 }
 
@@ -123,6 +123,7 @@ func (c *connection) acceptOutput(sender *attachment, parsed parsedOutput) bool 
 		}
 		_ = configureConn(c.neighborSide, socket.reserveSendBuffer)
 		c.history.recordEstablishment(c, c.parameters.MayRestart)
+		c.history.withdrawals.recordEstablishment(c.id)
 		_ = tcp.SetDeliveryTimeout(c.neighborSide, max(minSendHoldTime, 2*c.parameters.HoldTime)) // It fails only on a closed socket.
 		if holdTime := c.parameters.HoldTime; holdTime > 0 {
 			// The processor sends one every third of the hold time.
@@ -134,9 +135,9 @@ func (c *connection) acceptOutput(sender *attachment, parsed parsedOutput) bool 
 
 // writeMessages leaves a failure to relayInput, which first passes on any
 // NOTIFICATION that the neighbor sent. The caller holds writeMutex.
-func (c *connection) writeMessages(messages []byte) {
+func (c *connection) writeMessages(messages []byte) error {
 	if len(messages) == 0 {
-		return
+		return nil
 	}
 	byteCount, err := c.neighborWriter.Write(messages)
 	c.history.recordSocketError(c.id, err)
@@ -148,6 +149,7 @@ func (c *connection) writeMessages(messages []byte) {
 		}
 		c.unfinishedMessage = bytes.Clone(messages[byteCount:end])
 	}
+	return err
 }
 
 // sendLateKeepalives sends a KEEPALIVE whenever nothing has been written for interval.
@@ -161,7 +163,7 @@ func (c *connection) sendLateKeepalives(interval time.Duration) {
 		c.writeMutex.Lock()
 		if delay = interval - time.Since(c.lastWriteTime); delay <= 0 {
 			if delay = interval; c.maySendKeepalive() {
-				c.writeMessages(bgp.AppendKeepalive(nil))
+				_ = c.writeMessages(bgp.AppendKeepalive(nil))
 			}
 		}
 		c.writeMutex.Unlock()

@@ -38,6 +38,8 @@ func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
 		err = r.serveProbe(processorSide, request)
 	case request.Action == cardlink.RelayReadInput:
 		err = r.serveReadInput(processorSide, request)
+	case request.Action == cardlink.RelayReadWithdrawals:
+		err = r.serveReadWithdrawals(processorSide, request)
 	default:
 		err = fmt.Errorf("unknown action %d", request.Action)
 	}

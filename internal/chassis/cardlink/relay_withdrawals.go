@@ -1,0 +1,38 @@
+package cardlink
+
+import (
+	"context"
+	"encoding/gob"
+	"fmt"
+	"io"
+
+	"nsfr/internal/chassis/withdrawallog"
+	"nsfr/internal/platform/tcp"
+)
+
+// RelayReadWithdrawals asks for a withdrawallog.Unread, which follows the answer.
+const RelayReadWithdrawals RelayAction = 0x80
+
+// ReadUnreadWithdrawals asks the card for the withdrawals that the neighbor may have lost with the connections before c.
+func (c *RelayConn) ReadUnreadWithdrawals(ctx context.Context) (unread withdrawallog.Unread, err error) {
+	request := RelayRequest{Epoch: c.request.Epoch, Neighbor: c.request.Neighbor, Action: RelayReadWithdrawals, ID: c.Status.ID}
+	connection, _, err := SendRelayRequest(ctx, c.endpoint, c.card, request)
+	if err != nil {
+		return unread, err
+	}
+	socket := tcp.Unwrap(connection)
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	if err := gob.NewDecoder(connection).Decode(&unread); err != nil {
+		return withdrawallog.Unread{}, fmt.Errorf("read the unread withdrawals of %s from %s: %w", request.Neighbor, c.card, err)
+	}
+	return unread, nil
+}
+
+// AnswerWithUnreadWithdrawals accepts a RelayReadWithdrawals request.
+func AnswerWithUnreadWithdrawals(connection io.Writer, unread withdrawallog.Unread) error {
+	if err := AnswerRelayRequest(connection, RelayStatus{}, nil); err != nil {
+		return err
+	}
+	return gob.NewEncoder(connection).Encode(unread)
+}

@@ -1,0 +1,187 @@
+package relay
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/withdrawallog"
+	"nsfr/internal/platform/tcp"
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+const (
+	// minReadTimeout replaces a shorter hold time, or none, in the rule of withdrawalHistory.
+	minReadTimeout = 90 * time.Second
+	// maxUnreadSize exceeds the largest send and receive buffers of a default kernel together.
+	maxUnreadSize = 64 << 20
+)
+
+// withdrawalHistory holds the withdrawals that a neighbor with graceful restart may not have read. It outlives
+// the connections and both processors. A withdrawal counts as read once one of these holds:
+//
+//   - The neighbor has closed the connection in order, and acknowledged all output. A kernel
+//     answers the close of a socket with unread input with a reset (RFC 1122 section 4.2.2.13).
+//   - The neighbor's window has admitted all output at two instants after it, a hold time apart.
+//     A neighbor that reads nothing for that long ends the session.
+//   - More output has followed it than the sockets can buffer.
+//   - The End-of-RIB of a later connection counts as read.
+type withdrawalHistory struct {
+	mutex sync.Mutex
+	// earlier holds those of the earlier connections, until the latest one has accepted End-of-RIB.
+	earlier [route.FamilyCount]withdrawallog.Log
+	// previous has no NLRI.
+	previous withdrawallog.Unread
+	latest   connectionWithdrawals
+}
+
+// connectionWithdrawals is the part of a withdrawalHistory that belongs to the latest established connection.
+type connectionWithdrawals struct {
+	id   cardlink.ConnectionID
+	logs [route.FamilyCount]withdrawallog.Log
+	// acceptedSizes is that of withdrawallog.Unread, for the processor of epoch.
+	acceptedSizes [route.FamilyCount]uint64
+	epoch         fabric.Epoch
+	// outputSize counts the bytes since the logs rotated at rotationTime.
+	outputSize   int
+	rotationTime time.Time
+	// isIncomplete is set during a write, and from a failure of the socket on.
+	isIncomplete bool
+}
+
+// beginConnection makes id the latest connection. It requires mutex.
+func (h *withdrawalHistory) beginConnection(id cardlink.ConnectionID) {
+	if h.latest.id == id {
+		return
+	}
+	for family := range h.earlier {
+		h.earlier[family].MoveFrom(&h.latest.logs[family])
+	}
+	h.previous = withdrawallog.Unread{ConnectionID: uint64(h.latest.id), AcceptedSizes: h.latest.acceptedSizes}
+	h.latest = connectionWithdrawals{id: id}
+}
+
+func (h *withdrawalHistory) recordEstablishment(id cardlink.ConnectionID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.beginConnection(id)
+}
+
+// editLatest calls edit, with mutex held, if id is the latest connection.
+func (h *withdrawalHistory) editLatest(id cardlink.ConnectionID, edit func(*connectionWithdrawals)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.latest.id == id {
+		edit(&h.latest)
+	}
+}
+
+// recordOutput precedes the write of messages from the processor of epoch, and finishOutput follows it.
+func (h *withdrawalHistory) recordOutput(id cardlink.ConnectionID, epoch fabric.Epoch, messages []byte) {
+	h.editLatest(id, func(latest *connectionWithdrawals) {
+		if latest.epoch != epoch {
+			latest.epoch, latest.acceptedSizes = epoch, [route.FamilyCount]uint64{}
+		}
+		latest.outputSize += len(messages)
+		latest.isIncomplete = true
+		bgp.VisitWithdrawals(messages, func(family route.Family, nlri []byte) {
+			if len(nlri) == 0 {
+				latest.logs[family].MoveFrom(&h.earlier[family])
+			}
+			latest.logs[family].Append(nlri)
+			latest.acceptedSizes[family] += uint64(len(nlri))
+		})
+	})
+}
+
+func (h *withdrawalHistory) finishOutput(id cardlink.ConnectionID, err error) {
+	h.editLatest(id, func(latest *connectionWithdrawals) { latest.isIncomplete = err != nil })
+}
+
+// forgetRead applies the rules of time and size. hasBacklog reports whether output waits for the neighbor's window.
+func (h *withdrawalHistory) forgetRead(id cardlink.ConnectionID, now time.Time, holdTime time.Duration, hasBacklog func() bool) {
+	h.editLatest(id, func(latest *connectionWithdrawals) {
+		if latest.outputSize < maxUnreadSize && (now.Sub(latest.rotationTime) < max(holdTime, minReadTimeout) || hasBacklog()) {
+			return
+		}
+		for family := range latest.logs {
+			latest.logs[family].Rotate()
+		}
+		latest.outputSize, latest.rotationTime = 0, now
+	})
+}
+
+// recordEndOfInput follows a read that has failed with err.
+func (h *withdrawalHistory) recordEndOfInput(id cardlink.ConnectionID, err error, isOutputAcknowledged bool) {
+	h.editLatest(id, func(latest *connectionWithdrawals) {
+		latest.isIncomplete = latest.isIncomplete || !errors.Is(err, io.EOF)
+		if !latest.isIncomplete && isOutputAcknowledged {
+			latest.logs = [route.FamilyCount]withdrawallog.Log{}
+		}
+	})
+}
+
+// readUnread returns the withdrawals of the connections before id, which is established.
+func (h *withdrawalHistory) readUnread(id cardlink.ConnectionID) withdrawallog.Unread {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.beginConnection(id) // The request may overtake the session parameters.
+	unread := h.previous
+	for family := range unread.NLRI {
+		unread.NLRI[family] = h.earlier[family].ReadAfter(0)
+	}
+	return unread
+}
+
+// writeAndLog is writeMessages for the output of a processor. The caller holds writeMutex.
+func (c *connection) writeAndLog(messages []byte) {
+	c.mutex.Lock()
+	parameters, epoch := c.parameters, c.epoch
+	c.mutex.Unlock()
+	if parameters == nil || !parameters.GracefulRestart || len(messages) == 0 {
+		_ = c.writeMessages(messages)
+		return
+	}
+	withdrawals := &c.history.withdrawals
+	withdrawals.forgetRead(c.id, time.Now(), parameters.HoldTime, func() bool {
+		info, err := tcp.ReadInfo(c.neighborSide)
+		return err != nil || info.Notsent_bytes > 0
+	})
+	withdrawals.recordOutput(c.id, epoch, messages)
+	withdrawals.finishOutput(c.id, c.writeMessages(messages))
+}
+
+// recordEndOfInput takes the result of the last read, which is nil or io.EOF after an orderly close.
+func (c *connection) recordEndOfInput(err error) {
+	const finSize = 1 // The neighbor may close before the card's own FIN arrives.
+	isOutputAcknowledged := tcp.GetQueueSize(c.neighborSide, unix.SIOCOUTQ) <= finSize && c.ctx.Err() == nil
+	c.history.withdrawals.recordEndOfInput(c.id, cmp.Or(err, io.EOF), isOutputAcknowledged)
+}
+
+func (r *Relay) serveReadWithdrawals(processorSide net.Conn, request cardlink.RelayRequest) error {
+	var c *connection
+	err := r.runWhenGranted(request, func(isGranted bool) (isDone bool, err error) {
+		if isGranted {
+			c, err = r.findConnection(request)
+		}
+		return isGranted, err
+	})
+	if err != nil {
+		return err
+	}
+	if !c.isOpen() {
+		return errors.New("the connection has ended")
+	}
+	_ = processorSide.SetWriteDeadline(time.Now().Add(cardlink.CutOffTimeout))
+	// After a failure, the processor leaves those routes to End-of-RIB.
+	_ = cardlink.AnswerWithUnreadWithdrawals(processorSide, c.history.withdrawals.readUnread(c.id))
+	return processorSide.Close()
+}
