@@ -36,6 +36,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/platform/buildinfo"
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/heartbeat"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/importguard"
@@ -126,7 +127,23 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	failpoint.SetDirectory(options.StateDirectory)
-	endpoint, err := fabric.Listen(options.Chassis, member, options.Credentials)
+	return run(ctx, options, heartbeats, heartbeatThreadIDs, func(ctx context.Context, backend api.Backend) error {
+		server := api.ServerOptions{Chassis: options.Chassis, Member: member, Credentials: options.Credentials, Logger: options.Logger}
+		return api.Serve(ctx, server, api.NewProcessorHandler(backend))
+	})
+}
+
+// RunVirtual is Run for the simulator (docs/simulator.md), which shares one operating system process with the
+// other members. It starts no thread, and calls serve instead of the HTTP server.
+func RunVirtual(ctx context.Context, options Options, serve func(context.Context, api.Backend) error) error {
+	return run(ctx, options, nil, nil, serve)
+}
+
+func run(
+	ctx context.Context, options Options, heartbeats *heartbeat.Sender, heartbeatThreadIDs []int,
+	serve func(context.Context, api.Backend) error,
+) error {
+	endpoint, err := fabric.Listen(options.Chassis, fabric.ProcessorMember(options.Slot), options.Credentials)
 	if err != nil {
 		return err
 	}
@@ -179,10 +196,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.waitForExit(ctx, options.Shutdown) })
 	group.Go(func() error { return p.node.Run(ctx) })
-	group.Go(func() error {
-		server := api.ServerOptions{Chassis: options.Chassis, Member: member, Credentials: options.Credentials, Logger: options.Logger}
-		return api.Serve(ctx, server, api.NewProcessorHandler(p))
-	})
+	group.Go(func() error { return serve(ctx, p) })
 	return group.Wait()
 }
 

@@ -45,6 +45,8 @@ type ServerOptions struct {
 	Relay           Relay
 	// Endpoint reaches the other cards. With nil, the server queries none.
 	Endpoint *fabric.Endpoint
+	// OnApply, if set, follows each frame that may have changed the replica. The simulator checks the FIB in it.
+	OnApply func()
 }
 
 // Relay is the part of a card that owns its BGP connections.
@@ -244,6 +246,9 @@ func (s *Server) runIfCurrent(connection net.Conn, apply func() error) error {
 	if s.current != connection {
 		s.rejectedCount.Add(1)
 		return fmt.Errorf("connection is fenced, the granted epoch is %s", s.epoch)
+	}
+	if s.options.OnApply != nil {
+		defer s.options.OnApply()
 	}
 	return apply()
 }
