@@ -13,14 +13,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Subscription reports changes of the interfaces, addresses and routes.
+// Subscription reports changes of the interfaces, the addresses, and whatever a route lookup depends on.
 type Subscription struct {
 	file *os.File
 }
 
 // Subscribe returns a subscription to the changes from now on.
 func Subscribe() (*Subscription, error) {
-	const groups = unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE
+	var groups uint32
+	for _, group := range []int{
+		unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE,
+		unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF,
+		unix.RTNLGRP_NEXTHOP, // The kernel deletes the IPv4 routes of a nexthop object without RTM_DELROUTE.
+	} {
+		groups |= 1 << (group - 1)
+	}
 	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, fmt.Errorf("open netlink socket: %w", err)
@@ -126,6 +133,8 @@ func (s Snapshot) checkCarrier(index int) (reason string) {
 		return fmt.Sprintf("interface %s is down", attributes.Name)
 	case attributes.RawFlags&unix.IFF_LOWER_UP == 0:
 		return fmt.Sprintf("interface %s has no carrier", attributes.Name)
+	case attributes.RawFlags&unix.IFF_RUNNING == 0:
+		return fmt.Sprintf("interface %s is %s", attributes.Name, attributes.OperState)
 	default:
 		return ""
 	}
