@@ -3,6 +3,7 @@ package linecard
 import (
 	"net/netip"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,11 @@ func TestSecondFailureHoldsThePortDown(t *testing.T) {
 func TestEachFamilyHasItsOwnBFDSession(t *testing.T) {
 	testutil.RunInNetworkNamespace(t, func() {
 		testutil.RunIP(t, "address add 2001:db8::1/128 dev lo nodad", "address add 2001:db8::2/128 dev lo nodad")
+		// The kernel adds a local route in the background, and a socket that connects earlier keeps another route.
+		testutil.WaitUntil(t, "both addresses have a local route", func() bool {
+			routes, _ := exec.Command("ip", "-6", "route", "show", "table", "local").Output()
+			return strings.Count(string(routes), "2001:db8::") == 2
+		})
 		c, parse := startTestCard(t), netip.MustParseAddr
 		c.settings.Ports, c.settings.Neighbors, c.neighbors = c.settings.Ports[:1], nil, nil
 		port := &c.settings.Ports[0]
