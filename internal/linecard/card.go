@@ -98,12 +98,17 @@ func Run(ctx context.Context, options Options) error {
 	serverOptions := api.ServerOptions{
 		Chassis: options.Chassis, Member: c.endpoint.Self(), Credentials: options.Credentials, Logger: options.Logger,
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	stop := ctx
+	group, ctx := errgroup.WithContext(stop)
 	group.Go(func() error { return node.Run(ctx) })
 	group.Go(func() error { return api.Serve(ctx, serverOptions, api.NewCardHandler(c)) })
 	realTimeCPU := scheduling.SelectCPU(int(c.endpoint.Self()))
 	c.startFastPath(ctx, group, realTimeCPU, func(threadID int) { lowerSlowPathPriority(threadID, options.Logger) })
 	c.runControlLoop(ctx)
+	if stop.Err() != nil { // Otherwise the card has failed, which its neighbors must count against the link.
+		<-c.stopped
+		c.engine.SignalStop()
+	}
 	return group.Wait()
 }
 

@@ -52,7 +52,7 @@ func (d *pathDamper) update(event pathEvent, now monotonic.Time) (next monotonic
 		if !event.status.ExcludesRestart() && event.hasBGPSession() {
 			return now.Add(attributionPollInterval)
 		}
-		d.takeDown(!event.isLocalFault, now)
+		d.takeDown(!event.isLocalFault && !event.status.IsFailurePlanned, now)
 	}
 	if !d.isDown || event.status.Failed {
 		return 0

@@ -60,6 +60,19 @@ func TestHoldTimeGrowsIsBoundedAndDecays(t *testing.T) {
 	}
 }
 
+func TestPlannedFailureEarnsNoHold(t *testing.T) {
+	damper, now := pathDamper{returnTime: 1}, monotonic.Time(time.Second)
+	stopped := bfd.Status{State: bfd.Down, Failed: true, IsFailurePlanned: true, RemoteControlPlaneIndependent: true}
+	damper.update(pathEvent{status: stopped, hasNewFailure: true}, now)
+	if !damper.isDown {
+		t.Error("the path to a stopped neighbor is in use")
+	}
+	damper.update(pathEvent{status: bfd.Status{State: bfd.Up, ChangedAt: now}}, now)
+	if damper.isDown {
+		t.Error("the path is held down after a planned failure")
+	}
+}
+
 func TestShortFailureWithoutCBitCountsOnlyIfItEndsTheSession(t *testing.T) {
 	for _, endsSession := range []bool{false, true} {
 		damper, now, hasSession := pathDamper{returnTime: 1}, monotonic.Time(time.Second), true

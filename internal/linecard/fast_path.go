@@ -27,13 +27,15 @@ type fastPath struct {
 	cutCards fabric.MemberSet
 	// changed is set when engine or the plane's probes have changes to report.
 	changed *fastpath.Signal
+	// stopped is closed when the loop has ended.
+	stopped chan struct{}
 	// A BFD cycle is due from nextBFDCycle on, or once requested.
 	nextBFDCycle        monotonic.Time
 	isBFDCycleRequested atomic.Bool
 }
 
 func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
-	f := &fastPath{links: newLinkWatcher()}
+	f := &fastPath{links: newLinkWatcher(), stopped: make(chan struct{})}
 	if f.loop, err = fastpath.NewLoop(); err != nil {
 		return nil, err
 	}
@@ -52,7 +54,10 @@ func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
 // startFastPath runs the loop and the sources of its events in group until ctx is done.
 // onStart gets the ID of the loop's thread.
 func (c *card) startFastPath(ctx context.Context, group *errgroup.Group, realTimeCPU int, onStart func(threadID int)) {
-	group.Go(func() error { return c.loop.RunDetached(ctx, c.fastPath, realTimeCPU, onStart) })
+	group.Go(func() error {
+		defer close(c.stopped)
+		return c.loop.RunDetached(ctx, c.fastPath, realTimeCPU, onStart)
+	})
 	group.Go(func() error { return c.links.run(ctx, c.logger, c.wakeup.Notify) })
 	group.Go(func() error {
 		c.changed.Serve(ctx, c.wakeup.Notify)

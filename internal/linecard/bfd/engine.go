@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sync"
 
+	"nsfr/internal/platform/monotonic"
 	"nsfr/internal/platform/rcu"
 	"nsfr/internal/platform/udpbatch"
 )
@@ -61,6 +62,21 @@ func (e *Engine) ReportChanges() {
 		if state := status.getReportedState(); state != session.reported && session.config.OnChange != nil {
 			session.reported = state
 			session.config.OnChange(status)
+		}
+	}
+}
+
+// SignalStop tells each neighbor that forwarding ends on purpose. No cycle may overlap with it or follow it.
+func (e *Engine) SignalStop() {
+	const repeatCount = 3 // A neighbor that receives none of the packets times out, as after a crash.
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for range repeatCount {
+		for _, session := range e.sessions {
+			if session.applied.mode != Disabled {
+				session.machine.SetMode(Stopped, monotonic.Now())
+				session.sendPacket()
+			}
 		}
 	}
 }

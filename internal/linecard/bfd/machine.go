@@ -33,6 +33,9 @@ const (
 	ForcedDown
 	// Disabled signals AdminDown, which is no failure (RFC 5882 section 3.2), and ends no earlier one.
 	Disabled
+	// Stopped signals AdminDown with the diagnostic Path Down (RFC 5880 section 6.8.16): this system
+	// stops forwarding on purpose. A neighbor that ignores the diagnostic sees no failure.
+	Stopped
 )
 
 // Status is a snapshot of a session.
@@ -40,12 +43,14 @@ type Status struct {
 	State, RemoteState           State
 	Diagnostic, RemoteDiagnostic Diagnostic
 	// Failed is set from a path failure until the session is Up again or the
-	// neighbor is AdminDown. A session that has never been Up has not failed
+	// neighbor disables it. A session that has never been Up has not failed
 	// (RFC 5882 sections 3.2 and 4.1).
 	Failed bool
 	// IsFailureConfirmed is set while Failed is, if the neighbor's end of the failed session has timed out.
 	// Its BFD was running then, so no restart explains that.
 	IsFailureConfirmed bool
+	// IsFailurePlanned is set while Failed is, if the neighbor has announced the failure as in mode Stopped.
+	IsFailurePlanned bool
 	// IsNeighborHeard is set while the neighbor's packets arrive, in any state.
 	IsNeighborHeard bool
 	// FailureCount counts the path failures.
@@ -127,6 +132,7 @@ func NewMachine(parameters Parameters, discriminator uint32, now monotonic.Time)
 func (m *Machine) GetStatus() Status {
 	status := m.status
 	status.IsFailureConfirmed = status.IsFailureConfirmed && status.Failed
+	status.IsFailurePlanned = status.IsFailurePlanned && status.Failed
 	status.RemoteState, status.RemoteDiagnostic = m.remote.State, m.remote.Diagnostic
 	status.RemoteDiscriminator, status.IsNeighborHeard = m.remote.MyDiscriminator, m.receivedAt != 0
 	status.RemoteControlPlaneIndependent = m.remote.ControlPlaneIndependent
@@ -170,6 +176,8 @@ func (m *Machine) SetMode(mode Mode, now monotonic.Time) {
 	case Disabled:
 		m.repeatCount, m.repeatInterval = int(m.parameters.Multiplier)+1, m.GetTransmitInterval()
 		m.enterState(AdminDown, AdministrativelyDown, now)
+	case Stopped:
+		m.enterState(AdminDown, PathDown, now)
 	}
 }
 
@@ -193,7 +201,7 @@ func (m *Machine) Receive(packet Packet, arrival monotonic.Time) {
 	m.isFinalPending = m.isFinalPending || packet.Poll && m.mode != Disabled
 	if m.mode == Enabled {
 		m.followRemoteState(arrival)
-	} else if packet.State == AdminDown {
+	} else if packet.disablesSession() {
 		m.status.Failed = false
 	}
 }
@@ -201,7 +209,7 @@ func (m *Machine) Receive(packet Packet, arrival monotonic.Time) {
 func (m *Machine) followRemoteState(now monotonic.Time) {
 	switch local, remote := m.status.State, m.remote.State; {
 	case remote == AdminDown && local == Down:
-		m.status.Failed = false
+		m.status.Failed = m.status.Failed && !m.remote.disablesSession()
 	case remote == AdminDown, remote == Down && local == Up:
 		m.enterState(Down, NeighborSignaledDown, now)
 	case remote == Down && local == Down:
@@ -290,10 +298,11 @@ func (m *Machine) BuildPacket() Packet {
 
 func (m *Machine) enterState(state State, diagnostic Diagnostic, now monotonic.Time) {
 	switch {
-	case state == Up, m.remote.State == AdminDown:
+	case state == Up, m.remote.disablesSession():
 		m.status.Failed = false
 	case m.status.State == Up && state != AdminDown:
 		m.status.Failed, m.status.IsFailureConfirmed = true, false
+		m.status.IsFailurePlanned = m.remote.State == AdminDown
 		m.status.FailureCount++
 	}
 	if state != m.status.State {

@@ -93,6 +93,24 @@ func TestAdminDownIsNoFailure(t *testing.T) {
 	link.expectStatus(t, 1, AdminDown, false, 0)
 }
 
+func TestStopIsAPlannedFailureUntilTheSessionIsUpOrDisabled(t *testing.T) {
+	for mode, state := range map[Mode]State{Enabled: Up, Disabled: Down} {
+		link := newEstablishedLink(t, defaultParameters, defaultParameters)
+		link.machines[1].SetMode(Stopped, link.now)
+		link.advance(10 * time.Second)
+		if status := link.machines[0].GetStatus(); !status.HasPathFailed() || !status.IsFailurePlanned {
+			t.Errorf("the neighbor of a stopped system has %+v", status)
+		}
+		link.machines[1] = NewMachine(defaultParameters, 3, link.now)
+		link.machines[1].SetMode(mode, link.now)
+		link.isLost = func(int, Packet) bool { return true }
+		link.advance(5 * time.Second)
+		link.isLost = func(int, Packet) bool { return false }
+		link.advance(5 * time.Second)
+		link.expectStatus(t, 0, state, false, 1)
+	}
+}
+
 func TestAdminDownSurvivesTheLossOfItsFirstPacket(t *testing.T) {
 	link := newEstablishedLink(t, defaultParameters, defaultParameters)
 	sentCount := 0

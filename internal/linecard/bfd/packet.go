@@ -118,6 +118,11 @@ func ParsePacket(data []byte) (Packet, error) {
 	return packet, nil
 }
 
+// disablesSession reports whether the sender has turned BFD off, and says nothing about the path.
+func (p Packet) disablesSession() bool {
+	return p.State == AdminDown && p.Diagnostic != PathDown
+}
+
 // Encode returns the packet's wire form.
 func (p Packet) Encode() [PacketSize]byte {
 	flags := encodeFlag(p.Poll, flagPoll) | encodeFlag(p.Final, flagFinal) | encodeFlag(p.Demand, flagDemand) |
