@@ -3,6 +3,7 @@ package cardlink
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/wait"
 )
 
@@ -75,6 +77,10 @@ type link struct {
 	retention       []byte
 	keepsJournal    bool
 	journalSequence uint64
+	// continuationCount counts the requests of ContinueRelay that the card has not answered.
+	continuationCount int
+	// fencedPosition is nil, or that of the card's first summary with a FIB.
+	fencedPosition *fib.Position
 }
 
 func newLink(programmer *Programmer, member fabric.Member) *link {
@@ -154,6 +160,7 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 			return
 		}
 		l.source, l.Synchronized = &source{l, connection, summary}, !l.Lost
+		l.fencedPosition = cmp.Or(l.fencedPosition, new(summary.Status.Position))
 		l.setPorts(summary.Ports)
 	})
 	select {

@@ -114,9 +114,7 @@ func (l *link) startStreaming() {
 	if settings := l.programmer.settings; settings != nil {
 		l.enqueue(frame{frameSettings, settings})
 	}
-	if l.retention != nil {
-		l.enqueue(frame{frameRetention, l.retention})
-	}
+	l.sendRetention()
 }
 
 // progressWriter fails if the card reads nothing for stalledConnectionTimeout.

@@ -32,7 +32,7 @@ type Retained struct {
 // Retain sends retention to card, now and after each reconnection, without
 // waiting. The answer appears in CardState. Unless isPoll is set, a repetition is
 // not sent. The first call of an epoch resets the card's BGP connections that have
-// not been continued.
+// not been continued, so it is sent only once the card has answered every ContinueRelay.
 func (p *Programmer) Retain(card fabric.Member, retention Retention, isPoll bool) {
 	payload := encodeJSON(retention)
 	p.mutex.Lock()
@@ -40,7 +40,7 @@ func (p *Programmer) Retain(card fabric.Member, retention Retention, isPoll bool
 	link := p.links[card-fabric.ProcessorCount]
 	if isPoll && link.Synchronized || !bytes.Equal(payload, link.retention) {
 		link.retention = payload
-		link.enqueue(frame{frameRetention, payload})
+		link.sendRetention()
 	}
 	link.keepsJournal, link.journalSequence = retention.KeepsJournal, retention.Sequence
 	p.trimJournal()

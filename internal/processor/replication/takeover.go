@@ -21,15 +21,22 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// drainTimeout ends the wait for a card that does not answer, or sends none of the retained input.
-const drainTimeout = 3 * time.Second
+const (
+	// lateTimeout ends the wait for a card that does not answer, or sends none of the retained input.
+	// The session of a continued connection then reads that input like any other.
+	lateTimeout = time.Second
+	// drainTimeout ends the wait for the answer about a connection that does not continue.
+	drainTimeout = 3 * time.Second
+)
 
-// Continued is a connection that a successor has taken over, with all of the
-// input that its card had read.
+// Continued is a connection that a successor has taken over.
 type Continued struct {
 	*HeldSession
 	Relay      *cardlink.RelayConn
 	Watermarks Watermarks
+	// LateInput is nil if the paths reflect all of the input that the card had read.
+	LateInput    *rib.LateInput
+	continuation *cardlink.Continuation
 	// replayed is the input from start, which is where the standby was.
 	start    session.InputState
 	replayed []byte
@@ -85,7 +92,8 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 		defer cancel()
 		result.HeldSession, result.cancel, index = held, cancel, index+1
 		attempts.Go(func() {
-			if result.err = s.continueSession(attemptContext, successor, &result.Continued); result.err != nil {
+			result.err = s.continueSession(attemptContext, successor, &result.Continued)
+			if result.err != nil && !errors.Is(result.err, cardlink.ErrCardIsLate) {
 				result.drained = s.replayEndedInput(attemptContext, successor, &result.Description, result.Stream)
 			}
 		})
@@ -115,8 +123,8 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 
 	var continued []Continued
 	for _, result := range results {
-		if result.err == nil && !tail.FencedCards.Contains(result.Card) {
-			result.err = fmt.Errorf("%s has not reported its FIB", result.Card)
+		if err == nil {
+			result.err = s.admitLateCard(successor, &result.Continued, tail.Snapshot, result.err)
 		}
 		if result.err == nil && !result.isCurrent(tail.Snapshot.Directory) {
 			if result.err = errors.New("the previous processor has ended it"); !result.hasRoutes(tail.Snapshot.Directory) && err == nil {
@@ -164,7 +172,14 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 	if failpoint.IsEnabled("restart-protected-sessions") {
 		return errors.New("failpoint restart-protected-sessions")
 	}
-	if result.Relay, err = result.requestContinuation(ctx, successor); err != nil {
+	request := cardlink.RelayRequest{
+		Epoch: successor.Epoch, Neighbor: result.Neighbor, Action: cardlink.RelayContinue, ID: result.ID, InputOffset: result.Input.Offset,
+	}
+	result.continuation = successor.Programmer.ContinueRelay(result.Card, request, result.spare)
+	result.Relay, result.spare, result.start = result.continuation.Relay, nil, result.Input
+	ctx, cancel := wait.WithRunningTimeout(ctx, lateTimeout)
+	defer cancel()
+	if err := result.continuation.Wait(ctx); err != nil {
 		return err
 	}
 	failpoint.CrashIfEnabled("takeover-first-continuation")
@@ -175,11 +190,14 @@ func (s *State) continueSession(ctx context.Context, successor Successor, result
 	if watermark < s.journalStart {
 		return fmt.Errorf("its watermark %d precedes the journal, which starts at %d", watermark, s.journalStart)
 	}
-	defer context.AfterFunc(ctx, func() { _ = result.Relay.Close() })()
 	importer := s.Tables.GuardImport(result.Neighbor, result.Stream)
-	result.start = result.Input
-	if result.replayed, result.drained.isComplete, err = drainInput(result.Relay, &result.Input, replacedImport{result.Stream, importer.Import}); err == nil {
+	guarded := replacedImport{result.Stream, importer.Import}
+	result.replayed, result.drained.isComplete, err = drainInput(result.Relay, &result.Input, guarded)
+	switch {
+	case err == nil:
 		importer.ClearEarlierDeaths()
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		result.LateInput, err = result.Routes.NewLateInput(), nil
 	}
 	return err
 }
@@ -216,20 +234,6 @@ func (s *State) replayEndedInput(ctx context.Context, successor Successor, descr
 	return result
 }
 
-// requestContinuation dials again if the spare connection has failed.
-func (h *HeldSession) requestContinuation(ctx context.Context, successor Successor) (*cardlink.RelayConn, error) {
-	ctx, cancel := wait.WithRunningTimeout(ctx, drainTimeout)
-	defer cancel()
-	request := cardlink.RelayRequest{Epoch: successor.Epoch, Neighbor: h.Neighbor, Action: cardlink.RelayContinue, ID: h.ID, InputOffset: h.Input.Offset}
-	if spare := h.spare; spare != nil {
-		h.spare = nil
-		if status, err := cardlink.SendRelayRequestOn(ctx, spare, h.Card, request); err == nil {
-			return cardlink.NewRelayConn(spare, successor.Endpoint, h.Card, request, status), nil
-		}
-	}
-	return cardlink.DialRelay(ctx, successor.Endpoint, h.Card, request)
-}
-
 // drainInput replays, from state, the input that the card had read when it answered. What it
 // cannot apply is left for a session to read. isComplete is false if importer has refused an UPDATE.
 func drainInput(relay *cardlink.RelayConn, state *session.InputState, importer session.Importer) (replayed []byte, isComplete bool, err error) {
@@ -240,15 +244,15 @@ func drainInput(relay *cardlink.RelayConn, state *session.InputState, importer s
 		isComplete = isComplete && err == nil
 		return err
 	}}
-	for len(input) < cap(input) {
-		timer := wait.WatchConnection(relay, drainTimeout)
-		count, err := relay.Read(input[len(input):cap(input)])
-		if !timer.Stop() || err != nil {
-			return nil, false, fmt.Errorf("read the retained input: %w", cmp.Or(err, os.ErrDeadlineExceeded))
+	for len(input) < cap(input) && err == nil {
+		timer := wait.AfterRunning(lateTimeout, func() { _ = relay.SetReadDeadline(time.Now()) }) // Only a closed socket fails.
+		count, readError := relay.Read(input[len(input):cap(input)])
+		if !timer.Stop() || readError != nil {
+			isComplete, err = false, fmt.Errorf("read the retained input: %w", cmp.Or(readError, os.ErrDeadlineExceeded))
 		}
 		input = input[:len(input)+count]
 		appliedSize += state.Replay(input[appliedSize:], checked)
 	}
 	relay.Unread(input[appliedSize:])
-	return input[:appliedSize:appliedSize], isComplete, nil
+	return input[:appliedSize:appliedSize], isComplete, err
 }

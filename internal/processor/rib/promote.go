@@ -27,6 +27,8 @@ type Promotion struct {
 	Restarted, Awaited map[*Neighbor]route.FamilySet
 	// UnchangedExports holds the neighbors whose export rules are those of every config that a mirrored entry may follow.
 	UnchangedExports []*Neighbor
+	// LateInputs has an element for each resumed stream that lacks input. WaitSelected must precede Promote.
+	LateInputs []*LateInput
 }
 
 // WaitSelected returns once everything that was imported before the call is
@@ -159,7 +161,7 @@ func (t *table) promote(promotion *Promotion) {
 			minSequence = min(minSequence, watermarks[t.family].Sequence)
 		}
 	}
-	unknown := t.adoptMirror(&awaitedSources, minSequence)
+	unknown := t.adoptMirror(&awaitedSources, minSequence, promotion.LateInputs)
 	t.markUncertainOutdated()
 	t.discardEarlierConfigs()
 
@@ -204,12 +206,12 @@ func (t *table) promote(promotion *Promotion) {
 // adoptMirror gives each differing prefix its mirrored entry, and schedules its
 // selection. It returns those whose advertised attributes are unknown. Each of
 // them is published when it is selected or resolved, even if it has no route.
-func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64) (unknown *bitset.Set) {
+func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64, lateInputs []*LateInput) (unknown *bitset.Set) {
 	t.updateMirror()
 	unresolved := t.findEntriesWithoutPath(awaitedSources)
 	t.mirror.differing.AddSet(unresolved)
 	for id := range t.mirror.differing.All() {
-		if !t.mayDeferSelection(id, minSequence, awaitedSources) {
+		if !t.deferToLateInput(id, lateInputs) && !t.mayDeferSelection(id, minSequence, awaitedSources) {
 			t.markDirty(id)
 		}
 	}

@@ -1,0 +1,84 @@
+package rib
+
+import (
+	"nsfr/internal/wire/route"
+)
+
+// LateInput belongs to a continued connection whose card has yet to deliver the input that the standby lacks.
+// The previous processor may have applied that input. Selection from the older paths would undo it, so a
+// promotion leaves the prefixes that it may have changed as they are on the cards, until Finish or until
+// another neighbor changes them.
+type LateInput struct {
+	neighbor *Neighbor
+	// The selection lock guards ids.
+	ids [route.FamilyCount][]uint32
+}
+
+// NewLateInput returns an element for Promotion.LateInputs.
+func (n *Neighbor) NewLateInput() *LateInput { return &LateInput{neighbor: n} }
+
+// Finish follows the import of the input, or the end of the connection. The selection is asynchronous.
+func (l *LateInput) Finish() {
+	r := l.neighbor.rib
+	r.runBetweenBatches(func() {
+		for family, ids := range l.ids {
+			for _, id := range ids {
+				if t := r.tables[family]; id < t.index.GetIDLimit() {
+					t.markDirty(id)
+				}
+			}
+		}
+	})
+	r.selector.expedite.Notify()
+}
+
+// AssumeWatermarks returns the watermarks of a connection that has been sent its whole table and
+// End-of-RIB under the stream's rules, and every change up to sequence.
+func (s *Stream) AssumeWatermarks(sequence uint64) (watermarks [route.FamilyCount]Watermark) {
+	for _, family := range route.Families {
+		if out := s.findAdjRIBOut(family); out != nil {
+			out.table.export.mutex.Lock()
+			watermarks[family] = Watermark{sequence, out.progress.exportHash, out.progress.refreshRequest, true}
+			out.table.export.mutex.Unlock()
+		}
+	}
+	return watermarks
+}
+
+// Covers reports whether a connection with w has been sent everything that one with other has.
+func (w Watermark) Covers(other Watermark) bool {
+	return w.Sequence >= other.Sequence && w.Export == other.Export && w.Refresh >= other.Refresh &&
+		(w.IsEndOfRIBSent || !other.IsEndOfRIBSent)
+}
+
+// deferToLateInput reports whether late input may explain why the selection of id differs from its mirrored
+// entry, and that entry still delivers packets. It then records id. It needs the selection lock.
+func (t *table) deferToLateInput(id uint32, lateInputs []*LateInput) bool {
+	if len(lateInputs) == 0 {
+		return false
+	}
+	installed, topology := t.mirror.entries.At(id).entry, t.rib.topology.Load()
+	if installed.Source != route.NoSource && !topology.isPortUp(installed.Port, t.family) {
+		return false
+	}
+	for _, late := range lateInputs {
+		source := late.neighbor.source
+		if installed.Source == source || t.states.At(id).entry.Source == source && t.hasInstalledPath(id, installed) {
+			late.ids[t.family] = append(late.ids[t.family], id)
+			t.setFilter(id, 0)
+			return true
+		}
+	}
+	return false
+}
+
+// hasInstalledPath reports whether the source of installed still has a path for id. An absent entry needs none.
+func (t *table) hasInstalledPath(id uint32, installed route.Entry) bool {
+	in := t.rib.topology.Load().getAdjRIBIn(installed.Source, t.family)
+	if in == nil {
+		return installed.Source == route.NoSource
+	}
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	return in.paths.Get(id) != 0
+}
