@@ -155,6 +155,7 @@ func (n *scriptedNeighbor) loseConnection(reason error) {
 func (n *scriptedNeighbor) hasBlockedContinuation() bool {
 	a, address := n.getActive(), getNeighborAddress(n.index, route.IPv4)
 	isContinued := a != nil && a.getNeighbors()[address] != nil && a.getNeighbors()[address].continued != nil
+	isContinued = isContinued && a.getNeighbors()[address].continued.LateInput == nil // The takeover has not waited for a late card.
 	return !isContinued && time.Since(n.epochEndTime) >= 3*cardlink.ContinuationTimeout &&
 		n.fabric.isBlocked(channel{fabric.ServiceRelay, fabric.CardMember(n.index % cardCount)})
 }
