@@ -131,22 +131,30 @@ func (n *namespace) signalProcesses(signal syscall.Signal) {
 	}
 }
 
-// dial opens a socket inside the namespace.
-func (n *namespace) dial(ctx context.Context, network string, remote netip.AddrPort) (connection net.Conn, err error) {
+// enter calls run on a thread inside the namespace, so that its sockets belong to it.
+func (n *namespace) enter(run func() error) error {
 	handle, err := os.Open(filepath.Join("/run/netns", n.name))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer handle.Close()
 	var group errgroup.Group
-	group.Go(func() (err error) {
+	group.Go(func() error {
 		runtime.LockOSThread() // The thread ends with this goroutine.
-		if err = unix.Setns(int(handle.Fd()), unix.CLONE_NEWNET); err == nil {
-			connection, err = new(net.Dialer).DialContext(ctx, network, remote.String())
+		if err := unix.Setns(int(handle.Fd()), unix.CLONE_NEWNET); err != nil {
+			return err
 		}
+		return run()
+	})
+	return group.Wait()
+}
+
+// dial opens a socket inside the namespace.
+func (n *namespace) dial(ctx context.Context, network string, remote netip.AddrPort) (connection net.Conn, err error) {
+	err = n.enter(func() (err error) {
+		connection, err = new(net.Dialer).DialContext(ctx, network, remote.String())
 		return err
 	})
-	err = group.Wait()
 	return connection, err
 }
 

@@ -64,7 +64,8 @@ type Scheduler struct {
 	log      func(format string, arguments ...any) // Nil unless replaying.
 }
 
-func newScheduler(seed uint64) *Scheduler {
+// NewScheduler returns a clock at zero, for a benchmark. Tests use RunSchedules or RunSeed.
+func NewScheduler(seed uint64) *Scheduler {
 	return &Scheduler{Rand: rand.New(rand.NewPCG(seed, 0)), counters: map[string]int{}}
 }
 
@@ -125,7 +126,7 @@ func RunSchedules(t *testing.T, simulate func(*Scheduler), requiredSituations ..
 
 // RunSeed runs one schedule, and passes its trace to log unless that is nil.
 func RunSeed(t *testing.T, simulate func(*Scheduler), seed uint64, log func(string, ...any)) *Scheduler {
-	s := newScheduler(seed)
+	s := NewScheduler(seed)
 	s.log = log
 	if simulate(s); s.Violation != nil {
 		t.Errorf("%v\nreplay in this package: go test -run '^%s$' -seed %d -v", s.Violation, t.Name(), seed)
