@@ -50,6 +50,7 @@ func NewEngine(requestCycle func()) *Engine {
 		reader:        udpbatch.NewReader(udpbatch.AllocateBuffers(batchSize, maxDatagramSize)),
 		cycleInterval: maxCycleInterval,
 	}}
+	e.reader.Truncates = true // RFC 9764 pads a datagram beyond its packet.
 	e.publishSessions()
 	return e
 }

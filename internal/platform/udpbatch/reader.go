@@ -22,7 +22,7 @@ const controlSize = 80
 // Message is a received datagram.
 type Message struct {
 	// Payload is the start of the Reader's buffer with the same index. It is
-	// empty if the datagram was larger than that buffer.
+	// empty if the datagram was larger than that buffer, unless Reader.Truncates is set.
 	Payload []byte
 	// Source is the sender's endpoint.
 	Source netip.AddrPort
@@ -37,6 +37,9 @@ type Message struct {
 
 // Reader receives batches of datagrams. It is not safe for concurrent use.
 type Reader struct {
+	// Truncates returns the start of a datagram that is larger than its buffer.
+	Truncates bool
+
 	vector   messageVector
 	buffers  [][]byte
 	controls [][controlSize]byte
@@ -100,7 +103,7 @@ func (r *Reader) Receive(conn *Conn) int {
 func (r *Reader) GetMessage(index int) Message {
 	header := &r.vector.headers[index]
 	message := Message{Payload: r.buffers[index][:0], Source: r.vector.addresses[index].decode()}
-	if header.Flags&unix.MSG_TRUNC == 0 {
+	if header.Flags&unix.MSG_TRUNC == 0 || r.Truncates {
 		message.Payload = message.Payload[:header.Length]
 	}
 	message.TTL, message.ReceivedAt, message.TrafficClass = parseMetadata(r.controls[index][:header.Control.Length])
