@@ -26,6 +26,8 @@ func (e *AttributeError) Error() string {
 var (
 	errASSet      error = &AttributeError{AttributeASPath, "contains an AS_SET (RFC 9774)"}
 	errPathLength error = &AttributeError{AttributeASPath, "is too long for four-byte AS numbers"}
+	// errIPv6NextHop needs no reset: the lengths of RFC 8950 leave no doubt about the routes to withdraw.
+	errIPv6NextHop error = &AttributeError{AttributeMPReach, "has an IPv6 next hop for IPv4 routes (RFC 8950), which is not negotiated"}
 )
 
 // IsTreatAsWithdraw reports whether err is an *AttributeError from a Parser.
@@ -100,6 +102,9 @@ func (p *Parser) parseRemaining(block []byte, hasNLRI bool, attributes *Attribut
 	}
 	if withdrawError != nil {
 		return withdrawError
+	}
+	if reach := &attributes.Reach; len(reach.NLRI) > 0 && reach.Family == route.IPv4 && len(reach.NextHop) == ipv6AddressSize {
+		return errIPv6NextHop
 	}
 	if !p.FourByteAS {
 		if p.transition.merge(attributes, p.LocalAS); !fitsOneMessage(attributes) {
@@ -282,8 +287,10 @@ func decodeReach(routes *Routes, value []byte, prefersLinkLocal bool) bool {
 		return true
 	}
 	nextHopLength, addressSize := int(value[3]), int(family.MaxLength()/8)
-	hasLinkLocal := family == route.IPv6 && nextHopLength == 2*addressSize
-	if nextHopLength != addressSize && !hasLinkLocal {
+	hasLinkLocal := nextHopLength == 2*ipv6AddressSize
+	if hasLinkLocal || nextHopLength == ipv6AddressSize {
+		addressSize = ipv6AddressSize
+	} else if nextHopLength != addressSize {
 		return false
 	}
 	*routes = Routes{Family: family, NextHop: value[4 : 4+addressSize], NLRI: value[5+nextHopLength:]}
