@@ -55,15 +55,22 @@ func LockDirectory(directory string) (unlock func(), err error) {
 	current.Store(file)
 	isWritten := file != nil && writePID(file) == nil
 	go func() {
-		for wait.Sleep(ctx, restoreInterval) == nil {
-			if _, err := os.Stat(filepath.Join(directory, PIDFileName)); errors.Is(err, fs.ErrNotExist) {
+		// The locked descriptor may be read-only. Closing another one of the same file would release the lock.
+		var writer *os.File
+		for path := filepath.Join(directory, PIDFileName); wait.Sleep(ctx, restoreInterval) == nil; {
+			if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || current.Load() == nil {
 				if file, err := lockPIDFile(directory); err == nil {
 					current.Swap(file).Close()
-					isWritten = false
+					writer.Close()
+					writer, isWritten = nil, false
 				}
 			}
-			isWritten = isWritten || writePID(current.Load()) == nil
+			if !isWritten && writer == nil && current.Load() != nil {
+				writer, _ = os.OpenFile(path, os.O_WRONLY, 0) // The next round repeats a failed attempt.
+			}
+			isWritten = isWritten || writePID(writer) == nil
 		}
+		writer.Close()
 		current.Load().Close() // unlock may have preceded a replacement.
 	}()
 	return func() {
