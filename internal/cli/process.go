@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -89,6 +90,8 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 		if settings.configHistory, err = supervisor.GetConfigHistory(); err != nil {
 			return err
 		}
+		// The kernel names a process after its path, which is a descriptor's number for a release that the supervisor has kept.
+		_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // Only tools such as ps use the name.
 		member := getMember(settings.slot)
 		var finishLogging func(error)
 		settings.logger, finishLogging = startLogging(supervisor.NewLogWriter(settings.stateDirectory, os.Stderr), member.String(), *level)

@@ -58,8 +58,10 @@ type child struct {
 	// hadUnreadableDisk is set if the supervisor's start could not tell from the disk whether the process runs.
 	hadUnreadableDisk bool
 
-	// exit belongs to the goroutine of supervise.
+	// exit and executable belong to the goroutine of supervise.
 	exit exitCause
+	// executable is that of the latest process. It is nil before the first, unless the router was already running.
+	executable *executable
 
 	// linkedPID is the process whose link is open, or 0.
 	linkedPID      atomic.Int32
@@ -187,7 +189,12 @@ func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
 	if c.member.IsProcessor() {
 		subcommand = "processor"
 	}
-	command := exec.Command(c.options.Executable, subcommand, "--state-directory", c.directory, "--slot", strconv.Itoa(c.member.Slot()))
+	path, err := c.selectExecutable()
+	if err != nil {
+		return nil, err
+	}
+	command := exec.Command(path, subcommand, "--state-directory", c.directory, "--slot", strconv.Itoa(c.member.Slot()))
+	command.Args[0] = c.options.Executable
 	if err := c.files.pass(command, c.directory, c.logger); err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func TestCardThatExitsDuringShutdownIsNotRespawned(t *testing.T) {
 	cardContext, stopCards := context.WithTimeout(t.Context(), 10*time.Second)
 	defer stopCards()
 	log := &cancelingLog{cancel: stopRouter}
-	options := Options{Executable: "true", StateDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(log, nil))}
+	options := Options{Executable: "/bin/true", StateDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(log, nil))}
 
 	newChild(options, StartupFiles{}, fabric.CardMember(0)).supervise(ctx, cardContext)
 
@@ -81,6 +81,36 @@ func TestEachProcessStartsWhateverTheLogFilesDo(t *testing.T) {
 	testutil.WaitUntil(t, "the process has started three times", func() bool { return countStarts() >= 3 })
 	if reader, err := os.OpenFile(fifoPath, os.O_RDONLY|syscall.O_NONBLOCK, 0); err == nil {
 		t.Cleanup(func() { reader.Close() })
+	}
+}
+
+func TestOnlyAnExecutableWithTheSameProtocolReplacesTheKeptOne(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "nsfr")
+	child := newChild(Options{Executable: path, Logger: slog.New(slog.DiscardHandler)}, StartupFiles{}, fabric.CardMember(0))
+	for _, step := range []struct{ installed, expected string }{
+		{`{"fabric_protocol": 4, "version": "first"}`, "first"},
+		{`{"fabric_protocol": 5, "version": "incompatible"}`, "first"},
+		{`{"fabric_protocol": 4, "version": "second"}`, "second"},
+		{"no report", "second"},
+		{"", "second"},
+	} {
+		os.Remove(path)
+		if step.installed != "" {
+			forkMutex.Lock()
+			err := os.WriteFile(path, []byte("#!/bin/sh\necho '"+step.installed+"'"), 0o700)
+			forkMutex.Unlock()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		selected, selectionErr := child.selectExecutable()
+		forkMutex.Lock()
+		output, err := exec.Command(selected).Output()
+		forkMutex.Unlock()
+		if selectionErr != nil || !strings.Contains(string(output), step.expected) {
+			t.Errorf("with %q installed, the output is %q (%v, %v), expected %q", step.installed, output, selectionErr, err, step.expected)
+		}
 	}
 }
 

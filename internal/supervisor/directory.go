@@ -140,6 +140,7 @@ type processDirectory struct {
 	member    fabric.Member
 	path      string
 	isRunning bool
+	pid       int
 	files     *StartupFiles // Nil if they are unreadable.
 	vote      redundancy.Vote
 	// readError is set if the vote is unknown, and may be intact.
@@ -154,7 +155,7 @@ func (d processDirectory) belongsToOtherRouter(files StartupFiles) bool {
 
 func inspectProcessDirectory(member fabric.Member, path string) processDirectory {
 	directory := processDirectory{member: member, path: path}
-	_, directory.isRunning = FindProcess(path)
+	directory.pid, directory.isRunning = FindProcess(path)
 	if files, err := LoadStartupFiles(path); err == nil {
 		directory.files = &files
 	}

@@ -32,7 +32,7 @@ import (
 // Options describes the router to supervise.
 type Options struct {
 	// Executable is opened anew for each start, so replacing it upgrades the
-	// processes that restart afterwards.
+	// processes that restart afterwards, if it can join the router (executable.go).
 	Executable string
 	// ExtraArguments are appended to the command line of each process.
 	ExtraArguments []string
@@ -93,6 +93,7 @@ func Run(ctx context.Context, options Options) error {
 			directory = directories[index]
 		}
 		children[member].hadUnreadableDisk = directory.readError != nil || directory.path != "" && directory.files == nil
+		children[member].executable = openRunningExecutable(directory, directories)
 		children[member].recordOwnVote(selection, directory)
 	}
 	children[1].getCrashRecord = children[0].getCrashRecord
