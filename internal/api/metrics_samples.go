@@ -134,6 +134,8 @@ func (h cardHandler) collectMetrics(_ context.Context, sink metricSink) {
 		sink.addFlag("port_up", "Whether the port is up.", port.Up)
 		sink.addCounter("port_packets_received_total", "Packets received on the port.", port.ReceivedPacketCount)
 		sink.addCounter("port_packets_sent_total", "Packets sent on the port.", port.SentPacketCount)
+		sink.addCounter("port_bytes_received_total", "Bytes of the IP packets received on the port.", port.ReceivedBytes)
+		sink.addCounter("port_bytes_sent_total", "Bytes of the IP packets sent on the port.", port.SentBytes)
 	}
 	for _, session := range status.BFDSessions {
 		sink := sink.withLabel("port", session.Port).withLabel("peer", session.Peer.String())

@@ -49,6 +49,11 @@ type PortStatus struct {
 	Up                  bool   `json:"up"`
 	ReceivedPacketCount uint64 `json:"received_packet_count"`
 	SentPacketCount     uint64 `json:"sent_packet_count"`
+	// ReceivedBytes and SentBytes count those packets from their IP header on.
+	ReceivedBytes uint64 `json:"received_bytes"`
+	SentBytes     uint64 `json:"sent_bytes"`
+	// Interface names the Ethernet interface from which the port is derived, if any.
+	Interface string `json:"interface,omitempty"`
 	// Reason says why the port is down, or why it is down for one family while Up is set.
 	Reason string `json:"reason"`
 }

@@ -109,11 +109,11 @@ func printCards(output *textOutput, cards []api.CardStatus, cardCount int) {
 		}
 	}
 	output.printLine("")
-	output.printRow("Port", "Card", "State", "Packets in", "Packets out", "Reason")
+	output.printRow("Port", "Card", "State", "Packets in", "Packets out", "Bytes in", "Bytes out", "Reason")
 	for _, card := range cards {
 		for _, port := range card.Ports {
 			output.printRow(port.Name, card.Slot, chooseText(port.Up, "up", "down"), port.ReceivedPacketCount, port.SentPacketCount,
-				cmp.Or(port.Reason, absentValue))
+				port.ReceivedBytes, port.SentBytes, cmp.Or(port.Reason, absentValue))
 		}
 	}
 }

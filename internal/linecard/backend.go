@@ -50,6 +50,7 @@ func (c *card) GetCardStatus() api.CardStatus {
 		status.Ports = append(status.Ports, api.PortStatus{
 			Name: port.Name, Up: port.getDownFamilies() != route.NewFamilySet(route.Families[:]...), Reason: port.getDownReason(),
 			ReceivedPacketCount: counters.ReceivedCount, SentPacketCount: counters.SentCount,
+			ReceivedBytes: counters.ReceivedBytes, SentBytes: counters.SentBytes, Interface: port.Ethernet.Interface,
 		})
 		for _, family := range route.Families {
 			if path := &port.paths[family]; path.session != nil {

@@ -4,7 +4,7 @@
 //	redundancy.Node --view------+                  +--> dataplane.Plane  (fast path)
 //	cardlink.Server --settings--+--> control loop -+--> bfd.Engine       (fast path)
 //	bfd.Engine      --state-----+                  +--> relay.Relay      (BGP connections)
-//	                                               +--> port states, to the processor
+//	kernelnet.Manager --links---+                  +--> port states, to the processor
 //
 // The sources on the left only store their latest value and wake the control
 // loop, so none of them waits for another. The loop derives everything on the
@@ -37,6 +37,7 @@ import (
 	"nsfr/internal/linecard/relay"
 	"nsfr/internal/platform/collector"
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/kernelnet"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
 )
@@ -54,18 +55,20 @@ type Options struct {
 // card joins the components of a line card, except for its redundancy.Node.
 type card struct {
 	*fastPath
-	slot     int
-	logger   *slog.Logger
-	endpoint *fabric.Endpoint
-	replica  *fib.Replica
-	server   *cardlink.Server
-	relay    *relay.Relay
+	slot       int
+	logger     *slog.Logger
+	endpoint   *fabric.Endpoint
+	replica    *fib.Replica
+	server     *cardlink.Server
+	relay      *relay.Relay
+	interfaces *kernelnet.Manager
 	// setStandbyTimeout is the node's method, which only the control loop may call.
 	setStandbyTimeout func(time.Duration)
 
 	// The inputs of the control loop.
 	view           atomic.Pointer[redundancy.View]
 	settings       atomic.Pointer[cardlink.Settings]
+	devices        atomic.Pointer[kernelnet.Links]
 	isSynchronized atomic.Bool
 	wakeup         wait.Signal
 
@@ -102,6 +105,7 @@ func Run(ctx context.Context, options Options) error {
 	group, ctx := errgroup.WithContext(stop)
 	group.Go(func() error { return node.Run(ctx) })
 	group.Go(func() error { return api.Serve(ctx, serverOptions, api.NewCardHandler(c)) })
+	group.Go(func() error { return c.interfaces.Run(ctx) })
 	realTimeCPU := scheduling.SelectCPU(int(c.endpoint.Self()))
 	c.startFastPath(ctx, group, realTimeCPU, func(threadID int) { lowerSlowPathPriority(threadID, options.Logger) })
 	c.runControlLoop(ctx)
@@ -131,6 +135,7 @@ func openCard(options Options) (*card, error) {
 	if err != nil {
 		return nil, errors.Join(err, endpoint.Close())
 	}
+	c.interfaces = c.newInterfaceManager(options.StateDirectory)
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
 		Relay: c.relay, Endpoint: endpoint,

@@ -12,6 +12,7 @@ import (
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/dataplane"
+	"nsfr/internal/platform/kernelnet"
 	"nsfr/internal/platform/monotonic"
 )
 
@@ -27,10 +28,12 @@ const maxStandbyTimeout = 10 * time.Second
 type appliedSettings struct {
 	settings *cardlink.Settings
 	// links holds the link states of that moment. An endpoint may open after a change.
-	links *map[string]linkState
+	links   *map[string]linkState
+	devices *kernelnet.Links
 	// err names the endpoints that could not be opened. They are due at retryAt.
-	err     error
-	retryAt monotonic.Time
+	err           error
+	retryAt       monotonic.Time
+	isErrorLogged bool
 }
 
 func (c *card) runControlLoop(ctx context.Context) {
@@ -106,11 +109,17 @@ func listSlots(cards fabric.MemberSet) []int {
 // applySettings opens and closes endpoints if the settings or the links have changed,
 // or a retry is due. It returns the time of the next retry, or zero.
 func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) monotonic.Time {
-	previous, links := c.applied, c.links.states.Load()
-	if settings == nil || settings == previous.settings && links == previous.links && (previous.err == nil || now < previous.retryAt) {
+	previous, links, devices := c.applied, c.links.states.Load(), c.devices.Load()
+	isUnchanged := settings == previous.settings && links == previous.links && devices == previous.devices
+	if settings == nil || isUnchanged && (previous.err == nil || now < previous.retryAt) {
 		return previous.retryAt
 	}
-	if c.applied = (appliedSettings{settings: settings, links: links}); settings != previous.settings {
+	c.applied = appliedSettings{settings: settings, links: links, devices: devices}
+	if devices != previous.devices {
+		c.plane.SetLocalAddresses(devices.LocalAddresses)
+	}
+	if settings != previous.settings {
+		c.interfaces.SetInterfaces(listInterfaces(settings, c.slot))
 		c.links.setPorts(settings, c.slot)
 	}
 	histories := c.collectHistories()
@@ -127,10 +136,12 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 	}
 	if c.applied.err != nil {
 		c.applied.retryAt = now.Add(retryInterval)
-		if settings != previous.settings || previous.err == nil {
+		c.applied.isErrorLogged = previous.isErrorLogged && settings == previous.settings
+		if !c.applied.isErrorLogged && !c.lacksAddress() {
+			c.applied.isErrorLogged = true
 			c.logger.Error("cannot open all endpoints, retrying", "interval", retryInterval, "error", c.applied.err)
 		}
-	} else if previous.err != nil {
+	} else if previous.isErrorLogged {
 		c.logger.Info("all endpoints are open")
 	}
 	return c.applied.retryAt
@@ -143,7 +154,7 @@ func (c *card) openEndpoints(settings *cardlink.Settings, histories map[config.T
 	c.relay.SetSuccessorTimeout(settings.SuccessorTimeout)
 	c.setStandbyTimeout(min(settings.SuccessorTimeout/4, maxStandbyTimeout)) // A restart needs most of the grace period.
 	return errors.Join(
-		c.plane.SetPorts(listForwardingPorts(settings, c.ports)),
+		c.plane.SetPorts(listForwardingPorts(settings, c.ports, c.slot, c.applied.devices)),
 		c.configureSessions(),
 		c.relay.SetNeighbors(listRelayNeighbors(settings, c.slot)),
 	)

@@ -49,7 +49,8 @@ func newLinkWatcher() *linkWatcher {
 	return w
 }
 
-// setPorts selects the ports of the card in slot that have a link. One on loopback has none.
+// setPorts selects the ports of the card in slot that have a link. One on loopback has none, and
+// package kernelnet follows those of the interfaces.
 func (w *linkWatcher) setPorts(settings *cardlink.Settings, slot int) {
 	zones := map[string]string{}
 	for _, neighbor := range settings.Neighbors {
@@ -57,7 +58,7 @@ func (w *linkWatcher) setPorts(settings *cardlink.Settings, slot int) {
 	}
 	var ports []watchedPort
 	for _, port := range settings.Ports {
-		if port.Card == slot && !port.Disabled && !port.Transport.Remote.Addr().IsLoopback() {
+		if port.Card == slot && !port.Disabled && !port.IsEthernet() && !port.Transport.Remote.Addr().IsLoopback() {
 			ports = append(ports, watchedPort{port, cmp.Or(port.Transport.Local.Addr().Zone(), port.BFD.Transport.Local.Addr().Zone(), zones[port.Name])})
 		}
 	}

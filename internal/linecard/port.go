@@ -198,9 +198,9 @@ func (c *card) findFault(p *port) string {
 	case !c.availability.isInService():
 		return "card is out of service"
 	case isOpen:
-		return (*c.applied.links)[p.Name].reason
+		return c.applied.getLinkFault(&p.Port)
 	default:
-		return cmp.Or((*c.applied.links)[p.Name].reason, "cannot open the endpoint")
+		return cmp.Or(c.applied.getLinkFault(&p.Port), "cannot open the endpoint")
 	}
 }
 

@@ -8,21 +8,27 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/dataplane"
 	"nsfr/internal/linecard/relay"
+	"nsfr/internal/platform/kernelnet"
 	"nsfr/internal/wire/route"
 )
 
-// listForwardingPorts returns the enabled ports of all cards.
-func listForwardingPorts(settings *cardlink.Settings, ownPorts []*port) []dataplane.Port {
+// listForwardingPorts returns the enabled ports of all cards, except those of the card in slot that lack their device.
+func listForwardingPorts(settings *cardlink.Settings, ownPorts []*port, slot int, devices *kernelnet.Links) []dataplane.Port {
 	pathFailed := map[string][route.FamilyCount]*atomic.Bool{}
 	for _, port := range ownPorts {
 		pathFailed[port.Name] = port.getFailureFlags()
 	}
 	var ports []dataplane.Port
 	for _, port := range settings.Ports {
-		if !port.Disabled {
-			ports = append(ports, dataplane.Port{
-				ID: port.ID, Card: port.Card, Transport: port.Transport, TUN: port.TUN, PathFailed: pathFailed[port.Name],
-			})
+		forwarding := dataplane.Port{
+			ID: port.ID, Card: port.Card, Transport: port.Transport, TUN: port.TUN, PathFailed: pathFailed[port.Name],
+		}
+		isOwnInterface := port.IsEthernet() && port.Card == slot
+		if isOwnInterface {
+			forwarding.Interface, forwarding.Peers = describeInterface(&port, devices), getPeers(&port)
+		}
+		if !port.Disabled && (!isOwnInterface || forwarding.Interface.DeviceIndex != 0) {
+			ports = append(ports, forwarding)
 		}
 	}
 	return ports

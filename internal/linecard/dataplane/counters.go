@@ -1,6 +1,8 @@
 package dataplane
 
 import (
+	"sync/atomic"
+
 	"nsfr/internal/platform/udpbatch"
 	"nsfr/internal/wire/route"
 )
@@ -20,6 +22,9 @@ const (
 	dropSendFailed
 	dropReceiveBufferFull
 	dropFabricUnanswered
+	dropReversePath
+	dropTooBig
+	dropUnresolved
 	dropCauseCount
 )
 
@@ -36,11 +41,25 @@ var dropCauseNames = [dropCauseCount]string{
 	dropSendFailed:        "send_failed",
 	dropReceiveBufferFull: "receive_buffer_full",
 	dropFabricUnanswered:  "fabric_unanswered",
+	dropReversePath:       "reverse_path",
+	dropTooBig:            "too_big",
+	dropUnresolved:        "host_unresolved",
 }
 
-// PortCounters count the packets of a port since it was opened.
+// trafficCounter counts IP packets and their bytes.
+type trafficCounter struct {
+	packetCount, byteCount atomic.Uint64
+}
+
+func (c *trafficCounter) add(packetCount, byteCount int) {
+	c.packetCount.Add(uint64(packetCount))
+	c.byteCount.Add(uint64(byteCount))
+}
+
+// PortCounters count the packets of a port since it was opened, and their bytes from the IP header on.
 type PortCounters struct {
 	ReceivedCount, SentCount uint64
+	ReceivedBytes, SentBytes uint64
 }
 
 // GetPortCounters returns the counters of one of this card's ports, if it is open.
@@ -51,7 +70,10 @@ func (p *Plane) GetPortCounters(id route.PortID) (counters PortCounters, isOpen 
 	if port == nil {
 		return PortCounters{}, false
 	}
-	return PortCounters{port.receivedCount.Load(), port.sentCount.Load()}, true
+	return PortCounters{
+		ReceivedCount: port.received.packetCount.Load(), SentCount: port.sent.packetCount.Load(),
+		ReceivedBytes: port.received.byteCount.Load(), SentBytes: port.sent.byteCount.Load(),
+	}, true
 }
 
 // GetDropCounts returns the number of dropped packets by cause, such as "no_route".
@@ -85,4 +107,11 @@ func (p *Plane) collectSocketDrops() {
 		}
 	}
 	p.socketDropCounts = current
+	for _, sockets := range p.devices {
+		for _, receiver := range sockets.receivers {
+			if receiver != nil {
+				p.dropCounts[dropReceiveBufferFull].Add(receiver.TakeDropCount())
+			}
+		}
+	}
 }

@@ -81,9 +81,9 @@ func (f *forwarder) readDevice(table *egressTable, port *localPort) (count int) 
 			break
 		}
 		inner, err := packet.Parse(buffer[:min(size, len(buffer))])
+		port.received.add(1, len(inner))
 		f.admit(inner, 0, err)
 	}
-	port.receivedCount.Add(uint64(count))
 	f.routeAdmitted(table)
 	return count
 }

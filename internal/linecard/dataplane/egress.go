@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/packetsocket"
 	"nsfr/internal/wire/route"
 )
 
@@ -19,6 +20,10 @@ type nextHop struct {
 	isDetour   bool
 	// isDead is set on a detour toward a card that no card hears.
 	isDead bool
+	// link is set if local is an Ethernet port. One with a peer has macs, and is not usable for a family without one.
+	link         *ethernetLink
+	macs         [route.FamilyCount]packetsocket.MAC
+	isUnresolved route.FamilySet
 }
 
 var unusableNextHop = nextHop{slot: noCard}
@@ -31,6 +36,9 @@ type egressTable struct {
 	// detours has the hop to each card by slot, which is unusable for this card and unreachable ones.
 	detours []nextHop
 	slot    int
+	// ethernet is nil until the card has an interface. isLocal holds the destinations that the kernel receives.
+	ethernet *ethernetForwarder
+	isLocal  map[route.Prefix]bool
 }
 
 // getMaxHopCount allows a search through every card toward both the port and the backup
@@ -128,5 +136,5 @@ func (h *nextHop) isUsable(family route.Family) bool {
 	if h.local == nil {
 		return h.slot != noCard
 	}
-	return !h.local.isDown[family].Load() && (h.pathFailed[family] == nil || !h.pathFailed[family].Load())
+	return !h.isUnresolved[family] && !h.local.isDown[family].Load() && (h.pathFailed[family] == nil || !h.pathFailed[family].Load())
 }

@@ -3,6 +3,7 @@ package dataplane
 import (
 	"golang.org/x/sys/unix"
 
+	"nsfr/internal/config"
 	"nsfr/internal/platform/udpbatch"
 	"nsfr/internal/wire/packet"
 	"nsfr/internal/wire/route"
@@ -12,7 +13,7 @@ const (
 	// BatchSize is the number of packets in one system call.
 	BatchSize = 32
 	// MaxPacketSize is the size of the largest IP packet that a card forwards.
-	MaxPacketSize = 9216
+	MaxPacketSize = config.MaximumMTU
 	// headroom precedes each received packet, so that any header can be put in
 	// front of it without a copy.
 	headroom   = headerSize
@@ -88,9 +89,14 @@ func (f *forwarder) admit(inner packet.Packet, outerClass uint8, err error) {
 	case !inner.DecrementTTL():
 		f.countDrop(dropTTLExpired)
 	default:
-		f.admitted[f.admittedCount], f.destinations[f.admittedCount] = f.locateFrame(inner), inner.DestinationPrefix()
-		f.admittedCount++
+		f.queueLookup(inner)
 	}
+}
+
+// queueLookup adds inner, which is in one of the buffers, to the admitted packets.
+func (f *forwarder) queueLookup(inner packet.Packet) {
+	f.admitted[f.admittedCount], f.destinations[f.admittedCount] = f.locateFrame(inner), inner.DestinationPrefix()
+	f.admittedCount++
 }
 
 // routeAdmitted looks up and queues the admitted packets.
@@ -99,16 +105,21 @@ func (f *forwarder) routeAdmitted(table *egressTable) {
 	f.plane.options.Replica.ReleaseTable()
 
 	for index, entry := range f.entries[:f.admittedCount] {
-		switch entry.Port {
-		case route.NoPort:
-			f.countDrop(dropNoRoute)
-		case route.DiscardPort:
-			f.countDrop(dropDiscardRoute)
-		default:
-			f.dispatch(table, f.admitted[index], header{port: entry.Port, backup: entry.Backup})
-		}
+		f.routePacket(table, f.admitted[index], entry)
 	}
 	f.admittedCount = 0
+}
+
+// routePacket takes the result of the packet's lookup.
+func (f *forwarder) routePacket(table *egressTable, span frameSpan, entry route.Entry) {
+	switch entry.Port {
+	case route.NoPort:
+		f.countDrop(dropNoRoute)
+	case route.DiscardPort:
+		f.countDrop(dropDiscardRoute)
+	default:
+		f.dispatch(table, span, header{port: entry.Port, backup: entry.Backup})
+	}
 }
 
 // dispatch queues a copy of a routed packet for a port of this card or for another card.
@@ -117,6 +128,8 @@ func (f *forwarder) dispatch(table *egressTable, span frameSpan, decision header
 	switch hop := table.selectNextHop(&decision, outgoing.getPacket().Family()); {
 	case hop == nil || hop.local == nil && decision.hopCount >= table.getMaxHopCount():
 		f.countDrop(dropPortDown)
+	case hop.link != nil:
+		f.transmitOnLink(table, hop, outgoing.getPacket())
 	case hop.local != nil:
 		f.transmit(outgoing, hop.local)
 	default:
@@ -134,7 +147,7 @@ func (f *forwarder) dispatch(table *egressTable, span frameSpan, decision header
 }
 
 func (f *forwarder) transmit(outgoing frame, port *localPort) {
-	port.sentCount.Add(1)
+	port.sent.add(1, len(outgoing.getPacket()))
 	if port.socket != nil {
 		inner, datagram := outgoing.getPacket(), outgoing[headroom-packet.GREHeaderSize:]
 		packet.PutGREHeader(datagram, inner.Family())

@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"nsfr/internal/wire/packet"
+	"nsfr/internal/wire/route"
 )
 
 // portTable is all that forwarding knows about ports. It never changes once published.
@@ -14,8 +15,10 @@ type portTable struct {
 	inputs map[int]input
 }
 
-// input is a source of packets. Exactly one field is set.
+// input is a source of packets. Exactly one field is set, or link and family.
 type input struct {
+	link       *ethernetLink
+	family     route.Family
 	socket     *portSocket
 	devicePort *localPort
 	isFabric   bool
@@ -28,11 +31,13 @@ func (p *Plane) publishTable() error {
 		inputs[socket.conn.GetDescriptor()] = input{socket: &portSocket{socket.conn, maps.Clone(socket.ports)}}
 	}
 	for _, port := range p.localPorts {
-		if port.socket == nil {
+		if port.tun != "" {
 			inputs[int(port.device)] = input{devicePort: port}
 		}
 	}
-	return p.replaceTable(&portTable{egress: p.buildEgressTable(), inputs: inputs})
+	table := &portTable{egress: p.buildEgressTable(), inputs: inputs}
+	p.attachLinks(&table.egress, inputs)
+	return p.replaceTable(table)
 }
 
 // replaceTable lets the loop watch a descriptor only while the published table has
@@ -64,6 +69,10 @@ func (p *Plane) Forward(descriptors []int) (packetCount int, hasBacklog bool) {
 		switch source := table.inputs[descriptor]; {
 		case source.socket != nil:
 			count = f.readSocket(&table.egress, source.socket)
+		case source.link != nil:
+			var segmentCount int
+			count, segmentCount = f.readLink(&table.egress, source.link, source.family)
+			packetCount += segmentCount - count
 		case source.devicePort != nil:
 			count = f.readDevice(&table.egress, source.devicePort)
 		case source.isFabric:
@@ -72,6 +81,9 @@ func (p *Plane) Forward(descriptors []int) (packetCount int, hasBacklog bool) {
 			packetCount += max(bundledCount-count, 0)
 		}
 		packetCount, hasBacklog = packetCount+count, hasBacklog || count == BatchSize
+	}
+	if table.egress.ethernet != nil {
+		f.flushLinks(&table.egress)
 	}
 	f.flush()
 	p.table.Release()
@@ -88,8 +100,8 @@ func (f *forwarder) readSocket(table *egressTable, socket *portSocket) int {
 			f.countDrop(dropUnknownSource)
 			continue
 		}
-		port.receivedCount.Add(1)
 		inner, err := packet.Decapsulate(message.Payload)
+		port.received.add(1, len(inner))
 		f.admit(inner, message.TrafficClass, err)
 	}
 	f.routeAdmitted(table)

@@ -1,7 +1,7 @@
 // Package dataplane forwards the packets of one line card.
 //
-//	port socket or TUN device -> FIB lookup, TTL decrement -+-> port socket or TUN device
-//	fabric socket (from another card) ----------------------+-> fabric socket (to another card)
+//	Ethernet, GRE socket or TUN device -> FIB lookup, TTL decrement -+-> Ethernet, GRE socket or TUN device
+//	fabric socket (from another card) -------------------------------+-> fabric socket (to another card)
 //
 // Plane.Forward runs in the card's fast path, and follows the rules of package
 // fastpath. It reads an immutable port table, which the Plane's other methods
@@ -22,6 +22,7 @@ import (
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/fastpath"
+	"nsfr/internal/platform/kernelnet"
 	"nsfr/internal/platform/rcu"
 	"nsfr/internal/platform/udpbatch"
 	"nsfr/internal/wire/route"
@@ -48,9 +49,13 @@ type Options struct {
 type Port struct {
 	ID   route.PortID
 	Card int
-	// Transport carries GRE-in-UDP, unless TUN names a device.
+	// Transport carries GRE-in-UDP, unless TUN names a device or Interface is set.
 	Transport config.Transport
 	TUN       string
+	Interface Interface
+	// Peers holds the next hop on Interface. A family without one uses the other's. Without any, the
+	// port is the interface's base port, and the next hop is the destination of the packet.
+	Peers [route.FamilyCount]netip.Addr
 	// PathFailed holds, for each family of a port of this card, nil or a flag that
 	// takes the port down while it is set.
 	PathFailed [route.FamilyCount]*atomic.Bool
@@ -78,6 +83,13 @@ type Plane struct {
 	deletedDevices map[string]bool
 	// socketDropCounts holds the kernel's counters at the latest collectSocketDrops.
 	socketDropCounts map[*udpbatch.Conn]uint32
+	// ethernet is nil until the first interface. devices is keyed by device index.
+	ethernet  *ethernetForwarder
+	devices   map[int]ethernetSockets
+	neighbors kernelnet.Neighbors
+	// localAddresses is sorted, and isLocal has the same addresses. Both are replaced, never changed.
+	localAddresses []netip.Addr
+	isLocal        map[route.Prefix]bool
 }
 
 // Open starts a data plane that has no ports and reaches no other card.
@@ -94,6 +106,7 @@ func Open(options Options) (*Plane, error) {
 		sockets:        map[netip.AddrPort]*portSocket{},
 		watched:        map[int]bool{},
 		deletedDevices: map[string]bool{},
+		devices:        map[int]ethernetSockets{},
 	}
 	p.forwarder = newForwarder(p)
 	if err := p.publishTable(); err != nil {
@@ -116,13 +129,15 @@ func (p *Plane) SetPorts(ports []Port) error {
 			ownPorts[port.ID] = port
 		}
 	}
-	err := p.closePorts(ownPorts)
+	err := errors.Join(p.openDevices(ownPorts), p.closePorts(ownPorts))
 	for id, port := range ownPorts {
 		if p.localPorts[id] == nil {
 			err = errors.Join(err, p.openPort(port))
 		}
 	}
-	return errors.Join(err, p.publishTable())
+	err = errors.Join(err, p.publishTable())
+	p.closeUnusedDevices(ownPorts)
+	return err
 }
 
 // SetPortDown moves the traffic of families from one of this card's ports to the

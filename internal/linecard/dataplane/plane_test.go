@@ -188,7 +188,7 @@ func TestForwardsByLongestPrefixAcrossCards(t *testing.T) {
 	largest := newProbe("10.2.0.1", 2, MaxPacketSize-28)
 	r.sendProbe(largest)
 	r.expectProbe(largest, card2Port)
-	if counters, _ := r.planes[0].GetPortCounters(ingressPort); counters != (PortCounters{ReceivedCount: 5}) {
+	if counters, _ := r.planes[0].GetPortCounters(ingressPort); counters.ReceivedCount != 5 || counters.SentCount != 0 {
 		t.Errorf("ingress counters are %+v", counters)
 	}
 }

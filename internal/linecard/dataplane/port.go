@@ -18,7 +18,7 @@ import (
 // flows. Each needs a socket.
 const sourcePortCount = 16
 
-// localPort is an open port of this card. It has a device if socket is nil.
+// localPort is an open port of this card. It has a GRE socket, a TUN device or an Ethernet device.
 type localPort struct {
 	transport config.Transport
 	tun       string
@@ -27,9 +27,11 @@ type localPort struct {
 	// ignores the source port. Otherwise socket sends. The ports of one local address share them.
 	senders []*udpbatch.Conn
 	device  device
+	// deviceIndex is that of the Ethernet device, whose sockets are in Plane.devices.
+	deviceIndex int
 
-	isDown                   [route.FamilyCount]atomic.Bool
-	receivedCount, sentCount atomic.Uint64
+	isDown         [route.FamilyCount]atomic.Bool
+	received, sent trafficCounter
 }
 
 // selectSender gives each flow one source port (RFC 8086 section 3.2.1).
@@ -110,8 +112,12 @@ func (p *localPort) getSource() netip.AddrPort {
 // The callers of the following methods hold the plane's mutex.
 
 func (p *Plane) openPort(settings Port) (err error) {
-	port := &localPort{transport: settings.Transport, tun: settings.TUN}
-	if port.tun != "" {
+	port := &localPort{transport: settings.Transport, tun: settings.TUN, deviceIndex: settings.Interface.DeviceIndex}
+	if port.deviceIndex != 0 {
+		if !p.hasSockets(settings.Interface) {
+			return nil // openDevices has reported why.
+		}
+	} else if port.tun != "" {
 		port.device, err = openDevice(port.tun, !p.deletedDevices[port.tun])
 	} else if err = p.attachSocket(port); err != nil {
 		err = errors.Join(err, closeAll(p.listUnshared(port)))
@@ -151,16 +157,24 @@ func (p *Plane) openSocket(local netip.AddrPort) (*portSocket, error) {
 	return p.sockets[local], nil
 }
 
+func (p *Plane) canRetain(port *localPort, settings Port) bool {
+	return settings.Transport == port.transport && settings.TUN == port.tun && settings.Interface.DeviceIndex == port.deviceIndex &&
+		(port.deviceIndex == 0 || p.hasSockets(settings.Interface))
+}
+
 // closePorts closes the ports that differ from retained, once forwarding has stopped using them.
 func (p *Plane) closePorts(retained map[route.PortID]Port) (err error) {
 	var unused []io.Closer
 	for id, port := range p.localPorts {
-		if port.socket == nil && port.device.isDeleted() {
+		if port.tun != "" && port.device.isDeleted() {
 			p.deletedDevices[port.tun] = true
-		} else if settings, isRetained := retained[id]; isRetained && settings.Transport == port.transport && settings.TUN == port.tun {
+		} else if settings, isRetained := retained[id]; isRetained && p.canRetain(port, settings) {
 			continue
 		}
 		delete(p.localPorts, id)
+		if port.deviceIndex != 0 {
+			continue
+		}
 		if unused = append(unused, p.listUnshared(port)...); port.socket == nil {
 			continue
 		}

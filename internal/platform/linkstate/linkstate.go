@@ -20,22 +20,31 @@ type Subscription struct {
 
 // Subscribe returns a subscription to the changes from now on.
 func Subscribe() (*Subscription, error) {
-	var groups uint32
-	for _, group := range []int{
+	file, err := OpenEventSocket(
 		unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE,
 		unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF,
 		unix.RTNLGRP_NEXTHOP, // The kernel deletes the IPv4 routes of a nexthop object without RTM_DELROUTE.
-	} {
-		groups |= 1 << (group - 1)
+	)
+	if err != nil {
+		return nil, err
+	}
+	return &Subscription{file}, nil
+}
+
+// OpenEventSocket returns a netlink socket that receives the messages of groups, such as unix.RTNLGRP_LINK.
+func OpenEventSocket(groups ...int) (*os.File, error) {
+	var mask uint32
+	for _, group := range groups {
+		mask |= 1 << (group - 1)
 	}
 	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, fmt.Errorf("open netlink socket: %w", err)
 	}
-	if err := unix.Bind(socket, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: groups}); err != nil {
+	if err := unix.Bind(socket, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: mask}); err != nil {
 		return nil, fmt.Errorf("subscribe to link changes: %w", errors.Join(err, unix.Close(socket)))
 	}
-	return &Subscription{os.NewFile(uintptr(socket), "netlink")}, nil
+	return os.NewFile(uintptr(socket), "netlink"), nil
 }
 
 // Serve calls notify after each change, or after an overflow of the socket, until Close.
@@ -125,8 +134,11 @@ func (s Snapshot) CheckPath(local, remote netip.Addr) (reason string) {
 }
 
 // checkCarrier accepts an interface that is newer than the snapshot.
-func (s Snapshot) checkCarrier(index int) (reason string) {
-	switch attributes := s.interfaces[index]; {
+func (s Snapshot) checkCarrier(index int) (reason string) { return CheckCarrier(s.interfaces[index]) }
+
+// CheckCarrier returns why an interface cannot carry packets, or "". It accepts nil.
+func CheckCarrier(attributes *netlink.LinkAttrs) (reason string) {
+	switch {
 	case attributes == nil:
 		return ""
 	case attributes.RawFlags&unix.IFF_UP == 0:

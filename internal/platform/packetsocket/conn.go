@@ -57,7 +57,7 @@ func Listen(deviceIndex int, etherType uint16, bufferSize int) (*Conn, error) {
 		return errors.Join(
 			unix.SetsockoptInt(c.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferSize),
 			unix.SetsockoptInt(c.descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
-			c.IgnoreDestination(netip.Addr{}),
+			c.IgnoreDestinations(nil),
 		)
 	})
 }
@@ -87,14 +87,14 @@ func openConn(deviceIndex int, etherType uint16, configure func(*Conn) error) (*
 	return c, nil
 }
 
-// IgnoreDestination keeps the packets to address, which has the socket's family, out of its buffer.
-// It replaces the address of an earlier call. The zero value ignores none.
-func (c *Conn) IgnoreDestination(address netip.Addr) error {
+// IgnoreDestinations keeps the packets to addresses, which have the socket's family, out of its
+// buffer. It replaces the addresses of an earlier call.
+func (c *Conn) IgnoreDestinations(addresses []netip.Addr) error {
 	program := socketfilter.Program{
 		{socketfilter.MatchPacketType(bpf.JumpNotEqual, unix.PACKET_HOST)},
 		{socketfilter.MatchOtherDevice(c.deviceIndex)},
 	}
-	if address.IsValid() {
+	for _, address := range addresses {
 		program = append(program, socketfilter.MatchDestination(address))
 	}
 	return program.Attach(c.descriptor)

@@ -47,7 +47,7 @@ func TestConnReceivesOnlyTransitFramesOfItsDevice(t *testing.T) {
 		requireNoError(t, err)
 		receiver, err := Listen(right, unix.ETH_P_IP, 1<<20)
 		requireNoError(t, err)
-		requireNoError(t, receiver.IgnoreDestination(netip.MustParseAddr("192.0.2.1")))
+		requireNoError(t, receiver.IgnoreDestinations([]netip.Addr{netip.MustParseAddr("192.0.2.1")}))
 
 		writer, reader := NewWriter(2), NewReader(8)
 		add := func(destination MAC, etherType uint16, prefix []byte, host byte) {

@@ -13,7 +13,8 @@ import (
 // ancillaryData is SKF_AD_OFF: offsets from it address what the kernel knows about a frame.
 const ancillaryData = 1<<32 - 0x1000
 
-const ipv4DestinationOffset, ipv6DestinationOffset = 16, 24
+// These offsets include the Ethernet header, because the kernel inlines no load that is relative to networkHeader.
+const ipv4DestinationOffset, ipv6DestinationOffset = 14 + 16, 14 + 24
 
 // MatchPacketType tests how a frame was addressed, such as unix.PACKET_HOST.
 func MatchPacketType(test bpf.JumpTest, packetType uint8) Condition {
@@ -36,9 +37,9 @@ func MatchDestination(address netip.Addr) []Condition {
 }
 
 func matchAddress(address netip.Addr, ipv4Offset, ipv6Offset uint32) (conditions []Condition) {
-	offset := networkHeader + ipv6Offset
+	offset := ipv6Offset
 	if address.Is4() {
-		offset = networkHeader + ipv4Offset
+		offset = ipv4Offset
 	}
 	for word := range slices.Chunk(address.AsSlice(), wordSize) {
 		conditions = append(conditions, Condition{offset, wordSize, bpf.JumpEqual, binary.BigEndian.Uint32(word)})

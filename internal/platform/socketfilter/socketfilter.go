@@ -42,7 +42,7 @@ func MatchTTLBelow(address netip.Addr, ttl uint8) Condition {
 // MatchSource returns the conditions that hold together for a packet from source.
 // Port 0 matches any port.
 func MatchSource(source netip.AddrPort) (conditions []Condition) {
-	conditions = matchAddress(source.Addr(), ipv4SourceOffset, ipv6SourceOffset)
+	conditions = matchAddress(source.Addr(), networkHeader+ipv4SourceOffset, networkHeader+ipv6SourceOffset)
 	if source.Port() != 0 {
 		conditions = append(conditions, Condition{0, 2, bpf.JumpEqual, uint32(source.Port())})
 	}

@@ -28,6 +28,9 @@ var ErrGREHeader = errors.New("GRE header has an unsupported version, flag or pr
 
 var etherTypes = [route.FamilyCount]uint16{route.IPv4: 0x0800, route.IPv6: 0x86dd}
 
+// GetEtherType returns the protocol type of family in an Ethernet or a GRE header.
+func GetEtherType(family route.Family) uint16 { return etherTypes[family] }
+
 // Decapsulate returns the IP packet inside a GRE-in-UDP payload. It verifies
 // the optional GRE checksum and skips a key and a sequence number (RFC 2890).
 func Decapsulate(datagram []byte) (Packet, error) {

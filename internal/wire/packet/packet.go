@@ -109,6 +109,11 @@ func (p Packet) DestinationPrefix() route.Prefix {
 	return p.getHostPrefix(ipv4DestinationOffset, ipv6DestinationOffset)
 }
 
+// SourcePrefix returns the source as a host prefix, the key of a reverse-path check.
+func (p Packet) SourcePrefix() route.Prefix {
+	return p.getHostPrefix(ipv4SourceOffset, ipv6SourceOffset)
+}
+
 func (p Packet) getHostPrefix(ipv4Offset, ipv6Offset int) route.Prefix {
 	if p.Family() == route.IPv4 {
 		return route.PrefixFromIPv4(binary.BigEndian.Uint32(p[ipv4Offset:]), 32)
@@ -149,5 +154,5 @@ func (p Packet) setIPv4Word(offset int, value uint16) {
 // IsRoutable reports whether a unicast router may forward the packet: neither of
 // its addresses is martian (RFC 1812 section 5.3.7, RFC 4291 section 2.5).
 func (p Packet) IsRoutable() bool {
-	return !p.DestinationPrefix().IsMartian() && !p.getHostPrefix(ipv4SourceOffset, ipv6SourceOffset).IsMartian()
+	return !p.DestinationPrefix().IsMartian() && !p.SourcePrefix().IsMartian()
 }

@@ -45,12 +45,7 @@ func (u UDP) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(size))
 	buffer = append(append(buffer, 0, 0), u.Payload...)
 
-	segment := buffer[len(buffer)-size:]
-	checksum := Packet(buffer[start:]).computeTransportChecksum(protocolUDP, segment)
-	if checksum == 0 {
-		checksum = 0xffff // RFC 768: 0 means that no checksum was computed.
-	}
-	binary.BigEndian.PutUint16(segment[udpChecksumOffset:], checksum)
+	Packet(buffer[start:]).putTransportChecksum(protocolUDP, buffer[len(buffer)-size:], udpChecksumOffset)
 	return buffer
 }
 
@@ -100,18 +95,25 @@ func (p Packet) getAddressPair() []byte {
 }
 
 func appendIPHeader(buffer []byte, source, destination netip.Addr, protocol, ttl uint8, payloadSize int) []byte {
+	var header [ipv6HeaderSize]byte
+	return append(buffer, header[:putIPHeader(header[:], source, destination, protocol, ttl, payloadSize)]...)
+}
+
+// putIPHeader returns the size of the header.
+func putIPHeader(buffer []byte, source, destination netip.Addr, protocol, ttl uint8, payloadSize int) int {
 	if destination.Is4() {
-		header := [ipv4HeaderSize]byte{0: 4<<4 | ipv4HeaderSize/4, ipv4TTLOffset: ttl, ipv4ProtocolOffset: protocol}
-		binary.BigEndian.PutUint16(header[ipv4LengthOffset:], uint16(ipv4HeaderSize+payloadSize))
-		binary.BigEndian.PutUint16(header[ipv4FragmentOffset:], ipv4DontFragment)
-		*(*[4]byte)(header[ipv4SourceOffset:]) = source.As4()
-		*(*[4]byte)(header[ipv4DestinationOffset:]) = destination.As4()
-		binary.BigEndian.PutUint16(header[ipv4ChecksumOffset:], finishChecksum(sumWords(header[:])))
-		return append(buffer, header[:]...)
+		clear(buffer[:ipv4HeaderSize])
+		buffer[0], buffer[ipv4TTLOffset], buffer[ipv4ProtocolOffset] = 4<<4|ipv4HeaderSize/4, ttl, protocol
+		binary.BigEndian.PutUint16(buffer[ipv4LengthOffset:], uint16(ipv4HeaderSize+payloadSize))
+		binary.BigEndian.PutUint16(buffer[ipv4FragmentOffset:], ipv4DontFragment)
+		*(*[4]byte)(buffer[ipv4SourceOffset:]) = source.As4()
+		*(*[4]byte)(buffer[ipv4DestinationOffset:]) = destination.As4()
+		putIPv4Checksum(buffer[:ipv4HeaderSize])
+		return ipv4HeaderSize
 	}
-	header := [ipv6HeaderSize]byte{0: 6 << 4, ipv6NextHeaderOffset: protocol, ipv6HopLimitOffset: ttl}
-	binary.BigEndian.PutUint16(header[ipv6LengthOffset:], uint16(payloadSize))
-	*(*[16]byte)(header[ipv6SourceOffset:]) = source.As16()
-	*(*[16]byte)(header[ipv6DestinationOffset:]) = destination.As16()
-	return append(buffer, header[:]...)
+	*(*[ipv6HeaderSize]byte)(buffer) = [ipv6HeaderSize]byte{0: 6 << 4, ipv6NextHeaderOffset: protocol, ipv6HopLimitOffset: ttl}
+	binary.BigEndian.PutUint16(buffer[ipv6LengthOffset:], uint16(payloadSize))
+	*(*[16]byte)(buffer[ipv6SourceOffset:]) = source.As16()
+	*(*[16]byte)(buffer[ipv6DestinationOffset:]) = destination.As16()
+	return ipv6HeaderSize
 }
