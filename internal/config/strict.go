@@ -130,8 +130,8 @@ func (v *validator) checkPasswordComment(_, _, value *yaml.Node) {
 // checkNewPolicies refuses the terms that cannot do what they seem to, and
 // compiles the patterns in the order that package policy uses.
 func (v *validator) checkNewPolicies() {
-	var compiler pathpattern.Compiler
 	isTooBroad := map[string]bool{}
+	patterns := compiledPatterns{automata: map[string]pathpattern.Automaton{}, requiredNumbers: map[string][][]uint32{}}
 	for _, name := range slices.Sorted(maps.Keys(v.router.Policies)) {
 		v.checkAddedSize(name)
 		for index, term := range v.router.Policies[name] {
@@ -140,11 +140,14 @@ func (v *validator) checkNewPolicies() {
 				v.refuse(field.With("prefix_list"), "prefix list %q is empty, so the term rejects nothing", listName)
 			}
 			if _, isChecked := isTooBroad[source]; v.checkedPatterns[source] && !isChecked {
-				isTooBroad[source] = v.checkNewPattern(field.With("as_path"), source, &compiler)
+				isTooBroad[source] = v.checkNewPattern(field.With("as_path"), source, &patterns)
 			}
 			if isTooBroad[source] && term.Action != Reject {
 				v.disabledTerms[termID{name, index}] = true
 			}
+		}
+		if !patterns.compiler.IsExhausted() {
+			v.checkPolicyCost(name, &patterns)
 		}
 	}
 }
@@ -188,12 +191,13 @@ func countEdited[T comparable](common map[T]bool, removals, additions []T, isCom
 
 // checkNewPattern reports whether source matches far more paths than it seems
 // to. Of the patterns beyond the budget, it refuses only the first for that.
-func (v *validator) checkNewPattern(field path, source string, compiler *pathpattern.Compiler) (isTooBroad bool) {
-	breadthError := pathpattern.CheckBrackets(source)
+func (v *validator) checkNewPattern(field path, source string, patterns *compiledPatterns) (isTooBroad bool) {
+	compiler, breadthError := &patterns.compiler, pathpattern.CheckBrackets(source)
 	var compileError error
 	if !compiler.IsExhausted() {
 		automaton, err := compiler.Compile(source)
 		if compileError = cmp.Or(err, compiler.CheckBudget()); compileError == nil {
+			patterns.automata[source] = automaton
 			breadthError = cmp.Or(breadthError, automaton.CheckBreadth(source))
 		}
 	}

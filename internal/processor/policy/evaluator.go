@@ -41,6 +41,7 @@ type Evaluator struct {
 	isPresent []bool
 	// matchedChanges belong to the terms that the last route matched.
 	matchedChanges []*changes
+	candidates     []uint32
 }
 
 // Apply reports whether policy accepts a route with the given attributes and
@@ -122,7 +123,11 @@ func (e *Evaluator) applyCommunityEdits(changes *changes, attributes *bgp.Attrib
 // matchTerms records the changes of the matching terms up to the deciding one,
 // and reports whether that accepts.
 func (e *Evaluator) matchTerms(policy *Policy, attributes *bgp.Attributes, listMask uint64) bool {
-	for index := range policy.terms {
+	candidates := policy.allTerms
+	if policy.index != nil {
+		candidates = e.findCandidates(policy.index, attributes, listMask)
+	}
+	for _, index := range candidates {
 		term := &policy.terms[index]
 		// The cheapest conditions come first.
 		if listMask&term.listMask != term.listMask ||

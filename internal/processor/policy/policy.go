@@ -4,7 +4,8 @@
 // independent parts. The prefix decides only which of the policy's prefix lists
 // contain it, which is a bit mask that a caller can cache for each prefix. An
 // Evaluator then decides once for each pair of attribute set and mask, without
-// allocating.
+// allocating. It tests only the terms that an index lists under the route's AS numbers,
+// communities and prefix lists, and config.MaximumPolicyCost limits those.
 package policy
 
 import (
@@ -15,6 +16,7 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/config/pathpattern"
+	"nsfr/internal/platform/failpoint"
 )
 
 // MaxPrefixLists is the number of distinct prefix lists that one policy can use.
@@ -29,6 +31,9 @@ type Policy struct {
 	terms       []term
 	prefixLists []*PrefixList
 	fingerprint Fingerprint
+	// allTerms lists the index of each term. They are all tested if index is nil.
+	allTerms []uint32
+	index    *termIndex
 }
 
 // The built-in policies.
@@ -51,11 +56,13 @@ func newPolicy(terms []term, prefixLists []*PrefixList) *Policy {
 	for _, list := range prefixLists {
 		content = fmt.Appendf(content, "list %x\n", list.fingerprint)
 	}
-	for _, term := range terms {
+	allTerms := make([]uint32, len(terms))
+	for index, term := range terms {
+		allTerms[index] = uint32(index)
 		content = fmt.Appendf(content, "term %d %x %v %v %v %q\n",
 			term.listMask, term.pattern.getFingerprint(), term.communities, term.largeCommunities, term.changes, term.action)
 	}
-	return &Policy{terms: terms, prefixLists: prefixLists, fingerprint: sha256.Sum256(content)}
+	return &Policy{terms: terms, prefixLists: prefixLists, fingerprint: sha256.Sum256(content), allTerms: allTerms}
 }
 
 // GetFingerprint returns a value that is equal for policies with the same terms and prefix lists.
@@ -132,7 +139,12 @@ func (l *Library) compilePolicy(source config.Policy, previous *Library) (*Polic
 	if len(prefixLists) > MaxPrefixLists {
 		return nil, fmt.Errorf("%d prefix lists exceed the limit of %d", len(prefixLists), MaxPrefixLists)
 	}
-	return newPolicy(terms, prefixLists), nil
+	compiled := newPolicy(terms, prefixLists)
+	// The failpoint gives fault tests a policy that is as slow as it is long.
+	if len(terms) >= minIndexedTermCount && !failpoint.IsEnabled("scan-policy-terms") {
+		compiled.index = l.buildTermIndex(source, terms)
+	}
+	return compiled, nil
 }
 
 // getPattern returns nil for an empty expression.

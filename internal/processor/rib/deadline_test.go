@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ func TestExpensiveExportPolicyEndsBatchEarly(t *testing.T) {
 	const routeCount = 1000
 	terms := make([]config.Term, 1000)
 	for index := range terms {
-		terms[index] = config.Term{Match: config.Match{ASPath: "7.{32}$"}, Action: config.Reject}
+		terms[index] = config.Term{Match: config.Match{ASPath: fmt.Sprintf("7.{32}%d$", index)}, Action: config.Reject}
 	}
 	configs := makeNeighborConfigs(2)
 	configs[1].Export = compilePolicy(terms...)

@@ -1,0 +1,119 @@
+package policy
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"nsfr/internal/config"
+	"nsfr/internal/wire/bgp"
+)
+
+const (
+	// minIndexedTermCount is the number of terms from which the lookups cost less than a test of every term.
+	minIndexedTermCount = 8
+	filterBitCount      = 1 << 15
+)
+
+// numberFilter is a Bloom filter with one hash function.
+type numberFilter [filterBitCount / 32]uint32
+
+func (f *numberFilter) add(number uint32) { f[number%filterBitCount/32] |= 1 << (number % 32) }
+
+func (f *numberFilter) mayContain(number uint32) bool {
+	return f[number%filterBitCount/32]>>(number%32)&1 != 0
+}
+
+func (f *numberFilter) mayContainAny(numbers []byte) bool {
+	var found uint32
+	for offset := 0; offset+4 <= len(numbers); offset += 4 {
+		as := binary.BigEndian.Uint32(numbers[offset : offset+4 : offset+4])
+		found |= f[as%filterBitCount/32] >> (as % 32)
+	}
+	return found&1 != 0
+}
+
+// termIndex is a compiled config.PolicyIndex. Its lists hold indexes of terms.
+type termIndex struct {
+	byAS, byCommunity map[uint32][]uint32
+	byLargeCommunity  map[config.LargeCommunity][]uint32
+	byList            [MaxPrefixLists][]uint32
+	// asFilter and communityFilter spare most absent keys the lookup.
+	asFilter, communityFilter numberFilter
+	// forAll lists the terms without a key. Of those in byAS, forEmptyPath lists the ones that match an empty path, and forASSet all.
+	forAll, forEmptyPath, forASSet []uint32
+}
+
+func hashCommunity(community uint32) uint32 { return community ^ community>>16 }
+
+func (l *Library) buildTermIndex(source config.Policy, terms []term) *termIndex {
+	index := &termIndex{
+		byAS: map[uint32][]uint32{}, byCommunity: map[uint32][]uint32{}, byLargeCommunity: map[config.LargeCommunity][]uint32{},
+	}
+	getRequiredNumbers := func(pattern string) [][]uint32 { return l.patterns[pattern].requiredNumbers }
+	for key, termIndexes := range config.IndexPolicy(source, getRequiredNumbers) {
+		switch key.Kind {
+		case config.IndexAll:
+			index.forAll = termIndexes
+		case config.IndexAS:
+			index.byAS[key.Value[0]], index.forASSet = termIndexes, append(index.forASSet, termIndexes...)
+			index.asFilter.add(key.Value[0])
+		case config.IndexCommunity:
+			index.byCommunity[key.Value[0]] = termIndexes
+			index.communityFilter.add(hashCommunity(key.Value[0]))
+		case config.IndexLargeCommunity:
+			index.byLargeCommunity[key.Value] = termIndexes
+		case config.IndexPrefixList:
+			index.byList[bits.TrailingZeros64(terms[termIndexes[0]].listMask)] = termIndexes
+		}
+	}
+	slices.Sort(index.forASSet)
+	index.forASSet = slices.Clone(slices.Compact(index.forASSet))
+	for _, termIndex := range index.forASSet {
+		if terms[termIndex].pattern.matches(nil) {
+			index.forEmptyPath = append(index.forEmptyPath, termIndex)
+		}
+	}
+	return index
+}
+
+// findCandidates returns the indexes of the terms that may match, in ascending order. They are valid until the next call.
+func (e *Evaluator) findCandidates(index *termIndex, attributes *bgp.Attributes, listMask uint64) []uint32 {
+	found := e.candidates[:0]
+	if len(attributes.ASPath) == 0 {
+		found = append(found, index.forEmptyPath...)
+	}
+	hasASSet := false
+	for segmentType, members := range bgp.IterateSegments(attributes.ASPath) {
+		hasASSet = hasASSet || segmentType == bgp.SegmentSet
+		for ; len(members) >= 4; members = members[4:] {
+			if as := binary.BigEndian.Uint32(members); index.asFilter.mayContain(as) {
+				found = append(found, index.byAS[as]...)
+			}
+		}
+	}
+	if hasASSet {
+		found = append(found, index.forASSet...)
+	}
+	for list := attributes.Communities; len(list) > 0 && len(index.byCommunity) > 0; list = list[communitySize:] {
+		if community := binary.BigEndian.Uint32(list); index.communityFilter.mayContain(hashCommunity(community)) {
+			found = append(found, index.byCommunity[community]...)
+		}
+	}
+	for list := attributes.LargeCommunities; len(list) > 0 && len(index.byLargeCommunity) > 0; list = list[largeCommunitySize:] {
+		var community config.LargeCommunity
+		for part := range community {
+			community[part] = binary.BigEndian.Uint32(list[4*part:])
+		}
+		found = append(found, index.byLargeCommunity[community]...)
+	}
+	for ; listMask != 0; listMask &= listMask - 1 {
+		found = append(found, index.byList[bits.TrailingZeros64(listMask)]...)
+	}
+	if len(found) == 0 {
+		return index.forAll
+	}
+	e.candidates = append(found, index.forAll...)
+	slices.Sort(e.candidates)
+	return slices.Compact(e.candidates)
+}
