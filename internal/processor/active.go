@@ -37,8 +37,8 @@ type active struct {
 	replication *replication.Sender
 	node        *redundancy.Node
 	takeover    *takeover
-	// deferralConfig is the config of the tables, with all that is known of earlier revisions. processor.configMutex guards it.
-	deferralConfig *compiledConfig
+	// exportHistory is nil while it is unknown, and after the recovery. processor.configMutex guards it.
+	exportHistory *exportHistory
 	// endExpiry is set by runAfterExpiry, and may be called repeatedly.
 	endExpiry func()
 	bandwidth bandwidth.Limiter
@@ -80,7 +80,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.watchPorts)
 		tasks.Go(a.takeover.run)
 		tasks.Go(func() { p.publishSelectedRevisions(a) })
-		tasks.Go(func() { p.relaxDeferral(a) })
+		tasks.Go(func() { p.loadHistory(a) })
 		tasks.Go(a.replication.RunRetention)
 		tasks.Go(func() { p.priority.followEpoch(a) })
 		tasks.Go(a.publishCheckpoints)
@@ -109,7 +109,6 @@ func (p *processor) startActive(a *active) error {
 		return p.configError
 	}
 	current := assignLayout(*p.compiled.Load(), inherited.snapshot.Directory, a.tables.layout)
-	a.takeover.deferAdvertisement(p.compiled.Load(), inherited.snapshot.Directory.SelectedRevision)
 	if len(lostHistories) > 0 {
 		a.programmer.RestoreHistories(current.cardSettings, lostHistories)
 	}
@@ -123,6 +122,7 @@ func (p *processor) startActive(a *active) error {
 			a.rib.HoldWithdrawals(family, true)
 		}
 	}
+	a.restrictExport(*p.compiled.Load(), inherited.snapshot.Directory.SelectedRevision)
 	a.startSessions(current, inherited)
 	a.mutex.Unlock()
 	for address, failure := range inherited.failures {

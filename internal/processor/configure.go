@@ -30,7 +30,7 @@ func (a *active) applyConfig(compiled compiledConfig) {
 // changeLayout applies next, which is a layout of compiled. The caller holds configMutex.
 func (a *active) changeLayout(compiled compiledConfig, next *layout) {
 	previous := a.topology.Load()
-	a.takeover.deferAdvertisement(&compiled, a.programmer.GetDirectory().SelectedRevision)
+	a.restrictExport(compiled, a.programmer.GetDirectory().SelectedRevision)
 	var reconfigurations []func()
 	for address, neighbor := range previous.neighbors {
 		if next.keepsNeighbor(previous.layout, address) {

@@ -20,7 +20,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"os"
 	"runtime"
 	"sync"
@@ -76,8 +75,6 @@ type compiledConfig struct {
 	policies *policy.Library
 	// importRevision is the first of the consecutive revisions that are known to have this one's import rules.
 	importRevision uint64
-	// sourceRevisions and receiverRevisions hold the same for the import and export rules of each neighbor.
-	sourceRevisions, receiverRevisions map[netip.Addr]uint64
 }
 
 type processor struct {

@@ -38,7 +38,8 @@ func (a *active) adoptRetainedPaths(current *layout, inherited inheritance) {
 		retentions := map[*rib.Neighbor]rib.Retention{}
 		for address, retained := range inherited.retained {
 			retention, isUsable := retained.PrepareAdoption(inherited.snapshot.Directory.Neighbors[current.sources[address]], family)
-			retention.FollowsCommit = !current.config.selectsLike(inherited.snapshot.Directory.SelectedRevision)
+			// A layout from the replication stream lacks the history of its config.
+			retention.FollowsCommit = !a.tables.processor.compiled.Load().selectsLike(inherited.snapshot.Directory.SelectedRevision)
 			configured := current.config.FindNeighbor(address)
 			isUsable = isUsable && retained.Routes == a.tables.routes[address] && current.config.keepsConnection(inherited.config, address) &&
 				inherited.getRestartingEntry(current, configured).Families[family].Up

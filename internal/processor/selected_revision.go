@@ -1,7 +1,6 @@
 package processor
 
 import (
-	"net/netip"
 	"time"
 
 	"nsfr/internal/config"
@@ -79,35 +78,27 @@ func (a *active) waitForEvaluation() error {
 	return a.rib.Sync(a.ctx)
 }
 
-// inheritImportRevision sets the revisions since which c has had its import and export rules. previous may be nil.
+// inheritImportRevision sets the revision since which c has had its import rules. previous may be nil.
 func (c *compiledConfig) inheritImportRevision(previous *compiledConfig) {
 	c.importRevision = c.revision
-	c.sourceRevisions, c.receiverRevisions = map[netip.Addr]uint64{}, map[netip.Addr]uint64{}
-	for _, neighbor := range c.Neighbors {
-		c.sourceRevisions[neighbor.Address], c.receiverRevisions[neighbor.Address] = c.revision, c.revision
-	}
-	if previous == nil || c.revision-previous.revision > 1 ||
-		c.AS != previous.AS || c.RouterID != previous.RouterID || c.BGP.ClusterID != previous.BGP.ClusterID {
-		return
-	}
-	hasSameImport := c.BGP.AlwaysCompareMED == previous.BGP.AlwaysCompareMED
-	for index := range c.Neighbors {
-		after := &c.Neighbors[index]
-		before := previous.FindNeighbor(after.Address)
-		if before != nil && c.hasSameExportRules(after, previous, before) {
-			c.receiverRevisions[after.Address] = previous.receiverRevisions[after.Address]
-		}
-		switch {
-		case before == nil:
-		case c.hasSameImportRules(after, previous, before):
-			c.sourceRevisions[after.Address] = previous.sourceRevisions[after.Address]
-		default:
-			hasSameImport = false
-		}
-	}
-	if hasSameImport {
+	if previous != nil && c.revision-previous.revision <= 1 && c.hasSameSelection(previous) {
 		c.importRevision = previous.importRevision
 	}
+}
+
+// hasSameSelection reports whether c and previous rank the paths of their common neighbors alike.
+func (c *compiledConfig) hasSameSelection(previous *compiledConfig) bool {
+	if c.AS != previous.AS || c.RouterID != previous.RouterID || c.BGP.ClusterID != previous.BGP.ClusterID ||
+		c.BGP.AlwaysCompareMED != previous.BGP.AlwaysCompareMED {
+		return false
+	}
+	for index := range c.Neighbors {
+		after := &c.Neighbors[index]
+		if before := previous.FindNeighbor(after.Address); before != nil && !c.hasSameImportRules(after, previous, before) {
+			return false
+		}
+	}
+	return true
 }
 
 // hasSameImportRules compares a neighbor of c, after, with the same one of previous, before.
@@ -117,70 +108,8 @@ func (c *compiledConfig) hasSameImportRules(after *config.Neighbor, previous *co
 		c.policies.GetImportPolicy(after).GetFingerprint() == previous.policies.GetImportPolicy(before).GetFingerprint()
 }
 
-// hasSameExportRules is like hasSameImportRules. A session that previous did not allow counts as a change.
-func (c *compiledConfig) hasSameExportRules(after *config.Neighbor, previous *compiledConfig, before *config.Neighbor) bool {
-	return c.hasSameExportSettings(after, previous, before) &&
-		c.policies.GetExportPolicy(after).GetFingerprint() == previous.policies.GetExportPolicy(before).GetFingerprint()
-}
-
-// hasSameExportSettings is hasSameExportRules without the policy.
-func (c *compiledConfig) hasSameExportSettings(after *config.Neighbor, previous *compiledConfig, before *config.Neighbor) bool {
-	return after.AS == before.AS && *after.RouteReflectorClient == *before.RouteReflectorClient && *after.NextHopSelf == *before.NextHopSelf &&
-		!changesSession(previous.Router, c.Router, after.Address)
-}
-
 // selectsLike reports whether c would have chosen each source that revision has chosen, and that c still
 // has. The advertisement of such a source follows wholly from c, whatever else has changed.
 func (c *compiledConfig) selectsLike(revision uint64) bool {
 	return c.importRevision <= revision && revision <= c.revision
-}
-
-// exportsLike reports whether revision and all later ones have the export rules that c has for receiver.
-func (c *compiledConfig) exportsLike(revision uint64, receiver netip.Addr) bool {
-	return c.receiverRevisions[receiver] <= revision && revision <= c.revision
-}
-
-// findUnchangedReceivers returns the neighbors for which exportsLike is true.
-func (c *compiledConfig) findUnchangedReceivers(revision uint64) map[netip.Addr]bool {
-	receivers := map[netip.Addr]bool{}
-	for _, neighbor := range c.Neighbors {
-		if c.exportsLike(revision, neighbor.Address) {
-			receivers[neighbor.Address] = true
-		}
-	}
-	return receivers
-}
-
-// importsLike is exportsLike for the import rules of source. If one of those revisions has chosen
-// a path of source, its advertisement to a receiver with exportsLike follows wholly from that one.
-func (c *compiledConfig) importsLike(revision uint64, source netip.Addr) bool {
-	return c.sourceRevisions[source] <= revision && revision <= c.revision
-}
-
-// deferAdvertisement keeps the sources that a config from selectedRevision on has chosen from the rules
-// of current, if the two may mix. It has no effect after the recovery's full selection.
-func (t *takeover) deferAdvertisement(current *compiledConfig, selectedRevision uint64) {
-	a := t.active
-	defer func() { a.deferralConfig = current }()
-	if current.selectsLike(selectedRevision) {
-		return
-	}
-	t.defersAdvertisement.Store(true)
-	if len(current.findUnchangedReceivers(selectedRevision)) < len(current.Neighbors) && !t.hasEnded() {
-		a.deferReceivers(current, selectedRevision)
-	}
-	a.deferSources(current, selectedRevision)
-}
-
-// deferReceivers needs configMutex.
-func (a *active) deferReceivers(current *compiledConfig, selectedRevision uint64) {
-	var previouslyUnchanged map[netip.Addr]bool // At a takeover, the predecessor may have been further than the tables.
-	if a.deferralConfig != nil {
-		previouslyUnchanged = a.deferralConfig.findUnchangedReceivers(selectedRevision)
-	}
-	a.rib.DeferReceivers(current.findUnchangedReceivers(selectedRevision), previouslyUnchanged)
-}
-
-func (a *active) deferSources(current *compiledConfig, selectedRevision uint64) {
-	a.rib.DeferAdvertisement(func(source netip.Addr) bool { return !current.importsLike(selectedRevision, source) })
 }

@@ -2,7 +2,6 @@ package processor
 
 import (
 	"fmt"
-	"net/netip"
 	"testing"
 
 	"nsfr/internal/chassis/configstore"
@@ -29,37 +28,6 @@ func TestOnlyImportRulesChangeTheSelectedSources(t *testing.T) {
 		compiled.inheritImportRevision(p.compiled.Swap(&compiled))
 		if !compiled.selectsLike(step.expected) || compiled.selectsLike(step.expected-1) || compiled.selectsLike(step.revision+1) {
 			t.Errorf("revision %d has importRevision %d, expected %d", step.revision, compiled.importRevision, step.expected)
-		}
-	}
-}
-
-func TestAdvertisementDependsOnTheSourceAndOnTheReceiver(t *testing.T) {
-	p, source, receiver := new(processor), netip.MustParseAddr("127.0.1.2"), netip.MustParseAddr("127.0.2.2")
-	for _, step := range []struct {
-		revision, expected uint64
-		source, other      string
-	}{
-		{1, 1, "import: accept, export: accept", "import: accept, export: reject"},
-		{2, 1, "import: accept, export: accept", "import: reject, export: reject"},
-		{3, 3, "import: reject, export: accept", "import: reject, export: reject"},
-		{4, 4, "import: reject, export: accept", "import: reject, export: accept"},
-		{5, 5, "import: reject, export: accept", "import: reject, export: accept, password: example-key"},
-		{6, 5, "import: reject, export: accept", "import: accept, export: accept, password: example-key"},
-		{8, 8, "import: reject, export: accept", "import: accept, export: accept, password: example-key"}, // Revision 7 is unknown.
-	} {
-		text := fmt.Appendf(nil, `{as: 64500, router_id: 192.0.2.1,
-  ports: [{name: a, ipv4: {address: 127.0.1.1, peer: 127.0.1.2}}, {name: b, ipv4: {address: 127.0.2.1, peer: 127.0.2.2}}],
-  neighbors: [{address: 127.0.1.2, as: 64501, %s}, {address: 127.0.2.2, as: 64502, %s}]}`, step.source, step.other)
-		compiled, err := p.compileConfig(configstore.Config{Entry: configstore.Entry{Revision: step.revision}, Text: text})
-		if err != nil {
-			t.Fatal(err)
-		}
-		compiled.inheritImportRevision(p.compiled.Swap(&compiled))
-		advertisesLike := func(revision uint64) bool {
-			return compiled.importsLike(revision, source) && compiled.exportsLike(revision, receiver)
-		}
-		if !advertisesLike(step.expected) || advertisesLike(step.expected-1) {
-			t.Errorf("revision %d has receiverRevisions %v and sourceRevisions %v, expected a maximum of %d", step.revision, compiled.receiverRevisions, compiled.sourceRevisions, step.expected)
 		}
 	}
 }

@@ -50,9 +50,6 @@ func (t *tables) setLayout(next *layout, ports []rib.Port) (err error) {
 				t.routes[configured.Address] = tx.AddNeighbor(configured)
 			} else {
 				tx.Reconfigure(t.routes[configured.Address], configured)
-				if changesSession(t.layout.config.Router, next.config.Router, configured.Address) {
-					tx.ChangeSession(t.routes[configured.Address])
-				}
 			}
 		}
 		err = tx.SetLocalRoutes(localRoutes)
@@ -61,11 +58,6 @@ func (t *tables) setLayout(next *layout, ports []rib.Port) (err error) {
 		return fmt.Errorf("install the local routes: %w", err)
 	}
 	return nil
-}
-
-// changesSession reports whether next resets or enables the session of a neighbor that both configs have.
-func changesSession(previous, next *config.Router, address netip.Addr) bool {
-	return config.GetResetReason(previous, next, address) != "" || config.GetResetReason(next, previous, address) != ""
 }
 
 func (t *tables) getRIBConfig(current *layout, configured *config.Neighbor) rib.NeighborConfig {

@@ -64,10 +64,6 @@ type adjRIBIn struct {
 	acceptedCount int
 	// unclassified holds the outdated prefixes whose cell may have a class index of earlier rules.
 	unclassified bitset.Set
-	// rewritten holds those of them whose cell has been stored since.
-	rewritten bitset.Set
-	// replaced is filled when a commit replaces rules. Only the selection lock guards it.
-	replaced *replacedRules
 
 	// While staleCount is positive, a path is stale unless it is in refreshed.
 	staleCount int
@@ -97,8 +93,6 @@ type adjRIBInView struct {
 	isClient   bool
 	// generation changes with the meaning of a cell: when set IDs are freed, and with the rules or the router ID.
 	generation uint16
-	// hasReplacedRules is set in the view of an earlierConfig that has other rules than the current one.
-	hasReplacedRules bool
 }
 
 // hasOverflowClass reports whether a cell may have overflowClassIndex.
@@ -116,7 +110,6 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 		originators: paged.NewArray[uint32](&t.rib.pool, 0),
 		rules:       newImportRules(t, &neighbor.config, newSetCodec(t, &neighbor.config)),
 		isClient:    neighbor.config.ReflectorClient,
-		replaced:    new(replacedRules),
 	}
 	in.publishState()
 	return in
@@ -125,7 +118,9 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 // publishState refreshes the view and the counters.
 func (in *adjRIBIn) publishState() {
 	key := decisionKey{neighborAS: in.neighbor.as, routerID: encodeIdentifier(in.routerID), isInternal: in.rules.isInternal()}
-	in.view = adjRIBInView{in.neighbor, in.rules, in.sets.View, in.classes.classes, in.classes.flags, in.originators, key, in.isClient, in.view.generation, false}
+	in.view = adjRIBInView{
+		in.neighbor, in.rules, in.sets.View, in.classes.classes, in.classes.flags, in.originators, key, in.isClient, in.view.generation,
+	}
 	in.publishedCounts.received.Store(int64(in.paths.Len()))
 	in.publishedCounts.accepted.Store(int64(in.acceptedCount))
 	in.publishedCounts.stale.Store(int64(in.staleCount))

@@ -47,9 +47,9 @@ type adjRIBOut struct {
 	continuesLastStream bool
 	// holdsInheritedRoutes is set from a promotion until the next transfer.
 	holdsInheritedRoutes bool
-	// resumedVersion is the configVersion at the promotion that has resumed the stream, or 0.
-	resumedVersion uint32
-	progress       transferProgress
+	// isResumed is set if a promotion has resumed the stream.
+	isResumed bool
+	progress  transferProgress
 
 	// Export owns these sets, and modifies them with exportTable.mutex held or the
 	// access lock held shared. advertised holds the prefixes for which the neighbor
@@ -101,20 +101,13 @@ func (out *adjRIBOut) joinGroup(nextHop []byte, rules *exportRules) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	previous, hasSameNextHop := out.group, bytes.Equal(out.nextHop, nextHop)
-	if previous != nil {
-		if previous.rules.key == rules.key && hasSameNextHop {
-			return
-		}
-		out.abandonGroup()
-	} else {
+	if previous == nil {
 		out.takeSentRecord()
+	} else if previous.rules.key == rules.key && hasSameNextHop {
+		return
 	}
-	if e.groups[rules.key] == nil {
-		e.groups[rules.key] = &updateGroup{rules: rules}
-	}
-	out.group, out.nextHop = e.groups[rules.key], nextHop
-	out.group.members = append(out.group.members, out)
-	out.progress.exportHash = hashExport(rules.key, nextHop)
+	out.enterGroup(rules)
+	out.nextHop, out.progress.exportHash = nextHop, hashExport(rules.key, nextHop)
 	if previous != nil && hasSameNextHop {
 		out.scheduleComparison(previous.rules)
 	} else {
@@ -123,6 +116,22 @@ func (out *adjRIBOut) joinGroup(nextHop []byte, rules *exportRules) {
 }
 
 // The following methods need exportTable.mutex, unless they lock it.
+
+// enterGroup makes the neighbor a member of the group for rules, and keeps what it has yet to be sent.
+func (out *adjRIBOut) enterGroup(rules *exportRules) {
+	previous, group := out.group, out.findGroup(rules)
+	if previous == group {
+		return
+	}
+	if previous != nil {
+		out.abandonGroup()
+	}
+	out.group, group.members = group, append(group.members, out)
+	if previous != nil && len(previous.filters) > 0 {
+		out.releaseFilteredPrefixes()
+	}
+	out.wake.Notify()
+}
 
 // abandonGroup leaves the group, and moves everything unsent to the backlogs.
 func (out *adjRIBOut) abandonGroup() {
@@ -138,7 +147,7 @@ func (out *adjRIBOut) leaveGroup() {
 	group := out.group
 	group.members = slices.DeleteFunc(group.members, func(member *adjRIBOut) bool { return member == out })
 	if len(group.members) == 0 {
-		delete(out.table.export.groups, group.rules.key)
+		delete(out.table.export.groups, group.id)
 	}
 	out.group, out.queues = nil, [priorityCount][]queuedBatch{}
 }
@@ -158,12 +167,11 @@ func (out *adjRIBOut) scheduleTable() {
 	var current bitset.Set
 	current.AddSet(&e.present)
 	if e.outdated.Len() > 0 {
-		var outdated bitset.Set
-		outdated.AddSet(&e.outdated)
-		current.RemoveSet(&outdated)
-		if out.scheduleOutdated(&outdated, priorityBulk, since); out.resumedVersion == 0 {
-			outdated.RetainSet(&e.unknown)
-			out.table.expediteSelection(&outdated)
+		current.RemoveSet(&e.outdated)
+		out.postponePrefixes(priorityBulk, since).AddSet(&e.outdated)
+		// The first pass of a promotion delays every stream.
+		if e.outdated.Len() <= maxUrgentCount && (!e.isSuspended || !out.isResumed) {
+			out.table.expediteSelection(e.outdated.All())
 		}
 	}
 	// The group's pending prefixes are dirty from before the transfer, and are part of it. Those
@@ -231,7 +239,7 @@ func (out *adjRIBOut) scheduleEndOfRIB() {
 // getSentPosition returns a position up to which every change has been in a
 // finished task. It ignores the held withdrawals and the unchecked routes.
 func (out *adjRIBOut) getSentPosition() exportPosition {
-	position := out.postponed.limitPosition(out.table.export.position)
+	position := out.table.export.overtaken.limitPosition(out.table.export.position)
 	for priority := range priorityCount {
 		position = out.limitPositionByPriority(position, priority)
 	}
@@ -244,7 +252,7 @@ func (out *adjRIBOut) getSentPosition() exportPosition {
 // limitPositionByPriority returns position, or an earlier one that precedes every unsent change of priority.
 func (out *adjRIBOut) limitPositionByPriority(position exportPosition, priority priority) exportPosition {
 	position = out.backlogs[priority].limitPosition(out.group.pending[priority].limitPosition(position))
-	position = limitPositionBySets(position, out.unsent[priority])
+	position = out.postponed[priority].limitPosition(position)
 	for index := range out.queues[priority] {
 		position = position.getEarlier(out.queues[priority][index].since)
 	}
@@ -348,9 +356,6 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 // chooseDirtySet returns nil if nothing of priority awaits a batch.
 func (out *adjRIBOut) chooseDirtySet(priority priority) *dirtySet {
 	own, shared := &out.backlogs[priority], &out.group.pending[priority]
-	if unsent := out.chooseUnsentSet(priority); unsent != nil {
-		own = &unsent.dirtySet
-	}
 	switch {
 	case own.Len() > 0 && (shared.Len() == 0 || out.fairness.prefersBacklog[priority]):
 		return own
@@ -368,11 +373,7 @@ func (out *adjRIBOut) claimBatch(encoder *encoder, priority priority) bool {
 	}
 	dirty := out.chooseDirtySet(priority)
 	out.isLagging, out.fairness.prefersBacklog[priority] = false, dirty == &out.group.pending[priority]
-	var earlierRules *exportRules
-	if unsent := out.chooseUnsentSet(priority); unsent != nil && dirty == &unsent.dirtySet {
-		earlierRules = unsent.rules
-	}
-	out.table.newBatch(dirty, encoder, earlierRules)
+	out.table.newBatch(dirty, encoder)
 	out.group.distributeBatch(encoder, priority, dirty)
 	return true
 }
@@ -383,15 +384,8 @@ func (out *adjRIBOut) isIdle(priority priority) bool {
 }
 
 // findSetWithAll returns the member's set from which it could have taken batch, or nil.
-func (out *adjRIBOut) findSetWithAll(batch *exportBatch, priority priority, earlierRules *exportRules) *dirtySet {
+func (out *adjRIBOut) findSetWithAll(batch *exportBatch, priority priority) *dirtySet {
 	dirty := &out.backlogs[priority]
-	if earlierRules != nil {
-		unsent := findRuleSet(out.unsent[priority], earlierRules)
-		if unsent == nil {
-			return nil
-		}
-		dirty = &unsent.dirtySet
-	}
 	if out.isLagging || !dirty.HasAll(&batch.prefixes) || !dirty.HasAll(&batch.outdated) {
 		return nil
 	}

@@ -1,7 +1,6 @@
 package rib
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"sync"
@@ -37,7 +36,7 @@ type exportBatch struct {
 
 	// messages starts with a zero element, so that each one has a predecessor.
 	// Each names the range of data and ids between their ends. The ids after
-	// the last one exceeded maxBatchBytes.
+	// the last one exceeded maxBatchBytes, or have a filtered route.
 	messages []batchMessage
 	data     []byte
 	ids      []uint32
@@ -126,25 +125,22 @@ func (b *exportBatch) getMessageIDs(index int) []uint32 {
 	return b.ids[b.messages[index-1].idEnd:b.messages[index].idEnd]
 }
 
-// newBatch reads the routes of the next prefixes of dirty into encoder. earlierRules is nil
-// unless dirty is a set of commitState.unsent. The caller holds exportTable.mutex.
-func (t *table) newBatch(dirty *dirtySet, encoder *encoder, earlierRules *exportRules) {
+// newBatch reads the routes of the next prefixes of dirty into encoder. The caller holds exportTable.mutex.
+func (t *table) newBatch(dirty *dirtySet, encoder *encoder) {
 	batchSize := workload.LimitBatchSize(workload.Export, t.rib.exporter.limits.batchSize)
 	encoder.ids = dirty.appendNextBatch(encoder.ids[:0], &t.export.attributeIDs, t.export.position, batchSize)
-	t.readBatch(encoder, earlierRules)
+	t.readBatch(encoder)
 }
 
 // readBatch is newBatch for the prefixes in encoder.ids.
-func (t *table) readBatch(encoder *encoder, earlierRules *exportRules) {
+func (t *table) readBatch(encoder *encoder) {
 	e, limits := &t.export, &t.rib.exporter.limits
 	batch := &exportBatch{
 		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
 		startByteCount: e.sharedByteCount.Load(), readIndex: t.rib.exporter.batchCount.Add(1), encoded: make(chan struct{}),
 	}
 	encoder.batch = batch
-	if encoder.rules = earlierRules; earlierRules == nil {
-		encoder.ids, batch.outdated = e.removeOutdatedRoutes(encoder.ids)
-	}
+	encoder.ids, batch.outdated = e.removeOutdatedRoutes(encoder.ids)
 	encoder.attributeIDs = resize(encoder.attributeIDs, len(encoder.ids))
 	e.attributeIDs.Prefetch(encoder.ids[:min(len(encoder.ids), limits.smallBatchSize)])
 	for position, id := range encoder.ids {
@@ -163,41 +159,50 @@ func (t *table) readBatch(encoder *encoder, earlierRules *exportRules) {
 func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty *dirtySet) {
 	batch, isForGroup, memberCount := encoder.batch, dirty == &g.pending[priority], 0
 	overlaps := map[*exportBatch]*batchOverlap{}
-	isExpedited := priority == priorityUrgent || dirty.Len() <= maxUrgentCount
+	if !batch.outdated.IsEmpty() && (priority == priorityUrgent || dirty.Len() <= maxUrgentCount) {
+		g.members[0].table.expediteSelection(batch.outdated.All())
+	}
 	for _, member := range g.members {
 		source := dirty
 		if !isForGroup {
-			if source = member.findSetWithAll(batch, priority, encoder.rules); source == nil {
+			if source = member.findSetWithAll(batch, priority); source == nil {
 				continue
 			}
 			source.RemoveSparse(&batch.prefixes)
+			source.RemoveSparse(&batch.outdated)
 		}
 		if priority == priorityUrgent {
 			member.supersede(&batch.prefixes, overlaps)
 		}
-		member.takeOutdatedPrefixes(batch, source, priority, isExpedited)
+		if !batch.outdated.IsEmpty() {
+			member.postponePrefixes(priority, source.since).AddSparse(&batch.outdated)
+		}
 		member.enqueue(priority, queuedBatch{batch: batch, since: source.since, isFromBacklog: !isForGroup})
 		memberCount++
 	}
 	if isForGroup {
 		dirty.RemoveSparse(&batch.prefixes)
+		dirty.RemoveSparse(&batch.outdated)
 	}
-	encoder.rules, encoder.source, encoder.isShared = cmp.Or(encoder.rules, g.rules), dirty, memberCount > 1
+	encoder.rules, encoder.filters, encoder.source, encoder.isShared = g.rules, g.filters, dirty, memberCount > 1
 }
 
 // returnExcessPrefixes adds the prefixes that exceeded the size of the encoder's batch
-// to the backlog of each member that has queued it.
+// to the backlog of each member that has queued it, and postpones the filtered ones.
 func (e *exportTable) returnExcessPrefixes(encoder *encoder) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for member := range e.iterateMembers {
-		for priority, queue := range member.queues {
+		for priority := range priorityCount {
+			queue := member.queues[priority]
 			index := slices.IndexFunc(queue, func(queued queuedBatch) bool { return queued.batch == encoder.batch })
-			switch backlog := &member.backlogs[priority]; {
-			case index < 0:
-			case backlog == encoder.source:
+			if index < 0 {
+				continue
+			}
+			member.postponePrefixes(priority, queue[index].since).AddAll(encoder.filteredIDs)
+			if backlog := &member.backlogs[priority]; backlog == encoder.source {
 				backlog.returnToRound(encoder.excessIDs, queue[index].since, e.position)
-			default:
+			} else {
 				backlog.extend(queue[index].since).AddAll(encoder.excessIDs)
 			}
 		}

@@ -3,18 +3,12 @@ package rib
 import (
 	"slices"
 
-	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
 
 // Transaction collects the changes of one Commit. It is valid only inside that call.
 type Transaction struct {
 	rib *RIB
-	// previous is the topology before the commit, and flushed lists the neighbors whose paths it deletes.
-	previous *topology
-	flushed  []*Neighbor
-	// lostPaths holds, by family, the prefixes that have a path before the commit which they may lack after it.
-	lostPaths [route.FamilyCount]bitset.Set
 	// configs holds the arguments of Reconfigure until every change is known.
 	configs map[*Neighbor]NeighborConfig
 	// changesRules is false if only the state of ports changes.
@@ -27,13 +21,13 @@ type Transaction struct {
 //
 // Commit evaluates no policy. It marks the affected prefixes as outdated, and each one
 // moves to the latest config at its next selection, for which the reselector provides.
-// Until then it follows its earlier config, and is not announced to a session that this did not allow.
+// Until then the cards and the neighbors keep its route, and it is not announced.
 func (r *RIB) Commit(edit func(*Transaction)) {
 	tx := &Transaction{rib: r, configs: map[*Neighbor]NeighborConfig{}}
 	r.configuration.Lock()
 	r.runBetweenBatches(func() {
-		tx.previous = r.topology.Load()
-		if edit(tx); tx.changesRules {
+		edit(tx)
+		if tx.changesRules {
 			tx.applyRules()
 		}
 	})
@@ -47,6 +41,8 @@ func (r *RIB) Commit(edit func(*Transaction)) {
 // applyRules changes the export rules last, when no outdated route can be announced under them.
 func (tx *Transaction) applyRules() {
 	r := tx.rib
+	r.publisher.publishMutex.Lock()
+	defer r.publisher.publishMutex.Unlock()
 	neighbors := slices.Collect(r.topology.Load().iterateNeighbors)
 	configs := make([]NeighborConfig, len(neighbors))
 	for index, n := range neighbors {
@@ -61,18 +57,13 @@ func (tx *Transaction) applyRules() {
 			}
 		}
 	}
-	for _, t := range r.tables {
-		t.markUnpublishedProvisionalOutdated()
-		t.recordEarlierConfig(tx)
-	}
 	r.runInParallel(len(neighbors), func(index int) {
 		for _, in := range neighbors[index].received {
 			in.modify(func() { in.configure(&configs[index]) })
 		}
 	})
 	for _, t := range r.tables {
-		t.startConfigVersion(tx.previous)
-		t.assignEarlierConfig()
+		t.startConfigVersion()
 	}
 	for index, n := range neighbors {
 		n.setConfig(configs[index])
@@ -125,11 +116,10 @@ func (in *adjRIBIn) markPathsOutdated() {
 }
 
 // startConfigVersion keeps the outdated prefixes from the new export rules. The caller holds the selection lock.
-func (t *table) startConfigVersion(previous *topology) {
+func (t *table) startConfigVersion() {
 	e := &t.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	t.recordEarlierExport(previous)
 	e.configVersion++
 	e.outdated.AddSet(&t.outdated)
 	t.outdated.AddSet(&e.outdated) // A selection that is still unpublished has the previous version.

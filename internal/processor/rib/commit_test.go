@@ -160,12 +160,10 @@ func TestComparisonThatStartsInsideCommitSendsNothing(t *testing.T) {
 		committed := make(chan struct{})
 		go func() { commitExport(2); close(committed) }()
 		waitUntilLocking("setConfig")
-		r.exporter.encoding.Lock()
 		r.fib.setBlocked(false)
-		waitUntilLocking("compareRoutes")
+		waitUntilLocking("(*table).publish")
 		r.neighbors[2].mutex.Unlock()
 		<-committed
-		r.exporter.encoding.Unlock()
 		r.assertSent(0, 0)
 	})
 }

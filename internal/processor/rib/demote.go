@@ -24,7 +24,6 @@ func (r *RIB) Demote() {
 		}
 		r.selector.setInputDelay = nil
 		r.selector.isLoading.Store(false)
-		r.EndReceiverDeferral()
 		r.selector.trimmedSequence.Store(0)
 		r.publisher.setFIB(standbyFIB{}, 0)
 		for _, table := range r.tables {
@@ -39,7 +38,7 @@ func (r *RIB) Demote() {
 
 // demote needs the selection lock.
 func (t *table) demote() {
-	t.isSourceDeferred.Store(nil)
+	t.export.setEarlierPolicies(nil)
 	t.mirror = newMirror(t)
 	t.mirror.uncompared.AddAllBelow(t.index.GetIDLimit())
 	t.isRecovering, t.needsSelectAll = false, t.needsSelectAll || t.isRecovering

@@ -35,8 +35,8 @@
 // next selection of such a prefix applies the new import rules to all of its paths, and
 // its publication compares what each neighbor holds with what the new export rules give.
 // The reselector selects, in short steps, the outdated prefixes that no change makes dirty.
-// A pass that has no time for the new policies selects under the prefix's earlierConfig, and
-// an outdated route is encoded only under its earlierExport, so no UPDATE mixes two configs.
+// A route is encoded only under the revision that selected it: a neighbor that needs an outdated
+// prefix waits for its selection. Package policy bounds the cost of that.
 //
 // # Nonstop routing
 //
@@ -55,8 +55,8 @@
 //
 // # Locks
 //
-// Locks are acquired in this order: RIB.configuration, selector.lock,
+// Locks are acquired in this order: RIB.configuration, selector.lock, publisher.publishMutex,
 // exporter.encoding, RIB.access, adjRIBIn.writerMutex, adjRIBIn.mutex, and then the
-// leaves table.mutex, exportTable.mutex, importScheduler.mutex and those of the
+// leaves table.mutex, exportTable.mutex, importScheduler.mutex and the others of the
 // publisher. None is held during a Write.
 package rib

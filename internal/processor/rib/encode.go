@@ -21,6 +21,9 @@ type encoder struct {
 	batch  *exportBatch
 	// source is the set from which the batch was taken.
 	source *dirtySet
+	// filters are those of the group, and filteredIDs the prefixes that they have removed from ids.
+	filters     []*exportRules
+	filteredIDs []uint32
 	// isShared is set if several members queued the batch.
 	isShared bool
 
@@ -76,15 +79,16 @@ func (t *table) encodeNextBatch(claim func(*encoder) bool) error {
 	if !isClaimed {
 		return nil
 	}
+	e.removeFilteredRoutes(t)
 	e.encodeBatch(t)
-	if len(e.excessIDs) > 0 {
+	if len(e.excessIDs)+len(e.filteredIDs) > 0 {
 		t.export.returnExcessPrefixes(e)
 	}
 	if e.isShared {
 		t.export.sharedByteCount.Add(e.batch.getSize())
 	}
 	close(e.batch.encoded)
-	e.batch, e.source = nil, nil
+	e.batch, e.source, e.filters = nil, nil, nil
 	e.release()
 	return nil
 }
@@ -135,7 +139,7 @@ func (e *encoder) encodeBatch(t *table) {
 func (e *encoder) fillBatch() {
 	const groupSize = 1024
 	batch, rejectedCount := e.batch, uint32(len(e.rejectedIDs))
-	batch.data, batch.ids = slices.Clone(e.data), slices.Concat(e.rejectedIDs, e.announcedIDs, e.excessIDs)
+	batch.data, batch.ids = slices.Clone(e.data), slices.Concat(e.rejectedIDs, e.announcedIDs, e.excessIDs, e.filteredIDs)
 	batch.messages = make([]batchMessage, 1, 2+len(e.rejectedIDs)/groupSize+len(e.messages))
 	for start := uint32(0); start < rejectedCount; start += groupSize {
 		batch.messages = append(batch.messages, batchMessage{idEnd: min(start+groupSize, rejectedCount)})

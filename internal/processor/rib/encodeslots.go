@@ -165,7 +165,7 @@ func (out *adjRIBOut) claimWithdrawals(encoder *encoder) bool {
 		dirty.hasNoWithdrawals = true
 		if encoder.ids = slices.DeleteFunc(dirty.AppendDifference(encoder.ids[:0], &e.present), e.outdated.Has); len(encoder.ids) > 0 {
 			out.isLagging = false
-			out.table.readBatch(encoder, nil)
+			out.table.readBatch(encoder)
 			out.group.distributeBatch(encoder, priorityUrgent, dirty)
 			return true
 		}

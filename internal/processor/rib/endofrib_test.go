@@ -14,7 +14,6 @@ func TestEndOfRIBFollowsPostponedRepairs(t *testing.T) {
 		r.announce(0, prefixes...) // Its transfer takes far fewer bytes than the repairs, and ends first.
 		r.announceWithDistinctAttributes(1, prefixes, len(prefixes))
 		steps := blockReselector(t.Context(), r.RIB)
-		exceedEvaluationTimeout(r.RIB)
 		receiver := r.openBlocked(2)
 		r.sessions[2].AllowEndOfRIB(route.IPv4)
 		waitUntilIdle()

@@ -237,10 +237,5 @@ func (e *pathEvaluator) getExactClass(view *adjRIBInView, id, cell uint32) pathC
 	if classIndex := getClassIndex(cell); classIndex != overflowClassIndex {
 		return view.classes[classIndex]
 	}
-	class := e.evaluateCell(view, id, cell)
-	if view.hasReplacedRules && class.flags.has(classHasOriginator) {
-		// Import stores no originator for a set that the current rules reject.
-		class.flags = class.flags&^classHasOriginator | classIsInexact
-	}
-	return class
+	return e.evaluateCell(view, id, cell)
 }

@@ -1,126 +1,199 @@
 package rib
 
 import (
+	"iter"
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
 )
 
+// The export of an outdated prefix stands still, except for its withdrawal: its published route is neither
+// encoded nor replaced until the prefix has been selected under the current revision. That selection is
+// compared with what each neighbor holds. exportTable.mutex guards everything in this file.
+
 // commitState is what one adjRIBOut needs until the outdated prefixes are published again.
-// exportTable.mutex guards it.
 type commitState struct {
-	// unchecked has one element for each earlier exportRules under which the neighbor
-	// holds routes. The elements are disjoint.
-	unchecked []*ruleSet
-	// unsent holds the outdated routes that the neighbor needs, with the rules of their configs.
-	unsent [priorityCount][]*ruleSet
-	// postponed holds the other outdated prefixes that the neighbor needs, whatever their next route is.
-	postponed dirtySet
+	// unchecked is nil if the neighbor holds every route under its group's rules.
+	unchecked *replacedExport
+	// postponed holds the prefixes that the neighbor needs but cannot be sent yet, whatever their next route is.
+	postponed [priorityCount]dirtySet
 }
 
-// ruleSet holds outdated prefixes, and the rules that apply to their published routes.
-type ruleSet struct {
+// replacedExport holds the outdated prefixes whose routes were sent under rules that a commit has replaced.
+// The neighbors with the same history share one, so a commit costs the same for any number of them.
+type replacedExport struct {
 	dirtySet
 	rules *exportRules
+	// configVersion is that of the commit.
+	configVersion uint32
+	// previous, which may be nil, has the prefixes that were still outdated at that commit. This set lacks them.
+	previous *replacedExport
 }
 
-func (s *commitState) isInCommit() bool {
-	return len(s.unchecked)+len(s.unsent[priorityUrgent])+len(s.unsent[priorityBulk]) > 0 || s.postponed.Len() > 0
-}
-
-// limitPositionBySets applies dirtySet.limitPosition for each of sets.
-func limitPositionBySets(position exportPosition, sets []*ruleSet) exportPosition {
-	for _, set := range sets {
-		position = set.limitPosition(position)
+// iterateChain yields r, which may be nil, and its predecessors.
+func (r *replacedExport) iterateChain(yield func(*replacedExport) bool) {
+	for r != nil && yield(r) {
+		r = r.previous
 	}
-	return position
 }
 
-// findUnchecked returns nil if the route of id was sent under the group's rules.
-func (s *commitState) findUnchecked(id uint32) *ruleSet {
-	for _, unchecked := range s.unchecked {
-		if unchecked.Has(id) {
-			return unchecked
+// findSentRules returns the rules under which the route of id was sent, and limits since by their replacement.
+func (r *replacedExport) findSentRules(id uint32, current *exportRules, since exportPosition) (*exportRules, exportPosition) {
+	for ; r != nil; r = r.previous {
+		if r.Has(id) {
+			return r.rules, since.getEarlier(r.since)
 		}
 	}
-	return nil
+	return current, since
 }
 
-// removeUnsent reports whether the neighbor has yet to be sent the outdated route of id, and with
-// which priority. If so it limits since by that route's position.
-func (s *commitState) removeUnsent(id uint32, since *exportPosition) (isUnsent bool, maxPriority priority) {
-	maxPriority = priorityBulk
-	remove := func(set *dirtySet, priority priority) {
-		if set.Has(id) {
-			isUnsent, maxPriority, *since = true, min(maxPriority, priority), set.limitPosition(*since)
-			set.Remove(id)
-		}
+// skipEmpty returns the first element of the chain that has a prefix, or nil.
+func (r *replacedExport) skipEmpty() *replacedExport {
+	for r != nil && r.Len() == 0 {
+		r = r.previous
 	}
-	remove(&s.postponed, priorityBulk)
-	for priority := range priorityCount {
-		for _, unsent := range s.unsent[priority] {
-			remove(&unsent.dirtySet, priority)
-		}
-	}
-	return isUnsent, maxPriority
+	return r
 }
 
-// releaseEmptySets frees the memory of a finished commit.
-func (s *commitState) releaseEmptySets() {
-	for _, sets := range []*[]*ruleSet{&s.unchecked, &s.unsent[priorityUrgent], &s.unsent[priorityBulk]} {
-		*sets = slices.DeleteFunc(*sets, func(set *ruleSet) bool { return set.Len() == 0 })
-	}
-	if !s.isInCommit() {
-		*s = commitState{}
-	}
+func (s *commitState) isInCommit() bool { return s.unchecked != nil || s.hasPostponed() }
+
+func (s *commitState) hasPostponed() bool {
+	return s.postponed[priorityUrgent].Len()+s.postponed[priorityBulk].Len() > 0
 }
 
 // scheduleComparison records that the neighbor's routes were sent under previousRules,
 // except for those from even earlier ones. Every prefix must be outdated.
 func (out *adjRIBOut) scheduleComparison(previousRules *exportRules) {
-	out.table.export.rulesVersion++
-	added := &ruleSet{rules: previousRules}
-	added.extend(out.beginTransfer()).AddSet(&out.table.export.present)
-	for _, unchecked := range out.unchecked {
-		added.RemoveSet(&unchecked.Set)
+	e, since := &out.table.export, out.beginTransfer()
+	index := slices.IndexFunc(e.replacedExports, func(r *replacedExport) bool {
+		return r.configVersion == e.configVersion && r.previous == out.unchecked && r.rules.key == previousRules.key
+	})
+	if index >= 0 {
+		out.unchecked = e.replacedExports[index]
+		return
+	}
+	added := &replacedExport{rules: previousRules, configVersion: e.configVersion, previous: out.unchecked}
+	added.extend(since).AddSet(&e.present)
+	for previous := range out.unchecked.iterateChain {
+		added.RemoveSet(&previous.Set)
 	}
 	if added.Len() > 0 {
-		out.unchecked = append(out.unchecked, added)
+		out.unchecked, e.replacedExports = added, append(e.replacedExports, added)
 	}
 }
 
-// findSentRules returns the rules that apply to the published route of id, or nil if its config has none for the neighbor.
-func (out *adjRIBOut) findSentRules(id uint32) *exportRules {
-	e := &out.table.export
-	if unchecked := out.findUnchecked(id); unchecked != nil {
-		return unchecked.rules
-	}
-	if !e.outdated.Has(id) {
-		return out.group.rules
-	}
-	for _, earlier := range e.earlierExports {
-		if earlier.prefixes.Has(id) {
-			return out.findEarlierRules(earlier)
+// listHistories returns the distinct values of commitState.unchecked among the members.
+func (g *updateGroup) listHistories() (histories []*replacedExport) {
+	for _, member := range g.members {
+		if !slices.Contains(histories, member.unchecked) {
+			histories = append(histories, member.unchecked)
 		}
 	}
-	return nil
+	return histories
 }
 
-// inheritCommit drops what a standby has assumed about the neighbor's outdated routes, because the
-// previous processor may have been further. They count as advertised until their export shows otherwise.
-func (out *adjRIBOut) inheritCommit() {
-	e, unrecorded := &out.table.export, out.postponed.Set
-	for _, set := range slices.Concat(out.unchecked, out.unsent[priorityUrgent], out.unsent[priorityBulk]) {
-		unrecorded.AddSet(&set.Set)
+// addRoutesInCommit is addRoutes for a group whose members may hold routes under replaced rules.
+// They share the encoding of the changes that all of them need.
+func (g *updateGroup) addRoutesInCommit(routes []publishedRoute, comparisons *routeComparisons, since exportPosition) {
+	histories := g.listHistories()
+	ownIDs, ownSince := make([][priorityCount][]uint32, len(histories)), since
+	var recipients []int
+	for index := range routes {
+		published, routeSince := &routes[index], since
+		recipients = recipients[:0]
+		for historyIndex, history := range histories {
+			// The watermark must show a change of rules until its routes are sent.
+			sentRules, historySince := history.findSentRules(published.id, g.rules, routeSince)
+			if comparisons.isChanged(sentRules, g.rules, published, index) {
+				recipients, routeSince = append(recipients, historyIndex), historySince
+			}
+		}
+		if len(recipients) == len(histories) {
+			g.addRoute(published, routeSince)
+			continue
+		}
+		ownSince = ownSince.getEarlier(routeSince)
+		for _, historyIndex := range recipients {
+			ids := &ownIDs[historyIndex][published.getPriority()]
+			*ids = append(*ids, published.id)
+		}
 	}
-	unrecorded.RetainSet(&e.present)
-	out.advertised.AddSet(&unrecorded)
-	out.commitState, out.resumedVersion = commitState{}, e.configVersion
-	out.postponed.extend(e.position).AddSet(&unrecorded)
+	for _, member := range g.members {
+		for priority, ids := range ownIDs[slices.Index(histories, member.unchecked)] {
+			if len(ids) > 0 {
+				member.backlogs[priority].extend(ownSince).AddAll(ids)
+			}
+		}
+	}
+}
+
+// finishOutdatedRoutes follows the scheduling of routes. It releases their postponed prefixes, and frees
+// the replaced rules that no route follows any more.
+func (e *exportTable) finishOutdatedRoutes(routes []publishedRoute) {
+	needsIDs := len(e.replacedExports) > 0
+	for member := range e.iterateMembers {
+		needsIDs = needsIDs || member.hasPostponed()
+	}
+	if !needsIDs || len(routes) == 0 {
+		return
+	}
+	var set bitset.Set
+	for index := range routes {
+		set.Add(routes[index].id)
+	}
+	ids := set.ToSparse()
+	for _, replaced := range e.replacedExports {
+		replaced.RemoveSparse(&ids)
+	}
+	e.replacedExports = slices.DeleteFunc(e.replacedExports, func(r *replacedExport) bool { return r.Len() == 0 })
+	for _, replaced := range e.replacedExports {
+		replaced.previous = replaced.previous.skipEmpty()
+	}
+	for member := range e.iterateMembers {
+		member.unchecked = member.unchecked.skipEmpty()
+		member.releasePostponed(&ids)
+	}
+}
+
+// releasePostponed schedules the postponed ones of ids, except those that the whole group will be sent.
+func (out *adjRIBOut) releasePostponed(ids *bitset.Sparse) {
+	if !out.hasPostponed() {
+		return
+	}
+	for priority := range priorityCount {
+		postponed, backlog := &out.postponed[priority], &out.backlogs[priority]
+		released, since := postponed.IntersectSparse(ids), postponed.since
+		if released.IsEmpty() {
+			continue
+		}
+		postponed.RemoveSparse(&released)
+		backlog.extend(since).AddSparse(&released)
+		for sharedPriority := range priorityCount {
+			pending := &out.group.pending[sharedPriority]
+			if shared := pending.IntersectSparse(&released); !shared.IsEmpty() {
+				sharedSince := pending.limitPosition(since)
+				pending.RemoveSparse(&shared)
+				out.group.pending[min(priority, sharedPriority)].extend(sharedSince).AddSparse(&shared)
+				backlog.RemoveSparse(&shared)
+			}
+		}
+	}
+	if !out.hasPostponed() {
+		out.postponed = [priorityCount]dirtySet{}
+	}
+}
+
+// postponePrefixes must precede the addition of prefixes, which were due with priority after since, to its result.
+func (out *adjRIBOut) postponePrefixes(priority priority, since exportPosition) *bitset.Set {
+	// An urgent change may have superseded the prefix's part of the transfer, which End-of-RIB must follow.
+	if priority == priorityUrgent && !out.progress.watermark.IsEndOfRIBSent {
+		since.version = 0
+	}
+	return out.postponed[priority].extend(since)
 }
 
 // removeOutdatedRoutes removes from ids, and returns as outdated, the prefixes whose route
-// was selected under an earlier config. A withdrawal depends on no export rules.
+// was selected under an earlier revision. A withdrawal depends on no export rules.
 func (e *exportTable) removeOutdatedRoutes(ids []uint32) (remaining []uint32, outdated bitset.Sparse) {
 	if e.outdated.Len() == 0 {
 		return ids, outdated
@@ -136,76 +209,40 @@ func (e *exportTable) removeOutdatedRoutes(ids []uint32) (remaining []uint32, ou
 	return remaining, outdated
 }
 
-// takeOutdatedPrefixes takes over those of a batch, which came from source.
-func (out *adjRIBOut) takeOutdatedPrefixes(batch *exportBatch, source *dirtySet, priority priority, isExpedited bool) {
-	if batch.outdated.IsEmpty() {
-		return
+// expediteSelection keeps the outdated prefixes ids from waiting for the reselector.
+func (t *table) expediteSelection(ids iter.Seq[uint32]) {
+	for id := range ids {
+		t.markDirty(id)
 	}
-	var ids bitset.Set
-	ids.AddSparse(&batch.outdated)
-	out.scheduleOutdated(&ids, priority, source.since)
-	source.RemoveSparse(&batch.outdated)
-	if isExpedited {
-		out.table.expediteSelection(&ids)
-	}
+	t.rib.selector.wake.Notify()
 }
 
-// expediteSelection keeps the postponed prefixes ids from waiting for the reselector.
-func (t *table) expediteSelection(ids *bitset.Set) {
-	if ids.Len() > 0 {
-		for id := range ids.All() {
-			t.markDirty(id)
-		}
-		t.rib.selector.wake.Notify()
+// inheritCommit precedes the resumption of the streams. A promotion compares the selected routes
+// with the mirror, so the overtaken ones become the published ones.
+func (e *exportTable) inheritCommit() {
+	for id, published := range e.overtaken.routes {
+		e.setRoute(id, published.attributeID)
 	}
+	for member := range e.iterateMembers {
+		member.inheritCommit()
+	}
+	e.overtaken, e.replacedExports = overtakenRoutes{}, nil
 }
 
-// addRoutesInCommit is addRoutes for a group whose members may hold different forms of a route.
-// They share the encoding of the changes that all of them need.
-func (g *updateGroup) addRoutesInCommit(routes []publishedRoute, comparisons *routeComparisons, since exportPosition) {
-	type recipient struct {
-		member   *adjRIBOut
-		since    exportPosition
-		priority priority
+// inheritCommit drops what a standby has assumed about the neighbor's outdated routes, because the
+// previous processor may have been further. They count as advertised until their export shows otherwise.
+func (out *adjRIBOut) inheritCommit() {
+	e := &out.table.export
+	var unrecorded bitset.Set
+	unrecorded.AddSet(&e.overtaken.Set)
+	for priority := range priorityCount {
+		unrecorded.AddSet(&out.postponed[priority].Set)
 	}
-	var recipients []recipient
-	for index := range routes {
-		published, groupSince := routes[index], since
-		recipients = recipients[:0]
-		for _, member := range g.members {
-			// The watermark must show a change of rules or a transfer until its routes are sent.
-			sentRules, memberSince := g.rules, since
-			if unchecked := member.findUnchecked(published.id); unchecked != nil {
-				sentRules, memberSince = unchecked.rules, unchecked.limitPosition(memberSince)
-				unchecked.Remove(published.id)
-			}
-			isUnsent, priority := member.removeUnsent(published.id, &memberSince)
-			rules := comparisons.findSelectedRules(member, &published)
-			if published.flags.has(routeIsProvisional) && published.flags.has(routeIsUnchanged) && sentRules.key != g.rules.key {
-				rules = sentRules // The full selection compares it with the group's rules.
-			}
-			if rules != nil && !isUnsent && !comparisons.isChanged(sentRules, rules, &published, index) {
-				ensureRuleSet(&member.unchecked, rules).extend(memberSince).Add(published.id) // The neighbor holds this route under rules.
-				continue
-			}
-			// The group's rules do not apply to a route that is still outdated, so no comparison under them counts.
-			isIncomparable := sentRules.key != g.rules.key && !published.flags.has(routeIsUnchanged) && member.table.export.outdated.Has(published.id)
-			if isUnsent && published.attributeID != 0 || isIncomparable || comparisons.isChanged(sentRules, g.rules, &published, index) {
-				if priority == priorityUrgent || published.flags.has(routeIsUrgent) {
-					priority, published.flags = priorityUrgent, published.flags|routeIsUrgent
-				}
-				recipients, groupSince = append(recipients, recipient{member, memberSince, priority}), groupSince.getEarlier(memberSince)
-			}
-		}
-		if len(recipients) == len(g.members) {
-			g.addRoute(&published, groupSince)
-			continue
-		}
-		for _, recipient := range recipients {
-			recipient.member.backlogs[recipient.priority].extend(recipient.since).Add(published.id)
-		}
+	for replaced := range out.unchecked.iterateChain {
+		unrecorded.AddSet(&replaced.Set)
 	}
-	for _, member := range g.members {
-		member.releaseEmptySets()
-	}
+	unrecorded.RetainSet(&e.present)
+	out.advertised.AddSet(&unrecorded)
+	out.commitState = commitState{}
+	out.postponePrefixes(priorityBulk, e.position).AddSet(&unrecorded)
 }

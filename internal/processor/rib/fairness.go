@@ -90,7 +90,7 @@ func (out *adjRIBOut) spillOlderUrgentBatches() bool {
 func (out *adjRIBOut) limitBacklogWait(priority priority, now time.Time) {
 	start, queue := &out.fairness.backlogWaitStarts[priority], out.queues[priority]
 	switch {
-	case out.backlogs[priority].Len() == 0 && out.chooseUnsentSet(priority) == nil || len(queue) > 0 && queue[0].isFromBacklog:
+	case out.backlogs[priority].Len() == 0 || len(queue) > 0 && queue[0].isFromBacklog:
 		*start = time.Time{}
 	case start.IsZero():
 		*start = now

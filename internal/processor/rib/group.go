@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,16 +31,14 @@ type exportTable struct {
 	// present holds the prefixes whose attribute ID is not 0.
 	present bitset.Set
 	// outdated holds the prefixes whose selection under configVersion, which counts the commits,
-	// is unpublished and may differ, or is provisional. Writers of configVersion also hold the selection lock.
+	// is unpublished and may differ. Writers of configVersion also hold the selection lock.
 	outdated      bitset.Set
 	configVersion uint32
-	// rulesVersion counts the changes of a member's export rules. A commit makes them after it has changed configVersion.
-	rulesVersion uint64
-	// earlierExports hold the configs of the outdated routes.
-	earlierExports []*earlierExport
-	// repaired holds the outdated prefixes that have lost a route since their commit, and unknown those
-	// whose route the previous processor has installed and this one has yet to select.
-	repaired, unknown bitset.Set
+	overtaken     overtakenRoutes
+	// replacedExports holds each element of a chain commitState.unchecked. None is empty.
+	replacedExports []*replacedExport
+	// getEarlierPolicies is nil unless the routes are provisional: see RIB.RestrictExport.
+	getEarlierPolicies func(neighbor netip.Addr) []*policy.Policy
 	// displaced holds the prefixes that lost the route they had at the crash, or a route that one of staleHolders may hold.
 	displaced bitset.Set
 	// staleHolders holds the sources of Promotion.Restarted and MarkAdvertisedStale until their End-of-RIB or flush.
@@ -50,7 +49,7 @@ type exportTable struct {
 	// inherited holds the prefixes that were outdated or had unknown attributes at a promotion, and
 	// which every resumed stream had been sent, until their routes change.
 	inherited bitset.Set
-	groups    map[groupKey]*updateGroup
+	groups    map[groupID]*updateGroup
 	hold      withdrawalHold
 	// isSuspended stops every stream from a promotion until its differences are published.
 	isSuspended bool
@@ -77,10 +76,19 @@ type exportRules struct {
 	policy boundPolicy
 }
 
+// groupID is the key of an updateGroup's rules, and the hash of its filters.
+type groupID struct {
+	rules   groupKey
+	filters policy.Fingerprint
+}
+
 // updateGroup is a set of streams that get the same UPDATEs. The first member
 // that runs out of work encodes the pending prefixes for all.
 type updateGroup struct {
-	rules   *exportRules
+	id    groupID
+	rules *exportRules
+	// filters must pass a provisional route too.
+	filters []*exportRules
 	members []*adjRIBOut
 	pending [priorityCount]dirtySet
 }
@@ -88,18 +96,14 @@ type updateGroup struct {
 // publish makes routes, which the cards hold as of sequence, available to the
 // streams. It locks once, because each turn can wait behind every encoder.
 func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64) {
-	e, comparisons, checks, common := &t.export, t.compareRoutes(routes), t.checkRetention(routes), t.findCommonRoutes(routes)
-	equivalents := t.findEquivalentRoutes(routes)
+	t.rib.publisher.publishMutex.Lock()
+	defer t.rib.publisher.publishMutex.Unlock()
+	routes, since := t.removeOvertakenRoutes(routes, firstSequence)
+	e, comparisons, checks := &t.export, t.compareRoutes(routes), t.checkRetention(routes)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for comparisons != nil && comparisons.rulesVersion != e.rulesVersion {
-		e.mutex.Unlock()
-		comparisons = t.compareRoutes(routes)
-		e.mutex.Lock()
-	}
-	since := exportPosition{e.position.version, min(e.position.sequence, max(firstSequence, 1)-1)}
-	e.position = exportPosition{since.version + 1, sequence}
-	for index, published := range routes {
+	e.position = exportPosition{e.position.version + 1, sequence}
+	for _, published := range routes {
 		e.setRoute(published.id, published.attributeID)
 		if published.flags.has(routeIsDisplaced) || published.flags.has(routeIsUrgent) && e.staleHolders.Len() > 0 {
 			e.displaced.Add(published.id)
@@ -107,18 +111,19 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		if !published.flags.has(routeMatchesMirror | routeIsUnchanged) {
 			e.inherited.Remove(published.id)
 		}
-		if published.flags.has(routeIsProvisional) {
-			e.recordProvisionalRoute(&published, index, equivalents)
-		} else if e.outdated.Has(published.id) {
-			e.recordRouteVersion(&published)
+		if published.configVersion == e.configVersion {
+			e.outdated.Remove(published.id)
 		}
 		e.hold.observeRoute(published)
 	}
-	e.recordCommonRoutes(routes, common)
 	t.recordRetention(checks)
 	t.recordMissedChanges(routes)
 	for _, group := range e.groups {
 		group.addRoutes(routes, comparisons, since)
+	}
+	e.finishOutdatedRoutes(routes)
+	e.overtaken.finishPublication()
+	for _, group := range e.groups {
 		group.expediteWithdrawals(comparisons, since)
 	}
 	e.hasOutdated.Store(e.outdated.Len() > 0)
@@ -185,7 +190,7 @@ func (e *exportTable) setRoute(id, attributeID uint32) {
 
 // addRoutes schedules those of routes that the members would notice.
 func (g *updateGroup) addRoutes(routes []publishedRoute, comparisons *routeComparisons, since exportPosition) {
-	if slices.ContainsFunc(g.members, (*adjRIBOut).isInCommit) {
+	if slices.ContainsFunc(g.members, func(member *adjRIBOut) bool { return member.unchecked != nil }) {
 		g.addRoutesInCommit(routes, comparisons, since)
 		return
 	}
@@ -224,7 +229,7 @@ func (t *table) encodeSmallBatches() {
 					if !isDue() {
 						return false
 					}
-					t.newBatch(dirty, encoder, nil)
+					t.newBatch(dirty, encoder)
 					group.distributeBatch(encoder, priority, dirty)
 					return true
 				})

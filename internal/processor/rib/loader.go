@@ -16,9 +16,7 @@ type pathLoader struct {
 	// passNumber invalidates the cache, because IDs are reused whenever the
 	// selection lock is released.
 	passNumber uint64
-	// earlierVersion is 0, or the version plus 1 of the earlierConfig in use.
-	earlierVersion uint32
-	cache          [1 << pathCacheBits]cachedPath
+	cache      [1 << pathCacheBits]cachedPath
 
 	requests []recordRequest
 	// records holds the new records of requests, and recordData backs them.
@@ -37,7 +35,7 @@ type cachedPath struct {
 
 type pathTag struct {
 	passNumber, listMask uint64
-	earlierVersion, cell uint32
+	cell                 uint32
 	source               route.SourceID
 	generation           uint16
 }
@@ -59,7 +57,7 @@ func (l *pathLoader) startPass(t *table) {
 // findPath returns the cache element of a path. If isNew is set, l.evaluator
 // holds the path's attributes.
 func (l *pathLoader) findPath(view *adjRIBInView, id, cell uint32) (path *cachedPath, isNew bool) {
-	tag := pathTag{l.passNumber, view.rules.policy.getListMask(id), l.earlierVersion, cell, view.neighbor.source, view.generation}
+	tag := pathTag{l.passNumber, view.rules.policy.getListMask(id), cell, view.neighbor.source, view.generation}
 	path = &l.cache[(cell+uint32(tag.source)<<18)*0x9e3779b1>>(32-pathCacheBits)]
 	if path.tag == tag {
 		return path, false

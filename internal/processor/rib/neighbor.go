@@ -41,8 +41,6 @@ type Neighbor struct {
 	awaitsReset atomic.Bool
 	// needsReset is set from when a commit or a limit deletes the routes until Open.
 	needsReset atomic.Bool
-	// sessionVersion is the configVersion from which the neighbor has had its session settings and next hops.
-	sessionVersion atomic.Uint32
 
 	receivedUpdateCount, sentUpdateCount atomic.Uint64
 	routeChangeCount                     atomic.Uint64
@@ -71,7 +69,7 @@ func (tx *Transaction) AddNeighbor(config NeighborConfig) *Neighbor {
 		n.received[family].isAwaited = r.selector.isLoading.Load()
 	}
 	r.editTopology(func(edited *topology) { edited.setNeighbor(n.source, n) })
-	tx.ChangeSession(n)
+	tx.changesRules = true
 	return n
 }
 
@@ -85,9 +83,6 @@ func (r *RIB) AddNeighbor(config NeighborConfig) (added *Neighbor) {
 // received and sent. Source, Address and AS must not change.
 func (tx *Transaction) Reconfigure(n *Neighbor, config NeighborConfig) {
 	tx.configs[n], tx.changesRules = config, true
-	if config.LocalNextHops != n.config.LocalNextHops {
-		tx.ChangeSession(n)
-	}
 	if n.awaitsReset.Swap(false) {
 		n.mutex.Lock()
 		if n.stream != nil {
@@ -96,13 +91,6 @@ func (tx *Transaction) Reconfigure(n *Neighbor, config NeighborConfig) {
 		n.mutex.Unlock()
 		tx.flushNeighbor(n)
 	}
-}
-
-// ChangeSession states that the earlier configs did not allow the session that n has from now on,
-// so that it must be sent none of their routes.
-func (tx *Transaction) ChangeSession(n *Neighbor) {
-	tx.changesRules = true
-	n.sessionVersion.Store(tx.rib.tables[route.IPv4].export.configVersion + 1)
 }
 
 // PrepareReset makes the next Reconfigure delete the neighbor's routes, and end the import and export
@@ -117,12 +105,9 @@ func (n *Neighbor) NeedsReset() bool { return n.needsReset.Load() }
 
 func (tx *Transaction) flushNeighbor(n *Neighbor) {
 	n.needsReset.Store(true)
-	tx.changesRules, tx.flushed = true, append(tx.flushed, n)
+	tx.changesRules = true
 	for family, in := range n.received {
-		in.modify(func() {
-			in.markPathsOutdated()
-			tx.addLostPaths(in)
-		})
+		in.modify(in.markPathsOutdated)
 		n.Flush(route.Family(family))
 		tx.rib.importer.compactor.request(in)
 	}

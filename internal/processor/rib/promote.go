@@ -25,8 +25,6 @@ type Promotion struct {
 	// Restarted holds the sessions that do not continue, whose neighbors keep the routes of the previous
 	// processor. Awaited holds those of them whose paths are missing until they are resent.
 	Restarted, Awaited map[*Neighbor]route.FamilySet
-	// UnchangedExports holds the neighbors whose export rules are those of every config that a mirrored entry may follow.
-	UnchangedExports []*Neighbor
 	// LateInputs has an element for each resumed stream that lacks input. WaitSelected must precede Promote.
 	LateInputs []*LateInput
 }
@@ -63,8 +61,7 @@ func (r *RIB) PreparePromotion() {
 // A family with an awaited neighbor enters recovery mode with its withdrawals held,
 // as after FinishLoading. Only the entries whose awaited source has no path are unresolved.
 //
-// The previous processor may have moved any outdated prefix to a later config, so none follows an earlier
-// one any more. Until its evaluation, only its mirrored route is sent, and only to UnchangedExports.
+// Commit the current config first: the previous processor may have moved any outdated prefix to it.
 //
 // A resumed stream is sent each prefix that changed after its watermark, or the
 // whole table if the watermark shows other rules or an unfinished transfer. Open
@@ -162,13 +159,12 @@ func (t *table) promote(promotion *Promotion) {
 		}
 	}
 	unknown := t.adoptMirror(&awaitedSources, minSequence, promotion.LateInputs)
-	t.markUncertainOutdated()
-	t.discardEarlierConfigs()
 
 	e := &t.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isSuspended, e.position.sequence = true, promotion.Sequence
+	e.inheritCommit()
 	for neighbor, families := range promotion.Restarted {
 		if families[t.family] {
 			t.addStaleHolder(neighbor)
@@ -180,10 +176,6 @@ func (t *table) promote(promotion *Promotion) {
 	journal := journalReader{mirror: t.mirror, ids: t.mirror.listChangesAfter(minSequence), lists: map[uint64]*bitset.Sparse{}}
 	e.inherited.AddSet(unknown)
 	e.inherited.AddSet(&e.outdated)
-	e.unknown.AddSet(unknown)
-	e.unknown.RetainSet(&e.outdated)
-	e.repaired = bitset.Set{}
-	e.discardEarlierExports(t.rib.topology.Load(), promotion.UnchangedExports)
 	for _, id := range journal.ids {
 		e.inherited.Remove(id)
 	}
@@ -247,7 +239,7 @@ func (out *adjRIBOut) resume(watermark Watermark) {
 	e, progress := &out.table.export, &out.progress
 	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
 	out.holdsInheritedRoutes, out.reportedTransferVersion = true, progress.transferVersion
-	out.inheritCommit()
+	out.isResumed = true
 	if watermark.Export != progress.exportHash || watermark.Refresh < progress.refreshRequest {
 		out.advertised.AddSet(&e.present)
 		out.scheduleTable()

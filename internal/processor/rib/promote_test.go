@@ -18,9 +18,8 @@ type testStandby struct {
 	neighbors [3]*Neighbor
 	sessions  [3]testSession
 	sequence  uint64
-	// beforePromotion, unless nil, runs directly before Promote.
-	beforePromotion  func()
-	unchangedExports []*Neighbor
+	// beforePromotion and afterPromotion, unless nil, run directly before and after Promote.
+	beforePromotion, afterPromotion func()
 }
 
 // runWithStandby starts a standby of a router that has prefixes from its first two neighbors.
@@ -63,7 +62,7 @@ func (r *testRouter) promote(s *testStandby, restartedIndexes ...int) {
 	for index, session := range r.sessions {
 		promotion.Resumed[s.sessions[index].Stream] = session.receiver.watermarks
 	}
-	promotion.Awaited, promotion.UnchangedExports = map[*Neighbor]route.FamilySet{}, s.unchangedExports
+	promotion.Awaited = map[*Neighbor]route.FamilySet{}
 	for _, index := range restartedIndexes {
 		delete(promotion.Resumed, s.sessions[index].Stream)
 		promotion.Awaited[s.neighbors[index]] = bothFamilies
@@ -75,6 +74,9 @@ func (r *testRouter) promote(s *testStandby, restartedIndexes ...int) {
 		s.beforePromotion()
 	}
 	s.Promote(promotion)
+	if s.afterPromotion != nil {
+		s.afterPromotion()
+	}
 	r.RIB, r.neighbors = s.RIB, s.neighbors
 	for index, session := range r.sessions {
 		session.receiver.announcementCount, session.receiver.withdrawalCount = 0, 0

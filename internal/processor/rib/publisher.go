@@ -25,6 +25,9 @@ type publisher struct {
 	busyTime   time.Duration
 	routeCount int
 
+	// publishMutex is held during a publication, so that a commit changes the rules only between two.
+	publishMutex sync.Mutex
+
 	// programMutex serializes FIB.Program and guards this group.
 	programMutex sync.Mutex
 	lastSequence uint64
@@ -77,15 +80,19 @@ const (
 	routeIsUnchanged
 	// routeIsPaced marks a route of a step of the reselector.
 	routeIsPaced
-	// routeIsProvisional and routeIsWithheld are copies of flagProvisional and flagWithheld.
-	routeIsProvisional
-	routeIsWithheld
 	// routeIsResolved marks the first route of an entry that was unresolved.
 	routeIsResolved
 )
 
 func (f routeFlags) has(flag routeFlags) bool {
 	return f&flag != 0
+}
+
+func (p *publishedRoute) getPriority() priority {
+	if p.flags.has(routeIsUrgent) {
+		return priorityUrgent
+	}
+	return priorityBulk
 }
 
 // standbyFIB stands in for the cards until a promotion.

@@ -1,9 +1,9 @@
 package rib
 
 import (
+	"context"
 	"iter"
 	"net/netip"
-	"slices"
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -11,33 +11,58 @@ import (
 
 // WalkAdvertised is like RIB.Walk for the routes that the neighbor's stream has
 // been sent or will be. Each has one path, with its exported attributes and next hop.
+// It waits for the selection of each outdated prefix whose route at the neighbor is unknown.
 func (n *Neighbor) WalkAdvertised(family route.Family) iter.Seq[Route] {
-	e := new(encoder)
-	describe := func(t *table, id uint32) Route {
+	e, isKnown := new(encoder), true
+	describe := func(t *table, id uint32) (described Route) {
 		if out := n.sent[family].Load(); out != nil {
-			return Route{Prefix: t.index.GetPrefix(id), Paths: out.encodePath(e, id, n.source)}
+			described.Prefix = t.index.GetPrefix(id)
+			attributeID, rules, nextHop, isRouteKnown := out.findSentRoute(id)
+			isKnown, e.rules = isRouteKnown, rules
+			described.Paths = e.encodePath(t, id, attributeID, nextHop, n.source)
 		}
-		return Route{}
+		if !isKnown {
+			t.markDirty(id)
+		}
+		return described
 	}
-	return n.rib.walk(family, func(prefix route.Prefix) (Route, bool) {
+	lookup := func(prefix route.Prefix) (Route, bool) {
 		n.rib.exporter.encoding.RLock()
 		defer n.rib.exporter.encoding.RUnlock()
+		isKnown = true
 		return n.rib.lookup(prefix, describe)
+	}
+	return n.rib.walk(family, func(prefix route.Prefix) (found Route, isFound bool) {
+		found, isFound = lookup(prefix)
+		for !isKnown && n.rib.WaitSelected(context.Background()) == nil {
+			found, isFound = lookup(prefix)
+		}
+		return found, isFound
 	})
+}
+
+// findSentRoute returns the published route of id, or 0, with the rules and the next hop that apply to it.
+// It reports false if the prefix is outdated, and the neighbor may hold another route or needs the next one.
+func (out *adjRIBOut) findSentRoute(id uint32) (attributeID uint32, rules *exportRules, nextHop []byte, isKnown bool) {
+	e := &out.table.export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if out.group == nil {
+		return 0, nil, nil, true
+	}
+	if e.outdated.Has(id) && (out.postponed[priorityUrgent].Has(id) || out.postponed[priorityBulk].Has(id) || e.inherited.Has(id)) {
+		return 0, nil, nil, false
+	}
+	rules, _ = out.unchecked.findSentRules(id, out.group.rules, exportPosition{})
+	return *e.attributeIDs.At(id), rules, out.nextHop, true
 }
 
 // encodePath encodes a batch of one prefix, because an Adj-RIB-Out stores no
 // attributes. It returns nil if receiver does not get the prefix.
-func (out *adjRIBOut) encodePath(e *encoder, id uint32, receiver route.SourceID) []Path {
-	t := out.table
-	t.export.mutex.Lock()
-	if out.group == nil || !t.export.present.Has(id) || out.findSentRules(id) == nil {
-		t.export.mutex.Unlock()
+func (e *encoder) encodePath(t *table, id, attributeID uint32, field []byte, receiver route.SourceID) []Path {
+	if attributeID == 0 {
 		return nil
 	}
-	field, attributeID := out.nextHop, *t.export.attributeIDs.At(id)
-	e.rules = out.findSentRules(id)
-	t.export.mutex.Unlock()
 	e.batch, e.ids, e.attributeIDs = new(exportBatch), append(e.ids[:0], id), append(e.attributeIDs[:0], attributeID)
 	e.encodeBatch(t)
 	message := e.batch.messages[1]
@@ -57,7 +82,7 @@ func (out *adjRIBOut) encodePath(e *encoder, id uint32, receiver route.SourceID)
 }
 
 // HasUnknownAdvertisements reports whether the neighbor may hold routes of the previous processor that
-// WalkAdvertised omits until their evaluation, or until their sources have resent them.
+// WalkAdvertised omits until their sources have resent them, or until the full selection.
 func (n *Neighbor) HasUnknownAdvertisements() bool {
 	for family := range n.sent {
 		if out := n.sent[family].Load(); out != nil && out.hasUnknownAdvertisements() {
@@ -72,12 +97,10 @@ func (out *adjRIBOut) hasUnknownAdvertisements() bool {
 	hasUnresolvedRoutes := out.table.hasUnresolvedRoutes(source)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if hasUnresolvedRoutes && (e.staleHolders.Has(uint32(source)) || out.resumedVersion != 0) {
+	if hasUnresolvedRoutes && (e.staleHolders.Has(uint32(source)) || out.isResumed) {
 		return true
 	}
-	return e.unknown.Len() > 0 || slices.ContainsFunc(e.earlierExports, func(earlier *earlierExport) bool {
-		return (earlier.isMirrored || earlier.isProvisional) && earlier.prefixes.Len() > 0 && out.findEarlierRules(earlier) == nil
-	})
+	return out.group != nil && len(out.group.filters) > 0
 }
 
 // hasUnresolvedRoutes reports whether the cards may hold an entry, of another source than

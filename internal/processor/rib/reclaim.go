@@ -72,13 +72,16 @@ func (t *table) iterateUnpublished(yield func(publishedRoute) bool) {
 
 func (t *table) compactAttributes() {
 	isLive := make([]bool, t.attributes.GetIDLimit())
-	// The attribute ID of every prefixState is either unpublished or published.
+	// The attribute ID of every prefixState is unpublished, overtaken or published.
 	for published := range t.iterateUnpublished {
 		isLive[published.attributeID], isLive[published.previousID] = true, true
 	}
 	t.export.mutex.Lock()
 	for id := range t.index.GetIDLimit() {
 		isLive[*t.export.attributeIDs.At(id)] = true
+	}
+	for _, published := range t.export.overtaken.routes {
+		isLive[published.attributeID] = true
 	}
 	t.export.mutex.Unlock()
 

@@ -1,6 +1,8 @@
 package rib
 
 import (
+	"slices"
+
 	"nsfr/internal/processor/rib/bitset"
 )
 
@@ -16,34 +18,26 @@ func (in *adjRIBIn) configure(config *NeighborConfig) {
 	if in.rules = newImportRules(t, config, previous.codec); in.rules.equals(previous, in.hasThirdPartyNextHop) {
 		return
 	}
-	replaced := in.replaced
-	*replaced = replacedRules{rules: previous, classes: in.classes.classes, classFlags: in.classes.flags}
-	in.replaced, in.classes, in.hasThirdPartyNextHop = new(replacedRules), newClassTable(), false
+	in.classes, in.hasThirdPartyNextHop = newClassTable(), false
 	in.sets.ClearAnnotations()
 	if in.paths.Len() > 0 {
 		in.markPathsOutdated()
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		in.unclassified.AddSet(&t.outdated)
-		replaced.prefixes.AddSet(&in.unclassified)
 	}
 }
 
 // swapCells stores cells, which have classes of the current rules, and fills previous.
 func (in *adjRIBIn) swapCells(ids, cells, previous []uint32) {
 	in.paths.Swap(ids, cells, previous, in.table.index.GetIDLimit())
-	for index := 0; index < len(ids) && in.unclassified.Len() > 0; index++ {
-		if in.unclassified.Has(ids[index]) {
-			in.rewritten.Add(ids[index])
-		}
-	}
 }
 
 // reclassifier is the working memory with which a selection worker applies new import rules.
 type reclassifier struct {
-	evaluator           pathEvaluator
-	ids, cells, scratch []uint32
-	listMasks           []uint64
+	evaluator                   pathEvaluator
+	ids, cells, setIDs, scratch []uint32
+	listMasks                   []uint64
 }
 
 // reclassifyPrefixes gives every unclassified path of ids its class under the current
@@ -60,6 +54,8 @@ func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
 	}
 	in.writerMutex.Lock()
 	defer in.writerMutex.Unlock()
+	c.scratch = resize(c.scratch, len(ids))
+	in.paths.Prefetch(ids, c.scratch)
 	c.ids, c.cells = c.ids[:0], c.cells[:0]
 	for _, id := range ids {
 		if cell := in.paths.Get(id); cell != 0 && in.unclassified.Has(id) {
@@ -67,7 +63,17 @@ func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
 		}
 	}
 	c.listMasks, c.scratch = resize(c.listMasks, len(c.ids)), resize(c.scratch, len(c.ids))
+	c.setIDs = c.setIDs[:0]
+	for index, cell := range c.cells {
+		if index == 0 || cell != c.cells[index-1] {
+			c.setIDs = append(c.setIDs, getSetID(cell))
+		}
+	}
+	// The cache misses of the batch overlap: first those for the cached classes, then those for the sets without one.
+	in.sets.PrefetchDescriptors(c.setIDs)
 	in.rules.policy.getListMasks(c.ids, c.listMasks, c.scratch)
+	c.setIDs = slices.DeleteFunc(c.setIDs, func(setID uint32) bool { return *in.sets.GetAnnotation(setID) != 0 })
+	in.sets.PrefetchStrings(c.setIDs)
 	for start, end := 0, 0; start < len(c.cells); start = end {
 		setID := getSetID(c.cells[start])
 		for end < len(c.cells) && getSetID(c.cells[end]) == setID {
@@ -81,10 +87,9 @@ func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
 		in.acceptedCount += sumAccepted(c.cells) - sumAccepted(c.scratch)
 		for _, id := range ids {
 			in.unclassified.Remove(id)
-			in.rewritten.Remove(id)
 		}
 		if in.unclassified.Len() == 0 {
-			in.unclassified, in.rewritten = bitset.Set{}, bitset.Set{}
+			in.unclassified = bitset.Set{}
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package rib
 
 import (
-	"net/netip"
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
@@ -47,7 +46,12 @@ func (r *RIB) LoadExpired(expired []route.Change) error {
 		}
 		var routes []publishedRoute
 		for id := range expired.All() {
-			routes = append(routes, publishedRoute{id: id, attributeID: t.states.At(id).attributeID, flags: routeIsUrgent | routeIsDisplaced | routeIsExpired})
+			published := publishedRoute{id: id, attributeID: t.states.At(id).attributeID}
+			published.flags = routeIsUrgent | routeIsDisplaced | routeIsExpired
+			if !t.outdated.Has(id) {
+				published.configVersion = t.export.configVersion
+			}
+			routes = append(routes, published)
 			t.markDirty(id) // Only a selection finds that an ID is unused.
 		}
 		r.publisher.program(t, nil, routes)
@@ -84,21 +88,6 @@ func (s *prefixState) setUnresolved(entry route.Entry) {
 	}
 }
 
-// DeferAdvertisement names the neighbors whose installed paths may be the choice of a config that would have
-// imported them differently. In recovery mode, a resent entry of such a neighbor stays unresolved, and one that
-// every neighbor may have been sent loses its pin at its next selection. DeferReceivers still applies to that.
-// isDeferred replaces that of an earlier call.
-func (r *RIB) DeferAdvertisement(isDeferred func(neighbor netip.Addr) bool) {
-	for _, t := range r.tables {
-		t.isSourceDeferred.Store(&isDeferred)
-	}
-}
-
-func (t *table) defersAdvertisement(source *Neighbor) bool {
-	isDeferred := t.isSourceDeferred.Load()
-	return isDeferred != nil && (*isDeferred)(source.address)
-}
-
 // FinishLoading starts selection in a recovering RIB.
 func (r *RIB) FinishLoading() {
 	r.runBetweenBatches(func() {
@@ -126,6 +115,7 @@ func (r *RIB) endRecoveryMode(family route.Family, keepsUnresolved bool) {
 		switch t := r.tables[family]; {
 		case t.isRecovering:
 			t.isRecovering, t.needsSelectAll, t.keepsUnresolved = false, true, keepsUnresolved
+			r.callWhenPublished(func() { t.export.setEarlierPolicies(nil) })
 		case t.keepsUnresolved && !keepsUnresolved:
 			t.keepsUnresolved = false
 			t.markStatesDirty(func(state *prefixState) bool { return state.flags.has(flagUnresolved) })
@@ -196,6 +186,12 @@ func (in *adjRIBIn) getPort() route.PortID {
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
 	return in.rules.port
+}
+
+// IsRecovering reports whether a family is in recovery mode.
+func (r *RIB) IsRecovering() (isRecovering bool) {
+	r.runBetweenBatches(func() { isRecovering = r.tables[route.IPv4].isRecovering || r.tables[route.IPv6].isRecovering })
+	return isRecovering
 }
 
 // IsEvaluatingCommit reports whether an installed source may be the choice of an earlier config.

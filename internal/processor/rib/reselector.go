@@ -96,7 +96,7 @@ func (s *reselector) selectNextPrefixes(t *table, deadline time.Time) (selectedC
 	}
 	s.isSelecting = true
 	defer func() { s.isSelecting = false }()
-	return len(ids) - len(t.selectPrefixes(ids, true, s.rib.coreCount, time.Time{}, func() bool { return time.Now().After(deadline) }))
+	return len(ids) - len(t.selectPrefixes(ids, true, s.rib.coreCount, func() bool { return time.Now().After(deadline) }))
 }
 
 // mayDeferSelection reports whether a promotion may leave a prefix that differs from the mirror

@@ -30,8 +30,6 @@ type RIB struct {
 	// isStandby is set by Options.Standby or Demote, until Promote.
 	isStandby atomic.Bool
 	buildID   string
-	// receiverDeferral is set from DeferReceivers until EndReceiverDeferral or Demote.
-	receiverDeferral atomic.Pointer[receiverDeferral]
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.
@@ -70,7 +68,7 @@ func New(options Options) *RIB {
 	r.selector.rib, r.publisher.rib, r.importer = r, r, newImporter(r)
 	r.importer.limiter.memoryBytes = options.MemoryBytes
 	r.reselector = reselector{rib: r, wake: wait.NewSignal()}
-	r.selector.programsAttributes, r.selector.evaluationTimeout = options.NonstopRouting, defaultEvaluationTimeout
+	r.selector.programsAttributes = options.NonstopRouting
 	r.selector.isLoading.Store(options.Recovering)
 	r.publisher.tracksSequences.Store(options.NonstopRouting)
 	if r.isStandby.Store(options.Standby); options.Standby {

@@ -51,9 +51,6 @@ type selector struct {
 	// reclamationTime keeps a compaction, which stops the encoders, behind End-of-RIB.
 	reclamationTime time.Time
 	ids             []uint32
-	// evaluationDeadline is evaluationTimeout, which only tests change, after the start of the last pass.
-	evaluationDeadline time.Time
-	evaluationTimeout  time.Duration
 
 	// resumeTime delays the passes that no barrier has requested. Only run's goroutine uses it.
 	resumeTime time.Time
@@ -139,7 +136,6 @@ func (s *selector) runPass(interval time.Duration) {
 		s.setInputDelay(getInputDelay(interval))
 	}
 	failpoint.BlockWhileEnabled("stall-selection")
-	s.evaluationDeadline = time.Now().Add(s.evaluationTimeout)
 	s.rib.importer.scheduler.startPass()
 	defer s.rib.importer.finishPass()
 	if s.isLoading.Load() {
@@ -227,11 +223,9 @@ func (t *table) selectPending() {
 	if len(selector.ids) > t.getRoundSize() || t.needsSelectAll {
 		t.urgent.open()
 	}
-	others, unevaluated := t.splitByEvaluation(selector.ids)
-	for _, ids := range t.splitByPriority(others) {
+	for _, ids := range t.splitByPriority(selector.ids) {
 		t.selectInterruptibly(ids, true)
 	}
-	t.selectInterruptibly(unevaluated, true)
 	if t.needsSelectAll {
 		t.needsSelectAll = false
 		selector.ids = resize(selector.ids, int(t.index.GetIDLimit()))
@@ -299,22 +293,16 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	for isLong, start := len(ids) > t.getRoundSize(), time.Now(); len(ids) > 0; {
 		selector.selectAbandonedEntries()
 		t.selectUrgent()
-		roundStart, hasOutdated := time.Now(), t.outdated.Len() > 0
-		if hasOutdated && roundStart.After(selector.evaluationDeadline) {
-			for _, table := range t.rib.tables {
-				table.selectOvertakingChanges()
-			}
-		}
+		roundStart := time.Now()
 		round, maxWorkerCount, mustStop := ids[:min(len(ids), t.getRoundSize())], t.rib.coreCount, selector.mustInterrupt
 		if isLong && selector.mayRunInBackground() {
 			maxWorkerCount = max(maxWorkerCount/coresPerBackgroundWorker, 1)
 			mustStop = func() bool { return selector.mustInterrupt() || !selector.mayRunInBackground() }
 		}
-		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, selector.evaluationDeadline, func() bool {
-			elapsed := time.Since(roundStart)
-			return mustStop() || elapsed > maxRoundTime || hasOutdated && elapsed > defaultEvaluationTimeout
+		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, func() bool {
+			return mustStop() || time.Since(roundStart) > maxRoundTime
 		})
-		if !hasOutdated && !t.urgent.isOpen.Load() && time.Since(start) > maxRoundTime && len(round)-len(remaining) < len(ids) {
+		if !t.urgent.isOpen.Load() && time.Since(start) > maxRoundTime && len(round)-len(remaining) < len(ids) {
 			t.urgent.open() // Costly paths make a pass long too.
 		}
 		if selector.setInputDelay != nil && time.Since(start) > maxPassInterval {
@@ -335,15 +323,14 @@ func (t *table) selectAtOnce(ids []uint32) {
 		defer scheduler.reportUrgentBacklog(0)
 	}
 	for len(ids) > 0 {
-		ids = t.selectPrefixes(ids, true, t.rib.coreCount, t.rib.selector.evaluationDeadline, func() bool { return false })
+		ids = t.selectPrefixes(ids, true, t.rib.coreCount, func() bool { return false })
 	}
 }
 
 // selectPrefixes selects ids, which must ascend strictly, in parallel if there are
 // many, until mustStop is true or limitRecords is due after a batch. isDirty states that the attributes
-// of their best paths may have changed. From evaluationDeadline on, unless that is
-// zero, it selects outdated prefixes under their earlier configs.
-func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, evaluationDeadline time.Time, mustStop func() bool) (remaining []uint32) {
+// of their best paths may have changed. It first gives the paths of outdated prefixes their current classes.
+func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
 	needsRecordCheck := &t.rib.importer.limiter.tables[t.family].needsRecordCheck
 	workerCount := min(maxWorkerCount, max(len(ids)/min(minWorkerShare, t.getCostlyBatchSize()), 1))
@@ -361,9 +348,6 @@ func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, e
 			}
 			batch := ids[start:min(start+batchSize, len(ids))]
 			workload.Spend(workload.Selection, len(batch))
-			if hasOutdated && !evaluationDeadline.IsZero() && !time.Now().Before(evaluationDeadline) {
-				batch = w.selectUnderEarlierConfigs(batch)
-			}
 			if hasOutdated {
 				w.reclassifier.reclassifyPrefixes(t, batch)
 			}

@@ -2,7 +2,6 @@ package rib
 
 import (
 	"math/bits"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,8 +37,6 @@ type table struct {
 	isCompactionScheduled, isCompactionDue atomic.Bool
 	// hasAbandonedEntries requests selectAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
-	// isSourceDeferred is nil, or the argument of RIB.DeferAdvertisement.
-	isSourceDeferred atomic.Pointer[func(netip.Addr) bool]
 
 	// The selection lock guards this group.
 	isRecovering           bool
@@ -75,8 +72,6 @@ type table struct {
 	// outdated holds the prefixes whose state may be that of an earlier config. Their filters
 	// pass every path. Its readers need the selection lock.
 	outdated bitset.Set
-	// earlierConfigs divide outdated among them.
-	earlierConfigs []*earlierConfig
 
 	// publishedCounts is a copy of entryCounts as of the last selection pass.
 	publishedCounts atomic.Pointer[entryCounts]
@@ -113,12 +108,6 @@ const (
 	// flagInherited marks an entry from the mirror whose attributes are unknown. Its
 	// next selection is published even if it changes nothing.
 	flagInherited
-	// flagProvisional marks a route that is sent only under the rules of RIB.receiverDeferral, and flagWithheld one
-	// of those that follows a later import, and is sent to no neighbor whose export has changed.
-	flagProvisional
-	flagWithheld
-	// flagUnpinned marks an entry that a commit in recovery mode has moved to the best path known so far.
-	flagUnpinned
 )
 
 func (f stateFlags) has(flag stateFlags) bool {
@@ -137,7 +126,7 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		isRecovering: isRecovering,
 	}
 	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
-	t.export.groups = make(map[groupKey]*updateGroup)
+	t.export.groups = make(map[groupID]*updateGroup)
 	if r.isStandby.Load() {
 		t.mirror = newMirror(t)
 	}

@@ -113,8 +113,12 @@ func (r *RIB) editTopology(edit func(*topology)) (previous *topology) {
 
 // SetSettings applies new settings to every route.
 func (tx *Transaction) SetSettings(settings Settings) {
-	if tx.rib.topology.Load().settings != settings {
-		tx.rib.editTopology(func(edited *topology) { edited.settings = settings })
+	previous := tx.rib.topology.Load().settings
+	if previous == settings {
+		return
+	}
+	tx.rib.editTopology(func(edited *topology) { edited.settings = settings })
+	if previous != (Settings{}) { // No path precedes the first settings.
 		tx.markAllOutdated()
 	}
 }

@@ -2,7 +2,6 @@ package rib
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"time"
 
@@ -76,28 +75,11 @@ func (c *routeComparer) isExported(id, attributeID uint32) bool {
 // routeComparisons tell which routes of one publication reach the neighbors in a form that they hold already,
 // and which as a withdrawal.
 type routeComparisons struct {
-	// rulesVersion is that of the exportTable when the comparisons were listed.
-	rulesVersion uint64
-	byRules      map[[2]groupKey]*rulesComparison
-	// selectedRules holds the export rules of the configs that a commit has replaced between a selection and this publication.
-	selectedRules map[memberVersion]*exportRules
+	byRules map[[2]groupKey]*rulesComparison
 	// idsByNewSource holds the prefixes whose route has replaced that of another source.
 	idsByNewSource map[route.SourceID][]uint32
 	// last is the latest result of find, which the members of a group usually share.
 	last *rulesComparison
-}
-
-type memberVersion struct {
-	member        *adjRIBOut
-	configVersion uint32
-}
-
-// findSelectedRules returns nil unless a commit has overtaken the route, and the member has rules in its config.
-func (c *routeComparisons) findSelectedRules(member *adjRIBOut, published *publishedRoute) *exportRules {
-	if c == nil || len(c.selectedRules) == 0 || published.flags.has(routeIsProvisional) || !member.table.export.outdated.Has(published.id) {
-		return nil
-	}
-	return c.selectedRules[memberVersion{member, published.configVersion}]
 }
 
 // rulesComparison compares the predecessors of routes under sentRules with the routes under rules.
@@ -141,47 +123,19 @@ func (p *publishedRoute) hasNewSource() bool {
 func (e *exportTable) listComparisons(routes []publishedRoute) *routeComparisons {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	comparisons := &routeComparisons{rulesVersion: e.rulesVersion, byRules: map[[2]groupKey]*rulesComparison{}, selectedRules: map[memberVersion]*exportRules{}}
-	// prefixes is nil for all routes.
-	addRoutes := func(sentRules, rules *exportRules, prefixes *bitset.Set) {
-		for index := range routes {
-			if published := &routes[index]; (prefixes == nil || prefixes.Has(published.id)) && published.needsComparison(sentRules, rules) {
-				comparisons.find(sentRules, rules).unchanged.Add(uint32(index))
-			}
-		}
-	}
+	comparisons := &routeComparisons{byRules: map[[2]groupKey]*rulesComparison{}}
 	for _, group := range e.groups {
-		addRoutes(group.rules, group.rules, nil)
-		for _, member := range group.members {
-			for index := range member.unchecked {
-				addRoutes(member.unchecked[index].rules, group.rules, &member.unchecked[index].Set)
+		for _, history := range group.listHistories() {
+			for index := range routes {
+				published := &routes[index]
+				sentRules, _ := history.findSentRules(published.id, group.rules, exportPosition{})
+				if published.needsComparison(sentRules, group.rules) {
+					comparisons.find(sentRules, group.rules).unchanged.Add(uint32(index))
+				}
 			}
 		}
-	}
-	for _, earlier := range e.earlierExports {
-		comparisons.addOvertakenRoutes(e, earlier, routes)
 	}
 	return comparisons
-}
-
-// addOvertakenRoutes lists a comparison under the rules of earlier for each of routes that was selected under it.
-func (c *routeComparisons) addOvertakenRoutes(e *exportTable, earlier *earlierExport, routes []publishedRoute) {
-	isOvertaken := func(published publishedRoute) bool { return published.configVersion == earlier.version }
-	if earlier.version == 0 || earlier.isMirrored || !slices.ContainsFunc(routes, isOvertaken) {
-		return
-	}
-	for member := range e.iterateMembers {
-		rules := member.findEarlierRules(earlier)
-		if rules == nil || !member.isInCommit() {
-			continue
-		}
-		c.selectedRules[memberVersion{member, earlier.version}] = rules
-		for index, published := range routes {
-			if unchecked := member.findUnchecked(published.id); unchecked != nil && isOvertaken(published) && published.needsComparison(unchecked.rules, rules) {
-				c.find(unchecked.rules, rules).unchanged.Add(uint32(index))
-			}
-		}
-	}
 }
 
 // maxComparisonTime bounds how long a publication delays the next one. The remaining route changes
@@ -194,27 +148,57 @@ func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
 		return nil
 	}
 	comparisons := t.export.listComparisons(routes)
-	list, start := slices.Collect(maps.Values(comparisons.byRules)), time.Now()
+	var parts []comparisonPart
+	for _, comparison := range comparisons.byRules {
+		for indexes := range slices.Chunk(slices.Collect(comparison.unchanged.All()), comparisonPartSize) {
+			parts = append(parts, comparisonPart{rulesComparison: comparison, indexes: indexes})
+		}
+	}
+	start := time.Now()
 	t.rib.exporter.encoding.RLock()
 	defer t.rib.exporter.encoding.RUnlock()
 	comparisons.idsByNewSource = t.groupByNewSource(routes)
-	t.rib.runInParallel(len(list), func(listIndex int) {
-		comparison := list[listIndex]
-		comparer := newRouteComparer(t, comparison.sentRules, comparison.rules)
-		deadline := workDeadline{timeout: maxComparisonTime - time.Since(start)}
-		defer deadline.stop()
-		for index := range comparison.unchanged.All() {
-			published, change := &routes[index], changeAnnouncement
-			if published.flags.has(routeIsPaced) || !deadline.hasPassed() {
-				change = comparer.compareRecords(published.id, published.previousID, published.attributeID)
+	t.rib.runInParallel(len(parts), func(index int) { parts[index].compareRoutes(t, routes, maxComparisonTime-time.Since(start)) })
+	for _, part := range parts {
+		for position, index := range part.indexes {
+			if part.changes[position] != changeNone {
+				part.unchanged.Remove(index)
 			}
-			if change != changeNone {
-				comparison.unchanged.Remove(index)
-			}
-			if change == changeWithdrawal {
-				comparison.withdrawnIDs = append(comparison.withdrawnIDs, published.id)
+			if part.changes[position] == changeWithdrawal {
+				part.withdrawnIDs = append(part.withdrawnIDs, routes[index].id)
 			}
 		}
-	})
+	}
 	return comparisons
+}
+
+// comparisonPartSize is the number of comparisons that is worth another core.
+const comparisonPartSize = 2048
+
+// comparisonPart is the share of a rulesComparison that one goroutine runs.
+type comparisonPart struct {
+	*rulesComparison
+	// changes has the result for each of indexes.
+	indexes []uint32
+	changes []exportChange
+}
+
+func (p *comparisonPart) compareRoutes(t *table, routes []publishedRoute, timeout time.Duration) {
+	comparer, deadline := newRouteComparer(t, p.sentRules, p.rules), workDeadline{timeout: timeout}
+	defer deadline.stop()
+	getRoute := func(position int) *publishedRoute { return &routes[p.indexes[min(position, len(p.indexes)-1)]] }
+	p.changes = make([]exportChange, len(p.indexes))
+	for position := range p.indexes {
+		// Later records load while this one is compared.
+		const distance = 4
+		far, near, published := getRoute(position+2*distance), getRoute(position+distance), getRoute(position)
+		comparer.records.PrefetchDescriptor(far.attributeID)
+		comparer.records.PrefetchDescriptor(far.previousID)
+		comparer.records.PrefetchString(near.attributeID)
+		comparer.records.PrefetchString(near.previousID)
+		p.changes[position] = changeAnnouncement
+		if published.flags.has(routeIsPaced) || !deadline.hasPassed() {
+			p.changes[position] = comparer.compareRecords(published.id, published.previousID, published.attributeID)
+		}
+	}
 }

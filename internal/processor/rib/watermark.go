@@ -56,7 +56,10 @@ func (out *adjRIBOut) advanceWatermark() (Watermark, bool) {
 	defer e.mutex.Unlock()
 	progress := &out.progress
 	if out.group != nil && !e.isSuspended {
-		position := limitPositionBySets(out.held.limitPosition(out.getSentPosition()), out.unchecked)
+		position := out.held.limitPosition(out.getSentPosition())
+		for replaced := range out.unchecked.iterateChain {
+			position = replaced.limitPosition(position)
+		}
 		progress.watermark.Sequence, progress.watermark.Export = max(progress.watermark.Sequence, position.sequence), 0
 		if position.version >= progress.transferVersion {
 			progress.watermark.Export, progress.watermark.Refresh = progress.exportHash, progress.refreshRequest

@@ -13,8 +13,6 @@ import (
 type worker struct {
 	table    *table
 	topology *topology
-	// earlier is nil unless the batch is selected under that config.
-	earlier *earlierConfig
 	// isDirty states that the attributes of a best path may have changed.
 	isDirty bool
 	// omitsBackupPorts is a failpoint.
@@ -61,11 +59,8 @@ type selectionItem struct {
 	// isDisplaced is set if the prefix lost the source that it had at the crash.
 	isDisplaced bool
 	// hasLostPath is set if the path of the previous entry can no longer be selected.
-	// isRejected is set if that path and its port still exist.
-	hasLostPath, isRejected bool
-	// losesPin is set if a commit has changed the import of the resent source.
-	losesPin bool
-	isUnused bool
+	hasLostPath bool
+	isUnused    bool
 }
 
 // rowDecision is the result of the decision process for one row.
@@ -191,32 +186,13 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	case item.resent.view == nil:
 		return item.isAwaited
 	}
-	if w.table.defersAdvertisement(item.resent.view.neighbor) {
-		// A resolved route that kept its pin would be missing from the table of every neighbor.
-		if item.losesPin = !item.state.flags.has(flagUnresolved); !item.losesPin {
-			item.refreshUnresolvedEntry()
-		}
-		return !item.losesPin
-	}
 	backup := item.state.entry.Backup
 	w.installPath(item, &item.resent)
 	if backup != item.resent.port {
 		item.state.entry.Backup = backup
 	}
-	if item.state.flags &^= flagUnresolved | flagLoadedStale; w.table.rib.receiverDeferral.Load() != nil {
-		item.state.flags |= flagProvisional
-	}
+	item.state.flags &^= flagUnresolved | flagLoadedStale
 	return true
-}
-
-// refreshUnresolvedEntry gives an unresolved entry the port and the stale mark of the
-// resent path, but no route to advertise.
-func (item *selectionItem) refreshUnresolvedEntry() {
-	state := &item.state
-	if state.entry.Port, state.entry.Stale = item.resent.port, item.resent.isStale; state.entry.Backup == state.entry.Port {
-		state.entry.Backup = route.NoPort
-	}
-	state.flags &^= flagLoadedStale
 }
 
 func (w *worker) selectOpenItems() {
@@ -241,16 +217,10 @@ func (w *worker) selectOpenItems() {
 		if distinctIndex == rowIndex || result.dependsOnPrefix {
 			w.decideRow(&result, distinctIndex, item.id)
 		}
-		previous, wasPinned := item.state.entry, w.isPinned(item)
+		previous := item.state.entry
 		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath, w.findAwaitedBackup(item, rowIndex))
 		item.hasLostPath = item.state.entry.Source != previous.Source && w.hasLostPath(previous, rowIndex)
-		item.isRejected = item.hasLostPath && w.table.isRecovering && w.hasRejectedPath(previous, item.id)
-		if item.isRejected && wasPinned {
-			item.losesPin = w.table.defersAdvertisement(w.topology.neighbors[previous.Source])
-		}
-		if w.earlier == nil {
-			w.table.setFilter(item.id, w.matrix.getFilterThreshold(distinctIndex))
-		}
+		w.table.setFilter(item.id, w.matrix.getFilterThreshold(distinctIndex))
 	}
 }
 
@@ -259,33 +229,17 @@ func (w *worker) readColumn(in *adjRIBIn) {
 	source := in.neighbor.source
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
-	if in.paths.Len() == 0 || in.isHidden || w.earlier != nil && w.earlier.getSource(source).in != in {
+	if in.paths.Len() == 0 || in.isHidden {
 		return
 	}
-	var replaced *replacedRules
-	if w.views[source] = in.view; w.earlier != nil {
-		replaced = w.earlier.getSource(source).restoreView(&w.views[source])
-	}
-	if w.matrix.addColumn(in, &w.views[source]); replaced != nil {
-		w.matrix.restoreCells(in, replaced)
-	}
+	w.views[source] = in.view
+	w.matrix.addColumn(in, &w.views[source])
 	w.sourceColumns[source] = len(w.matrix.columns)
 }
 
 // hasLostPath reports whether entry, which a row had installed, has no selectable path.
 func (w *worker) hasLostPath(entry route.Entry, rowIndex int) bool {
 	return entry.Source != route.NoSource && (countAccepted(w.getCell(entry.Source, rowIndex)) == 0 || !w.topology.isPortUp(entry.Port, w.table.family))
-}
-
-// hasRejectedPath follows hasLostPath, and reports whether the source of entry still has a path for id on a port that is up.
-func (w *worker) hasRejectedPath(entry route.Entry, id uint32) bool {
-	in := w.topology.getAdjRIBIn(entry.Source, w.table.family)
-	if in == nil || !w.topology.isPortUp(entry.Port, w.table.family) {
-		return false
-	}
-	in.mutex.RLock()
-	defer in.mutex.RUnlock()
-	return in.paths.Get(id) != 0
 }
 
 func (w *worker) getCell(source route.SourceID, rowIndex int) uint32 {
@@ -393,38 +347,27 @@ func (w *worker) commitItems() {
 			t.newUnusedCount++
 		}
 		routeCount, previous := len(w.routes), *t.states.At(item.id)
-		if item.losesPin || previous.flags.has(flagUnpinned) || w.isMovedWithoutPin(item.id, &previous) {
-			item.state.flags |= w.getUnpinnedFlags(item, &previous)
-		}
 		if previous != item.state {
 			w.commitItem(item, &previous)
 		}
-		if w.earlier == nil && t.outdated.Has(item.id) {
-			t.markCurrent(item.id)
-			w.publishConfigVersion(item, routeCount)
-		} else if (previous.flags | item.state.flags).has(flagProvisional) && previous != item.state {
-			w.publishConfigVersion(item, routeCount)
+		if t.outdated.Has(item.id) {
+			t.outdated.Remove(item.id)
+			w.publishOutdatedItem(item, routeCount)
 		}
 	}
 	t.mutex.Unlock()
 }
 
-// publishConfigVersion marks the item's route, at routeIndex of w.routes, as selected under the
-// current config. It appends the route if it is unchanged.
-func (w *worker) publishConfigVersion(item *selectionItem, routeIndex int) {
+// publishOutdatedItem appends the item's route, unless it has changed and is at routeIndex of w.routes already.
+func (w *worker) publishOutdatedItem(item *selectionItem, routeIndex int) {
 	if attributeID := item.state.attributeID; len(w.routes) == routeIndex {
-		w.routes = append(w.routes, publishedRoute{id: item.id, attributeID: attributeID, previousID: attributeID, flags: routeIsUnchanged})
+		w.routes = append(w.routes, publishedRoute{
+			id: item.id, attributeID: attributeID, previousID: attributeID,
+			configVersion: w.table.export.configVersion, flags: routeIsUnchanged,
+		})
 	}
-	published := &w.routes[routeIndex]
-	published.configVersion = w.table.export.configVersion
 	if w.table.rib.reselector.isSelecting {
-		published.flags |= routeIsPaced
-	}
-	if item.state.flags.has(flagProvisional) {
-		published.flags |= routeIsProvisional
-	}
-	if item.state.flags.has(flagWithheld) {
-		published.flags |= routeIsWithheld
+		w.routes[routeIndex].flags |= routeIsPaced
 	}
 }
 
@@ -443,7 +386,9 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	if !isPublished {
 		return
 	}
-	published := publishedRoute{id: item.id, attributeID: state.attributeID, previousSource: previous.entry.Source}
+	published := publishedRoute{
+		id: item.id, attributeID: state.attributeID, configVersion: t.export.configVersion, previousSource: previous.entry.Source,
+	}
 	switch {
 	case matchesMirror:
 		published.flags = routeMatchesMirror

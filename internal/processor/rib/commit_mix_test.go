@@ -24,7 +24,6 @@ func runWithBlockedEvaluation(t *testing.T, prepare, test func(*testRouter)) {
 	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, _ *testStandby) {
 		prepare(r)
 		waitUntilIdle()
-		exceedEvaluationTimeout(r.RIB)
 		blockReselector(t.Context(), r.RIB)
 		test(r)
 	})
@@ -32,7 +31,7 @@ func runWithBlockedEvaluation(t *testing.T, prepare, test func(*testRouter)) {
 
 func TestEnabledNeighborFollowsOnlyTheCurrentConfig(t *testing.T) {
 	for name, setEnabled := range map[string]func(*testRouter, *Transaction, bool){
-		"session": func(r *testRouter, tx *Transaction, _ bool) { tx.ChangeSession(r.neighbors[1]) },
+		"session": func(*testRouter, *Transaction, bool) {},
 		"port": func(r *testRouter, tx *Transaction, isEnabled bool) {
 			r.ports[1].Up, r.ports[1].IsDisabled = false, !isEnabled
 			tx.SetPorts(r.ports)

@@ -13,11 +13,6 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// exceedEvaluationTimeout makes each selection pass of r act as if new policies were too costly for it.
-func exceedEvaluationTimeout(r *RIB) {
-	r.runBetweenBatches(func() { r.selector.evaluationTimeout = 0 })
-}
-
 // commitPreferences makes the feed version%2 the best. Import tags each path with version, and the
 // last neighbor's export rejects other tags and sets the MED 100+version, so a mix withdraws routes.
 func commitPreferences(neighbors [3]*Neighbor, version int) {
@@ -44,19 +39,18 @@ func countVersionRoutes(receiver *receiver, version int) (count int) {
 	return count
 }
 
-// runWithPreferences starts from version 0 of commitPreferences, and blocks every later evaluation.
+// runWithPreferences starts from version 0 of commitPreferences, and blocks the reselectors.
 func runWithPreferences(t *testing.T, test func(t *testing.T, r *testRouter, s *testStandby, activeSteps, standbySteps *blocker)) {
 	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
 		for _, neighbors := range [][3]*Neighbor{r.neighbors, s.neighbors} {
 			commitPreferences(neighbors, 0)
 			waitUntilIdle()
-			exceedEvaluationTimeout(neighbors[0].rib)
 		}
 		test(t, r, s, blockReselector(t.Context(), r.RIB), blockReselector(t.Context(), s.RIB))
 	})
 }
 
-func TestLostFeedIsReplacedUnderEarlierConfig(t *testing.T) {
+func TestLostFeedIsReplacedWithoutReselector(t *testing.T) {
 	for name, loseFeed := range map[string]func(*testRouter){
 		"flush":        func(r *testRouter) { r.neighbors[0].Flush(route.IPv4) },
 		"expiry":       func(r *testRouter) { r.neighbors[0].MarkStale(route.IPv4); r.neighbors[0].ExpireStale(route.IPv4) },
@@ -67,17 +61,16 @@ func TestLostFeedIsReplacedUnderEarlierConfig(t *testing.T) {
 			runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, steps, _ *blocker) {
 				commitPreferences(r.neighbors, 1)
 				commitPreferences(r.neighbors, 2)
-				r.announceWithDistinctAttributes(1, customerPrefixes[:500], 5) // These paths have no class of version 0.
+				r.announceWithDistinctAttributes(1, customerPrefixes[:500], 5)
 				loseFeed(r)
 				receiver := r.sessions[2].receiver
 				assertEqual(t, "source index", r.getSourceIndex(customerPrefixes[1000]), 1)
-				assertEqual(t, "outdated prefix count", r.tables[route.IPv4].outdated.Len(), len(customerPrefixes))
-				assertEqual(t, "route count of version 0", countVersionRoutes(receiver, 0), len(customerPrefixes))
+				assertEqual(t, "route count of version 2 before the pass", countVersionRoutes(receiver, 2), len(customerPrefixes))
 				steps.setBlocked(false)
 				waitUntilIdle()
 				assertEqual(t, "route count of version 2", countVersionRoutes(receiver, 2), len(customerPrefixes))
 				assertEqual(t, "lost route count", len(receiver.takeLostPrefixes()), 0)
-				assertEqual(t, "earlier config count", len(r.tables[route.IPv4].earlierConfigs)+len(r.tables[route.IPv4].export.earlierExports), 0)
+				assertEqual(t, "replaced export count", len(r.tables[route.IPv4].export.replacedExports), 0)
 			})
 		})
 	}
@@ -105,18 +98,16 @@ func (r *testRouter) reopenReceiver() *receiver {
 }
 
 func TestTransferUnderChangedExportDoesNotWaitForEvaluation(t *testing.T) {
-	runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, steps, _ *blocker) {
+	runWithPreferences(t, func(t *testing.T, r *testRouter, _ *testStandby, _, _ *blocker) {
 		commitPreferences(r.neighbors, 1)
 		receiver := r.reopenReceiver()
 		assertEqual(t, "route counts at End-of-RIB", fmt.Sprint(receiver.countAtEndOfRIB), fmt.Sprint([]int{len(customerPrefixes)}))
-		assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, false)
-		steps.setBlocked(false)
-		waitUntilIdle()
 		assertEqual(t, "route count of version 1", countVersionRoutes(receiver, 1), len(customerPrefixes))
+		assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, true)
 	})
 }
 
-// The successor cannot tell which export rules its predecessor had applied, so End-of-RIB and the watermark wait for its evaluation.
+// The successor cannot tell which export rules its predecessor had applied.
 func TestTransferUnderChangedExportAfterTakeoverIsComplete(t *testing.T) {
 	runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, activeSteps, standbySteps *blocker) {
 		commitPreferences(r.neighbors, 1)
@@ -124,7 +115,6 @@ func TestTransferUnderChangedExportAfterTakeoverIsComplete(t *testing.T) {
 		runSteps(activeSteps, 1)
 		r.promote(s)
 		receiver := r.reopenReceiver()
-		assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, false)
 		assertEqual(t, "route count of version 1 before the evaluation", countVersionRoutes(receiver, 1), len(receiver.getRoutes()))
 		activeSteps.setBlocked(false)
 		standbySteps.setBlocked(false)
@@ -139,14 +129,13 @@ func TestTransferUnderChangedExportAfterTakeoverIsComplete(t *testing.T) {
 func TestSuccessorSendsNothingUnderAnEarlierConfig(t *testing.T) {
 	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
 		steps := blockReselector(t.Context(), s.RIB)
-		exceedEvaluationTimeout(s.RIB)
 		commitPolicies(r.neighbors, policy.AcceptAll, policy.AcceptAll, policy.RejectAll)
 		commitPolicies(s.neighbors, policy.AcceptAll, policy.AcceptAll, policy.RejectAll)
 		r.promote(s)
-		assertEqual(t, "HasUnknownAdvertisements", r.neighbors[2].HasUnknownAdvertisements(), true)
+		assertEqual(t, "route count of WalkAdvertised", len(listAdvertised(r.neighbors[2])), 0)
 		receiver := r.reopenReceiver()
 		r.sessions[0].withdraw(t, customerPrefixes[:500]...)
-		time.Sleep(2 * maxPostponementTime)
+		time.Sleep(time.Second)
 		steps.setBlocked(false)
 		waitUntilIdle()
 		assertEqual(t, "announcement count", receiver.announcementCount, 0)
@@ -154,17 +143,15 @@ func TestSuccessorSendsNothingUnderAnEarlierConfig(t *testing.T) {
 	})
 }
 
-func TestSuccessorSendsMirroredRoutesUnderUnchangedExport(t *testing.T) {
+func TestTransferOfSuccessorDoesNotWaitForReselector(t *testing.T) {
 	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
 		steps := blockReselector(t.Context(), s.RIB)
 		commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(1), policy.AcceptAll)
 		commitPolicies(s.neighbors, policy.AcceptAll, compileTagPolicy(1), policy.AcceptAll)
-		s.unchangedExports = s.neighbors[:]
 		r.promote(s)
 		assertEqual(t, "HasUnknownAdvertisements", r.neighbors[2].HasUnknownAdvertisements(), false)
 		receiver := r.reopenReceiver()
 		assertEqual(t, "route counts at End-of-RIB", fmt.Sprint(receiver.countAtEndOfRIB), fmt.Sprint([]int{len(customerPrefixes)}))
-		assertEqual(t, "outdated prefix count", r.tables[route.IPv4].outdated.Len(), len(customerPrefixes))
 		assertEqual(t, "the watermark shows a whole table", receiver.getWatermarks()[route.IPv4].Export != 0, true)
 		steps.setBlocked(false)
 		waitUntilIdle()
