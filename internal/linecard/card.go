@@ -92,7 +92,7 @@ func Run(ctx context.Context, options Options) error {
 	defer c.close()
 	node, err := redundancy.NewNode(redundancy.Options{
 		Endpoint: c.endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger, OnView: c.setView,
-		HeartbeatSender: c.heartbeats, ConfigHistory: options.ConfigHistory,
+		HeartbeatSender: c.heartbeats, ConfigHistory: options.ConfigHistory, JudgeStarvation: c.judgeStarvation,
 	})
 	if err != nil {
 		return err

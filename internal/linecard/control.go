@@ -20,9 +20,14 @@ import (
 // host may not have yet.
 const retryInterval = time.Second
 
-// maxStandbyTimeout bounds how long routing stands still for a standby that lacks the CPU
-// time to be elected, when another processor could restart the sessions.
+// maxStandbyTimeout bounds how long routing stands still for a processor that lacks
+// CPU time, when the other one could only restart the sessions.
 const maxStandbyTimeout = 10 * time.Second
+
+// getStandbyTimeout leaves most of the grace period to a restart.
+func getStandbyTimeout(settings *cardlink.Settings) time.Duration {
+	return min(settings.SuccessorTimeout/4, maxStandbyTimeout)
+}
 
 // appliedSettings records the latest attempt to apply settings.
 type appliedSettings struct {
@@ -152,7 +157,7 @@ func (c *card) openEndpoints(settings *cardlink.Settings, histories map[config.T
 	c.replacePorts(settings, histories)
 	c.relay.SetInputMbps(settings.InputMbps)
 	c.relay.SetSuccessorTimeout(settings.SuccessorTimeout)
-	c.setStandbyTimeout(min(settings.SuccessorTimeout/4, maxStandbyTimeout)) // A restart needs most of the grace period.
+	c.setStandbyTimeout(getStandbyTimeout(settings))
 	return errors.Join(
 		c.plane.SetPorts(listForwardingPorts(settings, c.ports, c.slot, c.applied.devices)),
 		c.configureSessions(),

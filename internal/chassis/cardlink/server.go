@@ -63,6 +63,7 @@ type Server struct {
 	options         ServerOptions
 	ports           atomic.Pointer[[]PortState]
 	portsChanged    wait.Signal
+	portChangeTime  atomic.Pointer[time.Time]
 	rejectedCount   atomic.Uint64
 	encodedSettings atomic.Pointer[[]byte]
 	isAttached      atomic.Bool
@@ -128,7 +129,14 @@ func (s *Server) SetCandidate(hasCandidate bool) {
 // the slice and never blocks.
 func (s *Server) ReportPorts(ports []PortState) {
 	s.ports.Store(&ports)
+	s.portChangeTime.Store(new(time.Now()))
 	s.portsChanged.Notify()
+}
+
+// HavePortsChangedSince reports whether ReportPorts was called after startTime.
+func (s *Server) HavePortsChangedSince(startTime time.Time) bool {
+	changeTime := s.portChangeTime.Load()
+	return changeTime != nil && changeTime.After(startTime)
 }
 
 // GetRejectedCount returns the number of messages refused for their epoch.

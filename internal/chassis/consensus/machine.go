@@ -101,6 +101,9 @@ type Machine struct {
 	outbox     []Envelope
 	// standbyTimeout is the argument of SetStandbyTimeout.
 	standbyTimeout time.Duration
+	// starvation is the argument of ReportStarvation, and preemptedEpoch is set by Preempt.
+	starvation     Starvation
+	preemptedEpoch fabric.Epoch
 
 	learning learningState
 	election electionState
@@ -221,6 +224,7 @@ func (m *Machine) Advance(now time.Duration) Actions {
 		m.advanceLearning()
 	}
 	m.advanceVacancy()
+	m.advancePreemption()
 	m.grantClaim()
 	if m.self.IsProcessor() {
 		m.advanceElection()
@@ -323,6 +327,7 @@ func (m *Machine) GetState() State {
 		Record: m.record, Health: m.health, Role: m.role, Cause: m.cause, DiskFailed: m.diskFailed, Unbound: m.isUnbound(),
 		EpochDurable: m.durable.Epoch == m.record.Epoch, VersionDurable: m.durable.Version == m.record.Version,
 		HasIncumbent: m.hasIncumbent(), Reachable: m.getReachable(), Claim: m.election.claim, StandbyTimeout: m.standbyTimeout,
+		Starvation: m.starvation, Preempts: m.preempts(),
 	}
 	if m.self.IsProcessor() {
 		m.describeConfig(&state)

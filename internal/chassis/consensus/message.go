@@ -38,10 +38,12 @@ const (
 	CauseSuperseded
 	CauseResigned
 	CauseProcessExited
+	CauseStarved
 )
 
 var causeNames = [...]string{
 	"router start", "connection closed", "heartbeat timeout", "planned switchover", "lease lost", "superseded", "resigned", "process exited",
+	"starved",
 }
 
 func (c Cause) String() string { return causeNames[c] }
@@ -107,11 +109,15 @@ type State struct {
 	Capable fabric.MemberSet
 	// StandbyTimeout is a card's argument of SetStandbyTimeout.
 	StandbyTimeout time.Duration
+	// Starvation is a card's argument of ReportStarvation.
+	Starvation Starvation
 
 	// The remaining fields are set by processors only.
 
 	// Claim is the epoch for which a candidate asks.
 	Claim fabric.Epoch
+	// Preempts is set while the standby asks the voters to leave the starved processor of Epoch.
+	Preempts bool
 	// HoldsConfig is set if the snapshot of Version is on this processor's disk.
 	HoldsConfig bool
 	// Committed is set by the active processor once a majority holds Version.

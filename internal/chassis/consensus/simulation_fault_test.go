@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 )
 
@@ -107,6 +108,29 @@ func (c *chassis) starveProcess(target *slot) (undo func()) {
 		target.process.repeatMessages()
 	}
 	return undo
+}
+
+// preemptProcessor makes the cards report a starved processor, rightly or not, and lets target preempt it.
+func (c *chassis) preemptProcessor(target *slot) (undo func()) {
+	c.Trace("fault: preemption")
+	standby := c.slots[target.member%fabric.ProcessorCount]
+	c.reportStarvation(consensus.StarvationWithWork)
+	c.Schedule(c.DrawDuration(time.Millisecond, consensus.HeartbeatInterval), func() { c.preempt(standby) })
+	return func() { c.reportStarvation(consensus.StarvationNone) }
+}
+
+func (c *chassis) reportStarvation(starvation consensus.Starvation) {
+	for _, card := range c.slots[fabric.ProcessorCount:] {
+		if p := card.process; p != nil {
+			p.handle(p.member, func() { p.machine.ReportStarvation(starvation) })
+		}
+	}
+}
+
+func (c *chassis) preempt(standby *slot) {
+	if p := standby.process; p != nil {
+		p.handle(p.member, p.machine.Preempt)
+	}
 }
 
 func (c *chassis) fillDisk(target *slot) (undo func()) {

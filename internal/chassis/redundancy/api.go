@@ -44,6 +44,9 @@ type Options struct {
 	AnnouncesExit bool
 	// OnStall, if set, replaces the exit of a process with stalled work: see Node.Watch.
 	OnStall func(error)
+	// JudgeStarvation, if set on a card, is polled without the node's lock while the active processor
+	// has lacked CPU time since startTime. It does not return consensus.StarvationNone.
+	JudgeStarvation func(startTime time.Time) consensus.Starvation
 
 	// The remaining fields apply to processors only.
 

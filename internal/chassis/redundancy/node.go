@@ -7,7 +7,8 @@
 //
 //	every process  one timer; a reader for each peer and a watcher of each
 //	               processor's exit (links.go); at most one write of the vote file
-//	               (votefile.go); the watchdog and the disk probe (health.go)
+//	               (votefile.go); the watchdog and the disk probe (health.go);
+//	               the reaction to a starved processor (preemption.go)
 //	processors     delivery of configs and the current role (processor.go); at most
 //	               one snapshot fetch, and the repair of files (storage.go); the
 //	               receiver of checkpoints; the writer of the history (history.go);
@@ -111,6 +112,8 @@ func (n *Node) Run(ctx context.Context) error {
 		n.startHealthChecks()
 		if n.processorState != nil {
 			n.startProcessor()
+		} else if n.options.JudgeStarvation != nil {
+			n.tasks.Go(n.reportStarvation)
 		}
 	})
 	var err error

@@ -106,6 +106,7 @@ func (n *Node) startProcessor() {
 	n.tasks.Go(n.resolveFoundConfig)
 	n.tasks.Go(n.deliverConfigs)
 	n.tasks.Go(n.maintainStore)
+	n.tasks.Go(n.preemptStarvedProcessor)
 	n.tasks.Go(func() { n.history.saveChanges(n.ctx) })
 	n.tasks.Go(func() { n.stop(n.runTerms()) })
 }

@@ -42,11 +42,12 @@ type connection struct {
 	configured atomic.Pointer[Neighbor]
 	// windowBytesPerSecond is the rate that sized the receive window, or 0. Relay.mutex guards it.
 	windowBytesPerSecond int
-	// startConnection sets these four, which belong to the Relay.
+	// startConnection sets these five, which belong to the Relay.
 	endpoint        *fabric.Endpoint
 	history         *neighborHistory
 	isLiveElsewhere *atomic.Bool
 	succession      *atomic.Pointer[succession]
+	lastInputTime   *atomic.Pointer[time.Time]
 	readAhead       readAhead
 	// isDeliveryStalled is set while a required NOTIFICATION no longer delays a dial. wakeDials follows each change.
 	isDeliveryStalled atomic.Bool
@@ -114,7 +115,7 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	c.history, c.isLiveElsewhere, c.succession = r.getHistory(c.neighbor.Address), &r.isLiveElsewhere, &r.succession
-	c.endpoint = r.endpoint
+	c.endpoint, c.lastInputTime = r.endpoint, &r.lastInputTime
 	c.wakeDials = func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

@@ -16,6 +16,7 @@ func (c *connection) relayInput(pacing readPacing) {
 	for isRelaying := true; isRelaying; {
 		space := buffer.GetFreeSpace()
 		byteCount, err := c.readAhead.read(reader, space[:min(len(space), pacing.getReadSize())])
+		c.noteInput(space[:max(byteCount, 0)])
 		if err != nil {
 			c.history.recordSocketError(c.id, err)
 			c.recordEndOfInput(err)

@@ -81,6 +81,7 @@ type Relay struct {
 	inputDelay      atomic.Int64
 	isLiveElsewhere atomic.Bool
 	succession      atomic.Pointer[succession]
+	lastInputTime   atomic.Pointer[time.Time]
 	inputBandwidth  bandwidth.Limiter
 
 	// mutex guards the fields below. It is never held while waiting for a peer.
