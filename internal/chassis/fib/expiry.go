@@ -91,19 +91,21 @@ func (e *expiredEntries) contains(family route.Family, entry route.Entry) bool {
 	return expired.hasUnmarked || expired.hasStale && entry.Stale
 }
 
-// findExpiredEntries reads the directory and the clock once for a whole batch of changes.
-func (r *Replica) findExpiredEntries() *expiredEntries {
+// newExpiryTest returns a test of whether the stale deadline of an entry has passed, for one batch
+// of changes. It reads the clock once, and the directory only for the sources that the batch removes.
+func (r *Replica) newExpiryTest() func(route.Family, route.Entry) bool {
 	now := time.Now()
-	r.expired = expiredEntries{}
-	for source, neighbor := range r.directory.Neighbors {
-		for family := range neighbor.Families {
-			if state := &neighbor.Families[family]; state.StaleDeadline.HasExpired(now) {
-				expired := &r.expired[source&MaxSource][family]
-				expired.hasStale, expired.hasUnmarked = true, !state.HasStaleMarks
+	var isRead [MaxSource + 1]bool
+	return func(family route.Family, entry route.Entry) bool {
+		if !isRead[entry.Source] {
+			isRead[entry.Source] = true
+			for family, state := range r.directory.Neighbors[entry.Source].Families {
+				hasExpired := state.StaleDeadline.HasExpired(now)
+				r.expired[entry.Source][family] = expiredRoutes{hasStale: hasExpired, hasUnmarked: hasExpired && !state.HasStaleMarks}
 			}
 		}
+		return r.expired.contains(family, entry)
 	}
-	return &r.expired
 }
 
 // Expire removes the paths whose deadline is at or before now, and clears those deadlines.

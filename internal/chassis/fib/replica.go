@@ -96,7 +96,7 @@ type Replica struct {
 	// unreleasedSize is the size of the large batches since releaseTimer last fired.
 	unreleasedSize atomic.Int64
 	neighborPorts  map[netip.Addr]route.PortID
-	// expired is the working memory of findExpiredEntries.
+	// expired is the working memory of newExpiryTest.
 	expired expiredEntries
 }
 
@@ -233,7 +233,7 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 		r.directory.SelectedRevision = batch.SelectedRevision
 		r.directory.RemovedPorts, r.directory.RemovedSources = nil, nil
 	}
-	if err := r.applyChanges(batch.Routes, r.findExpiredEntries().contains); err != nil {
+	if err := r.applyChanges(batch.Routes, r.newExpiryTest()); err != nil {
 		return err
 	}
 	r.position = position
@@ -244,7 +244,7 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 func (r *Replica) ApplyRoutes(changes Changes) error {
 	r.lockTable()
 	defer r.mutex.Unlock()
-	return r.applyChanges(changes, r.findExpiredEntries().contains)
+	return r.applyChanges(changes, r.newExpiryTest())
 }
 
 // ListExpired returns the value of Snapshot.Expired.
