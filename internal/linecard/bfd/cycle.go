@@ -40,8 +40,13 @@ func (e *Engine) RunCycle() (next monotonic.Time, hasChanges bool) {
 	// before now is seen, however long this thread is descheduled in between.
 	wallClock := time.Now()
 	now := monotonic.FromTime(wallClock)
+	for index, session := range active.sessions {
+		e.receivePackets(endpointSessions{session.receiver, active.sessions[index : index+1]}, wallClock)
+	}
+	for _, socket := range active.unconnected {
+		e.receivePackets(socket, wallClock)
+	}
 	for _, session := range active.sessions {
-		e.receivePackets(session, wallClock)
 		if e.nextCycle != 0 && now.Sub(e.nextCycle) >= minStallDuration {
 			session.machine.DiscountStall(e.nextCycle, now)
 		}
@@ -54,20 +59,27 @@ func (e *Engine) RunCycle() (next monotonic.Time, hasChanges bool) {
 	return next, hasChanges
 }
 
-// receivePackets reads the packets that reached session before wallClock. It
+// receivePackets reads the packets that reached socket before wallClock. It
 // stops there, so that a flood cannot keep the engine from transmitting.
-func (e *Engine) receivePackets(session *Session, wallClock time.Time) {
+func (e *Engine) receivePackets(socket endpointSessions, wallClock time.Time) {
 	now := monotonic.FromTime(wallClock)
 	for hasMore := true; hasMore; {
-		count := e.reader.Receive(session.receiver)
+		count := e.reader.Receive(socket.conn)
 		hasMore = count == batchSize
 		for index := range count {
 			message := e.reader.GetMessage(index)
 			age := time.Duration(wallClock.UnixNano() - message.ReceivedAt.UnixNano())
 			hasMore = hasMore && age >= 0
-			if packet, err := ParsePacket(message.Payload); err == nil && message.Source.Addr() == session.remoteAddress && !session.applied.isCut {
-				// Clamping the age confines the effect of a clock step to one cycle.
-				session.machine.Receive(packet, now.Add(-max(0, min(age, now.Sub(e.previousCycle)))))
+			packet, err := ParsePacket(message.Payload)
+			if err != nil {
+				continue
+			}
+			// Clamping the age confines the effect of a clock step to one cycle.
+			arrival := now.Add(-max(0, min(age, now.Sub(e.previousCycle))))
+			for _, session := range socket.sessions {
+				if session.isAddressed(&packet, message.Source.Addr()) {
+					session.receivePacket(packet, arrival)
+				}
 			}
 		}
 	}

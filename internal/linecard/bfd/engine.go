@@ -15,6 +15,7 @@ package bfd
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -32,14 +33,17 @@ type Engine struct {
 	cycleState
 
 	// mutex guards the fields below. A cycle never takes it.
-	mutex    sync.Mutex
-	sessions []*Session
+	mutex       sync.Mutex
+	sessions    []*Session
+	key         discriminatorKey
+	unconnected map[netip.AddrPort]*udpbatch.Conn
 }
 
 // sessionSet is the copy of an engine's sessions that cycles use.
 type sessionSet struct {
-	sessions []*Session
-	timers   []*transmitTimer
+	sessions    []*Session
+	timers      []*transmitTimer
+	unconnected []endpointSessions
 }
 
 // NewEngine returns an Engine without sessions. Its owner calls RunCycle,
@@ -51,6 +55,7 @@ func NewEngine(requestCycle func()) *Engine {
 		cycleInterval: maxCycleInterval,
 	}}
 	e.reader.Truncates = true // RFC 9764 pads a datagram beyond its packet.
+	e.key, e.unconnected = drawDiscriminatorKey(), map[netip.AddrPort]*udpbatch.Conn{}
 	e.publishSessions()
 	return e
 }
@@ -97,7 +102,7 @@ func (e *Engine) listSessions() []*Session {
 
 // publishSessions returns once cycles use only the current sessions. The caller holds mutex.
 func (e *Engine) publishSessions() {
-	active := &sessionSet{sessions: slices.Clone(e.sessions)}
+	active := &sessionSet{sessions: slices.Clone(e.sessions), unconnected: e.listUnconnectedSockets()}
 	for _, session := range e.sessions {
 		active.timers = append(active.timers, &session.timer)
 	}

@@ -117,12 +117,22 @@ func TestStandardPortFollowsRFC5881(t *testing.T) {
 	defer engine.Close()
 	receiver := listenAsNeighbor(t, remote, 0)
 	session := addSession(t, engine, local, remote, nil)
+	first, second, down := remote.Addr(), drawEndpoint(0).Addr(), newStatePacket(session, Down)
+	down.YourDiscriminator = 0
 	for _, test := range []struct {
 		source   netip.Addr
 		ttl      int
+		packet   Packet
 		expected State
-	}{{remote.Addr(), 254, Down}, {local.Addr(), 255, Down}, {remote.Addr(), 255, Up}} {
-		sendInit(listenAsNeighbor(t, netip.AddrPortFrom(test.source, 0), test.ttl), session)
+	}{
+		{first, 254, down, Down},
+		{second, 255, down, Down},
+		{first, 255, down, Init},
+		{first, 254, newStatePacket(session, Init), Init},
+		{second, 254, newStatePacket(session, Init), Init},
+		{second, 255, newStatePacket(session, Init), Up},
+	} {
+		sendPacket(listenAsNeighbor(t, netip.AddrPortFrom(test.source, 0), test.ttl), session, test.packet)
 		engine.RunCycle()
 		if state := session.GetStatus().State; state != test.expected {
 			t.Errorf("%+v: state is %s", test, state)

@@ -53,6 +53,21 @@ func TestFloodDoesNotDisplaceThePacketsOfASession(t *testing.T) {
 	}
 }
 
+func TestFloodDoesNotDisplacePacketsFromASecondAddress(t *testing.T) {
+	engine, local := newManualEngine(), drawEndpoint(StandardPort)
+	defer engine.Close()
+	session, flooder := addSession(t, engine, local, drawEndpoint(StandardPort), nil), listenAsNeighbor(t, drawEndpoint(0), requiredTTL)
+	for index := range uint32(floodCount) {
+		guess := index % 2 * index * 0x9e3779b1 // Every second one is 0.
+		sendPacket(flooder, session, Packet{State: Down, Multiplier: 3, MyDiscriminator: 7, YourDiscriminator: guess})
+	}
+	sendInit(listenAsNeighbor(t, drawEndpoint(0), requiredTTL), session)
+	engine.RunCycle()
+	if status := session.GetStatus(); status.State != Up {
+		t.Errorf("status after the neighbor's Init is %+v", status)
+	}
+}
+
 func TestAbsentNeighborsDoNotBlockTheSendsOfASession(t *testing.T) {
 	testutil.RunInNetworkNamespace(t, func() {
 		testutil.RunIP(t, "link add near type veth peer name far", "link set near up", "link set far up",

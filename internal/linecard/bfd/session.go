@@ -2,8 +2,6 @@ package bfd
 
 import (
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -40,10 +38,12 @@ type Session struct {
 	// remoteAddress has no zone. Until a socket is connected, it may receive from others.
 	remoteAddress netip.Addr
 
-	// The next four fields belong to the cycle until the session is closed.
+	// The next five fields belong to the cycle until the session is closed.
 	machine *Machine
 	timer   transmitTimer
 	applied settings
+	// lastArrival is the arrival time of the latest packet.
+	lastArrival monotonic.Time
 	// isFlagSet is the value last stored in PathFailed, which a successor may share.
 	isFlagSet bool
 	// The engine's exchange lock guards requested and published.
@@ -89,6 +89,7 @@ func (e *Engine) AddSession(config SessionConfig) (_ *Session, err error) {
 		machine: NewMachine(config.Parameters, discriminator, now), requested: settings{parameters: config.Parameters, mode: config.Mode},
 	}
 	if session.sessionSockets, err = e.openSockets(config, discriminator); err != nil {
+		e.releaseEndpoint(config.Local)
 		return nil, fmt.Errorf("add BFD session from %s to %s: %w", config.Local, config.Remote, err)
 	}
 	session.machine.status.Failed = config.Failed
@@ -102,7 +103,7 @@ func (e *Engine) AddSession(config SessionConfig) (_ *Session, err error) {
 // drawDiscriminator returns a random discriminator that is neither 0 nor in use.
 func (e *Engine) drawDiscriminator() uint32 {
 	for {
-		discriminator := 1 + rand.Uint32N(math.MaxUint32)
+		discriminator := e.key.drawDiscriminator()
 		if !slices.ContainsFunc(e.sessions, func(s *Session) bool { return s.GetStatus().LocalDiscriminator == discriminator }) {
 			return discriminator
 		}
@@ -172,6 +173,7 @@ func (s *Session) remove() {
 	s.finishRequests()
 	s.setPathFailed(false)
 	s.close()
+	s.engine.releaseEndpoint(s.config.Local)
 }
 
 // finishRequests does what the next cycle would have done for a removed session.
@@ -201,6 +203,22 @@ func (s *Session) setPathFailed(hasFailed bool) {
 	if flag := s.config.PathFailed; flag != nil && s.isFlagSet != hasFailed {
 		s.isFlagSet = hasFailed
 		flag.Store(hasFailed)
+	}
+}
+
+// isAddressed reports whether a packet from source belongs to the session.
+func (s *Session) isAddressed(packet *Packet, source netip.Addr) bool {
+	if packet.YourDiscriminator == 0 {
+		return source == s.remoteAddress
+	}
+	return packet.YourDiscriminator == s.machine.status.LocalDiscriminator
+}
+
+// receivePacket ignores a packet that a later one has overtaken on the session's other socket.
+func (s *Session) receivePacket(packet Packet, arrival monotonic.Time) {
+	if !s.applied.isCut && arrival >= s.lastArrival {
+		s.lastArrival = arrival
+		s.machine.Receive(packet, arrival)
 	}
 }
 

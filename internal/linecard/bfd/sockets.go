@@ -21,7 +21,7 @@ const requiredTTL = 255
 // so neither a flood nor packets that await ARP can displace those of another.
 //
 // Packets to StandardPort follow RFC 5881: they come from a separate source
-// port, are matched by source address alone, and must arrive with TTL 255. Any
+// port, are matched by source address or by discriminator, and must arrive with TTL 255. Any
 // other port is a lab transport, which may cross other hosts' routers: packets
 // to it come from the neighbor's own endpoint and are matched by that.
 type sessionSockets struct {
@@ -39,7 +39,13 @@ func (c SessionConfig) getSource() netip.AddrPort {
 
 // openSockets opens the sockets of a new session. The caller holds mutex.
 func (e *Engine) openSockets(config SessionConfig, discriminator uint32) (sockets sessionSockets, err error) {
+	if err := e.openUnconnectedSocket(config.Local); err != nil {
+		return sockets, err
+	}
 	listen := func(options udpbatch.Options) (*udpbatch.Conn, error) { return udpbatch.Listen(config.Local, options) }
+	if conn := e.unconnected[config.Local]; conn != nil {
+		listen = conn.ListenOnSameEndpoint
+	}
 	for _, other := range e.sessions {
 		if other.config.Local != config.Local {
 			continue
@@ -66,15 +72,21 @@ func (e *Engine) openSockets(config SessionConfig, discriminator uint32) (socket
 }
 
 // buildFilter drops what cannot be a packet of the session, in case another host
-// uses the neighbor's address. It alone checks the TTL.
+// uses the neighbor's address.
 func buildFilter(local netip.AddrPort, discriminator uint32) socketfilter.Program {
+	isMisdirected := socketfilter.Rule{matchYourDiscriminator(bpf.JumpNotEqual, discriminator), matchYourDiscriminator(bpf.JumpNotEqual, 0)}
+	return append(buildEndpointFilter(local), isMisdirected)
+}
+
+func matchYourDiscriminator(test bpf.JumpTest, value uint32) socketfilter.Condition {
+	return socketfilter.MatchUDPPayload(yourDiscriminatorOffset, 4, test, value)
+}
+
+// buildEndpointFilter drops what cannot be a packet of any session of local. It alone checks the TTL.
+func buildEndpointFilter(local netip.AddrPort) socketfilter.Program {
 	filter := socketfilter.Program{
 		{socketfilter.MatchUDPPayload(0, 1, bpf.JumpLessThan, version<<5)},
 		{socketfilter.MatchUDPPayload(0, 1, bpf.JumpGreaterOrEqual, (version+1)<<5)},
-		{
-			socketfilter.MatchUDPPayload(yourDiscriminatorOffset, 4, bpf.JumpNotEqual, discriminator),
-			socketfilter.MatchUDPPayload(yourDiscriminatorOffset, 4, bpf.JumpNotEqual, 0),
-		},
 	}
 	if local.Port() == StandardPort {
 		filter = append(filter, socketfilter.Rule{socketfilter.MatchTTLBelow(local.Addr(), requiredTTL)})

@@ -18,17 +18,17 @@ const ipv4DestinationOffset, ipv6DestinationOffset = 14 + 16, 14 + 24
 
 // MatchPacketType tests how a frame was addressed, such as unix.PACKET_HOST.
 func MatchPacketType(test bpf.JumpTest, packetType uint8) Condition {
-	return Condition{ancillaryData + uint32(bpf.ExtType), wordSize, test, uint32(packetType)}
+	return Condition{ancillaryData + uint32(bpf.ExtType), wordSize, test, uint32(packetType), 0}
 }
 
 // MatchOtherDevice holds for a frame of any device but the one with index, such as a subinterface of it.
 func MatchOtherDevice(index int) Condition {
-	return Condition{ancillaryData + uint32(bpf.ExtInterfaceIndex), wordSize, bpf.JumpNotEqual, uint32(index)}
+	return Condition{ancillaryData + uint32(bpf.ExtInterfaceIndex), wordSize, bpf.JumpNotEqual, uint32(index), 0}
 }
 
 // MatchFrame tests the size bytes at offset in a frame. A frame that ends before them is dropped.
 func MatchFrame(offset uint32, size int, test bpf.JumpTest, value uint32) Condition {
-	return Condition{offset, size, test, value}
+	return Condition{offset, size, test, value, 0}
 }
 
 // MatchDestination returns the conditions that hold together for a packet to address, among those of its family.
@@ -42,7 +42,7 @@ func matchAddress(address netip.Addr, ipv4Offset, ipv6Offset uint32) (conditions
 		offset = ipv4Offset
 	}
 	for word := range slices.Chunk(address.AsSlice(), wordSize) {
-		conditions = append(conditions, Condition{offset, wordSize, bpf.JumpEqual, binary.BigEndian.Uint32(word)})
+		conditions = append(conditions, Condition{offset, wordSize, bpf.JumpEqual, binary.BigEndian.Uint32(word), 0})
 		offset += wordSize
 	}
 	return conditions

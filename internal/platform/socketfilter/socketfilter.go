@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/net/bpf"
@@ -29,14 +30,16 @@ type Condition struct {
 	size   int
 	test   bpf.JumpTest
 	value  uint32
+	// factor, unless 0, multiplies the field before the test.
+	factor uint32
 }
 
 // MatchTTLBelow holds if the TTL or hop limit of a packet in the family of address is below ttl.
 func MatchTTLBelow(address netip.Addr, ttl uint8) Condition {
 	if address.Is4() {
-		return Condition{networkHeader + ipv4TTLOffset, 1, bpf.JumpLessThan, uint32(ttl)}
+		return Condition{networkHeader + ipv4TTLOffset, 1, bpf.JumpLessThan, uint32(ttl), 0}
 	}
-	return Condition{networkHeader + ipv6HopLimitOffset, 1, bpf.JumpLessThan, uint32(ttl)}
+	return Condition{networkHeader + ipv6HopLimitOffset, 1, bpf.JumpLessThan, uint32(ttl), 0}
 }
 
 // MatchSource returns the conditions that hold together for a packet from source.
@@ -44,7 +47,7 @@ func MatchTTLBelow(address netip.Addr, ttl uint8) Condition {
 func MatchSource(source netip.AddrPort) (conditions []Condition) {
 	conditions = matchAddress(source.Addr(), networkHeader+ipv4SourceOffset, networkHeader+ipv6SourceOffset)
 	if source.Port() != 0 {
-		conditions = append(conditions, Condition{0, 2, bpf.JumpEqual, uint32(source.Port())})
+		conditions = append(conditions, Condition{0, 2, bpf.JumpEqual, uint32(source.Port()), 0})
 	}
 	return conditions
 }
@@ -52,7 +55,13 @@ func MatchSource(source netip.AddrPort) (conditions []Condition) {
 // MatchUDPPayload tests the size bytes at offset in a UDP payload. A datagram that
 // ends before them is dropped.
 func MatchUDPPayload(offset uint32, size int, test bpf.JumpTest, value uint32) Condition {
-	return Condition{udpHeaderSize + offset, size, test, value}
+	return Condition{udpHeaderSize + offset, size, test, value, 0}
+}
+
+// MultiplyBy returns a condition that tests the product of the field and factor, modulo 2^32.
+func (c Condition) MultiplyBy(factor uint32) Condition {
+	c.factor = factor
+	return c
 }
 
 // Rule drops a packet for which all of its conditions hold.
@@ -60,6 +69,20 @@ type Rule []Condition
 
 // Program accepts the packets that none of its rules drops.
 type Program []Rule
+
+// compile builds the instructions backward, because a condition that fails skips all later ones.
+func (r Rule) compile() []bpf.Instruction {
+	instructions := []bpf.Instruction{bpf.RetConstant{Val: 0}}
+	for _, condition := range slices.Backward(r) {
+		test := []bpf.Instruction{bpf.LoadAbsolute{Off: condition.offset, Size: condition.size}}
+		if condition.factor != 0 {
+			test = append(test, bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: condition.factor})
+		}
+		test = append(test, bpf.JumpIf{Cond: condition.test, Val: condition.value, SkipFalse: uint8(len(instructions))})
+		instructions = append(test, instructions...)
+	}
+	return instructions
+}
 
 // DropAll is the program of a socket that only sends.
 var DropAll = Program{Rule{}}
@@ -69,11 +92,7 @@ var DropAll = Program{Rule{}}
 func (p Program) Attach(socket int) error {
 	var instructions []bpf.Instruction
 	for _, rule := range p {
-		for index, condition := range rule {
-			instructions = append(instructions, bpf.LoadAbsolute{Off: condition.offset, Size: condition.size},
-				bpf.JumpIf{Cond: condition.test, Val: condition.value, SkipFalse: uint8(2*(len(rule)-index) - 1)})
-		}
-		instructions = append(instructions, bpf.RetConstant{Val: 0})
+		instructions = append(instructions, rule.compile()...)
 	}
 	assembled, err := bpf.Assemble(append(instructions, bpf.RetConstant{Val: math.MaxUint32}))
 	if err != nil {
