@@ -251,6 +251,10 @@ func (s *switchover) observeSwitchover(ctx context.Context, endRecovery func(), 
 		recovery, recovered = repeated, s.sampleLoad()
 		final = recovered
 	}
+	phases, err := s.measurePhases(ctx, recovered.speakers)
+	if err != nil {
+		return nil, err
+	}
 	timeline, err := s.readTimeline(ctx)
 	traffic := sumSpeakerStatuses(recovered.speakers)
 	run := Figures{
@@ -268,6 +272,7 @@ func (s *switchover) observeSwitchover(ctx context.Context, endRecovery func(), 
 	run.addAll(standby)
 	s.recovered, s.final = recovered, final
 	run.addAll(traffic.getTrafficSince(sumSpeakerStatuses(s.initial.speakers)))
+	run.addAll(phases)
 	run.addAll(timeline)
 	return run, err
 }
