@@ -1,6 +1,6 @@
 // Command ci builds and runs the stages of the project's CI, which needs root. .ci/run installs its tools and calls it.
 //
-//	go run ./test/ci [-record] [-run PATTERN] [STAGE...]
+//	go run ./test/ci [-record] [-run PATTERN] [-skip PATTERN] [STAGE...]
 //
 // See docs/testing.md.
 package main
@@ -24,13 +24,16 @@ var startTime = time.Now()
 
 func main() {
 	recordsCosts := flag.Bool("record", false, "record each job's duration and CPU time")
-	pattern := flag.String("run", "", "run only the jobs whose name matches this regular expression")
+	var runPattern, skipPattern regexp.Regexp
+	flag.TextVar(&runPattern, "run", regexp.MustCompile(""), "run only the jobs whose name matches this regular expression")
+	flag.TextVar(&skipPattern, "skip", regexp.MustCompile("^$"), "run no job whose name matches this regular expression")
 	flag.Parse()
 	stageNames := flag.Args()
 	if len(stageNames) == 0 {
 		stageNames = defaultStageNames
 	}
-	if err := runStages(stageNames, *pattern, *recordsCosts); err != nil {
+	isUnselected := func(job jobs.Job) bool { return !runPattern.MatchString(job.Name) || skipPattern.MatchString(job.Name) }
+	if err := runStages(stageNames, isUnselected, *recordsCosts); err != nil {
 		fmt.Fprintln(os.Stderr, "ci:", err)
 		os.Exit(1)
 	}
@@ -42,11 +45,7 @@ func printHeading(text string) {
 }
 
 // runStages builds every stage before it starts any job, so that no compiler competes with a test.
-func runStages(stageNames []string, pattern string, recordsCosts bool) error {
-	expression, err := regexp.Compile(pattern)
-	if err != nil {
-		return err
-	}
+func runStages(stageNames []string, isUnselected func(jobs.Job) bool, recordsCosts bool) error {
 	for _, name := range stageNames {
 		if _, exists := stages[name]; !exists {
 			return fmt.Errorf("there is no stage %q, expected one of %v", name, slices.Sorted(maps.Keys(stages)))
@@ -75,7 +74,6 @@ func runStages(stageNames []string, pattern string, recordsCosts bool) error {
 	for _, p := range plans {
 		ordinaryJobs, probeJobs = append(ordinaryJobs, p.ordinaryJobs...), append(probeJobs, p.probeJobs...)
 	}
-	isUnselected := func(job jobs.Job) bool { return !expression.MatchString(job.Name) }
 	runner := &jobs.Runner{LogDirectory: outputDirectory, RecordsCosts: recordsCosts}
 	if ordinaryJobs = slices.DeleteFunc(ordinaryJobs, isUnselected); len(ordinaryJobs) > 0 {
 		printHeading(fmt.Sprintf("running %d jobs", len(ordinaryJobs)))

@@ -63,7 +63,7 @@ func planRace(p *plan) {
 }
 
 func planInterop(p *plan) {
-	for _, directory := range []string{"test/interop", "internal/lab/bench"} {
+	for _, directory := range []string{"test/interop", "test/backbone", "internal/lab/bench"} {
 		arguments := []string{"-tags=interop", "-timeout=20m", "./" + directory}
 		p.compileTests(arguments...)
 		p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("interop/"+directory, wideCPUCount, arguments...))
@@ -100,7 +100,7 @@ func planEndToEnd(p *plan) {
 }
 
 func planScenarios(p *plan) {
-	p.addScenarios(wideCPUCount, "scenarios/*.yaml", "scenarios/broken/*.yaml")
+	p.addScenarios(narrowCPUCount, "scenarios/*.yaml", "scenarios/broken/*.yaml")
 }
 
 // planQuick adds the checks to run before each merge.
