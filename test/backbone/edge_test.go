@@ -150,35 +150,41 @@ func (e *edgeNetwork) waitForBFD(count int) (sessions []api.BFDSession) {
 	return sessions
 }
 
-// watchTraffic starts a ping flow to the server in each family. The result fails the test if one has lost
-// a reply since, or if a BGP connection of the neighbor has been replaced, or a BFD session has failed.
-func (e *edgeNetwork) watchTraffic() (requireUndisturbed func()) {
-	listConnections := func() (endpoints []string) {
+// watchSessions returns a function that fails the test if a BGP connection of the neighbor has been
+// replaced since, or one of its BFD sessions has failed.
+func (e *edgeNetwork) watchSessions() (requireSameSessions func()) {
+	describeSessions := func() (descriptions []string) {
 		for line := range strings.Lines(e.neighbor.Run("ss", "--no-header", "--tcp", "--numeric", "state", "established")) {
-			endpoints = append(endpoints, strings.Fields(line)[2:]...)
+			descriptions = append(descriptions, strings.Join(strings.Fields(line)[2:], " "))
 		}
-		return slices.Sorted(slices.Values(endpoints))
-	}
-	describeBFD := func() (text string) {
-		for _, session := range e.waitForBFD(len(families)) {
-			text += fmt.Sprintln(session.Peer, session.LocalDiscriminator, session.RemoteDiscriminator, session.DownCount)
+		for _, session := range testbed.QueryRouter[[]api.BFDSession](e.router, "show", "bfd") {
+			if slices.ContainsFunc(families, func(f family) bool { return f.neighbor == session.Peer.String() }) {
+				descriptions = append(descriptions, fmt.Sprintln(session.State, session.LocalDiscriminator, session.DownCount))
+			}
 		}
-		return text
+		return slices.Sorted(slices.Values(descriptions))
 	}
+	e.waitForBFD(len(families))
 	e.router.WaitUntilReady()
-	sessions, connections := describeBFD(), listConnections()
+	expected := describeSessions()
+	return func() {
+		e.t.Helper()
+		if current := describeSessions(); !slices.Equal(current, expected) || len(current) != 2*len(families) {
+			e.t.Errorf("the neighbor's sessions have changed from %q to %q", expected, current)
+		}
+	}
+}
+
+// watchTraffic is watchSessions with a ping flow to the server in each family, which must lose no reply.
+func (e *edgeNetwork) watchTraffic() (requireUndisturbed func()) {
+	requireSameSessions := e.watchSessions()
 	flows := []*testbed.PingFlow{e.client.StartPingFlow(families[0].server), e.client.StartPingFlow(families[1].server)}
 	return func() {
 		e.t.Helper()
 		for _, flow := range flows {
 			flow.RequireNoLoss()
 		}
-		if current := listConnections(); !slices.Equal(current, connections) || len(current) == 0 {
-			e.t.Errorf("the neighbor's connections have changed from %v to %v", connections, current)
-		}
-		if current := describeBFD(); current != sessions {
-			e.t.Errorf("the BFD sessions have changed from\n%sto\n%s", sessions, current)
-		}
+		requireSameSessions()
 	}
 }
 
