@@ -11,6 +11,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/wire/route"
+	"nsfr/test/testbed"
 )
 
 func TestBFDSurvivesSwitchoverAndDetectsCut(t *testing.T) {
@@ -41,8 +42,8 @@ func TestClearingOneFamilyLeavesTheOtherUp(t *testing.T) {
 			c.waitForBFD()
 			time.Sleep(quietPeriod) // Every BFD session comes up.
 			clearedAddress := c.DaemonLink.Remote[cleared]
-			_, err := c.router.runCLI("clear", "bgp", clearedAddress.String(), "hard")
-			requireNoError(t, err)
+			_, err := c.router.RunCLI("clear", "bgp", clearedAddress.String(), "hard")
+			testbed.RequireNoError(t, err)
 			time.Sleep(quietPeriod)
 			for _, neighbor := range c.waitUntilConverged() {
 				if isCleared := neighbor.Address == clearedAddress; (neighbor.FlapCount > 0) != isCleared {
@@ -73,7 +74,7 @@ func (c *chain) waitForBFD() api.BFDSession {
 	isUp := func(session api.BFDSession) bool {
 		return session.State == api.BFDStateUp && session.DetectionTimeMs == 150
 	}
-	sessions := waitForResult(c.router, "BFD is Up at 3 x 50 ms", func(sessions []api.BFDSession) bool {
+	sessions := testbed.WaitForResult(c.router, "BFD is Up at 3 x 50 ms", func(sessions []api.BFDSession) bool {
 		return slices.ContainsFunc(sessions, isUp)
 	}, "show", "bfd")
 	return sessions[slices.IndexFunc(sessions, isUp)]
@@ -84,7 +85,7 @@ func (c *chain) waitForBFD() api.BFDSession {
 func (c *chain) checkLinkCut(family route.Family) {
 	c.t.Helper()
 	cutTime := time.Now()
-	c.daemonNamespace.run("nft", "--file", c.daemonNamespace.writeFile("cut.nft", fmt.Sprintf(`table inet cut {
+	c.daemonNamespace.Run("nft", "--file", c.daemonNamespace.WriteFile("cut.nft", fmt.Sprintf(`table inet cut {
 		chain input { type filter hook input priority 0; iifname %[1]q drop; }
 		chain output { type filter hook output priority 0; oifname %[1]q drop; }
 	}`, c.DaemonLink.Name)))
@@ -96,7 +97,7 @@ func (c *chain) checkLinkCut(family route.Family) {
 			c.t.Errorf("expected the withdrawals within %v", quietPeriod)
 		}
 	}
-	c.daemonNamespace.run("nft", "delete", "table", "inet", "cut")
+	c.daemonNamespace.Run("nft", "delete", "table", "inet", "cut")
 	c.waitForBFD()
 	c.waitUntilConverged()
 }

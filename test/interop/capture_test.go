@@ -14,19 +14,20 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/wire/packet"
 	"nsfr/internal/wire/route"
+	"nsfr/test/testbed"
 )
 
 // capture is a running packet capture.
 type capture struct {
-	*namespace
+	*testbed.Namespace
 	path string
 }
 
 // startCapture takes a filter in the syntax of pcap, or "".
-func (n *namespace) startCapture(device, filter string) capture {
-	path := n.getPath("capture.pcapng")
-	n.start("dumpcap.log", "dumpcap", "-q", "-i", device, "-f", filter, "-w", path)
-	waitUntil(n.t, "the capture has started", func() bool {
+func startCapture(n *testbed.Namespace, device, filter string) capture {
+	path := n.GetPath("capture.pcapng")
+	n.Start("dumpcap.log", "dumpcap", "-q", "-i", device, "-f", filter, "-w", path)
+	testbed.WaitUntil(n.T, "the capture has started", func() bool {
 		_, err := os.Stat(path)
 		return err == nil
 	})
@@ -35,18 +36,18 @@ func (n *namespace) startCapture(device, filter string) capture {
 
 // findFrames returns one line for each frame that matches a display filter.
 func (c capture) findFrames(filter string) (frames string) {
-	c.t.Helper()
-	waitUntil(c.t, "tshark reads the capture, whose last frame may be incomplete", func() bool {
+	c.T.Helper()
+	testbed.WaitUntil(c.T, "tshark reads the capture, whose last frame may be incomplete", func() bool {
 		var err error
-		frames, err = c.tryRun("tshark", "-n", "-r", c.path, "-o", "ip.check_checksum:TRUE", "-Y", filter)
+		frames, err = c.TryRun("tshark", "-n", "-r", c.path, "-o", "ip.check_checksum:TRUE", "-Y", filter)
 		return err == nil
 	})
 	return strings.TrimSpace(frames)
 }
 
 func (c capture) waitForFrame(filter string) {
-	c.t.Helper()
-	waitUntil(c.t, "the capture has a frame that matches "+filter, func() bool { return c.findFrames(filter) != "" })
+	c.T.Helper()
+	testbed.WaitUntil(c.T, "the capture has a frame that matches "+filter, func() bool { return c.findFrames(filter) != "" })
 }
 
 // formatTimeFilter returns a display filter for the frames since start.
@@ -57,7 +58,7 @@ func formatTimeFilter(start time.Time) string {
 func TestTsharkDecodesAllTraffic(t *testing.T) {
 	t.Parallel()
 	c := newChain(t, frr, chainSettings{BFDFamily: "ipv4"})
-	capture := c.router.startCapture(c.DaemonLink.Name, "")
+	capture := startCapture(c.router.Namespace, c.DaemonLink.Name, "")
 	c.configureDaemon(c.chainSettings)
 	c.startProcesses()
 	c.waitUntilConverged()
@@ -90,8 +91,8 @@ func TestTsharkDecodesAllTraffic(t *testing.T) {
 // sendDataPacket tunnels a packet from the source to the router, which forwards
 // it to the daemon.
 func (c *chain) sendDataPacket(family route.Family) {
-	socket, err := c.source.dial(c.t.Context(), "udp", netip.AddrPortFrom(c.SourceLink.Local[route.IPv4], packet.GREPort))
-	requireNoError(c.t, err)
+	socket, err := c.source.Dial(c.t.Context(), "udp", netip.AddrPortFrom(c.SourceLink.Local[route.IPv4], packet.GREPort))
+	testbed.RequireNoError(c.t, err)
 	defer socket.Close()
 	const discardPort = 9
 	inner := packet.UDP{
@@ -101,5 +102,5 @@ func (c *chain) sendDataPacket(family route.Family) {
 		Payload:     []byte("payload"),
 	}
 	_, err = socket.Write(inner.AppendEncapsulated(nil))
-	requireNoError(c.t, err)
+	testbed.RequireNoError(c.t, err)
 }

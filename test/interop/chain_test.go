@@ -12,6 +12,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/wire/route"
+	"nsfr/test/testbed"
 )
 
 const (
@@ -35,9 +36,9 @@ const (
 // monitor both announce routes, and each observes those of the other.
 type chain struct {
 	t               *testing.T
-	router          *router
+	router          *testbed.Router
 	daemon          daemon
-	daemonNamespace *namespace
+	daemonNamespace *testbed.Namespace
 	killDaemon      func()
 	source, monitor *site
 	chainSettings
@@ -114,14 +115,14 @@ func startChain(t *testing.T, d daemon, settings chainSettings) *chain {
 // newChain creates the links and the speakers.
 func newChain(t *testing.T, d daemon, settings chainSettings) *chain {
 	c := &chain{t: t, daemon: d, chainSettings: settings}
-	c.router, c.daemonNamespace = &router{namespace: newNamespace(t, "router")}, newNamespace(t, d.name)
-	sourceNamespace, monitorNamespace := newNamespace(t, "source"), newNamespace(t, "monitor")
+	c.router, c.daemonNamespace = &testbed.Router{Namespace: testbed.NewNamespace(t, "router")}, testbed.NewNamespace(t, d.name)
+	sourceNamespace, monitorNamespace := testbed.NewNamespace(t, "source"), testbed.NewNamespace(t, "monitor")
 	c.DaemonRestartSeconds = cmp.Or(c.DaemonRestartSeconds, 120)
-	c.DaemonLink = newLink(0, c.router.namespace, c.daemonNamespace, c.selectAS(daemonAS))
+	c.DaemonLink = newLink(0, c.router.Namespace, c.daemonNamespace, c.selectAS(daemonAS))
 	if c.LinkLocal {
-		c.DaemonLink.useLinkLocalAddresses(c.router.namespace, c.daemonNamespace)
+		c.DaemonLink.useLinkLocalAddresses(c.router.Namespace, c.daemonNamespace)
 	}
-	c.SourceLink = newLink(1, c.router.namespace, sourceNamespace, c.selectAS(sourceAS))
+	c.SourceLink = newLink(1, c.router.Namespace, sourceNamespace, c.selectAS(sourceAS))
 	c.MonitorLink = newLink(2, c.daemonNamespace, monitorNamespace, c.selectAS(monitorAS))
 	if c.sourcePrefixes == nil {
 		c.sourcePrefixes = generatePrefixes(0)
@@ -132,7 +133,7 @@ func newChain(t *testing.T, d daemon, settings chainSettings) *chain {
 }
 
 func (c *chain) configureDaemon(settings chainSettings) {
-	c.daemonNamespace.writeFile(c.daemon.configFile, renderTemplate(c.t, c.daemon.configFile, settings))
+	c.daemonNamespace.WriteFile(c.daemon.configFile, renderTemplate(c.t, c.daemon.configFile, settings))
 }
 
 func (c *chain) startProcesses() {
@@ -140,7 +141,7 @@ func (c *chain) startProcesses() {
 		c.daemon.prepare(c.daemonNamespace)
 	}
 	c.startDaemon()
-	startRouter(c.router.namespace, renderTemplate(c.t, "router.yaml", c.chainSettings))
+	testbed.StartRouter(c.router.Namespace, renderTemplate(c.t, "router.yaml", c.chainSettings))
 }
 
 // waitUntilConverged returns the router's sessions with the daemon.
@@ -157,7 +158,7 @@ func (c *chain) waitForAllRoutes() {
 }
 
 func (c *chain) startDaemon(flags ...string) {
-	c.killDaemon = c.daemonNamespace.start(c.daemon.name+".log", append(c.daemon.getCommand(c.daemonNamespace), flags...)...)
+	c.killDaemon = c.daemonNamespace.Start(c.daemon.name+".log", append(c.daemon.getCommand(c.daemonNamespace), flags...)...)
 }
 
 // waitForDaemonSessions waits until all of the router's sessions with the
@@ -165,7 +166,7 @@ func (c *chain) startDaemon(flags ...string) {
 func (c *chain) waitForDaemonSessions(description string, condition func(api.Neighbor) bool) []api.Neighbor {
 	c.t.Helper()
 	var sessions []api.Neighbor
-	waitForResult(c.router, description, func(summary api.BGPSummary) bool {
+	testbed.WaitForResult(c.router, description, func(summary api.BGPSummary) bool {
 		sessions = slices.DeleteFunc(summary.Neighbors, func(n api.Neighbor) bool {
 			return !slices.Contains(c.DaemonLink.Remote[:], n.Address) || !condition(n)
 		})
@@ -209,13 +210,13 @@ type prefixesByFamily [route.FamilyCount][]route.Prefix
 
 // site is one end of a chain.
 type site struct {
-	*namespace
+	*testbed.Namespace
 	speakers           [route.FamilyCount]*speaker
 	prefixes, vanished prefixesByFamily
 }
 
-func startSite(n *namespace, l link, neighborAS uint32, prefixes []route.Prefix) *site {
-	s := &site{namespace: n}
+func startSite(n *testbed.Namespace, l link, neighborAS uint32, prefixes []route.Prefix) *site {
+	s := &site{Namespace: n}
 	for _, prefix := range prefixes {
 		s.prefixes[prefix.Family] = append(s.prefixes[prefix.Family], prefix)
 	}
@@ -250,23 +251,23 @@ func (s *site) removePrefixes(family, count int) []route.Prefix {
 
 // waitForRoutes waits until s holds as many routes as origin announces.
 func (s *site) waitForRoutes(origin *site) {
-	s.t.Helper()
+	s.T.Helper()
 	for family, prefixes := range origin.prefixes {
 		s.waitForRouteCount(route.Family(family), len(prefixes))
 	}
 }
 
 func (s *site) waitForRouteCount(family route.Family, expected int) observation {
-	s.t.Helper()
+	s.T.Helper()
 	speaker := s.speakers[family]
-	waitUntil(s.t, fmt.Sprintf("AS %d holds %d %s routes", speaker.as, expected, family), func() bool {
+	testbed.WaitUntil(s.T, fmt.Sprintf("AS %d holds %d %s routes", speaker.as, expected, family), func() bool {
 		return speaker.getObservation().routeCount == expected
 	})
 	return speaker.getObservation()
 }
 
 func (s *site) checkWithdrawals(expected prefixesByFamily) {
-	s.t.Helper()
+	s.T.Helper()
 	for family, speaker := range s.speakers {
 		observed := speaker.getObservation()
 		var withdrawn []route.Prefix
@@ -275,7 +276,7 @@ func (s *site) checkWithdrawals(expected prefixesByFamily) {
 		}
 		slices.SortFunc(withdrawn, route.Prefix.Compare)
 		if !slices.Equal(withdrawn, expected[family]) || observed.changeCount > 0 {
-			s.t.Errorf("AS %d saw %d %s withdrawals and %d changes, expected the withdrawal of %d vanished routes",
+			s.T.Errorf("AS %d saw %d %s withdrawals and %d changes, expected the withdrawal of %d vanished routes",
 				speaker.as, len(withdrawn), speaker.family, observed.changeCount, len(expected[family]))
 		}
 	}

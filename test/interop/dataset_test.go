@@ -16,6 +16,7 @@ import (
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/mrt"
 	"nsfr/internal/wire/route"
+	"nsfr/test/testbed"
 )
 
 var measureFullTable = flag.Bool("full-table", false, "measure a switchover with full-table helpers")
@@ -25,16 +26,16 @@ func TestSwitchoverWithFullTableHelper(t *testing.T) {
 		t.Skip("this measurement runs only with -full-table")
 	}
 	prefixes, err := workload.ReadPrefixFile(testutil.FindDataset(t, "prefixes/full-table.txt.gz"))
-	requireNoError(t, err)
+	testbed.RequireNoError(t, err)
 	for _, d := range []daemon{bird, frr} {
 		t.Run(d.name, func(t *testing.T) {
 			c := startChain(t, d, chainSettings{BFDFamily: "ipv4", sourcePrefixes: prefixes})
 			c.waitForBFD()
 			c.source.holdTransfer()
 			c.source.releaseTransfer(vanishingCount)
-			active, killTime := c.router.waitUntilReady(), time.Now()
-			c.router.signalProcessor(active.Slot, syscall.SIGKILL)
-			for _, event := range c.router.waitForTakeover(active.Epoch).Recovery.Timeline {
+			active, killTime := c.router.WaitUntilReady(), time.Now()
+			c.router.SignalProcessor(active.Slot, syscall.SIGKILL)
+			for _, event := range c.router.WaitForTakeover(active.Epoch).Recovery.Timeline {
 				t.Logf("%s after %v", event.Name, event.Time.Sub(killTime))
 			}
 			c.checkHitless()
@@ -53,24 +54,24 @@ func TestBestPathsMatchBIRD(t *testing.T) {
 	if len(feeds) != 5 {
 		t.Fatalf("the dump has %d full feeds, expected 5", len(feeds))
 	}
-	routerNamespace, birdNamespace := newNamespace(t, "router"), newNamespace(t, "bird")
+	routerNamespace, birdNamespace := testbed.NewNamespace(t, "router"), testbed.NewNamespace(t, "bird")
 	links, routerMonitor := attachFeeds(routerNamespace, feeds)
 	_, birdMonitor := attachFeeds(birdNamespace, feeds)
-	r := startRouter(routerNamespace, renderTemplate(t, "best-paths-router.yaml", links))
-	birdNamespace.writeFile(bird.configFile, renderTemplate(t, "best-paths-bird.conf", links))
-	birdNamespace.start("bird.log", bird.getCommand(birdNamespace)...)
+	r := testbed.StartRouter(routerNamespace, renderTemplate(t, "best-paths-router.yaml", links))
+	birdNamespace.WriteFile(bird.configFile, renderTemplate(t, "best-paths-bird.conf", links))
+	birdNamespace.Start("bird.log", bird.getCommand(birdNamespace)...)
 
 	waitForEqualPaths := func() {
-		waitForResult(r, "every session is synchronized", func(summary api.BGPSummary) bool {
+		testbed.WaitForResult(r, "every session is synchronized", func(summary api.BGPSummary) bool {
 			return len(slices.DeleteFunc(summary.Neighbors, isSynchronized)) == 0
 		}, "show", "bgp", "summary")
-		waitUntil(t, "nsfr and BIRD export the same path for every prefix", func() bool {
+		testbed.WaitUntil(t, "nsfr and BIRD export the same path for every prefix", func() bool {
 			return routerMonitor.getObservation().routeCount == prefixCount && maps.Equal(routerMonitor.getRoutes(), birdMonitor.getRoutes())
 		})
 	}
 	waitForEqualPaths()
 	before := routerMonitor.getObservation()
-	r.waitForTakeover(r.signalActive(syscall.SIGKILL))
+	r.WaitForTakeover(r.SignalActive(syscall.SIGKILL))
 	waitForEqualPaths()
 	if after := routerMonitor.getObservation(); after.changeCount != before.changeCount || len(after.withdrawals) > 0 {
 		t.Errorf("the switchover changed %d routes and withdrew %d", after.changeCount-before.changeCount, len(after.withdrawals))
@@ -106,7 +107,7 @@ func readFullFeeds(t *testing.T, path string) (feeds []*recordedFeed, prefixCoun
 		feed.routeCount++
 		return nil
 	})
-	requireNoError(t, err)
+	testbed.RequireNoError(t, err)
 	feeds = slices.DeleteFunc(feeds, func(feed *recordedFeed) bool { return feed.routeCount < fullFeedSize })
 	var prefixes []route.Prefix
 	for _, feed := range feeds {
@@ -123,8 +124,8 @@ func readFullFeeds(t *testing.T, path string) (feeds []*recordedFeed, prefixCoun
 
 // attachFeeds connects a speaker for each feed to the router in n, and a monitor
 // on the first link.
-func attachFeeds(n *namespace, feeds []*recordedFeed) (links []link, monitor *speaker) {
-	neighbors := newNamespace(n.t, "neighbors")
+func attachFeeds(n *testbed.Namespace, feeds []*recordedFeed) (links []link, monitor *speaker) {
+	neighbors := testbed.NewNamespace(n.T, "neighbors")
 	links = []link{newLink(0, n, neighbors, monitorAS)}
 	monitor = startSpeaker(neighbors, links[0], route.IPv4, links[0].Remote[route.IPv4], routerAS)
 	monitor.releaseTransfer(nil)

@@ -18,6 +18,7 @@ import (
 	"nsfr/internal/wire/isis"
 	"nsfr/internal/wire/route"
 	"nsfr/test/backbone"
+	"nsfr/test/testbed"
 )
 
 // machineRouter runs the IS-IS machines in real time, on the devices of a namespace.
@@ -51,10 +52,10 @@ func (r *machineRouter) runLocked(run func()) {
 	}
 }
 
-func (r *machineRouter) addDevice(n *namespace, name string, addresses ...netip.Addr) {
+func (r *machineRouter) addDevice(n *testbed.Namespace, name string, addresses ...netip.Addr) {
 	var device *net.Interface
 	var connection *packetsocket.LLCConn
-	requireNoError(r.t, n.enter(func() (err error) {
+	testbed.RequireNoError(r.t, n.Call(func() (err error) {
 		device, err = net.InterfaceByName(name)
 		if err == nil {
 			connection, err = packetsocket.ListenLLC(device.Index, packetsocket.SAPOSI, isis.AllIntermediateSystems)
@@ -78,12 +79,12 @@ func (r *machineRouter) countRoutes() (count int) {
 }
 
 // isisDaemon is FRR's isisd, with the system ID 0000.0000.000N and the loopbacks 10.255.0.N and 2001:db8:ffff::N.
-type isisDaemon struct{ *namespace }
+type isisDaemon struct{ *testbed.Namespace }
 
 // startISISDaemon runs IS-IS on the loopback and on devices, which have their addresses. interfaceLines go under each of them.
-func startISISDaemon(n *namespace, number int, interfaceLines string, devices ...string) isisDaemon {
-	n.addAddress("lo", fmt.Sprintf("10.255.0.%d/32", number))
-	n.addAddress("lo", fmt.Sprintf("2001:db8:ffff::%d/128", number))
+func startISISDaemon(n *testbed.Namespace, number int, interfaceLines string, devices ...string) isisDaemon {
+	n.AddAddresses("lo", fmt.Sprintf("10.255.0.%d/32", number))
+	n.AddAddresses("lo", fmt.Sprintf("2001:db8:ffff::%d/128", number))
 	const families = " ip router isis 1\n ipv6 router isis 1\n"
 	config := fmt.Sprintf("hostname frr%d\ninterface lo\n%s isis passive\n", number, families)
 	for _, device := range devices {
@@ -92,22 +93,22 @@ func startISISDaemon(n *namespace, number int, interfaceLines string, devices ..
 	config += fmt.Sprintf("router isis 1\n is-type level-2-only\n lsp-gen-interval 1\n spf-interval 1\n"+
 		" domain-password md5 secret authenticate snp validate\n net 49.0001.0000.0000.%04d.00\n", number)
 	startZebraAndBFD(n)
-	n.writeFile("isisd.conf", config)
-	n.start("isisd.log", getFRRCommand(n, "isisd", "isisd.conf")...)
+	n.WriteFile("isisd.conf", config)
+	n.Start("isisd.log", n.GetFRRCommand("isisd", "isisd.conf")...)
 	return isisDaemon{n}
 }
 
 func (d isisDaemon) runVTY(commands ...string) string {
-	arguments := []string{"vtysh", "--vty_socket", d.directory}
+	arguments := []string{"vtysh", "--vty_socket", d.Directory}
 	for _, command := range commands {
 		arguments = append(arguments, "-c", command)
 	}
-	return d.run(arguments...)
+	return d.Run(arguments...)
 }
 
 // getRoutes returns the IS-IS routes that FRR has installed in its kernel.
 func (d isisDaemon) getRoutes() string {
-	return d.run("ip", "-4", "route", "show", "proto", "isis") + d.run("ip", "-6", "route", "show", "proto", "isis")
+	return d.Run("ip", "-4", "route", "show", "proto", "isis") + d.Run("ip", "-6", "route", "show", "proto", "isis")
 }
 
 // getVersions returns the ID, sequence number and checksum of each LSP, and the count of adjacency changes.
@@ -124,23 +125,23 @@ func (d isisDaemon) getVersions() (versions []string) {
 }
 
 // captureISIS records the PDUs on device. check requires that tshark decodes all types of them from system 1 without errors.
-func captureISIS(n *namespace, device string) (check func()) {
-	path := n.getPath(device + ".pcap")
-	n.start(device+".log", "dumpcap", "-q", "-i", device, "-w", path)
-	waitUntil(n.t, "the capture starts", func() bool { return strings.Contains(n.run("cat", n.getPath(device+".log")), "File: ") })
+func captureISIS(n *testbed.Namespace, device string) (check func()) {
+	path := n.GetPath(device + ".pcap")
+	n.Start(device+".log", "dumpcap", "-q", "-i", device, "-w", path)
+	testbed.WaitUntil(n.T, "the capture starts", func() bool { return strings.Contains(n.Run("cat", n.GetPath(device+".log")), "File: ") })
 	return func() {
 		decode := func(filter string) string {
-			output, _ := n.tryRun("tshark", "-r", path, "-Y", filter) // The last frame can be incomplete.
+			output, _ := n.TryRun("tshark", "-r", path, "-Y", filter) // The last frame can be incomplete.
 			return output
 		}
 		for _, filter := range []string{
 			"isis.hello.source_id == 0000.0000.0001", "isis.csnp.source_id == 0000.0000.0001", "isis.psnp.source_id == 0000.0000.0001",
 			"isis.lsp.lsp_id == 0000.0000.0001.00-00 && isis.lsp.checksum.status == 1 && isis.lsp.hostname",
 		} {
-			waitUntil(n.t, "tshark finds "+filter, func() bool { return decode(filter) != "" })
+			testbed.WaitUntil(n.T, "tshark finds "+filter, func() bool { return decode(filter) != "" })
 		}
 		if output := decode("isis && (_ws.malformed || _ws.expert.severity >= warning)"); output != "" {
-			n.t.Errorf("tshark reports errors:\n%s", output)
+			n.T.Errorf("tshark reports errors:\n%s", output)
 		}
 	}
 }
@@ -148,16 +149,16 @@ func captureISIS(n *namespace, device string) (check func()) {
 // Two FRR routers reach each other only through the machines, over a standard and a jumbo link.
 func TestISISMachinesBetweenTwoFRRRouters(t *testing.T) {
 	t.Parallel()
-	middle, r := newNamespace(t, "middle"), &machineRouter{t: t}
+	middle, r := testbed.NewNamespace(t, "middle"), &machineRouter{t: t}
 	r.Router = backbone.NewRouter(r, 1, "secret")
 	var daemons []isisDaemon
 	var checkCapture func()
 	for index, mtu := range []string{"1500", "9000"} {
-		n, device := newNamespace(t, "frr"), fmt.Sprintf("link%d", index)
-		connectNamespaces(device, middle, n)
-		middle.run("ip", "link", "set", device, "mtu", mtu)
-		n.run("ip", "link", "set", device, "mtu", mtu)
-		n.addAddress(device, fmt.Sprintf("10.0.%d.2/30", index))
+		n, device := testbed.NewNamespace(t, "frr"), fmt.Sprintf("link%d", index)
+		testbed.Connect(device, middle, n)
+		middle.Run("ip", "link", "set", device, "mtu", mtu)
+		n.Run("ip", "link", "set", device, "mtu", mtu)
+		n.AddAddresses(device, fmt.Sprintf("10.0.%d.2/30", index))
 		if index == 0 {
 			checkCapture = captureISIS(middle, device)
 		}
@@ -176,14 +177,14 @@ func TestISISMachinesBetweenTwoFRRRouters(t *testing.T) {
 	})
 	waitForRoutes := func(prefixCount int) {
 		for index, d := range daemons {
-			waitUntil(t, "FRR has all routes", func() bool {
+			testbed.WaitUntil(t, "FRR has all routes", func() bool {
 				routes := d.getRoutes()
 				return strings.Count(routes, "2001:db8:1:") == prefixCount && strings.Contains(routes, "10.255.0.1 ") &&
 					strings.Contains(routes, fmt.Sprintf("10.255.0.%d ", 3-index)) &&
 					strings.Contains(routes, fmt.Sprintf("ffff::%d ", 3-index))
 			})
 		}
-		waitUntil(t, "the machines have two loopbacks and a subnet of each FRR router", func() bool { return r.countRoutes() == 6 })
+		testbed.WaitUntil(t, "the machines have two loopbacks and a subnet of each FRR router", func() bool { return r.countRoutes() == 6 })
 	}
 	waitForRoutes(400)
 
@@ -211,7 +212,7 @@ func TestISISMachinesBetweenTwoFRRRouters(t *testing.T) {
 	})
 	waitForRoutes(0)
 	daemons[0].runVTY("configure terminal", "router isis 1", "set-overload-bit")
-	waitUntil(t, "FRR's overload bit is flooded to the other FRR router", func() bool {
+	testbed.WaitUntil(t, "FRR's overload bit is flooded to the other FRR router", func() bool {
 		return strings.Contains(daemons[1].runVTY("show isis database frr2.00-00"), "0/0/1")
 	})
 	r.runLocked(func() {

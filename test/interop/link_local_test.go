@@ -10,7 +10,7 @@ import (
 func TestLinkLocalPeering(t *testing.T) {
 	runWithEach(t, func(t *testing.T, d daemon) {
 		c := newChain(t, d, chainSettings{LinkLocal: true, BFDFamily: "ipv6"})
-		capture := c.router.startCapture(c.DaemonLink.Name, "tcp port 179")
+		capture := startCapture(c.router.Namespace, c.DaemonLink.Name, "tcp port 179")
 		c.configureDaemon(c.chainSettings)
 		c.startProcesses()
 		c.waitUntilConverged()

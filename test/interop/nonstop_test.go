@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
+	"nsfr/test/testbed"
 )
 
 const (
@@ -44,15 +45,15 @@ func TestReflectedRoutesAndBFDContinue(t *testing.T) {
 
 func TestConnectionsContinueThroughPausesAndPlannedSwitchovers(t *testing.T) {
 	runWithEach(t, func(t *testing.T, d daemon) {
-		checkNonstopRouting(t, d, chainSettings{}, func(r *router, active api.Redundancy) {
+		checkNonstopRouting(t, d, chainSettings{}, func(r *testbed.Router, active api.Redundancy) {
 			if active.Epoch.Counter%2 == 0 {
-				_, err := r.runCLI("switchover")
-				requireNoError(t, err)
+				_, err := r.RunCLI("switchover")
+				testbed.RequireNoError(t, err)
 				return
 			}
-			r.signalProcessor(active.Slot, syscall.SIGSTOP)
-			r.waitForTakeover(active.Epoch)
-			r.signalProcessor(active.Slot, syscall.SIGCONT)
+			r.SignalProcessor(active.Slot, syscall.SIGSTOP)
+			r.WaitForTakeover(active.Epoch)
+			r.SignalProcessor(active.Slot, syscall.SIGCONT)
 		})
 	}, bird, frr, gobgp, openbgpd)
 }
@@ -60,7 +61,7 @@ func TestConnectionsContinueThroughPausesAndPlannedSwitchovers(t *testing.T) {
 func TestLossOfBothProcessorsFallsBackToGracefulRestart(t *testing.T) {
 	runWithEach(t, func(t *testing.T, d daemon) {
 		c := startChain(t, d, chainSettings{NonstopRouting: true})
-		active := c.router.waitUntilProtected()
+		active := waitUntilProtected(c.router)
 		c.source.holdTransfer()
 		killBothProcessors(c.router, active)
 		c.checkGracefulTakeover(active.Epoch)
@@ -71,39 +72,40 @@ func TestLossOfBothProcessorsFallsBackToGracefulRestart(t *testing.T) {
 func TestRepeatedOpenOfOpenBGPDDoesNotEndTheGracefulRestart(t *testing.T) {
 	t.Parallel()
 	c := startChain(t, openbgpd, chainSettings{NonstopRouting: true})
-	active := c.router.waitUntilProtected()
+	active := waitUntilProtected(c.router)
 	c.source.holdTransfer()
-	c.daemonNamespace.signalProcesses(syscall.SIGSTOP)
+	c.daemonNamespace.SignalProcesses(syscall.SIGSTOP)
 	killBothProcessors(c.router, active)
 	hasPendingConnection := regexp.MustCompile(`(?m)^LISTEN +[1-9]`)
-	waitUntil(t, "the new connections wait to be accepted", func() bool {
-		return len(hasPendingConnection.FindAllString(c.daemonNamespace.run("ss", "--listening", "--tcp"), -1)) == len(c.ListDaemonSessions())
+	testbed.WaitUntil(t, "the new connections wait to be accepted", func() bool {
+		listeners := c.daemonNamespace.Run("ss", "--listening", "--tcp")
+		return len(hasPendingConnection.FindAllString(listeners, -1)) == len(c.ListDaemonSessions())
 	})
-	c.daemonNamespace.signalProcesses(syscall.SIGCONT)
+	c.daemonNamespace.SignalProcesses(syscall.SIGCONT)
 	c.checkGracefulTakeover(active.Epoch)
 }
 
-func killBothProcessors(r *router, active api.Redundancy) {
-	r.signalProcessor(1-active.Slot, syscall.SIGSTOP)
-	r.signalProcessor(active.Slot, syscall.SIGKILL)
-	r.signalProcessor(1-active.Slot, syscall.SIGKILL)
+func killBothProcessors(r *testbed.Router, active api.Redundancy) {
+	r.SignalProcessor(1-active.Slot, syscall.SIGSTOP)
+	r.SignalProcessor(active.Slot, syscall.SIGKILL)
+	r.SignalProcessor(1-active.Slot, syscall.SIGKILL)
 }
 
-func killActive(r *router, active api.Redundancy) {
-	r.signalProcessor(active.Slot, syscall.SIGKILL)
+func killActive(r *testbed.Router, active api.Redundancy) {
+	r.SignalProcessor(active.Slot, syscall.SIGKILL)
 }
 
 // checkNonstopRouting makes endEpoch cause one switchover after another, each time with
 // withdrawals in flight in both directions, on an IPv4 and an IPv6 session.
-func checkNonstopRouting(t *testing.T, d daemon, settings chainSettings, endEpoch func(*router, api.Redundancy)) *chain {
+func checkNonstopRouting(t *testing.T, d daemon, settings chainSettings, endEpoch func(*testbed.Router, api.Redundancy)) *chain {
 	settings.NonstopRouting, settings.DaemonLacksGracefulRestart, settings.HoldTime = true, true, nonstopHoldTime
 	c := newChain(t, d, settings)
-	capture := c.router.startCapture("any", "tcp port 179")
+	capture := startCapture(c.router.Namespace, "any", "tcp port 179")
 	c.configureDaemon(c.chainSettings)
 	c.startProcesses()
 	c.waitForAllRoutes()
 	time.Sleep(quietPeriod) // The losers of connection collisions close.
-	c.router.waitUntilProtected()
+	waitUntilProtected(c.router)
 	daemonOpen := "bgp.open.identifier == " + c.DaemonLink.Remote[route.IPv4].String()
 	capture.waitForFrame(daemonOpen)
 	if frames := capture.findFrames(daemonOpen + " && bgp.cap.type == 64"); frames != "" {
@@ -112,11 +114,11 @@ func checkNonstopRouting(t *testing.T, d daemon, settings chainSettings, endEpoc
 
 	sinceFirstSwitchover := formatTimeFilter(time.Now())
 	for range switchoverCount {
-		active := c.router.waitUntilProtected()
+		active := waitUntilProtected(c.router)
 		c.source.withdrawRoutes(vanishingCount)
 		c.monitor.withdrawRoutes(vanishingCount)
 		endEpoch(c.router, active)
-		c.router.waitForTakeover(active.Epoch)
+		c.router.WaitForTakeover(active.Epoch)
 		c.waitForAllRoutes()
 	}
 	sinceLastSwitchover := formatTimeFilter(time.Now())
@@ -128,7 +130,7 @@ func checkNonstopRouting(t *testing.T, d daemon, settings chainSettings, endEpoc
 	if frames := capture.findFrames(sinceFirstSwitchover + " && (" + connectionEventFilter + ")"); frames != "" {
 		t.Errorf("connections started or ended:\n%s", frames)
 	}
-	history := c.router.waitUntilProtected().Switchovers
+	history := waitUntilProtected(c.router).Switchovers
 	for _, switchover := range history[max(0, len(history)-switchoverCount):] {
 		if sessionCount := len(c.ListDaemonSessions()) + len(c.source.speakers); len(switchover.ContinuedSessions) != sessionCount {
 			t.Errorf("switchover = %+v, expected %d continued sessions", switchover, sessionCount)
@@ -137,23 +139,23 @@ func checkNonstopRouting(t *testing.T, d daemon, settings chainSettings, endEpoc
 	return c
 }
 
-func (r *router) waitUntilProtected() api.Redundancy {
-	r.t.Helper()
-	return waitForResult(r, "every session is protected", func(status api.Redundancy) bool {
-		return status.NonstopRoutingReady && status.Ready && isRecovered(status)
+func waitUntilProtected(r *testbed.Router) api.Redundancy {
+	r.T.Helper()
+	return testbed.WaitForResult(r, "every session is protected", func(status api.Redundancy) bool {
+		return status.NonstopRoutingReady && status.Ready && testbed.IsRecovered(status)
 	}, "show", "redundancy")
 }
 
 // withdrawRoutes withdraws count routes of each family on the current connections.
 func (s *site) withdrawRoutes(count int) {
-	s.t.Helper()
+	s.T.Helper()
 	for family, speaker := range s.speakers {
 		withdrawn := s.removePrefixes(family, count)
 		speaker.setFeed(speaker.encodeFeed(s.prefixes[family]))
 		select {
 		case speaker.updates <- bgp.AppendWithdrawals(nil, withdrawn, bgp.MaxMessageLength):
-		case <-time.After(hangTimeout):
-			s.t.Fatalf("AS %d has no %s session", speaker.as, speaker.family)
+		case <-time.After(testbed.HangTimeout):
+			s.T.Fatalf("AS %d has no %s session", speaker.as, speaker.family)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
+	"nsfr/test/testbed"
 )
 
 func TestRouteReflection(t *testing.T) {
@@ -27,20 +28,20 @@ func TestRouteReflection(t *testing.T) {
 // checkReflectedRoutes verifies the attributes of the routes of origin, which
 // have passed two route reflectors.
 func (s *site) checkReflectedRoutes(origin *site, firstClusterID, secondClusterID netip.Addr) {
-	s.t.Helper()
+	s.T.Helper()
 	parser := bgp.Parser{FourByteAS: true}
 	for family, speaker := range s.speakers {
 		routes := speaker.getRoutes()
 		for _, prefix := range origin.prefixes[family] {
 			var received bgp.Attributes
 			actual := []byte(routes[prefix])
-			requireNoError(s.t, parser.ParseAttributes(actual, false, &received))
+			testbed.RequireNoError(s.T, parser.ParseAttributes(actual, false, &received))
 			attributes := bgp.Attributes{ASPath: received.ASPath, ClusterList: slices.Concat(secondClusterID.AsSlice(), firstClusterID.AsSlice())}
 			attributes.SetLocalPreference(internalLocalPreference)
 			attributes.SetMED(internalMED)
 			attributes.SetOriginatorID(origin.speakers[family].routerID)
 			if expected := attributes.Append(nil, true); !bytes.Equal(actual, expected) {
-				s.t.Fatalf("%s has attributes %x, expected %x", prefix, actual, expected)
+				s.T.Fatalf("%s has attributes %x, expected %x", prefix, actual, expected)
 			}
 		}
 	}

@@ -37,8 +37,8 @@ func TestRecoveryEndsWithoutEndOfRIBIfGracefulRestartIsDisabled(t *testing.T) {
 	c.configureDaemon(c.chainSettings)
 	c.startProcesses()
 	c.source.waitForRoutes(c.monitor)
-	c.router.allowsUnprotectableSession = true
-	recovery := c.router.waitForTakeover(c.router.signalActive(syscall.SIGKILL)).Recovery
+	c.router.AllowsUnprotectableSession = true
+	recovery := c.router.WaitForTakeover(c.router.SignalActive(syscall.SIGKILL)).Recovery
 	if !recovery.EndedAt.Before(recovery.Deadline) {
 		t.Errorf("recovery ended at %v, expected before the deadline %v", recovery.EndedAt, recovery.Deadline)
 	}
@@ -50,7 +50,7 @@ func TestRecoveryEndsWithoutEndOfRIBIfGracefulRestartIsDisabled(t *testing.T) {
 func (c *chain) checkSwitchover(signal syscall.Signal) {
 	c.t.Helper()
 	c.source.holdTransfer()
-	c.checkGracefulTakeover(c.router.signalActive(signal))
+	c.checkGracefulTakeover(c.router.SignalActive(signal))
 }
 
 // checkGracefulTakeover releases the source's held table after epoch has ended.
@@ -59,7 +59,7 @@ func (c *chain) checkGracefulTakeover(epoch fabric.Epoch) {
 	time.Sleep(quietPeriod)
 	c.monitor.checkWithdrawals(c.source.vanished)
 	c.source.releaseTransfer(vanishingCount)
-	if recovery := c.router.waitForTakeover(epoch).Recovery; !recovery.Graceful {
+	if recovery := c.router.WaitForTakeover(epoch).Recovery; !recovery.Graceful {
 		c.t.Errorf("takeover was not graceful: %s", recovery.Reason)
 	}
 	c.checkHitless()

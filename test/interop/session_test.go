@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/test/testbed"
 )
 
 func TestUnprotectedNeighborIsRefused(t *testing.T) {
@@ -52,9 +53,9 @@ func TestClear(t *testing.T) {
 func (c *chain) clearDaemonSessions(mode string, isDone func(before, after api.Neighbor) bool) {
 	c.t.Helper()
 	for _, before := range c.waitUntilConverged() {
-		_, err := c.router.runCLI("clear", "bgp", before.Address.String(), mode)
-		requireNoError(c.t, err)
-		waitForResult(c.router, "the "+mode+" clear is complete", func(after api.Neighbor) bool {
+		_, err := c.router.RunCLI("clear", "bgp", before.Address.String(), mode)
+		testbed.RequireNoError(c.t, err)
+		testbed.WaitForResult(c.router, "the "+mode+" clear is complete", func(after api.Neighbor) bool {
 			return isSynchronized(after) && isDone(before, after)
 		}, "show", "bgp", "neighbor", before.Address.String())
 	}

@@ -13,6 +13,7 @@ import (
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
+	"nsfr/test/testbed"
 )
 
 const (
@@ -22,15 +23,15 @@ const (
 
 // runSessions keeps a session with remote until ctx ends. It has no hold timer
 // and no restart timer, so only the neighbor's actions make it lose routes.
-func (s *speaker) runSessions(ctx context.Context, n *namespace, remote netip.AddrPort) {
+func (s *speaker) runSessions(ctx context.Context, n *testbed.Namespace, remote netip.AddrPort) {
 	for ; ctx.Err() == nil; time.Sleep(speakerRetryInterval) {
-		connection, err := n.dial(ctx, "tcp", remote)
+		connection, err := n.Dial(ctx, "tcp", remote)
 		if err != nil {
 			continue
 		}
 		err = s.runConnection(ctx, connection)
 		if notification, isReset := errors.AsType[*bgp.Notification](err); isReset {
-			n.t.Logf("AS %d ended its %s session: %v", s.as, s.family, notification)
+			n.T.Logf("AS %d ended its %s session: %v", s.as, s.family, notification)
 			s.flush()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
+	"nsfr/test/testbed"
 )
 
 // The attributes that a speaker adds on an iBGP session.
@@ -53,15 +54,15 @@ type withdrawal struct {
 
 // startSpeaker starts a speaker at the remote end of l. It holds its feed until
 // releaseTransfer.
-func startSpeaker(n *namespace, l link, family route.Family, routerID netip.Addr, neighborAS uint32) *speaker {
+func startSpeaker(n *testbed.Namespace, l link, family route.Family, routerID netip.Addr, neighborAS uint32) *speaker {
 	s := &speaker{
 		family: family, as: l.RemoteAS, nextHop: l.Remote[family], routerID: binary.BigEndian.Uint32(routerID.AsSlice()),
 		isInternal: l.RemoteAS == neighborAS, routes: map[route.Prefix]string{}, routerAddress: routerID, updates: make(chan []byte),
 	}
 	s.holdTransfer()
 	var group sync.WaitGroup
-	group.Go(func() { s.runSessions(n.t.Context(), n, netip.AddrPortFrom(l.Local[family], bgp.Port)) })
-	n.t.Cleanup(group.Wait)
+	group.Go(func() { s.runSessions(n.T.Context(), n, netip.AddrPortFrom(l.Local[family], bgp.Port)) })
+	n.T.Cleanup(group.Wait)
 	return s
 }
 

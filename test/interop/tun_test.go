@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/test/testbed"
 )
 
 // The chain is west (index 1), middle and east (index 2). Its links use the
@@ -49,36 +50,36 @@ var eastHostAddresses = []string{"172.16.2.1", "fd01:2::1"}
 
 // startEndRouter starts a router next to middle, and routes the host prefixes of
 // its namespace into its TUN port.
-func startEndRouter(middle *namespace, role, index string) *router {
+func startEndRouter(middle *testbed.Namespace, role, index string) *testbed.Router {
 	expand := strings.NewReplacer("{index}", index).Replace
-	n := newNamespace(middle.t, role)
-	connectNamespaces(role, middle, n)
-	middle.addAddress(role, expand("10.0.{index}.1/30"))
-	n.addAddress(role, expand("10.0.{index}.2/30"))
-	n.run("ip", "tuntap", "add", "host", "mode", "tun")
-	n.run("ip", "link", "set", "host", "up")
-	n.addAddress("host", expand("172.16.{index}.1/16"))
-	n.addAddress("host", expand("fd01:{index}::1/16"))
-	return startRouter(n, expand(endRouterTemplate))
+	n := testbed.NewNamespace(middle.T, role)
+	testbed.Connect(role, middle, n)
+	middle.AddAddresses(role, expand("10.0.{index}.1/30"))
+	n.AddAddresses(role, expand("10.0.{index}.2/30"))
+	n.Run("ip", "tuntap", "add", "host", "mode", "tun")
+	n.Run("ip", "link", "set", "host", "up")
+	n.AddAddresses("host", expand("172.16.{index}.1/16"))
+	n.AddAddresses("host", expand("fd01:{index}::1/16"))
+	return testbed.StartRouter(n, expand(endRouterTemplate))
 }
 
-func startRouterChain(t *testing.T) (west, middle, east *router) {
-	n := newNamespace(t, "middle")
+func startRouterChain(t *testing.T) (west, middle, east *testbed.Router) {
+	n := testbed.NewNamespace(t, "middle")
 	west, east = startEndRouter(n, "west", "1"), startEndRouter(n, "east", "2")
-	middle = startRouter(n, middleRouterConfig)
+	middle = testbed.StartRouter(n, middleRouterConfig)
 	for _, address := range eastHostAddresses {
-		waitUntil(t, address+" answers", func() bool {
-			_, err := west.tryRun("ping", "-c", "1", "-W", "0.2", address)
+		testbed.WaitUntil(t, address+" answers", func() bool {
+			_, err := west.TryRun("ping", "-c", "1", "-W", "0.2", address)
 			return err == nil
 		})
 	}
-	middle.waitUntilReady()
+	middle.WaitUntilReady()
 	return west, middle, east
 }
 
 // crashDuring kills the active processor of r while the functions run, and
 // requires that none of them ends before the takeover has.
-func crashDuring(r *router, functions ...func()) {
+func crashDuring(r *testbed.Router, functions ...func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	ended := make(chan struct{}, len(functions))
@@ -89,13 +90,13 @@ func crashDuring(r *router, functions ...func()) {
 		})
 	}
 	time.Sleep(time.Second)
-	r.waitForTakeover(r.signalActive(syscall.SIGKILL))
+	r.WaitForTakeover(r.SignalActive(syscall.SIGKILL))
 	if len(ended) > 0 {
-		r.t.Error("the traffic ended before the takeover did")
+		r.T.Error("the traffic ended before the takeover did")
 	}
-	for _, session := range queryRouter[[]api.BFDSession](r, "show", "bfd") {
+	for _, session := range testbed.QueryRouter[[]api.BFDSession](r, "show", "bfd") {
 		if session.State != api.BFDStateUp || session.DownCount != 0 {
-			r.t.Errorf("BFD session is %+v", session)
+			r.T.Errorf("BFD session is %+v", session)
 		}
 	}
 }
@@ -106,7 +107,7 @@ func TestPingLosesNothingAcrossASwitchover(t *testing.T) {
 	var pings []func()
 	for _, address := range eastHostAddresses {
 		pings = append(pings, func() {
-			output, err := west.tryRun("ping", "-n", "-c", "1000", "-i", "0.005", address)
+			output, err := west.TryRun("ping", "-n", "-c", "1000", "-i", "0.005", address)
 			_, summary, _ := strings.Cut(output, "\n\n")
 			t.Log(summary)
 			// Three routers have decremented the initial TTL of 64.
@@ -121,14 +122,14 @@ func TestPingLosesNothingAcrossASwitchover(t *testing.T) {
 func TestIperfNeverStallsAcrossASwitchover(t *testing.T) {
 	t.Parallel()
 	west, middle, east := startRouterChain(t)
-	east.start("iperf3.log", "iperf3", "--server")
-	waitUntil(t, "iperf3 listens", func() bool { return strings.Contains(east.run("ss", "-ltn"), ":5201") })
+	east.Start("iperf3.log", "iperf3", "--server")
+	testbed.WaitUntil(t, "iperf3 listens", func() bool { return strings.Contains(east.Run("ss", "-ltn"), ":5201") })
 	var output string
 	var err error
 	crashDuring(middle, func() {
-		output, err = west.tryRun("iperf3", "--client", eastHostAddresses[0], "--reverse", "--time", "5", "--interval", "0.2", "--json")
+		output, err = west.TryRun("iperf3", "--client", eastHostAddresses[0], "--reverse", "--time", "5", "--interval", "0.2", "--json")
 	})
-	requireNoError(t, err)
+	testbed.RequireNoError(t, err)
 
 	type sum struct {
 		BitsPerSecond float64 `json:"bits_per_second"`
@@ -139,7 +140,7 @@ func TestIperfNeverStallsAcrossASwitchover(t *testing.T) {
 			Received sum `json:"sum_received"`
 		}
 	}
-	requireNoError(t, json.Unmarshal([]byte(output), &report))
+	testbed.RequireNoError(t, json.Unmarshal([]byte(output), &report))
 	t.Logf("TCP throughput is %.0f Mbit/s", report.End.Received.BitsPerSecond/1e6)
 	if report.End.Received.BitsPerSecond == 0 {
 		t.Fatalf("iperf3 received nothing:\n%s", output)
