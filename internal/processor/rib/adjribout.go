@@ -40,11 +40,6 @@ type adjRIBOut struct {
 	endOfRIBVersion uint64
 	// endOfRIBUrgentVersion, unless 0, is the later version up to which urgent changes precede it.
 	endOfRIBUrgentVersion uint64
-	// holdsStaleRoutes is set while the neighbor may hold routes from an earlier
-	// connection. A displaced prefix is then withdrawn even if it was not advertised.
-	holdsStaleRoutes bool
-	// continuesLastStream is set until the task that schedules what the previous stream has left.
-	continuesLastStream bool
 	// holdsInheritedRoutes is set from a promotion until the next transfer.
 	holdsInheritedRoutes bool
 	// isResumed is set if a promotion has resumed the stream.
@@ -63,10 +58,13 @@ type adjRIBOut struct {
 	// reportedTransferVersion is exportTask.transferVersion of the last chunk.
 	reportedTransferVersion uint64
 
-	// chunkMutex is held while a chunk changes advertised, deferred or sentRecord, so that other goroutines
-	// can use them. It follows the access lock and precedes exportTable.mutex. End-of-RIB clears sentRecord.
+	// chunkMutex is held while a chunk changes these sets, so that other goroutines can
+	// use them. It follows the access lock and precedes exportTable.mutex.
 	chunkMutex sync.Mutex
-	sentRecord
+	earlierRoutes
+	presumption
+	repeatState
+	owedCopy
 }
 
 // exportTask is the next step of Export for one family.
@@ -82,6 +80,7 @@ type exportTask struct {
 	// These are copies from the adjRIBOut.
 	holdsStaleRoutes, holdsInheritedRoutes bool
 	transferVersion                        uint64
+	presumedRules                          []*exportRules
 }
 
 type taskKind uint8
@@ -91,7 +90,7 @@ const (
 	taskEncode
 	taskAwaitEncoder
 	taskSendChunk
-	taskContinueLastStream
+	taskRepeatWithdrawals
 	taskSendEndOfRIB
 )
 
@@ -101,12 +100,15 @@ func (out *adjRIBOut) joinGroup(nextHop []byte, rules *exportRules) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	previous, hasSameNextHop := out.group, bytes.Equal(out.nextHop, nextHop)
-	if previous == nil {
-		out.takeSentRecord()
-	} else if previous.rules.key == rules.key && hasSameNextHop {
+	switch {
+	case previous == nil:
+		out.beginConnection(rules)
+	case previous.rules.key == rules.key && hasSameNextHop:
 		return
+	default:
+		out.progress.recordReplacedRules(previous.rules, out.table.rib.isStandby.Load())
+		out.enterGroup(rules)
 	}
-	out.enterGroup(rules)
 	out.nextHop, out.progress.exportHash = nextHop, hashExport(rules.key, nextHop)
 	if previous != nil && hasSameNextHop {
 		out.scheduleComparison(previous.rules)
@@ -180,9 +182,6 @@ func (out *adjRIBOut) scheduleTable() {
 		current.RemoveSet(&out.group.pending[priority].Set)
 	}
 	out.backlogs[priorityBulk].extend(since).AddSet(&current)
-	if out.holdsStaleRoutes {
-		out.scheduleDisplaced(since)
-	}
 }
 
 // spillQueue moves the unsent prefixes of a queue, from the index start on, to its backlog.
@@ -283,18 +282,17 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	if out.group == nil || e.isSuspended {
 		return exportTask{}
 	}
-	if out.takeRetention(); out.continuesLastStream {
-		out.continuesLastStream = false
-		return exportTask{kind: taskContinueLastStream}
-	}
+	out.endFinishedPresumption()
 	if out.held.Len() > 0 && !e.hold.isActive {
 		out.releaseWithdrawals()
 	}
 	if out.isEndOfRIBDue() {
-		out.endOfRIBVersion, out.endOfRIBUrgentVersion, out.holdsStaleRoutes = 0, 0, false
-		out.sentRecord = sentRecord{}
-		e.deleteStaleHolder(out.stream.neighbor.source)
+		out.endOfRIBVersion, out.endOfRIBUrgentVersion = 0, 0
+		out.endStaleRoutes()
 		return exportTask{kind: taskSendEndOfRIB}
+	}
+	if out.takeRepeatTurn() {
+		return exportTask{kind: taskRepeatWithdrawals}
 	}
 	now := time.Now()
 	priority := out.choosePriority(now)
@@ -338,10 +336,9 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 		kind: taskSendChunk, queuedBatch: *queued, priority: priority, nextHop: out.nextHop,
 		start: queued.takenCount, end: queued.batch.findChunkEnd(queued.takenCount, size),
 		holdsStaleRoutes: out.holdsStaleRoutes, holdsInheritedRoutes: out.holdsInheritedRoutes, transferVersion: out.progress.transferVersion,
+		presumedRules: out.presumedRules,
 	}
-	if priority == priorityBulk && out.getRetainedPrefixes() != nil {
-		task.holdsStaleRoutes = false // Its displaced prefixes may have been displaced for another neighbor.
-	}
+	out.takeAdditions()
 	if bulk := out.queues[priorityBulk]; priority == priorityUrgent && len(bulk) > 0 && bulk[0].takenCount > 0 {
 		task.overtaken = bulk[0]
 	}

@@ -15,11 +15,10 @@ import (
 // immutable once encoded is closed.
 type exportBatch struct {
 	prefixes bitset.Sparse
-	// displaced, inherited and expired are the subsets of prefixes that were in the table's
-	// sets of these names when the routes were read.
-	// inherited is nil if it is empty.
-	displaced, expired bitset.Sparse
-	inherited          *bitset.Set
+	// inherited and expired are the subsets of prefixes that were in the table's sets of
+	// these names when the routes were read. inherited is nil if it is empty.
+	expired   bitset.Sparse
+	inherited *bitset.Set
 	// holdsWithdrawals is set if HoldWithdrawals was in effect at that time, and
 	// holdRequestCount is withdrawalHold.requestCount.
 	holdsWithdrawals bool
@@ -40,6 +39,8 @@ type exportBatch struct {
 	messages []batchMessage
 	data     []byte
 	ids      []uint32
+	// presumed holds the rejected prefixes that pass the members' presumedRules.
+	presumed presumptionResults
 }
 
 // batchMessage is one UPDATE, or a group of prefixes for which the update group
@@ -147,7 +148,7 @@ func (t *table) readBatch(encoder *encoder) {
 		batch.prefixes.Append(id)
 		encoder.attributeIDs[position] = *e.attributeIDs.At(id)
 	}
-	batch.displaced, batch.expired = e.displaced.IntersectSparse(&batch.prefixes), e.hold.exempt.IntersectSparse(&batch.prefixes)
+	batch.expired = e.hold.exempt.IntersectSparse(&batch.prefixes)
 	if inherited := e.inherited.IntersectSparse(&batch.prefixes); !inherited.IsEmpty() {
 		batch.inherited = new(bitset.Set)
 		batch.inherited.AddSparse(&inherited)
@@ -178,6 +179,7 @@ func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty
 			member.postponePrefixes(priority, source.since).AddSparse(&batch.outdated)
 		}
 		member.enqueue(priority, queuedBatch{batch: batch, since: source.since, isFromBacklog: !isForGroup})
+		encoder.addPresumedRules(member)
 		memberCount++
 	}
 	if isForGroup {

@@ -52,9 +52,6 @@ func (tx *Transaction) applyRules() {
 		}
 		if configs[index] = config; !config.hasSameExport(&n.config) {
 			tx.markAllOutdated()
-			for _, t := range r.tables {
-				t.export.markExportReplaced(n.source)
-			}
 		}
 	}
 	r.runInParallel(len(neighbors), func(index int) {

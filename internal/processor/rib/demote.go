@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/wire/route"
 )
 
 // Demote makes an active RIB a standby with an empty mirror, and closes its streams.
@@ -17,6 +18,9 @@ func (r *RIB) Demote() {
 		neighbor.mutex.Lock()
 		neighbor.closeStream()
 		neighbor.mutex.Unlock()
+		for _, family := range route.Families {
+			neighbor.ClearAdvertisedStale(family)
+		}
 	}
 	r.runBetweenBatches(func() {
 		if r.isStandby.Swap(true) {
@@ -52,6 +56,5 @@ func (t *table) demote() {
 func (e *exportTable) forgetTakeover() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.staleHolders, e.takeoverExports = bitset.Set{}, nil
-	e.displaced, e.inherited, e.hold = bitset.Set{}, bitset.Set{}, withdrawalHold{requestCount: e.hold.requestCount + 1}
+	e.inherited, e.hold = bitset.Set{}, withdrawalHold{requestCount: e.hold.requestCount + 1}
 }

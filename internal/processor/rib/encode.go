@@ -24,6 +24,8 @@ type encoder struct {
 	// filters are those of the group, and filteredIDs the prefixes that they have removed from ids.
 	filters     []*exportRules
 	filteredIDs []uint32
+	// presumedRules are those of the members that queued the batch, unless they are the group's.
+	presumedRules map[filterKey]*exportRules
 	// isShared is set if several members queued the batch.
 	isShared bool
 
@@ -81,6 +83,7 @@ func (t *table) encodeNextBatch(claim func(*encoder) bool) error {
 	}
 	e.removeFilteredRoutes(t)
 	e.encodeBatch(t)
+	e.evaluateRejectedRoutes(t)
 	if len(e.excessIDs)+len(e.filteredIDs) > 0 {
 		t.export.returnExcessPrefixes(e)
 	}

@@ -85,6 +85,9 @@ type streamExporter struct {
 	// updateCount is the number of messages in data.
 	updateCount    uint64
 	encodeRequests [route.FamilyCount]encodeRequest
+	// outputSize counts the flushed bytes. Each of rotationOffsets is where adjRIBOut.written has last rotated.
+	outputSize      uint64
+	rotationOffsets [route.FamilyCount]uint64
 
 	// watermarkWriter may be nil. watermarks is valid once hasWatermarks is set.
 	watermarkWriter WatermarkWriter
@@ -187,9 +190,8 @@ func (x *streamExporter) runTask(out *adjRIBOut, task *exportTask) error {
 		<-task.batch.encoded // Encoding does no I/O, so the wait is short.
 	case taskSendChunk:
 		return x.sendChunk(out, task)
-	case taskContinueLastStream:
-		x.repeatWithdrawals(out)
-		out.expediteMissedChanges()
+	case taskRepeatWithdrawals:
+		return x.repeatWithdrawals(out)
 	case taskSendEndOfRIB:
 		x.data = bgp.AppendEndOfRIB(x.data, out.table.family)
 		x.updateCount++
@@ -224,6 +226,11 @@ func (x *streamExporter) bufferChunk(out *adjRIBOut, task *exportTask) error {
 		exporter.chunkSlots[task.priority] <- struct{}{}
 		defer func() { <-exporter.chunkSlots[task.priority] }()
 	}
+	return x.editAdjRIBOut(out, func() { x.appendChunk(out, task) })
+}
+
+// editAdjRIBOut calls edit with the right to modify the sets of out, unless the stream has ended.
+func (x *streamExporter) editAdjRIBOut(out *adjRIBOut, edit func()) error {
 	err := ErrClosed
 	x.stream.rib.runShared(func() {
 		// Reclamation does not protect the prefix IDs of a detached stream.
@@ -231,7 +238,7 @@ func (x *streamExporter) bufferChunk(out *adjRIBOut, task *exportTask) error {
 			out.chunkMutex.Lock()
 			defer out.chunkMutex.Unlock()
 			if !x.stream.isDetached.Load() {
-				x.appendChunk(out, task)
+				edit()
 			}
 			err = nil
 		}
@@ -248,7 +255,6 @@ type omissions struct {
 
 func (o omissions) isSuperseded(id uint32) bool { return o.superseded != nil && o.superseded.Has(id) }
 func (o omissions) isInherited(id uint32) bool  { return o.inherited != nil && o.inherited.Has(id) }
-func (o omissions) has(id uint32) bool          { return o.isSuperseded(id) || o.isInherited(id) }
 
 // appendChunk encodes the neighbor's share of a chunk, and records it in out.
 func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
@@ -281,9 +287,10 @@ func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
 	if isDeferred {
 		out.finishRecord(task)
 	}
-	if x.writer != nil {
-		out.recordWithdrawals(x.withdrawnIDs)
-		x.appendWithdrawals(out.table.family, len(x.withdrawnIDs), func(nlri []byte, index int) []byte {
+	if x.writer == nil {
+		out.unconfirmed.AddAll(x.withdrawnIDs)
+	} else {
+		x.appendWithdrawals(out, len(x.withdrawnIDs), func(nlri []byte, index int) []byte {
 			return out.table.index.AppendNLRI(nlri, x.withdrawnIDs[index])
 		})
 	}
@@ -314,13 +321,7 @@ func (out *adjRIBOut) prepareChunk(task *exportTask) (omitted omissions) {
 	if len(batch.ids) <= out.table.rib.exporter.limits.smallBatchSize {
 		out.advertised.Prefetch(&batch.prefixes)
 	}
-	if task.holdsStaleRoutes {
-		for id := range batch.displaced.All() {
-			if !omitted.isSuperseded(id) {
-				out.advertised.Add(id)
-			}
-		}
-	}
+	batch.presumed.addTo(&out.earlier, task.presumedRules, out.stream.neighbor.source)
 	return omitted
 }
 
@@ -332,15 +333,15 @@ func (out *adjRIBOut) isWithheld(message *batchMessage) bool {
 func (x *streamExporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids []uint32, omitted omissions) {
 	for _, id := range ids {
 		switch {
-		case !out.advertised.Has(id) && !out.retained.Has(id) || omitted.isSuperseded(id):
-		case omitted.isInherited(id): // The promotion had counted it as advertised.
+		case !out.advertised.Has(id) && !out.earlier.Has(id) || omitted.isSuperseded(id):
+		case omitted.isInherited(id): // The previous processor has withdrawn it, or never sent it.
 			out.advertised.Remove(id)
 		case task.batch.holdsWithdrawals && !task.batch.expired.Has(id):
 			out.held.extend(task.since).Add(id)
 		default:
 			out.advertised.Remove(id)
 			out.held.Remove(id)
-			out.retained.Remove(id)
+			out.earlier.Remove(id)
 			x.withdrawnIDs = append(x.withdrawnIDs, id)
 		}
 	}
@@ -386,9 +387,11 @@ func (x *streamExporter) appendPartialMessage(out *adjRIBOut, task *exportTask, 
 	x.nlri = x.nlri[:0]
 	for position := previous.idEnd; position < message.idEnd; position++ {
 		size := bgp.GetPrefixSize(nlri[0])
-		if !omitted.has(batch.ids[position]) {
+		if id := batch.ids[position]; !omitted.isSuperseded(id) {
 			out.recordAnnouncements(batch.ids[position:position+1], false)
-			x.nlri = append(x.nlri, nlri[:size]...)
+			if !omitted.isInherited(id) {
+				x.nlri = append(x.nlri, nlri[:size]...)
+			}
 		}
 		nlri = nlri[size:]
 	}
@@ -410,11 +413,13 @@ func splitAnnouncement(family route.Family, message []byte, nlriSize int) (nextH
 }
 
 // appendWithdrawals encodes count prefixes, of which appendPrefix appends the one at index.
-func (x *streamExporter) appendWithdrawals(family route.Family, count int, appendPrefix func(nlri []byte, index int) []byte) {
+func (x *streamExporter) appendWithdrawals(out *adjRIBOut, count int, appendPrefix func(nlri []byte, index int) []byte) {
+	family := out.table.family
 	capacity := x.stream.parameters.MaxMessageSize - bgp.GetWithdrawalOverhead(family) - bgp.GetPrefixSize(family.MaxLength())
 	x.nlri = x.nlri[:0]
 	for index := range count {
 		if x.nlri = appendPrefix(x.nlri, index); len(x.nlri) > capacity || index+1 == count {
+			x.logWithdrawals(out, x.nlri)
 			x.data, x.nlri = bgp.AppendWithdrawal(x.data, family, x.nlri), x.nlri[:0]
 			x.updateCount++
 		}
@@ -425,7 +430,7 @@ func (x *streamExporter) appendWithdrawals(family route.Family, count int, appen
 func (x *streamExporter) flush() (err error) {
 	data, hasWatermarks, start := x.data, x.advanceWatermarks(), time.Now()
 	x.stream.neighbor.sentUpdateCount.Add(x.updateCount)
-	x.data, x.updateCount = x.data[:0], 0
+	x.data, x.updateCount, x.outputSize = x.data[:0], 0, x.outputSize+uint64(len(data))
 	x.stream.neighbor.exportWork.end() // The neighbor decides how long a Write takes.
 	if hasWatermarks {
 		err = x.watermarkWriter.WriteWithWatermarks(data, x.watermarks)

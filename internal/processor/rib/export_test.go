@@ -184,8 +184,23 @@ func (r *testRouter) setExportPolicy(exportPolicy *policy.Policy) {
 	r.neighbors[2].Reconfigure(config)
 }
 
-// openBlocked replaces a session with one that is blocked in its first write.
+// resetSession ends a session whose neighbor retains no routes.
+func (r *testRouter) resetSession(index int) {
+	r.sessions[index].close()
+	for _, family := range route.Families {
+		r.neighbors[index].ClearAdvertisedStale(family)
+	}
+}
+
+// openBlocked resets a session, and starts one that is blocked in its first write.
 func (r *testRouter) openBlocked(index int) *receiver {
+	r.resetSession(index)
+	return r.restartBlocked(index)
+}
+
+// restartBlocked is openBlocked for a neighbor that retains its routes.
+func (r *testRouter) restartBlocked(index int) *receiver {
+	r.sessions[index].close()
 	parameters := r.sessions[index].parameters
 	receiver := newReceiver(parameters)
 	receiver.setBlocked(true)

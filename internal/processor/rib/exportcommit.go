@@ -230,7 +230,7 @@ func (e *exportTable) inheritCommit() {
 }
 
 // inheritCommit drops what a standby has assumed about the neighbor's outdated routes, because the
-// previous processor may have been further. They count as advertised until their export shows otherwise.
+// previous processor may have been further. They are recorded after their selection.
 func (out *adjRIBOut) inheritCommit() {
 	e := &out.table.export
 	var unrecorded bitset.Set
@@ -242,7 +242,6 @@ func (out *adjRIBOut) inheritCommit() {
 		unrecorded.AddSet(&replaced.Set)
 	}
 	unrecorded.RetainSet(&e.present)
-	out.advertised.AddSet(&unrecorded)
 	out.commitState = commitState{}
 	out.postponePrefixes(priorityBulk, e.position).AddSet(&unrecorded)
 }

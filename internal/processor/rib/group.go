@@ -16,7 +16,7 @@ import (
 // exportTable is the part of a Loc-RIB that the cards hold, with the update
 // groups that advertise it.
 type exportTable struct {
-	// isRestarting is set while neighbors may hold routes from before the crash.
+	// isRestarting is set while the table is in recovery mode or has unresolved entries.
 	isRestarting atomic.Bool
 	// sharedByteCount is the total size of the batches encoded for several members.
 	sharedByteCount atomic.Int64
@@ -39,14 +39,9 @@ type exportTable struct {
 	replacedExports []*replacedExport
 	// getEarlierPolicies is nil unless the routes are provisional: see RIB.RestrictExport.
 	getEarlierPolicies func(neighbor netip.Addr) []*policy.Policy
-	// displaced holds the prefixes that lost the route they had at the crash, or a route that one of staleHolders may hold.
-	displaced bitset.Set
-	// staleHolders holds the sources of Promotion.Restarted and MarkAdvertisedStale until their End-of-RIB or flush.
-	// Each urgent change displaces a route that they may hold.
-	staleHolders bitset.Set
-	// takeoverExports has an element for each of staleHolders. It applies if Neighbor.retainedPrefixes is nil.
-	takeoverExports map[route.SourceID]takeoverExport
-	// inherited holds the prefixes that were outdated or had unknown attributes at a promotion, and
+	// absent holds the Adj-RIB-Out of each neighbor from the end of its stream until the next one or Flush.
+	absent map[route.SourceID]*adjRIBOut
+	// inherited holds the prefixes that were outdated, unknown or unrecorded at a promotion, and
 	// which every resumed stream had been sent, until their routes change.
 	inherited bitset.Set
 	groups    map[groupID]*updateGroup
@@ -99,15 +94,12 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 	t.rib.publisher.publishMutex.Lock()
 	defer t.rib.publisher.publishMutex.Unlock()
 	routes, since := t.removeOvertakenRoutes(routes, firstSequence)
-	e, comparisons, checks := &t.export, t.compareRoutes(routes), t.checkRetention(routes)
+	e, comparisons, replaced := &t.export, t.compareRoutes(routes), t.findReplacedRoutes(routes)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.position = exportPosition{e.position.version + 1, sequence}
 	for _, published := range routes {
 		e.setRoute(published.id, published.attributeID)
-		if published.flags.has(routeIsDisplaced) || published.flags.has(routeIsUrgent) && e.staleHolders.Len() > 0 {
-			e.displaced.Add(published.id)
-		}
 		if !published.flags.has(routeMatchesMirror | routeIsUnchanged) {
 			e.inherited.Remove(published.id)
 		}
@@ -116,8 +108,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		}
 		e.hold.observeRoute(published)
 	}
-	t.recordRetention(checks)
-	t.recordMissedChanges(routes)
+	e.recordReplacedRoutes(replaced)
 	for _, group := range e.groups {
 		group.addRoutes(routes, comparisons, since)
 	}
@@ -127,57 +118,6 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		group.expediteWithdrawals(comparisons, since)
 	}
 	e.hasOutdated.Store(e.outdated.Len() > 0)
-}
-
-// mayHoldStaleRoutes reports whether the neighbor source may hold routes from an earlier connection.
-func (e *exportTable) mayHoldStaleRoutes(source route.SourceID) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.isRestarting.Load() || e.staleHolders.Has(uint32(source))
-}
-
-// MarkAdvertisedStale states that the neighbor may retain the routes of family from a connection that
-// has ended. Until its End-of-RIB or Flush, a stream opened later withdraws each prefix that loses
-// its route from now on, even if it has not advertised that prefix.
-func (n *Neighbor) MarkAdvertisedStale(family route.Family) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	e := &n.rib.tables[family].export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if !e.needsDisplaced() {
-		e.displaced = bitset.Set{}
-	}
-	n.rib.tables[family].addStaleHolder(n)
-}
-
-// needsDisplaced reports whether any neighbor may hold stale routes. It needs mutex.
-func (e *exportTable) needsDisplaced() bool {
-	for member := range e.iterateMembers {
-		if member.holdsStaleRoutes {
-			return true
-		}
-	}
-	return e.isRestarting.Load() || e.staleHolders.Len() > 0
-}
-
-// forgetDisplaced lets the IDs of prefixes be freed. A stale holder then deletes their routes at End-of-RIB.
-func (e *exportTable) forgetDisplaced(prefixes *bitset.Set) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.displaced.RemoveSet(prefixes)
-}
-
-func (e *exportTable) removeStaleHolder(source route.SourceID) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.deleteStaleHolder(source)
-}
-
-// deleteStaleHolder is removeStaleHolder for a caller that holds mutex.
-func (e *exportTable) deleteStaleHolder(source route.SourceID) {
-	e.staleHolders.Remove(uint32(source))
-	delete(e.takeoverExports, source)
 }
 
 func (e *exportTable) setRoute(id, attributeID uint32) {

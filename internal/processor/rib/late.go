@@ -38,7 +38,9 @@ func (s *Stream) AssumeWatermarks(sequence uint64) (watermarks [route.FamilyCoun
 	for _, family := range route.Families {
 		if out := s.findAdjRIBOut(family); out != nil {
 			out.table.export.mutex.Lock()
-			watermarks[family] = Watermark{sequence, out.progress.exportHash, out.progress.refreshRequest, true}
+			watermarks[family] = Watermark{
+				Sequence: sequence, Export: out.progress.exportHash, Refresh: out.progress.refreshRequest, IsEndOfRIBSent: true,
+			}
 			out.table.export.mutex.Unlock()
 		}
 	}

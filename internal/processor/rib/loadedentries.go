@@ -56,7 +56,7 @@ func (r *RIB) HasStaleHolders() bool {
 	return slices.ContainsFunc(r.tables[:], func(t *table) bool {
 		t.export.mutex.Lock()
 		defer t.export.mutex.Unlock()
-		return t.export.staleHolders.Len() > 0
+		return slices.ContainsFunc(slices.Collect(t.export.iterateMembers), func(out *adjRIBOut) bool { return out.holdsStaleRoutes })
 	})
 }
 

@@ -107,11 +107,12 @@ func (t *table) updateMirror() {
 	}
 	m.uncompared.Clear()
 	if time.Since(m.trimTime) >= journalTrimInterval {
-		m.trimJournal(t.rib.selector.trimmedSequence.Load())
+		t.trimJournal()
 	}
 }
 
-func (m *mirror) trimJournal(sequence uint64) {
+func (t *table) trimJournal() {
+	m, sequence := t.mirror, t.rib.selector.trimmedSequence.Load()
 	if sequence <= m.trimmedSequence {
 		return
 	}
@@ -121,4 +122,5 @@ func (m *mirror) trimJournal(sequence uint64) {
 		}
 	}
 	m.trimmedSequence, m.trimTime = sequence, time.Now()
+	t.export.releaseOwedPrefixes(sequence)
 }

@@ -3,7 +3,6 @@ package rib
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"nsfr/internal/platform/failpoint"
@@ -20,7 +19,7 @@ type Promotion struct {
 	// Sequence is the position of the mirror, which is the base on the cards.
 	Sequence uint64
 	// Resumed holds the continued connections with their cards' watermarks. The
-	// journal must cover every change after each of them.
+	// journal must cover every change after each of them, or after the stream's OwedPrefixes.
 	Resumed map[*Stream][route.FamilyCount]Watermark
 	// Restarted holds the sessions that do not continue, whose neighbors keep the routes of the previous
 	// processor. Awaited holds those of them whose paths are missing until they are resent.
@@ -165,9 +164,9 @@ func (t *table) promote(promotion *Promotion) {
 	defer e.mutex.Unlock()
 	e.isSuspended, e.position.sequence = true, promotion.Sequence
 	e.inheritCommit()
-	for neighbor, families := range promotion.Restarted {
-		if families[t.family] {
-			t.addStaleHolder(neighbor)
+	for neighbor := range t.rib.topology.Load().iterateNeighbors {
+		if promotion.Restarted[neighbor][t.family] || promotion.Awaited[neighbor][t.family] {
+			t.markAdvertisedStale(neighbor)
 		}
 	}
 	for id := range unknown.All() {
@@ -176,17 +175,19 @@ func (t *table) promote(promotion *Promotion) {
 	journal := journalReader{mirror: t.mirror, ids: t.mirror.listChangesAfter(minSequence), lists: map[uint64]*bitset.Sparse{}}
 	e.inherited.AddSet(unknown)
 	e.inherited.AddSet(&e.outdated)
+	unknownList := unknown.ToSparse()
+	var members []*adjRIBOut
+	for _, group := range e.groups {
+		resumed := group.inheritUnrecorded(&t.mirror.journaled, unknown)
+		for _, out := range resumed {
+			out.resume(promotion.Resumed[out.stream][t.family], t.rib.selector.trimmedSequence.Load(), unknown)
+		}
+		group.inheritChanges(e, resumed, &journal, unknown)
+		members = append(members, resumed...)
+	}
 	for _, id := range journal.ids {
 		e.inherited.Remove(id)
 	}
-	unknownList := unknown.ToSparse()
-	for _, group := range e.groups {
-		for _, out := range group.members {
-			out.resume(promotion.Resumed[out.stream][t.family])
-		}
-		group.inheritChanges(e, &journal, unknown)
-	}
-	members := slices.Collect(e.iterateMembers)
 	t.rib.runInParallel(len(members), func(index int) {
 		out := members[index]
 		out.assumeAdvertised(journal.getChangesAfter(out.progress.watermark.Sequence), &unknownList)
@@ -233,25 +234,14 @@ func (t *table) matchesMirror(id uint32) bool {
 	return int(id) < t.inheritedEntries.Len() && t.inheritedEntries.At(id).hasAttributes(getFingerprint(&t.attributes.View, t.states.At(id).attributeID))
 }
 
-// resume continues from the watermark of the previous processor. The caller holds
-// exportTable.mutex.
-func (out *adjRIBOut) resume(watermark Watermark) {
-	e, progress := &out.table.export, &out.progress
-	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
-	out.holdsInheritedRoutes, out.reportedTransferVersion = true, progress.transferVersion
-	out.isResumed = true
-	if watermark.Export != progress.exportHash || watermark.Refresh < progress.refreshRequest {
-		out.advertised.AddSet(&e.present)
-		out.scheduleTable()
-	}
-	progress.watermark, progress.refreshRequest = watermark, max(progress.refreshRequest, watermark.Refresh)
-}
-
-// inheritChanges schedules, for each member, the prefixes that changed after its
+// inheritChanges schedules, for each of resumed, the prefixes that changed after its
 // watermark. Those of unknown are left to their selection.
-func (g *updateGroup) inheritChanges(e *exportTable, journal *journalReader, unknown *bitset.Set) {
+func (g *updateGroup) inheritChanges(e *exportTable, resumed []*adjRIBOut, journal *journalReader, unknown *bitset.Set) {
+	if len(resumed) == 0 {
+		return
+	}
 	var maxSequence uint64
-	for _, out := range g.members {
+	for _, out := range resumed {
 		maxSequence = max(maxSequence, out.progress.watermark.Sequence)
 	}
 	common := journal.getChangesAfter(maxSequence)
@@ -263,7 +253,7 @@ func (g *updateGroup) inheritChanges(e *exportTable, journal *journalReader, unk
 			g.pending[priority].extend(exportPosition{e.position.version, maxSequence}).Add(id)
 		}
 	}
-	for _, out := range g.members {
+	for _, out := range resumed {
 		sequence := out.progress.watermark.Sequence
 		if sequence == maxSequence {
 			continue

@@ -273,7 +273,8 @@ func TestWatermarkShowsRefreshBeforeItsFirstMessage(t *testing.T) {
 		receiver.setBlocked(true)
 		r.sessions[2].RefreshFor(route.IPv4, 7)
 		waitUntilIdle()
-		assertEqual(t, "watermark during the refresh", receiver.watermarks[route.IPv4], Watermark{Sequence: before.Sequence})
+		expected := Watermark{Sequence: before.Sequence, PartialExports: [maxPartialExportCount]uint64{before.Export}}
+		assertEqual(t, "watermark during the refresh", receiver.watermarks[route.IPv4], expected)
 		receiver.setBlocked(false)
 		waitUntilIdle()
 		assertEqual(t, "watermark after the refresh", receiver.watermarks[route.IPv4], Watermark{Sequence: before.Sequence, Export: before.Export, Refresh: 7})

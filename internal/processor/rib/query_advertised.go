@@ -97,7 +97,7 @@ func (out *adjRIBOut) hasUnknownAdvertisements() bool {
 	hasUnresolvedRoutes := out.table.hasUnresolvedRoutes(source)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if hasUnresolvedRoutes && (e.staleHolders.Has(uint32(source)) || out.isResumed) {
+	if hasUnresolvedRoutes && (out.holdsStaleRoutes || out.isResumed) {
 		return true
 	}
 	return out.group != nil && len(out.group.filters) > 0

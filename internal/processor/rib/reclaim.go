@@ -101,7 +101,7 @@ func (t *table) reclaimPrefixes() {
 	}
 	exported := t.getExportedPrefixes()
 	if t.mirror != nil {
-		t.mirror.trimJournal(t.rib.selector.trimmedSequence.Load())
+		t.trimJournal()
 		exported.AddSet(&t.mirror.journaled)
 		exported.AddSet(&t.mirror.differing)
 		exported.AddSet(&t.mirror.uncompared)
@@ -127,9 +127,12 @@ func (t *table) reclaimPrefixes() {
 	t.memberships.invalidate(freeIDs)
 	t.export.mutex.Lock()
 	defer t.export.mutex.Unlock()
-	t.forgetRetained(freeIDs)
+	var free bitset.Set
+	free.AddAll(freeIDs)
+	for member := range t.export.iterateMembers {
+		member.unconfirmed.RemoveSet(&free)
+	}
 	for _, id := range freeIDs {
-		t.export.displaced.Remove(id)
 		t.export.hold.exempt.Remove(id)
 		t.export.hold.expired.Remove(id)
 	}
@@ -146,7 +149,9 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 	defer e.mutex.Unlock()
 	batches := make(map[*exportBatch]bool)
 	for member := range e.iterateMembers {
-		exported.AddSet(&member.advertised)
+		for _, held := range []*bitset.Set{&member.advertised, &member.earlier, &member.additions, &member.owed} {
+			exported.AddSet(held)
+		}
 		for _, queued := range slices.Concat(member.queues[:]...) {
 			batches[queued.batch] = true
 		}
@@ -155,9 +160,6 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 	delete(batches, nil)
 	for batch := range batches {
 		exported.AddSparse(&batch.prefixes)
-	}
-	if e.needsDisplaced() {
-		exported.AddSet(&e.displaced)
 	}
 	return &exported
 }

@@ -47,7 +47,16 @@ func (r *testRouter) start(options Options) {
 	r.SetPorts(r.ports)
 	for index := range r.neighbors {
 		r.neighbors[index] = r.AddNeighbor(makeNeighborConfig(index))
+		if options.Recovering {
+			r.neighbors[index].markBothFamiliesStale()
+		}
 		r.open(index)
+	}
+}
+
+func (n *Neighbor) markBothFamiliesStale() {
+	for _, family := range route.Families {
+		n.MarkAdvertisedStale(family)
 	}
 }
 
@@ -167,7 +176,8 @@ func TestRecoveryRepairsLostSource(t *testing.T) {
 				r.assertSent(1, 0)
 				r.HoldWithdrawals(route.IPv4, false)
 				r.assertSent(1, 1)
-				r.open(2) // A neighbor that reconnects late also holds the lost prefix.
+				r.open(2)
+				r.repeatWithdrawals(0) // The withdrawal was lost with the connection.
 				r.assertSent(1, 1)
 			})
 		})
@@ -355,7 +365,7 @@ func TestStaleHolderIsSentWithdrawalsUntilEndOfRIB(t *testing.T) {
 			r.sessions[2].AllowEndOfRIB(route.IPv4)
 			waitUntilIdle()
 		}
-		r.sessions[2].close()
+		r.resetSession(2)
 		r.sessions[0].withdraw(t, prefixes[2])
 		waitUntilIdle()
 		r.open(2)

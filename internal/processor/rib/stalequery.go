@@ -115,9 +115,10 @@ func (in *adjRIBIn) restatePrefixes(ids *bitset.Set, matches func(*prefixState) 
 		if state := t.states.At(id); !matches(state) || state.attributeID != *e.attributeIDs.At(id) || e.outdated.Has(id) {
 			continue
 		}
-		// An advertised or displaced prefix needs no answer, because the stream sends it anyway.
+		// A prefix that is advertised, or whose withdrawal is due, needs no answer, because the stream sends it anyway.
+		isDue := !e.present.Has(id) && (out.earlier.Has(id) || out.additions.Has(id))
 		isQuery := t.states.At(id).flags.has(flagUnresolved)
-		if finished.Add(id); in.queries.sent.Has(id) || !isQuery && (out.advertised.Has(id) || e.displaced.Has(id)) {
+		if finished.Add(id); in.queries.sent.Has(id) || !isQuery && (out.advertised.Has(id) || isDue) {
 			continue
 		}
 		in.queries.sent.Add(id)

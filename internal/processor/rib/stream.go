@@ -50,8 +50,10 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 	for family, in := range n.received {
 		in.modify(func() { in.setRouterID(parameters.RouterID) })
 		if parameters.Families[family] {
-			out := &adjRIBOut{table: in.table, stream: n.stream, wake: n.stream.wake, holdsStaleRoutes: in.table.export.mayHoldStaleRoutes(n.source)}
+			out := &adjRIBOut{table: in.table, stream: n.stream, wake: n.stream.wake}
 			n.stream.sent = append(n.stream.sent, out)
+		} else {
+			n.ClearAdvertisedStale(route.Family(family))
 		}
 	}
 	for _, out := range n.stream.sent {
@@ -183,14 +185,10 @@ func (s *Stream) detach() {
 		return
 	}
 	for _, out := range s.sent {
-		s.neighbor.sent[out.table.family].Store(nil)
 		out.chunkMutex.Lock()
 		out.table.export.mutex.Lock()
-		if !s.rib.isStandby.Load() {
-			out.saveUnsentRepairs()
-			out.saveSentRecord()
-		}
-		out.leaveGroup()
+		s.neighbor.sent[out.table.family].Store(nil)
+		out.endConnection()
 		out.table.export.mutex.Unlock()
 		out.chunkMutex.Unlock()
 	}

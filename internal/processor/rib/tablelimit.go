@@ -50,7 +50,7 @@ func (t *table) limitRetainedPrefixes() {
 	}
 	if t.unused.Len() > 0 && l.isOverfull(t) {
 		l.copierPins.revokePins()
-		t.export.forgetDisplaced(&t.unused)
+		t.forgetStalePrefixes(&t.unused)
 	}
 	now := time.Now()
 	if now.Sub(state.measurementTime) < reclamationRetryInterval/2 {

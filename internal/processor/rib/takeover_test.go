@@ -442,6 +442,7 @@ func (s *takeoverSimulation) restartGracefully() {
 	}
 	for index, neighbor := range s.neighbors {
 		s.handles[index] = s.rib.AddNeighbor(neighbor.config)
+		s.handles[index].markBothFamiliesStale()
 		s.restartSession(index)
 	}
 	if err := s.rib.LoadInstalled(s.fib.readBack()); err != nil {

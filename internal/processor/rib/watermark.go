@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"nsfr/internal/wire/route"
 )
@@ -20,7 +21,15 @@ type Watermark struct {
 	// Refresh is the request of the last RefreshFor whose table has been written.
 	Refresh        uint64
 	IsEndOfRIBSent bool
+	// PartialExports, while Export is 0, holds the hashes of all rules under which the neighbor may hold routes.
+	// If they are more, the last is unknownExport.
+	PartialExports [maxPartialExportCount]uint64
 }
+
+const (
+	maxPartialExportCount = 3
+	unknownExport         = ^uint64(0)
+)
 
 // WatermarkWriter is an optional interface of the writer of Stream.Export. While
 // Settings.NonstopRouting is set, Export uses it in place of Write at its start
@@ -39,6 +48,42 @@ type transferProgress struct {
 	transferVersion uint64
 	refreshRequest  uint64
 	watermark       Watermark
+	// earlierHashes holds the other values of exportHash since the last complete transfer.
+	earlierHashes []uint64
+	// replacedRules holds a standby's last rules before those of exportHash.
+	replacedRules []hashedRules
+}
+
+type hashedRules struct {
+	hash  uint64
+	rules *exportRules
+}
+
+// recordReplacedRules precedes a change of exportHash.
+func (p *transferProgress) recordReplacedRules(rules *exportRules, isStandby bool) {
+	if isStandby {
+		p.replacedRules = append(p.replacedRules[max(len(p.replacedRules)+1-maxPartialExportCount, 0):], hashedRules{p.exportHash, rules})
+	} else if !slices.Contains(p.earlierHashes, p.exportHash) {
+		p.earlierHashes = append(p.earlierHashes, p.exportHash)
+	}
+}
+
+// findReplacedRules returns nil if the rules of hash are unknown.
+func (p *transferProgress) findReplacedRules(hash uint64) *exportRules {
+	for _, replaced := range p.replacedRules {
+		if replaced.hash == hash {
+			return replaced.rules
+		}
+	}
+	return nil
+}
+
+func (p *transferProgress) listPartialExports() (hashes [maxPartialExportCount]uint64) {
+	hashes[0] = p.exportHash
+	if copy(hashes[1:], p.earlierHashes) < len(p.earlierHashes) {
+		hashes[maxPartialExportCount-1] = unknownExport
+	}
+	return hashes
 }
 
 // hashExport returns Watermark.Export. If another software version computes
@@ -63,6 +108,9 @@ func (out *adjRIBOut) advanceWatermark() (Watermark, bool) {
 		progress.watermark.Sequence, progress.watermark.Export = max(progress.watermark.Sequence, position.sequence), 0
 		if position.version >= progress.transferVersion {
 			progress.watermark.Export, progress.watermark.Refresh = progress.exportHash, progress.refreshRequest
+			progress.watermark.PartialExports, progress.earlierHashes = [maxPartialExportCount]uint64{}, nil
+		} else {
+			progress.watermark.PartialExports = progress.listPartialExports()
 		}
 	}
 	return progress.watermark, !e.isSuspended

@@ -1,0 +1,103 @@
+package rib
+
+import (
+	"slices"
+
+	"nsfr/internal/processor/rib/bitset"
+)
+
+// The functions in this file are part of a promotion, and need exportTable.mutex. unknown is the result of adoptMirror.
+
+// resume continues from the watermark of the previous processor. The journal has the changes after journalStart.
+func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *bitset.Set) {
+	e, progress := &out.table.export, &out.progress
+	if watermark.IsEndOfRIBSent {
+		out.earlierRoutes, out.presumption = earlierRoutes{}, presumption{}
+	}
+	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
+	out.isResumed, out.holdsInheritedRoutes, out.reportedTransferVersion = true, true, progress.transferVersion
+	progress.watermark, out.unconfirmed = watermark, bitset.Set{}
+	if out.backlogs[priorityBulk].Len() > 0 || out.hasPostponed() {
+		out.presumeRules(out.group.rules)
+	}
+	out.presumeEarlierExports(watermark)
+	lacksJournal := watermark.Sequence < journalStart
+	if watermark.Export != progress.exportHash || watermark.Refresh < progress.refreshRequest || lacksJournal {
+		out.scheduleTable()
+	}
+	if lacksJournal {
+		out.owed.RemoveSet(unknown)
+		out.scheduleEarlierRoutes(&out.owed, exportPosition{e.position.version - 1, watermark.Sequence})
+	}
+	progress.refreshRequest, out.owedCopy = max(progress.refreshRequest, watermark.Refresh), owedCopy{}
+	if len(out.presumedRules) > 0 {
+		e.position.version++
+		out.presumedVersion = e.position.version
+	}
+}
+
+// inheritUnrecorded takes over the prefixes that the standby has yet to record, and returns the members that continue.
+// Unless a change or a transfer is due for such a prefix, their streams only record it.
+func (g *updateGroup) inheritUnrecorded(journaled, unknown *bitset.Set) (resumed []*adjRIBOut) {
+	resumed = slices.DeleteFunc(slices.Clone(g.members), func(out *adjRIBOut) bool { return out.isAbsent })
+	for priority := range priorityCount {
+		g.pending[priority].RemoveSet(unknown)
+	}
+	for _, out := range g.members {
+		for priority := range priorityCount {
+			out.spillQueue(priority, 0)
+			if len(resumed) > 0 {
+				out.backlogs[priority].addDirtySet(&g.pending[priority])
+			}
+		}
+		if out.isAbsent {
+			out.inheritAbsence(journaled, unknown)
+			continue
+		}
+		out.recordDeferredBatch()
+		unrecorded := &out.backlogs[priorityBulk]
+		unrecorded.addDirtySet(&out.backlogs[priorityUrgent])
+		unrecorded.RemoveSet(unknown)
+		out.table.export.inherited.AddSet(&unrecorded.Set)
+		out.current, out.backlogs[priorityUrgent] = queuedBatch{}, dirtySet{}
+	}
+	if len(resumed) > 0 {
+		g.pending = [priorityCount]dirtySet{}
+	}
+	return resumed
+}
+
+// presumeEarlierExports covers the routes that the neighbor was sent under other rules than its present ones.
+func (out *adjRIBOut) presumeEarlierExports(watermark Watermark) {
+	progress := &out.progress
+	progress.earlierHashes = nil
+	for _, hash := range slices.Concat(watermark.PartialExports[:], []uint64{watermark.Export}) {
+		if hash != 0 && hash != progress.exportHash {
+			progress.earlierHashes = append(progress.earlierHashes, hash)
+			out.presumeRules(progress.findReplacedRules(hash))
+		}
+	}
+	progress.replacedRules = nil
+}
+
+// scheduleEarlierRoutes makes each of prefixes, which the neighbor may hold, due. Those without a route are urgent.
+func (out *adjRIBOut) scheduleEarlierRoutes(prefixes *bitset.Set, since exportPosition) {
+	e := &out.table.export
+	out.earlier.AddSet(prefixes)
+	out.backlogs[priorityBulk].extend(since).AddSet(prefixes)
+	moveToUrgent(&out.backlogs, prefixes.AppendDifference(nil, &e.present))
+}
+
+// inheritAbsence adds what the standby has withdrawn from the neighbor within the journal, because the previous processor may
+// not have done so. Most of those are repeats, and so not urgent. The presumption covers the prefixes of unknown.
+func (out *adjRIBOut) inheritAbsence(journaled, unknown *bitset.Set) {
+	out.unconfirmed.RetainSet(journaled)
+	out.unconfirmed.AddSet(&out.owed)
+	out.takeAdditions()
+	out.earlier.AddSet(&out.unconfirmed)
+	out.backlogs[priorityBulk].extend(out.table.export.position).AddSet(&out.unconfirmed)
+	for _, set := range []*bitset.Set{&out.earlier, &out.backlogs[priorityUrgent].Set, &out.backlogs[priorityBulk].Set} {
+		set.RemoveSet(unknown)
+	}
+	out.unconfirmed, out.owedCopy = bitset.Set{}, owedCopy{}
+}

@@ -1,0 +1,97 @@
+package rib
+
+import (
+	"testing"
+	"time"
+
+	"nsfr/internal/config"
+	"nsfr/internal/processor/policy"
+	"nsfr/internal/wire/route"
+)
+
+// runWithFilteredNeighbor passes only the first passedCount of 20,000 routes to the last neighbor, and blocks it.
+func runWithFilteredNeighbor(t *testing.T, passedCount int, test func(*testing.T, *testRouter, *testStandby)) {
+	runWithStandby(t, makePrefixes(0, 1), func(t *testing.T, r *testRouter, s *testStandby) {
+		s.setExportPolicy(compilePolicy(config.Term{Match: matchCommunity, Action: config.Reject}))
+		r.setExportPolicy(compilePolicy(config.Term{Match: matchCommunity, Action: config.Reject}))
+		tagged := makePath(0, 1)
+		tagged.communities = []uint32{testCommunity}
+		for _, session := range []*testSession{r.sessions[0], &s.sessions[0]} {
+			session.announce(t, makePath(0, 1), makePrefixes(0, passedCount)...)
+			session.announce(t, tagged, makePrefixes(passedCount, 20_000-passedCount)...)
+		}
+		waitUntilIdle()
+		s.advanceMirror(r)
+		waitUntilIdle()
+		test(t, r, s)
+	})
+}
+
+func (s *testStandby) setExportPolicy(exportPolicy *policy.Policy) {
+	config := makeNeighborConfig(2)
+	config.Export = exportPolicy
+	s.neighbors[2].Reconfigure(config)
+}
+
+// blockAfterWatermark lets the neighbor read the watermark that shows what change has started, and nothing after it.
+func (r *testRouter) blockAfterWatermark(change func()) {
+	r.sessions[2].receiver.setBlocked(true)
+	change()
+	waitUntilIdle()
+}
+
+func TestResumedTransferWithdrawsOnlyWhatTheNeighborMayHold(t *testing.T) {
+	const passedCount = 5000
+	prepend := compilePolicy(config.Term{Match: matchCommunity, Action: config.Reject}, config.Term{Set: config.Set{Prepend: 1}})
+	for name, test := range map[string]struct {
+		disturb                            func(*testRouter, *testStandby)
+		announcementCount, withdrawalCount int
+	}{
+		"refresh": {func(r *testRouter, _ *testStandby) {
+			r.blockAfterWatermark(func() { r.sessions[2].RefreshFor(route.IPv4, 1) })
+		}, passedCount, 0},
+		"commit on both processors": {func(r *testRouter, s *testStandby) {
+			r.blockAfterWatermark(func() { r.setExportPolicy(prepend) })
+			s.setExportPolicy(prepend)
+		}, passedCount, 0},
+		"commit at the promotion": {func(_ *testRouter, s *testStandby) {
+			s.beforePromotion = func() { s.setExportPolicy(prepend) }
+		}, passedCount, 0},
+		"rejection that only the standby has recorded": {func(r *testRouter, s *testStandby) {
+			r.blockAfterWatermark(func() { r.setExportPolicy(policy.RejectAll) })
+			s.setExportPolicy(policy.RejectAll)
+		}, 0, passedCount},
+		"rules that the standby has never had": {func(r *testRouter, s *testStandby) {
+			r.setExportPolicy(policy.AcceptAll)
+			s.setExportPolicy(policy.RejectAll)
+		}, 0, 20_000},
+		"routes that the standby has not recorded": {func(r *testRouter, s *testStandby) {
+			s.exporter.recordingDeadline.Store(new(time.Now()))
+			s.sessions[2].Stream = s.neighbors[2].Open(r.sessions[2].parameters)
+			r.blockAfterWatermark(func() { r.sessions[2].RefreshFor(route.IPv4, 1) })
+		}, passedCount, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFilteredNeighbor(t, passedCount, func(t *testing.T, r *testRouter, s *testStandby) {
+				test.disturb(r, s)
+				r.promote(s)
+				r.assertSent(test.announcementCount, test.withdrawalCount)
+				assertEqualMaps(t, "the neighbor", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+				assertEqual(t, "advertised count", r.neighbors[2].GetCounters().Families[route.IPv4].Advertised, test.announcementCount)
+				assertEqual(t, "count of presumed rules", len(r.neighbors[2].sent[route.IPv4].Load().presumedRules), 0)
+			})
+		})
+	}
+}
+
+func TestRestartedNeighborIsSentTheWithdrawalsInFlight(t *testing.T) {
+	runWithFilteredNeighbor(t, 100, func(t *testing.T, r *testRouter, s *testStandby) {
+		r.sessions[2].receiver.setBlocked(true)
+		for _, session := range []*testSession{r.sessions[0], &s.sessions[0]} {
+			session.withdraw(t, makePrefixes(90, 500)...)
+		}
+		r.promote(s, 2)
+		r.HoldWithdrawals(route.IPv4, false)
+		r.assertSent(90, 10)
+	})
+}
