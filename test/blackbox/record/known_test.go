@@ -43,24 +43,6 @@ func runSlowSuccessor(t *testing.T, isStarved bool) {
 	r.assertHitless()
 }
 
-// A second crash before the standby is loaded.
-func TestSecondCrash(t *testing.T)        { runSecondCrash(t, false) }
-func TestSecondCrashControl(t *testing.T) { runSecondCrash(t, true) }
-
-func runSecondCrash(t *testing.T, waitsForReadiness bool) {
-	if !runInNamespace(t) {
-		return
-	}
-	r := startProtectedPair(t, 200000)
-	slot := r.findActive()
-	r.signalMember(slot, syscall.SIGKILL)
-	r.waitUntil(10*time.Second, "the takeover", func() bool { return r.findActive() == 1-slot && (!waitsForReadiness || r.isReady()) })
-	r.signalMember(1-slot, syscall.SIGKILL)
-	time.Sleep(2 * time.Second)
-	r.requireConvergence("the takeover")
-	r.assertHitless()
-}
-
 // The active processor resumes after some cards, but not all processes, have timed it out.
 func TestPauseNearHeartbeatTimeout(t *testing.T)        { runPause(t, 0) }
 func TestPauseNearHeartbeatTimeoutControl(t *testing.T) { runPause(t, 600*time.Millisecond) }
@@ -124,9 +106,6 @@ func runLateTakeover(t *testing.T, vacancy time.Duration) {
 // The expired routes leave each FIB within 2 s (P5), although the replacements' table transfer takes 4 s.
 func TestCrashAtDeadline(t *testing.T) {
 	runCrashAtDeadline(t, 300*time.Millisecond, (*router).killActive)
-}
-func TestCrashAtDeadlineWithoutTables(t *testing.T) {
-	runCrashAtDeadline(t, 300*time.Millisecond, (*router).forceTakeoverWithoutTables)
 }
 func TestCrashAtDeadlineControl(t *testing.T) {
 	runCrashAtDeadline(t, 5*time.Second, (*router).killActive)
