@@ -26,7 +26,7 @@ const (
 	probeInterval     = time.Second
 	cardProbeInterval = 5 * time.Second
 	flushInterval     = 10 * time.Second
-	// diskStallTimeout is the duration from which an access to the disk counts as stalled.
+	// diskStallTimeout is the running time from which an access to the disk counts as stalled.
 	diskStallTimeout = 3 * time.Second
 	// diskYieldDelay is how long the active processor reports a stalled disk before it
 	// resigns. The others flush meanwhile, and report in time if they share the stall.
@@ -131,7 +131,7 @@ func (n *Node) logDiskFailure(err error) {
 
 // accessDisk calls access, and reports a stalled disk while that takes too long.
 func (n *Node) accessDisk(access func() error) error {
-	timer := time.AfterFunc(diskStallTimeout, func() { n.countStalledAccesses(1) })
+	timer := wait.AfterRunning(diskStallTimeout, func() { n.countStalledAccesses(1) })
 	err := access()
 	if !timer.Stop() {
 		n.countStalledAccesses(-1)
