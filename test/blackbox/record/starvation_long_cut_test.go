@@ -3,6 +3,7 @@
 package record
 
 import (
+	"syscall"
 	"testing"
 	"time"
 )
@@ -24,6 +25,9 @@ func runLongCutOfSlowProcessor(t *testing.T, isStarved, cutsBothPaths bool) {
 	source.addStableRoutes(0, 1000, 1)
 	r.startConverged()
 	slot := r.findActive()
+	// A standby would replace the starved processor, and program card 0 too.
+	r.holdMember(1 - slot)
+	r.signalMember(1-slot, syscall.SIGKILL)
 	if isStarved {
 		defer r.starveMember(slot, getIntegerVariable("RECORD_BUSY_NICE", -20), 70*time.Second)()
 	}
