@@ -1,5 +1,5 @@
 // Package forwardbench measures the packet rate of one line card against that
-// of a bare batched UDP relay, which is its roofline.
+// of a bare batched relay, which is its roofline, on GRE-in-UDP or Ethernet ports.
 //
 // Both targets are child processes on the same cores. The card is a real one:
 // this process plays its two processors, which program it, and its neighbors,
@@ -20,11 +20,14 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/lab/workload"
 	"nsfr/internal/platform/scheduling"
+	"nsfr/internal/platform/wait"
 )
 
 // Options configure a run.
 type Options struct {
 	Workload workload.Spec
+	// IsEthernet selects veth pairs instead of GRE-in-UDP. The process must then come from IsolateCommand.
+	IsEthernet bool
 	// CoreCount is the number of cores that the targets get.
 	CoreCount int
 	// Duration is the length of one measurement, and RoundCount the number of
@@ -58,26 +61,34 @@ func (r Result) GetMedian() float64 {
 
 type benchmarkCase struct {
 	name             string
-	isRelay, isZipf  bool
+	target           targetKind
+	isZipf           bool
 	changesPerSecond int
 }
 
 // benchmarkCases starts with the relay, to which the others are compared.
 var benchmarkCases = []benchmarkCase{
-	{name: "bare relay", isRelay: true},
-	{name: "card, Zipf destinations", isZipf: true},
-	{name: "card, uniform destinations"},
-	{name: "card, uniform, 20,000 changes/s", changesPerSecond: 20_000},
-	{name: "card, uniform, 500,000 changes/s", changesPerSecond: 500_000},
+	{name: "bare relay", target: targetRelay},
+	{name: "card, Zipf destinations", target: targetCard, isZipf: true},
+	{name: "card, uniform destinations", target: targetCard},
+	{name: "card, uniform, 20,000 changes/s", target: targetCard, changesPerSecond: 20_000},
+	{name: "card, uniform, 500,000 changes/s", target: targetCard, changesPerSecond: 500_000},
 }
+
+// kernelCase is a lower bound. The kernel forwards in the sender's system call, so its
+// cores also generate and check the packets. It gets as many as the other targets.
+var kernelCase = benchmarkCase{name: "kernel, uniform, with the load on its cores", target: targetKernel}
 
 // benchmark is a run whose targets have started.
 type benchmark struct {
-	options    Options
-	layout     layout
-	table      *table
-	neighbors  neighbors
-	programmer *cardlink.Programmer
+	options Options
+	layout  layout
+	table   *table
+	cases   []benchmarkCase
+	// openNeighbors is indexed by target.
+	openNeighbors [targetKindCount]func() neighbors
+	workerCount   int
+	programmer    *cardlink.Programmer
 }
 
 // Run measures all cases and returns their results, the bare relay's first.
@@ -102,7 +113,7 @@ func Run(ctx context.Context, options Options) (results []Result, err error) {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		b := &benchmark{options: options}
+		b := &benchmark{options: options, cases: benchmarkCases}
 		if err = b.start(ctx, group, directory, cpus); err == nil {
 			results, err = b.measureCases(ctx)
 		}
@@ -127,7 +138,14 @@ func (b *benchmark) start(ctx context.Context, group *errgroup.Group, directory 
 	if b.layout, err = newLayout(directory); err != nil {
 		return err
 	}
-	if b.neighbors, err = openNeighbors(ctx, b.layout, len(loadCPUs)); err != nil {
+	b.layout.IsEthernet, b.workerCount = b.options.IsEthernet, min(len(loadCPUs), maxWorkerCount)
+	if b.options.IsEthernet {
+		b.cases = append(slices.Clone(b.cases), kernelCase)
+		if err = createNetwork(ctx, b.table); err != nil {
+			return err
+		}
+	}
+	if b.openNeighbors, err = openNeighbors(ctx, b.layout, b.table.listFamilies()); err != nil {
 		return err
 	}
 	for _, isRelay := range []bool{true, false} {
@@ -139,14 +157,32 @@ func (b *benchmark) start(ctx context.Context, group *errgroup.Group, directory 
 		return err
 	}
 	b.programmer.Configure(b.layout.getSettings().Encode())
-	return b.programmer.WaitInstalled(ctx, b.programmer.Program(b.table.routes))
+	if err = b.programmer.WaitInstalled(ctx, b.programmer.Program(b.table.routes)); err != nil {
+		return err
+	}
+	return b.waitForTargets(ctx)
+}
+
+// waitForTargets returns once each target has forwarded a short burst without a loss. A card configures its interfaces in the background.
+func (b *benchmark) waitForTargets(ctx context.Context) error {
+	const burstDuration, timeout = 20 * time.Millisecond, 30 * time.Second
+	return wait.Retry(ctx, timeout, func(ctx context.Context) error {
+		for _, current := range b.cases {
+			var result Result
+			b.measureCase(ctx, benchmarkCase{target: current.target}, burstDuration, &result)
+			if result.LostCount != 0 {
+				return fmt.Errorf("case %q has lost %d packets before the first round", current.name, result.LostCount)
+			}
+		}
+		return nil
+	})
 }
 
 func (b *benchmark) measureCases(ctx context.Context) ([]Result, error) {
-	results := make([]Result, len(benchmarkCases))
+	results := make([]Result, len(b.cases))
 	for round := range b.options.RoundCount {
-		for index, current := range benchmarkCases {
-			b.measureCase(ctx, current, &results[index])
+		for index, current := range b.cases {
+			b.measureCase(ctx, current, b.options.Duration, &results[index])
 			if err := ctx.Err(); err != nil {
 				return nil, err
 			}
@@ -164,16 +200,19 @@ func (b *benchmark) measureCases(ctx context.Context) ([]Result, error) {
 }
 
 // measureCase adds one measurement to result.
-func (b *benchmark) measureCase(ctx context.Context, current benchmarkCase, result *Result) {
-	ctx, cancel := context.WithTimeout(ctx, b.options.Duration)
+func (b *benchmark) measureCase(ctx context.Context, current benchmarkCase, duration time.Duration, result *Result) {
+	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	traffic := &load{destination: b.layout.getTargetEndpoint(current.isRelay), probes: b.table.uniformProbes, isRouted: !current.isRelay}
+	traffic := &load{workerCount: b.workerCount, probes: b.table.uniformProbes, isRouted: current.target != targetRelay}
+	if current.target == targetKernel {
+		traffic.workerCount = min(b.workerCount, b.options.CoreCount)
+	}
 	if current.isZipf {
 		traffic.probes = b.table.zipfProbes
 	}
 	changeRate := make(chan float64, 1)
 	go func() { changeRate <- reprogram(ctx, b.programmer, b.table, current.changesPerSecond) }()
-	result.PacketsPerSecond = append(result.PacketsPerSecond, traffic.run(ctx, b.neighbors))
+	result.PacketsPerSecond = append(result.PacketsPerSecond, traffic.run(ctx, b.openNeighbors[current.target]))
 	result.Name = current.name
 	result.ChangesPerSecond += <-changeRate / float64(b.options.RoundCount)
 	result.LostCount += traffic.sentCount.Load() - traffic.receivedCount.Load()

@@ -30,6 +30,7 @@ const (
 type layout struct {
 	Chassis     config.Chassis
 	Credentials fabric.Credentials
+	IsEthernet  bool
 }
 
 // newLayout draws a loopback address, so that runs can overlap.
@@ -65,11 +66,12 @@ func getPortID(index int) route.PortID {
 func (l layout) getSettings() cardlink.Settings {
 	settings := cardlink.Settings{GracePeriod: time.Minute}
 	for index := range portCount {
-		settings.Ports = append(settings.Ports, cardlink.Port{ID: getPortID(index), Port: config.Port{
-			Name:      fmt.Sprint("port-", index),
-			Transport: config.Transport{Local: l.getTargetEndpoint(false), Remote: l.getNeighborEndpoint(index)},
-			BFD:       config.BFD{Disabled: true},
-		}})
+		port := config.Port{Transport: config.Transport{Local: l.getTargetEndpoint(false), Remote: l.getNeighborEndpoint(index)}}
+		if l.IsEthernet {
+			port = getEthernetPort(index)
+		}
+		port.Name, port.BFD.Disabled = fmt.Sprint("port-", index), true
+		settings.Ports = append(settings.Ports, cardlink.Port{ID: getPortID(index), Port: port})
 	}
 	return settings
 }

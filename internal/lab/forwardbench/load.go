@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"nsfr/internal/linecard/dataplane"
+	"nsfr/internal/platform/packetsocket"
 	"nsfr/internal/platform/udpbatch"
 	"nsfr/internal/wire/packet"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -30,30 +32,76 @@ const (
 	discardPort      = 9
 )
 
-// neighbors holds the socket behind each port of the card.
-type neighbors struct {
-	conns       [portCount]*udpbatch.Conn
-	workerCount int
+// neighbors is one worker's access to the neighbors behind the ports of one target. Its
+// sockets are polled, so that a target pays for no wakeup, which would hide its own cost.
+type neighbors interface {
+	// add queues a probe from the neighbor at portIndex until flush.
+	add(portIndex int, probe packet.UDP)
+	flush()
+	// receive calls visit with each packet of one batch, or with the reason why it is invalid.
+	receive(portIndex int, visit func(packet.Packet, error))
 }
 
-// openNeighbors returns sockets that close when ctx ends. They are polled, so
-// that a target pays for no wakeup, which would hide its own cost.
-func openNeighbors(ctx context.Context, addresses layout, coreCount int) (neighbors, error) {
-	opened := neighbors{workerCount: min(coreCount, maxWorkerCount)}
-	for index := range opened.conns {
-		conn, err := udpbatch.Listen(addresses.getNeighborEndpoint(index), udpbatch.Options{BufferSize: dataplane.SocketBufferSize, Polled: true})
-		if err != nil {
-			return neighbors{}, err
+// openNeighbors returns, for each target, a function that gives a worker its neighbors.
+func openNeighbors(ctx context.Context, addresses layout, families []route.Family) (open [targetKindCount]func() neighbors, err error) {
+	if addresses.IsEthernet {
+		for target := range targetKindCount {
+			devices, err := openDevices(target, true)
+			if err != nil {
+				return open, err
+			}
+			open[target] = func() neighbors {
+				reader, writer := packetsocket.NewReader(dataplane.BatchSize), packetsocket.NewWriter(dataplane.BatchSize)
+				return &ethernetNeighbors{devices: &devices, families: families, reader: reader, writer: writer}
+			}
 		}
-		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		opened.conns[index] = conn
+		return open, nil
 	}
-	return opened, nil
+	var conns [portCount]*udpbatch.Conn
+	for index := range conns {
+		options := udpbatch.Options{BufferSize: dataplane.SocketBufferSize, Polled: true}
+		if conns[index], err = udpbatch.Listen(addresses.getNeighborEndpoint(index), options); err != nil {
+			return open, err
+		}
+		context.AfterFunc(ctx, func() { _ = conns[index].Close() })
+	}
+	for target := range targetKernel {
+		open[target] = func() neighbors {
+			return &greNeighbors{
+				conns: &conns, destination: addresses.getTargetEndpoint(target == targetRelay),
+				reader: udpbatch.NewReader(udpbatch.AllocateBuffers(dataplane.BatchSize, maxProbeSize)),
+				writer: udpbatch.NewWriter(dataplane.BatchSize),
+			}
+		}
+	}
+	return open, nil
+}
+
+// greNeighbors implements neighbors.
+type greNeighbors struct {
+	conns       *[portCount]*udpbatch.Conn
+	destination netip.AddrPort
+	reader      *udpbatch.Reader
+	writer      *udpbatch.Writer
+	buffer      [maxProbeSize]byte
+}
+
+func (n *greNeighbors) add(portIndex int, probe packet.UDP) {
+	n.writer.Add(n.conns[portIndex], probe.AppendEncapsulated(n.buffer[:0]), n.destination)
+}
+
+func (n *greNeighbors) flush() { n.writer.Flush() }
+
+func (n *greNeighbors) receive(portIndex int, visit func(packet.Packet, error)) {
+	messages, _ := n.reader.TryRead(n.conns[portIndex]) // It fails only once the run has been canceled.
+	for index := range messages {
+		visit(packet.Decapsulate(messages[index].Payload))
+	}
 }
 
 // load is the traffic of one measurement.
 type load struct {
-	destination netip.AddrPort
+	workerCount int
 	probes      []probe
 	// isRouted tells whether the target selects ports and decrements the TTL.
 	isRouted bool
@@ -64,12 +112,12 @@ type load struct {
 }
 
 // run sends until ctx ends and returns the packets per second that came back.
-func (l *load) run(ctx context.Context, sockets neighbors) float64 {
+func (l *load) run(ctx context.Context, open func() neighbors) float64 {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	start := time.Now()
-	for worker := range sockets.workerCount {
-		workers.Go(func() { l.runWorker(ctx, sockets, worker) })
+	for worker := range l.workerCount {
+		workers.Go(func() { l.runWorker(ctx, open(), worker) })
 	}
 	<-ctx.Done()
 	return float64(l.receivedCount.Load()) / time.Since(start).Seconds()
@@ -79,58 +127,53 @@ func (l *load) getInFlightCount() int64 {
 	return l.sentCount.Load() - l.receivedCount.Load()
 }
 
-// runWorker serves every workerCount-th socket, starting at index worker.
+// runWorker serves every workerCount-th port, starting at index worker.
 func (l *load) runWorker(ctx context.Context, sockets neighbors, worker int) {
-	reader := udpbatch.NewReader(udpbatch.AllocateBuffers(dataplane.BatchSize, maxProbeSize))
-	writer, buffers := udpbatch.NewWriter(dataplane.BatchSize), udpbatch.AllocateBuffers(dataplane.BatchSize, maxProbeSize)
-	receiveAll := func() {
-		for index := worker; index < portCount; index += sockets.workerCount {
-			l.receiveBatch(reader, sockets.conns[index], byte(index))
+	var portIndex int
+	var receivedCount int64
+	check := func(inner packet.Packet, err error) {
+		receivedCount++
+		if err != nil || !l.isCorrect(inner, byte(portIndex)) {
+			l.wrongCount.Add(1)
 		}
 	}
+	receiveAll := func() {
+		for portIndex = worker; portIndex < portCount; portIndex += l.workerCount {
+			sockets.receive(portIndex, check)
+			if receivedCount > 0 {
+				l.receivedCount.Add(receivedCount)
+				receivedCount = 0
+			}
+		}
+	}
+	payload := make([]byte, probePayloadSize)
 	for ctx.Err() == nil {
 		if l.getInFlightCount() < windowSize {
-			l.sendBatch(writer, sockets.conns[worker], buffers)
+			l.sendBatch(sockets, worker, payload)
 		}
 		receiveAll()
 	}
 	l.stoppedCount.Add(1)
 	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline); runtime.Gosched() {
-		if l.stoppedCount.Load() == int64(sockets.workerCount) && l.getInFlightCount() == 0 {
+		if l.stoppedCount.Load() == int64(l.workerCount) && l.getInFlightCount() == 0 {
 			return
 		}
 		receiveAll()
 	}
 }
 
-func (l *load) sendBatch(writer *udpbatch.Writer, conn *udpbatch.Conn, buffers [][]byte) {
-	first := int(l.sentCount.Add(int64(len(buffers))))
-	for index, buffer := range buffers {
+func (l *load) sendBatch(sockets neighbors, portIndex int, payload []byte) {
+	first := int(l.sentCount.Add(dataplane.BatchSize))
+	for index := range dataplane.BatchSize {
 		next := l.probes[(first+index)%len(l.probes)]
-		endpoint, payload := netip.AddrPortFrom(next.destination, discardPort), [probePayloadSize]byte{next.portIndex}
-		inner := packet.UDP{Source: endpoint, Destination: endpoint, TTL: probeTTL, Payload: payload[:]}
-		writer.Add(conn, inner.AppendEncapsulated(buffer[:0]), l.destination)
+		endpoint := netip.AddrPortFrom(next.destination, discardPort)
+		payload[0] = next.portIndex
+		sockets.add(portIndex, packet.UDP{Source: endpoint, Destination: endpoint, TTL: probeTTL, Payload: payload})
 	}
-	writer.Flush()
+	sockets.flush()
 }
 
-func (l *load) receiveBatch(reader *udpbatch.Reader, conn *udpbatch.Conn, portIndex byte) {
-	messages, _ := reader.TryRead(conn) // It fails only once the run has been canceled.
-	for index := range messages {
-		if !l.isCorrect(messages[index].Payload, portIndex) {
-			l.wrongCount.Add(1)
-		}
-	}
-	if len(messages) > 0 {
-		l.receivedCount.Add(int64(len(messages)))
-	}
-}
-
-func (l *load) isCorrect(datagram []byte, portIndex byte) bool {
-	inner, err := packet.Decapsulate(datagram)
-	if err != nil {
-		return false
-	}
+func (l *load) isCorrect(inner packet.Packet, portIndex byte) bool {
 	received, err := inner.ParseUDP()
 	return err == nil && len(received.Payload) == probePayloadSize &&
 		(!l.isRouted || received.TTL == probeTTL-1 && received.Payload[0] == portIndex)

@@ -3,6 +3,7 @@ package forwardbench
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"github.com/gaissmai/bart"
 
@@ -49,6 +50,16 @@ func newTable(spec workload.Spec) (*table, error) {
 		t.zipfProbes = append(t.zipfProbes, t.getProbe(int(zipf.Uint64())))
 	}
 	return t, nil
+}
+
+// listFamilies returns the families that have a route.
+func (t *table) listFamilies() (families []route.Family) {
+	for _, family := range route.Families {
+		if slices.ContainsFunc(t.routes, func(change route.Change) bool { return change.Prefix.Family == family }) {
+			families = append(families, family)
+		}
+	}
+	return families
 }
 
 func (t *table) getProbe(routeIndex int) probe {

@@ -17,6 +17,17 @@ import (
 	"nsfr/internal/platform/udpbatch"
 )
 
+// targetKind names what forwards the packets of a case.
+type targetKind int
+
+const (
+	targetRelay targetKind = iota
+	targetCard
+	// targetKernel exists only on Ethernet, and has no process.
+	targetKernel
+	targetKindCount
+)
+
 // target tells a child process what to run.
 type target struct {
 	Layout  layout
@@ -55,6 +66,9 @@ func RunTarget(ctx context.Context, input io.Reader) error {
 		defer cancel()
 		_, _ = io.Copy(io.Discard, input) // An error ends the input too.
 	}()
+	if description.IsRelay && description.Layout.IsEthernet {
+		return runEthernetRelay(ctx)
+	}
 	if description.IsRelay {
 		return runRelay(ctx, description.Layout)
 	}
