@@ -3,6 +3,7 @@ package rib
 import (
 	"time"
 
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/platform/workload"
 	"nsfr/internal/processor/rib/bitset"
@@ -54,6 +55,7 @@ func (s *reselector) run() {
 // runStep reports whether it has selected and published any prefix.
 func (s *reselector) runStep(t *table) bool {
 	r := s.rib
+	failpoint.BlockWhileEnabled("stall-reselection")
 	if s.beforeStep != nil {
 		s.beforeStep()
 	}

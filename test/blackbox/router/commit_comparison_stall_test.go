@@ -11,7 +11,7 @@ import (
 // then takes over the best paths. An unrelated withdrawal must reach a neighbor whose export policy is `accept`.
 func checkWithdrawalDuringExportCommit(t *testing.T, hasBetterFeed bool) {
 	const tableSize = 20_000
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	observer, filtered := r.addSpeaker(64502, speakerOptions{}), r.addSpeaker(64503, speakerOptions{})
 	better, feed, customer := r.addSpeaker(64600, speakerOptions{}), r.addSpeaker(64601, speakerOptions{}), r.addSpeaker(64501, speakerOptions{})
 	prefixes, withdrawn := generatePrefixes(0, tableSize), generatePrefixes(tableSize, 1)[0]

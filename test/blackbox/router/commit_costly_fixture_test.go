@@ -10,10 +10,36 @@ import (
 
 var costlyTableSize = getIntegerSetting("COSTLY_TABLE_SIZE", 100_000)
 
-// startCostlyPolicyRouter loads 20 feeds of the same prefixes, of which the first is the best. It then edits
-// r.config so that they import through a policy of termCount as_path terms, which changes no route.
+// startCostlyPolicyRouter is loadFeeds for a router without the policy index, whose commit of 3,000 terms takes a minute.
 func startCostlyPolicyRouter(t *testing.T, termCount int) (r *router, observer *speaker, feeds []*speaker) {
+	r = newUnindexedRouter(t)
+	observer, feeds = r.loadFeeds(termCount)
+	return r, observer, feeds
+}
+
+// startStalledCommitRouter is loadFeeds for a test that bounds a delay. Unless termCount is 1, the policy also has as many terms
+// without an index key as a commit admits, and the commit's background pass stands still until setPassStalled.
+func startStalledCommitRouter(t *testing.T, termCount int) (r *router, observer *speaker, feeds []*speaker) {
+	const maximumPolicyCost = 64
 	r = newSerialRouter(t)
+	r.useFailpointsBinary()
+	observer, feeds = r.loadFeeds(termCount)
+	if termCount > 1 {
+		var terms []fields
+		for index := range maximumPolicyCost - 2 { // The last term costs 1, and a test may add one.
+			terms = append(terms, fields{"match": fields{"as_path": fmt.Sprint(900_001 + index)}, "action": "reject"})
+		}
+		policies := r.config["policies"].(fields)
+		policies["from-transit"] = append(terms, policies["from-transit"].([]fields)...)
+		r.setPassStalled(true)
+	}
+	return r, observer, feeds
+}
+
+// loadFeeds starts r with 20 feeds of the same prefixes, of which the first is the best. It then edits
+// r.config so that they import through a policy of termCount as_path terms, which changes no route.
+func (r *router) loadFeeds(termCount int) (observer *speaker, feeds []*speaker) {
+	t := r.t
 	r.setGracePeriod(5 * time.Second)
 	observer = r.addSpeaker(64502, speakerOptions{})
 	prefixes := generatePrefixes(0, costlyTableSize)
@@ -34,7 +60,7 @@ func startCostlyPolicyRouter(t *testing.T, termCount int) (r *router, observer *
 	for _, feed := range feeds {
 		feed.neighbor["import"] = "from-transit"
 	}
-	return r, observer, feeds
+	return observer, feeds
 }
 
 // startCommit commits r.config without waiting for the command, and returns after 2 s.

@@ -19,7 +19,7 @@ import (
 // filter has withdrawn them, the customer flaps them. With hasFreeIDs, other prefixes have left before the commit.
 func checkFlapAfterFilterCommit(t *testing.T, hasFreeIDs bool) {
 	const count = 1000
-	r, observer, feeds := startCostlyPolicyRouter(t, 3000)
+	r, observer, feeds := startStalledCommitRouter(t, 3000)
 	customer := feeds[0]
 	filtered, departed := generatePrefixes(2*costlyTableSize, count), generatePrefixes(4*costlyTableSize, count)
 	others, added := generatePrefixes(3*costlyTableSize, count), generatePrefixes(5*costlyTableSize, count)
@@ -40,6 +40,7 @@ func checkFlapAfterFilterCommit(t *testing.T, hasFreeIDs bool) {
 	observer.neighbor["export"] = "to-observer"
 	r.commitConfig()
 	time.Sleep(time.Second)
+	r.requireUnfinishedCommit()
 	// A change moves the prefixes to the new config.
 	customer.announceRoutes(customer.buildAttributes(wire.AFIIPv4, 70000), filtered...)
 	waitForValue(t, "the number of advertised prefixes that the commit filters", countFiltered, 0)
@@ -123,6 +124,7 @@ func checkEventAfterTakeover(t *testing.T, hasTakeover bool, runEvent func(obser
 	}
 	time.Sleep(3 * time.Second)
 	t.Logf("%d prefixes follow the new config, ready: %t", newCount.Load(), r.getRedundancy().Ready)
+	r.requireUnfinishedCommit()
 	if hasTakeover {
 		r.killActive()
 	}
@@ -159,7 +161,7 @@ func TestTransferAfterTakeoverInCommitControl(t *testing.T) {
 // end the session of the backup feed. After that has resent its table, the best feed withdraws.
 func checkFailoverToResetNeighbor(t *testing.T, commit func(r *router, backup *speaker)) {
 	const tableSize = 20_000
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	observer, prefixes := r.addSpeaker(64502, speakerOptions{}), generatePrefixes(0, tableSize)
 	best, backup, rejected := r.addSpeaker(64600, speakerOptions{}), r.addSpeaker(64601, speakerOptions{}), r.addSpeaker(64602, speakerOptions{})
 	best.announcePrefixes(prefixes...)

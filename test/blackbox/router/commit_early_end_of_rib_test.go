@@ -11,7 +11,7 @@ import (
 // transfer, so the backup's routes are sent as repairs. A commit follows before their end. Each prefix always has a route.
 func checkCommitDuringRepairedTransfer(t *testing.T, hasFailover bool) {
 	tableSize := getIntegerSetting("TABLE_SIZE", 50_000)
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	target, prefixes := r.addSpeaker(64502, speakerOptions{}), generatePrefixes(0, tableSize)
 	best, backup := r.addSpeaker(64600, speakerOptions{}), r.addSpeaker(64601, speakerOptions{})

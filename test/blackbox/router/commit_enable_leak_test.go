@@ -18,7 +18,7 @@ import (
 func checkTransitActivation(t *testing.T, isPortDisabled bool) {
 	const transitAS = 64503
 	tableSize, termCount := getIntegerSetting("TABLE_SIZE", 50_000), getIntegerSetting("TERM_COUNT", 200)
-	r, prefixes := newSerialRouter(t), generatePrefixes(0, tableSize)
+	r, prefixes := newUnindexedRouter(t), generatePrefixes(0, tableSize)
 	transit, peer, customer := r.addSpeaker(transitAS, speakerOptions{}), r.addSpeaker(64502, speakerOptions{}), r.addSpeaker(64504, speakerOptions{})
 	customer.sendRoutes = func() { customer.sendFullFeed(prefixes) }
 	r.startRouter()

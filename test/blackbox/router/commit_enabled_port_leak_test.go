@@ -15,7 +15,7 @@ import (
 // an import policy that rejects its routes, and gives a transit a costly policy. Neither config accepts a route of the customer.
 func checkCustomerReturnsWithFilter(t *testing.T, setInService func(customer *speaker, isInService bool)) {
 	const tableSize, customerAS = 20_000, 64501
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	observer, prefixes := r.addSpeaker(64502, speakerOptions{}), generatePrefixes(0, tableSize)
 	transit, customer := r.addSpeaker(64600, speakerOptions{}), r.addSpeaker(customerAS, speakerOptions{})
 	transit.sendRoutes = func() { transit.sendFullFeed(prefixes) }

@@ -11,8 +11,12 @@ import (
 
 // checkExpiryDuringEvaluation lets the best feed miss its Restart Time of 1 s while a commit is evaluated.
 func checkExpiryDuringEvaluation(t *testing.T, termCount int) {
-	r, observer, feeds := startCostlyPolicyRouter(t, termCount)
-	r.startCommit()
+	r, observer, feeds := startStalledCommitRouter(t, termCount)
+	r.commitConfig()
+	time.Sleep(2 * time.Second)
+	if termCount > 1 {
+		r.requireUnfinishedCommit()
+	}
 	feeds[0].disconnectSession()
 	time.Sleep(8 * time.Second)
 	advertisedCount, installedCount := r.countFeedRoutes(feeds[0], observer)
@@ -40,11 +44,14 @@ func TestExpiryDuringEvaluationControl(t *testing.T) { checkExpiryDuringEvaluati
 // checkEventsAfterChangedExport also makes the observer's export depend on a tag of the new import, so that a mix of
 // the configs withdraws routes. The best feed then ends with a Cease, and the observer restarts.
 func checkEventsAfterChangedExport(t *testing.T, termCount int) {
-	r, observer, feeds := startCostlyPolicyRouter(t, termCount)
+	r, observer, feeds := startStalledCommitRouter(t, termCount)
 	policies := r.config["policies"].(fields)
 	policies["from-transit"] = append([]fields{{"set": fields{"add_communities": []string{"64500:1"}}}}, policies["from-transit"].([]fields)...)
 	policies["tagged"], observer.neighbor["export"] = []fields{{"match": fields{"communities": []string{"64500:1"}}, "action": "accept"}}, "tagged"
 	r.commitConfig()
+	if termCount > 1 {
+		r.requireUnfinishedCommit()
+	}
 	feeds[0].setOffline(true)
 	r.runCommand("clear", "bgp", feeds[0].link.peerIPv4.String(), "hard")
 	time.Sleep(3 * time.Second)
@@ -66,7 +73,7 @@ func TestChangedExportDuringEvaluationControl(t *testing.T) { checkEventsAfterCh
 
 // checkRoutesOfEndedFeed expects that none is forwarded or, with checksAdvertisement, advertised 4 s after endFeed.
 func checkRoutesOfEndedFeed(t *testing.T, checksAdvertisement bool, endFeed func(*router, *speaker)) {
-	r, observer, feeds := startCostlyPolicyRouter(t, 3000)
+	r, observer, feeds := startStalledCommitRouter(t, 3000)
 	endFeed(r, feeds[0])
 	time.Sleep(4 * time.Second)
 	if advertisedCount, installedCount := r.countFeedRoutes(feeds[0], observer); checksAdvertisement {
@@ -94,6 +101,7 @@ func TestLostFeedIsReplacedDuringInheritedEvaluation(t *testing.T) {
 		r.commitConfig()
 		r.killProcesses(activeName)
 		waitUntil(t, defaultTimeout, "a successor", func() bool { return r.getActiveProcessorName() != activeName })
+		r.requireUnfinishedCommit()
 		feed.setOffline(true)
 		r.runCommand("clear", "bgp", feed.link.peerIPv4.String(), "hard")
 	})

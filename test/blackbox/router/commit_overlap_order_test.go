@@ -463,6 +463,7 @@ func TestUpdateOrderUnderOverlappingCommits(t *testing.T) {
 	c := &orderChecker{router: newRouter(t), indexes: map[netip.Prefix]int{}, counts: map[string]int{}, startTime: time.Now()}
 	c.isCyclic, c.isExportOnly = getIntegerSetting("CYCLIC", 0) == 1, getIntegerSetting("EXPORT_ONLY", 0) == 1
 	c.isBackupQuiet = getIntegerSetting("QUIET_BACKUP", 0) == 1
+	c.disablePolicyIndex()
 	c.setGracePeriod(120 * time.Second)
 	c.setNonstopRouting(getIntegerSetting("NONSTOP", 1) == 1)
 	c.prefixes = slices.Concat(generatePrefixes(0, halfCount), generateIPv6Prefixes(0, halfCount))

@@ -16,7 +16,7 @@ import (
 // edits the backup feed in the same commit. The best feed then withdraws. Either config has a route for every prefix.
 func checkFailoverAfterBackupChange(t *testing.T, changeBackup func(backup *speaker)) {
 	const tableSize = 20_000
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	observer, prefixes := r.addSpeaker(64502, speakerOptions{}), generatePrefixes(0, tableSize)
 	best, backup, successor := r.addSpeaker(64600, speakerOptions{}), r.addSpeaker(64601, speakerOptions{}), r.addSpeaker(64602, speakerOptions{})
 	best.announcePrefixes(prefixes...)
@@ -56,7 +56,7 @@ func TestFailoverAfterBackupRemovalControl(t *testing.T) {
 // removes the second best. The best feed then withdraws. Neither config selects a route of the third feed.
 func checkFailoverToFilteredFeed(t *testing.T, removesBackup bool) {
 	const tableSize = 20_000
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	observer, prefixes := r.addSpeaker(64502, speakerOptions{}), generatePrefixes(0, tableSize)
 	best, backup, filtered := r.addSpeaker(64600, speakerOptions{}), r.addSpeaker(64601, speakerOptions{}), r.addSpeaker(64602, speakerOptions{})
 	best.announcePrefixes(prefixes...)

@@ -14,6 +14,7 @@ import (
 func checkSuppressionDuringCommit(t *testing.T, newTag string) {
 	const tableSize = 20_000
 	r := newSerialRouter(t)
+	r.useFailpointsBinary()
 	observer, prefixes := r.addSpeaker(64502, speakerOptions{}), generatePrefixes(0, tableSize)
 	customer, transit := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64600, speakerOptions{})
 	setPolicies := func(tag string, termCount int) {
@@ -39,8 +40,10 @@ func checkSuppressionDuringCommit(t *testing.T, newTag string) {
 	r.waitUntilReady()
 
 	setPolicies(newTag, getIntegerSetting("TERM_COUNT", 2000))
+	r.setPassStalled(true)
 	r.commitConfig()
 	time.Sleep(time.Second)
+	r.requireUnfinishedCommit()
 	attributes := customer.buildAttributes(wire.AFIIPv4)
 	attributes[wire.AttributeCommunities] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: encodeWords(666)}
 	customer.announceRoutes(attributes, prefixes...)

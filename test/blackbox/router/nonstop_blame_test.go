@@ -13,6 +13,7 @@ import (
 
 // configureSlowImport gives source an import policy, and returns attributes for which that takes a large part of a second.
 func (r *router) configureSlowImport(source *speaker) wire.AttributeSet {
+	r.disablePolicyIndex()
 	var terms []fields
 	for index := range 3500 {
 		terms = append(terms, fields{"match": fields{"as_path": fmt.Sprintf("_%d_", 200_001+index)}, "action": "reject"})

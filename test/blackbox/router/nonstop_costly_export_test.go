@@ -11,7 +11,7 @@ import (
 // checkCrashDuringExport kills the active processor while both evaluate export policies of termCount
 // terms for a new table. An unrelated withdrawal must not wait for the rest of that.
 func checkCrashDuringExport(t *testing.T, termCount int) {
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	feed, source, observer := r.addSpeaker(64600, speakerOptions{}), r.addSpeaker(64601, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
 	policies := fields{}
 	var terms []fields

@@ -17,7 +17,7 @@ import (
 func runOverloadedExport(t *testing.T, addedCount int, disturb func(*router)) {
 	const probeCount = 100
 	tableSize, receiverCount := getIntegerSetting("TABLE_SIZE", 20_000), getIntegerSetting("RECEIVER_COUNT", 60)
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	var feeds, receivers []*speaker
 	for index := range 4 {

@@ -37,6 +37,7 @@ func (s *supervisor) stopWithSignal(signal syscall.Signal) (hasExited bool) {
 func (r *router) startSupervisor() {
 	r.t.Helper()
 	command := exec.Command(r.binary, "router", "--config", r.writeConfig())
+	command.Env = append(os.Environ(), r.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	if err := command.Start(); err != nil {
 		r.t.Fatal(err)

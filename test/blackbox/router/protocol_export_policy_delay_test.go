@@ -11,7 +11,7 @@ import (
 // checkWithdrawalDuringFeed measures unrelated withdrawals while a feed of 600,000 routes arrives. 20 neighbors
 // have export policies of their own, with termCount AS-path terms. The observer's policy has one.
 func checkWithdrawalDuringFeed(t *testing.T, termCount int) {
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	feed := r.addSpeaker(64502, speakerOptions{})
 	source, observer := r.addSpeaker(64503, speakerOptions{}), r.addSpeaker(64504, speakerOptions{})
 	feed.neighbor["export"], source.neighbor["export"] = "reject", "reject"

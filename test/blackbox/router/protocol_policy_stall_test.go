@@ -51,7 +51,7 @@ func (r *router) findLogLines(substring string) (lines []string) {
 func checkImportPolicyCommit(t *testing.T, editedList string) {
 	const tableSize, policyTimeout = 1_000_000, 5 * time.Minute
 	bogon := netip.MustParsePrefix("172.16.0.0/24")
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	r.enforceMemoryLimit(9000)
 	terms := []fields{{"match": fields{"prefix_list": "bogons"}, "action": "reject"}}

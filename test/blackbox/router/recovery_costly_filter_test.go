@@ -12,7 +12,7 @@ import (
 // checkChangeUnderCostlyFilter changes, during a recovery, the attributes of routes that an export
 // policy of termCount terms rejects before and after.
 func checkChangeUnderCostlyFilter(t *testing.T, termCount int) {
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	withdrawnCount := 0
 	transit, late := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64503, speakerOptions{})

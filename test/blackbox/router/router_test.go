@@ -63,6 +63,8 @@ type router struct {
 	config      fields
 	speakers    []*speaker
 	daemons     []*daemon
+	// environment holds further variables for the router's processes.
+	environment []string
 	// extraPorts and extraNeighbors are config entries without a speaker.
 	extraPorts, extraNeighbors []fields
 

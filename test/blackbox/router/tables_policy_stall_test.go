@@ -61,7 +61,7 @@ func (r *router) exportOnlyProbePrefix(observer *speaker, extraPrefixes ...netip
 func runFilterCommit(t *testing.T, termCount int) {
 	const prefixCount, delayLimit, policyTimeout = 1_000_000, 5 * time.Second, 8 * time.Minute
 	rejectedPrefix := netip.MustParsePrefix("203.0.113.0/24")
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	prefixes := generatePrefixes(0, prefixCount)
 	var feeds []*speaker
@@ -120,7 +120,7 @@ func TestLongSelectionKillsStandbyControl(t *testing.T) { runFlushWithFilter(t, 
 
 func runFlushWithFilter(t *testing.T, termCount int) {
 	const prefixCount = 1_000_000
-	r := newSerialRouter(t)
+	r := newUnindexedRouter(t)
 	r.setGracePeriod(120 * time.Second)
 	preferred, other := r.addSpeaker(64501, speakerOptions{noGracefulRestart: true}), r.addSpeaker(64502, speakerOptions{})
 	r.config["policies"] = fields{"filter": buildPathFilter(termCount), "prefer": []fields{{"set": fields{"local_preference": 200}, "action": "accept"}}}

@@ -1,0 +1,69 @@
+package config
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// formatTerms returns count lines of a policy. Each replaces the verbs of format with consecutive numbers from 200,000.
+func formatTerms(count int, format string) string {
+	var text strings.Builder
+	for index := range count {
+		fmt.Fprintf(&text, "    - "+format+"\n", 200_000+2*index, 200_001+2*index)
+	}
+	return text.String()
+}
+
+func parsePolicy(t *testing.T, terms string) *Router {
+	t.Helper()
+	text := "as: 64500\nrouter_id: 192.0.2.1\nprefix_lists: {bogons: [10.0.0.0/8 le 32], small: [0.0.0.0/0 ge 25]}\npolicies:\n  p:\n"
+	router, err := ParseCommitted("test.yaml", []byte(text+terms+"    - {action: accept}\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return router
+}
+
+// sanityTerms reject reserved AS numbers and prefixes, long paths and leaks of large networks, and honor RFC 8326.
+const sanityTerms = `    - {match: {prefix_list: bogons}, action: reject}
+    - {match: {prefix_list: small}, action: reject}
+    - {match: {as_path: "_(0|23456)_"}, action: reject}
+    - {match: {as_path: "_(6449[6-9]|64[5-9][0-9]{2}|6[5-9][0-9]{3})_"}, action: reject}
+    - {match: {as_path: "_([7-9][0-9]{4}|1[0-2][0-9]{4}|130[0-9]{3}|1310[0-6][0-9]|13107[01])_"}, action: reject}
+    - {match: {as_path: "_42[0-9]{8}_"}, action: reject}
+    - {match: {as_path: "^([0-9]+ ){100}"}, action: reject}
+    - {match: {as_path: "_(174|701|1299|2914|3257|3320|3356|3491|5511|6453|6461|6762|6830|7018)_"}, action: reject}
+    - {match: {communities: ["65535:0"]}, set: {local_preference: 0}}
+`
+
+func TestCostLimitAdmitsCarrierPolicies(t *testing.T) {
+	originTerms := formatTerms(1000, `{match: {as_path: "^64501(_[0-9]+)*_(%d|%d)$"}, action: accept}`)
+	actionTerms := formatTerms(500, `{match: {large_communities: ["64500:1:%d", "64500:2:%d"]}, set: {prepend: 1}}`)
+	for name, terms := range map[string]string{
+		"a chain of filters and a customer's origins": sanityTerms + sanityTerms + actionTerms + originTerms,
+		"one term for each AS":                        formatTerms(3000, `{match: {as_path: "_%d_"}, set: {med: %d}}`),
+		"peer locks that share an AS":                 formatTerms(500, `{match: {as_path: "_%[1]d_.*_174_"}, set: {med: %[2]d}}`),
+		"origins in one prefix list":                  formatTerms(500, `{match: {prefix_list: small, as_path: "_%d$"}, set: {med: %d}}`),
+		"unreachable terms":                           "    - {action: reject}\n" + formatTerms(500, `{set: {local_preference: %d, med: %d}}`),
+		"terms without a key at the limit":            formatTerms(MaximumPolicyCost-1, `{match: {as_path: "%d"}, set: {med: %d}}`),
+	} {
+		if err := parsePolicy(t, terms).CheckNew(); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestCostLimitNamesTheTerms(t *testing.T) {
+	for terms, expected := range map[string]string{
+		formatTerms(MaximumPolicyCost, `{match: {as_path: "%d"}, set: {med: %d}}`): "every route is tested against 65 terms " +
+			"([0], [1], [2], [3], [4], and more up to [64]), which cost 65 units, but the limit is 64",
+		formatTerms(7, `{match: {as_path: "1.{22}%d$"}, set: {med: %d}}`):                         "8 terms",
+		formatTerms(100, `{match: {as_path: "_174_.*%d"}, set: {med: %d}}`):                       "a route through AS 174 is tested against 100 terms",
+		formatTerms(100, `{match: {communities: ["1:2"]}, set: {local_preference: %d, med: %d}}`): "a route with the community 1:2 is tested",
+	} {
+		if err := parsePolicy(t, terms).CheckNew(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected %q", err, expected)
+		}
+	}
+}
