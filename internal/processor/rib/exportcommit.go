@@ -155,31 +155,37 @@ func (e *exportTable) finishOutdatedRoutes(routes []publishedRoute) {
 	}
 }
 
-// releasePostponed schedules the postponed ones of ids, except those that the whole group will be sent.
+// releasePostponed schedules the postponed ones of ids that have a route. A withdrawal is never postponed,
+// and the neighbor must keep the route of an unresolved entry.
 func (out *adjRIBOut) releasePostponed(ids *bitset.Sparse) {
 	if !out.hasPostponed() {
 		return
 	}
 	for priority := range priorityCount {
-		postponed, backlog := &out.postponed[priority], &out.backlogs[priority]
-		released, since := postponed.IntersectSparse(ids), postponed.since
-		if released.IsEmpty() {
-			continue
-		}
+		postponed := &out.postponed[priority]
+		released := postponed.IntersectSparse(ids)
 		postponed.RemoveSparse(&released)
-		backlog.extend(since).AddSparse(&released)
-		for sharedPriority := range priorityCount {
-			pending := &out.group.pending[sharedPriority]
-			if shared := pending.IntersectSparse(&released); !shared.IsEmpty() {
-				sharedSince := pending.limitPosition(since)
-				pending.RemoveSparse(&shared)
-				out.group.pending[min(priority, sharedPriority)].extend(sharedSince).AddSparse(&shared)
-				backlog.RemoveSparse(&shared)
-			}
+		if released = out.table.export.present.IntersectSparse(&released); !released.IsEmpty() {
+			out.backlogs[priority].extend(postponed.since).AddSparse(&released)
+			out.leaveToGroup(priority, &released)
 		}
 	}
 	if !out.hasPostponed() {
 		out.postponed = [priorityCount]dirtySet{}
+	}
+}
+
+// leaveToGroup removes from the backlog of priority those of its prefixes ids that the whole group will be sent.
+func (out *adjRIBOut) leaveToGroup(priority priority, ids *bitset.Sparse) {
+	backlog := &out.backlogs[priority]
+	for sharedPriority := range priorityCount {
+		pending := &out.group.pending[sharedPriority]
+		if shared := pending.IntersectSparse(ids); !shared.IsEmpty() {
+			since := pending.limitPosition(backlog.since)
+			pending.RemoveSparse(&shared)
+			out.group.pending[min(priority, sharedPriority)].extend(since).AddSparse(&shared)
+			backlog.RemoveSparse(&shared)
+		}
 	}
 }
 
