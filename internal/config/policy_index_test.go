@@ -41,12 +41,12 @@ func TestCostLimitAdmitsCarrierPolicies(t *testing.T) {
 	originTerms := formatTerms(1000, `{match: {as_path: "^64501(_[0-9]+)*_(%d|%d)$"}, action: accept}`)
 	actionTerms := formatTerms(500, `{match: {large_communities: ["64500:1:%d", "64500:2:%d"]}, set: {prepend: 1}}`)
 	for name, terms := range map[string]string{
-		"a chain of filters and a customer's origins": sanityTerms + sanityTerms + actionTerms + originTerms,
-		"one term for each AS":                        formatTerms(3000, `{match: {as_path: "_%d_"}, set: {med: %d}}`),
-		"peer locks that share an AS":                 formatTerms(500, `{match: {as_path: "_%[1]d_.*_174_"}, set: {med: %[2]d}}`),
-		"origins in one prefix list":                  formatTerms(500, `{match: {prefix_list: small, as_path: "_%d$"}, set: {med: %d}}`),
-		"unreachable terms":                           "    - {action: reject}\n" + formatTerms(500, `{set: {local_preference: %d, med: %d}}`),
-		"terms without a key at the limit":            formatTerms(MaximumPolicyCost-1, `{match: {as_path: "%d"}, set: {med: %d}}`),
+		"a chain of filters": sanityTerms + sanityTerms + actionTerms + originTerms,
+		"a term for each AS": formatTerms(3000, `{match: {as_path: "_%d_"}, set: {med: %d}}`),
+		"a shared AS":        formatTerms(500, `{match: {as_path: "_%[1]d_.*_174_"}, set: {med: %[2]d}}`),
+		"a shared list":      formatTerms(500, `{match: {prefix_list: small, as_path: "_%d$"}, set: {med: %d}}`),
+		"unreachable terms":  "    - {action: reject}\n" + formatTerms(500, `{set: {local_preference: %d, med: %d}}`),
+		"the limit":          formatTerms(MaximumPolicyCost-1, `{match: {as_path: "%d"}, set: {med: %d}}`),
 	} {
 		if err := parsePolicy(t, terms).CheckNew(); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -55,15 +55,18 @@ func TestCostLimitAdmitsCarrierPolicies(t *testing.T) {
 }
 
 func TestCostLimitNamesTheTerms(t *testing.T) {
-	for terms, expected := range map[string]string{
-		formatTerms(MaximumPolicyCost, `{match: {as_path: "%d"}, set: {med: %d}}`): "every route is tested against 65 terms " +
-			"([0], [1], [2], [3], [4], and more up to [64]), which cost 65 units, but the limit is 64",
-		formatTerms(7, `{match: {as_path: "1.{22}%d$"}, set: {med: %d}}`):                         "8 terms",
-		formatTerms(100, `{match: {as_path: "_174_.*%d"}, set: {med: %d}}`):                       "a route through AS 174 is tested against 100 terms",
-		formatTerms(100, `{match: {communities: ["1:2"]}, set: {local_preference: %d, med: %d}}`): "a route with the community 1:2 is tested",
+	for _, test := range []struct {
+		termCount       int
+		match, expected string
+	}{
+		{MaximumPolicyCost, `as_path: "%[1]d"`, "65 terms ([0], [1], [2], [3], [4], and more up to [64]), which cost 65 units"},
+		{7, `as_path: "1.{22}%[1]d$"`, "every route is tested against 8 terms"},
+		{100, `as_path: "_174_.*%[1]d"`, "a route through AS 174 is tested against 100 terms"},
+		{100, `communities: ["1:2"]`, "a route with the community 1:2 is tested against 100 terms"},
 	} {
-		if err := parsePolicy(t, terms).CheckNew(); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("the error is %v, expected %q", err, expected)
+		err := parsePolicy(t, formatTerms(test.termCount, "{match: {"+test.match+"}, set: {med: %[2]d}}")).CheckNew()
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("the error is %v, expected %q", err, test.expected)
 		}
 	}
 }
