@@ -17,13 +17,13 @@ import (
 	"nsfr/internal/processor/spf"
 	"nsfr/internal/wire/isis"
 	"nsfr/internal/wire/route"
-	"nsfr/test/backbone"
+	machines "nsfr/test/isis"
 	"nsfr/test/testbed"
 )
 
 // machineRouter runs the IS-IS machines in real time, on the devices of a namespace.
 type machineRouter struct {
-	*backbone.Router
+	*machines.Router
 	t           *testing.T
 	mutex       sync.Mutex
 	isStopped   bool
@@ -150,7 +150,7 @@ func captureISIS(n *testbed.Namespace, device string) (check func()) {
 func TestISISMachinesBetweenTwoFRRRouters(t *testing.T) {
 	t.Parallel()
 	middle, r := testbed.NewNamespace(t, "middle"), &machineRouter{t: t}
-	r.Router = backbone.NewRouter(r, 1, "secret")
+	r.Router = machines.NewRouter(r, 1, "secret")
 	var daemons []isisDaemon
 	var checkCapture func()
 	for index, mtu := range []string{"1500", "9000"} {

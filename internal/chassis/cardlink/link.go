@@ -268,6 +268,12 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 	case framePauses:
 		l.enqueue(frame{framePauses, bytes.Clone(payload)})
 		l.programmer.repeatDeadlines()
+	case framePDU:
+		pdu, err := decodePDU(payload)
+		if err != nil {
+			return err
+		}
+		offer(l.programmer.pdus, pdu)
 	case frameRetained:
 		var retained Retained
 		if err := json.Unmarshal(payload, &retained); err != nil {

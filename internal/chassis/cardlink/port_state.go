@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/wire/isis"
 	"nsfr/internal/wire/route"
 )
 
@@ -15,7 +16,8 @@ type PortState struct {
 	// Paths holds what BFD knows about each family.
 	Paths [route.FamilyCount]PathState
 	// History goes into the directory.
-	History fib.PortHistory `json:",omitzero"`
+	History   fib.PortHistory `json:",omitzero"`
+	Adjacency isis.Adjacency  `json:",omitzero"`
 }
 
 // PathState is the state of the BFD session that protects one family of a port.

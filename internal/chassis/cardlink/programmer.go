@@ -55,6 +55,7 @@ type Programmer struct {
 	// ready is closed when replica holds the FIB that was read back.
 	ready                  chan struct{}
 	cardsChanged, advanced wait.Signal
+	pdus                   chan PDU
 	// routesMutex precedes mutex. PauseRoutes holds it.
 	routesMutex sync.Mutex
 
@@ -78,7 +79,7 @@ func NewProgrammer(ctx context.Context, endpoint *fabric.Endpoint, epoch fabric.
 	programmer := &Programmer{
 		ctx: ctx, endpoint: endpoint, epoch: epoch, logger: logger, startTime: time.Now(),
 		ready: make(chan struct{}), cardsChanged: wait.NewSignal(), advanced: wait.NewSignal(), replica: fib.NewReplica(),
-		journal: newJournal(fib.Status{}),
+		journal: newJournal(fib.Status{}), pdus: make(chan PDU, pduQueueCapacity),
 	}
 	programmer.progress = sync.NewCond(&programmer.mutex)
 	context.AfterFunc(ctx, programmer.wakeWaiters)

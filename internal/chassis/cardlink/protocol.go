@@ -64,6 +64,7 @@ const (
 	frameJournalStart
 	// framePauses has the total duration of the card's pauses as JSON. The processor echoes it.
 	framePauses
+	framePDU // port ID and IS-IS PDU, in both directions
 )
 
 const sequenceSize = 8

@@ -126,6 +126,9 @@ func (p *Programmer) adoptMirror(mirror Mirror, tail Tail, expectedDigest uint64
 	if digest := mirror.Replica.GetStatus().Digest; digest != expectedDigest {
 		return fmt.Errorf("the standby's FIB has digest %x, and the cards' %x", digest, expectedDigest)
 	}
+	if err := mirror.Replica.AdoptRecords(tail.Snapshot); err != nil {
+		return err
+	}
 	mirror.Replica.AdoptExpired(tail.Snapshot)
 	sequence := tail.Snapshot.Position.Sequence
 	mirror.Replica.Rebase(fib.Position{Epoch: p.epoch, Sequence: sequence}, tail.Snapshot.Directory)
@@ -141,6 +144,9 @@ func (p *Programmer) adoptMirror(mirror Mirror, tail Tail, expectedDigest uint64
 // snapshot has its RouteCounts, and is empty if no card has kept a FIB.
 func (p *Programmer) ReadBack() (fib.Snapshot, error) {
 	snapshot, err := p.readBestSnapshot()
+	if err == nil {
+		err = p.replica.AdoptRecords(snapshot)
+	}
 	if err != nil {
 		return snapshot, err
 	}

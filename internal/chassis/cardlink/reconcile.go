@@ -35,6 +35,9 @@ func (l *link) reconcile(ctx context.Context, connection io.Writer, card summary
 			} else if l.Lost {
 				snapshot.Expired = l.programmer.replica.ListExpired() // The card may have missed the deadline.
 			}
+			if isInJournal {
+				l.programmer.replica.AddRecords(&snapshot, card.Status.RecordDigest)
+			}
 			l.startStreaming()
 			retained, isStreaming = l.copyRetainedBatches(), true
 		})

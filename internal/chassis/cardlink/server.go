@@ -42,7 +42,9 @@ type ServerOptions struct {
 	Configure func(Settings)
 	// SetSynchronized reports whether the replica follows a processor's stream.
 	SetSynchronized func(bool)
-	Relay           Relay
+	// SendPDU sends a PDU of the processor on one of the card's ports.
+	SendPDU func(PDU)
+	Relay   Relay
 	// Endpoint reaches the other cards. With nil, the server queries none.
 	Endpoint *fabric.Endpoint
 	// OnApply, if set, follows each frame that may have changed the replica. The simulator checks the FIB in it.
@@ -63,6 +65,7 @@ type Server struct {
 	options         ServerOptions
 	ports           atomic.Pointer[[]PortState]
 	portsChanged    wait.Signal
+	pdus            chan []byte
 	portChangeTime  atomic.Pointer[time.Time]
 	rejectedCount   atomic.Uint64
 	encodedSettings atomic.Pointer[[]byte]
@@ -98,6 +101,7 @@ type Server struct {
 // NewServer returns a server that accepts no processor until SetEpoch names one.
 func NewServer(options ServerOptions) *Server {
 	server := &Server{options: options, portsChanged: wait.NewSignal(), changed: make(chan struct{})}
+	server.pdus = make(chan []byte, pduQueueCapacity)
 	server.ports.Store(new([]PortState))
 	return server
 }

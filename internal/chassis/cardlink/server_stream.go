@@ -60,7 +60,7 @@ func (s *serverStream) run(from fabric.Member) error {
 	startPortReports := sync.OnceFunc(func() {
 		// The card must notice a half-open connection, because its FIB then ages.
 		_ = tcp.SetSilenceTimeout(s.socket, CutOffTimeout) // It fails only on a closed socket.
-		go s.sendPortStates(done)
+		go s.sendReports(done)
 		go s.reportPauses(done)
 	})
 
@@ -112,7 +112,7 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 			if frameType == frameRestore {
 				return replica.Restore(snapshot)
 			}
-			if err := replica.ApplyRoutes(snapshot.Routes); err != nil {
+			if err := cmp.Or(replica.AdoptRecords(snapshot), replica.ApplyRoutes(snapshot.Routes)); err != nil {
 				return err
 			}
 			replica.Rebase(snapshot.Position, snapshot.Directory)
@@ -123,6 +123,8 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 		})
 	case frameType == frameSettings && s.synchronized:
 		return s.applySettings(payload)
+	case frameType == framePDU && s.synchronized:
+		return s.applyPDU(payload)
 	case frameType == framePauses:
 		var total time.Duration
 		err := json.Unmarshal(payload, &total)
@@ -247,6 +249,7 @@ func (s *serverStream) writeJournal(payload []byte) error {
 			return fmt.Errorf("the batches after sequence %d are not retained", after)
 		}
 		snapshot = fib.Snapshot{Position: replica.GetStatus().Position, Directory: replica.GetDirectory(), Expired: replica.ListExpired()}
+		replica.AddRecords(&snapshot, 0)
 		return nil
 	})
 	if err != nil {
@@ -257,12 +260,17 @@ func (s *serverStream) writeJournal(payload []byte) error {
 	return cmp.Or(err, snapshotErr, s.writer.Flush())
 }
 
-func (s *serverStream) sendPortStates(done <-chan struct{}) {
+// sendReports sends the port states and the received PDUs.
+func (s *serverStream) sendReports(done <-chan struct{}) {
 	// This stream may consume a signal that is meant for its successor.
 	defer s.server.portsChanged.Notify()
-	for s.write(framePortStates, encodeJSON(*s.server.ports.Load())) == nil {
+	sendPortStates := func() error { return s.write(framePortStates, encodeJSON(*s.server.ports.Load())) }
+	for err := sendPortStates(); err == nil; {
 		select {
 		case <-s.server.portsChanged:
+			err = sendPortStates()
+		case payload := <-s.server.pdus:
+			err = s.write(framePDU, payload)
 		case <-done:
 			return
 		}

@@ -30,7 +30,7 @@ func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
 			values[index] = t.match(key, filter)
 		}
 		for index := range group {
-			entries[index] = unpackEntry(atomic.LoadUint32(values[index]))
+			entries[index] = t.pool.getEntry(atomic.LoadUint32(values[index]))
 		}
 		for index := 0; filter != nil && index < len(group); index++ {
 			entries[index] = filter.apply(group[index].Family, entries[index])
@@ -95,11 +95,11 @@ func getPathSlot(prefix route.Prefix, depth int) uint {
 
 // applyChanges calls onChange after each change. It first brings the memory that
 // a group of changes will modify into the cache.
-func (t *Table) applyChanges(changes Changes, onChange func(prefix route.Prefix, previous, value uint32)) error {
+func (t *Table) applyChanges(changes Changes, onChange func(prefix route.Prefix, previous, value uint64)) error {
 	var prefixes [lookupGroupSize]route.Prefix
-	var values [lookupGroupSize]uint32
+	var values [lookupGroupSize]uint64
 	count := 0
-	err := changes.walkValues(func(prefix route.Prefix, value uint32) {
+	err := changes.walkValues(func(prefix route.Prefix, value uint64) {
 		prefixes[count], values[count] = prefix, value
 		if count++; count == lookupGroupSize {
 			t.setValues(prefixes[:], values[:], onChange)
@@ -111,7 +111,7 @@ func (t *Table) applyChanges(changes Changes, onChange func(prefix route.Prefix,
 }
 
 // setValues is setValue for a group. A replaced value needs no second descent.
-func (t *Table) setValues(prefixes []route.Prefix, values []uint32, onChange func(prefix route.Prefix, previous, value uint32)) {
+func (t *Table) setValues(prefixes []route.Prefix, values []uint64, onChange func(prefix route.Prefix, previous, value uint64)) {
 	installed := t.preloadPaths(prefixes, true)
 	for index, prefix := range prefixes {
 		word, value := installed[index], values[index]
@@ -120,7 +120,7 @@ func (t *Table) setValues(prefixes []route.Prefix, values []uint32, onChange fun
 			onChange(prefix, t.setValue(prefix, value), value)
 			continue
 		}
-		previous := atomic.SwapUint32(word, value)
+		previous := t.pool.releaseWord(atomic.SwapUint32(word, t.pool.acquireWord(value)))
 		t.recordChange(prefix, previous, value)
 		onChange(prefix, previous, value)
 	}

@@ -21,7 +21,7 @@ func buildTable(changes Changes) (*Table, error) {
 	return builder.table, err
 }
 
-func (b *tableBuilder) add(prefix route.Prefix, value uint32) {
+func (b *tableBuilder) add(prefix route.Prefix, value uint64) {
 	depth, slot := locatePrefix(prefix)
 	base := truncatePrefix(prefix, uint8(depth*strideBits))
 	if len(b.pending) == 0 || base != b.base || slot <= b.lastSlot || value == 0 {
@@ -33,7 +33,7 @@ func (b *tableBuilder) add(prefix route.Prefix, value uint32) {
 		b.pending, b.base = append(b.pending, make(node, headerWordCount)...), base
 	}
 	b.pending.toggleBit(slot)
-	b.pending, b.lastSlot = append(b.pending, value), slot
+	b.pending, b.lastSlot = append(b.pending, b.table.pool.acquireWord(value)), slot
 	b.table.recordChange(prefix, 0, value)
 }
 
@@ -46,7 +46,7 @@ func (b *tableBuilder) finishNode() {
 		b.table.linkNode(b.base, depth, &path, b.table.arena.storeNode(b.pending))
 		b.pending = b.pending[:0]
 	}
-	b.table.arena.freeRetired() // The table has no reader yet.
+	b.table.freeRetired() // The table has no reader yet.
 }
 
 func truncatePrefix(prefix route.Prefix, length uint8) route.Prefix {

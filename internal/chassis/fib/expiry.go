@@ -148,7 +148,7 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) (changeCount 
 	}
 	filter.addRemovedSources(&r.directory, family, false)
 	var changes Changes
-	r.table.walkValues(family, func(prefix route.Prefix, value uint32) {
+	r.table.walkValues(family, func(prefix route.Prefix, value uint64) {
 		entry := unpackEntry(value)
 		if remaining := filter.apply(family, entry); remaining != entry {
 			changes = changes.appendValue(prefix, packEntry(remaining))

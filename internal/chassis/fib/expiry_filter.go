@@ -19,13 +19,16 @@ type expiryFilter struct {
 	entries expiredEntries
 	// isRecent is set for the sources that are within replacementTimeout of their deadline, or removed.
 	isRecent [MaxSource + 1]route.FamilySet
-	ports    [MaxPort + 1][route.FamilyCount]struct {
+	// The last element of ports stands for all recursive next hops, and the neighbors that supply them.
+	ports [route.FirstRecursiveNextHop + 1][route.FamilyCount]struct {
 		// liveSource is a neighbor on the port whose routes are all valid.
 		liveSource route.SourceID
 		hasExpiry  bool
 	}
 	hasLiveSource, hasExpiry route.FamilySet
 }
+
+func getFilterIndex(id route.PortID) route.PortID { return min(id, route.FirstRecursiveNextHop) }
 
 // apply returns entry, the entry of its backup path, or the zero Entry. A nil filter changes nothing.
 //
@@ -35,16 +38,17 @@ func (f *expiryFilter) apply(family route.Family, entry route.Entry) route.Entry
 	if f == nil || !f.hasExpiry[family] {
 		return entry
 	}
-	if f.ports[entry.Backup][family].hasExpiry || !f.hasLiveSource[family] {
+	if f.ports[getFilterIndex(entry.Backup)][family].hasExpiry || !f.hasLiveSource[family] {
 		entry.Backup = route.NoPort
 	}
 	if !f.entries.contains(family, entry) {
 		return entry
 	}
-	if source := f.ports[entry.Backup][family].liveSource; source != route.NoSource {
+	if source := f.ports[getFilterIndex(entry.Backup)][family].liveSource; source != route.NoSource && !entry.Backup.IsRecursive() {
 		return route.Entry{Source: source, Port: entry.Backup, Stale: true}
 	}
-	if f.isRecent[entry.Source][family] && (entry.Backup != route.NoPort || f.ports[entry.Port][family].liveSource != route.NoSource) {
+	hasOtherSource := f.ports[getFilterIndex(entry.Port)][family].liveSource != route.NoSource
+	if f.isRecent[entry.Source][family] && (entry.Backup != route.NoPort || hasOtherSource) {
 		return entry
 	}
 	return route.Entry{}
@@ -53,7 +57,7 @@ func (f *expiryFilter) apply(family route.Family, entry route.Entry) route.Entry
 // addExpiredNeighbor records which routes of source have expired.
 func (f *expiryFilter) addExpiredNeighbor(source route.SourceID, port route.PortID, family route.Family, expired expiredRoutes) {
 	f.entries[source&MaxSource][family] = expired
-	f.hasExpiry[family], f.ports[port&MaxPort][family].hasExpiry = true, true
+	f.hasExpiry[family], f.ports[getFilterIndex(port)][family].hasExpiry = true, true
 }
 
 // addRemovedSources expires the entries that still name a removed neighbor. Its session has ended, so they
@@ -67,12 +71,13 @@ func (f *expiryFilter) addRemovedSources(directory *Directory, family route.Fami
 
 func (f *expiryFilter) addLiveNeighbor(source route.SourceID, port route.PortID, family route.Family) {
 	f.hasLiveSource[family] = true
-	if state := &f.ports[port&MaxPort][family]; port != route.NoPort {
+	if state := &f.ports[getFilterIndex(port)][family]; port != route.NoPort {
 		state.liveSource = max(state.liveSource, source) // Every card selects the same one.
 	}
 }
 
 // SetNeighborPorts names the port of each neighbor, which ties backup ports to its deadlines.
+// A neighbor whose next hops are recursive has route.FirstRecursiveNextHop.
 func (r *Replica) SetNeighborPorts(ports map[netip.Addr]route.PortID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

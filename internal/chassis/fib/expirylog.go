@@ -35,7 +35,7 @@ func (l *expiryLog) addRecord(record expiryRecord) {
 // newExpiryLog returns the log of a snapshot whose Expired is well formed.
 func newExpiryLog(snapshot Snapshot) (log expiryLog) {
 	record := expiryRecord{sequence: max(snapshot.Position.Sequence, 1) - 1}
-	_ = snapshot.Expired.walkValues(func(prefix route.Prefix, value uint32) {
+	_ = snapshot.Expired.walkValues(func(prefix route.Prefix, value uint64) {
 		if value == 0 {
 			record.removals = record.removals.appendValue(prefix, 0)
 		} else {
@@ -80,12 +80,12 @@ func (l *expiryLog) restartRetention() {
 // listPrefixes returns each prefix with its entry in table. It omits the removed ones that have returned.
 func (l *expiryLog) listPrefixes(table *Table) (prefixes Changes) {
 	for _, record := range *l {
-		_ = record.removals.walkValues(func(prefix route.Prefix, _ uint32) { // They were validated when they were applied.
+		_ = record.removals.walkValues(func(prefix route.Prefix, _ uint64) { // They were validated when they were applied.
 			if table.Get(prefix) == (route.Entry{}) {
 				prefixes = prefixes.appendValue(prefix, 0)
 			}
 		})
-		_ = record.replacements.walkValues(func(prefix route.Prefix, _ uint32) {
+		_ = record.replacements.walkValues(func(prefix route.Prefix, _ uint64) {
 			prefixes = prefixes.appendValue(prefix, packEntry(table.Get(prefix)))
 		})
 	}

@@ -24,7 +24,7 @@ func (l *removalLog) addPrefix(prefix route.Prefix) {
 // adoptSnapshot replaces the log with snapshot.Removed, which must be well formed.
 func (l *removalLog) adoptSnapshot(snapshot Snapshot) {
 	*l = removalLog{}
-	_ = snapshot.Removed.walkValues(func(prefix route.Prefix, _ uint32) { l.addPrefix(prefix) })
+	_ = snapshot.Removed.walkValues(func(prefix route.Prefix, _ uint64) { l.addPrefix(prefix) })
 }
 
 // ListRemoved returns the last removals, except those of prefixes that have returned.

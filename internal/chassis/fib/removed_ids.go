@@ -11,12 +11,13 @@ import (
 func (r *Replica) GetPrunedDirectory() Directory {
 	r.lockTable()
 	defer r.mutex.Unlock()
-	var isPortUsed [MaxPort + 1]bool
+	var isPortUsed [route.FirstRecursiveNextHop + 1]bool
 	var isSourceUsed [MaxSource + 1]bool
 	for _, family := range route.Families {
-		r.table.walkValues(family, func(_ route.Prefix, value uint32) {
+		r.table.walkValues(family, func(_ route.Prefix, value uint64) {
 			entry := unpackEntry(value)
-			isPortUsed[entry.Port&MaxPort], isPortUsed[entry.Backup&MaxPort], isSourceUsed[entry.Source&MaxSource] = true, true, true
+			isPortUsed[getFilterIndex(entry.Port)], isPortUsed[getFilterIndex(entry.Backup)] = true, true
+			isSourceUsed[entry.Source&MaxSource] = true
 		})
 	}
 	directory := r.directory.clone()

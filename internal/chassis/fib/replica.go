@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/collector"
 	"nsfr/internal/platform/rcu"
+	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/route"
 )
 
@@ -53,6 +54,7 @@ type Batch struct {
 	AdvertisedSequence uint64 `json:"advertised_sequence,omitempty"`
 	// SelectedRevision replaces that of the directory and frees its removed IDs, unless it is 0.
 	SelectedRevision uint64  `json:"selected_revision,omitempty"`
+	Records          Records `json:"records,omitempty"`
 	Routes           Changes `json:"-"`
 }
 
@@ -65,9 +67,10 @@ type NeighborUpdate struct {
 
 // Status summarizes a replica.
 type Status struct {
-	Position    Position               `json:"position"`
-	Digest      uint64                 `json:"digest"`
-	RouteCounts [route.FamilyCount]int `json:"route_counts"`
+	Position     Position               `json:"position"`
+	Digest       uint64                 `json:"digest"`
+	RouteCounts  [route.FamilyCount]int `json:"route_counts"`
+	RecordDigest uint64                 `json:"record_digest,omitempty"`
 	// ChangeCount counts the prefixes that were added, removed or moved to
 	// another port or source.
 	ChangeCount uint64 `json:"change_count"`
@@ -84,15 +87,19 @@ type Replica struct {
 	published rcu.Pointer[Table]
 
 	// table has only its counts and digest while builtTable, which yields its successor, is not nil.
-	table        *Table
-	builtTable   chan *Table
-	directory    Directory
-	position     Position
-	changeCount  uint64
-	expiredCount uint64
-	expiryLog    expiryLog
-	removalLog   removalLog
-	releaseTimer *time.Timer
+	table      *Table
+	builtTable chan *Table
+	directory  Directory
+	records    recordSet
+	// nextHops has been decoded from records.
+	nextHops        *nextHopTable
+	nextHopsChanged wait.Signal
+	position        Position
+	changeCount     uint64
+	expiredCount    uint64
+	expiryLog       expiryLog
+	removalLog      removalLog
+	releaseTimer    *time.Timer
 	// unreleasedSize is the size of the large batches since releaseTimer last fired.
 	unreleasedSize atomic.Int64
 	neighborPorts  map[netip.Addr]route.PortID
@@ -102,7 +109,7 @@ type Replica struct {
 
 // NewReplica returns an empty replica at the zero position.
 func NewReplica() *Replica {
-	r := &Replica{directory: Directory{}.clone()}
+	r := &Replica{directory: Directory{}.clone(), records: recordSet{byKey: map[string]Record{}}, nextHopsChanged: wait.NewSignal()}
 	r.replaceTable(newTable())
 	return r
 }
@@ -135,6 +142,7 @@ func (r *Replica) GetStatus() Status {
 		Position:     r.position,
 		Digest:       r.table.digest,
 		RouteCounts:  r.table.counts,
+		RecordDigest: r.records.digest,
 		ChangeCount:  r.changeCount,
 		ExpiredCount: r.expiredCount,
 	}
@@ -156,7 +164,11 @@ func (r *Replica) Restore(snapshot Snapshot) error {
 	}
 	r.lockTable()
 	defer r.mutex.Unlock()
+	if err := r.adoptRecords(&snapshot); err != nil {
+		return err
+	}
 	r.replaceTable(table)
+	r.nextHopsChanged.Notify()
 	r.expiryLog = newExpiryLog(snapshot)
 	r.removalLog.adoptSnapshot(snapshot)
 	r.rebase(snapshot.Position, snapshot.Directory)
@@ -164,7 +176,7 @@ func (r *Replica) Restore(snapshot Snapshot) error {
 }
 
 // RestoreInBackground is Restore for a replica that does not forward, and for a snapshot
-// that has passed CountRoutes. Only the methods that read or change routes wait for it.
+// that has passed CountRoutes and AdoptRecords. Only the methods that read or change routes wait for it.
 func (r *Replica) RestoreInBackground(snapshot Snapshot) {
 	builtTable := make(chan *Table, 1)
 	go func() {
@@ -233,6 +245,11 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 		r.directory.SelectedRevision = batch.SelectedRevision
 		r.directory.RemovedPorts, r.directory.RemovedSources = nil, nil
 	}
+	if len(batch.Records) > 0 {
+		if err := r.applyRecords(batch.Records); err != nil {
+			return err
+		}
+	}
 	if err := r.applyChanges(batch.Routes, r.newExpiryTest()); err != nil {
 		return err
 	}
@@ -270,9 +287,10 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 // each removal of a stale one.
 func (r *Replica) applyChanges(changes Changes, isExpired func(route.Family, route.Entry) bool) error {
 	expired := expiryRecord{sequence: r.position.Sequence}
-	err := r.table.applyChanges(changes, func(prefix route.Prefix, previous, value uint32) {
-		switch entry := unpackEntry(previous); {
-		case previous == 0 || entry.Source == unpackEntry(value).Source:
+	err := r.table.applyChanges(changes, func(prefix route.Prefix, previous, value uint64) {
+		entry, next := unpackEntry(previous), unpackEntry(value)
+		switch {
+		case previous == 0 || entry.Source == next.Source:
 		case value == 0 && (entry.Stale || isExpired(prefix.Family, entry)):
 			expired.removals = expired.removals.appendValue(prefix, 0)
 		case value != 0 && isExpired(prefix.Family, entry):
@@ -281,10 +299,10 @@ func (r *Replica) applyChanges(changes Changes, isExpired func(route.Family, rou
 		if previous != 0 && value == 0 {
 			r.removalLog.addPrefix(prefix)
 		}
-		if (previous^value)&sourceAndPortMask != 0 {
+		if entry.Source != next.Source || entry.Port != next.Port {
 			r.changeCount++
 		}
-		if len(r.table.arena.retired) > 0 {
+		if len(r.table.arena.retired)+len(r.table.pool.retired) > 0 {
 			r.reclaimNodes()
 		}
 	})
@@ -312,18 +330,19 @@ func (r *Replica) scheduleMemoryRelease() {
 // reclaimNodes frees the replaced nodes unless a lookup is in progress. It waits
 // for that lookup only at maxRetiredCount.
 func (r *Replica) reclaimNodes() {
-	if len(r.table.arena.retired) >= maxRetiredCount {
+	if len(r.table.arena.retired)+len(r.table.pool.retired) >= maxRetiredCount {
 		r.published.Synchronize()
 	} else if !r.published.IsQuiescent() {
 		return
 	}
-	r.table.arena.freeRetired()
+	r.table.freeRetired()
 }
 
 func (r *Replica) replaceTable(table *Table) {
 	if r.table != nil {
 		table.filter.Store(r.table.filter.Load())
 	}
+	table.nextHops.Store(r.nextHops)
 	r.table = table
 	r.published.Replace(table)
 }

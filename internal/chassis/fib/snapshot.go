@@ -23,7 +23,7 @@ const (
 // Snapshot is the whole state of a replica at one position.
 //
 // Its encoding is three big-endian 32-bit numbers (version, metadata size,
-// routes size), the metadata as JSON, and Routes.
+// routes size), the metadata as JSON, Routes and Records.
 type Snapshot struct {
 	Position  Position  `json:"position"`
 	Directory Directory `json:"directory"`
@@ -33,19 +33,25 @@ type Snapshot struct {
 	Expired Changes `json:"expired,omitempty"`
 	// Removed is the result of ListRemoved. Only WriteSnapshot sets it.
 	Removed Changes `json:"removed,omitempty"`
+	// Records is set by Replica.AddRecords, and may be omitted for a replica that has RecordDigest.
+	Records      Records `json:"-"`
+	RecordDigest uint64  `json:"record_digest,omitempty"`
+	// RecordsSize is the length of Records in the encoding. WriteTo sets it.
+	RecordsSize int `json:"records_size,omitempty"`
 	// RouteCounts and digest are set by CountRoutes.
 	RouteCounts [route.FamilyCount]int `json:"-"`
 	digest      uint64
-	// filter is that of the replica's lookups. It is not encoded.
-	filter *expiryFilter
+	// filter and nextHops are those of the replica's lookups. They are not encoded.
+	filter   *expiryFilter
+	nextHops *nextHopTable
 }
 
 // CountRoutes validates Routes, Expired and Removed, and sets RouteCounts.
 func (s *Snapshot) CountRoutes() error {
 	var totals Table
-	err := s.Routes.walkValues(func(prefix route.Prefix, value uint32) { totals.recordChange(prefix, 0, value) })
+	err := s.Routes.walkValues(func(prefix route.Prefix, value uint64) { totals.recordChange(prefix, 0, value) })
 	s.RouteCounts, s.digest = totals.counts, totals.digest
-	skipValue := func(route.Prefix, uint32) {}
+	skipValue := func(route.Prefix, uint64) {}
 	return errors.Join(err, s.Expired.walkValues(skipValue), s.Removed.walkValues(skipValue))
 }
 
@@ -82,22 +88,24 @@ func (r *Replica) BorrowSnapshot(use func(Snapshot) error) error {
 }
 
 func (r *Replica) getRoutesSize() int {
-	return r.table.counts[route.IPv4]*ipv4ChangeSize + r.table.counts[route.IPv6]*ipv6ChangeSize
+	return r.table.counts[route.IPv4]*ipv4ChangeSize + r.table.counts[route.IPv6]*ipv6ChangeSize + r.table.wideCount*wideValueSize
 }
 
 // encodeSnapshot returns a snapshot whose routes are in buffer. The caller holds mutex.
 func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
 	routes := Changes(buffer[:0])
 	for _, family := range route.Families {
-		r.table.walkValues(family, func(prefix route.Prefix, value uint32) { routes = routes.appendValue(prefix, value) })
+		r.table.walkValues(family, func(prefix route.Prefix, value uint64) { routes = routes.appendValue(prefix, value) })
 	}
-	return Snapshot{
-		Position: r.position, Directory: r.directory.clone(), Routes: routes, Expired: r.expiryLog.listPrefixes(r.table), filter: r.table.filter.Load(),
-	}
+	snapshot := Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes, filter: r.table.filter.Load()}
+	snapshot.Expired = r.expiryLog.listPrefixes(r.table)
+	r.addRecords(&snapshot, 0)
+	return snapshot
 }
 
 // WriteTo implements io.WriterTo.
 func (s Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	s.RecordsSize = len(s.Records)
 	metadata, err := json.Marshal(s)
 	if err != nil {
 		return 0, fmt.Errorf("encode FIB snapshot: %w", err)
@@ -106,6 +114,9 @@ func (s Snapshot) WriteTo(writer io.Writer) (int64, error) {
 	header = binary.BigEndian.AppendUint32(header, uint32(len(metadata)))
 	header = binary.BigEndian.AppendUint32(header, uint32(len(s.Routes)))
 	buffers := net.Buffers{header, metadata, s.Routes}
+	if len(s.Records) > 0 {
+		buffers = append(buffers, s.Records)
+	}
 	return buffers.WriteTo(writer)
 }
 
@@ -135,6 +146,13 @@ func ReadSnapshot(reader io.Reader) (Snapshot, error) {
 	snapshot.Routes = make(Changes, size-metadataSize)
 	if _, err := io.ReadFull(reader, snapshot.Routes); err != nil {
 		return Snapshot{}, fmt.Errorf("read FIB snapshot of %d bytes: %w", size, err)
+	}
+	if snapshot.RecordsSize < 0 || snapshot.RecordsSize > maxSnapshotSize {
+		return Snapshot{}, fmt.Errorf("FIB snapshot has %d bytes of records, the limit is %d", snapshot.RecordsSize, maxSnapshotSize)
+	}
+	snapshot.Records = append(snapshot.Records, make(Records, snapshot.RecordsSize)...)
+	if _, err := io.ReadFull(reader, snapshot.Records); err != nil {
+		return Snapshot{}, fmt.Errorf("read FIB records of %d bytes: %w", snapshot.RecordsSize, err)
 	}
 	return snapshot, nil
 }

@@ -28,14 +28,18 @@ type nodePath [maxDepth]uint32
 type Table struct {
 	arena  arena
 	roots  [route.FamilyCount]atomic.Uint32
+	pool   *entryPool
 	counts [route.FamilyCount]int
-	digest uint64
+	// wideCount is the number of routes with a wide value.
+	wideCount int
+	digest    uint64
 	// filter is nil unless a deadline has passed. It applies to lookups by address only.
-	filter atomic.Pointer[expiryFilter]
+	filter   atomic.Pointer[expiryFilter]
+	nextHops atomic.Pointer[nextHopTable]
 }
 
 func newTable() *Table {
-	table := &Table{}
+	table := &Table{pool: newEntryPool()}
 	table.arena.initialize()
 	return table
 }
@@ -56,7 +60,8 @@ func (t *Table) match(key route.Prefix, filter *expiryFilter) *uint32 {
 		current := t.arena.getNode(path[depth])
 		for slot := 1<<strideBits | getOctet(key, depth); slot > 0; slot >>= 1 {
 			index, isOccupied := current.findSlot(slot)
-			if isOccupied && (filter == nil || filter.apply(key.Family, unpackEntry(atomic.LoadUint32(&current[index]))).Source != route.NoSource) {
+			if isOccupied && (filter == nil ||
+				filter.apply(key.Family, t.pool.getEntry(atomic.LoadUint32(&current[index]))).Source != route.NoSource) {
 				return &current[index]
 			}
 		}
@@ -84,16 +89,17 @@ func (t *Table) findPath(prefix route.Prefix, lastDepth int, path *nodePath) uin
 // Get returns the entry of exactly prefix, or the zero Entry.
 func (t *Table) Get(prefix route.Prefix) route.Entry {
 	depth, slot := locatePrefix(prefix)
-	return unpackEntry(t.arena.getNode(t.findPath(prefix, depth, new(nodePath))).loadSlot(slot))
+	return t.pool.getEntry(t.arena.getNode(t.findPath(prefix, depth, new(nodePath))).loadSlot(slot))
 }
 
 // setValue installs the packed entry value for prefix, or removes prefix if value
 // is 0, and returns the previous value.
-func (t *Table) setValue(prefix route.Prefix, value uint32) (previous uint32) {
+func (t *Table) setValue(prefix route.Prefix, value uint64) (previous uint64) {
 	var path nodePath
 	depth, slot := locatePrefix(prefix)
-	offset, previous := t.arena.setSlot(t.findPath(prefix, depth, &path), slot, value)
+	offset, previousWord := t.arena.setSlot(t.findPath(prefix, depth, &path), slot, t.pool.acquireWord(value))
 	t.linkNode(prefix, depth, &path, offset)
+	previous = t.pool.releaseWord(previousWord)
 	t.recordChange(prefix, previous, value)
 	return previous
 }
@@ -111,7 +117,8 @@ func (t *Table) linkNode(prefix route.Prefix, depth int, path *nodePath, offset 
 }
 
 // recordChange updates the counts and the digest.
-func (t *Table) recordChange(prefix route.Prefix, previous, value uint32) {
+func (t *Table) recordChange(prefix route.Prefix, previous, value uint64) {
+	t.wideCount += int(value/wideFlag) - int(previous/wideFlag)
 	if previous != 0 {
 		t.counts[prefix.Family]--
 		t.digest -= hashRoute(prefix, previous)
@@ -122,10 +129,16 @@ func (t *Table) recordChange(prefix route.Prefix, previous, value uint32) {
 	}
 }
 
+// freeRetired requires that no lookup is in progress that began before the last change.
+func (t *Table) freeRetired() {
+	t.arena.freeRetired()
+	t.pool.freeRetired()
+}
+
 // compact returns a copy of the table without free blocks.
 func (t *Table) compact() *Table {
 	compacted := newTable()
-	compacted.counts, compacted.digest = t.counts, t.digest
+	compacted.pool, compacted.counts, compacted.wideCount, compacted.digest = t.pool, t.counts, t.wideCount, t.digest
 	for family := range t.roots {
 		if root := t.roots[family].Load(); root != emptyNode {
 			compacted.roots[family].Store(compacted.copyNode(t, root))
@@ -146,18 +159,18 @@ func (t *Table) copyNode(source *Table, sourceOffset uint32) uint32 {
 // walkValues calls visit with each route of family and its packed entry: a node's
 // own prefixes, then those of its children in address order. The table must not
 // change meanwhile.
-func (t *Table) walkValues(family route.Family, visit func(prefix route.Prefix, value uint32)) {
+func (t *Table) walkValues(family route.Family, visit func(prefix route.Prefix, value uint64)) {
 	t.walkNode(t.roots[family].Load(), route.Prefix{Family: family}, visit)
 }
 
-func (t *Table) walkNode(offset uint32, base route.Prefix, visit func(prefix route.Prefix, value uint32)) {
+func (t *Table) walkNode(offset uint32, base route.Prefix, visit func(prefix route.Prefix, value uint64)) {
 	for slot, word := range t.arena.getNode(offset).iterateSlots() {
 		if slot >= firstChildSlot {
 			t.walkNode(word, extendPrefix(base, uint8(slot), strideBits), visit)
 			continue
 		}
 		bitCount := uint8(bits.Len(slot) - 1)
-		visit(extendPrefix(base, uint8(slot<<(strideBits-bitCount)), bitCount), word)
+		visit(extendPrefix(base, uint8(slot<<(strideBits-bitCount)), bitCount), t.pool.getValue(word))
 	}
 }
 
@@ -184,9 +197,10 @@ func getChildSlot(prefix route.Prefix, depth int) uint {
 	return firstChildSlot + getOctet(prefix, depth)
 }
 
-func hashRoute(prefix route.Prefix, value uint32) uint64 {
-	hash := uint64(value)<<16 | uint64(prefix.Length)<<8 | uint64(prefix.Family)
-	for _, word := range [...]uint64{0x243f6a8885a308d3, prefix.High, prefix.Low} {
+func hashRoute(prefix route.Prefix, value uint64) uint64 {
+	hash := value<<16 | uint64(prefix.Length)<<8 | uint64(prefix.Family)
+	// The source and the flag of a wide value move to bits that are otherwise 0.
+	for _, word := range [...]uint64{0x243f6a8885a308d3 ^ value>>48&MaxSource<<17 ^ value>>63<<1, prefix.High, prefix.Low} {
 		high, low := bits.Mul64(hash^word, 0x9e3779b97f4a7c15)
 		hash = high ^ low
 	}

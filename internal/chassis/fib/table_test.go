@@ -63,7 +63,7 @@ func TestTableMatchesModel(t *testing.T) {
 		change := route.Change{Prefix: route.PrefixFrom(netip.PrefixFrom(address, random.IntN(address.BitLen()+1)))}
 		delete(model, change.Prefix)
 		if random.IntN(2) == 0 {
-			change.Entry = unpackEntry(random.Uint32() | 1<<21)
+			change.Entry = drawEntry(random)
 			model[change.Prefix] = change.Entry
 		}
 		applyChanges(t, replica, change)
@@ -96,7 +96,7 @@ func TestBatchEqualsItsSingleChanges(t *testing.T) {
 		for index := range changes {
 			changes[index] = route.Change{Prefix: truncatePrefix(route.PrefixFromIPv4(random.Uint32()&0x01010380, 32), uint8(random.IntN(5)*strideBits))}
 			if random.IntN(16) > 0 {
-				changes[index].Entry = unpackEntry(random.Uint32() | 1<<21)
+				changes[index].Entry = drawEntry(random)
 			}
 			applyChanges(t, single, changes[index])
 		}
@@ -112,7 +112,7 @@ func TestCompactionReleasesMemoryAndKeepsRoutes(t *testing.T) {
 	replica, model := NewReplica(), map[route.Prefix]route.Entry{}
 	var additions, removals []route.Change
 	for index := range uint32(400_000) {
-		change := route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: unpackEntry(index + 1)}
+		change := route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: unpackEntry(uint64(index) + 1<<sourceShift)}
 		additions = append(additions, change)
 		if index%100 == 0 {
 			model[change.Prefix] = change.Entry
@@ -134,7 +134,7 @@ func TestLoadingInRandomOrderNeedsNoCompaction(t *testing.T) {
 	table, changes, model := replica.table, make([]route.Change, 1000), map[route.Prefix]route.Entry{}
 	for range 500 {
 		for index := range changes {
-			changes[index] = route.Change{Prefix: route.PrefixFromIPv4(random.Uint32N(1<<20)<<8, 24), Entry: unpackEntry(random.Uint32() | 1)}
+			changes[index] = route.Change{Prefix: route.PrefixFromIPv4(random.Uint32N(1<<20)<<8, 24), Entry: drawEntry(random)}
 			model[changes[index].Prefix] = changes[index].Entry
 		}
 		applyChanges(t, replica, changes...)
@@ -167,7 +167,7 @@ func TestRestoreAcceptsChangesInAnyOrder(t *testing.T) {
 		address := drawAddress(random)
 		change := route.Change{Prefix: route.PrefixFrom(netip.PrefixFrom(address, random.IntN(address.BitLen()+1)))}
 		if delete(model, change.Prefix); random.IntN(4) > 0 {
-			change.Entry = unpackEntry(random.Uint32() | 1<<21)
+			change.Entry = drawEntry(random)
 			model[change.Prefix] = change.Entry
 		}
 		snapshot.Routes = snapshot.Routes.Append(change)
@@ -187,7 +187,7 @@ func TestRestoreAcceptsChangesInAnyOrder(t *testing.T) {
 
 func TestLookupsOfUnchangedRoutesStayRightDuringChanges(t *testing.T) {
 	const prefixCount = 4096
-	getStableEntry := func(index uint32) route.Entry { return unpackEntry(index + 1) }
+	getStableEntry := func(index uint32) route.Entry { return unpackEntry(uint64(index) + 1<<sourceShift) }
 	replica := NewReplica()
 	for index := uint32(0); index < prefixCount; index += 2 {
 		applyChanges(t, replica, route.Change{Prefix: route.PrefixFromIPv4(index<<8, 24), Entry: getStableEntry(index)})
@@ -208,10 +208,20 @@ func TestLookupsOfUnchangedRoutesStayRightDuringChanges(t *testing.T) {
 	for round := range 100 {
 		changes := make([]route.Change, 1000)
 		for index := range changes {
-			changes[index] = route.Change{Prefix: route.PrefixFromIPv4((random.Uint32N(prefixCount)|1)<<8, 24), Entry: unpackEntry(random.Uint32N(2))}
+			prefix := route.PrefixFromIPv4((random.Uint32N(prefixCount)|1)<<8, 24)
+			changes[index] = route.Change{Prefix: prefix, Entry: unpackEntry(random.Uint64N(2) << sourceShift)}
 		}
 		if applyChanges(t, replica, changes...); round%10 == 0 {
 			replica.replaceTable(replica.table.compact())
 		}
 	}
+}
+
+// drawEntry returns a narrow entry, or one of few enough wide ones that routes share them.
+func drawEntry(random *rand.Rand) route.Entry {
+	if random.IntN(2) == 0 {
+		return unpackEntry(uint64(random.Uint32() | 1<<sourceShift))
+	}
+	drawID := func() route.PortID { return []route.PortID{2, MaxPort, MaxPort + 1, 4000, 65535}[random.IntN(5)] }
+	return route.Entry{Source: route.SourceID(MaxSource - random.IntN(3)), Port: drawID(), Backup: drawID(), Stale: random.IntN(2) == 0}
 }

@@ -29,7 +29,8 @@ type circuit struct {
 	// summaries holds the SSN flags, each with the PSNP entry to send if the database lacks the LSP.
 	summaries map[wire.LSPID]wire.Summary
 
-	nextCSNPAt time.Time
+	nextCSNPAt      time.Time
+	hasReceivedCSNP bool
 	// describedUntil ends the range from ID 0 that the neighbor's CSNPs have covered.
 	describedUntil wire.LSPID
 	burstEnd       time.Time

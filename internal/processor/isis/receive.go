@@ -89,6 +89,10 @@ func (i *Instance) receiveSNP(source *circuit, snp *wire.SNP) error {
 	if !snp.IsComplete {
 		return nil
 	}
+	if !source.hasReceivedCSNP {
+		// The neighbor's side of the adjacency may have been too late for the first CSNPs.
+		source.hasReceivedCSNP, source.nextCSNPAt = true, time.Time{}
+	}
 	if snp.First == 0 || snp.First-1 <= source.describedUntil {
 		source.describedUntil = max(source.describedUntil, snp.Last)
 	}

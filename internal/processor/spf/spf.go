@@ -35,18 +35,13 @@ type Input struct {
 	LSPs        []*isis.LSP
 }
 
-// NextHop is a port on a shortest path, and the port that replaces it when it fails, or 0.
-type NextHop struct {
-	Port, Backup route.PortID
-}
-
 // Route leads to a prefix that another router advertises, and the computing router does not.
 type Route struct {
 	Prefix netip.Prefix
 	// Metric is limited to isis.MaxPathMetric.
 	Metric uint32
 	// NextHops has the order of Input.Adjacencies, so that equal inputs hash flows alike.
-	NextHops []NextHop
+	NextHops []route.Path
 }
 
 // Result holds the routes, in the order in which Input.LSPs first name their prefixes.
@@ -128,7 +123,7 @@ func (r *Result) propagateFirstHops(order []int32) hopSets {
 func (r *Result) addRoutes(sets hopSets) {
 	destinations := r.graph.destinations
 	r.Routes, r.destinations = make([]Route, 0, len(destinations)), make([]*destination, 0, len(destinations))
-	set, nextHops := make([]uint64, sets.wordCount), make([]NextHop, 0, 2*len(destinations))
+	set, nextHops := make([]uint64, sets.wordCount), make([]route.Path, 0, 2*len(destinations))
 	for index := range destinations {
 		current := &destinations[index]
 		distance := current.getDistance(r.distances)
@@ -152,12 +147,12 @@ func (r *Result) addRoutes(sets hopSets) {
 }
 
 // appendNextHops appends up to MaxNextHopCount members of set that forward family.
-func (r *Result) appendNextHops(nextHops []NextHop, set []uint64, family route.Family) []NextHop {
+func (r *Result) appendNextHops(nextHops []route.Path, set []uint64, family route.Family) []route.Path {
 	limit := len(nextHops) + MaxNextHopCount
 	for wordIndex, word := range set {
 		for ; word != 0 && len(nextHops) < limit; word &= word - 1 {
 			if hop := &r.firstHops[64*wordIndex+bits.TrailingZeros64(word)]; hop.Families[family] {
-				nextHops = append(nextHops, NextHop{Port: hop.Port})
+				nextHops = append(nextHops, route.Path{Port: hop.Port})
 			}
 		}
 	}

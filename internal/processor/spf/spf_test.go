@@ -125,7 +125,7 @@ func (m *model) getRoute(prefix netip.Prefix) Route {
 	if distance == infinite || m.getPrefixDistance(map[isis.NodeID]int64{testRoot.GetNodeID(): 0}, prefix) != infinite {
 		return Route{}
 	}
-	var nextHops []NextHop
+	var nextHops []route.Path
 	for _, primary := range m.Adjacencies {
 		if m.getCost(primary, prefix) != distance || !primary.Families[route.FamilyOf(prefix.Addr())] || len(nextHops) == MaxNextHopCount {
 			continue
@@ -136,7 +136,7 @@ func (m *model) getRoute(prefix netip.Prefix) Route {
 				best = rank
 			}
 		}
-		nextHops = append(nextHops, NextHop{Port: primary.Port, Backup: route.PortID(best[4])})
+		nextHops = append(nextHops, route.Path{Port: primary.Port, Backup: route.PortID(best[4])})
 	}
 	if nextHops == nil {
 		return Route{}

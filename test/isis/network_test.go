@@ -1,4 +1,4 @@
-package backbone
+package isis
 
 import (
 	"fmt"
@@ -230,12 +230,12 @@ func (n *network) checkConvergence() {
 	}
 }
 
-func (n *node) getExpectedNextHops(distances [][]uint64, to int) (nextHops []spf.NextHop) {
+func (n *node) getExpectedNextHops(distances [][]uint64, to int) (nextHops []route.Path) {
 	for index, current := range n.ports {
 		for _, end := range current.ends {
 			distance := uint64(current.metric) + distances[end.node.Config.SystemID-1][to]
 			if end.node != n && !current.isCut && distance == distances[n.Config.SystemID-1][to] && len(nextHops) < spf.MaxNextHopCount {
-				nextHops = append(nextHops, spf.NextHop{Port: route.PortID(index + 1)})
+				nextHops = append(nextHops, route.Path{Port: route.PortID(index + 1)})
 			}
 		}
 	}

@@ -1,6 +1,6 @@
-// Package backbone tests the IS-IS machines of cards and processors together. Its [Router] runs them on any
+// Package isis tests the IS-IS machines of cards and processors together. Its [Router] runs them on any
 // clock and links: simulated ones here, and real ones against FRR in test/interop.
-package backbone
+package isis
 
 import (
 	"fmt"

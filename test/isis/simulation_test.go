@@ -1,4 +1,4 @@
-package backbone
+package isis
 
 import (
 	"net/netip"

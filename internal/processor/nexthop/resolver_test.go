@@ -1,0 +1,64 @@
+package nexthop
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/processor/spf"
+	"nsfr/internal/wire/route"
+)
+
+func newRoute(prefix string, port route.PortID) spf.Route {
+	return spf.Route{Prefix: netip.MustParsePrefix(prefix), Metric: uint32(port), NextHops: []route.Path{{Port: port}}}
+}
+
+func TestDestinationKeepsItsIDThroughAFlapAndFollowsACoveringRoute(t *testing.T) {
+	replica, now := fib.NewReplica(), time.Now()
+	resolve := func(expectedChangeCount int, routes ...spf.Route) fib.NextHop {
+		t.Helper()
+		var records []fib.Record
+		for _, hop := range Resolve(replica.ListNextHops(), routes, now).Changes {
+			records = append(records, hop.Encode())
+		}
+		err := replica.Apply(replica.GetStatus().Position.GetNext(), fib.Batch{Records: fib.EncodeRecords(records)})
+		if err != nil || len(records) != expectedChangeCount {
+			t.Fatalf("%d changes, %v, expected %d", len(records), err, expectedChangeCount)
+		}
+		return replica.FindNextHop(route.FirstRecursiveNextHop)
+	}
+	host, summary, fallback := newRoute("10.0.0.1/32", 2), newRoute("10.0.0.0/24", 3), newRoute("0.0.0.0/0", 4)
+	resolve(3, fallback, summary, host)
+	resolve(0, host, summary, fallback)
+	if hop := resolve(1, summary, fallback); !hop.IsWithdrawn || !slices.Equal(hop.Paths, summary.NextHops) || hop.Cost != summary.Metric {
+		t.Errorf("next hop %+v, expected the paths of the summary", hop)
+	}
+	resolve(2, fallback)
+	lossTime, isReachable := NewTable(replica.ListNextHops()).FindLossTime(host.Prefix.Addr())
+	if isReachable || lossTime.Sub(now).Abs() > time.Minute {
+		t.Errorf("lost at %s, reachable %t, expected a loss at %s despite the default route", lossTime, isReachable, now)
+	}
+	if hop := resolve(1, fallback, host); hop.Prefix != host.Prefix || hop.IsWithdrawn || !hop.FreeAt.IsZero() {
+		t.Errorf("next hop %+v, expected %s with its first ID", hop, host.Prefix)
+	}
+	resolve(1, fallback)
+	now = now.Add(RetentionTime + time.Minute)
+	other := newRoute("10.9.0.1/32", 5)
+	if hop := resolve(3, fallback, other); hop.Prefix.IsValid() {
+		t.Errorf("next hop %+v, expected an ID that is not reused in the same step", hop)
+	}
+}
+
+func TestHostRoutesGetTheLastIDs(t *testing.T) {
+	var routes []spf.Route
+	for index := range MaxCount {
+		routes = append(routes, spf.Route{Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(index >> 8), byte(index)}), 24)})
+	}
+	host := newRoute("192.0.2.1/32", 2)
+	update := Resolve(nil, append(routes, host), time.Now())
+	if update.OmittedCount != 1 || update.Changes[0].Prefix != host.Prefix || update.Changes[MaxCount-1].ID != 65535 {
+		t.Errorf("%d omitted, first %+v, expected 1 and %s", update.OmittedCount, update.Changes[0], host.Prefix)
+	}
+}
