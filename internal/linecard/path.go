@@ -28,6 +28,8 @@ type path struct {
 	// session is nil if transport is zero or could not be opened.
 	session *bfd.Session
 	mode    bfd.Mode
+	// deviceIndex is 0, or that of the Ethernet device to which session is restricted.
+	deviceIndex int
 	// failed passes a BFD failure to forwarding within the fast path. It stays with
 	// the session if that moves to the other family.
 	failed *atomic.Bool

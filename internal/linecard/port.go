@@ -186,6 +186,12 @@ func (c *card) configureSession(owner *port, p *path) (err error) {
 			Local: p.transport.Local, Remote: p.transport.Remote, Parameters: parameters, Mode: p.mode,
 			Failed: p.status.Failed, PathFailed: p.failed,
 		})
+		p.deviceIndex = 0
+	}
+	if index := c.applied.devices.Devices[owner.Ethernet.Device].Index; p.session != nil && index != 0 && index != p.deviceIndex {
+		if err = p.session.SetDevice(index); err == nil {
+			p.deviceIndex = index
+		}
 	}
 	return err
 }

@@ -140,14 +140,12 @@ func (e *edgeNetwork) waitForServer() {
 	e.client.WaitForPing(families[0].server, families[1].server)
 }
 
-// waitForBFD waits until count sessions are Up, and returns them.
-func (e *edgeNetwork) waitForBFD(count int) (sessions []api.BFDSession) {
+// waitForBFD waits until count sessions are Up.
+func (e *edgeNetwork) waitForBFD(count int) {
 	e.t.Helper()
 	testbed.WaitForResult(e.router, "BFD is Up", func(all []api.BFDSession) bool {
-		sessions = slices.DeleteFunc(all, func(session api.BFDSession) bool { return session.State != api.BFDStateUp })
-		return len(sessions) == count
+		return len(slices.DeleteFunc(all, func(session api.BFDSession) bool { return session.State != api.BFDStateUp })) == count
 	}, "show", "bfd")
-	return sessions
 }
 
 // watchSessions returns a function that fails the test if a BGP connection of the neighbor has been

@@ -3,11 +3,15 @@
 package backbone
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
@@ -247,4 +251,80 @@ func TestNeighborsShareASubnet(t *testing.T) {
 		e.waitForServer()
 	}
 	e.router.WaitForPort("transit/192.0.2.4", "")
+}
+
+// A packet with Your Discriminator 0 belongs to the session of its source and its interface (RFC 5881 section 3).
+func TestBFDIgnoresTheNeighborsAddressOnAnotherInterface(t *testing.T) {
+	e := startEdgeNetwork(t, startBIRD, edgeConfig)
+	requireUndisturbed := e.watchTraffic()
+	down := []byte{1 << 5, 1 << 6, 3, 24, 0, 0, 0, 1, 0, 0, 0, 0, 0, 15, 66, 64, 0, 15, 66, 64, 0, 0, 0, 0}
+	for _, f := range families {
+		testbed.RequireNoError(t, e.client.Call(func() error {
+			dialer := net.Dialer{LocalAddr: &net.UDPAddr{IP: net.ParseIP(f.neighbor), Port: 50000}, Control: sendAsAnotherHost}
+			conn, err := dialer.Dial("udp", net.JoinHostPort(f.uplink, "3784"))
+			if err != nil {
+				return err
+			}
+			_, err = conn.Write(down)
+			return errors.Join(err, conn.Close())
+		}))
+	}
+	requirePing(e.client, answered, families[0].server, "-c", "10", "-i", "0.05") // A card reads its BFD sockets every 50 ms.
+	requireUndisturbed()
+}
+
+// sendAsAnotherHost lets a socket bind any address, and gives its packets TTL 255.
+func sendAsAnotherHost(network, _ string, raw syscall.RawConn) (err error) {
+	level, transparent, ttl := unix.IPPROTO_IP, unix.IP_TRANSPARENT, unix.IP_TTL
+	if network == "udp6" {
+		level, transparent, ttl = unix.IPPROTO_IPV6, unix.IPV6_TRANSPARENT, unix.IPV6_UNICAST_HOPS
+	}
+	controlErr := raw.Control(func(socket uintptr) {
+		err = errors.Join(unix.SetsockoptInt(int(socket), level, transparent, 1), unix.SetsockoptInt(int(socket), level, ttl, 255))
+	})
+	return errors.Join(controlErr, err)
+}
+
+// Both links lead to the same neighbor. Only the carrier tells the router of the failure.
+func TestBackupLinkTakesOverWithoutAProcessor(t *testing.T) {
+	t.Parallel()
+	e := connectEdgeNetwork(testbed.NewNamespace(t, "router"))
+	testbed.Connect("spare", e.neighbor, e.router.Namespace)
+	e.neighbor.AddAddresses("spare", "198.51.100.2/30")
+	e.neighbor.RunIP("route add 10.1.0.0/24 via 198.51.100.1")
+	e.neighbor.StartBIRD(`router id 192.0.2.2;
+protocol device {}
+protocol direct { ipv4; interface "servers"; }
+template bgp uplink { local as 64501; connect delay time 1; ipv4 { import none; export all; }; }
+protocol bgp from uplink { neighbor 192.0.2.1 as 64500; }
+protocol bgp from uplink { neighbor 198.51.100.1 as 64500; }
+`)
+	e.router = testbed.StartRouter(e.router.Namespace, editConfig(t, edgeConfig, "neighbors:",
+		"  - {name: spare, card: 2, device: spare, ipv4: 198.51.100.1/30}\n"+
+			"neighbors:\n  - {address: 198.51.100.2, as: 64501, import: accept}"))
+	testbed.WaitUntil(t, "the route has a backup port", func() bool {
+		output, _ := e.router.RunCLI("show", "fib", "10.2.0.0/24") // It fails until the router has the route.
+		return strings.Contains(output, "transit/192.0.2.2") && strings.Contains(output, "spare/198.51.100.2")
+	})
+	e.client.WaitForPing(families[0].server)
+	e.router.WaitUntilReady()
+	for slot := range fabric.ProcessorCount {
+		e.router.SignalProcessor(slot, syscall.SIGSTOP)
+	}
+	flow := e.client.StartPingFlow(families[0].server)
+	flow.RequireNoLoss()
+	e.neighbor.RunIP("link set wan down")
+	lostCount, duplicatedCount := flow.CountFaults()
+	t.Logf("%d pings at intervals of 5 ms were lost", lostCount)
+	if port := e.router.WaitForPort("spare/198.51.100.2", ""); port.SentPacketCount == 0 || duplicatedCount > 0 {
+		t.Errorf("the backup port has sent %d packets, and %d were duplicated", port.SentPacketCount, duplicatedCount)
+	}
+}
+
+func TestRouterReachesRemoteHostsThroughItsTUNPort(t *testing.T) {
+	e := startEdgeNetwork(t, startBIRD, edgeConfig+"ports: [{name: host, card: 2, host: true, tun: nsfr0}]\n")
+	e.router.WaitForPort("host", "interface nsfr0 is down")
+	e.router.RunIP("link set nsfr0 up", "route add default dev nsfr0", "-6 route add default dev nsfr0")
+	e.router.WaitForPing(families[0].server, families[1].server)
+	e.server.WaitForPing(families[0].gateway, families[1].gateway)
 }

@@ -159,7 +159,9 @@ func TestReversePathCheck(t *testing.T) {
 	e := startEdgeNetwork(t, startBIRD, configText)
 	// The route to each subnet leads back to the client, to another interface, to nowhere, or does not exist.
 	subnets := []int{3, 2, 4, 5}
-	listSources := func(subnet int) []string { return []string{fmt.Sprintf("10.%d.0.77", subnet), fmt.Sprintf("2001:db8:%d::77", subnet)} }
+	listSources := func(subnet int) []string {
+		return []string{fmt.Sprintf("10.%d.0.77", subnet), fmt.Sprintf("2001:db8:%d::77", subnet)}
+	}
 	for _, subnet := range subnets {
 		e.client.AddAddresses("lo", listSources(subnet)...)
 	}

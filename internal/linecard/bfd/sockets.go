@@ -71,6 +71,13 @@ func (e *Engine) openSockets(config SessionConfig, discriminator uint32) (socket
 	return sockets, nil
 }
 
+// SetDevice makes the session ignore the packets that arrive on any other device than the one with
+// index (RFC 5881 section 3). Otherwise a host on any link could signal Down with the neighbor's address.
+func (s *Session) SetDevice(index int) error {
+	filter := append(buildFilter(s.config.Local, s.GetStatus().LocalDiscriminator), socketfilter.Rule{socketfilter.MatchOtherDevice(index)})
+	return filter.Attach(s.receiver.GetDescriptor())
+}
+
 // buildFilter drops what cannot be a packet of the session, in case another host
 // uses the neighbor's address.
 func buildFilter(local netip.AddrPort, discriminator uint32) socketfilter.Program {

@@ -9,6 +9,7 @@ import (
 )
 
 // This file has the conditions for packet sockets, on which offsets from 0 address the Ethernet header.
+// MatchOtherDevice also works on a UDP socket.
 
 // ancillaryData is SKF_AD_OFF: offsets from it address what the kernel knows about a frame.
 const ancillaryData = 1<<32 - 0x1000

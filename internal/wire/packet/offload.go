@@ -105,7 +105,9 @@ func (p Packet) findInnerHeader(transportStart int, protocol uint8) int {
 }
 
 // GetSize returns the size of the largest segment of whole.
-func (s *Segmentation) GetSize(whole Packet) int { return min(s.payloadStart+s.segmentSize, len(whole)) }
+func (s *Segmentation) GetSize(whole Packet) int {
+	return min(s.payloadStart+s.segmentSize, len(whole))
+}
 
 // PutSegment stores the segment of whole at index in buffer, which has GetSize bytes or more.
 func (s *Segmentation) PutSegment(buffer []byte, whole Packet, index int) Packet {
