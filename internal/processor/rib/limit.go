@@ -20,9 +20,11 @@ const (
 	// A table holds a quarter more prefixes than the largest MaximumPrefixes.
 	minSharedPrefixCount = 5_000_000
 	maxSharedPrefixCount = prefixindex.Capacity * 7 / 8
-	// All attribute sets may occupy 1/memoryPerAttributeByte of Options.MemoryBytes: both processors hold
-	// them, with their best paths and garbage. On a small machine they may still occupy the largest
-	// MaximumAttributeBytes and twice a full feed for each neighbor, up to maxSharedAttributeBytes.
+	// The attribute sets may grow until the tables fill 1/memoryPerTableByte of Options.MemoryBytes. Each processor
+	// needs that, and the cards and the heaps share the rest. Whatever else the tables hold, the sets may occupy
+	// 1/memoryPerAttributeByte of it, or the largest MaximumAttributeBytes and twice a full feed for each
+	// neighbor, up to maxSharedAttributeBytes.
+	memoryPerTableByte              = 3
 	memoryPerAttributeByte          = 8
 	sharedAttributeBytesPerNeighbor = 16 << 20
 	maxSharedAttributeBytes         = 1536 << 20
@@ -89,8 +91,16 @@ func (l *limiter) needsPrefixCheck(t *table) bool {
 	return l.isOverfull(t) && int64(t.index.Len()) > addGarbageAllowance(l.checkedIDCounts[t.family].Load())
 }
 
-func (l *limiter) needsAttributeCheck() bool {
-	return l.attributeSize.Load() > addGarbageAllowance(l.maxAttributeSize.Load())
+// getAttributeLimit returns the size that all attribute sets may have beside the other contents of r's tables.
+func (l *limiter) getAttributeLimit(r *RIB) int64 {
+	otherSize := max(int64(r.GetTableBytes())-l.attributeSize.Load(), 0)
+	return max(l.maxAttributeSize.Load(), l.memoryBytes/memoryPerTableByte-otherSize)
+}
+
+// needsAttributeCheck measures the tables only once the sets exceed what they may always occupy.
+func (l *limiter) needsAttributeCheck(r *RIB) bool {
+	size := l.attributeSize.Load()
+	return size > addGarbageAllowance(l.maxAttributeSize.Load()) && size > addGarbageAllowance(l.getAttributeLimit(r))
 }
 
 // getAttributeSize returns the size of the neighbor's stored attribute sets, and
@@ -113,7 +123,7 @@ func (n *Neighbor) needsAttributeCheck() bool {
 // follows the decisions of the active processor.
 func (i *importer) waitForLimitCheck(n *Neighbor, cancelled <-chan struct{}) {
 	l, r := &i.limiter, i.rib
-	if r.isStandby.Load() || !n.needsAttributeCheck() && !l.needsAttributeCheck() && !slices.ContainsFunc(r.tables[:], l.needsPrefixCheck) {
+	if r.isStandby.Load() || !n.needsAttributeCheck() && !l.needsAttributeCheck(r) && !slices.ContainsFunc(r.tables[:], l.needsPrefixCheck) {
 		return
 	}
 	for requests, checked := l.requests, make(chan struct{}); ; requests = nil {
@@ -137,12 +147,12 @@ func (i *importer) enforceLimits() {
 			n.evict(newLimitError(bgp.NewNotification(bgp.OutOfResources), "attribute sets exceed maximum_attribute_bytes %d", limit))
 		}
 	}
-	if i.limiter.needsAttributeCheck() {
-		limit, sizes := i.limiter.maxAttributeSize.Load(), make([]float64, len(neighbors))
+	if i.limiter.needsAttributeCheck(i.rib) {
+		sizes := make([]float64, len(neighbors))
 		for index, n := range neighbors {
 			sizes[index] = float64(n.measureAttributeSets())
 		}
-		evictLargestUsers(neighbors, sizes, limit, "attribute bytes")
+		evictLargestUsers(neighbors, sizes, i.limiter.getAttributeLimit(i.rib), "attribute bytes")
 	}
 	for family, t := range i.rib.tables {
 		if i.limiter.needsPrefixCheck(t) {

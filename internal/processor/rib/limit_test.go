@@ -346,6 +346,22 @@ func TestSharedAttributeLimitFollowsMemory(t *testing.T) {
 	})
 }
 
+func TestSharedAttributeLimitFollowsTheMeasuredTables(t *testing.T) {
+	const setCount, setsSize = 8192, 8192 * 4096
+	runWithLimits(t, 2, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
+		r.importUpdates(t, 0, makeLargeUpdates(0, setCount, 1))
+		waitUntilIdle()
+		r.importer.limiter.maxAttributeSize.Store(1 << 20)
+		r.importer.limiter.memoryBytes = memoryPerTableByte * int64(r.GetTableBytes()+setsSize/2)
+		r.importUpdates(t, 1, makeLargeUpdates(1, setCount/16, 1))
+		waitUntilIdle()
+		r.assertEvicted(t)
+		r.importUpdates(t, 1, makeLargeUpdates(1, setCount*7/8, 1))
+		waitUntilIdle()
+		r.assertEvicted(t, 0)
+	})
+}
+
 func TestLargestSourceOfBestPathBytesIsReset(t *testing.T) {
 	runWithLimits(t, 3, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
 		r.runBetweenBatches(func() { r.importer.limiter.maxRecordBytes = 4 << 20 })
