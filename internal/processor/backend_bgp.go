@@ -78,7 +78,7 @@ func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
 		neighbor.Families = append(neighbor.Families, api.NeighborFamily{
 			Family:           family,
 			ReceivedCount:    routes.Received,
-			AcceptedCount:    routes.Accepted,
+			AcceptedCount:    max(routes.Accepted-n.routes.CountUnreachablePaths(family), 0),
 			AdvertisedCount:  routes.Advertised,
 			StaleCount:       routes.Stale + routes.Unresolved,
 			StaleDeadline:    n.getNextDeadline(family),

@@ -175,7 +175,7 @@ func (m *pathMatrix) findContenders(topology *topology, evaluator *pathEvaluator
 		bounds := m.getScoreBounds(topology, view)
 		for _, rowIndex := range m.filterColumn(&m.columns[columnIndex], cells, bounds.upper) {
 			m.rows[rowIndex].hasPath = true
-			if class := evaluator.getExactClass(view, m.ids[rowIndex], cells[rowIndex]); topology.isPortUp(class.port, view.rules.family) {
+			if class := evaluator.getExactClass(view, m.ids[rowIndex], cells[rowIndex]); topology.isPathReachable(view, class.port) {
 				m.contenders = append(m.contenders, contender{
 					class: class, maxScore: makeScore(class.preference, bounds.upper),
 					cell: cells[rowIndex], row: uint16(rowIndex), column: uint16(columnIndex),

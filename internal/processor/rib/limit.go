@@ -123,7 +123,8 @@ func (n *Neighbor) needsAttributeCheck() bool {
 // follows the decisions of the active processor.
 func (i *importer) waitForLimitCheck(n *Neighbor, cancelled <-chan struct{}) {
 	l, r := &i.limiter, i.rib
-	if r.isStandby.Load() || !n.needsAttributeCheck() && !l.needsAttributeCheck(r) && !slices.ContainsFunc(r.tables[:], l.needsPrefixCheck) {
+	if r.isStandby.Load() ||
+		!n.needsAttributeCheck() && !l.needsAttributeCheck(r) && !slices.ContainsFunc(r.tables[:], l.needsPrefixCheck) {
 		return
 	}
 	for requests, checked := l.requests, make(chan struct{}); ; requests = nil {

@@ -53,7 +53,7 @@ func (m *model) getSelectablePaths(prefix route.Prefix, excludedPort route.PortI
 			path.localPreference, path.originator, path.clusterList = 0, 0, nil
 		}
 		localID := encodeIdentifier(localRouterID)
-		if !isPresent || path.port == excludedPort || !m.isPortUp(path.port) ||
+		if !isPresent || path.port == excludedPort || !m.isPortUp(path.port) || !m.isPortUp(neighbor.config.Port) ||
 			slices.Contains(path.asPath, localAS) || path.originator == localID || slices.Contains(path.clusterList, localID) {
 			continue
 		}

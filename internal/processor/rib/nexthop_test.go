@@ -28,6 +28,24 @@ func TestThirdPartyNextHopFollowsThePorts(t *testing.T) {
 	})
 }
 
+func TestThirdPartyNextHopNeedsBothPorts(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		path, prefix := makePath(0, 1), makePrefix(route.IPv4, 0)
+		path.port = r.ports[2].ID
+		r.sessions[0].announce(t, path, prefix)
+		for _, index := range []int{0, 2} {
+			r.ports[index].Up = false
+			r.SetPorts(r.ports)
+			assertEqual(t, "port during the failure", r.getPort(prefix), route.NoPort)
+			assertEqual(t, "unreachable paths during the failure", r.neighbors[0].CountUnreachablePaths(route.IPv4), 1)
+			r.ports[index].Up = true
+			r.SetPorts(r.ports)
+			assertEqual(t, "port after the failure", r.getPort(prefix), path.port)
+			assertEqual(t, "unreachable paths after the failure", r.neighbors[0].CountUnreachablePaths(route.IPv4), 0)
+		}
+	})
+}
+
 func TestExternalNextHopMustBeOnTheLink(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		path, prefix, config := makePath(0, 1), makePrefix(route.IPv4, 0), makeNeighborConfig(0)

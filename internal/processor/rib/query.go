@@ -256,7 +256,7 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 	switch {
 	case class.preference == 0:
 		path.Reason = d.evaluator.rejection
-	case !d.topology.isPortUp(class.port, d.family):
+	case !d.topology.isPathReachable(view, class.port):
 		path.Reason = ReasonNextHop
 	default:
 		d.candidates = append(d.candidates, candidate{decisionKey: newDecisionKey(view, attributes), view: view, port: class.port})

@@ -166,7 +166,9 @@ func (tx *Transaction) SetPorts(ports []Port) {
 				(hasOutdated || state.flags.has(flagUnresolved)) && hasChanged(state.entry.Port)
 		})
 		for neighbor := range current.iterateNeighbors {
-			neighbor.received[table.family].markPortsDirty(hasChanged)
+			ownPort := neighbor.config.Port
+			hasLinkChanged := previous.isSessionLinkUp(neighbor, ownPort) != current.isSessionLinkUp(neighbor, ownPort)
+			neighbor.received[table.family].markPortsDirty(func(port route.PortID) bool { return hasLinkChanged || hasChanged(port) })
 		}
 	}
 }

@@ -171,7 +171,7 @@ func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
 	if cell == 0 {
 		item.isAwaited = item.state.flags.has(flagUnresolved) && in.awaitsEntry(&item.state) &&
 			!in.withdrawn.Has(item.id) && w.topology.isPortUp(item.state.entry.Port, w.table.family)
-	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPortUp(class.port, w.table.family) {
+	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPathReachable(view, class.port) {
 		item.resent = candidate{view: view, cell: cell, port: class.port, isStale: in.hasStaleMark(item.id)}
 	}
 }
@@ -239,7 +239,8 @@ func (w *worker) readColumn(in *adjRIBIn) {
 
 // hasLostPath reports whether entry, which a row had installed, has no selectable path.
 func (w *worker) hasLostPath(entry route.Entry, rowIndex int) bool {
-	return entry.Source != route.NoSource && (countAccepted(w.getCell(entry.Source, rowIndex)) == 0 || !w.topology.isPortUp(entry.Port, w.table.family))
+	return entry.Source != route.NoSource &&
+		(countAccepted(w.getCell(entry.Source, rowIndex)) == 0 || !w.topology.isPathReachable(&w.views[entry.Source], entry.Port))
 }
 
 func (w *worker) getCell(source route.SourceID, rowIndex int) uint32 {
