@@ -50,6 +50,22 @@ func TestLocalAddressesAreNotForwarded(t *testing.T) {
 	})
 }
 
+func TestKernelThatForwardsAndHasRoutesDuplicatesNothing(t *testing.T) {
+	e := startEdgeNetwork(t, startBIRD, edgeConfig)
+	e.router.EnableForwarding()
+	e.router.AddDefaultRoutes(families[0].neighbor, families[1].neighbor)
+	requireUndisturbed := e.watchTraffic()
+	for _, f := range families {
+		before := readCounter(e.client, "IcmpInTimeExcds") + readCounter(e.client, "Icmp6InTimeExcds")
+		requirePing(e.client, "From "+f.gateway, f.server, "-t", "1")
+		requirePing(e.client, answered, f.server)
+		if count := readCounter(e.client, "IcmpInTimeExcds") + readCounter(e.client, "Icmp6InTimeExcds") - before; count != 1 {
+			t.Errorf("one packet to %s has caused %d errors", f.server, count)
+		}
+	}
+	requireUndisturbed()
+}
+
 func TestLargePacketsAreFragmentedOrCarriedWhole(t *testing.T) {
 	jumboConfig := editConfig(t, edgeConfig, "device: lan,", "device: lan, mtu: 9216,")
 	e := startEdgeNetwork(t, startBIRD, jumboConfig)
