@@ -295,3 +295,22 @@ func TestPathOfResetNeighborReplacesLostRouteDuringCommit(t *testing.T) {
 		assertEqual(t, "route count of version 2", countVersionRoutes(r.sessions[2].receiver, 2), len(customerPrefixes))
 	})
 }
+
+func TestHeldWithdrawalAwaitsOvertakenReplacement(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.announce(0, customerPrefixes...)
+		r.HoldWithdrawals(route.IPv4, true)
+		r.sessions[0].withdraw(t, customerPrefixes...)
+		waitUntilIdle()
+		r.fib.setBlocked(true)
+		r.announce(1, customerPrefixes...)
+		r.HoldWithdrawals(route.IPv4, false)
+		waitUntilIdle()
+		steps := blockReselector(t.Context(), r.RIB)
+		commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(1), policy.AcceptAll)
+		r.fib.setBlocked(false)
+		waitUntilIdle()
+		steps.setBlocked(false)
+		r.assertSent(2*len(customerPrefixes), 0)
+	})
+}

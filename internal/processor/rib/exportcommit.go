@@ -198,7 +198,7 @@ func (out *adjRIBOut) postponePrefixes(priority priority, since exportPosition) 
 	return out.postponed[priority].extend(since)
 }
 
-// removeOutdatedRoutes removes from ids, and returns as outdated, the prefixes whose route
+// removeOutdatedRoutes removes from ids, and returns as outdated, the prefixes whose published or overtaken route
 // was selected under an earlier revision. A withdrawal depends on no export rules.
 func (e *exportTable) removeOutdatedRoutes(ids []uint32) (remaining []uint32, outdated bitset.Sparse) {
 	if e.outdated.Len() == 0 {
@@ -206,7 +206,7 @@ func (e *exportTable) removeOutdatedRoutes(ids []uint32) (remaining []uint32, ou
 	}
 	remaining = ids[:0]
 	for _, id := range ids {
-		if e.outdated.Has(id) && e.present.Has(id) {
+		if e.outdated.Has(id) && (e.present.Has(id) || e.overtaken.Has(id)) {
 			outdated.Append(id)
 		} else {
 			remaining = append(remaining, id)

@@ -75,4 +75,11 @@ func (o *overtakenRoutes) finishPublication() {
 	if len(o.routes) == 0 {
 		*o = overtakenRoutes{}
 	}
+	if o.Len() > len(o.routes) {
+		for id := range o.All() {
+			if _, isOvertaken := o.routes[id]; !isOvertaken {
+				o.Remove(id)
+			}
+		}
+	}
 }
