@@ -213,6 +213,11 @@ func (out *adjRIBOut) enqueue(priority priority, queued queuedBatch) {
 // overlaps caches the intersections for the other members.
 func (out *adjRIBOut) supersede(prefixes *bitset.Sparse, overlaps map[*exportBatch]*batchOverlap) {
 	out.backlogs[priorityBulk].RemoveSparse(prefixes)
+	out.supersedeQueued(prefixes, overlaps)
+}
+
+// supersedeQueued is supersede for the queued batches alone, whose routes may be older.
+func (out *adjRIBOut) supersedeQueued(prefixes *bitset.Sparse, overlaps map[*exportBatch]*batchOverlap) {
 	for index := range out.queues[priorityBulk] {
 		queued := &out.queues[priorityBulk][index]
 		overlap, isCached := overlaps[queued.batch]
@@ -380,11 +385,16 @@ func (out *adjRIBOut) isIdle(priority priority) bool {
 	return out.isWaiting && len(out.queues[priority]) == 0
 }
 
-// findSetWithAll returns the member's set from which it could have taken batch, or nil.
-func (out *adjRIBOut) findSetWithAll(batch *exportBatch, priority priority) *dirtySet {
-	dirty := &out.backlogs[priority]
-	if out.isLagging || !dirty.HasAll(&batch.prefixes) || !dirty.HasAll(&batch.outdated) {
-		return nil
+// findUnneededPrefixes reports whether the member shares batch, which has prefixCount prefixes from another member's
+// backlog. The backlogs of one transfer differ by the urgent changes of each, so it may omit a few of a bulk batch.
+func (out *adjRIBOut) findUnneededPrefixes(batch *exportBatch, prefixCount int, priority priority) (unneeded bitset.Sparse, isShared bool) {
+	const minPrefixCountPerUnneeded = 8
+	backlog, maxCount := &out.backlogs[priority], 0
+	if priority == priorityBulk {
+		maxCount = prefixCount / minPrefixCountPerUnneeded
 	}
-	return dirty
+	if out.isLagging || backlog.Len() < prefixCount-maxCount || !backlog.HasAll(&batch.outdated) {
+		return unneeded, false
+	}
+	return backlog.FindMissing(&batch.prefixes, maxCount)
 }

@@ -53,6 +53,17 @@ type batchMessage struct {
 	needsNextHop bool
 }
 
+// listWithdrawalMessages returns the messages of a batch that starts with withdrawalCount prefixes
+// without a route, and has room for announcementCount more.
+func listWithdrawalMessages(withdrawalCount, announcementCount int) []batchMessage {
+	const groupSize = 1024
+	messages := make([]batchMessage, 1, 2+withdrawalCount/groupSize+announcementCount)
+	for start := 0; start < withdrawalCount; start += groupSize {
+		messages = append(messages, batchMessage{idEnd: uint32(min(start+groupSize, withdrawalCount))})
+	}
+	return messages
+}
+
 func (b *exportBatch) isEncoded() bool {
 	select {
 	case <-b.encoded:
@@ -94,7 +105,7 @@ type queuedBatch struct {
 	superseded []*batchOverlap
 }
 
-// batchOverlap is the part of a bulk batch that an urgent one supersedes. The members of a group share it.
+// batchOverlap is the part of a bulk batch that an urgent one supersedes, or that a member does not need.
 type batchOverlap struct {
 	prefixes bitset.Sparse
 	// getMessageIndexes lists the messages that contain prefixes. The bulk batch must be encoded.
@@ -107,12 +118,20 @@ func (b *exportBatch) findOverlap(prefixes *bitset.Sparse) *batchOverlap {
 	if common.IsEmpty() {
 		return nil
 	}
-	return &batchOverlap{common, sync.OnceValue(func() []uint32 { return b.findMessages(&common) })}
+	return b.newOverlap(common)
+}
+
+func (b *exportBatch) newOverlap(prefixes bitset.Sparse) *batchOverlap {
+	return &batchOverlap{prefixes, sync.OnceValue(func() []uint32 { return b.findMessages(&prefixes) })}
 }
 
 // findMessages returns the indexes of the messages that contain any of prefixes.
 func (b *exportBatch) findMessages(prefixes *bitset.Sparse) (indexes []uint32) {
+	const maxListSearchCount = 4096
 	var set bitset.Set
+	if len(b.ids) > maxListSearchCount {
+		set.UseArray()
+	}
 	set.AddSparse(prefixes)
 	for index := 1; index < len(b.messages); index++ {
 		if slices.ContainsFunc(b.getMessageIDs(index), set.Has) {
@@ -136,27 +155,40 @@ func (t *table) newBatch(dirty *dirtySet, encoder *encoder) {
 // readBatch is newBatch for the prefixes in encoder.ids.
 func (t *table) readBatch(encoder *encoder) {
 	e, limits := &t.export, &t.rib.exporter.limits
-	batch := &exportBatch{
-		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
-		startByteCount: e.sharedByteCount.Load(), readIndex: t.rib.exporter.batchCount.Add(1), encoded: make(chan struct{}),
-	}
-	encoder.batch = batch
-	encoder.ids, batch.outdated = e.removeOutdatedRoutes(encoder.ids)
+	var outdated bitset.Sparse
+	encoder.ids, outdated = e.removeOutdatedRoutes(encoder.ids)
+	batch := t.startBatch(encoder.ids)
+	encoder.batch, batch.outdated = batch, outdated
 	encoder.attributeIDs = resize(encoder.attributeIDs, len(encoder.ids))
 	e.attributeIDs.Prefetch(encoder.ids[:min(len(encoder.ids), limits.smallBatchSize)])
 	for position, id := range encoder.ids {
-		batch.prefixes.Append(id)
 		encoder.attributeIDs[position] = *e.attributeIDs.At(id)
 	}
-	batch.expired = e.hold.exempt.IntersectSparse(&batch.prefixes)
 	if inherited := e.inherited.IntersectSparse(&batch.prefixes); !inherited.IsEmpty() {
 		batch.inherited = new(bitset.Set)
+		if len(encoder.ids) > limits.smallBatchSize {
+			batch.inherited.UseArray()
+		}
 		batch.inherited.AddSparse(&inherited)
 	}
 }
 
+// startBatch returns a batch of the ascending prefixes ids that has yet to be encoded. It needs exportTable.mutex.
+func (t *table) startBatch(ids []uint32) *exportBatch {
+	e := &t.export
+	batch := &exportBatch{
+		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
+		startByteCount: e.sharedByteCount.Load(), readIndex: t.rib.exporter.batchCount.Add(1), encoded: make(chan struct{}),
+	}
+	for _, id := range ids {
+		batch.prefixes.Append(id)
+	}
+	batch.expired = e.hold.exempt.IntersectSparse(&batch.prefixes)
+	return batch
+}
+
 // distributeBatch queues the encoder's batch for the whole group if dirty is the
-// group's set, and otherwise for the members whose corresponding set has all of it.
+// group's set, and otherwise for the members whose backlog has all or nearly all of it.
 func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty *dirtySet) {
 	batch, isForGroup, memberCount := encoder.batch, dirty == &g.pending[priority], 0
 	overlaps := map[*exportBatch]*batchOverlap{}
@@ -164,11 +196,16 @@ func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty
 		g.members[0].table.expediteSelection(batch.outdated.All())
 	}
 	for _, member := range g.members {
-		source := dirty
+		source, queued := dirty, queuedBatch{batch: batch, isFromBacklog: !isForGroup}
 		if !isForGroup {
-			if source = member.findSetWithAll(batch, priority); source == nil {
+			unneeded, isShared := member.findUnneededPrefixes(batch, len(encoder.ids), priority)
+			if !isShared {
 				continue
 			}
+			if !unneeded.IsEmpty() {
+				queued.superseded = []*batchOverlap{batch.newOverlap(unneeded)}
+			}
+			source = &member.backlogs[priority]
 			source.RemoveSparse(&batch.prefixes)
 			source.RemoveSparse(&batch.outdated)
 		}
@@ -178,7 +215,8 @@ func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty
 		if !batch.outdated.IsEmpty() {
 			member.postponePrefixes(priority, source.since).AddSparse(&batch.outdated)
 		}
-		member.enqueue(priority, queuedBatch{batch: batch, since: source.since, isFromBacklog: !isForGroup})
+		queued.since = source.since
+		member.enqueue(priority, queued)
 		encoder.addPresumedRules(member)
 		memberCount++
 	}

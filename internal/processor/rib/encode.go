@@ -84,6 +84,7 @@ func (t *table) encodeNextBatch(claim func(*encoder) bool) error {
 	e.removeFilteredRoutes(t)
 	e.encodeBatch(t)
 	e.evaluateRejectedRoutes(t)
+	t.rib.exporter.encodedPrefixCount.Add(uint64(len(e.ids) - len(e.excessIDs)))
 	if len(e.excessIDs)+len(e.filteredIDs) > 0 {
 		t.export.returnExcessPrefixes(e)
 	}
@@ -140,13 +141,9 @@ func (e *encoder) encodeBatch(t *table) {
 
 // fillBatch copies the results. The prefixes without a route come first.
 func (e *encoder) fillBatch() {
-	const groupSize = 1024
 	batch, rejectedCount := e.batch, uint32(len(e.rejectedIDs))
 	batch.data, batch.ids = slices.Clone(e.data), slices.Concat(e.rejectedIDs, e.announcedIDs, e.excessIDs, e.filteredIDs)
-	batch.messages = make([]batchMessage, 1, 2+len(e.rejectedIDs)/groupSize+len(e.messages))
-	for start := uint32(0); start < rejectedCount; start += groupSize {
-		batch.messages = append(batch.messages, batchMessage{idEnd: min(start+groupSize, rejectedCount)})
-	}
+	batch.messages = listWithdrawalMessages(len(e.rejectedIDs), len(e.messages))
 	for _, message := range e.messages {
 		message.idEnd += rejectedCount
 		batch.messages = append(batch.messages, message)

@@ -45,8 +45,9 @@ const maxWriteTime = 50 * time.Millisecond
 // exporter is the state that the exports of all streams and families share. Each
 // table's exportTable has the rest.
 type exporter struct {
-	limits     exportLimits
-	batchCount atomic.Uint64
+	limits exportLimits
+	// batchCount counts the batches, and encodedPrefixCount the prefixes of those that needed an encoder.
+	batchCount, encodedPrefixCount atomic.Uint64
 	// encodingCount is the number of running calls of encodeNextBatch.
 	encodingCount atomic.Int64
 	// recordingDeadline is nil unless a promotion waits for recordExports.

@@ -78,14 +78,14 @@ func (h *heldPrefixes) addTo(set *bitset.Set, receiver route.SourceID) {
 	}
 }
 
-// presumedRoute is a prefix with the attribute ID of a route that neighbors may have been sent.
-type presumedRoute struct{ id, attributeID uint32 }
+// prefixRoute is a prefix with the attribute ID of one of its routes.
+type prefixRoute struct{ id, attributeID uint32 }
 
 // presumptionResults holds the prefixes that pass each of several rules.
 type presumptionResults map[filterKey]*heldPrefixes
 
 // evaluatePresumptions applies each of rulesByKey to routes. The caller holds exporter.encoding.
-func (t *table) evaluatePresumptions(rulesByKey map[filterKey]*exportRules, routes []presumedRoute) presumptionResults {
+func (t *table) evaluatePresumptions(rulesByKey map[filterKey]*exportRules, routes []prefixRoute) presumptionResults {
 	const partSize = 8192
 	keys, parts := slices.Collect(maps.Keys(rulesByKey)), slices.Collect(slices.Chunk(routes, partSize))
 	sources, records := make([][]route.SourceID, len(keys)*len(parts)), t.getRecords()
@@ -149,7 +149,7 @@ func (t *table) findReplacedRoutes(routes []publishedRoute) *replacedRoutes {
 }
 
 // listReplacedRoutes returns the published routes that routes replace, and adds the prefixes of unknown ones to unknown.
-func (e *exportTable) listReplacedRoutes(routes []publishedRoute, unknown *heldPrefixes) (known []presumedRoute) {
+func (e *exportTable) listReplacedRoutes(routes []publishedRoute, unknown *heldPrefixes) (known []prefixRoute) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	// The attributes of an unresolved entry are unknown, so those of its first route stand for them.
@@ -160,7 +160,7 @@ func (e *exportTable) listReplacedRoutes(routes []publishedRoute, unknown *heldP
 		case published.flags.has(routeIsExpired):
 			unknown.add(published.id, route.NoSource)
 		case replacedID != 0 && replacedID != published.attributeID:
-			known = append(known, presumedRoute{published.id, replacedID})
+			known = append(known, prefixRoute{published.id, replacedID})
 		case replacedID != 0 || published.flags.has(routeIsUnchanged) && !published.flags.has(routeIsDisplaced):
 		case published.flags.has(routeIsDisplaced) || resolved.Has(published.id):
 			unknown.add(published.id, published.previousSource)
@@ -206,12 +206,12 @@ func (e *encoder) evaluateRejectedRoutes(t *table) {
 		return
 	}
 	var rejected bitset.Set
-	var routes []presumedRoute
+	var routes []prefixRoute
 	rejected.UseArray()
 	rejected.AddAll(e.rejectedIDs)
 	for position, id := range e.ids {
 		if e.attributeIDs[position] != 0 && rejected.Has(id) {
-			routes = append(routes, presumedRoute{id, e.attributeIDs[position]})
+			routes = append(routes, prefixRoute{id, e.attributeIDs[position]})
 		}
 	}
 	e.batch.presumed, e.presumedRules = t.evaluatePresumptions(e.presumedRules, routes), nil

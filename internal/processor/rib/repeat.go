@@ -103,14 +103,14 @@ func (out *adjRIBOut) takeRepeats(size int) []route.Prefix {
 func (out *adjRIBOut) keepPrefixesWithoutRoute(prefixes []route.Prefix) []route.Prefix {
 	t, e := out.table, &out.table.export
 	type candidate struct {
-		presumedRoute
+		prefixRoute
 		prefix route.Prefix
 	}
 	var candidates []candidate
 	kept := prefixes[:0]
 	for _, prefix := range prefixes {
 		if id, hasID := t.index.Find(prefix); hasID {
-			candidates = append(candidates, candidate{presumedRoute{id: id}, prefix})
+			candidates = append(candidates, candidate{prefixRoute{id: id}, prefix})
 		} else {
 			kept = append(kept, prefix)
 		}

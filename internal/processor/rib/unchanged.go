@@ -76,8 +76,8 @@ func (c *routeComparer) isExported(id, attributeID uint32) bool {
 // and which as a withdrawal.
 type routeComparisons struct {
 	byRules map[[2]groupKey]*rulesComparison
-	// idsByNewSource holds the prefixes whose route has replaced that of another source.
-	idsByNewSource map[route.SourceID][]uint32
+	// routesByNewSource holds the routes that have replaced one of another source, by ascending prefix ID.
+	routesByNewSource map[route.SourceID][]prefixRoute
 	// last is the latest result of find, which the members of a group usually share.
 	last *rulesComparison
 }
@@ -157,7 +157,7 @@ func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
 	start := time.Now()
 	t.rib.exporter.encoding.RLock()
 	defer t.rib.exporter.encoding.RUnlock()
-	comparisons.idsByNewSource = t.groupByNewSource(routes)
+	comparisons.routesByNewSource = t.groupByNewSource(routes)
 	t.rib.runInParallel(len(parts), func(index int) { parts[index].compareRoutes(t, routes, maxComparisonTime-time.Since(start)) })
 	for _, part := range parts {
 		for position, index := range part.indexes {

@@ -1,12 +1,18 @@
 package rib
 
 import (
+	"cmp"
+	"slices"
+
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
 // maxImmediateCount is the size of a bulk batch that an idle member sends within a few writes.
 const maxImmediateCount = 256
+
+// maxQueuedWithdrawalCount is the length of an urgent queue from which a member's own withdrawals join its backlog.
+const maxQueuedWithdrawalCount = 64
 
 // mayExceedMessageSize reports whether the longest prefix of family fits no UPDATE with exported.
 func (r *exportRules) mayExceedMessageSize(family route.Family, exported exportedRoute) bool {
@@ -16,16 +22,22 @@ func (r *exportRules) mayExceedMessageSize(family route.Family, exported exporte
 	return bgp.GetAnnouncementOverheadFor(family, exported.nextHop)+len(exported.block)+bgp.GetPrefixSize(family.MaxLength()) > r.key.maxMessageSize
 }
 
-// groupByNewSource returns routeComparisons.idsByNewSource. It needs exporter.encoding.
-func (t *table) groupByNewSource(routes []publishedRoute) map[route.SourceID][]uint32 {
-	idsBySource, records := map[route.SourceID][]uint32{}, t.getRecords()
+// groupByNewSource returns routeComparisons.routesByNewSource. It needs exporter.encoding.
+func (t *table) groupByNewSource(routes []publishedRoute) map[route.SourceID][]prefixRoute {
+	if t.rib.isStandby.Load() { // The order of its records has no effect.
+		return nil
+	}
+	routesBySource, records := map[route.SourceID][]prefixRoute{}, t.getRecords()
 	for index := range routes {
 		if published := &routes[index]; published.hasNewSource() {
 			origin, _, _ := splitBestPath(t.family, records.Get(published.attributeID))
-			idsBySource[origin.source] = append(idsBySource[origin.source], published.id)
+			routesBySource[origin.source] = append(routesBySource[origin.source], prefixRoute{published.id, published.attributeID})
 		}
 	}
-	return idsBySource
+	for _, own := range routesBySource {
+		slices.SortFunc(own, func(a, b prefixRoute) int { return cmp.Compare(a.id, b.id) })
+	}
+	return routesBySource
 }
 
 // expediteWithdrawals follows addRoutes, and makes urgent the bulk changes that reach a member as a
@@ -43,11 +55,33 @@ func (g *updateGroup) expediteWithdrawals(comparisons *routeComparisons, since e
 		}
 	}
 	for _, member := range g.members {
-		// The other members need an announcement, so the prefix also stays in the group's bulk set.
-		if ids := comparisons.idsByNewSource[member.stream.neighbor.source]; len(ids) > 0 && member.hasBulkDelay() {
-			member.backlogs[priorityUrgent].extend(since).AddAll(ids)
+		if own := comparisons.routesByNewSource[member.stream.neighbor.source]; len(own) > 0 && member.hasBulkDelay() {
+			member.queueOwnWithdrawals(own, since)
 		}
 	}
+}
+
+// queueOwnWithdrawals gives the member an urgent batch that withdraws its own routes, which have just been published.
+// That needs no encoder. The other members need announcements, so the prefixes stay in every bulk set, whose
+// batches all members then still share. The member omits its own routes from those.
+func (out *adjRIBOut) queueOwnWithdrawals(own []prefixRoute, since exportPosition) {
+	e := &out.table.export
+	ids := make([]uint32, 0, len(own))
+	for _, published := range own {
+		if *e.attributeIDs.At(published.id) == published.attributeID { // One publication can change a prefix twice.
+			ids = append(ids, published.id)
+		}
+	}
+	ids = slices.Compact(ids)
+	if len(out.queues[priorityUrgent]) >= maxQueuedWithdrawalCount {
+		out.backlogs[priorityUrgent].extend(since).AddAll(ids)
+		return
+	}
+	batch := out.table.startBatch(ids)
+	batch.ids, batch.messages = ids, listWithdrawalMessages(len(ids), 0)
+	close(batch.encoded)
+	out.supersedeQueued(&batch.prefixes, map[*exportBatch]*batchOverlap{})
+	out.enqueue(priorityUrgent, queuedBatch{batch: batch, since: since})
 }
 
 // moveToUrgent changes the priority of those of ids that are in the bulk set of sets.

@@ -76,12 +76,21 @@ func (s *Set) AppendCommonPositions(positions []uint32, list *Sparse) []uint32 {
 
 // HasAll reports whether the set contains every ID of list.
 func (s *Set) HasAll(list *Sparse) bool {
+	_, hasAll := s.FindMissing(list, 0)
+	return hasAll
+}
+
+// FindMissing returns the IDs of list that the set lacks. It reports false, without them, if they are more than maxCount.
+func (s *Set) FindMissing(list *Sparse, maxCount int) (missing Sparse, isWithinLimit bool) {
 	for position, index := range list.wordIndexes {
-		if list.words[position]&^s.getWord(index) != 0 {
-			return false
+		word := list.words[position] &^ s.getWord(index)
+		maxCount -= bits.OnesCount64(word)
+		if maxCount < 0 {
+			return Sparse{}, false
 		}
+		missing.appendWord(index, word)
 	}
-	return true
+	return missing, true
 }
 
 // IsEmpty reports whether the list has no ID.
