@@ -132,6 +132,12 @@ func (out *adjRIBOut) enterGroup(rules *exportRules) {
 	if previous != nil && len(previous.filters) > 0 {
 		out.releaseFilteredPrefixes()
 	}
+	for priority := range priorityCount { // The new group may have some of the same prefixes pending.
+		if out.backlogs[priority].Len() > 0 {
+			ids := out.backlogs[priority].ToSparse()
+			out.leaveToGroup(priority, &ids)
+		}
+	}
 	out.wake.Notify()
 }
 
