@@ -51,6 +51,7 @@ type active struct {
 	linkMutex     sync.Mutex
 	portsChanged  wait.Signal
 	configApplied wait.Signal
+	expirySwept   wait.Signal
 }
 
 // runActive is the life of one epoch.
@@ -64,7 +65,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	a := &active{
 		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, node: p.node, guard: p.guard, bandwidth: bandwidth.NewLimiter(),
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wait.NewSignal(),
-		configApplied: wait.NewSignal(),
+		configApplied: wait.NewSignal(), expirySwept: wait.NewSignal(),
 	}
 	a.takeover = newTakeover(a)
 	tasks.Go(func() { p.forwardReachability(a) })
@@ -78,6 +79,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	} else {
 		tasks.Go(a.watchCards)
 		tasks.Go(a.watchPorts)
+		tasks.Go(a.confirmExpiries)
 		tasks.Go(a.takeover.run)
 		tasks.Go(func() { p.publishSelectedRevisions(a) })
 		tasks.Go(func() { p.loadHistory(a) })
@@ -133,7 +135,7 @@ func (p *processor) startActive(a *active) error {
 	a.holdDown(p.getFatalNeighbor())
 	p.active.Store(a)
 	if len(inherited.snapshot.Expired) > 0 {
-		defer func() { go a.confirmExpiry() }()
+		a.expirySwept.Notify()
 	}
 	if inherited.isLoaded {
 		return a.loadExpired(inherited.snapshot)

@@ -36,7 +36,15 @@ func (n *neighbor) runSweep(family route.Family, sweep func()) {
 		n.routes.RemoveLoadedBackups(family)
 	}
 	if hasExpired {
-		go n.active.confirmExpiry()
+		n.active.expirySwept.Notify()
+	}
+}
+
+// confirmExpiries follows the sweeps of expired routes until the epoch ends. One confirmation
+// visits every neighbor, so it serves all sweeps that precede it.
+func (a *active) confirmExpiries() {
+	for a.waitForSignal(a.expirySwept) {
+		a.confirmExpiry()
 	}
 }
 

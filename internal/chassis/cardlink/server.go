@@ -88,6 +88,8 @@ type Server struct {
 	// journal is nil unless the card retains route batches for a standby.
 	journal                  *journal
 	expiryTimer, filterTimer *time.Timer
+	// isExpiryOutdated is set from a change of the directory until scheduleExpiry.
+	isExpiryOutdated bool
 	// pauses belongs to current.
 	pauses *pauseTracker
 	// loss belongs to the latest stream that has ended.
@@ -309,8 +311,25 @@ func (s *Server) hideExpired() {
 	}
 }
 
+// invalidateExpiry follows a change of the directory. scheduleExpiry visits every neighbor, so one call
+// serves a run of such changes: it precedes the next route batch, or follows at once in the background. The caller holds mutex.
+func (s *Server) invalidateExpiry() {
+	if !s.isExpiryOutdated {
+		s.isExpiryOutdated = true
+		s.runAfter(0, s.updateExpiry)
+	}
+}
+
+// updateExpiry does the work that invalidateExpiry has deferred. The caller holds mutex.
+func (s *Server) updateExpiry() {
+	if s.isExpiryOutdated {
+		s.scheduleExpiry()
+	}
+}
+
 // scheduleExpiry arms the timers for the earliest deadline. The caller holds mutex.
 func (s *Server) scheduleExpiry() {
+	s.isExpiryOutdated = false
 	s.hideExpired()
 	if s.expiryTimer != nil {
 		s.expiryTimer.Stop()

@@ -192,6 +192,9 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 		return fmt.Errorf("decode FIB batch: %w", err)
 	}
 	return s.server.runIfCurrent(s.connection, func() error {
+		if len(batch.Routes) > 0 {
+			s.server.updateExpiry()
+		}
 		if err := s.server.options.Replica.Apply(fib.Position{Epoch: s.epoch, Sequence: sequence}, batch); err != nil {
 			return err
 		}
@@ -201,7 +204,7 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 			s.server.journal.append(bytes.Clone(payload), maxCardJournalSize)
 		}
 		if len(batch.Neighbors) > 0 || batch.SelectedRevision != 0 {
-			s.server.scheduleExpiry()
+			s.server.invalidateExpiry()
 		}
 		return nil
 	})
