@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
@@ -21,10 +22,15 @@ func (n *neighbor) publishEntry(change func(*fib.Neighbor)) (sequence uint64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	previous := n.replicated
-	if change(&n.replicated); n.replicated == previous || !n.replicated.Address.IsValid() {
+	change(&n.replicated)
+	n.replicated.Log = n.log.Describe()
+	if n.replicated == previous || !n.replicated.Address.IsValid() {
 		return 0
 	}
-	return n.active.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: n.source, State: n.replicated})
+	sequence = n.active.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: n.source, State: n.replicated})
+	n.log.SetPublished(n.replicated.Log, sequence)
+	n.reportRouteState()
+	return sequence
 }
 
 func (n *neighbor) publishSessionState(state fib.SessionState) {
@@ -87,7 +93,7 @@ func (n *neighbor) publishStaleMarks(family route.Family) {
 		isNeeded := lacksMarks()
 		n.mutex.Unlock()
 		if isNeeded {
-			n.routes.PublishStaleMarks(family)
+			n.changePaths(replication.RecordPublishStaleMarks, family, nil)
 		}
 		if close(finished); isNeeded {
 			n.publishWhenInstalled(family, func(state *fib.NeighborFamily) { state.HasStaleMarks = state.HasStaleMarks || lacksMarks() })

@@ -1,7 +1,6 @@
 package processor
 
 import (
-	"math"
 	"net"
 	"time"
 
@@ -34,29 +33,22 @@ func (n *neighbor) GetRestartFlags() session.RestartFlags {
 func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) session.Stream {
 	relay, _ := socket.(*cardlink.RelayConn)
 	stream := &connectionStream{neighbor: n, relay: relay, negotiated: negotiated, closed: make(chan struct{})}
-	var startOffset uint64
 	if n.continued != nil && n.continued.Relay == relay {
-		startOffset = n.continued.Input.Offset
-		stream.Stream, stream.record = n.continued.Stream, n.active.replication.AddContinuedSession(n.continued, n.getRouteState)
+		stream.Stream, stream.isContinued = n.continued.Stream, true
 	} else {
-		description := replication.Description{ID: relay.Status.ID, Neighbor: n.address, Card: relay.GetCard(), Negotiated: negotiated}
-		stream.Stream, stream.record = replication.OpenStream(n.routes, negotiated), n.active.replication.AddSession(description, n.routes, n.getRouteState)
+		stream.Stream = replication.OpenStream(n.routes, negotiated)
 	}
 	stream.importer = importguard.Importer{
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,
 	}
 	n.publishEntry(func(entry *fib.Neighbor) {
-		n.routes.ResetChangedPrefixes()
-		n.recordEarlierConnection(entry)
-		entry.ConnectionID, entry.HasReturned, entry.ChangeOffset = uint64(relay.Status.ID), true, 0
-		entry.SettingsHash, entry.Swept, entry.ChangedPrefixes = negotiated.SettingsHash, route.FamilySet{}, route.PrefixFilter{}
-		n.changeOffset, n.changeCount = startOffset, n.routes.GetChangeCount()
+		entry.ConnectionID, entry.HasReturned = uint64(relay.Status.ID), true
+		entry.SettingsHash, entry.Swept = negotiated.SettingsHash, route.FamilySet{}
 	})
 	n.publishHoldDown(time.Time{})
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
 	n.connectionID, n.stream, n.negotiated = relay.Status.ID, stream.Stream, negotiated
-	n.awaitsRetention = negotiated.Families
 	n.mutex.Unlock()
 	var wrapped session.Stream = stream
 	for _, family := range route.Families {
@@ -109,18 +101,13 @@ func (n *neighbor) isSteady() bool {
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extension time.Duration) {
 	n.routes.MarkConnectionStale(family)
 	n.waitForSweep(family)
-	n.recordChanges(math.MaxUint64) // The standby gets no part of a read that has ended the connection.
-	n.publish(family, func(state *fib.NeighborFamily) {
+	n.changePaths(replication.RecordMarkStale, family, func(state *fib.NeighborFamily) {
 		state.StaleDeadline.Time, state.StaleExtension, state.HasStaleMarks = deadline, extension, false
 		state.HasRecoveryMarks = false
 		n.restartCounts[family]++
-		n.replicated.HasReturned, n.replicated.ChangeOffset, n.replicated.ChangedPrefixes = false, n.changeOffset, n.routes.GetChangedPrefixes()
+		n.replicated.HasReturned = false
 	})
 	n.adoptedAllStale[family] = true
-	n.routes.MarkStale(family)
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.awaitsRetention[family] = false
 }
 
 func (n *neighbor) ExtendStale(family route.Family, deadline time.Time) {
@@ -139,9 +126,9 @@ func (n *neighbor) SweepStale(family route.Family, _ string) {
 		switch {
 		case failpoint.IsEnabled("keep-stale-routes"):
 		case n.adoptedAllStale[family]:
-			n.routes.SweepStale(family)
+			n.changePaths(replication.RecordSweepStale, family, nil)
 		default:
-			n.routes.ExpireStale(family)
+			n.changePaths(replication.RecordExpireStale, family, nil)
 		}
 	})
 	n.finishSweep(family, func(state *fib.NeighborFamily) { state.StaleDeadline, state.HasStaleMarks = fib.Deadline{}, false })
@@ -150,10 +137,9 @@ func (n *neighbor) SweepStale(family route.Family, _ string) {
 func (n *neighbor) Flush(family route.Family, _ string) {
 	n.waitForSweep(family)
 	n.publish(family, func(state *fib.NeighborFamily) { state.Up = false })
-	n.reportFlush()
 	n.runSweep(family, func() {
 		if !failpoint.IsEnabled("keep-stale-routes") {
-			n.routes.Flush(family)
+			n.changePaths(replication.RecordFlush, family, nil)
 		}
 	})
 	n.markHelperRoutes(family)
@@ -163,8 +149,12 @@ func (n *neighbor) Flush(family route.Family, _ string) {
 
 // sweepUnresolved removes what the neighbor has not resent.
 func (n *neighbor) sweepUnresolved(family route.Family) {
-	if !failpoint.IsEnabled("skip-recovery-sweep") {
-		n.routes.SweepStale(family)
+	switch {
+	case failpoint.IsEnabled("skip-recovery-sweep"):
+	case n.routes.GetCounters().Families[family].Stale == 0:
+		n.routes.SweepStale(family) // It changes no path, so it needs no record.
+	default:
+		n.changePaths(replication.RecordSweepStale, family, nil)
 	}
 	n.markFinished(family)
 }
@@ -172,6 +162,7 @@ func (n *neighbor) sweepUnresolved(family route.Family) {
 func (n *neighbor) markFinished(family route.Family) {
 	n.mutex.Lock()
 	n.finished[family] = true
+	n.reportRouteState()
 	n.mutex.Unlock()
 	n.active.takeover.changed.Notify()
 }

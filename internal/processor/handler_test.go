@@ -33,6 +33,7 @@ func runWithBlockedRIB(t *testing.T, state fib.NeighborFamily, test func(*neighb
 		a.guard, _ = importguard.Open(nil, 0)
 		routes := a.rib.AddNeighbor(testNeighborConfig)
 		n := &neighbor{active: a, routes: routes}
+		n.startLog(nil)
 		n.replicated.Families[route.IPv4], n.replicated.Families[route.IPv6] = state, state
 		test(n)
 	})
@@ -59,6 +60,8 @@ func TestStaleMarksAreNotPublishedAfterTheSweep(t *testing.T) {
 		defer a.rib.Close()
 		a.rib.SetPorts([]rib.Port{{ID: route.FirstPort, Peers: testPeers, Up: true}})
 		n := &neighbor{active: a, routes: a.rib.AddNeighbor(testNeighborConfig)}
+		a.replication = replication.NewSender(a.ctx, a.rib, nil, nil)
+		n.startLog(nil)
 		importStaleRoutes(t, n)
 		time.Sleep(time.Minute)
 		n.replicated.Families[route.IPv4] = fib.NeighborFamily{Up: true, StaleDeadline: fib.Deadline{Time: time.Now().Add(time.Hour)}}

@@ -27,6 +27,8 @@ type neighbor struct {
 	source  route.SourceID
 	routes  *rib.Neighbor
 	peer    *session.Peer
+	// log gets every change of the paths in routes, once the session has started.
+	log *replication.Log
 	// adopted is the session's state at the end of the previous epoch.
 	adopted session.Adoption
 	// continued is nil unless its connection was continued.
@@ -57,10 +59,6 @@ type neighbor struct {
 	connectionID cardlink.ConnectionID
 	stream       *rib.Stream
 	negotiated   session.Negotiated
-	// awaitsRetention lists the families of that connection until RetainStale has followed its end.
-	awaitsRetention route.FamilySet
-	// changeOffset is the current value of fib.Neighbor.ChangeOffset, as of changeCount route changes.
-	changeOffset, changeCount uint64
 	// finished lists the families that have no unresolved entries left.
 	finished route.FamilySet
 	// restartCounts tells a pending publication of stale marks that it is outdated.
@@ -96,6 +94,7 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 			state.Up, n.finished[family] = n.continued.Negotiated.Families[family], true
 			n.replicated.ConnectionID, n.replicated.SettingsHash = uint64(n.continued.ID), n.continued.Negotiated.SettingsHash
 			n.replicated.HasReturned = true // Establish then needs no directory batch of its own.
+			n.continueRestart(family, inherited.snapshot.Directory.Neighbors[n.source].Families[family])
 		default:
 			n.routes.Flush(family)
 			n.finished[family] = true
@@ -103,12 +102,7 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 	}
 	n.adoptRetained(inherited.retained[n.address])
 	n.resumeSweeps(inherited.snapshot.Directory.Neighbors[n.source].Swept)
-	if n.continued != nil {
-		n.adopted.Continued = &session.Continuation{Socket: n.continued.Relay, Negotiated: n.continued.Negotiated, Input: n.continued.Input}
-		for family, watermark := range n.continued.Watermarks {
-			n.adopted.Continued.IsEndOfRIBSent[family] = watermark.IsEndOfRIBSent
-		}
-	}
+	n.startLog(inherited.retained[n.address])
 	return n
 }
 
@@ -123,6 +117,7 @@ func (n *neighbor) createSession(current compiledConfig) {
 		Probe:          n.probeHost,
 		Link:           n.link.getSessionState(),
 		Adopted:        n.adopted,
+		Confirm:        n.confirmConnection,
 		SaveState:      n.publishSessionState,
 		AnnounceSweeps: n.announceSweeps,
 		IsFenced:       func() bool { return a.ctx.Err() != nil },
@@ -169,5 +164,6 @@ func (n *neighbor) releaseSource() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.replicated = fib.Neighbor{}
+	n.log.Remove()
 	n.active.programmer.UpdateNeighbors(fib.NeighborUpdate{Source: n.source})
 }

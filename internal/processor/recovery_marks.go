@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/processor/replication"
 	"nsfr/internal/wire/route"
 )
 
@@ -29,7 +30,7 @@ func (t *takeover) markUnresentRoutes(family route.Family, neighbors map[route.S
 		}
 		t.markedRestarts[restart] = true
 		go func() {
-			n.routes.PublishRecoveryMarks(family)
+			n.changePaths(replication.RecordPublishRecoveryMarks, family, nil)
 			n.publishWhenInstalled(family, func(state *fib.NeighborFamily) {
 				if n.restartCounts[family] == restart.restartCount && !state.RecoveryDeadline.IsZero() {
 					state.HasRecoveryMarks = true

@@ -2,7 +2,6 @@ package processor
 
 import (
 	"net/netip"
-	"slices"
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
@@ -11,7 +10,7 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// retainedNeighbor is a neighbor whose paths the standby held, but whose connection does not continue.
+// retainedNeighbor is a neighbor whose paths the standby held, but whose session does not continue.
 type retainedNeighbor struct {
 	replication.Retained
 	// isComplete lists the families in which each of its FIB entries has a path.
@@ -38,8 +37,6 @@ func (a *active) adoptRetainedPaths(current *layout, inherited inheritance) {
 		retentions := map[*rib.Neighbor]rib.Retention{}
 		for address, retained := range inherited.retained {
 			retention, isUsable := retained.PrepareAdoption(inherited.snapshot.Directory.Neighbors[current.sources[address]], family)
-			// A layout from the replication stream lacks the history of its config.
-			retention.FollowsCommit = !a.tables.processor.compiled.Load().selectsLike(inherited.snapshot.Directory.SelectedRevision)
 			configured := current.config.FindNeighbor(address)
 			isUsable = isUsable && retained.Routes == a.tables.routes[address] && current.config.keepsConnection(inherited.config, address) &&
 				inherited.getRestartingEntry(current, configured).Families[family].Up
@@ -92,41 +89,6 @@ func (n *neighbor) adoptRetained(retained *retainedNeighbor) {
 			n.finished[family], state.RecoveryDeadline = true, fib.Deadline{}
 		}
 	}
-	n.active.replication.AddRetained(retained.Retained, n.getRouteState)
-}
-
-// getRouteState tells the replication what a copy of the neighbor's paths would be worth.
-func (n *neighbor) getRouteState() (result replication.RouteState, awaited route.FamilySet) {
-	if n.isSteady() {
-		return replication.RoutesSteady, awaited
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for family, state := range n.replicated.Families {
-		switch {
-		case !n.finished[family] && !n.hasAdoptedPaths[family]:
-			return replication.RoutesIncomplete, awaited
-		case !n.finished[family]:
-			result, awaited[family] = replication.RoutesAdopted, true
-		case !state.StaleDeadline.IsZero():
-			result = max(result, replication.RoutesStale)
-		}
-	}
-	return result, awaited
-}
-
-// getClosedRouteState is getRouteState after the end of a connection. That end can sweep
-// each family in turn, and a copy from before the last would keep the deleted paths.
-func (n *neighbor) getClosedRouteState() (replication.RouteState, route.FamilySet) {
-	n.mutex.Lock()
-	isPending := slices.ContainsFunc(route.Families[:], func(family route.Family) bool {
-		return n.awaitsRetention[family] && n.replicated.Families[family].Up
-	})
-	n.mutex.Unlock()
-	if isPending {
-		return replication.RoutesIncomplete, route.FamilySet{}
-	}
-	return n.getRouteState()
 }
 
 // announceSweeps precedes the sweeps of families that the neighbor's input does not show.
@@ -139,47 +101,11 @@ func (n *neighbor) announceSweeps(families route.FamilySet) {
 }
 
 // resumeSweeps removes the marked entries of the families whose sweep the previous processor has announced
-// but not finished. PrepareAdoption does that for adopted paths. It precedes the start of the session.
+// but not finished. It precedes the start of the session.
 func (n *neighbor) resumeSweeps(announced route.FamilySet) {
 	for _, family := range route.Families {
-		if announced[family] && n.adopted.HasStaleMarks[family] && !n.hasAdoptedPaths[family] {
+		if announced[family] && n.adopted.HasStaleMarks[family] {
 			n.routes.ExpireStale(family)
 		}
-	}
-}
-
-// recordChanges follows the import of the input up to offset. While the neighbor restarts, it
-// tells the cards how much of that input a standby needs for its paths to be current.
-func (n *neighbor) recordChanges(offset uint64) {
-	n.publishEntry(func(entry *fib.Neighbor) {
-		count := n.routes.GetChangeCount()
-		if count == n.changeCount {
-			return
-		}
-		n.changeOffset, n.changeCount = offset, count
-		if !entry.Families[route.IPv4].StaleDeadline.IsZero() || !entry.Families[route.IPv6].StaleDeadline.IsZero() {
-			entry.ChangeOffset, entry.ChangedPrefixes = offset, n.routes.GetChangedPrefixes()
-		}
-	})
-}
-
-// recordEarlierConnection precedes the publication of a new connection in entry. It lets a standby that
-// misses that one keep its paths for as long as none changes. The caller holds n.mutex.
-func (n *neighbor) recordEarlierConnection(entry *fib.Neighbor) {
-	switch {
-	case n.routes.GetChangeCount() != n.changeCount:
-		entry.EarlierConnectionID = 0
-	case n.changeOffset != 0 || entry.EarlierConnectionID == 0:
-		entry.EarlierConnectionID, entry.EarlierChangeOffset = entry.ConnectionID, n.changeOffset
-	}
-}
-
-// reportFlush makes the standby delete the neighbor's paths once no family is up.
-func (n *neighbor) reportFlush() {
-	n.mutex.Lock()
-	isUp := n.replicated.Families[route.IPv4].Up || n.replicated.Families[route.IPv6].Up
-	n.mutex.Unlock()
-	if !isUp {
-		n.active.replication.FlushNeighbor(n.address)
 	}
 }

@@ -20,8 +20,9 @@ type connectionStream struct {
 	neighbor   *neighbor
 	relay      *cardlink.RelayConn
 	negotiated session.Negotiated
-	record     *replication.Session
 	importer   importguard.Importer
+	// isContinued is set if the previous processor had established the connection.
+	isContinued bool
 	// closed is closed by Close.
 	closed chan struct{}
 }
@@ -34,23 +35,25 @@ func (s *connectionStream) Import(updates []byte) error {
 			return rib.ErrClosed
 		}
 	}
-	s.record.AnnounceInput(len(updates))
-	return convertImportError(s.importer.Import(updates))
+	s.neighbor.log.WaitForStandby(len(updates), s.closed)
+	err := s.importer.Import(updates)
+	if err != nil {
+		s.neighbor.log.RecordFailedInput(updates, err)
+	}
+	return convertImportError(err)
 }
 
 func (s *connectionStream) RecordInput(messages []byte, state session.InputState) {
-	s.neighbor.recordChanges(state.Offset)
-	s.record.RecordInput(messages, state)
+	s.neighbor.log.RecordInput(messages, state)
 }
 
 func (s *connectionStream) HidePaths(isHidden bool) {
-	s.record.SetPathsHidden(isHidden)
+	s.neighbor.log.SetPathsHidden(isHidden)
 	s.Stream.HidePaths(isHidden)
 }
 
 func (s *connectionStream) Close() {
 	close(s.closed)
-	s.record.Close(s.neighbor.getClosedRouteState)
 	s.Stream.Close()
 }
 
@@ -62,7 +65,7 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	} else {
 		s.relay.KeepFullOutput()
 	}
-	if _, err := writer.Write(cardlink.AppendSessionParameters(nil, parameters)); err != nil {
+	if err := s.startExport(ctx, writer, cardlink.AppendSessionParameters(nil, parameters)); err != nil {
 		return err
 	}
 	a := s.neighbor.active
@@ -72,6 +75,19 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 		waitForCard:     func() error { return a.programmer.WaitForCard(ctx, s.relay.GetCard()) },
 		getMaxWriteSize: s.neighbor.getMaxWriteSize,
 	})
+}
+
+// startExport writes controlMessages. For a new connection it adds the watermarks, because a
+// successor takes a connection without any for one whose neighbor has been sent no UPDATE.
+func (s *connectionStream) startExport(ctx context.Context, writer io.Writer, controlMessages []byte) error {
+	if !s.isContinued {
+		if err := s.neighbor.log.WaitForRecords(ctx); err != nil {
+			return err
+		}
+		controlMessages = replication.AppendWatermarks(controlMessages, s.GetInitialWatermarks())
+	}
+	_, err := writer.Write(controlMessages)
+	return err
 }
 
 // encodeHardCease returns a NOTIFICATION with code after which the neighbor deletes the routes.

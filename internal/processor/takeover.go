@@ -112,7 +112,6 @@ func (t *takeover) run() {
 	if t.active.rib.Sync(t.active.ctx) != nil {
 		return
 	}
-	t.active.rib.EndReceiverDeferral()
 	t.recordEvent(api.EventFIBConverged)
 	close(t.converged)
 	t.recordSessions()

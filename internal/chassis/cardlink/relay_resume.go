@@ -226,3 +226,19 @@ func (c *RelayConn) KeepFullOutput() {
 		c.resumable.resendSize = FullResendSize
 	}
 }
+
+// NewResendBuffer returns resident memory for SetResendBuffer. Its page faults would otherwise delay a takeover.
+func NewResendBuffer() []byte {
+	buffer := make([]byte, minResendSize)
+	for offset := 0; offset < len(buffer); offset += os.Getpagesize() {
+		buffer[offset] = 1
+	}
+	return buffer
+}
+
+// SetResendBuffer gives the relay the memory for its recent output. It must precede the first Write. buffer may be nil.
+func (c *RelayConn) SetResendBuffer(buffer []byte) {
+	c.resumable.writeMutex.Lock()
+	defer c.resumable.writeMutex.Unlock()
+	c.resumable.output = buffer
+}

@@ -56,23 +56,14 @@ func recordRemoval[ID comparable, Key any](removed *map[ID]Key, id ID, key Key) 
 type Neighbor struct {
 	Address  netip.Addr                        `json:"address"`
 	Families [route.FamilyCount]NeighborFamily `json:"families"`
-	// ConnectionID names the latest established connection. A successor continues no other.
+	// ConnectionID names the latest established connection.
 	ConnectionID uint64 `json:"connection_id,omitempty"`
 	// SettingsHash identifies the session settings under which the routes were received, or is 0.
 	SettingsHash uint64 `json:"settings_hash,omitempty"`
 	// MaximumPrefixes is the limit that has been applied to the routes, or 0 for none.
-	MaximumPrefixes int `json:"maximum_prefixes,omitempty"`
-	// ChangeOffset follows the last input of that connection that changed a path. It is
-	// current only while a StaleDeadline runs.
-	ChangeOffset uint64 `json:"change_offset,omitempty"`
-	// ChangedPrefixes covers the paths that have changed during that connection, or is zero if they are unknown.
-	// It is current whenever ChangeOffset is.
-	ChangedPrefixes route.PrefixFilter `json:"changed_prefixes,omitzero"`
-	// EarlierConnectionID is 0, or the last earlier connection that may have changed a path.
-	// EarlierChangeOffset is its final ChangeOffset.
-	EarlierConnectionID uint64 `json:"earlier_connection_id,omitempty"`
-	EarlierChangeOffset uint64 `json:"earlier_change_offset,omitempty"`
-	// Swept lists the families whose stale routes have been deleted during that connection.
+	MaximumPrefixes int     `json:"maximum_prefixes,omitempty"`
+	Log             PathLog `json:"log,omitzero"`
+	// Swept lists the families whose sweep has begun during that connection. A successor finishes it, even without tables.
 	Swept route.FamilySet `json:"swept,omitzero"`
 	// HasReturned is set from the establishment of a connection until the neighbor restarts or
 	// the processor is lost. Entries without a mark may then have been resent.
@@ -83,6 +74,17 @@ type Neighbor struct {
 	HoldDownDeadline Deadline `json:"hold_down_deadline,omitzero"`
 
 	Session SessionState `json:"session,omitzero"`
+}
+
+// PathLog is the part of a neighbor's log that the standby may lack, apart from the input, which
+// the neighbor's card retains. The cards only keep it. Package replication defines the encodings.
+type PathLog struct {
+	ID uint64 `json:"id"`
+	// Records holds the last ones of RecordCount.
+	RecordCount uint64 `json:"record_count,omitempty"`
+	Records     string `json:"records,omitempty"`
+	// Termination is set while the neighbor's card may lack the NOTIFICATION that has ended a connection.
+	Termination string `json:"termination,omitempty"`
 }
 
 // NeighborFamily is the replicated state of one address family of a session.

@@ -40,11 +40,14 @@ func (c *connection) relayOutput(sender *attachment) {
 
 	c.mutex.Lock()
 	isAttached, isEstablished := c.attached == sender, c.parameters != nil
+	isProtected := c.isProtected()
 	if isAttached && isEstablished {
 		c.awaitResumption()
+	} else if isAttached && isProtected {
+		c.detach()
 	}
 	c.mutex.Unlock()
-	if isAttached && !isEstablished {
+	if isAttached && !isEstablished && !isProtected {
 		c.terminate(nil) // The last message of a handshake may be a NOTIFICATION.
 	}
 }

@@ -7,13 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/processor/rib"
-	"nsfr/internal/processor/session"
 )
 
 const (
@@ -21,7 +19,7 @@ const (
 	// apply. It grows with their round trip, so that a busy machine handles fewer.
 	minBatchInterval, maxBatchInterval, roundTripsPerInterval = 25 * time.Millisecond, 400 * time.Millisecond, 10
 	largeBatchSize                                            = 1 << 20
-	// candidateInterval is how often the sessions that the standby lacks are examined.
+	// candidateInterval is how often the logs that the standby lacks are examined.
 	candidateInterval = 100 * time.Millisecond
 	// progressTimeout ends a feed whose standby answers nothing. A copy that it
 	// interrupts is repeated, so it outlasts a shortage of CPU time.
@@ -40,28 +38,31 @@ type feed struct {
 	sentLayout *Layout
 	sentPorts  *[]rib.Port
 	sent       position
+	// inputFrame is reused for each frameInput.
+	inputFrame []byte
 }
 
 func newFeed(sender *Sender, connection net.Conn) *feed {
 	return &feed{Sender: sender, connection: connection, writer: bufio.NewWriterSize(connection, streamBufferSize), acknowledgements: make(chan acknowledgement)}
 }
 
-// batch is what the sessions and the config have for the standby.
+// batch is what the logs and the config have for the standby.
 type batch struct {
-	dropped      []cardlink.ConnectionID
-	flushed      []netip.Addr
-	layout       *Layout
-	ports        *[]rib.Port
-	inputs       []batchInput
-	lacksSession bool
-	// candidates can be copied after this batch, which has the drops and the layout that they need.
-	candidates []*Session
+	flushed  []LogID
+	layout   *Layout
+	ports    *[]rib.Port
+	parts    []batchPart
+	lacksLog bool
+	// routes are the FIB batches up to the sequence through.
+	routes  []cardlink.RouteBatch
+	through uint64
+	// candidates can be copied after this batch, which has the flushes and the layout that they need.
+	candidates []*Log
 }
 
-type batchInput struct {
-	session  *Session
-	messages []byte
-	state    session.InputState
+type batchPart struct {
+	log     *Log
+	entries []entry
 }
 
 func (f *feed) run(ctx context.Context, received request) error {
@@ -96,7 +97,7 @@ func (f *feed) run(ctx context.Context, received request) error {
 		}
 		f.OnCopy.report(f.round != nil)
 		if size < largeBatchSize && f.round == nil {
-			if err := f.waitForWork(ctx, startTime.Add(interval), next.lacksSession); err != nil {
+			if err := f.waitForWork(ctx, startTime.Add(interval), next.lacksLog); err != nil {
 				return err
 			}
 		}
@@ -118,13 +119,13 @@ func (f *feed) readAcknowledgements(ctx context.Context) {
 	}
 }
 
-func (f *feed) waitForWork(ctx context.Context, earliest time.Time, lacksSession bool) error {
+func (f *feed) waitForWork(ctx context.Context, earliest time.Time, lacksLog bool) error {
 	// An empty batch now and then shows that the standby is still there.
 	interval := resumeTimeout
-	if lacksSession {
+	if lacksLog {
 		interval = candidateInterval
 	}
-	if err := f.waitForSignals(ctx, time.Until(earliest), nil, nil); err != nil {
+	if err := f.waitForSignals(ctx, time.Until(earliest), f.batchNeeded, nil); err != nil {
 		return err
 	}
 	return f.waitForSignals(ctx, interval, f.changed, f.programmer.Advanced())
@@ -187,69 +188,95 @@ func (f *feed) extendDeadline() error {
 }
 
 func (f *feed) takeBatch() (next batch, err error) {
+	var isComplete bool
+	if next.routes, next.through, isComplete = f.programmer.ReadJournal(f.sent.Sequence); !isComplete {
+		return next, fmt.Errorf("the standby is too far behind: the FIB batches after %d are gone", f.sent.Sequence)
+	}
+	return next, f.takeLogs(&next)
+}
+
+// takeLogs fills next, which has its routes.
+func (f *feed) takeLogs(next *batch) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// The sessions close with the epoch, possibly before the feed's own context has
 	// ended. The standby must keep them.
 	if err := f.ctx.Err(); err != nil {
-		return next, err
+		return err
 	}
-	next = batch{dropped: f.dropped, flushed: f.flushed, layout: f.layout, ports: f.ports}
-	f.dropped, f.flushed = nil, nil
-	for _, session := range f.sessions {
-		if len(session.backlog) > 0 {
-			next.inputs = append(next.inputs, batchInput{session, session.backlog, session.Input})
+	next.flushed, next.layout, next.ports = f.flushed, f.layout, f.ports
+	f.flushed = nil
+	for _, l := range f.logs {
+		l.updateInstalledCount(next.through)
+		l.startIfEmpty()
+		if entries := l.takeEntries(); len(entries) > 0 {
+			next.parts = append(next.parts, batchPart{l, entries})
 		}
-		next.lacksSession = next.lacksSession || session.mayNeedCopy()
-		if session.isCandidate() {
-			next.candidates = append(next.candidates, session)
+		next.lacksLog = next.lacksLog || l.state == stateAbsent
+		if l.isCopyDue() {
+			next.candidates = append(next.candidates, l)
 		}
 	}
-	return next, nil
+	close(f.batchTaken)
+	f.batchTaken = make(chan struct{})
+	return nil
 }
 
 // sendBatch returns, once the standby has applied next, the size of its input and routes.
 func (f *feed) sendBatch(next batch) (size int, err error) {
-	routes, through, isComplete := f.programmer.ReadJournal(f.sent.Sequence)
-	if !isComplete {
-		return 0, fmt.Errorf("the standby is too far behind: the FIB batches after %d are gone", f.sent.Sequence)
-	}
 	err = f.extendDeadline()
-	writeFrame := func(frameType fabric.FrameType, payload []byte) {
-		err, size = cmp.Or(err, fabric.WriteFrame(f.writer, frameType, payload)), size+len(payload)
-	}
-	for _, id := range next.dropped {
-		writeFrame(frameDrop, appendConnectionID(nil, id))
-	}
-	for _, neighbor := range next.flushed {
-		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameFlush, neighbor))
+	for _, id := range next.flushed {
+		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameFlush, id))
 	}
 	err = cmp.Or(err, f.writeLayout(next.layout, next.ports))
-	for _, input := range next.inputs {
-		writeFrame(frameInput, append(appendConnectionID(nil, input.session.ID), input.messages...))
+	for _, part := range next.parts {
+		for _, sent := range part.entries {
+			err, size = cmp.Or(err, f.writeEntry(sent)), size+len(sent.input)
+		}
 	}
-	for _, routeBatch := range routes {
-		writeFrame(frameRoutes, routeBatch)
+	for _, routeBatch := range next.routes {
+		err, size = cmp.Or(err, fabric.WriteFrame(f.writer, frameRoutes, routeBatch)), size+len(routeBatch)
 	}
 	f.mutex.Lock()
-	if f.lastRouteSequence = max(f.lastRouteSequence, f.sent.JournalStart); len(routes) > 0 {
-		f.lastRouteSequence = routes[len(routes)-1].GetSequence()
+	f.lastRouteSequence = max(f.lastRouteSequence, f.sent.JournalStart)
+	if len(next.routes) > 0 {
+		f.lastRouteSequence = next.routes[len(next.routes)-1].GetSequence()
 	}
-	f.sent = position{Sequence: through, JournalStart: max(f.sent.JournalStart, min(f.minWatermark, f.lastRouteSequence))}
+	f.sent = position{Sequence: next.through, JournalStart: max(f.sent.JournalStart, min(f.minWatermark, f.lastRouteSequence))}
 	f.mirrored.JournalStart = f.sent.JournalStart
 	f.mutex.Unlock()
 	if err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameBatchEnd, f.sent)); err != nil {
 		return 0, err
 	}
-	return size, f.waitForAcknowledgement(func(acknowledgement) {
-		if !f.hasMirror {
+	var trimmed []*Log
+	err = f.waitForAcknowledgement(func(acknowledgement) {
+		if !f.hasMirror || size >= largeBatchSize {
 			f.retentionChanged.Notify()
 		}
 		f.hasMirror, f.mirrored = true, f.sent
-		for _, input := range next.inputs {
-			input.session.acknowledge(input.state)
+		for _, part := range next.parts {
+			if part.log.acknowledge() {
+				trimmed = append(trimmed, part.log)
+			}
 		}
 	})
+	for _, l := range trimmed {
+		l.publish()
+	}
+	return size, err
+}
+
+func (f *feed) writeEntry(sent entry) error {
+	switch {
+	case sent.isStart:
+		return fabric.WriteJSONFrame(f.writer, frameLogStart, sent.end)
+	case sent.record != nil:
+		return fabric.WriteJSONFrame(f.writer, frameRecord, numberedRecord{sent.end.Log, sent.end.RecordCount, *sent.record})
+	default:
+		header := inputHeader{sent.end.Log, sent.end.RecordCount, sent.getInputOffset(), sent.isFinal}
+		f.inputFrame = append(header.append(f.inputFrame[:0]), sent.input...)
+		return fabric.WriteFrame(f.writer, frameInput, f.inputFrame)
+	}
 }
 
 // waitForAcknowledgement calls record with the sender's mutex held.
@@ -265,7 +292,7 @@ func (f *feed) waitForAcknowledgement(record func(acknowledgement)) error {
 	defer f.mutex.Unlock()
 	record(answer)
 	for id, reason := range answer.Failures {
-		if failed := f.sessions[id]; failed != nil {
+		if failed := f.logs[id]; failed != nil {
 			failed.drop("the standby failed to apply it: " + reason)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,12 +19,11 @@ import (
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
-	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
 
 const (
-	// parallelInputSize is the size from which a session's input or a FIB batch gets a goroutine of its own.
+	// parallelInputSize is the size from which a neighbor's input or a FIB batch gets a goroutine of its own.
 	parallelInputSize = 32 << 10
 	// copyTimeSlice is how long the standby starts copies before it applies the next
 	// batch. A burst fills a small part of maxTotalBacklog in that time.
@@ -48,33 +46,31 @@ type follower struct {
 	// loader is nil between two rounds.
 	loader *rib.CopyLoader
 
-	// importers apply the large inputs of the current batch.
-	importers     sync.WaitGroup
+	// busy lists the neighbors that may have a task in the current batch.
+	busy          []*HeldNeighbor
 	failuresMutex sync.Mutex
-	failures      map[cardlink.ConnectionID]string
+	failures      map[LogID]string
 }
 
-// resumeSessions drops every session and path that started does not list.
-func (f *follower) resumeSessions(ctx context.Context, started start) {
-	resumed := started.Resumed
-	for neighbor := range f.retained {
-		if !slices.Contains(started.Neighbors, neighbor) {
-			f.flushRetained(neighbor)
+// resumeLogs deletes the paths that started does not keep.
+func (f *follower) resumeLogs(ctx context.Context, started start) {
+	for id, held := range f.logs {
+		if !slices.Contains(started.Logs, id) {
+			f.flush(held.Neighbor)
 		}
 	}
-	for id, held := range f.sessions {
-		index := slices.IndexFunc(resumed, func(description Description) bool { return description.ID == id })
-		switch {
-		case index >= 0:
-			if held.open(resumed[index]); held.spare == nil && held.Phase == PhaseSteady {
-				held.spare, _ = f.standby.Endpoint.Dial(ctx, held.Card, fabric.ServiceRelay) // A successor dials if it must.
-			}
-		case slices.Contains(started.Neighbors, held.Neighbor):
-			f.releaseSession(id)
-		default:
-			f.dropSession(id)
+	for _, description := range started.Resumed {
+		if routes := f.demoted[description.ID]; routes != nil {
+			delete(f.demoted, description.ID)
+			held := f.hold(description, routes)
+			held.openStream()
+			f.startTask(held, func() { f.prepareContinuation(ctx, held) })
 		}
 	}
+	for _, routes := range f.demoted {
+		flushFamilies(routes)
+	}
+	f.demoted = nil
 }
 
 func (f *follower) run(ctx context.Context) (err error) {
@@ -104,11 +100,11 @@ func (f *follower) run(ctx context.Context) (err error) {
 			f.loader = f.Tables.GetRIB().NewCopyLoader()
 			err = f.loader.ReadPrefixes(f.reader)
 		case frameCopy:
-			answer.Postponed, err = f.loadSessions(ctx, payload)
+			answer.Postponed, err = f.loadCopies(ctx, payload)
 		case frameRoundEnd:
 			f.closeLoader()
 		default:
-			if err = f.applyFrame(frameType, payload); err != nil {
+			if err = f.applyFrame(ctx, frameType, payload); err != nil {
 				f.isUsable = false
 			}
 		}
@@ -130,7 +126,7 @@ func (f *follower) run(ctx context.Context) (err error) {
 	}
 }
 
-func (f *follower) applyFrame(frameType fabric.FrameType, payload []byte) error {
+func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, payload []byte) error {
 	table := f.Tables.GetRIB()
 	switch frameType {
 	case frameLayout:
@@ -147,18 +143,8 @@ func (f *follower) applyFrame(frameType fabric.FrameType, payload []byte) error 
 		table.SetPorts(ports)
 	case frameInstalled, frameRoutes:
 		return f.applyRoutes(payload)
-	case frameDrop:
-		id, _, err := splitConnectionID(payload)
-		f.releaseSession(id)
-		return err
-	case frameFlush:
-		var neighbor netip.Addr
-		if err := json.Unmarshal(payload, &neighbor); err != nil {
-			return fmt.Errorf("decode the neighbor to flush: %w", err)
-		}
-		f.flushRetained(neighbor)
-	case frameInput:
-		return f.applyInput(payload)
+	case frameFlush, frameLogStart, frameRecord, frameInput:
+		return f.applyLogFrame(ctx, frameType, payload)
 	case frameBatchEnd:
 		var reached position
 		if err := json.Unmarshal(payload, &reached); err != nil {
@@ -205,48 +191,6 @@ func (s *State) mirrorBatch(batch cardlink.RouteBatch, buffer []route.Change) ([
 	return changes, s.Tables.GetRIB().MirrorInstalled(batch.GetSequence(), changes)
 }
 
-func (f *follower) applyInput(payload []byte) error {
-	id, input, err := splitConnectionID(payload)
-	held := f.sessions[id]
-	if held == nil {
-		return err // The standby has dropped the session, and the sender does not know yet.
-	}
-	replay := func() {
-		var importer session.Importer = held.Stream
-		if failpoint.IsEnabled("lose-input-message") {
-			importer = replacedImport{importer, func([]byte) error { return nil }}
-		}
-		if size := held.Input.Replay(input, importer); size < len(input) {
-			f.recordFailure(id, fmt.Errorf("the message at offset %d ends the connection", held.Input.Offset))
-		}
-	}
-	if len(payload) >= parallelInputSize {
-		f.importers.Go(replay)
-	} else {
-		replay()
-	}
-	return nil
-}
-
-func (f *follower) recordFailure(id cardlink.ConnectionID, err error) {
-	f.failuresMutex.Lock()
-	defer f.failuresMutex.Unlock()
-	if f.failures == nil {
-		f.failures = map[cardlink.ConnectionID]string{}
-	}
-	f.failures[id] = err.Error()
-}
-
-// finishImports drops and returns the sessions that have failed since its last call.
-func (f *follower) finishImports() (failures map[cardlink.ConnectionID]string) {
-	f.importers.Wait()
-	failures, f.failures = f.failures, nil
-	for id := range failures {
-		f.dropSession(id)
-	}
-	return failures
-}
-
 func (f *follower) closeLoader() {
 	if f.loader != nil {
 		f.loader.Close()
@@ -254,57 +198,50 @@ func (f *follower) closeLoader() {
 	}
 }
 
-// loadSessions returns the sessions whose copy it has not started within copyTimeSlice.
+// loadCopies returns the logs whose copy it has not started within copyTimeSlice.
 // It leaves each one whose paths are incomplete to finishImports.
-func (f *follower) loadSessions(ctx context.Context, payload []byte) (postponed []cardlink.ConnectionID, err error) {
+func (f *follower) loadCopies(ctx context.Context, payload []byte) (postponed []LogID, err error) {
 	var descriptions []Description
 	if err := json.Unmarshal(payload, &descriptions); err != nil {
-		return nil, fmt.Errorf("decode the sessions to copy: %w", err)
+		return nil, fmt.Errorf("decode the neighbors to copy: %w", err)
 	}
 	if f.loader == nil {
-		return nil, errors.New("sessions to copy precede the start of a round")
+		return nil, errors.New("neighbors to copy precede the start of a round")
 	}
 	// The active processor needs cores to encode the paths, and to keep routing.
 	cores := make(chan struct{}, max(runtime.NumCPU()*5/8, 1))
 	var loads errgroup.Group
 	loads.SetLimit(cap(cores) + copyPipelineDepth)
-	startTime, isLoaded := time.Now(), make([]bool, len(descriptions))
+	startTime := time.Now()
 	for index, description := range descriptions {
 		if index > 0 && time.Since(startTime) > copyTimeSlice {
-			postponed = append(postponed, description.ID)
+			postponed = append(postponed, description.Log)
 			continue
 		}
 		routes := f.Tables.FindRoutes(description.Neighbor)
 		if routes == nil || ctx.Err() != nil {
-			f.recordFailure(description.ID, errors.Join(ctx.Err(), errors.New("the neighbor is not loaded")))
+			f.recordFailure(description.Log, errors.Join(ctx.Err(), errNotLoaded))
 			continue
 		}
-		held := &HeldSession{Routes: routes}
-		held.open(description)
-		f.sessions[held.ID] = held
+		held := f.hold(description, routes)
+		held.openStream()
 		loads.Go(func() error {
 			if err := f.loadPaths(ctx, held, cores); err != nil {
-				f.recordFailure(held.ID, err)
-			} else {
-				isLoaded[index] = true
+				f.recordFailure(held.Log, err)
+			} else if !held.IsEstablished {
+				held.closeStream()
 			}
 			return nil
 		})
 	}
-	err = loads.Wait()
-	for index, description := range descriptions {
-		if isLoaded[index] {
-			delete(f.retained, description.Neighbor)
-		}
-	}
-	return postponed, err
+	return postponed, loads.Wait()
 }
 
 // loadPaths holds an element of the semaphore cores while it decodes.
-func (f *follower) loadPaths(ctx context.Context, held *HeldSession, cores chan struct{}) error {
+func (f *follower) loadPaths(ctx context.Context, held *HeldNeighbor, cores chan struct{}) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connection, err := f.standby.dial(ctx, request{Epoch: f.epoch, Paths: held.ID})
+	connection, err := f.standby.dial(ctx, request{Epoch: f.epoch, Paths: held.Log})
 	if err != nil {
 		return err
 	}
@@ -317,9 +254,9 @@ func (f *follower) loadPaths(ctx context.Context, held *HeldSession, cores chan 
 	if <-cores; err != nil {
 		return err
 	}
-	if err := fabric.ReadJSONFrame(reader, frameAcknowledgement, &acknowledgement{}); err != nil || held.Phase != PhaseSteady {
+	if err := fabric.ReadJSONFrame(reader, frameAcknowledgement, &acknowledgement{}); err != nil {
 		return err
 	}
-	held.spare, err = f.standby.Endpoint.Dial(ctx, held.Card, fabric.ServiceRelay)
-	return err
+	f.prepareContinuation(ctx, held)
+	return nil
 }

@@ -15,7 +15,7 @@ func (s *State) admitLateCard(successor Successor, result *Continued, start fib.
 	switch {
 	case attemptError == nil:
 		return result.continuation.CheckPosition(start.Position)
-	case !errors.Is(attemptError, cardlink.ErrCardIsLate) || !result.continuation.CanJoinLater() || !result.isCurrent(start.Directory):
+	case !errors.Is(attemptError, cardlink.ErrCardIsLate) || !result.continuation.CanJoinLater():
 		return attemptError
 	}
 	successor.Logger.Warn("the card is late, and will join with its BGP connection", "card", result.Card, "neighbor", result.Neighbor)

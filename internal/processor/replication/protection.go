@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -51,25 +52,24 @@ func (s *Sender) retain() (interval time.Duration) {
 	}
 	statuses := indexStatuses(cards)
 	s.minWatermark = s.mirrored.Sequence
-	for id, session := range s.sessions {
-		offset, slot := session.getRetainedOffset(), session.Card-fabric.ProcessorCount
-		if offset == 0 {
+	for _, l := range s.logs {
+		l.addRetention(retentions)
+		if !l.head.IsEstablished || l.state == stateAbsent {
 			continue
 		}
-		retentions[slot].InputOffsets[id] = offset
-		if session.state != stateAbsent && s.explainRetention(session, statuses) != "" {
-			if needsPoll[slot] = true; s.isConnected && session.state == stateHeld {
+		slot := l.head.Card - fabric.ProcessorCount
+		if s.explainRetention(l, statuses) != "" {
+			needsPoll[slot] = true
+			if s.isConnected && l.state == stateHeld {
 				interval = pollInterval
 			}
 		}
-		if session.state == stateAbsent || !s.mayContinue(session) {
-			retentions[slot].Unprotected = append(retentions[slot].Unprotected, id)
-			continue
+		if l.mayContinue() {
+			// A missing report counts as 0.
+			_, watermark, _ := decodeWatermarks(statuses[l.head.ID].Watermark, l.head.Negotiated.Families)
+			needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence
+			s.minWatermark = min(s.minWatermark, watermark)
 		}
-		// A missing report counts as 0.
-		_, watermark, _ := decodeWatermarks(statuses[id].Watermark, session.Negotiated.Families)
-		needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence
-		s.minWatermark = min(s.minWatermark, watermark)
 	}
 	s.mutex.Unlock()
 
@@ -78,6 +78,22 @@ func (s *Sender) retain() (interval time.Duration) {
 		s.programmer.Retain(fabric.CardMember(slot), retention, needsPoll[slot])
 	}
 	return interval
+}
+
+// addRetention adds the log's connections to the retentions of their cards. It requires the sender's mutex.
+func (l *Log) addRetention(retentions []cardlink.Retention) {
+	pending := l.termination
+	if pending.ID != 0 {
+		// The card keeps the connection for a successor, which sends the NOTIFICATION.
+		retentions[pending.Card-fabric.ProcessorCount].InputOffsets[pending.ID] = math.MaxUint64
+	}
+	for _, connection := range l.listConnections() {
+		retention := &retentions[connection.Card-fabric.ProcessorCount]
+		retention.InputOffsets[connection.ID] = connection.Input.Offset
+		if connection.ID != pending.ID && (connection.ID != l.head.ID || !l.mayContinue()) {
+			retention.Unprotected = append(retention.Unprotected, connection.ID)
+		}
+	}
 }
 
 func indexStatuses(cards []cardlink.CardState) map[cardlink.ConnectionID]cardlink.RelayStatus {
@@ -107,13 +123,12 @@ func (s *Sender) GetProtection() Protection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	common := s.explainMirror(cards)
-	for _, session := range s.sessions {
-		if session.Phase == PhaseClosed && session.state == stateHeld && common == "" {
-			continue
-		}
-		protection.Reasons[session.Neighbor] = cmp.Or(common, session.explainCopy(), s.explainRetention(session, statuses))
-		if session.state != stateAbsent {
-			protection.UpdateLag += session.Input.UpdateCount - session.acknowledged.UpdateCount
+	for _, l := range s.logs {
+		if l.head.IsEstablished {
+			protection.Reasons[l.head.Neighbor] = cmp.Or(common, l.explainCopy(), s.explainRetention(l, statuses))
+			protection.UpdateLag += l.countUnacknowledgedUpdates()
+		} else if hasAny, _ := l.hasPaths(); hasAny && l.routeState != RoutesIncomplete && (common != "" || !l.isFollowed()) {
+			protection.Reasons[l.head.Neighbor] = cmp.Or(common, loadingReason)
 		}
 	}
 	return protection
@@ -137,30 +152,30 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 	}
 }
 
-func (r *Session) explainCopy() string {
+func (l *Log) explainCopy() string {
 	switch {
-	case r.state == stateHeld && (r.Phase == PhaseSteady || r.Phase == PhaseResending && !r.sender.isNonstop && !r.lacksSweep()):
+	case l.routeState == RoutesIncomplete, l.routeState == RoutesAdopted && (l.sender.isNonstop || l.state == stateAbsent):
+		return "its graceful restart after a takeover has not finished"
+	case l.isFollowed():
 		return ""
-	case r.Phase == PhaseSteady && r.state != stateAbsent || r.Phase == PhaseClosed:
-		return loadingReason
 	default:
-		return cmp.Or(r.dropReason, "its table transfer or graceful restart has not finished")
+		return cmp.Or(l.dropReason, loadingReason)
 	}
 }
 
-func (s *Sender) mayContinue(session *Session) bool {
-	return s.isNonstop && session.Phase == PhaseSteady
+func (l *Log) mayContinue() bool {
+	return l.sender.isNonstop && l.routeState == RoutesRecovered
 }
 
-func (s *Sender) explainRetention(session *Session, statuses map[cardlink.ConnectionID]cardlink.RelayStatus) string {
-	status, isReported := statuses[session.ID]
-	_, watermark, err := decodeWatermarks(status.Watermark, session.Negotiated.Families)
+// explainRetention applies to a log whose connection is established.
+func (s *Sender) explainRetention(l *Log, statuses map[cardlink.ConnectionID]cardlink.RelayStatus) string {
+	status, isReported := statuses[l.head.ID]
+	_, watermark, err := decodeWatermarks(status.Watermark, l.head.Negotiated.Families)
+	connections := l.listConnections()
 	switch {
-	case session.Phase == PhaseClosed:
-		return ""
-	case !isReported || status.InputStart > session.acknowledged.Offset:
+	case !isReported || len(connections) == 0 || status.InputStart > connections[len(connections)-1].Input.Offset:
 		return "its card does not retain the input that the standby lacks"
-	case s.mayContinue(session) && (err != nil || watermark < s.mirrored.JournalStart):
+	case l.mayContinue() && (err != nil || watermark < s.mirrored.JournalStart):
 		return "the neighbor has not read the changes from before the standby started"
 	default:
 		return ""

@@ -1,41 +1,42 @@
 // Package replication keeps a standby processor able to adopt the active processor's
 // paths and, with nonstop routing, to continue its BGP connections.
 //
+// Each neighbor has one log (Log) across its connections. It holds their input, and a Record
+// for every other event that changes the paths. The invariant is:
+//
+//	the standby's paths + the part of the log that the cards hold = the active processor's paths
+//
+// The standby is always behind, and the cards keep what it has not acknowledged. The
+// neighbor's card retains the input, which it has before any processor. The records
+// are in the cards' directory, where each precedes the FIB changes that it causes. A
+// successor applies both (takeover.go), and so learns even of a connection that it has
+// never seen. The cards also keep the FIB batches, and each connection's export watermark.
+//
 //	active (Sender)                          standby (Standby)
 //	                                    <-   request
 //	start, layout, installed FIB        ->   new tables, and a mirror of the FIB
-//	drops, layout, input, route batches ->   applied in this order
+//	flushes, layout, logs, route batches ->  applied in this order
 //	end of batch                        ->
 //	                                    <-   acknowledgement
 //	start of a round, prefixes          ->
-//	sessions to copy                    ->
-//	                                    <-   one further connection for each session's paths
+//	neighbors to copy                   ->
+//	                                    <-   one further connection for each neighbor's paths
 //	                                    <-   acknowledgement
 //	end of the round                    ->   selects the loaded paths
 //	                                    <-   acknowledgement
 //
-// The standby postpones the copies that it has not started after copyTimeSlice. A
-// batch then precedes them, so the backlog does not grow with the length of a round.
+// A standby joins a log with a copy of the paths (round.go), or at once while there are
+// none. Applying part of the input twice changes nothing, so a copy need not be exact,
+// only newer than the position from which the log follows. The standby postpones the copies
+// that it has not started after copyTimeSlice. A batch then precedes them, so the backlog
+// does not grow with the length of a round.
 //
-// One batch is in flight at a time, so a slow standby gets larger batches and
-// never delays the active processor. A session whose backlog grows too large is
-// dropped, and copied again later.
+// One batch is in flight at a time, so a slow standby gets larger batches. A table transfer
+// waits for it, within a timeout (backpressure.go). A log whose backlog overflows is dropped,
+// and copied again later. A successor that lacks part of a log keeps only the paths that the FIB confirms.
 //
 // A stream that breaks resumes without a copy if the standby returns within
 // resumeTimeout. So does a processor that has just been active.
-//
-// The standby is always behind. The cards retain what it has not acknowledged:
-// each connection's input, and the FIB batches. They also keep each connection's
-// export watermark. A successor reads all three (takeover.go).
-//
-// Only a steady session is continued: one that has no stale routes and owes no
-// End-of-RIB from a takeover. Its routes then depend on its input alone, and
-// applying part of that input twice changes nothing. A copy therefore need not be
-// exact, only newer than the offset from which the input follows.
-//
-// A successor keeps the paths of every other session as stale ones (retained.go), after
-// it has applied their retained input too. They are copied again in each Phase. The
-// previous paths, and the input that they lack, stay until that copy has replaced them.
 package replication
 
 import (
@@ -57,32 +58,31 @@ const (
 	framePorts                                 // []rib.Port as JSON
 	frameInstalled                             // cardlink.RouteBatch: part of the first copy of the FIB
 	frameRoutes                                // cardlink.RouteBatch
-	frameDrop                                  // connection ID, whose paths stay
-	frameInput                                 // connection ID, whole BGP messages
+	frameLogStart                              // Description as JSON, of a neighbor without paths
+	frameRecord                                // numberedRecord as JSON
+	frameInput                                 // inputHeader, whole BGP messages
 	frameBatchEnd                              // position as JSON
 	// frameRoundStart is empty, and the prefixes of a rib.Copier follow it.
 	frameRoundStart
-	// frameAcknowledgement has an acknowledgement as JSON. It also confirms a session's paths.
+	// frameAcknowledgement has an acknowledgement as JSON. It also confirms a neighbor's paths.
 	frameAcknowledgement
 	frameCopy     // []Description as JSON
 	frameRoundEnd // empty
-	frameFlush    // neighbor address as JSON, whose dropped paths are deleted
+	frameFlush    // LogID as JSON, whose paths are deleted
 )
 
-const (
-	connectionIDSize = 8
-	streamBufferSize = 256 << 10
-)
+const streamBufferSize = 256 << 10
 
 // request starts a connection of fabric.ServiceReplication.
 type request struct {
 	Epoch fabric.Epoch
-	// Paths asks for that session's part of the current round, instead of the stream.
-	Paths cardlink.ConnectionID `json:",omitempty"`
+	// Paths asks for that log's part of the current round, instead of the stream.
+	Paths LogID `json:",omitempty"`
 	// FatalNeighbor is set if its UPDATE has just killed the standby's previous process.
 	FatalNeighbor netip.Addr `json:",omitzero"`
-	// Sessions lists the connections whose routes the standby still has, from an
-	// earlier stream or from its own epoch.
+	// Logs lists those that the standby has followed in an earlier stream of Epoch.
+	Logs []LogID `json:",omitempty"`
+	// Sessions lists the connections whose routes it has from its own epoch.
 	Sessions []cardlink.ConnectionID `json:",omitempty"`
 	// Mirror is the position of its mirror, unless that is empty.
 	Mirror *position `json:",omitempty"`
@@ -91,12 +91,11 @@ type request struct {
 type start struct {
 	// TableBytes is the memory of the active processor's tables.
 	TableBytes int
-	// KeepsTables is set if the standby's tables stay. It then drops every session
-	// but Resumed, whose input follows again from the state in their description.
+	// KeepsTables is set if the standby's tables stay. It then deletes the paths of all but Logs.
 	KeepsTables bool
-	Resumed     []Description
-	// Neighbors lists those whose paths stay until their next copy.
-	Neighbors []netip.Addr
+	Logs        []LogID
+	// Resumed has the position from which the log follows for those of request.Sessions that stay.
+	Resumed []Description
 }
 
 // position is the state of the mirror after a batch.
@@ -107,10 +106,45 @@ type position struct {
 }
 
 type acknowledgement struct {
-	// Failures has the reason for each session that the standby has dropped.
-	Failures map[cardlink.ConnectionID]string `json:",omitempty"`
-	// Postponed lists the sessions of a frameCopy that the standby has not started to load.
-	Postponed []cardlink.ConnectionID `json:",omitempty"`
+	// Failures has the reason for each log that the standby no longer follows.
+	Failures map[LogID]string `json:",omitempty"`
+	// Postponed lists the logs of a frameCopy whose paths the standby has not started to load.
+	Postponed []LogID `json:",omitempty"`
+}
+
+// numberedRecord is a record with the length of its log up to and including it.
+type numberedRecord struct {
+	Log         LogID
+	RecordCount uint64
+	Record
+}
+
+// inputHeader is the position of a run of input in its log.
+type inputHeader struct {
+	log                 LogID
+	recordCount, offset uint64
+	// isFinal is set if the input has ended the connection.
+	isFinal bool
+}
+
+const inputHeaderSize = 3*8 + 1
+
+func (h inputHeader) append(buffer []byte) []byte {
+	for _, number := range [...]uint64{uint64(h.log), h.recordCount, h.offset} {
+		buffer = binary.BigEndian.AppendUint64(buffer, number)
+	}
+	if h.isFinal {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}
+
+func splitInputHeader(payload []byte) (inputHeader, []byte, error) {
+	if len(payload) < inputHeaderSize {
+		return inputHeader{}, nil, fmt.Errorf("frame has %d bytes, expected an input header of %d", len(payload), inputHeaderSize)
+	}
+	getNumber := func(index int) uint64 { return binary.BigEndian.Uint64(payload[8*index:]) }
+	return inputHeader{LogID(getNumber(0)), getNumber(1), getNumber(2), payload[inputHeaderSize-1] != 0}, payload[inputHeaderSize:], nil
 }
 
 // Layout is a config with the IDs that the active processor has given its parts.
@@ -121,32 +155,6 @@ type Layout struct {
 	Sources  map[netip.Addr]route.SourceID
 	// Ports are their states when the layout is sent.
 	Ports []rib.Port
-}
-
-// Phase is the state of a connection at its copy.
-type Phase uint8
-
-const (
-	// PhaseSteady is the only one in which a successor continues the connection.
-	PhaseSteady Phase = iota
-	// PhaseResending is a connection whose neighbor has stale paths.
-	PhaseResending
-	// PhaseClosed is the last connection of an absent neighbor whose paths are retained.
-	PhaseClosed
-)
-
-// Description identifies a connection that has been established, and the state of its input.
-type Description struct {
-	Phase Phase
-	// HasUnmarkedStalePaths lists the families whose End-of-RIB a takeover awaited at the
-	// copy, which may have no marks for the paths that only that takeover has made stale.
-	HasUnmarkedStalePaths route.FamilySet `json:",omitzero"`
-
-	ID         cardlink.ConnectionID
-	Neighbor   netip.Addr
-	Card       fabric.Member
-	Negotiated session.Negotiated
-	Input      session.InputState
 }
 
 // OpenStream opens the RIB's stream of a connection.
@@ -180,15 +188,4 @@ func decodeWatermarks(encoded []byte, families route.FamilySet) (watermarks Wate
 		}
 	}
 	return watermarks, minSequence, nil
-}
-
-func splitConnectionID(payload []byte) (cardlink.ConnectionID, []byte, error) {
-	if len(payload) < connectionIDSize {
-		return 0, nil, fmt.Errorf("frame has %d bytes, expected a connection ID of %d", len(payload), connectionIDSize)
-	}
-	return cardlink.ConnectionID(binary.BigEndian.Uint64(payload)), payload[connectionIDSize:], nil
-}
-
-func appendConnectionID(buffer []byte, id cardlink.ConnectionID) []byte {
-	return binary.BigEndian.AppendUint64(buffer, uint64(id))
 }

@@ -1,119 +1,42 @@
 package replication
 
 import (
-	"maps"
-	"net/netip"
-	"slices"
-
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/wire/route"
 )
 
-// Retained is a standby's paths of a neighbor whose input it no longer follows.
+// Retained is a successor's paths of a neighbor that has no continued session.
 type Retained struct {
-	Description
-	Routes *rib.Neighbor
+	*HeldNeighbor
+	// Handshake is nil, or the relay of a connection that is not established yet. It reads from Input.Offset.
+	Handshake *cardlink.RelayConn
 
-	drained drainResult
-	// hasLostMarks is set if a copy has failed to replace the paths, which makes all of them stale.
-	hasLostMarks bool
+	// lacksRecords and lacksInput name the parts of the log that the cards did not have.
+	lacksRecords, lacksInput bool
+	// wasOpen is set if the neighbor had not closed its established connection when the processor was lost.
+	wasOpen bool
 }
 
-// releaseSession stops following a connection, and keeps its paths.
-func (s *State) releaseSession(id cardlink.ConnectionID) {
-	if held := s.takeSession(id); held != nil {
-		s.retained[held.Neighbor] = Retained{Description: held.Description, Routes: held.Routes, drained: held.drained}
-	}
-}
-
-// dropSession deletes the paths of a connection, unless its copy has failed to replace retained ones.
-func (s *State) dropSession(id cardlink.ConnectionID) {
-	held := s.takeSession(id)
-	if held == nil {
-		return
-	}
-	if retained := s.retained[held.Neighbor]; retained.Routes == held.Routes {
-		retained.hasLostMarks = true
-		s.retained[held.Neighbor] = retained
-	} else {
-		flushFamilies(held.Routes)
-	}
-}
-
-// takeSession removes and closes the session, if there is one.
-func (s *State) takeSession(id cardlink.ConnectionID) *HeldSession {
-	held := s.sessions[id]
-	if held == nil {
-		return nil
-	}
-	delete(s.sessions, id)
-	if held.closeSpare(); held.Stream != nil {
-		held.Stream.Close()
-	}
-	return held
-}
-
-func (s *State) flushRetained(neighbor netip.Addr) {
-	if retained, isRetained := s.retained[neighbor]; isRetained {
-		delete(s.retained, neighbor)
-		flushFamilies(retained.Routes)
-	}
-}
-
-func flushFamilies(routes *rib.Neighbor) {
-	for _, family := range route.Families {
-		routes.Flush(family)
-	}
-}
-
-// ListRetained returns, after TakeOver, the neighbors that have paths but no continued connection.
-func (s *State) ListRetained() []Retained {
-	return slices.Collect(maps.Values(s.retained))
-}
-
-// hasLastChange reports whether the paths reflect the last change that entry names.
-func (r Retained) hasLastChange(entry fib.Neighbor, isLatest bool) bool {
-	if isLatest {
-		return r.Input.Offset >= entry.ChangeOffset
-	}
-	return entry.ChangeOffset == 0 && r.lacksOnlyLatestInput(entry)
-}
-
-// lacksOnlyLatestInput reports whether the paths reflect every change from before the latest connection of entry, and no sweep has followed.
-func (r Retained) lacksOnlyLatestInput(entry fib.Neighbor) bool {
-	return entry.EarlierConnectionID == uint64(r.ID) && entry.Swept == route.FamilySet{} &&
-		(r.Phase == PhaseClosed || r.Phase == PhaseSteady && r.Input.Offset >= entry.EarlierChangeOffset)
-}
+// ListRetained returns the result of TakeOver for the neighbors that it has not continued.
+func (s *State) ListRetained() []Retained { return s.retained }
 
 // PrepareAdoption decides what a successor does with the paths of family, given the
 // neighbor's entry in the cards' directory. It reports false if they are unusable.
 func (r Retained) PrepareAdoption(entry fib.Neighbor, family route.Family) (retention rib.Retention, isUsable bool) {
 	state := entry.Families[family]
-	// A successor publishes no connection until the neighbor returns.
-	isLatest := entry.ConnectionID == uint64(r.ID) || entry.ConnectionID == 0
-	isSwept := r.Phase == PhaseResending && (r.Input.EndOfRIB[family] || entry.Swept[family])
-	lacksSweep := isSwept && r.HasUnmarkedStalePaths[family] || r.Phase == PhaseResending && r.hasLostMarks
-	// A recovery deadline also sweeps an absent neighbor, whose copy may precede it.
-	lacksSweep = lacksSweep || r.Phase == PhaseClosed && r.HasUnmarkedStalePaths[family] && entry.Swept[family]
 	retention = rib.Retention{
-		IsRestarting: !state.StaleDeadline.IsZero(), HasStaleMarks: state.HasStaleMarks,
-		KeepsStalePaths: r.hasLostMarks || r.Phase == PhaseResending && r.HasUnmarkedStalePaths[family],
-		MayLackInput:    !isLatest || lacksSweep || r.Phase != PhaseClosed && !r.drained.isComplete,
-	}
-	retention.MayLackChanges = retention.MayLackInput && (lacksSweep || !retention.IsRestarting || !r.hasLastChange(entry, isLatest))
-	if !isLatest && !lacksSweep && retention.IsRestarting && r.lacksOnlyLatestInput(entry) && entry.ChangedPrefixes != (route.PrefixFilter{}) {
-		retention.ChangedPrefixes = &entry.ChangedPrefixes
+		IsRestarting: !state.StaleDeadline.IsZero(), HasStaleMarks: state.HasStaleMarks, MayLackChanges: r.lacksRecords || r.lacksInput,
 	}
 	switch {
-	case !retention.IsRestarting && (!isLatest || !r.Negotiated.MayRestart() && !r.drained.wasOpen):
+	case !retention.IsRestarting && (r.lacksRecords || !r.LastNegotiated.MayRestart() && !r.wasOpen):
 		// The neighbor may have closed the connection, and only graceful restart lets its paths outlive that.
 		return retention, false
-	case !isLatest:
+	case r.lacksRecords:
 		r.Routes.MarkStale(family)
-	case isSwept && !r.hasLostMarks:
-		r.Routes.SweepStale(family)
+	case r.Input.EndOfRIB[family]:
+		r.Routes.SweepStale(family) // The previous processor may not have read the marker.
 	}
 	return retention, true
 }

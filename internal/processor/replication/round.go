@@ -9,20 +9,19 @@ import (
 	"sync"
 	"time"
 
-	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/processor/rib"
-	"nsfr/internal/wire/route"
 )
 
-// round copies the paths of several sessions, which share one list of prefixes.
+// round copies the paths of several neighbors, which share one list of prefixes.
 type round struct {
 	startTime time.Time
 	copier    *rib.Copier
-	routes    map[cardlink.ConnectionID]*rib.Neighbor
+	routes    map[LogID]*rib.Neighbor
 	// reportProgress postpones the feed's timeout.
 	reportProgress func() error
-	isCopying      func(cardlink.ConnectionID) bool
+	// finishCopy reports whether the copy of a log is still valid.
+	finishCopy func(LogID) bool
 
 	// mutex guards connections, which is nil once the round has ended.
 	mutex       sync.Mutex
@@ -32,58 +31,45 @@ type round struct {
 
 // advanceRound gives the standby those of candidates that are due. It leaves the round
 // open if the standby postpones some of them.
-func (f *feed) advanceRound(candidates []*Session) error {
-	candidates = slices.DeleteFunc(candidates, func(session *Session) bool {
-		return f.round != nil && f.round.routes[session.ID] == nil
-	})
-	sessions, descriptions := f.beginCopying(candidates)
+func (f *feed) advanceRound(candidates []*Log) error {
+	logs, descriptions := f.beginCopying(candidates)
 	if f.round == nil {
-		if len(sessions) == 0 {
+		if len(logs) == 0 {
 			return nil
 		}
-		if err := f.startRound(sessions); err != nil {
+		if err := f.startRound(logs, descriptions); err != nil {
 			return err
 		}
 	}
-	if isComplete, err := f.copySessions(sessions, descriptions); err != nil || !isComplete {
+	if isComplete, err := f.copyPaths(logs, descriptions); err != nil || !isComplete {
 		return err
 	}
 	return f.finishRound()
 }
 
-// beginCopying starts to record the input of the candidates that are due and still registered.
-func (f *feed) beginCopying(candidates []*Session) (sessions []*Session, descriptions []Description) {
-	routeStates, awaited := make([]RouteState, len(candidates)), make([]route.FamilySet, len(candidates))
-	for index, session := range candidates {
-		routeStates[index], awaited[index] = session.getRouteState()
-	}
+// beginCopying starts the backlog of the candidates that are still due, and that an open round includes.
+func (f *feed) beginCopying(candidates []*Log) (logs []*Log, descriptions []Description) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for index, session := range candidates {
-		_, isConfigured := f.sentLayout.Sources[session.Neighbor]
-		switch phase, isDue := session.choosePhase(routeStates[index], awaited[index]); {
-		case !isDue || !isConfigured || f.sessions[session.ID] != session || slices.Contains(f.dropped, session.ID):
-		case session.state != stateAbsent:
-			session.release() // The copy follows the batch with this drop.
-		default:
-			session.state, session.Phase, session.acknowledged = stateCopying, phase, session.Input
-			session.HasUnmarkedStalePaths = awaited[index]
-			sessions, descriptions = append(sessions, session), append(descriptions, session.Description)
-			f.retentionChanged.Notify()
+	for _, l := range candidates {
+		_, isConfigured := f.sentLayout.Sources[l.head.Neighbor]
+		if isConfigured && l.isCopyDue() && f.logs[l.head.Log] == l && (f.round == nil || f.round.routes[l.head.Log] != nil) {
+			l.start(stateCopying)
+			logs, descriptions = append(logs, l), append(descriptions, l.head)
 		}
 	}
-	return sessions, descriptions
+	return logs, descriptions
 }
 
-func (f *feed) startRound(sessions []*Session) error {
+func (f *feed) startRound(logs []*Log, descriptions []Description) error {
 	f.OnCopy.report(true)
 	started := &round{
-		startTime: time.Now(), routes: map[cardlink.ConnectionID]*rib.Neighbor{},
-		reportProgress: f.extendDeadline, isCopying: f.isCopying, connections: map[net.Conn]bool{},
+		startTime: time.Now(), routes: map[LogID]*rib.Neighbor{},
+		reportProgress: f.extendDeadline, finishCopy: f.finishCopy, connections: map[net.Conn]bool{},
 	}
 	var neighbors []*rib.Neighbor
-	for _, session := range sessions {
-		started.routes[session.ID], neighbors = session.routes, append(neighbors, session.routes)
+	for index, l := range logs {
+		started.routes[descriptions[index].Log], neighbors = l.routes, append(neighbors, l.routes)
 	}
 	started.copier = f.rib.NewCopier(neighbors)
 	f.setRound(started)
@@ -93,19 +79,16 @@ func (f *feed) startRound(sessions []*Session) error {
 	return started.copier.WritePrefixes(f.writer)
 }
 
-// copySessions reports whether the standby has postponed none of sessions.
-func (f *feed) copySessions(sessions []*Session, descriptions []Description) (isComplete bool, err error) {
+// copyPaths reports whether the standby has postponed none of logs.
+func (f *feed) copyPaths(logs []*Log, descriptions []Description) (isComplete bool, err error) {
 	if err := cmp.Or(f.extendDeadline(), fabric.WriteJSONFrame(f.writer, frameCopy, descriptions)); err != nil {
 		return false, err
 	}
 	err = f.waitForAcknowledgement(func(answer acknowledgement) {
 		isComplete = len(answer.Postponed) == 0
-		for _, session := range sessions {
-			if session.state == stateCopying && slices.Contains(answer.Postponed, session.ID) {
-				session.forget()
-				session.dropReason = loadingReason
-			} else if session.state == stateCopying {
-				session.state, session.earlierOffset = stateLoaded, 0
+		for _, l := range logs {
+			if l.state == stateCopying && slices.Contains(answer.Postponed, l.head.Log) {
+				l.forget()
 			}
 		}
 	})
@@ -119,9 +102,9 @@ func (f *feed) finishRound() error {
 	}
 	return f.waitForAcknowledgement(func(acknowledgement) {
 		sessionCount := 0
-		for _, session := range f.sessions {
-			if session.state == stateLoaded {
-				session.state, sessionCount = stateHeld, sessionCount+1
+		for _, l := range f.logs {
+			if l.state == stateLoaded {
+				l.state, sessionCount = stateHeld, sessionCount+1
 			}
 		}
 		f.logger.Info("sessions copied to the standby", "session_count", sessionCount, "seconds", time.Since(f.round.startTime).Seconds())
@@ -137,10 +120,16 @@ func (f *feed) closeRound() {
 	}
 }
 
-func (s *Sender) isCopying(id cardlink.ConnectionID) bool {
+// finishCopy follows the last path of a copy, after which a record no longer invalidates it.
+func (s *Sender) finishCopy(id LogID) (isValid bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.sessions[id] != nil && s.sessions[id].state == stateCopying
+	l := s.logs[id]
+	if l == nil || l.state != stateCopying {
+		return false
+	}
+	l.state = stateLoaded
+	return true
 }
 
 func (s *Sender) setRound(current *round) {
@@ -149,19 +138,18 @@ func (s *Sender) setRound(current *round) {
 	s.round = current
 }
 
-// writePaths serves one session of r, which may be nil.
-func (r *round) writePaths(connection net.Conn, id cardlink.ConnectionID) error {
+// writePaths serves one neighbor of r, which may be nil.
+func (r *round) writePaths(connection net.Conn, id LogID) error {
 	if r == nil || r.routes[id] == nil || !r.addWriter(connection) {
-		return fmt.Errorf("connection %d is not being copied", id)
+		return fmt.Errorf("log %d is not being copied", id)
 	}
 	defer r.writers.Done()
 	writer := bufio.NewWriter(connection)
 	if err := r.copier.WritePaths(r.routes[id], writer); err != nil {
 		return err
 	}
-	// The routes of a session that has ended may have been flushed during the copy.
-	if !r.isCopying(id) {
-		return fmt.Errorf("connection %d has ended", id)
+	if !r.finishCopy(id) {
+		return fmt.Errorf("log %d has had a record or an overflow during its copy", id)
 	}
 	return cmp.Or(fabric.WriteJSONFrame(writer, frameAcknowledgement, acknowledgement{}), writer.Flush(), r.reportProgress())
 }

@@ -32,7 +32,7 @@ func (o CopyObserver) report(isCopying bool) {
 }
 
 // Sender is the active processor's end of replication, for one epoch. It is safe
-// for concurrent use, and no method waits for the standby.
+// for concurrent use, and only a table transfer and a handshake wait for the standby, within a timeout.
 type Sender struct {
 	// OnCopy may be set before the first request.
 	OnCopy CopyObserver
@@ -41,8 +41,8 @@ type Sender struct {
 	rib        *rib.RIB
 	programmer *cardlink.Programmer
 	logger     *slog.Logger
-	// changed wakes the feed, and retentionChanged the goroutine of RunRetention.
-	changed, retentionChanged wait.Signal
+	// changed wakes the feed after its interval and batchNeeded at once. retentionChanged wakes the goroutine of RunRetention.
+	changed, batchNeeded, retentionChanged wait.Signal
 	// feedMutex is held while a feed runs.
 	feedMutex sync.Mutex
 	// retentionMutex keeps the calls of Programmer.Retain in order.
@@ -52,11 +52,14 @@ type Sender struct {
 
 	mutex    sync.Mutex
 	isClosed bool
-	// isNonstop is set if a successor continues the steady sessions.
+	// isNonstop is set if a successor continues the connections.
 	isNonstop bool
 	layout    *Layout
 	ports     *[]rib.Port
-	sessions  map[cardlink.ConnectionID]*Session
+	logs      map[LogID]*Log
+	lastLogID LogID
+	// batchTaken is closed and replaced when the feed starts a batch.
+	batchTaken chan struct{}
 	// cancelFeed ends the latest feed.
 	cancelFeed context.CancelFunc
 	// resumeTimer runs while no feed does.
@@ -72,9 +75,9 @@ type Sender struct {
 	minWatermark uint64
 	// lastRouteSequence is the highest sent one that a watermark is certain to reach.
 	lastRouteSequence uint64
-	dropped           []cardlink.ConnectionID
-	flushed           []netip.Addr
-	backlogSize       int
+	flushed           []LogID
+	// backlogSize and unsentSize are the sums over all logs.
+	backlogSize, unsentSize int
 	// round is set only by the running feed, which reads it without the mutex.
 	round *round
 }
@@ -84,7 +87,8 @@ type Sender struct {
 func NewSender(ctx context.Context, table *rib.RIB, programmer *cardlink.Programmer, logger *slog.Logger) *Sender {
 	s := &Sender{
 		ctx: ctx, rib: table, programmer: programmer, logger: logger, changed: wait.NewSignal(), retentionChanged: wait.NewSignal(),
-		sessions: map[cardlink.ConnectionID]*Session{}, ports: new([]rib.Port), cancelFeed: func() {},
+		batchNeeded: wait.NewSignal(), batchTaken: make(chan struct{}), logs: map[LogID]*Log{},
+		ports: new([]rib.Port), cancelFeed: func() {},
 	}
 	s.resumeTimer = time.AfterFunc(resumeTimeout, s.forgetAbsentStandby)
 	return s
@@ -180,9 +184,8 @@ func (s *Sender) forgetAbsentStandby() {
 	if s.isConnected {
 		return
 	}
-	for _, session := range s.sessions {
-		session.forget()
-		session.earlierOffset = 0
+	for _, l := range s.logs {
+		l.forget()
 	}
 	s.hasStandby, s.hasMirror, s.mirrored, s.minWatermark = false, false, position{}, 0
 	s.retentionChanged.Notify()
@@ -196,23 +199,22 @@ func (s *Sender) connectStandby(received request) (started start) {
 	if received.Mirror != nil && s.hasMirror {
 		_, _, started.KeepsTables = s.programmer.ReadJournal(received.Mirror.Sequence)
 	}
-	for id, session := range s.sessions {
-		if started.KeepsTables && session.state >= stateLoaded && slices.Contains(received.Sessions, id) {
-			session.state = stateHeld // The standby selects before it acknowledges the first batch.
-			description := session.Description
-			description.Input = session.acknowledged
-			started.Resumed = append(started.Resumed, description)
-		} else {
-			if session.forget(); !started.KeepsTables || received.Mirror == nil {
-				session.earlierOffset = 0
-			}
-			started.Neighbors = append(started.Neighbors, session.Neighbor)
+	for id, l := range s.logs {
+		isLoaded := started.KeepsTables && l.state >= stateLoaded
+		switch {
+		case isLoaded && slices.Contains(received.Logs, id):
+			l.state = stateHeld // The standby selects before it acknowledges the first batch.
+		case isLoaded && slices.Contains(received.Sessions, l.acknowledged.ID):
+			started.Resumed = append(started.Resumed, l.acknowledged)
+		default:
+			l.forget()
 		}
+		started.Logs = append(started.Logs, id)
 	}
 	if received.Mirror == nil || !started.KeepsTables {
 		s.mirrored, s.minWatermark, s.lastRouteSequence = position{}, 0, 0
 	}
-	s.hasStandby, s.isConnected, s.hasMirror, s.dropped, s.flushed = true, true, false, nil, nil
+	s.hasStandby, s.isConnected, s.hasMirror, s.flushed = true, true, false, nil
 	s.resumeTimer.Stop()
 	return started
 }

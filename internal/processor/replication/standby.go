@@ -17,8 +17,6 @@ import (
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/importguard"
 	"nsfr/internal/processor/rib"
-	"nsfr/internal/processor/session"
-	"nsfr/internal/wire/route"
 )
 
 // redialInterval separates the attempts to reach the active processor.
@@ -40,51 +38,15 @@ type State struct {
 	Mirror cardlink.Mirror
 	// isUsable is set from the first whole batch until one cannot be applied.
 	isUsable bool
-	// isDemoted is set until the tables of this processor's own epoch get a stream.
-	isDemoted    bool
+	// demoted is nil unless the tables are those of this processor's own epoch. It has
+	// their established connections until the first stream.
+	demoted      map[cardlink.ConnectionID]*rib.Neighbor
 	journalStart uint64
-	sessions     map[cardlink.ConnectionID]*HeldSession
-	// retained has a neighbor of sessions only while a copy replaces its paths.
-	retained map[netip.Addr]Retained
-}
-
-// HeldSession is a standby's copy of an established connection.
-type HeldSession struct {
-	Description
-	Routes *rib.Neighbor
-	Stream *rib.Stream
-	// spare is nil, or an unused connection to the card, which saves a successor the handshake.
-	spare net.Conn
-	// drained is the result of a takeover's replay of the input that the card retains.
-	drained drainResult
-}
-
-// open starts the session's stream at description.
-func (h *HeldSession) open(description Description) {
-	h.Description = description
-	if h.Stream == nil {
-		h.Stream = OpenStream(h.Routes, description.Negotiated)
-	}
-	for family, count := range description.Input.RefreshCounts {
-		if count > 0 {
-			h.Stream.RefreshFor(route.Family(family), count)
-		}
-	}
-}
-
-// replacedImport is a stream with another Import.
-type replacedImport struct {
-	session.Importer
-	importUpdates func(updates []byte) error
-}
-
-func (r replacedImport) Import(updates []byte) error { return r.importUpdates(updates) }
-
-func (h *HeldSession) closeSpare() {
-	if h.spare != nil {
-		_ = tcp.Unwrap(h.spare).Close()
-		h.spare = nil
-	}
+	// neighbors and logs have the same values.
+	neighbors map[netip.Addr]*HeldNeighbor
+	logs      map[LogID]*HeldNeighbor
+	// retained is set by TakeOver.
+	retained []Retained
 }
 
 // Standby is a standby processor's end of replication. Its methods must not overlap.
@@ -145,23 +107,20 @@ func (s *Standby) TakeState() (state *State) {
 func (s *Standby) Keep(tables Tables, routes map[cardlink.ConnectionID]*rib.Neighbor) {
 	s.Discard()
 	s.state = newState(tables)
-	s.state.isDemoted = true
-	for id, kept := range routes {
-		s.state.sessions[id] = &HeldSession{Routes: kept}
-	}
+	s.state.demoted = routes
 }
 
 func newState(tables Tables) *State {
 	return &State{
 		Tables: tables, Mirror: cardlink.Mirror{Replica: fib.NewReplica()},
-		sessions: map[cardlink.ConnectionID]*HeldSession{}, retained: map[netip.Addr]Retained{},
+		neighbors: map[netip.Addr]*HeldNeighbor{}, logs: map[LogID]*HeldNeighbor{},
 	}
 }
 
 // Discard frees what the standby holds.
 func (s *Standby) Discard() {
 	if s.state != nil {
-		for _, held := range s.state.sessions {
+		for _, held := range s.state.neighbors {
 			held.closeSpare()
 		}
 		s.state.Tables.GetRIB().Close()
@@ -186,11 +145,9 @@ func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStar
 	if s.GetFatalNeighbor != nil {
 		sent.FatalNeighbor = s.GetFatalNeighbor()
 	}
-	isResumable := s.state != nil && (s.state.isDemoted || s.state.isUsable && s.state.Mirror.Position.Epoch == epoch)
+	isResumable := s.state != nil && (s.state.demoted != nil || s.state.isUsable && s.state.Mirror.Position.Epoch == epoch)
 	if isResumable {
-		if sent.Sessions = slices.Collect(maps.Keys(s.state.sessions)); !s.state.isDemoted {
-			sent.Mirror = &position{Sequence: s.state.Mirror.Position.Sequence, JournalStart: s.state.journalStart}
-		}
+		s.state.describeTables(&sent)
 	}
 	connection, err := s.dial(ctx, sent)
 	if err != nil {
@@ -205,8 +162,22 @@ func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStar
 		s.state = newState(s.NewTables())
 		s.state.Tables.GetRIB().Prefault(started.TableBytes)
 	}
-	s.state.isDemoted, s.state.Mirror.Position.Epoch = false, epoch
+	s.state.Mirror.Position.Epoch = epoch
 	stream := follower{standby: s, State: s.state, epoch: epoch, connection: connection, reader: bufio.NewReaderSize(connection, streamBufferSize)}
-	stream.resumeSessions(ctx, started)
+	stream.resumeLogs(ctx, started)
 	return true, stream.run(ctx)
+}
+
+// describeTables adds what the state holds to a request that resumes it.
+func (s *State) describeTables(sent *request) {
+	if s.demoted != nil {
+		sent.Sessions = slices.Collect(maps.Keys(s.demoted))
+		return
+	}
+	sent.Mirror = &position{Sequence: s.Mirror.Position.Sequence, JournalStart: s.journalStart}
+	for id, held := range s.logs {
+		if !held.isDamaged {
+			sent.Logs = append(sent.Logs, id)
+		}
+	}
 }

@@ -1,53 +1,35 @@
 package replication
 
 import (
-	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
 	"sync"
-	"time"
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
-	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
 
-const (
-	// lateTimeout ends the wait for a card that does not answer, or sends none of the retained input.
-	// The session of a continued connection then reads that input like any other.
-	lateTimeout = time.Second
-	// drainTimeout ends the wait for the answer about a connection that does not continue.
-	drainTimeout = 3 * time.Second
-)
-
-// Continued is a connection that a successor has taken over.
+// Continued is an established connection that a successor has taken over.
 type Continued struct {
-	*HeldSession
+	*HeldNeighbor
 	Relay      *cardlink.RelayConn
 	Watermarks Watermarks
+	// NeedsKeepalive is set if the neighbor has been sent no UPDATE, and so may lack the handshake's KEEPALIVE too.
+	NeedsKeepalive bool
 	// LateInput is nil if the paths reflect all of the input that the card had read.
 	LateInput    *rib.LateInput
 	continuation *cardlink.Continuation
 	// replayed is the input from start, which is where the standby was.
 	start    session.InputState
 	replayed []byte
-}
-
-// drainResult describes the replay of the input that a card has retained.
-type drainResult struct {
-	// isComplete is set if the paths reflect all input that the previous processor may have read.
-	isComplete bool
-	// wasOpen is set if the neighbor had not closed the connection when that processor was lost.
-	wasOpen bool
 }
 
 // Successor holds what a standby needs to take over.
@@ -58,201 +40,161 @@ type Successor struct {
 	Logger     *slog.Logger
 	// IsNonstop allows connections to continue.
 	IsNonstop bool
-	// SendCease ends a connection whose routes the previous processor has deleted. Its own
-	// Cease may not have reached the card.
-	SendCease func(*Continued)
 }
 
-// TakeOver brings the state up to what the cards hold: the FIB, and the input of
-// each connection. Those that do not continue leave their paths to ListRetained.
+// logReplay applies the part of one neighbor's log that the cards hold.
+type logReplay struct {
+	Successor
+	state *State
+	// cardContexts has an element for each card, which ends if that card is late.
+	cardContexts []context.Context
+	Retained
+	// continued is the attempt to continue the established connection, and continuationError its result.
+	continued         Continued
+	continuationError error
+	// hasInput is set if the paths reflect all of that connection's input that the previous processor may have read.
+	hasInput bool
+}
+
+var (
+	errNotAttempted = errors.New("it is not protected")
+	errLogIsGone    = errors.New("the cards lack part of the neighbor's log")
+)
+
+// TakeOver brings the state up to what the cards hold: the FIB, and each neighbor's log.
+// The neighbors without a continued session leave their paths to ListRetained.
 // After an error no connection continues, and the state is unusable.
 func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tail, []Continued, error) {
-	for id, held := range s.sessions {
-		if held.Phase != PhaseSteady || !successor.IsNonstop {
-			s.releaseSession(id)
+	cardCount := successor.Endpoint.MemberCount() - fabric.ProcessorCount
+	cardContexts, cancelCards := make([]context.Context, cardCount), make([]context.CancelFunc, cardCount)
+	for slot := range cardCount {
+		cardContexts[slot], cancelCards[slot] = context.WithCancel(ctx)
+		defer cancelCards[slot]()
+	}
+	// The input of the connection that the standby knows comes first in any log, so it need not wait for the records.
+	var tasks sync.WaitGroup
+	var replays []*logReplay
+	for _, held := range s.neighbors {
+		replay := &logReplay{Successor: successor, state: s, cardContexts: cardContexts, Retained: Retained{HeldNeighbor: held}}
+		replays = append(replays, replay)
+		if held.Stream != nil {
+			tasks.Go(func() { replay.readConnection(true) })
 		}
 	}
-	var attempts sync.WaitGroup
-	retained, cancelReads := s.ListRetained(), map[netip.Addr]context.CancelFunc{}
-	for index := range retained {
-		readContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		cancelReads[retained[index].Neighbor] = cancel
-		attempts.Go(func() { s.drainRetained(readContext, successor, &retained[index]) })
+
+	tail, err := s.mirrorTail(successor.Programmer)
+	for slot, cancel := range cancelCards {
+		if err != nil || !tail.FencedCards.Contains(fabric.CardMember(slot)) {
+			cancel()
+		}
 	}
-	results := make([]struct {
-		Continued
-		cancel context.CancelFunc
-		err    error
-	}, len(s.sessions))
-	index := 0
-	for _, held := range s.sessions {
-		result := &results[index]
-		attemptContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		result.HeldSession, result.cancel, index = held, cancel, index+1
-		attempts.Go(func() {
-			result.err = s.continueSession(attemptContext, successor, &result.Continued)
-			if result.err != nil && !errors.Is(result.err, cardlink.ErrCardIsLate) {
-				result.drained = s.replayEndedInput(attemptContext, successor, &result.Description, result.Stream)
-			}
-		})
+	tasks.Wait()
+	if err != nil {
+		for _, replay := range replays {
+			replay.abandonContinuation()
+		}
+		return tail, nil, err
 	}
 
-	tail, err := successor.Programmer.ReadTail(s.Mirror)
+	logs := map[netip.Addr]fib.PathLog{}
+	for _, entry := range tail.Snapshot.Directory.Neighbors {
+		logs[entry.Address] = entry.Log
+		if entry.Log.Termination != "" {
+			tasks.Go(func() { successor.finishTermination(cardContexts, entry) })
+		}
+	}
+	for _, replay := range replays {
+		missed, isComplete := replay.listMissedRecords(logs[replay.Neighbor])
+		// The connection of a neighbor that the layout has removed continues only to get its Cease.
+		isRemoved := replay.Routes != s.Tables.FindRoutes(replay.Neighbor)
+		replay.lacksRecords = !isComplete || replay.isDamaged || isRemoved && len(missed) > 0
+		if !replay.lacksRecords && (len(missed) > 0 || replay.ID != 0 && !replay.IsEstablished) {
+			tasks.Go(func() { replay.applyMissedRecords(missed) })
+		}
+	}
+	tasks.Wait()
+
+	var continued []Continued
+	for _, replay := range replays {
+		if replay.finish(tail.Snapshot) {
+			continued = append(continued, replay.continued)
+		} else {
+			s.retained = append(s.retained, replay.Retained)
+		}
+	}
+	return tail, continued, nil
+}
+
+func (s *State) mirrorTail(programmer *cardlink.Programmer) (cardlink.Tail, error) {
+	tail, err := programmer.ReadTail(s.Mirror)
 	var changes []route.Change
 	for _, batch := range tail.Batches {
 		if err == nil {
 			changes, err = s.mirrorBatch(batch, changes)
 		}
 	}
-	for index := range results {
-		if result := &results[index]; err != nil || !tail.FencedCards.Contains(result.Card) {
-			result.cancel()
-		}
-	}
-	for index := range retained {
-		if err != nil || !tail.FencedCards.Contains(retained[index].Card) {
-			cancelReads[retained[index].Neighbor]()
-		}
-	}
-	attempts.Wait()
-	for _, drained := range retained {
-		s.retained[drained.Neighbor] = drained
-	}
-
-	var continued []Continued
-	for _, result := range results {
-		if err == nil {
-			result.err = s.admitLateCard(successor, &result.Continued, tail.Snapshot, result.err)
-		}
-		if result.err == nil && !result.isCurrent(tail.Snapshot.Directory) {
-			if result.err = errors.New("the previous processor has ended it"); !result.hasRoutes(tail.Snapshot.Directory) && err == nil {
-				attempts.Go(func() { successor.SendCease(&result.Continued) })
-			}
-		}
-		if result.err == nil && err == nil {
-			continued = append(continued, result.Continued)
-			continue
-		}
-		if err == nil {
-			successor.Logger.Warn("cannot continue the BGP connection", "neighbor", result.Neighbor, "reason", result.err)
-			s.releaseSession(result.ID)
-		}
-		if result.Relay != nil {
-			_ = result.Relay.Close() // The first Retain of the epoch resets the connection.
-		}
-	}
-	attempts.Wait()
-	return tail, continued, err
+	return tail, err
 }
 
-// isCurrent reports false if the FIB may reflect the end of the connection, of which
-// neither the standby nor the card's relay need have learned. Its routes would return.
-func (h *HeldSession) isCurrent(directory fib.Directory) bool {
-	for _, entry := range directory.Neighbors {
-		if entry.ConnectionID == uint64(h.ID) {
-			return h.Negotiated.Families == route.FamilySet{entry.Families[route.IPv4].Up, entry.Families[route.IPv6].Up}
+// applyMissedRecords applies records with the input between them, and continues the last connection if it is open.
+func (r *logReplay) applyMissedRecords(records []Record) {
+	for index, record := range records {
+		later := records[index+1:]
+		if record.Kind == recordClose && r.IsEstablished {
+			r.abandonContinuation()
+			r.lacksInput = (r.lacksInput || !r.hasInput) && !flushesFamilies(later, r.Negotiated.Families)
+			r.wasOpen = false
+		}
+		r.applyRecord(record)
+		// The input of a session that is down may be over a limit, or fatal.
+		if record.Kind == recordEstablish && !flushesFamilies(later, r.Negotiated.Families) {
+			r.readConnection(!hasClose(later))
 		}
 	}
-	return false
-}
-
-func (h *HeldSession) hasRoutes(directory fib.Directory) bool {
-	for _, entry := range directory.Neighbors {
-		if entry.Address == h.Neighbor && (entry.Families[route.IPv4].Up || entry.Families[route.IPv6].Up) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *State) continueSession(ctx context.Context, successor Successor, result *Continued) (err error) {
-	defer result.closeSpare()
-	if failpoint.IsEnabled("restart-protected-sessions") {
-		return errors.New("failpoint restart-protected-sessions")
-	}
-	request := cardlink.RelayRequest{
-		Epoch: successor.Epoch, Neighbor: result.Neighbor, Action: cardlink.RelayContinue, ID: result.ID, InputOffset: result.Input.Offset,
-	}
-	result.continuation = successor.Programmer.ContinueRelay(result.Card, request, result.spare)
-	result.Relay, result.spare, result.start = result.continuation.Relay, nil, result.Input
-	ctx, cancel := wait.WithRunningTimeout(ctx, lateTimeout)
-	defer cancel()
-	if err := result.continuation.Wait(ctx); err != nil {
-		return err
-	}
-	failpoint.CrashIfEnabled("takeover-first-continuation")
-	var watermark uint64
-	if result.Watermarks, watermark, err = decodeWatermarks(result.Relay.Status.Watermark, result.Negotiated.Families); err != nil {
-		return err
-	}
-	if watermark < s.journalStart {
-		return fmt.Errorf("its watermark %d precedes the journal, which starts at %d", watermark, s.journalStart)
-	}
-	importer := s.Tables.GuardImport(result.Neighbor, result.Stream)
-	guarded := replacedImport{result.Stream, importer.Import}
-	result.replayed, result.drained.isComplete, err = drainInput(result.Relay, &result.Input, guarded)
-	switch {
-	case err == nil:
-		importer.ClearEarlierDeaths()
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		result.LateInput, err = result.Routes.NewLateInput(), nil
-	}
-	return err
-}
-
-func (s *State) drainRetained(ctx context.Context, successor Successor, retained *Retained) {
-	if retained.Phase != PhaseClosed && retained.Routes == s.Tables.FindRoutes(retained.Neighbor) {
-		stream := OpenStream(retained.Routes, retained.Negotiated)
-		defer stream.Close()
-		retained.drained = s.replayEndedInput(ctx, successor, &retained.Description, stream)
+	if r.ID != 0 && !r.IsEstablished && r.IsNonstop {
+		r.continueHandshake()
 	}
 }
 
-// replayEndedInput applies the retained input of a connection that does not continue.
-func (s *State) replayEndedInput(ctx context.Context, successor Successor, description *Description, stream *rib.Stream) (result drainResult) {
-	dialContext, cancel := wait.WithRunningTimeout(ctx, drainTimeout)
-	defer cancel()
-	relay, err := cardlink.DialRelay(dialContext, successor.Endpoint, description.Card, cardlink.RelayRequest{
-		Epoch: successor.Epoch, Neighbor: description.Neighbor, Action: cardlink.RelayReadInput, ID: description.ID, InputOffset: description.Input.Offset,
-	})
+// finish reports whether the established connection continues. start is the cards' state.
+func (r *logReplay) finish(start fib.Snapshot) (isContinued bool) {
+	if !r.IsEstablished || r.Stream == nil {
+		return false
+	}
+	err := errLogIsGone
+	if !r.lacksRecords && !r.lacksInput {
+		err = r.state.admitLateCard(r.Successor, &r.continued, start, r.continuationError)
+	}
 	if err == nil {
-		defer relay.Close()
-		defer context.AfterFunc(ctx, func() { _ = relay.Close() })()
-		importer, state := s.Tables.GuardImport(description.Neighbor, stream), relay.Status.Inspection.State
-		result.wasOpen = state == cardlink.ConnectionOpen || state == cardlink.ConnectionReset
-		_, result.isComplete, err = drainInput(relay, &description.Input, replacedImport{stream, importer.Import})
-		// After a connection that had ended, the fatal UPDATE may have come on the next one.
-		if result.isComplete && result.wasOpen {
-			importer.ClearEarlierDeaths()
-		}
+		return true
 	}
-	if err != nil {
-		successor.Logger.Warn("cannot read the input that the standby lacks", "neighbor", description.Neighbor, "reason", err)
+	if r.IsNonstop {
+		r.Logger.Warn("cannot continue the BGP connection", "neighbor", r.Neighbor, "reason", err)
 	}
-	return result
+	r.abandonContinuation()
+	r.closeStream()
+	r.lacksInput = r.lacksInput || !r.hasInput
+	return false
 }
 
-// drainInput replays, from state, the input that the card had read when it answered. What it
-// cannot apply is left for a session to read. isComplete is false if importer has refused an UPDATE.
-func drainInput(relay *cardlink.RelayConn, state *session.InputState, importer session.Importer) (replayed []byte, isComplete bool, err error) {
-	input := make([]byte, 0, min(relay.Status.InputEnd-state.Offset, cardlink.MaxRetainedInput))
-	appliedSize, isComplete := 0, true
-	checked := replacedImport{importer, func(updates []byte) error {
-		err := importer.Import(updates)
-		isComplete = isComplete && err == nil
-		return err
-	}}
-	for len(input) < cap(input) && err == nil {
-		timer := wait.AfterRunning(lateTimeout, func() { _ = relay.SetReadDeadline(time.Now()) }) // Only a closed socket fails.
-		count, readError := relay.Read(input[len(input):cap(input)])
-		if !timer.Stop() || readError != nil {
-			isComplete, err = false, fmt.Errorf("read the retained input: %w", cmp.Or(readError, os.ErrDeadlineExceeded))
-		}
-		input = input[:len(input)+count]
-		appliedSize += state.Replay(input[appliedSize:], checked)
+func (r *logReplay) abandonContinuation() {
+	if r.continued.Relay != nil {
+		_ = r.continued.Relay.Close() // The first Retain of the epoch resets the connection.
 	}
-	relay.Unread(input[appliedSize:])
-	return input[:appliedSize:appliedSize], isComplete, err
+	r.continued, r.continuationError = Continued{}, errNotAttempted
+}
+
+// finishTermination sends the NOTIFICATION that the previous processor may not have passed to the card.
+// A mere reset would let the neighbor retain the routes.
+func (s Successor) finishTermination(cardContexts []context.Context, entry fib.Neighbor) {
+	var pending termination
+	err := json.Unmarshal([]byte(entry.Log.Termination), &pending)
+	if slot := int(pending.Card) - fabric.ProcessorCount; err == nil && slot >= 0 && slot < len(cardContexts) {
+		ctx, cancel := wait.WithRunningTimeout(cardContexts[slot], lateTimeout)
+		defer cancel()
+		_, err = cardlink.CallRelay(ctx, s.Endpoint, pending.Card, cardlink.RelayRequest{
+			Epoch: s.Epoch, Neighbor: entry.Address, Action: cardlink.RelayTerminate, ID: pending.ID, Notification: pending.Notification,
+		})
+	}
+	s.Logger.Info("the takeover finishes the reset of a session", "neighbor", entry.Address, "error", err)
 }

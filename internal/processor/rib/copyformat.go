@@ -49,7 +49,7 @@ const (
 	// recordClasses may directly precede a record of paths. It holds a rulesDigest (32),
 	// the number of classes (4), the classes (8 each) and a class index for each run (1).
 	recordClasses
-	// recordStaleMarks holds whether the marks are published (4), and the NLRI of stale paths.
+	// recordStaleMarks holds marksArePublished and marksAreSpared (4), and the NLRI of stale paths.
 	recordStaleMarks
 	// recordBaselinePathCount holds the neighbor's baseline for rankByGrowth (4).
 	recordBaselinePathCount

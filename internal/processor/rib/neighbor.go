@@ -54,7 +54,6 @@ type Neighbor struct {
 	stream *Stream
 
 	importWork, exportWork workStep
-	changes                changeLog
 }
 
 // AddNeighbor adds a neighbor whose Source is not in use. In a recovering RIB,

@@ -89,6 +89,3 @@ func (e *encoder) removeFilteredRoutes(t *table) {
 	}
 	e.ids, e.attributeIDs = e.ids[:keptCount], e.attributeIDs[:keptCount]
 }
-
-// EndReceiverDeferral has no effect: the full selection ends the provisional routes.
-func (r *RIB) EndReceiverDeferral() {}

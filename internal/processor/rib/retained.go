@@ -12,29 +12,17 @@ type Retention struct {
 	// IsRestarting is set if the deadline of the neighbor's own restart runs. It bounds
 	// every path or, with HasStaleMarks, those that the neighbor has not resent.
 	IsRestarting, HasStaleMarks bool
-	// KeepsStalePaths is set if the end of the neighbor's restart does not imply a sweep of the stale paths.
-	KeepsStalePaths bool
-	// MayLackInput is set unless the paths reflect all that the active processor has imported.
-	MayLackInput bool
-	// MayLackChanges is set unless that input is known to have changed no path. Only the
+	// MayLackChanges is set unless the paths reflect all that the active processor has imported. Only the
 	// installed best paths are then kept, because the mirror has no fingerprint of any other.
 	MayLackChanges bool
-	// ChangedPrefixes, unless nil, limits MayLackChanges to the prefixes that it may contain.
-	ChangedPrefixes *route.PrefixFilter
-	// FollowsCommit is set if earlier rules may have chosen the mirror's entries. A difference
-	// from them then shows no missed change.
-	FollowsCommit bool
 }
-
-// GetChangeCount returns the RouteChanges of GetCounters.
-func (n *Neighbor) GetChangeCount() uint64 { return n.routeChangeCount.Load() }
 
 // AdoptPaths precedes Promote. It makes the paths of the neighbors in retentions stale,
 // and deletes those that the mirror shows to be outdated. ExpireStale spares the ones
 // that the neighbor's own deadline does not bound.
 //
-// It returns the neighbors that may lack input and the path of a mirrored entry, or that may
-// lack changes and were connected. The others need not be awaited.
+// It returns the neighbors that may lack changes, and either lack the path of a mirrored
+// entry or were connected. The others need not be awaited.
 func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention) (incomplete map[*Neighbor]bool) {
 	if len(retentions) == 0 {
 		return nil
@@ -45,7 +33,7 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 		check := mirrorCheck{table: t, topology: r.topology.Load()}
 		for neighbor, retention := range retentions {
 			neighbor.received[family].adoptPaths(retention)
-			if retention.MayLackInput {
+			if retention.MayLackChanges {
 				check.laggingSources.Add(uint32(neighbor.source))
 			}
 		}
@@ -54,11 +42,9 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 		}
 		t.updateMirror()
 		for neighbor, retention := range retentions {
-			if retention.MayLackInput {
-				check.correctPaths(neighbor.received[family], retention)
-			}
 			if retention.MayLackChanges {
-				neighbor.received[family].deleteUnconfirmedPaths(retention.ChangedPrefixes)
+				check.correctPaths(neighbor.received[family], retention)
+				neighbor.received[family].deleteUnconfirmedPaths()
 				incomplete[neighbor] = !retention.IsRestarting || retention.HasStaleMarks
 			}
 		}
@@ -75,12 +61,10 @@ func (in *adjRIBIn) adoptPaths(retention Retention) {
 		var spared bitset.Set
 		switch {
 		case !retention.IsRestarting || retention.HasStaleMarks && in.staleCount == 0:
-			if !retention.KeepsStalePaths {
-				in.deleteStalePaths()
-			}
 			spared.AddAllBelow(in.table.index.GetIDLimit())
 		case retention.HasStaleMarks:
 			spared = in.refreshed
+			spared.AddSet(&in.spared)
 		}
 		in.markAllStale()
 		in.spared, in.publishesMarks = spared, in.publishesMarks || retention.HasStaleMarks
@@ -88,12 +72,12 @@ func (in *adjRIBIn) adoptPaths(retention Retention) {
 	in.programStaleMarks()
 }
 
-// deleteUnconfirmedPaths needs the selection lock. changed is Retention.ChangedPrefixes.
-func (in *adjRIBIn) deleteUnconfirmedPaths(changed *route.PrefixFilter) {
+// deleteUnconfirmedPaths needs the selection lock.
+func (in *adjRIBIn) deleteUnconfirmedPaths() {
 	var ids []uint32
 	in.modify(func() {
 		for id := range in.paths.All() {
-			if in.table.mirror.entries.At(id).entry.Source != in.neighbor.source && (changed == nil || changed.MayContain(in.table.index.GetPrefix(id))) {
+			if in.table.mirror.entries.At(id).entry.Source != in.neighbor.source {
 				ids = append(ids, id)
 			}
 		}
@@ -129,7 +113,7 @@ func (t *table) findEntriesWithoutPath(sources *bitset.Set) *bitset.Set {
 type mirrorCheck struct {
 	table    *table
 	topology *topology
-	// laggingSources holds the neighbors with Retention.MayLackInput.
+	// laggingSources holds the neighbors with Retention.MayLackChanges.
 	laggingSources bitset.Set
 	evaluator      pathEvaluator
 	record         []byte
@@ -144,7 +128,7 @@ func (c *mirrorCheck) correctPaths(in *adjRIBIn, retention Retention) {
 	suspects.AddSet(&m.journaled)
 	var outdatedIDs []uint32
 	for id := range suspects.All() {
-		if (retention.MayLackChanges || !retention.FollowsCommit) && c.isOutdated(id, source, port) {
+		if c.isOutdated(id, source, port) {
 			outdatedIDs = append(outdatedIDs, id)
 		}
 	}

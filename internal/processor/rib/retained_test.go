@@ -49,7 +49,8 @@ func TestDeadlineSparesAdoptedPathsThatWereResent(t *testing.T) {
 		s.neighbors[0].MarkStale(route.IPv4)
 		r.announce(0, replicated, unreplicated)
 		s.sessions[0].announce(t, makePath(0, 1), replicated)
-		assertEqual(t, "isIncomplete", r.promoteWithRetention(s, Retention{IsRestarting: true, HasStaleMarks: true, MayLackInput: true}), false)
+		retention := Retention{IsRestarting: true, HasStaleMarks: true, MayLackChanges: true}
+		assertEqual(t, "isIncomplete", r.promoteWithRetention(s, retention), true)
 		r.assertSent(0, 0)
 		assertEqual(t, "FIB change count", r.fib.changeCount, 0)
 		r.neighbors[0].ExpireStale(route.IPv4)
@@ -68,7 +69,7 @@ func TestAdoptedPathsDoNotUndoInputThatTheStandbyLacks(t *testing.T) {
 		s.sessions[1].withdraw(t, unreachable)
 		r.sessions[0].withdraw(t, replaced, unreachable)
 		r.sessions[0].announce(t, makePath(0, 5), lengthened)
-		assertEqual(t, "isIncomplete", r.promoteWithRetention(s, Retention{IsRestarting: true, MayLackInput: true}), false)
+		assertEqual(t, "isIncomplete", r.promoteWithRetention(s, Retention{IsRestarting: true, MayLackChanges: true}), false)
 		r.assertSent(0, 0)
 		assertEqual(t, "stale count", r.neighbors[0].GetCounters().Families[route.IPv4].Stale, 1)
 	})
@@ -78,18 +79,7 @@ func TestAdoptedPathWithOutdatedAttributesIsAwaited(t *testing.T) {
 	prefixes := makePrefixes(0, 2)
 	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
 		r.sessions[0].announce(t, testPath{port: route.FirstPort, asPath: []uint32{1}, communities: []uint32{7}}, prefixes[0])
-		assertEqual(t, "isIncomplete", r.promoteWithRetention(s, Retention{MayLackInput: true}), true)
-	})
-}
-
-func TestAdoptedPathIsNotComparedWithTheEntryOfEarlierRules(t *testing.T) {
-	prefixes := makePrefixes(0, 2)
-	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
-		// The standby's attributes differ from the installed ones, as under another import policy.
-		s.sessions[0].announce(t, testPath{port: route.FirstPort, asPath: []uint32{1}, communities: []uint32{7}}, prefixes[0])
-		retention := Retention{IsRestarting: true, MayLackInput: true, FollowsCommit: true}
-		assertEqual(t, "isIncomplete", r.promoteWithRetention(s, retention), false)
-		assertEqual(t, "stale count", r.neighbors[0].GetCounters().Families[route.IPv4].Stale, len(prefixes))
+		assertEqual(t, "isIncomplete", r.promoteWithRetention(s, Retention{MayLackChanges: true}), true)
 	})
 }
 
@@ -113,41 +103,5 @@ func TestCopyReplacesPathsAndCarriesStaleMarks(t *testing.T) {
 			assertEqualMaps(t, "the standby", standby.describeRoutes(), active.describeRoutes())
 			assertEqual(t, "stale count", standby.neighbors[0].GetCounters().Families[route.IPv4].Stale, 8000)
 		}
-	})
-}
-
-func TestAdoptionDeletesOnlyTheChangedUnconfirmedPaths(t *testing.T) {
-	prefixes := makePrefixes(0, 4)
-	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
-		r.neighbors[1].ResetChangedPrefixes()
-		r.sessions[1].withdraw(t, prefixes[0])
-		r.sessions[1].announce(t, makePath(1, 5), prefixes[1])
-		r.announce(1, prefixes[2])
-		retention := Retention{IsRestarting: true, MayLackInput: true, MayLackChanges: true, ChangedPrefixes: new(r.neighbors[1].GetChangedPrefixes())}
-		s.beforePromotion = func() { s.AdoptPaths(route.IPv4, map[*Neighbor]Retention{s.neighbors[1]: retention}) }
-		r.promote(s)
-		r.sessions[0].withdraw(t, prefixes...)
-		for index, expected := range []int{-1, -1, 1, 1} {
-			assertEqual(t, "source of "+prefixes[index].String(), r.getSourceIndex(prefixes[index]), expected)
-		}
-	})
-}
-
-func TestChangedPrefixesAreUnknownAfterAnOverflowOrAFlush(t *testing.T) {
-	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		isKnown := func() bool { return r.neighbors[0].GetChangedPrefixes() != route.PrefixFilter{} }
-		prefixes := makePrefixes(0, maxLoggedChangeCount+1)
-		r.announce(0, prefixes...)
-		assertEqual(t, "isKnown after additions", isKnown(), true)
-		assertEqual(t, "MayContain of an added prefix", new(r.neighbors[0].GetChangedPrefixes()).MayContain(prefixes[0]), false)
-		r.sessions[0].announce(t, makePath(0, 5), prefixes[1:]...)
-		assertEqual(t, "isKnown at the limit", isKnown(), true)
-		r.sessions[0].announce(t, makePath(0, 5), prefixes[0])
-		assertEqual(t, "isKnown above the limit", isKnown(), false)
-		r.neighbors[0].ResetChangedPrefixes()
-		r.sessions[0].withdraw(t, prefixes[0])
-		assertEqual(t, "isKnown after a reset", isKnown(), true)
-		r.neighbors[0].Flush(route.IPv4)
-		assertEqual(t, "isKnown after a flush", isKnown(), false)
 	})
 }

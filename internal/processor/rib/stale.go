@@ -177,9 +177,7 @@ func (in *adjRIBIn) deletePaths(ids []uint32) {
 }
 
 func (in *adjRIBIn) deleteAllPaths() {
-	if in.markAllDirty(); in.paths.Len() > 0 {
-		in.neighbor.changes.markOverflow()
-	}
+	in.markAllDirty()
 	in.neighbor.routeChangeCount.Add(uint64(in.paths.Len()))
 	in.replacedCount += max(in.paths.Len(), in.sets.Len())
 	in.paths.Release()

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -29,13 +30,15 @@ type connection struct {
 	id   connectionID
 	// socket wraps relay.
 	socket, relay net.Conn
-	// inputMutex guards deferred, isHandshakeUnrecorded and input, whose counts are copied to refreshCounts.
+	// inputMutex guards deferred and input, whose counts are copied to refreshCounts.
 	inputMutex    sync.Mutex
 	deferred      deferredInput
 	input         InputState
 	refreshCounts [route.FamilyCount]atomic.Uint64
-	// isHandshakeUnrecorded means that all input was dispatched before stream was set, so stream lacks its offset.
-	isHandshakeUnrecorded bool
+	// openEndOffset follows the neighbor's last OPEN in the input.
+	openEndOffset atomic.Uint64
+	// confirmation belongs to the event loop.
+	confirmation Confirmation
 
 	// ctx ends when the machine closes the connection.
 	ctx    context.Context
@@ -65,7 +68,7 @@ type connection struct {
 
 func newConnection(peer *Peer, id connectionID, socket net.Conn) *connection {
 	c := &connection{
-		peer: peer, id: id, socket: tcp.WrapRaw(socket), relay: socket,
+		peer: peer, id: id, socket: tcp.WrapRaw(socket), relay: socket, confirmation: noConfirmation{},
 		streamStarted: make(chan struct{}),
 		readerDone:    make(chan struct{}),
 		writerTasks:   make(chan func(), writerQueueCapacity),
@@ -96,27 +99,42 @@ func (c *connection) send(message []byte) {
 	c.queueTask(func() { c.writeControlMessage(message) })
 }
 
-func (c *connection) startKeepalives(holdTime time.Duration) {
-	c.holdTime.Store(int64(holdTime))
+// confirm sends the KEEPALIVE of the handshake, and starts the timers.
+func (c *connection) confirm(negotiated Negotiated) {
+	if c.peer.confirm != nil {
+		c.confirmation = c.peer.confirm(negotiated, c.relay, c.openEndOffset.Load())
+	}
+	c.holdTime.Store(int64(negotiated.HoldTime))
 	c.restartHoldTimer()
+	confirmation := c.confirmation
 	c.queueTask(func() {
-		c.keepaliveTicks = time.Tick(holdTime / 3) // It is nil for hold time 0.
+		confirmation.Protect(c.ctx, c)
+		c.keepaliveTicks = time.Tick(negotiated.HoldTime / 3) // It is nil for hold time 0.
 		c.writeControlMessage(bgp.AppendKeepalive(nil))
 	})
 }
 
-// startStream starts the export behind the queued OPEN and KEEPALIVE. It also passes
-// the earlier input to stream, because the reader may block until the neighbor's next message.
+// noConfirmation is the Confirmation of a connection that no other processor knows.
+type noConfirmation struct{}
+
+func (noConfirmation) Protect(context.Context, io.Writer) {}
+func (noConfirmation) Establish(uint64)                   {}
+func (noConfirmation) Close([]byte) func()                { return func() {} }
+
+// startStream starts the export behind the queued OPEN and KEEPALIVE. It also passes the deferred
+// input of a trial to stream, because the reader may block until the neighbor's next message.
 func (c *connection) startStream(stream Stream) {
 	c.importMutex.Lock()
 	c.stream = stream
 	c.importMutex.Unlock()
 	close(c.streamStarted)
-	c.peer.goroutines.Go(func() {
-		if _, err := c.consumeInput(nil); err != nil {
-			c.reportFailure(err)
-		}
-	})
+	if c.isOnTrial.Load() {
+		c.peer.goroutines.Go(func() {
+			if _, err := c.consumeInput(nil); err != nil {
+				c.reportFailure(err)
+			}
+		})
+	}
 	c.queueTask(func() { c.peer.goroutines.Go(c.runExporter) })
 }
 
@@ -126,6 +144,7 @@ func (c *connection) terminate(notification *bgp.Notification) {
 	terminator, canTerminate := c.relay.(Terminator)
 	if !canTerminate || c.stream == nil {
 		c.close(notification)
+		c.confirmation.Close(nil)
 		return
 	}
 	var message []byte
@@ -143,11 +162,18 @@ func (c *connection) terminate(notification *bgp.Notification) {
 	})
 	c.cancel()
 	if isRemovalNotification(message) {
-		// closeStream ends the protection, and the card learns of the removal only later.
-		// After a crash in between it would close the connection without the Cease.
+		// The removal also deletes what Confirmation.Close leaves for a successor, and the card learns
+		// of it only later. After a crash in between it would close the connection without the Cease.
 		<-terminated
 	}
 	c.closeStream()
+	finish := c.confirmation.Close(message)
+	if len(message) > 0 {
+		c.peer.goroutines.Go(func() {
+			<-terminated
+			finish()
+		})
+	}
 }
 
 func isRemovalNotification(message []byte) bool {

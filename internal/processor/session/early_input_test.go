@@ -3,7 +3,6 @@ package session_test
 import (
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"nsfr/internal/processor/session"
@@ -35,20 +34,4 @@ func TestOnlyACompleteReplayRevealsPaths(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestDelayedHandshakeRecordsItsOffset(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		open := f.open.Append(nil)
-		f.onRecord = func(state session.InputState) {
-			f.record("offset after OPEN %d", state.Offset-uint64(len(open)))
-		}
-		f.options.Config.Passive = false
-		f.start()
-		synctest.Wait() // The dial stays pending.
-		f.connectInbound().send(open, keepalive)
-		f.expectCalls()
-		time.Sleep(time.Second)
-		f.expectCalls("establish", "offset after OPEN 19")
-	})
 }

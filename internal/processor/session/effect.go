@@ -29,8 +29,8 @@ type (
 	}
 	// startKeepalives sends the KEEPALIVE that confirms the neighbor's OPEN.
 	startKeepalives struct {
-		id       connectionID
-		holdTime time.Duration
+		id         connectionID
+		negotiated Negotiated
 	}
 	establish struct {
 		id         connectionID
@@ -115,7 +115,7 @@ func (e sendOpen) perform(peer *Peer) {
 }
 
 func (e startKeepalives) perform(peer *Peer) {
-	peer.connections[e.id].startKeepalives(e.holdTime)
+	peer.connections[e.id].confirm(e.negotiated)
 }
 
 func (e establish) perform(peer *Peer) {
@@ -123,6 +123,7 @@ func (e establish) perform(peer *Peer) {
 	peer.logger.Info("BGP connection established",
 		"capabilities", e.negotiated.ListCapabilities(), "neighbor_restarted", restart.Restarted)
 	connection := peer.connections[e.id]
+	connection.confirmation.Establish(connection.openEndOffset.Load())
 	connection.startStream(peer.handler.Establish(e.negotiated, connection.relay))
 }
 

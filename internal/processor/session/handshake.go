@@ -220,7 +220,7 @@ func (m *machine) selectConnection() {
 	}
 	m.selected, m.collisionDeadline, winner.selectionTime = winner, time.Time{}, m.now
 	m.closeUnselected((*handshake).hasOpen)
-	m.emit(startKeepalives{winner.id, winner.negotiated.HoldTime})
+	m.emit(startKeepalives{winner.id, *winner.negotiated})
 	if winner.isKeepaliveReceived {
 		m.completeHandshake()
 	}

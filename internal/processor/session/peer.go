@@ -28,6 +28,7 @@ type Peer struct {
 	save     func(fib.SessionState)
 	inspect  Inspector
 	probe    Prober
+	confirm  func(Negotiated, net.Conn, uint64) Confirmation
 	// onSweeps is Options.AnnounceSweeps.
 	onSweeps func(route.FamilySet)
 	// continued is the connection that Start continues.
@@ -90,6 +91,7 @@ func NewPeer(options Options) *Peer {
 		isFenced:        options.IsFenced,
 		probe:           options.Probe,
 		dial:            options.Dial,
+		confirm:         options.Confirm,
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		events:          make(chan event, eventQueueCapacity),
 		machine:         newMachine(options.Config, options.Adopted, time.Now()),
@@ -124,11 +126,21 @@ func (p *Peer) Start() *Peer {
 	return p
 }
 
-// continueConnection has its stream before the reader starts.
+// continueConnection gives an established connection its stream before the reader starts.
 func (p *Peer) continueConnection(continued *Continuation) {
 	p.lastConnectionID = continuedConnectionID
 	c := newConnection(p, continuedConnectionID, continued.Socket)
 	p.connections[continuedConnectionID], c.input = c, continued.Input
+	if continued.IsHandshake {
+		c.openEndOffset.Store(c.input.Offset)
+		c.confirm(continued.Negotiated)
+		c.start()
+		return
+	}
+	c.confirmation = cmp.Or(continued.Confirmation, c.confirmation)
+	if continued.NeedsKeepalive {
+		c.send(bgp.AppendKeepalive(nil))
+	}
 	for _, family := range route.Families {
 		c.refreshCounts[family].Store(c.input.RefreshCounts[family])
 		c.isEndOfRIBSent[family].Store(continued.IsEndOfRIBSent[family])

@@ -66,22 +66,12 @@ func (c *connection) consumeInput(input []byte) (int, error) {
 	if err := c.replayDeferredInput(); err != nil {
 		return 0, err
 	}
-	dispatchedCount, err := c.dispatchAndRecord(input)
+	dispatchedCount, err := c.dispatchMessages(input)
 	if err != nil || !c.isOnTrial.Load() {
 		return dispatchedCount, err
 	}
 	deferredCount, err := c.deferMessages(input[dispatchedCount:])
 	return dispatchedCount + deferredCount, err
-}
-
-func (c *connection) dispatchAndRecord(input []byte) (int, error) {
-	dispatchedCount, err := c.dispatchMessages(input)
-	if err != nil {
-		c.isHandshakeUnrecorded = false // c.input may count messages whose import has failed.
-	} else if dispatchedCount > 0 || c.isHandshakeUnrecorded && !c.isOnTrial.Load() {
-		c.recordInput(input[:dispatchedCount])
-	}
-	return dispatchedCount, err
 }
 
 func (c *connection) restartHoldTimer() { c.setReadTimeout(c.getHoldTime()) }
@@ -124,7 +114,6 @@ func (c *connection) dispatchMessages(input []byte) (int, error) {
 		if err := c.importUpdates(input[offset:offset+runLength], updateCount); err != nil {
 			return 0, err
 		}
-		c.input.addUpdates(runLength, updateCount)
 		offset += runLength + len(next)
 		if next == nil {
 			return offset, headerError
@@ -132,6 +121,7 @@ func (c *connection) dispatchMessages(input []byte) (int, error) {
 		if err := c.handleMessage(next); err != nil {
 			return 0, err
 		}
+		c.recordMessage(next)
 	}
 	return offset, nil
 }
@@ -175,18 +165,24 @@ func (c *connection) importUpdates(updates []byte, updateCount uint64) error {
 	}
 	c.peer.lastImportTime.Store(nil)
 	defer func() { c.peer.lastImportTime.Store(new(time.Now())) }()
-	return c.stream.Import(updates)
+	if err := c.stream.Import(updates); err != nil {
+		return err
+	}
+	c.input.addUpdates(len(updates), updateCount)
+	c.stream.RecordInput(updates, c.input)
+	return nil
 }
 
 // IsImporting reports whether UPDATEs have been read whose import has not finished.
 func (p *Peer) IsImporting() bool { return p.lastImportTime.Load() == nil }
 
-func (c *connection) recordInput(messages []byte) {
+// recordMessage omits a message that has ended the connection, and those of the handshake. An OPEN
+// that was handled just before the establishment precedes the offset of Confirmation.Establish.
+func (c *connection) recordMessage(message []byte) {
 	c.importMutex.Lock()
 	defer c.importMutex.Unlock()
-	c.isHandshakeUnrecorded = c.stream == nil
-	if c.stream != nil && c.ctx.Err() == nil {
-		c.stream.RecordInput(messages, c.input)
+	if c.stream != nil && c.ctx.Err() == nil && bgp.GetMessageType(message) != bgp.TypeOpen {
+		c.stream.RecordInput(message, c.input)
 	}
 }
 
@@ -223,6 +219,7 @@ func (c *connection) decodeEvent(message []byte) (func(*machine), error) {
 		if err != nil {
 			return nil, err
 		}
+		c.openEndOffset.Store(c.input.Offset)
 		return func(m *machine) { m.receiveOpen(c.id, open) }, nil
 	case bgp.TypeUpdate:
 		c.peer.received.add(0, 1)

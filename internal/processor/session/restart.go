@@ -19,7 +19,8 @@ func (m *machine) adopt(adopted Adoption) {
 	}
 	if adopted.Continued != nil {
 		m.adoptConnection(adopted.Continued)
-	} else if m.isUp() {
+	}
+	if m.isUp() && !m.isEstablished() {
 		m.recoveryDeadline, m.staleExtensions, m.hasAdoptedMarks = adopted.RecoveryDeadline, adopted.StaleExtensions, adopted.HasStaleMarks
 		m.checkpoint.RestartCount++
 		m.countTakeoverFlap(&m.checkpoint.Negotiated)
@@ -41,12 +42,15 @@ func (m *machine) countTakeoverFlap(negotiated *Negotiated) {
 }
 
 func (m *machine) adoptConnection(continued *Continuation) {
-	m.selected = &handshake{
-		id: continuedConnectionID, isOpenSent: true, negotiated: &continued.Negotiated, selectionTime: m.now, isEstablished: true,
+	m.selected = &handshake{id: continuedConnectionID, isOpenSent: true, negotiated: &continued.Negotiated, selectionTime: m.now}
+	m.handshakes = []*handshake{m.selected}
+	if continued.IsHandshake {
+		return
 	}
-	m.handshakes, m.hasBeenEstablished, m.checkpoint.Negotiated = []*handshake{m.selected}, true, continued.Negotiated
+	m.selected.isEstablished, m.hasBeenEstablished, m.checkpoint.Negotiated = true, true, continued.Negotiated
 	for family, isUp := range continued.Negotiated.Families {
-		m.families[family] = FamilyStatus{Up: isUp, EndOfRIBReceived: isUp && continued.Input.EndOfRIB[family]}
+		status := &m.families[family]
+		status.Up, status.EndOfRIBReceived = isUp, isUp && continued.Input.EndOfRIB[family]
 	}
 }
 

@@ -84,7 +84,7 @@ func (c *connection) replayDeferredInput() error {
 		stream := c.getStream()
 		stream.HidePaths(true)
 		for index := 0; index < len(chunks) && c.deferred.replayError == nil; index++ {
-			_, c.deferred.replayError = c.dispatchAndRecord(chunks[index])
+			_, c.deferred.replayError = c.dispatchMessages(chunks[index])
 			chunks[index] = nil
 		}
 		if c.deferred.replayError == nil { // Otherwise Stream.Close deletes the hidden paths.

@@ -70,6 +70,9 @@ type Options struct {
 	// AnnounceSweeps, unless nil, gets the families of all calls of Handler.SweepStale that
 	// one event causes, before the first. It is called like a method of Handler.
 	AnnounceSweeps func(route.FamilySet)
+	// Confirm, unless nil, precedes the KEEPALIVE that confirms the neighbor's OPEN, which ends at inputOffset.
+	// A session has one such connection at a time. It is called like a method of Handler.
+	Confirm func(negotiated Negotiated, socket net.Conn, inputOffset uint64) Confirmation
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -95,11 +98,11 @@ type Adoption struct {
 	HoldDownDeadline time.Time
 	// State is the last one that Options.SaveState was given.
 	State fib.SessionState
-	// Continued, unless nil, replaces Up and the deadlines.
+	// Continued may be nil. If it is established, it replaces all of the above but StaleDeadlines and State.
 	Continued *Continuation
 }
 
-// Continuation is an established connection of the previous processor.
+// Continuation is a connection of the previous processor.
 type Continuation struct {
 	// Socket reads from Input.Offset.
 	Socket     net.Conn
@@ -107,6 +110,25 @@ type Continuation struct {
 	Input      InputState
 	// IsEndOfRIBSent lists the families whose marker the neighbor has been sent.
 	IsEndOfRIBSent route.FamilySet
+	// IsHandshake is set if the connection is not established. Socket then reads from the end of the neighbor's OPEN.
+	IsHandshake bool
+	// NeedsKeepalive is set if the neighbor of an established connection may still wait for the handshake's KEEPALIVE.
+	NeedsKeepalive bool
+	// Confirmation may be nil. A handshake gets its own from Options.Confirm.
+	Confirmation Confirmation
+}
+
+// Confirmation tells another processor of a connection that the neighbor may regard as established.
+// Establish and Close are called like methods of Handler.
+type Confirmation interface {
+	// Protect follows the router's OPEN on writer, to which it may write the socket's own control
+	// messages. The KEEPALIVE waits for it. It returns when ctx ends, if not earlier.
+	Protect(ctx context.Context, writer io.Writer)
+	// Establish precedes Handler.Establish. Only KEEPALIVEs lie between inputOffset and the first input of the Stream.
+	Establish(inputOffset uint64)
+	// Close follows the last call of the Stream, and is omitted by Stop. Unless notification
+	// is empty, finish is called once a Terminator has taken that or has failed.
+	Close(notification []byte) (finish func())
 }
 
 // Terminator is a socket that outlives its Close, and can end out of band.
@@ -151,8 +173,8 @@ type RestartFlags struct {
 // Stream exchanges the UPDATEs of one established connection.
 type Stream interface {
 	Importer
-	// RecordInput follows the effects of whole messages, which it must not retain.
-	// state includes them.
+	// RecordInput follows the effects of whole messages, which it must not retain. state includes
+	// them. It follows each successful Import, also if the connection has been closed meanwhile.
 	RecordInput(messages []byte, state InputState)
 	// HidePaths keeps the neighbor's paths out of selection until it is called with false.
 	HidePaths(isHidden bool)
