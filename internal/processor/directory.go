@@ -54,6 +54,7 @@ func (n *neighbor) publishWhenInstalled(family route.Family, change directoryCha
 // at once, so that the sweep of the other family does not wait for selection.
 // Only the session's event loop calls it and waitForSweep.
 func (n *neighbor) finishSweep(family route.Family, change directoryChange) {
+	n.finishLateInput(family)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	// With no deadline to clear, the session's next event need not wait for the cards.

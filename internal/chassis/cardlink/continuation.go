@@ -133,7 +133,7 @@ func (c *Continuation) CheckPosition(start fib.Position) error {
 }
 
 // CaughtUp is closed once the reader of Relay has asked for more than the input that the
-// previous processor may have read, or Relay is closed.
+// previous processor may have read.
 func (c *Continuation) CaughtUp() <-chan struct{} { return c.socket.caughtUp }
 
 // finishContinuation requires the programmer's mutex.
@@ -228,7 +228,6 @@ func (c *joiningConn) SetDeadline(deadline time.Time) error {
 
 func (c *joiningConn) Close() error {
 	c.cancel()
-	c.markCaughtUp()
 	current, _ := c.getCurrent()
 	if current == nil {
 		return nil

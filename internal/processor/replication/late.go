@@ -37,7 +37,7 @@ func (s *State) joinLater(result *Continued, start fib.Position) {
 	})
 }
 
-// FinishLateInput follows the promotion. It returns once the session has read the late input, or has ended.
+// FinishLateInput follows the promotion. It returns once the session has read the late input, or the epoch has ended.
 func (c *Continued) FinishLateInput(epochEnded <-chan struct{}) {
 	select {
 	case <-c.continuation.CaughtUp():

@@ -17,16 +17,21 @@ type LateInput struct {
 // NewLateInput returns an element for Promotion.LateInputs.
 func (n *Neighbor) NewLateInput() *LateInput { return &LateInput{neighbor: n} }
 
-// Finish follows the import of the input, or the end of the connection. The selection is asynchronous.
-func (l *LateInput) Finish() {
+// Finish follows the import of the input. The selection is asynchronous.
+func (l *LateInput) Finish() { l.FinishFamilies(route.Families[:]...) }
+
+// FinishFamilies follows a sweep or flush of families. If the connection has ended without
+// the input, that is when the paths are complete again. A repeated call has no effect.
+func (l *LateInput) FinishFamilies(families ...route.Family) {
 	r := l.neighbor.rib
 	r.runBetweenBatches(func() {
-		for family, ids := range l.ids {
-			for _, id := range ids {
+		for _, family := range families {
+			for _, id := range l.ids[family] {
 				if t := r.tables[family]; id < t.index.GetIDLimit() {
 					t.markDirty(id)
 				}
 			}
+			l.ids[family] = nil
 		}
 	})
 	r.selector.expedite.Notify()
