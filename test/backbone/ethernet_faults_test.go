@@ -173,14 +173,23 @@ func TestCardsFollowMACAddressesWithoutAProcessor(t *testing.T) {
 func TestSilentChangeOfAHostsMACAddressIsNoticed(t *testing.T) {
 	t.Parallel()
 	e := connectEdgeNetwork(testbed.NewNamespace(t, "router"))
+	// With a reachable time below the delay of the first probe, the kernel would keep probing by itself.
 	e.router.Run("sh", "-ec", "for family in ipv4 ipv6; do cd /proc/sys/net/$family/neigh/lan; "+
-		"echo 500 > base_reachable_time_ms; echo 1 > delay_first_probe_time; echo 200 > retrans_time_ms; done")
+		"echo 3000 > base_reachable_time_ms; echo 1 > delay_first_probe_time; echo 200 > retrans_time_ms; done")
 	e.start(startBIRD, edgeConfig)
 	gatewayMAC := strings.TrimSpace(e.router.Run("cat", "/sys/class/net/lan/address"))
-	e.client.RunIP("link set lan address 02:00:00:00:00:10")
-	for _, f := range families {
-		e.client.RunIP("neighbor replace " + f.gateway + " dev lan lladdr " + gatewayMAC) // So the client itself never asks.
+	pinGateway := func() { // The client itself must never ask.
+		for _, f := range families {
+			e.client.RunIP("neighbor replace " + f.gateway + " dev lan lladdr " + gatewayMAC)
+		}
 	}
+	pinGateway()
+	// This outlasts the probes that follow the kernel's own packets.
+	for _, f := range families {
+		requirePing(e.server, answered, f.client, "-c", "20", "-i", "0.1")
+	}
+	e.client.RunIP("link set lan address 02:00:00:00:00:10")
+	pinGateway()
 	e.server.WaitForPing(families[0].client, families[1].client)
 }
 
