@@ -2,6 +2,7 @@ package rib
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -183,6 +184,8 @@ func TestMalformedUpdatesAreLoggedAtALimitedRate(t *testing.T) {
 			time.Sleep(malformedLogInterval / 10)
 		}
 		assertEqual(t, "log lines", strings.Count(log.String(), "MULTI_EXIT_DISC has a malformed value"), 2)
+		expected := fmt.Sprintf("prefixes=[%s] update=%x ", makePrefix(route.IPv4, 0), update)
+		assertEqual(t, "lines with the prefix and the message", strings.Count(log.String(), expected), 2)
 		assertEqual(t, "the second line has the count", strings.HasSuffix(log.String(), "total_count=11\n"), true)
 	})
 }

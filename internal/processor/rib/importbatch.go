@@ -74,7 +74,7 @@ func (b *importBatch) importMessages(s *Stream, updates []byte, maxUpdateCount u
 	s.input.updateCount += updateCount
 	s.neighbor.receivedUpdateCount.Add(updateCount)
 	if b.malformedCount > 0 {
-		s.neighbor.reportMalformedUpdates(b.malformedCount, b.malformedCause)
+		b.reportMalformedUpdates(s, updates[:len(updates)-len(remaining)])
 	}
 	return remaining, nil
 }
@@ -121,11 +121,16 @@ func (b *importBatch) decodeUpdates(s *Stream, updates []byte, maxUpdateCount ui
 	return updates, updateCount, nil
 }
 
-// convertUpdate adds the routes of an UPDATE of any form.
-func (b *importBatch) convertUpdate(s *Stream, message []byte) error {
+// parseUpdate fills b.update.
+func (b *importBatch) parseUpdate(s *Stream, message []byte) error {
 	b.parser.FourByteAS, b.parser.LocalAS = s.parameters.FourByteAS, s.rib.topology.Load().settings.AS
 	b.parser.External, b.parser.PrefersLinkLocal = s.neighbor.as != b.parser.LocalAS, s.neighbor.hasLinkLocalPeer.Load()
-	err := b.parser.ParseUpdate(message, &b.update)
+	return b.parser.ParseUpdate(message, &b.update)
+}
+
+// convertUpdate adds the routes of an UPDATE of any form.
+func (b *importBatch) convertUpdate(s *Stream, message []byte) error {
+	err := b.parseUpdate(s, message)
 	isMalformed := err != nil
 	if isMalformed && !b.tolerateError(err) {
 		return err

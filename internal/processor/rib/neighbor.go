@@ -116,14 +116,6 @@ func (tx *Transaction) flushNeighbor(n *Neighbor) {
 const malformedLogInterval = 10 * time.Second
 
 // reportMalformedUpdates counts and logs UPDATEs that were treated as withdrawals (RFC 7606 section 6).
-func (n *Neighbor) reportMalformedUpdates(count uint64, lastCause error) {
-	n.lastMalformedCause.Store(new(lastCause.Error()))
-	totalCount := n.malformedUpdateCount.Add(count)
-	if n.logger != nil && !n.rib.isStandby.Load() {
-		n.malformedLogLimit.Do(func() { n.logger.Warn("malformed UPDATE", "error", lastCause, "total_count", totalCount) })
-	}
-}
-
 // setConfig applies config and the topology to everything but the Adj-RIBs-In.
 func (n *Neighbor) setConfig(config NeighborConfig) {
 	n.mutex.Lock()
