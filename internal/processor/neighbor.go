@@ -114,6 +114,7 @@ func (n *neighbor) createSession(current compiledConfig) {
 		Handler:        n,
 		Dial:           n.dial,
 		Inspect:        n.inspectConnection,
+		CountRoutes:    n.countRoutes,
 		Probe:          n.probeHost,
 		Link:           n.link.getSessionState(),
 		Adopted:        n.adopted,
@@ -123,6 +124,14 @@ func (n *neighbor) createSession(current compiledConfig) {
 		IsFenced:       func() bool { return a.ctx.Err() != nil },
 		Logger:         a.logger.With("neighbor", n.address),
 	})
+}
+
+func (n *neighbor) countRoutes() (counts session.RouteCounts) {
+	for _, family := range n.routes.GetCounters().Families {
+		counts.Received += family.Received
+		counts.Stale += family.Stale + family.Unresolved
+	}
+	return counts
 }
 
 // adoptConfig returns the session's settings in current, and updates n.open.

@@ -3,6 +3,7 @@ package session_test
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,17 +99,34 @@ func TestNewConnectionDoesNotOvertakeAResetByTheCard(t *testing.T) {
 	})
 }
 
-func TestSilenceEndsALocalRestartWithoutTheCapability(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.open.GracefulRestart = bgp.GracefulRestart{}
-		f.answerInspections(session.Inspection{IsResetLocally: true})
-		f.onImport = func([]byte) error { time.Sleep(5 * time.Second); return nil }
-		f.startNeighborRestart()
-		neighbor := f.establish()
-		time.Sleep(2 * time.Second)
-		neighbor.send(update)
-		f.expectCallsAt(10*time.Second, "sweep ipv4")
-	})
+func TestIdleTransferEndsALocalRestartWithoutTheCapability(t *testing.T) {
+	for name, test := range map[string]struct {
+		change    session.RouteCounts
+		sweepTime time.Duration
+	}{
+		"a stale route returns": {session.RouteCounts{Stale: -1}, 10 * time.Second},
+		"the table grows":       {session.RouteCounts{Received: 100}, 10 * time.Second},
+		// The time of the import does not count.
+		"churn": {session.RouteCounts{Received: 1}, 7750 * time.Millisecond},
+	} {
+		runNamedFixture(t, name, func(f *fixture) {
+			var counts atomic.Pointer[session.RouteCounts]
+			counts.Store(&session.RouteCounts{Received: 50, Stale: 50})
+			f.options.CountRoutes = func() session.RouteCounts { return *counts.Load() }
+			f.open.GracefulRestart = bgp.GracefulRestart{}
+			f.answerInspections(session.Inspection{IsResetLocally: true})
+			f.onImport = func([]byte) error {
+				time.Sleep(4800 * time.Millisecond)
+				counts.Store(&session.RouteCounts{Received: 50 + test.change.Received, Stale: 50 + test.change.Stale})
+				return nil
+			}
+			f.startNeighborRestart()
+			neighbor := f.establish()
+			time.Sleep(2100 * time.Millisecond)
+			neighbor.send(update)
+			f.expectCallsAt(test.sweepTime, "sweep ipv4")
+		})
+	}
 }
 
 func TestHoldTimerWaitsForAStalledCard(t *testing.T) {

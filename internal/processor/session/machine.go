@@ -52,11 +52,10 @@ type machine struct {
 	// restartBitDeadline is the time until which an R bit may be left from the neighbor's last start.
 	restartBitDeadline time.Time
 	retry              retryState
+	transfer           transferProgress
 
-	// The caller of step sets lastImportTime, which is now while an import runs.
-	lastImportTime time.Time
-	now            time.Time
-	effects        []effect
+	now     time.Time
+	effects []effect
 }
 
 func newMachine(config Config, adopted Adoption, now time.Time) *machine {
@@ -76,7 +75,6 @@ func newMachine(config Config, adopted Adoption, now time.Time) *machine {
 func (m *machine) step(now time.Time, event func(*machine)) []effect {
 	m.now, m.effects = now, nil
 	m.expireDeadlines()
-	m.expireIdleDeadline()
 	if event != nil {
 		event(m)
 	}
@@ -96,7 +94,8 @@ func (m *machine) hasExpired(deadline time.Time) bool {
 
 // getNextDeadline returns the zero time if no timer runs.
 func (m *machine) getNextDeadline() time.Time {
-	deadlines := append(m.listLinkDeadlines(), m.collisionDeadline, m.recoveryDeadline, m.getDialTime(), m.getProbeTime(), m.getIdleDeadline())
+	deadlines := append(m.listLinkDeadlines(), m.collisionDeadline, m.recoveryDeadline, m.getDialTime(), m.getProbeTime())
+	deadlines = append(deadlines, m.getTransferPollTime())
 	for _, family := range m.families {
 		deadlines = append(deadlines, family.StaleDeadline)
 	}

@@ -21,14 +21,15 @@ const eventQueueCapacity = 64
 // Peer runs the session with one neighbor. Its methods are safe for concurrent
 // use. Except for Accept, Stop and Shutdown they are asynchronous.
 type Peer struct {
-	handler  Handler
-	dial     func(ctx context.Context) (net.Conn, error)
-	logger   *slog.Logger
-	isFenced func() bool
-	save     func(fib.SessionState)
-	inspect  Inspector
-	probe    Prober
-	confirm  func(Negotiated, net.Conn, uint64) Confirmation
+	handler     Handler
+	dial        func(ctx context.Context) (net.Conn, error)
+	logger      *slog.Logger
+	isFenced    func() bool
+	save        func(fib.SessionState)
+	inspect     Inspector
+	probe       Prober
+	confirm     func(Negotiated, net.Conn, uint64) Confirmation
+	countRoutes func() RouteCounts
 	// onSweeps is Options.AnnounceSweeps.
 	onSweeps func(route.FamilySet)
 	// continued is the connection that Start continues.
@@ -52,8 +53,7 @@ type Peer struct {
 	link           LinkState
 	snapshot       atomic.Pointer[snapshot]
 	received, sent messageCounter
-	// lastImportTime is when the last Stream.Import returned. It is nil during one.
-	lastImportTime atomic.Pointer[time.Time]
+	isImporting    atomic.Bool
 }
 
 type event struct {
@@ -89,6 +89,7 @@ func NewPeer(options Options) *Peer {
 		continued:       options.Adopted.Continued,
 		handler:         options.Handler,
 		isFenced:        options.IsFenced,
+		countRoutes:     options.CountRoutes,
 		probe:           options.Probe,
 		dial:            options.Dial,
 		confirm:         options.Confirm,
@@ -103,7 +104,6 @@ func NewPeer(options Options) *Peer {
 		bfdFailureCount: options.Adopted.State.BFDFailureCount,
 	}
 	peer.ctx, peer.cancel = context.WithCancel(context.Background())
-	peer.lastImportTime.Store(new(time.Time))
 	if peer.inspect, peer.machine.canInspect = options.Inspect, options.Inspect != nil; options.Inspect == nil {
 		peer.inspect = func(context.Context, net.Conn) Inspection { return Inspection{} }
 	}
@@ -292,8 +292,7 @@ func (p *Peer) runEventLoop() {
 
 func (p *Peer) handleEvent(next event) {
 	now := time.Now()
-	p.machine.lastImportTime = *cmp.Or(p.lastImportTime.Load(), &now)
-	effects := p.machine.step(now, next.apply)
+	effects := p.machine.step(now, p.pollTransfer(now, next.apply))
 	// A successor must find a timer no later than its cause, and a failure counted only after its effects.
 	p.saveState(p.savedState.BFDFailureCount)
 	p.performEffects(effects)

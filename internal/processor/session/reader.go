@@ -163,8 +163,8 @@ func (c *connection) importUpdates(updates []byte, updateCount uint64) error {
 	if c.stream == nil || c.ctx.Err() != nil {
 		return os.ErrClosed
 	}
-	c.peer.lastImportTime.Store(nil)
-	defer func() { c.peer.lastImportTime.Store(new(time.Now())) }()
+	c.peer.isImporting.Store(true)
+	defer c.peer.isImporting.Store(false)
 	if err := c.stream.Import(updates); err != nil {
 		return err
 	}
@@ -174,7 +174,7 @@ func (c *connection) importUpdates(updates []byte, updateCount uint64) error {
 }
 
 // IsImporting reports whether UPDATEs have been read whose import has not finished.
-func (p *Peer) IsImporting() bool { return p.lastImportTime.Load() == nil }
+func (p *Peer) IsImporting() bool { return p.isImporting.Load() }
 
 // recordMessage omits a message that has ended the connection, and those of the handshake. An OPEN
 // that was handled just before the establishment precedes the offset of Confirmation.Establish.

@@ -186,24 +186,6 @@ func (m *machine) receiveEndOfRIB(id connectionID, family route.Family) {
 	}
 }
 
-// getIdleDeadline returns when the silence of a neighbor without graceful restart stands
-// in for its End-of-RIB, or the zero time. Only a local restart retains its routes.
-func (m *machine) getIdleDeadline() time.Time {
-	const idleTimeout = 3 * time.Second
-	if !m.isEstablished() || m.selected.negotiated.GracefulRestart || !m.isNeighborRestarting() {
-		return time.Time{}
-	}
-	return slices.MaxFunc([]time.Time{m.selected.selectionTime, m.lastImportTime}, time.Time.Compare).Add(idleTimeout)
-}
-
-func (m *machine) expireIdleDeadline() {
-	for _, family := range route.Families {
-		if m.hasExpired(m.getIdleDeadline()) && !m.families[family].StaleDeadline.IsZero() {
-			m.sweepFamily(family, "the neighbor lacks graceful restart and its transfer is idle")
-		}
-	}
-}
-
 func (m *machine) expireDeadlines() {
 	isRecoveryOver := m.hasExpired(m.recoveryDeadline)
 	for _, family := range route.Families {

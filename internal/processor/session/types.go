@@ -73,6 +73,8 @@ type Options struct {
 	// Confirm, unless nil, precedes the KEEPALIVE that confirms the neighbor's OPEN, which ends at inputOffset.
 	// A session has one such connection at a time. It is called like a method of Handler.
 	Confirm func(negotiated Negotiated, socket net.Conn, inputOffset uint64) Confirmation
+	// CountRoutes, unless nil, shows the progress of a table transfer. It is called like a method of Handler.
+	CountRoutes func() RouteCounts
 	// Logger may be nil.
 	Logger *slog.Logger
 }
