@@ -3,7 +3,6 @@ package rib
 import (
 	"encoding/hex"
 	"fmt"
-	"log/slog"
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -33,12 +32,12 @@ func (b *importBatch) describeMalformedUpdate(s *Stream, messages []byte) []any 
 		messages = messages[length:]
 	}
 	if malformed == nil {
-		return []any{slog.Any("error", b.malformedCause)}
+		return []any{"error", b.malformedCause}
 	}
 	cause := b.parseUpdate(s, malformed)
 	var prefixes []route.Prefix
 	for _, routes := range b.update.Announced {
 		prefixes, _ = bgp.DecodePrefixes(prefixes, routes.Family, routes.NLRI) // Import has validated them.
 	}
-	return []any{slog.Any("error", cause), slog.String("prefixes", fmt.Sprint(prefixes)), slog.String("update", hex.EncodeToString(malformed))}
+	return []any{"error", cause, "prefixes", fmt.Sprint(prefixes), "update", hex.EncodeToString(malformed)}
 }
