@@ -172,6 +172,6 @@ func (n *neighbor) allowEndOfRIB(family route.Family) {
 	stream, isNegotiated := n.stream, n.negotiated.Families[family]
 	n.mutex.Unlock()
 	if isNegotiated && !failpoint.IsEnabled("omit-end-of-rib") {
-		stream.AllowEndOfRIB(family)
+		n.runAfterLateInput(family, func() { stream.AllowEndOfRIB(family) })
 	}
 }

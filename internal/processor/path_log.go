@@ -108,10 +108,3 @@ func (n *neighbor) continueRestart(family route.Family, previous fib.NeighborFam
 		n.adopted.StaleDeadlines[family], n.adoptedAllStale[family] = previous.StaleDeadline.Time, true
 	}
 }
-
-// finishLateInput follows a sweep or flush of family. Until then, the entries that a late card's lost input explains stay on the cards.
-func (n *neighbor) finishLateInput(family route.Family) {
-	if n.continued != nil && n.continued.LateInput != nil {
-		go n.continued.LateInput.FinishFamilies(family)
-	}
-}

@@ -14,6 +14,7 @@ import (
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/recovery"
+	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
@@ -36,6 +37,8 @@ type takeover struct {
 	defersAdvertisement atomic.Bool
 	// machines are set by begin and then belong to run.
 	machines [route.FamilyCount]*recovery.Machine
+	// lateInputs is set by begin, before any End-of-RIB is allowed.
+	lateInputs map[netip.Addr]*rib.LateInput
 	// markedRestarts belongs to run.
 	markedRestarts map[neighborRestart]bool
 
@@ -58,6 +61,7 @@ func (t *takeover) begin(inherited inheritance) {
 	defer t.mutex.Unlock()
 	t.lastEstablishedAt.Store(new(time.Now()))
 	current := t.active.topology.Load()
+	t.lateInputs = inherited.listLateInputs()
 	for _, family := range route.Families {
 		var owed []recovery.Pending
 		for _, neighbor := range current.neighbors {

@@ -12,6 +12,8 @@ type LateInput struct {
 	neighbor *Neighbor
 	// The selection lock guards ids.
 	ids [route.FamilyCount][]uint32
+	// finished is nil for a family without ids after the promotion, and is closed when they are released.
+	finished [route.FamilyCount]chan struct{}
 }
 
 // NewLateInput returns an element for Promotion.LateInputs.
@@ -31,11 +33,18 @@ func (l *LateInput) FinishFamilies(families ...route.Family) {
 					t.markDirty(id)
 				}
 			}
-			l.ids[family] = nil
+			if l.ids[family] != nil {
+				l.ids[family] = nil
+				close(l.finished[family])
+			}
 		}
 	})
 	r.selector.expedite.Notify()
 }
+
+// GetFinished follows the promotion. It returns nil if no prefix of family waits for l, and otherwise
+// a channel that is closed when none does. Until then a new stream is not sent those prefixes.
+func (l *LateInput) GetFinished(family route.Family) <-chan struct{} { return l.finished[family] }
 
 // AssumeWatermarks returns the watermarks of a connection that has been sent its whole table and
 // End-of-RIB under the stream's rules, and every change up to sequence.
@@ -71,6 +80,9 @@ func (t *table) deferToLateInput(id uint32, lateInputs []*LateInput) bool {
 	for _, late := range lateInputs {
 		source := late.neighbor.source
 		if installed.Source == source || t.states.At(id).entry.Source == source && t.hasInstalledPath(id, installed) {
+			if late.ids[t.family] == nil {
+				late.finished[t.family] = make(chan struct{})
+			}
 			late.ids[t.family] = append(late.ids[t.family], id)
 			t.setFilter(id, 0)
 			return true

@@ -1,0 +1,58 @@
+package processor
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/route"
+)
+
+// lateInputTimeout is the time from the takeover for which End-of-RIB waits for the input of a late card.
+const lateInputTimeout = 10 * time.Second
+
+func (i inheritance) listLateInputs() map[netip.Addr]*rib.LateInput {
+	inputs := map[netip.Addr]*rib.LateInput{}
+	for address, continued := range i.continued {
+		if continued.LateInput != nil {
+			inputs[address] = continued.LateInput
+		}
+	}
+	return inputs
+}
+
+// finishLateInput follows a sweep or flush of family. Until then, the entries that lost input explains stay on the cards.
+func (n *neighbor) finishLateInput(family route.Family) {
+	if n.continued != nil && n.continued.LateInput != nil {
+		go n.continued.LateInput.FinishFamilies(family)
+	}
+}
+
+// runAfterLateInput calls allowEndOfRIB once no prefix of family waits for the late input of another
+// neighbor. The marker would make this one delete the routes of those prefixes that it has retained.
+func (n *neighbor) runAfterLateInput(family route.Family, allowEndOfRIB func()) {
+	var pending []<-chan struct{}
+	for address, input := range n.active.takeover.lateInputs {
+		if finished := input.GetFinished(family); finished != nil && address != n.address {
+			pending = append(pending, finished)
+		}
+	}
+	if len(pending) == 0 {
+		allowEndOfRIB()
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithDeadline(n.active.ctx, n.active.takeover.startTime.Add(lateInputTimeout))
+		defer cancel()
+		for _, finished := range pending {
+			select {
+			case <-finished:
+			case <-ctx.Done():
+			}
+		}
+		if n.active.ctx.Err() == nil {
+			allowEndOfRIB()
+		}
+	}()
+}
