@@ -650,7 +650,13 @@ func TestCommitDuringATakeoverResetsItsSessions(t *testing.T) {
 
 func TestRelayThatIsPausedThroughATakeoverFallsBackToGracefulRestart(t *testing.T) {
 	simulation.RunSeed(t, newSimulator(t, func(s *schedule) {
-		s.settle(s.checkProtection)
+		s.settle(s.checkConvergence)
+		s.settle(func(a *active) error {
+			if lag := a.replication.GetProtection().UpdateLag; lag > 0 {
+				return fmt.Errorf("the standby lacks %d UPDATEs, which the paused relay would never deliver", lag)
+			}
+			return s.checkProtection(a)
+		})
 		s.killActive("kill", true)
 		s.fabric.pauseAfter(channel{fabric.ServiceRelay, fabric.CardMember(1)}, 0)
 		s.electStandby()
