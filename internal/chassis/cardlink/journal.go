@@ -58,12 +58,21 @@ func (j *journal) listBetween(after, through uint64) ([]RouteBatch, bool) {
 	return slices.Clone(j.batches[findEnd(after):findEnd(max(after, through))]), after >= j.start
 }
 
-// listAfterDigest returns the batches that bring a table with digest up to date.
-func (j *journal) listAfterDigest(digest uint64) ([]RouteBatch, bool) {
+// listAfterDigest returns the batches that bring a table with digest up to date. A batch that changes only
+// annotations keeps the digest, so the result includes every batch after sequence, the table's last one, if it can.
+func (j *journal) listAfterDigest(digest, sequence uint64) ([]RouteBatch, bool) {
+	startIndex := -1
 	for index, batch := range slices.Backward(j.batches) {
-		if batch.GetDigest() == digest {
-			return slices.Clone(j.batches[index+1:]), true
+		if batch.GetDigest() != digest {
+			continue
+		}
+		startIndex = index + 1
+		if batch.GetSequence() <= sequence {
+			return slices.Clone(j.batches[startIndex:]), true
 		}
 	}
-	return slices.Clone(j.batches), j.startDigest == digest
+	if j.startDigest == digest {
+		startIndex = 0
+	}
+	return slices.Clone(j.batches[max(startIndex, 0):]), startIndex >= 0
 }

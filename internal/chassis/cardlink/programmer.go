@@ -192,7 +192,7 @@ func (p *Programmer) appendRouteBatches(batches []RouteBatch) (sequence uint64) 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, batch := range batches {
-		p.applyBatch(fib.Batch{Routes: batch.GetRoutes()})
+		p.applyBatch(fib.Batch{Routes: batch.GetRoutes(), Annotations: batch.GetAnnotations()})
 		batch.setPosition(p.sequence, p.replica.GetStatus().Digest)
 		p.journal.append(batch, maxJournalSize)
 		p.broadcast(frame{frameRouteBatch, batch})

@@ -151,7 +151,7 @@ func decodeBatch(frameType fabric.FrameType, payload []byte) (sequence uint64, b
 		if err != nil {
 			return 0, batch, err
 		}
-		return routes.GetSequence(), fib.Batch{Routes: routes.GetRoutes()}, nil
+		return routes.GetSequence(), fib.Batch{Routes: routes.GetRoutes(), Annotations: routes.GetAnnotations()}, nil
 	}
 	if sequence, err = decodeSequence(payload); err == nil {
 		err = json.Unmarshal(payload[sequenceSize:], &batch)

@@ -118,7 +118,7 @@ func readTail(connection net.Conn, after uint64, tail *Tail) (err error) {
 func (p *Programmer) adoptMirror(mirror Mirror, tail Tail, expectedDigest uint64) error {
 	recent := newJournal(fib.Status{Position: mirror.Position, Digest: mirror.Replica.GetStatus().Digest})
 	for _, batch := range tail.Batches {
-		if err := mirror.Replica.ApplyRoutes(batch.GetRoutes()); err != nil {
+		if err := batch.ApplyTo(mirror.Replica); err != nil {
 			return err
 		}
 		recent.append(batch, maxJournalSize)

@@ -24,7 +24,7 @@ func (l *link) reconcile(ctx context.Context, connection io.Writer, card summary
 		var isStreaming bool
 		l.update(func() {
 			var isInJournal bool
-			if snapshot, isInJournal = l.programmer.listMissingChanges(card.Status.Digest); !isInJournal {
+			if snapshot, isInJournal = l.programmer.listMissingChanges(card.Status); !isInJournal {
 				// The card may have enforced a deadline, which is final.
 				deadline := fib.Deadline{Time: l.programmer.replica.GetNextDeadline()}
 				l.Synchronized, l.awaitsSweep = false, deadline.HasExpired(time.Now())
@@ -85,17 +85,18 @@ func (l *link) copyRetainedBatches() *journal {
 	return retained
 }
 
-// listMissingChanges returns a snapshot whose routes are the changes that a table
-// with digest lacks. It reports false if the journal does not have them. The
+// listMissingChanges returns a snapshot whose routes are the changes that the table
+// of card lacks. It reports false if the journal does not have them. The
 // caller holds mutex.
-func (p *Programmer) listMissingChanges(digest uint64) (snapshot fib.Snapshot, isInJournal bool) {
-	batches, isInJournal := p.journal.listAfterDigest(digest)
+func (p *Programmer) listMissingChanges(card fib.Status) (snapshot fib.Snapshot, isInJournal bool) {
+	batches, isInJournal := p.journal.listAfterDigest(card.Digest, card.Position.Sequence)
 	if !isInJournal {
 		return snapshot, false
 	}
 	snapshot = fib.Snapshot{Position: p.replica.GetStatus().Position, Directory: p.replica.GetDirectory()}
 	for _, batch := range batches {
 		snapshot.Routes = append(snapshot.Routes, batch.GetRoutes()...)
+		snapshot.Annotations = append(snapshot.Annotations, batch.GetAnnotations()...)
 	}
 	return snapshot, true
 }

@@ -11,21 +11,26 @@ import (
 const (
 	routeBatchHeaderSize = 8 + 8 + 4
 	fingerprintSize      = 8
+	// trailerSize is what follows the routes for each change.
+	trailerSize = fib.AnnotationSize + fingerprintSize
 )
 
 // RouteBatch is one step of the FIB stream as the cards and the standby get it:
 // its sequence, the table's digest after it, the size of its fib.Changes, those
-// changes, and the attribute fingerprint of each, all big-endian. Only the
+// changes, their fib.Annotations, and the attribute fingerprint of each, all big-endian. Only the
 // standby reads the fingerprints. A batch is immutable.
 type RouteBatch []byte
 
 // NewRouteBatch encodes changes with sequence and digest 0.
 func NewRouteBatch(changes []route.Change) RouteBatch {
-	encoded := make(fib.Changes, routeBatchHeaderSize, routeBatchHeaderSize+len(changes)*(fib.MinChangeSize+fingerprintSize))
+	encoded := make(fib.Changes, routeBatchHeaderSize, routeBatchHeaderSize+len(changes)*(fib.MinChangeSize+trailerSize))
 	for _, change := range changes {
 		encoded = encoded.Append(change)
 	}
 	binary.BigEndian.PutUint32(encoded[16:], uint32(len(encoded)-routeBatchHeaderSize))
+	for _, change := range changes {
+		encoded = fib.Changes(fib.Annotations(encoded).Append(change))
+	}
 	for _, change := range changes {
 		encoded = binary.BigEndian.AppendUint64(encoded, change.Fingerprint)
 	}
@@ -60,10 +65,22 @@ func (b RouteBatch) GetRoutes() fib.Changes {
 	return fib.Changes(b[routeBatchHeaderSize:b.getRoutesEnd()])
 }
 
+// GetAnnotations returns those of GetRoutes.
+func (b RouteBatch) GetAnnotations() fib.Annotations {
+	trailer := b[b.getRoutesEnd():]
+	return fib.Annotations(trailer[:len(trailer)/trailerSize*fib.AnnotationSize])
+}
+
+// ApplyTo changes the routes of replica outside the order of the stream.
+func (b RouteBatch) ApplyTo(replica *fib.Replica) error {
+	return replica.ApplyAnnotatedRoutes(b.GetRoutes(), b.GetAnnotations())
+}
+
 // AppendChanges appends the decoded changes, with their fingerprints, to changes.
 func (b RouteBatch) AppendChanges(changes []route.Change) ([]route.Change, error) {
-	start, fingerprints := len(changes), b[b.getRoutesEnd():]
-	if err := b.GetRoutes().Walk(func(change route.Change) { changes = append(changes, change) }); err != nil {
+	start, annotations := len(changes), b.GetAnnotations()
+	fingerprints := b[b.getRoutesEnd()+len(annotations):]
+	if err := b.GetRoutes().WalkAnnotated(annotations, func(change route.Change) { changes = append(changes, change) }); err != nil {
 		return nil, err
 	}
 	if count := len(changes) - start; len(fingerprints) != count*fingerprintSize {

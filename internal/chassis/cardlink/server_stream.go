@@ -112,7 +112,8 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 			if frameType == frameRestore {
 				return replica.Restore(snapshot)
 			}
-			if err := cmp.Or(replica.AdoptRecords(snapshot), replica.ApplyRoutes(snapshot.Routes)); err != nil {
+			err := cmp.Or(replica.AdoptRecords(snapshot), replica.ApplyAnnotatedRoutes(snapshot.Routes, snapshot.Annotations))
+			if err != nil {
 				return err
 			}
 			replica.Rebase(snapshot.Position, snapshot.Directory)

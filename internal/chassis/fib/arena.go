@@ -16,6 +16,8 @@ const (
 // arena stores nodes, which it names by their offset in words.
 type arena struct {
 	index atomic.Pointer[chunkIndex]
+	// annotations is parallel to the chunks, and no lookup reads it.
+	annotations []*[wordsPerChunk]annotation
 	// end is the offset of the first word that was never allocated.
 	end  int
 	free freeLists
@@ -32,6 +34,7 @@ type chunkIndex struct {
 
 func (a *arena) initialize() {
 	a.index.Store(&chunkIndex{chunks: []*[wordsPerChunk]uint32{{}}})
+	a.annotations = []*[wordsPerChunk]annotation{{}}
 	a.end = headerWordCount // The empty node.
 }
 
@@ -60,9 +63,12 @@ func (a *arena) setSlot(offset uint32, slot uint, word uint32) (result, previous
 	current = current.expand(new(nodeBuffer))
 	index, _ = current.findSlot(slot)
 	if current = current[:current.getWordCount()]; word != 0 {
-		return a.joinNode(slot, current[:index], []uint32{word}, current[index:]), previous
+		result = a.joinNode(slot, current[:index], []uint32{word}, current[index:])
+	} else {
+		result = a.joinNode(slot, current[:index], nil, current[index+1:])
 	}
-	return a.joinNode(slot, current[:index], nil, current[index+1:]), previous
+	a.moveAnnotations(result, offset, index-headerWordCount)
+	return result, previous
 }
 
 // joinNode stores the concatenation of three parts as a node, with the bit of toggledSlot changed.
@@ -92,6 +98,7 @@ func (a *arena) storeNode(source node) uint32 {
 	source = source.shrink(new(nodeBuffer))
 	offset := a.allocate(len(source))
 	copy(a.getNode(offset), source)
+	clear(a.getSlotAnnotations(offset))
 	return offset
 }
 
@@ -120,6 +127,7 @@ func (a *arena) addChunk(chunk int) {
 		a.index.Store(index)
 	}
 	index.chunks[chunk] = new([wordsPerChunk]uint32)
+	a.annotations = append(a.annotations, new([wordsPerChunk]annotation))
 }
 
 // freeRetired makes the retired nodes available for reuse. Every lookup that

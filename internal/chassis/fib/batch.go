@@ -1,6 +1,7 @@
 package fib
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"nsfr/internal/wire/route"
@@ -42,8 +43,8 @@ func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
 // preloadPaths brings the memory on the paths of prefixes into the cache, level by
 // level: each header, and the word for the prefix or its child. If that slot is
 // vacant and isInserting, it takes the whole node, which will be copied. It returns
-// the address of each prefix's value, or nil if the table lacks that prefix.
-func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (values [lookupGroupSize]*uint32) {
+// the offset of each prefix's word in the arena, or 0 if the table lacks that prefix.
+func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (wordOffsets [lookupGroupSize]uint32) {
 	// The first count elements describe the descents that continue.
 	var indexes [lookupGroupSize]uint8
 	var offsets [lookupGroupSize]uint32
@@ -69,7 +70,7 @@ func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (values 
 				indexes[linkCount], links[linkCount] = index, &current[wordIndex]
 				linkCount++
 			} else if isOccupied {
-				values[index] = &current[wordIndex]
+				wordOffsets[index] = offsets[position] + uint32(wordIndex)
 			}
 		}
 		prefetchRanges(ranges[:count])
@@ -81,7 +82,7 @@ func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (values 
 		}
 		prefetchRanges(ranges[:count])
 	}
-	return values
+	return wordOffsets
 }
 
 // getPathSlot returns the slot at depth that holds prefix, or the child that leads to it.
@@ -93,34 +94,40 @@ func getPathSlot(prefix route.Prefix, depth int) uint {
 	return (1<<strideBits | getOctet(prefix, depth)) >> uint(strideBits-bitCount)
 }
 
-// applyChanges calls onChange after each change. It first brings the memory that
-// a group of changes will modify into the cache.
-func (t *Table) applyChanges(changes Changes, onChange func(prefix route.Prefix, previous, value uint64)) error {
+// changeObserver is called after each change of a table.
+type changeObserver func(prefix route.Prefix, previous, value uint64)
+
+// applyChanges first brings the memory that a group of changes will modify into the cache.
+func (t *Table) applyChanges(changes Changes, annotations Annotations, onChange changeObserver) error {
 	var prefixes [lookupGroupSize]route.Prefix
 	var values [lookupGroupSize]uint64
-	count := 0
+	var groupAnnotations [lookupGroupSize]annotation
+	count, totalCount := 0, 0
 	err := changes.walkValues(func(prefix route.Prefix, value uint64) {
-		prefixes[count], values[count] = prefix, value
-		if count++; count == lookupGroupSize {
-			t.setValues(prefixes[:], values[:], onChange)
+		prefixes[count], values[count], groupAnnotations[count] = prefix, value, annotations.get(totalCount)
+		count, totalCount = count+1, totalCount+1
+		if count == lookupGroupSize {
+			t.setValues(prefixes[:], values[:], groupAnnotations[:], onChange)
 			count = 0
 		}
 	})
-	t.setValues(prefixes[:count], values[:], onChange)
-	return err
+	t.setValues(prefixes[:count], values[:], groupAnnotations[:], onChange)
+	return cmp.Or(err, annotations.checkCount(totalCount))
 }
 
 // setValues is setValue for a group. A replaced value needs no second descent.
-func (t *Table) setValues(prefixes []route.Prefix, values []uint64, onChange func(prefix route.Prefix, previous, value uint64)) {
+func (t *Table) setValues(prefixes []route.Prefix, values []uint64, annotations []annotation, onChange changeObserver) {
 	installed := t.preloadPaths(prefixes, true)
+	t.arena.prefetchAnnotations(installed[:len(prefixes)])
 	for index, prefix := range prefixes {
-		word, value := installed[index], values[index]
-		if word == nil || value == 0 {
+		wordOffset, value := installed[index], values[index]
+		if wordOffset == 0 || value == 0 {
 			clear(installed[:]) // An insertion or a removal moves nodes.
-			onChange(prefix, t.setValue(prefix, value), value)
+			onChange(prefix, t.setValue(prefix, value, annotations[index]), value)
 			continue
 		}
-		previous := t.pool.releaseWord(atomic.SwapUint32(word, t.pool.acquireWord(value)))
+		previous := t.pool.releaseWord(atomic.SwapUint32(&t.arena.getNode(wordOffset)[0], t.pool.acquireWord(value)))
+		t.arena.annotate(wordOffset, annotations[index])
 		t.recordChange(prefix, previous, value)
 		onChange(prefix, previous, value)
 	}

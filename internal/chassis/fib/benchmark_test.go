@@ -27,7 +27,12 @@ type layout interface {
 type compactLayout struct{ *fib.Replica }
 
 func (l compactLayout) apply(changes []route.Change) {
-	if err := l.Apply(l.GetStatus().Position.GetNext(), fib.Batch{Routes: fib.EncodeChanges(changes)}); err != nil {
+	batch := fib.Batch{Routes: fib.EncodeChanges(changes), Annotations: make(fib.Annotations, 0, len(changes)*fib.AnnotationSize)}
+	for _, change := range changes {
+		change.Fingerprint = 1
+		batch.Annotations = batch.Annotations.Append(change)
+	}
+	if err := l.Apply(l.GetStatus().Position.GetNext(), batch); err != nil {
 		panic(err)
 	}
 }

@@ -1,6 +1,10 @@
 package fib
 
-import "nsfr/internal/wire/route"
+import (
+	"cmp"
+
+	"nsfr/internal/wire/route"
+)
 
 // tableBuilder collects the values of one node and stores them at once, instead
 // of descending to the node and copying it for each.
@@ -10,6 +14,23 @@ type tableBuilder struct {
 	pending  node
 	base     route.Prefix
 	lastSlot uint
+}
+
+// buildAnnotatedTable returns the table of snapshot, whose routes are in the order of Table.walkValues if it has annotations.
+func buildAnnotatedTable(snapshot *Snapshot) (*Table, error) {
+	table, err := buildTable(snapshot.Routes)
+	err = cmp.Or(err, snapshot.Annotations.checkCount(table.countRoutes()))
+	if err != nil || len(snapshot.Annotations) == 0 {
+		return table, err
+	}
+	index := 0
+	table.walkAnnotations(func(annotations []annotation) {
+		for position := range annotations {
+			annotations[position] = snapshot.Annotations.get(index + position)
+		}
+		index += len(annotations)
+	})
+	return table, nil
 }
 
 // buildTable returns the table that results from changes. They may come in any
@@ -27,7 +48,7 @@ func (b *tableBuilder) add(prefix route.Prefix, value uint64) {
 	if len(b.pending) == 0 || base != b.base || slot <= b.lastSlot || value == 0 {
 		b.finishNode()
 		if value == 0 || b.table.findPath(base, depth, new(nodePath)) != emptyNode {
-			b.table.setValue(prefix, value)
+			b.table.setValue(prefix, value, 0)
 			return
 		}
 		b.pending, b.base = append(b.pending, make(node, headerWordCount)...), base

@@ -148,16 +148,20 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) (changeCount 
 	}
 	filter.addRemovedSources(&r.directory, family, false)
 	var changes Changes
+	var annotations Annotations
 	r.table.walkValues(family, func(prefix route.Prefix, value uint64) {
 		entry := unpackEntry(value)
 		if remaining := filter.apply(family, entry); remaining != entry {
 			changes = changes.appendValue(prefix, packEntry(remaining))
+			remaining.Flags = route.HasOtherPath // The entry had a backup port, and there may be a third path.
 			if changeCount++; remaining.Source != entry.Source {
+				remaining.Flags |= route.HasGuessedSource
 				r.expiredCount++
 			}
+			annotations = annotations.Append(route.Change{Entry: remaining})
 		}
 	})
 	isLogged := func(_ route.Family, removed route.Entry) bool { return needsWithdrawal[removed.Source] }
-	_ = r.applyChanges(changes, isLogged) // Prefixes that come from the table are well formed.
+	_ = r.applyChanges(changes, annotations, isLogged) // Prefixes that come from the table are well formed.
 	return changeCount
 }

@@ -53,9 +53,10 @@ type Batch struct {
 	// the routes that expired up to that batch.
 	AdvertisedSequence uint64 `json:"advertised_sequence,omitempty"`
 	// SelectedRevision replaces that of the directory and frees its removed IDs, unless it is 0.
-	SelectedRevision uint64  `json:"selected_revision,omitempty"`
-	Records          Records `json:"records,omitempty"`
-	Routes           Changes `json:"-"`
+	SelectedRevision uint64      `json:"selected_revision,omitempty"`
+	Records          Records     `json:"records,omitempty"`
+	Routes           Changes     `json:"-"`
+	Annotations      Annotations `json:"-"`
 }
 
 // NeighborUpdate replaces the directory entry of Source. A State without an
@@ -158,7 +159,7 @@ func (r *Replica) GetDirectory() Directory {
 // Restore replaces the replica's state with snapshot. Forwarding uses the old
 // table until the new one is complete. On error nothing changes.
 func (r *Replica) Restore(snapshot Snapshot) error {
-	table, err := buildTable(snapshot.Routes)
+	table, err := buildAnnotatedTable(&snapshot)
 	if err != nil {
 		return err
 	}
@@ -180,7 +181,7 @@ func (r *Replica) Restore(snapshot Snapshot) error {
 func (r *Replica) RestoreInBackground(snapshot Snapshot) {
 	builtTable := make(chan *Table, 1)
 	go func() {
-		table, _ := buildTable(snapshot.Routes) // CountRoutes has validated them.
+		table, _ := buildAnnotatedTable(&snapshot) // CountRoutes has validated them.
 		builtTable <- table
 	}()
 	r.mutex.Lock()
@@ -250,7 +251,7 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 			return err
 		}
 	}
-	if err := r.applyChanges(batch.Routes, r.newExpiryTest()); err != nil {
+	if err := r.applyChanges(batch.Routes, batch.Annotations, r.newExpiryTest()); err != nil {
 		return err
 	}
 	r.position = position
@@ -258,11 +259,7 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 }
 
 // ApplyRoutes changes routes outside the order of the stream. A Rebase follows.
-func (r *Replica) ApplyRoutes(changes Changes) error {
-	r.lockTable()
-	defer r.mutex.Unlock()
-	return r.applyChanges(changes, r.newExpiryTest())
-}
+func (r *Replica) ApplyRoutes(changes Changes) error { return r.ApplyAnnotatedRoutes(changes, nil) }
 
 // ListExpired returns the value of Snapshot.Expired.
 func (r *Replica) ListExpired() Changes {
@@ -285,9 +282,9 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 
 // applyChanges logs each entry that loses its source, if isExpired is true for it, and
 // each removal of a stale one.
-func (r *Replica) applyChanges(changes Changes, isExpired func(route.Family, route.Entry) bool) error {
+func (r *Replica) applyChanges(changes Changes, annotations Annotations, isExpired func(route.Family, route.Entry) bool) error {
 	expired := expiryRecord{sequence: r.position.Sequence}
-	err := r.table.applyChanges(changes, func(prefix route.Prefix, previous, value uint64) {
+	err := r.table.applyChanges(changes, annotations, func(prefix route.Prefix, previous, value uint64) {
 		entry, next := unpackEntry(previous), unpackEntry(value)
 		switch {
 		case previous == 0 || entry.Source == next.Source:

@@ -23,7 +23,7 @@ const (
 // Snapshot is the whole state of a replica at one position.
 //
 // Its encoding is three big-endian 32-bit numbers (version, metadata size,
-// routes size), the metadata as JSON, Routes and Records.
+// routes size), the metadata as JSON, Routes, Records and Annotations.
 type Snapshot struct {
 	Position  Position  `json:"position"`
 	Directory Directory `json:"directory"`
@@ -38,6 +38,9 @@ type Snapshot struct {
 	RecordDigest uint64  `json:"record_digest,omitempty"`
 	// RecordsSize is the length of Records in the encoding. WriteTo sets it.
 	RecordsSize int `json:"records_size,omitempty"`
+	// Annotations belong to Routes. WriteTo sets AnnotationsSize to their length.
+	Annotations     Annotations `json:"-"`
+	AnnotationsSize int         `json:"annotations_size,omitempty"`
 	// RouteCounts and digest are set by CountRoutes.
 	RouteCounts [route.FamilyCount]int `json:"-"`
 	digest      uint64
@@ -52,6 +55,7 @@ func (s *Snapshot) CountRoutes() error {
 	err := s.Routes.walkValues(func(prefix route.Prefix, value uint64) { totals.recordChange(prefix, 0, value) })
 	s.RouteCounts, s.digest = totals.counts, totals.digest
 	skipValue := func(route.Prefix, uint64) {}
+	err = errors.Join(err, s.Annotations.checkCount(totals.countRoutes()))
 	return errors.Join(err, s.Expired.walkValues(skipValue), s.Removed.walkValues(skipValue))
 }
 
@@ -59,7 +63,7 @@ func (s *Snapshot) CountRoutes() error {
 func (r *Replica) TakeSnapshot() Snapshot {
 	r.lockTable()
 	defer r.mutex.Unlock()
-	return r.encodeSnapshot(make([]byte, r.getRoutesSize()))
+	return r.encodeSnapshot(make([]byte, r.getSnapshotBufferSize()))
 }
 
 // WriteSnapshot writes a snapshot to writer, which may block.
@@ -76,7 +80,7 @@ func (r *Replica) WriteSnapshot(writer io.Writer) error {
 // a collection and then stay resident, nearly doubling the memory of a card.
 func (r *Replica) BorrowSnapshot(use func(Snapshot) error) error {
 	r.lockTable()
-	buffer, err := unix.Mmap(-1, 0, max(r.getRoutesSize(), 1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	buffer, err := unix.Mmap(-1, 0, max(r.getSnapshotBufferSize(), 1), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		r.mutex.Unlock()
 		return fmt.Errorf("allocate FIB snapshot: %w", err)
@@ -87,25 +91,32 @@ func (r *Replica) BorrowSnapshot(use func(Snapshot) error) error {
 	return errors.Join(err, unix.Munmap(buffer))
 }
 
+func (t *Table) countRoutes() int { return t.counts[route.IPv4] + t.counts[route.IPv6] }
+
+func (r *Replica) getSnapshotBufferSize() int {
+	return r.getRoutesSize() + r.table.countRoutes()*AnnotationSize
+}
+
 func (r *Replica) getRoutesSize() int {
 	return r.table.counts[route.IPv4]*ipv4ChangeSize + r.table.counts[route.IPv6]*ipv6ChangeSize + r.table.wideCount*wideValueSize
 }
 
 // encodeSnapshot returns a snapshot whose routes are in buffer. The caller holds mutex.
 func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
-	routes := Changes(buffer[:0])
+	routesSize := r.getRoutesSize()
+	routes, annotations := Changes(buffer[:0:routesSize]), r.table.appendAnnotations(buffer[routesSize:routesSize])
 	for _, family := range route.Families {
 		r.table.walkValues(family, func(prefix route.Prefix, value uint64) { routes = routes.appendValue(prefix, value) })
 	}
 	snapshot := Snapshot{Position: r.position, Directory: r.directory.clone(), Routes: routes, filter: r.table.filter.Load()}
-	snapshot.Expired = r.expiryLog.listPrefixes(r.table)
+	snapshot.Annotations, snapshot.Expired = annotations, r.expiryLog.listPrefixes(r.table)
 	r.addRecords(&snapshot, 0)
 	return snapshot
 }
 
 // WriteTo implements io.WriterTo.
 func (s Snapshot) WriteTo(writer io.Writer) (int64, error) {
-	s.RecordsSize = len(s.Records)
+	s.RecordsSize, s.AnnotationsSize = len(s.Records), len(s.Annotations)
 	metadata, err := json.Marshal(s)
 	if err != nil {
 		return 0, fmt.Errorf("encode FIB snapshot: %w", err)
@@ -116,6 +127,9 @@ func (s Snapshot) WriteTo(writer io.Writer) (int64, error) {
 	buffers := net.Buffers{header, metadata, s.Routes}
 	if len(s.Records) > 0 {
 		buffers = append(buffers, s.Records)
+	}
+	if len(s.Annotations) > 0 {
+		buffers = append(buffers, s.Annotations)
 	}
 	return buffers.WriteTo(writer)
 }
@@ -147,12 +161,25 @@ func ReadSnapshot(reader io.Reader) (Snapshot, error) {
 	if _, err := io.ReadFull(reader, snapshot.Routes); err != nil {
 		return Snapshot{}, fmt.Errorf("read FIB snapshot of %d bytes: %w", size, err)
 	}
-	if snapshot.RecordsSize < 0 || snapshot.RecordsSize > maxSnapshotSize {
-		return Snapshot{}, fmt.Errorf("FIB snapshot has %d bytes of records, the limit is %d", snapshot.RecordsSize, maxSnapshotSize)
+	var err error
+	snapshot.Records, err = readSection(reader, "records", snapshot.RecordsSize)
+	if err == nil {
+		snapshot.Annotations, err = readSection(reader, "annotations", snapshot.AnnotationsSize)
 	}
-	snapshot.Records = append(snapshot.Records, make(Records, snapshot.RecordsSize)...)
-	if _, err := io.ReadFull(reader, snapshot.Records); err != nil {
-		return Snapshot{}, fmt.Errorf("read FIB records of %d bytes: %w", snapshot.RecordsSize, err)
+	if err != nil {
+		return Snapshot{}, err
 	}
 	return snapshot, nil
+}
+
+// readSection returns nil if size is 0.
+func readSection(reader io.Reader, name string, size int) ([]byte, error) {
+	if size < 0 || size > maxSnapshotSize {
+		return nil, fmt.Errorf("FIB snapshot has %d bytes of %s, the limit is %d", size, name, maxSnapshotSize)
+	}
+	section := append([]byte(nil), make([]byte, size)...)
+	if _, err := io.ReadFull(reader, section); err != nil {
+		return nil, fmt.Errorf("read FIB %s of %d bytes: %w", name, size, err)
+	}
+	return section, nil
 }

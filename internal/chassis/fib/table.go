@@ -94,10 +94,13 @@ func (t *Table) Get(prefix route.Prefix) route.Entry {
 
 // setValue installs the packed entry value for prefix, or removes prefix if value
 // is 0, and returns the previous value.
-func (t *Table) setValue(prefix route.Prefix, value uint64) (previous uint64) {
+func (t *Table) setValue(prefix route.Prefix, value uint64, added annotation) (previous uint64) {
 	var path nodePath
 	depth, slot := locatePrefix(prefix)
 	offset, previousWord := t.arena.setSlot(t.findPath(prefix, depth, &path), slot, t.pool.acquireWord(value))
+	if index, isOccupied := t.arena.getNode(offset).findSlot(slot); isOccupied {
+		t.arena.annotate(offset+uint32(index), added)
+	}
 	t.linkNode(prefix, depth, &path, offset)
 	previous = t.pool.releaseWord(previousWord)
 	t.recordChange(prefix, previous, value)
@@ -149,6 +152,7 @@ func (t *Table) compact() *Table {
 
 func (t *Table) copyNode(source *Table, sourceOffset uint32) uint32 {
 	offset := t.arena.storeNode(source.arena.getNode(sourceOffset))
+	copy(t.arena.getSlotAnnotations(offset), source.arena.getSlotAnnotations(sourceOffset))
 	copied := t.arena.getNode(offset)
 	for index, _ := copied.findSlot(firstChildSlot); index < copied.getWordCount(); index++ {
 		copied[index] = t.copyNode(source, copied[index])

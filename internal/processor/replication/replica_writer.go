@@ -46,7 +46,7 @@ func (w *replicaWriter) wait() (err error) {
 }
 
 func applyToReplica(replica *fib.Replica, batch cardlink.RouteBatch) error {
-	if err := replica.ApplyRoutes(batch.GetRoutes()); err != nil || batch.GetSequence() == 0 {
+	if err := batch.ApplyTo(replica); err != nil || batch.GetSequence() == 0 {
 		return err
 	}
 	if digest := replica.GetStatus().Digest; digest != batch.GetDigest() {

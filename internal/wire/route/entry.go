@@ -33,6 +33,26 @@ type Entry struct {
 	Backup PortID
 	// Stale is set while Source is restarting and has not resent the route.
 	Stale bool
+	// Flags play no part in forwarding, and lookups on a card return none.
+	Flags EntryFlags
+}
+
+// EntryFlags tell a processor without tables what the paths of an entry were.
+type EntryFlags uint8
+
+const (
+	// HasOtherPath is set unless the entry's path is known to be the only usable one.
+	HasOtherPath EntryFlags = 1 << iota
+	// HasGuessedSource marks an entry that has moved to its backup port. Its source is a neighbor on that port.
+	HasGuessedSource
+)
+
+// ShortFingerprintBits is the size of the fingerprint that the cards keep.
+const ShortFingerprintBits = 14
+
+// ShortenFingerprint returns 0 only for 0, and leaves a short fingerprint as it is.
+func ShortenFingerprint(fingerprint uint64) uint16 {
+	return uint16(max(fingerprint%(1<<ShortFingerprintBits), min(fingerprint, 1)))
 }
 
 // Change installs Entry for Prefix. The zero Entry removes the prefix.
