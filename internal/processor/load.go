@@ -32,14 +32,15 @@ func (a *active) loadSnapshot(snapshot fib.Snapshot) error {
 		return err
 	}
 	if hasExpiry {
-		if err := loadBatches(a.rib.LoadInstalled, snapshot.Routes, isExpiring); err != nil {
+		if err := loadBatches(a.rib.LoadInstalled, snapshot.Routes, snapshot.Annotations, isExpiring); err != nil {
 			return err
 		}
 	} else {
 		// This can take 2 s, during which no new path would replace an expired one.
 		a.rib.WaitForPrefixes(snapshot.RouteCounts)
 	}
-	if err := loadBatches(a.rib.LoadInstalled, snapshot.Routes, func(change route.Change) bool { return !isExpiring(change) }); err != nil {
+	isRemaining := func(change route.Change) bool { return !isExpiring(change) }
+	if err := loadBatches(a.rib.LoadInstalled, snapshot.Routes, snapshot.Annotations, isRemaining); err != nil {
 		return err
 	}
 	a.rib.FinishLoading()
@@ -48,19 +49,19 @@ func (a *active) loadSnapshot(snapshot fib.Snapshot) error {
 
 // loadExpired withdraws or replaces the routes that the cards removed at a deadline.
 func (a *active) loadExpired(snapshot fib.Snapshot) error {
-	return loadBatches(a.rib.LoadExpired, snapshot.Expired, func(route.Change) bool { return true })
+	return loadBatches(a.rib.LoadExpired, snapshot.Expired, nil, func(route.Change) bool { return true })
 }
 
 // repeatRemovals follows the loading of the FIB. A restarted neighbor may have lost the last withdrawals with its connection.
 func (a *active) repeatRemovals() {
 	if a.rib.HasStaleHolders() {
 		// After a failure, End-of-RIB removes those routes.
-		_ = loadBatches(a.rib.LoadRemoved, a.programmer.ListRemoved(), func(route.Change) bool { return true })
+		_ = loadBatches(a.rib.LoadRemoved, a.programmer.ListRemoved(), nil, func(route.Change) bool { return true })
 	}
 }
 
-func loadBatches(load func([]route.Change) error, changes fib.Changes, matches func(route.Change) bool) error {
-	for batch := range iterateBatches(changes, matches) {
+func loadBatches(load func([]route.Change) error, changes fib.Changes, annotations fib.Annotations, matches func(route.Change) bool) error {
+	for batch := range iterateBatches(changes, annotations, matches) {
 		if err := load(batch); err != nil {
 			return err
 		}
@@ -69,10 +70,10 @@ func loadBatches(load func([]route.Change) error, changes fib.Changes, matches f
 }
 
 // iterateBatches yields the matching changes, which must be well formed, in one reused slice.
-func iterateBatches(changes fib.Changes, matches func(route.Change) bool) iter.Seq[[]route.Change] {
+func iterateBatches(changes fib.Changes, annotations fib.Annotations, matches func(route.Change) bool) iter.Seq[[]route.Change] {
 	return func(yield func([]route.Change) bool) {
 		batch, isStopped := make([]route.Change, 0, loadBatchSize), false
-		_ = changes.Walk(func(change route.Change) {
+		_ = changes.WalkAnnotated(annotations, func(change route.Change) {
 			if isStopped || !matches(change) {
 				return
 			}

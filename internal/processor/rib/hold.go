@@ -27,7 +27,7 @@ func (h *withdrawalHold) observeRoute(published publishedRoute) {
 	if hasExpiredSource || published.flags.has(routeIsExpired) {
 		h.expired.Add(published.id)
 	}
-	if h.expired.Has(published.id) {
+	if h.expired.Has(published.id) || published.flags.has(routeHasNoReplacement) {
 		h.exempt.Add(published.id)
 	} else {
 		h.exempt.Remove(published.id)
@@ -42,7 +42,7 @@ func (h *withdrawalHold) exemptPrefix(id uint32) {
 }
 
 // HoldWithdrawals delays or releases the withdrawals of family to every neighbor,
-// except those of expired routes and of queries. A held withdrawal is dropped if its prefix is
+// except those of expired routes, of entries that had no other path, and of queries. A held withdrawal is dropped if its prefix is
 // advertised again. A release does not block, and takes effect behind everything
 // that was imported or requested before it.
 func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {

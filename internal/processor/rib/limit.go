@@ -308,15 +308,14 @@ func (n *Neighbor) CheckUnresolvedPrefixes(appliedLimit, limit int) error {
 	return nil
 }
 
-// countOwnUnresolved omits the entries with a stale mark and no backup port. A recovery or a card gives
-// that form to an entry that moves to its backup port, and guesses that the neighbor there is its source.
+// countOwnUnresolved omits the entries whose source is a guess.
 func (t *table) countOwnUnresolved(source route.SourceID) (entryCount int) {
 	t.rib.runShared(func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		for id := range t.index.GetIDLimit() {
 			state := t.states.At(id)
-			isGuess := state.flags.has(flagLoadedStale) && state.entry.Backup == route.NoPort
+			isGuess := state.entry.Flags&route.HasGuessedSource != 0
 			entryCount += countTrue(state.flags.has(flagUnresolved) && state.entry.Source == source && !isGuess)
 		}
 	})

@@ -113,6 +113,9 @@ func (m *model) selectRoute(prefix route.Prefix) (entry route.Entry, exported *m
 			}
 		}
 	}
+	if pathCount := len(m.getSelectablePaths(prefix, route.NoPort)); pathCount > countTrue(entry.Source != route.LocalSource) {
+		entry.Flags = route.HasOtherPath
+	}
 	if entry.Port != route.DiscardPort {
 		for _, backup := range m.eliminatePaths(m.getSelectablePaths(prefix, entry.Port)) {
 			entry.Backup = backup.port

@@ -19,6 +19,7 @@ func (r *RIB) RestrictExport(getEarlierPolicies func(neighbor netip.Addr) []*pol
 	r.runBetweenBatches(func() {
 		for _, t := range r.tables {
 			if t.isRecovering {
+				t.hasChangedImports = getEarlierPolicies != nil
 				t.export.setEarlierPolicies(getEarlierPolicies)
 			}
 		}

@@ -82,6 +82,8 @@ const (
 	routeIsPaced
 	// routeIsResolved marks the first route of an entry that was unresolved.
 	routeIsResolved
+	// routeHasNoReplacement marks the removal of an entry from the cards that had no other path.
+	routeHasNoReplacement
 )
 
 func (f routeFlags) has(flag routeFlags) bool {

@@ -31,6 +31,9 @@ func (t *table) reclaimMemory() {
 	if t.inheritedEntries.Len() > 0 && !t.isPromoting && t.unresolvedCount == 0 && t.outdated.Len() == 0 {
 		t.inheritedEntries.Release()
 	}
+	if t.unresolvedCount == 0 {
+		t.loadedFingerprints = nil
+	}
 	hasAttributes, hasPrefixes := t.needsReclamation(1)
 	// During recovery, outgrown index tables are not worth pausing the importers.
 	needsExclusiveAccess := hasPrefixes || t.index.HasRetired() && !t.isRecovering

@@ -23,7 +23,9 @@ func (r *RIB) LoadInstalled(installed []route.Change) error {
 		var abandonedIDs []uint32
 		isAbandoned := t.newAbandonmentTest()
 		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, installed *route.Change) {
-			if t.loadEntry(id, installed.Entry); isAbandoned(t.states.At(id)) {
+			t.loadEntry(id, installed.Entry)
+			t.loadFingerprint(id, installed.Fingerprint)
+			if isAbandoned(t.states.At(id)) {
 				abandonedIDs = append(abandonedIDs, id)
 			}
 		})

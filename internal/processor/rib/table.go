@@ -53,6 +53,10 @@ type table struct {
 	// inheritedEntries keeps its entries while isPromoting is set or any is unresolved.
 	inheritedEntries paged.Array[mirroredEntry]
 	isPromoting      bool
+	// loadedFingerprints has those of LoadInstalled, by prefix ID, while any entry is unresolved.
+	loadedFingerprints []uint16
+	// hasChangedImports is set by RestrictExport. The rules may then accept paths that the flags of a loaded entry omit.
+	hasChangedImports bool
 
 	// Writers of this group hold the selection lock and mutex. Readers hold
 	// either, except that a selection worker reads only its own states unlocked.

@@ -186,11 +186,12 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	case item.resent.view == nil:
 		return item.isAwaited
 	}
-	backup := item.state.entry.Backup
+	installed := item.state.entry
 	w.installPath(item, &item.resent)
-	if backup != item.resent.port {
-		item.state.entry.Backup = backup
+	if installed.Backup != item.resent.port {
+		item.state.entry.Backup = installed.Backup
 	}
+	item.state.entry.Flags = installed.Flags &^ route.HasGuessedSource
 	item.state.flags &^= flagUnresolved | flagLoadedStale
 	return true
 }
@@ -291,7 +292,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		// Whether that path was stale is unknown, so any expiry of its neighbor removes it.
 		// The entry is not pinned, so the first path of any neighbor replaces it.
 		state.flags &= flagOriginated
-		state.setUnresolved(route.Entry{Source: awaitedBackup.source, Port: installed.Backup, Stale: true})
+		state.setUnresolved(route.Entry{Source: awaitedBackup.source, Port: installed.Backup, Stale: true, Flags: guessedEntryFlags})
 		item.isDisplaced = true
 		return
 	default:
@@ -299,6 +300,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		item.isUnused = !hasPath && state.localPort == route.NoPort
 	}
 	state.flags &= flagOriginated
+	state.entry.Flags = w.getEntryFlags(state.entry, installed, len(result.candidates))
 	item.isDisplaced = wasLoaded && state.entry.Source != installed.Source
 	if result.excludedPort != state.entry.Port {
 		result.excludedPort = state.entry.Port
@@ -402,6 +404,9 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	}
 	if previous.flags.has(flagUnresolved) {
 		published.flags |= routeIsResolved
+	}
+	if previous.flags.has(flagPinned) {
+		published.flags |= t.compareWithLoadedEntry(item.id, previous)
 	}
 	w.routes = append(w.routes, published)
 }

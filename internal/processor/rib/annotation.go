@@ -1,0 +1,48 @@
+package rib
+
+import "nsfr/internal/wire/route"
+
+// The cards keep the route.EntryFlags and a short fingerprint of each entry. A processor
+// without tables learns from them what it would otherwise have to guess.
+
+// guessedEntryFlags are those of an entry that has moved to its backup port.
+const guessedEntryFlags = route.HasGuessedSource | route.HasOtherPath
+
+// getEntryFlags returns the flags of selected, which replaces installed. candidateCount omits a
+// usable path only if it is at least 2. In recovery mode, the other paths of installed may be yet to come.
+func (w *worker) getEntryFlags(selected, installed route.Entry, candidateCount int) route.EntryFlags {
+	switch {
+	case selected.Source == route.NoSource:
+		return 0
+	case candidateCount > 1 || candidateCount == 1 && selected.Source == route.LocalSource:
+		return route.HasOtherPath
+	case w.table.isRecovering:
+		return installed.Flags & route.HasOtherPath
+	default:
+		return 0
+	}
+}
+
+// loadFingerprint needs the selection lock.
+func (t *table) loadFingerprint(id uint32, fingerprint uint64) {
+	if missingCount := int(t.index.GetIDLimit()) - len(t.loadedFingerprints); int(id) >= len(t.loadedFingerprints) {
+		t.loadedFingerprints = append(t.loadedFingerprints, make([]uint16, missingCount)...)
+	}
+	t.loadedFingerprints[id] = route.ShortenFingerprint(fingerprint)
+}
+
+// compareWithLoadedEntry returns further flags for the route of a prefix that was pinned
+// to an entry from the cards in its previous state. The caller holds t.mutex.
+func (t *table) compareWithLoadedEntry(id uint32, previous *prefixState) routeFlags {
+	state := t.states.At(id)
+	if state.entry.Source == route.NoSource && previous.entry.Flags&route.HasOtherPath == 0 && !t.hasChangedImports {
+		return routeHasNoReplacement
+	}
+	if !previous.flags.has(flagUnresolved) || int(id) >= len(t.loadedFingerprints) || t.loadedFingerprints[id] == 0 {
+		return 0
+	}
+	if t.loadedFingerprints[id] != route.ShortenFingerprint(getFingerprint(&t.attributes.View, state.attributeID)) {
+		return routeIsDisplaced // A neighbor whose export rejects this route may hold the earlier one.
+	}
+	return 0
+}

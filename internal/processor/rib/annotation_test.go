@@ -1,0 +1,67 @@
+package rib
+
+import (
+	"testing"
+
+	"nsfr/internal/wire/route"
+)
+
+// switchOverWith is switchOver with an edit of each entry that is read back.
+func (r *testRouter) switchOverWith(edit func(*route.Change)) {
+	installed := r.beginSwitchover()
+	for index := range installed {
+		edit(&installed[index])
+	}
+	r.load(r.LoadInstalled, installed)
+	r.FinishLoading()
+	waitUntilIdle()
+}
+
+// switchOverWithOtherPaths is switchOver as if each entry had a second path on its own port.
+func (r *testRouter) switchOverWithOtherPaths() {
+	r.switchOverWith(func(change *route.Change) { change.Entry.Flags |= route.HasOtherPath })
+}
+
+func TestOnlyWithdrawalsThatMayHaveAReplacementAreHeld(t *testing.T) {
+	for _, isResent := range []bool{false, true} {
+		runWithRouter(t, func(t *testing.T, r *testRouter) {
+			prefixes := makePrefixes(0, 2)
+			r.announce(0, prefixes...)
+			r.sessions[1].announce(t, makePath(0, 5), prefixes[1]) // It leads to the same port, and so is no backup.
+			waitUntilIdle()
+			r.switchOver()
+			r.HoldWithdrawals(route.IPv4, true)
+			if isResent {
+				r.announce(0, prefixes...)
+			}
+			r.sessions[0].withdraw(t, prefixes...)
+			waitUntilIdle()
+			routes := r.sessions[2].receiver
+			assertEqual(t, "withdrawal count", routes.withdrawalCount, 1)
+			r.HoldWithdrawals(route.IPv4, false)
+			waitUntilIdle()
+			assertEqual(t, "withdrawal count after the release", routes.withdrawalCount, 2)
+		})
+	}
+}
+
+func TestResentRouteIsWithdrawnOnlyIfItsRejectionIsNew(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		const noExport = 0xffffff01
+		r.SetSettings(nonstopSettings)
+		prefixes, private := makePrefixes(0, 2), makePath(0, 1)
+		private.communities = []uint32{noExport}
+		r.announce(0, prefixes[0])
+		r.sessions[0].announce(t, private, prefixes[1])
+		waitUntilIdle()
+		fingerprints := map[route.Prefix]uint64{}
+		for _, batch := range r.fib.getBatches() {
+			for _, change := range batch {
+				fingerprints[change.Prefix] = uint64(route.ShortenFingerprint(change.Fingerprint))
+			}
+		}
+		r.switchOverWith(func(change *route.Change) { change.Fingerprint = fingerprints[change.Prefix] })
+		r.sessions[0].announce(t, private, prefixes...)
+		r.assertSent(0, 1)
+	})
+}
