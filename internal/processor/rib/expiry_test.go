@@ -73,7 +73,7 @@ func TestExpiryReleasesOnlyItsOwnWithdrawals(t *testing.T) {
 		prefixes := makePrefixes(0, 2)
 		r.announce(0, prefixes[0])
 		r.announce(1, prefixes[1])
-		r.switchOver()
+		r.switchOverWithOtherPaths()
 		r.HoldWithdrawals(route.IPv4, true)
 		r.sessions[1].withdraw(t, prefixes[1])
 		r.expireFirstNeighbor()

@@ -167,7 +167,7 @@ func TestRecoveryRepairsLostSource(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithRouter(t, func(t *testing.T, r *testRouter) {
 				r.announce(0, shared, exclusive)
-				r.switchOver()
+				r.switchOverWithOtherPaths()
 				r.HoldWithdrawals(route.IPv4, true)
 				r.announce(1, shared)
 				loseSource(r)
@@ -188,7 +188,7 @@ func TestHeldWithdrawalIsDroppedWhenPathArrives(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefix := makePrefix(route.IPv4, 0)
 		r.announce(0, prefix)
-		r.switchOver()
+		r.switchOverWithOtherPaths()
 		r.HoldWithdrawals(route.IPv4, true)
 		r.sessions[0].withdraw(t, prefix)
 		assertEqual(t, "source", r.getSourceIndex(prefix), -1)

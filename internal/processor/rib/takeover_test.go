@@ -28,6 +28,9 @@ type takeoverSimulation struct {
 	// mayLose holds, for each neighbor, the prefixes for which the model had no
 	// route at some time since the last convergence.
 	mayLose [simulatedNeighborCount]map[route.Prefix]bool
+	// soleSources holds the source of each entry without another path that a successor has
+	// read back since the last convergence. Its prefix may be withdrawn once that path is gone.
+	soleSources map[route.Prefix]route.SourceID
 	// takeoverSequence is the last one of the previous processor.
 	takeoverSequence, refreshCount uint64
 	// refreshRequests holds the last request of each connection for IPv4.
@@ -126,6 +129,10 @@ func (s *takeoverSimulation) observeModel() {
 func (s *takeoverSimulation) observePrefixes(prefixes iter.Seq[route.Prefix]) {
 	for prefix := range prefixes {
 		_, best := s.selectRoute(prefix)
+		isSolePath := func(path modelPath) bool { return path.from.config.Source == s.soleSources[prefix] }
+		if s.soleSources[prefix] != route.NoSource && !slices.ContainsFunc(s.getSelectablePaths(prefix, route.NoPort), isSolePath) {
+			best = nil
+		}
 		for index, neighbor := range s.neighbors {
 			if !s.mayLose[index][prefix] && exportPath(prefix, best, neighbor) == "" {
 				s.mayLose[index][prefix] = true
@@ -162,6 +169,7 @@ func (s *takeoverSimulation) verifyConvergence() {
 		s.verifyWatermarks(index)
 	}
 	s.checkLostRoutes()
+	s.soleSources = map[route.Prefix]route.SourceID{}
 	for index := range s.mayLose {
 		s.mayLose[index] = map[route.Prefix]bool{}
 	}
@@ -445,6 +453,12 @@ func (s *takeoverSimulation) restartGracefully() {
 		s.handles[index].markBothFamiliesStale()
 		s.restartSession(index)
 	}
+	for prefix, entry := range s.fib.getEntries() {
+		if entry.Flags&route.HasOtherPath == 0 {
+			s.soleSources[prefix] = entry.Source
+		}
+	}
+	s.observeModel()
 	if err := s.rib.LoadInstalled(s.fib.readBack()); err != nil {
 		s.t.Fatalf("LoadInstalled: %v", err)
 	}
