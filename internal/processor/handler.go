@@ -36,7 +36,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	if n.continued != nil && n.continued.Relay == relay {
 		stream.Stream, stream.isContinued = n.continued.Stream, true
 	} else {
-		stream.Stream = replication.OpenStream(n.routes, negotiated)
+		stream.Stream, stream.previousID = replication.OpenStream(n.routes, negotiated), n.getConnectionID()
 	}
 	stream.importer = importguard.Importer{
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,
@@ -64,23 +64,29 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	return wrapped
 }
 
-// markHelperRoutes covers a neighbor that has retained this router's routes while its own were
-// flushed, because it lists no family in its graceful restart capability.
-// It follows that flush, and lasts for the grace period unless the neighbor reconnects.
-func (n *neighbor) markHelperRoutes(family route.Family) {
+func (n *neighbor) getConnectionID() cardlink.ConnectionID {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.connectionID
+}
+
+// flushPaths deletes the paths of family. A neighbor that lists no family in its graceful restart capability still
+// retains this router's routes, so its Adj-RIB-Out stays for the grace period, unless the neighbor reconnects.
+func (n *neighbor) flushPaths(family route.Family) {
 	n.mutex.Lock()
 	ended, negotiated := n.stream, n.negotiated
 	n.mutex.Unlock()
 	if !negotiated.Families[family] || !negotiated.GracefulRestart || negotiated.Open.GracefulRestart.Families[family] {
+		n.changePaths(replication.RecordFlush, family, nil)
 		return
 	}
-	n.routes.MarkConnectionStale(family)
+	n.changePaths(replication.RecordFlushReceived, family, nil)
 	time.AfterFunc(n.active.topology.Load().config.BGP.GracePeriod, func() {
 		n.mutex.Lock()
-		isAbsent := n.stream == ended
+		isAbsent := n.stream == ended && n.replicated.Address.IsValid()
 		n.mutex.Unlock()
 		if isAbsent && n.active.ctx.Err() == nil {
-			n.routes.ClearAdvertisedStale(family)
+			n.changePaths(replication.RecordClearAdvertisedStale, family, nil)
 		}
 	})
 }
@@ -99,7 +105,6 @@ func (n *neighbor) isSteady() bool {
 }
 
 func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extension time.Duration) {
-	n.routes.MarkConnectionStale(family)
 	n.waitForSweep(family)
 	n.changePaths(replication.RecordMarkStale, family, func(state *fib.NeighborFamily) {
 		state.StaleDeadline.Time, state.StaleExtension, state.HasStaleMarks = deadline, extension, false
@@ -139,10 +144,9 @@ func (n *neighbor) Flush(family route.Family, _ string) {
 	n.publish(family, func(state *fib.NeighborFamily) { state.Up = false })
 	n.runSweep(family, func() {
 		if !failpoint.IsEnabled("keep-stale-routes") {
-			n.changePaths(replication.RecordFlush, family, nil)
+			n.flushPaths(family)
 		}
 	})
-	n.markHelperRoutes(family)
 	n.markFinished(family)
 	n.finishSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: state.Up} })
 }

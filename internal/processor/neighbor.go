@@ -77,7 +77,6 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 	n.importTime = n.replicated.SuspectDeadline.Time
 	n.adopted.Checkpoint, n.adopted.HoldDownDeadline = inherited.checkpoint[n.address].Checkpoint, n.replicated.HoldDownDeadline.Time
 	for _, family := range route.Families {
-		n.routes.ForgetConnections(family)
 		switch state := &n.replicated.Families[family]; {
 		case state.Up:
 			n.adopted.Up[family] = true

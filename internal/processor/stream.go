@@ -23,6 +23,8 @@ type connectionStream struct {
 	importer   importguard.Importer
 	// isContinued is set if the previous processor had established the connection.
 	isContinued bool
+	// previousID is 0, or the connection of the neighbor's previous stream in this epoch.
+	previousID cardlink.ConnectionID
 	// closed is closed by Close.
 	closed chan struct{}
 }
@@ -68,6 +70,9 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	if err := s.startExport(ctx, writer, cardlink.AppendSessionParameters(nil, parameters)); err != nil {
 		return err
 	}
+	if !s.isContinued && s.HasStaleRoutes() {
+		go s.repeatLostWithdrawals(ctx)
+	}
 	a := s.neighbor.active
 	writer = &portPacedWriter{ctx: ctx, writer: writer, getBytesPerSecond: s.neighbor.getBytesPerSecond}
 	return s.Stream.Export(ctx, exportWriter{
@@ -88,6 +93,18 @@ func (s *connectionStream) startExport(ctx context.Context, writer io.Writer, co
 	}
 	_, err := writer.Write(controlMessages)
 	return err
+}
+
+// repeatLostWithdrawals gives the stream the withdrawals that the neighbor may not have read on its earlier connections.
+func (s *connectionStream) repeatLostWithdrawals(ctx context.Context) {
+	unread, err := s.relay.ReadUnreadWithdrawals(ctx)
+	if err != nil && ctx.Err() == nil {
+		s.neighbor.active.logger.Warn("cannot repeat the lost withdrawals before End-of-RIB", "neighbor", s.neighbor.address, "error", err)
+	}
+	if cardlink.ConnectionID(unread.ConnectionID) != s.previousID {
+		clear(unread.AcceptedSizes[:])
+	}
+	s.RepeatWithdrawals(unread)
 }
 
 // encodeHardCease returns a NOTIFICATION with code after which the neighbor deletes the routes.

@@ -44,6 +44,8 @@ const (
 	// RelayReadInput asks for the retained input of a connection, which may have ended.
 	// That follows the answer, whose Inspection has only a State.
 	RelayReadInput
+	// RelayReadWithdrawals asks for a withdrawallog.Unread, which follows the answer.
+	RelayReadWithdrawals
 )
 
 // ConnectionState is the state of the TCP connection between a card and a neighbor.

@@ -10,10 +10,8 @@ import (
 	"nsfr/internal/platform/tcp"
 )
 
-// RelayReadWithdrawals asks for a withdrawallog.Unread, which follows the answer.
-const RelayReadWithdrawals RelayAction = 0x80
-
 // ReadUnreadWithdrawals asks the card for the withdrawals that the neighbor may have lost with the connections before c.
+// One epoch gets each of them once.
 func (c *RelayConn) ReadUnreadWithdrawals(ctx context.Context) (unread withdrawallog.Unread, err error) {
 	request := RelayRequest{Epoch: c.request.Epoch, Neighbor: c.request.Neighbor, Action: RelayReadWithdrawals, ID: c.Status.ID}
 	connection, _, err := SendRelayRequest(ctx, c.endpoint, c.card, request)

@@ -38,6 +38,10 @@ type withdrawalHistory struct {
 	mutex sync.Mutex
 	// earlier holds those of the earlier connections, until the latest one has accepted End-of-RIB.
 	earlier [route.FamilyCount]withdrawallog.Log
+	// reported holds further ones, which the processor of reportedEpoch has been given. It repeats
+	// them across any number of connections, and the card logs each repetition.
+	reported      [route.FamilyCount]withdrawallog.Log
+	reportedEpoch fabric.Epoch
 	// previous has no NLRI.
 	previous withdrawallog.Unread
 	latest   connectionWithdrawals
@@ -94,6 +98,7 @@ func (h *withdrawalHistory) recordOutput(id cardlink.ConnectionID, epoch fabric.
 		latest.isIncomplete = true
 		bgp.VisitWithdrawals(messages, func(family route.Family, nlri []byte) {
 			if len(nlri) == 0 {
+				latest.logs[family].MoveFrom(&h.reported[family])
 				latest.logs[family].MoveFrom(&h.earlier[family])
 			}
 			latest.logs[family].Append(nlri)
@@ -129,15 +134,20 @@ func (h *withdrawalHistory) recordEndOfInput(id cardlink.ConnectionID, err error
 	})
 }
 
-// readUnread returns the withdrawals of the connections before id, which is established.
-func (h *withdrawalHistory) readUnread(id cardlink.ConnectionID) withdrawallog.Unread {
+// readUnread returns the withdrawals of the connections before id, which is established, that epoch has not been given.
+func (h *withdrawalHistory) readUnread(id cardlink.ConnectionID, epoch fabric.Epoch) withdrawallog.Unread {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.beginConnection(id) // The request may overtake the session parameters.
 	unread := h.previous
 	for family := range unread.NLRI {
+		if epoch != h.reportedEpoch {
+			h.earlier[family].MoveFrom(&h.reported[family])
+		}
 		unread.NLRI[family] = h.earlier[family].ReadAfter(0)
+		h.reported[family].MoveFrom(&h.earlier[family])
 	}
+	h.reportedEpoch = epoch
 	return unread
 }
 
@@ -182,6 +192,6 @@ func (r *Relay) serveReadWithdrawals(processorSide net.Conn, request cardlink.Re
 	}
 	_ = processorSide.SetWriteDeadline(time.Now().Add(cardlink.CutOffTimeout))
 	// After a failure, the processor leaves those routes to End-of-RIB.
-	_ = cardlink.AnswerWithUnreadWithdrawals(processorSide, c.history.withdrawals.readUnread(c.id))
+	_ = cardlink.AnswerWithUnreadWithdrawals(processorSide, c.history.withdrawals.readUnread(c.id, request.Epoch))
 	return processorSide.Close()
 }

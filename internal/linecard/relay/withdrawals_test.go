@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/testutil"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -84,6 +83,8 @@ func TestWithdrawalCountsAsReadOnlyByItsRules(t *testing.T) {
 		"closed window":               {passTime(100*holdTime, true), false},
 		"next transfer unfinished":    {reconnect(bgp.AppendEndOfRIB(keepalive, route.IPv4)), false},
 		"next End-of-RIB read":        {reconnect(bgp.AppendEndOfRIB(nil, route.IPv6)), true},
+		"given to this epoch":         {func(h *withdrawalHistory) { h.readUnread(2, firstEpoch) }, true},
+		"given to another epoch":      {func(h *withdrawalHistory) { h.readUnread(2, secondEpoch) }, false},
 		"close before the ACK":        {func(h *withdrawalHistory) { h.recordEndOfInput(1, io.EOF, false) }, false},
 		"close after a reset": {func(h *withdrawalHistory) {
 			h.recordEndOfInput(1, io.ErrClosedPipe, true)
@@ -102,7 +103,7 @@ func TestWithdrawalCountsAsReadOnlyByItsRules(t *testing.T) {
 		h.recordOutput(1, firstEpoch, withdrawalMessage)
 		h.finishOutput(1, nil)
 		test.event(&h)
-		if nlri := h.readUnread(cardlink.ConnectionID(3)).NLRI[route.IPv6]; (len(nlri) == 0) != test.isRead {
+		if nlri := h.readUnread(3, firstEpoch).NLRI[route.IPv6]; (len(nlri) == 0) != test.isRead {
 			t.Errorf("%s: the unread NLRI is %v, expected isRead = %t", name, nlri, test.isRead)
 		}
 	}

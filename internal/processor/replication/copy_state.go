@@ -59,7 +59,7 @@ func (l *Log) startIfEmpty() {
 }
 
 func (l *Log) start(state logState) {
-	l.state, l.acknowledged, l.dropReason = state, l.head, ""
+	l.state, l.acknowledged, l.dropReason, l.owedState = state, l.head, "", owedState{}
 	l.sender.retentionChanged.Notify()
 }
 

@@ -58,6 +58,8 @@ type batch struct {
 	through uint64
 	// candidates can be copied after this batch, which has the flushes and the layout that they need.
 	candidates []*Log
+	// owed lists the logs whose rib.OwedPrefixes the standby needs.
+	owed []owedPart
 }
 
 type batchPart struct {
@@ -212,7 +214,10 @@ func (f *feed) takeLogs(next *batch) error {
 		if entries := l.takeEntries(); len(entries) > 0 {
 			next.parts = append(next.parts, batchPart{l, entries})
 		}
-		next.lacksLog = next.lacksLog || l.state == stateAbsent
+		if l.needsOwedPrefixes() {
+			next.owed = append(next.owed, owedPart{log: l, owedFrame: owedFrame{Log: l.head.Log, RecordCount: l.head.RecordCount}})
+		}
+		next.lacksLog = next.lacksLog || l.state == stateAbsent || l.needsOwedPrefixes()
 		if l.isCopyDue() {
 			next.candidates = append(next.candidates, l)
 		}
@@ -245,7 +250,9 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 	f.sent = position{Sequence: next.through, JournalStart: max(f.sent.JournalStart, min(f.minWatermark, f.lastRouteSequence))}
 	f.mirrored.JournalStart = f.sent.JournalStart
 	f.mutex.Unlock()
-	if err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameBatchEnd, f.sent)); err != nil {
+	owed, owedError := f.writeOwed(next.owed)
+	err = cmp.Or(err, owedError, fabric.WriteJSONFrame(f.writer, frameBatchEnd, f.sent))
+	if err != nil {
 		return 0, err
 	}
 	var trimmed []*Log
@@ -258,6 +265,9 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 			if part.log.acknowledge() {
 				trimmed = append(trimmed, part.log)
 			}
+		}
+		for _, part := range owed {
+			part.log.acknowledgeOwed(part.owedFrame)
 		}
 	})
 	for _, l := range trimmed {

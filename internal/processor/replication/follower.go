@@ -145,6 +145,8 @@ func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, p
 		return f.applyRoutes(payload)
 	case frameFlush, frameLogStart, frameRecord, frameInput:
 		return f.applyLogFrame(ctx, frameType, payload)
+	case frameOwed:
+		return f.receiveOwed(payload)
 	case frameBatchEnd:
 		var reached position
 		if err := json.Unmarshal(payload, &reached); err != nil {

@@ -49,6 +49,7 @@ type Log struct {
 
 	backlog
 	copyState
+	owedState
 }
 
 // LogOptions configure a new Log.

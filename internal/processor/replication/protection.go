@@ -66,7 +66,8 @@ func (s *Sender) retain() (interval time.Duration) {
 		}
 		if l.mayContinue() {
 			// A missing report counts as 0.
-			_, watermark, _ := decodeWatermarks(statuses[l.head.ID].Watermark, l.head.Negotiated.Families)
+			_, watermark, err := decodeWatermarks(statuses[l.head.ID].Watermark, l.head.Negotiated.Families)
+			l.setBehindJournal(err == nil && watermark < s.mirrored.JournalStart)
 			needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence
 			s.minWatermark = min(s.minWatermark, watermark)
 		}
@@ -175,8 +176,8 @@ func (s *Sender) explainRetention(l *Log, statuses map[cardlink.ConnectionID]car
 	switch {
 	case !isReported || len(connections) == 0 || status.InputStart > connections[len(connections)-1].Input.Offset:
 		return "its card does not retain the input that the standby lacks"
-	case l.mayContinue() && (err != nil || watermark < s.mirrored.JournalStart):
-		return "the neighbor has not read the changes from before the standby started"
+	case l.mayContinue() && (err != nil || max(watermark, l.getOwedSequence()) < s.mirrored.JournalStart):
+		return "the standby does not know yet what the neighbor has been sent"
 	default:
 		return ""
 	}

@@ -69,6 +69,7 @@ const (
 	frameCopy     // []Description as JSON
 	frameRoundEnd // empty
 	frameFlush    // LogID as JSON, whose paths are deleted
+	frameOwed     // owedFrame as JSON
 )
 
 const streamBufferSize = 256 << 10
@@ -159,6 +160,11 @@ type Layout struct {
 
 // OpenStream opens the RIB's stream of a connection.
 func OpenStream(routes *rib.Neighbor, negotiated session.Negotiated) *rib.Stream {
+	if !negotiated.GracefulRestart {
+		for _, family := range route.Families {
+			routes.ClearAdvertisedStale(family)
+		}
+	}
 	return routes.Open(rib.SessionParameters{
 		RouterID:       negotiated.Open.RouterID,
 		Families:       negotiated.Families,

@@ -36,13 +36,15 @@ const (
 	RecordSweepStale
 	RecordExpireStale
 	RecordFlush
+	RecordFlushReceived
+	RecordClearAdvertisedStale
 	RecordPublishStaleMarks
 	RecordPublishRecoveryMarks
 )
 
 // Record is an element of a neighbor's log that its input does not show.
 //
-// A record needs no input offset. RecordMarkStale and RecordFlush occur only between
+// A record needs no input offset. RecordMarkStale and the flushes occur only between
 // two connections, and the others have the same result before and after any input.
 type Record struct {
 	Kind   RecordKind
@@ -63,6 +65,10 @@ func (r Record) applyTo(routes *rib.Neighbor) {
 		routes.ExpireStale(r.Family)
 	case RecordFlush:
 		routes.Flush(r.Family)
+	case RecordFlushReceived:
+		routes.FlushReceived(r.Family)
+	case RecordClearAdvertisedStale:
+		routes.ClearAdvertisedStale(r.Family)
 	case RecordPublishStaleMarks:
 		routes.PublishStaleMarks(r.Family)
 	case RecordPublishRecoveryMarks:
@@ -142,7 +148,7 @@ func hasClose(records []Record) bool {
 // flushesFamilies reports whether records delete every path of families.
 func flushesFamilies(records []Record, families route.FamilySet) bool {
 	for _, record := range records {
-		families[record.Family] = families[record.Family] && record.Kind != RecordFlush
+		families[record.Family] = families[record.Family] && record.Kind != RecordFlush && record.Kind != RecordFlushReceived
 	}
 	return families == route.FamilySet{}
 }

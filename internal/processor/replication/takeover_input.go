@@ -72,7 +72,7 @@ func (r *logReplay) continueSession() (err error) {
 	return err
 }
 
-// adoptWatermarks fails unless the standby knows every change after the card's watermarks.
+// adoptWatermarks fails unless the standby knows every change after the card's watermarks, or what the neighbor is owed.
 func (c *Continued) adoptWatermarks(journalStart uint64) error {
 	if c.NeedsKeepalive = len(c.Relay.Status.Watermark) == 0; c.NeedsKeepalive {
 		for family := range c.Watermarks {
@@ -81,7 +81,7 @@ func (c *Continued) adoptWatermarks(journalStart uint64) error {
 		return nil
 	}
 	watermarks, sequence, err := decodeWatermarks(c.Relay.Status.Watermark, c.Negotiated.Families)
-	if err == nil && sequence < journalStart {
+	if err == nil && max(sequence, c.owedSequence) < journalStart {
 		return fmt.Errorf("its watermark %d precedes the journal, which starts at %d", sequence, journalStart)
 	}
 	c.Watermarks = watermarks

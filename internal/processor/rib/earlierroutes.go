@@ -63,15 +63,12 @@ func (t *table) markAdvertisedStale(n *Neighbor) *adjRIBOut {
 
 // ClearAdvertisedStale states that the neighbor has deleted the routes of family from the connections that have ended.
 func (n *Neighbor) ClearAdvertisedStale(family route.Family) {
-	n.rib.tables[family].export.removeStaleHolder(n.source)
-}
-
-func (e *exportTable) removeStaleHolder(source route.SourceID) {
+	e := &n.rib.tables[family].export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if absent := e.absent[source]; absent != nil {
+	if absent := n.absent[family]; absent != nil {
 		absent.leaveGroup()
-		delete(e.absent, source)
+		n.absent[family] = nil
 	}
 }
 
@@ -82,19 +79,16 @@ func (n *Neighbor) findAdjRIBOut(family route.Family) *adjRIBOut {
 	if out := n.sent[family].Load(); out != nil && out.group != nil {
 		return out
 	}
-	return n.rib.tables[family].export.absent[n.source]
+	return n.absent[family]
 }
 
 // addAbsentNeighbor returns an Adj-RIB-Out that has yet to enter a group.
 func (t *table) addAbsentNeighbor(n *Neighbor, parameters SessionParameters) *adjRIBOut {
-	if t.export.absent == nil {
-		t.export.absent = map[route.SourceID]*adjRIBOut{}
-	}
-	t.export.absent[n.source] = &adjRIBOut{
+	n.absent[t.family] = &adjRIBOut{
 		table: t, stream: &Stream{rib: t.rib, neighbor: n, parameters: parameters}, wake: wait.NewSignal(), isLagging: true,
 		earlierRoutes: earlierRoutes{isAbsent: true},
 	}
-	return t.export.absent[n.source]
+	return n.absent[t.family]
 }
 
 // endConnection follows the last chunk of out. It also needs out.chunkMutex.
@@ -107,15 +101,17 @@ func (out *adjRIBOut) endConnection() {
 
 // beginConnection makes out, which is new, a member of the group for rules.
 func (out *adjRIBOut) beginConnection(rules *exportRules) {
-	e, source := &out.table.export, out.stream.neighbor.source
-	absent := e.absent[source]
+	n, family := out.stream.neighbor, out.table.family
+	absent := n.absent[family]
 	if absent == nil {
 		out.enterGroup(rules)
 		return
 	}
 	out.replaceMember(absent, rules)
-	out.repeats, out.lastWritten = absent.repeats, absent.lastWritten
-	delete(e.absent, source)
+	out.repeats, out.lastWritten, n.absent[family] = absent.repeats, absent.lastWritten, nil
+	if n.rib.isStandby.Load() { // It sends no End-of-RIB that would end the presumption, so resume starts it again.
+		out.presumption = presumption{}
+	}
 }
 
 // replaceMember puts out, which is new, in the place of previous, and into the group for rules.

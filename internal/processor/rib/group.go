@@ -10,7 +10,6 @@ import (
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/paged"
-	"nsfr/internal/wire/route"
 )
 
 // exportTable is the part of a Loc-RIB that the cards hold, with the update
@@ -39,8 +38,6 @@ type exportTable struct {
 	replacedExports []*replacedExport
 	// getEarlierPolicies is nil unless the routes are provisional: see RIB.RestrictExport.
 	getEarlierPolicies func(neighbor netip.Addr) []*policy.Policy
-	// absent holds the Adj-RIB-Out of each neighbor from the end of its stream until the next one or Flush.
-	absent map[route.SourceID]*adjRIBOut
 	// inherited holds the prefixes that were outdated, unknown or unrecorded at a promotion, and
 	// which every resumed stream had been sent, until their routes change.
 	inherited bitset.Set

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
 
@@ -25,10 +24,8 @@ type Neighbor struct {
 	logger *slog.Logger
 	// malformedLogLimit limits the log lines about malformed UPDATEs.
 	malformedLogLimit rate.Sometimes
-	// retainedPrefixes are those of MarkConnectionStale, or nil. exportTable.mutex guards each.
-	retainedPrefixes [route.FamilyCount]*bitset.Set
-	// lastSent is that of the last stream, until the next one opens, and then the input of takeRetention. exportTable.mutex guards each.
-	lastSent [route.FamilyCount]sentRecord
+	// absent holds the Adj-RIBs-Out from the end of a stream until the next one or Flush. exportTable.mutex guards each.
+	absent [route.FamilyCount]*adjRIBOut
 	// maximumPrefixes and maximumAttributeBytes are copies from config.
 	maximumPrefixes, maximumAttributeBytes atomic.Int64
 	// baselinePathCounts is the state of recordPathCounts.

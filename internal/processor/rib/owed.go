@@ -3,6 +3,7 @@ package rib
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
@@ -26,20 +27,21 @@ type owedCopy struct {
 	owedSequence uint64
 }
 
-// CopyOwedPrefixes reports false if the changes up to journalStart are not published yet.
-func (n *Neighbor) CopyOwedPrefixes(journalStart uint64) (copied OwedPrefixes, isComplete bool) {
-	copied.Sequence = ^uint64(0)
+// CopyOwedPrefixes delays the neighbor's export for about the time in which it encodes them.
+func (n *Neighbor) CopyOwedPrefixes() (copied OwedPrefixes) {
+	n.mutex.Lock() // No stream opens or closes.
+	defer n.mutex.Unlock()
 	n.rib.runShared(func() {
-		isComplete = true
+		copied.Sequence = math.MaxUint64
 		for _, t := range n.rib.tables {
-			isComplete = isComplete && n.appendOwedPrefixes(t, journalStart, &copied)
+			n.appendOwedPrefixes(t, &copied)
 		}
 	})
-	return copied, isComplete
+	return copied
 }
 
-// appendOwedPrefixes needs the access lock.
-func (n *Neighbor) appendOwedPrefixes(t *table, journalStart uint64, copied *OwedPrefixes) (isComplete bool) {
+// appendOwedPrefixes needs n.mutex and the access lock.
+func (n *Neighbor) appendOwedPrefixes(t *table, copied *OwedPrefixes) {
 	e, nlri := &t.export, &copied.NLRI[t.family]
 	connected := n.sent[t.family].Load()
 	if connected != nil {
@@ -49,16 +51,14 @@ func (n *Neighbor) appendOwedPrefixes(t *table, journalStart uint64, copied *Owe
 	e.mutex.Lock()
 	out := n.findAdjRIBOut(t.family)
 	copied.Sequence = min(copied.Sequence, e.overtaken.limitPosition(e.position).sequence)
-	isComplete = copied.Sequence >= journalStart && (out == nil || out == connected || out.isAbsent)
 	owed := new(bitset.Set)
-	if isComplete && out != nil {
+	if out != nil {
 		owed, copied.IsAbsent[t.family], *nlri = out.findOwedPrefixes(), out.isAbsent, out.written.ReadAfter(0)
 	}
 	e.mutex.Unlock()
 	for id := range owed.All() {
 		*nlri = t.index.AppendNLRI(*nlri, id)
 	}
-	return isComplete
 }
 
 // findOwedPrefixes needs exportTable.mutex, and out.chunkMutex unless the neighbor is absent.
@@ -124,7 +124,7 @@ func (n *Neighbor) loadOwedPrefixes(t *table, prefixes []route.Prefix, copied *O
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	out := n.findAdjRIBOut(t.family)
-	if copied.IsAbsent[t.family] && out == nil {
+	if copied.IsAbsent[t.family] && (out == nil || out.isAbsent) {
 		out = t.markAdvertisedStale(n)
 	}
 	switch {

@@ -17,7 +17,7 @@ func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *
 	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
 	out.isResumed, out.holdsInheritedRoutes, out.reportedTransferVersion = true, true, progress.transferVersion
 	progress.watermark, out.unconfirmed = watermark, bitset.Set{}
-	if out.backlogs[priorityBulk].Len() > 0 || out.hasPostponed() {
+	if out.backlogs[priorityBulk].Len() > 0 || out.hasPostponed() || out.holdsStaleRoutes {
 		out.presumeRules(out.group.rules)
 	}
 	out.presumeEarlierExports(watermark)

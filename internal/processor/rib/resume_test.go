@@ -67,6 +67,8 @@ func TestResumedTransferWithdrawsOnlyWhatTheNeighborMayHold(t *testing.T) {
 		}, 0, 20_000},
 		"routes that the standby has not recorded": {func(r *testRouter, s *testStandby) {
 			s.exporter.recordingDeadline.Store(new(time.Now()))
+			s.sessions[2].Close()
+			s.neighbors[2].ClearAdvertisedStale(route.IPv4)
 			s.sessions[2].Stream = s.neighbors[2].Open(r.sessions[2].parameters)
 			r.blockAfterWatermark(func() { r.sessions[2].RefreshFor(route.IPv4, 1) })
 		}, passedCount, 0},

@@ -75,10 +75,16 @@ func (n *Neighbor) ExpireStale(family route.Family) (sweptCount int) {
 }
 
 // Flush deletes every route of family, and resolves the unresolved entries
-// whose source is this neighbor.
+// whose source is this neighbor. The neighbor has deleted this router's routes too.
 func (n *Neighbor) Flush(family route.Family) {
+	n.ClearAdvertisedStale(family)
+	n.FlushReceived(family)
+}
+
+// FlushReceived is Flush for a neighbor that retains this router's routes.
+func (n *Neighbor) FlushReceived(family route.Family) {
 	in := n.received[family]
-	if in.table.export.removeStaleHolder(n.source); n.awaitsRemoval.Load() || n.awaitsReset.Load() {
+	if n.awaitsRemoval.Load() || n.awaitsReset.Load() {
 		return
 	}
 	in.modify(in.deleteAllPaths)
