@@ -48,8 +48,23 @@ ports cannot carry them, and each egress MTU applies to the segments. The first 
 handle only plain TCP and UDP. A subinterface's frames are merged at its parent, though, and a host on a veth pair sends
 unsegmented VXLAN. So the segmenter finds the inner IP header by its length, and corrects one tunnel header.
 
+## Speed
+
+One core, 1M prefixes, 64-byte packets, on a busy machine: the card forwarded 201,000 packets a second and a bare relay 182,000.
+The worst rounds had 148,000 and 172,000, so the two are equal within the noise. With 488,000 FIB changes a second on the same core
+the card reached 67%. GRE had 53% to 64% in that case on that day, in release 0.5.0 too.
+
+The first run had one core for the load, which was then the bottleneck of every case. The kernel cannot be given a core of
+its own without root, because steering its input needs a privilege outside the user namespace. Its 104,000 include the load.
+
+Byte counters add two atomic additions to each GRE packet. Three alternating runs of three 1 s rounds seemed to show a loss: 86%
+to 95% of the relay with uniform destinations, against 93% to 107% for 0.5.0. Three more with 21 rounds of 150 ms gave 81% to 88% against 81% to 87%.
+
 ## What a review found
 
 The model that wrote this code then asked what a host on another interface can do. One UDP packet with the neighbor's
 address, TTL 255 and Your Discriminator 0 ended the BFD session, and with it BGP. A strict `rp_filter` would stop that, but breaks
 asymmetric sessions and a default route into the TUN port. Each BFD socket now filters on its device instead.
+
+The first test of a silent change of a MAC address also passed without the card's probes. It had shortened the kernel's reachable
+time below its delay of the first probe, and then the kernel keeps probing by itself.
