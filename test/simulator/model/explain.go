@@ -1,0 +1,271 @@
+package model
+
+import (
+	"fmt"
+	"math"
+	"strings"
+)
+
+// Cursor holds the oldest revision and paths that are consistent with what one observer has seen of one
+// prefix. It never moves back, so neither a revision nor a path can return.
+type Cursor struct {
+	revision  int
+	positions [MaxNeighborCount]int
+}
+
+// query asks whether an outcome of selection is possible.
+type query struct {
+	*Model
+	prefix int
+	cursor Cursor
+	// What was superseded up to horizon, or had expired by expiryHorizon, is impossible.
+	horizon, expiryHorizon Time
+	// ignorable holds the sources whose paths selection may have ignored, and pinned those that need not be the best.
+	ignorable, pinned Set
+	matches           func(config *Config, source int, path Path) bool
+}
+
+// explain returns the least cursor of all explanations.
+func (q *query) explain() (least Cursor, isExplained bool) {
+	least.revision = math.MaxInt
+	for index := range least.positions {
+		least.positions[index] = math.MaxInt
+	}
+	add := func(found Cursor) {
+		least.revision, isExplained = min(least.revision, found.revision), true
+		for index := range least.positions {
+			least.positions[index] = min(least.positions[index], found.positions[index])
+		}
+	}
+	for index := q.cursor.revision; index < len(q.revisions); index++ {
+		if q.revisions[index].supersededAt > q.horizon {
+			q.explainUnder(index, add)
+		}
+	}
+	return least, isExplained
+}
+
+func (q *query) explainUnder(revisionIndex int, add func(Cursor)) {
+	config, start := &q.revisions[revisionIndex].Config, q.cursor
+	start.revision = revisionIndex
+	if q.matches(config, NoSource, Path{}) {
+		if found, isPossible := q.findLosers(config, start, NoSource, math.MinInt); isPossible {
+			add(found)
+		}
+	}
+	for winner := range q.sources {
+		states := q.sources[winner].prefixes[q.prefix].states
+		for position := start.positions[winner]; position < len(states); position++ {
+			st := &states[position]
+			if st.supersededAt <= q.horizon || !q.isUsable(config, winner, st) || !q.matches(config, winner, st.Path) {
+				continue
+			}
+			found, isPossible := start, true
+			if found.positions[winner] = position; !q.pinned.Has(winner) {
+				found, isPossible = q.findLosers(config, found, winner, config.getRank(winner, st.Path))
+			}
+			if isPossible {
+				add(found)
+			}
+		}
+	}
+}
+
+func (q *query) isUsable(config *Config, source int, st *state) bool {
+	isCurrent := st.settings == config.Sessions[source].Settings && st.latestDeadline > q.expiryHorizon
+	return isCurrent && config.accepts(source, q.prefix, st.Path)
+}
+
+// findLosers moves cursor to the first path of each source but winner that is below rank or may be absent.
+func (q *query) findLosers(config *Config, cursor Cursor, winner, rank int) (Cursor, bool) {
+	now := q.getTime()
+	for index := range q.sources {
+		s := &q.sources[index]
+		h := &s.prefixes[q.prefix]
+		if index == winner || q.ignorable.Has(index) || max(s.doubtTime, h.absentUntil) > q.horizon {
+			continue
+		}
+		position := cursor.positions[index]
+		for ; position < len(h.states); position++ {
+			st := &h.states[position]
+			isLoser := !q.isUsable(config, index, st) || st.earliestDeadline <= now || config.getRank(index, st.Path) < rank
+			if st.supersededAt > q.horizon && isLoser {
+				break
+			}
+		}
+		if position == len(h.states) {
+			return cursor, false
+		}
+		cursor.positions[index] = position
+	}
+	return cursor, true
+}
+
+// listUnknown returns the sources whose path the router may have lost with its tables.
+func (m *Model) listUnknown(prefix int, horizon Time) (unknown Set) {
+	for index := range m.sources {
+		if s := &m.sources[index]; max(s.forgetTime, s.prefixes[prefix].unknownUntil) > horizon {
+			unknown |= 1 << index
+		}
+	}
+	return unknown
+}
+
+// ExplainRoute reports whether receiver may be sent route, and then advances cursor. readTime is the time
+// before which the receiver has no backlog.
+func (m *Model) ExplainRoute(receiver, prefix int, route Route, cursor *Cursor, readTime Time) bool {
+	q := query{
+		Model: m, prefix: prefix, cursor: *cursor, horizon: min(m.advertisedTime, readTime), expiryHorizon: min(m.settledTime, readTime),
+		matches: func(config *Config, source int, path Path) bool {
+			return config.export(receiver, prefix, source, path) == route
+		},
+	}
+	if m.isRecoveringAt(q.horizon) {
+		q.ignorable, q.pinned = m.listUnknown(prefix, q.horizon), m.pins[prefix]
+		if readTime < m.advertisedTime {
+			q.pinned = math.MaxUint8 // The pins of that recovery may have been cleared.
+		} else if m.getTime() < m.leniencyTime {
+			m.restrictEarlyRecovery(&q, receiver, route)
+		}
+	}
+	found, isExplained := q.explain()
+	if isExplained {
+		*cursor = found
+	}
+	return isExplained
+}
+
+// restrictEarlyRecovery applies while the router still waits for the unknown paths. It then withdraws nothing for
+// lack of one, and sends an installed path that may not be the best only if a revision that selected it exports it.
+func (m *Model) restrictEarlyRecovery(q *query, receiver int, route Route) {
+	if route == (Route{}) {
+		q.ignorable = 0
+		return
+	}
+	if !q.pinned.Has(route.Source) {
+		return
+	}
+	selection := query{Model: m, prefix: q.prefix, horizon: q.horizon, expiryHorizon: q.expiryHorizon}
+	selection.matches = func(config *Config, source int, path Path) bool {
+		return source == route.Source && config.export(receiver, q.prefix, source, path) != Route{}
+	}
+	if _, isExported := selection.explain(); !isExported {
+		q.ignorable, q.pinned = 0, 0
+	}
+}
+
+// HasExpired reports whether each path that route can stand for has passed its deadline by readTime.
+func (m *Model) HasExpired(prefix int, route Route, readTime Time) bool {
+	for _, st := range m.sources[route.Source].prefixes[prefix].states {
+		if st.Version == route.Version && st.supersededAt > m.advertisedTime && st.latestDeadline > min(m.settledTime, readTime) {
+			return false
+		}
+	}
+	return m.isExpiredSource(route.Source, prefix, min(m.settledTime, readTime))
+}
+
+// isExpiredSource reports whether a deadline, and not a withdrawal, has ended the last path of source.
+func (m *Model) isExpiredSource(source, prefix int, expiryHorizon Time) bool {
+	h := &m.sources[source].prefixes[prefix]
+	for _, st := range h.states {
+		if st.Exists() && st.supersededAt == never && st.latestDeadline <= expiryHorizon {
+			return !h.mayHavePath(m.settledTime, expiryHorizon)
+		}
+	}
+	return false
+}
+
+// ExplainEntry reports whether a card may forward prefix to best, and then advances cursor. The card must have
+// enforced the deadlines up to expiryHorizon.
+func (m *Model) ExplainEntry(prefix, best int, cursor *Cursor, expiryHorizon Time) bool {
+	q := query{
+		Model: m, prefix: prefix, cursor: *cursor, horizon: m.settledTime, expiryHorizon: expiryHorizon,
+		matches: func(_ *Config, source int, _ Path) bool { return source == best },
+	}
+	if m.IsRecovering() {
+		pins := m.pins[prefix]
+		q.ignorable = m.listUnknown(prefix, q.horizon)
+		// Without the path, the router cannot apply a revision to the entry.
+		if best != NoSource && pins.Has(best) && m.sources[best].prefixes[prefix].mayHavePath(q.horizon, expiryHorizon) {
+			return true
+		}
+		if best == NoSource && pins&(pins-1) == 0 {
+			q.ignorable &^= pins
+		} else if best != NoSource && pins != 0 {
+			m.pins[prefix] |= displacedPin
+		}
+	}
+	if m.mayUseBackup(prefix) {
+		q.ignorable = math.MaxUint8
+	}
+	found, isExplained := q.explain()
+	if isExplained {
+		*cursor = found
+	}
+	return isExplained
+}
+
+// mayUseBackup reports whether a card may have dropped a path of prefix by itself. It knows only two.
+func (m *Model) mayUseBackup(prefix int) bool {
+	now := m.getTime()
+	for index := range m.sources {
+		isRemoved := func(config *Config) bool { return config.Sessions[index].IsRemoved }
+		mayBeRemoved := m.MayFlush(index) && m.HasRevision(isRemoved)
+		for _, st := range m.sources[index].prefixes[prefix].states {
+			isHeld := st.Exists() && min(st.supersededAt, st.latestDeadline) > m.settledTime
+			if isHeld && (st.earliestDeadline <= now || mayBeRemoved) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// ExplainBackup reports whether a card may have the port of backup as the backup of prefix.
+func (m *Model) ExplainBackup(prefix, backup int, expiryHorizon Time) bool {
+	if backup == NoSource {
+		return true
+	}
+	if m.IsRecovering() { // An entry from the cards keeps its backup until the full selection.
+		return !m.isExpiredSource(backup, prefix, expiryHorizon)
+	}
+	return m.sources[backup].prefixes[prefix].mayHavePath(m.settledTime, expiryHorizon)
+}
+
+// Describe returns what the model knows about prefix, for the report of a violation.
+func (m *Model) Describe(prefix int, cursor Cursor) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "prefix %d is in class %d; settled %s, advertised %s, recovering %t, lenient from %s, pins %08b, cursor %v\n",
+		prefix, GetClass(prefix), formatTime(m.settledTime), formatTime(m.advertisedTime), m.IsRecovering(),
+		formatTime(m.leniencyTime), m.pins[prefix], cursor)
+	for index, r := range m.revisions {
+		if r.supersededAt > m.advertisedTime {
+			fmt.Fprintf(&text, "revision %d, superseded %s\n", index, formatTime(r.supersededAt))
+		}
+	}
+	for index := range m.sources {
+		s := &m.sources[index]
+		h := &s.prefixes[prefix]
+		fmt.Fprintf(&text, "neighbor %d, absent until %s, unknown until %s:", index,
+			formatTime(max(s.doubtTime, h.absentUntil)), formatTime(max(s.forgetTime, h.unknownUntil)))
+		for position, st := range h.states {
+			if st.supersededAt <= m.advertisedTime {
+				continue
+			}
+			fmt.Fprintf(&text, " [%d: %v until %s", position, st.Path, formatTime(st.supersededAt))
+			if st.staleAt != never && st.Exists() {
+				fmt.Fprintf(&text, ", deadline %s to %s", formatTime(st.earliestDeadline), formatTime(st.latestDeadline))
+			}
+			text.WriteString("]")
+		}
+		text.WriteString("\n")
+	}
+	return text.String()
+}
+
+func formatTime(t Time) string {
+	if t == never {
+		return "never"
+	}
+	return fmt.Sprintf("%.3f", t.Seconds())
+}

@@ -1,0 +1,94 @@
+package schedule
+
+import (
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"nsfr/internal/platform/workload"
+	"nsfr/test/simulator/model"
+	"nsfr/test/simulator/virtual"
+)
+
+// costModel makes work take virtual time: at the marks of package workload, and at random locks. It draws from
+// the runtime's generator, and takes no lock, so that it hides no data race.
+type costModel struct {
+	getTime    func() model.Time
+	maxCosts   [workload.StageCount]time.Duration
+	batchSizes [workload.StageCount]int
+	// One in lockInterval locks is preceded by a delay of up to maxLockDelay. 0 stands for none.
+	lockInterval int
+	maxLockDelay time.Duration
+	// busyTime sums the intervals with any delay in progress, the last of which ends at busyEnd.
+	busyTime, busyEnd atomic.Int64
+}
+
+func (s *schedule) startCostModel() {
+	c := &costModel{getTime: s.getTime}
+	for stage := range workload.StageCount {
+		c.batchSizes[stage] = drawOne(s, 1, 2, 5, math.MaxInt)
+		c.maxCosts[stage] = drawOne(s, 0, time.Millisecond, 10*time.Millisecond, 50*time.Millisecond)
+	}
+	c.maxCosts[workload.Reevaluation] *= 8
+	c.lockInterval, c.maxLockDelay = drawOne(s, 0, 30, 100, 1000), drawOne(s, time.Millisecond, 20*time.Millisecond)
+	if !virtual.HasOverlay() {
+		c.maxCosts = [workload.StageCount]time.Duration{}
+	}
+	s.costs = c
+	s.trace("costs %v, batch sizes %v, lock delays of up to %s in %d", c.maxCosts, c.batchSizes, c.maxLockDelay, c.lockInterval)
+	workload.SetModel(c)
+	virtual.SeedRuntime(s.random.Uint64(), drawOne[uint32](s, 0, 32, 256), c.delayLock)
+}
+
+func (c *costModel) GetMaxBatchSize(stage workload.Stage) int { return c.batchSizes[stage] }
+
+func (c *costModel) Spend(stage workload.Stage, itemCount int) {
+	if limit := c.maxCosts[stage]; limit > 0 && itemCount > 0 {
+		c.sleep(rand.N(limit))
+	}
+}
+
+func (c *costModel) delayLock() {
+	if c.lockInterval == 0 || !virtual.IsInProcess() || rand.IntN(c.lockInterval) != 0 || !isRouterLock() {
+		return
+	}
+	const minDelay = 10 * time.Microsecond
+	c.sleep(time.Duration(float64(minDelay) * math.Pow(float64(c.maxLockDelay/minDelay), rand.Float64())))
+}
+
+// isRouterLock reports whether the router's own code takes the lock. A process must not stop with a lock that the
+// standard library or the simulator shares between processes.
+func isRouterLock() bool {
+	var callers [32]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(3, callers[:])])
+	hasCaller := false
+	for frame, hasMore := frames.Next(); hasMore; frame, hasMore = frames.Next() {
+		switch name := frame.Function; {
+		case strings.HasPrefix(name, "sync.(*Once)"):
+			return false
+		case hasCaller || strings.HasPrefix(name, "sync.simulator") || strings.Contains(name, "Mutex)."):
+		case strings.HasPrefix(name, "nsfr/internal/"):
+			hasCaller = true
+		default:
+			return false
+		}
+	}
+	return hasCaller
+}
+
+func (c *costModel) sleep(duration time.Duration) {
+	now, busyEnd := int64(c.getTime()), c.busyEnd.Load()
+	if end := now + int64(duration); end > busyEnd {
+		c.busyTime.Add(end - max(busyEnd, now))
+		c.busyEnd.Store(end)
+	}
+	time.Sleep(duration)
+}
+
+// getIdleTime returns the time so far in which no delay was in progress.
+func (c *costModel) getIdleTime() time.Duration {
+	return max(c.getTime(), time.Duration(c.busyEnd.Load())) - time.Duration(c.busyTime.Load())
+}

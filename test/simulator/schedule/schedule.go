@@ -1,0 +1,234 @@
+// Package schedule runs one router through one seeded sequence of events, and checks all that it sends and installs.
+//
+//	script --events--> processes, fabric, neighbors, config --inputs--> model.Model
+//	neighbors: each UPDATE     cards: each FIB batch     ticks: all tables --questions--^
+//
+// The mutex of a schedule guards all of its state. Nothing blocks while holding it.
+package schedule
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"nsfr/test/simulator/model"
+	"nsfr/test/simulator/virtual"
+)
+
+// Options select a schedule.
+type Options struct {
+	Seed uint64
+	// Directory holds the state of the router's processes.
+	Directory string
+	// IncludesKnownBugs ignores the list in known_bugs.go.
+	IncludesKnownBugs bool
+}
+
+// Result is the outcome of a schedule.
+type Result struct {
+	// Check names the violated check, and is empty if there is none.
+	Check, Violation string
+	Duration         time.Duration
+	// Counts says how often each event and each notable situation occurred.
+	Counts map[string]int
+	Trace  []byte `json:"-"`
+}
+
+type schedule struct {
+	options   Options
+	startTime time.Time
+	network   *virtual.Network
+	// finished is closed at the first violation, or at the end of the script.
+	finished chan struct{}
+	log      synchronizedBuffer
+	costs    *costModel
+
+	mutex  sync.Mutex
+	random *rand.Rand
+	result Result
+	model  *model.Model
+	parameters
+	router
+	configState
+	clock
+	neighbors []*neighbor
+	// repairs ends each fault that is in progress.
+	repairs []func()
+	// isRepairing is set while the schedule waits for convergence. Neighbors then behave well.
+	isRepairing bool
+	lastVersion uint16
+}
+
+// parameters are drawn once for each seed.
+type parameters struct {
+	neighborCount, prefixCount int
+	gracePeriod                time.Duration
+	fabricLatency              time.Duration
+	// socketCapacity applies to what the router sends to a neighbor, and to the relays.
+	socketCapacity int
+	// misbehaviorRate is the probability that a neighbor is slow to reconnect or to resend.
+	misbehaviorRate float64
+}
+
+type synchronizedBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (b *synchronizedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.Write(data)
+}
+
+// Run must be called in a testing/synctest bubble, once in a process. It leaves its goroutines behind.
+func Run(options Options) Result {
+	// The origin of package monotonic is a real time, and must be in the past.
+	time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)))
+	s := &schedule{
+		options: options, startTime: time.Now(), finished: make(chan struct{}),
+		random: rand.New(rand.NewPCG(options.Seed, 0)), result: Result{Counts: map[string]int{}},
+	}
+	s.drawParameters()
+	s.startCostModel()
+	go func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.runScript()
+		s.finish()
+	}()
+	<-s.finished
+	s.mutex.Lock() // It stays locked, which stops the checks.
+	s.log.mutex.Lock()
+	s.result.Trace = s.log.buffer.Bytes()
+	return s.result
+}
+
+func (s *schedule) drawParameters() {
+	s.parameters = parameters{
+		neighborCount: 3 + s.random.IntN(3), prefixCount: drawOne(s, 8, 16, 24),
+		gracePeriod:     time.Duration(12+s.random.IntN(9)) * time.Second,
+		fabricLatency:   s.drawDuration(20*time.Microsecond, 3*time.Millisecond),
+		socketCapacity:  drawOne(s, 256, 1024, 64<<10),
+		misbehaviorRate: drawOne(s, 0, 0.2, 0.4, 0.7),
+	}
+	s.trace("parameters %+v", s.parameters)
+}
+
+func (s *schedule) getTime() model.Time { return time.Since(s.startTime) }
+
+func (s *schedule) trace(format string, arguments ...any) {
+	fmt.Fprintf(&s.log, "%10.6f %s\n", s.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// count records a situation that a range of seeds is expected to reach.
+func (s *schedule) count(situation string) { s.result.Counts[situation]++ }
+
+// report ends the schedule with a violation, unless check is excluded.
+func (s *schedule) report(check, format string, arguments ...any) {
+	if s.isExcluded(check) {
+		s.count("excluded: " + check)
+	} else if s.result.Duration == 0 {
+		s.result.Check, s.result.Violation = check, fmt.Sprintf(format, arguments...)
+		s.trace("VIOLATION %s: %s", check, s.result.Violation)
+		s.finish()
+	}
+}
+
+func (s *schedule) finish() {
+	if s.result.Duration == 0 {
+		s.result.Duration = max(s.getTime(), 1)
+		close(s.finished)
+	}
+}
+
+// update runs change with the mutex held.
+func (s *schedule) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+}
+
+// runUnlocked releases the mutex for an action that may block.
+func (s *schedule) runUnlocked(action func()) {
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	action()
+}
+
+func (s *schedule) sleep(duration time.Duration) {
+	s.runUnlocked(func() { time.Sleep(duration) })
+}
+
+// start runs task in a new goroutine, with the mutex held.
+func (s *schedule) start(task func()) {
+	virtual.GoOutside(func() { s.update(task) })
+}
+
+// runAfter is start after delay.
+func (s *schedule) runAfter(delay time.Duration, task func()) {
+	s.start(func() {
+		s.sleep(delay)
+		task()
+	})
+}
+
+// repairAfter calls repair once: after duration, or when the schedule ends all faults.
+func (s *schedule) repairAfter(duration time.Duration, repair func()) {
+	repairOnce := sync.OnceFunc(repair)
+	s.repairs = append(s.repairs, repairOnce)
+	s.runAfter(duration, repairOnce)
+}
+
+// waitUntil reports whether condition has held within timeout.
+func (s *schedule) waitUntil(timeout time.Duration, condition func() bool) bool {
+	deadline := s.getTime() + timeout
+	for interval := time.Millisecond; !condition(); interval = min(2*interval, tickInterval) {
+		if s.getTime() >= deadline {
+			return false
+		}
+		s.sleep(interval)
+	}
+	return true
+}
+
+func (s *schedule) drawChance(probability float64) bool { return s.random.Float64() < probability }
+
+// drawDuration is uniform in the logarithm.
+func (s *schedule) drawDuration(minimum, maximum time.Duration) time.Duration {
+	return drawLogUniform(s.random, minimum, maximum)
+}
+
+func drawLogUniform(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	return time.Duration(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), random.Float64()))
+}
+
+// drawOutage returns the duration of a fault: brief, near the router's timeouts, or near or beyond the grace period.
+func (s *schedule) drawOutage() time.Duration {
+	switch s.random.IntN(7) {
+	case 0, 1:
+		return s.drawDuration(time.Millisecond, time.Second)
+	case 2, 3:
+		return s.drawDuration(time.Second, 4*time.Second)
+	case 4:
+		return s.drawDuration(4*time.Second, s.gracePeriod)
+	case 5:
+		return s.gracePeriod - time.Second + s.drawDuration(100*time.Millisecond, 2*time.Second)
+	default:
+		return s.gracePeriod + s.drawDuration(3*time.Second, 10*time.Second)
+	}
+}
+
+func drawOne[T any](s *schedule, choices ...T) T { return choices[s.random.IntN(len(choices))] }
+
+// drawMatching returns a random element that matches, or the zero value.
+func drawMatching[T any](s *schedule, elements []T, matches func(T) bool) (element T) {
+	if candidates := slices.DeleteFunc(slices.Clone(elements), func(e T) bool { return !matches(e) }); len(candidates) > 0 {
+		return drawOne(s, candidates...)
+	}
+	return element
+}
