@@ -52,14 +52,6 @@ func (a *active) loadExpired(snapshot fib.Snapshot) error {
 	return loadBatches(a.rib.LoadExpired, snapshot.Expired, nil, func(route.Change) bool { return true })
 }
 
-// repeatRemovals follows the loading of the FIB. A restarted neighbor may have lost the last withdrawals with its connection.
-func (a *active) repeatRemovals() {
-	if a.rib.HasStaleHolders() {
-		// After a failure, End-of-RIB removes those routes.
-		_ = loadBatches(a.rib.LoadRemoved, a.programmer.ListRemoved(), nil, func(route.Change) bool { return true })
-	}
-}
-
 func loadBatches(load func([]route.Change) error, changes fib.Changes, annotations fib.Annotations, matches func(route.Change) bool) error {
 	for batch := range iterateBatches(changes, annotations, matches) {
 		if err := load(batch); err != nil {

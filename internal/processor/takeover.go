@@ -108,7 +108,6 @@ func (t *takeover) run() {
 	t.recordSessions()
 	t.active.rib.AbandonUnreachableEntries()
 	t.active.enforceUnresolvedLimits()
-	t.active.repeatRemovals()
 	if !waitUntil(t.stepFamilies) {
 		return
 	}

@@ -162,9 +162,6 @@ func (p *Programmer) ReadBack() (fib.Snapshot, error) {
 	return snapshot, nil
 }
 
-// ListRemoved is that of the FIB that the cards are being given. It includes the removals of the previous epoch.
-func (p *Programmer) ListRemoved() fib.Changes { return p.replica.ListRemoved() }
-
 // HasExpiry reports whether a deadline has passed that no processor has
 // swept. It waits only for the summaries of the cards.
 func (p *Programmer) HasExpiry() bool {

@@ -99,7 +99,6 @@ type Replica struct {
 	changeCount     uint64
 	expiredCount    uint64
 	expiryLog       expiryLog
-	removalLog      removalLog
 	releaseTimer    *time.Timer
 	// unreleasedSize is the size of the large batches since releaseTimer last fired.
 	unreleasedSize atomic.Int64
@@ -171,7 +170,6 @@ func (r *Replica) Restore(snapshot Snapshot) error {
 	r.replaceTable(table)
 	r.nextHopsChanged.Notify()
 	r.expiryLog = newExpiryLog(snapshot)
-	r.removalLog.adoptSnapshot(snapshot)
 	r.rebase(snapshot.Position, snapshot.Directory)
 	return nil
 }
@@ -188,7 +186,6 @@ func (r *Replica) RestoreInBackground(snapshot Snapshot) {
 	defer r.mutex.Unlock()
 	r.table, r.builtTable = &Table{counts: snapshot.RouteCounts, digest: snapshot.digest}, builtTable
 	r.expiryLog = newExpiryLog(snapshot)
-	r.removalLog.adoptSnapshot(snapshot)
 	r.rebase(snapshot.Position, snapshot.Directory)
 }
 
@@ -292,9 +289,6 @@ func (r *Replica) applyChanges(changes Changes, annotations Annotations, isExpir
 			expired.removals = expired.removals.appendValue(prefix, 0)
 		case value != 0 && isExpired(prefix.Family, entry):
 			expired.replacements = expired.replacements.appendValue(prefix, 0)
-		}
-		if previous != 0 && value == 0 {
-			r.removalLog.addPrefix(prefix)
 		}
 		if entry.Source != next.Source || entry.Port != next.Port {
 			r.changeCount++

@@ -31,8 +31,6 @@ type Snapshot struct {
 	// Expired holds the removals of expired routes that neighbors may still hold.
 	// A prefix that has another source now has that entry instead, and is also in Routes.
 	Expired Changes `json:"expired,omitempty"`
-	// Removed is the result of ListRemoved. Only WriteSnapshot sets it.
-	Removed Changes `json:"removed,omitempty"`
 	// Records is set by Replica.AddRecords, and may be omitted for a replica that has RecordDigest.
 	Records      Records `json:"-"`
 	RecordDigest uint64  `json:"record_digest,omitempty"`
@@ -49,14 +47,14 @@ type Snapshot struct {
 	nextHops *nextHopTable
 }
 
-// CountRoutes validates Routes, Expired and Removed, and sets RouteCounts.
+// CountRoutes validates Routes and Expired, and sets RouteCounts.
 func (s *Snapshot) CountRoutes() error {
 	var totals Table
 	err := s.Routes.walkValues(func(prefix route.Prefix, value uint64) { totals.recordChange(prefix, 0, value) })
 	s.RouteCounts, s.digest = totals.counts, totals.digest
 	skipValue := func(route.Prefix, uint64) {}
 	err = errors.Join(err, s.Annotations.checkCount(totals.countRoutes()))
-	return errors.Join(err, s.Expired.walkValues(skipValue), s.Removed.walkValues(skipValue))
+	return errors.Join(err, s.Expired.walkValues(skipValue))
 }
 
 // TakeSnapshot copies the whole replica. It delays updates but not forwarding.
@@ -69,7 +67,6 @@ func (r *Replica) TakeSnapshot() Snapshot {
 // WriteSnapshot writes a snapshot to writer, which may block.
 func (r *Replica) WriteSnapshot(writer io.Writer) error {
 	return r.BorrowSnapshot(func(snapshot Snapshot) error {
-		snapshot.Removed = r.ListRemoved()
 		_, err := snapshot.WriteTo(writer)
 		return err
 	})

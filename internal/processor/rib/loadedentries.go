@@ -51,35 +51,6 @@ func (in *adjRIBIn) findOrphanedBackups() (ids []uint32) {
 	return ids
 }
 
-// HasStaleHolders reports whether any neighbor retains routes of an earlier connection.
-func (r *RIB) HasStaleHolders() bool {
-	return slices.ContainsFunc(r.tables[:], func(t *table) bool {
-		t.export.mutex.Lock()
-		defer t.export.mutex.Unlock()
-		return slices.ContainsFunc(slices.Collect(t.export.iterateMembers), func(out *adjRIBOut) bool { return out.holdsStaleRoutes })
-	})
-}
-
-// LoadRemoved follows FinishLoading or Promote. It withdraws the prefixes of removed that still have
-// no route from the neighbors that retain the previous processor's routes. HoldWithdrawals applies.
-func (r *RIB) LoadRemoved(removed []route.Change) error {
-	return r.loadTables(removed, func(t *table, changes []route.Change) error {
-		var absent bitset.Set
-		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, _ *route.Change) {
-			if *t.states.At(id) == (prefixState{}) {
-				absent.Add(id)
-			}
-		})
-		var routes []publishedRoute
-		for id := range absent.All() {
-			routes = append(routes, publishedRoute{id: id, flags: routeIsUrgent | routeIsDisplaced})
-			t.markDirty(id) // Only a selection finds that an ID is unused.
-		}
-		r.publisher.program(t, nil, routes)
-		return err
-	})
-}
-
 // AbandonUnreachableEntries follows FinishLoading or Promote. It removes from the inherited entries
 // the ports that have no peer in their family, because a commit has preceded the takeover.
 func (r *RIB) AbandonUnreachableEntries() {

@@ -37,21 +37,6 @@ func TestRecoveryAbandonsAPortWhosePeerChanges(t *testing.T) {
 	}
 }
 
-func TestLoadRemovedWithdrawsOnlyAbsentPrefixesAfterTheHold(t *testing.T) {
-	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		prefixes := makePrefixes(0, 2)
-		r.announce(0, prefixes[0])
-		r.switchOver()
-		r.HoldWithdrawals(route.IPv4, true)
-		if err := r.LoadRemoved([]route.Change{{Prefix: prefixes[0]}, {Prefix: prefixes[1]}}); err != nil {
-			t.Fatal(err)
-		}
-		r.assertSent(0, 0)
-		r.HoldWithdrawals(route.IPv4, false)
-		r.assertSent(0, 1)
-	})
-}
-
 func TestLowerPrefixLimitCountsNoEntryWithAGuessedSource(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		const ownCount, appliedLimit = 3, 100
