@@ -34,24 +34,37 @@ func checkBlameAfterThirdDeath(t *testing.T, signal syscall.Signal, isAdopted bo
 	r.setGracePeriod(120 * time.Second)
 	source := r.addSpeaker(64501, speakerOptions{hasExtendedMessage: true, isOffline: true})
 	source.announceRoutes(r.configureSlowImport(source), generatePrefixes(0, 1)...)
+	witness := r.addSpeaker(64502, speakerOptions{}) // Once its session is protected, the standby follows every neighbor.
 	r.startRouter()
 	if isAdopted {
 		r.stopSupervisor(syscall.SIGKILL)
 		r.startSupervisor()
 	}
-	var name string
-	var pid int
-	for _, current := range []syscall.Signal{syscall.SIGABRT, syscall.SIGABRT, signal} {
-		waitUntil(t, 30*time.Second, "a synchronized standby", func() bool { return r.getRedundancy().StandbySynchronized })
-		previous := r.getRedundancy()
+	signalImporter := func(slot int, current syscall.Signal) (pid int) {
+		waitUntil(t, defaultTimeout, "the import", func() bool { return r.hasGoroutineIn(slot, "applyRecorded") })
+		pid = r.signalProcess(processorNames[slot], current)
+		waitUntil(t, defaultTimeout, "the end of the session", func() bool { return !source.isEstablished() })
+		return pid
+	}
+	connect := func() {
 		source.setOffline(false)
 		waitUntil(t, defaultTimeout, "the session", source.isEstablished)
 		source.setOffline(true)
-		waitUntil(t, defaultTimeout, "the import", func() bool { return r.hasGoroutineIn(previous.Slot, "applyRecorded") })
-		name = processorNames[previous.Slot]
-		pid = r.signalProcess(name, current)
-		waitUntil(t, defaultTimeout, "the end of the session", func() bool { return !source.isEstablished() })
 	}
+	waitForValue(t, "the witness's End-of-RIB count", witness.countEndOfRIBs, 1)
+	r.waitUntilReady()
+	first := r.getRedundancy()
+	slot := first.Slot
+	connect()
+	signalImporter(slot, syscall.SIGABRT)
+	signalImporter(1-slot, syscall.SIGABRT) // The successor imports the UPDATE from the card.
+	waitUntil(t, 30*time.Second, "a third processor with a standby", func() bool {
+		status := r.findActive()
+		return status.Epoch.Counter > first.Epoch.Counter+1 && status.StandbySynchronized
+	})
+	slot = r.getRedundancy().Slot
+	connect()
+	name, pid := processorNames[slot], signalImporter(slot, signal)
 	waitUntil(t, 45*time.Second, "the replacement", func() bool { next, err := r.readPID(name); return err == nil && next != pid })
 	time.Sleep(2 * time.Second)
 	source.setOffline(false)
