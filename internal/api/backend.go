@@ -43,6 +43,10 @@ type Backend interface {
 	// client, so no lock is held during the call. It does not retain its argument.
 	WalkRoutes(ctx context.Context, filter RouteFilter, visit func(*Route) error) error
 
+	// GetISISDatabase and ListISISRoutes return ErrNotFound if IS-IS is not configured.
+	GetISISDatabase(ctx context.Context) (ISISDatabase, error)
+	ListISISRoutes(ctx context.Context) ([]ISISRoute, error)
+
 	// ParseConfig is config.ParseCommitted. The result may be shared, and must not be modified.
 	ParseConfig(name string, text []byte) (*config.Router, error)
 	// ListLimitResets returns the sessions that candidate would end, because they

@@ -75,6 +75,12 @@ func (b *memoryBackend) GetRedundancy(context.Context) (Redundancy, error) {
 	}}, nil
 }
 
+func (b *memoryBackend) GetISISDatabase(context.Context) (ISISDatabase, error) {
+	return ISISDatabase{}, ErrNotFound
+}
+
+func (b *memoryBackend) ListISISRoutes(context.Context) ([]ISISRoute, error) { return nil, ErrNotFound }
+
 func (b *memoryBackend) GetBGPSummary(context.Context) (BGPSummary, error) {
 	families := []NeighborFamily{{Family: route.IPv4, StaleCount: 7, StaleDeadline: time.Now().Add(time.Hour)}}
 	return BGPSummary{AS: 64500, Tables: []Table{{}}, Neighbors: []Neighbor{{Address: testNeighbor, AS: 64501, State: StateRestarting, Families: families}}}, nil
@@ -138,7 +144,10 @@ func (b *memoryBackend) Commit(_ context.Context, request PlannedCommit) (Revisi
 type memoryCard struct{}
 
 func (memoryCard) GetCardStatus() CardStatus {
-	return CardStatus{DropCounts: map[string]uint64{"no_route": 3}, Ports: []PortStatus{{Name: "a"}}, BFDSessions: []BFDSession{{Port: "a"}}}
+	return CardStatus{
+		DropCounts: map[string]uint64{"no_route": 3}, Ports: []PortStatus{{Name: "a"}}, BFDSessions: []BFDSession{{Port: "a"}},
+		ISISAdjacencies: []ISISAdjacency{{Port: "a"}},
+	}
 }
 
 func (memoryCard) LookupFIB(prefix netip.Prefix) (FIBEntry, bool) {

@@ -39,6 +39,9 @@ func (h *processorHandler) addRoutes(s *server) {
 	handleDump(s, "GET /v1/routes", contentTypeJSONLines, h.dumpRoutes)
 	handleDump(s, "GET /v1/routes.mrt", contentTypeBinary, h.dumpMRT)
 
+	handleQuery(s, "GET /v1/isis/database", passContext(h.backend.GetISISDatabase))
+	handleQuery(s, "GET /v1/isis/routes", passContext(h.backend.ListISISRoutes))
+
 	handleQuery(s, "GET /v1/config", h.getConfig)
 	handleQuery(s, "GET /v1/config/history", passContext(h.backend.GetConfigHistory))
 	handleCommand(s, "POST /v1/config/diff", h.diffConfig)

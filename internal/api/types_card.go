@@ -37,10 +37,11 @@ type CardStatus struct {
 	// so that traffic to them takes a detour.
 	UnreachableCards []int `json:"unreachable_cards"`
 	// DropCounts counts dropped packets by cause, such as "no_route".
-	DropCounts  map[string]uint64 `json:"drop_counts"`
-	Ports       []PortStatus      `json:"ports"`
-	BFDSessions []BFDSession      `json:"bfd_sessions"`
-	Deadlines   []GraceDeadline   `json:"deadlines"`
+	DropCounts      map[string]uint64 `json:"drop_counts"`
+	Ports           []PortStatus      `json:"ports"`
+	BFDSessions     []BFDSession      `json:"bfd_sessions"`
+	Deadlines       []GraceDeadline   `json:"deadlines"`
+	ISISAdjacencies []ISISAdjacency   `json:"isis_adjacencies,omitempty"`
 }
 
 // PortStatus is the state of a port of the answering card.
@@ -91,10 +92,12 @@ type GraceDeadline struct {
 // FIBEntry is the forwarding state of one prefix.
 type FIBEntry struct {
 	Prefix netip.Prefix `json:"prefix"`
-	// Port is a port name or PortDiscard.
+	// Port is a port name, PortDiscard or RecursivePortPrefix and a prefix.
 	Port   string `json:"port"`
 	Backup string `json:"backup"`
 	// Source is the neighbor that announced the route. It is invalid for a local route.
 	Source netip.Addr `json:"source"`
 	Stale  bool       `json:"stale"`
+	// Resolution is the route of a recursive Port. Only the lookup of one destination sets it.
+	Resolution *ISISRoute `json:"resolution,omitempty"`
 }

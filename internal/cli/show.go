@@ -21,6 +21,7 @@ const stateNotAnswering = "not answering"
 func newShowCommand() *cobra.Command {
 	return newCommandGroup("show", "Inspect a running router",
 		newCommandGroup("bgp", "Show BGP sessions", newShowSummaryCommand(), newShowNeighborCommand()),
+		newShowISISCommand(),
 		newShowRouteCommand(),
 		newShowFIBCommand(),
 		newShowBFDCommand(),

@@ -43,6 +43,9 @@ func newShowFIBCommand() *cobra.Command {
 		}
 		return printResult(call.command, entry, func(output *textOutput, entry api.FIBEntry) {
 			fmt.Fprintf(output.writer, "%s", appendFIBRow(header, entry))
+			if entry.Resolution != nil {
+				output.printLine("Through %s", formatPaths(entry.Resolution.Paths))
+			}
 		})
 	})
 }

@@ -55,10 +55,12 @@ func (r *Router) complete(document *yamlfile.Document) error {
 	r.BGP.GracefulRestart = cmp.Or(r.BGP.GracefulRestart, new(true))
 	r.BGP.NonstopRouting = new(r.BGP.HasNonstopRouting())
 	r.BGP.GracePeriod = cmp.Or(r.BGP.GracePeriod, DefaultGracePeriod)
+	r.ISIS.setDefaults()
 	for index := range r.Ports {
 		r.Ports[index].setDefaults()
 	}
 	r.expandInterfaces()
+	r.expandLoopback()
 	portByPeer := r.indexPortsByPeer()
 	for index := range r.Neighbors {
 		neighbor := &r.Neighbors[index]
@@ -88,6 +90,7 @@ func (r *Router) indexPortsByPeer() map[netip.Addr]*Port {
 }
 
 func (p *Port) setDefaults() {
+	p.ISIS.setDefaults()
 	link := cmp.Or(p.IPv4, p.IPv6)
 	if p.TUN == "" {
 		p.Transport.setDefaults(link, greInUDPPort)
@@ -123,20 +126,25 @@ func (t *Transport) shareZone(zones ...string) {
 // setNeighborDefaults accepts a nil port, which validation then reports.
 func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
 	family := route.FamilyOf(neighbor.Address)
+	neighbor.inherit(r.PeerGroups[neighbor.PeerGroup])
+	if neighbor.IsLoopback() {
+		neighbor.UpdateSource, port = LoopbackName, r.findLoopbackPort()
+	}
 	if port != nil {
+		link := port.GetLinkAddress(family)
+		link.Peer = cmp.Or(link.Peer, neighbor.Address)
 		neighbor.Port = port.Name
-		neighbor.Transport.setDefaults(port.GetLinkAddress(family), bgpPort)
+		neighbor.Transport.setDefaults(link, bgpPort)
 		neighbor.Transport.shareZone(neighbor.Address.Zone(), port.Transport.Local.Addr().Zone())
 	}
 	neighbor.Address = neighbor.Address.WithZone("")
-	neighbor.inherit(r.PeerGroups[neighbor.PeerGroup])
 	neighbor.inherit(Peering{
 		Families:              []route.Family{family},
 		HoldTime:              new(DefaultHoldTime),
 		GracefulRestart:       new(*r.BGP.GracefulRestart),
 		Passive:               new(false),
 		RouteReflectorClient:  new(false),
-		NextHopSelf:           new(true), // Without an IGP, no other next hop is reachable.
+		NextHopSelf:           new(true),
 		TTLSecurity:           new(false),
 		EnforceFirstAS:        new(true),
 		EnforceLinkNextHop:    new(true),
@@ -168,6 +176,7 @@ func (p *Peering) inherit(parent Peering) {
 	p.EnforceLinkNextHop = cmp.Or(p.EnforceLinkNextHop, parent.EnforceLinkNextHop)
 	p.MaximumPrefixes = cmp.Or(p.MaximumPrefixes, parent.MaximumPrefixes)
 	p.MaximumAttributeBytes = cmp.Or(p.MaximumAttributeBytes, parent.MaximumAttributeBytes)
+	p.UpdateSource = cmp.Or(p.UpdateSource, parent.UpdateSource)
 	p.Password = cmp.Or(p.Password, parent.Password)
 }
 

@@ -25,6 +25,7 @@ type Interface struct {
 	// BFD applies to each peer.
 	BFD              BFD              `yaml:"bfd,omitempty"`
 	ReversePathCheck ReversePathCheck `yaml:"reverse_path_check,omitempty"`
+	ISIS             *Circuit         `yaml:"isis,omitempty"`
 }
 
 // Addresses holds at most one address of each family.
@@ -74,12 +75,12 @@ func (p *Port) ListSubnets() (subnets []netip.Prefix) {
 	return subnets
 }
 
-// listConfiguredPorts returns the ports that are not derived from an interface.
+// listConfiguredPorts returns the ports that are not derived from an interface or the loopback.
 func (r *Router) listConfiguredPorts() []Port {
-	if !slices.ContainsFunc(r.Ports, func(port Port) bool { return port.IsEthernet() }) {
+	if !slices.ContainsFunc(r.Ports, func(port Port) bool { return port.isDerived() }) {
 		return r.Ports
 	}
-	return slices.DeleteFunc(slices.Clone(r.Ports), func(port Port) bool { return port.IsEthernet() })
+	return slices.DeleteFunc(slices.Clone(r.Ports), func(port Port) bool { return port.isDerived() })
 }
 
 // expandInterfaces appends the ports of the interfaces to r.Ports, which has none of them. An address
@@ -130,6 +131,7 @@ func (r *Router) listNextHops() (addresses []netip.Addr) {
 }
 
 func (i *Interface) setDefaults() {
+	i.ISIS.setDefaults()
 	if !i.BFD.Disabled {
 		i.BFD.Interval = cmp.Or(i.BFD.Interval, DefaultBFDInterval)
 		i.BFD.Multiplier = cmp.Or(i.BFD.Multiplier, DefaultBFDMultiplier)
@@ -174,7 +176,7 @@ func (i *Interface) hasHost(address netip.Addr) bool {
 // newPort returns the port toward peers, or the base port if there are none.
 func (i *Interface) newPort(peers Addresses) Port {
 	port := Port{
-		Name: i.Name, Card: i.Card, Disabled: i.Disabled, BFD: BFD{Disabled: true},
+		Name: i.Name, Card: i.Card, Disabled: i.Disabled, BFD: BFD{Disabled: true}, ISIS: i.selectCircuit(peers),
 		IPv4: LinkAddress{i.IPv4.Addr(), peers.IPv4}, IPv6: LinkAddress{i.IPv6.Addr(), peers.IPv6},
 		Ethernet: Ethernet{i.Name, i.Device, i.getPrefixes(), i.MTU, i.ReversePathCheck},
 	}

@@ -1,7 +1,7 @@
 // Package config defines, parses and validates the configuration of a router.
 //
 // A Router that this package returns is complete: defaults are filled in, peer groups
-// are merged into their neighbors, and Ports ends with the ports of the interfaces.
+// are merged into their neighbors, and Ports ends with the ports of the interfaces and the loopback.
 package config
 
 import (
@@ -21,6 +21,8 @@ type Router struct {
 	RouterID    netip.Addr            `yaml:"router_id"`
 	Chassis     Chassis               `yaml:"chassis,omitempty"`
 	BGP         BGP                   `yaml:"bgp,omitempty"`
+	Loopback    Loopback              `yaml:"loopback,omitempty"`
+	ISIS        ISIS                  `yaml:"isis,omitempty"`
 	Ports       []Port                `yaml:"ports,omitempty"`
 	Interfaces  []Interface           `yaml:"interfaces,omitempty"`
 	PeerGroups  map[string]Peering    `yaml:"peer_groups,omitempty"`
@@ -91,7 +93,10 @@ type Port struct {
 	Transport Transport `yaml:"transport,omitempty"`
 	BFD       BFD       `yaml:"bfd,omitempty"`
 	// BGPBandwidthMbps paces the BGP bytes that the port sends. 0 is unlimited.
-	BGPBandwidthMbps float64 `yaml:"bgp_bandwidth_mbps,omitempty"`
+	BGPBandwidthMbps float64  `yaml:"bgp_bandwidth_mbps,omitempty"`
+	ISIS             *Circuit `json:",omitzero" yaml:"isis,omitempty"`
+	// IsLoopback is set on the port that is derived from Router.Loopback.
+	IsLoopback bool `json:",omitzero" yaml:"-"`
 	// Ethernet is set on a port that is derived from an interface. It replaces Transport.
 	Ethernet Ethernet `json:",omitzero" yaml:"-"`
 }
@@ -127,7 +132,7 @@ type BFD struct {
 	Transport  Transport     `yaml:"transport,omitempty"`
 }
 
-// Neighbor is a BGP session. Its Address is the peer address of a port.
+// Neighbor is a BGP session. Its Address is the peer address of a port, or the loopback address of another router.
 type Neighbor struct {
 	Address     netip.Addr `yaml:"address"`
 	Description string     `yaml:"description,omitempty"`
@@ -164,6 +169,8 @@ type Peering struct {
 	// MaximumAttributeBytes limits the summed size of the distinct attribute sets
 	// of the received routes.
 	MaximumAttributeBytes int `yaml:"maximum_attribute_bytes,omitempty"`
+	// UpdateSource is LoopbackName for an iBGP session between loopback addresses, and otherwise empty.
+	UpdateSource string `json:",omitzero" yaml:"update_source,omitempty"`
 	// Password is the TCP MD5 key (RFC 2385).
 	Password string `yaml:"password,omitempty"`
 }

@@ -113,7 +113,7 @@ func setScalar(node *yaml.Node, value string) {
 }
 
 // RestoreSecrets returns text with each Redacted password replaced by that of
-// the same neighbor or peer group in current. Errors call the file name.
+// the same neighbor, peer group or protocol in current. Errors call the file name.
 func RestoreSecrets(name string, text []byte, current *Router) ([]byte, error) {
 	// Only an escape can spell the value in another way.
 	if !bytes.Contains(text, []byte(Redacted)) && !bytes.ContainsRune(text, '\\') {
@@ -139,6 +139,7 @@ func RestoreSecrets(name string, text []byte, current *Router) ([]byte, error) {
 		setScalar(node, currentPassword)
 		isChanged = true
 	}
+	restore(path{"isis", passwordKey}, candidate.ISIS.Password, current.ISIS.Password)
 	for groupName, group := range candidate.PeerGroups {
 		restore(path{"peer_groups", groupName, passwordKey}, group.Password, current.PeerGroups[groupName].Password)
 	}

@@ -83,6 +83,7 @@ func validate(router *Router, portByPeer map[netip.Addr]*Port, document *yamlfil
 	v.require(router.BGP.CardInputMbps == 0 || router.BGP.CardInputMbps >= 1, path{"bgp", "card_input_mbps"}, "%g is below 1", router.BGP.CardInputMbps)
 	v.checkChassis(&router.Chassis)
 	v.checkPorts()
+	v.checkISIS()
 	v.checkNeighbors()
 	v.checkRoutes()
 	v.checkPolicies()

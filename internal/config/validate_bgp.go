@@ -30,8 +30,12 @@ func (v *validator) checkNeighbors() {
 	for index := range neighbors {
 		field, neighbor := path{"neighbors", index}, &neighbors[index]
 		address, port := neighbor.Address.String(), v.portByPeer[neighbor.Address]
+		if neighbor.IsLoopback() {
+			port = v.router.findLoopbackPort()
+		}
 		if v.require(neighbor.Address.IsValid(), field.With("address"), "is required") &&
 			v.require(!addresses[address], field.With("address"), "%s is already a neighbor", address) &&
+			(!neighbor.IsLoopback() || v.checkLoopbackNeighbor(field, neighbor)) &&
 			v.require(port != nil, field.With("address"), notAPeerFormat, address) &&
 			v.require(!port.Host, field.With("address"), "%s is on the host port, which carries no BGP session", address) {
 			v.checkTransport(field.With("transport"), neighbor.Transport, socketOwner{"BGP", port.Card}, sockets)
@@ -76,6 +80,9 @@ func (v *validator) checkPeering(field path, peering, group Peering) {
 	}
 	if peering.MaximumAttributeBytes != group.MaximumAttributeBytes {
 		v.require(peering.MaximumAttributeBytes >= 0, field.With("maximum_attribute_bytes"), "%d is negative", peering.MaximumAttributeBytes)
+	}
+	if peering.UpdateSource != group.UpdateSource {
+		v.require(peering.IsLoopback(), field.With("update_source"), "%q is not %s", peering.UpdateSource, LoopbackName)
 	}
 	if peering.Password != group.Password {
 		v.require(len(peering.Password) <= maximumPasswordLength, field.With("password"), "is longer than %d bytes", maximumPasswordLength)

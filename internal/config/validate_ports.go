@@ -19,7 +19,7 @@ func (v *validator) checkPorts() {
 	sockets := newSocketTable()
 	for index := range ports {
 		field, port := path{"ports", index}, &ports[index]
-		if port.IsEthernet() {
+		if port.isDerived() {
 			continue
 		}
 		v.checkPortName(field.With("name"), port.Name, names)

@@ -42,6 +42,7 @@ func (c *card) GetCardStatus() api.CardStatus {
 	defer c.mutex.Unlock()
 	status.Ready, status.Reason = c.availability.isInService(), c.availability.reason
 	status.SocketBufferBytes, status.RequestedSocketBufferBytes = c.plane.GetSocketBufferSize(), dataplane.SocketBufferSize
+	status.ISISAdjacencies = c.describeAdjacencies()
 	status.UnreachableCards = listSlots(c.cutCards)
 	for _, port := range c.ports {
 		counters, _ := c.plane.GetPortCounters(port.ID)
@@ -85,19 +86,24 @@ func (c *card) LookupFIB(prefix netip.Prefix) (api.FIBEntry, bool) {
 	if !found {
 		return api.FIBEntry{}, false
 	}
-	return describeRoute(match, c.replica.GetDirectory()), true
+	directory := c.replica.GetDirectory()
+	entry := describeRoute(match, directory, c.replica.FindNextHop)
+	if hop := c.replica.FindNextHop(match.Entry.Port); len(hop.Paths) > 0 {
+		entry.Resolution = new(api.DescribeNextHop(hop, directory.Ports))
+	}
+	return entry, true
 }
 
 // WalkFIB implements api.CardBackend.
 func (c *card) WalkFIB(visit func(api.FIBEntry) error) error {
 	return c.replica.BorrowForwardingSnapshot(func(snapshot fib.Snapshot) error {
 		var visitErr error
-		count := 0
+		count, findNextHop := 0, snapshot.FindNextHop
 		err := snapshot.Routes.Walk(func(change route.Change) {
 			if visitErr != nil {
 				return
 			}
-			visitErr = visit(describeRoute(change, snapshot.Directory))
+			visitErr = visit(describeRoute(change, snapshot.Directory, findNextHop))
 			if count++; count%entriesPerPause == 0 {
 				time.Sleep(walkPause)
 			}
@@ -114,10 +120,13 @@ func (c *card) WriteFIBDump(writer io.Writer) error {
 	})
 }
 
-func describeRoute(change route.Change, directory fib.Directory) api.FIBEntry {
+func describeRoute(change route.Change, directory fib.Directory, findNextHop func(route.PortID) fib.NextHop) api.FIBEntry {
 	getPortName := func(id route.PortID) string {
 		if id == route.DiscardPort {
 			return api.PortDiscard
+		}
+		if id.IsRecursive() {
+			return api.RecursivePortPrefix + findNextHop(id).Prefix.String()
 		}
 		return directory.Ports[id]
 	}

@@ -62,6 +62,9 @@ type card struct {
 	server     *cardlink.Server
 	relay      *relay.Relay
 	interfaces *kernelnet.Manager
+	circuits   circuits
+	// kernelRoutesDue wakes maintainKernelRoutes.
+	kernelRoutesDue wait.Signal
 	// setStandbyTimeout is the node's method, which only the control loop may call.
 	setStandbyTimeout func(time.Duration)
 
@@ -106,6 +109,10 @@ func Run(ctx context.Context, options Options) error {
 	group.Go(func() error { return node.Run(ctx) })
 	group.Go(func() error { return api.Serve(ctx, serverOptions, api.NewCardHandler(c)) })
 	group.Go(func() error { return c.interfaces.Run(ctx) })
+	group.Go(func() error {
+		c.maintainKernelRoutes(ctx)
+		return nil
+	})
 	realTimeCPU := scheduling.SelectCPU(int(c.endpoint.Self()))
 	c.startFastPath(ctx, group, realTimeCPU, func(threadID int) { lowerSlowPathPriority(threadID, options.Logger) })
 	c.runControlLoop(ctx)
@@ -124,7 +131,7 @@ func openCard(options Options) (*card, error) {
 	}
 	c := &card{
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
-		relay: relay.New(endpoint, options.Logger), wakeup: wait.NewSignal(),
+		relay: relay.New(endpoint, options.Logger), wakeup: wait.NewSignal(), kernelRoutesDue: wait.NewSignal(),
 		availability: availability{reason: reasonStarting}, setStandbyTimeout: func(time.Duration) {},
 	}
 	c.view.Store(&redundancy.View{})
@@ -138,7 +145,7 @@ func openCard(options Options) (*card, error) {
 	c.interfaces = c.newInterfaceManager(options.StateDirectory)
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
-		Relay: c.relay, Endpoint: endpoint,
+		Relay: c.relay, Endpoint: endpoint, SendPDU: c.sendPDU,
 	})
 	endpoint.Handle(fabric.ServiceCardControl, c.server.Serve)
 	endpoint.Handle(fabric.ServiceProcessorLoss, c.server.ServeLossInterval)
@@ -156,7 +163,7 @@ func getCardAddresses(endpoint *fabric.Endpoint) []netip.AddrPort {
 
 func (c *card) close() {
 	c.server.SetEpoch(c.view.Load().Epoch, false)
-	if err := errors.Join(c.endpoint.Close(), c.relay.Close(), c.fastPath.close()); err != nil {
+	if err := errors.Join(c.endpoint.Close(), c.relay.Close(), c.closeCircuits(), c.fastPath.close()); err != nil {
 		c.logger.Warn("cannot close all sockets", "error", err)
 	}
 }
@@ -179,6 +186,9 @@ func (c *card) setView(view redundancy.View) {
 		c.setCandidate(view.HasCandidate)
 	}
 	c.view.Store(&view) // The status must not show an epoch before its fence.
+	if view.Reachable != previous.Reachable {
+		c.kernelRoutesDue.Notify()
+	}
 	c.wakeup.Notify()
 }
 
@@ -191,6 +201,7 @@ func (c *card) setSettings(settings cardlink.Settings) {
 	c.relay.SetRouterNeighbors(listEnabledNeighbors(&settings))
 	c.relay.SetSettingsHashes(settings.Revision, settings.SettingsHashes)
 	c.settings.Store(&settings)
+	c.kernelRoutesDue.Notify()
 	c.wakeup.Notify()
 }
 

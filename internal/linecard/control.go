@@ -161,6 +161,7 @@ func (c *card) openEndpoints(settings *cardlink.Settings, histories map[config.T
 	return errors.Join(
 		c.plane.SetPorts(listForwardingPorts(settings, c.ports, c.slot, c.applied.devices)),
 		c.configureSessions(),
+		c.configureCircuits(settings),
 		c.relay.SetNeighbors(listRelayNeighbors(settings, c.slot)),
 	)
 }
@@ -194,6 +195,7 @@ func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
 		states[index] = port.getState()
 		c.plane.SetPortDown(port.ID, port.getDownFamilies())
 	}
+	next = monotonic.GetEarlierDeadline(next, c.updateCircuits(states))
 	if !slices.Equal(states, c.portStates) {
 		c.portStates = states
 		c.server.ReportPorts(states)
@@ -201,6 +203,7 @@ func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
 	// Logging comes last, so that a slow disk does not delay rerouting.
 	for _, port := range c.ports {
 		port.logChanges(c.logger)
+		c.circuits.logChange(c.logger, port)
 	}
 	return next
 }

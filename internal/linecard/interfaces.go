@@ -21,6 +21,7 @@ func (c *card) newInterfaceManager(stateDirectory string) *kernelnet.Manager {
 		RecordPath: filepath.Join(stateDirectory, interfacesFileName), Logger: c.logger, OnNeighbors: c.plane.SetNeighbors,
 		OnLinks: func(links *kernelnet.Links) {
 			c.devices.Store(links)
+			c.kernelRoutesDue.Notify()
 			c.wakeup.Notify()
 		},
 	})

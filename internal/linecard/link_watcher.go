@@ -58,7 +58,7 @@ func (w *linkWatcher) setPorts(settings *cardlink.Settings, slot int) {
 	}
 	var ports []watchedPort
 	for _, port := range settings.Ports {
-		if port.Card == slot && !port.Disabled && !port.IsEthernet() && !port.Transport.Remote.Addr().IsLoopback() {
+		if port.Card == slot && !port.Disabled && !port.IsEthernet() && !port.IsLoopback && !port.Transport.Remote.Addr().IsLoopback() {
 			ports = append(ports, watchedPort{port, cmp.Or(port.Transport.Local.Addr().Zone(), port.BFD.Transport.Local.Addr().Zone(), zones[port.Name])})
 		}
 	}

@@ -46,7 +46,7 @@ func (c *card) replacePorts(settings *cardlink.Settings, histories map[config.Tr
 	c.ports = nil
 	getDirectory := sync.OnceValue(c.replica.GetDirectory)
 	for _, configured := range settings.Ports {
-		if configured.Card != c.slot {
+		if configured.Card != c.slot || configured.IsLoopback {
 			continue
 		}
 		var inherited fib.PortHistory

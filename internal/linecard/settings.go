@@ -27,7 +27,7 @@ func listForwardingPorts(settings *cardlink.Settings, ownPorts []*port, slot int
 		if isOwnInterface {
 			forwarding.Interface, forwarding.Peers = describeInterface(&port, devices), getPeers(&port)
 		}
-		if !port.Disabled && (!isOwnInterface || forwarding.Interface.DeviceIndex != 0) {
+		if !port.Disabled && !port.IsLoopback && (!isOwnInterface || forwarding.Interface.DeviceIndex != 0) {
 			ports = append(ports, forwarding)
 		}
 	}

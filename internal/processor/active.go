@@ -37,6 +37,7 @@ type active struct {
 	replication *replication.Sender
 	node        *redundancy.Node
 	takeover    *takeover
+	igp         *igp
 	// exportHistory is nil while it is unknown, and after the recovery. processor.configMutex guards it.
 	exportHistory *exportHistory
 	// endExpiry is set by runAfterExpiry, and may be called repeatedly.
@@ -51,7 +52,9 @@ type active struct {
 	linkMutex     sync.Mutex
 	portsChanged  wait.Signal
 	configApplied wait.Signal
-	expirySwept   wait.Signal
+	// igpInputChanged wakes igp.run.
+	igpInputChanged wait.Signal
+	expirySwept     wait.Signal
 }
 
 // runActive is the life of one epoch.
@@ -65,7 +68,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	a := &active{
 		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, node: p.node, guard: p.guard, bandwidth: bandwidth.NewLimiter(),
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wait.NewSignal(),
-		configApplied: wait.NewSignal(), expirySwept: wait.NewSignal(),
+		configApplied: wait.NewSignal(), igpInputChanged: wait.NewSignal(), expirySwept: wait.NewSignal(),
 	}
 	a.takeover = newTakeover(a)
 	tasks.Go(func() { p.forwardReachability(a) })
@@ -81,6 +84,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.watchPorts)
 		tasks.Go(a.confirmExpiries)
 		tasks.Go(a.takeover.run)
+		tasks.Go(a.igp.run)
 		tasks.Go(func() { p.publishSelectedRevisions(a) })
 		tasks.Go(func() { p.loadHistory(a) })
 		tasks.Go(a.replication.RunRetention)
@@ -103,6 +107,7 @@ func (p *processor) startActive(a *active) error {
 		return err
 	}
 	a.takeover.recordEvent(api.EventFIBReadBack)
+	a.igp = newIGP(a)
 	lostHistories := a.findLostHistories(inherited)
 
 	p.configMutex.Lock()

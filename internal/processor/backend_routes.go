@@ -122,6 +122,9 @@ func formatPort(port route.PortID, names rib.Names) string {
 	if port == route.DiscardPort {
 		return api.PortDiscard
 	}
+	if port.IsRecursive() {
+		return api.RecursivePortPrefix + names.PortName
+	}
 	return names.PortName
 }
 

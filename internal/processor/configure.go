@@ -136,7 +136,7 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 		if previous != nil && current.keepsNeighbor(previous.layout, address) {
 			next.neighbors[address] = previous.neighbors[address]
 		} else {
-			n := a.newNeighbor(current, configured, getLink(cards, port), inherited)
+			n := a.newNeighbor(current, configured, a.getNeighborLink(cards, current, configured), inherited)
 			n.createSession(current.config)
 			next.neighbors[address], added, entries = n, append(added, n), append(entries, fib.NeighborUpdate{Source: n.source, State: n.replicated})
 		}
@@ -152,6 +152,7 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 		a.bandwidth.RestartWaits()
 	}
 	a.updateLinks()
+	a.igpInputChanged.Notify()
 }
 
 // watchPorts gives the cards' reports to the RIB and the standby until the epoch ends.

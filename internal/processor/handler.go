@@ -27,6 +27,9 @@ func (n *neighbor) GetRestartFlags() session.RestartFlags {
 	if cards[n.link.card].LossCount == 0 && !failpoint.IsEnabled("open-without-forwarding-state") {
 		flags.Forwarding = n.adopted.Up
 	}
+	if n.link.isLoopback {
+		flags.Forwarding = n.getLoopbackForwarding()
+	}
 	return flags
 }
 

@@ -183,6 +183,7 @@ func (l *layout) listPorts() (ports []cardlink.Port) {
 
 func (l *layout) getCardSettings() cardlink.Settings {
 	settings := cardlink.Settings{Revision: l.config.revision, Ports: l.listPorts(), Neighbors: l.config.Neighbors, InputMbps: l.config.BGP.CardInputMbps}
+	settings.ISIS, settings.Loopback = l.config.ISIS, l.config.Loopback
 	settings.SettingsHashes = map[netip.Addr]uint64{}
 	for _, neighbor := range l.config.Neighbors {
 		settings.SettingsHashes[neighbor.Address] = l.config.HashSessionSettings(&neighbor)
@@ -210,6 +211,7 @@ func (l *layout) getRIBConfig(configured *config.Neighbor) rib.NeighborConfig {
 		Address:               configured.Address,
 		AS:                    configured.AS,
 		Port:                  port.ID,
+		IsLoopback:            port.IsLoopback,
 		LocalNextHops:         [route.FamilyCount]netip.Addr{route.IPv4: port.IPv4.Address, route.IPv6: port.IPv6.Address},
 		ReflectorClient:       *configured.RouteReflectorClient,
 		NextHopSelf:           *configured.NextHopSelf,

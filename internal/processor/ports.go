@@ -1,9 +1,11 @@
 package processor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +22,7 @@ type link struct {
 	family        route.Family
 	card          int
 	cardLossCount uint64
+	isLoopback    bool
 }
 
 // forNeighbor returns the link on which the session with address depends.
@@ -57,6 +60,9 @@ var linkReasons = map[session.LinkState]string{
 func (n *neighbor) getLinkReason() string {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.link.isLoopback && n.link.Down {
+		return "IS-IS has no route to the neighbor"
+	}
 	return linkReasons[n.link.getSessionState()]
 }
 
@@ -125,6 +131,7 @@ func (a *active) watchCards() {
 	for a.waitForSignal(a.programmer.CardsChanged()) {
 		a.updateLinks()
 		a.portsChanged.Notify()
+		a.igpInputChanged.Notify()
 	}
 }
 
@@ -144,7 +151,7 @@ func (a *active) updateLinks() {
 	defer a.linkMutex.Unlock()
 	current, cards := a.topology.Load(), a.programmer.GetCards()
 	for _, configured := range current.config.Neighbors {
-		current.neighbors[configured.Address].setLink(getLink(cards, current.ports[configured.Port]).forNeighbor(configured.Address))
+		current.neighbors[configured.Address].setLink(a.getNeighborLink(cards, current.layout, &configured))
 	}
 }
 
@@ -162,8 +169,9 @@ func (a *active) listRIBPorts(ports map[string]cardlink.Port) []rib.Port {
 		}
 		states = append(states, rib.Port{
 			ID: port.ID, Name: port.Name, Peers: peers, Subnets: port.Ethernet.Prefixes,
-			Up: !current.Down, IsDisabled: port.Disabled, FailedFamilies: failed,
+			Up: !current.Down || port.IsLoopback, IsDisabled: port.Disabled, FailedFamilies: failed,
 		})
 	}
-	return states
+	slices.SortFunc(states, func(a, b rib.Port) int { return cmp.Compare(a.ID, b.ID) })
+	return a.appendRecursiveNextHops(states)
 }

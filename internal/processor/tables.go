@@ -35,7 +35,7 @@ func (t *tables) setLayout(next *layout, ports []rib.Port) (err error) {
 		t.rib.SetPorts(ports)
 		return nil
 	}
-	localRoutes := listLocalRoutes(next.config.Routes, next.listPorts())
+	localRoutes := listLocalRoutes(next.listRoutes(), next.listPorts())
 	t.rib.Commit(func(tx *rib.Transaction) {
 		for address, routes := range t.routes {
 			if !next.keepsNeighbor(t.layout, address) {

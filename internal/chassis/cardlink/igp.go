@@ -62,10 +62,15 @@ func (s *serverStream) applyPDU(payload []byte) error {
 func (p *Programmer) ReceivedPDUs() <-chan PDU { return p.pdus }
 
 // SendPDU asks the card in slot to send pdu, behind the batches so far. It does not wait.
+// A card that is not in the stream yet, as at the start of an epoch, gets it when it joins.
 func (p *Programmer) SendPDU(slot int, pdu PDU) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.links[slot].enqueue(frame{framePDU, pdu.encode()})
+	if target := p.links[slot]; target.streaming {
+		target.enqueue(frame{framePDU, pdu.encode()})
+	} else if len(target.earlyPDUs) < pduQueueCapacity {
+		target.earlyPDUs = append(target.earlyPDUs, pdu)
+	}
 }
 
 // StoreRecords appends one batch of records to the stream, without waiting.

@@ -69,6 +69,8 @@ type link struct {
 	streaming bool
 	queue     []frame
 	queueSize int
+	// earlyPDUs wait for streaming.
+	earlyPDUs []PDU
 	// catchUpSequence is the batch that makes the card synchronized.
 	catchUpSequence uint64
 	// inputDelay is the last one that was queued for the current connection.

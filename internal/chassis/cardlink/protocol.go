@@ -86,6 +86,8 @@ type Settings struct {
 	SettingsHashes map[netip.Addr]uint64
 	// InputMbps is config.BGP.CardInputMbps.
 	InputMbps float64
+	ISIS      config.ISIS     `json:",omitzero"`
+	Loopback  config.Loopback `json:",omitzero"`
 }
 
 func (s Settings) mapNeighborPorts() map[netip.Addr]route.PortID {
@@ -95,6 +97,9 @@ func (s Settings) mapNeighborPorts() map[netip.Addr]route.PortID {
 	}
 	for _, neighbor := range s.Neighbors {
 		ports[neighbor.Address] = ids[neighbor.Port]
+		if neighbor.IsLoopback() {
+			ports[neighbor.Address] = route.FirstRecursiveNextHop
+		}
 	}
 	return ports
 }

@@ -119,6 +119,10 @@ func (l *link) startStreaming() {
 		l.enqueue(frame{frameSettings, settings})
 	}
 	l.sendRetention()
+	for _, pdu := range l.earlyPDUs {
+		l.enqueue(frame{framePDU, pdu.encode()})
+	}
+	l.earlyPDUs = nil
 }
 
 // progressWriter fails if the card reads nothing for stalledConnectionTimeout.

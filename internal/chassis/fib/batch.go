@@ -31,7 +31,12 @@ func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
 			values[index] = t.match(key, filter)
 		}
 		for index := range group {
-			entries[index] = t.pool.getEntry(atomic.LoadUint32(values[index]))
+			// The common case is spelled out, because the compiler does not inline getEntry.
+			if word := atomic.LoadUint32(values[index]); isPoolIndex(word) {
+				entries[index] = t.pool.getEntry(word)
+			} else {
+				entries[index] = unpackNarrowEntry(word)
+			}
 		}
 		for index := 0; filter != nil && index < len(group); index++ {
 			entries[index] = filter.apply(group[index].Family, entries[index])

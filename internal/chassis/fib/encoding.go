@@ -36,6 +36,10 @@ func unpackEntry(value uint64) route.Entry {
 		source := route.SourceID(value>>48) & MaxSource
 		return route.Entry{Source: source, Port: route.PortID(value >> 32), Backup: route.PortID(value >> 16), Stale: value&1 != 0}
 	}
+	return unpackNarrowEntry(uint32(value))
+}
+
+func unpackNarrowEntry(value uint32) route.Entry {
 	return route.Entry{
 		Source: route.SourceID(value >> sourceShift),
 		Port:   route.PortID(value>>11) & MaxPort,

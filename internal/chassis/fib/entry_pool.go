@@ -91,6 +91,9 @@ func (p *entryPool) releaseWord(word uint32) uint64 {
 	return uint64(word)
 }
 
+// releaseIndex stays out of line, so that releaseWord is small enough to inline.
+//
+//go:noinline
 func (p *entryPool) releaseIndex(index uint32) uint64 {
 	value := p.getValue(index)
 	p.referenceCounts[index]--

@@ -257,7 +257,7 @@ func (m *Machine) Advance(now time.Time) (hello []byte, deadline time.Time) {
 		return nil, state.LastHelloAt.Add(minHelloGap)
 	}
 	if !now.Before(state.NextHelloAt) {
-		hello = m.encodeHello(now)
+		hello = m.encodeHello(m.getHoldTime(now))
 		// Up to a quarter of jitter (ISO 10589 section 10.1), which is reproducible.
 		jitter := m.config.HelloInterval / 1024 * time.Duration((uint64(now.UnixNano())+uint64(m.config.SystemID))*0x9e3779b97f4a7c15>>56)
 		state.LastHelloAt, state.NextHelloAt = now, now.Add(m.config.HelloInterval-jitter)
@@ -269,11 +269,20 @@ func (m *Machine) Advance(now time.Time) (hello []byte, deadline time.Time) {
 	return hello, deadline
 }
 
-func (m *Machine) encodeHello(now time.Time) []byte {
-	holdTime := m.config.HoldTime
-	if !m.state.GraceDeadline.IsZero() {
-		holdTime = min(holdTime, m.state.GraceDeadline.Sub(now))
+// Stop ends the adjacency, and returns a last hello with which the neighbor does so too, within a second.
+func (m *Machine) Stop(now time.Time) (hello []byte) {
+	m.SetLink(LinkDown, now)
+	return m.encodeHello(0)
+}
+
+func (m *Machine) getHoldTime(now time.Time) time.Duration {
+	if m.state.GraceDeadline.IsZero() {
+		return m.config.HoldTime
 	}
+	return min(m.config.HoldTime, m.state.GraceDeadline.Sub(now))
+}
+
+func (m *Machine) encodeHello(holdTime time.Duration) []byte {
 	adjacency := m.state.Adjacency
 	threeWay := isis.ThreeWay{State: adjacency.State, HasCircuitID: true, CircuitID: m.config.CircuitID}
 	threeWay.HasNeighbor, threeWay.Neighbor = adjacency.State != isis.Down, adjacency.Neighbor

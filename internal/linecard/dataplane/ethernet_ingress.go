@@ -94,9 +94,10 @@ func (f *forwarder) admitFromLink(table *egressTable, link *ethernetLink, inner 
 func (f *forwarder) routeFromLink(table *egressTable, link *ethernetLink) {
 	ethernet, count := table.ethernet, f.admittedCount
 	routes := f.plane.options.Replica.AcquireTable()
-	routes.LookupBatch(f.destinations[:count], f.entries[:])
+	f.lookUpAdmitted(routes)
 	if link.ReversePathCheck != "" {
 		routes.LookupBatch(ethernet.sources[:count], ethernet.sourceEntries[:])
+		table.resolveSources(routes, link, ethernet.sourceEntries[:count])
 	}
 	f.plane.options.Replica.ReleaseTable()
 

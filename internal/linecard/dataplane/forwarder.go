@@ -32,7 +32,8 @@ type frameSpan struct {
 
 // forwarder is the state of Plane.Forward.
 type forwarder struct {
-	plane *Plane
+	plane    *Plane
+	flowSeed uint64
 	// memory holds the buffers of one batch, each behind its headroom.
 	memory []byte
 	reader *udpbatch.Reader
@@ -51,11 +52,12 @@ type forwarder struct {
 
 func newForwarder(plane *Plane) *forwarder {
 	f := &forwarder{
-		plane:   plane,
-		memory:  make([]byte, BatchSize*(headroom+bufferSize)),
-		writer:  udpbatch.NewWriter(2 * BatchSize), // A port socket and the fabric socket often have input together.
-		bundles: make([]bundle, len(plane.options.Cards)),
-		paths:   make([]fabricPath, len(plane.options.Cards)),
+		plane:    plane,
+		flowSeed: deriveFlowSeed(plane.options.Token),
+		memory:   make([]byte, BatchSize*(headroom+bufferSize)),
+		writer:   udpbatch.NewWriter(2 * BatchSize), // A port socket and the fabric socket often have input together.
+		bundles:  make([]bundle, len(plane.options.Cards)),
+		paths:    make([]fabricPath, len(plane.options.Cards)),
 	}
 	buffers := make([][]byte, BatchSize)
 	for index := range buffers {
@@ -101,7 +103,7 @@ func (f *forwarder) queueLookup(inner packet.Packet) {
 
 // routeAdmitted looks up and queues the admitted packets.
 func (f *forwarder) routeAdmitted(table *egressTable) {
-	f.plane.options.Replica.AcquireTable().LookupBatch(f.destinations[:f.admittedCount], f.entries[:])
+	f.lookUpAdmitted(f.plane.options.Replica.AcquireTable())
 	f.plane.options.Replica.ReleaseTable()
 
 	for index, entry := range f.entries[:f.admittedCount] {

@@ -100,6 +100,10 @@ func (f *forwarder) readSocket(table *egressTable, socket *portSocket) int {
 			f.countDrop(dropUnknownSource)
 			continue
 		}
+		if isPDU(message.Payload) {
+			f.passPDU(port.id, message.Payload)
+			continue
+		}
 		inner, err := packet.Decapsulate(message.Payload)
 		port.received.add(1, len(inner))
 		f.admit(inner, message.TrafficClass, err)

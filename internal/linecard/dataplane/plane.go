@@ -70,6 +70,7 @@ type Plane struct {
 	dropCounts    [dropCauseCount]atomic.Uint64
 	forwarder     *forwarder
 	monitor       fabricMonitor
+	pdus          pduChannel
 
 	// mutex guards the fields below. Forwarding never takes it.
 	mutex           sync.Mutex
@@ -172,5 +173,6 @@ func (p *Plane) Close() error {
 	err := p.SetPorts(nil)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	defer p.pdus.close()
 	return errors.Join(err, p.replaceTable(&portTable{}), p.fabricConn.Close())
 }

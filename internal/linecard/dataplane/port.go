@@ -20,6 +20,7 @@ const sourcePortCount = 16
 
 // localPort is an open port of this card. It has a GRE socket, a TUN device or an Ethernet device.
 type localPort struct {
+	id        route.PortID
 	transport config.Transport
 	tun       string
 	socket    *portSocket
@@ -112,7 +113,7 @@ func (p *localPort) getSource() netip.AddrPort {
 // The callers of the following methods hold the plane's mutex.
 
 func (p *Plane) openPort(settings Port) (err error) {
-	port := &localPort{transport: settings.Transport, tun: settings.TUN, deviceIndex: settings.Interface.DeviceIndex}
+	port := &localPort{id: settings.ID, transport: settings.Transport, tun: settings.TUN, deviceIndex: settings.Interface.DeviceIndex}
 	if port.deviceIndex != 0 {
 		if !p.hasSockets(settings.Interface) {
 			return nil // openDevices has reported why.

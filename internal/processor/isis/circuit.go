@@ -82,7 +82,7 @@ func (c *circuit) isCurrent(queued queuedLSP) bool {
 // transmit adds the PDUs that are due on c to effects, and lowers its deadline to the time of the next.
 func (i *Instance) transmit(c *circuit, effects *Effects, now time.Time) {
 	send := func(pdu []byte) {
-		effects.Transmissions = append(effects.Transmissions, Transmission{Port: c.Port, PDU: pdu})
+		effects.Transmissions = append(effects.Transmissions, Transmission{Port: c.Port, Card: c.Card, PDU: pdu})
 	}
 	i.sendLSPs(c, send, now)
 	i.sendPSNPs(c, send, now)

@@ -60,6 +60,7 @@ type CircuitConfig struct {
 // Transmission is a PDU to send on a port. It may be lost.
 type Transmission struct {
 	Port route.PortID
+	Card int
 	PDU  []byte
 }
 

@@ -65,20 +65,21 @@ func (i *Instance) restoreOverload(name string, deadline time.Time) error {
 	return nil
 }
 
-func (i *Instance) isStarting() bool { return !i.overload.deadlines[reasonStartup].IsZero() }
+// IsStarting reports whether the overload of a start without records lasts.
+func (i *Instance) IsStarting() bool { return !i.overload.deadlines[reasonStartup].IsZero() }
 
 func (i *Instance) updateOverload(now time.Time) {
 	if hasExpired(i.overload.deadlines[reasonDatabaseFull], now) {
 		i.setOverloadDeadline(reasonDatabaseFull, time.Time{})
 	}
-	if hasExpired(i.overload.deadlines[reasonStartup], now) || i.isStarting() && i.overload.isBGPConverged && i.isSynchronized() {
+	if hasExpired(i.overload.deadlines[reasonStartup], now) || i.IsStarting() && i.overload.isBGPConverged && i.IsSynchronized() {
 		i.setOverloadDeadline(reasonStartup, time.Time{})
 		clear(i.overload.awaited)
 	}
 }
 
-// isSynchronized reports whether there are neighbors, all have described their databases, and nothing of those is missing.
-func (i *Instance) isSynchronized() bool {
+// IsSynchronized reports whether there are neighbors, all have described their databases, and nothing of those is missing.
+func (i *Instance) IsSynchronized() bool {
 	isUndescribed := func(c *circuit) bool { return c.isUp() && c.describedUntil != wire.MaxLSPID }
 	return len(i.overload.awaited) == 0 && slices.ContainsFunc(i.circuits, (*circuit).isUp) &&
 		!slices.ContainsFunc(i.circuits, isUndescribed)

@@ -108,7 +108,7 @@ func (i *Instance) receiveSNP(source *circuit, snp *wire.SNP) error {
 
 // requestLSP asks source for the newer version that summary names.
 func (i *Instance) requestLSP(source *circuit, summary wire.Summary) {
-	if i.isStarting() && len(i.overload.awaited) < MaxDatabaseSize/entryOverhead {
+	if i.IsStarting() && len(i.overload.awaited) < MaxDatabaseSize/entryOverhead {
 		i.overload.awaited[summary.ID] = summary.Sequence
 	}
 	summary.Sequence = 0

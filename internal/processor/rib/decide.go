@@ -26,6 +26,7 @@ const (
 	ReasonOrigin          Reason = "higher origin"
 	ReasonMED             Reason = "higher MED"
 	ReasonInternal        Reason = "external path preferred"
+	ReasonCost            Reason = "higher IGP cost"
 	ReasonRouterID        Reason = "higher router ID"
 	ReasonClusterList     Reason = "longer cluster list"
 	ReasonNeighborAddress Reason = "higher neighbor address"

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -46,6 +47,9 @@ type importRules struct {
 	subnets [route.FamilyCount]netip.Prefix
 	// portsByPeer resolves third-party next hops (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1).
 	portsByPeer map[netip.Addr]route.PortID
+	// igp is nil unless isLoopback is set.
+	isLoopback bool
+	igp        *igpTable
 }
 
 func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *importRules {
@@ -60,6 +64,9 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 		peer:        topology.getPort(config.Port).Peers[t.family],
 		subnets:     topology.getPort(config.Port).Subnets,
 		portsByPeer: topology.portsByPeer,
+	}
+	if config.IsLoopback {
+		rules.isLoopback, rules.igp = true, topology.igp
 	}
 	rules.enforcesFirstAS = config.EnforceFirstAS && !rules.isInternal()
 	rules.enforcesLink = config.EnforceLinkNextHop && !rules.isInternal()
@@ -105,16 +112,21 @@ func (r *importRules) getKey() rulesKey {
 // equals reports whether the rules give each path the same class. Other ports
 // matter only if a path has a third-party next hop.
 func (r *importRules) equals(other *importRules, hasThirdPartyNextHop bool) bool {
-	return r.getKey() == other.getKey() && (!hasThirdPartyNextHop || maps.Equal(r.portsByPeer, other.portsByPeer))
+	return r.getKey() == other.getKey() && (!hasThirdPartyNextHop || maps.Equal(r.portsByPeer, other.portsByPeer)) &&
+		r.igp.resolvesLike(other.igp, hasThirdPartyNextHop)
 }
 
-// findPort returns route.NoPort if no port leads to the next hop.
+// findPort returns route.NoPort if nothing leads to the next hop. isThirdParty is set if a new port could change the result.
 func (r *importRules) findPort(nextHop []byte) (port route.PortID, isThirdParty bool) {
 	address, _ := netip.AddrFromSlice(nextHop)
 	if r.peer.IsValid() && (address == r.peer || isLinkScoped(address)) {
 		return r.port, false
 	}
-	return r.portsByPeer[address], true
+	recursive, isHostRoute := r.igp.resolve(address)
+	if isHostRoute {
+		return recursive, false
+	}
+	return cmp.Or(r.portsByPeer[address], recursive), true
 }
 
 // isInSubnet reports whether the next hop belongs to a subnet of the neighbor's port.

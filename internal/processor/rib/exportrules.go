@@ -30,7 +30,8 @@ type exportedRoute struct {
 func (e *routeExporter) exportRecord(family route.Family, record []byte, listMask uint64) exportedRoute {
 	origin, nextHop, block := splitBestPath(family, record)
 	// A link-local address means nothing on another link (RFC 2545 section 3).
-	if !e.rules.key.keepsNextHop || origin.kind == kindLocal || family == route.IPv6 && netip.AddrFrom16([16]byte(nextHop)).IsLinkLocalUnicast() {
+	isKept := e.rules.key.keepsNextHop || e.rules.key.keepsReflectedNextHop && origin.kind != kindExternal
+	if !isKept || origin.kind == kindLocal || family == route.IPv6 && netip.AddrFrom16([16]byte(nextHop)).IsLinkLocalUnicast() {
 		nextHop = nil
 	}
 	e.parser.FourByteAS = true

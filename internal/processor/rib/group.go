@@ -60,6 +60,8 @@ type groupKey struct {
 	isInternal    bool
 	isClient      bool
 	keepsNextHop  bool
+	// keepsReflectedNextHop limits next-hop-self to the routes that enter the AS here (RFC 4456 section 10).
+	keepsReflectedNextHop bool
 }
 
 // exportRules turn a Loc-RIB record into what a neighbor gets. They are immutable.

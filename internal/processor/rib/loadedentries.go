@@ -44,7 +44,8 @@ func (in *adjRIBIn) findOrphanedBackups() (ids []uint32) {
 	defer in.mutex.RUnlock()
 	for id := range t.index.GetIDLimit() {
 		state := t.states.At(id)
-		if state.entry.Backup == in.rules.port && state.flags.has(flagPinned|flagUnresolved) && in.paths.Get(id) == 0 {
+		mayBeOwn := state.entry.Backup == in.rules.port || in.rules.isLoopback && state.entry.Backup.IsRecursive()
+		if mayBeOwn && state.flags.has(flagPinned|flagUnresolved) && in.paths.Get(id) == 0 {
 			ids = append(ids, id)
 		}
 	}
@@ -70,7 +71,7 @@ func (t *table) abandonPorts(hasLostNextHop func(route.PortID) bool) {
 	topology := t.rib.topology.Load()
 	var lostPorts bitset.Set
 	for _, port := range topology.ports {
-		if port.ID >= route.FirstPort && hasLostNextHop(port.ID) {
+		if port.ID >= route.FirstPort && !port.ID.IsRecursive() && hasLostNextHop(port.ID) {
 			lostPorts.Add(uint32(port.ID))
 		}
 	}

@@ -1,11 +1,14 @@
 package rib
 
 import (
+	"slices"
+
 	"nsfr/internal/wire/route"
 )
 
-// SetLocalRoutes replaces the set of local routes.
+// SetLocalRoutes replaces the set of local routes. Each replaces the IGP's route with its prefix.
 func (tx *Transaction) SetLocalRoutes(routes []LocalRoute) error {
+	routes = slices.Concat(tx.rib.editTopology(func(edited *topology) { edited.localRoutes = routes }).igp.listRoutes(), routes)
 	tx.changesRules = true
 	for _, table := range tx.rib.tables {
 		if err := table.setLocalRoutes(routes); err != nil {

@@ -55,19 +55,24 @@ type Options struct {
 	MemoryBytes int64
 }
 
-// Port is a next hop of the FIB.
+// Port is a next hop of the FIB: a port of a card, or a destination of the IGP if its ID is recursive.
 type Port struct {
 	ID   route.PortID
-	Name string
+	Name string `json:",omitzero"`
 	// Peers holds the address of the link's other end in each family.
-	Peers [route.FamilyCount]netip.Addr
+	Peers [route.FamilyCount]netip.Addr `json:",omitzero"`
 	// Subnets is set if other hosts share the link. It lists their addresses in each family.
-	Subnets [route.FamilyCount]netip.Prefix
+	Subnets [route.FamilyCount]netip.Prefix `json:",omitzero"`
 	Up      bool
 	// IsDisabled is set if the config keeps the port down.
-	IsDisabled bool
+	IsDisabled bool `json:",omitzero"`
 	// FailedFamilies lists the families whose BFD session has failed while the port is Up.
-	FailedFamilies route.FamilySet
+	FailedFamilies route.FamilySet `json:",omitzero"`
+	// Prefix and Cost are those of a destination of the IGP. It is also a local route, unless IsCovered says that
+	// only a shorter prefix reaches it.
+	Prefix    netip.Prefix `json:",omitzero"`
+	Cost      uint32       `json:",omitzero"`
+	IsCovered bool         `json:",omitzero"`
 }
 
 // LocalRoute is a static, discard or host route. While its port is up, it is
@@ -85,6 +90,8 @@ type NeighborConfig struct {
 	Address netip.Addr
 	AS      uint32
 	Port    route.PortID
+	// IsLoopback resolves the neighbor's next hops through the IGP, and keeps those of the routes reflected to it.
+	IsLoopback bool
 	// LocalNextHops holds the router's own address on Port in each family.
 	LocalNextHops   [route.FamilyCount]netip.Addr
 	ReflectorClient bool

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 
@@ -9,8 +10,8 @@ import (
 
 // This file is the one definition of the decision order (RFC 4271 section 9.1.2.2,
 // RFC 4456 section 9). Paths compare by their rank, then by MED (decision.losesOnMED),
-// then by their tie rank, and last by neighbor address. There is no IGP cost,
-// because every next hop is directly connected.
+// then by their tie rank, and last by neighbor address. The IGP cost belongs to the
+// next hop instead of the path, and comes between the first two steps of the tie rank.
 //
 // Both ranks hold one bit field for each step, with the first step in the highest
 // bits, and higher is better. The fast filters compare narrowed ranks and know no step.
@@ -44,10 +45,22 @@ func isBetterPath(path, other *candidate) bool {
 	if path.rank != other.rank {
 		return path.rank > other.rank
 	}
+	if order := compareCosts(path, other); order != 0 {
+		return order < 0
+	}
 	if tie, otherTie := path.getTieRank(), other.getTieRank(); tie != otherTie {
 		return tie > otherTie
 	}
 	return path.view.neighbor.address.Less(other.view.neighbor.address) // 8. Lower neighbor address.
+}
+
+// compareCosts is the step after "eBGP over iBGP". Only an internal path can have a recursive next hop, and a port costs 0.
+func compareCosts(path, other *candidate) int {
+	if !(path.port | other.port).IsRecursive() || path.isInternal != other.isInternal {
+		return 0
+	}
+	current := path.view.neighbor.rib.topology.Load()
+	return cmp.Compare(current.getPort(path.port).Cost, current.getPort(other.port).Cost)
 }
 
 // findDecidingStep returns the step at which isBetterPath decides.
@@ -62,6 +75,8 @@ func findDecidingStep(path, other *candidate) Reason {
 		return ReasonOrigin
 	case tieBits > externalShift:
 		return ReasonInternal
+	case compareCosts(path, other) != 0:
+		return ReasonCost
 	case tieBits > routerIDShift:
 		return ReasonRouterID
 	case tieBits > clusterListShift:

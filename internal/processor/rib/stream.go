@@ -158,14 +158,15 @@ func (out *adjRIBOut) newExportRules(config *NeighborConfig, local identity) *ex
 func (t *table) newExportRules(config *NeighborConfig, local identity, parameters *SessionParameters) *exportRules {
 	isInternal := config.AS == local.as
 	return &exportRules{policy: t.bindPolicy(config.Export), key: groupKey{
-		local:          local,
-		policy:         config.Export.GetFingerprint(),
-		maxMessageSize: parameters.MaxMessageSize,
-		hasFourByteAS:  parameters.FourByteAS,
-		isInternal:     isInternal,
-		isClient:       isInternal && config.ReflectorClient,
-		keepsNextHop:   isInternal && !config.NextHopSelf,
-		nextHopSize:    len(bgp.EncodeNextHop(config.LocalNextHops[t.family])),
+		local:                 local,
+		policy:                config.Export.GetFingerprint(),
+		maxMessageSize:        parameters.MaxMessageSize,
+		hasFourByteAS:         parameters.FourByteAS,
+		isInternal:            isInternal,
+		isClient:              isInternal && config.ReflectorClient,
+		keepsNextHop:          isInternal && !config.NextHopSelf,
+		keepsReflectedNextHop: config.IsLoopback,
+		nextHopSize:           len(bgp.EncodeNextHop(config.LocalNextHops[t.family])),
 	}}
 }
 

@@ -16,6 +16,9 @@ type topology struct {
 	neighbors []*Neighbor
 	// portsByPeer finds a port by a peer address that is not link-local.
 	portsByPeer map[netip.Addr]route.PortID
+	igp         *igpTable
+	// localRoutes is the argument of SetLocalRoutes.
+	localRoutes []LocalRoute
 	// sharesAS tells, by SourceID, whether another neighbor has the same AS.
 	sharesAS []bool
 	// portNames and neighborNames are indexed likewise. They keep the last user of an ID,
@@ -56,9 +59,11 @@ func (t *topology) iterateNeighbors(yield func(*Neighbor) bool) {
 
 func (t *topology) setPorts(portsByID []Port) {
 	t.ports, t.portsByPeer = portsByID, make(map[netip.Addr]route.PortID)
-	t.portNames = slices.Clone(t.portNames)
+	t.portNames, t.igp = slices.Clone(t.portNames), t.igp.withPorts(portsByID)
 	for _, port := range slices.Backward(portsByID) {
-		if port.Name != "" {
+		if port.Prefix.IsValid() {
+			t.portNames = setElement(t.portNames, int(port.ID), port.Prefix.String())
+		} else if port.Name != "" {
 			t.portNames = setElement(t.portNames, int(port.ID), port.Name)
 		}
 		for _, peer := range port.Peers {
@@ -152,6 +157,9 @@ func (tx *Transaction) SetPorts(ports []Port) {
 		return
 	}
 	tx.changesRules = tx.changesRules || !slices.EqualFunc(previous.ports, current.ports, Port.hasSameConfig)
+	if current.igp != previous.igp {
+		_ = tx.SetLocalRoutes(current.localRoutes) // It fails only while the table is full, which the limits report.
+	}
 	for _, table := range r.tables {
 		hasChanged := func(port route.PortID) bool {
 			return previous.isPortUp(port, table.family) != current.isPortUp(port, table.family)
@@ -168,7 +176,9 @@ func (tx *Transaction) SetPorts(ports []Port) {
 		for neighbor := range current.iterateNeighbors {
 			ownPort := neighbor.config.Port
 			hasLinkChanged := previous.isSessionLinkUp(neighbor, ownPort) != current.isSessionLinkUp(neighbor, ownPort)
-			neighbor.received[table.family].markPortsDirty(func(port route.PortID) bool { return hasLinkChanged || hasChanged(port) })
+			neighbor.received[table.family].markPortsDirty(func(port route.PortID) bool {
+				return hasLinkChanged || hasChanged(port) || previous.getPort(port).Cost != current.getPort(port).Cost
+			})
 		}
 	}
 }

@@ -141,3 +141,10 @@ func (c *DropCounters) CountError(err error) {
 		c.Rejected++
 	}
 }
+
+// MapByCause returns the counts with the names that the API gives their causes.
+func (c DropCounters) MapByCause() map[string]uint64 {
+	return map[string]uint64{
+		"malformed": c.Malformed, "unsupported": c.Unsupported, "authentication": c.Authentication, "rejected": c.Rejected,
+	}
+}

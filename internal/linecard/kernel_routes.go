@@ -1,0 +1,91 @@
+package linecard
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/kernelnet"
+	"nsfr/internal/wire/route"
+)
+
+// kernelRepairInterval is how soon the routes return that the kernel has deleted with a device or an address.
+const kernelRepairInterval = 5 * time.Second
+
+// maintainKernelRoutes gives the kernel the loopback addresses and the routes of IS-IS, through which the router's own
+// sockets reach other routers. The cards share the kernel, and the live one in the lowest slot acts for all.
+// A router without IS-IS on an interface leaves the kernel alone.
+func (c *card) maintainKernelRoutes(ctx context.Context) {
+	var repair <-chan time.Time
+	var addresses []netip.Prefix
+	var wasNeeded bool
+	var loggedError string
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.replica.NextHopsChanged():
+		case <-c.kernelRoutesDue:
+		case <-repair:
+		}
+		settings := c.settings.Load()
+		isISISInterface := func(port cardlink.Port) bool { return port.IsEthernet() && port.ISIS != nil }
+		isNeeded := settings != nil && slices.ContainsFunc(settings.Ports, isISISInterface)
+		repair = nil
+		if !isNeeded && !wasNeeded {
+			continue
+		}
+		previous := addresses
+		addresses, wasNeeded = nil, isNeeded
+		if isNeeded {
+			addresses, repair = settings.Loopback.ListPrefixes(), time.After(kernelRepairInterval)
+		}
+		if !c.isLowestLiveCard() {
+			continue
+		}
+		err := errors.Join(
+			kernelnet.ReplaceLoopbackAddresses(previous, addresses),
+			kernelnet.SetRoutes(listKernelRoutes(settings, c.replica.ListNextHops())),
+		)
+		if err != nil && err.Error() != loggedError {
+			loggedError = err.Error()
+			c.logger.Error("cannot give the kernel the routes of IS-IS", "error", err)
+		}
+	}
+}
+
+func (c *card) isLowestLiveCard() bool {
+	view := c.view.Load()
+	for slot := range c.slot {
+		if view.Reachable.Contains(fabric.CardMember(slot)) {
+			return false
+		}
+	}
+	return !view.CutOff
+}
+
+// listKernelRoutes omits the paths over GRE ports, which the kernel does not know.
+func listKernelRoutes(settings *cardlink.Settings, hops []fib.NextHop) (routes []kernelnet.Route) {
+	ports := map[route.PortID]*cardlink.Port{}
+	for index := range settings.Ports {
+		if port := &settings.Ports[index]; port.IsEthernet() && port.HasAdjacency() {
+			ports[port.ID] = port
+		}
+	}
+	for _, hop := range hops {
+		expected := kernelnet.Route{Prefix: hop.Prefix}
+		for _, path := range hop.Paths {
+			if port := ports[path.Port]; port != nil && !hop.IsWithdrawn {
+				peer := port.GetLinkAddress(route.FamilyOf(hop.Prefix.Addr())).Peer
+				expected.NextHops = append(expected.NextHops, kernelnet.NextHop{Device: port.Ethernet.Device, Address: peer})
+			}
+		}
+		routes = append(routes, expected)
+	}
+	return routes
+}
