@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"nsfr/test/blackbox/suite"
@@ -9,12 +10,12 @@ import (
 )
 
 var stages = map[string]func(*plan){
-	"lint": runLinters, "unit": planUnit, "race": planRace, "interop": planInterop, "blackbox": planBlackBox,
+	"lint": runLinters, "unit": planUnit, "race": planRace, "interop": planInterop, "blackbox": planBlackBox, "simulator": planSimulator,
 	"audit": planAudit, "expiry": planExpiry, "endtoend": planEndToEnd, "scenarios": planScenarios,
 	"quick": planQuick, "long": planLong,
 }
 
-var defaultStageNames = []string{"lint", "unit", "race", "interop", "blackbox", "audit", "expiry", "endtoend", "scenarios"}
+var defaultStageNames = []string{"lint", "unit", "race", "interop", "blackbox", "simulator", "audit", "expiry", "endtoend", "scenarios"}
 
 const (
 	narrowCPUCount, wideCPUCount = jobs.GroupSize, 2 * jobs.GroupSize
@@ -74,6 +75,19 @@ func planBlackBox(p *plan) {
 	p.addBlackBoxTests(func(test suite.Test) bool { return test.Kind == suite.Regression })
 }
 
+// addSimulations adds a job for each range of seeds.
+func (p *plan) addSimulations(seedRanges ...string) {
+	path := filepath.Join(p.outputDirectory, "simulator")
+	p.runCommand("go", "build", "-o", path, "./test/simulator")
+	p.runCommand(path, "-worker", path+"-worker", "-seeds=1-1")
+	for _, seeds := range seedRanges {
+		arguments := []string{path, "-worker", path + "-worker", "-seeds=" + seeds}
+		p.ordinaryJobs = append(p.ordinaryJobs, jobs.Job{Name: "simulator/" + seeds, Arguments: arguments, CPUCount: narrowCPUCount})
+	}
+}
+
+func planSimulator(p *plan) { p.addSimulations("1-500", "501-1500", "1501-2500") }
+
 var smallAuditFlags = []string{"-neighbors=16", "-prefixes=50000", "-churn=5000"}
 
 // addAudits adds one job for each recovery mode.
@@ -107,6 +121,7 @@ func planScenarios(p *plan) {
 func planQuick(p *plan) {
 	runLinters(p)
 	planUnit(p)
+	p.addSimulations("1-500")
 	p.addScenarios(wideCPUCount, "scenarios/nonstop-kill.yaml", "scenarios/f1-changes-during-outage.yaml", "scenarios/random.yaml")
 }
 
