@@ -32,12 +32,13 @@ func TestThirdPartyNextHopNeedsBothPorts(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		path, prefix := makePath(0, 1), makePrefix(route.IPv4, 0)
 		path.port = r.ports[2].ID
-		r.sessions[0].announce(t, path, prefix)
+		const pathCount = 2*unreachableBatchSize + 1
+		r.sessions[0].announce(t, path, makePrefixes(0, pathCount)...)
 		for _, index := range []int{0, 2} {
 			r.ports[index].Up = false
 			r.SetPorts(r.ports)
 			assertEqual(t, "port during the failure", r.getPort(prefix), route.NoPort)
-			assertEqual(t, "unreachable paths during the failure", r.neighbors[0].CountUnreachablePaths(route.IPv4), 1)
+			assertEqual(t, "unreachable paths during the failure", r.neighbors[0].CountUnreachablePaths(route.IPv4), pathCount)
 			r.ports[index].Up = true
 			r.SetPorts(r.ports)
 			assertEqual(t, "port after the failure", r.getPort(prefix), path.port)

@@ -18,25 +18,43 @@ func (t *topology) isSessionLinkUp(neighbor *Neighbor, port route.PortID) bool {
 }
 
 // CountUnreachablePaths returns how many of FamilyCounters.Accepted have a next hop that is unreachable now.
-// It reads the neighbor's paths only if there may be one.
-func (n *Neighbor) CountUnreachablePaths(family route.Family) (pathCount int) {
-	n.rib.runShared(func() {
-		in, topology := n.received[family], n.rib.topology.Load()
-		in.mutex.RLock()
-		defer in.mutex.RUnlock()
-		view := &in.view
-		isUnreachable := func(class pathClass) bool {
-			return class.port != route.NoPort && !topology.isPathReachable(view, class.port)
+// It reads the neighbor's paths only if there may be one, and in batches, so that import continues.
+func (n *Neighbor) CountUnreachablePaths(family route.Family) int {
+	counter := unreachableCounter{in: n.received[family], topology: n.rib.topology.Load()}
+	for start, hasMore := uint32(0), true; hasMore; start += unreachableBatchSize {
+		hasMore = false
+		n.rib.runShared(func() { hasMore = counter.countBatch(start) })
+	}
+	return counter.pathCount
+}
+
+const unreachableBatchSize = 4096
+
+type unreachableCounter struct {
+	in        *adjRIBIn
+	topology  *topology
+	evaluator pathEvaluator
+	cells     []uint32
+	pathCount int
+}
+
+// countBatch counts the paths of the prefix IDs from start on, and reports whether further ones must be counted.
+func (c *unreachableCounter) countBatch(start uint32) (hasMore bool) {
+	in, view := c.in, &c.in.view
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	isUnreachable := func(port route.PortID) bool { return port != route.NoPort && !c.topology.isPathReachable(view, port) }
+	mayHaveUnreachable := slices.ContainsFunc(view.classes, func(class pathClass) bool { return isUnreachable(class.port) }) ||
+		view.hasOverflowClass() && slices.ContainsFunc(c.topology.ports, func(port Port) bool { return isUnreachable(port.ID) })
+	if in.paths.Len() == 0 || !mayHaveUnreachable {
+		return false
+	}
+	c.cells = resize(c.cells, unreachableBatchSize)
+	in.paths.ReadRange(c.cells, start)
+	for offset, cell := range c.cells {
+		if id := start + uint32(offset); cell != 0 && !in.unclassified.Has(id) {
+			c.pathCount += countTrue(isUnreachable(c.evaluator.getExactClass(view, id, cell).port))
 		}
-		if !slices.ContainsFunc(view.classes, isUnreachable) && !view.hasOverflowClass() {
-			return
-		}
-		var evaluator pathEvaluator
-		for id, cell := range in.paths.All() {
-			if !in.unclassified.Has(id) {
-				pathCount += countTrue(isUnreachable(evaluator.getExactClass(view, id, cell)))
-			}
-		}
-	})
-	return pathCount
+	}
+	return start+unreachableBatchSize < in.table.index.GetIDLimit()
 }
