@@ -56,5 +56,5 @@ func (t *table) demote() {
 func (e *exportTable) forgetTakeover() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.inherited, e.hold = bitset.Set{}, withdrawalHold{requestCount: e.hold.requestCount + 1}
+	e.inherited, e.unknown, e.hold = bitset.Set{}, bitset.Set{}, withdrawalHold{requestCount: e.hold.requestCount + 1}
 }

@@ -41,8 +41,11 @@ type exportTable struct {
 	// inherited holds the prefixes that were outdated, unknown or unrecorded at a promotion, and
 	// which every resumed stream had been sent, until their routes change.
 	inherited bitset.Set
-	groups    map[groupID]*updateGroup
-	hold      withdrawalHold
+	// unknown holds the prefixes whose routes a promotion has not known, until their publication, the last at knownVersion.
+	unknown      bitset.Set
+	knownVersion uint64
+	groups       map[groupID]*updateGroup
+	hold         withdrawalHold
 	// isSuspended stops every stream from a promotion until its differences are published.
 	isSuspended bool
 }
@@ -105,6 +108,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 		if published.configVersion == e.configVersion {
 			e.outdated.Remove(published.id)
 		}
+		e.recordKnownRoute(&published)
 		e.hold.observeRoute(published)
 	}
 	e.recordReplacedRoutes(replaced)

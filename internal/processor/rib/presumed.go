@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 //
 // That costs nothing at the takeover. The rules are evaluated only before the presumption about a prefix would be lost:
 // when its route is replaced, and when the neighbor's present rules reject it. A prefix that passes joins adjRIBOut.earlier.
+// A route whose attributes are unknown passes unless the rules reject its prefix.
 
 // presumption is guarded by exportTable.mutex.
 type presumption struct {
@@ -45,7 +47,11 @@ func (p *presumption) presumeRules(rules *exportRules) {
 
 // endFinishedPresumption needs exportTable.mutex.
 func (out *adjRIBOut) endFinishedPresumption() {
-	if len(out.presumedRules) > 0 && !out.holdsStaleRoutes && out.getSentPosition().version >= out.presumedVersion {
+	e := &out.table.export
+	if len(out.presumedRules) == 0 || out.holdsStaleRoutes || e.unknown.Len() > 0 {
+		return
+	}
+	if out.getSentPosition().version >= max(out.presumedVersion, e.knownVersion) {
 		out.presumption = presumption{}
 	}
 }
@@ -81,21 +87,58 @@ func (h *heldPrefixes) addTo(set *bitset.Set, receiver route.SourceID) {
 // prefixRoute is a prefix with the attribute ID of one of its routes.
 type prefixRoute struct{ id, attributeID uint32 }
 
+// formerRoute is a route that neighbors may have been sent. If only a previous processor has had
+// its attributes, its attribute ID is 0 and source is set.
+type formerRoute struct {
+	prefixRoute
+	source route.SourceID
+}
+
+// prefixFilter applies the part of a policy that depends only on the prefix.
+type prefixFilter struct {
+	// rules may be nil.
+	rules   *exportRules
+	results map[uint64]bool
+}
+
+// mayPass reports false if the rules reject every route of id.
+func (f *prefixFilter) mayPass(id uint32) bool {
+	if f.rules == nil {
+		return true
+	}
+	mask := f.rules.policy.getListMask(id)
+	result, isKnown := f.results[mask]
+	if !isKnown {
+		if f.results == nil {
+			f.results = map[uint64]bool{}
+		}
+		result = f.rules.policy.MayAccept(mask)
+		f.results[mask] = result
+	}
+	return result
+}
+
 // presumptionResults holds the prefixes that pass each of several rules.
 type presumptionResults map[filterKey]*heldPrefixes
 
 // evaluatePresumptions applies each of rulesByKey to routes. The caller holds exporter.encoding.
-func (t *table) evaluatePresumptions(rulesByKey map[filterKey]*exportRules, routes []prefixRoute) presumptionResults {
+func (t *table) evaluatePresumptions(rulesByKey map[filterKey]*exportRules, routes []formerRoute) presumptionResults {
 	const partSize = 8192
+	if len(routes) == 0 {
+		return nil
+	}
 	keys, parts := slices.Collect(maps.Keys(rulesByKey)), slices.Collect(slices.Chunk(routes, partSize))
 	sources, records := make([][]route.SourceID, len(keys)*len(parts)), t.getRecords()
 	t.rib.runInParallel(len(sources), func(index int) {
 		rules, part := rulesByKey[keys[index/len(parts)]], parts[index%len(parts)]
-		comparer := newRouteComparer(t, nil, rules)
+		comparer, filter := newRouteComparer(t, nil, rules), prefixFilter{rules: rules}
 		sources[index] = make([]route.SourceID, len(part))
-		for position, presumed := range part {
-			if rules == nil || comparer.isExported(presumed.id, presumed.attributeID) {
-				origin, _, _ := splitBestPath(t.family, records.Get(presumed.attributeID))
+		for position, former := range part {
+			switch {
+			case former.attributeID == 0 && filter.mayPass(former.id):
+				sources[index][position] = cmp.Or(former.source, route.LocalSource)
+			case former.attributeID != 0 && (rules == nil || comparer.isExported(former.id, former.attributeID)):
+				origin, _, _ := splitBestPath(t.family, records.Get(former.attributeID))
 				sources[index][position] = origin.source
 			}
 		}
@@ -123,9 +166,8 @@ func (r presumptionResults) addTo(set *bitset.Set, presumedRules []*exportRules,
 
 // replacedRoutes holds the prefixes of one publication whose previous routes the neighbors with a presumption may hold.
 type replacedRoutes struct {
-	passed presumptionResults
-	// unknown holds those of a previous processor, whose attributes this one has never had.
-	unknown heldPrefixes
+	// expired holds those that the cards have removed. A continued connection has the journal for them.
+	replaced, expired presumptionResults
 }
 
 // findReplacedRoutes precedes the publication of routes. It returns nil if no neighbor has a presumption.
@@ -143,34 +185,46 @@ func (t *table) findReplacedRoutes(routes []publishedRoute) *replacedRoutes {
 	}
 	t.rib.exporter.encoding.RLock()
 	defer t.rib.exporter.encoding.RUnlock()
-	replaced := new(replacedRoutes)
-	replaced.passed = t.evaluatePresumptions(rulesByKey, e.listReplacedRoutes(routes, &replaced.unknown))
-	return replaced
+	replaced, expired := e.listReplacedRoutes(routes)
+	return &replacedRoutes{t.evaluatePresumptions(rulesByKey, replaced), t.evaluatePresumptions(rulesByKey, expired)}
 }
 
-// listReplacedRoutes returns the published routes that routes replace, and adds the prefixes of unknown ones to unknown.
-func (e *exportTable) listReplacedRoutes(routes []publishedRoute, unknown *heldPrefixes) (known []prefixRoute) {
+// listReplacedRoutes returns the routes that routes replace.
+func (e *exportTable) listReplacedRoutes(routes []publishedRoute) (replaced, expired []formerRoute) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	// The attributes of an unresolved entry are unknown, so those of its first route stand for them.
+	// resolved holds the prefixes whose first route in routes stands for the unknown one.
 	var resolved bitset.Set
 	for index := range routes {
 		published := &routes[index]
-		switch replacedID := *e.attributeIDs.At(published.id); {
-		case published.flags.has(routeIsExpired):
-			unknown.add(published.id, route.NoSource)
-		case replacedID != 0 && replacedID != published.attributeID:
-			known = append(known, prefixRoute{published.id, replacedID})
-		case replacedID != 0 || published.flags.has(routeIsUnchanged) && !published.flags.has(routeIsDisplaced):
-		case published.flags.has(routeIsDisplaced) || resolved.Has(published.id):
-			unknown.add(published.id, published.previousSource)
-		case published.flags.has(routeIsResolved) && published.flags.has(routeIsUrgent):
-			unknown.add(published.id, published.previousSource)
-		case published.flags.has(routeIsResolved | routeMatchesMirror):
+		flags, former := published.flags, formerRoute{prefixRoute{published.id, *e.attributeIDs.At(published.id)}, published.previousSource}
+		if flags.has(routeIsExpired) {
+			expired = append(expired, formerRoute{prefixRoute: prefixRoute{id: published.id}})
+		}
+		switch {
+		case former.attributeID != 0:
+			if former.attributeID != published.attributeID {
+				replaced = append(replaced, former)
+			}
+		case flags.has(routeIsUnchanged) && !flags.has(routeIsDisplaced), flags.has(routeIsExpired) && !e.unknown.Has(published.id):
+		case flags.has(routeIsDisplaced), resolved.Has(published.id), e.unknown.Has(published.id) && !flags.has(routeMatchesMirror),
+			flags.has(routeIsResolved) && flags.has(routeIsUrgent):
+			replaced = append(replaced, former)
+		case flags.has(routeIsResolved | routeMatchesMirror):
 			resolved.Add(published.id)
 		}
 	}
-	return known
+	return replaced, expired
+}
+
+// recordKnownRoute follows the publication of a route. It needs mutex.
+func (e *exportTable) recordKnownRoute(published *publishedRoute) {
+	// An unresolved entry is published without a route when it expires or is outdated.
+	isKnown := published.attributeID != 0 || !published.flags.has(routeIsUnchanged|routeIsExpired)
+	if isKnown && e.unknown.Has(published.id) {
+		e.unknown.Remove(published.id)
+		e.knownVersion = e.position.version
+	}
 }
 
 // recordReplacedRoutes is part of the publication. It accepts nil, and needs exportTable.mutex.
@@ -180,10 +234,9 @@ func (e *exportTable) recordReplacedRoutes(replaced *replacedRoutes) {
 	}
 	for member := range e.iterateMembers {
 		source := member.stream.neighbor.source
-		replaced.passed.addTo(&member.additions, member.presumedRules, source)
-		// A continued connection counts every prefix with an unknown route as advertised.
-		if member.holdsStaleRoutes && len(member.presumedRules) > 0 {
-			replaced.unknown.addTo(&member.additions, source)
+		replaced.replaced.addTo(&member.additions, member.presumedRules, source)
+		if member.holdsStaleRoutes {
+			replaced.expired.addTo(&member.additions, member.presumedRules, source)
 		}
 	}
 }
@@ -206,12 +259,12 @@ func (e *encoder) evaluateRejectedRoutes(t *table) {
 		return
 	}
 	var rejected bitset.Set
-	var routes []prefixRoute
+	var routes []formerRoute
 	rejected.UseArray()
 	rejected.AddAll(e.rejectedIDs)
 	for position, id := range e.ids {
 		if e.attributeIDs[position] != 0 && rejected.Has(id) {
-			routes = append(routes, prefixRoute{id, e.attributeIDs[position]})
+			routes = append(routes, formerRoute{prefixRoute: prefixRoute{id, e.attributeIDs[position]}})
 		}
 	}
 	e.batch.presumed, e.presumedRules = t.evaluatePresumptions(e.presumedRules, routes), nil

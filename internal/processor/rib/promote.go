@@ -175,7 +175,7 @@ func (t *table) promote(promotion *Promotion) {
 	journal := journalReader{mirror: t.mirror, ids: t.mirror.listChangesAfter(minSequence), lists: map[uint64]*bitset.Sparse{}}
 	e.inherited.AddSet(unknown)
 	e.inherited.AddSet(&e.outdated)
-	unknownList := unknown.ToSparse()
+	e.unknown.AddSet(unknown)
 	var members []*adjRIBOut
 	for _, group := range e.groups {
 		resumed := group.inheritUnrecorded(&t.mirror.journaled, unknown)
@@ -188,10 +188,7 @@ func (t *table) promote(promotion *Promotion) {
 	for _, id := range journal.ids {
 		e.inherited.Remove(id)
 	}
-	t.rib.runInParallel(len(members), func(index int) {
-		out := members[index]
-		out.assumeAdvertised(journal.getChangesAfter(out.progress.watermark.Sequence), &unknownList)
-	})
+	t.assumeChangesAdvertised(members, &journal)
 	t.inheritedEntries.Release()
 	t.inheritedEntries, t.mirror = t.mirror.entries, nil
 }
@@ -264,14 +261,6 @@ func (g *updateGroup) inheritChanges(e *exportTable, resumed []*adjRIBOut, journ
 			}
 		}
 	}
-}
-
-// assumeAdvertised makes sure that the prefixes of lists are withdrawn if they have no route.
-func (out *adjRIBOut) assumeAdvertised(lists ...*bitset.Sparse) {
-	for _, list := range lists {
-		out.advertised.AddSparse(list)
-	}
-	out.advertisedCount.Store(int64(out.advertised.Len()))
 }
 
 // journalReader lists the changes after each distinct watermark once. Concurrent

@@ -136,6 +136,7 @@ func (t *table) reclaimPrefixes() {
 		member.unconfirmed.RemoveSet(&free)
 	}
 	for _, id := range freeIDs {
+		t.export.unknown.Remove(id)
 		t.export.hold.exempt.Remove(id)
 		t.export.hold.expired.Remove(id)
 	}

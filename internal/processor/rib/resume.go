@@ -17,7 +17,7 @@ func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *
 	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
 	out.isResumed, out.holdsInheritedRoutes, out.reportedTransferVersion = true, true, progress.transferVersion
 	progress.watermark, out.unconfirmed = watermark, bitset.Set{}
-	if out.backlogs[priorityBulk].Len() > 0 || out.hasPostponed() || out.holdsStaleRoutes {
+	if out.backlogs[priorityBulk].Len() > 0 || out.hasPostponed() || out.holdsStaleRoutes || unknown.Len() > 0 {
 		out.presumeRules(out.group.rules)
 	}
 	out.presumeEarlierExports(watermark)
@@ -26,7 +26,8 @@ func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *
 		out.scheduleTable()
 	}
 	if lacksJournal {
-		out.owed.RemoveSet(unknown)
+		out.earlier.AddSet(&out.owed)
+		out.owed.RemoveSet(unknown) // Their selection makes them due.
 		out.scheduleEarlierRoutes(&out.owed, exportPosition{e.position.version - 1, watermark.Sequence})
 	}
 	progress.refreshRequest, out.owedCopy = max(progress.refreshRequest, watermark.Refresh), owedCopy{}
@@ -83,9 +84,46 @@ func (out *adjRIBOut) presumeEarlierExports(watermark Watermark) {
 // scheduleEarlierRoutes makes each of prefixes, which the neighbor may hold, due. Those without a route are urgent.
 func (out *adjRIBOut) scheduleEarlierRoutes(prefixes *bitset.Set, since exportPosition) {
 	e := &out.table.export
-	out.earlier.AddSet(prefixes)
 	out.backlogs[priorityBulk].extend(since).AddSet(prefixes)
 	moveToUrgent(&out.backlogs, prefixes.AppendDifference(nil, &e.present))
+}
+
+// assumeChangesAdvertised covers the routes that each of members may have been sent after its watermark. The journal
+// has none of their attributes, so each prefix counts as advertised unless the member's rules reject the prefix itself.
+func (t *table) assumeChangesAdvertised(members []*adjRIBOut, journal *journalReader) {
+	var filters []*exportRules
+	indexes := map[filterKey]int{}
+	for _, out := range members {
+		for _, rules := range out.listPossibleRules() {
+			if _, isListed := indexes[rules.getFilterKey()]; !isListed {
+				indexes[rules.getFilterKey()], filters = len(filters), append(filters, rules)
+			}
+		}
+	}
+	passed := make([]bitset.Sparse, len(filters))
+	t.rib.runInParallel(len(filters), func(index int) {
+		filter := prefixFilter{rules: filters[index]}
+		for _, id := range journal.ids {
+			if filter.mayPass(id) {
+				passed[index].Append(id)
+			}
+		}
+	})
+	t.rib.runInParallel(len(members), func(index int) {
+		out := members[index]
+		for _, rules := range out.listPossibleRules() {
+			assumed := journal.getChangesAfter(out.progress.watermark.Sequence).Intersect(&passed[indexes[rules.getFilterKey()]])
+			out.advertised.AddSparse(&assumed)
+		}
+		out.advertisedCount.Store(int64(out.advertised.Len()))
+	})
+}
+
+// listPossibleRules returns the distinct rules under which the neighbor may hold routes.
+func (out *adjRIBOut) listPossibleRules() []*exportRules {
+	possible := out.presumption
+	possible.presumeRules(out.group.rules)
+	return possible.presumedRules
 }
 
 // inheritAbsence adds what the standby has withdrawn from the neighbor within the journal, because the previous processor may
