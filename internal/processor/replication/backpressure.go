@@ -5,13 +5,15 @@ import "time"
 // A table transfer would overflow the backlog of a standby that imports no faster than the active
 // processor. So an import waits while the input that is not yet in flight exceeds a high-water mark.
 const (
-	// The batch in flight and the next one together stay below maxLogBacklog and maxTotalBacklog.
-	logHighWaterMark, totalHighWaterMark = 4 << 20, 16 << 20
-	// minThrottledSize exempts the neighbors that add little to totalHighWaterMark.
-	minThrottledSize = 64 << 10
-	// backpressureTimeout is the age of the unsent input from which no import waits. A slow or dead
-	// standby thus delays only input that arrives faster than a high-water mark in this time.
-	backpressureTimeout = time.Second
+	// highWaterMark applies to the sum over all logs. The batch in flight and the next one together stay below maxLogBacklog.
+	highWaterMark = 4 << 20
+	// minThrottledSize exempts the neighbors that add little to highWaterMark.
+	minThrottledSize = 16 << 10
+	// backpressureTimeout is the age of the unsent input from which no import waits. A slow or stopped
+	// standby thus delays only input that arrives faster than highWaterMark in this time. The batch in
+	// flight, which has one read of each transfer, extends it at minStandbyRate in bytes per second.
+	backpressureTimeout, maxBackpressureTimeout = time.Second, 3 * time.Second
+	minStandbyRate                              = 16 << 20
 )
 
 // WaitForStandby precedes the import of size bytes. It returns early if cancelled is closed.
@@ -38,8 +40,15 @@ func (l *Log) WaitForStandby(size int, cancelled <-chan struct{}) {
 // getBackpressureTimeout returns how long an import must still wait. It requires the sender's mutex.
 func (l *Log) getBackpressureTimeout() time.Duration {
 	s := l.sender
-	if !s.isConnected || l.unsentSize < logHighWaterMark && (s.unsentSize < totalHighWaterMark || l.unsentSize < minThrottledSize) {
+	if !s.isConnected || s.unsentSize < highWaterMark || l.unsentSize < minThrottledSize {
 		return 0
 	}
-	return backpressureTimeout - time.Since(l.entries[l.sentCount].creationTime)
+	extension := time.Duration(s.backlogSize-s.unsentSize) * time.Second / minStandbyRate
+	return min(backpressureTimeout+extension, maxBackpressureTimeout) - time.Since(l.entries[l.sentCount].creationTime)
+}
+
+// wakeImports makes each call of WaitForStandby check its condition. It requires the sender's mutex.
+func (s *Sender) wakeImports() {
+	close(s.batchTaken)
+	s.batchTaken = make(chan struct{})
 }

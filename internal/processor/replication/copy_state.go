@@ -8,6 +8,7 @@ import (
 const (
 	// After a takeover every neighbor resends its table, and a standby that followed that would slow the recovery. So the
 	// copy of an awaited neighbor waits until no read of bulkInputSize bytes has been in import for transferPause.
+	// So does, for up to maxRetryDelay, the copy of a transfer that the standby has failed to follow.
 	bulkInputSize = 16 << 10
 	transferPause = 500 * time.Millisecond
 
@@ -66,8 +67,9 @@ func (l *Log) start(state logState) {
 // isCopyDue also requires that the copy reflects no record that the cards lack, and that no flush will follow it.
 func (l *Log) isCopyDue() bool {
 	hasBulkInput := l.isImportingBulk || time.Since(l.lastBulkTime) < transferPause
-	isResending := l.routeState == RoutesAdopted && l.head.IsEstablished && hasBulkInput
-	return l.canStart() && !isResending && l.installedCount == l.head.RecordCount && !time.Now().Before(l.retryTime) &&
+	wouldOverflow := l.dropReason != "" && l.head.Input.EndOfRIB != l.head.Negotiated.Families && time.Since(l.retryTime) < maxRetryDelay
+	awaitsTransfer := l.head.IsEstablished && hasBulkInput && (l.routeState == RoutesAdopted || wouldOverflow)
+	return l.canStart() && !awaitsTransfer && l.installedCount == l.head.RecordCount && !time.Now().Before(l.retryTime) &&
 		!slices.Contains(l.sender.flushed, l.head.Log)
 }
 

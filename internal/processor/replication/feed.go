@@ -222,8 +222,7 @@ func (f *feed) takeLogs(next *batch) error {
 			next.candidates = append(next.candidates, l)
 		}
 	}
-	close(f.batchTaken)
-	f.batchTaken = make(chan struct{})
+	f.wakeImports()
 	return nil
 }
 

@@ -40,7 +40,8 @@ type follower struct {
 	epoch      fabric.Epoch
 	connection net.Conn
 	reader     *bufio.Reader
-	changes    []route.Change
+	// routes holds the consecutive FIB batches that await applyRoutes.
+	routes []cardlink.RouteBatch
 	// replicaWriter builds the first copy of the FIB while the paths are copied.
 	replicaWriter replicaWriter
 	// loader is nil between two rounds.
@@ -89,8 +90,9 @@ func (f *follower) run(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		if buffer = payload; len(payload) >= parallelInputSize {
-			buffer = nil // An importer may keep it.
+		buffer = payload
+		if len(payload) >= parallelInputSize || frameType == frameRoutes || frameType == frameInstalled {
+			buffer = nil // It is kept beyond the next frame.
 		}
 		var answer acknowledgement
 		switch frameType {
@@ -127,6 +129,11 @@ func (f *follower) run(ctx context.Context) (err error) {
 }
 
 func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, payload []byte) error {
+	if frameType != frameRoutes {
+		if err := f.applyRoutes(); err != nil {
+			return err
+		}
+	}
 	table := f.Tables.GetRIB()
 	switch frameType {
 	case frameLayout:
@@ -142,7 +149,9 @@ func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, p
 		}
 		table.SetPorts(ports)
 	case frameInstalled, frameRoutes:
-		return f.applyRoutes(payload)
+		batch, err := cardlink.ParseRouteBatch(payload)
+		f.routes = append(f.routes, batch)
+		return err
 	case frameFlush, frameLogStart, frameRecord, frameInput:
 		return f.applyLogFrame(ctx, frameType, payload)
 	case frameOwed:
@@ -162,19 +171,19 @@ func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, p
 	return nil
 }
 
-func (f *follower) applyRoutes(payload []byte) error {
-	batch, err := cardlink.ParseRouteBatch(payload)
-	if err != nil {
-		return err
+// applyRoutes applies the batches together, because each use of the mirror waits for selection.
+func (f *follower) applyRoutes() error {
+	batches := f.routes
+	f.routes = nil
+	for _, batch := range batches {
+		if len(batch) >= parallelInputSize {
+			f.replicaWriter.applyInBackground(batch)
+		} else if err := f.replicaWriter.apply(batch); err != nil {
+			return err
+		}
+		f.Mirror.Position.Sequence = max(f.Mirror.Position.Sequence, batch.GetSequence())
 	}
-	if len(payload) >= parallelInputSize {
-		f.replicaWriter.applyInBackground(batch)
-	} else if err := f.replicaWriter.apply(batch); err != nil {
-		return err
-	}
-	f.Mirror.Position.Sequence = max(f.Mirror.Position.Sequence, batch.GetSequence())
-	f.changes, err = f.mirrorBatch(batch, f.changes)
-	return err
+	return f.mirrorBatches(batches)
 }
 
 // waitForReplica makes the state unusable if the replica differs from the cards' FIB.
@@ -184,13 +193,15 @@ func (f *follower) waitForReplica() error {
 	return err
 }
 
-// mirrorBatch gives batch to the RIB, and returns buffer for the next call.
-func (s *State) mirrorBatch(batch cardlink.RouteBatch, buffer []route.Change) ([]route.Change, error) {
-	changes, err := batch.AppendChanges(buffer[:0])
-	if err != nil {
-		return nil, err
+// mirrorBatches gives batches to the RIB.
+func (s *State) mirrorBatches(batches []cardlink.RouteBatch) error {
+	if len(batches) == 0 {
+		return nil
 	}
-	return changes, s.Tables.GetRIB().MirrorInstalled(batch.GetSequence(), changes)
+	return s.Tables.GetRIB().MirrorBatches(len(batches), func(index int) (sequence uint64, changes []route.Change, err error) {
+		s.changes, err = batches[index].AppendChanges(s.changes[:0])
+		return batches[index].GetSequence(), s.changes, err
+	})
 }
 
 func (f *follower) closeLoader() {

@@ -291,6 +291,7 @@ func TestImportWaitsForTheStandbyOnlyUntilTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newTestActive(t.Context(), t)
 		a.connect()
+		a.receive(encodeRandomUpdate(rand.New(rand.NewPCG(1, 1))))
 		const readSize = 1 << 20
 		// importFor returns how long size bytes of input have waited.
 		importFor := func(size int) time.Duration {
@@ -304,11 +305,17 @@ func TestImportWaitsForTheStandbyOnlyUntilTheTimeout(t *testing.T) {
 		}
 		const batchTime = backpressureTimeout / 10
 		time.AfterFunc(batchTime, func() { _ = a.feed.takeLogs(&batch{through: a.sequence}) })
-		if waited := importFor(2 * logHighWaterMark); waited != batchTime {
+		if waited := importFor(2 * highWaterMark); waited != batchTime {
 			t.Errorf("the import has waited %s for a batch, expected %s", waited, batchTime)
 		}
-		if waited := importFor(10 * maxLogBacklog); waited != backpressureTimeout || a.log.state != stateAbsent {
-			t.Errorf("a stall has cost %s and left the state %d, expected %s and a drop", waited, a.log.state, backpressureTimeout)
+		const expectedTimeout = backpressureTimeout + highWaterMark*time.Second/minStandbyRate
+		if waited := importFor(10 * maxLogBacklog); waited.Round(time.Millisecond) != expectedTimeout || a.log.state != stateAbsent {
+			t.Errorf("a stall has cost %s and left the state %d, expected %s and a drop", waited, a.log.state, expectedTimeout)
+		}
+		time.Sleep(minRetryDelay)
+		a.takeBatch(t, a.sequence) // It has the flush.
+		if count := len(a.takeBatch(t, a.sequence).candidates); count != 0 {
+			t.Errorf("during the transfer the batch has %d candidates, expected 0", count)
 		}
 	})
 }

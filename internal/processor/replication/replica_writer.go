@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"fmt"
 
 	"nsfr/internal/chassis/cardlink"
@@ -15,12 +14,12 @@ type replicaWriter struct {
 	pending chan error
 }
 
-// apply does not retain batch. Behind batches in the background, it leaves an error to wait.
+// apply runs in the background too if other batches do, and then leaves an error to wait.
 func (w *replicaWriter) apply(batch cardlink.RouteBatch) error {
 	if w.pending == nil {
 		return applyToReplica(w.replica, batch)
 	}
-	w.applyInBackground(bytes.Clone(batch))
+	w.applyInBackground(batch)
 	return nil
 }
 

@@ -58,7 +58,7 @@ type Sender struct {
 	ports     *[]rib.Port
 	logs      map[LogID]*Log
 	lastLogID LogID
-	// batchTaken is closed and replaced when the feed starts a batch.
+	// batchTaken is closed and replaced when the feed starts a batch or ends.
 	batchTaken chan struct{}
 	// cancelFeed ends the latest feed.
 	cancelFeed context.CancelFunc
@@ -175,6 +175,7 @@ func (s *Sender) awaitStandby() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isConnected = false
+	s.wakeImports()
 	s.resumeTimer.Reset(resumeTimeout)
 }
 

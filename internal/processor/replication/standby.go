@@ -17,6 +17,7 @@ import (
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/importguard"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/route"
 )
 
 // redialInterval separates the attempts to reach the active processor.
@@ -42,6 +43,8 @@ type State struct {
 	// their established connections until the first stream.
 	demoted      map[cardlink.ConnectionID]*rib.Neighbor
 	journalStart uint64
+	// changes is the working memory of mirrorBatches.
+	changes []route.Change
 	// neighbors and logs have the same values.
 	neighbors map[netip.Addr]*HeldNeighbor
 	logs      map[LogID]*HeldNeighbor

@@ -14,7 +14,6 @@ import (
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
-	"nsfr/internal/wire/route"
 )
 
 // Continued is an established connection that a successor has taken over.
@@ -82,7 +81,10 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 		}
 	}
 
-	tail, err := s.mirrorTail(successor.Programmer)
+	tail, err := successor.Programmer.ReadTail(s.Mirror)
+	if err == nil {
+		err = s.mirrorBatches(tail.Batches)
+	}
 	for slot, cancel := range cancelCards {
 		if err != nil || !tail.FencedCards.Contains(fabric.CardMember(slot)) {
 			cancel()
@@ -123,17 +125,6 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 		}
 	}
 	return tail, continued, nil
-}
-
-func (s *State) mirrorTail(programmer *cardlink.Programmer) (cardlink.Tail, error) {
-	tail, err := programmer.ReadTail(s.Mirror)
-	var changes []route.Change
-	for _, batch := range tail.Batches {
-		if err == nil {
-			changes, err = s.mirrorBatch(batch, changes)
-		}
-	}
-	return tail, err
 }
 
 // applyMissedRecords applies records with the input between them, and continues the last connection if it is open.

@@ -67,24 +67,44 @@ func (m *mirror) listChangesAfter(sequence uint64) (ids []uint32) {
 // MirrorInstalled records, on a standby, changes that the active processor
 // programmed at sequence. The result of CopyInstalled has the sequence 0.
 func (r *RIB) MirrorInstalled(sequence uint64, changes []route.Change) error {
-	return r.loadTables(changes, func(t *table, changes []route.Change) error {
-		if t.mirror == nil {
-			return errNotStandby
+	return r.MirrorBatches(1, func(int) (uint64, []route.Change, error) { return sequence, changes, nil })
+}
+
+// MirrorBatches is MirrorInstalled for the batchCount results of getBatch. It waits for selection only once.
+func (r *RIB) MirrorBatches(batchCount int, getBatch func(index int) (sequence uint64, changes []route.Change, err error)) (err error) {
+	r.runBetweenBatches(func() {
+		for index := 0; index < batchCount && err == nil; index++ {
+			var sequence uint64
+			var changes []route.Change
+			sequence, changes, err = getBatch(index)
+			for _, t := range r.tables {
+				if err == nil {
+					err = t.mirrorChanges(sequence, changes)
+				}
+			}
 		}
-		return visitPrefixes(t, changes, getChangePrefix, func(id uint32, change *route.Change) {
-			m := t.mirror
-			m.entries.Grow(int(id) + 1)
-			mirrored := m.entries.At(id)
-			if sequence != 0 && !mirrored.changesOnlyForwarding(change) {
-				mirrored.sequence = uint32(sequence)
-				m.journaled.Add(id)
-			}
-			mirrored.entry, mirrored.fingerprint = change.Entry, change.Fingerprint
-			m.uncompared.Add(id)
-			if change.Entry.Source == route.NoSource {
-				t.markDirty(id) // Only a selection finds that an ID is unused.
-			}
-		})
+	})
+	return err
+}
+
+// mirrorChanges needs the selection lock.
+func (t *table) mirrorChanges(sequence uint64, changes []route.Change) error {
+	m := t.mirror
+	if m == nil {
+		return errNotStandby
+	}
+	return visitPrefixes(t, changes, getChangePrefix, func(id uint32, change *route.Change) {
+		m.entries.Grow(int(id) + 1)
+		mirrored := m.entries.At(id)
+		if sequence != 0 && !mirrored.changesOnlyForwarding(change) {
+			mirrored.sequence = uint32(sequence)
+			m.journaled.Add(id)
+		}
+		mirrored.entry, mirrored.fingerprint = change.Entry, change.Fingerprint
+		m.uncompared.Add(id)
+		if change.Entry.Source == route.NoSource {
+			t.markDirty(id) // Only a selection finds that an ID is unused.
+		}
 	})
 }
 
