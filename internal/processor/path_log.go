@@ -69,7 +69,7 @@ func (n *neighbor) reportRouteState() {
 }
 
 // prepareContinuations precedes the promotion. It finishes the restart of each continued neighbor
-// whose End-of-RIB or deadline has come, and closes the handshakes that the config no longer allows.
+// whose End-of-RIB or deadline has come, and closes the handshakes that the config or a hold-down forbids.
 func (a *active) prepareContinuations(current *layout, inherited inheritance) {
 	for address, continued := range inherited.continued {
 		entry := inherited.snapshot.Directory.Neighbors[current.sources[address]]
@@ -88,7 +88,8 @@ func (a *active) prepareContinuations(current *layout, inherited inheritance) {
 			continue
 		}
 		configured := current.config.FindNeighbor(address)
-		if configured == nil || retained.Negotiated.SettingsHash != current.config.HashSessionSettings(configured) {
+		isHeldDown := time.Now().Before(inherited.snapshot.Directory.Neighbors[current.sources[address]].HoldDownDeadline.Time)
+		if configured == nil || isHeldDown || retained.Negotiated.SettingsHash != current.config.HashSessionSettings(configured) {
 			_ = retained.Handshake.Close() // The first Retain of the epoch resets the connection.
 			retained.Handshake = nil
 		}
