@@ -55,7 +55,7 @@ func (c *card) GetCardStatus() api.CardStatus {
 		})
 		for _, family := range route.Families {
 			if path := &port.paths[family]; path.session != nil {
-				status.BFDSessions = append(status.BFDSessions, path.describe(&port.Port, port.GetLinkAddress(family).Peer))
+				status.BFDSessions = append(status.BFDSessions, path.describe(&port.Port, port.getBFDPeer(family)))
 			}
 		}
 	}

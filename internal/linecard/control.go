@@ -39,6 +39,8 @@ type appliedSettings struct {
 	err           error
 	retryAt       monotonic.Time
 	isErrorLogged bool
+	// isOutdated is set when a port has learned other endpoints since.
+	isOutdated bool
 }
 
 func (c *card) runControlLoop(ctx context.Context) {
@@ -115,7 +117,7 @@ func listSlots(cards fabric.MemberSet) []int {
 // or a retry is due. It returns the time of the next retry, or zero.
 func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) monotonic.Time {
 	previous, links, devices := c.applied, c.links.states.Load(), c.devices.Load()
-	isUnchanged := settings == previous.settings && links == previous.links && devices == previous.devices
+	isUnchanged := settings == previous.settings && links == previous.links && devices == previous.devices && !previous.isOutdated
 	if settings == nil || isUnchanged && (previous.err == nil || now < previous.retryAt) {
 		return previous.retryAt
 	}

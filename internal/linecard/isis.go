@@ -1,6 +1,7 @@
 package linecard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,8 @@ type circuit struct {
 	// connection is nil on a GRE port, and while deviceIndex is 0.
 	connection  *packetsocket.LLCConn
 	deviceIndex int
+	// linkLocal is the IPv6 address of that device, if it has one.
+	linkLocal   netip.Addr
 	isEthernet  bool
 	loggedState isis.State
 }
@@ -63,7 +66,8 @@ func (c *card) configureCircuits(settings *cardlink.Settings) (err error) {
 		if openErr := c.openCircuit(port.ID, current, device.Index); openErr != nil {
 			err = errors.Join(err, fmt.Errorf("IS-IS on port %s: %w", port.Name, openErr))
 		}
-		current.machine.Configure(buildAdjacencyConfig(settings.ISIS, &port.Port, device), time.Now())
+		current.linkLocal = findLinkLocalAddress(device.Index)
+		current.machine.Configure(buildAdjacencyConfig(settings.ISIS, &port.Port, device, current.linkLocal), time.Now())
 	}
 	for id, removed := range previous {
 		c.sendLastHello(id, removed)
@@ -118,7 +122,7 @@ func (c *card) serveTunnels() {
 	}
 }
 
-func buildAdjacencyConfig(settings config.ISIS, port *cardlink.Port, device kernelnet.Device) adjacency.Config {
+func buildAdjacencyConfig(settings config.ISIS, port *cardlink.Port, device kernelnet.Device, linkLocal netip.Addr) adjacency.Config {
 	area, system := settings.GetIdentity()
 	result := adjacency.Config{
 		SystemID: system, CircuitID: uint32(port.ID), Key: settings.Password, PaddedSize: isis.MaxOriginatedSize,
@@ -128,10 +132,9 @@ func buildAdjacencyConfig(settings config.ISIS, port *cardlink.Port, device kern
 	if result.Families[route.IPv4] {
 		result.Addresses = append(result.Addresses, port.IPv4.Address)
 	}
-	linkLocal := port.IPv6.Address
+	linkLocal = cmp.Or(linkLocal, port.IPv6.Address)
 	if device.Index != 0 {
 		result.PaddedSize = min(device.MTU, config.MaximumMTU) - packetsocket.LLCHeaderSize
-		linkLocal = findLinkLocalAddress(device.Index)
 	}
 	if result.Families[route.IPv6] && linkLocal.IsLinkLocalUnicast() {
 		result.Addresses = append(result.Addresses, linkLocal)
@@ -141,6 +144,9 @@ func buildAdjacencyConfig(settings config.ISIS, port *cardlink.Port, device kern
 
 // findLinkLocalAddress returns the zero address if the device has none yet. A new one is reported as a change of the devices.
 func findLinkLocalAddress(deviceIndex int) netip.Addr {
+	if deviceIndex == 0 {
+		return netip.Addr{}
+	}
 	addresses, _ := (&net.Interface{Index: deviceIndex}).Addrs() // A deleted device has none.
 	for _, address := range addresses {
 		if prefix, err := netip.ParsePrefix(address.String()); err == nil && prefix.Addr().Is6() && prefix.Addr().IsLinkLocalUnicast() {
@@ -244,8 +250,23 @@ func (c *card) updateCircuits(states []cardlink.PortState) (next monotonic.Time)
 			next = monotonic.GetEarlierDeadline(next, monotonic.FromTime(deadline))
 		}
 		states[index].Adjacency = current.machine.GetAdjacency()
+		if port.learnLinkLocal(current) {
+			c.applied.isOutdated = true
+			c.wakeup.Notify()
+		}
 	}
 	return next
+}
+
+// learnLinkLocal updates p.linkLocal, and reports whether it has changed.
+func (p *port) learnLinkLocal(source *circuit) bool {
+	previous, remote := p.linkLocal, source.machine.GetAdjacency().Addresses[route.IPv6]
+	if source.deviceIndex != p.linkLocalIndex {
+		p.linkLocal, p.linkLocalIndex = config.Transport{}, source.deviceIndex
+	} else if zone := p.Ethernet.Device; source.linkLocal.IsValid() && remote.IsLinkLocalUnicast() {
+		p.linkLocal = getStandardBFDTransport(source.linkLocal.WithZone(zone), remote.WithZone(zone))
+	}
+	return p.linkLocal != previous
 }
 
 // getState returns false if the port has no circuit.

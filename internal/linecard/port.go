@@ -29,6 +29,10 @@ type port struct {
 	failureCounts [route.FamilyCount]uint64
 	// neighbors holds the addresses of the port's BGP neighbors.
 	neighbors []netip.Addr
+	// linkLocal holds the IPv6 addresses of the latest IS-IS adjacency on the device with linkLocalIndex. It outlasts the
+	// adjacency, which must await its BFD session after a failure.
+	linkLocal      config.Transport
+	linkLocalIndex int
 	// device is the latest linkState whose deviceIndex was not 0.
 	device linkState
 	// fault says why the port cannot forward, BFD aside. It is empty if it can.
@@ -109,6 +113,9 @@ func (p *port) configure(configured cardlink.Port, allNeighbors []config.Neighbo
 	p.Port, p.neighbors = configured, nil
 	var transports [route.FamilyCount]config.Transport
 	transports[p.getPrimaryFamily()] = p.BFD.Transport
+	if p.HasAdjacency() && p.GetFamilies() == (route.FamilySet{true, true}) {
+		transports[route.IPv6] = p.linkLocal // FRR runs no other session for IS-IS on such a link.
+	}
 	for _, neighbor := range allNeighbors {
 		if neighbor.Port != p.Name {
 			continue
@@ -290,9 +297,17 @@ func (p *port) getDownReason() string {
 	return strings.Join(reasons, "; ")
 }
 
+// getBFDPeer returns the address by which the operator knows the session of family.
+func (p *port) getBFDPeer(family route.Family) netip.Addr {
+	if p.linkLocal.Remote.IsValid() && p.paths[family].transport == p.linkLocal {
+		return p.linkLocal.Remote.Addr().WithZone("")
+	}
+	return p.GetLinkAddress(family).Peer
+}
+
 func (p *port) logChanges(logger *slog.Logger) {
 	for _, family := range route.Families {
-		p.paths[family].logChange(logger, p.Name, p.GetLinkAddress(family).Peer)
+		p.paths[family].logChange(logger, p.Name, p.getBFDPeer(family))
 	}
 	if reason := p.getDownReason(); reason != p.loggedReason {
 		p.loggedReason = reason

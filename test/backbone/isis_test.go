@@ -322,6 +322,7 @@ func TestParallelLinksShareTheFlowsAndKeepThemThroughATakeover(t *testing.T) {
 	a.addLink(1, 2, 10)
 	a.addLink(1, 2, 10)
 	a.addSession(1, 2, false)
+	a.interfaces[2] = strings.ReplaceAll(a.interfaces[2], "isis:", "reverse_path_check: strict, isis:")
 	a.start(1, 2)
 	a.waitForPaths(1, "10.2.0.10", "link1/link2 link2/link1")
 	a.hosts[1].WaitForPing(getHostAddresses(2)...)
@@ -355,8 +356,9 @@ func TestFRRInTheAreaNoticesNoTakeover(t *testing.T) {
 	frr.AddAddresses("link1", "10.0.1.1/31", "2001:db8:0:1::1/127")
 	frr.AddAddresses("link2", "10.0.2.0/31", "2001:db8:0:2::/127")
 	frr.StartZebra()
+	frr.StartFRRDaemon("bfdd", "")
 	const families = " ip router isis 1\n ipv6 router isis 1\n"
-	const link = families + " isis network point-to-point\n isis password md5 secret\n"
+	const link = families + " isis network point-to-point\n isis password md5 secret\n isis bfd\n"
 	frr.StartFRRDaemon("isisd", "interface lo\n"+families+" isis passive\ninterface link1\n"+link+"interface link2\n"+link+`router isis 1
  is-type level-2-only
  lsp-gen-interval 1
@@ -378,6 +380,15 @@ func TestFRRInTheAreaNoticesNoTakeover(t *testing.T) {
   neighbor clients route-reflector-client
 `)
 	a.start(1, 3)
+	waitForBFD := func() {
+		testbed.WaitForResult(a.routers[1], "BFD with FRR's link-local address is Up", func(sessions []api.BFDSession) bool {
+			isUp := func(session api.BFDSession) bool {
+				return session.Peer.IsLinkLocalUnicast() && session.State == api.BFDStateUp
+			}
+			return slices.ContainsFunc(sessions, isUp)
+		}, "show", "bfd")
+	}
+	waitForBFD()
 	flows := a.startFlows()
 	observeFRR := func() (lines []string) {
 		for _, command := range []string{"show isis neighbor detail", "show bgp neighbors"} {
@@ -396,6 +407,19 @@ func TestFRRInTheAreaNoticesNoTakeover(t *testing.T) {
 	a.routers[1].WaitUntilReady()
 	requireNoLoss(flows)
 	requireEqual(t, before, observeFRR())
+
+	// Hellos still pass, and FRR runs BFD only while it has the adjacency.
+	frr.Run("nft", "add table inet cut; add chain inet cut out { type filter hook output priority 0; }")
+	frr.Run("nft", "add rule inet cut out udp dport 3784 drop")
+	testbed.WaitForResult(a.routers[1], "the adjacency awaits BFD", func(adjacencies []api.ISISAdjacency) bool {
+		return adjacencies[0].AwaitsBFD
+	}, "show", "isis", "neighbors")
+	testbed.WaitForResult(a.routers[1], "no route is left", func(routes []api.ISISRoute) bool {
+		return len(routes) == 0
+	}, "show", "isis", "routes")
+	frr.Run("nft", "delete table inet cut")
+	waitForBFD()
+	a.hosts[1].WaitForPing(getHostAddresses(3)...)
 }
 
 func TestISISRunsOverGREPorts(t *testing.T) {
