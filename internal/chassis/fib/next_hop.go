@@ -91,7 +91,7 @@ func (t *nextHopTable) applyRecords(records []Record) (*nextHopTable, error) {
 			return nil, err
 		}
 		if next == t {
-			next = &nextHopTable{hops: slices.Clone(t.getSlots())}
+			next = &nextHopTable{hops: append(make([]NextHop, 0, max(len(t.getSlots()), len(records))), t.getSlots()...)}
 		}
 		index := int(hop.ID - route.FirstRecursiveNextHop)
 		next.hops = append(next.hops, make([]NextHop, max(index+1-len(next.hops), 0))...)

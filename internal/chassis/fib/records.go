@@ -29,7 +29,11 @@ const recordHeaderSize = 1 + 4 + 8
 
 // EncodeRecords returns the sequence of records. It should be applied soon, because its deadlines are relative.
 func EncodeRecords(records []Record) (encoded Records) {
-	now := time.Now()
+	now, size := time.Now(), 0
+	for _, record := range records {
+		size += recordHeaderSize + len(record.Key) + len(record.Value)
+	}
+	encoded = slices.Grow(encoded, size)
 	for _, record := range records {
 		encoded = encoded.appendRecord(record, now)
 	}
@@ -48,6 +52,8 @@ func (r Records) appendRecord(record Record, now time.Time) Records {
 
 // decode returns records that do not refer to r.
 func (r Records) decode() (records []Record, err error) {
+	const typicalSize = 64
+	records = make([]Record, 0, len(r)/typicalSize)
 	for now := time.Now(); len(r) > 0; {
 		if len(r) < recordHeaderSize {
 			return nil, fmt.Errorf("record has %d bytes, expected at least %d", len(r), recordHeaderSize)
@@ -119,12 +125,13 @@ func (r *Replica) adoptRecords(snapshot *Snapshot) error {
 	if err != nil {
 		return err
 	}
-	adopted := recordSet{byKey: make(map[string]Record, len(records))}
-	for _, record := range records {
-		adopted.put(record)
+	if len(records) == 0 && snapshot.RecordDigest != 0 {
+		return fmt.Errorf("the snapshot omits the records with digest %x, and this replica has %x", snapshot.RecordDigest, r.records.digest)
 	}
-	if adopted.digest != snapshot.RecordDigest {
-		return fmt.Errorf("the snapshot's records have digest %x, expected %x", adopted.digest, snapshot.RecordDigest)
+	// A takeover waits for this, so it takes the sender's digest instead of computing it again.
+	adopted := recordSet{byKey: make(map[string]Record, len(records)), digest: snapshot.RecordDigest}
+	for _, record := range records {
+		adopted.byKey[record.Key] = record
 	}
 	r.records, r.nextHops = adopted, nextHops
 	return nil
@@ -149,7 +156,7 @@ func (r *Replica) AddRecords(snapshot *Snapshot, receiverDigest uint64) {
 func (r *Replica) addRecords(snapshot *Snapshot, receiverDigest uint64) {
 	snapshot.RecordDigest, snapshot.nextHops = r.records.digest, r.nextHops
 	if receiverDigest != r.records.digest {
-		snapshot.Records = EncodeRecords(slices.Collect(maps.Values(r.records.byKey)))
+		snapshot.Records = EncodeRecords(slices.AppendSeq(make([]Record, 0, len(r.records.byKey)), maps.Values(r.records.byKey)))
 	}
 }
 

@@ -136,6 +136,9 @@ func (r *RIB) SetPorts(ports []Port) {
 }
 
 func indexPorts(ports []Port) (portsByID []Port) {
+	if len(ports) > 0 { // The last port usually has the highest ID.
+		portsByID = make([]Port, int(ports[len(ports)-1].ID)+1)
+	}
 	for _, port := range ports {
 		portsByID = setElement(portsByID, int(port.ID), port)
 	}
