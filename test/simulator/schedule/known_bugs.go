@@ -3,9 +3,8 @@ package schedule
 // knownBugs names the events that the script omits, and the checks whose violations do not count, because they
 // show a bug that is still open. The flag -all includes them. Remove an entry with the fix of its bug.
 var knownBugs = map[string]string{
-	"needless-withdrawal": "after a takeover or a commit, a neighbor is sent withdrawals of prefixes that its filter rejects",
-	"expired-backup":      "a recovery keeps the backup port of a neighbor that has reconnected and missed its deadline",
-	"withdrawn-backup":    "a recovery keeps the backup port of a neighbor that has withdrawn the prefix, and a card then uses it",
+	"expired-backup":   "a recovery keeps the backup port of a neighbor that has reconnected and missed its deadline",
+	"withdrawn-backup": "a recovery keeps the backup port of a neighbor that has withdrawn the prefix, and a card then uses it",
 }
 
 func (s *schedule) isExcluded(name string) bool {

@@ -45,6 +45,8 @@ type neighbor struct {
 	isLinkDown bool
 	// hasRestarted and hasRebooted are the R bit, and the absence of the F bit, of the next OPEN.
 	hasRestarted, hasRebooted bool
+	// isMutualRestart is set if both OPENs of the connection have the R bit.
+	isMutualRestart bool
 	// isRestartKnown is set if the router must have noticed that the neighbor itself ended the last connection.
 	isRestartKnown bool
 	// closeTime is the last time at which something permitted the router to end the connection.
@@ -198,6 +200,7 @@ func (n *neighbor) establish(open *bgp.Open) {
 	n.settings = model.Settings{HoldSeconds: int(open.HoldTime.Seconds()), LacksIPv6: !open.Families[route.IPv6]}
 	n.trace("neighbor %d: established with %+v, own R %t F %t, router's R %t F %v",
 		n.index, n.settings, n.hasRestarted, !n.hasRebooted, open.GracefulRestart.Restarted, open.GracefulRestart.Forwarding)
+	n.isMutualRestart = n.hasRestarted && open.GracefulRestart.Restarted
 	n.receiveOpen(open)
 	if n.hasRebooted && n.isRestartKnown {
 		n.count("OPEN without the F bit")

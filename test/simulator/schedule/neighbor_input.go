@@ -153,7 +153,9 @@ func (n *neighbor) receiveWithdrawal(prefix int) {
 	r := &n.routes[prefix]
 	// Otherwise the router may have lost the announcement with a connection, or its knowledge with a processor.
 	isCertain := n.connectionCount == 1 && n.epoch.Counter == 1 || !n.model.IsEverExported(n.index, prefix)
-	if !r.wasReceived && isCertain {
+	// Two routers that restart together query and answer each other with withdrawals until End-of-RIB.
+	mayBeQuery := n.isMutualRestart && !n.hasEndOfRIB[prefix%model.FamilyCount]
+	if !r.wasReceived && isCertain && !mayBeQuery {
 		n.report("needless-withdrawal", "neighbor %d is sent a withdrawal of prefix %d, which it has never had", n.index, prefix)
 	}
 	if r.Version != 0 {
