@@ -46,8 +46,9 @@ type circuit struct {
 	loggedState isis.State
 }
 
-// configureCircuits follows replacePorts. A circuit that remains keeps its adjacency.
+// configureCircuits follows replacePorts, and precedes the relay's listeners. A circuit that remains keeps its adjacency.
 func (c *card) configureCircuits(settings *cardlink.Settings) (err error) {
+	c.addLoopbackAddresses(settings)
 	c.circuits.mutex.Lock()
 	defer c.circuits.mutex.Unlock()
 	previous := c.circuits.byPort

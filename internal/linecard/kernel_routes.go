@@ -34,8 +34,7 @@ func (c *card) maintainKernelRoutes(ctx context.Context) {
 		case <-repair:
 		}
 		settings := c.settings.Load()
-		isISISInterface := func(port cardlink.Port) bool { return port.IsEthernet() && port.ISIS != nil }
-		isNeeded := settings != nil && slices.ContainsFunc(settings.Ports, isISISInterface)
+		isNeeded := settings != nil && hasISISInterface(settings)
 		repair = nil
 		if !isNeeded && !wasNeeded {
 			continue
@@ -56,6 +55,17 @@ func (c *card) maintainKernelRoutes(ctx context.Context) {
 			loggedError = err.Error()
 			c.logger.Error("cannot give the kernel the routes of IS-IS", "error", err)
 		}
+	}
+}
+
+func hasISISInterface(settings *cardlink.Settings) bool {
+	return slices.ContainsFunc(settings.Ports, func(port cardlink.Port) bool { return port.IsEthernet() && port.ISIS != nil })
+}
+
+// addLoopbackAddresses lets the card with the loopback sessions listen without waiting for the one in the lowest slot.
+func (c *card) addLoopbackAddresses(settings *cardlink.Settings) {
+	if settings.Loopback.Card == c.slot && hasISISInterface(settings) {
+		_ = kernelnet.ReplaceLoopbackAddresses(nil, settings.Loopback.ListPrefixes()) // maintainKernelRoutes reports an error.
 	}
 }
 

@@ -8,10 +8,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/test/testbed"
 )
 
@@ -257,6 +260,41 @@ func TestRouterReturnsAfterAPowerLossWithOverloadUntilItHasItsRoutes(t *testing.
 	a.start()
 	a.waitForPaths(1, "10.3.0.10", "link1/link3")
 	a.hosts[1].WaitForPing(getHostAddresses(3)...)
+}
+
+// Each round moves the best path and replaces a prefix of IS-IS and one of BGP, and kills processors while that spreads.
+func TestTakeoversDuringChangesLeaveTheRightRoutes(t *testing.T) {
+	a := startTriangle(t)
+	for round := range 6 {
+		victim, metric, expected := a.routers[1+round%2], "metric: 25", "link2/link3"
+		if round%2 == 0 {
+			metric, expected = "metric: 5", "link3/link2"
+		}
+		epoch, loopback := victim.WaitUntilReady().Epoch, fmt.Sprint("2001:db8:ffff::3:", round)
+		config := strings.NewReplacer("metric: 25", metric, "2001:db8:ffff::3", loopback).Replace(a.getConfig(3))
+		config += fmt.Sprintf("  - {prefix: 10.99.%d.0/24, discard: true, originate: true}\n", round)
+		var commit sync.WaitGroup
+		commit.Go(func() { a.routers[3].Commit(config) })
+		time.Sleep(time.Duration(round) * 15 * time.Millisecond)
+		for slot := range 2 {
+			if round >= 4 || fabric.ProcessorMember(slot) == epoch.Holder() {
+				victim.SignalProcessor(slot, syscall.SIGKILL)
+			}
+		}
+		commit.Wait()
+		victim.WaitForTakeover(epoch)
+		a.waitForPaths(3, "10.1.0.10", expected)
+		a.waitForPaths(1, fmt.Sprintf("10.99.%d.1", round), "link1/link3")
+		testbed.WaitForResult(a.routers[1], "the IPv6 route has the new next hop", func(entry api.FIBEntry) bool {
+			return entry.Port == api.RecursivePortPrefix+loopback+"/128"
+		}, "show", "fib", "2001:db8:3::10")
+		testbed.WaitUntil(t, "the previous prefixes are gone", func() bool {
+			_, bgpErr := a.routers[1].RunCLI("show", "fib", fmt.Sprintf("10.99.%d.1", byte(round-1)))
+			_, igpErr := a.routers[1].RunCLI("show", "fib", fmt.Sprint("2001:db8:ffff::3:", byte(round-1)))
+			return bgpErr != nil && igpErr != nil
+		})
+		a.hosts[1].WaitForPing(getHostAddresses(3)...)
+	}
 }
 
 func TestRemovingISISWithdrawsItsRoutes(t *testing.T) {
