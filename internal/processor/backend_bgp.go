@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
@@ -33,10 +34,12 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 		summary.Tables[route.FamilyOf(local.Prefix.Addr())].PathCount++
 	}
 	reasons := active.replication.GetProtection().Reasons
+	// The replication stream of a paused standby stays open.
+	canContinue := current.config.BGP.HasNonstopRouting() && p.view.Load().Reachable.Contains(fabric.ProcessorMember(1-p.slot))
 	for _, configured := range current.config.Neighbors {
 		neighbor := current.neighbors[configured.Address].describe(configured)
 		reason, isEstablished := reasons[configured.Address]
-		neighbor.Protected = isEstablished && reason == "" && current.config.BGP.HasNonstopRouting()
+		neighbor.Protected = isEstablished && reason == "" && canContinue
 		neighbor.PortDisabled = current.ports[configured.Port].Disabled
 		summary.Neighbors = append(summary.Neighbors, neighbor)
 		for _, family := range neighbor.Families {
