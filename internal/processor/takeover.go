@@ -22,6 +22,9 @@ import (
 // observationInterval is how often a takeover samples the progress of transfers.
 const observationInterval = 20 * time.Millisecond
 
+// backupCheckInterval separates the passes that remove withdrawn backups. A recovery that is shorter needs none.
+const backupCheckInterval = time.Second
+
 // takeover drives the recovery machines of one epoch and records their progress.
 type takeover struct {
 	active    *active
@@ -39,8 +42,9 @@ type takeover struct {
 	machines [route.FamilyCount]*recovery.Machine
 	// lateInputs is set by begin, before any End-of-RIB is allowed.
 	lateInputs map[netip.Addr]*rib.LateInput
-	// markedRestarts belongs to run.
-	markedRestarts map[neighborRestart]bool
+	// markedRestarts and backupCheckCount belong to run.
+	markedRestarts   map[neighborRestart]bool
+	backupCheckCount int
 
 	mutex  sync.Mutex
 	status api.Recovery
@@ -169,6 +173,9 @@ func (t *takeover) recordSessions() {
 // stepFamilies reports whether recovery is complete in every family.
 func (t *takeover) stepFamilies() bool {
 	isConnected := true
+	checkCount := int(time.Since(t.startTime) / backupCheckInterval)
+	checksBackups := checkCount > t.backupCheckCount
+	t.backupCheckCount = checkCount
 	for _, family := range route.Families {
 		if t.isComplete(family) {
 			continue
@@ -187,6 +194,9 @@ func (t *takeover) stepFamilies() bool {
 		t.applyActions(family, actions, neighbors)
 		t.markUnresentRoutes(family, neighbors)
 		exchangeQueries(family, actions, observations, neighbors)
+		if checksBackups {
+			t.active.rib.RemoveWithdrawnBackups(family)
+		}
 	}
 	if isConnected {
 		t.recordEventAt(api.EventSessionsEstablished, *t.lastEstablishedAt.Load())
@@ -317,6 +327,7 @@ func (n *neighbor) abandonMarker(family route.Family, reason string) {
 	n.active.logger.Warn("End-of-RIB is missing", "neighbor", n.address, "family", family, "reason", reason)
 	n.announceSweeps(route.NewFamilySet(family))
 	n.sweepUnresolved(family)
+	n.routes.RemoveLoadedBackups(family)
 	go n.publishWhenInstalled(family, func(state *fib.NeighborFamily) {
 		state.RecoveryDeadline, state.HasRecoveryMarks = fib.Deadline{}, false
 	})
