@@ -226,9 +226,6 @@ func (m *Model) ExplainBackup(prefix, backup int, expiryHorizon Time) bool {
 	if backup == NoSource {
 		return true
 	}
-	if m.IsRecovering() { // An entry from the cards keeps its backup until the full selection.
-		return !m.isExpiredSource(backup, prefix, expiryHorizon)
-	}
 	return m.sources[backup].prefixes[prefix].mayHavePath(m.settledTime, expiryHorizon)
 }
 

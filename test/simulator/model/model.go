@@ -60,7 +60,7 @@ type Model struct {
 func New(config Config, prefixCount int, gracePeriod time.Duration, getTime func() Time) *Model {
 	m := &Model{gracePeriod: gracePeriod, getTime: getTime, sources: make([]source, len(config.Sessions))}
 	m.revisions = []revision{{config, never}}
-	m.pins, m.backupPins, m.processorLossTime = make([]Set, prefixCount), make([]Set, prefixCount), never
+	m.pins, m.processorLossTime = make([]Set, prefixCount), never
 	for index := range m.sources {
 		s := &m.sources[index]
 		s.prefixes = make([]history, prefixCount)

@@ -19,8 +19,6 @@ type recovery struct {
 	leniencyTime Time
 	// pins holds the sources that each prefix had on the cards at a takeover.
 	pins []Set
-	// backupPins is the same for the backups.
-	backupPins []Set
 	// advertisedTime is settledTime, except that it stands still in a recovery, which holds UPDATEs back.
 	advertisedTime Time
 	// recoveredTime is the first settledTime after the last recovery, or never during one.
@@ -76,19 +74,11 @@ func (m *Model) isQuiet() bool {
 // StartEpoch records that a processor has won an election.
 func (m *Model) StartEpoch() { m.leniencyTime = min(m.leniencyTime, m.getTime()+minHoldTime) }
 
-// Pin records that a card has best and backup installed for prefix when it fences an epoch.
-func (m *Model) Pin(prefix, best, backup int) {
+// Pin records that a card has best installed for prefix when it fences an epoch.
+func (m *Model) Pin(prefix, best int) {
 	if best != NoSource {
 		m.pins[prefix] |= 1 << best
 	}
-	if backup != NoSource {
-		m.backupPins[prefix] |= 1 << backup
-	}
-}
-
-// IsInheritedBackup reports whether a recovery in progress has taken source from the cards as the backup of prefix.
-func (m *Model) IsInheritedBackup(prefix, source int) bool {
-	return source != NoSource && m.IsRecovering() && m.backupPins[prefix].Has(source)
 }
 
 // IsRecovering reports whether a recovery may be in progress.
@@ -122,7 +112,6 @@ func (m *Model) advanceRecovery() {
 	m.advertisedTime, m.recoveredTime = m.settledTime, min(m.recoveredTime, m.settledTime)
 	if m.processorLossTime == never {
 		clear(m.pins)
-		clear(m.backupPins)
 	}
 	for index := range m.sources {
 		for family := range FamilyCount {

@@ -48,7 +48,7 @@ func (c *cardMember) setView(view redundancy.View) {
 	}
 	if view.Epoch != previous.Epoch {
 		for prefix, installed := range c.entries {
-			c.model.Pin(prefix, installed.best, installed.backup)
+			c.model.Pin(prefix, installed.best)
 		}
 	}
 	if view.Epoch != previous.Epoch || view.ProcessorLive != previous.ProcessorLive {
@@ -124,13 +124,9 @@ func (c *cardMember) checkEntry(prefix int, installed entry) {
 		if c.model.ExplainBackup(prefix, installed.backup, expiryHorizon) {
 			return
 		}
-		if check = "wrong-backup"; c.model.IsInheritedBackup(prefix, installed.backup) {
-			check = "expired-backup"
-		}
+		check = "wrong-backup"
 	case installed.best == model.NoSource:
 		check = "lost-entry"
-	case c.model.IsInheritedBackup(prefix, installed.best):
-		check = "withdrawn-backup"
 	case c.model.ExplainEntry(prefix, installed.best, cursor, 0):
 		check = "expired-entry"
 	default:

@@ -24,12 +24,17 @@ type costModel struct {
 	maxLockDelay time.Duration
 	// busyTime sums the intervals with any delay in progress, the last of which ends at busyEnd.
 	busyTime, busyEnd atomic.Int64
+	// While remainingLockCount is positive, the lock that takes it to 0 signals lockReached and waits.
+	remainingLockCount atomic.Int64
+	lockReached        chan struct{}
+	// starved is nil, or a process that lacks CPU time for all but its heartbeats.
+	starved atomic.Pointer[virtual.Process]
 }
 
 func (s *schedule) startCostModel() {
-	c := &costModel{getTime: s.getTime}
+	c := &costModel{getTime: s.getTime, lockReached: make(chan struct{})}
 	for stage := range workload.StageCount {
-		c.batchSizes[stage] = drawOne(s, 1, 2, 5, math.MaxInt)
+		c.batchSizes[stage] = drawOne(s, 1, 2, 5, math.MaxInt16) * (1 + s.paddingCount/s.prefixCount)
 		c.maxCosts[stage] = drawOne(s, 0, time.Millisecond, 10*time.Millisecond, 50*time.Millisecond)
 	}
 	c.maxCosts[workload.Reevaluation] *= 8
@@ -52,31 +57,65 @@ func (c *costModel) Spend(stage workload.Stage, itemCount int) {
 }
 
 func (c *costModel) delayLock() {
-	if c.lockInterval == 0 || !virtual.IsInProcess() || rand.IntN(c.lockInterval) != 0 || !isRouterLock() {
-		return
+	const minDelay, starvedLockInterval, maxStarvedDelay = 10 * time.Microsecond, 8, 400 * time.Millisecond
+	switch {
+	case !virtual.IsInProcess():
+	case c.remainingLockCount.Load() > 0 && c.reachesLock():
+		select {
+		case c.lockReached <- struct{}{}:
+		default:
+		}
+		c.sleep(minDelay)
+	case c.starved.Load().IsCaller() && rand.IntN(starvedLockInterval) == 0:
+		if isRoutingCode(findLockCaller()) {
+			c.sleep(rand.N(maxStarvedDelay))
+		}
+	case c.lockInterval > 0 && rand.IntN(c.lockInterval) == 0 && findLockCaller() != "":
+		c.sleep(time.Duration(float64(minDelay) * math.Pow(float64(c.maxLockDelay/minDelay), rand.Float64())))
 	}
-	const minDelay = 10 * time.Microsecond
-	c.sleep(time.Duration(float64(minDelay) * math.Pow(float64(c.maxLockDelay/minDelay), rand.Float64())))
 }
 
-// isRouterLock reports whether the router's own code takes the lock. A process must not stop with a lock that the
+// reachesLock counts a lock. The last one must be in the routing code, since most of the others are those of heartbeats.
+func (c *costModel) reachesLock() bool {
+	if c.remainingLockCount.Load() == 1 && !isRoutingCode(findLockCaller()) {
+		return false
+	}
+	return c.remainingLockCount.Add(-1) == 0
+}
+
+// waitForLocks returns when the router is about to take its lockCount-th lock from now. The next
+// event can thus fall between two steps that take no virtual time.
+func (c *costModel) waitForLocks(lockCount int64, timeout time.Duration) {
+	c.remainingLockCount.Store(lockCount)
+	defer c.remainingLockCount.Store(0)
+	select {
+	case <-c.lockReached:
+	case <-time.After(timeout):
+	}
+}
+
+func isRoutingCode(function string) bool {
+	return strings.HasPrefix(function, "nsfr/internal/processor") || strings.HasPrefix(function, "nsfr/internal/chassis/cardlink")
+}
+
+// findLockCaller returns the router's function that takes the lock, or "". A process must not stop with a lock that the
 // standard library or the simulator shares between processes.
-func isRouterLock() bool {
+func findLockCaller() (caller string) {
 	var callers [32]uintptr
-	frames := runtime.CallersFrames(callers[:runtime.Callers(3, callers[:])])
-	hasCaller := false
+	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])])
 	for frame, hasMore := frames.Next(); hasMore; frame, hasMore = frames.Next() {
 		switch name := frame.Function; {
 		case strings.HasPrefix(name, "sync.(*Once)"):
-			return false
-		case hasCaller || strings.HasPrefix(name, "sync.simulator") || strings.Contains(name, "Mutex)."):
+			return ""
+		case caller != "" || strings.Contains(name, "(*costModel)."):
+		case strings.HasPrefix(name, "sync.simulator") || strings.Contains(name, "Mutex)."):
 		case strings.HasPrefix(name, "nsfr/internal/"):
-			hasCaller = true
+			caller = name
 		default:
-			return false
+			return ""
 		}
 	}
-	return hasCaller
+	return caller
 }
 
 func (c *costModel) sleep(duration time.Duration) {

@@ -87,8 +87,7 @@ func (s *schedule) delayReplication() bool {
 
 func (s *schedule) breakReplication() bool {
 	s.interferenceEnd = max(s.interferenceEnd, s.getTime()+exitDetectionTime)
-	s.network.Reset(isReplication)
-	return true
+	return s.network.Reset(isReplication) > 0
 }
 
 // drawCardService returns the FIB stream or the relays of a card.
@@ -115,6 +114,5 @@ func (s *schedule) breakCardService() bool {
 	description, matches := s.drawCardService(c)
 	s.trace("break %s", description)
 	s.prepareCardFault(c, time.Second, cardCutTimeout)()
-	s.network.Reset(matches)
-	return true
+	return s.network.Reset(matches) > 0
 }

@@ -61,6 +61,7 @@ func (n *neighbor) reset() bool {
 	n.disconnect(true)
 	n.retainRoutes(false, false)
 	n.flush(isHeard)
+	n.hasReset = true
 	return true
 }
 

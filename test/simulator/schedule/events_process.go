@@ -14,6 +14,8 @@ func init() {
 		{name: "crash-both", weight: 4, run: (*schedule).crashBothProcessors},
 		{name: "pause-active", weight: 3, needsOverlay: true, run: func(s *schedule) bool { return s.pauseProcessor(s.drawLeader()) }},
 		{name: "pause-standby", weight: 2, needsOverlay: true, run: func(s *schedule) bool { return s.pauseProcessor(s.getFollower()) }},
+		{name: "crash-loop", weight: 1, run: (*schedule).crashRepeatedly},
+		{name: "starve-processor", weight: 1, needsOverlay: true, run: (*schedule).starveProcessor},
 		{name: "switchover", weight: 4, run: func(s *schedule) bool { return s.switchOver(false) }},
 		{name: "forced-switchover", weight: 2, run: func(s *schedule) bool { return s.switchOver(true) }},
 		{name: "restart-card", weight: 1, run: (*schedule).restartCard},
@@ -53,6 +55,36 @@ func (s *schedule) crashBothProcessors() bool {
 	delay := s.drawRestartDelay()
 	hasCrashed := s.crashProcessor(s.getFollower(), delay+s.drawDuration(time.Millisecond, 2*time.Second))
 	return s.crashProcessor(s.processors[s.epoch.Slot], delay) || hasCrashed
+}
+
+// crashRepeatedly kills each processor shortly after its election.
+func (s *schedule) crashRepeatedly() bool {
+	for range 2 + s.random.IntN(3) {
+		s.crashProcessor(s.drawLeader(), s.drawRestartDelay())
+		s.waitUntil(s.gracePeriod, func() bool { return s.getActive() != nil })
+		s.sleep(s.drawDuration(time.Millisecond, 3*time.Second))
+	}
+	return true
+}
+
+// starveProcessor slows all work of a processor but its heartbeats.
+func (s *schedule) starveProcessor() bool {
+	p := drawOne(s, s.processors[:]...)
+	if !p.isRunning() || !s.costs.starved.CompareAndSwap(nil, p.Process) {
+		return false
+	}
+	s.trace("starve %s", p.Host)
+	for slot := range s.cards {
+		s.allowCardLoss(slot) // Unlike a real shortage, this one does not show in the heartbeats.
+	}
+	endInterference, endDisturbance := s.interfere(), s.disturb(3*time.Second)
+	s.repairAfter(s.drawOutage(), func() {
+		s.trace("%s has CPU time", p.Host)
+		s.costs.starved.Store(nil)
+		endInterference()
+		endDisturbance()
+	})
+	return true
 }
 
 func (s *schedule) pauseProcessor(p *processorMember) bool {

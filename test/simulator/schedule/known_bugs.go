@@ -3,8 +3,7 @@ package schedule
 // knownBugs names the events that the script omits, and the checks whose violations do not count, because they
 // show a bug that is still open. The flag -all includes them. Remove an entry with the fix of its bug.
 var knownBugs = map[string]string{
-	"expired-backup":   "a recovery keeps the backup port of a neighbor that has reconnected and missed its deadline",
-	"withdrawn-backup": "a recovery keeps the backup port of a neighbor that has withdrawn the prefix, and a card then uses it",
+	"late-card-backup": "a prefix that awaits the input of a late card keeps a backup that its neighbor has withdrawn",
 }
 
 func (s *schedule) isExcluded(name string) bool {

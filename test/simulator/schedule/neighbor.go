@@ -18,7 +18,7 @@ const (
 	minDialDelay, maxDialDelay = 20 * time.Millisecond, time.Second
 	keepaliveInterval          = 20 * time.Second
 	// idleSweepTime is less than the pause that stands in for the End-of-RIB of a neighbor without graceful restart.
-	idleSweepTime = 2500 * time.Millisecond
+	idleSweepTime = 2300 * time.Millisecond
 )
 
 // neighbor is an eBGP speaker. Its connections have no latency.
@@ -30,8 +30,6 @@ type neighbor struct {
 
 	// paths is the table that it announces.
 	paths []model.Path
-	// paddingCount is the number of rejected routes in its table.
-	paddingCount int
 	// socket is nil unless a connection is open, and connection is nil until it is established.
 	socket, connection *virtual.Conn
 	settings           model.Settings
@@ -47,6 +45,10 @@ type neighbor struct {
 	hasRestarted, hasRebooted bool
 	// isMutualRestart is set if both OPENs of the connection have the R bit.
 	isMutualRestart bool
+	// advanceTime is when the table transfer began, or last grew by paddingBurstSize.
+	advanceTime model.Time
+	// hasReset is set if the neighbor has ended the last connection with a NOTIFICATION.
+	hasReset bool
 	// isRestartKnown is set if the router must have noticed that the neighbor itself ended the last connection.
 	isRestartKnown bool
 	// closeTime is the last time at which something permitted the router to end the connection.
@@ -64,7 +66,7 @@ type neighbor struct {
 
 func (s *schedule) newNeighbor(index int) *neighbor {
 	n := &neighbor{
-		schedule: s, index: index, paths: make([]model.Path, s.prefixCount), paddingCount: minPaddingCount,
+		schedule: s, index: index, paths: make([]model.Path, s.prefixCount),
 		isDialer: s.drawChance(0.5), hasGracefulRestart: s.drawChance(0.8), sendsEndOfRIB: s.drawChance(0.9),
 	}
 	n.hasNotificationBit = n.hasGracefulRestart && s.drawChance(0.6)
@@ -195,6 +197,8 @@ func describeEnd(notification []byte, err error) string {
 }
 
 func (n *neighbor) establish(open *bgp.Open) {
+	isEarly := n.hasReset && n.changeTime > n.detectedTime
+	n.hasReset = false
 	n.connection, n.changeTime, n.isConfirmed = n.socket, n.getTime(), false
 	n.connectionCount++
 	n.settings = model.Settings{HoldSeconds: int(open.HoldTime.Seconds()), LacksIPv6: !open.Families[route.IPv6]}
@@ -202,15 +206,18 @@ func (n *neighbor) establish(open *bgp.Open) {
 		n.index, n.settings, n.hasRestarted, !n.hasRebooted, open.GracefulRestart.Restarted, open.GracefulRestart.Forwarding)
 	n.isMutualRestart = n.hasRestarted && open.GracefulRestart.Restarted
 	n.receiveOpen(open)
+	if isEarly && n.isServing() {
+		// A new connection replaces the old one, whose NOTIFICATION the router may not have read yet.
+		n.model.Revive(n.index)
+		n.model.AllowSweep(n.index, 0)
+	}
 	if n.hasRebooted && n.isRestartKnown {
 		n.count("OPEN without the F bit")
 		for family := range model.FamilyCount {
 			n.model.Sweep(n.index, family)
 		}
 	}
-	if !n.hasGracefulRestart {
-		n.model.AllowSweep(n.index, idleSweepTime)
-	}
+	n.advanceTime = n.getTime()
 	if n.outageTime != 0 && n.getTime() > n.outageTime+n.gracePeriod {
 		n.allowFlush() // The card may have opened this session only to send the Cease of the deadline.
 	}

@@ -190,6 +190,10 @@ func (n *neighbor) checkTable() {
 	if n.connection == nil {
 		n.expireRoutes()
 	}
+	isIdle := n.getTime()-n.advanceTime > idleSweepTime || n.getTime()-n.detectedTime > idleSweepTime
+	if n.connection != nil && !n.hasGracefulRestart && isIdle {
+		n.model.AllowSweep(n.index, 0)
+	}
 	n.checkOutage()
 	readTime := n.getReadTime()
 	if n.connection == nil || n.changeTime > readTime {

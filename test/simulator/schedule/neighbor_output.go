@@ -15,6 +15,9 @@ import (
 // They exceed twice a maximum_prefixes of 1, so that such a limit admits no path of the model.
 const minPaddingCount = 3
 
+// paddingBurstSize exceeds the number of routes by which a transfer must grow to count as advancing.
+const paddingBurstSize = 110
+
 var paddingRange = netip.MustParsePrefix("10.128.0.0/9")
 
 // outputItem is a part of a message, or a pause.
@@ -127,6 +130,15 @@ func (n *neighbor) listUpdates(family int) (items []outputItem) {
 // queueTable starts the table transfer of a new connection. A misbehaving neighbor pauses in it.
 func (n *neighbor) queueTable() {
 	items := []outputItem{n.newPadding(0, minPaddingCount)}
+	isPaced := n.drawMisbehavior()
+	for first := minPaddingCount; first < n.paddingCount; first += paddingBurstSize {
+		if isPaced {
+			items = append(items, outputItem{pause: n.drawDuration(700*time.Millisecond, 1500*time.Millisecond)})
+		}
+		burst := n.newPadding(first, paddingBurstSize)
+		burst.onSent = func() { n.advanceTime = n.getTime() }
+		items = append(items, burst)
+	}
 	for _, family := range n.random.Perm(model.FamilyCount) {
 		if !n.settings.HasFamily(family) {
 			continue
@@ -139,7 +151,7 @@ func (n *neighbor) queueTable() {
 			}})
 		}
 	}
-	if n.drawMisbehavior() {
+	if n.drawMisbehavior() && (!isPaced || n.paddingCount == minPaddingCount) {
 		position, pause := drawOne(n.schedule, n.random.IntN(len(items)), len(items)-1), n.drawOutage()
 		n.trace("neighbor %d: pauses for %s in message %d of %d", n.index, pause, position, len(items))
 		items = slices.Replace(items, position, position+1, n.cutMessage(items[position], pause)...)

@@ -72,6 +72,8 @@ type parameters struct {
 	socketCapacity int
 	// misbehaviorRate is the probability that a neighbor is slow to reconnect or to resend.
 	misbehaviorRate float64
+	// paddingCount is the number of rejected routes in each neighbor's table.
+	paddingCount int
 }
 
 type synchronizedBuffer struct {
@@ -115,6 +117,10 @@ func (s *schedule) drawParameters() {
 		fabricLatency:   s.drawDuration(20*time.Microsecond, 3*time.Millisecond),
 		socketCapacity:  drawOne(s, 256, 1024, 64<<10),
 		misbehaviorRate: drawOne(s, 0, 0.2, 0.4, 0.7),
+		paddingCount:    minPaddingCount,
+	}
+	if s.drawChance(0.15) {
+		s.paddingCount += 4 * paddingBurstSize
 	}
 	s.trace("parameters %+v", s.parameters)
 }

@@ -38,8 +38,8 @@ var features []feature
 // drawEvents returns the events of this seed, each repeated by its weight. A seed uses only some kinds,
 // so that the combinations of those are frequent.
 func (s *schedule) drawEvents() (events []event) {
-	share := drawOne(s, 0.15, 0.3, 0.6)
-	for len(events) == 0 {
+	share := drawOne(s, 0.1, 0.15, 0.3, 0.6)
+	for len(events) == 0 || events[0].name == events[len(events)-1].name {
 		for _, f := range features {
 			for _, e := range f.events {
 				isAvailable := !s.isExcluded(e.name) && (virtual.HasOverlay() || !e.needsOverlay)
@@ -82,9 +82,12 @@ func (s *schedule) runScript() {
 }
 
 func (s *schedule) waitForNextEvent(churnRate float64) {
-	switch s.random.IntN(8) {
-	case 0, 1:
+	switch s.random.IntN(9) {
+	case 0:
 		s.sleep(s.drawDuration(10*time.Microsecond, 30*time.Millisecond))
+	case 1, 8:
+		lockCount := int64(s.drawDuration(30, 5000))
+		s.runUnlocked(func() { s.costs.waitForLocks(lockCount, 2*time.Second) })
 	case 2, 3:
 		s.sleepWithChurn(s.drawDuration(10*time.Millisecond, 2*time.Second), churnRate)
 	case 4, 5:

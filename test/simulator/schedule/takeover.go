@@ -87,9 +87,8 @@ func (s *schedule) expectTakeover(before status) {
 	s.quietTime = max(s.quietTime, s.getTime()+time.Second)
 	var closed, forgotten model.Set
 	for _, n := range s.neighbors {
-		isReported := before.isReady || before.redundancy.PeerRole == api.RoleStandby && before.neighbors[n.index].Protected
-		isProtected := isTrusted && isNonstop && n.isConfirmed && isReported
-		if isProtected {
+		n.isRestartKnown = n.isRestartKnown && n.changeTime <= s.detectedTime
+		if isTrusted && isNonstop && n.isConfirmed && (before.isReady || before.neighbors[n.index].Protected) {
 			s.count("takeover of a protected session")
 			continue
 		}

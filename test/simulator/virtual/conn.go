@@ -38,6 +38,7 @@ type Conn struct {
 
 	input     []byte
 	inputTime time.Time
+	hasInput  bool
 	output    []segment
 	// outputSize is the number of bytes in output.
 	outputSize int
@@ -124,7 +125,7 @@ func (c *Conn) receive(s segment) {
 	case c.isClosed:
 		c.peer.fail(syscall.ECONNRESET)
 	case c.err == nil:
-		c.input, c.inputTime = append(c.input, s.data...), time.Now()
+		c.input, c.inputTime, c.hasInput = append(c.input, s.data...), time.Now(), true
 	}
 	c.changed.Broadcast()
 }
@@ -203,8 +204,8 @@ func (c *Conn) ReadAvailable(buffer []byte) (int, error) {
 func (c *Conn) Write(data []byte) (total int, err error) {
 	c.network.mutex.Lock()
 	defer c.network.mutex.Unlock()
-	if c.isDialer && c.link.Greeting == nil {
-		c.link.Greeting = slices.Clone(data)
+	if c.isDialer && !c.hasInput {
+		c.link.Greeting = append(c.link.Greeting, data...)
 		c.properties = c.network.getProperties(c.link, c.link.DialerHost)
 		c.peer.properties = c.network.getProperties(c.link, c.link.ListenerHost)
 	}

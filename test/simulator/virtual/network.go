@@ -21,7 +21,7 @@ const synRetryInterval = time.Second
 // Link describes a connection. The host of a socket outside any process is "".
 type Link struct {
 	DialerHost, ListenerHost string
-	// Greeting is the first write of the dialer.
+	// Greeting is what the dialer has written before it was sent anything.
 	Greeting []byte
 }
 
@@ -42,7 +42,7 @@ type Properties struct {
 
 // Network implements tcp.VirtualNetwork. It is safe for concurrent use.
 type Network struct {
-	// getProperties is called for both directions at the dial, and again once the link has its greeting.
+	// getProperties is called for both directions at the dial, and again when the greeting grows.
 	getProperties func(link *Link, senderHost string) Properties
 	// scratchDescriptor takes the socket options of listeners.
 	scratchDescriptor int
@@ -88,15 +88,17 @@ func (n *Network) isBlocked(link *Link) bool {
 }
 
 // Reset breaks the matching connections, and discards what they have not delivered.
-func (n *Network) Reset(matches func(*Link) bool) {
+func (n *Network) Reset(matches func(*Link) bool) (connectionCount int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, c := range slices.Clone(n.connections) {
 		if c.isDialer && matches(c.link) {
 			c.fail(syscall.ECONNRESET)
 			c.peer.fail(syscall.ECONNRESET)
+			connectionCount++
 		}
 	}
+	return connectionCount
 }
 
 // Dial implements tcp.VirtualNetwork.

@@ -79,6 +79,9 @@ func (n *Network) NewProcess(host string) *Process {
 	return p
 }
 
+// IsCaller reports whether the calling goroutine belongs to p, which may be nil.
+func (p *Process) IsCaller() bool { return p != nil && p.labels == getLabels() }
+
 // Go runs a goroutine of p. ctx ends only in a build without the overlay, where it stands for the kill.
 func (p *Process) Go(run func(ctx context.Context)) {
 	runWithLabels(p.labels, func() { go run(p.ctx) })
