@@ -10,7 +10,7 @@ func init() {
 	features = append(features, feature{events: []event{
 		{name: "commit-policies", weight: 6, run: newCommitEvent((*schedule).changePolicies)},
 		{name: "commit-session", weight: 4, run: newCommitEvent((*schedule).changeSession)},
-		{name: "commit-nonstop-routing", weight: 1, run: newCommitEvent((*schedule).toggleNonstopRouting)},
+		{name: "commit-nonstop-routing", weight: 2, run: newCommitEvent((*schedule).toggleNonstopRouting)},
 		{name: "rollback", weight: 2, run: (*schedule).rollBack},
 	}})
 }
@@ -18,13 +18,21 @@ func init() {
 // newCommitEvent returns an event that commits a change. Some commits await a confirmation that never comes.
 func newCommitEvent(change func(*schedule, *model.Config)) func(*schedule) bool {
 	return func(s *schedule) bool {
+		s.waitForStandby()
 		next := s.config.Clone()
 		change(s, &next)
 		var confirmTimeout time.Duration
 		if s.drawChance(0.15) {
-			confirmTimeout = time.Duration(1+s.random.IntN(4)) * time.Second
+			confirmTimeout = s.drawDuration(300*time.Millisecond, 4*time.Second)
 		}
 		return s.commitAndWait(next, confirmTimeout)
+	}
+}
+
+// waitForStandby usually waits until the router accepts commits.
+func (s *schedule) waitForStandby() {
+	if s.drawChance(0.8) {
+		s.waitUntil(4*time.Second, func() bool { return !s.isCommitting && s.readStatus().redundancy.StandbySynchronized })
 	}
 }
 
@@ -39,6 +47,9 @@ func (s *schedule) commitAndWait(next model.Config, confirmTimeout time.Duration
 
 // drawSet returns a set that is usually empty or small.
 func (s *schedule) drawSet(size int) (set model.Set) {
+	if s.drawChance(0.2) {
+		return model.Set(s.random.IntN(1 << size))
+	}
 	for s.drawChance(0.45) {
 		set |= 1 << s.random.IntN(size)
 	}
@@ -52,7 +63,7 @@ func (s *schedule) changePolicies(config *model.Config) {
 	for index := range config.Sessions {
 		session := &config.Sessions[index]
 		if s.drawChance(importRate) {
-			session.RejectedImports, session.LocalPreference = s.drawSet(model.ClassCount), drawOne(s, 90, 100, 100, 110)
+			session.RejectedImports, session.LocalPreference = s.drawSet(model.ClassCount), drawOne(s, 90, 100, 110)
 			if s.drawChance(tagRate) {
 				session.ImportTag = s.lastTag
 			}
@@ -68,7 +79,7 @@ func (s *schedule) changePolicies(config *model.Config) {
 
 // changeSession resets, ends or adds a session, often together with a change of policies.
 func (s *schedule) changeSession(config *model.Config) {
-	session := &config.Sessions[s.random.IntN(s.neighborCount)]
+	session := &config.Sessions[drawOne(s, s.focus.index, s.focus.index, s.random.IntN(s.neighborCount))]
 	enabledCount := 0
 	for index := range config.Sessions {
 		if config.Sessions[index].IsEnabled() {
@@ -97,6 +108,7 @@ func (s *schedule) toggleNonstopRouting(config *model.Config) {
 }
 
 func (s *schedule) rollBack() bool {
+	s.waitForStandby()
 	if len(s.history) == 0 {
 		return false
 	}

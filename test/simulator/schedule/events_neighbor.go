@@ -22,24 +22,28 @@ func init() {
 
 func onConnectedNeighbor(run func(*neighbor) bool) func(*schedule) bool {
 	return func(s *schedule) bool {
-		n := s.drawConnected()
+		const reconnectionTimeout = 2 * time.Second
+		n := s.focus
+		if s.drawChance(0.3) || !s.waitUntil(reconnectionTimeout, func() bool { return n.connection != nil }) {
+			n = s.drawConnected()
+		}
 		return n != nil && run(n)
 	}
 }
 
 // isHeard reports whether the card, and therefore the router, must learn how the neighbor ends the connection now.
 func (n *neighbor) isHeard() bool {
-	return n.isConfirmed && n.connection.IsPeerReading() && !n.mayBeReset()
+	return (n.isConfirmed || n.changeTime <= n.detectedTime) && n.connection.IsPeerReading() && !n.mayBeReset()
 }
 
 // restart closes the connection without a NOTIFICATION. The neighbor may lose its forwarding state.
 func (n *neighbor) restart() bool {
-	isHeard, isRebooting := n.isHeard(), n.drawChance(0.3)
+	isHeard, isRebooting := n.isHeard(), n.drawChance(0.4)
 	n.trace("neighbor %d: restarts, keeps forwarding %t", n.index, !isRebooting)
 	n.disconnect(true)
 	n.retainRoutes(n.hasGracefulRestart && !isRebooting, false)
 	n.hasRestarted, n.hasRebooted = true, isRebooting
-	n.isRestartKnown = isHeard && n.isSettled(n.takeoverTime) && n.isServing()
+	n.isRestartKnown = isHeard && n.takeoverTime <= n.detectedTime && n.isServing()
 	if !n.hasGracefulRestart {
 		n.flush(isHeard)
 	}

@@ -47,6 +47,8 @@ type neighbor struct {
 	isMutualRestart bool
 	// advanceTime is when the table transfer began, or last grew by paddingBurstSize.
 	advanceTime model.Time
+	// mayBeLate is set from a takeover during a fault of its card until the next convergence.
+	mayBeLate bool
 	// hasReset is set if the neighbor has ended the last connection with a NOTIFICATION.
 	hasReset bool
 	// isRestartKnown is set if the router must have noticed that the neighbor itself ended the last connection.
@@ -290,7 +292,9 @@ func (n *neighbor) disconnect(isByNeighbor bool) {
 	}
 }
 
-func (n *neighbor) drawMisbehavior() bool { return !n.isRepairing && n.drawChance(n.misbehaviorRate) }
+func (n *neighbor) drawMisbehavior() bool {
+	return !n.isRepairing && (n.drawChance(n.misbehaviorRate/2) || n == n.focus && n.drawChance(n.misbehaviorRate))
+}
 
 // drawConnected returns a neighbor with an established connection, or nil.
 func (s *schedule) drawConnected() *neighbor {

@@ -159,11 +159,31 @@ func (n *neighbor) queueTable() {
 	n.queue(items...)
 }
 
-// churn changes some paths. A few prefixes get most of the changes.
+type pathChange struct {
+	neighbor *neighbor
+	prefix   int
+}
+
+// drawChange returns a path that has changed recently, one that is installed, or any. A few prefixes get most of the changes.
+func (s *schedule) drawChange() pathChange {
+	const recentCount = 6
+	change := pathChange{drawOne(s, s.neighbors...), s.random.IntN(1 + s.random.IntN(s.prefixCount))}
+	switch entries, kind := s.cards[0].entries, s.random.IntN(3); {
+	case kind == 0 && len(s.lastChanges) > 0:
+		return drawOne(s, s.lastChanges...)
+	case kind == 1 && entries != nil && entries[change.prefix].best != model.NoSource:
+		change.neighbor = s.neighbors[entries[change.prefix].best]
+	}
+	s.lastChanges = append(s.lastChanges[max(len(s.lastChanges)-recentCount, 0):], change)
+	return change
+}
+
+// churn changes some paths.
 func (s *schedule) churn() {
 	for range 1 + s.random.IntN(8) {
-		n, prefix, path := drawOne(s, s.neighbors...), s.random.IntN(1+s.random.IntN(s.prefixCount)), model.Path{}
-		if s.drawChance(0.55) {
+		change, path := s.drawChange(), model.Path{}
+		n, prefix := change.neighbor, change.prefix
+		if s.drawChance(0.4) || !n.paths[prefix].Exists() && s.drawChance(0.7) {
 			path = n.drawPath()
 		}
 		changed := []int{prefix}

@@ -61,6 +61,10 @@ type schedule struct {
 	// isRepairing is set while the schedule waits for convergence. Neighbors then behave well.
 	isRepairing bool
 	lastVersion uint16
+	// focus is the neighbor that most events affect, so that its faults overlap.
+	focus *neighbor
+	// lastChanges holds the paths that churn has changed most recently.
+	lastChanges []pathChange
 }
 
 // parameters are drawn once for each seed.
@@ -116,7 +120,7 @@ func (s *schedule) drawParameters() {
 		gracePeriod:     time.Duration(12+s.random.IntN(9)) * time.Second,
 		fabricLatency:   s.drawDuration(20*time.Microsecond, 3*time.Millisecond),
 		socketCapacity:  drawOne(s, 256, 1024, 64<<10),
-		misbehaviorRate: drawOne(s, 0, 0.2, 0.4, 0.7),
+		misbehaviorRate: drawOne(s, 0, 0.3, 0.5, 0.5, 0.8, 0.8),
 		paddingCount:    minPaddingCount,
 	}
 	if s.drawChance(0.15) {

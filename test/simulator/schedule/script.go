@@ -62,6 +62,7 @@ func (s *schedule) runScript() {
 	}
 	events, churnRate := s.drawEvents(), drawOne(s, 0.1, 0.5, 0.9)
 	for range 2 + s.random.IntN(2) {
+		s.focus = drawOne(s, s.neighbors...)
 		for range 1 + s.random.IntN(6) {
 			if s.drawChance(churnRate) {
 				s.churn()
@@ -74,15 +75,19 @@ func (s *schedule) runScript() {
 			s.waitForNextEvent(churnRate)
 		}
 		// Further events could overwrite what these have left wrong.
-		if s.drawChance(0.6) {
+		if s.drawChance(0.7) {
 			s.waitForFaults(churnRate)
 		}
 		s.converge()
+		// Only a takeover shows what the events have left wrong on the standby.
+		if s.drawChance(0.3) && s.switchOver(false) {
+			s.converge()
+		}
 	}
 }
 
 func (s *schedule) waitForNextEvent(churnRate float64) {
-	switch s.random.IntN(9) {
+	switch s.random.IntN(10) {
 	case 0:
 		s.sleep(s.drawDuration(10*time.Microsecond, 30*time.Millisecond))
 	case 1, 8:
@@ -93,6 +98,9 @@ func (s *schedule) waitForNextEvent(churnRate float64) {
 	case 4, 5:
 		s.sleepWithChurn(s.drawDuration(2*time.Second, 10*time.Second), churnRate)
 	case 6:
+		s.waitUntil(s.gracePeriod, func() bool { return s.getActive() != nil && s.focus.connection != nil })
+		s.sleepWithChurn(s.drawDuration(time.Millisecond, 3*time.Second), churnRate)
+	case 9:
 		s.waitUntil(3*time.Second, func() bool { return s.readStatus().isReady })
 	default:
 		if deadlines := s.model.ListDeadlines(); len(deadlines) > 0 {
@@ -115,7 +123,7 @@ func (s *schedule) waitForFaults(churnRate float64) {
 }
 
 func (s *schedule) sleepWithChurn(duration time.Duration, churnRate float64) {
-	const stepCount = 3
+	stepCount := 2 + duration/time.Second
 	for range stepCount {
 		if s.drawChance(churnRate) {
 			s.churn()

@@ -88,13 +88,13 @@ func (s *schedule) expectTakeover(before status) {
 	var closed, forgotten model.Set
 	for _, n := range s.neighbors {
 		n.isRestartKnown = n.isRestartKnown && n.changeTime <= s.detectedTime
-		if isTrusted && isNonstop && n.isConfirmed && (before.isReady || before.neighbors[n.index].Protected) {
+		if isTrusted && isNonstop && n.connection != nil && (before.isReady || before.neighbors[n.index].Protected) {
 			s.count("takeover of a protected session")
 			continue
 		}
 		closed |= 1 << n.index
 		n.allowClose()
-		if !isTrusted || !before.isReady || n.changeTime > s.detectedTime {
+		if !isTrusted || !before.isReady {
 			forgotten |= 1 << n.index
 		}
 	}
@@ -140,7 +140,7 @@ func (s *schedule) drawCard() *cardMember {
 	if s.getTime() < s.cardFaultEnd {
 		return nil
 	}
-	return drawOne(s, s.cards[:]...)
+	return drawOne(s, drawOne(s, s.cards[:]...), s.cards[getCardSlot(s.focus.index)])
 }
 
 // prepareCardFault precedes a fault that keeps the card from working for duration. Its sessions must survive up to timeout.
@@ -164,6 +164,7 @@ func (s *schedule) allowCardLoss(slot int) {
 	for _, n := range s.neighbors {
 		if getCardSlot(n.index) == slot {
 			n.allowFlush()
+			n.mayBeLate = n.mayBeLate || s.isTakeoverInProgress()
 			s.model.Revive(n.index)
 		}
 	}
