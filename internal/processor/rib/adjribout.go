@@ -24,7 +24,7 @@ type adjRIBOut struct {
 	// exportTable.mutex guards this group. group is nil after the stream closed.
 	group   *updateGroup
 	nextHop []byte
-	// Each of queues is in the order in which the routes were read. current is the
+	// Each of queues is in the order in which the routes were read, except for express batches. current is the
 	// batch of the last task.
 	queues  [priorityCount][]queuedBatch
 	current queuedBatch
@@ -211,7 +211,11 @@ func (out *adjRIBOut) enqueue(priority priority, queued queuedBatch) {
 	if out.isLagging || queued.batch.startByteCount-queue[0].batch.startByteCount > lagLimit {
 		// A batch that has begun is finished, so that each of its prefixes gets a turn.
 		out.isLagging = true
-		out.spillQueue(priority, min(queue[0].takenCount, 1))
+		keptCount := 0
+		if !out.isAbsent {
+			keptCount = countLeadingExpress(queue[:len(queue)-1])
+		}
+		out.spillQueue(priority, keptCount+min(queue[keptCount].takenCount, 1))
 	}
 }
 
@@ -388,18 +392,18 @@ func (out *adjRIBOut) claimBatch(encoder *encoder, priority priority) bool {
 
 // isIdle reports whether the member waits for its group's next batch of priority.
 func (out *adjRIBOut) isIdle(priority priority) bool {
-	return out.isWaiting && len(out.queues[priority]) == 0
+	return out.isWaiting && !slices.ContainsFunc(out.queues[priority], func(queued queuedBatch) bool { return !queued.batch.isExpress })
 }
 
-// findUnneededPrefixes reports whether the member shares batch, which has prefixCount prefixes from another member's
+// findUnneededPrefixes reports whether the member shares batch, which is from another member's
 // backlog. The backlogs of one transfer differ by the urgent changes of each, so it may omit a few of a bulk batch.
-func (out *adjRIBOut) findUnneededPrefixes(batch *exportBatch, prefixCount int, priority priority) (unneeded bitset.Sparse, isShared bool) {
+func (out *adjRIBOut) findUnneededPrefixes(batch *exportBatch, priority priority) (unneeded bitset.Sparse, isShared bool) {
 	const minPrefixCountPerUnneeded = 8
 	backlog, maxCount := &out.backlogs[priority], 0
 	if priority == priorityBulk {
-		maxCount = prefixCount / minPrefixCountPerUnneeded
+		maxCount = batch.prefixCount / minPrefixCountPerUnneeded
 	}
-	if out.isLagging || backlog.Len() < prefixCount-maxCount || !backlog.HasAll(&batch.outdated) {
+	if out.isLagging || backlog.Len() < batch.prefixCount-maxCount || !backlog.HasAll(&batch.outdated) {
 		return unneeded, false
 	}
 	return backlog.FindMissing(&batch.prefixes, maxCount)

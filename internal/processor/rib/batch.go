@@ -14,7 +14,10 @@ import (
 // exportBatch is a set of prefixes with the UPDATEs that announce them. It is
 // immutable once encoded is closed.
 type exportBatch struct {
-	prefixes bitset.Sparse
+	prefixes    bitset.Sparse
+	prefixCount int
+	// isExpress is set by newExpressBatch.
+	isExpress bool
 	// inherited and expired are the subsets of prefixes that were in the table's sets of
 	// these names when the routes were read. inherited is nil if it is empty.
 	expired   bitset.Sparse
@@ -177,7 +180,7 @@ func (t *table) readBatch(encoder *encoder) {
 func (t *table) startBatch(ids []uint32) *exportBatch {
 	e := &t.export
 	batch := &exportBatch{
-		holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
+		prefixCount: len(ids), holdsWithdrawals: e.hold.isActive, holdRequestCount: e.hold.requestCount,
 		startByteCount: e.sharedByteCount.Load(), readIndex: t.rib.exporter.batchCount.Add(1), encoded: make(chan struct{}),
 	}
 	for _, id := range ids {
@@ -198,7 +201,7 @@ func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty
 	for _, member := range g.members {
 		source, queued := dirty, queuedBatch{batch: batch, isFromBacklog: !isForGroup}
 		if !isForGroup {
-			unneeded, isShared := member.findUnneededPrefixes(batch, len(encoder.ids), priority)
+			unneeded, isShared := member.findUnneededPrefixes(batch, priority)
 			if !isShared {
 				continue
 			}

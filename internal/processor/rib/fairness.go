@@ -1,6 +1,9 @@
 package rib
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // restartTransferWeight is the number of bulk bytes for each urgent one while the neighbor
 // holds stale routes. Delayed urgent changes coalesce, whereas a late transfer loses routes.
@@ -75,10 +78,13 @@ func (f *exportFairness) expireBulkCredit(now time.Time) {
 // an urgent batch that was read before it, which would then restore older routes.
 func (out *adjRIBOut) spillOlderUrgentBatches() bool {
 	urgent, bulk := out.queues[priorityUrgent], out.queues[priorityBulk]
-	if len(urgent) == 0 || len(bulk) > 0 && bulk[0].batch.readIndex < urgent[0].batch.readIndex {
+	isOlder := func(queued queuedBatch) bool {
+		return len(bulk) == 0 || queued.batch.readIndex < bulk[0].batch.readIndex
+	}
+	if !slices.ContainsFunc(urgent, isOlder) {
 		return true
 	}
-	if urgent[0].takenCount > 0 {
+	if urgent[0].takenCount > 0 || urgent[0].batch.isExpress {
 		return false
 	}
 	out.spillQueue(priorityUrgent, 0)
@@ -94,6 +100,7 @@ func (out *adjRIBOut) limitBacklogWait(priority priority, now time.Time) {
 		*start = time.Time{}
 	case start.IsZero():
 		*start = now
+	case len(queue) > 0 && queue[0].batch.isExpress && !queue[len(queue)-1].batch.isExpress: // A spill would undo its precedence.
 	case len(queue) > 0 && queue[0].takenCount == 0 && now.Sub(*start) > out.table.rib.exporter.limits.maxPrecedenceTime:
 		out.spillQueue(priority, 0)
 		out.fairness.prefersBacklog[priority] = true

@@ -120,6 +120,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 	for _, group := range e.groups {
 		group.expediteWithdrawals(comparisons, since)
 	}
+	t.sendExpressWithdrawals(routes)
 	e.hasOutdated.Store(e.outdated.Len() > 0)
 }
 

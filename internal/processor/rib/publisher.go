@@ -82,6 +82,8 @@ const (
 	routeIsPaced
 	// routeIsResolved marks the first route of an entry that was unresolved.
 	routeIsResolved
+	// routeIsExpress marks a withdrawal that may overtake other urgent changes.
+	routeIsExpress
 	// routeHasNoReplacement marks the removal of an entry from the cards that had no other path.
 	routeHasNoReplacement
 )
@@ -249,13 +251,7 @@ func (p *publisher) publishRoutes(queue []publication) {
 	p.work.begin()
 	defer p.work.end()
 	for _, table := range p.rib.tables {
-		var parts [][]publishedRoute
-		for _, item := range queue {
-			if item.table == table {
-				parts = append(parts, item.routes)
-			}
-		}
-		table.publish(slices.Concat(parts...), queue[0].sequence, queue[len(queue)-1].sequence)
+		table.publish(table.collectRoutes(queue), queue[0].sequence, queue[len(queue)-1].sequence)
 		table.classifyPendingRoutes(queue)
 	}
 	if slices.ContainsFunc(queue, func(item publication) bool { return item.table != nil }) {

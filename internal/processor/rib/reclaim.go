@@ -163,7 +163,9 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 	}
 	delete(batches, nil)
 	for batch := range batches {
-		exported.AddSparse(&batch.prefixes)
+		if !batch.isExpress {
+			exported.AddSparse(&batch.prefixes)
+		}
 	}
 	return &exported
 }

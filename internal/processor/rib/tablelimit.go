@@ -83,7 +83,9 @@ func (t *table) measureRetainedPrefixes() (neighbors []*Neighbor, shares []float
 		retained.Clear()
 		retained.AddSet(&member.advertised)
 		for _, queued := range slices.Concat(member.queues[:]...) {
-			retained.AddSparse(&queued.batch.prefixes)
+			if !queued.batch.isExpress {
+				retained.AddSparse(&queued.batch.prefixes)
+			}
 		}
 		retained.RetainSet(&t.unused)
 		retained.RemoveSet(&e.present)

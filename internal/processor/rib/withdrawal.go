@@ -11,9 +11,6 @@ import (
 // maxImmediateCount is the size of a bulk batch that an idle member sends within a few writes.
 const maxImmediateCount = 256
 
-// maxQueuedWithdrawalCount is the length of an urgent queue from which a member's own withdrawals join its backlog.
-const maxQueuedWithdrawalCount = 64
-
 // mayExceedMessageSize reports whether the longest prefix of family fits no UPDATE with exported.
 func (r *exportRules) mayExceedMessageSize(family route.Family, exported exportedRoute) bool {
 	if exported.nextHop == nil {
@@ -59,29 +56,6 @@ func (g *updateGroup) expediteWithdrawals(comparisons *routeComparisons, since e
 			member.queueOwnWithdrawals(own, since)
 		}
 	}
-}
-
-// queueOwnWithdrawals gives the member an urgent batch that withdraws its own routes, which have just been published.
-// That needs no encoder. The other members need announcements, so the prefixes stay in every bulk set, whose
-// batches all members then still share. The member omits its own routes from those.
-func (out *adjRIBOut) queueOwnWithdrawals(own []prefixRoute, since exportPosition) {
-	e := &out.table.export
-	ids := make([]uint32, 0, len(own))
-	for _, published := range own {
-		if *e.attributeIDs.At(published.id) == published.attributeID { // One publication can change a prefix twice.
-			ids = append(ids, published.id)
-		}
-	}
-	ids = slices.Compact(ids)
-	if len(out.queues[priorityUrgent]) >= maxQueuedWithdrawalCount {
-		out.backlogs[priorityUrgent].extend(since).AddAll(ids)
-		return
-	}
-	batch := out.table.startBatch(ids)
-	batch.ids, batch.messages = ids, listWithdrawalMessages(len(ids), 0)
-	close(batch.encoded)
-	out.supersedeQueued(&batch.prefixes, map[*exportBatch]*batchOverlap{})
-	out.enqueue(priorityUrgent, queuedBatch{batch: batch, since: since})
 }
 
 // moveToUrgent changes the priority of those of ids that are in the bulk set of sets.

@@ -68,6 +68,39 @@ func TestImplicitWithdrawalOvertakesTransfer(t *testing.T) {
 	}
 }
 
+func TestWithdrawalOvertakesTheRepairOfATable(t *testing.T) {
+	for name, hasReplacements := range map[string]bool{"replacements": true, "withdrawals": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithRouter(t, func(t *testing.T, r *testRouter) {
+				waitUntilIdle()
+				r.exporter.limits.maxWriteSize = defaultExportLimits.minWriteSize
+				repaired, markers := makePrefixes(0, 40_000), makePrefixes(40_000, 1)
+				r.announce(0, repaired...)
+				r.announce(1, markers...)
+				if hasReplacements {
+					r.announceWithDistinctAttributes(1, repaired, 1000)
+				}
+				receiver := r.sessions[2].receiver
+				receiver.setBlocked(true)
+				r.neighbors[0].Flush(route.IPv4)
+				waitUntilIdle()
+				last := repaired[len(repaired)-1] // Its withdrawal must follow its replacement.
+				r.sessions[1].withdraw(t, markers[0], last)
+				// The repair takes at least 20 writes. A part of each of its publications may be express too.
+				for range 5 {
+					waitUntilIdle()
+					receiver.releaseWaiters()
+				}
+				waitUntilIdle()
+				assertEqual(t, "the route after five writes", receiver.getRoutes()[markers[0]], "")
+				receiver.setBlocked(false)
+				waitUntilIdle()
+				assertEqualMaps(t, "the neighbor", receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+			})
+		})
+	}
+}
+
 // sizeRecorder is a writer for Export that records its largest Write since largestSize was 0.
 type sizeRecorder struct {
 	maxWriteSize, largestSize int
