@@ -64,7 +64,7 @@ func (p *plan) addScenarios(cpuCount int, patterns ...string) {
 		p.probeJobs = append(p.probeJobs, jobs.Job{
 			Name:      name,
 			Arguments: []string{binaryPath, "lab", "run", path, fmt.Sprintf("--nonstop-routing=%t", isNonstop), "--directory", directory},
-			CPUCount:  cpuCount, IsExclusive: true, Environment: environment,
+			CPUCount:  cpuCount, BusyCPUCount: wideCPUCount, IsExclusive: true, Environment: environment,
 			Judge: func(output []byte, exitError error) jobs.Verdict { return judgeScenario(output, exitError, directory) },
 		})
 	}

@@ -18,6 +18,8 @@ type Job struct {
 	Directory   string
 	// CPUCount is the size of the command's CPU affinity.
 	CPUCount int
+	// BusyCPUCount, if larger, replaces CPUCount unless the job is known to leave most of those CPUs idle.
+	BusyCPUCount int
 	// IsExclusive is set if the job shares its CPUs with no other, however little it uses them.
 	IsExclusive bool
 	// Judge, if set, turns the command's output and exit error into the verdict.

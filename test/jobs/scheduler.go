@@ -14,7 +14,9 @@ const (
 	// The jobs of a group keep at most maxGroupLoad CPUs busy on average, which leaves room for their peaks.
 	maxGroupLoad     = 1.5
 	maxGroupJobCount = 6
-	// unmeasuredDuration orders the jobs without a cost. Such a job is not light.
+	// A job is busy if it uses more than this share of its CPUs on average.
+	maxIdleJobShare = 0.375
+	// unmeasuredDuration orders the jobs without a cost. Such a job counts as busy.
 	unmeasuredDuration = time.Minute
 )
 
@@ -55,9 +57,13 @@ func newScheduler(cpus []int, jobs []Job, costs map[string]Cost) *scheduler {
 	}
 	for _, job := range jobs {
 		t := &task{Job: job, duration: unmeasuredDuration}
-		if cost, isMeasured := costs[job.Name]; isMeasured {
+		cost, isMeasured := costs[job.Name]
+		if !isMeasured || cost.getLoad() > maxIdleJobShare*float64(job.CPUCount) {
+			t.CPUCount = max(job.CPUCount, job.BusyCPUCount)
+		}
+		if isMeasured {
 			t.duration, t.load = cost.Duration, cost.getLoad()
-			t.isLight = !job.IsExclusive && job.CPUCount <= GroupSize && t.load <= maxLightLoad && cost.CPUTime <= maxLightCPUTime
+			t.isLight = !job.IsExclusive && t.CPUCount <= GroupSize && t.load <= maxLightLoad && cost.CPUTime <= maxLightCPUTime
 		}
 		s.pending = append(s.pending, t)
 	}

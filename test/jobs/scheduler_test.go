@@ -89,3 +89,13 @@ func TestCostsAreReadAsWritten(t *testing.T) {
 		t.Errorf("readCosts returned %v and %v, expected %v", actual, err, expected)
 	}
 }
+
+func TestBusyAndUnmeasuredJobsGetMoreCPUs(t *testing.T) {
+	costs := map[string]Cost{"idle": {time.Second, time.Second}, "busy": {time.Second, 2 * time.Second}}
+	for name, expected := range map[string]int{"idle": 4, "busy": 8, "unmeasured": 8} {
+		s := newScheduler(listIntegers(8), []Job{{Name: name, CPUCount: 4, BusyCPUCount: 8}}, costs)
+		if cpus := s.getCPUs(s.takeStartable()[0]); len(cpus) != expected {
+			t.Errorf("the job %s has the CPUs %v, expected %d", name, cpus, expected)
+		}
+	}
+}
