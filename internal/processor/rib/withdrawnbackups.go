@@ -7,7 +7,7 @@ import (
 )
 
 // RemoveWithdrawnBackups removes from the entries that a recovery has taken from the cards each backup port
-// whose neighbors neither have the prefix nor may resend it. A card would otherwise forward to such a neighbor
+// whose neighbors neither have an accepted path nor may resend one. A card would otherwise forward to such a neighbor
 // once the best path fails or expires. One pass serves all neighbors.
 func (r *RIB) RemoveWithdrawnBackups(family route.Family) {
 	t := r.tables[family]
@@ -59,9 +59,12 @@ func (t *table) findWithdrawnBackups() (withdrawnIDs []uint32) {
 	return withdrawnIDs
 }
 
-// removePossiblePaths removes from ids the prefixes that the neighbor has or may resend.
+// removePossiblePaths removes from ids the prefixes for which the neighbor has an accepted path, or may resend one.
 func (in *adjRIBIn) removePossiblePaths(ids []uint32) []uint32 {
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
-	return slices.DeleteFunc(ids, func(id uint32) bool { return in.isAwaited && !in.withdrawn.Has(id) || in.paths.Get(id) != 0 })
+	return slices.DeleteFunc(ids, func(id uint32) bool {
+		cell := in.paths.Get(id)
+		return countAccepted(cell) != 0 || cell == 0 && in.isAwaited && !in.withdrawn.Has(id)
+	})
 }
