@@ -22,7 +22,9 @@ type query struct {
 	horizon, expiryHorizon Time
 	// ignorable holds the sources whose paths selection may have ignored, and pinned those that need not be the best.
 	ignorable, pinned Set
-	matches           func(config *Config, source int, path Path) bool
+	// unfiltered holds the sources whose paths may be installed although no import policy has seen them.
+	unfiltered Set
+	matches    func(config *Config, source int, path Path) bool
 }
 
 // explain returns the least cursor of all explanations.
@@ -57,7 +59,8 @@ func (q *query) explainUnder(revisionIndex int, add func(Cursor)) {
 		states := q.sources[winner].prefixes[q.prefix].states
 		for position := start.positions[winner]; position < len(states); position++ {
 			st := &states[position]
-			if st.supersededAt <= q.horizon || !q.isUsable(config, winner, st) || !q.matches(config, winner, st.Path) {
+			isUsable := q.isUsable(config, winner, st) || q.unfiltered.Has(winner) && q.isUsableWithoutPolicy(config, winner, st)
+			if st.supersededAt <= q.horizon || !isUsable || !q.matches(config, winner, st.Path) {
 				continue
 			}
 			found, isPossible := start, true
@@ -72,8 +75,13 @@ func (q *query) explainUnder(revisionIndex int, add func(Cursor)) {
 }
 
 func (q *query) isUsable(config *Config, source int, st *state) bool {
-	isCurrent := st.settings == config.Sessions[source].Settings && st.latestDeadline > q.expiryHorizon
-	return isCurrent && config.accepts(source, q.prefix, st.Path)
+	return q.isUsableWithoutPolicy(config, source, st) && config.accepts(source, q.prefix, st.Path)
+}
+
+func (q *query) isUsableWithoutPolicy(config *Config, source int, st *state) bool {
+	session := &config.Sessions[source]
+	isConfigured := !session.IsRemoved && !session.IsPortDisabled && st.settings == session.Settings
+	return st.Exists() && isConfigured && st.latestDeadline > q.expiryHorizon
 }
 
 // findLosers moves cursor to the first path of each source but winner that is below rank or may be absent.
@@ -185,6 +193,7 @@ func (m *Model) ExplainEntry(prefix, best int, cursor *Cursor, expiryHorizon Tim
 	if m.IsRecovering() {
 		pins := m.pins[prefix]
 		q.ignorable = m.listUnknown(prefix, q.horizon)
+		q.unfiltered = q.ignorable
 		// Without the path, the router cannot apply a revision to the entry.
 		if best != NoSource && pins.Has(best) && m.sources[best].prefixes[prefix].mayHavePath(q.horizon, expiryHorizon) {
 			return true

@@ -13,6 +13,8 @@ import (
 	"nsfr/test/simulator/virtual"
 )
 
+const minLockDelay = 10 * time.Microsecond
+
 // costModel makes work take virtual time: at the marks of package workload, and at random locks. It draws from
 // the runtime's generator, and takes no lock, so that it hides no data race.
 type costModel struct {
@@ -24,9 +26,10 @@ type costModel struct {
 	maxLockDelay time.Duration
 	// busyTime sums the intervals with any delay in progress, the last of which ends at busyEnd.
 	busyTime, busyEnd atomic.Int64
-	// While remainingLockCount is positive, the lock that takes it to 0 signals lockReached and waits.
-	remainingLockCount atomic.Int64
-	lockReached        chan struct{}
+	// While remainingLockCount is positive, the locks of the routing code count it down. The last one
+	// signals lockReached, and waits for reachedLockDelay.
+	remainingLockCount, reachedLockDelay atomic.Int64
+	lockReached                          chan struct{}
 	// starved is nil, or a process that lacks CPU time for all but its heartbeats.
 	starved atomic.Pointer[virtual.Process]
 }
@@ -57,35 +60,26 @@ func (c *costModel) Spend(stage workload.Stage, itemCount int) {
 }
 
 func (c *costModel) delayLock() {
-	const minDelay, starvedLockInterval, maxStarvedDelay = 10 * time.Microsecond, 8, 400 * time.Millisecond
+	const starvedLockInterval, maxStarvedDelay = 8, 400 * time.Millisecond
 	switch {
 	case !virtual.IsInProcess():
-	case c.remainingLockCount.Load() > 0 && c.reachesLock():
+	case c.remainingLockCount.Load() > 0 && isRoutingCode(findLockCaller()) && c.remainingLockCount.Add(-1) == 0:
 		select {
 		case c.lockReached <- struct{}{}:
 		default:
 		}
-		c.sleep(minDelay)
+		c.sleep(time.Duration(c.reachedLockDelay.Load()))
 	case c.starved.Load().IsCaller() && rand.IntN(starvedLockInterval) == 0:
 		if isRoutingCode(findLockCaller()) {
 			c.sleep(rand.N(maxStarvedDelay))
 		}
 	case c.lockInterval > 0 && rand.IntN(c.lockInterval) == 0 && findLockCaller() != "":
-		c.sleep(time.Duration(float64(minDelay) * math.Pow(float64(c.maxLockDelay/minDelay), rand.Float64())))
+		c.sleep(time.Duration(float64(minLockDelay) * math.Pow(float64(c.maxLockDelay/minLockDelay), rand.Float64())))
 	}
 }
 
-// reachesLock counts a lock. The last one must be in the routing code, since most of the others are those of heartbeats.
-func (c *costModel) reachesLock() bool {
-	if c.remainingLockCount.Load() == 1 && !isRoutingCode(findLockCaller()) {
-		return false
-	}
-	return c.remainingLockCount.Add(-1) == 0
-}
-
-// waitForLocks returns when the router is about to take its lockCount-th lock from now. The next
-// event can thus fall between two steps that take no virtual time.
-func (c *costModel) waitForLocks(lockCount int64, timeout time.Duration) {
+func (c *costModel) waitForLocks(lockCount int64, delay, timeout time.Duration) {
+	c.reachedLockDelay.Store(int64(delay))
 	c.remainingLockCount.Store(lockCount)
 	defer c.remainingLockCount.Store(0)
 	select {

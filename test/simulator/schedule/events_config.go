@@ -8,10 +8,10 @@ import (
 
 func init() {
 	features = append(features, feature{events: []event{
-		{name: "commit-policies", weight: 6, run: newCommitEvent((*schedule).changePolicies)},
-		{name: "commit-session", weight: 4, run: newCommitEvent((*schedule).changeSession)},
-		{name: "commit-nonstop-routing", weight: 2, run: newCommitEvent((*schedule).toggleNonstopRouting)},
-		{name: "rollback", weight: 2, run: (*schedule).rollBack},
+		{name: "commit-policies", weight: 6, themes: themeCommits, run: newCommitEvent((*schedule).changePolicies)},
+		{name: "commit-session", weight: 4, themes: themeCommits, run: newCommitEvent((*schedule).changeSession)},
+		{name: "commit-nonstop-routing", weight: 2, themes: themeCommits, run: newCommitEvent((*schedule).toggleNonstopRouting)},
+		{name: "rollback", weight: 2, themes: themeCommits, run: (*schedule).rollBack},
 	}})
 }
 
@@ -39,7 +39,7 @@ func (s *schedule) waitForStandby() {
 // commitAndWait often returns only after the commit, so that the next event meets the work that follows it.
 func (s *schedule) commitAndWait(next model.Config, confirmTimeout time.Duration) bool {
 	isStarted := s.commit(next, confirmTimeout)
-	if isStarted && s.drawChance(0.5) {
+	if isStarted && s.drawChance(0.5-s.interruptionRate/2) {
 		s.waitUntil(time.Second, func() bool { return !s.isCommitting })
 	}
 	return isStarted

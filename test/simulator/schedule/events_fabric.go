@@ -11,11 +11,11 @@ func init() {
 	features = append(features, feature{events: []event{
 		{name: "isolate-active", weight: 1, run: (*schedule).isolateActive},
 		{name: "cut-processors", weight: 1, run: (*schedule).cutProcessors},
-		{name: "cut-card", weight: 3, run: (*schedule).cutCard},
-		{name: "delay-replication", weight: 3, run: (*schedule).delayReplication},
-		{name: "delay-card-service", weight: 2, run: (*schedule).delayCardService},
-		{name: "break-replication", weight: 1, run: (*schedule).breakReplication},
-		{name: "break-card-service", weight: 2, run: (*schedule).breakCardService},
+		{name: "cut-card", weight: 3, themes: themeFabric, run: (*schedule).cutCard},
+		{name: "delay-replication", weight: 3, themes: themeFabric, run: (*schedule).delayReplication},
+		{name: "delay-card-service", weight: 2, themes: themeFabric, run: (*schedule).delayCardService},
+		{name: "break-replication", weight: 1, themes: themeFabric, run: (*schedule).breakReplication},
+		{name: "break-card-service", weight: 2, themes: themeFabric, run: (*schedule).breakCardService},
 	}})
 }
 

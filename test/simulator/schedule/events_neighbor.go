@@ -11,10 +11,10 @@ import (
 
 func init() {
 	features = append(features, feature{events: []event{
-		{name: "restart-neighbor", weight: 6, run: onConnectedNeighbor((*neighbor).restart)},
-		{name: "reset-neighbor", weight: 2, run: onConnectedNeighbor((*neighbor).reset)},
+		{name: "restart-neighbor", weight: 6, themes: themeDeadlines, run: onConnectedNeighbor((*neighbor).restart)},
+		{name: "reset-neighbor", weight: 2, themes: themeFabric, run: onConnectedNeighbor((*neighbor).reset)},
 		{name: "refresh", weight: 2, run: onConnectedNeighbor((*neighbor).refresh)},
-		{name: "slow-reader", weight: 3, run: onConnectedNeighbor((*neighbor).readSlowly)},
+		{name: "slow-reader", weight: 3, themes: themeCommits, run: onConnectedNeighbor((*neighbor).readSlowly)},
 		{name: "fail-port", weight: 1, run: onConnectedNeighbor((*neighbor).failPort)},
 		{name: "clear-neighbor", weight: 1, run: onConnectedNeighbor((*neighbor).clear)},
 	}})

@@ -5,23 +5,33 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/test/simulator/virtual"
 )
 
 func init() {
 	features = append(features, feature{events: []event{
-		{name: "crash-active", weight: 6, run: func(s *schedule) bool { return s.crashProcessor(s.drawLeader(), s.drawRestartDelay()) }},
-		{name: "crash-standby", weight: 2, run: func(s *schedule) bool { return s.crashProcessor(s.getFollower(), s.drawRestartDelay()) }},
-		{name: "crash-both", weight: 4, run: (*schedule).crashBothProcessors},
-		{name: "pause-active", weight: 3, needsOverlay: true, run: func(s *schedule) bool { return s.pauseProcessor(s.drawLeader()) }},
-		{name: "pause-standby", weight: 2, needsOverlay: true, run: func(s *schedule) bool { return s.pauseProcessor(s.getFollower()) }},
-		{name: "crash-loop", weight: 1, run: (*schedule).crashRepeatedly},
-		{name: "starve-processor", weight: 1, needsOverlay: true, run: (*schedule).starveProcessor},
-		{name: "switchover", weight: 4, run: func(s *schedule) bool { return s.switchOver(false) }},
+		{name: "crash-active", weight: 6, themes: themeAll, run: (*schedule).crashActive},
+		{name: "crash-standby", weight: 2, run: (*schedule).crashStandby},
+		{name: "crash-both", weight: 4, themes: themeDeadlines | themeCommits, run: (*schedule).crashBothProcessors},
+		{name: "pause-active", weight: 3, themes: themeCommits | themeFabric, needsOverlay: true, run: (*schedule).pauseActive},
+		{name: "pause-standby", weight: 2, needsOverlay: true, run: (*schedule).pauseStandby},
+		{name: "crash-loop", weight: 1, themes: themeDeadlines, run: (*schedule).crashRepeatedly},
+		{name: "starve-processor", weight: 1, themes: themeDeadlines, needsOverlay: true, run: (*schedule).starveProcessor},
+		{name: "switchover", weight: 4, themes: themeAll, run: func(s *schedule) bool { return s.switchOver(false) }},
 		{name: "forced-switchover", weight: 2, run: func(s *schedule) bool { return s.switchOver(true) }},
-		{name: "restart-card", weight: 1, run: (*schedule).restartCard},
-		{name: "pause-card", weight: 3, needsOverlay: true, run: (*schedule).pauseCard},
+		{name: "restart-card", weight: 1, themes: themeFabric, run: (*schedule).restartCard},
+		{name: "pause-card", weight: 3, themes: themeDeadlines | themeFabric, needsOverlay: true, run: (*schedule).pauseCard},
 	}})
 }
+
+func (s *schedule) crashActive() bool { return s.crashProcessor(s.drawLeader(), s.drawRestartDelay()) }
+func (s *schedule) crashStandby() bool {
+	return s.crashProcessor(s.getFollower(), s.drawRestartDelay())
+}
+func (s *schedule) pauseActive() bool {
+	return virtual.HasOverlay() && s.pauseProcessor(s.drawLeader())
+}
+func (s *schedule) pauseStandby() bool { return s.pauseProcessor(s.getFollower()) }
 
 // drawLeader returns the active processor, or else one that may be about to succeed it.
 func (s *schedule) drawLeader() *processorMember {
@@ -60,7 +70,7 @@ func (s *schedule) crashBothProcessors() bool {
 // crashRepeatedly kills each processor shortly after its election.
 func (s *schedule) crashRepeatedly() bool {
 	for range 2 + s.random.IntN(3) {
-		s.crashProcessor(s.drawLeader(), s.drawRestartDelay())
+		s.crashActive()
 		s.waitUntil(s.gracePeriod, func() bool { return s.getActive() != nil })
 		s.sleep(s.drawDuration(time.Millisecond, 3*time.Second))
 	}

@@ -152,7 +152,7 @@ func (n *neighbor) queueTable() {
 		}
 	}
 	if n.drawMisbehavior() && (!isPaced || n.paddingCount == minPaddingCount) {
-		position, pause := drawOne(n.schedule, n.random.IntN(len(items)), len(items)-1), n.drawOutage()
+		position, pause := drawOne(n.schedule, n.random.IntN(len(items)), len(items)-1), n.drawTransferPause()
 		n.trace("neighbor %d: pauses for %s in message %d of %d", n.index, pause, position, len(items))
 		items = slices.Replace(items, position, position+1, n.cutMessage(items[position], pause)...)
 	}

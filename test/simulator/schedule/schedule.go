@@ -76,6 +76,10 @@ type parameters struct {
 	socketCapacity int
 	// misbehaviorRate is the probability that a neighbor is slow to reconnect or to resend.
 	misbehaviorRate float64
+	// theme is 0 if the events are of any.
+	theme theme
+	// interruptionRate is the probability that a fault follows an event within the router's reaction to it.
+	interruptionRate float64
 	// paddingCount is the number of rejected routes in each neighbor's table.
 	paddingCount int
 }
@@ -122,6 +126,13 @@ func (s *schedule) drawParameters() {
 		socketCapacity:  drawOne(s, 256, 1024, 64<<10),
 		misbehaviorRate: drawOne(s, 0, 0.3, 0.5, 0.5, 0.8, 0.8),
 		paddingCount:    minPaddingCount,
+	}
+	s.theme, s.interruptionRate = drawOne(s, 0, 0, themeDeadlines, themeDeadlines, themeCommits, themeCommits, themeFabric), drawOne(s, 0, 0.2)
+	switch s.theme {
+	case themeDeadlines:
+		s.misbehaviorRate = 0.8
+	case themeCommits:
+		s.interruptionRate = drawOne(s, 0.1, 0.5)
 	}
 	if s.drawChance(0.15) {
 		s.paddingCount += 4 * paddingBurstSize
@@ -232,6 +243,9 @@ func (s *schedule) drawOutage() time.Duration {
 		return s.gracePeriod + s.drawDuration(3*time.Second, 10*time.Second)
 	}
 }
+
+// drawTransferPause returns how long a neighbor withholds a part of its table. That often spans a deadline.
+func (s *schedule) drawTransferPause() time.Duration { return max(s.drawOutage(), s.drawOutage()) }
 
 func drawOne[T any](s *schedule, choices ...T) T { return choices[s.random.IntN(len(choices))] }
 

@@ -8,11 +8,22 @@ import (
 	"nsfr/test/simulator/virtual"
 )
 
+// theme is a set of related events. Most seeds draw only from one, which makes their rare combinations frequent.
+type theme int
+
+const (
+	themeDeadlines theme = 1 << iota
+	themeCommits
+	themeFabric
+	themeAll = themeDeadlines | themeCommits | themeFabric
+)
+
 // event is one kind of step in a script.
 type event struct {
 	name string
 	// weight is the relative frequency in the seeds that use the event.
 	weight int
+	themes theme
 	// needsOverlay is set if the event pauses a process.
 	needsOverlay bool
 	// run injects the event, with the schedule's mutex held. It reports false if that is not possible now.
@@ -43,7 +54,14 @@ func (s *schedule) drawEvents() (events []event) {
 		for _, f := range features {
 			for _, e := range f.events {
 				isAvailable := !s.isExcluded(e.name) && (virtual.HasOverlay() || !e.needsOverlay)
-				if s.drawChance(min(1, share*float64(e.weight+2)/4)) && isAvailable {
+				probability := share * float64(e.weight+2) / 4
+				if s.theme != 0 {
+					probability = 0.02
+				}
+				if e.themes&s.theme != 0 {
+					probability = 0.5 + float64(e.weight)/16
+				}
+				if s.drawChance(probability) && isAvailable {
 					events = append(events, slices.Repeat([]event{e}, e.weight)...)
 				}
 			}
@@ -72,6 +90,9 @@ func (s *schedule) runScript() {
 			if e.run(s) {
 				s.count(e.name)
 			}
+			if s.drawChance(s.interruptionRate) {
+				s.interrupt()
+			}
 			s.waitForNextEvent(churnRate)
 		}
 		// Further events could overwrite what these have left wrong.
@@ -86,13 +107,33 @@ func (s *schedule) runScript() {
 	}
 }
 
+// waitForLocks returns when the routing code is about to take a random one of its next locks. That
+// goroutine then waits for delay. The next event can thus fall between two steps that take no virtual time.
+func (s *schedule) waitForLocks(delay time.Duration) {
+	const maxLockCount, timeout = 1500, time.Second
+	lockCount := int64(s.drawDuration(3, maxLockCount))
+	s.runUnlocked(func() { s.costs.waitForLocks(lockCount, delay, timeout) })
+}
+
+// interrupt stops the router's reaction to an event midway: one goroutine for a while, or a whole processor.
+func (s *schedule) interrupt() {
+	if s.drawChance(0.4) {
+		s.waitForLocks(s.drawDuration(10*time.Millisecond, 600*time.Millisecond))
+		return
+	}
+	s.waitForLocks(minLockDelay)
+	s.trace("EVENT interruption")
+	if drawOne(s, (*schedule).crashActive, (*schedule).pauseActive, (*schedule).crashBothProcessors)(s) {
+		s.count("interruption")
+	}
+}
+
 func (s *schedule) waitForNextEvent(churnRate float64) {
 	switch s.random.IntN(10) {
 	case 0:
 		s.sleep(s.drawDuration(10*time.Microsecond, 30*time.Millisecond))
 	case 1, 8:
-		lockCount := int64(s.drawDuration(30, 5000))
-		s.runUnlocked(func() { s.costs.waitForLocks(lockCount, 2*time.Second) })
+		s.waitForLocks(minLockDelay)
 	case 2, 3:
 		s.sleepWithChurn(s.drawDuration(10*time.Millisecond, 2*time.Second), churnRate)
 	case 4, 5:
