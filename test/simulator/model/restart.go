@@ -59,6 +59,10 @@ func (h *history) markStale(now, settledTime Time, setDeadline func(st *state, i
 	isSettled := len(h.states) < 2 || h.states[len(h.states)-2].supersededAt <= settledTime
 	for position := range h.states {
 		if st := &h.states[position]; st.supersededAt > settledTime {
+			if st.supersededAt != never {
+				// The router may have ended the restart, and still have the path as a backup.
+				st.staleAt, st.latestDeadline = now, never
+			}
 			st.staleAt = min(st.staleAt, now)
 			setDeadline(st, isSettled)
 		}

@@ -127,7 +127,8 @@ func (s *schedule) drawParameters() {
 		misbehaviorRate: drawOne(s, 0, 0.3, 0.5, 0.5, 0.8, 0.8),
 		paddingCount:    minPaddingCount,
 	}
-	s.theme, s.interruptionRate = drawOne(s, 0, 0, themeDeadlines, themeDeadlines, themeCommits, themeCommits, themeFabric), drawOne(s, 0, 0.2)
+	s.theme = drawOne(s, 0, 0, themeDeadlines, themeDeadlines, themeCommits, themeCommits, themeFabric)
+	s.interruptionRate = drawOne(s, 0, 0.2)
 	switch s.theme {
 	case themeDeadlines:
 		s.misbehaviorRate = 0.8
