@@ -57,6 +57,8 @@ func (s *speaker) addBFDPeer(interval time.Duration) *bfdPeer {
 	peer := &bfdPeer{socket: s.listenUDP(bfdPort), router: netip.AddrPortFrom(s.link.routerHost, bfdPort), multiplier: bfdMultiplier}
 	if !s.options.noBFDCBit {
 		peer.constantFlags = bfdFlagControlPlaneIndependent
+	} else {
+		s.startForwarder()
 	}
 	peer.bfdState = bfdState{state: bfdDown, interval: interval}
 	go peer.receivePackets()

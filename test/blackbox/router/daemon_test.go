@@ -37,6 +37,8 @@ type daemon struct {
 	port                fields
 	neighbors           []fields
 	killBGPProcess      func()
+	// isEthernet makes port an entry of interfaces.
+	isEthernet bool
 }
 
 func runProgram(t *testing.T, arguments ...string) {
@@ -81,6 +83,19 @@ func (r *router) addDaemon() *daemon {
 	}
 	d.neighbors = []fields{{"address": d.peerIPv4, "as": daemonAS, "import": "accept", "export": "accept"}}
 	r.daemons = append(r.daemons, d)
+	return d
+}
+
+// addForwardingDaemon is addDaemon with an Ethernet interface that runs BFD. The daemon's kernel forwards the router's packets.
+func (r *router) addForwardingDaemon() *daemon {
+	d := r.addDaemon()
+	runProgram(r.t, "sh", "-ec", d.expandText(`
+		ip address flush dev $LINK scope global
+		ip netns exec $LINK sh -ec 'cd /proc/sys/net; echo 1 > ipv4/ip_forward; echo 1 > ipv6/conf/all/forwarding'`))
+	d.isEthernet, d.port = true, fields{
+		"name": d.name, "card": d.port["card"], "device": d.name,
+		"ipv4": netip.PrefixFrom(d.localIPv4, 30), "ipv6": netip.PrefixFrom(d.localIPv6, 64),
+	}
 	return d
 }
 

@@ -28,13 +28,18 @@ func encodeProbe(source, destination netip.Addr) []byte {
 		return slices.Concat([]byte{0, 0, 0x86, 0xdd, 0x60, 0, 0, 0, 0, 0, experimentalProtocol, ttl}, source.AsSlice(), destination.AsSlice())
 	}
 	header := slices.Concat([]byte{0x45, 0, 0, 20, 0, 0, 0, 0, ttl, experimentalProtocol, 0, 0}, source.AsSlice(), destination.AsSlice())
+	putIPv4Checksum(header)
+	return append([]byte{0, 0, 0x08, 0x00}, header...)
+}
+
+func putIPv4Checksum(header []byte) {
+	clear(header[10:12])
 	var sum uint32
 	for word := range slices.Chunk(header, 2) {
 		sum += uint32(wire.NetworkOrder.Uint16(word))
 	}
 	sum = sum&0xffff + sum>>16
 	wire.NetworkOrder.PutUint16(header[10:], ^uint16(sum+sum>>16))
-	return append([]byte{0, 0, 0x08, 0x00}, header...)
 }
 
 // parseProbe returns the inner addresses of a packet from encodeProbe.

@@ -4,7 +4,6 @@ package router
 
 import (
 	"maps"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -34,13 +33,10 @@ type prober struct {
 func (r *router) startProber(ingress *speaker, interval time.Duration, prefixes ...netip.Prefix) *prober {
 	p := &prober{flows: map[netip.Addr]*flowStatistics{}}
 	p.resetFlows(prefixes...)
-	var sender *net.UDPConn
+	sender := ingress.startForwarder().socket
 	for _, s := range r.speakers {
-		socket, portName := s.listenUDP(packetPort), s.port["name"].(string)
-		if s == ingress {
-			sender = socket
-		}
-		go p.receiveProbes(socket, portName)
+		portName := s.port["name"].(string)
+		s.startForwarder().deliver.Store(new(func(packet []byte) { p.receiveProbe(packet, portName) }))
 	}
 	go func() {
 		for ; !p.isStopped.Load() && r.t.Context().Err() == nil; time.Sleep(interval) {
@@ -62,22 +58,17 @@ func (r *router) startProber(ingress *speaker, interval time.Duration, prefixes 
 	return p
 }
 
-func (p *prober) receiveProbes(socket *net.UDPConn, portName string) {
-	for buffer := make([]byte, 64); ; {
-		if _, err := socket.Read(buffer); err != nil {
-			return
+func (p *prober) receiveProbe(packet []byte, portName string) {
+	source, destination := parseProbe(packet)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if flow := p.flows[destination]; flow != nil && source.As16()[15] == flow.generation {
+		if flow.receivedCount > 0 {
+			flow.maxGap = max(flow.maxGap, time.Since(flow.lastReceiveTime))
 		}
-		source, destination := parseProbe(buffer)
-		p.mutex.Lock()
-		if flow := p.flows[destination]; flow != nil && source.As16()[15] == flow.generation {
-			if flow.receivedCount > 0 {
-				flow.maxGap = max(flow.maxGap, time.Since(flow.lastReceiveTime))
-			}
-			flow.receivedCount++
-			flow.receivedCounts[portName]++
-			flow.lastReceiveTime = time.Now()
-		}
-		p.mutex.Unlock()
+		flow.receivedCount++
+		flow.receivedCounts[portName]++
+		flow.lastReceiveTime = time.Now()
 	}
 }
 

@@ -11,8 +11,7 @@ import (
 func checkLinkFailureAfterClear(t *testing.T, isCleared bool) {
 	r := newRouter(t)
 	r.setGracePeriod(120 * time.Second)
-	s := bfdSetup{observer: r.addSpeaker(64501, speakerOptions{}), daemon: r.addDaemon(), isBIRD: true}
-	delete(s.port, "bfd")
+	s := bfdSetup{observer: r.addSpeaker(64501, speakerOptions{}), daemon: r.addForwardingDaemon(), isBIRD: true}
 	s.startBIRD(generatePrefixes(0, daemonRouteCount), "bfd on;", "")
 	r.startRouter()
 	s.waitUntilConverged(30 * time.Second)
@@ -21,6 +20,7 @@ func checkLinkFailureAfterClear(t *testing.T, isCleared bool) {
 		r.runCommand("clear", "bgp", s.peerIPv4.String(), "graceful")
 	}
 	s.runInNamespace("nft", "add table inet cut; add chain inet cut input { type filter hook input priority 0; policy drop; };"+
+		"add chain inet cut forward { type filter hook forward priority 0; policy drop; };"+
 		"add chain inet cut output { type filter hook output priority 0; policy drop; }")
 	if !pollCondition(defaultTimeout, func() bool { return s.observer.countRoutes() == 0 }) {
 		t.Errorf("%d routes remain in the FIB %v after the cut, expected none\n%s\n%s",

@@ -12,8 +12,7 @@ import (
 func checkLinkAfterOwnReset(t *testing.T, cutDelay time.Duration) {
 	r := newRouter(t)
 	r.setGracePeriod(120 * time.Second)
-	s := bfdSetup{observer: r.addSpeaker(64501, speakerOptions{}), daemon: r.addDaemon(), isBIRD: true}
-	delete(s.port, "bfd")
+	s := bfdSetup{observer: r.addSpeaker(64501, speakerOptions{}), daemon: r.addForwardingDaemon(), isBIRD: true}
 	s.neighbors[0]["passive"] = true
 	s.startBIRD(generatePrefixes(0, daemonRouteCount), "bfd on;", "")
 	r.startRouter()
@@ -25,7 +24,8 @@ func checkLinkAfterOwnReset(t *testing.T, cutDelay time.Duration) {
 	s.runInNamespace("nft", "add rule inet cut output meta l4proto udp drop")
 	time.Sleep(cutDelay)
 	assertEqual(t, "the number of routes deleted before the cut", s.observer.countDeletions(), 0)
-	s.runInNamespace("nft", "add chain inet cut input { type filter hook input priority 0; policy drop; }")
+	s.runInNamespace("nft", "add chain inet cut input { type filter hook input priority 0; policy drop; };"+
+		"add chain inet cut forward { type filter hook forward priority 0; policy drop; }")
 	cutTime := time.Now()
 	waitUntil(t, 2*time.Second, "the withdrawal after the cut", func() bool { return s.observer.countRoutes() == 0 })
 	t.Logf("the routes were withdrawn %v after the cut", time.Since(cutTime))

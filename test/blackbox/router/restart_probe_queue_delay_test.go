@@ -34,7 +34,7 @@ func (s *speaker) addQueueDelay(delay time.Duration) {
 }
 
 // checkProbeWithQueueDelay crashes the active processor. The neighbor of an unprotected session then stops BFD and does
-// not dial. Its host answers every SYN and no datagram. Its link works throughout, but gains delay after the calibration.
+// not dial. Its host answers every SYN and no datagram. Its link works throughout, but gains delay after the close.
 func checkProbeWithQueueDelay(t *testing.T, delay time.Duration) {
 	requireNamespace(t)
 	r := newRouter(t)

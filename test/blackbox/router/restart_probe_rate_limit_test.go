@@ -48,7 +48,7 @@ func TestRateLimitedProbeKeepsRoutesControl(t *testing.T) {
 	checkProbeWithFirewall(t, "drop", datagramProbeMatch)
 }
 
-// The next two limits have a burst that the card's calibration does not exhaust.
+// The next two limits have a burst that the connections before the crash do not exhaust.
 func TestRateLimitedProbeWithLargeBurst(t *testing.T) {
 	checkProbeWithFirewall(t, "limit rate over 1/second burst 12 packets drop")
 }

@@ -12,8 +12,7 @@ import (
 func checkFilteredLinkAfterOwnReset(t *testing.T, verdict string, isPassive bool) {
 	r := newRouter(t)
 	r.setGracePeriod(120 * time.Second)
-	s := bfdSetup{observer: r.addSpeaker(64501, speakerOptions{}), daemon: r.addDaemon(), isBIRD: true}
-	delete(s.port, "bfd")
+	s := bfdSetup{observer: r.addSpeaker(64501, speakerOptions{}), daemon: r.addForwardingDaemon(), isBIRD: true}
 	s.neighbors[0]["passive"] = isPassive
 	s.startBIRD(generatePrefixes(0, daemonRouteCount), "bfd on;", "")
 	r.startRouter()
@@ -22,9 +21,11 @@ func checkFilteredLinkAfterOwnReset(t *testing.T, verdict string, isPassive bool
 	s.runInNamespace("sh", "-c", "echo 0 > /proc/sys/net/ipv4/icmp_ratelimit") // The host answers every rejected packet.
 	s.runInNamespace("nft", "add table ip cut; add chain ip cut output { type filter hook output priority 0; };"+
 		"add chain ip cut input { type filter hook input priority 0; };"+
+		"add chain ip cut forward { type filter hook forward priority 0; };"+
 		"add rule ip cut output tcp flags == syn drop; add rule ip cut input tcp flags == syn "+verdict)
 	r.runCommand("clear", "bgp", s.peerIPv4.String(), "graceful")
-	s.runInNamespace("nft", "add rule ip cut output meta l4proto != icmp drop; add rule ip cut input "+verdict)
+	s.runInNamespace("nft", "add rule ip cut output meta l4proto != icmp drop; add rule ip cut input "+verdict+
+		"; add rule ip cut forward "+verdict)
 	cutTime := time.Now()
 	waitUntil(t, 20*time.Second, "the withdrawal after the cut", func() bool { return s.observer.countRoutes() == 0 })
 	t.Logf("the routes were withdrawn %v after the cut", time.Since(cutTime))

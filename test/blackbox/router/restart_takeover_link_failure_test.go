@@ -24,7 +24,7 @@ func checkLinkFailureInTakeover(t *testing.T, hasCrash bool) {
 		r.killProcesses(r.getActiveProcessorName())
 	}
 	bfd.setStopped(true)
-	// A host that still answers TCP has only stopped BFD, as in TestPassiveSessionReconnectsLate.
+	// A neighbor that still forwards has only stopped BFD, as in TestPassiveSessionReconnectsLate.
 	table := fmt.Sprintf("link_cut_%d", r.subnetIndex)
 	runProgram(t, "nft", fmt.Sprintf("add table ip %[1]s; add chain ip %[1]s input { type filter hook input priority 0; };"+
 		"add rule ip %[1]s input ip saddr %[2]v drop; add rule ip %[1]s input ip daddr %[2]v drop", table, source.link.speakerHost))

@@ -193,8 +193,15 @@ func (r *router) writeConfig() (path string) {
 			neighbors = append(neighbors, s.neighbor)
 		}
 	}
+	var interfaces []fields
 	for _, d := range r.daemons {
-		ports, neighbors = append(ports, d.port), append(neighbors, d.neighbors...)
+		neighbors = append(neighbors, d.neighbors...)
+		if d.isEthernet {
+			interfaces = append(interfaces, d.port)
+			r.config["interfaces"] = interfaces
+		} else {
+			ports = append(ports, d.port)
+		}
 	}
 	r.config["ports"], r.config["neighbors"] = ports, neighbors
 	text, err := json.MarshalIndent(r.config, "", "  ")

@@ -88,6 +88,8 @@ type speaker struct {
 	table      []announcement
 	// sendRoutes, unless nil, sends further routes in each table transfer.
 	sendRoutes func()
+	// forwarder is nil until startForwarder.
+	forwarder *forwarder
 }
 
 type announcement struct {
