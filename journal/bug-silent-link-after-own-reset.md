@@ -1,5 +1,7 @@
 # After the router's own reset, a timer guessed whether the link worked
 
+[Echo packets](echo.md) have replaced the probes of this entry.
+
 **Found by** an independent tester, a model.
 
 **Symptom.** A `passive` neighbor that stopped BFD with the session and dialed after over 6 s lost its routes within the grace period.

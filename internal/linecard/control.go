@@ -184,9 +184,11 @@ func (c *card) listPortsOnReplacedInterfaces() map[string]bool {
 // returns the time at which it must be called again, or zero.
 func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
 	states, sessions := make([]cardlink.PortState, len(c.ports)), c.newSessionView()
+	updateEchoes := c.newEchoUpdater(now)
 	for index, port := range c.ports {
 		port.fault = cmp.Or(c.findFault(port), port.findBFDFault())
 		port.readPaths()
+		next = monotonic.GetEarlierDeadline(next, updateEchoes(port))
 		states[index] = port.getState()
 	}
 	if settings := c.applied.settings; settings != nil {

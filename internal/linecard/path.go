@@ -34,6 +34,7 @@ type path struct {
 	// the session if that moves to the other family.
 	failed *atomic.Bool
 	damper pathDamper
+	echo   echoMonitor
 	// startDeadline is bfdStartTimeout after a neighbor was last seen to restart.
 	startDeadline monotonic.Time
 	// isUpExpected is set from a restored history until the session is Up or AdminDown. It counts as failed
@@ -61,6 +62,7 @@ func (p *path) setTransport(transport config.Transport) {
 			p.session.Retire()
 		}
 		p.session, p.status, p.damper, p.isUpExpected = nil, bfd.Status{}, pathDamper{}, false
+		p.echo = echoMonitor{}
 	}
 	p.transport, p.failed = transport, cmp.Or(p.failed, new(atomic.Bool))
 }
@@ -161,6 +163,9 @@ func (p *path) getDownReason() string {
 
 func (p *path) describe(port *cardlink.Port, peer netip.Addr) api.BFDSession {
 	status := p.session.GetStatus()
+	if status.Failed && p.echo.phase == echoLost {
+		status.Diagnostic = bfd.EchoFunctionFailed
+	}
 	if status.ChangedAt != p.changedAt {
 		p.changedAt, p.changedAtWallClock = status.ChangedAt, status.ChangedAt.ToWallClock()
 	}

@@ -257,12 +257,6 @@ func (p *port) updatePaths(isInService bool, sessions sessionView, now monotonic
 			hasBGPSession: func() bool { return p.hasBGPSession(current, sessions, now) },
 		}, now))
 	}
-	for _, neighbor := range p.neighbors {
-		// Only without the C bit can a failure need a probe.
-		if status := &p.selectPath(route.FamilyOf(neighbor)).status; status.State == bfd.Up && !status.RemoteControlPlaneIndependent {
-			sessions.calibrateProbe(neighbor, status.ChangedAt)
-		}
-	}
 	return next
 }
 

@@ -20,11 +20,10 @@ type sessionView struct {
 	// getEntries can wait for the FIB's lock.
 	getEntries      func() map[netip.Addr]fib.Neighbor
 	mayBeRestarting func(neighbor netip.Addr) (isClosed, isInspecting bool)
-	calibrateProbe  func(neighbor netip.Addr, upTime monotonic.Time)
 }
 
 func (c *card) newSessionView() sessionView {
-	return sessionView{mayBeRestarting: c.relay.MayBeRestarting, calibrateProbe: c.relay.CalibrateProbe, getEntries: sync.OnceValue(func() map[netip.Addr]fib.Neighbor {
+	return sessionView{mayBeRestarting: c.relay.MayBeRestarting, getEntries: sync.OnceValue(func() map[netip.Addr]fib.Neighbor {
 		entries := map[netip.Addr]fib.Neighbor{}
 		for _, entry := range c.replica.GetDirectory().Neighbors {
 			entries[entry.Address] = entry

@@ -21,11 +21,12 @@ func listForwardingPorts(settings *cardlink.Settings, ownPorts []*port, slot int
 	var ports []dataplane.Port
 	for _, port := range settings.Ports {
 		forwarding := dataplane.Port{
-			ID: port.ID, Card: port.Card, Transport: port.Transport, TUN: port.TUN, PathFailed: pathFailed[port.Name],
+			ID: port.ID, Card: port.Card, Transport: port.Transport, TUN: port.TUN,
+			Peers: getPeers(&port), PathFailed: pathFailed[port.Name],
 		}
 		isOwnInterface := port.IsEthernet() && port.Card == slot
 		if isOwnInterface {
-			forwarding.Interface, forwarding.Peers = describeInterface(&port, devices), getPeers(&port)
+			forwarding.Interface = describeInterface(&port, devices)
 		}
 		if !port.Disabled && !port.IsLoopback && (!isOwnInterface || forwarding.Interface.DeviceIndex != 0) {
 			ports = append(ports, forwarding)

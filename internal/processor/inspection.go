@@ -40,7 +40,8 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 				IsOpen: result.State == cardlink.ConnectionOpen, IsResetLocally: result.State == cardlink.ConnectionReset,
 				HasUnreadInput:        status.HasUnreadInput && isRelayDrained,
 				HasTimedOut:           result.State == cardlink.ConnectionTimedOut,
-				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, WasResetAtBFDFailure: result.WasResetAtBFDFailure, MayRestart: result.MayRestart, HasNeighborEndedSession: result.HasNeighborEndedSession,
+				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, MayRestart: result.MayRestart,
+				HasNeighborEndedSession: result.HasNeighborEndedSession,
 			}
 		}
 		// A lack of descriptors can last, and must not delay the reaction to a link failure.
@@ -49,15 +50,6 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 		}
 	}
 	return session.Inspection{}
-}
-
-// probeHost is the session.Prober.
-func (n *neighbor) probeHost(ctx context.Context) session.ProbeResult {
-	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
-	defer cancel()
-	request := cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address, Action: cardlink.RelayProbe}
-	status, _ := cardlink.CallRelay(ctx, n.active.endpoint, n.getCard(), request) // After an error the probe shows nothing.
-	return session.ProbeResult{IsAnswered: status.IsProbeAnswered, IsLinkDead: status.IsLinkDead}
 }
 
 func (n *neighbor) getCard() fabric.Member {

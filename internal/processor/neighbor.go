@@ -114,7 +114,6 @@ func (n *neighbor) createSession(current compiledConfig) {
 		Dial:           n.dial,
 		Inspect:        n.inspectConnection,
 		CountRoutes:    n.countRoutes,
-		Probe:          n.probeHost,
 		Link:           n.link.getSessionState(),
 		Adopted:        n.adopted,
 		Confirm:        n.confirmConnection,

@@ -37,8 +37,6 @@ const (
 	RelayTerminate
 	// RelayInspect asks for an Inspection. Its ID may be 0.
 	RelayInspect
-	// RelayProbe tests whether the neighbor's host is reachable.
-	RelayProbe
 	// RelayResume replaces the broken fabric connection of an established relay within its epoch.
 	RelayResume
 	// RelayReadInput asks for the retained input of a connection, which may have ended.
@@ -69,8 +67,6 @@ type Inspection struct {
 	// These two describe the neighbor's last established connection at its latest BFD
 	// failure. MayRestart is that of SessionParameters.
 	WasOpenAtBFDFailure, MayRestart bool `json:",omitempty"`
-	// WasResetAtBFDFailure is set if the card had reset the last established connection by then.
-	WasResetAtBFDFailure bool `json:",omitempty"`
 	// HasNeighborEndedSession is set if the card has discarded the last established connection
 	// after the neighbor had ended it in a way that retains no routes.
 	HasNeighborEndedSession bool `json:",omitempty"`
@@ -113,8 +109,6 @@ type RelayStatus struct {
 	BFDFailureCount uint64 `json:",omitempty"`
 	// OutputOffset answers RelayResume. It counts the bytes that the card has accepted in this epoch.
 	OutputOffset uint64 `json:",omitempty"`
-	// These two answer RelayProbe. IsLinkDead is set for a silent host that has answered while BFD was Up.
-	IsProbeAnswered, IsLinkDead bool `json:",omitempty"`
 	// HasUnreadInput answers RelayInspect, with InputEnd. It is set if the card has yet to read bytes that the neighbor has sent.
 	HasUnreadInput bool `json:",omitempty"`
 	// Inspection is set in the answer to RelayInspect.

@@ -10,6 +10,7 @@ import (
 
 	"nsfr/internal/lab/record"
 	"nsfr/internal/platform/udpbatch"
+	"nsfr/internal/wire/packet"
 )
 
 const (
@@ -38,6 +39,7 @@ type receiver struct {
 
 	mutex        sync.Mutex
 	reader       *udpbatch.Reader
+	writer       *udpbatch.Writer
 	previousPoll record.Time
 	runs         map[runKey]run
 	finished     results
@@ -62,6 +64,7 @@ func newReceiver(machine int, sockets []*socket) *receiver {
 		machine: machine, sockets: sockets, socketCapacity: capacity,
 		pollInterval: min(max(time.Duration(capacity)*time.Second/maxProbeRate, minPollInterval), maxPollInterval),
 		reader:       udpbatch.NewReader(udpbatch.AllocateBuffers(receiveBatchSize, maxDatagramSize)),
+		writer:       udpbatch.NewWriter(1),
 		previousPoll: record.Now(), runs: map[runKey]run{},
 	}
 }
@@ -115,13 +118,27 @@ func (r *receiver) drain(polled *socket) (count int) {
 		messages, _ := r.reader.TryRead(polled.conn) // A closed socket has no messages.
 		for _, received := range messages {
 			egress := polled.links[received.Source]
-			if probe, ttl, isValid := parseDatagram(received.Payload); isValid && egress != nil && !egress.isCut.Load() {
+			if egress == nil || egress.isCut.Load() {
+				continue
+			}
+			if probe, ttl, isValid := parseDatagram(received.Payload); isValid {
 				r.addProbe(egress, probe, ttl, record.TimeOf(received.ReceivedAt))
+			} else {
+				r.forwardEcho(egress, received.Payload)
 			}
 		}
 		if count += len(messages); len(messages) < receiveBatchSize {
 			return count
 		}
+	}
+}
+
+// forwardEcho sends datagram back if it holds a BFD echo packet, as a neighbor's forwarding would.
+func (r *receiver) forwardEcho(egress *link, datagram []byte) {
+	inner, err := packet.Decapsulate(datagram)
+	if err == nil && inner.GetEchoPayload() != nil && inner.DecrementTTL() {
+		r.writer.Add(egress.conn, datagram, egress.Packets.Remote)
+		r.writer.Flush()
 	}
 }
 

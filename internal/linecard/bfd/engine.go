@@ -1,5 +1,5 @@
 // Package bfd implements single-hop Bidirectional Forwarding Detection in
-// asynchronous mode (RFC 5880, 5881 and 5882), without echo or authentication.
+// asynchronous mode (RFC 5880, 5881 and 5882), without authentication. Package linecard sends the echo packets.
 //
 // Packet is the codec, Machine is the pure state machine of one session, and
 // Engine runs many sessions on UDP sockets, in the fast path of its owner.

@@ -47,7 +47,7 @@ type Status struct {
 	// (RFC 5882 sections 3.2 and 4.1).
 	Failed bool
 	// IsFailureConfirmed is set while Failed is, if the neighbor's end of the failed session has timed out.
-	// Its BFD was running then, so no restart explains that.
+	// Its BFD was running then, so no restart explains that. A card also sets it in its copy once its echo packets are lost.
 	IsFailureConfirmed bool
 	// IsFailurePlanned is set while Failed is, if the neighbor has announced the failure as in mode Stopped.
 	IsFailurePlanned bool

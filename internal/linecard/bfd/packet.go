@@ -25,10 +25,11 @@ func (s State) String() string {
 // Diagnostic is the reason for a session's latest change of state.
 type Diagnostic uint8
 
-// The diagnostic codes that this package sends.
+// The diagnostic codes that a card sends or shows.
 const (
 	NoDiagnostic         Diagnostic = 0
 	DetectionTimeExpired Diagnostic = 1
+	EchoFunctionFailed   Diagnostic = 2
 	NeighborSignaledDown Diagnostic = 3
 	PathDown             Diagnostic = 5
 	AdministrativelyDown Diagnostic = 7
@@ -72,8 +73,8 @@ var (
 	errDiscriminator = errors.New("BFD discriminator is 0 in a state that requires one")
 )
 
-// Packet is a BFD control packet (RFC 5880 section 4.1). The echo function is
-// not implemented, so the required minimum echo interval is always sent as 0.
+// Packet is a BFD control packet (RFC 5880 section 4.1). No session invites
+// echo packets, so the required minimum echo interval is always sent as 0.
 type Packet struct {
 	State                   State
 	Diagnostic              Diagnostic

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"net/netip"
 	"sync/atomic"
 
 	"nsfr/internal/chassis/fabric"
@@ -24,6 +25,8 @@ type nextHop struct {
 	link         *ethernetLink
 	macs         [route.FamilyCount]packetsocket.MAC
 	isUnresolved route.FamilySet
+	// peers is Port.Peers if local is set.
+	peers *[route.FamilyCount]netip.Addr
 }
 
 var unusableNextHop = nextHop{slot: noCard}
@@ -59,7 +62,9 @@ func (p *Plane) buildEgressTable() egressTable {
 		}
 		switch {
 		case port.Card == p.options.Slot:
-			table.nextHops[port.ID] = nextHop{local: p.localPorts[port.ID], pathFailed: port.PathFailed, slot: noCard}
+			table.nextHops[port.ID] = nextHop{
+				local: p.localPorts[port.ID], pathFailed: port.PathFailed, peers: new(port.Peers), slot: noCard,
+			}
 		case p.reachable.Contains(fabric.CardMember(port.Card)):
 			table.nextHops[port.ID].slot = port.Card
 		default:

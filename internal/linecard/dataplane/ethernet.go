@@ -204,8 +204,7 @@ func (p *Plane) attachLinks(table *egressTable, inputs map[int]input) {
 			continue
 		}
 		for _, family := range route.Families {
-			peer := cmp.Or(port.Peers[family], port.Peers[route.FamilyCount-1-family])
-			hop.macs[family] = p.neighbors[kernelnet.Host{DeviceIndex: index, Address: peer}].MAC
+			hop.macs[family] = p.getPeerMAC(&port, family)
 			hop.isUnresolved[family] = hop.macs[family] == packetsocket.MAC{}
 			if key := getSenderKey(hop.macs[family], family); port.Peers[family].IsValid() || hop.link.portsBySender[key] == nil {
 				hop.link.portsBySender[key] = hop.local
@@ -217,6 +216,12 @@ func (p *Plane) attachLinks(table *egressTable, inputs map[int]input) {
 			link.hosts[getHostKey(host.Address)] = neighbor
 		}
 	}
+}
+
+// getPeerMAC returns the zero value while the peer of an Ethernet port is unresolved.
+func (p *Plane) getPeerMAC(port *Port, family route.Family) packetsocket.MAC {
+	peer := cmp.Or(port.Peers[family], port.Peers[route.FamilyCount-1-family])
+	return p.neighbors[kernelnet.Host{DeviceIndex: port.Interface.DeviceIndex, Address: peer}].MAC
 }
 
 // newEthernetLink adds the link's sockets to inputs.

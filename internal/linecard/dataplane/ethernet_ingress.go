@@ -36,7 +36,7 @@ func (f *forwarder) readLink(table *egressTable, link *ethernetLink, family rout
 		case err != nil || whole.Family() != family:
 			f.countDrop(dropMalformed)
 		case table.isLocal[whole.DestinationPrefix()] || whole.Destination().IsLinkLocalUnicast() && family == route.IPv6:
-			// The kernel has its own copy.
+			table.receiveEcho(whole) // The kernel has its own copy of any packet.
 		case !whole.IsRoutable() || table.isLocal[whole.SourcePrefix()]:
 			f.countDrop(dropMartian)
 		case !link.Addresses[family].IsValid():

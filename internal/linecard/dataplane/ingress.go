@@ -105,6 +105,9 @@ func (f *forwarder) readSocket(table *egressTable, socket *portSocket) int {
 			continue
 		}
 		inner, err := packet.Decapsulate(message.Payload)
+		if err == nil && inner.TTL() >= packet.EchoTTL-1 && f.handleTunnelEcho(table, port, inner) {
+			continue
+		}
 		port.received.add(1, len(inner))
 		f.admit(inner, message.TrafficClass, err)
 	}

@@ -53,8 +53,8 @@ type Port struct {
 	Transport config.Transport
 	TUN       string
 	Interface Interface
-	// Peers holds the next hop on Interface. A family without one uses the other's. Without any, the
-	// port is the interface's base port, and the next hop is the destination of the packet.
+	// Peers holds the link addresses of the other end. On Interface, a family without one uses the other's. Without
+	// any, the port is the interface's base port, and the next hop is the destination of the packet.
 	Peers [route.FamilyCount]netip.Addr
 	// PathFailed holds, for each family of a port of this card, nil or a flag that
 	// takes the port down while it is set.
@@ -84,6 +84,7 @@ type Plane struct {
 	deletedDevices map[string]bool
 	// socketDropCounts holds the kernel's counters at the latest collectSocketDrops.
 	socketDropCounts map[*udpbatch.Conn]uint32
+	echoWriters      echoWriters
 	// ethernet is nil until the first interface. devices is keyed by device index.
 	ethernet  *ethernetForwarder
 	devices   map[int]ethernetSockets

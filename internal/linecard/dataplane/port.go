@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
 
@@ -33,6 +34,9 @@ type localPort struct {
 
 	isDown         [route.FamilyCount]atomic.Bool
 	received, sent trafficCounter
+	// echoDiscriminator is random, and not 0.
+	echoDiscriminator uint32
+	echoes            [route.FamilyCount]echoRecord
 }
 
 // selectSender gives each flow one source port (RFC 8086 section 3.2.1).
@@ -114,6 +118,7 @@ func (p *localPort) getSource() netip.AddrPort {
 
 func (p *Plane) openPort(settings Port) (err error) {
 	port := &localPort{id: settings.ID, transport: settings.Transport, tun: settings.TUN, deviceIndex: settings.Interface.DeviceIndex}
+	port.echoDiscriminator = rand.Uint32() | 1
 	if port.deviceIndex != 0 {
 		if !p.hasSockets(settings.Interface) {
 			return nil // openDevices has reported why.

@@ -22,16 +22,12 @@ const maxResetCount = 16
 // with its BFD failures. Only the card sees that order: the two reach the processor on
 // different fabric connections, and a close waits behind unread input.
 type neighborHistory struct {
-	// calibration may be nil. Relay.mutex guards it.
-	calibration *probeCalibration
 	withdrawals withdrawalHistory
 
 	mutex sync.Mutex
 	// established is the latest established connection, or nil after its end. mayRestart outlasts it.
 	established *connection
 	mayRestart  bool
-	// isResetLocally is set if the card has reset the latest established connection.
-	isResetLocally bool
 	// retainingNeighbor is set from a reset by the card that makes the neighbor retain routes, until the next establishment.
 	retainingNeighbor *retainingNeighbor
 	// hasNeighborEndedSession is that of cardlink.Inspection.
@@ -63,7 +59,7 @@ func (r *Relay) getHistory(neighbor netip.Addr) *neighborHistory {
 func (h *neighborHistory) recordEstablishment(c *connection, mayRestart bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.established, h.mayRestart, h.hasNeighborEndedSession, h.isResetLocally = c, mayRestart, false, false
+	h.established, h.mayRestart, h.hasNeighborEndedSession = c, mayRestart, false
 	h.retainingNeighbor = nil
 	h.cancelDials()
 	h.dialContext, h.cancelDials = context.WithCancel(context.Background())
@@ -97,7 +93,6 @@ func (h *neighborHistory) recordEnd(c *connection) {
 func (h *neighborHistory) recordReset(id cardlink.ConnectionID) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.isResetLocally = h.isResetLocally || h.established != nil && h.established.id == id
 	h.resetIDs = append(h.resetIDs[max(len(h.resetIDs)+1-maxResetCount, 0):], id)
 }
 
@@ -114,14 +109,12 @@ func (h *neighborHistory) recordSocketError(id cardlink.ConnectionID, err error)
 func (h *neighborHistory) setBFDFailureCount(count uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if c, mayRestart, wasReset := h.established, h.mayRestart, h.isResetLocally; count > h.bfdFailureCount {
+	if c, mayRestart := h.established, h.mayRestart; count > h.bfdFailureCount {
 		isOpen := c != nil && isEstablished(c.neighborSide)
 		h.inspectionCount.Add(1)
 		h.inspectBFDFailure = sync.OnceValue(func() cardlink.Inspection {
 			defer h.inspectionCount.Add(-1)
-			return cardlink.Inspection{
-				WasOpenAtBFDFailure: isOpen && (!mayRestart || !c.findQueuedClose()), WasResetAtBFDFailure: wasReset, MayRestart: mayRestart,
-			}
+			return cardlink.Inspection{WasOpenAtBFDFailure: isOpen && (!mayRestart || !c.findQueuedClose()), MayRestart: mayRestart}
 		})
 		go h.inspectBFDFailure()
 	}

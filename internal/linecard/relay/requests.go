@@ -34,8 +34,6 @@ func (r *Relay) Serve(processorSide net.Conn, from fabric.Member) {
 		err = r.serveInspect(processorSide, request)
 	case request.Action == cardlink.RelayResume:
 		err = r.serveResume(processorSide, request)
-	case request.Action == cardlink.RelayProbe:
-		err = r.serveProbe(processorSide, request)
 	case request.Action == cardlink.RelayReadInput:
 		err = r.serveReadInput(processorSide, request)
 	case request.Action == cardlink.RelayReadWithdrawals:

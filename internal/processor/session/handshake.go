@@ -64,7 +64,6 @@ func (m *machine) acceptConnection(id connectionID) {
 		oldest := slices.IndexFunc(m.handshakes, func(h *handshake) bool { return h != m.selected })
 		m.closeCollided(m.handshakes[oldest])
 	}
-	m.recordAnswer()
 	m.handshakes = append(m.handshakes, &handshake{id: id})
 }
 
@@ -78,7 +77,6 @@ func (m *machine) finishDial(id connectionID) {
 		m.emit(closeConnection{id: id, reason: "another connection is already selected"})
 		return
 	}
-	m.recordAnswer()
 	m.handshakes = append(m.handshakes, &handshake{id: id, isOutbound: true})
 }
 

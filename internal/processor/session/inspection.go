@@ -23,8 +23,6 @@ type Inspection struct {
 	HasUnreadInput bool
 	// WasClosedAtBFDFailure is set if no established connection was open when BFD failed.
 	WasClosedAtBFDFailure bool
-	// WasResetAtBFDFailure is set too if the card, and not the neighbor, had ended the last one.
-	WasResetAtBFDFailure bool
 	// MayRestart is Negotiated.MayRestart of the last established connection before that failure.
 	MayRestart bool
 	// HasNeighborEndedSession is set after a Hard Reset, or another end that retains no
@@ -47,8 +45,6 @@ type failureOrder struct {
 	deferredEnd *termination
 	// followsClose is the result. The failure is then part of a restart (RFC 5882 section 4.3.2).
 	followsClose bool
-	// followsReset is set if that close was the card's.
-	followsReset bool
 }
 
 // inspectFailure is the effect that leads to finishFailureInspection. connection may be 0.
@@ -89,7 +85,6 @@ func (m *machine) finishFailureInspection(id uint64, result Inspection) {
 		return
 	}
 	m.failureOrder = failureOrder{followsClose: result.WasClosedAtBFDFailure && !result.IsOpen && (result.MayRestart || result.IsResetLocally)}
-	m.failureOrder.followsReset = result.WasResetAtBFDFailure
 	switch {
 	case pending.isResetDeferred && !m.failureOrder.followsClose:
 		m.resetSession(bgp.BFDDown, bfdDownReason)

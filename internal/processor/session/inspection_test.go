@@ -202,11 +202,12 @@ func TestSendHoldTimerIsNoCloseByTheNeighbor(t *testing.T) {
 	})
 }
 
-func TestSilentLinkEndsALocalRestart(t *testing.T) {
+func TestLocalRestartOutlastsBFDUntilTheCardTakesThePortDown(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		f.answerInspections(session.Inspection{WasClosedAtBFDFailure: true, WasResetAtBFDFailure: true, MayRestart: true})
+		f.answerInspections(closedBeforeFailure)
 		f.options.Link, f.options.Adopted = session.LinkBFDDownDependent, session.Adoption{Up: onlyIPv4}
 		f.start()
-		f.expectCallsAt(6*time.Second, "flush ipv4")
+		time.AfterFunc(time.Minute, func() { f.peer.SetLink(session.LinkBFDDown) })
+		f.expectCallsAt(time.Minute, "flush ipv4")
 	})
 }

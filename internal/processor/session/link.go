@@ -21,7 +21,7 @@ const (
 	// LinkDown means that the port is disabled, has no link, or has lost its card.
 	LinkDown
 	// LinkBFDDown is a BFD failure that has taken the port down, as one with the C bit
-	// set in both directions does at once (RFC 5882 section 4.3.1).
+	// set in both directions does at once (RFC 5882 section 4.3.1), and any other once the card's echoes are lost.
 	LinkBFDDown
 	// LinkBFDDownDependent is a BFD failure with a C bit clear. It is tolerated
 	// while the neighbor restarts (RFC 5882 section 4.3.2).
@@ -61,10 +61,6 @@ type linkTimers struct {
 	isOnTrial  bool
 	// isTrialInterrupted makes the next trial due at once, since a takeover has closed the last.
 	isTrialInterrupted bool
-	// answerTime is that of the latest recordAnswer.
-	answerTime time.Time
-	// isNeighborHelper is set if the latest connection followed a restart of this router alone.
-	isNeighborHelper bool
 }
 
 func (m *machine) setLink(link LinkState) {
@@ -72,7 +68,6 @@ func (m *machine) setLink(link LinkState) {
 	if m.link = link; link == previous {
 		return
 	}
-	m.recordAnswer()
 	switch {
 	case link == LinkUp:
 		timers.trialDelay, timers.isOnTrial, timers.isTrialInterrupted = 0, false, false
@@ -126,7 +121,7 @@ func (m *machine) isLinkTolerated() bool {
 	case LinkBFDDown:
 		return (m.canOutlastFailure() || m.linkTimers.isOnTrial) && isInTime
 	default:
-		return isInTime || (m.isNeighborRestarting() || m.failureOrder.followsClose) && !m.isLinkSilent()
+		return isInTime || m.isNeighborRestarting() || m.failureOrder.followsClose
 	}
 }
 

@@ -19,7 +19,6 @@ type machine struct {
 	config     Config
 	link       LinkState
 	linkTimers linkTimers
-	probe      probeState
 	checkpoint Checkpoint
 
 	// canInspect is set if the Peer has an Inspector.
@@ -62,7 +61,6 @@ func newMachine(config Config, adopted Adoption, now time.Time) *machine {
 	m := &machine{config: config, checkpoint: adopted.Checkpoint, now: now}
 	m.adopt(adopted)
 	m.retry.restart(now)
-	m.probe.nextTime = now
 	m.restoreState(adopted.State)
 	if now.Before(adopted.HoldDownDeadline) {
 		m.holdDown(adopted.HoldDownDeadline)
@@ -81,7 +79,6 @@ func (m *machine) step(now time.Time, event func(*machine)) []effect {
 	m.enforceLink()
 	m.selectConnection()
 	m.dialIfDue()
-	m.probeIfDue()
 	return m.effects
 }
 
@@ -94,8 +91,7 @@ func (m *machine) hasExpired(deadline time.Time) bool {
 
 // getNextDeadline returns the zero time if no timer runs.
 func (m *machine) getNextDeadline() time.Time {
-	deadlines := append(m.listLinkDeadlines(), m.collisionDeadline, m.recoveryDeadline, m.getDialTime(), m.getProbeTime())
-	deadlines = append(deadlines, m.getTransferPollTime())
+	deadlines := append(m.listLinkDeadlines(), m.collisionDeadline, m.recoveryDeadline, m.getDialTime(), m.getTransferPollTime())
 	for _, family := range m.families {
 		deadlines = append(deadlines, family.StaleDeadline)
 	}

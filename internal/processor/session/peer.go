@@ -27,7 +27,6 @@ type Peer struct {
 	isFenced    func() bool
 	save        func(fib.SessionState)
 	inspect     Inspector
-	probe       Prober
 	confirm     func(Negotiated, net.Conn, uint64) Confirmation
 	countRoutes func() RouteCounts
 	// onSweeps is Options.AnnounceSweeps.
@@ -90,7 +89,6 @@ func NewPeer(options Options) *Peer {
 		handler:         options.Handler,
 		isFenced:        options.IsFenced,
 		countRoutes:     options.CountRoutes,
-		probe:           options.Probe,
 		dial:            options.Dial,
 		confirm:         options.Confirm,
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),

@@ -140,7 +140,7 @@ func (m *machine) resumeFamilies(negotiated *Negotiated) {
 	if !m.recoveryDeadline.IsZero() {
 		m.countTakeoverFlap(negotiated)
 	}
-	m.recoveryDeadline, m.isLocalRestart, m.linkTimers.isNeighborHelper = time.Time{}, false, isNeighborHelper
+	m.recoveryDeadline, m.isLocalRestart = time.Time{}, false
 	for _, family := range route.Families {
 		switch {
 		case !negotiated.Families[family]:

@@ -2,8 +2,6 @@ package session
 
 import (
 	"cmp"
-	"errors"
-	"syscall"
 	"time"
 
 	"nsfr/internal/wire/bgp"
@@ -92,9 +90,6 @@ func (m *machine) dialIfDue() {
 }
 
 func (m *machine) failDial(err error) {
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		m.recordAnswer()
-	}
 	m.retry.isDialing = false
 	if len(m.handshakes) == 0 {
 		m.recordFailedAttempt(termination{reason: err.Error()})

@@ -63,8 +63,6 @@ type Options struct {
 	IsFenced func() bool
 	// Inspect may be nil if the sockets are the neighbor's own TCP connections.
 	Inspect Inspector
-	// Probe may be nil, which shows nothing.
-	Probe Prober
 	// SaveState, unless nil, gets each new Adoption.State. It is called like a method of Handler.
 	SaveState func(fib.SessionState)
 	// AnnounceSweeps, unless nil, gets the families of all calls of Handler.SweepStale that

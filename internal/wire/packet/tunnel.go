@@ -39,12 +39,18 @@ func (p Packet) ApplyOuterECN(outerClass uint8) bool {
 	if inner == notECT {
 		return false
 	}
-	if firstWord, change := binary.BigEndian.Uint16(p), uint16(inner^outer); p.Family() == route.IPv4 {
+	p.SetTrafficClass(p.TrafficClass()&^ecnMask | outer)
+	return true
+}
+
+// SetTrafficClass replaces DSCP and ECN.
+func (p Packet) SetTrafficClass(class uint8) {
+	firstWord, change := binary.BigEndian.Uint16(p), uint16(p.TrafficClass()^class)
+	if p.Family() == route.IPv4 {
 		p.setIPv4Word(0, firstWord^change)
 	} else {
 		binary.BigEndian.PutUint16(p, firstWord^change<<ipv6TrafficClassShift)
 	}
-	return true
 }
 
 // HashFlow returns a hash of the addresses, the IPv6 flow label and the TCP or UDP
