@@ -62,6 +62,8 @@ type peer struct {
 	vacancy   time.Duration
 	// echoTime is the time of our latest message that State reflects, or 0.
 	echoTime time.Duration
+	// busyDeadline is the time up to which its latest message shows that it gets CPU time.
+	busyDeadline time.Duration
 
 	heard    bool // An event has arrived since the last Advance.
 	replyDue bool
@@ -104,6 +106,7 @@ type Machine struct {
 	// starvation is the argument of ReportStarvation, and preemptedEpoch is set by Preempt.
 	starvation     Starvation
 	preemptedEpoch fabric.Epoch
+	isBusy         bool
 
 	learning learningState
 	election electionState
@@ -157,6 +160,9 @@ func (m *Machine) Receive(from fabric.Member, message *Message) {
 	}
 	if m.getIncumbent() == sender && message.Role != RoleActive {
 		m.cause = message.Cause
+	}
+	if message.Stamp.Time > sender.stamp.Time {
+		sender.busyDeadline = m.getBusyDeadline(message)
 	}
 	sender.State, sender.stamp, sender.vacancy = message.State, message.Stamp, message.Vacancy
 	sender.reachable, sender.heard = true, true
@@ -314,7 +320,7 @@ func (m *Machine) collectMessages(heartbeatDue bool) []Envelope {
 			peer.replyDue = false
 			m.outbox = append(m.outbox, Envelope{To: member, Message: Message{
 				State: state, Stamp: Stamp{Incarnation: m.incarnation, Time: m.lastStampTime},
-				Echo: peer.stamp, ReplyRequested: peer.echoTime < m.roundTime, Vacancy: m.getVacancy(),
+				Echo: peer.stamp, ReplyRequested: peer.echoTime < m.roundTime, Vacancy: m.getVacancy(), Busy: m.isBusy,
 			}})
 		}
 	}

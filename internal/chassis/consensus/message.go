@@ -147,6 +147,8 @@ type Message struct {
 	ReplyRequested bool
 	// Vacancy is the time since the sender lost the active processor, or 0.
 	Vacancy time.Duration
+	// Busy is the sender's argument of SetBusy. A change causes no message.
+	Busy bool
 	// Starved holds the members of Reachable that lack CPU time. Only the transport sets and reads it.
 	Starved fabric.MemberSet
 }

@@ -1,20 +1,52 @@
 package consensus
 
-import "nsfr/internal/chassis/fabric"
+import (
+	"time"
+
+	"nsfr/internal/chassis/fabric"
+)
+
+const (
+	// maxEchoAge is one interval for a card's next message, one for the processor's echo, and one of slack.
+	maxEchoAge = 3 * HeartbeatInterval
+	// busyTimeout is how long a processor that was busy may be silent before it counts as starved.
+	busyTimeout = HeartbeatTimeout
+)
 
 // Starvation is what a card reports about the active processor's shortage of CPU time.
 type Starvation uint8
 
 const (
-	// StarvationNone means that the processor's messages are punctual.
+	// StarvationNone means that the processor answers the card's messages in time.
 	StarvationNone Starvation = iota
-	// StarvationIdle means that they are late, but the card needs nothing from the processor.
+	// StarvationIdle means that it is late, but the card needs nothing from the processor.
 	StarvationIdle
-	// StarvationWithWork means that they are late, and the card has work for the processor.
+	// StarvationWithWork means that it is late, and the card has work for the processor.
 	StarvationWithWork
-	// StarvationTolerated means that they are late, but a takeover would cost the card more than the wait.
+	// StarvationTolerated means that it is late, but a takeover would cost the card more than the wait.
 	StarvationTolerated
 )
+
+// SetBusy tells whether this processor has just used a fair part of a CPU. If it is late
+// nevertheless, it has too much work, which the standby would have too.
+func (m *Machine) SetBusy(isBusy bool) { m.isBusy = isBusy }
+
+func (m *Machine) getBusyDeadline(message *Message) time.Duration {
+	if !message.Busy {
+		return 0
+	}
+	return m.now + busyTimeout
+}
+
+// GetUnreadDuration returns 0 unless the active processor is late with the echo of this card's messages, and is not
+// busy. It then returns for how long the first of them has waited. A starved processor may send in time, but reads late.
+func (m *Machine) GetUnreadDuration() time.Duration {
+	incumbent := m.getIncumbent()
+	if incumbent == nil || incumbent.echoTime == 0 || m.now-incumbent.echoTime <= maxEchoAge || m.now < incumbent.busyDeadline {
+		return 0
+	}
+	return m.now - incumbent.echoTime - HeartbeatInterval
+}
 
 // ReportStarvation replaces this card's report.
 func (m *Machine) ReportStarvation(starvation Starvation) { m.starvation = starvation }

@@ -60,6 +60,7 @@ type Node struct {
 	view      View
 	waiters   map[*waiter]struct{}
 	health    consensus.Health
+	cpuSample cpuSample
 	// stalledAccessCount is the number of calls of accessDisk that are overdue.
 	stalledAccessCount int
 	// watchedNotifiers has, for each processor, the exit notifier that was watched last.
@@ -164,6 +165,7 @@ func (n *Node) advance() {
 		}
 	}
 	now := time.Since(n.startTime)
+	n.updateBusyState(now)
 	actions := n.machine.Advance(now)
 	if wasStaging && n.machine.GetProposal().Phase == consensus.PhasePublished {
 		failpoint.CrashIfEnabled("commit-after-standby")

@@ -55,8 +55,6 @@ type starvationClock struct {
 	stampTime   time.Duration
 	// lateMessageTime is the end of the last gap above maxReportedGap.
 	lateMessageTime time.Time
-	// shortageStart is the result of getShortageStart at the last message.
-	shortageStart time.Time
 }
 
 // recordMessage ignores a repetition.
@@ -64,7 +62,6 @@ func (c *starvationClock) recordMessage(stampTime time.Duration, now time.Time) 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if stampTime > c.stampTime {
-		c.shortageStart = c.findShortageStart(now)
 		if c.stampTime != 0 && now.Sub(c.messageTime) > maxReportedGap {
 			c.lateMessageTime = now
 		}
@@ -88,26 +85,9 @@ func (c *starvationClock) recordReport(isPeerStarved bool, now time.Time) {
 
 // isStarved reports whether the link is open, and its next message is late or a recent one was.
 func (c *starvationClock) isStarved(now time.Time) bool {
-	return !c.getShortageStart(now).IsZero()
-}
-
-// getShortageStart returns zero unless isStarved, and otherwise when the first of the late messages was due.
-func (c *starvationClock) getShortageStart(now time.Time) time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.findShortageStart(now)
-}
-
-// findShortageStart requires mutex.
-func (c *starvationClock) findShortageStart(now time.Time) time.Time {
-	switch {
-	case c.stampTime == 0 || now.Sub(c.messageTime) <= maxReportedGap && now.Sub(c.lateMessageTime) > maxReportedGap:
-		return time.Time{}
-	case c.shortageStart.IsZero():
-		return c.messageTime.Add(consensus.HeartbeatInterval)
-	default:
-		return c.shortageStart
-	}
+	return c.stampTime != 0 && (now.Sub(c.messageTime) > maxReportedGap || now.Sub(c.lateMessageTime) <= maxReportedGap)
 }
 
 func (c *starvationClock) recordClose(now time.Time) {
