@@ -77,10 +77,12 @@ func TestLostFeedIsReplacedWithoutReselector(t *testing.T) {
 }
 
 func TestSuccessorReplacesLostFeedUnderCurrentConfig(t *testing.T) {
-	runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, _, _ *blocker) {
+	runWithPreferences(t, func(t *testing.T, r *testRouter, s *testStandby, activeSteps, _ *blocker) {
 		commitPreferences(r.neighbors, 2)
 		commitPreferences(s.neighbors, 2)
-		r.promote(s) // The reselector of r runs one step while it closes.
+		r.sessions[2].receiver.setBlocked(true)
+		runSteps(activeSteps, 1)
+		r.promote(s)
 		r.assertSent(outdatedBatchSize, 0)
 		r.neighbors[0].Flush(route.IPv4)
 		waitUntilIdle()

@@ -19,8 +19,8 @@ const (
 )
 
 // reselector is the state of the goroutine that selects the outdated prefixes which no
-// route change has made dirty. One short step is in flight at a time, so another change
-// waits for one step at most, whatever the policies cost.
+// route change has made dirty. It selects one short step while the cards and the publisher
+// handle the previous one, so another change waits for two steps at most, whatever the policies cost.
 type reselector struct {
 	rib  *RIB
 	wake wait.Signal
@@ -28,6 +28,8 @@ type reselector struct {
 	rounds [route.FamilyCount]bitset.Set
 	// stepSizes hold the number of prefixes that the publisher handles in reselectionStepTime.
 	stepSizes [route.FamilyCount]int
+	// routeCosts receives the publisher's time for each route once the last step is published. It is nil between passes.
+	routeCosts chan time.Duration
 	// isSelecting is set during a step. The selection lock guards it.
 	isSelecting bool
 	// beforeStep is nil except in tests.
@@ -48,11 +50,11 @@ func (s *reselector) run() {
 				hasSelected = t.export.hasOutdated.Load() && s.runStep(t) || hasSelected
 			}
 		}
-		s.rounds, s.stepSizes = [route.FamilyCount]bitset.Set{}, [route.FamilyCount]int{}
+		s.rounds, s.stepSizes, s.routeCosts = [route.FamilyCount]bitset.Set{}, [route.FamilyCount]int{}, nil
 	}
 }
 
-// runStep reports whether it has selected and published any prefix.
+// runStep reports whether it has selected any prefix.
 func (s *reselector) runStep(t *table) bool {
 	r := s.rib
 	failpoint.BlockWhileEnabled("stall-reselection")
@@ -60,6 +62,11 @@ func (s *reselector) runStep(t *table) bool {
 		s.beforeStep()
 	}
 	workload.Spend(workload.Reevaluation, 1)
+	select {
+	case <-r.done:
+		return false
+	default:
+	}
 	var selectedCount int
 	var duration time.Duration
 	r.runBetweenBatches(func() {
@@ -72,11 +79,15 @@ func (s *reselector) runStep(t *table) bool {
 	if selectedCount == 0 {
 		return false
 	}
-	routeCosts := make(chan time.Duration, 1)
+	previousCosts, routeCosts := s.routeCosts, make(chan time.Duration, 1)
+	s.routeCosts = routeCosts
 	r.publisher.addBarrier(func() { routeCosts <- r.publisher.takeRouteCost() })
 	r.selector.lock.waitWhileBusy(duration)
+	if previousCosts == nil {
+		return true
+	}
 	select {
-	case cost := <-routeCosts:
+	case cost := <-previousCosts:
 		s.stepSizes[t.family] = min(int(reselectionStepTime/max(cost, 1)), 4*selectedCount, flushSize)
 		return true
 	case <-r.done:
