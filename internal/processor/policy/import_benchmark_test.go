@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
@@ -35,7 +36,7 @@ func generateAttributeBlocks(b *testing.B) (blocks [][]byte) {
 	return blocks
 }
 
-// BenchmarkImport measures validation alone and with a typical transit policy.
+// BenchmarkImport measures validation alone and with a typical transit policy, and the longest filters that a commit admits.
 func BenchmarkImport(b *testing.B) {
 	policy := mustCompile(b, &config.Router{Policies: map[string]config.Policy{"transit": {
 		{Match: config.Match{ASPath: "_(23456|6449[6-9]|65535)_"}, Action: config.Reject},
@@ -60,4 +61,15 @@ func BenchmarkImport(b *testing.B) {
 	runStage("parse", func() {})
 	runStage("parse+selection", func() { evaluator.ApplyForSelection(policy, attributes, 0, 1) })
 	runStage("parse+apply", func() { evaluator.Apply(policy, attributes, 0, 1) })
+	for _, filter := range []struct {
+		termCount int
+		format    string
+	}{{3000, "_%d_"}, {1000, "^4200000000(_[0-9]+)*_%d$"}, {config.MaximumPolicyCost - 1, "%d"}, {6, "1.{22}%d$"}} {
+		var terms config.Policy
+		for index := range filter.termCount {
+			terms = append(terms, config.Term{Match: config.Match{ASPath: fmt.Sprintf(filter.format, 900_001+index)}, Action: config.Reject})
+		}
+		long := mustCompile(b, &config.Router{Policies: map[string]config.Policy{"long": terms}}, nil).GetPolicy("long")
+		runStage(fmt.Sprintf("%dx%s", filter.termCount, filter.format), func() { evaluator.ApplyForSelection(long, attributes, 0, 1) })
+	}
 }

@@ -62,6 +62,7 @@ func TestSwitchoverAfterLargeCommitControl(t *testing.T) { runSwitchoverAfterCom
 // each commit, and the kill does not wait for `ready`.
 func runCrashAfterPolicyCommit(t *testing.T, killDelays ...time.Duration) {
 	r := newSerialFullRouter(t)
+	r.disablePolicyIndex()
 	customer := r.addSpeaker(64501, speakerOptions{noGracefulRestart: true})
 	customer.neighbor["export"] = "reject"
 	setPolicy := func(localPreference int) {
