@@ -67,7 +67,8 @@ func BenchmarkImport(b *testing.B) {
 	}{{3000, "_%d_"}, {1000, "^4200000000(_[0-9]+)*_%d$"}, {config.MaximumPolicyCost - 1, "%d"}, {6, "1.{22}%d$"}} {
 		var terms config.Policy
 		for index := range filter.termCount {
-			terms = append(terms, config.Term{Match: config.Match{ASPath: fmt.Sprintf(filter.format, 900_001+index)}, Action: config.Reject})
+			match := config.Match{ASPath: fmt.Sprintf(filter.format, 900_001+index)}
+			terms = append(terms, config.Term{Match: match, Action: config.Reject})
 		}
 		long := mustCompile(b, &config.Router{Policies: map[string]config.Policy{"long": terms}}, nil).GetPolicy("long")
 		runStage(fmt.Sprintf("%dx%s", filter.termCount, filter.format), func() { evaluator.ApplyForSelection(long, attributes, 0, 1) })
