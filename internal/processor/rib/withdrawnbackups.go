@@ -7,7 +7,7 @@ import (
 )
 
 // RemoveWithdrawnBackups removes from the entries that a recovery has taken from the cards each backup port
-// whose neighbors neither have an accepted path nor may resend one. A card would otherwise forward to such a neighbor
+// for which no neighbor has an accepted path or may resend one. A card would otherwise forward to that port
 // once the best path fails or expires. One pass serves all neighbors.
 func (r *RIB) RemoveWithdrawnBackups(family route.Family) {
 	t := r.tables[family]
@@ -33,30 +33,37 @@ func (t *table) findWithdrawnBackups() (withdrawnIDs []uint32) {
 	if !t.isRecovering && t.unresolvedCount == 0 {
 		return nil
 	}
-	neighborsByPort := map[route.PortID][]*adjRIBIn{}
-	for neighbor := range t.rib.topology.Load().iterateNeighbors {
-		in := neighbor.received[t.family]
-		if port := in.getPort(); port != route.NoPort {
-			neighborsByPort[port] = append(neighborsByPort[port], in)
-		}
-	}
-	var idsByPort [][]uint32
-	for port := range neighborsByPort {
-		idsByPort = append(idsByPort, make([][]uint32, max(int(port)+1-len(idsByPort), 0))...)
-	}
+	topology := t.rib.topology.Load()
+	idsByPort := make([][]uint32, len(topology.ports))
 	for id := range t.index.GetIDLimit() {
-		if port := int(t.states.At(id).entry.Backup); port != int(route.NoPort) && port < len(idsByPort) {
+		if port := t.states.At(id).entry.Backup; port >= route.FirstPort && int(port) < len(idsByPort) && !port.IsRecursive() {
 			idsByPort[port] = append(idsByPort[port], id)
 		}
 	}
-	for port, neighbors := range neighborsByPort {
-		ids := idsByPort[port]
-		for _, in := range neighbors {
-			ids = in.removePossiblePaths(ids)
+	// As on a card, a backup belongs to the neighbors on its port. Without one, it may be a third-party next hop.
+	hasNeighbor, unrestricted := make([]bool, len(idsByPort)), []*adjRIBIn{}
+	for neighbor := range topology.iterateNeighbors {
+		in := neighbor.received[t.family]
+		if port := in.getPort(); int(port) < len(idsByPort) {
+			idsByPort[port], hasNeighbor[port] = in.removePossiblePaths(idsByPort[port]), true
+		}
+		if in.mayUseOtherPorts() {
+			unrestricted = append(unrestricted, in)
+		}
+	}
+	for port, ids := range idsByPort {
+		for index := 0; !hasNeighbor[port] && len(ids) > 0 && index < len(unrestricted); index++ {
+			ids = unrestricted[index].removePossiblePaths(ids)
 		}
 		withdrawnIDs = append(withdrawnIDs, ids...)
 	}
 	return withdrawnIDs
+}
+
+func (in *adjRIBIn) mayUseOtherPorts() bool {
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	return !in.rules.enforcesLink
 }
 
 // removePossiblePaths removes from ids the prefixes for which the neighbor has an accepted path, or may resend one.
