@@ -32,8 +32,9 @@ type cardMember struct {
 	isFaulty bool
 	// A card that was cut off until reconnectionTime runs deadlines of its own, and leaves service.
 	reconnectionTime model.Time
-	resumeTime       model.Time
-	position         fib.Position
+	// resumeTime is the end of the last pause, and longPauseEnd that of the last one that could take the card out of service.
+	resumeTime, longPauseEnd model.Time
+	position                 fib.Position
 	// entries is nil until the card has a FIB.
 	entries []entry
 	cursors []model.Cursor
@@ -134,6 +135,9 @@ func (c *cardMember) checkEntry(prefix int, installed entry) {
 		check = "expired-entry"
 	default:
 		check = "wrong-entry"
+	}
+	if check != "expired-entry" && !c.isSettled(c.longPauseEnd) {
+		return // The card has missed the ends of deadlines, and its ports are down.
 	}
 	c.report(check, "%s has prefix %d on neighbor %d with backup %d\n%s",
 		c.Host, prefix, installed.best, installed.backup, c.model.Describe(prefix, *cursor))

@@ -65,12 +65,12 @@ func (n *neighbor) reset() bool {
 	n.disconnect(true)
 	n.retainRoutes(false, false)
 	n.flush(isHeard)
-	n.hasReset = true
 	return true
 }
 
 // flush follows an end of the session that deletes the neighbor's paths, if the router has heard it.
 func (n *neighbor) flush(isHeard bool) {
+	n.hasReset = true
 	if isHeard {
 		n.model.Flush(n.index)
 	} else {

@@ -164,6 +164,9 @@ func (s *schedule) pauseCard() bool {
 		if s.epoch != epoch {
 			c.reconnectionTime = s.getTime() // It has missed an epoch, and cannot know when its own ended.
 		}
+		if duration > cardSilenceTimeout {
+			c.longPauseEnd = s.getTime()
+		}
 		c.isFaulty, c.resumeTime = false, s.getTime()
 		end()
 	})

@@ -49,7 +49,9 @@ type neighbor struct {
 	advanceTime model.Time
 	// mayBeLate is set from a takeover during a fault of its card until the next convergence.
 	mayBeLate bool
-	// hasReset is set if the neighbor has ended the last connection with a NOTIFICATION.
+	// mayHaveUnknownRules is set if the connection has outlasted a takeover that was not ready.
+	mayHaveUnknownRules bool
+	// hasReset is set if the neighbor has ended the last connection in a way that deletes its paths.
 	hasReset bool
 	// isRestartKnown is set if the router must have noticed that the neighbor itself ended the last connection.
 	isRestartKnown bool
@@ -209,7 +211,7 @@ func (n *neighbor) establish(open *bgp.Open) {
 	n.isMutualRestart = n.hasRestarted && open.GracefulRestart.Restarted
 	n.receiveOpen(open)
 	if isEarly && n.isServing() {
-		// A new connection replaces the old one, whose NOTIFICATION the router may not have read yet.
+		// A new connection replaces the old one, whose end the router may not have read yet.
 		n.model.Revive(n.index)
 		n.model.AllowSweep(n.index, 0)
 	}
@@ -285,7 +287,7 @@ func (n *neighbor) disconnect(isByNeighbor bool) {
 	_ = n.connection.Close() // It is open.
 	n.resumeReading()
 	n.socket, n.connection, n.isConfirmed, n.isRestartKnown, n.changeTime = nil, nil, false, false, n.getTime()
-	n.output, n.hasEndOfRIB = output{}, [model.FamilyCount]bool{}
+	n.output, n.hasEndOfRIB, n.mayHaveUnknownRules = output{}, [model.FamilyCount]bool{}, false
 	if n.drawMisbehavior() {
 		n.returnTime = n.getTime() + n.drawOutage()
 		n.trace("neighbor %d: absent until %s", n.index, n.returnTime)

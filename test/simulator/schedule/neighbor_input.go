@@ -156,7 +156,11 @@ func (n *neighbor) receiveWithdrawal(prefix int) {
 	// Two routers that restart together query and answer each other with withdrawals until End-of-RIB.
 	mayBeQuery := n.isMutualRestart && !n.hasEndOfRIB[prefix%model.FamilyCount]
 	if !r.wasReceived && isCertain && !mayBeQuery {
-		n.report("needless-withdrawal", "neighbor %d is sent a withdrawal of prefix %d, which it has never had", n.index, prefix)
+		check := "needless-withdrawal"
+		if n.mayHaveUnknownRules {
+			check = "withdrawal-under-unknown-rules"
+		}
+		n.report(check, "neighbor %d is sent a withdrawal of prefix %d, which it has never had", n.index, prefix)
 	}
 	if r.Version != 0 {
 		n.storeRoute(prefix, model.Route{}, "false-withdrawal")

@@ -96,6 +96,7 @@ func (s *schedule) expectTakeover(before status) {
 		n.allowClose()
 		if !isTrusted || !before.isReady {
 			forgotten |= 1 << n.index
+			n.mayHaveUnknownRules = n.connection != nil
 		}
 	}
 	s.model.Forget(forgotten)
