@@ -107,13 +107,9 @@ func (a *arena) annotate(wordOffset uint32, added annotation) {
 	*stored = added
 }
 
-// prefetchAnnotations takes at most lookupGroupSize offsets.
-func (a *arena) prefetchAnnotations(wordOffsets []uint32) {
-	var ranges [lookupGroupSize][]uint32
-	for index, offset := range wordOffsets {
-		ranges[index] = unsafe.Slice((*uint32)(unsafe.Pointer(&a.getAnnotations(offset &^ 1)[0])), 1)
-	}
-	prefetchRanges(ranges[:len(wordOffsets)])
+// getAnnotationMemory returns the memory of count annotations from offset, for a prefetch.
+func (a *arena) getAnnotationMemory(offset uint32, count int) []uint32 {
+	return unsafe.Slice((*uint32)(unsafe.Pointer(&a.getAnnotations(offset &^ 1)[0])), (count+1)/2)
 }
 
 // moveAnnotations gives the node at to those of the node at from, which lacks the slot of rank or has only that one more.

@@ -47,9 +47,9 @@ func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
 
 // preloadPaths brings the memory on the paths of prefixes into the cache, level by
 // level: each header, and the word for the prefix or its child. If that slot is
-// vacant and isInserting, it takes the whole node, which will be copied. It returns
-// the offset of each prefix's word in the arena, or 0 if the table lacks that prefix.
-func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (wordOffsets [lookupGroupSize]uint32) {
+// vacant and isInserting, it takes the whole node, which will be copied. It returns the arena offset
+// of the last node on each path, and that of each prefix's word, or 0 if the table lacks that prefix.
+func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (nodeOffsets, wordOffsets [lookupGroupSize]uint32) {
 	// The first count elements describe the descents that continue.
 	var indexes [lookupGroupSize]uint8
 	var offsets [lookupGroupSize]uint32
@@ -63,6 +63,7 @@ func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (wordOff
 		for position, index := range indexes[:count] {
 			slot, current := getPathSlot(prefixes[index], depth), t.arena.getNode(offsets[position])
 			wordIndex, isOccupied := current.findSlot(slot)
+			nodeOffsets[index] = offsets[position]
 			switch {
 			case isOccupied:
 				ranges[position] = current[wordIndex:][:1]
@@ -87,7 +88,7 @@ func (t *Table) preloadPaths(prefixes []route.Prefix, isInserting bool) (wordOff
 		}
 		prefetchRanges(ranges[:count])
 	}
-	return wordOffsets
+	return nodeOffsets, wordOffsets
 }
 
 // getPathSlot returns the slot at depth that holds prefix, or the child that leads to it.
@@ -122,8 +123,16 @@ func (t *Table) applyChanges(changes Changes, annotations Annotations, onChange 
 
 // setValues is setValue for a group. A replaced value needs no second descent.
 func (t *Table) setValues(prefixes []route.Prefix, values []uint64, annotations []annotation, onChange changeObserver) {
-	installed := t.preloadPaths(prefixes, true)
-	t.arena.prefetchAnnotations(installed[:len(prefixes)])
+	nodeOffsets, installed := t.preloadPaths(prefixes, true)
+	var ranges [lookupGroupSize][]uint32
+	for index := range prefixes {
+		offset, count := installed[index], 1
+		if offset == 0 || values[index] == 0 {
+			offset, count = nodeOffsets[index], t.arena.getNode(nodeOffsets[index]).getWordCount()
+		}
+		ranges[index] = t.arena.getAnnotationMemory(offset, count)
+	}
+	prefetchRanges(ranges[:len(prefixes)])
 	for index, prefix := range prefixes {
 		wordOffset, value := installed[index], values[index]
 		if wordOffset == 0 || value == 0 {
