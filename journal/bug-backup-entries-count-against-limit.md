@@ -15,5 +15,5 @@ A check that would have failed now reads the whole table, which was not timed.
 
 **Tests.** `rib.TestLowerPrefixLimitCountsNoEntryWithAGuessedSource` and `router/TestReloadedBackupEntriesExceedNoLowerPrefixLimit`.
 
-**Open regression.** A model that tested `a94b8de` showed that cost as a broken limit: 100 marked entries stay under a limit of 10. `router/TestLowerPrefixLimitCountsMarkedEntries` is an expected failure.
+**A regression, until [the cards marked guessed sources](card-annotations.md).** A model that tested `a94b8de` showed that cost as a broken limit: 100 marked entries stay under a limit of 10. `router/TestLowerPrefixLimitCountsMarkedEntries` shows it.
 No repair was built. Counting them for a neighbor that has marks of its own would bring the false reset back for that neighbor, which is worse than a late limit.

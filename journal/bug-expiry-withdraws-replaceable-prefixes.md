@@ -16,4 +16,4 @@ it forwarded them to another neighbor, which was still resending its table.
 prefix or hide a loop. After the loss of both processors only the replacement's neighbor has those attributes, and it sends them when it likes.
 
 **Tests.** `record/TestCrashAtDeadline`, `record/TestExpiredPathIsNotAdvertised*` and `scenarios/expiry-crash-with-replacements.yaml`.
-`record/TestCrashAtDeadlineWithoutTables` is expected to fail.
+`record/TestCrashAtDeadlineWithoutTables` allows that one withdrawal, and checks everything else.

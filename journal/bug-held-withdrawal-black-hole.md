@@ -18,4 +18,4 @@
 
 **No fix without tables.** Until its transfer ends, such a successor cannot tell whether the slow neighbor has the prefix. The two cases give it the same input and demand opposite output.
 
-**Tests.** `record/TestWithdrawalDuringRecovery` and `record/TestSecondPathOnSamePort*`. `record/TestWithdrawalDuringRecoveryWithoutTables` is expected to fail.
+**Tests.** `record/TestWithdrawalDuringRecovery` and `record/TestSecondPathOnSamePort*`. `record/TestWithdrawalDuringRecoveryWithoutTables` passes since [the cards know whether another path exists](card-annotations.md).

@@ -1,6 +1,6 @@
 # A route that is first resent with `no-export` stays until End-of-RIB
 
-**Found by** an independent tester, a model, as a lead, and reproduced. **It is open, and no fix has been built.**
+**Found by** an independent tester, a model, as a lead, and reproduced. It stayed open until [the cards kept a fingerprint](card-annotations.md). The rest of this entry precedes that.
 
 **Symptom.** After the loss of both processors, a source resends a route with a new `no-export`. The other neighbors keep the old route until the router's End-of-RIB, which a silent neighbor delays.
 

@@ -17,8 +17,8 @@ With a starved processor, that [now ends](bug-cut-off-card-keeps-outdated-fib.md
 
 **Tests.** `record/TestShortCutOfStarvedCard`, `record/TestShortCutOfStarvedProcessor`, `record/TestLongCutOutlastsStarvation`, `TestAvailability` and `TestStarvationWithoutALinkFollowsTheReportsOfRunningPeers`.
 
-**Still open.** An independent tester, a model, added ten withdrawals a second to the short cut of a starved processor. Since `3a7f121` the card then left service in at least 6 of 12 runs, and at `cbe57c1` in 3 of 3.
-The time for which its FIB is behind includes the processor's reconnection. `TestShortCutOfStarvedProcessorWithChurn` is an expected failure.
+**Open until [a starved processor yielded](starved-processor-yields.md).** An independent tester, a model, added ten withdrawals a second to the short cut of a starved processor. Since `3a7f121` the card then left service in at least 6 of 12 runs, and at `cbe57c1` in 3 of 3.
+The time for which its FIB is behind includes the processor's reconnection. `TestShortCutOfStarvedProcessorWithChurn` shows it.
 
 **A failed attempt.** A card that was behind the others sent a SYN to the processor's fabric endpoint every 0.2 s. The kernel answers without the process, so a SYN-ACK counted as a healed cut, and suspended the 3 s.
 That test then passed 5 of 5 runs, and `TestLongCutOfSlowProcessor` passed too. But a cut that blocked only the processor's own dials looked healed: the card forwarded with an outdated FIB for 28 s after the change.

@@ -1,6 +1,6 @@
 # A takeover resets the protected sessions of a starved card
 
-**Found by** an independent tester, a model, in `fa39f45`. Release 0.4.0 has it too. This bug is open.
+**Found by** an independent tester, a model, in `fa39f45`. Release 0.4.0 has it too. It is fixed: [a late card joins later](late-card.md). The rest of this entry precedes that.
 
 **Symptom.** The active processor crashes while a card's slow path lacks CPU time. A neighbor on that card without graceful restart loses all routes.
 A withdrawal between the neighbors of two healthy cards takes 10.5 s.

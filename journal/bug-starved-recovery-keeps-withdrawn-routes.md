@@ -1,6 +1,6 @@
 # A starved recovery keeps withdrawn routes for over 5 s after the deadline
 
-**Found by** the project's own `scenarios/long/starved-takeover.yaml`, without nonstop routing. This bug is open.
+**Found by** the project's own `scenarios/long/starved-takeover.yaml`, without nonstop routing. A standby with CPU time now [replaces that processor](starved-processor-yields.md). The rest of this entry still holds for a saturated machine, but its test passes.
 
 **Symptom.** In one run at `c51d6d7` on 3 CPUs, 1,682 of 8,198,536 FIB entries were wrong 5 s after the deadline. Neighbors also got 9,410 UPDATEs
 for unchanged prefixes after their grace periods had expired, which we did not trace. The final tables were right. With nonstop routing, the scenario passed its one run.

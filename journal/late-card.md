@@ -20,6 +20,6 @@ The answer is checked against the assumptions. If the neighbor was in a table tr
 after 3 s in which both processes have had CPU time, like the resumption of a relay.
 
 **Limits.** The successor still waits 1 s for the card, because it may have the last FIB batches. A kept prefix is missing from a table that is sent meanwhile, and is sent
-once more when the card joins. A session that restarts anyway does not join late.
+once more when the card joins. Any path that another neighbor sends for it ends the wait, even a worse one. A session that restarts anyway does not join late.
 
 **Tests.** `record/TestTakeoverWithStarvedCard`, `TestStarvedCardDelaysNoOtherWithdrawal`, `TestSwitchoverBesideStarvedCard`, `TestLateCardWithLaggingStandby` and `rib.TestLateInput*`.

@@ -53,7 +53,6 @@ The testers named here are models. A lead was seen once or found by reading. The
 - By reading, a route that a neighbor retains after a takeover, and that its export then rejects, stays until End-of-RIB if [its check times out](bug-withdrawal-of-filtered-table.md).
 - `rib.Settings.NonstopRouting` is always true in the router, but false in most unit tests. Without the setting, `rib.TestQuietSwitchoverProgramsNothing` fails: a recovery without tables
   programs each resent entry again, for its fingerprint. The setting stays until that is avoided or accepted.
-- A card that is starved just after its summary may [delay a takeover](bug-starved-card-stops-takeover.md) by the timeouts for its retained input.
 - A supervisor that restarts the process whose disk blocks reads may [not exit](bug-hung-disk-pins-supervisor.md).
 - An import commit during a recovery without tables once ended the hold on withdrawals while a restarting neighbor was resending, for 0.4 s.
 - Three switchovers shortly after a costly commit once sent about 2,000 UPDATEs without a change.
