@@ -80,6 +80,7 @@ type exportTask struct {
 	// These are copies from the adjRIBOut.
 	holdsStaleRoutes, holdsInheritedRoutes bool
 	transferVersion                        uint64
+	hasAdditions                           bool
 	presumedRules                          []*exportRules
 }
 
@@ -351,9 +352,8 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 		kind: taskSendChunk, queuedBatch: *queued, priority: priority, nextHop: out.nextHop,
 		start: queued.takenCount, end: queued.batch.findChunkEnd(queued.takenCount, size),
 		holdsStaleRoutes: out.holdsStaleRoutes, holdsInheritedRoutes: out.holdsInheritedRoutes, transferVersion: out.progress.transferVersion,
-		presumedRules: out.presumedRules,
+		presumedRules: out.presumedRules, hasAdditions: len(out.sharedAdditions)+out.additions.Len() > 0,
 	}
-	out.takeAdditions()
 	if bulk := out.queues[priorityBulk]; priority == priorityUrgent && len(bulk) > 0 && bulk[0].takenCount > 0 {
 		task.overtaken = bulk[0]
 	}

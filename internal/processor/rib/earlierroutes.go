@@ -26,8 +26,10 @@ type earlierRoutes struct {
 	// The active processor may not have sent it.
 	unconfirmed bitset.Set
 
-	// exportTable.mutex guards the remaining fields. additions joins earlier before the next chunk.
-	additions bitset.Set
+	// exportTable.mutex guards the remaining fields. sharedAdditions, which all members with the same presumed rules
+	// share, and additions join earlier before the next chunk.
+	sharedAdditions []*heldPrefixes
+	additions       bitset.Set
 	// holdsStaleRoutes is set until the End-of-RIB that makes the neighbor delete the routes of earlier connections.
 	holdsStaleRoutes bool
 	// isAbsent is set if the neighbor has no connection. Its stream then has only a neighbor and parameters.
@@ -146,11 +148,49 @@ func (out *adjRIBOut) replaceMember(previous *adjRIBOut, rules *exportRules) {
 	previous.earlierRoutes, previous.advertised, previous.backlogs = earlierRoutes{}, bitset.Set{}, [priorityCount]dirtySet{}
 }
 
+// getAdditions returns additions, after it has moved sharedAdditions there.
+func (out *adjRIBOut) getAdditions() *bitset.Set {
+	for _, shared := range out.sharedAdditions {
+		shared.addTo(&out.additions, new(bitset.Set), out.stream.neighbor.source)
+	}
+	out.sharedAdditions = nil
+	return &out.additions
+}
+
+// addHeldPrefixes accepts nil. A member that sends nothing keeps at most a few of them.
+func (out *adjRIBOut) addHeldPrefixes(held *heldPrefixes) {
+	const maxSharedCount = 8
+	if held == nil || held.all.Len() == 0 {
+		return
+	}
+	out.sharedAdditions = append(out.sharedAdditions, held)
+	if len(out.sharedAdditions) > maxSharedCount {
+		out.getAdditions()
+	}
+}
+
 // takeAdditions also needs the right to modify out.earlier.
 func (out *adjRIBOut) takeAdditions() {
-	if out.additions.Len() > 0 {
-		out.earlier.AddSet(&out.additions)
-		out.additions = bitset.Set{}
+	out.earlier.AddSet(out.getAdditions())
+	out.additions = bitset.Set{}
+}
+
+// prepareEarlierRoutes locks exportTable.mutex itself, and is part of a chunk. It omits the advertised
+// prefixes, so that the changes in flight at a takeover take no memory for a neighbor with a full table.
+func (out *adjRIBOut) prepareEarlierRoutes(task *exportTask) {
+	source := out.stream.neighbor.source
+	if task.hasAdditions {
+		out.table.export.mutex.Lock()
+		sharedAdditions, additions := out.sharedAdditions, out.additions
+		out.sharedAdditions, out.additions = nil, bitset.Set{}
+		out.table.export.mutex.Unlock()
+		out.earlier.AddSet(&additions)
+		for _, shared := range sharedAdditions {
+			shared.addTo(&out.earlier, &out.advertised, source)
+		}
+	}
+	for index := 0; task.start == 0 && index < len(task.presumedRules); index++ {
+		task.batch.presumed[task.presumedRules[index].getFilterKey()].addTo(&out.earlier, &out.advertised, source)
 	}
 }
 

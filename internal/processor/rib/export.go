@@ -260,6 +260,7 @@ func (o omissions) isInherited(id uint32) bool  { return o.inherited != nil && o
 // appendChunk encodes the neighbor's share of a chunk, and records it in out.
 func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
 	isDeferred := out.prepareRecord(task)
+	out.prepareEarlierRoutes(task)
 	batch, omitted := task.batch, out.prepareChunk(task)
 	isWhole := func(index int) bool {
 		return !out.isWithheld(&batch.messages[index]) && (omitted.superseded == nil || !out.supersededMessages.Has(uint32(index))) &&
@@ -316,13 +317,9 @@ func (out *adjRIBOut) prepareChunk(task *exportTask) (omitted omissions) {
 			omitted.inherited = batch.inherited
 		}
 	}
-	if task.start > 0 {
-		return omitted
-	}
-	if len(batch.ids) <= out.table.rib.exporter.limits.smallBatchSize {
+	if task.start == 0 && len(batch.ids) <= out.table.rib.exporter.limits.smallBatchSize {
 		out.advertised.Prefetch(&batch.prefixes)
 	}
-	batch.presumed.addTo(&out.earlier, task.presumedRules, out.stream.neighbor.source)
 	return omitted
 }
 

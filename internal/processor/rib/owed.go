@@ -65,7 +65,7 @@ func (n *Neighbor) appendOwedPrefixes(t *table, copied *OwedPrefixes) {
 func (out *adjRIBOut) findOwedPrefixes() *bitset.Set {
 	var due, queuedRoutes, earlier bitset.Set
 	earlier.AddSet(&out.earlier)
-	earlier.AddSet(&out.additions)
+	earlier.AddSet(out.getAdditions())
 	// A queued announcement may yet be sent, although a later change is due.
 	owed := new(bitset.Set)
 	for _, batch := range out.listBatchesInReadOrder() {
@@ -84,8 +84,12 @@ func (out *adjRIBOut) findOwedPrefixes() *bitset.Set {
 	due.AddSet(&dirty)
 	queuedRoutes.RetainSet(&dirty)
 	owed.AddSet(&queuedRoutes)
-	if out.holdsStaleRoutes && !out.isResumed { // The next transfer decides about those that have a route.
-		earlier.RemoveSet(&out.table.export.present)
+	if out.holdsStaleRoutes && !out.isResumed { // The next transfer decides about the other prefixes that have a route.
+		var transferred bitset.Set
+		transferred.AddSet(&out.table.export.present)
+		transferred.RemoveSet(&out.group.pending[priorityUrgent].Set)
+		transferred.RemoveSet(&out.backlogs[priorityUrgent].Set)
+		earlier.RemoveSet(&transferred)
 	}
 	earlier.AddSet(&out.advertised)
 	earlier.RetainSet(&due)

@@ -72,13 +72,13 @@ func (h *heldPrefixes) add(id uint32, source route.SourceID) {
 	}
 }
 
-// addTo adds to set those that receiver may hold. It accepts a nil receiver.
-func (h *heldPrefixes) addTo(set *bitset.Set, receiver route.SourceID) {
+// addTo adds to set those that receiver may hold and excluded lacks. It accepts a nil receiver.
+func (h *heldPrefixes) addTo(set, excluded *bitset.Set, receiver route.SourceID) {
 	if h == nil {
 		return
 	}
 	ownIDs := slices.DeleteFunc(slices.Clone(h.bySource[receiver]), set.Has)
-	set.AddSet(&h.all)
+	set.AddDifference(&h.all, excluded)
 	for _, id := range ownIDs {
 		set.Remove(id)
 	}
@@ -157,13 +157,6 @@ func (t *table) evaluatePresumptions(rulesByKey map[filterKey]*exportRules, rout
 	return results
 }
 
-// addTo adds to set the prefixes that receiver may hold under presumedRules.
-func (r presumptionResults) addTo(set *bitset.Set, presumedRules []*exportRules, receiver route.SourceID) {
-	for _, rules := range presumedRules {
-		r[rules.getFilterKey()].addTo(set, receiver)
-	}
-}
-
 // replacedRoutes holds the prefixes of one publication whose previous routes the neighbors with a presumption may hold.
 type replacedRoutes struct {
 	// expired holds those that the cards have removed. A continued connection has the journal for them.
@@ -233,10 +226,11 @@ func (e *exportTable) recordReplacedRoutes(replaced *replacedRoutes) {
 		return
 	}
 	for member := range e.iterateMembers {
-		source := member.stream.neighbor.source
-		replaced.replaced.addTo(&member.additions, member.presumedRules, source)
-		if member.holdsStaleRoutes {
-			replaced.expired.addTo(&member.additions, member.presumedRules, source)
+		for _, rules := range member.presumedRules {
+			member.addHeldPrefixes(replaced.replaced[rules.getFilterKey()])
+			if member.holdsStaleRoutes {
+				member.addHeldPrefixes(replaced.expired[rules.getFilterKey()])
+			}
 		}
 	}
 }

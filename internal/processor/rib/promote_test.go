@@ -66,7 +66,7 @@ func (r *testRouter) promote(s *testStandby, restartedIndexes ...int) {
 	for _, index := range restartedIndexes {
 		delete(promotion.Resumed, s.sessions[index].Stream)
 		promotion.Awaited[s.neighbors[index]] = bothFamilies
-		s.neighbors[index].Flush(route.IPv4)
+		s.neighbors[index].FlushReceived(route.IPv4)
 	}
 	r.fib.changeCount = 0
 	if s.beforePromotion != nil {

@@ -121,7 +121,7 @@ func (out *adjRIBOut) keepPrefixesWithoutRoute(prefixes []route.Prefix) []route.
 		if e.outdated.Has(c.id) && e.present.Has(c.id) {
 			out.earlier.Add(c.id)
 		}
-		return out.advertised.Has(c.id) || out.earlier.Has(c.id) || out.additions.Has(c.id)
+		return out.advertised.Has(c.id) || out.earlier.Has(c.id) || out.getAdditions().Has(c.id)
 	})
 	for index := range candidates {
 		if c := &candidates[index]; e.present.Has(c.id) {

@@ -6,6 +6,7 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
 
@@ -95,5 +96,65 @@ func TestRestartedNeighborIsSentTheWithdrawalsInFlight(t *testing.T) {
 		r.promote(s, 2)
 		r.HoldWithdrawals(route.IPv4, false)
 		r.assertSent(90, 10)
+	})
+}
+
+// A new standby knows none of the changes that the blocked neighbor has yet to read.
+func TestStandbyGetsWhatIsOwedToABlockedNeighbor(t *testing.T) {
+	const passedCount, removedCount, rejectedCount = 5000, 3000, 100
+	for name, isAbsent := range map[string]bool{"connected": false, "absent": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFilteredNeighbor(t, passedCount, func(t *testing.T, r *testRouter, s *testStandby) {
+				r.sessions[2].receiver.setBlocked(true)
+				if isAbsent {
+					r.sessions[2].close()
+				}
+				tagged := makePath(0, 1)
+				tagged.communities = []uint32{testCommunity}
+				for _, session := range []*testSession{r.sessions[0], &s.sessions[0]} {
+					session.withdraw(t, makePrefixes(passedCount-removedCount, 2*removedCount)...)
+					session.announce(t, tagged, makePrefixes(1, rejectedCount)...)
+				}
+				waitUntilIdle()
+				s.advanceMirror(r)
+				s.TrimJournal(s.sequence)
+				s.sessions[0].announce(t, makePath(0, 1), makePrefixes(0, 1)...) // Its pass trims the journal.
+				s.sessions[2].Close()
+				s.neighbors[2].Flush(route.IPv4)
+				waitUntilIdle()
+				s.sessions[2].Stream = s.neighbors[2].Open(r.sessions[2].parameters)
+				var restartedIndexes []int
+				if isAbsent {
+					s.sessions[2].Close()
+					restartedIndexes = []int{2}
+				}
+				assertEqual(t, "error of LoadOwedPrefixes", s.neighbors[2].LoadOwedPrefixes(r.neighbors[2].CopyOwedPrefixes()), nil)
+				r.promote(s, restartedIndexes...)
+				r.HoldWithdrawals(route.IPv4, false)
+				r.assertSent(passedCount-removedCount-rejectedCount, removedCount+rejectedCount)
+				assertEqualMaps(t, "the neighbor", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
+			})
+		})
+	}
+}
+
+func TestPromotionAllocatesNoTableSizedSetForANeighbor(t *testing.T) {
+	const tableSize, changeCount = 1 << 17, 200
+	prefixes := makePrefixes(0, tableSize)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		waitUntilIdle()
+		for index := range changeCount { // Only the standby has these changes.
+			s.sessions[0].withdraw(t, prefixes[(index+1)*(tableSize/changeCount)-1])
+		}
+		r.promote(s)
+		r.assertSent(changeCount, 0)
+		out := r.neighbors[2].sent[route.IPv4].Load()
+		size := 0
+		for _, set := range []*bitset.Set{&out.earlier, &out.additions, &out.superseded, &out.held.Set, &out.unconfirmed} {
+			size += set.GetSize()
+		}
+		if size > 12*changeCount {
+			t.Errorf("the neighbor's sets take %d bytes after %d changes, expected at most %d", size, changeCount, 12*changeCount)
+		}
 	})
 }

@@ -116,7 +116,7 @@ func (in *adjRIBIn) restatePrefixes(ids *bitset.Set, matches func(*prefixState) 
 			continue
 		}
 		// A prefix that is advertised, or whose withdrawal is due, needs no answer, because the stream sends it anyway.
-		isDue := !e.present.Has(id) && (out.earlier.Has(id) || out.additions.Has(id))
+		isDue := !e.present.Has(id) && (out.earlier.Has(id) || out.getAdditions().Has(id))
 		isQuery := t.states.At(id).flags.has(flagUnresolved)
 		if finished.Add(id); in.queries.sent.Has(id) || !isQuery && (out.advertised.Has(id) || isDue) {
 			continue

@@ -164,6 +164,13 @@ func (s *Set) AddSet(other *Set) {
 	}
 }
 
+// AddDifference inserts every ID of other that excluded lacks.
+func (s *Set) AddDifference(other, excluded *Set) {
+	for index, word := range other.iterateWords {
+		s.addBits(index, word&^excluded.getWord(index))
+	}
+}
+
 // All yields the IDs in ascending order. The loop may remove the current ID.
 func (s *Set) All() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
