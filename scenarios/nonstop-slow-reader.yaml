@@ -1,7 +1,7 @@
 description: >-
   Two neighbors stop reading during a burst, so a kill finds output queued and half an UPDATE
-  written. They continue. Before a second kill they have still not read it, so they are unprotected
-  and restart gracefully.
+  written. They continue. They also continue after two more kills between which they read nothing, so that
+  the last successor knows what they are owed only from its predecessor.
 seed: 103
 nonstop_routing: true
 topology_file: topologies/nonstop.yaml
@@ -22,11 +22,12 @@ steps:
   - {dump: converged}
   - {expect: neighbor.session_count == 1}
   - *kill
-  - {expect: redundancy.unprotected_sessions.length == 2, target: subject, within: 5s}
+  - {wait: protected, target: subject}
   - {fault: kill, target: subject/active}
   - {fault: heal, target: subject}
   - {wait: recovered}
-  - {expect: neighbor.session_count == 1, target: "subject/dialed-[1-3],dialing-[1-3]"}
+  - {dump: converged}
+  - {expect: neighbor.session_count == 1}
   - {expect: neighbor.flap_count == 0}
 expect:
   held: [P1, P2, P3, BFD, Advertisements]
