@@ -51,7 +51,7 @@ func (out *adjRIBOut) endFinishedPresumption() {
 	if len(out.presumedRules) == 0 || out.holdsStaleRoutes || e.unknown.Len() > 0 {
 		return
 	}
-	if out.getSentPosition().version >= max(out.presumedVersion, e.knownVersion) {
+	if out.held.limitPosition(out.getSentPosition()).version >= max(out.presumedVersion, e.knownVersion) {
 		out.presumption = presumption{}
 	}
 }

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -156,5 +157,27 @@ func TestPromotionAllocatesNoTableSizedSetForANeighbor(t *testing.T) {
 		if size > 12*changeCount {
 			t.Errorf("the neighbor's sets take %d bytes after %d changes, expected at most %d", size, changeCount, 12*changeCount)
 		}
+	})
+}
+
+func TestWatermarkNamesEarlierRulesWhileTheNeighborMayHoldTheirRoutes(t *testing.T) {
+	prefixes := makePrefixes(0, 10)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		receiver := r.sessions[2].receiver
+		earlierHash := receiver.getWatermarks()[route.IPv4].Export
+		assertNamed := func(when string, expected bool) {
+			t.Helper()
+			waitUntilIdle()
+			hashes := receiver.getWatermarks()[route.IPv4].PartialExports
+			assertEqual(t, "whether the watermark names the earlier rules "+when, slices.Contains(hashes[:], earlierHash), expected)
+		}
+		r.promote(s, 0)
+		r.setExportPolicy(policy.RejectAll)
+		assertNamed("while the routes are unresolved", true)
+		r.announce(0, prefixes...)
+		assertNamed("while their withdrawals are held", true)
+		r.HoldWithdrawals(route.IPv4, false)
+		assertNamed("after those", false)
+		r.assertSent(0, len(prefixes))
 	})
 }

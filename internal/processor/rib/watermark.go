@@ -106,7 +106,9 @@ func (out *adjRIBOut) advanceWatermark() (Watermark, bool) {
 			position = replaced.limitPosition(position)
 		}
 		progress.watermark.Sequence, progress.watermark.Export = max(progress.watermark.Sequence, position.sequence), 0
-		if position.version >= progress.transferVersion {
+		// A change of rules reaches a route that was unknown at the time only when that is resent.
+		mayHoldEarlierExport := len(progress.earlierHashes) > 0 && len(out.presumedRules) > 0
+		if position.version >= progress.transferVersion && !mayHoldEarlierExport {
 			progress.watermark.Export, progress.watermark.Refresh = progress.exportHash, progress.refreshRequest
 			progress.watermark.PartialExports, progress.earlierHashes = [maxPartialExportCount]uint64{}, nil
 		} else {
