@@ -36,6 +36,12 @@ a neighbor's reverse-path check would drop it once the router's routes are gone.
 
 **No session state machine.** RFC 9747 runs BFD's over the looped packets. Only the router reads them, and it needs one bit, so every packet says Up.
 
+## Cost
+
+With 60 idle neighbors without the C bit and BFD at 50 ms, all cards together used 0.0263, 0.0240 and 0.0244 cores, against 0.0244, 0.0254 and 0.0253 with the
+probes (alternating runs of 20 s, on a busy machine). A forwarded GRE packet costs one more comparison of its TTL. Single rounds of `nsfr bench forwarding`
+with 100,000 prefixes gave 233, 270 and 295 thousand packets a second against 247, 306 and 260, while the bare relay varied from 274 to 418. That resolves no difference.
+
 ## Tests
 
 `linecard.TestEchoLossConfirmsAFailureOnlyIfEchoesReturnedBefore` has the rule. `backbone.TestEchoesDecideWhetherALinkWithoutBFDWorks` runs it with BIRD and FRR, in both
