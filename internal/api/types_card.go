@@ -24,6 +24,8 @@ type CardStatus struct {
 	IPv6PrefixCount int          `json:"ipv6_prefix_count"`
 	// FIBChangeCount counts the entries installed, changed or removed since the card started.
 	FIBChangeCount uint64 `json:"fib_change_count"`
+	// NextHopChangeCount counts how often the routes of IS-IS have changed on the card.
+	NextHopChangeCount uint64 `json:"next_hop_change_count,omitempty"`
 	// StaleEpochCount counts the messages rejected for a lower epoch.
 	StaleEpochCount uint64 `json:"stale_epoch_count"`
 	// ReceivedPacketCount and SentPacketCount count packets on the card's ports.

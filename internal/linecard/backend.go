@@ -43,6 +43,7 @@ func (c *card) GetCardStatus() api.CardStatus {
 	status.Ready, status.Reason = c.availability.isInService(), c.availability.reason
 	status.SocketBufferBytes, status.RequestedSocketBufferBytes = c.plane.GetSocketBufferSize(), dataplane.SocketBufferSize
 	status.ISISAdjacencies = c.describeAdjacencies()
+	status.NextHopChangeCount = table.NextHopChangeCount
 	status.UnreachableCards = listSlots(c.cutCards)
 	for _, port := range c.ports {
 		counters, _ := c.plane.GetPortCounters(port.ID)

@@ -118,12 +118,23 @@ func (t *nextHopTable) find(id route.PortID) *NextHop {
 
 // publishNextHops requires mutex.
 func (r *Replica) publishNextHops(nextHops *nextHopTable) {
-	r.nextHops = nextHops
+	r.setNextHops(nextHops)
 	if previous := r.table.nextHops.Swap(nextHops); previous != nextHops {
 		r.published.Synchronize() // The garbage collector does not see a lookup's reference.
 		runtime.KeepAlive(previous)
 		r.nextHopsChanged.Notify()
 	}
+}
+
+// setNextHops requires mutex.
+func (r *Replica) setNextHops(nextHops *nextHopTable) {
+	isEqual := func(a, b NextHop) bool {
+		return a.Prefix == b.Prefix && a.Cost == b.Cost && slices.Equal(a.Paths, b.Paths)
+	}
+	if r.nextHops != nextHops && !slices.EqualFunc(r.nextHops.getSlots(), nextHops.getSlots(), isEqual) {
+		r.nextHopChangeCount++
+	}
+	r.nextHops = nextHops
 }
 
 // NextHopsChanged is signaled when the result of ListNextHops may have changed.
@@ -133,7 +144,11 @@ func (r *Replica) NextHopsChanged() <-chan struct{} { return r.nextHopsChanged }
 func (r *Replica) ListNextHops() []NextHop {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(r.nextHops.getSlots()), func(hop NextHop) bool { return !hop.Prefix.IsValid() })
+	return r.nextHops.list()
+}
+
+func (t *nextHopTable) list() []NextHop {
+	return slices.DeleteFunc(slices.Clone(t.getSlots()), func(hop NextHop) bool { return !hop.Prefix.IsValid() })
 }
 
 // FindNextHop returns a recursive next hop, or the zero value.
@@ -143,7 +158,19 @@ func (r *Replica) FindNextHop(id route.PortID) NextHop {
 	return *r.nextHops.find(id)
 }
 
-// FindNextHop is Replica.FindNextHop for a snapshot that a replica of this process has taken.
+// DecodeNextHops prepares a result of ReadSnapshot for ListNextHops and FindNextHop.
+func (s *Snapshot) DecodeNextHops() error {
+	records, err := s.Records.decode()
+	if err == nil {
+		s.nextHops, err = (*nextHopTable)(nil).applyRecords(records)
+	}
+	return err
+}
+
+// ListNextHops is Replica.ListNextHops for a snapshot.
+func (s *Snapshot) ListNextHops() []NextHop { return s.nextHops.list() }
+
+// FindNextHop is Replica.FindNextHop for a snapshot.
 func (s *Snapshot) FindNextHop(id route.PortID) NextHop { return *s.nextHops.find(id) }
 
 // GetPaths returns the paths of a recursive next hop. It follows the rules of package fastpath.

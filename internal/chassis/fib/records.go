@@ -133,7 +133,8 @@ func (r *Replica) adoptRecords(snapshot *Snapshot) error {
 	for _, record := range records {
 		adopted.byKey[record.Key] = record
 	}
-	r.records, r.nextHops = adopted, nextHops
+	r.records = adopted
+	r.setNextHops(nextHops)
 	return nil
 }
 

@@ -75,6 +75,8 @@ type Status struct {
 	// ChangeCount counts the prefixes that were added, removed or moved to
 	// another port or source.
 	ChangeCount uint64 `json:"change_count"`
+	// NextHopChangeCount counts the batches and snapshots that changed a recursive next hop.
+	NextHopChangeCount uint64 `json:"next_hop_change_count,omitempty"`
 	// ExpiredCount counts the routes that Expire removed or replaced.
 	ExpiredCount uint64 `json:"expired_count"`
 }
@@ -93,13 +95,14 @@ type Replica struct {
 	directory  Directory
 	records    recordSet
 	// nextHops has been decoded from records.
-	nextHops        *nextHopTable
-	nextHopsChanged wait.Signal
-	position        Position
-	changeCount     uint64
-	expiredCount    uint64
-	expiryLog       expiryLog
-	releaseTimer    *time.Timer
+	nextHops           *nextHopTable
+	nextHopsChanged    wait.Signal
+	nextHopChangeCount uint64
+	position           Position
+	changeCount        uint64
+	expiredCount       uint64
+	expiryLog          expiryLog
+	releaseTimer       *time.Timer
 	// unreleasedSize is the size of the large batches since releaseTimer last fired.
 	unreleasedSize atomic.Int64
 	neighborPorts  map[netip.Addr]route.PortID
@@ -145,6 +148,8 @@ func (r *Replica) GetStatus() Status {
 		RecordDigest: r.records.digest,
 		ChangeCount:  r.changeCount,
 		ExpiredCount: r.expiredCount,
+
+		NextHopChangeCount: r.nextHopChangeCount,
 	}
 }
 
