@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -11,14 +12,23 @@ import (
 )
 
 func newLabGenerateCommand() *cobra.Command {
-	var carrier topology.Carrier
+	var backbone topology.Backbone
+	var isBackbone bool
+	carrier := &backbone.Carrier
 	command := &cobra.Command{
-		Use:     "generate",
-		Short:   "Write the topology file of a carrier network",
-		Example: "  nsfr lab generate --routers 400 --machines 16 --prefixes 1000000 > fleet.yaml",
-		Args:    acceptArguments(0, 0),
+		Use:   "generate",
+		Short: "Write the topology file of a carrier network",
+		Example: "  nsfr lab generate --routers 400 --machines 16 --prefixes 1000000 > fleet.yaml\n" +
+			"  nsfr lab generate --backbone --routers 20 --sites 4 > backbone.yaml",
+		Args: acceptArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			file, err := carrier.Generate()
+			generate := carrier.Generate
+			if isBackbone {
+				generate = backbone.Generate
+			} else if backbone.SiteCount != 0 || backbone.MetricSeed != 0 {
+				return errors.New("--sites and --metric-seed need --backbone")
+			}
+			file, err := generate()
 			if err != nil {
 				return err
 			}
@@ -32,6 +42,9 @@ func newLabGenerateCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
+	flags.BoolVar(&isBackbone, "backbone", false, "sites in a ring, with IS-IS and iBGP between loopbacks")
+	flags.IntVar(&backbone.SiteCount, "sites", 0, "sites of a backbone (default: one for every 20 routers, and at least --machines)")
+	flags.Uint64Var(&backbone.MetricSeed, "metric-seed", 0, "seed of a backbone's IS-IS metrics")
 	flags.IntVar(&carrier.RouterCount, "routers", 12, "number of routers, a tenth of them core routers")
 	flags.IntVar(&carrier.MachineCount, "machines", 1, "number of machines")
 	flags.IntVar(&carrier.NeighborCount, "neighbors", topology.DefaultNeighborCount, "sessions of an edge router, its two uplinks included")

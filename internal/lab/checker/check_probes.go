@@ -98,13 +98,11 @@ func (c *flowCheck) checkFlow() {
 	for _, known := range c.findSegments(c.flow, c.covering) {
 		c.forwarding.isExercised.Store(true)
 		c.checkStrayArrivals(known)
-		if known.egress == "" {
-			continue
+		for _, last := range known.exits {
+			known.end = min(known.end, cmp.Or(c.record.ArrivalEnds[last.router.Machine], maxTime))
 		}
-		if end, isKnown := c.record.ArrivalEnds[known.getEgressMachine()]; isKnown {
-			if known.end = min(known.end, end); known.end < known.start {
-				continue
-			}
+		if !known.isDelivered() || known.end < known.start {
+			continue
 		}
 		if c.flow.Single {
 			c.checkSingle(known)
@@ -113,7 +111,7 @@ func (c *flowCheck) checkFlow() {
 		c.checkContinuity(known)
 		c.measureReroute(known)
 		crossesFailure = crossesFailure || slices.ContainsFunc(c.failures, func(failed failure) bool {
-			return known.contains(newInstant(failed.start)) && slices.Contains(known.routers, failed.router)
+			return known.contains(newInstant(failed.start)) && known.mustCross(failed.router)
 		})
 	}
 	if crossesFailure {
@@ -123,7 +121,7 @@ func (c *flowCheck) checkFlow() {
 }
 
 func (s segment) isExpected(arrival record.Arrival) bool {
-	return arrival.Egress == s.egress && arrival.TTL == s.getTTL()
+	return slices.ContainsFunc(s.exits, func(last exit) bool { return arrival.Egress == last.egress && arrival.TTL == last.getTTL() })
 }
 
 // checkStrayArrivals finds probes that took more hops than their path has, or
@@ -139,14 +137,13 @@ func (c *flowCheck) checkStrayArrivals(known segment) {
 			c.addFlowViolation(&c.forwarding, instant, format, arguments...)
 		}
 		switch {
-		case known.egress == "":
+		case !known.isDelivered():
 			addViolation("probes %s left by %s, expected no route", c, arrival.Egress)
 		case hopCount > len(c.routers):
 			c.addMeasurement(LoopCount, 1)
-			addViolation("probes %s looped: they took %d hops, expected %d", c, hopCount, len(known.routers))
+			addViolation("probes %s looped: they took %d hops, expected %d", c, hopCount, known.exits[0].hopCount)
 		case known.getOverlap(interval{arrival.Start, arrival.End}) > probeGapLimit:
-			addViolation("probes %s left by %s after %d hops, expected %s after %d",
-				c, arrival.Egress, hopCount, known.egress, len(known.routers))
+			addViolation("probes %s left by %s after %d hops, expected %s", c, arrival.Egress, hopCount, known.describeExits())
 		}
 	}
 }
@@ -194,7 +191,9 @@ func (c *flowCheck) checkContinuity(known segment) {
 	c.addMeasurement(TotalJudgedProbeCount, int(known.end.Sub(known.start)/c.flow.Interval))
 	c.addMeasurement(JudgedProbeCount, int(c.failurePeriods.getOverlap(known.interval)/c.flow.Interval))
 	nextSequence, lastArrival := uint32(0), c.flow.Start
-	sentinel := record.Arrival{Egress: known.egress, TTL: known.getTTL(), FirstSequence: c.flow.SentCount, Start: c.flow.End, End: c.flow.End}
+	sentinel := record.Arrival{
+		Egress: known.exits[0].egress, TTL: known.exits[0].getTTL(), FirstSequence: c.flow.SentCount, Start: c.flow.End, End: c.flow.End,
+	}
 	for _, arrival := range append(slices.Clip(c.arrivals), sentinel) {
 		if !known.isExpected(arrival) {
 			continue
@@ -228,7 +227,8 @@ func (c *flowCheck) measureGap(known segment, period interval, lostCount int, de
 	c.addGap(known, clipped, Gap{clipped.start, min(time.Duration(lostCount+1)*c.flow.Interval+delayIncrease, overlap), lostCount})
 }
 
-func (s segment) getEgressMachine() int { return s.routers[len(s.routers)-1].Machine }
+// getEgressMachine returns that of the first exit. Exits of equal cost are rarely on different machines.
+func (s segment) getEgressMachine() int { return s.exits[0].router.Machine }
 
 // hasOverflow reports whether the receiving probe process may itself have dropped probes in period.
 func (c *flowCheck) hasOverflow(known segment, period interval) bool {
@@ -273,7 +273,11 @@ func (c *flowCheck) measureReroute(known segment) {
 			continue
 		}
 		index := slices.IndexFunc(c.arrivals, func(arrival record.Arrival) bool { return arrival.Start > cut.Start.Add(probeGapLimit) })
-		if index >= 0 && c.arrivals[index].Start < cmp.Or(cut.End, maxTime) {
+		// A flow may have taken another path of equal cost.
+		isUninterrupted := slices.ContainsFunc(c.arrivals, func(arrival record.Arrival) bool {
+			return arrival.Start < cut.Start && arrival.End > cut.Start.Add(probeGapLimit)
+		})
+		if index >= 0 && c.arrivals[index].Start < cmp.Or(cut.End, maxTime) && (len(known.avoidable) == 0 || !isUninterrupted) {
 			c.raiseMeasurement(RerouteTime, getMilliseconds(c.arrivals[index].Start.Sub(cut.Start)))
 		}
 	}

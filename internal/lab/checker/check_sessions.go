@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/record"
+	"nsfr/internal/lab/topology"
 	"nsfr/internal/wire/route"
 )
 
@@ -17,6 +18,9 @@ import (
 func (c *checker) checkSessions() {
 	c.addMeasurement(UnexplainedResetCount, 0)
 	for _, session := range c.sessions {
+		if !session.Kind.HasSession() {
+			continue
+		}
 		if count := max(len(session.retentions[route.IPv4]), len(session.retentions[route.IPv6])); count > 0 {
 			c.addMeasurement(RetainedSessionCount, count)
 			c.p2.isExercised.Store(true)
@@ -136,14 +140,30 @@ func (c *checker) checkLinkCounters(session *sessionHistory) {
 // checkLinkLoss judges the loss of a connection between two successive statuses.
 func (c *checker) checkLinkLoss(session *sessionHistory, previous, current *record.Status) {
 	period := interval{previous.LastTime, current.Time}
+	if session.Kind == topology.LoopbackSession {
+		period = getPeriodBetween(previous, current)
+	}
 	switch {
 	case session.routes[route.IPv4].possiblyDown.intersects(period.widen(detectionTime)):
 	case current.FlapCounts[session.Port] > previous.FlapCounts[session.Port]:
 		c.addMeasurement(SessionDropCount, 1)
 		c.addUnexplainedReset(session, current.Time, "dropped the session")
+	case session.Kind == topology.LoopbackSession && session.disruptions.intersects(period.widen(timerTolerance)): // Its anchor failed.
+	case session.Kind == topology.LoopbackSession && !c.hasProcessorFault(session, period):
+		c.addUnexplainedReset(session, current.Time, "lost its connection, although no processor failed and the IGP connected its ends")
 	case !slices.Contains(previous.PendingPorts, session.Port) && c.hadToContinue(session, minTime, period.widen(timerTolerance)):
 		c.addUnexplainedReset(session, current.Time, "lost its connection, although the failed router was ready for nonstop routing")
 	}
+}
+
+// hasProcessorFault reports whether the fault of an active processor at either end can explain a connection loss within period.
+func (t *timeline) hasProcessorFault(session *sessionHistory, period interval) bool {
+	window := interval{period.start.Add(-convergenceLimit), period.end}
+	return slices.ContainsFunc(t.getEnds(session), func(end *sessionHistory) bool {
+		return slices.ContainsFunc(end.router.faults, func(fault record.Fault) bool {
+			return fault.Kind.FailsActiveProcessor() && getFaultPeriod(fault).intersects(window)
+		})
+	})
 }
 
 // listRefusals returns each distinct refusal of graceful restart after the first fault.

@@ -128,6 +128,7 @@ func (c *checker) checkRound(round map[*routerHistory]*dumpCheck) {
 	runInParallel(len(checks), func(index int) {
 		checks[index].checkForeignPrefixes()
 		checks[index].checkWholeTables()
+		checks[index].checkResolutions()
 		checks[index].checkPathCounts()
 		checks[index].markExercised()
 	})
@@ -154,6 +155,11 @@ func (c *dumpCheck) checkForeignPrefixes() {
 	}
 	for _, table := range c.dump.Neighbors {
 		prefixes = slices.AppendSeq(prefixes, maps.Keys(table.Foreign))
+	}
+	if loopbacks := c.listLoopbacks(); c.hasFrozenIGP() {
+		prefixes = slices.DeleteFunc(prefixes, func(prefix netip.Prefix) bool { return slices.Contains(loopbacks, prefix) })
+	} else {
+		prefixes = append(prefixes, loopbacks...)
 	}
 	slices.SortFunc(prefixes, netip.Prefix.Compare)
 	var counts dumpCounts
@@ -240,7 +246,13 @@ func (c *dumpCheck) countMismatch() {
 // the entry is still stale or the source has not returned.
 func (c *dumpCheck) isOverdue(entry *record.Entry, family route.Family) bool {
 	source := c.network.FindSession(c.router.Router, entry.Port)
-	if source == nil || !entry.Source.IsValid() {
+	if !entry.Source.IsValid() {
+		return false
+	}
+	if source == nil { // The port is recursive.
+		source = c.network.FindSource(c.router.Router, entry.Source)
+	}
+	if source == nil {
 		return false
 	}
 	session := c.sessions[source.ID]
@@ -283,7 +295,7 @@ func (c *dumpCheck) checkLoop(round map[*routerHistory]*dumpCheck, destination m
 	var names []string
 	for current := c; current != nil && len(current.cards) > 0 && len(names) < len(round); {
 		names = append(names, current.router.Name)
-		egress := c.network.FindSession(current.router.Router, current.getEntry(current.cards[0], destination).Port)
+		egress := c.network.FindSession(current.router.Router, current.getFirstPort(current.cards[0], destination))
 		if egress == nil || egress.Reverse == nil {
 			return
 		}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"nsfr/internal/lab/record"
+	"nsfr/internal/lab/topology"
 )
 
 // The time limits of the promises.
@@ -48,6 +49,8 @@ type checker struct {
 	// One counter for each verdict.
 	p1, p2, p3, p4, p5, bfd, forwarding, advertisements verdictCounter
 
+	// igp has a verdict only in a network with IS-IS.
+	igp verdictCounter
 	// recording is violated by a missing part of the record.
 	recording verdictCounter
 
@@ -77,12 +80,16 @@ func Check(saved *record.Record) (*Result, error) {
 	c.checkBFD()
 	c.checkDumps()
 	c.checkSessions()
+	c.checkIGPStability()
 	c.checkRouteEvents()
 	c.checkProbes()
 	c.checkEpochs()
 	c.checkConfigHistories()
 	result := &Result{Measurements: c.measurements, Takeovers: c.takeovers, Refusals: c.listRefusals(), Warnings: c.listWarnings()}
 	result.Verdicts = c.getVerdicts()
+	if slices.ContainsFunc(saved.Topology.Links, func(link *topology.Link) bool { return link.Kind == topology.LoopbackSession }) {
+		result.Notes = []string{"the iBGP sessions between loopbacks ran outside the tunnels that carried the probes and IS-IS"}
+	}
 	violationCount := 0
 	for _, verdict := range result.Verdicts {
 		violationCount += verdict.ViolationCount

@@ -334,11 +334,12 @@ func TestPlannedFlowsCrossTheChosenRouterAndEveryCard(t *testing.T) {
 		plan := PlanProbes(empty.Topology, empty.Universe, ProbeOptions{FlowCount: 60, CrossedRouters: []string{crossed.Name}})
 		crossingCount, multihopCount, cards := 0, 0, map[int]bool{}
 		for _, flow := range plan.Flows {
-			path := followRoutes(network.Sessions[flow.Ingress], findCoveringPrefixes(network, nil, flow.Destination),
+			path := followRoutes(newFixedView(network.Initial), network.Sessions[flow.Ingress],
+				findCoveringPrefixes(network, nil, flow.Destination),
 				func(_ *topology.Router, destination model.Destination) *model.Solution {
 					return initial.Solve(destination, nil)
 				})
-			if path.egress == "" {
+			if !path.isDelivered() {
 				t.Errorf("flow %+v has no route", flow)
 			}
 			if slices.Contains(path.routers, crossed) {

@@ -68,8 +68,9 @@ func (c *checker) attributeRoute(expected expectation, router *topology.Router, 
 	if len(c.containment.outages) == 0 {
 		return
 	}
-	path := followRoutes(&model.Session{Router: router}, make([]model.Destination, 1), func(*topology.Router, model.Destination) *model.Solution { return expected[0] })
-	c.attributeSessions(instant, append(also, path.links[1:]...)...)
+	solve := func(*topology.Router, model.Destination) *model.Solution { return expected[0] }
+	path := followRoutes(newFixedView(expected[0].GetModel()), &model.Session{Router: router}, make([]model.Destination, 1), solve)
+	c.attributeSessions(instant, append(also, path.links[min(1, len(path.links)):]...)...)
 }
 
 // attributeGap attributes a gap that the stalls on its path explain, or that followed a failure there.

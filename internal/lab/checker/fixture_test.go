@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -176,9 +177,13 @@ func (f *fixture) addRouteEvent(second float64, action emulator.RouteAction) {
 // addFlow sends probes to the prefix of findPrefix from 50 s to 150 s. They
 // arrive in two runs, with lostCount probes missing from gapStart on.
 func (f *fixture) addFlow(gapStart float64, lostCount uint32) (secondRun *record.Arrival) {
+	return f.addFlowTo(f.Universe.GetPrefix(f.findPrefix()).Addr(), gapStart, lostCount)
+}
+
+func (f *fixture) addFlowTo(destination netip.Addr, gapStart float64, lostCount uint32) (secondRun *record.Arrival) {
 	const probesPerSecond, sentCount = 200, 20_000
 	f.Flows = []record.Flow{{
-		ID: 1, Ingress: 2, Destination: f.Universe.GetPrefix(f.findPrefix()).Addr(),
+		ID: 1, Ingress: 2, Destination: destination,
 		Interval: time.Second / probesPerSecond, Start: getTime(50), End: getTime(149.995), SentCount: sentCount,
 	}}
 	firstLost := uint32((gapStart - 50) * probesPerSecond)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"nsfr/internal/lab/checker/model"
@@ -97,7 +96,7 @@ func (p *planner) chooseFlow(number int, random *rand.Rand) (target probe.Target
 		}
 		target = probe.Target{Ingress: p.ingresses[number%len(p.ingresses)].Index, Destination: drawAddress(random, prefix)}
 		ingress := p.findIngress(number, target.Destination, func(path trace) bool {
-			return (crossed == nil || slices.Contains(path.routers, crossed)) && (!needsSeveralHops || len(path.routers) > 1)
+			return (crossed == nil || path.mustCross(crossed)) && (!needsSeveralHops || len(path.routers) > 1)
 		})
 		if ingress != nil {
 			target.Ingress = ingress.Index
@@ -138,8 +137,8 @@ func (p *planner) findIngress(first int, address netip.Addr, accepts func(trace)
 	}
 	for distance := range len(p.ingresses) {
 		ingress := p.ingresses[(first+distance)%len(p.ingresses)]
-		path := followRoutes(p.network.Sessions[ingress.Index], covering, solve)
-		if path.egress != "" && path.egress != ingress.Name && accepts(path) {
+		path := followRoutes(newFixedView(p.network.Initial), p.network.Sessions[ingress.Index], covering, solve)
+		if path.isDelivered() && path.exits[0].egress != ingress.Name && accepts(path) {
 			return ingress
 		}
 	}

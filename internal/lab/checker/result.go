@@ -20,7 +20,7 @@ const (
 
 // Verdict is the judgment of a promise or of a supporting check.
 type Verdict struct {
-	// Name is "P1" to "P5", "BFD", "Forwarding", "Advertisements" or, only
+	// Name is "P1" to "P5", "BFD", "Forwarding", "Advertisements", in a network with IS-IS "IGP" or, only
 	// if violated, "Record".
 	Name    string  `json:"name"`
 	Title   string  `json:"title"`
@@ -40,6 +40,8 @@ type Result struct {
 	Takeovers    []Takeover         `json:"takeovers"`
 	// Refusals lists the reasons for which routers refused graceful restart.
 	Refusals []string `json:"refusals,omitempty"`
+	// Notes lists how the lab differs from a real network.
+	Notes []string `json:"notes,omitempty"`
 	// Warnings lists what the record lacks, and the verdicts therefore do not cover.
 	Warnings []string `json:"warnings,omitempty"`
 	// Diagnosis helps to locate violations. No verdict depends on it.
@@ -69,6 +71,9 @@ func (r *Result) WriteText(writer io.Writer) error {
 	}
 	for _, line := range r.Diagnosis {
 		fmt.Fprintf(&text, "Diagnosis: %s\n", line)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintf(&text, "Note: %s\n", note)
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&text, "Warning: %s\n", warning)

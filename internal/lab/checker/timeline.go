@@ -43,6 +43,9 @@ type timeline struct {
 	// convergences are the periods from the lab's finding that the network had
 	// converged until the end of the dumps that followed.
 	convergences intervalSet
+	// igpChanges are the periods in which the topology of the IGP may change, and
+	// igpDeferrals those in which a router may be unable to follow it.
+	igpChanges, igpDeferrals intervalSet
 	// stalls and overflows are those of the probe processes, by machine.
 	stalls, overflows []intervalSet
 	// starvations are, by machine, the periods in which a fault takes CPU time from the routers.
@@ -51,14 +54,17 @@ type timeline struct {
 
 type routerHistory struct {
 	*topology.Router
-	sessions      []*sessionHistory
-	faults        []record.Fault
-	statuses      []record.Status
-	restarts      []restart
-	recoverySteps []record.RecoveryStep
+	// sessions lists the BGP sessions, and circuits the ports that run IS-IS instead.
+	sessions, circuits []*sessionHistory
+	faults             []record.Fault
+	statuses           []record.Status
+	restarts           []restart
+	recoverySteps      []record.RecoveryStep
 	// forcedSelections are the periods just before a deadline, in which a
 	// recovery selects without waiting for any table.
 	forcedSelections intervalSet
+	// lspCommits are the periods of the commits that change a metric or the overload bit.
+	lspCommits intervalSet
 	// cardOutages are, by slot, the periods in which a card's table may be out of date.
 	cardOutages []intervalSet
 }
@@ -128,7 +134,12 @@ func newTimeline(saved *record.Record) (*timeline, error) {
 	}
 	for _, session := range t.network.Sessions {
 		history := &sessionHistory{Session: session, router: t.routers[session.Router.Index]}
-		t.sessions, history.router.sessions = append(t.sessions, history), append(history.router.sessions, history)
+		t.sessions = append(t.sessions, history)
+		if session.Kind.HasSession() {
+			history.router.sessions = append(history.router.sessions, history)
+		} else {
+			history.router.circuits = append(history.router.circuits, history)
+		}
 	}
 	t.distributeEvents()
 	if err := t.addReconfigurations(); err != nil {
@@ -142,10 +153,11 @@ func newTimeline(saved *record.Record) (*timeline, error) {
 	for index, change := range t.reconfigurations {
 		t.addLimitFaults(change, t.reconfigurations[index+1:])
 	}
+	t.addIGPHistory()
 	for _, session := range t.sessions {
 		if session.Neighbor != nil {
 			t.addNeighborHistory(session)
-		} else {
+		} else if session.Kind.HasSession() {
 			t.addLinkHistory(session)
 		}
 	}
@@ -154,6 +166,10 @@ func newTimeline(saved *record.Record) (*timeline, error) {
 	}
 	t.expiries = sortByTime(t.expiries, func(expired expiry) record.Time { return expired.deadline })
 	return t, nil
+}
+
+func (r *routerHistory) listSessionsAndCircuits() []*sessionHistory {
+	return slices.Concat(r.sessions, r.circuits)
 }
 
 // sortByTime returns a copy of events in stable time order.

@@ -21,10 +21,11 @@ func (t *timeline) addReconfigurations() error {
 		}
 		router := t.getRouter(change.Router)
 		for _, session := range router.sessions {
-			if resetsSession(current[router.Index], after, session.Port) {
+			if resetsSession(current[router.Index], after, session) {
 				t.addLinkFault(session, interval{change.Start, change.End}, maxTime)
 			}
 		}
+		t.addIGPReconfiguration(router, current[router.Index], after, interval{change.Start, change.End})
 		current[router.Index] = after
 		t.reconfigurations = append(t.reconfigurations, reconfiguration{interval{change.Start, change.End}, router, after})
 	}
@@ -35,15 +36,23 @@ func getErrorCode(event record.SessionEvent) bgp.ErrorCode {
 	return bgp.ErrorCode(event.Code)<<8 | bgp.ErrorCode(event.Subcode)
 }
 
-// resetsSession reports whether a commit starts, stops or resets the session on port.
-func resetsSession(before, after *config.Router, port string) bool {
-	isOnPort := func(neighbor config.Neighbor) bool { return neighbor.Port == port }
+// resetsSession reports whether a commit starts, stops or resets session.
+func resetsSession(before, after *config.Router, session *sessionHistory) bool {
+	isOnPort := func(neighbor config.Neighbor) bool {
+		return session.Router.GetSessionName(neighbor.Port, neighbor.Address) == session.Port
+	}
 	index := slices.IndexFunc(before.Neighbors, isOnPort)
 	if index < 0 {
 		return slices.ContainsFunc(after.Neighbors, isOnPort)
 	}
-	return !slices.ContainsFunc(after.Neighbors, isOnPort) || before.FindPort(port).Disabled != after.FindPort(port).Disabled ||
-		config.GetResetReason(before, after, before.Neighbors[index].Address) != ""
+	neighbor := before.Neighbors[index]
+	return !slices.ContainsFunc(after.Neighbors, isOnPort) || isEnabled(before, neighbor.Port) != isEnabled(after, neighbor.Port) ||
+		config.GetResetReason(before, after, neighbor.Address) != ""
+}
+
+func isEnabled(settings *config.Router, name string) bool {
+	port := settings.FindPort(name)
+	return port != nil && !port.Disabled
 }
 
 func (t *timeline) addFault(fault record.Fault) error {
@@ -101,9 +110,15 @@ func (t *timeline) addCardOutages(router *routerHistory, fault record.Fault, per
 			router.cardOutages[slot].add(period.start, period.end)
 		}
 	}
-	for _, session := range router.sessions {
-		if isAffected(session.Card) {
+	for _, session := range router.listSessionsAndCircuits() {
+		switch {
+		case !isAffected(session.Card):
+		case session.Kind.HasPort():
 			t.addLinkFault(session, period, fault.Start.Add(detectionTime))
+		case fault.Kind == record.RouterOutage: // addPartitions finds when the other end must give the session up.
+			t.addLinkFault(session, period, maxTime)
+		case !t.hasRouterOutageAt(router, fault.Start):
+			t.addAnchorOutage(session, period)
 		}
 	}
 }
@@ -119,7 +134,7 @@ func (t *timeline) addDegradation(router *routerHistory, fault record.Fault, per
 		t.deferrals.add(period.start, t.findRestoration(period.end))
 	}
 	concurrent := t.listConcurrentFaults(fault)
-	for _, session := range router.sessions {
+	for _, session := range router.listSessionsAndCircuits() {
 		if mayTakeDown(fault, concurrent, session) {
 			t.addLinkFault(session, period, maxTime)
 		}

@@ -20,7 +20,7 @@ func (t *timeline) addLimitFaults(change reconfiguration, later []reconfiguratio
 		period.end = later[index].end
 	}
 	for _, neighbor := range change.config.Neighbors {
-		found := t.network.FindSession(change.router.Router, neighbor.Port)
+		found := t.network.FindSession(change.router.Router, change.router.GetSessionName(neighbor.Port, neighbor.Address))
 		if found == nil {
 			continue
 		}

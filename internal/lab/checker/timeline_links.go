@@ -79,13 +79,16 @@ func (t *timeline) findSynchronization(session *sessionHistory, start record.Tim
 	return max(t.findTableReceipt(session, start), t.findTableReceipt(t.sessions[session.Reverse.ID], start))
 }
 
-// addLinkHistory adds the cold start of one end of a link between routers, and
-// the restarts of both routers.
-func (t *timeline) addLinkHistory(session *sessionHistory) {
+func (t *timeline) addColdStart(session *sessionHistory) {
 	startedAt := t.findSynchronization(session, minTime)
 	session.addPossibleLoss(minTime, startedAt)
 	session.port.possiblyDown.add(minTime, startedAt)
+}
 
+// addLinkHistory adds the cold start of one end of a link between routers, and
+// the restarts of both routers.
+func (t *timeline) addLinkHistory(session *sessionHistory) {
+	t.addColdStart(session)
 	for _, end := range t.getEnds(session) {
 		for _, restart := range end.router.restarts {
 			if t.findContinuity(end, restart) == continued {

@@ -71,6 +71,14 @@ const (
 	RejectedMessageCount = "rejected_message_count"
 )
 
+// The measurements that a Result has only for a network with IS-IS.
+const (
+	ComparedResolutionCount = "compared_resolution_count"
+	WrongResolutionCount    = "wrong_resolution_count"
+	IGPChangeCount          = "igp_change_count"
+	IGPTakeoverCount        = "igp_takeover_count"
+)
+
 // MeasurementNames lists the constants above, and the measurements of package record.
 var MeasurementNames = []string{
 	MaxProbeGap, LostProbeCount, JudgedProbeCount, CrossingFlowCount, TotalJudgedProbeCount, TotalLostProbeCount, LoopCount,
@@ -81,10 +89,11 @@ var MeasurementNames = []string{
 	StableProbeFailureCount, StableLostProbeCount, UnexplainedResetCount, UnattributedViolationCount, MaxLinkResetCount, QuietTime,
 	RecoveryTime, ConvergenceTime, ExpiryWithdrawalTime, LinkCutDetectionTime, RerouteTime, MaxProberStall, MaxMachineStall, MaxLinkStall,
 	RejectedMessageCount, GapAfterTakeoverCount, record.DroppedRouteEventCount,
+	ComparedResolutionCount, WrongResolutionCount, IGPChangeCount, IGPTakeoverCount,
 }
 
 // VerdictNames lists the names that a Verdict can have.
-var VerdictNames = []string{"P1", "P2", "P3", "P4", "P5", "BFD", "Forwarding", "Advertisements", "Record"}
+var VerdictNames = []string{"P1", "P2", "P3", "P4", "P5", "BFD", "Forwarding", "Advertisements", "IGP", "Record"}
 
 const maxEvidenceCount = 8
 
@@ -141,6 +150,12 @@ func (c *checker) getVerdicts() []Verdict {
 		c.newVerdict(&c.advertisements, "Advertisements", "Neighbors are sent the model's routes, and no UPDATE without a change",
 			c.summarize("%.0f of %.0f routes differ, %.0f UPDATEs without a change, %.0f duplicates",
 				WrongRouteCount, ComparedRouteCount, SpuriousUpdateCount, DuplicateUpdateCount)),
+	}
+	if c.record.Topology.HasISIS() {
+		verdicts[slices.Index(VerdictNames, "P3")].Summary +=
+			c.summarize("; %.0f of %.0f resolutions differ", WrongResolutionCount, ComparedResolutionCount)
+		verdicts = append(verdicts, c.newVerdict(&c.igp, "IGP", "Adjacencies, own LSPs and resolutions change only with the topology",
+			c.summarize("%.0f changes without a cause, %.0f takeovers on unchanged links", IGPChangeCount, IGPTakeoverCount)))
 	}
 	if c.recording.violationCount > 0 {
 		verdicts = append(verdicts, c.newVerdict(&c.recording, "Record", "Every machine's record is present",

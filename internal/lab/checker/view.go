@@ -52,6 +52,8 @@ type view struct {
 	models []*model.Model
 	// hasReconfiguration is set if a commit that changes routing lies in the window.
 	hasReconfiguration bool
+	// igps holds the distinct IGPs of the extremes. For probes they cover only the last igpConvergenceLimit.
+	igps []*model.IGP
 }
 
 func newOracle(saved *record.Record) (*oracle, error) {
@@ -98,10 +100,14 @@ func listLocalPrefixes(configs []*config.Router) (prefixes []netip.Prefix) {
 // getWindow extends an observation back to its horizon. An event has settleTime
 // to take effect, counted from the end of any restart that defers it.
 func (o *oracle) getWindow(observation interval, settleTime time.Duration) interval {
+	return o.extendWindow(observation, settleTime, o.deferrals)
+}
+
+func (o *oracle) extendWindow(observation interval, settleTime time.Duration, deferrals intervalSet) interval {
 	// Saved changes are rounded down, which can only move them across the start.
 	window := interval{observation.start.Add(-settleTime - o.getTimeUncertainty()), observation.end.Add(o.record.ClockUncertainty)}
 	for {
-		deferral, found := o.deferrals.find(window)
+		deferral, found := deferrals.find(window)
 		if !found || deferral.start.Add(-settleTime) >= window.start {
 			return interval{max(window.start, min(o.coldStartEnd, observation.start)), window.end}
 		}
@@ -135,7 +141,12 @@ func (o *oracle) getSpanView(firstStep, lastStep int64) *view {
 	if count > 0 {
 		window.start = max(window.start, o.dumpWindows[count-1].start)
 	}
-	cached, _ := o.views.LoadOrStore(observation, o.newView(window))
+	created := o.newView(window)
+	if len(created.igps) > 1 {
+		recent := o.extendWindow(observation, igpConvergenceLimit, o.igpDeferrals)
+		created.igps = o.newView(interval{max(recent.start, window.start), window.end}).igps
+	}
+	cached, _ := o.views.LoadOrStore(observation, created)
 	return cached.(*view)
 }
 
@@ -171,6 +182,11 @@ func (o *oracle) newView(window interval) *view {
 		appliedCount++
 	}
 	addModels(appliedCount)
+	for _, extreme := range created.models {
+		if extreme.IGP != nil && !slices.Contains(created.igps, extreme.IGP) {
+			created.igps = append(created.igps, extreme.IGP)
+		}
+	}
 	return created
 }
 
@@ -182,6 +198,19 @@ func (o *oracle) hasRecentChange(current *view, destination model.Destination) b
 
 func (o *oracle) getChangeWindow(current *view) interval {
 	return interval{current.window.start.Add(-o.propagationTime), current.window.end}
+}
+
+// newFixedView returns the view in which the network has one state.
+func newFixedView(state *model.Model) *view {
+	return &view{models: []*model.Model{state}, igps: []*model.IGP{state.IGP}}
+}
+
+// listFirstHops returns the ports on the shortest paths, and whether every IGP of the view has those, at the same cost.
+func (v *view) listFirstHops(source, destination *topology.Router) (ports []*model.Session, isCertain bool) {
+	ports, cost := v.igps[0].ListFirstHops(source, destination), v.igps[0].GetCost(source, destination)
+	return ports, !slices.ContainsFunc(v.igps[1:], func(other *model.IGP) bool {
+		return other.GetCost(source, destination) != cost || !slices.Equal(other.ListFirstHops(source, destination), ports)
+	})
 }
 
 // expectation holds the solution of one prefix in each model of a view. They

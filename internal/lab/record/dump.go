@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"nsfr/internal/api"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/lab/workload"
 	"nsfr/internal/wire/route"
@@ -35,12 +36,27 @@ type Dump struct {
 	Cards     []CardTable     `json:"cards"`
 	Neighbors []NeighborTable `json:"neighbors,omitempty"`
 	AdjRIBsIn []AdjRIBIn      `json:"adj_ribs_in,omitempty"`
+	// Resolutions lists the distinct tables of recursive next hops. It is empty without IS-IS, and before version 4.
+	Resolutions []ResolutionTable `json:"resolutions,omitempty"`
 }
 
 // EntryCode is an index into Dump.Entries.
 type EntryCode uint32
 
-// Entry is a FIB entry with its IDs resolved.
+// ResolutionTable holds the recursive next hops that have a path, by their destination in the IGP.
+type ResolutionTable map[netip.Prefix]Resolution
+
+// Resolution is the route of a recursive next hop.
+type Resolution struct {
+	Cost uint32 `json:"cost"`
+	// Paths are of equal cost, and ordered by port.
+	Paths []api.ForwardingPath `json:"paths"`
+}
+
+// GetRecursivePort returns the Port of an Entry that follows the IGP's route to prefix.
+func GetRecursivePort(prefix netip.Prefix) string { return api.RecursivePortPrefix + prefix.String() }
+
+// Entry is a FIB entry with its IDs resolved to port names or to results of GetRecursivePort.
 type Entry struct {
 	Port   string `json:"port,omitempty"`
 	Backup string `json:"backup,omitempty"`
@@ -57,6 +73,8 @@ type CardTable struct {
 	Digest     uint32 `json:"digest"`
 	RouteCount int    `json:"route_count"`
 	StaleCount int    `json:"stale_count,omitempty"`
+	// ResolutionIndex selects the card's table in Dump.Resolutions.
+	ResolutionIndex int `json:"resolution_index,omitempty"`
 	// Differences holds the sample positions at which the card differs from Dump.Codes.
 	Differences map[uint32]EntryCode `json:"differences,omitempty"`
 	// Foreign holds the routes whose prefix is outside the workload.

@@ -6,10 +6,12 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
 
+	"nsfr/internal/api"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/topology"
@@ -84,7 +86,11 @@ func (b *DumpBuilder) SelectNeighbors() []*topology.Neighbor {
 
 // AddCard adds the table that the card in slot dumped. Omit a card that did not answer.
 func (b *DumpBuilder) AddCard(slot int, snapshot fib.Snapshot) error {
-	digest := digestSnapshot(snapshot)
+	if err := snapshot.DecodeNextHops(); err != nil {
+		return fmt.Errorf("next hops of card %d of router %s: %w", slot, b.router.Name, err)
+	}
+	resolutions := reduceNextHops(&snapshot)
+	digest := digestSnapshot(snapshot, resolutions)
 	b.mutex.Lock()
 	if b.reductions[digest] == nil {
 		b.reductions[digest] = sync.OnceValues(func() (CardTable, error) { return b.reduceSnapshot(snapshot) })
@@ -99,18 +105,39 @@ func (b *DumpBuilder) AddCard(slot int, snapshot fib.Snapshot) error {
 	table.Slot, table.Position, table.Digest = slot, snapshot.Position, digest
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.router.Config.ISIS.IsEnabled() {
+		isEqual := func(other ResolutionTable) bool { return reflect.DeepEqual(other, resolutions) }
+		if !slices.ContainsFunc(b.dump.Resolutions, isEqual) {
+			b.dump.Resolutions = append(b.dump.Resolutions, resolutions)
+		}
+		table.ResolutionIndex = slices.IndexFunc(b.dump.Resolutions, isEqual)
+	}
 	b.dump.Cards = append(b.dump.Cards, table)
 	return nil
 }
 
-// digestSnapshot hashes the routes and the meaning of their IDs.
-func digestSnapshot(snapshot fib.Snapshot) uint32 {
+func reduceNextHops(snapshot *fib.Snapshot) ResolutionTable {
+	table := ResolutionTable{}
+	for _, hop := range snapshot.ListNextHops() {
+		if paths := api.DescribeNextHop(hop, snapshot.Directory.Ports).Paths; len(paths) > 0 {
+			slices.SortFunc(paths, func(left, right api.ForwardingPath) int { return cmp.Compare(left.Port, right.Port) })
+			table[hop.Prefix] = Resolution{hop.Cost, paths}
+		}
+	}
+	return table
+}
+
+// digestSnapshot hashes the routes, the meaning of their IDs and the resolutions.
+func digestSnapshot(snapshot fib.Snapshot, resolutions ResolutionTable) uint32 {
 	sources := map[route.SourceID]netip.Addr{}
 	for source, neighbor := range snapshot.Directory.Neighbors {
 		sources[source] = neighbor.Address
 	}
 	// fmt prints maps in key order.
 	directory := fmt.Append(nil, snapshot.Directory.Ports, sources)
+	for _, hop := range snapshot.ListNextHops() {
+		directory = fmt.Append(directory, hop.ID, hop.Prefix, resolutions[hop.Prefix])
+	}
 	return crc32.Update(crc32.ChecksumIEEE(directory), crc32.IEEETable, snapshot.Routes)
 }
 
@@ -121,7 +148,7 @@ func (b *DumpBuilder) reduceSnapshot(snapshot fib.Snapshot) (CardTable, error) {
 	getCode := func(entry route.Entry) EntryCode {
 		code, found := codes[entry]
 		if !found {
-			code = b.internEntry(resolveEntry(entry, snapshot.Directory))
+			code = b.internEntry(resolveEntry(entry, &snapshot))
 			codes[entry] = code
 		}
 		return code
@@ -142,10 +169,14 @@ func (b *DumpBuilder) reduceSnapshot(snapshot fib.Snapshot) (CardTable, error) {
 	return table, err
 }
 
-func resolveEntry(entry route.Entry, directory fib.Directory) Entry {
+func resolveEntry(entry route.Entry, snapshot *fib.Snapshot) Entry {
+	directory := snapshot.Directory
 	getName := func(port route.PortID) string {
 		if port == route.DiscardPort {
 			return DiscardPort
+		}
+		if port.IsRecursive() {
+			return GetRecursivePort(snapshot.FindNextHop(port).Prefix)
 		}
 		return cmp.Or(directory.Ports[port], fmt.Sprintf("(unnamed port %d)", port))
 	}

@@ -22,7 +22,7 @@ const (
 func (b *DumpBuilder) AddAdjRIBsIn(sessions []api.Neighbor, openPaths func(neighbor netip.Addr) (io.ReadCloser, error)) error {
 	tables := make([]AdjRIBIn, len(sessions))
 	for index, session := range sessions {
-		tables[index].Port = session.Port
+		tables[index].Port = b.router.GetSessionName(session.Port, session.Address)
 		for _, family := range session.Families {
 			tables[index].PathCounts[family.Family] = family.ReceivedCount
 		}
@@ -35,7 +35,7 @@ func (b *DumpBuilder) AddAdjRIBsIn(sessions []api.Neighbor, openPaths func(neigh
 			tables[index].Digests, err = b.readPaths(reader)
 		}
 		if err != nil {
-			return fmt.Errorf("paths of %s/%s: %w", b.router.Name, sessions[index].Port, err)
+			return fmt.Errorf("paths of %s/%s: %w", b.router.Name, tables[index].Port, err)
 		}
 	}
 	b.mutex.Lock()

@@ -20,7 +20,7 @@ import (
 )
 
 // Version identifies the format of a saved record.
-const Version = 3
+const Version = 4
 
 // Record is the content of a run. Slices are in the order of recording, machine
 // by machine.

@@ -105,7 +105,7 @@ func TestPredictedChangesAreSmallAndLossless(t *testing.T) {
 }
 
 func TestRecordsOfEarlierVersionsLoad(t *testing.T) {
-	for _, directory := range []string{"testdata/version-1", "testdata/version-2"} {
+	for _, directory := range []string{"testdata/version-1", "testdata/version-2", "testdata/version-3"} {
 		loaded, err := record.Load(directory)
 		if err != nil || len(loaded.Flows) == 0 || len(loaded.Arrivals) == 0 || len(loaded.Changes) == 0 {
 			t.Fatalf("Load of %s returned %v, or a record without flows, arrivals or changes", directory, err)
@@ -157,7 +157,7 @@ func TestLoadRejectsUnusableRecords(t *testing.T) {
 		"differs from that of":   {valid, save(t, other)},
 		"dumps.jsonl.gz":         {saveEdited("dumps.jsonl.gz", func(content []byte) []byte { return content[:len(content)-3] })},
 		"record version is 9": {saveEdited("record.json", func(content []byte) []byte {
-			return bytes.Replace(content, []byte(`"version":3`), []byte(`"version":9`), 1)
+			return bytes.Replace(content, []byte(`"version":4`), []byte(`"version":9`), 1)
 		})},
 	} {
 		if _, err := record.Load(directories...); err == nil || !strings.Contains(err.Error(), expected) {
@@ -203,9 +203,9 @@ func TestRecorderDropsRepetitions(t *testing.T) {
 	recorder, router := recordtest.NewRecorder(empty, 0), empty.Topology.Routers[0]
 	summary := &api.BGPSummary{Neighbors: []api.Neighbor{{Port: "east"}, {Port: "peer-0"}}}
 	for second := range 3 {
-		recorder.AddStatus(router, recordtest.GetTime(float64(second)).ToTime(), &api.Redundancy{}, summary)
+		recorder.AddStatus(router, recordtest.GetTime(float64(second)).ToTime(), &api.Redundancy{}, summary, api.ISISDatabase{})
 	}
-	recorder.AddStatus(router, recordtest.GetTime(3).ToTime(), nil, nil)
+	recorder.AddStatus(router, recordtest.GetTime(3).ToTime(), nil, nil, api.ISISDatabase{})
 	log := emulator.Log{Routes: []emulator.RouteEvent{{Time: 1, Index: 5}}}
 	recorder.AddSpeakerLogs(router, []emulator.Log{log, {Routes: slices.Repeat(log.Routes, 5)}})
 

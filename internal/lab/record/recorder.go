@@ -30,7 +30,7 @@ type Recorder struct {
 	lastConvergences map[string]Time
 	// lastStatuses indexes Record.Statuses by router name.
 	lastStatuses  map[string]int
-	lastCards     map[cardKey]CardStatus
+	lastCards     map[cardKey]lastCardStatus
 	recordedSteps map[RecoveryStep]bool
 }
 
@@ -46,7 +46,8 @@ func NewRecorder(name string, network *topology.Topology, universe *workload.Uni
 	return &Recorder{
 		machine: machine, universe: universe, sampling: ChooseSampling(network, universe.Len()),
 		record:     Record{Version: Version, Name: name, Topology: network, Universe: universe, Machines: []int{machine}, Start: Now()},
-		dumpCounts: map[dumpSeries]uint64{}, lastConvergences: map[string]Time{}, lastStatuses: map[string]int{}, lastCards: map[cardKey]CardStatus{},
+		dumpCounts: map[dumpSeries]uint64{}, lastConvergences: map[string]Time{}, lastStatuses: map[string]int{},
+		lastCards:     map[cardKey]lastCardStatus{},
 		recordedSteps: map[RecoveryStep]bool{}, churnHistories: map[string]workload.History{},
 	}
 }

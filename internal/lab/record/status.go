@@ -2,6 +2,7 @@ package record
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/lab/topology"
 	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/isis"
 )
 
 // Status is what the active processor of a router reported about itself. It is
@@ -19,6 +21,8 @@ type Status struct {
 	// Time and LastTime are the starts of the first and last request that had this answer.
 	Time     Time `json:"time"`
 	LastTime Time `json:"last_time"`
+	// AnsweredAt is the end of the first request. Records before version 4 lack it.
+	AnsweredAt Time `json:"answered_at,omitempty"`
 	// Unreachable is set if no active processor answered.
 	Unreachable  bool         `json:"unreachable,omitempty"`
 	Epoch        fabric.Epoch `json:"epoch"`
@@ -32,7 +36,10 @@ type Status struct {
 	StaleCount      int `json:"stale_count,omitempty"`
 	// PendingPorts lists the links to other routers whose session is not
 	// Established on a working link, with End-of-RIB received in every family.
+	// It also lists the result of ListPendingCircuits.
 	PendingPorts []string `json:"pending_ports,omitempty"`
+	// LSPSequence is the sum of the sequence numbers of the router's own LSPs.
+	LSPSequence uint64 `json:"lsp_sequence,omitempty"`
 	// LimitCeases holds, for those of PendingPorts whose neighbor has exceeded a limit, the code of the Cease.
 	LimitCeases map[string]bgp.ErrorCode `json:"limit_ceases,omitempty"`
 	// FlapCounts and RestartCounts hold the nonzero counts of flaps and of
@@ -67,6 +74,25 @@ type CardStatus struct {
 	BFDDownCounts map[string]uint64 `json:"bfd_down_counts,omitempty"`
 	// BFDAges holds the time since each of these sessions last changed its state.
 	BFDAges map[string]time.Duration `json:"bfd_ages,omitempty"`
+	// Adjacencies holds the IS-IS adjacencies, by port.
+	Adjacencies map[string]Adjacency `json:"adjacencies,omitempty"`
+	// NextHopChangeCount counts the changes of the card's resolutions.
+	NextHopChangeCount uint64 `json:"next_hop_change_count,omitempty"`
+	// LastTime is the start of the last request that had this answer. Records before version 4 lack it.
+	LastTime Time `json:"last_time,omitempty"`
+}
+
+// Adjacency is the IS-IS state of a port.
+type Adjacency struct {
+	State string `json:"state"`
+	// UpCount counts the transitions to "Up" since the card started.
+	UpCount uint64 `json:"up_count"`
+}
+
+// lastCardStatus holds the fields of Record.CardStatuses[index] whose change is worth recording.
+type lastCardStatus struct {
+	status CardStatus
+	index  int
 }
 
 type cardKey struct {
@@ -74,17 +100,47 @@ type cardKey struct {
 	slot   int
 }
 
-// AddStatus records the answers to two requests that began at requestStart.
-// They are nil if no active processor answered.
-func (r *Recorder) AddStatus(router *topology.Router, requestStart time.Time, redundancy *api.Redundancy, summary *api.BGPSummary) {
+func listOwnLSPs(database api.ISISDatabase) []api.LSP {
+	return slices.DeleteFunc(slices.Clone(database.LSPs), func(lsp api.LSP) bool { return !strings.HasPrefix(lsp.ID, database.SystemID) })
+}
+
+// ListPendingCircuits returns the IS-IS ports of router that its own LSPs in database omit or hold down.
+// It returns all of them while the router sets the overload bit although its config does not.
+func ListPendingCircuits(router *topology.Router, database api.ISISDatabase) (ports []string) {
+	isUsable := map[string]bool{}
+	if database.OverloadReason == "" || database.OverloadReason == "configured" {
+		for _, lsp := range listOwnLSPs(database) {
+			for _, neighbor := range lsp.Neighbors {
+				isUsable[neighbor.Hostname] = neighbor.Metric < isis.MaxLinkMetric-1
+			}
+		}
+	}
+	for _, link := range router.Links {
+		if near, far := link.GetEnds(router); link.Kind == topology.Circuit && !isUsable[far.Router.Name] {
+			ports = append(ports, near.Port)
+		}
+	}
+	return ports
+}
+
+// AddStatus records the answers to requests that began at requestStart.
+// redundancy and summary are nil if no active processor answered.
+func (r *Recorder) AddStatus(
+	router *topology.Router, requestStart time.Time, redundancy *api.Redundancy, summary *api.BGPSummary, database api.ISISDatabase,
+) {
 	status := Status{Router: router.Name, Unreachable: redundancy == nil || summary == nil}
 	if !status.Unreachable {
 		status.FlapCounts, status.RestartCounts, status.Refusals = map[string]uint64{}, map[string]uint64{}, map[string]string{}
 		status.LimitCeases = map[string]bgp.ErrorCode{}
 		status.addRedundancy(redundancy)
 		for index := range summary.Neighbors {
-			neighbor := &summary.Neighbors[index]
-			status.addNeighbor(neighbor, r.isRouterLink(router, neighbor.Port))
+			neighbor := summary.Neighbors[index]
+			neighbor.Port = router.GetSessionName(neighbor.Port, neighbor.Address)
+			status.addNeighbor(&neighbor, r.isRouterLink(router, neighbor.Port))
+		}
+		status.PendingPorts = append(status.PendingPorts, ListPendingCircuits(router, database)...)
+		for _, lsp := range listOwnLSPs(database) {
+			status.LSPSequence += uint64(lsp.Sequence)
 		}
 	}
 	r.mutex.Lock()
@@ -94,12 +150,13 @@ func (r *Recorder) AddStatus(router *topology.Router, requestStart time.Time, re
 	}
 	if index, found := r.lastStatuses[router.Name]; found {
 		last := &r.record.Statuses[index]
-		if status.Time, status.LastTime = last.Time, last.LastTime; reflect.DeepEqual(status, *last) {
+		status.Time, status.LastTime, status.AnsweredAt = last.Time, last.LastTime, last.AnsweredAt
+		if reflect.DeepEqual(status, *last) {
 			last.LastTime = max(last.LastTime, TimeOf(requestStart))
 			return
 		}
 	}
-	status.Time, status.LastTime = TimeOf(requestStart), TimeOf(requestStart)
+	status.Time, status.LastTime, status.AnsweredAt = TimeOf(requestStart), TimeOf(requestStart), Now()
 	r.lastStatuses[router.Name] = len(r.record.Statuses)
 	r.record.Statuses = append(r.record.Statuses, status)
 }
@@ -164,6 +221,10 @@ func (r *Recorder) AddCardStatus(router *topology.Router, requestStart time.Time
 	status := CardStatus{
 		Router: router.Name, Slot: card.Slot, Granted: card.Epoch, RejectedCount: card.StaleEpochCount,
 		Position: fib.Position{Epoch: card.FIBEpoch}, BFDDownCounts: map[string]uint64{},
+		Adjacencies: map[string]Adjacency{}, NextHopChangeCount: card.NextHopChangeCount,
+	}
+	for _, adjacency := range card.ISISAdjacencies {
+		status.Adjacencies[adjacency.Port] = Adjacency{adjacency.State, adjacency.UpCount}
 	}
 	if card.FIBEpoch != card.Epoch {
 		status.Position.Sequence = card.FIBSequence
@@ -177,10 +238,13 @@ func (r *Recorder) AddCardStatus(router *topology.Router, requestStart time.Time
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	key := cardKey{router.Name, card.Slot}
-	if reflect.DeepEqual(status, r.lastCards[key]) {
+	if last := r.lastCards[key]; reflect.DeepEqual(status, last.status) {
+		recorded := &r.record.CardStatuses[last.index]
+		recorded.LastTime = max(recorded.LastTime, TimeOf(requestStart))
 		return
 	}
-	r.lastCards[key] = status
+	r.lastCards[key] = lastCardStatus{status, len(r.record.CardStatuses)}
+	status.LastTime = TimeOf(requestStart)
 	status.Start, status.End, status.Position.Sequence, status.BFDAges = TimeOf(requestStart), Now(), card.FIBSequence, ages
 	r.record.CardStatuses = append(r.record.CardStatuses, status)
 }

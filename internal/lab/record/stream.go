@@ -52,6 +52,7 @@ var streams = slices.Concat(commonStreams, []stream{
 var streamsByVersion = map[int][]stream{
 	1:       slices.Concat(commonStreams, []stream{newJSONStream("flows", getFlows), newJSONStream("arrivals", getArrivals)}),
 	2:       streams,
+	3:       streams,
 	Version: streams,
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"nsfr/internal/lab/record"
+	"nsfr/internal/lab/topology"
 )
 
 const (
@@ -81,14 +82,17 @@ func listNodes(saved *record.Record) (nodes []*node) {
 	}
 	for _, router := range saved.Topology.Routers {
 		added := &node{name: router.Name, class: "router", tooltip: fmt.Sprintf("%s: AS %d, machine %d, %d links, %d emulated neighbors, %d faults",
-			router.Name, router.Config.AS, router.Machine, len(router.Links), len(router.Neighbors), faultCounts[router.Name])}
+			router.Name, router.Config.AS, router.Machine, router.CountLinks(topology.LinkKind.HasPort),
+			len(router.Neighbors), faultCounts[router.Name])}
 		if faultCounts[router.Name] > 0 {
 			added.class = "router faulted"
 		}
 		nodes = append(nodes, added)
 	}
 	for _, link := range saved.Topology.Links {
-		connectNodes(nodes[link.Ends[0].Router.Index], nodes[link.Ends[1].Router.Index])
+		if link.Kind.HasPort() {
+			connectNodes(nodes[link.Ends[0].Router.Index], nodes[link.Ends[1].Router.Index])
+		}
 	}
 	if len(nodes) == 1 {
 		for _, neighbor := range saved.Topology.Neighbors {

@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -21,6 +22,8 @@ type ConfigChange struct {
 	AddRoutes    []topology.RouteSpec         `yaml:"add_routes,omitempty"`
 	RemoveRoutes []netip.Prefix               `yaml:"remove_routes,omitempty"`
 	Sessions     []SessionChange              `yaml:"sessions,omitempty"`
+	// Overload sets or clears the overload bit of IS-IS.
+	Overload *bool `yaml:"overload,omitempty"`
 }
 
 // SessionChange edits the ports that Ports selects, and their sessions.
@@ -30,6 +33,8 @@ type SessionChange struct {
 	Removed     *bool         `yaml:"removed,omitempty"`
 	Disabled    *bool         `yaml:"disabled,omitempty"`
 	BFDInterval time.Duration `yaml:"bfd_interval,omitempty"`
+	// Metric replaces that of an IS-IS link, in the direction away from the router.
+	Metric uint32 `yaml:"metric,omitempty"`
 	// Peering replaces the settings that it names.
 	config.Peering `yaml:",inline"`
 }
@@ -55,6 +60,7 @@ func (c ConfigChange) apply(router *topology.Router, current *config.Router) (*c
 	edited.Routes = slices.DeleteFunc(slices.Clone(current.Routes), func(existing config.Route) bool {
 		return slices.Contains(c.RemoveRoutes, existing.Prefix)
 	})
+	edited.ISIS.Overload = *cmp.Or(c.Overload, &current.ISIS.Overload)
 	for _, spec := range c.AddRoutes {
 		added, err := spec.Resolve(router.Config)
 		if err != nil {
@@ -65,7 +71,7 @@ func (c ConfigChange) apply(router *topology.Router, current *config.Router) (*c
 	for _, change := range c.Sessions {
 		ports, err := Target("/" + change.Ports).SelectPorts(router)
 		for _, port := range ports {
-			err = cmp.Or(err, change.apply(&edited, router.Config, port.Name))
+			err = cmp.Or(err, change.validate(port), change.apply(&edited, router, port.Name))
 		}
 		if err != nil {
 			return nil, err
@@ -74,27 +80,52 @@ func (c ConfigChange) apply(router *topology.Router, current *config.Router) (*c
 	return &edited, nil
 }
 
-func (c SessionChange) apply(edited, original *config.Router, portName string) error {
+func (c SessionChange) validate(port Port) error {
+	switch kind := port.getKind(); {
+	case c.Metric != 0 && kind != topology.Circuit:
+		return fmt.Errorf("metric does not apply to %s, which runs no IS-IS", port.Name)
+	case (c.Disabled != nil || c.BFDInterval != 0) && !kind.HasPort():
+		return fmt.Errorf("disabled and bfd_interval do not apply to %s, which has no port", port.Name)
+	}
+	return nil
+}
+
+func (c SessionChange) apply(edited *config.Router, router *topology.Router, portName string) error {
+	original := router.Config
 	isPort := func(port config.Port) bool { return port.Name == portName }
-	isNeighbor := func(neighbor config.Neighbor) bool { return neighbor.Port == portName }
+	isNeighbor := func(neighbor config.Neighbor) bool {
+		return router.GetSessionName(neighbor.Port, neighbor.Address) == portName
+	}
 	if c.Removed != nil {
 		edited.Ports, edited.Neighbors = slices.DeleteFunc(edited.Ports, isPort), slices.DeleteFunc(edited.Neighbors, isNeighbor)
 		if *c.Removed {
 			return nil
 		}
-		edited.Ports = append(edited.Ports, original.Ports[slices.IndexFunc(original.Ports, isPort)])
-		edited.Neighbors = append(edited.Neighbors, original.Neighbors[slices.IndexFunc(original.Neighbors, isNeighbor)])
+		if index := slices.IndexFunc(original.Ports, isPort); index >= 0 {
+			edited.Ports = append(edited.Ports, original.Ports[index])
+		}
+		if index := slices.IndexFunc(original.Neighbors, isNeighbor); index >= 0 {
+			edited.Neighbors = append(edited.Neighbors, original.Neighbors[index])
+		}
 	}
-	portIndex := slices.IndexFunc(edited.Ports, isPort)
-	if portIndex < 0 {
-		return nil
+	if index := slices.IndexFunc(edited.Ports, isPort); index >= 0 {
+		c.applyToPort(&edited.Ports[index])
 	}
-	port := &edited.Ports[portIndex]
+	if index := slices.IndexFunc(edited.Neighbors, isNeighbor); index >= 0 {
+		return c.applyToNeighbor(&edited.Neighbors[index], portName)
+	}
+	return nil
+}
+
+func (c SessionChange) applyToPort(port *config.Port) {
 	port.BFD.Interval = cmp.Or(c.BFDInterval, port.BFD.Interval)
-	if c.Disabled != nil {
-		port.Disabled = *c.Disabled
+	port.Disabled = *cmp.Or(c.Disabled, &port.Disabled)
+	if c.Metric != 0 {
+		port.ISIS = &config.Circuit{Metric: c.Metric}
 	}
-	neighbor := &edited.Neighbors[slices.IndexFunc(edited.Neighbors, isNeighbor)]
+}
+
+func (c SessionChange) applyToNeighbor(neighbor *config.Neighbor, portName string) error {
 	var merged config.Peering
 	for _, layer := range []config.Peering{neighbor.Peering, c.Peering} {
 		text, err := yamlfile.Marshal(layer)

@@ -13,6 +13,7 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/config"
 	"nsfr/internal/lab/record"
+	"nsfr/internal/lab/topology"
 	"nsfr/internal/platform/wait"
 )
 
@@ -183,11 +184,15 @@ func (r *Router) checkRecovered(status Status) error {
 	for _, session := range status.BGP.Neighbors {
 		sessions[session.Address] = session
 	}
+	pendingCircuits := record.ListPendingCircuits(r.Router, status.ISIS)
 	for _, port := range listPorts(r.Router) {
-		if !r.expectsSession(port) {
+		if port.getKind() == topology.Circuit {
+			if slices.Contains(pendingCircuits, port.Name) && r.expectsSession(port) {
+				return fmt.Errorf("IS-IS sends no transit traffic over link %s", port.Name)
+			}
 			continue
 		}
-		if err := r.checkSession(port, sessions[r.GetPeerAddress(port)]); err != nil {
+		if err := r.checkSession(port, sessions[r.GetPeerAddress(port)]); err != nil && r.expectsSession(port) {
 			return fmt.Errorf("session %s: %w", port.Name, err)
 		}
 	}
@@ -200,39 +205,54 @@ func (r *Router) isAsReadyAsPossible(redundancy api.Redundancy) bool {
 		return redundancy.Ready
 	}
 	return !slices.ContainsFunc(listPorts(r.Router), func(port Port) bool {
-		return r.expectsSession(port) && slices.ContainsFunc(listProtectableSessions(redundancy), func(session api.UnprotectedSession) bool {
+		return slices.ContainsFunc(listProtectableSessions(redundancy), func(session api.UnprotectedSession) bool {
 			return session.Neighbor == r.GetPeerAddress(port)
-		})
+		}) && r.expectsSession(port)
 	})
 }
 
 // expectsSession reports whether the faults, behaviors and configs in force let
-// the session of port converge.
+// the session or the adjacency of port converge.
 func (r *Router) expectsSession(port Port) bool {
 	if port.Neighbor != nil {
 		behavior := r.lab.GetSpeaker(port.Neighbor).GetBehavior()
 		isAbnormal := behavior.NeverReconnect || behavior.OmitEndOfRIB || behavior.StopReading || behavior.UnparsableUpdate || behavior.LinkCut
-		return !isAbnormal && r.isPortUsable(port.Name)
+		return !isAbnormal && r.isPortUsable(port)
 	}
-	_, far := port.Link.GetEnds(r.Router)
-	// The faults of another machine's router are not known here.
-	farRouter := r.lab.routers[far.Router.Index]
-	return r.isPortUsable(port.Name) && (farRouter == nil || farRouter.isPortUsable(far.Port))
+	return r.lab.isLinkUsable(port.Link) && (port.Link.Kind != topology.LoopbackSession || r.lab.areConnected(port.Link.Ends))
 }
 
-func (r *Router) isPortUsable(name string) bool { return r.isPortEnabled(name) && !r.IsOutOfService() }
+// isLinkUsable does not know the faults of another machine's router.
+func (l *Lab) isLinkUsable(link *topology.Link) bool {
+	return !slices.ContainsFunc(link.Ends[:], func(end topology.LinkEnd) bool {
+		router := l.routers[end.Router.Index]
+		return router != nil && !router.isPortUsable(Port{Name: end.Port, Card: end.Card, Link: link})
+	})
+}
 
-// isPortEnabled reports whether the config, the link and the card let a session be up.
-func (r *Router) isPortEnabled(name string) bool {
-	committed := r.configs.committed.Load()
-	hasPort := slices.ContainsFunc(committed.Ports, func(port config.Port) bool {
-		return port.Name == name && !port.Disabled && !r.isCardDisabled(port.Card)
+// areConnected reports whether usable IS-IS links join the routers of ends.
+func (l *Lab) areConnected(ends [2]topology.LinkEnd) bool {
+	components := l.Topology.FindComponents(l.isLinkUsable)
+	return components[ends[0].Router.Index] == components[ends[1].Router.Index]
+}
+
+func (r *Router) isPortUsable(port Port) bool { return r.isPortEnabled(port) && !r.IsOutOfService() }
+
+// isPortEnabled reports whether the config, the link and the card let a session or an adjacency be up.
+func (r *Router) isPortEnabled(port Port) bool {
+	committed, name := r.configs.committed.Load(), port.Name
+	if port.getKind() == topology.LoopbackSession {
+		name = config.LoopbackName
+	}
+	hasPort := slices.ContainsFunc(committed.Ports, func(configured config.Port) bool {
+		return configured.Name == name && !configured.Disabled && !r.isCardDisabled(configured.Card)
 	})
 	// A session with a lowered limit may rightly be down.
-	hasSession := slices.ContainsFunc(committed.Neighbors, func(neighbor config.Neighbor) bool {
-		return neighbor.Port == name && neighbor.HasDefaultPrefixLimit() && neighbor.MaximumAttributeBytes >= config.DefaultMaximumAttributeBytes
+	hasSession := !port.getKind().HasSession() || slices.ContainsFunc(committed.Neighbors, func(neighbor config.Neighbor) bool {
+		return r.GetSessionName(neighbor.Port, neighbor.Address) == port.Name &&
+			neighbor.HasDefaultPrefixLimit() && neighbor.MaximumAttributeBytes >= config.DefaultMaximumAttributeBytes
 	})
-	return hasPort && hasSession && !r.hasEffect(name, record.LinkCut, record.Degradation)
+	return hasPort && hasSession && !r.hasEffect(port.Name, record.LinkCut, record.Degradation)
 }
 
 // IsOutOfService reports whether a lasting fault may keep the router from routing.
@@ -272,6 +292,9 @@ func (r *Router) checkSession(port Port, session api.Neighbor) error {
 
 func (r *Router) checkQuiet(status Status, lastActivity *uint64) (err error) {
 	var activity uint64
+	for _, lsp := range status.ISIS.LSPs {
+		activity += uint64(lsp.Sequence)
+	}
 	for _, session := range status.BGP.Neighbors {
 		activity += session.Received.UpdateCount + session.Sent.UpdateCount
 	}
@@ -294,7 +317,7 @@ func (r *Router) checkQuiet(status Status, lastActivity *uint64) (err error) {
 		err = errors.New("a grace period is about to end")
 	}
 	if activity != *lastActivity || status.BGP.HasPendingChanges {
-		err = errors.New("UPDATEs are in transit")
+		err = errors.New("UPDATEs or LSPs are in transit")
 	}
 	*lastActivity = activity
 	return err

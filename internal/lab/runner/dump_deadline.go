@@ -63,7 +63,7 @@ func (r *Router) findDetectionTime(failedAt record.Time) record.Time {
 // the current time while one has not.
 func (r *Router) findLastTransfer(failedAt record.Time) (finishedAt record.Time) {
 	for _, port := range listPorts(r.Router) {
-		if !r.isPortEnabled(port.Name) {
+		if !port.getKind().HasSession() || !r.isPortEnabled(port) {
 			continue
 		}
 		if port.Neighbor == nil {

@@ -68,7 +68,8 @@ func EstimateResources(network *topology.Topology, machine, prefixCount int) Est
 	routers := network.GetRoutersOn(machine)
 	estimate.ThreadCount = threadsPerLab + threadsPerLabCPU*runtime.NumCPU()
 	for _, router := range routers {
-		cardCount, tableCount := router.Config.Chassis.CardCount, float64(min(len(router.Links), maxLinkTableCount))
+		cardCount := router.Config.Chassis.CardCount
+		tableCount := float64(min(router.CountLinks(topology.LinkKind.HasSession), maxLinkTableCount))
 		for _, neighbor := range router.Neighbors {
 			if !neighbor.Feed.Empty {
 				tableCount += cmp.Or(neighbor.Feed.Fraction, 1)

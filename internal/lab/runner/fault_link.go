@@ -32,7 +32,7 @@ func init() {
 }
 
 func enableLinkProxies(fault Fault, network *topology.Topology, router *topology.Router) error {
-	ports, err := fault.Target.SelectPorts(router)
+	ports, err := fault.Target.SelectLinks(router)
 	for _, port := range ports {
 		if port.Link != nil {
 			network.File.Links[slices.Index(network.Links, port.Link)].Proxied = true
@@ -66,7 +66,7 @@ func (i *injection) impairPaths(paths [][2]string, impairment launcher.Impairmen
 }
 
 func cutLinks(_ context.Context, i *injection) error {
-	ports, err := i.Target.SelectPorts(i.router.Router)
+	ports, err := i.Target.SelectLinks(i.router.Router)
 	if err != nil {
 		return err
 	}

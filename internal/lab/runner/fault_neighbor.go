@@ -83,7 +83,7 @@ func requestRefreshes(_ context.Context, i *injection) (err error) {
 }
 
 func clearSessions(ctx context.Context, i *injection) error {
-	ports, err := i.Target.SelectPorts(i.router.Router)
+	ports, err := i.Target.SelectSessions(i.router.Router)
 	for _, port := range ports {
 		mode, description := api.ClearMode(i.Value), fmt.Sprintf("%s clear of session %s", i.Value, port.Name)
 		if mode == api.ClearSoft {

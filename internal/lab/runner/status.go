@@ -24,6 +24,8 @@ const (
 type Status struct {
 	Redundancy api.Redundancy
 	BGP        api.BGPSummary
+	// ISIS is zero for a router without IS-IS.
+	ISIS api.ISISDatabase
 }
 
 // GetStatus asks the active processor for its state.
@@ -34,6 +36,9 @@ func (r *Router) GetStatus(ctx context.Context) (status Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	status.BGP, err = r.Client.GetBGPSummary(ctx)
+	if err == nil && r.Config.ISIS.IsEnabled() {
+		status.ISIS, err = r.Client.GetISISDatabase(ctx)
+	}
 	return status, err
 }
 
@@ -54,9 +59,9 @@ func (r *Router) recordStatus(ctx context.Context) {
 	start := time.Now()
 	status, err := r.GetStatus(ctx)
 	if err == nil {
-		r.lab.Recorder.AddStatus(r.Router, start, &status.Redundancy, &status.BGP)
+		r.lab.Recorder.AddStatus(r.Router, start, &status.Redundancy, &status.BGP, status.ISIS)
 	} else if ctx.Err() == nil {
-		r.lab.Recorder.AddStatus(r.Router, start, nil, nil)
+		r.lab.Recorder.AddStatus(r.Router, start, nil, nil, api.ISISDatabase{})
 	}
 }
 

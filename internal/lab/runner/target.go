@@ -22,8 +22,11 @@ const (
 	SelectAll        = "all"
 )
 
-// SelectLinks selects the ports that lead to other routers.
-const SelectLinks = "links"
+// SelectLinks selects the ports that lead to other routers, and SelectLoopbackSessions the sessions between loopbacks.
+const (
+	SelectLinks            = "links"
+	SelectLoopbackSessions = "loopbacks"
+)
 
 // roleTimeout bounds the search for the active processor where a target names no role.
 const roleTimeout = 200 * time.Millisecond
@@ -58,6 +61,7 @@ func (t Target) SelectRouters(network *topology.Topology) ([]*topology.Router, e
 }
 
 // Port is a port of a router, with either an emulated neighbor or a link behind it.
+// It also stands for a session between loopbacks.
 type Port struct {
 	Name     string
 	Card     int
@@ -73,8 +77,40 @@ func (t Target) SelectPorts(router *topology.Router) ([]Port, error) {
 		if port.Neighbor != nil {
 			return []string{port.Name, port.Neighbor.Group}
 		}
+		if port.getKind() == topology.LoopbackSession {
+			return []string{port.Name, SelectLoopbackSessions}
+		}
 		return []string{port.Name, SelectLinks}
 	})
+}
+
+func (p Port) getKind() topology.LinkKind {
+	if p.Link == nil {
+		return topology.Direct
+	}
+	return p.Link.Kind
+}
+
+// SelectLinks is SelectPorts without the sessions between loopbacks.
+func (t Target) SelectLinks(router *topology.Router) ([]Port, error) {
+	return t.selectKinds(router, "link", topology.LinkKind.HasPort)
+}
+
+// SelectSessions is SelectPorts without the ports that have no BGP session.
+func (t Target) SelectSessions(router *topology.Router) ([]Port, error) {
+	return t.selectKinds(router, "BGP session", topology.LinkKind.HasSession)
+}
+
+func (t Target) selectKinds(router *topology.Router, noun string, matches func(topology.LinkKind) bool) ([]Port, error) {
+	ports, err := t.SelectPorts(router)
+	if len(ports) == 0 {
+		return nil, err
+	}
+	ports = slices.DeleteFunc(ports, func(port Port) bool { return !matches(port.getKind()) })
+	if len(ports) == 0 {
+		return nil, fmt.Errorf("%q matches no %s of router %s", t, noun, router.Name)
+	}
+	return ports, nil
 }
 
 func listPorts(router *topology.Router) []Port {

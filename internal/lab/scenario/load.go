@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,7 +23,7 @@ type Overrides struct {
 	Seed *uint64
 	// NonstopRouting applies unless the file sets the recovery mode.
 	NonstopRouting *bool
-	// Policy replaces that of Scenario.Carrier.
+	// Policy replaces that of Scenario.Carrier or Scenario.Backbone.
 	Policy string
 }
 
@@ -36,11 +37,14 @@ func (o Overrides) Load(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	if o.Policy != "" {
-		if s.Carrier == nil {
-			return nil, fmt.Errorf("%s: policy %s applies only to a scenario with the key carrier", path, o.Policy)
-		}
+	switch {
+	case o.Policy == "":
+	case s.Carrier != nil:
 		s.Carrier.Policy = o.Policy
+	case s.Backbone != nil:
+		s.Backbone.Policy = o.Policy
+	default:
+		return nil, fmt.Errorf("%s: policy %s applies only to a scenario with the key carrier or backbone", path, o.Policy)
 	}
 	if err := s.Complete(filepath.Dir(path)); err != nil {
 		return nil, document.Locate(err)
@@ -81,12 +85,15 @@ func (s *Scenario) Complete(directory string) error {
 }
 
 func (s *Scenario) loadTopology(directory string) (err error) {
-	switch {
-	case s.Topology != nil && s.TopologyFile == "" && s.Carrier == nil:
+	isGiven := []bool{s.Topology != nil, s.TopologyFile != "", s.Carrier != nil, s.Backbone != nil}
+	switch first := slices.Index(isGiven, true); {
+	case first < 0 || slices.Contains(isGiven[first+1:], true):
+		return yamlfile.Errorf(nil, "a scenario needs exactly one of topology, topology_file, carrier and backbone")
+	case s.Topology != nil:
 		if err := s.Topology.Validate("topology"); err != nil {
 			return err
 		}
-	case s.Topology == nil && s.TopologyFile != "" && s.Carrier == nil:
+	case s.TopologyFile != "":
 		path := s.TopologyFile
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(directory, path)
@@ -94,15 +101,17 @@ func (s *Scenario) loadTopology(directory string) (err error) {
 		if s.Topology, err = topology.Load(path); err != nil {
 			return yamlfile.Errorf(yamlfile.Path{"topology_file"}, "%s", err.Error())
 		}
-	case s.Topology == nil && s.TopologyFile == "" && s.Carrier != nil:
+	case s.Carrier != nil:
 		if s.Topology, err = s.Carrier.Generate(); err != nil {
 			return yamlfile.Errorf(yamlfile.Path{"carrier"}, "%s", err.Error())
 		}
 	default:
-		return yamlfile.Errorf(nil, "a scenario needs exactly one of topology, topology_file and carrier")
+		if s.Topology, err = s.Backbone.Generate(); err != nil {
+			return yamlfile.Errorf(yamlfile.Path{"backbone"}, "%s", err.Error())
+		}
 	}
 	s.Topology.NonstopRouting = cmp.Or(s.NonstopRouting, s.Topology.NonstopRouting)
-	s.TopologyFile, s.Carrier, s.NonstopRouting = "", nil, nil
+	s.TopologyFile, s.Carrier, s.Backbone, s.NonstopRouting = "", nil, nil, nil
 	return s.Topology.ResolvePaths(directory)
 }
 

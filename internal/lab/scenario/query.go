@@ -13,6 +13,7 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/runner"
+	"nsfr/internal/lab/topology"
 )
 
 // source is the first element of a PATH. It reads one value of a fixed type for
@@ -29,14 +30,15 @@ var sources = map[string]source{
 	"bgp": newRouterSource(func(ctx context.Context, r *runner.Router) (api.BGPSummary, error) {
 		return r.Client.GetBGPSummary(ctx)
 	}),
+	"isis": newRouterSource(func(ctx context.Context, r *runner.Router) (api.ISISDatabase, error) {
+		return r.Client.GetISISDatabase(ctx)
+	}),
 	"usage":     newRouterSource(func(_ context.Context, r *runner.Router) (runner.Usage, error) { return r.MeasureUsage(), nil }),
 	"processor": newProcessSource(runner.SelectProcessors, runner.Process.IsProcessor, (*api.Client).GetProcessorRedundancy),
 	"card":      newProcessSource(runner.SelectCards, runner.Process.IsCard, (*api.Client).GetCardStatus),
-	"session": newPortSource(func(ctx context.Context, r *runner.Router, port runner.Port) (api.Neighbor, error) {
-		return r.Client.GetNeighbor(ctx, r.GetPeerAddress(port))
-	}),
-	"bfd":      newPortSource(readBFDSession),
-	"neighbor": {reflect.TypeFor[emulator.Status](), readSpeakers},
+	"session":   newPortSource(runner.Target.SelectSessions, readSession),
+	"bfd":       newPortSource(runner.Target.SelectLinks, readBFDSession),
+	"neighbor":  {reflect.TypeFor[emulator.Status](), readSpeakers},
 }
 
 func newRouterSource[T any](read func(context.Context, *runner.Router) (T, error)) source {
@@ -65,9 +67,12 @@ func newProcessSource[T any](group string, isMember func(runner.Process) bool, r
 	}}
 }
 
-func newPortSource[T any](read func(context.Context, *runner.Router, runner.Port) (T, error)) source {
+func newPortSource[T any](
+	selectPorts func(runner.Target, *topology.Router) ([]runner.Port, error),
+	read func(context.Context, *runner.Router, runner.Port) (T, error),
+) source {
 	return source{reflect.TypeFor[T](), func(ctx context.Context, router *runner.Router, target runner.Target) (map[string]any, error) {
-		ports, err := target.SelectPorts(router.Router)
+		ports, err := selectPorts(target, router.Router)
 		values := map[string]any{}
 		for _, port := range ports {
 			if values["/"+port.Name], err = read(ctx, router, port); err != nil {
@@ -76,6 +81,10 @@ func newPortSource[T any](read func(context.Context, *runner.Router, runner.Port
 		}
 		return values, err
 	}}
+}
+
+func readSession(ctx context.Context, router *runner.Router, port runner.Port) (api.Neighbor, error) {
+	return router.Client.GetNeighbor(ctx, router.GetPeerAddress(port))
 }
 
 func readBFDSession(ctx context.Context, router *runner.Router, port runner.Port) (api.BFDSession, error) {

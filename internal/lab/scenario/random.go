@@ -133,7 +133,9 @@ func expandPlaceholder(name string, router *topology.Router) (parts []string) {
 	case "PORT", "LOCAL_PORT":
 		parts = expandPlaceholder("NEIGHBOR", router)
 		for _, link := range router.Links {
-			if near, far := link.GetEnds(router); name == "PORT" || far.Router.Machine == router.Machine {
+			near, far := link.GetEnds(router)
+			canBeCut := link.Kind.HasPort() && far.Router.Machine == router.Machine
+			if name == "PORT" && link.Kind.HasSession() || name == "LOCAL_PORT" && canBeCut {
 				parts = append(parts, near.Port)
 			}
 		}

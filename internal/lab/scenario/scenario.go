@@ -21,10 +21,11 @@ type Scenario struct {
 	Description string `yaml:"description,omitempty"`
 	Seed        uint64 `yaml:"seed,omitempty"`
 
-	// One of Topology, TopologyFile and Carrier is given. Load fills in Topology.
-	Topology     *topology.File    `yaml:"topology,omitempty"`
-	TopologyFile string            `yaml:"topology_file,omitempty"`
-	Carrier      *topology.Carrier `yaml:"carrier,omitempty"`
+	// One of Topology, TopologyFile, Carrier and Backbone is given. Load fills in Topology.
+	Topology     *topology.File     `yaml:"topology,omitempty"`
+	TopologyFile string             `yaml:"topology_file,omitempty"`
+	Carrier      *topology.Carrier  `yaml:"carrier,omitempty"`
+	Backbone     *topology.Backbone `yaml:"backbone,omitempty"`
 
 	// NonstopRouting, if set, is the only recovery mode in which the scenario runs.
 	NonstopRouting *bool `yaml:"nonstop_routing,omitempty"`

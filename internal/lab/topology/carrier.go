@@ -72,39 +72,17 @@ type Carrier struct {
 
 // Generate returns the topology file of the carrier network.
 func (c Carrier) Generate() (*File, error) {
-	c.MachineCount, c.NeighborCount = cmp.Or(c.MachineCount, 1), cmp.Or(c.NeighborCount, DefaultNeighborCount)
-	coreCount := uplinkCount * max(1, (c.RouterCount+routersPerCorePair/2)/routersPerCorePair)
-	edgeCount := c.RouterCount - coreCount
-	switch {
-	case edgeCount < 1 || c.RouterCount > MaxRouterCount:
-		return nil, fmt.Errorf("router count %d is outside %d to %d", c.RouterCount, uplinkCount+1, MaxRouterCount)
-	case c.MachineCount < 1 || c.MachineCount > c.RouterCount:
-		return nil, fmt.Errorf("machine count %d is outside 1 to %d", c.MachineCount, c.RouterCount)
-	case c.NeighborCount <= uplinkCount:
-		return nil, fmt.Errorf("neighbor count %d leaves no external neighbor beside the %d uplinks", c.NeighborCount, uplinkCount)
-	case c.FullEdgeCount < 0 || c.FullEdgeCount > edgeCount:
-		return nil, fmt.Errorf("full edge count %d is outside 0 to %d", c.FullEdgeCount, edgeCount)
-	case !slices.Contains([]string{"", FullPolicy, CarrierPolicy}, strings.ToLower(c.Policy)):
-		return nil, fmt.Errorf("policy %q is neither %s nor %s", c.Policy, FullPolicy, CarrierPolicy)
-	}
-	file := &File{
-		Name:             fmt.Sprintf("carrier-%d", c.RouterCount),
-		MachineCount:     c.MachineCount,
-		GracePeriod:      c.GracePeriod,
-		GracefulRestart:  c.GracefulRestart,
-		NonstopRouting:   c.NonstopRouting,
-		AlwaysCompareMED: true,
-		MachineLinkMbps:  c.MachineLinkMbps,
-		RouterTotalMbps:  c.RouterTotalMbps,
-		CardInputMbps:    c.CardInputMbps,
-		Workload:         c.Workload,
-		Routers:          make([]RouterSpec, c.RouterCount),
+	c.setDefaults()
+	coreCount := uplinkCount * c.countCorePairs()
+	file, err := c.newFile("carrier", coreCount)
+	if err != nil {
+		return nil, err
 	}
 	cores, edges := file.Routers[:coreCount], file.Routers[coreCount:]
 	for index := range cores {
 		cores[index] = RouterSpec{Name: fmt.Sprintf("core-%d", index), Role: RoleCore}
 		for _, earlier := range cores[:index] {
-			file.Links = append(file.Links, LinkSpec{Between: []string{earlier.Name, cores[index].Name}})
+			file.Links = append(file.Links, LinkSpec{SessionSpec: newSession(earlier.Name, cores[index].Name)})
 		}
 	}
 	clientCounts := make([]int, coreCount)
@@ -115,18 +93,76 @@ func (c Carrier) Generate() (*File, error) {
 			// pair alternate the order, and both reflectors carry traffic.
 			core := uplinkCount*index%coreCount + (uplink+uplinkCount*index/coreCount)%uplinkCount
 			clientCounts[core]++
-			reflector := cores[core].Name
-			file.Links = append(file.Links, LinkSpec{Between: []string{reflector, edges[index].Name}, Reflector: reflector})
+			file.Links = append(file.Links, LinkSpec{SessionSpec: newClientSession(cores[core].Name, edges[index].Name)})
 		}
 	}
 	for index := range cores {
-		if count := c.NeighborCount - coreSessionShortfall - (coreCount - 1) - clientCounts[index]; count > 0 {
-			cores[index].Neighbors = []NeighborGroup{generatePartialGroup(count)}
-		}
+		cores[index].Neighbors = c.generateCoreNeighbors(coreCount - 1 + clientCounts[index])
 	}
 	for position, index := range c.getPlacementOrder(coreCount) {
-		router := &file.Routers[index]
-		router.AS, router.CardCount, router.Machine = carrierAS, c.CardCount, position%c.MachineCount
+		file.Routers[index].Machine = position % c.MachineCount
+	}
+	return c.completeFile(file)
+}
+
+func (c *Carrier) setDefaults() {
+	c.MachineCount, c.NeighborCount = cmp.Or(c.MachineCount, 1), cmp.Or(c.NeighborCount, DefaultNeighborCount)
+}
+
+func (c Carrier) countCorePairs() int {
+	return max(1, (c.RouterCount+routersPerCorePair/2)/routersPerCorePair)
+}
+
+// newFile validates the parameters, and returns a file whose routers have yet to be filled in.
+func (c Carrier) newFile(name string, coreCount int) (*File, error) {
+	edgeCount := c.RouterCount - coreCount
+	switch {
+	case edgeCount < 1 || c.RouterCount > MaxRouterCount:
+		return nil, fmt.Errorf("router count %d is outside %d to %d", c.RouterCount, coreCount+1, MaxRouterCount)
+	case c.MachineCount < 1 || c.MachineCount > c.RouterCount:
+		return nil, fmt.Errorf("machine count %d is outside 1 to %d", c.MachineCount, c.RouterCount)
+	case c.NeighborCount <= uplinkCount:
+		return nil, fmt.Errorf("neighbor count %d leaves no external neighbor beside the %d uplinks", c.NeighborCount, uplinkCount)
+	case c.FullEdgeCount < 0 || c.FullEdgeCount > edgeCount:
+		return nil, fmt.Errorf("full edge count %d is outside 0 to %d", c.FullEdgeCount, edgeCount)
+	case !slices.Contains([]string{"", FullPolicy, CarrierPolicy}, strings.ToLower(c.Policy)):
+		return nil, fmt.Errorf("policy %q is neither %s nor %s", c.Policy, FullPolicy, CarrierPolicy)
+	}
+	return &File{
+		Name:             fmt.Sprintf("%s-%d", name, c.RouterCount),
+		MachineCount:     c.MachineCount,
+		GracePeriod:      c.GracePeriod,
+		GracefulRestart:  c.GracefulRestart,
+		NonstopRouting:   c.NonstopRouting,
+		AlwaysCompareMED: true,
+		MachineLinkMbps:  c.MachineLinkMbps,
+		RouterTotalMbps:  c.RouterTotalMbps,
+		CardInputMbps:    c.CardInputMbps,
+		Workload:         c.Workload,
+		Routers:          make([]RouterSpec, c.RouterCount),
+	}, nil
+}
+
+func newSession(first, second string) SessionSpec {
+	return SessionSpec{Between: []string{first, second}}
+}
+
+func newClientSession(reflector, client string) SessionSpec {
+	return SessionSpec{Between: []string{reflector, client}, Reflector: reflector}
+}
+
+// generateCoreNeighbors returns the partial feeds of a core router that has internalCount iBGP sessions.
+func (c Carrier) generateCoreNeighbors(internalCount int) []NeighborGroup {
+	if count := c.NeighborCount - coreSessionShortfall - internalCount; count > 0 {
+		return []NeighborGroup{generatePartialGroup(count)}
+	}
+	return nil
+}
+
+// completeFile adds the settings that all routers share.
+func (c Carrier) completeFile(file *File) (*File, error) {
+	for index := range file.Routers {
+		file.Routers[index].AS, file.Routers[index].CardCount = carrierAS, c.CardCount
 	}
 	if strings.EqualFold(c.Policy, CarrierPolicy) {
 		applyCarrierPolicy(file)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"runtime"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	defaultPrefixCount = 10_000
 	firstRouterAS      = 64512
 	firstNeighborAS    = 4_200_000_000
+	// loopbackSessionPrefix has a character that no port name has.
+	loopbackSessionPrefix = config.LoopbackName + ":"
 )
 
 // Expand validates file and computes its router configs and endpoints. The
@@ -54,6 +57,9 @@ func Expand(file *File, placement Placement) (*Topology, error) {
 	}
 	for _, link := range file.Links {
 		e.addLink(link)
+	}
+	for _, session := range file.Sessions {
+		e.addLoopbackSession(session)
 	}
 	e.Workload.FeedCount = len(e.Neighbors)
 	e.HostPortCounts = e.allocator.hostPortCounts
@@ -197,8 +203,11 @@ func (e *expander) addNeighbor(builder *routerBuilder, group NeighborGroup, port
 
 func (e *expander) addLink(spec LinkSpec) {
 	link := &Link{}
+	if spec.Metric != 0 {
+		link.Kind = Circuit
+	}
 	var builders [2]*routerBuilder
-	ipv4, ipv6 := e.allocator.allocateLink(len(e.families) == route.FamilyCount)
+	ipv4, ipv6 := e.allocator.allocateLink(e.hasIPv6())
 	for side, name := range spec.Between {
 		router := e.GetRouter(name)
 		router.Links = append(router.Links, link)
@@ -223,12 +232,52 @@ func (e *expander) addLink(spec LinkSpec) {
 		aliases = e.addLinkProxies(link, locals)
 	}
 	for side, end := range link.Ends {
-		peering := e.completePeering(spec.Peering[end.Router.Name], builders[1-side].config.AS)
-		if spec.Reflector == end.Router.Name {
-			peering.RouteReflectorClient = new(true)
-		}
 		port := config.Port{Name: end.Port, Card: end.Card, IPv4: end.IPv4, IPv6: end.IPv6, BGPBandwidthMbps: bandwidth}
-		builders[side].addSession(port, peering, locals[side], aliases[1-side])
+		if link.Kind == Circuit {
+			port.ISIS, port.BGPBandwidthMbps = &config.Circuit{Metric: spec.Metric}, 0
+			builders[side].enableISIS(e.hasIPv6())
+			builders[side].addPort(port, locals[side], aliases[1-side])
+		} else {
+			builders[side].addSession(port, e.getPeering(spec.SessionSpec, side), locals[side], aliases[1-side])
+		}
+	}
+}
+
+func (e *expander) hasIPv6() bool { return len(e.families) == route.FamilyCount }
+
+// getPeering returns the settings of the router spec.Between[side].
+func (e *expander) getPeering(spec SessionSpec, side int) config.Peering {
+	name, far := spec.Between[side], e.GetRouter(spec.Between[1-side])
+	peering := e.completePeering(spec.Peering[name], e.builders[far.Index].config.AS)
+	if spec.Reflector == name {
+		peering.RouteReflectorClient = new(true)
+	}
+	return peering
+}
+
+// addLoopbackSession follows the links, which give both routers their loopbacks.
+func (e *expander) addLoopbackSession(spec SessionSpec) {
+	link := &Link{Kind: LoopbackSession}
+	builders := [2]*routerBuilder{e.builders[e.GetRouter(spec.Between[0]).Index], e.builders[e.GetRouter(spec.Between[1]).Index]}
+	var sockets [2]netip.AddrPort
+	for side, builder := range builders {
+		router, own, far := builder.router, builder.config.Loopback, builders[1-side].config.Loopback
+		router.Links = append(router.Links, link)
+		link.Ends[side] = LinkEnd{
+			Router: router, Port: loopbackSessionPrefix + spec.Between[1-side], Card: own.Card,
+			IPv4: config.LinkAddress{Address: own.IPv4, Peer: far.IPv4}, IPv6: config.LinkAddress{Address: own.IPv6, Peer: far.IPv6},
+		}
+		sockets[side] = builder.getLoopbackEndpoints(own.Card).bgp
+		if router.Machine != builders[1-side].router.Machine {
+			sockets[side] = e.allocator.allocateHostPort(router.Machine)
+		}
+	}
+	e.Links = append(e.Links, link)
+	for side, end := range link.Ends {
+		peering := e.getPeering(spec, side)
+		end.Router.loopbackSessionNames[end.IPv4.Peer] = end.Port
+		peering.UpdateSource = config.LoopbackName
+		builders[side].addNeighbor(end.Port, end.IPv4.Peer, peering, config.Transport{Local: sockets[side], Remote: sockets[1-side]})
 	}
 }
 
@@ -242,7 +291,10 @@ func (e *expander) addLinkProxies(link *Link, locals [2]endpoints) (aliases [2]e
 		bfd.Ends[side] = ProxyEnd{end.Router.Name, locals[side].bfd, aliases[side].bfd}
 		packets.Ends[side] = ProxyEnd{end.Router.Name, locals[side].packets, aliases[side].packets}
 	}
-	e.Proxies = append(e.Proxies, bgp, bfd, packets)
+	if link.Kind.HasSession() {
+		e.Proxies = append(e.Proxies, bgp)
+	}
+	e.Proxies = append(e.Proxies, bfd, packets)
 	return aliases
 }
 

@@ -30,6 +30,7 @@ type File struct {
 	Policies    map[string]config.Policy     `yaml:"policies,omitempty"`
 	Routers     []RouterSpec                 `yaml:"routers"`
 	Links       []LinkSpec                   `yaml:"links,omitempty"`
+	Sessions    []SessionSpec                `yaml:"sessions,omitempty"`
 }
 
 // RouterSpec describes one router and its emulated neighbors.
@@ -44,6 +45,8 @@ type RouterSpec struct {
 	NonstopRouting  *bool           `yaml:"nonstop_routing,omitempty"`
 	Neighbors       []NeighborGroup `yaml:"neighbors,omitempty"`
 	Routes          []RouteSpec     `yaml:"routes,omitempty"`
+	// LoopbackCard owns the connections of the router's sessions between loopbacks.
+	LoopbackCard int `yaml:"loopback_card,omitempty"`
 	// Proxied sends all fabric traffic through the lab, so that faults can cut it.
 	Proxied bool `yaml:"proxied,omitempty"`
 	// PipedLog sends the logs of all processes through one pipe, so that a fault can block it.
@@ -84,14 +87,21 @@ type RouteSpec struct {
 	Originate bool         `yaml:"originate,omitempty"`
 }
 
-// LinkSpec describes a link between two routers, with BFD and one BGP session.
-type LinkSpec struct {
+// SessionSpec describes a BGP session between two routers. In File.Sessions, it is iBGP between their loopbacks.
+type SessionSpec struct {
 	Between []string `yaml:"between,flow"`
 	// Reflector names the end whose route-reflector client the other end is.
 	Reflector string `yaml:"reflector,omitempty"`
 	// Peering configures each end, by router name.
-	Peering       map[string]config.Peering `yaml:"peering,omitempty"`
-	BandwidthMbps float64                   `yaml:"bandwidth_mbps,omitempty"`
+	Peering map[string]config.Peering `yaml:"peering,omitempty"`
+}
+
+// LinkSpec describes a link between two routers, with BFD and either one BGP session or IS-IS.
+type LinkSpec struct {
+	SessionSpec `yaml:",inline"`
+	// Metric, unless 0, makes the link run IS-IS instead of BGP.
+	Metric        uint32  `yaml:"metric,omitempty"`
+	BandwidthMbps float64 `yaml:"bandwidth_mbps,omitempty"`
 	// Proxied sends the link's traffic through the lab, so that faults can cut it.
 	Proxied bool `yaml:"proxied,omitempty"`
 }

@@ -26,6 +26,8 @@ type routerBuilder struct {
 	neighborCounts []int
 	// sharedEndpoints[n] are those of the first emulated neighbor that was the n-th on its card.
 	sharedEndpoints []endpoints
+	// linkCount counts the ports but the host port.
+	linkCount int
 }
 
 func newRouterBuilder(topology *Topology, spec *RouterSpec, allocator *allocator) *routerBuilder {
@@ -72,7 +74,7 @@ func (s *RouterSpec) getCardCount() int { return cmp.Or(s.CardCount, defaultCard
 
 func (s *RouterSpec) getAS(index int) uint32 { return cmp.Or(s.AS, firstRouterAS+uint32(index)) }
 
-func (b *routerBuilder) getNextCard() int { return len(b.config.Neighbors) % len(b.cardAddresses) }
+func (b *routerBuilder) getNextCard() int { return b.linkCount % len(b.cardAddresses) }
 
 func (b *routerBuilder) getLoopbackEndpoints(card int) endpoints {
 	return getLoopbackEndpoints(b.cardAddresses[card])
@@ -102,21 +104,37 @@ func (b *routerBuilder) allocateHostEndpoints(card int) endpoints {
 	return endpoints{bgp: b.allocator.allocateHostPort(b.spec.Machine), bfd: shared.bfd, packets: shared.packets}
 }
 
-// addSession adds port and its BGP session. Every iBGP session uses
-// next-hop-self, because a lab has no IGP.
+// addSession adds port and its BGP session.
 func (b *routerBuilder) addSession(port config.Port, peering config.Peering, local, remote endpoints) {
+	b.addPort(port, local, remote)
+	b.addNeighbor(port.Name, port.IPv4.Peer, peering, config.Transport{Local: local.bgp, Remote: remote.bgp})
+}
+
+func (b *routerBuilder) addPort(port config.Port, local, remote endpoints) {
 	port.Transport = config.Transport{Local: local.packets, Remote: remote.packets}
 	port.BFD.Transport = config.Transport{Local: local.bfd, Remote: remote.bfd}
+	b.config.Ports = append(b.config.Ports, port)
+	b.linkCount++
+}
+
+// addNeighbor sets next-hop-self on iBGP sessions, because no IGP advertises the addresses of a lab's links.
+func (b *routerBuilder) addNeighbor(name string, address netip.Addr, peering config.Peering, transport config.Transport) {
 	if peering.AS == b.config.AS {
 		peering.NextHopSelf = cmp.Or(peering.NextHopSelf, new(true))
 	}
-	b.config.Ports = append(b.config.Ports, port)
-	b.config.Neighbors = append(b.config.Neighbors, config.Neighbor{
-		Address:     port.IPv4.Peer,
-		Description: port.Name,
-		Transport:   config.Transport{Local: local.bgp, Remote: remote.bgp},
-		Peering:     peering,
-	})
+	b.config.Neighbors = append(b.config.Neighbors,
+		config.Neighbor{Address: address, Description: name, Transport: transport, Peering: peering})
+}
+
+// enableISIS derives the system ID and the loopback addresses from the router ID.
+func (b *routerBuilder) enableISIS(hasIPv6 bool) {
+	id := b.config.RouterID.As4()
+	b.config.ISIS.NET = fmt.Sprintf("49.0001.0000.%x.%x.00", id[:2], id[2:])
+	b.router.loopbackSessionNames = map[netip.Addr]string{}
+	b.config.Loopback.IPv4, b.config.Loopback.Card = b.config.RouterID, b.spec.LoopbackCard
+	if hasIPv6 {
+		b.config.Loopback.IPv6 = netip.AddrFrom16([16]byte{0: 0xfd, 1: 0xff, 14: id[2], 15: id[3]})
+	}
 }
 
 func (b *routerBuilder) addHostPort() {

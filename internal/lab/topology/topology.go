@@ -10,7 +10,9 @@
 package topology
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"nsfr/internal/config"
@@ -31,7 +33,7 @@ type Topology struct {
 	Routers     []*Router
 	// Neighbors lists the emulated neighbors of all routers.
 	Neighbors []*Neighbor
-	// Links lists the links between routers.
+	// Links lists the links between routers, and then their sessions between loopbacks.
 	Links []*Link
 	// Proxies lists the paths that the lab forwards itself, so that it can cut them.
 	Proxies []Proxy
@@ -55,11 +57,13 @@ type Router struct {
 	ConfigText []byte
 	// Neighbors lists the router's emulated neighbors.
 	Neighbors []*Neighbor
-	// Links lists the router's links to other routers.
+	// Links lists the router's part of Topology.Links.
 	Links []*Link
 	// Host is the lab's end of the host port, which is named HostPortName. It
 	// is nil unless the router has a route to its host port.
 	Host *config.Transport
+
+	loopbackSessionNames map[netip.Addr]string
 }
 
 // HostPortName is the name of a router's host port. Every other port has the
@@ -97,16 +101,37 @@ type Neighbor struct {
 	Behavior workload.Behavior
 }
 
+// LinkKind tells whether a Link has a port, a BGP session or both.
+type LinkKind uint8
+
+// The kinds of links.
+const (
+	// Direct is a port with a BGP session.
+	Direct LinkKind = iota
+	// Circuit is a port with an IS-IS adjacency, and no BGP session.
+	Circuit
+	// LoopbackSession is an iBGP session between loopbacks. It has no port, and runs over the machines' own network.
+	LoopbackSession
+)
+
+// HasPort reports whether packets and BFD use the link.
+func (k LinkKind) HasPort() bool { return k != LoopbackSession }
+
+// HasSession reports whether the link has a BGP session.
+func (k LinkKind) HasSession() bool { return k != Circuit }
+
 // Link joins two routers. Its session is iBGP if they have the same AS.
 type Link struct {
+	Kind LinkKind
 	Ends [2]LinkEnd
 }
 
 // LinkEnd is one router's side of a Link.
 type LinkEnd struct {
 	Router *Router
-	Port   string
-	Card   int
+	// Port is the result of GetSessionName for a LoopbackSession.
+	Port string
+	Card int
 	// IPv4 and IPv6 hold this side's address and the other side's as Peer.
 	IPv4, IPv6 config.LinkAddress
 }
@@ -126,12 +151,53 @@ type ProxyEnd struct {
 	Endpoint, Alias netip.AddrPort
 }
 
+// CountLinks returns the number of the router's links whose kind matches.
+func (r *Router) CountLinks(matches func(LinkKind) bool) (count int) {
+	for _, link := range r.Links {
+		if matches(link.Kind) {
+			count++
+		}
+	}
+	return count
+}
+
 // GetEnds returns router's end of the link, then the other end.
 func (l *Link) GetEnds(router *Router) (near, far LinkEnd) {
 	if l.Ends[0].Router == router {
 		return l.Ends[0], l.Ends[1]
 	}
 	return l.Ends[1], l.Ends[0]
+}
+
+// GetSessionName returns the name by which targets and records know the BGP neighbor at address:
+// "loopback:ROUTER" for a LoopbackSession, and otherwise that of its port.
+func (r *Router) GetSessionName(port string, address netip.Addr) string {
+	return cmp.Or(r.loopbackSessionNames[address], port)
+}
+
+// FindComponents returns a number for each router. Two are equal if the circuits for which isUp is true join their routers.
+func (t *Topology) FindComponents(isUp func(*Link) bool) []int {
+	components := make([]int, len(t.Routers))
+	for _, first := range t.Routers {
+		if components[first.Index] != 0 {
+			continue
+		}
+		components[first.Index] = first.Index + 1
+		for queue := []*Router{first}; len(queue) > 0; queue = queue[1:] {
+			for _, link := range queue[0].Links {
+				if _, far := link.GetEnds(queue[0]); link.Kind == Circuit && components[far.Router.Index] == 0 && isUp(link) {
+					components[far.Router.Index] = first.Index + 1
+					queue = append(queue, far.Router)
+				}
+			}
+		}
+	}
+	return components
+}
+
+// HasISIS reports whether any router runs IS-IS.
+func (t *Topology) HasISIS() bool {
+	return slices.ContainsFunc(t.Routers, func(router *Router) bool { return router.Config.ISIS.IsEnabled() })
 }
 
 // GetRouter returns the router with the given name, or nil.

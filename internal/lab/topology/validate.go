@@ -10,6 +10,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/lab/workload"
 	"nsfr/internal/platform/yamlfile"
+	"nsfr/internal/wire/isis"
 )
 
 // Limits of a topology file.
@@ -91,19 +92,43 @@ func (f *File) Validate(base ...any) error {
 			return yamlfile.Errorf(routerPath, "emulated neighbor count %d exceeds the limit of %d", neighborCount, workload.MaxFeedCount)
 		}
 	}
-	linked := map[[2]string]bool{}
+	// linked and peered hold the pairs of routers with a link and with a BGP session.
+	linked, peered, runsISIS := map[[2]string]bool{}, map[[2]string]bool{}, map[string]bool{}
 	for index, link := range f.Links {
 		linkPath := extendPath(path, "links", index)
 		if err := f.validateLink(linkPath, link, indexes); err != nil {
 			return err
 		}
-		pair := [2]string{slices.Min(link.Between), slices.Max(link.Between)}
+		pair := link.getPair()
 		if linked[pair] {
 			return yamlfile.Errorf(linkPath, "routers %s and %s are linked twice", pair[0], pair[1])
 		}
-		linked[pair] = true
+		linked[pair], peered[pair] = true, link.Metric == 0
+		if link.Metric != 0 {
+			runsISIS[pair[0]], runsISIS[pair[1]] = true, true
+		}
+	}
+	for index, session := range f.Sessions {
+		sessionPath := extendPath(path, "sessions", index)
+		if err := f.validateSession(sessionPath, session, indexes); err != nil {
+			return err
+		}
+		pair := session.getPair()
+		switch first, second := indexes[pair[0]], indexes[pair[1]]; {
+		case peered[pair]:
+			return yamlfile.Errorf(sessionPath, "routers %s and %s have two BGP sessions", pair[0], pair[1])
+		case !runsISIS[pair[0]] || !runsISIS[pair[1]]:
+			return yamlfile.Errorf(sessionPath, "routers %s and %s each need a link with a metric, for IS-IS", pair[0], pair[1])
+		case f.Routers[first].getAS(first) != f.Routers[second].getAS(second):
+			return yamlfile.Errorf(sessionPath, "a session between loopbacks needs one AS, and %s and %s have two", pair[0], pair[1])
+		}
+		peered[pair] = true
 	}
 	return nil
+}
+
+func (s SessionSpec) getPair() [2]string {
+	return [2]string{slices.Min(s.Between), slices.Max(s.Between)}
 }
 
 func (s *RouterSpec) validate(path yamlfile.Path, machineCount int) error {
@@ -114,6 +139,8 @@ func (s *RouterSpec) validate(path yamlfile.Path, machineCount int) error {
 		return yamlfile.Errorf(extendPath(path, "machine"), "%d is outside 0 to %d (see machine_count)", s.Machine, machineCount-1)
 	case s.CardCount < 0 || s.CardCount > fabric.MaximumCardCount:
 		return yamlfile.Errorf(extendPath(path, "card_count"), "%d is outside 1 to %d", s.CardCount, fabric.MaximumCardCount)
+	case s.LoopbackCard < 0 || s.LoopbackCard >= s.getCardCount():
+		return yamlfile.Errorf(extendPath(path, "loopback_card"), "%d is outside 0 to %d", s.LoopbackCard, s.getCardCount()-1)
 	}
 	names := map[string]bool{}
 	for index, group := range s.Neighbors {
@@ -135,7 +162,7 @@ func (s *RouterSpec) validate(path yamlfile.Path, machineCount int) error {
 	return nil
 }
 
-func (f *File) validateLink(path yamlfile.Path, link LinkSpec, indexes map[string]int) error {
+func (f *File) validateSession(path yamlfile.Path, link SessionSpec, indexes map[string]int) error {
 	if len(link.Between) != 2 || link.Between[0] == link.Between[1] {
 		return yamlfile.Errorf(extendPath(path, "between"), "%q is not a pair of different routers", link.Between)
 	}
@@ -157,6 +184,20 @@ func (f *File) validateLink(path yamlfile.Path, link LinkSpec, indexes map[strin
 	case link.Reflector != "" && first.getAS(firstIndex) != second.getAS(secondIndex):
 		return yamlfile.Errorf(extendPath(path, "reflector"), "route reflection needs one AS, and the ends have %d and %d",
 			first.getAS(firstIndex), second.getAS(secondIndex))
+	}
+	return nil
+}
+
+func (f *File) validateLink(path yamlfile.Path, link LinkSpec, indexes map[string]int) error {
+	if err := f.validateSession(path, link.SessionSpec, indexes); err != nil {
+		return err
+	}
+	first, second := &f.Routers[indexes[link.Between[0]]], &f.Routers[indexes[link.Between[1]]]
+	switch {
+	case link.Metric >= isis.MaxLinkMetric:
+		return yamlfile.Errorf(extendPath(path, "metric"), "%d is outside 1 to %d", link.Metric, isis.MaxLinkMetric-1)
+	case link.Metric != 0 && (link.Reflector != "" || len(link.Peering) > 0 || link.BandwidthMbps != 0):
+		return yamlfile.Errorf(path, "a link with a metric has no BGP session, so it takes no reflector, peering or bandwidth_mbps")
 	case link.Proxied && slices.ContainsFunc(slices.Collect(maps.Values(link.Peering)), needsDirectConnection):
 		return yamlfile.Errorf(path, "the lab cannot cut a link with password or ttl_security, because its proxy ends the TCP connection")
 	case link.Proxied && first.Machine != second.Machine:

@@ -29,9 +29,9 @@ func (p *path) getNeighborAS() uint32 {
 // selectBest removes candidates from consideration as RFC 4271 section 9.1.2.2
 // and RFC 4456 section 9 describe. It overwrites candidates, and returns nil if
 // there is none.
-func selectBest(candidates []*path, alwaysComparesMED bool) *path {
+func selectBest(candidates []*path, alwaysComparesMED bool) (best *path, isDecidedByCost bool) {
 	if len(candidates) == 0 {
-		return nil
+		return nil, false
 	}
 	// 1 to 3: highest LOCAL_PREF, shortest AS_PATH, lowest ORIGIN.
 	bestRank := slices.MinFunc(candidates, func(left, right *path) int { return left.getRank().compare(right.getRank()) }).getRank()
@@ -49,11 +49,14 @@ func selectBest(candidates []*path, alwaysComparesMED bool) *path {
 		remaining = slices.DeleteFunc(remaining, func(candidate *path) bool { return candidate.from.isInternal })
 	}
 
-	// 6 to 8: lowest identifier, shortest CLUSTER_LIST, lowest neighbor address.
+	isDecidedByCost = slices.ContainsFunc(remaining, func(candidate *path) bool { return candidate.nextHop != remaining[0].nextHop })
+
+	// 6 to 9: lowest IGP cost, lowest identifier, shortest CLUSTER_LIST, lowest neighbor address.
 	return slices.MinFunc(remaining, func(left, right *path) int {
 		return cmp.Or(
+			cmp.Compare(left.cost, right.cost),
 			left.identifier.Compare(right.identifier),
 			left.clusterList.getLength()-right.clusterList.getLength(),
 			left.from.address.Compare(right.from.address))
-	})
+	}), isDecidedByCost
 }

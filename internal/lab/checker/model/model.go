@@ -29,6 +29,8 @@ type State struct {
 // Model is a network in one State. It is safe for concurrent use.
 type Model struct {
 	State
+	// IGP is nil in a network without IS-IS.
+	IGP     *IGP
 	network *Network
 	routers []*router
 	// prefixLists holds one of each set of equal prefix lists.
@@ -50,6 +52,9 @@ func (n *Network) GetInitialState() (state State) {
 // NewModel returns the model of the network in state.
 func (n *Network) NewModel(state State) *Model {
 	created := &Model{State: state, network: n, localPrefixes: map[route.Prefix]bool{}}
+	if len(n.circuits) > 0 {
+		created.IGP = n.getIGP(state)
+	}
 	for index, settings := range state.Configs {
 		added := n.getRouter(n.Topology.Routers[index], settings)
 		created.routers = append(created.routers, added)
@@ -178,6 +183,8 @@ type selection struct {
 	Route
 	// advertised is nil if the router has nothing to advertise.
 	advertised *path
+	// isDecidedByCost is set if paths with different next hops were tied before the IGP cost.
+	isDecidedByCost bool
 	// recipients and backupPort are computed on first use.
 	recipients atomic.Pointer[workload.Bitset]
 	backupPort atomic.Pointer[string]
@@ -186,11 +193,17 @@ type selection struct {
 // Route is a router's FIB entry. The zero Route means none.
 type Route struct {
 	Port string
-	// Egress is the session on Port. It is nil for the host and discard ports.
+	// Egress is the session on Port, or the one between loopbacks that supplied the route.
+	// It is nil for the host and discard ports, and for a route of the IGP.
 	Egress *Session
-	// IsLocal is set for a static, discard or locally originated route.
+	// NextHop is set if Port is recursive. The IGP then forwards toward that router.
+	NextHop *topology.Router
+	// IsLocal is set for a static, discard, IGP or locally originated route.
 	IsLocal bool
 }
+
+// GetModel returns the model that has this solution.
+func (s *Solution) GetModel() *Model { return s.model }
 
 // GetRoute returns the route that a router selects.
 func (s *Solution) GetRoute(owner *topology.Router) Route { return s.selections[owner.Index].Route }
@@ -211,15 +224,17 @@ func (s *Solution) GetBackupPort(owner *topology.Router) string {
 	if cached := selected.backupPort.Load(); cached != nil {
 		return *cached
 	}
-	candidates := slices.DeleteFunc(slices.Clone(s.external[owner.Index]), func(candidate *path) bool { return candidate.from.session == selected.Egress })
+	candidates := slices.Clone(s.external[owner.Index])
 	for _, session := range s.getLinks(owner.Index) {
-		if received := s.transfer(session.Reverse); received != nil && session != selected.Egress {
+		if received := s.transfer(session.Reverse); received != nil {
 			candidates = append(candidates, received)
 		}
 	}
+	candidates = slices.DeleteFunc(candidates, func(candidate *path) bool { return candidate.getRoute(s.family).Port == selected.Port })
 	var port string
-	if backup := selectBest(candidates, s.model.routers[owner.Index].alwaysComparesMED); backup != nil && selected.Port != record.DiscardPort {
-		port = backup.from.session.Port
+	backup, _ := selectBest(candidates, s.model.routers[owner.Index].alwaysComparesMED)
+	if backup != nil && selected.Port != record.DiscardPort {
+		port = backup.getRoute(s.family).Port
 	}
 	selected.backupPort.Store(&port)
 	return port
@@ -278,6 +293,10 @@ func (s *Solution) AgreesAt(other *Solution, owner *topology.Router) bool {
 		own, others := &s.selections[owner.Index], &other.selections[owner.Index]
 		if own.Route != others.Route || (own.advertised == nil) != (others.advertised == nil) ||
 			own.advertised != nil && own.advertised.Digest() != others.advertised.Digest() {
+			return false
+		}
+		// Between two states with different costs, a third may prefer another next hop.
+		if (own.isDecidedByCost || others.isDecidedByCost) && own.advertised.cost != others.advertised.cost {
 			return false
 		}
 		if own.IsLocal || own.Egress == nil || own.Egress.Reverse == nil {

@@ -18,6 +18,11 @@ func newNetwork(t testing.TB, text string) *Network {
 	return NewNetwork(empty.Topology, empty.Universe)
 }
 
+func getBest(candidates []*path, alwaysComparesMED bool) *path {
+	best, _ := selectBest(candidates, alwaysComparesMED)
+	return best
+}
+
 // Each step makes the winner better, and every later step makes it worse.
 func TestDecisionStepsApplyInOrder(t *testing.T) {
 	high := netip.MustParseAddr("192.0.2.9")
@@ -27,6 +32,7 @@ func TestDecisionStepsApplyInOrder(t *testing.T) {
 		func(p *path) { p.Origin = 2 },
 		func(p *path) { p.MED = 10 },
 		func(p *path) { p.from.isInternal = true },
+		func(p *path) { p.cost = 10 },
 		func(p *path) { p.identifier = high },
 		func(p *path) { p.clusterList = clusterList{high, &clusterList{}} },
 		func(p *path) { p.from.address = high },
@@ -40,7 +46,7 @@ func TestDecisionStepsApplyInOrder(t *testing.T) {
 	}
 	for index := range worsen {
 		winner, loser := newWorsePath(worsen[index+1:]), newWorsePath(worsen[index:index+1])
-		if selectBest([]*path{loser, winner}, false) != winner || selectBest([]*path{winner, loser}, false) != winner {
+		if getBest([]*path{loser, winner}, false) != winner || getBest([]*path{winner, loser}, false) != winner {
 			t.Errorf("step %d does not decide", index+1)
 		}
 	}
@@ -55,10 +61,10 @@ func TestMEDIsComparedWithinOneNeighborAS(t *testing.T) {
 		}
 	}
 	paths := []*path{newMEDPath(1, 20, 1), newMEDPath(2, 30, 2), newMEDPath(1, 10, 3)}
-	if best := slices.Index(paths, selectBest(slices.Clone(paths), false)); best != 1 {
+	if best := slices.Index(paths, getBest(slices.Clone(paths), false)); best != 1 {
 		t.Errorf("path %d is best, expected 1", best)
 	}
-	if best := slices.Index(paths, selectBest(slices.Clone(paths), true)); best != 2 {
+	if best := slices.Index(paths, getBest(slices.Clone(paths), true)); best != 2 {
 		t.Errorf("path %d is best with always-compare-MED, expected 2", best)
 	}
 }

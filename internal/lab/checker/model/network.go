@@ -3,7 +3,7 @@
 // and RFC 1997 that shares no code with the router's RIB or policy.
 //
 // A Network is the fixed graph of sessions. A Model adds the configs and says
-// which sessions and ports are up. Model.Solve propagates one prefix through all
+// which sessions and ports are up, from which its IGP follows. Model.Solve propagates one prefix through all
 // routers until no selection changes. Solutions are cached by everything on which
 // they depend, and a router whose feeds are unchanged does not import them again.
 package model
@@ -16,6 +16,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/lab/topology"
 	"nsfr/internal/lab/workload"
+	"nsfr/internal/wire/route"
 )
 
 // Session is one router's end of a link, and the routes that it receives there.
@@ -28,6 +29,8 @@ type Session struct {
 	// Either Neighbor or Reverse, the other router's end of the link, is set.
 	Neighbor *topology.Neighbor
 	Reverse  *Session
+	// Kind tells whether this is only a port, only a BGP session or both.
+	Kind topology.LinkKind
 
 	// position is the index in Network.GetSessions(Router).
 	position    int
@@ -54,6 +57,11 @@ type Network struct {
 	AcceptsInvalidRoutes bool
 
 	sessionsByRouter [][]*Session
+	// circuits lists both ends of every IS-IS link.
+	circuits       []*Session
+	loopbackOwners map[route.Prefix]*topology.Router
+	// igps maps the text of the metrics and overload bits to its *IGP.
+	igps sync.Map
 	// feeds is indexed by topology.Neighbor.Index.
 	feeds []feed
 	// routers maps a *config.Router to its *router.
@@ -73,7 +81,16 @@ func NewNetwork(layout *topology.Topology, universe *workload.Universe) *Network
 	for _, link := range layout.Links {
 		near := network.addSession(link.Ends[0].Router, link.Ends[0].Port, link.Ends[0].Card)
 		far := network.addSession(link.Ends[1].Router, link.Ends[1].Port, link.Ends[1].Card)
-		near.Reverse, far.Reverse = far, near
+		near.Reverse, far.Reverse, near.Kind, far.Kind = far, near, link.Kind, link.Kind
+		if link.Kind == topology.Circuit {
+			network.circuits = append(network.circuits, near, far)
+		}
+	}
+	network.loopbackOwners = map[route.Prefix]*topology.Router{}
+	for _, owner := range layout.Routers {
+		for _, prefix := range owner.Config.Loopback.ListPrefixes() {
+			network.loopbackOwners[route.PrefixFrom(prefix)] = owner
+		}
 	}
 	network.Initial = network.NewModel(network.GetInitialState())
 	return network
@@ -96,6 +113,16 @@ func (n *Network) FindSession(owner *topology.Router, port string) *Session {
 	for _, session := range n.GetSessions(owner) {
 		if session.Port == port {
 			return session
+		}
+	}
+	return nil
+}
+
+// FindSource returns the session of a router with the neighbor at address, or nil.
+func (n *Network) FindSource(owner *topology.Router, address netip.Addr) *Session {
+	for _, candidate := range n.getRouter(owner, owner.Config).peerings {
+		if candidate.address == address {
+			return candidate.session
 		}
 	}
 	return nil

@@ -51,7 +51,8 @@ func (p *propagation) drainQueue() {
 		p.queue, p.isQueued[index], p.hasSelected[index] = p.queue[1:], false, true
 		selected := &p.selections[index]
 		previous := selected.advertised
-		if selected.Route, selected.advertised = p.selectRoute(index); selected.advertised != previous {
+		selected.Route, selected.advertised, selected.isDecidedByCost = p.selectRoute(index)
+		if selected.advertised != previous {
 			p.advertise(index)
 		}
 	}
@@ -142,15 +143,18 @@ func (s *Solution) importFeed(receiver *router, from *peering, sessionID int, re
 // originated is the path of every locally originated route.
 var originated = &path{Attributes: &workload.Attributes{LocalPreference: defaultLocalPreference, HasLocalPreference: true}}
 
-// selectRoute prefers a usable local route to every BGP path.
-func (p *propagation) selectRoute(routerIndex int) (selected Route, advertised *path) {
+// selectRoute prefers a usable local route to that of the IGP, and that to every BGP path.
+func (p *propagation) selectRoute(routerIndex int) (selected Route, advertised *path, isDecidedByCost bool) {
 	selector := p.model.routers[routerIndex]
 	local, hasLocal := selector.localRoutes[p.destination.Prefix]
 	if hasLocal && (local.session == nil || !p.model.DownPorts.Has(uint32(local.session.ID))) {
 		if local.isOriginated {
 			advertised = originated
 		}
-		return Route{Port: local.port, Egress: local.session, IsLocal: true}, advertised
+		return Route{Port: local.port, Egress: local.session, IsLocal: true}, advertised, false
+	}
+	if selected, isFound := p.findIGPRoute(routerIndex); isFound {
+		return selected, nil, false
 	}
 	candidates := append(make([]*path, 0, typicalCandidateCount), p.external[routerIndex]...)
 	for _, session := range p.getLinks(routerIndex) {
@@ -158,11 +162,11 @@ func (p *propagation) selectRoute(routerIndex int) (selected Route, advertised *
 			candidates = append(candidates, received)
 		}
 	}
-	best := selectBest(candidates, selector.alwaysComparesMED)
+	best, isDecidedByCost := selectBest(candidates, selector.alwaysComparesMED)
 	if best == nil {
-		return Route{}, nil
+		return Route{}, nil, false
 	}
-	return Route{Port: best.from.session.Port, Egress: best.from.session}, best
+	return best.getRoute(p.family), best, isDecidedByCost
 }
 
 // advertise sends a router's selection to the adjacent routers.
@@ -184,12 +188,30 @@ func (s *Solution) transfer(session *Session) *path {
 	if best == nil || !to.families[s.family] || !s.isUp(from, session.Reverse.ID) {
 		return nil
 	}
-	// There is no IGP, so a next hop beyond the sender is unreachable.
-	if !to.setsNextHop && best.from != nil {
+	nextHop, isReachable := s.getNextHop(sender, to, best)
+	if !isReachable {
 		return nil
 	}
-	if sent := sender.exportPath(to, s.prefix, best); sent != nil && receiver.importPath(from, s.prefix, sent) {
-		return sent
+	sent := sender.exportPath(to, s.prefix, best)
+	if sent == nil || !receiver.importPath(from, s.prefix, sent) {
+		return nil
 	}
-	return nil
+	if nextHop != nil {
+		sent.nextHop, sent.cost = nextHop, s.model.IGP.GetCost(session.Reverse.Router, nextHop.owner)
+	}
+	return sent
+}
+
+// getNextHop returns the next hop that sender gives best, or nil for its own end of a link. The IGP has
+// only the loopbacks, so the address of any other link is unreachable.
+func (s *Solution) getNextHop(sender *router, to *peering, best *path) (nextHop *loopback, isReachable bool) {
+	isOwn := to.setsNextHop || best.from == nil
+	if to.session.Kind != topology.LoopbackSession {
+		return nil, isOwn
+	}
+	nextHop = best.nextHop
+	if isOwn && !isReflected(to, best) {
+		nextHop = sender.loopback
+	}
+	return nextHop, nextHop != nil && s.model.IGP.GetCost(to.session.Reverse.Router, nextHop.owner) < Unreachable
 }

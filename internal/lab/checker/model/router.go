@@ -46,6 +46,7 @@ type router struct {
 	localRoutes map[route.Prefix]localRoute
 	prefixLists map[string]*prefixList
 	settings    *config.Router
+	loopback    *loopback
 }
 
 // peering is the config of one session. It has no family if no neighbor is configured.
@@ -74,6 +75,16 @@ type path struct {
 	// identifier is the ORIGINATOR_ID, or else the neighbor's BGP Identifier.
 	identifier  netip.Addr
 	clusterList clusterList
+	// nextHop is nil, and cost 0, unless the path came from a session between loopbacks.
+	nextHop *loopback
+	cost    int
+}
+
+func (p *path) getRoute(family route.Family) Route {
+	if p.nextHop != nil {
+		return Route{Port: p.nextHop.ports[family], Egress: p.from.session, NextHop: p.nextHop.owner}
+	}
+	return Route{Port: p.from.session.Port, Egress: p.from.session}
 }
 
 func (p *path) copyAttributes() { p.Attributes = new(*p.Attributes) }
@@ -112,11 +123,11 @@ func (n *Network) newRouter(owner *topology.Router, settings *config.Router) *ro
 		settings: settings, as: settings.AS, routerID: settings.RouterID, alwaysComparesMED: settings.BGP.AlwaysCompareMED,
 		clusterID:   cmp.Or(settings.BGP.ClusterID, settings.RouterID),
 		peerings:    make([]peering, len(n.GetSessions(owner))),
-		localRoutes: map[route.Prefix]localRoute{}, prefixLists: map[string]*prefixList{},
+		localRoutes: map[route.Prefix]localRoute{}, prefixLists: map[string]*prefixList{}, loopback: newLoopback(owner),
 	}
 	for index := range settings.Neighbors {
 		neighbor := &settings.Neighbors[index]
-		if session := n.FindSession(owner, neighbor.Port); session != nil {
+		if session := n.FindSession(owner, owner.GetSessionName(neighbor.Port, neighbor.Address)); session != nil {
 			isInternal := neighbor.AS == settings.AS
 			created.peerings[session.position] = peering{
 				session: session, address: neighbor.Address, as: neighbor.AS, families: route.NewFamilySet(neighbor.Families...),
@@ -129,6 +140,10 @@ func (n *Network) newRouter(owner *topology.Router, settings *config.Router) *ro
 		if session := n.FindSession(owner, port.Name); session != nil && port.Disabled {
 			created.peerings[session.position] = peering{}
 		}
+	}
+	for _, prefix := range settings.Loopback.ListPrefixes() {
+		port := cmp.Or(findLocalPort(settings, config.Route{Prefix: prefix}), record.DiscardPort)
+		created.localRoutes[route.PrefixFrom(prefix)] = localRoute{port: port}
 	}
 	for _, configured := range settings.Routes {
 		if port := findLocalPort(settings, configured); port != "" {
