@@ -94,3 +94,15 @@ Each write there took about 0.1 s of waiting for the CPU, which the export takes
 
 The test also failed with a port that was held down after repeated BFD failures. Those were the test's own: at each of 8 timeouts that we examined, the router's packet lay unread in the speaker's socket,
 whose goroutine waited behind those that sent 30 tables. The speaker now counts no timeout while a packet is unread.
+
+## Withdrawals overtake a repair
+
+**Options.** A bound on each urgent batch was the plan. It does not bound the wait, because a faster member of the group fills the queue with many small batches instead of one,
+and small batches pack fewer prefixes into an UPDATE. We did not build it. Instead the publisher makes the few new withdrawals a batch of their own, which needs no encoder and
+goes to the front of each delayed member's queue (`3896bbe`). A prefix that a queued batch announces keeps its turn.
+
+**What failed.** Those batches first kept their prefix IDs from being freed, so a stalled reader was reset for prefixes that it had never held. Every small flush of a large pass also
+counted as new, so the limit of 2,048 now applies to a whole publication.
+
+**Result.** The longest delay was 1.4, 2.2 and 1.7 s, against 3.6, 4.4 and 2.1 s without it, in alternate runs on 4 CPUs that other tests shared. `TestMassLinkFailure` gates CI again,
+and `rib.TestWithdrawalOvertakesTheRepairOfATable` counts writes.

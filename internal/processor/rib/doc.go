@@ -27,7 +27,13 @@
 // neighbor that gets it as a withdrawal, and otherwise bulk. Urgent changes overtake a long
 // selection pass and a stream's queued bulk batches, in which they cancel the older state of
 // their prefixes. The urgentQueue shares a long pass among the neighbors, and
-// exportFairness bounds the time for which they can displace bulk output.
+// exportFairness bounds the time for which they can displace bulk output. A few withdrawals
+// overtake other urgent batches too (express.go).
+//
+// # Withdrawals
+//
+// A neighbor is sent a withdrawal exactly when it may hold the prefix and has no route for it.
+// Its adjRIBOut outlives connections and takeovers, and earlierroutes.go describes how.
 //
 // # Commits
 //
