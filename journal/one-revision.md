@@ -55,7 +55,10 @@ its own, and every route visited each of them.
 | Send the routes of the earlier export (0.5.0) | After a takeover that export is unknown, and a slow reader deleted 10,300 routes. |
 | Send the current revision's route if the earlier export policies pass it too | Kept. The earlier policies only filter, so no UPDATE mixes configs. |
 
-The price: a changed preference waits for the full selection, where 0.5.0 moved the resent prefixes of that neighbor at once.
+**Wrong guess.** The first version also dropped 0.5.0's deferral of the sources whose import has changed, since the new config accepts
+their paths. `TestUpdateOrderUnderOverlappingCommits` then saw 3,884 UPDATEs with the old config's source and the new config's tags,
+after a crash without a standby. The deferral is back, and so is the recovery machine's check of End-of-RIB that it needs (removed in
+`1d65367`). The route of such a source must also get the same UPDATE from every export policy of the history.
 
 **Two bugs of the first version**, both found by `rib.TestSimulatedTakeovers`. The end of a postponement scheduled prefixes without a
 route, so a resumed stream forgot an unresolved one that its neighbor held (`9c50e42`). The end of the hold on withdrawals overtook an

@@ -16,6 +16,8 @@ type exportHistory struct {
 	latest compiledConfig
 	// changesSelection is set if they may choose different sources.
 	changesSelection bool
+	// hasSameImport holds the neighbors that have the same import rules in all of them.
+	hasSameImport map[netip.Addr]bool
 	// policies holds the distinct export policies of each neighbor whose session all of them allow.
 	policies map[netip.Addr][]*policy.Policy
 }
@@ -27,10 +29,12 @@ func (h *exportHistory) appendRevision(next compiledConfig, selectedRevision uin
 	if !isFirst && (h == nil || next.revision-h.latest.revision > 1) {
 		return nil
 	}
-	result := &exportHistory{latest: next, policies: map[netip.Addr][]*policy.Policy{}}
+	result := &exportHistory{latest: next, hasSameImport: map[netip.Addr]bool{}, policies: map[netip.Addr][]*policy.Policy{}}
 	result.changesSelection = !isFirst && (h.changesSelection || !next.hasSameSelection(&h.latest))
 	for index := range next.Neighbors {
 		address, added := next.Neighbors[index].Address, next.policies.GetExportPolicy(&next.Neighbors[index])
+		result.hasSameImport[address] = isFirst ||
+			h.hasSameImport[address] && next.hasSameImportRules(&next.Neighbors[index], &h.latest, h.latest.FindNeighbor(address))
 		var policies []*policy.Policy
 		if !isFirst {
 			policies = h.policies[address]
@@ -61,6 +65,10 @@ func (h *exportHistory) getPolicies(neighbor netip.Addr) []*policy.Policy {
 	return h.policies[neighbor]
 }
 
+func (h *exportHistory) hasChangedImport(neighbor netip.Addr) bool {
+	return h == nil || !h.hasSameImport[neighbor]
+}
+
 // restrictExport makes the routes of a recovery provisional if current may choose other sources than the installed ones.
 // It precedes the first export under current. The caller holds configMutex.
 func (a *active) restrictExport(current compiledConfig, selectedRevision uint64) {
@@ -80,9 +88,9 @@ func (a *active) restrictExport(current compiledConfig, selectedRevision uint64)
 
 func (a *active) applyHistory() {
 	if a.exportHistory == nil || a.exportHistory.changesSelection {
-		a.rib.RestrictExport(a.exportHistory.getPolicies)
+		a.rib.RestrictExport(a.exportHistory.getPolicies, a.exportHistory.hasChangedImport)
 	} else {
-		a.rib.RestrictExport(nil)
+		a.rib.RestrictExport(nil, func(netip.Addr) bool { return false })
 	}
 }
 

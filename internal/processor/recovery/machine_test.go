@@ -43,6 +43,14 @@ func (f *fixture) assertStep(second int, expected Actions) {
 	}
 }
 
+func TestEndOfRIBFollowsSelectionOfResentRoutes(t *testing.T) {
+	f := newFixture(t, 2)
+	f.neighbors[0].Finished = true
+	f.assertStep(1, Actions{HoldWithdrawals: true})
+	f.neighbors[0].UnresolvedCount = 0
+	f.assertStep(2, Actions{HoldWithdrawals: true, EndOfRIB: sources{1}})
+}
+
 func TestFastNeighborDoesNotEndRecovery(t *testing.T) {
 	f := newFixture(t, 2)
 	f.neighbors[0].Finished, f.neighbors[0].UnresolvedCount = true, 0

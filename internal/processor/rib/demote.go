@@ -43,6 +43,7 @@ func (r *RIB) Demote() {
 // demote needs the selection lock.
 func (t *table) demote() {
 	t.export.setEarlierPolicies(nil)
+	t.hasChangedImport.Store(nil)
 	t.mirror = newMirror(t)
 	t.mirror.uncompared.AddAllBelow(t.index.GetIDLimit())
 	t.isRecovering, t.needsSelectAll = false, t.needsSelectAll || t.isRecovering

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"nsfr/internal/config"
@@ -13,12 +14,17 @@ import (
 
 // restrictLastExport states that the last neighbor has had the export policies earlier, and the others only their current one.
 func restrictLastExport(neighbors [3]*Neighbor, earlier ...*policy.Policy) {
+	restrictImportAndLastExport(neighbors, netip.Addr{}, earlier...)
+}
+
+// restrictImportAndLastExport also states that the import of changedSource has changed.
+func restrictImportAndLastExport(neighbors [3]*Neighbor, changedSource netip.Addr, earlier ...*policy.Policy) {
 	neighbors[2].rib.RestrictExport(func(neighbor netip.Addr) []*policy.Policy {
 		if neighbor == neighbors[2].address {
 			return earlier
 		}
 		return []*policy.Policy{policy.AcceptAll}
-	})
+	}, func(neighbor netip.Addr) bool { return neighbor == changedSource })
 }
 
 // runWithProvisionalRoutes loads prefixes of the second feed, and changes the export of the last neighbor from earlier
@@ -123,6 +129,56 @@ func TestCommitMakesResentRoutesProvisional(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestInstalledSourceWithChangedImportAwaitsFullSelection(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes, otherPrefixes := makePrefixes(0, 100), makePrefixes(100, 30)
+		r.announce(1, prefixes...)
+		r.announce(0, otherPrefixes...)
+		r.switchOver()
+		restrictImportAndLastExport(r.neighbors, r.neighbors[1].address, policy.AcceptAll)
+		r.announce(1, prefixes...)
+		r.announce(0, prefixes[:50]...)
+		r.assertSent(0, 0)
+		assertEqual(t, "FIB change count", r.fib.changeCount, 0)
+		r.announce(0, otherPrefixes...)
+		r.assertSent(len(otherPrefixes), 0)
+
+		r.SelectResolved(route.IPv4)
+		r.assertSent(len(prefixes)+len(otherPrefixes), 0)
+		assertEqual(t, "source of a prefix with a better path", r.getSourceIndex(prefixes[0]), 0)
+		assertEqual(t, "source of an unchanged prefix", r.getSourceIndex(prefixes[99]), 1)
+	})
+}
+
+func TestShorterHistoryResolvesDeferredEntries(t *testing.T) {
+	runWithRouter(t, func(_ *testing.T, r *testRouter) {
+		prefixes := makePrefixes(0, 100)
+		r.announce(1, prefixes...)
+		r.switchOver()
+		restrictImportAndLastExport(r.neighbors, r.neighbors[1].address, policy.AcceptAll)
+		r.announce(1, prefixes...)
+		r.assertSent(0, 0)
+		restrictLastExport(r.neighbors, policy.AcceptAll)
+		r.assertSent(len(prefixes), 0)
+	})
+}
+
+func TestRouteOfChangedImportNeedsTheSameUpdateUnderEachExport(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		prefixes := slices.Concat(listedPrefixes[:1], makePrefixes(100_000, 99))
+		r.announce(1, prefixes...)
+		r.switchOver()
+		r.announce(1, prefixes...)
+		restrictImportAndLastExport(r.neighbors, r.neighbors[1].address, policy.AcceptAll)
+		tagListed := compilePolicy(config.Term{Match: matchListed, Set: config.Set{AddCommunities: []config.Community{1}}})
+		commitPolicies(r.neighbors, policy.AcceptAll, compileTagPolicy(2), tagListed)
+		waitUntilIdle()
+		assertEqual(t, "route count of a new session", len(r.reopenReceiver().getRoutes()), len(prefixes)-1)
+		r.SelectAll(route.IPv4)
+		r.assertSent(len(prefixes), 0)
+	})
 }
 
 func TestFilterWithdrawsProvisionalRoutes(t *testing.T) {

@@ -2,6 +2,7 @@ package rib
 
 import (
 	"math/bits"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,8 @@ type table struct {
 	isCompactionScheduled, isCompactionDue atomic.Bool
 	// hasAbandonedEntries requests selectAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
+	// hasChangedImport is nil, or the argument of RIB.RestrictExport in this epoch.
+	hasChangedImport atomic.Pointer[func(netip.Addr) bool]
 
 	// The selection lock guards this group.
 	isRecovering           bool

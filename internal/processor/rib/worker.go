@@ -185,6 +185,8 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 		return item.isAwaited && w.table.keepsUnresolved && item.state.flags.has(flagPinned)
 	case item.resent.view == nil:
 		return item.isAwaited
+	case w.table.isImportChanged(item.state.entry.Source):
+		return item.deferResentPath()
 	}
 	installed := item.state.entry
 	w.installPath(item, &item.resent)
