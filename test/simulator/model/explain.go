@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"strings"
 )
 
@@ -198,9 +199,10 @@ func (m *Model) ExplainEntry(prefix, best int, cursor *Cursor, expiryHorizon Tim
 		if best != NoSource && pins.Has(best) && m.sources[best].prefixes[prefix].mayHavePath(q.horizon, expiryHorizon) {
 			return true
 		}
-		if best == NoSource && pins&(pins-1) == 0 {
+		if bits.OnesCount8(uint8(pins)) == 1 && pins != displacedPin && (best == NoSource || !m.mayReplacePin(prefix)) {
 			q.ignorable &^= pins
-		} else if best != NoSource && pins != 0 {
+		}
+		if best != NoSource && pins != 0 {
 			m.pins[prefix] |= displacedPin
 		}
 	}
@@ -212,6 +214,17 @@ func (m *Model) ExplainEntry(prefix, best int, cursor *Cursor, expiryHorizon Tim
 		*cursor = found
 	}
 	return isExplained
+}
+
+// mayReplacePin reports whether a recovery may have stopped waiting for the only installed source of prefix.
+// It does so a quarter of the grace period before the deadline.
+func (m *Model) mayReplacePin(prefix int) bool {
+	for _, st := range m.sources[bits.TrailingZeros8(uint8(m.pins[prefix]))].prefixes[prefix].states {
+		if st.supersededAt > m.settledTime && st.earliestDeadline-m.gracePeriod/4 <= m.getTime() {
+			return true
+		}
+	}
+	return false
 }
 
 // mayUseBackup reports whether a card may have dropped a path of prefix by itself. It knows only two.

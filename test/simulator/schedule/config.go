@@ -60,7 +60,7 @@ type configState struct {
 }
 
 func (s *schedule) setUpConfig() {
-	s.config = model.Config{NonstopRouting: s.drawChance(0.7), Sessions: make([]model.Session, s.neighborCount)}
+	s.config = model.Config{NonstopRouting: s.drawChance(0.6), Sessions: make([]model.Session, s.neighborCount)}
 	for index := range s.config.Sessions {
 		s.config.Sessions[index] = model.Session{Settings: model.Settings{HoldSeconds: 180}, LocalPreference: 100}
 		s.neighbors = append(s.neighbors, s.newNeighbor(index))

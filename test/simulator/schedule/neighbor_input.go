@@ -11,9 +11,6 @@ import (
 	"nsfr/test/simulator/model"
 )
 
-// lateCloseTime is how long after the loss of the processor a card may close a protected connection.
-const lateCloseTime = 1500 * time.Millisecond
-
 // receivedRoute is what a neighbor holds for one prefix.
 type receivedRoute struct {
 	model.Route
@@ -231,7 +228,7 @@ func (n *neighbor) checkOutage() {
 	deadline := n.outageTime + n.gracePeriod
 	isReachable := n.returnTime < deadline-time.Second && !n.isLinkDown && n.isSettled(n.backlogEnd) &&
 		(n.faultyCard != getCardSlot(n.index) || n.cardFaultEnd < n.outageTime)
-	if n.outageTime != 0 && n.getTime() > deadline+lateCloseTime+expiryTolerance && isReachable && n.hasRoutes() &&
+	if n.outageTime != 0 && n.getTime() > deadline+expiryTolerance && isReachable && n.hasRoutes() &&
 		(n.connection != nil || n.isHelping) {
 		n.report("retained-routes", "neighbor %d keeps the routes of a router that has had no session since %s", n.index, n.outageTime)
 	}
