@@ -31,6 +31,20 @@ func (m *Model) LoseProcessor() {
 	m.leniencyTime = min(m.leniencyTime, m.getTime())
 	for index := range m.sources {
 		m.Revive(index)
+		m.sources[index].expireResentPaths(m.settledTime)
+	}
+}
+
+// expireResentPaths gives the deadline of an unfinished recovery to the paths that have been resent in it.
+// Another loss of the processor moves no deadline, and the cards then spare no route.
+func (s *source) expireResentPaths(settledTime Time) {
+	for prefix := range s.prefixes {
+		r, states := &s.families[GetFamily(prefix)], s.prefixes[prefix].states
+		for position := range states {
+			if r.endTime > settledTime && r.latestDeadline > settledTime && !r.isHelped {
+				states[position].earliestDeadline = min(states[position].earliestDeadline, r.earliestDeadline)
+			}
+		}
 	}
 }
 
