@@ -133,8 +133,8 @@ func (m *Model) ExplainRoute(receiver, prefix int, route Route, cursor *Cursor, 
 		q.ignorable, q.pinned = m.listUnknown(prefix, q.horizon), m.pins[prefix]
 		if readTime < m.advertisedTime {
 			q.pinned = math.MaxUint8 // The pins of that recovery may have been cleared.
-		} else if m.getTime() < m.leniencyTime {
-			m.restrictEarlyRecovery(&q, receiver, route)
+		} else {
+			m.restrictRecovery(&q, receiver, route)
 		}
 	}
 	found, isExplained := q.explain()
@@ -144,23 +144,31 @@ func (m *Model) ExplainRoute(receiver, prefix int, route Route, cursor *Cursor, 
 	return isExplained
 }
 
-// restrictEarlyRecovery applies while the router still waits for the unknown paths. It then withdraws nothing for
-// lack of one, and sends an installed path that may not be the best only if a revision that selected it exports it.
-func (m *Model) restrictEarlyRecovery(q *query, receiver int, route Route) {
-	if route == (Route{}) {
+// restrictRecovery permits an installed path that is not the best only if a revision that has selected it exports it.
+// While the router still waits for the unknown paths, it also withdraws nothing for lack of one.
+func (m *Model) restrictRecovery(q *query, receiver int, route Route) {
+	isWaiting := m.getTime() < m.leniencyTime
+	if route != (Route{}) {
+		if !q.pinned.Has(route.Source) || q.pinned&displacedPin != 0 && !isWaiting || !m.isHiddenSelection(q, receiver, route.Source) {
+			return
+		}
+		q.pinned = 0
+	}
+	if isWaiting {
 		q.ignorable = 0
-		return
 	}
-	if !q.pinned.Has(route.Source) {
-		return
-	}
+}
+
+// isHiddenSelection reports whether some revisions select source, and none of those exports it to receiver.
+func (m *Model) isHiddenSelection(q *query, receiver, source int) bool {
 	selection := query{Model: m, prefix: q.prefix, horizon: q.horizon, expiryHorizon: q.expiryHorizon}
-	selection.matches = func(config *Config, source int, path Path) bool {
-		return source == route.Source && config.export(receiver, q.prefix, source, path) != Route{}
+	selection.matches = func(_ *Config, winner int, _ Path) bool { return winner == source }
+	_, isSelected := selection.explain()
+	selection.matches = func(config *Config, winner int, path Path) bool {
+		return winner == source && config.export(receiver, q.prefix, winner, path) != Route{}
 	}
-	if _, isExported := selection.explain(); !isExported {
-		q.ignorable, q.pinned = 0, 0
-	}
+	_, isExported := selection.explain()
+	return isSelected && !isExported
 }
 
 // HasExpired reports whether each path that route can stand for has passed its deadline by readTime.
@@ -202,14 +210,14 @@ func (m *Model) ExplainEntry(prefix, best int, cursor *Cursor, expiryHorizon Tim
 		if bits.OnesCount8(uint8(pins)) == 1 && pins != displacedPin && (best == NoSource || !m.mayReplacePin(prefix)) {
 			q.ignorable &^= pins
 		}
-		if best != NoSource && pins != 0 {
-			m.pins[prefix] |= displacedPin
-		}
 	}
 	if m.mayUseBackup(prefix) {
 		q.ignorable = math.MaxUint8
 	}
 	found, isExplained := q.explain()
+	if isExplained && best != NoSource && m.pins[prefix] != 0 && m.IsRecovering() {
+		m.pins[prefix] |= displacedPin
+	}
 	if isExplained {
 		*cursor = found
 	}

@@ -225,8 +225,8 @@ func (n *neighbor) checkTable() {
 
 // checkOutage requires that the neighbor loses the routes of a router that has missed its deadline.
 func (n *neighbor) checkOutage() {
-	deadline := n.outageTime + n.gracePeriod
-	isReachable := n.returnTime < deadline-time.Second && !n.isLinkDown && n.isSettled(n.backlogEnd) &&
+	deadline := max(n.outageTime+n.gracePeriod, n.returnTime)
+	isReachable := !n.isLinkDown && n.isSettled(n.backlogEnd) &&
 		(n.faultyCard != getCardSlot(n.index) || n.cardFaultEnd < n.outageTime)
 	if n.outageTime != 0 && n.getTime() > deadline+expiryTolerance && isReachable && n.hasRoutes() &&
 		(n.connection != nil || n.isHelping) {
