@@ -76,7 +76,10 @@ func (q *query) explainUnder(revisionIndex int, add func(Cursor)) {
 }
 
 func (q *query) isUsable(config *Config, source int, st *state) bool {
-	return q.isUsableWithoutPolicy(config, source, st) && config.accepts(source, q.prefix, st.Path)
+	session := &config.Sessions[source]
+	// A commit counts the routes before it takes effect, so one that arrives meanwhile lasts until the session is reset.
+	isWithinLimit := !session.IsLimited || st.sentAt > q.horizon
+	return isWithinLimit && q.isUsableWithoutPolicy(config, source, st) && !session.RejectedImports.Has(GetClass(q.prefix))
 }
 
 func (q *query) isUsableWithoutPolicy(config *Config, source int, st *state) bool {

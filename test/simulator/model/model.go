@@ -14,8 +14,8 @@ const never = Time(math.MaxInt64)
 type state struct {
 	Path
 	// settings are those of the connection that carried the path.
-	settings     Settings
-	supersededAt Time
+	settings             Settings
+	sentAt, supersededAt Time
 	// staleAt is the end of that connection, or never. The router may delete the path from earliestDeadline on,
 	// and must have done so at latestDeadline, which is never until the router is known to have noticed the end.
 	staleAt, earliestDeadline, latestDeadline Time
@@ -65,14 +65,16 @@ func New(config Config, prefixCount int, gracePeriod time.Duration, getTime func
 		s := &m.sources[index]
 		s.prefixes = make([]history, prefixCount)
 		for prefix := range s.prefixes {
-			s.prefixes[prefix].states = []state{newState(Path{}, Settings{})}
+			s.prefixes[prefix].states = []state{newState(Path{}, Settings{}, 0)}
 		}
 	}
 	return m
 }
 
-func newState(path Path, settings Settings) state {
-	return state{Path: path, settings: settings, supersededAt: never, staleAt: never, earliestDeadline: never, latestDeadline: never}
+func newState(path Path, settings Settings, now Time) state {
+	return state{
+		Path: path, settings: settings, sentAt: now, supersededAt: never, staleAt: never, earliestDeadline: never, latestDeadline: never,
+	}
 }
 
 // GetSettledTime returns the latest argument of Advance.
@@ -140,7 +142,7 @@ func (m *Model) Send(index, prefix int, path Path) {
 	for position := range h.states {
 		h.states[position].supersededAt = min(h.states[position].supersededAt, now)
 	}
-	h.states = append(h.states, newState(path, s.settings))
+	h.states = append(h.states, newState(path, s.settings, now))
 	h.isStale, h.absentUntil, h.unknownUntil = false, min(h.absentUntil, now), min(h.unknownUntil, now)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/linecard"
@@ -38,6 +39,8 @@ type cardMember struct {
 	// entries is nil until the card has a FIB.
 	entries []entry
 	cursors []model.Cursor
+	// sampleEpoch is that of the FIB in entries.
+	sampleEpoch fabric.Epoch
 	// sampleCount orders the samples of concurrent goroutines.
 	sampleCount, checkedSample int
 }
@@ -110,7 +113,11 @@ func (c *cardMember) checkSample(status *linecard.VirtualStatus) {
 		if c.entries[prefix] = installed; !c.isIsolated && c.isSettled(c.reconnectionTime) {
 			c.checkEntry(prefix, installed)
 		}
+		if c.sampleEpoch != c.view.Epoch { // A successor may still read this FIB.
+			c.model.Pin(prefix, installed.best)
+		}
 	}
+	c.sampleEpoch = status.Position.Epoch
 }
 
 func (c *cardMember) checkEntry(prefix int, installed entry) {

@@ -150,8 +150,8 @@ func (n *neighbor) receiveWithdrawal(prefix int) {
 	r := &n.routes[prefix]
 	// Otherwise the router may have lost the announcement with a connection, or its knowledge with a processor.
 	isCertain := n.connectionCount == 1 && n.epoch.Counter == 1 || !n.model.IsEverExported(n.index, prefix)
-	// Two routers that restart together query and answer each other with withdrawals until End-of-RIB.
-	mayBeQuery := n.isMutualRestart && !n.hasEndOfRIB[prefix%model.FamilyCount]
+	// Two routers that restart together query and answer each other with withdrawals. One can follow End-of-RIB.
+	mayBeQuery := n.isMutualRestart && (!n.hasEndOfRIB[model.GetFamily(prefix)] || n.model.IsRecovering())
 	if !r.wasReceived && isCertain && !mayBeQuery {
 		check := "needless-withdrawal"
 		if n.mayHaveUnknownRules {
