@@ -140,7 +140,7 @@ func (m *Model) removeWithdrawnPins() {
 	for prefix, pins := range m.pins {
 		for index := range m.sources {
 			if pins.Has(index) && !m.sources[index].prefixes[prefix].mayHavePath(m.settledTime, m.settledTime) {
-				m.pins[prefix] &^= 1 << index
+				m.pins[prefix] = m.pins[prefix]&^(1<<index) | displacedPin
 			}
 		}
 	}

@@ -40,9 +40,9 @@ func (n *neighbor) isHeard() bool {
 func (n *neighbor) restart() bool {
 	isHeard, isRebooting := n.isHeard(), n.drawChance(0.4)
 	n.trace("neighbor %d: restarts, keeps forwarding %t", n.index, !isRebooting)
+	n.hasRestarted, n.hasRebooted = true, isRebooting
 	n.disconnect(true)
 	n.retainRoutes(n.hasGracefulRestart && !isRebooting, false)
-	n.hasRestarted, n.hasRebooted = true, isRebooting
 	n.isRestartKnown = isHeard && n.takeoverTime <= n.detectedTime && n.isServing()
 	if !n.hasGracefulRestart {
 		n.flush(isHeard)

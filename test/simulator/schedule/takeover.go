@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"context"
+	"slices"
 	"testing/synctest"
 	"time"
 
@@ -30,9 +31,8 @@ type takeoverState struct {
 	takeoverTime model.Time
 	// expectsElection is set from such a fault until the next election.
 	expectsElection bool
-	// faultyCard is the card of the last card fault, whose effects last until cardFaultEnd.
-	faultyCard   int
-	cardFaultEnd model.Time
+	// cardFaultEnds holds the time until which the last fault of each card has effects.
+	cardFaultEnds [cardCount]model.Time
 }
 
 // status is what the active processor reports at one instant.
@@ -101,10 +101,10 @@ func (s *schedule) expectTakeover(before status) {
 	}
 	s.model.Forget(forgotten)
 	s.trace("takeover may close %08b and forget %08b; ready %t %q", closed, forgotten, before.isReady, before.redundancy.Reason)
-	if s.getTime() < s.cardFaultEnd {
+	if s.hasCardFault() {
 		for slot := range s.cards {
 			// A processor that is paused together with a majority stays active, and finds the other cards silent.
-			if slot == s.faultyCard || s.processors[0].isPaused || s.processors[1].isPaused {
+			if s.getTime() < s.cardFaultEnds[slot] || s.processors[0].isPaused || s.processors[1].isPaused {
 				s.allowCardLoss(slot)
 			}
 		}
@@ -136,9 +136,11 @@ func (s *schedule) prepareProcessorFault(p *processorMember, detectionTime time.
 	}
 }
 
+func (s *schedule) hasCardFault() bool { return s.getTime() < slices.Max(s.cardFaultEnds[:]) }
+
 // drawCard returns the card for the next card fault, or nil. Only one card fails at a time.
 func (s *schedule) drawCard() *cardMember {
-	if s.getTime() < s.cardFaultEnd {
+	if s.hasCardFault() {
 		return nil
 	}
 	return drawOne(s, drawOne(s, s.cards[:]...), s.cards[getCardSlot(s.focus.index)])
@@ -151,10 +153,10 @@ func (s *schedule) prepareCardFault(c *cardMember, duration, timeout time.Durati
 	} else {
 		s.count("card fault that must close no connection")
 	}
-	s.faultyCard, s.cardFaultEnd = c.slot, s.getTime()+time.Hour
+	s.cardFaultEnds[c.slot] = s.getTime() + time.Hour
 	endInterference, endDisturbance := s.interfere(), s.disturb(min(duration, 3*time.Second))
 	return func() {
-		s.cardFaultEnd = s.getTime() + interferenceTime
+		s.cardFaultEnds[c.slot] = s.getTime() + interferenceTime
 		endInterference()
 		endDisturbance()
 	}
@@ -203,7 +205,9 @@ func (s *schedule) observeProcessorLoss() {
 		}
 	}
 	for _, n := range s.neighbors {
-		s.model.BoundDeadlines(n.index, s.getTime())
+		if n.changeTime <= s.detectedTime || !n.mayGetNewDeadline() {
+			s.model.BoundDeadlines(n.index, s.getTime())
+		}
 		if n.connection != nil && n.outageTime == 0 {
 			n.outageTime = s.getTime()
 		}
