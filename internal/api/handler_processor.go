@@ -40,6 +40,7 @@ func (h *processorHandler) addRoutes(s *server) {
 	handleDump(s, "GET /v1/routes.mrt", contentTypeBinary, h.dumpMRT)
 
 	handleQuery(s, "GET /v1/isis/database", passContext(h.backend.GetISISDatabase))
+	handleQuery(s, "GET /v1/isis/database/own", passContext(h.getOwnLSPs))
 	handleQuery(s, "GET /v1/isis/routes", passContext(h.backend.ListISISRoutes))
 
 	handleQuery(s, "GET /v1/config", h.getConfig)

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
 	"nsfr/internal/chassis/fib"
@@ -101,6 +103,17 @@ const RecursivePortPrefix = "isis:"
 // GetISISDatabase returns the link-state database, ordered by LSP ID.
 func (c *Client) GetISISDatabase(ctx context.Context) (ISISDatabase, error) {
 	return queryActive[ISISDatabase](ctx, c, "/v1/isis/database")
+}
+
+// GetOwnLSPs is GetISISDatabase without the LSPs of other routers, so its size does not grow with the network.
+func (c *Client) GetOwnLSPs(ctx context.Context) (ISISDatabase, error) {
+	return queryActive[ISISDatabase](ctx, c, "/v1/isis/database/own")
+}
+
+func (h *processorHandler) getOwnLSPs(ctx context.Context) (ISISDatabase, error) {
+	database, err := h.backend.GetISISDatabase(ctx)
+	database.LSPs = slices.DeleteFunc(database.LSPs, func(lsp LSP) bool { return !strings.HasPrefix(lsp.ID, database.SystemID) })
+	return database, err
 }
 
 // ListISISRoutes returns the routes of IS-IS, ordered by prefix.

@@ -33,6 +33,7 @@ expect:
   held: [P1, P2, P3, P4, BFD, Forwarding, Advertisements]
   measurements:
     total_lost_probe_count: {max: 0}
+    reroute_ms: {max: 500}
     expiry_count: {max: 0}
     igp_change_count: {max: 0}
     max_link_reset_count: {max: 0}

@@ -204,3 +204,18 @@ func (c *checker) addIGPChange(instant record.Time, format string, arguments ...
 	c.addMeasurement(IGPChangeCount, 1)
 	c.igp.addViolation(instant, format, arguments...)
 }
+
+// checkPathStability requires that a flow stays on one of its paths of equal cost, as far as its exit and TTL show that.
+func (c *flowCheck) checkPathStability(known segment) {
+	var previous *record.Arrival
+	for index := range c.arrivals {
+		current := &c.arrivals[index]
+		if !known.isExpected(*current) || !known.intersects(interval{current.Start, current.End}) {
+			continue
+		}
+		if previous != nil && (current.Egress != previous.Egress || current.TTL != previous.TTL) {
+			c.addIGPChange(current.Start, "probes %s moved to another path %s", c, known.trace)
+		}
+		previous = current
+	}
+}

@@ -109,6 +109,7 @@ func (c *flowCheck) checkFlow() {
 			continue
 		}
 		c.checkContinuity(known)
+		c.checkPathStability(known)
 		c.measureReroute(known)
 		crossesFailure = crossesFailure || slices.ContainsFunc(c.failures, func(failed failure) bool {
 			return known.contains(newInstant(failed.start)) && known.mustCross(failed.router)

@@ -205,7 +205,11 @@ var backboneCases = []struct {
 		f.addCounters(120.2, 1, 0)
 	}},
 
-	{"probes on a longer path of equal cost", "", func(f *backboneFixture) { f.addFlow(101, 0, 3) }},
+	{"probes on a longer path of equal cost", "", func(f *backboneFixture) {
+		f.addFlow(101, 0, 3)
+		f.Arrivals[0].TTL = f.Arrivals[1].TTL
+	}},
+	{"probes that change their path in a takeover", "IGP", func(f *backboneFixture) { f.addFlow(101, 0, 3) }},
 	{"probes with the TTL of no path", "P1 Forwarding", func(f *backboneFixture) { f.addFlow(101, 0, 4) }},
 	{"gap in a takeover", "P1", func(f *backboneFixture) { f.addFlow(100, 20, 2) }},
 	{"gap until 1 s after the detection of a cut", "", func(f *backboneFixture) {

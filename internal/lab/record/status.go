@@ -2,7 +2,6 @@ package record
 
 import (
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
@@ -100,16 +99,12 @@ type cardKey struct {
 	slot   int
 }
 
-func listOwnLSPs(database api.ISISDatabase) []api.LSP {
-	return slices.DeleteFunc(slices.Clone(database.LSPs), func(lsp api.LSP) bool { return !strings.HasPrefix(lsp.ID, database.SystemID) })
-}
-
 // ListPendingCircuits returns the IS-IS ports of router that its own LSPs in database omit or hold down.
 // It returns all of them while the router sets the overload bit although its config does not.
 func ListPendingCircuits(router *topology.Router, database api.ISISDatabase) (ports []string) {
 	isUsable := map[string]bool{}
 	if database.OverloadReason == "" || database.OverloadReason == "configured" {
-		for _, lsp := range listOwnLSPs(database) {
+		for _, lsp := range database.LSPs {
 			for _, neighbor := range lsp.Neighbors {
 				isUsable[neighbor.Hostname] = neighbor.Metric < isis.MaxLinkMetric-1
 			}
@@ -124,7 +119,7 @@ func ListPendingCircuits(router *topology.Router, database api.ISISDatabase) (po
 }
 
 // AddStatus records the answers to requests that began at requestStart.
-// redundancy and summary are nil if no active processor answered.
+// redundancy and summary are nil if no active processor answered. database has only the router's own LSPs.
 func (r *Recorder) AddStatus(
 	router *topology.Router, requestStart time.Time, redundancy *api.Redundancy, summary *api.BGPSummary, database api.ISISDatabase,
 ) {
@@ -139,7 +134,7 @@ func (r *Recorder) AddStatus(
 			status.addNeighbor(&neighbor, r.isRouterLink(router, neighbor.Port))
 		}
 		status.PendingPorts = append(status.PendingPorts, ListPendingCircuits(router, database)...)
-		for _, lsp := range listOwnLSPs(database) {
+		for _, lsp := range database.LSPs {
 			status.LSPSequence += uint64(lsp.Sequence)
 		}
 	}

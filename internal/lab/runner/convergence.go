@@ -291,10 +291,7 @@ func (r *Router) checkSession(port Port, session api.Neighbor) error {
 }
 
 func (r *Router) checkQuiet(status Status, lastActivity *uint64) (err error) {
-	var activity uint64
-	for _, lsp := range status.ISIS.LSPs {
-		activity += uint64(lsp.Sequence)
-	}
+	activity := status.ISIS.ReceivedCount + status.ISIS.OriginatedCount
 	for _, session := range status.BGP.Neighbors {
 		activity += session.Received.UpdateCount + session.Sent.UpdateCount
 	}

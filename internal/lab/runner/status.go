@@ -24,7 +24,7 @@ const (
 type Status struct {
 	Redundancy api.Redundancy
 	BGP        api.BGPSummary
-	// ISIS is zero for a router without IS-IS.
+	// ISIS has only the router's own LSPs. It is zero for a router without IS-IS.
 	ISIS api.ISISDatabase
 }
 
@@ -37,7 +37,7 @@ func (r *Router) GetStatus(ctx context.Context) (status Status, err error) {
 	defer cancel()
 	status.BGP, err = r.Client.GetBGPSummary(ctx)
 	if err == nil && r.Config.ISIS.IsEnabled() {
-		status.ISIS, err = r.Client.GetISISDatabase(ctx)
+		status.ISIS, err = r.Client.GetOwnLSPs(ctx)
 	}
 	return status, err
 }
