@@ -155,7 +155,7 @@ func (m *Model) restrictRecovery(q *query, receiver int, route Route) {
 		if !q.pinned.Has(route.Source) || q.pinned&displacedPin != 0 && !isWaiting || !m.isHiddenSelection(q, receiver, route.Source) {
 			return
 		}
-		q.pinned = 0
+		q.pinned, q.ignorable = 0, m.listUnknown(q.prefix, q.expiryHorizon)
 	}
 	if isWaiting {
 		q.ignorable = 0

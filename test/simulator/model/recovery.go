@@ -31,7 +31,11 @@ func (m *Model) LoseProcessor() {
 	m.leniencyTime = min(m.leniencyTime, m.getTime())
 	for index := range m.sources {
 		m.Revive(index)
-		m.sources[index].expireResentPaths(m.settledTime)
+		s := &m.sources[index]
+		for family := range s.families {
+			s.families[family].isHelped = s.families[family].isHelped && s.isConnected // An absent neighbor gets a recovery deadline.
+		}
+		s.expireResentPaths(m.settledTime)
 	}
 }
 
