@@ -222,7 +222,7 @@ func (n *neighbor) establish(open *bgp.Open) {
 		}
 	}
 	n.advanceTime = n.getTime()
-	if n.outageTime != 0 && n.getTime() > n.outageTime+n.gracePeriod-tickInterval {
+	if n.isHelping && !open.GracefulRestart.Restarted && n.getTime() >= n.model.GetEarliestDeadline(n.index) {
 		n.allowFlush() // The card may have opened this session only to send the Cease of the deadline.
 	}
 	n.hasRestarted, n.hasRebooted, n.outageTime = false, false, 0
