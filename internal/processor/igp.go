@@ -11,6 +11,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/isis"
 	"nsfr/internal/processor/nexthop"
@@ -174,6 +175,9 @@ func (g *igp) enable(config isis.Config, now time.Time) {
 	for _, record := range g.active.programmer.ListRecords(isisKeyPrefix) {
 		record.Key = strings.TrimPrefix(record.Key, isisKeyPrefix)
 		records = append(records, isis.Record(record))
+	}
+	if failpoint.IsEnabled("forget-lsps") {
+		records = nil
 	}
 	instance, err := isis.New(config, records, now)
 	if err != nil {

@@ -25,8 +25,10 @@ const (
 	// confirmationCount is the number of successive good observations that end
 	// a wait. One could miss an UPDATE in transit or a fault not yet detected.
 	confirmationCount = 2
-	progressInterval  = 5 * time.Second
-	minimumTimeout    = 30 * time.Second
+	// igpQuietTime without an LSP outlasts the delays with which a router originates the next one and runs SPF.
+	igpQuietTime     = time.Second
+	progressInterval = 5 * time.Second
+	minimumTimeout   = 30 * time.Second
 	// maxReasonCount bounds the routers that a progress line or a timeout names.
 	maxReasonCount = 5
 	// routesPerTimeoutSecond extends the default timeout for large tables.
@@ -128,6 +130,9 @@ type observation struct {
 	// err is nil if the router had converged.
 	err      error
 	activity uint64
+	// lspCount counts the received and originated LSPs, and was first seen at lspCountTime.
+	lspCount     uint64
+	lspCountTime time.Time
 }
 
 // findConvergenceErrors updates observations, and returns one reason for each router that has not converged.
@@ -135,7 +140,7 @@ func findConvergenceErrors(ctx context.Context, routers []*Router, observations 
 	var group sync.WaitGroup
 	for index, router := range routers {
 		if observed := &observations[index]; observed.err != nil || !skipsConverged {
-			group.Go(func() { observed.err = router.checkConverged(ctx, required, &observed.activity) })
+			group.Go(func() { observed.err = router.checkConverged(ctx, required, observed) })
 		}
 	}
 	group.Wait()
@@ -147,7 +152,7 @@ func findConvergenceErrors(ctx context.Context, routers []*Router, observations 
 	return reasons
 }
 
-func (r *Router) checkConverged(ctx context.Context, required condition, lastActivity *uint64) error {
+func (r *Router) checkConverged(ctx context.Context, required condition, last *observation) error {
 	if required&noHealDue != 0 && r.isAboutToHeal() {
 		return errors.New("a timed fault is about to heal")
 	}
@@ -159,7 +164,7 @@ func (r *Router) checkConverged(ctx context.Context, required condition, lastAct
 		err = r.checkRecovered(status)
 	}
 	if err == nil && required&quiet != 0 {
-		err = r.checkQuiet(status, lastActivity)
+		err = r.checkQuiet(status, last)
 	}
 	return err
 }
@@ -290,8 +295,14 @@ func (r *Router) checkSession(port Port, session api.Neighbor) error {
 	return nil
 }
 
-func (r *Router) checkQuiet(status Status, lastActivity *uint64) (err error) {
-	activity := status.ISIS.ReceivedCount + status.ISIS.OriginatedCount
+func (r *Router) checkQuiet(status Status, last *observation) (err error) {
+	if count := status.ISIS.ReceivedCount + status.ISIS.OriginatedCount; count != last.lspCount {
+		last.lspCount, last.lspCountTime = count, time.Now()
+	}
+	if time.Since(last.lspCountTime) < igpQuietTime {
+		err = errors.New("IS-IS is converging")
+	}
+	var activity uint64
 	for _, session := range status.BGP.Neighbors {
 		activity += session.Received.UpdateCount + session.Sent.UpdateCount
 	}
@@ -313,9 +324,9 @@ func (r *Router) checkQuiet(status Status, lastActivity *uint64) (err error) {
 	if r.isAboutToExpire() {
 		err = errors.New("a grace period is about to end")
 	}
-	if activity != *lastActivity || status.BGP.HasPendingChanges {
-		err = errors.New("UPDATEs or LSPs are in transit")
+	if activity != last.activity || status.BGP.HasPendingChanges {
+		err = errors.New("UPDATEs are in transit")
 	}
-	*lastActivity = activity
+	last.activity = activity
 	return err
 }
