@@ -46,6 +46,7 @@ The simulator then still found a needless withdrawal in 18 of 150 seeds. Those r
 It now applies the part of the policy that depends on the prefix alone, which left 3 of 1,800 seeds. All three were answers to a restarting neighbor's queries, which are intended,
 and the check now allows those. A filter by community or AS path still causes needless withdrawals of routes in flight. To remove them, the standby would have to
 prove that it has recorded each state that the cards have had, under the same rules. A mistake there leaves a dead route for ever, so we did not build it.
+We took that remainder for small, which was wrong. A tester, a model, showed that it is every change since a slow reader's watermark: 20,000 withdrawals in `router/TestCrashWithLaggingFilteredPeer`.
 
 That filter exposed a real loss, which the simulator found in about one seed of 2,000. A commit does not reach an unresolved route, but the watermark showed the new rules as complete.
 After a second crash nothing told the successor of the old ones, and the neighbor kept the route for ever. The watermark now names them until the presumption ends (`8eb9b1e`).
