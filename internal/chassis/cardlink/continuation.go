@@ -100,9 +100,9 @@ func (c *Continuation) Wait(ctx context.Context) error {
 	return c.err
 }
 
-// CanJoinLater reports whether the card is reachable and has kept its FIB.
+// CanJoinLater reports whether the card is still in service, which outlasts a short cut.
 func (c *Continuation) CanJoinLater() (canJoin bool) {
-	c.link.update(func() { canJoin = !c.link.Lost && !c.link.unreachable })
+	c.link.update(func() { canJoin = !c.link.Lost })
 	return canJoin
 }
 

@@ -93,7 +93,10 @@ func (c *connection) checkHandover() {
 	}
 	state, elapsed := c.succession.Load(), time.Since(c.handover.lossTime)
 	c.handover.vacancy += min(time.Since(c.handover.lastCheckTime), 2*handoverPollInterval)
-	if c.handover.lastCheckTime = time.Now(); c.hasSuccessor(state) {
+	c.handover.lastCheckTime = time.Now()
+	// A successor that only other processes reach waits for this card for as long as it stays in service.
+	isBrieflyCutOff := state.epoch != c.epoch && c.mayResumeInSilence() && elapsed < cardlink.CutOffTimeout
+	if c.hasSuccessor(state) || isBrieflyCutOff {
 		c.handover.vacancy = 0
 	}
 	hasDeadline := state.timeout > cardlink.ContinuationTimeout
