@@ -81,7 +81,7 @@ type availability struct {
 	cutOff, noPacketPath conditionDeadline
 	// These three are on a clock that is behind by the starvedTime of epoch.
 	behind, detached, unprogrammed conditionDeadline
-	starvedTime                    time.Duration
+	starvedTime, ownStarvedTime    time.Duration
 	epoch                          fabric.Epoch
 	// outdated is on a clock that is behind by ownStarvedTime.
 	outdated conditionDeadline
@@ -109,11 +109,11 @@ func (a *availability) update(input availabilityInput, now monotonic.Time) (next
 	view := input.view
 	if view.Epoch != a.epoch {
 		a.epoch, a.detached, a.unprogrammed = view.Epoch, 0, 0
-		if a.behind != 0 { // A cut can outlast an epoch.
-			a.behind += conditionDeadline(a.starvedTime - input.starvedTime)
+		if a.behind != 0 { // A cut can outlast an epoch. The previous clock has counted the card's own shortage since its last reading.
+			a.behind += conditionDeadline(a.starvedTime + input.ownStarvedTime - a.ownStarvedTime - input.starvedTime)
 		}
 	}
-	a.starvedTime = input.starvedTime
+	a.starvedTime, a.ownStarvedTime = input.starvedTime, input.ownStarvedTime
 	runningTime := now.Add(-input.starvedTime)
 	lacksProcessor := !view.ProcessorLive && view.ProcessorLiveElsewhere
 	isBehind := a.behind.update(lacksProcessor, cardlink.CutOffTimeout, runningTime)
