@@ -23,3 +23,9 @@ after 3 s in which both processes have had CPU time, like the resumption of a re
 once more when the card joins. Any path that another neighbor sends for it ends the wait, even a worse one. A session that restarts anyway does not join late.
 
 **Tests.** `record/TestTakeoverWithStarvedCard`, `TestStarvedCardDelaysNoOtherWithdrawal`, `TestSwitchoverBesideStarvedCard`, `TestLateCardWithLaggingStandby` and `rib.TestLateInput*`.
+
+**Found in it** by an independent tester, a model. A card whose link to the successor stalled for 1 to 3 s did not count as late (`router/TestStalledCardLinkInTakeover`),
+and a card that woke in a new epoch could leave service at once. Both are fixed. Two findings from 31 random episodes are open, and have no reliable test:
+
+- A processor that was stopped and continues can send more batches to the late card, which has not fenced it. That card is then further than the others, and its sessions are closed.
+- Once, a card without CPU time for 4.6 s reset both of its connections when it read the new epoch. The cause was not traced.
