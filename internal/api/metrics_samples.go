@@ -137,6 +137,11 @@ func (h cardHandler) collectMetrics(_ context.Context, sink metricSink) {
 		sink.addCounter("port_bytes_received_total", "Bytes of the IP packets received on the port.", port.ReceivedBytes)
 		sink.addCounter("port_bytes_sent_total", "Bytes of the IP packets sent on the port.", port.SentBytes)
 	}
+	for _, adjacency := range status.ISISAdjacencies {
+		sink := sink.withLabel("port", adjacency.Port)
+		sink.addFlag("isis_adjacency_up", "Whether the IS-IS adjacency is in use.", adjacency.State == "Up" && !adjacency.AwaitsBFD)
+		sink.addCounter("isis_adjacency_ups_total", "Transitions of the IS-IS adjacency to Up.", adjacency.UpCount)
+	}
 	for _, session := range status.BFDSessions {
 		sink := sink.withLabel("port", session.Port).withLabel("peer", session.Peer.String())
 		sink.addFlag("bfd_peer_up", "Whether the BFD session is Up.", session.State == BFDStateUp)
