@@ -1,0 +1,52 @@
+# The router in virtual time
+
+## Problem
+
+Of the journal's first 225 bugs, 0, 7 and 34 in each third came from an earlier fix. Each fix was judged by one black-box example, which takes seconds and
+depends on the host. The takeover simulation in `internal/processor` runs in real time, at about 125 schedules a minute, and cannot repeat a failure.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| That simulation under `testing/synctest`, with TCP in memory | A prototype ran 1,500 schedules a minute on each core, but noticed only two of eight undone fixes. It assigns roles itself and reads the processor's private state, which four redesigns were about to change. |
+| Whole processes, with real elections and commits, observed through their API and sockets | Chosen. About 350 seeds a minute on each core. The redesigns of commits, withdrawals, the standby's input and late cards landed while it was written, and needed no change of it but one rule about withdrawals. |
+| The card's fast path too | Not built. It is a thread outside the Go scheduler, on real UDP sockets. |
+| Pause a process by blocking its sockets | Rejected on paper: its timers would still run, so the code that discounts a pause would never be tested. The overlay holds its goroutines in the scheduler instead. |
+| Fixed delays at a few stages | Kept, but a window between two steps without a delay was never hit. An event can now also fall on any lock of the routing code. |
+
+A profile of eight seeds was flat: 13% page faults, 11% elections and heartbeats, 10% the checks of the FIB. So the speed was left as it is.
+
+## The model
+
+Comparing only the final tables misses every leak and false withdrawal. Predicting each UPDATE would need a second router. The model does neither:
+it asks whether any revision and any paths that the router may still hold explain what it sees. That set shrinks to one choice 2 s after the last
+input, so the same question finds wrong and late results, also while a neighbor is restarting or no processor runs.
+
+Most of the work was the permitted behavior of a recovery without tables. About fifteen of the first violations were errors of the model. For example,
+it applied the import policy to a path that the router had lost, and it expected a card to outlast a pause of 1.7 s, although the limit is 1 s less one heartbeat.
+
+## What failed
+
+- **The faults of single services did nothing at first.** They found a connection's service in the dialer's first write, which is only a frame header. 2,300 seeds passed
+  with them. The undone fix of broken relays showed it, by passing too. An event that matches no connection is no longer counted.
+- **Replay failed in 9 of 60 seeds,** and then in 10 of 150. The children of a context are a map keyed by address, and the monitor thread could request a preemption just before the
+  generator was seeded. With both removed, 120 of 120 repeated.
+- **Without the overlay, a seed can hang** until the worker's timeout, as one did among the first 45. A goroutine that waits for a mutex stops virtual time.
+- **Uniform events are too thin.** A bug of a deadline needs four or five faults on one neighbor. Themes, one preferred neighbor and churn that returns to recent changes
+  took the undone fixes from [6 to 16](simulator-mutations.md).
+
+## What it found
+
+| Fault | State |
+| --- | --- |
+| [A recovery kept withdrawn backups](bug-withdrawn-backup-in-recovery.md) | Fixed |
+| A neighbor was shown as protected while the standby was paused | Fixed |
+| A takeover, an export commit and another takeover lost a withdrawal for a continued session | See the end of this file |
+| A neighbor that restarts during a slow takeover gets its deadline from the end of that takeover. With a starved successor, its routes stayed 5.3 s too long. | In `known_bugs.go` |
+| A prefix that awaits the input of a late card keeps a withdrawn backup | In `known_bugs.go` |
+| A connection that a loading standby continues is sent needless withdrawals | In `known_bugs.go` |
+
+The model permits three more results, which do little harm. A neighbor that reconnects before the router has read its NOTIFICATION keeps its routes as stale ones.
+A route that arrives during the commit of a lower `maximum_prefixes` can be advertised for the milliseconds until the reset. A backup that is withdrawn in the last second
+before both processors die stays until the next deadline.
