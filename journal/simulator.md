@@ -32,7 +32,7 @@ it applied the import policy to a path that the router had lost, and it expected
   with them. The undone fix of broken relays showed it, by passing too. An event that matches no connection is no longer counted.
 - **Replay failed in 9 of 60 seeds,** and then in 10 of 150. The children of a context are a map keyed by address, and the monitor thread could request a preemption just before the
   generator was seeded. With both removed, 120 of 120 repeated.
-- **Without the overlay, a seed can hang** until the worker's timeout, as one did among the first 45. A goroutine that waits for a mutex stops virtual time.
+- **Without the overlay, a seed can hang** until the worker's timeout, as one seemed to among the first 46. A goroutine that waits for a mutex stops virtual time.
 - **Uniform events are too thin.** A bug of a deadline needs four or five faults on one neighbor. Themes, one preferred neighbor and churn that returns to recent changes
   took the undone fixes from [6 to 16](simulator-mutations.md).
 
@@ -42,7 +42,7 @@ it applied the import policy to a path that the router had lost, and it expected
 | --- | --- |
 | [A recovery kept withdrawn backups](bug-withdrawn-backup-in-recovery.md) | Fixed |
 | A neighbor was shown as protected while the standby was paused | Fixed |
-| A takeover, an export commit and another takeover lost a withdrawal for a continued session | See the end of this file |
+| A takeover, an export commit and another takeover lost a withdrawal for a continued session | Fixed in `8eb9b1e` |
 | A neighbor that restarts during a slow takeover gets its deadline from the end of that takeover. With a starved successor, its routes stayed 5.3 s too long. | In `known_bugs.go` |
 | A prefix that awaits the input of a late card keeps a withdrawn backup | In `known_bugs.go` |
 | A connection that a loading standby continues is sent needless withdrawals | In `known_bugs.go` |
