@@ -1,6 +1,9 @@
 package rib
 
-import "nsfr/internal/wire/route"
+import (
+	"nsfr/internal/processor/rib/intern"
+	"nsfr/internal/wire/route"
+)
 
 // The cards keep the route.EntryFlags and a short fingerprint of each entry. A processor
 // without tables learns from them what it would otherwise have to guess.
@@ -38,11 +41,29 @@ func (t *table) compareWithLoadedEntry(id uint32, previous *prefixState) routeFl
 	if state.entry.Source == route.NoSource && previous.entry.Flags&route.HasOtherPath == 0 && !t.hasChangedImports {
 		return routeHasNoReplacement
 	}
-	if !previous.flags.has(flagUnresolved) || int(id) >= len(t.loadedFingerprints) || t.loadedFingerprints[id] == 0 {
-		return 0
-	}
-	if t.loadedFingerprints[id] != route.ShortenFingerprint(getFingerprint(&t.attributes.View, state.attributeID)) {
+	if previous.flags.has(flagUnresolved) && t.differsFromLoadedEntry(id, getFingerprint(&t.attributes.View, state.attributeID)) {
 		return routeIsDisplaced // A neighbor whose export rejects this route may hold the earlier one.
 	}
 	return 0
+}
+
+// hasChangedPath reports whether attributeID is known to differ from the attributes of the pinned prefix id. It needs the selection lock.
+func (t *table) hasChangedPath(id, attributeID uint32, records *intern.View) bool {
+	if attributeID == 0 {
+		return false
+	}
+	if state := t.states.At(id); !state.flags.has(flagUnresolved) {
+		return state.attributeID != 0 && state.attributeID != attributeID
+	}
+	fingerprint := getFingerprint(records, attributeID)
+	if int(id) < t.inheritedEntries.Len() && t.inheritedEntries.At(id).fingerprint != 0 {
+		return t.inheritedEntries.At(id).fingerprint != fingerprint
+	}
+	return t.differsFromLoadedEntry(id, fingerprint)
+}
+
+// differsFromLoadedEntry reports false for an entry that was loaded without a fingerprint.
+func (t *table) differsFromLoadedEntry(id uint32, fingerprint uint64) bool {
+	return int(id) < len(t.loadedFingerprints) && t.loadedFingerprints[id] != 0 &&
+		t.loadedFingerprints[id] != route.ShortenFingerprint(fingerprint)
 }

@@ -22,6 +22,17 @@ func (r *testRouter) switchOverWithOtherPaths() {
 	r.switchOverWith(func(change *route.Change) { change.Entry.Flags |= route.HasOtherPath })
 }
 
+// switchOverWithFingerprints is switchOver with the short fingerprints that the cards keep.
+func (r *testRouter) switchOverWithFingerprints() {
+	fingerprints := map[route.Prefix]uint64{}
+	for _, batch := range r.fib.getBatches() {
+		for _, change := range batch {
+			fingerprints[change.Prefix] = uint64(route.ShortenFingerprint(change.Fingerprint))
+		}
+	}
+	r.switchOverWith(func(change *route.Change) { change.Fingerprint = fingerprints[change.Prefix] })
+}
+
 func TestOnlyWithdrawalsThatMayHaveAReplacementAreHeld(t *testing.T) {
 	for _, isResent := range []bool{false, true} {
 		runWithRouter(t, func(t *testing.T, r *testRouter) {
@@ -54,14 +65,30 @@ func TestResentRouteIsWithdrawnOnlyIfItsRejectionIsNew(t *testing.T) {
 		r.announce(0, prefixes[0])
 		r.sessions[0].announce(t, private, prefixes[1])
 		waitUntilIdle()
-		fingerprints := map[route.Prefix]uint64{}
-		for _, batch := range r.fib.getBatches() {
-			for _, change := range batch {
-				fingerprints[change.Prefix] = uint64(route.ShortenFingerprint(change.Fingerprint))
-			}
-		}
-		r.switchOverWith(func(change *route.Change) { change.Fingerprint = fingerprints[change.Prefix] })
+		r.switchOverWithFingerprints()
 		r.sessions[0].announce(t, private, prefixes...)
 		r.assertSent(0, 1)
 	})
+}
+
+func TestChangedPathLosesItsPin(t *testing.T) {
+	for _, isResolved := range []bool{false, true} {
+		runWithRouter(t, func(t *testing.T, r *testRouter) {
+			r.SetSettings(nonstopSettings)
+			prefixes := makePrefixes(0, 3)
+			unchanged, early, late := prefixes[0], prefixes[1], prefixes[2]
+			r.announce(1, prefixes...)
+			r.switchOverWithFingerprints()
+			r.announce(0, unchanged, early)
+			r.announce(1, unchanged)
+			if isResolved {
+				r.announce(1, early, late)
+			}
+			r.sessions[1].announce(t, makePath(1, 5), early, late)
+			assertEqual(t, "source before the better path arrives", r.getSourceIndex(late), 1)
+			r.announce(0, late)
+			sources := [...]int{r.getSourceIndex(unchanged), r.getSourceIndex(early), r.getSourceIndex(late)}
+			assertEqual(t, "sources", sources, [...]int{1, 0, 0})
+		})
+	}
 }

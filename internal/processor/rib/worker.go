@@ -54,6 +54,8 @@ type selectionItem struct {
 	nextOfSource int32
 	// resent is the installed source's path, if it has a selectable one.
 	resent candidate
+	// isKept is set if recovery mode decides the prefix, so that it skips the decision process.
+	isKept bool
 	// isAwaited is set if the installed source may still resend the prefix.
 	isAwaited bool
 	// isDisplaced is set if the prefix lost the source that it had at the crash.
@@ -103,13 +105,17 @@ func (w *worker) selectBatch(ids []uint32) {
 		w.items[position] = selectionItem{id: id, state: *t.states.At(id)}
 	}
 	w.readInstalledSources()
+	for position := range w.items {
+		w.items[position].isKept = w.keepInstalledSource(&w.items[position])
+	}
+	w.loader.completeRequests()
+	w.unpinChangedPaths()
 	w.openItems, w.openIDs = w.openItems[:0], w.openIDs[:0]
 	for position := range w.items {
-		if item := &w.items[position]; !w.keepInstalledSource(item) {
+		if item := &w.items[position]; !item.isKept {
 			w.openItems, w.openIDs = append(w.openItems, int32(position)), append(w.openIDs, item.id)
 		}
 	}
-	w.loader.completeRequests()
 	if len(w.openIDs) > 0 {
 		w.selectOpenItems()
 		t.index.PrefetchPrefixes(w.openIDs)
@@ -196,6 +202,22 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	item.state.entry.Flags = installed.Flags &^ route.HasGuessedSource
 	item.state.flags &^= flagUnresolved | flagLoadedStale
 	return true
+}
+
+// unpinChangedPaths passes to the decision process each kept item whose source has sent other attributes than the installed
+// ones. Only the path that won before the takeover can be presumed to win again, and End-of-RIB may precede the full selection.
+func (w *worker) unpinChangedPaths() {
+	t := w.table
+	if !t.isRecovering {
+		return
+	}
+	records := t.getRecords()
+	for position := range w.items {
+		item := &w.items[position]
+		if item.isKept && t.hasChangedPath(item.id, item.state.attributeID, &records) {
+			item.state, item.isKept = *t.states.At(item.id), false
+		}
+	}
 }
 
 func (w *worker) selectOpenItems() {
