@@ -34,8 +34,10 @@ const (
 // Some bugs show only if work outlasts a timeout, so the tests of these files get the 3 CPUs on which they first failed.
 var threeCPUFilePattern = regexp.MustCompile(`/(commits|operator|protocol)_[^/]*$`)
 
-// The tests of a file with one of these names bound the delay of probes or starve a CPU, so they share no CPUs.
-var exclusiveSourcePattern = regexp.MustCompile(`\.maxGap|starveMember|startBusyLoop|"taskset"`)
+// The tests of a file with one of these names bound the delay of probes, starve a CPU or saturate
+// their CPUs with an unindexed policy, so they share no CPUs.
+var exclusiveSourcePattern = regexp.MustCompile(
+	`\.maxGap|starveMember|startBusyLoop|"taskset"|newUnindexedRouter|startCostlyPolicyRouter`)
 
 var testFunctionPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(\w+ \*testing\.T\)`)
 
