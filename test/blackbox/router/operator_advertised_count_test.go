@@ -12,8 +12,9 @@ import (
 )
 
 // checkAdvertisedCountAfterCrash sends routes that a costly export policy rejects, restarts the standby, and
-// then kills the active processor. Without awaitsReadiness, the successor is still evaluating that policy.
-func checkAdvertisedCountAfterCrash(t *testing.T, awaitsReadiness bool) {
+// kills the active processor crashDelay into the standby's copy. Without awaitsReadiness, the successor
+// is still evaluating that policy. The delay at which it does so depends on the number of CPUs.
+func checkAdvertisedCountAfterCrash(t *testing.T, crashDelay time.Duration, awaitsReadiness bool) {
 	const rejectedCount = 50_000
 	r := newRouter(t)
 	source, receiver := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
@@ -37,7 +38,8 @@ func checkAdvertisedCountAfterCrash(t *testing.T, awaitsReadiness bool) {
 	waitUntil(t, defaultTimeout, "the copy of the routes", func() bool {
 		return strings.Contains(r.findActive().Reason, "loading its routes")
 	})
-	if time.Sleep(500 * time.Millisecond); awaitsReadiness {
+	time.Sleep(crashDelay)
+	if awaitsReadiness {
 		r.waitUntilReady()
 	}
 	t.Logf("readiness at the crash: %q", r.findActive().Reason)
@@ -47,5 +49,14 @@ func checkAdvertisedCountAfterCrash(t *testing.T, awaitsReadiness bool) {
 	waitForValue(t, "advertised_count", func() int { return r.getNeighbor(receiver).Families[0].AdvertisedCount }, receiver.countRoutes())
 }
 
-func TestAdvertisedCountAfterCrash(t *testing.T)        { checkAdvertisedCountAfterCrash(t, false) }
-func TestAdvertisedCountAfterCrashControl(t *testing.T) { checkAdvertisedCountAfterCrash(t, true) }
+func TestAdvertisedCountAfterCrash(t *testing.T) {
+	checkAdvertisedCountAfterCrash(t, 500*time.Millisecond, false)
+}
+
+func TestAdvertisedCountAfterEarlyCrash(t *testing.T) {
+	checkAdvertisedCountAfterCrash(t, 100*time.Millisecond, false)
+}
+
+func TestAdvertisedCountAfterCrashControl(t *testing.T) {
+	checkAdvertisedCountAfterCrash(t, 500*time.Millisecond, true)
+}
