@@ -23,7 +23,7 @@ steps:
   - {fault: heal, target: site0-core-0}
   - {dump: converged}
   - {fault: kill, target: site2-edge-0/processors, for: 2s}
-  - {fault: cut-link, target: site2-edge-0/site2-core-0}
+  - {fault: cut-link, target: site2-edge-0/site2-core-1}
   - {sleep: 3s}
   - {wait: recovered}
   - {sleep: 3s}
