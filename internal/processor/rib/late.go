@@ -1,13 +1,14 @@
 package rib
 
 import (
+	"slices"
+
 	"nsfr/internal/wire/route"
 )
 
 // LateInput belongs to a continued connection whose card has yet to deliver the input that the standby lacks.
-// The previous processor may have applied that input. Selection from the older paths would undo it, so a
-// promotion leaves the prefixes that it may have changed as they are on the cards, until Finish or until
-// another neighbor changes them.
+// The previous processor may have applied that input. Selection from the older paths would undo it, so each
+// prefix that it may have changed keeps the source that it has on the cards until Finish, or until that source is lost.
 type LateInput struct {
 	neighbor *Neighbor
 	// The selection lock guards ids.
@@ -28,8 +29,10 @@ func (l *LateInput) FinishFamilies(families ...route.Family) {
 	r := l.neighbor.rib
 	r.runBetweenBatches(func() {
 		for _, family := range families {
+			t := r.tables[family]
 			for _, id := range l.ids[family] {
-				if t := r.tables[family]; id < t.index.GetIDLimit() {
+				delete(t.lateSources, id)
+				if id < t.index.GetIDLimit() {
 					t.markDirty(id)
 				}
 			}
@@ -68,7 +71,7 @@ func (w Watermark) Covers(other Watermark) bool {
 }
 
 // deferToLateInput reports whether late input may explain why the selection of id differs from its mirrored
-// entry, and that entry still delivers packets. It then records id. It needs the selection lock.
+// entry, and that entry still delivers packets. It then leaves id to keepLateEntry. It needs the selection lock.
 func (t *table) deferToLateInput(id uint32, lateInputs []*LateInput) bool {
 	if len(lateInputs) == 0 {
 		return false
@@ -84,11 +87,50 @@ func (t *table) deferToLateInput(id uint32, lateInputs []*LateInput) bool {
 				late.finished[t.family] = make(chan struct{})
 			}
 			late.ids[t.family] = append(late.ids[t.family], id)
-			t.setFilter(id, 0)
+			if t.lateSources == nil {
+				t.lateSources = map[uint32]route.SourceID{}
+			}
+			t.lateSources[id] = source
+			t.markDirty(id) // Its backup port may have changed.
 			return true
 		}
 	}
 	return false
+}
+
+// keepLateEntry reports whether the item keeps its source because late input may explain the difference from result.
+// It has then updated the backup port, or has installed another neighbor's path for a prefix without an entry.
+func (w *worker) keepLateEntry(item *selectionItem, result *rowDecision, rowIndex int) bool {
+	t, entry := w.table, &item.state.entry
+	source, isLate := t.lateSources[item.id]
+	if !isLate || t.outdated.Has(item.id) || item.state.flags.has(flagUnresolved) || item.state.localPort != route.NoPort {
+		return false
+	}
+	prefersLatePath := result.best != nil && result.best.view.neighbor.source == source
+	switch {
+	case entry.Source == route.NoSource && prefersLatePath:
+		// The late input has probably withdrawn that path, so only another one is installed.
+		others := *result
+		others.excludedPort = result.best.port
+		others.best = others.selectBest()
+		if others.best != nil {
+			w.applyDecision(item, &others, true, nil)
+		}
+		return true
+	case entry.Source != source && (!prefersLatePath || w.hasLostPath(*entry, rowIndex)):
+		return false
+	case !w.topology.isPortUp(entry.Port, t.family) || w.topology.getAdjRIBIn(source, t.family) == nil:
+		return false
+	}
+	result.excludedPort = entry.Port
+	result.backup = result.selectBest()
+	switch {
+	case result.backup != nil && result.backup.view.neighbor.source != source:
+		entry.Backup, entry.Flags = result.backup.port, route.HasOtherPath
+	case !slices.ContainsFunc(result.candidates, func(path candidate) bool { return path.port == entry.Backup }):
+		entry.Backup = route.NoPort
+	}
+	return true
 }
 
 // hasInstalledPath reports whether the source of installed still has a path for id. An absent entry needs none.

@@ -242,6 +242,9 @@ func (w *worker) selectOpenItems() {
 		if distinctIndex == rowIndex || result.dependsOnPrefix {
 			w.decideRow(&result, distinctIndex, item.id)
 		}
+		if w.keepLateEntry(item, &result, rowIndex) {
+			continue // Its filter passes every path.
+		}
 		previous := item.state.entry
 		w.applyDecision(item, &result, w.matrix.rows[distinctIndex].hasPath, w.findAwaitedBackup(item, rowIndex))
 		item.hasLostPath = item.state.entry.Source != previous.Source && w.hasLostPath(previous, rowIndex)
@@ -401,7 +404,7 @@ func (w *worker) publishOutdatedItem(item *selectionItem, routeIndex int) {
 func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	t, state := w.table, &item.state
 	t.setState(item.id, *state)
-	isInherited := previous.flags.has(flagInherited)
+	isInherited := previous.flags.has(flagInherited) && !state.flags.has(flagInherited)
 	matchesMirror := previous.flags.has(flagInherited|flagUnresolved) && !item.isDisplaced && t.matchesMirror(item.id)
 	isPublished := item.isDisplaced || isInherited || previous.attributeID != state.attributeID
 	switch {
