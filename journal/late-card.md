@@ -12,7 +12,7 @@ the card answers, and the card gets no retention message until then, since that 
 | The input that the previous processor has applied and the standby lacks | Select from the older paths, which undoes that input for as long as the card is late. Or keep the prefixes that it may have changed. | Keep them. |
 
 The earlier entry rejected the second choice, because the successor would not know which prefixes those are. It does: they differ from the mirror, and the late
-neighbor is the source of the mirrored entry or of the selection. A prefix whose mirrored source has withdrawn it is selected at once, and so is any that another neighbor changes.
+neighbor is the source of the mirrored entry or of the selection. A prefix whose mirrored source has withdrawn it is selected at once.
 
 The answer is checked against the assumptions. If the neighbor was in a table transfer, or the card's FIB is further than that of all others, the connection is closed as before.
 
@@ -20,7 +20,7 @@ The answer is checked against the assumptions. If the neighbor was in a table tr
 after 3 s in which both processes have had CPU time, like the resumption of a relay.
 
 **Limits.** The successor still waits 1 s for the card, because it may have the last FIB batches. A kept prefix is missing from a table that is sent meanwhile, and is sent
-once more when the card joins. Any path that another neighbor sends for it ends the wait, even a worse one. A session that restarts anyway does not join late.
+once more when the card joins. It keeps its source even if a better path arrives. At first any path ended the wait, even a worse one, and the backup port was not updated without one. A session that restarts anyway does not join late.
 
 **Tests.** `record/TestTakeoverWithStarvedCard`, `TestStarvedCardDelaysNoOtherWithdrawal`, `TestSwitchoverBesideStarvedCard`, `TestLateCardWithLaggingStandby` and `rib.TestLateInput*`.
 
