@@ -10,7 +10,7 @@ depends on the host. The takeover simulation in `internal/processor` runs in rea
 | Option | Result |
 | --- | --- |
 | That simulation under `testing/synctest`, with TCP in memory | A prototype ran 1,500 schedules a minute on each core, but noticed only two of eight undone fixes. It assigns roles itself and reads the processor's private state, which four redesigns were about to change. |
-| Whole processes, with real elections and commits, observed through their API and sockets | Chosen. About 350 seeds a minute on each core. The redesigns of commits, withdrawals, the standby's input and late cards landed while it was written, and needed no change of it but one rule about withdrawals. |
+| Whole processes, with real elections and commits, observed through their API and sockets | Chosen. About 250 seeds a minute on each core. The redesigns of commits, withdrawals, the standby's input and late cards landed while it was written, and needed no change of it but one rule about withdrawals. |
 | The card's fast path too | Not built. It is a thread outside the Go scheduler, on real UDP sockets. |
 | Pause a process by blocking its sockets | Rejected on paper: its timers would still run, so the code that discounts a pause would never be tested. The overlay holds its goroutines in the scheduler instead. |
 | Fixed delays at a few stages | Kept, but a window between two steps without a delay was never hit. An event can now also fall on any lock of the routing code. |
@@ -45,7 +45,7 @@ it applied the import policy to a path that the router had lost, and it expected
 | A takeover, an export commit and another takeover lost a withdrawal for a continued session | Fixed in `8eb9b1e` |
 | A neighbor that restarts during a slow takeover gets its deadline from the end of that takeover. With a starved successor, its routes stayed 5.3 s too long. | In `known_bugs.go` |
 | A prefix that awaits the input of a late card keeps a withdrawn backup | In `known_bugs.go` |
-| A connection that a loading standby continues is sent needless withdrawals | In `known_bugs.go` |
+| A successor that was not ready, and lacks the earlier export rules, sends needless withdrawals on a continued connection | In `known_bugs.go` |
 
 The model permits three more results, which do little harm. A neighbor that reconnects before the router has read its NOTIFICATION keeps its routes as stale ones.
 A route that arrives during the commit of a lower `maximum_prefixes` can be advertised for the milliseconds until the reset. A backup that is withdrawn in the last second

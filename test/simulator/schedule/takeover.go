@@ -87,6 +87,7 @@ func (s *schedule) expectTakeover(before status) {
 	s.quietTime = max(s.quietTime, s.getTime()+time.Second)
 	var closed, forgotten model.Set
 	for _, n := range s.neighbors {
+		n.mayHaveUnknownRules = n.connection != nil && (n.mayHaveUnknownRules || !isTrusted || !before.isReady)
 		n.isRestartKnown = n.isRestartKnown && n.changeTime <= s.detectedTime
 		if isTrusted && isNonstop && n.connection != nil && (before.isReady || before.neighbors[n.index].Protected) {
 			s.count("takeover of a protected session")
@@ -96,7 +97,6 @@ func (s *schedule) expectTakeover(before status) {
 		n.allowClose()
 		if !isTrusted || !before.isReady {
 			forgotten |= 1 << n.index
-			n.mayHaveUnknownRules = n.connection != nil
 		}
 	}
 	s.model.Forget(forgotten)
