@@ -50,3 +50,12 @@ it applied the import policy to a path that the router had lost, and it expected
 The model permits three more results, which do little harm. A neighbor that reconnects before the router has read its NOTIFICATION keeps its routes as stale ones.
 A route that arrives during the commit of a lower `maximum_prefixes` can be advertised for the milliseconds until the reset. A backup that is withdrawn in the last second
 before both processors die stays until the next deadline.
+
+## Fresh seeds
+
+The aim was 100,000 seeds, which needs about seven CPU-hours. With the finished checks, 4,000 fresh ones ran at `4793188`, from 100,001. Two failed, and neither is fixed or excluded.
+
+| Seed | Violation |
+| --- | --- |
+| 101830 | A neighbor without graceful restart closed 26 ms before a crash of a `ready` router. Another neighbor's later withdrawal was then not passed on for at least 2.9 s. By reading the trace, the successor awaited the first neighbor without its paths, and held all withdrawals. |
+| 102382 | A neighbor that returned after the deadline of a third recovery without tables was sent a withdrawal of a prefix that its filter rejects. It was not traced. |
