@@ -108,6 +108,21 @@ func (r *Replica) newExpiryTest() func(route.Family, route.Entry) bool {
 	}
 }
 
+// newRecoveryMarkTest returns a test, for one batch of changes, of whether a source only owes a processor its table, and still has time.
+// Its stale marks are then those of guessed or unresent entries. Their removal is no expiry, so the withdrawal may wait for another path.
+func (r *Replica) newRecoveryMarkTest() func(route.Family, route.SourceID) bool {
+	lastSource, isAwaited := route.NoSource, route.FamilySet{}
+	return func(family route.Family, source route.SourceID) bool {
+		if source != lastSource {
+			lastSource = source
+			for family, state := range r.directory.Neighbors[source].Families {
+				isAwaited[family] = state.StaleDeadline.IsZero() && time.Now().Before(state.RecoveryDeadline.Time)
+			}
+		}
+		return isAwaited[family]
+	}
+}
+
 // Expire removes the paths whose deadline is at or before now, and clears those deadlines.
 // A valid backup path replaces an expired one. It returns the number of changed entries.
 func (r *Replica) Expire(now time.Time) (changeCount int) {

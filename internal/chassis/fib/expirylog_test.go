@@ -83,3 +83,17 @@ func TestExpiryLogHoldsAReplacementUntilItIsAdvertised(t *testing.T) {
 func TestExpiryLogOmitsChangesBeforeTheDeadline(t *testing.T) {
 	assertExpired(t, newSweptReplica(t, time.Hour))
 }
+
+func TestExpiryLogOmitsMarksOfARecovery(t *testing.T) {
+	future, past, marked := Deadline{time.Now().Add(time.Hour)}, Deadline{time.Now()}, neighborEntry
+	marked.Stale = true
+	for state, expected := range map[NeighborFamily][]route.Change{
+		{Up: true, RecoveryDeadline: future}:                                             nil,
+		{Up: true, RecoveryDeadline: past}:                                               {{Prefix: lostPrefix}},
+		{Up: true, RecoveryDeadline: future, StaleDeadline: future, HasStaleMarks: true}: {{Prefix: lostPrefix}},
+	} {
+		replica := newReplicaWithTwoNeighbors(t, marked, state, true)
+		applyChanges(t, replica, route.Change{Prefix: lostPrefix})
+		assertExpired(t, replica, expected...)
+	}
+}

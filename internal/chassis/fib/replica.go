@@ -283,14 +283,14 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 }
 
 // applyChanges logs each entry that loses its source, if isExpired is true for it, and
-// each removal of a stale one.
+// each removal of a stale one, unless its mark is that of a recovery.
 func (r *Replica) applyChanges(changes Changes, annotations Annotations, isExpired func(route.Family, route.Entry) bool) error {
-	expired := expiryRecord{sequence: r.position.Sequence}
+	expired, hasRecoveryMark := expiryRecord{sequence: r.position.Sequence}, r.newRecoveryMarkTest()
 	err := r.table.applyChanges(changes, annotations, func(prefix route.Prefix, previous, value uint64) {
 		entry, next := unpackEntry(previous), unpackEntry(value)
 		switch {
 		case previous == 0 || entry.Source == next.Source:
-		case value == 0 && (entry.Stale || isExpired(prefix.Family, entry)):
+		case value == 0 && (entry.Stale && !hasRecoveryMark(prefix.Family, entry.Source) || isExpired(prefix.Family, entry)):
 			expired.removals = expired.removals.appendValue(prefix, 0)
 		case value != 0 && isExpired(prefix.Family, entry):
 			expired.replacements = expired.replacements.appendValue(prefix, 0)
