@@ -15,7 +15,7 @@ release still found a leak of 455,000 routes at a takeover, an early End-of-RIB,
 
 ## No policy is slow (`81aa64e`)
 
-Each term is listed under keys of which a matching route must have one: AS numbers, communities or a prefix list. A commit is refused if
+Each term is listed under keys of which a matching route must have one: AS numbers, communities or a prefix list. A commit was refused if
 the terms of one key, or those without any, cost more than 64 units. `go test ./internal/processor/policy -bench Import`, one run, in
 nanoseconds for each attribute set, of which parsing takes 43:
 
@@ -28,9 +28,23 @@ nanoseconds for each attribute set, of which parsing takes 43:
 
 **Wrong guess.** The prototype took a pattern's keys from the numbers that begin a match. A filter that is generated from a customer's
 AS set begins each term with the customer's own AS, so all terms had one key, and the limit would have refused it.
-`FindRequiredNumbers` now finds every set of numbers that a match must pass, and a term takes the one that the fewest others share.
+`findRequiredNumbers` now finds every set of numbers that a match must pass, and a term takes the one that the fewest others share.
 
-**Not built.** Merging the community edits of matching terms into one pass. The limit already bounds their number for each key.
+**Wrong guess.** A limit for each key does not bound a route, which has many keys. A model that tested it had 64 overlapping prefix lists
+with 60 terms each admitted, and a lost feed stayed advertised for 42 s, against 1.8 s with disjoint lists. The limit of 64 now applies
+only to the terms without a key, and one of 256 to all terms of one route.
+
+| What the 256 units cover | Verdict |
+| --- | --- |
+| The sum over all keys | Refuses 3,000 terms `_N_`. |
+| The sum over all prefix lists | Refuses 64 disjoint lists with 60 terms each, which are cheap. |
+| The lists that contain one prefix, and greedily the 10 AS numbers and 32 communities that add the most | Kept. A further key adds at most what the last chosen one did, so the cost is linear in the route's size. |
+
+**Downstream filters.** Each of 100 terms `^64501(_64501)*(_N)*$` matches the path `64501`, so that AS was their only required number and
+they were refused. Such a term is now listed under N and under "no AS but 64501". The second key omits the terms after the first one that
+decides all such paths, so each path is tested against one term.
+
+**Not built.** Merging the community edits of matching terms into one pass. The limit already bounds their number.
 
 ## One revision (`5dc3073`)
 

@@ -1,31 +1,20 @@
 package config
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"nsfr/internal/config/pathpattern"
-)
-
-// The cost of a term is the time of its test, in units of about 50 ns.
-const (
-	// MaximumPolicyCost limits the terms that every route is tested against, and those of each IndexKey.
-	// Selection evaluates policies without a timeout, so this bounds the time of a commit and of a failover during one.
-	MaximumPolicyCost = 64
-	// slowPatternCost is that of a term whose pattern has no DFA. Any other term costs 1.
-	slowPatternCost = 10
 )
 
 // IndexKind is the part of a route that an IndexKey names.
 type IndexKind uint8
 
-// The kinds of IndexKey. Every route has the key of kind IndexAll.
+// The kinds of IndexKey. Every route has the key of kind IndexAll, and one whose AS path has no other AS that of kind IndexSoleAS.
 const (
 	IndexAll IndexKind = iota
 	IndexAS
+	IndexSoleAS
 	IndexCommunity
 	IndexLargeCommunity
 	IndexPrefixList
@@ -43,13 +32,19 @@ type IndexKey struct {
 // keys of which a matching route has at least one, except for a route whose AS path is empty or has an AS_SET.
 type PolicyIndex map[IndexKey][]uint32
 
-// IndexPolicy omits the terms that no route reaches. getRequiredNumbers returns pathpattern.Automaton.FindRequiredNumbers for
+// IndexPolicy omits the terms that no route reaches. getRequirements returns pathpattern.Automaton.FindRequirements for
 // a pattern. Of a term's conditions it chooses the one that the fewest other terms share.
-func IndexPolicy(terms Policy, getRequiredNumbers func(pattern string) [][]uint32) PolicyIndex {
+func IndexPolicy(terms Policy, getRequirements func(pattern string) pathpattern.Requirements) PolicyIndex {
+	decidedRuns := decidedRunSet{}
 	choices, termCounts, isDecided := make([][][]IndexKey, len(terms)), map[IndexKey]int{}, map[string]bool{}
 	for termIndex, term := range terms {
 		if match := fmt.Sprintf("%#v", term.Match); !isDecided[match] && !isDecided[matchOfAll] {
-			isDecided[match], choices[termIndex] = term.Action != "", term.Match.listKeySets(getRequiredNumbers)
+			var requirements pathpattern.Requirements
+			if term.Match.ASPath != "" {
+				requirements = getRequirements(term.Match.ASPath)
+			}
+			isDecided[match] = term.Action != ""
+			choices[termIndex] = append(decidedRuns.addTerm(term, requirements.Run), term.Match.listKeySets(requirements.NumberSets)...)
 		}
 		for _, key := range slices.Concat(choices[termIndex]...) {
 			termCounts[key]++
@@ -77,12 +72,36 @@ func IndexPolicy(terms Policy, getRequiredNumbers func(pattern string) [][]uint3
 
 var matchOfAll = fmt.Sprintf("%#v", Match{})
 
+func makeASKey(as uint32) IndexKey { return IndexKey{Kind: IndexAS, Value: [3]uint32{as}} }
+
+// decidedRun stands for the routes whose path consists of as alone, and that meet conditions, a formatted Match without a pattern.
+type decidedRun struct {
+	as         uint32
+	conditions string
+}
+
+// decidedRunSet holds the routes that the terms so far accept or reject.
+type decidedRunSet map[decidedRun]bool
+
+// addTerm returns a further key set for term, unless run is nil. In a filter with a term such as "^64501(_64501)*(_7)*$" for each
+// downstream AS, every pattern matches the paths of AS 64501 alone, but only the first term is reached by them.
+func (s decidedRunSet) addTerm(term Term, run *pathpattern.Run) [][]IndexKey {
+	if run == nil {
+		return nil
+	}
+	term.Match.ASPath = ""
+	routes, sets := decidedRun{run.AS, fmt.Sprintf("%#v", term.Match)}, appendKeySet(nil, run.Successors, makeASKey)
+	if !s[routes] && !s[decidedRun{run.AS, matchOfAll}] {
+		sets[0] = append(sets[0], IndexKey{Kind: IndexSoleAS, Value: [3]uint32{run.AS}})
+		s[routes] = term.Action != "" && run.MatchesEveryLength
+	}
+	return sets
+}
+
 // listKeySets returns at least one set of keys. A matching route has a key of each. A new kind of condition may add one.
-func (m *Match) listKeySets(getRequiredNumbers func(pattern string) [][]uint32) (sets [][]IndexKey) {
-	if m.ASPath != "" {
-		for _, numbers := range getRequiredNumbers(m.ASPath) {
-			sets = appendKeySet(sets, numbers, func(as uint32) IndexKey { return IndexKey{Kind: IndexAS, Value: [3]uint32{as}} })
-		}
+func (m *Match) listKeySets(numberSets [][]uint32) (sets [][]IndexKey) {
+	for _, numbers := range numberSets {
+		sets = appendKeySet(sets, numbers, makeASKey)
 	}
 	sets = appendKeySet(sets, m.Communities, func(c Community) IndexKey {
 		return IndexKey{Kind: IndexCommunity, Value: [3]uint32{uint32(c)}}
@@ -106,79 +125,4 @@ func appendKeySet[T any](sets [][]IndexKey, values []T, makeKey func(T) IndexKey
 		keys[index] = makeKey(value)
 	}
 	return append(sets, keys)
-}
-
-func (k IndexKey) describeRoutes() string {
-	switch k.Kind {
-	case IndexAS:
-		return fmt.Sprintf("a route through AS %d", k.Value[0])
-	case IndexCommunity:
-		return fmt.Sprintf("a route with the community %v", Community(k.Value[0]))
-	case IndexLargeCommunity:
-		return fmt.Sprintf("a route with the large community %v", LargeCommunity(k.Value))
-	case IndexPrefixList:
-		return fmt.Sprintf("a route in the prefix list %q", k.PrefixList)
-	default:
-		return "every route"
-	}
-}
-
-// compiledPatterns holds the patterns of one config that fit its budget.
-type compiledPatterns struct {
-	compiler        pathpattern.Compiler
-	automata        map[string]pathpattern.Automaton
-	requiredNumbers map[string][][]uint32
-}
-
-func (p *compiledPatterns) getRequiredNumbers(source string) [][]uint32 {
-	if _, isKnown := p.requiredNumbers[source]; !isKnown {
-		p.requiredNumbers[source] = p.automata[source].FindRequiredNumbers()
-	}
-	return p.requiredNumbers[source]
-}
-
-func (p *compiledPatterns) getCost(term *Term) int {
-	if term.Match.ASPath != "" && p.automata[term.Match.ASPath].States == nil {
-		return slowPatternCost
-	}
-	return 1
-}
-
-// checkPolicyCost refuses a policy in which the terms of one key exceed MaximumPolicyCost.
-func (v *validator) checkPolicyCost(name string, patterns *compiledPatterns) {
-	terms, totalCost := v.router.Policies[name], 0
-	for index := range terms {
-		totalCost += patterns.getCost(&terms[index])
-	}
-	if totalCost <= MaximumPolicyCost {
-		return
-	}
-	index := IndexPolicy(terms, patterns.getRequiredNumbers)
-	getCost := func(key IndexKey) (cost int) {
-		for _, termIndex := range index[key] {
-			cost += patterns.getCost(&terms[termIndex])
-		}
-		return cost
-	}
-	costliest := slices.MaxFunc(slices.Collect(maps.Keys(index)), func(a, b IndexKey) int {
-		return cmp.Or(getCost(a)-getCost(b), cmp.Compare(b.Kind, a.Kind), slices.Compare(b.Value[:], a.Value[:]),
-			strings.Compare(b.PrefixList, a.PrefixList))
-	})
-	if cost := getCost(costliest); cost > MaximumPolicyCost {
-		v.refuse(path{"policies", name}, "%s is tested against %d terms (%s), which cost %d units, but the limit is %d: "+
-			`give each term a whole AS number as in "_174_", a community or a prefix list of its own, or join terms as in "_(174|3356)_"`,
-			costliest.describeRoutes(), len(index[costliest]), formatTermIndexes(index[costliest]), cost, MaximumPolicyCost)
-	}
-}
-
-func formatTermIndexes(indexes []uint32) string {
-	const maxListedCount = 5
-	var texts []string
-	for _, index := range indexes[:min(len(indexes), maxListedCount)] {
-		texts = append(texts, fmt.Sprintf("[%d]", index))
-	}
-	if len(indexes) > maxListedCount {
-		texts = append(texts, fmt.Sprintf("and more up to [%d]", indexes[len(indexes)-1]))
-	}
-	return strings.Join(texts, ", ")
 }

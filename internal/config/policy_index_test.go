@@ -45,11 +45,44 @@ func TestCostLimitAdmitsCarrierPolicies(t *testing.T) {
 		"a term for each AS": formatTerms(3000, `{match: {as_path: "_%d_"}, set: {med: %d}}`),
 		"a shared AS":        formatTerms(500, `{match: {as_path: "_%[1]d_.*_174_"}, set: {med: %[2]d}}`),
 		"a shared list":      formatTerms(500, `{match: {prefix_list: small, as_path: "_%d$"}, set: {med: %d}}`),
-		"unreachable terms":  "    - {action: reject}\n" + formatTerms(500, `{set: {local_preference: %d, med: %d}}`),
-		"the limit":          formatTerms(MaximumPolicyCost-1, `{match: {as_path: "%d"}, set: {med: %d}}`),
+		"downstream ASes":    formatTerms(500, `{match: {as_path: "^64501(_64501)*(_%d)*$"}, set: {med: %d}, action: accept}`),
+		"downstream ASes in a list": formatTerms(500,
+			`{match: {prefix_list: small, as_path: "^(64501_)+(%d_)*$"}, set: {med: %d}, action: accept}`),
+		"unreachable terms": "    - {action: reject}\n" + formatTerms(500, `{set: {local_preference: %d, med: %d}}`),
+		"the limit":         formatTerms(MaximumPolicyCost-1, `{match: {as_path: "%d"}, set: {med: %d}}`),
 	} {
 		if err := parsePolicy(t, terms).CheckNew(); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestCostLimitAddsTheKeysOfOneRoute(t *testing.T) {
+	const keyCount, termsPerKey = 8, 60
+	for _, test := range []struct {
+		match, ranges string
+		isAdmitted    bool
+	}{
+		{`communities: ["1:%d"]`, "10.%d.0.0/16", false},
+		{`large_communities: ["1:1:%d"]`, "10.%d.0.0/16", false},
+		{`as_path: "_17%d_"`, "10.%d.0.0/16", false},
+		{`prefix_list: list%d`, "10.%d.0.0/16 le 24", true},
+		{`prefix_list: list%d`, "10.0.0.0/8 ge 2%[1]d le 2%[1]d", true},
+		{`prefix_list: list%d`, "10.0.0.0/1%d le 24", false},
+		{`prefix_list: list%d`, "10.%d.0.0/16, 2001:db8::/32", false},
+	} {
+		lists, terms := "as: 64500\nrouter_id: 192.0.2.1\nprefix_lists:\n", "policies:\n  p:\n"
+		for index := range keyCount {
+			lists += fmt.Sprintf("  list%d: [%s]\n", index, fmt.Sprintf(test.ranges, index))
+			terms += formatTerms(termsPerKey, "{match: {"+fmt.Sprintf(test.match, index)+"}, set: {local_preference: %d, med: %d}}")
+		}
+		router, err := ParseCommitted("test.yaml", []byte(lists+terms+"    - {action: accept}\n"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = router.CheckNew()
+		if (err == nil) != test.isAdmitted || err != nil && !strings.Contains(err.Error(), "the limit is 256") {
+			t.Errorf("%+v: the error is %v", test, err)
 		}
 	}
 }
@@ -61,8 +94,8 @@ func TestCostLimitNamesTheTerms(t *testing.T) {
 	}{
 		{MaximumPolicyCost, `as_path: "%[1]d"`, "65 terms ([0], [1], [2], [3], [4], and more up to [64]), which cost 65 units"},
 		{7, `as_path: "1.{22}%[1]d$"`, "every route is tested against 8 terms"},
-		{100, `as_path: "_174_.*%[1]d"`, "a route through AS 174 is tested against 100 terms"},
-		{100, `communities: ["1:2"]`, "a route with the community 1:2 is tested against 100 terms"},
+		{MaximumRouteCost, `as_path: "_174_.*%[1]d"`, "a route through AS 174 is tested against 257 terms"},
+		{MaximumRouteCost, `communities: ["1:2"]`, "a route with the community 1:2 is tested against 257 terms"},
 	} {
 		err := parsePolicy(t, formatTerms(test.termCount, "{match: {"+test.match+"}, set: {med: %[2]d}}")).CheckNew()
 		if err == nil || !strings.Contains(err.Error(), test.expected) {

@@ -131,7 +131,7 @@ func (v *validator) checkPasswordComment(_, _, value *yaml.Node) {
 // compiles the patterns in the order that package policy uses.
 func (v *validator) checkNewPolicies() {
 	isTooBroad := map[string]bool{}
-	patterns := compiledPatterns{automata: map[string]pathpattern.Automaton{}, requiredNumbers: map[string][][]uint32{}}
+	patterns := compiledPatterns{automata: map[string]pathpattern.Automaton{}, requirements: map[string]pathpattern.Requirements{}}
 	for _, name := range slices.Sorted(maps.Keys(v.router.Policies)) {
 		v.checkAddedSize(name)
 		for index, term := range v.router.Policies[name] {

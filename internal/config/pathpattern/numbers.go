@@ -15,17 +15,16 @@ const (
 	matched = -1
 )
 
-// FindRequiredNumbers returns sets of AS numbers such that each matching path, unless it is empty or has an AS_SET,
+// findRequiredNumbers returns sets of AS numbers such that each matching path, unless it is empty or has an AS_SET,
 // contains a number of every set. For "^64501(_[0-9]+)*_(7|8)$" they are {64501} and {7, 8}. There may be none.
 //
 // It reads the DFA number by number. A step that any of many numbers takes is free, and the states are visited in the
 // order of how many other steps they need. The numbers that lead out of each such level form one set.
-func (a Automaton) FindRequiredNumbers() (sets [][]uint32) {
+func (a Automaton) findRequiredNumbers() (sets [][]uint32) {
 	if a.States == nil {
 		return nil
 	}
-	search := numberSearch{states: a.States, maxSetSize: 128 + 8*len(a.States), remainingSteps: maxSearchStepsPerState * len(a.States)}
-	search.isReached = map[int]bool{int(StartState): true}
+	search := a.newNumberSearch(StartState)
 	for level := []int{int(StartState)}; len(level) > 0; {
 		var rare []int
 		level, rare = search.completeLevel(level)
@@ -56,6 +55,13 @@ type numberSearch struct {
 	maxSetSize, remainingSteps int
 	// isReached holds the outcomes of the levels so far.
 	isReached map[int]bool
+}
+
+func (a Automaton) newNumberSearch(reached StateID) *numberSearch {
+	return &numberSearch{
+		states: a.States, maxSetSize: 128 + 8*len(a.States), remainingSteps: maxSearchStepsPerState * len(a.States),
+		isReached: map[int]bool{int(reached): true},
+	}
 }
 
 // markReached reports whether outcome is new.

@@ -28,9 +28,9 @@ type pathPattern struct {
 	// idleState follows a space when no match is in progress, as is usual.
 	idleState  stateID
 	idleGroups *groupTransitions
-	// requiredNumbers is the result of FindRequiredNumbers. filter has its last set, if any, and rejects most paths without the DFA.
-	requiredNumbers [][]uint32
-	filter          *numberFilter
+	// filter has the last set of requirements.NumberSets, if any, and rejects most paths without the DFA.
+	requirements pathpattern.Requirements
+	filter       *numberFilter
 }
 
 // groupTransitions holds the next state for each group of digits.
@@ -58,10 +58,10 @@ func compilePathPattern(compiler *pathpattern.Compiler, source string, previous 
 	pattern.groups = buildGroupTransitions(states)
 	pattern.idleState = states[states[pathpattern.StartState].Next[0]].Next[pathpattern.SymbolSpace] // No pattern looks for AS 0.
 	pattern.idleGroups = &pattern.groups[pattern.idleState]
-	pattern.requiredNumbers = automaton.FindRequiredNumbers()
-	if setCount := len(pattern.requiredNumbers); setCount > 0 {
+	pattern.requirements = automaton.FindRequirements()
+	if setCount := len(pattern.requirements.NumberSets); setCount > 0 {
 		pattern.filter = new(numberFilter)
-		for _, as := range pattern.requiredNumbers[setCount-1] {
+		for _, as := range pattern.requirements.NumberSets[setCount-1] {
 			pattern.filter.add(as)
 		}
 	}

@@ -5,7 +5,7 @@
 // contain it, which is a bit mask that a caller can cache for each prefix. An
 // Evaluator then decides once for each pair of attribute set and mask, without
 // allocating. It tests only the terms that an index lists under the route's AS numbers,
-// communities and prefix lists, and config.MaximumPolicyCost limits those.
+// communities and prefix lists, and config.MaximumRouteCost limits those.
 package policy
 
 import (

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"nsfr/internal/config"
+	"nsfr/internal/config/pathpattern"
 	"nsfr/internal/wire/bgp"
 )
 
@@ -35,12 +36,12 @@ func (f *numberFilter) mayContainAny(numbers []byte) bool {
 
 // termIndex is a compiled config.PolicyIndex. Its lists hold indexes of terms.
 type termIndex struct {
-	byAS, byCommunity map[uint32][]uint32
-	byLargeCommunity  map[config.LargeCommunity][]uint32
-	byList            [MaxPrefixLists][]uint32
+	byAS, bySoleAS, byCommunity map[uint32][]uint32
+	byLargeCommunity            map[config.LargeCommunity][]uint32
+	byList                      [MaxPrefixLists][]uint32
 	// asFilter and communityFilter spare most absent keys the lookup.
 	asFilter, communityFilter numberFilter
-	// forAll lists the terms without a key. Of those in byAS, forEmptyPath lists the ones that match an empty path, and forASSet all.
+	// forAll lists the terms without a key. Of those under an AS, forEmptyPath lists the ones that match an empty path, and forASSet all.
 	forAll, forEmptyPath, forASSet []uint32
 }
 
@@ -48,16 +49,19 @@ func hashCommunity(community uint32) uint32 { return community ^ community>>16 }
 
 func (l *Library) buildTermIndex(source config.Policy, terms []term) *termIndex {
 	index := &termIndex{
-		byAS: map[uint32][]uint32{}, byCommunity: map[uint32][]uint32{}, byLargeCommunity: map[config.LargeCommunity][]uint32{},
+		byAS: map[uint32][]uint32{}, bySoleAS: map[uint32][]uint32{},
+		byCommunity: map[uint32][]uint32{}, byLargeCommunity: map[config.LargeCommunity][]uint32{},
 	}
-	getRequiredNumbers := func(pattern string) [][]uint32 { return l.patterns[pattern].requiredNumbers }
-	for key, termIndexes := range config.IndexPolicy(source, getRequiredNumbers) {
+	getRequirements := func(pattern string) pathpattern.Requirements { return l.patterns[pattern].requirements }
+	for key, termIndexes := range config.IndexPolicy(source, getRequirements) {
 		switch key.Kind {
 		case config.IndexAll:
 			index.forAll = termIndexes
 		case config.IndexAS:
 			index.byAS[key.Value[0]], index.forASSet = termIndexes, append(index.forASSet, termIndexes...)
 			index.asFilter.add(key.Value[0])
+		case config.IndexSoleAS:
+			index.bySoleAS[key.Value[0]], index.forASSet = termIndexes, append(index.forASSet, termIndexes...)
 		case config.IndexCommunity:
 			index.byCommunity[key.Value[0]] = termIndexes
 			index.communityFilter.add(hashCommunity(key.Value[0]))
@@ -83,14 +87,22 @@ func (e *Evaluator) findCandidates(index *termIndex, attributes *bgp.Attributes,
 	if len(attributes.ASPath) == 0 {
 		found = append(found, index.forEmptyPath...)
 	}
-	hasASSet := false
+	hasASSet, runCount, lastAS := false, 0, uint32(0)
 	for segmentType, members := range bgp.IterateSegments(attributes.ASPath) {
 		hasASSet = hasASSet || segmentType == bgp.SegmentSet
 		for ; len(members) >= 4; members = members[4:] {
-			if as := binary.BigEndian.Uint32(members); index.asFilter.mayContain(as) {
+			as := binary.BigEndian.Uint32(members)
+			if runCount > 0 && as == lastAS {
+				continue
+			}
+			runCount, lastAS = runCount+1, as
+			if index.asFilter.mayContain(as) {
 				found = append(found, index.byAS[as]...)
 			}
 		}
+	}
+	if runCount == 1 {
+		found = append(found, index.bySoleAS[lastAS]...)
 	}
 	if hasASSet {
 		found = append(found, index.forASSet...)

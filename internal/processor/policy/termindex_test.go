@@ -19,7 +19,8 @@ func chooseElement[T any](random *rand.Rand, elements ...T) T {
 func generateTerm(random *rand.Rand, index int) (term config.Term) {
 	if random.IntN(4) > 0 {
 		format := chooseElement(random, "_%d_", "^%d_", "_%d$", "%d", "^$|_%d_", "^%[1]d(_%[1]d)*$", "_%d_.*_174_", "^[0-9]+_%d_",
-			"_6451[2-9]_|^%d$", "_%d[0-9]_", "^(%d_)*$", "^7(_[0-9]+)*_(%d|3356)$", "_17_%d_1_", "[{]%d,")
+			"_6451[2-9]_|^%d$", "_%d[0-9]_", "^(%d_)*$", "^7(_[0-9]+)*_(%d|3356)$", "_17_%d_1_", "[{]%d,",
+			"^7(_7)*(_%d)*$", "^(7_)+(%d_)*$", "^7(_7)?(_%d)*$", "^(7_)*(7_%d)?$", "^7(_7_7)*(_%d_.*)?$")
 		term.Match.ASPath = fmt.Sprintf(format, chooseElement(random, indexedNumbers...))
 	}
 	if random.IntN(3) == 0 {
@@ -38,7 +39,7 @@ func generateIndexedAttributes(random *rand.Rand) (attributes bgp.Attributes) {
 	for range random.IntN(3) {
 		path, start := make([]uint32, 1+random.IntN(4)), len(attributes.ASPath)
 		for index := range path {
-			path[index] = chooseElement(random, indexedNumbers...)
+			path[index] = chooseElement(random, 7, chooseElement(random, indexedNumbers...))
 		}
 		attributes.ASPath = bgp.AppendASSequence(attributes.ASPath, path...)
 		if random.IntN(10) == 0 {
@@ -98,6 +99,26 @@ func TestIndexGivesTheResultOfEveryTerm(t *testing.T) {
 	}
 	if totalCount := policyCount * routeCount; acceptedCount < totalCount/10 || acceptedCount > totalCount*9/10 {
 		t.Errorf("%d of %d routes were accepted, expected both results to be common", acceptedCount, totalCount)
+	}
+}
+
+func TestDownstreamFilterTestsOneTermForEachPath(t *testing.T) {
+	for _, format := range []string{"^64501(_64501)*(_%d)*$", "^(64501_)+(%d_)*$"} {
+		var terms config.Policy
+		for origin := 200_000; origin < 200_100; origin++ {
+			terms = append(terms, config.Term{Match: config.Match{ASPath: fmt.Sprintf(format, origin)}, Action: config.Accept})
+		}
+		library, err := Compile(&config.Router{Policies: map[string]config.Policy{"p": terms}}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for expected, path := range map[string][]uint32{"[0]": {64501, 64501}, "[7]": {64501, 200_007, 200_007}, "[]": {64501, 174}} {
+			attributes := bgp.Attributes{ASPath: bgp.AppendASSequence(nil, path...)}
+			candidates := new(Evaluator).findCandidates(library.GetPolicy("p").index, &attributes, 0)
+			if fmt.Sprint(candidates) != expected {
+				t.Errorf("the candidates of %v under %q are %v, expected %s", path, format, candidates, expected)
+			}
+		}
 	}
 }
 
