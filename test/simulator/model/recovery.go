@@ -94,7 +94,9 @@ func (m *Model) StartEpoch() { m.leniencyTime = min(m.leniencyTime, m.getTime()+
 
 // Pin records that a card has best installed for prefix when it fences an epoch.
 func (m *Model) Pin(prefix, best int) {
-	if best != NoSource {
+	if best == NoSource {
+		m.pins[prefix] |= displacedPin // The successor may read this card, and not one that lags.
+	} else {
 		m.pins[prefix] |= 1 << best
 	}
 }
