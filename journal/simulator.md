@@ -31,7 +31,8 @@ it applied the import policy to a path that the router had lost, and it expected
 - **The faults of single services did nothing at first.** They found a connection's service in the dialer's first write, which is only a frame header. 2,300 seeds passed
   with them. The undone fix of broken relays showed it, by passing too. An event that matches no connection is no longer counted.
 - **Replay failed in 9 of 60 seeds,** and then in 10 of 150. The children of a context are a map keyed by address, and the monitor thread could request a preemption just before the
-  generator was seeded. With both removed, 120 of 120 repeated.
+  generator was seeded. With both removed, 120 of 120 repeated. Those runs had the same CPUs. A seed that failed on 11 and passed on 3
+  showed that the standby sizes a pool by their number, which the overlay now fixes.
 - **Without the overlay, a seed can hang** until the worker's timeout, as one seemed to among the first 46. A goroutine that waits for a mutex stops virtual time.
 - **Uniform events are too thin.** A bug of a deadline needs four or five faults on one neighbor. Themes, one preferred neighbor and churn that returns to recent changes
   took the undone fixes from [6 to 16](simulator-mutations.md).

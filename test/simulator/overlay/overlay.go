@@ -44,6 +44,8 @@ var edits = []edit{
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "$ if simulator.isEnabled { return 1 }"},
 	{"runtime/mgc.go", "func GC() {", "$ if simulator.isEnabled { return }"},
 	{"runtime/mgcpacer.go", "func setGCPercent(in int32) (out int32) {", "$ if simulator.isEnabled { return -1 }"},
+	// The router sizes its worker pools by the CPUs of the host.
+	{"runtime/debug.go", "func NumCPU() int {", "$ if simulator.isEnabled { return 4 }"},
 	// Virtual time advances while a goroutine waits for a mutex whose holder sleeps.
 	{"runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
 		"$ waitReasonSyncMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncRWMutexLock: true,"},

@@ -166,7 +166,8 @@ func (n *neighbor) receiveWithdrawal(prefix int) {
 
 func (n *neighbor) receiveEndOfRIB(family int) {
 	n.trace("  neighbor %d receives End-of-RIB %d", n.index, family)
-	if n.hasEndOfRIB[family] {
+	// A successor repeats a transfer whose end the card had not recorded.
+	if n.hasEndOfRIB[family] && n.isSettled(n.takeoverTime) && n.isSettled(n.backlogEnd) && !n.model.IsRecovering() {
 		n.report("second-end-of-rib", "neighbor %d is sent a second End-of-RIB for family %d", n.index, family)
 	}
 	n.hasEndOfRIB[family] = true
