@@ -41,7 +41,7 @@ first run had only the older fix.
 
 ## Results
 
-The first run was at `2708506`, with seeds 1 to 600, and noticed **6**. The final one was at `7bca44d`, and noticed **16**. To save time it ran several switches
+The first run was at `2708506`, with seeds 1 to 600, and noticed **6**. The final one was at `7bca44d` on 3 CPUs, and noticed **16**. To save time it ran several switches
 together, and for the rarer ones only the seeds of one theme, so a seed below is not always the lowest that fails.
 
 | Fix | First run | Final run: seed and check |
