@@ -10,4 +10,15 @@
 
 **Cost.** In such a burst, a neighbor can be sent a route that it holds already.
 
-**Tests.** Black box: `TestWithdrawalDuringExportCommitWithNewFeed`. The limit counts CPU time: on CPUs shared with other tests the withdrawal took 0.1, 0.1, 1.4 and 2.1 s, and the last fails the test.
+**Tests.** Black box: `TestWithdrawalDuringExportCommitWithNewFeed`.
+
+**The limit was CPU time,** read after every 64 routes, so on shared CPUs the test took up to 2.5 s against its bound of 2 s. That clock suits
+the encoder, which must prepare again what a timeout leaves. A comparison that is left out costs nothing later. The limit is now elapsed
+time, and is tested for each route. With 12 busy loops and four such routers on 4 CPUs:
+
+| Limit | The withdrawal took |
+| --- | --- |
+| CPU time | 2.5, 3.5, 5.5 and 6.2 s |
+| Elapsed time (kept) | 0.05, 0.12, 0.23 and 1.6 s |
+
+The exempt steps of the reselector, of at least 128 prefixes, still take longer on shared CPUs.

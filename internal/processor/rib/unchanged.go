@@ -3,6 +3,7 @@ package rib
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/processor/rib/bitset"
@@ -140,6 +141,7 @@ func (e *exportTable) listComparisons(routes []publishedRoute) *routeComparisons
 
 // maxComparisonTime bounds how long a publication delays the next one. The remaining route changes
 // are then sent without a comparison. Those of the reselector are exempt, because it paces them.
+// It is elapsed time and not CPU time, because a withdrawal waits for it however many processes share the CPUs.
 const maxComparisonTime = 500 * time.Millisecond
 
 // compareRoutes returns nil if no bulk change has a predecessor. Only the publisher calls it.
@@ -154,11 +156,13 @@ func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
 			parts = append(parts, comparisonPart{rulesComparison: comparison, indexes: indexes})
 		}
 	}
-	start := time.Now()
+	var isOverdue atomic.Bool
+	timer := time.AfterFunc(maxComparisonTime, func() { isOverdue.Store(true) })
+	defer timer.Stop()
 	t.rib.exporter.encoding.RLock()
 	defer t.rib.exporter.encoding.RUnlock()
 	comparisons.routesByNewSource = t.groupByNewSource(routes)
-	t.rib.runInParallel(len(parts), func(index int) { parts[index].compareRoutes(t, routes, maxComparisonTime-time.Since(start)) })
+	t.rib.runInParallel(len(parts), func(index int) { parts[index].compareRoutes(t, routes, &isOverdue) })
 	for _, part := range parts {
 		for position, index := range part.indexes {
 			if part.changes[position] != changeNone {
@@ -183,9 +187,8 @@ type comparisonPart struct {
 	changes []exportChange
 }
 
-func (p *comparisonPart) compareRoutes(t *table, routes []publishedRoute, timeout time.Duration) {
-	comparer, deadline := newRouteComparer(t, p.sentRules, p.rules), workDeadline{timeout: timeout}
-	defer deadline.stop()
+func (p *comparisonPart) compareRoutes(t *table, routes []publishedRoute, isOverdue *atomic.Bool) {
+	comparer := newRouteComparer(t, p.sentRules, p.rules)
 	getRoute := func(position int) *publishedRoute { return &routes[p.indexes[min(position, len(p.indexes)-1)]] }
 	p.changes = make([]exportChange, len(p.indexes))
 	for position := range p.indexes {
@@ -197,7 +200,7 @@ func (p *comparisonPart) compareRoutes(t *table, routes []publishedRoute, timeou
 		comparer.records.PrefetchString(near.attributeID)
 		comparer.records.PrefetchString(near.previousID)
 		p.changes[position] = changeAnnouncement
-		if published.flags.has(routeIsPaced) || !deadline.hasPassed() {
+		if published.flags.has(routeIsPaced) || !isOverdue.Load() {
 			p.changes[position] = comparer.compareRecords(published.id, published.previousID, published.attributeID)
 		}
 	}
