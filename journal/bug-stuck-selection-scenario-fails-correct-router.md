@@ -16,7 +16,7 @@ It also requires `gap_after_takeover_count` to be 0, so a changed prefix is excu
 
 Without nonstop routing the scenario also failed Advertisements twice, with 332 and 768 duplicates before one neighbor's End-of-RIB. The second was in CI at `1b18712`, and all of its prefixes had changed during the stall.
 A takeover may repeat the prefixes in flight, but the checker looked back only 10 s for them. The code of the router that repeats them was not traced.
-The record now has the start of the stall, in an optional field, and the checker permits a duplicate of a prefix that has changed since then until that End-of-RIB.
+The record of release 0.5.0 therefore has the start of the stall, in an optional field, and its checker permits a duplicate of a prefix that has changed since then until that End-of-RIB.
 
 A first version permitted that after every resignation, for the changes of 30 s. A model that had not written it rejected it as weaker, and wrote this one.
-The exception has no unit test. The failed record violates Advertisements without the field or with a late one, and holds it with the true start.
+The duplicates were a fault of the router, and [the exception is gone](weakened-checks.md#duplicates-after-a-stuck-selection).

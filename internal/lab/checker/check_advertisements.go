@@ -133,7 +133,7 @@ func (c *checker) checkRouteEvent(event record.RouteEvent) {
 	switch {
 	case !isCertain:
 	case event.Action == emulator.RouteRepeated:
-		if !session.mayGetRepeatedRoutes(current) && !c.hasStuckChange(session, destination, event.Time) {
+		if !session.mayGetRepeatedRoutes(current) {
 			countViolation(DuplicateUpdateCount)
 			c.advertisements.addViolation(event.Time, "%s received the route that it held for the unchanged prefix %s", session, destination.Prefix)
 		}
@@ -144,17 +144,6 @@ func (c *checker) checkRouteEvent(event record.RouteEvent) {
 		countViolation(SpuriousUpdateCount)
 		c.advertisements.addViolation(event.Time, "%s received a new route for the unchanged prefix %s", session, destination.Prefix)
 	}
-}
-
-// hasStuckChange reports whether instant lies in the table that follows the resignation of a stuck selection,
-// and destination has changed while it was stuck. That change is still in flight at the takeover.
-func (c *checker) hasStuckChange(session *sessionHistory, destination model.Destination, instant record.Time) bool {
-	transfer, isInTransfer := session.lagging[destination.Prefix.Family].find(newInstant(instant))
-	return isInTransfer && slices.ContainsFunc(session.router.restarts, func(restart restart) bool {
-		return restart.SelectionStallStart != 0 &&
-			(interval{restart.Start, restart.Start.Add(MaxDetectionTime)}).contains(newInstant(transfer.start)) &&
-			c.churn.hasChange(destination.Index, interval{restart.SelectionStallStart.Add(-c.propagationTime), restart.Start})
-	})
 }
 
 // mayGetRepeatedRoutes reports whether a route refresh, a soft reset or a commit explains

@@ -58,8 +58,6 @@ type Fault struct {
 	Downtime *time.Duration `json:"downtime,omitempty"`
 	// IsResignation marks a Takeover that the active processor began because of a Degradation.
 	IsResignation bool `json:"is_resignation,omitempty"`
-	// SelectionStallStart is when the lab blocked route selection before a resignation. It is 0 for any other fault.
-	SelectionStallStart Time `json:"selection_stall_start,omitempty"`
 	// IsConfined marks a Degradation that by itself takes no card out of service but ImpairedCards.
 	IsConfined    bool             `json:"is_confined,omitempty"`
 	ImpairedCards fabric.MemberSet `json:"impaired_cards,omitempty"`

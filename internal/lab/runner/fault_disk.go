@@ -172,11 +172,7 @@ func enableFailpoints(ctx context.Context, i *injection) error {
 			return err
 		}
 		if i.Effect == record.Takeover { // The failpoint makes the processor resign instead of crashing it.
-			var selectionStallStart record.Time
-			if i.Value == "stall-selection" {
-				selectionStallStart = enabledAt
-			}
-			i.effectEnds = append(i.effectEnds, i.watchResignation(selectionStallStart))
+			i.effectEnds = append(i.effectEnds, i.watchResignation())
 			continue
 		}
 		stopWatching := i.lab.runInBackground(func(ctx context.Context) error { return i.recordCrash(ctx, process, path, enabledAt) })

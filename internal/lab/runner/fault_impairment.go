@@ -33,15 +33,15 @@ func (i *injection) recordImpairment(process Process, cause string) {
 	}
 	i.recordLastingEffect(effect)
 	if process == i.router.getLastActive() {
-		i.effectEnds = append(i.effectEnds, i.watchResignation(0))
+		i.effectEnds = append(i.effectEnds, i.watchResignation())
 	}
 }
 
 // watchResignation records a takeover if the active processor yields before stop is called.
 // The takeover starts at that processor's last answer, which may be long after the fault.
-func (i *injection) watchResignation(selectionStallStart record.Time) (stop func()) {
+func (i *injection) watchResignation() (stop func()) {
 	router, epoch := i.router, i.router.lastRedundancy.Load().Epoch
-	takeover := record.Fault{Kind: record.Takeover, IsResignation: true, SelectionStallStart: selectionStallStart, Start: record.Now(), Description: "resignation after " + i.Kind}
+	takeover := record.Fault{Kind: record.Takeover, IsResignation: true, Start: record.Now(), Description: "resignation after " + i.Kind}
 	poll := func(ctx context.Context) (hasResigned bool) {
 		now := record.Now()
 		redundancy, err := router.getRedundancy(ctx)

@@ -1,0 +1,40 @@
+# Checks that became weaker between releases 0.4.0 and 0.5.0
+
+**Problem.** A review of release 0.5.0 listed checks that excuse more than in `bc31373`. A model that had written none of them judged each.
+
+## Duplicates after a stuck selection
+
+`1e3181e` let the checker excuse duplicates in the table that follows a stuck selection, without tracing them. **The exception hid a fault of the router, and is removed.**
+
+A faster scenario reproduces it without nonstop routing: stall the selection, churn 4,000 changes a second for 4 s, wait 10 s, and kill the active processor. Ten ran at once on 4 CPUs.
+
+| Router | Runs | Runs with hundreds of duplicates in one neighbor's table |
+| --- | --- | --- |
+| 0.5.0 | 10 | 3, with 237 to 702 |
+| 0.5.0, whose `scheduleDisplaced` omits the group's pending prefixes | 20 | 0 |
+| After `6f940d7`, which deleted `scheduleDisplaced` | 30 | 0 |
+
+**Cause.** A neighbor that connected just after the successor's first selection got the displaced prefixes in its own backlog, while its update group still had them pending. Each was sent from both.
+
+**Other failures of those runs.** One run each of the last two rows had 1 and 4 duplicates after End-of-RIB, in recoveries that took 10 and 18 s on saturated CPUs. The exception did not cover that time.
+Ten further runs of the last row are not in the table: their processors, those of the helper routers included, stopped answering together for about 30 s, for an unknown reason, and six failed.
+
+**Wrong guess.** `ece4d9f` fixes the same kind of duplicate, but only after a change of the update group.
+
+**Rejected.** Keeping the exception with a unit test (`5b8b101`). It would hide a return of the fault.
+
+## The others
+
+| Check | Decision | Reason |
+| --- | --- | --- |
+| The audit subtracts steal time | Kept | Without steal time the verdict is that of `bc31373`. No loss is excused, and the router's own part of a delay stays below 50 ms. A card's delay escapes only if, for every late probe, the hypervisor has stopped one of that probe's two cards for half of it. |
+| `stuck-selection.yaml` tolerates P1 | Kept | Every violation of P1 counts in `stable_probe_failure_count` or `gap_after_takeover_count`, which must be 0, unless its prefix has changed and the takeover has not ended. `bc31373` tolerated those same wrong exits until the takeover began, and did not bound the losses of unchanged prefixes. The takeover's own duration is the only new excuse. |
+| `TestSwitchoverKeepsTrialSession` repeats a refused switchover | Kept | `bc31373` lacks the test. The refusal is the documented behavior, and another test requires it. The repetition finds the first instant at which the router accepts, where the session must already survive. |
+| A delay compared with 2 ns | Fixed by `568fcea` | The test could not pass. It now has the 2 s of its message, and runs in CI. |
+| `long_tests.txt` | Fixed by `690e5de` | It lists only load and random tests again. |
+| `external` with a whole router excuses every session | Kept | In `bc31373` it did so even for one port. Only `nonstop-fatal-update` uses it, and asserts the other sessions itself. With one port instead, that scenario violates only P2, because the lab does not record the processors' deaths. Recording them would make it stricter. |
+
+## Two faults of the newer tests
+
+- `TestAdvertisedCountAfterCrash` passes on release 0.5.0 with the 3 CPUs that CI gives it, because the standby is ready before the crash. `TestAdvertisedCountAfterEarlyCrash` fails there with 22,739 routes for 1.
+- The costs of the tests with an unindexed policy were recorded before they had that failpoint, so up to six shared 4 CPUs. They now share none.
