@@ -68,6 +68,15 @@ nsenter -t %[2]d -n sh -c 'ip address add %[4]v/30 dev eth0; ip link set eth0 up
 	return &birdNeighbor{s, command, device, local, pid}
 }
 
+// requestRealTimePriority keeps BIRD's BFD on time on busy CPUs, where a gap of 150 ms is a real failure of the neighbor.
+// It suits only a BIRD with few routes, because a long computation would delay the cards' BFD, which has the same priority.
+func (b *birdNeighbor) requestRealTimePriority(t *testing.T) {
+	output, err := exec.Command("chrt", "--all-tasks", "--fifo", "--pid", "1", fmt.Sprint(b.command.Process.Pid)).CombinedOutput()
+	if err != nil {
+		t.Logf("BIRD keeps its default priority, so busy CPUs can end its BFD session: %v: %s", err, output)
+	}
+}
+
 func (r *router) startCommand(command *exec.Cmd) {
 	if err := command.Start(); err != nil {
 		r.t.Fatal(err)

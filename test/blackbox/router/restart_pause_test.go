@@ -33,7 +33,7 @@ func runPauseScenario(t *testing.T, resumeDelay time.Duration) {
 				prefixes := generatePrefixes(0, 8)
 				for index, prefix := range prefixes {
 					if kind == "bird" {
-						r.addBIRD("graceful restart on;", prefixes[index:][:1])
+						r.addBIRD("graceful restart on;", prefixes[index:][:1]).requestRealTimePriority(t)
 					} else {
 						r.addSpeaker(uint32(64501+index), options).announcePrefixes(prefix)
 					}
