@@ -31,7 +31,11 @@ card relies on the hold time. An error costs only time, since End-of-RIB removes
 A first design gave each new connection the card's whole log. The card logs the repeats too, so each interrupted transfer would have doubled it. One epoch now gets each withdrawal once.
 
 **What got worse.** The FIB's log also had removals that were never sent. If both processors die, or a session restarts whose reader is further behind than the
-standby's journal, those now wait for End-of-RIB. No test covers that case.
+standby's journal, those then waited for End-of-RIB, which `router/TestUnsentWithdrawalAfterLossOfBothProcessors` showed.
+
+So the FIB's log has returned, with the position and the source of each removal. The neighbor's card adds those after the neighbor's last watermark to the unread withdrawals,
+which leaves out the old ones. We rejected copying the owed prefixes to the card at intervals, since that misses the withdrawals in flight at the crash.
+The cost is a needless withdrawal of a prefix that came and went after the watermark, or that the neighbor's policy rejected by its attributes.
 
 ## A successor's knowledge (`6f940d7`, `00af990`)
 

@@ -134,6 +134,7 @@ func openCard(options Options) (*card, error) {
 		relay: relay.New(endpoint, options.Logger), wakeup: wait.NewSignal(), kernelRoutesDue: wait.NewSignal(),
 		availability: availability{reason: reasonStarting}, setStandbyTimeout: func(time.Duration) {},
 	}
+	c.relay.SetRemovalSource(c.replica.ListRemovals)
 	c.view.Store(&redundancy.View{})
 	c.fastPath, err = openFastPath(dataplane.Options{
 		Slot: options.Slot, Replica: c.replica, Token: options.Credentials.Token,

@@ -54,6 +54,7 @@ func OpenVirtual(options Options, hooks VirtualHooks) (*VirtualCard, error) {
 		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
 		relay: relay.New(endpoint, options.Logger), wakeup: wait.NewSignal(),
 	}
+	c.relay.SetRemovalSource(c.replica.ListRemovals)
 	c.view.Store(&redundancy.View{})
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,

@@ -2,12 +2,14 @@ package cardlink
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/gob"
 	"fmt"
 	"io"
 
 	"nsfr/internal/chassis/withdrawallog"
 	"nsfr/internal/platform/tcp"
+	"nsfr/internal/wire/route"
 )
 
 // ReadUnreadWithdrawals asks the card for the withdrawals that the neighbor may have lost with the connections before c.
@@ -25,6 +27,16 @@ func (c *RelayConn) ReadUnreadWithdrawals(ctx context.Context) (unread withdrawa
 		return withdrawallog.Unread{}, fmt.Errorf("read the unread withdrawals of %s from %s: %w", request.Neighbor, c.card, err)
 	}
 	return unread, nil
+}
+
+// GetWatermarkSequence returns the FIB sequence up to which the changes of family have been written to a connection.
+// A watermark has one part of equal size for each family, which starts with that number. It is empty in a handshake.
+func GetWatermarkSequence(watermark []byte, family route.Family) (sequence uint64, isPresent bool) {
+	partSize := len(watermark) / int(route.FamilyCount)
+	if partSize < binary.Size(sequence) {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(watermark[int(family)*partSize:]), true
 }
 
 // AnswerWithUnreadWithdrawals accepts a RelayReadWithdrawals request.

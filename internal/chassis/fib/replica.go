@@ -102,6 +102,7 @@ type Replica struct {
 	changeCount        uint64
 	expiredCount       uint64
 	expiryLog          expiryLog
+	removalLog         removalLog
 	releaseTimer       *time.Timer
 	// unreleasedSize is the size of the large batches since releaseTimer last fired.
 	unreleasedSize atomic.Int64
@@ -294,6 +295,8 @@ func (r *Replica) applyChanges(changes Changes, annotations Annotations, isExpir
 			expired.removals = expired.removals.appendValue(prefix, 0)
 		case value != 0 && isExpired(prefix.Family, entry):
 			expired.replacements = expired.replacements.appendValue(prefix, 0)
+		case value == 0:
+			r.removalLog.addRemoval(removal{prefix, entry.Source, r.position.GetNext()})
 		}
 		if entry.Source != next.Source || entry.Port != next.Port {
 			r.changeCount++

@@ -80,6 +80,9 @@ func (l *Log) ReadAfter(offset uint64) (nlri []byte) {
 type Unread struct {
 	// NLRI holds those that the card has accepted and the neighbor may not have read.
 	NLRI [route.FamilyCount][]byte
+	// Removed holds the prefixes that left the FIB in earlier epochs after the neighbor's watermark. Their
+	// withdrawals may not have reached the card, and the neighbor may never have had them.
+	Removed [route.FamilyCount][]byte
 	// AcceptedSizes counts the bytes of withdrawn NLRI that the card has accepted on the last of those
 	// connections, ConnectionID, from the last processor that wrote to it.
 	AcceptedSizes [route.FamilyCount]uint64

@@ -66,6 +66,7 @@ func (c *connection) forwardOutput(sender *attachment, output []byte) (int, erro
 		return 0, errFenced
 	}
 	c.writeAndLog(parsed.messages)
+	c.history.withdrawals.recordWatermark(c.id, parsed.watermark)
 	return parsed.size, nil
 }
 

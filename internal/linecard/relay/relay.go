@@ -83,6 +83,8 @@ type Relay struct {
 	succession      atomic.Pointer[succession]
 	lastInputTime   atomic.Pointer[time.Time]
 	inputBandwidth  bandwidth.Limiter
+	// listRemovals may be nil.
+	listRemovals ListRemovalsFunc
 
 	// mutex guards the fields below. It is never held while waiting for a peer.
 	mutex     sync.Mutex

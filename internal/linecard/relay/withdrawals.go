@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -45,6 +46,9 @@ type withdrawalHistory struct {
 	// previous has no NLRI.
 	previous withdrawallog.Unread
 	latest   connectionWithdrawals
+	// sentSequences holds, for each family, the FIB sequence up to which the card has accepted every withdrawal.
+	// It is 0 before the first watermark, and that of an earlier connection until the latest has accepted End-of-RIB.
+	sentSequences [route.FamilyCount]uint64
 }
 
 // connectionWithdrawals is the part of a withdrawalHistory that belongs to the latest established connection.
@@ -59,6 +63,7 @@ type connectionWithdrawals struct {
 	rotationTime time.Time
 	// isIncomplete is set during a write, and from a failure of the socket on.
 	isIncomplete bool
+	hasEndOfRIB  route.FamilySet
 }
 
 // beginConnection makes id the latest connection. It requires mutex.
@@ -98,6 +103,7 @@ func (h *withdrawalHistory) recordOutput(id cardlink.ConnectionID, epoch fabric.
 		latest.isIncomplete = true
 		bgp.VisitWithdrawals(messages, func(family route.Family, nlri []byte) {
 			if len(nlri) == 0 {
+				latest.hasEndOfRIB[family] = true
 				latest.logs[family].MoveFrom(&h.reported[family])
 				latest.logs[family].MoveFrom(&h.earlier[family])
 			}
@@ -105,6 +111,25 @@ func (h *withdrawalHistory) recordOutput(id cardlink.ConnectionID, epoch fabric.
 			latest.acceptedSizes[family] += uint64(len(nlri))
 		})
 	})
+}
+
+// recordWatermark follows the recordOutput of the messages that watermark covers. It accepts nil.
+func (h *withdrawalHistory) recordWatermark(id cardlink.ConnectionID, watermark []byte) {
+	h.editLatest(id, func(latest *connectionWithdrawals) {
+		for _, family := range route.Families {
+			sequence, isPresent := cardlink.GetWatermarkSequence(watermark, family)
+			if isPresent && (latest.hasEndOfRIB[family] || h.sentSequences[family] == 0) {
+				h.sentSequences[family] = sequence
+			}
+		}
+	})
+}
+
+// getSentSequences precedes readUnread. It reports false if epoch has been given the removals after them.
+func (h *withdrawalHistory) getSentSequences(epoch fabric.Epoch) (sequences [route.FamilyCount]uint64, isNewEpoch bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.sentSequences, epoch != h.reportedEpoch
 }
 
 func (h *withdrawalHistory) finishOutput(id cardlink.ConnectionID, err error) {
@@ -176,6 +201,26 @@ func (c *connection) recordEndOfInput(err error) {
 	c.history.withdrawals.recordEndOfInput(c.id, cmp.Or(err, io.EOF), isOutputAcknowledged)
 }
 
+// ListRemovalsFunc has the signature of fib.Replica.ListRemovals.
+type ListRemovalsFunc func(family route.Family, afterSequence uint64, exceptEpoch fabric.Epoch, receiver netip.Addr) []route.Prefix
+
+// SetRemovalSource gives the relay the removals of the card's FIB. It precedes Serve.
+func (r *Relay) SetRemovalSource(listRemovals ListRemovalsFunc) { r.listRemovals = listRemovals }
+
+// encodeRemovals returns withdrawallog.Unread.Removed for the processor of epoch.
+func (r *Relay) encodeRemovals(c *connection, epoch fabric.Epoch) (nlri [route.FamilyCount][]byte) {
+	sequences, isNewEpoch := c.history.withdrawals.getSentSequences(epoch)
+	if r.listRemovals == nil || !isNewEpoch {
+		return nlri
+	}
+	for _, family := range route.Families {
+		for _, prefix := range r.listRemovals(family, sequences[family], epoch, c.neighbor.Address) {
+			nlri[family] = bgp.AppendPrefix(nlri[family], prefix)
+		}
+	}
+	return nlri
+}
+
 func (r *Relay) serveReadWithdrawals(processorSide net.Conn, request cardlink.RelayRequest) error {
 	var c *connection
 	err := r.runWhenGranted(request, func(isGranted bool) (isDone bool, err error) {
@@ -190,8 +235,11 @@ func (r *Relay) serveReadWithdrawals(processorSide net.Conn, request cardlink.Re
 	if !c.isOpen() {
 		return errors.New("the connection has ended")
 	}
+	removed := r.encodeRemovals(c, request.Epoch)
+	unread := c.history.withdrawals.readUnread(c.id, request.Epoch)
+	unread.Removed = removed
 	_ = processorSide.SetWriteDeadline(time.Now().Add(cardlink.CutOffTimeout))
 	// After a failure, the processor leaves those routes to End-of-RIB.
-	_ = cardlink.AnswerWithUnreadWithdrawals(processorSide, c.history.withdrawals.readUnread(c.id, request.Epoch))
+	_ = cardlink.AnswerWithUnreadWithdrawals(processorSide, unread)
 	return processorSide.Close()
 }

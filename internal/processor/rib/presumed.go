@@ -103,10 +103,22 @@ type prefixFilter struct {
 
 // mayPass reports false if the rules reject every route of id.
 func (f *prefixFilter) mayPass(id uint32) bool {
+	return f.rules == nil || f.mayPassMask(f.rules.policy.getListMask(id))
+}
+
+// mayPassPrefix is mayPass for a prefix that need not have an ID.
+func (f *prefixFilter) mayPassPrefix(prefix route.Prefix) bool {
 	if f.rules == nil {
 		return true
 	}
-	mask := f.rules.policy.getListMask(id)
+	var mask uint64
+	for listIndex, cache := range f.rules.policy.caches {
+		mask |= uint64(countTrue(cache.list.Contains(prefix))) << listIndex
+	}
+	return f.mayPassMask(mask)
+}
+
+func (f *prefixFilter) mayPassMask(mask uint64) bool {
 	result, isKnown := f.results[mask]
 	if !isKnown {
 		if f.results == nil {

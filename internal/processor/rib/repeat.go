@@ -41,14 +41,40 @@ func (s *Stream) HasStaleRoutes() bool {
 func (s *Stream) RepeatWithdrawals(unread withdrawallog.Unread) {
 	for _, out := range s.sent {
 		family, e := out.table.family, &out.table.export
+		removed := out.filterRemovals(unread.Removed[family])
 		e.mutex.Lock()
 		if out.holdsStaleRoutes {
-			out.repeats = slices.Concat(out.lastWritten.ReadAfter(unread.AcceptedSizes[family]), unread.NLRI[family], out.repeats)
+			out.repeats = slices.Concat(removed, out.lastWritten.ReadAfter(unread.AcceptedSizes[family]), unread.NLRI[family], out.repeats)
 			out.lastWritten = withdrawallog.Log{}
 		}
 		e.mutex.Unlock()
 	}
 	s.wake.Notify()
+}
+
+// filterRemovals returns the prefixes of nlri, a part of withdrawallog.Unread.Removed, that the neighbor's rules may have passed.
+func (out *adjRIBOut) filterRemovals(nlri []byte) (kept []byte) {
+	prefixes, err := bgp.DecodePrefixes(nil, out.table.family, nlri)
+	if err != nil {
+		return nil
+	}
+	var filters []prefixFilter
+	out.table.export.mutex.Lock()
+	if out.group != nil {
+		for _, rules := range out.listPossibleRules() {
+			filters = append(filters, prefixFilter{rules: rules})
+		}
+	}
+	out.table.export.mutex.Unlock()
+	for _, prefix := range prefixes {
+		for index := range filters {
+			if filters[index].mayPassPrefix(prefix) {
+				kept = bgp.AppendPrefix(kept, prefix)
+				break
+			}
+		}
+	}
+	return kept
 }
 
 // takeRepeatTurn reports whether the next task repeats withdrawals. It needs exportTable.mutex.
