@@ -9,11 +9,13 @@ import (
 	"net/netip"
 	"slices"
 
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/config"
 	"nsfr/internal/platform/kernelnet"
 	"nsfr/internal/platform/packetsocket"
+	"nsfr/internal/platform/socketfilter"
 	"nsfr/internal/wire/packet"
 	"nsfr/internal/wire/route"
 )
@@ -144,7 +146,9 @@ func (s *ethernetSockets) openFamily(settings Interface, family route.Family, lo
 		}
 	}
 	if !slices.Equal(filtered, s.filtered[family]) {
-		if err = s.receivers[family].IgnoreDestinations(filtered); err == nil {
+		portOffset := uint32(packetsocket.HeaderSize + packet.GetDestinationPortOffset(family))
+		isNoEcho := socketfilter.MatchFrame(portOffset, 2, bpf.JumpNotEqual, packet.EchoPort)
+		if err = s.receivers[family].IgnoreDestinations(filtered, isNoEcho); err == nil {
 			s.filtered[family] = filtered
 		}
 	}

@@ -21,8 +21,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/platform/socketfilter"
-	"nsfr/internal/wire/packet"
-	"nsfr/internal/wire/route"
 )
 
 // HeaderSize is the size of an Ethernet header.
@@ -90,16 +88,14 @@ func openConn(deviceIndex int, etherType uint16, configure func(*Conn) error) (*
 }
 
 // IgnoreDestinations keeps the packets to addresses, which have the socket's family, out of its
-// buffer, except BFD echo packets. It replaces the addresses of an earlier call.
-func (c *Conn) IgnoreDestinations(addresses []netip.Addr) error {
+// buffer if all conditions hold for them. It replaces the filter of an earlier call.
+func (c *Conn) IgnoreDestinations(addresses []netip.Addr, conditions ...socketfilter.Condition) error {
 	program := socketfilter.Program{
 		{socketfilter.MatchPacketType(bpf.JumpNotEqual, unix.PACKET_HOST)},
 		{socketfilter.MatchOtherDevice(c.deviceIndex)},
 	}
 	for _, address := range addresses {
-		portOffset := uint32(HeaderSize + packet.GetDestinationPortOffset(route.FamilyOf(address)))
-		isNoEcho := socketfilter.MatchFrame(portOffset, 2, bpf.JumpNotEqual, packet.EchoPort)
-		program = append(program, append(socketfilter.MatchDestination(address), isNoEcho))
+		program = append(program, append(socketfilter.MatchDestination(address), conditions...))
 	}
 	return program.Attach(c.descriptor)
 }
