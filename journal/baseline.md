@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `cd444db`, tagged `baseline`, is the first that runs the switchover benchmark at full scale. It is
+Commit `cd444db`, the baseline, is the first that runs the switchover benchmark at full scale. It is
 also the first that has a route processor: the packages had been tested apart, and the first
 full run held every promise. Later versions are measured against it.
 

@@ -15,7 +15,7 @@ A load from memory takes about 200 ns on these guests.
 
 ## Targets
 
-Commands are arguments of `nsfr bench`. Baseline is the commit tagged `baseline`. Rows marked * are from `2d592f9`,
+Commands are arguments of `nsfr bench`. Baseline is the commit `cd444db`. Rows marked * are from `2d592f9`,
 which selected new prefixes earlier than release 0.3.0 does. Rows marked † are from `12760a6`, two fixes before that release, on a slower guest.
 The other figures on this page are from earlier releases.
 

@@ -1,0 +1,59 @@
+# Where the time of a recovery goes
+
+The main job at full size, at `a7cc41c`: `nsfr bench switchover --seed 4107`, with 60 neighbors of 1M prefixes each and 20,000 changes/s. The router had 8 of
+the 32 virtual CPUs of an otherwise idle guest, and the emulators the others. There were five kills with nonstop routing, and two without. Every exercised
+promise held. The job is one router, so the "machines" are its 60 neighbors for the phases, and its 8 cores for the shares.
+
+## The table
+
+| | Nonstop routing | Graceful restart alone |
+| --- | --- | --- |
+| **Recovery** | **33 to 49 ms** | **2.77 and 2.90 s** |
+| The limit | 3 ms | 0.55 s |
+| Over the limit | 11 to 16 times | 5 times |
+| *Phases, from the signal* | | |
+| The successor has won the epoch | 3.9 to 7.0 ms | 11 and 13 ms |
+| It has read the cards' last batches | 10 to 17 ms | 22 and 24 ms |
+| Sessions are back: half, 90%, last | All at once, at 19 to 30 ms | 0.11, 0.13 to 0.15, 0.14 to 0.15 s |
+| Neighbors have our End-of-RIB: half, 90%, last | | 2.05 to 2.15, 2.09 to 2.26, 2.10 to 2.27 s |
+| The 8 FIBs are right | 24 to 33 ms | 2.77 and 2.90 s |
+| Neighbors have recovered: half | 31 to 41 ms | 2.56 and 2.71 s |
+| 90% | 32 to 48 ms | 2.72 and 2.76 s |
+| The last | 33 to 49 ms | 2.74 and 2.88 s |
+| The long tail, from 90% to the last | 0.1 to 0.9 ms | 24 and 114 ms |
+| *The router's cores, until 90%* | | |
+| Computing: processors, cards | 24%, 16% | 71%, 5% |
+| Sending and receiving TCP | 9% | 10% |
+| Probes and BFD, in the kernel | 4% | 4% |
+| Page faults | 3% | 3% |
+| Freeing the dead processor's memory | 8% | under 1% |
+| On disk | under 1%, in the election | under 1% |
+| Futexes and epoll | 3% | 1% |
+| Waiting (idle) | 30% | 5% |
+| *Why the last were last* | They share cards, which relay with one thread: the last six were on 2 to 4 cards in each kill. No card was slow in all five. | Their own tables were still being imported. Four of the last six were the same neighbors in both kills. |
+
+One route change during the burst reaches all 8 FIBs in 14.0 to 14.6 ms at the 99th percentile (three runs on another guest), against a target of 20 ms.
+
+## Method
+
+- The neighbors' times are the benchmark's `neighbor_*` figures, which each neighbor notes itself. The epoch, the read-back, the continued sessions and the FIBs
+  are from the router's own timeline.
+- The shares are from `perf record -e cpu-clock -F 4000 -g` on the router's CPUs, cut at the tracepoint of the SIGKILL and summed over the kills. A sample counts
+  for the kernel subsystem on its stack, and otherwise as computing, which thus includes Go's scheduler and collector. Idle is the time without a sample of a process.
+  Sampling costs little: nine kills without it took 28 to 56 ms.
+- The limits are estimates, from unit costs that were measured earlier on a guest of this kind: a cache miss 17 ns when overlapped, a TCP hop 0.37 ms for each MB,
+  a round trip 114 µs and an fdatasync 0.17 ms.
+  - Nonstop routing needs the exit notice, one fdatasync and four round trips in sequence. Then come 1,500 changed prefixes times 60 paths of misses (1.5 core-ms),
+    and 10 MB of UPDATEs over two hops (7 core-ms), on 8 cores.
+  - Graceful restart moves 60M paths over three hops (0.40 core-s each), indexes them (2.2) and selects (0.6): about 4 core-s, on 8 cores.
+
+## What follows
+
+Neither mode has a long tail, so moving or repeating work would gain nothing.
+
+**Nonstop routing is a chain of steps, and each costs too much.** The cores are 30% idle because the election, the read-back, the continuation and the export each
+wait for the one before. But even perfect overlap would leave about 0.2 core-s, or 25 ms on 8 cores. To reach 15 ms, work must leave the takeover: the standby can
+build its sessions beforehand, the cards can send their last batches with the vote, and a card can copy one export to its neighbors. None of these has been tried.
+
+**Graceful restart is busy.** The processors compute for 16 core-s, against 2.8 for indexing and selecting. The first thing to try is to compare a resent route
+with its retained path before interning it and running the policy.
