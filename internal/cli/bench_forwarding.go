@@ -66,16 +66,20 @@ func runForwardingBenchmark(command *cobra.Command, options forwardbench.Options
 	return nil
 }
 
-// isolatedVariable is set in the child process of runIsolated.
+// isolatedVariable is set in the process of newIsolatedCommand.
 const isolatedVariable = "NSFR_BENCH_IS_ISOLATED"
 
-// runIsolated repeats the command line in namespaces of its own.
-func runIsolated(command *cobra.Command, executable string) error {
+// newIsolatedCommand returns a command that repeats the command line in namespaces of its own.
+func newIsolatedCommand(command *cobra.Command, executable string) *exec.Cmd {
 	child := exec.CommandContext(command.Context(), executable, os.Args[1:]...)
 	child.Env, child.Stdout, child.Stderr = append(os.Environ(), isolatedVariable+"=1"), command.OutOrStdout(), command.ErrOrStderr()
 	child.Cancel = func() error { return child.Process.Signal(os.Interrupt) }
 	forwardbench.IsolateCommand(child)
-	if err := child.Run(); err != nil {
+	return child
+}
+
+func runIsolated(command *cobra.Command, executable string) error {
+	if err := newIsolatedCommand(command, executable).Run(); err != nil {
 		return fmt.Errorf("run the benchmark in new user and network namespaces: %w", err)
 	}
 	return nil

@@ -35,11 +35,18 @@ With graceful restart, they keep the routes, reconnect and resend their whole ta
 With nonstop routing, the standby processor continues each connection.`
 
 func newDemoCommand() *cobra.Command {
-	return &cobra.Command{
+	var isBackbone, keepsRunning bool
+	demo := &cobra.Command{
 		Use:   "demo",
 		Short: "Crash a processor with no protection, with graceful restart and with nonstop routing",
 		Args:  acceptArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
+			if isBackbone {
+				return startBackboneDemo(command, keepsRunning)
+			}
+			if keepsRunning {
+				return addUsageHint(command, errors.New("--keep-running needs --backbone"))
+			}
 			outcomes := make([]scenario.Outcome, len(scenario.DemoModes))
 			for index := range outcomes {
 				var err error
@@ -50,6 +57,10 @@ func newDemoCommand() *cobra.Command {
 			return printResult(command, outcomes, printDemoComparison)
 		},
 	}
+	flags := demo.Flags()
+	flags.BoolVar(&isBackbone, "backbone", false, "instead kill processors and cut a link in a backbone between Linux hosts, without root")
+	flags.BoolVar(&keepsRunning, "keep-running", false, "leave the backbone running until Ctrl-C, and print commands to try")
+	return demo
 }
 
 // runDemo prints the verdicts only if they are not the expected ones.
