@@ -649,7 +649,7 @@ func TestCommitDuringATakeoverResetsItsSessions(t *testing.T) {
 }
 
 func TestRelayThatIsPausedThroughATakeoverFallsBackToGracefulRestart(t *testing.T) {
-	simulation.RunSeed(t, newSimulator(t, func(s *schedule) {
+	runTakeoverWithPausedRelay(t, func(s *schedule) {
 		s.settle(s.checkConvergence)
 		s.settle(func(a *active) error {
 			if lag := a.replication.GetProtection().UpdateLag; lag > 0 {
@@ -657,6 +657,18 @@ func TestRelayThatIsPausedThroughATakeoverFallsBackToGracefulRestart(t *testing.
 			}
 			return s.checkProtection(a)
 		})
+	})
+}
+
+// A session is protected from its handshake, so the standby may lack the input that the paused relay never delivers.
+func TestRelayThatIsPausedAtTheFirstProtectionFallsBackToGracefulRestart(t *testing.T) {
+	runTakeoverWithPausedRelay(t, func(s *schedule) { s.settle(s.checkProtection) })
+}
+
+// runTakeoverWithPausedRelay kills the active processor after waitUntilProtected, and pauses the relays of card 1.
+func runTakeoverWithPausedRelay(t *testing.T, waitUntilProtected func(*schedule)) {
+	simulation.RunSeed(t, newSimulator(t, func(s *schedule) {
+		waitUntilProtected(s)
 		s.killActive("kill", true)
 		s.fabric.pauseAfter(channel{fabric.ServiceRelay, fabric.CardMember(1)}, 0)
 		s.electStandby()
