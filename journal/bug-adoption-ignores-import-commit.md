@@ -13,4 +13,6 @@ directory shows a change that the standby has missed.
 
 **Remaining.** After such a missed change that no card retains, the successor cannot tell the two causes apart, and the entry stays until it is resent.
 
-**Tests.** `router/TestImportCommitReachesStalePathsAfterCrash` and `rib.TestAdoptedPathIsNotComparedWithTheEntryOfEarlierRules`.
+Since [the neighbor's log](neighbor-log.md), paths are compared only if that log lacks records or input, and then also after a commit.
+
+**Tests.** `router/TestImportCommitReachesStalePathsAfterCrash` and `rib.TestImportCommitReachesTheEntriesOfAdoptedPaths`.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"nsfr/internal/config"
 	"nsfr/internal/wire/route"
 )
 
@@ -81,6 +82,38 @@ func TestAdoptedPathWithOutdatedAttributesIsAwaited(t *testing.T) {
 		r.sessions[0].announce(t, testPath{port: route.FirstPort, asPath: []uint32{1}, communities: []uint32{7}}, prefixes[0])
 		assertEqual(t, "isIncomplete", r.promoteWithRetention(s, Retention{MayLackChanges: true}), true)
 	})
+}
+
+// commitImport gives neighbor 0 an import policy that the active processor has not applied to the FIB.
+func (s *testStandby) commitImport(terms ...config.Term) {
+	reconfigured := makeNeighborConfig(0)
+	reconfigured.Import = compilePolicy(terms...)
+	s.neighbors[0].Reconfigure(reconfigured)
+	waitUntilIdle()
+}
+
+func TestImportCommitReachesTheEntriesOfAdoptedPaths(t *testing.T) {
+	prefixes, med := makePrefixes(0, 2), uint32(7)
+	listed, unlisted := prefixes[0], prefixes[1]
+	matchListed := config.Match{PrefixList: "listed"}
+	for name, test := range map[string]struct {
+		term           config.Term
+		expectedSource int
+	}{
+		"changed attributes": {config.Term{Match: matchListed, Set: config.Set{MED: &med}}, 0},
+		"rejection":          {config.Term{Match: matchListed, Action: config.Reject}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+				s.commitImport(test.term)
+				assertEqual(t, "isIncomplete", r.promoteWithRetention(s, Retention{IsRestarting: true}), false)
+				assertEqual(t, "stale count", r.neighbors[0].GetCounters().Families[route.IPv4].Stale, len(prefixes))
+				sources := [...]int{r.getSourceIndex(listed), r.getSourceIndex(unlisted)}
+				assertEqual(t, "sources", sources, [...]int{test.expectedSource, 0})
+				r.assertSent(1, 0)
+			})
+		})
+	}
 }
 
 func TestCopyReplacesPathsAndCarriesStaleMarks(t *testing.T) {
