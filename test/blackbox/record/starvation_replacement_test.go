@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// NSR-3: a successor undoes no input of a late card that the previous processor has applied and the standby lacks.
+// A successor undoes no input of a late card that the previous processor has applied and the standby lacks.
 func TestLateCardWithLaggingStandby(t *testing.T) {
 	if !runInNamespace(t) {
 		return
@@ -45,7 +45,7 @@ func TestLateCardWithLaggingStandby(t *testing.T) {
 	}
 }
 
-// NSR-11: a starved processor with work is replaced without a trace, but not by a standby that shares the shortage.
+// A starved processor with work is replaced without a trace, but not by a standby that shares the shortage.
 func TestStarvedProcessorYields(t *testing.T)            { runStarvationWithWork(t, false) }
 func TestStarvedStandbyReplacesNoProcessor(t *testing.T) { runStarvationWithWork(t, true) }
 

@@ -36,7 +36,7 @@ func (s *speaker) repeatSessions(ctx context.Context, random *rand.Rand) (sessio
 	return sessionCount, resetCount
 }
 
-// NSR-1: no neighbor notices a crash at a random time with a loaded standby, while 16 neighbors start
+// No neighbor notices a crash at a random time with a loaded standby, while 16 neighbors start
 // sessions and send and receive their tables. Half of them have graceful restart, and so resend stale routes.
 func TestCrashesWhileSessionsStart(t *testing.T) {
 	const feedSize, tableSize, subjectCount = 2000, 100, 16
