@@ -31,8 +31,12 @@ type runner struct {
 	directory, workerPath string
 }
 
-func runGo(arguments ...string) (string, error) {
-	output, err := exec.Command("go", arguments...).CombinedOutput()
+func (r *runner) runGo(arguments ...string) (string, error) {
+	command := exec.Command("go", arguments...)
+	if !r.detectsRaces {
+		command.Env = append(os.Environ(), "CGO_ENABLED=0") // The worker must not depend on the host's C compiler.
+	}
+	output, err := command.CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("go %s: %w\n%s", strings.Join(arguments, " "), err, output)
 	}
@@ -44,20 +48,22 @@ func (r *runner) build(warnings io.Writer) error {
 	if r.workerPath == "" {
 		r.workerPath = filepath.Join(r.directory, "worker")
 	}
-	arguments := []string{"build", "-race=" + strconv.FormatBool(r.detectsRaces), "-o", r.workerPath}
+	// These flags override GOFLAGS, so that one commit gives the same worker in every checkout.
+	arguments := []string{"build", "-trimpath", "-buildvcs=false", "-tags=", "-race=" + strconv.FormatBool(r.detectsRaces)}
+	arguments = append(arguments, "-o", r.workerPath)
 	const worker = "nsfr/test/simulator/worker"
 	if r.omitsOverlay {
-		_, err := runGo(append(arguments, worker)...)
+		_, err := r.runGo(append(arguments, worker)...)
 		return err
 	}
-	goRoot, rootErr := runGo("env", "GOROOT")
-	virtualDirectory, listErr := runGo("list", "-f", "{{.Dir}}", "nsfr/test/simulator/virtual")
+	goRoot, rootErr := r.runGo("env", "GOROOT")
+	virtualDirectory, listErr := r.runGo("list", "-f", "{{.Dir}}", "nsfr/test/simulator/virtual")
 	if err := errors.Join(rootErr, listErr); err != nil {
 		return err
 	}
 	overlayPath, err := overlay.Generate(goRoot, virtualDirectory, r.directory)
 	if err == nil {
-		_, err = runGo(append(arguments, "-overlay", overlayPath, worker)...)
+		_, err = r.runGo(append(arguments, "-overlay", overlayPath, worker)...)
 	}
 	if err == nil {
 		return nil
