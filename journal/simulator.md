@@ -44,7 +44,7 @@ it applied the import policy to a path that the router had lost, and it expected
 | [A recovery kept withdrawn backups](bug-withdrawn-backup-in-recovery.md) | Fixed |
 | A neighbor was shown as protected while the standby was paused | Fixed |
 | A takeover, an export commit and another takeover lost a withdrawal for a continued session | Fixed in `8eb9b1e` |
-| A neighbor that restarts during a slow takeover gets its deadline from the end of that takeover. With a starved successor, its routes stayed 5.3 s too long. | In `known_bugs.go` |
+| [A neighbor that closed during a slow takeover got a late deadline](bug-deadline-after-slow-takeover.md) | Fixed |
 | A prefix that awaits the input of a late card keeps a withdrawn backup | In `known_bugs.go` |
 | A successor that was not ready, and lacks the earlier export rules, sends needless withdrawals on a continued connection | In `known_bugs.go` |
 

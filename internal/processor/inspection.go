@@ -41,7 +41,7 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 				HasUnreadInput:        status.HasUnreadInput && isRelayDrained,
 				HasTimedOut:           result.State == cardlink.ConnectionTimedOut,
 				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, MayRestart: result.MayRestart,
-				HasNeighborEndedSession: result.HasNeighborEndedSession,
+				HasNeighborEndedSession: result.HasNeighborEndedSession, CloseAge: status.CloseAge,
 			}
 		}
 		// A lack of descriptors can last, and must not delay the reaction to a link failure.

@@ -111,6 +111,8 @@ type RelayStatus struct {
 	OutputOffset uint64 `json:",omitempty"`
 	// HasUnreadInput answers RelayInspect, with InputEnd. It is set if the card has yet to read bytes that the neighbor has sent.
 	HasUnreadInput bool `json:",omitempty"`
+	// CloseAge answers RelayInspect. It is the time since the card read the end of the connection, or 0.
+	CloseAge time.Duration `json:",omitempty"`
 	// Inspection is set in the answer to RelayInspect.
 	Inspection Inspection `json:",omitzero"`
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -37,6 +38,8 @@ type neighborHistory struct {
 	cancelDials context.CancelFunc
 	// resetIDs lists the latest connections that the card has reset while they were open.
 	resetIDs []cardlink.ConnectionID
+	// closes lists the latest connections whose input has ended.
+	closes []connectionClose
 	// timedOutID is the latest connection that the send hold timer has ended, or 0.
 	timedOutID      cardlink.ConnectionID
 	bfdFailureCount uint64
@@ -44,6 +47,11 @@ type neighborHistory struct {
 	inspectBFDFailure func() cardlink.Inspection
 	// inspectionCount counts the failures that are being examined.
 	inspectionCount atomic.Int32
+}
+
+type connectionClose struct {
+	id   cardlink.ConnectionID
+	time time.Time
 }
 
 // getHistory requires mutex.
@@ -96,6 +104,12 @@ func (h *neighborHistory) recordReset(id cardlink.ConnectionID) {
 	h.resetIDs = append(h.resetIDs[max(len(h.resetIDs)+1-maxResetCount, 0):], id)
 }
 
+func (h *neighborHistory) recordClose(id cardlink.ConnectionID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.closes = append(h.closes[max(len(h.closes)+1-maxResetCount, 0):], connectionClose{id, time.Now()})
+}
+
 // recordSocketError takes the result of a read or write, since the kernel reports a timeout to only one.
 func (h *neighborHistory) recordSocketError(id cardlink.ConnectionID, err error) {
 	if errors.Is(err, syscall.ETIMEDOUT) {
@@ -138,7 +152,11 @@ func (h *neighborHistory) inspect(id cardlink.ConnectionID, isOpen func() bool) 
 	} else if id != 0 && id == h.timedOutID {
 		inspection.State = cardlink.ConnectionTimedOut
 	}
-	return cardlink.RelayStatus{BFDFailureCount: failureCount, Inspection: inspection}
+	status := cardlink.RelayStatus{BFDFailureCount: failureCount, Inspection: inspection}
+	if index := slices.IndexFunc(h.closes, func(c connectionClose) bool { return c.id == id }); index >= 0 {
+		status.CloseAge = time.Since(h.closes[index].time)
+	}
+	return status
 }
 
 // SetBFDFailureCounts sets the cardlink.RelayStatus.BFDFailureCount of each neighbor.

@@ -19,6 +19,7 @@ func (c *connection) relayInput(pacing readPacing) {
 		c.noteInput(space[:max(byteCount, 0)])
 		if err != nil {
 			c.history.recordSocketError(c.id, err)
+			c.history.recordClose(c.id)
 			c.recordEndOfInput(err)
 			c.relayEndOfInput()
 			break

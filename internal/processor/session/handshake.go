@@ -40,6 +40,8 @@ type handshake struct {
 	selectionTime       time.Time
 	isOnTrial           bool
 	isEstablished       bool
+	// closeTime is when the card read the end of the connection, or zero if that is unknown.
+	closeTime time.Time
 }
 
 func (h *handshake) hasOpen() bool   { return h.negotiated != nil }

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"net"
+	"time"
 
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -28,6 +29,8 @@ type Inspection struct {
 	// HasNeighborEndedSession is set after a Hard Reset, or another end that retains no
 	// routes, which no processor may have read.
 	HasNeighborEndedSession bool
+	// CloseAge is the time since the card read the end of the connection, or 0.
+	CloseAge time.Duration
 }
 
 // Inspector returns the Inspection of socket, which is nil for a session without a
@@ -107,10 +110,24 @@ func (m *machine) loseConnection(id connectionID, end termination) {
 // localReset is the end of a connection whose card has lost its contact with this processor.
 var localReset = termination{reason: "connection lost between the card and the processor", isLocal: true}
 
+// inspectEnd also dates the end of the connection, which a slow processor or its successor learns late.
+func (c *connection) inspectEnd() Inspection {
+	result := c.peer.inspect(c.ctx, c.relay)
+	if result.CloseAge > 0 {
+		closeTime := time.Now().Add(-result.CloseAge)
+		c.peer.post(func(m *machine) {
+			if handshake := m.findHandshake(c.id); handshake != nil {
+				handshake.closeTime = closeTime
+			}
+		})
+	}
+	return result
+}
+
 // reportLoss reports that the socket of an established connection has failed with err.
 func (c *connection) reportLoss(err error) {
 	end := termination{reason: err.Error()}
-	if result := c.peer.inspect(c.ctx, c.relay); result.IsOpen || result.IsResetLocally {
+	if result := c.inspectEnd(); result.IsOpen || result.IsResetLocally {
 		end = localReset
 	} else if result.HasTimedOut {
 		end = termination{reason: "send hold timer expired", isHard: result.HasNeighborEndedSession}
@@ -123,7 +140,7 @@ func (c *connection) reportLoss(err error) {
 // reportLocalReset precedes a new connection, which must not pass for a restart of the
 // neighbor if the card has reset the established one.
 func (p *Peer) reportLocalReset() {
-	if c := p.snapshot.Load().established; c != nil && p.inspect(c.ctx, c.relay).IsResetLocally {
+	if c := p.snapshot.Load().established; c != nil && c.inspectEnd().IsResetLocally {
 		p.post(func(m *machine) { m.loseConnection(c.id, localReset) })
 	}
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -114,7 +115,7 @@ func (m *machine) endConnection(handshake *handshake, end termination) {
 	m.removeConnection(handshake, notification, end.reason)
 	if handshake.isEstablished {
 		m.checkpoint.LastError = end.reason
-		m.suspendFamilies(handshake.negotiated, end)
+		m.suspendFamilies(handshake.negotiated, end, cmp.Or(handshake.closeTime, m.now))
 		m.retry.scheduleAfterLoss(m.now, m.now.Sub(handshake.selectionTime))
 	} else if len(m.handshakes) == 0 {
 		m.recordFailedAttempt(end)

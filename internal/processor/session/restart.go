@@ -65,8 +65,8 @@ func (m *machine) isNeighborRestarting() bool {
 }
 
 // suspendFamilies retains or deletes the routes of an established connection
-// that has ended (RFC 4724 section 4.2, RFC 8538 section 4).
-func (m *machine) suspendFamilies(negotiated *Negotiated, end termination) {
+// that has ended at lossTime (RFC 4724 section 4.2, RFC 8538 section 4).
+func (m *machine) suspendFamilies(negotiated *Negotiated, end termination, lossTime time.Time) {
 	for _, family := range route.Families {
 		if !m.families[family].Up {
 			continue
@@ -74,7 +74,7 @@ func (m *machine) suspendFamilies(negotiated *Negotiated, end termination) {
 		if refusal := getRefusal(negotiated, end, family); refusal != "" {
 			m.flushFamily(family, end.reason+"; "+refusal)
 		} else {
-			m.retainFamily(negotiated, family, end.isLocal)
+			m.retainFamily(negotiated, family, end.isLocal, lossTime)
 		}
 	}
 	if m.isLocalRestart = end.isLocal; m.isUp() {
@@ -105,8 +105,8 @@ func getRefusal(negotiated *Negotiated, end termination, family route.Family) st
 	}
 }
 
-func (m *machine) retainFamily(negotiated *Negotiated, family route.Family, isLocal bool) {
-	graceDeadline := m.now.Add(m.config.GracePeriod)
+func (m *machine) retainFamily(negotiated *Negotiated, family route.Family, isLocal bool, lossTime time.Time) {
+	graceDeadline := lossTime.Add(m.config.GracePeriod)
 	if !m.families[family].StaleDeadline.IsZero() {
 		graceDeadline = m.getGraceDeadline(family)
 		if !negotiated.GracefulNotification && !isLocal { // RFC 8538 section 4.1
@@ -115,7 +115,7 @@ func (m *machine) retainFamily(negotiated *Negotiated, family route.Family, isLo
 	}
 	var extension time.Duration
 	if getRefusal(negotiated, termination{}, family) == "" { // Otherwise no Restart Time applies to family.
-		extension = max(graceDeadline.Sub(m.now)-negotiated.Open.GracefulRestart.RestartTime, 0)
+		extension = max(graceDeadline.Sub(lossTime)-negotiated.Open.GracefulRestart.RestartTime, 0)
 	}
 	m.families[family], m.staleExtensions[family] = FamilyStatus{Up: true, StaleDeadline: graceDeadline.Add(-extension)}, extension
 	m.emit(retainStale{family, m.families[family].StaleDeadline, extension})

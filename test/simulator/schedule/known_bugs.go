@@ -4,7 +4,6 @@ package schedule
 // show a bug that is still open. The flag -all includes them. Remove an entry with the fix of its bug.
 var knownBugs = map[string]string{
 	"withdrawal-under-unknown-rules": "a connection that a loading standby continues is sent withdrawals that its filter makes needless",
-	"deadline-after-slow-takeover":   "a neighbor that restarts during a slow takeover gets its deadline from the end of that takeover",
 	"late-card-backup":               "a prefix that awaits the input of a late card keeps a backup that its neighbor has withdrawn",
 }
 

@@ -281,7 +281,7 @@ func (n *neighbor) loseConnection(notification []byte, err error) {
 func (n *neighbor) disconnect(isByNeighbor bool) {
 	n.allowSecondLoss()
 	n.model.Disconnect(n.index, isByNeighbor)
-	if n.outageTime != 0 && (!isByNeighbor || !n.mayGetNewDeadline()) {
+	if n.outageTime != 0 {
 		n.model.BoundDeadlines(n.index, n.outageTime)
 	}
 	_ = n.connection.Close() // It is open.
@@ -292,11 +292,6 @@ func (n *neighbor) disconnect(isByNeighbor bool) {
 		n.returnTime = n.getTime() + n.drawOutage()
 		n.trace("neighbor %d: absent until %s", n.index, n.returnTime)
 	}
-}
-
-// mayGetNewDeadline reports whether a slow successor may continue a connection that the neighbor has closed meanwhile.
-func (n *neighbor) mayGetNewDeadline() bool {
-	return n.isExcluded("deadline-after-slow-takeover") && n.hasRestarted && n.hasInterference()
 }
 
 func (n *neighbor) drawMisbehavior() bool {

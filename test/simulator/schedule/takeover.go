@@ -205,9 +205,7 @@ func (s *schedule) observeProcessorLoss() {
 		}
 	}
 	for _, n := range s.neighbors {
-		if n.changeTime <= s.detectedTime || !n.mayGetNewDeadline() {
-			s.model.BoundDeadlines(n.index, s.getTime())
-		}
+		s.model.BoundDeadlines(n.index, s.getTime())
 		if n.connection != nil && n.outageTime == 0 {
 			n.outageTime = s.getTime()
 		}
