@@ -31,4 +31,8 @@ groups until a checker (a model) noticed. Tests that use that failpoint, starve 
 
 ## Result
 
-RESULT
+One whole run at `a7cc41c` took **27 minutes, against the aim of 20**, with those tests back and the simulator and the backbone's tests added. That is 1 minute of
+building, 12 of ordinary jobs and 14 of jobs that bound the delay of probes. The longest gap of a scenario that must hold P1 was 30 ms.
+
+The two runs of the expiry audit each hold 8 CPUs for 9 minutes, mostly waiting for grace periods of 40 s, and the race detector's jobs hold a group each however
+little they use it. Those are what to shorten next.
