@@ -32,7 +32,8 @@ promise held. The job is one router, so the "machines" are its 60 neighbors for 
 | Waiting (idle) | 30% | 5% |
 | *Why the last were last* | They share cards, which relay with one thread: the last six were on 2 to 4 cards in each kill. No card was slow in all five. | Their own tables were still being imported. Four of the last six were the same neighbors in both kills. |
 
-One route change during the burst reaches all 8 FIBs in 14.0 to 14.6 ms at the 99th percentile (three runs on another guest), against a target of 20 ms.
+One route change during the burst typically reaches all 8 FIBs in 8.2 to 8.5 ms, and the slowest 1% take over 14.4 to 15.5 ms
+(`bench churn`, three runs of `abfad01` on another guest). The target for that percentile is 20 ms.
 
 ## Method
 
