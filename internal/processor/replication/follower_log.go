@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // spareDialTimeout bounds the time for which a hung card delays a batch.
@@ -75,11 +76,31 @@ func (f *follower) findFollowed(id LogID, recordCount uint64) *HeldNeighbor {
 	return nil
 }
 
+// findRemoved returns the log's neighbor if a commit has removed it, and an entry after recordCount records is next for it.
+// Such entries change no path. Its connection stays protected, so that a successor can send the Cease.
+func (f *follower) findRemoved(id LogID, recordCount uint64) *HeldNeighbor {
+	held := f.logs[id]
+	if held == nil {
+		return nil
+	}
+	held.tasks.Wait()
+	if held.isDamaged || held.RecordCount != recordCount || f.Tables.FindRoutes(held.Neighbor) != nil {
+		return nil
+	}
+	return held
+}
+
 func (f *follower) receiveRecord(ctx context.Context, received numberedRecord) error {
 	if err := received.validate(); err != nil {
 		return err
 	}
-	if held := f.findFollowed(received.Log, received.RecordCount-1); held != nil {
+	if removed := f.findRemoved(received.Log, received.RecordCount-1); removed != nil {
+		if received.Kind == recordEstablish || received.Kind == recordClose {
+			removed.applyRecord(received.Record)
+		} else {
+			removed.advance(received.Record)
+		}
+	} else if held := f.findFollowed(received.Log, received.RecordCount-1); held != nil {
 		f.startTask(held, func() {
 			held.applyRecord(received.Record)
 			f.prepareContinuation(ctx, held)
@@ -92,6 +113,12 @@ func (f *follower) receiveInput(payload []byte) error {
 	header, input, err := splitInputHeader(payload)
 	if err != nil {
 		return err
+	}
+	if removed := f.findRemoved(header.log, header.recordCount); removed != nil {
+		if err := removed.applyInput(header.offset, input, discardingImporter{}); err != nil {
+			f.recordFailure(header.log, err)
+		}
+		return nil
 	}
 	held := f.findFollowed(header.log, header.recordCount)
 	if held == nil {
@@ -161,3 +188,9 @@ func (f *follower) finishImports() (failures map[LogID]string) {
 	}
 	return failures
 }
+
+// discardingImporter takes the input of a neighbor that a commit has removed.
+type discardingImporter struct{}
+
+func (discardingImporter) Import([]byte) error             { return nil }
+func (discardingImporter) RefreshFor(route.Family, uint64) {}

@@ -92,8 +92,14 @@ func (l *limiter) needsPrefixCheck(t *table) bool {
 }
 
 // getAttributeLimit returns the size that all attribute sets may have beside the other contents of r's tables.
+// The best paths' records count only up to the size of the sets. Those of a neighbor that was just reset outlive its
+// sets until a compaction, and must not cause the reset of another.
 func (l *limiter) getAttributeLimit(r *RIB) int64 {
-	otherSize := max(int64(r.GetTableBytes())-l.attributeSize.Load(), 0)
+	setSize, recordSize := l.attributeSize.Load(), int64(0)
+	for family := range l.tables {
+		recordSize += l.tables[family].recordBytes.Load()
+	}
+	otherSize := max(int64(r.GetTableBytes())-setSize-max(recordSize-setSize, 0), 0)
 	return max(l.maxAttributeSize.Load(), l.memoryBytes/memoryPerTableByte-otherSize)
 }
 

@@ -138,6 +138,7 @@ func (l *pathLoader) internRecords() {
 	l.attributeIDs = resize(l.attributeIDs, len(l.records))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	defer t.publishRecordBytes()
 	if hasOmitted := t.omitLargeRecords(l.records); t.attributes.InternAll(l.records, l.attributeIDs) != nil || hasOmitted {
 		t.isStoreFull = true
 		for _, request := range l.requests {

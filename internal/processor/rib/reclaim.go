@@ -92,6 +92,7 @@ func (t *table) compactAttributes() {
 	defer t.mutex.Unlock()
 	previous := t.attributes.Compact(isLive)
 	previous.Release()
+	t.publishRecordBytes()
 	t.replacedCount, t.isStoreFull = 0, false
 	t.isCompactionDue.Store(false)
 }

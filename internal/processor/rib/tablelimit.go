@@ -27,6 +27,8 @@ type tableLimiter struct {
 	measurementTime, excessTime time.Time
 	// checkedRecordBytes is the size of the store of records at its last check.
 	checkedRecordBytes int64
+	// recordBytes is the size of that store, garbage included, for readers without the table's mutex.
+	recordBytes atomic.Int64
 	// needsRecordCheck interrupts a selection pass for limitRecords.
 	needsRecordCheck atomic.Bool
 }
@@ -139,4 +141,9 @@ func (t *table) omitLargeRecords(records [][]byte) (hasOmitted bool) {
 		}
 	}
 	return hasOmitted
+}
+
+// publishRecordBytes follows each change of the store of records. The caller holds t.mutex.
+func (t *table) publishRecordBytes() {
+	t.rib.importer.limiter.tables[t.family].recordBytes.Store(int64(t.attributes.GetSize()))
 }
