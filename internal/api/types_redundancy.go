@@ -63,6 +63,8 @@ type Redundancy struct {
 	// could continue every established session. UnprotectedSessions lists the others.
 	NonstopRoutingReady bool                 `json:"nonstop_routing_ready"`
 	UnprotectedSessions []UnprotectedSession `json:"unprotected_sessions"`
+	// SilenceTimeoutSeconds is the time after which this processor is replaced if it stops or is cut off. It is 0 on a standby.
+	SilenceTimeoutSeconds float64 `json:"silence_timeout_seconds"`
 	// CheckpointLag is the number of updates by which the standby's checkpoint trails.
 	CheckpointLag uint64      `json:"checkpoint_lag"`
 	Cards         []CardState `json:"cards"`
@@ -152,6 +154,8 @@ type Switchover struct {
 	Cause string       `json:"cause"`
 	// Failure is false for a planned switchover and for the start of the router.
 	Failure bool `json:"failure"`
+	// Needless is set if the previous processor fell silent, and returned within 1 s.
+	Needless bool `json:"needless"`
 	// Detail says why the previous processor resigned, or how it exited.
 	Detail string `json:"detail"`
 	// VacancySeconds is the time without an active processor before this epoch.

@@ -41,6 +41,9 @@ func printRedundancy(output *textOutput, status api.Redundancy) {
 	for _, session := range status.UnprotectedSessions {
 		output.printField("  Unprotected", fmt.Sprintf("%s: %s", session.Neighbor, session.Reason))
 	}
+	if status.SilenceTimeoutSeconds > 0 {
+		output.printField("Silence timeout", formatSeconds(status.SilenceTimeoutSeconds))
+	}
 	output.printField("Supervisor", chooseText(status.SupervisorLost, "not running", ""))
 	output.printField("Checkpoint lag", fmt.Sprint(status.CheckpointLag, " updates"))
 
@@ -82,6 +85,9 @@ func printSwitchovers(output *textOutput, switchovers []api.Switchover) {
 	for _, switchover := range switchovers {
 		if switchover.Detail != "" {
 			output.printLine("  Epoch %s cause: %s", switchover.Epoch, switchover.Detail)
+		}
+		if switchover.Needless {
+			output.printLine("  Epoch %s was needless: the previous processor returned within 1s", switchover.Epoch)
 		}
 		for outcome, sessions := range switchover.ListOutcomes() {
 			if outcome != "continued" && len(sessions) > 0 {

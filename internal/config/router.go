@@ -69,6 +69,8 @@ type BGP struct {
 	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
 	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
 	NonstopRouting  *bool         `yaml:"nonstop_routing,omitempty"`
+	// SilenceTimeout is the time after which a silent processor is replaced, while that is hitless. 0 lets the processor choose.
+	SilenceTimeout time.Duration `json:",omitzero" yaml:"silence_timeout,omitempty"`
 }
 
 // HasNonstopRouting reports whether sessions keep their connections through a

@@ -16,6 +16,8 @@ const (
 	MaximumCardCount     = 62
 	MaximumPortCount     = 1000
 	MaximumNeighborCount = 2000
+	// minimumSilenceTimeout leaves each step of a probe 1 ms, the resolution of Go's timers.
+	minimumSilenceTimeout = 10 * time.Millisecond
 	// MaximumGracePeriod is the largest Restart Time that an OPEN can carry.
 	MaximumGracePeriod = 4095 * time.Second
 
@@ -79,6 +81,9 @@ func validate(router *Router, portByPeer map[netip.Addr]*Port, document *yamlfil
 		v.checkIdentifier(path{"bgp", "cluster_id"}, router.BGP.ClusterID)
 	}
 	v.checkSeconds(path{"bgp", "grace_period"}, router.BGP.GracePeriod, time.Second, MaximumGracePeriod)
+	silence := router.BGP.SilenceTimeout
+	v.require(silence == 0 || silence >= minimumSilenceTimeout && silence <= time.Second, path{"bgp", "silence_timeout"},
+		"%s is not from %s to 1s", silence, minimumSilenceTimeout)
 	v.require(router.BGP.TotalBandwidthMbps >= 0, path{"bgp", "total_bandwidth_mbps"}, "%g is negative", router.BGP.TotalBandwidthMbps)
 	v.require(router.BGP.CardInputMbps == 0 || router.BGP.CardInputMbps >= 1, path{"bgp", "card_input_mbps"}, "%g is below 1", router.BGP.CardInputMbps)
 	v.checkChassis(&router.Chassis)

@@ -59,6 +59,7 @@ func (p *processor) describeRedundancy(status redundancy.Status) api.Redundancy 
 		NonstopRouting:      status.Protection.Enabled,
 		NonstopRoutingReady: status.NonstopRoutingReady && status.Role == "active" && !errors.Is(status.SwitchoverError, errNotRouting),
 	}
+	result.SilenceTimeoutSeconds = status.SilenceTimeout.Seconds()
 	if !result.Ready {
 		result.Reason = status.SwitchoverError.Error()
 	}
@@ -89,6 +90,7 @@ func describeSwitchovers(records []redundancy.Switchover) (switchovers []api.Swi
 		switchover := api.Switchover{
 			Time: record.Time, Epoch: record.Epoch, Cause: record.Cause, VacancySeconds: record.Vacancy.Seconds(),
 			Failure:           record.Cause != consensus.CauseStart.String() && record.Cause != consensus.CausePlanned.String(),
+			Needless:          record.Needless,
 			ContinuedSessions: slices.Clone(record.Sessions.Continued),
 			RestartedSessions: slices.Clone(record.Sessions.Restarted),
 			ResetSessions:     slices.Clone(record.Sessions.Reset),

@@ -3,29 +3,70 @@ package processor
 import (
 	"context"
 	"errors"
+	"runtime"
 
+	"golang.org/x/sync/errgroup"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/liveness"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/exitnotify"
 	"nsfr/internal/platform/fastpath"
 	"nsfr/internal/platform/heartbeat"
+	"nsfr/internal/platform/scheduling"
 )
 
-// startHeartbeatThread runs sender until stop is called. threadIDs holds the
-// threads that tell the other processes whether this one runs.
-func startHeartbeatThread(realTimeCPU int) (sender *heartbeat.Sender, threadIDs []int, stop func() error, err error) {
-	loop, err := fastpath.NewLoop()
-	if err != nil {
-		return nil, nil, nil, err
+// maxResponderCount is the number of CPUs that must stall together before a processor seems silent.
+const maxResponderCount = 3
+
+// heartbeatThreads tell the other processes whether this one runs.
+type heartbeatThreads struct {
+	sender    *heartbeat.Sender
+	responder liveness.Responder
+	ids       []int
+}
+
+// startHeartbeatThreads runs the threads of processor self until stop is called.
+func startHeartbeatThreads(self fabric.Member) (threads heartbeatThreads, stop func() error, err error) {
+	var loops []*fastpath.Loop
+	closeLoops := func() (err error) {
+		for _, loop := range loops {
+			err = errors.Join(err, loop.Close())
+		}
+		return err
 	}
-	sender = heartbeat.NewSender(redundancy.HeartbeatTimers, loop.Wake)
+	for range 1 + min(maxResponderCount, runtime.NumCPU()) {
+		loop, err := fastpath.NewLoop()
+		if err != nil {
+			return threads, nil, errors.Join(err, closeLoops())
+		}
+		loops = append(loops, loop)
+	}
+	responder, responderThreads := liveness.NewThreadResponder(self, loops[1:])
+	threads = heartbeatThreads{heartbeat.NewSender(redundancy.HeartbeatTimers, loops[0].Wake), responder, exitnotify.GetThreadIDs()}
+
 	ctx, cancel := context.WithCancel(context.Background())
-	detached, result := make(chan int), make(chan error)
-	go func() {
-		result <- loop.RunDetached(ctx, sender, realTimeCPU, func(threadID int) { detached <- threadID })
-	}()
+	var group errgroup.Group
+	ids := make(chan int)
+	group.Go(func() error {
+		return loops[0].RunDetached(ctx, threads.sender, scheduling.SelectCPU(int(self)), func(id int) { ids <- id })
+	})
+	for index, thread := range responderThreads {
+		group.Go(func() error {
+			return loops[1+index].RunDetached(ctx, thread, scheduling.SelectCPU(int(self)+index), func(id int) {
+				thread.SetID(id)
+				ids <- id
+			})
+		})
+	}
+	for range loops {
+		threads.ids = append(threads.ids, <-ids)
+	}
 	stop = func() error {
 		cancel()
-		return errors.Join(<-result, loop.Close())
+		err := group.Wait()
+		responder.Close()
+		return errors.Join(err, closeLoops())
 	}
-	return sender, append(exitnotify.GetThreadIDs(), <-detached), stop, nil
+	return threads, stop, nil
 }

@@ -31,11 +31,11 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/liveness"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/buildinfo"
 	"nsfr/internal/platform/failpoint"
-	"nsfr/internal/platform/heartbeat"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/importguard"
@@ -115,16 +115,16 @@ type processor struct {
 func Run(ctx context.Context, options Options) (err error) {
 	defer runtime.KeepAlive(tuneRuntime())
 	member := fabric.ProcessorMember(options.Slot)
-	heartbeats, heartbeatThreadIDs, stopHeartbeats, err := startHeartbeatThread(scheduling.SelectCPU(int(member)))
+	threads, stopThreads, err := startHeartbeatThreads(member)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, stopHeartbeats()) }()
-	if err := scheduling.LowerProcessPriority(scheduling.GetRankedNice(recoveryNice), heartbeatThreadIDs...); err != nil {
+	defer func() { err = errors.Join(err, stopThreads()) }()
+	if err := scheduling.LowerProcessPriority(scheduling.GetRankedNice(recoveryNice), threads.ids...); err != nil {
 		return err
 	}
 	failpoint.SetDirectory(options.StateDirectory)
-	return run(ctx, options, heartbeats, heartbeatThreadIDs, func(ctx context.Context, backend api.Backend) error {
+	return run(ctx, options, threads, func(ctx context.Context, backend api.Backend) error {
 		server := api.ServerOptions{Chassis: options.Chassis, Member: member, Credentials: options.Credentials, Logger: options.Logger}
 		return api.Serve(ctx, server, api.NewProcessorHandler(backend))
 	})
@@ -133,13 +133,10 @@ func Run(ctx context.Context, options Options) (err error) {
 // RunVirtual is Run for the simulator (docs/simulator.md), which shares one operating system process with the
 // other members. It starts no thread, and calls serve instead of the HTTP server.
 func RunVirtual(ctx context.Context, options Options, serve func(context.Context, api.Backend) error) error {
-	return run(ctx, options, nil, nil, serve)
+	return run(ctx, options, heartbeatThreads{responder: liveness.StartVirtualResponder(ctx)}, serve)
 }
 
-func run(
-	ctx context.Context, options Options, heartbeats *heartbeat.Sender, heartbeatThreadIDs []int,
-	serve func(context.Context, api.Backend) error,
-) error {
+func run(ctx context.Context, options Options, threads heartbeatThreads, serve func(context.Context, api.Backend) error) error {
 	endpoint, err := fabric.Listen(options.Chassis, fabric.ProcessorMember(options.Slot), options.Credentials)
 	if err != nil {
 		return err
@@ -148,7 +145,7 @@ func run(
 
 	p := &processor{
 		slot: options.Slot, startTime: time.Now(), logger: options.Logger, endpoint: endpoint,
-		priority:    priority{logger: options.Logger, exemptThreadIDs: heartbeatThreadIDs},
+		priority:    priority{logger: options.Logger, exemptThreadIDs: threads.ids},
 		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(), checkSupervisor: options.CheckSupervisor,
 	}
 	if p.guard, err = importguard.Open(options.CrashRecord, options.Slot); err != nil {
@@ -167,7 +164,8 @@ func run(
 		StateDirectory:  options.StateDirectory,
 		Logger:          options.Logger,
 		OnView:          p.setView,
-		HeartbeatSender: heartbeats,
+		HeartbeatSender: threads.sender,
+		Responder:       threads.responder,
 		AnnouncesExit:   true,
 		StartupConfig:   options.StartupConfig,
 		PrepareConfig:   p.prepareRevision,

@@ -55,7 +55,8 @@ func (p *processor) getProtection() redundancy.Protection {
 		current := p.compiled.Load()
 		return redundancy.Protection{Enabled: current != nil && current.BGP.HasNonstopRouting()}
 	}
-	protection := redundancy.Protection{Enabled: a.topology.Load().config.BGP.HasNonstopRouting()}
+	settings := a.topology.Load().config.BGP
+	protection := redundancy.Protection{Enabled: settings.HasNonstopRouting(), SilenceTimeout: settings.SilenceTimeout}
 	for address, reason := range a.replication.GetProtection().Reasons {
 		if neighbor := a.getNeighbors()[address]; !protection.Enabled && neighbor != nil {
 			if status := neighbor.peer.GetStatus(); status.State == session.StateEstablished {

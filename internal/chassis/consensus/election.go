@@ -50,7 +50,7 @@ func (m *Machine) hasIncumbent() bool { return m.role == RoleActive || m.getIncu
 func (m *Machine) isUnbound() bool {
 	holder := &m.peers[m.record.Epoch.Holder()]
 	followsCandidate := holder.Role == RoleCandidate && holder.Claim == m.record.Epoch
-	return m.role != RoleLearning && (!m.hasIncumbent() || m.isPreempted()) && !followsCandidate
+	return m.role != RoleLearning && (!m.hasIncumbent() || m.isPreempted() || m.isIncumbentSilent()) && !followsCandidate
 }
 
 // grantClaim adopts the epoch of a candidate that has the latest config. The
@@ -101,7 +101,7 @@ func (m *Machine) advancePreVote() {
 	if !election.vacant {
 		election.vacant, election.vacantSince = true, m.runningTime
 	}
-	waitsForOther := m.runningTime-election.vacantSince < HeartbeatTimeout && !m.preempts()
+	waitsForOther := m.runningTime-election.vacantSince < HeartbeatTimeout && !m.preempts() && !m.isIncumbentSilent()
 	switch {
 	case waitsForOther && m.isOtherProcessorPreferred(), m.waitsForStandby():
 	case m.hasIncumbentExited() && m.record.Epoch == m.vacancy.exitedEpoch:

@@ -112,6 +112,7 @@ type Machine struct {
 	election electionState
 	config   configState
 	vacancy  vacancyState
+	silence  silenceState
 }
 
 // New returns the machine of a process that starts at time 0 with the record
@@ -136,7 +137,7 @@ func (m *Machine) Disconnect(member fabric.Member) { m.dropPeer(member, CauseCon
 
 func (m *Machine) dropPeer(member fabric.Member, cause Cause) {
 	if m.getIncumbent() == &m.peers[member] {
-		m.cause = cause
+		m.cause, m.vacancy.silence = cause, HeartbeatTimeout
 	}
 	if m.role == RoleActive && m.peers[member].reachable {
 		m.election.interruptedIncarnations[member] = m.peers[member].stamp.Incarnation
@@ -231,6 +232,7 @@ func (m *Machine) Advance(now time.Duration) Actions {
 	}
 	m.advanceVacancy()
 	m.advancePreemption()
+	m.advanceSilence()
 	m.grantClaim()
 	if m.self.IsProcessor() {
 		m.advanceElection()
@@ -333,7 +335,10 @@ func (m *Machine) GetState() State {
 		Record: m.record, Health: m.health, Role: m.role, Cause: m.cause, DiskFailed: m.diskFailed, Unbound: m.isUnbound(),
 		EpochDurable: m.durable.Epoch == m.record.Epoch, VersionDurable: m.durable.Version == m.record.Version,
 		HasIncumbent: m.hasIncumbent(), Reachable: m.getReachable(), Claim: m.election.claim, StandbyTimeout: m.standbyTimeout,
-		Starvation: m.starvation, Preempts: m.preempts(),
+		Starvation: m.starvation, Preempts: m.preempts(), Suspicion: m.silence.suspicion,
+	}
+	if m.role == RoleActive {
+		state.SilenceTimeout = m.silence.timeout
 	}
 	if m.self.IsProcessor() {
 		m.describeConfig(&state)

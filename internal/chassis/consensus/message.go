@@ -118,6 +118,10 @@ type State struct {
 	Claim fabric.Epoch
 	// Preempts is set while the standby asks the voters to leave the starved processor of Epoch.
 	Preempts bool
+	// SilenceTimeout is the active processor's argument of SetSilenceTimeout.
+	SilenceTimeout time.Duration
+	// Suspicion is set while the standby asks the voters to probe the processor of Epoch.
+	Suspicion Suspicion
 	// HoldsConfig is set if the snapshot of Version is on this processor's disk.
 	HoldsConfig bool
 	// Committed is set by the active processor once a majority holds Version.

@@ -12,6 +12,8 @@ type vacancyState struct {
 	// While isVacant is set, startTime is when this process lost the active processor.
 	isVacant  bool
 	startTime time.Duration
+	// silence is the timeout behind the latest CauseHeartbeatTimeout.
+	silence time.Duration
 	// endTime is the running time at which this process last gained an active processor.
 	endTime time.Duration
 	// exitedEpoch is the latest epoch whose holder is known to have exited.
@@ -25,7 +27,7 @@ func (m *Machine) advanceVacancy() {
 	if isVacant && !m.vacancy.isVacant {
 		m.vacancy.startTime = m.now
 		if m.cause == CauseHeartbeatTimeout {
-			m.vacancy.startTime -= HeartbeatTimeout
+			m.vacancy.startTime -= m.vacancy.silence
 		}
 	}
 	if m.vacancy.isVacant && !isVacant {

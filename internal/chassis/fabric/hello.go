@@ -28,6 +28,8 @@ type Service string
 const (
 	// ServiceRedundancy carries heartbeats and votes between any two processes.
 	ServiceRedundancy Service = "redundancy"
+	// ServiceLiveness carries the beats of a processor, and the probes that ask whether it runs.
+	ServiceLiveness Service = "liveness"
 	// ServiceConfig carries config snapshots between the processors.
 	ServiceConfig Service = "config"
 	// ServicePreparation carries the text of a confirmed commit to the standby before its deadline is chosen.

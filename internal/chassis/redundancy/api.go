@@ -10,6 +10,7 @@ import (
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/liveness"
 	"nsfr/internal/platform/heartbeat"
 )
 
@@ -50,6 +51,8 @@ type Options struct {
 
 	// The remaining fields apply to processors only.
 
+	// Responder, if set, lets the standby replace this processor soon after it falls silent: see silence.go.
+	Responder liveness.Responder
 	// StartupConfig becomes revision 1 if the router has no committed config.
 	StartupConfig []byte
 	// CheckRestore, if set, returns why the text of a backup cannot replace the current one.
@@ -90,6 +93,8 @@ type Options struct {
 type Protection struct {
 	// Enabled reports whether nonstop routing is configured.
 	Enabled bool
+	// SilenceTimeout is the configured one, or 0 for the default.
+	SilenceTimeout time.Duration
 	// Unprotected lists the established sessions that would not continue or, if
 	// nonstop routing is disabled, that would be reset.
 	Unprotected []UnprotectedSession
@@ -125,6 +130,8 @@ type Switchover struct {
 	Sessions TakeoverSessions `json:"sessions,omitzero"`
 	// ResignationReason is set if the winner has ended Epoch because it could not serve.
 	ResignationReason string `json:"resignation_reason,omitempty"`
+	// Needless is set if the previous processor was silent, and returned within consensus.HeartbeatTimeout.
+	Needless bool `json:"needless,omitempty"`
 	// UpdateCount orders the copies of this record. Only the winner changes it.
 	UpdateCount uint64 `json:"update_count,omitempty"`
 }
@@ -164,6 +171,8 @@ type Status struct {
 	// set if it is enabled, lists no session, and the standby is ready.
 	Protection          Protection
 	NonstopRoutingReady bool
+	// SilenceTimeout is the silence after which the active processor would be replaced. It is 0 on any other process.
+	SilenceTimeout time.Duration
 	// ConfigRevision is the latest revision known here to be committed.
 	ConfigRevision uint64
 	// Confirmation is not nil while that revision awaits confirmation.

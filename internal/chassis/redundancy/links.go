@@ -85,6 +85,9 @@ func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
 		n.links[member] = current
 		n.machine.Connect(member)
 	})
+	if member.IsProcessor() {
+		n.tasks.Go(func() { n.watchProcessor(ctx, member) })
+	}
 	fabric.HandleKeepalives(connection, func() {
 		n.update(func() {
 			if n.links[member] == current {

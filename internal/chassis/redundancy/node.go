@@ -8,7 +8,8 @@
 //	every process  one timer; a reader for each peer and a watcher of each
 //	               processor's exit (links.go); at most one write of the vote file
 //	               (votefile.go); the watchdog and the disk probe (health.go);
-//	               the reaction to a starved processor (preemption.go)
+//	               the reaction to a starved processor (preemption.go) and to a
+//	               silent one (silence.go)
 //	processors     delivery of configs and the current role (processor.go); at most
 //	               one snapshot fetch, and the repair of files (storage.go); the
 //	               receiver of checkpoints; the writer of the history (history.go);

@@ -65,6 +65,8 @@ type activeTerm struct {
 	acknowledgedSequence uint64
 	// checkpointCount is the number of published checkpoints.
 	checkpointCount uint64
+	// silenceTimeout is the one that has been announced.
+	silenceTimeout time.Duration
 }
 
 // standbyTerm is a period in which this processor follows the other one.
@@ -103,6 +105,9 @@ func (n *Node) startProcessor() {
 	n.handle(fabric.ServiceCheckpoint, n.receiveCheckpoints)
 	n.handle(fabric.ServiceRestore, n.serveRestore)
 	n.handle(fabric.ServicePreparation, n.servePreparation)
+	if n.options.Responder != nil {
+		n.endpoint.Handle(fabric.ServiceLiveness, n.options.Responder.Serve)
+	}
 	n.tasks.Go(n.resolveFoundConfig)
 	n.tasks.Go(n.deliverConfigs)
 	n.tasks.Go(n.maintainStore)
@@ -183,6 +188,9 @@ func (n *Node) updateTerm() {
 		if n.machine.GetState().Cause == consensus.CauseResigned {
 			n.recordResignation(n.term.Epoch, cmp.Or(n.term.resignation, n.machine.CheckCapability()))
 		}
+		if n.term.silenceTimeout > 0 {
+			n.options.Responder.SetBeat(0)
+		}
 		n.term.cancel(consensus.ErrEpochEnded)
 		n.term = nil
 	case n.term == nil && mayRoute:
@@ -194,6 +202,8 @@ func (n *Node) updateTerm() {
 		n.tasks.Go(func() { n.replicateCheckpoints(term) })
 		n.tasks.Go(func() { n.enforceConfirmations(term) })
 		n.tasks.Go(func() { n.yieldOnDiskStall(term) })
+		n.tasks.Go(func() { n.maintainSilenceTimeout(term) })
+		n.tasks.Go(func() { n.detectNeedlessTakeover(term) })
 	}
 }
 

@@ -7,7 +7,8 @@ import (
 	"nsfr/internal/chassis/fabric"
 )
 
-// GetStatus returns the local status without waiting for a socket or a disk.
+// GetStatus returns the local status without waiting for a socket or a disk. On the active processor, the
+// silence timeout that it returns is in effect from then on.
 func (n *Node) GetStatus() Status {
 	epoch := n.GetView().Epoch
 	protection, processError := n.checkProcess()
@@ -32,6 +33,9 @@ func (n *Node) GetStatus() Status {
 	status.ConfigRevision = n.getEffectiveSnapshot().Revision
 	status.Confirmation, status.Restore = n.rollback.confirmation, n.getRestoreStatus()
 	status.Switchovers = n.history.list()
+	if n.term != nil {
+		status.SilenceTimeout = cmp.Or(n.updateSilenceTimeout(&status), consensus.HeartbeatTimeout)
+	}
 	status.CheckpointSequence = n.checkpoint.Sequence
 	if n.term != nil && n.term.Epoch == n.checkpoint.Epoch {
 		status.CheckpointLag = n.checkpoint.Sequence - min(n.checkpoint.Sequence, n.term.acknowledgedSequence)
@@ -41,6 +45,8 @@ func (n *Node) GetStatus() Status {
 
 func (n *Node) getMemberStatus(member fabric.Member) MemberStatus {
 	state, reachable := n.machine.GetMemberState(member)
+	// The link to a silent processor outlasts its replacement.
+	reachable = reachable && (state.Role != consensus.RoleActive || state.Epoch.Compare(n.view.Epoch) >= 0)
 	status := MemberStatus{
 		Member: member, Reachable: reachable, Role: state.Role.String(),
 		Epoch: state.Epoch, ConfigRevision: state.Version.Snapshot.Revision, DiskFailed: state.DiskFailed,

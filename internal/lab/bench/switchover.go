@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/runner"
 	"nsfr/internal/lab/workload"
@@ -19,7 +20,8 @@ import (
 
 const (
 	// burstLeadTime is how long churn runs before the signal.
-	burstLeadTime = time.Second
+	burstLeadTime    = time.Second
+	minPauseDuration = consensus.HeartbeatTimeout + 100*time.Millisecond
 	// One best path in withdrawalDivisor is withdrawn during the outage.
 	withdrawalDivisor = 1000
 	// Slow neighbors send at rates spread evenly over this range.
@@ -281,6 +283,10 @@ func (s *switchover) observeSwitchover(ctx context.Context, endRecovery func(), 
 func (s *switchover) observeNextStandby(ctx context.Context, injected <-chan struct{}) (Figures, error) {
 	var resumedAt, earliestStart time.Time
 	if <-injected; s.Pause {
+		// An earlier return would make the takeover needless, and so raise the silence timeout for the next one.
+		if err := wait.Sleep(ctx, time.Until(s.signalAt.Add(minPauseDuration))); err != nil {
+			return nil, err
+		}
 		resumedAt = time.Now()
 		if _, err := s.Inject(ctx, runner.Fault{Kind: "resume", Target: routerName}); err != nil {
 			return nil, err

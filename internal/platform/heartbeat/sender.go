@@ -12,7 +12,6 @@
 package heartbeat
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,10 +19,9 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"nsfr/internal/platform/monotonic"
 	"nsfr/internal/platform/rcu"
+	"nsfr/internal/platform/tcp"
 )
 
 // Timers says when a Sender repeats a frame.
@@ -57,15 +55,11 @@ func NewSender(timers Timers, wake func()) *Sender {
 // Open makes the sender the only writer of connection, which stays open at least
 // until the stream is closed.
 func (s *Sender) Open(connection syscall.Conn) (*Stream, error) {
-	raw, err := connection.SyscallConn()
+	socket, err := tcp.DuplicateSocket(connection)
 	if err != nil {
-		return nil, err
-	}
-	stream := &Stream{sender: s}
-	controlErr := raw.Control(func(socket uintptr) { stream.socket, err = unix.FcntlInt(socket, unix.F_DUPFD_CLOEXEC, 0) })
-	if err = errors.Join(controlErr, err); err != nil {
 		return nil, fmt.Errorf("duplicate heartbeat socket: %w", err)
 	}
+	stream := &Stream{sender: s, socket: socket}
 	s.updateStreams(func() { s.members[stream] = struct{}{} })
 	s.wake()
 	return stream, nil

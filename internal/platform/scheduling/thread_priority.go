@@ -62,6 +62,12 @@ func DescribePolicy(threadID int) string {
 	}
 }
 
+// IsRealTime reports whether a thread has a real-time priority.
+func IsRealTime(threadID int) bool {
+	attributes, err := unix.SchedGetAttr(threadID, 0)
+	return err == nil && attributes.Policy == unix.SCHED_FIFO
+}
+
 // ElevateProcess gives the priority of SetElevated(true) to every current and future
 // thread of this process. Nothing limits their CPU time, so the caller must bound its work.
 func ElevateProcess() error {
