@@ -39,6 +39,8 @@ type Neighbor struct {
 	Port        string     `json:"port"`
 	RouterID    netip.Addr `json:"router_id"`
 	State       string     `json:"state"`
+	// Card is the slot of the card that owns the connection: that of Port, or a loopback neighbor's anchor.
+	Card int `json:"card"`
 	// PortDisabled reports that the config keeps the session down.
 	PortDisabled bool `json:"port_disabled"`
 	// Protected reports whether the standby could continue the session's connection.

@@ -60,7 +60,10 @@ func newLinecardCommand() *cobra.Command {
 		if settings.slot < 0 || settings.slot >= settings.Chassis.CardCount {
 			return fmt.Errorf("--slot %d is not from 0 to %d", settings.slot, settings.Chassis.CardCount-1)
 		}
+		shutdown, stop := signal.NotifyContext(context.WithoutCancel(ctx), supervisor.ShutdownSignal)
+		defer stop()
 		return linecard.Run(ctx, linecard.Options{
+			Shutdown:       shutdown.Done(),
 			Slot:           settings.slot,
 			StateDirectory: settings.stateDirectory,
 			ConfigHistory:  settings.configHistory,

@@ -100,6 +100,7 @@ func showAllNeighbors(ctx context.Context, call invocation) error {
 func printNeighbor(output *textOutput, neighbor api.Neighbor) {
 	output.printLine("Neighbor %s, AS %d, on port %s", neighbor.Address, neighbor.AS, neighbor.Port)
 	output.printField("  Description", neighbor.Description)
+	output.printField("  Card", fmt.Sprint(neighbor.Card))
 	output.printField("  State", neighbor.State)
 	output.printField("  Reason", neighbor.StateReason)
 	output.printField("  Protected", chooseText(neighbor.Protected, "yes", "no"))

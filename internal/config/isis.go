@@ -86,8 +86,6 @@ const LoopbackName = "loopback"
 // Loopback holds the router's own addresses, which depend on no link. IS-IS advertises them.
 type Loopback struct {
 	Addresses `yaml:",inline"`
-	// Card owns the connections of the loopback neighbors.
-	Card int `yaml:"card,omitempty"`
 }
 
 // ListPrefixes returns the host prefix of each address.
@@ -106,11 +104,11 @@ func (p Peering) IsLoopback() bool { return strings.EqualFold(p.UpdateSource, Lo
 // isDerived reports whether Complete has added the port.
 func (p *Port) isDerived() bool { return p.IsEthernet() || p.IsLoopback }
 
-// expandLoopback appends the port of the loopback neighbors to r.Ports. It forwards nothing.
+// expandLoopback appends the port of the loopback neighbors to r.Ports. It forwards nothing, and its Card has no meaning.
 func (r *Router) expandLoopback() {
 	if r.Loopback.Addresses != (Addresses{}) {
 		r.Ports = append(slices.Clip(r.Ports), Port{
-			Name: LoopbackName, Card: r.Loopback.Card, IsLoopback: true, BFD: BFD{Disabled: true},
+			Name: LoopbackName, IsLoopback: true, BFD: BFD{Disabled: true},
 			IPv4: LinkAddress{Address: r.Loopback.IPv4}, IPv6: LinkAddress{Address: r.Loopback.IPv6},
 		})
 	}
@@ -165,12 +163,11 @@ func (v *validator) checkCircuit(field path, circuit *Circuit) bool {
 
 func (v *validator) checkLoopback() {
 	field, loopback := path{LoopbackName}, v.router.Loopback
-	if loopback == (Loopback{}) || !v.require(loopback.Addresses != Addresses{}, field, "needs an ipv4 or ipv6 address") {
+	if loopback == (Loopback{}) {
 		return
 	}
 	v.require(v.router.ISIS.IsEnabled(), field, "needs isis.net, because IS-IS advertises it")
 	v.require(v.router.FindPort(LoopbackName).IsLoopback, field, "cannot be combined with a port or interface named %q", LoopbackName)
-	v.checkCard(field.With("card"), loopback.Card)
 	for _, family := range route.Families {
 		if address := loopback.Get(family); address.IsValid() {
 			v.checkLoopbackAddress(field.With(family.String()), address, family)

@@ -11,7 +11,7 @@ import (
 
 const isisText = `as: 64500
 router_id: 10.255.0.1
-loopback: {ipv4: 10.255.0.1, card: 2}
+loopback: {ipv4: 10.255.0.1}
 isis: {net: 49.0001.0102.5500.0001.00, password: secret}
 ports:
   - {name: tunnel, ipv4: {address: 10.9.0.1, peer: 10.9.0.2}, isis: {}}
@@ -33,7 +33,7 @@ func TestISISSettingsReachTheirPorts(t *testing.T) {
 	}
 	expected := []string{
 		"tunnel 0 &{10 false}", "core 0 <nil>", "core/10.0.0.1 0 &{100 false}",
-		"exchange 0 &{10 true}", "exchange/192.0.2.20 0 <nil>", "loopback 2 <nil>",
+		"exchange 0 &{10 true}", "exchange/192.0.2.20 0 <nil>", "loopback 0 <nil>",
 	}
 	if !slices.Equal(described, expected) || router.ISIS.HelloInterval != 3*time.Second || router.ISIS.HoldTime != 30*time.Second {
 		t.Errorf("ports %q with %+v, expected %q with the default timers", described, router.ISIS, expected)
@@ -66,12 +66,10 @@ func TestISISErrorsNameTheirField(t *testing.T) {
 		{"10.0.0.0/31", "10.0.0.1/24", "needs a point-to-point link"},
 		{"10.0.0.0/31", `10.0.0.0/31, ipv6: "2001:db8::1/64"`, "give 2001:db8::1/64 a peer"},
 		{"device: eth1", "device: eth1, mtu: 1400", "IS-IS needs at least 1495"},
-		{"card: 2", "card: 8", "loopback.card"},
-		{"ipv4: 10.255.0.1, ", "", "loopback: needs an ipv4 or ipv6 address"},
 		{"ipv4: 10.255.0.1", "ipv4: 192.0.2.99", "is on a link of this router"},
 		{"ipv4: 10.255.0.1", "ipv4: 127.0.0.1", "not a routable address"},
 		{"ipv4: 10.255.0.1", `ipv6: "2001:db8::1"`, "neighbors[0].update_source: needs loopback.ipv4"},
-		{"loopback: {ipv4: 10.255.0.1, card: 2}\n", "", "needs loopback.ipv4"},
+		{"loopback: {ipv4: 10.255.0.1}\n", "", "needs loopback.ipv4"},
 		{"name: tunnel", "name: loopback", "cannot be combined with a port or interface"},
 		{"Loopback", "lo0", `"lo0" is not loopback`},
 		{"as: 64500, update", "as: 64501, update", "applies only to iBGP"},
@@ -97,7 +95,6 @@ func TestISISChangesAreListedWithoutThePasswordAndResetOnlyTheirSessions(t *test
 		{"password: secret", "password: secret, overload: true", 0},
 		{"metric: 100", "metric: 5", 0},
 		{", isis: {}", "", 0},
-		{"card: 2", "card: 3", 1},
 		{"ipv4: 10.255.0.1", "ipv4: 10.255.0.9", 1},
 	} {
 		diff := Compare(before, mustParse(t, strings.Replace(isisText, test.old, test.replacement, 1)))

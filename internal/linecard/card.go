@@ -50,6 +50,8 @@ type Options struct {
 	Chassis        config.Chassis
 	Credentials    fabric.Credentials
 	Logger         *slog.Logger
+	// Shutdown is closed, before the context of Run ends, if the whole router stops. It may be nil.
+	Shutdown <-chan struct{}
 }
 
 // card joins the components of a line card, except for its redundancy.Node.
@@ -72,6 +74,7 @@ type card struct {
 	view           atomic.Pointer[redundancy.View]
 	settings       atomic.Pointer[cardlink.Settings]
 	devices        atomic.Pointer[kernelnet.Links]
+	anchors        atomic.Pointer[fib.Anchors]
 	isSynchronized atomic.Bool
 	wakeup         wait.Signal
 
@@ -92,6 +95,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	defer c.clearKernelAfter(options.Shutdown)
 	defer c.close()
 	node, err := redundancy.NewNode(redundancy.Options{
 		Endpoint: c.endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger, OnView: c.setView,
@@ -146,7 +150,7 @@ func openCard(options Options) (*card, error) {
 	c.interfaces = c.newInterfaceManager(options.StateDirectory)
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
-		Relay: c.relay, Endpoint: endpoint, SendPDU: c.sendPDU,
+		Relay: c.relay, Endpoint: endpoint, SendPDU: c.sendPDU, SetAnchors: c.setAnchors,
 	})
 	endpoint.Handle(fabric.ServiceCardControl, c.server.Serve)
 	endpoint.Handle(fabric.ServiceProcessorLoss, c.server.ServeLossInterval)

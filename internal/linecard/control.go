@@ -35,6 +35,8 @@ type appliedSettings struct {
 	// links holds the link states of that moment. An endpoint may open after a change.
 	links   *map[string]linkState
 	devices *kernelnet.Links
+	// anchors may be nil.
+	anchors *fib.Anchors
 	// err names the endpoints that could not be opened. They are due at retryAt.
 	err           error
 	retryAt       monotonic.Time
@@ -117,11 +119,13 @@ func listSlots(cards fabric.MemberSet) []int {
 // or a retry is due. It returns the time of the next retry, or zero.
 func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) monotonic.Time {
 	previous, links, devices := c.applied, c.links.states.Load(), c.devices.Load()
-	isUnchanged := settings == previous.settings && links == previous.links && devices == previous.devices && !previous.isOutdated
+	anchors := c.getValidAnchors()
+	isUnchanged := settings == previous.settings && links == previous.links && devices == previous.devices &&
+		anchors == previous.anchors && !previous.isOutdated
 	if settings == nil || isUnchanged && (previous.err == nil || now < previous.retryAt) {
 		return previous.retryAt
 	}
-	c.applied = appliedSettings{settings: settings, links: links, devices: devices}
+	c.applied = appliedSettings{settings: settings, links: links, devices: devices, anchors: anchors}
 	if devices != previous.devices {
 		c.plane.SetLocalAddresses(devices.LocalAddresses)
 	}
@@ -164,7 +168,7 @@ func (c *card) openEndpoints(settings *cardlink.Settings, histories map[config.T
 		c.plane.SetPorts(listForwardingPorts(settings, c.ports, c.slot, c.applied.devices)),
 		c.configureSessions(),
 		c.configureCircuits(settings),
-		c.relay.SetNeighbors(listRelayNeighbors(settings, c.slot)),
+		c.relay.SetNeighbors(c.applied.listRelayNeighbors(settings, c.slot)),
 	)
 }
 

@@ -58,13 +58,29 @@ func (c *card) maintainKernelRoutes(ctx context.Context) {
 	}
 }
 
+// clearKernelAfter removes what maintainKernelRoutes has added, if shutdown is closed. Every card
+// does, since each may have been the last to act. A card that stops alone leaves that to the others.
+func (c *card) clearKernelAfter(shutdown <-chan struct{}) {
+	select {
+	case <-shutdown:
+	default:
+		return
+	}
+	if settings := c.settings.Load(); settings != nil && hasISISInterface(settings) {
+		err := errors.Join(kernelnet.SetRoutes(nil), kernelnet.ReplaceLoopbackAddresses(settings.Loopback.ListPrefixes(), nil))
+		if err != nil {
+			c.logger.Warn("cannot remove the routes of IS-IS and the loopback addresses from the kernel", "error", err)
+		}
+	}
+}
+
 func hasISISInterface(settings *cardlink.Settings) bool {
 	return slices.ContainsFunc(settings.Ports, func(port cardlink.Port) bool { return port.IsEthernet() && port.ISIS != nil })
 }
 
-// addLoopbackAddresses lets the card with the loopback sessions listen without waiting for the one in the lowest slot.
+// addLoopbackAddresses lets an anchor listen without waiting for the one in the lowest slot.
 func (c *card) addLoopbackAddresses(settings *cardlink.Settings) {
-	if settings.Loopback.Card == c.slot && hasISISInterface(settings) {
+	if c.applied.isAnchor(c.slot) && hasISISInterface(settings) {
 		_ = kernelnet.ReplaceLoopbackAddresses(nil, settings.Loopback.ListPrefixes()) // maintainKernelRoutes reports an error.
 	}
 }

@@ -113,8 +113,8 @@ func (p *port) configure(configured cardlink.Port, allNeighbors []config.Neighbo
 	p.Port, p.neighbors = configured, nil
 	var transports [route.FamilyCount]config.Transport
 	transports[p.getPrimaryFamily()] = p.BFD.Transport
-	if p.HasAdjacency() && p.GetFamilies() == (route.FamilySet{true, true}) {
-		transports[route.IPv6] = p.linkLocal // FRR runs no other session for IS-IS on such a link.
+	if p.HasAdjacency() && p.GetFamilies()[route.IPv6] {
+		transports[route.FamilyCount-1-p.getPrimaryFamily()] = p.linkLocal // FRR runs no other session for IS-IS on a link with IPv6.
 	}
 	for _, neighbor := range allNeighbors {
 		if neighbor.Port != p.Name {

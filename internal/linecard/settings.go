@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/dataplane"
 	"nsfr/internal/linecard/relay"
@@ -35,27 +36,38 @@ func listForwardingPorts(settings *cardlink.Settings, ownPorts []*port, slot int
 	return ports
 }
 
-// listRelayNeighbors returns the neighbors on the enabled ports of the card in
-// slot. An IPv4 and an IPv6 neighbor on one port get half of its bandwidth each.
-func listRelayNeighbors(settings *cardlink.Settings, slot int) []relay.Neighbor {
+// listRelayNeighbors returns the neighbors on the enabled ports of the card in slot whose devices exist, and all
+// loopback neighbors. An IPv4 and an IPv6 neighbor on one port get half of its bandwidth each.
+func (a *appliedSettings) listRelayNeighbors(settings *cardlink.Settings, slot int) []relay.Neighbor {
 	neighborsByPort := map[string][]config.Neighbor{}
 	for _, neighbor := range settings.Neighbors {
 		neighborsByPort[neighbor.Port] = append(neighborsByPort[neighbor.Port], neighbor)
 	}
 	var neighbors []relay.Neighbor
 	for _, port := range settings.Ports {
-		if port.Card != slot || port.Disabled {
+		if port.Card != slot && !port.IsLoopback || port.Disabled {
 			continue
 		}
 		for _, neighbor := range neighborsByPort[port.Name] {
-			neighbors = append(neighbors, relay.Neighbor{
+			described := relay.Neighbor{
 				Address:        neighbor.Address,
 				Transport:      neighbor.Transport,
 				SettingsHash:   settings.SettingsHashes[neighbor.Address],
 				Password:       neighbor.Password,
 				TTLSecurity:    neighbor.TTLSecurity != nil && *neighbor.TTLSecurity,
 				BytesPerSecond: port.GetSessionBytesPerSecond(len(neighborsByPort[port.Name])),
-			})
+				IsLoopback:     port.IsLoopback,
+			}
+			if anchor, isAnchored := a.findAnchor(neighbor.Address); isAnchored && port.IsLoopback {
+				described.Anchor = fabric.CardMember(anchor)
+			}
+			if port.IsEthernet() && neighbor.Transport.Remote.Addr().WithZone("") == neighbor.Address {
+				described.DeviceIndex = a.devices.Devices[port.Ethernet.Device].Index
+				if described.DeviceIndex == 0 {
+					continue
+				}
+			}
+			neighbors = append(neighbors, described)
 		}
 	}
 	return neighbors

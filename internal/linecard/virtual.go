@@ -58,7 +58,7 @@ func OpenVirtual(options Options, hooks VirtualHooks) (*VirtualCard, error) {
 	c.view.Store(&redundancy.View{})
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
-		Relay: c.relay, Endpoint: endpoint, OnApply: hooks.OnApply,
+		Relay: c.relay, Endpoint: endpoint, OnApply: hooks.OnApply, SetAnchors: c.setAnchors,
 	})
 	endpoint.Handle(fabric.ServiceCardControl, c.server.Serve)
 	endpoint.Handle(fabric.ServiceProcessorLoss, c.server.ServeLossInterval)
@@ -94,12 +94,12 @@ func (v *VirtualCard) runControlLoop(ctx context.Context) error {
 		if settings == nil {
 			continue
 		}
-		if settings != c.applied.settings {
-			c.applied.settings = settings
+		if anchors := c.anchors.Load(); settings != c.applied.settings || anchors != c.applied.anchors {
+			c.applied.settings, c.applied.anchors = settings, anchors
 			c.relay.SetInputMbps(settings.InputMbps)
 			c.relay.SetSuccessorTimeout(settings.SuccessorTimeout)
 			v.node.SetStandbyTimeout(min(settings.SuccessorTimeout/4, maxStandbyTimeout))
-			if err := c.relay.SetNeighbors(listRelayNeighbors(settings, c.slot)); err != nil {
+			if err := c.relay.SetNeighbors(c.applied.listRelayNeighbors(settings, c.slot)); err != nil {
 				return err
 			}
 		}

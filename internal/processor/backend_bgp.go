@@ -51,11 +51,13 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 
 func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
 	status, counters := n.peer.GetStatus(), n.routes.GetCounters()
+	card, _ := n.getCard()
 	neighbor := api.Neighbor{
 		Address:               n.address,
 		AS:                    configured.AS,
 		Description:           configured.Description,
 		Port:                  configured.Port,
+		Card:                  card.Slot(),
 		RouterID:              status.Negotiated.Open.RouterID,
 		State:                 string(status.State),
 		StateReason:           n.getLinkReason(),

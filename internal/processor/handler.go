@@ -38,6 +38,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 	stream := &connectionStream{neighbor: n, relay: relay, negotiated: negotiated, closed: make(chan struct{})}
 	if n.continued != nil && n.continued.Relay == relay {
 		stream.Stream, stream.isContinued = n.continued.Stream, true
+		n.closeAfterMove(relay)
 	} else {
 		stream.Stream, stream.previousID = replication.OpenStream(n.routes, negotiated), n.getConnectionID()
 	}

@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	isisKeyPrefix = "isis/"
 	// maxPDUsPerStep bounds the PDUs whose records share a batch, and the time for which a query waits.
 	maxPDUsPerStep = 256
 	// dropLogInterval separates the log lines about discarded PDUs.
@@ -41,6 +40,7 @@ type igp struct {
 	recordsSent, computationDue, instanceStarted wait.Signal
 	// nextHops is that of the FIB stream.
 	nextHops atomic.Pointer[nexthop.Table]
+	anchors  anchors
 
 	mutex sync.Mutex
 	// instance is nil while the config has no IS-IS.
@@ -48,15 +48,14 @@ type igp struct {
 	config   isis.Config
 	// sentBatch is the instance's last batch of records, and sentSequence its position in the FIB stream.
 	sentBatch, sentSequence uint64
-	// computationDueAt is the time of the latest request for SPF.
-	computationDueAt time.Time
-	dropLoggedAt     time.Time
+	dropLoggedAt            time.Time
 }
 
 // newIGP follows the read-back of the FIB.
 func newIGP(a *active) *igp {
 	g := &igp{active: a, recordsSent: wait.NewSignal(), computationDue: wait.NewSignal(), instanceStarted: wait.NewSignal()}
 	g.nextHops.Store(nexthop.NewTable(a.programmer.ListNextHops()))
+	g.anchors.active = a
 	return g
 }
 
@@ -126,7 +125,7 @@ func (g *igp) applyEffects(now time.Time) (deadline time.Time) {
 	if len(effects.Records) > 0 {
 		records := make([]fib.Record, len(effects.Records))
 		for index, record := range effects.Records {
-			record.Key = isisKeyPrefix + record.Key
+			record.Key = fib.ISISKeyPrefix + record.Key
 			records[index] = fib.Record(record)
 		}
 		g.sentBatch, g.sentSequence = effects.Batch, programmer.StoreRecords(records)
@@ -136,7 +135,6 @@ func (g *igp) applyEffects(now time.Time) (deadline time.Time) {
 		programmer.SendPDU(transmission.Card, cardlink.PDU{Port: transmission.Port, Data: transmission.PDU})
 	}
 	if effects.IsSPFDue {
-		g.computationDueAt = now
 		g.computationDue.Notify()
 	}
 	return effects.Deadline
@@ -172,8 +170,8 @@ func (g *igp) readInput(now time.Time) {
 
 func (g *igp) enable(config isis.Config, now time.Time) {
 	var records []isis.Record
-	for _, record := range g.active.programmer.ListRecords(isisKeyPrefix) {
-		record.Key = strings.TrimPrefix(record.Key, isisKeyPrefix)
+	for _, record := range g.active.programmer.ListRecords(fib.ISISKeyPrefix) {
+		record.Key = strings.TrimPrefix(record.Key, fib.ISISKeyPrefix)
 		records = append(records, isis.Record(record))
 	}
 	if failpoint.IsEnabled("forget-lsps") {
@@ -189,7 +187,7 @@ func (g *igp) enable(config isis.Config, now time.Time) {
 
 func (g *igp) disable() {
 	var deletions []fib.Record
-	for _, record := range g.active.programmer.ListRecords(isisKeyPrefix) {
+	for _, record := range g.active.programmer.ListRecords(fib.ISISKeyPrefix) {
 		deletions = append(deletions, fib.Record{Key: record.Key})
 	}
 	if len(deletions) > 0 {
@@ -273,6 +271,7 @@ func (g *igp) computeRoutes() {
 		if len(update.Changes) > 0 {
 			g.storeNextHops(update.Changes)
 		}
+		a.programmer.ConfirmIGPComputed()
 		deadline = wait.GetEarlierDeadline(update.Deadline, g.findNextSessionDeadline())
 		a.updateLinks()
 	}

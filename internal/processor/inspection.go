@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
-	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/session"
 )
@@ -23,8 +22,14 @@ const (
 
 // inspectConnection is the session.Inspector.
 func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) session.Inspection {
-	card, request := n.getCard(), cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address, Action: cardlink.RelayInspect}
+	card, untilMove := n.getCard()
+	ctx, cancel := joinContexts(ctx, untilMove)
+	defer cancel()
+	request := cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address, Action: cardlink.RelayInspect}
 	relay, isRelay := socket.(*cardlink.RelayConn)
+	if isRelay && untilMove.Done() != nil && relay.GetCard() != card {
+		return session.Inspection{IsResetLocally: true}
+	}
 	if isRelay {
 		card, request.ID = relay.GetCard(), relay.Status.ID
 	}
@@ -49,11 +54,5 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 			break
 		}
 	}
-	return session.Inspection{}
-}
-
-func (n *neighbor) getCard() fabric.Member {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return fabric.CardMember(n.link.card)
+	return session.Inspection{IsResetLocally: untilMove.Err() != nil}
 }

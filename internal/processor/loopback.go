@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
@@ -17,7 +18,7 @@ const (
 	// unreachableTimeout is how long a session outlives the route to its neighbor's loopback, so that
 	// the IGP's convergence resets none. Its paths are unusable as soon as their next hops are.
 	unreachableTimeout = 5 * time.Second
-	// igpSettleTime without a new computation shows which loopback neighbors a starting router can reach.
+	// igpSettleTime without a newly reachable loopback neighbor shows which of them a starting router must await.
 	igpSettleTime           = time.Second
 	convergencePollInterval = 100 * time.Millisecond
 )
@@ -29,9 +30,14 @@ func (a *active) getNeighborLink(cards []cardlink.CardState, current *layout, co
 	if !port.IsLoopback {
 		return getLink(cards, port).forNeighbor(configured.Address)
 	}
-	lossTime, isReachable := a.igp.nextHops.Load().FindLossTime(configured.Address)
-	state := cardlink.PortState{Name: port.Name, Down: !isReachable && time.Since(lossTime) >= unreachableTimeout}
-	return link{PortState: state, card: port.Card, isLoopback: true}.forNeighbor(configured.Address)
+	state := cardlink.PortState{Name: port.Name, Down: a.igp.isLinkDown(configured.Address)}
+	return link{PortState: state, isLoopback: true}.forNeighbor(configured.Address)
+}
+
+// isLinkDown reports whether the IGP has lacked a route to a loopback neighbor for unreachableTimeout.
+func (g *igp) isLinkDown(address netip.Addr) bool {
+	lossTime, isReachable := g.nextHops.Load().FindLossTime(address)
+	return !isReachable && time.Since(lossTime) >= unreachableTimeout
 }
 
 // findNextSessionDeadline returns the next time at which unreachableTimeout ends for a neighbor, or zero.
@@ -58,7 +64,7 @@ func (l *layout) listLoopbackNeighbors() (addresses []netip.Addr) {
 func (g *igp) reportConvergence() {
 	a := g.active
 	for a.waitForSignal(g.instanceStarted) {
-		for !g.hasInternalRoutes() {
+		for progress := new(startProgress); !g.hasInternalRoutes(progress, time.Now()); {
 			if wait.Sleep(a.ctx, convergencePollInterval) != nil {
 				return
 			}
@@ -75,19 +81,40 @@ func (g *igp) reportConvergence() {
 	}
 }
 
+// startProgress is what a starting router has seen of the network.
+type startProgress struct {
+	// reachableCount is the most loopback neighbors that it has reached at once.
+	reachableCount int
+	// settledAt is zero until it has had the database and a route.
+	settledAt time.Time
+}
+
 // hasInternalRoutes does not wait for an unreachable neighbor. In a network that starts as a whole, the overload itself would hide it.
-func (g *igp) hasInternalRoutes() bool {
+// Nor does it wait for a quiet network, since each router there that clears its bit would delay all others.
+func (g *igp) hasInternalRoutes(progress *startProgress, now time.Time) bool {
 	g.mutex.Lock()
 	isStarting := g.instance != nil && g.instance.IsStarting()
-	isSettled := isStarting && g.instance.IsSynchronized() && time.Since(g.computationDueAt) >= igpSettleTime
+	isSynchronized := isStarting && g.instance.IsSynchronized()
 	g.mutex.Unlock()
 	current := g.active.topology.Load()
 	addresses := current.listLoopbackNeighbors()
-	isAwaited := func(address netip.Addr) bool {
-		_, isReachable := g.nextHops.Load().FindLossTime(address)
-		return isReachable && !hasSentTables(current.neighbors[address].peer.GetStatus())
+	if !isStarting || len(addresses) == 0 {
+		return true
 	}
-	return !isStarting || len(addresses) == 0 || isSettled && !slices.ContainsFunc(addresses, isAwaited)
+	isResolved := func(hop fib.NextHop) bool { return len(hop.Paths) > 0 }
+	// A neighbor's LSP may list this router much later than their adjacency came up.
+	if !isSynchronized || !slices.ContainsFunc(g.active.programmer.ListNextHops(), isResolved) {
+		return false
+	}
+	reachable := slices.DeleteFunc(addresses, func(address netip.Addr) bool {
+		_, isReachable := g.nextHops.Load().FindLossTime(address)
+		return !isReachable
+	})
+	if progress.settledAt.IsZero() || len(reachable) > progress.reachableCount {
+		*progress = startProgress{len(reachable), now.Add(igpSettleTime)}
+	}
+	isAwaited := func(address netip.Addr) bool { return !hasSentTables(current.neighbors[address].peer.GetStatus()) }
+	return !now.Before(progress.settledAt) && !slices.ContainsFunc(reachable, isAwaited)
 }
 
 // hasSentTables expects End-of-RIB only from a neighbor with the graceful restart capability.

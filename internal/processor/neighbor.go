@@ -140,10 +140,14 @@ func (n *neighbor) adoptConfig(current compiledConfig) session.Config {
 }
 
 func (n *neighbor) dial(ctx context.Context) (net.Conn, error) {
-	relay, err := cardlink.DialRelay(ctx, n.active.endpoint, n.getCard(), cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address})
+	card, untilMove := n.getCard()
+	ctx, cancel := joinContexts(ctx, untilMove)
+	defer cancel()
+	relay, err := cardlink.DialRelay(ctx, n.active.endpoint, card, cardlink.RelayRequest{Epoch: n.active.epoch, Neighbor: n.address})
 	if err != nil {
 		return nil, err
 	}
+	n.closeAfterMove(relay)
 	n.waitForBFDFailures(ctx, relay.Status.BFDFailureCount)
 	return relay, nil
 }

@@ -150,6 +150,7 @@ func (a *active) updateLinks() {
 	a.linkMutex.Lock()
 	defer a.linkMutex.Unlock()
 	current, cards := a.topology.Load(), a.programmer.GetCards()
+	a.igp.anchors.update()
 	for _, configured := range current.config.Neighbors {
 		current.neighbors[configured.Address].setLink(a.getNeighborLink(cards, current.layout, &configured))
 	}

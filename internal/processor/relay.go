@@ -31,7 +31,9 @@ func (p *processor) acceptRelay(connection net.Conn, from fabric.Member) {
 		return
 	}
 	neighbor.waitForBFDFailures(neighbor.active.ctx, request.BFDFailureCount)
-	neighbor.peer.Accept(cardlink.NewRelayConn(connection, p.endpoint, from, request, cardlink.RelayStatus{ID: request.ID}))
+	relay := cardlink.NewRelayConn(connection, p.endpoint, from, request, cardlink.RelayStatus{ID: request.ID})
+	neighbor.closeAfterMove(relay)
+	neighbor.peer.Accept(relay)
 }
 
 func (p *processor) findRelayedNeighbor(request cardlink.RelayRequest, from fabric.Member) (*neighbor, error) {
@@ -41,7 +43,13 @@ func (p *processor) findRelayedNeighbor(request cardlink.RelayRequest, from fabr
 	}
 	current := active.topology.Load()
 	configured := current.config.FindNeighbor(request.Neighbor)
-	if configured == nil || fabric.CardMember(current.ports[configured.Port].Card) != from {
+	var card fabric.Member
+	if configured != nil && configured.IsLoopback() {
+		card, _ = current.neighbors[request.Neighbor].getCard()
+	} else if configured != nil {
+		card = fabric.CardMember(current.ports[configured.Port].Card)
+	}
+	if configured == nil || card != from {
 		return nil, fmt.Errorf("%s has no neighbor %s", from, request.Neighbor)
 	}
 	return current.neighbors[request.Neighbor], nil

@@ -35,7 +35,7 @@ const (
 	stuckTimeout = 20 * time.Second
 )
 
-// ShutdownSignal tells a processor that the cards stop too.
+// ShutdownSignal tells a process that the whole router stops. A card gets SIGTERM after it.
 const ShutdownSignal = syscall.SIGUSR1
 
 // child is one process of the router, across its restarts.
@@ -252,11 +252,10 @@ func (c *child) monitor(ctx context.Context, process *process) {
 }
 
 func (c *child) terminate(process *process) {
-	signal := syscall.SIGTERM
-	if c.member.IsProcessor() {
-		signal = ShutdownSignal
+	process.signal(ShutdownSignal)
+	if !c.member.IsProcessor() {
+		process.signal(syscall.SIGTERM)
 	}
-	process.signal(signal)
 	process.signal(syscall.SIGCONT)
 	time.AfterFunc(stopTimeout, func() { process.signal(syscall.SIGKILL) })
 }

@@ -1,6 +1,6 @@
 description: >-
-  The card that owns the sessions between loopbacks dies: at a reflector, and then at an edge router
-  together with its active processor. The other routers keep their routes.
+  A card that anchors sessions between loopbacks dies: at a reflector, and then at an edge router together with
+  its active processor. Then one stays dead for longer than the grace period. The sessions move, and the other routers keep their routes.
 seed: 5
 backbone:
   router_count: 20
@@ -20,6 +20,14 @@ steps:
   - {fault: kill, target: 'site1-edge-0/card-0,active'}
   - {fault: kill, target: site0-core-0/active}
   - {wait: recovered}
+  - {dump: converged}
+  - {fault: stop, target: site2-core-0/card-1}
+  - {fault: stop, target: site3-edge-0/card-0}
+  - {sleep: 3s}
+  - {fault: kill, target: site2-core-0/active}
+  - {sleep: 22s}
+  - {dump: converged}
+  - {fault: heal, target: 'site2-core-0,site3-edge-0'}
 expect:
   held: [P1, P2, P3, P4, BFD, Forwarding, Advertisements]
   measurements:

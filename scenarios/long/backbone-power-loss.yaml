@@ -1,5 +1,5 @@
 description: >-
-  A reflector loses power while another takes over, and starts again without a FIB. Then a second one
+  A reflector loses power while an adjacent and a distant one take over, and starts again without a FIB. Then a second one
   has no processor for longer than the grace period. The other flows continue, and no route through
   either outlives its deadline.
 seed: 4
@@ -16,7 +16,7 @@ steps:
   - {churn: 300, target: site1-edge-0}
   - {sleep: 1s}
   - {fault: stop, target: site0-core-0/all}
-  - {fault: kill, target: site2-core-0/active}
+  - {fault: kill, target: 'site1-core-0,site2-core-0/active'}
   - {sleep: 13s}
   - {dump: converged}
   - {fault: heal, target: site0-core-0}

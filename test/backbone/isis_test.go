@@ -73,7 +73,7 @@ func (a *area) getConfig(number int) string {
 as: 64500
 router_id: 10.255.0.%[1]d
 chassis: {card_count: 4}
-loopback: {ipv4: 10.255.0.%[1]d, ipv6: "2001:db8:ffff::%[1]d", card: 3}
+loopback: {ipv4: 10.255.0.%[1]d, ipv6: "2001:db8:ffff::%[1]d"}
 isis: {net: 49.0001.0000.0000.000%[1]d.00, password: secret}
 interfaces:
   - {name: lan, card: 0, device: lan, ipv4: 10.%[1]d.0.1/24, ipv6: "2001:db8:%[1]d::1/64"}
@@ -309,18 +309,6 @@ func TestRemovingISISWithdrawsItsRoutes(t *testing.T) {
 	a.routers[3].Commit(a.getConfig(3))
 	a.start()
 	a.hosts[1].WaitForPing(getHostAddresses(3)...)
-}
-
-func TestDeathOfTheCardWithTheLoopbackSessionsLosesNoPing(t *testing.T) {
-	a := startTriangle(t)
-	flows, sessions := a.startFlows(), a.observeSessions(3)
-	a.routers[2].SignalCard(3, syscall.SIGKILL)
-	testbed.WaitUntil(t, "the session ends", func() bool { return !slices.Equal(sessions, a.observeSessions(3)) })
-	for number := range a.routers {
-		a.waitForSessions(number)
-		a.routers[number].WaitUntilReady()
-	}
-	requireNoLoss(flows)
 }
 
 func TestOverloadDrainsARouterAndTheIGPCostSelectsTheExit(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -160,6 +161,18 @@ func (r *Router) SignalActive(signal syscall.Signal) fabric.Epoch {
 func (r *Router) SignalProcessor(slot int, signal syscall.Signal) {
 	r.T.Helper()
 	r.signalMember(fabric.ProcessorMember(slot), signal)
+}
+
+// SignalSupervisor sends signal to the `nsfr router` process, which is the parent of the others.
+func (r *Router) SignalSupervisor(signal syscall.Signal) {
+	r.T.Helper()
+	pid, _ := supervisor.FindProcess(r.GetProcessDirectory(fabric.CardMember(0)))
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	RequireNoError(r.T, err)
+	_, rest, _ := strings.Cut(string(status), "PPid:")
+	_, err = fmt.Sscan(rest, &pid)
+	RequireNoError(r.T, err)
+	RequireNoError(r.T, syscall.Kill(pid, signal))
 }
 
 // SignalCard sends signal to the card in slot.

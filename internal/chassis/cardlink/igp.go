@@ -78,6 +78,13 @@ func (p *Programmer) StoreRecords(records []fib.Record) (sequence uint64) {
 	return p.appendDirectoryBatch(fib.Batch{Records: fib.EncodeRecords(records)})
 }
 
+// ConfirmIGPComputed ends the deadline that the loss of a processor has given the IGP's routes, without waiting.
+func (p *Programmer) ConfirmIGPComputed() {
+	if !p.replica.GetIGPDeadline().IsZero() {
+		p.appendDirectoryBatch(fib.Batch{IsIGPComputed: true})
+	}
+}
+
 // ListRecords is that of the FIB that the cards are being given.
 func (p *Programmer) ListRecords(keyPrefix string) []fib.Record {
 	return p.replica.ListRecords(keyPrefix)

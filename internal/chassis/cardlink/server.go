@@ -44,7 +44,9 @@ type ServerOptions struct {
 	SetSynchronized func(bool)
 	// SendPDU sends a PDU of the processor on one of the card's ports.
 	SendPDU func(PDU)
-	Relay   Relay
+	// SetAnchors, if set, receives those of the directory after each change, and before SetSynchronized(true).
+	SetAnchors func(fib.Anchors)
+	Relay      Relay
 	// Endpoint reaches the other cards. With nil, the server queries none.
 	Endpoint *fabric.Endpoint
 	// OnApply, if set, follows each frame that may have changed the replica. The simulator checks the FIB in it.

@@ -154,6 +154,7 @@ func (s *serverStream) synchronize(position fib.Position, move func() error) err
 		s.server.sequence.Store(s.sequence)
 		s.server.journal, s.nextJournal = s.nextJournal, nil
 		s.server.scheduleExpiry()
+		s.server.reportAnchors()
 		s.server.options.SetSynchronized(true)
 		return nil
 	})
@@ -204,8 +205,11 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 		if frameType == frameRouteBatch && s.server.journal != nil {
 			s.server.journal.append(bytes.Clone(payload), maxCardJournalSize)
 		}
-		if len(batch.Neighbors) > 0 || batch.SelectedRevision != 0 {
+		if len(batch.Neighbors) > 0 || batch.SelectedRevision != 0 || batch.IsIGPComputed {
 			s.server.invalidateExpiry()
+		}
+		if batch.Anchors != nil {
+			s.server.reportAnchors()
 		}
 		return nil
 	})

@@ -23,6 +23,9 @@ type Directory struct {
 	// since SelectedRevision was set. Entries may still name them.
 	RemovedPorts   map[route.PortID]string       `json:"removed_ports,omitempty"`
 	RemovedSources map[route.SourceID]netip.Addr `json:"removed_sources,omitempty"`
+	Anchors        Anchors                       `json:"anchors,omitempty"`
+	// IGPDeadline is set from the loss of a processor until a later one has computed the IGP's routes.
+	IGPDeadline Deadline `json:"igp_deadline,omitzero"`
 }
 
 func (d Directory) clone() Directory {

@@ -8,11 +8,12 @@ import (
 )
 
 // StartRecoveryDeadlines gives deadline to every neighbor and family that has
-// no recovery deadline. A card calls it when it loses its processor.
+// no recovery deadline, and likewise to the IGP. A card calls it when it loses its processor.
 func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.expiryLog.dropOldRecords()
+	r.startIGPDeadline(deadline)
 	for source, neighbor := range r.directory.Neighbors {
 		for family, state := range neighbor.Families {
 			if state.RecoveryDeadline.IsZero() {
@@ -29,6 +30,9 @@ func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 func (r *Replica) BackdateRecoveryDeadlines(deadline time.Time, delay time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.directory.IGPDeadline.Equal(deadline) {
+		r.directory.IGPDeadline.Time = deadline.Add(-delay)
+	}
 	for source, neighbor := range r.directory.Neighbors {
 		for family := range neighbor.Families {
 			if current := &neighbor.Families[family].RecoveryDeadline; current.Equal(deadline) {
@@ -73,6 +77,7 @@ func (r *Replica) GetNextDeadline() time.Time {
 }
 
 func (r *Replica) findNextDeadline() (next time.Time) {
+	next = r.directory.IGPDeadline.Time
 	for _, neighbor := range r.directory.Neighbors {
 		for _, state := range neighbor.Families {
 			next = wait.GetEarlierDeadline(next, state.GetNextDeadline())
@@ -124,13 +129,16 @@ func (r *Replica) newRecoveryMarkTest() func(route.Family, route.SourceID) bool 
 }
 
 // Expire removes the paths whose deadline is at or before now, and clears those deadlines.
-// A valid backup path replaces an expired one. It returns the number of changed entries.
+// A valid backup path replaces an expired one. It returns the number of changed entries and records.
 func (r *Replica) Expire(now time.Time) (changeCount int) {
 	r.lockTable()
 	defer r.mutex.Unlock()
 	if (Deadline{r.findNextDeadline()}).HasExpired(now) {
 		for _, family := range route.Families {
 			changeCount += r.expireFamily(family, now)
+		}
+		if r.directory.IGPDeadline.HasExpired(now) {
+			changeCount += r.expireIGPRecords()
 		}
 	}
 	return changeCount
@@ -158,7 +166,8 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) (changeCount 
 		}
 		r.directory.Neighbors[source] = neighbor
 	}
-	if !filter.hasExpiry[family] {
+	filter.hasExpiredIGP = r.directory.IGPDeadline.HasExpired(now)
+	if !filter.hasExpiry[family] && !filter.hasExpiredIGP {
 		return 0
 	}
 	filter.addRemovedSources(&r.directory, family, false)

@@ -26,6 +26,8 @@ type expiryFilter struct {
 		hasExpiry  bool
 	}
 	hasLiveSource, hasExpiry route.FamilySet
+	// hasExpiredIGP ends every path with a recursive next hop.
+	hasExpiredIGP bool
 }
 
 func getFilterIndex(id route.PortID) route.PortID { return min(id, route.FirstRecursiveNextHop) }
@@ -35,9 +37,22 @@ func getFilterIndex(id route.PortID) route.PortID { return min(id, route.FirstRe
 // An entry names neither the source of its backup path nor whether that is stale. It
 // therefore ends with any route of the port's neighbors, or with the last neighbor.
 func (f *expiryFilter) apply(family route.Family, entry route.Entry) route.Entry {
-	if f == nil || !f.hasExpiry[family] {
+	if f == nil {
 		return entry
 	}
+	if f.hasExpiry[family] {
+		entry = f.removeNeighborPaths(family, entry)
+	}
+	if f.hasExpiredIGP && entry.Port.IsRecursive() {
+		return route.Entry{}
+	}
+	if f.hasExpiredIGP && entry.Backup.IsRecursive() {
+		entry.Backup = route.NoPort
+	}
+	return entry
+}
+
+func (f *expiryFilter) removeNeighborPaths(family route.Family, entry route.Entry) route.Entry {
 	if f.ports[getFilterIndex(entry.Backup)][family].hasExpiry || !f.hasLiveSource[family] {
 		entry.Backup = route.NoPort
 	}
@@ -133,6 +148,7 @@ func (r *Replica) HideExpired(now time.Time, recoveryExtension time.Duration) (n
 	for _, family := range route.Families {
 		filter.addRemovedSources(&r.directory, family, true)
 	}
+	filter.hasExpiredIGP = hasPassed(r.directory.IGPDeadline, recoveryExtension)
 	r.publishFilter(filter)
 	return next
 }

@@ -53,10 +53,14 @@ type Batch struct {
 	// the routes that expired up to that batch.
 	AdvertisedSequence uint64 `json:"advertised_sequence,omitempty"`
 	// SelectedRevision replaces that of the directory and frees its removed IDs, unless it is 0.
-	SelectedRevision uint64      `json:"selected_revision,omitempty"`
-	Records          Records     `json:"records,omitempty"`
-	Routes           Changes     `json:"-"`
-	Annotations      Annotations `json:"-"`
+	SelectedRevision uint64 `json:"selected_revision,omitempty"`
+	// Anchors replaces those of the directory, unless it is nil.
+	Anchors Anchors `json:"anchors,omitzero"`
+	// IsIGPComputed clears Directory.IGPDeadline.
+	IsIGPComputed bool        `json:"igp_computed,omitempty"`
+	Records       Records     `json:"records,omitempty"`
+	Routes        Changes     `json:"-"`
+	Annotations   Annotations `json:"-"`
 }
 
 // NeighborUpdate replaces the directory entry of Source. A State without an
@@ -248,6 +252,12 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	if batch.SelectedRevision != 0 {
 		r.directory.SelectedRevision = batch.SelectedRevision
 		r.directory.RemovedPorts, r.directory.RemovedSources = nil, nil
+	}
+	if batch.Anchors != nil {
+		r.directory.Anchors = batch.Anchors
+	}
+	if batch.IsIGPComputed {
+		r.directory.IGPDeadline = Deadline{}
 	}
 	if len(batch.Records) > 0 {
 		if err := r.applyRecords(batch.Records); err != nil {

@@ -45,19 +45,9 @@ func (t *timeline) listLoopbacks() (prefixes []netip.Prefix) {
 	return prefixes
 }
 
-// hasFrozenIGP reports whether the topology has changed during an outage of the router's processors that lasts into
-// the window. Its cards then keep the old routes of the IGP, and take their ports down when the grace period ends.
-func (c *dumpCheck) hasFrozenIGP() bool {
-	return slices.ContainsFunc(c.router.restarts, func(restart restart) bool {
-		outage := getFaultPeriod(restart.Fault)
-		return restart.Kind == record.ControlOutage && outage.intersects(c.view.window) &&
-			c.igpChanges.intersects(interval{outage.start.Add(-igpConvergenceLimit), c.view.window.end})
-	})
-}
-
 // checkResolutions compares each card's routes to the other loopbacks with the model's shortest paths.
 func (c *dumpCheck) checkResolutions() {
-	if len(c.view.igps) == 0 || c.hasFrozenIGP() {
+	if len(c.view.igps) == 0 {
 		return
 	}
 	for _, card := range c.cards {

@@ -156,11 +156,7 @@ func (c *dumpCheck) checkForeignPrefixes() {
 	for _, table := range c.dump.Neighbors {
 		prefixes = slices.AppendSeq(prefixes, maps.Keys(table.Foreign))
 	}
-	if loopbacks := c.listLoopbacks(); c.hasFrozenIGP() {
-		prefixes = slices.DeleteFunc(prefixes, func(prefix netip.Prefix) bool { return slices.Contains(loopbacks, prefix) })
-	} else {
-		prefixes = append(prefixes, loopbacks...)
-	}
+	prefixes = append(prefixes, c.listLoopbacks()...)
 	slices.SortFunc(prefixes, netip.Prefix.Compare)
 	var counts dumpCounts
 	for _, prefix := range slices.Compact(prefixes) {

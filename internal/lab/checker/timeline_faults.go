@@ -112,13 +112,13 @@ func (t *timeline) addCardOutages(router *routerHistory, fault record.Fault, per
 	}
 	for _, session := range router.listSessionsAndCircuits() {
 		switch {
-		case !isAffected(session.Card):
+		case session.Kind.HasPort() && !isAffected(session.Card):
 		case session.Kind.HasPort():
 			t.addLinkFault(session, period, fault.Start.Add(detectionTime))
 		case fault.Kind == record.RouterOutage: // addPartitions finds when the other end must give the session up.
 			t.addLinkFault(session, period, maxTime)
-		case !t.hasRouterOutageAt(router, fault.Start):
-			t.addAnchorOutage(session, period)
+		case !t.hasRouterOutageAt(router, fault.Start) && t.mayUseCard(session, fault, isAffected):
+			t.addAnchorOutage(session, fault)
 		}
 	}
 }
@@ -135,7 +135,8 @@ func (t *timeline) addDegradation(router *routerHistory, fault record.Fault, per
 	}
 	concurrent := t.listConcurrentFaults(fault)
 	for _, session := range router.listSessionsAndCircuits() {
-		if mayTakeDown(fault, concurrent, session) {
+		isImpaired := func(slot int) bool { return fault.ImpairedCards.Contains(fabric.CardMember(slot)) }
+		if mayTakeDown(fault, concurrent, session) || fault.Port == "" && t.mayUseCard(session, fault, isImpaired) {
 			t.addLinkFault(session, period, maxTime)
 		}
 	}
@@ -160,7 +161,7 @@ func getFaultPeriod(fault record.Fault) interval {
 	return interval{fault.Start, end.Add(detectionTime)}
 }
 
-// mayTakeDown reports whether degradation, together with the concurrent faults, can keep session down.
+// mayTakeDown reports whether degradation, together with the concurrent faults, can keep session down although its card works.
 func mayTakeDown(degradation record.Fault, concurrent []record.Fault, session *sessionHistory) bool {
 	if degradation.Port != "" {
 		return degradation.Port == session.Port
@@ -168,7 +169,7 @@ func mayTakeDown(degradation record.Fault, concurrent []record.Fault, session *s
 	// The processes that remain must be a majority, even without the standby.
 	cardCount, impaired := session.Router.Config.Chassis.CardCount, degradation.ImpairedCards
 	hasMajority := 2*(1+cardCount-impaired.Len()) > fabric.ProcessorCount+cardCount
-	if !degradation.IsConfined || impaired != 0 && !hasMajority || impaired.Contains(fabric.CardMember(session.Card)) {
+	if !degradation.IsConfined || impaired != 0 && !hasMajority {
 		return true
 	}
 	return slices.ContainsFunc(concurrent, func(other record.Fault) bool {

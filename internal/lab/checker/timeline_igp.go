@@ -135,19 +135,3 @@ func (t *timeline) addSessionPartitions(session *sessionHistory, connectivity av
 		}
 	}
 }
-
-// addAnchorOutage adds an outage of the card that owns the connection of a session between
-// loopbacks. The other cards keep forwarding, so both ends must retain the routes for the grace period.
-func (t *timeline) addAnchorOutage(session *sessionHistory, period interval) {
-	restoredAt := t.findSynchronization(session, t.findRestoration(period.end))
-	deadline := period.start.Add(t.getGracePeriod())
-	retention := interval{period.start, min(restoredAt, deadline.Add(MaxDetectionTime))}
-	t.deferrals.add(retention.start, retention.end)
-	for _, end := range t.getEnds(session) {
-		end.disruptions.add(period.start, restoredAt)
-		end.addPossibleLoss(deadline.Add(-timerTolerance), restoredAt)
-		for family := range end.retentions {
-			end.retentions[family].add(retention.start, retention.end)
-		}
-	}
-}

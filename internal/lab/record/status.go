@@ -37,6 +37,8 @@ type Status struct {
 	// Established on a working link, with End-of-RIB received in every family.
 	// It also lists the result of ListPendingCircuits.
 	PendingPorts []string `json:"pending_ports,omitempty"`
+	// Anchors holds the slot of the card that owns each session between loopbacks.
+	Anchors map[string]int `json:"anchors,omitempty"`
 	// LSPSequence is the sum of the sequence numbers of the router's own LSPs.
 	LSPSequence uint64 `json:"lsp_sequence,omitempty"`
 	// LimitCeases holds, for those of PendingPorts whose neighbor has exceeded a limit, the code of the Cease.
@@ -126,11 +128,14 @@ func (r *Recorder) AddStatus(
 	status := Status{Router: router.Name, Unreachable: redundancy == nil || summary == nil}
 	if !status.Unreachable {
 		status.FlapCounts, status.RestartCounts, status.Refusals = map[string]uint64{}, map[string]uint64{}, map[string]string{}
-		status.LimitCeases = map[string]bgp.ErrorCode{}
+		status.LimitCeases, status.Anchors = map[string]bgp.ErrorCode{}, map[string]int{}
 		status.addRedundancy(redundancy)
 		for index := range summary.Neighbors {
 			neighbor := summary.Neighbors[index]
 			neighbor.Port = router.GetSessionName(neighbor.Port, neighbor.Address)
+			if neighbor.Port != summary.Neighbors[index].Port {
+				status.Anchors[neighbor.Port] = neighbor.Card
+			}
 			status.addNeighbor(&neighbor, r.isRouterLink(router, neighbor.Port))
 		}
 		status.PendingPorts = append(status.PendingPorts, ListPendingCircuits(router, database)...)

@@ -250,7 +250,7 @@ func (r *Router) isPortEnabled(port Port) bool {
 		name = config.LoopbackName
 	}
 	hasPort := slices.ContainsFunc(committed.Ports, func(configured config.Port) bool {
-		return configured.Name == name && !configured.Disabled && !r.isCardDisabled(configured.Card)
+		return configured.Name == name && !configured.Disabled && (configured.IsLoopback || !r.isCardDisabled(configured.Card))
 	})
 	// A session with a lowered limit may rightly be down.
 	hasSession := !port.getKind().HasSession() || slices.ContainsFunc(committed.Neighbors, func(neighbor config.Neighbor) bool {

@@ -73,7 +73,6 @@ func TestInvalidBackbonesAreRefused(t *testing.T) {
 		"has no BGP session":             routers + "links: [{between: [a, b], metric: 1, reflector: a}]",
 		"outside 1 to 16777214":          routers + "links: [{between: [a, b], metric: 16777215}]",
 		"is not defined":                 routers + "sessions: [{between: [a, d]}]",
-		"loopback_card":                  "routers: [{name: a, loopback_card: 8}]",
 	} {
 		if _, err := Parse("file", []byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse of %q returned %v, expected %q", text, err, expected)

@@ -264,10 +264,10 @@ func (e *expander) addLoopbackSession(spec SessionSpec) {
 		router, own, far := builder.router, builder.config.Loopback, builders[1-side].config.Loopback
 		router.Links = append(router.Links, link)
 		link.Ends[side] = LinkEnd{
-			Router: router, Port: loopbackSessionPrefix + spec.Between[1-side], Card: own.Card,
+			Router: router, Port: loopbackSessionPrefix + spec.Between[1-side],
 			IPv4: config.LinkAddress{Address: own.IPv4, Peer: far.IPv4}, IPv6: config.LinkAddress{Address: own.IPv6, Peer: far.IPv6},
 		}
-		sockets[side] = builder.getLoopbackEndpoints(own.Card).bgp
+		sockets[side] = builder.getLoopbackSessionEndpoint()
 		if router.Machine != builders[1-side].router.Machine {
 			sockets[side] = e.allocator.allocateHostPort(router.Machine)
 		}

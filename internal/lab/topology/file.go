@@ -45,8 +45,6 @@ type RouterSpec struct {
 	NonstopRouting  *bool           `yaml:"nonstop_routing,omitempty"`
 	Neighbors       []NeighborGroup `yaml:"neighbors,omitempty"`
 	Routes          []RouteSpec     `yaml:"routes,omitempty"`
-	// LoopbackCard owns the connections of the router's sessions between loopbacks.
-	LoopbackCard int `yaml:"loopback_card,omitempty"`
 	// Proxied sends all fabric traffic through the lab, so that faults can cut it.
 	Proxied bool `yaml:"proxied,omitempty"`
 	// PipedLog sends the logs of all processes through one pipe, so that a fault can block it.

@@ -76,6 +76,11 @@ func (s *RouterSpec) getAS(index int) uint32 { return cmp.Or(s.AS, firstRouterAS
 
 func (b *routerBuilder) getNextCard() int { return b.linkCount % len(b.cardAddresses) }
 
+// getLoopbackSessionEndpoint returns the endpoint of the sessions between loopbacks within the machine, which all cards share.
+func (b *routerBuilder) getLoopbackSessionEndpoint() netip.AddrPort {
+	return getLoopbackEndpoints(b.config.Chassis.Fabric.Addr()).bgp
+}
+
 func (b *routerBuilder) getLoopbackEndpoints(card int) endpoints {
 	return getLoopbackEndpoints(b.cardAddresses[card])
 }
@@ -131,7 +136,7 @@ func (b *routerBuilder) enableISIS(hasIPv6 bool) {
 	id := b.config.RouterID.As4()
 	b.config.ISIS.NET = fmt.Sprintf("49.0001.0000.%x.%x.00", id[:2], id[2:])
 	b.router.loopbackSessionNames = map[netip.Addr]string{}
-	b.config.Loopback.IPv4, b.config.Loopback.Card = b.config.RouterID, b.spec.LoopbackCard
+	b.config.Loopback.IPv4 = b.config.RouterID
 	if hasIPv6 {
 		b.config.Loopback.IPv6 = netip.AddrFrom16([16]byte{0: 0xfd, 1: 0xff, 14: id[2], 15: id[3]})
 	}

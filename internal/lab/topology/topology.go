@@ -129,7 +129,7 @@ type Link struct {
 // LinkEnd is one router's side of a Link.
 type LinkEnd struct {
 	Router *Router
-	// Port is the result of GetSessionName for a LoopbackSession.
+	// Port is the result of GetSessionName for a LoopbackSession, whose Card has no meaning.
 	Port string
 	Card int
 	// IPv4 and IPv6 hold this side's address and the other side's as Peer.

@@ -139,8 +139,6 @@ func (s *RouterSpec) validate(path yamlfile.Path, machineCount int) error {
 		return yamlfile.Errorf(extendPath(path, "machine"), "%d is outside 0 to %d (see machine_count)", s.Machine, machineCount-1)
 	case s.CardCount < 0 || s.CardCount > fabric.MaximumCardCount:
 		return yamlfile.Errorf(extendPath(path, "card_count"), "%d is outside 1 to %d", s.CardCount, fabric.MaximumCardCount)
-	case s.LoopbackCard < 0 || s.LoopbackCard >= s.getCardCount():
-		return yamlfile.Errorf(extendPath(path, "loopback_card"), "%d is outside 0 to %d", s.LoopbackCard, s.getCardCount()-1)
 	}
 	names := map[string]bool{}
 	for index, group := range s.Neighbors {

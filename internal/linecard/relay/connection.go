@@ -125,7 +125,7 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	c.tryRevocation = func(ctx context.Context, parameters *cardlink.SessionParameters) bool {
 		return r.revokeRoutes(ctx, neighbor, parameters)
 	}
-	if owner != r.term || r.reconfigure(c) != nil {
+	if owner != r.term || r.anchoredElsewhere[neighbor.Address] || r.reconfigure(c) != nil {
 		c.abort()
 		return
 	}

@@ -33,18 +33,22 @@ type heldConnection struct {
 
 // acceptConnection starts the handover of a connection that arrived at source.
 // It replaces the neighbor's earlier held connection, which bounds their number.
-func (r *Relay) acceptConnection(source *listener, neighborSide tcp.Conn) error {
+func (r *Relay) acceptConnection(source *listener, neighborSide tcp.Conn) (Neighbor, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	neighbor, found := source.findNeighbor(getRemoteEndpoint(neighborSide))
+	remote, _ := neighborSide.RemoteAddr().(*net.TCPAddr)
+	neighbor, found := source.findNeighbor(getEndpoint(remote))
 	if !found {
-		return errUnknownSource
+		return neighbor, errUnknownSource
+	}
+	if r.isAnchoredElsewhere(neighbor) {
+		return neighbor, errNotAnchor
 	}
 	err := configureConn(neighborSide, func(s socket) error {
-		return s.setTTLSecurity(neighbor.Transport.Local.Addr(), neighbor.TTLSecurity)
+		return errors.Join(s.setTTLSecurity(neighbor.Transport.Local.Addr(), neighbor.TTLSecurity), s.bindToDevice(neighbor.DeviceIndex))
 	})
 	if err != nil {
-		return err
+		return neighbor, err
 	}
 	if earlier := r.held[neighbor.Address]; earlier != nil {
 		earlier.cancel()
@@ -53,11 +57,10 @@ func (r *Relay) acceptConnection(source *listener, neighborSide tcp.Conn) error 
 	held := &heldConnection{connection: newConnection(neighbor, neighborSide), cancel: cancel}
 	r.held[neighbor.Address] = held
 	go r.serveHeld(ctx, held)
-	return nil
+	return neighbor, nil
 }
 
-func getRemoteEndpoint(conn tcp.Conn) netip.AddrPort {
-	address, _ := conn.RemoteAddr().(*net.TCPAddr)
+func getEndpoint(address *net.TCPAddr) netip.AddrPort {
 	return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port())
 }
 

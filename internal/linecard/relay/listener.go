@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"reflect"
@@ -25,8 +26,25 @@ type listener struct {
 	tcp.Listener
 	neighbors []Neighbor
 	// keyed holds the addresses that have an MD5 key on the socket.
-	keyed  map[netip.Addr]bool
-	filter socketfilter.Program
+	keyed   map[netip.Addr]bool
+	filter  socketfilter.Program
+	binding binding
+}
+
+// binding holds the options of a listener that precede its bind.
+type binding struct {
+	// isShared lets the other anchors listen on the endpoint too.
+	isShared bool
+	// deviceIndex is that of all its neighbors, or else 0.
+	deviceIndex int
+}
+
+func getBinding(neighbors []Neighbor) binding {
+	common := binding{isShared: neighbors[0].IsLoopback, deviceIndex: neighbors[0].DeviceIndex}
+	if slices.ContainsFunc(neighbors, func(n Neighbor) bool { return n.DeviceIndex != common.deviceIndex }) {
+		common.deviceIndex = 0
+	}
+	return common
 }
 
 // updateListeners opens, changes and closes listeners to match neighbors. The
@@ -36,8 +54,10 @@ func (r *Relay) updateListeners(neighbors []Neighbor) (err error) {
 	for _, neighbor := range neighbors {
 		groups[neighbor.Transport.Local] = append(groups[neighbor.Transport.Local], neighbor)
 	}
+	isOwn := func(neighbor Neighbor) bool { return !r.isAnchoredElsewhere(neighbor) }
+	maps.DeleteFunc(groups, func(_ netip.AddrPort, group []Neighbor) bool { return !slices.ContainsFunc(group, isOwn) })
 	for local, existing := range r.listeners {
-		if groups[local] == nil {
+		if groups[local] == nil || getBinding(groups[local]) != existing.binding {
 			err = errors.Join(err, existing.Close())
 			existing.neighbors = nil
 			delete(r.listeners, local)
@@ -58,7 +78,7 @@ func (r *Relay) updateListener(local netip.AddrPort, neighbors []Neighbor) error
 	opened, err := openListener(local, neighbors)
 	if opened != nil {
 		r.listeners[local] = opened
-		go r.acceptConnections(opened)
+		go r.acceptConnections(opened, func(neighborSide tcp.Conn) error { return r.acceptOrHandOff(opened, neighborSide) })
 	}
 	return err
 }
@@ -67,12 +87,14 @@ func (r *Relay) updateListener(local netip.AddrPort, neighbors []Neighbor) error
 // protect some, it returns both an error and a listener for the others.
 func openListener(local netip.AddrPort, neighbors []Neighbor) (*listener, error) {
 	var neighborErr error
-	opened := &listener{keyed: map[netip.Addr]bool{}}
+	opened := &listener{keyed: map[netip.Addr]bool{}, binding: getBinding(neighbors)}
 	listenConfig := net.ListenConfig{
 		KeepAlive: -1,
 		Control: newControlFunction(func(s socket) error {
 			neighborErr = opened.setNeighbors(s, neighbors)
-			return s.markAsNetworkControl(local.Addr())
+			return errors.Join(
+				s.markAsNetworkControl(local.Addr()), s.bindToDevice(opened.binding.deviceIndex), s.shareEndpoint(opened.binding.isShared),
+			)
 		}),
 	}
 	listenConfig.SetMultipathTCP(false) // Multipath TCP has no MD5 option.
@@ -175,7 +197,8 @@ func (l *listener) findNeighbor(source netip.AddrPort) (match Neighbor, found bo
 	return match, matchCount == 1
 }
 
-func (r *Relay) acceptConnections(source *listener) {
+// acceptConnections closes those that accept refuses.
+func (r *Relay) acceptConnections(source net.Listener, accept func(tcp.Conn) error) {
 	for {
 		accepted, err := source.Accept()
 		neighborSide, _ := accepted.(tcp.Conn)
@@ -185,7 +208,7 @@ func (r *Relay) acceptConnections(source *listener) {
 		if err != nil {
 			r.logger.Warn("cannot accept BGP connection", "error", err)
 			time.Sleep(acceptRetryInterval)
-		} else if err := r.acceptConnection(source, neighborSide); err != nil {
+		} else if err := accept(neighborSide); err != nil {
 			r.logger.Debug("BGP connection refused", "source", neighborSide.RemoteAddr(), "reason", err)
 			_ = neighborSide.Close() // Nothing was written to it.
 		}

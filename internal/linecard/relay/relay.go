@@ -23,6 +23,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -50,6 +51,11 @@ type Neighbor struct {
 	BytesPerSecond int
 	// SettingsHash is config.Router.HashSessionSettings, or 0 if unknown. A live processor applies a change itself.
 	SettingsHash uint64
+	// DeviceIndex names the only device on which the neighbor's segments may arrive, or is 0 for any.
+	DeviceIndex int
+	// IsLoopback is set if the neighbor has an Anchor instead of a port. That is 0 while none is known.
+	IsLoopback bool
+	Anchor     fabric.Member
 }
 
 // isCompatible reports whether a connection that was opened with n's settings
@@ -90,6 +96,10 @@ type Relay struct {
 	mutex     sync.Mutex
 	term      *term
 	neighbors map[netip.Addr]Neighbor
+	// anchoredElsewhere holds the loopback neighbors that neighbors lacks.
+	anchoredElsewhere map[netip.Addr]bool
+	// handoffs is nil unless the card is an anchor.
+	handoffs  net.Listener
 	histories map[netip.Addr]*neighborHistory
 	// changed is closed and replaced when term or neighbors changes, or a connection ends.
 	changed   chan struct{}
@@ -142,15 +152,19 @@ func (r *Relay) announceChange() {
 	r.changed = make(chan struct{})
 }
 
-// SetNeighbors replaces the card's neighbors. The connections of a neighbor
+// SetNeighbors replaces the card's neighbors, and the loopback neighbors of all cards. The connections of a neighbor
 // whose transport is unchanged continue. An endpoint that cannot be opened is
 // named in the error, and the next call tries it again.
 func (r *Relay) SetNeighbors(neighbors []Neighbor) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.neighbors = make(map[netip.Addr]Neighbor, len(neighbors))
+	r.neighbors, r.anchoredElsewhere = make(map[netip.Addr]Neighbor, len(neighbors)), map[netip.Addr]bool{}
 	for _, neighbor := range neighbors {
-		r.neighbors[neighbor.Address] = neighbor
+		if r.isAnchoredElsewhere(neighbor) {
+			r.anchoredElsewhere[neighbor.Address] = true
+		} else {
+			r.neighbors[neighbor.Address] = neighbor
+		}
 	}
 	maps.DeleteFunc(r.histories, func(address netip.Addr, _ *neighborHistory) bool { return r.neighbors[address] == Neighbor{} })
 	r.announceChange()
@@ -160,9 +174,13 @@ func (r *Relay) SetNeighbors(neighbors []Neighbor) error {
 			held.cancel()
 		}
 	}
-	err := r.updateListeners(neighbors)
+	err := errors.Join(r.updateListeners(neighbors), r.updateHandoffListener())
 	for _, connection := range r.connections {
-		err = errors.Join(err, r.reconfigure(connection))
+		if r.anchoredElsewhere[connection.neighbor.Address] {
+			connection.release()
+		} else {
+			err = errors.Join(err, r.reconfigure(connection))
+		}
 	}
 	return err
 }
@@ -172,8 +190,8 @@ func (r *Relay) GetRejectedCount() uint64 {
 	return r.rejectedCount.Load()
 }
 
-// Close closes all listeners and connections. The neighbors get a Cease, because
-// the card no longer forwards and they must not retain its routes.
+// Close closes all listeners and connections. The neighbors of its ports get a Cease,
+// because the card no longer forwards and they must not retain its routes.
 func (r *Relay) Close() error {
 	r.mutex.Lock()
 	connections := slices.Collect(maps.Values(r.connections))
@@ -181,7 +199,11 @@ func (r *Relay) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	for _, c := range connections {
-		go c.terminate(c.getShutdownNotification())
+		if c.neighbor.IsLoopback {
+			c.release()
+		} else {
+			go c.terminate(c.getShutdownNotification())
+		}
 	}
 	for _, c := range connections {
 		select {

@@ -48,7 +48,8 @@ func configureConn(conn syscall.Conn, configure func(socket) error) error {
 // protect applies the session protection of neighbor to a socket that will dial it.
 func (s socket) protect(neighbor Neighbor) error {
 	local := neighbor.Transport.Local.Addr()
-	if err := errors.Join(s.markAsNetworkControl(local), s.setTTLSecurity(local, neighbor.TTLSecurity)); err != nil || neighbor.Password == "" {
+	err := errors.Join(s.markAsNetworkControl(local), s.setTTLSecurity(local, neighbor.TTLSecurity), s.bindToDevice(neighbor.DeviceIndex))
+	if err != nil || neighbor.Password == "" {
 		return err
 	}
 	return s.setPassword(neighbor.Transport.Remote.Addr(), neighbor.Password)
@@ -60,6 +61,22 @@ func (s socket) markAsNetworkControl(local netip.Addr) error {
 		return unix.SetsockoptInt(int(s), unix.IPPROTO_IP, unix.IP_TOS, packet.NetworkControl)
 	}
 	return unix.SetsockoptInt(int(s), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, packet.NetworkControl)
+}
+
+// bindToDevice accepts only the segments that arrive on the device with index, unless that is 0.
+// A host on another link could otherwise pass ttl_security with the neighbor's address.
+func (s socket) bindToDevice(index int) error {
+	if index == 0 {
+		return nil
+	}
+	return unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, index)
+}
+
+func (s socket) shareEndpoint(isShared bool) error {
+	if !isShared {
+		return nil
+	}
+	return unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 }
 
 func (s socket) setTTLSecurity(local netip.Addr, isEnabled bool) error {

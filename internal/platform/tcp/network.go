@@ -41,6 +41,8 @@ type VirtualConn interface {
 type VirtualNetwork interface {
 	Dial(ctx context.Context, local netip.Addr, remote netip.AddrPort) (Conn, error)
 	Listen(local netip.AddrPort) (Listener, error)
+	HandOff(connection Conn, name string) error
+	ListenForHandoffs(name string) (net.Listener, error)
 }
 
 var virtualNetwork VirtualNetwork

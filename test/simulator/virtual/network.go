@@ -171,12 +171,14 @@ func (n *Network) Listen(local netip.AddrPort) (tcp.Listener, error) {
 }
 
 type listener struct {
-	network  *Network
-	owner    *Process
-	address  netip.AddrPort
-	changed  *sync.Cond
-	backlog  []*Conn
-	isClosed bool
+	network *Network
+	owner   *Process
+	address netip.AddrPort
+	// handoffName is set instead of address by ListenForHandoffs.
+	handoffName string
+	changed     *sync.Cond
+	backlog     []*Conn
+	isClosed    bool
 }
 
 func (l *listener) Accept() (net.Conn, error) {
