@@ -75,7 +75,8 @@ func decodeNextHop(name string, record Record) (hop NextHop, err error) {
 // nextHopTable never changes once published. A nil table has no next hops.
 type nextHopTable struct {
 	// hops is indexed from route.FirstRecursiveNextHop, and has gaps.
-	hops []NextHop
+	hops    []NextHop
+	dynamic *DynamicNextHops
 }
 
 // applyRecords returns the table after records, which is t itself if none of them is a next hop.
@@ -97,7 +98,11 @@ func (t *nextHopTable) applyRecords(records []Record) (*nextHopTable, error) {
 		next.hops = append(next.hops, make([]NextHop, max(index+1-len(next.hops), 0))...)
 		next.hops[index] = hop
 	}
-	return next, nil
+	dynamic, err := t.getDynamic().applyRecords(records)
+	if err != nil || next == t && dynamic == t.getDynamic() {
+		return t, err
+	}
+	return &nextHopTable{hops: next.getSlots(), dynamic: dynamic}, nil
 }
 
 func (t *nextHopTable) getSlots() []NextHop {

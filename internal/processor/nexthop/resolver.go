@@ -9,7 +9,6 @@ package nexthop
 
 import (
 	"cmp"
-	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -26,7 +25,7 @@ const (
 	// RetentionTime is how long a withdrawn destination keeps its ID.
 	RetentionTime = 10 * time.Minute
 	// MaxCount is the number of IDs.
-	MaxCount = math.MaxUint16 - int(route.FirstRecursiveNextHop) + 1
+	MaxCount = int(route.FirstDynamicNextHop - route.FirstRecursiveNextHop)
 )
 
 // Update is the result of [Resolve].
@@ -58,7 +57,7 @@ func Resolve(current []fib.NextHop, routes []spf.Route, now time.Time) (update U
 	added := slices.DeleteFunc(slices.Clone(routes), func(candidate spf.Route) bool { return hasID[candidate.Prefix] })
 	countHostBits := func(candidate spf.Route) int { return candidate.Prefix.Addr().BitLen() - candidate.Prefix.Bits() }
 	slices.SortStableFunc(added, func(a, b spf.Route) int { return cmp.Compare(countHostBits(a), countHostBits(b)) })
-	for id := int(route.FirstRecursiveNextHop); id <= math.MaxUint16 && len(added) > 0; id++ {
+	for id := int(route.FirstRecursiveNextHop); id < int(route.FirstDynamicNextHop) && len(added) > 0; id++ {
 		if len(current) > 0 && int(current[0].ID) == id {
 			current = current[1:]
 			continue

@@ -58,7 +58,7 @@ func TestHostRoutesGetTheLastIDs(t *testing.T) {
 	}
 	host := newRoute("192.0.2.1/32", 2)
 	update := Resolve(nil, append(routes, host), time.Now())
-	if update.OmittedCount != 1 || update.Changes[0].Prefix != host.Prefix || update.Changes[MaxCount-1].ID != 65535 {
+	if update.OmittedCount != 1 || update.Changes[0].Prefix != host.Prefix || update.Changes[MaxCount-1].ID != route.FirstDynamicNextHop-1 {
 		t.Errorf("%d omitted, first %+v, expected 1 and %s", update.OmittedCount, update.Changes[0], host.Prefix)
 	}
 }

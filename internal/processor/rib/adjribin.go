@@ -3,7 +3,6 @@ package rib
 import (
 	"math"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,7 +21,7 @@ type adjRIBIn struct {
 
 	// The counters are copies for readers that take no lock.
 	publishedCounts struct {
-		received, accepted, stale, attributeSize atomic.Int64
+		received, accepted, stale, attributeSize, attached atomic.Int64
 		// hasGarbage is set if an attribute set may be unreferenced.
 		hasGarbage atomic.Bool
 	}
@@ -32,8 +31,9 @@ type adjRIBIn struct {
 	writerMutex sync.Mutex
 	sets        intern.Store
 	classes     classTable
-	// originators holds, by set ID, the ORIGINATOR_ID of the sets that have one.
-	originators paged.Array[uint32]
+	// details is indexed by set ID.
+	details paged.Array[setDetails]
+	ports   usedPorts
 	// replacedCount bounds the number of unreferenced attribute sets.
 	replacedCount int
 	// receivedSetCount and hasRepeatedSets are the state of isFeedPacked.
@@ -86,8 +86,10 @@ type adjRIBInView struct {
 	sets     intern.View
 	classes  []pathClass
 	// classFlags is the union of the flags of all paths.
-	classFlags  classFlags
-	originators paged.Array[uint32]
+	classFlags classFlags
+	details    paged.Array[setDetails]
+	// ports includes those of all classified paths.
+	ports []route.PortID
 	// regularKey is the key of a path whose class has no flags, except for its rank.
 	regularKey decisionKey
 	isClient   bool
@@ -102,14 +104,14 @@ func (v *adjRIBInView) hasOverflowClass() bool {
 
 func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 	in := &adjRIBIn{
-		table:       t,
-		neighbor:    neighbor,
-		paths:       column.New(&t.rib.pool),
-		sets:        intern.NewStore(&t.rib.pool),
-		classes:     newClassTable(),
-		originators: paged.NewArray[uint32](&t.rib.pool, 0),
-		rules:       newImportRules(t, &neighbor.config, newSetCodec(t, &neighbor.config)),
-		isClient:    neighbor.config.ReflectorClient,
+		table:    t,
+		neighbor: neighbor,
+		paths:    column.New(&t.rib.pool),
+		sets:     intern.NewStore(&t.rib.pool),
+		classes:  newClassTable(),
+		details:  paged.NewArray[setDetails](&t.rib.pool, 0),
+		rules:    newImportRules(t, &neighbor.config, newSetCodec(t, &neighbor.config)),
+		isClient: neighbor.config.ReflectorClient,
 	}
 	in.publishState()
 	return in
@@ -119,7 +121,8 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 func (in *adjRIBIn) publishState() {
 	key := decisionKey{neighborAS: in.neighbor.as, routerID: encodeIdentifier(in.routerID), isInternal: in.rules.isInternal()}
 	in.view = adjRIBInView{
-		in.neighbor, in.rules, in.sets.View, in.classes.classes, in.classes.flags, in.originators, key, in.isClient, in.view.generation,
+		in.neighbor, in.rules, in.sets.View, in.classes.classes, in.classes.flags, in.details, in.ports.list,
+		key, in.isClient, in.view.generation,
 	}
 	in.publishedCounts.received.Store(int64(in.paths.Len()))
 	in.publishedCounts.accepted.Store(int64(in.acceptedCount))
@@ -152,6 +155,9 @@ func (in *adjRIBIn) scheduleWork() {
 	if size := int64(in.sets.GetSize()); size != in.publishedCounts.attributeSize.Load() {
 		r.importer.limiter.attributeSize.Add(size - in.publishedCounts.attributeSize.Swap(size))
 	}
+	if count := int64(in.ports.attachedCount); count != in.publishedCounts.attached.Load() {
+		r.importer.limiter.attachedCount.Add(count - in.publishedCounts.attached.Swap(count))
+	}
 	in.publishedCounts.hasGarbage.Store(in.replacedCount > 0)
 	if in.setPinCount == 0 && (needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) || in.sets.HasLargeSizeDoubled() && in.replacedCount > 0 ||
 		in.paths.Len() == 0 && in.replacedCount > 0) {
@@ -181,16 +187,6 @@ func (in *adjRIBIn) markCellDirty(id, cell uint32) {
 func (in *adjRIBIn) markAllDirty() {
 	for id, cell := range in.paths.All() {
 		in.markCellDirty(id, cell)
-	}
-}
-
-// markPortsDirty schedules the selection of the paths through matching ports.
-func (in *adjRIBIn) markPortsDirty(matches func(route.PortID) bool) {
-	in.mutex.RLock()
-	defer in.mutex.RUnlock()
-	if in.view.hasOverflowClass() || in.unclassified.Len() > 0 && matches(in.rules.port) ||
-		slices.ContainsFunc(in.view.classes, func(class pathClass) bool { return matches(class.port) }) {
-		in.markAllDirty()
 	}
 }
 
@@ -237,10 +233,7 @@ func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []by
 		return 0, err
 	}
 	in.hasThirdPartyNextHop = in.hasThirdPartyNextHop || evaluator.hasThirdPartyNextHop
-	if class.flags.has(classHasOriginator) {
-		in.storeOriginator(setID, evaluator.attributes.OriginatorID)
-	}
-	classIndex := in.classes.internClass(class)
+	classIndex := in.classes.internClass(in.storeDetails(setID, class, evaluator.attributes.OriginatorID))
 	if listMask <= maxCachedListMask {
 		*annotation = uint16(listMask+1)<<8 | uint16(classIndex)
 	}
@@ -272,14 +265,6 @@ func (in *adjRIBIn) rejectMartians(ids, cells []uint32) {
 				cells[position] = makeCell(rejectedClassIndex, getSetID(cells[position]))
 			}
 		}
-	}
-}
-
-// storeOriginator does not repeat a store, because selection may be reading the element.
-func (in *adjRIBIn) storeOriginator(setID, originatorID uint32) {
-	in.originators.Grow(int(setID) + 1)
-	if element := in.originators.At(setID); *element != originatorID {
-		*element = originatorID
 	}
 }
 

@@ -42,6 +42,9 @@ const (
 	classHasForeignAS
 	// classIsInexact marks a saturated preference or clusterListLength.
 	classIsInexact
+	// classHasSetPort marks a port that follows from the attribute set alone, and is not the neighbor's own.
+	// A classTable has such a class without its port, which is in the set's setDetails.
+	classHasSetPort
 )
 
 func (f classFlags) has(flag classFlags) bool {

@@ -8,7 +8,6 @@ import (
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/processor/rib/paged"
-	"nsfr/internal/wire/bgp"
 )
 
 // compactor is the queue of the Adj-RIBs-In that have unreferenced attribute
@@ -88,33 +87,22 @@ func (in *adjRIBIn) mergeDuplicateSets() bool {
 		return false
 	}
 	var ids, cells []uint32
+	var evaluator pathEvaluator
 	for id, cell := range in.paths.All() {
 		if setID := canonicalIDs[getSetID(cell)]; setID != getSetID(cell) {
 			ids, cells = append(ids, id), append(cells, makeCell(getClassIndex(cell), setID))
+			in.copyDetails(&evaluator, id, cell, setID)
 		}
 	}
-	in.storeOriginators(cells)
 	in.excludeReaders(func() { in.paths.Swap(ids, cells, make([]uint32, len(ids)), in.table.index.GetIDLimit()) })
 	return true
-}
-
-// storeOriginators provides for the sets of cells, which no accepted path may have had so far.
-func (in *adjRIBIn) storeOriginators(cells []uint32) {
-	var evaluator pathEvaluator
-	for index := 0; index < len(cells) && in.originators.Len() > 0; index++ {
-		setID := getSetID(cells[index])
-		_ = evaluator.parse(in.rules, evaluator.expandSet(in.rules, in.sets.Get(setID))) // The set was validated when it was stored.
-		if evaluator.attributes.Present.Has(bgp.AttributeOriginatorID) {
-			in.storeOriginator(setID, evaluator.attributes.OriginatorID)
-		}
-	}
 }
 
 // compact frees the unreferenced attribute sets, unless they are pinned. With isForLimit
 // it also frees the duplicates, and does nothing if there is neither.
 func (in *adjRIBIn) compact(isForLimit bool) (isPinned bool) {
 	var previousSets intern.View
-	var previousOriginators paged.Array[uint32]
+	var previousDetails paged.Array[setDetails]
 	in.table.rib.runShared(func() {
 		in.writerMutex.Lock()
 		defer in.writerMutex.Unlock()
@@ -125,11 +113,8 @@ func (in *adjRIBIn) compact(isForLimit bool) (isPinned bool) {
 		for _, cell := range in.paths.All() {
 			isLive[getSetID(cell)] = true
 		}
+		previousDetails = in.compactDetails(isLive)
 		previousSets = in.sets.Compact(isLive)
-		previousOriginators, in.originators = in.originators, paged.NewArray[uint32](&in.table.rib.pool, 0)
-		if in.sets.Len() > 0 {
-			in.originators = previousOriginators.Clone()
-		}
 		in.replacedCount, in.receivedSetCount, in.hasRepeatedSets = 0, 0, in.sets.Len() > 0
 		in.excludeReaders(func() {
 			in.view.generation++
@@ -139,7 +124,7 @@ func (in *adjRIBIn) compact(isForLimit bool) (isPinned bool) {
 	})
 	in.table.rib.runBetweenBatches(func() {
 		previousSets.Release()
-		previousOriginators.Release()
+		previousDetails.Release()
 	})
 	return isPinned
 }

@@ -35,6 +35,7 @@ type pathMatrix struct {
 	// occupiedRows backs matrixColumn.occupiedRows.
 	occupiedRows []uint32
 	passingRows  []uint32
+	setIDs       []uint32
 	contenders   []contender
 }
 
@@ -53,8 +54,8 @@ type pathRow struct {
 	head    int32
 	topPort route.PortID
 	hasPath bool
-	// hasForeignMED is set if a path of any neighbor may eliminate a contender by its MED.
-	hasForeignMED bool
+	// hasForeignTie is set if a path of any neighbor may eliminate a contender by its MED, or share its traffic.
+	hasForeignTie bool
 }
 
 type contender struct {
@@ -86,11 +87,15 @@ func (b scoreBounds) getMinScore(class pathClass) uint64 {
 func (m *pathMatrix) getScoreBounds(topology *topology, view *adjRIBInView) scoreBounds {
 	bounds := scoreBounds{uncertainFlags: classIsInexact}
 	bounds.lower, bounds.upper = view.getTieBreakBounds()
+	mayShareAS := topology.sharesAS[view.neighbor.source] || m.classFlags.has(classHasForeignAS)
+	if mayShareAS && topology.settings.MaximumPaths > 1 && !view.regularKey.isInternal {
+		bounds.upper = math.MaxUint32 // A path that loses the later steps may still share the traffic of their winner.
+	}
 	switch {
 	case !m.classFlags.has(classHasMED):
 	case topology.settings.AlwaysCompareMED:
 		bounds.uncertainFlags |= classHasMED
-	case topology.sharesAS[view.neighbor.source] || m.classFlags.has(classHasForeignAS):
+	case mayShareAS:
 		// A path that loses the later steps may still eliminate their winner by its MED.
 		bounds.uncertainFlags, bounds.upper = bounds.uncertainFlags|classHasMED, math.MaxUint32
 	}
@@ -155,7 +160,7 @@ func (m *pathMatrix) equalsPreviousRow(rowIndex int) bool {
 
 // getFilterThreshold returns the lowest score that can affect a distinct row.
 func (m *pathMatrix) getFilterThreshold(rowIndex int) uint64 {
-	if m.rows[rowIndex].hasForeignMED {
+	if m.rows[rowIndex].hasForeignTie {
 		return m.thresholds[rowIndex] &^ math.MaxUint32
 	}
 	return m.thresholds[rowIndex]
@@ -173,7 +178,11 @@ func (m *pathMatrix) findContenders(topology *topology, evaluator *pathEvaluator
 	for columnIndex := range m.columns {
 		view, cells := m.columns[columnIndex].view, m.getCells(columnIndex)
 		bounds := m.getScoreBounds(topology, view)
-		for _, rowIndex := range m.filterColumn(&m.columns[columnIndex], cells, bounds.upper) {
+		rowIndexes := m.filterColumn(&m.columns[columnIndex], cells, bounds.upper)
+		if view.classFlags.has(classHasOriginator | classHasSetPort) {
+			m.prefetchDetails(view, cells, rowIndexes)
+		}
+		for _, rowIndex := range rowIndexes {
 			m.rows[rowIndex].hasPath = true
 			if class := evaluator.getExactClass(view, m.ids[rowIndex], cells[rowIndex]); topology.isPathReachable(view, class.port) {
 				m.contenders = append(m.contenders, contender{
@@ -184,7 +193,15 @@ func (m *pathMatrix) findContenders(topology *topology, evaluator *pathEvaluator
 			}
 		}
 	}
-	m.linkContenders()
+	m.linkContenders(topology.settings.MaximumPaths > 1)
+}
+
+func (m *pathMatrix) prefetchDetails(view *adjRIBInView, cells, rowIndexes []uint32) {
+	m.setIDs = resize(m.setIDs, len(rowIndexes))
+	for index, rowIndex := range rowIndexes {
+		m.setIDs[index] = getSetID(cells[rowIndex])
+	}
+	view.details.Prefetch(m.setIDs)
 }
 
 // filterColumn returns the rows in which the column's path reaches the
@@ -221,7 +238,7 @@ func (m *pathMatrix) raiseThreshold(rowIndex uint32, minScore uint64, port route
 	}
 }
 
-func (m *pathMatrix) linkContenders() {
+func (m *pathMatrix) linkContenders(hasMultipath bool) {
 	count := 0
 	for _, path := range m.contenders {
 		m.contenders[count] = path
@@ -231,11 +248,8 @@ func (m *pathMatrix) linkContenders() {
 		path := &m.contenders[index]
 		row := &m.rows[path.row]
 		path.next, row.head = row.head, int32(index+1)
-		if path.class.flags.has(classHasForeignAS) && path.class.flags.has(classHasMED) {
-			row.hasForeignMED = true
-		}
-		if path.class.flags.has(classHasOriginator) {
-			m.columns[path.column].view.originators.Prefetch([]uint32{getSetID(path.cell)})
+		if path.class.flags.has(classHasForeignAS) && (hasMultipath || path.class.flags.has(classHasMED)) {
+			row.hasForeignTie = true
 		}
 	}
 }

@@ -98,7 +98,8 @@ func (c *copiedClasses) decode(record copyRecord, expected rulesDigest) error {
 // a third-party next hop and stores an ORIGINATOR_ID.
 func (in *adjRIBIn) adoptClasses(classes []pathClass, localIndexes *[maxClassCount]uint8) {
 	for index := overflowClassIndex + 1; index < len(classes); index++ {
-		if class := classes[index]; class.port == in.rules.port && !class.flags.has(classHasOriginator) {
+		if class := classes[index]; class.port == in.rules.port && !class.flags.has(classHasOriginator|classHasSetPort) {
+			in.addUsedPort(class)
 			localIndexes[index] = in.classes.internClass(class)
 		}
 	}

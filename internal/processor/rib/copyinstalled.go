@@ -130,6 +130,7 @@ func (c *installedCopy) yieldBatches(yield func([]route.Change) bool) bool {
 				batch = append(batch, route.Change{Prefix: c.prefixes[id], Entry: entry, Fingerprint: c.fingerprints[id]})
 			}
 		}
+		c.table.rib.nextHops.translateToStream(batch, nil)
 		if len(batch) > 0 && !yield(batch) {
 			return false
 		}

@@ -50,7 +50,7 @@ func (c *candidate) setKey(class pathClass) {
 	c.rank, c.clusterListLength = widenPreference(class.preference), uint16(class.clusterListLength)
 	c.med = uint32(countTrue(class.flags.has(classHasMED)))
 	if class.flags.has(classHasOriginator) {
-		c.routerID = *c.view.originators.At(getSetID(c.cell))
+		c.routerID = c.view.details.At(getSetID(c.cell)).originatorID
 	}
 }
 

@@ -59,6 +59,9 @@
 // their class alone. Only the best path is copied, with the policy applied, to
 // the Loc-RIB. All of this memory is pointer-free and outside the Go heap.
 //
+// A next hop other than the neighbor itself is stored with the attribute set (setdetails.go). Hosts
+// without a port and multipath sets get IDs from the nextHopTable, and other ones in the FIB.
+//
 // # Locks
 //
 // Locks are acquired in this order: RIB.configuration, selector.lock, publisher.publishMutex,

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -43,8 +44,10 @@ type importRules struct {
 	// port is the neighbor's own port, and peer that port's peer address, if it has one.
 	port route.PortID
 	peer netip.Addr
-	// subnets holds the Subnets of port.
-	subnets [route.FamilyCount]netip.Prefix
+	// subnets and basePort are those of port.
+	subnets  [route.FamilyCount]netip.Prefix
+	basePort route.PortID
+	nextHops *nextHopTable
 	// portsByPeer resolves third-party next hops (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1).
 	portsByPeer map[netip.Addr]route.PortID
 	// igp is nil unless isLoopback is set.
@@ -63,6 +66,8 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 		port:        config.Port,
 		peer:        topology.getPort(config.Port).Peers[t.family],
 		subnets:     topology.getPort(config.Port).Subnets,
+		basePort:    topology.getPort(config.Port).BasePort,
+		nextHops:    topology.nextHops,
 		portsByPeer: topology.portsByPeer,
 	}
 	if config.IsLoopback {
@@ -106,7 +111,8 @@ type rulesKey struct {
 }
 
 func (r *importRules) getKey() rulesKey {
-	return rulesKey{r.local, r.policy.GetFingerprint(), r.enforcesFirstAS, r.enforcesLink, r.port, fmt.Sprint(r.peer, r.subnets)}
+	addresses := fmt.Sprint(r.peer, r.subnets, r.basePort)
+	return rulesKey{r.local, r.policy.GetFingerprint(), r.enforcesFirstAS, r.enforcesLink, r.port, addresses}
 }
 
 // equals reports whether the rules give each path the same class. Other ports
@@ -119,14 +125,17 @@ func (r *importRules) equals(other *importRules, hasThirdPartyNextHop bool) bool
 // findPort returns route.NoPort if nothing leads to the next hop. isThirdParty is set if a new port could change the result.
 func (r *importRules) findPort(nextHop []byte) (port route.PortID, isThirdParty bool) {
 	address, _ := netip.AddrFromSlice(nextHop)
-	if r.peer.IsValid() && (address == r.peer || isLinkScoped(address)) {
+	if r.peer.IsValid() && (address == r.peer || isLinkScoped(address) && !r.isRouteServer()) {
 		return r.port, false
 	}
 	recursive, isHostRoute := r.igp.resolve(address)
 	if isHostRoute {
 		return recursive, false
 	}
-	return cmp.Or(r.portsByPeer[address], recursive), true
+	if port = cmp.Or(r.portsByPeer[address], recursive); port != route.NoPort {
+		return port, true
+	}
+	return r.findAttachedHost(address), true
 }
 
 // isInSubnet reports whether the next hop belongs to a subnet of the neighbor's port.
@@ -185,9 +194,8 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 	if err := e.parse(rules, set); err != nil {
 		return pathClass{}, err
 	}
-	attributes := &e.attributes
-	var port route.PortID
-	port, e.hasThirdPartyNextHop = rules.findPort(attributes.NextHop)
+	attributes, receivedNextHop := &e.attributes, e.attributes.NextHop
+	e.hasThirdPartyNextHop = false
 	switch {
 	case rules.hasLoop(attributes):
 		e.rejection = ReasonLoop
@@ -200,14 +208,31 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 	case e.policy.ExceedsAddedSize(attributes, maxEditedSetSize-len(set)):
 		e.rejection = ReasonAttributeSize
 		_ = e.parse(rules, set) // It has succeeded before. The edited attributes may have no encoding.
-	case port == route.NoPort:
-		e.rejection = ReasonNextHop
-	case port != rules.port && rules.enforcesLink && !rules.isInSubnet(attributes.NextHop):
-		e.rejection = ReasonOffLink
 	default:
-		return newPathClass(attributes, port, rules.neighborAS), nil
+		return e.resolveNextHop(rules, receivedNextHop), nil
 	}
 	return pathClass{}, nil
+}
+
+// resolveNextHop returns the class of a path that the import policy has accepted.
+func (e *pathEvaluator) resolveNextHop(rules *importRules, receivedNextHop []byte) pathClass {
+	nextHop := e.attributes.NextHop
+	var port route.PortID
+	port, e.hasThirdPartyNextHop = rules.findPort(nextHop)
+	isSetPort := port != rules.port && bytes.Equal(nextHop, receivedNextHop)
+	switch {
+	case port == route.NoPort:
+		e.rejection = ReasonNextHop
+	case isSetPort && rules.enforcesLink && !port.IsDynamic() && !rules.isInSubnet(nextHop):
+		e.rejection = ReasonOffLink
+	default:
+		class := newPathClass(&e.attributes, port, rules.neighborAS)
+		if isSetPort {
+			class.flags |= classHasSetPort
+		}
+		return class
+	}
+	return pathClass{}
 }
 
 func (e *pathEvaluator) parse(rules *importRules, set []byte) error {
@@ -246,8 +271,8 @@ func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathCl
 
 // getExactClass returns the class of a stored path, also if that overflowed the class table.
 func (e *pathEvaluator) getExactClass(view *adjRIBInView, id, cell uint32) pathClass {
-	if classIndex := getClassIndex(cell); classIndex != overflowClassIndex {
-		return view.classes[classIndex]
+	if getClassIndex(cell) != overflowClassIndex {
+		return view.getClass(cell)
 	}
 	return e.evaluateCell(view, id, cell)
 }

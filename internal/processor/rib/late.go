@@ -111,7 +111,7 @@ func (w *worker) keepLateEntry(item *selectionItem, result *rowDecision, rowInde
 	case entry.Source == route.NoSource && prefersLatePath:
 		// The late input has probably withdrawn that path, so only another one is installed.
 		others := *result
-		others.excludedPort = result.best.port
+		others.excludedPort, others.multipath = result.best.port, route.NoPort
 		others.best = others.selectBest()
 		if others.best != nil {
 			w.applyDecision(item, &others, true, nil)
@@ -125,6 +125,11 @@ func (w *worker) keepLateEntry(item *selectionItem, result *rowDecision, rowInde
 	result.excludedPort = entry.Port
 	result.backup = result.selectBest()
 	switch {
+	case len(w.topology.getMembers(entry.Backup)) > 0:
+		w.topology.removeBackups(entry, func(port route.PortID) bool {
+			isCandidate := slices.ContainsFunc(result.candidates, func(path candidate) bool { return path.port == port })
+			return !isCandidate && port != w.topology.getAdjRIBIn(source, t.family).rules.port
+		})
 	case result.backup != nil && result.backup.view.neighbor.source != source:
 		entry.Backup, entry.Flags = result.backup.port, route.HasOtherPath
 	case !slices.ContainsFunc(result.candidates, func(path candidate) bool { return path.port == entry.Backup }):

@@ -47,6 +47,8 @@ type limiter struct {
 	maxPrefixCount, maxAttributeSize atomic.Int64
 	// attributeSize is the size of all neighbors' attribute sets.
 	attributeSize atomic.Int64
+	// attachedCount is the sum of all neighbors' attached next hops.
+	attachedCount atomic.Int64
 	// checkedIDCounts holds each table's number of IDs at the last check, if it is overfull.
 	checkedIDCounts [route.FamilyCount]atomic.Int64
 	// maxRecordBytes is defaultMaxRecordBytes except in tests.
@@ -129,7 +131,7 @@ func (n *Neighbor) needsAttributeCheck() bool {
 // follows the decisions of the active processor.
 func (i *importer) waitForLimitCheck(n *Neighbor, cancelled <-chan struct{}) {
 	l, r := &i.limiter, i.rib
-	if r.isStandby.Load() ||
+	if r.isStandby.Load() || !n.needsAttachedCheck() && !l.needsAttachedCheck() &&
 		!n.needsAttributeCheck() && !l.needsAttributeCheck(r) && !slices.ContainsFunc(r.tables[:], l.needsPrefixCheck) {
 		return
 	}
@@ -154,6 +156,7 @@ func (i *importer) enforceLimits() {
 			n.evict(newLimitError(bgp.NewNotification(bgp.OutOfResources), "attribute sets exceed maximum_attribute_bytes %d", limit))
 		}
 	}
+	i.limiter.enforceAttachedLimits(neighbors)
 	if i.limiter.needsAttributeCheck(i.rib) {
 		sizes := make([]float64, len(neighbors))
 		for index, n := range neighbors {

@@ -29,9 +29,14 @@ func (n *Neighbor) ReplaceUnresolved(family route.Family) {
 func (n *Neighbor) RemoveLoadedBackups(family route.Family) {
 	n.rib.selector.addBarrier(func() {
 		if in := n.received[family]; in == n.rib.topology.Load().getAdjRIBIn(n.source, family) {
-			in.table.programEntries(in.findOrphanedBackups(), func(entry *route.Entry) { entry.Backup = route.NoPort })
+			in.table.removeBackups(in.findOrphanedBackups(), in.maySupplyBackup)
 		}
 	})
+}
+
+// maySupplyBackup needs the selection lock. It leaves third-party next hops to RemoveWithdrawnBackups.
+func (in *adjRIBIn) maySupplyBackup(port route.PortID) bool {
+	return port == in.rules.port || in.rules.isLoopback && port.IsRecursive()
 }
 
 // findOrphanedBackups needs the selection lock.
@@ -42,9 +47,10 @@ func (in *adjRIBIn) findOrphanedBackups() (ids []uint32) {
 	}
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
+	topology := t.rib.topology.Load()
 	for id := range t.index.GetIDLimit() {
 		state := t.states.At(id)
-		mayBeOwn := state.entry.Backup == in.rules.port || in.rules.isLoopback && state.entry.Backup.IsRecursive()
+		mayBeOwn := topology.hasBackup(state.entry, in.rules.port) || in.maySupplyBackup(state.entry.Backup)
 		if mayBeOwn && state.flags.has(flagPinned|flagUnresolved) && in.paths.Get(id) == 0 {
 			ids = append(ids, id)
 		}
@@ -75,18 +81,21 @@ func (t *table) abandonPorts(hasLostNextHop func(route.PortID) bool) {
 			lostPorts.Add(uint32(port.ID))
 		}
 	}
-	if lostPorts.Len() == 0 {
+	isLost := func(port route.PortID) bool { return lostPorts.Has(uint32(port)) || topology.hasLeftSubnet(port) }
+	if lostPorts.Len() == 0 && t.rib.nextHops.slots.Load() == nil {
 		return
 	}
 	var backupIDs []uint32
+	var backups []route.PortID
 	idsBySource := map[route.SourceID][]uint32{}
 	for id := range t.index.GetIDLimit() {
 		state := t.states.At(id)
-		if lostPorts.Has(uint32(state.entry.Backup)) {
+		backups = topology.appendBackups(backups[:0], state.entry)
+		if slices.ContainsFunc(backups, isLost) {
 			backupIDs = append(backupIDs, id)
 			t.markDirty(id)
 		}
-		if state.flags.has(flagUnresolved) && lostPorts.Has(uint32(state.entry.Port)) {
+		if state.flags.has(flagUnresolved) && isLost(state.entry.Port) {
 			idsBySource[state.entry.Source] = append(idsBySource[state.entry.Source], id)
 			t.markDirty(id)
 		}
@@ -96,7 +105,13 @@ func (t *table) abandonPorts(hasLostNextHop func(route.PortID) bool) {
 			in.modify(func() { in.withdrawn.AddAll(ids) })
 		}
 	}
-	t.programEntries(backupIDs, func(entry *route.Entry) { entry.Backup = route.NoPort })
+	t.removeBackups(backupIDs, isLost)
+}
+
+// removeBackups removes the matching backups and multipath members from the installed entries of ids. It needs the selection lock.
+func (t *table) removeBackups(ids []uint32, matches func(route.PortID) bool) {
+	topology := t.rib.topology.Load()
+	t.programEntries(ids, func(entry *route.Entry) { topology.removeBackups(entry, matches) })
 }
 
 // programEntries applies edit, which must change nothing that a neighbor is sent, to the

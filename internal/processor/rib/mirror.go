@@ -93,7 +93,8 @@ func (t *table) mirrorChanges(sequence uint64, changes []route.Change) error {
 	if m == nil {
 		return errNotStandby
 	}
-	return visitPrefixes(t, changes, getChangePrefix, func(id uint32, change *route.Change) {
+	return visitPrefixes(t, changes, getChangePrefix, func(id uint32, installed *route.Change) {
+		change := &route.Change{Entry: t.rib.nextHops.getLocalEntry(installed.Entry), Fingerprint: installed.Fingerprint}
 		m.entries.Grow(int(id) + 1)
 		mirrored := m.entries.At(id)
 		if sequence != 0 && !mirrored.changesOnlyForwarding(change) {

@@ -29,6 +29,8 @@ type Settings struct {
 	// ClusterID defaults to RouterID. Both are IPv4 addresses.
 	RouterID, ClusterID netip.Addr
 	AlwaysCompareMED    bool
+	// MaximumPaths is the number of external paths that may share the traffic of a prefix. 0 means 1.
+	MaximumPaths int
 	// NonstopRouting sends attribute-only changes of a best path through the FIB
 	// too, and makes Export write watermarks.
 	NonstopRouting bool
@@ -61,9 +63,11 @@ type Port struct {
 	Name string `json:",omitzero"`
 	// Peers holds the address of the link's other end in each family.
 	Peers [route.FamilyCount]netip.Addr `json:",omitzero"`
-	// Subnets is set if other hosts share the link. It lists their addresses in each family.
-	Subnets [route.FamilyCount]netip.Prefix `json:",omitzero"`
-	Up      bool
+	// Subnets is set if other hosts share the link. It has the router's address and the prefix length in each family.
+	// BasePort then leads to those without a port of their own.
+	Subnets  [route.FamilyCount]netip.Prefix `json:",omitzero"`
+	BasePort route.PortID                    `json:",omitzero"`
+	Up       bool
 	// IsDisabled is set if the config keeps the port down.
 	IsDisabled bool `json:",omitzero"`
 	// FailedFamilies lists the families whose BFD session has failed while the port is Up.

@@ -56,7 +56,7 @@ func isBetterPath(path, other *candidate) bool {
 
 // compareCosts is the step after "eBGP over iBGP". Only an internal path can have a recursive next hop, and a port costs 0.
 func compareCosts(path, other *candidate) int {
-	if !(path.port | other.port).IsRecursive() || path.isInternal != other.isInternal {
+	if (path.port | other.port).IsPort() || path.isInternal != other.isInternal {
 		return 0
 	}
 	current := path.view.neighbor.rib.topology.Load()

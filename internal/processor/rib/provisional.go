@@ -46,15 +46,13 @@ func (t *table) isImportChanged(source route.SourceID) bool {
 
 // deferResentPath keeps an unresolved entry, with the port and the stale mark of the resent path but no route to advertise.
 // It reports false for a resolved one, whose route every neighbor would otherwise lose.
-func (item *selectionItem) deferResentPath() (isKept bool) {
+func (item *selectionItem) deferResentPath(t *topology) (isKept bool) {
 	state := &item.state
 	if !state.flags.has(flagUnresolved) {
 		return false
 	}
 	state.entry.Port, state.entry.Stale = item.resent.port, item.resent.isStale
-	if state.entry.Backup == state.entry.Port {
-		state.entry.Backup = route.NoPort
-	}
+	state.entry.Backup = t.keepBackup(state.entry.Backup, state.entry.Port)
 	state.flags &^= flagLoadedStale
 	return true
 }

@@ -140,12 +140,12 @@ func (p *publisher) waitForCards(ctx context.Context, sequence uint64) error {
 	return ctx.Err()
 }
 
-// program sends changes to the cards, and publishes routes behind them.
+// program sends changes, which it may overwrite, to the cards, and publishes routes behind them.
 func (p *publisher) program(t *table, changes []route.Change, routes []publishedRoute) {
 	p.programMutex.Lock()
 	defer p.programMutex.Unlock()
 	if len(changes) > 0 {
-		p.lastSequence = p.fib.Program(changes)
+		p.lastSequence = p.programChanges(changes)
 	}
 	p.sharesSequence = p.sharesSequence || len(routes) > 0 && !p.tracksSequences.Load()
 	// Watermarks also pass the changes that neighbors do not see.

@@ -39,8 +39,11 @@ func (t *topology) getNames(source route.SourceID, port route.PortID) (names Nam
 	if int(source) < len(t.neighborNames) {
 		names.Neighbor = t.neighborNames[source]
 	}
-	if int(port) < len(t.portNames) {
-		names.PortName = t.portNames[port]
+	if supplier := t.getSupplyingPort(port); int(supplier) < len(t.portNames) {
+		names.PortName = t.portNames[supplier]
+	}
+	if key := t.nextHops.findKey(port); key.GetBasePort() != route.NoPort {
+		names.PortName = key.FormatAttached(names.PortName)
 	}
 	return names
 }
@@ -53,6 +56,8 @@ type Path struct {
 	NextHop             netip.Addr
 	Port                route.PortID
 	Best, Backup, Stale bool
+	// Multipath is set for each path that shares the traffic, including the best one.
+	Multipath bool
 	// Reason is empty for the best path.
 	Reason Reason
 	// Attributes is a block of bgp.Attributes.Append with four-byte AS numbers,
@@ -173,13 +178,18 @@ func (d *routeDescriber) describeSourcePath(t *table, id uint32, source route.So
 		return len(d.candidates) > 0
 	}
 	isInstalled, isCandidate, isBackup := source == state.entry.Source, loadSourcePath(), false
-	if isCandidate && d.paths[0].Port == state.entry.Backup {
+	isMember := isInstalled && len(d.topology.getMembers(state.entry.Backup)) > 0
+	if isCandidate && d.topology.hasBackup(state.entry, d.paths[0].Port) {
 		// Another neighbor's path may use the same port, and be the backup.
-		isBackup = slices.ContainsFunc(d.describeRoute(t, id).Paths, func(path Path) bool { return path.Backup && path.Source == source })
+		for _, path := range d.describeRoute(t, id).Paths {
+			if path.Source == source {
+				isBackup, isMember = path.Backup, path.Multipath
+			}
+		}
 		isCandidate = loadSourcePath()
 	}
 	if isCandidate {
-		d.paths[0].Best, d.paths[0].Backup = isInstalled, isBackup
+		d.paths[0].Best, d.paths[0].Backup, d.paths[0].Multipath = isInstalled, isBackup, isMember
 	}
 	return Route{Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: isInstalled && state.flags.has(flagUnresolved), Paths: d.paths}
 }
@@ -195,6 +205,7 @@ func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
 		d.addReceivedPath(neighbor.received[t.family], id)
 	}
 	d.explainDecision(&state)
+	d.markMembers(state.entry)
 	if index := slices.IndexFunc(d.paths, func(path Path) bool { return path.Best }); index > 0 {
 		best := d.paths[index]
 		d.paths = slices.Insert(slices.Delete(d.paths, index, index+1), 0, best)

@@ -44,9 +44,7 @@ func (c *unreachableCounter) countBatch(start uint32) (hasMore bool) {
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
 	isUnreachable := func(port route.PortID) bool { return port != route.NoPort && !c.topology.isPathReachable(view, port) }
-	mayHaveUnreachable := slices.ContainsFunc(view.classes, func(class pathClass) bool { return isUnreachable(class.port) }) ||
-		view.hasOverflowClass() && slices.ContainsFunc(c.topology.ports, func(port Port) bool { return isUnreachable(port.ID) })
-	if in.paths.Len() == 0 || !mayHaveUnreachable {
+	if in.paths.Len() == 0 || !slices.ContainsFunc(view.ports, isUnreachable) {
 		return false
 	}
 	c.cells = resize(c.cells, unreachableBatchSize)

@@ -18,7 +18,7 @@ func (in *adjRIBIn) configure(config *NeighborConfig) {
 	if in.rules = newImportRules(t, config, previous.codec); in.rules.equals(previous, in.hasThirdPartyNextHop) {
 		return
 	}
-	in.classes, in.hasThirdPartyNextHop = newClassTable(), false
+	in.classes, in.ports, in.hasThirdPartyNextHop = newClassTable(), usedPorts{}, false
 	in.sets.ClearAnnotations()
 	if in.paths.Len() > 0 {
 		in.markPathsOutdated()

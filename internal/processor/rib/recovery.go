@@ -23,7 +23,7 @@ func (r *RIB) LoadInstalled(installed []route.Change) error {
 		var abandonedIDs []uint32
 		isAbandoned := t.newAbandonmentTest()
 		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, installed *route.Change) {
-			t.loadEntry(id, installed.Entry)
+			t.loadEntry(id, r.nextHops.getLocalEntry(installed.Entry))
 			t.loadFingerprint(id, installed.Fingerprint)
 			if isAbandoned(t.states.At(id)) {
 				abandonedIDs = append(abandonedIDs, id)

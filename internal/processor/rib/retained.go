@@ -153,7 +153,7 @@ func (c *mirrorCheck) isOutdated(id uint32, source route.SourceID, port route.Po
 		return true
 	case installed.Source == source:
 		return !c.hasInstalledPath(id)
-	case installed.Backup == port:
+	case c.topology.hasBackup(installed, port):
 		return selected.Source == source && c.hasInstalledPath(id)
 	default:
 		// An outdated best path can hide further ones. Replayed input that the FIB lacks proves nothing.

@@ -21,6 +21,7 @@ type RIB struct {
 	pool       paged.Pool
 	tables     [route.FamilyCount]*table
 	topology   atomic.Pointer[topology]
+	nextHops   nextHopTable
 	selector   selector
 	reselector reselector
 	publisher  publisher
@@ -64,8 +65,8 @@ func New(options Options) *RIB {
 	for priority := range priorityCount {
 		r.exporter.chunkSlots[priority] = make(chan struct{}, coreCount)
 	}
-	r.topology.Store(&topology{settings: options.Settings})
-	r.selector.rib, r.publisher.rib, r.importer = r, r, newImporter(r)
+	r.topology.Store(&topology{settings: options.Settings, nextHops: &r.nextHops})
+	r.selector.rib, r.publisher.rib, r.nextHops.rib, r.importer = r, r, r, newImporter(r)
 	r.importer.limiter.memoryBytes = options.MemoryBytes
 	r.reselector = reselector{rib: r, wake: wait.NewSignal()}
 	r.selector.programsAttributes = options.NonstopRouting

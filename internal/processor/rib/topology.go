@@ -17,6 +17,8 @@ type topology struct {
 	// portsByPeer finds a port by a peer address that is not link-local.
 	portsByPeer map[netip.Addr]route.PortID
 	igp         *igpTable
+	// nextHops is the same table in every snapshot.
+	nextHops *nextHopTable
 	// localRoutes is the argument of SetLocalRoutes.
 	localRoutes []LocalRoute
 	// sharesAS tells, by SourceID, whether another neighbor has the same AS.
@@ -32,7 +34,11 @@ func (t *topology) isPortUp(id route.PortID, family route.Family) bool {
 	return port.Up && !port.FailedFamilies[family] || id == route.DiscardPort
 }
 
+// getPort returns the base port for an attached next hop.
 func (t *topology) getPort(port route.PortID) *Port {
+	if port.IsDynamic() {
+		port = t.nextHops.findKey(port).GetBasePort()
+	}
 	if int(port) >= len(t.ports) {
 		return &unknownPort
 	}
@@ -147,11 +153,11 @@ func indexPorts(ports []Port) (portsByID []Port) {
 
 // hasSameConfig compares what selection needs of a port, apart from its state.
 func (p Port) hasSameConfig(other Port) bool {
-	return p.Peers == other.Peers && p.Subnets == other.Subnets && p.IsDisabled == other.IsDisabled
+	return p.Peers == other.Peers && p.Subnets == other.Subnets && p.BasePort == other.BasePort && p.IsDisabled == other.IsDisabled
 }
 
-// SetPorts replaces the set of ports. A next hop is reachable if it is the peer
-// address of a port that is up. A link-local one means the neighbor's own port.
+// SetPorts replaces the set of ports. A next hop is reachable if it is the peer address of a port that is up, or
+// is attached to one. A link-local one means the neighbor's own port, unless that is a route server.
 func (tx *Transaction) SetPorts(ports []Port) {
 	r := tx.rib
 	previous := r.editTopology(func(edited *topology) { edited.setPorts(indexPorts(ports)) })
@@ -164,24 +170,10 @@ func (tx *Transaction) SetPorts(ports []Port) {
 		_ = tx.SetLocalRoutes(current.localRoutes) // It fails only while the table is full, which the limits report.
 	}
 	for _, table := range r.tables {
-		hasChanged := func(port route.PortID) bool {
-			return previous.isPortUp(port, table.family) != current.isPortUp(port, table.family)
-		}
 		table.abandonPorts(func(port route.PortID) bool {
 			peer := previous.getPort(port).Peers[table.family]
 			return peer.IsValid() && peer != current.getPort(port).Peers[table.family]
 		})
-		hasOutdated := table.outdated.Len() > 0 // No class shows the port of an unclassified path.
-		table.markStatesDirty(func(state *prefixState) bool {
-			return state.localPort != route.NoPort && hasChanged(state.localPort) ||
-				(hasOutdated || state.flags.has(flagUnresolved)) && hasChanged(state.entry.Port)
-		})
-		for neighbor := range current.iterateNeighbors {
-			ownPort := neighbor.config.Port
-			hasLinkChanged := previous.isSessionLinkUp(neighbor, ownPort) != current.isSessionLinkUp(neighbor, ownPort)
-			neighbor.received[table.family].markPortsDirty(func(port route.PortID) bool {
-				return hasLinkChanged || hasChanged(port) || previous.getPort(port).Cost != current.getPort(port).Cost
-			})
-		}
+		(&portChange{table: table, previous: previous, current: current}).markAffectedPrefixes()
 	}
 }

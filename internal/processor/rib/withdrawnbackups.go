@@ -12,58 +12,72 @@ import (
 func (r *RIB) RemoveWithdrawnBackups(family route.Family) {
 	t := r.tables[family]
 	r.selector.addBarrier(func() {
-		var loadedIDs []uint32
-		withdrawnIDs := t.findWithdrawnBackups()
-		t.mutex.Lock()
-		for _, id := range withdrawnIDs {
-			if t.states.At(id).flags.has(flagPinned | flagUnresolved) {
-				loadedIDs = append(loadedIDs, id)
-			} else {
-				t.markDirty(id) // Its backup may also be the path of a third neighbor, so selection decides.
-				r.selector.wake.Notify()
+		topology := r.topology.Load()
+		for port, withdrawnIDs := range t.findWithdrawnBackups() {
+			var loadedIDs []uint32
+			for _, id := range withdrawnIDs {
+				if t.states.At(id).flags.has(flagPinned | flagUnresolved) {
+					loadedIDs = append(loadedIDs, id)
+				} else {
+					t.markDirty(id) // Its backup may also be the path of a third neighbor, so selection decides.
+					r.selector.wake.Notify()
+				}
 			}
+			t.removeBackups(loadedIDs, func(backup route.PortID) bool { return int(topology.getSupplyingPort(backup)) == port })
 		}
-		t.mutex.Unlock()
-		t.programEntries(loadedIDs, func(entry *route.Entry) { entry.Backup = route.NoPort })
 	})
 }
 
-// findWithdrawnBackups needs the selection lock.
-func (t *table) findWithdrawnBackups() (withdrawnIDs []uint32) {
+// findWithdrawnBackups returns the prefixes for each port, under which a base port has those of its attached next hops.
+// It needs the selection lock.
+func (t *table) findWithdrawnBackups() (idsByPort [][]uint32) {
 	if !t.isRecovering && t.unresolvedCount == 0 {
 		return nil
 	}
 	topology := t.rib.topology.Load()
-	idsByPort := make([][]uint32, len(topology.ports))
+	idsByPort = make([][]uint32, min(len(topology.ports), int(route.FirstRecursiveNextHop)))
+	var backups []route.PortID
 	for id := range t.index.GetIDLimit() {
-		if port := t.states.At(id).entry.Backup; port >= route.FirstPort && int(port) < len(idsByPort) && !port.IsRecursive() {
-			idsByPort[port] = append(idsByPort[port], id)
+		backups = topology.appendBackups(backups[:0], t.states.At(id).entry)
+		for _, backup := range backups {
+			if port := topology.getSupplyingPort(backup); port >= route.FirstPort && int(port) < len(idsByPort) {
+				idsByPort[port] = append(idsByPort[port], id)
+			}
 		}
 	}
-	// As on a card, a backup belongs to the neighbors on its port. Without one, it may be a third-party next hop.
-	hasNeighbor, unrestricted := make([]bool, len(idsByPort)), []*adjRIBIn{}
+	// As on a card, a backup belongs to the neighbors on its port. It may also be a third-party next hop: of a neighbor
+	// on its subnet or, if the port has no neighbor, of one that may use any.
+	hasNeighbor, unrestricted, routeServers := make([]bool, len(idsByPort)), []*adjRIBIn{}, []*adjRIBIn{}
 	for neighbor := range topology.iterateNeighbors {
 		in := neighbor.received[t.family]
-		if port := in.getPort(); int(port) < len(idsByPort) {
+		if port := in.rules.port; int(port) < len(idsByPort) {
 			idsByPort[port], hasNeighbor[port] = in.removePossiblePaths(idsByPort[port]), true
 		}
-		if in.mayUseOtherPorts() {
+		if !in.rules.enforcesLink {
 			unrestricted = append(unrestricted, in)
 		}
-	}
-	for port, ids := range idsByPort {
-		for index := 0; !hasNeighbor[port] && len(ids) > 0 && index < len(unrestricted); index++ {
-			ids = unrestricted[index].removePossiblePaths(ids)
+		if in.mayUseOtherHosts() {
+			routeServers = append(routeServers, in)
 		}
-		withdrawnIDs = append(withdrawnIDs, ids...)
 	}
-	return withdrawnIDs
+	for port := range idsByPort {
+		for index := 0; !hasNeighbor[port] && len(idsByPort[port]) > 0 && index < len(unrestricted); index++ {
+			idsByPort[port] = unrestricted[index].removePossiblePaths(idsByPort[port])
+		}
+		for _, in := range routeServers {
+			if in.rules.basePort == topology.ports[port].BasePort {
+				idsByPort[port] = in.removePossiblePaths(idsByPort[port])
+			}
+		}
+	}
+	return idsByPort
 }
 
-func (in *adjRIBIn) mayUseOtherPorts() bool {
+// mayUseOtherHosts reports whether the neighbor is known to send the next hops of other hosts on its subnet.
+func (in *adjRIBIn) mayUseOtherHosts() bool {
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
-	return !in.rules.enforcesLink
+	return in.rules.isRouteServer() || in.rules.basePort != route.NoPort && in.view.hasThirdPartyPort()
 }
 
 // removePossiblePaths removes from ids the prefixes for which the neighbor has an accepted path, or may resend one.

@@ -24,6 +24,8 @@ type worker struct {
 	sourceHeads []int32
 	// awaitedByPort holds, in recovery mode, an awaited neighbor of each port that has one.
 	awaitedByPort []*adjRIBIn
+	// awaitedBackups is a result of findAwaitedBackup.
+	awaitedBackups []route.PortID
 	// sourceColumns holds, by SourceID, the index plus 1 of a column of matrix.
 	sourceColumns []int
 	// sourceIDs is the working memory of prefetchPaths.
@@ -37,6 +39,7 @@ type worker struct {
 	matrix    pathMatrix
 
 	candidates []candidate
+	multipath  multipathFinder
 
 	// changes and routes are the results of the selectedCount prefixes since the last flush.
 	changes       []route.Change
@@ -70,6 +73,8 @@ type rowDecision struct {
 	decision
 	// backup avoids decision.excludedPort.
 	best, backup *candidate
+	// multipath is the set of best, or route.NoPort.
+	multipath route.PortID
 }
 
 var workerPool = sync.Pool{New: func() any { return new(worker) }}
@@ -81,6 +86,7 @@ func (w *worker) startPass(t *table, isDirty bool) {
 	w.candidates = resize(w.candidates, len(w.topology.neighbors))
 	w.sourceColumns = resize(w.sourceColumns, len(w.topology.neighbors))
 	w.loader.startPass(t)
+	w.multipath.lastMembers = w.multipath.lastMembers[:0]
 	w.awaitedByPort, w.omitsBackupPorts = nil, failpoint.IsEnabled("omit-backup-port")
 	for neighbor := range w.topology.iterateNeighbors {
 		if in := neighbor.received[t.family]; t.isRecovering && in.getResendState().isAwaited {
@@ -192,13 +198,11 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 	case item.resent.view == nil:
 		return item.isAwaited
 	case w.table.isImportChanged(item.state.entry.Source):
-		return item.deferResentPath()
+		return item.deferResentPath(w.topology)
 	}
 	installed := item.state.entry
 	w.installPath(item, &item.resent)
-	if installed.Backup != item.resent.port {
-		item.state.entry.Backup = installed.Backup
-	}
+	item.state.entry.Backup = w.topology.keepBackup(installed.Backup, item.resent.port)
 	item.state.entry.Flags = installed.Flags &^ route.HasGuessedSource
 	item.state.flags &^= flagUnresolved | flagLoadedStale
 	return true
@@ -297,9 +301,10 @@ func (w *worker) decideRow(result *rowDecision, rowIndex int, id uint32) {
 	}
 	result.candidates = w.candidates[:count]
 	result.best, result.backup = result.selectBest(), nil
+	result.multipath = w.multipath.findSet(w.topology, result)
 }
 
-// applyDecision computes the state of one prefix. The installed backup port stays
+// applyDecision computes the state of one prefix. Each of w.awaitedBackups stays
 // in use while awaitedBackup is not nil.
 func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath bool, awaitedBackup *Neighbor) {
 	state := &item.state
@@ -319,7 +324,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		// Whether that path was stale is unknown, so any expiry of its neighbor removes it.
 		// The entry is not pinned, so the first path of any neighbor replaces it.
 		state.flags &= flagOriginated
-		state.setUnresolved(route.Entry{Source: awaitedBackup.source, Port: installed.Backup, Stale: true, Flags: guessedEntryFlags})
+		state.setUnresolved(route.Entry{Source: awaitedBackup.source, Port: w.awaitedBackups[0], Stale: true, Flags: guessedEntryFlags})
 		item.isDisplaced = true
 		return
 	default:
@@ -333,10 +338,14 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		result.excludedPort = state.entry.Port
 		result.backup = result.selectBest()
 	}
-	switch {
+	switch hasBGPPath := state.entry.Source != route.LocalSource; {
 	case state.entry.Source == route.NoSource || state.entry.Port == route.DiscardPort:
-	case awaitedBackup != nil && installed.Backup != state.entry.Port:
-		state.entry.Backup = installed.Backup
+	case awaitedBackup != nil && hasBGPPath && slices.Contains(w.topology.getMembers(installed.Backup), state.entry.Port):
+		state.entry.Backup = w.multipath.extendSet(w.topology, result.multipath, state.entry.Port, w.awaitedBackups)
+	case result.multipath != route.NoPort && hasBGPPath:
+		state.entry.Backup = result.multipath
+	case awaitedBackup != nil && w.awaitedBackups[0] != state.entry.Port:
+		state.entry.Backup = w.awaitedBackups[0]
 	case wasAwaitedBackup && installed.Port != state.entry.Port:
 		state.entry.Backup = installed.Port
 	case result.backup != nil && !w.omitsBackupPorts:
@@ -344,17 +353,23 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	}
 }
 
-// findAwaitedBackup returns the neighbor on the item's backup port, if that port is
-// up and the neighbor may still resend the prefix.
+// findAwaitedBackup lists in w.awaitedBackups the item's backup ports that are up and whose
+// neighbor may still resend the prefix. It returns the neighbor on the first, or nil.
 func (w *worker) findAwaitedBackup(item *selectionItem, rowIndex int) *Neighbor {
-	port := item.state.entry.Backup
-	if int(port) >= len(w.awaitedByPort) || w.awaitedByPort[port] == nil || !w.topology.isPortUp(port, w.table.family) {
+	if len(w.awaitedByPort) == 0 {
 		return nil
 	}
-	if in := w.awaitedByPort[port]; w.getCell(in.neighbor.source, rowIndex) == 0 && in.mayResend(item.id) {
-		return in.neighbor
+	w.awaitedBackups = slices.DeleteFunc(w.topology.appendBackups(w.awaitedBackups[:0], item.state.entry), func(port route.PortID) bool {
+		if int(port) >= len(w.awaitedByPort) || w.awaitedByPort[port] == nil || !w.topology.isPortUp(port, w.table.family) {
+			return true
+		}
+		in := w.awaitedByPort[port]
+		return w.getCell(in.neighbor.source, rowIndex) != 0 || !in.mayResend(item.id)
+	})
+	if len(w.awaitedBackups) == 0 {
+		return nil
 	}
-	return nil
+	return w.awaitedByPort[w.awaitedBackups[0]].neighbor
 }
 
 // installPath makes path the item's best path, without a backup.

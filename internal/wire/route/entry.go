@@ -29,7 +29,8 @@ type Entry struct {
 	Source SourceID
 	Port   PortID
 	// Backup is the port of the best path that avoids Port, or NoPort. Cards
-	// use it while Port is down, without waiting for the processor.
+	// use it while Port is down, without waiting for the processor. It may instead be a
+	// multipath set that includes Port, whose members then share the flows and replace each other.
 	Backup PortID
 	// Stale is set while Source is restarting and has not resent the route.
 	Stale bool

@@ -1,0 +1,82 @@
+package rib
+
+import (
+	"cmp"
+	"net/netip"
+
+	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
+)
+
+// An attached next hop is a host on the subnet of a neighbor's interface that has no port of its own, such as a
+// client of a route server (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1). It is up while that subnet's base port is.
+// The cards resolve its MAC address, and use the backup while they have none.
+
+const (
+	// maxNeighborAttachedCount limits the attached next hops of one neighbor in each family. The largest exchanges have about 1,000.
+	maxNeighborAttachedCount = 4096
+	// maxSharedAttachedCount limits the sum over all neighbors. It leaves IDs for the imports that are running.
+	maxSharedAttachedCount = 20_000
+)
+
+// isRouteServer reports whether the neighbor may pass on routes without becoming their next hop.
+func (r *importRules) isRouteServer() bool {
+	return r.basePort != route.NoPort && !r.isInternal() && !r.enforcesFirstAS
+}
+
+// findAttachedHost returns route.NoPort unless address is that of another host on the neighbor's interface.
+func (r *importRules) findAttachedHost(address netip.Addr) route.PortID {
+	address = address.Unmap()
+	if r.basePort == route.NoPort || !address.IsValid() || !route.IsAttachedAddress(r.subnets[route.FamilyOf(address)], address) {
+		return route.NoPort
+	}
+	return r.nextHops.intern(route.NextHopKey{Port: r.basePort, Address: address})
+}
+
+// countAttachedHosts returns the number in the family with the most and in both. They include those of unreferenced sets.
+func (n *Neighbor) countAttachedHosts() (maxCount, totalCount int64) {
+	for _, in := range n.received {
+		count := in.publishedCounts.attached.Load()
+		maxCount, totalCount = max(maxCount, count), totalCount+count
+	}
+	return maxCount, totalCount
+}
+
+func (n *Neighbor) needsAttachedCheck() bool {
+	count, _ := n.countAttachedHosts()
+	_, hasGarbage := n.getAttributeSize()
+	return count > addGarbageAllowance(maxNeighborAttachedCount) || count > maxNeighborAttachedCount && !hasGarbage
+}
+
+func (l *limiter) needsAttachedCheck() bool {
+	return l.attachedCount.Load() > addGarbageAllowance(maxSharedAttachedCount)
+}
+
+// enforceAttachedLimits resets the neighbors that exceed their own limit, and then the largest users of the shared one.
+func (l *limiter) enforceAttachedLimits(neighbors []*Neighbor) {
+	usages, isSharedLimitExceeded := make([]float64, len(neighbors)), l.needsAttachedCheck()
+	for index, n := range neighbors {
+		if _, totalCount := n.countAttachedHosts(); totalCount == 0 || !isSharedLimitExceeded && !n.needsAttachedCheck() {
+			continue
+		}
+		n.measureAttributeSets()
+		if maxCount, totalCount := n.countAttachedHosts(); maxCount <= maxNeighborAttachedCount {
+			usages[index] = float64(totalCount)
+		} else {
+			n.evict(newLimitError(bgp.NewNotification(bgp.OutOfResources),
+				"routes have %d third-party next hops, and the limit is %d", maxCount, maxNeighborAttachedCount))
+		}
+	}
+	evictLargestUsers(neighbors, usages, maxSharedAttachedCount, "third-party next hops")
+}
+
+// hasLeftSubnet reports whether id is an attached next hop that the subnets of its base port no longer cover.
+func (t *topology) hasLeftSubnet(id route.PortID) bool {
+	key := t.nextHops.findKey(id)
+	return key.GetBasePort() != route.NoPort && !route.IsAttachedAddress(t.getPort(id).Subnets[route.FamilyOf(key.Address)], key.Address)
+}
+
+// getSupplyingPort returns the base port for an attached next hop, and any other id as it is.
+func (t *topology) getSupplyingPort(id route.PortID) route.PortID {
+	return cmp.Or(t.nextHops.findKey(id).GetBasePort(), id)
+}
