@@ -47,6 +47,10 @@ type Backend interface {
 	GetISISDatabase(ctx context.Context) (ISISDatabase, error)
 	ListISISRoutes(ctx context.Context) ([]ISISRoute, error)
 
+	// GetManagement returns the settings of the latest committed config that this processor has, in any role.
+	// changed is closed when it gets another config.
+	GetManagement() (settings ManagementSettings, changed <-chan struct{})
+
 	// ParseConfig is config.ParseCommitted. The result may be shared, and must not be modified.
 	ParseConfig(name string, text []byte) (*config.Router, error)
 	// ListLimitResets returns the sessions that candidate would end, because they

@@ -31,6 +31,8 @@ type Client struct {
 	chassis   config.Chassis
 	token     string
 	transport *http.Transport
+	// gatewayHost is set in a remote client, and stateDirectory in a result of OpenClient.
+	gatewayHost, stateDirectory string
 	// readTimeout is 0 unless SetReadTimeout was called.
 	readTimeout time.Duration
 }
@@ -41,11 +43,14 @@ func NewClient(chassis config.Chassis, credentials fabric.Credentials) (*Client,
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{
+	return &Client{chassis: chassis, token: credentials.Token, transport: newTransport(tlsConfig)}, nil
+}
+
+func newTransport(tlsConfig *tls.Config) *http.Transport {
+	return &http.Transport{
 		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: responseTimeout,
 		ResponseHeaderTimeout: responseTimeout, IdleConnTimeout: idleTimeout / 2, DisableCompression: true,
 	}
-	return &Client{chassis: chassis, token: credentials.Token, transport: transport}, nil
 }
 
 // OpenClient returns a client of the router that owns stateDirectory. If a file there
@@ -54,8 +59,12 @@ func OpenClient(stateDirectory string) (*Client, error) {
 	client, err := readClientFiles(stateDirectory)
 	for slot := 0; slot < fabric.ProcessorCount && statefile.IsDamage(err); slot++ {
 		if client, err := readClientFiles(filepath.Join(stateDirectory, fabric.ProcessorMember(slot).String())); err == nil {
+			client.stateDirectory = stateDirectory
 			return client, nil
 		}
+	}
+	if err == nil {
+		client.stateDirectory = stateDirectory
 	}
 	return client, err
 }
@@ -99,8 +108,15 @@ func (c *Client) Open(ctx context.Context, member fabric.Member, path string) (i
 	return c.send(ctx, member, path, nil)
 }
 
-// send uses GET if body is nil, and POST otherwise.
 func (c *Client) send(ctx context.Context, member fabric.Member, path string, body any) (io.ReadCloser, error) {
+	if c.isRemote() {
+		return c.sendToGateway(ctx, ProcessPathPrefix+member.String()+path, body)
+	}
+	return c.sendRequest(ctx, member.String(), c.getBaseURL(member)+path, body)
+}
+
+// sendRequest uses GET if body is nil, and POST otherwise. Errors call the server peer.
+func (c *Client) sendRequest(ctx context.Context, peer, address string, body any) (io.ReadCloser, error) {
 	method, payload := http.MethodGet, new(bytes.Buffer)
 	if body != nil {
 		method = http.MethodPost
@@ -108,17 +124,21 @@ func (c *Client) send(ctx context.Context, member fabric.Member, path string, bo
 			return nil, convertError(err, ErrInvalid)
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.getBaseURL(member)+path, payload)
+	request, err := http.NewRequestWithContext(ctx, method, address, payload)
 	if err != nil {
 		return nil, convertError(err, ErrInvalid)
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", contentTypeJSON)
+	if body != nil {
+		request.Header.Set(userHeader, getOwnUserName())
+	}
 	response, err := c.roundTrip(request)
 	if _, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain {
-		return nil, fmt.Errorf("%s answers without TLS, so it is another program or release 0.3.0, which needs its own nsfr command: %w", member, err)
+		return nil, fmt.Errorf("%s answers without TLS, so it is another program or release 0.3.0, which needs its own nsfr command: %w",
+			peer, err)
 	} else if err != nil {
-		return nil, fmt.Errorf("%s does not answer: %w", member, err)
+		return nil, fmt.Errorf("%s does not answer: %w", peer, err)
 	}
 	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
@@ -126,7 +146,7 @@ func (c *Client) send(ctx context.Context, member fabric.Member, path string, bo
 	defer response.Body.Close()
 	failure := &Error{status: response.StatusCode}
 	if json.NewDecoder(response.Body).Decode(failure) != nil || failure.Code == "" {
-		return nil, fmt.Errorf("%s answered %q without an error code", member, response.Status)
+		return nil, fmt.Errorf("%s answered %q without an error code", peer, response.Status)
 	}
 	return nil, failure
 }
@@ -135,6 +155,9 @@ func (c *Client) send(ctx context.Context, member fabric.Member, path string, bo
 // its role meanwhile, in which case nothing was applied.
 func (c *Client) sendToActive(ctx context.Context, path string, body any) (io.ReadCloser, error) {
 	const maximumAttemptCount = 3
+	if c.isRemote() && body == nil { // The gateway does the same.
+		return c.sendToGateway(ctx, path, nil)
+	}
 	for attempt := 1; ; attempt++ {
 		active, err := c.FindActive(ctx)
 		if err != nil {

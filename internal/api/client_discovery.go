@@ -40,6 +40,9 @@ type processorAnswer[Result any] struct {
 // the answer of the active one, so a paused one causes no delay. It waits out a
 // takeover, unless neither processor is running, and then fails with ErrNotActive.
 func queryActive[Result any](ctx context.Context, c *Client, path string) (result Result, err error) {
+	if c.isRemote() {
+		return decodeResponse[Result](c.sendToGateway(ctx, path, nil))
+	}
 	ctx, endSearch := context.WithTimeout(ctx, discoveryTimeout)
 	defer endSearch()
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))

@@ -23,10 +23,15 @@ const (
 
 // handleQuery adds an endpoint without a request body that returns JSON.
 func handleQuery[Result any](s *server, pattern string, handle func(*http.Request) (Result, error)) {
-	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+	s.mux.Handle(pattern, NewQueryHandler(handle))
+}
+
+// NewQueryHandler returns a handler that answers with the result of handle as JSON.
+func NewQueryHandler[Result any](handle func(*http.Request) (Result, error)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		result, err := handle(request)
 		if err != nil {
-			writeError(writer, err)
+			WriteError(writer, err)
 			return
 		}
 		replaceNilSlices(reflect.ValueOf(&result))
@@ -87,7 +92,7 @@ func decodeBody(reader io.Reader, body any) error {
 func handleDump(s *server, pattern, contentType string, write func(*http.Request, io.Writer) error) {
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		if !s.dumpSlots.TryAcquire(1) {
-			writeError(writer, Errorf(ErrBusy, "%d table dumps are already running", maximumDumpCount))
+			WriteError(writer, Errorf(ErrBusy, "%d table dumps are already running", maximumDumpCount))
 			return
 		}
 		defer s.dumpSlots.Release(1)
@@ -96,7 +101,7 @@ func handleDump(s *server, pattern, contentType string, write func(*http.Request
 		buffer := bufio.NewWriterSize(tracker, dumpBufferSize)
 		err := write(request, buffer)
 		if err != nil && !tracker.hasWritten {
-			writeError(writer, err)
+			WriteError(writer, err)
 		} else if err != nil || buffer.Flush() != nil {
 			panic(http.ErrAbortHandler)
 		}
@@ -119,7 +124,8 @@ func convertError(err error, fallback *Error) *Error {
 	return Errorf(cmp.Or(kind, fallback), "%v", err)
 }
 
-func writeError(writer http.ResponseWriter, err error) {
+// WriteError answers with the code of the *Error that err wraps, or else with that of ErrInternal.
+func WriteError(writer http.ResponseWriter, err error) {
 	response := convertError(err, ErrInternal)
 	writeJSON(writer, cmp.Or(response.status, http.StatusInternalServerError), response)
 }

@@ -17,6 +17,7 @@ type Error struct {
 var (
 	ErrInvalid      = &Error{"invalid", "invalid request", http.StatusBadRequest}
 	ErrUnauthorized = &Error{"unauthorized", "the bearer token is missing or wrong", http.StatusUnauthorized}
+	ErrForbidden    = &Error{"forbidden", "the token's role does not permit the request", http.StatusForbidden}
 	ErrNotFound     = &Error{"not_found", "not found", http.StatusNotFound}
 	ErrTimeout      = &Error{"timeout", "the request body arrived too slowly", http.StatusRequestTimeout}
 	// ErrRefused means that the request is valid and nothing was applied.
@@ -27,6 +28,8 @@ var (
 	ErrBusy      = &Error{"busy", "too many concurrent requests", http.StatusTooManyRequests}
 	ErrInternal  = &Error{"internal", "internal error", http.StatusInternalServerError}
 	ErrNotActive = &Error{"not_active", "this processor is not active", http.StatusServiceUnavailable}
+	// ErrUnreachable means that the process behind the gateway has not answered.
+	ErrUnreachable = &Error{"unreachable", "the process does not answer", http.StatusBadGateway}
 	// ErrOutcomeUnknown means that a change may or may not take effect. A commit
 	// can be retried safely with the same request ID.
 	ErrOutcomeUnknown = &Error{"outcome_unknown", "outcome unknown", http.StatusGatewayTimeout}

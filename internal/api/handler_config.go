@@ -21,6 +21,9 @@ const (
 	// candidateName and committedName are the file names in errors about a config.
 	candidateName = "candidate"
 	committedName = "committed config"
+	// ChangeName and mergedName are those of a merge.
+	ChangeName = "change"
+	mergedName = "merged config"
 
 	maximumRequestIDLength = 128
 	maximumCommentLength   = 1024
@@ -64,6 +67,8 @@ type commitPlan struct {
 	// text has its secrets restored. Without changes, it is the committed text.
 	text string
 	diff config.Diff
+	// changesManagement is set if the gateway must apply the commit too.
+	changesManagement bool
 }
 
 func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest) (commitPlan, error) {
@@ -84,14 +89,18 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, err
 	}
-	text, after, err := h.parseCandidate(request, before)
+	text, after, err := h.parseCandidate(request, committed.Text, before)
 	if err == nil {
 		err = config.CheckCommit(before, after)
+	}
+	if err == nil && request.RollbackTo == 0 {
+		err = checkListen(before.Management.Listen, after.Management.Listen)
 	}
 	if err != nil {
 		return commitPlan{}, convertError(err, ErrInvalid)
 	}
 	plan := commitPlan{committed: committed.Revision, text: committed.Text, diff: h.compareConfigs(before, after)}
+	plan.changesManagement = !before.Management.Equal(after.Management)
 	if len(plan.diff.Changes) > 0 {
 		plan.text = string(text)
 	}
@@ -100,25 +109,33 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 
 // parseCandidate restores the secrets of request.Text. The text of a rollback has
 // been committed before, so the rules for new configs do not apply to it.
-func (h *processorHandler) parseCandidate(request CommitRequest, committed *config.Router) (text []byte, candidate *config.Router, err error) {
-	text = []byte(request.Text)
+func (h *processorHandler) parseCandidate(
+	request CommitRequest, committedText string, committed *config.Router,
+) (text []byte, candidate *config.Router, err error) {
+	text, name := []byte(request.Text), candidateName
+	if request.Merge {
+		name = mergedName
+		if text, err = config.Merge([]byte(committedText), ChangeName, text); err != nil {
+			return nil, nil, err
+		}
+	}
 	if request.RollbackTo != 0 {
-		candidate, err = h.backend.ParseConfig(candidateName, text)
+		candidate, err = h.backend.ParseConfig(name, text)
 		return text, candidate, err
 	}
-	if err := yamlfile.CheckEntryCount(candidateName, text); err != nil {
+	if err := yamlfile.CheckEntryCount(name, text); err != nil {
 		return nil, nil, err
 	}
-	if text, err = config.RestoreSecrets(candidateName, text, committed); err != nil {
+	if text, err = config.RestoreSecrets(name, text, committed); err != nil {
 		return nil, nil, err
 	}
-	if candidate, err = h.backend.ParseConfig(candidateName, text); err != nil {
+	if candidate, err = h.backend.ParseConfig(name, text); err != nil {
 		return nil, nil, err
 	}
 	if err := candidate.CheckNew(); err != nil {
 		return nil, nil, err
 	}
-	return text, candidate, config.CheckRedactedSize(candidateName, text)
+	return text, candidate, config.CheckRedactedSize(name, text)
 }
 
 func countWarnings(router *config.Router) int {
@@ -150,8 +167,8 @@ func (r *CommitRequest) validate() error {
 	if r.ConfirmSeconds != 0 && (r.ConfirmSeconds < 1 || r.ConfirmSeconds > maximumConfirmSeconds) {
 		return Errorf(ErrInvalid, "confirm_seconds %g is not from 1 to %d", r.ConfirmSeconds, maximumConfirmSeconds)
 	}
-	if r.RollbackTo != 0 && r.Text != "" {
-		return Errorf(ErrInvalid, "rollback_to %d cannot be combined with text", r.RollbackTo)
+	if r.RollbackTo != 0 && (r.Text != "" || r.Merge) {
+		return Errorf(ErrInvalid, "rollback_to %d cannot be combined with text or merge", r.RollbackTo)
 	}
 	return cmp.Or(checkLine("request_id", r.RequestID, maximumRequestIDLength), checkLine("comment", r.Comment, maximumCommentLength))
 }
@@ -198,7 +215,10 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 		CommitRequest: request, BaseRevision: plan.committed.Revision,
 		Hash: sha256.Sum256(fmt.Appendf(nil, "%d %d %g %s", request.RollbackTo, request.ExpectedRevision, request.ConfirmSeconds, request.Text)),
 	}
-	planned.Text, planned.RollbackTo = plan.text, 0
+	if request.Merge {
+		planned.Hash = sha256.Sum256(planned.Hash[:])
+	}
+	planned.Text, planned.RollbackTo, planned.Merge, planned.User = plan.text, 0, false, GetUser(ctx)
 	// A retry needs no valid plan: later revisions may have removed its rollback target or its passwords.
 	switch earlier, isRetry, err := h.backend.FindCommit(ctx, planned); {
 	case isRetry:
@@ -224,7 +244,10 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 		return CommitResult{Revision: revision, Duplicate: true}, nil
 	}
 	h.logger.Info("commit acknowledged", "request_id", request.RequestID, "revision", revision.Revision,
-		"change_count", len(plan.diff.Changes), "reset_count", len(plan.diff.Resets))
+		"change_count", len(plan.diff.Changes), "reset_count", len(plan.diff.Resets), "user", planned.User)
+	if plan.changesManagement {
+		h.gateway.waitForRevision(ctx, revision.Revision) // `nsfr show management` reports a problem.
+	}
 	return CommitResult{Revision: revision, Diff: plan.diff}, nil
 }
 

@@ -18,6 +18,7 @@ type processorHandler struct {
 	// text's size in memory.
 	parseMutex  sync.Mutex
 	commitMutex sync.Mutex
+	gateway     gatewayState
 }
 
 // NewProcessorHandler returns the endpoints of a route processor.
@@ -27,6 +28,7 @@ func NewProcessorHandler(backend Backend) Handler {
 
 func (h *processorHandler) addRoutes(s *server) {
 	h.logger = s.logger
+	h.addManagementRoutes(s)
 	handleQuery(s, "GET /v1/role", func(*http.Request) (ProcessorRole, error) { return h.backend.GetRole(), nil })
 	handleQuery(s, "GET /v1/redundancy", passContext(h.backend.GetRedundancy))
 	handleCommand(s, "POST /v1/switchover", h.switchOver)
@@ -59,7 +61,7 @@ type switchoverRequest struct {
 }
 
 func (h *processorHandler) switchOver(request *http.Request, body switchoverRequest) (struct{}, error) {
-	h.logger.Info("switchover requested", "force", body.Force)
+	h.logger.Info("switchover requested", "force", body.Force, "user", GetUser(request.Context()))
 	if body.Force {
 		return struct{}{}, h.backend.ForceSwitchover(request.Context())
 	}
@@ -113,6 +115,6 @@ func (h *processorHandler) clearNeighbor(request *http.Request, body clearReques
 	if !slices.Contains([]ClearMode{ClearSoft, ClearGraceful, ClearHard}, body.Mode) {
 		return struct{}{}, Errorf(ErrInvalid, "mode %q is not soft, graceful or hard", body.Mode)
 	}
-	h.logger.Info("clear requested", "neighbor", address, "mode", body.Mode)
+	h.logger.Info("clear requested", "neighbor", address, "mode", body.Mode, "user", GetUser(request.Context()))
 	return struct{}{}, h.backend.ClearNeighbor(request.Context(), address, body.Mode)
 }

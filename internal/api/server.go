@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -48,6 +46,8 @@ type ServerOptions struct {
 	Member      fabric.Member
 	Credentials fabric.Credentials
 	Logger      *slog.Logger
+	// StateDirectory is that of the process.
+	StateDirectory string
 }
 
 // Handler is the set of endpoints of one kind of process.
@@ -82,8 +82,18 @@ func serveListener(ctx context.Context, listener net.Listener, options ServerOpt
 	} else {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
-	httpServer := &http.Server{
-		Handler: newServer(options, handler),
+	httpServer := newHTTPServer(newServer(options, handler), options.Logger)
+	defer context.AfterFunc(ctx, func() { httpServer.Close() })()
+	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// newHTTPServer needs a listener whose connections wrap a *limitedConnection.
+func newHTTPServer(s *server, logger *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler: s,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, connection.(interface{ NetConn() net.Conn }).NetConn())
 		},
@@ -93,13 +103,8 @@ func serveListener(ctx context.Context, listener net.Listener, options ServerOpt
 		ReadHeaderTimeout:            headerTimeout,
 		ReadTimeout:                  bodyTimeout,
 		IdleTimeout:                  idleTimeout,
-		ErrorLog:                     slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:                     slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
-	defer context.AfterFunc(ctx, func() { httpServer.Close() })()
-	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }
 
 // connectionKey stores the *limitedConnection of a request in its context.
@@ -107,20 +112,25 @@ type connectionKey struct{}
 
 // server authenticates requests and holds the limits that its endpoints share.
 type server struct {
-	mux        *http.ServeMux
-	token      []byte
-	logger     *slog.Logger
-	dumpSlots  *semaphore.Weighted
-	bodyMemory *semaphore.Weighted
+	mux *http.ServeMux
+	// token is the router's own, and listTokens returns the named ones.
+	token       []byte
+	listTokens  func() []config.Token
+	fingerprint string
+	logger      *slog.Logger
+	dumpSlots   *semaphore.Weighted
+	bodyMemory  *semaphore.Weighted
 }
 
 func newServer(options ServerOptions, handler Handler) *server {
 	s := &server{
-		mux:        http.NewServeMux(),
-		token:      []byte(options.Credentials.Token),
-		logger:     options.Logger,
-		dumpSlots:  semaphore.NewWeighted(maximumDumpCount),
-		bodyMemory: semaphore.NewWeighted(bodyMemoryLimit),
+		mux:         http.NewServeMux(),
+		token:       []byte(options.Credentials.Token),
+		listTokens:  func() []config.Token { return nil },
+		fingerprint: GetFingerprint(options.Credentials.CertificatePEM),
+		logger:      options.Logger,
+		dumpSlots:   semaphore.NewWeighted(maximumDumpCount),
+		bodyMemory:  semaphore.NewWeighted(bodyMemoryLimit),
 	}
 	process := Process{Name: options.Member.String(), PID: os.Getpid(), Version: buildinfo.GetVersion(), StartedAt: time.Now()}
 	handleQuery(s, "GET /v1/process", func(*http.Request) (Process, error) {
@@ -133,8 +143,9 @@ func newServer(options ServerOptions, handler Handler) *server {
 	s.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	s.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		writeError(writer, Errorf(ErrNotFound, "%s has no endpoint %s %q", options.Member, request.Method, request.URL.Path))
+		WriteError(writer, Errorf(ErrNotFound, "%s has no endpoint %s %q", options.Member, request.Method, request.URL.Path))
 	})
+	s.addDiagnosticRoutes(options)
 	handler.addRoutes(s)
 	return s
 }
@@ -146,26 +157,26 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, http.StatusText(http.StatusRequestHeaderFieldsTooLarge), http.StatusRequestHeaderFieldsTooLarge)
 		return
 	}
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || token == "" || subtle.ConstantTimeCompare([]byte(token), s.token) != 1 {
+	user, err := s.authorize(request)
+	if err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writer.Header().Set("Connection", "close")
-		writeError(writer, ErrUnauthorized)
+		WriteError(writer, err)
 		return
 	}
 	connection := request.Context().Value(connectionKey{}).(*limitedConnection)
 	if !connection.beginRequest() {
 		writer.Header().Set("Connection", "close")
-		writeError(writer, Errorf(ErrBusy, "%d requests are already running", maximumConnectionCount))
+		WriteError(writer, Errorf(ErrBusy, "%d requests are already running", maximumConnectionCount))
 		return
 	}
 	defer connection.endRequest()
 	// URL.Query omits a malformed parameter, which would widen the request.
 	if _, err := url.ParseQuery(request.URL.RawQuery); err != nil {
-		writeError(writer, Errorf(ErrInvalid, "query %q: %v", request.URL.RawQuery, err))
+		WriteError(writer, Errorf(ErrInvalid, "query %q: %v", request.URL.RawQuery, err))
 		return
 	}
-	s.mux.ServeHTTP(writer, request)
+	s.mux.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), userKey{}, user)))
 }
 
 // getHeaderSize returns the bytes of the request line and the fields, without optional whitespace.

@@ -15,6 +15,9 @@ type Revision struct {
 	Time      time.Time    `json:"time"`
 	RequestID string       `json:"request_id"`
 	Comment   string       `json:"comment"`
+	// User is the name of the token that committed it, or "local:" and a user of the router's own token.
+	// It is empty for the startup config, an automatic rollback and a revision of an earlier release.
+	User string `json:"user"`
 	// ConfirmDeadline is when the router rolls this revision back unless it is confirmed.
 	ConfirmDeadline time.Time `json:"confirm_deadline,omitzero"`
 }
@@ -32,6 +35,8 @@ type CommitRequest struct {
 	// RequestID makes a retry safe. The server generates one if it is empty.
 	RequestID string `json:"request_id"`
 	Text      string `json:"text"`
+	// Merge makes Text a change to the committed config, as in config.Merge.
+	Merge bool `json:"merge,omitempty"`
 	// RollbackTo names an earlier revision whose text replaces Text. The server
 	// resolves it before it calls the Backend.
 	RollbackTo uint64 `json:"rollback_to,omitempty"`
@@ -54,6 +59,7 @@ type PlannedCommit struct {
 	Hash [sha256.Size]byte
 	// BaseRevision supplied the redacted passwords, and must still be the committed revision.
 	BaseRevision uint64
+	User         string
 }
 
 // CommitResult acknowledges a commit.

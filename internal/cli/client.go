@@ -42,6 +42,7 @@ func newClientCommand(command *cobra.Command, run func(context.Context, invocati
 	stateDirectory := flags.String("state-directory", "", "state `DIRECTORY` of the router, instead of --config (default $"+stateDirectoryVariable+")")
 	timeout := flags.Duration("timeout", defaultRequestTimeout, "time limit of the request, or of each wait for data in a table dump")
 	command.MarkFlagsMutuallyExclusive("config", "state-directory")
+	remote := addRemoteFlags(command)
 	addJSONFlag(command)
 	if command.Args == nil {
 		command.Args = acceptArguments(0, 0)
@@ -49,15 +50,20 @@ func newClientCommand(command *cobra.Command, run func(context.Context, invocati
 	if command.ValidArgsFunction == nil {
 		command.ValidArgsFunction = cobra.NoFileCompletions
 	}
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		client, err := openClient(*configPath, *stateDirectory)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		var client *api.Client
+		if isRemoteRequested(command) {
+			client, err = remote.connect(ctx)
+		} else {
+			client, err = openClient(*configPath, *stateDirectory)
+		}
 		if err != nil {
 			return err
 		}
 		defer client.Close()
 		client.SetReadTimeout(*timeout)
-		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
-		defer cancel()
 		return run(ctx, invocation{command, arguments, client})
 	}
 	return command

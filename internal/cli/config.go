@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -108,13 +109,17 @@ func newConfigDiffCommand() *cobra.Command {
 		ValidArgsFunction: completeYAMLFiles,
 	}
 	revision := command.Flags().Uint64("revision", 0, "compare with the earlier revision `N` instead of a file")
+	isMerge := addMergeFlag(command)
+	command.MarkFlagsMutuallyExclusive("merge", "revision")
 	return newQueryCommand(command, func(ctx context.Context, call invocation) (api.DiffResult, error) {
 		if (*revision != 0) == (len(call.arguments) == 1) {
 			return api.DiffResult{}, errors.New("pass either FILE or --revision N")
 		} else if *revision != 0 {
 			return call.client.DiffRollback(ctx, *revision)
 		}
-		return submitFile(call.arguments[0], func(text string) (api.DiffResult, error) { return call.client.DiffConfig(ctx, text) })
+		return submitFile(call.arguments[0], *isMerge, func(text string) (api.DiffResult, error) {
+			return call.client.DiffCommit(ctx, api.CommitRequest{Text: text, Merge: *isMerge})
+		})
 	}, func(output *textOutput, result api.DiffResult) {
 		if len(result.Changes) == 0 {
 			output.printLine("No changes from revision %d", result.Revision)
@@ -124,9 +129,13 @@ func newConfigDiffCommand() *cobra.Command {
 	})
 }
 
+func addMergeFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("merge", false, "FILE holds only the settings to change")
+}
+
 // submitFile passes the text of a config file to submit, and leaves its validation
 // to the router. It parses only an invalid text, for an error that names the file.
-func submitFile[Result any](path string, submit func(text string) (Result, error)) (result Result, err error) {
+func submitFile[Result any](path string, isMerge bool, submit func(text string) (Result, error)) (result Result, err error) {
 	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return result, err
@@ -135,7 +144,9 @@ func submitFile[Result any](path string, submit func(text string) (Result, error
 	if utf8.Valid(text) { // JSON would replace the invalid bytes.
 		result, err = submit(string(text))
 	}
-	if errors.Is(err, api.ErrInvalid) {
+	if detail, isInChange := strings.CutPrefix(fmt.Sprint(err), api.ChangeName+":"); isInChange && isMerge {
+		err = api.Errorf(api.ErrInvalid, "%s:%s", path, detail)
+	} else if errors.Is(err, api.ErrInvalid) && !isMerge {
 		_, parseError := config.Parse(path, text)
 		err = cmp.Or(parseError, err)
 	}
@@ -164,9 +175,9 @@ func newConfigHistoryCommand() *cobra.Command {
 	return newQueryCommand(command, func(ctx context.Context, call invocation) ([]api.Revision, error) {
 		return call.client.GetConfigHistory(ctx)
 	}, func(output *textOutput, history []api.Revision) {
-		output.printRow("Revision", "Time", "Request ID", "Comment")
+		output.printRow("Revision", "Time", "User", "Request ID", "Comment")
 		for _, revision := range history {
-			output.printRow(revision.Revision, formatTimestamp(revision.Time),
+			output.printRow(revision.Revision, formatTimestamp(revision.Time), cmp.Or(revision.User, absentValue),
 				cmp.Or(revision.RequestID, absentValue), cmp.Or(revision.Comment, absentValue))
 		}
 		if len(history) > 0 {

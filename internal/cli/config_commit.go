@@ -14,14 +14,16 @@ import (
 )
 
 func newConfigCommitCommand() *cobra.Command {
-	return newCommittingCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:               "commit FILE",
 		Short:             "Replace the config, once both processors hold the new one",
 		Example:           "  nsfr config commit router.yaml --comment 'add AS 64502' --confirmed 5m",
 		ValidArgsFunction: completeYAMLFiles,
-	}, func(ctx context.Context, call invocation, request api.CommitRequest) (api.CommitResult, error) {
-		return submitFile(call.arguments[0], func(text string) (api.CommitResult, error) {
-			request.Text = text
+	}
+	isMerge := addMergeFlag(command)
+	return newCommittingCommand(command, func(ctx context.Context, call invocation, request api.CommitRequest) (api.CommitResult, error) {
+		return submitFile(call.arguments[0], *isMerge, func(text string) (api.CommitResult, error) {
+			request.Text, request.Merge = text, *isMerge
 			return commitWithRetries(ctx, call.client, request)
 		})
 	})
@@ -56,20 +58,12 @@ func newCommittingCommand(command *cobra.Command, commit func(context.Context, i
 	}, printCommitResult)
 }
 
-// commitWithRetries resolves an unknown outcome by repeating the request. Only
-// a success resolves it, since a refused retry says nothing about the first attempt.
 func commitWithRetries(ctx context.Context, client *api.Client, request api.CommitRequest) (api.CommitResult, error) {
-	result, firstError := client.Commit(ctx, request)
-	if !errors.Is(firstError, api.ErrOutcomeUnknown) {
-		return result, firstError
+	result, err := api.RetryChange(ctx, func() (api.CommitResult, error) { return client.Commit(ctx, request) })
+	if errors.Is(err, api.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w\nrepeat the command with --request-id %s, which applies it at most once", err, request.RequestID)
 	}
-	for delay := requestRetryInterval; ctx.Err() == nil; delay = min(2*delay, time.Second) {
-		time.Sleep(delay)
-		if result, err := client.Commit(ctx, request); err == nil {
-			return result, nil
-		}
-	}
-	return result, fmt.Errorf("%w\nrepeat the command with --request-id %s, which applies it at most once", firstError, request.RequestID)
+	return result, err
 }
 
 func printCommitResult(output *textOutput, result api.CommitResult) {

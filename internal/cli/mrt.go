@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -83,28 +82,18 @@ func newMRTDumpCommand() *cobra.Command {
 	})
 }
 
-// saveDump replaces the file at path only once the dump is complete.
 func saveDump(path string, dump io.Reader) (byteCount int64, err error) {
-	if existing, err := os.Lstat(path); err == nil && !existing.Mode().IsRegular() {
-		return 0, fmt.Errorf(`%s is not a regular file ("-" writes to standard output)`, path)
-	}
 	if filepath.Ext(path) == ".bz2" {
 		return 0, fmt.Errorf(`%s would not be bzip2: use ".gz", or pipe "-" through bzip2`, path)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
-	if err != nil {
-		return 0, err
-	}
-	defer os.Remove(file.Name())
-	if filepath.Ext(path) == ".gz" {
+	err = replaceOutputFile(path, func(file io.Writer) (err error) {
+		if filepath.Ext(path) != ".gz" {
+			byteCount, err = io.Copy(file, dump)
+			return err
+		}
 		compressor := gzip.NewWriter(file)
 		byteCount, err = io.Copy(compressor, dump)
-		err = cmp.Or(err, compressor.Close())
-	} else {
-		byteCount, err = io.Copy(file, dump)
-	}
-	if err := cmp.Or(err, file.Close()); err != nil {
-		return 0, fmt.Errorf("%s was not written: %w", path, err)
-	}
-	return byteCount, os.Rename(file.Name(), path)
+		return cmp.Or(err, compressor.Close())
+	})
+	return byteCount, err
 }

@@ -50,6 +50,8 @@ func newRootCommand() *cobra.Command {
 		newSwitchoverCommand(),
 		newClearCommand(),
 		newMRTCommand(),
+		newTokenCommand(),
+		newSupportBundleCommand(),
 	)
 	addSection(root, "Test and measure:",
 		newDemoCommand(),

@@ -28,6 +28,8 @@ func newShowCommand() *cobra.Command {
 		newShowCardsCommand(),
 		newShowRedundancyCommand(),
 		newShowProcessesCommand(),
+		newShowCrashesCommand(),
+		newShowManagementCommand(),
 	)
 }
 

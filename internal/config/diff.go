@@ -42,6 +42,12 @@ type Reset struct {
 func Compare(before, after *Router) Diff {
 	var d differ
 	d.compareValues(nil, getGlobalSettings(before), getGlobalSettings(after))
+	getTokenName := func(token Token) string { return token.Name }
+	compareMaps(&d, path{"management", "tokens"},
+		indexBy(before.Management.Tokens, getTokenName), indexBy(after.Management.Tokens, getTokenName))
+	getStationAddress := func(station Station) string { return station.Address.String() }
+	compareMaps(&d, path{"bmp", "stations"},
+		indexBy(before.BMP.Stations, getStationAddress), indexBy(after.BMP.Stations, getStationAddress))
 	getPortName := func(port Port) string { return port.Name }
 	compareMaps(&d, path{"ports"}, indexBy(before.listConfiguredPorts(), getPortName), indexBy(after.listConfiguredPorts(), getPortName))
 	getInterfaceName := func(configured Interface) string { return configured.Name }
@@ -74,6 +80,7 @@ func getGlobalSettings(router *Router) reflect.Value {
 	global := *router
 	global.Ports, global.Interfaces, global.PeerGroups, global.Neighbors = nil, nil, nil, nil
 	global.Routes, global.PrefixLists, global.Policies = nil, nil, nil
+	global.Management.Tokens, global.BMP.Stations = nil, nil
 	return reflect.ValueOf(global)
 }
 

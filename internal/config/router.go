@@ -20,6 +20,8 @@ type Router struct {
 	AS          uint32                `yaml:"as"`
 	RouterID    netip.Addr            `yaml:"router_id"`
 	Chassis     Chassis               `yaml:"chassis,omitempty"`
+	Management  Management            `yaml:"management,omitempty"`
+	BMP         BMP                   `yaml:"bmp,omitempty"`
 	BGP         BGP                   `yaml:"bgp,omitempty"`
 	Loopback    Loopback              `yaml:"loopback,omitempty"`
 	ISIS        ISIS                  `yaml:"isis,omitempty"`

@@ -87,6 +87,8 @@ func validate(router *Router, portByPeer map[netip.Addr]*Port, document *yamlfil
 	v.require(router.BGP.TotalBandwidthMbps >= 0, path{"bgp", "total_bandwidth_mbps"}, "%g is negative", router.BGP.TotalBandwidthMbps)
 	v.require(router.BGP.CardInputMbps == 0 || router.BGP.CardInputMbps >= 1, path{"bgp", "card_input_mbps"}, "%g is below 1", router.BGP.CardInputMbps)
 	v.checkChassis(&router.Chassis)
+	v.checkManagement()
+	v.checkBMP()
 	v.checkPorts()
 	v.checkISIS()
 	v.checkNeighbors()

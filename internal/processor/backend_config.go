@@ -87,13 +87,14 @@ func convertCommit(request api.PlannedCommit) configstore.Request {
 		Text:             []byte(request.Text),
 		BaseRevision:     request.BaseRevision,
 		ExpectedRevision: request.ExpectedRevision,
-		Comment:          request.Comment,
+		Comment:          addUserTrailer(request.Comment, request.User),
 		ConfirmTimeout:   request.GetConfirmTimeout(),
 	}
 }
 
 func (p *processor) ConfirmRevision(ctx context.Context, requestID string, revision uint64) (api.Revision, error) {
-	return p.commit(ctx, configstore.Request{RequestID: requestID, ConfirmOnly: true, ExpectedRevision: revision})
+	comment := addUserTrailer(fmt.Sprintf("confirm revision %d", revision), api.GetUser(ctx))
+	return p.commit(ctx, configstore.Request{RequestID: requestID, ConfirmOnly: true, ExpectedRevision: revision, Comment: comment})
 }
 
 func (p *processor) commit(ctx context.Context, request configstore.Request) (api.Revision, error) {
@@ -104,7 +105,8 @@ func (p *processor) commit(ctx context.Context, request configstore.Request) (ap
 // describeRevision reports the current epoch, because each epoch commits the
 // whole history again.
 func describeRevision(entry configstore.Entry, status redundancy.Status) api.Revision {
-	revision := api.Revision{Revision: entry.Revision, Epoch: status.Epoch, Time: entry.Time, RequestID: entry.RequestID, Comment: entry.Comment}
+	revision := api.Revision{Revision: entry.Revision, Epoch: status.Epoch, Time: entry.Time, RequestID: entry.RequestID}
+	revision.Comment, revision.User = cutUserTrailer(entry.Comment)
 	if status.Confirmation != nil && status.ConfigRevision == entry.Revision {
 		revision.ConfirmDeadline = status.Confirmation.Deadline
 	}

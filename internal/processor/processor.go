@@ -90,6 +90,7 @@ type processor struct {
 	latestRIB       atomic.Pointer[rib.RIB]
 	checkSupervisor func() error
 	priority        priority
+	management      managementState
 	// parsed spares a commit from parsing its text and the previous one again.
 	parsed config.Cache
 	// view is the node's latest, and viewChanged is signaled when it changes.
@@ -125,7 +126,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	failpoint.SetDirectory(options.StateDirectory)
 	return run(ctx, options, threads, func(ctx context.Context, backend api.Backend) error {
-		server := api.ServerOptions{Chassis: options.Chassis, Member: member, Credentials: options.Credentials, Logger: options.Logger}
+		server := api.ServerOptions{
+			Chassis: options.Chassis, Member: member, Credentials: options.Credentials, Logger: options.Logger,
+			StateDirectory: options.StateDirectory,
+		}
 		return api.Serve(ctx, server, api.NewProcessorHandler(backend))
 	})
 }
@@ -249,6 +253,7 @@ func (p *processor) applyRevision(revision configstore.Config) {
 	}
 	compiled.inheritImportRevision(p.compiled.Load())
 	p.compiled.Store(&compiled)
+	p.management.publish(&compiled)
 	if active := p.active.Load(); active != nil {
 		active.applyConfig(compiled)
 		active.configApplied.Notify()

@@ -17,13 +17,14 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/logqueue"
 	"nsfr/internal/platform/statefile"
 	"nsfr/internal/platform/wait"
 )
 
 // The files in the directory of a process that are not its own state.
 const (
-	LogFileName = "log"
+	LogFileName = logqueue.FileName
 	PIDFileName = "pid"
 )
 

@@ -20,14 +20,13 @@ type exitCause struct {
 	// The newer one may follow the kill, since a process takes time to exit.
 	oomKillCounts [2]string
 	isExternal    bool
+	// followsOOMKill is set if the last two samples are known, and differ.
+	followsOOMKill bool
 }
 
-// sampleOOMKills reports whether the kernel may have killed a processor for lack of
+// sampleOOMKills reports whether the kernel may have killed the process for lack of
 // memory since the last call but one.
 func (c *child) sampleOOMKills() (mayHaveKilled bool) {
-	if !c.member.IsProcessor() {
-		return false
-	}
 	statistics, _ := os.ReadFile("/proc/vmstat") // An error leaves count empty.
 	_, rest, _ := strings.Cut(string(statistics), "\noom_kill ")
 	count, _, _ := strings.Cut(rest, "\n")
@@ -35,6 +34,7 @@ func (c *child) sampleOOMKills() (mayHaveKilled bool) {
 	if c.exit.oomKillCounts = [2]string{counts[1], count}; counts[1] == "" {
 		c.exit.oomKillCounts[0] = count
 	}
+	c.exit.followsOOMKill = count != "" && counts[0] != "" && count != counts[0]
 	return count == "" || count != counts[0]
 }
 

@@ -25,8 +25,10 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/internal/api/gateway"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
+	"nsfr/internal/platform/crashreport"
 )
 
 // Options describes the router to supervise.
@@ -82,6 +84,15 @@ func Run(ctx context.Context, options Options) error {
 		options.Logger.Warn("cannot restore the files of the state directory: the router uses the processes' copies", "error", err)
 	}
 	options.Logger.Info("router starting", "state_directory", options.StateDirectory, "api", files.Chassis.API)
+	client, err := api.NewClient(files.Chassis, files.Credentials)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	client.SetStateDirectory(options.StateDirectory)
+	if err := crashreport.StartSupervisor(options.StateDirectory); err != nil {
+		options.Logger.Warn("a crash of the supervisor will leave no report", "error", err)
+	}
 	var children []*child
 	selection.startupConfig = files.StartupConfig
 	history := &sharedHistory{selection: selection}
@@ -99,7 +110,10 @@ func Run(ctx context.Context, options Options) error {
 	children[1].getCrashRecord = children[0].getCrashRecord
 	go serveLinks(listener, children)
 	go restoreLostFiles(ctx, options, files, history)
+	gatewayOptions := api.ServerOptions{Credentials: files.Credentials, Logger: options.Logger, StateDirectory: options.StateDirectory}
+	go gateway.Run(ctx, gatewayOptions, client)
 	superviseChildren(ctx, children)
+	crashreport.RecordExit(nil)
 	options.Logger.Info("router stopped")
 	return nil
 }

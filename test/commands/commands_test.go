@@ -52,6 +52,7 @@ func TestScripts(t *testing.T) {
 			"wait_for_output": waitForOutput,
 			"send_signal":     sendSignal,
 			"replace_text":    replaceText,
+			"capture":         captureOutput,
 			"copy_release":    copyRelease,
 		},
 	})
@@ -140,6 +141,15 @@ func copyRelease(script *testscript.TestScript, _ bool, arguments []string) {
 	credentials, err := fabric.GenerateCredentials()
 	script.Check(err)
 	script.Check(credentials.Save(script.MkAbs("state/released")))
+}
+
+// captureOutput implements "capture VARIABLE PATTERN", for the first group of a match in the last standard output.
+func captureOutput(script *testscript.TestScript, _ bool, arguments []string) {
+	match := regexp.MustCompile("(?m)" + arguments[1]).FindStringSubmatch(script.ReadFile("stdout"))
+	if match == nil {
+		script.Fatalf("the output does not match %q", arguments[1])
+	}
+	script.Setenv(arguments[0], match[1])
 }
 
 // replaceText implements "replace_text FILE OLD NEW", for every occurrence.

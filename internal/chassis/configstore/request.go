@@ -12,7 +12,8 @@ import (
 
 const (
 	maximumRequestIDSize = 128
-	maximumCommentSize   = 1024
+	// maximumCommentSize leaves room for the name of the user after the 1,024 bytes that the API accepts.
+	maximumCommentSize = 1152
 )
 
 var (

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"nsfr/internal/platform/crashreport"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/platform/watchdog"
 )
@@ -68,6 +69,7 @@ func (n *Node) handleStall(reason error) {
 	}
 	// Unlike a panic, this also ends a process whose standard error blocks.
 	go func() { _ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) }()
+	go crashreport.RecordStall(reason)
 	time.Sleep(resignationDelay)
 	os.Exit(1)
 }

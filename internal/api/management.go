@@ -1,0 +1,164 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/config"
+)
+
+// The gateway (package gateway) serves management.listen. It learns the settings by keeping one request
+// open to each processor, which also says which revision it has applied.
+const (
+	managementWatchPath = internalPath + "management"
+	// managementWatchTimeout ends an idle request before the client's responseTimeout does.
+	managementWatchTimeout = 45 * time.Second
+	// gatewayTimeout bounds how long a commit waits for the gateway, which may not run.
+	gatewayTimeout = 2 * time.Second
+)
+
+// ManagementSettings are those of one committed revision. Revision is 0 before a processor has a config.
+type ManagementSettings struct {
+	Revision uint64 `json:"revision"`
+	config.Management
+	// IsActive is set if they come from the active processor.
+	IsActive bool `json:"is_active,omitempty"`
+}
+
+// ManagementStatus describes remote access to a router.
+type ManagementStatus struct {
+	Listen netip.AddrPort `json:"listen,omitzero"`
+	// Problem says why the router does not listen there.
+	Problem string `json:"problem"`
+	// Fingerprint identifies the router's certificate.
+	Fingerprint string      `json:"fingerprint"`
+	Tokens      []TokenInfo `json:"tokens"`
+}
+
+// TokenInfo is a token without its hash.
+type TokenInfo struct {
+	Name string           `json:"name"`
+	Role config.TokenRole `json:"role"`
+}
+
+// gatewayState is what the gateway has last reported to a processor.
+type gatewayState struct {
+	mutex    sync.Mutex
+	revision uint64
+	problem  string
+	// changed is nil, or is closed at the next report.
+	changed chan struct{}
+}
+
+func (g *gatewayState) update(revision uint64, problem string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.revision, g.problem = revision, problem
+	if g.changed != nil {
+		close(g.changed)
+		g.changed = nil
+	}
+}
+
+// waitForRevision returns, within gatewayTimeout, why the gateway does not serve the settings of revision, or "".
+func (g *gatewayState) waitForRevision(ctx context.Context, revision uint64) (problem string) {
+	ctx, cancel := context.WithTimeout(ctx, gatewayTimeout)
+	defer cancel()
+	for {
+		g.mutex.Lock()
+		if g.changed == nil {
+			g.changed = make(chan struct{})
+		}
+		isApplied, problem, changed := g.revision >= revision, g.problem, g.changed
+		g.mutex.Unlock()
+		if isApplied {
+			return problem
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return "the supervisor has not applied the settings"
+		}
+	}
+}
+
+func (h *processorHandler) addManagementRoutes(s *server) {
+	s.listTokens = func() []config.Token {
+		settings, _ := h.backend.GetManagement()
+		return settings.Tokens
+	}
+	handleQuery(s, "GET "+managementWatchPath, h.watchManagement)
+	handleQuery(s, "GET /v1/management", func(request *http.Request) (ManagementStatus, error) {
+		if h.backend.GetRole().Role != RoleActive {
+			return ManagementStatus{}, ErrNotActive
+		}
+		settings, _ := h.backend.GetManagement()
+		status := ManagementStatus{Listen: settings.Listen, Fingerprint: s.fingerprint}
+		if settings.Listen.IsValid() {
+			status.Problem = h.gateway.waitForRevision(request.Context(), settings.Revision)
+		}
+		for _, token := range settings.Tokens {
+			status.Tokens = append(status.Tokens, TokenInfo{token.Name, token.Role})
+		}
+		return status, nil
+	})
+}
+
+func (h *processorHandler) watchManagement(request *http.Request) (ManagementSettings, error) {
+	query := request.URL.Query()
+	applied, err := strconv.ParseUint(query.Get("applied"), 10, 64)
+	if err != nil {
+		return ManagementSettings{}, Errorf(ErrInvalid, "parameter applied: %v", err)
+	}
+	h.gateway.update(applied, query.Get("problem"))
+	if settings, changed := h.backend.GetManagement(); settings.Revision == applied {
+		select {
+		case <-changed:
+		case <-time.After(managementWatchTimeout):
+		case <-request.Context().Done():
+			h.gateway.update(0, "")
+		}
+	}
+	settings, _ := h.backend.GetManagement()
+	settings.IsActive = h.backend.GetRole().Role == RoleActive
+	return settings, nil
+}
+
+// WatchManagement reports to the processor in slot that the gateway has applied a revision, with problem. It returns
+// when that processor has another revision, or after a while.
+func (c *Client) WatchManagement(ctx context.Context, slot int, applied uint64, problem string) (ManagementSettings, error) {
+	query := url.Values{"applied": {strconv.FormatUint(applied, 10)}, "problem": {problem}}
+	return decodeResponse[ManagementSettings](c.Open(ctx, fabric.ProcessorMember(slot), managementWatchPath+"?"+query.Encode()))
+}
+
+// GetManagement describes remote access to the router.
+func (c *Client) GetManagement(ctx context.Context) (ManagementStatus, error) {
+	return decodeResponse[ManagementStatus](c.sendToActive(ctx, "/v1/management", nil))
+}
+
+// checkListen returns an error if the gateway could not move from the endpoint before to after.
+func checkListen(before, after netip.AddrPort) error {
+	if before == after || !after.IsValid() {
+		return nil
+	}
+	trial := after
+	if before.Port() == after.Port() && (before.Addr().IsUnspecified() || after.Addr().IsUnspecified()) {
+		trial = netip.AddrPortFrom(after.Addr(), 0) // The gateway itself has the port.
+	}
+	listener, err := net.Listen("tcp", trial.String())
+	if failure, ok := errors.AsType[*net.OpError](err); ok {
+		return fmt.Errorf("management.listen: the router cannot listen on %s: %w", after, failure.Err)
+	} else if err != nil {
+		return err
+	}
+	return listener.Close()
+}

@@ -1,0 +1,23 @@
+package config
+
+import (
+	"reflect"
+
+	"nsfr/internal/platform/yamlfile"
+)
+
+// mergeKeys names the field that identifies an item of a list. Merge replaces any other list as a whole.
+var mergeKeys = map[reflect.Type]string{
+	reflect.TypeFor[Port]():      "name",
+	reflect.TypeFor[Interface](): "name",
+	reflect.TypeFor[Neighbor]():  "address",
+	reflect.TypeFor[Route]():     "prefix",
+	reflect.TypeFor[Station]():   "address",
+	reflect.TypeFor[Token]():     "name",
+}
+
+// Merge returns the text of the committed config with the settings of change, as in yamlfile.Merge.
+// It does not validate the result. Errors call the change name.
+func Merge(committed []byte, name string, change []byte) ([]byte, error) {
+	return yamlfile.Merge(committed, name, change, reflect.TypeFor[Router](), mergeKeys)
+}
