@@ -33,6 +33,8 @@ func (r *Relay) SetInputDelay(delay time.Duration) {
 type coalescer struct {
 	source tcp.Conn
 	reader net.Conn
+	// waitUntilReadable returns at the read deadline, or when the socket reaches its low-water mark or fails.
+	waitUntilReadable func() error
 	// delay holds a time.Duration.
 	delay *atomic.Int64
 
@@ -44,7 +46,24 @@ type coalescer struct {
 }
 
 func newCoalescer(source tcp.Conn, delay *atomic.Int64) *coalescer {
-	return &coalescer{source: source, reader: tcp.WrapRaw(source), delay: delay}
+	return &coalescer{source: source, reader: tcp.WrapRaw(source), waitUntilReadable: newReadableWaiter(source), delay: delay}
+}
+
+// newReadableWaiter returns coalescer.waitUntilReadable, which allocates only for an error.
+func newReadableWaiter(source tcp.Conn) func() error {
+	raw, err := source.SyscallConn()
+	if err != nil {
+		return func() error { return err }
+	}
+	var hasWaited bool
+	attempt := func(uintptr) (isDone bool) {
+		isDone, hasWaited = hasWaited, true
+		return isDone
+	}
+	return func() error {
+		hasWaited = false
+		return raw.Read(attempt)
+	}
 }
 
 // read may wait for more input after a series of small reads.
@@ -86,7 +105,7 @@ func (c *coalescer) readDelayed(buffer []byte, delay time.Duration) (int, error)
 			c.waitForBulkInput(time.Now().Add(delay - time.Duration(time.Now().UnixNano())%delay))
 		}
 		c.hasMoreInput = false
-		if byteCount, err := tcp.ReadAvailable(c.source, buffer); byteCount > 0 || err != nil {
+		if byteCount, err := tcp.ReadAvailable(c.reader, buffer); byteCount > 0 || err != nil {
 			return byteCount, err
 		}
 	}
@@ -95,12 +114,10 @@ func (c *coalescer) readDelayed(buffer []byte, delay time.Duration) (int, error)
 
 // waitForBulkInput returns at deadline, or when the socket reaches its low-water mark or fails.
 func (c *coalescer) waitForBulkInput(deadline time.Time) {
-	raw, err := c.source.SyscallConn()
-	if errors.Join(err, c.source.SetReadDeadline(deadline)) != nil {
+	if c.source.SetReadDeadline(deadline) != nil {
 		return // The socket is closed, which the next read reports.
 	}
-	hasWaited := false
-	if err := raw.Read(func(uintptr) (isDone bool) { isDone, hasWaited = hasWaited, true; return isDone }); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+	if err := c.waitUntilReadable(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		_ = c.source.SetReadDeadline(time.Time{})
 	}
 }

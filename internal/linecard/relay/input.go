@@ -36,7 +36,7 @@ func (c *connection) relayInput(pacing readPacing) {
 func (c *connection) forwardInput(input []byte) bool {
 	c.mutex.Lock()
 	c.input.append(input)
-	receiver, hasRoom := c.attached, c.isProtected() && len(c.input.retained) < maxUnattendedInput
+	receiver, hasRoom := c.attached, c.isProtected() && c.input.retained.Len() < maxUnattendedInput
 	c.mutex.Unlock()
 	if receiver != nil {
 		<-receiver.ready

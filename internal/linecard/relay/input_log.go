@@ -13,7 +13,7 @@ import (
 type inputLog struct {
 	isRetaining bool
 	// retained ends at the offset end.
-	retained []byte
+	retained bytes.Buffer
 	end      uint64
 	// tail takes the place of retained while isRetaining is clear. It covers the message that
 	// the processor may have received in part, with which a retention starts.
@@ -22,45 +22,53 @@ type inputLog struct {
 	tailSize int
 }
 
-const minTailSize = bgp.MaxExtendedMessageLength
+const (
+	minTailSize = bgp.MaxExtendedMessageLength
+	// maxSpareSize is the memory that an inputLog keeps for later input.
+	maxSpareSize = 128 << 10
+)
 
-func (l *inputLog) getStart() uint64 { return l.end - uint64(len(l.retained)) }
+func (l *inputLog) getStart() uint64 { return l.end - uint64(l.retained.Len()) }
 
 func (l *inputLog) append(input []byte) {
 	l.end += uint64(len(input))
 	if l.isRetaining {
-		l.retained = append(l.retained, input...)
-		l.retainFrom(l.end - min(l.end, cardlink.MaxRetainedInput))
+		l.retained.Write(input)
+		l.retained.Next(max(l.retained.Len()-cardlink.MaxRetainedInput, 0))
 	} else {
 		l.appendTail(input)
 	}
 }
 
-// appendTail keeps at least minTailSize bytes, and reuses its memory.
 func (l *inputLog) appendTail(input []byte) {
-	size := max(l.tailSize, minTailSize)
+	l.tail = appendTail(l.tail, input, max(l.tailSize, minTailSize))
+}
+
+// appendTail keeps at least the last size bytes of tail and input, and reuses the memory of tail.
+func appendTail(tail, input []byte, size int) []byte {
 	input = input[max(len(input)-size, 0):]
-	if len(l.tail)+len(input) >= 2*size {
-		l.tail = append(l.tail[:0], l.tail[len(l.tail)+len(input)-size:]...)
+	if len(tail)+len(input) >= 2*size {
+		tail = append(tail[:0], tail[len(tail)+len(input)-size:]...)
 	}
-	l.tail = append(l.tail, input...)
+	return append(tail, input...)
 }
 
 // retainFrom discards the input before offset.
 func (l *inputLog) retainFrom(offset uint64) {
 	if !l.isRetaining {
-		l.isRetaining, l.retained, l.tail = true, l.tail, nil
+		l.isRetaining, l.retained, l.tail = true, *bytes.NewBuffer(l.tail), nil
 	}
-	if offset >= l.end {
-		l.retained = nil
-	} else if offset > l.getStart() {
-		l.retained = l.retained[offset-l.getStart():]
+	previousSize := l.retained.Len()
+	l.retained.Next(int(min(max(offset, l.getStart()), l.end) - l.getStart()))
+	// A table transfer reuses the buffer until it has ended.
+	if capacity := l.retained.Cap(); capacity > maxSpareSize && (l.retained.Len() == 0 || previousSize < capacity/8) {
+		l.retained = *bytes.NewBuffer(append([]byte(nil), l.retained.Bytes()...))
 	}
 }
 
 func (l *inputLog) stopRetaining() {
-	l.appendTail(l.retained)
-	l.isRetaining, l.retained = false, nil
+	l.appendTail(l.retained.Bytes())
+	l.isRetaining, l.retained = false, bytes.Buffer{}
 }
 
 // readFrom returns a copy of the input from offset.
@@ -68,5 +76,5 @@ func (l *inputLog) readFrom(offset uint64) ([]byte, error) {
 	if offset < l.getStart() || offset > l.end {
 		return nil, fmt.Errorf("input offset %d is outside the retained range %d to %d", offset, l.getStart(), l.end)
 	}
-	return bytes.Clone(l.retained[offset-l.getStart():]), nil
+	return bytes.Clone(l.retained.Bytes()[offset-l.getStart():]), nil
 }

@@ -23,3 +23,24 @@ func TestRetentionCanStartAtAnIncompleteMessage(t *testing.T) {
 		}
 	}
 }
+
+func TestRetainedInputReusesItsMemoryUntilATransferEnds(t *testing.T) {
+	var log inputLog
+	log.retainFrom(0)
+	for _, size := range []int{300, 256 << 10} {
+		input := make([]byte, size)
+		relayInput := func() {
+			for range 20 {
+				log.append(input)
+				log.retainFrom(log.end - min(log.end, uint64(2*size)))
+			}
+		}
+		if allocationCount := testing.AllocsPerRun(10, relayInput); allocationCount != 0 {
+			t.Errorf("20 reads of %d bytes allocate %v times, expected 0", size, allocationCount)
+		}
+	}
+	log.retainFrom(log.end)
+	if capacity := log.retained.Cap(); capacity > maxSpareSize {
+		t.Errorf("an empty log keeps %d bytes, expected at most %d", capacity, maxSpareSize)
+	}
+}

@@ -29,7 +29,7 @@ type readAhead struct {
 	// mutex is held during each read of the socket.
 	mutex sync.Mutex
 	input []byte
-	// tail holds the last bgp.MaxMessageLength bytes that read has returned. The inputLog gets them later.
+	// tail holds at least the last bgp.MaxMessageLength bytes that read has returned. The inputLog gets them later.
 	tail []byte
 	// lastSegmentTime is the monotonic.Time of the last read of at least minSegmentSize bytes.
 	lastSegmentTime atomic.Int64
@@ -41,20 +41,14 @@ func (r *readAhead) read(source *coalescer, buffer []byte) (int, error) {
 	if len(r.input) > 0 {
 		byteCount := copy(buffer, r.input)
 		r.input = r.input[byteCount:]
-		r.appendTail(buffer[:byteCount])
+		r.tail = appendTail(r.tail, buffer[:byteCount], bgp.MaxMessageLength)
 		return byteCount, nil
 	}
 	r.input = nil
 	byteCount, err := source.read(buffer)
 	r.recordArrival(byteCount)
-	r.appendTail(buffer[:byteCount])
+	r.tail = appendTail(r.tail, buffer[:byteCount], bgp.MaxMessageLength)
 	return byteCount, err
-}
-
-func (r *readAhead) appendTail(input []byte) {
-	input = input[max(len(input)-bgp.MaxMessageLength, 0):]
-	keptSize := min(len(r.tail), bgp.MaxMessageLength-len(input))
-	r.tail = append(append(r.tail[:0], r.tail[len(r.tail)-keptSize:]...), input...)
 }
 
 func (r *readAhead) recordArrival(byteCount int) {

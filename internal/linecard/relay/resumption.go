@@ -35,7 +35,7 @@ func (c *connection) resumeWith(next *attachment, request cardlink.RelayRequest)
 	defer c.mutex.Unlock()
 	available, lostSize := c.input.tail, c.input.end-request.InputOffset
 	if c.input.isRetaining {
-		available = c.input.retained
+		available = c.input.retained.Bytes()
 	}
 	switch {
 	case c.attached == nil || c.epoch != request.Epoch || c.parameters == nil || lostSize == 0 && !isEstablished(c.neighborSide):

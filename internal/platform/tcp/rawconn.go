@@ -3,15 +3,17 @@ package tcp
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"unsafe"
 )
 
 type conn struct {
 	net.Conn
-	raw syscall.RawConn
+	reading, writing, polling operation
 }
 
 // WrapRaw returns a connection that reads and writes a TCP connection without telling the Go
@@ -22,19 +24,29 @@ type conn struct {
 // that costs more than the I/O itself (journal/card-scheduling.md). The
 // socket is non-blocking, so the calls need no monitoring.
 //
-// It has an effect only
-// on a *net.TCPConn.
+// It has an effect only on a *net.TCPConn, whose reads and writes then allocate nothing.
 func WrapRaw(connection net.Conn) net.Conn {
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &conn{connection, raw}
+			return newConn(tcp, raw)
 		}
 	}
 	return connection
 }
 
+func newConn(socket net.Conn, raw syscall.RawConn) *conn {
+	c := &conn{Conn: socket}
+	attemptRead, attemptWrite := c.reading.bind(syscall.SYS_READ), c.writing.bind(syscall.SYS_WRITE)
+	attemptPoll := c.polling.bind(syscall.SYS_READ)
+	attemptOnce := func(socket uintptr) { attemptPoll(socket) }
+	c.reading.run = func() error { return raw.Read(attemptRead) }
+	c.writing.run = func() error { return raw.Write(attemptWrite) }
+	c.polling.run = func() error { return raw.Control(attemptOnce) }
+	return c
+}
+
 func (c *conn) Read(buffer []byte) (int, error) {
-	count, err := transfer(c.raw.Read, syscall.SYS_READ, buffer)
+	count, err := c.reading.transfer(buffer)
 	if err == nil && count == 0 && len(buffer) > 0 {
 		return 0, io.EOF
 	}
@@ -43,22 +55,22 @@ func (c *conn) Read(buffer []byte) (int, error) {
 
 func (c *conn) Write(data []byte) (total int, err error) {
 	for count := 0; total < len(data) && err == nil; total += count {
-		count, err = transfer(c.raw.Write, syscall.SYS_WRITE, data[total:])
+		count, err = c.writing.transfer(data[total:])
 	}
 	return total, err
 }
 
-// ReadAvailable reads what connection has received, and returns 0 instead of waiting.
-func ReadAvailable(connection syscall.Conn, buffer []byte) (int, error) {
+// ReadAvailable reads what connection has received, and returns 0 instead of waiting. connection is a Conn,
+// or the result of WrapRaw for one.
+func ReadAvailable(connection net.Conn, buffer []byte) (int, error) {
 	if virtual, isVirtual := connection.(VirtualConn); isVirtual {
 		return virtual.ReadAvailable(buffer)
 	}
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return 0, err
+	wrapped, isWrapped := WrapRaw(connection).(*conn)
+	if !isWrapped {
+		return 0, fmt.Errorf("connection has type %T, expected TCP", connection)
 	}
-	attemptOnce := func(attempt func(uintptr) bool) error { return raw.Control(func(socket uintptr) { attempt(socket) }) }
-	count, err := transfer(attemptOnce, syscall.SYS_READ, buffer)
+	count, err := wrapped.polling.transfer(buffer)
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
 		return 0, nil
@@ -69,18 +81,36 @@ func ReadAvailable(connection syscall.Conn, buffer []byte) (int, error) {
 	}
 }
 
-// transfer repeats the system call trap, through wait, until it would not block.
-func transfer(wait func(func(uintptr) bool) error, trap uintptr, buffer []byte) (int, error) {
-	var count uintptr
-	var errno syscall.Errno
-	err := wait(func(socket uintptr) (isDone bool) {
-		for errno = syscall.EINTR; errno == syscall.EINTR; {
-			count, _, errno = syscall.RawSyscall(trap, socket, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+// operation holds the arguments and results of a system call, which a closure for each call would move to the heap.
+type operation struct {
+	// run passes the result of bind to the syscall.RawConn.
+	run func() error
+
+	mutex  sync.Mutex
+	buffer []byte
+	count  uintptr
+	errno  syscall.Errno
+}
+
+// bind returns a function that makes the system call trap, and reports false if that would block.
+func (o *operation) bind(trap uintptr) func(socket uintptr) (isDone bool) {
+	return func(socket uintptr) bool {
+		data := unsafe.Pointer(unsafe.SliceData(o.buffer))
+		for o.errno = syscall.EINTR; o.errno == syscall.EINTR; {
+			o.count, _, o.errno = syscall.RawSyscall(trap, socket, uintptr(data), uintptr(len(o.buffer)))
 		}
-		return errno != syscall.EAGAIN
-	})
-	if err != nil || errno != 0 {
-		return 0, cmp.Or(err, error(errno))
+		return o.errno != syscall.EAGAIN
 	}
-	return int(count), nil
+}
+
+func (o *operation) transfer(buffer []byte) (int, error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.buffer, o.errno = buffer, 0
+	err := o.run()
+	o.buffer = nil
+	if err != nil || o.errno != 0 {
+		return 0, cmp.Or(err, error(o.errno))
+	}
+	return int(o.count), nil
 }
