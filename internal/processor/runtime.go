@@ -3,6 +3,8 @@ package processor
 import (
 	"runtime"
 	"runtime/debug"
+
+	"nsfr/internal/platform/scheduling"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 // written, so it takes only address space.
 func tuneRuntime() (ballast []byte) {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreadCount)
+	if !scheduling.IsMachineShared() {
+		scheduling.SetGoroutineTimerSlack(scheduling.ParallelTimerSlack, runtime.GOMAXPROCS(0)+spareThreadCount)
+	}
 	debug.SetGCPercent(garbagePercent)
 	return make([]byte, minGarbageSize*100/garbagePercent)
 }

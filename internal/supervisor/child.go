@@ -220,13 +220,9 @@ func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
 		return nil, err
 	}
 	command.Stdout, command.Stderr = log, log
-	slack := scheduling.BulkTimerSlack
-	if c.member.IsProcessor() && !scheduling.IsMachineShared() {
-		slack = scheduling.ParallelTimerSlack
-	}
 	forkMutex.Lock()
 	defer forkMutex.Unlock()
-	return command, scheduling.RunWithTimerSlack(slack, command.Start)
+	return command, scheduling.RunWithTimerSlack(scheduling.BulkTimerSlack, command.Start)
 }
 
 // monitor returns when process has exited. It terminates the process when ctx ends,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,23 @@ func RunWithTimerSlack(slack time.Duration, function func() error) error {
 		return err
 	}
 	return errors.Join(function(), setTimerSlack(0))
+}
+
+// SetGoroutineTimerSlack gives slack to the threads that run goroutines, and starts further ones until threadCount have it.
+// The runtime's monitor thread keeps the slack of the process. threadCount must exceed the number of idle threads.
+func SetGoroutineTimerSlack(slack time.Duration, threadCount int) {
+	var locked, finished sync.WaitGroup
+	locked.Add(threadCount)
+	for range threadCount {
+		finished.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			_ = setTimerSlack(slack) // The thread is only slower to wake without it.
+			locked.Done()
+			locked.Wait()
+		})
+	}
+	finished.Wait()
 }
 
 // setTimerSlack applies to the calling thread. Zero restores its initial value.
