@@ -68,6 +68,9 @@ func formatOtherAttributes(view *bgp.Attributes) (other []string) {
 	if len(view.ExtendedCommunities) > 0 {
 		other = append(other, fmt.Sprintf("%d:%x", bgp.AttributeExtendedCommunities, view.ExtendedCommunities))
 	}
+	if view.Present.Has(bgp.AttributeOnlyToCustomer) {
+		other = append(other, fmt.Sprintf("%d:%08x", bgp.AttributeOnlyToCustomer, view.OnlyToCustomer))
+	}
 	for attribute, rest, ok := bgp.CutAttribute(view.Unknown); ok; attribute, rest, ok = bgp.CutAttribute(rest) {
 		other = append(other, fmt.Sprintf("%d:%x", attribute.Type, attribute.Value))
 	}

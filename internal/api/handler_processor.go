@@ -78,7 +78,8 @@ func (h *processorHandler) getSummary(ctx context.Context) (BGPSummary, error) {
 }
 
 func (n *Neighbor) deriveFields(localAS uint32) {
-	n.PolicyWarning = config.Peering{AS: n.AS, Import: n.ImportPolicy, Export: n.ExportPolicy}.GetPolicyWarning(localAS)
+	peering := config.Peering{AS: n.AS, Import: config.PolicyChain(n.ImportPolicy), Export: config.PolicyChain(n.ExportPolicy)}
+	n.PolicyWarning = peering.GetPolicyWarning(localAS)
 	for index := range n.Families {
 		if family := &n.Families[index]; !family.StaleDeadline.IsZero() {
 			family.StaleSecondsLeft = max(0, time.Until(family.StaleDeadline)).Round(time.Millisecond).Seconds()

@@ -3,7 +3,6 @@ package config
 import (
 	"cmp"
 	"net/netip"
-	"strings"
 	"time"
 
 	"nsfr/internal/platform/yamlfile"
@@ -151,11 +150,7 @@ func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
 		MaximumPrefixes:       DefaultMaximumPrefixes,
 		MaximumAttributeBytes: DefaultMaximumAttributeBytes,
 	})
-	for _, name := range []*string{&neighbor.Import, &neighbor.Export} {
-		if isBuiltInPolicy(*name) {
-			*name = strings.ToLower(*name)
-		}
-	}
+	neighbor.Import, neighbor.Export = neighbor.Import.normalize(), neighbor.Export.normalize()
 }
 
 // inherit takes each unset field from parent.
@@ -166,6 +161,13 @@ func (p *Peering) inherit(parent Peering) {
 	p.AS = cmp.Or(p.AS, parent.AS)
 	p.Import = cmp.Or(p.Import, parent.Import)
 	p.Export = cmp.Or(p.Export, parent.Export)
+	p.PrefixList = cmp.Or(p.PrefixList, parent.PrefixList)
+	p.ASList = cmp.Or(p.ASList, parent.ASList)
+	p.DefaultOriginate = cmp.Or(p.DefaultOriginate, parent.DefaultOriginate)
+	p.RemovePrivateAS = cmp.Or(p.RemovePrivateAS, parent.RemovePrivateAS)
+	p.LocalAS = cmp.Or(p.LocalAS, parent.LocalAS)
+	p.Role = cmp.Or(p.Role, parent.Role)
+	p.RequireRole = cmp.Or(p.RequireRole, parent.RequireRole)
 	p.HoldTime = cmp.Or(p.HoldTime, parent.HoldTime)
 	p.GracefulRestart = cmp.Or(p.GracefulRestart, parent.GracefulRestart)
 	p.Passive = cmp.Or(p.Passive, parent.Passive)

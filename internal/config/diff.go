@@ -14,7 +14,7 @@ import (
 	"nsfr/internal/platform/yamlfile"
 )
 
-// maximumListedRanges is the number of added or removed ranges of one prefix
+// maximumListedRanges is the number of added or removed ranges of one
 // list that a Change lists. It counts the others.
 const maximumListedRanges = 20
 
@@ -58,6 +58,7 @@ func Compare(before, after *Router) Diff {
 	getPrefix := func(static Route) string { return static.Prefix.String() }
 	compareMaps(&d, path{"routes"}, indexBy(before.Routes, getPrefix), indexBy(after.Routes, getPrefix))
 	compareMaps(&d, path{"prefix_lists"}, before.PrefixLists, after.PrefixLists)
+	compareMaps(&d, path{"as_lists"}, before.ASLists, after.ASLists)
 	compareMaps(&d, path{"policies"}, before.Policies, after.Policies)
 
 	diff := Diff{Changes: d.changes}
@@ -79,7 +80,7 @@ func CompareChassis(before, after Chassis) []Change {
 func getGlobalSettings(router *Router) reflect.Value {
 	global := *router
 	global.Ports, global.Interfaces, global.PeerGroups, global.Neighbors = nil, nil, nil, nil
-	global.Routes, global.PrefixLists, global.Policies = nil, nil, nil
+	global.Routes, global.PrefixLists, global.ASLists, global.Policies = nil, nil, nil, nil
 	global.Management.Tokens, global.BMP.Stations = nil, nil
 	return reflect.ValueOf(global)
 }
@@ -122,7 +123,9 @@ func compareMaps[Item any](d *differ, field path, before, after map[string]Item)
 func (d *differ) compareValues(field path, before, after reflect.Value) {
 	switch {
 	case before.Type() == reflect.TypeFor[PrefixList]():
-		d.comparePrefixLists(field, before.Interface().(PrefixList), after.Interface().(PrefixList))
+		compareLists(d, field, before.Interface().(PrefixList), after.Interface().(PrefixList))
+	case before.Type() == reflect.TypeFor[ASList]():
+		compareLists(d, field, before.Interface().(ASList), after.Interface().(ASList))
 	case before.Type() == reflect.TypeFor[Policy]() && before.Len() == after.Len():
 		for index := range before.Len() {
 			d.compareValues(field.With(index), before.Index(index), after.Index(index))
@@ -138,25 +141,33 @@ func (d *differ) compareValues(field path, before, after reflect.Value) {
 	}
 }
 
-// comparePrefixLists reports the removed ranges as Before and the added ones as After.
-func (d *differ) comparePrefixLists(field path, before, after PrefixList) {
-	if slices.Equal(before, after) {
-		return
+// compareLists reports the removed ranges as Before and the added ones as After.
+func compareLists[List ~[]Range, Range comparable](d *differ, field path, before, after List) {
+	start, beforeEnd, afterEnd := 0, len(before), len(after)
+	for start < min(beforeEnd, afterEnd) && before[start] == after[start] {
+		start++
 	}
-	if removed := subtractRanges(before, after); len(removed) > 0 {
+	for start < min(beforeEnd, afterEnd) && before[beforeEnd-1] == after[afterEnd-1] {
+		beforeEnd, afterEnd = beforeEnd-1, afterEnd-1
+	}
+	if removed := subtractRanges(before[start:beforeEnd], after); len(removed) > 0 {
 		d.addChange(field.With("entries"), formatInline(removed), "")
 	}
-	if added := subtractRanges(after, before); len(added) > 0 {
+	if added := subtractRanges(after[start:afterEnd], before); len(added) > 0 {
 		d.addChange(field.With("entries"), "", formatInline(added))
 	}
 }
 
-func subtractRanges(list, excluded PrefixList) PrefixList {
-	isExcluded := make(map[PrefixRange]bool, len(excluded))
-	for _, entry := range excluded {
-		isExcluded[entry] = true
+// subtractRanges needs memory only for list, which is usually far shorter than excluded.
+func subtractRanges[List ~[]Range, Range comparable](list, excluded List) List {
+	isKept := make(map[Range]bool, len(list))
+	for _, entry := range list {
+		isKept[entry] = true
 	}
-	return slices.DeleteFunc(slices.Clone(list), func(entry PrefixRange) bool { return isExcluded[entry] })
+	for _, entry := range excluded {
+		delete(isKept, entry)
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(entry Range) bool { return !isKept[entry] })
 }
 
 func isAbsent(value reflect.Value) bool {
@@ -183,8 +194,12 @@ func formatField(field path, value reflect.Value) string {
 
 // formatInline returns value as one line of YAML without secrets.
 func formatInline(value any) string {
-	if list, ok := value.(PrefixList); ok && len(list) > maximumListedRanges {
-		return formatInline(list[:maximumListedRanges]) + " and " + strconv.Itoa(len(list)-maximumListedRanges) + " more"
+	switch value.(type) {
+	case PrefixList, ASList:
+		if list := reflect.ValueOf(value); list.Len() > maximumListedRanges {
+			listed := list.Slice(0, maximumListedRanges).Interface()
+			return formatInline(listed) + " and " + strconv.Itoa(list.Len()-maximumListedRanges) + " more"
+		}
 	}
 	node, err := yamlfile.EncodeNode(value)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 
 	"nsfr/internal/config/pathpattern"
@@ -22,24 +23,31 @@ const (
 	// so any other AS number or community adds at most as much as the last chosen one. No route's cost outgrows its size.
 	MaximumRouteCost                  = 256
 	routeASCount, routeCommunityCount = 10, 32
-	// slowPatternCost is that of a term whose pattern has no DFA. Any other term costs 1.
-	slowPatternCost = 10
+	// A term costs 1, or slowPatternCost if its pattern has no DFA. Each AS list adds 1, as do rangesPerUnit ranges of communities.
+	slowPatternCost, rangesPerUnit = 10, 8
 )
 
-func (k IndexKey) describeRoutes() string {
-	switch k.Kind {
-	case IndexAS:
-		return fmt.Sprintf("a route through AS %d", k.Value[0])
-	case IndexSoleAS:
-		return fmt.Sprintf("a route through no AS but %d", k.Value[0])
-	case IndexCommunity:
-		return fmt.Sprintf("a route with the community %v", Community(k.Value[0]))
-	case IndexLargeCommunity:
-		return fmt.Sprintf("a route with the large community %v", LargeCommunity(k.Value))
-	case IndexPrefixList:
-		return fmt.Sprintf("a route in the prefix list %q", k.PrefixList)
-	default:
+func (r *costlyRoute) describeRoutes(key IndexKey) string {
+	fields := key.Value
+	switch {
+	case key.IsAdministrator:
+		return fmt.Sprintf("a route with a community of %d", fields[0])
+	case key.Kind == IndexAS:
+		return fmt.Sprintf("a route through AS %d", fields[0])
+	case key.Kind == IndexSoleAS:
+		return fmt.Sprintf("a route through no AS but %d", fields[0])
+	case key.Kind == IndexCommunity:
+		return fmt.Sprintf("a route with the community %v", Community(fields[0]<<16|fields[1]))
+	case key.Kind == IndexLargeCommunity:
+		return fmt.Sprintf("a route with the large community %v", LargeCommunity{fields[0], fields[1], fields[2]})
+	case key.Kind == IndexExtendedCommunity:
+		return fmt.Sprintf("a route with an extended community of %d", fields[0])
+	case key.Kind == IndexAll:
 		return "every route"
+	case r.conditions[fields[0]].PrefixList != "":
+		return fmt.Sprintf("a route in the prefix list %q", r.conditions[fields[0]].PrefixList)
+	default:
+		return "a route with a matching prefix_length or rpki"
 	}
 }
 
@@ -58,18 +66,34 @@ func (p *compiledPatterns) getRequirements(source string) pathpattern.Requiremen
 }
 
 func (p *compiledPatterns) getCost(term *Term) int {
-	if term.Match.ASPath != "" && p.automata[term.Match.ASPath].States == nil {
-		return slowPatternCost
+	match, set, cost := &term.Match, &term.Set, 1
+	if match.ASPath != "" && p.automata[match.ASPath].States == nil {
+		cost = slowPatternCost
 	}
-	return 1
+	for _, name := range [...]string{match.ASList, match.OriginASList} {
+		cost += min(len(name), 1)
+	}
+	rangeCount := countRanges(match.Communities, set.RemoveCommunities) + countRanges(match.LargeCommunities, set.RemoveLargeCommunities) +
+		countRanges(match.ExtendedCommunities, set.RemoveExtendedCommunities)
+	return cost + rangeCount/rangesPerUnit
+}
+
+func countRanges[T AnyCommunity](matched, removed []T) (count int) {
+	for _, community := range slices.Concat(matched, removed) {
+		if _, isExact := community.GetRange().GetFirst(); !isExact {
+			count++
+		}
+	}
+	return count
 }
 
 // costlyRoute is a set of keys that one route may have, with the terms that it is tested against.
 type costlyRoute struct {
-	index     PolicyIndex
-	termCosts []int
-	isTested  []bool
-	cost      int
+	index      PolicyIndex
+	conditions []PrefixCondition
+	termCosts  []int
+	isTested   []bool
+	cost       int
 	// keys omits the key of every route, and those that added no term.
 	keys []IndexKey
 }
@@ -98,7 +122,8 @@ func (r *costlyRoute) addKey(key IndexKey) {
 func (r *costlyRoute) listKeys(kinds ...IndexKind) []IndexKey {
 	keys := slices.DeleteFunc(slices.Collect(maps.Keys(r.index)), func(key IndexKey) bool { return !slices.Contains(kinds, key.Kind) })
 	slices.SortFunc(keys, func(a, b IndexKey) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), slices.Compare(a.Value[:], b.Value[:]), strings.Compare(a.PrefixList, b.PrefixList))
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), slices.Compare(a.Value[:], b.Value[:]),
+			strings.Compare(strconv.FormatBool(a.IsAdministrator), strconv.FormatBool(b.IsAdministrator)))
 	})
 	return keys
 }
@@ -122,11 +147,10 @@ func (r *costlyRoute) addCostliestKeys(keys []IndexKey, count int) {
 
 // addCostliestLists adds the costliest set of prefix lists that contain one prefix, or all lists if they fit the limit.
 func (r *costlyRoute) addCostliestLists(prefixLists map[string]PrefixList) {
-	keys := r.listKeys(IndexPrefixList)
-	keys = keys[:min(len(keys), maximumListsPerPolicy)] // A policy with more is refused elsewhere.
-	lists, costs := make([]PrefixList, len(keys)), make([]int, len(keys))
+	keys := r.listKeys(IndexCondition)
+	costs := make([]int, len(keys))
 	for index, key := range keys {
-		lists[index], costs[index] = prefixLists[key.PrefixList], r.getAddedCost(key)
+		costs[index] = r.getAddedCost(key)
 	}
 	getCost := func(listMask uint64) (cost int) {
 		for ; listMask != 0; listMask &= listMask - 1 {
@@ -136,11 +160,32 @@ func (r *costlyRoute) addCostliestLists(prefixLists map[string]PrefixList) {
 	}
 	costliest := uint64(1)<<len(keys) - 1
 	if r.cost+getCost(costliest) > MaximumRouteCost {
+		lists := make([]PrefixList, len(keys))
+		for index, key := range keys {
+			lists[index] = r.conditions[key.Value[0]].listPossiblePrefixes(prefixLists)
+		}
 		costliest = slices.MaxFunc(findListMasks(lists), func(a, b uint64) int { return getCost(a) - getCost(b) })
 	}
 	for ; costliest != 0; costliest &= costliest - 1 {
 		r.addKey(keys[bits.TrailingZeros64(costliest)])
 	}
+}
+
+// listPossiblePrefixes returns a list that contains each prefix for which the condition can hold.
+func (c PrefixCondition) listPossiblePrefixes(prefixLists map[string]PrefixList) PrefixList {
+	switch {
+	case c.Lengths != "":
+		return c.ListLengthRanges()
+	case c.IsRPKI() || c.PrefixList == NeighborList:
+		return PrefixCondition{Lengths: "0.0.0.0/0 le 32,::/0 le 128"}.ListLengthRanges()
+	case !c.IsCovering:
+		return prefixLists[c.PrefixList]
+	}
+	ranges := slices.Clone(prefixLists[c.PrefixList])
+	for index := range ranges {
+		ranges[index].MaxLength = uint8(ranges[index].Prefix.Addr().BitLen())
+	}
+	return ranges
 }
 
 // findListMasks returns, in ascending order, sets of lists that have a prefix in common, among them each maximal one.
@@ -180,9 +225,9 @@ func findListMasks(lists []PrefixList) []uint64 {
 	return slices.Sorted(maps.Keys(found))
 }
 
-// checkPolicyCost refuses a policy that exceeds MaximumPolicyCost or MaximumRouteCost.
-func (v *validator) checkPolicyCost(name string, patterns *compiledPatterns) {
-	terms, totalCost := v.router.Policies[name], 0
+// checkPolicyCost refuses a policy or a chain that exceeds MaximumPolicyCost or MaximumRouteCost.
+func (v *validator) checkPolicyCost(field path, terms Policy, patterns *compiledPatterns) {
+	totalCost := 0
 	route := costlyRoute{termCosts: make([]int, len(terms)), isTested: make([]bool, len(terms))}
 	for index := range terms {
 		route.termCosts[index] = patterns.getCost(&terms[index])
@@ -191,17 +236,17 @@ func (v *validator) checkPolicyCost(name string, patterns *compiledPatterns) {
 	if totalCost <= MaximumPolicyCost {
 		return
 	}
-	route.index = IndexPolicy(terms, patterns.getRequirements)
+	route.index, route.conditions = IndexPolicy(terms, v.router.ASLists, patterns.getRequirements), terms.ListConditions()
 	route.addKey(IndexKey{Kind: IndexAll})
 	limit := MaximumPolicyCost
 	if route.cost <= limit {
 		limit = MaximumRouteCost
 		route.addCostliestKeys(route.listKeys(IndexAS, IndexSoleAS), routeASCount)
-		route.addCostliestKeys(route.listKeys(IndexCommunity, IndexLargeCommunity), routeCommunityCount)
+		route.addCostliestKeys(route.listKeys(IndexCommunity, IndexLargeCommunity, IndexExtendedCommunity), routeCommunityCount)
 		route.addCostliestLists(v.router.PrefixLists)
 	}
 	if route.cost > limit {
-		v.refuse(path{"policies", name}, "%s, which cost %d units, but the limit is %d: "+
+		v.refuse(field, "%s, which cost %d units, but the limit is %d: "+
 			`give each term a whole AS number as in "_174_", a community or a prefix list of its own, or join terms as in "_(174|3356)_"`,
 			route.describeTerms(), route.cost, limit)
 	}
@@ -209,9 +254,9 @@ func (v *validator) checkPolicyCost(name string, patterns *compiledPatterns) {
 
 // describeTerms names the key with the most terms, and the first terms.
 func (r *costlyRoute) describeTerms() string {
-	routes := IndexKey{Kind: IndexAll}.describeRoutes()
+	routes := r.describeRoutes(IndexKey{Kind: IndexAll})
 	if len(r.keys) > 0 {
-		routes = slices.MaxFunc(r.keys, func(a, b IndexKey) int { return len(r.index[a]) - len(r.index[b]) }).describeRoutes()
+		routes = r.describeRoutes(slices.MaxFunc(r.keys, func(a, b IndexKey) int { return len(r.index[a]) - len(r.index[b]) }))
 	}
 	if len(r.keys) > 1 {
 		routes += fmt.Sprintf(", with %d more of the policy's AS numbers, communities and prefix lists,", len(r.keys)-1)

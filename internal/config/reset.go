@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -84,6 +85,9 @@ func (r *Router) listSessionSettings(neighbor *Neighbor) []sessionSetting {
 	port := r.FindPort(neighbor.Port)
 	settings := []sessionSetting{
 		{"as", neighbor.AS},
+		{"local_as", cmp.Or(neighbor.LocalAS, r.AS)},
+		{"role", neighbor.Role},
+		{"require_role", IsEnabled(neighbor.RequireRole)},
 		{"transport", neighbor.Transport},
 		{"families", route.NewFamilySet(neighbor.Families...)},
 		{"hold_time", *neighbor.HoldTime},

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
@@ -25,12 +26,14 @@ type Router struct {
 	BGP         BGP                   `yaml:"bgp,omitempty"`
 	Loopback    Loopback              `yaml:"loopback,omitempty"`
 	ISIS        ISIS                  `yaml:"isis,omitempty"`
+	RPKI        RPKI                  `yaml:"rpki,omitempty"`
 	Ports       []Port                `yaml:"ports,omitempty"`
 	Interfaces  []Interface           `yaml:"interfaces,omitempty"`
 	PeerGroups  map[string]Peering    `yaml:"peer_groups,omitempty"`
 	Neighbors   []Neighbor            `yaml:"neighbors,omitempty"`
 	Routes      []Route               `yaml:"routes,omitempty"`
 	PrefixLists map[string]PrefixList `yaml:"prefix_lists,omitempty"`
+	ASLists     map[string]ASList     `yaml:"as_lists,omitempty"`
 	Policies    map[string]Policy     `yaml:"policies,omitempty"`
 
 	// refusals is the result of CheckNew.
@@ -148,14 +151,26 @@ type Neighbor struct {
 }
 
 // Peering holds the settings that a neighbor can inherit from its peer group.
-// In a complete Router no pointer field of a neighbor is nil.
+// In a complete Router no pointer field of a neighbor is nil, except those that IsEnabled reads.
 type Peering struct {
 	AS       uint32         `yaml:"as,omitempty"`
 	Families []route.Family `yaml:"families,omitempty,flow"`
-	// Import and Export name a policy, or the built-in "accept" or "reject".
+	// Import and Export name policies, or the built-in "accept" or "reject".
 	// Without one, eBGP passes nothing (RFC 8212) and iBGP passes everything.
-	Import               string         `yaml:"import,omitempty"`
-	Export               string         `yaml:"export,omitempty"`
+	Import PolicyChain `yaml:"import,omitempty,flow"`
+	Export PolicyChain `yaml:"export,omitempty,flow"`
+	// PrefixList and ASList name the lists for which NeighborList stands.
+	PrefixList string `json:",omitzero" yaml:"prefix_list,omitempty"`
+	ASList     string `json:",omitzero" yaml:"as_list,omitempty"`
+	// DefaultOriginate sends a default route in each family, whatever the export policy says.
+	DefaultOriginate *bool `json:",omitzero" yaml:"default_originate,omitempty"`
+	RemovePrivateAS  *bool `json:",omitzero" yaml:"remove_private_as,omitempty"`
+	// LocalAS, unless 0, replaces the router's AS in everything that an external neighbor is sent.
+	LocalAS uint32 `json:",omitzero" yaml:"local_as,omitempty"`
+	// Role is what this router is to the neighbor (RFC 9234). RequireRole refuses a neighbor that announces none.
+	Role        bgp.Role `json:",omitzero" yaml:"role,omitempty"`
+	RequireRole *bool    `json:",omitzero" yaml:"require_role,omitempty"`
+
 	HoldTime             *time.Duration `yaml:"hold_time,omitempty"`
 	GracefulRestart      *bool          `yaml:"graceful_restart,omitempty"`
 	Passive              *bool          `yaml:"passive,omitempty"`

@@ -28,7 +28,7 @@ func (r *Router) CheckNew() error {
 // such field would silently get its default, or lose a condition or a limit.
 var fieldsThatMayBeEmpty = []string{
 	"name", "description", "card", "prepend", "chassis", "fabric_paths", "bgp", "bfd", "set",
-	"ports", "interfaces", "peer_groups", "neighbors", "routes", "prefix_lists", "policies",
+	"ports", "interfaces", "peer_groups", "neighbors", "routes", "prefix_lists", "as_lists", "policies",
 }
 
 // termID names a term of a policy.
@@ -79,9 +79,9 @@ func (v *validator) checkDocument(document *yamlfile.Document) {
 func (v *validator) rejectWithoutPolicy(emptyPaths map[string]bool) {
 	for index := range v.router.Neighbors {
 		neighbor := &v.router.Neighbors[index]
-		for name, policy := range map[string]*string{"import": &neighbor.Import, "export": &neighbor.Export} {
+		for name, policy := range map[string]*PolicyChain{"import": &neighbor.Import, "export": &neighbor.Export} {
 			if *policy == "" && (emptyPaths[path{"neighbors", index, name}.String()] || emptyPaths[path{"peer_groups", neighbor.PeerGroup, name}.String()]) {
-				*policy = string(Reject)
+				*policy = PolicyChain(Reject)
 			}
 		}
 	}
@@ -136,8 +136,8 @@ func (v *validator) checkNewPolicies() {
 		v.checkAddedSize(name)
 		for index, term := range v.router.Policies[name] {
 			field, source := path{"policies", name, index, "match"}, term.Match.ASPath
-			if listName := term.Match.PrefixList; term.Action == Reject && listName != "" && len(v.router.PrefixLists[listName]) == 0 {
-				v.refuse(field.With("prefix_list"), "prefix list %q is empty, so the term rejects nothing", listName)
+			if term.Action == Reject {
+				v.checkRejectedLists(field, &term.Match)
 			}
 			if _, isChecked := isTooBroad[source]; v.checkedPatterns[source] && !isChecked {
 				isTooBroad[source] = v.checkNewPattern(field.With("as_path"), source, &patterns)
@@ -147,7 +147,26 @@ func (v *validator) checkNewPolicies() {
 			}
 		}
 		if !patterns.compiler.IsExhausted() {
-			v.checkPolicyCost(name, &patterns)
+			v.checkPolicyCost(path{"policies", name}, v.router.Policies[name], &patterns)
+		}
+	}
+	for field, chain := range v.router.iterateChains {
+		if len(chain.ListNames()) > 1 && v.refusals.count == 0 {
+			v.checkPolicyCost(field, v.router.JoinPolicies(chain), &patterns)
+		}
+	}
+}
+
+// checkRejectedLists refuses an empty list in a term that rejects.
+func (v *validator) checkRejectedLists(field path, match *Match) {
+	for _, use := range [...]struct{ field, name string }{{"prefix_list", match.PrefixList}, {"covered_by", match.CoveredBy}} {
+		if list, isDefined := v.router.PrefixLists[use.name]; isDefined && use.name != "" && len(list) == 0 {
+			v.refuse(field.With(use.field), "prefix list %q is empty, so the term rejects nothing", use.name)
+		}
+	}
+	for _, use := range [...]struct{ field, name string }{{"as_list", match.ASList}, {"origin_as_list", match.OriginASList}} {
+		if list, isDefined := v.router.ASLists[use.name]; isDefined && use.name != "" && len(list) == 0 {
+			v.refuse(field.With(use.field), "AS list %q is empty, so the term rejects nothing", use.name)
 		}
 	}
 }
@@ -159,11 +178,12 @@ const MaximumAddedSize = 65_280
 // checkAddedSize refuses the first term whose routes get more than MaximumAddedSize bytes of
 // communities, with those of the earlier terms that match every route.
 func (v *validator) checkAddedSize(policyName string) {
-	standard, large := map[Community]bool{}, map[LargeCommunity]bool{}
+	standard, large, extended := map[Community]bool{}, map[LargeCommunity]bool{}, map[ExtendedCommunity]bool{}
 	for index, term := range v.router.Policies[policyName] {
 		set, matchesAll := &term.Set, reflect.ValueOf(term.Match).IsZero()
-		size := 4*countEdited(standard, set.RemoveCommunities, set.AddCommunities, matchesAll) +
-			12*countEdited(large, set.RemoveLargeCommunities, set.AddLargeCommunities, matchesAll)
+		size := CommunitySize*countEdited(standard, set.RemoveCommunities, set.AddCommunities, matchesAll) +
+			LargeCommunitySize*countEdited(large, set.RemoveLargeCommunities, set.AddLargeCommunities, matchesAll) +
+			ExtendedCommunitySize*countEdited(extended, set.RemoveExtendedCommunities, set.AddExtendedCommunities, matchesAll)
 		if size > MaximumAddedSize && term.Action != Reject {
 			v.refuse(path{"policies", policyName, index, "set"}, "a route would get %d bytes of communities, but an UPDATE has room for %d", size, MaximumAddedSize)
 			return

@@ -126,7 +126,7 @@ func TestEmptyAndTruncatedValuesAreRefused(t *testing.T) {
 
 func TestEmptyPolicyNameAndActionReject(t *testing.T) {
 	router := checkOnlyCommittedOpens(t, editBase(t, "export: accept", `export: ""`), "export: is empty")
-	if internal := router.Neighbors[1]; internal.Export != string(Reject) {
+	if internal := router.Neighbors[1]; internal.Export != PolicyChain(Reject) {
 		t.Errorf("export = %q, expected reject", internal.Export)
 	}
 	router = checkOnlyCommittedOpens(t, editBase(t, "action: reject", `action: ""`), "action: is empty")

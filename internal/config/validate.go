@@ -94,6 +94,7 @@ func validate(router *Router, portByPeer map[netip.Addr]*Port, document *yamlfil
 	v.checkNeighbors()
 	v.checkRoutes()
 	v.checkPolicies()
+	v.checkRPKI()
 	if v.errors.count > 0 {
 		return v.errors.join()
 	}

@@ -1,23 +1,17 @@
 package config
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
-
-	"nsfr/internal/config/pathpattern"
 )
 
 const (
 	minimumHoldTime       = 3 * time.Second
 	maximumHoldTime       = 65535 * time.Second
 	maximumPasswordLength = 80 // TCP_MD5SIG_MAXKEYLEN
-	maximumPrependCount   = 32
-	// maximumListsPerPolicy is the width of the bit set in which package policy keeps list membership.
-	maximumListsPerPolicy = 64
 )
 
 func (v *validator) checkNeighbors() {
@@ -67,10 +61,10 @@ func (v *validator) checkNeighborSettings(field path, neighbor *Neighbor) {
 // checkPeering skips the values inherited from group, whose errors are reported there.
 func (v *validator) checkPeering(field path, peering, group Peering) {
 	if peering.Import != group.Import {
-		v.checkPolicyName(field.With("import"), peering.Import)
+		v.checkChainNames(field.With("import"), peering.Import)
 	}
 	if peering.Export != group.Export {
-		v.checkPolicyName(field.With("export"), peering.Export)
+		v.checkChainNames(field.With("export"), peering.Export)
 	}
 	if peering.HoldTime != group.HoldTime && *peering.HoldTime != 0 {
 		v.checkSeconds(field.With("hold_time"), *peering.HoldTime, minimumHoldTime, maximumHoldTime)
@@ -104,49 +98,5 @@ func (p Peering) GetPolicyWarning(localAS uint32) string {
 		return "no export policy, so eBGP advertises no route (RFC 8212)"
 	default:
 		return "no import or export policy, so eBGP accepts and advertises no route (RFC 8212)"
-	}
-}
-
-func (v *validator) checkPolicyName(field path, name string) {
-	_, isDefined := v.router.Policies[name]
-	v.require(isDefined || isBuiltInPolicy(name), field, "policy %q is not defined", name)
-}
-
-func (v *validator) checkPolicies() {
-	for _, name := range slices.Sorted(maps.Keys(v.router.Policies)) {
-		field := path{"policies", name}
-		v.checkText(field, name)
-		v.require(name != "" && !isBuiltInPolicy(name), field, "the name %q is reserved", name)
-		listNames := map[string]bool{}
-		for index, term := range v.router.Policies[name] {
-			v.checkTerm(field.With(index), &term)
-			listNames[term.Match.PrefixList] = true
-		}
-		delete(listNames, "")
-		v.require(len(listNames) <= maximumListsPerPolicy, field, "uses %d prefix lists, but the limit is %d", len(listNames), maximumListsPerPolicy)
-	}
-}
-
-func (v *validator) checkTerm(field path, term *Term) {
-	_, isDefined := v.router.PrefixLists[term.Match.PrefixList]
-	v.require(isDefined || term.Match.PrefixList == "", field.With("match", "prefix_list"), "prefix list %q is not defined", term.Match.PrefixList)
-	v.checkPattern(field.With("match", "as_path"), term.Match.ASPath)
-	v.require(term.Set.Prepend >= 0 && term.Set.Prepend <= maximumPrependCount, field.With("set", "prepend"),
-		"%d is not from 0 to %d: it is the number of copies, not an AS number", term.Set.Prepend, maximumPrependCount)
-	v.require(term.Action == "" || term.Action == Accept || term.Action == Reject, field.With("action"), "%q is neither accept nor reject", term.Action)
-}
-
-// checkPattern parses each distinct pattern once, and none beyond the limit.
-func (v *validator) checkPattern(field path, source string) {
-	if source == "" || v.checkedPatterns[source] || v.patternTextSize > pathpattern.MaximumTextSize {
-		return
-	}
-	if v.patternTextSize += len(source); v.patternTextSize > pathpattern.MaximumTextSize {
-		v.refuse(field, "the as_path patterns up to this one exceed the budget of %d bytes", pathpattern.MaximumTextSize)
-		return
-	}
-	v.checkedPatterns[source] = true
-	if err := pathpattern.CheckSyntax(source); err != nil {
-		v.require(false, field, "%v", cmp.Or(pathpattern.CheckBrackets(source), err))
 	}
 }

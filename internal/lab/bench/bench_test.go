@@ -63,7 +63,7 @@ func TestPerNeighborPoliciesDiffer(t *testing.T) {
 		t.Fatal(err)
 	}
 	router := network.Routers[0].Config
-	if reflect.DeepEqual(router.Policies[router.Neighbors[0].Export], router.Policies[router.Neighbors[1].Export]) {
+	if reflect.DeepEqual(router.JoinPolicies(router.Neighbors[0].Export), router.JoinPolicies(router.Neighbors[1].Export)) {
 		t.Error("neighbors 0 and 1 have equal export policies")
 	}
 	if full, partial := network.Neighbors[1].Feed, network.Neighbors[2].Feed; full.Fraction != 0 || partial.Fraction != partialFeedFraction {

@@ -54,11 +54,11 @@ func (o *Options) buildTopology() (*topology.File, error) {
 			group.Name = fmt.Sprintf("%s%d", relationship, index)
 			group.SetRelationship(relationship)
 		case NoPolicy:
-			group.Import, group.Export, group.Feed.Preference = string(config.Accept), string(config.Accept), 0
+			group.Import, group.Export, group.Feed.Preference = config.PolicyChain(config.Accept), config.PolicyChain(config.Accept), 0
 		case PerNeighborPolicy:
 			own := config.Term{Set: config.Set{MED: new(uint32(index)), AddCommunities: []config.Community{64511<<16 | config.Community(index)}}}
-			file.Policies["to-"+group.Name] = slices.Concat(config.Policy{own}, file.Policies[group.Export])
-			group.Export = "to-" + group.Name
+			file.Policies["to-"+group.Name] = slices.Concat(config.Policy{own}, file.Policies[string(group.Export)])
+			group.Export = config.PolicyChain("to-" + group.Name)
 		}
 		router.Neighbors = append(router.Neighbors, group)
 	}

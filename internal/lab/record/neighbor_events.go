@@ -101,7 +101,7 @@ func (r *Recorder) AddSpeakerLogs(router *topology.Router, logs []emulator.Log) 
 		}
 		var key routeEventKey
 		if len(log.Routes) > 0 {
-			key.exportPolicy = router.Config.FindNeighbor(router.Neighbors[position].IPv4.Address).Export
+			key.exportPolicy = string(router.Config.FindNeighbor(router.Neighbors[position].IPv4.Address).Export)
 		}
 		for _, event := range log.Routes {
 			key.RouteEvent = RouteEvent{Time: Time(event.Time / int64(routeEventResolution)), PrefixIndex: event.Index, Action: event.Action}

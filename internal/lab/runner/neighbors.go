@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 
+	"nsfr/internal/config"
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/topology"
 	"nsfr/internal/platform/scheduling"
@@ -62,7 +63,7 @@ func (l *Lab) createUpdateCaches() map[*topology.Neighbor]*emulator.UpdateCache 
 	caches := map[*topology.Neighbor]*emulator.UpdateCache{}
 	store := emulator.NewUpdateStore(l.Universe)
 	for _, router := range l.Topology.GetRoutersOn(l.options.Machine) {
-		firstByPolicy := map[string]*topology.Neighbor{}
+		firstByPolicy := map[config.PolicyChain]*topology.Neighbor{}
 		for _, neighbor := range router.Neighbors {
 			policy := router.Config.FindNeighbor(neighbor.IPv4.Address).Export
 			first := firstByPolicy[policy]

@@ -146,8 +146,8 @@ func (g *NeighborGroup) getPortNames() []string {
 // completePeering fills in the lab's defaults for a session with peerAS.
 func (e *expander) completePeering(peering config.Peering, peerAS uint32) config.Peering {
 	peering.AS = cmp.Or(peering.AS, peerAS)
-	peering.Import = cmp.Or(peering.Import, string(config.Accept))
-	peering.Export = cmp.Or(peering.Export, string(config.Accept))
+	peering.Import = cmp.Or(peering.Import, config.PolicyChain(config.Accept))
+	peering.Export = cmp.Or(peering.Export, config.PolicyChain(config.Accept))
 	if len(peering.Families) == 0 {
 		peering.Families = e.families
 	}

@@ -45,6 +45,6 @@ func GetCarrierPolicies() map[string]config.Policy {
 
 // SetRelationship gives the group the policies of relationship. The file needs GetCarrierPolicies.
 func (g *NeighborGroup) SetRelationship(relationship Relationship) {
-	g.Import, g.Export = relationship.GetImportName(), relationship.GetExportName()
+	g.Import, g.Export = config.PolicyChain(relationship.GetImportName()), config.PolicyChain(relationship.GetExportName())
 	g.Feed.Preference = localPreferences[relationship]
 }

@@ -169,7 +169,7 @@ func TestCarrierPolicyKeepsTheFullFeedsAndLimitsTheCustomerRoutes(t *testing.T) 
 	customerFraction := 0.0
 	for _, neighbor := range network.Neighbors {
 		session := neighbor.Router.Config.FindNeighbor(neighbor.IPv4.Address)
-		imported, exported := neighbor.Router.Config.Policies[session.Import][0], neighbor.Router.Config.Policies[session.Export][0]
+		imported, exported := neighbor.Router.Config.JoinPolicies(session.Import)[0], neighbor.Router.Config.JoinPolicies(session.Export)[0]
 		isCustomer := neighbor.Group == string(Customer)
 		if isCustomer {
 			customerFraction += neighbor.Feed.Fraction

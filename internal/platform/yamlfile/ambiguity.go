@@ -122,6 +122,8 @@ func isEmptyField(node *yaml.Node, field reflect.Value) bool {
 		return strings.TrimSpace(field.String()) == ""
 	case IsScalarType(field.Type()):
 		return field.IsZero()
+	case field.Kind() == reflect.Struct && resolve(node).Kind != yaml.MappingNode: // A null, or a form of a Union.
+		return field.IsZero()
 	case field.Kind() == reflect.Struct:
 		return !hasEntries(node)
 	default: // A list or a map.

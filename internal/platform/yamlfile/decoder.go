@@ -49,6 +49,9 @@ func (d *decoder) decode(node *yaml.Node, target reflect.Value) error {
 	if node.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(node.ShortTag(), "!!") {
 		return d.errorf(node, "%w", ErrLeadingTag)
 	}
+	if isDecoded, err := d.decodeUnion(node, target); isDecoded {
+		return err
+	}
 	d.checkProperties(node, target)
 	if target.Kind() == reflect.Pointer {
 		if target.IsNil() {

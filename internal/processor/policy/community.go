@@ -26,18 +26,20 @@ func IsExportAllowed(attributes *bgp.Attributes, isExternal bool) bool {
 }
 
 const (
-	communitySize      = 4
-	largeCommunitySize = 12
+	communitySize         = config.CommunitySize
+	largeCommunitySize    = config.LargeCommunitySize
+	extendedCommunitySize = config.ExtendedCommunitySize
 	// maxScannedCount is the size up to which a communitySet needs no index.
 	maxScannedCount = 16
 )
 
-// communitySet holds distinct standard or large communities in wire form.
+// communitySet holds distinct communities of one kind in wire form, and ranges of them.
 type communitySet struct {
 	elementSize int
 	elements    []byte
 	// positions, which is nil for a small set, keeps the cost of a route from being the product of two lengths.
 	positions map[string]int
+	ranges    []config.CommunityRange
 }
 
 func indexCommunities(elementSize int, list []byte) communitySet {
@@ -53,28 +55,61 @@ func indexCommunities(elementSize int, list []byte) communitySet {
 	return set
 }
 
-func newCommunitySet(communities []config.Community) communitySet {
+// newCommunitySet returns a set to match or remove.
+func newCommunitySet[T config.AnyCommunity](communities []T) communitySet {
 	var list []byte
+	var ranges []config.CommunityRange
 	for _, community := range communities {
-		list = binary.BigEndian.AppendUint32(list, uint32(community))
-	}
-	return indexCommunities(communitySize, list)
-}
-
-func newLargeCommunitySet(communities []config.LargeCommunity) communitySet {
-	var list []byte
-	for _, community := range communities {
-		for _, part := range community {
-			list = binary.BigEndian.AppendUint32(list, part)
+		first, isExact := community.GetRange().GetFirst()
+		if !isExact {
+			ranges = append(ranges, community.GetRange())
+			continue
+		}
+		list = community.AppendWire(list)
+		if _, isExtended := any(community).(config.ExtendedCommunity); isExtended {
+			list = appendFourByteForm(list, first)
 		}
 	}
-	return indexCommunities(largeCommunitySize, list)
+	set := indexCommunities(getElementSize[T](), list)
+	set.ranges = ranges
+	return set
 }
 
-func (s *communitySet) isEmpty() bool { return len(s.elements) == 0 }
+// appendFourByteForm appends the extended community with a four-byte AS number (RFC 5668) that has fields, if there is one.
+func appendFourByteForm(list []byte, fields config.CommunityFields) []byte {
+	const fourByteASType = 2 << 8
+	wire := binary.BigEndian.AppendUint64(nil, uint64(fourByteASType|fields[2])<<48|uint64(fields[0])<<16|uint64(uint16(fields[1])))
+	if config.SplitCommunity(wire) != fields {
+		return list
+	}
+	return append(list, wire...)
+}
+
+func getElementSize[T config.AnyCommunity]() int {
+	var community T
+	return len(community.AppendWire(nil))
+}
+
+func (s *communitySet) isEmpty() bool { return len(s.elements)+len(s.ranges) == 0 }
 
 // intersects reports whether the set contains any community of list.
 func (s *communitySet) intersects(list []byte) bool {
+	return s.intersectsElements(list) || len(s.ranges) > 0 && s.intersectsRanges(list)
+}
+
+func (s *communitySet) intersectsRanges(list []byte) bool {
+	for ; len(list) > 0; list = list[s.elementSize:] {
+		fields := config.SplitCommunity(list[:s.elementSize])
+		for index := range s.ranges {
+			if s.ranges[index].Contains(fields) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *communitySet) intersectsElements(list []byte) bool {
 	size := s.elementSize
 	if s.positions != nil {
 		for ; len(list) > 0; list = list[size:] {
@@ -101,6 +136,14 @@ type communityEdit struct {
 	removals, additions communitySet
 }
 
+func newCommunityEdit[T config.AnyCommunity](removals, additions []T) communityEdit {
+	var added []byte
+	for _, community := range additions {
+		added = community.AppendWire(added)
+	}
+	return communityEdit{newCommunitySet(removals), indexCommunities(getElementSize[T](), added)}
+}
+
 func (e *communityEdit) isEmpty() bool { return e.removals.isEmpty() && e.additions.isEmpty() }
 
 // appendEdited uses isPresent as working memory.
@@ -122,7 +165,7 @@ func (e *communityEdit) appendEdited(buffer, list []byte, isPresent *[]bool) []b
 		}
 	}
 	for position, rest := 0, additions.elements; len(rest) > 0; position, rest = position+1, rest[size:] {
-		if additions.positions != nil && !(*isPresent)[position] || additions.positions == nil && !kept.intersects(rest[:size]) {
+		if additions.positions != nil && !(*isPresent)[position] || additions.positions == nil && !kept.intersectsElements(rest[:size]) {
 			buffer = append(buffer, rest[:size]...)
 		}
 	}

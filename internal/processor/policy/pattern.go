@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"regexp"
 
@@ -19,7 +18,6 @@ type stateID = pathpattern.StateID
 // at a time, so an AS number below one million costs two table lookups, whatever
 // the expression. A state takes 4 kB.
 type pathPattern struct {
-	fingerprint Fingerprint
 	// states is nil if the DFA would be too large. The pattern then runs
 	// expression, which is otherwise nil, over the text.
 	expression *regexp.Regexp
@@ -50,7 +48,7 @@ func compilePathPattern(compiler *pathpattern.Compiler, source string, previous 
 	if previous != nil && len(previous.states) == len(states) {
 		return previous, nil
 	}
-	pattern := &pathPattern{fingerprint: sha256.Sum256([]byte(source)), states: states}
+	pattern := &pathPattern{states: states}
 	if states == nil {
 		pattern.expression, err = regexp.Compile(automaton.Expression)
 		return pattern, err
@@ -84,14 +82,6 @@ func buildGroupTransitions(states []pathpattern.State) []groupTransitions {
 		}
 	}
 	return groups
-}
-
-// getFingerprint returns zero for a nil pattern.
-func (p *pathPattern) getFingerprint() Fingerprint {
-	if p == nil {
-		return Fingerprint{}
-	}
-	return p.fingerprint
 }
 
 // matches takes a valid AS_PATH value.

@@ -89,7 +89,7 @@ func TestCustomerPeerTransitExample(t *testing.T) {
 		attributes := &bgp.Attributes{
 			ASPath:           bgp.AppendASSequence(nil, test.path...),
 			Communities:      newCommunitySet(test.tags.Communities).elements,
-			LargeCommunities: newLargeCommunitySet(test.tags.LargeCommunities).elements,
+			LargeCommunities: newCommunitySet(test.tags.LargeCommunities).elements,
 		}
 		apply := func(policy *Policy, prependAS uint32) bool {
 			return new(Evaluator).Apply(policy, attributes, policy.GetListMask(route.MustParsePrefix(test.prefix)), prependAS)

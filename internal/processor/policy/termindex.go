@@ -37,8 +37,10 @@ func (f *numberFilter) mayContainAny(numbers []byte) bool {
 // termIndex is a compiled config.PolicyIndex. Its lists hold indexes of terms.
 type termIndex struct {
 	byAS, bySoleAS, byCommunity map[uint32][]uint32
-	byLargeCommunity            map[config.LargeCommunity][]uint32
 	byList                      [MaxPrefixLists][]uint32
+	// byOtherKey has the remaining keys of communities. kinds tells for which of them a lookup can succeed.
+	byOtherKey map[config.IndexKey][]uint32
+	kinds      [config.IndexCondition]struct{ hasExactKey, hasAdministratorKey bool }
 	// asFilter and communityFilter spare most absent keys the lookup.
 	asFilter, communityFilter numberFilter
 	// forAll lists the terms without a key. Of those under an AS, forEmptyPath lists the ones that match an empty path, and forASSet all.
@@ -47,13 +49,13 @@ type termIndex struct {
 
 func hashCommunity(community uint32) uint32 { return community ^ community>>16 }
 
-func (l *Library) buildTermIndex(source config.Policy, terms []term) *termIndex {
+func (l *Library) buildTermIndex(source config.Policy, asLists map[string]config.ASList, terms []term) *termIndex {
 	index := &termIndex{
 		byAS: map[uint32][]uint32{}, bySoleAS: map[uint32][]uint32{},
-		byCommunity: map[uint32][]uint32{}, byLargeCommunity: map[config.LargeCommunity][]uint32{},
+		byCommunity: map[uint32][]uint32{}, byOtherKey: map[config.IndexKey][]uint32{},
 	}
 	getRequirements := func(pattern string) pathpattern.Requirements { return l.patterns[pattern].requirements }
-	for key, termIndexes := range config.IndexPolicy(source, getRequirements) {
+	for key, termIndexes := range config.IndexPolicy(source, asLists, getRequirements) {
 		switch key.Kind {
 		case config.IndexAll:
 			index.forAll = termIndexes
@@ -62,23 +64,50 @@ func (l *Library) buildTermIndex(source config.Policy, terms []term) *termIndex 
 			index.asFilter.add(key.Value[0])
 		case config.IndexSoleAS:
 			index.bySoleAS[key.Value[0]], index.forASSet = termIndexes, append(index.forASSet, termIndexes...)
-		case config.IndexCommunity:
-			index.byCommunity[key.Value[0]] = termIndexes
-			index.communityFilter.add(hashCommunity(key.Value[0]))
-		case config.IndexLargeCommunity:
-			index.byLargeCommunity[key.Value] = termIndexes
-		case config.IndexPrefixList:
-			index.byList[bits.TrailingZeros64(terms[termIndexes[0]].listMask)] = termIndexes
+		case config.IndexCondition:
+			index.byList[key.Value[0]] = termIndexes
+		default:
+			index.addCommunityKey(key, termIndexes)
 		}
 	}
 	slices.Sort(index.forASSet)
 	index.forASSet = slices.Clone(slices.Compact(index.forASSet))
 	for _, termIndex := range index.forASSet {
-		if terms[termIndex].pattern.matches(nil) {
+		if pattern := terms[termIndex].pattern; pattern != nil && pattern.matches(nil) {
 			index.forEmptyPath = append(index.forEmptyPath, termIndex)
 		}
 	}
 	return index
+}
+
+func (x *termIndex) addCommunityKey(key config.IndexKey, termIndexes []uint32) {
+	switch {
+	case key.IsAdministrator:
+		x.byOtherKey[key], x.kinds[key.Kind].hasAdministratorKey = termIndexes, true
+	case key.Kind == config.IndexCommunity:
+		community := key.Value[0]<<16 | key.Value[1]
+		x.byCommunity[community] = termIndexes
+		x.communityFilter.add(hashCommunity(community))
+	default:
+		x.byOtherKey[key], x.kinds[key.Kind].hasExactKey = termIndexes, true
+	}
+}
+
+// appendOtherCandidates looks up each community of list in byOtherKey.
+func (x *termIndex) appendOtherCandidates(found []uint32, kind config.IndexKind, list []byte, elementSize int) []uint32 {
+	keys := x.kinds[kind]
+	previous := config.IndexKey{}
+	for ; len(list) > 0 && (keys.hasExactKey || keys.hasAdministratorKey); list = list[elementSize:] {
+		fields := config.SplitCommunity(list[:elementSize])
+		if keys.hasExactKey {
+			found = append(found, x.byOtherKey[config.IndexKey{Kind: kind, Value: fields}]...)
+		}
+		key := config.IndexKey{Kind: kind, IsAdministrator: true, Value: config.CommunityFields{fields[0]}}
+		if keys.hasAdministratorKey && key != previous {
+			found, previous = append(found, x.byOtherKey[key]...), key
+		}
+	}
+	return found
 }
 
 // findCandidates returns the indexes of the terms that may match, in ascending order. They are valid until the next call.
@@ -112,12 +141,10 @@ func (e *Evaluator) findCandidates(index *termIndex, attributes *bgp.Attributes,
 			found = append(found, index.byCommunity[community]...)
 		}
 	}
-	for list := attributes.LargeCommunities; len(list) > 0 && len(index.byLargeCommunity) > 0; list = list[largeCommunitySize:] {
-		var community config.LargeCommunity
-		for part := range community {
-			community[part] = binary.BigEndian.Uint32(list[4*part:])
-		}
-		found = append(found, index.byLargeCommunity[community]...)
+	if len(index.byOtherKey) > 0 {
+		found = index.appendOtherCandidates(found, config.IndexCommunity, attributes.Communities, communitySize)
+		found = index.appendOtherCandidates(found, config.IndexLargeCommunity, attributes.LargeCommunities, largeCommunitySize)
+		found = index.appendOtherCandidates(found, config.IndexExtendedCommunity, attributes.ExtendedCommunities, extendedCommunitySize)
 	}
 	for ; listMask != 0; listMask &= listMask - 1 {
 		found = append(found, index.byList[bits.TrailingZeros64(listMask)]...)

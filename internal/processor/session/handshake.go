@@ -86,7 +86,7 @@ func (m *machine) finishDial(id connectionID) {
 func (c Config) BuildOpen() bgp.Open {
 	open := bgp.Open{
 		AS: c.LocalAS, HoldTime: c.HoldTime, RouterID: c.RouterID, Families: c.Families,
-		FourByteAS: true, RouteRefresh: true, ExtendedMessage: true,
+		FourByteAS: true, RouteRefresh: true, ExtendedMessage: true, Role: c.Role,
 	}
 	if c.GracefulRestart {
 		open.GracefulRestart = bgp.GracefulRestart{Present: true, Notification: true, RestartTime: c.GracePeriod, Families: c.Families}
@@ -171,6 +171,9 @@ func negotiate(config Config, open bgp.Open) (*Negotiated, error) {
 		return nil, fmt.Errorf("%w: OPEN has AS %d, expected %d", bgp.NewNotification(bgp.BadPeerAS), open.AS, config.NeighborAS)
 	case open.AS == config.LocalAS && open.RouterID == config.RouterID:
 		return nil, fmt.Errorf("%w: OPEN has the local router ID %s", bgp.NewNotification(bgp.BadIdentifier), open.RouterID)
+	case config.Role != bgp.NoRole && open.Role != config.Role.GetCounterpart() && (open.Role != bgp.NoRole || config.RequiresRole):
+		return nil, fmt.Errorf("%w: the role in the OPEN is %s, expected %s",
+			bgp.NewNotification(bgp.RoleMismatch), open.Role, config.Role.GetCounterpart())
 	case negotiated.Families == route.FamilySet{}:
 		return nil, fmt.Errorf("%w: OPEN has none of the configured address families", bgp.NewUnsupportedFamilies(config.Families))
 	}

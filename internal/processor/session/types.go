@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -31,6 +32,9 @@ type Config struct {
 	GracefulRestart bool
 	// GracePeriod is the Restart Time sent, and the limit for a neighbor's restart.
 	GracePeriod time.Duration
+	// Role is this router's (RFC 9234). RequiresRole refuses a neighbor that announces none.
+	Role         bgp.Role
+	RequiresRole bool
 	// SettingsHash also covers the settings that only the card and the RIB apply.
 	SettingsHash uint64
 }
@@ -38,7 +42,7 @@ type Config struct {
 // NewConfig extracts the session settings of a neighbor of a complete router.
 func NewConfig(router *config.Router, neighbor *config.Neighbor) Config {
 	return Config{
-		LocalAS:         router.AS,
+		LocalAS:         cmp.Or(neighbor.LocalAS, router.AS),
 		NeighborAS:      neighbor.AS,
 		RouterID:        router.RouterID,
 		Families:        route.NewFamilySet(neighbor.Families...),
@@ -46,6 +50,8 @@ func NewConfig(router *config.Router, neighbor *config.Neighbor) Config {
 		Passive:         *neighbor.Passive,
 		GracefulRestart: *neighbor.GracefulRestart,
 		GracePeriod:     router.BGP.GracePeriod,
+		Role:            neighbor.Role,
+		RequiresRole:    config.IsEnabled(neighbor.RequireRole),
 		SettingsHash:    router.HashSessionSettings(neighbor),
 	}
 }

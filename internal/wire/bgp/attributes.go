@@ -26,6 +26,7 @@ const (
 	AttributeAS4Path             AttributeType = 17
 	AttributeAS4Aggregator       AttributeType = 18
 	AttributeLargeCommunities    AttributeType = 32
+	AttributeOnlyToCustomer      AttributeType = 35
 )
 
 // The attribute flags.
@@ -74,6 +75,7 @@ var descriptors = [256]attributeDescriptor{
 	AttributeAS4Path:             {name: "AS4_PATH", flags: optionalTransitive, isDiscardable: true},
 	AttributeAS4Aggregator:       {name: "AS4_AGGREGATOR", flags: optionalTransitive, isDiscardable: true},
 	AttributeLargeCommunities:    {name: "LARGE_COMMUNITY", flags: optionalTransitive},
+	AttributeOnlyToCustomer:      {name: "OTC", flags: optionalTransitive},
 }
 
 // String returns the name that the attribute's RFC uses.
@@ -116,8 +118,8 @@ func (o Origin) String() string {
 // slice means an absent attribute. They point into the message or into the
 // Parser, so replace them instead of writing through them.
 type Attributes struct {
-	// Present decides whether Append encodes MED, LOCAL_PREF, ATOMIC_AGGREGATE
-	// and ORIGINATOR_ID.
+	// Present decides whether Append encodes MED, LOCAL_PREF, ATOMIC_AGGREGATE,
+	// ORIGINATOR_ID and OTC.
 	Present AttributeSet
 	// Partial lists the recognized attributes that carry the Partial flag.
 	Partial AttributeSet
@@ -134,6 +136,8 @@ type Attributes struct {
 	HasLoop bool
 	// hasSet reports a set in the received AS_PATH or AS4_PATH.
 	hasSet bool
+	// OnlyToCustomer is the AS number in the OTC attribute (RFC 9234).
+	OnlyToCustomer uint32
 
 	ASPath              []byte
 	Aggregator          []byte
@@ -213,6 +217,10 @@ func (a *Attributes) Append(buffer []byte, fourByteAS bool) []byte {
 	}
 	if len(a.LargeCommunities) > 0 {
 		buffer = a.appendRecognized(buffer, AttributeLargeCommunities, removeDuplicateLargeCommunities(a.LargeCommunities))
+	}
+	if a.Present.Has(AttributeOnlyToCustomer) {
+		var value [4]byte
+		buffer = a.appendRecognized(buffer, AttributeOnlyToCustomer, binary.BigEndian.AppendUint32(value[:0], a.OnlyToCustomer))
 	}
 	return append(buffer, a.Unknown...)
 }

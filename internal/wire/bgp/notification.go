@@ -23,6 +23,7 @@ const (
 	UnsupportedParameter      ErrorCode = 2<<8 | 4
 	UnacceptableHoldTime      ErrorCode = 2<<8 | 6
 	UnsupportedCapability     ErrorCode = 2<<8 | 7
+	RoleMismatch              ErrorCode = 2<<8 | 11
 	MalformedAttributeList    ErrorCode = 3<<8 | 1
 	UnrecognizedAttribute     ErrorCode = 3<<8 | 2
 	OptionalAttributeError    ErrorCode = 3<<8 | 9
@@ -56,6 +57,7 @@ var errorNames = map[ErrorCode]string{
 	UnsupportedParameter:      "unsupported optional parameter",
 	UnacceptableHoldTime:      "unacceptable hold time",
 	UnsupportedCapability:     "unsupported capability",
+	RoleMismatch:              "role mismatch",
 	MalformedAttributeList:    "malformed attribute list",
 	UnrecognizedAttribute:     "unrecognized well-known attribute",
 	OptionalAttributeError:    "optional attribute error",

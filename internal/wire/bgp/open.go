@@ -26,6 +26,7 @@ const (
 	capabilityMultiprotocol   = 1
 	capabilityRouteRefresh    = 2
 	capabilityExtendedMessage = 6
+	capabilityRole            = 9
 	capabilityGracefulRestart = 64
 	capabilityFourByteAS      = 65
 	capabilityEnhancedRefresh = 70
@@ -49,6 +50,7 @@ type Open struct {
 	EnhancedRefresh bool
 	ExtendedMessage bool
 	GracefulRestart GracefulRestart
+	Role            Role `json:",omitzero"`
 }
 
 // GracefulRestart is capability 64 (RFC 4724 section 3, RFC 8538 section 2).
@@ -68,7 +70,8 @@ type GracefulRestart struct {
 
 // HasExtensions reports whether a capability offers anything beyond RFC 4271.
 func (o *Open) HasExtensions() bool {
-	return o.Families[route.IPv6] || o.FourByteAS || o.RouteRefresh || o.EnhancedRefresh || o.ExtendedMessage || o.GracefulRestart.Present
+	return o.Families[route.IPv6] || o.FourByteAS || o.RouteRefresh || o.EnhancedRefresh || o.ExtendedMessage ||
+		o.GracefulRestart.Present || o.Role != NoRole
 }
 
 // Append appends the message. RouterID must be an IPv4 address.
@@ -107,6 +110,9 @@ func (o *Open) encodeCapabilities() []byte {
 	}
 	if o.ExtendedMessage {
 		buffer = appendOption(buffer, capabilityExtendedMessage, nil)
+	}
+	if o.Role != NoRole {
+		buffer = appendOption(buffer, capabilityRole, []byte{byte(o.Role - 1)})
 	}
 	if o.GracefulRestart.Present {
 		buffer = appendOption(buffer, capabilityGracefulRestart, o.GracefulRestart.encode())
@@ -263,6 +269,11 @@ func (o *Open) setCapability(code byte, value []byte) bool {
 			return false
 		}
 		o.GracefulRestart = parseGracefulRestart(value) // The last instance applies.
+	case capabilityRole:
+		if len(value) != 1 {
+			return false
+		}
+		o.Role = o.Role.merge(value[0])
 	case capabilityRouteRefresh:
 		o.RouteRefresh = true
 	case capabilityEnhancedRefresh:

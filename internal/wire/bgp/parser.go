@@ -239,6 +239,8 @@ func (p *Parser) decodeValue(attributeType AttributeType, value []byte, attribut
 		return !p.FourByteAS && decodeAggregator(&p.transition.as4Aggregator, value)
 	case AttributeLargeCommunities:
 		return decodeList(&attributes.LargeCommunities, value, largeCommunitySize)
+	case AttributeOnlyToCustomer:
+		return decodeInteger(&attributes.OnlyToCustomer, value)
 	default:
 		return false
 	}

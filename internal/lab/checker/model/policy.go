@@ -31,13 +31,13 @@ type prefixList struct {
 	table  bart.Table[[]config.PrefixRange]
 }
 
-// compilePolicy resolves a policy name. Without one, iBGP passes everything and
+// compilePolicy resolves a chain. Without one, iBGP passes everything and
 // eBGP nothing (RFC 8212).
-func (r *router) compilePolicy(name string, isInternal bool) (compiled policy) {
-	if name == string(config.Accept) || name == "" && isInternal {
+func (r *router) compilePolicy(chain config.PolicyChain, isInternal bool) (compiled policy) {
+	if chain == config.PolicyChain(config.Accept) || chain == "" && isInternal {
 		return acceptAll
 	}
-	for _, configured := range r.settings.Policies[name] {
+	for _, configured := range r.settings.JoinPolicies(chain) {
 		added := term{Term: &configured, hasChanges: !reflect.ValueOf(configured.Set).IsZero()}
 		if configured.Match.PrefixList != "" {
 			added.prefixes = r.getPrefixList(configured.Match.PrefixList)
@@ -95,7 +95,7 @@ func (t term) matches(prefix netip.Prefix, attributes *workload.Attributes) bool
 		return slices.Contains(attributes.Communities, uint32(community))
 	}
 	hasLargeCommunity := func(community config.LargeCommunity) bool {
-		return slices.Contains(attributes.LargeCommunities, [3]uint32(community))
+		return slices.Contains(attributes.LargeCommunities, [3]uint32(community[:]))
 	}
 	return (len(t.Match.Communities) == 0 || slices.ContainsFunc(t.Match.Communities, hasCommunity)) &&
 		(len(t.Match.LargeCommunities) == 0 || slices.ContainsFunc(t.Match.LargeCommunities, hasLargeCommunity)) &&
@@ -141,7 +141,7 @@ func (p *path) applyChanges(changes []*config.Set, prependedAS uint32) {
 		attributes.Communities = editSet(attributes.Communities, change.RemoveCommunities, change.AddCommunities,
 			func(community config.Community) uint32 { return uint32(community) })
 		attributes.LargeCommunities = editSet(attributes.LargeCommunities, change.RemoveLargeCommunities, change.AddLargeCommunities,
-			func(community config.LargeCommunity) [3]uint32 { return community })
+			func(community config.LargeCommunity) [3]uint32 { return [3]uint32(community[:]) })
 	}
 }
 
