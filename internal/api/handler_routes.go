@@ -61,7 +61,7 @@ func getDisplayRank(path *Path) int {
 	switch {
 	case path.Best:
 		return 0
-	case path.Backup:
+	case path.Backup || path.Multipath:
 		return 1
 	case !path.Rejected:
 		return 2

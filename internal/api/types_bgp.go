@@ -144,6 +144,8 @@ type Path struct {
 	Best   bool   `json:"best"`
 	Backup bool   `json:"backup"`
 	Stale  bool   `json:"stale"`
+	// Multipath is set for each path that shares the traffic, including the best one.
+	Multipath bool `json:"multipath,omitempty"`
 	// Rejected paths take no part in selection.
 	Rejected bool `json:"rejected"`
 	// Reason is the decision step at which the best path beat the runner-up or

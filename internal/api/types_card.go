@@ -91,11 +91,15 @@ type GraceDeadline struct {
 	Deadline time.Time    `json:"deadline"`
 }
 
+// MultipathPrefix starts the name of a multipath set.
+const MultipathPrefix = "multipath:"
+
 // FIBEntry is the forwarding state of one prefix.
 type FIBEntry struct {
 	Prefix netip.Prefix `json:"prefix"`
 	// Port is a port name, PortDiscard or RecursivePortPrefix and a prefix.
-	Port   string `json:"port"`
+	Port string `json:"port"`
+	// Backup may also be MultipathPrefix and the comma-separated ports that share the traffic, which include Port.
 	Backup string `json:"backup"`
 	// Source is the neighbor that announced the route. It is invalid for a local route.
 	Source netip.Addr `json:"source"`

@@ -63,7 +63,7 @@ func addRouteFilterFlags(command *cobra.Command) *api.RouteFilter {
 	return filter
 }
 
-const routeLegend = "Status: > best, b backup, S stale, x rejected. Origin: i IGP, e EGP, ? incomplete.\n\n"
+const routeLegend = "Status: > best, m multipath, b backup, S stale, x rejected. Origin: i IGP, e EGP, ? incomplete.\n\n"
 
 var (
 	routeColumns = columnWidths{3, 24, 20, -6, -6, 0, 0}
@@ -73,7 +73,8 @@ var (
 func appendRouteRows(text []byte, printed *api.Route) []byte {
 	prefix := printed.Prefix.String()
 	for _, path := range printed.Paths {
-		status := chooseText(path.Best, ">", "") + chooseText(path.Backup, "b", "") + chooseText(path.Stale, "S", "") + chooseText(path.Rejected, "x", "")
+		status := chooseText(path.Best, ">", "") + chooseText(path.Multipath, "m", "") + chooseText(path.Backup, "b", "") +
+			chooseText(path.Stale, "S", "") + chooseText(path.Rejected, "x", "")
 		localPreference := chooseText(path.Origin == "" || path.NoLocalPreference, absentValue, strconv.FormatUint(uint64(path.LocalPreference), 10))
 		text = routeColumns.appendRow(text, status, prefix, formatAddress(path.NextHop, path.Port),
 			cmp.Or(formatMED(path.MED), absentValue), localPreference, "", strings.TrimSpace(path.ASPath+" "+originCodes[path.Origin]))
@@ -91,8 +92,8 @@ func formatMED(med *uint32) string {
 func printRouteDetails(output *textOutput, printed api.Route) {
 	output.printLine("%s, %d %s", printed.Prefix, len(printed.Paths), chooseText(len(printed.Paths) == 1, "path", "paths"))
 	for _, path := range printed.Paths {
-		output.printLine("\n%s From %s%s%s", chooseText(path.Best, ">", " "), formatAddress(path.Neighbor, "this router"),
-			chooseText(path.Backup, ", backup", ""), chooseText(path.Stale, ", stale", ""))
+		output.printLine("\n%s From %s%s%s%s", chooseText(path.Best, ">", " "), formatAddress(path.Neighbor, "this router"),
+			chooseText(path.Multipath, ", multipath", ""), chooseText(path.Backup, ", backup", ""), chooseText(path.Stale, ", stale", ""))
 		output.printField("    "+chooseText(path.Best, "Best", chooseText(path.Rejected, "Rejected", "Not best")), path.Reason)
 		output.printField("    Next hop", formatAddress(path.NextHop, ""))
 		output.printField("    Port", path.Port)

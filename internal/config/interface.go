@@ -152,7 +152,7 @@ func findOnlyPeer(prefix netip.Prefix) netip.Addr {
 	hostBitCount := prefix.Addr().BitLen() - prefix.Bits()
 	if hostBitCount == 1 || hostBitCount == 2 && prefix.Addr().Is4() {
 		for address := prefix.Masked().Addr(); prefix.Contains(address); address = address.Next() {
-			if address != prefix.Addr() && isHostAddress(prefix, address) {
+			if address != prefix.Addr() && route.IsHostAddress(prefix, address) {
 				return address
 			}
 		}
@@ -160,17 +160,10 @@ func findOnlyPeer(prefix netip.Prefix) netip.Addr {
 	return netip.Addr{}
 }
 
-// isHostAddress reports whether address is in subnet, and is not its network, broadcast or
-// Subnet-Router anycast address. A /31 or /127 has none of those (RFC 3021, RFC 6164).
-func isHostAddress(subnet netip.Prefix, address netip.Addr) bool {
-	isReserved := address == subnet.Masked().Addr() || address.Is4() && !subnet.Contains(address.Next())
-	return subnet.Contains(address) && (!isReserved || subnet.Bits() >= address.BitLen()-1)
-}
-
 // hasHost reports whether address can be that of another host on one of the subnets.
 func (i *Interface) hasHost(address netip.Addr) bool {
 	prefix := i.getPrefixes()[route.FamilyOf(address)]
-	return address != prefix.Addr() && isHostAddress(prefix, address)
+	return address != prefix.Addr() && route.IsHostAddress(prefix, address)
 }
 
 // newPort returns the port toward peers, or the base port if there are none.

@@ -81,7 +81,7 @@ func (v *validator) checkSubnet(interfaceField path, current *Interface, family 
 	}
 	v.require(prefix.Bits() > 0, field, "%s has prefix length 0", prefix)
 	v.require(!route.PrefixFrom(netip.PrefixFrom(address, address.BitLen())).IsMartian(), field, "%s is not a routable address", address)
-	v.require(isHostAddress(prefix, address), field, "%s is the network or broadcast address: give the router's own address", prefix)
+	v.require(route.IsHostAddress(prefix, address), field, "%s is the network or broadcast address: give the router's own address", prefix)
 	v.require(v.portByPeer[address] == nil, field, "%s is also a peer address", address)
 	for _, other := range earlier {
 		if subnet := other.getPrefixes()[family]; subnet.Overlaps(prefix) {

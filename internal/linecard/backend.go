@@ -88,7 +88,7 @@ func (c *card) LookupFIB(prefix netip.Prefix) (api.FIBEntry, bool) {
 		return api.FIBEntry{}, false
 	}
 	directory := c.replica.GetDirectory()
-	entry := describeRoute(match, directory, c.replica.FindNextHop)
+	entry := newEntryDescriber(directory, c.replica).describeRoute(match)
 	if hop := c.replica.FindNextHop(match.Entry.Port); len(hop.Paths) > 0 {
 		entry.Resolution = new(api.DescribeNextHop(hop, directory.Ports))
 	}
@@ -99,12 +99,12 @@ func (c *card) LookupFIB(prefix netip.Prefix) (api.FIBEntry, bool) {
 func (c *card) WalkFIB(visit func(api.FIBEntry) error) error {
 	return c.replica.BorrowForwardingSnapshot(func(snapshot fib.Snapshot) error {
 		var visitErr error
-		count, findNextHop := 0, snapshot.FindNextHop
+		count, describer := 0, newEntryDescriber(snapshot.Directory, &snapshot)
 		err := snapshot.Routes.Walk(func(change route.Change) {
 			if visitErr != nil {
 				return
 			}
-			visitErr = visit(describeRoute(change, snapshot.Directory, findNextHop))
+			visitErr = visit(describer.describeRoute(change))
 			if count++; count%entriesPerPause == 0 {
 				time.Sleep(walkPause)
 			}
@@ -119,23 +119,4 @@ func (c *card) WriteFIBDump(writer io.Writer) error {
 		_, err := snapshot.WriteTo(writer)
 		return err
 	})
-}
-
-func describeRoute(change route.Change, directory fib.Directory, findNextHop func(route.PortID) fib.NextHop) api.FIBEntry {
-	getPortName := func(id route.PortID) string {
-		if id == route.DiscardPort {
-			return api.PortDiscard
-		}
-		if id.IsRecursive() {
-			return api.RecursivePortPrefix + findNextHop(id).Prefix.String()
-		}
-		return directory.Ports[id]
-	}
-	return api.FIBEntry{
-		Prefix: change.Prefix.NetIP(),
-		Port:   getPortName(change.Entry.Port),
-		Backup: getPortName(change.Entry.Backup),
-		Source: directory.Neighbors[change.Entry.Source].Address,
-		Stale:  change.Entry.Stale,
-	}
 }

@@ -37,6 +37,7 @@ type appliedSettings struct {
 	devices *kernelnet.Links
 	// anchors may be nil.
 	anchors *fib.Anchors
+	hosts   appliedHosts
 	// err names the endpoints that could not be opened. They are due at retryAt.
 	err           error
 	retryAt       monotonic.Time
@@ -56,11 +57,13 @@ func (c *card) runControlLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-c.wakeup:
+		case <-c.replica.DynamicNextHopsChanged():
 		case <-deadline:
 		}
 		c.mutex.Lock()
 		now, settings := monotonic.Now(), c.settings.Load()
 		next := c.updateAvailability(settings != nil, now)
+		c.applyAttachedHosts(settings)
 		next = monotonic.GetEarlierDeadline(next, c.applySettings(settings, now))
 		next = monotonic.GetEarlierDeadline(next, c.updatePortStates(now))
 		c.mutex.Unlock()
@@ -125,12 +128,11 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 	if settings == nil || isUnchanged && (previous.err == nil || now < previous.retryAt) {
 		return previous.retryAt
 	}
-	c.applied = appliedSettings{settings: settings, links: links, devices: devices, anchors: anchors}
+	c.applied = appliedSettings{settings: settings, links: links, devices: devices, anchors: anchors, hosts: previous.hosts}
 	if devices != previous.devices {
 		c.plane.SetLocalAddresses(devices.LocalAddresses)
 	}
 	if settings != previous.settings {
-		c.interfaces.SetInterfaces(listInterfaces(settings, c.slot))
 		c.links.setPorts(settings, c.slot)
 	}
 	histories := c.collectHistories()

@@ -8,10 +8,10 @@ import (
 
 // LookupFIBBatch implements api.CardBackend. It copies the directory only once.
 func (c *card) LookupFIBBatch(prefixes []netip.Prefix) []api.FIBEntry {
-	entries, directory := make([]api.FIBEntry, len(prefixes)), c.replica.GetDirectory()
+	entries, describer := make([]api.FIBEntry, len(prefixes)), newEntryDescriber(c.replica.GetDirectory(), c.replica)
 	for index, prefix := range prefixes {
 		if match, found := c.replica.LookupPrefix(prefix); found {
-			entries[index] = describeRoute(match, directory, c.replica.FindNextHop)
+			entries[index] = describer.describeRoute(match)
 		}
 	}
 	return entries

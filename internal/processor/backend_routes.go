@@ -146,6 +146,7 @@ func (f *routeFormatter) format(found rib.Route) *api.Route {
 			Port:           formatPort(path.Port, path.Names),
 			Best:           path.Best,
 			Backup:         path.Backup,
+			Multipath:      path.Multipath,
 			Stale:          path.Stale,
 			Rejected:       path.IsRejected(),
 			Reason:         path.Reason,

@@ -169,7 +169,7 @@ func (a *active) listRIBPorts(ports map[string]cardlink.Port) []rib.Port {
 			failed = getDirectory().Histories[port.ID].GetDownFamilies()
 		}
 		states = append(states, rib.Port{
-			ID: port.ID, Name: port.Name, Peers: peers, Subnets: port.Ethernet.Prefixes,
+			ID: port.ID, Name: port.Name, Peers: peers, Subnets: port.Ethernet.Prefixes, BasePort: ports[port.Ethernet.Interface].ID,
 			Up: !current.Down || port.IsLoopback, IsDisabled: port.Disabled, FailedFamilies: failed,
 		})
 	}

@@ -171,6 +171,7 @@ func (s *serverStream) applySettings(payload []byte) error {
 	return s.server.runIfCurrent(s.connection, func() error {
 		s.server.settings = &settings
 		s.server.options.Replica.SetNeighborPorts(settings.mapNeighborPorts())
+		s.server.options.Replica.SetBasePorts(MapBasePorts(settings.Ports))
 		s.server.encodedSettings.Store(new(bytes.Clone(payload)))
 		s.server.options.Configure(settings)
 		return nil

@@ -108,6 +108,12 @@ func (t *nextHopTable) getDynamic() *DynamicNextHops {
 	return t.dynamic
 }
 
+// GetDynamicNextHops returns the same pointer until they change. It never waits.
+func (r *Replica) GetDynamicNextHops() *DynamicNextHops { return r.dynamic.Load() }
+
+// DynamicNextHopsChanged is signaled when the result of GetDynamicNextHops changes.
+func (r *Replica) DynamicNextHopsChanged() <-chan struct{} { return r.dynamicChanged }
+
 // GetDynamicNextHops is Replica.GetDynamicNextHops for a snapshot.
 func (s *Snapshot) GetDynamicNextHops() *DynamicNextHops { return s.nextHops.getDynamic() }
 

@@ -3,6 +3,7 @@ package fib
 import (
 	"net/netip"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/platform/wait"
@@ -28,6 +29,46 @@ type expiryFilter struct {
 	hasLiveSource, hasExpiry route.FamilySet
 	// hasExpiredIGP ends every path with a recursive next hop.
 	hasExpiredIGP bool
+	// An attached next hop has the element of ports of its base port, which stands for all neighbors on that interface.
+	// dynamic may be nil.
+	dynamic   *atomic.Pointer[DynamicNextHops]
+	basePorts map[route.PortID]route.PortID
+}
+
+// newExpiryFilter requires mutex.
+func (r *Replica) newExpiryFilter() *expiryFilter {
+	return &expiryFilter{dynamic: &r.dynamic, basePorts: r.basePorts}
+}
+
+func (f *expiryFilter) findKey(id route.PortID) *route.NextHopKey {
+	if !id.IsDynamic() || f.dynamic == nil {
+		return nil
+	}
+	return f.dynamic.Load().Find(id)
+}
+
+// getIndex returns the index of ports for a next hop other than a multipath set.
+func (f *expiryFilter) getIndex(id route.PortID) route.PortID {
+	if id.IsDynamic() {
+		return f.findKey(id).GetBasePort()
+	}
+	return getFilterIndex(id)
+}
+
+// filterMembers reports whether an entry with a multipath set is intact. Otherwise it returns a remaining
+// member as the backup, preferably one that can replace the entry's own path.
+func (f *expiryFilter) filterMembers(family route.Family, entry route.Entry, members []route.PortID) (backup route.PortID, isIntact bool) {
+	isIntact = f.hasLiveSource[family] && !f.entries.contains(family, entry)
+	for _, member := range members {
+		switch state := &f.ports[f.getIndex(member)][family]; {
+		case member == entry.Port:
+		case state.hasExpiry:
+			isIntact = false
+		case backup == route.NoPort || member.IsPort() && state.liveSource != route.NoSource:
+			backup = member
+		}
+	}
+	return backup, isIntact
 }
 
 func getFilterIndex(id route.PortID) route.PortID { return min(id, route.FirstRecursiveNextHop) }
@@ -53,16 +94,23 @@ func (f *expiryFilter) apply(family route.Family, entry route.Entry) route.Entry
 }
 
 func (f *expiryFilter) removeNeighborPaths(family route.Family, entry route.Entry) route.Entry {
-	if f.ports[getFilterIndex(entry.Backup)][family].hasExpiry || !f.hasLiveSource[family] {
+	if members := f.findKey(entry.Backup).GetMembers(); len(members) > 0 {
+		backup, isIntact := f.filterMembers(family, entry, members)
+		if isIntact {
+			return entry
+		}
+		entry.Backup = backup
+	}
+	if f.ports[f.getIndex(entry.Backup)][family].hasExpiry || !f.hasLiveSource[family] {
 		entry.Backup = route.NoPort
 	}
 	if !f.entries.contains(family, entry) {
 		return entry
 	}
-	if source := f.ports[getFilterIndex(entry.Backup)][family].liveSource; source != route.NoSource && !entry.Backup.IsRecursive() {
+	if source := f.ports[f.getIndex(entry.Backup)][family].liveSource; source != route.NoSource && entry.Backup.IsPort() {
 		return route.Entry{Source: source, Port: entry.Backup, Stale: true}
 	}
-	hasOtherSource := f.ports[getFilterIndex(entry.Port)][family].liveSource != route.NoSource
+	hasOtherSource := f.ports[f.getIndex(entry.Port)][family].liveSource != route.NoSource
 	if f.isRecent[entry.Source][family] && (entry.Backup != route.NoPort || hasOtherSource) {
 		return entry
 	}
@@ -73,6 +121,9 @@ func (f *expiryFilter) removeNeighborPaths(family route.Family, entry route.Entr
 func (f *expiryFilter) addExpiredNeighbor(source route.SourceID, port route.PortID, family route.Family, expired expiredRoutes) {
 	f.entries[source&MaxSource][family] = expired
 	f.hasExpiry[family], f.ports[getFilterIndex(port)][family].hasExpiry = true, true
+	if basePort := f.basePorts[port]; basePort != route.NoPort {
+		f.ports[basePort][family].hasExpiry = true
+	}
 }
 
 // addRemovedSources expires the entries that still name a removed neighbor. Its session has ended, so they
@@ -89,6 +140,9 @@ func (f *expiryFilter) addLiveNeighbor(source route.SourceID, port route.PortID,
 	if state := &f.ports[getFilterIndex(port)][family]; port != route.NoPort {
 		state.liveSource = max(state.liveSource, source) // Every card selects the same one.
 	}
+	if basePort := f.basePorts[port]; basePort != route.NoPort {
+		f.ports[basePort][family].liveSource = source // A base port is never a backup, so this one is not promoted.
+	}
 }
 
 // SetNeighborPorts names the port of each neighbor, which ties backup ports to its deadlines.
@@ -97,6 +151,13 @@ func (r *Replica) SetNeighborPorts(ports map[netip.Addr]route.PortID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.neighborPorts = ports
+}
+
+// SetBasePorts names the base port of each port of an interface, which ties attached next hops to its neighbors' deadlines.
+func (r *Replica) SetBasePorts(basePorts map[route.PortID]route.PortID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.basePorts = basePorts
 }
 
 // HideExpired makes lookups skip the paths of removed sources, and those whose deadline is at or before now.
@@ -119,7 +180,7 @@ func (r *Replica) HideExpired(now time.Time, recoveryExtension time.Duration) (n
 		}
 		return deadline.HasExpired(now.Add(-extension))
 	}
-	filter, previous := new(expiryFilter), r.table.filter.Load()
+	filter, previous := r.newExpiryFilter(), r.table.filter.Load()
 	for source, neighbor := range r.directory.Neighbors {
 		for _, family := range route.Families {
 			state, port := neighbor.Families[family], r.neighborPorts[neighbor.Address]

@@ -13,7 +13,7 @@ const ISISKeyPrefix = "isis/"
 
 // startIGPDeadline requires mutex.
 func (r *Replica) startIGPDeadline(deadline time.Time) {
-	if r.directory.IGPDeadline.IsZero() && len(r.records.byKey) > 0 {
+	if r.directory.IGPDeadline.IsZero() && len(r.records.byKey) > len(r.nextHops.getDynamic().List()) {
 		r.directory.IGPDeadline = Deadline{deadline}
 	}
 }
@@ -34,7 +34,7 @@ func (r *Replica) expireIGPRecords() (recordCount int) {
 			recordCount++
 		}
 	}
-	r.publishNextHops(nil)
+	r.publishNextHops(&nextHopTable{dynamic: r.nextHops.getDynamic()})
 	r.directory.IGPDeadline = Deadline{}
 	return recordCount
 }

@@ -140,6 +140,9 @@ func (r *Replica) setNextHops(nextHops *nextHopTable) {
 		r.nextHopChangeCount++
 	}
 	r.nextHops = nextHops
+	if r.dynamic.Swap(nextHops.getDynamic()) != nextHops.getDynamic() {
+		r.dynamicChanged.Notify()
+	}
 }
 
 // NextHopsChanged is signaled when the result of ListNextHops may have changed.

@@ -20,6 +20,11 @@ func (r *Replica) GetPrunedDirectory() Directory {
 			isSourceUsed[entry.Source&MaxSource] = true
 		})
 	}
+	for _, hop := range r.nextHops.getDynamic().List() {
+		for _, id := range append(hop.GetMembers(), hop.Port) {
+			isPortUsed[getFilterIndex(id)] = true
+		}
+	}
 	directory := r.directory.clone()
 	maps.DeleteFunc(directory.RemovedPorts, func(id route.PortID, _ string) bool { return !isPortUsed[id&MaxPort] })
 	maps.DeleteFunc(directory.RemovedSources, func(id route.SourceID, _ netip.Addr) bool { return !isSourceUsed[id&MaxSource] })

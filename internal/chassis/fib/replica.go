@@ -102,6 +102,8 @@ type Replica struct {
 	nextHops           *nextHopTable
 	nextHopsChanged    wait.Signal
 	nextHopChangeCount uint64
+	dynamic            atomic.Pointer[DynamicNextHops]
+	dynamicChanged     wait.Signal
 	position           Position
 	changeCount        uint64
 	expiredCount       uint64
@@ -111,6 +113,7 @@ type Replica struct {
 	// unreleasedSize is the size of the large batches since releaseTimer last fired.
 	unreleasedSize atomic.Int64
 	neighborPorts  map[netip.Addr]route.PortID
+	basePorts      map[route.PortID]route.PortID
 	// expired is the working memory of newExpiryTest.
 	expired expiredEntries
 }
@@ -118,6 +121,7 @@ type Replica struct {
 // NewReplica returns an empty replica at the zero position.
 func NewReplica() *Replica {
 	r := &Replica{directory: Directory{}.clone(), records: recordSet{byKey: map[string]Record{}}, nextHopsChanged: wait.NewSignal()}
+	r.dynamicChanged = wait.NewSignal()
 	r.replaceTable(newTable())
 	return r
 }

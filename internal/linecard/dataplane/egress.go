@@ -19,12 +19,16 @@ type nextHop struct {
 	pathFailed [route.FamilyCount]*atomic.Bool
 	slot       int
 	isDetour   bool
+	// card is the slot of the card that has the port.
+	card int
 	// isDead is set on a detour toward a card that no card hears.
 	isDead bool
 	// link is set if local is an Ethernet port. One with a peer has macs, and is not usable for a family without one.
 	link         *ethernetLink
 	macs         [route.FamilyCount]packetsocket.MAC
 	isUnresolved route.FamilySet
+	// isAttached is set if macs are those of a host behind a base port.
+	isAttached bool
 	// peers is Port.Peers if local is set.
 	peers *[route.FamilyCount]netip.Addr
 }
@@ -34,6 +38,8 @@ var unusableNextHop = nextHop{slot: noCard}
 // egressTable maps port IDs to next hops. It never changes once published.
 type egressTable struct {
 	nextHops []nextHop
+	// attached is indexed from route.FirstDynamicNextHop, and has gaps.
+	attached []*nextHop
 	// anyCard is the next reachable card, which gets the packets of a card without ports.
 	anyCard nextHop
 	// detours has the hop to each card by slot, which is unusable for this card and unreachable ones.
@@ -70,6 +76,7 @@ func (p *Plane) buildEgressTable() egressTable {
 		default:
 			table.nextHops[port.ID] = p.findDetour(port.Card)
 		}
+		table.nextHops[port.ID].card = port.Card
 	}
 	return table
 }
@@ -131,10 +138,10 @@ func (t *egressTable) continueSearch(decision *header) *nextHop {
 }
 
 func (t *egressTable) findUsableNextHop(id route.PortID, family route.Family) *nextHop {
-	if int(id) >= len(t.nextHops) || !t.nextHops[id].isUsable(family) {
-		return nil
+	if hop := t.findNextHop(id); hop.isUsable(family) {
+		return hop
 	}
-	return &t.nextHops[id]
+	return nil
 }
 
 func (h *nextHop) isUsable(family route.Family) bool {

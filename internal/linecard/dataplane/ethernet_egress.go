@@ -29,7 +29,7 @@ func (f *forwarder) transmitOnLink(table *egressTable, hop *nextHop, inner packe
 		return
 	}
 	header := packetsocket.Header{Destination: hop.macs[family], Source: link.MAC, EtherType: packet.GetEtherType(family)}
-	if hop.local == link.basePort {
+	if hop.local == link.basePort && !hop.isAttached {
 		neighbor := link.hosts[inner.DestinationPrefix()]
 		if neighbor.MAC == (packetsocket.MAC{}) {
 			f.transmitUnresolved(table, link, inner, neighbor.UnreachableUntil)

@@ -94,7 +94,7 @@ func (f *forwarder) admitFromLink(table *egressTable, link *ethernetLink, inner 
 func (f *forwarder) routeFromLink(table *egressTable, link *ethernetLink) {
 	ethernet, count := table.ethernet, f.admittedCount
 	routes := f.plane.options.Replica.AcquireTable()
-	f.lookUpAdmitted(routes)
+	f.lookUpAdmitted(table, routes)
 	if link.ReversePathCheck != "" {
 		routes.LookupBatch(ethernet.sources[:count], ethernet.sourceEntries[:])
 		table.resolveSources(routes, link, ethernet.sourceEntries[:count])
@@ -128,5 +128,5 @@ func (t *egressTable) passesReversePathCheck(link *ethernetLink, entry route.Ent
 }
 
 func (t *egressTable) leadsToLink(id route.PortID, link *ethernetLink) bool {
-	return int(id) < len(t.nextHops) && t.nextHops[id].link == link
+	return t.findNextHop(id).link == link
 }

@@ -103,7 +103,7 @@ func (f *forwarder) queueLookup(inner packet.Packet) {
 
 // routeAdmitted looks up and queues the admitted packets.
 func (f *forwarder) routeAdmitted(table *egressTable) {
-	f.lookUpAdmitted(f.plane.options.Replica.AcquireTable())
+	f.lookUpAdmitted(table, f.plane.options.Replica.AcquireTable())
 	f.plane.options.Replica.ReleaseTable()
 
 	for index, entry := range f.entries[:f.admittedCount] {

@@ -37,6 +37,7 @@ func (p *Plane) publishTable() error {
 	}
 	table := &portTable{egress: p.buildEgressTable(), inputs: inputs}
 	p.attachLinks(&table.egress, inputs)
+	p.attachHosts(&table.egress)
 	return p.replaceTable(table)
 }
 

@@ -86,9 +86,10 @@ type Plane struct {
 	socketDropCounts map[*udpbatch.Conn]uint32
 	echoWriters      echoWriters
 	// ethernet is nil until the first interface. devices is keyed by device index.
-	ethernet  *ethernetForwarder
-	devices   map[int]ethernetSockets
-	neighbors kernelnet.Neighbors
+	ethernet      *ethernetForwarder
+	devices       map[int]ethernetSockets
+	neighbors     kernelnet.Neighbors
+	attachedHosts []route.DynamicNextHop
 	// localAddresses is sorted, and isLocal has the same addresses. Both are replaced, never changed.
 	localAddresses []netip.Addr
 	isLocal        map[route.Prefix]bool

@@ -1,0 +1,46 @@
+package linecard
+
+import (
+	"slices"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/kernelnet"
+	"nsfr/internal/wire/route"
+)
+
+// appliedHosts holds the inputs of the last applyAttachedHosts.
+type appliedHosts struct {
+	settings *cardlink.Settings
+	nextHops *fib.DynamicNextHops
+}
+
+// applyAttachedHosts gives the kernel the card's interfaces with the hosts to resolve, and forwarding the FIB's attached next hops.
+func (c *card) applyAttachedHosts(settings *cardlink.Settings) {
+	current := appliedHosts{settings, c.replica.GetDynamicNextHops()}
+	if settings == nil || current == c.applied.hosts {
+		return
+	}
+	c.applied.hosts = current
+	own, others := listInterfaces(settings, c.slot)
+	basePorts := map[route.PortID]*cardlink.Port{}
+	for index := range settings.Ports {
+		if port := &settings.Ports[index]; port.Name == port.Ethernet.Interface && !port.Disabled {
+			basePorts[port.ID] = port
+		}
+	}
+	var hosts []route.DynamicNextHop
+	for _, host := range current.nextHops.List() {
+		// A definition can outlast the subnet for which it was made.
+		port := basePorts[host.Port]
+		if port == nil || !route.IsAttachedAddress(port.Ethernet.Prefixes[route.FamilyOf(host.Address)], host.Address) {
+			continue
+		}
+		hosts = append(hosts, host)
+		if index := slices.IndexFunc(own, func(i kernelnet.Interface) bool { return i.Device == port.Ethernet.Device }); index >= 0 {
+			own[index].NextHops = append(own[index].NextHops, host.Address)
+		}
+	}
+	c.interfaces.SetInterfaces(own, others)
+	c.plane.SetAttachedHosts(hosts)
+}
