@@ -36,7 +36,9 @@ func newBenchSwitchoverCommand() *cobra.Command {
 	var failures bench.SwitchoverOptions
 	var changesPerSecond int
 	var signal, daemon, daemonBinary string
-	command := newBenchmarkCommand("switchover", "Kill the active processor during a burst and measure the recovery",
+	var deployment deploymentFlags
+	var command *cobra.Command
+	command = newBenchmarkCommand("switchover", "Kill the active processor during a burst and measure the recovery",
 		func(ctx context.Context, options bench.Options) (*bench.Result, error) {
 			name := strings.TrimPrefix(strings.ToLower(signal), "sig")
 			if name != "kill" && name != "stop" {
@@ -47,6 +49,9 @@ func newBenchSwitchoverCommand() *cobra.Command {
 				return bench.RunDaemonRestart(ctx, options, failures, daemon, daemonBinary)
 			}
 			options.Binary = daemonBinary
+			if deployment.isDeployed {
+				return deployment.run(command, options, failures)
+			}
 			return bench.RunSwitchover(ctx, options, failures)
 		})
 	addChurnFlag(command, &changesPerSecond)
@@ -58,6 +63,7 @@ func newBenchSwitchoverCommand() *cobra.Command {
 	flags.StringVar(&failures.ProfilePath, "cpu-profile", "", "`file` for a CPU profile of the last takeover")
 	flags.StringVar(&daemon, "daemon", bench.OwnDaemon, "daemon to measure: nsfr, bird, frr or gobgp")
 	flags.StringVar(&daemonBinary, "daemon-binary", "", "executable `file` of the daemon (default: this one, or Debian's)")
+	deployment.addTo(command)
 	return command
 }
 

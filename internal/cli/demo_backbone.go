@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/lab/backbonedemo"
+	"nsfr/internal/lab/netns"
 )
 
 const backboneExplanation = `BGP counts the connections that closed, Adj. the IS-IS adjacencies that changed, and LSPs the
@@ -41,7 +42,7 @@ func startBackboneDemo(command *cobra.Command, keepsRunning bool) error {
 	child := newIsolatedCommand(command, executable)
 	child.SysProcAttr.Pdeathsig = syscall.SIGTERM // The child removes the network.
 	if err := child.Start(); err != nil {
-		return fmt.Errorf("create a user namespace: %w\n%s", err, backbonedemo.NamespaceAdvice)
+		return fmt.Errorf("create a user namespace: %w\n%s", err, netns.NamespaceAdvice)
 	}
 	err = child.Wait()
 	if child.ProcessState != nil && child.ProcessState.Success() {

@@ -1,8 +1,6 @@
 // Package backbonedemo runs a small backbone between Linux hosts, injects faults under traffic, and measures their effect.
 //
-// Each router and host has a network namespace, and veth pairs join them. The calling process must be root in
-// user and network namespaces of its own. It reaches each router's API over a management link, and sends
-// and receives the hosts' traffic through sockets in their namespaces. No namespace has a link to the outside.
+// It builds on package netns, and sends and receives the hosts' traffic through sockets in their namespaces.
 package backbonedemo
 
 import (
@@ -12,7 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
+	"nsfr/internal/lab/netns"
 )
 
 // EnterScriptName is the script in Network.Directory that runs a command on a router or host.
@@ -32,26 +30,23 @@ exec nsenter --preserve-credentials --user="$directory/user" --net="$node/net" "
 
 // Network is the demo's routers and hosts.
 type Network struct {
-	// Directory has a subdirectory for each router and host, until Close.
-	Directory string
-	routers   []*router
-	links     []*link
+	*netns.Network
+	routers []*router
+	links   []*link
 	// hosts[i] is attached to routers[i].
-	hosts []namespace
-	// pairCount is the number of veth pairs.
-	pairCount int
+	hosts []netns.Namespace
 }
 
 // Start creates the network and starts executable for each router. It calls onExit when one of those exits.
 func Start(executable string, onExit context.CancelCauseFunc) (*Network, error) {
-	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
-		return nil, os.NewSyscallError("prctl", err)
-	}
 	directory, err := os.MkdirTemp("", "nsfr-backbone-")
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{Directory: directory}
+	n := &Network{}
+	if n.Network, err = netns.NewNetwork(directory); err != nil {
+		return nil, errors.Join(err, os.Remove(directory))
+	}
 	n.routers, n.links = newTopology()
 	if err := n.build(executable, onExit); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -61,20 +56,13 @@ func Start(executable string, onExit context.CancelCauseFunc) (*Network, error) 
 
 // Close ends all processes and deletes Directory. The namespaces end with the calling process.
 func (n *Network) Close() error {
-	for _, r := range n.routers {
-		r.stop()
-	}
+	n.StopRouters()
 	return os.RemoveAll(n.Directory)
 }
 
-func (n *Network) build(executable string, onExit func(error)) error {
-	own, err := openCurrentNamespace()
-	if err != nil {
-		return err
-	}
-	defer own.file.Close()
+func (n *Network) build(executable string, onExit func(error)) (err error) {
 	for _, r := range n.routers {
-		if err := n.addRouter(r, own); err != nil {
+		if r.Router, err = n.AddRouter(r.Name); err != nil {
 			return err
 		}
 	}
@@ -84,12 +72,12 @@ func (n *Network) build(executable string, onExit func(error)) error {
 		}
 	}
 	for _, current := range n.links {
-		if err := n.connect(current.ends[0].namespace, current.ends[1].namespace, current.getName()); err != nil {
+		if err := n.Connect(current.ends[0].Namespace, current.ends[1].Namespace, current.getName()); err != nil {
 			return err
 		}
 	}
 	for _, r := range n.routers {
-		if err := r.start(executable, r.formatConfig(n.links), onExit); err != nil {
+		if err := r.Start(executable, r.formatConfig(n.links), onExit); err != nil {
 			return err
 		}
 	}
@@ -100,47 +88,18 @@ func (n *Network) build(executable string, onExit func(error)) error {
 	)
 }
 
-// addNode creates the namespace and the directory of a router or host.
-func (n *Network) addNode(name string) (namespace, error) {
-	created, err := createNamespace()
-	if err != nil {
-		return created, err
-	}
-	directory := filepath.Join(n.Directory, name)
-	return created, errors.Join(os.Mkdir(directory, 0o700), os.Symlink(created.getPath(), filepath.Join(directory, "net")))
-}
-
-func (n *Network) connect(first, second namespace, name string) error {
-	const firstDeviceIndex = 100
-	n.pairCount++
-	return first.connect(second, name, firstDeviceIndex+n.pairCount)
-}
-
-func (n *Network) addRouter(r *router, own namespace) (err error) {
-	r.directory = filepath.Join(n.Directory, r.name)
-	if r.namespace, err = n.addNode(r.name); err != nil {
-		return err
-	}
-	device := "api-" + r.name
-	if err := n.connect(own, r.namespace, device); err != nil {
-		return err
-	}
-	ofDemo, ofRouter := r.getManagementAddresses()
-	return errors.Join(own.addAddress(device, ofDemo), r.namespace.addAddress(device, ofRouter))
-}
-
 func (n *Network) addHost(edge *router) error {
-	host, err := n.addNode(fmt.Sprint("host", edge.number))
+	host, err := n.AddNode(fmt.Sprint("host", edge.number))
 	if err != nil {
 		return err
 	}
 	n.hosts = append(n.hosts, host)
-	if err := n.connect(host, edge.namespace, hostDevice); err != nil {
+	if err := n.Connect(host, edge.Namespace, hostDevice); err != nil {
 		return err
 	}
 	gateways := getSubnetAddresses(edge.number, gatewayNumber)
 	for family, address := range getSubnetAddresses(edge.number, hostNumber) {
-		err = errors.Join(err, host.addAddress(hostDevice, address), host.addDefaultRoute(hostDevice, gateways[family].Addr()))
+		err = errors.Join(err, host.AddAddress(hostDevice, address), host.AddDefaultRoute(hostDevice, gateways[family].Addr()))
 	}
 	return err
 }

@@ -71,11 +71,11 @@ func (n *Network) observe(ctx context.Context) (*observation, error) {
 			}
 		}
 		var err error
-		if o.statuses[r], err = r.getReadyStatus(ctx); err == nil {
+		if o.statuses[r], err = r.GetReadyStatus(ctx); err == nil {
 			err = errors.Join(o.addSessions(ctx, r), o.addCards(ctx, r), o.addLSPs(ctx, r, linkCount))
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", r.name, err)
+			return nil, fmt.Errorf("%s: %w", r.Name, err)
 		}
 	}
 	if len(o.connections) != len(n.links) {
@@ -85,7 +85,7 @@ func (n *Network) observe(ctx context.Context) (*observation, error) {
 }
 
 func (o *observation) addSessions(ctx context.Context, r *router) error {
-	summary, err := r.client.GetBGPSummary(ctx)
+	summary, err := r.Client.GetBGPSummary(ctx)
 	if err != nil {
 		return err
 	}
@@ -94,22 +94,22 @@ func (o *observation) addSessions(ctx context.Context, r *router) error {
 			return fmt.Errorf("the session with %s is in state %s", neighbor.Description, neighbor.State)
 		}
 	}
-	connections, err := r.namespace.listBGPConnections()
+	connections, err := r.Namespace.ListBGPConnections()
 	for _, connection := range connections {
-		o.connections[connection] = r.name
+		o.connections[connection] = r.Name
 	}
 	return err
 }
 
 func (o *observation) addCards(ctx context.Context, r *router) error {
 	for slot := range cardCount {
-		card, err := r.client.GetCardStatus(ctx, slot)
+		card, err := r.Client.GetCardStatus(ctx, slot)
 		if err != nil {
 			return err
 		}
 		for _, adjacency := range card.ISISAdjacencies {
 			linkName, _, _ := strings.Cut(adjacency.Port, "/")
-			o.adjacencies[linkName] += fmt.Sprintln(r.name, adjacency.State, adjacency.UpCount)
+			o.adjacencies[linkName] += fmt.Sprintln(r.Name, adjacency.State, adjacency.UpCount)
 		}
 		for _, port := range card.Ports {
 			o.packetCounts[port.Interface] += port.SentPacketCount
@@ -119,7 +119,7 @@ func (o *observation) addCards(ctx context.Context, r *router) error {
 }
 
 func (o *observation) addLSPs(ctx context.Context, r *router, linkCount int) error {
-	database, err := r.client.GetOwnLSPs(ctx)
+	database, err := r.Client.GetOwnLSPs(ctx)
 	if err != nil {
 		return err
 	}

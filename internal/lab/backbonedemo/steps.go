@@ -40,10 +40,10 @@ func (n *Network) listSteps(initial *observation) []step {
 		return cmp.Compare(initial.packetCounts[a.getName()], initial.packetCounts[b.getName()])
 	})
 	return []step{
-		{name: "Kill the active processor of " + edge[0].name, victims: edge},
+		{name: "Kill the active processor of " + edge[0].Name, victims: edge},
 		{name: "Kill it in both cores", victims: n.routers[edgeCount:]},
 		{name: "Kill it in all five routers", victims: n.routers},
-		{name: "Kill both processors of " + edge[0].name, victims: edge, killsStandby: true},
+		{name: "Kill both processors of " + edge[0].Name, victims: edge, killsStandby: true},
 		{name: "Cut the link " + busiest.getName(), link: busiest},
 		{name: "Restore that link", link: busiest},
 	}
@@ -94,14 +94,14 @@ func (n *Network) waitForStableState(ctx context.Context, load *traffic) (state 
 func (s step) injectFault(before *observation) (err error) {
 	if s.link != nil {
 		s.link.isCut = !s.link.isCut
-		return s.link.ends[0].namespace.setDeviceState(s.link.getName(), !s.link.isCut)
+		return s.link.ends[0].Namespace.SetDeviceState(s.link.getName(), !s.link.isCut)
 	}
 	for _, victim := range s.victims {
 		slots := []int{before.statuses[victim].Slot}
 		if s.killsStandby {
 			slots = append(slots, 1-slots[0])
 		}
-		err = errors.Join(err, victim.killProcessors(slots...))
+		err = errors.Join(err, victim.KillProcessors(slots...))
 	}
 	return err
 }
@@ -127,7 +127,7 @@ func (s step) judge(before, after *observation, measured TrafficResult) StepResu
 	require(result.ChangedAdjacencyCount+result.ChangedLSPCount == 0, "no adjacency or LSP changes")
 	for _, victim := range s.victims {
 		status := after.statuses[victim]
-		require(status.Epoch.Compare(before.statuses[victim].Epoch) > 0, "a processor of "+victim.name+" takes over")
+		require(status.Epoch.Compare(before.statuses[victim].Epoch) > 0, "a processor of "+victim.Name+" takes over")
 		if count := len(status.Switchovers); count > 0 {
 			result.Recovery = max(result.Recovery, time.Duration(status.Switchovers[count-1].DurationSeconds*float64(time.Second)))
 		}

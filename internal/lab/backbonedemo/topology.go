@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+
+	"nsfr/internal/lab/netns"
 )
 
 // Diagram shows the routers and hosts of newTopology.
@@ -21,6 +23,14 @@ const (
 	hostNumber    = 10
 )
 
+// router has only a name until the network is built.
+type router struct {
+	*netns.Router
+	// number gives the router its addresses.
+	number int
+	isEdge bool
+}
+
 // link is a veth pair between two routers. The second is a core router, and each link also has an iBGP session.
 type link struct {
 	ends [2]*router
@@ -29,15 +39,15 @@ type link struct {
 }
 
 // getName returns the name of the devices and interfaces at both ends.
-func (l *link) getName() string { return l.ends[0].name + "-" + l.ends[1].name }
+func (l *link) getName() string { return l.ends[0].Name + "-" + l.ends[1].Name }
 
 // newTopology returns the edge routers followed by the core routers. The first links are those of the first edge router.
 func newTopology() (routers []*router, links []*link) {
 	for number := 1; number <= edgeCount; number++ {
-		routers = append(routers, &router{name: fmt.Sprint("edge", number), number: number, isEdge: true})
+		routers = append(routers, &router{Router: &netns.Router{Name: fmt.Sprint("edge", number)}, number: number, isEdge: true})
 	}
 	for number := 1; number <= coreCount; number++ {
-		routers = append(routers, &router{name: fmt.Sprint("core", number), number: 100 + number})
+		routers = append(routers, &router{Router: &netns.Router{Name: fmt.Sprint("core", number)}, number: 100 + number})
 	}
 	for index, first := range routers {
 		for _, core := range routers[max(edgeCount, index+1):] {
@@ -55,12 +65,6 @@ func getSubnetAddresses(edgeNumber, lastPart int) [2]netip.Prefix {
 	}
 }
 
-// getManagementAddresses returns those of the link on which the demo reaches the API of r. It carries no other traffic.
-func (r *router) getManagementAddresses() (ofDemo, ofRouter netip.Prefix) {
-	ofDemo = netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 168, byte(r.number), 1}), 30)
-	return ofDemo, netip.PrefixFrom(ofDemo.Addr().Next(), ofDemo.Bits())
-}
-
 // formatConfig returns the config file of r. BFD is slower than by default, because all routers may share two cores.
 func (r *router) formatConfig(links []*link) string {
 	var interfaces, neighbors, routes strings.Builder
@@ -74,7 +78,7 @@ func (r *router) formatConfig(links []*link) string {
      ipv6: "2001:db8:0:%[3]d::%[4]d/127", bfd: {interval: 300ms}, isis: {}}
 `, current.getName(), other.number%cardCount, index+1, side)
 			fmt.Fprintf(&neighbors, "  - {address: 10.255.0.%d, description: %s, peer_group: internal, route_reflector_client: %t}\n",
-				other.number, other.name, other.isEdge)
+				other.number, other.Name, other.isEdge)
 		}
 	}
 	if r.isEdge {
@@ -86,16 +90,15 @@ func (r *router) formatConfig(links []*link) string {
 			fmt.Fprintf(&routes, "  - {prefix: %q, originate: true}\n", gateway.Masked())
 		}
 	}
-	_, management := r.getManagementAddresses()
 	return fmt.Sprintf(`name: %[1]s
 as: 64500
 router_id: 10.255.0.%[2]d
-chassis: {card_count: %[3]d, api: "%[4]s:17800"}
+chassis: {card_count: %[3]d, api: "%[4]s"}
 loopback: {ipv4: 10.255.0.%[2]d, ipv6: "2001:db8:ffff::%[2]d"}
 isis: {net: 49.0001.0000.0000.%04[2]d.00}
 interfaces:
 %[5]speer_groups:
   internal: {as: 64500, update_source: loopback, families: [ipv4, ipv6]}
 neighbors:
-%[6]s%[7]s`, r.name, r.number, cardCount, management.Addr(), &interfaces, &neighbors, &routes)
+%[6]s%[7]s`, r.Name, r.number, cardCount, r.API, &interfaces, &neighbors, &routes)
 }

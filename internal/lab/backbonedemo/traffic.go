@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"nsfr/internal/lab/netns"
 	"nsfr/internal/platform/wait"
 )
 
@@ -54,12 +55,12 @@ func getLocalAddress(socket *net.UDPConn) netip.AddrPort {
 	return socket.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
-func startTraffic(ctx context.Context, hosts []namespace) (*traffic, error) {
+func startTraffic(ctx context.Context, hosts []netns.Namespace) (*traffic, error) {
 	t := new(traffic)
 	ctx, t.cancel = context.WithCancel(ctx)
 	for index, host := range hosts {
 		for _, address := range getSubnetAddresses(index+1, hostNumber) {
-			if err := host.call(func() error { return t.openSocket(address.Addr()) }); err != nil {
+			if err := host.Call(func() error { return t.openSocket(address.Addr()) }); err != nil {
 				t.stop()
 				return nil, err
 			}

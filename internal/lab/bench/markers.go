@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"nsfr/internal/api"
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/workload"
 	"nsfr/internal/wire/route"
@@ -63,14 +64,33 @@ func (m *marker) setAnnounced(isAnnounced bool) {
 // markerSet holds the markers of all neighbors.
 type markerSet []*marker
 
-// reserveMarkers gives each neighbor two markers that change before the signal and two that change
+// markerAllocator is a router and the neighbors that get markers, which are the first speakers of churner.
+type markerAllocator struct {
+	client   *api.Client
+	speakers []*emulator.Speaker
+	churner  *emulator.Churner
+	universe *workload.Universe
+	families []route.Family
+	// waitUntilQuiet returns when every change has reached every table.
+	waitUntilQuiet func(context.Context) error
+}
+
+func (t *testbed) reserveMarkers(ctx context.Context) (markerSet, error) {
+	return markerAllocator{
+		client: t.router.Client, speakers: t.router.Speakers, churner: t.router.GetChurner(), universe: t.Universe,
+		families:       t.options.getFamilies(),
+		waitUntilQuiet: func(ctx context.Context) error { return t.WaitUntilQuiet(ctx, t.options.Timeout) },
+	}.reserve(ctx)
+}
+
+// reserve gives each neighbor two markers that change before the signal and two that change
 // after it, in each case one announcement and one withdrawal, and a last route for each family.
-func (t *testbed) reserveMarkers(ctx context.Context) (markers markerSet, err error) {
-	families := slices.DeleteFunc(slices.Clone(t.options.getFamilies()), func(family route.Family) bool {
-		first, end := t.Universe.GetRange(family)
+func (s markerAllocator) reserve(ctx context.Context) (markers markerSet, err error) {
+	families := slices.DeleteFunc(slices.Clone(s.families), func(family route.Family) bool {
+		first, end := s.universe.GetRange(family)
 		return first == end
 	})
-	for position, speaker := range t.router.Speakers {
+	for position, speaker := range s.speakers {
 		for number, phase := range []markerPhase{inFlight, beforeSignal, afterSignal, afterSignal} {
 			family := families[(position/2+number)%len(families)]
 			markers = append(markers, &marker{phase: phase, family: family, speaker: speaker, position: position, isAnnounced: (position+number)%2 == 0})
@@ -81,9 +101,9 @@ func (t *testbed) reserveMarkers(ctx context.Context) (markers markerSet, err er
 	}
 	for round, pending := 0, markers; len(pending) > 0; round++ {
 		if round == maxReservationRounds {
-			return nil, fmt.Errorf("the router installed none of %d marker prefixes of neighbor %s", round, t.router.Neighbors[pending[0].position].Name)
+			return nil, fmt.Errorf("the router installed none of %d marker prefixes of neighbor %d", round, pending[0].position)
 		}
-		if pending, err = t.assignPrefixes(ctx, pending); err != nil {
+		if pending, err = s.assignPrefixes(ctx, pending); err != nil {
 			return nil, err
 		}
 	}
@@ -95,28 +115,30 @@ func (t *testbed) reserveMarkers(ctx context.Context) (markers markerSet, err er
 
 // assignPrefixes announces a new prefix for each marker, and sees which neighbors receive
 // it. It returns the markers whose route the router did not install.
-func (t *testbed) assignPrefixes(ctx context.Context, markers markerSet) (rejected markerSet, err error) {
+func (s markerAllocator) assignPrefixes(ctx context.Context, markers markerSet) (rejected markerSet, err error) {
 	prefixes := make([]netip.Prefix, len(markers))
 	for number, reserved := range markers {
 		var found bool
-		if reserved.index, found = t.router.GetChurner().ReserveMarker(reserved.position, reserved.family); !found {
-			return nil, fmt.Errorf("the table has too few %s prefixes to time the changes of %d neighbors, which needs about 15 for each", reserved.family, t.options.NeighborCount)
+		if reserved.index, found = s.churner.ReserveMarker(reserved.position, reserved.family); !found {
+			return nil, fmt.Errorf("the table has too few %s prefixes to time the changes of %d neighbors, which needs about 15 for each",
+				reserved.family, len(s.speakers))
 		}
-		prefixes[number] = t.Universe.GetPrefix(reserved.index).NetIP()
+		prefixes[number] = s.universe.GetPrefix(reserved.index).NetIP()
 	}
-	if err := t.WaitUntilQuiet(ctx, t.options.Timeout); err != nil {
+	if err := s.waitUntilQuiet(ctx); err != nil {
 		return nil, err
 	}
-	entries, err := t.router.Client.LookupFIBBatch(ctx, 0, prefixes)
+	entries, err := s.client.LookupFIBBatch(ctx, 0, prefixes)
 	if err != nil {
 		return nil, err
 	}
-	tables := make([]workload.Bitset, len(t.router.Speakers))
-	for position, speaker := range t.router.Speakers {
+	tables := make([]workload.Bitset, len(s.speakers))
+	for position, speaker := range s.speakers {
 		tables[position] = speaker.GetSnapshot().Held
 	}
 	for number, reserved := range markers {
-		if !t.newExpectedEntry(reserved.getChange(true)).isReflectedBy(entries[number]) {
+		source := reserved.speaker.GetConfig().NextHops[route.IPv4]
+		if entries[number].Prefix != prefixes[number] || entries[number].Source != source {
 			rejected = append(rejected, reserved)
 			continue
 		}

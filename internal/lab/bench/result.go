@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"nsfr/internal/lab/checker"
+	"nsfr/internal/lab/deployed"
 )
 
 // Figure is one measured value. Its name ends with its unit.
@@ -97,6 +98,8 @@ type Result struct {
 	TimedOut string
 	// Check is nil for a benchmark without an nsfr router.
 	Check *checker.Result
+	// VisibleEffects is what neighbors and packets noticed of the deployed router.
+	VisibleEffects []deployed.Effect
 	// Directory is empty if the run's files were deleted.
 	Directory string
 }
@@ -107,9 +110,9 @@ func (r *Result) addRun(run Figures) {
 	fmt.Fprintf(r.Options.Progress, "run %d: %s\n", len(r.Runs), run)
 }
 
-// HasViolation reports whether the checker found a violated promise.
+// HasViolation reports whether the checker found a violated promise, or a failure was visible.
 func (r *Result) HasViolation() bool {
-	return r.Check != nil && r.Check.HasViolation()
+	return len(r.VisibleEffects) > 0 || r.Check != nil && r.Check.HasViolation()
 }
 
 // MarshalJSON implements json.Marshaler. The figures are top-level keys.
@@ -119,6 +122,9 @@ func (r *Result) MarshalJSON() ([]byte, error) {
 	object["cpus"], object["runs"], object["timed_out"] = r.CPUs, r.Runs, r.TimedOut != ""
 	if r.Check != nil {
 		object["verdicts"] = r.Check.Verdicts
+	}
+	if r.VisibleEffects != nil {
+		object["visible_effects"] = r.VisibleEffects
 	}
 	if r.Directory != "" {
 		object["directory"] = r.Directory
@@ -152,6 +158,9 @@ func (r *Result) WriteText(output io.Writer) error {
 		fmt.Fprintln(table)
 	}
 	fmt.Fprintln(table)
+	for _, effect := range r.VisibleEffects {
+		fmt.Fprintln(table, "VISIBLE", effect)
+	}
 	if r.Directory != "" {
 		fmt.Fprintf(table, "Files are in %s\n\n", r.Directory)
 	}

@@ -29,15 +29,29 @@ type payload struct {
 	isLast bool
 }
 
-// appendDatagram appends the GRE-in-UDP payload that carries the probe to destination.
-func (p payload) appendDatagram(buffer []byte, destination netip.Addr) []byte {
-	var encoded [payloadSize]byte
+func (p payload) encode() (encoded [payloadSize]byte) {
 	binary.BigEndian.PutUint64(encoded[0:], uint64(p.flow))
 	binary.BigEndian.PutUint64(encoded[8:], uint64(p.sentAt))
 	binary.BigEndian.PutUint32(encoded[16:], p.sequence)
 	if p.isLast {
 		encoded[20] = 1
 	}
+	return encoded
+}
+
+// decodePayload takes payloadSize bytes.
+func decodePayload(encoded []byte) payload {
+	return payload{
+		flow:     record.FlowID(binary.BigEndian.Uint64(encoded[0:])),
+		sentAt:   record.Time(binary.BigEndian.Uint64(encoded[8:])),
+		sequence: binary.BigEndian.Uint32(encoded[16:]),
+		isLast:   encoded[20] != 0,
+	}
+}
+
+// appendDatagram appends the GRE-in-UDP payload that carries the probe to destination.
+func (p payload) appendDatagram(buffer []byte, destination netip.Addr) []byte {
+	encoded := p.encode()
 	return packet.UDP{
 		Source:      netip.AddrPortFrom(sourceAddresses[route.FamilyOf(destination)], discardPortNumber),
 		Destination: netip.AddrPortFrom(destination, discardPortNumber),
@@ -56,10 +70,5 @@ func parseDatagram(datagram []byte) (decoded payload, ttl uint8, isValid bool) {
 	if err != nil || udp.Destination.Port() != discardPortNumber || len(udp.Payload) != payloadSize {
 		return payload{}, 0, false
 	}
-	return payload{
-		flow:     record.FlowID(binary.BigEndian.Uint64(udp.Payload[0:])),
-		sentAt:   record.Time(binary.BigEndian.Uint64(udp.Payload[8:])),
-		sequence: binary.BigEndian.Uint32(udp.Payload[16:]),
-		isLast:   udp.Payload[20] != 0,
-	}, udp.TTL, true
+	return decodePayload(udp.Payload), udp.TTL, true
 }

@@ -73,7 +73,8 @@ func newHarness(t *testing.T, filter func(payload) (isForwarded bool)) *harness 
 		}
 	}()
 	var err error
-	h.Process, err = Start(Options{Command: exec.Command(os.Args[0], CommandName), Topology: empty.Topology, Recorder: h.recorder})
+	command := exec.Command(os.Args[0], CommandName)
+	h.Process, err = Start(Options{Command: command, Links: ListLinks(empty.Topology, 0), OnRecord: h.recorder.Add})
 	h.requireNoError(err)
 	t.Cleanup(func() { h.requireNoError(h.Close()) })
 	return h

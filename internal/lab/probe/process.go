@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"nsfr/internal/config"
 	"nsfr/internal/lab/record"
@@ -19,11 +18,12 @@ import (
 // Options configures Start.
 type Options struct {
 	// Command runs Serve on its standard input and output. Start starts it.
-	Command  *exec.Cmd
-	Topology *topology.Topology
-	Machine  int
-	// Recorder receives BFD events and single probes as they happen, and continuous flows on Collect.
-	Recorder *record.Recorder
+	Command *exec.Cmd
+	// Links lists the links of each router consecutively.
+	Links   []LinkSettings
+	Machine int
+	// OnRecord receives BFD events and single probes as they happen, and continuous flows on Collect.
+	OnRecord func(*record.Record)
 	// OnBFD, if not nil, is called for each BFD event, in order. It must not
 	// call the Process, except for IsBFDUp.
 	OnBFD func(record.BFDEvent)
@@ -33,8 +33,8 @@ type Options struct {
 type Process struct {
 	options Options
 	input   io.Closer
-	// isBFDUp is indexed by topology.Neighbor.Index.
-	isBFDUp []atomic.Bool
+	// isBFDUp maps a LinkSettings.Neighbor to a bool.
+	isBFDUp sync.Map
 
 	// mutex allows one request at a time.
 	mutex   sync.Mutex
@@ -57,28 +57,26 @@ func Start(options Options) (*Process, error) {
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start probe process: %w", err)
 	}
-	process := &Process{
-		options: options, input: input, isBFDUp: make([]atomic.Bool, len(options.Topology.Neighbors)),
-		encoder: json.NewEncoder(input), replies: make(chan message, 1),
-	}
+	process := &Process{options: options, input: input, encoder: json.NewEncoder(input), replies: make(chan message, 1)}
 	go process.readMessages(output)
-	if err := process.call(settings{options.Machine, listLinks(options.Topology, options.Machine)}); err != nil {
+	if err := process.call(settings{options.Machine, options.Links}); err != nil {
 		_ = process.Close() // The exit status only repeats err.
 		return nil, err
 	}
 	return process, nil
 }
 
-func listLinks(network *topology.Topology, machine int) (links []linkSettings) {
+// ListLinks returns the links of the emulated neighbors and hosts on machine.
+func ListLinks(network *topology.Topology, machine int) (links []LinkSettings) {
 	for _, router := range network.GetRoutersOn(machine) {
 		for _, neighbor := range router.Neighbors {
 			ports := router.Config.Ports
 			timers := ports[slices.IndexFunc(ports, func(port config.Port) bool { return port.Name == neighbor.Port })].BFD
 			timers.Transport = neighbor.BFD
-			links = append(links, linkSettings{router.Name, neighbor.Port, neighbor.Index, neighbor.Packets, timers})
+			links = append(links, LinkSettings{router.Name, neighbor.Port, neighbor.Index, neighbor.Packets, 0, timers})
 		}
 		if router.Host != nil {
-			links = append(links, linkSettings{router.Name, topology.HostPortName, noNeighbor, *router.Host, config.BFD{Disabled: true}})
+			links = append(links, LinkSettings{router.Name, topology.HostPortName, noNeighbor, *router.Host, 0, config.BFD{Disabled: true}})
 		}
 	}
 	return links
@@ -95,7 +93,8 @@ func (p *Process) readMessages(output io.Reader) {
 		case received.BFD != nil:
 			p.handleBFDEvent(*received.BFD)
 		case received.Results != nil:
-			p.options.Recorder.Add(&record.Record{Flows: received.Results.Flows, Arrivals: received.Results.Arrivals, Stalls: received.Results.Stalls})
+			results := received.Results
+			p.options.OnRecord(&record.Record{Flows: results.Flows, Arrivals: results.Arrivals, Stalls: results.Stalls})
 		default:
 			p.replies <- received
 		}
@@ -103,8 +102,8 @@ func (p *Process) readMessages(output io.Reader) {
 }
 
 func (p *Process) handleBFDEvent(event record.BFDEvent) {
-	p.isBFDUp[event.Neighbor].Store(event.Up)
-	p.options.Recorder.Add(&record.Record{BFDEvents: []record.BFDEvent{event}})
+	p.isBFDUp.Store(event.Neighbor, event.Up)
+	p.options.OnRecord(&record.Record{BFDEvents: []record.BFDEvent{event}})
 	if p.options.OnBFD != nil {
 		p.options.OnBFD(event)
 	}
@@ -143,7 +142,10 @@ func (p *Process) SetLinkCut(neighborIndex int, isCut bool) error {
 }
 
 // IsBFDUp reports whether the BFD session of an emulated neighbor is Up.
-func (p *Process) IsBFDUp(neighborIndex int) bool { return p.isBFDUp[neighborIndex].Load() }
+func (p *Process) IsBFDUp(neighborIndex int) bool {
+	isUp, _ := p.isBFDUp.Load(neighborIndex)
+	return isUp == true
+}
 
 // Close ends the child and discards the results that were not collected.
 func (p *Process) Close() error {

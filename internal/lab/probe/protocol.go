@@ -46,13 +46,16 @@ type Plan struct {
 	SinglesPerSecond int
 }
 
-// linkSettings describes the lab's end of one port.
-type linkSettings struct {
+// LinkSettings describes the lab's end of one port.
+type LinkSettings struct {
 	Router, Port string
 	// Neighbor is a topology.Neighbor.Index, or noNeighbor for a host port.
 	Neighbor int
-	Packets  config.Transport
-	BFD      config.BFD
+	// Packets carries GRE-in-UDP, unless DeviceIndex names an Ethernet device. The kernel must then route
+	// every destination through that device, and deliver locally whatever arrives on it.
+	Packets     config.Transport
+	DeviceIndex int
+	BFD         config.BFD
 }
 
 const noNeighbor = -1
@@ -61,7 +64,7 @@ const noNeighbor = -1
 type settings struct {
 	Machine int
 	// Links lists the links of each router consecutively.
-	Links []linkSettings
+	Links []LinkSettings
 }
 
 // request has exactly one field set, and gets one reply.

@@ -117,6 +117,12 @@ func (r *receiver) drain(polled *socket) (count int) {
 	for {
 		messages, _ := r.reader.TryRead(polled.conn) // A closed socket has no messages.
 		for _, received := range messages {
+			if polled.plainLink != nil {
+				if len(received.Payload) == payloadSize && !polled.plainLink.isCut.Load() {
+					r.addProbe(polled.plainLink, decodePayload(received.Payload), uint8(received.TTL), record.TimeOf(received.ReceivedAt))
+				}
+				continue
+			}
 			egress := polled.links[received.Source]
 			if egress == nil || egress.isCut.Load() {
 				continue

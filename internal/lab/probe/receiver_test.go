@@ -17,15 +17,12 @@ import (
 // openLink returns a link without BFD, and its socket.
 func openLink(t *testing.T, cardEndpoint netip.AddrPort) (*socket, *link) {
 	transport := config.Transport{Local: drawEndpoint(), Remote: cardEndpoint}
-	opened, err := openSocket(t.Context(), transport.Local)
+	sockets := socketSet{}
+	egress, err := sockets.addLink(t.Context(), LinkSettings{Packets: transport})
 	if err != nil {
 		t.Fatal(err)
 	}
-	egress, err := opened.addLink(linkSettings{Packets: transport, BFD: config.BFD{Disabled: true}}, nil, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return opened, egress
+	return sockets[socketKey{local: transport.Local}], egress
 }
 
 // A probe can wait in its socket for idlePollRatio polls, during which its link may be cut or repaired.

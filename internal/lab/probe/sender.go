@@ -3,12 +3,14 @@ package probe
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"nsfr/internal/lab/record"
 	"nsfr/internal/platform/udpbatch"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -147,6 +149,11 @@ func (s *sender) sendProbe(flow *record.Flow) {
 	flow.SentCount++
 	ingress := s.links[flow.Ingress]
 	if ingress.isCut.Load() {
+		return
+	}
+	if ingress.DeviceIndex != 0 {
+		encoded, destination := sent.encode(), netip.AddrPortFrom(flow.Destination, discardPortNumber)
+		s.writer.Add(ingress.plainConns[route.FamilyOf(flow.Destination)], encoded[:], destination)
 		return
 	}
 	s.writer.Add(ingress.conn, sent.appendDatagram(s.buffer[:0], flow.Destination), ingress.Packets.Remote)

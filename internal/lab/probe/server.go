@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -79,7 +78,7 @@ func Serve(input io.Reader, output io.Writer) error {
 	}
 }
 
-func (s *server) start(ctx context.Context, allSettings []linkSettings) (err error) {
+func (s *server) start(ctx context.Context, allSettings []LinkSettings) (err error) {
 	driver, err := newBFDDriver()
 	if err != nil {
 		return err
@@ -87,19 +86,16 @@ func (s *server) start(ctx context.Context, allSettings []linkSettings) (err err
 	defer s.goroutines.Go(func() { driver.run(ctx) })
 	var engine *bfd.Engine
 	var firstLinkIndex int
-	sockets := map[netip.AddrPort]*socket{}
+	sockets := socketSet{}
 	for index, settings := range allSettings {
 		// The links of a router may share sockets, and therefore need the same engine.
 		if index == 0 || index-firstLinkIndex >= minEngineLinkCount && settings.Router != allSettings[index-1].Router {
 			engine, firstLinkIndex = driver.addEngine(), index
 		}
-		local := settings.Packets.Local
-		if sockets[local] == nil {
-			if sockets[local], err = openSocket(ctx, local); err != nil {
-				return err
-			}
+		opened, err := sockets.addLink(ctx, settings)
+		if err == nil {
+			err = opened.startBFD(engine, func(event record.BFDEvent) { s.messages <- message{BFD: &event} })
 		}
-		opened, err := sockets[local].addLink(settings, engine, func(event record.BFDEvent) { s.messages <- message{BFD: &event} })
 		if err != nil {
 			return fmt.Errorf("link %s/%s: %w", settings.Router, settings.Port, err)
 		}

@@ -23,9 +23,9 @@ type Probes struct {
 func (l *Lab) startProbeProcess() (err error) {
 	l.probes, err = probe.Start(probe.Options{
 		Command:  l.newSessionLeader(probe.CommandName),
-		Topology: l.Topology,
+		Links:    probe.ListLinks(l.Topology, l.options.Machine),
 		Machine:  l.options.Machine,
-		Recorder: l.Recorder,
+		OnRecord: l.Recorder.Add,
 		OnBFD: func(event record.BFDEvent) {
 			if event.Failed {
 				l.Logf("%s: BFD down", l.Topology.Neighbors[event.Neighbor].Name)

@@ -26,6 +26,8 @@ type Options struct {
 	// Remote, if valid, connects the socket: it receives only from Remote, and
 	// Conn.Send sends there. Port 0 receives from any port of that address.
 	Remote netip.AddrPort
+	// DeviceIndex, unless 0, is the only device on which the socket sends and receives.
+	DeviceIndex int
 	// Filter, if not nil, drops datagrams before they occupy the receive buffer.
 	Filter socketfilter.Program
 
@@ -48,6 +50,7 @@ func (o Options) apply(socket int, isIPv4 bool) (err error) {
 	}
 	setOption(unix.SOL_SOCKET, unix.SO_RCVBUF, o.BufferSize)
 	setOption(unix.SOL_SOCKET, unix.SO_SNDBUF, o.BufferSize)
+	setOption(unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, o.DeviceIndex)
 	setIPOption(unix.IP_TTL, unix.IPV6_UNICAST_HOPS, o.TTL)
 	setIPOption(unix.IP_TOS, unix.IPV6_TCLASS, o.TrafficClass)
 	if o.Metadata {

@@ -1,4 +1,4 @@
-package backbonedemo
+package netns
 
 import (
 	"errors"
@@ -23,16 +23,16 @@ const (
 	bgpPort             = 179
 )
 
-// namespace is a network namespace. It exists while its file is open, or while a process or socket uses it.
-type namespace struct{ file *os.File }
+// Namespace is a network namespace. It exists while its file is open, or while a process or socket uses it.
+type Namespace struct{ file *os.File }
 
-func openCurrentNamespace() (namespace, error) {
+func openCurrent() (Namespace, error) {
 	file, err := os.Open(threadNamespacePath)
-	return namespace{file}, err
+	return Namespace{file}, err
 }
 
-// createNamespace returns a namespace with only a loopback device.
-func createNamespace() (created namespace, err error) {
+// create returns a namespace with only a loopback device.
+func create() (created Namespace, err error) {
 	unshare := func() error {
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 			return fmt.Errorf("create a network namespace: %w\n%s", err, NamespaceAdvice)
@@ -40,13 +40,13 @@ func createNamespace() (created namespace, err error) {
 		return nil
 	}
 	err = callAfterSwitch(unshare, func() (err error) {
-		created, err = openCurrentNamespace()
+		created, err = openCurrent()
 		return errors.Join(err, os.WriteFile("/proc/sys/net/ipv6/conf/default/accept_dad", []byte("0"), 0))
 	})
 	if err != nil {
 		return created, err
 	}
-	return created, created.setDeviceState("lo", true)
+	return created, created.SetDeviceState("lo", true)
 }
 
 // callAfterSwitch runs function on a thread that switchNamespace has moved. The thread then returns
@@ -54,7 +54,7 @@ func createNamespace() (created namespace, err error) {
 func callAfterSwitch(switchNamespace, function func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	original, err := openCurrentNamespace()
+	original, err := openCurrent()
 	if err != nil {
 		return err
 	}
@@ -66,18 +66,19 @@ func callAfterSwitch(switchNamespace, function func() error) error {
 	return errors.Join(err, original.enter())
 }
 
-func (n namespace) enter() error {
+func (n Namespace) enter() error {
 	return os.NewSyscallError("setns", unix.Setns(int(n.file.Fd()), unix.CLONE_NEWNET))
 }
 
-// call runs function inside n, so the sockets and processes that it creates belong to n.
-func (n namespace) call(function func() error) error { return callAfterSwitch(n.enter, function) }
+// Call runs function inside n, so the sockets and processes that it creates belong to n.
+func (n Namespace) Call(function func() error) error { return callAfterSwitch(n.enter, function) }
 
-// getPath returns a path by which another process can open n.
-func (n namespace) getPath() string { return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.file.Fd()) }
+// GetPath returns a path by which another process can open n.
+func (n Namespace) GetPath() string { return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.file.Fd()) }
 
-func (n namespace) configureDevice(name string, configure func(netlink.Link) error) error {
-	return n.call(func() error {
+// ConfigureDevice calls configure inside n.
+func (n Namespace) ConfigureDevice(name string, configure func(netlink.Link) error) error {
+	return n.Call(func() error {
 		device, err := netlink.LinkByName(name)
 		if err == nil {
 			err = configure(device)
@@ -89,16 +90,17 @@ func (n namespace) configureDevice(name string, configure func(netlink.Link) err
 	})
 }
 
-func (n namespace) setDeviceState(name string, isUp bool) error {
+// SetDeviceState sets a device up or down. The other end of a veth pair gains or loses its carrier.
+func (n Namespace) SetDeviceState(name string, isUp bool) error {
 	if isUp {
-		return n.configureDevice(name, netlink.LinkSetUp)
+		return n.ConfigureDevice(name, netlink.LinkSetUp)
 	}
-	return n.configureDevice(name, netlink.LinkSetDown)
+	return n.ConfigureDevice(name, netlink.LinkSetDown)
 }
 
-// addAddress takes an address with its prefix length.
-func (n namespace) addAddress(deviceName string, prefix netip.Prefix) error {
-	return n.configureDevice(deviceName, func(device netlink.Link) error {
+// AddAddress takes an address with its prefix length.
+func (n Namespace) AddAddress(deviceName string, prefix netip.Prefix) error {
+	return n.ConfigureDevice(deviceName, func(device netlink.Link) error {
 		address, err := netlink.ParseAddr(prefix.String())
 		if err != nil {
 			return err
@@ -108,26 +110,28 @@ func (n namespace) addAddress(deviceName string, prefix netip.Prefix) error {
 	})
 }
 
-func (n namespace) addDefaultRoute(deviceName string, gateway netip.Addr) error {
-	return n.configureDevice(deviceName, func(device netlink.Link) error {
-		return netlink.RouteAdd(&netlink.Route{LinkIndex: device.Attrs().Index, Gw: gateway.AsSlice()})
+// AddDefaultRoute adds a route whose metric is the device's index, so that each device can have one.
+func (n Namespace) AddDefaultRoute(deviceName string, gateway netip.Addr) error {
+	return n.ConfigureDevice(deviceName, func(device netlink.Link) error {
+		index := device.Attrs().Index
+		return netlink.RouteAdd(&netlink.Route{LinkIndex: index, Gw: gateway.AsSlice(), Priority: index})
 	})
 }
 
 // connect joins n and other with a veth pair that is up and has the same name at both ends. index is that of the end in n.
 // It must differ from the low one that the kernel gives the other end, or the report of a carrier change takes up to a second.
-func (n namespace) connect(other namespace, name string, index int) error {
+func (n Namespace) connect(other Namespace, name string, index int) error {
 	pair := netlink.NewVeth(netlink.LinkAttrs{Name: name, Index: index, TxQLen: -1})
 	pair.PeerName, pair.PeerNamespace = name, netlink.NsFd(other.file.Fd())
-	if err := n.call(func() error { return netlink.LinkAdd(pair) }); err != nil {
+	if err := n.Call(func() error { return netlink.LinkAdd(pair) }); err != nil {
 		return fmt.Errorf("create veth pair %s: %w", name, err)
 	}
-	return errors.Join(n.setDeviceState(name, true), other.setDeviceState(name, true))
+	return errors.Join(n.SetDeviceState(name, true), other.SetDeviceState(name, true))
 }
 
-// listBGPConnections identifies the established connections that n has accepted, as the kernel reports them.
-func (n namespace) listBGPConnections() (connections []string, err error) {
-	err = n.call(func() error {
+// ListBGPConnections identifies the established connections that n has accepted, as the kernel reports them.
+func (n Namespace) ListBGPConnections() (connections []string, err error) {
+	err = n.Call(func() error {
 		files, err := procfs.NewFS(threadDirectory)
 		if err != nil {
 			return err
