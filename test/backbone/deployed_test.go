@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/supervisor"
@@ -20,6 +21,7 @@ import (
 // The death of a card is visible in every way but a wrong table, so this shows that the benchmark can fail.
 func TestDeployedBenchmarkSeesTheLossOfCards(t *testing.T) {
 	const backboneCard, neighborCard = 0, 5 // That neighbor lacks graceful restart.
+	const outage = 4 * time.Second // The routes of a card that returns at once may never be withdrawn.
 	directory := t.TempDir()
 	command := exec.Command(testbed.BinaryPath, "bench", "switchover", "--deployed", "--json", "--kills=2", "--directory", directory,
 		"--neighbors=4", "--prefixes=3000", "--churn=500", "--flows=20", "--timeout=2m")
@@ -34,9 +36,12 @@ func TestDeployedBenchmarkSeesTheLossOfCards(t *testing.T) {
 		}
 		for _, slot := range []int{backboneCard, neighborCard} {
 			cardDirectory := supervisor.GetProcessDirectory(filepath.Join(directory, "routers/edge/state"), fabric.CardMember(slot))
-			if pid, isRunning := supervisor.FindProcess(cardDirectory); !isRunning || syscall.Kill(pid, syscall.SIGKILL) != nil {
+			pid, isRunning := supervisor.FindProcess(cardDirectory)
+			if !isRunning || syscall.Kill(pid, syscall.SIGSTOP) != nil {
 				t.Errorf("card %d is not running", slot)
+				continue
 			}
+			time.AfterFunc(outage, func() { _ = syscall.Kill(pid, syscall.SIGKILL) }) // The supervisor may have been first.
 		}
 	}
 	if command.Wait() == nil {
