@@ -2,9 +2,11 @@ package processor
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 	"time"
 
+	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/wire/route"
 )
@@ -20,6 +22,23 @@ func (i inheritance) listLateInputs() map[netip.Addr]*rib.LateInput {
 		}
 	}
 	return inputs
+}
+
+// confirmWatermarks precedes the export of a connection whose card was late.
+func (n *neighbor) confirmWatermarks(ctx context.Context) error {
+	watermarks, err := n.continued.ConfirmWatermarks(ctx)
+	if err != nil {
+		return fmt.Errorf("continue the connection of a late card: %w", err)
+	}
+	n.peer.ReportEndOfRIBSent(listEndOfRIBSent(watermarks))
+	return nil
+}
+
+func listEndOfRIBSent(watermarks replication.Watermarks) (families route.FamilySet) {
+	for family, watermark := range watermarks {
+		families[family] = watermark.IsEndOfRIBSent
+	}
+	return families
 }
 
 // finishLateInput follows a sweep or flush of family. Until then, the entries that lost input explains stay on the cards.

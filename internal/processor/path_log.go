@@ -27,9 +27,7 @@ func (n *neighbor) startLog(retained *retainedNeighbor) {
 		n.adopted.Continued = &session.Continuation{
 			Socket: continued.Relay, Negotiated: continued.Negotiated, Input: continued.Input,
 			NeedsKeepalive: continued.NeedsKeepalive, Confirmation: n.log.GetConfirmation(),
-		}
-		for family, watermark := range continued.Watermarks {
-			n.adopted.Continued.IsEndOfRIBSent[family] = watermark.IsEndOfRIBSent
+			IsEndOfRIBSent: listEndOfRIBSent(continued.Watermarks),
 		}
 	case retained != nil && retained.Handshake != nil:
 		n.adopted.Continued = &session.Continuation{

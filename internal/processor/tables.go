@@ -20,11 +20,13 @@ type tables struct {
 	layout    *layout
 	routes    map[netip.Addr]*rib.Neighbor
 	processor *processor
+	// earlierLayouts is empty on an active processor. An element is nil for a revision that cannot be read.
+	earlierLayouts map[uint64]*layout
 }
 
 func (p *processor) newTables(options rib.Options) *tables {
 	options.BuildID, options.MemoryBytes = buildinfo.GetBuildID(), memory.GetLimit()
-	created := &tables{rib: rib.New(options), routes: map[netip.Addr]*rib.Neighbor{}, processor: p}
+	created := &tables{rib: rib.New(options), routes: map[netip.Addr]*rib.Neighbor{}, processor: p, earlierLayouts: map[uint64]*layout{}}
 	p.latestRIB.Store(created.rib)
 	return created
 }
@@ -54,7 +56,12 @@ func (t *tables) setLayout(next *layout, ports []rib.Port) (err error) {
 		}
 		err = tx.SetLocalRoutes(localRoutes)
 	})
-	if t.layout = next; err != nil {
+	if t.layout != nil && t.rib.IsStandby() {
+		t.earlierLayouts[t.layout.config.revision] = t.layout
+	}
+	t.layout = next
+	t.rib.SetRevision(next.config.revision)
+	if err != nil {
 		return fmt.Errorf("install the local routes: %w", err)
 	}
 	return nil

@@ -240,13 +240,14 @@ func (t *takeover) applyActions(family route.Family, actions recovery.Actions, n
 	t.owed[family] = slices.DeleteFunc(t.owed[family], func(owed api.PendingEndOfRIB) bool { return !stillOwed[owed.Neighbor] })
 }
 
-// exchangeQueries answers each restarting neighbor that still waits for End-of-RIB.
+// exchangeQueries answers each restarting neighbor that still waits for End-of-RIB. One that was sent no R bit asks nothing.
 func exchangeQueries(family route.Family, actions recovery.Actions, observations []recovery.Observation, neighbors map[route.SourceID]*neighbor) {
 	for _, observation := range observations {
-		if routes := neighbors[observation.Source].routes; actions.BlocksRestart(observation) {
-			routes.AnswerQueries(family)
+		n := neighbors[observation.Source]
+		if actions.BlocksRestart(observation) && n.adopted.Up != (route.FamilySet{}) {
+			n.routes.AnswerQueries(family)
 		} else {
-			routes.IgnoreQueries(family)
+			n.routes.IgnoreQueries(family)
 		}
 	}
 	for _, source := range actions.Query {

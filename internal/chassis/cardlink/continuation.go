@@ -3,7 +3,6 @@ package cardlink
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -16,11 +15,13 @@ import (
 // ErrCardIsLate means that a card has not answered yet, but still may.
 var ErrCardIsLate = errors.New("the card has not answered yet")
 
-// Continuation is a successor's request to continue one BGP connection. It fails after CutOffTimeout in which
-// both processes have had CPU time. Until it ends, the card is sent no Retention, and so keeps the connection and its input.
+// Continuation is a successor's request to continue one BGP connection. It fails after CutOffTimeout in which both processes
+// have had CPU time. Until it fails or is released, the card is sent no Retention, and so keeps the connection and its input.
 type Continuation struct {
-	// Relay may be closed at any time. Other uses require a successful Wait, or JoinLater.
+	// The reads and writes of Relay block until the card has answered, and fail if it refuses.
 	Relay *RelayConn
+	// Release may be called repeatedly. Closing Relay includes it.
+	Release func()
 
 	link   *link
 	socket *joiningConn
@@ -40,13 +41,18 @@ func (p *Programmer) ContinueRelay(card fabric.Member, request RelayRequest, spa
 	relay.Conn = socket
 	c := &Continuation{Relay: relay, link: p.links[card-fabric.ProcessorCount], socket: socket, answered: make(chan struct{})}
 	c.link.update(func() { c.link.continuationCount++ })
+	c.Release = sync.OnceFunc(func() { c.link.update(c.link.finishContinuation) })
+	context.AfterFunc(socket.ctx, c.Release)
 	go func() {
 		defer close(c.answered)
-		defer c.link.update(c.link.finishContinuation)
 		ctx, cancel := socket.clock.WithRunningTimeout(socket.ctx, CutOffTimeout)
 		defer cancel()
 		defer context.AfterFunc(p.ctx, cancel)()
 		c.err = c.awaitAnswer(ctx, spare)
+		socket.join(c.status.InputEnd, c.err)
+		if c.err != nil {
+			c.Release()
+		}
 	}()
 	return c
 }
@@ -86,50 +92,20 @@ func (c *Continuation) sendRequest(ctx context.Context, spare net.Conn) (connect
 	}
 }
 
-// Wait sets Relay.Status once the card has answered. It returns ErrCardIsLate if ctx ends first.
-func (c *Continuation) Wait(ctx context.Context) error {
+// Wait returns the card's answer, or ErrCardIsLate if ctx ends first.
+func (c *Continuation) Wait(ctx context.Context) (RelayStatus, error) {
 	select {
 	case <-c.answered:
+		return c.status, c.err
 	case <-ctx.Done():
-		return ErrCardIsLate
+		return RelayStatus{}, ErrCardIsLate
 	}
-	if c.err == nil {
-		c.Relay.Status = c.status
-		c.socket.join(c.status.InputEnd, nil)
-	}
-	return c.err
 }
 
 // CanJoinLater reports whether the card is still in service, which outlasts a short cut.
 func (c *Continuation) CanJoinLater() (canJoin bool) {
 	c.link.update(func() { canJoin = !c.link.Lost })
 	return canJoin
-}
-
-// JoinLater follows ErrCardIsLate from Wait. Reads and writes of Relay then block until the card answers.
-// They fail if it refuses. They also fail, and the connection is closed, if the answer contradicts what
-// the successor has assumed: if check rejects it, or if the card's FIB was further than start.
-func (c *Continuation) JoinLater(start fib.Position, check func(RelayStatus) error) {
-	go func() {
-		<-c.answered
-		err := c.err
-		if err == nil {
-			err = errors.Join(c.CheckPosition(start), check(c.status))
-			if err != nil {
-				_ = c.Relay.Terminate(nil) // The card also resets a connection that has lost its relay.
-			}
-		}
-		c.socket.join(c.status.InputEnd, err)
-	}()
-}
-
-// CheckPosition follows the card's answer. It fails if the card's FIB was further than start, where this
-// epoch begins. The neighbor may then have been sent changes of which the successor knows nothing.
-func (c *Continuation) CheckPosition(start fib.Position) error {
-	if c.position.Compare(start) > 0 {
-		return fmt.Errorf("%s had reached %v, expected at most %v", c.link.member, c.position, start)
-	}
-	return nil
 }
 
 // CaughtUp is closed once the reader of Relay has asked for more than the input that the

@@ -79,10 +79,12 @@ type link struct {
 	retention       []byte
 	keepsJournal    bool
 	journalSequence uint64
-	// continuationCount counts the requests of ContinueRelay that the card has not answered.
+	// continuationCount counts the requests of ContinueRelay that have neither failed nor been released.
 	continuationCount int
 	// fencedPosition is nil, or that of the card's first summary with a FIB.
 	fencedPosition *fib.Position
+	// lost is nil until saveLostChanges has a result.
+	lost *lostChanges
 }
 
 func newLink(programmer *Programmer, member fabric.Member) *link {
@@ -169,6 +171,9 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 	case <-l.programmer.ready:
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if err := l.saveLostChanges(connection, summary); err != nil {
+		return err
 	}
 	go func() { disconnect(l.readReports(ctx, connection)) }()
 	size, err := l.reconcile(ctx, progressWriter{connection}, summary)

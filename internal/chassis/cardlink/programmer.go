@@ -56,6 +56,8 @@ type Programmer struct {
 	ready                  chan struct{}
 	cardsChanged, advanced wait.Signal
 	pdus                   chan PDU
+	// inheritedPosition is that of the FIB which ReadTail has adopted. It does not change once ready is closed.
+	inheritedPosition fib.Position
 	// routesMutex precedes mutex. PauseRoutes holds it.
 	routesMutex sync.Mutex
 

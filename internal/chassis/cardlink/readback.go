@@ -135,6 +135,7 @@ func (p *Programmer) adoptMirror(mirror Mirror, tail Tail, expectedDigest uint64
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.replica, p.journal, p.sequence, p.startSequence = mirror.Replica, recent, sequence, sequence
+	p.inheritedPosition = tail.Snapshot.Position
 	close(p.ready)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/tcp"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -67,8 +68,7 @@ type Inspection struct {
 	// These two describe the neighbor's last established connection at its latest BFD
 	// failure. MayRestart is that of SessionParameters.
 	WasOpenAtBFDFailure, MayRestart bool `json:",omitempty"`
-	// HasNeighborEndedSession is set if the card has discarded the last established connection
-	// after the neighbor had ended it in a way that retains no routes.
+	// HasNeighborEndedSession is set if the neighbor has ended the last established connection in a way that retains no routes.
 	HasNeighborEndedSession bool `json:",omitempty"`
 }
 
@@ -105,6 +105,10 @@ type RelayStatus struct {
 	InputStart, InputEnd uint64 `json:",omitempty"`
 	// Watermark is the last one whose preceding messages the card has accepted.
 	Watermark []byte `json:",omitempty"`
+	// WatermarkEpoch is that of the processor that has sent Watermark.
+	WatermarkEpoch fabric.Epoch `json:",omitzero"`
+	// EndOfRIB lists the families whose marker the card has accepted for the neighbor.
+	EndOfRIB route.FamilySet `json:",omitzero"`
 	// BFDFailureCount is PortState.CountBFDFailures before a new connection or an Inspection.
 	BFDFailureCount uint64 `json:",omitempty"`
 	// OutputOffset answers RelayResume. It counts the bytes that the card has accepted in this epoch.

@@ -14,6 +14,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/tcp"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -75,9 +76,11 @@ type connection struct {
 	input              inputLog
 	// isUnprotected is set if no successor will continue the connection, although input is retained.
 	isUnprotected bool
-	// watermark is nil until a processor has sent one.
-	watermark  []byte
-	parameters *cardlink.SessionParameters
+	// These three are those of cardlink.RelayStatus. watermark is nil until a processor has sent one.
+	watermark      []byte
+	watermarkEpoch fabric.Epoch
+	endOfRIB       route.FamilySet
+	parameters     *cardlink.SessionParameters
 	// lastAcceptTime is when a processor last sent a message.
 	lastAcceptTime time.Time
 	handover       handover
@@ -166,7 +169,7 @@ func (r *Relay) reconfigure(c *connection) error {
 func (c *connection) getStatus() cardlink.RelayStatus {
 	status := cardlink.RelayStatus{ID: c.id, InputStart: c.input.getStart(), InputEnd: c.input.end}
 	if c.isProtected() {
-		status.Watermark = c.watermark
+		status.Watermark, status.WatermarkEpoch, status.EndOfRIB = c.watermark, c.watermarkEpoch, c.endOfRIB
 	}
 	return status
 }

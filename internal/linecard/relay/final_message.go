@@ -10,16 +10,35 @@ import (
 	"nsfr/internal/wire/bgp"
 )
 
-// recordAbort tells the history who has ended c, since no processor may have read its
-// last input. The caller holds mutex.
+// No processor may have read the last input of a connection when it must decide about the neighbor's routes: the
+// input waits behind other work, or the processor is lost. The card therefore records how the neighbor has ended it.
+
+// recordAbort tells the history who has ended c. The caller holds mutex.
 func (c *connection) recordAbort() {
-	switch isOpen := isEstablished(c.neighborSide); {
-	case c.isEnding:
-	case c.parameters != nil && (!isOpen && !c.parameters.MayRestart || c.deletesRoutes(c.readFinalNotification())):
+	if c.isEnding {
+		return
+	}
+	isOpen := isEstablished(c.neighborSide)
+	_ = c.neighborSide.CloseRead() // No read blocks after this, or on a socket for which it fails.
+	if c.hasSessionEnded(!isOpen) {
 		c.history.recordSessionEnd(c)
-	case isOpen:
+	} else if isOpen {
 		c.history.recordReset(c.id)
 	}
+}
+
+// recordNeighborClose does nothing while c is open.
+func (c *connection) recordNeighborClose() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !isEstablished(c.neighborSide) && c.hasSessionEnded(!c.isEnding) {
+		c.history.recordSessionEnd(c)
+	}
+}
+
+// hasSessionEnded reports whether the neighbor has ended c in a way that retains no routes. The caller holds mutex.
+func (c *connection) hasSessionEnded(hasClosedFirst bool) bool {
+	return c.parameters != nil && (hasClosedFirst && !c.parameters.MayRestart || c.deletesRoutes(c.readFinalNotification()))
 }
 
 // deletesRoutes reports whether the receiver of notification, which may be nil, retains no routes.
@@ -28,8 +47,7 @@ func (c *connection) deletesRoutes(notification []byte) bool {
 	return notification != nil && !c.parameters.GracefulRestart || c.requiresDelivery(notification)
 }
 
-// readFinalNotification returns the NOTIFICATION with which the input of an aborted
-// connection ends, or nil. The caller holds mutex.
+// readFinalNotification returns the NOTIFICATION with which the input ends, or nil. The caller holds mutex.
 func (c *connection) readFinalNotification() []byte {
 	input := c.readFinalInput()
 	for length := bgp.HeaderLength + 2; length <= min(len(input), bgp.MaxMessageLength); length++ {
@@ -40,12 +58,13 @@ func (c *connection) readFinalNotification() []byte {
 	return nil
 }
 
-// readFinalInput ends the input, and returns at least its last message, whether or not relayInput has read it.
+// readFinalInput returns at least the last message, whether or not relayInput has read it. No read of the socket may block.
 func (c *connection) readFinalInput() []byte {
-	_ = c.neighborSide.CloseRead() // No read blocks after this, or on a socket for which it fails.
-	c.readAhead.mutex.Lock()
-	defer c.readAhead.mutex.Unlock()
+	r := &c.readAhead
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	unread := make([]byte, getQueueSize(c.neighborSide, unix.SIOCINQ))
 	byteCount, _ := tcp.ReadAvailable(c.neighborSide, unread) // An error leaves the input that was read earlier.
-	return slices.Concat(c.readAhead.tail, c.readAhead.input, unread[:byteCount])
+	r.input = append(r.input, unread[:byteCount]...)
+	return slices.Concat(r.tail, r.input)
 }

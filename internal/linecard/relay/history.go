@@ -87,7 +87,14 @@ func (c *connection) isOpen() bool { return !c.isTerminating() && isEstablished(
 func (h *neighborHistory) recordSessionEnd(c *connection) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.hasNeighborEndedSession = h.hasNeighborEndedSession || h.established == c
+	h.hasNeighborEndedSession = h.hasNeighborEndedSession || h.established == c && h.timedOutID != c.id
+}
+
+// recordConfirmation follows the processor's choice of a new connection, before which it has asked about the last one.
+func (h *neighborHistory) recordConfirmation() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.hasNeighborEndedSession = false
 }
 
 func (h *neighborHistory) recordEnd(c *connection) {
@@ -201,6 +208,9 @@ func (r *Relay) serveInspect(processorSide net.Conn, request cardlink.RelayReque
 	})
 	if err != nil {
 		return err
+	}
+	if c != nil {
+		c.recordNeighborClose()
 	}
 	isOpen := func() bool { return c != nil && c.isOpen() }
 	status := history.inspect(request.ID, isOpen)

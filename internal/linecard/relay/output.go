@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/platform/tcp"
 	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -76,6 +77,7 @@ type parsedOutput struct {
 	messages   []byte
 	watermark  []byte
 	parameters *cardlink.SessionParameters
+	endOfRIB   route.FamilySet
 }
 
 // parseOutput moves the BGP messages to the start of output.
@@ -100,6 +102,7 @@ func parseOutput(output []byte) (parsed parsedOutput, err error) {
 				return parsed, fmt.Errorf("decode session parameters: %w", err)
 			}
 		default:
+			parsed.noteEndOfRIB(rest[:length])
 			if len(parsed.messages) == parsed.size {
 				parsed.messages = output[:parsed.size+length] // append would copy the messages onto themselves.
 			} else {
@@ -107,6 +110,17 @@ func parseOutput(output []byte) (parsed parsedOutput, err error) {
 			}
 		}
 		parsed.size += length
+	}
+}
+
+// noteEndOfRIB takes one message, or a run of UPDATEs that are longer than any marker.
+func (p *parsedOutput) noteEndOfRIB(message []byte) {
+	const minUpdateLength = bgp.HeaderLength + 4
+	if bgp.GetMessageType(message) != bgp.TypeUpdate || len(message) < minUpdateLength {
+		return
+	}
+	if family, isMarker := bgp.ParseEndOfRIB(message); isMarker {
+		p.endOfRIB[family] = true
 	}
 }
 
@@ -119,7 +133,13 @@ func (c *connection) acceptOutput(sender *attachment, parsed parsedOutput) bool 
 	}
 	c.lastAcceptTime, sender.outputOffset = time.Now(), sender.outputOffset+uint64(parsed.size)
 	if parsed.watermark != nil {
-		c.watermark = parsed.watermark
+		if c.watermark == nil {
+			c.history.recordConfirmation()
+		}
+		c.watermark, c.watermarkEpoch = parsed.watermark, c.epoch
+	}
+	for family, isMarker := range parsed.endOfRIB {
+		c.endOfRIB[family] = c.endOfRIB[family] || isMarker
 	}
 	if parsed.parameters != nil && c.parameters == nil {
 		if c.parameters = parsed.parameters; !c.parameters.GracefulRestart {

@@ -199,6 +199,7 @@ func (c *connection) recordEndOfInput(err error) {
 	const finSize = 1 // The neighbor may close before the card's own FIN arrives.
 	isOutputAcknowledged := tcp.GetQueueSize(c.neighborSide, unix.SIOCOUTQ) <= finSize && c.ctx.Err() == nil
 	c.history.withdrawals.recordEndOfInput(c.id, cmp.Or(err, io.EOF), isOutputAcknowledged)
+	c.recordNeighborClose()
 }
 
 // ListRemovalsFunc has the signature of fib.Replica.ListRemovals.

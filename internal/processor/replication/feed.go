@@ -247,7 +247,7 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 		f.lastRouteSequence = next.routes[len(next.routes)-1].GetSequence()
 	}
 	f.sent = position{Sequence: next.through, JournalStart: max(f.sent.JournalStart, min(f.minWatermark, f.lastRouteSequence))}
-	f.mirrored.JournalStart = f.sent.JournalStart
+	f.mirrored.JournalStart, f.sent.ExportRevision = f.sent.JournalStart, f.exportRevision
 	f.mutex.Unlock()
 	owed, owedError := f.writeOwed(next.owed)
 	err = cmp.Or(err, owedError, fabric.WriteJSONFrame(f.writer, frameBatchEnd, f.sent))

@@ -164,6 +164,8 @@ func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, p
 		if reached.JournalStart > f.journalStart {
 			table.TrimJournal(reached.JournalStart)
 		}
+		f.Tables.KeepRevisions(reached.ExportRevision)
+		f.exportRevision = reached.ExportRevision
 		f.Mirror.Position.Sequence, f.journalStart, f.isUsable = reached.Sequence, reached.JournalStart, true
 	default:
 		return fmt.Errorf("unexpected frame type %d", frameType)

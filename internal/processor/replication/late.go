@@ -1,47 +1,69 @@
 package replication
 
 import (
+	"context"
 	"errors"
-	"fmt"
-	"slices"
 
 	"nsfr/internal/chassis/cardlink"
-	"nsfr/internal/chassis/fib"
-	"nsfr/internal/processor/rib"
 )
 
-// admitLateCard returns the final error of a continuation whose attempt has ended with attemptError. start is the cards' state.
-func (s *State) admitLateCard(successor Successor, result *Continued, start fib.Snapshot, attemptError error) error {
+// A late card costs its neighbors time and nothing else. The successor learns three things from the card, and can do without
+// each until the card answers:
+//
+//   - The input that the standby lacks. The prefixes that it may have changed stay as they are (rib.LateInput).
+//   - The watermark. The neighbor is assumed to hold the most that it can, and is sent nothing.
+//   - The FIB batches that no other card has. Their prefixes are restated to the neighbor.
+
+// admitContinuation returns the final error of a continuation whose attempt has ended with attemptError.
+func (s *State) admitContinuation(successor Successor, result *Continued, attemptError error) error {
 	switch {
-	case attemptError == nil:
-		return result.continuation.CheckPosition(start.Position)
-	case !errors.Is(attemptError, cardlink.ErrCardIsLate) || !result.continuation.CanJoinLater():
+	case attemptError == nil && !result.continuation.HasLostChanges():
+		result.continuation.Release()
+		return nil
+	case errors.Is(attemptError, cardlink.ErrCardIsLate) && result.continuation.CanJoinLater():
+		result.LateInput, result.NeedsKeepalive = result.Routes.NewLateInput(), true
+	case attemptError != nil:
 		return attemptError
 	}
 	successor.Logger.Warn("the card is late, and will join with its BGP connection", "card", result.Card, "neighbor", result.Neighbor)
-	s.joinLater(result, start.Position)
+	sequence := s.journalStart
+	if result.owedSequence >= s.journalStart {
+		sequence = 0
+	}
+	result.IsLate, result.Watermarks = true, result.Stream.AssumeLateWatermarks(sequence, s.exportRevision)
 	return nil
 }
 
-// joinLater continues a connection whose card has not answered. The neighbor is assumed to have been sent only
-// the changes up to the start of the journal, which is the least that any protected connection has been sent.
-func (s *State) joinLater(result *Continued, start fib.Position) {
-	assumed, families := result.Stream.AssumeWatermarks(s.journalStart), result.Negotiated.Families
-	result.Watermarks, result.LateInput = assumed, result.Routes.NewLateInput()
-	result.continuation.JoinLater(start, func(status cardlink.RelayStatus) error {
-		actual, _, err := decodeWatermarks(status.Watermark, families)
-		if err == nil && !slices.EqualFunc(actual[:], assumed[:], rib.Watermark.Covers) {
-			return fmt.Errorf("the watermarks are %+v, expected at least %+v", actual, assumed)
-		}
-		return err
-	})
+// ConfirmWatermarks precedes the export of a late connection, and returns the card's watermarks. It waits for the late
+// input too, so that the neighbor is sent no route that is older than one which it has. After an error the connection must end.
+func (c *Continued) ConfirmWatermarks(ctx context.Context) (Watermarks, error) {
+	defer c.continuation.Release()
+	status, err := c.continuation.Wait(ctx)
+	if err != nil {
+		return Watermarks{}, err
+	}
+	watermarks, err := c.checkWatermarks(status)
+	if err != nil {
+		return watermarks, err
+	}
+	lostChanges, err := c.continuation.ReadLostChanges(ctx)
+	if err != nil {
+		return watermarks, err
+	}
+	if c.LateInput != nil {
+		c.FinishLateInput(ctx.Done())
+	}
+	if err := c.state.Tables.GetRIB().WaitSelected(ctx); err != nil {
+		return watermarks, err
+	}
+	return watermarks, c.Stream.ConfirmWatermarks(watermarks, lostChanges)
 }
 
-// FinishLateInput follows the promotion. It returns once the session has read the late input, or the epoch has ended.
-func (c *Continued) FinishLateInput(epochEnded <-chan struct{}) {
+// FinishLateInput follows the promotion. It returns once the session has read the late input, or done is closed.
+func (c *Continued) FinishLateInput(done <-chan struct{}) {
 	select {
 	case <-c.continuation.CaughtUp():
 		c.LateInput.Finish()
-	case <-epochEnded:
+	case <-done:
 	}
 }

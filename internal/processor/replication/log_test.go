@@ -48,6 +48,7 @@ func newTestTables(t *testing.T) *testTables {
 
 func (t *testTables) GetRIB() *rib.RIB                    { return t.table }
 func (t *testTables) FindRoutes(netip.Addr) *rib.Neighbor { return t.routes }
+func (t *testTables) KeepRevisions(uint64)                {}
 
 // describePaths returns the attributes and the stale mark of each path.
 func (t *testTables) describePaths() map[route.Prefix]string {

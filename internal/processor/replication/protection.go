@@ -40,7 +40,7 @@ func (s *Sender) RunRetention() {
 func (s *Sender) retain() (interval time.Duration) {
 	s.retentionMutex.Lock()
 	defer s.retentionMutex.Unlock()
-	cards := s.programmer.GetCards()
+	cards, exportRevision := s.programmer.GetCards(), s.rib.GetExportRevision()
 	retentions, needsPoll := make([]cardlink.Retention, len(cards)), make([]bool, len(cards))
 
 	s.mutex.Lock()
@@ -51,7 +51,7 @@ func (s *Sender) retain() (interval time.Duration) {
 		interval = retentionInterval
 	}
 	statuses := indexStatuses(cards)
-	s.minWatermark = s.mirrored.Sequence
+	s.minWatermark, s.exportRevision = s.mirrored.Sequence, exportRevision
 	for _, l := range s.logs {
 		l.addRetention(retentions)
 		if !l.head.IsEstablished || l.state == stateAbsent {
@@ -66,10 +66,13 @@ func (s *Sender) retain() (interval time.Duration) {
 		}
 		if l.mayContinue() {
 			// A missing report counts as 0.
-			_, watermark, err := decodeWatermarks(statuses[l.head.ID].Watermark, l.head.Negotiated.Families)
-			l.setBehindJournal(err == nil && watermark < s.mirrored.JournalStart)
-			needsPoll[slot] = needsPoll[slot] || watermark < s.lastRouteSequence
-			s.minWatermark = min(s.minWatermark, watermark)
+			_, watermark, err := decodeWatermarks(statuses[l.head.ID], s.programmer.GetEpoch(), l.head.Negotiated.Families)
+			l.setBehindJournal(err == nil && watermark.Sequence < s.mirrored.JournalStart)
+			needsPoll[slot] = needsPoll[slot] || watermark.Sequence < s.lastRouteSequence || watermark.Revision < s.layout.Revision
+			s.minWatermark = min(s.minWatermark, watermark.Sequence)
+			if err == nil {
+				s.exportRevision = min(s.exportRevision, watermark.Revision)
+			}
 		}
 	}
 	s.mutex.Unlock()
@@ -171,12 +174,12 @@ func (l *Log) mayContinue() bool {
 // explainRetention applies to a log whose connection is established.
 func (s *Sender) explainRetention(l *Log, statuses map[cardlink.ConnectionID]cardlink.RelayStatus) string {
 	status, isReported := statuses[l.head.ID]
-	_, watermark, err := decodeWatermarks(status.Watermark, l.head.Negotiated.Families)
+	_, watermark, err := decodeWatermarks(status, s.programmer.GetEpoch(), l.head.Negotiated.Families)
 	connections := l.listConnections()
 	switch {
 	case !isReported || len(connections) == 0 || status.InputStart > connections[len(connections)-1].Input.Offset:
 		return "its card does not retain the input that the standby lacks"
-	case l.mayContinue() && (err != nil || max(watermark, l.getOwedSequence()) < s.mirrored.JournalStart):
+	case l.mayContinue() && (err != nil || max(watermark.Sequence, l.getOwedSequence()) < s.mirrored.JournalStart):
 		return "the standby does not know yet what the neighbor has been sent"
 	default:
 		return ""

@@ -42,6 +42,7 @@ package replication
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"net/netip"
 
 	"nsfr/internal/chassis/cardlink"
@@ -104,6 +105,8 @@ type position struct {
 	Sequence uint64
 	// JournalStart is the sequence after which the standby knows which prefixes changed.
 	JournalStart uint64
+	// ExportRevision is the lowest rib.Watermark.Revision that a successor may find.
+	ExportRevision uint64 `json:",omitempty"`
 }
 
 type acknowledgement struct {
@@ -182,16 +185,24 @@ func AppendWatermarks(buffer []byte, watermarks Watermarks) []byte {
 	return cardlink.AppendWatermark(buffer, encoded)
 }
 
-// decodeWatermarks also returns the lowest sequence in families.
-func decodeWatermarks(encoded []byte, families route.FamilySet) (watermarks Watermarks, minSequence uint64, err error) {
-	if _, err := binary.Decode(encoded, binary.BigEndian, &watermarks); err != nil {
-		return watermarks, 0, fmt.Errorf("decode watermark of %d bytes: %w", len(encoded), err)
+// decodeWatermarks returns those of status for a reader of the FIB stream of epoch. lowest has the lowest sequence
+// and revision in families. An epoch may have reused the sequences of an earlier one, so those count as 0.
+func decodeWatermarks(
+	status cardlink.RelayStatus, epoch fabric.Epoch, families route.FamilySet,
+) (watermarks Watermarks, lowest rib.Watermark, err error) {
+	if _, err := binary.Decode(status.Watermark, binary.BigEndian, &watermarks); err != nil {
+		return watermarks, lowest, fmt.Errorf("decode watermark of %d bytes: %w", len(status.Watermark), err)
 	}
-	minSequence = ^uint64(0)
+	lowest.Sequence, lowest.Revision = math.MaxUint64, math.MaxUint64
 	for family, isNegotiated := range families {
+		watermark := &watermarks[family]
+		watermark.IsEndOfRIBSent = status.EndOfRIB[family] // The card may have accepted the marker without the next watermark.
+		if status.WatermarkEpoch != epoch {
+			watermark.Sequence = 0
+		}
 		if isNegotiated {
-			minSequence = min(minSequence, watermarks[family].Sequence)
+			lowest.Sequence, lowest.Revision = min(lowest.Sequence, watermark.Sequence), min(lowest.Revision, watermark.Revision)
 		}
 	}
-	return watermarks, minSequence, nil
+	return watermarks, lowest, nil
 }

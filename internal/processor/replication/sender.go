@@ -73,6 +73,8 @@ type Sender struct {
 	mirrored position
 	// minWatermark is the lowest that the cards have reported for a held session.
 	minWatermark uint64
+	// exportRevision is the next position.ExportRevision.
+	exportRevision uint64
 	// lastRouteSequence is the highest sent one that a watermark is certain to reach.
 	lastRouteSequence uint64
 	flushed           []LogID

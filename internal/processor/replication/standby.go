@@ -27,6 +27,8 @@ const redialInterval = 20 * time.Millisecond
 type Tables interface {
 	GetRIB() *rib.RIB
 	ApplyLayout(Layout) error
+	// KeepRevisions states that a promotion may need the export rules of each revision from first on.
+	KeepRevisions(first uint64)
 	// FindRoutes returns nil for an address that the layout lacks.
 	FindRoutes(neighbor netip.Addr) *rib.Neighbor
 	// GuardImport returns the importer of stream for UPDATEs that no processor has survived yet.
@@ -41,8 +43,9 @@ type State struct {
 	isUsable bool
 	// demoted is nil unless the tables are those of this processor's own epoch. It has
 	// their established connections until the first stream.
-	demoted      map[cardlink.ConnectionID]*rib.Neighbor
-	journalStart uint64
+	demoted map[cardlink.ConnectionID]*rib.Neighbor
+	// These two are from the last position.
+	journalStart, exportRevision uint64
 	// changes is the working memory of mirrorBatches.
 	changes []route.Change
 	// neighbors and logs have the same values.

@@ -21,11 +21,14 @@ type Continued struct {
 	*HeldNeighbor
 	Relay      *cardlink.RelayConn
 	Watermarks Watermarks
+	// IsLate is set if Watermarks are an assumption. ConfirmWatermarks must then precede the export.
+	IsLate bool
 	// NeedsKeepalive is set if the neighbor has been sent no UPDATE, and so may lack the handshake's KEEPALIVE too.
 	NeedsKeepalive bool
 	// LateInput is nil if the paths reflect all of the input that the card had read.
 	LateInput    *rib.LateInput
 	continuation *cardlink.Continuation
+	state        *State
 	// replayed is the input from start, which is where the standby was.
 	start    session.InputState
 	replayed []byte
@@ -118,7 +121,7 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 
 	var continued []Continued
 	for _, replay := range replays {
-		if replay.finish(tail.Snapshot) {
+		if replay.finish() {
 			continued = append(continued, replay.continued)
 		} else {
 			s.retained = append(s.retained, replay.Retained)
@@ -147,14 +150,14 @@ func (r *logReplay) applyMissedRecords(records []Record) {
 	}
 }
 
-// finish reports whether the established connection continues. start is the cards' state.
-func (r *logReplay) finish(start fib.Snapshot) (isContinued bool) {
+// finish reports whether the established connection continues.
+func (r *logReplay) finish() (isContinued bool) {
 	if !r.IsEstablished || r.Stream == nil {
 		return false
 	}
 	err := errLogIsGone
 	if !r.lacksRecords && !r.lacksInput {
-		err = r.state.admitLateCard(r.Successor, &r.continued, start, r.continuationError)
+		err = r.state.admitContinuation(r.Successor, &r.continued, r.continuationError)
 	}
 	if err == nil {
 		return true

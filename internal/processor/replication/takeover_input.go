@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 
 // readConnection applies the input of the established connection that its card retains.
 func (r *logReplay) readConnection(mayContinue bool) {
-	r.continued, r.continuationError, r.hasInput = Continued{HeldNeighbor: r.HeldNeighbor}, errNotAttempted, false
+	r.continued, r.continuationError, r.hasInput = Continued{HeldNeighbor: r.HeldNeighbor, state: r.state}, errNotAttempted, false
 	if mayContinue && r.IsNonstop && !r.lacksInput {
 		r.continuationError = r.continueSession()
 	}
@@ -54,15 +55,18 @@ func (r *logReplay) continueSession() (err error) {
 	r.resendBuffer = nil
 	ctx, cancel := wait.WithRunningTimeout(r.getCardContext(), lateTimeout)
 	defer cancel()
-	if err := result.continuation.Wait(ctx); err != nil {
+	status, err := result.continuation.Wait(ctx)
+	if err != nil {
 		return err
 	}
 	failpoint.CrashIfEnabled("takeover-first-continuation")
-	if err := result.adoptWatermarks(r.state.journalStart); err != nil {
+	result.NeedsKeepalive = len(status.Watermark) == 0
+	result.Watermarks, err = result.checkWatermarks(status)
+	if err != nil {
 		return err
 	}
 	importer := r.state.Tables.GuardImport(r.Neighbor, r.Stream)
-	result.replayed, r.hasInput, err = drainInput(result.Relay, &r.Input, replacedImport{r.Stream, importer.Import})
+	result.replayed, r.hasInput, err = drainInput(result.Relay, status.InputEnd, &r.Input, replacedImport{r.Stream, importer.Import})
 	switch {
 	case err == nil:
 		importer.ClearEarlierDeaths()
@@ -72,20 +76,20 @@ func (r *logReplay) continueSession() (err error) {
 	return err
 }
 
-// adoptWatermarks fails unless the standby knows every change after the card's watermarks, or what the neighbor is owed.
-func (c *Continued) adoptWatermarks(journalStart uint64) error {
-	if c.NeedsKeepalive = len(c.Relay.Status.Watermark) == 0; c.NeedsKeepalive {
-		for family := range c.Watermarks {
-			c.Watermarks[family].Sequence = journalStart
+// checkWatermarks returns the watermarks of status, if the standby knows every change after them or what the neighbor is owed.
+func (c *Continued) checkWatermarks(status cardlink.RelayStatus) (watermarks Watermarks, err error) {
+	journalStart := c.state.journalStart
+	if len(status.Watermark) == 0 { // The neighbor has been sent no UPDATE.
+		for family := range watermarks {
+			watermarks[family].Sequence, watermarks[family].Revision = journalStart, math.MaxUint64
 		}
-		return nil
+		return watermarks, nil
 	}
-	watermarks, sequence, err := decodeWatermarks(c.Relay.Status.Watermark, c.Negotiated.Families)
-	if err == nil && max(sequence, c.owedSequence) < journalStart {
-		return fmt.Errorf("its watermark %d precedes the journal, which starts at %d", sequence, journalStart)
+	watermarks, lowest, err := decodeWatermarks(status, c.state.Mirror.Position.Epoch, c.Negotiated.Families)
+	if err == nil && max(lowest.Sequence, c.owedSequence) < journalStart {
+		err = fmt.Errorf("its watermark %d precedes the journal, which starts at %d", lowest.Sequence, journalStart)
 	}
-	c.Watermarks = watermarks
-	return err
+	return watermarks, err
 }
 
 // continueHandshake leaves all of the input after the neighbor's OPEN to the session.
@@ -114,7 +118,7 @@ func (r *logReplay) replayEndedInput() {
 		defer context.AfterFunc(ctx, func() { _ = relay.Close() })()
 		importer, state := r.state.Tables.GuardImport(r.Neighbor, r.Stream), relay.Status.Inspection.State
 		r.wasOpen = state == cardlink.ConnectionOpen || state == cardlink.ConnectionReset
-		_, r.hasInput, err = drainInput(relay, &r.Input, replacedImport{r.Stream, importer.Import})
+		_, r.hasInput, err = drainInput(relay, relay.Status.InputEnd, &r.Input, replacedImport{r.Stream, importer.Import})
 		// After a connection that had ended, the fatal UPDATE may have come on the next one.
 		if r.hasInput && r.wasOpen {
 			importer.ClearEarlierDeaths()
@@ -125,12 +129,12 @@ func (r *logReplay) replayEndedInput() {
 	}
 }
 
-// drainInput replays, from state, the input that the card had read when it answered. What it
+// drainInput replays, from state, the input up to inputEnd, which the card had read when it answered. What it
 // cannot apply is left for a session to read. isComplete is false if importer has refused a valid UPDATE.
 func drainInput(
-	relay *cardlink.RelayConn, state *session.InputState, importer session.Importer,
+	relay *cardlink.RelayConn, inputEnd uint64, state *session.InputState, importer session.Importer,
 ) (replayed []byte, isComplete bool, err error) {
-	input := make([]byte, 0, min(relay.Status.InputEnd-state.Offset, cardlink.MaxRetainedInput))
+	input := make([]byte, 0, min(inputEnd-state.Offset, cardlink.MaxRetainedInput))
 	appliedSize, isComplete := 0, true
 	checked := replacedImport{importer, func(updates []byte) error {
 		err := importer.Import(updates)

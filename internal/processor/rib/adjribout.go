@@ -104,10 +104,11 @@ func (out *adjRIBOut) joinGroup(nextHop []byte, rules *exportRules) {
 	switch {
 	case previous == nil:
 		out.beginConnection(rules)
+		out.progress.watermark.Revision = e.revision
 	case previous.rules.key == rules.key && hasSameNextHop:
 		return
 	default:
-		out.progress.recordReplacedRules(previous.rules, out.table.rib.isStandby.Load())
+		out.progress.hasEarlierRules = true
 		out.enterGroup(rules)
 	}
 	out.nextHop, out.progress.exportHash = nextHop, hashExport(rules.key, nextHop)
@@ -247,8 +248,10 @@ func (out *adjRIBOut) scheduleEndOfRIB() {
 	e := &out.table.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	out.endOfRIBVersion = e.position.version
-	out.wake.Notify()
+	if !out.progress.watermark.IsEndOfRIBSent {
+		out.endOfRIBVersion = e.position.version
+		out.wake.Notify()
+	}
 }
 
 // getSentPosition returns a position up to which every change has been in a

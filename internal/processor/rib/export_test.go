@@ -181,7 +181,7 @@ func TestChangeIsPendingUntilExported(t *testing.T) {
 func (r *testRouter) setExportPolicy(exportPolicy *policy.Policy) {
 	config := makeNeighborConfig(2)
 	config.Export = exportPolicy
-	r.neighbors[2].Reconfigure(config)
+	r.neighbors[2].commitRevision(config, r.getRevision()+1)
 }
 
 // resetSession ends a session whose neighbor retains no routes.

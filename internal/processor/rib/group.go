@@ -34,6 +34,8 @@ type exportTable struct {
 	outdated      bitset.Set
 	configVersion uint32
 	overtaken     overtakenRoutes
+	// revision is the argument of SetRevision.
+	revision uint64
 	// replacedExports holds each element of a chain commitState.unchecked. None is empty.
 	replacedExports []*replacedExport
 	// getEarlierPolicies is nil unless the routes are provisional: see RIB.RestrictExport.

@@ -49,27 +49,6 @@ func (l *LateInput) FinishFamilies(families ...route.Family) {
 // a channel that is closed when none does. Until then a new stream is not sent those prefixes.
 func (l *LateInput) GetFinished(family route.Family) <-chan struct{} { return l.finished[family] }
 
-// AssumeWatermarks returns the watermarks of a connection that has been sent its whole table and
-// End-of-RIB under the stream's rules, and every change up to sequence.
-func (s *Stream) AssumeWatermarks(sequence uint64) (watermarks [route.FamilyCount]Watermark) {
-	for _, family := range route.Families {
-		if out := s.findAdjRIBOut(family); out != nil {
-			out.table.export.mutex.Lock()
-			watermarks[family] = Watermark{
-				Sequence: sequence, Export: out.progress.exportHash, Refresh: out.progress.refreshRequest, IsEndOfRIBSent: true,
-			}
-			out.table.export.mutex.Unlock()
-		}
-	}
-	return watermarks
-}
-
-// Covers reports whether a connection with w has been sent everything that one with other has.
-func (w Watermark) Covers(other Watermark) bool {
-	return w.Sequence >= other.Sequence && w.Export == other.Export && w.Refresh >= other.Refresh &&
-		(w.IsEndOfRIBSent || !other.IsEndOfRIBSent)
-}
-
 // deferToLateInput reports whether late input may explain why the selection of id differs from its mirrored
 // entry, and that entry still delivers packets. It then leaves id to keepLateEntry. It needs the selection lock.
 func (t *table) deferToLateInput(id uint32, lateInputs []*LateInput) bool {

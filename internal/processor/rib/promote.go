@@ -3,6 +3,7 @@ package rib
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"time"
 
 	"nsfr/internal/platform/failpoint"
@@ -26,7 +27,15 @@ type Promotion struct {
 	Restarted, Awaited map[*Neighbor]route.FamilySet
 	// LateInputs has an element for each resumed stream that lacks input. WaitSelected must precede Promote.
 	LateInputs []*LateInput
+	// FindConfig is called for each revision from a Watermark.Revision up to the current one.
+	FindConfig FindConfigFunc
 }
+
+// FindConfigFunc returns the config that neighbor had in an earlier revision, or nil if that is unknown.
+type FindConfigFunc func(neighbor netip.Addr, revision uint64) *NeighborConfig
+
+// IsStandby reports whether the RIB awaits a promotion.
+func (r *RIB) IsStandby() bool { return r.isStandby.Load() }
 
 // WaitSelected returns once everything that was imported before the call is
 // selected and published. On a standby, the advertised prefixes are then current.
@@ -180,7 +189,7 @@ func (t *table) promote(promotion *Promotion) {
 	for _, group := range e.groups {
 		resumed := group.inheritUnrecorded(&t.mirror.journaled, unknown)
 		for _, out := range resumed {
-			out.resume(promotion.Resumed[out.stream][t.family], t.rib.selector.trimmedSequence.Load(), unknown)
+			out.resume(promotion.Resumed[out.stream][t.family], t.rib.selector.trimmedSequence.Load(), unknown, promotion.FindConfig)
 		}
 		group.inheritChanges(e, resumed, &journal, unknown)
 		members = append(members, resumed...)

@@ -18,6 +18,8 @@ type testStandby struct {
 	neighbors [3]*Neighbor
 	sessions  [3]testSession
 	sequence  uint64
+	// earlierConfigs holds those of the third neighbor, by revision.
+	earlierConfigs map[uint64]*NeighborConfig
 	// beforePromotion and afterPromotion, unless nil, run directly before and after Promote.
 	beforePromotion, afterPromotion func()
 }
@@ -26,7 +28,7 @@ type testStandby struct {
 func runWithStandby(t *testing.T, prefixes []route.Prefix, test func(*testing.T, *testRouter, *testStandby)) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		r.SetSettings(nonstopSettings)
-		s := &testStandby{RIB: New(Options{Settings: nonstopSettings, Standby: true})}
+		s := &testStandby{RIB: New(Options{Settings: nonstopSettings, Standby: true}), earlierConfigs: map[uint64]*NeighborConfig{}}
 		defer s.Close()
 		s.SetPorts(r.ports)
 		for index, session := range r.sessions {
@@ -58,7 +60,7 @@ func (r *testRouter) promote(s *testStandby, restartedIndexes ...int) {
 	r.stop()
 	synctest.Wait()
 	s.advanceMirror(r)
-	promotion := Promotion{FIB: r.fib, Sequence: s.sequence, Resumed: map[*Stream][route.FamilyCount]Watermark{}}
+	promotion := Promotion{FIB: r.fib, Sequence: s.sequence, FindConfig: s.findConfig, Resumed: map[*Stream][route.FamilyCount]Watermark{}}
 	for index, session := range r.sessions {
 		promotion.Resumed[s.sessions[index].Stream] = session.receiver.watermarks
 	}
@@ -273,7 +275,7 @@ func TestWatermarkShowsRefreshBeforeItsFirstMessage(t *testing.T) {
 		receiver.setBlocked(true)
 		r.sessions[2].RefreshFor(route.IPv4, 7)
 		waitUntilIdle()
-		expected := Watermark{Sequence: before.Sequence, PartialExports: [maxPartialExportCount]uint64{before.Export}}
+		expected := Watermark{Sequence: before.Sequence}
 		assertEqual(t, "watermark during the refresh", receiver.watermarks[route.IPv4], expected)
 		receiver.setBlocked(false)
 		waitUntilIdle()

@@ -9,7 +9,7 @@ import (
 // The functions in this file are part of a promotion, and need exportTable.mutex. unknown is the result of adoptMirror.
 
 // resume continues from the watermark of the previous processor. The journal has the changes after journalStart.
-func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *bitset.Set) {
+func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *bitset.Set, findConfig FindConfigFunc) {
 	e, progress := &out.table.export, &out.progress
 	if watermark.IsEndOfRIBSent {
 		out.earlierRoutes, out.presumption = earlierRoutes{}, presumption{}
@@ -20,9 +20,9 @@ func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *
 	if out.backlogs[priorityBulk].Len() > 0 || out.hasPostponed() || out.holdsStaleRoutes || unknown.Len() > 0 {
 		out.presumeRules(out.group.rules)
 	}
-	out.presumeEarlierExports(watermark)
+	out.presumeEarlierExports(findConfig)
 	lacksJournal := watermark.Sequence < journalStart
-	if watermark.Export != progress.exportHash || watermark.Refresh < progress.refreshRequest || lacksJournal {
+	if !progress.isCoveredBy(watermark) || lacksJournal {
 		out.scheduleTable()
 	}
 	if lacksJournal {
@@ -69,16 +69,19 @@ func (g *updateGroup) inheritUnrecorded(journaled, unknown *bitset.Set) (resumed
 }
 
 // presumeEarlierExports covers the routes that the neighbor was sent under other rules than its present ones.
-func (out *adjRIBOut) presumeEarlierExports(watermark Watermark) {
-	progress := &out.progress
-	progress.earlierHashes = nil
-	for _, hash := range slices.Concat(watermark.PartialExports[:], []uint64{watermark.Export}) {
-		if hash != 0 && hash != progress.exportHash {
-			progress.earlierHashes = append(progress.earlierHashes, hash)
-			out.presumeRules(progress.findReplacedRules(hash))
+func (out *adjRIBOut) presumeEarlierExports(findConfig FindConfigFunc) {
+	progress, current := &out.progress, out.table.export.revision
+	progress.watermark.Revision, progress.hasEarlierRules = min(progress.watermark.Revision, current), false
+	for revision := progress.watermark.Revision; revision < current; revision++ {
+		var rules *exportRules
+		if config := findConfig(out.stream.neighbor.address, revision); config != nil {
+			rules = out.newExportRules(config, out.group.rules.key.local)
+		}
+		if rules.getFilterKey() != out.group.rules.getFilterKey() {
+			out.presumeRules(rules)
+			progress.hasEarlierRules = true
 		}
 	}
-	progress.replacedRules = nil
 }
 
 // scheduleEarlierRoutes makes each of prefixes, which the neighbor may hold, due. Those without a route are urgent.

@@ -1,7 +1,7 @@
 package rib
 
 import (
-	"slices"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -32,7 +32,30 @@ func runWithFilteredNeighbor(t *testing.T, passedCount int, test func(*testing.T
 func (s *testStandby) setExportPolicy(exportPolicy *policy.Policy) {
 	config := makeNeighborConfig(2)
 	config.Export = exportPolicy
-	s.neighbors[2].Reconfigure(config)
+	s.earlierConfigs[s.getRevision()] = new(s.neighbors[2].config)
+	s.neighbors[2].commitRevision(config, s.getRevision()+1)
+}
+
+func (r *RIB) getRevision() uint64 {
+	e := &r.tables[route.IPv4].export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.revision
+}
+
+func (n *Neighbor) commitRevision(config NeighborConfig, revision uint64) {
+	n.Reconfigure(config)
+	n.rib.SetRevision(revision)
+}
+
+// findConfig is a FindConfigFunc. Only the third neighbor changes between revisions.
+func (s *testStandby) findConfig(neighbor netip.Addr, revision uint64) *NeighborConfig {
+	for _, n := range s.neighbors[:2] {
+		if n.address == neighbor {
+			return &n.config
+		}
+	}
+	return s.earlierConfigs[revision]
 }
 
 // blockAfterWatermark lets the neighbor read the watermark that shows what change has started, and nothing after it.
@@ -65,6 +88,7 @@ func TestResumedTransferWithdrawsOnlyWhatTheNeighborMayHold(t *testing.T) {
 		}, 0, passedCount},
 		"rules that the standby has never had": {func(r *testRouter, s *testStandby) {
 			r.setExportPolicy(policy.AcceptAll)
+			s.SetRevision(r.getRevision() + 1)
 			s.setExportPolicy(policy.RejectAll)
 		}, 0, 20_000},
 		"routes that the standby has not recorded": {func(r *testRouter, s *testStandby) {
@@ -164,12 +188,12 @@ func TestWatermarkNamesEarlierRulesWhileTheNeighborMayHoldTheirRoutes(t *testing
 	prefixes := makePrefixes(0, 10)
 	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
 		receiver := r.sessions[2].receiver
-		earlierHash := receiver.getWatermarks()[route.IPv4].Export
+		earlierRevision := r.getRevision()
 		assertNamed := func(when string, expected bool) {
 			t.Helper()
 			waitUntilIdle()
-			hashes := receiver.getWatermarks()[route.IPv4].PartialExports
-			assertEqual(t, "whether the watermark names the earlier rules "+when, slices.Contains(hashes[:], earlierHash), expected)
+			revision := receiver.getWatermarks()[route.IPv4].Revision
+			assertEqual(t, "whether the watermark names the earlier rules "+when, revision == earlierRevision, expected)
 		}
 		r.promote(s, 0)
 		r.setExportPolicy(policy.RejectAll)

@@ -3,6 +3,7 @@ package rib
 import (
 	"iter"
 	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -35,6 +36,8 @@ type takeoverSimulation struct {
 	takeoverSequence, refreshCount uint64
 	// refreshRequests holds the last request of each connection for IPv4.
 	refreshRequests [simulatedNeighborCount]uint64
+	// earlierConfigs holds the configs of each revision before the current one.
+	earlierConfigs []map[netip.Addr]*NeighborConfig
 }
 
 type simulatedStandby struct {
@@ -285,6 +288,10 @@ func (s *takeoverSimulation) changePolicies(index int) {
 	neighbor, policy := s.neighbors[index], choose(s.random, testPolicies...)
 	isImport := s.random.IntN(3) == 0
 	s.scheduler.Trace("policy change", index, isImport)
+	configs := map[netip.Addr]*NeighborConfig{}
+	for _, neighbor := range s.neighbors {
+		configs[neighbor.config.Address] = new(neighbor.config)
+	}
 	if isImport {
 		neighbor.importPolicy, neighbor.config.Import = policy, policy.compiled
 	} else {
@@ -294,7 +301,8 @@ func (s *takeoverSimulation) changePolicies(index int) {
 		neighbor.exportPolicy, neighbor.config.Export = policy, policy.compiled
 	}
 	s.observeModel()
-	s.handles[index].Reconfigure(neighbor.config)
+	s.earlierConfigs = append(s.earlierConfigs, configs)
+	s.handles[index].commitRevision(neighbor.config, uint64(len(s.earlierConfigs)))
 	if s.standby != nil && s.random.IntN(2) == 0 {
 		s.standby.handles[index].Reconfigure(neighbor.config)
 	}
@@ -444,6 +452,7 @@ func (s *takeoverSimulation) loseUnacknowledgedBatches() {
 func (s *takeoverSimulation) restartGracefully() {
 	s.scheduler.Trace("graceful restart")
 	s.rib = s.newRIB(Options{FIB: s.fib, Recovering: true})
+	s.rib.SetRevision(uint64(len(s.earlierConfigs)))
 	s.rib.SetPorts(s.ports)
 	for _, family := range route.Families {
 		s.rib.HoldWithdrawals(family, true)
@@ -489,7 +498,11 @@ func (s *takeoverSimulation) promoteStandby() {
 	promotion := Promotion{
 		FIB: s.fib, Sequence: uint64(len(s.fib.getBatches())),
 		Resumed: map[*Stream][route.FamilyCount]Watermark{}, Awaited: map[*Neighbor]route.FamilySet{},
+		FindConfig: func(neighbor netip.Addr, revision uint64) *NeighborConfig {
+			return s.earlierConfigs[revision][neighbor]
+		},
 	}
+	standby.SetRevision(uint64(len(s.earlierConfigs)))
 	s.advanceMirror(promotion.Sequence)
 	for index, handle := range standby.handles {
 		handle.Reconfigure(s.neighbors[index].config)

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
+	"math"
 
 	"nsfr/internal/wire/route"
 )
@@ -21,15 +21,9 @@ type Watermark struct {
 	// Refresh is the request of the last RefreshFor whose table has been written.
 	Refresh        uint64
 	IsEndOfRIBSent bool
-	// PartialExports, while Export is 0, holds the hashes of all rules under which the neighbor may hold routes.
-	// If they are more, the last is unknownExport.
-	PartialExports [maxPartialExportCount]uint64
+	// Revision is the earliest config revision under whose export rules the neighbor may hold a route.
+	Revision uint64
 }
-
-const (
-	maxPartialExportCount = 3
-	unknownExport         = ^uint64(0)
-)
 
 // WatermarkWriter is an optional interface of the writer of Stream.Export. While
 // Settings.NonstopRouting is set, Export uses it in place of Write at its start
@@ -48,42 +42,39 @@ type transferProgress struct {
 	transferVersion uint64
 	refreshRequest  uint64
 	watermark       Watermark
-	// earlierHashes holds the other values of exportHash since the last complete transfer.
-	earlierHashes []uint64
-	// replacedRules holds a standby's last rules before those of exportHash.
-	replacedRules []hashedRules
+	// hasEarlierRules is set if the rules have changed since the last complete transfer.
+	hasEarlierRules bool
 }
 
-type hashedRules struct {
-	hash  uint64
-	rules *exportRules
+// isCoveredBy reports whether a connection with watermark has been sent the whole table that it needs now.
+func (p *transferProgress) isCoveredBy(watermark Watermark) bool {
+	return watermark.Export == p.exportHash && watermark.Refresh >= p.refreshRequest
 }
 
-// recordReplacedRules precedes a change of exportHash.
-func (p *transferProgress) recordReplacedRules(rules *exportRules, isStandby bool) {
-	if isStandby {
-		p.replacedRules = append(p.replacedRules[max(len(p.replacedRules)+1-maxPartialExportCount, 0):], hashedRules{p.exportHash, rules})
-	} else if !slices.Contains(p.earlierHashes, p.exportHash) {
-		p.earlierHashes = append(p.earlierHashes, p.exportHash)
+// SetRevision follows the Commit of a config revision.
+func (r *RIB) SetRevision(revision uint64) {
+	for _, t := range r.tables {
+		t.export.mutex.Lock()
+		t.export.revision = revision
+		t.export.mutex.Unlock()
+		t.export.wakeMembers()
 	}
 }
 
-// findReplacedRules returns nil if the rules of hash are unknown.
-func (p *transferProgress) findReplacedRules(hash uint64) *exportRules {
-	for _, replaced := range p.replacedRules {
-		if replaced.hash == hash {
-			return replaced.rules
+// GetExportRevision returns the lowest Watermark.Revision of all streams, or the current revision.
+func (r *RIB) GetExportRevision() uint64 {
+	revision := uint64(math.MaxUint64)
+	for _, t := range r.tables {
+		t.export.mutex.Lock()
+		revision = min(revision, t.export.revision)
+		for member := range t.export.iterateMembers {
+			if !member.isAbsent {
+				revision = min(revision, member.progress.watermark.Revision)
+			}
 		}
+		t.export.mutex.Unlock()
 	}
-	return nil
-}
-
-func (p *transferProgress) listPartialExports() (hashes [maxPartialExportCount]uint64) {
-	hashes[0] = p.exportHash
-	if copy(hashes[1:], p.earlierHashes) < len(p.earlierHashes) {
-		hashes[maxPartialExportCount-1] = unknownExport
-	}
-	return hashes
+	return revision
 }
 
 // hashExport returns Watermark.Export. If another software version computes
@@ -107,12 +98,10 @@ func (out *adjRIBOut) advanceWatermark() (Watermark, bool) {
 		}
 		progress.watermark.Sequence, progress.watermark.Export = max(progress.watermark.Sequence, position.sequence), 0
 		// A change of rules reaches a route that was unknown at the time only when that is resent.
-		mayHoldEarlierExport := len(progress.earlierHashes) > 0 && len(out.presumedRules) > 0
+		mayHoldEarlierExport := progress.hasEarlierRules && len(out.presumedRules) > 0
 		if position.version >= progress.transferVersion && !mayHoldEarlierExport {
 			progress.watermark.Export, progress.watermark.Refresh = progress.exportHash, progress.refreshRequest
-			progress.watermark.PartialExports, progress.earlierHashes = [maxPartialExportCount]uint64{}, nil
-		} else {
-			progress.watermark.PartialExports = progress.listPartialExports()
+			progress.watermark.Revision, progress.hasEarlierRules = e.revision, false
 		}
 	}
 	return progress.watermark, !e.isSuspended

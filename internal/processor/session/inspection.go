@@ -126,27 +126,43 @@ func (c *connection) inspectEnd() Inspection {
 
 // reportLoss reports that the socket of an established connection has failed with err.
 func (c *connection) reportLoss(err error) {
-	end := termination{reason: err.Error()}
-	if result := c.inspectEnd(); result.IsOpen || result.IsResetLocally {
-		end = localReset
-	} else if result.HasTimedOut {
-		end = termination{reason: "send hold timer expired", isHard: result.HasNeighborEndedSession}
-	} else if result.HasNeighborEndedSession {
-		end.isHard = true
+	end, result := termination{reason: err.Error()}, c.inspectEnd()
+	if result.HasTimedOut {
+		end.reason = "send hold timer expired"
 	}
-	c.peer.post(func(m *machine) { m.loseConnection(c.id, end) })
+	c.peer.post(func(m *machine) {
+		end.isHard = result.HasNeighborEndedSession && m.checkpoint.Negotiated.MayRestart() // Otherwise getRefusal names the cause.
+		if result.IsOpen || result.IsResetLocally {
+			end = localReset
+		}
+		m.loseConnection(c.id, end)
+	})
 }
 
-// reportLocalReset precedes a new connection, which must not pass for a restart of the
-// neighbor if the card has reset the established one.
-func (p *Peer) reportLocalReset() {
-	if c := p.snapshot.Load().established; c != nil && c.inspectEnd().IsResetLocally {
+// waitForEarlierEnd precedes each new connection. That passes for a restart of the neighbor, so the machine
+// must learn first if the previous one has ended in another way.
+func (p *Peer) waitForEarlierEnd() {
+	if p.missedEndReported != nil {
+		select {
+		case <-p.missedEndReported:
+		case <-p.ctx.Done():
+		}
+	}
+	c := p.snapshot.Load().established
+	if c == nil {
+		return
+	}
+	switch result := c.inspectEnd(); {
+	case result.IsResetLocally:
 		p.post(func(m *machine) { m.loseConnection(c.id, localReset) })
+	case result.HasNeighborEndedSession && !result.IsOpen:
+		<-c.ctx.Done() // Its reader is on the way to that end.
 	}
 }
 
 // reportMissedEnd ends an adopted session that the neighbor has ended while no processor read its connection.
 func (p *Peer) reportMissedEnd() {
+	defer close(p.missedEndReported)
 	if !p.inspect(p.ctx, nil).HasNeighborEndedSession {
 		return
 	}

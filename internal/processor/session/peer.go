@@ -33,6 +33,8 @@ type Peer struct {
 	onSweeps func(route.FamilySet)
 	// continued is the connection that Start continues.
 	continued *Continuation
+	// missedEndReported is nil, or is closed by reportMissedEnd.
+	missedEndReported chan struct{}
 
 	// ctx ends the event loop and a dial in progress.
 	ctx    context.Context
@@ -105,6 +107,9 @@ func NewPeer(options Options) *Peer {
 	if peer.inspect, peer.machine.canInspect = options.Inspect, options.Inspect != nil; options.Inspect == nil {
 		peer.inspect = func(context.Context, net.Conn) Inspection { return Inspection{} }
 	}
+	if peer.continued == nil && peer.machine.isUp() {
+		peer.missedEndReported = make(chan struct{})
+	}
 	peer.post(func(m *machine) { m.setLink(options.Link) })
 	peer.publishSnapshot()
 	return peer
@@ -116,7 +121,7 @@ func (p *Peer) Start() *Peer {
 	if continued := p.continued; continued != nil {
 		p.continued = nil
 		p.continueConnection(continued)
-	} else if p.machine.isUp() {
+	} else if p.missedEndReported != nil {
 		p.goroutines.Go(p.reportMissedEnd)
 	}
 	p.publishSnapshot()
@@ -141,17 +146,25 @@ func (p *Peer) continueConnection(continued *Continuation) {
 	}
 	for _, family := range route.Families {
 		c.refreshCounts[family].Store(c.input.RefreshCounts[family])
-		c.isEndOfRIBSent[family].Store(continued.IsEndOfRIBSent[family])
 	}
+	c.recordEndOfRIB(continued.IsEndOfRIBSent)
 	c.holdTime.Store(int64(continued.Negotiated.HoldTime))
 	c.keepaliveTicks = time.Tick(continued.Negotiated.HoldTime / 3)
 	c.startStream(p.handler.Establish(continued.Negotiated, continued.Socket))
 	c.start()
 }
 
+// ReportEndOfRIBSent adds families to Continuation.IsEndOfRIBSent.
+func (p *Peer) ReportEndOfRIBSent(families route.FamilySet) {
+	p.post(func(*machine) {
+		if c := p.connections[continuedConnectionID]; c != nil {
+			c.recordEndOfRIB(families)
+		}
+	})
+}
+
 // Accept takes ownership of a connection that the neighbor opened. It may wait for Options.Inspect.
 func (p *Peer) Accept(socket net.Conn) {
-	p.reportLocalReset()
 	p.postConnection(socket, (*machine).acceptConnection)
 }
 
@@ -240,6 +253,7 @@ func (p *Peer) enqueue(queued event) {
 
 // postConnection passes socket to the event loop, or closes it if the peer stops first.
 func (p *Peer) postConnection(socket net.Conn, register func(*machine, connectionID)) {
+	p.waitForEarlierEnd()
 	cancelClose := context.AfterFunc(p.ctx, func() { socket.Close() })
 	p.post(func(m *machine) {
 		if cancelClose() {

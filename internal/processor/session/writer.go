@@ -96,12 +96,16 @@ func summarizeMessages(messages []byte) (summary messageSummary) {
 	}
 }
 
-func (c *connection) recordSent(summary messageSummary) {
-	for family, isSent := range summary.endOfRIB {
+func (c *connection) recordEndOfRIB(families route.FamilySet) {
+	for family, isSent := range families {
 		if isSent {
 			c.isEndOfRIBSent[family].Store(true)
 		}
 	}
+}
+
+func (c *connection) recordSent(summary messageSummary) {
+	c.recordEndOfRIB(summary.endOfRIB)
 	if summary.hasNotification {
 		c.writeError = os.ErrClosed // No message may follow it.
 	}
