@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -117,6 +118,15 @@ func (m *Model) HasRevision(matches func(*Config) bool) bool {
 		}
 	}
 	return false
+}
+
+// HasUnsettledCommit reports whether the router may follow one of several revisions.
+func (m *Model) HasUnsettledCommit() bool {
+	var first *Config
+	return m.HasRevision(func(config *Config) bool {
+		first = cmp.Or(first, config)
+		return config != first
+	})
 }
 
 // IsEverExported reports whether any revision so far lets receiver have prefix.

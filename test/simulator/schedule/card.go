@@ -133,9 +133,6 @@ func (c *cardMember) checkEntry(prefix int, installed entry) {
 			return
 		}
 		check = "wrong-backup"
-		if c.neighbors[installed.best].mayBeLate && !c.model.ExplainBackup(prefix, installed.backup, 0) {
-			check = "late-card-backup"
-		}
 	case installed.best == model.NoSource:
 		check = "lost-entry"
 	case c.model.ExplainEntry(prefix, installed.best, cursor, 0):

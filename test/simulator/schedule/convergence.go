@@ -41,9 +41,6 @@ func (s *schedule) converge() {
 	}) {
 		s.report("no-convergence", "%v", err)
 	}
-	for _, n := range s.neighbors {
-		n.mayBeLate = false
-	}
 	s.isRepairing = false
 	s.trace("CONVERGED")
 }

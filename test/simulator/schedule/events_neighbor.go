@@ -70,7 +70,6 @@ func (n *neighbor) reset() bool {
 
 // flush follows an end of the session that deletes the neighbor's paths, if the router has heard it.
 func (n *neighbor) flush(isHeard bool) {
-	n.hasReset = true
 	if isHeard {
 		n.model.Flush(n.index)
 	} else {

@@ -2,9 +2,11 @@ package schedule
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/redundancy"
 	"nsfr/test/simulator/virtual"
 )
 
@@ -88,11 +90,20 @@ func (s *schedule) starveProcessor() bool {
 		s.allowCardLoss(slot) // Unlike a real shortage, this one does not show in the heartbeats.
 	}
 	endInterference, endDisturbance := s.interfere(), s.disturb(3*time.Second)
-	s.repairAfter(s.drawOutage(), func() {
+	end := sync.OnceFunc(func() {
 		s.trace("%s has CPU time", p.Host)
 		s.costs.starved.Store(nil)
 		endInterference()
 		endDisturbance()
+	})
+	duration := s.drawOutage()
+	s.repairAfter(duration, end)
+	// Nor does the watchdog see it, which would stop a processor that takes ProgressTimeout to leave its role.
+	epoch := s.epoch
+	s.start(func() {
+		if s.waitUntil(duration, func() bool { return s.epoch != epoch || s.getActive() == nil }) {
+			s.runAfter(redundancy.ProgressTimeout/2, end)
+		}
 	})
 	return true
 }

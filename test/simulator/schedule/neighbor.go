@@ -43,16 +43,10 @@ type neighbor struct {
 	isLinkDown bool
 	// hasRestarted and hasRebooted are the R bit, and the absence of the F bit, of the next OPEN.
 	hasRestarted, hasRebooted bool
-	// isMutualRestart is set if both OPENs of the connection have the R bit.
-	isMutualRestart bool
+	// isMutualRestart is set if both OPENs of the connection have the R bit, and hadMutualRestart if an earlier one's did.
+	isMutualRestart, hadMutualRestart bool
 	// advanceTime is when the table transfer began, or last grew by paddingBurstSize.
 	advanceTime model.Time
-	// mayBeLate is set from a takeover during a fault of its card until the next convergence.
-	mayBeLate bool
-	// mayHaveUnknownRules is set if the connection has outlasted a takeover that was not ready.
-	mayHaveUnknownRules bool
-	// hasReset is set if the neighbor has ended the last connection in a way that deletes its paths.
-	hasReset bool
 	// isRestartKnown is set if the router must have noticed that the neighbor itself ended the last connection.
 	isRestartKnown bool
 	// closeTime is the last time at which something permitted the router to end the connection.
@@ -201,20 +195,14 @@ func describeEnd(notification []byte, err error) string {
 }
 
 func (n *neighbor) establish(open *bgp.Open) {
-	isEarly := n.hasReset && n.changeTime > n.detectedTime
-	n.hasReset = false
 	n.connection, n.changeTime, n.isConfirmed = n.socket, n.getTime(), false
 	n.connectionCount++
 	n.settings = model.Settings{HoldSeconds: int(open.HoldTime.Seconds()), LacksIPv6: !open.Families[route.IPv6]}
 	n.trace("neighbor %d: established with %+v, own R %t F %t, router's R %t F %v",
 		n.index, n.settings, n.hasRestarted, !n.hasRebooted, open.GracefulRestart.Restarted, open.GracefulRestart.Forwarding)
+	n.hadMutualRestart = n.hadMutualRestart || n.isMutualRestart
 	n.isMutualRestart = n.hasRestarted && open.GracefulRestart.Restarted
 	n.receiveOpen(open)
-	if isEarly && n.isServing() {
-		// A new connection replaces the old one, whose end the router may not have read yet.
-		n.model.Revive(n.index)
-		n.model.AllowSweep(n.index, 0)
-	}
 	if n.hasRebooted && n.isRestartKnown {
 		n.count("OPEN without the F bit")
 		for family := range model.FamilyCount {
@@ -287,7 +275,7 @@ func (n *neighbor) disconnect(isByNeighbor bool) {
 	_ = n.connection.Close() // It is open.
 	n.resumeReading()
 	n.socket, n.connection, n.isConfirmed, n.isRestartKnown, n.changeTime = nil, nil, false, false, n.getTime()
-	n.output, n.hasEndOfRIB, n.mayHaveUnknownRules = output{}, [model.FamilyCount]bool{}, false
+	n.output, n.hasEndOfRIB = output{}, [model.FamilyCount]bool{}
 	if n.drawMisbehavior() {
 		n.returnTime = n.getTime() + n.drawOutage()
 		n.trace("neighbor %d: absent until %s", n.index, n.returnTime)

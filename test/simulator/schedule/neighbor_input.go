@@ -152,12 +152,10 @@ func (n *neighbor) receiveWithdrawal(prefix int) {
 	isCertain := n.connectionCount == 1 && n.epoch.Counter == 1 || !n.model.IsEverExported(n.index, prefix)
 	// Two routers that restart together query and answer each other with withdrawals. One can follow End-of-RIB.
 	mayBeQuery := n.isMutualRestart && (!n.hasEndOfRIB[model.GetFamily(prefix)] || n.model.IsRecovering())
+	// The card repeats those like any withdrawal that may be unread.
+	mayBeQuery = mayBeQuery || n.hadMutualRestart && !n.hasEndOfRIB[model.GetFamily(prefix)]
 	if !r.wasReceived && isCertain && !mayBeQuery {
-		check := "needless-withdrawal"
-		if n.mayHaveUnknownRules {
-			check = "withdrawal-under-unknown-rules"
-		}
-		n.report(check, "neighbor %d is sent a withdrawal of prefix %d, which it has never had", n.index, prefix)
+		n.report("needless-withdrawal", "neighbor %d is sent a withdrawal of prefix %d, which it has never had", n.index, prefix)
 	}
 	if r.Version != 0 {
 		n.storeRoute(prefix, model.Route{}, "false-withdrawal")
@@ -166,8 +164,7 @@ func (n *neighbor) receiveWithdrawal(prefix int) {
 
 func (n *neighbor) receiveEndOfRIB(family int) {
 	n.trace("  neighbor %d receives End-of-RIB %d", n.index, family)
-	// A successor repeats a transfer whose end the card had not recorded.
-	if n.hasEndOfRIB[family] && n.isSettled(n.takeoverTime) && n.isSettled(n.backlogEnd) && !n.model.IsRecovering() {
+	if n.hasEndOfRIB[family] {
 		n.report("second-end-of-rib", "neighbor %d is sent a second End-of-RIB for family %d", n.index, family)
 	}
 	n.hasEndOfRIB[family] = true

@@ -78,16 +78,19 @@ func (s *schedule) isTakeoverInProgress() bool {
 	return s.getActive() == nil || s.getTime() < s.takeoverTime+interferenceTime
 }
 
+func (s *schedule) isNonstop() bool {
+	return !s.model.HasRevision(func(config *model.Config) bool { return !config.NonstopRouting })
+}
+
 // expectTakeover precedes a fault of the active processor. It records which connections and paths must survive that.
 func (s *schedule) expectTakeover(before status) {
 	isTrusted := before.isValid && !s.hasInterference()
-	isNonstop := !s.model.HasRevision(func(config *model.Config) bool { return !config.NonstopRouting })
+	isNonstop := s.isNonstop()
 	s.model.LoseProcessor()
 	s.takeoverTime, s.expectsElection = s.getTime(), true
 	s.quietTime = max(s.quietTime, s.getTime()+time.Second)
 	var closed, forgotten model.Set
 	for _, n := range s.neighbors {
-		n.mayHaveUnknownRules = n.connection != nil && (n.mayHaveUnknownRules || !isTrusted || !before.isReady)
 		n.isRestartKnown = n.isRestartKnown && n.changeTime <= s.detectedTime
 		if isTrusted && isNonstop && n.connection != nil && (before.isReady || before.neighbors[n.index].Protected) {
 			s.count("takeover of a protected session")
@@ -167,7 +170,6 @@ func (s *schedule) allowCardLoss(slot int) {
 	for _, n := range s.neighbors {
 		if getCardSlot(n.index) == slot {
 			n.allowFlush()
-			n.mayBeLate = n.mayBeLate || s.isTakeoverInProgress()
 			s.model.Revive(n.index)
 		}
 	}
