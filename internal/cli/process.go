@@ -15,6 +15,7 @@ import (
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/linecard"
 	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/crashreport"
 	"nsfr/internal/platform/exitnotify"
 	"nsfr/internal/processor"
 	"nsfr/internal/supervisor"
@@ -86,7 +87,7 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 	command.MarkFlagsOneRequired("state-directory")
 	command.MarkFlagsOneRequired("slot")
 	level := addLogLevelFlag(command)
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+	runProcess := func() (err error) {
 		if settings.StartupFiles, err = supervisor.ReceiveStartupFiles(settings.stateDirectory); err != nil {
 			return err
 		}
@@ -115,6 +116,12 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}
+		return err
+	}
+	command.RunE = func(*cobra.Command, []string) error {
+		_ = crashreport.Start() // The log gets the trace anyway.
+		err := runProcess()
+		crashreport.RecordExit(err)
 		return err
 	}
 	return command

@@ -107,6 +107,7 @@ func Run(ctx context.Context, options Options) error {
 	c.setStandbyTimeout = node.SetStandbyTimeout
 	serverOptions := api.ServerOptions{
 		Chassis: options.Chassis, Member: c.endpoint.Self(), Credentials: options.Credentials, Logger: options.Logger,
+		StateDirectory: options.StateDirectory,
 	}
 	stop := ctx
 	group, ctx := errgroup.WithContext(stop)

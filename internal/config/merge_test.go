@@ -1,0 +1,89 @@
+package config
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+const mergeBase = `# The edge.
+as: 64500
+router_id: 192.0.2.1
+ports:
+  - {name: first, ipv4: {address: 192.0.2.1, peer: 192.0.2.2}}
+  - {name: second, ipv6: {address: "2001:db8::1", peer: "2001:db8::2"}}
+neighbors:
+  - &common {address: 192.0.2.2, as: 64501, Hold-Time: 30s, import: inbound, password: secret}
+  - {<<: *common, address: "2001:db8::2"}
+routes:
+  - {prefix: 198.51.100.0/24, discard: true}
+policies:
+  inbound: [{action: accept}]
+`
+
+func TestMergeChangesOnlyWhatItNames(t *testing.T) {
+	before, err := Parse("base", []byte(mergeBase))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range [][2]string{
+		{"name: edge", "[{name  edge}]"},
+		{"BGP: {Grace-Period: 60s}\r\n", "[{bgp.grace_period 2m0s 1m0s}]"},
+		{"neighbors: [{address: 192.0.2.2, hold_time: 9s}]", "[{neighbors[192.0.2.2].hold_time 30s 9s}]"},
+		{"neighbors: [{address: '2001:DB8:0::2', hold_time: null}]", "[{neighbors[2001:db8::2].hold_time 30s 1m30s}]"},
+		{"routes: [{prefix: 198.51.100.0/24, delete: true}]", "[{routes[198.51.100.0/24] {prefix: 198.51.100.0/24, discard: true} }]"},
+		{"routes: [{prefix: 203.0.113.0/24, discard: true, next_hop: ~}]",
+			"[{routes[203.0.113.0/24]  {prefix: 203.0.113.0/24, discard: true}}]"},
+		{"policies: {inbound: [{action: reject}]}", "[{policies[inbound][0].action accept reject}]"},
+		{"policies: {Inbound: [{action: reject}]}", "[{policies[Inbound]  [{action: reject}]}]"},
+		{"management: {tokens: [{name: absent, delete: true}], listen: ~}", "[]"},
+		{"neighbors: [{address: 192.0.2.9, delete: true}]\nisis: null\n", "[]"},
+		{"bmp: {stations: [{address: '192.0.2.7:1790', delete: true}]}\n\n", "[]"},
+	} {
+		change, expected := test[0], test[1]
+		text, err := Merge([]byte(mergeBase), "change", []byte(change))
+		if err != nil {
+			t.Errorf("Merge(%q): %v", change, err)
+			continue
+		}
+		after, err := Parse("merged", text)
+		if err != nil {
+			t.Errorf("the result of %q is invalid: %v\n%s", change, err, text)
+		} else if actual := fmt.Sprint(Compare(before, after).Changes); actual != expected || text[0] != '#' {
+			t.Errorf("changes of %q = %s, expected %s\n%s", change, actual, expected, text)
+		}
+	}
+}
+
+func TestMergeRefusesAmbiguousChanges(t *testing.T) {
+	for change, expected := range map[string]string{
+		"":                                "change:1: the file is empty",
+		"- name":                          "change:1: expected a mapping",
+		"name: a\nnmae: b":                `change:2: unknown field "nmae"`,
+		"name: a\nName: b":                `change:2: key "Name" is already set on line 1`,
+		"neighbors:\n":                    "change:1: neighbors: the value is missing",
+		"neighbors: []":                   "change:1: neighbors: an empty list changes nothing",
+		"neighbors:\n  - {as: 1}":         `change:2: neighbors[0]: the field "address" is required`,
+		"ports: [{name: a}, {name: a}]":   "change:1: ports[1]: the item with name a is already on line 1",
+		"ports: [{name: a, delete: no}]":  `change:1: ports[0]: expected only "name" and "delete: true"`,
+		"&self {bgp: *self}":              "the aliases are recursive",
+		"name: !tag value":                "needs quotes",
+		"name: &start rest":               "quotes",
+		"bgp: 5":                          "bgp: expected a mapping",
+		"management: {listen: 192.0.2.1}": "management.listen",
+		"management: {listen: '127.0.0.1:17805'}":                 "overlaps the 10 ports of chassis.api",
+		"management: {tokens: [{name: a, role: root}]}":           `"root" is neither read nor admin`,
+		"management: {tokens: [{name: 'a:b', role: read}]}":       "is not a word",
+		"management: {tokens: [{name: a, sha256: THE-SECRET}]}":   "hexadecimal digits",
+		"bmp: {stations: [{address: '0.0.0.0:1790'}]}":            "not a unicast address",
+		"bmp: {stations: [{address: '[::1]:1', monitor: [all]}]}": `"all" is neither pre-policy nor post-policy`,
+	} {
+		text, err := Merge([]byte(mergeBase), "change", []byte(change))
+		if err == nil {
+			_, err = Parse("merged", text)
+		}
+		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("error for %q = %v, expected %s", change, err, expected)
+		}
+	}
+}
