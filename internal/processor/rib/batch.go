@@ -44,6 +44,10 @@ type exportBatch struct {
 	ids      []uint32
 	// presumed holds the rejected prefixes that pass the members' presumedRules.
 	presumed presumptionResults
+
+	// messagesByID holds id<<32 | index for each prefix of messages, in ascending order. The first findMessages fills it.
+	messagesByID []uint64
+	indexing     sync.Once
 }
 
 // batchMessage is one UPDATE, or a group of prefixes for which the update group
@@ -130,18 +134,25 @@ func (b *exportBatch) newOverlap(prefixes bitset.Sparse) *batchOverlap {
 
 // findMessages returns the indexes of the messages that contain any of prefixes.
 func (b *exportBatch) findMessages(prefixes *bitset.Sparse) (indexes []uint32) {
-	const maxListSearchCount = 4096
-	var set bitset.Set
-	if len(b.ids) > maxListSearchCount {
-		set.UseArray()
-	}
-	set.AddSparse(prefixes)
-	for index := 1; index < len(b.messages); index++ {
-		if slices.ContainsFunc(b.getMessageIDs(index), set.Has) {
-			indexes = append(indexes, uint32(index))
+	b.indexing.Do(b.indexMessages)
+	for id := range prefixes.All() {
+		position, _ := slices.BinarySearch(b.messagesByID, uint64(id)<<32)
+		if position < len(b.messagesByID) && uint32(b.messagesByID[position]>>32) == id {
+			indexes = append(indexes, uint32(b.messagesByID[position]))
 		}
 	}
-	return indexes
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+func (b *exportBatch) indexMessages() {
+	b.messagesByID = make([]uint64, 0, len(b.ids))
+	for index := 1; index < len(b.messages); index++ {
+		for _, id := range b.getMessageIDs(index) {
+			b.messagesByID = append(b.messagesByID, uint64(id)<<32|uint64(index))
+		}
+	}
+	sortByKey(b.messagesByID, nil)
 }
 
 func (b *exportBatch) getMessageIDs(index int) []uint32 {

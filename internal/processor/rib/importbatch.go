@@ -227,8 +227,7 @@ func (b *importBatch) applyFamily(s *Stream, in *adjRIBIn, routes *routeBatch) e
 // classifyRoutes stores the attribute sets of routes and fills b.cells.
 func (b *importBatch) classifyRoutes(in *adjRIBIn, routes *routeBatch) error {
 	cells, listMasks := b.cells, b.listMasks[:len(b.cells)]
-	b.setIDs = resize(b.setIDs, len(routes.sets))
-	if err := in.storeSets(b.compactSets.encode(&in.rules.codec, routes.sets), b.setIDs); err != nil {
+	if err := b.storeSets(in, routes); err != nil {
 		return newResourceError(err)
 	}
 	in.rules.policy.getListMasks(b.ids, listMasks, b.scratch)
@@ -260,6 +259,25 @@ func (b *importBatch) classifyRoutes(in *adjRIBIn, routes *routeBatch) error {
 	}
 	in.rejectMartians(b.ids, cells)
 	return nil
+}
+
+// storeSets fills b.setIDs. A restarting neighbor resends nearly every route as it was, so its sets are first
+// compared with those of the stale paths, which takes neither a hash nor the cache miss of a bucket.
+func (b *importBatch) storeSets(in *adjRIBIn, routes *routeBatch) error {
+	sets := b.compactSets.encode(&in.rules.codec, routes.sets)
+	b.setIDs = resize(b.setIDs, len(sets))
+	if in.staleCount == 0 {
+		return in.storeSets(sets, b.setIDs)
+	}
+	lastIDs := b.scratch[:len(sets)]
+	for index, end := range routes.sectionEnds {
+		lastIDs[index] = b.ids[end-1]
+	}
+	in.paths.Prefetch(lastIDs, b.setIDs)
+	for index, id := range lastIDs {
+		b.setIDs[index] = getSetID(in.paths.Get(id))
+	}
+	return in.sets.InternChanged(sets, b.setIDs)
 }
 
 // setList is a reusable list of compact attribute sets.

@@ -97,6 +97,8 @@ func (x *streamExporter) repeatWithdrawals(out *adjRIBOut) error {
 	t.rib.exporter.encoding.RLock()
 	err := x.editAdjRIBOut(out, func() {
 		prefixes := out.keepPrefixesWithoutRoute(out.takeRepeats(x.writeSize))
+		slices.SortFunc(prefixes, route.Prefix.Compare)
+		prefixes = slices.Compact(prefixes)
 		x.appendWithdrawals(out, len(prefixes), func(nlri []byte, index int) []byte { return bgp.AppendPrefix(nlri, prefixes[index]) })
 	})
 	t.rib.exporter.encoding.RUnlock()
@@ -120,8 +122,7 @@ func (out *adjRIBOut) takeRepeats(size int) []route.Prefix {
 		return nil
 	}
 	out.repeats = out.repeats[end:]
-	slices.SortFunc(prefixes, route.Prefix.Compare)
-	return slices.Compact(prefixes)
+	return prefixes
 }
 
 // keepPrefixesWithoutRoute filters prefixes in place. The stream sends the others by itself, or does once their

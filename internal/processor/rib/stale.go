@@ -136,14 +136,26 @@ func (in *adjRIBIn) isStale(id uint32) bool {
 
 // refreshPaths clears the stale mark of ids, whose cells were previous.
 func (in *adjRIBIn) refreshPaths(ids, previous []uint32) {
-	for position, id := range ids {
-		if previous[position] != 0 && in.isStale(id) {
-			in.staleCount--
-			if in.publishesMarks {
-				in.markCellDirty(id, previous[position])
-			}
+	for start, end := 0, 0; start < len(ids); start = end {
+		if end = start + 1; previous[start] == 0 {
+			in.refreshed.Add(ids[start])
+			continue
 		}
-		in.refreshed.Add(id)
+		if !in.publishesMarks {
+			for end < len(ids) && previous[end] != 0 {
+				end++
+			}
+		} else if in.isStale(ids[start]) {
+			in.markCellDirty(ids[start], previous[start])
+		}
+		// A path that existed was stale exactly if it is new in the set.
+		refreshedCount := in.refreshed.Len()
+		if end == start+1 {
+			in.refreshed.Add(ids[start])
+		} else {
+			in.refreshed.AddAll(ids[start:end])
+		}
+		in.staleCount -= in.refreshed.Len() - refreshedCount
 	}
 }
 
@@ -166,6 +178,12 @@ func (in *adjRIBIn) deleteExpiringPaths() int {
 }
 
 func (in *adjRIBIn) listExpiringPaths() []uint32 {
+	if in.paths.IsDense() {
+		var unrefreshed bitset.Set
+		unrefreshed.AddAllBelow(in.table.index.GetIDLimit())
+		unrefreshed.RemoveSet(&in.refreshed)
+		return slices.DeleteFunc(unrefreshed.AppendDifference(nil, &in.spared), func(id uint32) bool { return in.paths.Get(id) == 0 })
+	}
 	ids := make([]uint32, 0, in.staleCount)
 	for id := range in.paths.All() {
 		if in.isExpiring(id) {

@@ -7,6 +7,7 @@ package intern
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"math"
@@ -197,6 +198,36 @@ func (s *Store) InternAll(values [][]byte, ids []uint32) (err error) {
 			if ids[position] = s.intern(value, hashes[position]); ids[position] == 0 && len(value) > 0 {
 				err = ErrFull
 			}
+		}
+		ids = ids[len(window):]
+	}
+	return err
+}
+
+// InternChanged is InternAll for a caller that has filled ids with a guess for each of values: an assigned ID, or 0.
+func (s *Store) InternChanged(values [][]byte, ids []uint32) (err error) {
+	const windowSize = 64
+	var changedValues [windowSize][]byte
+	var changedPositions, changedIDs [windowSize]uint32
+	hasStrings := s.descriptors.Len() > 0
+	s.PrefetchDescriptors(ids[:min(windowSize, len(values))])
+	for window := range slices.Chunk(values, windowSize) {
+		if hasStrings {
+			s.PrefetchStrings(ids[:len(window)])
+			s.PrefetchDescriptors(ids[len(window):min(len(window)+windowSize, len(ids))])
+		}
+		count := 0
+		for position, value := range window {
+			if len(value) == 0 {
+				ids[position] = 0
+			} else if ids[position] == 0 || !bytes.Equal(s.Get(ids[position]), value) {
+				changedValues[count], changedPositions[count] = value, uint32(position)
+				count++
+			}
+		}
+		err = cmp.Or(err, s.InternAll(changedValues[:count], changedIDs[:]))
+		for index, position := range changedPositions[:count] {
+			ids[position] = changedIDs[index]
 		}
 		ids = ids[len(window):]
 	}
