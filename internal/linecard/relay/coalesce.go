@@ -1,15 +1,13 @@
 package relay
 
 import (
-	"errors"
 	"net"
-	"os"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/platform/tcp"
+	"nsfr/internal/platform/wait"
 )
 
 const (
@@ -24,7 +22,7 @@ const (
 // SetInputDelay sets how long the small messages of a burst may wait for more
 // input before they are relayed to the processor. It is 0 at first.
 func (r *Relay) SetInputDelay(delay time.Duration) {
-	r.inputDelay.Store(int64(delay))
+	r.inputClock.period.Store(int64(delay))
 }
 
 // coalescer merges a series of small reads, each of which costs three system
@@ -35,8 +33,7 @@ type coalescer struct {
 	reader net.Conn
 	// waitUntilReadable returns at the read deadline, or when the socket reaches its low-water mark or fails.
 	waitUntilReadable func() error
-	// delay holds a time.Duration.
-	delay *atomic.Int64
+	clock             *inputClock
 
 	smallReadCount int
 	lastReadTime   time.Time
@@ -45,32 +42,15 @@ type coalescer struct {
 	hasMoreInput bool
 }
 
-func newCoalescer(source tcp.Conn, delay *atomic.Int64) *coalescer {
-	return &coalescer{source: source, reader: tcp.WrapRaw(source), waitUntilReadable: newReadableWaiter(source), delay: delay}
-}
-
-// newReadableWaiter returns coalescer.waitUntilReadable, which allocates only for an error.
-func newReadableWaiter(source tcp.Conn) func() error {
-	raw, err := source.SyscallConn()
-	if err != nil {
-		return func() error { return err }
-	}
-	var hasWaited bool
-	attempt := func(uintptr) (isDone bool) {
-		isDone, hasWaited = hasWaited, true
-		return isDone
-	}
-	return func() error {
-		hasWaited = false
-		return raw.Read(attempt)
-	}
+func newCoalescer(source tcp.Conn, clock *inputClock) *coalescer {
+	return &coalescer{source: source, reader: tcp.WrapRaw(source), waitUntilReadable: wait.NewReadableWaiter(source, func(uintptr) {}), clock: clock}
 }
 
 // read may wait for more input after a series of small reads.
 func (c *coalescer) read(buffer []byte) (byteCount int, err error) {
-	delay := time.Duration(c.delay.Load())
+	delay := time.Duration(c.clock.period.Load())
 	if delay > 0 && c.smallReadCount >= undelayedReadCount {
-		byteCount, err = c.readDelayed(buffer, delay)
+		byteCount, err = c.readDelayed(buffer)
 	}
 	if byteCount == 0 && err == nil {
 		c.stopDelaying()
@@ -94,15 +74,16 @@ func (c *coalescer) isBulkRead(byteCount int) bool {
 }
 
 // readDelayed returns 0 and no error if undelayedReadCount intervals bring no input.
-func (c *coalescer) readDelayed(buffer []byte, delay time.Duration) (int, error) {
+func (c *coalescer) readDelayed(buffer []byte) (int, error) {
 	if !c.isDelaying {
 		c.isDelaying = true
 		setLowWaterMark(c.source, coalescingSize)
 	}
 	for range undelayedReadCount {
 		if !c.hasMoreInput {
-			// All connections share their deadlines, so that each process wakes once for them.
-			c.waitForBulkInput(time.Now().Add(delay - time.Duration(time.Now().UnixNano())%delay))
+			c.clock.addWaiter(c.source)
+			_ = c.waitUntilReadable() // The read reports a failure of the socket.
+			c.clock.removeWaiter(c.source)
 		}
 		c.hasMoreInput = false
 		if byteCount, err := tcp.ReadAvailable(c.reader, buffer); byteCount > 0 || err != nil {
@@ -110,16 +91,6 @@ func (c *coalescer) readDelayed(buffer []byte, delay time.Duration) (int, error)
 		}
 	}
 	return 0, nil
-}
-
-// waitForBulkInput returns at deadline, or when the socket reaches its low-water mark or fails.
-func (c *coalescer) waitForBulkInput(deadline time.Time) {
-	if c.source.SetReadDeadline(deadline) != nil {
-		return // The socket is closed, which the next read reports.
-	}
-	if err := c.waitUntilReadable(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-		_ = c.source.SetReadDeadline(time.Time{})
-	}
 }
 
 func (c *coalescer) stopDelaying() {

@@ -11,7 +11,7 @@ const maxUnattendedInput = 256 << 10
 
 // relayInput passes the neighbor's bytes to each processor in turn, until the connection ends.
 func (c *connection) relayInput(pacing readPacing) {
-	buffer, reader := tcp.NewReadBuffer(), newCoalescer(c.neighborSide, pacing.delay)
+	buffer, reader := tcp.NewReadBuffer(), newCoalescer(c.neighborSide, pacing.clock)
 	defer buffer.Release()
 	for isRelaying := true; isRelaying; {
 		space := buffer.GetFreeSpace()

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,8 +12,7 @@ const minPacedWindow = 128 << 10
 
 // readPacing decides when the card reads from a neighbor.
 type readPacing struct {
-	// delay holds the time.Duration of a coalescer.
-	delay *atomic.Int64
+	clock *inputClock
 	// getReadSize bounds the next read, so that no neighbor waits long behind another.
 	getReadSize func() int
 	// waitForBytes is called after each read.
@@ -24,7 +22,7 @@ type readPacing struct {
 // newInputPacing applies to what the neighbor of c sends.
 func (r *Relay) newInputPacing(c *connection) readPacing {
 	return readPacing{
-		delay: &r.inputDelay,
+		clock: &r.inputClock,
 		getReadSize: func() int {
 			if c.isPaced.Load() {
 				return r.inputBandwidth.GetTurnSize(math.MaxInt32)

@@ -84,7 +84,7 @@ type Relay struct {
 	endpoint        *fabric.Endpoint
 	logger          *slog.Logger
 	rejectedCount   atomic.Uint64
-	inputDelay      atomic.Int64
+	inputClock      inputClock
 	isLiveElsewhere atomic.Bool
 	succession      atomic.Pointer[succession]
 	lastInputTime   atomic.Pointer[time.Time]
