@@ -17,7 +17,7 @@ const (
 )
 
 // priority sets the nice value of a processor that shares its machine with other
-// routers, and otherwise does nothing. It is safe for concurrent use.
+// routers, and permits the parallelismLimiter. It is safe for concurrent use.
 type priority struct {
 	logger *slog.Logger
 	// exemptThreadIDs are the heartbeat threads.
@@ -52,6 +52,8 @@ func (p *priority) update(change func(*priorityState)) {
 	defer p.mutex.Unlock()
 	previousRank := p.state.getRank()
 	change(&p.state)
+	// A change of GOMAXPROCS waits for the garbage collector, so neither a standby nor a takeover has a limit.
+	parallelismLimiter.SetEnabled(p.state.isConverged && !p.state.isCopying)
 	if rank := p.state.getRank(); rank != previousRank && scheduling.IsMachineShared() {
 		err := scheduling.SetProcessRank(rank, p.exemptThreadIDs...)
 		if err != nil && rank < recoveryNice {

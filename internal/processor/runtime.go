@@ -18,6 +18,9 @@ const (
 	minGarbageSize = 10 << 20
 )
 
+// parallelismLimiter belongs to the process, like GOMAXPROCS. It is nil in the simulator.
+var parallelismLimiter *scheduling.ParallelismLimiter
+
 // tuneRuntime returns a ballast, which the caller keeps reachable. It is never
 // written, so it takes only address space.
 func tuneRuntime() (ballast []byte) {
@@ -25,6 +28,7 @@ func tuneRuntime() (ballast []byte) {
 	if !scheduling.IsMachineShared() {
 		scheduling.SetGoroutineTimerSlack(scheduling.ParallelTimerSlack, runtime.GOMAXPROCS(0)+spareThreadCount)
 	}
+	parallelismLimiter = scheduling.NewParallelismLimiter()
 	debug.SetGCPercent(garbagePercent)
 	return make([]byte, minGarbageSize*100/garbagePercent)
 }
