@@ -124,15 +124,18 @@ func (t *Table) applyChanges(changes Changes, annotations Annotations, onChange 
 // setValues is setValue for a group. A replaced value needs no second descent.
 func (t *Table) setValues(prefixes []route.Prefix, values []uint64, annotations []annotation, onChange changeObserver) {
 	nodeOffsets, installed := t.preloadPaths(prefixes, true)
-	var ranges [lookupGroupSize][]uint32
+	var ranges [2 * lookupGroupSize][]uint32
+	rangeCount := 0
 	for index := range prefixes {
 		offset, count := installed[index], 1
 		if offset == 0 || values[index] == 0 {
-			offset, count = nodeOffsets[index], t.arena.getNode(nodeOffsets[index]).getWordCount()
+			copied := t.arena.getNode(nodeOffsets[index])
+			offset, count = nodeOffsets[index], copied.getWordCount()
+			ranges[rangeCount], rangeCount = copied[:count], rangeCount+int(min(installed[index], 1)) // Only a removal lacks it.
 		}
-		ranges[index] = t.arena.getAnnotationMemory(offset, count)
+		ranges[rangeCount], rangeCount = t.arena.getAnnotationMemory(offset, count), rangeCount+1
 	}
-	prefetchRanges(ranges[:len(prefixes)])
+	prefetchRanges(ranges[:rangeCount])
 	for index, prefix := range prefixes {
 		wordOffset, value := installed[index], values[index]
 		if wordOffset == 0 || value == 0 {

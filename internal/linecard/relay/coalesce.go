@@ -43,7 +43,8 @@ type coalescer struct {
 }
 
 func newCoalescer(source tcp.Conn, clock *inputClock) *coalescer {
-	return &coalescer{source: source, reader: tcp.WrapRaw(source), waitUntilReadable: wait.NewReadableWaiter(source, func(uintptr) {}), clock: clock}
+	waitUntilReadable := wait.NewReadableWaiter(source, func(uintptr) {})
+	return &coalescer{source: source, reader: tcp.WrapRaw(source), waitUntilReadable: waitUntilReadable, clock: clock}
 }
 
 // read may wait for more input after a series of small reads.

@@ -17,6 +17,13 @@ const (
 	maxPublishInterval = 500 * time.Millisecond
 	// Above middlePublishInterval the pass interval grows too.
 	middlePublishInterval = (minPublishInterval + maxPublishInterval) / 2
+	// minInputDelay is the period at which the cards relay the input of a burst, all at the same instants. Its
+	// import takes up to gatherTime, for which a pass waits, so that each period has one.
+	minInputDelay = 10 * time.Millisecond
+	gatherTime    = 2 * time.Millisecond
+	// minBurstPassCount passes in a row, each within maxBurstGap of the last, are a burst.
+	minBurstPassCount = 4
+	maxBurstGap       = 2 * minInputDelay
 	// standbyPassInterval bounds the selection that a promotion has to catch up on.
 	standbyPassInterval = 20 * time.Millisecond
 	// promotionTimeout is how long a standby's passes wait for an expected promotion.
@@ -37,6 +44,31 @@ const (
 	suspendedPassInterval    = 2 * time.Millisecond
 	suspendedPublishInterval = 5 * time.Millisecond
 )
+
+// passSchedule decides when a requested selection pass starts. Its zero value delays nothing.
+type passSchedule struct {
+	lastStart time.Time
+	interval  time.Duration
+	// burstCount counts the passes since the last gap above maxBurstGap.
+	burstCount int
+}
+
+// recordPass takes the start of a pass, and the least time from then until the next.
+func (s *passSchedule) recordPass(start time.Time, interval time.Duration) {
+	if start.Sub(s.lastStart) > maxBurstGap {
+		s.burstCount = 0
+	}
+	s.lastStart, s.interval, s.burstCount = start, interval, s.burstCount+1
+}
+
+// getDelay returns how long a pass that is requested at now waits. With isInputWhole, no further input is expected.
+func (s *passSchedule) getDelay(now time.Time, isInputWhole bool) time.Duration {
+	elapsed := now.Sub(s.lastStart)
+	if !isInputWhole && s.burstCount >= minBurstPassCount && elapsed <= maxBurstGap {
+		return max(s.interval-elapsed, gatherTime)
+	}
+	return max(s.interval-elapsed, 0)
+}
 
 // pacer derives the intervals from the publisher's queue and delays. Its zero
 // value gives the shortest ones, and it is safe for concurrent use.
@@ -103,7 +135,7 @@ func (p *pacer) getPassInterval(now time.Time, minInterval time.Duration) time.D
 // sessions of a burst to share their wakeups. It has few distinct values, because
 // each change is a message to every card.
 func getInputDelay(passInterval time.Duration) time.Duration {
-	return max((passInterval / 2).Round(maxPassInterval/4), 2*minPassInterval)
+	return max((passInterval / 2).Round(maxPassInterval/4), minInputDelay)
 }
 
 // suspendPacing also ends the running intervals.

@@ -109,7 +109,11 @@ func (s *reselector) selectNextPrefixes(t *table, deadline time.Time) (selectedC
 	}
 	s.isSelecting = true
 	defer func() { s.isSelecting = false }()
-	return len(ids) - len(t.selectPrefixes(ids, true, s.rib.coreCount, func() bool { return time.Now().After(deadline) }))
+	workerCount := s.rib.coreCount
+	if s.rib.isStandby.Load() { // Neither the cards nor the neighbors wait for it.
+		workerCount = max(workerCount/coresPerBackgroundWorker, 1)
+	}
+	return len(ids) - len(t.selectPrefixes(ids, true, workerCount, func() bool { return time.Now().After(deadline) }))
 }
 
 // mayDeferSelection reports whether a promotion may leave a prefix that differs from the mirror

@@ -31,7 +31,8 @@ type selector struct {
 	rib *RIB
 	// wake requests a pass, and expedite one that must not be delayed.
 	wake, expedite wait.Signal
-	isRunning      atomic.Bool
+	// isRunning is set from the receipt of wake until the end of the pass.
+	isRunning atomic.Bool
 	// passCount and batchCount count what has finished.
 	passCount, batchCount atomic.Uint64
 	// prefixCost is the time in nanoseconds that each prefix of the last batch took, if it had minCostlyBatchSize.
@@ -100,13 +101,24 @@ func (s *selector) mayRunInBackground() bool {
 func (s *selector) run() {
 	r := s.rib
 	var bulkBatchCount uint64
+	var schedule passSchedule
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
 		select {
 		case <-r.done:
 			return
 		case <-s.wake:
 		}
+		s.isRunning.Store(true)
+		if now := time.Now(); !s.waitForTurn(timer, schedule.getDelay(now, r.isStandby.Load() || r.pacer.isSuspended(now))) {
+			return
+		}
 		s.waitForResumeTime()
+		select {
+		case <-s.wake: // The pass serves the requests so far.
+		default:
+		}
 		start, minInterval := time.Now(), minPassInterval
 		if r.isStandby.Load() {
 			minInterval = standbyPassInterval
@@ -116,19 +128,35 @@ func (s *selector) run() {
 			bulkBatchCount, minInterval = count, maxPassInterval
 		}
 		interval := r.pacer.getPassInterval(start, minInterval)
+		schedule.recordPass(start, interval)
 		s.runPass(interval)
 		s.passCount.Add(1)
-		select {
-		case <-r.done:
-		case <-s.expedite:
-		case <-time.After(interval - time.Since(start)):
-		}
 	}
+}
+
+// waitForTurn waits for delay unless the pass is expedited. It reports false if the RIB closes.
+func (s *selector) waitForTurn(timer *time.Timer, delay time.Duration) bool {
+	select {
+	case <-s.expedite:
+		return true
+	default:
+	}
+	if delay <= 0 {
+		return true
+	}
+	timer.Reset(delay)
+	defer timer.Stop()
+	select {
+	case <-s.rib.done:
+		return false
+	case <-s.expedite:
+	case <-timer.C:
+	}
+	return true
 }
 
 // runPass needs the time until the next pass.
 func (s *selector) runPass(interval time.Duration) {
-	s.isRunning.Store(true)
 	defer s.isRunning.Store(false)
 	s.lock.Lock()
 	defer s.lock.Unlock()
@@ -295,7 +323,8 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 		t.selectUrgent()
 		roundStart := time.Now()
 		round, maxWorkerCount, mustStop := ids[:min(len(ids), t.getRoundSize())], t.rib.coreCount, selector.mustInterrupt
-		if isLong && selector.mayRunInBackground() {
+		isInBackground := isLong && selector.mayRunInBackground()
+		if isInBackground {
 			maxWorkerCount = max(maxWorkerCount/coresPerBackgroundWorker, 1)
 			mustStop = func() bool { return selector.mustInterrupt() || !selector.mayRunInBackground() }
 		}
@@ -309,7 +338,11 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 			selector.setInputDelay(getInputDelay(maxPassInterval))
 		}
 		selectedCount := len(round) - len(remaining)
-		if ids = ids[selectedCount:]; len(ids) > 0 && !t.isRecovering {
+		ids = ids[selectedCount:]
+		switch {
+		case isInBackground:
+			scheduler.reportSelection(0, 0) // The active processor's import waits for the standby's.
+		case len(ids) > 0 && !t.isRecovering:
 			scheduler.reportSelection(selectedCount, len(ids))
 		}
 		selector.lock.yield()
