@@ -40,7 +40,7 @@ Tables of wide entries were not measured this way.
 
 We first meant to spread them over the cards, with a shared listener that passes descriptors, and to move them when a card dies. Instead one
 configured card owns all, as the neighbors of one derived port, so the relay did not change. Its death is a graceful restart of every
-loopback session, and lost no ping in the test. A card that stays dead is not covered.
+loopback session, and lost no ping in the test. A card that stays dead was not covered, so [the sessions now move](anchors.md).
 
 ## Results
 

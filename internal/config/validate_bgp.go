@@ -32,7 +32,7 @@ func (v *validator) checkNeighbors() {
 			(!neighbor.IsLoopback() || v.checkLoopbackNeighbor(field, neighbor)) &&
 			v.require(port != nil, field.With("address"), notAPeerFormat, address) &&
 			v.require(!port.Host, field.With("address"), "%s is on the host port, which carries no BGP session", address) {
-			v.checkTransport(field.With("transport"), neighbor.Transport, socketOwner{"BGP", port.Card}, sockets)
+			v.checkTransport(field.With("transport"), neighbor.Transport, getBGPOwner(port), sockets)
 			v.checkFamilies(field.With("families"), neighbor, port)
 		}
 		addresses[address] = true

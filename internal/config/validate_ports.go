@@ -2,6 +2,7 @@ package config
 
 import (
 	"net/netip"
+	"strconv"
 	"time"
 
 	"nsfr/internal/wire/route"
@@ -101,6 +102,23 @@ type socketOwner struct {
 	card     int
 }
 
+const anyCard = -1
+
+// getBGPOwner keeps the endpoints of loopback neighbors, on which any card may listen, apart from those of one card.
+func getBGPOwner(port *Port) socketOwner {
+	if port.IsLoopback {
+		return socketOwner{"loopback neighbors", anyCard}
+	}
+	return socketOwner{"BGP", port.Card}
+}
+
+func (o socketOwner) String() string {
+	if o.card == anyCard {
+		return o.protocol
+	}
+	return o.protocol + " on card " + strconv.Itoa(o.card)
+}
+
 // socketTable holds the UDP or the TCP transports seen so far.
 type socketTable struct {
 	owners     map[netip.AddrPort]socketOwner
@@ -121,7 +139,7 @@ func (v *validator) checkTransport(field path, transport Transport, owner socket
 		v.refuse(field, "link-local addresses need one interface as their zone, such as fe80::1%%eth0, but local is %s and remote is %s", local, remote)
 	}
 	if previous, inUse := sockets.owners[local]; v.require(!inUse || previous == owner, field.With("local"),
-		"%s is already used for %s on card %d", local, previous.protocol, previous.card) {
+		"%s is already used for %s", local, previous) {
 		v.require(!sockets.transports[transport], field, "the pair of local %s and remote %s is already in use", local, remote)
 		sockets.owners[local], sockets.transports[transport] = owner, true
 	}

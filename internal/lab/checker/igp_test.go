@@ -204,6 +204,19 @@ var backboneCases = []struct {
 		f.killAnchor()
 		f.addCounters(120.2, 1, 0)
 	}},
+	{"connection lost with another card", "P2", func(f *backboneFixture) {
+		f.status.Anchors = map[string]int{"loopback:east": 1}
+		f.killAnchor()
+		f.addCounters(120.2, 0, 1)
+	}},
+	{"session dropped at the deadline of a card that stays dead", "P2", func(f *backboneFixture) {
+		f.killAnchor()
+		f.Faults[len(f.Faults)-1].End = getTime(150)
+		f.addCounters(120.2, 0, 1)
+		f.status = &f.Statuses[len(f.Statuses)-1]
+		f.status.PendingPorts = []string{"loopback:east"}
+		f.addCounters(140.2, 1, 1)
+	}},
 
 	{"probes on a longer path of equal cost", "", func(f *backboneFixture) {
 		f.addFlow(101, 0, 3)
