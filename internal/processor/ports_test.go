@@ -46,6 +46,7 @@ func TestSessionLearnsOfFailureWhileRIBIsBusy(t *testing.T) {
 		ctx: t.Context(), portsChanged: wait.NewSignal(),
 		programmer: cardlink.NewProgrammer(t.Context(), endpoint, fabric.Epoch{Counter: 1}, slog.New(slog.DiscardHandler)),
 	}
+	a.igp = newIGP(a)
 	n := &neighbor{peer: session.NewPeer(session.Options{Config: session.Config{Passive: true}}).Start()}
 	defer n.peer.Stop()
 	a.topology.Store(&topology{
