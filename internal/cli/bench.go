@@ -20,6 +20,8 @@ func newBenchCommand() *cobra.Command {
 		newBenchSwitchoverCommand(),
 		newBenchChurnCommand(),
 		newBenchForwardingCommand(),
+		newBenchRepairCommand(),
+		newBenchISISCommand(),
 		newBenchmarkCommand("resend", "Measure the router as the helper of a restarting neighbor", bench.RunResend),
 		newBenchmarkCommand("expiry", "Measure the sweep of a full table when a neighbor's grace period ends", bench.RunExpiry),
 		newBenchmarkCommand("reroute", "Measure rerouting when the link with most best paths fails", bench.RunReroute),

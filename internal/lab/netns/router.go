@@ -115,7 +115,19 @@ func (r *Router) GetReadyStatus(ctx context.Context) (status api.Redundancy, err
 
 // FindProcessor returns the process ID of the processor in slot.
 func (r *Router) FindProcessor(slot int) (int, error) {
-	member := fabric.ProcessorMember(slot)
+	return r.findProcess(fabric.ProcessorMember(slot))
+}
+
+// SignalProcess sends signal to a processor or a card.
+func (r *Router) SignalProcess(member fabric.Member, signal syscall.Signal) error {
+	pid, err := r.findProcess(member)
+	if err != nil {
+		return err
+	}
+	return os.NewSyscallError("kill", syscall.Kill(pid, signal))
+}
+
+func (r *Router) findProcess(member fabric.Member) (int, error) {
 	pid, isRunning := supervisor.FindProcess(supervisor.GetProcessDirectory(r.GetStateDirectory(), member))
 	if !isRunning {
 		return 0, fmt.Errorf("%s of %s is not running", member, r.Name)
