@@ -3,13 +3,13 @@ package processor
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"log/slog"
 	"net/netip"
 	"time"
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/binarycodec"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/route"
 )
@@ -56,9 +56,7 @@ func (a *active) publishCheckpoints() {
 			sequence += updateCount - min(updateCount, previous[address].Received.UpdateCount)
 		}
 		previous = current
-		if data, err := json.Marshal(current); err != nil {
-			a.logger.Error("cannot encode the session checkpoint", "error", err)
-		} else if !bytes.Equal(data, published) {
+		if data := binarycodec.Append(make([]byte, 0, len(published)), current); !bytes.Equal(data, published) {
 			a.node.PublishCheckpoint(a.epoch, sequence, data)
 			published = data
 		}
@@ -104,8 +102,8 @@ func readCheckpoint(node *redundancy.Node, logger *slog.Logger) checkpoint {
 	if !found {
 		return nil
 	}
-	var sessions checkpoint
-	if err := json.Unmarshal(stored.Data, &sessions); err != nil {
+	sessions, err := binarycodec.Decode[checkpoint](stored.Data)
+	if err != nil {
 		logger.Warn("cannot decode the session checkpoint, counters restart at zero", "error", err)
 		return nil
 	}

@@ -47,12 +47,14 @@ func (p *Programmer) publishHistories(ports []PortState) {
 	for _, port := range ports {
 		reported[port.Name] = port.History
 	}
-	directory, changes := p.replica.GetDirectory(), map[route.PortID]fib.PortHistory{}
-	for id, name := range directory.Ports {
-		if history, isReported := reported[name]; isReported && !history.IsEquivalent(directory.Histories[id]) {
-			changes[id] = history
+	changes := map[route.PortID]fib.PortHistory{}
+	p.replica.VisitDirectory(func(directory *fib.Directory) {
+		for id, name := range directory.Ports {
+			if history, isReported := reported[name]; isReported && !history.IsEquivalent(directory.Histories[id]) {
+				changes[id] = history
+			}
 		}
-	}
+	})
 	if len(changes) > 0 {
 		p.sendDirectoryBatch(fib.Batch{Histories: changes})
 	}

@@ -33,6 +33,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
+	"nsfr/internal/platform/binarycodec"
 	"nsfr/internal/wire/route"
 )
 
@@ -47,7 +48,7 @@ const (
 	frameRebase
 	frameSettings        // Settings as JSON
 	frameRouteBatch      // RouteBatch
-	frameDirectoryBatch  // sequence, fib.Batch as JSON
+	frameDirectoryBatch  // sequence, fib.Batch in binary
 	frameAcknowledgement // sequence
 	framePortStates      // []PortState as JSON
 	frameRelayRequest    // RelayRequest as JSON
@@ -138,7 +139,7 @@ type summary struct {
 }
 
 func encodeDirectoryBatch(sequence uint64, batch fib.Batch) []byte {
-	return append(binary.BigEndian.AppendUint64(nil, sequence), encodeJSON(batch)...)
+	return binarycodec.Append(binary.BigEndian.AppendUint64(nil, sequence), batch)
 }
 
 func writeRouteBatches(writer io.Writer, batches []RouteBatch) error {
@@ -159,7 +160,7 @@ func decodeBatch(frameType fabric.FrameType, payload []byte) (sequence uint64, b
 		return routes.GetSequence(), fib.Batch{Routes: routes.GetRoutes(), Annotations: routes.GetAnnotations()}, nil
 	}
 	if sequence, err = decodeSequence(payload); err == nil {
-		err = json.Unmarshal(payload[sequenceSize:], &batch)
+		batch, err = binarycodec.Decode[fib.Batch](payload[sequenceSize:])
 	}
 	return sequence, batch, err
 }

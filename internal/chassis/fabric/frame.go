@@ -82,15 +82,20 @@ func ReadJSONFrame(reader io.Reader, expectedType FrameType, value any) error {
 }
 
 func readBoundedJSONFrame(reader io.Reader, expectedType FrameType, value any, sizeLimit int64) error {
-	frameType, payload, err := readBoundedFrame(reader, nil, sizeLimit)
+	payload, err := readExpectedFrame(reader, expectedType, sizeLimit)
 	if err != nil {
 		return err
 	}
-	if frameType != expectedType {
-		return fmt.Errorf("received frame type %d, expected %d", frameType, expectedType)
-	}
 	if err := json.Unmarshal(payload, value); err != nil {
-		return fmt.Errorf("decode frame type %d: %w", frameType, err)
+		return fmt.Errorf("decode frame type %d: %w", expectedType, err)
 	}
 	return nil
+}
+
+func readExpectedFrame(reader io.Reader, expectedType FrameType, sizeLimit int64) ([]byte, error) {
+	frameType, payload, err := readBoundedFrame(reader, nil, sizeLimit)
+	if err == nil && frameType != expectedType {
+		return nil, fmt.Errorf("received frame type %d, expected %d", frameType, expectedType)
+	}
+	return payload, err
 }

@@ -1,7 +1,9 @@
 package fib
 
 import (
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/netip"
 	"time"
@@ -159,6 +161,21 @@ func (d *Deadline) limitTo(limit Deadline) {
 // HasExpired reports whether d is set, and at or before now.
 func (d Deadline) HasExpired(now time.Time) bool {
 	return !d.IsZero() && !now.Before(d.Time)
+}
+
+// AppendBinary implements encoding.BinaryAppender.
+func (d Deadline) AppendBinary(buffer []byte) ([]byte, error) {
+	return binary.AppendVarint(buffer, int64(time.Until(d.Time))), nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (d *Deadline) UnmarshalBinary(data []byte) error {
+	remaining, size := binary.Varint(data)
+	if size <= 0 {
+		return fmt.Errorf("deadline %x is not a varint", data)
+	}
+	d.Time = time.Now().Add(time.Duration(remaining))
+	return nil
 }
 
 // MarshalJSON implements json.Marshaler.

@@ -162,6 +162,13 @@ func (r *Replica) GetStatus() Status {
 	}
 }
 
+// VisitDirectory saves the copy of GetDirectory. visit must neither change nor keep the directory, nor use the replica.
+func (r *Replica) VisitDirectory(visit func(*Directory)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	visit(&r.directory)
+}
+
 // GetDirectory returns a copy of the directory.
 func (r *Replica) GetDirectory() Directory {
 	r.mutex.Lock()

@@ -2,7 +2,6 @@ package fib
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,11 +9,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nsfr/internal/platform/binarycodec"
 	"nsfr/internal/wire/route"
 )
 
 const (
-	snapshotVersion = 1
+	snapshotVersion = 2
 	// maxSnapshotSize allows about 100 million IPv4 routes.
 	maxSnapshotSize    = 1 << 30
 	snapshotHeaderSize = 12
@@ -23,7 +23,7 @@ const (
 // Snapshot is the whole state of a replica at one position.
 //
 // Its encoding is three big-endian 32-bit numbers (version, metadata size,
-// routes size), the metadata as JSON, Routes, Records and Annotations.
+// routes size), the metadata (package binarycodec), Routes, Records and Annotations.
 type Snapshot struct {
 	Position  Position  `json:"position"`
 	Directory Directory `json:"directory"`
@@ -114,10 +114,7 @@ func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
 // WriteTo implements io.WriterTo.
 func (s Snapshot) WriteTo(writer io.Writer) (int64, error) {
 	s.RecordsSize, s.AnnotationsSize = len(s.Records), len(s.Annotations)
-	metadata, err := json.Marshal(s)
-	if err != nil {
-		return 0, fmt.Errorf("encode FIB snapshot: %w", err)
-	}
+	metadata := binarycodec.Append(nil, s)
 	header := binary.BigEndian.AppendUint32(nil, snapshotVersion)
 	header = binary.BigEndian.AppendUint32(header, uint32(len(metadata)))
 	header = binary.BigEndian.AppendUint32(header, uint32(len(s.Routes)))
@@ -146,19 +143,18 @@ func ReadSnapshot(reader io.Reader) (Snapshot, error) {
 		return Snapshot{}, fmt.Errorf("FIB snapshot has %d bytes, the limit is %d", size, maxSnapshotSize)
 	}
 	// Deadlines are relative, so reading the routes first would postpone them.
-	var snapshot Snapshot
 	metadata := make([]byte, metadataSize)
 	if _, err := io.ReadFull(reader, metadata); err != nil {
 		return Snapshot{}, fmt.Errorf("read FIB snapshot metadata of %d bytes: %w", metadataSize, err)
 	}
-	if err := json.Unmarshal(metadata, &snapshot); err != nil {
+	snapshot, err := binarycodec.Decode[Snapshot](metadata)
+	if err != nil {
 		return Snapshot{}, fmt.Errorf("decode FIB snapshot metadata: %w", err)
 	}
 	snapshot.Routes = make(Changes, size-metadataSize)
 	if _, err := io.ReadFull(reader, snapshot.Routes); err != nil {
 		return Snapshot{}, fmt.Errorf("read FIB snapshot of %d bytes: %w", size, err)
 	}
-	var err error
 	snapshot.Records, err = readSection(reader, "records", snapshot.RecordsSize)
 	if err == nil {
 		snapshot.Annotations, err = readSection(reader, "annotations", snapshot.AnnotationsSize)
