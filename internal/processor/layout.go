@@ -34,6 +34,7 @@ func newLayout(compiled compiledConfig, portIDs map[string]route.PortID, sources
 	for _, port := range l.config.Ports {
 		l.ports[port.Name] = cardlink.Port{ID: portIDs[port.Name], Port: port}
 	}
+	l.config.sessions = newSessionIndex(l.config.Router)
 	l.cardSettings = l.getCardSettings().Encode()
 	return l
 }

@@ -134,7 +134,8 @@ func (n *neighbor) countRoutes() (counts session.RouteCounts) {
 
 // adoptConfig returns the session's settings in current, and updates n.open.
 func (n *neighbor) adoptConfig(current compiledConfig) session.Config {
-	settings := session.NewConfig(current.Router, current.FindNeighbor(n.address))
+	configured := current.FindNeighbor(n.address)
+	settings := session.NewConfig(current.Router, configured, current.HashSessionSettings(configured))
 	n.open.Store(new(settings.BuildOpen()))
 	return settings
 }

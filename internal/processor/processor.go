@@ -75,6 +75,8 @@ type compiledConfig struct {
 	policies *policy.Library
 	// importRevision is the first of the consecutive revisions that are known to have this one's import rules.
 	importRevision uint64
+	// sessions is nil except in the config of a layout.
+	sessions sessionIndex
 }
 
 type processor struct {

@@ -40,7 +40,7 @@ type Config struct {
 }
 
 // NewConfig extracts the session settings of a neighbor of a complete router.
-func NewConfig(router *config.Router, neighbor *config.Neighbor) Config {
+func NewConfig(router *config.Router, neighbor *config.Neighbor, settingsHash uint64) Config {
 	return Config{
 		LocalAS:         cmp.Or(neighbor.LocalAS, router.AS),
 		NeighborAS:      neighbor.AS,
@@ -52,7 +52,7 @@ func NewConfig(router *config.Router, neighbor *config.Neighbor) Config {
 		GracePeriod:     router.BGP.GracePeriod,
 		Role:            neighbor.Role,
 		RequiresRole:    config.IsEnabled(neighbor.RequireRole),
-		SettingsHash:    router.HashSessionSettings(neighbor),
+		SettingsHash:    settingsHash,
 	}
 }
 
