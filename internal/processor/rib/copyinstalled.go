@@ -4,6 +4,7 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"sync"
 
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/wire/route"
@@ -35,11 +36,7 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 	}
 	var copies []installedCopy
 	for _, t := range r.tables {
-		// The pages are touched before selection is stalled.
-		capacity := int(t.index.GetIDLimit()) + installedBatchSize
-		copies = append(copies, installedCopy{
-			table: t, states: allocatePrefaulted[prefixState](capacity), fingerprints: allocatePrefaulted[uint64](capacity), unpin: func() {},
-		})
+		copies = append(copies, newInstalledCopy(t))
 	}
 	isOpen := false
 	r.runBetweenBatches(func() {
@@ -65,6 +62,17 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 			}
 		}
 	}
+}
+
+// newInstalledCopy touches the pages of the copy before selection is stalled.
+func newInstalledCopy(t *table) installedCopy {
+	c, capacity := installedCopy{table: t, unpin: func() {}}, int(t.index.GetIDLimit())+installedBatchSize
+	var allocations sync.WaitGroup
+	allocations.Go(func() { c.states = allocatePrefaulted[prefixState](capacity) })
+	allocations.Go(func() { c.fingerprints = allocatePrefaulted[uint64](capacity) })
+	c.prefixes = allocatePrefaulted[route.Prefix](capacity)
+	allocations.Wait()
+	return c
 }
 
 // allocatePrefaulted returns an empty slice whose pages are resident. One call of clear
@@ -107,7 +115,6 @@ func prefetchRecords(records *intern.View, states []prefixState) {
 // readPrefixes also releases the prefix IDs. It reads none after the RIB has closed.
 func (c *installedCopy) readPrefixes() {
 	defer c.unpin()
-	c.prefixes = allocatePrefaulted[route.Prefix](len(c.states))
 	for window := range slices.Chunk(c.states, installedBatchSize) {
 		c.table.rib.runShared(func() {
 			for index := range window {
