@@ -17,8 +17,8 @@ type deferredRecord struct {
 // whether the task's whole messages are deferred.
 func (out *adjRIBOut) prepareRecord(task *exportTask) (isDeferred bool) {
 	deferred, batch := &out.deferred, task.batch
-	// A small batch is not worth recording a large one early.
-	isWorthwhile := deferred.batch == nil || len(batch.ids) > out.table.rib.exporter.limits.smallBatchSize
+	// The prefixes of a small batch rarely share a word, and it is not worth recording a large one early.
+	isWorthwhile := len(batch.ids) > out.table.rib.exporter.limits.smallBatchSize
 	switch {
 	case task.start == 0 && isWorthwhile:
 		out.recordDeferredBatch()

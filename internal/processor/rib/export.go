@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/stack"
 	"nsfr/internal/platform/workload"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/bgp"
@@ -61,7 +62,8 @@ type exporter struct {
 	encoding sync.RWMutex
 }
 
-// exportBuffer is the memory that a streamExporter holds only while it has work.
+// exportBuffer is the memory that a streamExporter holds only from a chunk until its write. The streams that
+// wait for a lock thus hold none, and a few buffers serve all of them.
 type exportBuffer struct {
 	data, nlri   []byte
 	withdrawnIDs []uint32
@@ -69,13 +71,17 @@ type exportBuffer struct {
 
 var exportBufferPool = sync.Pool{New: func() any {
 	// The last message of a chunk may exceed its size, and a chunk may follow half a write.
-	return &exportBuffer{data: make([]byte, 0, 2*defaultExportLimits.maxWriteSize)}
+	data := make([]byte, 2*defaultExportLimits.maxWriteSize)
+	clear(data) // A standby writes nothing, so its takeover would have the page faults.
+	return &exportBuffer{data: data[:0]}
 }}
 
 // streamExporter is the state of one call of Export.
 type streamExporter struct {
-	*exportBuffer
-	stream *Stream
+	// exportBuffer is a copy of pooledBuffer, unless that is nil.
+	exportBuffer
+	pooledBuffer *exportBuffer
+	stream       *Stream
 	// writer is nil on a standby, which only records what would be sent.
 	writer    io.Writer
 	writeSize int
@@ -108,6 +114,7 @@ type WriteSizeLimiter interface {
 // route is never sent to the neighbor that it came from. writer may implement
 // WatermarkWriter and WriteSizeLimiter.
 func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
+	stack.Reserve()
 	x := streamExporter{stream: s, writer: writer, writeSize: s.firstWriteSize}
 	x.watermarkWriter, _ = writer.(WatermarkWriter)
 	x.writeSizeLimiter, _ = writer.(WriteSizeLimiter)
@@ -129,13 +136,9 @@ func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
 
 // sendPending alternates between the families until both are idle.
 func (x *streamExporter) sendPending(ctx context.Context) error {
-	x.exportBuffer = exportBufferPool.Get().(*exportBuffer)
-	x.data, x.flushTime = x.data[:0], time.Now()
-	defer func() {
-		exportBufferPool.Put(x.exportBuffer)
-		x.exportBuffer = nil
-		x.stream.neighbor.exportWork.end()
-	}()
+	x.flushTime = time.Now()
+	defer x.stream.neighbor.exportWork.end()
+	defer x.releaseBuffer()
 	for isIdle := false; !isIdle; {
 		isIdle = true
 		x.stream.neighbor.exportWork.begin()
@@ -173,6 +176,23 @@ func (x *streamExporter) sendPending(ctx context.Context) error {
 		}
 	}
 	return x.flush()
+}
+
+// acquireBuffer precedes the encoding of routes.
+func (x *streamExporter) acquireBuffer() {
+	if x.pooledBuffer == nil {
+		x.pooledBuffer = exportBufferPool.Get().(*exportBuffer)
+		x.exportBuffer = *x.pooledBuffer
+	}
+}
+
+func (x *streamExporter) releaseBuffer() {
+	x.data = x.data[:0]
+	if x.pooledBuffer != nil {
+		*x.pooledBuffer = x.exportBuffer
+		exportBufferPool.Put(x.pooledBuffer)
+		x.exportBuffer, x.pooledBuffer = exportBuffer{}, nil
+	}
 }
 
 func (x *streamExporter) limitWriteSize() {
@@ -239,6 +259,7 @@ func (x *streamExporter) editAdjRIBOut(out *adjRIBOut, edit func()) error {
 			out.chunkMutex.Lock()
 			defer out.chunkMutex.Unlock()
 			if !x.stream.isDetached.Load() {
+				x.acquireBuffer()
 				edit()
 			}
 			err = nil
@@ -428,13 +449,14 @@ func (x *streamExporter) appendWithdrawals(out *adjRIBOut, count int, appendPref
 func (x *streamExporter) flush() (err error) {
 	data, hasWatermarks, start := x.data, x.advanceWatermarks(), time.Now()
 	x.stream.neighbor.sentUpdateCount.Add(x.updateCount)
-	x.data, x.updateCount, x.outputSize = x.data[:0], 0, x.outputSize+uint64(len(data))
+	x.updateCount, x.outputSize = 0, x.outputSize+uint64(len(data))
 	x.stream.neighbor.exportWork.end() // The neighbor decides how long a Write takes.
 	if hasWatermarks {
 		err = x.watermarkWriter.WriteWithWatermarks(data, x.watermarks)
 	} else if len(data) > 0 {
 		_, err = x.writer.Write(data)
 	}
+	x.releaseBuffer()
 	x.stream.neighbor.exportWork.begin()
 	x.stream.hasUrgentOutput.Store(false)
 	x.flushTime = time.Now()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"nsfr/internal/platform/stack"
 	"nsfr/internal/platform/tcp"
 	"nsfr/internal/wire/bgp"
 )
@@ -24,6 +25,7 @@ var (
 
 func (c *connection) runReader() {
 	defer close(c.readerDone)
+	stack.Reserve()
 	if err := c.readMessages(); c.hasStream() && (errors.Is(err, errClosedByNeighbor) || errors.Is(err, errConnectionLost)) {
 		c.reportLoss(err)
 	} else {

@@ -73,12 +73,14 @@ func (s *Set) UseArray() {
 	}
 }
 
+func getMaxListLength(lastIndex uint32) int { return min(maxListLength, int(lastIndex/8)) }
+
 // addToList reports false if the list is full.
 func (s *Set) addToList(index uint32, mask uint64) bool {
 	list := &s.list
 	position, isFound := list.findWord(index)
 	if !isFound {
-		if length := len(list.words); length > 0 && length >= min(maxListLength, int(max(index, list.wordIndexes[length-1])/8)) {
+		if length := len(list.words); length > 0 && length >= getMaxListLength(max(index, list.wordIndexes[length-1])) {
 			return false
 		}
 		list.wordIndexes, list.words = slices.Insert(list.wordIndexes, position, index), slices.Insert(list.words, position, 0)
@@ -166,9 +168,12 @@ func (s *Set) AddSet(other *Set) {
 
 // AddDifference inserts every ID of other that excluded lacks.
 func (s *Set) AddDifference(other, excluded *Set) {
+	excluded.Prefetch(&other.list)
+	var difference Sparse
 	for index, word := range other.iterateWords {
-		s.addBits(index, word&^excluded.getWord(index))
+		difference.appendWord(index, word&^excluded.getWord(index))
 	}
+	s.AddSparse(&difference)
 }
 
 // All yields the IDs in ascending order. The loop may remove the current ID.

@@ -41,10 +41,62 @@ func (s *Set) Prefetch(list *Sparse) {
 
 // AddSparse inserts every ID of list.
 func (s *Set) AddSparse(list *Sparse) {
+	if s.words == nil && len(list.words) >= minMergeLength {
+		s.mergeList(list)
+		return
+	}
 	s.Prefetch(list)
 	for position, index := range list.wordIndexes {
 		s.addBits(index, list.words[position])
 	}
+}
+
+// minMergeLength is the number of words from which one pass over a Set's list is faster than their insertion.
+const minMergeLength = 16
+
+// mergeList is AddSparse for a set that is a list.
+func (s *Set) mergeList(added *Sparse) {
+	list, addedCount := &s.list, len(added.words)
+	length := len(list.words) + addedCount - countCommonIndexes(list.wordIndexes, added.wordIndexes)
+	lastIndex := added.wordIndexes[addedCount-1]
+	if len(list.words) > 0 {
+		lastIndex = max(lastIndex, list.wordIndexes[len(list.words)-1])
+	}
+	if length > getMaxListLength(lastIndex) {
+		s.grow(int(lastIndex) + 1)
+		s.AddSparse(added)
+		return
+	}
+	kept := len(list.words) - 1
+	list.wordIndexes = append(list.wordIndexes, make([]uint32, length-kept-1)...)
+	list.words = append(list.words, make([]uint64, length-kept-1)...)
+	for position, target := addedCount-1, length-1; position >= 0; position-- {
+		index, word := added.wordIndexes[position], added.words[position]
+		for ; kept >= 0 && list.wordIndexes[kept] > index; kept, target = kept-1, target-1 {
+			list.wordIndexes[target], list.words[target] = list.wordIndexes[kept], list.words[kept]
+		}
+		var previous uint64
+		if kept >= 0 && list.wordIndexes[kept] == index {
+			previous, kept = list.words[kept], kept-1
+		}
+		s.count += bits.OnesCount64(word &^ previous)
+		list.wordIndexes[target], list.words[target], target = index, previous|word, target-1
+	}
+}
+
+// countCommonIndexes requires ascending lists.
+func countCommonIndexes(a, b []uint32) (count int) {
+	for len(a) > 0 && len(b) > 0 {
+		switch {
+		case a[0] < b[0]:
+			a = a[1:]
+		case a[0] > b[0]:
+			b = b[1:]
+		default:
+			a, b, count = a[1:], b[1:], count+1
+		}
+	}
+	return count
 }
 
 // RemoveSparse deletes every ID of list.
