@@ -167,7 +167,7 @@ func (t *table) encodeSmallBatches() {
 		for priority := range priorityCount {
 			dirty := &group.pending[priority]
 			isDue := func() bool {
-				return dirty.Len() > 0 && dirty.Len() <= t.rib.exporter.limits.smallBatchSize && !e.isSuspended &&
+				return dirty.Len() > 0 && dirty.Len() <= t.rib.exporter.limits.smallBatchSize &&
 					slices.ContainsFunc(group.members, func(member *adjRIBOut) bool { return member.isIdle(priority) })
 			}
 			if isDue() {

@@ -56,6 +56,7 @@ func (r *RIB) WaitSelected(ctx context.Context) error {
 // Promote finds it idle. For promotionTimeout it then leaves further input to
 // Promote, which would have to select it again.
 func (r *RIB) PreparePromotion() {
+	r.publisher.expedite.Notify()
 	r.selector.addBarrier(func() {
 		r.selector.resumeTime = time.Now().Add(promotionTimeout)
 		r.publisher.expedite.Notify()
@@ -106,12 +107,20 @@ func (r *RIB) finishPromotion() {
 	for _, table := range r.tables {
 		table.isPromoting = false
 	}
-	r.publisher.addBarrier(func() {
+	r.publisher.enqueueBarrier(publication{endsPromotion: true, barrier: func() {
 		for _, table := range r.tables {
 			table.export.endSuspension()
 		}
 		r.publisher.wakeStreams()
-	})
+	}})
+}
+
+// isExportSuspended is for the publisher, which has no routes while a promotion suspends the tables, and resumes them all.
+func (r *RIB) isExportSuspended() bool {
+	e := &r.tables[route.IPv4].export
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.isSuspended
 }
 
 // endSuspension extends each running transfer to the routes that were unknown at its

@@ -52,6 +52,8 @@ type publication struct {
 	barrier  func()
 	// isBackground is set for the routes of a round of a long pass.
 	isBackground bool
+	// endsPromotion is set for the barrier that follows the first pass of a promotion.
+	endsPromotion bool
 }
 
 type publishedRoute struct {
@@ -171,10 +173,13 @@ func (p *publisher) getLastSequence() uint64 {
 }
 
 // addBarrier calls action once everything programmed so far is published.
-func (p *publisher) addBarrier(action func()) {
+func (p *publisher) addBarrier(action func()) { p.enqueueBarrier(publication{barrier: action}) }
+
+func (p *publisher) enqueueBarrier(item publication) {
 	p.programMutex.Lock()
 	defer p.programMutex.Unlock()
-	p.enqueue(publication{sequence: p.lastSequence, barrier: action})
+	item.sequence = p.lastSequence
+	p.enqueue(item)
 	p.expedite.Notify()
 }
 
@@ -218,7 +223,17 @@ func (p *publisher) run(ctx context.Context) {
 
 func (p *publisher) publishQueue(ctx context.Context) error {
 	queue, start := p.getQueue(), time.Now()
-	if len(queue) > 0 {
+	if end := slices.IndexFunc(queue, func(item publication) bool { return item.endsPromotion }) + 1; end > 0 && end < len(queue) {
+		queue = queue[:end] // The neighbors need not wait for the cards to install later passes.
+		p.wake.Notify()
+	}
+	switch {
+	case len(queue) == 0:
+	case p.rib.isExportSuspended():
+		if err := p.publishWhileSuspended(ctx, queue); err != nil {
+			return err
+		}
+	default:
 		if err := p.waitForCards(ctx, queue[len(queue)-1].sequence); err != nil {
 			return err
 		}
@@ -240,6 +255,22 @@ func (p *publisher) publishQueue(ctx context.Context) error {
 	return nil
 }
 
+// publishWhileSuspended compares and encodes the routes while the cards install them. That is safe because no stream
+// takes a task before the barrier that ends the promotion, and every barrier still waits for the cards.
+func (p *publisher) publishWhileSuspended(ctx context.Context, queue []publication) error {
+	last := &queue[len(queue)-1]
+	p.publishRoutes(queue)
+	if last.endsPromotion {
+		for _, table := range p.rib.tables {
+			table.encodeSmallBatches()
+		}
+	}
+	if !slices.ContainsFunc(queue, func(item publication) bool { return item.barrier != nil }) {
+		return nil
+	}
+	return p.waitForCards(ctx, last.sequence)
+}
+
 // takeRouteCost returns the mean time that a route has taken since the last call. Only a barrier calls it.
 func (p *publisher) takeRouteCost() time.Duration {
 	cost := p.busyTime / time.Duration(max(p.routeCount, 1))
@@ -254,7 +285,7 @@ func (p *publisher) publishRoutes(queue []publication) {
 		table.publish(table.collectRoutes(queue), queue[0].sequence, queue[len(queue)-1].sequence)
 		table.classifyPendingRoutes(queue)
 	}
-	if slices.ContainsFunc(queue, func(item publication) bool { return item.table != nil }) {
+	if slices.ContainsFunc(queue, func(item publication) bool { return item.table != nil }) && !p.rib.isExportSuspended() {
 		p.wakeStreams()
 	}
 }
