@@ -60,14 +60,10 @@ func (s *connectionStream) Close() {
 }
 
 func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
-	parameters := cardlink.SessionParameters{HoldTime: s.negotiated.HoldTime, GracefulRestart: s.negotiated.GracefulRestart, ShutdownNotification: encodeHardCease(bgp.AdministrativeShutdown, s.negotiated), MayRestart: s.negotiated.MayRestart()}
-	parameters.SettingsHash = s.negotiated.SettingsHash
-	if s.negotiated.GracefulRestart {
-		parameters.RevocationOpen = s.neighbor.open.Load().Append(nil)
-	} else {
+	if !s.negotiated.GracefulRestart {
 		s.relay.KeepFullOutput()
 	}
-	if err := s.startExport(ctx, writer, cardlink.AppendSessionParameters(nil, parameters)); err != nil {
+	if err := s.startExport(ctx, writer); err != nil {
 		return err
 	}
 	if s.isContinued && s.neighbor.continued.IsLate {
@@ -87,9 +83,20 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	})
 }
 
-// startExport writes controlMessages. For a new connection it adds the watermarks, because a
+// startExport writes the session's parameters. For a new connection it adds the watermarks, because a
 // successor takes a connection without any for one whose neighbor has been sent no UPDATE.
-func (s *connectionStream) startExport(ctx context.Context, writer io.Writer, controlMessages []byte) error {
+func (s *connectionStream) startExport(ctx context.Context, writer io.Writer) error {
+	if s.isContinued && !s.neighbor.continued.NeedsKeepalive {
+		return nil // The card has watermarks, and so the parameters too.
+	}
+	parameters := cardlink.SessionParameters{
+		HoldTime: s.negotiated.HoldTime, GracefulRestart: s.negotiated.GracefulRestart, MayRestart: s.negotiated.MayRestart(),
+		ShutdownNotification: encodeHardCease(bgp.AdministrativeShutdown, s.negotiated), SettingsHash: s.negotiated.SettingsHash,
+	}
+	if s.negotiated.GracefulRestart {
+		parameters.RevocationOpen = s.neighbor.open.Load().Append(nil)
+	}
+	controlMessages := cardlink.AppendSessionParameters(nil, parameters)
 	if !s.isContinued {
 		if err := s.neighbor.log.WaitForRecords(ctx); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/stack"
 	"nsfr/internal/platform/wait"
 )
 
@@ -45,6 +46,7 @@ func (p *Programmer) ContinueRelay(card fabric.Member, request RelayRequest, spa
 	context.AfterFunc(socket.ctx, c.Release)
 	go func() {
 		defer close(c.answered)
+		stack.Reserve()
 		ctx, cancel := socket.clock.WithRunningTimeout(socket.ctx, CutOffTimeout)
 		defer cancel()
 		defer context.AfterFunc(p.ctx, cancel)()

@@ -55,6 +55,8 @@ type link struct {
 	// The goroutine of run owns these two.
 	restoreTime  time.Time
 	restoreDelay time.Duration
+	// sharedSequence is a copy of Sequence that readers need no mutex for.
+	sharedSequence atomic.Uint64
 
 	CardState
 	unreachable bool
@@ -73,8 +75,9 @@ type link struct {
 	earlyPDUs []PDU
 	// catchUpSequence is the batch that makes the card synchronized.
 	catchUpSequence uint64
-	// inputDelay is the last one that was queued for the current connection.
-	inputDelay time.Duration
+	// inputDelay is the last one that was queued for the current connection, and settingsDigest names the card's settings after that queue.
+	inputDelay     time.Duration
+	settingsDigest uint64
 	// retention is the last encoded Retention, from which the next two fields come.
 	retention       []byte
 	keepsJournal    bool
@@ -256,7 +259,9 @@ func (l *link) readReports(ctx context.Context, connection net.Conn) error {
 func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err error) {
 	switch frameType {
 	case frameAcknowledgement:
-		if l.Sequence, err = decodeSequence(payload); err != nil || l.Sequence < l.catchUpSequence {
+		l.Sequence, err = decodeSequence(payload)
+		l.sharedSequence.Store(l.Sequence)
+		if err != nil || l.Sequence < l.catchUpSequence {
 			return err
 		}
 		defer l.programmer.updateInstalledSequence()
@@ -356,6 +361,7 @@ func (l *link) markLost(reason error) {
 	}
 	l.programmer.logger.Log(l.programmer.ctx, level, "card is down", "card", l.member, "reason", reason)
 	l.CardState = CardState{Lost: true, LossCount: l.LossCount + 1}
+	l.sharedSequence.Store(0)
 	l.programmer.progress.Broadcast()
 	l.programmer.cardsChanged.Notify()
 }

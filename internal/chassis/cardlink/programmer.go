@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -72,8 +73,8 @@ type Programmer struct {
 	// installedSequence is the last batch that every synchronized card has acknowledged.
 	installedSequence uint64
 	// awaitedSequence is the last batch for which WaitInstalled has returned.
-	awaitedSequence uint64
-	settings        []byte
+	awaitedSequence atomic.Uint64
+	settings        EncodedSettings
 }
 
 // NewProgrammer starts connecting to every card, and reconnects until ctx ends.
@@ -134,9 +135,9 @@ func (p *Programmer) GetDirectory() fib.Directory { return p.replica.GetDirector
 // Configure sends settings to every card, behind the batches so far.
 func (p *Programmer) Configure(settings EncodedSettings) (sequence uint64) {
 	p.mutex.Lock()
-	p.settings = settings.payload
+	p.settings = settings
 	for _, link := range p.links {
-		link.enqueue(frame{frameSettings, p.settings})
+		link.sendSettings()
 	}
 	p.mutex.Unlock()
 	return p.appendDirectoryBatch(fib.Batch{Ports: settings.portNames})
@@ -259,7 +260,7 @@ func (p *Programmer) WaitInstalled(ctx context.Context, sequence uint64) error {
 			link.beginCatchUp()
 		}
 	}
-	p.awaitedSequence = max(p.awaitedSequence, sequence)
+	p.awaitedSequence.Store(max(p.awaitedSequence.Load(), sequence))
 	p.updateInstalledSequence()
 	return nil
 }
@@ -267,13 +268,13 @@ func (p *Programmer) WaitInstalled(ctx context.Context, sequence uint64) error {
 // WaitForCard returns when card has applied every batch for which WaitInstalled
 // has returned. A neighbor may be sent only what its own card has recorded.
 func (p *Programmer) WaitForCard(ctx context.Context, card fabric.Member) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	own, sequence := p.links[card-fabric.ProcessorCount], p.awaitedSequence
-	if own.Sequence >= sequence {
-		return nil
+	own, sequence := p.links[card-fabric.ProcessorCount], p.awaitedSequence.Load()
+	if own.sharedSequence.Load() >= sequence {
+		return nil // Every write to a neighbor comes here, and must not wait for the mutex behind a batch.
 	}
 	defer context.AfterFunc(ctx, p.wakeWaiters)()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	return p.waitForLinks(ctx, func(*link) bool { return own.Sequence < sequence }, func(*link) bool { return false })
 }
 

@@ -23,6 +23,7 @@
 package cardlink
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -39,7 +40,7 @@ import (
 
 const (
 	frameOpen    fabric.FrameType = iota + 1 // fabric.Epoch as JSON
-	frameSummary                             // summary as JSON
+	frameSummary                             // summary in binary
 	// frameReadSnapshot is empty. The card answers with a bare fib.Snapshot.
 	frameReadSnapshot
 	// frameRestore is empty, and a bare fib.Snapshot follows it.
@@ -50,9 +51,9 @@ const (
 	frameRouteBatch      // RouteBatch
 	frameDirectoryBatch  // sequence, fib.Batch in binary
 	frameAcknowledgement // sequence
-	framePortStates      // []PortState as JSON
-	frameRelayRequest    // RelayRequest as JSON
-	frameRelayAnswer     // RelayAnswer as JSON
+	framePortStates      // []PortState in binary
+	frameRelayRequest    // RelayRequest in binary
+	frameRelayAnswer     // RelayAnswer in binary
 	frameInputDelay      // time.Duration as JSON
 	frameRetention       // Retention as JSON
 	frameRetained        // Retained as JSON
@@ -108,16 +109,24 @@ func (s Settings) mapNeighborPorts() map[netip.Addr]route.PortID {
 // EncodedSettings is the immutable form of Settings that a Programmer sends.
 type EncodedSettings struct {
 	payload   []byte
+	digest    uint64
 	portNames map[route.PortID]string
 }
 
 // Encode takes about a millisecond for 60 neighbors.
 func (s Settings) Encode() EncodedSettings {
 	encoded := EncodedSettings{payload: encodeJSON(s), portNames: make(map[route.PortID]string, len(s.Ports))}
+	encoded.digest = hashSettings(encoded.payload)
 	for _, port := range s.Ports {
 		encoded.portNames[port.ID] = port.Name
 	}
 	return encoded
+}
+
+// hashSettings never returns 0.
+func hashSettings(payload []byte) uint64 {
+	hash := sha256.Sum256(payload)
+	return binary.BigEndian.Uint64(hash[:]) | 1
 }
 
 // Port is a configured port with the ID by which FIB entries name it.
@@ -129,12 +138,14 @@ type Port struct {
 type summary struct {
 	// HasFIB is set once the card has received both a FIB and settings. Before
 	// that it does not know the grace period, so its table is worthless.
-	HasFIB       bool
-	GracePeriod  time.Duration
-	Status       fib.Status
-	NextDeadline fib.Deadline `json:",omitzero"`
-	Loss         lossInterval
-	Ports        []PortState
+	HasFIB bool
+	// SettingsDigest is hashSettings of the card's settings, or 0.
+	SettingsDigest uint64
+	GracePeriod    time.Duration
+	Status         fib.Status
+	NextDeadline   fib.Deadline `json:",omitzero"`
+	Loss           lossInterval
+	Ports          []PortState
 	Retained
 }
 

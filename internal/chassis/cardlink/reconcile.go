@@ -38,7 +38,7 @@ func (l *link) reconcile(ctx context.Context, connection io.Writer, card summary
 			if isInJournal {
 				l.programmer.replica.AddRecords(&snapshot, card.Status.RecordDigest)
 			}
-			l.startStreaming()
+			l.startStreaming(card)
 			retained, isStreaming = l.copyRetainedBatches(), true
 		})
 		if isStreaming {
@@ -113,16 +113,23 @@ func (l *link) getRestoreDelay() time.Duration {
 }
 
 // startStreaming requires the programmer's mutex.
-func (l *link) startStreaming() {
+func (l *link) startStreaming(card summary) {
 	l.streaming, l.awaitsSweep, l.catchUpSequence, l.inputDelay = true, false, l.programmer.sequence, 0
-	if settings := l.programmer.settings; settings != nil {
-		l.enqueue(frame{frameSettings, settings})
-	}
+	l.settingsDigest = card.SettingsDigest
+	l.sendSettings()
 	l.sendRetention()
 	for _, pdu := range l.earlyPDUs {
 		l.enqueue(frame{framePDU, pdu.encode()})
 	}
 	l.earlyPDUs = nil
+}
+
+// sendSettings omits those that the card has, as in most takeovers. It requires the programmer's mutex.
+func (l *link) sendSettings() {
+	if settings := l.programmer.settings; settings.payload != nil && settings.digest != l.settingsDigest {
+		l.settingsDigest = settings.digest
+		l.enqueue(frame{frameSettings, settings.payload})
+	}
 }
 
 // progressWriter fails if the card reads nothing for stalledConnectionTimeout.

@@ -232,9 +232,9 @@ func SendRelayRequestOn(ctx context.Context, connection net.Conn, member fabric.
 
 func exchangeRelayRequest(connection net.Conn, request RelayRequest) (RelayStatus, error) {
 	var answer RelayAnswer
-	err := fabric.WriteJSONFrame(connection, frameRelayRequest, request)
+	err := fabric.WriteMessage(connection, frameRelayRequest, request)
 	if err == nil {
-		err = fabric.ReadJSONFrame(connection, frameRelayAnswer, &answer)
+		answer, err = fabric.ReadMessage[RelayAnswer](connection, frameRelayAnswer)
 	}
 	if err == nil && answer.Refusal != "" {
 		err = refusalError{parseRefusal(answer.Refusal)}
@@ -245,9 +245,7 @@ func exchangeRelayRequest(connection net.Conn, request RelayRequest) (RelayStatu
 // ReadRelayRequest reads the request that starts a connection of
 // fabric.ServiceRelay. The caller then calls AnswerRelayRequest.
 func ReadRelayRequest(connection io.Reader) (RelayRequest, error) {
-	var request RelayRequest
-	err := fabric.ReadJSONFrame(connection, frameRelayRequest, &request)
-	return request, err
+	return fabric.ReadMessage[RelayRequest](connection, frameRelayRequest)
 }
 
 // AnswerRelayRequest accepts the request if refusal is nil.
@@ -256,7 +254,7 @@ func AnswerRelayRequest(connection io.Writer, status RelayStatus, refusal error)
 	if refusal != nil {
 		answer.Refusal = refusal.Error()
 	}
-	return fabric.WriteJSONFrame(connection, frameRelayAnswer, answer)
+	return fabric.WriteMessage(connection, frameRelayAnswer, answer)
 }
 
 // parseRefusal restores the ECONNREFUSED of a dial, which shows that the neighbor's host is reachable.

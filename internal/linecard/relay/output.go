@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/platform/stack"
 	"nsfr/internal/platform/tcp"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -28,6 +29,8 @@ var errFenced = errors.New("the processor is no longer attached")
 func (c *connection) relayOutput(sender *attachment) {
 	buffer := tcp.NewReadBuffer()
 	defer buffer.Release()
+	buffer.Enlarge() // A successor starts with a burst.
+	stack.Reserve()
 	for {
 		byteCount, err := sender.Read(buffer.GetFreeSpace())
 		if err == nil {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -111,9 +112,10 @@ func (r *Relay) serveAttachment(next *attachment, request cardlink.RelayRequest,
 		return err
 	}
 	// A failed write also fails the next read of relayOutput, which detaches c.
-	_ = cardlink.AnswerRelayRequest(next.socket, status, nil)
+	var answer bytes.Buffer
+	_ = cardlink.AnswerRelayRequest(&answer, status, nil)
 	go c.relayOutput(next)
-	_, _ = next.Write(input)
+	_, _ = next.Write(append(answer.Bytes(), input...))
 	close(next.ready)
 	return nil
 }

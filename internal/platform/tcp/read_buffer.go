@@ -41,12 +41,17 @@ func (b *ReadBuffer) Discard(byteCount int) {
 	rest, wasFull := b.data[byteCount:], len(b.data) == cap(b.data)
 	switch {
 	case wasFull && b.large == nil:
-		b.large, _ = largeBuffers.Get().(*[largeBufferSize]byte)
-		b.data = b.large[:0]
+		b.Enlarge()
 	case len(b.data) < smallBufferSize && len(rest) == 0:
 		b.Release()
 	}
 	b.data = append(b.data[:0], rest...)
+}
+
+// Enlarge drops all input and borrows a large buffer, which it must not have yet.
+func (b *ReadBuffer) Enlarge() {
+	b.large, _ = largeBuffers.Get().(*[largeBufferSize]byte)
+	b.data = b.large[:0]
 }
 
 // Release drops all input and returns the large buffer to its pool.

@@ -12,6 +12,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/stack"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/session"
 )
@@ -26,6 +27,7 @@ const (
 
 // readConnection applies the input of the established connection that its card retains.
 func (r *logReplay) readConnection(mayContinue bool) {
+	stack.Reserve()
 	r.continued, r.continuationError, r.hasInput = Continued{HeldNeighbor: r.HeldNeighbor, state: r.state}, errNotAttempted, false
 	if mayContinue && r.IsNonstop && !r.lacksInput {
 		r.continuationError = r.continueSession()
