@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"slices"
 	"time"
 
 	"nsfr/internal/processor/rib/bitset"
@@ -20,6 +21,8 @@ type mirror struct {
 	journaled       bitset.Set
 	trimmedSequence uint64
 	trimTime        time.Time
+	// replaced holds the routes that those changes have replaced, oldest first.
+	replaced []journaledRoute
 	// differing holds the prefixes whose selection differs from their entry, except
 	// that it may be wrong about those in uncompared.
 	differing, uncompared bitset.Set
@@ -36,7 +39,11 @@ type mirroredEntry struct {
 	// sequence is the low half of the sequence number of the last exported change.
 	// The journal never spans 2^31 FIB batches.
 	sequence uint32
-	_        [12]byte
+	// attributeID is 0 until the standby has selected a route with fingerprint.
+	attributeID uint32
+	// replacedSource is journaledRoute.source of the last route that the journal has for the prefix, or NoSource.
+	replacedSource route.SourceID
+	_              [6]byte
 }
 
 // hasAttributes reports whether the prefix is known to be advertised with
@@ -52,7 +59,12 @@ func (e *mirroredEntry) changesOnlyForwarding(change *route.Change) bool {
 }
 
 func (m *mirror) isChangedAfter(id uint32, sequence uint64) bool {
-	return m.journaled.Has(id) && int32(m.entries.At(id).sequence-uint32(sequence)) > 0
+	return m.journaled.Has(id) && m.isLater(m.entries.At(id).sequence, sequence)
+}
+
+// isLater compares the low half of a sequence number from the journal with any other.
+func (m *mirror) isLater(journaled uint32, sequence uint64) bool {
+	return sequence < m.trimmedSequence || int32(journaled-uint32(sequence)) > 0
 }
 
 func (m *mirror) listChangesAfter(sequence uint64) (ids []uint32) {
@@ -98,8 +110,10 @@ func (t *table) mirrorChanges(sequence uint64, changes []route.Change) error {
 		m.entries.Grow(int(id) + 1)
 		mirrored := m.entries.At(id)
 		if sequence != 0 && !mirrored.changesOnlyForwarding(change) {
-			mirrored.sequence = uint32(sequence)
-			m.journaled.Add(id)
+			m.recordChange(id, sequence)
+		}
+		if mirrored.fingerprint != change.Fingerprint {
+			mirrored.attributeID = 0
 		}
 		mirrored.entry, mirrored.fingerprint = change.Entry, change.Fingerprint
 		m.uncompared.Add(id)
@@ -120,7 +134,11 @@ func (t *table) updateMirror() {
 	m.entries.Grow(int(t.index.GetIDLimit()))
 	for id := range m.uncompared.All() {
 		state, mirrored := t.states.At(id), m.entries.At(id)
-		if state.entry == mirrored.entry && getFingerprint(&t.attributes.View, state.attributeID) == mirrored.fingerprint {
+		hasSameRoute := getFingerprint(&t.attributes.View, state.attributeID) == mirrored.fingerprint
+		if hasSameRoute && mirrored.attributeID != state.attributeID {
+			mirrored.attributeID = state.attributeID
+		}
+		if hasSameRoute && state.entry == mirrored.entry {
 			m.differing.Remove(id)
 		} else {
 			m.differing.Add(id)
@@ -142,6 +160,7 @@ func (t *table) trimJournal() {
 			m.journaled.Remove(id)
 		}
 	}
+	m.replaced = slices.DeleteFunc(m.replaced, func(replaced journaledRoute) bool { return !m.isLater(replaced.sequence, sequence) })
 	m.trimmedSequence, m.trimTime = sequence, time.Now()
 	t.export.releaseOwedPrefixes(sequence)
 }

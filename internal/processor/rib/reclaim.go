@@ -79,6 +79,9 @@ func (t *table) compactAttributes() {
 	for published := range t.iterateUnpublished {
 		isLive[published.attributeID], isLive[published.previousID] = true, true
 	}
+	if t.mirror != nil {
+		t.mirror.markLiveAttributes(isLive)
+	}
 	t.export.mutex.Lock()
 	for id := range t.index.GetIDLimit() {
 		isLive[*t.export.attributeIDs.At(id)] = true

@@ -45,11 +45,11 @@ func (t *table) releaseFreeIDs() {
 	})
 }
 
-// discardEntries drops the sequences that remain in the entries of free IDs.
+// discardEntries drops what remains in the entries of free IDs.
 func (m *mirror) discardEntries(start, end uint32) {
 	for id := start; id < min(end, uint32(m.entries.Len())); id++ {
-		if entry := m.entries.At(id); entry.sequence != 0 {
-			entry.sequence = 0
+		if entry := m.entries.At(id); *entry != (mirroredEntry{}) {
+			*entry = mirroredEntry{}
 		}
 	}
 	m.entries.Discard(start, end)

@@ -16,7 +16,7 @@ func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *
 	}
 	out.isEndOfRIBRequested.Store(watermark.IsEndOfRIBSent)
 	out.isResumed, out.holdsInheritedRoutes, out.reportedTransferVersion = true, true, progress.transferVersion
-	progress.watermark, out.unconfirmed = watermark, bitset.Set{}
+	progress.watermark = watermark
 	if out.backlogs[priorityBulk].Len() > 0 || out.hasPostponed() || out.holdsStaleRoutes || unknown.Len() > 0 {
 		out.presumeRules(out.group.rules)
 	}
@@ -89,37 +89,6 @@ func (out *adjRIBOut) scheduleEarlierRoutes(prefixes *bitset.Set, since exportPo
 	e := &out.table.export
 	out.backlogs[priorityBulk].extend(since).AddSet(prefixes)
 	moveToUrgent(&out.backlogs, prefixes.AppendDifference(nil, &e.present))
-}
-
-// assumeChangesAdvertised covers the routes that each of members may have been sent after its watermark. The journal
-// has none of their attributes, so each prefix counts as advertised unless the member's rules reject the prefix itself.
-func (t *table) assumeChangesAdvertised(members []*adjRIBOut, journal *journalReader) {
-	var filters []*exportRules
-	indexes := map[filterKey]int{}
-	for _, out := range members {
-		for _, rules := range out.listPossibleRules() {
-			if _, isListed := indexes[rules.getFilterKey()]; !isListed {
-				indexes[rules.getFilterKey()], filters = len(filters), append(filters, rules)
-			}
-		}
-	}
-	passed := make([]bitset.Sparse, len(filters))
-	t.rib.runInParallel(len(filters), func(index int) {
-		filter := prefixFilter{rules: filters[index]}
-		for _, id := range journal.ids {
-			if filter.mayPass(id) {
-				passed[index].Append(id)
-			}
-		}
-	})
-	t.rib.runInParallel(len(members), func(index int) {
-		out := members[index]
-		for _, rules := range out.listPossibleRules() {
-			assumed := journal.getChangesAfter(out.progress.watermark.Sequence).Intersect(&passed[indexes[rules.getFilterKey()]])
-			out.advertised.AddSparse(&assumed)
-		}
-		out.advertisedCount.Store(int64(out.advertised.Len()))
-	})
 }
 
 // listPossibleRules returns the distinct rules under which the neighbor may hold routes.
