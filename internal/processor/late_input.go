@@ -26,7 +26,13 @@ func (i inheritance) listLateInputs() map[netip.Addr]*rib.LateInput {
 
 // confirmWatermarks precedes the export of a connection whose card was late.
 func (n *neighbor) confirmWatermarks(ctx context.Context) error {
-	watermarks, err := n.continued.ConfirmWatermarks(ctx)
+	var onSameCard []*replication.Continued
+	for _, other := range n.active.getNeighbors() {
+		if other.continued != nil && other.continued.Card == n.continued.Card {
+			onSameCard = append(onSameCard, other.continued)
+		}
+	}
+	watermarks, err := n.continued.ConfirmWatermarks(ctx, onSameCard)
 	if err != nil {
 		return fmt.Errorf("continue the connection of a late card: %w", err)
 	}

@@ -41,6 +41,9 @@ func (c *Continuation) ReadLostChanges(ctx context.Context) ([]route.Change, err
 	return c.link.lost.changes, c.link.lost.err
 }
 
+// Ended is closed once the relay has failed or been closed.
+func (c *Continuation) Ended() <-chan struct{} { return c.socket.ctx.Done() }
+
 // saveLostChanges precedes the reconciliation of the card. It fails only if connection does, and the next one then tries again.
 func (l *link) saveLostChanges(connection net.Conn, card summary) error {
 	start, position := l.programmer.inheritedPosition, card.Status.Position

@@ -34,9 +34,9 @@ func (s *State) admitContinuation(successor Successor, result *Continued, attemp
 	return nil
 }
 
-// ConfirmWatermarks precedes the export of a late connection, and returns the card's watermarks. It waits for the late
-// input too, so that the neighbor is sent no route that is older than one which it has. After an error the connection must end.
-func (c *Continued) ConfirmWatermarks(ctx context.Context) (Watermarks, error) {
+// ConfirmWatermarks precedes the export of a late connection, and returns the card's watermarks. It waits for the late input of
+// all, the continued connections on that card, so that the neighbor is sent no older route than it has. An error ends the connection.
+func (c *Continued) ConfirmWatermarks(ctx context.Context, all []*Continued) (Watermarks, error) {
 	defer c.continuation.Release()
 	status, err := c.continuation.Wait(ctx)
 	if err != nil {
@@ -50,8 +50,10 @@ func (c *Continued) ConfirmWatermarks(ctx context.Context) (Watermarks, error) {
 	if err != nil {
 		return watermarks, err
 	}
-	if c.LateInput != nil {
-		c.FinishLateInput(ctx.Done())
+	for _, other := range all {
+		if other.LateInput != nil {
+			other.FinishLateInput(ctx.Done())
+		}
 	}
 	if err := c.state.Tables.GetRIB().WaitSelected(ctx); err != nil {
 		return watermarks, err
@@ -59,11 +61,12 @@ func (c *Continued) ConfirmWatermarks(ctx context.Context) (Watermarks, error) {
 	return watermarks, c.Stream.ConfirmWatermarks(watermarks, lostChanges)
 }
 
-// FinishLateInput follows the promotion. It returns once the session has read the late input, or done is closed.
+// FinishLateInput follows the promotion. It returns once the session has read the late input, or its relay has ended, or done is closed.
 func (c *Continued) FinishLateInput(done <-chan struct{}) {
 	select {
 	case <-c.continuation.CaughtUp():
 		c.LateInput.Finish()
+	case <-c.continuation.Ended(): // The sweep or flush that follows finishes the input.
 	case <-done:
 	}
 }
