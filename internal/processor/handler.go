@@ -145,14 +145,21 @@ func (n *neighbor) SweepStale(family route.Family, _ string) {
 
 func (n *neighbor) Flush(family route.Family, _ string) {
 	n.waitForSweep(family)
-	n.publish(family, func(state *fib.NeighborFamily) { state.Up = false })
+	// A successor drops the deadlines of a family that is down, and one that has expired must hide the routes until they are removed.
+	n.publish(family, func(state *fib.NeighborFamily) {
+		now := time.Now()
+		state.Up = state.Up && (state.StaleDeadline.HasExpired(now) && !state.HasStaleMarks || state.RecoveryDeadline.HasExpired(now))
+	})
+	endedID := n.getConnectionID()
 	n.runSweep(family, func() {
 		if !failpoint.IsEnabled("keep-stale-routes") {
 			n.flushPaths(family)
 		}
 	})
 	n.markFinished(family)
-	n.finishSweep(family, func(state *fib.NeighborFamily) { *state = fib.NeighborFamily{Up: state.Up} })
+	n.finishSweep(family, func(state *fib.NeighborFamily) {
+		*state = fib.NeighborFamily{Up: state.Up && n.connectionID != endedID && n.negotiated.Families[family]}
+	})
 }
 
 // sweepUnresolved removes what the neighbor has not resent.

@@ -1,6 +1,7 @@
 package cardlink
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -16,17 +17,25 @@ const pauseCheckInterval = 250 * time.Millisecond
 // It is safe for concurrent use.
 type pauseTracker struct {
 	mutex sync.Mutex
-	// updateTime is zero until the first update.
-	updateTime time.Time
+	// updateTime is zero until the first update, which measures from attachTime if that is set.
+	attachTime, updateTime time.Time
 	// total is the duration of all pauses, and confirmed the total that the processor has echoed.
 	total, confirmed time.Duration
+}
+
+// begin follows the attachment. The deadlines of the reconciliation are late by any pause from then on.
+func (p *pauseTracker) begin(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.attachTime = now
 }
 
 // update returns the total duration of the pauses, and the part that is not confirmed.
 func (p *pauseTracker) update(now time.Time) (total, unconfirmed time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if gap := now.Sub(p.updateTime); !p.updateTime.IsZero() && gap > 2*pauseCheckInterval {
+	previous := cmp.Or(p.updateTime, p.attachTime)
+	if gap := now.Sub(previous); !previous.IsZero() && gap > 2*pauseCheckInterval {
 		p.total += gap
 	}
 	p.updateTime = now

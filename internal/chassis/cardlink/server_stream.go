@@ -51,6 +51,7 @@ func (s *serverStream) run(from fabric.Member) error {
 	if err := s.server.attach(s.connection, s.epoch, &s.pauses); err != nil {
 		return err
 	}
+	s.pauses.begin(time.Now())
 	if err := s.write(frameSummary, encodeJSON(s.server.getSummary())); err != nil {
 		return err
 	}
@@ -151,6 +152,7 @@ func (s *serverStream) synchronize(position fib.Position, move func() error) err
 			return err
 		}
 		s.synchronized, s.sequence = true, position.Sequence
+		s.pauses.update(time.Now())
 		s.server.sequence.Store(s.sequence)
 		s.server.journal, s.nextJournal = s.nextJournal, nil
 		s.server.scheduleExpiry()

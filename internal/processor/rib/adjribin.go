@@ -295,7 +295,6 @@ func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 			}
 		}
 	}
-	in.queries.recordWithdrawals(ids, cells)
 	in.countChanges(cells, previous)
 	passing, urgent := in.filterChanges(ids, cells, previous, scratch[len(ids):])
 	in.table.markEachDirty(passing, previous)

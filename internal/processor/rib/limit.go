@@ -355,6 +355,7 @@ func (in *adjRIBIn) storeWithinLimit(ids, cells, scratch []uint32) error {
 			count = min(count, max(available, 1))
 		}
 		in.storePaths(ids[:count], cells, scratch)
+		in.queries.recordWithdrawals(ids, cells[:count])
 		ids, cells = ids[count:], cells[count:]
 	}
 	return nil

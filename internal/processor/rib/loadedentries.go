@@ -29,7 +29,9 @@ func (n *Neighbor) ReplaceUnresolved(family route.Family) {
 func (n *Neighbor) RemoveLoadedBackups(family route.Family) {
 	n.rib.selector.addBarrier(func() {
 		if in := n.received[family]; in == n.rib.topology.Load().getAdjRIBIn(n.source, family) {
-			in.table.removeBackups(in.findOrphanedBackups(), in.maySupplyBackup)
+			loadedIDs, selectedIDs := in.findOrphanedBackups()
+			in.table.removeBackups(loadedIDs, in.maySupplyBackup)
+			in.table.selectAtOnce(selectedIDs)
 		}
 	})
 }
@@ -39,11 +41,12 @@ func (in *adjRIBIn) maySupplyBackup(port route.PortID) bool {
 	return port == in.rules.port || in.rules.isLoopback && port.IsRecursive()
 }
 
-// findOrphanedBackups needs the selection lock.
-func (in *adjRIBIn) findOrphanedBackups() (ids []uint32) {
+// findOrphanedBackups needs the selection lock. An entry that has been selected since the takeover
+// keeps the backup of an awaited neighbor too, until its next selection.
+func (in *adjRIBIn) findOrphanedBackups() (loadedIDs, selectedIDs []uint32) {
 	t := in.table
 	if !t.isRecovering && t.unresolvedCount == 0 {
-		return nil
+		return nil, nil
 	}
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
@@ -51,11 +54,15 @@ func (in *adjRIBIn) findOrphanedBackups() (ids []uint32) {
 	for id := range t.index.GetIDLimit() {
 		state := t.states.At(id)
 		mayBeOwn := topology.hasBackup(state.entry, in.rules.port) || in.maySupplyBackup(state.entry.Backup)
-		if mayBeOwn && state.flags.has(flagPinned|flagUnresolved) && in.paths.Get(id) == 0 {
-			ids = append(ids, id)
+		switch {
+		case !mayBeOwn || in.paths.Get(id) != 0:
+		case state.flags.has(flagPinned | flagUnresolved):
+			loadedIDs = append(loadedIDs, id)
+		default:
+			selectedIDs = append(selectedIDs, id)
 		}
 	}
-	return ids
+	return loadedIDs, selectedIDs
 }
 
 // AbandonUnreachableEntries follows FinishLoading or Promote. It removes from the inherited entries

@@ -86,6 +86,6 @@ func (in *adjRIBIn) removePossiblePaths(ids []uint32) []uint32 {
 	defer in.mutex.RUnlock()
 	return slices.DeleteFunc(ids, func(id uint32) bool {
 		cell := in.paths.Get(id)
-		return countAccepted(cell) != 0 || cell == 0 && in.isAwaited && !in.withdrawn.Has(id)
+		return countAccepted(cell) != 0 || cell == 0 && in.isAwaited && !in.hasExpiredMarks && !in.withdrawn.Has(id)
 	})
 }
