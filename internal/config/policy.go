@@ -1,6 +1,9 @@
 package config
 
-import "net/netip"
+import (
+	"net/netip"
+	"reflect"
+)
 
 // Action is the verdict of a policy term. Each action also names a built-in
 // policy that applies it to every route.
@@ -64,6 +67,14 @@ type Set struct {
 	// Prepend adds this many extra copies of the local AS on export, or of the
 	// neighbor's AS on import.
 	Prepend int `yaml:"prepend,omitempty"`
+}
+
+// Format returns the changes as one line of YAML, or "" if there are none.
+func (s *Set) Format() string {
+	if reflect.ValueOf(*s).IsZero() {
+		return ""
+	}
+	return formatInline(*s)
 }
 
 // PrefixList matches a prefix if any of its ranges does.

@@ -91,6 +91,9 @@ func (e *Evaluator) ListMatchedTerms() []MatchedTerm {
 	return terms
 }
 
+// ForgetTerms empties ListMatchedTerms, for a route that may not reach the policy.
+func (e *Evaluator) ForgetTerms() { e.matchedChanges = e.matchedChanges[:0] }
+
 // GetNextHop returns the last change of the next hop that applies to the last route, which is of family, or nil.
 func (e *Evaluator) GetNextHop(family route.Family) (last *NextHop) {
 	for _, changes := range e.matchedChanges {

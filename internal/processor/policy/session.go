@@ -55,6 +55,9 @@ var defaultRoutes = NewPrefixList(config.PrefixList{
 	{Prefix: netip.PrefixFrom(netip.IPv4Unspecified(), 0)}, {Prefix: netip.PrefixFrom(netip.IPv6Unspecified(), 0)},
 })
 
+// HasDefaultRoute reports whether the neighbor has default_originate.
+func (p *Policy) HasDefaultRoute() bool { return p.session.originatesDefault }
+
 // OriginatesDefault reports whether the prefix with listMask is a default route that the router originates toward
 // the neighbor. The caller then passes the attributes of a local route, to which no term applies.
 func (p *Policy) OriginatesDefault(listMask uint64) bool {

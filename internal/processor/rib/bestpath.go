@@ -17,6 +17,8 @@ const (
 	kindExternal
 	kindClient
 	kindNonClient
+	// kindPlaceholder stands for a default route that only the neighbors with default_originate are sent.
+	kindPlaceholder
 )
 
 // pathOrigin identifies the source of a best path.

@@ -60,6 +60,7 @@ func (tx *Transaction) applyRules() {
 		}
 	})
 	for _, t := range r.tables {
+		t.originateDefaultRoute(configs)
 		t.startConfigVersion()
 	}
 	for index, n := range neighbors {

@@ -319,7 +319,7 @@ func (r *feedReader) expandRuns(ids []uint32, runs []byte) (count int, err error
 				maskEnd = min(count+maxRunLength, len(ids))
 				in.rules.policy.getListMasks(ids[count:maskEnd], r.listMasks[count:], r.scratch[:])
 			}
-			if err := in.classifyRun(&r.evaluator, setID, nil, r.listMasks[count:end], r.cells[count:end]); err != nil {
+			if err := in.classifyPaths(&r.evaluator, setID, nil, ids[count:end], r.listMasks[count:end], r.cells[count:end]); err != nil {
 				return 0, newCopyError("attribute set %d: %v", setNumber, err)
 			}
 		}

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"nsfr/internal/processor/policy"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -12,7 +13,8 @@ type Reason = string
 // decision process at which it can lose.
 const (
 	ReasonMartian       Reason = "martian prefix"
-	ReasonLoop          Reason = "loop detected"
+	ReasonLoop          Reason = policy.ReasonLoop
+	ReasonLeak          Reason = policy.ReasonLeak
 	ReasonFirstAS       Reason = "AS path does not start with the neighbor's AS"
 	ReasonAttributeSize Reason = "attributes exceed 60 KiB"
 	ReasonImportPolicy  Reason = "rejected by import policy"
@@ -150,5 +152,5 @@ func (d *decision) loadKeys(flag classFlags, paths ...*candidate) {
 
 func (d *decision) loadKey(path *candidate) {
 	path.decisionKey, path.unloaded = d.loader.loadKey(path.view, d.id, path.cell), 0
-	d.dependsOnPrefix = d.dependsOnPrefix || len(path.view.rules.policy.caches) > 0
+	d.dependsOnPrefix = d.dependsOnPrefix || path.view.rules.policy.dependsOnPrefix()
 }

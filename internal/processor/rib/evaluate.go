@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/processor/rib/setcodec"
+	"nsfr/internal/processor/rpki"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -37,6 +38,8 @@ type importRules struct {
 	local      identity
 	neighborAS uint32
 	policy     boundPolicy
+	// recordsDigest is policy.getRecordsDigest.
+	recordsDigest rpki.Digest
 	// codec is the same in all rules of one Adj-RIB-In.
 	codec setcodec.Codec
 	// enforcesFirstAS and enforcesLink are false for an internal neighbor.
@@ -70,6 +73,7 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 		nextHops:    topology.nextHops,
 		portsByPeer: topology.portsByPeer,
 	}
+	rules.recordsDigest = rules.policy.getRecordsDigest()
 	if config.IsLoopback {
 		rules.isLoopback, rules.igp = true, topology.igp
 	}
@@ -103,6 +107,7 @@ func (r *importRules) isInternal() bool {
 type rulesKey struct {
 	local           identity
 	policy          policy.Fingerprint
+	records         rpki.Digest
 	enforcesFirstAS bool
 	enforcesLink    bool
 	port            route.PortID
@@ -112,7 +117,7 @@ type rulesKey struct {
 
 func (r *importRules) getKey() rulesKey {
 	addresses := fmt.Sprint(r.peer, r.subnets, r.basePort)
-	return rulesKey{r.local, r.policy.GetFingerprint(), r.enforcesFirstAS, r.enforcesLink, r.port, addresses}
+	return rulesKey{r.local, r.policy.GetFingerprint(), r.recordsDigest, r.enforcesFirstAS, r.enforcesLink, r.port, addresses}
 }
 
 // equals reports whether the rules give each path the same class. Other ports
@@ -188,7 +193,7 @@ func (e *pathEvaluator) expandSet(rules *importRules, compact []byte) []byte {
 }
 
 // evaluate validates the plain set and returns the class of a path that has it. listMask
-// comes from rules.policy.getListMask. A set that an Adj-RIB-In refers to never
+// comes from rules.policy.getListMask and rules.getStateMask. A set that an Adj-RIB-In refers to never
 // gives an error.
 func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64) (pathClass, error) {
 	if err := e.parse(rules, set); err != nil {
@@ -204,7 +209,7 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 	case len(set) > maxAcceptedSetSize:
 		e.rejection = ReasonAttributeSize
 	case !e.policy.ApplyForSelection(rules.policy.Policy, attributes, listMask, rules.neighborAS):
-		e.rejection = ReasonImportPolicy
+		e.rejection = cmp.Or(e.policy.GetRejection(), ReasonImportPolicy)
 	case e.policy.ExceedsAddedSize(attributes, maxEditedSetSize-len(set)):
 		e.rejection = ReasonAttributeSize
 		_ = e.parse(rules, set) // It has succeeded before. The edited attributes may have no encoding.
@@ -216,6 +221,11 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 
 // resolveNextHop returns the class of a path that the import policy has accepted.
 func (e *pathEvaluator) resolveNextHop(rules *importRules, receivedNextHop []byte) pathClass {
+	if changed := e.policy.GetNextHop(rules.family); changed != nil && changed.IsDiscard {
+		return newPathClass(&e.attributes, route.DiscardPort, rules.neighborAS)
+	} else if changed != nil && !changed.IsSelf {
+		e.attributes.NextHop = changed.Addresses[rules.family]
+	}
 	nextHop := e.attributes.NextHop
 	var port route.PortID
 	port, e.hasThirdPartyNextHop = rules.findPort(nextHop)
@@ -259,7 +269,8 @@ func (e *pathEvaluator) parse(rules *importRules, set []byte) error {
 
 // evaluateCell evaluates a stored path.
 func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathClass {
-	class, _ := e.evaluate(view.rules, e.expandSet(view.rules, view.sets.Get(getSetID(cell))), view.rules.policy.getListMask(id))
+	set := e.expandSet(view.rules, view.sets.Get(getSetID(cell)))
+	class, _ := e.evaluate(view.rules, set, view.rules.policy.getListMask(id)|view.rules.getStateMask(id, set))
 	if getClassIndex(cell) == rejectedClassIndex && view.neighbor.rib.tables[view.rules.family].index.GetPrefix(id).IsMartian() {
 		class, e.rejection = pathClass{}, ReasonMartian
 	}

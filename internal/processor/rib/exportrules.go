@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 
@@ -17,6 +18,8 @@ type routeExporter struct {
 	attributes bgp.Attributes
 	values     []byte
 	block      []byte
+	// rejection tells why the last result of exportRecord was no route.
+	rejection Reason
 }
 
 // exportedRoute is what a group gets for a record. The zero value means no route.
@@ -29,17 +32,38 @@ type exportedRoute struct {
 // exportRecord applies e.rules. The result is valid until the next call.
 func (e *routeExporter) exportRecord(family route.Family, record []byte, listMask uint64) exportedRoute {
 	origin, nextHop, block := splitBestPath(family, record)
-	// A link-local address means nothing on another link (RFC 2545 section 3).
-	isKept := e.rules.key.keepsNextHop || e.rules.key.keepsReflectedNextHop && origin.kind != kindExternal
-	if !isKept || origin.kind == kindLocal || family == route.IPv6 && netip.AddrFrom16([16]byte(nextHop)).IsLinkLocalUnicast() {
-		nextHop = nil
-	}
 	e.parser.FourByteAS = true
-	if nextHop == nil && e.rules.key.nextHopSize == 0 || e.parser.ParseAttributes(block, false, &e.attributes) != nil || !e.applyExportRules(origin, listMask) {
+	switch {
+	case e.rules.policy.OriginatesDefault(listMask):
+		origin.kind, e.attributes = kindLocal, *newLocalAttributes(family)
+	case origin.kind == kindPlaceholder || e.parser.ParseAttributes(block, false, &e.attributes) != nil:
+		e.rejection = ReasonNotOriginated
+		return exportedRoute{}
+	}
+	e.rejection = e.applyExportRules(origin, listMask)
+	if e.rejection != "" {
+		return exportedRoute{}
+	}
+	nextHop = e.chooseNextHop(family, origin.kind, nextHop)
+	if nextHop == nil && e.rules.key.nextHopSize == 0 {
+		e.rejection = ReasonNoLocalNextHop
 		return exportedRoute{}
 	}
 	e.block = e.attributes.Append(e.block[:0], e.rules.key.hasFourByteAS)
 	return exportedRoute{origin.source, nextHop, e.block}
+}
+
+// chooseNextHop follows the policy. It returns nil for the router's own address.
+func (e *routeExporter) chooseNextHop(family route.Family, kind pathKind, received []byte) []byte {
+	if changed := e.policy.GetNextHop(family); changed != nil {
+		return changed.Addresses[family]
+	}
+	// A link-local address means nothing on another link (RFC 2545 section 3).
+	isKept := e.rules.key.keepsNextHop || e.rules.key.keepsReflectedNextHop && kind != kindExternal
+	if !isKept || kind == kindLocal || family == route.IPv6 && netip.AddrFrom16([16]byte(received)).IsLinkLocalUnicast() {
+		return nil
+	}
+	return received
 }
 
 // release drops the references to the pool, which Close unmaps.
@@ -47,25 +71,27 @@ func (e *routeExporter) release() {
 	e.rules, e.attributes = nil, bgp.Attributes{}
 }
 
-// applyExportRules edits e.attributes and reports whether the group gets the route.
-func (e *routeExporter) applyExportRules(origin pathOrigin, listMask uint64) bool {
+// applyExportRules edits e.attributes. It returns why the group does not get the route, or "".
+func (e *routeExporter) applyExportRules(origin pathOrigin, listMask uint64) Reason {
 	key, attributes := &e.rules.key, &e.attributes
-	// RFC 4456 section 6 reflects a non-client's route only to clients.
-	if !policy.IsExportAllowed(attributes, !key.isInternal) || key.isInternal && origin.kind == kindNonClient && !key.isClient {
-		return false
+	if !policy.IsExportAllowed(attributes, !key.isInternal) {
+		return ReasonWellKnown
+	}
+	if key.isInternal && origin.kind == kindNonClient && !key.isClient { // RFC 4456 section 6
+		return ReasonNotReflected
 	}
 	if !key.isInternal { // A received MED stays in the AS (RFC 4271 section 5.1.4).
 		attributes.Present.Remove(bgp.AttributeMED)
 	}
-	if !e.policy.Apply(e.rules.policy.Policy, attributes, listMask, key.local.as) {
-		return false
+	if !e.policy.Apply(e.rules.policy.Policy, attributes, listMask, e.rules.policy.GetLocalAS(key.local.as)) {
+		return cmp.Or(e.policy.GetRejection(), ReasonExportPolicy)
 	}
 	if !key.isInternal {
 		e.editForExternalNeighbor()
 	} else if origin.kind == kindClient || origin.kind == kindNonClient {
 		e.editForReflection(origin)
 	}
-	return true
+	return ""
 }
 
 func (e *routeExporter) editForExternalNeighbor() {
@@ -73,7 +99,7 @@ func (e *routeExporter) editForExternalNeighbor() {
 	attributes.Present.Remove(bgp.AttributeLocalPreference)
 	attributes.Present.Remove(bgp.AttributeOriginatorID)
 	attributes.ClusterList = nil
-	e.values = attributes.PrependAS(e.values[:0], e.rules.key.local.as, 1)
+	e.values = attributes.PrependAS(e.values[:0], e.rules.policy.GetLocalAS(e.rules.key.local.as), 1)
 
 	const extendedCommunitySize, nonTransitiveBit = 8, 0x40 // RFC 4360 sections 2 and 6.
 	start := len(e.values)

@@ -243,7 +243,8 @@ func (b *importBatch) classifyRoutes(in *adjRIBIn, routes *routeBatch) error {
 			prefetchedCount += step
 		}
 		if set != nil {
-			if err := in.classifyRun(&b.evaluator, b.setIDs[sectionIndex], set, listMasks[position:end], cells[position:end]); err != nil {
+			setID, ids := b.setIDs[sectionIndex], b.ids[position:end]
+			if err := in.classifyPaths(&b.evaluator, setID, set, ids, listMasks[position:end], cells[position:end]); err != nil {
 				if !b.tolerateError(err) {
 					return err
 				}

@@ -34,19 +34,20 @@ type cachedPath struct {
 }
 
 type pathTag struct {
-	passNumber, listMask uint64
-	cell                 uint32
-	source               route.SourceID
-	generation           uint16
+	passNumber, listMask, originTag uint64
+	cell                            uint32
+	source                          route.SourceID
+	generation                      uint16
 }
 
-// recordRequest asks for the attribute ID of a best path. view is nil for a local route.
+// recordRequest asks for the attribute ID of a best path. view is nil for a local route, which has localKind.
 type recordRequest struct {
 	result       *uint32
 	view         *adjRIBInView
 	cached       *cachedPath
 	id, cell     uint32
 	recordNumber uint32
+	localKind    pathKind
 }
 
 func (l *pathLoader) startPass(t *table) {
@@ -57,7 +58,8 @@ func (l *pathLoader) startPass(t *table) {
 // findPath returns the cache element of a path. If isNew is set, l.evaluator
 // holds the path's attributes.
 func (l *pathLoader) findPath(view *adjRIBInView, id, cell uint32) (path *cachedPath, isNew bool) {
-	tag := pathTag{l.passNumber, view.rules.policy.getListMask(id), cell, view.neighbor.source, view.generation}
+	bound := &view.rules.policy
+	tag := pathTag{l.passNumber, bound.getListMask(id), bound.getOriginTag(id), cell, view.neighbor.source, view.generation}
 	path = &l.cache[(cell+uint32(tag.source)<<18)*0x9e3779b1>>(32-pathCacheBits)]
 	if path.tag == tag {
 		return path, false
@@ -74,10 +76,13 @@ func (l *pathLoader) loadKey(view *adjRIBInView, id, cell uint32) decisionKey {
 
 // requestRecord makes the next completeRequests set the item's attribute ID.
 func (l *pathLoader) requestRecord(item *selectionItem, view *adjRIBInView, cell uint32) {
-	if view != nil {
-		view.sets.PrefetchDescriptor(getSetID(cell))
-	}
+	view.sets.PrefetchDescriptor(getSetID(cell))
 	l.requests = append(l.requests, recordRequest{result: &item.state.attributeID, view: view, id: item.id, cell: cell})
+}
+
+// requestLocalRecord is requestRecord for a route of this router.
+func (l *pathLoader) requestLocalRecord(item *selectionItem, kind pathKind) {
+	l.requests = append(l.requests, recordRequest{result: &item.state.attributeID, id: item.id, localKind: kind})
 }
 
 // completeRequests runs in stages, so that cache misses overlap and the table
@@ -111,7 +116,8 @@ func (l *pathLoader) completeRequests() {
 func (l *pathLoader) prepareRequest(request *recordRequest) {
 	view := request.view
 	if view == nil {
-		request.recordNumber = l.addRecord(pathOrigin{source: route.LocalSource, kind: kindLocal}, newLocalAttributes(l.table.family))
+		origin := pathOrigin{source: route.LocalSource, kind: request.localKind}
+		request.recordNumber = l.addRecord(origin, newLocalAttributes(l.table.family))
 		return
 	}
 	path, isNew := l.findPath(view, request.id, request.cell)

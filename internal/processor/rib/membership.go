@@ -24,22 +24,39 @@ const (
 type membershipCache struct {
 	list  *policy.PrefixList
 	index *prefixindex.Index
-	// words is replaced by a longer copy as the index grows. A result that a
-	// concurrent search stores in the old one is computed again.
-	words atomic.Pointer[[]atomic.Uint32]
+	words growingArray[atomic.Uint32, uint32, *atomic.Uint32]
 }
 
-func (c *membershipCache) getWords() []atomic.Uint32 {
-	old, required := c.words.Load(), int(c.index.GetIDLimit()/idsPerMembershipWord)+1
-	if len(*old) >= required {
+// growingArray holds cached results, with 0 for none. It is replaced by a longer copy as
+// the index grows. A result that is stored in the old one meanwhile is computed again.
+type growingArray[Element any, Value any, Pointer interface {
+	*Element
+	Load() Value
+	Store(Value)
+}] struct {
+	elements atomic.Pointer[[]Element]
+}
+
+// get returns at least minLength elements.
+func (a *growingArray[Element, Value, Pointer]) get(minLength int) []Element {
+	old := a.elements.Load()
+	if old != nil && len(*old) >= minLength {
 		return *old
 	}
-	words := make([]atomic.Uint32, required+required/2)
-	for index := range *old {
-		words[index].Store((*old)[index].Load())
+	elements := make([]Element, minLength+minLength/2)
+	for index := 0; old != nil && index < len(*old); index++ {
+		Pointer(&elements[index]).Store(Pointer(&(*old)[index]).Load())
 	}
-	c.words.CompareAndSwap(old, &words)
-	return words
+	a.elements.CompareAndSwap(old, &elements)
+	return elements
+}
+
+// getWords returns nil for a private list. Hundreds of those would each need a cache for the whole table.
+func (c *membershipCache) getWords() []atomic.Uint32 {
+	if c.list.IsPrivate() {
+		return nil
+	}
+	return c.words.get(int(c.index.GetIDLimit()/idsPerMembershipWord) + 1)
 }
 
 func getMembershipShift(id uint32) uint32 {
@@ -49,6 +66,12 @@ func getMembershipShift(id uint32) uint32 {
 // addMatches sets bit in the mask of each of ids that the list contains.
 func (c *membershipCache) addMatches(ids []uint32, masks []uint64, bit uint64) {
 	words, masks, common := c.getWords(), masks[:len(ids)], uint32(membershipKnown)
+	if words == nil {
+		for position, id := range ids {
+			masks[position] |= uint64(countTrue(c.list.Contains(c.index.GetPrefix(id)))) * bit
+		}
+		return
+	}
 	for position, id := range ids {
 		bits := words[id/idsPerMembershipWord].Load() >> getMembershipShift(id)
 		masks[position] |= uint64(bits&membershipMatches) * bit
@@ -72,7 +95,12 @@ func (c *membershipCache) addMatches(ids []uint32, masks []uint64, bit uint64) {
 type boundPolicy struct {
 	*policy.Policy
 	caches []*membershipCache
+	// origins is nil unless the policy depends on RPKI states.
+	origins *originCache
 }
+
+// dependsOnPrefix reports whether two paths with the same attributes can have different results.
+func (p *boundPolicy) dependsOnPrefix() bool { return len(p.caches) > 0 || p.origins != nil }
 
 // getListMasks stores, for each of ids, the mask of the lists that match it.
 // scratch must be as long as ids.
@@ -82,8 +110,13 @@ func (p *boundPolicy) getListMasks(ids []uint32, masks []uint64, scratch []uint3
 	for position, id := range ids {
 		wordIndexes[position] = id / idsPerMembershipWord
 	}
+	if p.origins != nil {
+		paged.PrefetchSlice(p.origins.getSummaries(), ids)
+	}
 	for listIndex, cache := range p.caches {
-		paged.PrefetchSlice(cache.getWords(), wordIndexes)
+		if words := cache.getWords(); words != nil {
+			paged.PrefetchSlice(words, wordIndexes)
+		}
 		cache.addMatches(ids, masks, 1<<listIndex)
 	}
 }
@@ -99,8 +132,9 @@ func (p *boundPolicy) getListMask(id uint32) uint64 {
 // membershipRegistry shares one cache among the policies that use equal prefix
 // lists. A cache lives as long as a boundPolicy refers to it.
 type membershipRegistry struct {
-	mutex  sync.Mutex
-	caches map[policy.Fingerprint]weak.Pointer[membershipCache]
+	mutex   sync.Mutex
+	caches  map[policy.Fingerprint]weak.Pointer[membershipCache]
+	origins originCache
 }
 
 func (t *table) bindPolicy(compiled *policy.Policy) boundPolicy {
@@ -111,11 +145,17 @@ func (t *table) bindPolicy(compiled *policy.Policy) boundPolicy {
 		registry.caches = make(map[policy.Fingerprint]weak.Pointer[membershipCache])
 	}
 	bound := boundPolicy{Policy: compiled}
+	if compiled.UsesRPKI() {
+		bound.origins = &registry.origins
+	}
 	for _, list := range compiled.GetPrefixLists() {
+		if list.IsPrivate() {
+			bound.caches = append(bound.caches, &membershipCache{list: list, index: t.index})
+			continue
+		}
 		cache := registry.caches[list.GetFingerprint()].Value()
 		if cache == nil {
 			cache = &membershipCache{list: list, index: t.index}
-			cache.words.Store(new([]atomic.Uint32))
 			registry.caches[list.GetFingerprint()] = weak.Make(cache)
 		}
 		bound.caches = append(bound.caches, cache)
@@ -127,6 +167,9 @@ func (t *table) bindPolicy(compiled *policy.Policy) boundPolicy {
 func (r *membershipRegistry) invalidate(ids []uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	for _, id := range ids {
+		r.origins.invalidate(id)
+	}
 	for fingerprint, pointer := range r.caches {
 		cache := pointer.Value()
 		if cache == nil {

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/wire/route"
 )
@@ -63,17 +64,21 @@ type Path struct {
 	// Attributes is a block of bgp.Attributes.Append with four-byte AS numbers,
 	// after import policy.
 	Attributes []byte
+	// Terms lists those of the policy that the path matches. Only LookupExact and ExplainExport set it.
+	Terms []policy.MatchedTerm
 }
 
 // IsRejected reports whether the path takes no part in selection.
 func (p *Path) IsRejected() bool {
-	rejections := []Reason{ReasonMartian, ReasonLoop, ReasonFirstAS, ReasonAttributeSize, ReasonImportPolicy, ReasonOffLink, ReasonNextHop}
+	rejections := []Reason{
+		ReasonMartian, ReasonLoop, ReasonLeak, ReasonFirstAS, ReasonAttributeSize, ReasonImportPolicy, ReasonOffLink, ReasonNextHop,
+	}
 	return slices.Contains(rejections, p.Reason)
 }
 
 // LookupExact returns the route of prefix, if it has a path or a FIB entry.
 func (r *RIB) LookupExact(prefix route.Prefix) (Route, bool) {
-	return r.lookup(prefix, new(routeDescriber).describeRoute)
+	return r.lookup(prefix, (&routeDescriber{listsTerms: true}).describeRoute)
 }
 
 // describeFunc builds the Route of a prefix ID inside runShared.
@@ -104,13 +109,24 @@ func (r *RIB) lookup(prefix route.Prefix, describe describeFunc) (result Route, 
 // yields, and omits prefixes that appear after it has started. Each route
 // overwrites the paths of the previous one.
 func (r *RIB) Walk(family route.Family) iter.Seq[Route] {
+	return r.walk(family, r.newLookup())
+}
+
+// lookupFunc returns the Route of a prefix, which overwrites the paths of the previous one.
+type lookupFunc func(route.Prefix) (Route, bool)
+
+func (r *RIB) newLookup() lookupFunc {
 	describe := new(routeDescriber).describeRoute
-	return r.walk(family, func(prefix route.Prefix) (Route, bool) { return r.lookup(prefix, describe) })
+	return func(prefix route.Prefix) (Route, bool) { return r.lookup(prefix, describe) }
 }
 
 // WalkSource is like Walk, but decodes only the path from source, or with
 // route.NoSource only what it takes to find the best path. Reason may be empty unless a path is rejected.
 func (r *RIB) WalkSource(family route.Family, source route.SourceID) iter.Seq[Route] {
+	return r.walk(family, r.newSourceLookup(source))
+}
+
+func (r *RIB) newSourceLookup(source route.SourceID) lookupFunc {
 	var describer routeDescriber
 	describe := func(t *table, id uint32) Route {
 		found := describer.describeSourcePath(t, id, source)
@@ -119,10 +135,10 @@ func (r *RIB) WalkSource(family route.Family, source route.SourceID) iter.Seq[Ro
 		}
 		return found
 	}
-	return r.walk(family, func(prefix route.Prefix) (Route, bool) { return r.lookup(prefix, describe) })
+	return func(prefix route.Prefix) (Route, bool) { return r.lookup(prefix, describe) }
 }
 
-func (r *RIB) walk(family route.Family, lookup func(route.Prefix) (Route, bool)) iter.Seq[Route] {
+func (r *RIB) walk(family route.Family, lookup lookupFunc) iter.Seq[Route] {
 	const idsPerLock = 1 << 14
 	return func(yield func(Route) bool) {
 		index := r.tables[family].index
@@ -150,7 +166,8 @@ type routeDescriber struct {
 	pathIndexes []int
 	views       []adjRIBInView
 	// blocks backs Path.Attributes.
-	blocks []byte
+	blocks     []byte
+	listsTerms bool
 }
 
 func (t *table) copyState(id uint32) prefixState {
@@ -199,6 +216,9 @@ func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
 	d.reset(t)
 	if state.localPort != route.NoPort {
 		d.addLocalPath(state.localPort)
+	}
+	if state.flags.has(flagNeedsRecord) && state.entry.Source == route.LocalSource && state.entry.Port != state.localPort {
+		d.addLocalPath(state.entry.Port)
 	}
 	d.prefetchPaths(id)
 	for neighbor := range d.topology.iterateNeighbors {
@@ -254,6 +274,7 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 	}
 	d.views = append(d.views, in.view)
 	view, attributes := &d.views[len(d.views)-1], &d.evaluator.attributes
+	d.evaluator.policy.ForgetTerms()
 	class := d.evaluator.evaluateCell(view, id, cell)
 	start := len(d.blocks)
 	d.blocks = attributes.Append(d.blocks, true)
@@ -264,6 +285,9 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 		Attributes: slices.Clip(d.blocks[start:]),
 	}
 	path.NextHop, _ = netip.AddrFromSlice(attributes.NextHop)
+	if d.listsTerms {
+		path.Terms = d.evaluator.policy.ListMatchedTerms()
+	}
 	switch {
 	case class.preference == 0:
 		path.Reason = d.evaluator.rejection

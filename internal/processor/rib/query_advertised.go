@@ -13,9 +13,13 @@ import (
 // been sent or will be. Each has one path, with its exported attributes and next hop.
 // It waits for the selection of each outdated prefix whose route at the neighbor is unknown.
 func (n *Neighbor) WalkAdvertised(family route.Family) iter.Seq[Route] {
+	return n.rib.walk(family, n.newAdvertisedLookup())
+}
+
+func (n *Neighbor) newAdvertisedLookup() lookupFunc {
 	e, isKnown := new(encoder), true
 	describe := func(t *table, id uint32) (described Route) {
-		if out := n.sent[family].Load(); out != nil {
+		if out := n.sent[t.family].Load(); out != nil {
 			described.Prefix = t.index.GetPrefix(id)
 			attributeID, rules, nextHop, isRouteKnown := out.findSentRoute(id)
 			isKnown, e.rules = isRouteKnown, rules
@@ -32,13 +36,13 @@ func (n *Neighbor) WalkAdvertised(family route.Family) iter.Seq[Route] {
 		isKnown = true
 		return n.rib.lookup(prefix, describe)
 	}
-	return n.rib.walk(family, func(prefix route.Prefix) (found Route, isFound bool) {
+	return func(prefix route.Prefix) (found Route, isFound bool) {
 		found, isFound = lookup(prefix)
 		for !isKnown && n.rib.WaitSelected(context.Background()) == nil {
 			found, isFound = lookup(prefix)
 		}
 		return found, isFound
-	})
+	}
 }
 
 // findSentRoute returns the published route of id, or 0, with the rules and the next hop that apply to it.

@@ -72,14 +72,17 @@ func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
 	// The cache misses of the batch overlap: first those for the cached classes, then those for the sets without one.
 	in.sets.PrefetchDescriptors(c.setIDs)
 	in.rules.policy.getListMasks(c.ids, c.listMasks, c.scratch)
-	c.setIDs = slices.DeleteFunc(c.setIDs, func(setID uint32) bool { return *in.sets.GetAnnotation(setID) != 0 })
+	if in.rules.policy.origins == nil { // Otherwise each is read for its origin.
+		c.setIDs = slices.DeleteFunc(c.setIDs, func(setID uint32) bool { return *in.sets.GetAnnotation(setID) != 0 })
+	}
 	in.sets.PrefetchStrings(c.setIDs)
 	for start, end := 0, 0; start < len(c.cells); start = end {
 		setID := getSetID(c.cells[start])
 		for end < len(c.cells) && getSetID(c.cells[end]) == setID {
 			end++
 		}
-		_ = in.classifyRun(&c.evaluator, setID, nil, c.listMasks[start:end], c.cells[start:end]) // The set was validated when it was stored.
+		// The set was validated when it was stored.
+		_ = in.classifyPaths(&c.evaluator, setID, nil, c.ids[start:end], c.listMasks[start:end], c.cells[start:end])
 	}
 	in.rejectMartians(c.ids, c.cells)
 	in.excludeReaders(func() {

@@ -117,6 +117,11 @@ const (
 	// flagInherited marks an entry from the mirror whose attributes are unknown. Its
 	// next selection is published even if it changes nothing.
 	flagInherited
+	// flagNeedsRecord marks the default prefix while a neighbor has default_originate.
+	flagNeedsRecord
+
+	// configuredFlags outlast a selection.
+	configuredFlags = flagOriginated | flagNeedsRecord
 )
 
 func (f stateFlags) has(flag stateFlags) bool {
@@ -148,6 +153,7 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		t.states.Grow(idCount)
 		t.export.attributeIDs.Grow(idCount)
 	})
+	t.memberships.origins.index = t.index
 	return t
 }
 

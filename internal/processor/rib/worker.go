@@ -312,10 +312,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	wasAwaitedBackup := w.table.isRecovering && item.isAwaited && !w.isPinned(item)
 	switch {
 	case w.topology.isPortUp(state.localPort, w.table.family):
-		state.entry, state.attributeID = route.Entry{Source: route.LocalSource, Port: state.localPort}, 0
-		if state.flags.has(flagOriginated) {
-			w.loader.requestRecord(item, nil, 0)
-		}
+		w.installLocalRoute(item, state.localPort, state.flags.has(flagOriginated))
 	case result.best != nil:
 		w.installPath(item, result.best)
 	case item.isAwaited:
@@ -323,15 +320,17 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	case awaitedBackup != nil:
 		// Whether that path was stale is unknown, so any expiry of its neighbor removes it.
 		// The entry is not pinned, so the first path of any neighbor replaces it.
-		state.flags &= flagOriginated
+		state.flags &= configuredFlags
 		state.setUnresolved(route.Entry{Source: awaitedBackup.source, Port: w.awaitedBackups[0], Stale: true, Flags: guessedEntryFlags})
 		item.isDisplaced = true
 		return
+	case state.flags.has(flagNeedsRecord):
+		w.installLocalRoute(item, route.DiscardPort, false)
 	default:
 		state.entry, state.attributeID = route.Entry{}, 0
 		item.isUnused = !hasPath && state.localPort == route.NoPort
 	}
-	state.flags &= flagOriginated
+	state.flags &= configuredFlags
 	state.entry.Flags = w.getEntryFlags(state.entry, installed, len(result.candidates))
 	item.isDisplaced = wasLoaded && state.entry.Source != installed.Source
 	if result.excludedPort != state.entry.Port {
